@@ -1,0 +1,74 @@
+// Package actor holds the nouns that the rest of Torpor shares. It imports no
+// other package of ours. docs/glossary.md defines each word.
+package actor
+
+import (
+	"encoding/hex"
+	"fmt"
+	"regexp"
+)
+
+// ID is the name that a user gives an actor. It can be deleted and used again,
+// so nothing but the registry's record is keyed by it.
+type ID string
+
+var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
+
+// CheckName refuses a name that is no valid actor id or template name. kind
+// says which of them it is meant to be.
+func CheckName(kind, name string) error {
+	if namePattern.MatchString(name) {
+		return nil
+	}
+	return Errorf(BadRequest, "%.80q is not a valid %s: use 1 to 63 lower-case letters, digits and hyphens, and do not start with a hyphen", name, kind)
+}
+
+// UID names one actor or template for good. Packs, caches and request ids are keyed by it.
+type UID [16]byte
+
+func (u UID) String() string { return hex.EncodeToString(u[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (u UID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, u[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (u *UID) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(u)) {
+		return fmt.Errorf("uid %q has the wrong length", text)
+	}
+	_, err := hex.Decode(u[:], text)
+	return err
+}
+
+type (
+	// Epoch orders an actor's checkpoints. It only rises, and is never used twice.
+	Epoch uint64
+	// Fence orders an actor's incarnations. It rises when one begins and when it ends.
+	Fence uint64
+	// Seq is a request's place in an actor's order. It is never used twice.
+	Seq uint64
+)
+
+// PageSize is the unit in which memory and disks are tracked.
+const PageSize = 4096
+
+// PackID names a pack. Only the incarnation that has Fence writes it, and only
+// once, so a fenced incarnation can make garbage but cannot overwrite anything.
+type PackID struct {
+	Owner UID
+	Fence Fence
+	N     uint32 // counts from 0 in each incarnation
+}
+
+func (p PackID) String() string { return fmt.Sprintf("%s/%d-%d", p.Owner, p.Fence, p.N) }
+
+// Root locates a checkpoint's manifest. The zero Root is the empty checkpoint.
+type Root struct {
+	// Pack is the highest-numbered pack of the save that made the checkpoint.
+	Pack           PackID
+	Offset, Length uint32
+	Sum            [16]byte
+}
+
+// IsZero reports whether r is the empty checkpoint.
+func (r Root) IsZero() bool { return r == Root{} }

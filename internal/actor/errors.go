@@ -1,0 +1,55 @@
+package actor
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code is an error code of the HTTP API.
+type Code string
+
+// docs/api.md says what each code promises about delivery.
+const (
+	NotDelivered    Code = "not_delivered"
+	Overloaded      Code = "overloaded"
+	Unconfirmed     Code = "unconfirmed"
+	Interrupted     Code = "interrupted"
+	RolledBack      Code = "rolled_back"
+	AlreadyRan      Code = "already_ran"
+	StateLost       Code = "state_lost"
+	KeyReused       Code = "key_reused"
+	BadRequest      Code = "bad_request"
+	Unauthenticated Code = "unauthenticated"
+	Forbidden       Code = "forbidden"
+	NotFound        Code = "not_found"
+	TooLarge        Code = "too_large"
+	Conflict        Code = "conflict"
+)
+
+// Error is an error that a client sees. Detail says what was wrong and how to mend it.
+type Error struct {
+	Code   Code
+	Detail string
+}
+
+func (e *Error) Error() string { return e.Detail }
+
+// Errorf makes an Error.
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{code, fmt.Sprintf(format, args...)}
+}
+
+// CodeOf returns the code of the Error in err's chain, or "".
+func CodeOf(err error) Code {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	return ""
+}
+
+var (
+	// ErrFenced means that the actor's record has moved on, or is gone.
+	ErrFenced = errors.New("the incarnation has been fenced")
+	// ErrDamaged means that no copy of some stored bytes passes its checksum, or that none exists.
+	ErrDamaged = errors.New("stored data is damaged")
+)

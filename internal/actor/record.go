@@ -1,0 +1,117 @@
+package actor
+
+import "time"
+
+// Record is what the registry knows of an actor. Package lease makes every change to it.
+type Record struct {
+	ID       ID
+	UID      UID
+	Template string
+	// Revision is the registry's version of this record. Each step is conditional on it.
+	Revision int64
+
+	Fence    Fence
+	Holder   Holder // zero while no incarnation exists
+	LastNode string // ran it last, so has the warmest cache
+
+	Epoch Epoch // the highest given out
+	Seq   Seq   // the highest given out
+	Head  Head
+
+	// Unsaved is set while a crash would lose a request, or work done under a hold.
+	Unsaved bool
+	// Settled divides the requests: each one up to it is in Head, or is in Lost.
+	Settled   Seq
+	Rollbacks uint64
+	Lost      []SeqRange // oldest first
+}
+
+// Held reports whether an incarnation exists, on a live node or a dead one.
+func (r Record) Held() bool { return r.Holder != Holder{} }
+
+// Head is the newest complete checkpoint. It is zero until there is one.
+type Head struct {
+	Epoch Epoch
+	Root  Root
+}
+
+// SeqRange is a run of requests, both ends included.
+type SeqRange struct {
+	First Seq `json:"first_seq"`
+	Last  Seq `json:"last_seq"`
+}
+
+// Holder is one run of one node's process.
+type Holder struct {
+	Node string
+	Boot uint64 // random, and new at each start
+}
+
+// Node is a live node, as it announces itself.
+type Node struct {
+	Holder
+	Addr    string // where other nodes reach it
+	Machine string // the same for a store server that it reaches without a network
+	Workers int
+}
+
+// StoreServer is a member of the replicated store.
+type StoreServer struct {
+	Name    string
+	Addr    string
+	Machine string
+	// Retiring is set while its packs move to other servers. It takes no new ones.
+	Retiring bool
+}
+
+// Entry is the proof that a request id has been used. It lives in the registry
+// until a checkpoint's ledger holds it.
+type Entry struct {
+	Key   [16]byte // a hash of the request id
+	Print uint64   // a hash of its method, path and body
+	// Origin tells a router's own second try from a client's repeat.
+	Origin uint64
+	Seq    Seq
+	Epoch  Epoch
+	Undone bool // a crash lost its effects
+}
+
+// Garbage tells the collector of packs that no head will name again. It is
+// written in the same transaction as the step that made them so.
+type Garbage struct {
+	Owner UID
+	// Packs were dropped by a commit.
+	Packs []PackID
+	// Orphans, if set, is the first pack that an ended incarnation may have
+	// written and not committed. Its successors in the same fence are dead too.
+	Orphans PackID
+	// Deleted, if set, is the last head of an owner that no longer exists.
+	Deleted Root
+}
+
+// Template is what new actors start from.
+type Template struct {
+	Name string `json:"name"`
+	Spec
+	UID  UID  `json:"-"`
+	Root Root `json:"-"` // the files, and with Warm the booted memory too
+}
+
+// Spec is the part of a template that its author chooses.
+type Spec struct {
+	Command []string `json:"command"`
+	Env     []string `json:"env,omitempty"`
+	Workdir string   `json:"workdir,omitempty"`
+	User    string   `json:"user,omitempty"` // "UID:GID", in numbers; root if empty
+	Port    int      `json:"port"`
+	Warm    bool     `json:"warm"`
+	// AllowEgress lists HOST or HOST:PORT. The guest reaches nothing else.
+	AllowEgress []string `json:"allow_egress,omitempty"`
+
+	Memory    int64   `json:"memory"` // bytes
+	Disk      int64   `json:"disk"`   // bytes
+	CPUs      float64 `json:"cpus"`
+	Processes int     `json:"processes"` // threads count too
+	// MaxBusy limits how long one request, stream or hold may last.
+	MaxBusy time.Duration `json:"max_busy_ns"`
+}

@@ -1,0 +1,113 @@
+// Package trust derives all of a cluster's credentials from its one join secret.
+package trust
+
+import (
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/base64"
+	"encoding/pem"
+	"errors"
+	"math/big"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// ServerName is the name in every member's certificate. Members are alike in
+// rank, so a certificate proves knowledge of the secret and nothing more.
+const ServerName = "torpor"
+
+const minSecret = 16
+
+// Keys are the credentials of one member.
+type Keys struct {
+	secret []byte
+	ca     *x509.Certificate
+	member tls.Certificate
+}
+
+// NewSecret returns the join secret for a new cluster.
+func NewSecret() string { return rand.Text() }
+
+// New derives the cluster's certificate authority, and has it sign a fresh key.
+func New(secret string) (*Keys, error) {
+	if len(secret) < minSecret {
+		return nil, errors.New("the join secret is too short: use at least 16 random characters")
+	}
+	k := &Keys{secret: []byte(secret)}
+	caKey := ed25519.NewKeyFromSeed(k.Derive("certificate authority"))
+	ca := template("torpor cluster")
+	ca.IsCA, ca.KeyUsage = true, x509.KeyUsageCertSign
+	der, err := x509.CreateCertificate(rand.Reader, ca, ca, caKey.Public(), caKey)
+	if err != nil {
+		return nil, err
+	}
+	if k.ca, err = x509.ParseCertificate(der); err != nil {
+		return nil, err
+	}
+
+	public, private, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	member := template(ServerName)
+	member.DNSNames, member.KeyUsage = []string{ServerName}, x509.KeyUsageDigitalSignature
+	member.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+	if der, err = x509.CreateCertificate(rand.Reader, member, k.ca, public, caKey); err != nil {
+		return nil, err
+	}
+	k.member = tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}
+	return k, nil
+}
+
+// template is valid at all times, so that a wrong clock cannot lock a member out.
+func template(name string) *x509.Certificate {
+	return &x509.Certificate{
+		SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: name}, BasicConstraintsValid: true,
+		NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC),
+	}
+}
+
+// Derive returns 32 secret bytes that all members share, different for each purpose.
+func (k *Keys) Derive(purpose string) []byte {
+	key, err := hkdf.Key(sha256.New, k.secret, nil, purpose, 32)
+	if err != nil {
+		panic(err) // only for a length that SHA-256 cannot give
+	}
+	return key
+}
+
+// Token returns the bearer token of the HTTP API. It does not reveal the secret.
+func (k *Keys) Token() string { return base64.RawURLEncoding.EncodeToString(k.Derive("api token")) }
+
+// TLS returns a configuration for mutual TLS, for clients and servers alike.
+func (k *Keys) TLS() *tls.Config {
+	pool := x509.NewCertPool()
+	pool.AddCert(k.ca)
+	return &tls.Config{
+		Certificates: []tls.Certificate{k.member}, RootCAs: pool, ClientCAs: pool,
+		ClientAuth: tls.RequireAndVerifyClientCert, ServerName: ServerName, MinVersion: tls.VersionTLS13,
+	}
+}
+
+// Files are the paths of PEM files, for servers that read their credentials from disk.
+type Files struct{ CA, Cert, Key string }
+
+// WriteFiles writes the member's credentials into dir.
+func (k *Keys) WriteFiles(dir string) (Files, error) {
+	key, err := x509.MarshalPKCS8PrivateKey(k.member.PrivateKey)
+	if err != nil {
+		return Files{}, err
+	}
+	write := func(path, kind string, der []byte) error {
+		return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600)
+	}
+	f := Files{filepath.Join(dir, "ca.pem"), filepath.Join(dir, "cert.pem"), filepath.Join(dir, "key.pem")}
+	return f, errors.Join(os.MkdirAll(dir, 0o700), write(f.CA, "CERTIFICATE", k.ca.Raw),
+		write(f.Cert, "CERTIFICATE", k.member.Certificate[0]), write(f.Key, "PRIVATE KEY", key))
+}
