@@ -4,12 +4,17 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // ErrNotFound means that every place that could hold the pack says that it does not.
 var ErrNotFound = errors.New("pack not found")
+
+// ErrShort means that a copy ends before the range that was asked for.
+var ErrShort = errors.New("the copy is too short")
 
 // Store is safe for concurrent use.
 type Store interface {
@@ -25,4 +30,55 @@ type Store interface {
 
 	// Delete removes every copy, and reports whether there was one.
 	Delete(ctx context.Context, id actor.PackID) (found bool, err error)
+}
+
+// Counter is a Store that can count a pack's copies. All of ours can.
+type Counter interface {
+	Store
+	// Copies reads every copy that it can reach, whole, and returns how many check accepts.
+	Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error)
+}
+
+// Scanner is a Store that keeps one copy of each pack, and can list them.
+type Scanner interface {
+	Counter
+	// Scan calls fn with every pack that exists throughout the call, and perhaps others. It stops at fn's first error.
+	Scan(ctx context.Context, fn func(actor.PackID) error) error
+}
+
+// Open returns the store at a folder's path or an s3:// URL.
+func Open(ctx context.Context, where string) (Scanner, error) {
+	if strings.Contains(where, "://") {
+		return nil, fmt.Errorf("%q is no folder", where)
+	}
+	return NewFolder(where)
+}
+
+// Damaged returns the error for a pack whose copies were all refused, the last for the reason why.
+func Damaged(id actor.PackID, why error) error {
+	return fmt.Errorf("pack %s: %w: %w", id, actor.ErrDamaged, why)
+}
+
+// CountOne turns the result of reading a pack's only copy into that of Copies.
+func CountOne(_ []byte, err error) (int, error) {
+	switch {
+	case err == nil:
+		return 1, nil
+	case errors.Is(err, ErrNotFound), errors.Is(err, actor.ErrDamaged):
+		return 0, nil
+	}
+	return 0, err
+}
+
+// Name returns the name of a pack's file or object.
+func Name(id actor.PackID) string { return fmt.Sprintf("%s-%d-%d", id.Owner, id.Fence, id.N) }
+
+// ParseName is the reverse of Name.
+func ParseName(name string) (id actor.PackID, ok bool) {
+	owner, rest, _ := strings.Cut(name, "-")
+	if id.Owner.UnmarshalText([]byte(owner)) != nil {
+		return id, false
+	}
+	_, err := fmt.Sscanf(rest, "%d-%d", &id.Fence, &id.N)
+	return id, err == nil && Name(id) == name
 }

@@ -1,0 +1,206 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// folderSlack is left free for the registry, which shares the disk and stops for good if it cannot write.
+const folderSlack = 96 << 20
+
+// Folder is a Store that keeps one copy of each pack, as the file
+//
+//	packs/<first two digits of the owner>/<owner>-<fence>-<n>
+//
+// A pack is written under tmp/, and gets its name only once it is synced.
+type Folder struct {
+	dir string
+}
+
+// NewFolder opens the store in dir, which it makes if need be.
+func NewFolder(dir string) (*Folder, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{dir}
+	if err := f.prepare(); err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+func (f *Folder) prepare() error {
+	if err := os.MkdirAll(filepath.Join(f.dir, "tmp"), 0o700); err != nil {
+		return err
+	}
+	for i := range 256 {
+		if err := os.MkdirAll(f.shard(byte(i)), 0o700); err != nil {
+			return err
+		}
+	}
+	for _, dir := range []string{filepath.Join(f.dir, "packs"), f.dir, filepath.Dir(f.dir)} {
+		if err := syncDir(dir); err != nil {
+			return err
+		}
+	}
+	return f.removeAbandoned()
+}
+
+// removeAbandoned removes the temporary files of dead writers. A live writer holds a lock on its own.
+func (f *Folder) removeAbandoned() error {
+	entries, err := os.ReadDir(filepath.Join(f.dir, "tmp"))
+	for _, e := range entries {
+		file, err := os.Open(filepath.Join(f.dir, "tmp", e.Name()))
+		if err != nil {
+			continue // its writer has just finished
+		}
+		if tryLock(file) == nil {
+			os.Remove(file.Name())
+		}
+		file.Close()
+	}
+	return err
+}
+
+func (f *Folder) shard(first byte) string {
+	return filepath.Join(f.dir, "packs", fmt.Sprintf("%02x", first))
+}
+
+func (f *Folder) path(id actor.PackID) string {
+	return filepath.Join(f.shard(id.Owner[0]), Name(id))
+}
+
+// Put implements Store.
+func (f *Folder) Put(ctx context.Context, id actor.PackID, data []byte) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if err := f.publish(f.path(id), data); err != nil {
+		return fmt.Errorf("put pack %s: %w", id, err)
+	}
+	return nil
+}
+
+func (f *Folder) publish(path string, data []byte) error {
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(f.dir, &disk); err != nil {
+		return err
+	}
+	if free := int64(disk.Bavail) * disk.Bsize; free-int64(len(data)) < min(folderSlack, int64(disk.Blocks)*disk.Bsize/8) {
+		return fmt.Errorf("%s has only %d MiB free: %w", f.dir, free>>20, syscall.ENOSPC)
+	}
+	tmp, err := os.CreateTemp(filepath.Join(f.dir, "tmp"), "")
+	if err != nil {
+		return err
+	}
+	defer tmp.Close()
+	err = tryLock(tmp)
+	if err == nil {
+		_, err = tmp.Write(data)
+	}
+	if err == nil {
+		err = tmp.Sync()
+	}
+	if err == nil {
+		err = os.Rename(tmp.Name(), path)
+	}
+	if err != nil {
+		os.Remove(tmp.Name())
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+// Read implements Store.
+func (f *Folder) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	data, err := readFile(f.path(id), off, n)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, ErrNotFound
+	case errors.Is(err, io.EOF):
+		return nil, Damaged(id, ErrShort)
+	case err != nil:
+		return nil, fmt.Errorf("read pack %s: %w", id, err)
+	}
+	if check != nil {
+		if err := check(data); err != nil {
+			return nil, Damaged(id, err)
+		}
+	}
+	return data, nil
+}
+
+func readFile(path string, off, n int) ([]byte, error) {
+	if n < 0 {
+		return os.ReadFile(path)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data := make([]byte, n)
+	_, err = file.ReadAt(data, int64(off))
+	return data, err
+}
+
+// Delete implements Store.
+func (f *Folder) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
+	if err := ctx.Err(); err != nil {
+		return false, err
+	}
+	// Not synced: a pack that comes back after a power cut is garbage that the next Scan finds.
+	err = os.Remove(f.path(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Copies implements Counter.
+func (f *Folder) Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error) {
+	return CountOne(f.Read(ctx, id, 0, -1, check))
+}
+
+// Scan implements Scanner.
+func (f *Folder) Scan(ctx context.Context, fn func(actor.PackID) error) error {
+	for i := range 256 {
+		entries, err := os.ReadDir(f.shard(byte(i)))
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if id, ok := ParseName(e.Name()); ok {
+				if err := fn(id); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func tryLock(file *os.File) error {
+	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
