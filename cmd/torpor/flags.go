@@ -1,0 +1,68 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+// size is a flag that takes a number of bytes, such as 8GiB.
+type size int64
+
+func (s *size) Type() string   { return "size" }
+func (s *size) String() string { return strings.ReplaceAll(humanize.IBytes(uint64(*s)), " ", "") }
+
+func (s *size) Set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	if err != nil || n == 0 || n > math.MaxInt64 {
+		return errors.New("write a size above zero, such as 512MiB or 8GiB")
+	}
+	*s = size(n)
+	return nil
+}
+
+// secretFlag adds --secret-file, and returns a function that derives the cluster's keys.
+func secretFlag(cmd *cobra.Command) func() (*trust.Keys, error) {
+	file := cmd.Flags().String("secret-file", "", "`file` that holds the cluster's secret (default: $TORPOR_SECRET holds it)")
+	return func() (*trust.Keys, error) {
+		secret := os.Getenv("TORPOR_SECRET")
+		if *file != "" {
+			data, err := os.ReadFile(*file)
+			if err != nil {
+				return nil, fmt.Errorf("read --secret-file: %w", err)
+			}
+			secret = string(data)
+		} else if secret == "" {
+			return nil, errors.New("no secret: give --secret-file or set TORPOR_SECRET (`torpor secret new` makes one for a new cluster)")
+		}
+		return trust.New(strings.TrimSpace(secret))
+	}
+}
+
+// newClient returns a client of the cluster that TORPOR_URL and TORPOR_TOKEN name.
+func newClient() (*client.Client, error) {
+	token := os.Getenv("TORPOR_TOKEN")
+	if token == "" {
+		return nil, errors.New("TORPOR_TOKEN is not set: use the token in cluster.json, or the one that `torpor secret token` prints")
+	}
+	return client.New(cmp.Or(os.Getenv("TORPOR_URL"), "http://127.0.0.1:7420"), token), nil
+}
+
+func newLog() *slog.Logger { return slog.New(slog.NewTextHandler(os.Stderr, nil)) }
+
+func printJSON(cmd *cobra.Command, v any) error {
+	enc := json.NewEncoder(cmd.OutOrStdout())
+	enc.SetIndent("", "  ")
+	return enc.Encode(v)
+}

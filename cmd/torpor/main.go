@@ -1,0 +1,22 @@
+// Torpor runs stateful, sandboxed actors on a small pool of workers.
+//
+// This package holds flags and wiring only, in one file for each noun.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	err := newRoot().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "torpor:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+)
+
+// commands holds the makers of each noun's subcommands. The nouns themselves are under "".
+var commands = map[string][]func() *cobra.Command{}
+
+// register adds a command under a noun, or at the top if noun is empty.
+// A command's context ends on SIGINT or SIGTERM.
+//
+//	func init() { register("store", storeCheckCommand) }
+func register(noun string, makers ...func() *cobra.Command) {
+	commands[noun] = append(commands[noun], makers...)
+}
+
+func newRoot() *cobra.Command {
+	root := &cobra.Command{
+		Use:               "torpor",
+		Short:             "Run stateful, sandboxed actors that sleep when idle and wake intact",
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w\nSee `%s --help`", err, cmd.CommandPath())
+	})
+	for _, makeNoun := range commands[""] {
+		noun := makeNoun()
+		for _, makeVerb := range commands[noun.Name()] {
+			noun.AddCommand(makeVerb())
+		}
+		root.AddCommand(noun)
+	}
+	return root
+}
+
+// group makes a noun that only holds verbs.
+func group(name, short string) func() *cobra.Command {
+	return func() *cobra.Command {
+		return &cobra.Command{Use: name, Short: short, Args: takes(0), RunE: func(cmd *cobra.Command, _ []string) error {
+			return cmd.Help()
+		}}
+	}
+}
+
+// takes accepts the given numbers of arguments, and otherwise shows how the command is used.
+func takes(counts ...int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		switch {
+		case slices.Contains(counts, len(args)):
+			return nil
+		case cmd.HasSubCommands() && len(args) > 0:
+			return fmt.Errorf("unknown command %q\nSee `%s --help`", args[0], cmd.CommandPath())
+		}
+		return fmt.Errorf("wrong number of arguments\nUsage: %s", cmd.UseLine())
+	}
+}
