@@ -1,0 +1,156 @@
+// Package rootfs turns a folder, a tar or an OCI image into the one flat tar
+// that a template is built from.
+package rootfs
+
+import (
+	"archive/tar"
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"strings"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/tarstream"
+)
+
+// Source says where a template's files come from. It has a Path or an Image.
+type Source struct {
+	Path  string // a folder, or a tar that is plain or compressed with gzip, zstd, bzip2 or xz
+	Image string // an OCI reference
+	// Copies are SRC:DST pairs, added in order and owned by root. A folder's
+	// contents are merged into DST. A file becomes DST, or goes into it if DST
+	// is a folder or ends in a slash.
+	Copies []string
+}
+
+// Open returns the files as one tar, in which later entries replace earlier
+// ones. For an image, the Spec has its environment, working folder, user and
+// default command. An error that is found only on the way comes from Read.
+func Open(ctx context.Context, src Source) (io.ReadCloser, actor.Spec, error) {
+	copies, err := parseCopies(src.Copies)
+	if err != nil {
+		return nil, actor.Spec{}, err
+	}
+	var files base
+	var spec actor.Spec
+	switch {
+	case (src.Path == "") == (src.Image == ""):
+		err = actor.Errorf(actor.BadRequest, "give either --rootfs or --image")
+	case src.Image != "":
+		files, spec, err = openImage(ctx, src.Image)
+	default:
+		files, err = openPath(src.Path)
+	}
+	if err != nil {
+		return nil, actor.Spec{}, err
+	}
+
+	r, w := io.Pipe()
+	go func() {
+		defer files.Close()
+		defer context.AfterFunc(ctx, func() { w.CloseWithError(ctx.Err()) })()
+		w.CloseWithError(write(w, files, spec.Workdir, copies))
+	}()
+	return r, spec, nil
+}
+
+// base is the tree that the copies are added to.
+type base interface {
+	writeTo(*output) error
+	io.Closer
+}
+
+func openPath(name string) (base, error) {
+	info, err := os.Stat(name)
+	if err != nil {
+		return nil, actor.Errorf(actor.BadRequest, "--rootfs needs a folder or a tar: %v", err)
+	}
+	if info.IsDir() {
+		return folder(name), nil
+	}
+	return openArchive(name)
+}
+
+func write(w io.Writer, files base, workdir string, copies []copyRule) error {
+	buf := bufio.NewWriterSize(w, 256<<10)
+	out := &output{tar: tar.NewWriter(buf), folders: map[string]bool{"/": true}, symlinks: map[string]string{}}
+	if err := files.writeTo(out); err != nil {
+		return err
+	}
+	if workdir != "" {
+		if err := out.add(&tar.Header{Typeflag: tar.TypeDir, Name: tarstream.IfMissing(workdir), Mode: 0o755}, nil); err != nil {
+			return err
+		}
+	}
+	for _, c := range copies {
+		if err := c.writeTo(out); err != nil {
+			return err
+		}
+	}
+	if err := out.tar.Close(); err != nil {
+		return err
+	}
+	return buf.Flush()
+}
+
+// output is the flat tar. It remembers enough to tell whether a copy's DST is a folder.
+type output struct {
+	tar      *tar.Writer
+	folders  map[string]bool
+	symlinks map[string]string
+}
+
+func (o *output) add(h *tar.Header, data io.Reader) error {
+	name := tarstream.Clean(h.Name)
+	for dir := path.Dir(name); !o.folders[dir]; dir = path.Dir(dir) {
+		o.folders[dir] = true
+	}
+	o.folders[name] = h.Typeflag == tar.TypeDir || name == "/"
+	if h.Typeflag == tar.TypeSymlink {
+		o.symlinks[name] = h.Linkname
+	} else if !tarstream.IsIfMissing(h.Name) {
+		delete(o.symlinks, name)
+	}
+
+	h.Format = tar.FormatPAX // the only one that holds nanoseconds and xattrs
+	if h.Typeflag != tar.TypeReg {
+		h.Size = 0
+	}
+	if err := o.tar.WriteHeader(h); err != nil {
+		return fmt.Errorf("add %s: %w", name, err)
+	}
+	if h.Size > 0 {
+		if _, err := io.CopyN(o.tar, data, h.Size); err != nil {
+			return fmt.Errorf("add %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func (o *output) isFolder(name string) bool {
+	return o.folders[resolve(name, func(name string) string { return o.symlinks[name] })]
+}
+
+// resolve follows the symlinks in a path. readlink returns "" for anything else.
+func resolve(name string, readlink func(string) string) string {
+	const maxLinks = 40
+	at, rest := "/", strings.Split(name, "/")
+	for links := 0; len(rest) > 0; {
+		next := path.Join(at, rest[0])
+		rest = rest[1:]
+		target := readlink(next)
+		if target == "" || links == maxLinks {
+			at = next
+			continue
+		}
+		links++
+		if path.IsAbs(target) {
+			at = "/"
+		}
+		rest = append(strings.Split(target, "/"), rest...)
+	}
+	return at
+}
