@@ -1,0 +1,62 @@
+package history
+
+import "slices"
+
+// checkHeld is promise 5: by a second after its wait, a request has been
+// delivered or refused. A router that is itself dead or frozen owes nothing.
+func (l *life) checkHeld() {
+	for _, op := range l.ops {
+		if n := l.delivered[op]; n != nil && op.Refused() && retryable(op) {
+			l.fail(ErrHeld, "%s was refused, yet delivered as seq %d", op, n.Seq)
+		}
+		if op.Kind != Call && op.Kind != Pause || l.h.stalled(op.Router, op.Sent, op.Ended) {
+			continue
+		}
+		switch {
+		case op.Status == 0 && (op.Failure == Broken || op.Failure == Unreachable):
+			l.fail(ErrHeld, "%s was dropped by a router that no fault struck: %s", op, op.Detail)
+		case op.Failure == TimedOut && !l.h.faultNear(op.Ended):
+			l.fail(ErrHeld, "%s hung", op)
+		case op.Kind == Call && op.Wrote > 0:
+			l.checkDeadline(op)
+		}
+	}
+}
+
+func retryable(op *Op) bool { return op.Code == "not_delivered" || op.Code == "overloaded" }
+
+func (h *History) faultNear(t Time) bool {
+	return slices.ContainsFunc(h.Faults, func(f Fault) bool { return f.overlaps(t-aftermath, t) })
+}
+
+func (l *life) checkDeadline(op *Op) {
+	deadline := op.Wrote + op.Wait + grace + l.h.lag(op.Wrote, op.Ended)
+	if op.Ended <= deadline {
+		return
+	}
+	if n := l.delivered[op]; n != nil {
+		skew := l.h.Run.Skew
+		byClock := l.notBefore(n) > deadline || n.Made-skew > deadline+slack && l.calm(op.Sent, op.Ended)
+		if op.Wrote+op.Held > deadline || byClock && l.h.clocksAgree(op.Ended) {
+			l.fail(ErrHeld, "%s, with a wait of %v, was delivered late: held %v, begun at %v", op, op.Wait, op.Held, n.Made)
+		}
+		return
+	}
+	if op.Answered <= deadline || op.Replayed || spends(op) {
+		return // the id had been delivered, and its answer may take any time
+	}
+	// An unconfirmed attempt may have been delivered in time and lost unseen,
+	// unless its id was still free afterwards.
+	free := slices.ContainsFunc(l.byKey[op.Key], func(o *Op) bool { return o.Sent > op.Answered && l.delivered[o] != nil })
+	if op.Refused() || free {
+		l.fail(ErrHeld, "%s, with a wait of %v, was answered after %v", op, op.Wait, op.Answered-op.Wrote)
+	}
+}
+
+// notBefore returns a time before which n cannot have been delivered, because the last request was still at work.
+func (l *life) notBefore(n *node) Time {
+	if n.base == nil {
+		return 0
+	}
+	return n.base.Made + n.base.op.Work.Sleep - l.h.Run.Skew
+}

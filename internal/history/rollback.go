@@ -1,0 +1,170 @@
+package history
+
+import "slices"
+
+// checkRollback is promise 1: what a crash loses is announced, and it loses nothing that was safe.
+func (l *life) checkRollback() {
+	l.lossesAreCounted()
+	l.lostTicksAreCounted()
+	l.lossesAreListed()
+	l.epochsRise()
+	l.countersRise()
+	l.safeStaysSafe()
+	l.savesAreTimely()
+}
+
+func (l *life) lossesAreCounted() {
+	afterCrash := map[*node]*node{}
+	for _, n := range l.requests {
+		if n.lostBy != nil {
+			afterCrash[n.lostBy] = n
+		}
+	}
+	var least uint64
+	var lost *node
+	for _, n := range l.requests {
+		if afterCrash[n] != nil {
+			least, lost = least+1, afterCrash[n]
+		}
+		if !n.op.OK() || n.op.Replayed {
+			continue
+		}
+		if n.op.Rollbacks < least && lost != nil {
+			l.fail(ErrRollback, "%s was lost, but the count of %s is below %d", lost, n.op, least)
+		} else if n.op.Rollbacks < least {
+			l.fail(ErrRollback, "the count fell from %d at %s", least, n.op)
+		}
+		least, lost = n.op.Rollbacks, nil
+	}
+}
+
+// lostTicksAreCounted looks for later work, of a hold or a stream, that went without the count rising.
+func (l *life) lostTicksAreCounted() {
+	for _, out := range l.outputs {
+		tick := l.nodes[out.Link]
+		if tick == nil || !tick.Tick || tick.base == nil || !tick.op.OK() || tick.op.Replayed {
+			continue
+		}
+		if tick.op.Work.Stream > 0 && out.Via != ViaStream {
+			continue // the stream may have been over
+		}
+		next := l.nextAnswer(tick.base.Seq)
+		for next != nil && next.op.Sent < out.Seen {
+			next = l.nextAnswer(next.Seq)
+		}
+		if next == nil || next.holds(tick) || next.op.Rollbacks != tick.op.Rollbacks {
+			continue
+		}
+		if out.Via == ViaStream || !l.busy(tick.op.Sent, out.Seen, endsHold) {
+			l.fail(ErrRollback, "%s got out at %v and was lost, but %s has the same count", tick, out.Seen, next.op)
+		}
+	}
+}
+
+func endsHold(op *Op) bool { return op.Kind == Pause || op.Kind == Resume || op.Kind == Delete }
+
+func (l *life) lossesAreListed() {
+	for _, get := range l.views {
+		if get.Kind != Get {
+			continue
+		}
+		for _, n := range l.requests {
+			listed := slices.ContainsFunc(get.Lost, func(r Range) bool { return r.First <= n.Seq && n.Seq <= r.Last })
+			if listed && n.alive > get.Answered {
+				l.fail(ErrRollback, "%s lists as lost %s, which lived on", get, n)
+				break
+			}
+			if !listed && n.lostBy != nil && n.lostBy.seen < get.Sent {
+				l.fail(ErrRollback, "%s does not list the lost %s", get, n)
+				break
+			}
+		}
+	}
+}
+
+func (l *life) epochsRise() {
+	for i := 1; i < len(l.requests); i++ {
+		prev, n := l.requests[i-1], l.requests[i]
+		if n.Epoch < prev.Epoch || n.Epoch == prev.Epoch && !n.holds(prev) {
+			l.fail(ErrRollback, "%s needs a higher epoch than %s", n, prev)
+		}
+		if n.Epoch == prev.Epoch && n.lostBy != nil && n.lostBy != prev.lostBy && n.holds(prev) {
+			l.fail(ErrRollback, "half an epoch came back: %s was lost without %s", n, prev)
+		}
+	}
+	newest := highest(l.views, answeredAt, func(op *Op) uint64 { return op.Checkpoint })
+	for _, n := range l.requests {
+		if v := newest(n.op.Sent); v != nil && v.Checkpoint > 0 && n.Epoch <= v.Checkpoint {
+			l.fail(ErrRollback, "%s ran in an epoch that had ended by %s", n, v)
+		}
+	}
+	for i := 1; i < len(l.answered); i++ {
+		if prev, n := l.answered[i-1], l.answered[i]; n.op.Rollbacks > prev.op.Rollbacks && n.Epoch == prev.Epoch {
+			l.fail(ErrRollback, "a crash came between %s and %s, in one epoch", prev.op, n.op)
+		}
+	}
+}
+
+func (l *life) countersRise() {
+	checkpoint := func(op *Op) uint64 { return op.Checkpoint }
+	count := highest(l.views, answeredAt, func(op *Op) uint64 { return op.Rollbacks })
+	committed := highest(l.views, answeredAt, checkpoint)
+	// A GET may learn of a commit before the node that made it does.
+	told := highest(filter(l.views, func(op *Op) bool { return op.Kind != Get }), answeredAt, checkpoint)
+	for _, op := range l.views {
+		if v := count(op.Sent); v != nil && op.Rollbacks < v.Rollbacks {
+			l.fail(ErrRollback, "the count fell between %s and %s", v, op)
+		}
+		v := committed(op.Sent)
+		if op.Kind == Call {
+			v = told(op.Sent)
+		}
+		if v != nil && op.Checkpoint < v.Checkpoint {
+			l.fail(ErrRollback, "the checkpoint fell between %s and %s", v, op)
+		}
+	}
+}
+
+func (l *life) safeStaysSafe() {
+	newest := map[uint64]*Op{} // by count
+	for _, op := range l.views {
+		// Promise 2 judges what pauses say.
+		if v := newest[op.Rollbacks]; op.Kind != Pause && (v == nil || op.Checkpoint > v.Checkpoint) {
+			newest[op.Rollbacks] = op
+		}
+	}
+	for _, n := range l.answered {
+		if v := newest[n.op.Rollbacks]; n.lostBy != nil && v != nil && v.Checkpoint >= n.Epoch {
+			l.fail(ErrRollback, "%s was safe according to %s, but %s ran without it", n, v, n.lostBy)
+		}
+	}
+	for _, op := range l.ops {
+		if op.Kind != Call || !op.Durable || !op.OK() {
+			continue
+		}
+		if n := l.nodes[op.Link]; n != nil && n.lostBy != nil {
+			l.fail(ErrRollback, "%s was durable, but %s ran without it", op, n.lostBy)
+		}
+		if !op.Replayed && op.Checkpoint < op.Epoch {
+			l.fail(ErrRollback, "the durable %s came before its checkpoint", op)
+		}
+	}
+}
+
+func (l *life) savesAreTimely() {
+	var longest Time
+	for _, op := range l.ops {
+		longest = max(longest, op.Work.Sleep)
+	}
+	for _, n := range l.answered {
+		due := n.op.Ended + l.h.Run.CheckpointEvery + longest + slack
+		due += l.h.lag(n.op.Ended, due)
+		v := l.nextView(due)
+		if v == nil || n.op.Failure != "" || !l.calm(n.op.Sent, due) {
+			continue
+		}
+		if v.Rollbacks == n.op.Rollbacks && v.Checkpoint < n.Epoch || n.lostBy != nil && n.lostBy.op.Sent > due {
+			l.fail(ErrRollback, "%s was in no checkpoint by %v: see %s", n, due, v)
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// checkRecovery wants a durable audit of each remaining actor after the last fault.
+func (l *life) checkRecovery() {
+	if l.h.Run.Harmless && len(l.crashes) == 0 {
+		if i := slices.IndexFunc(l.views, func(op *Op) bool { return op.Rollbacks > 0 }); i >= 0 {
+			l.fail(ErrHarm, "see %s", l.views[i])
+		}
+	}
+	var quiet Time
+	for _, f := range l.h.Faults {
+		quiet = max(quiet, f.End)
+	}
+	audited := slices.ContainsFunc(l.answered, func(n *node) bool {
+		return n.op.Work.Audit && n.op.Durable && n.op.Sent >= quiet
+	})
+	if !audited && l.deleted == never && len(l.ops) > 0 {
+		l.fail(ErrRecovery, "it gave no durable answer after the last fault; its last was %s", l.ops[len(l.ops)-1])
+	}
+}
+
+func checkStrength(h *History, lives []*life) (found []error) {
+	s := summarize(h, lives)
+	if s.Answers < max(h.Run.MinAnswers, 1) {
+		found = append(found, fmt.Errorf("%w: %d requests were answered, and it takes %d", ErrWeak, s.Answers, max(h.Run.MinAnswers, 1)))
+	}
+	if s.Witnessed == 0 {
+		found = append(found, fmt.Errorf("%w: no guest reached the witness", ErrWeak))
+	}
+	if s.Struck == 0 && !h.Run.Calm {
+		found = append(found, fmt.Errorf("%w: none of %d faults struck live work", ErrWeak, len(h.Faults)))
+	}
+	return found
+}
+
+// Summary says what a run covered.
+type Summary struct {
+	Ops, Answers, Replays, Pauses, Witnessed int
+	// Outcomes counts errors by code, and WokeFrom counts answers.
+	Outcomes, WokeFrom map[string]int
+	Faults, Struck     int
+	Rollbacks, Lost    int
+	// Failovers has one time for each death of a node that took unsaved work with
+	// it while a client was asking: from the death to that actor's next answer.
+	Failovers []time.Duration
+}
+
+// Summarize counts what h covered.
+func Summarize(h *History) Summary { return summarize(h, index(h, new([]error))) }
+
+func summarize(h *History, lives []*life) Summary {
+	s := Summary{Ops: len(h.Ops), Faults: len(h.Faults), Outcomes: map[string]int{}, WokeFrom: map[string]int{}}
+	for _, op := range h.Ops {
+		switch {
+		case op.Code != "":
+			s.Outcomes[op.Code]++
+		case op.Failure != "":
+			s.Outcomes[string(op.Failure)]++
+		case op.Replayed:
+			s.Replays++
+		case op.Kind == Pause:
+			s.Pauses++
+		}
+	}
+	s.Witnessed = len(filter(h.Outputs, func(out Output) bool { return out.Via == ViaWitness }))
+	for _, l := range lives {
+		s.Answers += len(l.answered)
+		s.Lost += len(filter(l.requests, func(n *node) bool { return n.lostBy != nil }))
+		for _, n := range l.answered {
+			s.WokeFrom[n.op.WokeFrom]++
+		}
+		if len(l.views) > 0 {
+			s.Rollbacks += int(l.views[len(l.views)-1].Rollbacks)
+		}
+	}
+	for _, f := range h.Faults {
+		if slices.ContainsFunc(lives, func(l *life) bool { return l.struckBy(f) }) {
+			s.Struck++
+		}
+		if f.Kind == FaultKill && f.Node {
+			took := never
+			for _, l := range lives {
+				took = min(took, l.failover(f))
+			}
+			if took != never {
+				s.Failovers = append(s.Failovers, took)
+			}
+		}
+	}
+	return s
+}
+
+// lastBefore returns the last answer that came before t, or nil.
+func (l *life) lastBefore(t Time) *node {
+	for _, n := range slices.Backward(l.answered) {
+		if n.op.Answered < t {
+			return n
+		}
+	}
+	return nil
+}
+
+// struckBy reports whether f found the actor with work in hand, on the node
+// that it struck if it struck one, and whether clients went on asking meanwhile.
+func (l *life) struckBy(f Fault) bool {
+	n := l.lastBefore(f.Start)
+	if n == nil || n.op.Durable || f.Node && n.op.Node != f.Target {
+		return false
+	}
+	return f.Start < n.op.Ended+max(n.op.Work.Hold, l.h.Run.CheckpointEvery) &&
+		slices.ContainsFunc(l.ops, func(op *Op) bool { return op.Kind == Call && f.overlaps(op.Sent, op.Ended) })
+}
+
+// failover returns how long after f the actor answered again, or never if f did not roll it back.
+func (l *life) failover(f Fault) time.Duration {
+	n := l.lastBefore(f.Start)
+	if n == nil || n.op.Node != f.Target || len(l.crashes) > 0 {
+		return never
+	}
+	next := l.nextAnswer(n.Seq)
+	for next != nil && next.op.Node == f.Target && next.op.Rollbacks == n.op.Rollbacks {
+		next = l.nextAnswer(next.Seq) // it was on its way
+	}
+	if next == nil || next.op.Rollbacks == n.op.Rollbacks || next.op.Sent > f.End {
+		return never
+	}
+	return next.op.Answered - f.Start
+}
+
+func (s Summary) String() string {
+	return fmt.Sprintf("%d ops: %d answers %v, %d replays, %d pauses, others %v; %d reports to the witness; "+
+		"%d of %d faults struck live work; %d rollbacks lost %d requests",
+		s.Ops, s.Answers, s.WokeFrom, s.Replays, s.Pauses, s.Outcomes, s.Witnessed, s.Struck, s.Faults, s.Rollbacks, s.Lost)
+}
