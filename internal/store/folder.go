@@ -134,12 +134,7 @@ func (f *Folder) Read(ctx context.Context, id actor.PackID, off, n int, check fu
 	case err != nil:
 		return nil, fmt.Errorf("read pack %s: %w", id, err)
 	}
-	if check != nil {
-		if err := check(data); err != nil {
-			return nil, Damaged(id, err)
-		}
-	}
-	return data, nil
+	return checked(id, data, check)
 }
 
 func readFile(path string, off, n int) ([]byte, error) {
@@ -171,7 +166,7 @@ func (f *Folder) Delete(ctx context.Context, id actor.PackID) (found bool, err e
 
 // Copies implements Counter.
 func (f *Folder) Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error) {
-	return CountOne(f.Read(ctx, id, 0, -1, check))
+	return countOne(f.Read(ctx, id, 0, -1, check))
 }
 
 // Scan implements Scanner.

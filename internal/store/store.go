@@ -23,7 +23,7 @@ type Store interface {
 	Put(ctx context.Context, id actor.PackID, data []byte) error
 
 	// Read returns n bytes of a pack from off, or all of it if n < 0, from a copy
-	// that check accepts. check may run concurrently, on different copies.
+	// that check, if not nil, accepts. check may run concurrently, on different copies.
 	// The error wraps actor.ErrDamaged if all copies were reached and refused,
 	// and is ErrNotFound if there is none. Any other error may pass.
 	Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error)
@@ -49,7 +49,7 @@ type Scanner interface {
 // Open returns the store at a folder's path or an s3:// URL.
 func Open(ctx context.Context, where string) (Scanner, error) {
 	if strings.Contains(where, "://") {
-		return nil, fmt.Errorf("%q is no folder", where)
+		return NewS3(ctx, where)
 	}
 	return NewFolder(where)
 }
@@ -59,8 +59,18 @@ func Damaged(id actor.PackID, why error) error {
 	return fmt.Errorf("pack %s: %w: %w", id, actor.ErrDamaged, why)
 }
 
-// CountOne turns the result of reading a pack's only copy into that of Copies.
-func CountOne(_ []byte, err error) (int, error) {
+// checked returns a pack's only copy, if check accepts it.
+func checked(id actor.PackID, data []byte, check func([]byte) error) ([]byte, error) {
+	if check != nil {
+		if err := check(data); err != nil {
+			return nil, Damaged(id, err)
+		}
+	}
+	return data, nil
+}
+
+// countOne turns the result of reading a pack's only copy into that of Copies.
+func countOne(_ []byte, err error) (int, error) {
 	switch {
 	case err == nil:
 		return 1, nil

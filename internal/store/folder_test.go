@@ -1,0 +1,60 @@
+package store_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/store"
+	. "github.com/torpor-dev/torpor/internal/store/storetest"
+)
+
+func TestFolderLeavesSlack(t *testing.T) {
+	dir := SmallDisk(t, 32<<20)
+	st := open(t, dir)
+	first := NewID()
+	id, err := first, error(nil)
+	for ; ; id.N++ {
+		if err = st.Put(t.Context(), id, Pack(id, 1<<20)); err != nil {
+			break
+		}
+	}
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	if _, err := st.Read(t.Context(), id, 0, -1, nil); !errors.Is(err, store.ErrNotFound) {
+		t.Errorf("the refused pack: %v", err)
+	}
+	other := filepath.Join(dir, "registry")
+	Must(t, os.WriteFile(other, make([]byte, 3<<20), 0o600))
+	Must(t, os.Remove(other))
+	_, err = st.Delete(t.Context(), first)
+	Must(t, err)
+	Must(t, st.Put(t.Context(), id, Pack(id, 1<<19)))
+}
+
+func TestFolderRemovesOnlyAbandonedFiles(t *testing.T) {
+	dir := t.TempDir()
+	open(t, dir)
+	Must(t, os.WriteFile(filepath.Join(dir, "tmp", "dead"), nil, 0o600))
+	live, err := os.Create(filepath.Join(dir, "tmp", "live"))
+	Must(t, err)
+	defer live.Close()
+	Must(t, syscall.Flock(int(live.Fd()), syscall.LOCK_EX))
+	open(t, dir)
+	if left, _ := os.ReadDir(filepath.Join(dir, "tmp")); len(left) != 1 || left[0].Name() != "live" {
+		t.Errorf("left %v", left)
+	}
+}
+
+func FuzzParseName(f *testing.F) {
+	f.Add(store.Name(NewID()))
+	f.Add(store.Name(NewID()) + ".tmp")
+	f.Fuzz(func(t *testing.T, name string) {
+		if id, ok := store.ParseName(name); ok && store.Name(id) != name {
+			t.Errorf("%q parses as %s", name, id)
+		}
+	})
+}

@@ -1,0 +1,203 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/store/seaweed"
+)
+
+// How long a call has been waiting says little, because a busy disk is slow too. So a server that owes
+// us an answer, and has given none of any kind for pingAfter, gets a ping. Only if that goes
+// unanswered as well is it silent, and gone round until it answers again.
+const (
+	pingAfter   = 75 * time.Millisecond
+	silentAfter = 300 * time.Millisecond
+	// giveUpAfter is how long we wait for a silent server when no other will do.
+	giveUpAfter = 3 * time.Second
+	// callTimeout ends a call to a server that answers pings, but whose disk does not.
+	callTimeout = time.Minute
+
+	tick = 25 * time.Millisecond
+)
+
+var errSilent = errors.New("the server does not answer")
+
+// link is a client of one server, and what we have learnt of that server's health.
+type link struct {
+	*seaweed.Client
+	log  *slog.Logger
+	life context.Context
+	end  context.CancelFunc
+
+	mu      sync.Mutex
+	calls   int           // in progress
+	quiet   time.Duration // how long it has owed us an answer, and given none
+	broken  bool          // the last call or ping could not reach it
+	watched bool          // a watch goroutine is running
+	latency time.Duration // of reads; a moving average
+
+	room      int64 // at roomAt
+	spent     int64 // since roomAt
+	roomAt    time.Time
+	measuring bool
+}
+
+func newLink(client *seaweed.Client, log *slog.Logger) *link {
+	l := &link{Client: client, log: log}
+	l.life, l.end = context.WithCancel(context.Background())
+	return l
+}
+
+func (l *link) close() {
+	l.end()
+	l.Client.Close()
+}
+
+func (l *link) silent() bool { return l.silentFor(silentAfter) }
+
+// silentFor is also true, at once, of a server that refuses connections.
+func (l *link) silentFor(d time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.quiet >= d || l.broken && d <= silentAfter
+}
+
+// call runs fn, and keeps a watch on the server meanwhile.
+func (l *link) call(ctx context.Context, fn func(context.Context) error) error {
+	l.mu.Lock()
+	l.calls++
+	if !l.watched {
+		l.watched = true
+		go l.watch()
+	}
+	l.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err := fn(ctx)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.calls--
+	l.noteLocked(ctx, err)
+	return err
+}
+
+func (l *link) noteLocked(ctx context.Context, err error) {
+	switch {
+	case err == nil, errors.Is(err, seaweed.ErrRefused), errors.Is(err, store.ErrNotFound), errors.Is(err, actor.ErrDamaged):
+		if l.broken || l.quiet >= silentAfter {
+			l.log.Info("a store server answers again")
+		}
+		l.quiet, l.broken = 0, false
+	case ctx.Err() == nil && !l.broken:
+		l.log.Warn("cannot reach a store server", "error", err)
+		l.broken = true
+	}
+}
+
+// watch runs while calls are in progress, or the server's health is in doubt. It counts
+// ticks and does not read the clock, so that a stall of this process is not blamed on the server.
+func (l *link) watch() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for l.life.Err() == nil {
+		<-ticker.C
+		l.mu.Lock()
+		if l.calls == 0 && l.quiet < pingAfter && !l.broken {
+			l.quiet, l.watched = 0, false
+			l.mu.Unlock()
+			return
+		}
+		l.quiet += tick
+		if l.quiet == silentAfter && !l.broken {
+			l.log.Warn("a store server is silent")
+		}
+		// Pings overlap, in case one is stuck on a connection that has lost packets.
+		if l.quiet%(10*tick) == pingAfter {
+			go l.ping()
+		}
+		l.mu.Unlock()
+	}
+}
+
+func (l *link) ping() {
+	ctx, cancel := context.WithTimeout(l.life, giveUpAfter)
+	defer cancel()
+	err := l.Ping(ctx)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.noteLocked(ctx, err)
+}
+
+// patient is call, but gives up on a server that stays silent for d. One that already has
+// been gets a moment, in case it has just come back.
+func (l *link) patient(ctx context.Context, d time.Duration, fn func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var look func()
+	look = func() {
+		if l.silentFor(d) {
+			cancel(errSilent)
+		} else if ctx.Err() == nil {
+			time.AfterFunc(pingAfter, look)
+		}
+	}
+	defer time.AfterFunc(silentAfter, look).Stop()
+	return l.call(ctx, fn)
+}
+
+// hedgeAfter returns how long a read of n bytes may take before another server is asked too.
+func (l *link) hedgeAfter(n int) time.Duration {
+	const slowLink = 32 << 20 // bytes a second
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return min(max(4*l.latency, 20*time.Millisecond)+time.Duration(n)*time.Second/slowLink, silentAfter)
+}
+
+func (l *link) noteLatency(d time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.latency += (min(d, silentAfter) - l.latency) / 16
+}
+
+// full reports whether the server had no room when last measured. It measures again, in the
+// background, once that is old, or once we alone have used a good part of the room.
+func (l *link) full() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	age := time.Since(l.roomAt)
+	if !l.measuring && (age > 10*time.Second || l.spent > l.room/8 && (l.room > 0 || age > time.Second)) {
+		l.measuring = true
+		go l.measure()
+	}
+	return l.room < 0
+}
+
+func (l *link) spend(n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.spent += int64(n)
+}
+
+func (l *link) measure() {
+	ctx, cancel := context.WithTimeout(l.life, giveUpAfter)
+	defer cancel()
+	status, err := l.Status(ctx)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.measuring, l.spent, l.roomAt = false, 0, time.Now()
+	if err != nil {
+		return
+	}
+	if status.Room() < 0 && l.room >= 0 {
+		l.log.Warn("a store server is full")
+	}
+	l.room = status.Room()
+}

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// slowPut is how long a server that answers pings may take over a put, before another is asked too.
+const slowPut = 3 * time.Second
+
+var errFull = errors.New("its disk is full")
+
+// Put implements store.Store. It keeps three writes going to servers that answer, until three have
+// succeeded. A write to a silent server is not cancelled, so a wrong suspicion costs only a spare copy.
+func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
+	var writers sync.WaitGroup
+	defer writers.Wait() // they hold data
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	order := s.order(id.Owner)
+	untried := slices.DeleteFunc(slices.Clone(order), func(s *Server) bool { return s.Retiring })
+	type result struct {
+		server *Server
+		err    error
+	}
+	results := make(chan result, len(order))
+	writing := make(map[*Server]time.Time)
+	hopeful := func() (n int) {
+		for server, since := range writing {
+			if !server.silent() && time.Since(since) < slowPut {
+				n++
+			}
+		}
+		return n
+	}
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+
+	var failures []error
+	for synced := 0; synced < Copies; {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if synced+len(writing)+len(untried) < Copies {
+			return tooFew("put", id, failures)
+		}
+		if synced+hopeful() < Copies && len(untried) > 0 {
+			i := max(slices.IndexFunc(untried, func(s *Server) bool { return !s.silent() }), 0)
+			server := untried[i]
+			untried = slices.Delete(untried, i, i+1)
+			writing[server] = time.Now()
+			writers.Go(func() { results <- result{server, server.put(ctx, id, data)} })
+			continue
+		}
+		select {
+		case r := <-results:
+			delete(writing, r.server)
+			if r.err != nil {
+				failures = append(failures, fmt.Errorf("%s: %w", r.server.Name, r.err))
+				continue
+			}
+			synced++
+			if slices.Index(order, r.server) >= Copies {
+				s.detours.Add(1)
+			}
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (l *link) put(ctx context.Context, id actor.PackID, data []byte) error {
+	if l.full() {
+		return errFull
+	}
+	l.spend(len(data))
+	return l.patient(ctx, giveUpAfter, func(ctx context.Context) error { return l.Put(ctx, id, data) })
+}
+
+// Delete implements store.Store. It does not wait for up to two servers that are down: the pack had
+// three copies, so found is still right, and repair deletes what they hold when they return.
+func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
+	order := s.order(id.Owner)
+	var (
+		mu       sync.Mutex
+		deleted  int
+		failures []error
+	)
+	deleteOn := func(server *Server) {
+		had, err := false, errSilent
+		if !server.silent() {
+			err = server.patient(ctx, silentAfter, func(ctx context.Context) (err error) {
+				had, err = server.Delete(ctx, id)
+				return err
+			})
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if had {
+			deleted++
+		} else if err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", server.Name, err))
+		}
+	}
+	split := min(likely, len(order))
+	order[:split].each(deleteOn)
+	if deleted+len(failures) < Copies || deleted == 0 {
+		order[split:].each(deleteOn)
+	}
+	if err := ctx.Err(); err != nil {
+		return deleted > 0, err
+	}
+	if len(failures) >= min(Copies, len(order)) {
+		return deleted > 0, tooFew("delete", id, failures)
+	}
+	return deleted > 0, nil
+}
+
+// each runs fn for all the servers at once.
+func (all Servers) each(fn func(*Server)) {
+	var wg sync.WaitGroup
+	for _, server := range all {
+		wg.Go(func() { fn(server) })
+	}
+	wg.Wait()
+}
+
+// tooFew does not wrap the failures: one server's "not found" or "damaged" is not the store's.
+func tooFew(verb string, id actor.PackID, failures []error) error {
+	return fmt.Errorf("%s pack %s: %w: %v", verb, id, ErrTooFew, failures)
+}

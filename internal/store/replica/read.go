@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/store/seaweed"
+)
+
+// usualPack is the size that we expect of a whole pack.
+const usualPack = 4 << 20
+
+// Read implements store.Store. It calls check from the caller's goroutine.
+func (s *Store) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
+	servers := s.Servers()
+	data, err := s.search(ctx, servers, id, off, n, check)
+	if !final(err) {
+		return data, err
+	}
+	// Repair may have moved the copies past our search, or to servers that we have not heard of yet.
+	if data, err = s.search(ctx, servers, id, off, n, check); !final(err) {
+		return data, err
+	}
+	if current, listErr := s.Current(ctx, servers); !current {
+		return nil, fmt.Errorf("read pack %s: the list of store servers may be out of date (%v)", id, listErr)
+	}
+	return nil, err
+}
+
+func final(err error) bool {
+	return errors.Is(err, store.ErrNotFound) || errors.Is(err, actor.ErrDamaged)
+}
+
+type answer struct {
+	server *Server
+	data   []byte
+	err    error
+}
+
+// search asks one server after another, without waiting long for any, until it has a good copy or all have answered.
+func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	order := servers.Order(seaweed.GroupOf(id.Owner))
+	preferred := order[:min(Copies, len(order))]
+	queue := order.by(func(server *Server) int {
+		switch {
+		case server.silent():
+			return 3
+		case !slices.Contains(preferred, server):
+			return 2
+		case server.Machine != s.machine:
+			return 1
+		}
+		return 0
+	})
+	answers := make(chan answer, len(queue))
+	hedge := time.NewTimer(callTimeout)
+	defer hedge.Stop()
+	asked := 0
+	askNext := func() {
+		if asked < len(queue) {
+			server := queue[asked]
+			asked++
+			hedge.Reset(server.hedgeAfter(lengthOf(n)))
+			go func() { answers <- server.read(ctx, id, off, n) }()
+		}
+	}
+
+	var (
+		failures []error
+		damage   error
+		faulty   bool
+	)
+	askNext()
+	for answered := 0; answered < len(queue); {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-hedge.C:
+			if asked < min(likely, len(queue)) {
+				s.hedges.Add(1)
+			}
+			askNext()
+		case a := <-answers:
+			answered++
+			if a.err == nil && check != nil {
+				if err := check(a.data); err != nil {
+					a.err = store.Damaged(id, err)
+				}
+			}
+			switch {
+			case a.err == nil:
+				if faulty {
+					s.report(id)
+				}
+				return a.data, nil
+			case errors.Is(a.err, actor.ErrDamaged):
+				s.badCopies.Add(1)
+				damage, faulty = fmt.Errorf("read pack %s from %s: %w", id, a.server.Name, a.err), true
+			case errors.Is(a.err, store.ErrNotFound):
+				faulty = faulty || slices.Contains(preferred, a.server)
+			default:
+				failures = append(failures, fmt.Errorf("%s: %w", a.server.Name, a.err))
+			}
+			for askNext(); asked > likely && asked < len(queue); {
+				askNext()
+			}
+		}
+	}
+	switch {
+	case len(failures) > 0 || len(queue) == 0:
+		return nil, tooFew("read", id, failures)
+	case damage != nil:
+		return nil, damage
+	}
+	return nil, store.ErrNotFound
+}
+
+func lengthOf(n int) int {
+	if n < 0 {
+		return usualPack
+	}
+	return n
+}
+
+func (s *Store) report(id actor.PackID) {
+	select {
+	case s.faulty <- id:
+	default:
+	}
+}
+
+func (server *Server) read(ctx context.Context, id actor.PackID, off, n int) answer {
+	a, start := answer{server: server}, time.Now()
+	a.err = server.patient(ctx, giveUpAfter, func(ctx context.Context) (err error) {
+		a.data, err = server.Get(ctx, id, off, n)
+		return err
+	})
+	// A read that lost to its hedge counts too, or a busy server would never seem slow.
+	if !final(a.err) {
+		server.noteLatency(time.Since(start))
+	}
+	return a
+}
+
+// Copies implements store.Counter. It fails only if it found no good copy, and some server did not answer.
+func (s *Store) Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error) {
+	var good, unknown atomic.Int32
+	count := func(server *Server) {
+		a := answer{err: errSilent}
+		if !server.silentFor(giveUpAfter) {
+			a = server.read(ctx, id, 0, -1)
+		}
+		if a.err == nil && (check == nil || check(a.data) == nil) {
+			good.Add(1)
+		} else if a.err != nil && !final(a.err) {
+			unknown.Add(1)
+		}
+	}
+	order := s.order(id.Owner)
+	split := min(likely, len(order))
+	order[:split].each(count)
+	if good.Load() < Copies {
+		order[split:].each(count)
+	}
+	if good.Load() == 0 && (unknown.Load() > 0 || len(order) == 0) {
+		return 0, errors.Join(tooFew("count the copies of", id, nil), ctx.Err())
+	}
+	return int(good.Load()), ctx.Err()
+}

@@ -1,0 +1,151 @@
+// Package replica keeps three copies of each pack on the cluster's store servers.
+//
+// An owner's name puts the servers in an order. Its packs go to the first three that
+// will take them, and are sought in that order, so no location is recorded anywhere.
+// Package repair moves copies to the front of the order afterwards.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/store/seaweed"
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+// Copies is how many copies make a pack safe.
+const Copies = 3
+
+// likely is how far down a pack's order we look first. Copies get further only when several servers fail at once.
+const likely = 2 * Copies
+
+// ErrTooFew means that too few servers could be reached, or had room.
+var ErrTooFew = errors.New("too few store servers")
+
+// Store is a store.Counter.
+type Store struct {
+	// Lister, if set before the first use, returns the servers as of now. It is asked before
+	// a step that a stale list would make wrong: saying "not found", or removing a spare copy.
+	Lister func(context.Context) ([]actor.StoreServer, error)
+
+	keys    *trust.Keys
+	machine string
+	log     *slog.Logger
+	faulty  chan actor.PackID
+
+	hedges, detours, badCopies atomic.Int64
+
+	mu      sync.Mutex // serializes changes of servers
+	servers atomic.Pointer[Servers]
+}
+
+// New returns a store with no servers yet. machine is where this process runs.
+func New(keys *trust.Keys, machine string, log *slog.Logger) *Store {
+	s := &Store{keys: keys, machine: machine, log: log, faulty: make(chan actor.PackID, 256)}
+	s.servers.Store(new(Servers))
+	return s
+}
+
+// SetServers replaces the list of servers.
+func (s *Store) SetServers(list []actor.StoreServer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	gone := make(map[string]*link)
+	for _, old := range s.Servers() {
+		gone[old.Addr] = old.link
+	}
+	var servers Servers
+	taken := make(map[string]bool)
+	for _, info := range byName(list) {
+		// Two names for one server would count one copy twice.
+		if taken[info.Addr] {
+			s.log.Error("ignoring a store server that has another's address", "server", info.Name, "addr", info.Addr)
+			continue
+		}
+		l := gone[info.Addr]
+		if l == nil {
+			client, err := seaweed.NewClient(info.Addr, s.keys)
+			if err != nil {
+				s.log.Error("ignoring a store server", "server", info.Name, "error", err)
+				continue
+			}
+			l = newLink(client, s.log.With("server", info.Name))
+		}
+		taken[info.Addr] = true
+		delete(gone, info.Addr)
+		servers = append(servers, &Server{StoreServer: info, link: l, seed: Seed(info.Name)})
+	}
+	s.servers.Store(&servers)
+	for _, l := range gone {
+		l.close()
+	}
+}
+
+func byName(list []actor.StoreServer) []actor.StoreServer {
+	return slices.SortedFunc(slices.Values(list), func(a, b actor.StoreServer) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// Servers returns the servers, by name. Do not change the slice.
+func (s *Store) Servers() Servers { return *s.servers.Load() }
+
+// Current reports whether servers is the list as of now. See Lister.
+func (s *Store) Current(ctx context.Context, servers Servers) (bool, error) {
+	if s.Lister == nil {
+		return slices.EqualFunc(servers, s.Servers(), func(a, b *Server) bool { return a.StoreServer == b.StoreServer }), nil
+	}
+	list, err := s.Lister(ctx)
+	if err != nil {
+		return false, err
+	}
+	taken := make(map[string]bool)
+	list = slices.DeleteFunc(byName(list), func(info actor.StoreServer) bool {
+		defer func() { taken[info.Addr] = true }()
+		return taken[info.Addr]
+	})
+	return slices.EqualFunc(servers, list, func(a *Server, b actor.StoreServer) bool { return a.StoreServer == b }), nil
+}
+
+// Machines returns where owner's packs prefer to be, the most preferred first.
+func (s *Store) Machines(owner actor.UID) []string {
+	var machines []string
+	order := s.order(owner)
+	for _, server := range order[:min(Copies, len(order))] {
+		if !slices.Contains(machines, server.Machine) {
+			machines = append(machines, server.Machine)
+		}
+	}
+	return machines
+}
+
+func (s *Store) order(owner actor.UID) Servers { return s.Servers().Order(seaweed.GroupOf(owner)) }
+
+// Faulty yields packs of which a read found one copy good, and another damaged or missing. It drops them if nobody listens.
+func (s *Store) Faulty() <-chan actor.PackID { return s.faulty }
+
+// Stats counts events since the start.
+type Stats struct {
+	Hedges    int64 // reads sent to another server because the first was slow
+	Detours   int64 // copies put on a server that is not among the pack's first three
+	BadCopies int64 // reads that met a damaged copy
+	Silent    int   // servers that are not answering now
+}
+
+// Stats returns the counts.
+func (s *Store) Stats() Stats {
+	stats := Stats{Hedges: s.hedges.Load(), Detours: s.detours.Load(), BadCopies: s.badCopies.Load()}
+	for _, server := range s.Servers() {
+		if server.silent() {
+			stats.Silent++
+		}
+	}
+	return stats
+}
+
+// Close closes the connections.
+func (s *Store) Close() { s.SetServers(nil) }

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// S3 is a Store that keeps each pack as one object, and trusts the service with its durability.
+type S3 struct {
+	client         minio.Core
+	bucket, prefix string
+}
+
+// NewS3 opens s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME]. The bucket must exist.
+// Credentials come from where the AWS tools find them: the environment, ~/.aws or the machine's role.
+func NewS3(ctx context.Context, where string) (*S3, error) {
+	u, err := url.Parse(where)
+	if err != nil || u.Scheme != "s3" || u.Host == "" {
+		return nil, fmt.Errorf("%q is no store: give a folder, or s3://BUCKET[/PREFIX][?endpoint=URL]", where)
+	}
+	endpoint, err := url.Parse(cmp.Or(u.Query().Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	if err != nil || endpoint.Host == "" {
+		return nil, fmt.Errorf("the endpoint of %s must be a URL, such as https://HOST:PORT", where)
+	}
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Secure: endpoint.Scheme != "http", Region: cmp.Or(u.Query().Get("region"), os.Getenv("AWS_REGION")),
+		Creds: credentials.NewChainCredentials([]credentials.Provider{
+			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{},
+		}),
+		MaxRetries: 3,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", where, err)
+	}
+	if exists, err := client.BucketExists(ctx, u.Host); err != nil {
+		return nil, fmt.Errorf("open %s: %w", where, err)
+	} else if !exists {
+		return nil, fmt.Errorf("the bucket %s does not exist: make it first", u.Host)
+	}
+	s := &S3{client: *client, bucket: u.Host, prefix: strings.Trim(u.Path, "/")}
+	if s.prefix != "" {
+		s.prefix += "/"
+	}
+	return s, nil
+}
+
+// Put implements Store.
+func (s *S3) Put(ctx context.Context, id actor.PackID, data []byte) error {
+	data = bytes.Clone(data) // net/http may read it after we return
+	_, err := s.client.Client.PutObject(ctx, s.bucket, s.prefix+Name(id), bytes.NewReader(data), int64(len(data)),
+		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true})
+	if err != nil {
+		return fmt.Errorf("put pack %s: %w", id, err)
+	}
+	return nil
+}
+
+// Read implements Store.
+func (s *S3) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
+	data, err := s.get(ctx, id, off, n)
+	switch code := minio.ToErrorResponse(err).Code; {
+	case code == minio.NoSuchKey:
+		return nil, ErrNotFound
+	case code == minio.InvalidRange, errors.Is(err, ErrShort):
+		return nil, Damaged(id, ErrShort)
+	case err != nil:
+		return nil, fmt.Errorf("read pack %s: %w", id, err)
+	}
+	return checked(id, data, check)
+}
+
+func (s *S3) get(ctx context.Context, id actor.PackID, off, n int) ([]byte, error) {
+	var opts minio.GetObjectOptions
+	if n >= 0 {
+		opts.Set("Range", fmt.Sprintf("bytes=%d-%d", off, off+max(n, 1)-1))
+	}
+	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+Name(id), opts)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	if n < 0 {
+		return io.ReadAll(body)
+	}
+	if info.Size < int64(n) {
+		return nil, ErrShort
+	}
+	data := make([]byte, n)
+	_, err = io.ReadFull(body, data)
+	return data, err
+}
+
+// Delete implements Store.
+func (s *S3) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
+	// S3's own answer is the same whether or not the object was there.
+	_, err = s.client.StatObject(ctx, s.bucket, s.prefix+Name(id), minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return false, nil
+	}
+	if err == nil {
+		err = s.client.RemoveObject(ctx, s.bucket, s.prefix+Name(id), minio.RemoveObjectOptions{})
+	}
+	if err != nil {
+		return false, fmt.Errorf("delete pack %s: %w", id, err)
+	}
+	return true, nil
+}
+
+// Copies implements Counter.
+func (s *S3) Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error) {
+	return countOne(s.Read(ctx, id, 0, -1, check))
+}
+
+// Scan implements Scanner.
+func (s *S3) Scan(ctx context.Context, fn func(actor.PackID) error) error {
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix}) {
+		if object.Err != nil {
+			return fmt.Errorf("list packs: %w", object.Err)
+		}
+		if id, ok := ParseName(strings.TrimPrefix(object.Key, s.prefix)); ok {
+			if err := fn(id); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}

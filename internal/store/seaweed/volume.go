@@ -1,0 +1,200 @@
+package seaweed
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+)
+
+// A volume is two files that only grow, until a vacuum replaces both. Numbers are big-endian.
+//
+//	N.dat  version (1 byte: 3), replication (1), TTL (2), count of vacuums (2), extra length (2), and then needles:
+//	       cookie (4), key (8), size (4), that many bytes, CRC (4), time (8), and 1 to 8 bytes of padding
+//	N.idx  rows: key (8), offset in N.dat in units of 8 bytes (4), size (4; negative for a deletion)
+//
+// A put is acknowledged once its needle, and then its row, are synced. A deletion adds an empty needle and a row, unsynced.
+const (
+	superBlockSize   = 8
+	needleHeaderSize = 16
+	rowSize          = 16
+	volumeInfo       = `{"version":3,"bytesOffset":4}` // N.vif
+)
+
+// Needle is a row of a volume's index.
+type Needle struct {
+	Volume int
+	Key    Key
+	Size   int32 // a little more than the pack's
+	offset int64
+}
+
+func (n Needle) deleted() bool { return n.Size < 0 || n.offset == 0 }
+
+func (n Needle) end() int64 { return (n.offset+needleHeaderSize+int64(max(n.Size, 0))+12)&^7 + 8 }
+
+// decodeRows ignores a torn last row.
+func decodeRows(volume int, idx []byte) []Needle {
+	rows := make([]Needle, 0, len(idx)/rowSize)
+	for ; len(idx) >= rowSize; idx = idx[rowSize:] {
+		rows = append(rows, Needle{
+			Volume: volume, Key: Key(binary.BigEndian.Uint64(idx)),
+			offset: int64(binary.BigEndian.Uint32(idx[8:])) * 8, Size: int32(binary.BigEndian.Uint32(idx[12:])),
+		})
+	}
+	return rows
+}
+
+func encodeRows(rows []Needle) (idx []byte) {
+	for _, n := range rows {
+		idx = binary.BigEndian.AppendUint64(idx, uint64(n.Key))
+		idx = binary.BigEndian.AppendUint32(idx, uint32(n.offset/8))
+		idx = binary.BigEndian.AppendUint32(idx, uint32(n.Size))
+	}
+	return idx
+}
+
+// prepareVolumes makes the volumes that are missing, and mends the others.
+//
+// SeaweedFS recovers from a killed process, but not from all that a power cut or rot can leave: it
+// will not start if a volume's first byte is wrong, and makes a volume read-only for good
+// if its files do not end together. Here, before it runs, nothing can race the mending.
+func prepareVolumes(dir string, log *slog.Logger) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for v := 1; v <= Volumes; v++ {
+		// The other volumes are still worth serving, and repair goes round this one.
+		if err := prepareVolume(filepath.Join(dir, strconv.Itoa(v)), log); err != nil {
+			log.Error("cannot prepare a volume", "volume", v, "error", err)
+		}
+	}
+	return errors.Join(syncPath(dir), syncPath(filepath.Dir(dir)), syncPath(filepath.Dir(filepath.Dir(dir))))
+}
+
+func prepareVolume(base string, log *slog.Logger) error {
+	if err := settleVacuum(base); err != nil {
+		return err
+	}
+	dat, err := os.OpenFile(base+".dat", os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer dat.Close()
+	size, err := mendSuperBlock(dat)
+	if err != nil {
+		return err
+	}
+	if info, _ := os.ReadFile(base + ".vif"); string(info) != volumeInfo {
+		if err := os.WriteFile(base+".vif", []byte(volumeInfo), 0o600); err != nil {
+			return err
+		}
+	}
+	idx, err := os.ReadFile(base + ".idx")
+	if errors.Is(err, fs.ErrNotExist) {
+		if size > superBlockSize {
+			return nil // SeaweedFS rebuilds it
+		}
+		err = os.WriteFile(base+".idx", nil, 0o600)
+	}
+	if err != nil {
+		return err
+	}
+
+	rows, end, err := soundRows(decodeRows(0, idx), dat, size)
+	if err != nil {
+		return err
+	}
+	if len(rows)*rowSize != len(idx) {
+		log.Warn("dropping index rows that lead nowhere", "file", base+".idx", "bytes", len(idx)-len(rows)*rowSize)
+		if err := replaceFile(base+".idx", encodeRows(rows)); err != nil {
+			return err
+		}
+	}
+	if end < size {
+		log.Info("dropping a write that was never acknowledged", "file", base+".dat", "bytes", size-end)
+		return errors.Join(dat.Truncate(end), dat.Sync())
+	}
+	return nil
+}
+
+// settleVacuum finishes a vacuum that was cut short after it wrote its mark, N.cpc, and undoes any other.
+func settleVacuum(base string) error {
+	_, err := os.Stat(base + ".cpc")
+	if errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(os.RemoveAll(base+".cpd"), os.RemoveAll(base+".cpx"))
+	}
+	for _, ext := range [][2]string{{".cpd", ".dat"}, {".cpx", ".idx"}} {
+		if err := os.Rename(base+ext[0], base+ext[1]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := syncPath(filepath.Dir(base)); err != nil {
+		return err
+	}
+	return os.Remove(base + ".cpc")
+}
+
+// mendSuperBlock returns the file's size.
+func mendSuperBlock(dat *os.File) (int64, error) {
+	var block [superBlockSize]byte
+	n, err := dat.ReadAt(block[:], 0)
+	if err != nil && err != io.EOF {
+		return 0, err
+	}
+	if want := [...]byte{3, 0, 0, 0, block[4], block[5], 0, 0}; n < len(block) || block != want {
+		if _, err := dat.WriteAt(want[:], 0); err != nil {
+			return 0, err
+		}
+	}
+	return dat.Seek(0, io.SeekEnd)
+}
+
+// soundRows drops the rows that point outside dat, and then those at its end that do not match
+// the needle there. It returns where the last needle ends. Rot further in is for the scrubber.
+func soundRows(rows []Needle, dat io.ReaderAt, size int64) (_ []Needle, end int64, _ error) {
+	rows = slices.DeleteFunc(rows, func(n Needle) bool { return n.offset == 0 || n.end() > size })
+	for len(rows) > 0 {
+		last := slices.MaxFunc(rows, func(a, b Needle) int { return cmp.Compare(a.end(), b.end()) })
+		var header [needleHeaderSize]byte
+		if _, err := dat.ReadAt(header[:], last.offset); err != nil {
+			return nil, 0, fmt.Errorf("read the last needle: %w", err)
+		}
+		want := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(last.Key)), uint32(max(last.Size, 0)))
+		if bytes.Equal(header[4:], want) {
+			return rows, last.end(), nil
+		}
+		rows = slices.DeleteFunc(rows, func(n Needle) bool { return n == last })
+	}
+	return nil, superBlockSize, nil
+}
+
+func replaceFile(path string, data []byte) error {
+	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
+		return err
+	}
+	if err := syncPath(path + ".new"); err != nil {
+		return err
+	}
+	if err := os.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return syncPath(filepath.Dir(path))
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.Sync()
+}

@@ -1,0 +1,38 @@
+package storetest
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// S3 starts SeaweedFS's S3 gateway, puts its credentials in the environment, and returns the URL of a new bucket.
+func S3(t testing.TB) string {
+	const user, secret = "torpor", "not-a-secret"
+	t.Setenv("AWS_ACCESS_KEY_ID", user)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", secret)
+	dir := t.TempDir()
+	host, port := address()
+	args := []string{"-logtostderr", "server", "-s3", "-dir=" + dir, "-ip=" + host, "-ip.bind=" + host,
+		"-master.peers=none", "-master.telemetry=false", "-volume.minFreeSpace=0", "-volume.max=20", "-master.volumeSizeLimitMB=100",
+		"-s3.port.iceberg=0", "-s3.port.lance=0",
+		"-s3.localSocket=" + filepath.Join(dir, "s3"), "-filer.localSocket=" + filepath.Join(dir, "filer")}
+	for i, part := range []string{"s3", "filer", "master", "volume"} {
+		args = append(args, fmt.Sprintf("-%s.port=%d", part, port+2*i), fmt.Sprintf("-%s.port.grpc=%d", part, port+2*i+1))
+	}
+	cmd := exec.Command(filepath.Join(Bin(t), "weed"), args...)
+	cmd.Dir = dir
+	cmd.Env = []string{"HOME=" + dir, "AWS_ACCESS_KEY_ID=" + user, "AWS_SECRET_ACCESS_KEY=" + secret}
+	start(t, "the S3 gateway", cmd)
+
+	endpoint := fmt.Sprintf("%s:%d", host, port)
+	client, err := minio.New(endpoint, &minio.Options{Creds: credentials.NewStaticV4(user, secret, ""), MaxRetries: 1})
+	Must(t, err)
+	Eventually(t, func() error { return client.MakeBucket(context.Background(), "packs", minio.MakeBucketOptions{}) })
+	return "s3://packs/some/prefix?endpoint=http://" + endpoint
+}
