@@ -1,0 +1,145 @@
+package registry
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
+)
+
+func noActor(id actor.ID) error {
+	return actor.Errorf(actor.NotFound, "there is no actor %q: create it with PUT /v1/actors/%s", id, id)
+}
+
+// Create registers an actor. An unknown template is NotFound; an actor that exists with another template is Conflict.
+func (r *Registry) Create(ctx context.Context, id actor.ID, template string) (rec actor.Record, created bool, err error) {
+	if err := actor.CheckName("actor id", string(id)); err != nil {
+		return actor.Record{}, false, err
+	}
+	key, templateKey, tombstone := recordKey(id), templatePrefix+template, deletionKey(id)
+	look := do(get(key), get(templateKey), get(tombstone))
+	resp, err := r.read(ctx, look...)
+	for err == nil {
+		existing, stored, deletion := one(resp, 0), one(resp, 1), one(resp, 2)
+		if rec.ID != "" && bytes.HasPrefix(deletion.GetValue(), rec.UID[:]) {
+			return rec, true, nil // a copy of our write made it, and it has been deleted already
+		}
+		if existing != nil {
+			found, err := decodeRecord(existing)
+			if err == nil && found.Template != template {
+				err = actor.Errorf(actor.Conflict, "actor %q exists, with template %q: delete it first, or use another id", id, found.Template)
+			}
+			return found, err == nil && found.UID == rec.UID, err
+		}
+		if stored == nil {
+			return actor.Record{}, false, noTemplate(template)
+		}
+		var t actor.Template
+		if t, err = decodeTemplate(stored); err != nil {
+			break
+		}
+		rec = actor.Record{ID: id, UID: newActorUID(t.UID), Template: template}
+		resp, err = r.writes.do(ctx, tombstone, &pb.TxnRequest{
+			// But for the tombstone, a late copy of this could bring a deleted uid back at fence 0.
+			Compare: when(absent(key), unchanged(templateKey, stored.ModRevision), unchanged(tombstone, deletion.GetModRevision())),
+			Success: do(put(key, encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id))),
+			Failure: look,
+		})
+		if err == nil && resp.Succeeded {
+			rec.Revision = resp.Header.Revision
+			return rec, true, nil
+		}
+	}
+	return actor.Record{}, false, err
+}
+
+// Get returns a record, and whether its holder has a lease, at one revision. If this
+// client's own session had no lease at that revision either, Lapsed says so afterwards.
+func (r *Registry) Get(ctx context.Context, id actor.ID) (rec actor.Record, alive bool, err error) {
+	var own, guess actor.Holder
+	s := r.session.Load()
+	if s != nil {
+		own, guess = s.node.Holder, s.node.Holder
+	}
+	for {
+		resp, err := r.read(ctx, get(recordKey(id)), get(nodeKey(guess)), get(nodeKey(own)))
+		if err != nil {
+			return actor.Record{}, false, err
+		}
+		if s != nil && one(resp, 2) == nil {
+			s.missingAt(resp.Header.Revision)
+		}
+		if one(resp, 0) == nil {
+			return actor.Record{}, false, noActor(id)
+		}
+		if rec, err = decodeRecord(one(resp, 0)); err != nil || !rec.Held() {
+			return rec, false, err
+		}
+		if rec.Holder == guess {
+			return rec, one(resp, 1) != nil, nil
+		}
+		guess = rec.Holder
+	}
+}
+
+// List returns up to limit records whose ids follow after, and whether there are more.
+func (r *Registry) List(ctx context.Context, after actor.ID, limit int) (recs []actor.Record, more bool, err error) {
+	kvs, more, err := r.page(ctx, prefixed(recordPrefix).beyond(recordKey(after)), max(limit, 0))
+	if err != nil {
+		return nil, false, err
+	}
+	recs, err = decodeAll(kvs, decodeRecord)
+	return recs, more, err
+}
+
+// Delete removes an actor and its ids, leaves its Garbage, and returns its last record.
+func (r *Registry) Delete(ctx context.Context, id actor.ID) (actor.Record, error) {
+	key, tombstone := recordKey(id), deletionKey(id)
+	resp, err := r.read(ctx, get(key))
+	if err != nil {
+		return actor.Record{}, err
+	}
+	if one(resp, 0) == nil {
+		return actor.Record{}, noActor(id)
+	}
+	rec, err := decodeRecord(one(resp, 0))
+	if err != nil {
+		return actor.Record{}, err
+	}
+	ours := append(bytes.Clone(rec.UID[:]), rand.Text()...)
+	for {
+		ops := do(del(key), del(userKey(rec.UID)), delSpan(entriesOf(rec.UID)), put(tombstone, ours))
+		if rec.Held() || !rec.Head.Root.IsZero() {
+			g := actor.Garbage{Owner: rec.UID, Deleted: rec.Head.Root}
+			if rec.Held() {
+				g.Orphans = lease.FirstOrphan(rec)
+			}
+			ops = append(ops, putGarbage(g, rec.Revision))
+		}
+		resp, err := r.writes.do(ctx, tombstone, &pb.TxnRequest{
+			Compare: when(unchanged(key, rec.Revision)), Success: ops, Failure: do(get(key), get(tombstone)),
+		})
+		if err != nil || resp.Succeeded {
+			return rec, err
+		}
+		if kv := one(resp, 0); kv != nil {
+			now, err := decodeRecord(kv)
+			if err != nil {
+				return actor.Record{}, err
+			}
+			if now.UID == rec.UID {
+				rec = now
+				continue
+			}
+		}
+		// It is gone, and whatever has its id now is not ours to delete.
+		if deletion := one(resp, 1).GetValue(); bytes.HasPrefix(deletion, rec.UID[:]) && !bytes.Equal(deletion, ours) {
+			return actor.Record{}, noActor(id)
+		}
+		return rec, nil
+	}
+}

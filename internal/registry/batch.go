@@ -1,0 +1,114 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	maxLanes      = 4  // batches in flight
+	maxBatch      = 64 // etcd allows 128 operations along any path of a transaction
+	maxBatchBytes = 256 << 10
+)
+
+// batcher sends the transactions that wait for a lane as the branches of one. An
+// idle batcher adds no delay, and a busy one bounds what hedging can multiply.
+type batcher struct {
+	r *Registry
+
+	mu    sync.Mutex
+	queue []*job
+	lanes int
+}
+
+type job struct {
+	ctx context.Context
+	// etcd judges all of a batch's conditions before any of its writes,
+	// so jobs that write the same thing have one key, and travel apart.
+	key  string
+	txn  *pb.TxnRequest
+	size int
+
+	done chan struct{}
+	resp *pb.TxnResponse
+	err  error
+}
+
+func (b *batcher) do(ctx context.Context, key string, txn *pb.TxnRequest) (*pb.TxnResponse, error) {
+	j := &job{ctx: ctx, key: key, txn: txn, size: proto.Size(txn), done: make(chan struct{})}
+	b.mu.Lock()
+	b.queue = append(b.queue, j)
+	if b.lanes < maxLanes {
+		b.lanes++
+		go func() {
+			for jobs := b.take(); len(jobs) > 0; jobs = b.take() {
+				b.send(jobs)
+			}
+		}()
+	}
+	b.mu.Unlock()
+	select {
+	case <-j.done:
+		return j.resp, j.err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("wait for the registry: %w", ctx.Err())
+	}
+}
+
+// take returns the next batch. If there is none, it gives up the lane.
+func (b *batcher) take() []*job {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	var jobs, later []*job
+	keys, size := map[string]bool{}, 0
+	for len(b.queue) > 0 && len(jobs) < maxBatch && size < maxBatchBytes {
+		j := b.queue[0]
+		b.queue = b.queue[1:]
+		switch {
+		case j.ctx.Err() != nil:
+		case j.key != "" && keys[j.key]:
+			later = append(later, j)
+		default:
+			jobs, keys[j.key], size = append(jobs, j), true, size+j.size
+		}
+	}
+	if len(later) > 0 || len(b.queue) == 0 {
+		b.queue = append(later, b.queue...)
+	}
+	if len(jobs) == 0 {
+		b.lanes--
+	}
+	return jobs
+}
+
+// send keeps trying for as long as any of the jobs is wanted.
+func (b *batcher) send(jobs []*job) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	var unwanted atomic.Int64
+	batch := &pb.TxnRequest{}
+	for _, j := range jobs {
+		batch.Success = append(batch.Success, nested(j.txn))
+		defer context.AfterFunc(j.ctx, func() {
+			if unwanted.Add(1) == int64(len(jobs)) {
+				cancel()
+			}
+		})()
+	}
+	resp, err := b.r.txn(ctx, batch)
+	if err != nil && ctx.Err() != nil {
+		return // each caller returns its own context's error
+	}
+	for i, j := range jobs {
+		if j.err = err; err == nil {
+			j.resp = resp.Responses[i].GetResponseTxn()
+			j.resp.Header = resp.Header
+		}
+		close(j.done)
+	}
+}

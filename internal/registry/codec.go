@@ -1,0 +1,234 @@
+package registry
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// There are millions of records, entries and notes, so they are packed. Numbers are uvarints, and a
+// text is its length and its bytes. The other values are few, and are JSON.
+//
+//	record:  format stamp[8] uid[16] template fence holder boot lastNode epoch seq
+//	         headEpoch root unsaved settled rollbacks count (first last)...
+//	entry:   format key[16] print origin seq epoch undone
+//	garbage: format owner[16] count pack... orphans(pack) deleted(root)
+//	root:    0, or 1 pack offset length sum[16]
+//	pack:    0 for the owner's own or 1 owner[16], then fence n
+const format = 1
+
+// stamp identifies the step that wrote a record.
+type stamp [8]byte
+
+type encoder []byte
+
+func (e *encoder) bytes(b []byte) { *e = append(*e, b...) }
+
+func (e *encoder) numbers(ns ...uint64) {
+	for _, n := range ns {
+		*e = binary.AppendUvarint(*e, n)
+	}
+}
+
+func (e *encoder) text(s string) {
+	e.numbers(uint64(len(s)))
+	*e = append(*e, s...)
+}
+
+func (e *encoder) flag(set bool) bool {
+	if set {
+		e.numbers(1)
+	} else {
+		e.numbers(0)
+	}
+	return set
+}
+
+func (e *encoder) pack(owner actor.UID, p actor.PackID) {
+	if e.flag(p.Owner != owner) {
+		e.bytes(p.Owner[:])
+	}
+	e.numbers(uint64(p.Fence), uint64(p.N))
+}
+
+func (e *encoder) root(owner actor.UID, r actor.Root) {
+	if e.flag(!r.IsZero()) {
+		e.pack(owner, r.Pack)
+		e.numbers(uint64(r.Offset), uint64(r.Length))
+		e.bytes(r.Sum[:])
+	}
+}
+
+// decoder gives zeros once it is broken.
+type decoder struct {
+	rest   []byte
+	broken bool
+}
+
+func newDecoder(kv *mvccpb.KeyValue) *decoder {
+	d := &decoder{rest: kv.Value}
+	if d.number() != format {
+		d.fail()
+	}
+	return d
+}
+
+func (d *decoder) fail() { d.rest, d.broken = nil, true }
+
+func (d *decoder) finish(kv *mvccpb.KeyValue) error {
+	if d.broken || len(d.rest) > 0 {
+		return fmt.Errorf("the registry's key %q is damaged, or is from a newer Torpor", kv.Key)
+	}
+	return nil
+}
+
+func (d *decoder) bytes(into []byte) {
+	if len(d.rest) < len(into) {
+		d.fail()
+	}
+	d.rest = d.rest[copy(into, d.rest):]
+}
+
+func (d *decoder) number() uint64 {
+	n, size := binary.Uvarint(d.rest)
+	if size <= 0 {
+		d.fail()
+		return 0
+	}
+	d.rest = d.rest[size:]
+	return n
+}
+
+// count reads the number of things that follow, of a byte or more each.
+func (d *decoder) count() int {
+	if n := d.number(); n <= uint64(len(d.rest)) {
+		return int(n)
+	}
+	d.fail()
+	return 0
+}
+
+func (d *decoder) text() string {
+	b := make([]byte, d.count())
+	d.bytes(b)
+	return string(b)
+}
+
+func (d *decoder) flag() bool { return d.number() != 0 }
+
+func (d *decoder) pack(owner actor.UID) actor.PackID {
+	if d.flag() {
+		d.bytes(owner[:])
+	}
+	return actor.PackID{Owner: owner, Fence: actor.Fence(d.number()), N: uint32(d.number())}
+}
+
+func (d *decoder) root(owner actor.UID) (r actor.Root) {
+	if d.flag() {
+		r = actor.Root{Pack: d.pack(owner), Offset: uint32(d.number()), Length: uint32(d.number())}
+		d.bytes(r.Sum[:])
+	}
+	return r
+}
+
+func encodeRecord(r actor.Record, s stamp) []byte {
+	e := encoder{format}
+	e.bytes(s[:])
+	e.bytes(r.UID[:])
+	e.text(r.Template)
+	e.numbers(uint64(r.Fence))
+	e.text(r.Holder.Node)
+	e.numbers(r.Holder.Boot)
+	e.text(r.LastNode)
+	e.numbers(uint64(r.Epoch), uint64(r.Seq), uint64(r.Head.Epoch))
+	e.root(r.UID, r.Head.Root)
+	e.flag(r.Unsaved)
+	e.numbers(uint64(r.Settled), r.Rollbacks, uint64(len(r.Lost)))
+	for _, lost := range r.Lost {
+		e.numbers(uint64(lost.First), uint64(lost.Last))
+	}
+	return e
+}
+
+func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
+	r := actor.Record{ID: actor.ID(kv.Key[len(recordPrefix):]), Revision: kv.ModRevision}
+	d := newDecoder(kv)
+	d.bytes(new(stamp)[:])
+	d.bytes(r.UID[:])
+	r.Template, r.Fence = d.text(), actor.Fence(d.number())
+	r.Holder, r.LastNode = actor.Holder{Node: d.text(), Boot: d.number()}, d.text()
+	r.Epoch, r.Seq = actor.Epoch(d.number()), actor.Seq(d.number())
+	r.Head = actor.Head{Epoch: actor.Epoch(d.number()), Root: d.root(r.UID)}
+	r.Unsaved, r.Settled, r.Rollbacks = d.flag(), actor.Seq(d.number()), d.number()
+	for range d.count() {
+		r.Lost = append(r.Lost, actor.SeqRange{First: actor.Seq(d.number()), Last: actor.Seq(d.number())})
+	}
+	return r, d.finish(kv)
+}
+
+func encodeEntry(entry actor.Entry) []byte {
+	e := encoder{format}
+	e.bytes(entry.Key[:])
+	e.numbers(entry.Print, entry.Origin, uint64(entry.Seq), uint64(entry.Epoch))
+	e.flag(entry.Undone)
+	return e
+}
+
+func decodeEntry(kv *mvccpb.KeyValue) (e actor.Entry, err error) {
+	d := newDecoder(kv)
+	d.bytes(e.Key[:])
+	e.Print, e.Origin, e.Seq, e.Epoch, e.Undone = d.number(), d.number(), actor.Seq(d.number()), actor.Epoch(d.number()), d.flag()
+	return e, d.finish(kv)
+}
+
+func encodeGarbage(g actor.Garbage) []byte {
+	e := encoder{format}
+	e.bytes(g.Owner[:])
+	e.numbers(uint64(len(g.Packs)))
+	for _, p := range g.Packs {
+		e.pack(g.Owner, p)
+	}
+	e.pack(g.Owner, g.Orphans)
+	e.root(g.Owner, g.Deleted)
+	return e
+}
+
+func decodeGarbage(kv *mvccpb.KeyValue) (g actor.Garbage, err error) {
+	d := newDecoder(kv)
+	d.bytes(g.Owner[:])
+	for range d.count() {
+		g.Packs = append(g.Packs, d.pack(g.Owner))
+	}
+	g.Orphans, g.Deleted = d.pack(g.Owner), d.root(g.Owner)
+	return g, d.finish(kv)
+}
+
+func encodeJSON(v any) []byte {
+	b, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // only for a type that JSON cannot hold
+	}
+	return b
+}
+
+func decodeJSON[T any](kv *mvccpb.KeyValue) (v T, err error) {
+	if err := json.Unmarshal(kv.Value, &v); err != nil {
+		return v, fmt.Errorf("the registry's key %q is damaged: %w", kv.Key, err)
+	}
+	return v, nil
+}
+
+func decodeAll[T any](kvs []*mvccpb.KeyValue, decode func(*mvccpb.KeyValue) (T, error)) ([]T, error) {
+	values := make([]T, len(kvs))
+	for i, kv := range kvs {
+		var err error
+		if values[i], err = decode(kv); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}

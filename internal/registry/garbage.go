@@ -1,0 +1,128 @@
+package registry
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+func putGarbage(g actor.Garbage, revision int64) *pb.RequestOp {
+	return put(garbageKey(g.Owner, revision), encodeGarbage(g))
+}
+
+// Note is Garbage that waits for the collector.
+type Note struct {
+	actor.Garbage
+	Key      string // unique, and orders the notes
+	Revision int64  // of the transaction that left it
+}
+
+// Notes divides all notes into n shares by owner, and returns up to limit of share i whose keys follow after.
+func (r *Registry) Notes(ctx context.Context, i, n int, after string, limit int) (notes []Note, more bool, err error) {
+	bound := func(i int) string {
+		if i == n {
+			return prefixed(garbagePrefix).to
+		}
+		return garbagePrefix + string(binary.BigEndian.AppendUint16(nil, uint16(i<<16/n)))
+	}
+	share := span{bound(i), bound(i + 1)}
+	if after >= share.from {
+		share = share.beyond(after)
+	}
+	kvs, more, err := r.page(ctx, share, limit)
+	if err != nil {
+		return nil, false, err
+	}
+	notes, err = decodeAll(kvs, func(kv *mvccpb.KeyValue) (Note, error) {
+		g, err := decodeGarbage(kv)
+		return Note{g, string(kv.Key), kv.ModRevision}, err
+	})
+	return notes, more, err
+}
+
+// Collected removes a note whose packs are gone.
+func (r *Registry) Collected(ctx context.Context, n Note) error {
+	_, err := r.writes.do(ctx, n.Key, &pb.TxnRequest{Success: do(del(n.Key))})
+	return err
+}
+
+// Builds returns the uids of the templates that are being built, each with its builder.
+func (r *Registry) Builds(ctx context.Context) (map[actor.UID]actor.Holder, error) {
+	resp, err := r.read(ctx, getSpan(prefixed(buildPrefix)))
+	if err != nil {
+		return nil, err
+	}
+	list, err := decodeAll(all(resp, 0), decodeJSON[build])
+	builds := map[actor.UID]actor.Holder{}
+	for _, b := range list {
+		builds[b.UID] = b.By
+	}
+	return builds, err
+}
+
+// ReapBuild is AbortTemplate, unless by has a lease.
+func (r *Registry) ReapBuild(ctx context.Context, uid actor.UID, by actor.Holder) error {
+	txn := abortTxn(uid)
+	txn.Compare = append(txn.Compare, absent(nodeKey(by)))
+	_, err := r.txn(ctx, txn)
+	return err
+}
+
+// Owner is what the registry knows of a uid. At most one of the first four fields is set.
+type Owner struct {
+	Actor    *actor.Record
+	Template *actor.Template
+	Building bool
+	// Gone means that this registry made the owner, and that it has been deleted.
+	// One that is merely unknown may be another registry's, or have been lost in a restore.
+	Gone bool
+	// Floor is the owner's lowest fence that this registry has a full account of. It is 0 but after a restore.
+	Floor actor.Fence
+}
+
+// Owner looks up the owner of some packs.
+func (r *Registry) Owner(ctx context.Context, uid actor.UID) (Owner, error) {
+	index := do(get(userKey(uid)), get(ownerKey(uid)), get(buildKey(uid)), get(familyKey(uid)), get(floorKey))
+	resp, err := r.read(ctx, index...)
+	if err != nil {
+		return Owner{}, err
+	}
+	// A uid never changes its name, so a second read can have the index and what it names at one revision.
+	if kv := one(resp, 0); kv != nil {
+		resp, err = r.read(ctx, append(index, get(recordKey(actor.ID(kv.Value))))...)
+	} else if kv := one(resp, 1); kv != nil {
+		resp, err = r.read(ctx, append(index, get(templatePrefix+string(kv.Value)))...)
+	}
+	if err != nil {
+		return Owner{}, err
+	}
+
+	var o Owner
+	ours := one(resp, 3) != nil
+	if !ours {
+		o.Floor = math.MaxUint64
+		if floor := one(resp, 4).GetValue(); len(floor) == 8 {
+			o.Floor = actor.Fence(binary.BigEndian.Uint64(floor))
+		}
+	}
+	switch isActor, isTemplate := one(resp, 0) != nil, one(resp, 1) != nil; {
+	case !isActor && !isTemplate:
+		o.Building = one(resp, 2) != nil
+		o.Gone = ours && !o.Building
+	case len(resp.Responses) == len(index) || one(resp, len(index)) == nil:
+		err = fmt.Errorf("the registry's index has %s, but not what it names", uid)
+	case isActor:
+		o.Actor = new(actor.Record)
+		*o.Actor, err = decodeRecord(one(resp, len(index)))
+	default:
+		o.Template = new(actor.Template)
+		*o.Template, err = decodeTemplate(one(resp, len(index)))
+	}
+	return o, err
+}

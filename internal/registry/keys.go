@@ -1,0 +1,75 @@
+package registry
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// Numbers and uids in keys are big-endian bytes.
+const (
+	recordPrefix     = "a/" // ID → record
+	buildPrefix      = "b/" // UID → a template that is being built
+	agreedPrefix     = "c/" // KEY → what Agree settled on
+	deletionPrefix   = "d/" // a hash of ID → the latest deletion of such an id
+	entryPrefix      = "e/" // UID SEQ → entry
+	familyPrefix     = "f/" // FAMILY → nothing; it began in this registry, and since any restore
+	garbagePrefix    = "g/" // UID REVISION → garbage
+	identityKey      = "i"  // → random, and new after a restore
+	nodePrefix       = "n/" // NAME 0 BOOT → node, under its lease
+	floorKey         = "r"  // → the first fence since the latest restore
+	storePrefix      = "s/" // NAME → store server
+	storesChangedKey = "sc" // → nothing; written with each change to a store server
+	templatePrefix   = "t/" // NAME → template
+	userPrefix       = "u/" // FAMILY, the rest of the UID → ID
+	ownerPrefix      = "v/" // UID → a template's name
+)
+
+// restoring begins the identity of a registry that is half restored.
+const restoring = "restoring "
+
+// family is the tail of a template's uid, which its actors' uids share. So one index
+// finds both an actor by its uid and the users of a template, and a pack's
+// name says which registry it belongs to.
+type family [6]byte
+
+const ownBytes = len(actor.UID{}) - len(family{})
+
+func familyOf(uid actor.UID) family { return family(uid[ownBytes:]) }
+
+func newTemplateUID() (uid actor.UID) {
+	rand.Read(uid[:])
+	return uid
+}
+
+func newActorUID(template actor.UID) actor.UID {
+	rand.Read(template[:ownBytes])
+	return template
+}
+
+func be64(n uint64) string { return string(binary.BigEndian.AppendUint64(nil, n)) }
+
+func recordKey(id actor.ID) string   { return recordPrefix + string(id) }
+func buildKey(uid actor.UID) string  { return buildPrefix + string(uid[:]) }
+func ownerKey(uid actor.UID) string  { return ownerPrefix + string(uid[:]) }
+func familyKey(uid actor.UID) string { return familyPrefix + string(uid[ownBytes:]) }
+func usersOf(uid actor.UID) span     { return prefixed(userPrefix + string(uid[ownBytes:])) }
+func userKey(uid actor.UID) string   { return usersOf(uid).from + string(uid[:ownBytes]) }
+func entriesOf(uid actor.UID) span   { return prefixed(entryPrefix + string(uid[:])) }
+func bootsOf(node string) span       { return prefixed(nodePrefix + node + "\x00") }
+func nodeKey(h actor.Holder) string  { return bootsOf(h.Node).from + be64(h.Boot) }
+
+func entryKey(uid actor.UID, seq actor.Seq) string { return entriesOf(uid).from + be64(uint64(seq)) }
+
+// garbageKey takes the revision that the transaction is conditional on, so no two notes share a key.
+func garbageKey(owner actor.UID, revision int64) string {
+	return garbagePrefix + string(owner[:]) + be64(uint64(revision))
+}
+
+// deletionKey is a tombstone that many ids share, so that tombstones never need collecting.
+// It is also the batch key of every write to those ids.
+func deletionKey(id actor.ID) string {
+	return deletionPrefix + string(binary.BigEndian.AppendUint16(nil, uint16(crc32.ChecksumIEEE([]byte(id))%1024)))
+}

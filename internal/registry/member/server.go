@@ -1,0 +1,164 @@
+package member
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/url"
+	"path/filepath"
+	"sync"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/features"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+func urls(addr string) types.URLs { return types.URLs{url.URL{Scheme: "https", Host: addr}} }
+
+func (m *Member) dataDir() string { return filepath.Join(m.cfg.Dir, "etcd") }
+
+// etcdConfig describes a founder.
+func (m *Member) etcdConfig() config.ServerConfig {
+	log := newLogger(m.cfg.Log, m.logIsShort)
+	c := config.ServerConfig{
+		Name: m.cfg.Name, DataDir: m.dataDir(), ClientURLs: urls(m.cfg.Addr),
+		NewCluster: true, InitialClusterToken: "torpor", InitialPeerURLsMap: types.URLsMap{},
+		PreVote: true, InitialElectionTickAdvance: true, MaxLearners: len(m.cfg.Peers),
+
+		SnapshotCount: math.MaxUint64, // see tidy.snapshot
+		MaxSnapFiles:  2, MaxWALFiles: 2,
+		QuotaBackendBytes: 16 << 30, BackendFreelistType: bolt.FreelistMapType,
+		MaxTxnOps: 128, MaxRequestBytes: 8 << 20, MaxConcurrentStreams: math.MaxUint32,
+
+		WarningApplyDuration: time.Second, WarningUnaryRequestDuration: time.Minute,
+		V2Deprecation: config.V2DeprDefault, ServerFeatureGate: features.NewDefaultServerFeatureGate(m.cfg.Name, log),
+		Logger: log,
+	}
+	if m.peers == nil {
+		// It must win an election before it serves, and has no rival. Nobody dials this address.
+		c.TickMs, c.ElectionTicks, c.PeerURLs = 25, 3, urls("127.0.0.1:1")
+		c.InitialPeerURLsMap[c.Name] = c.PeerURLs
+		return c
+	}
+	c.TickMs, c.ElectionTicks, c.PeerURLs = 50, 14, urls(m.cfg.PeerAddr)
+	for name, addr := range m.cfg.Peers {
+		c.InitialPeerURLsMap[name] = urls(addr)
+	}
+	c.PeerTLSInfo = transport.TLSInfo{
+		CertFile: m.files.Cert, KeyFile: m.files.Key, TrustedCAFile: m.files.CA,
+		ServerName: trust.ServerName, MinVersion: tls.VersionTLS13, Logger: log,
+	}
+	return c
+}
+
+// serve runs one etcd server until it must stop, and says why.
+func (m *Member) serve(ctx context.Context) error {
+	cfg := m.etcdConfig()
+	if m.peers != nil {
+		if err := m.settle(ctx, &cfg); err != nil {
+			return err
+		}
+	}
+	s, err := etcdserver.NewServer(cfg)
+	if err != nil && !cfg.NewCluster {
+		return fmt.Errorf("%w: %w", errRejoin, err)
+	} else if err != nil {
+		return err
+	}
+	if m.peers != nil {
+		// The others must know that this disk has moved on before the member does anything that it could forget.
+		if err := m.peers.announce(ctx); err != nil {
+			s.PauseSending()
+			s.Start() // or it cannot be stopped
+			s.HardStop()
+			return err
+		}
+	}
+	s.Start()
+
+	ctx, stop := context.WithCancelCause(ctx)
+	var wg sync.WaitGroup
+	defer func() {
+		stop(nil)
+		wg.Wait()
+		handOver(s)
+		s.HardStop()
+		if m.peers != nil {
+			m.peers.detach()
+		}
+	}()
+	if m.peers != nil {
+		m.peers.attach(s)
+		wg.Go(func() { stop(m.peers.keepAnnouncing(ctx, s)) })
+	}
+	wg.Go(func() { stop(m.keepSpace(ctx, s)) })
+	wg.Go(func() { m.keepTidy(ctx, s) })
+	wg.Go(func() { stop(m.serveClients(ctx, s)) })
+
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-s.StopNotify():
+		if m.peers == nil {
+			return errors.New("etcd has stopped")
+		}
+		// It stops by itself only when the others have removed it.
+		return errors.Join(m.peers.condemn(), fmt.Errorf("%w: it has been removed", errRejoin))
+	}
+}
+
+// handOver saves the others an election. etcd's own attempt takes 7 s if they are stopping too.
+func handOver(s *etcdserver.EtcdServer) {
+	tried := make(chan struct{})
+	go func() {
+		defer close(tried)
+		_ = s.TryTransferLeadershipOnShutdown()
+	}()
+	select {
+	case <-tried:
+	case <-time.After(300 * time.Millisecond):
+	}
+}
+
+func (m *Member) serveClients(ctx context.Context, s *etcdserver.EtcdServer) error {
+	select {
+	case <-s.ReadyNotify():
+	case <-ctx.Done():
+		return nil
+	}
+	if err := m.promote(ctx, s); err != nil {
+		return err
+	}
+	// A server closes its listener, and the port must outlast it.
+	socket, err := m.clients.File()
+	if err != nil {
+		return err
+	}
+	l, err := net.FileListener(socket)
+	socket.Close()
+	if err != nil {
+		return err
+	}
+	server := v3rpc.Server(s, nil, nil, grpc.Creds(credentials.NewTLS(m.cfg.Keys.TLS())), grpc.WaitForHandlers(true),
+		grpc.ConnectionTimeout(5*time.Second))
+	defer server.Stop()
+	defer context.AfterFunc(ctx, server.Stop)()
+	select {
+	case <-m.serving:
+	default:
+		close(m.serving)
+	}
+	return server.Serve(l)
+}

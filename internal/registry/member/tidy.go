@@ -1,0 +1,75 @@
+package member
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+)
+
+const (
+	tidyEvery     = time.Second
+	snapshotEvery = 5000 // entries
+	// A compaction visits every key, so it waits until the database has grown by a
+	// quarter or by minGrowth, or else for a time in proportion to its size.
+	minGrowth        = 1 << 20
+	compactPerSecond = 1 << 20
+	// Defragmenting stops the member while it copies what is in use.
+	minDefrag, maxDefragInUse = 32 << 20, 64 << 20
+)
+
+// tidy keeps one server's files small.
+type tidy struct {
+	m *Member
+	s *etcdserver.EtcdServer
+
+	snapshotAt  uint64 // a raft index
+	compactedTo int64  // a revision
+	compactedAt time.Time
+	lastTick    int64 // the revision then. History since is kept, for reads and watches that are just starting
+	least       int64 // bytes in use, since the last compaction
+}
+
+func (m *Member) keepTidy(ctx context.Context, s *etcdserver.EtcdServer) {
+	t := tidy{m: m, s: s, compactedAt: time.Now(), least: s.Backend().SizeInUse()}
+	for sleep(ctx, tidyEvery) {
+		t.snapshot()
+		t.compact(ctx)
+		t.defragment()
+	}
+}
+
+// snapshot lets etcd delete old segments of its log. Left to itself, etcd
+// would write the snapshot's small file to a full disk too, and panic.
+//
+//go:norace
+func (t *tidy) snapshot() {
+	if applied := t.s.AppliedIndex(); applied-t.snapshotAt >= snapshotEvery && t.m.free() >= segmentBytes {
+		t.snapshotAt = applied
+		t.s.ForceSnapshot() // sets a flag without a lock; a lost one only puts the snapshot off
+	}
+}
+
+func (t *tidy) compact(ctx context.Context) {
+	revision, inUse := t.lastTick, t.s.Backend().SizeInUse()
+	t.lastTick, t.least = t.s.KV().Rev(), min(t.least, inUse)
+	grown := inUse-t.least >= max(minGrowth, t.least/4)
+	overdue := time.Since(t.compactedAt) >= time.Duration(10+inUse/compactPerSecond)*time.Second
+	if t.s.Leader() != t.s.MemberID() || revision <= t.compactedTo || !grown && !overdue {
+		return
+	}
+	// An error is a lost election, or a revision that the last leader has compacted.
+	_, _ = t.s.Compact(ctx, &pb.CompactionRequest{Revision: revision})
+	t.compactedTo, t.compactedAt, t.least = revision, time.Now(), inUse
+}
+
+func (t *tidy) defragment() {
+	size, inUse := t.s.Backend().Size(), t.s.Backend().SizeInUse()
+	if size < minDefrag || inUse > size/4 || inUse > maxDefragInUse || t.m.free() < 2*inUse+4*headroom {
+		return
+	}
+	if err := t.s.Defragment(); err != nil {
+		t.m.cfg.Log.Warn("cannot shrink the registry's file", "error", err)
+	}
+}

@@ -1,0 +1,114 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc"
+)
+
+// This file is shorthand for etcd's messages.
+
+// span is the keys from from up to, but not including, to.
+type span struct{ from, to string }
+
+func prefixed(prefix string) span {
+	end := []byte(prefix)
+	for end[len(end)-1] == 0xff { // no prefix starts with it
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return span{prefix, string(end)}
+}
+
+// beyond returns the part of s that follows key.
+func (s span) beyond(key string) span { return span{key + "\x00", s.to} }
+
+func when(conditions ...*pb.Compare) []*pb.Compare { return conditions }
+func do(ops ...*pb.RequestOp) []*pb.RequestOp      { return ops }
+
+func modified(key string, result pb.Compare_CompareResult, revision int64) *pb.Compare {
+	return &pb.Compare{Key: []byte(key), Target: pb.Compare_MOD, Result: result, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}
+}
+
+func unchanged(key string, revision int64) *pb.Compare {
+	return modified(key, pb.Compare_EQUAL, revision)
+}
+func absent(key string) *pb.Compare  { return unchanged(key, 0) }
+func present(key string) *pb.Compare { return modified(key, pb.Compare_GREATER, 0) }
+
+func empty(s span) *pb.Compare {
+	c := absent(s.from)
+	c.RangeEnd = []byte(s.to)
+	return c
+}
+
+func valueIs(key, value string) *pb.Compare {
+	return &pb.Compare{Key: []byte(key), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(value)}}
+}
+
+func get(key string) *pb.RequestOp { return getSpan(span{from: key}) }
+func del(key string) *pb.RequestOp { return delSpan(span{from: key}) }
+
+func getSpan(s span) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(s.from), RangeEnd: []byte(s.to)}}}
+}
+
+func delSpan(s span) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(s.from), RangeEnd: []byte(s.to)}}}
+}
+
+func put(key string, value []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: value}}}
+}
+
+// touch gives a key a new revision.
+func touch(key string) *pb.RequestOp {
+	op := put(key, nil)
+	op.GetRequestPut().IgnoreValue = true
+	return op
+}
+
+func nested(t *pb.TxnRequest) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: t}}
+}
+
+// setIfAbsent ends with a get of the key.
+func setIfAbsent(key, value string) *pb.TxnRequest {
+	return &pb.TxnRequest{Compare: when(absent(key)), Success: do(put(key, []byte(value)), get(key)), Failure: do(get(key))}
+}
+
+// all returns what the ith operation read.
+func all(resp *pb.TxnResponse, i int) []*mvccpb.KeyValue {
+	return resp.Responses[i].GetResponseRange().GetKvs()
+}
+
+// one returns the key that the ith operation read, or nil.
+func one(resp *pb.TxnResponse, i int) *mvccpb.KeyValue {
+	if kvs := all(resp, i); len(kvs) > 0 {
+		return kvs[0]
+	}
+	return nil
+}
+
+// page returns the first keys of s. It hangs up on a stream, because
+// a range with a limit counts all of s, and holds up writers meanwhile.
+func (r *Registry) page(ctx context.Context, s span, limit int) (kvs []*mvccpb.KeyValue, more bool, err error) {
+	kvs, err = call(ctx, r.pool, func(ctx context.Context, c *grpc.ClientConn) ([]*mvccpb.KeyValue, error) {
+		stream, err := pb.NewKVClient(c).RangeStream(ctx, &pb.RangeRequest{Key: []byte(s.from), RangeEnd: []byte(s.to)})
+		var kvs []*mvccpb.KeyValue
+		for err == nil && len(kvs) <= limit {
+			var chunk *pb.RangeStreamResponse
+			chunk, err = stream.Recv()
+			kvs = append(kvs, chunk.GetRangeResponse().GetKvs()...)
+		}
+		if errors.Is(err, io.EOF) {
+			err = nil
+		}
+		return kvs, err
+	})
+	return kvs[:min(limit, len(kvs))], len(kvs) > limit, err
+}

@@ -1,0 +1,241 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+const (
+	// hedgeAfter is how long a call waits before it also tries the next member. It must keep on
+	// trying, even members that it has tried: what they forwarded to a frozen leader is lost.
+	hedgeAfter = 150 * time.Millisecond
+	// After an election's time, more copies would only add to an overload.
+	hedgeFor       = 2500 * time.Millisecond
+	slowHedgeAfter = 500 * time.Millisecond
+
+	attemptTimeout = 5 * time.Second
+	retryAfter     = 25 * time.Millisecond
+)
+
+var errClosed = errors.New("the registry client is closed")
+
+// pool has one connection to each member. etcd's own client shares calls out
+// evenly, and so keeps sending a third of them to a frozen member.
+type pool struct {
+	seeds []string
+	keys  *trust.Keys
+	file  string // remembers the members; may be empty
+
+	mu sync.Mutex
+	// conns is replaced, never changed. Its first member gave the latest answer. It is empty once closed.
+	conns []*grpc.ClientConn
+}
+
+func newPool(seeds []string, keys *trust.Keys, dir string) (*pool, error) {
+	p := &pool{seeds: seeds, keys: keys}
+	var known []byte
+	if dir != "" {
+		p.file = filepath.Join(dir, "registry-members")
+		known, _ = os.ReadFile(p.file) // only a hint
+	}
+	for _, addr := range seeds {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return nil, fmt.Errorf("give the registry as HOST:PORT: %w", err)
+		}
+	}
+	if p.setLocked(strings.Fields(string(known))); len(p.conns) == 0 {
+		return nil, errors.New("give the HOST:PORT of a registry member")
+	}
+	return p, nil
+}
+
+const scheme = "passthrough:///"
+
+func (p *pool) dial(addr string) (*grpc.ClientConn, error) {
+	// TCP backs off for as long as a partition has lasted. A new connection is quicker.
+	dialer := net.Dialer{
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second},
+		Control: func(_, _ string, c syscall.RawConn) error {
+			return c.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 2500) })
+		},
+	}
+	return grpc.NewClient(scheme+addr,
+		grpc.WithTransportCredentials(credentials.NewTLS(p.keys.TLS())),
+		grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", addr) }),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 300 * time.Millisecond},
+			MinConnectTimeout: attemptTimeout,
+		}),
+		grpc.WithIdleTimeout(0),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+}
+
+// setLocked connects to the seeds and addrs, and to no others. It reports whether any is new.
+func (p *pool) setLocked(addrs []string) (added bool) {
+	addrs = slices.Concat(p.seeds, addrs)
+	var conns []*grpc.ClientConn
+	for _, c := range p.conns {
+		if slices.Contains(addrs, strings.TrimPrefix(c.Target(), scheme)) {
+			conns = append(conns, c)
+		} else {
+			c.Close()
+		}
+	}
+	for _, addr := range addrs {
+		if slices.ContainsFunc(conns, func(c *grpc.ClientConn) bool { return c.Target() == scheme+addr }) {
+			continue
+		}
+		if c, err := p.dial(addr); err == nil {
+			c.Connect()
+			conns, added = append(conns, c), true
+		}
+	}
+	p.conns = conns
+	return added
+}
+
+// learn asks who the members are, and reports whether it now knows them all.
+func (p *pool) learn(ctx context.Context) bool {
+	resp, err := call(ctx, p, func(ctx context.Context, c *grpc.ClientConn) (*pb.MemberListResponse, error) {
+		return pb.NewClusterClient(c).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
+	})
+	if err != nil {
+		return false
+	}
+	var addrs []string
+	for _, m := range resp.Members {
+		for _, url := range m.ClientURLs {
+			addrs = append(addrs, strings.TrimPrefix(url, "https://"))
+		}
+	}
+	p.mu.Lock()
+	added := len(p.conns) > 0 && p.setLocked(addrs)
+	p.mu.Unlock()
+	if added && p.file != "" && os.MkdirAll(filepath.Dir(p.file), 0o700) == nil {
+		_ = os.WriteFile(p.file, []byte(strings.Join(addrs, "\n")+"\n"), 0o600) // only a hint
+	}
+	return len(addrs) >= len(resp.Members)
+}
+
+func (p *pool) keepLearning(ctx context.Context, complete bool) {
+	for {
+		wait := 10 * time.Second
+		if !complete {
+			wait = 200 * time.Millisecond
+		}
+		if !sleep(ctx, wait) {
+			return
+		}
+		complete = p.learn(ctx)
+	}
+}
+
+func (p *pool) members() []*grpc.ClientConn {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.conns
+}
+
+func (p *pool) prefer(c *grpc.ClientConn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if i := slices.Index(p.conns, c); i > 0 {
+		p.conns = slices.Concat(p.conns[i:], p.conns[:i])
+	}
+}
+
+func (p *pool) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.conns {
+		c.Close()
+	}
+	p.conns = nil
+}
+
+func (p *pool) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return call(ctx, p, func(ctx context.Context, c *grpc.ClientConn) (*pb.TxnResponse, error) {
+		return pb.NewKVClient(c).Txn(ctx, t)
+	})
+}
+
+// call runs fn on one member after another, without waiting for slow ones, and returns the first answer.
+func call[T any](ctx context.Context, p *pool, fn func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
+	type answer struct {
+		from  *grpc.ClientConn
+		value T
+		err   error
+	}
+	var none T
+	if err := ctx.Err(); err != nil {
+		return none, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan answer)
+	attempt := func(c *grpc.ClientConn) {
+		try, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		value, err := fn(try, c)
+		select {
+		case answers <- answer{c, value, err}:
+		case <-ctx.Done():
+		}
+	}
+
+	var conns []*grpc.ClientConn // still to try in this round
+	last := errors.New("no member has answered")
+	for began := time.Now(); ; conns = conns[1:] {
+		if len(conns) == 0 {
+			if conns = p.members(); len(conns) == 0 {
+				return none, errClosed
+			}
+		}
+		go attempt(conns[0])
+		wait := hedgeAfter
+		if time.Since(began) > hedgeFor {
+			wait = slowHedgeAfter
+		}
+		for next := time.After(wait); next != nil; {
+			select {
+			case <-next:
+				next = nil
+			case <-ctx.Done():
+				return none, fmt.Errorf("%w (registry: %v)", ctx.Err(), last)
+			case a := <-answers:
+				switch status.Code(a.err) {
+				case codes.OK:
+					p.prefer(a.from)
+					return a.value, nil
+				case codes.InvalidArgument, codes.NotFound:
+					return none, a.err
+				case codes.DeadlineExceeded, codes.Canceled:
+				default:
+					if last = a.err; a.from == conns[0] {
+						next = time.After(retryAfter)
+					}
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,143 @@
+// Package registry keeps actors' records, templates and the cluster's members in etcd.
+//
+// Any transaction may be sent several times, to several members, and a copy may
+// arrive long after its caller has returned. So each one is conditional on
+// something that its own success destroys for good, and each caller can tell
+// its own write from another's. keys.go lays out what is stored.
+package registry
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+var (
+	// ErrAlive means that a step's Gone holder has a lease.
+	ErrAlive = errors.New("the holder is alive")
+	// ErrReplaced means that nothing which this process knows of the registry still holds.
+	ErrReplaced = errors.New("the registry has been emptied or restored since this process connected: restart it")
+)
+
+// Registry is a client. Reads are linearizable unless they say otherwise. Each call goes round dead and
+// frozen members, and keeps trying until ctx ends. Errors that a user should see are *actor.Error.
+type Registry struct {
+	pool          *pool
+	identity      string // of the registry's contents; a restore changes it
+	reads, writes *batcher
+	log           *slog.Logger
+
+	session   atomic.Pointer[Session] // the latest
+	templates sync.Map                // name → the latest actor.Template seen
+
+	life context.Context // ends at Close
+	stop context.CancelFunc
+	wg   sync.WaitGroup
+}
+
+// Connect needs one member's HOST:PORT, and learns the others, remembering them in dir if that is not empty.
+// It waits for a quorum. ctx bounds only that wait.
+func Connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, log *slog.Logger) (*Registry, error) {
+	r, err := connect(ctx, addrs, keys, dir, log)
+	if err == nil && strings.HasPrefix(r.identity, restoring) {
+		r.Close()
+		return nil, errors.New("a restore of the registry has not finished: wait for it, or run it again")
+	}
+	return r, err
+}
+
+func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, log *slog.Logger) (*Registry, error) {
+	if log == nil {
+		log = slog.New(slog.DiscardHandler)
+	}
+	p, err := newPool(addrs, keys, dir)
+	if err != nil {
+		return nil, err
+	}
+	r := &Registry{pool: p, log: log}
+	r.life, r.stop = context.WithCancel(context.Background())
+	r.reads, r.writes = &batcher{r: r}, &batcher{r: r}
+	if err := r.identify(ctx); err != nil {
+		r.Close()
+		return nil, fmt.Errorf("connect to the registry at %s: %w", strings.Join(addrs, ", "), err)
+	}
+	complete := p.learn(ctx)
+	r.wg.Go(func() { p.keepLearning(r.life, complete) })
+	return r, nil
+}
+
+func (r *Registry) identify(ctx context.Context) error {
+	proposal := rand.Text()
+	for {
+		try, cancel := context.WithTimeout(ctx, attemptTimeout)
+		resp, err := r.pool.txn(try, setIfAbsent(identityKey, proposal))
+		cancel()
+		switch {
+		case err == nil:
+			r.identity = string(one(resp, len(resp.Responses)-1).GetValue())
+			return nil
+		case strings.Contains(err.Error(), "x509:"):
+			return errors.New("it has another join secret")
+		case ctx.Err() != nil:
+			return err
+		}
+		r.log.Warn("waiting for the registry", "error", err)
+	}
+}
+
+// Close ends all calls, watches and sessions. It revokes no lease.
+func (r *Registry) Close() error {
+	r.stop()
+	r.pool.close()
+	r.wg.Wait()
+	return nil
+}
+
+// txn runs one transaction, unless the registry has been replaced. Revisions
+// start again in a new registry, so an old one could match by chance.
+func (r *Registry) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, error) {
+	resp, err := r.pool.txn(ctx, &pb.TxnRequest{Compare: when(valueIs(identityKey, r.identity)), Success: do(nested(t))})
+	if err != nil {
+		return nil, err
+	}
+	if !resp.Succeeded {
+		return nil, ErrReplaced
+	}
+	inner := resp.Responses[0].GetResponseTxn()
+	inner.Header = resp.Header
+	return inner, nil
+}
+
+// read runs gets at one revision, in a linearizable read that begins after the call.
+func (r *Registry) read(ctx context.Context, gets ...*pb.RequestOp) (*pb.TxnResponse, error) {
+	return r.reads.do(ctx, "", &pb.TxnRequest{Success: gets})
+}
+
+// Agree sets a cluster-wide value if it has none, and returns the value that it has.
+func (r *Registry) Agree(ctx context.Context, key, proposal string) (string, error) {
+	resp, err := r.txn(ctx, setIfAbsent(agreedPrefix+key, proposal))
+	if err != nil {
+		return "", fmt.Errorf("agree on %s: %w", key, err)
+	}
+	return string(one(resp, len(resp.Responses)-1).GetValue()), nil
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,360 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/registry/member"
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+const secret = "a secret for tests only"
+
+var (
+	keys     = must(trust.New(secret))
+	ann, bob = actor.Holder{Node: "ann", Boot: 1}, actor.Holder{Node: "bob", Boot: 2}
+)
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func first[T, U any](v T, _ U, err error) T { return must(v, err) }
+
+func equal(t *testing.T, what string, got, want any) {
+	t.Helper()
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("%s is %+v, want %+v", what, got, want)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("still waiting until %s", what)
+		}
+	}
+}
+
+func dial(t *testing.T, addrs ...string) *Registry {
+	r := must(Connect(t.Context(), addrs, keys, "", nil))
+	t.Cleanup(func() { r.Close() })
+	return r
+}
+
+func startMember(t *testing.T, dir string) *member.Member {
+	m := must(member.Start(t.Context(), member.Config{Dir: dir, Keys: keys}))
+	t.Cleanup(func() { check(m.Close()) })
+	return m
+}
+
+// start returns a client of a registry of one that has the template "box".
+func start(t *testing.T) (*Registry, context.Context) {
+	t.Parallel()
+	r := dial(t, startMember(t, t.TempDir()).Addr())
+	publish(t, r, "box")
+	return r, t.Context()
+}
+
+func publish(t *testing.T, r *Registry, name string) actor.Template {
+	uid := must(r.BeginTemplate(t.Context(), name, ann))
+	tpl := actor.Template{Name: name, UID: uid, Spec: actor.Spec{Port: 80}, Root: rootAt(uid, 1, 0)}
+	check(r.CommitTemplate(t.Context(), tpl, nil))
+	return tpl
+}
+
+func rootAt(owner actor.UID, fence actor.Fence, n uint32) actor.Root {
+	return actor.Root{Pack: actor.PackID{Owner: owner, Fence: fence, N: n}, Offset: 7, Length: 9, Sum: [16]byte{1}}
+}
+
+func join(t *testing.T, r *Registry, h actor.Holder) *Session {
+	return must(r.Join(t.Context(), actor.Node{Holder: h}, time.Minute))
+}
+
+func activate(t *testing.T, r *Registry, id actor.ID, h actor.Holder) actor.Record {
+	return first(r.Apply(t.Context(), lease.Activate(first(r.Create(t.Context(), id, "box")), h)))
+}
+
+func deliver(rec actor.Record, key byte) lease.Step {
+	return lease.Deliver(rec, actor.Entry{Key: [16]byte{key}, Seq: rec.Seq + 1, Epoch: rec.Epoch})
+}
+
+func garbage(t *testing.T, r *Registry) (gs []actor.Garbage) {
+	for _, n := range first(r.Notes(t.Context(), 0, 1, "", 1000)) {
+		gs = append(gs, n.Garbage)
+	}
+	return gs
+}
+
+// expire does what etcd does when a lease runs out.
+func expire(t *testing.T, s *Session) {
+	s.mu.Lock()
+	id := s.lease
+	s.mu.Unlock()
+	must(pb.NewLeaseClient(s.r.pool.members()[0]).LeaseRevoke(t.Context(), &pb.LeaseRevokeRequest{ID: id}))
+}
+
+func TestAnActorsLife(t *testing.T) {
+	r, ctx := start(t)
+	session := join(t, r, ann)
+	join(t, r, bob)
+	rec := activate(t, r, "a", ann)
+	rec = first(r.Apply(ctx, deliver(rec, 1)))
+	rec = first(r.Apply(ctx, deliver(rec, 2)))
+	dropped := []actor.PackID{{Owner: rec.UID, Fence: 1}}
+	head := actor.Head{Epoch: 1, Root: rootAt(rec.UID, 1, 3)}
+	rec = first(r.Apply(ctx, lease.Commit(rec, lease.Checkpoint{Head: head, Seq: 1, Dropped: dropped})))
+	check(r.Confirm(ctx, rec))
+
+	got, alive, err := r.Get(ctx, "a")
+	equal(t, "the record", []any{got, alive, err}, []any{rec, true, nil})
+	_, _, err = r.Apply(ctx, lease.Reap(rec))
+	equal(t, "reaping from a live node", err, ErrAlive)
+
+	check(session.Leave(ctx))
+	_, alive, _ = r.Get(ctx, "a")
+	equal(t, "alive", alive, false)
+	reaped := first(r.Apply(ctx, lease.Reap(rec)))
+	equal(t, "a late confirm", r.Confirm(ctx, rec), actor.ErrFenced)
+	_, _, err = r.Apply(ctx, deliver(rec, 3))
+	equal(t, "a late delivery", err, actor.ErrFenced)
+
+	rec, entries, err := r.Apply(ctx, lease.Activate(reaped, bob))
+	equal(t, "the entries", []any{entries, err}, []any{[]actor.Entry{{Key: [16]byte{2}, Seq: 2, Epoch: 1, Undone: true}}, nil})
+	equal(t, "the last record", must(r.Delete(ctx, "a")), rec)
+	equal(t, "a confirm after deletion", r.Confirm(ctx, rec), actor.ErrFenced)
+	equal(t, "the garbage", garbage(t, r), []actor.Garbage{
+		{Owner: rec.UID, Packs: dropped},
+		{Owner: rec.UID, Orphans: actor.PackID{Owner: rec.UID, Fence: 1, N: 4}},
+		{Owner: rec.UID, Orphans: actor.PackID{Owner: rec.UID, Fence: 3}, Deleted: head.Root},
+	})
+	equal(t, "entries left", len(first(r.page(ctx, prefixed(entryPrefix), 1))), 0)
+
+	_, err = r.Delete(ctx, "a")
+	equal(t, "deleting again", actor.CodeOf(err), actor.NotFound)
+	if again := activate(t, r, "a", bob); again.UID == rec.UID {
+		t.Fatal("a new actor has an old uid")
+	}
+}
+
+func TestARepeatedStepIsRecognised(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	rec := first(r.Apply(ctx, deliver(activate(t, r, "a", ann), 1)))
+	step := lease.Activate(first(r.Apply(ctx, lease.Abandon(rec))), ann)
+	rec, entries, _ := r.Apply(ctx, step)
+	again, sameEntries, err := r.Apply(ctx, step)
+	equal(t, "the repeat", []any{again, sameEntries, len(entries), err}, []any{rec, entries, 1, nil})
+
+	// These two write equal records, and spend different ids.
+	first(r.Apply(ctx, deliver(rec, 2)))
+	_, _, err = r.Apply(ctx, deliver(rec, 3))
+	equal(t, "another delivery", err, actor.ErrFenced)
+}
+
+func TestOneOfManyActivationsWins(t *testing.T) {
+	r, ctx := start(t)
+	var holders []actor.Holder
+	for i := range 20 {
+		holders = append(holders, actor.Holder{Node: fmt.Sprint("n", i), Boot: 1})
+		join(t, r, holders[i])
+	}
+	var wins atomic.Int64
+	var wg sync.WaitGroup
+	for i := range 30 {
+		rec := first(r.Create(ctx, actor.ID(fmt.Sprint("a", i)), "box"))
+		for _, h := range holders {
+			wg.Go(func() {
+				if _, _, err := r.Apply(ctx, lease.Activate(rec, h)); err == nil {
+					wins.Add(1)
+				} else if err != actor.ErrFenced {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	wg.Wait()
+	equal(t, "the number of winners", wins.Load(), int64(30))
+}
+
+func TestCreateAndList(t *testing.T) {
+	r, ctx := start(t)
+	publish(t, r, "other")
+	var want []actor.ID
+	var created atomic.Int64
+	var wg sync.WaitGroup
+	for i := range 500 {
+		id := actor.ID(fmt.Sprintf("a%03d", i))
+		want = append(want, id)
+		for range 2 {
+			wg.Go(func() {
+				if _, fresh, err := r.Create(ctx, id, "box"); err != nil {
+					t.Error(err)
+				} else if fresh {
+					created.Add(1)
+				}
+			})
+		}
+	}
+	wg.Wait()
+	equal(t, "the number created", created.Load(), int64(500))
+	_, _, err := r.Create(ctx, "a000", "other")
+	equal(t, "another template", actor.CodeOf(err), actor.Conflict)
+	_, _, err = r.Create(ctx, "b", "missing")
+	equal(t, "an unknown template", actor.CodeOf(err), actor.NotFound)
+
+	var got []actor.ID
+	for after, more := actor.ID(""), true; more; after = got[len(got)-1] {
+		var recs []actor.Record
+		recs, more, err = r.List(ctx, after, 100)
+		equal(t, "a page", []any{len(recs), err}, []any{100, nil})
+		for _, rec := range recs {
+			got = append(got, rec.ID)
+		}
+	}
+	equal(t, "the list", got, want)
+}
+
+func TestTemplates(t *testing.T) {
+	r, ctx := start(t)
+	_, err := r.BeginTemplate(ctx, "box", ann)
+	equal(t, "a name in use", actor.CodeOf(err), actor.Conflict)
+
+	loser := must(r.BeginTemplate(ctx, "new", ann))
+	equal(t, "a build's owner", must(r.Owner(ctx, loser)), Owner{Building: true})
+	old := publish(t, r, "new")
+	check(r.CommitTemplate(ctx, old, nil))
+	check(r.AbortTemplate(ctx, old.UID))
+	equal(t, "losing the race", actor.CodeOf(r.CommitTemplate(ctx, actor.Template{Name: "new", UID: loser}, nil)), actor.Conflict)
+	equal(t, "the garbage", garbage(t, r), []actor.Garbage{{Owner: loser, Orphans: actor.PackID{Owner: loser, Fence: 1}}})
+	equal(t, "a template's owner", must(r.Owner(ctx, old.UID)), Owner{Template: &old})
+
+	rec := first(r.Create(ctx, "a", "new"))
+	equal(t, "an actor's owner", must(r.Owner(ctx, rec.UID)), Owner{Actor: &rec})
+	equal(t, "its template", must(r.TemplateOf(ctx, rec)), old)
+	equal(t, "deleting one in use", actor.CodeOf(r.DeleteTemplate(ctx, "new")), actor.Conflict)
+	must(r.Delete(ctx, "a"))
+	check(r.DeleteTemplate(ctx, "new"))
+	equal(t, "deleting again", actor.CodeOf(r.DeleteTemplate(ctx, "new")), actor.NotFound)
+	for _, uid := range []actor.UID{loser, old.UID, rec.UID} {
+		equal(t, "gone", must(r.Owner(ctx, uid)).Gone, true)
+	}
+	equal(t, "a stranger is gone", must(r.Owner(ctx, newTemplateUID())).Gone, false)
+
+	fresh := publish(t, r, "new")
+	equal(t, "the namesake", must(r.TemplateOf(ctx, first(r.Create(ctx, "a", "new")))), fresh)
+	equal(t, "the number of templates", len(must(r.Templates(ctx))), 2)
+}
+
+func TestDeletingATemplateConflictsWithCreating(t *testing.T) {
+	r, ctx := start(t)
+	for i := range 100 {
+		name := fmt.Sprint("t", i)
+		publish(t, r, name)
+		var createErr, deleteErr error
+		var wg sync.WaitGroup
+		wg.Go(func() { deleteErr = r.DeleteTemplate(ctx, name) })
+		wg.Go(func() {
+			time.Sleep(time.Duration(i) * 10 * time.Microsecond)
+			_, _, createErr = r.Create(ctx, actor.ID(name), name)
+		})
+		wg.Wait()
+		if (createErr == nil) == (deleteErr == nil) {
+			t.Fatalf("create says %v, and delete says %v", createErr, deleteErr)
+		}
+	}
+}
+
+func TestANodeCarriesOnUnderANewLease(t *testing.T) {
+	r, ctx := start(t)
+	s := join(t, r, ann)
+	rec := activate(t, r, "a", ann)
+	equal(t, "lapsed", s.Lapsed().IsZero(), true)
+	expire(t, s)
+	check(r.Confirm(ctx, rec))
+	expire(t, s)
+	first(r.Apply(ctx, deliver(rec, 1)))
+
+	// Whoever sees another's lease missing must know by then whether its own was.
+	before := time.Now()
+	expire(t, s)
+	first(r.Get(ctx, "a"))
+	equal(t, "lapsed lately", s.Lapsed().After(before), true)
+}
+
+func TestALaterBootDisplacesAnEarlierOne(t *testing.T) {
+	r, ctx := start(t)
+	var nodes atomic.Value
+	check(r.WatchNodes(ctx, func(ns []actor.Node) { nodes.Store(ns) }))
+	join(t, r, ann)
+	rec := activate(t, r, "a", ann)
+	later := actor.Holder{Node: "ann", Boot: 0xff << 56}
+	join(t, dial(t, r.pool.seeds...), later)
+
+	brief, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if err := r.Confirm(brief, rec); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the displaced boot's confirm says %v", err)
+	}
+	first(r.Apply(ctx, lease.Reap(rec)))
+	eventually(t, "only the later boot is listed", func() bool {
+		return slices.Equal(nodes.Load().([]actor.Node), []actor.Node{{Holder: later}})
+	})
+}
+
+func TestStoresAndAgreement(t *testing.T) {
+	r, ctx := start(t)
+	equal(t, "the first", must(r.Agree(ctx, "cpu", "x")), "x")
+	equal(t, "the second", must(r.Agree(ctx, "cpu", "y")), "x")
+
+	var stores atomic.Value
+	check(r.PutStore(ctx, actor.StoreServer{Name: "s2"}))
+	check(r.WatchStores(ctx, func(s []actor.StoreServer) { stores.Store(s) }))
+	equal(t, "the stores", stores.Load(), []actor.StoreServer{{Name: "s2"}})
+	check(r.PutStore(ctx, actor.StoreServer{Name: "s1", Retiring: true}))
+	check(r.RemoveStore(ctx, "s2"))
+	eventually(t, "the watch has caught up", func() bool {
+		return slices.Equal(stores.Load().([]actor.StoreServer), []actor.StoreServer{{Name: "s1", Retiring: true}})
+	})
+}
+
+func TestARegistryOfOneComesBack(t *testing.T) {
+	t.Parallel()
+	dir, began := t.TempDir(), time.Now()
+	m := startMember(t, dir)
+	r := dial(t, m.Addr())
+	t.Log("first start:", time.Since(began))
+	publish(t, r, "box")
+	rec := first(r.Create(t.Context(), "a", "box"))
+	check(m.Close())
+	began = time.Now()
+	r = dial(t, startMember(t, dir).Addr())
+	t.Log("restart:", time.Since(began))
+	equal(t, "the record", first(r.Get(t.Context(), "a")), rec)
+}
+
+func TestAnotherSecretIsRefused(t *testing.T) {
+	r, ctx := start(t)
+	if _, err := Connect(ctx, r.pool.seeds, must(trust.New(trust.NewSecret())), "", nil); err == nil {
+		t.Fatal("connected")
+	}
+}

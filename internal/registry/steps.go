@@ -1,0 +1,145 @@
+package registry
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
+)
+
+// leasePoll is how often a step or a confirm looks for a lease that it waits for.
+const leasePoll = 50 * time.Millisecond
+
+// Apply settles a step: it repeats it until it is known to have happened or never to happen, and waits
+// while s.Alive has no lease. It returns the record with its new revision. The error is actor.ErrFenced if the
+// record has moved on (perhaps after the step happened), ErrAlive, or ctx's, which leaves the step in doubt.
+//
+// Equal steps are one step: to settle one that is in doubt, apply it again. Entries
+// come in order of seq, and are marked Undone if the record has settled them.
+func (r *Registry) Apply(ctx context.Context, s lease.Step) (actor.Record, []actor.Entry, error) {
+	rec := s.Record
+	if rec.Revision <= 0 { // it would match a record that is absent
+		return actor.Record{}, nil, actor.ErrFenced
+	}
+	value := encodeRecord(rec, stampOf(s))
+	txn := stepTxn(s, value)
+	for {
+		resp, err := r.writes.do(ctx, deletionKey(rec.ID), txn)
+		if err != nil {
+			return actor.Record{}, nil, err
+		}
+		if resp.Succeeded {
+			rec.Revision = resp.Header.Revision
+			return withEntries(s, rec, resp)
+		}
+		switch stored := one(resp, 0); {
+		case bytes.Equal(stored.GetValue(), value): // an earlier copy did it
+			rec.Revision = stored.ModRevision
+			return withEntries(s, rec, resp)
+		case stored.GetModRevision() != rec.Revision:
+			return actor.Record{}, nil, actor.ErrFenced
+		case one(resp, 1) != nil:
+			return actor.Record{}, nil, ErrAlive
+		}
+		if err := r.awaitLease(ctx, s.Alive, resp.Header.Revision); err != nil {
+			return actor.Record{}, nil, err
+		}
+	}
+}
+
+// stampOf covers all of a step, since two that spend different ids can write equal records.
+func stampOf(s lease.Step) stamp {
+	e := encoder(encodeRecord(s.Record, stamp{}))
+	e.numbers(uint64(s.Record.Revision), uint64(s.Clear))
+	e.text(nodeKey(s.Alive))
+	e.text(nodeKey(s.Gone))
+	if e.flag(s.Add != nil) {
+		e.bytes(encodeEntry(*s.Add))
+	}
+	if e.flag(s.Garbage != nil) {
+		e.bytes(encodeGarbage(*s.Garbage))
+	}
+	sum := sha256.Sum256(e)
+	return stamp(sum[:])
+}
+
+// stepTxn reads the record and the Gone holder if it fails. Either branch ends with the entries, if they are wanted.
+func stepTxn(s lease.Step, value []byte) *pb.TxnRequest {
+	key, uid := recordKey(s.Record.ID), s.Record.UID
+	txn := &pb.TxnRequest{
+		Compare: when(unchanged(key, s.Record.Revision)),
+		Success: do(put(key, value)),
+		Failure: do(get(key), get(nodeKey(s.Gone))),
+	}
+	if s.Alive != (actor.Holder{}) {
+		txn.Compare = append(txn.Compare, present(nodeKey(s.Alive)))
+	}
+	if s.Gone != (actor.Holder{}) {
+		txn.Compare = append(txn.Compare, absent(nodeKey(s.Gone)))
+	}
+	if s.Add != nil {
+		txn.Success = append(txn.Success, put(entryKey(uid, s.Add.Seq), encodeEntry(*s.Add)))
+	}
+	if s.Clear > 0 {
+		txn.Success = append(txn.Success, delSpan(span{entryKey(uid, 0), entryKey(uid, s.Clear+1)}))
+	}
+	if s.Garbage != nil {
+		txn.Success = append(txn.Success, putGarbage(*s.Garbage, s.Record.Revision))
+	}
+	if s.WantEntries {
+		txn.Success = append(txn.Success, getSpan(entriesOf(uid)))
+		txn.Failure = append(txn.Failure, getSpan(entriesOf(uid)))
+	}
+	return txn
+}
+
+func withEntries(s lease.Step, rec actor.Record, resp *pb.TxnResponse) (actor.Record, []actor.Entry, error) {
+	if !s.WantEntries {
+		return rec, nil, nil
+	}
+	entries, err := decodeAll(all(resp, len(resp.Responses)-1), decodeEntry)
+	for i, e := range entries {
+		entries[i].Undone = e.Undone || e.Seq <= rec.Settled
+	}
+	return rec, entries, err
+}
+
+// Confirm returns nil once a read that began after the call shows rec's uid and fence, and its holder's lease.
+// It waits while that lease is missing. Concurrent calls share reads. The error is actor.ErrFenced or ctx's.
+func (r *Registry) Confirm(ctx context.Context, rec actor.Record) error {
+	for {
+		resp, err := r.read(ctx, get(recordKey(rec.ID)), get(nodeKey(rec.Holder)))
+		if err != nil {
+			return err
+		}
+		if one(resp, 0) == nil {
+			return actor.ErrFenced
+		}
+		now, err := decodeRecord(one(resp, 0))
+		switch {
+		case err != nil:
+			return err
+		case now.UID != rec.UID || now.Fence != rec.Fence || !now.Held() || now.Holder != rec.Holder:
+			return actor.ErrFenced
+		case one(resp, 1) != nil:
+			return nil
+		}
+		if err := r.awaitLease(ctx, rec.Holder, resp.Header.Revision); err != nil {
+			return err
+		}
+	}
+}
+
+// awaitLease gives h, which had no lease at revision, a moment to take one.
+func (r *Registry) awaitLease(ctx context.Context, h actor.Holder, revision int64) error {
+	if s := r.session.Load(); s != nil && s.node.Holder == h {
+		s.missingAt(revision)
+	}
+	sleep(ctx, leasePoll)
+	return ctx.Err()
+}

@@ -1,0 +1,170 @@
+package registry
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// buildFence is the fence of every template's packs.
+const buildFence = 1
+
+// storedTemplate has the fields that a template keeps from users.
+type storedTemplate struct {
+	Name string
+	Spec actor.Spec
+	UID  actor.UID
+	Root actor.Root
+}
+
+func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
+	t, err := decodeJSON[storedTemplate](kv)
+	return actor.Template{Name: t.Name, Spec: t.Spec, UID: t.UID, Root: t.Root}, err
+}
+
+type build struct {
+	UID actor.UID
+	By  actor.Holder
+}
+
+func noTemplate(name string) error {
+	return actor.Errorf(actor.NotFound, "there is no template %.80q: make it with torpor template create", name)
+}
+
+func nameTaken(name string) error {
+	return actor.Errorf(actor.Conflict, "template %q exists: delete it first, or use another name", name)
+}
+
+// BeginTemplate returns the uid of a template that by is about to build. Its packs are safe from the
+// collector until CommitTemplate, AbortTemplate or the end of by's lease. A name in use is Conflict.
+func (r *Registry) BeginTemplate(ctx context.Context, name string, by actor.Holder) (actor.UID, error) {
+	if err := actor.CheckName("template name", name); err != nil {
+		return actor.UID{}, err
+	}
+	for {
+		uid := newTemplateUID()
+		resp, err := r.txn(ctx, &pb.TxnRequest{
+			Compare: when(absent(templatePrefix+name), absent(familyKey(uid))),
+			Success: do(put(familyKey(uid), nil), put(buildKey(uid), encodeJSON(build{uid, by}))),
+			Failure: do(get(buildKey(uid)), get(templatePrefix+name)),
+		})
+		switch {
+		case err != nil:
+			return actor.UID{}, err
+		case resp.Succeeded || one(resp, 0) != nil:
+			return uid, nil
+		case one(resp, 1) != nil:
+			return actor.UID{}, nameTaken(name)
+		}
+	}
+}
+
+// CommitTemplate publishes it, and leaves dropped for the collector. It is Conflict if the name has been taken or the build given up.
+func (r *Registry) CommitTemplate(ctx context.Context, t actor.Template, dropped []actor.PackID) error {
+	key := templatePrefix + t.Name
+	ops := do(del(buildKey(t.UID)), put(ownerKey(t.UID), []byte(t.Name)), put(key, encodeJSON(storedTemplate{t.Name, t.Spec, t.UID, t.Root})))
+	if len(dropped) > 0 {
+		ops = append(ops, putGarbage(actor.Garbage{Owner: t.UID, Packs: dropped}, 0))
+	}
+	resp, err := r.txn(ctx, &pb.TxnRequest{
+		Compare: when(present(buildKey(t.UID)), absent(key)),
+		Success: ops,
+		Failure: do(get(ownerKey(t.UID)), get(buildKey(t.UID))),
+	})
+	switch {
+	case err != nil:
+		return err
+	case resp.Succeeded || one(resp, 0) != nil:
+		return nil
+	case one(resp, 1) == nil:
+		return actor.Errorf(actor.Conflict, "the build of template %q was given up, because its node lost touch with the registry: try again", t.Name)
+	}
+	// Or a late copy of the commit could succeed once the name is free.
+	if err := r.AbortTemplate(ctx, t.UID); err != nil {
+		return err
+	}
+	return nameTaken(t.Name)
+}
+
+// AbortTemplate leaves Garbage for all the packs of an unpublished template, which are of fence 1.
+// It does nothing to a published one.
+func (r *Registry) AbortTemplate(ctx context.Context, uid actor.UID) error {
+	_, err := r.txn(ctx, abortTxn(uid))
+	return err
+}
+
+func abortTxn(uid actor.UID) *pb.TxnRequest {
+	g := actor.Garbage{Owner: uid, Orphans: actor.PackID{Owner: uid, Fence: buildFence}}
+	return &pb.TxnRequest{Compare: when(present(buildKey(uid))), Success: do(del(buildKey(uid)), putGarbage(g, 0))}
+}
+
+// TemplateOf returns an actor's template, from a cache that cannot confuse it with an older one of the same name.
+// It is NotFound only if the actor has been deleted.
+func (r *Registry) TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error) {
+	if cached, ok := r.templates.Load(rec.Template); ok && familyOf(cached.(actor.Template).UID) == familyOf(rec.UID) {
+		return cached.(actor.Template), nil
+	}
+	t, _, err := r.template(ctx, rec.Template)
+	if err != nil {
+		return actor.Template{}, err
+	}
+	r.templates.Store(t.Name, t)
+	if familyOf(t.UID) != familyOf(rec.UID) {
+		return actor.Template{}, noActor(rec.ID)
+	}
+	return t, nil
+}
+
+func (r *Registry) template(ctx context.Context, name string) (t actor.Template, revision int64, err error) {
+	resp, err := r.read(ctx, get(templatePrefix+name))
+	if err != nil {
+		return t, 0, err
+	}
+	kv := one(resp, 0)
+	if kv == nil {
+		return t, 0, noTemplate(name)
+	}
+	t, err = decodeTemplate(kv)
+	return t, kv.ModRevision, err
+}
+
+// Templates returns them all, sorted by name.
+func (r *Registry) Templates(ctx context.Context) ([]actor.Template, error) {
+	resp, err := r.read(ctx, getSpan(prefixed(templatePrefix)))
+	if err != nil {
+		return nil, err
+	}
+	return decodeAll(all(resp, 0), decodeTemplate)
+}
+
+// DeleteTemplate is Conflict if an actor uses it.
+func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
+	t, revision, err := r.template(ctx, name)
+	if err != nil {
+		return err
+	}
+	key := templatePrefix + name
+	for {
+		// The transaction checks this too, but would read every user to do so.
+		users, _, err := r.page(ctx, usersOf(t.UID), 1)
+		if err != nil {
+			return err
+		}
+		if len(users) > 0 {
+			return actor.Errorf(actor.Conflict, "template %q is in use: delete its actors first, such as %q", name, users[0].Value)
+		}
+		resp, err := r.txn(ctx, &pb.TxnRequest{
+			Compare: when(unchanged(key, revision), empty(usersOf(t.UID))),
+			Success: do(del(key), del(ownerKey(t.UID)), putGarbage(actor.Garbage{Owner: t.UID, Deleted: t.Root}, revision)),
+			// Writing it again disarms late copies of this, which could follow a Conflict.
+			Failure: do(nested(&pb.TxnRequest{Compare: when(unchanged(key, revision)), Success: do(touch(key))}), get(key), get(ownerKey(t.UID))),
+		})
+		if err != nil || resp.Succeeded || one(resp, 2) == nil {
+			return err
+		}
+		revision = one(resp, 1).GetModRevision()
+	}
+}
