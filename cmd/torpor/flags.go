@@ -20,8 +20,16 @@ import (
 // size is a flag that takes a number of bytes, such as 8GiB.
 type size int64
 
-func (s *size) Type() string   { return "size" }
-func (s *size) String() string { return strings.ReplaceAll(humanize.IBytes(uint64(*s)), " ", "") }
+func (s *size) Type() string { return "size" }
+
+// String is exact, since `torpor up` passes it on.
+func (s *size) String() string {
+	n, units := int64(*s), []string{"B", "KiB", "MiB", "GiB", "TiB"}
+	for n != 0 && n%1024 == 0 && len(units) > 1 {
+		n, units = n/1024, units[1:]
+	}
+	return fmt.Sprint(n, units[0])
+}
 
 func (s *size) Set(text string) error {
 	n, err := humanize.ParseBytes(text)

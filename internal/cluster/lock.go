@@ -27,7 +27,7 @@ func LockDir(dir string) (Lock, error) {
 	}
 	fd, err := unix.Open(filepath.Join(dir, "lock"), unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
 	if err != nil {
-		return Lock{}, fmt.Errorf("lock %s: %w", dir, err)
+		return Lock{}, fmt.Errorf("lock %s: %w: run as root, with a --dir that you can write to", dir, err)
 	}
 	for deadline := time.Now().Add(lockPatience); ; time.Sleep(pollEvery) {
 		err := unix.FcntlFlock(uintptr(fd), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -13,7 +14,10 @@ import (
 	"github.com/torpor-dev/torpor/client"
 )
 
-const pollEvery = 20 * time.Millisecond
+const (
+	pollEvery    = 20 * time.Millisecond
+	probeTimeout = 5 * time.Second
+)
 
 // child is a process that this one started, and reaps.
 type child struct {
@@ -52,6 +56,12 @@ func (c *child) hasExited() bool {
 	default:
 		return false
 	}
+}
+
+// failed reports whether c, which has exited, gave an error of its own rather than being killed.
+func (c *child) failed() bool {
+	exit, ok := errors.AsType[*exec.ExitError](c.err)
+	return ok && exit.Exited()
 }
 
 // start runs p's argv, with env added to this process's environment.
@@ -135,7 +145,7 @@ func tail(path string) string {
 
 // serves reports whether a node is healthy, or another process accepts connections.
 func (p Process) serves(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if p.Role == RoleNode {
 		c := client.New(p.Router, "")

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"errors"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/torpor-dev/torpor/internal/daemon"
+)
+
+func init() { register("", nodeCommand) }
+
+func nodeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "node --dir DIR --join HOST[:PORT]",
+		Short: "Run a node, which routes requests and hosts workers",
+		Long: `Run a node, which routes requests and hosts workers.
+
+Without --join it stands alone, with its own registry and store under --dir.
+SIGINT or SIGTERM checkpoints every actor on it, and stops it.`,
+		Args: takes(0),
+	}
+	var cfg daemon.Config
+	role, place := roleFlags(cmd), placeFlags(cmd, 7450, "port for other nodes")
+	cmd.Flags().StringVar(&cfg.Listen, "listen", "127.0.0.1:7420", "`HOST:PORT` of the HTTP API")
+	nodeFlags(cmd.Flags(), &cfg)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := settleNodeFlags(&cfg); err != nil {
+			return err
+		}
+		if err := role.begin(); err != nil {
+			return err
+		}
+		if err := place.settle(); err != nil {
+			return err
+		}
+		if err := daemon.Check(role.bin); err != nil {
+			return err
+		}
+		if len(place.join) == 0 && cfg.Store == "" {
+			cfg.Store = filepath.Join(role.dir, "store")
+		}
+		cfg.Name, cfg.Dir, cfg.Keys, cfg.Bin, cfg.Log = role.name, role.dir, role.keys, role.bin, newLog()
+		cfg.Machine, cfg.Registry, cfg.PeerListen, cfg.PeerAddr = place.machine, place.join, place.addr(), place.addr()
+		return unlessStopped(cmd, daemon.Run(cmd.Context(), cfg))
+	}
+	return cmd
+}
+
+// nodeFlags adds the flags that `torpor up` shares with `torpor node`.
+func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
+	cfg.Memory, cfg.Cache = 8<<30, 20<<30
+	flags.IntVar(&cfg.Workers, "workers", 8, "how many actors a node runs at once")
+	flags.Var((*size)(&cfg.Memory), "node-memory", "all the RAM that a node may hold for actors, running or not")
+	flags.Var((*size)(&cfg.Cache), "node-cache", "size of a node's disk cache")
+	flags.DurationVar(&cfg.CheckpointEvery, "checkpoint-every", 10*time.Second, "how long acknowledged work may go unsaved")
+	flags.DurationVar(&cfg.Lease, "lease", 5*time.Second, "how long a silent node keeps its actors")
+	flags.StringVar(&cfg.Store, "store", "", "a `folder` or s3://BUCKET that all nodes share, instead of store servers")
+}
+
+func settleNodeFlags(cfg *daemon.Config) (err error) {
+	switch {
+	case cfg.Workers < 1:
+		return errors.New("--workers must be at least 1")
+	case cfg.CheckpointEvery <= 0:
+		return errors.New("--checkpoint-every must be above zero, such as 10s")
+	case cfg.Lease < 2*time.Second:
+		return errors.New("--lease must be at least 2s, to outlast an election in the registry")
+	case strings.Contains(cfg.Store, "://"):
+		if u, err := url.Parse(cfg.Store); err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil {
+			return errors.New("--store must be a folder or s3://BUCKET, with any credentials in the usual AWS variables or files")
+		}
+	case cfg.Store != "":
+		cfg.Store, err = filepath.Abs(cfg.Store)
+	}
+	return err
+}

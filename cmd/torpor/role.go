@@ -1,0 +1,161 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+const registryPort = 7430
+
+// role holds what `torpor node`, `torpor store` and `torpor registry` have in common.
+type role struct {
+	name, dir         string
+	netns, clusterDir string
+	readSecret        func() (*trust.Keys, error)
+
+	// These are set by begin.
+	keys *trust.Keys
+	bin  string
+	lock cluster.Lock
+}
+
+func roleFlags(cmd *cobra.Command) *role {
+	r := &role{readSecret: secretFlag(cmd)}
+	flags := cmd.Flags()
+	flags.StringVar(&r.name, "name", hostname(), "a name that no other "+cmd.Name()+" of the cluster has")
+	flags.StringVar(&r.dir, "dir", "", "`folder` for its data")
+	// `torpor up` sets these two.
+	flags.StringVar(&r.netns, "netns", "", "run in this network namespace")
+	flags.StringVar(&r.clusterDir, "cluster-dir", "", "keep this process's pid in this folder's cluster.json")
+	flags.MarkHidden("netns")
+	flags.MarkHidden("cluster-dir")
+	return r
+}
+
+// begin readies this process for its role, and claims its folder.
+func (r *role) begin() (err error) {
+	if r.netns != "" {
+		if err := cluster.EnterNetns(r.netns); err != nil {
+			return err
+		}
+	}
+	if r.name == "" {
+		return errors.New("give a --name")
+	}
+	if r.keys, err = r.readSecret(); err != nil {
+		return err
+	}
+	os.Unsetenv("TORPOR_SECRET") // child processes have no need of it
+	setPath()
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	r.bin = filepath.Dir(program)
+	if r.dir, err = realDir(r.dir); err != nil {
+		return err
+	}
+	if r.lock, err = cluster.LockDir(r.dir); err != nil {
+		return err
+	}
+	if r.clusterDir != "" {
+		if err := cluster.Announce(r.clusterDir, r.name, os.Getpid()); err != nil {
+			newLog().Warn("cannot put this pid in cluster.json", "err", err) // the lock still tells `torpor up`
+		}
+	}
+	return nil
+}
+
+// place says how a node or a store server finds the cluster, and is found by it.
+type place struct {
+	join          []string
+	host, machine string
+	port          int
+}
+
+func placeFlags(cmd *cobra.Command, port int, portUsage string) *place {
+	p := &place{}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&p.join, "join", nil, "`HOST[:PORT]` of one or more registry members")
+	flags.StringVar(&p.host, "host", "", "this machine's `address` for other members (default: the one that leads to --join)")
+	flags.IntVar(&p.port, "port", port, portUsage)
+	flags.StringVar(&p.machine, "machine", hostname(), "the same on a node and a store server that share a machine")
+	return p
+}
+
+// settle fills in the defaults that depend on --join.
+func (p *place) settle() error {
+	if p.port < 1 || p.port > 65535 {
+		return errors.New("--port must be from 1 to 65535")
+	}
+	for i, addr := range p.join {
+		p.join[i] = withPort(addr, registryPort)
+	}
+	if p.host == "" && len(p.join) == 0 {
+		p.host = "127.0.0.1"
+	} else if p.host == "" {
+		conn, err := net.Dial("udp", p.join[0]) // sends nothing, but picks a route
+		if err != nil {
+			return fmt.Errorf("find the way to --join: %w. Check that address, or give --host", err)
+		}
+		defer conn.Close()
+		p.host = conn.LocalAddr().(*net.UDPAddr).IP.String()
+	}
+	return nil
+}
+
+func (p *place) addr() string { return net.JoinHostPort(p.host, strconv.Itoa(p.port)) }
+
+func withPort(addr string, port int) string {
+	if _, _, err := net.SplitHostPort(addr); err == nil {
+		return addr
+	}
+	return net.JoinHostPort(addr, strconv.Itoa(port))
+}
+
+func hostname() string {
+	name, _ := os.Hostname()
+	return name
+}
+
+// realDir makes --dir, and returns its one true path, by which a later run knows what this one left.
+func realDir(dir string) (string, error) {
+	if dir == "" {
+		return "", errors.New("give --dir, a folder for the data")
+	}
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		err = os.MkdirAll(dir, 0o700)
+	}
+	if err != nil {
+		return "", fmt.Errorf("%w: choose a --dir that you can write to", err)
+	}
+	return filepath.EvalSymlinks(dir)
+}
+
+// setPath makes sure of the system's tools, such as mkfs.ext4 and ip, in any environment.
+func setPath() {
+	path := "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+	if given := os.Getenv("PATH"); given != "" {
+		path = given + ":" + path
+	}
+	os.Setenv("PATH", path)
+}
+
+// unlessStopped drops the error of a server that was told to stop while it was starting.
+func unlessStopped(cmd *cobra.Command, err error) error {
+	if cmd.Context().Err() != nil && errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}

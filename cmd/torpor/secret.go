@@ -1,0 +1,38 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+func init() {
+	register("", group("secret", "Make a cluster's secret, and derive its API token"))
+	register("secret", secretNewCommand, secretTokenCommand)
+}
+
+func secretNewCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "new", Short: "Print a secret for a new cluster", Args: takes(0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			_, err := fmt.Fprintln(cmd.OutOrStdout(), trust.NewSecret())
+			return err
+		},
+	}
+}
+
+func secretTokenCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "token", Short: "Print the token of the HTTP API", Args: takes(0)}
+	readSecret := secretFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		keys, err := readSecret()
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), keys.Token())
+		return err
+	}
+	return cmd
+}

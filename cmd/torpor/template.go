@@ -1,0 +1,123 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/rootfs"
+	"github.com/torpor-dev/torpor/internal/wire"
+)
+
+func init() {
+	register("", group("template", "Manage templates: the files, command and limits that actors start from"))
+	register("template", templateCreateCommand, templateListCommand, templateDeleteCommand)
+}
+
+func templateCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create NAME (--rootfs DIR_OR_TAR | --image OCI_REF) [flags] -- COMMAND...",
+		Short: "Import a root file system, and boot COMMAND once to see its port accept",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if dash := cmd.ArgsLenAtDash(); dash != 1 && (dash != -1 || len(args) != 1) {
+				return fmt.Errorf("give one name, and put -- before the guest's command\nUsage: %s", cmd.UseLine())
+			}
+			return actor.CheckName("template name", args[0])
+		},
+	}
+	var src rootfs.Source
+	spec := actor.Spec{Memory: 1 << 30, Disk: 4 << 30}
+	flags := cmd.Flags()
+	flags.StringVar(&src.Path, "rootfs", "", "a folder or a tar that holds the root file system")
+	flags.StringVar(&src.Image, "image", "", "an OCI image that holds it")
+	flags.StringArrayVar(&src.Copies, "copy", nil, "add a file or folder, as `SRC:DST`; may be repeated")
+	flags.IntVar(&spec.Port, "port", 8080, "where the guest serves HTTP")
+	flags.StringArrayVar(&spec.Env, "env", nil, "set a variable, as `KEY=VALUE`; may be repeated")
+	flags.StringVar(&spec.Workdir, "workdir", "", "`folder` in which COMMAND starts (default: the image's, or /)")
+	flags.StringArrayVar(&spec.AllowEgress, "allow-egress", nil, "let the guest reach `HOST[:PORT]`; may be repeated")
+	flags.BoolVar(&spec.Warm, "warm", false, "start actors as clones of the booted memory. They then share the state of the guest's own random generators")
+	flags.Var((*size)(&spec.Memory), "memory", "ceiling on an actor's memory")
+	flags.Var((*size)(&spec.Disk), "disk", "ceiling on an actor's files")
+	flags.Float64Var(&spec.CPUs, "cpus", 0, "ceiling on an actor's processors (default: the cluster's)")
+	flags.IntVar(&spec.Processes, "processes", 0, "ceiling on an actor's processes and threads (default: the cluster's)")
+	flags.DurationVar(&spec.MaxBusy, "max-busy", 0, "how long one request, stream or hold may last (default 1h)")
+
+	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
+		name := args[0]
+		if err := checkTemplateFlags(src, spec); err != nil {
+			return result{}, err
+		}
+		files, image, err := rootfs.Open(cmd.Context(), src)
+		if err != nil {
+			return result{}, err
+		}
+		defer files.Close()
+		if spec.Command = args[1:]; len(spec.Command) == 0 {
+			spec.Command = image.Command
+		}
+		if len(spec.Command) == 0 {
+			return result{}, errors.New("give the guest's command after --, such as: -- python3 -m http.server 8080")
+		}
+		spec.Env, spec.Workdir, spec.User = mergeEnv(image.Env, spec.Env), cmp.Or(spec.Workdir, image.Workdir), image.User
+		fmt.Fprintf(cmd.ErrOrStderr(), "Importing %s, and booting it once\n", cmp.Or(src.Path, src.Image))
+		t, err := c.CreateTemplate(cmd.Context(), name, spec, files)
+		return says(t, "Created template %s", name), err
+	})
+}
+
+// checkTemplateFlags finds what it can before a long upload does.
+func checkTemplateFlags(src rootfs.Source, spec actor.Spec) error {
+	switch {
+	case (src.Path == "") == (src.Image == ""):
+		return errors.New("give either --rootfs or --image")
+	case spec.Port < 1 || spec.Port > 65535:
+		return errors.New("--port must be from 1 to 65535")
+	case spec.CPUs < 0 || spec.Processes < 0 || spec.MaxBusy < 0:
+		return errors.New("--cpus, --processes and --max-busy must be above zero")
+	case spec.Workdir != "" && !path.IsAbs(spec.Workdir):
+		return errors.New("--workdir must be an absolute path in the guest")
+	}
+	for _, pair := range spec.Env {
+		if strings.Index(pair, "=") < 1 {
+			return fmt.Errorf("--env %q: write KEY=VALUE", pair)
+		}
+	}
+	return wire.CheckAllow(spec.AllowEgress)
+}
+
+// mergeEnv keeps only the last value of each key.
+func mergeEnv(lists ...[]string) (env []string) {
+	for _, pair := range slices.Concat(lists...) {
+		key, _, _ := strings.Cut(pair, "=")
+		env = append(slices.DeleteFunc(env, func(old string) bool { return strings.HasPrefix(old, key+"=") }), pair)
+	}
+	return env
+}
+
+func templateListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the templates", Args: takes(0)}
+	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
+		templates, err := c.Templates(cmd.Context())
+		return result{map[string]any{"templates": templates}, func(w io.Writer) {
+			fmt.Fprintln(w, "NAME\tMEMORY\tDISK\tWARM\tCOMMAND")
+			for _, t := range templates {
+				fmt.Fprintf(w, "%s\t%s\t%s\t%t\t%q\n", t.Name, (*size)(&t.Memory), (*size)(&t.Disk), t.Warm, t.Command)
+			}
+		}}, err
+	})
+}
+
+func templateDeleteCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "delete NAME", Short: "Delete a template that no actor uses", Args: takes(1)}
+	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
+		return says(map[string]string{"deleted": args[0]}, "Deleted template %s", args[0]), c.DeleteTemplate(cmd.Context(), args[0])
+	})
+}

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/daemon"
+)
+
+func init() { register("", upCommand) }
+
+func upCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "up --dir DIR",
+		Short: "Run a whole cluster on this machine",
+		Long: `Run a whole cluster on this machine, in the foreground.
+
+One node is one process, with its own registry and a folder as the store. Several nodes
+come with 3 registry members and at least 4 store servers. Once they all serve,
+DIR/cluster.json lists the token, the routers and the processes.
+
+Ctrl-C checkpoints every actor and stops. The same --dir brings it all back, and a flag
+that you leave out then keeps its last value.`,
+		Args: takes(0),
+	}
+	cfg := cluster.Config{Clean: daemon.Clean, Log: newLog(), Flags: map[string]string{}}
+	var node daemon.Config
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.Dir, "dir", "", "`folder` for all of the cluster's data")
+	flags.IntVar(&cfg.Nodes, "nodes", 1, "number of nodes")
+	flags.IntVar(&cfg.Port, "port", 7420, "port of the first router, which the others follow; 0 picks free ones")
+	flags.BoolVar(&cfg.Netns, "netns", false, "give each process its own network namespace")
+	nodeFlags(flags, &node)
+	watchStdin := flags.Bool("watch-stdin", false, "stop when standard input closes")
+	flags.MarkHidden("watch-stdin")
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if cfg.Dir, err = realDir(cfg.Dir); err != nil {
+			return err
+		}
+		if err := recallFlags(flags, cfg.Dir); err != nil {
+			return err
+		}
+		if err := settleNodeFlags(&node); err != nil {
+			return err
+		}
+		flags.VisitAll(func(f *pflag.Flag) {
+			if f.Changed && f.Name != "dir" && !f.Hidden {
+				cfg.Flags[f.Name] = f.Value.String()
+			}
+		})
+		if cfg.Program, err = os.Executable(); err != nil {
+			return err
+		}
+		setPath()
+		cfg.Check = func() error { return daemon.Check(filepath.Dir(cfg.Program)) }
+		cfg.Store = node.Store
+		cfg.NodeArgs = []string{
+			"--workers", strconv.Itoa(node.Workers),
+			"--node-memory", (*size)(&node.Memory).String(), "--node-cache", (*size)(&node.Cache).String(),
+			"--checkpoint-every", node.CheckpointEvery.String(), "--lease", node.Lease.String(),
+		}
+		cfg.Ready = func(info cluster.Info) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Torpor is up. Ctrl-C stops it. In another shell:\n\n"+
+				"  export TORPOR_URL=%s\n  export TORPOR_TOKEN=$(%s secret token --secret-file %s)\n\n",
+				info.Routers[0], cfg.Program, cluster.SecretPath(cfg.Dir))
+		}
+
+		// A closed terminal or pipe must not end this process before it has cleaned up.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+		ctx, stop := context.WithCancel(cmd.Context())
+		defer stop()
+		if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+			ctx, _ = signal.NotifyContext(ctx, syscall.SIGHUP)
+		}
+		if *watchStdin {
+			go func() {
+				io.Copy(io.Discard, os.Stdin)
+				stop()
+			}()
+		}
+		return cluster.Up(ctx, cfg)
+	}
+	return cmd
+}
+
+// recallFlags gives each flag that was left out the value that it had in dir's last run.
+func recallFlags(flags *pflag.FlagSet, dir string) error {
+	last, err := cluster.LastFlags(dir)
+	for name, value := range last {
+		if f := flags.Lookup(name); f != nil && !f.Changed {
+			err = errors.Join(err, flags.Set(name, value))
+		}
+	}
+	return err
+}

@@ -1,0 +1,112 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strconv"
+)
+
+const (
+	loopback   = "127.0.0.1"
+	lowestPort = 10000
+	maxPort    = 65535
+)
+
+// claims keep other clusters on this machine off our ports and subnet, also before a
+// process has bound its port, and while it is down. Each is an abstract Unix socket,
+// which only one process can have, and which the kernel frees however that process ends.
+type claims []net.Listener
+
+func (c *claims) take(what string) bool {
+	l, err := net.Listen("unix", "@torpor/"+what)
+	if err == nil {
+		*c = append(*c, l)
+	}
+	return err == nil
+}
+
+// releaseFrom gives up all but the first n claims.
+func (c *claims) releaseFrom(n int) {
+	for _, l := range (*c)[n:] {
+		l.Close()
+	}
+	*c = (*c)[:n]
+}
+
+// takePorts claims count ports from first on, or none.
+func (c *claims) takePorts(first, count int) error {
+	before := len(*c)
+	for port := first; port < first+count; port++ {
+		err := errors.New("another Torpor cluster has it")
+		if c.take(fmt.Sprint("port/", port)) {
+			var l net.Listener
+			if l, err = net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(port))); err == nil {
+				l.Close()
+				continue
+			}
+		}
+		c.releaseFrom(before)
+		return fmt.Errorf("port %d is in use (%w)", port, err)
+	}
+	return nil
+}
+
+// pickPorts claims count consecutive free ports. They are outside the range that the kernel
+// gives to outgoing connections, one of which could take a port while its process is down.
+func (c *claims) pickPorts(count int) (int, error) {
+	low, high := 32768, 60999
+	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		fmt.Sscan(string(text), &low, &high)
+	}
+	const tries = 2000
+	for try := range tries {
+		first := lowestPort + rand.IntN(maxPort-lowestPort-count)
+		ephemeral := first+count > low && first <= high
+		// Some machines give the whole range to outgoing connections.
+		if (!ephemeral || try > tries/2) && c.takePorts(first, count) == nil {
+			return first, nil
+		}
+	}
+	return 0, errors.New("found no free ports: check this process's limit on open files")
+}
+
+// assignPorts claims the ports that l remembers, and picks the rest. Routers begin at firstRouter, unless that is 0.
+func (l *layout) assignPorts(c *claims, firstRouter int) error {
+	// assign leaves a free port in *port, which may be 0.
+	assign := func(port *int, count int) (err error) {
+		switch {
+		case *port == 0:
+			*port, err = c.pickPorts(count)
+		case !l.Subnet.IsValid(): // in a namespace every port is free
+			err = c.takePorts(*port, count)
+		}
+		return err
+	}
+	for n := range l.Nodes {
+		name := member{RoleNode, n + 1}.name()
+		port := l.Routers[name]
+		if firstRouter != 0 {
+			port = firstRouter + n
+		}
+		if err := assign(&port, 1); err != nil {
+			return fmt.Errorf("%w: stop what uses it, or choose another --port", err)
+		}
+		l.Routers[name] = port
+	}
+	for _, m := range l.members() {
+		port := l.Ports[m.name()]
+		err := assign(&port, m.ports())
+		if err != nil && m.role != RoleRegistry { // the others announce their addresses, so they can move
+			port = 0
+			err = assign(&port, m.ports())
+		}
+		if err != nil {
+			return fmt.Errorf("%w, and %s needs it: stop what uses it", err, m.name())
+		}
+		l.Ports[m.name()] = port
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+// Package enrol lists a store server in the registry, once.
+package enrol
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+// Store lists s, unless a note in dir says that this is done. So a server that restarts
+// needs no quorum in the registry, and one that has been retired stays retired.
+func Store(ctx context.Context, s actor.StoreServer, dir string, join []string, keys *trust.Keys, log *slog.Logger) error {
+	path, note := filepath.Join(dir, "enrolled"), fmt.Sprintf("%s at %s on %s\n", s.Name, s.Addr, s.Machine)
+	last, _ := os.ReadFile(path)
+	if string(last) == note {
+		return nil
+	}
+	log.Info("enrolling in the registry", "join", join)
+	if err := list(ctx, s, len(last) > 0, join, keys, log); err != nil {
+		return fmt.Errorf("enrol %s: %w", s.Name, err)
+	}
+	if err := os.WriteFile(path, []byte(note), 0o600); err != nil {
+		log.Warn("the next start will need the registry too", "err", err) // a full disk can still be read
+	}
+	return nil
+}
+
+func list(ctx context.Context, s actor.StoreServer, enrolledBefore bool, join []string, keys *trust.Keys, log *slog.Logger) error {
+	reg, err := registry.Connect(ctx, join, keys, "", log)
+	if err != nil {
+		return err
+	}
+	defer reg.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	first := make(chan []actor.StoreServer, 1)
+	err = reg.WatchStores(ctx, func(servers []actor.StoreServer) {
+		select {
+		case first <- servers:
+		default:
+		}
+	})
+	if err != nil {
+		return err
+	}
+	servers := <-first
+	at := slices.IndexFunc(servers, func(other actor.StoreServer) bool { return other.Name == s.Name })
+	if at >= 0 {
+		if s.Retiring = servers[at].Retiring; s == servers[at] {
+			return nil
+		}
+	} else if enrolledBefore {
+		return fmt.Errorf("this folder belongs to a server that was retired, or had another name: empty it to join afresh")
+	}
+	return reg.PutStore(ctx, s)
+}
