@@ -1,6 +1,13 @@
 # gVisor needs this Go release. The go command fetches it if it is missing.
 export GOTOOLCHAIN := go1.27.3
 export CGO_ENABLED := 0
+# The same flags everywhere, so that builds, lint and tests share one cache.
+export GOFLAGS += -trimpath -buildvcs=false
+export PATH := $(PATH):/usr/local/go/bin:/usr/sbin:/sbin
+
+# $(call need,COMMAND,PACKAGES) installs Debian packages if COMMAND is missing.
+need = command -v $(1) >/dev/null || { apt-get update -qq && \
+	DEBIAN_FRONTEND=noninteractive apt-get -o DPkg::Lock::Timeout=600 install -y -qq --no-install-recommends $(2); }
 
 .DEFAULT_GOAL := build
 .PHONY: build torpor clean
@@ -11,7 +18,8 @@ include $(wildcard mk/*.mk)
 build: torpor
 
 torpor:
-	go build -trimpath -o bin/torpor ./cmd/torpor
+	@command -v go >/dev/null || { echo "Install Go 1.21 or later: see https://go.dev/doc/install" >&2; exit 1; }
+	go build -o bin/torpor ./cmd/torpor
 
 clean:
 	rm -rf bin build

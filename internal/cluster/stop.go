@@ -78,9 +78,15 @@ func (r *run) kill(p Process) error {
 func (r *run) end(p Process, sig os.Signal, patience time.Duration) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	r.signal(p, sig)
 	c := r.children[p.Name]
-	return poll(ctx, func() (bool, error) { return !p.Alive() && (c == nil || c.hasExited()), nil }) == nil
+	var sent time.Time
+	return poll(ctx, func() (bool, error) {
+		if time.Since(sent) > time.Second { // a process that is just starting loses a signal when it calls exec
+			sent = time.Now()
+			r.signal(p, sig)
+		}
+		return !p.Alive() && (c == nil || c.hasExited()), nil
+	}) == nil
 }
 
 // signal also reaches a child whose folder, and so whose lock, has been deleted under it.

@@ -1,0 +1,3 @@
+.PHONY: demo
+demo: build rootfs
+	@examples/demo.sh

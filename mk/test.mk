@@ -1,0 +1,34 @@
+# `make test` sets up, builds, lints and runs every test. It needs root.
+.PHONY: test test-tools test-race test-system iproute2
+
+# A file in mk/ whose tests need a tool adds it with `test-tools: its-target`.
+test-tools:
+	@$(call need,gcc,gcc libc6-dev)
+
+# `torpor up --netns` runs ip.
+build: iproute2
+iproute2:
+	@$(call need,ip,iproute2)
+
+CORES := $(shell nproc)
+# Timeouts only catch a hang.
+TEST_TIMEOUT ?= $(shell [ $(CORES) -ge 16 ] && echo 15m || echo 90m)
+# A test with real sandboxes keeps a few cores busy.
+TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
+TEST_FLAGS = -count=1 -timeout=$(TEST_TIMEOUT) -p=$(TEST_PACKAGES_AT_ONCE)
+
+# These run real sandboxes, mounts or clusters, where the race detector would see little and cost much.
+SYSTEM_PACKAGES := /(test|cmd|internal/(sandbox|volume|daemon|verify|bench))(/|$$)
+
+test: build rootfs test-tools
+	@[ "$$(id -u)" = 0 ] || { echo "The tests start sandboxes and mount images: run them as root." >&2; exit 1; }
+	@$(MAKE) --no-print-directory --keep-going --jobs=$(shell [ $(CORES) -ge 16 ] && echo 3 || echo 1) lint test-race test-system
+
+# -p also limits the compiler, so each of these compiles first, on every core.
+test-race:
+	@export CGO_ENABLED=1; packages=$$(go list ./... | grep -Ev '$(SYSTEM_PACKAGES)') && \
+	go list -race -test -export $$packages >/dev/null && go test -race $(TEST_FLAGS) $$packages
+
+test-system:
+	@packages=$$(go list ./... | grep -E '$(SYSTEM_PACKAGES)') && \
+	go list -test -export $$packages >/dev/null && go test $(TEST_FLAGS) $$packages
