@@ -1,0 +1,155 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+const (
+	defaultPage, maxPage = 100, 1000
+	maxJSON              = 1 << 20
+)
+
+type actorJSON struct {
+	ID         actor.ID         `json:"id"`
+	Template   string           `json:"template"`
+	State      string           `json:"state"`
+	Node       string           `json:"node"`
+	Epoch      actor.Epoch      `json:"epoch"`
+	Checkpoint actor.Epoch      `json:"checkpoint"`
+	Rollbacks  uint64           `json:"rollbacks"`
+	Lost       []actor.SeqRange `json:"lost"`
+}
+
+// describe asks the holders which of their actors have a worker. The registry is not told of each freeze.
+func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON {
+	frozen := map[actor.UID]bool{}
+	holders := map[actor.Holder][]actor.UID{}
+	for _, rec := range recs {
+		if rec.Held() {
+			holders[rec.Holder] = append(holders[rec.Holder], rec.UID)
+		}
+	}
+	for _, load := range s.Router.Loads(ctx, func(h actor.Holder) bool { return holders[h] != nil }) {
+		for _, uid := range holders[load.Holder] {
+			frozen[uid] = load.Reachable && !slices.Contains(load.Running, uid)
+		}
+	}
+	out := make([]actorJSON, len(recs))
+	for i, rec := range recs {
+		out[i] = actorJSON{ID: rec.ID, Template: rec.Template, State: "asleep", Node: rec.Holder.Node, Epoch: rec.Epoch,
+			Checkpoint: rec.Head.Epoch, Rollbacks: rec.Rollbacks, Lost: append([]actor.SeqRange{}, rec.Lost...)}
+		if rec.Held() && !frozen[rec.UID] {
+			out[i].State = "running"
+		}
+	}
+	return out
+}
+
+func checkID(id string) (actor.ID, error) { return actor.ID(id), actor.CheckName("actor id", id) }
+
+func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
+	id, err := checkID(r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	text, err := io.ReadAll(io.LimitReader(r.Body, maxJSON+1))
+	if len(text) > maxJSON {
+		return actor.Errorf(actor.TooLarge, `the body is too large: send {"template": "NAME"}`)
+	}
+	var body struct{ Template string }
+	if err != nil || json.Unmarshal(text, &body) != nil || body.Template == "" {
+		return actor.Errorf(actor.BadRequest, `the body must be JSON that names a template: {"template": "NAME"}`)
+	}
+	if err := actor.CheckName("template name", body.Template); err != nil {
+		return err
+	}
+	rec, created, err := s.Registry.Create(r.Context(), id, body.Template)
+	if err != nil {
+		return err
+	}
+	if created {
+		return reply(w, http.StatusCreated, s.describe(r.Context(), rec)[0])
+	}
+	return s.getActor(w, r)
+}
+
+func (s *server) getActor(w http.ResponseWriter, r *http.Request) error {
+	id, err := checkID(r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	rec, err := s.Router.Lookup(r.Context(), id)
+	if err != nil {
+		return err
+	}
+	return reply(w, http.StatusOK, s.describe(r.Context(), rec)[0])
+}
+
+func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
+	limit := defaultPage
+	if text := r.URL.Query().Get("limit"); text != "" {
+		n, err := strconv.Atoi(text)
+		if err != nil || n < 1 {
+			return actor.Errorf(actor.BadRequest, "limit must be a number from 1 to %d, not %.40q", maxPage, text)
+		}
+		limit = min(n, maxPage)
+	}
+	page, more, err := s.Registry.List(r.Context(), actor.ID(r.URL.Query().Get("after")), limit)
+	if err != nil {
+		return err
+	}
+	var next actor.ID
+	if more && len(page) > 0 {
+		next = page[len(page)-1].ID
+	}
+	var recs []actor.Record
+	for _, rec := range page {
+		if rec.Held() { // its holder may be dead
+			if rec, err = s.Router.Lookup(r.Context(), rec.ID); actor.CodeOf(err) == actor.NotFound {
+				continue
+			} else if err != nil {
+				return err
+			}
+		}
+		recs = append(recs, rec)
+	}
+	return reply(w, http.StatusOK, map[string]any{"actors": s.describe(r.Context(), recs...), "next": next})
+}
+
+func (s *server) deleteActor(w http.ResponseWriter, r *http.Request) error {
+	id, err := checkID(r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	rec, err := s.Registry.Delete(r.Context(), id)
+	if err != nil {
+		return err
+	}
+	s.Router.Forget(r.Context(), rec)
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (s *server) listNodes(w http.ResponseWriter, r *http.Request) error {
+	type nodeJSON struct {
+		Name        string `json:"name"`
+		Workers     int    `json:"workers"`
+		FreeWorkers int    `json:"free_workers"`
+	}
+	nodes := []nodeJSON{}
+	for _, load := range s.Router.Loads(r.Context(), func(actor.Holder) bool { return true }) {
+		n := nodeJSON{Name: load.Node.Node, Workers: load.Workers}
+		if load.Reachable {
+			n.FreeWorkers = load.Workers - len(load.Running)
+		}
+		nodes = append(nodes, n)
+	}
+	return reply(w, http.StatusOK, map[string]any{"nodes": nodes})
+}

@@ -1,0 +1,53 @@
+package api
+
+import (
+	"bufio"
+	"encoding/json"
+	"net/http"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// createTemplate takes one line of JSON, and then a tar stream.
+func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
+	name := r.PathValue("name")
+	if err := actor.CheckName("template name", name); err != nil {
+		return err
+	}
+	body := bufio.NewReaderSize(r.Body, maxJSON)
+	var spec actor.Spec
+	line, err := body.ReadSlice('\n')
+	if err == nil {
+		err = json.Unmarshal(line, &spec)
+	}
+	if err != nil {
+		return actor.Errorf(actor.BadRequest, "the body must be one line of JSON and then a tar stream (%v): use torpor template create", err)
+	}
+	t, err := s.Build(r.Context(), name, spec, body)
+	if err != nil && actor.CodeOf(err) == "" {
+		return actor.Errorf(actor.Unconfirmed, "the template could not be built: %v", err)
+	} else if err != nil {
+		return err
+	}
+	return reply(w, http.StatusCreated, t)
+}
+
+func (s *server) listTemplates(w http.ResponseWriter, r *http.Request) error {
+	all, err := s.Registry.Templates(r.Context())
+	if err != nil {
+		return err
+	}
+	return reply(w, http.StatusOK, map[string]any{"templates": append([]actor.Template{}, all...)})
+}
+
+func (s *server) deleteTemplate(w http.ResponseWriter, r *http.Request) error {
+	name := r.PathValue("name")
+	if err := actor.CheckName("template name", name); err != nil {
+		return err
+	}
+	if err := s.Registry.DeleteTemplate(r.Context(), name); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}

@@ -1,0 +1,203 @@
+// Package guest puts a running actor together from its parts: a checkpoint
+// image, a volume on its disk, a sandbox on its memory, and a wire.
+package guest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/sandbox"
+	"github.com/torpor-dev/torpor/internal/volume"
+	"github.com/torpor-dev/torpor/internal/wire"
+)
+
+// closeGrace is how long a dying guest may wait for a page before that read is failed.
+const closeGrace = time.Second
+
+// Runtime implements node.Runtime.
+type Runtime struct {
+	Engine    *checkpoint.Engine
+	Volumes   *volume.Host
+	Sandboxes *sandbox.Pool
+	Log       *slog.Logger
+}
+
+// Start implements node.Runtime.
+func (rt *Runtime) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Guest, error) {
+	from, what := rec.Head.Root, fmt.Sprint("checkpoint ", rec.Head.Epoch)
+	if from.IsZero() {
+		from, what = t.Root, "template "+t.Name
+	}
+	image, err := rt.Engine.Open(ctx, rec.UID, from)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", what, err)
+	}
+	g, err := rt.start(ctx, image, t.Spec, gate, io.Discard)
+	if err != nil {
+		return nil, fmt.Errorf("start from %s: %w", what, err)
+	}
+	return g, nil
+}
+
+// Cached implements node.Runtime.
+func (rt *Runtime) Cached(root actor.Root) bool { return rt.Engine.Cached(root) }
+
+// Drop implements node.Runtime.
+func (rt *Runtime) Drop(uid actor.UID, disk bool) { rt.Engine.Drop(uid, disk) }
+
+// Stored implements node.Runtime.
+func (rt *Runtime) Stored() int64 { return rt.Engine.Stats().Stored }
+
+// guest implements node.Guest.
+type guest struct {
+	log    *slog.Logger
+	port   int
+	image  *checkpoint.Image
+	volume *volume.Volume
+	wire   *wire.Wire
+
+	mu      sync.Mutex
+	sandbox *sandbox.Sandbox // set once, during start
+	ioErr   error            // of the volume
+}
+
+// start takes over image, also if it fails.
+func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec actor.Spec, gate node.Gate, output io.Writer) (_ *guest, err error) {
+	g := &guest{log: rt.Log, port: spec.Port, image: image}
+	// The volume's reads have no context: only closing the image ends them.
+	stop := context.AfterFunc(ctx, image.Close)
+	mount := sync.OnceValue(func() (err error) {
+		if g.volume, err = rt.Volumes.Attach(image.Disk, spec.Disk); err == nil {
+			g.volume.OnFailure(g.failIO)
+		}
+		return err
+	})
+	go mount()
+	defer func() {
+		if !stop() {
+			err = ctx.Err()
+		}
+		if err != nil {
+			_ = mount()
+			g.Close()
+		}
+	}()
+
+	box, err := rt.Sandboxes.Start(ctx, sandbox.Options{
+		Spec: spec, Memory: image.Memory, Build: image.Build(), Output: output,
+		Files: func() (root, unlinked *os.File, err error) {
+			if err := mount(); err != nil {
+				return nil, nil, err
+			}
+			return g.volume.Root, g.volume.Unlinked, nil
+		},
+		Kernel: func() ([]byte, error) {
+			state, _, err := image.Kernel(ctx)
+			return state, err
+		},
+	})
+	g.mu.Lock()
+	if g.sandbox = box; g.ioErr != nil {
+		err = g.ioErr
+	}
+	g.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	if g.wire, err = wire.New(box.Link(), spec.AllowEgress); err != nil {
+		return nil, err
+	}
+	g.wire.Open(gate)
+	return g, nil
+}
+
+// failIO ends the guest before it can see an I/O error, and act on it.
+func (g *guest) failIO(err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.ioErr = fmt.Errorf("the actor's disk failed: %w", err); g.sandbox != nil {
+		g.sandbox.Kill()
+	}
+}
+
+func (g *guest) Dial(ctx context.Context) (net.Conn, error) { return g.wire.Dial(ctx, g.port) }
+func (g *guest) Freeze() error                              { return g.sandbox.Freeze() }
+func (g *guest) Thaw() error                                { return g.sandbox.Thaw() }
+func (g *guest) Ledger() node.Ledger                        { return g.image.Ledger }
+func (g *guest) Resident() int64                            { return g.sandbox.Resident() + g.image.Resident() }
+func (g *guest) Done() <-chan struct{}                      { return g.sandbox.Done() }
+
+func (g *guest) SetGate(gate node.Gate) {
+	if g.wire.Shut(); gate != nil {
+		g.wire.Open(gate)
+	}
+}
+
+func (g *guest) Err() error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.ioErr != nil {
+		return g.ioErr
+	}
+	return g.sandbox.Err()
+}
+
+// Cut settles the volume while the sandbox is stopped, and keeps the guest's
+// later writes off the disk until memory and disk have been fixed together.
+func (g *guest) Cut() (node.Cut, error) {
+	release := func() {}
+	defer func() { release() }()
+	kernel, err := g.sandbox.Save(func() error {
+		if err := g.volume.Settle(); err != nil {
+			return fmt.Errorf("settle the volume: %w", err)
+		}
+		release = g.volume.Hold()
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	g.image.SetKernel(kernel, g.sandbox.Build())
+	return cut{g.image.Cut()}, nil
+}
+
+type cut struct{ *checkpoint.Cut }
+
+func (c cut) Save(ctx context.Context, fence actor.Fence) (actor.Root, []actor.PackID, error) {
+	saved, err := c.Cut.Save(ctx, fence)
+	return saved.Root, saved.Dropped, err
+}
+
+// Close also takes apart a guest that start has only partly made.
+func (g *guest) Close() {
+	stuck := time.AfterFunc(closeGrace, g.image.Close)
+	var errs []error
+	if g.sandbox != nil {
+		g.sandbox.Kill()
+	}
+	if g.wire != nil {
+		g.wire.Close()
+	}
+	if g.sandbox != nil {
+		errs = append(errs, g.sandbox.Close())
+	}
+	if g.volume != nil {
+		errs = append(errs, g.volume.Close())
+	}
+	if stuck.Stop() {
+		g.image.Close()
+	}
+	if err := errors.Join(errs...); err != nil {
+		g.log.Error("could not clean up after a guest", "err", err)
+	}
+}

@@ -1,0 +1,157 @@
+package guest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/wire"
+)
+
+const (
+	// A template's command has this long to listen, or longer while it is still growing.
+	bootTimeout, maxBootTimeout = 30 * time.Second, 10 * time.Minute
+	// settleFor lets a warm template's server finish with the connection that found it listening.
+	settleFor = 100 * time.Millisecond
+	// templateFence is the fence of all of a template's packs.
+	templateFence = 1
+)
+
+var userPattern = regexp.MustCompile(`^(\d{1,9}(:\d{1,9})?)?$`)
+
+// CompleteSpec fills in the defaults, and refuses a spec that cannot work.
+func CompleteSpec(s actor.Spec) (actor.Spec, error) {
+	s.Port = cmp.Or(s.Port, 8080)
+	s.Memory = cmp.Or(s.Memory, 1<<30)
+	s.Disk = cmp.Or(s.Disk, 4<<30) &^ (actor.PageSize - 1)
+	s.CPUs = cmp.Or(s.CPUs, 4)
+	s.Processes = cmp.Or(s.Processes, 1024)
+	s.MaxBusy = cmp.Or(s.MaxBusy, time.Hour)
+	var problem string
+	switch {
+	case len(s.Command) == 0 || s.Command[0] == "":
+		problem = "a template needs a command: put it after --"
+	case s.Port < 1 || s.Port > 65535:
+		problem = "--port must be from 1 to 65535"
+	case s.Memory < 16<<20 || s.Memory > 1<<40:
+		problem = "--memory must be from 16MiB to 1TiB"
+	case s.Disk < 16<<20 || s.Disk > 1<<40:
+		problem = "--disk must be from 16MiB to 1TiB"
+	case s.CPUs < 0.01 || s.Processes < 1 || s.MaxBusy < 0:
+		problem = "--cpus, --processes and --max-busy must be above zero"
+	case !userPattern.MatchString(s.User):
+		problem = "the user must be UID or UID:GID, in numbers"
+	default:
+		if err := wire.CheckAllow(s.AllowEgress); err != nil {
+			problem = err.Error()
+		}
+	}
+	if problem != "" {
+		return s, actor.Errorf(actor.BadRequest, "%s", problem)
+	}
+	return s, nil
+}
+
+// BuildTemplate stores a template's files as packs of uid, and boots its command
+// once to see it listen. A warm template is saved after that boot, and any other before it.
+func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec actor.Spec, tar io.Reader) (saved checkpoint.Saved, err error) {
+	image, err := rt.Engine.Open(ctx, uid, actor.Root{})
+	if err != nil {
+		return saved, err
+	}
+	if err = rt.Volumes.Build(ctx, image.Disk, spec.Disk, tar); err == nil && !spec.Warm {
+		saved, err = saveTemplate(ctx, cut{image.Cut()})
+	}
+	if err != nil {
+		image.Close()
+		return saved, err
+	}
+
+	output := new(tail)
+	g, err := rt.start(ctx, image, spec, func(context.Context) error { return nil }, output)
+	if err != nil {
+		return saved, actor.Errorf(actor.BadRequest, "%q did not start: %v. Check that the root file system has it%s", spec.Command[0], err, output)
+	}
+	defer g.Close()
+	if err := awaitListening(ctx, g); err != nil {
+		return saved, actor.Errorf(actor.BadRequest, "%v. The command must be an HTTP server that stays in the foreground and listens on 0.0.0.0:%d; for another port, use --port%s", err, spec.Port, output)
+	}
+	if !spec.Warm {
+		return saved, nil
+	}
+	time.Sleep(settleFor)
+	if err := g.Freeze(); err != nil {
+		return saved, err
+	}
+	c, err := g.Cut()
+	if err != nil {
+		return saved, err
+	}
+	return saveTemplate(ctx, c)
+}
+
+func saveTemplate(ctx context.Context, c node.Cut) (saved checkpoint.Saved, err error) {
+	if saved.Root, saved.Dropped, err = c.Save(ctx, templateFence); err != nil {
+		return saved, fmt.Errorf("store the template: %w", err)
+	}
+	c.Committed()
+	return saved, nil
+}
+
+func awaitListening(ctx context.Context, g *guest) error {
+	began := time.Now()
+	grew, size := began, int64(0)
+	for {
+		dialing, cancel := context.WithTimeout(ctx, time.Second)
+		conn, err := g.Dial(dialing)
+		if cancel(); err == nil {
+			return conn.Close()
+		}
+		if now := g.Resident(); now > size+8<<20 {
+			grew, size = time.Now(), now
+		}
+		if time.Since(grew) > bootTimeout || time.Since(began) > maxBootTimeout {
+			return fmt.Errorf("nothing listened on port %d within %v", g.port, time.Since(began).Round(time.Second))
+		}
+		select {
+		case <-g.Done():
+			return fmt.Errorf("the command ended before it listened on port %d: %w", g.port, g.Err())
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+}
+
+// tail keeps the last of what a guest printed.
+type tail struct {
+	mu   sync.Mutex
+	text []byte
+}
+
+func (t *tail) Write(p []byte) (int, error) {
+	const keep = 2000
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.text = append(t.text, p[max(0, len(p)-keep):]...)
+	t.text = t.text[max(0, len(t.text)-keep):]
+	return len(p), nil
+}
+
+// String returns the end of an error message.
+func (t *tail) String() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.text) == 0 {
+		return ""
+	}
+	return ". Its last output was:\n" + strings.TrimSpace(string(t.text))
+}

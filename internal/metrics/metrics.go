@@ -1,0 +1,74 @@
+// Package metrics names what a node and its router count.
+package metrics
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// Metrics belongs to one node.
+type Metrics struct {
+	Wakes        *prometheus.CounterVec
+	WakeSeconds  *prometheus.HistogramVec
+	Checkpoints  prometheus.Counter
+	SaveSeconds  *prometheus.HistogramVec
+	SaveFailures prometheus.Counter
+	Fenced       *prometheus.CounterVec
+	Crashes      prometheus.Counter
+	Rollbacks    prometheus.Counter
+	Evictions    prometheus.Counter
+	Requests     *prometheus.CounterVec
+
+	registry *prometheus.Registry
+	factory  promauto.Factory
+}
+
+// New returns metrics that are all zero.
+func New() *Metrics {
+	m := &Metrics{registry: prometheus.NewRegistry()}
+	m.factory = promauto.With(m.registry)
+	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+
+	counter := func(name, help string) prometheus.Counter {
+		return m.factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	counters := func(name, help, label string, values ...string) *prometheus.CounterVec {
+		vec := m.factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+		for _, v := range values {
+			vec.WithLabelValues(v)
+		}
+		return vec
+	}
+	seconds := func(name, help, label string) *prometheus.HistogramVec {
+		buckets := prometheus.ExponentialBuckets(0.001, 2, 15)
+		return m.factory.NewHistogramVec(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets}, []string{label})
+	}
+	m.Wakes = counters("torpor_wakes_total", "Actors woken, by where they were.", "from", "memory", "disk", "remote", "template")
+	m.WakeSeconds = seconds("torpor_wake_seconds", "Time from getting a worker to a running guest.", "from")
+	m.Checkpoints = counter("torpor_checkpoints_total", "Checkpoints committed.")
+	m.SaveSeconds = seconds("torpor_save_seconds", "Time spent in each step of a save.", "step")
+	m.SaveFailures = counter("torpor_save_failures_total", "Saves that failed, and left their changes for the next.")
+	m.Fenced = counters("torpor_fenced_total", "Output of fenced incarnations that was kept in.", "kind", "answer", "outbound", "checkpoint")
+	m.Crashes = counter("torpor_crashes_total", "Incarnations on this node that failed.")
+	m.Rollbacks = counter("torpor_rollbacks_total", "Rollbacks that this node recorded, of its own actors or a dead node's.")
+	m.Evictions = counter("torpor_evictions_total", "Frozen actors dropped from RAM to make room.")
+	m.Requests = counters("torpor_requests_total", "Requests to actors that this router received, by outcome.", "code", "ok")
+	return m
+}
+
+// Counter exports a count that something else keeps.
+func (m *Metrics) Counter(name, help string, read func() int64) {
+	m.factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+}
+
+// Gauge exports a level that something else keeps.
+func (m *Metrics) Gauge(name, help string, read func() int64) {
+	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+}
+
+// Handler serves Prometheus text.
+func (m *Metrics) Handler() http.Handler { return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}) }

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/textproto"
+	"strconv"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+// encodeAnswer lays an answer out for the ledger:
+//
+//	the status in decimal, CRLF
+//	the header as in HTTP/1.1, CRLF
+//	the body
+func encodeAnswer(status int, h http.Header, body []byte) []byte {
+	var b bytes.Buffer
+	fmt.Fprintf(&b, "%d\r\n", status)
+	_ = h.Write(&b) // a Buffer takes everything
+	b.WriteString("\r\n")
+	b.Write(body)
+	return b.Bytes()
+}
+
+func decodeAnswer(kept []byte) (peer.Event, bool) {
+	r := textproto.NewReader(bufio.NewReader(bytes.NewReader(kept)))
+	line, err := r.ReadLine()
+	if err != nil {
+		return peer.Event{}, false
+	}
+	status, err := strconv.Atoi(line)
+	if err != nil || status < 200 || status > 999 {
+		return peer.Event{}, false
+	}
+	h, err := r.ReadMIMEHeader()
+	if err != nil {
+		return peer.Event{}, false
+	}
+	body, err := io.ReadAll(r.R)
+	return peer.Event{Stage: peer.Begun, Status: status, Header: http.Header(h), Body: body}, err == nil
+}
+
+func checkpointOf(h http.Header) actor.Epoch {
+	n, _ := strconv.ParseUint(h.Get(peer.HeaderCheckpoint), 10, 64) // zero if absent
+	return actor.Epoch(n)
+}

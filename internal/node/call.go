@@ -1,0 +1,356 @@
+package node
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+const (
+	maxHeader = 64 << 10 // of a guest's response
+	maxKept   = 64 << 10 // the largest body that is kept for repeats
+
+	// The guest may run this far ahead of the gate. One confirmation covers it all.
+	chunkSize, chunksAhead = 32 << 10, 32
+
+	// A response's body is awaited for this long, so that it passes the gate with its header.
+	bodyLinger = 5 * time.Millisecond
+	// A durable one is awaited for longer, so that its checkpoint leaves nothing unsaved.
+	durableLinger = 250 * time.Millisecond
+	// One whose client has gone is read for this long, for a repeat to find.
+	orphanLinger = time.Second
+	// A guest that hangs up may be exiting. No cut is made for this long, because it could only crash again.
+	exitLinger = time.Second
+	// The client hears of a crash after the registry, unless that takes longer than this.
+	settleWait = 2 * time.Second
+)
+
+var errClientGone = errors.New("the client has gone")
+
+// call hands a delivered request to the guest, and lets its answer out through the gate.
+func (x *exchange) call(conn net.Conn) error {
+	defer x.cancel(nil)
+	defer conn.Close()
+	defer context.AfterFunc(x.life, func() { conn.Close() })()
+	limit := time.AfterFunc(x.inc.spec.MaxBusy, func() {
+		x.cancel(fmt.Errorf("it lasted longer than the template's limit of %v", x.inc.spec.MaxBusy))
+	})
+	defer limit.Stop()
+
+	turn := time.Now()
+	sent := make(chan struct{})
+	go func() { // a guest may answer before it has read everything
+		defer close(sent)
+		x.writeRequest(conn)
+	}()
+	_ = x.emit(peer.Event{Stage: peer.Delivered}) // the id is spent, so it goes on without its client
+	resp, body, err := x.readResponse(conn)
+	if err != nil {
+		x.awaitExit()
+		x.update(func() { x.inc.unbegun = false })
+		x.finishWork()
+		return x.interrupted(fmt.Errorf("the guest gave no valid response: %w", err))
+	}
+
+	hold, holds := x.holdOf(resp.Header)
+	first := x.describe(resp, turn)
+	upgraded := resp.StatusCode == http.StatusSwitchingProtocols
+	if upgraded && x.Upstream != nil {
+		go func() {
+			<-sent
+			_, _ = io.Copy(conn, x.Upstream) // it ends when either side does
+		}()
+	}
+	stream := upgraded || strings.HasPrefix(resp.Header.Get("Content-Type"), "text/event-stream")
+	defer context.AfterFunc(x.ctx, func() {
+		if !stream {
+			x.sleep(orphanLinger)
+		}
+		x.cancel(errClientGone)
+	})()
+
+	begin := func() {
+		x.update(func() {
+			inc := x.inc
+			if inc.unbegun = false; x.Durable {
+				inc.awaited = max(inc.awaited, x.entry.Epoch)
+			}
+		})
+	}
+	if holds { // before anything can find the guest idle
+		x.update(func() { x.inc.holdUntil = hold })
+	}
+	out := x.pump(body, first, !upgraded)
+	if !x.Durable {
+		begin()
+	}
+	if !stream {
+		linger := bodyLinger
+		if x.Durable {
+			linger = durableLinger
+		}
+		out.linger(linger)
+	}
+	if x.Durable {
+		begin()
+		if err := x.awaitDurable(first.Header, out); err != nil {
+			return x.interrupted(err)
+		}
+	}
+	return x.relay(first, out)
+}
+
+// awaitDurable returns once the request's effects are in a complete checkpoint.
+func (x *exchange) awaitDurable(h http.Header, out *output) error {
+	head, err := x.awaitCheckpoint(x.life, x.entry.Epoch)
+	if err != nil || head == x.entry.Epoch {
+		return err
+	}
+	// The checkpoint that the header foretold failed, and a later one took its place.
+	peer.SetNumber(h, peer.HeaderCheckpoint, head)
+	if closed(x.finished) && out.keep {
+		x.guest.Ledger().Keep(x.entry.Seq, encodeAnswer(out.status, h, out.kept))
+	}
+	return nil
+}
+
+// relay passes the answer through the gate, as much at a time as the guest has made.
+func (x *exchange) relay(e peer.Event, out *output) error {
+	for wait := false; ; wait = true {
+		body, more := out.take(wait)
+		if !more && out.err != nil && (len(body) == 0 || e.Stage == peer.Begun) {
+			return x.interrupted(fmt.Errorf("the guest broke its response off: %w", out.err))
+		}
+		// The end of an answer is output too, so it is confirmed even if it has no bytes.
+		if err := x.inc.confirm(x.life); err != nil {
+			return x.interrupted(err)
+		}
+		if e.Body = body; len(body) > 0 || e.Stage == peer.Begun {
+			if err := x.emit(e); err != nil {
+				<-x.finished // for a repeat to find
+				return err
+			}
+		}
+		if !more && out.err == nil {
+			return nil
+		}
+		e = peer.Event{Stage: peer.Flowing}
+	}
+}
+
+// interrupted is the error for a delivered request whose answer cannot get out.
+func (x *exchange) interrupted(err error) error {
+	if cause := context.Cause(x.life); cause != nil {
+		err = cause
+	}
+	x.cancel(err)
+	<-x.finished
+	if cause := context.Cause(x.inc.ctx); cause != nil {
+		err = cause
+		if errors.Is(cause, actor.ErrFenced) {
+			x.r.n.cfg.Metrics.Fenced.WithLabelValues("answer").Inc()
+		}
+		select {
+		case <-x.inc.settled:
+		case <-time.After(settleWait):
+		}
+	}
+	return actor.Errorf(actor.Interrupted, "request %d was delivered, but its answer did not get out: %v", x.entry.Seq, err)
+}
+
+// sleep returns early if the exchange is cut short.
+func (x *exchange) sleep(d time.Duration) {
+	select {
+	case <-x.life.Done():
+	case <-time.After(d):
+	}
+}
+
+func (x *exchange) awaitExit() {
+	select {
+	case <-x.guest.Done():
+		x.inc.end(x.guest.Err())
+	case <-x.life.Done():
+	case <-time.After(exitLinger):
+	}
+}
+
+func (x *exchange) finishWork() {
+	x.update(func() {
+		x.working = false
+		x.inc.working--
+	})
+	close(x.finished)
+}
+
+// writeRequest sends the request as it came, on a connection of its own. An error shows when the response is read.
+func (x *exchange) writeRequest(conn net.Conn) {
+	h := x.Header.Clone()
+	if h == nil {
+		h = http.Header{}
+	}
+	h.Set(peer.HeaderActor, string(x.rec.ID))
+	h.Set(peer.HeaderKey, x.Key)
+	peer.SetNumber(h, peer.HeaderEpoch, x.entry.Epoch)
+	peer.SetNumber(h, peer.HeaderSeq, x.entry.Seq)
+	if h.Get("Upgrade") == "" {
+		h.Set("Connection", "close")
+	}
+	if len(x.Body) > 0 {
+		peer.SetNumber(h, "Content-Length", len(x.Body))
+	}
+	w := bufio.NewWriterSize(conn, min(len(x.Body), chunkSize)+4096)
+	fmt.Fprintf(w, "%s %s HTTP/1.1\r\n", x.Method, x.Target)
+	_ = h.Write(w)
+	_, _ = w.WriteString("\r\n")
+	_, _ = w.Write(x.Body)
+	_ = w.Flush()
+}
+
+func (x *exchange) readResponse(conn net.Conn) (*http.Response, io.Reader, error) {
+	limited := &io.LimitedReader{R: conn, N: maxHeader}
+	r := bufio.NewReader(limited)
+	for {
+		resp, err := http.ReadResponse(r, &http.Request{Method: x.Method})
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case resp.StatusCode == http.StatusSwitchingProtocols && x.Header.Get("Upgrade") != "":
+			limited.N = math.MaxInt64
+			return resp, r, nil
+		case resp.StatusCode >= 200:
+			limited.N = math.MaxInt64
+			return resp, resp.Body, nil
+		}
+	}
+}
+
+// holdOf returns until when the guest asks to stay awake. A hold is never
+// shortened by another, but one of zero ends it.
+func (x *exchange) holdOf(h http.Header) (until time.Time, asked bool) {
+	d, err := time.ParseDuration(h.Get(peer.HeaderKeepAwake))
+	if err != nil || d <= 0 {
+		return time.Time{}, err == nil
+	}
+	x.update(func() { until = later(x.inc.holdUntil, time.Now().Add(min(d, x.inc.spec.MaxBusy))) })
+	return until, true
+}
+
+// describe replaces whatever the guest said in the runtime's headers.
+func (x *exchange) describe(resp *http.Response, turn time.Time) peer.Event {
+	h := resp.Header
+	peer.Scrub(h)
+	if resp.StatusCode != http.StatusSwitchingProtocols {
+		h.Del("Connection")
+		h.Del("Upgrade")
+	}
+	if h.Get("Date") == "" { // or a repeat would get a new one
+		h.Set("Date", time.Now().UTC().Format(http.TimeFormat))
+	}
+	head := x.entry.Epoch // by the time that a durable answer gets out
+	if !x.Durable {
+		x.update(func() { head = x.inc.head })
+	}
+	h.Set(peer.HeaderKey, x.Key)
+	peer.SetNumber(h, peer.HeaderEpoch, x.entry.Epoch)
+	peer.SetNumber(h, peer.HeaderSeq, x.entry.Seq)
+	peer.SetNumber(h, peer.HeaderCheckpoint, head)
+	peer.SetNumber(h, peer.HeaderRollbacks, x.rec.Rollbacks)
+	x.describeWake(h, turn, time.Since(turn))
+	return peer.Event{Stage: peer.Begun, Status: resp.StatusCode, Header: h}
+}
+
+// output is a response's body, on its way from the guest to the gate.
+type output struct {
+	chunks chan []byte
+	taken  []byte
+	ended  bool // chunks was seen to be closed
+
+	// These are complete once chunks is closed.
+	status int
+	keep   bool
+	kept   []byte
+	err    error
+}
+
+// pump reads a body until the guest has finished it, and keeps a small one for repeats.
+func (x *exchange) pump(body io.Reader, first peer.Event, keep bool) *output {
+	out := &output{chunks: make(chan []byte, chunksAhead), status: first.Status, keep: keep}
+	header := first.Header.Clone()
+	go func() {
+		defer close(out.chunks)
+		defer x.finishWork()
+		buf := make([]byte, chunkSize)
+		for out.err == nil {
+			var n int
+			if n, out.err = body.Read(buf); n == 0 {
+				continue
+			}
+			if out.keep = out.keep && len(out.kept)+n <= maxKept; out.keep {
+				out.kept = append(out.kept, buf[:n]...)
+			}
+			select {
+			case out.chunks <- bytes.Clone(buf[:n]):
+			case <-x.ctx.Done(): // nobody is listening
+			case <-x.life.Done():
+				out.err = context.Cause(x.life)
+			}
+		}
+		if out.err != io.EOF {
+			out.keep = false
+			x.awaitExit()
+			return
+		}
+		if out.err = nil; out.keep {
+			x.guest.Ledger().Keep(x.entry.Seq, encodeAnswer(out.status, header, out.kept))
+		}
+	}()
+	return out
+}
+
+// linger waits a little for the body to end.
+func (o *output) linger(d time.Duration) {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	for !o.ended && len(o.taken) < chunkSize*chunksAhead {
+		select {
+		case chunk, ok := <-o.chunks:
+			o.add(chunk, ok)
+		case <-timer.C:
+			return
+		}
+	}
+}
+
+// take returns what the guest has made so far, and whether more may follow.
+func (o *output) take(wait bool) (body []byte, more bool) {
+	if wait && !o.ended {
+		chunk, ok := <-o.chunks
+		o.add(chunk, ok)
+	}
+	for n := 0; n <= chunksAhead && !o.ended; n++ {
+		select {
+		case chunk, ok := <-o.chunks:
+			o.add(chunk, ok)
+		default:
+			n = chunksAhead
+		}
+	}
+	body, o.taken = o.taken, nil
+	return body, !o.ended
+}
+
+func (o *output) add(chunk []byte, ok bool) {
+	o.taken, o.ended = append(o.taken, chunk...), !ok
+}

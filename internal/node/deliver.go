@@ -1,0 +1,158 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/schedule"
+)
+
+const (
+	// A guest that is booting, or restarting its server, is dialled this often.
+	redialEvery = 5 * time.Millisecond
+	// dialTimeout keeps a guest that never accepts from holding up its checkpoints.
+	dialTimeout = time.Second
+)
+
+// stepDeliver deals with the first letter.
+func (r *resident) stepDeliver(v view) bool {
+	l, inc := v.head, r.inc
+	if l == nil || l.Kind == peer.Pause || !r.running() || v.unbegun || r.leaving(v) || !r.reached(inc.dialAt) {
+		return false
+	}
+	if inc.save != nil && r.wantsCut(v) && !r.reached(inc.save.began.Add(uploadWait)) {
+		return false
+	}
+	r.tell(schedule.State{Wants: true})
+	ctx, cancel := inc.within(l.ctx)
+	defer cancel()
+	ctx, cancel = context.WithDeadline(ctx, l.deadline)
+	defer cancel()
+
+	if l.Kind == peer.Resume {
+		return r.resume(ctx, l)
+	}
+	entry := entryOf(l.Attempt)
+	old, repeat, err := r.guest.Ledger().Lookup(ctx, entry.Key)
+	if errors.Is(err, actor.ErrDamaged) {
+		r.withdraw(l, peer.Failed, fmt.Sprintf("the actor's ledger of request ids could not be read: %v", err))
+		return true
+	} else if err != nil {
+		return r.notYet("the store could not be reached")
+	}
+	refusal := l.CheckRollbacks(inc.rec.Rollbacks)
+	if repeat || refusal != nil {
+		if ok, _ := r.take(l); ok && repeat {
+			l.next <- r.newExchange(l).repeat(old, entry)
+		} else if ok {
+			l.next <- r.newExchange(l).refuse(refusal)
+		}
+		return true
+	}
+
+	// Connect first, so that no id is spent on a guest that cannot be reached.
+	conn, ok := r.dial(ctx)
+	if !ok {
+		return true
+	}
+	if !r.deliver(l, entry, conn) {
+		conn.Close()
+	}
+	return true
+}
+
+func (r *resident) deliver(l *letter, entry actor.Entry, conn net.Conn) bool {
+	inc := r.inc
+	ok, late := r.take(l)
+	if !ok {
+		return false
+	}
+	if late {
+		l.finish(actor.Errorf(actor.NotDelivered, "a later request from the same router had been delivered"))
+		return false
+	}
+	r.setWaitingFor("the registry could not be reached")
+	entry.Seq, entry.Epoch = inc.rec.Seq+1, inc.epoch
+	began := time.Now()
+	if !r.apply(lease.Deliver(inc.rec, entry)) {
+		// The id may have been spent before the fence moved. Another attempt will find out.
+		l.finish(errors.New("the incarnation ended during a delivery"))
+		return false
+	}
+	r.guest.Ledger().Add(entry)
+	if inc.dueAt.IsZero() {
+		inc.dueAt = began.Add(r.n.cfg.CheckpointEvery)
+	}
+	x := r.newExchange(l)
+	x.entry = entry
+	x.woke.lease += time.Since(began)
+	r.n.mu.Lock()
+	x.working, inc.unbegun = true, true
+	inc.working++
+	r.n.mu.Unlock()
+	l.next <- func() error { return x.call(conn) }
+	return true
+}
+
+// resume answers once the actor could take a request.
+func (r *resident) resume(ctx context.Context, l *letter) bool {
+	if r.woke.unused && r.woke.from == "template" {
+		conn, ok := r.dial(ctx)
+		if !ok {
+			return true
+		}
+		conn.Close()
+	}
+	if ok, _ := r.take(l); !ok {
+		return true
+	}
+	x := r.newExchange(l)
+	l.next <- x.undelivered(func(context.Context) (peer.Event, error) {
+		if err := l.CheckRollbacks(x.rec.Rollbacks); err != nil {
+			return peer.Event{}, err
+		}
+		e := peer.Checkpointed(x.rec)
+		x.describeWake(e.Header, time.Now(), 0)
+		return e, nil
+	})
+	return true
+}
+
+func (r *resident) dial(ctx context.Context) (net.Conn, bool) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := r.guest.Dial(ctx)
+	if err != nil {
+		r.notYet(fmt.Sprintf("the guest was not listening on port %d", r.inc.spec.Port))
+		return nil, false
+	}
+	if w := &r.woke; w.unused && w.from == "template" { // a boot lasts until the port accepts
+		now := time.Now()
+		w.restore, w.at = w.restore+now.Sub(w.at), now
+	}
+	r.inc.obstacle = ""
+	return conn, true
+}
+
+// notYet leaves the first letter where it is, for another try.
+func (r *resident) notYet(why string) bool {
+	r.inc.dialAt, r.inc.obstacle = time.Now().Add(redialEvery), why
+	return true
+}
+
+// entryOf identifies a request. The print leaves out the headers, which a retry may change.
+func entryOf(a *peer.Attempt) actor.Entry {
+	key := sha256.Sum256([]byte(a.Key))
+	h := sha256.New()
+	fmt.Fprintf(h, "%s %s\n", a.Method, a.Target)
+	h.Write(a.Body)
+	return actor.Entry{Key: [16]byte(key[:16]), Print: binary.LittleEndian.Uint64(h.Sum(nil)), Origin: a.Router + a.Counter}
+}

@@ -1,0 +1,185 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+// repeatWait is how long a repeat waits for the guest to finish the first answer.
+const repeatWait = time.Second
+
+// exchange is a letter that has had its turn, and is being answered in its own
+// goroutine. The incarnation is not released while it has one.
+type exchange struct {
+	*letter
+	r     *resident
+	inc   *incarnation
+	guest Guest
+	rec   actor.Record // as of its turn
+	woke  wakeReport
+	entry actor.Entry // if it was delivered
+
+	// life ends with the incarnation, or when the exchange is cut short. It outlasts the client.
+	life   context.Context
+	cancel context.CancelCauseFunc
+	// finished is closed once the guest has no more to say.
+	finished chan struct{}
+	working  bool // until then. Guarded by Node.mu
+}
+
+func (r *resident) newExchange(l *letter) *exchange {
+	inc := r.inc
+	x := &exchange{letter: l, r: r, inc: inc, guest: r.guest, rec: inc.rec, finished: make(chan struct{})}
+	x.life, x.cancel = context.WithCancelCause(inc.ctx)
+	if x.woke.from = "running"; r.woke.unused && !l.queued.After(r.woke.at) {
+		x.woke = r.woke
+	}
+	r.woke.unused = false
+	x.update(func() {
+		inc.exchanges[x] = struct{}{}
+		inc.open++
+	})
+	// Once it is cut short, nothing more of it passes the gate. So it need not be
+	// waited for, though it may be stuck behind a slow client.
+	context.AfterFunc(x.life, func() {
+		x.update(func() {
+			delete(inc.exchanges, x)
+			inc.open--
+		})
+	})
+	return x
+}
+
+// update changes the incarnation's activity.
+func (x *exchange) update(change func()) {
+	n := x.r.n
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change()
+	x.inc.lastBusy = time.Now()
+	x.r.poke()
+}
+
+// awaitCheckpoint returns the head once it has reached epoch.
+func (x *exchange) awaitCheckpoint(ctx context.Context, epoch actor.Epoch) (actor.Epoch, error) {
+	for {
+		var head actor.Epoch
+		var moved chan struct{}
+		x.update(func() {
+			head, moved = x.inc.head, x.inc.headMoved
+			x.inc.awaited = max(x.inc.awaited, epoch)
+		})
+		if head >= epoch {
+			return head, nil
+		}
+		select {
+		case <-moved:
+		case <-ctx.Done():
+			return 0, context.Cause(ctx)
+		}
+	}
+}
+
+// describeWake says who ran the request and where its time went. turn is when the guest got it.
+func (x *exchange) describeWake(h http.Header, turn time.Time, inGuest time.Duration) {
+	ms := func(d time.Duration) float64 { return float64(max(d, 0)) / float64(time.Millisecond) }
+	w := x.woke
+	h.Set(peer.HeaderNode, x.r.n.cfg.Self.Node)
+	h.Set(peer.HeaderWokeFrom, w.from)
+	h.Set(peer.HeaderTiming, fmt.Sprintf("queue;dur=%.2f, lease;dur=%.2f, restore;dur=%.2f, actor;dur=%.2f",
+		ms(turn.Sub(x.slot.Arrived)-w.lease-w.restore), ms(w.lease), ms(w.restore), ms(inGuest)))
+}
+
+// undelivered answers a letter that the guest does not see. The answer still
+// speaks for the actor's state, so it passes the gate, within the letter's deadline.
+func (x *exchange) undelivered(answer func(context.Context) (peer.Event, error)) func() error {
+	return func() error {
+		defer x.cancel(nil)
+		ctx, cancel := context.WithDeadline(x.life, x.deadline.Add(100*time.Millisecond))
+		defer cancel()
+		defer context.AfterFunc(x.ctx, cancel)()
+
+		e, verdict := answer(ctx)
+		err := verdict
+		if err == nil || actor.CodeOf(err) != "" {
+			err = x.inc.confirm(ctx)
+		}
+		switch {
+		case errors.Is(err, actor.ErrDamaged):
+			return &peer.TurnedBack{Reason: peer.Failed, Detail: err.Error()}
+		case errors.Is(err, context.DeadlineExceeded):
+			return actor.Errorf(actor.NotDelivered, "the registry or the store could not be reached")
+		case err != nil:
+			return &peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had moved"}
+		case verdict != nil:
+			return verdict
+		}
+		return x.emit(e)
+	}
+}
+
+func (x *exchange) refuse(err error) func() error {
+	return x.undelivered(func(context.Context) (peer.Event, error) { return peer.Event{}, err })
+}
+
+// repeat answers a request whose id is in the ledger as first.
+func (x *exchange) repeat(first, again actor.Entry) func() error {
+	// A router that lost track of its own attempt sends it again. To the client that is no repeat.
+	own := first.Origin == again.Origin
+	switch {
+	case first.Print != again.Print:
+		return x.refuse(actor.Errorf(actor.KeyReused, "this id was used for request %d, with another method, path or body: give each request its own id", first.Seq))
+	case first.Undone && own:
+		return x.refuse(actor.Errorf(actor.Interrupted, "the actor crashed after request %d was delivered, and its effects are lost", first.Seq))
+	case first.Undone:
+		return x.refuse(actor.Errorf(actor.RolledBack, "this id was used for request %d, whose effects a crash has undone: use a new id to run it again", first.Seq))
+	}
+	return x.undelivered(func(ctx context.Context) (peer.Event, error) {
+		x.awaitFinished(ctx, first.Seq)
+		kept, ok, err := x.guest.Ledger().Answer(ctx, first.Seq)
+		if err != nil {
+			return peer.Event{}, err
+		}
+		e, valid := decodeAnswer(kept)
+		if !ok || !valid {
+			if own {
+				return e, actor.Errorf(actor.Unconfirmed, "the answer to request %d was lost on its way", first.Seq)
+			}
+			return e, actor.Errorf(actor.AlreadyRan, "this id was used for request %d, which ran, and whose answer is not held", first.Seq)
+		}
+		// The first answer of a durable request names a checkpoint that may not be complete yet.
+		if epoch := checkpointOf(e.Header); x.Durable || epoch >= first.Epoch {
+			if _, err := x.awaitCheckpoint(ctx, first.Epoch); err != nil {
+				return e, err
+			}
+		}
+		if !own {
+			e.Header.Set(peer.HeaderReplayed, "true")
+		}
+		return e, nil
+	})
+}
+
+func (x *exchange) awaitFinished(ctx context.Context, seq actor.Seq) {
+	var finished chan struct{}
+	x.update(func() {
+		for other := range x.inc.exchanges {
+			if other.working && other.entry.Seq == seq {
+				finished = other.finished
+			}
+		}
+	})
+	if finished != nil {
+		select {
+		case <-finished:
+		case <-ctx.Done():
+		case <-time.After(min(repeatWait, time.Until(x.deadline))):
+		}
+	}
+}

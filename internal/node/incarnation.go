@@ -1,0 +1,298 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/schedule"
+)
+
+// startTimeout bounds how long a store that cannot be reached holds a worker.
+const startTimeout = 30 * time.Second
+
+var errReleased = errors.New("the actor has gone to sleep")
+
+// incarnation is one stay of an actor on this node, under one fence.
+type incarnation struct {
+	n     *Node
+	spec  actor.Spec
+	lease actor.Record // as activated; never changes
+	// ctx ends, with the reason, as soon as anyone knows that the incarnation is over.
+	ctx context.Context
+	end context.CancelCauseFunc
+	// active is closed once the registry knows of it, and settled once the registry knows that it is over.
+	active, settled chan struct{}
+
+	// Guarded by Node.mu.
+	activity
+	exchanges map[*exchange]struct{}
+	head      actor.Epoch   // the newest complete checkpoint
+	headMoved chan struct{} // closed and replaced when head rises
+
+	// The rest belongs to the resident's goroutine.
+	rec     actor.Record
+	epoch   actor.Epoch // of the next request. The registry hears of it with that request
+	dueAt   time.Time   // of the next checkpoint; zero if no promise calls for one
+	dirty   bool        // the guest differs from the last cut, or that cut failed
+	save    *save       // in progress
+	savedAt time.Time
+	failure error // of the last save
+	retryAt time.Time
+	// After obstacle has kept a letter from being delivered, it is tried again at dialAt.
+	obstacle string
+	dialAt  time.Time
+}
+
+// activity is what an incarnation's requests are doing.
+type activity struct {
+	unbegun   bool // a delivered request has not begun its response
+	working   int  // requests and streams that the guest has not finished
+	open      int  // those, and answers that have not yet passed the gate
+	holdUntil time.Time
+	lastBusy  time.Time
+	awaited   actor.Epoch // a client waits for this checkpoint
+}
+
+func (a activity) idleSince() time.Time { return later(a.lastBusy, a.holdUntil) }
+
+// confirm is the gate. It returns nil if output that was made before the call may leave.
+func (inc *incarnation) confirm(ctx context.Context) error {
+	ctx, cancel := inc.within(ctx)
+	defer cancel()
+	select {
+	case <-inc.active:
+	case <-ctx.Done():
+	}
+	err := ctx.Err()
+	if err == nil {
+		err = inc.n.cfg.Registry.Confirm(ctx, inc.lease)
+	}
+	if errors.Is(err, actor.ErrFenced) {
+		inc.end(err)
+	}
+	if cause := context.Cause(inc.ctx); cause != nil {
+		return cause
+	}
+	return err
+}
+
+// within returns a context that also ends with the incarnation.
+func (inc *incarnation) within(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(inc.ctx, cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
+func (inc *incarnation) outbound(ctx context.Context) error {
+	err := inc.confirm(ctx)
+	if errors.Is(err, actor.ErrFenced) {
+		inc.n.cfg.Metrics.Fenced.WithLabelValues("outbound").Inc()
+	}
+	return err
+}
+
+// wakeReport is for the first request after a wake.
+type wakeReport struct {
+	unused         bool
+	from           string
+	at             time.Time
+	lease, restore time.Duration
+}
+
+// stepWake gets the guest running, once it has a worker.
+func (r *resident) stepWake(v view) bool {
+	if r.running() || !r.wantsWorker(v) {
+		return false
+	}
+	if v.order != schedule.Run {
+		if r.inc == nil && r.impatient(v) {
+			r.turnBackAll(peer.Busy, "no worker was free")
+			return true
+		}
+		return false
+	}
+	r.setWaitingFor("the actor was still being woken")
+	began := time.Now()
+	report := wakeReport{unused: true, from: "memory"}
+	var err error
+	if r.inc == nil {
+		err = r.activate(v.head.Record, &report)
+	}
+	if err == nil && r.frozen {
+		err = r.guest.Thaw()
+	}
+	if err != nil {
+		r.wakeFailed(v.head, err)
+		return true
+	}
+	r.frozen, r.revive, r.inc.dirty = false, false, true
+	report.at = time.Now()
+	report.restore = report.at.Sub(began) - report.lease
+	r.woke = report
+	r.n.cfg.Metrics.Wakes.WithLabelValues(report.from).Inc()
+	r.n.cfg.Metrics.WakeSeconds.WithLabelValues(report.from).Observe(report.at.Sub(began).Seconds())
+	r.n.mu.Lock()
+	r.inc.lastBusy = report.at
+	r.n.mu.Unlock()
+	return true
+}
+
+func (r *resident) wakeFailed(l *letter, err error) {
+	if r.inc != nil {
+		r.fail(err)
+	}
+	if errors.Is(err, actor.ErrFenced) { // another node was first, or the record was old
+		if l != nil {
+			r.withdraw(l, peer.Stale, "the actor had moved")
+		}
+		return
+	}
+	r.turnBackAll(peer.Failed, fmt.Sprintf("%s could not wake the actor: %v", r.n.cfg.Self.Node, err))
+}
+
+// activate begins an incarnation from rec. It sets r.inc if the registry agreed, even if the guest then fails to start.
+func (r *resident) activate(rec actor.Record, report *wakeReport) error {
+	n := r.n
+	if r.guest != nil && r.clean != rec.Head.Root {
+		r.discard() // the actor has run elsewhere since
+	}
+	starting, cancel := context.WithTimeout(n.ctx, startTimeout)
+	defer cancel()
+	t, err := n.cfg.Registry.TemplateOf(starting, rec)
+	if actor.CodeOf(err) == actor.NotFound {
+		return actor.ErrFenced // a template outlives its actors
+	} else if err != nil {
+		return err
+	}
+	step := lease.Activate(rec, n.cfg.Self)
+	inc := &incarnation{n: n, spec: t.Spec, lease: step.Record, epoch: step.Record.Epoch, head: rec.Head.Epoch,
+		active: make(chan struct{}), settled: make(chan struct{}), headMoved: make(chan struct{}), exchanges: map[*exchange]struct{}{}}
+	inc.ctx, inc.end = context.WithCancelCause(n.ctx)
+
+	// The guest starts while the lease is taken. Until then, the gate keeps it silent.
+	var guest Guest
+	var startErr error
+	started := make(chan struct{})
+	if r.guest != nil {
+		close(started)
+	} else {
+		report.from = r.tier(rec)
+		go func() {
+			defer close(started)
+			guest, startErr = n.cfg.Runtime.Start(starting, rec, t, inc.outbound)
+		}()
+	}
+	began := time.Now()
+	var undone []actor.Entry
+	inc.rec, undone, err = n.cfg.Registry.Apply(n.ctx, step)
+	report.lease = time.Since(began)
+	if err != nil {
+		inc.end(errReleased)
+		cancel()
+		if <-started; guest != nil {
+			n.work.Go(guest.Close)
+		}
+		return err
+	}
+	close(inc.active)
+	r.inc, r.fence = inc, inc.rec.Fence
+	if <-started; startErr != nil {
+		return startErr
+	}
+	if guest != nil {
+		r.guest, r.frozen = guest, false
+	} else {
+		r.guest.SetGate(inc.outbound)
+	}
+	for _, e := range undone {
+		e.Undone = true
+		r.guest.Ledger().Add(e)
+	}
+	return nil
+}
+
+func (r *resident) tier(rec actor.Record) string {
+	switch {
+	case rec.Head.Root.IsZero():
+		return "template"
+	case r.n.cfg.Runtime.Cached(rec.Head.Root):
+		return "disk"
+	}
+	return "remote"
+}
+
+// apply makes a step of the incarnation, and ends it if that cannot be done.
+func (r *resident) apply(s lease.Step) bool {
+	rec, _, err := r.n.cfg.Registry.Apply(r.n.ctx, s)
+	if err != nil {
+		r.fail(err)
+		return false
+	}
+	r.inc.rec, r.fence = rec, rec.Fence
+	return true
+}
+
+// stepFail notices that the guest or its incarnation is over.
+func (r *resident) stepFail(v view) bool {
+	switch {
+	case r.guest == nil:
+		return false
+	case closed(r.guest.Done()):
+		r.fail(r.guest.Err())
+	case r.inc == nil:
+		return false
+	case r.inc.ctx.Err() != nil:
+		r.fail(context.Cause(r.inc.ctx))
+	case v.deleted, v.head != nil && v.head.Record.Fence > r.inc.rec.Fence:
+		r.fail(actor.ErrFenced)
+	default:
+		return false
+	}
+	return true
+}
+
+// fail throws the guest away, and has the registry count what that loses.
+func (r *resident) fail(cause error) {
+	inc, n := r.inc, r.n
+	if inc == nil {
+		r.discard()
+		return
+	}
+	if r.guest != nil && closed(r.guest.Done()) && !errors.Is(cause, actor.ErrFenced) {
+		cause = r.guest.Err() // says more than the call that it broke
+	}
+	inc.end(cause)
+	if inc.save != nil {
+		<-inc.save.done // so that the collector finds every pack
+	}
+	r.discard()
+	r.log.Warn("incarnation ended", "fence", inc.lease.Fence, "unsaved", inc.rec.Unsaved, "cause", cause)
+	if errors.Is(cause, actor.ErrFenced) {
+		if inc.dirty || inc.save != nil {
+			n.cfg.Metrics.Fenced.WithLabelValues("checkpoint").Inc()
+		}
+	} else {
+		n.cfg.Metrics.Crashes.Inc()
+		// An error means that another has done it, or will once this node's lease is gone.
+		if _, _, err := n.cfg.Registry.Apply(n.ctx, lease.Abandon(inc.rec)); err == nil && inc.rec.Unsaved {
+			n.cfg.Metrics.Rollbacks.Inc()
+		}
+	}
+	r.endPause(&peer.TurnedBack{Reason: peer.Stale, Detail: "the actor crashed"})
+	r.ended()
+}
+
+// ended follows the end of the incarnation in the registry.
+func (r *resident) ended() {
+	close(r.inc.settled)
+	r.fence = r.inc.lease.Fence + 1
+	r.inc, r.revive = nil, false
+	r.n.mu.Lock()
+	defer r.n.mu.Unlock()
+	r.box.Reset()
+}

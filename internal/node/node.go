@@ -1,0 +1,186 @@
+// Package node runs actors: it wakes them on its workers, hands them their
+// requests, lets their output out through the gate, and saves them.
+//
+// Each actor that the node knows of is a resident, with one goroutine that makes
+// all its decisions and all its registry transactions, one at a time. Requests
+// and uploads run in goroutines of their own, and report back under Node.mu,
+// which is the package's only lock.
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/metrics"
+	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/schedule"
+)
+
+// Registry is the part of *registry.Registry that a node needs.
+type Registry interface {
+	Apply(ctx context.Context, s lease.Step) (actor.Record, []actor.Entry, error)
+	Confirm(ctx context.Context, rec actor.Record) error
+	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
+}
+
+// Runtime makes guests.
+type Runtime interface {
+	// Start runs an actor from rec's head, or from its template if it has none.
+	// ctx covers only the start. The guest's outbound traffic passes gate.
+	Start(ctx context.Context, rec actor.Record, t actor.Template, gate Gate) (Guest, error)
+	// Cached reports whether this node's disk holds a checkpoint.
+	Cached(root actor.Root) bool
+	// Drop forgets what is cached of an actor in RAM, and on disk too if disk is set.
+	Drop(uid actor.UID, disk bool)
+	// Stored returns a count that rises while uploads make progress.
+	Stored() int64
+}
+
+// Gate returns nil if what the guest made before the call may leave.
+type Gate = func(context.Context) error
+
+// Guest is an actor's processes, files and ledger.
+type Guest interface {
+	// Dial connects to the guest's HTTP server.
+	Dial(ctx context.Context) (net.Conn, error)
+	// SetGate resets the outbound connections, and sends new ones through gate. nil refuses them.
+	SetGate(gate Gate)
+	Freeze() error
+	Thaw() error
+	// Cut fixes memory, files and ledger at one instant. The guest is then running or frozen as before.
+	Cut() (Cut, error)
+	Ledger() Ledger
+	// Resident returns the bytes of RAM that it holds. It may be called after Close.
+	Resident() int64
+	// Done is closed when the guest has crashed, and Err says how.
+	Done() <-chan struct{}
+	Err() error
+	Close()
+}
+
+// Cut is a checkpoint on its way to the store.
+type Cut interface {
+	// Save returns once the store has synced it. After an error its changes are part of the next cut.
+	Save(ctx context.Context, fence actor.Fence) (root actor.Root, dropped []actor.PackID, err error)
+	Committed()
+}
+
+// Ledger holds an actor's spent request ids, and its latest answers.
+type Ledger interface {
+	Lookup(ctx context.Context, key [16]byte) (actor.Entry, bool, error)
+	Add(e actor.Entry)
+	Keep(seq actor.Seq, answer []byte)
+	Answer(ctx context.Context, seq actor.Seq) ([]byte, bool, error)
+}
+
+// Config describes a node.
+type Config struct {
+	Self     actor.Holder
+	Registry Registry
+	Runtime  Runtime
+
+	Workers         int
+	Memory          int64 // bytes of RAM for all guests, running or frozen
+	CheckpointEvery time.Duration
+
+	// Passed is told of each step of a save: "cut", "packs" and "commit". Fault tests crash the node there.
+	Passed  func(step string)
+	Metrics *metrics.Metrics
+	Log     *slog.Logger
+}
+
+// Node implements peer.Node.
+type Node struct {
+	cfg Config
+	// ctx outlives every incarnation, because a transaction must be settled even
+	// if nobody wants its result. It ends only when Close gives up.
+	ctx  context.Context
+	stop context.CancelFunc
+	work sync.WaitGroup // residents, and guests that are closing
+
+	mu        sync.Mutex
+	residents map[actor.UID]*resident
+	table     *schedule.Table[actor.UID]
+	predictor schedule.Predictor[actor.UID]
+	closing   time.Time // when requests in progress will be cut short; zero until Close
+}
+
+// New returns a node with no actors.
+func New(cfg Config) *Node {
+	n := &Node{cfg: cfg, residents: map[actor.UID]*resident{}}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.table = schedule.New(cfg.Workers, cfg.Memory, &n.predictor)
+
+	gauge := func(name, help string, pick func(running, waiting int, bytes int64) int64) {
+		cfg.Metrics.Gauge(name, help, func() int64 {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			running, waiting, bytes := n.table.Usage()
+			return pick(len(running), waiting, bytes)
+		})
+	}
+	gauge("torpor_actors_running", "Actors that hold a worker.", func(r, _ int, _ int64) int64 { return int64(r) })
+	gauge("torpor_actors_waiting", "Actors that wait for a worker.", func(_, w int, _ int64) int64 { return int64(w) })
+	gauge("torpor_actors_memory_bytes", "RAM held by running and frozen actors.", func(_, _ int, b int64) int64 { return b })
+	return n
+}
+
+// Load implements peer.Node.
+func (n *Node) Load(context.Context) (peer.Load, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	running, _, _ := n.table.Usage()
+	return peer.Load{Workers: n.cfg.Workers, Running: running}, nil
+}
+
+// Drop implements peer.Node. Unless the actor was deleted, an incarnation is left alone.
+func (n *Node) Drop(ctx context.Context, d peer.Drop) error {
+	n.mu.Lock()
+	done := make(chan struct{})
+	if r := n.residents[d.UID]; r != nil {
+		r.drops = append(r.drops, done)
+		r.deleted = r.deleted || d.Deleted
+		r.poke()
+	} else {
+		close(done)
+	}
+	n.mu.Unlock()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+	n.cfg.Runtime.Drop(d.UID, d.Disk)
+	return ctx.Err()
+}
+
+// Close turns new requests back, gives those in progress grace to end, and then
+// saves and releases every actor. It fails if ctx ends first.
+func (n *Node) Close(ctx context.Context, grace time.Duration) error {
+	n.mu.Lock()
+	n.closing = time.Now().Add(grace)
+	for _, r := range n.residents {
+		r.poke()
+	}
+	n.mu.Unlock()
+
+	defer n.stop()
+	giveUp := context.AfterFunc(ctx, n.stop)
+	n.work.Wait()
+	if !giveUp() {
+		return errors.New("some actors could not be saved in time, and will resume from their last checkpoints: check the store and the registry")
+	}
+	return nil
+}
+
+// planLocked lets the scheduler decide, and tells the residents that it concerns.
+func (n *Node) planLocked() {
+	for _, uid := range n.table.Plan(time.Now()) {
+		n.residents[uid].poke()
+	}
+}

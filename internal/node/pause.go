@@ -1,0 +1,115 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+const (
+	// heartbeat is how often a pause tells its router that it is making progress.
+	heartbeat = 150 * time.Millisecond
+	// flushFor is how long finished answers get to reach slow clients, once the actor is saved.
+	flushFor = time.Second
+)
+
+var errCutShort = errors.New("the actor was put to sleep")
+
+// pause is a pause whose turn has come. It ends when the incarnation does.
+type pause struct {
+	*letter
+	done chan struct{}
+	// These are set before done is closed.
+	rec actor.Record
+	err error
+}
+
+// leaving reports whether the actor is to be saved and released, whatever else it wants.
+func (r *resident) leaving(v view) bool { return r.pause != nil || !v.closing.IsZero() }
+
+// stepPause takes up a pause, and clears the way for it, or for the node's shutdown.
+func (r *resident) stepPause(v view) bool {
+	inc := r.inc
+	if inc == nil {
+		return false
+	}
+	if l := v.head; r.pause == nil && l != nil && l.Kind == peer.Pause && !v.unbegun {
+		r.beginPause(l)
+		return true
+	}
+	if !r.leaving(v) {
+		return false
+	}
+	deadline := v.closing
+	if p := r.pause; p != nil {
+		if p.ctx.Err() != nil || inc.failure != nil && r.reached(p.deadline) {
+			r.endPause(actor.Errorf(actor.NotDelivered, "the actor could not be saved, and goes on running with its changes: %v", inc.failure))
+			r.revive = r.frozen && inc.failure != nil
+			return true
+		}
+		if deadline.IsZero() || p.deadline.Before(deadline) {
+			deadline = p.deadline
+		}
+	}
+	if v.open > 0 && r.reached(deadline) {
+		flushed := !inc.dirty && inc.save == nil && r.reached(inc.savedAt.Add(flushFor))
+		r.n.mu.Lock()
+		defer r.n.mu.Unlock()
+		for x := range inc.exchanges {
+			if flushed || x.working {
+				x.cancel(errCutShort)
+			}
+		}
+	}
+	return false
+}
+
+func (r *resident) beginPause(l *letter) {
+	if ok, _ := r.take(l); !ok {
+		return
+	}
+	if err := l.CheckRollbacks(r.inc.rec.Rollbacks); err != nil {
+		l.next <- r.newExchange(l).refuse(err)
+		return
+	}
+	p := &pause{letter: l, done: make(chan struct{})}
+	r.pause, r.revive = p, false
+	r.inc.failure, r.inc.retryAt = nil, time.Time{} // it gets a try of its own
+	l.next <- func() error { return r.awaitPause(p) }
+}
+
+// endPause answers the pause in progress, if there is one.
+func (r *resident) endPause(err error) {
+	if p := r.pause; p != nil {
+		p.rec, p.err, r.pause = r.inc.rec, err, nil
+		close(p.done)
+	}
+}
+
+// awaitPause runs in the letter's goroutine. A large save may outlast the pause's
+// deadline, and the router waits for it as long as it hears of progress.
+func (r *resident) awaitPause(p *pause) error {
+	defer r.poke()
+	tick := time.NewTicker(heartbeat)
+	defer tick.Stop()
+	stored := int64(-1)
+	for {
+		if now := r.n.cfg.Runtime.Stored(); now != stored || r.cutting.Load() {
+			stored = now
+			_ = p.emit(peer.Event{Stage: peer.Delivered}) // if that fails, ctx ends
+		}
+		select {
+		case <-tick.C:
+		case <-p.ctx.Done():
+			return p.ctx.Err()
+		case <-p.done:
+			if p.err != nil {
+				return p.err
+			}
+			// The commit was conditional on the lease, so this needs no gate.
+			return p.emit(peer.Checkpointed(p.rec))
+		}
+	}
+}

@@ -1,0 +1,335 @@
+package node
+
+import (
+	"cmp"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/mailbox"
+	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/schedule"
+)
+
+const (
+	// An idle actor keeps a worker that nobody wants for this long.
+	idleFor = 10 * time.Second
+	// One that has been idle this long when a checkpoint is due goes to sleep with it.
+	quietFor = 2 * time.Second
+	// One that is not yet listening keeps a worker that others want for this long.
+	bootQuantum = 5 * time.Second
+	// A running guest's RAM is measured this often.
+	weighEvery = 500 * time.Millisecond
+
+	stopping = "the node is stopping"
+)
+
+// resident is an actor that has letters, an incarnation or a guest on this node.
+//
+//	guest    inc
+//	nil      nil    asleep, on disk or in the store
+//	frozen   nil    asleep in RAM, as a cache of the checkpoint at clean
+//	frozen   set    off its worker, but not yet saved and released
+//	running  set    on a worker
+type resident struct {
+	n     *Node
+	uid   actor.UID
+	log   *slog.Logger
+	poked chan struct{}
+	// cutting is set while the guest's changes are copied, which takes as long as they are many.
+	cutting atomic.Bool
+
+	// Guarded by Node.mu.
+	box        mailbox.Box[*letter]
+	waitingFor string // what a letter that expires is told
+	drops      []chan struct{}
+	deleted    bool
+
+	// The rest belongs to run.
+	guest   Guest
+	frozen  bool
+	clean   actor.Root
+	inc     *incarnation
+	fence   actor.Fence // the highest that this node has seen
+	pause   *pause
+	woke    wakeReport
+	yielded time.Time // when it last gave up a worker
+	revive  bool      // it should run although no letter asks for that
+	alarm   time.Time // when run must look again
+}
+
+func newResident(n *Node, rec actor.Record) *resident {
+	return &resident{n: n, uid: rec.UID, log: n.cfg.Log.With("actor", rec.ID), poked: make(chan struct{}, 1),
+		waitingFor: "the actor was still being woken"}
+}
+
+// poke makes run look again.
+func (r *resident) poke() {
+	select {
+	case r.poked <- struct{}{}:
+	default:
+	}
+}
+
+// reached reports whether it is t yet, and if not, has run look again then.
+func (r *resident) reached(t time.Time) bool {
+	if !time.Now().Before(t) {
+		return true
+	}
+	if r.alarm.IsZero() || t.Before(r.alarm) {
+		r.alarm = t
+	}
+	return false
+}
+
+func (r *resident) running() bool { return r.guest != nil && !r.frozen }
+
+// view is a copy of what other goroutines change.
+type view struct {
+	activity
+	head    *letter
+	order   schedule.Order
+	overdue bool
+	closing time.Time
+	deleted bool
+	drops   []chan struct{}
+}
+
+func (r *resident) look() view {
+	n := r.n
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	v := view{order: n.table.Order(r.uid), overdue: n.table.Overdue(r.uid, time.Now()),
+		closing: n.closing, deleted: r.deleted, drops: r.drops}
+	if !n.closing.IsZero() {
+		turnBack(r.box.Drain(), peer.Busy, stopping)
+	}
+	if slot := r.box.Head(); slot != nil {
+		v.head = slot.Value
+	}
+	if r.inc != nil {
+		v.activity = r.inc.activity
+	}
+	return v
+}
+
+func (r *resident) run() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		r.alarm = time.Time{}
+		v := r.look()
+		if r.step(v) {
+			continue
+		}
+		if !r.report(v) {
+			return
+		}
+		var crashed, ended, uploaded <-chan struct{}
+		if r.guest != nil {
+			crashed = r.guest.Done()
+		}
+		if r.inc != nil {
+			ended = r.inc.ctx.Done()
+			if r.inc.save != nil {
+				uploaded = r.inc.save.done
+			}
+		}
+		if r.running() {
+			r.reached(time.Now().Add(weighEvery))
+		}
+		if timer.Stop(); !r.alarm.IsZero() {
+			timer.Reset(time.Until(r.alarm))
+		}
+		select {
+		case <-r.poked:
+		case <-timer.C:
+		case <-crashed:
+		case <-ended:
+		case <-uploaded:
+		}
+	}
+}
+
+// step does the most urgent thing, and reports whether there was one.
+func (r *resident) step(v view) bool {
+	return r.stepFail(v) || r.stepCommit(v) || r.stepDrop(v) || r.stepStale(v) || r.stepPause(v) ||
+		r.stepFreeze(v) || r.stepRelease(v) || r.stepCut(v) || r.stepWake(v) || r.stepDeliver(v)
+}
+
+// report tells the scheduler what the resident holds and needs. If that is
+// nothing, it retires the resident and returns false.
+func (r *resident) report(v view) bool {
+	s := schedule.State{Wants: r.running() || r.wantsWorker(v), Since: r.yielded}
+	s.Idle = r.running() && v.head == nil && !r.busy(v)
+	if v.head != nil && v.head.slot.Arrived.After(s.Since) {
+		s.Since = v.head.slot.Arrived
+	}
+	return r.tell(s)
+}
+
+func (r *resident) tell(s schedule.State) bool {
+	if r.guest != nil {
+		s.Bytes = max(1, r.guest.Resident())
+	}
+	n := r.n
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	defer n.planLocked()
+	if !s.Wants && r.guest == nil && r.box.Len() == 0 && len(r.drops) == 0 {
+		n.table.Remove(r.uid)
+		delete(n.residents, r.uid)
+		return false
+	}
+	n.table.Update(r.uid, s)
+	if r.pause != nil {
+		r.waitingFor = "the actor was being paused"
+	} else if r.running() {
+		r.waitingFor = cmp.Or(r.inc.obstacle, "the actor was busy with earlier requests")
+	} else if s.Wants && n.table.Order(r.uid) != schedule.Run {
+		r.waitingFor = "no worker was free"
+	}
+	return true
+}
+
+func (r *resident) setWaitingFor(what string) {
+	r.n.mu.Lock()
+	defer r.n.mu.Unlock()
+	r.waitingFor = what
+}
+
+// busy reports whether the guest has a request or stream in progress, or a hold.
+func (r *resident) busy(v view) bool { return v.working > 0 || !r.reached(v.holdUntil) }
+
+func (r *resident) wantsWorker(v view) bool {
+	return r.pause == nil && v.closing.IsZero() && (r.revive || v.head != nil && v.head.Kind != peer.Pause)
+}
+
+// impatient reports whether the first letter has waited so long for a worker that it should try elsewhere.
+func (r *resident) impatient(v view) bool {
+	return v.head != nil && v.head.Patience > 0 && !r.running() && v.order != schedule.Run &&
+		r.reached(later(v.head.queued, r.yielded).Add(v.head.Patience))
+}
+
+// stepStale turns back a letter that this node cannot deliver under its fence.
+func (r *resident) stepStale(v view) bool {
+	l := v.head
+	switch {
+	case l == nil:
+		return false
+	case r.inc != nil && l.Fence() == r.inc.rec.Fence:
+		return false
+	case r.inc == nil && !l.Record.Held() && l.Record.Fence >= r.fence && l.Kind != peer.Pause:
+		return false
+	}
+	r.withdraw(l, peer.Stale, "the actor had moved")
+	return true
+}
+
+func (r *resident) withdraw(l *letter, reason peer.Reason, detail string) {
+	r.n.mu.Lock()
+	defer r.n.mu.Unlock()
+	turnBack(r.box.Withdraw(l.slot), reason, detail)
+}
+
+func (r *resident) turnBackAll(reason peer.Reason, detail string) {
+	r.n.mu.Lock()
+	defer r.n.mu.Unlock()
+	turnBack(r.box.Drain(), reason, detail)
+}
+
+// take claims a letter. From then on it does not expire.
+func (r *resident) take(l *letter) (ok, late bool) {
+	r.n.mu.Lock()
+	defer r.n.mu.Unlock()
+	if l.ctx.Err() != nil {
+		turnBack(r.box.Withdraw(l.slot), peer.Stale, "an earlier request was withdrawn")
+	}
+	return r.box.Take(l.slot)
+}
+
+// stepFreeze gives up the worker.
+func (r *resident) stepFreeze(v view) bool {
+	if !r.running() || v.working > 0 {
+		return false
+	}
+	inc := r.inc
+	switch {
+	case r.leaving(v): // ends a hold too
+	case r.busy(v):
+		return false
+	case v.head != nil:
+		if !v.overdue || r.woke.unused && time.Since(r.woke.at) < bootQuantum {
+			return false
+		}
+	case v.order == schedule.Yield:
+	case inc.failure != nil: // sleep would not save it
+		return false
+	case !r.reached(v.idleSince().Add(idleFor)) && !(r.due() && r.reached(v.idleSince().Add(quietFor))):
+		return false
+	}
+	if err := r.guest.Freeze(); err != nil {
+		r.fail(err)
+		return true
+	}
+	now := time.Now()
+	r.frozen, r.yielded = true, now
+
+	// Put the save off only if it is likely to cover the next request too.
+	r.n.mu.Lock()
+	inc.holdUntil = time.Time{}
+	next := now.Add(r.n.predictor.Next(r.uid, now))
+	r.n.mu.Unlock()
+	if inc.dueAt.IsZero() || v.head == nil && next.After(inc.dueAt) {
+		inc.dueAt = now
+	}
+	r.tell(schedule.State{})
+	return true
+}
+
+// stepDrop closes a guest that is only a cache.
+func (r *resident) stepDrop(v view) bool {
+	evict := r.guest != nil && r.inc == nil && (!v.closing.IsZero() || v.order == schedule.Evict && v.head == nil)
+	if !evict && len(v.drops) == 0 {
+		return false
+	}
+	if evict {
+		r.n.cfg.Metrics.Evictions.Inc()
+	}
+	if r.guest != nil && r.inc == nil {
+		r.guest.Close()
+		r.guest = nil
+	}
+	r.n.mu.Lock()
+	defer r.n.mu.Unlock()
+	for _, done := range v.drops {
+		close(done)
+	}
+	r.drops = r.drops[len(v.drops):]
+	return true
+}
+
+// discard closes the guest without waiting for that.
+func (r *resident) discard() {
+	if r.guest != nil {
+		r.n.work.Go(r.guest.Close)
+		r.guest = nil
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,145 @@
+package node
+
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/schedule"
+)
+
+const (
+	// A failed save is tried again after this long.
+	saveRetry = time.Second
+	// Deliveries wait this long for an upload that stands between them and a cut that is due.
+	uploadWait = time.Second
+)
+
+// save is a cut that is being uploaded. The guest may run meanwhile.
+type save struct {
+	cut   Cut
+	began time.Time
+	done  chan struct{}
+	// These are complete once done is closed.
+	checkpoint lease.Checkpoint
+	err        error
+}
+
+// due reports whether promise 1 calls for a checkpoint now.
+func (r *resident) due() bool { return !r.inc.dueAt.IsZero() && r.reached(r.inc.dueAt) }
+
+// wantsCut reports whether a cut should be the next thing that happens to the guest.
+func (r *resident) wantsCut(v view) bool {
+	inc := r.inc
+	if inc == nil || !inc.dirty || !r.reached(inc.retryAt) {
+		return false
+	}
+	if r.leaving(v) && r.frozen || v.awaited >= inc.epoch || inc.failure != nil && inc.save == nil || r.due() {
+		return true
+	}
+	return r.frozen && (v.order == schedule.Evict || r.impatient(v))
+}
+
+// stepCut begins a checkpoint. It ends the epoch, so every request of that epoch must have begun its response.
+func (r *resident) stepCut(v view) bool {
+	if !r.wantsCut(v) || v.unbegun || r.inc.save != nil {
+		return false
+	}
+	inc, n := r.inc, r.n
+	s := &save{done: make(chan struct{})}
+	s.checkpoint.Epoch, s.checkpoint.Seq, s.checkpoint.Busy = inc.epoch, inc.rec.Seq, r.busy(v)
+	r.tell(schedule.State{Wants: r.running()}) // it cannot yield meanwhile
+
+	began := time.Now()
+	r.cutting.Store(true)
+	cut, err := r.guest.Cut()
+	r.cutting.Store(false)
+	if err != nil {
+		r.saveFailed(err)
+		return true
+	}
+	s.cut, s.began = cut, time.Now()
+	n.cfg.Metrics.SaveSeconds.WithLabelValues("cut").Observe(s.began.Sub(began).Seconds())
+	n.cfg.Passed("cut")
+
+	inc.save, inc.epoch, inc.dirty, inc.dueAt = s, inc.epoch+1, !r.frozen, time.Time{}
+	if s.checkpoint.Busy {
+		inc.dueAt = began.Add(n.cfg.CheckpointEvery)
+	}
+	go func() {
+		defer close(s.done)
+		s.checkpoint.Root, s.checkpoint.Dropped, s.err = cut.Save(inc.ctx, inc.lease.Fence)
+		n.cfg.Metrics.SaveSeconds.WithLabelValues("upload").Observe(time.Since(s.began).Seconds())
+	}()
+	return true
+}
+
+// saveFailed leaves the actor as it is, with its changes, for a later save.
+func (r *resident) saveFailed(err error) {
+	inc := r.inc
+	inc.dirty, inc.failure, inc.retryAt = true, err, time.Now().Add(saveRetry)
+	r.n.cfg.Metrics.SaveFailures.Inc()
+	r.log.Warn("save failed, and will be tried again", "err", err)
+}
+
+// stepCommit completes a checkpoint that has been uploaded.
+func (r *resident) stepCommit(v view) bool {
+	if r.inc == nil || r.inc.save == nil || !closed(r.inc.save.done) {
+		return false
+	}
+	inc, n, s := r.inc, r.n, r.inc.save
+	if s.err != nil {
+		inc.save = nil
+		r.saveFailed(s.err)
+		return true
+	}
+	n.cfg.Passed("packs")
+	step := lease.Commit
+	if r.mayRelease(v) {
+		step = lease.CommitAndRelease
+	}
+	began := time.Now()
+	if !r.apply(step(inc.rec, s.checkpoint)) {
+		return true
+	}
+	n.cfg.Metrics.SaveSeconds.WithLabelValues("commit").Observe(time.Since(began).Seconds())
+	n.cfg.Metrics.Checkpoints.Inc()
+	n.cfg.Passed("commit")
+	s.cut.Committed()
+	inc.save, inc.failure, inc.savedAt = nil, nil, time.Now()
+
+	n.mu.Lock()
+	inc.head = s.checkpoint.Epoch
+	close(inc.headMoved)
+	inc.headMoved = make(chan struct{})
+	n.mu.Unlock()
+	if !inc.rec.Held() {
+		r.released()
+	}
+	return true
+}
+
+// mayRelease reports whether the last cut holds all that the guest has done, and nobody needs the lease.
+func (r *resident) mayRelease(v view) bool {
+	return r.frozen && !r.inc.dirty && v.open == 0 && (r.leaving(v) || v.head == nil && !r.revive || r.impatient(v))
+}
+
+// stepRelease ends an incarnation that could not end with its last commit.
+func (r *resident) stepRelease(v view) bool {
+	if r.inc == nil || r.inc.save != nil || !r.mayRelease(v) {
+		return false
+	}
+	rec := r.inc.rec
+	if r.apply(lease.CommitAndRelease(rec, lease.Checkpoint{Head: rec.Head, Seq: rec.Seq})) {
+		r.released()
+	}
+	return true
+}
+
+// released leaves the frozen guest as a cache of the head.
+func (r *resident) released() {
+	r.guest.SetGate(nil)
+	r.inc.end(errReleased)
+	r.clean = r.inc.rec.Head.Root
+	r.endPause(nil)
+	r.ended()
+}

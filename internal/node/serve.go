@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/mailbox"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+// letter is an attempt in a mailbox. Whoever takes it out sends on next, once.
+type letter struct {
+	*peer.Attempt
+	slot     *mailbox.Letter[*letter]
+	ctx      context.Context // ends when its client or router goes
+	emit     func(peer.Event) error
+	queued   time.Time
+	deadline time.Time
+
+	// next is what the letter's own goroutine does for it, so that the resident never waits for a client.
+	next chan func() error
+}
+
+func (l *letter) finish(err error) { l.next <- func() error { return err } }
+
+func turnBack(slots []*mailbox.Letter[*letter], reason peer.Reason, detail string) {
+	for _, s := range slots {
+		s.Value.finish(&peer.TurnedBack{Reason: reason, Detail: detail})
+	}
+}
+
+// Serve implements peer.Node. The deadline is kept here, and not by the
+// resident, so that it holds whatever the resident is waiting for.
+func (n *Node) Serve(ctx context.Context, a *peer.Attempt, emit func(peer.Event) error) error {
+	now := time.Now()
+	l := &letter{Attempt: a, ctx: ctx, queued: now, deadline: now.Add(a.Wait), next: make(chan func() error, 1)}
+	l.emit = func(e peer.Event) error {
+		if err := ctx.Err(); err != nil { // parts of the answer may have been skipped since
+			return err
+		}
+		return emit(e)
+	}
+	l.slot = &mailbox.Letter[*letter]{Router: a.Router, Counter: a.Counter, After: a.After,
+		Arrived: now.Add(-a.Age), Bytes: len(a.Body), Value: l}
+	r, err := n.post(l)
+	if err != nil {
+		return err
+	}
+	_ = emit(peer.Event{Stage: peer.Queued}) // if that fails, ctx ends
+
+	expired := time.NewTimer(time.Until(l.deadline))
+	defer expired.Stop()
+	select {
+	case next := <-l.next:
+		return next()
+	case <-ctx.Done():
+		n.mu.Lock()
+		turnBack(r.box.Withdraw(l.slot), peer.Stale, "an earlier request was withdrawn")
+		n.mu.Unlock()
+	case <-expired.C:
+		n.mu.Lock()
+		if r.box.Expire(l.slot) {
+			l.finish(actor.Errorf(actor.NotDelivered, "%s", r.waitingFor))
+		}
+		n.mu.Unlock()
+	}
+	r.poke()
+	return (<-l.next)()
+}
+
+// post puts a letter in its actor's mailbox.
+func (n *Node) post(l *letter) (*resident, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.closing.IsZero() {
+		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: stopping}
+	}
+	if err := l.ctx.Err(); err != nil {
+		return nil, err
+	}
+	uid := l.Record.UID
+	r := n.residents[uid]
+	if r == nil {
+		r = newResident(n, l.Record)
+		n.residents[uid] = r
+		n.work.Go(r.run)
+	}
+	switch err := r.box.Put(l.slot); {
+	case errors.Is(err, mailbox.ErrFull):
+		return nil, actor.Errorf(actor.Overloaded, "%v: send fewer requests at once", err)
+	case err != nil:
+		return nil, &peer.TurnedBack{Reason: peer.Stale, Detail: err.Error()}
+	}
+	if l.Kind == peer.Call {
+		n.predictor.Observe(uid, l.queued)
+	}
+	r.poke()
+	return r, nil
+}

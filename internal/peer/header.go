@@ -1,0 +1,58 @@
+package peer
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+var hopByHop = []string{"Connection", "Keep-Alive", "Proxy-Authenticate", "Proxy-Authorization",
+	"Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade"}
+
+// Scrub removes the headers that may not pass between a client and a guest:
+// those that belong to one connection, and those that are the runtime's to set.
+// A protocol upgrade is kept.
+func Scrub(h http.Header) {
+	var upgrade string
+	for _, line := range h["Connection"] {
+		for name := range strings.SplitSeq(line, ",") {
+			name = strings.TrimSpace(name)
+			if strings.EqualFold(name, "upgrade") && upgrade == "" {
+				upgrade = h.Get("Upgrade")
+			}
+			h.Del(name)
+		}
+	}
+	for _, name := range hopByHop {
+		delete(h, name)
+	}
+	for name := range h {
+		if strings.HasPrefix(name, "Torpor-") || name == HeaderKey || name == HeaderTiming {
+			delete(h, name)
+		}
+	}
+	if upgrade != "" {
+		h.Set("Connection", "Upgrade")
+		h.Set("Upgrade", upgrade)
+	}
+}
+
+// SetNumber sets a header to a decimal number.
+func SetNumber[N ~uint64 | ~int](h http.Header, name string, n N) {
+	h.Set(name, strconv.FormatUint(uint64(n), 10))
+}
+
+// Checkpointed is the answer to a pause or a resume that has left the actor at rec.
+func Checkpointed(rec actor.Record) Event {
+	h := http.Header{"Content-Type": {"application/json"}}
+	SetNumber(h, HeaderEpoch, rec.Epoch)
+	SetNumber(h, HeaderCheckpoint, rec.Head.Epoch)
+	SetNumber(h, HeaderRollbacks, rec.Rollbacks)
+	if rec.LastNode != "" {
+		h.Set(HeaderNode, rec.LastNode)
+	}
+	return Event{Stage: Begun, Status: http.StatusOK, Header: h, Body: fmt.Appendf(nil, "{\"checkpoint\":%d}\n", rec.Head.Epoch)}
+}

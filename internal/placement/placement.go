@@ -1,0 +1,108 @@
+// Package placement chooses the nodes that are asked to wake an actor.
+//
+// Every router gets the same first choices from the same inputs, so requests
+// that arrive at different routers meet in one mailbox. Nothing depends on
+// that but speed: the registry lets only one node activate.
+package placement
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+const (
+	// group is how many nodes an actor usually wakes on.
+	group = 3
+	// strangers is how many others are asked in each round, when all of those are busy.
+	strangers = 2
+
+	// A wake on the last node is faster by about this much, so it is worth waiting for.
+	lastPatience = 60 * time.Millisecond
+	// glance takes only a worker that is free, or idle.
+	glance = 10 * time.Millisecond
+	// roundPatience is spent at the first choice after a round in which all were busy.
+	roundPatience = 150 * time.Millisecond
+)
+
+// Choice is a node to ask, and how long it may keep the request waiting for a
+// worker. Zero Patience means that there is no other node.
+type Choice struct {
+	Node     actor.Node
+	Patience time.Duration
+}
+
+// Choose returns where to make try number n, counted from 0, for an actor that
+// no node holds. machines are those that store its packs.
+//
+// Preconditions: len(nodes) > 0.
+func Choose(rec actor.Record, nodes []actor.Node, machines []string, n int) Choice {
+	if len(nodes) == 1 {
+		return Choice{Node: nodes[0]}
+	}
+	ranked := rank(rec, nodes, machines)
+	near := min(len(ranked), group)
+	if slices.Contains(machines, ranked[min(near, len(ranked)-1)].Machine) && near < len(ranked) {
+		near++ // the last node was not one of the group
+	}
+	far := ranked[near:]
+	perRound := near + min(len(far), strangers)
+	round, i := n/perRound, n%perRound
+	switch {
+	case i >= near:
+		return Choice{far[(round*strangers+i-near)%len(far)], glance}
+	case i > 0:
+		return Choice{ranked[i], glance}
+	case round > 0:
+		return Choice{ranked[0], roundPatience}
+	case ranked[0].Node == rec.LastNode:
+		return Choice{ranked[0], lastPatience}
+	}
+	return Choice{ranked[0], glance}
+}
+
+// HeldPatience is how long a node may keep an actor's request waiting for a
+// worker before it saves and releases the actor, so that it can move.
+func HeldPatience(nodes int) time.Duration {
+	if nodes <= 1 {
+		return 0
+	}
+	return roundPatience
+}
+
+// rank puts the last node first, then those that have the actor's packs, and
+// breaks ties by rendezvous hashing.
+func rank(rec actor.Record, nodes []actor.Node, machines []string) []actor.Node {
+	type scored struct {
+		index, class int
+		hash         uint64
+	}
+	scores := make([]scored, len(nodes))
+	seed := binary.LittleEndian.Uint64(rec.UID[8:]) ^ binary.LittleEndian.Uint64(rec.UID[:8])
+	for i, n := range nodes {
+		scores[i] = scored{index: i, class: 2, hash: mix(seed ^ xxhash.Sum64String(n.Node))}
+		if n.Node == rec.LastNode {
+			scores[i].class = 0
+		} else if slices.Contains(machines, n.Machine) {
+			scores[i].class = 1
+		}
+	}
+	slices.SortFunc(scores, func(a, b scored) int { return cmp.Or(a.class-b.class, cmp.Compare(a.hash, b.hash)) })
+	ranked := make([]actor.Node, len(nodes))
+	for i, s := range scores {
+		ranked[i] = nodes[s.index]
+	}
+	return ranked
+}
+
+// mix is the finaliser of SplitMix64.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

@@ -1,0 +1,118 @@
+package router
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+const (
+	// A node whose lease has gone gets this long to take a new one, and so keep its actors.
+	returnGrace = 250 * time.Millisecond
+	// If this node's lease went too, the registry is the likelier culprit, and all get longer.
+	outageGrace = 2 * time.Second
+	// A node that failed to answer is passed over for this long, where there is a choice.
+	suspectFor = 2 * time.Second
+)
+
+// members is what a router knows of the nodes.
+type members struct {
+	self   actor.Holder
+	lapsed func() time.Time
+
+	mu       sync.Mutex
+	nodes    []actor.Node // replaced, never changed
+	byHolder map[actor.Holder]*member
+}
+
+type member struct {
+	actor.Node
+	gone chan struct{} // closed once the router has given up on it
+
+	// Guarded by members.mu.
+	missed  time.Time // when its lease went; zero while it has one
+	suspect time.Time // until then
+}
+
+func (m *members) set(nodes []actor.Node) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.nodes = nodes
+	present := make(map[actor.Holder]bool, len(nodes))
+	for _, n := range nodes {
+		present[n.Holder] = true
+		if old := m.byHolder[n.Holder]; old != nil {
+			old.missed = time.Time{}
+		} else {
+			m.byHolder[n.Holder] = &member{Node: n, gone: make(chan struct{})}
+		}
+	}
+	for h, old := range m.byHolder {
+		if !present[h] && old.missed.IsZero() {
+			old.missed = time.Now()
+			time.AfterFunc(returnGrace, func() { m.giveUp(old) })
+		}
+	}
+}
+
+func (m *members) giveUp(old *member) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch {
+	case old.missed.IsZero() || m.byHolder[old.Holder] != old:
+	case time.Since(old.missed) < returnGrace || m.inOutageLocked():
+		time.AfterFunc(pollEvery, func() { m.giveUp(old) })
+	default:
+		delete(m.byHolder, old.Holder)
+		close(old.gone)
+	}
+}
+
+func (m *members) inOutageLocked() bool {
+	self := m.byHolder[m.self]
+	return self != nil && !self.missed.IsZero() && time.Since(self.missed) < outageGrace || time.Since(m.lapsed()) < outageGrace
+}
+
+// mayReturn reports whether a holder that has no lease should be given a little longer.
+func (m *members) mayReturn(h actor.Holder) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	restarted := slices.ContainsFunc(m.nodes, func(n actor.Node) bool { return n.Node == h.Node && n.Boot != h.Boot })
+	return !restarted && m.byHolder[h] != nil
+}
+
+// live returns nil for a holder that the router has given up on, or has not heard of yet.
+func (m *members) live(h actor.Holder) *member {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.byHolder[h]
+}
+
+func (m *members) all() []actor.Node {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.nodes
+}
+
+// trusted returns the nodes that are not suspect, or all if there are none.
+func (m *members) trusted() []actor.Node {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	suspect := func(n actor.Node) bool { return m.byHolder[n.Holder].suspect.After(now) }
+	if !slices.ContainsFunc(m.nodes, suspect) {
+		return m.nodes
+	}
+	if rest := slices.DeleteFunc(slices.Clone(m.nodes), suspect); len(rest) > 0 {
+		return rest
+	}
+	return m.nodes
+}
+
+func (m *members) doubt(n *member) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n.suspect = time.Now().Add(suspectFor)
+}

@@ -1,0 +1,171 @@
+// Package router gets each request to the node that has its actor, in order,
+// and by its deadline or not at all.
+//
+// A router keeps nothing that matters to safety. It reads the actor's record,
+// sends an attempt to the holder, or to a node that it would like to be the
+// holder, and tries again if that is turned back or lost.
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/metrics"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+const (
+	// pollEvery is how often a record is read while its holder cannot be reached.
+	pollEvery = 50 * time.Millisecond
+	// askTimeout bounds the questions whose answers are only for show.
+	askTimeout = 500 * time.Millisecond
+	// dropTimeout bounds the wait for a node to drop its caches.
+	dropTimeout = 2 * time.Second
+)
+
+// Registry is the part of *registry.Registry that a router needs.
+type Registry interface {
+	Get(ctx context.Context, id actor.ID) (rec actor.Record, alive bool, err error)
+	Apply(ctx context.Context, s lease.Step) (actor.Record, []actor.Entry, error)
+}
+
+// Config describes a router.
+type Config struct {
+	Self     actor.Holder
+	Registry Registry
+	// Reach returns a node, which may be this one.
+	Reach func(actor.Node) peer.Node
+	// Machines returns where an actor's packs are stored.
+	Machines func(actor.UID) []string
+	// Lapsed returns when this node last found its own lease gone.
+	Lapsed  func() time.Time
+	Lease   time.Duration
+	Metrics *metrics.Metrics
+	Log     *slog.Logger
+}
+
+// Router is safe for concurrent use.
+type Router struct {
+	cfg     Config
+	members members
+
+	mu      sync.Mutex
+	lanes   map[actor.ID]*lane
+	counter uint64
+}
+
+// New returns a router that knows of no nodes until SetNodes.
+func New(cfg Config) *Router {
+	return &Router{cfg: cfg, lanes: map[actor.ID]*lane{}, members: members{self: cfg.Self, lapsed: cfg.Lapsed, byHolder: map[actor.Holder]*member{}}}
+}
+
+// SetNodes tells the router which nodes have a lease.
+func (r *Router) SetNodes(nodes []actor.Node) { r.members.set(nodes) }
+
+// Lookup returns an actor's record. If its holder is dead, that incarnation is
+// first abandoned, so that nobody is told of work that is already lost.
+func (r *Router) Lookup(ctx context.Context, id actor.ID) (actor.Record, error) {
+	for {
+		rec, alive, err := r.cfg.Registry.Get(ctx, id)
+		if err != nil || !rec.Held() || alive {
+			return rec, err
+		}
+		if r.members.mayReturn(rec.Holder) {
+			if err := sleep(ctx, pollEvery); err != nil {
+				return rec, err
+			}
+			continue
+		}
+		reaped, _, err := r.cfg.Registry.Apply(ctx, lease.Reap(rec))
+		if err == nil {
+			r.cfg.Log.Warn("gave up on a dead node's actor", "actor", id, "node", rec.Holder.Node, "unsaved", rec.Unsaved)
+			r.cfg.Metrics.Rollbacks.Add(float64(reaped.Rollbacks - rec.Rollbacks))
+			return reaped, nil
+		}
+		if !errors.Is(err, actor.ErrFenced) { // the holder is back, or ctx has ended
+			if err := sleep(ctx, pollEvery); err != nil {
+				return rec, err
+			}
+		}
+	}
+}
+
+// Alive reports whether this router believes that a holder has its lease.
+func (r *Router) Alive(h actor.Holder) bool { return r.members.live(h) != nil }
+
+// NodeLoad is a node and what its workers are doing.
+type NodeLoad struct {
+	actor.Node
+	Running   []actor.UID
+	Reachable bool
+}
+
+// Loads asks the live nodes that pick chooses.
+func (r *Router) Loads(ctx context.Context, pick func(actor.Holder) bool) []NodeLoad {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	nodes := slices.DeleteFunc(slices.Clone(r.members.all()), func(n actor.Node) bool { return !pick(n.Holder) })
+	loads := make([]NodeLoad, len(nodes))
+	var wg sync.WaitGroup
+	for i, n := range nodes {
+		wg.Go(func() {
+			load, err := r.cfg.Reach(n).Load(ctx)
+			loads[i] = NodeLoad{n, load.Running, err == nil}
+		})
+	}
+	wg.Wait()
+	return loads
+}
+
+// Forget tells the node that ran a deleted actor. One that does not hear of it
+// finds out at its gate.
+func (r *Router) Forget(ctx context.Context, rec actor.Record) {
+	r.mu.Lock()
+	if l := r.lanes[rec.ID]; l != nil {
+		l.fresh = false
+	}
+	r.mu.Unlock()
+	r.drop(ctx, peer.Drop{UID: rec.UID, Disk: true, Deleted: true}, rec.LastNode)
+}
+
+// drop goes to the named node, or to all if there is no name.
+func (r *Router) drop(ctx context.Context, d peer.Drop, node string) {
+	ctx, cancel := context.WithTimeout(ctx, dropTimeout)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, n := range r.members.all() {
+		if n.Node == node || node == "" && !d.Deleted {
+			wg.Go(func() { _ = r.cfg.Reach(n).Drop(ctx, d) }) // caches are checked before use
+		}
+	}
+	wg.Wait()
+}
+
+func (r *Router) nodeNamed(name string) (actor.Node, error) {
+	var names []string
+	for _, n := range r.members.all() {
+		if n.Node == name {
+			return n, nil
+		}
+		names = append(names, n.Node)
+	}
+	return actor.Node{}, actor.Errorf(actor.NotFound, "no live node is called %q: choose one of %.500s", name, fmt.Sprint(names))
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

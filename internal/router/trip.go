@@ -1,0 +1,315 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/placement"
+)
+
+const (
+	// minWait gives even a request that will not wait the time to reach a running actor.
+	minWait = 100 * time.Millisecond
+	// lateness is how long after its deadline a request waits to hear what became
+	// of it. Promise 5 allows a second.
+	lateness = 750 * time.Millisecond
+	// ackTimeout is how long a node may take to queue an attempt, if another could take it instead.
+	ackTimeout = 400 * time.Millisecond
+	// The wait after a failed wake doubles between these.
+	minBackoff, maxBackoff = 20 * time.Millisecond, time.Second
+)
+
+var (
+	errSilent = errors.New("it did not answer")
+	errGone   = errors.New("its lease ran out")
+)
+
+// Request is a client's call, pause or resume.
+type Request struct {
+	ID   actor.ID
+	Kind peer.Kind
+	peer.Request
+	Upstream io.Reader
+
+	Arrived time.Time
+	Wait    time.Duration
+
+	Node string     // where a resume wakes the actor; empty for anywhere
+	Drop *peer.Drop // what a pause has every node forget
+}
+
+// trip is a request, through all its attempts.
+type trip struct {
+	*Request
+	r        *Router
+	emit     func(peer.Event) error
+	deadline time.Time
+	nudged   chan struct{}
+
+	// Set by Router.enter.
+	lane    *lane
+	counter uint64
+	queued  *route // guarded by Router.mu
+
+	uid       actor.UID // of the actor that an attempt has gone to
+	uncertain bool      // an attempt's fate is unknown
+	delivered bool
+	answering bool
+	places    int    // nodes that have been asked to wake the actor
+	obstacle  string // what last held it up
+	failure   string // the same, if that was more than a wait
+}
+
+// Do takes a request to its end. emit gets the answer: one event of stage Begun,
+// and any number that are Flowing. An error before the first is an *actor.Error,
+// or ctx's. One after it means that the answer was broken off.
+func (r *Router) Do(ctx context.Context, req *Request, emit func(peer.Event) error) error {
+	t := &trip{Request: req, r: r, emit: emit, deadline: req.Arrived.Add(max(req.Wait, minWait)), nudged: make(chan struct{}, 1)}
+	if err := r.enter(t); err != nil {
+		return err
+	}
+	defer r.exit(t)
+	err := t.run(ctx)
+	if code := actor.CodeOf(err); t.uncertain && (code == actor.NotDelivered || code == actor.Overloaded) {
+		return actor.Errorf(actor.Unconfirmed, "it is not known whether the request was delivered (%v): send it again with the same id to find out", err)
+	}
+	return err
+}
+
+func (t *trip) run(ctx context.Context) error {
+	waiting, cancel := context.WithDeadline(ctx, t.deadline)
+	defer cancel()
+	backoff, stale := minBackoff, 0
+	for waiting.Err() == nil {
+		kind, rt, err := t.plan(waiting, stale < 2)
+		if actor.CodeOf(err) != "" {
+			return err
+		} else if err != nil {
+			_ = sleep(waiting, pollEvery)
+			continue
+		}
+		if t.uncertain && rt.rec.UID != t.uid {
+			return actor.Errorf(actor.NotFound, "the actor was deleted while the request was on its way")
+		}
+		t.uid = rt.rec.UID
+		if kind == peer.Pause && !rt.rec.Held() {
+			return t.answerAsleep(ctx, rt.rec)
+		}
+
+		err = t.attempt(ctx, kind, rt)
+		t.r.setQueued(t, nil)
+		if err == nil && kind != t.Kind {
+			continue // the actor is asleep, and can be moved
+		}
+		var back *peer.TurnedBack
+		var wait time.Duration
+		switch {
+		case err == nil || t.answering || ctx.Err() != nil:
+			return cmp.Or(err, ctx.Err())
+		case actor.CodeOf(err) == actor.NotDelivered:
+			t.obstacle = err.Error()
+			return t.refusal()
+		case actor.CodeOf(err) != "":
+			return err
+		case t.delivered:
+			return t.inquire(ctx, rt.rec, err)
+		case !errors.As(err, &back):
+			t.uncertain = t.uncertain || t.Kind == peer.Call && !errors.Is(err, peer.ErrUnsent)
+			t.obstacle = fmt.Sprintf("%s could not be reached: %v", rt.to.Node.Node, err)
+			t.r.members.doubt(rt.to)
+			if rt.rec.Held() || rt.patience == 0 {
+				wait = pollEvery
+			}
+		case back.Reason == peer.Stale:
+			wait, stale = min(time.Duration(stale)*time.Millisecond, pollEvery), stale+1
+		case back.Reason == peer.Busy:
+			if t.obstacle, t.places = back.Detail, t.places+1; rt.rec.Held() || rt.patience == 0 || t.places%8 == 0 {
+				wait = minBackoff // it may be stopping, and so quick to say no
+			}
+		default:
+			t.failure, t.places = back.Detail, t.places+1
+			wait, backoff = backoff, min(2*backoff, maxBackoff)
+		}
+		t.r.doubtRecord(t.lane)
+		_ = sleep(waiting, wait)
+	}
+	return cmp.Or(ctx.Err(), t.refusal())
+}
+
+func (t *trip) refusal() error {
+	return actor.Errorf(actor.NotDelivered, "held for %v and not delivered: %s", t.Wait, cmp.Or(t.failure, t.obstacle, "the actor kept moving"))
+}
+
+// plan waits for the request's turn, and decides on its next attempt.
+func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, error) {
+	r := t.r
+	follow, err := r.awaitTurn(ctx, t, mayFollow && t.Kind == peer.Call)
+	if err != nil {
+		t.obstacle = cmp.Or(t.obstacle, "earlier requests were still waiting")
+		return 0, nil, err
+	}
+	if follow != nil {
+		return t.Kind, follow, nil
+	}
+	rec, ok := r.remembered(t.lane)
+	if !ok || t.Kind != peer.Call || !r.Alive(rec.Holder) {
+		if rec, err = r.Lookup(ctx, t.ID); err != nil {
+			t.obstacle = cmp.Or(t.obstacle, "the registry could not be reached")
+			return 0, nil, err
+		}
+		rec = r.remember(t.lane, rec)
+	}
+
+	kind, rt := t.Kind, &route{rec: rec}
+	holder := rec.Holder
+	switch nodes := r.members.trusted(); {
+	case t.Node != "":
+		pinned, err := r.nodeNamed(t.Node)
+		if err != nil {
+			return 0, nil, err
+		}
+		if !rec.Held() {
+			holder = pinned.Holder
+		} else if holder != pinned.Holder {
+			kind = peer.Pause
+		}
+	case rec.Held():
+		rt.patience = placement.HeldPatience(len(nodes))
+	case kind == peer.Pause:
+		return kind, rt, nil
+	case len(nodes) > 0:
+		c := placement.Choose(rec, nodes, r.cfg.Machines(rec.UID), t.places)
+		holder, rt.patience = c.Node.Holder, c.Patience
+	}
+	if rt.to = r.members.live(holder); rt.to == nil {
+		t.obstacle = "no node could take the actor"
+		return 0, nil, errGone
+	}
+	return kind, rt, nil
+}
+
+// answerAsleep answers a pause from the record of an actor that no node holds.
+func (t *trip) answerAsleep(ctx context.Context, rec actor.Record) error {
+	if err := t.CheckRollbacks(rec.Rollbacks); err != nil {
+		return err
+	}
+	return t.answer(ctx, peer.Checkpointed(rec))
+}
+
+func (t *trip) answer(ctx context.Context, e peer.Event) error {
+	if t.Drop != nil && !t.answering {
+		t.Drop.UID = t.uid
+		t.r.drop(ctx, *t.Drop, "")
+	}
+	t.answering = true
+	t.r.stepAside(t)
+	return t.emit(e)
+}
+
+// attempt runs the node's side in another goroutine, so that the router can give up on it at any moment.
+func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
+	r := t.r
+	a := &peer.Attempt{Kind: kind, Record: rt.rec, Router: r.cfg.Self.Boot, Counter: t.counter, After: rt.after,
+		Age: time.Since(t.Arrived), Wait: time.Until(t.deadline), Patience: rt.patience, Request: t.Request.Request}
+	live, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var upstream *io.PipeWriter
+	if t.Upstream != nil { // a pipe for each attempt, so that only the one that is answered gets the client's bytes
+		a.Upstream, upstream = io.Pipe()
+		defer upstream.Close()
+	}
+	events, done := make(chan peer.Event), make(chan error, 1)
+	go func() {
+		done <- r.cfg.Reach(rt.to.Node).Serve(live, a, func(e peer.Event) error {
+			select {
+			case events <- e:
+				return nil
+			case <-live.Done():
+				return live.Err()
+			}
+		})
+	}()
+
+	giveUp := time.NewTimer(time.Until(t.deadline) + lateness)
+	defer giveUp.Stop()
+	if !rt.rec.Held() && rt.patience > 0 && rt.after == 0 {
+		const bytesPerMicrosecond = 10
+		giveUp.Reset(min(ackTimeout+time.Duration(len(t.Body)/bytesPerMicrosecond)*time.Microsecond, time.Until(t.deadline)+lateness))
+	}
+	for {
+		var e peer.Event
+		select {
+		case e = <-events:
+		case err := <-done:
+			return err
+		case <-giveUp.C:
+			return errSilent
+		case <-rt.to.gone:
+			return errGone
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		switch {
+		case e.Stage == peer.Queued || e.Stage == peer.Delivered && kind != peer.Call:
+			giveUp.Reset(max(time.Until(t.deadline), 0) + lateness)
+			if kind == peer.Call {
+				r.setQueued(t, rt)
+			}
+		case e.Stage == peer.Delivered:
+			giveUp.Stop()
+			t.delivered = true
+			r.stepAside(t)
+			t.noteWake(rt)
+		case kind != t.Kind: // the pause before a move
+		case t.delivered && r.undone(t.lane, rt.rec):
+			// It was confirmed in time and then held up. The client is better off without it.
+			return actor.Errorf(actor.Interrupted, "the actor crashed after the request was delivered")
+		default:
+			giveUp.Stop()
+			if e.Stage == peer.Begun && kind == peer.Resume {
+				t.noteWake(rt)
+			}
+			if err := t.answer(ctx, e); err != nil {
+				return err
+			}
+			if e.Stage == peer.Begun && upstream != nil {
+				go func() {
+					_, _ = io.Copy(upstream, t.Upstream) // however it ends, the client has gone
+					upstream.Close()
+				}()
+			}
+		}
+	}
+}
+
+// noteWake has the node that last ran the actor let go of its frozen copy, which is now of no use.
+func (t *trip) noteWake(rt *route) {
+	if last := rt.rec.LastNode; !rt.rec.Held() && rt.after == 0 && last != "" && last != rt.to.Node.Node {
+		go t.r.drop(context.Background(), peer.Drop{UID: rt.rec.UID}, last)
+	}
+}
+
+// inquire finds out what became of a delivered request whose node has fallen silent.
+func (t *trip) inquire(ctx context.Context, sent actor.Record, cause error) error {
+	asking, cancel := context.WithTimeout(ctx, t.r.cfg.Lease+2*time.Second)
+	defer cancel()
+	fence := (&peer.Attempt{Record: sent}).Fence()
+	for {
+		rec, err := t.r.Lookup(asking, t.ID)
+		if err == nil {
+			t.r.remember(t.lane, rec)
+		}
+		if actor.CodeOf(err) == actor.NotFound || err == nil && (rec.UID != sent.UID || rec.Rollbacks > sent.Rollbacks) {
+			return actor.Errorf(actor.Interrupted, "the request was delivered, but its node was lost before the answer got out: %v", cause)
+		}
+		if err == nil && rec.Fence > fence || sleep(asking, pollEvery) != nil {
+			return actor.Errorf(actor.Unconfirmed, "the request was delivered, but its answer was lost (%v): send it again with the same id", cause)
+		}
+	}
+}
