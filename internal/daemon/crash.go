@@ -1,0 +1,33 @@
+package daemon
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+)
+
+// crashPoint lets a fault test kill the node at an exact step of a save.
+// TORPOR_CRASH_AT=STEP:N does so the Nth time that a save has passed STEP.
+func crashPoint() (passed func(step string), err error) {
+	setting := os.Getenv("TORPOR_CRASH_AT")
+	if setting == "" {
+		return func(string) {}, nil
+	}
+	at, count, _ := strings.Cut(setting, ":")
+	nth, err := strconv.ParseInt(cmp.Or(count, "1"), 10, 64)
+	if err != nil || !slices.Contains([]string{"cut", "packs", "commit"}, at) {
+		return nil, fmt.Errorf("TORPOR_CRASH_AT is %q: use cut, packs or commit, and perhaps :N", setting)
+	}
+	var seen atomic.Int64
+	return func(step string) {
+		if step == at && seen.Add(1) == nth {
+			_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+			select {}
+		}
+	}, nil
+}

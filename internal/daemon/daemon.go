@@ -1,0 +1,277 @@
+// Package daemon wires the parts of one node together.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/api"
+	"github.com/torpor-dev/torpor/internal/checkpoint"
+	"github.com/torpor-dev/torpor/internal/guest"
+	"github.com/torpor-dev/torpor/internal/metrics"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/member"
+	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/sandbox"
+	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/store/replica"
+	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/volume"
+)
+
+const (
+	// At shutdown, requests in progress get requestGrace to end, and actors saveGrace to be saved.
+	requestGrace, saveGrace = 5 * time.Second, 2 * time.Minute
+	// The checkpoint engine's caches get this share of the node's RAM.
+	engineShare, maxEngineMemory = 8, 1 << 30
+)
+
+// Config describes a node.
+type Config struct {
+	Name    string
+	Machine string // see actor.Node
+	Dir     string
+	Keys    *trust.Keys
+	Bin     string // the folder of the torpor program
+
+	Listen     string // HOST:PORT of the front door
+	PeerListen string // HOST:PORT for other nodes
+	PeerAddr   string // the same, as they should dial it
+
+	// Registry lists members' HOST:PORT. If it is empty, the node runs its own, under Dir.
+	Registry []string
+	// Store is a folder's path or an s3:// URL. If it is empty, the cluster's store servers are used.
+	Store string
+
+	Workers         int
+	Memory, Cache   int64
+	CheckpointEvery time.Duration
+	Lease           time.Duration
+	Log             *slog.Logger
+}
+
+// Check says what this host lacks, and how to mend it.
+func Check(bin string) error {
+	if err := sandbox.Check(filepath.Join(bin, "sandbox")); err != nil {
+		return err
+	}
+	return volume.Check()
+}
+
+// Clean removes what a killed node left behind for dir.
+func Clean(dir string) error {
+	return errors.Join(sandbox.Clean(filepath.Join(dir, "sandboxes")), volume.Clean(filepath.Join(dir, "volumes")))
+}
+
+// daemon is a node's parts, in the order in which they start.
+type daemon struct {
+	Config
+	self    actor.Node
+	metrics *metrics.Metrics
+	// life outlasts the context of Run, because saving the actors needs every part.
+	life   context.Context
+	undo   []func() error
+	failed chan error
+
+	registry *registry.Registry
+	store    store.Store
+	machines func(actor.UID) []string
+	runtime  *guest.Runtime
+	node     *node.Node
+	session  *registry.Session
+	router   *router.Router
+}
+
+// Run serves until ctx ends, and then checkpoints every actor and cleans up.
+// /healthz answers only once the node serves.
+func Run(ctx context.Context, cfg Config) (err error) {
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	d := &daemon{Config: cfg, metrics: metrics.New(), life: life, failed: make(chan error, 3),
+		self: actor.Node{Holder: actor.Holder{Node: cfg.Name, Boot: rand.Uint64() | 1}, Addr: cfg.PeerAddr, Machine: cfg.Machine, Workers: cfg.Workers}}
+	defer func() {
+		for _, undo := range slices.Backward(d.undo) {
+			err = errors.Join(err, undo())
+		}
+	}()
+	for _, start := range []func(context.Context) error{d.startRegistry, d.startStore, d.startRuntime, d.startNode, d.startAPI} {
+		if err := start(ctx); err != nil {
+			return err
+		}
+	}
+	d.Log.Info("serving", "node", cfg.Name, "listen", cfg.Listen, "workers", cfg.Workers)
+	select {
+	case <-ctx.Done():
+	case err = <-d.failed:
+	}
+	d.Log.Info("saving every actor, and stopping")
+	saving, cancel := context.WithTimeout(life, saveGrace)
+	defer cancel()
+	return errors.Join(err, d.node.Close(saving, requestGrace))
+}
+
+func (d *daemon) atExit(undo func() error) { d.undo = append(d.undo, undo) }
+
+// background runs work until the node stops, and waits for it before what it depends on is closed.
+func (d *daemon) background(work func(context.Context)) {
+	ctx, cancel := context.WithCancel(d.life)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work(ctx)
+	}()
+	d.atExit(func() error { cancel(); <-done; return nil })
+}
+
+// watching returns a context for a watch. It ends with ctx until started is called, and then with the node.
+func (d *daemon) watching(ctx context.Context) (_ context.Context, started func() bool) {
+	watch, cancel := context.WithCancel(d.life)
+	d.atExit(func() error { cancel(); return nil })
+	return watch, context.AfterFunc(ctx, cancel)
+}
+
+func (d *daemon) startRegistry(ctx context.Context) (err error) {
+	addrs, remember := d.Registry, d.Dir
+	if len(addrs) == 0 {
+		m, err := member.Start(ctx, member.Config{Name: d.Name, Dir: filepath.Join(d.Dir, "registry"), Listen: "127.0.0.1:0", Keys: d.Keys, Log: d.Log})
+		if err != nil {
+			return fmt.Errorf("start the registry: %w", err)
+		}
+		d.atExit(m.Close)
+		go func() {
+			<-m.Done()
+			d.failed <- errors.New("the registry has stopped")
+		}()
+		addrs, remember = []string{m.Addr()}, ""
+	}
+	if d.registry, err = registry.Connect(ctx, addrs, d.Keys, remember, d.Log); err != nil {
+		return fmt.Errorf("reach the registry: %w", err)
+	}
+	d.atExit(d.registry.Close)
+	return nil
+}
+
+func (d *daemon) startStore(ctx context.Context) (err error) {
+	if d.Store != "" {
+		d.machines = func(actor.UID) []string { return nil }
+		d.store, err = store.Open(ctx, d.Store)
+		return err
+	}
+	copies := replica.New(d.Keys, d.Machine, d.Log)
+	d.store, d.machines = copies, copies.Machines
+	watch, started := d.watching(ctx)
+	defer started()
+	return d.registry.WatchStores(watch, copies.SetServers)
+}
+
+func (d *daemon) startRuntime(ctx context.Context) error {
+	// The first node sets the features that guests see, for good, so that any node can resume any guest.
+	features, err := d.registry.Agree(ctx, "cpu-features", strings.Join(sandbox.PortableCPUFeatures(), ","))
+	if err != nil {
+		return err
+	}
+	rt := &guest.Runtime{Log: d.Log}
+	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.store, Dir: filepath.Join(d.Dir, "cache"),
+		CacheBytes: d.Cache, MemoryBytes: d.engineMemory(), Log: d.Log})
+	if err != nil {
+		return err
+	}
+	d.atExit(rt.Engine.Close)
+	if rt.Volumes, err = volume.NewHost(filepath.Join(d.Dir, "volumes"), d.Log); err != nil {
+		return err
+	}
+	d.atExit(rt.Volumes.Close)
+	rt.Sandboxes, err = sandbox.NewPool(sandbox.Config{Builds: filepath.Join(d.Bin, "sandbox"), Dir: filepath.Join(d.Dir, "sandboxes"),
+		Spares: min(d.Workers, 16), CPUFeatures: strings.Split(features, ","), Log: d.Log})
+	if err != nil {
+		return err
+	}
+	d.atExit(rt.Sandboxes.Close)
+	d.runtime = rt
+
+	m, stats := d.metrics, rt.Engine.Stats
+	m.Counter("torpor_store_fetched_bytes_total", "Bytes read from the store.", func() int64 { return stats().Fetched })
+	m.Counter("torpor_store_stored_bytes_total", "Bytes written to the store, for one copy.", func() int64 { return stats().Stored })
+	m.Counter("torpor_store_reads_total", "Reads sent to the store.", func() int64 { return stats().StoreReads })
+	m.Counter("torpor_cache_read_bytes_total", "Bytes read from this node's disk cache.", func() int64 { return stats().CacheRead })
+	m.Gauge("torpor_cache_bytes", "Size of this node's disk cache.", func() int64 { return stats().CacheBytes })
+	m.Gauge("torpor_unsaved_bytes", "Changed pages that wait for a checkpoint.", func() int64 { return stats().UnsavedBytes })
+	return nil
+}
+
+func (d *daemon) engineMemory() int64 { return min(d.Memory/engineShare, maxEngineMemory) }
+
+func (d *daemon) startNode(ctx context.Context) error {
+	passed, err := crashPoint()
+	if err != nil {
+		return err
+	}
+	d.node = node.New(node.Config{Self: d.self.Holder, Registry: d.registry, Runtime: d.runtime, Workers: d.Workers,
+		Memory: d.Memory - d.engineMemory(), CheckpointEvery: d.CheckpointEvery, Passed: passed, Metrics: d.metrics, Log: d.Log})
+	if err := d.serve(peer.NewServer(d.node, d.Keys.TLS(), d.Lease), d.PeerListen); err != nil {
+		return err
+	}
+	if d.session, err = d.registry.Join(ctx, d.self, d.Lease); err != nil {
+		return fmt.Errorf("join the cluster: %w", err)
+	}
+	d.atExit(func() error {
+		leaving, cancel := context.WithTimeout(d.life, time.Second)
+		defer cancel()
+		_ = d.session.Leave(leaving) // or else it runs out
+		return nil
+	})
+
+	dialer := peer.NewDialer(d.Keys.TLS(), d.Lease)
+	d.router = router.New(router.Config{Self: d.self.Holder, Registry: d.registry, Machines: d.machines,
+		Lapsed: d.session.Lapsed, Lease: d.Lease, Metrics: d.metrics, Log: d.Log,
+		Reach: func(n actor.Node) peer.Node {
+			if n.Holder == d.self.Holder {
+				return d.node
+			}
+			return dialer.Node(n.Addr)
+		}})
+	watch, started := d.watching(ctx)
+	defer started()
+	return d.registry.WatchNodes(watch, d.router.SetNodes)
+}
+
+func (d *daemon) startAPI(context.Context) error {
+	return d.serve(&http.Server{
+		Handler: api.New(api.Config{Token: d.Keys.Token(), Registry: d.registry, Router: d.router,
+			Build: d.buildTemplate, Metrics: d.metrics, Log: d.Log}),
+		ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute, MaxHeaderBytes: 64 << 10,
+	}, d.Listen)
+}
+
+func (d *daemon) serve(s *http.Server, addr string) error {
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		return fmt.Errorf("%w: stop what uses that port, or choose another", err)
+	}
+	go func() {
+		if s.TLSConfig != nil {
+			d.failed <- s.ServeTLS(l, "", "")
+		} else {
+			d.failed <- s.Serve(l)
+		}
+	}()
+	d.atExit(func() error {
+		draining, cancel := context.WithTimeout(d.life, time.Second)
+		defer cancel()
+		_ = s.Shutdown(draining) // lets answers that are on their way get out
+		return s.Close()
+	})
+	return nil
+}

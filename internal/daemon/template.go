@@ -1,0 +1,43 @@
+package daemon
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/guest"
+)
+
+// registryTimeout bounds each of the registry's steps in building a template.
+const registryTimeout = 10 * time.Second
+
+func (d *daemon) buildTemplate(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (t actor.Template, err error) {
+	t.Name = name
+	if t.Spec, err = guest.CompleteSpec(spec); err != nil {
+		return t, err
+	}
+	step := func(do func(context.Context) error) error {
+		ctx, cancel := context.WithTimeout(d.life, registryTimeout)
+		defer cancel()
+		return do(ctx)
+	}
+	err = step(func(ctx context.Context) (err error) {
+		t.UID, err = d.registry.BeginTemplate(ctx, name, d.self.Holder)
+		return err
+	})
+	if err != nil {
+		return t, err
+	}
+	saved, err := d.runtime.BuildTemplate(ctx, t.UID, t.Spec, tar)
+	if t.Root = saved.Root; err == nil {
+		err = step(func(ctx context.Context) error { return d.registry.CommitTemplate(ctx, t, saved.Dropped) })
+	}
+	if err != nil {
+		// This does nothing to a template that was published after all. If it
+		// fails, the collector takes the packs once this node has stopped.
+		_ = step(func(ctx context.Context) error { return d.registry.AbortTemplate(ctx, t.UID) })
+		d.runtime.Drop(t.UID, true)
+	}
+	return t, err
+}
