@@ -1,0 +1,71 @@
+package checkpoint
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint/cache"
+	"github.com/torpor-dev/torpor/internal/checkpoint/fetch"
+	"github.com/torpor-dev/torpor/internal/checkpoint/index"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pageset"
+	"github.com/torpor-dev/torpor/internal/store"
+)
+
+// uncached opens a checkpoint so that every read goes to the store.
+func uncached(ctx context.Context, st store.Store, root actor.Root) (*snapshot, error) {
+	reader := fetch.NewReader(st, cache.NewRAM(0), cache.OpenDisk("", 0, slog.Default()))
+	s, err := readSnapshot(ctx, reader, root.Pack.Owner, root)
+	if err != nil {
+		return nil, fmt.Errorf("read the manifest: %w", err)
+	}
+	return s, nil
+}
+
+// Packs lists every pack that a checkpoint names, its template's too. The manifest's own comes last.
+// If that one is gone, the error wraps store.ErrNotFound as well as actor.ErrDamaged.
+func Packs(ctx context.Context, st store.Store, root actor.Root) ([]actor.PackID, error) {
+	s, err := uncached(ctx, st, root)
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]actor.PackID, len(s.index.Packs))
+	for i, p := range s.index.Packs {
+		ids[i] = p.ID
+	}
+	return ids, nil
+}
+
+// Verify reads all of a checkpoint from the store, and checks every checksum, and the table of live bytes.
+func Verify(ctx context.Context, st store.Store, root actor.Root) error {
+	s, err := uncached(ctx, st, root)
+	if err != nil {
+		return err
+	}
+	if err := s.readLeaves(ctx, slices.Concat(s.index.Branches[:]...)); err != nil {
+		return fmt.Errorf("read the index: %w", err)
+	}
+	for space := range index.Spaces {
+		for branches := range slices.Chunk(s.index.Branches[space], 128) {
+			if err := s.readPages(ctx, space, storedPages(branches), forCopy, func([]page) error { return nil }); err != nil {
+				return err
+			}
+		}
+	}
+	return s.index.CheckLive()
+}
+
+func storedPages(branches []*index.Branch) (pages []uint32) {
+	for _, b := range branches {
+		for i := range b.Pages.All() {
+			pages = append(pages, b.Group*pageset.Group+i)
+		}
+	}
+	return pages
+}
+
+// CheckPack checks a whole pack on its own, and returns the name in its header. An error wraps actor.ErrDamaged.
+func CheckPack(data []byte) (actor.PackID, error) { return pack.Check(data) }

@@ -1,0 +1,261 @@
+package checkpoint
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/checkpoint/fetch"
+	"github.com/torpor-dev/torpor/internal/checkpoint/index"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pageset"
+)
+
+// Compaction copies pages that have not changed into a save's packs, for two
+// ends. Layout gathers what a wake reads, so that it takes few requests.
+// Cleaning empties packs that are mostly dead, so that they can be deleted.
+// Neither touches a template's packs, and neither can fail a save: what cannot
+// be read stays where it is. journal/compaction.md has the measurements.
+const (
+	// A request that brings fewer useful bytes than this is worth saving.
+	smallRead     = 256 << 10
+	smallLeafRead = 32 << 10
+	// maxCredit bounds what one save copies, unless the store is to be kept within bounds.
+	maxCredit = 2 * pack.Size
+	// readPatience bounds the wait for a window of pages to copy, and copyPatience all the copying.
+	readPatience = time.Second
+	copyPatience = 10 * time.Second
+)
+
+// credit is how many bytes compaction may copy. Each save earns some in
+// proportion to its changes, so on average the copies add two fifths at most.
+type credit struct{ layout, clean int64 }
+
+func (c *credit) earn(changed int64) {
+	c.layout = min(c.layout+changed*15/100+256<<10, maxCredit)
+	c.clean = min(c.clean+changed*25/100+128<<10, maxCredit)
+}
+
+type compaction struct {
+	*save
+	deadline time.Time // when to stop reading
+}
+
+func (s *save) compact() error {
+	c := compaction{s, time.Now().Add(copyPatience)}
+	if deadline, ok := s.ctx.Deadline(); ok && time.Until(deadline)/2 < copyPatience {
+		c.deadline = time.Now().Add(time.Until(deadline) / 2)
+	}
+	s.child.credit.earn(s.out.bytes)
+	c.gatherLeaves()
+	for space := range index.Space(guestSpaces) {
+		if err := c.gather(space); err != nil {
+			return err
+		}
+	}
+	return c.clean()
+}
+
+// try runs a read that the save can do without.
+func (c *compaction) try(read func(context.Context) error) {
+	patience := min(readPatience, time.Until(c.deadline))
+	if patience <= 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	defer cancel()
+	err := read(ctx)
+	if err != nil && c.ctx.Err() == nil {
+		c.im.engine.log.Warn("compaction left behind what it could not read", "owner", c.parent.owner, "err", err)
+	}
+	if err != nil && !final(err) {
+		c.deadline = time.Now() // the store is in trouble; do not add to it
+	}
+}
+
+// gatherLeaves rewrites the hot leaves of any pack that has only a few.
+func (c *compaction) gatherLeaves() {
+	hot := c.parent.hotLeaves([guestSpaces][]uint32{c.child.used[index.Memory].Predict(), c.child.used[index.Disk].Predict()})
+	inPack := map[uint32]int{}
+	for space := range index.Spaces {
+		hot[space] = slices.DeleteFunc(slices.Clone(hot[space]), func(b *index.Branch) bool {
+			return b.Leaf() == nil || c.edit.Rewrites(space, b.Group) || !c.parent.own(b.Place)
+		})
+		for _, b := range hot[space] {
+			inPack[b.Place.Serial] += int(b.Place.Length)
+		}
+	}
+	for space := range index.Spaces {
+		for _, b := range hot[space] {
+			if inPack[b.Place.Serial] < smallLeafRead {
+				c.edit.Rewrite(space, b.Group)
+			}
+		}
+	}
+}
+
+// gather plans the next wake's reads, and copies the pages of those that bring the least.
+func (c *compaction) gather(space index.Space) error {
+	pages := slices.DeleteFunc(c.child.used[space].Stable(), func(n uint32) bool { return c.edit.Changed(space, n) })
+	wants, frames, err := c.parent.locate(space, pages)
+	if err != nil {
+		return nil
+	}
+	wants = slices.DeleteFunc(wants, func(w fetch.Want) bool { return w.Pack.Owner != c.parent.owner })
+	type read struct {
+		useful int64
+		pages  []uint32
+	}
+	var poor []read
+	for _, span := range fetch.Plan(wants) {
+		var r read
+		for _, w := range span {
+			f := frames[w.Tag]
+			r.useful += f.loc.Weight() * int64(len(f.pages))
+			r.pages = append(r.pages, f.pages...)
+		}
+		_, length := span.Bounds()
+		if r.useful < int64(length)/2 || r.useful < smallRead && len(r.pages)*pageSize < 4*smallRead {
+			poor = append(poor, r)
+		}
+	}
+	if len(poor) < 2 {
+		return nil
+	}
+	slices.SortStableFunc(poor, func(a, b read) int { return cmp.Compare(a.useful, b.useful) })
+	pages = nil
+	for _, r := range poor {
+		if r.useful > c.child.credit.layout {
+			break
+		}
+		c.child.credit.layout -= r.useful
+		pages = append(pages, r.pages...)
+	}
+	slices.Sort(pages)
+	return c.copyPages(space, pages)
+}
+
+// clean copies all that lives in the packs that chooseVictims picks.
+func (c *compaction) clean() error {
+	old, added := c.edit.Packs()
+	old = slices.DeleteFunc(slices.Clone(old), func(p index.Pack) bool { return p.ID.Owner != c.parent.owner || p.Live == 0 })
+	victims, cost := chooseVictims(old, added, c.child.credit.clean)
+	if len(victims) == 0 {
+		return nil
+	}
+	c.child.credit.clean = max(c.child.credit.clean-cost, 0)
+	var filter index.Filter
+	for serial := range victims {
+		filter.Add(serial)
+	}
+	var suspects [index.Spaces][]*index.Branch
+	for space := range index.Spaces {
+		for _, b := range c.parent.index.Branches[space] {
+			if b.Packs&filter != 0 || victims[b.Place.Serial] {
+				suspects[space] = append(suspects[space], b)
+			}
+		}
+	}
+	c.try(func(ctx context.Context) error { return c.parent.readLeaves(ctx, slices.Concat(suspects[:]...)) })
+	if cost >= pack.Size/2 {
+		c.out.seal() // what has lived this long will outlive the fresh pages, so keep them apart
+	}
+	for space := range index.Spaces {
+		var pages []uint32
+		for _, b := range suspects[space] {
+			if b.Leaf() == nil {
+				continue
+			}
+			if victims[b.Place.Serial] {
+				c.edit.Rewrite(space, b.Group)
+			}
+			for i := range b.Leaf().In(func(serial uint32) bool { return victims[serial] }) {
+				if n := b.Group*pageset.Group + i; !c.edit.Changed(space, n) {
+					pages = append(pages, n)
+				}
+			}
+		}
+		cold := pages
+		if space < guestSpaces {
+			cold = without(pages, c.child.used[space].Stable())
+		}
+		for _, pages := range [][]uint32{without(pages, cold), cold} {
+			if err := c.copyPages(space, pages); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// chooseVictims picks packs to empty from old, and says how many live bytes they have.
+func chooseVictims(old, added []index.Pack, credit int64) (victims map[uint32]bool, cost int64) {
+	victims = map[uint32]bool{}
+	var size, live int64
+	for _, p := range slices.Concat(old, added) {
+		size, live = size+p.Size, live+p.Live
+	}
+	take := func(p index.Pack) {
+		victims[p.Serial] = true
+		cost, size = cost+p.Live, size-p.Size+p.Live
+	}
+
+	// Whatever it costs, keep the store within twice the live bytes.
+	if size*10 > live*19 {
+		slices.SortStableFunc(old, func(a, b index.Pack) int { return cmp.Compare(a.Live*b.Size, b.Live*a.Size) })
+		for _, p := range old {
+			if size*10 <= live*19 && (size*10 <= live*17 || cost+p.Live > pack.Size) {
+				break
+			}
+			take(p)
+		}
+		return victims, cost
+	}
+
+	// With credit, keep the number of packs near what the live bytes need, by
+	// merging the smallest. One joins only those that together are about its
+	// size, so that the same bytes are not copied over and over.
+	needed := int(live/pack.Size) + 1
+	if len(old)+len(added) <= needed+max(needed/8, 4) {
+		return nil, 0
+	}
+	slices.SortStableFunc(old, func(a, b index.Pack) int { return cmp.Compare(a.Live, b.Live) })
+	for _, p := range old {
+		if p.Live > pack.Size/2 || cost+p.Live > pack.Size || len(victims) >= 2 && p.Live > max(2*cost, 64<<10) {
+			break
+		}
+		take(p)
+	}
+	if len(victims) < 2 || cost > credit {
+		return nil, 0
+	}
+	return victims, cost
+}
+
+// copyPages writes again as many of the parent's sorted pages as it can read. It fails only if the save has.
+//
+// Preconditions: their leaves have been read.
+func (c *compaction) copyPages(space index.Space, pages []uint32) error {
+	for part := range slices.Chunk(pages, 2*window) {
+		var mu sync.Mutex
+		got := map[uint32][]byte{}
+		c.try(func(ctx context.Context) error {
+			return c.parent.readPages(ctx, space, part, forCopy, func(batch []page) error {
+				mu.Lock()
+				defer mu.Unlock()
+				for _, p := range batch {
+					got[p.n] = p.data
+				}
+				return nil
+			})
+		})
+		err := c.out.write(space, slices.Sorted(maps.Keys(got)), func(n uint32) ([]byte, error) { return got[n], nil })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,334 @@
+// Package fetch reads frames from the nearest place that has them: RAM, the
+// disk cache, or the store. It returns nothing that it has not checked.
+package fetch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint/cache"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/store"
+)
+
+// parallel is how many requests one Read keeps open.
+const parallel = 48
+
+// Reader serves all the actors of a node.
+type Reader struct {
+	Store store.Store
+	RAM   *cache.RAM
+	Disk  *cache.Disk
+
+	// These count bytes from the store, requests to it, and bytes from the disk cache.
+	Fetched, Requests, CacheRead atomic.Int64
+
+	mu      sync.Mutex // taken before the RAM cache's
+	flights map[pack.Ref]*flight
+	landing int        // fetches that have answered, and are still filling the disk cache
+	landed  *sync.Cond // signals landing == 0
+	closed  bool
+}
+
+// A flight is one frame that somebody is fetching.
+type flight struct {
+	done <-chan struct{}
+	data []byte // set before done is closed; nil if the fetch failed
+}
+
+// NewReader returns a reader of st through the two caches.
+func NewReader(st store.Store, ram *cache.RAM, disk *cache.Disk) *Reader {
+	r := &Reader{Store: st, RAM: ram, Disk: disk, flights: map[pack.Ref]*flight{}}
+	r.landed = sync.NewCond(&r.mu)
+	return r
+}
+
+// Deliver receives frames, each with its data. It must not change them.
+type Deliver func(wants []Want, data [][]byte) error
+
+// Read calls fn, concurrently, with the wanted frames, which must all differ.
+// It tries each once, and carries on past those that fail, but not past an error from fn.
+func (r *Reader) Read(ctx context.Context, wants []Want, fn Deliver) error {
+	// What RAM holds is planned apart, so that it neither waits for the store nor widens a request.
+	var near, far []Want
+	for _, w := range wants {
+		if r.RAM.Get(w.Ref) != nil {
+			near = append(near, w)
+		} else {
+			far = append(far, w)
+		}
+	}
+	spans := slices.AppendSeq(Plan(far), slices.Chunk(Span(near), 64))
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	errs := make([]error, len(spans))
+	var next atomic.Int64
+	work := func() {
+		for ctx.Err() == nil {
+			i := int(next.Add(1)) - 1
+			if i >= len(spans) {
+				return
+			}
+			errs[i] = r.readSpan(ctx, spans[i], func(wants []Want, data [][]byte) error {
+				err := fn(wants, data)
+				if err != nil {
+					cancel(err)
+				}
+				return err
+			})
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(parallel, len(spans)) - 1 {
+		workers.Go(work)
+	}
+	work()
+	workers.Wait()
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return worst(errs...)
+}
+
+// worst returns an error that waiting cannot mend, if there is one, or else the first.
+func worst(errs ...error) (first error) {
+	for _, err := range errs {
+		if errors.Is(err, actor.ErrDamaged) {
+			return err
+		}
+		if first == nil {
+			first = err
+		}
+	}
+	return first
+}
+
+// readSpan claims its frames only now that it is about to fetch them. A fault
+// therefore never waits for a prefetch that is still in a queue.
+func (r *Reader) readSpan(ctx context.Context, wants []Want, fn Deliver) (failure error) {
+	for len(wants) > 0 {
+		flights, mine, done := r.claim(wants)
+		if len(mine) > 0 {
+			failure = worst(failure, r.fly(ctx, mine, flights, done))
+		}
+		var got, again []Want
+		var data [][]byte
+		for i, f := range flights {
+			if f.done != nil && f.done != done {
+				select {
+				case <-f.done:
+				case <-ctx.Done():
+					return context.Cause(ctx)
+				}
+			}
+			if f.data != nil {
+				got, data = append(got, wants[i]), append(data, f.data)
+			} else if f.done != done {
+				again = append(again, wants[i]) // another's failure may be only that it gave up
+			}
+		}
+		if len(got) > 0 {
+			if err := fn(got, data); err != nil {
+				return err
+			}
+		}
+		wants = again
+	}
+	return failure
+}
+
+// claim returns a flight for each want. Those in mine, which are tagged with
+// their places in wants, are the caller's to fetch; it then closes done.
+func (r *Reader) claim(wants []Want) (flights []*flight, mine []Want, done chan struct{}) {
+	flights, done = make([]*flight, len(wants)), make(chan struct{})
+	fresh := make([]flight, len(wants))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, w := range wants {
+		if flights[i] = r.flights[w.Ref]; flights[i] != nil {
+			continue
+		}
+		flights[i] = &fresh[i]
+		if fresh[i].data = r.RAM.Get(w.Ref); fresh[i].data == nil {
+			fresh[i].done = done
+			r.flights[w.Ref] = flights[i]
+			w.Tag = i
+			mine = append(mine, w)
+		}
+	}
+	return flights, mine, done
+}
+
+// fly fetches the frames that the caller has claimed. They stay listed as
+// flights until the disk cache has them, so that they are never in neither place.
+func (r *Reader) fly(ctx context.Context, mine []Want, flights []*flight, done chan struct{}) error {
+	t := trip{Reader: r, flights: flights}
+	for _, span := range Plan(t.fromDisk(mine)) {
+		t.fromStore(ctx, span)
+	}
+	unlist := func(test func(*flight) bool) {
+		for _, w := range mine {
+			if f := flights[w.Tag]; test(f) && r.flights[w.Ref] == f {
+				delete(r.flights, w.Ref)
+			}
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, w := range mine {
+		if f := flights[w.Tag]; w.Keep && f.data != nil && r.flights[w.Ref] == f {
+			r.RAM.Put(w.Ref, f.data)
+		}
+	}
+	unlist(func(f *flight) bool { return f.data == nil || len(t.fills) == 0 })
+	close(done)
+	if len(t.fills) > 0 {
+		r.landLocked(t.fills, func() { unlist(func(*flight) bool { return true }) })
+	}
+	return t.err
+}
+
+// A fill is bytes from the store on their way to the disk cache.
+type fill struct {
+	file *cache.File
+	off  int
+	data []byte
+}
+
+// landLocked writes fills in the background, and then calls after with r.mu held.
+func (r *Reader) landLocked(fills []fill, after func()) {
+	if r.closed {
+		after()
+		return
+	}
+	r.landing++
+	go func() {
+		for _, f := range fills {
+			f.file.Write(f.off, f.data)
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		after()
+		if r.landing--; r.landing == 0 {
+			r.landed.Broadcast()
+		}
+	}()
+}
+
+// Settle waits until nothing is on its way to the disk cache.
+func (r *Reader) Settle() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for r.landing > 0 {
+		r.landed.Wait()
+	}
+}
+
+// Close stops filling the disk cache.
+func (r *Reader) Close() {
+	r.mu.Lock()
+	r.closed = true
+	r.mu.Unlock()
+	r.Settle()
+}
+
+// Drop forgets those of owner's packs that pass a test: in RAM, and on disk too if disk is set.
+func (r *Reader) Drop(owner actor.UID, disk bool, test func(actor.PackID) bool) {
+	r.mu.Lock()
+	for ref := range r.flights {
+		if ref.Pack.Owner == owner && test(ref.Pack) {
+			delete(r.flights, ref)
+		}
+	}
+	r.mu.Unlock()
+	r.RAM.Drop(owner, test)
+	if disk {
+		r.Disk.Drop(owner, test)
+	}
+}
+
+// A trip fetches the frames of one claim.
+type trip struct {
+	*Reader
+	flights []*flight // by Want.Tag
+	fills   []fill
+	err     error
+}
+
+// cut returns w's frame out of data, which starts at off in its pack.
+func cut(w Want, off int, data []byte) []byte { return data[int(w.Offset)-off : w.End()-off] }
+
+func (t *trip) accept(w Want, frame []byte) {
+	data, err := pack.Decode(frame, pack.FrameSize)
+	if err != nil {
+		t.err = worst(t.err, fmt.Errorf("read pack %v at %d: %w", w.Pack, w.Offset, err))
+		return
+	}
+	if w.Keep && pack.Shares(frame) {
+		data = bytes.Clone(data) // or it would pin the whole span
+	}
+	t.flights[w.Tag].data = data
+}
+
+// fromDisk takes what the disk cache has, and returns the rest.
+func (t *trip) fromDisk(wants []Want) (missing []Want) {
+	for _, span := range Plan(wants) {
+		off, n := span.Bounds()
+		data := t.Disk.Read(span[0].Pack, off, n)
+		for _, w := range span {
+			if data == nil || !w.Matches(cut(w, off, data)) {
+				missing = append(missing, w)
+				continue
+			}
+			t.CacheRead.Add(int64(w.Length))
+			t.accept(w, cut(w, off, data))
+		}
+	}
+	return missing
+}
+
+func (t *trip) fromStore(ctx context.Context, span Span) {
+	off, n := span.Bounds()
+	file := t.Disk.File(span[0].Pack)
+	data, err := t.request(ctx, span[0].Pack, off, n, func(data []byte) bool {
+		return !slices.ContainsFunc(span, func(w Want) bool { return !w.Matches(cut(w, off, data)) })
+	})
+	switch {
+	case err == nil:
+		for _, w := range span {
+			t.accept(w, cut(w, off, data))
+		}
+		t.fills = append(t.fills, fill{file, off, data})
+	case len(span) > 1 && errors.Is(err, actor.ErrDamaged) && !errors.Is(err, store.ErrNotFound):
+		// No copy has all of these frames whole, but each frame may be whole in some copy.
+		t.fromStore(ctx, span[:len(span)/2])
+		t.fromStore(ctx, span[len(span)/2:])
+	default:
+		t.err = worst(t.err, err)
+	}
+}
+
+// request reads a range of a pack from the store.
+func (r *Reader) request(ctx context.Context, id actor.PackID, off, n int, sound func([]byte) bool) ([]byte, error) {
+	r.Requests.Add(1)
+	data, err := r.Store.Read(ctx, id, off, n, func(data []byte) error {
+		if len(data) != n || !sound(data) {
+			return fmt.Errorf("checksum mismatch: %w", actor.ErrDamaged)
+		}
+		return nil
+	})
+	if errors.Is(err, store.ErrNotFound) {
+		err = fmt.Errorf("%w: %w", actor.ErrDamaged, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read pack %v at %d: %w", id, off, err)
+	}
+	r.Fetched.Add(int64(n))
+	return data, nil
+}

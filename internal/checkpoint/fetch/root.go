@@ -1,0 +1,46 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
+)
+
+// maxManifest is enough for terabytes of pages.
+const maxManifest = 64 << 20
+
+// Manifest returns the decoded frame that root names.
+func (r *Reader) Manifest(ctx context.Context, root actor.Root) ([]byte, error) {
+	if root.Length > maxManifest {
+		return nil, fmt.Errorf("a manifest of %d bytes: %w", root.Length, actor.ErrDamaged)
+	}
+	frame := r.cachedManifest(root)
+	r.CacheRead.Add(int64(len(frame)))
+	if frame == nil {
+		file := r.Disk.File(root.Pack)
+		var err error
+		frame, err = r.request(ctx, root.Pack, int(root.Offset), int(root.Length), func(data []byte) bool { return pack.Sum(data) == root.Sum })
+		if err != nil {
+			return nil, err
+		}
+		r.mu.Lock()
+		r.landLocked([]fill{{file, int(root.Offset), frame}}, func() {})
+		r.mu.Unlock()
+	}
+	return pack.Decode(frame, maxManifest)
+}
+
+// HasManifest reports whether the disk cache has a sound copy of the frame that root names.
+func (r *Reader) HasManifest(root actor.Root) bool {
+	return root.Length <= maxManifest && r.cachedManifest(root) != nil
+}
+
+func (r *Reader) cachedManifest(root actor.Root) []byte {
+	frame := r.Disk.Read(root.Pack, int(root.Offset), int(root.Length))
+	if frame == nil || pack.Sum(frame) != root.Sum {
+		return nil
+	}
+	return frame
+}

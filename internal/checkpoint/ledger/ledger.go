@@ -1,0 +1,144 @@
+// Package ledger lays out an actor's request ids, and its latest answers, in pages.
+//
+// The ids are in a hash table that grows one bucket at a time. Buckets are the
+// leaves of a binary tree over the bits of a key's hash: node 1 is the root,
+// and a node n that fills up gives way to 2n and 2n+1. Node n lies at page 2n.
+// The tree needs no directory, for the manifest already says which pages are
+// stored: a key's bucket is the first stored node on its path.
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// A bucket is the byte 1, a count in two bytes, and so many entries: Key, then
+// Print, Origin, Seq and Epoch in eight bytes each, then Undone in one.
+const (
+	// BucketPages is the size of a bucket.
+	BucketPages = 2
+	// BucketSize is the same in bytes.
+	BucketSize = BucketPages * actor.PageSize
+
+	headerSize = 3
+	entrySize  = 49
+	capacity   = (BucketSize - headerSize) / entrySize
+	maxDepth   = 30
+)
+
+var le = binary.LittleEndian
+
+// Table is a checkpoint's table of ids.
+type Table struct {
+	Salt   uint64                 // keeps a client from choosing ids that share a bucket
+	Stored func(page uint32) bool // reports whether the checkpoint has a page
+}
+
+func (t Table) child(node uint32, key [16]byte) uint32 {
+	return 2*node + uint32(xxh3.HashSeed(key[:], t.Salt)>>(bits.Len32(node)-1)&1)
+}
+
+// Bucket returns the first page of key's bucket. It reports false if the table is empty.
+func (t Table) Bucket(key [16]byte) (page uint32, ok bool) {
+	node := uint32(1)
+	for range maxDepth {
+		if t.Stored(node * BucketPages) {
+			return node * BucketPages, true
+		}
+		node = t.child(node, key)
+	}
+	return BucketPages, false
+}
+
+// Find looks for key in a bucket.
+func Find(bucket []byte, key [16]byte) (actor.Entry, bool, error) {
+	entries, err := decode(bucket)
+	if i := slices.IndexFunc(entries, func(e actor.Entry) bool { return e.Key == key }); i >= 0 {
+		return entries[i], true, nil
+	}
+	return actor.Entry{}, false, err
+}
+
+// Update adds entries to the table, and returns the buckets that change, by
+// first page. A bucket that is gone is all zeros. read is called once.
+func (t Table) Update(entries map[[16]byte]actor.Entry, read func(firstPages []uint32) (map[uint32][]byte, error)) (map[uint32][]byte, error) {
+	added := map[uint32][]actor.Entry{}
+	for key, e := range entries {
+		page, _ := t.Bucket(key)
+		added[page] = append(added[page], e)
+	}
+	old, err := read(slices.Sorted(maps.Keys(added)))
+	if err != nil {
+		return nil, err
+	}
+	changed := map[uint32][]byte{}
+	for page, list := range added {
+		if t.Stored(page) {
+			kept, err := decode(old[page])
+			if err != nil {
+				return nil, err
+			}
+			kept = slices.DeleteFunc(kept, func(e actor.Entry) bool { _, replaced := entries[e.Key]; return replaced })
+			list = append(kept, list...)
+			changed[page] = make([]byte, BucketSize)
+		}
+		if err := t.place(page/BucketPages, list, changed); err != nil {
+			return nil, err
+		}
+	}
+	return changed, nil
+}
+
+// place puts entries in a node, or below it if they do not fit.
+func (t Table) place(node uint32, entries []actor.Entry, buckets map[uint32][]byte) error {
+	if len(entries) <= capacity {
+		buckets[node*BucketPages] = encode(entries)
+		return nil
+	}
+	if bits.Len32(node) == maxDepth {
+		return errors.New("the ledger is full")
+	}
+	var halves [2][]actor.Entry
+	for _, e := range entries {
+		side := t.child(node, e.Key) % 2
+		halves[side] = append(halves[side], e)
+	}
+	return errors.Join(t.place(2*node, halves[0], buckets), t.place(2*node+1, halves[1], buckets))
+}
+
+func encode(entries []actor.Entry) []byte {
+	b := le.AppendUint16(append(make([]byte, 0, BucketSize), 1), uint16(len(entries)))
+	for _, e := range entries {
+		b = append(b, e.Key[:]...)
+		for _, v := range [...]uint64{e.Print, e.Origin, uint64(e.Seq), uint64(e.Epoch)} {
+			b = le.AppendUint64(b, v)
+		}
+		if b = append(b, 0); e.Undone {
+			b[len(b)-1] = 1
+		}
+	}
+	return b[:BucketSize]
+}
+
+func decode(bucket []byte) ([]actor.Entry, error) {
+	if len(bucket) != BucketSize || bucket[0] != 1 || le.Uint16(bucket[1:]) > capacity {
+		return nil, fmt.Errorf("malformed ledger bucket: %w", actor.ErrDamaged)
+	}
+	entries := make([]actor.Entry, le.Uint16(bucket[1:]))
+	for i := range entries {
+		b := bucket[headerSize+i*entrySize:]
+		entries[i] = actor.Entry{
+			Key: [16]byte(b), Print: le.Uint64(b[16:]), Origin: le.Uint64(b[24:]),
+			Seq: actor.Seq(le.Uint64(b[32:])), Epoch: actor.Epoch(le.Uint64(b[40:])), Undone: b[48] != 0,
+		}
+	}
+	return entries, nil
+}

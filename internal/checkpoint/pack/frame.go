@@ -1,0 +1,139 @@
+package pack
+
+import (
+	"fmt"
+	"math/bits"
+	"runtime"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// A frame is the unit of reading:
+//
+//	size  field
+//	   1  codec: 0 raw, 1 zstd
+//	   n  payload
+//	   8  tag: XXH3-64(codec, payload) xor XXH3-64(pack's number, owner, fence, salt, frame's offset)
+//
+// The tag binds the bytes to the reference that leads to them. Sound bytes from
+// another offset, another pack or an older pack of the same name all fail.
+const (
+	codecRaw = iota
+	codecZstd
+
+	tagSize       = 8
+	frameOverhead = 1 + tagSize
+
+	// FramePages is the most pages that share a frame.
+	FramePages = 16
+	// FrameSize is the most that any frame but a manifest's decodes to.
+	FrameSize = FramePages * actor.PageSize
+)
+
+// Ref locates a frame, and holds what is needed to check it.
+type Ref struct {
+	Pack           actor.PackID
+	Salt           uint64
+	Offset, Length uint32
+}
+
+// End is the offset just past the frame.
+func (r Ref) End() int { return int(r.Offset) + int(r.Length) }
+
+func (r Ref) tag(body []byte) uint64 {
+	var buf [40]byte
+	return xxh3.Hash(body) ^ xxh3.Hash(le.AppendUint32(appendName(buf[:0], r.Pack, r.Salt), r.Offset))
+}
+
+// Matches reports whether frame is the one that r refers to, undamaged.
+func (r Ref) Matches(frame []byte) bool {
+	end := len(frame) - tagSize
+	return len(frame) == int(r.Length) && end > 0 && le.Uint64(frame[end:]) == r.tag(frame[:end])
+}
+
+// Body is a frame that has no place in a pack yet.
+type Body struct {
+	codec   byte
+	payload []byte
+}
+
+// Raw returns a body that holds data as it is, without copying it.
+func Raw(data []byte) Body { return Body{codecRaw, data} }
+
+// Compressed reports whether the body is smaller than its data.
+func (b Body) Compressed() bool { return b.codec != codecRaw }
+
+// Compress returns a compressed body, or Raw(data) if that would not save an eighth.
+func Compress(data []byte) Body {
+	if len(data) < 256 {
+		return Raw(data)
+	}
+	out := encoder().EncodeAll(data, make([]byte, 0, len(data)/2))
+	if len(out) > len(data)-len(data)/8 {
+		return Raw(data)
+	}
+	return Body{codecZstd, out}
+}
+
+// LooksRandom guesses from 256 of a page's bytes that it will not compress.
+// So many random bytes take 162 different values, give or take 5.
+func LooksRandom(page []byte) bool {
+	var seen [4]uint64
+	for i := range 256 {
+		v := page[i*(actor.PageSize-1)/255] // an uneven step, so as not to fall in with an array's
+		seen[v/64] |= 1 << (v % 64)
+	}
+	n := 0
+	for _, word := range seen {
+		n += bits.OnesCount64(word)
+	}
+	return 138 <= n && n <= 186
+}
+
+// Decode returns the data of a frame that has been checked, if it is at most
+// limit bytes. The result may be a part of frame.
+func Decode(frame []byte, limit int) ([]byte, error) {
+	if len(frame) < frameOverhead {
+		return nil, fmt.Errorf("frame is too short: %w", actor.ErrDamaged)
+	}
+	payload := frame[1 : len(frame)-tagSize]
+	switch frame[0] {
+	case codecRaw:
+		if len(payload) <= limit {
+			return payload, nil
+		}
+	case codecZstd:
+		var h zstd.Header
+		if h.Decode(payload) == nil && h.HasFCS && h.FrameContentSize <= uint64(limit) {
+			// The decoder takes a faster path if it may write a little past the end.
+			data, err := decoder().DecodeAll(payload, make([]byte, 0, h.FrameContentSize+16))
+			if err == nil && uint64(len(data)) == h.FrameContentSize {
+				return data, nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("frame of codec %d does not decode: %w", frame[0], actor.ErrDamaged)
+}
+
+// Shares reports whether Decode returns a part of this frame.
+func Shares(frame []byte) bool { return frame[0] == codecRaw }
+
+var encoder = sync.OnceValue(func() *zstd.Encoder {
+	return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+		zstd.WithSingleSegment(true), zstd.WithWindowSize(2*FrameSize), zstd.WithEncoderConcurrency(runtime.GOMAXPROCS(0))))
+})
+
+var decoder = sync.OnceValue(func() *zstd.Decoder {
+	return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true)))
+})
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err) // the options are constants
+	}
+	return v
+}

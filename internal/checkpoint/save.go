@@ -1,0 +1,236 @@
+package checkpoint
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint/index"
+	"github.com/torpor-dev/torpor/internal/checkpoint/ledger"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pageset"
+)
+
+// A save makes one child of a snapshot.
+type save struct {
+	im      *Image
+	changes changes
+	parent  *snapshot
+	child   manifest
+	edit    *index.Editor
+	out     *writer
+	ctx     context.Context
+	abort   context.CancelCauseFunc
+}
+
+func newSave(ctx context.Context, c *Cut, parent *snapshot) *save {
+	s := &save{im: c.im, changes: c.changes, parent: parent, child: parent.manifest, edit: parent.index.Edit()}
+	ctx, s.abort = context.WithCancelCause(ctx)
+	s.out = newWriter(ctx, c.im.engine, s.edit, &c.im.next)
+	s.ctx = s.out.ctx
+	return s
+}
+
+// run returns the child, once the store has all its packs, and the packs that it no longer needs.
+func (s *save) run(fence actor.Fence) (child *snapshot, unused []actor.PackID, err error) {
+	defer s.abort(nil)
+	switch next := s.out.next; {
+	case fence < next.Fence:
+		return nil, nil, fmt.Errorf("fence %d is older than %d, which this image has used", fence, next.Fence)
+	case fence > next.Fence:
+		next.Fence, next.N = fence, 0
+	}
+	if err = s.writeChanges(); err == nil {
+		err = s.compact()
+	}
+	if err != nil {
+		s.abort(err)
+		_ = s.out.uploads.Wait() // if an upload failed first, err is that failure
+		return nil, nil, err
+	}
+	child, unused = s.writeManifest()
+	return child, unused, s.out.uploads.Wait()
+}
+
+func (s *save) writeManifest() (*snapshot, []actor.PackID) {
+	branches := s.edit.WriteLeaves(func(data []byte) index.Place { return s.out.add(pack.Compress(data)) })
+	s.out.begin()
+	var unused []actor.PackID
+	s.child.index, unused = s.edit.Finish(branches)
+	root := s.out.open.AddRoot(pack.Compress(s.child.encode()))
+	s.out.seal()
+	child := &snapshot{manifest: s.child, root: root, owner: s.parent.owner, reader: s.parent.reader}
+	child.countManifest()
+	return child, unused
+}
+
+// A blobs is new contents for the spaces that the engine itself fills, by page. A page may be short, or nil.
+type blobs [index.Spaces]map[uint32][]byte
+
+// put replaces count pages with data, and zeros after it.
+func (b *blobs) put(space index.Space, first uint32, count int, data []byte) {
+	if b[space] == nil {
+		b[space] = map[uint32][]byte{}
+	}
+	for i := range count {
+		b[space][first+uint32(i)] = data[min(i*pageSize, len(data)):min((i+1)*pageSize, len(data))]
+	}
+}
+
+func (s *save) writeChanges() error {
+	var own blobs
+	if err := s.kernelPages(&own); err != nil {
+		return err
+	}
+	s.answerPages(&own)
+	if err := s.ledgerPages(&own); err != nil {
+		return err
+	}
+
+	var written, zeroed [index.Spaces][]uint32
+	var leaves []*index.Branch
+	for space := range index.Spaces {
+		if space < guestSpaces {
+			written[space], zeroed[space] = s.changes.pages[space].Changes()
+		} else {
+			written[space] = slices.Sorted(maps.Keys(own[space]))
+		}
+		leaves = append(leaves, s.branchesOf(space, slices.Concat(written[space], zeroed[space]))...)
+	}
+	if err := s.parent.readLeaves(s.ctx, leaves); err != nil {
+		return fmt.Errorf("read the index: %w", err)
+	}
+
+	for _, space := range []*Space{s.im.Memory, s.im.Disk} {
+		s.out.clear(space.id, zeroed[space.id])
+		if err := s.writeGuest(space, written[space.id]); err != nil {
+			return err
+		}
+	}
+	for _, space := range []index.Space{index.Answers, index.Ledger, index.Kernel} {
+		err := s.out.write(space, written[space], func(n uint32) ([]byte, error) {
+			switch data := own[space][n]; len(data) {
+			case 0:
+				return zeroPage[:], nil
+			case pageSize:
+				return data, nil
+			default:
+				return slices.Concat(data, zeroPage[len(data):]), nil
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// branchesOf returns the parent's branches for the groups that pages are in.
+func (s *save) branchesOf(space index.Space, pages []uint32) (branches []*index.Branch) {
+	for i := range pages {
+		pages[i] /= pageset.Group
+	}
+	slices.Sort(pages)
+	for _, group := range slices.Compact(pages) {
+		if b := s.parent.index.Branch(space, group); b != nil {
+			branches = append(branches, b)
+		}
+	}
+	return branches
+}
+
+// writeGuest learns a space's working set, and writes its changed pages: first
+// those that wake after wake uses, so that they can be read together.
+func (s *save) writeGuest(space *Space, pages []uint32) error {
+	id := space.id
+	stored := s.parent.index.Count(id)
+	for _, n := range pages {
+		if !s.parent.index.Has(id, n) {
+			stored++
+		}
+	}
+	s.child.used[id] = space.tracker.Learn(stored)
+
+	get := func(n uint32) ([]byte, error) {
+		p, _ := s.changes.pages[id].Get(n)
+		return s.im.holder.Read(p)
+	}
+	if id == index.Disk {
+		pages = slices.DeleteFunc(pages, func(n uint32) bool { return s.unchanged(id, n, get) })
+	}
+	cold := without(pages, s.child.used[id].Stable())
+	if err := s.out.write(id, without(pages, cold), get); err != nil {
+		return err
+	}
+	return s.out.write(id, cold, get)
+}
+
+// unchanged reports whether the RAM cache shows that a page was rewritten with the bytes that it had.
+func (s *save) unchanged(space index.Space, n uint32, get func(uint32) ([]byte, error)) bool {
+	loc, _ := s.parent.index.Get(space, n)
+	if loc.IsZero() {
+		return false
+	}
+	ref, _ := s.parent.index.Ref(loc.Place)
+	old := s.parent.reader.RAM.Get(ref)
+	if len(old) != int(loc.Pages)*pageSize {
+		return false
+	}
+	data, err := get(n)
+	return err == nil && bytes.Equal(data, old[int(loc.Slot)*pageSize:][:pageSize])
+}
+
+func (s *save) kernelPages(own *blobs) error {
+	k := s.changes.kernel
+	if k == nil {
+		return nil
+	}
+	if len(k.state) > maxKernel {
+		return fmt.Errorf("the kernel's state is %d bytes, and at most %d can be saved", len(k.state), maxKernel)
+	}
+	own.put(index.Kernel, 0, pagesFor(max(len(k.state), s.parent.kernelSize)), k.state)
+	s.child.kernelSize, s.child.build = len(k.state), k.build
+	return nil
+}
+
+func (s *save) answerPages(own *blobs) {
+	for _, a := range s.changes.answers {
+		var slot ledger.Slot
+		s.child.answers, slot = s.child.answers.Add(a.seq, len(a.data))
+		own.put(index.Answers, slot.Page, ledger.AnswerPages, a.data)
+	}
+}
+
+func (s *save) ledgerPages(own *blobs) error {
+	if len(s.changes.entries) == 0 {
+		return nil
+	}
+	ids := s.parent.ids()
+	if len(s.parent.index.Branches[index.Ledger]) == 0 {
+		ids.Salt = rand.Uint64()
+		s.child.ledgerSalt = ids.Salt
+	}
+	changed, err := ids.Update(s.changes.entries, func(firsts []uint32) (map[uint32][]byte, error) {
+		buckets := map[uint32][]byte{}
+		var pages []uint32
+		for _, first := range firsts {
+			buckets[first] = make([]byte, ledger.BucketSize)
+			pages = append(pages, pageRange(first, ledger.BucketPages)...)
+		}
+		return buckets, s.parent.readPages(s.ctx, index.Ledger, pages, forCopy, func(batch []page) error {
+			for _, p := range batch {
+				within := p.n % ledger.BucketPages
+				copy(buckets[p.n-within][within*pageSize:], p.data)
+			}
+			return nil
+		})
+	})
+	for first, bucket := range changed {
+		own.put(index.Ledger, first, ledger.BucketPages, bucket)
+	}
+	return err
+}

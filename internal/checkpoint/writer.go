@@ -1,0 +1,179 @@
+package checkpoint
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint/index"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
+)
+
+const (
+	// uploads is how many packs one save has on their way to the store.
+	uploads = 6
+	// window is how many pages a save compresses at a time.
+	window = pack.Size / pageSize
+)
+
+// A packBuffer has room for a full pack and a large manifest.
+type packBuffer [pack.Size + 256<<10]byte
+
+var packBuffers = sync.Pool{New: func() any { return new(packBuffer) }}
+
+// A writer turns one save's pages into packs, uploads each as it fills, and tells the index where they went.
+type writer struct {
+	engine *Engine
+	edit   *index.Editor
+	next   *actor.PackID
+	salt   uint64
+
+	ctx     context.Context // ends when an upload fails
+	uploads *errgroup.Group
+
+	open   *pack.Builder // nil between packs
+	buf    *packBuffer
+	serial uint32
+	named  []actor.PackID // every pack that has been started
+	bytes  int64          // of all the frames
+}
+
+func newWriter(ctx context.Context, e *Engine, edit *index.Editor, next *actor.PackID) *writer {
+	w := &writer{engine: e, edit: edit, next: next, salt: rand.Uint64()}
+	w.uploads, w.ctx = errgroup.WithContext(ctx)
+	w.uploads.SetLimit(uploads)
+	return w
+}
+
+// begin makes sure that a pack is open.
+func (w *writer) begin() {
+	if w.open != nil {
+		return
+	}
+	id := *w.next
+	w.next.N++
+	w.named = append(w.named, id)
+	w.buf = packBuffers.Get().(*packBuffer)
+	w.open = pack.NewBuilder(id, w.salt, w.buf[:])
+	w.serial = w.edit.AddPack(id, w.salt)
+	w.edit.SetSize(w.open.Len())
+}
+
+// add appends a frame.
+func (w *writer) add(body pack.Body) index.Place {
+	if w.open != nil && !w.open.Fits(body) {
+		w.seal()
+	}
+	w.begin()
+	ref := w.open.Add(body)
+	w.edit.SetSize(w.open.Len())
+	w.bytes += int64(ref.Length)
+	return index.Place{Serial: w.serial, Offset: ref.Offset, Length: ref.Length}
+}
+
+// seal starts to upload the open pack, if there is one. It waits while too many are on their way.
+func (w *writer) seal() {
+	b, buf := w.open, w.buf
+	if b == nil {
+		return
+	}
+	w.open, w.buf = nil, nil
+	w.uploads.Go(func() error {
+		if err := context.Cause(w.ctx); err != nil {
+			return err
+		}
+		data, reader := b.Finish(), w.engine.reader
+		var caching sync.WaitGroup
+		file := reader.Disk.File(b.ID())
+		caching.Go(func() { file.Write(0, data) })
+		err := reader.Store.Put(w.ctx, b.ID(), data)
+		caching.Wait()
+		packBuffers.Put(buf)
+		if err != nil {
+			return fmt.Errorf("put pack %v: %w", b.ID(), err)
+		}
+		w.engine.stored.Add(int64(len(data)))
+		return nil
+	})
+}
+
+// A piece is some pages, ready to become a frame.
+type piece struct {
+	body  pack.Body
+	pages []uint32
+}
+
+// write stores pages, in the order given, and returns only the errors of get.
+// get is called concurrently. Pages of zeros are taken out of the index instead.
+func (w *writer) write(space index.Space, pages []uint32, get func(n uint32) ([]byte, error)) error {
+	for part := range slices.Chunk(pages, window) {
+		if err := context.Cause(w.ctx); err != nil {
+			return err
+		}
+		groups := slices.Collect(slices.Chunk(part, pack.FramePages))
+		pieces, zeros := make([][]piece, len(groups)), make([][]uint32, len(groups))
+		workers := min(runtime.GOMAXPROCS(0), 8, (len(groups)+1)/2)
+		var g errgroup.Group
+		for first := range workers {
+			g.Go(func() (err error) {
+				buf := make([]byte, 0, pack.FrameSize)
+				for i := first; i < len(groups) && err == nil; i += workers {
+					pieces[i], zeros[i], err = encodePages(groups[i], get, buf)
+				}
+				return err
+			})
+		}
+		if err := g.Wait(); err != nil {
+			return err
+		}
+		w.clear(space, slices.Concat(zeros...))
+		for _, p := range slices.Concat(pieces...) {
+			place := w.add(p.body)
+			for slot, n := range p.pages {
+				w.edit.Set(space, n, index.Loc{Place: place, Slot: uint8(slot), Pages: uint8(len(p.pages))})
+			}
+		}
+	}
+	return nil
+}
+
+// clear turns pages into zeros.
+func (w *writer) clear(space index.Space, pages []uint32) {
+	for _, n := range pages {
+		w.edit.Set(space, n, index.Loc{})
+	}
+}
+
+// encodePages puts the pages that compress into one frame. Each of the others
+// gets a frame to itself, so that it can be read without its neighbours.
+func encodePages(pages []uint32, get func(uint32) ([]byte, error), buf []byte) (pieces []piece, zeros []uint32, err error) {
+	var singles []piece // every page that is not zeros
+	var together []uint32
+	for i, n := range pages {
+		data, err := get(n)
+		if err != nil {
+			return nil, nil, err
+		}
+		if isZero(data) {
+			zeros = append(zeros, n)
+			continue
+		}
+		single := piece{pack.Raw(data), pages[i : i+1]}
+		singles = append(singles, single)
+		if pack.LooksRandom(data) {
+			pieces = append(pieces, single)
+		} else {
+			together, buf = append(together, n), append(buf, data...)
+		}
+	}
+	if body := pack.Compress(buf); body.Compressed() {
+		return append(pieces, piece{body, together}), zeros, nil
+	}
+	return singles, zeros, nil
+}
