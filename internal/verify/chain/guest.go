@@ -1,0 +1,173 @@
+package chain
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/history"
+)
+
+const tickEvery = 100 * time.Millisecond
+
+// Guest is the guest's HTTP handler.
+type Guest struct {
+	start   time.Time // of the run, by the wall clock
+	boot    time.Time
+	reports chan Report
+	working atomic.Int32 // requests that have not begun their response
+
+	mu     sync.Mutex
+	state  state
+	actor  history.Actor
+	known  int // the client has this many links
+	lastOp int
+	uptime time.Duration
+}
+
+// NewGuest returns a guest that will keep its files in dir, which must not exist.
+func NewGuest(dir, witness string, start time.Time) *Guest {
+	g := &Guest{start: start.Round(0), boot: time.Now(), reports: make(chan Report, 64), state: state{dir: dir}}
+	go tell(witness, g.reports)
+	return g
+}
+
+func (g *Guest) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var order Order
+	var actor history.Actor
+	if json.NewDecoder(r.Body).Decode(&order) != nil || json.Unmarshal([]byte(r.Header.Get(ActorHeader)), &actor) != nil {
+		http.Error(w, "this is no request of torpor verify", http.StatusTeapot)
+		return
+	}
+	flaws := flawsOf(r, actor)
+	if g.working.Add(1) > 1 {
+		flaws = append(flaws, "a request came before the last had begun its response")
+	}
+	op := int(number(r, OpHeader))
+	report := g.deliver(r, actor, op, order.Audit, flaws)
+	if order.Crash {
+		time.Sleep(tickEvery / 2) // the witness may hear of it first
+		os.Exit(1)
+	}
+	time.Sleep(order.Sleep)
+
+	for _, name := range []string{"Epoch", "Checkpoint", "Seq", "Rollbacks", "Node", "Woke-From", "Replayed", "Error"} {
+		w.Header().Set("Torpor-"+name, Forged)
+	}
+	if order.Hold > 0 {
+		w.Header().Set("Torpor-Keep-Awake", order.Hold.String())
+		go g.hold(op, g.now()+order.Hold/2)
+	}
+	g.working.Add(-1)
+	enc := json.NewEncoder(w)
+	report.Made = g.now()
+	enc.Encode(report)
+	for range order.Stream {
+		if http.NewResponseController(w).Flush() != nil || r.Context().Err() != nil {
+			return
+		}
+		time.Sleep(tickEvery)
+		g.mu.Lock()
+		report := g.addLocked(history.Link{Op: op, Tick: true}, nil)
+		g.mu.Unlock()
+		enc.Encode(report)
+	}
+}
+
+func number(r *http.Request, header string) uint64 {
+	n, _ := strconv.ParseUint(r.Header.Get(header), 10, 64) // flawsOf objects to the 0
+	return n
+}
+
+func flawsOf(r *http.Request, actor history.Actor) (flaws []string) {
+	if r.Header.Get("Authorization") != "" {
+		flaws = append(flaws, "the guest saw the token")
+	}
+	if r.Header.Get("Torpor-Actor") != actor.ID || r.Header.Get("Idempotency-Key") == "" ||
+		number(r, "Torpor-Seq") == 0 || number(r, "Torpor-Epoch") == 0 ||
+		slices.Contains(slices.Concat(r.Header["Torpor-Seq"], r.Header["Torpor-Epoch"]), Forged) {
+		flaws = append(flaws, fmt.Sprintf("the guest saw the headers %v", r.Header))
+	}
+	return flaws
+}
+
+func (g *Guest) now() history.Time { return time.Now().Sub(g.start) }
+
+func (g *Guest) deliver(r *http.Request, actor history.Actor, op int, audit bool, flaws []string) Report {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.lastOp == 0 {
+		g.actor = actor
+	} else if g.actor != actor {
+		g.state.note(fmt.Errorf("a request for %s met the state of %s", actor, g.actor))
+	}
+	g.lastOp = op
+	for hash := range strings.SplitSeq(r.Header.Get(KnownHeader), ",") {
+		g.known = max(g.known, g.state.height[hash])
+	}
+	if audit && len(g.state.links) > 0 {
+		g.state.audit()
+	}
+	return g.addLocked(history.Link{Op: op, Key: r.Header.Get("Idempotency-Key"), Seq: number(r, "Torpor-Seq"), Epoch: number(r, "Torpor-Epoch")}, flaws)
+}
+
+// hold ticks until a time, or until the next request, which may end the hold.
+func (g *Guest) hold(op int, until history.Time) {
+	for going := true; going; {
+		time.Sleep(tickEvery)
+		g.mu.Lock()
+		if going = g.lastOp == op && g.now() < until; going {
+			g.addLocked(history.Link{Op: op, Tick: true}, nil)
+		}
+		g.mu.Unlock()
+	}
+}
+
+// addLocked extends the chain, and tells the witness.
+//
+// Preconditions: g.mu is held.
+func (g *Guest) addLocked(link history.Link, flaws []string) Report {
+	uptime := time.Since(g.boot)
+	if uptime < g.uptime {
+		g.state.note(fmt.Errorf("the monotonic clock fell from %v to %v", g.uptime, uptime))
+	}
+	g.uptime, link.Actor, link.Made = uptime, g.actor, g.now()
+	g.state.add(link)
+	report := Report{
+		Output: history.Output{Actor: g.actor, Link: g.state.tip(), Made: g.now(), Damage: g.state.damage, Flaws: flaws},
+		Links:  g.state.links[g.known:],
+	}
+	select {
+	case g.reports <- report:
+	default: // the next report has these links too
+	}
+	return report
+}
+
+// tell sends reports to the witness, on old connections and on new ones. It loses some.
+func tell(witness string, reports <-chan Report) {
+	const perConnection = 16
+	for report := range reports {
+		conn, err := net.DialTimeout("tcp", witness, 2*time.Second)
+		if err != nil {
+			continue
+		}
+		enc := json.NewEncoder(conn)
+		for sent := 1; ; sent++ {
+			conn.SetWriteDeadline(time.Now().Add(2 * time.Second))
+			if enc.Encode(report) != nil || sent == perConnection {
+				break
+			}
+			report = <-reports
+		}
+		conn.Close()
+	}
+}

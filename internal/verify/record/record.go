@@ -1,0 +1,72 @@
+// Package record puts what clients, the witness and faults see on one clock, and saves it.
+package record
+
+import (
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/history"
+	"github.com/torpor-dev/torpor/internal/verify/chain"
+)
+
+// Recorder writes a history. It is safe for concurrent use.
+type Recorder struct {
+	*history.Writer
+	start time.Time
+
+	mu     sync.Mutex
+	parent map[string]string
+	newest map[history.Actor]string
+}
+
+// New starts the history of run in w.
+func New(w io.Writer, run history.Run) *Recorder {
+	r := &Recorder{Writer: history.NewWriter(w), start: run.Start, parent: map[string]string{}, newest: map[history.Actor]string{}}
+	r.Add(history.Event{Run: &run})
+	return r
+}
+
+// Now returns the time since the run's start.
+func (r *Recorder) Now() history.Time { return time.Since(r.start) }
+
+// Report saves a guest's output, and those of its links that are new.
+func (r *Recorder) Report(report chain.Report, via history.Via) {
+	report.Via, report.Seen = via, r.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, link := range report.Links {
+		if _, ok := r.parent[link.Hash]; !ok {
+			r.parent[link.Hash], r.newest[link.Actor] = link.Parent, link.Hash
+			r.Add(history.Event{Link: &link})
+		}
+	}
+	r.Add(history.Event{Output: &report.Output})
+}
+
+// Known returns an actor's newest link and a few ancestors, so that one is likely to outlive a rollback.
+func (r *Recorder) Known(a history.Actor) (hashes []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for back, hash := 1, r.newest[a]; hash != "" && back <= 512; back, hash = back+1, r.parent[hash] {
+		if back&(back-1) == 0 {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes
+}
+
+// WatchLag records, until ctx ends, when this process was kept from running.
+// A late answer then says nothing about the cluster.
+func (r *Recorder) WatchLag(ctx context.Context) {
+	const nap, notable = 10 * time.Millisecond, 100 * time.Millisecond
+	for due := r.Now(); ctx.Err() == nil; {
+		now := r.Now()
+		if now-due > notable {
+			r.Add(history.Event{Lag: &history.Span{Start: due, End: now}})
+		}
+		due = now + nap
+		time.Sleep(nap)
+	}
+}

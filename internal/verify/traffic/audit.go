@@ -1,0 +1,96 @@
+package traffic
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/history"
+)
+
+// recovery is how long a client insists before it gives the cluster up.
+const recovery = 90 * time.Second
+
+// insist sends op through each router in turn until it succeeds. Each call gets a new id.
+func (c *Client) insist(ctx context.Context, op history.Op, routers []string) (history.Op, error) {
+	for try, start := 0, time.Now(); ; try++ {
+		if op.Router = routers[try%len(routers)]; op.Kind == history.Call {
+			op.Key = c.newKey()
+		}
+		done := c.Do(ctx, op)
+		if done.OK() && done.Failure == "" {
+			return done, nil
+		}
+		if time.Since(start) > recovery || !nap(ctx, 50*time.Millisecond) {
+			return done, fmt.Errorf("%w: actor %s, after %d tries: %s: %s", history.ErrRecovery, op.Actor, try+1, &done, done.Detail)
+		}
+	}
+}
+
+// Audit has every actor check all of its state, once as it is and once as the
+// store has it, and asks for its first request again. Every router must serve.
+func (l *Load) Audit(ctx context.Context) error {
+	errs := make([]error, len(l.actors))
+	var all sync.WaitGroup
+	for i, s := range l.actors {
+		all.Go(func() { errs[i] = l.audit(ctx, s, l.Routers[i%len(l.Routers)]) })
+	}
+	all.Wait()
+	return errors.Join(errs...)
+}
+
+func (l *Load) audit(ctx context.Context, s *subject, router string) error {
+	audit := history.Op{Kind: history.Call, Durable: true, Work: history.Work{Audit: true}}
+	for _, op := range []history.Op{audit, {Kind: history.Pause, Query: "?drop=true"}, {Kind: history.Get}, audit} {
+		op.Actor = s.Actor
+		if _, err := l.insist(ctx, op, []string{router}); err != nil {
+			return err
+		}
+	}
+	if len(s.calls) > 0 && !s.calls[0].Work.Crash {
+		first := s.calls[0]
+		first.Router = router
+		l.Do(ctx, first)
+	}
+	return nil
+}
+
+// Canary is an actor that a fault can be aimed at. Only its own methods call it.
+type Canary struct {
+	*Client
+	actor history.Actor
+}
+
+// NewCanary registers a canary, which Audit will cover.
+//
+// Preconditions: Run has not been called.
+func (l *Load) NewCanary(ctx context.Context) (*Canary, error) {
+	s, err := l.add(ctx, "canary")
+	l.canaries++
+	return &Canary{l.Client, s.Actor}, err
+}
+
+// Work sets the canary writing and calling out for half a minute, and returns its node.
+func (c *Canary) Work(ctx context.Context) (node string, err error) {
+	op, err := c.insist(ctx, history.Op{Kind: history.Call, Actor: c.actor, Work: history.Work{Hold: time.Minute}}, c.Routers)
+	return op.Node, err
+}
+
+// Chase calls the canary through routers other than those given, until it answers.
+func (c *Canary) Chase(ctx context.Context, avoid []string) error {
+	routers := slices.DeleteFunc(slices.Clone(c.Routers), func(r string) bool { return slices.Contains(avoid, r) })
+	if len(routers) == 0 {
+		routers = c.Routers
+	}
+	_, err := c.insist(ctx, history.Op{Kind: history.Call, Actor: c.actor}, routers)
+	return err
+}
+
+// Rest frees the canary's worker.
+func (c *Canary) Rest(ctx context.Context) error {
+	_, err := c.insist(ctx, history.Op{Kind: history.Pause, Actor: c.actor, Wait: 2 * time.Second}, c.Routers)
+	return err
+}

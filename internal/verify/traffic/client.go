@@ -1,0 +1,152 @@
+// Package traffic plays the clients of a fault test, and records all that they
+// send and get. It speaks plain HTTP, and shares no code with Torpor's own client.
+package traffic
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptrace"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/history"
+	"github.com/torpor-dev/torpor/internal/verify/chain"
+	"github.com/torpor-dev/torpor/internal/verify/record"
+)
+
+const (
+	defaultWait = 10 * time.Second
+	// patience is how long after its wait a request counts as hung.
+	patience = 45 * time.Second
+)
+
+// Client sends ops to a cluster. It is safe for concurrent use.
+type Client struct {
+	Routers  []string
+	Token    string
+	Template string // also the prefix of the actors' ids
+	Record   *record.Recorder
+
+	ops, keys atomic.Int64
+}
+
+// Each request has a connection of its own. On a shared one, net/http would repeat it unseen.
+var transport = &http.Transport{DisableKeepAlives: true, DisableCompression: true}
+
+func (c *Client) newKey() string { return fmt.Sprint("k", c.keys.Add(1)) }
+
+func (c *Client) actor(name string) history.Actor { return history.Actor{ID: c.Template + "-" + name} }
+
+// Do sends op, records it, and returns it with its outcome. If ctx ends first, op is abandoned.
+func (c *Client) Do(ctx context.Context, op history.Op) history.Op {
+	op.N, op.Wait = int(c.ops.Add(1)), cmp.Or(op.Wait, defaultWait)
+	var connected atomic.Bool
+	var wrote atomic.Int64
+	limited, cancel := context.WithTimeout(ctx, op.Wait+patience)
+	defer cancel()
+	req, err := c.request(httptrace.WithClientTrace(limited, &httptrace.ClientTrace{
+		GotConn:      func(httptrace.GotConnInfo) { connected.Store(true) },
+		WroteRequest: func(httptrace.WroteRequestInfo) { wrote.Store(int64(c.Record.Now())) },
+	}), &op)
+	op.Sent = c.Record.Now()
+	var resp *http.Response
+	if err == nil {
+		resp, err = transport.RoundTrip(req)
+	}
+	if err == nil {
+		op.Answered = c.Record.Now()
+		err = c.read(resp, &op)
+		resp.Body.Close()
+	}
+	op.Wrote, op.Ended = history.Time(wrote.Load()), c.Record.Now()
+	if err != nil {
+		op.Detail = err.Error()
+		switch {
+		case ctx.Err() != nil:
+			op.Failure = history.Abandoned
+		case !connected.Load():
+			op.Failure = history.Unreachable
+		case errors.Is(limited.Err(), context.DeadlineExceeded):
+			op.Failure = history.TimedOut
+		default:
+			op.Failure = history.Broken
+		}
+	}
+	c.Record.Add(history.Event{Op: &op})
+	return op
+}
+
+func (c *Client) request(ctx context.Context, op *history.Op) (*http.Request, error) {
+	method, path, body := c.target(op)
+	req, err := http.NewRequestWithContext(ctx, method, op.Router+"/v1/actors/"+op.Actor.ID+path+op.Query, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	h := req.Header
+	h.Set("Authorization", "Bearer "+c.Token)
+	if op.Wait != defaultWait {
+		h.Set("Torpor-Wait", op.Wait.String())
+	}
+	if op.Expect != nil {
+		h.Set("Torpor-Expect-Rollbacks", strconv.FormatUint(*op.Expect, 10))
+	}
+	if op.Durable {
+		h.Set("Torpor-Durable", "true")
+	}
+	if op.Key != "" {
+		h.Set("Idempotency-Key", op.Key)
+	}
+	if op.Kind == history.Call {
+		h.Set(chain.OpHeader, strconv.Itoa(op.N))
+		h.Set(chain.ActorHeader, string(encode(op.Actor)))
+		h.Set(chain.KnownHeader, strings.Join(c.Record.Known(op.Actor), ","))
+		h.Set("Torpor-Seq", chain.Forged)
+		h.Set("Torpor-Epoch", chain.Forged)
+	}
+	switch op.Invalid {
+	case "unauthenticated":
+		h.Set("Authorization", "Bearer wrong")
+	case "bad_request":
+		h.Set("Torpor-Wait", "soon")
+	}
+	return req, nil
+}
+
+func (c *Client) target(op *history.Op) (method, path string, body []byte) {
+	switch op.Kind {
+	case history.Create:
+		return http.MethodPut, "", encode(map[string]string{"template": c.Template})
+	case history.Get:
+		return http.MethodGet, "", nil
+	case history.Delete:
+		return http.MethodDelete, "", nil
+	case history.Pause, history.Resume:
+		return http.MethodPost, "/" + string(op.Kind), nil
+	}
+	// Each variant differs from the first in one way.
+	method, path, order := http.MethodPost, "/http/step", chain.Order{Work: op.Work}
+	switch op.Variant {
+	case 1:
+		order.Variant = 1
+	case 2:
+		path = "/http/other"
+	case 3:
+		method = http.MethodPut
+	}
+	return method, path, encode(order)
+}
+
+func encode(v any) []byte {
+	data, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // all of them are plain data
+	}
+	return data
+}

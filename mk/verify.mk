@@ -1,0 +1,6 @@
+# The guest of `torpor verify`. It is static, so it is its own root file system.
+.PHONY: verify-guest
+build: verify-guest
+
+verify-guest:
+	go build -trimpath -ldflags=-s -o bin/verify-guest ./internal/verify/guest
