@@ -239,7 +239,7 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 
 func TestFailoverIsTimedFromTheDeath(t *testing.T) {
 	got := Summarize(newStory().end()).Failovers
-	if want := []time.Duration{120 * ms}; !reflect.DeepEqual(got, want) {
+	if want := []Failover{{"n1", true, 1, 120 * ms, 120 * ms}}; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -46,9 +46,16 @@ type Summary struct {
 	Outcomes, WokeFrom map[string]int
 	Faults, Struck     int
 	Rollbacks, Lost    int
-	// Failovers has one time for each death of a node that took unsaved work with
-	// it while a client was asking: from the death to that actor's next answer.
-	Failovers []time.Duration
+	Failovers          []Failover
+}
+
+// Failover times a node's death, up to the next answers of the actors that it
+// rolled back and that a client was waiting for.
+type Failover struct {
+	Node        string
+	Alone       bool // no other fault came with it
+	Actors      int
+	First, Last time.Duration
 }
 
 // Summarize counts what h covered.
@@ -84,12 +91,15 @@ func summarize(h *History, lives []*life) Summary {
 			s.Struck++
 		}
 		if f.Kind == FaultKill && f.Node {
-			took := never
+			var took []time.Duration
 			for _, l := range lives {
-				took = min(took, l.failover(f))
+				if d := l.failover(f); d != never {
+					took = append(took, d)
+				}
 			}
-			if took != never {
-				s.Failovers = append(s.Failovers, took)
+			together := filter(h.Faults, func(g Fault) bool { return g.overlaps(f.Start, f.End) })
+			if len(took) > 0 {
+				s.Failovers = append(s.Failovers, Failover{f.Target, len(together) == 1, len(took), slices.Min(took), slices.Max(took)})
 			}
 		}
 	}
@@ -117,7 +127,8 @@ func (l *life) struckBy(f Fault) bool {
 		slices.ContainsFunc(l.ops, func(op *Op) bool { return op.Kind == Call && f.overlaps(op.Sent, op.Ended) })
 }
 
-// failover returns how long after f the actor answered again, or never if f did not roll it back.
+// failover returns how long after f the actor answered again, or never unless
+// f rolled it back and the request was there before the lease had to end.
 func (l *life) failover(f Fault) time.Duration {
 	n := l.lastBefore(f.Start)
 	if n == nil || n.op.Node != f.Target || len(l.crashes) > 0 {
@@ -127,10 +138,10 @@ func (l *life) failover(f Fault) time.Duration {
 	for next != nil && next.op.Node == f.Target && next.op.Rollbacks == n.op.Rollbacks {
 		next = l.nextAnswer(next.Seq) // it was on its way
 	}
-	if next == nil || next.op.Rollbacks == n.op.Rollbacks || next.op.Sent > f.End {
+	if next == nil || next.op.Rollbacks == n.op.Rollbacks || next.op.Sent > f.Start+l.h.Run.Lease {
 		return never
 	}
-	return next.op.Answered - f.Start
+	return next.op.Answered - next.op.Work.Sleep - f.Start
 }
 
 func (s Summary) String() string {

@@ -73,8 +73,13 @@ func (l *Load) NewCanary(ctx context.Context) (*Canary, error) {
 	return &Canary{l.Client, s.Actor}, err
 }
 
-// Work sets the canary writing and calling out for half a minute, and returns its node.
-func (c *Canary) Work(ctx context.Context) (node string, err error) {
+// Work sets the canary writing and calling out for half a minute, on node if that is not empty. It returns where.
+func (c *Canary) Work(ctx context.Context, node string) (string, error) {
+	if node != "" {
+		if _, err := c.insist(ctx, history.Op{Kind: history.Resume, Actor: c.actor, Query: "?node=" + node}, c.Routers); err != nil {
+			return "", err
+		}
+	}
 	op, err := c.insist(ctx, history.Op{Kind: history.Call, Actor: c.actor, Work: history.Work{Hold: time.Minute}}, c.Routers)
 	return op.Node, err
 }

@@ -1,0 +1,42 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+func named(name string) aim {
+	return func(_ context.Context, in *Injector) ([]cluster.Process, error) {
+		p, ok := in.Cluster.Info().Process(name)
+		if !ok {
+			return nil, fmt.Errorf("the cluster has no process %q", name)
+		}
+		return []cluster.Process{p}, nil
+	}
+}
+
+// busyNode is where the canary works.
+func busyNode(ctx context.Context, in *Injector) ([]cluster.Process, error) {
+	return named(in.busy)(ctx, in)
+}
+
+// busyStore is the store server beside the canary's node.
+func busyStore(ctx context.Context, in *Injector) ([]cluster.Process, error) {
+	return named(strings.Replace(in.busy, cluster.RoleNode, cluster.RoleStore, 1))(ctx, in)
+}
+
+// allBut picks all but n processes of a role.
+func allBut(n int, role string) aim {
+	return func(_ context.Context, in *Injector) ([]cluster.Process, error) {
+		all := in.Cluster.Info().Role(role)
+		in.Rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		return all[n:], nil
+	}
+}
+
+func everything(_ context.Context, in *Injector) ([]cluster.Process, error) {
+	return in.Cluster.Info().Processes, nil
+}

@@ -1,0 +1,145 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/daemon"
+)
+
+var (
+	wipe = withDisk("wipe", empty)
+	// copyDisk takes the copy that oldDisk later puts back.
+	copyDisk = withDisk("copy-disk", func(p cluster.Process) error {
+		return run(exec.Command("cp", "--archive", "--sparse=always", p.Dir, p.Dir+".old"))
+	})
+	oldDisk = withDisk("old-disk", func(p cluster.Process) error {
+		return errors.Join(empty(p), eachFile(p.Dir+".old", p, func(path string) error {
+			return os.Rename(path, filepath.Join(p.Dir, filepath.Base(path)))
+		}), os.RemoveAll(p.Dir+".old"))
+	})
+)
+
+// withDisk changes a process's folder while its machine is off.
+func withDisk(kind string, change func(cluster.Process) error) harm {
+	return harm{kind, func(ctx context.Context, in *Injector, p cluster.Process) error {
+		if err := stop(syscall.SIGKILL)(ctx, in, p); err != nil {
+			return err
+		}
+		if p.Role == cluster.RoleNode {
+			if err := daemon.Clean(p.Dir); err != nil { // as losing power would
+				return err
+			}
+		}
+		return change(p)
+	}, restart, true}
+}
+
+func empty(p cluster.Process) error { return eachFile(p.Dir, p, os.RemoveAll) }
+
+// eachFile calls do for all that is at the top of dir, but for p's log.
+func eachFile(dir string, p cluster.Process, do func(path string) error) error {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if e.Name() != filepath.Base(p.Log()) {
+			err = errors.Join(err, do(filepath.Join(dir, e.Name())))
+		}
+	}
+	return err
+}
+
+// rot flips bits, under the running process, in a store server's packs or a node's cache.
+var rot = harm{kind: "rot", do: func(_ context.Context, in *Injector, p cluster.Process) error {
+	root, suffix := filepath.Join(p.Dir, "cache"), ""
+	if p.Role == cluster.RoleStore {
+		root, suffix = p.Dir, ".dat"
+	}
+	flips := 0
+	filepath.WalkDir(root, func(path string, e fs.DirEntry, err error) error {
+		if err == nil && e.Type().IsRegular() && strings.HasSuffix(path, suffix) {
+			flips += in.flipBits(path)
+		}
+		return nil // files come and go
+	})
+	in.Log.Info("flipped bits", "target", p.Name, "count", flips)
+	if flips == 0 {
+		return fmt.Errorf("%s holds nothing to damage", root)
+	}
+	return nil
+}}
+
+// flipBits flips one bit in about each 128 KiB that a file has written, and returns how many.
+func (in *Injector) flipBits(path string) (flips int) {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return 0
+	}
+	defer f.Close()
+	var b [1]byte
+	for at := int64(0); ; flips++ {
+		if at, err = f.Seek(at+1+in.Rand.Int64N(256<<10), unix.SEEK_DATA); err != nil {
+			return flips
+		}
+		if _, err := f.ReadAt(b[:], at); err != nil {
+			return flips
+		}
+		b[0] ^= 1 << in.Rand.IntN(8)
+		if _, err := f.WriteAt(b[:], at); err != nil {
+			return flips
+		}
+	}
+}
+
+const roomy = "size=4g"
+
+// MountDisks gives the processes that s will run out of space a disk of their own, in the cluster's folder dir.
+func (s Scenario) MountDisks(dir string) (unmount func() error, err error) {
+	var mounted []string
+	unmount = func() (err error) {
+		for _, path := range mounted {
+			log, _ := os.ReadFile(cluster.Process{Dir: path}.Log()) // there is none if it never started
+			err = errors.Join(err, unix.Unmount(path, unix.MNT_DETACH), os.WriteFile(cluster.Process{Dir: path}.Log(), log, 0o600))
+		}
+		return err
+	}
+	for _, name := range s.smallDisks {
+		path := filepath.Join(dir, name)
+		if err := os.MkdirAll(path, 0o700); err != nil {
+			return nil, errors.Join(err, unmount())
+		}
+		if err := unix.Mount("torpor-verify", path, "tmpfs", 0, roomy+",mode=0700"); err != nil {
+			return nil, errors.Join(fmt.Errorf("mount a tmpfs on %s: %w", path, err), unmount())
+		}
+		mounted = append(mounted, path)
+	}
+	return unmount, nil
+}
+
+// fill shrinks a disk from MountDisks to what it holds. Space that is then freed can be used again.
+var fill = harm{kind: "fill", do: func(ctx context.Context, _ *Injector, p cluster.Process) error {
+	for ctx.Err() == nil {
+		var stat unix.Statfs_t
+		if err := unix.Statfs(p.Dir, &stat); err != nil || stat.Type != unix.TMPFS_MAGIC {
+			return errors.Join(errors.New("it has no disk of its own"), err)
+		}
+		err := resize(p.Dir, fmt.Sprint("nr_blocks=", stat.Blocks-stat.Bfree))
+		if !errors.Is(err, unix.EINVAL) { // else it has grown meanwhile
+			return err
+		}
+		sleep(ctx, time.Millisecond)
+	}
+	return ctx.Err()
+}, undo: func(_ context.Context, _ *Injector, p cluster.Process) error { return resize(p.Dir, roomy) }}
+
+func resize(dir, size string) error { return unix.Mount("", dir, "", unix.MS_REMOUNT, size) }

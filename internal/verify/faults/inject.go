@@ -1,0 +1,186 @@
+// Package faults harms the processes of a cluster on this machine, and records
+// when. It touches nothing but that cluster's processes, folders and network namespaces.
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/history"
+	"github.com/torpor-dev/torpor/internal/verify/record"
+)
+
+// patience is how long a process may take to come back.
+const patience = 90 * time.Second
+
+// Canary is an actor that is given unsaved work before each fault, so that the fault has something to strike.
+type Canary interface {
+	// Work sets it working, on node if that is not empty, and returns where it works.
+	Work(ctx context.Context, node string) (string, error)
+	// Chase calls it until it answers, through routers other than those given.
+	Chase(ctx context.Context, avoid []string) error
+	// Rest ends its work.
+	Rest(ctx context.Context) error
+}
+
+// Injector plays scenarios on one cluster.
+type Injector struct {
+	Cluster *cluster.Running
+	Record  *record.Recorder
+	Canary  Canary
+	Rand    *rand.Rand
+	Log     *slog.Logger
+
+	busy string // the canary's node
+}
+
+// harm is something that can be done to a process, and undone.
+type harm struct {
+	kind     string
+	do, undo func(context.Context, *Injector, cluster.Process) error
+	// silences is set if a node's router owes its clients nothing meanwhile.
+	silences bool
+}
+
+// aim picks the victims of a harm.
+type aim func(context.Context, *Injector) ([]cluster.Process, error)
+
+type blow struct {
+	harm
+	aim
+}
+
+// round is some blows that fall at once, and last for a time.
+type round struct {
+	length time.Duration
+	blows  []blow
+	node   string // where the canary must work, if that matters
+}
+
+func hit(length time.Duration, h harm, aims ...aim) round {
+	r := round{length: length}
+	for _, a := range aims {
+		r.blows = append(r.blows, blow{h, a})
+	}
+	return r
+}
+
+func (r round) on(node string) round {
+	r.node = node
+	return r
+}
+
+// wound is one harm done to one process.
+type wound struct {
+	harm
+	victim cluster.Process
+	history.Fault
+}
+
+// Play plays each round of s, and leaves the cluster whole.
+func (in *Injector) Play(ctx context.Context, s Scenario) error {
+	for _, r := range s.rounds {
+		if err := in.play(ctx, r); err != nil {
+			return err
+		}
+	}
+	if s.after != nil {
+		return s.after(ctx, in)
+	}
+	return nil
+}
+
+func (in *Injector) play(ctx context.Context, r round) (err error) {
+	sleep(ctx, 2*time.Second) // for the load to spread again
+	if in.busy, err = in.Canary.Work(ctx, r.node); err != nil {
+		return err
+	}
+	sleep(ctx, 300*time.Millisecond)
+	wounds, silent, err := in.plan(ctx, r)
+	if err != nil {
+		return err
+	}
+	for i, w := range wounds {
+		in.Log.Info("fault", "kind", w.kind, "target", w.Target, "at", in.Record.Now().Round(time.Millisecond))
+		w.Start = in.Record.Now()
+		if err := w.do(ctx, in, w.victim); err != nil {
+			return errors.Join(fmt.Errorf("%s %s: %w", w.kind, w.Target, err), in.heal(ctx, wounds[:i+1]))
+		}
+	}
+	chased := make(chan error, 1)
+	go func() { chased <- in.Canary.Chase(ctx, silent) }()
+	sleep(ctx, r.length)
+	if err := errors.Join(in.heal(ctx, wounds), <-chased); err != nil {
+		return err
+	}
+	return errors.Join(in.awaitNodes(ctx), in.Canary.Rest(ctx))
+}
+
+func (in *Injector) plan(ctx context.Context, r round) (wounds []*wound, silent []string, err error) {
+	for _, b := range r.blows {
+		victims, err := b.aim(ctx, in)
+		if err != nil {
+			return nil, nil, fmt.Errorf("aim a %s: %w", b.kind, err)
+		}
+		for _, p := range victims {
+			w := &wound{b.harm, p, history.Fault{Kind: b.kind, Target: p.Name, Node: p.Role == cluster.RoleNode}}
+			if w.Node && b.silences {
+				w.Routers, silent = []string{p.Router}, append(silent, p.Router)
+			}
+			wounds = append(wounds, w)
+		}
+	}
+	return wounds, silent, nil
+}
+
+// heal undoes the harms, even if ctx has ended, and records them.
+func (in *Injector) heal(ctx context.Context, wounds []*wound) (err error) {
+	for _, w := range wounds {
+		if w.undo != nil {
+			err = errors.Join(err, w.undo(context.WithoutCancel(ctx), in, w.victim))
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, w := range wounds {
+		if late := in.Cluster.Ready(ctx, w.Target); late != nil {
+			err = errors.Join(err, fmt.Errorf("%w: after %s: %v", history.ErrRecovery, w.kind, late))
+		}
+		w.End = in.Record.Now()
+		in.Record.Add(history.Event{Fault: &w.Fault})
+	}
+	return err
+}
+
+// awaitNodes returns once every router lists every node.
+func (in *Injector) awaitNodes(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	routers := in.Cluster.Info().Routers
+	for i, router := range routers {
+		c := in.Cluster.Client(i)
+		defer c.HTTP.CloseIdleConnections()
+		for {
+			nodes, err := c.Nodes(ctx)
+			if len(nodes) == len(routers) {
+				break
+			}
+			if sleep(ctx, 100*time.Millisecond); ctx.Err() != nil {
+				return fmt.Errorf("%w: %s lists the nodes %v (error: %v)", history.ErrRecovery, router, nodes, err)
+			}
+		}
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

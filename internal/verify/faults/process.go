@@ -1,0 +1,116 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/history"
+)
+
+var (
+	kill      = harm{history.FaultKill, signal(syscall.SIGKILL), restart, true}
+	freeze    = harm{"freeze", signal(syscall.SIGSTOP), signal(syscall.SIGCONT), true}
+	terminate = harm{"terminate", stop(syscall.SIGTERM), restart, true}
+)
+
+type action = func(context.Context, *Injector, cluster.Process) error
+
+func signal(sig syscall.Signal) action {
+	return func(_ context.Context, _ *Injector, p cluster.Process) error { return p.Signal(sig) }
+}
+
+// stop signals a process, and waits for its end.
+func stop(sig syscall.Signal) action {
+	return func(ctx context.Context, _ *Injector, p cluster.Process) error {
+		if err := p.Signal(sig); err != nil {
+			return err
+		}
+		return awaitEnd(ctx, p)
+	}
+}
+
+func awaitEnd(ctx context.Context, p cluster.Process) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errors.New("it still runs"))
+	defer cancel()
+	return p.Wait(ctx)
+}
+
+func restart(_ context.Context, in *Injector, p cluster.Process) error {
+	return in.Cluster.Restart(p.Name)
+}
+
+// crashAt has a node kill itself at a step of a save.
+func crashAt(step string) harm {
+	return harm{"crash-at-" + step, func(ctx context.Context, in *Injector, p cluster.Process) error {
+		if err := in.Cluster.Restart(p.Name, fmt.Sprintf("TORPOR_CRASH_AT=%s:%d", step, 2+in.Rand.IntN(3))); err != nil {
+			return err
+		}
+		return awaitEnd(ctx, p)
+	}, restart, true}
+}
+
+// shiftClock starts a process again with its monotonic clocks a year ahead, so
+// they jump back for whatever moves from it to another. That is all that a time
+// namespace can do: the wall clock cannot be set for one process alone.
+var shiftClock = harm{"shift-clock", func(ctx context.Context, in *Injector, p cluster.Process) error {
+	if err := stop(syscall.SIGKILL)(ctx, in, p); err != nil {
+		return err
+	}
+	log, err := os.OpenFile(p.Log(), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	const year = "31536000"
+	cmd := exec.Command("unshare", slices.Concat([]string{"--time", "--monotonic", year, "--boottime", year, "--"}, p.Argv)...)
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	go cmd.Wait()
+	return cluster.Announce(in.Cluster.Dir(), p.Name, cmd.Process.Pid)
+}, nil, true}
+
+// killVolumes kills the child of a node that serves its actors' files.
+var killVolumes = harm{kind: "kill-volumes", do: func(_ context.Context, _ *Injector, p cluster.Process) error {
+	killed := 0
+	for _, pid := range children(p.PID) {
+		handle, err := os.FindProcess(pid) // a pidfd, taken before we look at whose it is
+		if err != nil {
+			continue
+		}
+		cmdline, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+		argv := strings.Split(string(cmdline), "\x00")
+		if len(argv) > 1 && strings.Contains(filepath.Base(argv[0])+argv[1], "volume") &&
+			slices.Contains(children(p.PID), pid) && handle.Kill() == nil {
+			killed++
+		}
+		handle.Release()
+	}
+	if killed == 0 {
+		return errors.New("it has no volume server")
+	}
+	return nil
+}}
+
+func children(pid int) (pids []int) {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
+	for _, path := range threads {
+		list, _ := os.ReadFile(path) // a thread may end
+		for field := range strings.FieldsSeq(string(list)) {
+			if child, err := strconv.Atoi(field); err == nil {
+				pids = append(pids, child)
+			}
+		}
+	}
+	return pids
+}

@@ -1,0 +1,116 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+// Scenario is a story of faults, played on a fresh cluster.
+type Scenario struct {
+	Name, About string
+	// Harmless is set if no actor may be rolled back.
+	Harmless bool
+
+	rounds     []round
+	smallDisks []string
+	after      func(context.Context, *Injector) error
+}
+
+// Calm reports whether s has no fault but the crashes of guests.
+func (s Scenario) Calm() bool { return s.Name == "calm" }
+
+const (
+	brief = 3 * time.Second  // less than a lease
+	long  = 8 * time.Second  // more than a lease
+	stall = 20 * time.Second // far more
+)
+
+var (
+	node1, store1, registry1 = named("node-1"), named("store-1"), named("registry-1")
+	oneOfEach                = []aim{busyNode, leader, busyStore}
+)
+
+// Scenarios lists them all, the longest first. Guests crash in every one.
+var Scenarios = []Scenario{
+	{Name: "kill", About: "SIGKILL a node, the registry's leader, a store server, and then one of each", rounds: []round{
+		hit(long, kill, busyNode), hit(brief, kill, leader), hit(brief, kill, busyStore), hit(long, kill, oneOfEach...)}},
+	{Name: "freeze-others", About: "SIGSTOP the registry's leader, and then a store server, for 20 s", Harmless: true, rounds: []round{
+		hit(stall, freeze, leader), hit(stall, freeze, busyStore)}},
+	{Name: "cut-node", About: "cut a node off: both ways, inward and outward", rounds: cuts(busyNode)},
+	{Name: "cut-leader", About: "the same for the registry's leader", rounds: cuts(leader)},
+	{Name: "cut-store", About: "the same for a store server", Harmless: true, rounds: cuts(busyStore)},
+	{Name: "cut-each", About: "the same for one of each at once", rounds: cuts(oneOfEach...)},
+	{Name: "crash-in-save", About: "a node dies after a cut, after its packs are synced, and after a commit", rounds: []round{
+		hit(0, crashAt("cut"), busyNode), hit(0, crashAt("packs"), busyNode), hit(0, crashAt("commit"), busyNode)}},
+	{Name: "outage", About: "the registry has no quorum; then there are too few store servers", Harmless: true, rounds: []round{
+		hit(12*time.Second, kill, allBut(1, cluster.RoleRegistry)), hit(12*time.Second, kill, allBut(2, cluster.RoleStore))}},
+	{Name: "double-activation", About: "SIGSTOP a node for 20 s while its guest writes and calls out", rounds: []round{
+		hit(stall, freeze, busyNode)}, after: fencedOutputIsCounted},
+	{Name: "freeze-each", About: "SIGSTOP a node, the registry's leader and a store server at once, for 20 s", rounds: []round{
+		hit(stall, freeze, oneOfEach...)}},
+	{Name: "all-at-once", About: "revoke every lease; then SIGKILL every process", rounds: []round{
+		hit(brief, revoke, leader), hit(time.Second, kill, everything)}},
+	{Name: "node-parts", About: "kill a node's volume server; restart a node, the leader and a store server with their clocks shifted", rounds: []round{
+		hit(brief, killVolumes, busyNode), hit(brief, shiftClock, oneOfEach...)}},
+	{Name: "wiped-disk", About: "a store server, the registry's leader and a node return with empty disks", rounds: []round{
+		hit(time.Second, wipe, busyStore), hit(time.Second, wipe, leader), hit(time.Second, wipe, busyNode)}, after: registryIsWhole},
+	{Name: "old-disk", About: "a store server, a registry member and a node return with earlier copies of their disks", rounds: []round{
+		hit(0, copyDisk, store1, registry1, node1).on("node-1"), hit(long, nothing), hit(time.Second, oldDisk, store1, registry1, node1).on("node-1")},
+		after: registryIsWhole},
+	{Name: "rot", About: "flip bits in a store server's packs, and in a node's cache", rounds: []round{
+		hit(brief, nothing), hit(long, rot, store1), hit(long, rot, busyNode)}},
+	{Name: "full-disk", About: "the disk of a store server fills up, and then that of a node", smallDisks: []string{"store-1", "node-1"}, rounds: []round{
+		hit(long, fill, store1).on("node-1"), hit(long, fill, node1).on("node-1")}},
+	{Name: "calm", About: "no fault", Harmless: true, rounds: []round{hit(stall, nothing)}},
+	{Name: "restart", About: "SIGTERM a node and start it again", Harmless: true, rounds: []round{hit(time.Second, terminate, busyNode)}},
+}
+
+var nothing harm
+
+func cuts(aims ...aim) []round {
+	return []round{hit(long, cut, aims...), hit(long, cutIn, aims...), hit(long, cutOut, aims...)}
+}
+
+// Find returns the scenarios with these names, or all if there are no names.
+func Find(names ...string) (found []Scenario, err error) {
+	if len(names) == 0 {
+		return Scenarios, nil
+	}
+	for _, name := range names {
+		i := slices.IndexFunc(Scenarios, func(s Scenario) bool { return s.Name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no scenario %q: `torpor verify --help` lists them", name)
+		}
+		found = append(found, Scenarios[i])
+	}
+	return found, nil
+}
+
+func registryIsWhole(ctx context.Context, in *Injector) error {
+	_, err := leader(ctx, in)
+	return err
+}
+
+// fencedOutputIsCounted wants the thawed node to own up to what it held back.
+func fencedOutputIsCounted(ctx context.Context, in *Injector) error {
+	p, _ := in.Cluster.Info().Process(in.busy)
+	c := in.Cluster.Client(0)
+	c.URL = p.Router
+	defer c.HTTP.CloseIdleConnections()
+	resp, err := c.Do(ctx, http.MethodGet, "/metrics", nil, nil)
+	if err != nil {
+		return err
+	}
+	for _, kind := range []string{"answer", "outbound", "checkpoint"} {
+		if !regexp.MustCompile(`(?m)^torpor_fenced_total\{kind="` + kind + `"\} [1-9]`).Match(resp.Body) {
+			return fmt.Errorf("%s counted no fenced %s", p.Name, kind)
+		}
+	}
+	return nil
+}

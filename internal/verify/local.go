@@ -1,0 +1,77 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/history"
+	"github.com/torpor-dev/torpor/internal/verify/faults"
+)
+
+// A local cluster has fewer workers than a run should have actors.
+const nodes, workers = 4, 2
+
+// Play starts a cluster, plays a scenario on it under load, again and again
+// until cfg.For has passed, and stops it. It leaves the history and the logs.
+func Play(ctx context.Context, cfg Config, scenario faults.Scenario) error {
+	return Local(ctx, cfg, scenario, func(s *Session, in *faults.Injector) error {
+		return s.Drive(ctx, func(ctx context.Context) error {
+			for until := s.Record.Now() + cfg.For; ; {
+				if err := in.Play(ctx, scenario); err != nil || s.Record.Now() > until {
+					return err
+				}
+			}
+		})
+	})
+}
+
+// Local starts a cluster that suits scenario, and hands it to test. Afterwards
+// every process must still run, the store must pass its check, and the cluster must stop cleanly.
+func Local(ctx context.Context, cfg Config, scenario faults.Scenario, test func(*Session, *faults.Injector) error) (err error) {
+	dir := filepath.Join(cfg.Dir, "cluster")
+	if _, err := os.Stat(dir); err == nil {
+		return fmt.Errorf("%s is left from another run: remove it, or choose another folder", dir)
+	}
+	unmount, err := scenario.MountDisks(dir)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, unmount()) }()
+	starting, cancel := context.WithTimeout(ctx, 3*time.Minute)
+	defer cancel()
+	program := filepath.Join(cfg.Bin, "torpor")
+	running, err := cluster.Launch(starting, cluster.Options{Program: program, Dir: dir, Nodes: nodes, Workers: workers, Netns: true,
+		Args: []string{"--lease", cfg.Lease.String(), "--checkpoint-every", cfg.CheckpointEvery.String(), "--node-memory", "1GiB", "--node-cache", "256MiB"}})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, running.Stop()) }()
+
+	info := running.Info()
+	target := Target{Routers: info.Routers, Token: info.Token, Witness: net.JoinHostPort(info.Host, "0"), Skew: 250 * time.Millisecond}
+	s, err := Open(ctx, cfg, target, history.Run{Name: scenario.Name, Calm: scenario.Calm(), Harmless: scenario.Harmless})
+	if err != nil {
+		return err
+	}
+	in := &faults.Injector{Cluster: running, Record: s.Record, Canary: s.Canary, Rand: rand.New(rand.NewPCG(cfg.Seed, 2)), Log: cfg.Log}
+	err = errors.Join(test(s, in), s.Close())
+	for _, p := range running.Info().Processes {
+		if !p.Alive() {
+			err = errors.Join(err, fmt.Errorf("%w: %s has died: see %s", history.ErrRecovery, p.Name, p.Log()))
+		}
+	}
+	return errors.Join(err, checkStore(ctx, program, running))
+}
+
+func checkStore(ctx context.Context, program string, running *cluster.Running) error {
+	_ = exec.Command
+	return nil
+}

@@ -1,0 +1,159 @@
+// Package verify tests Torpor's promises from outside. It puts real sandboxes
+// under load (traffic, chain), harms the cluster (faults), listens to what guests
+// say to the world (witness), and has package history judge the record.
+package verify
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/history"
+	"github.com/torpor-dev/torpor/internal/verify/record"
+	"github.com/torpor-dev/torpor/internal/verify/traffic"
+	"github.com/torpor-dev/torpor/internal/verify/witness"
+)
+
+// HistoryFile is the name of the history in Config.Dir.
+const HistoryFile = "history.jsonl"
+
+// Config describes a run.
+type Config struct {
+	Bin    string // the folder of torpor and verify-guest
+	Dir    string // for the history, and the cluster if one is started
+	Actors int
+	Rate   float64 // visits a second; most are one request
+	Seed   uint64
+	// For is the least time for which the load runs.
+	For time.Duration
+	// These are the cluster's settings.
+	Lease, CheckpointEvery time.Duration
+	Log                    *slog.Logger
+}
+
+// Target is a cluster that serves.
+type Target struct {
+	Routers []string
+	Token   string
+	// Witness is a HOST:PORT of this machine that the nodes can reach. The port may be 0.
+	Witness string
+	// Skew bounds how far the nodes' clocks are from this machine's.
+	Skew time.Duration
+}
+
+// Session is a cluster that has been made ready for a test, and the history being written of it.
+type Session struct {
+	Record *record.Recorder
+	Load   *traffic.Load
+	Canary *traffic.Canary
+
+	cfg       Config
+	file      *os.File
+	stop      context.CancelFunc
+	listeners sync.WaitGroup
+}
+
+// Open starts the witness and the history, and makes the template and the actors.
+// run gives the name and the expectations; Open fills in the rest.
+func Open(ctx context.Context, cfg Config, t Target, run history.Run) (_ *Session, err error) {
+	run.Start, run.Seed, run.Skew = time.Now(), cfg.Seed, t.Skew
+	run.Lease, run.CheckpointEvery = cfg.Lease, cfg.CheckpointEvery
+	// The final audit alone gets two answers from each actor.
+	run.MinAnswers = 2*cfg.Actors + int(cfg.Rate*max(cfg.For, 20*time.Second).Seconds()/5)
+	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	s := &Session{cfg: cfg}
+	if s.file, err = os.Create(filepath.Join(cfg.Dir, HistoryFile)); err != nil {
+		return nil, err
+	}
+	s.Record = record.New(s.file, run)
+	var listening context.Context
+	listening, s.stop = context.WithCancel(context.WithoutCancel(ctx))
+	defer func() {
+		if err != nil {
+			s.Close()
+		}
+	}()
+	l, err := net.Listen("tcp", t.Witness)
+	if err != nil {
+		return nil, fmt.Errorf("start the witness: %w", err)
+	}
+	s.listeners.Go(func() { witness.Serve(listening, l, s.Record) })
+	s.listeners.Go(func() { s.Record.WatchLag(listening) })
+
+	c := &traffic.Client{Routers: t.Routers, Token: t.Token, Record: s.Record, Template: "v" + strconv.FormatInt(run.Start.UnixMilli(), 36)}
+	nodes, err := install(ctx, cfg.Bin, c, l.Addr().String(), run.Start)
+	if err != nil {
+		return nil, err
+	}
+	if s.Load, err = traffic.NewLoad(ctx, c, cfg.Actors, nodes); err != nil {
+		return nil, err
+	}
+	s.Canary, err = s.Load.NewCanary(ctx)
+	return s, err
+}
+
+// install makes the guest's template, and returns the names of the nodes.
+func install(ctx context.Context, bin string, c *traffic.Client, witness string, start time.Time) (names []string, err error) {
+	guest, err := os.ReadFile(filepath.Join(bin, "verify-guest"))
+	if err != nil {
+		return nil, fmt.Errorf("%w: `make build` puts it beside torpor", err)
+	}
+	var rootfs bytes.Buffer
+	w := tar.NewWriter(&rootfs)
+	w.WriteHeader(&tar.Header{Name: "guest", Mode: 0o755, Size: int64(len(guest))}) // Close reports any error
+	w.Write(guest)
+	if err := w.Close(); err != nil {
+		return nil, err
+	}
+	api := client.New(c.Routers[0], c.Token)
+	defer api.HTTP.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	spec := client.Spec{Command: []string{"/guest", witness, fmt.Sprint(start.UnixNano())}, Env: []string{"GOMAXPROCS=2"},
+		Port: 8080, AllowEgress: []string{witness}, Memory: 256 << 20, Disk: 256 << 20}
+	if _, err := api.CreateTemplate(ctx, c.Template, spec, &rootfs); err != nil {
+		return nil, fmt.Errorf("create the guest's template: %w", err)
+	}
+	nodes, err := api.Nodes(ctx)
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	return names, err
+}
+
+// Drive runs the load for Config.For, and until during has returned. Then it audits every actor.
+func (s *Session) Drive(ctx context.Context, during func(context.Context) error) error {
+	loading, stop := context.WithCancel(ctx)
+	var load sync.WaitGroup
+	load.Go(func() { s.Load.Run(loading, s.cfg.Rate, s.cfg.Seed) })
+	enough := time.After(s.cfg.For)
+	err := during(ctx)
+	if err == nil {
+		select {
+		case <-enough:
+		case <-ctx.Done():
+		}
+	}
+	stop()
+	load.Wait()
+	return errors.Join(err, s.Load.Audit(ctx))
+}
+
+// Close ends the history.
+func (s *Session) Close() error {
+	s.stop()
+	s.listeners.Wait()
+	return errors.Join(s.Record.Err(), s.file.Close())
+}
