@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"time"
 
@@ -22,7 +21,7 @@ const nodes, workers = 4, 2
 // Play starts a cluster, plays a scenario on it under load, again and again
 // until cfg.For has passed, and stops it. It leaves the history and the logs.
 func Play(ctx context.Context, cfg Config, scenario faults.Scenario) error {
-	return Local(ctx, cfg, scenario, func(s *Session, in *faults.Injector) error {
+	return withCluster(ctx, cfg, scenario, func(s *Session, in *faults.Injector) error {
 		return s.Drive(ctx, func(ctx context.Context) error {
 			for until := s.Record.Now() + cfg.For; ; {
 				if err := in.Play(ctx, scenario); err != nil || s.Record.Now() > until {
@@ -33,9 +32,9 @@ func Play(ctx context.Context, cfg Config, scenario faults.Scenario) error {
 	})
 }
 
-// Local starts a cluster that suits scenario, and hands it to test. Afterwards
+// withCluster starts a cluster that suits scenario, and hands it to test. Afterwards
 // every process must still run, the store must pass its check, and the cluster must stop cleanly.
-func Local(ctx context.Context, cfg Config, scenario faults.Scenario, test func(*Session, *faults.Injector) error) (err error) {
+func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test func(*Session, *faults.Injector) error) (err error) {
 	dir := filepath.Join(cfg.Dir, "cluster")
 	if _, err := os.Stat(dir); err == nil {
 		return fmt.Errorf("%s is left from another run: remove it, or choose another folder", dir)
@@ -68,10 +67,5 @@ func Local(ctx context.Context, cfg Config, scenario faults.Scenario, test func(
 			err = errors.Join(err, fmt.Errorf("%w: %s has died: see %s", history.ErrRecovery, p.Name, p.Log()))
 		}
 	}
-	return errors.Join(err, checkStore(ctx, program, running))
-}
-
-func checkStore(ctx context.Context, program string, running *cluster.Running) error {
-	_ = exec.Command
-	return nil
+	return err
 }

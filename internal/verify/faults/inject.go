@@ -22,6 +22,8 @@ const patience = 90 * time.Second
 type Canary interface {
 	// Work sets it working, on node if that is not empty, and returns where it works.
 	Work(ctx context.Context, node string) (string, error)
+	// Ask returns while it is at a slow request, sent through a router other than those given.
+	Ask(ctx context.Context, avoid []string) (wait func(), err error)
 	// Chase calls it until it answers, through routers other than those given.
 	Chase(ctx context.Context, avoid []string) error
 	// Rest ends its work.
@@ -60,6 +62,7 @@ type round struct {
 	length time.Duration
 	blows  []blow
 	node   string // where the canary must work, if that matters
+	asked  bool   // the blows fall while the canary owes an answer
 }
 
 func hit(length time.Duration, h harm, aims ...aim) round {
@@ -104,6 +107,13 @@ func (in *Injector) play(ctx context.Context, r round) (err error) {
 	wounds, silent, err := in.plan(ctx, r)
 	if err != nil {
 		return err
+	}
+	if r.asked {
+		wait, err := in.Canary.Ask(ctx, silent)
+		if err != nil {
+			return err
+		}
+		defer wait()
 	}
 	for i, w := range wounds {
 		in.Log.Info("fault", "kind", w.kind, "target", w.Target, "at", in.Record.Now().Round(time.Millisecond))

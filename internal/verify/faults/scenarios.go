@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -51,7 +52,7 @@ var Scenarios = []Scenario{
 	{Name: "outage", About: "the registry has no quorum; then there are too few store servers", Harmless: true, rounds: []round{
 		hit(12*time.Second, kill, allBut(1, cluster.RoleRegistry)), hit(12*time.Second, kill, allBut(2, cluster.RoleStore))}},
 	{Name: "double-activation", About: "SIGSTOP a node for 20 s while its guest writes and calls out", rounds: []round{
-		hit(stall, freeze, busyNode)}, after: fencedOutputIsCounted},
+		{length: stall, blows: []blow{{freeze, busyNode}}, asked: true}}, after: ownsUpAndRejoins},
 	{Name: "freeze-each", About: "SIGSTOP a node, the registry's leader and a store server at once, for 20 s", rounds: []round{
 		hit(stall, freeze, oneOfEach...)}},
 	{Name: "all-at-once", About: "revoke every lease; then SIGKILL every process", rounds: []round{
@@ -97,8 +98,8 @@ func registryIsWhole(ctx context.Context, in *Injector) error {
 	return err
 }
 
-// fencedOutputIsCounted wants the thawed node to own up to what it held back.
-func fencedOutputIsCounted(ctx context.Context, in *Injector) error {
+// ownsUpAndRejoins wants the thawed node to have counted what it held back, and to run the canary again.
+func ownsUpAndRejoins(ctx context.Context, in *Injector) error {
 	p, _ := in.Cluster.Info().Process(in.busy)
 	c := in.Cluster.Client(0)
 	c.URL = p.Router
@@ -112,5 +113,8 @@ func fencedOutputIsCounted(ctx context.Context, in *Injector) error {
 			return fmt.Errorf("%s counted no fenced %s", p.Name, kind)
 		}
 	}
-	return nil
+	if node, err := in.Canary.Work(ctx, p.Name); err != nil || node != p.Name {
+		return errors.Join(fmt.Errorf("%s did not take the canary back", p.Name), err)
+	}
+	return in.Canary.Rest(ctx)
 }

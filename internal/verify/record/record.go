@@ -19,11 +19,13 @@ type Recorder struct {
 	mu     sync.Mutex
 	parent map[string]string
 	newest map[history.Actor]string
+	lastID map[history.Actor]string
 }
 
 // New starts the history of run in w.
 func New(w io.Writer, run history.Run) *Recorder {
-	r := &Recorder{Writer: history.NewWriter(w), start: run.Start, parent: map[string]string{}, newest: map[history.Actor]string{}}
+	r := &Recorder{Writer: history.NewWriter(w), start: run.Start,
+		parent: map[string]string{}, newest: map[history.Actor]string{}, lastID: map[history.Actor]string{}}
 	r.Add(history.Event{Run: &run})
 	return r
 }
@@ -39,6 +41,9 @@ func (r *Recorder) Report(report chain.Report, via history.Via) {
 	for _, link := range report.Links {
 		if _, ok := r.parent[link.Hash]; !ok {
 			r.parent[link.Hash], r.newest[link.Actor] = link.Parent, link.Hash
+			if !link.Tick {
+				r.lastID[link.Actor] = link.Key
+			}
 			r.Add(history.Event{Link: &link})
 		}
 	}
@@ -55,6 +60,13 @@ func (r *Recorder) Known(a history.Actor) (hashes []string) {
 		}
 	}
 	return hashes
+}
+
+// LastID returns the id of the request that an actor was last heard to have got.
+func (r *Recorder) LastID(a history.Actor) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lastID[a]
 }
 
 // WatchLag records, until ctx ends, when this process was kept from running.

@@ -86,12 +86,33 @@ func (c *Canary) Work(ctx context.Context, node string) (string, error) {
 
 // Chase calls the canary through routers other than those given, until it answers.
 func (c *Canary) Chase(ctx context.Context, avoid []string) error {
-	routers := slices.DeleteFunc(slices.Clone(c.Routers), func(r string) bool { return slices.Contains(avoid, r) })
-	if len(routers) == 0 {
-		routers = c.Routers
-	}
-	_, err := c.insist(ctx, history.Op{Kind: history.Call, Actor: c.actor}, routers)
+	_, err := c.insist(ctx, history.Op{Kind: history.Call, Actor: c.actor}, c.routersBut(avoid))
 	return err
+}
+
+func (c *Canary) routersBut(avoid []string) []string {
+	if len(avoid) == len(c.Routers) {
+		return c.Routers
+	}
+	return slices.DeleteFunc(slices.Clone(c.Routers), func(r string) bool { return slices.Contains(avoid, r) })
+}
+
+// Ask returns once the witness has heard that the canary is at a request of
+// 3 s, after which it will work as after Work. wait awaits that request's end.
+func (c *Canary) Ask(ctx context.Context, avoid []string) (wait func(), err error) {
+	op := history.Op{Kind: history.Call, Actor: c.actor, Router: c.routersBut(avoid)[0], Key: c.newKey(),
+		Work: history.Work{Sleep: 3 * time.Second, Hold: time.Minute}}
+	asking, ended := context.WithCancel(context.Background())
+	go func() {
+		defer ended()
+		c.Do(ctx, op)
+	}()
+	for c.Record.LastID(c.actor) != op.Key {
+		if !nap(asking, 10*time.Millisecond) {
+			return nil, errors.New("the witness did not hear of the canary's request")
+		}
+	}
+	return func() { <-asking.Done() }, nil
 }
 
 // Rest frees the canary's worker.

@@ -1,0 +1,132 @@
+// Package faults plays each scenario of `torpor verify` at a small size.
+package faults
+
+import (
+	"flag"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/history"
+	"github.com/torpor-dev/torpor/internal/verify"
+	"github.com/torpor-dev/torpor/internal/verify/faults"
+)
+
+var (
+	length = flag.Duration("for", 0, "repeat each scenario's faults for this long")
+	rate   = flag.Float64("rate", 12, "visits a second")
+	seed   = flag.Uint64("seed", 1, "seed of the traffic and the faults")
+)
+
+// clusters bounds how many run at once. Each is 11 servers and 8 sandboxes, with deadlines to keep.
+var clusters = make(chan struct{}, max(1, runtime.NumCPU()/4))
+
+// stories check more of a scenario's history than the promises.
+var stories = map[string]func(*testing.T, *history.History){
+	"double-activation": doubleActivation,
+	"kill":              failoverIsMeasured,
+	"outage":            requestsAreRefused,
+	"all-at-once":       workIsLost,
+	"node-parts":        workIsLost,
+}
+
+func TestScenarios(t *testing.T) {
+	bin, err := filepath.Abs("../../bin")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, s := range faults.Scenarios {
+		t.Run(s.Name, func(t *testing.T) {
+			t.Parallel()
+			clusters <- struct{}{}
+			defer func() { <-clusters }()
+			dir, err := os.MkdirTemp("", "torpor-faults-")
+			if err != nil {
+				t.Fatal(err)
+			}
+			cfg := verify.Config{Bin: bin, Dir: dir, Actors: 12, Rate: *rate, Seed: *seed, For: *length,
+				Lease: 5 * time.Second, CheckpointEvery: 2 * time.Second, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+			if err := verify.Conclude(t.Output(), dir, verify.Play(t.Context(), cfg, s)); err != nil {
+				t.Errorf("%s:\n%v", s.About, err)
+			}
+			if h, err := verify.Load(filepath.Join(dir, verify.HistoryFile), ""); err != nil {
+				t.Error(err)
+			} else if story := stories[s.Name]; story != nil && len(h.Faults) > 0 {
+				story(t, h)
+			}
+			if t.Failed() {
+				t.Log("the history and the logs are kept in", dir)
+			} else {
+				os.RemoveAll(dir)
+			}
+		})
+	}
+}
+
+// canaryCalls returns the canary's calls, in the order of their ends.
+func canaryCalls(h *history.History) []history.Op {
+	return slices.DeleteFunc(slices.Clone(h.Ops), func(op history.Op) bool {
+		return op.Kind != history.Call || !strings.HasSuffix(op.Actor.ID, "canary")
+	})
+}
+
+// A node is stopped for 20 s while its guest keeps writing and calling out. The
+// actor resumes elsewhere, and the node thaws. The scenario itself has seen the
+// node count a rejected answer, outbound call and checkpoint, and then rejoin.
+func doubleActivation(t *testing.T, h *history.History) {
+	stop, calls := h.Faults[0], canaryCalls(h)
+	find := func(what string, match func(history.Op) bool) history.Op {
+		i := slices.IndexFunc(calls, match)
+		if i < 0 {
+			t.Fatalf("no call %s", what)
+		}
+		return calls[i]
+	}
+	before := find("was answered by the node before the stop", func(op history.Op) bool {
+		return op.OK() && op.Ended < stop.Start && op.Node == stop.Target
+	})
+	owed := find("was at work when the node stopped", func(op history.Op) bool {
+		return op.Work.Sleep > 0 && op.Sent < stop.Start && stop.Start < op.Sent+op.Work.Sleep
+	})
+	after := find("was answered elsewhere during the stop", func(op history.Op) bool {
+		return op.OK() && op.Sent > stop.Start && op.Ended < stop.End && op.Node != stop.Target
+	})
+	if after.Epoch <= before.Epoch || after.Rollbacks != before.Rollbacks+1 {
+		t.Errorf("the epoch and the count did not rise from %s to %s", &before, &after)
+	}
+	if owed.Code != "interrupted" && owed.Code != "unconfirmed" {
+		t.Errorf("the stopped node's answer was not rejected: %s", &owed)
+	}
+	for _, link := range h.Links {
+		if link.Op == owed.N && link.Tick {
+			t.Fatalf("what the guest did at %v, under the stopped node, got out", link.Made)
+		}
+	}
+}
+
+func failoverIsMeasured(t *testing.T, h *history.History) {
+	if !slices.ContainsFunc(history.Summarize(h).Failovers, func(f history.Failover) bool { return f.Alone }) {
+		t.Error("no node died with unsaved work")
+	}
+}
+
+func requestsAreRefused(t *testing.T, h *history.History) {
+	outage := h.Faults[0]
+	if !slices.ContainsFunc(h.Ops, func(op history.Op) bool {
+		return op.Code == "not_delivered" && op.Sent > outage.Start && op.Ended < outage.End
+	}) {
+		t.Error("no request was refused while there was no quorum")
+	}
+}
+
+// The canary is under a hold when the first fault strikes, so a fault that really struck rolls it back.
+func workIsLost(t *testing.T, h *history.History) {
+	if !slices.ContainsFunc(canaryCalls(h), func(op history.Op) bool { return op.Rollbacks > 0 }) {
+		t.Error("the canary was never rolled back")
+	}
+}
