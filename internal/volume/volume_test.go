@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"archive/tar"
 	"bytes"
 	"crypto/rand"
 	"errors"
@@ -48,12 +47,7 @@ func newHost(t testing.TB) *Host {
 
 // oneFile returns a tar of one file.
 func oneFile(name string, data []byte) io.Reader {
-	var buf bytes.Buffer
-	w := tar.NewWriter(&buf)
-	w.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: int64(len(data))})
-	w.Write(data)
-	w.Close()
-	return &buf
+	return bytes.NewReader(tarOf(file(name, string(data))))
 }
 
 func build(t testing.TB, h *Host, size int64) *volumetest.Disk {
