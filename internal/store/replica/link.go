@@ -153,6 +153,14 @@ func (l *link) patient(ctx context.Context, d time.Duration, fn func(context.Con
 	return l.call(ctx, fn)
 }
 
+// Do runs fn, which calls the server, and cancels it if the server stays silent.
+func (l *link) Do(ctx context.Context, fn func(context.Context) error) error {
+	if l.silentFor(giveUpAfter) {
+		return errSilent
+	}
+	return l.patient(ctx, giveUpAfter, fn)
+}
+
 // hedgeAfter returns how long a read of n bytes may take before another server is asked too.
 func (l *link) hedgeAfter(n int) time.Duration {
 	const slowLink = 32 << 20 // bytes a second

@@ -111,9 +111,9 @@ func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err er
 		}
 	}
 	split := min(likely, len(order))
-	order[:split].each(deleteOn)
+	order[:split].Each(deleteOn)
 	if deleted+len(failures) < Copies || deleted == 0 {
-		order[split:].each(deleteOn)
+		order[split:].Each(deleteOn)
 	}
 	if err := ctx.Err(); err != nil {
 		return deleted > 0, err
@@ -124,8 +124,8 @@ func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err er
 	return deleted > 0, nil
 }
 
-// each runs fn for all the servers at once.
-func (all Servers) each(fn func(*Server)) {
+// Each runs fn for all the servers at once.
+func (all Servers) Each(fn func(*Server)) {
 	var wg sync.WaitGroup
 	for _, server := range all {
 		wg.Go(func() { fn(server) })

@@ -169,9 +169,9 @@ func (s *Store) Copies(ctx context.Context, id actor.PackID, check func([]byte) 
 	}
 	order := s.order(id.Owner)
 	split := min(likely, len(order))
-	order[:split].each(count)
+	order[:split].Each(count)
 	if good.Load() < Copies {
-		order[split:].each(count)
+		order[split:].Each(count)
 	}
 	if good.Load() == 0 && (unknown.Load() > 0 || len(order) == 0) {
 		return 0, errors.Join(tooFew("count the copies of", id, nil), ctx.Err())

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"mime"
 	"net"
 	"net/http"
 	"net/url"
@@ -28,8 +27,12 @@ const (
 	maxPack = 256 << 20
 )
 
-// ErrRefused means that the server is alive, and has answered with an error.
-var ErrRefused = errors.New("refused")
+var (
+	// ErrRefused means that the server is alive, and has answered with an error.
+	ErrRefused = errors.New("refused")
+	// ErrMisfiled means that a needle's key has rotted, so that no read of its pack can find it.
+	ErrMisfiled = fmt.Errorf("%w: the needle is under another's key", actor.ErrDamaged)
+)
 
 // Client talks to one server. Its calls have no deadline but their context's.
 type Client struct {
@@ -120,7 +123,9 @@ func (c *Client) Get(ctx context.Context, id actor.PackID, off, n int) ([]byte, 
 	data, err := c.get(req, n)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, ErrRefused) {
 		// When a needle fails its CRC, the server hangs up, just as if it had died. Ask which it was.
-		if verdict := c.examine(ctx, place); verdict != nil {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		if _, verdict := c.examine(ctx, place.Volume, place.Key); errors.Is(verdict, actor.ErrDamaged) || errors.Is(verdict, store.ErrNotFound) {
 			return nil, verdict
 		}
 	}
@@ -158,19 +163,6 @@ func (c *Client) Delete(ctx context.Context, id actor.PackID) (found bool, err e
 		return false, nil
 	}
 	return err == nil, err
-}
-
-// nameAt returns the name that was stored with a needle, if it belongs in that place.
-func (c *Client) nameAt(ctx context.Context, place Place) (actor.PackID, error) {
-	header, err := c.call(c.request(ctx, http.MethodHead, place.String()))
-	if err != nil {
-		return actor.PackID{}, err
-	}
-	_, params, _ := mime.ParseMediaType(header.Get("Content-Disposition"))
-	if id, ok := store.ParseName(params["filename"]); ok && PlaceOf(id) == place {
-		return id, nil
-	}
-	return actor.PackID{}, fmt.Errorf("needle %s is named %q: %w", place, params["filename"], actor.ErrDamaged)
 }
 
 // Ping returns nil if the server answers. It touches no disk, so a busy server passes.

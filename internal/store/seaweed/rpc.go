@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"mime"
 	"net"
+	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -24,8 +27,8 @@ import (
 
 const volumeService = "/volume_server_pb.VolumeServer/"
 
-// List returns the needles that a volume holds.
-func (c *Client) List(ctx context.Context, volume int) (map[Key]Needle, error) {
+// List returns the keys that a volume holds. It syncs the volume first.
+func (c *Client) List(ctx context.Context, volume int) (map[Key]bool, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := c.volume.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, volumeService+"CopyFile")
@@ -43,66 +46,76 @@ func (c *Client) List(ctx context.Context, volume int) (map[Key]Needle, error) {
 		if err := stream.RecvMsg(&part); err == io.EOF {
 			break
 		} else if err != nil {
-			return nil, fmt.Errorf("list volume %d: %w", volume, err)
+			return nil, refusal(err)
 		}
 		content, _ := protowire.ConsumeBytes(part.field(1))
 		idx = append(idx, content...)
 	}
-	live := make(map[Key]Needle)
-	for _, n := range decodeRows(volume, idx) {
-		if live[n.Key] = n; n.deleted() {
-			delete(live, n.Key)
+	live := make(map[Key]bool)
+	for _, r := range decodeRows(idx) {
+		if live[r.key] = true; r.deleted() {
+			delete(live, r.key)
 		}
 	}
 	return live, nil
 }
 
-// Identify returns the name of the pack in a listed needle, without reading the pack.
-// It fails if the needle has rotted, or has been deleted or moved by a vacuum since.
-func (c *Client) Identify(ctx context.Context, n Needle) (actor.PackID, error) {
-	var meta message
-	req := message{}.uint(1, uint64(n.Volume)).uint(2, uint64(n.Key)).uint(3, uint64(n.offset)).uint(4, uint64(n.Size))
-	if err := c.volume.Invoke(ctx, volumeService+"ReadNeedleMeta", req, &meta); err != nil {
+// Identify returns the name of the pack that has a key. The error is store.ErrNotFound or
+// ErrMisfiled, or wraps actor.ErrDamaged, if that is the server's word.
+func (c *Client) Identify(ctx context.Context, volume int, key Key) (actor.PackID, error) {
+	place, err := c.examine(ctx, volume, key)
+	if err != nil {
 		return actor.PackID{}, err
 	}
-	cookie, _ := protowire.ConsumeVarint(meta.field(1))
-	return c.nameAt(ctx, Place{n.Volume, n.Key, uint32(cookie)})
+	header, err := c.call(c.request(ctx, http.MethodHead, place.String()))
+	if err != nil {
+		return actor.PackID{}, err
+	}
+	_, params, _ := mime.ParseMediaType(header.Get("Content-Disposition"))
+	switch id, ok := store.ParseName(params["filename"]); {
+	case ok && PlaceOf(id) == place:
+		return id, nil
+	case ok && PlaceOf(id).cookie == place.cookie:
+		return actor.PackID{}, ErrMisfiled
+	}
+	return actor.PackID{}, fmt.Errorf("%w: needle %s is named %q", actor.ErrDamaged, place, params["filename"])
 }
 
-// examine has the server read a whole needle. It returns nil if the needle is sound, or the server does not say.
-func (c *Client) examine(ctx context.Context, p Place) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	req := message{}.uint(1, uint64(p.Volume)).uint(2, uint64(p.Key))
-	switch s := status.Convert(c.volume.Invoke(ctx, volumeService+"VolumeNeedleStatus", req, new(message))); {
-	case s.Code() == codes.NotFound, s.Message() == "already deleted":
-		return store.ErrNotFound
+// examine has the server read a whole needle, and check its CRC.
+func (c *Client) examine(ctx context.Context, volume int, key Key) (Place, error) {
+	var reply message
+	err := c.volume.Invoke(ctx, volumeService+"VolumeNeedleStatus", message{}.uint(1, uint64(volume)).uint(2, uint64(key)), &reply)
+	switch s := status.Convert(err); {
+	case s.Code() == codes.NotFound, s.Message() == "already deleted", strings.HasPrefix(s.Message(), "volume not found"):
+		return Place{}, store.ErrNotFound
 	case s.Code() == codes.Unknown:
-		return fmt.Errorf("%w: %s", actor.ErrDamaged, s.Message())
+		return Place{}, fmt.Errorf("%w: %s", actor.ErrDamaged, s.Message())
 	}
-	return nil
+	cookie, _ := protowire.ConsumeVarint(reply.field(2))
+	return Place{volume, key, uint32(cookie)}, err
 }
 
 // Erase deletes whatever has a key, even if its needle is too damaged for Delete. It does not say whether it did.
 func (c *Client) Erase(ctx context.Context, volume int, key Key) error {
 	const skipCookieCheck = 2
 	req := message{}.text(1, Place{Volume: volume, Key: key}.String()).uint(skipCookieCheck, 1)
-	return c.volume.Invoke(ctx, volumeService+"BatchDelete", req, new(message))
+	return refusal(c.volume.Invoke(ctx, volumeService+"BatchDelete", req, new(message)))
 }
 
 // Vacuum rewrites a volume without its garbage and its unreadable needles, while puts and reads go on.
-// It does nothing if the volume has no garbage or the server is vacuuming already, and does not say whether it worked.
+// It does nothing unless more than share of the volume is garbage, or if the server is vacuuming already,
+// and does not say whether it worked.
 //
 // The volume server has calls of its own for this, but two callers that interleave them can commit
 // a half-written copy. Its master makes those calls under a lock, and finishes even if we die.
-func (c *Client) Vacuum(ctx context.Context, volume int) error {
+func (c *Client) Vacuum(ctx context.Context, volume int, share float32) error {
 	// Not 0: a put during the vacuum of an empty volume fails the commit.
-	return c.vacuum(ctx, volume, math.SmallestNonzeroFloat32)
+	return c.vacuum(ctx, volume, max(share, math.SmallestNonzeroFloat32))
 }
 
 func (c *Client) vacuum(ctx context.Context, volume int, threshold float32) error {
 	req := protowire.AppendFixed32(protowire.AppendTag(nil, 1, protowire.Fixed32Type), math.Float32bits(threshold))
-	return c.master.Invoke(ctx, "/master_pb.Seaweed/VacuumVolume", message(req).uint(2, uint64(volume)), new(message))
+	return refusal(c.master.Invoke(ctx, "/master_pb.Seaweed/VacuumVolume", message(req).uint(2, uint64(volume)), new(message)))
 }
 
 // Revive tries to bring back a volume that is not open, or is read-only after an error of the disk.
@@ -114,9 +127,18 @@ func (c *Client) Revive(ctx context.Context, volume int, readOnly bool) error {
 	}
 	req := message{}.uint(1, uint64(volume))
 	if err := c.volume.Invoke(ctx, volumeService+"VolumeUnmount", req, new(message)); err != nil {
+		return refusal(err)
+	}
+	return refusal(c.volume.Invoke(ctx, volumeService+"VolumeMount", req, new(message)))
+}
+
+// refusal marks an error that came from the server, and not from the way to it.
+func refusal(err error) error {
+	switch status.Code(err) {
+	case codes.OK, codes.Unavailable, codes.Canceled, codes.DeadlineExceeded:
 		return err
 	}
-	return c.volume.Invoke(ctx, volumeService+"VolumeMount", req, new(message))
+	return fmt.Errorf("%w: %w", ErrRefused, err)
 }
 
 func dialRPC(host string, port int, keys *trust.Keys) (*grpc.ClientConn, error) {

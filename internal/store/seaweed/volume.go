@@ -29,35 +29,32 @@ const (
 	volumeInfo       = `{"version":3,"bytesOffset":4}` // N.vif
 )
 
-// Needle is a row of a volume's index.
-type Needle struct {
-	Volume int
-	Key    Key
-	Size   int32 // a little more than the pack's
+type row struct {
+	key    Key
 	offset int64
+	size   int32
 }
 
-func (n Needle) deleted() bool { return n.Size < 0 || n.offset == 0 }
+func (r row) deleted() bool { return r.size < 0 || r.offset == 0 }
 
-func (n Needle) end() int64 { return (n.offset+needleHeaderSize+int64(max(n.Size, 0))+12)&^7 + 8 }
+// end returns where the row's needle ends.
+func (r row) end() int64 { return (r.offset+needleHeaderSize+int64(max(r.size, 0))+12)&^7 + 8 }
 
 // decodeRows ignores a torn last row.
-func decodeRows(volume int, idx []byte) []Needle {
-	rows := make([]Needle, 0, len(idx)/rowSize)
+func decodeRows(idx []byte) []row {
+	rows := make([]row, 0, len(idx)/rowSize)
 	for ; len(idx) >= rowSize; idx = idx[rowSize:] {
-		rows = append(rows, Needle{
-			Volume: volume, Key: Key(binary.BigEndian.Uint64(idx)),
-			offset: int64(binary.BigEndian.Uint32(idx[8:])) * 8, Size: int32(binary.BigEndian.Uint32(idx[12:])),
-		})
+		be := binary.BigEndian
+		rows = append(rows, row{Key(be.Uint64(idx)), int64(be.Uint32(idx[8:])) * 8, int32(be.Uint32(idx[12:]))})
 	}
 	return rows
 }
 
-func encodeRows(rows []Needle) (idx []byte) {
-	for _, n := range rows {
-		idx = binary.BigEndian.AppendUint64(idx, uint64(n.Key))
-		idx = binary.BigEndian.AppendUint32(idx, uint32(n.offset/8))
-		idx = binary.BigEndian.AppendUint32(idx, uint32(n.Size))
+func encodeRows(rows []row) (idx []byte) {
+	for _, r := range rows {
+		idx = binary.BigEndian.AppendUint64(idx, uint64(r.key))
+		idx = binary.BigEndian.AppendUint32(idx, uint32(r.offset/8))
+		idx = binary.BigEndian.AppendUint32(idx, uint32(r.size))
 	}
 	return idx
 }
@@ -109,7 +106,7 @@ func prepareVolume(base string, log *slog.Logger) error {
 		return err
 	}
 
-	rows, end, err := soundRows(decodeRows(0, idx), dat, size)
+	rows, end, err := soundRows(decodeRows(idx), dat, size)
 	if err != nil {
 		return err
 	}
@@ -160,19 +157,19 @@ func mendSuperBlock(dat *os.File) (int64, error) {
 
 // soundRows drops the rows that point outside dat, and then those at its end that do not match
 // the needle there. It returns where the last needle ends. Rot further in is for the scrubber.
-func soundRows(rows []Needle, dat io.ReaderAt, size int64) (_ []Needle, end int64, _ error) {
-	rows = slices.DeleteFunc(rows, func(n Needle) bool { return n.offset == 0 || n.end() > size })
+func soundRows(rows []row, dat io.ReaderAt, size int64) (_ []row, end int64, _ error) {
+	rows = slices.DeleteFunc(rows, func(r row) bool { return r.offset == 0 || r.end() > size })
 	for len(rows) > 0 {
-		last := slices.MaxFunc(rows, func(a, b Needle) int { return cmp.Compare(a.end(), b.end()) })
+		last := slices.MaxFunc(rows, func(a, b row) int { return cmp.Compare(a.end(), b.end()) })
 		var header [needleHeaderSize]byte
 		if _, err := dat.ReadAt(header[:], last.offset); err != nil {
 			return nil, 0, fmt.Errorf("read the last needle: %w", err)
 		}
-		want := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(last.Key)), uint32(max(last.Size, 0)))
+		want := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(last.key)), uint32(max(last.size, 0)))
 		if bytes.Equal(header[4:], want) {
 			return rows, last.end(), nil
 		}
-		rows = slices.DeleteFunc(rows, func(n Needle) bool { return n == last })
+		rows = slices.DeleteFunc(rows, func(r row) bool { return r == last })
 	}
 	return nil, superBlockSize, nil
 }

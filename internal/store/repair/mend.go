@@ -1,0 +1,242 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/store/replica"
+	"github.com/torpor-dev/torpor/internal/store/seaweed"
+)
+
+// mendKey finds out which pack has a key, and mends it. It reports whether nothing is left to do.
+func (r *repairer) mendKey(ctx context.Context, pace pace, volume int, key seaweed.Key, holders replica.Servers) bool {
+	var (
+		ids    []actor.PackID // two only if their hashes collide
+		doubts []error
+	)
+	for _, server := range holders {
+		id, err := identify(ctx, server, volume, key)
+		switch {
+		case err == nil && !slices.Contains(ids, id):
+			ids = append(ids, id)
+		case errors.Is(err, seaweed.ErrMisfiled):
+			r.Stats.Damaged.Add(1)
+			erase(ctx, server, volume, key)
+		case err != nil && !errors.Is(err, store.ErrNotFound):
+			doubts = append(doubts, fmt.Errorf("%s: %w", server.Name, err))
+		}
+	}
+	if len(ids) == 0 && len(doubts) > 0 {
+		// We do not destroy what we cannot name: the disk may read again tomorrow.
+		if len(doubts) == len(holders) && !slices.ContainsFunc(doubts, func(err error) bool { return !errors.Is(err, actor.ErrDamaged) }) {
+			r.Stats.Hopeless.Add(1)
+			r.Log.Error("every copy of a pack is damaged; `torpor store check` says whose it is", "volume", volume, "errors", doubts)
+		}
+		pace.spend(ctx, 0)
+		return false
+	}
+	done := true
+	for _, id := range ids {
+		done = r.mend(ctx, pace, id, holders) && done
+	}
+	return done
+}
+
+// mend gives a live pack verified copies on the first three servers that will have them, and then
+// removes one spare. It deletes a dead pack. It reports whether nothing is left to do.
+// holders need only be likely to have a copy.
+func (r *repairer) mend(ctx context.Context, pace pace, id actor.PackID, holders replica.Servers) bool {
+	j := &job{repairer: r, pace: pace, id: id, place: seaweed.PlaceOf(id), verdicts: make(map[string]error)}
+	if r.dead(ctx, id) {
+		return j.bury(ctx, holders)
+	}
+	if !slices.ContainsFunc(holders, func(s *replica.Server) bool { return j.inspect(ctx, s) == nil }) {
+		return j.despair(holders)
+	}
+
+	view := r.view.Load()
+	var kept replica.Servers
+	trusted, copied, done := 0, false, true
+	for _, server := range view.candidates(j.place.Key) {
+		if len(kept)+trusted == replica.Copies {
+			break
+		}
+		state := view.states[server.Name]
+		if !state.up() {
+			trusted++
+			continue
+		}
+		switch err := j.inspect(ctx, server); {
+		case err == nil:
+			kept = append(kept, server)
+		case !final(err):
+			trusted++
+			done = false
+		case !state.accepts(j.place.Volume):
+		case j.copyTo(ctx, server):
+			kept, copied = append(kept, server), true
+		default:
+			done = false
+		}
+	}
+	// The collector may have deleted the pack while we copied it.
+	if copied && r.dead(ctx, id) {
+		return j.bury(ctx, slices.Concat(holders, kept))
+	}
+	if len(kept) < replica.Copies {
+		return done
+	}
+	return j.trim(ctx, view, holders, kept) && done
+}
+
+// job is the mending of one pack.
+type job struct {
+	*repairer
+	pace     pace
+	id       actor.PackID
+	place    seaweed.Place
+	data     []byte           // of a good copy
+	verdicts map[string]error // on each server's copy
+}
+
+func final(err error) bool {
+	return errors.Is(err, store.ErrNotFound) || errors.Is(err, actor.ErrDamaged)
+}
+
+// inspect returns nil if a server has a good copy. It reads each only once.
+func (j *job) inspect(ctx context.Context, server *replica.Server) error {
+	if err, ok := j.verdicts[server.Name]; ok {
+		return err
+	}
+	var data []byte
+	err := server.Do(ctx, func(ctx context.Context) (err error) {
+		data, err = server.Get(ctx, j.id, 0, -1)
+		return err
+	})
+	if err == nil {
+		if id, checkErr := j.Check(data); checkErr != nil {
+			err = store.Damaged(j.id, checkErr)
+		} else if id != j.id {
+			err = store.Damaged(j.id, fmt.Errorf("the copy is of pack %s", id))
+		} else {
+			j.data = data
+		}
+	}
+	if errors.Is(err, actor.ErrDamaged) {
+		j.Stats.Damaged.Add(1)
+		j.Log.Warn("found a damaged copy", "pack", j.id, "server", server.Name, "error", err)
+	}
+	if j.pace == j.scrubbing {
+		j.Stats.ScrubbedBytes.Add(int64(len(data)))
+	}
+	j.pace.spend(ctx, len(data))
+	j.verdicts[server.Name] = err
+	return err
+}
+
+// copyTo reports whether the server now has a copy that is synced, and has been read back.
+func (j *job) copyTo(ctx context.Context, server *replica.Server) bool {
+	try := func() error {
+		j.pace.spend(ctx, len(j.data))
+		if err := server.Do(ctx, func(ctx context.Context) error { return server.Put(ctx, j.id, j.data) }); err != nil {
+			return err
+		}
+		delete(j.verdicts, server.Name)
+		return j.inspect(ctx, server)
+	}
+	err := try()
+	// Rot in a needle's header bars its key until it has been erased and vacuumed away.
+	if (final(err) || errors.Is(err, seaweed.ErrRefused)) && j.remove(ctx, server) {
+		server.Do(ctx, func(ctx context.Context) error { return server.Vacuum(ctx, j.place.Volume, 0) })
+		err = try()
+	}
+	if err != nil {
+		if ctx.Err() == nil {
+			j.Log.Warn("cannot copy a pack", "pack", j.id, "server", server.Name, "error", err)
+		}
+		return false
+	}
+	j.Stats.Copied.Add(1)
+	return true
+}
+
+// trim removes one spare copy, and reports whether that was all. Only one, so that a node
+// that stalls here, and wakes to a different list of servers, cannot take a pack's last copy.
+func (j *job) trim(ctx context.Context, view *view, holders, kept replica.Servers) bool {
+	order := view.servers.Order(j.place.Key.Group())
+	last := slices.Index(order, kept[len(kept)-1])
+	var spares replica.Servers
+	for i, server := range order {
+		held := slices.ContainsFunc(holders, func(s *replica.Server) bool { return s.Name == server.Name })
+		if held && (i > last || errors.Is(j.verdicts[server.Name], actor.ErrDamaged)) {
+			spares = append(spares, server)
+		}
+	}
+	if len(spares) == 0 {
+		return true
+	}
+	if current, _ := j.store.Current(ctx, view.servers); !current {
+		return false
+	}
+	for i, server := range spares {
+		if j.remove(ctx, server) {
+			j.Stats.Trimmed.Add(1)
+			return i == len(spares)-1
+		}
+	}
+	return false
+}
+
+// bury deletes a dead pack.
+func (j *job) bury(ctx context.Context, holders replica.Servers) bool {
+	found := false
+	for _, server := range holders {
+		found = j.remove(ctx, server) || found
+	}
+	if found {
+		j.Stats.Condemned.Add(1)
+	}
+	return found
+}
+
+// despair is for a pack of which no good copy was found. It reports whether that is because it is gone.
+func (j *job) despair(holders replica.Servers) bool {
+	gone, known := true, true
+	for _, err := range j.verdicts {
+		gone, known = gone && errors.Is(err, store.ErrNotFound), known && final(err)
+	}
+	if known && !gone {
+		j.Stats.Hopeless.Add(1)
+		j.Log.Error("every copy of a pack is damaged", "pack", j.id, "copies", len(holders))
+	}
+	return gone
+}
+
+// remove deletes a server's copy, however damaged, and reports whether there was one.
+func (j *job) remove(ctx context.Context, server *replica.Server) (found bool) {
+	server.Do(ctx, func(ctx context.Context) (err error) {
+		found, err = server.Delete(ctx, j.id)
+		return err
+	})
+	if found {
+		return true
+	}
+	id, err := identify(ctx, server, j.place.Volume, j.place.Key)
+	return (id == j.id || errors.Is(err, actor.ErrDamaged)) && erase(ctx, server, j.place.Volume, j.place.Key) == nil
+}
+
+func identify(ctx context.Context, server *replica.Server, volume int, key seaweed.Key) (id actor.PackID, err error) {
+	err = server.Do(ctx, func(ctx context.Context) (err error) {
+		id, err = server.Identify(ctx, volume, key)
+		return err
+	})
+	return id, err
+}
+
+func erase(ctx context.Context, server *replica.Server, volume int, key seaweed.Key) error {
+	return server.Do(ctx, func(ctx context.Context) error { return server.Erase(ctx, volume, key) })
+}

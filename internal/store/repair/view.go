@@ -1,0 +1,116 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/store/replica"
+	"github.com/torpor-dev/torpor/internal/store/seaweed"
+)
+
+// view is what the servers said of themselves at one time. It does not change.
+type view struct {
+	servers replica.Servers
+	states  map[string]state // by name
+}
+
+type state struct {
+	seaweed.Status
+	downSince time.Time // zero if it answered
+	lost      bool      // down for longer than the grace
+}
+
+func (s state) up() bool { return s.downSince.IsZero() }
+
+func (s state) volume(v int) seaweed.Volume {
+	if !s.up() {
+		return seaweed.Volume{}
+	}
+	return s.Volumes[v-1]
+}
+
+// accepts reports whether the server can be given a pack of that volume.
+func (s state) accepts(v int) bool {
+	return s.volume(v).Open() && !s.volume(v).ReadOnly && s.Room() > 0
+}
+
+func (r *repairer) keepSurveying(ctx context.Context) {
+	for sleep(ctx, r.Every) {
+		r.view.Store(survey(ctx, r.store.Servers(), r.view.Load(), r.Grace))
+	}
+}
+
+func survey(ctx context.Context, servers replica.Servers, last *view, grace time.Duration) *view {
+	v := &view{servers: servers, states: make(map[string]state)}
+	var mu sync.Mutex
+	servers.Each(func(server *replica.Server) {
+		var s state
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		if err := server.Do(ctx, func(ctx context.Context) (err error) {
+			s.Status, err = server.Status(ctx)
+			return err
+		}); err != nil {
+			s.downSince = time.Now()
+			if last != nil && !last.states[server.Name].up() {
+				s.downSince = last.states[server.Name].downSince
+			}
+			s.lost = time.Since(s.downSince) >= grace
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		v.states[server.Name] = s
+	})
+	return v
+}
+
+// candidates returns the servers that may keep a key, in its order.
+func (v *view) candidates(key seaweed.Key) replica.Servers {
+	return slices.DeleteFunc(v.servers.Order(key.Group()), func(s *replica.Server) bool {
+		return s.Retiring || v.states[s.Name].lost
+	})
+}
+
+// settled reports whether there is nothing to do for a key, if the holders' copies are sound.
+// A server that is down, and not yet lost, is trusted to hold what it should.
+func (v *view) settled(volume int, key seaweed.Key, holders replica.Servers) bool {
+	held, trusted := 0, 0
+	for _, server := range v.candidates(key) {
+		switch s := v.states[server.Name]; {
+		case held+trusted == replica.Copies:
+		case !s.up():
+			trusted++
+		case slices.Contains(holders, server):
+			held++
+		case s.accepts(volume):
+			return false
+		}
+	}
+	return held < replica.Copies || held == len(holders)
+}
+
+// list returns who holds each key of a volume, of the servers that are up. A server
+// that fails now is left out, and then complete is false.
+func (v *view) list(ctx context.Context, volume int) (holders map[seaweed.Key]replica.Servers, complete bool) {
+	holders, complete = make(map[seaweed.Key]replica.Servers), true
+	var mu sync.Mutex
+	v.servers.Each(func(server *replica.Server) {
+		if !v.states[server.Name].volume(volume).Open() {
+			return
+		}
+		var keys map[seaweed.Key]bool
+		err := server.Do(ctx, func(ctx context.Context) (err error) {
+			keys, err = server.List(ctx, volume)
+			return err
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		complete = complete && err == nil
+		for key := range keys {
+			holders[key] = append(holders[key], server)
+		}
+	})
+	return holders, complete
+}
