@@ -1,0 +1,76 @@
+package mailbox
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func letter(router, counter, after uint64, arrived int64) *Letter[string] {
+	return &Letter[string]{Router: router, Counter: counter, After: after, Arrived: time.Unix(arrived, 0)}
+}
+
+func put(t *testing.T, b *Box[string], letters ...*Letter[string]) {
+	t.Helper()
+	for _, l := range letters {
+		if err := b.Put(l); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestArrivalOrdersRoutersAndCountersOrderEach(t *testing.T) {
+	var b Box[string]
+	a1, a2, b1 := letter(1, 1, 0, 20), letter(1, 2, 1, 5), letter(2, 1, 0, 3)
+	put(t, &b, a1, a2, b1)
+	if got := b.Drain(); !slices.Equal(got, []*Letter[string]{b1, a1, a2}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestWithdrawTakesItsFollowers(t *testing.T) {
+	var b Box[string]
+	a1, a2, b1, a3 := letter(1, 1, 0, 1), letter(1, 2, 1, 2), letter(2, 1, 0, 3), letter(1, 3, 2, 4)
+	put(t, &b, a1, a2, b1, a3)
+	if got := b.Withdraw(a2); !slices.Equal(got, []*Letter[string]{a2, a3}) {
+		t.Errorf("withdrew %v", got)
+	}
+	if err := b.Put(a3); err != ErrOutOfOrder {
+		t.Errorf("a letter overtook one that will be sent again: %v", err)
+	}
+	if got := b.Withdraw(a2); len(got) > 0 {
+		t.Errorf("withdrew %v for a letter that was gone", got)
+	}
+}
+
+func TestALateLetterIsKnown(t *testing.T) {
+	var b Box[string]
+	first, second := letter(1, 1, 0, 1), letter(1, 2, 0, 2)
+	put(t, &b, second)
+	if err := b.Put(first); err != ErrOutOfOrder {
+		t.Errorf("queued behind its successor: %v", err)
+	}
+	if ok, late := b.Take(second); !ok || late {
+		t.Errorf("Take = %v, %v", ok, late)
+	}
+	put(t, &b, first, letter(1, 3, 2, 3))
+	if ok, late := b.Take(first); !ok || !late {
+		t.Errorf("Take of a late letter = %v, %v", ok, late)
+	}
+}
+
+func TestBounds(t *testing.T) {
+	var b Box[string]
+	big := &Letter[string]{Bytes: MaxBytes}
+	put(t, &b, big)
+	if err := b.Put(&Letter[string]{Counter: 1, Bytes: 1}); err != ErrFull {
+		t.Errorf("past MaxBytes: %v", err)
+	}
+	b.Expire(big)
+	for i := range uint64(MaxLetters) {
+		put(t, &b, &Letter[string]{Counter: i, Bytes: 1})
+	}
+	if err := b.Put(&Letter[string]{Counter: MaxLetters}); err != ErrFull {
+		t.Errorf("past MaxLetters: %v", err)
+	}
+}

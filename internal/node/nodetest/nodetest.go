@@ -1,0 +1,156 @@
+// Package nodetest is a stand-in for sandboxes and the store, so that the
+// protocol can be tested quickly, and under the race detector.
+package nodetest
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
+)
+
+// Runtime implements node.Runtime. The nodes of a cluster share one.
+type Runtime struct {
+	// Serve is the guests' program.
+	Serve func(*Guest, http.ResponseWriter, *http.Request)
+	// Full makes saves fail.
+	Full atomic.Bool
+
+	saved  sync.Map // actor.Root to state
+	stored atomic.Int64
+}
+
+type state struct {
+	lines   []string
+	entries map[[16]byte]actor.Entry
+	answers map[actor.Seq][]byte
+}
+
+func (s state) clone() state {
+	c := state{slices.Clone(s.lines), map[[16]byte]actor.Entry{}, map[actor.Seq][]byte{}}
+	maps.Copy(c.entries, s.entries)
+	maps.Copy(c.answers, s.answers)
+	return c
+}
+
+// Start implements node.Runtime.
+func (rt *Runtime) Start(_ context.Context, rec actor.Record, _ actor.Template, _ node.Gate) (node.Guest, error) {
+	from, _ := rt.saved.Load(rec.Head.Root)
+	s, _ := from.(state)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	g := &Guest{rt: rt, uid: rec.UID, addr: l.Addr().String(), state: s.clone(), done: make(chan struct{})}
+	g.server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if g.frozen.Load() {
+			panic("a frozen guest got a request")
+		}
+		rt.Serve(g, w, r)
+	})
+	go g.server.Serve(l)
+	return g, nil
+}
+
+// Cached implements node.Runtime.
+func (rt *Runtime) Cached(actor.Root) bool { return false }
+
+// Drop implements node.Runtime.
+func (rt *Runtime) Drop(actor.UID, bool) {}
+
+// Stored implements node.Runtime.
+func (rt *Runtime) Stored() int64 { return rt.stored.Load() }
+
+// Guest implements node.Guest and node.Ledger. Its whole state is a list of lines.
+type Guest struct {
+	rt     *Runtime
+	uid    actor.UID
+	addr   string
+	server http.Server
+	frozen atomic.Bool
+	once   sync.Once
+	done   chan struct{}
+
+	mu sync.Mutex
+	state
+}
+
+// Append adds a line to the guest's state, and returns all of it.
+func (g *Guest) Append(line string) []string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.lines = append(g.lines, line)
+	return slices.Clone(g.lines)
+}
+
+func (g *Guest) Dial(ctx context.Context) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", g.addr)
+}
+func (g *Guest) SetGate(node.Gate)     {}
+func (g *Guest) Freeze() error         { g.frozen.Store(true); return nil }
+func (g *Guest) Thaw() error           { g.frozen.Store(false); return nil }
+func (g *Guest) Ledger() node.Ledger   { return g }
+func (g *Guest) Resident() int64       { return 1 << 20 }
+func (g *Guest) Done() <-chan struct{} { return g.done }
+func (g *Guest) Err() error            { return errors.New("the guest exited") }
+
+// Close is also how a guest crashes.
+func (g *Guest) Close() {
+	g.once.Do(func() { close(g.done) })
+	g.server.Close()
+}
+
+func (g *Guest) Cut() (node.Cut, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return cut{g, g.clone()}, nil
+}
+
+type cut struct {
+	g *Guest
+	state
+}
+
+func (c cut) Committed() {}
+
+func (c cut) Save(_ context.Context, fence actor.Fence) (actor.Root, []actor.PackID, error) {
+	if c.g.rt.Full.Load() {
+		return actor.Root{}, nil, errors.New("the disk is full")
+	}
+	root := actor.Root{Pack: actor.PackID{Owner: c.g.uid, Fence: fence, N: uint32(c.g.rt.stored.Add(1))}}
+	c.g.rt.saved.Store(root, c.state)
+	return root, nil, nil
+}
+
+func (g *Guest) Lookup(_ context.Context, key [16]byte) (actor.Entry, bool, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	e, ok := g.entries[key]
+	return e, ok, nil
+}
+
+func (g *Guest) Add(e actor.Entry) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.entries[e.Key] = e
+}
+
+func (g *Guest) Keep(seq actor.Seq, answer []byte) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.answers[seq] = answer
+}
+
+func (g *Guest) Answer(_ context.Context, seq actor.Seq) ([]byte, bool, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	answer, ok := g.answers[seq]
+	return answer, ok, nil
+}

@@ -1,0 +1,201 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/metrics"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/node/nodetest"
+	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+)
+
+// rig is nodes and routers on a real registry and real connections, with stand-in guests.
+type rig struct {
+	*testing.T
+	registry *registry.Registry
+	runtime  *nodetest.Runtime
+	routers  []*Router
+	// meddle, if set, stands between every router and every node.
+	meddle atomic.Pointer[func(context.Context, peer.Node, *peer.Attempt, func(peer.Event) error) error]
+	// proceed lets a guest that was asked to /block go on.
+	proceed chan struct{}
+}
+
+type meddled struct {
+	peer.Node
+	rig *rig
+}
+
+func (m meddled) Serve(ctx context.Context, a *peer.Attempt, emit func(peer.Event) error) error {
+	if meddle := m.rig.meddle.Load(); meddle != nil {
+		return (*meddle)(ctx, m.Node, a, emit)
+	}
+	return m.Node.Serve(ctx, a, emit)
+}
+
+func newRig(t *testing.T, nodes, workers int) *rig {
+	const lease = 30 * time.Second
+	etcd := registrytest.Start(t)
+	g := &rig{T: t, registry: etcd.Connect(t), proceed: make(chan struct{})}
+	g.runtime = &nodetest.Runtime{Serve: g.guest}
+	log := slog.New(slog.DiscardHandler)
+	var all []actor.Node
+	for i := range nodes {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		g.check(err)
+		self := actor.Node{Holder: actor.Holder{Node: fmt.Sprint("node-", i), Boot: uint64(i+1) << 40}, Addr: l.Addr().String()}
+		reg, m := etcd.Connect(t), metrics.New()
+		session, err := reg.Join(t.Context(), self, lease)
+		g.check(err)
+		n := node.New(node.Config{Self: self.Holder, Registry: reg, Runtime: g.runtime, Workers: workers, Memory: 4 << 20,
+			CheckpointEvery: time.Hour, Passed: func(string) {}, Metrics: m, Log: log})
+		server := peer.NewServer(n, etcd.Keys.TLS(), lease)
+		go server.ServeTLS(l, "", "")
+		dialer := peer.NewDialer(etcd.Keys.TLS(), lease)
+		t.Cleanup(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+			defer cancel()
+			if err := errors.Join(n.Close(ctx, 0), server.Close()); err != nil {
+				t.Error(err)
+			}
+		})
+		all = append(all, self)
+		g.routers = append(g.routers, New(Config{Self: self.Holder, Registry: reg, Lapsed: session.Lapsed, Lease: lease, Metrics: m, Log: log,
+			Machines: func(actor.UID) []string { return nil },
+			Reach: func(to actor.Node) peer.Node {
+				if to == self {
+					return meddled{n, g}
+				}
+				return meddled{dialer.Node(to.Addr), g}
+			}}))
+	}
+	for _, r := range g.routers {
+		r.SetNodes(all)
+	}
+	uid, err := g.registry.BeginTemplate(t.Context(), "t", all[0].Holder)
+	g.check(err)
+	g.check(g.registry.CommitTemplate(t.Context(), actor.Template{Name: "t", UID: uid, Spec: actor.Spec{MaxBusy: time.Hour}}, nil))
+	return g
+}
+
+func (g *rig) check(err error) {
+	g.Helper()
+	if err != nil {
+		g.Fatal(err)
+	}
+}
+
+// guest answers with the ids of all the requests that it has had.
+func (g *rig) guest(self *nodetest.Guest, w http.ResponseWriter, r *http.Request) {
+	seen := strings.Join(self.Append(r.Header.Get(peer.HeaderKey)), " ")
+	switch r.URL.Path {
+	case "/crash":
+		self.Close()
+	case "/block":
+		<-g.proceed
+	case "/hold":
+		w.Header().Set(peer.HeaderKeepAwake, "1h")
+	case "/stream":
+		w.Header().Set("Content-Type", "text/event-stream")
+		http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	case "/echo":
+		conn, rw, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: echo\r\n\r\n")
+		io.CopyN(conn, rw, 5)
+		return
+	}
+	io.WriteString(w, seen)
+}
+
+func (g *rig) create(id actor.ID) actor.ID {
+	_, _, err := g.registry.Create(g.Context(), id, "t")
+	g.check(err)
+	return id
+}
+
+func (g *rig) record(id actor.ID) actor.Record {
+	rec, err := g.routers[0].Lookup(g.Context(), id)
+	g.check(err)
+	return rec
+}
+
+func call(id actor.ID, key, path string) *Request {
+	return &Request{ID: id, Wait: time.Minute, Request: peer.Request{Key: key, Method: "POST", Target: path, Header: http.Header{"Host": {"guest"}}}}
+}
+
+func pause(id actor.ID) *Request { return &Request{ID: id, Kind: peer.Pause, Wait: time.Minute} }
+
+type result struct {
+	http.Header
+	body string
+	err  error
+}
+
+func (g *rig) do(router int, req *Request) (res result) {
+	req.Arrived = time.Now()
+	res.err = g.routers[router].Do(g.Context(), req, func(e peer.Event) error {
+		if res.body += string(e.Body); e.Stage == peer.Begun {
+			res.Header = e.Header
+		}
+		return nil
+	})
+	return res
+}
+
+// start returns once the router has given the request its place.
+func (g *rig) start(router int, req *Request) <-chan result {
+	r := g.routers[router]
+	counter := func() uint64 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.counter
+	}
+	before, done := counter(), make(chan result, 1)
+	go func() { done <- g.do(router, req) }()
+	g.await(func() bool { return counter() > before })
+	return done
+}
+
+func (g *rig) await(cond func() bool) {
+	g.Helper()
+	for deadline := time.Now().Add(time.Minute); !cond(); time.Sleep(200 * time.Microsecond) {
+		if time.Now().After(deadline) {
+			g.Fatal("waited for a minute")
+		}
+	}
+}
+
+// want checks a result. headers are pairs of a name and a value.
+func (g *rig) want(res result, body string, headers ...string) {
+	g.Helper()
+	if res.err != nil || body != "" && res.body != body {
+		g.Fatalf("got %q, %v; want %q", res.body, res.err, body)
+	}
+	for ; len(headers) > 0; headers = headers[2:] {
+		if got := res.Get(headers[0]); got != headers[1] {
+			g.Fatalf("%s is %q, want %q", headers[0], got, headers[1])
+		}
+	}
+}
+
+func (g *rig) wantError(res result, code actor.Code) {
+	g.Helper()
+	if actor.CodeOf(res.err) != code {
+		g.Fatalf("got %q, %v; want %s", res.body, res.err, code)
+	}
+}

@@ -1,0 +1,79 @@
+package schedule
+
+import (
+	"testing"
+	"time"
+)
+
+// next is a policy that knows the future.
+type next map[string]time.Duration
+
+func (n next) Next(k string, _ time.Time) time.Duration { return n[k] }
+
+var start = time.Unix(1000, 0)
+
+func wantOrders(t *testing.T, table *Table[string], want map[string]Order) {
+	t.Helper()
+	table.Plan(start)
+	for k, order := range want {
+		if got := table.Order(k); got != order {
+			t.Errorf("%s has order %d, want %d", k, got, order)
+		}
+	}
+}
+
+func TestTheLongestWaiterGetsTheWorkerLeastNeeded(t *testing.T) {
+	table := New(2, 1000, next{"soon": time.Second, "late": time.Hour})
+	table.Update("soon", State{Wants: true, Idle: true})
+	table.Update("late", State{Wants: true, Idle: true})
+	wantOrders(t, table, map[string]Order{"soon": Run, "late": Run})
+
+	table.Update("new", State{Wants: true, Since: start})
+	wantOrders(t, table, map[string]Order{"soon": Run, "late": Yield, "new": None})
+
+	table.Update("old", State{Wants: true, Since: start.Add(-time.Second)})
+	table.Update("late", State{Bytes: 1})
+	wantOrders(t, table, map[string]Order{"soon": Yield, "late": None, "new": None, "old": Run})
+}
+
+func TestABusyActorTakesTurns(t *testing.T) {
+	table := New(1, 1000, next{})
+	table.Update("busy", State{Wants: true})
+	table.Plan(start)
+	if table.Overdue("busy", start.Add(time.Hour)) {
+		t.Error("overdue with nobody waiting")
+	}
+	table.Update("other", State{Wants: true})
+	table.Plan(start)
+	if table.Overdue("busy", start) || !table.Overdue("busy", start.Add(2*quantum)) {
+		t.Error("a turn does not last one quantum")
+	}
+}
+
+func TestAFullNodeEvictsBeforeItAdmits(t *testing.T) {
+	table := New(4, 1000, next{"soon": time.Second, "late": time.Hour})
+	table.Update("soon", State{Bytes: 500})
+	table.Update("late", State{Bytes: 500})
+	table.Update("cold", State{Wants: true})
+	wantOrders(t, table, map[string]Order{"soon": None, "late": Evict, "cold": None})
+	table.Remove("late")
+	wantOrders(t, table, map[string]Order{"soon": None, "cold": Run})
+}
+
+func TestPredictorLearnsARhythm(t *testing.T) {
+	var p Predictor[string]
+	const period = 6 * time.Second
+	now := start
+	for range 6 {
+		p.Observe("early", now)
+		p.Observe("recent", now.Add(4*time.Second))
+		now = now.Add(period)
+	}
+	now = now.Add(-time.Second)
+	if early, recent := p.Next("early", now), p.Next("recent", now); early >= recent {
+		t.Errorf("the actor whose turn is next is expected in %v, and the one just served in %v", early, recent)
+	}
+	if got := p.Next("early", now.Add(time.Hour)); got < time.Hour {
+		t.Errorf("after an hour of silence it is still expected in %v", got)
+	}
+}
