@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/store"
 	. "github.com/torpor-dev/torpor/internal/store/storetest"
 )
@@ -57,4 +58,24 @@ func FuzzParseName(f *testing.F) {
 			t.Errorf("%q parses as %s", name, id)
 		}
 	})
+}
+
+func TestFolderSurvivesPowerCut(t *testing.T) {
+	disk := NewDisk(t)
+	writers := Write(t, open(t, disk.Dir).Put)
+	writers.Await(t, 50)
+	acked := writers.Acked()
+	disk.CutPower()
+	writers.Stop()
+	disk.RestorePower()
+
+	st := open(t, disk.Dir)
+	read := func(id actor.PackID) error {
+		_, err := st.Read(t.Context(), id, 0, -1, Check(id))
+		return err
+	}
+	for _, id := range acked {
+		Must(t, read(id))
+	}
+	Must(t, st.Scan(t.Context(), read)) // none is half written
 }

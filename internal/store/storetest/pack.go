@@ -2,14 +2,17 @@ package storetest
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"os"
-	"syscall"
+	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/store"
@@ -77,10 +80,67 @@ func Rot(t testing.TB, path string, id actor.PackID, off int) {
 	Must(t, err)
 }
 
-// SmallDisk returns a folder on a file system of its own, which holds size bytes.
-func SmallDisk(t testing.TB, size int) string {
-	dir := t.TempDir()
-	Must(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprint("size=", size)))
-	t.Cleanup(func() { syscall.Unmount(dir, syscall.MNT_DETACH) })
-	return dir
+// Writers put packs of random sizes until they are stopped, and keep note of what was acknowledged.
+type Writers struct {
+	stop chan struct{}
+	wg   sync.WaitGroup
+
+	mu     sync.Mutex
+	acked  []actor.PackID
+	failed []error
+}
+
+// Write starts four writers.
+func Write(t testing.TB, put func(context.Context, actor.PackID, []byte) error) *Writers {
+	w := &Writers{stop: make(chan struct{})}
+	for range 4 {
+		w.wg.Go(func() {
+			for {
+				select {
+				case <-w.stop:
+					return
+				case <-t.Context().Done():
+					return
+				case <-time.After(5 * time.Millisecond):
+				}
+				id := NewID()
+				err := put(t.Context(), id, Pack(id, 128+mathrand.N(64<<10)))
+				w.mu.Lock()
+				if err == nil {
+					w.acked = append(w.acked, id)
+				} else {
+					w.failed = append(w.failed, err)
+				}
+				w.mu.Unlock()
+			}
+		})
+	}
+	t.Cleanup(w.wg.Wait)
+	return w
+}
+
+// Await waits until n more packs have been acknowledged.
+func (w *Writers) Await(t testing.TB, n int) {
+	t.Helper()
+	want := len(w.Acked()) + n
+	Eventually(t, func() error {
+		if got := len(w.Acked()); got < want {
+			return fmt.Errorf("%d packs of %d have been put", got, want)
+		}
+		return nil
+	})
+}
+
+// Acked returns the packs that have been acknowledged so far.
+func (w *Writers) Acked() []actor.PackID {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Clone(w.acked)
+}
+
+// Stop returns the packs that were acknowledged, and the errors of the others.
+func (w *Writers) Stop() ([]actor.PackID, error) {
+	close(w.stop)
+	w.wg.Wait()
+	return w.acked, errors.Join(w.failed...)
 }

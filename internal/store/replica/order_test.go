@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/store/seaweed"
+)
+
+func fleet(machines, each int) (all Servers) {
+	for i := range machines * each {
+		name := fmt.Sprint("store-", i)
+		all = append(all, &Server{StoreServer: actor.StoreServer{Name: name, Machine: fmt.Sprint(i / each)}, seed: Seed(name)})
+	}
+	return all
+}
+
+func TestOrderIsEvenAndOnDistinctMachines(t *testing.T) {
+	all := fleet(5, 2)
+	load := make(map[*Server]int)
+	for g := range 1 << 16 {
+		machines := make(map[string]bool)
+		for _, s := range all.Order(seaweed.Group(g))[:Copies] {
+			load[s]++
+			machines[s.Machine] = true
+		}
+		if len(machines) != Copies {
+			t.Fatalf("group %d is on %d machines", g, len(machines))
+		}
+	}
+	for _, s := range all {
+		if fair := Copies << 16 / len(all); load[s] < fair*97/100 || load[s] > fair*103/100 {
+			t.Errorf("%s has %d groups; a fair share is %d", s.Name, load[s], fair)
+		}
+	}
+}
+
+func TestRetiringMovesOnlyThatServersCopies(t *testing.T) {
+	all := fleet(7, 1)
+	for g := range seaweed.Group(1000) {
+		all[0].Retiring = false
+		want := append(slices.DeleteFunc(all.Order(g), func(s *Server) bool { return s == all[0] }), all[0])
+		all[0].Retiring = true
+		if !slices.Equal(all.Order(g), want) {
+			t.Fatalf("group %d is shuffled", g)
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package storetest
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// SmallDisk returns a folder on a file system of its own, which holds size bytes.
+func SmallDisk(t testing.TB, size int) string {
+	dir := t.TempDir()
+	Must(t, unix.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprint("size=", size)))
+	t.Cleanup(func() { unix.Unmount(dir, unix.MNT_DETACH) })
+	return dir
+}
+
+// Disk is an ext4 file system whose power can be cut.
+type Disk struct {
+	Dir   string
+	image string
+	t     testing.TB
+}
+
+// NewDisk mounts a new one.
+func NewDisk(t testing.TB) *Disk {
+	d := &Disk{Dir: t.TempDir(), image: filepath.Join(t.TempDir(), "image"), t: t}
+	Run(t, "mkfs.ext4", "-q", "-b", "4096", d.image, "1G")
+	t.Cleanup(func() { unix.Unmount(d.Dir, unix.MNT_DETACH) })
+	Run(t, "mount", "-o", "loop", d.image, d.Dir)
+	return d
+}
+
+// CutPower fails all further I/O, and loses what has not been synced.
+func (d *Disk) CutPower() {
+	const shutdown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN
+	f, err := os.Open(d.Dir)
+	Must(d.t, err)
+	defer f.Close()
+	Must(d.t, unix.IoctlSetPointerInt(int(f.Fd()), shutdown, noLogFlush))
+}
+
+// RestorePower mounts the disk again.
+func (d *Disk) RestorePower() {
+	// A copy, because a mount namespace that was made meanwhile may still hold the old one.
+	Must(d.t, unix.Unmount(d.Dir, unix.MNT_DETACH))
+	Run(d.t, "cp", "--sparse=always", d.image, d.image+".new")
+	Must(d.t, os.Rename(d.image+".new", d.image))
+	Run(d.t, "mount", "-o", "loop", d.image, d.Dir)
+}
+
+// Run runs a command, which must succeed.
+func Run(t testing.TB, name string, args ...string) {
+	t.Helper()
+	if out, err := exec.Command(name, args...).CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v: %s", name, err, out)
+	}
+}
