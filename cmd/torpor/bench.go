@@ -1,0 +1,111 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/bench"
+)
+
+func init() {
+	register("", group("bench", "Measure how long clients wait for sleeping actors"))
+	register("bench", benchFullCommand,
+		benchCrowdCommand("packed", "Real ratios: 27 actors to a worker, with the traffic of coding agents", 27),
+		benchCrowdCommand("storm", "Packed, and 10 cold actors for each worker wake within a minute", 27),
+		benchCrowdCommand("thrash", "The worst order for LRU, at up to twice what the workers can serve", 30))
+}
+
+func benchFullCommand() *cobra.Command {
+	var w bench.Full
+	cmd := benchCommand("full", "Real size: 400 MiB of memory and 1 GiB of files, woken from each tier", 1, 8, func() bench.Workload { return w })
+	f := cmd.Flags()
+	f.IntVar(&w.Actors, "actors", 6, "how many actors")
+	f.Float64Var(&w.Scale, "scale", 1, "multiplies each actor's memory and files, but not what a request uses")
+	f.BoolVar(&w.Scatter, "scatter", false, "use memory in scattered 4 KiB pages, not 64 KiB runs")
+	f.BoolVar(&w.Node, "node", false, "use a garbage-collected heap of small objects, in Node.js")
+	f.StringSliceVar(&w.Tiers, "tiers", bench.Tiers[:4], "where actors wait between requests: any of "+strings.Join(bench.Tiers, ", "))
+	f.IntVar(&w.Wakes, "wakes", 200, "requests for each tier")
+	f.Float64Var(&w.Rate, "rate", 3, "requests a second; at 0, each follows its actor's last at once")
+	return cmd
+}
+
+func benchCrowdCommand(kind, short string, perWorker int) func() *cobra.Command {
+	return func() *cobra.Command {
+		w := bench.Crowd{Kind: kind}
+		cmd := benchCommand(kind, short, 4, 4, func() bench.Workload { return w })
+		f := cmd.Flags()
+		f.IntVar(&w.PerWorker, "per-worker", perWorker, "active actors for each worker")
+		f.DurationVar(&w.Length, "duration", 2*time.Minute, "how long the load lasts")
+		f.Float64Var(&w.Scale, "scale", 1, "multiplies the size of the template")
+		if kind != "thrash" {
+			f.Float64Var(&w.Rate, "rate", 0.4, "requests a second for each worker")
+			f.BoolVar(&w.NoHold, "no-hold", false, "do not ask guests to sleep on their workers")
+		}
+		if kind == "packed" {
+			f.StringVar(&w.Fault, "fault", "", "kill or stall one node for 20 s, a third of the way in")
+		}
+		return cmd
+	}
+}
+
+func benchCommand(name, short string, nodes, workers int, workload func() bench.Workload) *cobra.Command {
+	var (
+		cfg    bench.Config
+		asJSON bool
+		html   string
+	)
+	cmd := &cobra.Command{
+		Use:   name + " [flags] [-- FLAGS OF torpor up]",
+		Short: short,
+		Long: short + ".\n\nIt uses the cluster at TORPOR_URL, which may list several routers with commas.\n" +
+			"Without TORPOR_URL, or with --nodes, it starts a cluster of its own.",
+	}
+	f := cmd.Flags()
+	f.IntVar(&cfg.Nodes, "nodes", nodes, "start a cluster of this many nodes")
+	f.IntVar(&cfg.Workers, "workers", workers, "workers on each node that it starts")
+	f.StringVar(&cfg.Dir, "dir", "", "`folder` for the cluster that it starts, kept with its logs (default: a temporary one)")
+	f.StringVar(&cfg.Rootfs, "rootfs", "", "a `tar` with python3 and node (default: the one from make rootfs)")
+	f.BoolVar(&asJSON, "json", false, "print JSON, with every request in it")
+	f.StringVar(&html, "html", "", "also write a report with charts to this `file`")
+
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		cfg.UpArgs, cfg.Progress = args, cmd.ErrOrStderr()
+		if cfg.Program, err = os.Executable(); err != nil {
+			return err
+		}
+		if cfg.Rootfs == "" {
+			cfg.Rootfs = filepath.Join(cfg.Program, "../../build/rootfs.tar")
+		}
+		if os.Getenv("TORPOR_URL") != "" && !f.Changed("nodes") {
+			c, err := newClient()
+			if err != nil {
+				return err
+			}
+			for url := range strings.SplitSeq(c.URL, ",") {
+				cfg.Routers = append(cfg.Routers, client.New(url, c.Token))
+			}
+		}
+		if len(args) > 0 && (cmd.ArgsLenAtDash() != 0 || len(cfg.Routers) > 0) {
+			return errors.New("arguments must follow --, and are only for a cluster that the benchmark starts")
+		}
+
+		report, err := bench.Run(cmd.Context(), cfg, workload())
+		if report == nil {
+			return err
+		}
+		if html != "" {
+			err = errors.Join(err, report.WriteHTML(html))
+		}
+		if asJSON {
+			return errors.Join(err, printJSON(cmd, report))
+		}
+		return errors.Join(err, report.WriteText(cmd.OutOrStdout()))
+	}
+	return cmd
+}

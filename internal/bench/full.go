@@ -1,0 +1,195 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/bench/model"
+)
+
+// Tiers are the states that Full can leave an actor in between its requests.
+var Tiers = []string{"store", "disk", "memory", "running", "moved"}
+
+// Full wakes a few actors of real size, in turn, from each of some tiers.
+type Full struct {
+	Actors        int
+	Scale         float64
+	Scatter, Node bool
+	Tiers         []string
+	Wakes         int // for each tier
+	// Rate is in wakes a second. At zero, each is due as soon as its actor is ready.
+	Rate float64
+}
+
+func (f Full) shape() model.Shape {
+	s := model.Full.Scaled(f.Scale)
+	if f.Scatter {
+		s.Run = 4096
+	}
+	s.Objects = f.Node
+	return s
+}
+
+func (f Full) needs(Config) (int64, []string) { return int64(f.Actors) * f.shape().Size(), nil }
+
+func (f Full) check(cfg Config) error {
+	for _, tier := range f.Tiers {
+		if !slices.Contains(Tiers, tier) {
+			return fmt.Errorf("%q is not a tier: choose from %s", tier, strings.Join(Tiers, ", "))
+		}
+	}
+	if f.Actors < 1 || f.Wakes < 1 || f.Scale <= 0 || f.Rate < 0 {
+		return errors.New("--actors, --wakes and --scale must be above zero, and --rate not below it")
+	}
+	return nil
+}
+
+func (f Full) run(ctx context.Context, r *run) error {
+	if slices.Contains(f.Tiers, "moved") && len(r.nodes) < 2 {
+		return errors.New("the tier `moved` needs more than one node: add --nodes 4")
+	}
+	shape := f.shape()
+	r.report.describe("full", shape)
+	if r.own == nil {
+		r.report.Notes = append(r.report.Notes, "The store's page cache was left warm, because the cluster was already running.")
+	}
+	if f.Rate == 0 {
+		r.report.Notes = append(r.report.Notes, "The loop was closed (--rate 0).")
+	}
+	if err := r.createTemplate(ctx, shape, nil); err != nil {
+		return err
+	}
+	if err := r.createActors(ctx, f.Actors, shape); err != nil {
+		return err
+	}
+	// An actor's first wake differs: all it has ever done is to fill itself.
+	if err := f.phase(ctx, r, "first wake", "store", f.Actors); err != nil {
+		return err
+	}
+	for _, tier := range f.Tiers {
+		if err := f.phase(ctx, r, tier, tier, f.Wakes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// phase sends n requests. If one is due before its actor is back in the tier, that wait counts as latency.
+func (f Full) phase(ctx context.Context, r *run, name, tier string, n int) error {
+	r.progress.begin("preparing "+name, 0)
+	err := each(ctx, r.actors, len(r.actors), func(ctx context.Context, s *subject) error {
+		_, err := r.settle(ctx, s, tier)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+
+	r.progress.begin(name, n)
+	var (
+		samples = make([]Sample, n)
+		late    atomic.Int64
+		mu      sync.Mutex
+		done    int
+		marks   = map[int]usage{0: r.usage(ctx)} // by the number of cycles done
+		tenth   = n / 10
+		start   = time.Now()
+	)
+	err = each(ctx, r.actors, len(r.actors), func(ctx context.Context, s *subject) (err error) {
+		for i := slices.Index(r.actors, s); i < n; i += len(r.actors) {
+			due := time.Now()
+			if f.Rate > 0 {
+				due = start.Add(seconds(float64(i+1) / f.Rate))
+				if time.Now().After(due) {
+					late.Add(1)
+				}
+			}
+			if err := sleepUntil(ctx, due); err != nil {
+				return err
+			}
+			samples[i] = r.wake(ctx, s, due, tier)
+			r.progress.saw(samples[i])
+			if samples[i].Pause, err = r.settle(ctx, s, tier); err != nil {
+				return err
+			}
+			mu.Lock()
+			if done++; done == tenth || done == n-tenth || done == n {
+				marks[done] = r.usage(ctx)
+			}
+			mu.Unlock()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+
+	phase := r.newPhase(name, start, time.Since(start), samples, marks[0], marks[n])
+	if tenth >= 10 {
+		phase.Tenths = []Tenth{
+			newTenth("first tenth", phase.Samples[:tenth], marks[0], marks[tenth]),
+			newTenth("last tenth", phase.Samples[n-tenth:], marks[n-tenth], marks[n]),
+		}
+	}
+	if late := late.Load(); late > 0 {
+		r.report.Notes = append(r.report.Notes, fmt.Sprintf(
+			"In %q, %d requests were due before their actor's last cycle had ended. That wait is counted; a lower --rate avoids it.", name, late))
+	}
+	r.report.Phases = append(r.report.Phases, phase)
+	return r.judge(ctx)
+}
+
+// settle puts an actor in a tier, and returns how long its pause took.
+func (r *run) settle(ctx context.Context, s *subject, tier string) (Millis, error) {
+	if tier == "running" {
+		return 0, r.routerOf(s, 0).Resume(ctx, s.id, "")
+	}
+	drop := map[string]client.Drop{"store": client.DropAll, "moved": client.DropAll, "disk": client.DropMemory}[tier]
+	start := time.Now()
+	err := r.pause(ctx, s, drop)
+	took := time.Since(start)
+	if drop == client.DropAll {
+		r.chill()
+	}
+	return millis(took), err
+}
+
+// wake is work, after a resume on the next node if the tier is "moved". Both count.
+func (r *run) wake(ctx context.Context, s *subject, due time.Time, tier string) Sample {
+	if tier != "moved" {
+		return r.work(ctx, s, due, 0)
+	}
+	ctx, cancel := context.WithDeadline(ctx, due.Add(patience))
+	defer cancel()
+	next := r.nodes[(slices.Index(r.nodes, s.node)+1)%len(r.nodes)]
+	move := Sample{Actor: s.id, Latency: never, due: due}
+	start := time.Now()
+	resp, err := r.persist(ctx, s, &move, func(c *client.Client) (*client.Response, error) {
+		return c.Do(ctx, http.MethodPost, "/v1/actors/"+s.id+"/resume?node="+next, nil, nil)
+	})
+	if err == nil {
+		err = resp.Err()
+	}
+	if err != nil {
+		move.Error = err.Error()
+		return move
+	}
+	took := time.Since(start)
+	sample := r.work(ctx, s, due, 0)
+	sample.Retries = append(move.Retries, sample.Retries...)
+	if sample.Error == "" {
+		sample.Timing["restore"] += millis(took)
+		if sample.Node == next {
+			sample.From = "remote" // the resume did the waking, and the pause had dropped every cache
+		}
+	}
+	return sample
+}

@@ -1,0 +1,240 @@
+// Package model holds the guests of the benchmark, and predicts every byte that they hold.
+//
+// A guest's data is runs of memory and files. The bytes of each follow from a
+// seed, its index, and the id of the request that last wrote it. So the model
+// of an actor of any size is a list of requests, and the data is incompressible.
+package model
+
+import (
+	"crypto/sha256"
+	"crypto/sha3"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Request is the body of POST /work. The guest checksums ReadRuns, WriteRuns
+// and ReadFiles, then rewrites WriteRuns and WriteFiles, then sleeps for Hold.
+type Request struct {
+	Seed       string        `json:"seed"`
+	ID         int           `json:"id"` // from 1
+	ReadRuns   []int         `json:"read_runs"`
+	WriteRuns  []int         `json:"write_runs"`
+	ReadFiles  []int         `json:"read_files"`
+	WriteFiles []int         `json:"write_files"`
+	Hold       time.Duration `json:"hold_ns"`
+}
+
+// Place is where the guest says that it is in its history.
+type Place struct {
+	Before int   `json:"before"` // how many requests had run
+	Recent []int `json:"recent"` // the ids of the last few
+}
+
+// Answer is the answer to POST /work.
+type Answer struct {
+	Place
+	Sum    uint32  `json:"sum"`
+	WorkMS float64 `json:"work_ms"` // by the guest's clock, without the hold
+}
+
+// Audit is the answer to POST /audit: hashes of all that the guest holds.
+type Audit struct {
+	Place
+	Memory    string `json:"memory"`
+	Files     string `json:"files"`
+	FileCount int    `json:"file_count"`
+}
+
+// unit is a run of memory or a file.
+type unit struct {
+	file  bool
+	index int
+}
+
+// Model makes one actor's requests and checks its answers. It is not safe for concurrent use.
+type Model struct {
+	Layout Layout
+	shape  Shape
+	rand   *rand.Rand
+
+	made    []Request
+	applied []int // ids, in the order in which the guest ran them
+	writer  map[unit]int
+	sums    map[unit]uint32 // of current contents, filled as they are needed
+}
+
+// New returns the model of a guest with new data. r picks the places that requests use.
+func New(s Shape, r *rand.Rand) *Model {
+	return &Model{Layout: newLayout(s), shape: s, rand: r, writer: map[unit]int{}, sums: map[unit]uint32{}}
+}
+
+// Next makes a request. A fifth of its runs of memory are at new places, and
+// the rest are those of the last request. Its files are picked afresh, but it
+// reads those that the last one edited.
+func (m *Model) Next() Request {
+	var last Request
+	if n := len(m.made); n > 0 {
+		last = m.made[n-1]
+	}
+	s, l := m.shape, m.Layout
+	reads, writes := m.mostOf(last.ReadRuns), m.mostOf(last.WriteRuns)
+	reads = m.extend(reads, int(s.Read/s.Run), l.Runs, writes)
+	writes = m.extend(writes, int(s.Rewrite/s.Run), l.Runs, reads)
+	readFiles := m.extend(slices.Clone(last.WriteFiles), s.ReadFiles, l.Files, nil)
+	req := Request{
+		Seed: l.Seed, ID: len(m.made) + 1,
+		ReadRuns: reads, WriteRuns: writes,
+		ReadFiles: readFiles, WriteFiles: m.extend(nil, s.EditFiles, l.Files, readFiles),
+	}
+	m.made = append(m.made, req)
+	return req
+}
+
+// mostOf keeps four fifths of places, which are in a random order.
+func (m *Model) mostOf(places []int) []int {
+	return slices.Clone(places[:len(places)-(len(places)+2)/5])
+}
+
+// extend brings places up to want, with new ones below limit and not in avoid, and shuffles them.
+func (m *Model) extend(places []int, want, limit int, avoid []int) []int {
+	taken := map[int]bool{}
+	for _, p := range slices.Concat(places, avoid) {
+		taken[p] = true
+	}
+	for len(places) < want {
+		if p := m.rand.IntN(limit); !taken[p] {
+			taken[p] = true
+			places = append(places, p)
+		}
+	}
+	m.rand.Shuffle(len(places), func(i, j int) { places[i], places[j] = places[j], places[i] })
+	return places
+}
+
+// Applied returns how many requests the guest is known to have run.
+func (m *Model) Applied() int { return len(m.applied) }
+
+// Rewind forgets the requests that the guest no longer has at p. It is for a caller
+// who has been told of a rollback: without it, a guest that went back is an error.
+func (m *Model) Rewind(p Place) {
+	kept := m.applied[:min(len(m.applied), max(0, p.Before-len(p.Recent)))] // follow adds the rest
+	m.applied = nil
+	clear(m.writer)
+	clear(m.sums)
+	for _, id := range kept {
+		m.apply(id)
+	}
+}
+
+// Check judges the answer to request id. Answers must come in the order in which they ran.
+func (m *Model) Check(id int, a Answer) error {
+	if err := m.follow(a.Place); err != nil {
+		return fmt.Errorf("request %d: %w", id, err)
+	}
+	if slices.Contains(m.applied, id) {
+		return fmt.Errorf("request %d ran twice", id)
+	}
+	req := m.made[id-1]
+	var sums []byte
+	for _, i := range slices.Concat(req.ReadRuns, req.WriteRuns) {
+		sums = binary.BigEndian.AppendUint32(sums, m.sum(unit{false, i}))
+	}
+	for _, i := range req.ReadFiles {
+		sums = binary.BigEndian.AppendUint32(sums, m.sum(unit{true, i}))
+	}
+	m.apply(id)
+	if want := crc32.ChecksumIEEE(sums); a.Sum != want {
+		return fmt.Errorf("request %d read the wrong bytes: checksum %08x, want %08x", id, a.Sum, want)
+	}
+	return nil
+}
+
+// CheckAudit compares every byte of the guest's memory and files with the model.
+func (m *Model) CheckAudit(a Audit) error {
+	if err := m.follow(a.Place); err != nil {
+		return fmt.Errorf("audit: %w", err)
+	}
+	switch {
+	case a.Memory != m.hash(false, m.Layout.Runs):
+		return fmt.Errorf("audit after %d requests: memory differs from the model", a.Before)
+	case a.FileCount != m.Layout.Files:
+		return fmt.Errorf("audit after %d requests: %d files, want %d", a.Before, a.FileCount, m.Layout.Files)
+	case a.Files != m.hash(true, m.Layout.Files):
+		return fmt.Errorf("audit after %d requests: files differ from the model", a.Before)
+	}
+	return nil
+}
+
+// follow checks the guest's history against ours, and adds the requests that ran unanswered.
+func (m *Model) follow(p Place) error {
+	first := p.Before - len(p.Recent)
+	switch {
+	case p.Before < len(m.applied):
+		return fmt.Errorf("the guest went back from %d requests to %d", len(m.applied), p.Before)
+	case first < 0 || first > len(m.applied):
+		return fmt.Errorf("the guest has run %d requests, and only %d are accounted for", p.Before, len(m.applied))
+	}
+	for i, id := range p.Recent {
+		if first+i < len(m.applied) {
+			if m.applied[first+i] != id {
+				return fmt.Errorf("the guest's history ends in %v, want %v", p.Recent, m.applied[first:])
+			}
+			continue
+		}
+		if id < 1 || id > len(m.made) || slices.Contains(m.applied, id) {
+			return fmt.Errorf("the guest ran request %d, which is unknown or had already run", id)
+		}
+		m.apply(id)
+	}
+	return nil
+}
+
+func (m *Model) apply(id int) {
+	m.applied = append(m.applied, id)
+	write := func(u unit) {
+		m.writer[u] = id
+		delete(m.sums, u)
+	}
+	for _, i := range m.made[id-1].WriteRuns {
+		write(unit{false, i})
+	}
+	for _, i := range m.made[id-1].WriteFiles {
+		write(unit{true, i})
+	}
+}
+
+func (m *Model) content(u unit) []byte {
+	kind, size := "run", m.Layout.RunBytes
+	if u.file {
+		kind, size = "file", m.Layout.FileBytes
+	}
+	return sha3.SumSHAKE128(fmt.Appendf(nil, "%s/%s/%d/%d", m.Layout.Seed, kind, u.index, m.writer[u]), size)
+}
+
+func (m *Model) sum(u unit) uint32 {
+	sum, ok := m.sums[u]
+	if !ok {
+		sum = crc32.ChecksumIEEE(m.content(u))
+		m.sums[u] = sum
+	}
+	return sum
+}
+
+func (m *Model) hash(files bool, n int) string {
+	h := sha256.New()
+	for i := range n {
+		h.Write(m.content(unit{files, i}))
+	}
+	return hex.EncodeToString(h.Sum(nil))
+}
+
+// Run returns what the ith run of memory holds now.
+func (m *Model) Run(i int) []byte { return m.content(unit{false, i}) }
+
+// File returns what the ith file holds now.
+func (m *Model) File(i int) []byte { return m.content(unit{true, i}) }

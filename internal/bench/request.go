@@ -1,0 +1,121 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/torpor-dev/torpor/client"
+)
+
+// patience is how long after it was due a request is still retried.
+const patience = time.Minute
+
+// Sample is what a client saw of one request.
+type Sample struct {
+	Actor string `json:"actor"`
+	// Group sets a workload's kinds of request apart, if it has several.
+	Group string `json:"group,omitempty"`
+	// At is when it was due, in seconds from the start of its phase.
+	At float64 `json:"at"`
+	// Latency runs from then to the end of the answer, less Hold.
+	Latency Millis `json:"latency_ms"`
+	Hold    Millis `json:"hold_ms,omitempty"`
+	From    string `json:"woke_from,omitempty"`
+	Node    string `json:"node,omitempty"`
+	// Timing is the answer's Server-Timing, with Hold taken off "actor".
+	Timing map[string]Millis `json:"timing_ms,omitempty"`
+	// Pause is how long the pause that followed took.
+	Pause Millis `json:"pause_ms,omitempty"`
+	// Retries has the error code of each attempt that was tried again.
+	Retries []string `json:"retries,omitempty"`
+	Error   string   `json:"error,omitempty"`
+
+	due time.Time
+}
+
+// end returns when the answer ended, on the scale of At.
+func (s Sample) end() float64 { return s.At + (s.Latency + s.Hold).seconds() }
+
+// work sends an actor its next request, and keeps the answer for judge.
+func (r *run) work(ctx context.Context, s *subject, due time.Time, hold time.Duration) Sample {
+	s.mu.Lock()
+	req := s.model.Next()
+	s.mu.Unlock()
+	req.Hold = hold
+	body, _ := json.Marshal(req)
+
+	sample := Sample{Actor: s.id, Latency: never, Hold: millis(hold), due: due}
+	ctx, cancel := context.WithDeadline(ctx, due.Add(hold+patience))
+	defer cancel()
+	header := http.Header{"Idempotency-Key": {fmt.Sprint("work-", req.ID)}}
+	resp, err := r.persist(ctx, s, &sample, func(c *client.Client) (*client.Response, error) {
+		return c.Call(ctx, s.id, http.MethodPost, "/work", header, body)
+	})
+	took := time.Since(due)
+	a := answer{id: req.ID}
+	if err == nil {
+		if err = decode(resp, &a.Answer); err != nil && resp.Err() == nil {
+			r.report.judged(s.id, fmt.Errorf("request %d: %w", req.ID, err)) // the guest itself failed
+		}
+	}
+	if err != nil {
+		sample.Error = err.Error()
+		return sample
+	}
+
+	sample.Latency = millis(took - hold)
+	sample.From, sample.Node = resp.Header.Get("Torpor-Woke-From"), resp.Header.Get("Torpor-Node")
+	sample.Timing = serverTiming(resp.Header)
+	sample.Timing["actor"] -= sample.Hold
+	a.seq, a.rollbacks = resp.Number("Torpor-Seq"), resp.Number("Torpor-Rollbacks")
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unchecked, s.node = append(s.unchecked, a), sample.Node
+	return sample
+}
+
+// persist repeats a call, through one router after another, for as long as the contract says to retry.
+func (r *run) persist(ctx context.Context, s *subject, sample *Sample, call func(*client.Client) (*client.Response, error)) (*client.Response, error) {
+	for attempt := 0; ; attempt++ {
+		resp, err := call(r.routerOf(s, attempt))
+		code, wait := "no_answer", 100*time.Millisecond
+		if err == nil {
+			code, err = resp.Header.Get("Torpor-Error"), resp.Err()
+			if code != "not_delivered" && code != "overloaded" && code != "unconfirmed" {
+				return resp, nil
+			}
+			if n, err := strconv.ParseFloat(resp.Header.Get("Retry-After"), 64); err == nil {
+				wait = seconds(n)
+			}
+		}
+		if sleepUntil(ctx, time.Now().Add(wait)) != nil {
+			return nil, fmt.Errorf("gave up after %d attempts: %w", attempt+1, err)
+		}
+		sample.Retries = append(sample.Retries, code)
+	}
+}
+
+// serverTiming parses entries such as "queue;dur=1.5, lease;dur=2".
+func serverTiming(h http.Header) map[string]Millis {
+	timing := map[string]Millis{}
+	for entry := range strings.SplitSeq(strings.Join(h.Values("Server-Timing"), ","), ",") {
+		name, dur, _ := strings.Cut(strings.TrimSpace(entry), ";dur=")
+		if ms, err := strconv.ParseFloat(dur, 64); err == nil {
+			timing[name] += Millis(ms)
+		}
+	}
+	return timing
+}
+
+func sleepUntil(ctx context.Context, t time.Time) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(t)):
+	}
+	return ctx.Err()
+}

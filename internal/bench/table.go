@@ -1,0 +1,129 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// table is shown both as text and in HTML. Its first row is the heading, and its first column the labels.
+type table struct {
+	Title string
+	Rows  [][]string
+}
+
+func (t *table) add(cells ...any) {
+	var row []string
+	for _, c := range cells {
+		row = append(row, fmt.Sprint(c))
+	}
+	t.Rows = append(t.Rows, row)
+}
+
+func (r *Report) title() string {
+	return fmt.Sprintf("%s: %d actors on %d workers, %d nodes, %d cores", r.Workload, r.Actors, r.Workers, r.Nodes, r.Cores)
+}
+
+func (r *Report) tables() []table {
+	latency := table{Title: "Wake to answer, and the mean of each part (ms)"}
+	latency.add("phase / woke from", "requests", "p50", "p90", "p99", "max", "queue", "lease", "restore", "actor", "other")
+	cost := table{Title: fmt.Sprintf("Cost of a request, which touches %s and changes %s", mib(r.Touched), mib(r.Changed))}
+	cost.add("phase", "fetched", "reads", "from cache", "stored", "CPU ms", "pause p50", "pause p99")
+	load := table{Title: "Load"}
+	load.add("phase", "seconds", "offered/s", "answered/s", "workers serving", "unserved", "retried")
+	age := table{Title: "Ageing (ms)"}
+	age.add("phase", "p50", "p99", "pause p50", "reads", "fetched", "stored")
+
+	for _, p := range r.Phases {
+		for i, row := range p.Rows {
+			label := "  " + row.Name
+			if i == 0 {
+				label = p.Name
+			}
+			if len(p.Rows) == 2 && p.Rows[1].Requests == p.Rows[0].Requests { // one line says it all
+				if i == 0 {
+					continue
+				}
+				label = p.Name + " / " + row.Name
+			}
+			l, t := row.Latency, row.Timing
+			latency.add(label, row.Requests, l.P50, l.P90, l.P99, l.Max, t["queue"], t["lease"], t["restore"], t["actor"], t["other"])
+		}
+		c := p.Cost
+		p50, p99 := pauseCells(p.Pause)
+		cost.add(p.Name, mib(c.Fetched), fmt.Sprintf("%.0f", c.Reads), mib(c.CacheRead), mib(c.Stored), orDash(c.CPU), p50, p99)
+		load.add(p.Name, fmt.Sprintf("%.0f", p.Seconds), fmt.Sprintf("%.1f", p.Offered), fmt.Sprintf("%.1f", p.Goodput),
+			fmt.Sprintf("%.0f%%", 100*p.Serving), p.Rows[0].Unserved, counts(p.Retries))
+		for _, t := range p.Tenths {
+			p50, _ := pauseCells(t.Pause)
+			age.add(p.Name+", "+t.Name, t.Latency.P50, t.Latency.P99, p50, fmt.Sprintf("%.0f", t.Cost.Reads), mib(t.Cost.Fetched), mib(t.Cost.Stored))
+		}
+	}
+	return slices.DeleteFunc([]table{latency, cost, load, age}, func(t table) bool { return len(t.Rows) == 1 })
+}
+
+func pauseCells(s *Spread) (p50, p99 string) {
+	if s == nil {
+		return "-", "-"
+	}
+	return s.P50.String(), s.P99.String()
+}
+
+func orDash(m Millis) string {
+	if m == 0 {
+		return "-"
+	}
+	return m.String()
+}
+
+func counts(byName map[string]int) string {
+	if len(byName) == 0 {
+		return "0"
+	}
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		parts = append(parts, fmt.Sprint(byName[name], " ", name))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// remarks returns what a reader must know beside the tables.
+func (r *Report) remarks() []string {
+	lines := slices.Clone(r.Notes)
+	for _, p := range r.Phases {
+		if i := slices.IndexFunc(p.Samples, func(s Sample) bool { return s.Error != "" }); i >= 0 {
+			lines = append(lines, fmt.Sprintf("The first request unserved in %q: %s", p.Name, p.Samples[i].Error))
+		}
+	}
+	if r.StoreBytes > 0 {
+		lines = append(lines, fmt.Sprintf("At the end, a copy of the store took %s, for %s of data and the root file system.", mib(r.StoreBytes), mib(r.LiveBytes)))
+	}
+	lines = append(lines, fmt.Sprintf("%d answers were checked against the model, and %d were wrong. There were %d rollbacks.", r.Checked, len(r.Wrong), r.Rollbacks))
+	return append(lines, r.Wrong[:min(5, len(r.Wrong))]...)
+}
+
+// WriteText writes the report as tables.
+func (r *Report) WriteText(w io.Writer) error {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s\n%s\n", r.title(), r.Shape)
+	for _, t := range r.tables() {
+		widths := make([]int, len(t.Rows[0]))
+		for _, row := range t.Rows {
+			for i, cell := range row {
+				widths[i] = max(widths[i], len(cell))
+			}
+		}
+		fmt.Fprintf(&b, "\n%s\n", t.Title)
+		for _, row := range t.Rows {
+			fmt.Fprintf(&b, "  %-*s", widths[0], row[0])
+			for i, cell := range row[1:] {
+				fmt.Fprintf(&b, "  %*s", widths[i+1], cell)
+			}
+			b.WriteByte('\n')
+		}
+	}
+	_, err := fmt.Fprintf(w, "%s\n%s\n", &b, strings.Join(r.remarks(), "\n"))
+	return err
+}

@@ -1,0 +1,223 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+// target is the cluster under measurement.
+type target struct {
+	routers []*client.Client
+	nodes   []string
+	workers int // on all nodes
+	entries int // how many of the routers take requests
+
+	own  *cluster.Running // nil unless the benchmark started it
+	temp string           // removed at the end
+}
+
+func connect(ctx context.Context, cfg Config, w Workload) (*target, error) {
+	t := &target{routers: cfg.Routers}
+	if len(t.routers) == 0 {
+		if err := t.launch(ctx, cfg, w); err != nil {
+			return nil, errors.Join(err, t.close())
+		}
+	}
+	nodes, err := t.routers[0].Nodes(ctx)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("list the nodes: %w", err), t.close())
+	}
+	t.entries = len(t.routers)
+	for _, n := range nodes {
+		t.nodes = append(t.nodes, n.Name)
+		t.workers += n.Workers
+	}
+	return t, nil
+}
+
+func (t *target) launch(ctx context.Context, cfg Config, w Workload) (err error) {
+	if cfg.Dir == "" {
+		// /tmp is often in RAM, where a sync costs nothing.
+		if t.temp, err = os.MkdirTemp(cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"), "torpor-bench-"); err != nil {
+			return err
+		}
+		cfg.Dir = t.temp
+	}
+	size, args := w.needs(cfg)
+	if err := checkRoom(cfg.Dir, size*(copies(cfg.Nodes)+1)); err != nil { // one more in the nodes' caches
+		return err
+	}
+	t.own, err = cluster.Launch(ctx, cluster.Options{
+		Program: cfg.Program, Dir: cfg.Dir, Nodes: cfg.Nodes, Workers: cfg.Workers, Args: slices.Concat(args, cfg.UpArgs),
+	})
+	if err != nil {
+		return err
+	}
+	for i := range t.own.Info().Routers {
+		t.routers = append(t.routers, t.own.Client(i))
+	}
+	return nil
+}
+
+func copies(nodes int) int64 {
+	if nodes < 3 {
+		return 1
+	}
+	return 3
+}
+
+func checkRoom(dir string, need int64) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	var disk unix.Statfs_t
+	if err := unix.Statfs(dir, &disk); err != nil {
+		return fmt.Errorf("measure the free space of %s: %w", dir, err)
+	}
+	if free := int64(disk.Bavail) * disk.Bsize; free < need {
+		return fmt.Errorf("this run needs about %s and %s has %s: choose another --dir, or a smaller run", mib(need), dir, mib(free))
+	}
+	return nil
+}
+
+func (t *target) close() (err error) {
+	if t.own != nil {
+		err = t.own.Stop()
+	}
+	if t.temp != "" {
+		err = errors.Join(err, os.RemoveAll(t.temp))
+	}
+	return err
+}
+
+// usage is what the cluster has used so far.
+type usage struct {
+	counters []map[string]float64 // each router's; nil if it did not answer
+	cpu      time.Duration
+}
+
+func (t *target) usage(ctx context.Context) usage {
+	u := usage{cpu: t.cpu()}
+	for _, c := range t.routers {
+		u.counters = append(u.counters, scrape(ctx, c))
+	}
+	return u
+}
+
+// since returns the growth of each counter, summed over the routers that answered both times.
+func (u usage) since(old usage) map[string]float64 {
+	sum := map[string]float64{}
+	for i, counters := range u.counters {
+		if old.counters[i] == nil {
+			continue
+		}
+		for name, n := range counters {
+			if was := old.counters[i][name]; was <= n { // or else the node has restarted
+				n -= was
+			}
+			sum[name] += n
+		}
+	}
+	return sum
+}
+
+// scrape returns a node's counters, named with their labels.
+func scrape(ctx context.Context, c *client.Client) map[string]float64 {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	resp, err := c.Do(ctx, http.MethodGet, "/metrics", nil, nil)
+	if err != nil || resp.Status != http.StatusOK {
+		return nil
+	}
+	counters := map[string]float64{}
+	for line := range strings.Lines(string(resp.Body)) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		n, err := strconv.ParseFloat(value, 64)
+		if err == nil && strings.HasPrefix(name, "torpor_") && strings.Contains(name, "_total") {
+			counters[name] = n
+		}
+	}
+	return counters
+}
+
+// cpu returns the CPU time of all the cluster's processes, with the children that they have reaped.
+// Kernel threads, which serve the loop devices, are not in it.
+func (t *target) cpu() time.Duration {
+	if t.own == nil {
+		return 0
+	}
+	all, _ := procfs.AllProcs()
+	stats, children := map[int]procfs.ProcStat{}, map[int][]int{}
+	for _, p := range all {
+		if stat, err := p.Stat(); err == nil { // or else it has just ended
+			stats[p.PID] = stat
+			children[stat.PPID] = append(children[stat.PPID], p.PID)
+		}
+	}
+	info := t.own.Info()
+	todo := []int{info.PID}
+	for _, p := range info.Processes {
+		todo = append(todo, p.PID)
+	}
+	var ticks int
+	for ; len(todo) > 0; todo = todo[1:] {
+		if s, ok := stats[todo[0]]; ok {
+			delete(stats, s.PID)
+			ticks += int(s.UTime+s.STime) + s.CUTime + s.CSTime
+			todo = append(todo, children[s.PID]...)
+		}
+	}
+	return time.Duration(ticks) * 10 * time.Millisecond
+}
+
+// storeFiles visits the store's files, if the benchmark started the cluster.
+func (t *target) storeFiles(visit func(path string, d fs.DirEntry)) {
+	if t.own == nil {
+		return
+	}
+	for _, dir := range t.own.Info().StoreDirs() {
+		filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+			if err == nil && d.Type().IsRegular() { // the collector removes files as we walk
+				visit(path, d)
+			}
+			return nil
+		})
+	}
+}
+
+// chill evicts the store's files, and no others, from the page cache.
+func (t *target) chill() {
+	t.storeFiles(func(path string, _ fs.DirEntry) {
+		if fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+			unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
+			unix.Close(fd)
+		}
+	})
+}
+
+// storeBytes returns the disk space that one copy of the store takes.
+func (t *target) storeBytes() (n int64) {
+	t.storeFiles(func(_ string, d fs.DirEntry) {
+		if info, err := d.Info(); err == nil {
+			n += info.Sys().(*syscall.Stat_t).Blocks * 512
+		}
+	})
+	return n / copies(len(t.nodes))
+}
