@@ -20,6 +20,8 @@ const (
 
 // layout is what a cluster keeps from one run to the next. Members know each other by address, so addresses must last.
 type layout struct {
+	// Served is set once the cluster has served. Until then it has no data, and any flag can be mended.
+	Served bool   `json:"served"`
 	Nodes  int    `json:"nodes"`
 	Stores int    `json:"stores"`
 	Store  string `json:"store,omitempty"`
@@ -42,7 +44,7 @@ func readLayout(dir string) (layout, error) {
 	return l, nil
 }
 
-// LastFlags returns the Config.Flags of the last run in dir.
+// LastFlags returns the Config.Flags of the last run in dir that served.
 func LastFlags(dir string) (map[string]string, error) {
 	l, err := readLayout(dir)
 	return l.Flags, err
@@ -52,7 +54,8 @@ func LastFlags(dir string) (map[string]string, error) {
 func (l *layout) reshape(cfg Config) error {
 	const remedy = "leave the flag out, or choose another --dir"
 	switch {
-	case l.Nodes == 0:
+	case !l.Served:
+		l.Stores = 0
 	case (l.Nodes == 1) != (cfg.Nodes == 1):
 		return fmt.Errorf("%s was made with --nodes %d, and one node keeps its data in another form than several: %s", cfg.Dir, l.Nodes, remedy)
 	case l.Store != cfg.Store:
@@ -60,7 +63,7 @@ func (l *layout) reshape(cfg Config) error {
 	case l.Nodes > 1 && l.Subnet.IsValid() != cfg.Netns:
 		return fmt.Errorf("%s was made with --netns=%t, which decided its members' addresses: %s", cfg.Dir, !cfg.Netns, remedy)
 	}
-	l.Nodes, l.Store, l.Flags = cfg.Nodes, cfg.Store, cfg.Flags
+	l.Nodes, l.Store = cfg.Nodes, cfg.Store
 	if l.Nodes > 1 && l.Store == "" {
 		l.Stores = max(l.Stores, minStores, l.Nodes) // a server may hold packs, so none is dropped
 	}

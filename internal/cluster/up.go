@@ -156,6 +156,10 @@ func (r *run) start(ctx context.Context, token string) error {
 		}
 		info.Routers = append(info.Routers, p.Router)
 	}
+	r.layout.Served, r.layout.Flags = true, r.Flags
+	if err := writeJSON(layoutPath(r.Dir), r.layout); err != nil {
+		return err
+	}
 	if err := whileEditing(r.Dir, func() error { return writeJSON(infoPath(r.Dir), info) }); err != nil {
 		return err
 	}

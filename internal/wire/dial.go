@@ -60,6 +60,8 @@ func (w *Wire) connect(ctx context.Context, from, to uint16, patience time.Durat
 			ep.Close()
 		}
 	}()
+	ep.SocketOptions().SetSendBufferSize(dialBuffer, false)
+	ep.SocketOptions().SetReceiveBufferSize(dialBuffer, false)
 	entry, settled := waiter.NewChannelEntry(waiter.WritableEvents)
 	queue.EventRegister(&entry)
 	defer queue.EventUnregister(&entry)

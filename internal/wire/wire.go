@@ -27,8 +27,9 @@ import (
 
 const (
 	nicID = 1
-	// tcpBuffer bounds each connection, each way. The link is short, so more would not be faster.
-	tcpBuffer = 256 << 10
+	// These bound a connection, each way. A guest chooses how many it opens, so those get less.
+	dialBuffer   = 1 << 20
+	egressBuffer = 256 << 10
 )
 
 var (
@@ -101,14 +102,15 @@ func New(link *os.File, allow []string) (*Wire, error) {
 func (w *Wire) configure() (err error) {
 	s := w.stack
 	// The limit on connections is ours. This one, above it, only bounds the goroutines that refuse.
-	s.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s, tcpBuffer, 4*maxFlows, w.forward).HandlePacket)
+	s.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s, egressBuffer, 4*maxFlows, w.forward).HandlePacket)
 	s.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nicID}})
 	setTCP := func(o tcpip.SettableTransportProtocolOption) tcpip.Error {
 		return s.SetTransportProtocolOption(tcp.ProtocolNumber, o)
 	}
 	for _, err := range []tcpip.Error{
-		setTCP(&tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBuffer, Max: tcpBuffer}),
-		setTCP(&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBuffer, Max: tcpBuffer}),
+		setTCP(&tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: egressBuffer, Max: dialBuffer}),
+		setTCP(&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: egressBuffer, Max: dialBuffer}),
+		setTCP(new(tcpip.TCPModerateReceiveBufferOption(false))),
 		setTCP(new(tcpip.TCPDelayedACKEnabled(false))), // a guest that uses Nagle's algorithm would wait for it
 		setTCP(new(tcpip.TCPTimeWaitTimeoutOption(0))), // the link never reorders
 		s.CreateNIC(nicID, w.link),

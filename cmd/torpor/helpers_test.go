@@ -1,0 +1,162 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+// These tests run the program that `make build` made, as a user would.
+var (
+	program, _   = filepath.Abs("../../bin/torpor")
+	rootfsTar, _ = filepath.Abs("../../build/rootfs.tar")
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// patient returns a context that ends only if the test hangs.
+func patient(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func eventually(t *testing.T, what string, happened func() bool) {
+	t.Helper()
+	for ctx := patient(t); !happened(); time.Sleep(20 * time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatal("still waiting until", what)
+		}
+	}
+}
+
+// shell runs commands with nothing in the environment but itself.
+type shell []string
+
+func clientOf(info cluster.Info) shell {
+	return shell{"TORPOR_URL=" + info.Routers[0], "TORPOR_TOKEN=" + info.Token}
+}
+
+func (s shell) run(t *testing.T, args ...string) (stdout, stderr string, err error) {
+	var out, errs bytes.Buffer
+	cmd := exec.CommandContext(patient(t), program, args...)
+	cmd.Env, cmd.Stdout, cmd.Stderr = append([]string{}, s...), &out, &errs
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	err = cmd.Run()
+	return strings.TrimSpace(out.String()), errs.String(), err
+}
+
+func (s shell) ok(t *testing.T, args ...string) string {
+	t.Helper()
+	out, errs, err := s.run(t, args...)
+	if err != nil {
+		t.Fatalf("torpor %q: %v\n%s", args, err, errs)
+	}
+	return out
+}
+
+func (s shell) prints(t *testing.T, want string, args ...string) {
+	t.Helper()
+	if got := s.ok(t, args...); !strings.Contains(got, want) {
+		t.Errorf("torpor %q printed %q, want %q in it", args, got, want)
+	}
+}
+
+func (s shell) fails(t *testing.T, want string, args ...string) {
+	t.Helper()
+	if _, errs, err := s.run(t, args...); err == nil || !strings.Contains(errs, want) || strings.Contains(errs, "goroutine ") {
+		t.Errorf("torpor %q gave %v and %q, want a failure with %q in it", args, err, errs, want)
+	}
+}
+
+// newActor makes a template of testdata/shell.py, and an actor "a" of it.
+func (s shell) newActor(t *testing.T, flags ...string) {
+	t.Helper()
+	args := append([]string{"template", "create", "shell", "--rootfs", rootfsTar, "--copy", "testdata/shell.py:/shell.py"}, flags...)
+	s.ok(t, append(args, "--", "python3", "/shell.py")...)
+	s.ok(t, "actor", "create", "a", "--template", "shell")
+}
+
+const wait = "--header=Torpor-Wait: 4m"
+
+// counts checks the next number that the actor counts.
+func (s shell) counts(t *testing.T, want int) {
+	t.Helper()
+	if got := s.ok(t, "actor", "call", "a", wait); got != fmt.Sprint(want) {
+		t.Errorf("the actor counted %s, want %d", got, want)
+	}
+}
+
+// guestPrints runs a script in the actor.
+func (s shell) guestPrints(t *testing.T, want, script string, args ...any) {
+	t.Helper()
+	s.prints(t, want, "actor", "call", "a", wait, "--data", fmt.Sprintf(script, args...))
+}
+
+func launch(t *testing.T, o cluster.Options) *cluster.Running {
+	t.Helper()
+	o.Program, o.Workers = program, 1
+	r, err := cluster.Launch(patient(t), o)
+	must(t, err)
+	t.Cleanup(func() { r.Stop() })
+	return r
+}
+
+// background starts a process from another folder, with no environment, and stops it when the test ends.
+func background(t *testing.T, argv ...string) (*os.Process, <-chan error) {
+	t.Helper()
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Dir, cmd.Env, cmd.Stderr, cmd.WaitDelay = "/proc", []string{}, t.Output(), time.Second
+	must(t, cmd.Start())
+	ended := make(chan error, 1)
+	go func() { ended <- cmd.Wait(); close(ended) }()
+	t.Cleanup(func() { cmd.Process.Signal(syscall.SIGTERM); <-ended })
+	return cmd.Process, ended
+}
+
+// witness serves a greeting on host, and returns its port.
+func witness(t *testing.T, host string) int {
+	l, err := net.Listen("tcp4", host+":0")
+	must(t, err)
+	t.Cleanup(func() { l.Close() })
+	go http.Serve(l, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "hello from outside") }))
+	return l.Addr().(*net.TCPAddr).Port
+}
+
+// wantNothingLeft looks for any process, mount, namespace or cluster.json of a cluster that has stopped.
+func wantNothingLeft(t *testing.T, dir string, info cluster.Info) {
+	t.Helper()
+	files, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	for _, file := range append(files, "/proc/self/mountinfo") {
+		if text, _ := os.ReadFile(file); bytes.Contains(text, []byte(dir)) {
+			t.Errorf("%s still names the cluster's folder: %.300q", file, text)
+		}
+	}
+	paths := []string{filepath.Join(dir, "cluster.json")}
+	for _, p := range info.Processes {
+		if p.Netns != "" {
+			paths = append(paths, "/run/netns/"+p.Netns, "/sys/class/net/"+strings.TrimSuffix(p.Netns, "-"+p.Name))
+		}
+	}
+	for _, path := range paths {
+		if _, err := os.Lstat(path); err == nil {
+			t.Errorf("%s is left", path)
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+// restartByArgv kills a process, starts it as cluster.json says, and waits until it has put its own pid there.
+func restartByArgv(t *testing.T, r *cluster.Running, name string) {
+	t.Helper()
+	p, _ := r.Info().Process(name)
+	must(t, p.Signal(syscall.SIGKILL))
+	must(t, p.Wait(patient(t)))
+	started, _ := background(t, p.Argv...)
+	eventually(t, name+" is in cluster.json", func() bool {
+		now, _ := r.Info().Process(name)
+		return now.PID == started.Pid
+	})
+}
+
+func TestUpStopsAndComesBack(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	r := launch(t, cluster.Options{Dir: dir, Args: []string{"--checkpoint-every=1h"}})
+	first := r.Info()
+	if stat, err := os.Stat(filepath.Join(dir, "cluster.json")); err != nil || stat.Mode() != 0o600 || len(first.Processes) != 1 {
+		t.Fatalf("cluster.json is %v, %v, and holds %+v", stat, err, first)
+	}
+	secret, err := os.ReadFile(cluster.SecretPath(dir))
+	must(t, err)
+	if argv := fmt.Sprint(first.Processes[0].Argv); strings.Contains(argv, strings.TrimSpace(string(secret))) || strings.Contains(argv, first.Token) {
+		t.Errorf("a secret is in %s", argv)
+	}
+	sh := clientOf(first)
+	sh.fails(t, "is in use by process", "up", "--dir", dir)
+	sh.fails(t, "is in use by process", first.Processes[0].Argv[1:]...)
+	sh.newActor(t)
+	sh.counts(t, 1)
+	sh.ok(t, "actor", "pause", "a")
+
+	restartByArgv(t, r, "node-1")
+	must(t, r.Ready(patient(t), "node-1"))
+	sh.counts(t, 2) // only the stop can save this
+	must(t, r.Signal("node-1", syscall.SIGSTOP))
+	must(t, r.Stop())
+	wantNothingLeft(t, dir, first)
+
+	up, ended := background(t, program, "up", "--dir", dir)
+	var second cluster.Info
+	eventually(t, "it is up again", func() bool { second, err = cluster.Read(dir); return err == nil || len(ended) > 0 })
+	if second.Token != first.Token || !slices.Equal(second.Routers, first.Routers) || !slices.Contains(second.Processes[0].Argv, "1h0m0s") {
+		t.Fatalf("it came back as %+v, after %+v", second, first)
+	}
+	sh.counts(t, 3)
+	must(t, up.Signal(syscall.SIGINT))
+	must(t, <-ended)
+	wantNothingLeft(t, dir, second)
+}
+
+func TestUpInNamespacesAfterItWasKilled(t *testing.T) {
+	t.Parallel()
+	options := cluster.Options{Dir: t.TempDir(), Nodes: 2, Netns: true, Args: []string{"--checkpoint-every=1h"}}
+	r := launch(t, options)
+	first := r.Info()
+	if len(first.Processes) != 2+3+4 {
+		t.Errorf("the processes are %+v", first.Processes)
+	}
+	sh, port := clientOf(first), witness(t, first.Host)
+	sh.newActor(t, "--allow-egress", first.Host)
+
+	for _, name := range []string{"store-1", "registry-2", "node-2"} {
+		restartByArgv(t, r, name)
+		must(t, r.Ready(patient(t), name))
+	}
+	for _, p := range r.Info().Processes {
+		named, err := os.Stat("/run/netns/" + p.Netns)
+		must(t, err)
+		if actual, err := os.Stat(fmt.Sprintf("/proc/%d/ns/net", p.PID)); err != nil || !os.SameFile(named, actual) {
+			t.Errorf("%s is not in %s (%v)", p.Name, p.Netns, err)
+		}
+	}
+	sh.guestPrints(t, "hello from outside", "curl -sS %s:%d", first.Host, port)
+	sh.counts(t, 1) // only a graceful stop of the survivors can save this
+
+	must(t, syscall.Kill(first.PID, syscall.SIGKILL)) // our child, and not yet reaped
+	r.Stop()
+	r = launch(t, options)
+	second := r.Info()
+	if second.Token != first.Token || !slices.Equal(second.Routers, first.Routers) {
+		t.Fatalf("it came back as %+v, after %+v", second, first)
+	}
+	sh.counts(t, 2)
+
+	// A store server needs no registry to come back.
+	for _, p := range second.Role(cluster.RoleNode) {
+		must(t, p.Signal(syscall.SIGTERM))
+		must(t, p.Wait(patient(t)))
+	}
+	for _, p := range second.Role(cluster.RoleRegistry) {
+		must(t, p.Signal(syscall.SIGSTOP))
+	}
+	must(t, r.Restart("store-3"))
+	must(t, r.Ready(patient(t), "store-3"))
+	must(t, r.Stop())
+	wantNothingLeft(t, options.Dir, second)
+}
+
+func TestUpSaysWhatToDo(t *testing.T) {
+	t.Parallel()
+	var sh shell
+	busy, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer busy.Close()
+	for flags, want := range map[string]string{
+		"--nodes=0": "--nodes must be", "--workers=0": "--workers must be", "--port=70000": "--port must be",
+		"--node-memory=lots": "such as 512MiB", "--lease=1ms": "--lease must be", "--store=ftp://x": "s3://BUCKET",
+		"--store=s3://key:secret@bucket": "credentials", "--nodse=2": "torpor up --help", "extra": "Usage: torpor up",
+		fmt.Sprint("--port=", busy.Addr().(*net.TCPAddr).Port): "choose another --port",
+	} {
+		sh.fails(t, want, "up", "--dir", t.TempDir(), flags)
+	}
+	sh.fails(t, "give --dir", "up")
+
+	dir := t.TempDir()
+	sh.fails(t, "node-1 could not start", "up", "--dir", dir, "--port=0", "--store=/dev/null/store")
+	wantNothingLeft(t, dir, cluster.Info{})
+	// The mistake made no data, so it must not bind the folder.
+	must(t, launch(t, cluster.Options{Dir: dir}).Stop())
+}
+
+func TestUpWithoutPrivilegeSaysSo(t *testing.T) {
+	t.Parallel()
+	dir, err := os.MkdirTemp("", "torpor") // t.TempDir's parent is for root alone
+	must(t, err)
+	defer os.RemoveAll(dir)
+	must(t, os.Chmod(dir, 0o777))
+	file, err := os.Open(program) // and so may the repository be
+	must(t, err)
+	defer file.Close()
+	cmd := exec.CommandContext(patient(t), "/proc/self/fd/3", "up", "--dir", dir, "--port=0")
+	cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{file}, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
+	if out, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(out), "root") {
+		t.Errorf("got %v and %q", err, out)
+	}
+}
