@@ -1,0 +1,194 @@
+// Package cgroup bounds what sandboxes take of the host, on cgroup v1 and v2.
+//
+// A pool's cgroups nest under the node's own, so whatever limits the node
+// limits its sandboxes too.
+package cgroup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Group is a cgroup. On v1 it has a folder for each controller; on v2 they are the same one.
+type Group struct {
+	Memory, CPU, Pids string
+	V2                bool
+}
+
+func (g Group) dirs() []string {
+	dirs := []string{g.Memory, g.CPU, g.Pids}
+	slices.Sort(dirs)
+	return slices.Compact(dirs)
+}
+
+// Child names a group under g.
+func (g Group) Child(name string) Group {
+	return Group{filepath.Join(g.Memory, name), filepath.Join(g.CPU, name), filepath.Join(g.Pids, name), g.V2}
+}
+
+// Make creates g.
+func (g Group) Make() error {
+	for _, dir := range g.dirs() {
+		if err := os.Mkdir(dir, 0o755); err != nil {
+			return fmt.Errorf("make a cgroup: %w", err)
+		}
+	}
+	return nil
+}
+
+// JoinFiles lists the files that a thread writes "0" to, so that its children begin in g.
+func (g Group) JoinFiles() (files []string) {
+	name := "tasks" // moving one thread does not wait for the kernel's global lock
+	if g.V2 {
+		name = "cgroup.procs"
+	}
+	for _, dir := range g.dirs() {
+		files = append(files, filepath.Join(dir, name))
+	}
+	return files
+}
+
+// LimitMemory has the kernel kill processes of g rather than let it hold more than bytes, swap included.
+func (g Group) LimitMemory(bytes int64) error {
+	limit, swap, swapValue := "memory.limit_in_bytes", "memory.memsw.limit_in_bytes", bytes
+	if g.V2 {
+		limit, swap, swapValue = "memory.max", "memory.swap.max", 0
+		if err := write(g.Memory, "memory.oom.group", 1); err != nil {
+			return err
+		}
+	}
+	if err := write(g.Memory, limit, bytes); err != nil {
+		return err
+	}
+	if err := write(g.Memory, swap, swapValue); !errors.Is(err, fs.ErrNotExist) { // a host may not count swap
+		return err
+	}
+	return nil
+}
+
+// LimitThreads bounds the host threads in g.
+func (g Group) LimitThreads(n int) error { return write(g.Pids, "pids.max", min(n, 4<<20)) }
+
+// LimitCPU gives g at most cpus processors' worth of time, or no limit if that is zero.
+func (g Group) LimitCPU(cpus float64) error {
+	const period = 100_000 // microseconds, the kernel's default
+	quota := max(int64(cpus*period), 1000)
+	switch {
+	case g.V2 && cpus == 0:
+		return write(g.CPU, "cpu.max", "max")
+	case g.V2:
+		return write(g.CPU, "cpu.max", quota)
+	case cpus == 0:
+		quota = -1
+	}
+	// v1 refuses a quota above an ancestor's, and then that one applies.
+	if err := write(g.CPU, "cpu.cfs_quota_us", quota); !errors.Is(err, unix.EINVAL) {
+		return err
+	}
+	return nil
+}
+
+// MemoryUsed returns the bytes that are charged to g, or zero if g is gone.
+func (g Group) MemoryUsed() int64 {
+	name := "memory.usage_in_bytes"
+	if g.V2 {
+		name = "memory.current"
+	}
+	n, _ := strconv.ParseInt(strings.TrimSpace(read(g.Memory, name)), 10, 64)
+	return n
+}
+
+// OOMKilled reports whether the kernel has killed a process of g for want of memory.
+func (g Group) OOMKilled() bool {
+	name := "memory.oom_control"
+	if g.V2 {
+		name = "memory.events"
+	}
+	for line := range strings.Lines(read(g.Memory, name)) {
+		if count, ok := strings.CutPrefix(line, "oom_kill "); ok {
+			return strings.TrimSpace(count) != "0"
+		}
+	}
+	return false
+}
+
+// Remove kills the processes of g and of the groups under it, and removes them all.
+func (g Group) Remove() error {
+	var errs []error
+	for _, dir := range g.dirs() {
+		errs = append(errs, remove(dir, time.Now().Add(30*time.Second)))
+	}
+	return errors.Join(errs...)
+}
+
+func remove(dir string, deadline time.Time) error {
+	for pause := time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
+		err := unix.Rmdir(dir)
+		if err == nil || err == unix.ENOENT {
+			return nil
+		}
+		if err != unix.EBUSY || time.Now().After(deadline) {
+			return fmt.Errorf("remove cgroup %s: %w", dir, err)
+		}
+		entries, _ := os.ReadDir(dir) // if this fails, so does the next rmdir
+		for _, e := range entries {
+			if e.IsDir() {
+				if err := remove(filepath.Join(dir, e.Name()), deadline); err != nil {
+					return err
+				}
+			}
+		}
+		kill(dir)
+		time.Sleep(pause)
+	}
+}
+
+// kill ends the processes in dir. A pid can be reused at any time, so each is
+// pinned with a pidfd, and killed only if it is still listed after that.
+func kill(dir string) {
+	pinned := map[int]int{}
+	for _, pid := range processes(dir) {
+		if fd, err := unix.PidfdOpen(pid, 0); err == nil {
+			defer unix.Close(fd)
+			pinned[pid] = fd
+		}
+	}
+	for _, pid := range processes(dir) {
+		if fd, ok := pinned[pid]; ok {
+			unix.PidfdSendSignal(fd, unix.SIGKILL, nil, 0)
+		}
+	}
+}
+
+func processes(dir string) (pids []int) {
+	for field := range strings.FieldsSeq(read(dir, "cgroup.procs")) {
+		if pid, _ := strconv.Atoi(field); pid > 0 {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+func read(dir, name string) string {
+	text, _ := os.ReadFile(filepath.Join(dir, name))
+	return string(text)
+}
+
+func write(dir, name string, value any) error {
+	f, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	_, err = fmt.Fprint(f, value)
+	return err
+}

@@ -1,0 +1,107 @@
+package cgroup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// leaf is where, on v2, the processes of a group go when it gets children.
+const leaf = "torpor-host"
+
+var controllers = []string{"memory", "cpu", "pids"}
+
+// Own returns the group that this process runs in.
+func Own() (Group, error) {
+	g, err := locate(read("/proc/self", "cgroup"), read("/proc/self", "mountinfo"))
+	if err != nil {
+		return Group{}, err
+	}
+	if g.V2 {
+		have := strings.Fields(read(g.Memory, "cgroup.controllers"))
+		for _, c := range controllers {
+			if !slices.Contains(have, c) {
+				return Group{}, fmt.Errorf("cgroup %s lacks the %s controller: under systemd, set Delegate=yes or use `systemd-run --scope -p Delegate=yes`", g.Memory, c)
+			}
+		}
+	}
+	for _, dir := range g.dirs() {
+		if err := unix.Access(dir, unix.W_OK); err != nil {
+			return Group{}, fmt.Errorf("cannot make cgroups in %s (%w): run as root, and in a container use --privileged", dir, err)
+		}
+	}
+	return g, nil
+}
+
+// locate finds a process's group, given its cgroup and mountinfo files.
+func locate(cgroups, mounts string) (Group, error) {
+	g := Group{Memory: folder(cgroups, mounts, "memory"), CPU: folder(cgroups, mounts, "cpu"), Pids: folder(cgroups, mounts, "pids")}
+	if g.Memory != "" && g.CPU != "" && g.Pids != "" {
+		return g, nil
+	}
+	dir := folder(cgroups, mounts, "")
+	if dir == "" {
+		return Group{}, errors.New("the memory, cpu and pids cgroups are not mounted: mount cgroup2 on /sys/fs/cgroup (`ip netns exec` hides it, `nsenter --net` does not)")
+	}
+	if filepath.Base(dir) == leaf {
+		dir = filepath.Dir(dir)
+	}
+	return Group{dir, dir, dir, true}, nil
+}
+
+// folder returns the process's folder for a v1 controller, or for v2 if controller is empty.
+func folder(cgroups, mounts, controller string) string {
+	lists := func(list string) bool { return slices.Contains(strings.Split(list, ","), controller) }
+	for line := range strings.Lines(cgroups) {
+		own := strings.SplitN(strings.TrimSpace(line), ":", 3) // id, controllers, path
+		if len(own) < 3 || !lists(own[1]) {
+			continue
+		}
+		for mount := range strings.Lines(mounts) {
+			before, after, _ := strings.Cut(mount, " - ")
+			where, what := strings.Fields(before), strings.Fields(after)
+			if len(where) < 5 || len(what) < 3 {
+				continue
+			}
+			if controller == "" && what[0] == "cgroup2" || what[0] == "cgroup" && lists(what[2]) {
+				if rel, err := filepath.Rel(where[3], own[2]); err == nil && filepath.IsLocal(rel) {
+					return filepath.Join(where[4], rel)
+				}
+			}
+		}
+	}
+	return ""
+}
+
+// Delegate lets g's children have limits. On v2 a group cannot hold both
+// processes and such children, so its processes move one level down, where the
+// same limits bind them.
+func (g Group) Delegate() error {
+	if !g.V2 {
+		return nil
+	}
+	return delegate(g.Memory, "+"+strings.Join(controllers, " +"))
+}
+
+func delegate(dir, enable string) error {
+	for tries := 0; ; tries++ { // a process may fork while it is being moved
+		err := write(dir, "cgroup.subtree_control", enable)
+		if !errors.Is(err, unix.EBUSY) || tries == 100 {
+			return err
+		}
+		if err := os.Mkdir(filepath.Join(dir, leaf), 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		for _, pid := range processes(dir) {
+			if err := write(filepath.Join(dir, leaf), "cgroup.procs", pid); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package sandbox
+
+import (
+	"bytes"
+	"crypto/rand"
+	"io"
+	"net"
+	"strings"
+	"testing"
+)
+
+// echo returns a connection on which the guest sends back what it gets.
+func (g *guest) echo() net.Conn {
+	conn, err := g.dial()
+	check(g.rig.t, err)
+	_, err = io.WriteString(conn, "GET /echo HTTP/1.1\r\nHost: guest\r\n\r\n")
+	check(g.rig.t, err)
+	_, err = io.ReadFull(conn, make([]byte, 1))
+	check(g.rig.t, err)
+	return conn
+}
+
+func TestSavesLeaveAStreamUnharmed(t *testing.T) {
+	g := newRig(t).boot().cycle()
+	conn := g.echo()
+	stop, result := make(chan bool), make(chan error, 1)
+	go func() {
+		sent, got := make([]byte, 200_000), make([]byte, 200_000)
+		for {
+			rand.Read(sent)
+			conn.Write(sent)
+			if _, err := io.ReadFull(conn, got); err != nil || !bytes.Equal(got, sent) {
+				t.Errorf("the stream broke or changed: %v", err)
+			}
+			select {
+			case <-stop:
+				result <- nil
+				return
+			default:
+			}
+		}
+	}()
+	for range 20 {
+		g.save()
+	}
+	close(stop)
+	<-result
+}
+
+func TestFramesWaitOutASave(t *testing.T) {
+	g := newRig(t).boot()
+	conn := g.echo()
+	// A save that let the frames in would drop them, and count that.
+	for range 5 {
+		_, err := g.Save(func() error {
+			_, err := conn.Write([]byte("x"))
+			return err
+		})
+		check(t, err)
+		_, err = io.ReadFull(conn, make([]byte, 1))
+		check(t, err)
+	}
+}
+
+func TestARestoreResetsOutsideConnections(t *testing.T) {
+	g := newRig(t).boot()
+	g.echo()
+	if end := g.cycle().do("echo-end"); !strings.Contains(end, "connection reset") {
+		t.Errorf("the guest's read ended with %q", end)
+	}
+}
+
+func TestBytesInFlightSurvive(t *testing.T) {
+	g := newRig(t).boot()
+	g.do("send")
+	for range 3 {
+		g.save()
+		g.do("receive")
+		g = g.cycle().cycle()
+		g.do("receive")
+	}
+}
+
+func TestOldConnectionsDoNotPileUp(t *testing.T) {
+	g := newRig(t).boot()
+	var sizes []int
+	for range 8 {
+		for range 20 {
+			g.echo()
+			g.do("ping")
+		}
+		g.do("churn", 20)
+		saved := g.sleep()
+		sizes = append(sizes, len(saved.kernel))
+		g = g.rig.restore(saved)
+	}
+	if sizes[7] > sizes[2]*115/100 {
+		t.Errorf("the kernel's state grows: %d bytes", sizes)
+	}
+}

@@ -1,0 +1,210 @@
+// Package pager loads and saves the memory of one sandbox.
+//
+// All of a guest's memory is one file in RAM, which the pager shares with the
+// sentry. After a restore the file is empty and every stored page is absent. The
+// sentry asks for an absent page before it uses it, and says so before it frees
+// one. A page never becomes absent again, and the pager writes only to absent
+// pages, so it can prefetch while the guest runs. At a save, absent pages are
+// unchanged, holes are zeros, and the rest are compared with their digests.
+//
+// The sandbox is not trusted. The pager keeps its own copy of all that it relies
+// on, bounds each request, and never maps the memory file. A sentry that lies
+// can spoil only its own guest. The other end is patch 0001 in third_party/gvisor.
+package pager
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Memory is where pages come from and go to. Its methods are called concurrently.
+type Memory interface {
+	// WorkingSet returns, sorted, the pages that this wake is likely to touch.
+	WorkingSet(ctx context.Context) ([]uint32, error)
+	// Load calls fn, perhaps concurrently, with runs of the given sorted pages.
+	Load(ctx context.Context, pages []uint32, fn func(first uint32, data []byte) error) error
+	// MarkUsed says that the guest has touched these sorted pages since it woke.
+	MarkUsed(pages []uint32)
+	WriteAt(p []byte, off int64) error
+	Discard(off, n int64) error
+}
+
+// A request is three little-endian uint64s: op, start and end, in pages. The reply is one byte.
+const (
+	opLoad = iota + 1
+	opDrop
+	opSave
+)
+
+// lanes is how many requests the sentry can have open at once.
+const lanes = 4
+
+// Stats counts what a pager has done.
+type Stats struct {
+	Faults    int64         // requests for absent pages
+	FaultTime time.Duration // the sum of their waits
+
+	// In bytes.
+	Prefetched, Faulted, Written, Discarded int64
+}
+
+// Pager serves one sandbox.
+type Pager struct {
+	lanes  []*os.File
+	shared *bitmaps
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+	cuts   chan func() // holds what to do at the sentry's next save
+
+	// Set by Start.
+	file   *os.File
+	memory Memory
+	limit  int64
+	fail   func(error)
+
+	absent                                 atomic.Int64 // pages
+	faults, faultTime                      atomic.Int64
+	prefetched, faulted, written, discards atomic.Int64
+
+	mu      sync.Mutex // held while the memory file is written or saved
+	arrived sync.Cond  // a page is no longer absent, or no longer coming
+	blocks  table
+}
+
+// New returns a pager, and the files that the sentry needs. The caller closes those.
+func New() (*Pager, []*os.File, error) {
+	shared, file, err := newBitmaps()
+	if err != nil {
+		return nil, nil, fmt.Errorf("make the pager's bitmaps: %w", err)
+	}
+	p := &Pager{shared: shared, cuts: make(chan func(), 1)}
+	p.arrived.L = &p.mu
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	theirs := []*os.File{file}
+	for range lanes {
+		fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		if err != nil {
+			for _, f := range theirs {
+				f.Close()
+			}
+			p.Close()
+			return nil, nil, fmt.Errorf("make the pager's sockets: %w", err)
+		}
+		unix.SetNonblock(fds[0], true) // cannot fail on a new socket
+		p.lanes = append(p.lanes, os.NewFile(uintptr(fds[0]), "pager"))
+		theirs = append(theirs, os.NewFile(uintptr(fds[1]), "pager"))
+	}
+	return p, theirs, nil
+}
+
+// Start serves file, the sandbox's memory file, which the caller keeps open
+// until Close. A save fails if the guest holds more than limit bytes.
+//
+// When a page cannot be had, or the sentry breaks the protocol, fail is called
+// and the sentry gets no reply. fail must kill the sandbox, and must not wait for the pager.
+func (p *Pager) Start(file *os.File, memory Memory, limit int64, fail func(error)) {
+	p.file, p.memory, p.limit, p.fail = file, memory, limit, fail
+	for _, lane := range p.lanes {
+		p.tasks.Go(func() { p.serve(lane) })
+	}
+}
+
+// Close ends all loads and waits for them. Memory is not used after it.
+func (p *Pager) Close() {
+	p.cancel()
+	for _, lane := range p.lanes {
+		lane.Close()
+	}
+	p.tasks.Wait()
+	p.shared.close()
+}
+
+// Stats returns the counts so far.
+func (p *Pager) Stats() Stats {
+	return Stats{
+		Faults: p.faults.Load(), FaultTime: time.Duration(p.faultTime.Load()),
+		Prefetched: p.prefetched.Load(), Faulted: p.faulted.Load(), Written: p.written.Load(), Discarded: p.discards.Load(),
+	}
+}
+
+// Size returns the bytes of the guest's memory that are in RAM, and those that are still absent.
+func (p *Pager) Size() (resident, absent int64) {
+	var st unix.Stat_t
+	if conn, err := p.file.SyscallConn(); err == nil {
+		conn.Control(func(fd uintptr) { unix.Fstat(int(fd), &st) }) // zero once closed
+	}
+	// Read second, so that a page that arrives in between is not counted twice.
+	return st.Blocks * 512, p.absent.Load() * pageSize
+}
+
+func (p *Pager) serve(lane *os.File) {
+	var req [24]byte
+	for {
+		if _, err := io.ReadFull(lane, req[:]); err != nil {
+			return
+		}
+		le := binary.LittleEndian
+		if err := p.handle(le.Uint64(req[:]), le.Uint64(req[8:]), le.Uint64(req[16:])); err != nil {
+			if p.ctx.Err() == nil {
+				p.fail(err)
+			}
+			return
+		}
+		if _, err := lane.Write(req[:1]); err != nil {
+			return
+		}
+	}
+}
+
+func (p *Pager) handle(op, start, end uint64) error {
+	if start > end {
+		return fmt.Errorf("the sandbox asked for pages %d to %d", start, end)
+	}
+	s := span{uint32(min(start, maxPages)), uint32(min(end, maxPages))}
+	switch op {
+	case opLoad:
+		return p.fault(s)
+	case opDrop:
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for n, b := range p.blocks.within(s.start, s.end) {
+			p.settleLocked(n, b, mask(n, s.start, s.end))
+		}
+		return nil
+	case opSave:
+		select {
+		case cut := <-p.cuts:
+			cut()
+			return nil
+		default:
+			return errors.New("the sandbox began a save that nobody asked for")
+		}
+	}
+	return fmt.Errorf("the sandbox sent request %d, which the pager does not know", op)
+}
+
+// settleLocked says that a set of block n's pages are no longer absent.
+//
+// Preconditions: p.mu is held.
+func (p *Pager) settleLocked(n uint32, b *block, set uint64) {
+	if set &= b.absent; set == 0 {
+		return
+	}
+	b.absent &^= set
+	p.shared.absent[n].Store(b.absent)
+	p.absent.Add(-int64(bits.OnesCount64(set)))
+	if set&b.coming != 0 {
+		p.arrived.Broadcast()
+	}
+}

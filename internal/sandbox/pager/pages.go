@@ -1,0 +1,172 @@
+package pager
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/maphash"
+	"iter"
+	"math/bits"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+const (
+	pageSize   = actor.PageSize
+	blockPages = 64      // so that a set of a block's pages is one word
+	maxPages   = 1 << 28 // 1 TiB. The memory file is sparse, and may be far longer than the guest's limit.
+	leafBlocks = 64
+)
+
+// A digest tells whether a page has changed, without keeping a copy. The seeds
+// are secret, so a guest's input cannot be chosen to collide. The zero digest matches nothing.
+type digest [2]uint64
+
+var seeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+func sum(page []byte) digest {
+	return digest{maphash.Bytes(seeds[0], page), maphash.Bytes(seeds[1], page)}
+}
+
+// block is what the pager knows of 64 pages. Each word has a bit for each.
+type block struct {
+	stored   uint64 // Memory may hold something other than zeros
+	restored uint64 // was stored at the restore
+	absent   uint64 // is yet to be written to the memory file
+	coming   uint64 // is being prefetched
+	faults   uint8
+	// sums describes what Memory holds of the stored pages that are not absent.
+	sums *[blockPages]digest
+}
+
+func (b *block) setSum(i int, d digest) {
+	if b.sums == nil {
+		b.sums = new([blockPages]digest)
+	}
+	b.sums[i] = d
+}
+
+// table is a sparse array of blocks.
+type table []*[leafBlocks]block
+
+// at returns block n, and makes it if need be.
+func (t *table) at(n uint32) *block {
+	leaf := int(n / leafBlocks)
+	if leaf >= len(*t) {
+		*t = append(*t, make(table, leaf+1-len(*t))...)
+	}
+	if (*t)[leaf] == nil {
+		(*t)[leaf] = new([leafBlocks]block)
+	}
+	return &(*t)[leaf][n%leafBlocks]
+}
+
+// find returns block n, or nil.
+func (t table) find(n uint32) *block {
+	if leaf := int(n / leafBlocks); leaf < len(t) && t[leaf] != nil {
+		return &t[leaf][n%leafBlocks]
+	}
+	return nil
+}
+
+// within yields, in order, the blocks that exist in the pages [start, end), by number.
+func (t table) within(start, end uint32) iter.Seq2[uint32, *block] {
+	return func(yield func(uint32, *block) bool) {
+		for n := start / blockPages; n*blockPages < end && int(n/leafBlocks) < len(t); n++ {
+			if leaf := t[n/leafBlocks]; leaf == nil {
+				n |= leafBlocks - 1
+			} else if !yield(n, &leaf[n%leafBlocks]) {
+				return
+			}
+		}
+	}
+}
+
+func (t table) all() iter.Seq2[uint32, *block] { return t.within(0, maxPages) }
+
+// mask returns the pages of block n that are in [start, end).
+func mask(n, start, end uint32) uint64 {
+	base := n * blockPages
+	lo, hi := min(max(start, base)-base, blockPages), min(max(end, base)-base, blockPages)
+	return (1<<hi - 1) &^ (1<<lo - 1)
+}
+
+// runs yields the start and the end of each run of ones.
+func runs(word uint64) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
+		for word != 0 {
+			start := bits.TrailingZeros64(word)
+			end := start + bits.TrailingZeros64(^(word >> start))
+			if !yield(start, end) {
+				return
+			}
+			word &^= 1<<end - 1
+		}
+	}
+}
+
+// appendPages appends the numbers of a set of block n's pages.
+func appendPages(pages []uint32, n uint32, set uint64) []uint32 {
+	for ; set != 0; set &= set - 1 {
+		pages = append(pages, n*blockPages+uint32(bits.TrailingZeros64(set)))
+	}
+	return pages
+}
+
+// span is the pages [start, end).
+type span struct{ start, end uint32 }
+
+// appendSpans appends a set of block n's pages, and joins spans that meet.
+func appendSpans(spans []span, n uint32, set uint64) []span {
+	for lo, hi := range runs(set) {
+		s := span{n*blockPages + uint32(lo), n*blockPages + uint32(hi)}
+		if last := len(spans) - 1; last >= 0 && spans[last].end == s.start {
+			spans[last].end = s.end
+		} else {
+			spans = append(spans, s)
+		}
+	}
+	return spans
+}
+
+// A page map lists the stored pages. It is a pair of uvarints for each span:
+// the pages since the last span ended, and the pages in this one.
+func (t table) encode() (pageMap []byte) {
+	var spans []span
+	for n, b := range t.all() {
+		spans = appendSpans(spans, n, b.stored)
+	}
+	var last uint32
+	for _, s := range spans {
+		pageMap = binary.AppendUvarint(pageMap, uint64(s.start-last))
+		pageMap = binary.AppendUvarint(pageMap, uint64(s.end-s.start))
+		last = s.end
+	}
+	return pageMap
+}
+
+var errPageMap = errors.New("malformed page map")
+
+// decode returns a table in which the pages of a page map are stored and absent.
+func decode(pageMap []byte) (table, error) {
+	var t table
+	var end uint64
+	for len(pageMap) > 0 {
+		gap, i := binary.Uvarint(pageMap)
+		if i <= 0 {
+			return nil, errPageMap
+		}
+		count, j := binary.Uvarint(pageMap[i:])
+		if j <= 0 || gap > maxPages || count > maxPages || end+gap+count > maxPages {
+			return nil, errPageMap
+		}
+		pageMap = pageMap[i+j:]
+		start := end + gap
+		end = start + count
+		for n := uint32(start / blockPages); uint64(n)*blockPages < end; n++ {
+			b := t.at(n)
+			b.stored |= mask(n, uint32(start), uint32(end))
+			b.restored, b.absent = b.stored, b.stored
+		}
+	}
+	return t, nil
+}

@@ -1,0 +1,247 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager"
+)
+
+// watchEvery is how often a running guest's memory is measured.
+const watchEvery = 50 * time.Millisecond
+
+// Sandbox is a running guest. Its methods may be called concurrently.
+type Sandbox struct {
+	build        string
+	group        cgroup.Group
+	sentry       *sentry
+	pager        *pager.Pager
+	link, output *os.File
+
+	started atomic.Bool
+	tasks   sync.WaitGroup
+	ending  sync.Once
+	err     error         // set before done is closed
+	done    chan struct{} // the guest's life is over
+	gone    chan struct{} // and all that it held is free
+
+	mu          sync.Mutex // held during each call to the sentry
+	memoryFiles []*os.File // for a boot, and for a restore
+	limit       int64      // fixed once started
+	cpus        float64
+	thawed      chan struct{} // closed by Freeze; nil while frozen
+}
+
+// Link returns the node's end of the guest's only network link, for wire.New. The sandbox closes it.
+func (s *Sandbox) Link() *os.File { return s.link }
+
+// Build names the sandbox build, which alone can restore what Save returns.
+func (s *Sandbox) Build() string { return s.build }
+
+// Stats counts page faults, and the bytes of memory that were loaded and saved.
+func (s *Sandbox) Stats() pager.Stats { return s.pager.Stats() }
+
+// Freeze stops every task until Thaw. It does nothing to a frozen guest.
+func (s *Sandbox) Freeze() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.thawed == nil {
+		return s.Err()
+	}
+	if err := s.callLocked("Freeze", nil); err != nil {
+		return err
+	}
+	close(s.thawed)
+	s.thawed = nil
+	return nil
+}
+
+// Thaw lets a frozen guest run again. It does nothing to a running one.
+func (s *Sandbox) Thaw() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.thawed != nil {
+		return s.Err()
+	}
+	if err := s.callLocked("Thaw", nil); err != nil {
+		return err
+	}
+	s.watchLocked()
+	return nil
+}
+
+// Save stops the guest, writes the pages that changed to its Memory, and returns the kernel's
+// state. alongside runs while the guest is stopped and its file caches are written back. The guest
+// is then running or frozen as before, with its connections unharmed, also after an error.
+func (s *Sandbox) Save(alongside func() error) (kernel []byte, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.Err(); err != nil {
+		return nil, err
+	}
+	file, err := memFile("kernel", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if alongside == nil {
+		alongside = func() error { return nil }
+	}
+	if s.cpus > 0 {
+		// A busy guest may have used up its share. The save should not wait for the next one.
+		s.group.LimitCPU(0)
+		defer func() {
+			if err := s.group.LimitCPU(s.cpus); err != nil {
+				s.fail(fmt.Errorf("limit the guest's CPU time: %w", err))
+			}
+		}()
+	}
+	pageMap, err := s.pager.Save(func() error { return s.callLocked("Save", nil, file) }, alongside)
+	// The kernel may have killed one process and left the rest. That is a crash, and no state to keep.
+	if errors.Is(err, pager.ErrOverLimit) || s.group.OOMKilled() {
+		s.fail(s.outOfMemory())
+	}
+	if s.Err() != nil {
+		return nil, s.Err()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("save the sandbox: %w", err)
+	}
+	return joinState(pageMap, file, s.limit+128<<20)
+}
+
+// Resident returns the bytes of RAM that the sandbox holds. It is cheap.
+func (s *Sandbox) Resident() int64 {
+	// The kernel charges the pages that the pager wrote to the node.
+	stats := s.pager.Stats()
+	resident, _ := s.pager.Size()
+	return s.group.MemoryUsed() + min(resident, stats.Prefetched+stats.Faulted)
+}
+
+// Done is closed when the guest has exited, run out of memory, or needed a page that could not be had. Err says which.
+func (s *Sandbox) Done() <-chan struct{} { return s.done }
+
+// Err is nil until Done is closed.
+func (s *Sandbox) Err() error {
+	select {
+	case <-s.done:
+		return s.err
+	default:
+		return nil
+	}
+}
+
+// Kill ends the sandbox without waiting. It fails any call in progress.
+func (s *Sandbox) Kill() { s.fail(ErrKilled) }
+
+// Close kills the sandbox, and waits until it has let go of the volume, its Memory and its Output.
+func (s *Sandbox) Close() error {
+	s.Kill()
+	<-s.gone
+	return nil
+}
+
+// fail kills the sandbox. The first cause is the one that counts.
+func (s *Sandbox) fail(cause error) {
+	s.ending.Do(func() {
+		s.sentry.kill()
+		s.err = cause
+		close(s.done)
+		s.sentry.control.Close() // the process may be stuck in I/O for a while yet
+	})
+}
+
+func (s *Sandbox) callLocked(method string, arg any, files ...*os.File) error {
+	_, err := s.sentry.call(method, arg, files, 0)
+	return s.explain(err)
+}
+
+// explain replaces the error of a broken call with the reason that the sandbox ended.
+func (s *Sandbox) explain(err error) error {
+	if _, refused := err.(refusal); err == nil || refused {
+		return err
+	}
+	select {
+	case <-s.done:
+	case <-time.After(10 * time.Second): // it is not dying, so it is lying
+		s.fail(fmt.Errorf("lost touch with the sandbox: %w", err))
+	}
+	return s.err
+}
+
+// watchLocked enforces the memory limit until the guest is frozen. The cgroup
+// cannot: it sees neither the absent pages nor those that the pager wrote.
+//
+// Preconditions: s.mu is held.
+func (s *Sandbox) watchLocked() {
+	thawed := make(chan struct{})
+	s.thawed = thawed
+	go func() {
+		tick := time.NewTicker(watchEvery)
+		defer tick.Stop()
+		for over := 0; ; {
+			select {
+			case <-thawed:
+				return
+			case <-s.done:
+				return
+			case <-tick.C:
+			}
+			if resident, absent := s.pager.Size(); resident+absent <= s.limit {
+				over = 0
+			} else if over++; over == 3 { // freed pages take a moment to leave the file
+				s.fail(s.outOfMemory())
+			}
+		}
+	}()
+}
+
+func (s *Sandbox) outOfMemory() error {
+	return fmt.Errorf("%w: its template allows %d MiB; raise --memory", ErrOutOfMemory, s.limit>>20)
+}
+
+// supervise waits for the sandbox to end, and frees all that it held.
+func (s *Sandbox) supervise() error {
+	status := s.sentry.wait()
+	if s.Err() == nil {
+		s.fail(s.cause(status))
+	}
+	s.mu.Lock()
+	s.tasks.Wait() // the last of the guest's output
+	s.release()
+	s.mu.Unlock()
+	close(s.gone)
+	return s.group.Remove()
+}
+
+func (s *Sandbox) cause(status unix.WaitStatus) error {
+	switch words := s.sentry.lastWords(); {
+	case s.started.Load() && s.group.OOMKilled():
+		return s.outOfMemory()
+	case words != "":
+		return fmt.Errorf("the sandbox failed: %s", words)
+	case status.Signaled():
+		return fmt.Errorf("the sandbox got the signal %q", status.Signal())
+	case status.ExitStatus() > 128:
+		return fmt.Errorf("%w with status %d (%v)", ErrExited, status.ExitStatus(), unix.Signal(status.ExitStatus()-128))
+	}
+	return fmt.Errorf("%w with status %d", ErrExited, status.ExitStatus())
+}
+
+// release closes whatever has been made.
+func (s *Sandbox) release() {
+	if s.pager != nil {
+		s.pager.Close()
+	}
+	if s.sentry != nil {
+		s.sentry.close()
+	}
+	closeAll(append(s.memoryFiles, s.link, s.output)...)
+}

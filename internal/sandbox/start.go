@@ -1,0 +1,230 @@
+package sandbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager"
+	"github.com/torpor-dev/torpor/internal/wire"
+)
+
+// Memory is where a sandbox's pages come from and go to. *checkpoint.Space is one.
+type Memory = pager.Memory
+
+// Options describe one guest.
+type Options struct {
+	Spec   actor.Spec // a limit of zero is no limit
+	Memory Memory
+	// Files waits for the volume, which is mounted while memory is prefetched. The caller keeps both files.
+	Files func() (root, unlinked *os.File, err error)
+	// Kernel returns the state to restore. If Build is empty it is not called, and Spec.Command boots.
+	Kernel func() ([]byte, error)
+	Build  string
+	Output io.Writer // the guest's stdout and stderr; may be nil
+}
+
+const (
+	defaultPath = "PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+	// linkBuffer holds a full TCP window. The sentry drops frames that do not fit.
+	linkBuffer = 8 << 20
+)
+
+// newSandbox launches a sentry, and returns the files that prepare must give it.
+func newSandbox(program, build string, cpuFeatures []string, group cgroup.Group, netns *os.File) (_ *Sandbox, theirs []*os.File, err error) {
+	s := &Sandbox{build: build, group: group, done: make(chan struct{}), gone: make(chan struct{})}
+	var link, output *os.File
+	var pagerFiles []*os.File
+	defer func() {
+		output.Close()
+		if err != nil {
+			closeAll(append(pagerFiles, link)...)
+			s.release()
+			group.Remove()
+		}
+	}()
+	if err := group.Make(); err != nil {
+		return nil, nil, err
+	}
+	if s.pager, pagerFiles, err = pager.New(); err != nil {
+		return nil, nil, err
+	}
+	if s.link, link, err = socketPair(unix.SOCK_SEQPACKET); err != nil {
+		return nil, nil, err
+	}
+	if fd := int(link.Fd()); unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, linkBuffer) != nil {
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, linkBuffer) // as much as is allowed
+	}
+	if s.output, output, err = os.Pipe(); err != nil {
+		return nil, nil, err
+	}
+	args := append([]string{strings.Join(cpuFeatures, ",")}, group.JoinFiles()...)
+	if s.sentry, err = launch(program, args, output, netns); err != nil {
+		return nil, nil, err
+	}
+	return s, append([]*os.File{link}, pagerFiles...), nil
+}
+
+func (s *Sandbox) prepare(theirs []*os.File) (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	s.memoryFiles, err = s.sentry.call("Prepare", map[string]any{
+		"GuestIP": wire.GuestIP, "GuestMAC": wire.GuestMAC, "HostIP": wire.HostIP, "HostMAC": wire.HostMAC,
+		"PrefixLen": wire.PrefixLen, "MTU": wire.MTU,
+	}, theirs, 2)
+	return s.explain(err)
+}
+
+// guestArgs is the argument of the sentry's Boot and Restore.
+type guestArgs struct {
+	Memory       int64
+	Cores, Tasks int
+
+	Command, Env []string
+	Workdir      string
+	UID, GID     uint32
+}
+
+func newGuestArgs(spec actor.Spec) (guestArgs, error) {
+	a := guestArgs{
+		Memory:  cmp.Or(spec.Memory, 1<<40),
+		Cores:   min(cmp.Or(int(math.Ceil(spec.CPUs)), runtime.NumCPU()), runtime.NumCPU()),
+		Tasks:   cmp.Or(spec.Processes, 1<<16),
+		Command: spec.Command, Env: spec.Env, Workdir: spec.Workdir,
+	}
+	// The sentry adds HOME, from the guest's /etc/passwd.
+	if !slices.ContainsFunc(a.Env, func(v string) bool { return strings.HasPrefix(v, "PATH=") }) {
+		a.Env = append(slices.Clip(a.Env), defaultPath)
+	}
+	if spec.User != "" {
+		if _, err := fmt.Sscanf(spec.User, "%d:%d", &a.UID, &a.GID); err != nil {
+			return a, fmt.Errorf("user %q is not UID:GID in numbers", spec.User)
+		}
+	}
+	return a, nil
+}
+
+// Start boots or restores a guest. ctx covers only the start. After an error,
+// nothing uses o.Memory or the volume any more.
+func (p *Pool) Start(ctx context.Context, o Options) (*Sandbox, error) {
+	args, err := newGuestArgs(o.Spec)
+	if err != nil {
+		return nil, err
+	}
+	s, err := p.take(ctx, cmp.Or(o.Build, p.current))
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { s.fail(context.Cause(ctx)) })
+	err = s.start(o, args)
+	if !stop() && err == nil {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Sandbox) start(o Options, args guestArgs) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	s.tasks.Go(func() { s.copyOutput(o.Output) })
+	s.limit, s.cpus = args.Memory, o.Spec.CPUs
+
+	var err error
+	if o.Build == "" {
+		err = s.bootLocked(o, args)
+	} else {
+		err = s.restoreLocked(o, args)
+	}
+	if err != nil {
+		return err
+	}
+	s.started.Store(true)
+	s.watchLocked()
+	// Last, so that a small share of a processor does not slow the wake.
+	return s.group.LimitCPU(s.cpus)
+}
+
+func (s *Sandbox) bootLocked(o Options, args guestArgs) error {
+	if len(args.Command) == 0 {
+		return errors.New("the template has no command")
+	}
+	s.pager.Start(s.memoryFiles[0], o.Memory, s.limit, s.fail)
+	if err := s.runLocked("Boot", o, args); err != nil {
+		return fmt.Errorf("boot %s: %w", args.Command[0], err)
+	}
+	return nil
+}
+
+func (s *Sandbox) restoreLocked(o Options, args guestArgs) error {
+	saved, err := o.Kernel()
+	if err != nil {
+		return err
+	}
+	pageMap, kernel, err := splitState(saved)
+	if err != nil {
+		return err
+	}
+	s.pager.Start(s.memoryFiles[1], o.Memory, s.limit, s.fail)
+	if err := s.pager.Restore(pageMap); err != nil {
+		return fmt.Errorf("%w: %w", actor.ErrDamaged, err)
+	}
+	state, err := memFile("kernel", kernel)
+	if err != nil {
+		return err
+	}
+	defer state.Close()
+	if err := s.runLocked("Restore", o, args, state); err != nil {
+		return fmt.Errorf("restore the sandbox: %w", err)
+	}
+	return nil
+}
+
+func (s *Sandbox) runLocked(method string, o Options, args guestArgs, more ...*os.File) error {
+	// The host's limits only back up the guest's, so they leave room for the sandbox's own needs.
+	if err := s.group.LimitMemory(args.Memory + args.Memory/8 + 128<<20 + int64(args.Tasks)<<18); err != nil {
+		return err
+	}
+	if err := s.group.LimitThreads(1024 + args.Tasks*(args.Cores+4)); err != nil {
+		return err
+	}
+	root, unlinked, err := o.Files()
+	if err != nil {
+		return err
+	}
+	return s.callLocked(method, args, append([]*os.File{root, unlinked}, more...)...)
+}
+
+// copyOutput goes on reading after w fails, so that the guest never blocks on it.
+func (s *Sandbox) copyOutput(w io.Writer) {
+	buf := make([]byte, 4096)
+	for {
+		n, err := s.output.Read(buf)
+		if n > 0 && w != nil {
+			w.Write(buf[:n])
+		}
+		if err != nil {
+			return
+		}
+	}
+}
