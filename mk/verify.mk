@@ -4,3 +4,9 @@ build: verify-guest
 
 verify-guest:
 	go build -trimpath -ldflags=-s -o bin/verify-guest ./internal/verify/guest
+
+# Its partitions are rules in the cluster's own network namespaces.
+.PHONY: nftables
+test-tools: nftables
+nftables:
+	@$(call need,nft,nftables)
