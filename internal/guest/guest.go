@@ -117,7 +117,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	if g.wire, err = wire.New(box.Link(), spec.AllowEgress); err != nil {
 		return nil, err
 	}
-	g.wire.Open(gate)
+	g.SetGate(gate)
 	return g, nil
 }
 
@@ -138,12 +138,19 @@ func (g *guest) Resident() int64                            { return g.sandbox.R
 func (g *guest) Done() <-chan struct{}                      { return g.sandbox.Done() }
 
 func (g *guest) SetGate(gate node.Gate) {
-	if g.wire.Shut(); gate != nil {
-		g.wire.Open(gate)
+	if g.wire.Shut(); gate == nil {
+		return
 	}
+	g.wire.Open(func(ctx context.Context) error {
+		if err := g.volume.Err(); err != nil {
+			return err
+		}
+		return gate(ctx)
+	})
 }
 
 func (g *guest) Err() error {
+	_ = g.volume.Err() // calls failIO if the volume server has died
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.ioErr != nil {

@@ -133,6 +133,9 @@ func (x *exchange) relay(e peer.Event, out *output) error {
 			return x.interrupted(fmt.Errorf("the guest broke its response off: %w", out.err))
 		}
 		// The end of an answer is output too, so it is confirmed even if it has no bytes.
+		if err := x.guest.Err(); err != nil {
+			x.inc.end(err)
+		}
 		if err := x.inc.confirm(x.life); err != nil {
 			return x.interrupted(err)
 		}

@@ -58,7 +58,8 @@ type Guest interface {
 	Ledger() Ledger
 	// Resident returns the bytes of RAM that it holds. It may be called after Close.
 	Resident() int64
-	// Done is closed when the guest has crashed, and Err says how.
+	// Done is closed when the guest has crashed, and Err says how. Err may know
+	// first: what the guest made before a nil Err was not shaped by the crash.
 	Done() <-chan struct{}
 	Err() error
 	Close()

@@ -99,7 +99,15 @@ func (g *Guest) Thaw() error           { g.frozen.Store(false); return nil }
 func (g *Guest) Ledger() node.Ledger   { return g }
 func (g *Guest) Resident() int64       { return 1 << 20 }
 func (g *Guest) Done() <-chan struct{} { return g.done }
-func (g *Guest) Err() error            { return errors.New("the guest exited") }
+
+func (g *Guest) Err() error {
+	select {
+	case <-g.done:
+		return errors.New("the guest exited")
+	default:
+		return nil
+	}
+}
 
 // Close is also how a guest crashes.
 func (g *Guest) Close() {
