@@ -71,4 +71,6 @@ func (m *Metrics) Gauge(name, help string, read func() int64) {
 }
 
 // Handler serves Prometheus text.
-func (m *Metrics) Handler() http.Handler { return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}) }
+func (m *Metrics) Handler() http.Handler {
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
+}

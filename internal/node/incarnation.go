@@ -45,7 +45,7 @@ type incarnation struct {
 	retryAt time.Time
 	// After obstacle has kept a letter from being delivered, it is tried again at dialAt.
 	obstacle string
-	dialAt  time.Time
+	dialAt   time.Time
 }
 
 // activity is what an incarnation's requests are doing.
