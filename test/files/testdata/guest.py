@@ -1,0 +1,512 @@
+"""Stories about files. At each yield the guest moves to a new sandbox and a new mount, and all
+that stat and readdir say must stay the same. A story starts in an empty folder, /story.
+
+`guest.py STORY FOLDER` tells one with no sandbox, to show that it asks only for what Linux does.
+"""
+import contextlib, ctypes, errno, fcntl, mmap, os, random, signal, socket, stat, struct, subprocess, sys, threading, time, traceback
+
+libc = ctypes.CDLL(None, use_errno=True)
+
+
+def equal(got, want):
+    assert got == want, f"got {got!r}, want {want!r}"
+
+
+@contextlib.contextmanager
+def fails(code):
+    try:
+        yield
+    except OSError as e:
+        equal(errno.errorcode[e.errno], errno.errorcode[code])
+    else:
+        raise AssertionError(f"no {errno.errorcode[code]}")
+
+
+def write(name, data=b"data"):
+    with open(name, "wb") as f:
+        f.write(data)
+
+
+def read(name):
+    with open(name, "rb") as f:
+        return f.read()
+
+
+def link_fd(fd, name):
+    os.link(f"/proc/self/fd/{fd}", name, src_dir_fd=fd, follow_symlinks=True)  # a dir_fd makes Python call linkat
+
+
+def free_bytes():
+    s = os.statvfs(".")
+    return s.f_bfree * s.f_frsize
+
+
+@contextlib.contextmanager
+def user(uid):
+    os.setegid(uid)
+    os.seteuid(uid)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+        os.setegid(0)
+
+
+def fill():
+    with fails(errno.ENOSPC), open("filler", "wb", buffering=0) as f:
+        while True:
+            f.write(b"x" * (1 << 20))
+    with fails(errno.ENOSPC):
+        for i in range(1 << 20):
+            os.mkdir(f"filler{i}")
+
+
+def deleted_files():
+    write("a", b"first")
+    os.link("a", "twin")
+    write("b", b"second")
+    write("mapped", b"m" * 8192)
+    os.symlink("a", "link")
+    os.mkdir("dir")
+    write("dir/c", b"third")
+    subprocess.run(["cp", "/bin/sleep", "program"], check=True)
+    program = subprocess.Popen(["./program", "1000"])
+    a, b, c = (os.open(name, os.O_RDWR) for name in ("a", "b", "dir/c"))
+    link = os.open("link", os.O_PATH | os.O_NOFOLLOW)
+    with open("mapped", "r+b") as f:
+        mapped = mmap.mmap(f.fileno(), 0)
+    write("new")
+    os.rename("new", "b")
+    for name in ("a", "mapped", "link", "dir/c", "program"):
+        os.unlink(name)
+    os.rmdir("dir")
+    mapped[:2] = b"hi"
+    yield
+    os.pwrite(a, b"F", 0)
+    equal((read("twin"), os.pread(b, 9, 0), os.pread(c, 9, 0), mapped[:3]), (b"First", b"second", b"third", b"him"))
+    equal((os.readlink("", dir_fd=link), program.poll()), ("a", None))
+    os.pwrite(b, b"x" * (8 << 20), 0)
+    yield
+    before = free_bytes()
+    os.close(b)
+    program.kill()
+    yield
+    assert free_bytes() - before >= 8 << 20, "closing a deleted file freed nothing"
+
+
+def metadata():
+    os.mkdir("dir")
+    held = os.open("dir", os.O_RDONLY)
+    for i in range(300):
+        write(f"dir/{i:040}")
+    write("a")
+    for name in "bcd":
+        os.link("a", name)
+    a = os.open("a", os.O_RDWR)
+    os.utime("a", ns=(1234567890123456789, 987654321987654321))
+    read("a")
+    os.listdir("dir")
+    yield
+    os.unlink("b")  # which has no dentry now
+    write("new")
+    os.rename("new", "c")
+    equal(os.fstat(a).st_nlink, 2)
+    yield
+    os.unlink("a")
+    equal((os.fstat(a).st_nlink, os.stat("d").st_nlink), (1, 1))
+    os.unlink("d")
+    equal(os.fstat(a).st_nlink, 0)
+    yield
+    os.close(held)
+
+
+def stat_by_name():
+    """The two ways to stat a file agree."""
+    for i in range(50):
+        write(f"{i}", b"x" * 1000 * i)
+        os.chown(f"{i}", i, 2 * i)
+    yield
+    for i in range(50):
+        by_name = fields(os.stat(f"{i}"))
+        with open(f"{i}") as f:
+            equal(fields(os.fstat(f.fileno())), by_name)
+
+
+def tmpfile():
+    before = os.stat(".").st_mtime_ns
+    fd = os.open(".", os.O_TMPFILE | os.O_RDWR, 0o640)
+    sealed = os.open("/tmp", os.O_TMPFILE | os.O_WRONLY | os.O_EXCL, 0o600)
+    os.write(fd, b"before")
+    equal((os.listdir("."), os.stat(".").st_mtime_ns, os.fstat(fd).st_nlink), ([], before, 0))
+    with user(1000):
+        with fails(errno.EACCES):
+            os.open(".", os.O_TMPFILE | os.O_RDWR)
+        theirs = os.open("/tmp", os.O_TMPFILE | os.O_RDWR, 0)
+    equal((os.fstat(theirs).st_uid, os.write(theirs, b"x")), (1000, 1))
+    with fails(errno.ENOTDIR):
+        os.open("/bin/sleep", os.O_TMPFILE | os.O_RDWR)
+    yield
+    link_fd(fd, "named")
+    with fails(errno.ENOENT):
+        link_fd(sealed, "/tmp/never")
+    os.write(fd, b" after")
+    equal((read("named"), os.stat("named").st_nlink, os.stat("named").st_mode), (b"before after", 1, 0o100640))
+    yield
+    equal(os.fstat(fd).st_ino, os.stat("named").st_ino)
+    os.close(fd)
+    yield
+    equal((read("named"), os.stat("named").st_nlink), (b"before after", 1))
+
+
+def xattrs():
+    write("file")
+    os.setxattr("file", "user.a", b"1")
+    os.setxattr(".", "user.b", b"2" * 1000)
+    os.symlink("file", "link")
+    equal(os.listxattr("link", follow_symlinks=False), [])
+    with fails(errno.ENODATA):
+        os.getxattr("link", "user.a", follow_symlinks=False)
+    with fails(errno.EPERM):
+        os.setxattr("link", "user.a", b"1", follow_symlinks=False)
+    yield
+    subprocess.run(["cp", "-a", "--preserve=xattr", "file", "link", "/tmp"], check=True)
+    equal((os.getxattr("/tmp/link", "user.a"), os.getxattr(".", "user.b")), (b"1", b"2" * 1000))
+    os.unlink("/tmp/file")
+    os.unlink("/tmp/link")
+
+
+def deleted_folders():
+    os.makedirs("a/b/c")
+    os.mkdir("replaced")
+    os.mkdir("new")
+    held = [os.open(name, os.O_RDONLY) for name in ("a/b", "a/b/c", "replaced")]
+    shell = subprocess.Popen(["sh", "-c", "read x; cd -P ../..; pwd -P"], cwd="a/b/c", stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    os.rmdir("a/b/c")
+    os.rmdir("a/b")
+    os.rename("new", "replaced")
+    time.sleep(0.02)
+    for _ in range(2):
+        yield
+        for fd in held:
+            equal((os.listdir(fd), os.fstat(fd).st_nlink), ([], 0))
+            with fails(errno.ENOENT):
+                os.mkdir("x", dir_fd=fd)
+            with fails(errno.ENOENT):
+                os.open("x", os.O_CREAT | os.O_RDWR, dir_fd=fd)
+        equal(os.stat("../..", dir_fd=held[1]).st_ino, os.stat("a").st_ino)
+    shell.communicate(b"\n")
+    for fd in held:
+        os.close(fd)
+    yield
+
+
+def full_volume():
+    write("mapped", b"")
+    os.truncate("mapped", 8 << 20)
+    write("open")
+    os.mkdir("cwd")
+    held = [os.open(name, os.O_RDONLY) for name in ("open", "cwd")]
+    os.rmdir("cwd")
+    fill()
+    os.unlink("open")
+    # As on Linux, a store to a hole that cannot be filled is a SIGBUS, and only for that process.
+    store = "import mmap; f = open('mapped', 'r+b'); mmap.mmap(f.fileno(), 0)[:] = bytes(8 << 20)"
+    equal(subprocess.run([sys.executable, "-c", store]).returncode, -signal.SIGBUS)
+    with contextlib.suppress(OSError):
+        for i in range(1 << 20):
+            os.mkdir(f"more{i}")
+    yield
+    equal(os.read(held[0], 9), b"data")
+    os.unlink("filler")
+    write("room", b"x" * (1 << 20))
+    yield
+
+
+def many_files():
+    for i in range(3000):
+        write(f"{i}")
+    yield
+    for i in range(3000):
+        equal(read(f"{i}"), b"data")
+
+
+def fifos_and_sockets():
+    os.mkdir("dir")
+    os.mkfifo("dir/fifo")
+    server = socket.socket(socket.AF_UNIX)
+    server.bind("dir/sock")
+    server.listen()
+    for name in ("dir/fifo", "dir/sock"):
+        equal((os.stat(name).st_nlink, os.stat(name).st_dev), (1, os.stat(".").st_dev))
+        os.chmod(name, 0o640)
+        os.chown(name, 5, 6)
+        os.utime(name, (1000, 2000))
+        os.link(name, name + "2")
+    os.mkdir("empty")
+    with fails(errno.ENOTEMPTY):
+        os.rename("empty", "dir")
+    os.mkfifo("gone")
+    fifo, gone = os.open("dir/fifo", os.O_RDWR), os.open("gone", os.O_RDWR)
+    os.unlink("gone")
+    os.write(fifo, b"in flight")
+    os.write(gone, b"gone")
+    waiting = subprocess.Popen(["cat", "/template-fifo"], stdout=subprocess.PIPE)
+    yield
+    equal((os.read(os.open("dir/fifo2", os.O_RDONLY), 99), os.read(gone, 99)), (b"in flight", b"gone"))
+    write("/template-fifo", b"hello")
+    equal(waiting.communicate()[0], b"hello")
+    os.rename("dir/sock2", "moved")
+    os.unlink("dir/sock")
+    yield
+    client = socket.socket(socket.AF_UNIX)
+    client.connect("moved")
+    client.send(b"x")
+    equal(server.accept()[0].recv(1), b"x")
+    with fails(errno.ENXIO):
+        os.open("moved", os.O_RDONLY)
+    server.close()
+    yield
+    with fails(errno.ECONNREFUSED):
+        socket.socket(socket.AF_UNIX).connect("moved")
+    os.unlink("moved")
+    yield
+
+
+def sparse_files():
+    with open("sparse", "wb", buffering=0) as f:
+        for i in range(1, 20):
+            os.pwrite(f.fileno(), b"x", i << 30)
+    assert os.stat("sparse").st_blocks < 1000, "the holes are hidden"
+    yield
+    assert os.stat("sparse").st_blocks < 1000, "the holes are hidden"
+    fd = os.open("sparse", os.O_RDONLY)
+    equal((os.lseek(fd, 0, os.SEEK_DATA), os.lseek(fd, 1 << 30, os.SEEK_HOLE)), (1 << 30, (1 << 30) + 4096))
+    subprocess.run(["cp", "sparse", "copy"], check=True)  # it is larger than the volume
+    yield
+
+
+def rename_onto_link():
+    write("a")
+    os.link("a", "b")
+    os.rename("a", "b")
+    equal((read("a"), read("b")), (b"data", b"data"))
+    yield
+
+
+def setuid():
+    os.close(os.open("created", os.O_CREAT | os.O_WRONLY, 0o6755))
+    equal(os.stat("created").st_mode, 0o106755)
+    subprocess.run(["install", "-m4755", "-o100000", "/usr/bin/id", "id"], check=True)
+    yield
+    equal(subprocess.check_output(["./id", "-u"]), b"100000\n")
+    os.chown("id", 1, 1)
+    equal(os.stat("id").st_mode, 0o100755)
+    yield
+
+
+def fsync_often():
+    with open("log", "wb", buffering=0) as f:
+        for _ in range(1000):
+            f.write(b"line\n")
+            os.fsync(f.fileno())
+    yield
+    equal(read("log"), b"line\n" * 1000)
+
+
+def other_users():
+    os.mkdir("shared")
+    os.chown("shared", 0, 50)
+    os.chmod("shared", 0o3777)
+    write("shared/roots")
+    os.chmod("shared/roots", 0o600)
+    with user(1000):
+        write("shared/mine")
+        os.mkdir("shared/dir")
+        fd = os.open("shared/mine", os.O_RDWR)
+        os.chmod("shared/mine", 0)
+    yield
+    equal([(s.st_uid, s.st_gid) for s in map(os.stat, ("shared/mine", "shared/dir"))], [(1000, 50)] * 2)
+    with user(1000):
+        equal(os.read(fd, 9), b"data")
+        with fails(errno.EACCES):
+            read("shared/roots")
+        with fails(errno.EPERM):
+            os.unlink("shared/roots")
+
+
+def renamed_folders():
+    os.makedirs("a/b")
+    os.makedirs("x/y")
+    write("a/b/file")
+    file, folder = os.open("a/b/file", os.O_RDONLY), os.open("a/b", os.O_RDONLY)
+    names = [f"x/y/{i}" for i in range(2000)]
+    for name in names:
+        write(name)
+    listing = os.scandir("x/y")
+    seen = [next(listing).name for _ in range(10)]
+    os.rename("a", "c")
+    yield
+    AT_FDCWD, RENAME_EXCHANGE = -100, 2
+    equal(libc.renameat2(AT_FDCWD, b"c/b", AT_FDCWD, b"x/y", RENAME_EXCHANGE), 0)
+    yield
+    equal((os.readlink(f"/proc/self/fd/{file}"), os.listdir(folder)), (os.path.abspath("x/y/file"), ["file"]))
+    equal(sorted(seen + [e.name for e in listing]), sorted(map(os.path.basename, names)))
+
+
+def locks_and_watches():
+    IN_MODIFY, IN_CREATE = 0x2, 0x100
+    os.mkdir("watched")
+    watch = libc.inotify_init()
+    libc.inotify_add_watch(watch, b"watched", IN_CREATE | IN_MODIFY)
+    os.mkdir("watched/before")
+    flocked, ranged = open("flocked", "w"), open("ranged", "w")
+    fcntl.flock(flocked, fcntl.LOCK_EX)
+    fcntl.lockf(ranged, fcntl.LOCK_EX, 10, 10)
+    waiting = subprocess.Popen(["flock", "flocked", "true"])
+    yield
+    os.mkdir("watched/after")
+    events, names = os.read(watch, 4096), []
+    while events:
+        size = struct.unpack_from("I", events, 12)[0]
+        names.append(events[16:16 + size].rstrip(b"\0"))
+        events = events[16 + size:]
+    equal(names, [b"before", b"after"])
+    lock = "import fcntl, sys; fcntl.lockf(open('ranged', 'a'), fcntl.LOCK_EX | fcntl.LOCK_NB, 1, int(sys.argv[1]))"
+    equal([subprocess.run([sys.executable, "-c", lock, at], stderr=subprocess.DEVNULL).returncode for at in ("5", "15")], [0, 1])
+    equal(waiting.poll(), None)
+    flocked.close()
+    equal(waiting.wait(), 0)
+
+
+def races():
+    """Threads open, link, replace and delete the same few files, and go on through each save."""
+    os.mkdir("/races")
+    failures, stop = [], threading.Event()
+
+    def race(rng):
+        held = []
+        while not stop.is_set():
+            a, b = (f"/races/{rng.randrange(3)}" for _ in "ab")
+            with contextlib.suppress(FileNotFoundError, FileExistsError):
+                match rng.randrange(5):
+                    case 0: os.unlink(a)
+                    case 1: os.rename(a, b)
+                    case 2: os.link(a, b)
+                    case 3: held.append(os.open(a, os.O_RDONLY))
+                    case 4:
+                        held.append(os.open("/races", os.O_TMPFILE | os.O_RDWR))
+                        os.write(held[-1], b"%d" % os.fstat(held[-1]).st_ino)
+                        link_fd(held[-1], a)
+            if len(held) > 20:
+                fd = held.pop(0)
+                equal(os.pread(fd, 99, 0), b"%d" % os.fstat(fd).st_ino)
+                os.close(fd)
+
+    threading.excepthook = lambda e: failures.append(traceback.format_exception(e.exc_value))
+    threads = [threading.Thread(target=race, args=[random.Random()]) for _ in range(6)]
+    for thread in threads:
+        thread.start()
+    for _ in range(10):
+        time.sleep(0.1)
+        yield
+    stop.set()
+    for thread in threads:
+        thread.join()
+    equal(failures, [])
+
+
+def random_calls():
+    """Writes what each call gave to /calls.log, for comparison with a run on Linux."""
+    rng = random.Random(os.environ["SEED"])
+    held = [os.open(".", os.O_RDONLY)]
+
+    def describe(s):
+        return oct(s.st_mode), s.st_uid, s.st_gid, s.st_nlink, 0 if stat.S_ISDIR(s.st_mode) else s.st_size
+
+    def hold(name, flags):
+        held.append(os.open(name, flags | os.O_NONBLOCK, 0o644))
+        if len(held) > 12:
+            os.close(held.pop(0))
+
+    calls = {
+        "create": lambda: hold(a, os.O_RDWR | os.O_CREAT),
+        "open": lambda: hold(a, os.O_RDONLY),
+        "tmpfile": lambda: hold(a, os.O_RDWR | os.O_TMPFILE),
+        "mkdir": lambda: os.mkdir(a),
+        "mkfifo": lambda: os.mkfifo(a),
+        "symlink": lambda: os.symlink(b, a),
+        "link": lambda: os.link(a, b),
+        "unlink": lambda: os.unlink(a),
+        "rmdir": lambda: os.rmdir(a),
+        "rename": lambda: os.rename(a, b),
+        "exchange": lambda: libc.renameat2(-100, a.encode(), -100, b.encode(), 2),
+        "truncate": lambda: os.truncate(a, n),
+        "chmod": lambda: os.chmod(a, n & 0o1777),
+        "chown": lambda: os.lchown(a, n, n + 1),
+        "setxattr": lambda: os.setxattr(a, "user.a", b"%d" % n),
+        "getxattr": lambda: os.getxattr(a, "user.a"),
+        "list": lambda: sorted(os.listdir(a)),
+        "stat": lambda: describe(os.lstat(a)),
+        "fstat": lambda: describe(os.fstat(fd)),
+        "write": lambda: os.pwrite(fd, b"%d" % n, n % 20),
+        "read": lambda: os.pread(fd, 30, 0),
+    }
+    with open("/calls.log", "w") as log:
+        for i in range(1, 6001):
+            a, b = ("/".join(rng.choices("abc", k=rng.choice([1, 1, 2]))) for _ in "ab")
+            call, fd, n = rng.choice(list(calls) + ["unlink", "mkdir"]), rng.choice(held), rng.randrange(10000)
+            try:
+                result = calls[call]()
+            except OSError:
+                result = "failed"  # where two errors apply, gVisor and Linux may pick different ones
+            print(i, call, a, b, n, result, file=log)
+            if i % 500 == 0:
+                yield
+
+
+def fields(s):
+    return {k: getattr(s, k) for k in dir(s) if k.startswith("st_")}
+
+
+def snapshot():
+    """Opens no file, because closing one would drop our locks on it."""
+    found = {".": fields(os.lstat("."))}
+    for folder, folders, files in os.walk("."):
+        found[folder + "/"] = {"names": folders + files}
+        found.update({f"{folder}/{name}": fields(os.lstat(f"{folder}/{name}")) for name in folders + files})
+    for fd in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            if (target := os.readlink(f"/proc/self/fd/{fd}")).startswith(("/story", "/tmp")):
+                found[f"fd {fd} {target}"] = fields(os.fstat(int(fd)))
+    return found
+
+
+def tell(name):
+    for _ in globals()[name]():
+        before = snapshot()
+        yield "sleep"
+        after = snapshot()
+        equal(after.keys() ^ before.keys(), set())
+        equal({(p, k): (v, after[p][k]) for p in before for k, v in before[p].items() if after[p][k] != v}, {})
+    yield "done"
+
+
+def serve(steps):
+    server = socket.create_server(("", 8080))
+    while True:
+        with server.accept()[0] as conn:
+            try:
+                answer = next(steps)
+            except Exception:
+                answer = traceback.format_exc()
+            conn.sendall(answer.encode())
+
+
+folder = sys.argv[2] if sys.argv[2:] else "/story"
+os.mkdir(folder)
+os.chdir(folder)
+if sys.argv[2:]:
+    for _ in globals()[sys.argv[1]]():
+        pass
+else:
+    serve(tell(sys.argv[1]))
