@@ -54,7 +54,7 @@ The price is that there are no wildcards.
 
 - *"The link is short, so 256 KiB buffers are plenty."* With 65,000-byte frames that is a window of very few frames. Answers
   left the guest at 240 MB/s; at 410 with 512 KiB, and 790 with 1 MiB. Nothing was being dropped, which was our second guess.
-  The node's own connections now have 1 MiB. Outbound ones keep 256 KiB, since the guest chooses how many there are.
+  The node's own connections now have 1 MiB, fixed rather than tuned as they go, which gave the table's figure. Outbound ones keep 256 KiB, since the guest chooses how many there are.
 - *"A source port that a restored guest still remembers costs a second."* We wrote a test that expected Dial to move to another
   port. It connected at once from the same one: the guest's stray ACK draws a reset, and gVisor then repeats its SYN
   straight away. Dial still moves on after 20 ms of silence, which covers a SYN that is ignored or dropped.

@@ -122,11 +122,17 @@ func launch(t *testing.T, o cluster.Options) *cluster.Running {
 func background(t *testing.T, argv ...string) (*os.Process, <-chan error) {
 	t.Helper()
 	cmd := exec.Command(argv[0], argv[1:]...)
-	cmd.Dir, cmd.Env, cmd.Stderr, cmd.WaitDelay = "/proc", []string{}, t.Output(), time.Second
+	var log bytes.Buffer
+	cmd.Dir, cmd.Env, cmd.Stderr, cmd.WaitDelay = "/proc", []string{}, &log, time.Second
 	must(t, cmd.Start())
 	ended := make(chan error, 1)
 	go func() { ended <- cmd.Wait(); close(ended) }()
-	t.Cleanup(func() { cmd.Process.Signal(syscall.SIGTERM); <-ended })
+	t.Cleanup(func() {
+		cmd.Process.Signal(syscall.SIGTERM)
+		if <-ended; t.Failed() {
+			t.Logf("the log of %q ends:\n%s", argv, log.Bytes()[max(0, log.Len()-2000):])
+		}
+	})
 	return cmd.Process, ended
 }
 

@@ -114,6 +114,24 @@ func TestUpInNamespacesAfterItWasKilled(t *testing.T) {
 	wantNothingLeft(t, options.Dir, second)
 }
 
+func TestAStopSavesActorsEvenWithTheServersDead(t *testing.T) {
+	t.Parallel()
+	options := cluster.Options{Dir: t.TempDir(), Nodes: 3, Args: []string{"--checkpoint-every=1h"}}
+	r := launch(t, options)
+	info := r.Info()
+	sh := clientOf(info)
+	sh.newActor(t)
+	sh.counts(t, 1)
+	sh.counts(t, 2)
+	for _, p := range append(info.Role(cluster.RoleRegistry), info.Role(cluster.RoleStore)...) {
+		must(t, p.Signal(syscall.SIGKILL))
+		must(t, p.Wait(patient(t)))
+	}
+	must(t, r.Stop())
+	wantNothingLeft(t, options.Dir, info)
+	clientOf(launch(t, options).Info()).counts(t, 3)
+}
+
 func TestUpSaysWhatToDo(t *testing.T) {
 	t.Parallel()
 	var sh shell

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -23,6 +24,8 @@ func (r *run) stop() error {
 	for _, p := range r.processes {
 		r.signal(p, syscall.SIGCONT)
 	}
+	r.revive(RoleRegistry, registryMembers/2+1)
+	r.revive(RoleStore, minStores-1)
 	isNode := func(p Process) bool { return p.Role == RoleNode }
 	return errors.Join(
 		r.each(isNode, r.stopNode),
@@ -34,6 +37,24 @@ func (r *run) stop() error {
 		}),
 		r.layout.removeNetwork(r.Dir),
 	)
+}
+
+// revive restarts a role's dead processes, if live nodes could not save their actors without them.
+func (r *run) revive(role string, needed int) {
+	info := Info{Processes: r.processes}
+	dead := slices.DeleteFunc(info.Role(role), Process.Alive)
+	if len(info.Role(role))-len(dead) >= needed || !slices.ContainsFunc(info.Role(RoleNode), Process.Alive) {
+		return
+	}
+	for _, p := range dead {
+		c, err := p.start()
+		if err != nil {
+			r.Log.Warn("cannot start a process that the last checkpoints need", "name", p.Name, "err", err)
+			continue
+		}
+		r.Log.Info("started a process that the last checkpoints need", "name", p.Name)
+		r.children[p.Name] = c
+	}
 }
 
 func (r *run) each(match func(Process) bool, do func(Process) error) error {

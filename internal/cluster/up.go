@@ -42,7 +42,7 @@ type run struct {
 	children  map[string]*child // by name; those that this run started
 }
 
-// Up runs a cluster until ctx ends, and then stops it and cleans up. It restarts nothing that dies.
+// Up runs a cluster until ctx ends, and then stops it and cleans up. Until then it restarts nothing that dies.
 func Up(ctx context.Context, cfg Config) error {
 	switch {
 	case cfg.Nodes < 1 || cfg.Nodes > maxNodes:
@@ -92,6 +92,7 @@ func (r *run) clearLastRun() (err error) {
 			r.Log.Info("stopping a process that the last run left", "name", p.Name)
 		}
 	}
+	defer clear(r.children)
 	return r.stop()
 }
 
