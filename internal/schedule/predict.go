@@ -1,6 +1,9 @@
 package schedule
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Policy guesses how long it is until an actor's next request.
 type Policy[K comparable] interface {
@@ -64,7 +67,7 @@ func (p *Predictor[K]) Next(k K, now time.Time) time.Duration {
 			left = append(left, gap-idle)
 		}
 	}
-	best := left[0]
+	best := time.Duration(math.MaxInt64)
 	for _, limit := range left {
 		var waited, caught time.Duration
 		for _, d := range left {

@@ -62,11 +62,11 @@ func TestAFullNodeEvictsBeforeItAdmits(t *testing.T) {
 
 func TestPredictorLearnsARhythm(t *testing.T) {
 	var p Predictor[string]
-	const period = 6 * time.Second
+	const period = time.Minute
 	now := start
 	for range 6 {
 		p.Observe("early", now)
-		p.Observe("recent", now.Add(4*time.Second))
+		p.Observe("recent", now.Add(period-2*time.Second))
 		now = now.Add(period)
 	}
 	now = now.Add(-time.Second)
