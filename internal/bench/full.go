@@ -75,6 +75,10 @@ func (f Full) run(ctx context.Context, r *run) error {
 		return err
 	}
 	for _, tier := range f.Tiers {
+		// The last phase may have left the actors colder than this tier.
+		if err := each(ctx, r.actors, r.atOnce(), r.warm); err != nil {
+			return err
+		}
 		if err := f.phase(ctx, r, tier, tier, f.Wakes); err != nil {
 			return err
 		}

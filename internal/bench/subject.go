@@ -82,11 +82,19 @@ func (r *run) createActors(ctx context.Context, n int, shape model.Shape) error 
 		if err := r.ask(ctx, s, "/fill", s.model.Layout, new(any)); err != nil {
 			return err
 		}
-		if sample := r.work(ctx, s, time.Now(), 0); sample.Error != "" {
-			return fmt.Errorf("first request to %s: %s", s.id, sample.Error)
+		if err := r.warm(ctx, s); err != nil {
+			return err
 		}
 		return r.pause(ctx, s, client.DropNothing)
 	})
+}
+
+// warm sends a request that is checked, but not measured.
+func (r *run) warm(ctx context.Context, s *subject) error {
+	if sample := r.work(ctx, s, time.Now(), 0); sample.Error != "" {
+		return fmt.Errorf("warm %s: %s", s.id, sample.Error)
+	}
+	return nil
 }
 
 // atOnce is how many actors to fill or audit together.
