@@ -105,6 +105,17 @@ func Reap(r actor.Record) Step {
 	return s
 }
 
+// Restore returns a record from a backup as it must be now. Nobody knows what the actor
+// has done since, so every counter leaps to floor, and all that is not in the head is lost.
+//
+// Preconditions: floor is above every fence, epoch, seq and count of rollbacks that the actor has ever had.
+func Restore(r actor.Record, floor uint64) actor.Record {
+	r.Seq = actor.Seq(floor)
+	r = Abandon(r).Record
+	r.Fence, r.Epoch, r.Rollbacks = actor.Fence(floor), actor.Epoch(floor), floor
+	return r
+}
+
 // FirstOrphan returns the first pack that r's holder has not committed.
 func FirstOrphan(r actor.Record) actor.PackID {
 	if last := r.Head.Root.Pack; last.Owner == r.UID && last.Fence == r.Fence {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -82,7 +81,7 @@ type Owner struct {
 	// Gone means that this registry made the owner, and that it has been deleted.
 	// One that is merely unknown may be another registry's, or have been lost in a restore.
 	Gone bool
-	// Floor is the owner's lowest fence that this registry has a full account of. It is 0 but after a restore.
+	// Floor is set for an actor that came from a backup. Packs of lower fences may belong to heads that the backup missed.
 	Floor actor.Fence
 }
 
@@ -104,22 +103,19 @@ func (r *Registry) Owner(ctx context.Context, uid actor.UID) (Owner, error) {
 	}
 
 	var o Owner
-	ours := one(resp, 3) != nil
-	if !ours {
-		o.Floor = math.MaxUint64
-		if floor := one(resp, 4).GetValue(); len(floor) == 8 {
-			o.Floor = actor.Fence(binary.BigEndian.Uint64(floor))
-		}
-	}
 	switch isActor, isTemplate := one(resp, 0) != nil, one(resp, 1) != nil; {
 	case !isActor && !isTemplate:
 		o.Building = one(resp, 2) != nil
-		o.Gone = ours && !o.Building
+		o.Gone = one(resp, 3) != nil && !o.Building
 	case len(resp.Responses) == len(index) || one(resp, len(index)) == nil:
 		err = fmt.Errorf("the registry's index has %s, but not what it names", uid)
 	case isActor:
 		o.Actor = new(actor.Record)
 		*o.Actor, err = decodeRecord(one(resp, len(index)))
+		// An actor that was created since the restore has a small fence.
+		if floor := one(resp, 4).GetValue(); len(floor) == 8 && uint64(o.Actor.Fence) >= binary.BigEndian.Uint64(floor) {
+			o.Floor = actor.Fence(binary.BigEndian.Uint64(floor))
+		}
 	default:
 		o.Template = new(actor.Template)
 		*o.Template, err = decodeTemplate(one(resp, len(index)))

@@ -8,7 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// Numbers and uids in keys are big-endian bytes.
+// Numbers and uids in keys are big-endian bytes. Package heartbeat has "h/".
 const (
 	recordPrefix     = "a/" // ID → record
 	buildPrefix      = "b/" // UID → a template that is being built
@@ -18,10 +18,11 @@ const (
 	familyPrefix     = "f/" // FAMILY → nothing; it began in this registry, and since any restore
 	garbagePrefix    = "g/" // UID REVISION → garbage
 	identityKey      = "i"  // → random, and new after a restore
-	nodePrefix       = "n/" // NAME 0 BOOT → node, under its lease
+	joinedPrefix     = "j/" // NAME → nothing; written when such a node joins or leaves
+	nodePrefix       = "n/" // NAME 0 BOOT → node, while it has a lease
 	floorKey         = "r"  // → the first fence since the latest restore
 	storePrefix      = "s/" // NAME → store server
-	storesChangedKey = "sc" // → nothing; written with each change to a store server
+	storesChangedKey = "sc" // → random; written with each change to a store server
 	templatePrefix   = "t/" // NAME → template
 	userPrefix       = "u/" // FAMILY, the rest of the UID → ID
 	ownerPrefix      = "v/" // UID → a template's name

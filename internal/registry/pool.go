@@ -71,7 +71,7 @@ func newPool(seeds []string, keys *trust.Keys, dir string) (*pool, error) {
 
 const scheme = "passthrough:///"
 
-func (p *pool) dial(addr string) (*grpc.ClientConn, error) {
+func (p *pool) dial(addr string, more ...grpc.DialOption) (*grpc.ClientConn, error) {
 	// TCP backs off for as long as a partition has lasted. A new connection is quicker.
 	dialer := net.Dialer{
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second},
@@ -79,7 +79,7 @@ func (p *pool) dial(addr string) (*grpc.ClientConn, error) {
 			return c.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 2500) })
 		},
 	}
-	return grpc.NewClient(scheme+addr,
+	return grpc.NewClient(scheme+addr, append(more,
 		grpc.WithTransportCredentials(credentials.NewTLS(p.keys.TLS())),
 		grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", addr) }),
 		grpc.WithConnectParams(grpc.ConnectParams{
@@ -87,7 +87,7 @@ func (p *pool) dial(addr string) (*grpc.ClientConn, error) {
 			MinConnectTimeout: attemptTimeout,
 		}),
 		grpc.WithIdleTimeout(0),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))...)
 }
 
 // setLocked connects to the seeds and addrs, and to no others. It reports whether any is new.
@@ -227,7 +227,7 @@ func call[T any](ctx context.Context, p *pool, fn func(context.Context, *grpc.Cl
 				case codes.OK:
 					p.prefer(a.from)
 					return a.value, nil
-				case codes.InvalidArgument, codes.NotFound:
+				case codes.InvalidArgument:
 					return none, a.err
 				case codes.DeadlineExceeded, codes.Canceled:
 				default:

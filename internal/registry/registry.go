@@ -40,6 +40,9 @@ type Registry struct {
 	session   atomic.Pointer[Session] // the latest
 	templates sync.Map                // name → the latest actor.Template seen
 
+	replaced context.Context // ends at the first ErrReplaced
+	replace  context.CancelFunc
+
 	life context.Context // ends at Close
 	stop context.CancelFunc
 	wg   sync.WaitGroup
@@ -66,6 +69,7 @@ func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 	}
 	r := &Registry{pool: p, log: log}
 	r.life, r.stop = context.WithCancel(context.Background())
+	r.replaced, r.replace = context.WithCancel(context.Background())
 	r.reads, r.writes = &batcher{r: r}, &batcher{r: r}
 	if err := r.identify(ctx); err != nil {
 		r.Close()
@@ -79,7 +83,7 @@ func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 func (r *Registry) identify(ctx context.Context) error {
 	proposal := rand.Text()
 	for {
-		try, cancel := context.WithTimeout(ctx, attemptTimeout)
+		try, cancel := context.WithTimeout(ctx, 2*time.Second)
 		resp, err := r.pool.txn(try, setIfAbsent(identityKey, proposal))
 		cancel()
 		switch {
@@ -103,6 +107,9 @@ func (r *Registry) Close() error {
 	return nil
 }
 
+// Replaced is closed once a call has met ErrReplaced. The client is of no more use.
+func (r *Registry) Replaced() <-chan struct{} { return r.replaced.Done() }
+
 // txn runs one transaction, unless the registry has been replaced. Revisions
 // start again in a new registry, so an old one could match by chance.
 func (r *Registry) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, error) {
@@ -111,6 +118,7 @@ func (r *Registry) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, 
 		return nil, err
 	}
 	if !resp.Succeeded {
+		r.replace()
 		return nil, ErrReplaced
 	}
 	inner := resp.Responses[0].GetResponseTxn()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
 	"github.com/torpor-dev/torpor/internal/registry/member"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
@@ -105,12 +106,9 @@ func garbage(t *testing.T, r *Registry) (gs []actor.Garbage) {
 	return gs
 }
 
-// expire does what etcd does when a lease runs out.
+// expire does what the leader does when a lease runs out.
 func expire(t *testing.T, s *Session) {
-	s.mu.Lock()
-	id := s.lease
-	s.mu.Unlock()
-	must(pb.NewLeaseClient(s.r.pool.members()[0]).LeaseRevoke(t.Context(), &pb.LeaseRevokeRequest{ID: id}))
+	must(s.r.txn(t.Context(), &pb.TxnRequest{Success: heartbeat.End(nodeKey(s.node.Holder))}))
 }
 
 func TestAnActorsLife(t *testing.T) {
@@ -299,6 +297,23 @@ func TestANodeCarriesOnUnderANewLease(t *testing.T) {
 	expire(t, s)
 	first(r.Get(ctx, "a"))
 	equal(t, "lapsed lately", s.Lapsed().After(before), true)
+}
+
+func TestASilentNodesLeaseRunsOut(t *testing.T) {
+	r, ctx := start(t)
+	const ttl = time.Second
+	silent := dial(t, r.pool.seeds...)
+	began := time.Now()
+	must(silent.Join(ctx, actor.Node{Holder: ann}, ttl))
+	activate(t, r, "a", ann)
+	silent.Close()
+	eventually(t, "the lease is gone", func() bool {
+		_, alive, err := r.Get(ctx, "a")
+		return !alive && err == nil
+	})
+	if lasted := time.Since(began); lasted < ttl {
+		t.Fatalf("it lasted only %v", lasted)
+	}
 }
 
 func TestALaterBootDisplacesAnEarlierOne(t *testing.T) {

@@ -9,16 +9,16 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
 )
+
+const beatsPerLease = 6
 
 var errDisplaced = errors.New("another process has joined under this node's name: stop one of them")
 
-// Session is a node's lease. To everyone else, a node has a lease while its key exists.
+// Session is a node's lease. A node has a lease while its key exists.
 type Session struct {
 	r    *Registry
 	node actor.Node
@@ -29,16 +29,14 @@ type Session struct {
 	done    chan struct{}
 
 	mu     sync.Mutex
-	lease  int64
-	since  int64 // the revision at which the key was put; 0 while it is missing
+	since  int64 // a revision at which the latest lease existed; 0 once it is known to be gone
 	lapsed time.Time
 }
 
 // Join announces a node, displaces an earlier boot of the same name, and keeps its lease alive.
 // If the lease runs out, the same Holder takes a new one. ctx bounds only the call.
-// ttl is rounded up to whole seconds.
 func (r *Registry) Join(ctx context.Context, n actor.Node, ttl time.Duration) (*Session, error) {
-	s := &Session{r: r, node: n, ttl: max(ttl, time.Second), missing: make(chan struct{}, 1), done: make(chan struct{})}
+	s := &Session{r: r, node: n, ttl: max(ttl, 100*time.Millisecond), missing: make(chan struct{}, 1), done: make(chan struct{})}
 	if err := s.take(ctx, true); err != nil {
 		return nil, fmt.Errorf("join the cluster as %s: %w", n.Node, err)
 	}
@@ -48,46 +46,41 @@ func (r *Registry) Join(ctx context.Context, n actor.Node, ttl time.Duration) (*
 	return s, nil
 }
 
-// take puts the node's key under a new lease. Only the first may displace
-// another boot, or a stalled process would push out its successor on waking.
+// take puts the node's key. Only the first take may displace another
+// boot, or a stalled process would push out its successor on waking.
 func (s *Session) take(ctx context.Context, displace bool) error {
-	key, boots := nodeKey(s.node.Holder), bootsOf(s.node.Node)
-	lower, higher := span{boots.from, key}, boots.beyond(key)
-	for {
-		grant, err := call(ctx, s.r.pool, func(ctx context.Context, c *grpc.ClientConn) (*pb.LeaseGrantResponse, error) {
-			return pb.NewLeaseClient(c).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64(math.Ceil(s.ttl.Seconds()))})
-		})
-		if err != nil {
-			return err
-		}
-		announce := put(key, encodeJSON(s.node))
-		announce.GetRequestPut().Lease = grant.ID
-		txn := &pb.TxnRequest{Success: do(announce, delSpan(lower), delSpan(higher))}
-		if !displace {
-			txn.Compare = when(empty(lower), empty(higher))
-		}
-		resp, err := s.r.txn(ctx, txn)
-		switch {
-		case status.Code(err) == codes.NotFound: // the lease has run out already
-			continue
-		case err != nil:
-			return err
-		case !resp.Succeeded:
+	key, boots, joined := nodeKey(s.node.Holder), bootsOf(s.node.Node), joinedPrefix+s.node.Node
+	look := do(get(key), getSpan(boots), get(joined))
+	resp, err := s.r.read(ctx, look...)
+	for err == nil && one(resp, 0) == nil {
+		if !displace && len(all(resp, 1)) > 0 {
 			return errDisplaced
 		}
-		s.mu.Lock()
-		s.lease, s.since = grant.ID, resp.Header.Revision
-		if !s.lapsed.IsZero() {
-			s.lapsed = time.Now()
+		announce := &pb.TxnRequest{
+			Compare: when(unchanged(joined, one(resp, 2).GetModRevision())),
+			Success: do(put(joined, nil), put(key, encodeJSON(s.node)), heartbeat.Beat(key, s.ttl),
+				delSpan(span{boots.from, key}), delSpan(boots.beyond(key))),
 		}
-		s.mu.Unlock()
-		return nil
+		if _, err = s.r.txn(ctx, announce); err == nil {
+			resp, err = s.r.read(ctx, look...)
+		}
 	}
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.since = resp.Header.Revision; !s.lapsed.IsZero() {
+		s.lapsed = time.Now()
+	}
+	return nil
 }
 
 func (s *Session) keep(ctx context.Context) {
 	defer close(s.done)
-	tick := time.NewTicker(s.ttl / 8)
+	key := nodeKey(s.node.Holder)
+	beat := &pb.TxnRequest{Compare: when(present(key)), Success: do(heartbeat.Beat(key, s.ttl))}
+	tick := time.NewTicker(s.ttl / beatsPerLease)
 	defer tick.Stop()
 	for {
 		select {
@@ -96,10 +89,15 @@ func (s *Session) keep(ctx context.Context) {
 		case <-tick.C:
 		case <-s.missing:
 		}
-		if s.renew(ctx) || ctx.Err() != nil {
+		// Not in a batch, where it would queue behind the node's other work.
+		resp, err := s.r.txn(ctx, beat)
+		if err == nil && !resp.Succeeded {
+			s.missingAt(resp.Header.Revision)
+		}
+		if s.hasLease() && err == nil {
 			continue
 		}
-		if err := s.take(ctx, false); err == nil {
+		if err = s.take(ctx, false); err == nil {
 			s.r.log.Warn("this node's lease ran out, and it has taken a new one")
 		} else if ctx.Err() == nil {
 			s.r.log.Error("this node has no lease", "error", err)
@@ -108,34 +106,10 @@ func (s *Session) keep(ctx context.Context) {
 	}
 }
 
-// renew extends the lease. It returns false if the node needs a new one.
-func (s *Session) renew(ctx context.Context) bool {
+func (s *Session) hasLease() bool {
 	s.mu.Lock()
-	id, since := s.lease, s.since
-	s.mu.Unlock()
-	if since == 0 {
-		return false
-	}
-	renewed, err := call(ctx, s.r.pool, func(ctx context.Context, c *grpc.ClientConn) (*pb.LeaseKeepAliveResponse, error) {
-		stream, err := pb.NewLeaseClient(c).LeaseKeepAlive(ctx)
-		if err != nil {
-			return nil, err
-		}
-		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: id}) // Recv has the reason for a failure
-		_ = stream.CloseSend()
-		return stream.Recv()
-	})
-	if err == nil && renewed.TTL > 0 {
-		// The lease can outlive the key: another boot may have displaced it. A slow answer must not delay the next renewal.
-		brief, cancel := context.WithTimeout(ctx, s.ttl/8)
-		defer cancel()
-		resp, err := s.r.read(brief, get(nodeKey(s.node.Holder)))
-		if err != nil || one(resp, 0).GetLease() == id {
-			return true
-		}
-	}
-	s.missingAt(since)
-	return false
+	defer s.mu.Unlock()
+	return s.since != 0
 }
 
 // missingAt notes that the node's key was absent at revision.
@@ -165,15 +139,7 @@ func (s *Session) Lapsed() time.Time {
 func (s *Session) Leave(ctx context.Context) error {
 	s.stop()
 	<-s.done
-	s.mu.Lock()
-	id := s.lease
-	s.since = 0
-	s.mu.Unlock()
-	_, err := call(ctx, s.r.pool, func(ctx context.Context, c *grpc.ClientConn) (*pb.LeaseRevokeResponse, error) {
-		return pb.NewLeaseClient(c).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: id})
-	})
-	if status.Code(err) == codes.NotFound {
-		return nil
-	}
+	s.missingAt(math.MaxInt64)
+	_, err := s.r.txn(ctx, &pb.TxnRequest{Success: append(heartbeat.End(nodeKey(s.node.Holder)), put(joinedPrefix+s.node.Node, nil))})
 	return err
 }

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"crypto/rand"
 	"maps"
 	"reflect"
 	"slices"
@@ -40,11 +41,12 @@ func (r *Registry) RemoveStore(ctx context.Context, name string) error {
 
 // changeStore applies op in such a way that a late copy cannot undo a later change.
 func (r *Registry) changeStore(ctx context.Context, op *pb.RequestOp) error {
+	ours := rand.Text()
 	resp, err := r.read(ctx, get(storesChangedKey))
-	for err == nil {
+	for err == nil && string(one(resp, 0).GetValue()) != ours {
 		resp, err = r.txn(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(storesChangedKey, one(resp, 0).GetModRevision())),
-			Success: do(op, put(storesChangedKey, nil)),
+			Success: do(op, put(storesChangedKey, []byte(ours))),
 			Failure: do(get(storesChangedKey)),
 		})
 		if resp.GetSucceeded() {

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
@@ -104,6 +105,7 @@ func (m *Member) serve(ctx context.Context) error {
 		wg.Go(func() { stop(m.peers.keepAnnouncing(ctx, s)) })
 	}
 	wg.Go(func() { stop(m.keepSpace(ctx, s)) })
+	wg.Go(func() { heartbeat.Expire(ctx, s, func() bool { return s.Leader() == s.MemberID() }) })
 	wg.Go(func() { m.keepTidy(ctx, s) })
 	wg.Go(func() { stop(m.serveClients(ctx, s)) })
 

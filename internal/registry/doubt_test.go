@@ -1,0 +1,106 @@
+package registry
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
+)
+
+func dump(t *testing.T, r *Registry) (lines []string) {
+	for _, kv := range first(r.page(t.Context(), span{"\x00", "\xff"}, 1000)) {
+		lines = append(lines, string(kv.Key)+"="+string(kv.Value))
+	}
+	return lines
+}
+
+// TestCopiesOfTransactionsDoNoHarm loses the first answer to every transaction,
+// and after each call sends every transaction so far once more.
+func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
+	plain, ctx := start(t)
+	join(t, plain, ann)
+	r := dial(t, plain.pool.seeds...)
+	var mu sync.Mutex
+	var sent []*pb.TxnRequest
+	twice := must(r.pool.dial(r.pool.seeds[0], grpc.WithUnaryInterceptor(
+		func(ctx context.Context, method string, req, reply any, c *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+			if txn, ok := req.(*pb.TxnRequest); ok {
+				mu.Lock()
+				sent = append(sent, txn)
+				mu.Unlock()
+				if err := invoke(ctx, method, req, reply, c, opts...); err != nil {
+					return err
+				}
+			}
+			return invoke(ctx, method, req, reply, c, opts...)
+		})))
+	r.pool.close()
+	r.pool.mu.Lock()
+	r.pool.conns = []*grpc.ClientConn{twice}
+	r.pool.mu.Unlock()
+	replay := func() {
+		t.Helper()
+		before := dump(t, plain)
+		mu.Lock()
+		defer mu.Unlock()
+		for _, txn := range sent {
+			must(plain.pool.txn(ctx, txn))
+			equal(t, "the registry after a late copy", dump(t, plain), before)
+		}
+	}
+
+	for range 2 {
+		publish(t, r, "new")
+		replay()
+		rec, created, err := r.Create(ctx, "a", "new")
+		equal(t, "created", []any{created, err}, []any{true, nil})
+		rec = first(r.Apply(ctx, lease.Activate(rec, ann)))
+		rec = first(r.Apply(ctx, deliver(rec, 1)))
+		rec = first(r.Apply(ctx, lease.Abandon(rec)))
+		rec, entries, err := r.Apply(ctx, lease.Activate(rec, ann))
+		equal(t, "the entries", []any{len(entries), err}, []any{1, nil})
+		equal(t, "the record", first(plain.Get(ctx, "a")), rec)
+		replay()
+		equal(t, "deleting a template in use", actor.CodeOf(r.DeleteTemplate(ctx, "new")), actor.Conflict)
+		equal(t, "the deleted record", must(r.Delete(ctx, "a")), rec)
+		replay()
+		check(r.DeleteTemplate(ctx, "new"))
+		check(r.AbortTemplate(ctx, must(r.BeginTemplate(ctx, "new", ann))))
+		check(r.PutStore(ctx, actor.StoreServer{Name: "s"}))
+		check(r.RemoveStore(ctx, "s"))
+		for _, n := range first(r.Notes(ctx, 0, 1, "", 100)) {
+			check(r.Collected(ctx, n))
+		}
+		replay()
+	}
+	if slices.ContainsFunc(dump(t, plain), func(line string) bool { return strings.HasPrefix(line, userPrefix) }) {
+		t.Fatal("the index has outlived its actors")
+	}
+}
+
+func FuzzDecoders(f *testing.F) {
+	uid := actor.UID{1}
+	f.Add(encodeRecord(actor.Record{UID: uid, Holder: ann, Head: actor.Head{Root: rootAt(actor.UID{2}, 1, 2)}, Lost: []actor.SeqRange{{First: 1, Last: 2}}}, stamp{}))
+	f.Add(encodeEntry(actor.Entry{Print: 1, Origin: 2, Seq: 3, Epoch: 4, Undone: true}))
+	f.Add(encodeGarbage(actor.Garbage{Owner: uid, Packs: []actor.PackID{{Owner: uid, N: 3}}, Deleted: rootAt(uid, 1, 2)}))
+	f.Fuzz(func(t *testing.T, value []byte) {
+		as := func(value []byte) *mvccpb.KeyValue { return &mvccpb.KeyValue{Key: []byte("a/a"), Value: value} }
+		if r, err := decodeRecord(as(value)); err == nil {
+			equal(t, "the record", must(decodeRecord(as(encodeRecord(r, stamp{})))), r)
+		}
+		if e, err := decodeEntry(as(value)); err == nil {
+			equal(t, "the entry", must(decodeEntry(as(encodeEntry(e)))), e)
+		}
+		if g, err := decodeGarbage(as(value)); err == nil {
+			equal(t, "the note", must(decodeGarbage(as(encodeGarbage(g)))), g)
+		}
+	})
+}
