@@ -135,6 +135,20 @@ func (s *Session) Lapsed() time.Time {
 	return s.lapsed
 }
 
+// ExpireLeases ends every node's lease at once, as a drill, and returns how many there were.
+func (r *Registry) ExpireLeases(ctx context.Context) (int, error) {
+	nodes := prefixed(nodePrefix)
+	resp, err := r.read(ctx, getSpan(nodes))
+	if err != nil {
+		return 0, err
+	}
+	// A copy of this must spare the leases that the nodes take next.
+	old := modified(nodes.from, pb.Compare_LESS, resp.Header.Revision+1)
+	old.RangeEnd = []byte(nodes.to)
+	_, err = r.txn(ctx, &pb.TxnRequest{Compare: when(old), Success: do(delSpan(nodes))})
+	return len(all(resp, 0)), err
+}
+
 // Leave revokes the lease.
 func (s *Session) Leave(ctx context.Context) error {
 	s.stop()

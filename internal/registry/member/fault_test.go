@@ -129,11 +129,25 @@ func TestWorkGoesOnAfterAllMembersStall(t *testing.T) {
 		for _, p := range members {
 			p.freeze()
 		}
-		time.Sleep(leaseTime + 2*time.Second) // so that every lease expires at once
+		time.Sleep(leaseTime + 2*time.Second)
 		for _, p := range members {
 			p.thaw()
 		}
 		time.Sleep(2 * time.Second)
+	})
+}
+
+func TestWorkGoesOnAfterEveryLeaseExpires(t *testing.T) {
+	members, r := three(t)
+	underLoad(t, members, func(workers []*worker, progress func()) {
+		if n := must(r.ExpireLeases(t.Context())); n != len(workers) {
+			t.Fatalf("%d leases expired", n)
+		}
+		progress()
+		for _, w := range workers {
+			eventually(t, "each node has noticed", func() bool { return !w.session.Lapsed().IsZero() })
+			eventually(t, "each watch shows all nodes again", func() bool { return len(w.nodes.Load().([]actor.Node)) == len(workers) })
+		}
 	})
 }
 

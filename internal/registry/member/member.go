@@ -46,6 +46,7 @@ type Member struct {
 	lock    *os.File
 	clients *net.TCPListener
 	peers   *peers // nil in a registry of one
+	dbSize  int64  // when the last server stopped
 
 	serving chan struct{} // closed when it first serves
 	stop    context.CancelFunc

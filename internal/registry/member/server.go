@@ -38,8 +38,8 @@ func (m *Member) etcdConfig() config.ServerConfig {
 		NewCluster: true, InitialClusterToken: "torpor", InitialPeerURLsMap: types.URLsMap{},
 		PreVote: true, InitialElectionTickAdvance: true, MaxLearners: len(m.cfg.Peers),
 
-		SnapshotCount: math.MaxUint64, // see tidy.snapshot
-		MaxSnapFiles:  2, MaxWALFiles: 2,
+		SnapshotCount:     math.MaxUint64, // see tidy.snapshot
+		MaxSnapFiles:      2,
 		QuotaBackendBytes: 16 << 30, BackendFreelistType: bolt.FreelistMapType,
 		MaxTxnOps: 128, MaxRequestBytes: 8 << 20, MaxConcurrentStreams: math.MaxUint32,
 

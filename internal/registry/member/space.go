@@ -20,6 +20,7 @@ import (
 // of its log, then stops cleanly, and starts again when there is room.
 const (
 	segmentBytes = 16 << 20
+	overrun      = 2 << 20  // etcd starts a new segment only after it has written past the end of the last
 	headroom     = 16 << 20 // allocated past the end of the database
 	minHeadroom  = 4 << 20
 	spaceEvery   = 100 * time.Millisecond
@@ -51,7 +52,7 @@ func (m *Member) awaitSpace(ctx context.Context) error {
 func (m *Member) reserve() error {
 	dir := datadir.ToWALDir(m.dataDir())
 	if !wal.Exist(dir) {
-		if m.free() < 3*segmentBytes+headroom {
+		if m.free() < 3*(segmentBytes+overrun)+headroom {
 			return unix.ENOSPC
 		}
 		return nil
@@ -62,7 +63,7 @@ func (m *Member) reserve() error {
 	} else if info, err := os.Stat(first); err != nil || info.Size() < segmentBytes {
 		_ = os.Rename(second, first) // if there is one
 	}
-	if err := allocate(first, os.O_CREATE, 0, segmentBytes); err != nil {
+	if err := errors.Join(allocate(first, os.O_CREATE, 0, segmentBytes), pad(first), pad(m.lastSegment())); err != nil {
 		return err
 	}
 	db := datadir.ToBackendFileName(m.dataDir())
@@ -70,7 +71,7 @@ func (m *Member) reserve() error {
 	if err != nil {
 		return nil // etcd has more to say about that
 	}
-	return allocate(db, 0, unix.FALLOC_FL_KEEP_SIZE, info.Size())
+	return allocate(db, 0, unix.FALLOC_FL_KEEP_SIZE, max(info.Size(), m.dbSize+minHeadroom))
 }
 
 // keepSpace allocates ahead of s. It returns errNoSpace before s would fail.
@@ -79,10 +80,14 @@ func (m *Member) keepSpace(ctx context.Context, s *etcdserver.EtcdServer) error 
 	short := map[string]int{}
 	for {
 		size := s.Backend().Size()
+		m.dbSize = size
 		if allocate(db, 0, unix.FALLOC_FL_KEEP_SIZE, size+max(headroom, size/16)) != nil {
 			if err := allocate(db, 0, unix.FALLOC_FL_KEEP_SIZE, size+minHeadroom); errors.Is(err, unix.ENOSPC) {
 				return errNoSpace
 			}
+		}
+		if errors.Is(pad(m.lastSegment()), unix.ENOSPC) {
+			return errNoSpace
 		}
 		for _, name := range spares {
 			switch info, err := os.Stat(filepath.Join(dir, name)); {
@@ -90,6 +95,7 @@ func (m *Member) keepSpace(ctx context.Context, s *etcdserver.EtcdServer) error 
 				m.addSpare(filepath.Join(dir, name))
 			case info.Size() >= segmentBytes:
 				short[name] = 0
+				_ = pad(filepath.Join(dir, name)) // it matters only once this is the last segment
 			default:
 				// etcd has failed to prepare a segment. It never tries again, and dies when it needs it.
 				if short[name]++; short[name] > 2 {
@@ -105,14 +111,30 @@ func (m *Member) keepSpace(ctx context.Context, s *etcdserver.EtcdServer) error 
 
 // addSpare puts a whole segment at path, if there is room and etcd does not get there first.
 func (m *Member) addSpare(path string) {
-	if m.free() < segmentBytes {
+	if m.free() < segmentBytes+overrun {
 		return
 	}
 	temp := filepath.Join(m.cfg.Dir, "spare")
 	defer os.Remove(temp)
-	if allocate(temp, os.O_CREATE, 0, segmentBytes) == nil {
+	if allocate(temp, os.O_CREATE, 0, segmentBytes) == nil && pad(temp) == nil {
 		_ = unix.Renameat2(unix.AT_FDCWD, temp, unix.AT_FDCWD, path, unix.RENAME_NOREPLACE)
 	}
+}
+
+// lastSegment returns the path of the segment that etcd is writing.
+func (m *Member) lastSegment() (path string) {
+	dir := datadir.ToWALDir(m.dataDir())
+	files, _ := os.ReadDir(dir)
+	for _, f := range files {
+		if filepath.Ext(f.Name()) == ".wal" {
+			path = filepath.Join(dir, f.Name())
+		}
+	}
+	return path
+}
+
+func pad(segment string) error {
+	return allocate(segment, 0, unix.FALLOC_FL_KEEP_SIZE, segmentBytes+overrun)
 }
 
 func allocate(path string, flag int, mode uint32, size int64) error {

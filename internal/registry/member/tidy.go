@@ -5,12 +5,13 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 )
 
 const (
 	tidyEvery     = time.Second
-	snapshotEvery = 5000 // entries
+	snapshotEvery = 5000 // entries, which a restart must read
 	// A compaction visits every key, so it waits until the database has grown by a
 	// quarter or by minGrowth, or else for a time in proportion to its size.
 	minGrowth        = 1 << 20
@@ -25,6 +26,7 @@ type tidy struct {
 	s *etcdserver.EtcdServer
 
 	snapshotAt  uint64 // a raft index
+	snapshotIn  string // the segment that was being written then
 	compactedTo int64  // a revision
 	compactedAt time.Time
 	lastTick    int64 // the revision then. History since is kept, for reads and watches that are just starting
@@ -32,7 +34,10 @@ type tidy struct {
 }
 
 func (m *Member) keepTidy(ctx context.Context, s *etcdserver.EtcdServer) {
-	t := tidy{m: m, s: s, compactedAt: time.Now(), least: s.Backend().SizeInUse()}
+	// etcd's own purge runs only twice a minute. This one passes over segments that etcd has locked.
+	purged, _ := fileutil.PurgeFileWithDoneNotify(s.Logger(), s.Cfg.WALDir(), "wal", 1, tidyEvery, ctx.Done())
+	defer func() { <-purged }()
+	t := tidy{m: m, s: s, snapshotIn: m.lastSegment(), compactedAt: time.Now(), least: s.Backend().SizeInUse()}
 	for sleep(ctx, tidyEvery) {
 		t.snapshot()
 		t.compact(ctx)
@@ -45,8 +50,9 @@ func (m *Member) keepTidy(ctx context.Context, s *etcdserver.EtcdServer) {
 //
 //go:norace
 func (t *tidy) snapshot() {
-	if applied := t.s.AppliedIndex(); applied-t.snapshotAt >= snapshotEvery && t.m.free() >= segmentBytes {
-		t.snapshotAt = applied
+	applied, segment := t.s.AppliedIndex(), t.m.lastSegment()
+	if (applied-t.snapshotAt >= snapshotEvery || segment != t.snapshotIn) && t.m.free() >= segmentBytes {
+		t.snapshotAt, t.snapshotIn = applied, segment
 		t.s.ForceSnapshot() // sets a flag without a lock; a lost one only puts the snapshot off
 	}
 }
