@@ -7,22 +7,26 @@ import (
 	"strings"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/history"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
-// etcd connects to one member of the registry.
-func (in *Injector) etcd(p cluster.Process) (*clientv3.Client, error) {
+func (in *Injector) keys() (*trust.Keys, error) {
 	secret, err := os.ReadFile(cluster.SecretPath(in.Cluster.Dir()))
 	if err != nil {
 		return nil, err
 	}
-	keys, err := trust.New(strings.TrimSpace(string(secret)))
+	return trust.New(strings.TrimSpace(string(secret)))
+}
+
+// etcd connects to one member of the registry.
+func (in *Injector) etcd(p cluster.Process) (*clientv3.Client, error) {
+	keys, err := in.keys()
 	if err != nil {
 		return nil, err
 	}
@@ -70,31 +74,20 @@ func (in *Injector) findLeader(ctx context.Context) (cluster.Process, error) {
 
 // revoke ends every lease at once, through a member of the registry.
 var revoke = harm{kind: "revoke", do: func(ctx context.Context, in *Injector, p cluster.Process) error {
-	c, err := in.etcd(p)
+	keys, err := in.keys()
 	if err != nil {
 		return err
 	}
-	defer c.Close()
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	all, err := c.Leases(ctx)
+	r, err := registry.Connect(ctx, []string{p.Addr}, keys, "", nil)
 	if err != nil {
 		return err
 	}
-	if len(all.Leases) < len(in.Cluster.Info().Routers) {
+	defer r.Close()
+	ended, err := r.ExpireLeases(ctx)
+	if err == nil && ended < len(in.Cluster.Info().Routers) {
 		return errors.New("there are fewer leases than nodes")
-	}
-	errs := make(chan error, len(all.Leases))
-	for _, lease := range all.Leases {
-		go func() {
-			_, err := c.Revoke(ctx, lease.ID)
-			errs <- err
-		}()
-	}
-	for range all.Leases {
-		if e := <-errs; !errors.Is(e, rpctypes.ErrLeaseNotFound) {
-			err = errors.Join(err, e)
-		}
 	}
 	return err
 }}
