@@ -75,15 +75,18 @@ func (c *claims) pickPorts(count int) (int, error) {
 
 // assignPorts claims the ports that l remembers, and picks the rest. Routers begin at firstRouter, unless that is 0.
 func (l *layout) assignPorts(c *claims, firstRouter int) error {
-	// assign leaves a free port in *port, which may be 0.
-	assign := func(port *int, count int) (err error) {
-		switch {
-		case *port == 0:
-			*port, err = c.pickPorts(count)
-		case !l.Subnet.IsValid(): // in a namespace every port is free
-			err = c.takePorts(*port, count)
+	assign := func(port, count int, mayMove bool) (int, error) {
+		if port == 0 {
+			return c.pickPorts(count)
 		}
-		return err
+		if l.Subnet.IsValid() { // in a namespace every port is free
+			return port, nil
+		}
+		err := c.takePorts(port, count)
+		if err != nil && mayMove {
+			return c.pickPorts(count)
+		}
+		return port, err
 	}
 	for n := range l.Nodes {
 		name := member{RoleNode, n + 1}.name()
@@ -91,18 +94,15 @@ func (l *layout) assignPorts(c *claims, firstRouter int) error {
 		if firstRouter != 0 {
 			port = firstRouter + n
 		}
-		if err := assign(&port, 1); err != nil {
+		port, err := assign(port, 1, firstRouter == 0)
+		if err != nil {
 			return fmt.Errorf("%w: stop what uses it, or choose another --port", err)
 		}
 		l.Routers[name] = port
 	}
 	for _, m := range l.members() {
-		port := l.Ports[m.name()]
-		err := assign(&port, m.ports())
-		if err != nil && m.role != RoleRegistry { // the others announce their addresses, so they can move
-			port = 0
-			err = assign(&port, m.ports())
-		}
+		// Nodes and store servers announce their addresses, so they can move.
+		port, err := assign(l.Ports[m.name()], m.ports(), m.role != RoleRegistry)
 		if err != nil {
 			return fmt.Errorf("%w, and %s needs it: stop what uses it", err, m.name())
 		}
