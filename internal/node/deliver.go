@@ -34,7 +34,7 @@ func (r *resident) stepDeliver(v view) bool {
 	r.tell(schedule.State{Wants: true})
 	ctx, cancel := inc.within(l.ctx)
 	defer cancel()
-	ctx, cancel = context.WithDeadline(ctx, l.deadline)
+	ctx, cancel = context.WithDeadline(ctx, l.deadline.Add(wakeGrace))
 	defer cancel()
 
 	if l.Kind == peer.Resume {
@@ -79,7 +79,6 @@ func (r *resident) deliver(l *letter, entry actor.Entry, conn net.Conn) bool {
 		l.finish(actor.Errorf(actor.NotDelivered, "a later request from the same router had been delivered"))
 		return false
 	}
-	r.setWaitingFor("the registry could not be reached")
 	entry.Seq, entry.Epoch = inc.rec.Seq+1, inc.epoch
 	began := time.Now()
 	if !r.apply(lease.Deliver(inc.rec, entry)) {

@@ -116,7 +116,9 @@ func (r *resident) stepWake(v view) bool {
 		}
 		return false
 	}
-	r.setWaitingFor("the actor was still being woken")
+	r.n.mu.Lock()
+	r.waking, r.waitingFor = true, "the actor was still being woken"
+	r.n.mu.Unlock()
 	began := time.Now()
 	report := wakeReport{unused: true, from: "memory"}
 	var err error

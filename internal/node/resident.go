@@ -43,6 +43,7 @@ type resident struct {
 	// Guarded by Node.mu.
 	box        mailbox.Box[*letter]
 	waitingFor string // what a letter that expires is told
+	waking     bool   // it has been given a worker, and has not yet used it
 	drops      []chan struct{}
 	deleted    bool
 
@@ -183,6 +184,7 @@ func (r *resident) tell(s schedule.State) bool {
 		return false
 	}
 	n.table.Update(r.uid, s)
+	r.waking = r.waking && r.running() && r.woke.unused
 	if r.pause != nil {
 		r.waitingFor = "the actor was being paused"
 	} else if r.running() {
@@ -191,12 +193,6 @@ func (r *resident) tell(s schedule.State) bool {
 		r.waitingFor = "no worker was free"
 	}
 	return true
-}
-
-func (r *resident) setWaitingFor(what string) {
-	r.n.mu.Lock()
-	defer r.n.mu.Unlock()
-	r.waitingFor = what
 }
 
 // busy reports whether the guest has a request or stream in progress, or a hold.

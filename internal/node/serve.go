@@ -10,6 +10,11 @@ import (
 	"github.com/torpor-dev/torpor/internal/peer"
 )
 
+// wakeGrace lets a wake that has begun outlast its letter's deadline, within the
+// second that promise 5 allows. Under overload a letter gets its worker just as
+// its time runs out, so without this nearly every wake would be in vain.
+const wakeGrace = 500 * time.Millisecond
+
 // letter is an attempt in a mailbox. Whoever takes it out sends on next, once.
 type letter struct {
 	*peer.Attempt
@@ -52,22 +57,34 @@ func (n *Node) Serve(ctx context.Context, a *peer.Attempt, emit func(peer.Event)
 
 	expired := time.NewTimer(time.Until(l.deadline))
 	defer expired.Stop()
-	select {
-	case next := <-l.next:
-		return next()
-	case <-ctx.Done():
-		n.mu.Lock()
-		turnBack(r.box.Withdraw(l.slot), peer.Stale, "an earlier request was withdrawn")
-		n.mu.Unlock()
-	case <-expired.C:
-		n.mu.Lock()
-		if r.box.Expire(l.slot) {
-			l.finish(actor.Errorf(actor.NotDelivered, "%s", r.waitingFor))
+	for graced := false; ; graced = true {
+		select {
+		case next := <-l.next:
+			return next()
+		case <-ctx.Done():
+			r.withdraw(l, peer.Stale, "an earlier request was withdrawn")
+		case <-expired.C:
+			if !r.expire(l, graced) {
+				expired.Reset(wakeGrace)
+				continue
+			}
 		}
-		n.mu.Unlock()
+		r.poke()
+		return (<-l.next)()
 	}
-	r.poke()
-	return (<-l.next)()
+}
+
+// expire refuses a letter whose time is up, unless it should get wakeGrace.
+func (r *resident) expire(l *letter, graced bool) bool {
+	r.n.mu.Lock()
+	defer r.n.mu.Unlock()
+	if !graced && r.waking && r.box.Head() == l.slot {
+		return false
+	}
+	if r.box.Expire(l.slot) {
+		l.finish(actor.Errorf(actor.NotDelivered, "%s", r.waitingFor))
+	}
+	return true
 }
 
 // post puts a letter in its actor's mailbox.
@@ -82,6 +99,9 @@ func (n *Node) post(l *letter) (*resident, error) {
 	}
 	uid := l.Record.UID
 	r := n.residents[uid]
+	if r == nil && !l.Record.Held() && n.table.Hopeless(l.slot.Arrived, l.deadline, l.queued) {
+		return nil, &peer.TurnedBack{Reason: peer.Swamped, Detail: "more actors wait for a worker than can get one in time"}
+	}
 	if r == nil {
 		r = newResident(n, l.Record)
 		n.residents[uid] = r

@@ -113,9 +113,10 @@ type Reason uint8
 
 // The reasons.
 const (
-	Stale  Reason = iota + 1 // the record has moved on, or an earlier request was turned back
-	Busy                     // this node will not wake the actor now
-	Failed                   // it tried to
+	Stale   Reason = iota + 1 // the record has moved on, or an earlier request was turned back
+	Busy                      // this node will not wake the actor now
+	Swamped                   // nor by the attempt's deadline
+	Failed                    // it tried to
 )
 
 // TurnedBack means that an attempt was not delivered and never will be. The router may make another.

@@ -27,7 +27,8 @@ const (
 	// glance takes only a worker that is free, or idle.
 	glance = 10 * time.Millisecond
 	// roundPatience is spent at the first choice after a round in which all were busy.
-	roundPatience = 150 * time.Millisecond
+	// It doubles, so that a long queue does not keep asking everyone.
+	roundPatience, maxDoublings = 150 * time.Millisecond, 3
 )
 
 // Choice is a node to ask, and how long it may keep the request waiting for a
@@ -59,7 +60,7 @@ func Choose(rec actor.Record, nodes []actor.Node, machines []string, n int) Choi
 	case i > 0:
 		return Choice{ranked[i], glance}
 	case round > 0:
-		return Choice{ranked[0], roundPatience}
+		return Choice{ranked[0], roundPatience << min(round-1, maxDoublings)}
 	case ranked[0].Node == rec.LastNode:
 		return Choice{ranked[0], lastPatience}
 	}

@@ -21,6 +21,8 @@ const (
 	lateness = 750 * time.Millisecond
 	// ackTimeout is how long a node may take to queue an attempt, if another could take it instead.
 	ackTimeout = 400 * time.Millisecond
+	// A request is refused early once this many nodes have said that it stands no chance.
+	enoughSwamped = 4
 	// The wait after a failed wake doubles between these.
 	minBackoff, maxBackoff = 20 * time.Millisecond, time.Second
 )
@@ -85,7 +87,7 @@ func (r *Router) Do(ctx context.Context, req *Request, emit func(peer.Event) err
 func (t *trip) run(ctx context.Context) error {
 	waiting, cancel := context.WithDeadline(ctx, t.deadline)
 	defer cancel()
-	backoff, stale := minBackoff, 0
+	backoff, stale, swamped := minBackoff, 0, 0
 	for waiting.Err() == nil {
 		kind, rt, err := t.plan(waiting, stale < 2)
 		if actor.CodeOf(err) != "" {
@@ -128,6 +130,10 @@ func (t *trip) run(ctx context.Context) error {
 			}
 		case back.Reason == peer.Stale:
 			wait, stale = min(time.Duration(stale)*time.Millisecond, pollEvery), stale+1
+		case back.Reason == peer.Swamped:
+			if t.places, swamped = t.places+1, swamped+1; swamped >= min(len(t.r.members.all()), enoughSwamped) {
+				return actor.Errorf(actor.Overloaded, "%s: try again later, or add nodes", back.Detail)
+			}
 		case back.Reason == peer.Busy:
 			if t.obstacle, t.places = back.Detail, t.places+1; rt.rec.Held() || rt.patience == 0 || t.places%8 == 0 {
 				wait = minBackoff // it may be stopping, and so quick to say no

@@ -10,8 +10,12 @@ import (
 	"time"
 )
 
-// quantum is how long an actor with a full mailbox keeps a worker that others wait for.
-const quantum = 200 * time.Millisecond
+const (
+	// quantum is how long an actor with a full mailbox keeps a worker that others wait for.
+	quantum = 200 * time.Millisecond
+	// sample is how many grants of a worker it takes to measure the queue's pace.
+	sample = 16
+)
 
 // State is what an actor reports.
 type State struct {
@@ -43,7 +47,8 @@ type Table[K comparable] struct {
 
 	entries []*entry[K] // a slice, so that the same events give the same plan
 	byKey   map[K]*entry[K]
-	starved bool // a waiter has no worker coming
+	starved bool        // a waiter has no worker coming
+	grants  []time.Time // the latest, since the queue was last empty
 }
 
 type entry[K comparable] struct {
@@ -93,6 +98,22 @@ func (t *Table[K]) Overdue(k K, now time.Time) bool {
 	return t.starved && e != nil && e.hasWorker() && now.Sub(e.granted) > quantum
 }
 
+// Hopeless reports whether a request that has waited since then stands no chance of a worker
+// by its deadline. It says so only on good evidence: a long queue, whose pace has been measured.
+func (t *Table[K]) Hopeless(since, deadline, now time.Time) bool {
+	if len(t.grants) < sample {
+		return false
+	}
+	ahead := 0
+	for _, e := range t.entries {
+		if e.Wants && !e.hasWorker() && !e.Since.After(since) {
+			ahead++
+		}
+	}
+	pace := now.Sub(t.grants[0]) / sample
+	return ahead >= 2*t.workers && time.Duration(ahead)*pace > 2*deadline.Sub(now)
+}
+
 // Usage returns the actors that have a worker, how many wait for one, and the bytes that all hold.
 func (t *Table[K]) Usage() (running []K, waiting int, bytes int64) {
 	for _, e := range t.entries {
@@ -133,10 +154,14 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 		fits := used < t.memory || e.Bytes > 0 || running == 0 && len(frozen) == 0
 		if running < t.workers && fits {
 			e.order, e.granted = Run, now
+			t.grants = append(t.grants[max(0, len(t.grants)+1-sample):], now)
 			running++
 		} else {
 			unserved++
 		}
+	}
+	if unserved == 0 {
+		t.grants = t.grants[:0]
 	}
 
 	// Eviction starts short of the bound, so that wakes seldom wait for it.

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -75,5 +76,27 @@ func TestPredictorLearnsARhythm(t *testing.T) {
 	}
 	if got := p.Next("early", now.Add(time.Hour)); got < time.Hour {
 		t.Errorf("after an hour of silence it is still expected in %v", got)
+	}
+}
+
+func TestRefusesEarlyOnlyOnEvidence(t *testing.T) {
+	table, now := New(1, 1000, next{}), start
+	for i := range 100 {
+		table.Update(fmt.Sprint(i), State{Wants: true, Since: start.Add(time.Duration(i))})
+	}
+	for i := range sample {
+		if table.Hopeless(now, now.Add(time.Second), now) {
+			t.Fatalf("hopeless after only %d grants", i)
+		}
+		table.Plan(now)
+		table.Remove(fmt.Sprint(i))
+		now = now.Add(100 * time.Millisecond)
+	}
+	// The 84 that are left will take 8.4 s.
+	if !table.Hopeless(now, now.Add(time.Second), now) || table.Hopeless(now, now.Add(9*time.Second), now) {
+		t.Error("misjudged the queue")
+	}
+	if table.Hopeless(start.Add(-time.Second), now.Add(time.Second), now) {
+		t.Error("hopeless at the head of the queue")
 	}
 }
