@@ -106,7 +106,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 			err = errors.Join(err, undo())
 		}
 	}()
-	for _, start := range []func(context.Context) error{d.startRegistry, d.startStore, d.startRuntime, d.startNode, d.startAPI} {
+	for _, start := range []func(context.Context) error{d.startRegistry, d.startStore, d.startRuntime, d.startNode, d.startRepair, d.startAPI} {
 		if err := start(ctx); err != nil {
 			return err
 		}
@@ -170,6 +170,8 @@ func (d *daemon) startStore(ctx context.Context) (err error) {
 		return err
 	}
 	copies := replica.New(d.Keys, d.Machine, d.Log)
+	copies.Lister = d.registry.Stores
+	d.atExit(func() error { copies.Close(); return nil })
 	d.store, d.machines = copies, copies.Machines
 	watch, started := d.watching(ctx)
 	defer started()

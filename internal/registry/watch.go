@@ -29,6 +29,21 @@ func (r *Registry) WatchStores(ctx context.Context, fn func([]actor.StoreServer)
 	return watch(ctx, r, prefixed(storePrefix), fn)
 }
 
+// Stores returns the store's servers, sorted by name.
+func (r *Registry) Stores(ctx context.Context) ([]actor.StoreServer, error) {
+	l, err := r.list(ctx, prefixed(storePrefix))
+	if err != nil {
+		return nil, err
+	}
+	servers := make([]actor.StoreServer, len(l.kvs))
+	for i, key := range slices.Sorted(maps.Keys(l.kvs)) {
+		if servers[i], err = decodeJSON[actor.StoreServer](l.kvs[key]); err != nil {
+			return nil, err
+		}
+	}
+	return servers, nil
+}
+
 // PutStore adds a store server, or replaces the one of that name.
 func (r *Registry) PutStore(ctx context.Context, s actor.StoreServer) error {
 	return r.changeStore(ctx, put(storePrefix+s.Name, encodeJSON(s)))

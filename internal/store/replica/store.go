@@ -99,6 +99,8 @@ func (s *Store) Current(ctx context.Context, servers Servers) (bool, error) {
 	if s.Lister == nil {
 		return slices.EqualFunc(servers, s.Servers(), func(a, b *Server) bool { return a.StoreServer == b.StoreServer }), nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+	defer cancel()
 	list, err := s.Lister(ctx)
 	if err != nil {
 		return false, err

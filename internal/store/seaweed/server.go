@@ -102,7 +102,8 @@ func Command(cfg Config) (*exec.Cmd, error) {
 		"-volume.preStopSeconds=0", "-idleTimeout="+strconv.Itoa(int(2*idleTimeout.Seconds())),
 	)
 	// Nothing is inherited, because SeaweedFS takes settings, and an address for crash reports, from the environment.
-	cmd.Env = []string{"HOME=" + run}
+	// Its heap is little but buffers for uploads, and collecting those less often saves a third of a put's CPU time.
+	cmd.Env = []string{"HOME=" + run, "GOGC=400", "GOMEMLIMIT=2GiB"}
 	cmd.ExtraFiles = []*os.File{lock}
 	return cmd, nil
 }

@@ -273,3 +273,25 @@ func TestRotIsToldFromAbsence(t *testing.T) {
 		}
 	}
 }
+
+func TestFullDiskCanBeRestarted(t *testing.T) {
+	t.Parallel()
+	disk := SmallDisk(t, 32<<20)
+	s := NewCluster(t, 0).Add(filepath.Join(disk, "store"))
+	s.Start()
+	ids := []actor.PackID{idIn(1), idIn(2)}
+	for _, id := range ids {
+		Must(t, s.Put(t.Context(), id, Pack(id, 1<<20)))
+	}
+	if os.WriteFile(filepath.Join(disk, "filler"), make([]byte, 32<<20), 0o600) == nil {
+		t.Fatal("the disk is not full")
+	}
+	if id := idIn(1); s.Put(t.Context(), id, Pack(id, 1<<20)) == nil {
+		t.Error("a put on a full disk succeeded")
+	}
+	s.Kill()
+	s.Start()
+	mustHave(t, s, ids...)
+	Must(t, os.Remove(filepath.Join(disk, "filler")))
+	mustBeWritable(t, s)
+}

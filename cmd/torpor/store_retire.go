@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/store/repair"
+	"github.com/torpor-dev/torpor/internal/store/replica"
+)
+
+func init() { register("store", storeRetireCommand) }
+
+func storeRetireCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "retire NAME --join HOST[:PORT]",
+		Short: "Move a store server's packs to the others, and then remove it from the cluster",
+		Long: "Move a store server's packs to the others, and then remove it from the cluster.\n" +
+			"The server may be down for good. The nodes do the moving, and go on if this command is stopped.",
+		Args: takes(1),
+	}
+	readSecret := secretFlag(cmd)
+	join := cmd.Flags().StringSlice("join", nil, "`HOST[:PORT]` of one or more registry members")
+	cancel := cmd.Flags().Bool("cancel", false, "keep a server that has begun to retire")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(*join) == 0 {
+			return errors.New("give --join, the address of a registry member")
+		}
+		for i, addr := range *join {
+			(*join)[i] = withPort(addr, registryPort)
+		}
+		keys, err := readSecret()
+		if err != nil {
+			return err
+		}
+		ctx, name := cmd.Context(), args[0]
+		reg, err := registry.Connect(ctx, *join, keys, "", newLog())
+		if err != nil {
+			return err
+		}
+		defer reg.Close()
+		if err := markRetiring(ctx, reg, name, !*cancel); err != nil || *cancel {
+			return err
+		}
+		st := replica.New(keys, "", newLog())
+		defer st.Close()
+		if err := awaitEmpty(ctx, reg, st, name, cmd.ErrOrStderr()); err != nil {
+			return err
+		}
+		if err := reg.RemoveStore(ctx, name); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is retired, and may be stopped\n", name)
+		return err
+	}
+	return cmd
+}
+
+func markRetiring(ctx context.Context, reg *registry.Registry, name string, retiring bool) error {
+	servers, err := reg.Stores(ctx)
+	if err != nil {
+		return err
+	}
+	var names []string
+	staying := 0
+	for _, s := range servers {
+		if names = append(names, s.Name); s.Name != name && !s.Retiring {
+			staying++
+		}
+	}
+	i := slices.Index(names, name)
+	switch {
+	case i < 0:
+		return fmt.Errorf("there is no store server named %s, only %q", name, names)
+	case retiring && staying < replica.Copies:
+		return fmt.Errorf("that would leave %d store servers for %d copies: add one first", staying, replica.Copies)
+	}
+	servers[i].Retiring = retiring
+	return reg.PutStore(ctx, servers[i])
+}
+
+// awaitEmpty returns once two looks running find no pack that needs the server. The second is for puts that were under way.
+func awaitEmpty(ctx context.Context, reg *registry.Registry, st *replica.Store, name string, progress io.Writer) error {
+	said := ""
+	for empty := 0; empty < 2; {
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%s is still retiring: run this again to finish, or with --cancel", name)
+		case <-time.After(time.Second):
+		}
+		servers, err := reg.Stores(ctx)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(servers, func(s actor.StoreServer) bool { return s.Name == name && s.Retiring }) {
+			return fmt.Errorf("%s is no longer retiring", name)
+		}
+		st.SetServers(servers)
+		left, err := repair.Remaining(ctx, st, name)
+		news := fmt.Sprintf("%d packs still need %s", left, name)
+		if err != nil {
+			news = "waiting: " + err.Error()
+		}
+		if empty++; left > 0 || err != nil {
+			empty = 0
+		}
+		if news != said {
+			said = news
+			fmt.Fprintln(progress, news)
+		}
+	}
+	return nil
+}

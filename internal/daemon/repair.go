@@ -1,0 +1,52 @@
+package daemon
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint"
+	"github.com/torpor-dev/torpor/internal/store/repair"
+	"github.com/torpor-dev/torpor/internal/store/replica"
+)
+
+// startRepair takes on this node's share of keeping the store whole.
+func (d *daemon) startRepair(ctx context.Context) error {
+	var live atomic.Pointer[[]string]
+	watch, started := d.watching(ctx)
+	defer started()
+	err := d.registry.WatchNodes(watch, func(nodes []actor.Node) {
+		var names []string
+		for _, n := range nodes {
+			names = append(names, n.Node)
+		}
+		live.Store(&names)
+	})
+	if err != nil {
+		return err
+	}
+	stats := new(repair.Stats)
+	d.background(func(ctx context.Context) {
+		repair.Run(ctx, repair.Config{Store: d.store, Self: d.Name, Nodes: func() []string { return *live.Load() },
+			Check: checkpoint.CheckPack, Stats: stats, Log: d.Log})
+	})
+
+	m := d.metrics
+	m.Counter("torpor_repair_dead_packs_total", "Dead packs that the collector had missed, and repair deleted.", stats.Condemned.Load)
+	copies, ok := d.store.(*replica.Store)
+	if !ok {
+		return nil
+	}
+	m.Counter("torpor_repair_copies_total", "Copies that repair made.", stats.Copied.Load)
+	m.Counter("torpor_repair_damaged_total", "Damaged copies that repair met.", stats.Damaged.Load)
+	m.Counter("torpor_repair_hopeless_total", "Times that a pack had no good copy to mend from.", stats.Hopeless.Load)
+	m.Counter("torpor_repair_trimmed_total", "Spare copies removed.", stats.Trimmed.Load)
+	m.Counter("torpor_repair_scrubbed_bytes_total", "Bytes that the scrubber has verified.", stats.ScrubbedBytes.Load)
+	m.Counter("torpor_repair_vacuums_total", "Volumes rewritten without their garbage.", stats.Vacuums.Load)
+	m.Gauge("torpor_repair_unsettled_packs", "Packs that the last review could not put in order.", stats.Unsettled.Load)
+	m.Counter("torpor_store_hedges_total", "Reads sent to a second server because the first was slow.", func() int64 { return copies.Stats().Hedges })
+	m.Counter("torpor_store_detours_total", "Copies put on a server that their pack does not prefer.", func() int64 { return copies.Stats().Detours })
+	m.Counter("torpor_store_bad_copies_total", "Reads that met a damaged copy.", func() int64 { return copies.Stats().BadCopies })
+	m.Gauge("torpor_store_silent_servers", "Store servers that do not answer this node.", func() int64 { return int64(copies.Stats().Silent) })
+	return nil
+}
