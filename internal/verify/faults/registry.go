@@ -7,8 +7,9 @@ import (
 	"strings"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/history"
@@ -24,13 +25,20 @@ func (in *Injector) keys() (*trust.Keys, error) {
 	return trust.New(strings.TrimSpace(string(secret)))
 }
 
-// etcd connects to one member of the registry.
-func (in *Injector) etcd(p cluster.Process) (*clientv3.Client, error) {
+// status asks one member of the registry about itself.
+func (in *Injector) status(ctx context.Context, p cluster.Process) (*etcdserverpb.StatusResponse, error) {
 	keys, err := in.keys()
 	if err != nil {
 		return nil, err
 	}
-	return clientv3.New(clientv3.Config{Endpoints: []string{p.Addr}, TLS: keys.TLS(), Logger: zap.NewNop()})
+	conn, err := grpc.NewClient(p.Addr, grpc.WithTransportCredentials(credentials.NewTLS(keys.TLS())), grpc.WithNoProxy())
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	return etcdserverpb.NewMaintenanceClient(conn).Status(ctx, &etcdserverpb.StatusRequest{})
 }
 
 // leader is the registry's leader. It waits until every member is back and agrees, so that faults come one at a time.
@@ -51,14 +59,7 @@ func leader(ctx context.Context, in *Injector) ([]cluster.Process, error) {
 func (in *Injector) findLeader(ctx context.Context) (cluster.Process, error) {
 	byID, leaders := map[uint64]cluster.Process{}, map[uint64]bool{}
 	for _, p := range in.Cluster.Info().Role(cluster.RoleRegistry) {
-		c, err := in.etcd(p)
-		if err != nil {
-			return p, err
-		}
-		brief, cancel := context.WithTimeout(ctx, 2*time.Second)
-		status, err := c.Status(brief, p.Addr)
-		cancel()
-		c.Close()
+		status, err := in.status(ctx, p)
 		if err != nil || status.IsLearner {
 			return p, errors.Join(errors.New(p.Name+" is no voting member of the registry"), err)
 		}
