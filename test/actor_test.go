@@ -1,0 +1,270 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/bench/model"
+)
+
+// actor is a test's handle on one actor. Its calls go through each router in turn.
+type actor struct {
+	t       *testing.T
+	rig     *rig
+	id      string
+	routers []*client.Client
+	turn    *atomic.Int64
+	node    *atomic.Value // that last answered
+}
+
+func (r *rig) actor(t *testing.T, g guest) *actor {
+	t.Helper()
+	return r.actorOf(t, r.template(t, g))
+}
+
+func (r *rig) actorOf(t *testing.T, template string) *actor {
+	t.Helper()
+	a := r.handle(t, newName("actor"))
+	check(t, a.router().CreateActor(t.Context(), a.id, template))
+	if r == &one || r == &four {
+		t.Cleanup(func() { a.router().DeleteActor(context.Background(), a.id) }) // the test may have done it
+	}
+	return a
+}
+
+func (r *rig) handle(t *testing.T, id string) *actor {
+	a := &actor{t: t, rig: r, id: id, turn: new(atomic.Int64), node: new(atomic.Value)}
+	a.connect()
+	return a
+}
+
+// connect replaces connections that a restart has broken.
+func (a *actor) connect() {
+	a.routers = nil
+	for i := range a.rig.Info().Routers {
+		c := a.rig.Client(i)
+		c.HTTP.Timeout = 2 * patience
+		a.routers = append(a.routers, c)
+		a.t.Cleanup(c.HTTP.CloseIdleConnections)
+	}
+}
+
+func (a *actor) router() *client.Client { return a.routers[int(a.turn.Add(1))%len(a.routers)] }
+
+// pinned returns a handle that keeps to one router.
+func (a *actor) pinned() *actor {
+	pinned := *a
+	pinned.routers = []*client.Client{a.router()}
+	return &pinned
+}
+
+// headers turns lines such as "Torpor-Durable: true" into a header. Unless they say otherwise, it waits with patience.
+func headers(lines ...string) http.Header {
+	h := http.Header{"Torpor-Wait": {patience.String()}}
+	for _, line := range lines {
+		name, value, _ := strings.Cut(line, ": ")
+		h.Set(name, value)
+	}
+	return h
+}
+
+// reply is an answer, from the runtime or the guest.
+type reply struct {
+	*client.Response
+	t *testing.T
+}
+
+func (a *actor) try(ctx context.Context, method, path string, body []byte, header ...string) (reply, error) {
+	resp, err := a.router().Do(ctx, method, "/v1/actors/"+a.id+path, headers(header...), bytes.NewReader(body))
+	if err == nil && resp.Header.Get("Torpor-Node") != "" && resp.Header.Get("Torpor-Replayed") == "" {
+		a.node.Store(resp.Header.Get("Torpor-Node"))
+	}
+	return reply{resp, a.t}, err
+}
+
+// do calls a path under the actor's own.
+func (a *actor) do(method, path string, body []byte, header ...string) reply {
+	a.t.Helper()
+	r, err := a.try(a.t.Context(), method, path, body, header...)
+	check(a.t, err)
+	return r
+}
+
+// call sends the guest a request.
+func (a *actor) call(path string, header ...string) reply {
+	a.t.Helper()
+	return a.do(http.MethodPost, "/http"+path, nil, header...)
+}
+
+// start is do in the background. It returns a function that waits for the reply.
+func (a *actor) start(path string, header ...string) func() reply {
+	var r reply
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		r, err = a.try(a.t.Context(), http.MethodPost, path, nil, header...)
+		done <- err
+	}()
+	return func() reply {
+		a.t.Helper()
+		check(a.t, <-done)
+		return r
+	}
+}
+
+// pause returns the checkpoint. drop is "", "memory" or "true".
+func (a *actor) pause(drop client.Drop) uint64 {
+	a.t.Helper()
+	var p client.Paused
+	path := "/pause"
+	if drop != client.DropNothing {
+		path += "?drop=" + string(drop)
+	}
+	a.do(http.MethodPost, path, nil).ok().decode(&p)
+	return p.Checkpoint
+}
+
+func (a *actor) status() (s client.Actor) {
+	a.t.Helper()
+	a.do(http.MethodGet, "", nil).ok().decode(&s)
+	return s
+}
+
+// move wakes the actor on the node after its last, and returns that node's name.
+func (a *actor) move() string {
+	a.t.Helper()
+	nodes, err := a.router().Nodes(a.t.Context())
+	check(a.t, err)
+	last := a.node.Load()
+	next := nodes[(slices.IndexFunc(nodes, func(n client.Node) bool { return n.Name == last })+1)%len(nodes)].Name
+	a.do(http.MethodPost, "/resume?node="+next, nil).ok()
+	return next
+}
+
+func (r reply) String() string { return fmt.Sprintf("%d %.2000s", r.Status, r.Body) }
+
+func (r reply) ok() reply {
+	r.t.Helper()
+	if r.Status/100 != 2 {
+		r.t.Fatalf("got %v, want success", r)
+	}
+	return r
+}
+
+func (r reply) decode(out any) {
+	r.t.Helper()
+	if err := json.Unmarshal(r.Body, out); err != nil {
+		r.t.Fatalf("decode %v: %v", r, err)
+	}
+}
+
+// refused checks that the runtime gave an error, in the documented form.
+func (r reply) refused(status int, code string) reply {
+	r.t.Helper()
+	if r.Status != status || r.Header.Get("Torpor-Error") != code {
+		r.t.Fatalf("got %v (%s), want %d %s", r, r.Header.Get("Torpor-Error"), status, code)
+	}
+	equal(r.t, "Content-Type", r.Header.Get("Content-Type"), "application/problem+json")
+	var problem struct {
+		Status int
+		Detail string
+	}
+	r.decode(&problem)
+	if problem.Status != status || problem.Detail == "" || !bytes.Contains(r.Body, []byte(code)) {
+		r.t.Errorf("the problem lacks its status, code or detail: %s", r.Body)
+	}
+	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
+		if r.Header.Get("Retry-After") == "" {
+			r.t.Errorf("no Retry-After on %v", r)
+		}
+	}
+	return r
+}
+
+func (r reply) epoch() uint64      { return r.Number("Torpor-Epoch") }
+func (r reply) checkpoint() uint64 { return r.Number("Torpor-Checkpoint") }
+func (r reply) seq() uint64        { return r.Number("Torpor-Seq") }
+func (r reply) rollbacks() uint64  { return r.Number("Torpor-Rollbacks") }
+func (r reply) wokeFrom() string   { return r.Header.Get("Torpor-Woke-From") }
+
+// seen is the answer of testdata/probe.py.
+type seen struct {
+	Notes, Filed        []string
+	Boot, Random        string
+	Overlap             bool
+	Method, URI, SHA256 string
+	Header              http.Header
+	Output              string
+	Exit                int
+}
+
+func (r reply) seen() (s seen) {
+	r.t.Helper()
+	r.ok().decode(&s)
+	if !slices.Equal(s.Notes, s.Filed) || s.Overlap {
+		r.t.Errorf("the guest's memory and files differ, or it got two requests at once: %v", r)
+	}
+	return s
+}
+
+// noted checks which requests the probe has run, in order.
+func (a *actor) noted(want string) {
+	a.t.Helper()
+	equal(a.t, "the guest's notes", strings.Join(a.call("/log").seen().Notes, " "), want)
+}
+
+func (a *actor) shell(command string) seen {
+	a.t.Helper()
+	return a.do(http.MethodPost, "/http/sh", []byte(command)).seen()
+}
+
+// modelled is the big guest, and its model.
+type modelled struct {
+	*actor
+	model *model.Model
+}
+
+func (r *rig) modelled(t *testing.T, shape model.Shape) *modelled {
+	t.Helper()
+	a := &modelled{r.actor(t, big), model.New(shape, rand.New(rand.NewPCG(rand.Uint64(), 0)))}
+	a.do(http.MethodPost, "/http/fill", marshal(a.model.Layout)).ok()
+	return a
+}
+
+// work reads and rewrites some memory and files, and checks what was read.
+func (a *modelled) work(header ...string) reply {
+	a.t.Helper()
+	req := a.model.Next()
+	r := a.do(http.MethodPost, "/http/work", marshal(req), header...).ok()
+	var answer model.Answer
+	r.decode(&answer)
+	check(a.t, a.model.Check(req.ID, answer))
+	return r
+}
+
+// audit checks every byte.
+func (a *modelled) audit() reply {
+	a.t.Helper()
+	var audit model.Audit
+	r := a.do(http.MethodPost, "/http/audit", marshal(a.model.Layout)).ok()
+	r.decode(&audit)
+	check(a.t, a.model.CheckAudit(audit))
+	return r
+}
+
+func marshal(v any) []byte {
+	data, err := json.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}

@@ -1,0 +1,83 @@
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/bench"
+)
+
+// runBench runs `torpor bench`, which fails by itself if an answer is wrong.
+func runBench(t *testing.T, env []string, args ...string) *bench.Report {
+	t.Helper()
+	out, err := torpor(t, append(env, "TMPDIR="+tempDir(t)), append([]string{"bench", args[0], "--json"}, args[1:]...)...)
+	check(t, err)
+	report := new(bench.Report)
+	check(t, json.Unmarshal([]byte(out), report))
+	requests := 0
+	for _, p := range report.Phases {
+		requests += len(p.Samples)
+		for _, s := range p.Samples {
+			if s.Error != "" {
+				t.Errorf("in %q: %s", p.Name, s.Error)
+			}
+		}
+	}
+	if report.Checked < requests+report.Actors {
+		t.Errorf("%d answers were checked, of %d requests and %d audits", report.Checked, requests, report.Actors)
+	}
+	return report
+}
+
+func TestCostFollowsUse(t *testing.T) {
+	t.Parallel()
+	for _, times := range []float64{1, 4} {
+		t.Run(fmt.Sprint("size=", times), func(t *testing.T) {
+			t.Parallel()
+			report := runBench(t, nil, "full", "--nodes=1", "--workers=1", "--actors=1", "--tiers=store", "--rate=0",
+				fmt.Sprint("--wakes=", *cycles), fmt.Sprint("--scale=", times**scale))
+			for _, p := range report.Phases {
+				fetched, stored := float64(p.Cost.Fetched)/(1<<20), float64(p.Cost.Stored)/(1<<20)
+				t.Logf("%s: %.1f MiB fetched and %.1f MiB stored for each wake", p.Name, fetched, stored)
+				// The data cannot be compressed, so less than it would mean that the counters are wrong.
+				if fetched < 20 || fetched >= 50 || stored < 4 || stored >= 8 {
+					t.Errorf("%s: want 20 to 50 MiB fetched, and 4 to 8 MiB stored", p.Name)
+				}
+			}
+		})
+	}
+}
+
+func TestBenchReachesEachTier(t *testing.T) {
+	t.Parallel()
+	info := four.get(t).Info()
+	env := []string{"TORPOR_URL=" + strings.Join(info.Routers, ","), "TORPOR_TOKEN=" + info.Token}
+	page := filepath.Join(tempDir(t), "report.html")
+	report := runBench(t, env, "full", "--node", "--scatter", "--scale=0.01", "--actors=1", "--wakes=3", "--rate=0",
+		"--tiers=store,disk,memory,moved", "--html", page)
+	for i, want := range []string{"remote", "remote", "disk", "memory", "remote"} {
+		p := report.Phases[i]
+		equal(t, p.Name+": woke from", p.Rows[1].Name, want)
+		equal(t, p.Name+": requests", p.Rows[1].Requests, len(p.Samples))
+	}
+	html, err := os.ReadFile(page)
+	check(t, err)
+	equal(t, "curves and dots for the disk", strings.Count(string(html), `<path class="disk`), 2)
+}
+
+func TestBenchCrowds(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"storm", "thrash"} { // storm has packed in it
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			report := runBench(t, nil, kind, "--nodes=1", "--workers=1", "--per-worker=4", "--scale=0.01", "--duration=6s", "--", "--node-memory=512MiB")
+			if report.Checked < 2*report.Actors+10 {
+				t.Errorf("only %d answers", report.Checked)
+			}
+		})
+	}
+}

@@ -1,0 +1,200 @@
+package test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/bench/model"
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+func TestFullDisk(t *testing.T) {
+	t.Parallel()
+	for name, under := range map[string]string{"the store": "node-1/store", "everything": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := tempDir(t)
+			disk := filepath.Join(dir, under)
+			check(t, os.MkdirAll(disk, 0o700))
+			check(t, unix.Mount("tmpfs", disk, "tmpfs", 0, "size=1500m,mode=700"))
+			t.Cleanup(func() { check(t, unix.Unmount(disk, unix.MNT_DETACH)) })
+			r := ownRig(t, cluster.Options{Dir: dir, Nodes: 1, Workers: 2, Args: rarely})
+
+			a := r.modelled(t, model.Small)
+			saved := a.pause(client.DropNothing)
+			a.work()
+			ballast := fill(t, disk)
+			for range 2 {
+				refusal := a.do(http.MethodPost, "/pause", nil, "Torpor-Wait: 3s").refused(http.StatusServiceUnavailable, "not_delivered")
+				mentions(t, refusal.Err(), "space")
+				equal(t, "Torpor-Checkpoint", a.work().checkpoint(), saved)
+			}
+			equal(t, "Torpor-Rollbacks", a.audit().rollbacks(), 0)
+
+			check(t, os.Remove(ballast))
+			a.pause(client.DropAll)
+			woke := a.audit()
+			equal(t, "Torpor-Woke-From", woke.wokeFrom(), "remote")
+			equal(t, "Torpor-Rollbacks", woke.rollbacks(), 0)
+		})
+	}
+}
+
+// fill takes all the space under dir, with one file.
+func fill(t *testing.T, dir string) string {
+	f, err := os.Create(filepath.Join(dir, "ballast"))
+	check(t, err)
+	defer f.Close()
+	for chunk := make([]byte, 1<<20); err == nil; {
+		_, err = f.Write(chunk)
+	}
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	return f.Name()
+}
+
+func TestStorage(t *testing.T) {
+	t.Parallel()
+	for nodes, copies := range map[int]int{1: 1, 4: 3} {
+		t.Run(fmt.Sprint("nodes=", nodes), func(t *testing.T) {
+			t.Parallel()
+			r := ownRig(t, cluster.Options{Nodes: nodes, Workers: 2})
+			r.template(t, big)
+			templates := r.storeBytes(t)
+
+			t.Run("damaged memory", func(t *testing.T) {
+				testDamage(t, r, copies, func(m *model.Model, last model.Request) []byte { return m.Run(last.WriteRuns[0]) })
+			})
+			t.Run("damaged file", func(t *testing.T) {
+				testDamage(t, r, copies, func(m *model.Model, last model.Request) []byte { return m.File(last.WriteFiles[0]) })
+			})
+			t.Run("deleting every actor", func(t *testing.T) {
+				a := r.modelled(t, model.Small)
+				for range 3 {
+					a.pause(client.DropNothing)
+					a.work()
+				}
+				if n := r.storeBytes(t); n < templates*120/100 {
+					t.Fatalf("the actors hold too little for this test to mean anything: %d bytes over %d", n, templates)
+				}
+				actors, _, err := a.router().Actors(t.Context(), "", 100)
+				check(t, err)
+				for _, each := range actors {
+					check(t, a.router().DeleteActor(t.Context(), each.ID))
+				}
+				eventually(t, func() error {
+					if n := r.storeBytes(t); n > templates*105/100 {
+						return fmt.Errorf("the store takes %d bytes, and took %d with only its template", n, templates)
+					}
+					return nil
+				})
+				r.modelled(t, model.Small).audit() // the template is still whole
+			})
+		})
+	}
+}
+
+// testDamage flips one bit in every copy of some bytes that the newest checkpoint added.
+func testDamage(t *testing.T, r *rig, copies int, pick func(*model.Model, model.Request) []byte) {
+	victim, bystander := r.modelled(t, model.Small), r.modelled(t, model.Small)
+	victim.pause(client.DropNothing) // an older checkpoint, which it must not go back to
+	req := victim.model.Next()
+	var answer model.Answer
+	victim.do(http.MethodPost, "/http/work", marshal(req)).ok().decode(&answer)
+	check(t, victim.model.Check(req.ID, answer))
+	bystander.pause(client.DropAll)
+	saved := victim.pause(client.DropAll)
+
+	// The data cannot be compressed, so the store holds it as it is.
+	good := pick(victim.model, req)[1000:1064]
+	bad := bytes.Clone(good)
+	bad[30] ^= 1
+	if n := r.replaceInStore(t, good, bad); n < copies {
+		t.Fatalf("the bytes are in %d of the store's folders, want %d", n, copies)
+	}
+
+	for range 2 {
+		refusal := victim.do(http.MethodPost, "/http/audit", marshal(victim.model.Layout), "Torpor-Wait: 15s")
+		if refusal.Err() == nil {
+			t.Fatalf("the guest answered: %v", refusal)
+		}
+		mentions(t, refusal.Err(), "damaged")
+		equal(t, "the checkpoint", victim.status().Checkpoint, saved)
+	}
+	bystander.audit()
+
+	// One good copy is enough.
+	for _, dir := range r.Info().StoreDirs() {
+		if replaceUnder(t, dir, bad, good) {
+			break
+		}
+	}
+	victim.audit()
+}
+
+// replaceInStore changes stored bytes in place, and returns the number of the store's folders that had them.
+func (r *rig) replaceInStore(t *testing.T, old, new []byte) (n int) {
+	for _, dir := range r.Info().StoreDirs() {
+		if replaceUnder(t, dir, old, new) {
+			n++
+		}
+	}
+	return n
+}
+
+func replaceUnder(t *testing.T, dir string, old, new []byte) (found bool) {
+	eachFile(t, dir, func(path string) error {
+		data, err := os.ReadFile(path)
+		if err != nil || !bytes.Contains(data, old) {
+			return err
+		}
+		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		for at := bytes.Index(data, old); at >= 0 && err == nil; at = bytes.Index(data, old) {
+			copy(data[at:], new)
+			_, err = f.WriteAt(new, int64(at))
+		}
+		found = true
+		return errors.Join(err, f.Close())
+	})
+	return found
+}
+
+// storeBytes returns the disk space that the store takes.
+func (r *rig) storeBytes(t *testing.T) (n int64) {
+	for _, dir := range r.Info().StoreDirs() {
+		eachFile(t, dir, func(path string) error {
+			var stat unix.Stat_t
+			err := unix.Stat(path, &stat)
+			n += stat.Blocks * 512
+			return err
+		})
+	}
+	return n
+}
+
+// eachFile allows for files that the collector removes meanwhile.
+func eachFile(t *testing.T, dir string, visit func(path string) error) {
+	check(t, filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && d.Type().IsRegular() {
+			err = visit(path)
+		}
+		if errors.Is(err, fs.ErrNotExist) && path != dir {
+			return nil
+		}
+		return err
+	}))
+}
