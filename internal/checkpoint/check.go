@@ -41,6 +41,15 @@ func Packs(ctx context.Context, st store.Store, root actor.Root) ([]actor.PackID
 
 // Verify reads all of a checkpoint from the store, and checks every checksum, and the table of live bytes.
 func Verify(ctx context.Context, st store.Store, root actor.Root) error {
+	return verify(ctx, st, root, false)
+}
+
+// VerifyOwn is Verify, but for the pages that are in a template's packs.
+func VerifyOwn(ctx context.Context, st store.Store, root actor.Root) error {
+	return verify(ctx, st, root, true)
+}
+
+func verify(ctx context.Context, st store.Store, root actor.Root, ownOnly bool) error {
 	s, err := uncached(ctx, st, root)
 	if err != nil {
 		return err
@@ -50,7 +59,11 @@ func Verify(ctx context.Context, st store.Store, root actor.Root) error {
 	}
 	for space := range index.Spaces {
 		for branches := range slices.Chunk(s.index.Branches[space], 128) {
-			if err := s.readPages(ctx, space, storedPages(branches), forCopy, func([]page) error { return nil }); err != nil {
+			pages := slices.DeleteFunc(storedPages(branches), func(n uint32) bool {
+				loc, _ := s.index.Get(space, n)
+				return ownOnly && !s.own(loc.Place)
+			})
+			if err := s.readPages(ctx, space, pages, forCopy, func([]page) error { return nil }); err != nil {
 				return err
 			}
 		}

@@ -50,6 +50,13 @@ func LastFlags(dir string) (map[string]string, error) {
 	return l.Flags, err
 }
 
+// Processes describes the processes of the cluster in dir, nodes first, whether or not it is up.
+// They have no pids. It returns none if dir has never held a cluster.
+func Processes(dir string) ([]Process, error) {
+	l, err := readLayout(dir)
+	return l.processes(Config{Dir: dir}), err
+}
+
 // reshape takes cfg's shape, unless that would leave the cluster's data behind.
 func (l *layout) reshape(cfg Config) error {
 	const remedy = "leave the flag out, or choose another --dir"

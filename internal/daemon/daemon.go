@@ -115,6 +115,8 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	select {
 	case <-ctx.Done():
 	case err = <-d.failed:
+	case <-d.registry.Replaced():
+		err = registry.ErrReplaced
 	}
 	d.Log.Info("saving every actor, and stopping")
 	saving, cancel := context.WithTimeout(life, saveGrace)

@@ -6,11 +6,12 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/checkpoint"
+	"github.com/torpor-dev/torpor/internal/collect"
 	"github.com/torpor-dev/torpor/internal/store/repair"
 	"github.com/torpor-dev/torpor/internal/store/replica"
 )
 
-// startRepair takes on this node's share of keeping the store whole.
+// startRepair takes on this node's share of keeping the store whole and small.
 func (d *daemon) startRepair(ctx context.Context) error {
 	var live atomic.Pointer[[]string]
 	watch, started := d.watching(ctx)
@@ -25,13 +26,19 @@ func (d *daemon) startRepair(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stats := new(repair.Stats)
+	nodes := func() []string { return *live.Load() }
+	collected, stats := new(collect.Stats), new(repair.Stats)
 	d.background(func(ctx context.Context) {
-		repair.Run(ctx, repair.Config{Store: d.store, Self: d.Name, Nodes: func() []string { return *live.Load() },
-			Check: checkpoint.CheckPack, Stats: stats, Log: d.Log})
+		collect.Run(ctx, collect.Config{Registry: d.registry, Store: d.store, Self: d.Name, Nodes: nodes, Stats: collected, Log: d.Log})
+	})
+	d.background(func(ctx context.Context) {
+		repair.Run(ctx, repair.Config{Store: d.store, Self: d.Name, Nodes: nodes,
+			Check: checkpoint.CheckPack, Dead: collect.NewJudge(d.registry, d.store).Dead, Stats: stats, Log: d.Log})
 	})
 
 	m := d.metrics
+	m.Counter("torpor_collected_packs_total", "Dead packs that the collector deleted.", collected.Packs.Load)
+	m.Gauge("torpor_garbage_notes", "Notes of garbage that wait for this node's collector.", collected.Waiting.Load)
 	m.Counter("torpor_repair_dead_packs_total", "Dead packs that the collector had missed, and repair deleted.", stats.Condemned.Load)
 	copies, ok := d.store.(*replica.Store)
 	if !ok {

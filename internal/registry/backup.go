@@ -32,8 +32,9 @@ var backupOrder = []string{garbagePrefix, recordPrefix, entryPrefix, templatePre
 
 // Contents counts what a backup holds.
 type Contents struct {
-	Taken             time.Time
-	Actors, Templates int
+	Taken     time.Time `json:"taken"`
+	Actors    int       `json:"actors"`
+	Templates int       `json:"templates"`
 }
 
 // Backup writes each actor and template as it was at some moment during the call.

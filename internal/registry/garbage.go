@@ -18,8 +18,7 @@ func putGarbage(g actor.Garbage, revision int64) *pb.RequestOp {
 // Note is Garbage that waits for the collector.
 type Note struct {
 	actor.Garbage
-	Key      string // unique, and orders the notes
-	Revision int64  // of the transaction that left it
+	Key string // unique, and orders the notes
 }
 
 // Notes divides all notes into n shares by owner, and returns up to limit of share i whose keys follow after.
@@ -40,7 +39,7 @@ func (r *Registry) Notes(ctx context.Context, i, n int, after string, limit int)
 	}
 	notes, err = decodeAll(kvs, func(kv *mvccpb.KeyValue) (Note, error) {
 		g, err := decodeGarbage(kv)
-		return Note{g, string(kv.Key), kv.ModRevision}, err
+		return Note{g, string(kv.Key)}, err
 	})
 	return notes, more, err
 }
@@ -51,18 +50,23 @@ func (r *Registry) Collected(ctx context.Context, n Note) error {
 	return err
 }
 
-// Builds returns the uids of the templates that are being built, each with its builder.
-func (r *Registry) Builds(ctx context.Context) (map[actor.UID]actor.Holder, error) {
+// StrandedBuilds returns the unpublished templates whose builders have no lease.
+func (r *Registry) StrandedBuilds(ctx context.Context) (map[actor.UID]actor.Holder, error) {
 	resp, err := r.read(ctx, getSpan(prefixed(buildPrefix)))
 	if err != nil {
 		return nil, err
 	}
-	list, err := decodeAll(all(resp, 0), decodeJSON[build])
-	builds := map[actor.UID]actor.Holder{}
-	for _, b := range list {
-		builds[b.UID] = b.By
+	builds, err := decodeAll(all(resp, 0), decodeJSON[build])
+	stranded := map[actor.UID]actor.Holder{}
+	for _, b := range builds {
+		if resp, err = r.read(ctx, get(nodeKey(b.By))); err != nil {
+			break
+		}
+		if one(resp, 0) == nil {
+			stranded[b.UID] = b.By
+		}
 	}
-	return builds, err
+	return stranded, err
 }
 
 // ReapBuild is AbortTemplate, unless by has a lease.

@@ -29,19 +29,13 @@ func (r *Registry) WatchStores(ctx context.Context, fn func([]actor.StoreServer)
 	return watch(ctx, r, prefixed(storePrefix), fn)
 }
 
-// Stores returns the store's servers, sorted by name.
+// Stores returns the store's servers as of now.
 func (r *Registry) Stores(ctx context.Context) ([]actor.StoreServer, error) {
-	l, err := r.list(ctx, prefixed(storePrefix))
+	resp, err := r.read(ctx, getSpan(prefixed(storePrefix)))
 	if err != nil {
 		return nil, err
 	}
-	servers := make([]actor.StoreServer, len(l.kvs))
-	for i, key := range slices.Sorted(maps.Keys(l.kvs)) {
-		if servers[i], err = decodeJSON[actor.StoreServer](l.kvs[key]); err != nil {
-			return nil, err
-		}
-	}
-	return servers, nil
+	return decodeAll(all(resp, 0), decodeJSON[actor.StoreServer])
 }
 
 // PutStore adds a store server, or replaces the one of that name.

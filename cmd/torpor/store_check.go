@@ -1,0 +1,92 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/internal/audit"
+	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/store/replica"
+)
+
+func init() { register("store", storeCheckCommand) }
+
+type checkSummary struct {
+	Templates int             `json:"templates"`
+	Actors    int             `json:"actors"`
+	Copies    int             `json:"least_copies"`
+	Problems  []audit.Finding `json:"problems"`
+}
+
+func storeCheckCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "check (--dir DIR | --join HOST[:PORT])",
+		Short: "Read every template and every actor's newest checkpoint, and count their good copies",
+		Args:  takes(0),
+	}
+	where := reachFlags(cmd)
+	cmd.Flags().StringVar(&where.store, "store", "", "the nodes' --store, if they have one: a `folder` or s3://BUCKET")
+	want := cmd.Flags().Uint("copies", 0, "fail below this `number` of copies (default: all that the store keeps)")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		ctx := cmd.Context()
+		reg, err := where.connect(cmd)
+		if err != nil {
+			return err
+		}
+		defer reg.Close()
+		var st store.Counter
+		keeps := 1
+		if where.store == "" {
+			servers := replica.New(where.keys, hostname(), newLog())
+			defer servers.Close()
+			st, keeps, servers.Lister = servers, replica.Copies, reg.Stores
+			if err = reg.WatchStores(ctx, servers.SetServers); err == nil && len(servers.Servers()) == 0 {
+				err = errors.New("the cluster has no store servers: give the --store that its nodes have")
+			}
+		} else if _, err = os.Stat(where.store); err == nil || strings.Contains(where.store, "://") {
+			st, err = store.Open(ctx, where.store)
+		}
+		if err != nil {
+			return err
+		}
+
+		sum := checkSummary{Copies: keeps, Problems: []audit.Finding{}}
+		err = audit.Run(ctx, reg, st, cmp.Or(int(*want), keeps), func(f audit.Finding) {
+			if sum.Copies = min(sum.Copies, f.Copies); f.Kind == "actor" {
+				sum.Actors++
+			} else {
+				sum.Templates++
+			}
+			if f.Problem != "" {
+				sum.Problems = append(sum.Problems, f)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		return sum.show(cmd)
+	}
+	return cmd
+}
+
+func (sum checkSummary) show(cmd *cobra.Command) (err error) {
+	slices.SortFunc(sum.Problems, func(a, b audit.Finding) int { return cmp.Or(cmp.Compare(b.Kind, a.Kind), cmp.Compare(a.Name, b.Name)) })
+	if out := cmd.OutOrStdout(); wantsJSON(cmd) {
+		err = printJSON(cmd, sum)
+	} else {
+		for _, f := range sum.Problems {
+			fmt.Fprintf(out, "%s %s: %s\n", f.Kind, f.Name, f.Problem)
+		}
+		fmt.Fprintf(out, "Checked %d templates and %d actors. The least count of good copies is %d.\n", sum.Templates, sum.Actors, sum.Copies)
+	}
+	if len(sum.Problems) > 0 {
+		return fmt.Errorf("%d of them failed the check", len(sum.Problems))
+	}
+	return err
+}

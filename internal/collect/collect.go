@@ -1,0 +1,243 @@
+// Package collect deletes the packs that no checkpoint will name again.
+//
+// Each step that makes garbage leaves a note in the registry, in the same transaction,
+// so the work follows the garbage and not the number of actors. The nodes share the
+// notes out. A dead pack is dead for good, so it does no harm if two nodes take one
+// note, or if one stalls halfway. What the notes miss, the scrubber finds with a Judge.
+package collect
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/store"
+)
+
+const (
+	notesPerPage = 512
+	notesAtOnce  = 16
+	packsAtOnce  = 8
+	// absentRun is how many packs in a row must be absent to end a search for
+	// orphans. A save has several uploads in flight, so a crash leaves gaps.
+	absentRun = 16
+
+	// A note that fails waits twice as long each time, up to maxRetry.
+	maxRetry    = time.Minute
+	noteTimeout = 5 * time.Minute
+)
+
+// Config describes one node's part in collection.
+type Config struct {
+	Registry *registry.Registry
+	Store    store.Store
+	// Self is this node's name, and Nodes returns those of the live nodes, sorted.
+	Self  string
+	Nodes func() []string
+	Stats *Stats // may be nil
+	Log   *slog.Logger
+
+	// The rest may be zero.
+
+	Every  time.Duration // between looks at the notes
+	Linger time.Duration // until the second search for orphans, which a stalled node may still be writing
+}
+
+// Stats counts this node's work.
+type Stats struct {
+	Packs   atomic.Int64 // deleted
+	Waiting atomic.Int64 // notes that the last look left; it falls too
+}
+
+type collector struct {
+	Config
+	// waiting has the notes that have been tried. It may be forgotten: a note that is new to a node is done from its start.
+	waiting map[string]*progress
+	// stranded has the builds whose builders have no lease, and since when.
+	stranded map[actor.UID]time.Time
+}
+
+type progress struct {
+	due      time.Time
+	retry    time.Duration
+	searched uint32 // the first search for orphans got this far; 0 until it has ended
+}
+
+// Run works until ctx ends.
+func Run(ctx context.Context, cfg Config) {
+	cfg.Every = cmp.Or(cfg.Every, time.Second)
+	cfg.Linger = cmp.Or(cfg.Linger, 30*time.Second)
+	cfg.Stats = cmp.Or(cfg.Stats, new(Stats))
+	c := &collector{Config: cfg}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(c.Every):
+		}
+		nodes := c.Nodes()
+		share := slices.Index(nodes, c.Self)
+		if share < 0 {
+			continue
+		}
+		err := c.look(ctx, share, len(nodes))
+		if share == 0 && err == nil {
+			err = c.reapBuilds(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
+			c.Log.Warn("cannot look for garbage", "error", err)
+		}
+	}
+}
+
+// look goes once through one share of the notes.
+func (c *collector) look(ctx context.Context, share, shares int) error {
+	var work errgroup.Group
+	work.SetLimit(notesAtOnce)
+	var mu sync.Mutex
+	left := map[string]*progress{}
+	for after, more := "", true; more; {
+		var notes []registry.Note
+		var err error
+		if notes, more, err = c.Registry.Notes(ctx, share, shares, after, notesPerPage); err != nil {
+			return errors.Join(err, work.Wait())
+		}
+		for _, note := range notes {
+			after = note.Key
+			p := cmp.Or(c.waiting[note.Key], new(progress))
+			work.Go(func() (err error) {
+				done := false
+				if !time.Now().Before(p.due) {
+					done, err = c.attempt(ctx, note, p)
+				}
+				if !done {
+					mu.Lock()
+					defer mu.Unlock()
+					left[note.Key] = p
+				}
+				return err
+			})
+		}
+	}
+	if err := work.Wait(); err != nil && ctx.Err() == nil {
+		c.Log.Warn("cannot delete some garbage, and will try again", "error", err)
+	}
+	c.waiting = left
+	c.Stats.Waiting.Store(int64(len(left)))
+	return nil
+}
+
+// attempt does what is due for a note, and reports whether that was the last of it.
+func (c *collector) attempt(ctx context.Context, note registry.Note, p *progress) (done bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, noteTimeout)
+	defer cancel()
+	defer func() {
+		if err != nil {
+			p.retry = min(2*p.retry+c.Every, maxRetry)
+			p.due = time.Now().Add(p.retry)
+		}
+	}()
+	if _, err := c.delete(ctx, note.Owner, note.Packs); err != nil {
+		return false, err
+	}
+	if err := c.deleteCheckpoint(ctx, note.Owner, note.Deleted); err != nil {
+		return false, err
+	}
+	if note.Orphans != (actor.PackID{}) {
+		end, err := c.deleteOrphans(ctx, note.Owner, note.Orphans, p.searched)
+		if err != nil {
+			return false, err
+		}
+		if p.searched == 0 {
+			p.searched, p.due = end, time.Now().Add(c.Linger)
+			return false, nil
+		}
+	}
+	err = c.Registry.Collected(ctx, note)
+	return err == nil, err
+}
+
+// delete reports whether any of the packs existed. It spares those of other owners, which are a template's.
+func (c *collector) delete(ctx context.Context, owner actor.UID, packs []actor.PackID) (bool, error) {
+	var found atomic.Int64
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(packsAtOnce)
+	for _, id := range packs {
+		if id.Owner != owner {
+			continue
+		}
+		work.Go(func() error {
+			existed, err := c.Store.Delete(ctx, id)
+			if existed {
+				found.Add(1)
+			}
+			return err
+		})
+	}
+	err := work.Wait()
+	c.Stats.Packs.Add(found.Load())
+	return found.Load() > 0, err
+}
+
+// deleteCheckpoint deletes the manifest's pack last, since it is the only list of the others.
+func (c *collector) deleteCheckpoint(ctx context.Context, owner actor.UID, root actor.Root) error {
+	if root.IsZero() || root.Pack.Owner != owner {
+		return nil
+	}
+	packs, err := checkpoint.Packs(ctx, c.Store, root)
+	switch {
+	case errors.Is(err, store.ErrNotFound):
+		return nil
+	case errors.Is(err, actor.ErrDamaged):
+		c.Log.Warn("a deleted checkpoint is damaged, so its packs are left for the scrubber", "error", err)
+	case err != nil:
+		return err
+	}
+	if _, err := c.delete(ctx, owner, slices.DeleteFunc(packs, func(id actor.PackID) bool { return id == root.Pack })); err != nil {
+		return err
+	}
+	_, err = c.delete(ctx, owner, []actor.PackID{root.Pack})
+	return err
+}
+
+// deleteOrphans deletes upward from next until a run is absent, and returns where it
+// stopped. It goes at least to atLeast, since an earlier search has left no trail.
+func (c *collector) deleteOrphans(ctx context.Context, owner actor.UID, next actor.PackID, atLeast uint32) (uint32, error) {
+	for {
+		run := make([]actor.PackID, absentRun)
+		for i := range run {
+			run[i] = next
+			next.N++
+		}
+		if found, err := c.delete(ctx, owner, run); err != nil || !found && next.N >= atLeast {
+			return next.N, err
+		}
+	}
+}
+
+// reapBuilds gives up the templates whose builders are gone. It waits
+// first, because a node whose lease ran out may take a new one and carry on.
+func (c *collector) reapBuilds(ctx context.Context) error {
+	builds, err := c.Registry.StrandedBuilds(ctx)
+	if err != nil {
+		return err
+	}
+	stranded := map[actor.UID]time.Time{}
+	for uid, by := range builds {
+		if stranded[uid] = cmp.Or(c.stranded[uid], time.Now()); time.Since(stranded[uid]) >= c.Linger {
+			err = errors.Join(err, c.Registry.ReapBuild(ctx, uid, by))
+		}
+	}
+	c.stranded = stranded
+	return err
+}
