@@ -43,7 +43,7 @@ type Config struct {
 	Grace      time.Duration // how long a server may be down before its copies are made elsewhere
 	Rate       int           // bytes a second that mending may read and write
 	ScrubRate  int           // the same for the scrubber
-	ScrubPause time.Duration // between one scrub of everything and the next
+	ScrubPause time.Duration // the least between one scrub of everything and the next
 }
 
 // Stats counts this node's work.

@@ -23,7 +23,7 @@ import (
 // out the work, and the third believes that it is alone, so all of it is done twice at once.
 type rig struct {
 	*Cluster
-	t       *testing.T
+	t       testing.TB
 	st      *replica.Store
 	clients []*replica.Store
 	stats   repair.Stats

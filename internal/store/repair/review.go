@@ -79,7 +79,7 @@ func (r *repairer) review(ctx context.Context, view *view, volume int) (left int
 
 // keepScrubbing reads every copy of every pack in our volumes, over and over.
 func (r *repairer) keepScrubbing(ctx context.Context) {
-	for sleep(ctx, r.ScrubPause) {
+	for pause := r.ScrubPause; sleep(ctx, pause); {
 		start := time.Now()
 		// In random order, or a node that often restarts would never reach the last.
 		for _, i := range rand.Perm(seaweed.Volumes) {
@@ -94,6 +94,7 @@ func (r *repairer) keepScrubbing(ctx context.Context) {
 			}
 		}
 		r.Log.Debug("scrubbed our share of the store", "took", time.Since(start))
+		pause = max(r.ScrubPause, min(2*time.Since(start), time.Hour)) // a small store rests most of the time
 	}
 }
 

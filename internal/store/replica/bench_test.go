@@ -3,10 +3,8 @@ package replica_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
-	"strings"
-	"syscall"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,29 +16,15 @@ import (
 
 // measure times each call of op, and adds up the CPU time of this process and the servers.
 func measure(b *testing.B, c *Cluster, op func(i int)) {
-	cpu := func() (ticks int) {
-		pids := []int{syscall.Getpid()}
-		for _, s := range c.Servers {
-			pids = append(pids, s.Pid())
-		}
-		for _, pid := range pids {
-			stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-			Must(b, err)
-			var user, system int
-			fmt.Sscan(strings.Join(strings.Fields(string(stat))[13:], " "), &user, &system)
-			ticks += user + system
-		}
-		return ticks
-	}
 	var took []time.Duration
-	before := cpu()
+	before := c.CPUSeconds()
 	for i := 0; b.Loop(); i++ {
 		start := time.Now()
 		op(i)
 		took = append(took, time.Since(start))
 	}
 	slices.Sort(took)
-	b.ReportMetric(float64(cpu()-before)*10/float64(len(took)), "cpu-ms/op")
+	b.ReportMetric((c.CPUSeconds()-before)*1e3/float64(len(took)), "cpu-ms/op")
 	b.ReportMetric(took[len(took)/2].Seconds()*1e3, "p50-ms")
 	b.ReportMetric(took[len(took)*99/100].Seconds()*1e3, "p99-ms")
 }
@@ -101,4 +85,30 @@ func BenchmarkFrozen(b *testing.B) {
 			b.ReportMetric(first.Seconds()*1e3, "first-ms")
 		})
 	}
+}
+
+// BenchmarkOverload counts the needless work that 64 busy callers cause, when no server has failed.
+func BenchmarkOverload(b *testing.B) {
+	c := NewCluster(b, 4)
+	st := c.Store("")
+	data := Pack(NewID(), 1<<20)
+	var wg sync.WaitGroup
+	slots := make(chan struct{}, 64)
+	for b.Loop() {
+		slots <- struct{}{}
+		wg.Go(func() {
+			defer func() { <-slots }()
+			id := NewID()
+			err := st.Put(b.Context(), id, data)
+			for i := 0; i < 16 && err == nil; i++ {
+				_, err = st.Read(b.Context(), id, i<<16, 1<<16, nil)
+			}
+			if err != nil {
+				b.Error(err)
+			}
+		})
+	}
+	wg.Wait()
+	b.ReportMetric(100*float64(st.Stats().Detours)/float64(3*b.N), "%detours")
+	b.ReportMetric(100*float64(st.Stats().Hedges)/float64(16*b.N), "%hedges")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -166,5 +167,19 @@ func TestOneServerUnderThreeNamesIsOneCopy(t *testing.T) {
 	st.SetServers(list)
 	if err := st.Put(t.Context(), NewID(), []byte("x")); !errors.Is(err, replica.ErrTooFew) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestStalledDiskIsGoneRound(t *testing.T) {
+	t.Parallel()
+	c, disk := NewCluster(t, 3), NewDisk(t)
+	c.Add(filepath.Join(disk.Dir, "store")).Start()
+	st := c.Store("")
+	disk.Stall()
+	for range 30 {
+		put(t, st)
+	}
+	if st.Stats().Detours == 0 {
+		t.Error("no put met the stalled disk")
 	}
 }

@@ -40,6 +40,7 @@ type link struct {
 	quiet   time.Duration // how long it has owed us an answer, and given none
 	broken  bool          // the last call or ping could not reach it
 	watched bool          // a watch goroutine is running
+	lagged  time.Time     // when it last took far longer over a put than its peers
 	latency time.Duration // of reads; a moving average
 
 	room      int64 // at roomAt
@@ -60,6 +61,21 @@ func (l *link) close() {
 }
 
 func (l *link) silent() bool { return l.silentFor(silentAfter) }
+
+// shunned reports whether puts should go to other servers first.
+func (l *link) shunned() bool {
+	const lagRemembered = 30 * time.Second
+	l.mu.Lock()
+	lagged := l.lagged
+	l.mu.Unlock()
+	return time.Since(lagged) < lagRemembered || l.silent()
+}
+
+func (l *link) noteLag() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lagged = time.Now()
+}
 
 // silentFor is also true, at once, of a server that refuses connections.
 func (l *link) silentFor(d time.Duration) bool {
@@ -166,13 +182,13 @@ func (l *link) hedgeAfter(n int) time.Duration {
 	const slowLink = 32 << 20 // bytes a second
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return min(max(4*l.latency, 20*time.Millisecond)+time.Duration(n)*time.Second/slowLink, silentAfter)
+	return max(4*l.latency, 20*time.Millisecond) + time.Duration(n)*time.Second/slowLink
 }
 
 func (l *link) noteLatency(d time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.latency += (min(d, silentAfter) - l.latency) / 16
+	l.latency += (min(d, giveUpAfter) - l.latency) / 16
 }
 
 // full reports whether the server had no room when last measured. It measures again, in the

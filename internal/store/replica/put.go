@@ -11,8 +11,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// slowPut is how long a server that answers pings may take over a put, before another is asked too.
-const slowPut = 3 * time.Second
+// A server that answers pings may still have a stuck disk. It lags if a put takes it slowPut more than
+// three times what it took the fastest. So when all are slow, under load, none lags and no work is added.
+const slowPut = 2 * time.Second
 
 var errFull = errors.New("its disk is full")
 
@@ -32,11 +33,16 @@ func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	}
 	results := make(chan result, len(order))
 	writing := make(map[*Server]time.Time)
+	patience := callTimeout
 	hopeful := func() (n int) {
 		for server, since := range writing {
-			if !server.silent() && time.Since(since) < slowPut {
-				n++
+			if server.silent() {
+				continue
+			} else if time.Since(since) > patience {
+				server.noteLag()
+				continue
 			}
+			n++
 		}
 		return n
 	}
@@ -52,7 +58,7 @@ func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
 			return tooFew("put", id, failures)
 		}
 		if synced+hopeful() < Copies && len(untried) > 0 {
-			i := max(slices.IndexFunc(untried, func(s *Server) bool { return !s.silent() }), 0)
+			i := max(slices.IndexFunc(untried, func(s *Server) bool { return !s.shunned() }), 0)
 			server := untried[i]
 			untried = slices.Delete(untried, i, i+1)
 			writing[server] = time.Now()
@@ -61,12 +67,14 @@ func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
 		}
 		select {
 		case r := <-results:
+			took := time.Since(writing[r.server])
 			delete(writing, r.server)
 			if r.err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", r.server.Name, r.err))
 				continue
 			}
 			synced++
+			patience = min(patience, 3*took+slowPut)
 			if slices.Index(order, r.server) >= Copies {
 				s.detours.Add(1)
 			}

@@ -13,8 +13,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/store/seaweed"
 )
 
-// usualPack is the size that we expect of a whole pack.
-const usualPack = 4 << 20
+const (
+	// usualPack is the size that we expect of a whole pack.
+	usualPack = 4 << 20
+	// maxHedges bounds the hedges in flight. In a wake storm every read is slow, and hedging them all would double the storm.
+	maxHedges = 8
+)
 
 // Read implements store.Store. It calls check from the caller's goroutine.
 func (s *Store) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
@@ -66,13 +70,24 @@ func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, of
 	answers := make(chan answer, len(queue))
 	hedge := time.NewTimer(callTimeout)
 	defer hedge.Stop()
-	asked := 0
+	var (
+		asked int
+		due   time.Time // of the next hedge
+	)
+	ask := func(done func()) {
+		server := queue[asked]
+		asked++
+		wait := server.hedgeAfter(lengthOf(n))
+		due = time.Now().Add(wait)
+		hedge.Reset(min(wait, silentAfter))
+		go func() {
+			defer done()
+			answers <- server.read(ctx, id, off, n)
+		}()
+	}
 	askNext := func() {
 		if asked < len(queue) {
-			server := queue[asked]
-			asked++
-			hedge.Reset(server.hedgeAfter(lengthOf(n)))
-			go func() { answers <- server.read(ctx, id, off, n) }()
+			ask(func() {})
 		}
 	}
 
@@ -87,10 +102,17 @@ func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, of
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-hedge.C:
-			if asked < min(likely, len(queue)) {
+			switch {
+			case asked == len(queue):
+			case queue[asked-1].silent():
+				askNext()
+			case time.Now().Before(due) || s.hedging.Load() >= maxHedges:
+				hedge.Reset(tick)
+			default:
 				s.hedges.Add(1)
+				s.hedging.Add(1)
+				ask(func() { s.hedging.Add(-1) })
 			}
-			askNext()
 		case a := <-answers:
 			answered++
 			if a.err == nil && check != nil {

@@ -39,6 +39,8 @@ type Store struct {
 	log     *slog.Logger
 	faulty  chan actor.PackID
 
+	hedging atomic.Int32 // hedges in flight
+
 	hedges, detours, badCopies atomic.Int64
 
 	mu      sync.Mutex // serializes changes of servers

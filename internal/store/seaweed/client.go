@@ -2,6 +2,7 @@ package seaweed
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -54,8 +55,10 @@ func NewClient(addr string, keys *trust.Keys) (*Client, error) {
 	if _, err := url.Parse("https://" + addr); err != nil {
 		return nil, err
 	}
+	config := keys.TLS()
+	config.ClientSessionCache = tls.NewLRUClientSessionCache(1) // a wake opens many connections at once
 	c := &Client{url: "https://" + addr + "/", http: &http.Transport{
-		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSClientConfig: keys.TLS(), TLSHandshakeTimeout: dialTimeout,
+		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSClientConfig: config, TLSHandshakeTimeout: dialTimeout,
 		MaxIdleConnsPerHost: 64, IdleConnTimeout: idleTimeout, DisableCompression: true,
 	}}
 	if c.volume, err = dialRPC(host, port+portVolumeRPC, keys); err != nil {

@@ -295,3 +295,26 @@ func TestFullDiskCanBeRestarted(t *testing.T) {
 	Must(t, os.Remove(filepath.Join(disk, "filler")))
 	mustBeWritable(t, s)
 }
+
+func TestRevive(t *testing.T) {
+	t.Parallel()
+	s := NewCluster(t, 1).Servers[0]
+	// A commit with no vacuum before it fails as one on a full disk does.
+	for i, harm := range []string{"VacuumVolumeCommit", "VolumeMarkReadonly", "VolumeUnmount"} {
+		id := idIn(i + 1)
+		Must(t, s.Put(t.Context(), id, Pack(id, 1000)))
+		var volume seaweed.Volume
+		Eventually(t, func() error {
+			harmErr := s.Order(t.Context(), harm, i+1)
+			status, err := s.Status(t.Context())
+			Must(t, err)
+			if volume = status.Volumes[i]; volume.Open() && !volume.ReadOnly {
+				return fmt.Errorf("%s did no harm: %v", harm, harmErr)
+			}
+			return nil
+		})
+		Must(t, s.Revive(t.Context(), i+1, volume.ReadOnly))
+		mustHave(t, s, id)
+	}
+	mustBeWritable(t, s)
+}

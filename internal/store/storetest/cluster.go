@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -99,6 +100,22 @@ func (c *Cluster) Order(st *replica.Store, owner actor.UID) (order []*Server) {
 		}
 	}
 	return order
+}
+
+// CPUSeconds adds up the CPU time of this process and the servers.
+func (c *Cluster) CPUSeconds() (seconds float64) {
+	pids := []int{os.Getpid()}
+	for _, s := range c.Servers {
+		pids = append(pids, s.Pid())
+	}
+	for _, pid := range pids {
+		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+		Must(c.t, err)
+		var user, system float64
+		fmt.Sscan(strings.Join(strings.Fields(string(stat))[13:], " "), &user, &system)
+		seconds += (user + system) / 100
+	}
+	return seconds
 }
 
 // Start starts the server, and waits until it answers.

@@ -43,6 +43,18 @@ func (d *Disk) CutPower() {
 	Must(d.t, unix.IoctlSetPointerInt(int(f.Fd()), shutdown, noLogFlush))
 }
 
+// Stall blocks all writes until the test ends. Start what uses the disk first, so that it can be killed afterwards.
+func (d *Disk) Stall() {
+	const freeze, thaw = 0xc0045877, 0xc0045878 // FIFREEZE, FITHAW
+	f, err := os.Open(d.Dir)
+	Must(d.t, err)
+	Must(d.t, unix.IoctlSetInt(int(f.Fd()), freeze, 0))
+	d.t.Cleanup(func() {
+		unix.IoctlSetInt(int(f.Fd()), thaw, 0)
+		f.Close()
+	})
+}
+
 // RestorePower mounts the disk again.
 func (d *Disk) RestorePower() {
 	// A copy, because a mount namespace that was made meanwhile may still hold the old one.
