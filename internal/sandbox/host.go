@@ -126,6 +126,8 @@ func makeGroup(dir string) (cgroup.Group, error) {
 	record, _ := json.Marshal(g) // strings always marshal
 	for _, step := range []func() error{
 		own.Delegate, g.Remove, func() error { return os.WriteFile(filepath.Join(dir, groupFile), record, 0o600) }, g.Make, g.Delegate,
+		// By default, all the sandboxes together would get no more CPU time than one of the node's threads.
+		func() error { return g.Weigh(runtime.NumCPU()) },
 	} {
 		if err := step(); err != nil {
 			return cgroup.Group{}, err

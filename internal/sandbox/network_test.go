@@ -62,11 +62,22 @@ func TestFramesWaitOutASave(t *testing.T) {
 	}
 }
 
-func TestARestoreResetsOutsideConnections(t *testing.T) {
-	g := newRig(t).boot()
+func TestARestoreEndsOutsideConnections(t *testing.T) {
+	outside, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer outside.Close()
+	r := newRig(t)
+	r.spec.AllowEgress = []string{outside.Addr().String()}
+	g := r.boot()
+	g.do("call", outside.Addr().(*net.TCPAddr).Port)
 	g.echo()
-	if end := g.cycle().do("echo-end"); !strings.Contains(end, "connection reset") {
-		t.Errorf("the guest's read ended with %q", end)
+	g = g.cycle()
+	// A download must not seem to have ended well. But many servers would log, or die of, a client's reset.
+	if end := g.do("call-end"); !strings.Contains(end, "connection reset") {
+		t.Errorf("the guest's read of an outbound connection ended with %q", end)
+	}
+	if end := g.do("echo-end"); end != "<nil>" {
+		t.Errorf("the guest's read of an inbound connection ended with %q", end)
 	}
 }
 

@@ -56,9 +56,10 @@ type Pool struct {
 	closing chan struct{}
 	tasks   sync.WaitGroup
 
-	mu   sync.Mutex
-	made int
-	live map[*Sandbox]bool // nil once closed
+	mu       sync.Mutex
+	made     int
+	prepared map[string]prepared // by build
+	live     map[*Sandbox]bool   // nil once closed
 }
 
 // NewPool cleans up after the last run. It fails, naming them, if the host lacks some of cfg.CPUFeatures.
@@ -73,7 +74,7 @@ func NewPool(cfg Config) (_ *Pool, err error) {
 	if cfg.Builds, err = filepath.Abs(cfg.Builds); err != nil {
 		return nil, err
 	}
-	p := &Pool{cfg: cfg, spares: make(chan *Sandbox), closing: make(chan struct{}), live: map[*Sandbox]bool{}}
+	p := &Pool{cfg: cfg, spares: make(chan *Sandbox), closing: make(chan struct{}), live: map[*Sandbox]bool{}, prepared: map[string]prepared{}}
 	if p.current, err = currentBuild(cfg.Builds); err != nil {
 		return nil, err
 	}
@@ -161,7 +162,7 @@ func (p *Pool) create(ctx context.Context, build string) (*Sandbox, error) {
 		return nil, errPoolClosed
 	}
 	p.made++
-	group := p.group.Child(strconv.Itoa(p.made))
+	group, known := p.group.Child(strconv.Itoa(p.made)), p.prepared[build]
 	p.tasks.Add(1)
 	p.mu.Unlock()
 
@@ -189,9 +190,12 @@ func (p *Pool) create(ctx context.Context, build string) (*Sandbox, error) {
 	}()
 
 	defer context.AfterFunc(ctx, func() { s.fail(context.Cause(ctx)) })()
-	if err := s.prepare(theirs); err != nil {
+	if known, err = s.prepare(theirs, known); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("create a sandbox: %w", err)
 	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.prepared[build] = known
 	return s, nil
 }

@@ -242,8 +242,9 @@ func (r *rig) start(from *image) (*guest, error) {
 	if g.Sandbox, err = r.pool.Start(context.Background(), o); err != nil {
 		return nil, err
 	}
-	g.wire, err = wire.New(g.Link(), nil)
+	g.wire, err = wire.New(g.Link(), r.spec.AllowEgress)
 	check(r.t, err)
+	g.wire.Open(func(context.Context) error { return nil })
 	go func() {
 		<-g.Done()
 		g.wire.Close()

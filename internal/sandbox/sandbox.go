@@ -159,7 +159,7 @@ func (s *Sandbox) fail(cause error) {
 }
 
 func (s *Sandbox) callLocked(method string, arg any, files ...*os.File) error {
-	_, err := s.sentry.call(method, arg, files, 0)
+	_, err := s.sentry.call(method, arg, nil, files, 0)
 	return s.explain(err)
 }
 

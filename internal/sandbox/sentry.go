@@ -122,7 +122,7 @@ func (r refusal) Error() string { return string(r) }
 // would hold a thread for each call, and read a reply of any length.
 //
 // Preconditions: no other call is in progress.
-func (s *sentry) call(method string, arg any, files []*os.File, wantFiles int) (got []*os.File, err error) {
+func (s *sentry) call(method string, arg, result any, files []*os.File, wantFiles int) (got []*os.File, err error) {
 	request, err := json.Marshal(map[string]any{"method": "Sentry." + method, "arg": arg})
 	if err != nil {
 		return nil, err
@@ -150,10 +150,11 @@ func (s *sentry) call(method string, arg any, files []*os.File, wantFiles int) (
 			return nil, err
 		}
 	}
-	var reply struct {
+	reply := struct {
 		Success bool
 		Err     string
-	}
+		Result  any
+	}{Result: result}
 	err = json.NewDecoder(io.MultiReader(bytes.NewReader(start), io.LimitReader(s.control, 1<<20))).Decode(&reply)
 	if err == nil && !reply.Success {
 		err = refusal(fmt.Sprintf("%.2000s", reply.Err))

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -76,17 +77,20 @@ func newSandbox(program, build string, cpuFeatures []string, group cgroup.Group,
 	return s, append([]*os.File{link}, pagerFiles...), nil
 }
 
-func (s *Sandbox) prepare(theirs []*os.File) (err error) {
+// prepared is what one sandbox has worked out, before it had a guest, that the next of its build can use.
+type prepared struct{ Filter json.RawMessage }
+
+func (s *Sandbox) prepare(theirs []*os.File, known prepared) (result prepared, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.Err(); err != nil {
-		return err
+		return result, err
 	}
 	s.memoryFiles, err = s.sentry.call("Prepare", map[string]any{
 		"GuestIP": wire.GuestIP, "GuestMAC": wire.GuestMAC, "HostIP": wire.HostIP, "HostMAC": wire.HostMAC,
-		"PrefixLen": wire.PrefixLen, "MTU": wire.MTU,
-	}, theirs, 2)
-	return s.explain(err)
+		"PrefixLen": wire.PrefixLen, "MTU": wire.MTU, "Filter": known.Filter,
+	}, &result, theirs, 2)
+	return result, s.explain(err)
 }
 
 // guestArgs is the argument of the sentry's Boot and Restore.

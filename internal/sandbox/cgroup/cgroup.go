@@ -97,6 +97,14 @@ func (g Group) LimitCPU(cpus float64) error {
 	return nil
 }
 
+// Weigh makes g count as so many threads when processors are scarce.
+func (g Group) Weigh(threads int) error {
+	if g.V2 {
+		return write(g.CPU, "cpu.weight", min(100*threads, 10_000))
+	}
+	return write(g.CPU, "cpu.shares", min(1024*threads, 1<<18))
+}
+
 // MemoryUsed returns the bytes that are charged to g, or zero if g is gone.
 func (g Group) MemoryUsed() int64 {
 	name := "memory.usage_in_bytes"

@@ -14,7 +14,7 @@ import (
 type bitmaps struct {
 	absent []atomic.Uint64 // a copy of block.absent
 	cold   []atomic.Uint64 // restored, and not used since. The sentry clears these.
-	likely []atomic.Uint64 // expected to be used, so worth mapping along with a neighbour
+	likely []atomic.Uint64 // block.likely, as it was at the restore
 
 	mapping []byte
 }

@@ -3,6 +3,7 @@ package pager
 import (
 	"fmt"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,11 +14,23 @@ import (
 const (
 	// prefetchBatch bounds the pages in flight, and so how long a fault can wait behind them.
 	prefetchBatch = 64 << 20 / pageSize
-	// denseAfter faults in one block say that the rest of it will be wanted too.
-	denseAfter = 4
+	// auditEvery is how many wakes, on average, a page stays likely without proof.
+	auditEvery = 12
+	// After denseBlock faults, a block has cost as much as loading the rest of it would.
+	denseBlock = 6
+	// The same goes for a region after denseRegion faults that are slow enough to have crossed a network.
+	denseRegion, regionBlocks = 8, 8
+	slowFault                 = time.Millisecond
 )
 
-// Restore makes the pages of a page map absent. It comes after Start, and before the sentry's restore.
+// Restore makes the pages of a page map absent, and starts to prefetch. It
+// comes after Start, and before the sentry's restore.
+//
+// A fault costs several context switches even if the page is present. So at the
+// first fault in a stretch of memory, the sentry maps all its likely pages: those
+// that were prefetched and then used. It can then no longer tell whether they are
+// used, and they would stay in the working set for good. So at each wake, some
+// blocks lose the mark, and their pages must earn it again.
 func (p *Pager) Restore(pageMap []byte) error {
 	blocks, err := decode(pageMap)
 	if err != nil {
@@ -27,41 +40,55 @@ func (p *Pager) Restore(pageMap []byte) error {
 	defer p.mu.Unlock()
 	p.blocks = blocks
 	for n, b := range blocks.all() {
-		if b.absent != 0 {
-			p.shared.absent[n].Store(b.absent)
-			p.shared.cold[n].Store(b.absent)
-			p.absent.Add(int64(bits.OnesCount64(b.absent)))
+		if b.absent == 0 {
+			continue
+		}
+		p.shared.absent[n].Store(b.absent)
+		p.shared.cold[n].Store(b.absent)
+		p.absent.Add(int64(bits.OnesCount64(b.absent)))
+		if b.likely != 0 && rand.N(auditEvery) != 0 {
+			p.shared.likely[n].Store(b.likely)
+		} else {
+			b.likely = 0
 		}
 	}
 	p.tasks.Go(p.prefetch)
 	return nil
 }
 
-// prefetch ignores errors: a page that the guest does need is asked for again by its fault.
 func (p *Pager) prefetch() {
-	set, _ := p.memory.WorkingSet(p.ctx)
+	set, _ := p.memory.WorkingSet(p.ctx) // without one, the guest only waits longer
 	for batch := range slices.Chunk(set, prefetchBatch) {
 		var pages []uint32
 		p.mu.Lock()
 		for _, page := range batch {
-			n, bit := page/blockPages, uint64(1)<<(page%blockPages)
-			if b := p.blocks.find(n); b != nil && b.absent&^b.coming&bit != 0 {
-				b.coming |= bit
-				p.shared.likely[n].Or(bit)
-				pages = append(pages, page)
+			if b, bit := p.blocks.find(page/blockPages), uint64(1)<<(page%blockPages); b != nil {
+				if b.expected |= bit; b.absent&^b.coming&bit != 0 {
+					b.coming |= bit
+					pages = append(pages, page)
+				}
 			}
 		}
 		p.mu.Unlock()
-		if p.load(pages, &p.prefetched) != nil {
-			p.mu.Lock()
-			for _, b := range p.blocks.all() {
-				b.coming = 0
-			}
-			p.arrived.Broadcast()
-			p.mu.Unlock()
+		if !p.fetchAhead(pages) {
 			return
 		}
 	}
+}
+
+// fetchAhead loads pages that are marked as coming. If that fails, a page that
+// the guest does need is asked for again by its fault.
+func (p *Pager) fetchAhead(pages []uint32) (ok bool) {
+	if p.load(pages, &p.prefetched) == nil {
+		return true
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, page := range pages {
+		p.blocks.find(page / blockPages).coming &^= 1 << (page % blockPages)
+	}
+	p.arrived.Broadcast()
+	return false
 }
 
 // fault returns when no page of s is absent.
@@ -71,18 +98,17 @@ func (p *Pager) fault(s span) error {
 		p.faults.Add(1)
 		p.faultTime.Add(int64(time.Since(began)))
 	}()
-	for {
-		pages := p.missing(s)
-		if len(pages) == 0 {
-			return nil
-		}
+	for pages := p.missing(s); len(pages) > 0; pages = p.missing(s) {
+		asked := time.Now()
 		if err := p.load(pages, &p.faulted); err != nil {
 			return fmt.Errorf("load memory at page %d: %w", pages[0], err)
 		}
+		p.fillIfDense(pages[0], time.Since(asked))
 	}
+	return nil
 }
 
-// missing returns the pages to load for s, after waiting for any that are being prefetched.
+// missing returns the pages to load for s. If all that it lacks are coming, it waits for them.
 func (p *Pager) missing(s span) (pages []uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -91,19 +117,56 @@ func (p *Pager) missing(s span) (pages []uint32) {
 		for n, b := range p.blocks.within(s.start, s.end) {
 			want := b.absent & mask(n, s.start, s.end)
 			wait = wait || want&b.coming != 0
-			if want &^= b.coming; want == 0 {
-				continue
+			if want &^= b.coming; want != 0 {
+				pages = appendPages(pages, n, b.widen(want)&b.absent&^b.coming)
 			}
-			if b.faults++; b.faults >= denseAfter {
-				want = b.absent &^ b.coming
-			}
-			pages = appendPages(pages, n, want)
 		}
 		if len(pages) > 0 || !wait {
 			return pages
 		}
 		p.arrived.Wait()
 	}
+}
+
+// widen counts a fault on some of b's pages, and returns those that are worth loading with them.
+func (b *block) widen(want uint64) uint64 {
+	if b.next != 0 && want == 1<<b.next {
+		b.next = 0
+		return want * (1<<15 - 1) // a scan: finish 64 KiB, which was probably stored together
+	}
+	b.next = uint8(bits.Len64(want))
+	if b.faults++; b.faults >= denseBlock {
+		return ^uint64(0)
+	}
+	return want
+}
+
+// fillIfDense fetches the rest of a page's region in the background, once faults there have cost enough.
+func (p *Pager) fillIfDense(page uint32, took time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	// One slow fault may be only a busy host, so go by the share of them.
+	if p.slow -= p.slow / 16; took > slowFault {
+		p.slow += 1.0 / 16
+	}
+	if p.slow < 0.4 {
+		return
+	}
+	start := page &^ (regionBlocks*blockPages - 1)
+	region := p.blocks.within(start, start+regionBlocks*blockPages)
+	faults := 0
+	for _, b := range region {
+		faults += int(b.faults)
+	}
+	if faults < denseRegion {
+		return
+	}
+	var pages []uint32
+	for n, b := range region {
+		pages = appendPages(pages, n, b.absent&^b.coming)
+		b.coming |= b.absent
+	}
+	p.tasks.Go(func() { p.fetchAhead(pages) })
 }
 
 // load makes sorted pages present, and adds the bytes to count.

@@ -80,6 +80,7 @@ type Pager struct {
 	mu      sync.Mutex // held while the memory file is written or saved
 	arrived sync.Cond  // a page is no longer absent, or no longer coming
 	blocks  table
+	slow    float64 // the share of recent faults that were slow
 }
 
 // New returns a pager, and the files that the sentry needs. The caller closes those.

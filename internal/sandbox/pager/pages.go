@@ -1,6 +1,7 @@
 package pager
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/maphash"
@@ -32,8 +33,13 @@ type block struct {
 	stored   uint64 // Memory may hold something other than zeros
 	restored uint64 // was stored at the restore
 	absent   uint64 // is yet to be written to the memory file
-	coming   uint64 // is being prefetched
-	faults   uint8
+	coming   uint64 // is being fetched ahead of need
+	expected uint64 // was in the working set at the restore
+	likely   uint64 // has proved to be used wake after wake; see Pager.Restore
+
+	faults uint8 // not counting those that went on from the last one
+	next   uint8 // the page after the last fault, or zero
+
 	// sums describes what Memory holds of the stored pages that are not absent.
 	sums *[blockPages]digest
 }
@@ -128,45 +134,50 @@ func appendSpans(spans []span, n uint32, set uint64) []span {
 	return spans
 }
 
-// A page map lists the stored pages. It is a pair of uvarints for each span:
-// the pages since the last span ended, and the pages in this one.
+// A page map is two sets of pages: the stored ones, and the likely ones. A set
+// is a pair of uvarints for each span: the pages in it, and those since the
+// last one ended. A single zero ends the set.
 func (t table) encode() (pageMap []byte) {
-	var spans []span
+	var stored, likely []span
 	for n, b := range t.all() {
-		spans = appendSpans(spans, n, b.stored)
+		stored, likely = appendSpans(stored, n, b.stored), appendSpans(likely, n, b.likely)
 	}
-	var last uint32
-	for _, s := range spans {
-		pageMap = binary.AppendUvarint(pageMap, uint64(s.start-last))
-		pageMap = binary.AppendUvarint(pageMap, uint64(s.end-s.start))
-		last = s.end
+	for _, set := range [][]span{stored, likely} {
+		var last uint32
+		for _, s := range set {
+			pageMap = binary.AppendUvarint(pageMap, uint64(s.end-s.start))
+			pageMap = binary.AppendUvarint(pageMap, uint64(s.start-last))
+			last = s.end
+		}
+		pageMap = append(pageMap, 0)
 	}
 	return pageMap
 }
 
-var errPageMap = errors.New("malformed page map")
+// decode returns a table in which every stored page is absent.
+func decode(pageMap []byte) (t table, err error) {
+	in := bytes.NewReader(pageMap)
+	if !t.decodeSet(in, func(b *block, set uint64) { b.stored |= set; b.restored, b.absent = b.stored, b.stored }) ||
+		!t.decodeSet(in, func(b *block, set uint64) { b.likely |= set }) || in.Len() > 0 {
+		return nil, errors.New("malformed page map")
+	}
+	return t, nil
+}
 
-// decode returns a table in which the pages of a page map are stored and absent.
-func decode(pageMap []byte) (table, error) {
-	var t table
-	var end uint64
-	for len(pageMap) > 0 {
-		gap, i := binary.Uvarint(pageMap)
-		if i <= 0 {
-			return nil, errPageMap
+func (t *table) decodeSet(in *bytes.Reader, add func(*block, uint64)) (ok bool) {
+	for end := uint64(0); ; {
+		count, err := binary.ReadUvarint(in)
+		if err != nil || count == 0 {
+			return err == nil
 		}
-		count, j := binary.Uvarint(pageMap[i:])
-		if j <= 0 || gap > maxPages || count > maxPages || end+gap+count > maxPages {
-			return nil, errPageMap
+		gap, err := binary.ReadUvarint(in)
+		if err != nil || gap > maxPages || count > maxPages || end+gap+count > maxPages {
+			return false
 		}
-		pageMap = pageMap[i+j:]
 		start := end + gap
 		end = start + count
 		for n := uint32(start / blockPages); uint64(n)*blockPages < end; n++ {
-			b := t.at(n)
-			b.stored |= mask(n, uint32(start), uint32(end))
-			b.restored, b.absent = b.stored, b.stored
+			add(t.at(n), mask(n, uint32(start), uint32(end)))
 		}
 	}
-	return t, nil
 }

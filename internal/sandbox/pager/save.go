@@ -178,6 +178,7 @@ func (p *Pager) discardLocked(kept []present) error {
 		for n, b := range p.blocks.within(s.start, s.end) {
 			if err == nil {
 				b.stored &^= mask(n, s.start, s.end)
+				b.likely &= b.stored
 			} else {
 				b.sums = nil // the discard may have happened in part
 			}
@@ -190,7 +191,7 @@ func (p *Pager) discardLocked(kept []present) error {
 	return nil
 }
 
-// usedLocked returns the stored pages that the guest has used since it woke.
+// usedLocked returns the stored pages that the guest has used since it woke, and notes which were expected.
 func (p *Pager) usedLocked() (pages []uint32) {
 	fresh := 0
 	for _, b := range p.blocks.all() {
@@ -204,7 +205,9 @@ func (p *Pager) usedLocked() (pages []uint32) {
 		if fresh > bulk && p.amidFreshLocked(n) {
 			continue
 		}
-		pages = appendPages(pages, n, used&^p.shared.cold[n].Load())
+		used &^= p.shared.cold[n].Load()
+		b.likely |= used & b.expected
+		pages = appendPages(pages, n, used)
 	}
 	return pages
 }

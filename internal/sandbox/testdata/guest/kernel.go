@@ -91,6 +91,9 @@ func init() {
 		return "ok"
 	}
 	ops["echo-end"] = func(args) any { return <-echoEnd }
+	var outbound net.Conn
+	ops["call"] = func(a args) any { outbound = must(net.Dial("tcp", "169.254.7.1:"+a[0])); return "ok" }
+	ops["call-end"] = func(args) any { _, err := outbound.Read(make([]byte, 1)); return err }
 	// churn leaves a loopback connection in TIME-WAIT, N times.
 	ops["churn"] = func(a args) any {
 		for range a.int(0) {
