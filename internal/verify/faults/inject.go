@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/cluster"
@@ -57,12 +58,13 @@ type blow struct {
 	aim
 }
 
-// round is some blows that fall at once, and last for a time.
+// round is some blows that fall at once. They last for a time, and until the canary has been served in spite of them.
 type round struct {
 	length time.Duration
 	blows  []blow
 	node   string // where the canary must work, if that matters
 	asked  bool   // the blows fall while the canary owes an answer
+	outage bool   // the canary need not be served until they end
 }
 
 func hit(length time.Duration, h harm, aims ...aim) round {
@@ -75,6 +77,11 @@ func hit(length time.Duration, h harm, aims ...aim) round {
 
 func (r round) on(node string) round {
 	r.node = node
+	return r
+}
+
+func (r round) asOutage() round {
+	r.outage = true
 	return r
 }
 
@@ -104,12 +111,12 @@ func (in *Injector) play(ctx context.Context, r round) (err error) {
 		return err
 	}
 	sleep(ctx, 300*time.Millisecond)
-	wounds, silent, err := in.plan(ctx, r)
+	wounds, struck, err := in.plan(ctx, r)
 	if err != nil {
 		return err
 	}
 	if r.asked {
-		wait, err := in.Canary.Ask(ctx, silent)
+		wait, err := in.Canary.Ask(ctx, struck)
 		if err != nil {
 			return err
 		}
@@ -122,16 +129,22 @@ func (in *Injector) play(ctx context.Context, r round) (err error) {
 			return errors.Join(fmt.Errorf("%s %s: %w", w.kind, w.Target, err), in.heal(ctx, wounds[:i+1]))
 		}
 	}
-	chased := make(chan error, 1)
-	go func() { chased <- in.Canary.Chase(ctx, silent) }()
+	var chase sync.WaitGroup
+	var lost error
+	chase.Go(func() { lost = in.Canary.Chase(ctx, struck) })
 	sleep(ctx, r.length)
-	if err := errors.Join(in.heal(ctx, wounds), <-chased); err != nil {
-		return err
+	if !r.outage {
+		chase.Wait()
+	}
+	err = in.heal(ctx, wounds)
+	if chase.Wait(); err != nil || lost != nil {
+		return errors.Join(err, lost)
 	}
 	return errors.Join(in.awaitNodes(ctx), in.Canary.Rest(ctx))
 }
 
-func (in *Injector) plan(ctx context.Context, r round) (wounds []*wound, silent []string, err error) {
+// plan picks the victims, and lists the routers among them.
+func (in *Injector) plan(ctx context.Context, r round) (wounds []*wound, struck []string, err error) {
 	for _, b := range r.blows {
 		victims, err := b.aim(ctx, in)
 		if err != nil {
@@ -139,13 +152,16 @@ func (in *Injector) plan(ctx context.Context, r round) (wounds []*wound, silent 
 		}
 		for _, p := range victims {
 			w := &wound{b.harm, p, history.Fault{Kind: b.kind, Target: p.Name, Node: p.Role == cluster.RoleNode}}
+			if w.Node {
+				struck = append(struck, p.Router)
+			}
 			if w.Node && b.silences {
-				w.Routers, silent = []string{p.Router}, append(silent, p.Router)
+				w.Routers = []string{p.Router}
 			}
 			wounds = append(wounds, w)
 		}
 	}
-	return wounds, silent, nil
+	return wounds, struck, nil
 }
 
 // heal undoes the harms, even if ctx has ended, and records them.

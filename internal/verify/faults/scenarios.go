@@ -50,13 +50,14 @@ var Scenarios = []Scenario{
 	{Name: "crash-in-save", About: "a node dies after a cut, after its packs are synced, and after a commit", rounds: []round{
 		hit(0, crashAt("cut"), busyNode), hit(0, crashAt("packs"), busyNode), hit(0, crashAt("commit"), busyNode)}},
 	{Name: "outage", About: "the registry has no quorum; then there are too few store servers", Harmless: true, rounds: []round{
-		hit(12*time.Second, kill, allBut(1, cluster.RoleRegistry)), hit(12*time.Second, kill, allBut(2, cluster.RoleStore))}},
+		hit(12*time.Second, kill, allBut(1, cluster.RoleRegistry)).asOutage(),
+		hit(12*time.Second, kill, allBut(2, cluster.RoleStore)).asOutage()}},
 	{Name: "double-activation", About: "SIGSTOP a node for 20 s while its guest writes and calls out", rounds: []round{
 		{length: stall, blows: []blow{{freeze, busyNode}}, asked: true}}, after: ownsUpAndRejoins},
 	{Name: "freeze-each", About: "SIGSTOP a node, the registry's leader and a store server at once, for 20 s", rounds: []round{
 		hit(stall, freeze, oneOfEach...)}},
 	{Name: "all-at-once", About: "revoke every lease; then SIGKILL every process", rounds: []round{
-		hit(brief, revoke, leader), hit(time.Second, kill, everything)}},
+		hit(brief, revoke, leader), hit(time.Second, kill, everything).asOutage()}},
 	{Name: "node-parts", About: "kill a node's volume server; restart a node, the leader and a store server with their clocks shifted", rounds: []round{
 		hit(brief, killVolumes, busyNode), hit(brief, shiftClock, oneOfEach...)}},
 	{Name: "wiped-disk", About: "a store server, the registry's leader and a node return with empty disks", rounds: []round{
@@ -67,7 +68,7 @@ var Scenarios = []Scenario{
 	{Name: "rot", About: "flip bits in a store server's packs, and in a node's cache", rounds: []round{
 		hit(brief, nothing), hit(long, rot, store1), hit(long, rot, busyNode)}},
 	{Name: "full-disk", About: "the disk of a store server fills up, and then that of a node", smallDisks: []string{"store-1", "node-1"}, rounds: []round{
-		hit(long, fill, store1).on("node-1"), hit(long, fill, node1).on("node-1")}},
+		hit(long, fill, store1).on("node-1"), hit(long, fill, node1).on("node-1").asOutage()}},
 	{Name: "calm", About: "no fault", Harmless: true, rounds: []round{hit(stall, nothing)}},
 	{Name: "restart", About: "SIGTERM a node and start it again", Harmless: true, rounds: []round{hit(time.Second, terminate, busyNode)}},
 }
