@@ -3,7 +3,7 @@ that stat and readdir say must stay the same. A story starts in an empty folder,
 
 `guest.py STORY FOLDER` tells one with no sandbox, to show that it asks only for what Linux does.
 """
-import contextlib, ctypes, errno, fcntl, mmap, os, random, signal, socket, stat, struct, subprocess, sys, threading, time, traceback
+import contextlib, ctypes, errno, fcntl, mmap, os, random, shutil, signal, socket, stat, struct, subprocess, sys, threading, time, traceback
 
 libc = ctypes.CDLL(None, use_errno=True)
 
@@ -122,6 +122,7 @@ def metadata():
 
 def stat_by_name():
     """The two ways to stat a file agree."""
+    os.stat("/usr/share/common-licenses/GPL-3")
     for i in range(50):
         write(f"{i}", b"x" * 1000 * i)
         os.chown(f"{i}", i, 2 * i)
@@ -164,8 +165,9 @@ def xattrs():
     os.setxattr(".", "user.b", b"2" * 1000)
     os.symlink("file", "link")
     equal(os.listxattr("link", follow_symlinks=False), [])
-    with fails(errno.ENODATA):
-        os.getxattr("link", "user.a", follow_symlinks=False)
+    for name in ("user.a", "security.capability"):
+        with fails(errno.ENODATA):
+            os.getxattr("link", name, follow_symlinks=False)
     with fails(errno.EPERM):
         os.setxattr("link", "user.a", b"1", follow_symlinks=False)
     yield
@@ -438,6 +440,7 @@ def random_calls():
         "link": lambda: os.link(a, b),
         "unlink": lambda: os.unlink(a),
         "rmdir": lambda: os.rmdir(a),
+        "rmtree": lambda: shutil.rmtree(a) if stat.S_ISDIR(os.lstat(a).st_mode) else None,
         "rename": lambda: os.rename(a, b),
         "exchange": lambda: libc.renameat2(-100, a.encode(), -100, b.encode(), 2),
         "truncate": lambda: os.truncate(a, n),
@@ -453,8 +456,8 @@ def random_calls():
     }
     with open("/calls.log", "w") as log:
         for i in range(1, 6001):
-            a, b = ("/".join(rng.choices("abc", k=rng.choice([1, 1, 2]))) for _ in "ab")
-            call, fd, n = rng.choice(list(calls) + ["unlink", "mkdir"]), rng.choice(held), rng.randrange(10000)
+            a, b = ("/".join(rng.choices("abcde", k=rng.choice([1, 1, 1, 2]))) for _ in "ab")
+            call, fd, n = rng.choice(list(calls) + ["unlink", "create", "create", "link", "link"]), rng.choice(held), rng.randrange(10000)
             try:
                 result = calls[call]()
             except OSError:

@@ -1,0 +1,158 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/rootfs"
+	"github.com/torpor-dev/torpor/internal/sandbox"
+	"github.com/torpor-dev/torpor/internal/volume"
+	"github.com/torpor-dev/torpor/internal/volume/volumetest"
+	"github.com/torpor-dev/torpor/internal/wire"
+)
+
+// rig is a node's parts, and a template's image.
+type rig struct {
+	volumes  *volume.Host
+	pool     *sandbox.Pool
+	template *volumetest.Disk
+}
+
+func newRig(t *testing.T) *rig {
+	dir := t.TempDir()
+	volumes, err := volume.NewHost(dir, nil)
+	must(t, err)
+	t.Cleanup(func() { must(t, errors.Join(volumes.Close(), volume.Clean(dir))) })
+	pool, err := sandbox.NewPool(sandbox.Config{Builds: *builds, Dir: filepath.Join(dir, "pool"), Spares: 2})
+	must(t, err)
+	t.Cleanup(func() { must(t, pool.Close()) })
+
+	fifo := filepath.Join(dir, "fifo")
+	must(t, unix.Mkfifo(fifo, 0o644))
+	files, _, err := rootfs.Open(t.Context(), rootfs.Source{
+		Path: "../../build/rootfs.tar", Copies: []string{"testdata/guest.py:/", fifo + ":/template-fifo"}})
+	must(t, err)
+	defer files.Close()
+	r := &rig{volumes, pool, new(volumetest.Disk)}
+	must(t, volumes.Build(t.Context(), r.template, diskSize, files))
+	return r
+}
+
+// story is a function of testdata/guest.py.
+type story struct {
+	name     string
+	env      []string
+	attached func(*volume.Volume)
+}
+
+func (s story) spec() actor.Spec {
+	return actor.Spec{Command: []string{"/usr/bin/python3", "/guest.py", s.name}, Env: s.env, Memory: 1 << 30, CPUs: 2, Processes: 256}
+}
+
+// state is a guest between two sandboxes.
+type state struct {
+	disk, memory *volumetest.Disk
+	kernel       []byte
+	build        string
+}
+
+// tell runs a story to its end, and returns the disk of each stay, and then the last cut.
+func (r *rig) tell(t *testing.T, story story) []*volumetest.Disk {
+	s := &state{disk: r.template.Clone(), memory: new(volumetest.Disk)}
+	disks := []*volumetest.Disk{s.disk}
+	for more := true; more; {
+		s, more = r.stay(t, story, s)
+		disks = append(disks, s.disk)
+	}
+	s.disk.Fsck(t, diskSize)
+	return disks
+}
+
+// stay wakes the guest, has it take one step, and saves it.
+func (r *rig) stay(t *testing.T, story story, s *state) (next *state, more bool) {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	v, err := r.volumes.Attach(s.disk, diskSize)
+	must(t, err)
+	defer v.Close()
+	if story.attached != nil {
+		story.attached(v)
+	}
+	box, err := r.pool.Start(ctx, sandbox.Options{
+		Spec:   story.spec(),
+		Memory: memory{s.memory},
+		Files:  func() (root, unlinked *os.File, err error) { return v.Root, v.Unlinked, nil },
+		Kernel: func() ([]byte, error) { return s.kernel, nil },
+		Build:  s.build,
+		Output: t.Output(),
+	})
+	must(t, err)
+	defer box.Close()
+	defer context.AfterFunc(ctx, box.Kill)()
+
+	answer, err := step(ctx, box)
+	if err != nil || answer != "sleep" && answer != "done" {
+		t.Fatalf("%s%v (sandbox: %v)", answer, err, box.Err())
+	}
+	// The guest runs on after a periodic checkpoint, so the one that we wake from is the second.
+	next = &state{build: box.Build()}
+	for range 2 {
+		next.kernel, err = box.Save(func() error {
+			if err := v.Settle(); err != nil {
+				return err
+			}
+			defer v.Hold()()
+			next.disk = s.disk.Clone()
+			return nil
+		})
+		must(t, err)
+	}
+	next.memory = s.memory.Clone()
+	return next, answer == "sleep"
+}
+
+func step(ctx context.Context, box *sandbox.Sandbox) (string, error) {
+	w, err := wire.New(box.Link(), nil)
+	if err != nil {
+		return "", err
+	}
+	defer w.Close()
+	defer context.AfterFunc(ctx, w.Close)()
+	for {
+		conn, err := w.Dial(ctx, 8080)
+		if errors.Is(err, syscall.ECONNREFUSED) { // it is booting
+			time.Sleep(10 * time.Millisecond)
+			continue
+		} else if err != nil {
+			return "", err
+		}
+		defer conn.Close()
+		answer, err := io.ReadAll(conn)
+		return string(answer), err
+	}
+}
+
+// memory is a sandbox.Memory that predicts nothing.
+type memory struct{ *volumetest.Disk }
+
+func (memory) WorkingSet(context.Context) ([]uint32, error) { return nil, nil }
+func (memory) MarkUsed([]uint32)                            {}
+
+func (m memory) Load(_ context.Context, pages []uint32, fn func(uint32, []byte) error) error {
+	page := make([]byte, actor.PageSize)
+	for _, n := range pages {
+		if err := errors.Join(m.ReadAt(page, int64(n)*actor.PageSize), fn(n, page)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
