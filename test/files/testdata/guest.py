@@ -287,6 +287,18 @@ def sparse_files():
     yield
 
 
+def punch_hole():
+    write("file", b"x" * (4 << 20))
+    with open("file", "r+b") as f:
+        mapped = mmap.mmap(f.fileno(), 0)
+        equal(mapped[2 << 20], ord("x"))
+    subprocess.run(["fallocate", "--punch-hole", "--offset=1", "--length=3MiB", "file"], check=True)
+    want = b"x" + bytes(3 << 20) + b"x" * ((1 << 20) - 1)
+    assert mapped[:] == want
+    yield
+    assert read("file") == want and os.stat("file").st_blocks * 512 < 2 << 20
+
+
 def rename_onto_link():
     write("a")
     os.link("a", "b")
