@@ -61,6 +61,7 @@ func verifyCommand() *cobra.Command {
 		Args: cobra.ArbitraryArgs,
 	}
 	config := verifyFlags(cmd, 0, 2*time.Second)
+	keep := cmd.Flags().Bool("keep-data", false, "keep each cluster's data as well as its logs")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		scenarios, err := faults.Find(names...)
 		if err != nil {
@@ -73,7 +74,7 @@ func verifyCommand() *cobra.Command {
 		var failed []string
 		for _, s := range scenarios {
 			one := cfg
-			one.Dir = filepath.Join(cfg.Dir, s.Name)
+			one.Dir, one.KeepData = filepath.Join(cfg.Dir, s.Name), *keep
 			if err := verify.Conclude(cmd.OutOrStdout(), one.Dir, verify.Play(cmd.Context(), one, s)); err != nil {
 				fmt.Fprintf(cmd.OutOrStdout(), "FAIL %s\n%v\n", s.Name, err)
 				failed = append(failed, s.Name)

@@ -81,15 +81,11 @@ func Judge(w io.Writer, h *history.History) error {
 	return history.Verdict(history.Check(h))
 }
 
-// Conclude judges the history that a local run left in dir, and adds the run's own error.
-// If all is well it removes the cluster's folder, and keeps only the history.
+// Conclude judges the history that Play left in dir, and adds Play's own error.
 func Conclude(w io.Writer, dir string, played error) error {
 	h, err := Load(filepath.Join(dir, HistoryFile), "")
 	if err != nil {
 		return cmp.Or(played, err)
 	}
-	if err := errors.Join(played, Judge(w, h)); err != nil {
-		return err
-	}
-	return os.RemoveAll(filepath.Join(dir, "cluster"))
+	return errors.Join(played, Judge(w, h))
 }

@@ -43,7 +43,12 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, unmount()) }()
+	defer func() {
+		err = errors.Join(err, keepLogs(dir, cfg.Dir), unmount())
+		if !cfg.KeepData {
+			err = errors.Join(err, os.RemoveAll(dir))
+		}
+	}()
 	starting, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
 	program := filepath.Join(cfg.Bin, "torpor")
@@ -65,6 +70,21 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 	for _, p := range running.Info().Processes {
 		if !p.Alive() {
 			err = errors.Join(err, fmt.Errorf("%w: %s has died: see %s", history.ErrRecovery, p.Name, p.Log()))
+		}
+	}
+	return err
+}
+
+// keepLogs copies the logs of the cluster in dir to another folder.
+func keepLogs(dir, to string) error {
+	logs := map[string]string{"up.log": filepath.Join(dir, "up.log")}
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		logs[e.Name()+".log"] = cluster.Process{Dir: filepath.Join(dir, e.Name())}.Log()
+	}
+	for name, path := range logs {
+		if text, missing := os.ReadFile(path); missing == nil {
+			err = errors.Join(err, os.WriteFile(filepath.Join(to, name), text, 0o600))
 		}
 	}
 	return err

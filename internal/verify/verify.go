@@ -36,6 +36,8 @@ type Config struct {
 	Seed   uint64
 	// For is the least time for which the load runs.
 	For time.Duration
+	// KeepData leaves a local cluster's folder, of some GiB, beside the logs.
+	KeepData bool
 	// These are the cluster's settings.
 	Lease, CheckpointEvery time.Duration
 	Log                    *slog.Logger

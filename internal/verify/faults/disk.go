@@ -108,8 +108,7 @@ func (s Scenario) MountDisks(dir string) (unmount func() error, err error) {
 	var mounted []string
 	unmount = func() (err error) {
 		for _, path := range mounted {
-			log, _ := os.ReadFile(cluster.Process{Dir: path}.Log()) // there is none if it never started
-			err = errors.Join(err, unix.Unmount(path, unix.MNT_DETACH), os.WriteFile(cluster.Process{Dir: path}.Log(), log, 0o600))
+			err = errors.Join(err, unix.Unmount(path, unix.MNT_DETACH))
 		}
 		return err
 	}

@@ -82,7 +82,7 @@ func (l *Load) Run(ctx context.Context, rate float64, seed uint64) {
 func (l *Load) mayflies(ctx context.Context, rng *rand.Rand) {
 	steady := context.WithoutCancel(ctx)
 	a := l.actor("mayfly-0")
-	for n := 1; nap(ctx, 500*time.Millisecond); n++ {
+	for n := 1; nap(ctx, time.Second); n++ {
 		var mu sync.Mutex
 		settled := true
 		do := func(kind history.Kind, key, router string) history.Op {
