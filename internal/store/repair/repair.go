@@ -32,7 +32,7 @@ type Config struct {
 	Nodes func() []string
 	// Check checks a whole pack, and returns its name.
 	Check func([]byte) (actor.PackID, error)
-	// Dead reports whether a pack will never be needed again. If it is nil, every pack is kept.
+	// Dead reports whether a pack will never be needed again.
 	Dead  func(context.Context, actor.PackID) (bool, error)
 	Stats *Stats // may be nil
 	Log   *slog.Logger
@@ -110,9 +110,6 @@ func (r *repairer) mine(item uint64) bool {
 
 // dead is false when in doubt: a needless copy does no harm.
 func (r *repairer) dead(ctx context.Context, id actor.PackID) bool {
-	if r.Dead == nil {
-		return false
-	}
 	ctx, cancel := context.WithTimeout(ctx, deadTimeout)
 	defer cancel()
 	dead, err := r.Dead(ctx, id)

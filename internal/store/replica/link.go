@@ -39,6 +39,7 @@ type link struct {
 	calls   int           // in progress
 	quiet   time.Duration // how long it has owed us an answer, and given none
 	broken  bool          // the last call or ping could not reach it
+	owed    bool          // a call was given up, and nothing has been heard since
 	watched bool          // a watch goroutine is running
 	lagged  time.Time     // when it last took far longer over a put than its peers
 	latency time.Duration // of reads; a moving average
@@ -111,8 +112,10 @@ func (l *link) noteLocked(ctx context.Context, err error) {
 		if l.broken || l.quiet >= silentAfter {
 			l.log.Info("a store server answers again")
 		}
-		l.quiet, l.broken = 0, false
-	case ctx.Err() == nil && !l.broken:
+		l.quiet, l.broken, l.owed = 0, false, false
+	case ctx.Err() != nil:
+		l.owed = true
+	case !l.broken:
 		l.log.Warn("cannot reach a store server", "error", err)
 		l.broken = true
 	}
@@ -126,7 +129,7 @@ func (l *link) watch() {
 	for l.life.Err() == nil {
 		<-ticker.C
 		l.mu.Lock()
-		if l.calls == 0 && l.quiet < pingAfter && !l.broken {
+		if l.calls == 0 && !l.owed && !l.broken {
 			l.quiet, l.watched = 0, false
 			l.mu.Unlock()
 			return
@@ -149,7 +152,9 @@ func (l *link) ping() {
 	err := l.Ping(ctx)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.noteLocked(ctx, err)
+	if l.watched && (err == nil || l.quiet >= pingAfter) { // or else it has been overtaken by an answer
+		l.noteLocked(ctx, err)
+	}
 }
 
 // patient is call, but gives up on a server that stays silent for d. One that already has

@@ -32,3 +32,12 @@ func FuzzSoundRows(f *testing.F) {
 		}
 	})
 }
+
+func FuzzMessage(f *testing.F) {
+	f.Add([]byte(message{}.text(1, "a").uint(2, 7)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if value := message(data).field(2); !bytes.HasSuffix(data, value) {
+			t.Errorf("%x is not part of %x", value, data)
+		}
+	})
+}

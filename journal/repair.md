@@ -1,0 +1,67 @@
+# Repair, with no coordinator
+
+## The problem
+
+No location is recorded ([store.md](store.md)), so nobody is told when a copy goes missing. Disks are lost, emptied, restored
+from old images and rot. Meanwhile the collector deletes hundreds of packs a second, and a repairer that sees a pack on
+only one server cannot tell, by looking, whether it is in danger or half deleted.
+
+## Finding what to mend
+
+1. **SeaweedFS's `volume.fix.replication`.** It worked in our early experiments, but needs shared masters and someone to run it.
+   It copies whole volumes, and by its source never syncs them.
+2. **Walk the registry's heads.** The cost follows the number of actors, even when nothing is wrong, and it cannot see orphans. Not built.
+3. **Hints, left by a put that goes round a server.** They say nothing of a wiped or old disk, so we would need one of the others as well. Not built.
+4. **Compare the servers' indexes.** Chosen. A pack is in the same volume under the same key everywhere, at 16 bytes a row.
+   A volume is listed only if its counters have changed, so an idle store costs one status call every 5 s for each node and server.
+
+A lost, wiped, old, added or retiring server are then all one case: a key that is not on exactly its first three servers.
+
+## Why two repairers cannot lose a pack
+
+Nodes share the volumes by rendezvous hashing, and may disagree about who is alive. A lock would need fencing, which the
+servers cannot do. Instead each step is safe alone. Copying is idempotent. A good copy is removed only if three that come before it
+in the order have just been read and checked, so with one list of servers the first three good copies are never removed.
+
+A node that stalls between checking and removing may act on an old list. So it confirms the list with the registry
+after checking, and removes one copy at most. Every test runs three repairers, one of which thinks that it is alone.
+
+Deleted packs do come back, on an old disk. We keep no tombstones: repair asks the collector whether a pack is dead before it
+copies, and again afterwards. If the collector cannot say, the pack is copied.
+
+## Vacuum
+
+We had planned to seal a volume before vacuuming it, because of SeaweedFS issue 11410, which lost writes that raced a vacuum.
+That was a wrong guess. The bug is only in builds with 5-byte offsets, and sealing would have failed puts whenever another server was down.
+`TestVacuumsRaceWrites` runs 100 vacuums of one volume under eight writers, and `TestPowerCut` cuts the power during vacuums.
+
+The danger was elsewhere. A vacuum is two calls, compact and commit, and nothing ties them together. A commit with no compact before it
+leaves the volume closed (`TestRevive` does this). By the source, one that follows another caller's
+abandoned compact installs a half-written file. So we ask the server's own master, which makes both calls under a lock in the same process.
+
+A vacuum copies what is live. At a threshold of a third, the disk holds at most 1.5 times the live packs, and we copy two bytes
+for each one freed. That alone would never give back the last third, so once deletions pause the threshold falls to a fortieth.
+Names are hashed evenly over the volumes, so old packs are copied along with short-lived ones. Keeping them apart would
+cut that cost, but a name does not say how long its pack will live.
+
+One hole remains, found in the source and not provoked: while it commits, SeaweedFS ignores an error in writing the needles that arrived
+during the vacuum. If something else fills the disk at that instant, that server's copies of those packs are damaged until repair finds them.
+
+## Figures
+
+`BenchmarkDefaults`: four repairers as shipped, four servers, 256 packs of 2 MiB. One run, on 32 cores at a load of 100 to 300.
+
+| | |
+|---|---|
+| CPU of all four servers and repairers, with an empty store | 1.5% of a core |
+| the same while scrubbing | 13.5% |
+| a wiped server is full again | 8.7 s after it starts |
+| a dead server's copies are made elsewhere | 43 s after it dies, of which 30 s are the grace |
+| three quarters deleted, until within 5% of what is live | 13 s |
+
+13.5% was more than an idle cluster should spend, so the scrubber now rests twice as long as it worked, up to an hour.
+
+With real actors on `torpor up --nodes 4`, the servers' folders took 4 MiB when empty, 350 MiB with a template, and 1,422 MiB with
+four actors. 15 s after the actors were deleted, they took 352 MiB.
+
+The grace is 30 s so that a 20 s stall or a restart moves nothing. For that long a pack may have two reachable copies.
