@@ -4,6 +4,9 @@ import (
 	"errors"
 	"flag"
 	"math/rand/v2"
+	"os"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -154,4 +157,36 @@ func TestAFailedSaveLosesNothing(t *testing.T) {
 		g.do("write", 100, 1, seed)
 	}
 	g.cycle().do("verify", 1)
+}
+
+func TestAScatteredWorkingSetIsMappedInBatches(t *testing.T) {
+	const pages = 4000
+	g := newRig(t).boot()
+	g.do("heap", 256, 1)
+	for range 3 { // to be used, then expected, then likely
+		g = g.cycle()
+		g.do("read", pages, 1, 0)
+	}
+	// The main thread of a guest's process on the host sleeps once for each trip.
+	trips := 0
+	for _, pid := range hostProcesses(g.group.Memory) {
+		status, _ := os.ReadFile("/proc/" + pid + "/status")
+		if _, rest, ok := strings.Cut(string(status), "\nvoluntary_ctxt_switches:"); ok && pid != strconv.Itoa(g.sentry.pid) {
+			n, _ := strconv.Atoi(strings.Fields(rest)[0])
+			trips = max(trips, n)
+		}
+	}
+	if trips == 0 || trips > pages/2 {
+		t.Errorf("%d pages took %d trips", pages, trips)
+	}
+
+	// Pages that are mapped unasked must still leave the working set.
+	before := len(g.save().memory.used)
+	for range 12 {
+		g = g.cycle()
+		g.do("verify", 256) // a fault in each stretch
+	}
+	if after := len(g.save().memory.used); after > before-pages/3 {
+		t.Errorf("the working set went from %d pages to %d", before, after)
+	}
 }

@@ -2,11 +2,13 @@ package sandbox
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"io"
 	"net"
 	"strings"
 	"testing"
+	"time"
 )
 
 // echo returns a connection on which the guest sends back what it gets.
@@ -23,7 +25,7 @@ func (g *guest) echo() net.Conn {
 func TestSavesLeaveAStreamUnharmed(t *testing.T) {
 	g := newRig(t).boot().cycle()
 	conn := g.echo()
-	stop, result := make(chan bool), make(chan error, 1)
+	stop := make(chan bool)
 	go func() {
 		sent, got := make([]byte, 200_000), make([]byte, 200_000)
 		for {
@@ -31,10 +33,11 @@ func TestSavesLeaveAStreamUnharmed(t *testing.T) {
 			conn.Write(sent)
 			if _, err := io.ReadFull(conn, got); err != nil || !bytes.Equal(got, sent) {
 				t.Errorf("the stream broke or changed: %v", err)
+				<-stop
+				return
 			}
 			select {
 			case <-stop:
-				result <- nil
 				return
 			default:
 			}
@@ -43,23 +46,25 @@ func TestSavesLeaveAStreamUnharmed(t *testing.T) {
 	for range 20 {
 		g.save()
 	}
-	close(stop)
-	<-result
+	stop <- true
 }
 
+// A frame that got in would change the stack while it is written, or be dropped.
 func TestFramesWaitOutASave(t *testing.T) {
 	g := newRig(t).boot()
 	conn := g.echo()
-	// A save that let the frames in would drop them, and count that.
-	for range 5 {
-		_, err := g.Save(func() error {
-			_, err := conn.Write([]byte("x"))
-			return err
-		})
-		check(t, err)
-		_, err = io.ReadFull(conn, make([]byte, 1))
-		check(t, err)
-	}
+	_, err := g.Save(func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		defer cancel()
+		if _, err := g.wire.Dial(ctx, 8080); err == nil {
+			t.Error("the guest's stack answered during a save")
+		}
+		_, err := conn.Write([]byte("x"))
+		return err
+	})
+	check(t, err)
+	_, err = io.ReadFull(conn, make([]byte, 1))
+	check(t, err)
 }
 
 func TestARestoreEndsOutsideConnections(t *testing.T) {

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"fmt"
 	"log"
 	"os"
@@ -135,5 +136,23 @@ func TestTheSentryIsConfined(t *testing.T) {
 	}
 	if status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", g.sentry.pid)); err != nil || !strings.Contains(string(status), "Seccomp:\t2") {
 		t.Errorf("the sentry has no seccomp filter: %v", err)
+	}
+}
+
+func TestTheFilterThatWasCompiledEarlyIsInstalled(t *testing.T) {
+	t.Parallel()
+	r := newRigWith(t, Config{})
+	r.boot().Close()
+	var filter struct {
+		Key  string
+		Code []byte
+	}
+	check(t, json.Unmarshal(r.pool.prepared[r.pool.current].Filter, &filter))
+	filter.Code = []byte{6, 0, 0, 0, 0, 0, 0, 0x80} // return SECCOMP_RET_KILL_PROCESS
+	deadly, err := json.Marshal(filter)
+	check(t, err)
+	r.pool.prepared[r.pool.current] = prepared{deadly}
+	if _, err := r.start(nil); err == nil || !strings.Contains(err.Error(), "bad system call") {
+		t.Errorf("under a filter that allows nothing: %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,11 +26,13 @@ import (
 )
 
 const (
-	builds = "../../bin/sandbox"
 	// patience is only there to end a test that hangs.
-	patience = time.Minute
+	patience = 2 * time.Minute
 	mib      = 1 << 20
 )
+
+// builds can be pointed at a gVisor that lacks a patch, to see that patch's test fail.
+var builds = cmp.Or(os.Getenv("TORPOR_TEST_BUILDS"), "../../bin/sandbox")
 
 // guestProgram is testdata/guest, built.
 var guestProgram []byte

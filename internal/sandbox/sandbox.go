@@ -196,7 +196,11 @@ func (s *Sandbox) watchLocked() {
 			}
 			if resident, absent := s.pager.Size(); resident+absent <= s.limit {
 				over = 0
-			} else if over++; over == 3 { // freed pages take a moment to leave the file
+			} else {
+				over++
+			}
+			// Freed pages take a moment to leave the file.
+			if over == 3 || s.group.OOMKilled() {
 				s.fail(s.outOfMemory())
 			}
 		}
