@@ -82,7 +82,7 @@ stopped instead, and its registry folder moved aside. Read docs/registry.md firs
 		if where.alone != "" {
 			m, err := member.Start(cmd.Context(), member.Config{Dir: where.alone, Keys: where.keys})
 			if err != nil {
-				return fmt.Errorf("%w\nA node that stands alone must be stopped first", err)
+				return fmt.Errorf("%w\nA node that stands alone must be stopped before a restore", err)
 			}
 			defer m.Close()
 			where.join = []string{m.Addr()}

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+func TestALostRegistryIsRestored(t *testing.T) {
+	for nodes, copies := range map[int]int{1: 1, 3: 3} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			t.Parallel()
+			dir, backup := t.TempDir(), filepath.Join(t.TempDir(), "backup")
+			r := launch(t, cluster.Options{Dir: dir, Nodes: nodes})
+			sh := clientOf(r.Info())
+			sh.newActor(t)
+			sh.counts(t, 1)
+			sh.ok(t, "actor", "pause", "a")
+			sound := fmt.Sprintf("1 templates and 1 actors. The least count of good copies is %d.", copies)
+			sh.prints(t, sound, "store", "check", "--dir", dir)
+			sh.fails(t, "2 of them failed", "store", "check", "--dir", dir, "--copies", "5")
+			sh.prints(t, "Saved 1 actors and 1 templates", "registry", "backup", backup, "--dir", dir)
+			sh.fails(t, "stop", "registry", "restore", backup, "--dir", dir)
+			members := r.Info().Role(cluster.RoleRegistry)
+			must(t, r.Stop())
+
+			must(t, os.RemoveAll(filepath.Join(dir, "node-1", "registry")))
+			for _, p := range members {
+				must(t, os.RemoveAll(p.Dir))
+			}
+			if nodes > 1 {
+				r = launch(t, cluster.Options{Dir: dir, Nodes: nodes})
+			}
+			sh.prints(t, "Restored 1 actors", "registry", "restore", backup, "--dir", dir)
+			if nodes > 1 {
+				for _, p := range r.Info().Role(cluster.RoleNode) {
+					must(t, p.Wait(patient(t))) // it has noticed
+				}
+				_ = r.Stop() // which reports the nodes
+			}
+
+			sh = clientOf(launch(t, cluster.Options{Dir: dir, Nodes: nodes}).Info())
+			sh.prints(t, sound, "store", "check", "--dir", dir)
+			sh.fails(t, "state_lost", "actor", "call", "a", wait, "--header=Torpor-Expect-Rollbacks: 0")
+			sh.counts(t, 2)
+			sh.ok(t, "actor", "pause", "a", "--drop")
+			sh.counts(t, 3)
+		})
+	}
+}

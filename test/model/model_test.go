@@ -1,0 +1,117 @@
+// Package model checks Spin models of the protocol, exhaustively, with every guard and then without each.
+package model
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var size = flag.String("size", "LIVES=3 DELIVERIES=2 SAVES=2", "the bounds of the largest check of lease.pml")
+
+// search returns what the verifier prints for a model, with some names defined.
+func search(t *testing.T, model, optimize string, defines ...string) string {
+	dir := t.TempDir()
+	run := func(argv ...string) string {
+		cmd := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
+		cmd.Dir = dir
+		out, err := cmd.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v: %v (`make test-tools` installs Spin)\n%s", argv, err, out)
+		}
+		return string(out)
+	}
+	if err := os.WriteFile(filepath.Join(dir, model), read(t, model), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	spin := []string{"spin"}
+	for _, d := range defines {
+		spin = append(spin, "-D"+d)
+	}
+	run(append(spin, "-a", model)...)
+	run("gcc", optimize, "-w", "-DSAFETY", "-DCOLLAPSE", "-o", "pan", "pan.c")
+	return run("./pan", "-E", "-n", "-w22") // -E: a process may wait for ever once the bounds are used up
+}
+
+func read(t *testing.T, model string) []byte {
+	text, err := os.ReadFile(model)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return text
+}
+
+func TestThePromisesHold(t *testing.T) {
+	for name, c := range map[string]struct{ model, defines string }{
+		"lease": {"lease.pml", "LIVES=2"},
+		// This allows all that the last does, and more. So leases only decide how soon we recover.
+		"lease, with no lease checked": {"lease.pml", "NO_LEASES " + *size},
+		"order":                        {"order.pml", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			out := search(t, c.model, "-O1", strings.Fields(c.defines)...)
+			if !strings.Contains(out, "errors: 0") || strings.Contains(out, "not completed") || strings.Contains(out, "too small") {
+				t.Fatal(out)
+			}
+			t.Log(regexp.MustCompile(`\d\S* states, stored`).FindString(out))
+		})
+	}
+}
+
+// guards has, for each model and each guard, the promises of which one must break first without it.
+var guards = map[string]map[string]string{
+	"lease.pml": {
+		"NO_REVISION":             "newestCheckpoint|oneIncarnation|atMostOnce|noSilentRollback|epochsOnlyRise|headIsWhole",
+		"NO_SETTLING":             "refusedIsRefused",
+		"NO_CONFIRM":              "oneIncarnation",
+		"NO_FENCE_IN_CONFIRM":     "oneIncarnation",
+		"NO_NEW_EPOCH":            "epochsOnlyRise",
+		"NO_RECORDING_EPOCHS":     "epochsOnlyRise",
+		"NO_SPENDING_FIRST":       "atMostOnce",
+		"NO_LOADING_ENTRIES":      "atMostOnce",
+		"NO_KEEPING_LATER_IDS":    "atMostOnce",
+		"NO_COUNTING":             "noSilentRollback",
+		"NO_KEEPING_UNSAVED":      "noSilentRollback",
+		"NO_RELEASING_ONLY_CLEAN": "noSilentRollback",
+		"NO_SYNC":                 "headIsWhole",
+		"NO_FENCE_IN_NAMES":       "headIsWhole",
+		"NO_ONE_READ":             "headIsWhole",
+		"NO_SPARING_THE_HOLDER":   "headIsWhole",
+		"NO_SPARING_THE_HEAD":     "headIsWhole",
+	},
+	"order.pml": {
+		"NO_NAMED_FENCE":   "inOrder",
+		"NO_RISING_FENCES": "inOrder",
+		"NO_COUNTER":       "inOrder",
+		"NO_AFTER":         "inOrder",
+	},
+}
+
+func TestEachGuardIsNeeded(t *testing.T) {
+	for model, promises := range guards {
+		for _, guard := range regexp.MustCompile(`NO_[A-Z_]+`).FindAllString(string(read(t, model)), -1) {
+			if promises[guard] == "" && guard != "NO_LEASES" {
+				t.Errorf("%s has %s, which is not tried", model, guard)
+			}
+		}
+		for _, guard := range slices.Sorted(maps.Keys(promises)) {
+			t.Run(guard, func(t *testing.T) {
+				t.Parallel()
+				out := search(t, model, "-O0", guard, "LIVES=2")
+				broken := regexp.MustCompile(fmt.Sprintf(`assertion violated \(+(%s)`, promises[guard])).FindStringSubmatch(out)
+				if broken == nil {
+					t.Fatalf("want a violation of %s:\n%s", promises[guard], out)
+				}
+				t.Log("breaks", broken[1])
+			})
+		}
+	}
+}
