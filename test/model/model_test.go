@@ -54,6 +54,8 @@ func TestThePromisesHold(t *testing.T) {
 		// This allows all that the last does, and more. So leases only decide how soon we recover.
 		"lease, with no lease checked": {"lease.pml", "NO_LEASES " + *size},
 		"order":                        {"order.pml", ""},
+		// A router names a fence only once every lower one has ended, so going back just wastes a trip.
+		"order, with fences that fall": {"order.pml", "FALLING_FENCES LIVES=2"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -88,10 +90,9 @@ var guards = map[string]map[string]string{
 		"NO_SPARING_THE_HEAD":     "headIsWhole",
 	},
 	"order.pml": {
-		"NO_NAMED_FENCE":   "inOrder",
-		"NO_RISING_FENCES": "inOrder",
-		"NO_COUNTER":       "inOrder",
-		"NO_AFTER":         "inOrder",
+		"NO_NAMED_FENCE": "inOrder",
+		"NO_COUNTER":     "inOrder",
+		"NO_AFTER":       "inOrder",
 	},
 }
 

@@ -32,7 +32,7 @@ active proctype router() {
 end:	do
 	:: atomic { first <= REQUESTS ->
 		do :: read < fence -> read++ :: break od;
-#ifdef NO_RISING_FENCES
+#ifdef FALLING_FENCES
 		known = read;
 #else
 		known = (read > known -> read : known);
