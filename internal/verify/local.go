@@ -72,7 +72,7 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 			err = errors.Join(err, fmt.Errorf("%w: %s has died: see %s", history.ErrRecovery, p.Name, p.Log()))
 		}
 	}
-	return err
+	return errors.Join(err, in.CheckStore(ctx))
 }
 
 // keepLogs copies the logs of the cluster in dir to another folder.

@@ -61,12 +61,12 @@ var Scenarios = []Scenario{
 	{Name: "node-parts", About: "kill a node's volume server; restart a node, the leader and a store server with their clocks shifted", rounds: []round{
 		hit(brief, killVolumes, busyNode), hit(brief, shiftClock, oneOfEach...)}},
 	{Name: "wiped-disk", About: "a store server, the registry's leader and a node return with empty disks", rounds: []round{
-		hit(time.Second, wipe, busyStore), hit(time.Second, wipe, leader), hit(time.Second, wipe, busyNode)}, after: registryIsWhole},
+		hit(time.Second, wipe, busyStore), hit(time.Second, wipe, leader), hit(time.Second, wipe, busyNode)}, after: mended},
 	{Name: "old-disk", About: "a store server, a registry member and a node return with earlier copies of their disks", rounds: []round{
 		hit(0, copyDisk, store1, registry1, node1).on("node-1"), hit(long, nothing), hit(time.Second, oldDisk, store1, registry1, node1).on("node-1")},
-		after: registryIsWhole},
+		after: mended},
 	{Name: "rot", About: "flip bits in a store server's packs, and in a node's cache", rounds: []round{
-		hit(brief, nothing), hit(long, rot, store1), hit(long, rot, busyNode)}},
+		hit(brief, nothing), hit(long, rot, store1), hit(long, rot, busyNode)}, after: mended},
 	{Name: "full-disk", About: "the disk of a store server fills up, and then that of a node", smallDisks: []string{"store-1", "node-1"}, rounds: []round{
 		hit(long, fill, store1).on("node-1"), hit(long, fill, node1).on("node-1").asOutage()}},
 	{Name: "calm", About: "no fault", Harmless: true, rounds: []round{hit(stall, nothing)}},
@@ -94,9 +94,10 @@ func Find(names ...string) (found []Scenario, err error) {
 	return found, nil
 }
 
-func registryIsWhole(ctx context.Context, in *Injector) error {
+// mended waits, under load, until the registry and the store could bear the loss of another disk.
+func mended(ctx context.Context, in *Injector) error {
 	_, err := leader(ctx, in)
-	return err
+	return errors.Join(err, in.CheckStore(ctx))
 }
 
 // ownsUpAndRejoins wants the thawed node to have counted what it held back, and to run the canary again.
