@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -94,7 +95,11 @@ type wound struct {
 
 // Play plays each round of s, and leaves the cluster whole.
 func (in *Injector) Play(ctx context.Context, s Scenario) error {
-	for _, r := range s.rounds {
+	rounds := slices.Clone(s.rounds)
+	for range s.draws {
+		rounds = append(rounds, draw(in.Rand))
+	}
+	for _, r := range rounds {
 		if err := in.play(ctx, r); err != nil {
 			return err
 		}

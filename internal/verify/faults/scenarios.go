@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"regexp"
 	"slices"
@@ -19,6 +20,7 @@ type Scenario struct {
 	Harmless bool
 
 	rounds     []round
+	draws      int // so many more rounds are drawn at random
 	smallDisks []string
 	after      func(context.Context, *Injector) error
 }
@@ -47,6 +49,7 @@ var Scenarios = []Scenario{
 	{Name: "cut-leader", About: "the same for the registry's leader", rounds: cuts(leader)},
 	{Name: "cut-store", About: "the same for a store server", Harmless: true, rounds: cuts(busyStore)},
 	{Name: "cut-each", About: "the same for one of each at once", rounds: cuts(oneOfEach...)},
+	{Name: "mix", About: "random faults of random lengths, many of them near the lease time", draws: 4},
 	{Name: "crash-in-save", About: "a node dies after a cut, after its packs are synced, and after a commit", rounds: []round{
 		hit(0, crashAt("cut"), busyNode), hit(0, crashAt("packs"), busyNode), hit(0, crashAt("commit"), busyNode)}},
 	{Name: "outage", About: "the registry has no quorum; then there are too few store servers", Harmless: true, rounds: []round{
@@ -77,6 +80,20 @@ var nothing harm
 
 func cuts(aims ...aim) []round {
 	return []round{hit(long, cut, aims...), hit(long, cutIn, aims...), hit(long, cutOut, aims...)}
+}
+
+// draw harms at most one process of each role. The round ends on time, served or
+// not, because the races are where a fault ends just as others act on it.
+func draw(rng *rand.Rand) round {
+	r := round{length: time.Duration(rng.Int64N(int64(long))), outage: true, asked: rng.IntN(2) == 0}
+	if rng.IntN(2) == 0 {
+		r.length = 4*time.Second + r.length/4
+	}
+	harms := []harm{kill, freeze, freeze, cut, cutIn, cutOut}
+	for _, i := range rng.Perm(len(oneOfEach))[:1+rng.IntN(len(oneOfEach))] {
+		r.blows = append(r.blows, blow{harms[rng.IntN(len(harms))], oneOfEach[i]})
+	}
+	return r
 }
 
 // Find returns the scenarios with these names, or all if there are no names.
