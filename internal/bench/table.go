@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/dustin/go-humanize/english"
 )
 
 // table is shown both as text and in HTML. Its first row is the heading, and its first column the labels.
@@ -23,7 +25,8 @@ func (t *table) add(cells ...any) {
 }
 
 func (r *Report) title() string {
-	return fmt.Sprintf("%s: %d actors on %d workers, %d nodes, %d cores", r.Workload, r.Actors, r.Workers, r.Nodes, r.Cores)
+	return fmt.Sprintf("%s: %s on %s, %s, %s", r.Workload, english.Plural(r.Actors, "actor", ""),
+		english.Plural(r.Workers, "worker", ""), english.Plural(r.Nodes, "node", ""), english.Plural(r.Cores, "core", ""))
 }
 
 func (r *Report) tables() []table {
