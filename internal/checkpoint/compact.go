@@ -21,22 +21,26 @@ import (
 // be read stays where it is. journal/compaction.md has the measurements.
 const (
 	// A request that brings fewer useful bytes than this is worth saving.
-	smallRead     = 256 << 10
+	smallRead     = 512 << 10
 	smallLeafRead = 32 << 10
-	// maxCredit bounds what one save copies, unless the store is to be kept within bounds.
-	maxCredit = 2 * pack.Size
+	// maxCredit bounds what can be saved up for each end.
+	maxCredit = 3 * pack.Size
 	// readPatience bounds the wait for a window of pages to copy, and copyPatience all the copying.
 	readPatience = time.Second
 	copyPatience = 10 * time.Second
 )
 
-// credit is how many bytes compaction may copy. Each save earns some in
-// proportion to its changes, so on average the copies add two fifths at most.
+// credit is how many bytes compaction may copy.
 type credit struct{ layout, clean int64 }
 
-func (c *credit) earn(changed int64) {
-	c.layout = min(c.layout+changed*15/100+256<<10, maxCredit)
-	c.clean = min(c.clean+changed*25/100+128<<10, maxCredit)
+// earn leaves to later saves what this one did not use of its allowance, which
+// is a little under 1.5 times the guest's changes, plus 1 MiB. overhead is what
+// it stored that was neither those changes nor copies.
+func (c *credit) earn(changed, overhead int64) {
+	income := max(changed*45/100+896<<10-overhead, changed/5+128<<10)
+	clean := min(income*3/4, maxCredit-c.clean)
+	layout := min(income-clean, maxCredit-c.layout)
+	c.layout, c.clean = c.layout+layout, min(c.clean+income-layout, maxCredit)
 }
 
 type compaction struct {
@@ -49,9 +53,8 @@ func (s *save) compact() error {
 	if deadline, ok := s.ctx.Deadline(); ok && time.Until(deadline)/2 < copyPatience {
 		c.deadline = time.Now().Add(time.Until(deadline) / 2)
 	}
-	s.child.credit.earn(s.out.bytes)
 	c.gatherLeaves()
-	for space := range index.Space(guestSpaces) {
+	for _, space := range []index.Space{index.Disk, index.Memory} {
 		if err := c.gather(space); err != nil {
 			return err
 		}
@@ -110,7 +113,7 @@ func (c *compaction) gather(space index.Space) error {
 		pages  []uint32
 	}
 	var poor []read
-	for _, span := range fetch.Plan(wants) {
+	for _, span := range fetch.Neighbours(wants) {
 		var r read
 		for _, w := range span {
 			f := frames[w.Tag]
@@ -118,7 +121,7 @@ func (c *compaction) gather(space index.Space) error {
 			r.pages = append(r.pages, f.pages...)
 		}
 		_, length := span.Bounds()
-		if r.useful < int64(length)/2 || r.useful < smallRead && len(r.pages)*pageSize < 4*smallRead {
+		if r.useful < int64(length)/2 || r.useful < smallRead && len(r.pages)*pageSize < 2*smallRead {
 			poor = append(poor, r)
 		}
 	}
@@ -127,8 +130,9 @@ func (c *compaction) gather(space index.Space) error {
 	}
 	slices.SortStableFunc(poor, func(a, b read) int { return cmp.Compare(a.useful, b.useful) })
 	pages = nil
+	room := min(c.child.credit.layout, pack.Size)
 	for _, r := range poor {
-		if r.useful > c.child.credit.layout {
+		if room -= r.useful; room < 0 {
 			break
 		}
 		c.child.credit.layout -= r.useful
@@ -219,12 +223,13 @@ func chooseVictims(old, added []index.Pack, credit int64) (victims map[uint32]bo
 	// merging the smallest. One joins only those that together are about its
 	// size, so that the same bytes are not copied over and over.
 	needed := int(live/pack.Size) + 1
-	if len(old)+len(added) <= needed+max(needed/8, 4) {
+	if len(old)+len(added) <= needed+max(needed/5, 3) {
 		return nil, 0
 	}
+	const batch = 2*pack.Size - pack.Size/8 // leaves room for the index in the last pack
 	slices.SortStableFunc(old, func(a, b index.Pack) int { return cmp.Compare(a.Live, b.Live) })
 	for _, p := range old {
-		if p.Live > pack.Size/2 || cost+p.Live > pack.Size || len(victims) >= 2 && p.Live > max(2*cost, 64<<10) {
+		if p.Live > pack.Size/2 || cost+p.Live > batch || len(victims) >= 2 && p.Live > max(2*cost, 64<<10) {
 			break
 		}
 		take(p)

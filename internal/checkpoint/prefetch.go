@@ -16,6 +16,8 @@ const (
 	spareIndex = 256 << 10
 	// smallLedger is the most pages of a ledger that is read whole.
 	smallLedger = 4 * ledger.BucketPages
+	// smallDisk is the most pages of a disk's working set that come so soon that the mount's need not go ahead.
+	smallDisk = 1024
 	// indexPatience is how long reads wait for all the hot leaves, before each goes for its own.
 	indexPatience = 50 * time.Millisecond
 )
@@ -67,12 +69,16 @@ func (im *Image) prefetch(s *snapshot, working [guestSpaces][]uint32) {
 		pages = pages[:min(len(pages), int(im.engine.ramLimit/4/pageSize))]
 		wave.Go(func() { _ = s.readPages(ctx, space, pages, forGuest, func([]page) error { return nil }) })
 	}
-	warm(index.Disk, s.used[index.Disk].First)
+	var mount []uint32
+	if len(working[index.Disk]) > smallDisk {
+		mount = s.used[index.Disk].First
+		warm(index.Disk, mount)
+	}
 	if s.index.Count(index.Ledger) <= smallLedger {
 		warm(index.Ledger, storedPages(s.index.Branches[index.Ledger]))
 	}
 	warm(index.Kernel, pageRange(0, pagesFor(s.kernelSize)))
-	warm(index.Disk, without(working[index.Disk], s.used[index.Disk].First))
+	warm(index.Disk, without(working[index.Disk], mount))
 	wave.Wait()
 }
 

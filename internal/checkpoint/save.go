@@ -25,6 +25,8 @@ type save struct {
 	out     *writer
 	ctx     context.Context
 	abort   context.CancelCauseFunc
+
+	changed, copied int64 // the stored bytes of the guest's changes, and of compaction's copies
 }
 
 func newSave(ctx context.Context, c *Cut, parent *snapshot) *save {
@@ -45,7 +47,9 @@ func (s *save) run(fence actor.Fence) (child *snapshot, unused []actor.PackID, e
 		next.Fence, next.N = fence, 0
 	}
 	if err = s.writeChanges(); err == nil {
+		before := s.out.bytes
 		err = s.compact()
+		s.copied = s.out.bytes - before
 	}
 	if err != nil {
 		s.abort(err)
@@ -59,6 +63,7 @@ func (s *save) run(fence actor.Fence) (child *snapshot, unused []actor.PackID, e
 func (s *save) writeManifest() (*snapshot, []actor.PackID) {
 	branches := s.edit.WriteLeaves(func(data []byte) index.Place { return s.out.add(pack.Compress(data)) })
 	s.out.begin()
+	s.child.credit.earn(s.changed, s.out.bytes-s.changed-s.copied+int64(s.parent.root.Length))
 	var unused []actor.PackID
 	s.child.index, unused = s.edit.Finish(branches)
 	root := s.out.open.AddRoot(pack.Compress(s.child.encode()))
@@ -111,6 +116,7 @@ func (s *save) writeChanges() error {
 			return err
 		}
 	}
+	s.changed = s.out.bytes
 	for _, space := range []index.Space{index.Answers, index.Ledger, index.Kernel} {
 		err := s.out.write(space, written[space], func(n uint32) ([]byte, error) {
 			switch data := own[space][n]; len(data) {

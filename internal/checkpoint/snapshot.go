@@ -115,7 +115,7 @@ func (s *snapshot) locate(space index.Space, pages []uint32) (wants []fetch.Want
 	return wants, frames, nil
 }
 
-// A use says why pages are read, and so whether their frames deserve RAM.
+// A use says why pages are read, and so whether their frames deserve RAM, and may share a fetch.
 type use bool
 
 const (
@@ -135,7 +135,7 @@ func (s *snapshot) readPages(ctx context.Context, space index.Space, pages []uin
 		// The sandbox keeps the memory that it is given, so a second copy is of
 		// use only to another actor, or for the other pages of the frame.
 		spent := space == index.Memory && wants[i].Pack.Owner == s.owner && len(f.pages) == int(f.loc.Pages)
-		wants[i].Keep = why == forGuest && !spent
+		wants[i].Keep, wants[i].Alone = why == forGuest && !spent, why == forCopy
 	}
 	err = s.reader.Read(ctx, wants, func(wants []fetch.Want, data [][]byte) error {
 		batch := make([]page, 0, len(wants))

@@ -96,6 +96,7 @@ func (w *writer) seal() {
 		caching.Wait()
 		packBuffers.Put(buf)
 		if err != nil {
+			reader.Disk.Drop(b.ID().Owner, func(id actor.PackID) bool { return id == b.ID() })
 			return fmt.Errorf("put pack %v: %w", b.ID(), err)
 		}
 		w.engine.stored.Add(int64(len(data)))

@@ -20,8 +20,8 @@ import (
 
 const (
 	blockSize = 4096
-	// maxWriters bounds the memory that waits on a slow disk. Further writes are skipped.
-	maxWriters = 64
+	// maxWaiting bounds the memory that waits on a slow disk. Further writes are skipped.
+	maxWaiting = 128 << 20
 )
 
 // Disk keeps a sparse file for each pack, with the parts that this node has
@@ -34,7 +34,7 @@ type Disk struct {
 	dir     string
 	limit   int64
 	log     *slog.Logger
-	writers atomic.Int32
+	waiting atomic.Int64 // bytes
 	warned  atomic.Int64 // when, in Unix seconds
 
 	mu     sync.Mutex // taken after File.mu
@@ -125,7 +125,7 @@ func (d *Disk) File(id actor.PackID) *File {
 	if ok {
 		return f
 	}
-	if d.limit <= 0 {
+	if d.Off() {
 		return &File{disk: d, id: id, gone: true}
 	}
 	f = &File{disk: d, id: id}
@@ -137,12 +137,15 @@ func (d *Disk) File(id actor.PackID) *File {
 	return f
 }
 
+// Off reports whether the cache can hold nothing at all.
+func (d *Disk) Off() bool { return d.limit <= 0 }
+
 // Write keeps data at off, if it can.
 func (f *File) Write(off int, data []byte) {
 	d := f.disk
-	defer d.writers.Add(-1)
 	room := int64(len(data)) + 3*blockSize
-	if d.writers.Add(1) > maxWriters || room > d.limit || !d.resize(f, func(n int64) int64 { return n + room }) {
+	defer d.waiting.Add(-room)
+	if d.waiting.Add(room) > maxWaiting || room > d.limit || !d.resize(f, func(n int64) int64 { return n + room }) {
 		return
 	}
 	d.shrinkTo(d.limit)

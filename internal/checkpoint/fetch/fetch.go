@@ -151,13 +151,15 @@ func (r *Reader) claim(wants []Want) (flights []*flight, mine []Want, done chan 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, w := range wants {
-		if flights[i] = r.flights[w.Ref]; flights[i] != nil {
+		if flights[i] = r.flights[w.Ref]; flights[i] != nil && !w.Alone {
 			continue
 		}
 		flights[i] = &fresh[i]
 		if fresh[i].data = r.RAM.Get(w.Ref); fresh[i].data == nil {
 			fresh[i].done = done
-			r.flights[w.Ref] = flights[i]
+			if !w.Alone {
+				r.flights[w.Ref] = flights[i]
+			}
 			w.Tag = i
 			mine = append(mine, w)
 		}
@@ -203,7 +205,7 @@ type fill struct {
 
 // landLocked writes fills in the background, and then calls after with r.mu held.
 func (r *Reader) landLocked(fills []fill, after func()) {
-	if r.closed {
+	if r.closed || r.Disk.Off() {
 		after()
 		return
 	}

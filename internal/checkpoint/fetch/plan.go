@@ -20,7 +20,10 @@ type Want struct {
 	pack.Ref
 	Size int  // what it decodes to, or 0 if that is small and not known
 	Keep bool // it is worth a place in RAM
-	Tag  int  // for the caller's use
+	// Alone keeps it out of other readers' fetches, and them out of its. It is for
+	// a save, which must neither wait on a guest's stalled read nor slow one down.
+	Alone bool
+	Tag   int // for the caller's use
 }
 
 // Span is frames of one pack, in order, that are read with one request.
@@ -35,9 +38,27 @@ func (s Span) Bounds() (off, n int) {
 	return int(s[0].Offset), end - int(s[0].Offset)
 }
 
-// Plan sorts wants, and divides them into spans. It bridges the narrowest gaps
-// first, until the bytes that nobody wants come to a third of those wanted.
-func Plan(wants []Want) []Span {
+// Plan sorts wants, and divides them into the spans that Read asks for.
+func Plan(wants []Want) (spans []Span) {
+	for _, near := range Neighbours(wants) {
+		_, length := near.Bounds()
+		share := length/(length/maxSpan+1) + pack.FrameSize // equal parts, so that none is tiny
+		for len(near) > 0 {
+			end, decoded := 1, near[0].Size
+			for ; end < len(near) && near[end].End()-int(near[0].Offset) <= share; end++ {
+				if decoded += near[end].Size; decoded > maxDecoded {
+					break
+				}
+			}
+			spans, near = append(spans, near[:end:end]), near[end:]
+		}
+	}
+	return spans
+}
+
+// Neighbours is Plan with no limit on a span's length. It bridges the narrowest
+// gaps first, until the bytes that nobody wants come to a third of those wanted.
+func Neighbours(wants []Want) []Span {
 	slices.SortFunc(wants, func(a, b Want) int {
 		if a.Pack == b.Pack {
 			return cmp.Compare(a.Offset, b.Offset)
@@ -70,12 +91,9 @@ func Plan(wants []Want) []Span {
 
 	var spans []Span
 	for start := 0; start < len(wants); {
-		end, decoded := start+1, wants[start].Size
-		for ; end < len(wants) && joined[end]; end++ {
-			decoded += wants[end].Size
-			if wants[end].End()-int(wants[start].Offset) > maxSpan || decoded > maxDecoded {
-				break
-			}
+		end := start + 1
+		for end < len(wants) && joined[end] {
+			end++
 		}
 		spans = append(spans, wants[start:end:end])
 		start = end

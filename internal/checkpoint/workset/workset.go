@@ -48,7 +48,7 @@ func (h History) typical() int {
 func (h History) IsSweep(n, stored int) bool {
 	most := n > stored/2
 	if len(h.sizes) == 0 {
-		return n > 128*mib || most && n > 32*mib
+		return n > 128*mib || most && n > 16*mib
 	}
 	return most && n > max(2*h.typical(), 4*mib) || n > max(4*h.typical(), 64*mib)
 }
@@ -67,7 +67,7 @@ func (h History) Add(s Stay, stored int) History {
 		if odd = h.sweeps; odd <= patience {
 			used = s.Early
 		}
-	case len(used) < h.typical()/4:
+	case len(used) < h.typical()/4 && (len(h.sizes) > 1 || h.sizes[0] <= stored/2): // a boot is no yardstick
 		h.sweeps, h.shorts = 0, min(h.shorts+1, depth)
 		odd = h.shorts
 	default:
@@ -104,33 +104,54 @@ func (h History) merge(used []uint32, shift int) History {
 	return h
 }
 
-// score ranks a page by how many stays touched it, and how lately. It is 0 for
-// one that a single stay touched, and not one of the last two.
-var score = func() (table [256]uint8) {
+// scores ranks each pattern of stays by how many there are, and how recent. A
+// page of rank 0 is not worth fetching.
+func (h History) scores() (table [256]uint8) {
 	weights := [depth]uint8{2, 3, 3, 4, 5, 7, 9, 12} // oldest first
+	novel := h.novelReturns()
+	if novel {
+		weights[depth-1] = 34 // the guest is on the move: the latest stay outweighs all the others
+	}
 	for stays := range table {
+		recent := bits.OnesCount8(uint8(stays) >> (depth - 2))
+		if bits.OnesCount8(uint8(stays))+recent < 3 && (recent == 0 || !novel) {
+			continue
+		}
 		for age, weight := range weights {
 			table[stays] += weight * uint8(stays>>age&1)
 		}
-		if bits.OnesCount(uint(stays)) == 1 && stays < 1<<(depth-2) {
-			table[stays] = 0
-		}
 	}
 	return table
-}()
+}
+
+// novelReturns guesses whether the pages that are new in the latest stay will be
+// touched again. It goes by those of the stay before, unless there are now far more.
+func (h History) novelReturns() bool {
+	var count [256]int
+	for _, stays := range h.stays {
+		count[stays]++
+	}
+	now, returned, gone := count[0b1000_0000], count[0b1100_0000], count[0b0100_0000]
+	return len(h.sizes) < 3 || returned*4 >= gone || now > 2*(returned+gone)
+}
 
 // Predict returns, sorted, the pages that the next wake is likely to touch: the
 // best ranked, up to a quarter more than a stay is expected to use.
-func (h History) Predict() []uint32 { return h.best(1) }
+func (h History) Predict() []uint32 { return h.best(func(uint8) bool { return true }) }
 
-// Stable returns those of Predict's pages that two stays or more have touched.
-func (h History) Stable() []uint32 { return h.best(2) }
+// Stable returns those of Predict's pages that are worth moving together: three
+// of the last four stays have touched them, or both if there have been two.
+func (h History) Stable() []uint32 {
+	need := min(max(len(h.sizes), 2), 3)
+	return h.best(func(stays uint8) bool { return bits.OnesCount8(stays>>(depth-4)) >= need })
+}
 
-func (h History) best(minStays int) (pages []uint32) {
+func (h History) best(test func(stays uint8) bool) (pages []uint32) {
 	room := len(h.pages)
 	if len(h.sizes) > 0 {
 		room = max(h.typical(), h.sizes[0]) * 5 / 4
 	}
+	score := h.scores()
 	var counts [256]int
 	for _, stays := range h.stays {
 		counts[score[stays]]++
@@ -144,7 +165,7 @@ func (h History) best(minStays int) (pages []uint32) {
 		if score[stays] == bar {
 			room--
 		}
-		if (score[stays] > bar || score[stays] == bar && room >= 0) && bits.OnesCount8(stays) >= minStays {
+		if (score[stays] > bar || score[stays] == bar && room >= 0) && test(stays) {
 			pages = append(pages, h.pages[i])
 		}
 	}
