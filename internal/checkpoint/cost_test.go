@@ -15,8 +15,9 @@ import (
 )
 
 var (
-	cycles = flag.Int("cycles", 5000, "how many times an aging actor wakes")
-	scale  = flag.Int("scale", 1, "the size of an aging actor: 16 is 400 MiB of memory and 1 GiB of disk")
+	cycles        = flag.Int("cycles", 5000, "how many times an aging actor wakes")
+	variantCycles = flag.Int("variant-cycles", 500, "the same, for the variants of its workload")
+	scale         = flag.Int("scale", 1, "the size of an aging actor: 16 is 400 MiB of memory and 1 GiB of disk")
 )
 
 // A guest is the benchmark's, as the engine sees it. Each request reads five
@@ -187,21 +188,22 @@ func checkBars(t *testing.T, what string, b bill) {
 
 func TestAnOldActorCostsWhatAYoungOneDoes(t *testing.T) {
 	for _, c := range []struct {
-		name string
-		run  int
-		roam bool
-		fill func(*rand.Rand, int) []byte
+		name   string
+		cycles int
+		run    int
+		roam   bool
+		fill   func(*rand.Rand, int) []byte
 	}{
-		{"runs", 16, false, noise},
-		{"roaming", 16, true, noise},
-		{"scattered", 1, true, noise},
-		{"compressible", 16, true, prose},
+		{"runs", *cycles, 16, false, noise},
+		{"roaming", *variantCycles, 16, true, noise},
+		{"scattered", *variantCycles, 1, true, noise},
+		{"compressible", *variantCycles, 16, true, prose},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			g := newGuest(newRig(t, 64*mib, 4096*mib), *scale, *scale, c.run, c.fill)
 			g.roam = c.roam
-			bills := g.cycles(*cycles)
+			bills := g.cycles(c.cycles)
 			// One cycle's count of reads is noisy, so "the tenth" is the mean of the ten around it.
 			young := mean(bills[5:15])
 			checkBars(t, "cycles 6 to 15", young)

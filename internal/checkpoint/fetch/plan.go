@@ -12,6 +12,7 @@ const (
 	maxSpan    = 1 << 20   // longer reads are split, to run in parallel
 	maxDecoded = 4 << 20   // bounds what one span decodes to
 	maxGap     = 256 << 10 // about what a slow link carries in one round trip
+	cheapGap   = 32 << 10  // costs less to carry than a request does to serve
 	freeWaste  = 64 << 10
 )
 
@@ -57,7 +58,8 @@ func Plan(wants []Want) (spans []Span) {
 }
 
 // Neighbours is Plan with no limit on a span's length. It bridges the narrowest
-// gaps first, until the bytes that nobody wants come to a third of those wanted.
+// gaps first, until the bytes that nobody wants come to a third of those wanted,
+// or to two thirds while the gaps are cheap.
 func Neighbours(wants []Want) []Span {
 	slices.SortFunc(wants, func(a, b Want) int {
 		if a.Pack == b.Pack {
@@ -83,7 +85,7 @@ func Neighbours(wants []Want) []Span {
 	slices.SortStableFunc(bridges, func(i, j int) int { return cmp.Compare(gap(i), gap(j)) })
 	spare := freeWaste + wanted/3
 	for _, i := range bridges {
-		if spare -= gap(i); spare < 0 {
+		if spare -= gap(i); spare < 0 && (gap(i) > cheapGap || spare < -wanted/3) {
 			break
 		}
 		joined[i] = true
