@@ -103,7 +103,7 @@ func main() {
 
 		began := time.Now()
 		im := must(engine.Open(ctx, actor.UID{1}, root))
-		box := must(pool.Start(ctx, sandbox.Options{Spec: spec, Memory: im.Memory, Build: im.Build(), 
+		box := must(pool.Start(ctx, sandbox.Options{Spec: spec, Memory: im.Memory, Build: im.Build(),
 			Files:  func() (*os.File, *os.File, error) { return rootDir, unlinked, nil },
 			Kernel: func() ([]byte, error) { state, _, err := im.Kernel(ctx); return state, err }}))
 		since("restore", began)

@@ -99,7 +99,7 @@ func flawsOf(r *http.Request, actor history.Actor) (flaws []string) {
 	return flaws
 }
 
-func (g *Guest) now() history.Time { return time.Now().Sub(g.start) }
+func (g *Guest) now() history.Time { return time.Since(g.start) }
 
 func (g *Guest) deliver(r *http.Request, actor history.Actor, op int, audit bool, flaws []string) Report {
 	g.mu.Lock()
