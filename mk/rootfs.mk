@@ -15,7 +15,8 @@ ROOTFS_TRIM := $(foreach d,man info locale doc,--dpkgopt='path-exclude=/usr/shar
 	--dpkgopt='path-include=/usr/share/doc/*/copyright' --dpkgopt='path-include=/usr/share/man/man[0-9]'
 
 build/rootfs.tar:
-	command -v mmdebstrap >/dev/null || { apt-get update -qq && apt-get install -y -qq --no-install-recommends mmdebstrap; }
+	@command -v mmdebstrap >/dev/null || \
+		{ apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get -o DPkg::Lock::Timeout=600 install -y -qq --no-install-recommends mmdebstrap; }
 	mkdir -p build
 	tmp=$$(mktemp $@.XXXXXX) && trap 'rm -f $$tmp' EXIT && \
 	mmdebstrap --variant=apt --format=tar --include=$(ROOTFS_PACKAGES) $(ROOTFS_TRIM) \
