@@ -105,6 +105,8 @@ every field of `stat` across every sleep. third_party/gvisor/README.md lists the
 - **Holes.** ext4 counts a file's extent tree only once it is written, so `st_blocks` would have risen at a checkpoint. `stat` flushes a sparse file first.
 - **Attributes of symlinks** were a smaller gap than we thought. Our first test passed without the patch, because gVisor already turns most of those errors into
   "none". Only `security.*` was wrong. We found out by taking out each patch in turn.
+- **A waiting `open` of a FIFO** failed with `EINTR` at each save. Our test passed a dozen times first, because the save usually came before `cat` had
+  got that far. It now waits until the process is blocked.
 - **`fsync`** bought nothing, since only a checkpoint is durable. A log of 5,000 bytes, synced line by line, cost 16.5 MB of writes. We skip it.
 
 The page cache of a volume counts against its sandbox, and we feared that a large write would run it out of memory. With version 1 cgroups, a guest

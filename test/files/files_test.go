@@ -44,7 +44,7 @@ func TestStories(t *testing.T) {
 	r := newRig(t)
 	for _, name := range []string{
 		"deleted_files", "metadata", "tmpfile", "xattrs", "deleted_folders", "full_volume", "fifos_and_sockets",
-		"sparse_files", "punch_hole", "rename_onto_link", "setuid", "other_users", "renamed_folders", "locks_and_watches", "races",
+		"waiting_on_a_fifo", "sparse_files", "punch_hole", "rename_onto_link", "setuid", "other_users", "renamed_folders", "locks_and_watches", "races",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -52,6 +52,16 @@ def user(uid):
         os.setegid(0)
 
 
+def blocked(*argv):
+    """Starts a command, and returns once it has been asleep for a while."""
+    child, asleep = subprocess.Popen(argv, stdout=subprocess.PIPE), 0
+    while asleep < 10:
+        time.sleep(0.01)
+        equal(child.poll(), None)
+        asleep = asleep + 1 if read(f"/proc/{child.pid}/stat").split()[2] == b"S" else 0
+    return child
+
+
 def fill():
     with fails(errno.ENOSPC), open("filler", "wb", buffering=0) as f:
         while True:
@@ -252,7 +262,7 @@ def fifos_and_sockets():
     os.unlink("gone")
     os.write(fifo, b"in flight")
     os.write(gone, b"gone")
-    waiting = subprocess.Popen(["cat", "/template-fifo"], stdout=subprocess.PIPE)
+    waiting = blocked("cat", "/template-fifo")
     yield
     equal((os.read(os.open("dir/fifo2", os.O_RDONLY), 99), os.read(gone, 99)), (b"in flight", b"gone"))
     write("/template-fifo", b"hello")
@@ -272,6 +282,18 @@ def fifos_and_sockets():
         socket.socket(socket.AF_UNIX).connect("moved")
     os.unlink("moved")
     yield
+
+
+def waiting_on_a_fifo():
+    os.mkfifo("in")
+    os.mkfifo("out")
+    write("source")
+    reader, writer = blocked("cat", "in"), blocked("cp", "source", "out")
+    yield
+    time.sleep(0.1)
+    equal((reader.poll(), writer.poll()), (None, None))
+    write("in", b"hello")
+    equal((reader.communicate()[0], read("out"), writer.wait()), (b"hello", b"data", 0))
 
 
 def sparse_files():
@@ -376,7 +398,7 @@ def locks_and_watches():
     flocked, ranged = open("flocked", "w"), open("ranged", "w")
     fcntl.flock(flocked, fcntl.LOCK_EX)
     fcntl.lockf(ranged, fcntl.LOCK_EX, 10, 10)
-    waiting = subprocess.Popen(["flock", "flocked", "true"])
+    waiting = blocked("flock", "flocked", "true")
     yield
     os.mkdir("watched/after")
     events, names = os.read(watch, 4096), []
