@@ -91,7 +91,10 @@ func doubleActivation(t *testing.T, h *history.History) {
 		return op.OK() && op.Ended < stop.Start && op.Node == stop.Target
 	})
 	owed := find("was at work when the node stopped", func(op history.Op) bool {
-		return op.Work.Sleep > 0 && op.Sent < stop.Start && stop.Start < op.Sent+op.Work.Sleep
+		// Its work begins when the guest gets it, which may be long after it was sent.
+		return slices.ContainsFunc(h.Links, func(l history.Link) bool {
+			return l.Op == op.N && !l.Tick && l.Made < stop.Start+h.Run.Skew && stop.Start < l.Made+op.Work.Sleep
+		}) && op.Work.Sleep > 0 && op.Sent < stop.Start
 	})
 	after := find("was answered elsewhere during the stop", func(op history.Op) bool {
 		return op.OK() && op.Sent > stop.Start && op.Ended < stop.End && op.Node != stop.Target
