@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -20,28 +19,17 @@ func init() { register("store", storeRetireCommand) }
 
 func storeRetireCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "retire NAME --join HOST[:PORT]",
+		Use:   "retire NAME (--dir DIR | --join HOST[:PORT])",
 		Short: "Move a store server's packs to the others, and then remove it from the cluster",
 		Long: "Move a store server's packs to the others, and then remove it from the cluster.\n" +
 			"The server may be down for good. The nodes do the moving, and go on if this command is stopped.",
 		Args: takes(1),
 	}
-	readSecret := secretFlag(cmd)
-	join := cmd.Flags().StringSlice("join", nil, "`HOST[:PORT]` of one or more registry members")
+	where := reachFlags(cmd)
 	cancel := cmd.Flags().Bool("cancel", false, "keep a server that has begun to retire")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if len(*join) == 0 {
-			return errors.New("give --join, the address of a registry member")
-		}
-		for i, addr := range *join {
-			(*join)[i] = withPort(addr, registryPort)
-		}
-		keys, err := readSecret()
-		if err != nil {
-			return err
-		}
 		ctx, name := cmd.Context(), args[0]
-		reg, err := registry.Connect(ctx, *join, keys, "", newLog())
+		reg, err := where.connect(cmd)
 		if err != nil {
 			return err
 		}
@@ -49,13 +37,16 @@ func storeRetireCommand() *cobra.Command {
 		if err := markRetiring(ctx, reg, name, !*cancel); err != nil || *cancel {
 			return err
 		}
-		st := replica.New(keys, "", newLog())
+		st := replica.New(where.keys, "", newLog())
 		defer st.Close()
 		if err := awaitEmpty(ctx, reg, st, name, cmd.ErrOrStderr()); err != nil {
 			return err
 		}
 		if err := reg.RemoveStore(ctx, name); err != nil {
 			return err
+		}
+		if wantsJSON(cmd) {
+			return printJSON(cmd, map[string]string{"retired": name})
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is retired, and may be stopped\n", name)
 		return err

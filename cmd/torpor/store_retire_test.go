@@ -16,9 +16,7 @@ func TestRetireAStoreServer(t *testing.T) {
 	sh.counts(t, 1)
 	sh.ok(t, "actor", "pause", "a", "--drop")
 
-	retire := func(name string) []string {
-		return []string{"store", "retire", name, "--join", r.Info().Role(cluster.RoleRegistry)[0].Addr, "--secret-file", cluster.SecretPath(dir)}
-	}
+	retire := func(name string) []string { return []string{"store", "retire", name, "--dir", dir} }
 	sh.fails(t, "no store server named", retire("store-9")...)
 	sh.prints(t, "is retired", retire("store-1")...)
 	sh.fails(t, "add one first", retire("store-2")...)
