@@ -142,15 +142,17 @@ func (j *job) inspect(ctx context.Context, server *replica.Server) error {
 func (j *job) copyTo(ctx context.Context, server *replica.Server) bool {
 	try := func() error {
 		j.pace.spend(ctx, len(j.data))
-		if err := server.Do(ctx, func(ctx context.Context) error { return server.Put(ctx, j.id, j.data) }); err != nil {
-			return err
-		}
+		putErr := server.Do(ctx, func(ctx context.Context) error { return server.Put(ctx, j.id, j.data) })
+		// Even if that failed, another node may have made a good copy since we looked, and counted on it.
 		delete(j.verdicts, server.Name)
-		return j.inspect(ctx, server)
+		if err := j.inspect(ctx, server); err != nil {
+			return errors.Join(putErr, err)
+		}
+		return nil
 	}
 	err := try()
 	// Rot in a needle's header bars its key until it has been erased and vacuumed away.
-	if (final(err) || errors.Is(err, seaweed.ErrRefused)) && j.remove(ctx, server) {
+	if final(err) && j.remove(ctx, server) {
 		server.Do(ctx, func(ctx context.Context) error { return server.Vacuum(ctx, j.place.Volume, 0) })
 		err = try()
 	}
