@@ -38,7 +38,7 @@ type credit struct{ layout, clean int64 }
 // it stored that was neither those changes nor copies.
 func (c *credit) earn(changed, overhead int64) {
 	income := max(changed*45/100+896<<10-overhead, changed/5+128<<10)
-	clean := min(income*3/4, maxCredit-c.clean)
+	clean := min(income/2, maxCredit-c.clean)
 	layout := min(income-clean, maxCredit-c.layout)
 	c.layout, c.clean = c.layout+layout, min(c.clean+income-layout, maxCredit)
 }
