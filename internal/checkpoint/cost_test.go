@@ -102,7 +102,7 @@ func mean(bills []bill) (m bill) {
 }
 
 func (b bill) String() string {
-	return fmt.Sprintf("touched %.2f, fetched %.2f, changed %.2f, stored %.2f MiB; %.0f reads; %.0f packs; held %.2f x live; wake %.1f, save %.1f ms",
+	return fmt.Sprintf("touched %.2f, fetched %.2f, changed %.2f, stored %.2f MiB; %.1f reads; %.1f packs; held %.2f x live; wake %.1f, save %.1f ms",
 		b.touched, b.fetched, b.changed, b.stored, b.reads, b.packs, b.held, b.wake, b.save)
 }
 

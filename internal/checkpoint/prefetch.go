@@ -14,8 +14,6 @@ const (
 	ledgerIndex = 1 << 20
 	// spareIndex bounds the leaves that a wake reads just in case: each spares a fault one round trip.
 	spareIndex = 256 << 10
-	// smallLedger is the most pages of a ledger that is read whole.
-	smallLedger = 4 * ledger.BucketPages
 	// smallDisk is the most pages of a disk's working set that come so soon that the mount's need not go ahead.
 	smallDisk = 1024
 	// indexPatience is how long reads wait for all the hot leaves, before each goes for its own.
@@ -74,7 +72,7 @@ func (im *Image) prefetch(s *snapshot, working [guestSpaces][]uint32) {
 		mount = s.used[index.Disk].First
 		warm(index.Disk, mount)
 	}
-	if s.index.Count(index.Ledger) <= smallLedger {
+	if s.index.Count(index.Ledger) <= ledger.BucketPages { // with more buckets, we cannot tell which is needed
 		warm(index.Ledger, storedPages(s.index.Branches[index.Ledger]))
 	}
 	warm(index.Kernel, pageRange(0, pagesFor(s.kernelSize)))

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint/fetch"
 	"github.com/torpor-dev/torpor/internal/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/checkpoint/ledger"
 	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
@@ -51,26 +52,33 @@ func (s *save) run(fence actor.Fence) (child *snapshot, unused []actor.PackID, e
 		err = s.compact()
 		s.copied = s.out.bytes - before
 	}
+	if err == nil {
+		child, unused, err = s.writeManifest()
+	}
 	if err != nil {
 		s.abort(err)
 		_ = s.out.uploads.Wait() // if an upload failed first, err is that failure
 		return nil, nil, err
 	}
-	child, unused = s.writeManifest()
 	return child, unused, s.out.uploads.Wait()
 }
 
-func (s *save) writeManifest() (*snapshot, []actor.PackID) {
+func (s *save) writeManifest() (*snapshot, []actor.PackID, error) {
 	branches := s.edit.WriteLeaves(func(data []byte) index.Place { return s.out.add(pack.Compress(data)) })
 	s.out.begin()
 	s.child.credit.earn(s.changed, s.out.bytes-s.changed-s.copied+int64(s.parent.root.Length))
 	var unused []actor.PackID
 	s.child.index, unused = s.edit.Finish(branches)
-	root := s.out.open.AddRoot(pack.Compress(s.child.encode()))
+	// A head that cannot be read would strand the actor for good, and a failed save does not.
+	data := s.child.encode()
+	if _, err := decodeManifest(data); err != nil || len(data) > fetch.MaxManifest {
+		return nil, nil, fmt.Errorf("its manifest, of %d bytes, could not be read back: %v", len(data), err)
+	}
+	root := s.out.open.AddRoot(pack.Compress(data))
 	s.out.seal()
 	child := &snapshot{manifest: s.child, root: root, owner: s.parent.owner, reader: s.parent.reader}
 	child.countManifest()
-	return child, unused
+	return child, unused, nil
 }
 
 // A blobs is new contents for the spaces that the engine itself fills, by page. A page may be short, or nil.

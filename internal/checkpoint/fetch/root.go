@@ -8,12 +8,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
 )
 
-// maxManifest is enough for terabytes of pages.
-const maxManifest = 64 << 20
+// MaxManifest is enough for terabytes of pages.
+const MaxManifest = 64 << 20
 
 // Manifest returns the decoded frame that root names.
 func (r *Reader) Manifest(ctx context.Context, root actor.Root) ([]byte, error) {
-	if root.Length > maxManifest {
+	if root.Length > MaxManifest {
 		return nil, fmt.Errorf("a manifest of %d bytes: %w", root.Length, actor.ErrDamaged)
 	}
 	frame := r.cachedManifest(root)
@@ -29,12 +29,12 @@ func (r *Reader) Manifest(ctx context.Context, root actor.Root) ([]byte, error) 
 		r.landLocked([]fill{{file, int(root.Offset), frame}}, func() {})
 		r.mu.Unlock()
 	}
-	return pack.Decode(frame, maxManifest)
+	return pack.Decode(frame, MaxManifest)
 }
 
 // HasManifest reports whether the disk cache has a sound copy of the frame that root names.
 func (r *Reader) HasManifest(root actor.Root) bool {
-	return root.Length <= maxManifest && r.cachedManifest(root) != nil
+	return root.Length <= MaxManifest && r.cachedManifest(root) != nil
 }
 
 func (r *Reader) cachedManifest(root actor.Root) []byte {
