@@ -7,7 +7,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -121,13 +120,15 @@ func TestFaultsAreServedConcurrently(t *testing.T) {
 	// Hold the first fault in the midst of the heap until another has come.
 	g.do("verify", 4096)
 	var loads atomic.Int64
-	var held sync.WaitGroup
-	held.Add(1)
+	another := make(chan struct{})
 	g.memory.intercept(func(string) error {
 		if n := loads.Add(1); n == 20 {
-			held.Wait()
+			select {
+			case <-another:
+			case <-g.Done():
+			}
 		} else if n == 21 {
-			held.Done()
+			close(another)
 		}
 		return nil
 	})

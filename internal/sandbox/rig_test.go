@@ -241,8 +241,10 @@ func (r *rig) start(from *image) (*guest, error) {
 		o.Kernel = func() ([]byte, error) { return from.kernel, nil }
 	}
 	o.Memory = g.memory
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
 	var err error
-	if g.Sandbox, err = r.pool.Start(context.Background(), o); err != nil {
+	if g.Sandbox, err = r.pool.Start(ctx, o); err != nil {
 		return nil, err
 	}
 	g.wire, err = wire.New(g.Link(), r.spec.AllowEgress)

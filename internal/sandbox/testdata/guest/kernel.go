@@ -32,10 +32,14 @@ var inFlight = map[string]io.Reader{}
 
 var message = bytes.Repeat([]byte("in flight "), 100)
 
-func connect(host string) (a, b net.Conn) {
+func connect(host string, bind bool) (a, b net.Conn) {
 	l := must(net.Listen("tcp", host+":0"))
 	defer l.Close()
-	return must(net.Dial("tcp", l.Addr().String())), must(l.Accept())
+	var from net.Dialer
+	if bind {
+		from.LocalAddr = &net.TCPAddr{IP: l.Addr().(*net.TCPAddr).IP}
+	}
+	return must(from.Dial("tcp", l.Addr().String())), must(l.Accept())
 }
 
 func pty() (master, replica *os.File) {
@@ -66,8 +70,10 @@ func init() {
 			writers, inFlight[name] = append(writers, w), r
 		}
 		for _, host := range []string{"127.0.0.1", "[::1]", "169.254.7.2"} {
-			a, b := connect(host)
-			add(host, a, b)
+			for _, bind := range []bool{false, true} { // they take different routes
+				a, b := connect(host, bind)
+				add(fmt.Sprint(host, " ", bind), a, b)
+			}
 		}
 		r, w, err := os.Pipe()
 		check(err)
@@ -97,7 +103,7 @@ func init() {
 	// churn leaves a loopback connection in TIME-WAIT, N times.
 	ops["churn"] = func(a args) any {
 		for range a.int(0) {
-			c, s := connect("127.0.0.1")
+			c, s := connect("127.0.0.1", false)
 			c.Close()
 			io.Copy(io.Discard, s)
 			s.Close()

@@ -30,12 +30,6 @@ var ops = map[string]func(args) any{
 		check(os.WriteFile("/"+strings.Join(a, "/"), []byte("touched"), 0o644))
 		return "ok"
 	},
-	"syscalls": func(a args) any {
-		for range a.int(0) {
-			unix.Getppid()
-		}
-		return "ok"
-	},
 	"self": func(args) any {
 		var info unix.Sysinfo_t
 		check(unix.Sysinfo(&info))

@@ -1,0 +1,79 @@
+# The pager
+
+**The problem.** Stock gVisor writes and reads all of a guest's memory in each cycle: 409 MiB and 1.2 s of CPU time for
+a guest that changed 4 MiB ([sandbox.md](sandbox.md)). Our prototype's pager fixed that, but in our early experiments:
+
+| guest | wake to answer, ms | why |
+|---|---|---|
+| reads 20 MiB in 64 KiB runs | 126 | |
+| scattered 4 KiB pages, faults that widen to 2 MiB | 413 | it loads much of the heap |
+| scattered, 4 KiB faults only | 1199 | 5,000 faults |
+| Node, store 3 ms away | 2170 (worst 10130) | 453 faults, one at a time |
+
+It also stopped at 4 GiB, kept a map entry for each page, and trusted a bitmap that the sandbox could write.
+
+## Who owns an absent page
+
+The danger is a late load that lands on a page which the guest has freed and used again. The prototype held one lock in
+the sentry over each request, so nothing could be loaded in the background, or two at a time.
+
+Now the pager alone decides what is absent, and the sentry tells it before freeing such a page. That costs a round trip for each
+such free. In return the pager prefetches while the guest runs, counts absent pages exactly for the memory limit, and need
+believe nothing that the sandbox says.
+
+The list of stored pages is kept with the kernel's state, and not asked of the checkpoint. A listed page is never zeros, so
+one that fails to arrive is known to be lost, and is not zero-filled.
+
+Changes are found by comparing 128-bit keyed digests. Write-protecting pages would cost a fault for each one written, and
+faults turned out to be the dearest thing here. Digests take 4% of a cycle's CPU time.
+
+## How much to map at a fault
+
+Whatever is mapped counts as used, since we hear no more of it, and is prefetched next time. So a wide window costs bytes
+at each later wake, and a narrow one costs faults. Even on a present page, a fault is four context switches.
+
+[pager/wake.go](pager/wake.go) runs the benchmark's guests, with a 400 MiB heap, on the real checkpoint engine and its disk
+cache, with no volume or registry. A request reads 20 MiB and rewrites 4, a fifth of it at new places.
+**All these figures are from a virtual machine with 32 cores and a load of 100 to 300**, and each row was taken at another moment.
+Trust the bytes, and take the times as rough. Each cell is the median wake to answer in ms, and the MiB loaded.
+
+| rule | 64 KiB runs | scattered | Node |
+|---|---|---|---|
+| 1 page; 16 after a used neighbour; up to 32 prefetched neighbours | 242, 48 | 869, 72 | 819, 126 |
+| widen only after two used neighbours; map no prefetched neighbours | 217, 37 | 1081, 40 | 683, 98 |
+| and map the *likely* pages of 2 MiB in one batch | 198, 38 | 625, 42 | 603, 101 |
+| and of 16 MiB; a guest that scans gets 16 pages at once | 156, 39 | 539, 42 | 550, 110 |
+
+The last two rows, run side by side, gave 186 and 156 for runs, and no clear difference for the others.
+
+A page is *likely* once it has been prefetched and then used. Mapping those unasked would keep them in the working set for
+good, so at each wake one block in twelve loses the mark, and must earn it again.
+
+## Where it stands
+
+The same machine and caveat; median (worst) of 7 to 17 cycles.
+
+| guest | wake, ms | of that, the guest's own work | faults that load | save, ms | CPU per cycle, ms | wake with the store 3 ms away |
+|---|---|---|---|---|---|---|
+| small | 50 (61) | 4 | 1 | 7 | 145 | 64 (84) |
+| 64 KiB runs | 156 (169) | 27 | 98 | 17 | 353 | 519 (576) |
+| the same, 1,600 MiB heap | 170 (181) | | 101 | 14 | 374 | |
+| scattered | 539 (594) | 39 | 1131 | 25 | 865 | 4685 (4771) |
+| Node | 550 (1286) | 80 | 367 | 34 | 1152 | 1535 (7608) |
+
+Cost follows use, and not size. But **scattered pages and Node miss 200 ms by far**. What is left is faults on new places, which no
+history predicts, and which come one after another. A profile puts about a quarter of the CPU time in context switches.
+Node's worst wakes are the ones in which it collects garbage, with 2,000 faults or more.
+
+When faults are slow, eight in one 2 MiB region fetch the rest of it in the background. That did not rescue those wakes.
+Fetching the whole heap would, on a fast link, but in a storm it would take the bytes that other wakes need.
+
+Not tried: userfaultfd in the guest's host processes, which would take the sentry out of a fault.
+
+## Wrong guesses
+
+- **That more sockets would make faults concurrent.** gVisor holds the address space's lock while it maps, so a process's
+  threads still queued. The test that holds one fault until another comes found it. Now a fault waits before it takes the lock.
+- **That one used neighbour means a scan.** At 6% density it is chance, and it nearly doubled the scattered guest's working set.
+- **That prefetch would be quicker through a mapping.** With 8 threads, filling 34 MiB took 7 to 17 ms against 20 with `pwrite`, but a third more CPU
+  time, and a sandbox could then make the node fault. We kept `pwrite`.
