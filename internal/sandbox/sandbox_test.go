@@ -32,6 +32,21 @@ func TestBootFollowsTheSpec(t *testing.T) {
 	}
 }
 
+func TestSetuidGivesRootsPowers(t *testing.T) {
+	r := newRig(t)
+	r.spec.User = "1000:100"
+	g := r.boot()
+	if _, err := g.try("run", "own"); err == nil {
+		t.Fatal("a plain user gave away a folder")
+	}
+	g.Close()
+	check(t, os.Rename(filepath.Join(r.dir, "root/bin/guest"), filepath.Join(r.dir, "root/bin/plain")))
+	check(t, os.WriteFile(filepath.Join(r.dir, "root/bin/guest"), guestProgram, 0o755))
+	check(t, os.Chmod(filepath.Join(r.dir, "root/bin/guest"), 0o755|os.ModeSetuid))
+	r.spec.Command = []string{"plain"}
+	r.boot().cycle().do("run", "own")
+}
+
 func TestStartErrors(t *testing.T) {
 	r := newRig(t)
 	saved := r.boot().sleep()

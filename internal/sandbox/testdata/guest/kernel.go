@@ -20,6 +20,7 @@ import (
 var children = map[string]func(){
 	"quit":   func() {},
 	"tick":   func() { ops["tick"](nil); select {} },
+	"own":    func() { check(os.Chown("/bin", 5, 5)) },
 	"orphan": func() { check(exec.Command("/bin/guest", "quit").Start()) },
 	"spin": func() {
 		for {
