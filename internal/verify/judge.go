@@ -74,6 +74,8 @@ func Judge(w io.Writer, h *history.History) error {
 		bar := fmt.Sprint("the bar is ", h.Run.Lease+failoverMargin)
 		if !f.Alone {
 			bar = "other faults came with it"
+		} else if f.Last > h.Run.Lease+failoverMargin {
+			bar += ": MISSED"
 		}
 		fmt.Fprintf(w, "  %s died with unsaved work: the first of %d waiting actors answered after %v, the last after %v (%s)\n",
 			f.Node, f.Actors, f.First.Round(time.Millisecond), f.Last.Round(time.Millisecond), bar)

@@ -153,20 +153,26 @@ func (g *Guest) addLocked(link history.Link, flaws []string) Report {
 }
 
 // tell sends reports to the witness, on old connections and on new ones. It loses some.
+// Ticks stay on one connection, so that those of a fenced guest are ready to get out.
 func tell(witness string, reports <-chan Report) {
 	const perConnection = 16
 	for report := range reports {
-		conn, err := net.DialTimeout("tcp", witness, 2*time.Second)
+		conn, err := net.DialTimeout("tcp", witness, 10*time.Second)
 		if err != nil {
 			continue
 		}
 		enc := json.NewEncoder(conn)
-		for sent := 1; ; sent++ {
-			conn.SetWriteDeadline(time.Now().Add(2 * time.Second))
-			if enc.Encode(report) != nil || sent == perConnection {
+		for left := perConnection; ; report = <-reports {
+			conn.SetWriteDeadline(time.Now().Add(time.Minute))
+			if enc.Encode(report) != nil {
 				break
 			}
-			report = <-reports
+			if !report.Links[len(report.Links)-1].Tick {
+				left--
+			}
+			if left == 0 {
+				break
+			}
 		}
 		conn.Close()
 	}
