@@ -72,7 +72,9 @@ func headers(lines ...string) http.Header {
 	h := http.Header{"Torpor-Wait": {patience.String()}}
 	for _, line := range lines {
 		name, value, _ := strings.Cut(line, ": ")
-		h.Set(name, value)
+		if h.Set(name, value); value == "" {
+			h.Del(name)
+		}
 	}
 	return h
 }
@@ -137,6 +139,31 @@ func (a *actor) status() (s client.Actor) {
 	a.t.Helper()
 	a.do(http.MethodGet, "", nil).ok().decode(&s)
 	return s
+}
+
+func (a *actor) await(what string, met func(client.Actor) bool) {
+	a.t.Helper()
+	eventually(a.t, func() error {
+		if s := a.status(); !met(s) {
+			return fmt.Errorf("the status is %+v, want %s", s, what)
+		}
+		return nil
+	})
+}
+
+func (a *actor) awaitState(want string) {
+	a.t.Helper()
+	a.await(want, func(s client.Actor) bool { return s.State == want })
+}
+
+func (a *actor) awaitCheckpoint(epoch uint64) {
+	a.t.Helper()
+	a.await(fmt.Sprint("checkpoint ", epoch), func(s client.Actor) bool { return s.Checkpoint >= epoch })
+}
+
+func (a *actor) awaitRollbacks(n uint64) {
+	a.t.Helper()
+	a.await(fmt.Sprint(n, " rollbacks"), func(s client.Actor) bool { return s.Rollbacks == n })
 }
 
 // move wakes the actor on the node after its last, and returns that node's name.

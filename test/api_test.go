@@ -27,16 +27,6 @@ func (a *actor) put(template string) reply {
 	return a.do(http.MethodPut, "", marshal(map[string]string{"template": template}))
 }
 
-func (a *actor) awaitState(want string) {
-	a.t.Helper()
-	eventually(a.t, func() error {
-		if got := a.status().State; got != want {
-			return fmt.Errorf("%s is %s, want %s", a.id, got, want)
-		}
-		return nil
-	})
-}
-
 func TestToken(t *testing.T) {
 	onEach(t, func(t *testing.T, r *rig) {
 		a := r.actor(t, probe)

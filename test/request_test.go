@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -243,18 +245,47 @@ func TestGuestCrash(t *testing.T) {
 	})
 }
 
+func TestCrashUnderAHoldIsARollback(t *testing.T) {
+	onEach(t, func(t *testing.T, r *rig) {
+		a := r.actor(t, probe)
+		a.call("/hold?crash=later&header=Torpor-Keep-Awake:10m", "Torpor-Durable: true")
+		a.awaitState("asleep")
+		a.awaitRollbacks(1)
+	})
+}
+
+func TestUnconfirmed(t *testing.T) {
+	t.Parallel()
+	r := ownRig(t, cluster.Options{Nodes: 4, Workers: 1, Args: []string{"--lease", "30s"}})
+	a := r.actor(t, probe)
+	holder := a.call("/first?header=Torpor-Keep-Awake:10m").ok().Header.Get("Torpor-Node")
+	stalled, _ := r.Info().Process(holder)
+	a.routers = slices.DeleteFunc(a.routers, func(c *client.Client) bool { return c.URL == stalled.Router })
+
+	check(t, stalled.Signal(syscall.SIGSTOP))
+	time.Sleep(settle)
+	doubt, err := a.try(t.Context(), http.MethodPost, "/http/once", nil, "Torpor-Wait: 2s", "Idempotency-Key: k")
+	check(t, errors.Join(err, stalled.Signal(syscall.SIGCONT)))
+	doubt.refused(http.StatusGatewayTimeout, "unconfirmed")
+
+	a.call("/once", "Idempotency-Key: k").ok()
+	a.noted("first once")
+}
+
 func TestHeldThenRefused(t *testing.T) {
 	onEach(t, func(t *testing.T, r *rig) {
 		a := r.actor(t, probe)
 		b := a.block()
-		start := time.Now()
-		a.call("/late", "Torpor-Wait: 1s", "Idempotency-Key: k").refused(http.StatusServiceUnavailable, "not_delivered")
-		if held := time.Since(start); held < 900*time.Millisecond {
-			t.Errorf("it was held for only %v", held)
+		for wait, want := range map[string]time.Duration{"1s": time.Second, "": 10 * time.Second} {
+			start := time.Now()
+			a.call("/late", "Torpor-Wait: "+wait, "Idempotency-Key: k").refused(http.StatusServiceUnavailable, "not_delivered")
+			if held := time.Since(start); held < want*9/10 {
+				t.Errorf("it was held for %v, want %v", held, want)
+			}
 		}
 		b.release()
 		a.noted("socket block go")
-		a.call("/late", "Idempotency-Key: k").ok()
+		a.call("/late?header=Torpor-Keep-Awake:10m", "Idempotency-Key: k").ok()
 		a.call("/slow?sleep=4", "Torpor-Wait: 3s").ok() // the deadline is for delivery, not for the answer
 		a.noted("socket block go late slow")
 	})

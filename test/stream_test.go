@@ -203,24 +203,9 @@ func TestPeriodicCheckpoints(t *testing.T) {
 				s := a.socket()
 				a.awaitCheckpoint(a.status().Epoch) // so no request is lost
 				check(t, s.send("!"))
-				eventually(t, func() error {
-					if s := a.status(); s.Rollbacks != 1 {
-						return fmt.Errorf("the status is %+v, want one rollback", s)
-					}
-					return nil
-				})
+				a.awaitRollbacks(1)
 				a.noted("socket")
 			})
 		})
 	}
-}
-
-func (a *actor) awaitCheckpoint(epoch uint64) {
-	a.t.Helper()
-	eventually(a.t, func() error {
-		if s := a.status(); s.Checkpoint < epoch {
-			return fmt.Errorf("the status is %+v, want checkpoint %d", s, epoch)
-		}
-		return nil
-	})
 }

@@ -5,7 +5,7 @@ Each request but /log is noted in memory and in a file. The query says what else
     sleep=S      wait S seconds before answering      status=N   answer with that status
     header=K:V   add a response header                size=N     answer with N random bytes
     until=NOTE   wait for that note before answering
-    after=S      note "after" S seconds from now      crash=HOW  exit, or eat memory until it dies
+    after=S      note "after" S seconds from now      crash=HOW  "exit", exit "later", or eat "memory"
 """
 import base64
 import hashlib
@@ -88,6 +88,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
             threading.Timer(float(self.arg("after")), note, ["after"]).start()
         if self.arg("crash") == "exit":
             os._exit(3)
+        if self.arg("crash") == "later":
+            threading.Timer(3, os._exit, [3]).start()
         hoard = []
         while self.arg("crash") == "memory":
             hoard.append(b"x" * (16 << 20))
