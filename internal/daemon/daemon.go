@@ -186,7 +186,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rt := &guest.Runtime{Log: d.Log}
+	rt := &guest.Runtime{Metrics: d.metrics, Log: d.Log}
 	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.store, Dir: filepath.Join(d.Dir, "cache"),
 		CacheBytes: d.Cache, MemoryBytes: d.engineMemory(), Log: d.Log})
 	if err != nil {

@@ -15,8 +15,10 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/checkpoint"
+	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/sandbox"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager"
 	"github.com/torpor-dev/torpor/internal/volume"
 	"github.com/torpor-dev/torpor/internal/wire"
 )
@@ -29,6 +31,7 @@ type Runtime struct {
 	Engine    *checkpoint.Engine
 	Volumes   *volume.Host
 	Sandboxes *sandbox.Pool
+	Metrics   *metrics.Metrics
 	Log       *slog.Logger
 }
 
@@ -60,11 +63,13 @@ func (rt *Runtime) Stored() int64 { return rt.Engine.Stats().Stored }
 
 // guest implements node.Guest.
 type guest struct {
-	log    *slog.Logger
-	port   int
-	image  *checkpoint.Image
-	volume *volume.Volume
-	wire   *wire.Wire
+	log     *slog.Logger
+	metrics *metrics.Metrics
+	counted pager.Stats
+	port    int
+	image   *checkpoint.Image
+	volume  *volume.Volume
+	wire    *wire.Wire
 
 	mu      sync.Mutex
 	sandbox *sandbox.Sandbox // set once, during start
@@ -73,11 +78,11 @@ type guest struct {
 
 // start takes over image, also if it fails.
 func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec actor.Spec, gate node.Gate, output io.Writer) (_ *guest, err error) {
-	g := &guest{log: rt.Log, port: spec.Port, image: image}
+	g := &guest{log: rt.Log, metrics: rt.Metrics, port: spec.Port, image: image}
 	// The volume's reads have no context: only closing the image ends them.
 	stop := context.AfterFunc(ctx, image.Close)
 	mount := sync.OnceValue(func() (err error) {
-		if g.volume, err = rt.Volumes.Attach(image.Disk, spec.Disk); err == nil {
+		if g.volume, err = rt.Volumes.Attach(timedDisk{image.Disk, rt.Metrics}, spec.Disk); err == nil {
 			g.volume.OnFailure(g.failIO)
 		}
 		return err
@@ -174,6 +179,7 @@ func (g *guest) Cut() (node.Cut, error) {
 	if err != nil {
 		return nil, err
 	}
+	g.countFaults()
 	g.image.SetKernel(kernel, g.sandbox.Build())
 	return cut{g.image.Cut()}, nil
 }

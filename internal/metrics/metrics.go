@@ -12,16 +12,17 @@ import (
 
 // Metrics belongs to one node.
 type Metrics struct {
-	Wakes        *prometheus.CounterVec
-	WakeSeconds  *prometheus.HistogramVec
-	Checkpoints  prometheus.Counter
-	SaveSeconds  *prometheus.HistogramVec
-	SaveFailures prometheus.Counter
-	Fenced       *prometheus.CounterVec
-	Crashes      prometheus.Counter
-	Rollbacks    prometheus.Counter
-	Evictions    prometheus.Counter
-	Requests     *prometheus.CounterVec
+	Wakes                             *prometheus.CounterVec
+	WakeSeconds                       *prometheus.HistogramVec
+	Faults, FaultSeconds, LoadedBytes *prometheus.CounterVec
+	Checkpoints                       prometheus.Counter
+	SaveSeconds                       *prometheus.HistogramVec
+	SaveFailures                      prometheus.Counter
+	Fenced                            *prometheus.CounterVec
+	Crashes                           prometheus.Counter
+	Rollbacks                         prometheus.Counter
+	Evictions                         prometheus.Counter
+	Requests                          *prometheus.CounterVec
 
 	registry *prometheus.Registry
 	factory  promauto.Factory
@@ -49,6 +50,9 @@ func New() *Metrics {
 	}
 	m.Wakes = counters("torpor_wakes_total", "Actors woken, by where they were.", "from", "memory", "disk", "remote", "template")
 	m.WakeSeconds = seconds("torpor_wake_seconds", "Time from getting a worker to a running guest.", "from")
+	m.Faults = counters("torpor_faults_total", "Reads of memory or disk that a guest waited for.", "of", "memory", "disk")
+	m.FaultSeconds = counters("torpor_fault_seconds_total", "The sum of those waits.", "of", "memory", "disk")
+	m.LoadedBytes = counters("torpor_loaded_bytes_total", "Bytes given to guests: of memory at a fault, of memory ahead of need, and of disk.", "for", "memory", "ahead", "disk")
 	m.Checkpoints = counter("torpor_checkpoints_total", "Checkpoints committed.")
 	m.SaveSeconds = seconds("torpor_save_seconds", "Time spent in each step of a save.", "step")
 	m.SaveFailures = counter("torpor_save_failures_total", "Saves that failed, and left their changes for the next.")
