@@ -37,7 +37,9 @@ func http2(lease time.Duration) *http.HTTP2Config {
 	return &http.HTTP2Config{
 		MaxConcurrentStreams: 1 << 16,
 		SendPingTimeout:      lease / 5, PingTimeout: lease * 4 / 5, WriteByteTimeout: lease,
-		MaxReceiveBufferPerConnection: 1<<22 - 1,
+		// Bytes that a slow client or guest has not taken count against the whole connection's
+		// window. It takes thousands of them to fill this one, and so hold up the rest.
+		MaxReceiveBufferPerStream: 512 << 10, MaxReceiveBufferPerConnection: 1<<31 - 1<<20,
 	}
 }
 
