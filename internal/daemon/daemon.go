@@ -264,6 +264,13 @@ func (d *daemon) serve(s *http.Server, addr string) error {
 	if err != nil {
 		return fmt.Errorf("%w: stop what uses that port, or choose another", err)
 	}
+	d.serveOn(l, s)
+	return nil
+}
+
+func (d *daemon) serveOn(l net.Listener, s *http.Server) {
+	serving, giveUp := context.WithCancel(d.life)
+	s.BaseContext = func(net.Listener) context.Context { return serving }
 	go func() {
 		if s.TLSConfig != nil {
 			d.failed <- s.ServeTLS(l, "", "")
@@ -272,10 +279,11 @@ func (d *daemon) serve(s *http.Server, addr string) error {
 		}
 	}()
 	d.atExit(func() error {
-		draining, cancel := context.WithTimeout(d.life, time.Second)
+		// Answers that are on their way get a second. Requests that are still held then get an error.
+		defer time.AfterFunc(time.Second, giveUp).Stop()
+		draining, cancel := context.WithTimeout(d.life, 3*time.Second)
 		defer cancel()
-		_ = s.Shutdown(draining) // lets answers that are on their way get out
+		_ = s.Shutdown(draining)
 		return s.Close()
 	})
-	return nil
 }
