@@ -26,8 +26,8 @@ const (
 
 	// A response's body is awaited for this long, so that it passes the gate with its header.
 	bodyLinger = 5 * time.Millisecond
-	// A durable one is awaited for longer, so that its checkpoint leaves nothing unsaved.
-	durableLinger = 250 * time.Millisecond
+	// A cut awaits it for longer, so as to leave nothing unsaved, and so does an actor that should give up its worker.
+	finishLinger = 250 * time.Millisecond
 	// One whose client has gone is read for this long, for a repeat to find.
 	orphanLinger = time.Second
 	// A guest that hangs up may be exiting. No cut is made for this long, because it could only crash again.
@@ -80,9 +80,13 @@ func (x *exchange) call(conn net.Conn) error {
 		x.cancel(errClientGone)
 	})()
 
+	finishBy := time.Now().Add(finishLinger)
 	begin := func() {
 		x.update(func() {
 			inc := x.inc
+			if !stream {
+				x.finishBy = finishBy
+			}
 			if inc.unbegun = false; x.Durable {
 				inc.awaited = max(inc.awaited, x.entry.Epoch)
 			}
@@ -98,7 +102,7 @@ func (x *exchange) call(conn net.Conn) error {
 	if !stream {
 		linger := bodyLinger
 		if x.Durable {
-			linger = durableLinger
+			linger = finishLinger
 		}
 		out.linger(linger)
 	}

@@ -28,6 +28,9 @@ func (r *resident) stepDeliver(v view) bool {
 	if l == nil || l.Kind == peer.Pause || !r.running() || v.unbegun || r.leaving(v) || !r.reached(inc.dialAt) {
 		return false
 	}
+	if v.finishing && (v.overdue || r.wantsCut(v)) { // or responses could overlap for ever
+		return false
+	}
 	if inc.save != nil && r.wantsCut(v) && !r.reached(inc.save.began.Add(uploadWait)) {
 		return false
 	}

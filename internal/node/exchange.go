@@ -30,7 +30,10 @@ type exchange struct {
 	cancel context.CancelCauseFunc
 	// finished is closed once the guest has no more to say.
 	finished chan struct{}
-	working  bool // until then. Guarded by Node.mu
+
+	// Guarded by Node.mu.
+	working  bool      // finished is not closed
+	finishBy time.Time // after this, a response that has begun is taken for a stream
 }
 
 func (r *resident) newExchange(l *letter) *exchange {

@@ -60,6 +60,21 @@ type activity struct {
 
 func (a activity) idleSince() time.Time { return later(a.lastBusy, a.holdUntil) }
 
+// finishByLocked returns until when it is worth waiting for the guest to finish
+// every response. That is never, if it has none in progress or one is a stream.
+func (inc *incarnation) finishByLocked(now time.Time) (first time.Time) {
+	for x := range inc.exchanges {
+		switch {
+		case !x.working:
+		case !x.finishBy.After(now):
+			return time.Time{}
+		case first.IsZero() || x.finishBy.Before(first):
+			first = x.finishBy
+		}
+	}
+	return first
+}
+
 // confirm is the gate. It returns nil if output that was made before the call may leave.
 func (inc *incarnation) confirm(ctx context.Context) error {
 	ctx, cancel := inc.within(ctx)

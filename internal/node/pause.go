@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -13,6 +14,8 @@ const (
 	heartbeat = 150 * time.Millisecond
 	// flushFor is how long finished answers get to reach slow clients, once the actor is saved.
 	flushFor = time.Second
+	// overtime is how long a pause goes on without progress if streams have used up its wait.
+	overtime = 10 * time.Second
 )
 
 var errCutShort = errors.New("the actor was put to sleep")
@@ -20,7 +23,8 @@ var errCutShort = errors.New("the actor was put to sleep")
 // pause is a pause whose turn has come. It ends when the incarnation does.
 type pause struct {
 	*letter
-	done chan struct{}
+	overran atomic.Bool // answers were still open at its deadline
+	done    chan struct{}
 	// These are set before done is closed.
 	rec actor.Record
 	err error
@@ -46,7 +50,7 @@ func (r *resident) stepPause(v view) bool {
 	if p := r.pause; p != nil {
 		if p.ctx.Err() != nil || inc.failure != nil && r.reached(p.deadline) {
 			r.endPause(actor.Errorf(actor.NotDelivered, "the actor could not be saved, and goes on running with its changes: %v", inc.failure))
-			r.revive = r.frozen && inc.failure != nil
+			r.revive = r.frozen && (inc.failure != nil || r.busy(v))
 			return true
 		}
 		if deadline.IsZero() || p.deadline.Before(deadline) {
@@ -54,6 +58,9 @@ func (r *resident) stepPause(v view) bool {
 		}
 	}
 	if v.open > 0 && r.reached(deadline) {
+		if r.pause != nil {
+			r.pause.overran.Store(true)
+		}
 		flushed := !inc.dirty && inc.save == nil && r.reached(inc.savedAt.Add(flushFor))
 		r.n.mu.Lock()
 		defer r.n.mu.Unlock()
@@ -96,7 +103,8 @@ func (r *resident) awaitPause(p *pause) error {
 	defer tick.Stop()
 	stored := int64(-1)
 	for {
-		if now := r.n.cfg.Runtime.Stored(); now != stored || r.cutting.Load() {
+		excused := r.cutting.Load() || p.overran.Load() && time.Since(p.deadline) < overtime
+		if now := r.n.cfg.Runtime.Stored(); now != stored || excused {
 			stored = now
 			_ = p.emit(peer.Event{Stage: peer.Delivered}) // if that fails, ctx ends
 		}

@@ -95,6 +95,8 @@ type view struct {
 	closing time.Time
 	deleted bool
 	drops   []chan struct{}
+	// finishing is set while the guest has responses in progress, and all are likely to end at once.
+	finishing bool
 }
 
 func (r *resident) look() view {
@@ -111,6 +113,7 @@ func (r *resident) look() view {
 	}
 	if r.inc != nil {
 		v.activity = r.inc.activity
+		v.finishing = v.working > 0 && !r.reached(r.inc.finishByLocked(time.Now()))
 	}
 	return v
 }
@@ -252,7 +255,7 @@ func (r *resident) stepFreeze(v view) bool {
 	}
 	inc := r.inc
 	switch {
-	case r.leaving(v): // ends a hold too
+	case r.leaving(v): // a hold ends with the incarnation
 	case r.busy(v):
 		return false
 	case v.head != nil:
@@ -274,7 +277,6 @@ func (r *resident) stepFreeze(v view) bool {
 
 	// Put the save off only if it is likely to cover the next request too.
 	r.n.mu.Lock()
-	inc.holdUntil = time.Time{}
 	next := now.Add(r.n.predictor.Next(r.uid, now))
 	r.n.mu.Unlock()
 	if inc.dueAt.IsZero() || v.head == nil && next.After(inc.dueAt) {

@@ -41,7 +41,7 @@ func (r *resident) wantsCut(v view) bool {
 
 // stepCut begins a checkpoint. It ends the epoch, so every request of that epoch must have begun its response.
 func (r *resident) stepCut(v view) bool {
-	if !r.wantsCut(v) || v.unbegun || r.inc.save != nil {
+	if !r.wantsCut(v) || v.unbegun || v.finishing || r.inc.save != nil {
 		return false
 	}
 	inc, n := r.inc, r.n
@@ -95,7 +95,7 @@ func (r *resident) stepCommit(v view) bool {
 	n.cfg.Passed("packs")
 	step := lease.Commit
 	if r.mayRelease(v) {
-		step = lease.CommitAndRelease
+		step, s.checkpoint.Busy = lease.CommitAndRelease, false // a hold ends here
 	}
 	began := time.Now()
 	if !r.apply(step(inc.rec, s.checkpoint)) {

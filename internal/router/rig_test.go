@@ -32,6 +32,8 @@ type rig struct {
 	meddle atomic.Pointer[func(context.Context, peer.Node, *peer.Attempt, func(peer.Event) error) error]
 	// proceed lets a guest that was asked to /block go on.
 	proceed chan struct{}
+	// flooded counts the reads of every flood.
+	flooded atomic.Int64
 }
 
 type meddled struct {
@@ -46,7 +48,7 @@ func (m meddled) Serve(ctx context.Context, a *peer.Attempt, emit func(peer.Even
 	return m.Node.Serve(ctx, a, emit)
 }
 
-func newRig(t *testing.T, nodes, workers int) *rig {
+func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig {
 	const lease = 30 * time.Second
 	etcd := registrytest.Start(t)
 	g := &rig{T: t, registry: etcd.Connect(t), proceed: make(chan struct{})}
@@ -60,8 +62,12 @@ func newRig(t *testing.T, nodes, workers int) *rig {
 		reg, m := etcd.Connect(t), metrics.New()
 		session, err := reg.Join(t.Context(), self, lease)
 		g.check(err)
-		n := node.New(node.Config{Self: self.Holder, Registry: reg, Runtime: g.runtime, Workers: workers, Memory: 4 << 20,
-			CheckpointEvery: time.Hour, Passed: func(string) {}, Metrics: m, Log: log})
+		cfg := node.Config{Self: self.Holder, Registry: reg, Runtime: g.runtime, Workers: workers, Memory: 4 << 20,
+			CheckpointEvery: time.Hour, Passed: func(string) {}, Metrics: m, Log: log}
+		for _, tweak := range tweaks {
+			tweak(&cfg)
+		}
+		n := node.New(cfg)
 		server := peer.NewServer(n, etcd.Keys.TLS(), lease)
 		go server.ServeTLS(l, "", "")
 		dialer := peer.NewDialer(etcd.Keys.TLS(), lease)
@@ -112,6 +118,17 @@ func (g *rig) guest(self *nodetest.Guest, w http.ResponseWriter, r *http.Request
 		w.Header().Set("Content-Type", "text/event-stream")
 		http.NewResponseController(w).Flush()
 		<-r.Context().Done()
+	case "/trickle":
+		http.NewResponseController(w).Flush()
+		time.Sleep(15 * time.Millisecond)
+	case "/flood":
+		io.Copy(w, flood{g})
+	case "/deaf":
+		conn, _, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: deaf\r\n\r\n")
+		<-g.Context().Done()
+		return
 	case "/echo":
 		conn, rw, _ := http.NewResponseController(w).Hijack()
 		defer conn.Close()
@@ -120,6 +137,14 @@ func (g *rig) guest(self *nodetest.Guest, w http.ResponseWriter, r *http.Request
 		return
 	}
 	io.WriteString(w, seen)
+}
+
+// flood has bytes without end.
+type flood struct{ rig *rig }
+
+func (f flood) Read(p []byte) (int, error) {
+	f.rig.flooded.Add(1)
+	return len(p), nil
 }
 
 func (g *rig) create(id actor.ID) actor.ID {

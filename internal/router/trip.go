@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -21,6 +23,9 @@ const (
 	lateness = 750 * time.Millisecond
 	// ackTimeout is how long a node may take to queue an attempt, if another could take it instead.
 	ackTimeout = 400 * time.Millisecond
+	// lastWord is how long a node has to end an attempt whose answer is whole. The
+	// client may already have sent its next request on the same connection.
+	lastWord = 50 * time.Millisecond
 	// A request is refused early once this many nodes have said that it stands no chance.
 	enoughSwamped = 4
 	// The wait after a failed wake doubles between these.
@@ -63,6 +68,8 @@ type trip struct {
 	uncertain bool      // an attempt's fate is unknown
 	delivered bool
 	answering bool
+	unsent    int64  // bytes of the answer's body; negative if its header does not say
+	extended  bool   // the deadline has been put off for a move
 	places    int    // nodes that have been asked to wake the actor
 	obstacle  string // what last held it up
 	failure   string // the same, if that was more than a wait
@@ -106,12 +113,18 @@ func (t *trip) run(ctx context.Context) error {
 
 		err = t.attempt(ctx, kind, rt)
 		t.r.setQueued(t, nil)
-		if err == nil && kind != t.Kind {
-			continue // the actor is asleep, and can be moved
+		if err == nil && kind != t.Kind { // the actor is asleep, and can be moved
+			if waiting.Err() != nil && !t.extended { // streams or a large save have used up the wait
+				t.deadline, t.extended = time.Now().Add(max(t.Wait, minWait)), true
+				return t.run(ctx)
+			}
+			continue
 		}
 		var back *peer.TurnedBack
 		var wait time.Duration
 		switch {
+		case t.whole():
+			return nil
 		case err == nil || t.answering || ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())
 		case actor.CodeOf(err) == actor.NotDelivered:
@@ -213,9 +226,36 @@ func (t *trip) answer(ctx context.Context, e peer.Event) error {
 		t.Drop.UID = t.uid
 		t.r.drop(ctx, *t.Drop, "")
 	}
-	t.answering = true
+	if !t.answering {
+		t.answering, t.unsent = true, -1
+	}
 	t.r.stepAside(t)
-	return t.emit(e)
+	if err := t.emit(e); err != nil {
+		return err
+	}
+	if e.Stage == peer.Begun {
+		t.unsent = t.lengthOf(e)
+	}
+	t.unsent -= int64(len(e.Body))
+	return nil
+}
+
+// whole reports whether the client has all of its answer.
+func (t *trip) whole() bool { return t.answering && t.unsent == 0 }
+
+// lengthOf returns the length of the body of an answer that begins with e, or -1.
+func (t *trip) lengthOf(e peer.Event) int64 {
+	if t.Kind != peer.Call {
+		return int64(len(e.Body))
+	}
+	switch n, err := strconv.ParseInt(e.Header.Get("Content-Length"), 10, 64); {
+	case e.Status == http.StatusSwitchingProtocols:
+	case t.Method == http.MethodHead, e.Status == http.StatusNoContent, e.Status == http.StatusNotModified:
+		return 0
+	case err == nil:
+		return n
+	}
+	return -1
 }
 
 // attempt runs the node's side in another goroutine, so that the router can give up on it at any moment.
@@ -283,6 +323,9 @@ func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 			}
 			if err := t.answer(ctx, e); err != nil {
 				return err
+			}
+			if t.whole() {
+				giveUp.Reset(lastWord)
 			}
 			if e.Stage == peer.Begun && upstream != nil {
 				go func() {

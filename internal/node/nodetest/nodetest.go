@@ -22,6 +22,8 @@ type Runtime struct {
 	Serve func(*Guest, http.ResponseWriter, *http.Request)
 	// Full makes saves fail.
 	Full atomic.Bool
+	// Stall holds saves up for as long as it is locked.
+	Stall sync.RWMutex
 
 	saved  sync.Map // actor.Root to state
 	stored atomic.Int64
@@ -129,6 +131,8 @@ type cut struct {
 func (c cut) Committed() {}
 
 func (c cut) Save(_ context.Context, fence actor.Fence) (actor.Root, []actor.PackID, error) {
+	c.g.rt.Stall.RLock()
+	defer c.g.rt.Stall.RUnlock()
 	if c.g.rt.Full.Load() {
 		return actor.Root{}, nil, errors.New("the disk is full")
 	}

@@ -1,0 +1,144 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+func resume(id actor.ID, node string) *Request {
+	return &Request{ID: id, Kind: peer.Resume, Node: node, Wait: time.Minute}
+}
+
+// Two nodes share one connection, which streams that nobody reads must not fill.
+func TestStalledStreamsDoNotHoldOthersUp(t *testing.T) {
+	for _, path := range []string{"/flood", "/deaf"} {
+		t.Run(path[1:], func(t *testing.T) {
+			const streams = 8
+			g := newRig(t, 2, 2)
+			a, b := g.create("a"), g.create("b")
+			g.want(g.do(0, resume(a, "node-0")), "")
+			var begun atomic.Int64
+			for i := range streams {
+				req := call(a, fmt.Sprint(i), path)
+				if req.Arrived = time.Now(); path == "/deaf" {
+					req.Header.Set("Connection", "Upgrade")
+					req.Header.Set("Upgrade", "deaf")
+					req.Upstream = flood{g}
+				}
+				go g.routers[1].Do(t.Context(), req, func(peer.Event) error {
+					if begun.Add(1); path == "/flood" {
+						<-t.Context().Done()
+					}
+					return nil
+				})
+			}
+			g.await(func() bool { return begun.Load() == streams })
+			for last := int64(-1); last != g.flooded.Load(); time.Sleep(500 * time.Millisecond) {
+				last = g.flooded.Load()
+			}
+			g.want(g.do(1, resume(b, "node-0")), "")
+			g.want(g.do(1, call(b, "1", "/")), "1", peer.HeaderNode, "node-0")
+		})
+	}
+}
+
+// Each response is still in progress when the next request could be delivered.
+func TestABusyActorSharesItsWorker(t *testing.T) {
+	g := newRig(t, 1, 1)
+	a, b := g.create("a"), g.create("b")
+	var served atomic.Bool
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer served.Store(true)
+	for client := range 64 {
+		clients.Go(func() {
+			for i := 0; !served.Load(); i++ {
+				g.do(0, call(a, fmt.Sprint(client, "/", i), "/trickle"))
+			}
+		})
+	}
+	g.await(func() bool { return g.record(a).Seq > 10 })
+	g.want(g.do(0, call(b, "1", "/")), "1")
+}
+
+// Otherwise a crash after that checkpoint would count as a rollback, though it lost nothing.
+func TestACheckpointThatIsDueWaitsForAShortBody(t *testing.T) {
+	g := newRig(t, 1, 1, func(c *node.Config) { c.CheckpointEvery = time.Nanosecond })
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/trickle")), "1")
+	g.await(func() bool { return g.record(a).Head.Epoch > 0 })
+	if rec := g.record(a); rec.Unsaved || rec.Head.Epoch > 1 && rec.Held() {
+		t.Fatalf("the first checkpoint left work unsaved: %+v", rec)
+	}
+}
+
+// The client has its answer, and may have sent its next request on the same connection.
+func TestAWholeAnswerOutlivesItsNode(t *testing.T) {
+	g := newRig(t, 1, 1)
+	a := g.create("a")
+	var stalls atomic.Bool
+	g.meddle.Store(new(func(ctx context.Context, n peer.Node, a *peer.Attempt, emit func(peer.Event) error) error {
+		if err := n.Serve(ctx, a, emit); err != nil {
+			return err
+		}
+		if stalls.Load() {
+			sleep(ctx, time.Minute)
+		}
+		return errors.New("connection reset")
+	}))
+	for i, req := range []*Request{call(a, "1", "/"), call(a, "2", "/"), call(a, "3", "/trickle"), call(a, "4", "/trickle")} {
+		if stalls.Store(i == 1); i == 2 {
+			req.Method = "HEAD"
+		}
+		began := time.Now()
+		if res := g.do(0, req); (res.err == nil) != (i < 3) || time.Since(began) >= time.Minute {
+			t.Errorf("request %s got %q, %v after %v", req.Key, res.body, res.err, time.Since(began))
+		}
+	}
+}
+
+func TestAFailedPauseKeepsTheHold(t *testing.T) {
+	g := newRig(t, 1, 1)
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/hold")), "1")
+	g.runtime.Full.Store(true)
+	brief := pause(a)
+	brief.Wait = time.Second
+	g.wantError(g.do(0, brief), actor.NotDelivered)
+	g.runtime.Full.Store(false)
+	g.await(func() bool { return g.record(a).Head.Epoch > 0 })
+	if rec := g.record(a); !rec.Held() || !rec.Unsaved {
+		t.Fatalf("a pause that was not delivered ended the hold: %+v", rec)
+	}
+	g.want(g.do(0, pause(a)), "")
+	if rec := g.record(a); rec.Held() || rec.Unsaved {
+		t.Fatalf("a pause left the hold: %+v", rec)
+	}
+}
+
+// A stream uses up all of the wait, so the save and the move come after the deadline.
+func TestAPauseOrMoveGoesOnAfterCuttingAStream(t *testing.T) {
+	g := newRig(t, 2, 1)
+	for _, req := range []*Request{pause("a"), resume("b", "node-1")} {
+		id := g.create(req.ID)
+		g.want(g.do(0, resume(id, "node-0")), "")
+		stream := g.start(0, call(id, "1", "/stream"))
+		g.want(g.do(0, call(id, "2", "/")), "1 2")
+		g.runtime.Stall.Lock()
+		req.Wait = 2 * time.Second
+		done := g.start(0, req)
+		<-stream
+		time.Sleep(2 * lateness)
+		g.runtime.Stall.Unlock()
+		g.want(<-done, "", peer.HeaderNode, map[peer.Kind]string{peer.Pause: "node-0", peer.Resume: "node-1"}[req.Kind])
+	}
+}
