@@ -13,7 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-var cycles = flag.Int("cycles", 15, "how many sandboxes TestMemorySurvivesAnyHistory goes through")
+var cycles = flag.Int("cycles", 15, "how many sandboxes the long tests go through")
 
 func TestMemorySurvivesAnyHistory(t *testing.T) {
 	g := newRig(t).boot()

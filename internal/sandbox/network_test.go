@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/rand"
 	"io"
+	mathrand "math/rand/v2"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -113,4 +115,31 @@ func TestOldConnectionsDoNotPileUp(t *testing.T) {
 	if sizes[7] > sizes[2]*115/100 {
 		t.Errorf("the kernel's state grows: %d bytes", sizes)
 	}
+}
+
+// A cut can find a connection in any state, a process half forked, or a page half fetched.
+func TestACutAtAnyMomentRestores(t *testing.T) {
+	r := newRig(t)
+	g := r.boot()
+	g.do("heap", 32, 1)
+	g.do("busy")
+	for range *cycles {
+		var load sync.WaitGroup
+		for range 4 {
+			load.Go(func() {
+				for g.Err() == nil {
+					g.try("ping")
+				}
+			})
+		}
+		g.do("ping")
+		time.Sleep(mathrand.N(20 * time.Millisecond))
+		g.save()
+		saved := g.save()
+		g.Close()
+		load.Wait()
+		g = r.restore(saved)
+	}
+	g.do("rest")
+	g.do("verify", 1)
 }
