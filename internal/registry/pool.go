@@ -29,7 +29,7 @@ const (
 	// hedgeAfter is how long a call waits before it also tries the next member. It must keep on
 	// trying, even members that it has tried: what they forwarded to a frozen leader is lost.
 	hedgeAfter = 150 * time.Millisecond
-	// After an election's time, more copies would only add to an overload.
+	// After an election's time, or with only one member, more copies would only add to an overload.
 	hedgeFor       = 2500 * time.Millisecond
 	slowHedgeAfter = 500 * time.Millisecond
 
@@ -213,7 +213,7 @@ func call[T any](ctx context.Context, p *pool, fn func(context.Context, *grpc.Cl
 		}
 		go attempt(conns[0])
 		wait := hedgeAfter
-		if time.Since(began) > hedgeFor {
+		if time.Since(began) > hedgeFor || len(p.members()) == 1 {
 			wait = slowHedgeAfter
 		}
 		for next := time.After(wait); next != nil; {

@@ -216,6 +216,23 @@ func TestASpoiltMemberJoinsAfresh(t *testing.T) {
 	}
 }
 
+func TestARejoinSurvivesBeingKilled(t *testing.T) {
+	members, _ := three(t)
+	underLoad(t, members, func([]*worker, func()) {
+		victim := members[1]
+		for after := 150 * time.Millisecond; after < 500*time.Millisecond; after += 40 * time.Millisecond {
+			victim.kill()
+			victim.wipe()
+			victim.start()
+			time.Sleep(after)
+			victim.kill()
+			victim.start()
+			victim.id()
+		}
+		members[0].kill()
+	})
+}
+
 // Plain etcd loses a write here: the spoilt member and the one that missed the write make a quorum.
 func TestASpoiltMemberCannotOutvoteAWrite(t *testing.T) {
 	for name, prepare := range spoilers {

@@ -51,7 +51,7 @@ func TestManyActors(t *testing.T) {
 	for i := range recs {
 		recs[i] = first(r.Apply(ctx, lease.Activate(first(r.Get(ctx, id(i))), self)))
 	}
-	for _, n := range []int{1, 16, len(recs)} {
+	for _, n := range []int{4, len(recs)} {
 		t.Log("deliver,", spread(*rounds, n, func(_, g int) {
 			recs[g] = first(r.Apply(ctx, lease.Deliver(recs[g], actor.Entry{Seq: recs[g].Seq + 1, Epoch: 1})))
 		}))

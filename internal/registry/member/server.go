@@ -13,6 +13,7 @@ import (
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
@@ -134,11 +135,24 @@ func handOver(s *etcdserver.EtcdServer) {
 	}
 }
 
+// catchUp returns once s has all that is committed. etcd's own sign of that rests on one proposal, and is 6 s late if that is lost.
+func catchUp(ctx context.Context, s *etcdserver.EtcdServer) error {
+	for sleep(ctx, 5*time.Millisecond) {
+		if s.Leader() == 0 {
+			continue
+		}
+		try, cancel := context.WithTimeout(ctx, time.Second)
+		_, err := s.Range(try, &pb.RangeRequest{Key: []byte{0}})
+		if cancel(); err == nil {
+			break
+		}
+	}
+	return ctx.Err()
+}
+
 func (m *Member) serveClients(ctx context.Context, s *etcdserver.EtcdServer) error {
-	select {
-	case <-s.ReadyNotify():
-	case <-ctx.Done():
-		return nil
+	if err := catchUp(ctx, s); err != nil {
+		return err
 	}
 	if err := m.promote(ctx, s); err != nil {
 		return err

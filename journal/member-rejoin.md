@@ -1,0 +1,49 @@
+# A registry member that has forgotten
+
+## The problem
+
+Raft trusts a member to remember. Say A and B hold a write that C missed. If A dies and B comes back with an
+empty or old disk, B and C elect a leader, and the write is gone. For us that is a fence given out twice.
+In our early experiments a wiped member did rejoin silently under its old id.
+
+An empty disk is easy to see. An old one is a perfectly good disk, and it must be exposed before its member votes.
+
+## The options
+
+We built only the last.
+
+1. **Always rejoin.** No restart is trusted. But removing a member takes a quorum, so all three could never restart at once. And each restart would copy the database: 10 s for 2,000,000 records.
+2. **Compare logs with the leader.** An old log looks just like one that is behind. Only the leader of that moment knows
+   what the member had acknowledged, only in RAM, and in the dangerous case it is dead.
+3. **Inode numbers and birth times.** These catch `cp`, but not a snapshot of the volume, and they condemn an honest move to a new disk.
+4. **Witnesses.** Each member raises a counter on its own disk, and then on the others'. No crash leaves a disk behind its
+   witnesses, so one that is behind is old. They answer without raft, so everyone can restart at once.
+
+## Details that mattered
+
+- The counter rises at each start, and a majority has it before raft runs. It also rises every 200 ms while the log moves, for a copy of a running member.
+- A member asks before it raises its counter. Otherwise an old disk could catch up by being restarted.
+- It waits 1.5 s for every witness, and then takes a majority. Waiting for all would close one more hole, but with one member dead, no other could restart.
+- A member with no log needs everyone's word that it is new. So the very first start needs all three.
+- The old data is deleted only after a quorum of the others has removed the member.
+
+We start etcd's server ourselves, not through its `embed` package, because the peer port must answer before raft does.
+
+## Results
+
+The test plays the story above with real processes, for an empty disk, one copied while stopped, and one copied while running.
+Each time the registry refuses to serve until A is back, and the write survives. When the spoilt member was the leader, the slowest request
+took 1.6 to 2.6 s on a busy machine: it is killed up to three times in that test. A rejoin also survives being killed at nine different moments.
+
+That last test showed a member taking 7 s to serve. etcd declares itself ready through one proposal, and waits 6.4 s if that is lost. We now wait for a read instead.
+
+docs/registry.md lists what witnesses cannot catch.
+
+## Restoring a backup
+
+A restore is an old disk on purpose, so it must not reuse a number. Adding a large constant fails the second
+time that one backup is restored. Nothing survives to count restores, except time: counters leap to the clock in microseconds.
+The count of rollbacks leaps too, since one more than the backup's may equal what a client last saw.
+
+We write records, not etcd's snapshot file, because each must be rewritten anyway. Revisions then start again, and an old
+node's could match by chance. So every transaction is also conditional on a random identity, which a restore changes.

@@ -1,0 +1,41 @@
+# A model of the protocol
+
+## The problem
+
+Fault tests try a few thousand orders of events. The bugs that matter here need a stall at one exact step, and a
+transaction that arrives after its sender has given up. `test/model` has Spin try every order, for a small system.
+
+| model | bounds | states | seconds |
+|---|---|---|---|
+| `lease.pml` | 2 nodes, 2 incarnations, 2 deliveries, 2 saves | 767,276 | 2 |
+| the same, with no lease ever checked | 3 incarnations | 1,390,373 | 3 |
+| the same | 2 incarnations, 3 deliveries, 3 saves | 734,115 | 1 |
+| `order.pml` | 4 requests, 3 incarnations | 910,738 | 2 |
+
+The test then takes out each of 20 guards in turn, and requires the promise that it protects to break.
+`go test ./test/model -size 'LIVES=3 DELIVERIES=3 SAVES=3'` searches further.
+
+## Making it small enough
+
+Our first model did not finish in 100 s, even with 2 incarnations. Three changes together brought that to 2 s, and none drops a danger:
+
+- The scrubber ran at any time. Now it runs after every step, and what it condemns counts as deleted at once. That is the worst case.
+- The network kept a spare copy of a transaction. A copy can only matter while the revision is unchanged, and then the original is still there to arrive.
+- Each node could reap, in several steps. A reap holds only if nothing has changed since its read, so it is one step.
+
+## What we learnt
+
+- **No promise needs the leases.** With every check of a lease taken out, all still hold. That is why a node may take a
+  new lease and [carry on](lapsed-leases.md). Checking the lease and not the fence, on the other hand, lets a fenced answer out.
+- **Order needs no counters in the record.** It needs three things: each attempt names one fence, an incarnation refuses a lower counter,
+  and a request that was sent behind another waits for it.
+- **We were wrong about a fourth.** We thought that a router must never go back to a lower fence, and the test that
+  took that rule out found no violation. A router names a fence only after every lower one has ended, so an attempt under a
+  lower one is never delivered. The rule saves a trip, and the test now checks that order holds without it.
+
+The model found no bug in the protocol.
+
+## What it leaves out
+
+It is a model of the design, written by hand; nothing ties it to the Go code. It checks safety, not that anything ever happens.
+It has no holds or streams, no deletion, no failed saves, no lost ranges and no restore. It takes etcd and the store to be correct.
