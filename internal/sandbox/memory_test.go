@@ -164,7 +164,7 @@ func TestAScatteredWorkingSetIsMappedInBatches(t *testing.T) {
 	const pages = 4000
 	g := newRig(t).boot()
 	g.do("heap", 256, 1)
-	for range 3 { // to be used, then expected, then likely
+	for range 3 {
 		g = g.cycle()
 		g.do("read", pages, 1, 0)
 	}
@@ -181,13 +181,11 @@ func TestAScatteredWorkingSetIsMappedInBatches(t *testing.T) {
 		t.Errorf("%d pages took %d trips", pages, trips)
 	}
 
-	// Pages that are mapped unasked must still leave the working set.
+	// Pages that are mapped unasked count as used if they were, and only then.
 	before := len(g.save().memory.used)
-	for range 12 {
-		g = g.cycle()
-		g.do("verify", 256) // a fault in each stretch
-	}
-	if after := len(g.save().memory.used); after > before-pages/3 {
-		t.Errorf("the working set went from %d pages to %d", before, after)
+	g = g.cycle()
+	g.do("verify", 256) // a fault in each stretch
+	if after := len(g.save().memory.used); before < pages*9/10 || after > before-pages*3/4 {
+		t.Errorf("%d pages counted as used, and then %d", before, after)
 	}
 }

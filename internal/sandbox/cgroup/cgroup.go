@@ -129,6 +129,9 @@ func (g Group) OOMKilled() bool {
 	return false
 }
 
+// Processes lists the pids in g.
+func (g Group) Processes() []int { return processes(g.Memory) }
+
 // Remove kills the processes of g and of the groups under it, and removes them all.
 func (g Group) Remove() error {
 	var errs []error

@@ -10,11 +10,12 @@ import (
 )
 
 // bitmaps are shared with the sentry, and have a word for each block. The
-// sentry can write all three, so the pager reads only cold, and only as a hint.
+// sentry can write them all, so the pager reads only cold, and only as a hint.
 type bitmaps struct {
 	absent []atomic.Uint64 // a copy of block.absent
-	cold   []atomic.Uint64 // restored, and not used since. The sentry clears these.
-	likely []atomic.Uint64 // block.likely, as it was at the restore
+	cold   []atomic.Uint64 // restored, and not asked for since. The sentry clears these.
+	likely []atomic.Uint64 // in the working set, so the sentry maps them unasked
+	// The fourth is the sentry's own.
 
 	mapping []byte
 }
@@ -28,19 +29,19 @@ func newBitmaps() (*bitmaps, *os.File, error) {
 	file := os.NewFile(uintptr(fd), "bitmaps")
 	defer runtime.KeepAlive(file)
 	var mapping []byte
-	if err = unix.Ftruncate(fd, 3*words*8); err == nil {
+	if err = unix.Ftruncate(fd, 4*words*8); err == nil {
 		// Sealed, so that the sandbox cannot make our mapping fault.
 		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_SEAL)
 	}
 	if err == nil {
-		mapping, err = unix.Mmap(fd, 0, 3*words*8, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		mapping, err = unix.Mmap(fd, 0, 4*words*8, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	}
 	if err != nil {
 		file.Close()
 		return nil, nil, err
 	}
-	all := unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&mapping[0])), 3*words)
-	return &bitmaps{absent: all[:words], cold: all[words : 2*words], likely: all[2*words:], mapping: mapping}, file, nil
+	all := unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&mapping[0])), 4*words)
+	return &bitmaps{absent: all[:words], cold: all[words : 2*words], likely: all[2*words : 3*words], mapping: mapping}, file, nil
 }
 
 func (b *bitmaps) close() { unix.Munmap(b.mapping) }

@@ -3,7 +3,6 @@ package pager
 import (
 	"fmt"
 	"math/bits"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,8 +13,6 @@ import (
 const (
 	// prefetchBatch bounds the pages in flight, and so how long a fault can wait behind them.
 	prefetchBatch = 64 << 20 / pageSize
-	// auditEvery is how many wakes, on average, a page stays likely without proof.
-	auditEvery = 12
 	// After denseBlock faults, a block has cost as much as loading the rest of it would.
 	denseBlock = 6
 	// The same goes for a region after denseRegion faults that are slow enough to have crossed a network.
@@ -25,12 +22,6 @@ const (
 
 // Restore makes the pages of a page map absent, and starts to prefetch. It
 // comes after Start, and before the sentry's restore.
-//
-// A fault costs several context switches even if the page is present. So at the
-// first fault in a stretch of memory, the sentry maps all its likely pages: those
-// that were prefetched and then used. It can then no longer tell whether they are
-// used, and they would stay in the working set for good. So at each wake, some
-// blocks lose the mark, and their pages must earn it again.
 func (p *Pager) Restore(pageMap []byte) error {
 	blocks, err := decode(pageMap)
 	if err != nil {
@@ -46,11 +37,6 @@ func (p *Pager) Restore(pageMap []byte) error {
 		p.shared.absent[n].Store(b.absent)
 		p.shared.cold[n].Store(b.absent)
 		p.absent.Add(int64(bits.OnesCount64(b.absent)))
-		if b.likely != 0 && rand.N(auditEvery) != 0 {
-			p.shared.likely[n].Store(b.likely)
-		} else {
-			b.likely = 0
-		}
 	}
 	p.tasks.Go(p.prefetch)
 	return nil
@@ -62,11 +48,11 @@ func (p *Pager) prefetch() {
 		var pages []uint32
 		p.mu.Lock()
 		for _, page := range batch {
-			if b, bit := p.blocks.find(page/blockPages), uint64(1)<<(page%blockPages); b != nil {
-				if b.expected |= bit; b.absent&^b.coming&bit != 0 {
-					b.coming |= bit
-					pages = append(pages, page)
-				}
+			n, bit := page/blockPages, uint64(1)<<(page%blockPages)
+			if b := p.blocks.find(n); b != nil && b.absent&^b.coming&bit != 0 {
+				b.coming |= bit
+				p.shared.likely[n].Or(bit)
+				pages = append(pages, page)
 			}
 		}
 		p.mu.Unlock()

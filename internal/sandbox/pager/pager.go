@@ -60,6 +60,9 @@ type Stats struct {
 
 // Pager serves one sandbox.
 type Pager struct {
+	// Processes, if set before Start, lists the host processes that run the guest's code.
+	Processes func() []int
+
 	lanes  []*os.File
 	shared *bitmaps
 	ctx    context.Context

@@ -211,7 +211,7 @@ func TestAHostileSentry(t *testing.T) {
 	s.shared.absent[1].Store(^uint64(0))
 	s.call(opLoad, 0, ^uint64(0))
 	s.call(opDrop, 1<<40, ^uint64(0))
-	if after, err := s.save(); err != nil || len(memory.pages) != 1 || !bytes.HasPrefix(after, pageMap[:3]) {
+	if after, err := s.save(); err != nil || len(memory.pages) != 1 || !bytes.Equal(after, pageMap) {
 		t.Errorf("the save gave %v and %v", after, err)
 	}
 
@@ -231,8 +231,8 @@ func TestAHostileSentry(t *testing.T) {
 }
 
 func FuzzPageMap(f *testing.F) {
-	f.Add([]byte{3, 62, 200, 1, 7, 0, 1, 63, 0})
-	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0x0f, 1, 0, 0})
+	f.Add([]byte{3, 62, 200, 1, 7})
+	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0x0f, 1})
 	f.Fuzz(func(t *testing.T, pageMap []byte) {
 		blocks, err := decode(pageMap)
 		if err != nil {

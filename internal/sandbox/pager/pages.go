@@ -34,8 +34,7 @@ type block struct {
 	restored uint64 // was stored at the restore
 	absent   uint64 // is yet to be written to the memory file
 	coming   uint64 // is being fetched ahead of need
-	expected uint64 // was in the working set at the restore
-	likely   uint64 // has proved to be used wake after wake; see Pager.Restore
+	used     uint64 // is known to have been used, whatever the cold bitmap says
 
 	faults uint8 // not counting those that went on from the last one
 	next   uint8 // the page after the last fault, or zero
@@ -134,50 +133,37 @@ func appendSpans(spans []span, n uint32, set uint64) []span {
 	return spans
 }
 
-// A page map is two sets of pages: the stored ones, and the likely ones. A set
-// is a pair of uvarints for each span: the pages in it, and those since the
-// last one ended. A single zero ends the set.
+// A page map lists the stored pages. It is a pair of uvarints for each span: the
+// pages in it, and those since the last one ended.
 func (t table) encode() (pageMap []byte) {
-	var stored, likely []span
+	var spans []span
 	for n, b := range t.all() {
-		stored, likely = appendSpans(stored, n, b.stored), appendSpans(likely, n, b.likely)
+		spans = appendSpans(spans, n, b.stored)
 	}
-	for _, set := range [][]span{stored, likely} {
-		var last uint32
-		for _, s := range set {
-			pageMap = binary.AppendUvarint(pageMap, uint64(s.end-s.start))
-			pageMap = binary.AppendUvarint(pageMap, uint64(s.start-last))
-			last = s.end
-		}
-		pageMap = append(pageMap, 0)
+	var last uint32
+	for _, s := range spans {
+		pageMap = binary.AppendUvarint(pageMap, uint64(s.end-s.start))
+		pageMap = binary.AppendUvarint(pageMap, uint64(s.start-last))
+		last = s.end
 	}
 	return pageMap
 }
 
 // decode returns a table in which every stored page is absent.
 func decode(pageMap []byte) (t table, err error) {
-	in := bytes.NewReader(pageMap)
-	if !t.decodeSet(in, func(b *block, set uint64) { b.stored |= set; b.restored, b.absent = b.stored, b.stored }) ||
-		!t.decodeSet(in, func(b *block, set uint64) { b.likely |= set }) || in.Len() > 0 {
-		return nil, errors.New("malformed page map")
-	}
-	return t, nil
-}
-
-func (t *table) decodeSet(in *bytes.Reader, add func(*block, uint64)) (ok bool) {
-	for end := uint64(0); ; {
-		count, err := binary.ReadUvarint(in)
-		if err != nil || count == 0 {
-			return err == nil
-		}
-		gap, err := binary.ReadUvarint(in)
-		if err != nil || gap > maxPages || count > maxPages || end+gap+count > maxPages {
-			return false
+	for in, end := bytes.NewReader(pageMap), uint64(0); in.Len() > 0; {
+		count, err1 := binary.ReadUvarint(in)
+		gap, err2 := binary.ReadUvarint(in)
+		if err1 != nil || err2 != nil || gap > maxPages || count > maxPages || end+gap+count > maxPages {
+			return nil, errors.New("malformed page map")
 		}
 		start := end + gap
 		end = start + count
 		for n := uint32(start / blockPages); uint64(n)*blockPages < end; n++ {
-			add(t.at(n), mask(n, uint32(start), uint32(end)))
+			b := t.at(n)
+			b.stored |= mask(n, uint32(start), uint32(end))
+			b.restored, b.absent = b.stored, b.stored
 		}
 	}
+	return t, nil
 }

@@ -62,6 +62,9 @@ func (p *Pager) cut() (pageMap []byte, err error) {
 		return nil, err
 	}
 
+	touched := make(chan []span, 1)
+	go func() { touched <- p.touchedLocked() }()
+
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	errs := make([]error, min(len(work)/32+1, runtime.GOMAXPROCS(0), 8))
@@ -75,6 +78,11 @@ func (p *Pager) cut() (pageMap []byte, err error) {
 		})
 	}
 	wg.Wait()
+	for _, s := range <-touched {
+		for n, b := range p.blocks.within(s.start, s.end) {
+			b.used |= mask(n, s.start, s.end)
+		}
+	}
 	for _, err := range errs {
 		if err != nil {
 			return nil, fmt.Errorf("save memory: %w", err)
@@ -144,6 +152,7 @@ func (p *Pager) saveBlock(w *present, buf []byte) error {
 			}
 		}
 	}
+	b.used |= changed
 	for lo, hi := range runs(changed) {
 		err := p.memory.WriteAt(buf[lo*pageSize:hi*pageSize], base+int64(lo)*pageSize)
 		for i := lo; i < hi; i++ {
@@ -178,7 +187,6 @@ func (p *Pager) discardLocked(kept []present) error {
 		for n, b := range p.blocks.within(s.start, s.end) {
 			if err == nil {
 				b.stored &^= mask(n, s.start, s.end)
-				b.likely &= b.stored
 			} else {
 				b.sums = nil // the discard may have happened in part
 			}
@@ -191,7 +199,7 @@ func (p *Pager) discardLocked(kept []present) error {
 	return nil
 }
 
-// usedLocked returns the stored pages that the guest has used since it woke, and notes which were expected.
+// usedLocked returns the stored pages that the guest has used since it woke.
 func (p *Pager) usedLocked() (pages []uint32) {
 	fresh := 0
 	for _, b := range p.blocks.all() {
@@ -205,9 +213,7 @@ func (p *Pager) usedLocked() (pages []uint32) {
 		if fresh > bulk && p.amidFreshLocked(n) {
 			continue
 		}
-		used &^= p.shared.cold[n].Load()
-		b.likely |= used & b.expected
-		pages = appendPages(pages, n, used)
+		pages = appendPages(pages, n, used&(b.used|^p.shared.cold[n].Load()))
 	}
 	return pages
 }

@@ -1,0 +1,75 @@
+package pager
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// touchedLocked returns the cold pages that the host's page tables show to be in use.
+//
+// A fault costs several context switches even if the page is present, so the
+// sentry maps prefetched pages unasked, and never hears whether they were used.
+// To assume so would keep them in the working set for good. This is only a hint:
+// a guest's fork empties its page tables, and errors are ignored.
+//
+// Preconditions: p.mu is held.
+func (p *Pager) touchedLocked() (spans []span) {
+	info, err := p.file.Stat()
+	if err != nil || p.Processes == nil || p.prefetched.Load() == 0 {
+		return nil
+	}
+	inode := strconv.FormatUint(info.Sys().(*syscall.Stat_t).Ino, 10)
+	for _, pid := range p.Processes() {
+		spans = p.appendTouched(spans, pid, inode)
+	}
+	return spans
+}
+
+func (p *Pager) appendTouched(spans []span, pid int, inode string) []span {
+	maps, err := os.Open(fmt.Sprintf("/proc/%d/maps", pid))
+	if err != nil {
+		return spans
+	}
+	defer maps.Close()
+	pagemap, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", pid))
+	if err != nil {
+		return spans
+	}
+	defer pagemap.Close()
+
+	var entries [8 * blockPages]byte
+	for lines := bufio.NewScanner(bufio.NewReaderSize(maps, 64<<10)); lines.Scan() && len(spans) < 1<<20; {
+		f := strings.Fields(lines.Text()) // from-to, mode, offset, device, inode, name
+		if len(f) < 6 || f[4] != inode || !strings.HasPrefix(f[5], "/memfd:") {
+			continue
+		}
+		fromText, toText, _ := strings.Cut(f[0], "-")
+		from, to, first := hexPage(fromText), hexPage(toText), hexPage(f[2])
+		if first+to-from > maxPages {
+			continue
+		}
+		start, end := uint32(first), uint32(first+to-from)
+		for n, b := range p.blocks.within(start, end) {
+			var present uint64
+			for lo, hi := range runs(mask(n, start, end) & b.restored & p.shared.cold[n].Load()) {
+				address := from + uint64(n)*blockPages + uint64(lo) - first
+				got, _ := pagemap.ReadAt(entries[:8*(hi-lo)], int64(8*address))
+				for i := range got / 8 {
+					present |= binary.NativeEndian.Uint64(entries[8*i:]) >> 63 << (lo + i)
+				}
+			}
+			spans = appendSpans(spans, n, present)
+		}
+	}
+	return spans
+}
+
+func hexPage(text string) uint64 {
+	n, _ := strconv.ParseUint(text, 16, 64)
+	return n / pageSize
+}
