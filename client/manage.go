@@ -32,6 +32,7 @@ type Actor struct {
 	Checkpoint uint64     `json:"checkpoint"`
 	Rollbacks  uint64     `json:"rollbacks"`
 	Lost       []SeqRange `json:"lost"`
+	Group      []string   `json:"group"` // the nodes on whose machines its packs belong
 }
 
 // Node is a live node.

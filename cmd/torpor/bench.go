@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/bench"
+	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/store/replica"
 )
 
 func init() {
@@ -23,8 +26,23 @@ func init() {
 
 func benchFullCommand() *cobra.Command {
 	var w bench.Full
-	cmd := benchCommand("full", "Real size: 400 MiB of memory and 1 GiB of files, woken from each tier", 1, 8, func() bench.Workload { return w })
+	var peer bool
+	where := new(reach)
+	cmd := benchCommand("full", "Real size: 400 MiB of memory and 1 GiB of files, woken from each tier", 1, 8, func(cmd *cobra.Command, cfg *bench.Config) bench.Workload {
+		if peer {
+			w.Runsc = filepath.Join(cfg.Program, "../stock/runsc")
+		}
+		if len(cfg.Routers) == 0 || len(where.join) > 0 || where.store != "" {
+			cfg.OpenStore = func(ctx context.Context, dir string) (store.Store, error) { return benchStore(ctx, cmd, where, dir) }
+		}
+		return w
+	})
+	where.readSecret = secretFlag(cmd)
 	f := cmd.Flags()
+	f.BoolVar(&peer, "peer", false, "compare with stock gVisor and whole images; needs make stock")
+	f.IntVar(&w.PeerWakes, "peer-wakes", 5, "requests for the peer")
+	f.StringSliceVar(&where.join, "join", nil, "for the floor and the peer on a running cluster: `HOST[:PORT]` of its registry")
+	f.StringVar(&where.store, "store", "", "or else its nodes' --store: a `folder` or s3://BUCKET")
 	f.IntVar(&w.Actors, "actors", 6, "how many actors")
 	f.Float64Var(&w.Scale, "scale", 1, "multiplies each actor's memory and files, but not what a request uses")
 	f.BoolVar(&w.Scatter, "scatter", false, "use memory in scattered 4 KiB pages, not 64 KiB runs")
@@ -35,10 +53,36 @@ func benchFullCommand() *cobra.Command {
 	return cmd
 }
 
+// benchStore opens a cluster's store until ctx ends. dir is empty unless the benchmark started the cluster.
+func benchStore(ctx context.Context, cmd *cobra.Command, where *reach, dir string) (store.Store, error) {
+	machine := hostname()
+	if dir != "" {
+		*where, machine = reach{dir: dir, readSecret: where.readSecret}, "machine-1"
+		if err := where.readDir(cmd); err != nil {
+			return nil, err
+		}
+		where.dir = ""
+	}
+	if where.store != "" {
+		return store.Open(ctx, where.store)
+	}
+	reg, err := where.connect(cmd)
+	if err != nil {
+		return nil, err
+	}
+	servers := replica.New(where.keys, machine, newLog())
+	servers.Lister = reg.Stores
+	context.AfterFunc(ctx, func() {
+		servers.Close()
+		reg.Close()
+	})
+	return servers, reg.WatchStores(ctx, servers.SetServers)
+}
+
 func benchCrowdCommand(kind, short string, perWorker int) func() *cobra.Command {
 	return func() *cobra.Command {
 		w := bench.Crowd{Kind: kind}
-		cmd := benchCommand(kind, short, 4, 4, func() bench.Workload { return w })
+		cmd := benchCommand(kind, short, 4, 4, func(*cobra.Command, *bench.Config) bench.Workload { return w })
 		f := cmd.Flags()
 		f.IntVar(&w.PerWorker, "per-worker", perWorker, "active actors for each worker")
 		f.DurationVar(&w.Length, "duration", 2*time.Minute, "how long the load lasts")
@@ -47,6 +91,9 @@ func benchCrowdCommand(kind, short string, perWorker int) func() *cobra.Command 
 			f.Float64Var(&w.Rate, "rate", 0.4, "requests a second for each worker")
 			f.BoolVar(&w.NoHold, "no-hold", false, "do not ask guests to sleep on their workers")
 		}
+		if kind == "storm" {
+			f.Float64Var(&w.StoreRate, "store-rate", 0, "cap what the store's servers send, all together, at this many `MB` a second")
+		}
 		if kind == "packed" {
 			f.StringVar(&w.Fault, "fault", "", "kill or stall one node for 20 s, a third of the way in")
 		}
@@ -54,7 +101,7 @@ func benchCrowdCommand(kind, short string, perWorker int) func() *cobra.Command 
 	}
 }
 
-func benchCommand(name, short string, nodes, workers int, workload func() bench.Workload) *cobra.Command {
+func benchCommand(name, short string, nodes, workers int, workload func(*cobra.Command, *bench.Config) bench.Workload) *cobra.Command {
 	var (
 		cfg    bench.Config
 		asJSON bool
@@ -95,7 +142,8 @@ func benchCommand(name, short string, nodes, workers int, workload func() bench.
 			return errors.New("arguments must follow --, and are only for a cluster that the benchmark starts")
 		}
 
-		report, err := bench.Run(cmd.Context(), cfg, workload())
+		w := workload(cmd, &cfg)
+		report, err := bench.Run(cmd.Context(), cfg, w)
 		if report == nil {
 			return err
 		}

@@ -25,6 +25,7 @@ type actorJSON struct {
 	Checkpoint actor.Epoch      `json:"checkpoint"`
 	Rollbacks  uint64           `json:"rollbacks"`
 	Lost       []actor.SeqRange `json:"lost"`
+	Group      []string         `json:"group"`
 }
 
 // describe asks the holders which of their actors have a worker. The registry is not told of each freeze.
@@ -44,7 +45,7 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 	out := make([]actorJSON, len(recs))
 	for i, rec := range recs {
 		out[i] = actorJSON{ID: rec.ID, Template: rec.Template, State: "asleep", Node: rec.Holder.Node, Epoch: rec.Epoch,
-			Checkpoint: rec.Head.Epoch, Rollbacks: rec.Rollbacks, Lost: append([]actor.SeqRange{}, rec.Lost...)}
+			Checkpoint: rec.Head.Epoch, Rollbacks: rec.Rollbacks, Lost: append([]actor.SeqRange{}, rec.Lost...), Group: s.Router.Group(rec.UID)}
 		if rec.Held() && !frozen[rec.UID] {
 			out[i].State = "running"
 		}

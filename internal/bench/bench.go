@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/store"
 )
 
 // Config says which cluster to measure.
@@ -31,6 +32,10 @@ type Config struct {
 	Nodes   int
 	Workers int      // on each node
 	UpArgs  []string // more flags for `torpor up`
+
+	// OpenStore reaches the cluster's store directly, for the floor and the peer, until ctx ends.
+	// dir is that of a cluster that Run started, or else empty. If it is nil, there is no floor.
+	OpenStore func(ctx context.Context, dir string) (store.Store, error)
 
 	Rootfs   string // a tar that holds python3 and node
 	Progress io.Writer
@@ -53,6 +58,7 @@ type run struct {
 	progress *progress
 	report   *Report
 	actors   []*subject
+	store    store.Store // nil if it is out of reach
 }
 
 // Run measures a workload. If an answer was wrong, it returns the report as well as an error.
@@ -74,6 +80,18 @@ func Run(ctx context.Context, cfg Config, w Workload) (_ *Report, err error) {
 	}
 	defer func() { err = errors.Join(err, r.cleanUp()) }()
 	r.report.Nodes, r.report.Workers = len(r.nodes), r.workers
+	if cfg.OpenStore != nil {
+		// The store outlasts an interrupt, so that what was put there can be deleted.
+		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		var dir string
+		if r.own != nil {
+			dir = r.own.Dir()
+		}
+		if r.store, err = cfg.OpenStore(ctx, dir); err != nil {
+			return nil, fmt.Errorf("reach the store: %w", err)
+		}
+	}
 
 	if err := w.run(ctx, r); err != nil {
 		return nil, err

@@ -22,6 +22,8 @@ type Crowd struct {
 	Rate   float64 // wakes a second for each worker
 	NoHold bool
 	Fault  string // "", "kill" or "stall"
+	// StoreRate, if not zero, caps the MB a second that the store sends during a storm.
+	StoreRate float64
 }
 
 const coldPerWorker = 10
@@ -45,7 +47,11 @@ func (c Crowd) actors(workers int) (active, cold int) {
 func (c Crowd) needs(cfg Config) (int64, []string) {
 	active, cold := c.actors(cfg.Nodes * cfg.Workers)
 	memory := int64(active) * c.shape().Size() / 5 / int64(cfg.Nodes)
-	return int64(active+cold)*c.shape().Size() + model.Full.Scaled(c.Scale).Size(), []string{"--node-memory", fmt.Sprint(memory)}
+	args := []string{"--node-memory", fmt.Sprint(memory)}
+	if c.StoreRate > 0 {
+		args = append(args, "--netns")
+	}
+	return int64(active+cold)*c.shape().Size() + model.Full.Scaled(c.Scale).Size(), args
 }
 
 func (c Crowd) check(cfg Config) error {
@@ -56,6 +62,8 @@ func (c Crowd) check(cfg Config) error {
 		return fmt.Errorf("%q is not a fault: choose kill or stall", c.Fault)
 	case c.Fault != "" && (len(cfg.Routers) > 0 || cfg.Nodes < 3):
 		return errors.New("--fault needs a cluster that the benchmark starts: give --nodes 4")
+	case c.StoreRate < 0 || c.StoreRate > 0 && (len(cfg.Routers) > 0 || cfg.Nodes < 3):
+		return errors.New("--store-rate must be above zero, and needs a cluster that the benchmark starts: give --nodes 4")
 	}
 	return nil
 }
@@ -72,7 +80,11 @@ func (c Crowd) run(ctx context.Context, r *run) error {
 		return err
 	}
 	active, cold := c.actors(r.workers)
-	if err := r.createActors(ctx, active+cold, c.shape()); err != nil {
+	total := active + cold
+	if c.StoreRate > 0 {
+		total += gauges
+	}
+	if err := r.createActors(ctx, total, c.shape()); err != nil {
 		return err
 	}
 	err := each(ctx, r.actors[active:], r.atOnce(), func(ctx context.Context, s *subject) error {
@@ -95,7 +107,7 @@ func (c Crowd) run(ctx context.Context, r *run) error {
 }
 
 // packed is storm too, if there are cold actors. They wake in the middle half of the run.
-func (c Crowd) packed(ctx context.Context, r *run, active, cold int) error {
+func (c Crowd) packed(ctx context.Context, r *run, active, cold int) (err error) {
 	arrivals := agentTraffic(r.rand, active, c.Rate*float64(r.workers), c.Length)
 	if cold > 0 {
 		for i := range arrivals {
@@ -108,6 +120,12 @@ func (c Crowd) packed(ctx context.Context, r *run, active, cold int) error {
 			arrivals[i].hold = 0
 		}
 	}
+	var capped *storeCap
+	if c.StoreRate > 0 {
+		if capped, err = r.capStore(ctx, c.StoreRate*1e6, r.actors[active+cold:]); err != nil {
+			return err
+		}
+	}
 	var f *fault
 	if c.Fault != "" {
 		f = r.planFault(ctx, c.Fault, c.Length/3)
@@ -116,8 +134,14 @@ func (c Crowd) packed(ctx context.Context, r *run, active, cold int) error {
 	if f != nil {
 		err = errors.Join(err, f.wait())
 	}
+	if capped != nil {
+		err = errors.Join(err, capped.lift())
+	}
 	if err != nil {
 		return err
+	}
+	if capped != nil {
+		r.report.Capped = capped.outcome(phases[0].Samples, (c.Length / 4).Seconds(), (c.Length / 2).Seconds())
 	}
 	if cold > 0 {
 		var last float64

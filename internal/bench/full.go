@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +28,10 @@ type Full struct {
 	Wakes         int // for each tier
 	// Rate is in wakes a second. At zero, each is due as soon as its actor is ready.
 	Rate float64
+
+	// Runsc is stock gVisor. If it is set, one more actor runs in that, for PeerWakes wakes.
+	Runsc     string
+	PeerWakes int
 }
 
 func (f Full) shape() model.Shape {
@@ -38,7 +43,13 @@ func (f Full) shape() model.Shape {
 	return s
 }
 
-func (f Full) needs(Config) (int64, []string) { return int64(f.Actors) * f.shape().Size(), nil }
+func (f Full) needs(Config) (int64, []string) {
+	images := f.Actors
+	if f.Runsc != "" {
+		images += 2 // the peer's last, and its next
+	}
+	return int64(images) * f.shape().Size(), nil
+}
 
 func (f Full) check(cfg Config) error {
 	for _, tier := range f.Tiers {
@@ -48,6 +59,16 @@ func (f Full) check(cfg Config) error {
 	}
 	if f.Actors < 1 || f.Wakes < 1 || f.Scale <= 0 || f.Rate < 0 {
 		return errors.New("--actors, --wakes and --scale must be above zero, and --rate not below it")
+	}
+	if f.Runsc == "" {
+		return nil
+	}
+	if _, err := os.Stat(f.Runsc); err != nil {
+		return fmt.Errorf("%w: run `make stock`", err)
+	} else if !slices.Contains(f.Tiers, "store") || f.PeerWakes < 1 {
+		return errors.New("--peer needs the tier `store`, and --peer-wakes above zero")
+	} else if cfg.OpenStore == nil {
+		return errors.New("--peer must reach the running cluster's store: give --join or --store")
 	}
 	return nil
 }
@@ -74,16 +95,58 @@ func (f Full) run(ctx context.Context, r *run) error {
 	if err := f.phase(ctx, r, "first wake", "store", f.Actors); err != nil {
 		return err
 	}
+	preloaded := false
 	for _, tier := range f.Tiers {
-		// The last phase may have left the actors colder than this tier.
-		if err := each(ctx, r.actors, r.atOnce(), r.warm); err != nil {
+		names := []string{tier}
+		if tier == "moved" {
+			var err error
+			if names, err = r.moves(ctx); err != nil {
+				return err
+			}
+		}
+		preloaded = preloaded || !fromStore(tier)
+		if err := r.enter(ctx, tier, preloaded); err != nil {
 			return err
 		}
-		if err := f.phase(ctx, r, tier, tier, f.Wakes); err != nil {
-			return err
+		for _, name := range names {
+			if err := f.phase(ctx, r, name, tier, f.Wakes); err != nil {
+				return err
+			}
 		}
 	}
+	if err := r.floors(ctx); err != nil || f.Runsc == "" {
+		return err
+	}
+	if err := f.peer(ctx, r); err != nil {
+		return fmt.Errorf("the peer: %w", err)
+	}
 	return nil
+}
+
+func fromStore(tier string) bool { return tier == "store" || tier == "moved" }
+
+// enter readies the actors for a tier, by requests that are not measured. Requests go to new places,
+// so an actor is in a warm tier only if all of its data is. But reading all of it spoils what has been
+// learnt of its working set, and a few cycles must mend that.
+func (r *run) enter(ctx context.Context, tier string, relearn bool) error {
+	r.progress.begin("preparing "+tier, len(r.actors))
+	return each(ctx, r.actors, r.atOnce(), func(ctx context.Context, s *subject) error {
+		defer r.progress.step()
+		if !fromStore(tier) {
+			if err := r.preload(ctx, s); err != nil {
+				return err
+			}
+		}
+		for i := 0; relearn && i < 3; i++ {
+			if _, err := r.settle(ctx, s, tier); err != nil {
+				return err
+			}
+			if err := r.warm(ctx, s); err != nil {
+				return err
+			}
+		}
+		return r.warm(ctx, s)
+	})
 }
 
 // phase sends n requests. If one is due before its actor is back in the tier, that wait counts as latency.
@@ -119,7 +182,7 @@ func (f Full) phase(ctx context.Context, r *run, name, tier string, n int) error
 			if err := sleepUntil(ctx, due); err != nil {
 				return err
 			}
-			samples[i] = r.wake(ctx, s, due, tier)
+			samples[i] = r.wake(ctx, s, due, name, tier)
 			r.progress.saw(samples[i])
 			if samples[i].Pause, err = r.settle(ctx, s, tier); err != nil {
 				return err
@@ -166,14 +229,14 @@ func (r *run) settle(ctx context.Context, s *subject, tier string) (Millis, erro
 	return millis(took), err
 }
 
-// wake is work, after a resume on the next node if the tier is "moved". Both count.
-func (r *run) wake(ctx context.Context, s *subject, due time.Time, tier string) Sample {
+// wake is work, after a resume on another node if the tier is "moved". Both count.
+func (r *run) wake(ctx context.Context, s *subject, due time.Time, phase, tier string) Sample {
 	if tier != "moved" {
 		return r.work(ctx, s, due, 0)
 	}
 	ctx, cancel := context.WithDeadline(ctx, due.Add(patience))
 	defer cancel()
-	next := r.nodes[(slices.Index(r.nodes, s.node)+1)%len(r.nodes)]
+	next := destination(r.nodes, s, phase)
 	move := Sample{Actor: s.id, Latency: never, due: due}
 	start := time.Now()
 	resp, err := r.persist(ctx, s, &move, func(c *client.Client) (*client.Response, error) {

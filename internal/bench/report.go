@@ -29,6 +29,9 @@ type Report struct {
 	StoreBytes int64 `json:"store_bytes,omitempty"`
 
 	Phases    []Phase  `json:"phases"`
+	Floors    []Floor  `json:"floors,omitempty"`
+	Peer      *Peer    `json:"peer,omitempty"`
+	Capped    *Capped  `json:"capped,omitempty"`
 	Notes     []string `json:"notes,omitempty"`
 	Rollbacks uint64   `json:"rollbacks"`
 
@@ -139,6 +142,14 @@ func (r *Report) describe(workload string, s model.Shape) {
 	r.Shape = fmt.Sprintf("Each is %s with %d MiB of memory and %d MiB in %d files. "+
 		"A request reads %s and rewrites %s in runs of %d KiB, reads %d files and edits %d.",
 		guest, s.Memory>>20, (s.Size()-s.Memory)>>20, s.Files, mib(s.Read), mib(s.Rewrite), s.Run>>10, s.ReadFiles, s.EditFiles)
+}
+
+// phase returns the first phase of a name, or nil.
+func (r *Report) phase(name string) *Phase {
+	if i := slices.IndexFunc(r.Phases, func(p Phase) bool { return p.Name == name }); i >= 0 {
+		return &r.Phases[i]
+	}
+	return nil
 }
 
 func (r *Report) judged(actor string, err error) {

@@ -32,10 +32,20 @@ type Sample struct {
 	// Pause is how long the pause that followed took.
 	Pause Millis `json:"pause_ms,omitempty"`
 	// Retries has the error code of each attempt that was tried again.
-	Retries []string `json:"retries,omitempty"`
-	Error   string   `json:"error,omitempty"`
+	Retries  []string  `json:"retries,omitempty"`
+	Refusals []Refusal `json:"refusals,omitempty"`
+	// Held is how long the last attempt waited to be delivered.
+	Held  Millis `json:"held_ms,omitempty"`
+	Error string `json:"error,omitempty"`
 
-	due time.Time
+	due  time.Time
+	sent time.Time // the last attempt
+}
+
+// Refusal is an attempt that was turned away.
+type Refusal struct {
+	After      Millis `json:"after_ms"`
+	RetryAfter string `json:"retry_after"`
 }
 
 // end returns when the answer ended, on the scale of At.
@@ -71,6 +81,7 @@ func (r *run) work(ctx context.Context, s *subject, due time.Time, hold time.Dur
 	sample.Latency = millis(took - hold)
 	sample.From, sample.Node = resp.Header.Get("Torpor-Woke-From"), resp.Header.Get("Torpor-Node")
 	sample.Timing = serverTiming(resp.Header)
+	sample.Held = max(0, millis(due.Add(took).Sub(sample.sent))-sample.Timing["actor"])
 	sample.Timing["actor"] -= sample.Hold
 	a.seq, a.rollbacks = resp.Number("Torpor-Seq"), resp.Number("Torpor-Rollbacks")
 	s.mu.Lock()
@@ -82,12 +93,16 @@ func (r *run) work(ctx context.Context, s *subject, due time.Time, hold time.Dur
 // persist repeats a call, through one router after another, for as long as the contract says to retry.
 func (r *run) persist(ctx context.Context, s *subject, sample *Sample, call func(*client.Client) (*client.Response, error)) (*client.Response, error) {
 	for attempt := 0; ; attempt++ {
+		sample.sent = time.Now()
 		resp, err := call(r.routerOf(s, attempt))
 		code, wait := "no_answer", 100*time.Millisecond
 		if err == nil {
 			code, err = resp.Header.Get("Torpor-Error"), resp.Err()
 			if code != "not_delivered" && code != "overloaded" && code != "unconfirmed" {
 				return resp, nil
+			}
+			if code != "unconfirmed" {
+				sample.Refusals = append(sample.Refusals, Refusal{millis(time.Since(sample.sent)), resp.Header.Get("Retry-After")})
 			}
 			if n, err := strconv.ParseFloat(resp.Header.Get("Retry-After"), 64); err == nil {
 				wait = seconds(n)

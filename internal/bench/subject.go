@@ -23,7 +23,8 @@ import (
 // subject is an actor under measurement.
 type subject struct {
 	id     string
-	router int // its requests go here first
+	router int      // its requests go here first
+	group  []string // the nodes whose machines hold its packs; known only for moves
 
 	mu        sync.Mutex
 	model     *model.Model
@@ -38,9 +39,8 @@ type answer struct {
 	seq, rollbacks uint64
 }
 
-// createTemplate makes the run's template. If base is not nil, the template is warm, and holds that data.
-func (r *run) createTemplate(ctx context.Context, shape model.Shape, base *model.Layout) error {
-	r.progress.begin("creating the template", 0)
+// guest returns how to run a shape's guest, and its script as the start of a tar stream.
+func guest(shape model.Shape) (client.Spec, io.Reader) {
 	spec := client.Spec{Port: 8080, Memory: 2*shape.Memory + 512<<20, Disk: 2*shape.Size() + 2<<30}
 	name, script := "guest.py", model.Python
 	spec.Command = []string{"python3", "/" + name}
@@ -48,6 +48,13 @@ func (r *run) createTemplate(ctx context.Context, shape model.Shape, base *model
 		name, script = "guest.js", model.Node
 		spec.Command = []string{"node", fmt.Sprint("--max-old-space-size=", spec.Memory>>20-256), "/" + name}
 	}
+	return spec, model.TarEntry(name, script)
+}
+
+// createTemplate makes the run's template. If base is not nil, the template is warm, and holds that data.
+func (r *run) createTemplate(ctx context.Context, shape model.Shape, base *model.Layout) error {
+	r.progress.begin("creating the template", 0)
+	spec, script := guest(shape)
 	if base != nil {
 		layout, _ := json.Marshal(base)
 		spec.Command, spec.Warm = append(spec.Command, string(layout)), true
@@ -58,7 +65,7 @@ func (r *run) createTemplate(ctx context.Context, shape model.Shape, base *model
 		return fmt.Errorf("%w: run `make rootfs`, or give --rootfs", err)
 	}
 	defer rootfs.Close()
-	if _, err := r.routers[0].CreateTemplate(ctx, r.name, spec, io.MultiReader(model.TarEntry(name, script), rootfs)); err != nil {
+	if _, err := r.routers[0].CreateTemplate(ctx, r.name, spec, io.MultiReader(script, rootfs)); err != nil {
 		return fmt.Errorf("create the template: %w", err)
 	}
 	return nil
@@ -175,17 +182,24 @@ func (r *run) audit(ctx context.Context) error {
 	r.progress.begin("comparing every byte", len(r.actors))
 	err := each(ctx, r.actors, r.atOnce(), func(ctx context.Context, s *subject) error {
 		defer r.progress.step()
-		var a model.Audit
-		if err := r.ask(ctx, s, "/audit", s.model.Layout, &a); err != nil {
-			return err
-		}
-		r.report.judged(s.id, s.model.CheckAudit(a))
-		return nil
+		return r.preload(ctx, s)
 	})
 	for _, s := range r.actors {
 		r.report.Rollbacks += s.rollbacks
 	}
 	return err
+}
+
+// preload has an actor read every byte of its own, so that all of them are on its node, and checks them.
+//
+// Preconditions: its answers have been judged.
+func (r *run) preload(ctx context.Context, s *subject) error {
+	var a model.Audit
+	if err := r.ask(ctx, s, "/audit", s.model.Layout, &a); err != nil {
+		return err
+	}
+	r.report.judged(s.id, s.model.CheckAudit(a))
+	return nil
 }
 
 // each runs do for each item, up to limit at once, until one fails.

@@ -64,7 +64,7 @@ func (r *Report) tables() []table {
 			age.add(p.Name+", "+t.Name, t.Latency.P50, t.Latency.P99, p50, fmt.Sprintf("%.0f", t.Cost.Reads), mib(t.Cost.Fetched), mib(t.Cost.Stored))
 		}
 	}
-	return slices.DeleteFunc([]table{latency, cost, load, age}, func(t table) bool { return len(t.Rows) == 1 })
+	return slices.DeleteFunc([]table{latency, cost, r.floorTable(), r.peerTable(), load, age}, func(t table) bool { return len(t.Rows) == 1 })
 }
 
 func pauseCells(s *Spread) (p50, p99 string) {
@@ -94,7 +94,7 @@ func counts(byName map[string]int) string {
 
 // remarks returns what a reader must know beside the tables.
 func (r *Report) remarks() []string {
-	lines := slices.Clone(r.Notes)
+	lines := slices.Concat(r.Notes, r.Capped.remarks())
 	for _, p := range r.Phases {
 		if i := slices.IndexFunc(p.Samples, func(s Sample) bool { return s.Error != "" }); i >= 0 {
 			lines = append(lines, fmt.Sprintf("The first request unserved in %q: %s", p.Name, p.Samples[i].Error))

@@ -54,8 +54,7 @@ func connect(ctx context.Context, cfg Config, w Workload) (*target, error) {
 
 func (t *target) launch(ctx context.Context, cfg Config, w Workload) (err error) {
 	if cfg.Dir == "" {
-		// /tmp is often in RAM, where a sync costs nothing.
-		if t.temp, err = os.MkdirTemp(cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"), "torpor-bench-"); err != nil {
+		if t.temp, err = os.MkdirTemp(tempRoot(), "torpor-bench-"); err != nil {
 			return err
 		}
 		cfg.Dir = t.temp
@@ -75,6 +74,9 @@ func (t *target) launch(ctx context.Context, cfg Config, w Workload) (err error)
 	}
 	return nil
 }
+
+// tempRoot is not /tmp, which is often in RAM, where a sync costs nothing.
+func tempRoot() string { return cmp.Or(os.Getenv("TMPDIR"), "/var/tmp") }
 
 func copies(nodes int) int64 {
 	if nodes < 3 {

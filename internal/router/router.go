@@ -69,6 +69,20 @@ func New(cfg Config) *Router {
 // SetNodes tells the router which nodes have a lease.
 func (r *Router) SetNodes(nodes []actor.Node) { r.members.set(nodes) }
 
+// Group returns the names of the live nodes on whose machines an actor's packs belong.
+func (r *Router) Group(uid actor.UID) []string {
+	machines, names := r.cfg.Machines(uid), []string{}
+	r.members.mu.Lock()
+	nodes := r.members.nodes
+	r.members.mu.Unlock()
+	for _, n := range nodes {
+		if slices.Contains(machines, n.Machine) {
+			names = append(names, n.Node)
+		}
+	}
+	return names
+}
+
 // Lookup returns an actor's record. If its holder is dead, that incarnation is
 // first abandoned, so that nobody is told of work that is already lost.
 func (r *Router) Lookup(ctx context.Context, id actor.ID) (actor.Record, error) {

@@ -115,6 +115,9 @@ func (s *Store) Current(ctx context.Context, servers Servers) (bool, error) {
 	return slices.EqualFunc(servers, list, func(a *Server, b actor.StoreServer) bool { return a.StoreServer == b }), nil
 }
 
+// Machine returns where this process runs.
+func (s *Store) Machine() string { return s.machine }
+
 // Machines returns where owner's packs prefer to be, the most preferred first.
 func (s *Store) Machines(owner actor.UID) []string {
 	var machines []string
