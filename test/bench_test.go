@@ -14,7 +14,7 @@ import (
 // runBench runs `torpor bench`, which fails by itself if an answer is wrong.
 func runBench(t *testing.T, env []string, args ...string) *bench.Report {
 	t.Helper()
-	out, err := torpor(t, append(env, "TMPDIR="+tempDir(t)), append([]string{"bench", args[0], "--json"}, args[1:]...)...)
+	out, err := torpor(t, append([]string{"TMPDIR=" + tempDir(t)}, env...), append([]string{"bench", args[0], "--json"}, args[1:]...)...)
 	check(t, err)
 	report := new(bench.Report)
 	check(t, json.Unmarshal([]byte(out), report))

@@ -46,7 +46,7 @@ func (f Full) shape() model.Shape {
 func (f Full) needs(Config) (int64, []string) {
 	images := f.Actors
 	if f.Runsc != "" {
-		images += 2 // the peer's last, and its next
+		images++
 	}
 	return int64(images) * f.shape().Size(), nil
 }
@@ -225,6 +225,8 @@ func (r *run) settle(ctx context.Context, s *subject, tier string) (Millis, erro
 	took := time.Since(start)
 	if drop == client.DropAll {
 		r.chill()
+	} else if drop == client.DropMemory {
+		r.chillCaches()
 	}
 	return millis(took), err
 }

@@ -89,7 +89,7 @@ func (r *run) peerCycle(ctx context.Context, a *stock.Actor, m *model.Model) (Sa
 	if err != nil {
 		return Sample{}, err
 	}
-	if err := errors.Join(a.Tidy(ctx), a.Prepare(ctx)); err != nil {
+	if err := a.Prepare(ctx); err != nil {
 		return Sample{}, err
 	}
 	r.chill()

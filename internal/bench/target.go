@@ -191,10 +191,13 @@ func (t *target) cpu() time.Duration {
 
 // storeFiles visits the store's files, if the benchmark started the cluster.
 func (t *target) storeFiles(visit func(path string, d fs.DirEntry)) {
-	if t.own == nil {
-		return
+	if t.own != nil {
+		visitFiles(t.own.Info().StoreDirs(), visit)
 	}
-	for _, dir := range t.own.Info().StoreDirs() {
+}
+
+func visitFiles(dirs []string, visit func(path string, d fs.DirEntry)) {
+	for _, dir := range dirs {
 		filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
 			if err == nil && d.Type().IsRegular() { // the collector removes files as we walk
 				visit(path, d)
@@ -205,13 +208,23 @@ func (t *target) storeFiles(visit func(path string, d fs.DirEntry)) {
 }
 
 // chill evicts the store's files, and no others, from the page cache.
-func (t *target) chill() {
-	t.storeFiles(func(path string, _ fs.DirEntry) {
-		if fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
-			unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
-			unix.Close(fd)
-		}
-	})
+func (t *target) chill() { t.storeFiles(evict) }
+
+// chillCaches does the same for the nodes' disk caches. What is not yet written back stays until the next time.
+func (t *target) chillCaches() {
+	if t.own == nil {
+		return
+	}
+	for _, p := range t.own.Info().Role(cluster.RoleNode) {
+		visitFiles([]string{filepath.Join(p.Dir, "cache")}, evict)
+	}
+}
+
+func evict(path string, _ fs.DirEntry) {
+	if fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+		unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
+		unix.Close(fd)
+	}
 }
 
 // storeBytes returns the disk space that one copy of the store takes.

@@ -2,7 +2,7 @@ package stock
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -40,7 +40,6 @@ func (a *Actor) upload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a.old, a.image = append(a.old, a.image...), nil
 	a.saves++
 	for _, f := range files {
 		info, err := f.Info()
@@ -91,7 +90,9 @@ func (a *Actor) download(ctx context.Context) error {
 			return err
 		}
 		to := maps[o.file][o.off:][:o.size]
-		unix.Madvise(to, unix.MADV_POPULATE_WRITE) // only saves faults
+		if err := unix.Madvise(to, unix.MADV_POPULATE_WRITE); err != nil && err != unix.EINVAL { // an old kernel faults them in
+			return fmt.Errorf("find RAM for the image: %w", err)
+		}
 		copy(to, data)
 		return nil
 	})
@@ -109,16 +110,16 @@ func createMapped(path string, size int64) ([]byte, error) {
 	return unix.Mmap(int(f.Fd()), 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
-// Tidy deletes the images that a pause has replaced, and this machine's copy of the newest.
-func (a *Actor) Tidy(ctx context.Context) error {
-	err := transfer(ctx, a.old, func(ctx context.Context, o object) error {
+// discard deletes the image from the store.
+func (a *Actor) discard(ctx context.Context) error {
+	err := transfer(ctx, a.image, func(ctx context.Context, o object) error {
 		_, err := a.cfg.Store.Delete(ctx, o.id)
 		return err
 	})
 	if err == nil {
-		a.old = nil
+		a.image = nil
 	}
-	return errors.Join(err, a.clearStaging())
+	return err
 }
 
 func transfer(ctx context.Context, objects []object, move func(context.Context, object) error) error {

@@ -21,8 +21,9 @@ type sandbox struct {
 }
 
 // Prepare replaces the sandbox with an empty one, so that a wake need not wait for it to be made.
+// It drops this machine's copy of the image.
 func (a *Actor) Prepare(ctx context.Context) error {
-	if err := a.destroy(); err != nil {
+	if err := errors.Join(a.destroy(), a.clearStaging()); err != nil {
 		return err
 	}
 	a.box = &sandbox{id: rand.Text()[:8]}

@@ -37,15 +37,15 @@ type Config struct {
 	Owner actor.UID // of its objects; nobody else's
 }
 
-// Actor is not safe for concurrent use. After Start, a cycle is Pause, Tidy, Prepare, Wake.
+// Actor is not safe for concurrent use. After Start, a cycle is Pause, Prepare, Wake.
 type Actor struct {
 	cfg     Config
 	dir     string
 	mounted bool
 	box     *sandbox
 
-	saves      actor.Fence
-	image, old []object
+	saves actor.Fence
+	image []object
 }
 
 // Start boots a guest, and returns once it listens.
@@ -130,8 +130,9 @@ func (a *Actor) Post(ctx context.Context, path string, in, out any) error {
 }
 
 // Pause returns once the guest's whole image is in the store, with how long that took.
+// To save room, and since nothing depends on this guest, it first deletes the last image.
 func (a *Actor) Pause(ctx context.Context) (time.Duration, error) {
-	if err := a.clearStaging(); err != nil {
+	if err := errors.Join(a.discard(ctx), a.clearStaging()); err != nil {
 		return 0, err
 	}
 	start := time.Now()
@@ -156,8 +157,7 @@ func (a *Actor) Wake(ctx context.Context) (time.Duration, error) {
 func (a *Actor) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	defer cancel()
-	a.old, a.image = append(a.old, a.image...), nil
-	err := errors.Join(a.destroy(), a.Tidy(ctx))
+	err := errors.Join(a.destroy(), a.discard(ctx))
 	if a.mounted {
 		err = errors.Join(err, unix.Unmount(a.ram(), unix.MNT_DETACH))
 	}
