@@ -29,7 +29,7 @@ faults turned out to be the dearest thing here. Digests take 4% of a cycle's CPU
 
 ## How much to map at a fault
 
-Whatever is mapped counts as used, since we hear no more of it, and is prefetched next time. So a wide window costs bytes
+Whatever a fault maps counts as used, and is prefetched next time. So a wide window costs bytes
 at each later wake, and a narrow one costs faults. Even on a present page, a fault is four context switches.
 
 [pager/wake.go](pager/wake.go) runs the benchmark's guests, with a 400 MiB heap, on the real checkpoint engine and its disk
@@ -43,11 +43,18 @@ Trust the bytes, and take the times as rough. Each cell is the median wake to an
 | widen only after two used neighbours; map no prefetched neighbours | 217, 37 | 1081, 40 | 683, 98 |
 | and map the *likely* pages of 2 MiB in one batch | 198, 38 | 625, 42 | 603, 101 |
 | and of 16 MiB; a guest that scans gets 16 pages at once | 156, 39 | 539, 42 | 550, 110 |
+| **map all prefetched pages so, and read the page tables at a save** | 120, 30 | 430, 37 | 502, 108 |
 
-The last two rows, run side by side, gave 186 and 156 for runs, and no clear difference for the others.
+The third and fourth rules, run side by side, gave 186 and 156 for runs, and no clear difference for the others.
 
-A page is *likely* once it has been prefetched and then used. Mapping those unasked would keep them in the working set for
-good, so at each wake one block in twelve loses the mark, and must earn it again.
+In those two, a page was *likely* once it had been prefetched and then used. Mapping such pages unasked would keep them in the
+working set for good, so at each wake one block in twelve lost the mark, and had to earn it again. That looked fine here, where four
+fifths of the places never change. But `torpor bench full` drifts: each request keeps four fifths of the *last* one's places. Stale pages
+lingered for twelve wakes, and a wake fetched up to 59 MiB against a bar of 50.
+
+The host knows the truth: a mapped page has a page table entry only once it is touched. So now the pager reads
+`/proc/PID/pagemap` at each save, and those wakes fetch 46 to 48 MiB. It adds 20 ms to the scattered guest's save.
+A `fork` empties the page tables, so pages used only before one go uncounted. We have not measured what that costs.
 
 ## Where it stands
 
@@ -55,13 +62,13 @@ The same machine and caveat; median (worst) of 7 to 17 cycles.
 
 | guest | wake, ms | of that, the guest's own work | faults that load | save, ms | CPU per cycle, ms | wake with the store 3 ms away |
 |---|---|---|---|---|---|---|
-| small | 50 (61) | 4 | 1 | 7 | 145 | 64 (84) |
-| 64 KiB runs | 156 (169) | 27 | 98 | 17 | 353 | 519 (576) |
-| the same, 1,600 MiB heap | 170 (181) | | 101 | 14 | 374 | |
-| scattered | 539 (594) | 39 | 1131 | 25 | 865 | 4685 (4771) |
-| Node | 550 (1286) | 80 | 367 | 34 | 1152 | 1535 (7608) |
+| small | 41 (63) | 4 | 1 | 8 | 142 | 61 (72) |
+| 64 KiB runs | 120 (135) | 27 | 91 | 14 | 326 | 502 (531) |
+| the same, 1,600 MiB heap, at another moment | 159 (169) | | 97 | 20 | 374 | |
+| scattered | 430 (489) | 39 | 1158 | 45 | 767 | 4504 (4612) |
+| Node | 502 (1145) | 80 | 392 | 36 | 1220 | 1438 (7273) |
 
-Cost follows use, and not size. But **scattered pages and Node miss 200 ms by far**. What is left is faults on new places, which no
+Bytes and faults follow use, and not size. But **scattered pages and Node miss 200 ms by far**. What is left is faults on new places, which no
 history predicts, and which come one after another. A profile puts about a quarter of the CPU time in context switches.
 Node's worst wakes are the ones in which it collects garbage, with 2,000 faults or more.
 

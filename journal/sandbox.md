@@ -47,7 +47,7 @@ Now a small launcher starts the sentry as the node's own child, with one connect
 | What limits memory? | the cgroup alone; counting | Counting, every 50 ms and at each save. The cgroup sees neither absent pages nor those that the node wrote, so a guest could grow by its limit at each wake. |
 | What limits processes? | `RLIMIT_NPROC`; the pids cgroup; a patch | A patch. Root can become other users, and the cgroup would fail the sentry's own threads. |
 
-A cycle of a small Python guest now takes about 145 ms of CPU time, with pre-warming, compression and the store's writes.
+A cycle of a small Python guest now takes about 140 ms of CPU time, with pre-warming, compression and the store's writes.
 (On a busy machine, with [pager/wake.go](pager/wake.go).) Compiling the seccomp filter was 7% of a cycle's profile, so the
 first sandbox of a pool does that for the rest. Of 100 frozen sandboxes, each held 9.4 MiB, and used no CPU time in 5 s.
 
