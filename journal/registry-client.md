@@ -65,7 +65,18 @@ template's, and one index, sorted by those, serves both. The same bytes tell the
 
 Four writes and four reads may be in flight. Whatever waits for them goes as one transaction, of up to 64 branches, so an idle client adds no delay.
 
-SCALE
+Three members on one very busy machine (a load of 110 on 32 cores), one client, two runs each. Compare only within the table.
+
+| 256 callers at once | deliveries/s | p99, ms | confirms/s | p99, ms |
+|---|---|---|---|---|
+| a transaction each | 4,572 and 4,926 | 271 and 179 | 6,104 and 4,868 | 108 and 206 |
+| **batched** | 15,897 and 25,070 | 54 and 19 | 18,633 and 24,676 | 55 and 69 |
+
+With four callers nothing is batched, and the difference was noise.
+
+On the same machine, 2,000,000 actors were created at 7,125 a second, and took 396 MiB on disk and about 1.7 GB of RAM in each member.
+Deliveries then ran at 15,756 a second, a page of 100 actors took 2.4 ms, an empty member caught up in 18 s, and
+an election and a backup together took 9 s. `go test ./internal/registry/member -run Many -v -actors 2000000` repeats this.
 
 A range with a limit counts every key in it, under the lock that writers need. We list through etcd's streaming range instead, and hang up.
 
