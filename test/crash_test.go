@@ -129,11 +129,19 @@ func (d *diary) checkRecovery() {
 	if s.Checkpoint < d.checkpoint {
 		t.Fatalf("%s is at checkpoint %d, though %d was complete", d.id, s.Checkpoint, d.checkpoint)
 	}
+	listed := func(r reply) bool {
+		return slices.ContainsFunc(s.Lost, func(l client.SeqRange) bool { return uint64(l.First) <= r.seq() && r.seq() <= uint64(l.Last) })
+	}
+	// A checkpoint above every epoch that we saw may be younger than the crash, since a refused
+	// request also wakes an actor. Then the one that it resumed from shows in what was lost.
+	resumed := s.Checkpoint
+	if i := slices.IndexFunc(d.acknowledged, listed); i >= 0 && s.Checkpoint > d.epoch {
+		resumed = max(d.checkpoint, d.acknowledged[i].epoch()-1)
+	}
 	kept := 0 // requests, by the guest's own count
 	d.acknowledged = slices.DeleteFunc(d.acknowledged, func(r reply) bool {
-		lost := r.epoch() > s.Checkpoint
-		listed := slices.ContainsFunc(s.Lost, func(l client.SeqRange) bool { return uint64(l.First) <= r.seq() && r.seq() <= uint64(l.Last) })
-		if lost != listed || lost && s.Rollbacks == d.rollbacks {
+		lost := r.epoch() > resumed
+		if lost != listed(r) || lost && s.Rollbacks == d.rollbacks {
 			t.Errorf("request %d ran in epoch %d, which does not fit %+v", r.seq(), r.epoch(), s)
 		}
 		if !lost {
@@ -153,10 +161,14 @@ func (d *diary) checkRecovery() {
 	// If nothing acknowledged was lost, the checkpoint may also hold the request that got no answer.
 	kept = max(kept, d.floor)
 	if audit.Before != kept && (audit.Before != kept+1 || d.model.Applied() != kept) {
-		t.Errorf("%s holds %d requests, and checkpoint %d should hold %d", d.id, audit.Before, s.Checkpoint, kept)
+		t.Errorf("%s holds %d requests, and checkpoint %d should hold %d", d.id, audit.Before, resumed, kept)
+	}
+	if t.Failed() {
+		t.FailNow()
 	}
 	d.model.Rewind(audit.Place)
 	check(t, d.model.CheckAudit(audit))
+	d.checkpoint = r.checkpoint()
 	d.epoch, d.rollbacks, d.floor = r.epoch(), r.rollbacks(), audit.Before
 }
 
