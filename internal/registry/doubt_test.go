@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -103,4 +104,34 @@ func FuzzDecoders(f *testing.F) {
 			equal(t, "the note", must(decodeGarbage(as(encodeGarbage(g)))), g)
 		}
 	})
+}
+
+// A node that was stalled may send a step whose note has the key of one that its collector is
+// removing. etcd refuses a transaction that could put and delete one key, and so all of its batch.
+func TestAStaleStepAndACollectedNoteSpoilNoBatch(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	stale, bystander := activate(t, r, "a", ann), activate(t, r, "b", ann)
+	next := first(r.Apply(ctx, lease.Abandon(stale)))
+	first(r.Apply(ctx, lease.Activate(next, ann)))
+	note := first(r.Notes(ctx, 0, 1, "", 1))[0]
+
+	// With every lane taken, whatever is queued travels together.
+	r.writes = &batcher{r: r, lanes: maxLanes}
+	var errs [3]error
+	var calls sync.WaitGroup
+	var collected atomic.Int64
+	calls.Go(func() { _, _, errs[0] = r.Apply(ctx, lease.Abandon(stale)) })
+	calls.Go(func() { _, _, errs[1] = r.Apply(ctx, deliver(bystander, 1)) })
+	calls.Go(func() { errs[2] = r.Collected(ctx, note); collected.Add(1) })
+	eventually(t, "all are queued or done", func() bool {
+		r.writes.mu.Lock()
+		defer r.writes.mu.Unlock()
+		return len(r.writes.queue)+int(collected.Load()) == len(errs)
+	})
+	for jobs := r.writes.take(); len(jobs) > 0; jobs = r.writes.take() {
+		r.writes.send(jobs)
+	}
+	calls.Wait()
+	equal(t, "the errors", errs, [...]error{actor.ErrFenced, nil, nil})
 }

@@ -46,7 +46,7 @@ func (r *Registry) Notes(ctx context.Context, i, n int, after string, limit int)
 
 // Collected removes a note whose packs are gone.
 func (r *Registry) Collected(ctx context.Context, n Note) error {
-	_, err := r.writes.do(ctx, n.Key, &pb.TxnRequest{Success: do(del(n.Key))})
+	_, err := r.removals.do(ctx, n.Key, &pb.TxnRequest{Success: do(del(n.Key))})
 	return err
 }
 
