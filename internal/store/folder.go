@@ -131,6 +131,8 @@ func (f *Folder) Read(ctx context.Context, id actor.PackID, off, n int, check fu
 		return nil, ErrNotFound
 	case errors.Is(err, io.EOF):
 		return nil, Damaged(id, ErrShort)
+	case errors.Is(err, syscall.EIO): // a bad sector, or a file system's own checksum
+		return nil, Damaged(id, err)
 	case err != nil:
 		return nil, fmt.Errorf("read pack %s: %w", id, err)
 	}
