@@ -28,6 +28,9 @@ type Saved struct {
 	Dropped []actor.PackID
 }
 
+// maxStrays bounds what failed saves add to Dropped, which has to fit in a transaction. The scrubber finds the rest.
+const maxStrays = 1024
+
 var errSpent = errors.New("the cut has been saved already, or a newer one has been taken")
 
 // Cut fixes the contents of all spaces and the ledger at this instant. It does no
@@ -66,11 +69,15 @@ func (c *Cut) Save(ctx context.Context, fence actor.Fence) (Saved, error) {
 	defer cancel()
 	s := newSave(ctx, c, parent)
 	child, unused, err := s.run(fence)
+	if err != nil {
+		s.out.discard(ctx)
+	}
 
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	strays := im.strays
 	im.strays = slices.Concat(strays, s.out.named)
+	im.strays = im.strays[max(0, len(im.strays)-maxStrays):]
 	switch {
 	case im.life.Err() != nil:
 		err = context.Cause(im.life)

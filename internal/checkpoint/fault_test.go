@@ -455,3 +455,46 @@ func diskUse(t *testing.T, dir string) (n int64) {
 	}
 	return n
 }
+
+// Or its tries would use up whatever room is made, and leave none for other actors' saves.
+func TestAFailedSaveGivesItsRoomBack(t *testing.T) {
+	t.Parallel()
+	r, rng := newRig(t, 0, 64*mib), newRand(1)
+	var room atomic.Int64 // in packs
+	r.st.setHook(func(_ context.Context, op string, _ actor.PackID) error {
+		if packs, _ := r.st.held(alice); op == "ack" && int64(packs) > room.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	want := noise(rng, 2500) // three packs
+	im := r.open(alice, actor.Root{})
+	r.write(im.Memory, 0, want)
+	room.Store(2)
+	for range 3 {
+		if _, err := im.Cut().Save(t.Context(), r.fence); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("a save with no room: %v", err)
+		}
+	}
+	room.Store(3)
+	r.expect(r.open(alice, r.sleep(im)).Memory, 0, want)
+}
+
+// The list goes to the registry in the commit's own transaction, whose size is limited.
+func TestALongOutageLeavesAShortListOfGarbage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, 64*mib)
+	im := r.open(alice, actor.Root{})
+	r.write(im.Memory, 0, noise(newRand(1), 1))
+	r.st.setHook(failing("put"))
+	for range 2 * maxStrays {
+		if _, err := im.Cut().Save(t.Context(), r.fence); !errors.Is(err, errInjected) {
+			t.Fatal(err)
+		}
+	}
+	r.st.setHook(nil)
+	saved, err := im.Cut().Save(t.Context(), r.fence)
+	if r.must(err); len(saved.Dropped) > maxStrays {
+		t.Errorf("the commit drops %d packs", len(saved.Dropped))
+	}
+}
