@@ -218,6 +218,9 @@ func (r *resident) activate(rec actor.Record, report *wakeReport) error {
 	}
 	close(inc.active)
 	r.inc, r.fence = inc, inc.rec.Fence
+	n.mu.Lock()
+	r.endInc = inc.end
+	n.mu.Unlock()
 	if <-started; startErr != nil {
 		return startErr
 	}
@@ -252,6 +255,16 @@ func (r *resident) apply(s lease.Step) bool {
 	}
 	r.inc.rec, r.fence = rec, rec.Fence
 	return true
+}
+
+// killable runs a call that stops the guest, and closes the guest if the incarnation ends
+// meanwhile. A task that waits for a page does not stop until the store answers, which may be never.
+func (r *resident) killable(call func() error) error {
+	spare := context.AfterFunc(r.inc.ctx, r.guest.Close)
+	if err := call(); spare() {
+		return err
+	}
+	return context.Cause(r.inc.ctx)
 }
 
 // stepFail notices that the guest or its incarnation is over.

@@ -62,6 +62,7 @@ type Guest interface {
 	// first: what the guest made before a nil Err was not shaped by the crash.
 	Done() <-chan struct{}
 	Err() error
+	// Close may be called twice, and ends a Freeze or a Cut that is in progress.
 	Close()
 }
 
@@ -147,6 +148,9 @@ func (n *Node) Drop(ctx context.Context, d peer.Drop) error {
 	if r := n.residents[d.UID]; r != nil {
 		r.drops = append(r.drops, done)
 		r.deleted = r.deleted || d.Deleted
+		if d.Deleted && r.endInc != nil {
+			r.endInc(actor.ErrFenced)
+		}
 		r.poke()
 	} else {
 		close(done)

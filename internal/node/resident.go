@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,7 @@ type resident struct {
 	waking     bool   // it has been given a worker, and has not yet used it
 	drops      []chan struct{}
 	deleted    bool
+	endInc     context.CancelCauseFunc // ends the latest incarnation, if there has been one
 
 	// The rest belongs to run.
 	guest   Guest
@@ -268,7 +270,7 @@ func (r *resident) stepFreeze(v view) bool {
 	case !r.reached(v.idleSince().Add(idleFor)) && !(r.due() && r.reached(v.idleSince().Add(quietFor))):
 		return false
 	}
-	if err := r.guest.Freeze(); err != nil {
+	if err := r.killable(r.guest.Freeze); err != nil {
 		r.fail(err)
 		return true
 	}

@@ -1,8 +1,11 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/schedule"
 )
@@ -51,7 +54,11 @@ func (r *resident) stepCut(v view) bool {
 
 	began := time.Now()
 	r.cutting.Store(true)
-	cut, err := r.guest.Cut()
+	var cut Cut
+	err := r.killable(func() (err error) {
+		cut, err = r.guest.Cut()
+		return err
+	})
 	r.cutting.Store(false)
 	if err != nil {
 		r.saveFailed(err)
@@ -73,11 +80,19 @@ func (r *resident) stepCut(v view) bool {
 	return true
 }
 
-// saveFailed leaves the actor as it is, with its changes, for a later save.
+// saveFailed leaves the actor as it is, with its changes, for a later save. After damage
+// there can be none, and the actor must not go on acknowledging what it is bound to lose.
 func (r *resident) saveFailed(err error) {
 	inc := r.inc
 	inc.dirty, inc.failure, inc.retryAt = true, err, time.Now().Add(saveRetry)
 	r.n.cfg.Metrics.SaveFailures.Inc()
+	if errors.Is(err, actor.ErrDamaged) {
+		inc.end(err)
+	}
+	if cause := context.Cause(inc.ctx); cause != nil {
+		r.fail(cause)
+		return
+	}
 	r.log.Warn("save failed, and will be tried again", "err", err)
 }
 

@@ -71,6 +71,7 @@ type trip struct {
 	unsent    int64  // bytes of the answer's body; negative if its header does not say
 	extended  bool   // the deadline has been put off for a move
 	places    int    // nodes that have been asked to wake the actor
+	lastNode  string // the actor's, before any of them failed to
 	obstacle  string // what last held it up
 	failure   string // the same, if that was more than a wait
 }
@@ -203,6 +204,11 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 	case kind == peer.Pause:
 		return kind, rt, nil
 	case len(nodes) > 0:
+		// A failed wake makes its node the last one. If that changed the order, some node might never be asked.
+		if t.failure == "" {
+			t.lastNode = rec.LastNode
+		}
+		rec.LastNode = t.lastNode
 		c := placement.Choose(rec, nodes, r.cfg.Machines(rec.UID), t.places)
 		holder, rt.patience = c.Node.Holder, c.Patience
 	}

@@ -1,0 +1,153 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+// altered is a runtime whose guests pass through alter.
+type altered struct {
+	node.Runtime
+	alter func(node.Guest) (node.Guest, error)
+}
+
+func (rt altered) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Guest, error) {
+	g, err := rt.Runtime.Start(ctx, rec, t, gate)
+	if err != nil {
+		return nil, err
+	}
+	return rt.alter(g)
+}
+
+// Whichever node ran the actor last, and whichever alone has its build, one request finds that node.
+func TestAnActorFindsTheOneNodeThatCanWakeIt(t *testing.T) {
+	const nodes = 3
+	var able atomic.Value
+	var refusals atomic.Int64
+	g := newRig(t, nodes, 1, func(cfg *node.Config) {
+		name := cfg.Self.Node
+		cfg.Runtime = altered{cfg.Runtime, func(g node.Guest) (node.Guest, error) {
+			if able.Load() == name {
+				return g, nil
+			}
+			g.Close()
+			refusals.Add(1)
+			return nil, errors.New("sandbox build is not installed")
+		}}
+	})
+	a := g.create("a")
+	for i := range nodes * nodes {
+		last, next := fmt.Sprint("node-", i/nodes), fmt.Sprint("node-", i%nodes)
+		able.Store(last)
+		g.want(g.do(0, resume(a, last)), "")
+		drop := pause(a)
+		drop.Drop = &peer.Drop{Disk: true}
+		g.want(g.do(0, drop), "")
+
+		able.Store(next)
+		refusals.Store(0)
+		req := call(a, fmt.Sprint(i), "/")
+		req.Wait = 15 * time.Second
+		g.want(g.do(0, req), "", peer.HeaderNode, next, peer.HeaderRollbacks, "0")
+		t.Logf("from %s to %s after %d refusals", last, next, refusals.Load())
+		g.want(g.do(0, drop), "")
+	}
+}
+
+// rotten is a guest whose changes cannot be saved, however often that is tried.
+type rotten struct{ node.Guest }
+
+type rottenCut struct{ node.Cut }
+
+func (g rotten) Cut() (node.Cut, error) {
+	c, err := g.Guest.Cut()
+	return rottenCut{c}, err
+}
+
+func (rottenCut) Save(context.Context, actor.Fence) (actor.Root, []actor.PackID, error) {
+	return actor.Root{}, nil, fmt.Errorf("a page that spilled fails its checksum: %w", actor.ErrDamaged)
+}
+
+// Or it would go on acknowledging requests that no checkpoint can ever hold.
+func TestASaveThatMeetsDamageEndsTheIncarnation(t *testing.T) {
+	var starts atomic.Int64
+	g := newRig(t, 1, 1, func(cfg *node.Config) {
+		cfg.CheckpointEvery = 10 * time.Millisecond
+		cfg.Runtime = altered{cfg.Runtime, func(g node.Guest) (node.Guest, error) {
+			if starts.Add(1) == 2 {
+				return rotten{g}, nil
+			}
+			return g, nil
+		}}
+	})
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/")), "1")
+	drop := pause(a)
+	drop.Drop = &peer.Drop{Disk: true}
+	g.want(g.do(0, drop), "")
+
+	durable := call(a, "2", "/")
+	durable.Durable = true
+	done := g.start(0, durable)
+	g.await(func() bool { return g.record(a).Rollbacks == 1 })
+	g.wantError(<-done, actor.Interrupted)
+	g.want(g.do(0, call(a, "3", "/")), "1 3", peer.HeaderRollbacks, "1")
+}
+
+// stuck is a guest that waits for a page which the store cannot give, so that it can be killed but not stopped.
+type stuck struct {
+	node.Guest
+	inCut bool
+	waits func()
+}
+
+func (g stuck) wait() error {
+	g.waits()
+	<-g.Done()
+	return g.Err()
+}
+
+func (g stuck) Freeze() error {
+	if g.inCut {
+		return g.Guest.Freeze()
+	}
+	return g.wait()
+}
+
+func (g stuck) Cut() (node.Cut, error) { return nil, g.wait() }
+
+func TestDeletingAStuckActorFreesItsWorker(t *testing.T) {
+	for name, inCut := range map[string]bool{"in a freeze": false, "in a cut": true} {
+		t.Run(name, func(t *testing.T) {
+			var starts atomic.Int64
+			waiting := make(chan struct{})
+			g := newRig(t, 1, 1, func(cfg *node.Config) {
+				cfg.Runtime = altered{cfg.Runtime, func(g node.Guest) (node.Guest, error) {
+					if starts.Add(1) == 1 {
+						context.AfterFunc(t.Context(), g.Close)
+						return stuck{g, inCut, sync.OnceFunc(func() { close(waiting) })}, nil
+					}
+					return g, nil
+				}}
+			})
+			a, b := g.create("a"), g.create("b")
+			g.want(g.do(0, call(a, "1", "/")), "1")
+			paused := g.start(0, pause(a))
+			<-waiting
+			rec, err := g.registry.Delete(t.Context(), a)
+			g.check(err)
+			g.routers[0].Forget(t.Context(), rec)
+			g.want(g.do(0, call(b, "1", "/")), "1")
+			g.wantError(<-paused, actor.NotFound)
+		})
+	}
+}
