@@ -60,6 +60,7 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	flags.Var((*size)(&cfg.Cache), "node-cache", "size of a node's disk cache")
 	flags.DurationVar(&cfg.CheckpointEvery, "checkpoint-every", 10*time.Second, "how long acknowledged work may go unsaved")
 	flags.DurationVar(&cfg.Lease, "lease", 5*time.Second, "how long a silent node keeps its actors")
+	flags.BoolVar(&cfg.DirectReads, "direct-reads", true, "read the files of a store server on the same machine, rather than ask it")
 	flags.StringVar(&cfg.Store, "store", "", "a `folder` or s3://BUCKET that all nodes share, instead of store servers")
 }
 

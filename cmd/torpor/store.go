@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -33,7 +34,11 @@ func storeCommand() *cobra.Command {
 			return err
 		}
 		log := newLog()
-		server := actor.StoreServer{Name: role.name, Addr: place.addr(), Machine: place.machine}
+		dir, err := filepath.Abs(role.dir)
+		if err != nil {
+			return err
+		}
+		server := actor.StoreServer{Name: role.name, Addr: place.addr(), Machine: place.machine, Dir: dir}
 		if err := enrol.Store(cmd.Context(), server, role.dir, place.join, role.keys, log); err != nil {
 			return unlessStopped(cmd, err)
 		}

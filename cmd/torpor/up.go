@@ -71,6 +71,9 @@ that you leave out then keeps its last value.`,
 			"--node-memory", (*size)(&node.Memory).String(), "--node-cache", (*size)(&node.Cache).String(),
 			"--checkpoint-every", node.CheckpointEvery.String(), "--lease", node.Lease.String(),
 		}
+		if !node.DirectReads {
+			cfg.NodeArgs = append(cfg.NodeArgs, "--direct-reads=false")
+		}
 		cfg.Ready = func(info cluster.Info) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Torpor is up. Ctrl-C stops it. In another shell:\n\n"+
 				"  export TORPOR_URL=%s\n  export TORPOR_TOKEN=$(%s secret token --secret-file %s)\n\n",

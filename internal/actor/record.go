@@ -60,6 +60,7 @@ type StoreServer struct {
 	Name    string
 	Addr    string
 	Machine string
+	Dir     string // its folder, which nodes on its machine read for themselves
 	// Retiring is set while its packs move to other servers. It takes no new ones.
 	Retiring bool
 }

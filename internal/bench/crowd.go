@@ -49,7 +49,7 @@ func (c Crowd) needs(cfg Config) (int64, []string) {
 	memory := int64(active) * c.shape().Size() / 5 / int64(cfg.Nodes)
 	args := []string{"--node-memory", fmt.Sprint(memory)}
 	if c.StoreRate > 0 {
-		args = append(args, "--netns")
+		args = append(args, "--netns", "--direct-reads=false") // those would go round the cap
 	}
 	return int64(active+cold)*c.shape().Size() + model.Full.Scaled(c.Scale).Size(), args
 }

@@ -54,6 +54,8 @@ type Config struct {
 	Registry []string
 	// Store is a folder's path or an s3:// URL. If it is empty, the cluster's store servers are used.
 	Store string
+	// DirectReads lets the node read the files of a store server on its machine.
+	DirectReads bool
 
 	Workers         int
 	Memory, Cache   int64
@@ -172,7 +174,7 @@ func (d *daemon) startStore(ctx context.Context) (err error) {
 		return err
 	}
 	copies := replica.New(d.Keys, d.Machine, d.Log)
-	copies.Lister = d.registry.Stores
+	copies.Lister, copies.ShortCircuit = d.registry.Stores, d.DirectReads
 	d.atExit(func() error { copies.Close(); return nil })
 	d.store, d.machines = copies, copies.Machines
 	watch, started := d.watching(ctx)

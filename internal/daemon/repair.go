@@ -51,6 +51,7 @@ func (d *daemon) startRepair(ctx context.Context) error {
 	m.Counter("torpor_repair_scrubbed_bytes_total", "Bytes that the scrubber has verified.", stats.ScrubbedBytes.Load)
 	m.Counter("torpor_repair_vacuums_total", "Volumes rewritten without their garbage.", stats.Vacuums.Load)
 	m.Gauge("torpor_repair_unsettled_packs", "Packs that the last review could not put in order.", stats.Unsettled.Load)
+	m.Counter("torpor_store_direct_reads_total", "Reads served from the files of a store server on this machine.", func() int64 { return copies.Stats().Direct })
 	m.Counter("torpor_store_hedges_total", "Reads sent to a second server because the first was slow.", func() int64 { return copies.Stats().Hedges })
 	m.Counter("torpor_store_detours_total", "Copies put on a server that their pack does not prefer.", func() int64 { return copies.Stats().Detours })
 	m.Counter("torpor_store_bad_copies_total", "Reads that met a damaged copy.", func() int64 { return copies.Stats().BadCopies })

@@ -17,7 +17,7 @@ import (
 // Store lists s, unless a note in dir says that this is done. So a server that restarts
 // needs no quorum in the registry, and one that has been retired stays retired.
 func Store(ctx context.Context, s actor.StoreServer, dir string, join []string, keys *trust.Keys, log *slog.Logger) error {
-	path, note := filepath.Join(dir, "enrolled"), fmt.Sprintf("%s at %s on %s\n", s.Name, s.Addr, s.Machine)
+	path, note := filepath.Join(dir, "enrolled"), fmt.Sprintf("%s at %s on %s in %s\n", s.Name, s.Addr, s.Machine, s.Dir)
 	last, _ := os.ReadFile(path)
 	if string(last) == note {
 		return nil

@@ -14,7 +14,8 @@ import (
 type Server struct {
 	actor.StoreServer
 	*link
-	seed uint64
+	seed  uint64
+	files *seaweed.Files // nil unless we read its folder ourselves
 }
 
 // Servers is a list of servers.

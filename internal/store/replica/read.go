@@ -23,6 +23,9 @@ const (
 // Read implements store.Store. It calls check from the caller's goroutine.
 func (s *Store) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
 	servers := s.Servers()
+	if data := s.readDirect(ctx, servers, id, off, n, check); data != nil {
+		return data, nil
+	}
 	data, err := s.search(ctx, servers, id, off, n, check)
 	if !final(err) {
 		return data, err
@@ -35,6 +38,24 @@ func (s *Store) Read(ctx context.Context, id actor.PackID, off, n int, check fun
 		return nil, fmt.Errorf("read pack %s: the list of store servers may be out of date (%v)", id, listErr)
 	}
 	return nil, err
+}
+
+// readDirect returns nil unless this machine's files have bytes that check accepts. A refusal
+// may be only a race with a vacuum, so it is left to the server to say that its copy is damaged.
+func (s *Store) readDirect(ctx context.Context, servers Servers, id actor.PackID, off, n int, check func([]byte) error) []byte {
+	if check == nil || ctx.Err() != nil {
+		return nil
+	}
+	for _, server := range servers {
+		if server.files == nil {
+			continue
+		}
+		if data := server.files.Read(ctx, id, off, n); data != nil && check(data) == nil {
+			s.direct.Add(1)
+			return data
+		}
+	}
+	return nil
 }
 
 func final(err error) bool {

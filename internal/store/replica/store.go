@@ -33,6 +33,9 @@ type Store struct {
 	// Lister, if set before the first use, returns the servers as of now. It is asked before
 	// a step that a stale list would make wrong: saying "not found", or removing a spare copy.
 	Lister func(context.Context) ([]actor.StoreServer, error)
+	// ShortCircuit, if set before SetServers, lets Read take a range that it can check straight
+	// from the files of a server on this machine. Such a read says nothing of that server's health.
+	ShortCircuit bool
 
 	keys    *trust.Keys
 	machine string
@@ -41,7 +44,7 @@ type Store struct {
 
 	hedging atomic.Int32 // hedges in flight
 
-	hedges, detours, badCopies atomic.Int64
+	hedges, detours, badCopies, direct atomic.Int64
 
 	mu      sync.Mutex // serializes changes of servers
 	servers atomic.Pointer[Servers]
@@ -59,7 +62,11 @@ func (s *Store) SetServers(list []actor.StoreServer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	gone := make(map[string]*link)
+	files := make(map[string]*seaweed.Files) // kept, since they know of a hung disk
 	for _, old := range s.Servers() {
+		if old.files != nil {
+			files[old.Dir] = old.files
+		}
 		gone[old.Addr] = old.link
 	}
 	var servers Servers
@@ -81,7 +88,11 @@ func (s *Store) SetServers(list []actor.StoreServer) {
 		}
 		taken[info.Addr] = true
 		delete(gone, info.Addr)
-		servers = append(servers, &Server{StoreServer: info, link: l, seed: Seed(info.Name)})
+		server := &Server{StoreServer: info, link: l, seed: Seed(info.Name)}
+		if s.ShortCircuit && info.Machine == s.machine && info.Dir != "" {
+			server.files = cmp.Or(files[info.Dir], seaweed.NewFiles(info.Dir))
+		}
+		servers = append(servers, server)
 	}
 	s.servers.Store(&servers)
 	for _, l := range gone {
@@ -140,12 +151,13 @@ type Stats struct {
 	Hedges    int64 // reads sent to another server because the first was slow
 	Detours   int64 // copies put on a server that is not among the pack's first three
 	BadCopies int64 // reads that met a damaged copy
+	Direct    int64 // reads served from the files of a server on this machine
 	Silent    int   // servers that are not answering now
 }
 
 // Stats returns the counts.
 func (s *Store) Stats() Stats {
-	stats := Stats{Hedges: s.hedges.Load(), Detours: s.detours.Load(), BadCopies: s.badCopies.Load()}
+	stats := Stats{Hedges: s.hedges.Load(), Detours: s.detours.Load(), BadCopies: s.badCopies.Load(), Direct: s.direct.Load()}
 	for _, server := range s.Servers() {
 		if server.silent() {
 			stats.Silent++

@@ -60,7 +60,7 @@ func (c *Cluster) Add(dir string) *Server {
 	addr := net.JoinHostPort(cfg.Host, strconv.Itoa(cfg.Port))
 	client, err := seaweed.NewClient(addr, c.Keys)
 	Must(c.t, err)
-	s := &Server{StoreServer: actor.StoreServer{Name: name, Addr: addr, Machine: name}, Client: client, Config: cfg, t: c.t}
+	s := &Server{StoreServer: actor.StoreServer{Name: name, Addr: addr, Machine: name, Dir: dir}, Client: client, Config: cfg, t: c.t}
 	c.t.Cleanup(func() {
 		s.Kill()
 		client.Close()

@@ -1,0 +1,216 @@
+package seaweed
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+const (
+	// remembered is how many packs' rows are kept: about 1.5 MB, however many the server has.
+	remembered = 1 << 14
+	// diskPatience is how long a read waits for the disk.
+	diskPatience = 100 * time.Millisecond
+	// maxWaiting bounds the threads that a hung disk can take.
+	maxWaiting = 64
+)
+
+var (
+	errCold = errors.New("not in the page cache")
+	errMiss = errors.New("not in the volume's files")
+)
+
+// Files reads packs straight from the folder of a server on this machine, without its knowledge.
+//
+// A vacuum may replace the files at any moment, and no CRC is checked. So the caller must
+// check what it gets, and learns nothing from a miss. No file stays open between reads,
+// or it would keep the space that a vacuum has freed.
+//
+// What the page cache has is read by the caller's goroutine. The rest is read by another, so that a hung
+// disk can be left behind. While such a read is overdue, all others miss at once.
+type Files struct {
+	dir     string
+	rows    [remembered]atomic.Pointer[sighting]
+	waiting chan struct{}
+	overdue atomic.Int32
+}
+
+// A sighting is a key's last row in one version of an index. The zero row stands for none.
+type sighting struct {
+	place Place
+	index version
+	row   row
+}
+
+// version changes at each put, deletion and vacuum.
+type version struct {
+	inode    uint64
+	size     int64
+	modified unix.Timespec
+}
+
+// NewFiles does no I/O. dir is the server's Config.Dir.
+func NewFiles(dir string) *Files {
+	return &Files{dir: filepath.Join(dir, "volumes"), waiting: make(chan struct{}, maxWaiting)}
+}
+
+// Read returns what seem to be n bytes of a pack from off, or nil.
+func (f *Files) Read(ctx context.Context, id actor.PackID, off, n int) []byte {
+	if off < 0 || n <= 0 || f.overdue.Load() > 0 {
+		return nil
+	}
+	place := PlaceOf(id)
+	data, err := f.read(place, off, n, false)
+	if err == errCold {
+		return f.readCold(ctx, place, off, n)
+	}
+	return data
+}
+
+func (f *Files) readCold(ctx context.Context, place Place, off, n int) []byte {
+	late, cancel := context.WithTimeout(ctx, diskPatience)
+	defer cancel()
+	select {
+	case f.waiting <- struct{}{}:
+	case <-late.Done():
+		return nil
+	}
+	result := make(chan []byte, 1)
+	go func() {
+		alarm := time.AfterFunc(diskPatience, func() { f.overdue.Add(1) })
+		data, _ := f.read(place, off, n, true)
+		if !alarm.Stop() {
+			f.overdue.Add(-1)
+		}
+		<-f.waiting
+		result <- data
+	}()
+	select {
+	case data := <-result:
+		return data
+	case <-late.Done():
+		return nil
+	}
+}
+
+func (f *Files) read(place Place, off, n int, wait bool) ([]byte, error) {
+	base := f.dir + "/" + strconv.Itoa(place.Volume)
+	r, err := f.find(base+".idx", place, wait)
+	if err != nil {
+		return nil, err
+	}
+	if r.deleted() {
+		return nil, errMiss
+	}
+	dat, err := openFile(base+".dat", wait)
+	if err != nil {
+		return nil, err
+	}
+	defer dat.close()
+	var header [needleHeaderSize + 4]byte // a needle's bytes begin with the length of its pack
+	if err := dat.readAt(header[:], r.offset); err != nil {
+		return nil, err
+	}
+	be := binary.BigEndian
+	length := int(be.Uint32(header[needleHeaderSize:]))
+	if be.Uint32(header[:]) != place.cookie || Key(be.Uint64(header[4:])) != place.Key || length > int(r.size) || n > length-off {
+		return nil, errMiss
+	}
+	data := make([]byte, n)
+	if err := dat.readAt(data, r.offset+int64(len(header)+off)); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// find returns a pack's last row. A million packs make an index of only 128 KiB
+// for each volume, so it is cheaper to search that again than to keep a copy up to date.
+func (f *Files) find(path string, place Place, wait bool) (row, error) {
+	idx, err := openFile(path, wait)
+	if err != nil {
+		return row{}, err
+	}
+	defer idx.close()
+	var stat unix.Stat_t
+	if err := unix.Fstat(idx.fd, &stat); err != nil {
+		return row{}, err
+	}
+	now, slot := version{stat.Ino, stat.Size, stat.Mtim}, &f.rows[place.Key%remembered]
+	if s := slot.Load(); s != nil && s.place == place && s.index == now {
+		return s.row, nil
+	}
+	r, err := lastRow(idx, stat.Size, place.Key)
+	if err == nil {
+		slot.Store(&sighting{place, now, r})
+	}
+	return r, err
+}
+
+func lastRow(idx file, size int64, key Key) (row, error) {
+	buf := make([]byte, min(size, 32<<10))
+	for end := size - size%rowSize; end > 0; {
+		start := max(end-int64(len(buf)), 0)
+		rows := buf[:end-start]
+		if err := idx.readAt(rows, start); err != nil {
+			return row{}, err
+		}
+		for i := len(rows) - rowSize; i >= 0; i -= rowSize {
+			if Key(binary.BigEndian.Uint64(rows[i:])) == key {
+				return decodeRows(rows[i : i+rowSize])[0], nil
+			}
+		}
+		end = start
+	}
+	return row{}, nil
+}
+
+// A file that may not wait returns errCold rather than go to the disk. It does
+// so too where the kernel or the file system cannot promise that.
+type file struct {
+	fd   int
+	wait bool
+}
+
+func openFile(path string, wait bool) (file, error) {
+	const flags = unix.O_RDONLY | unix.O_CLOEXEC | unix.O_NOATIME
+	if wait {
+		fd, err := unix.Open(path, flags, 0)
+		return file{fd, wait}, err
+	}
+	const resolveCached = 0x20
+	fd, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: flags, Resolve: resolveCached})
+	if err != nil && err != unix.ENOENT {
+		err = errCold
+	}
+	return file{fd, wait}, err
+}
+
+func (f file) close() { unix.Close(f.fd) }
+
+func (f file) readAt(p []byte, off int64) error {
+	if f.wait {
+		if n, err := unix.Pread(f.fd, p, off); err != nil || n < len(p) {
+			return errMiss
+		}
+		return nil
+	}
+	// RWF_NOWAIT alone would start to read what is missing, and can block on a full queue while it does.
+	const page = 4096
+	var cached unix.Cachestat_t
+	pages := (off+int64(len(p))-1)/page - off/page + 1
+	if unix.Cachestat(uint(f.fd), &unix.CachestatRange{Off: uint64(off), Len: uint64(len(p))}, &cached, 0) == nil && int64(cached.Cache) < pages {
+		return errCold
+	}
+	if n, err := unix.Preadv2(f.fd, [][]byte{p}, off, unix.RWF_NOWAIT); err != nil || n < len(p) {
+		return errCold
+	}
+	return nil
+}
