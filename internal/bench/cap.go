@@ -34,7 +34,9 @@ type Capped struct {
 	Allowed float64 `json:"allowed_per_s"` // cold wakes
 	Goodput float64 `json:"goodput_per_s"` // cold wakes answered
 	Share   float64 `json:"goodput_share"`
-	Busy    float64 `json:"link_busy_share"`
+	// Useful counts only the bytes that those wakes touched, so fetching too much cannot raise it as it does Share.
+	Useful float64 `json:"useful_share"`
+	Busy   float64 `json:"link_busy_share"`
 
 	// These cover the whole run. A refusal is late after onTime, or if it has no Retry-After.
 	Refusals       int    `json:"refusals"`
@@ -122,7 +124,7 @@ func (c *storeCap) lift() error {
 }
 
 // outcome sums up a phase whose storm began at from and lasted for length, in seconds.
-func (c *storeCap) outcome(samples []Sample, from, length float64) *Capped {
+func (c *storeCap) outcome(samples []Sample, touched int64, from, length float64) *Capped {
 	out := &Capped{Rate: c.rate, WakeBytes: c.wakeBytes, Allowed: c.rate / float64(c.wakeBytes)}
 	to, storm := from+length, 0.0
 	for _, s := range samples {
@@ -149,7 +151,7 @@ func (c *storeCap) outcome(samples []Sample, from, length float64) *Capped {
 			out.Goodput += 1 / out.Seconds
 		}
 	}
-	out.Share = out.Goodput / out.Allowed
+	out.Share, out.Useful = out.Goodput/out.Allowed, out.Goodput*float64(touched)/c.rate
 
 	start := samples[0].due.Add(-seconds(samples[0].At))
 	sentBy := func(t float64) float64 {
@@ -167,8 +169,8 @@ func (c *Capped) remarks() []string {
 	lines := []string{
 		fmt.Sprintf("The store could send %.1f MB/s, which allows %.2f cold wakes a second of %s each. The storm asked for %s that.",
 			c.Rate/1e6, c.Allowed, mib(c.WakeBytes), times(c.Demand)),
-		fmt.Sprintf("Over %.0f s, %.2f were answered a second: %.0f%% of what the cap allows. The link was %.0f%% busy.",
-			c.Seconds, c.Goodput, 100*c.Share, 100*c.Busy),
+		fmt.Sprintf("Over %.0f s, %.2f were answered a second: %.0f%% of what the cap allows, or %.0f%% by the bytes that they touched. The link was %.0f%% busy.",
+			c.Seconds, c.Goodput, 100*c.Share, 100*c.Useful, 100*c.Busy),
 		fmt.Sprintf("Of %d refusals, %d were late; the slowest took %v ms. %d requests were neither delivered nor refused within %v ms.",
 			c.Refusals, c.LateRefusals, c.SlowestRefusal, c.LateDeliveries, onTime),
 	}

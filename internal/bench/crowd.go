@@ -141,7 +141,7 @@ func (c Crowd) packed(ctx context.Context, r *run, active, cold int) (err error)
 		return err
 	}
 	if capped != nil {
-		r.report.Capped = capped.outcome(phases[0].Samples, (c.Length / 4).Seconds(), (c.Length / 2).Seconds())
+		r.report.Capped = capped.outcome(phases[0].Samples, r.report.Touched, (c.Length / 4).Seconds(), (c.Length / 2).Seconds())
 	}
 	if cold > 0 {
 		var last float64
