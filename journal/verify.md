@@ -41,13 +41,16 @@ The checker's test plants violations in made-up histories. We also planted bugs 
 Under a frozen node the dial hung, so what it said after the fence never reached a socket, and only the
 node's own counter gave the bug away. Now ticks stay on one connection.
 
-Two more ways in which the test was weaker than it looked, or wrong:
+Three more ways in which the test was weaker than it looked, or wrong:
 
 - In `cut-each`, the client asked through the router that was cut off, and the fault ended after 8 s
   whether or not anyone had taken over. In two rounds of three no one had. Now the client avoids that
   router, and a fault lasts until the actor has been served in spite of it.
 - The double activation test timed its slow request from when it was sent. On a busy machine it was
   delivered seconds later, and the test wrongly said that no call was at work. It now uses the time of delivery.
+- The checker took `queue`, `lease` and `restore` in `Server-Timing` for the time that a request was held.
+  A request that joins a wake is told of all of it: one showed 3.0 s, and reached the guest in 0.7 s.
+  The header now convicts unless the guest's clock shows that the delivery was in time.
 
 ## Bugs found
 

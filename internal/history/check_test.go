@@ -57,6 +57,9 @@ var lawful = map[string]func(*story){
 		op := s.late(s.refuse("k", "not_delivered"), 20*time.Second)
 		s.Faults = append(s.Faults, Fault{Span: Span{op.Sent, op.Ended}, Routers: []string{"r1"}})
 	},
+	"a slow answer after a wake that had begun earlier": func(s *story) {
+		s.late(s.call(), 3*time.Second).Held = 3 * time.Second
+	},
 	"a recorder that looks late": func(s *story) {
 		op := s.late(s.refuse("k", "not_delivered"), 3*time.Second)
 		s.Lags = append(s.Lags, Span{op.Sent, op.Ended})
@@ -157,7 +160,12 @@ var planted = []struct {
 
 	{"a late refusal", ErrHeld, "was answered after", func(s *story) { s.late(s.refuse("k", "not_delivered"), 2*time.Second) }},
 	{"a late doubt", ErrHeld, "was answered after", func(s *story) { s.late(s.refuse("k", "unconfirmed"), 2*time.Second); s.callAs("k") }},
-	{"a late delivery", ErrHeld, "delivered late", func(s *story) { s.late(s.call(), 3*time.Second).Held = 3 * time.Second }},
+	{"a late delivery", ErrHeld, "delivered late", func(s *story) {
+		op := s.late(s.call(), 3*time.Second)
+		op.Held = 3 * time.Second
+		s.linkOf(op).Made += op.Held
+		s.Outputs[len(s.Outputs)-1].Seen += op.Held
+	}},
 	{"a late delivery that hides it", ErrHeld, "delivered late", func(s *story) {
 		s.call().Work.Sleep = 3 * time.Second
 		s.late(s.call(), 3*time.Second)
