@@ -33,11 +33,15 @@ const (
 // credit is how many bytes compaction may copy.
 type credit struct{ layout, clean int64 }
 
-// earn leaves to later saves what this one did not use of its allowance, which
-// is a little under 1.5 times the guest's changes, plus 1 MiB. overhead is what
-// it stored that was neither those changes nor copies.
+// allowance is what a save may store beyond the pages that changed. The aim is
+// 1.5 times what the guest meant to change, plus 1 MiB, and a real guest's
+// interpreter and file system dirty a fifth more than it meant to.
+func allowance(changed int64) int64 { return changed*3/10 + 640<<10 }
+
+// earn leaves to later saves what this one did not use of its allowance. overhead
+// is what it stored that was neither the guest's changes nor copies.
 func (c *credit) earn(changed, overhead int64) {
-	income := max(changed*45/100+896<<10-overhead, changed/5+128<<10)
+	income := max(allowance(changed)-overhead, changed/5+128<<10)
 	clean := min(income/2, maxCredit-c.clean)
 	layout := min(income-clean, maxCredit-c.layout)
 	c.layout, c.clean = c.layout+layout, min(c.clean+income-layout, maxCredit)
@@ -130,7 +134,7 @@ func (c *compaction) gather(space index.Space) error {
 	}
 	slices.SortStableFunc(poor, func(a, b read) int { return cmp.Compare(a.useful, b.useful) })
 	pages = nil
-	room := min(c.child.credit.layout, pack.Size)
+	room := min(c.child.credit.layout, pack.Size, allowance(c.changed)) // so that no one save is large
 	for _, r := range poor {
 		if room -= r.useful; room < 0 {
 			break
