@@ -63,6 +63,10 @@ the manifest and some disk, which the second bar bounds.
 - I expected bridging more of the small gaps, up to two thirds of the wanted bytes, to mend the roaming variant. It did nothing there (144 requests
   before, 145 after). By single pages, that and the even split together took 1,783 requests to 1,213.
 
+- The credit was first all that the bar allows of what the *engine* sees change, and could be spent at once. A real Python guest that
+  rewrites 4.1 MiB dirties 4.9, so it stored 7.6 MiB a cycle against a bar of 7.15, and single saves reached 14.7. The allowance is now three tenths
+  of the change plus 640 KiB (6.6 to 6.8 MiB for that guest), and layout spends no more than that in one save. The tables above are from before.
+
 ## Not tried
 New pages that will stay cold share a pack with hot ones, so each is copied once when the hot ones die. Writing them
 straight into the pack of cleaning's survivors would save up to 0.8 MiB a cycle, which might be enough for the fourth bar.

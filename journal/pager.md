@@ -73,7 +73,29 @@ history predicts, and which come one after another. A profile puts about a quart
 Node's worst wakes are the ones in which it collects garbage, with 2,000 faults or more.
 
 When faults are slow, eight in one 2 MiB region fetch the rest of it in the background. That did not rescue those wakes.
-Fetching the whole heap would, on a fast link, but in a storm it would take the bytes that other wakes need.
+
+## Giving up on prediction
+
+The other way out is to stop guessing, and load all of memory in bulk. We built that, with the number of faults that sets it off
+as a knob. `torpor bench full --actors 1 --wakes 24 --rate 0 --tiers store` on quiet 8-core machines (one run each, and a different
+machine for each row, so allow a tenth either way); ms, and MiB fetched:
+
+| guest | load everything after | first wake | later wakes, median (worst) | MiB for each later wake | CPU ms |
+|---|---|---|---|---|---|
+| scattered | never | 2118 | 667 (705) | 75 | 1376 |
+| | 1,500 faults | 862 | 534 (867) | 235 | 1448 |
+| | 200 faults | 608 | 561 (618) | 437 | 2115 |
+| Node | never | 2194 | 752 (874) | 119 | 1600 |
+| | 1,500 faults | 1316 | 805 (894) | 195 | 1952 |
+| | 200 faults | 807 | 846 (879) | 468 | 2900 |
+
+At 200 it has the best tail, but every wake then costs the actor's whole memory, in bytes and in RAM, and none gets under 500 ms.
+We chose 1,500 faults in one burst, or more for a larger guest: the usual wake stays below that, and the worst are halved.
+It is done only while faults are quick, so never over a slow link or in a storm. The price is that a wake which
+loaded everything learns little, so the next few may do the same.
+
+We also guessed that faults were slow because each wakes an idle processor, and that keeping the whole chain on one would help.
+Under `taskset` a scattered first wake took 2971 ms on one processor, 1959 on two and 2203 on four. It does not.
 
 Not tried: userfaultfd in the guest's host processes, which would take the sentry out of a fault.
 

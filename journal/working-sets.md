@@ -8,7 +8,7 @@ first stay, or a backup, touches everything.
 ## The rule
 Each page has a byte, with a bit for each of the last eight stays. A stay counts once, however often it is saved.
 
-- Pages are ranked by how many stays touched them, and how lately. A wake fetches the best, up to 1.25 times the
+- Pages are ranked by how many stays touched them, and how lately. A wake fetches the best, up to 1.125 times the
   median stay or the last one, whichever is larger.
 - A page that only the last stay touched is fetched if such pages came back last time (one in five will do), if
   there are suddenly twice as many, or if there have been under three stays.
@@ -32,7 +32,8 @@ Bytes fetched over bytes touched, and the share of touched pages left to faults.
 | 20 MiB at random in 64 | 1.73, 73% | 2.91, 30% | 1.92, 66% |
 
 Ours is the only one that stays under 2 throughout. The union misses far less when requests are
-of a few kinds. Where bandwidth is plentiful, the 1.25 is the number to raise.
+of a few kinds. Where bandwidth is plentiful, the 1.125 is the number to raise. (The table was taken at 1.25. A real
+Python guest then fetched 48 MiB for a request that touches 27, too near the 50 that we allow, so we lowered it.)
 
 ## Wrong guesses
 - My first rule always fetched the last stay's new pages. In the benchmark's pattern they never return. Testing for

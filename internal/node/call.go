@@ -36,7 +36,12 @@ const (
 	settleWait = 2 * time.Second
 )
 
-var errClientGone = errors.New("the client has gone")
+var (
+	errClientGone = errors.New("the client has gone")
+	// These do not say what was wrong, since that would quote bytes that have not passed the gate.
+	errNoResponse = errors.New("the guest hung up, or did not answer in HTTP")
+	errBrokenOff  = errors.New("the guest broke its response off")
+)
 
 // call hands a delivered request to the guest, and lets its answer out through the gate.
 func (x *exchange) call(conn net.Conn) error {
@@ -60,7 +65,7 @@ func (x *exchange) call(conn net.Conn) error {
 		x.awaitExit()
 		x.update(func() { x.inc.unbegun = false })
 		x.finishWork()
-		return x.interrupted(fmt.Errorf("the guest gave no valid response: %w", err))
+		return x.interrupted(errNoResponse)
 	}
 
 	hold, holds := x.holdOf(resp.Header)
@@ -134,7 +139,7 @@ func (x *exchange) relay(e peer.Event, out *output) error {
 	for wait := false; ; wait = true {
 		body, more := out.take(wait)
 		if !more && out.err != nil && (len(body) == 0 || e.Stage == peer.Begun) {
-			return x.interrupted(fmt.Errorf("the guest broke its response off: %w", out.err))
+			return x.interrupted(errBrokenOff)
 		}
 		// The end of an answer is output too, so it is confirmed even if it has no bytes.
 		if err := x.guest.Err(); err != nil {

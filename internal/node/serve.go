@@ -13,7 +13,7 @@ import (
 // wakeGrace lets a wake that has begun outlast its letter's deadline, within the
 // second that promise 5 allows. Under overload a letter gets its worker just as
 // its time runs out, so without this nearly every wake would be in vain.
-const wakeGrace = 500 * time.Millisecond
+const wakeGrace = 300 * time.Millisecond
 
 // letter is an attempt in a mailbox. Whoever takes it out sends on next, once.
 type letter struct {

@@ -221,3 +221,23 @@ func TestOrderSurvivesABadNetwork(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldRouteDoesNotDenyANewActor(t *testing.T) {
+	g := newRig(t, 2, 1)
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/")), "1")
+	g.want(g.do(0, call(a, "2", "/")), "1 2") // the router now remembers the holder
+	old, err := g.registry.Delete(t.Context(), a)
+	g.check(err)
+	g.create(a)
+	g.meddle.Store(new(func(ctx context.Context, n peer.Node, a *peer.Attempt, emit func(peer.Event) error) error {
+		if a.Record.UID == old.UID {
+			return errors.New("connection reset")
+		}
+		return n.Serve(ctx, a, emit)
+	}))
+	if res := g.do(0, call(a, "3", "/")); res.err != nil {
+		g.wantError(res, actor.Unconfirmed)
+	}
+	g.want(g.do(0, call(a, "3", "/")), "3")
+}

@@ -19,8 +19,10 @@ const (
 	// minWait gives even a request that will not wait the time to reach a running actor.
 	minWait = 100 * time.Millisecond
 	// lateness is how long after its deadline a request waits to hear what became
-	// of it. Promise 5 allows a second.
-	lateness = 750 * time.Millisecond
+	// of it. Promise 5 allows a second, and a busy machine needs the rest.
+	lateness = 450 * time.Millisecond
+	// silence is how long a pause that is being saved may show no progress.
+	silence = 900 * time.Millisecond
 	// ackTimeout is how long a node may take to queue an attempt, if another could take it instead.
 	ackTimeout = 400 * time.Millisecond
 	// lastWord is how long a node has to end an attempt whose answer is whole. The
@@ -105,7 +107,8 @@ func (t *trip) run(ctx context.Context) error {
 			continue
 		}
 		if t.uncertain && rt.rec.UID != t.uid {
-			return actor.Errorf(actor.NotFound, "the actor was deleted while the request was on its way")
+			// Not "not found": the router's record may have been older than the request.
+			return actor.Errorf(actor.Unconfirmed, "the request may have gone to an earlier actor of this id, which has been deleted")
 		}
 		t.uid = rt.rec.UID
 		if kind == peer.Pause && !rt.rec.Held() {
@@ -308,11 +311,13 @@ func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 			return ctx.Err()
 		}
 		switch {
-		case e.Stage == peer.Queued || e.Stage == peer.Delivered && kind != peer.Call:
-			giveUp.Reset(max(time.Until(t.deadline), 0) + lateness)
+		case e.Stage == peer.Queued:
+			giveUp.Reset(time.Until(t.deadline) + lateness)
 			if kind == peer.Call {
 				r.setQueued(t, rt)
 			}
+		case e.Stage == peer.Delivered && kind != peer.Call:
+			giveUp.Reset(max(time.Until(t.deadline)+lateness, silence))
 		case e.Stage == peer.Delivered:
 			giveUp.Stop()
 			t.delivered = true

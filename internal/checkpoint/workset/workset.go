@@ -136,7 +136,7 @@ func (h History) novelReturns() bool {
 }
 
 // Predict returns, sorted, the pages that the next wake is likely to touch: the
-// best ranked, up to a quarter more than a stay is expected to use.
+// best ranked, up to an eighth more than a stay is expected to use.
 func (h History) Predict() []uint32 { return h.best(func(uint8) bool { return true }) }
 
 // Stable returns those of Predict's pages that are worth moving together: three
@@ -149,7 +149,7 @@ func (h History) Stable() []uint32 {
 func (h History) best(test func(stays uint8) bool) (pages []uint32) {
 	room := len(h.pages)
 	if len(h.sizes) > 0 {
-		room = max(h.typical(), h.sizes[0]) * 5 / 4
+		room = max(h.typical(), h.sizes[0]) * 9 / 8
 	}
 	score := h.scores()
 	var counts [256]int

@@ -18,6 +18,11 @@ const (
 	// The same goes for a region after denseRegion faults that are slow enough to have crossed a network.
 	denseRegion, regionBlocks = 8, 8
 	slowFault                 = time.Millisecond
+	slowShare                 = 0.4
+	// A fault costs as much time as loading faultPages in bulk. A burst of them that has
+	// cost as much as loading everything would, and is at least lostAfter long, does that.
+	faultPages, lostAfter = 64, 1500
+	burstGap              = 50 * time.Millisecond
 )
 
 // Restore makes the pages of a page map absent, and starts to prefetch. It
@@ -90,6 +95,7 @@ func (p *Pager) fault(s span) error {
 			return fmt.Errorf("load memory at page %d: %w", pages[0], err)
 		}
 		p.fillIfDense(pages[0], time.Since(asked))
+		p.fillIfLost(asked)
 	}
 	return nil
 }
@@ -135,7 +141,7 @@ func (p *Pager) fillIfDense(page uint32, took time.Duration) {
 	if p.slow -= p.slow / 16; took > slowFault {
 		p.slow += 1.0 / 16
 	}
-	if p.slow < 0.4 {
+	if p.slow < slowShare {
 		return
 	}
 	start := page &^ (regionBlocks*blockPages - 1)
@@ -153,6 +159,44 @@ func (p *Pager) fillIfDense(page uint32, took time.Duration) {
 		b.coming |= b.absent
 	}
 	p.tasks.Go(func() { p.fetchAhead(pages) })
+}
+
+// fillIfLost fetches all of memory in the background once prediction has plainly
+// failed, as when a collector walks the heap. It does so only while faults are
+// quick, which says that the bytes are near, and that nobody else is queueing for them.
+func (p *Pager) fillIfLost(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now.Sub(p.lastFault) > burstGap {
+		p.burst = 0
+	}
+	p.lastFault, p.burst = now, p.burst+1
+	if !p.filling && p.slow < slowShare && p.burst >= max(lostAfter, p.absent.Load()/faultPages) {
+		p.filling = true
+		p.tasks.Go(p.fill)
+	}
+}
+
+func (p *Pager) fill() {
+	for next := uint32(0); next < maxPages; {
+		var pages []uint32
+		from := next
+		next = maxPages
+		p.mu.Lock()
+		for n, b := range p.blocks.within(from, maxPages) {
+			if len(pages) >= prefetchBatch/4 {
+				next = n * blockPages
+				break
+			}
+			pages = appendPages(pages, n, b.absent&^b.coming)
+			b.coming |= b.absent
+			p.shared.likely[n].Or(b.restored)
+		}
+		p.mu.Unlock()
+		if !p.fetchAhead(pages) {
+			return
+		}
+	}
 }
 
 // load makes sorted pages present, and adds the bytes to count.

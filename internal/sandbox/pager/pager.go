@@ -84,6 +84,10 @@ type Pager struct {
 	arrived sync.Cond  // a page is no longer absent, or no longer coming
 	blocks  table
 	slow    float64 // the share of recent faults that were slow
+	// burst counts the faults up to lastFault that came close together.
+	burst     int64
+	lastFault time.Time
+	filling   bool
 }
 
 // New returns a pager, and the files that the sentry needs. The caller closes those.

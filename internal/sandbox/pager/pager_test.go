@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,11 +21,16 @@ type ram struct {
 	mu    sync.Mutex
 	pages map[uint32][]byte
 	gate  chan struct{} // if not nil, each Load sends on it and then receives
+	// unknown empties the working set.
+	unknown bool
 }
 
 func (m *ram) WorkingSet(context.Context) ([]uint32, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.unknown {
+		return nil, nil
+	}
 	return slices.Sorted(maps.Keys(m.pages)), nil
 }
 
@@ -246,4 +252,38 @@ func FuzzPageMap(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestABurstOfQuickFaultsLoadsEverything(t *testing.T) {
+	for name, c := range map[string]struct {
+		gap  time.Duration
+		slow float64
+		want bool
+	}{
+		"burst":   {time.Millisecond, 0, true},
+		"trickle": {2 * burstGap, 0, false},
+		"far":     {time.Millisecond, 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const pages = 5000
+			memory, stored := &ram{pages: map[uint32][]byte{}, unknown: true}, table{}
+			for page := range uint32(pages) {
+				stored.at(page / blockPages).stored |= 1 << (page % blockPages)
+			}
+			check(t, memory.WriteAt(bytes.Repeat([]byte{1}, pages*pageSize), 0))
+			s := newSentry(t, memory, stored.encode())
+			s.slow = c.slow
+			for i, now := 0, time.Now(); i < lostAfter; i++ {
+				s.fillIfLost(now.Add(time.Duration(i) * c.gap))
+			}
+			if s.filling != c.want {
+				t.Fatalf("filling is %v", s.filling)
+			}
+			for deadline := time.Now().Add(time.Minute); c.want && s.absent.Load() > 0; time.Sleep(time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatalf("%d pages never came", s.absent.Load())
+				}
+			}
+		})
+	}
 }
