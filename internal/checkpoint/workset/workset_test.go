@@ -49,7 +49,7 @@ func TestPredictions(t *testing.T) {
 		"short stays erase nothing":        {[][]uint32{usual, brief, nil, brief}, usual},
 		"unless they become the rule":      {append([][]uint32{usual}, slices.Repeat([][]uint32{brief}, 4)...), brief},
 		"new pages that never come back":   {[][]uint32{plus(0), plus(1), plus(2), plus(3)}, usual},
-		"a move to other pages is learned": {[][]uint32{usual, usual, usual, other, other, other, other}, slices.Concat(usual[:5*mib], other)},
+		"a move to other pages is learned": {[][]uint32{usual, usual, usual, other, other, other, other}, slices.Concat(usual[:20*mib/8], other)},
 	} {
 		if got := after(t, c.stays...).Predict(); !slices.Equal(got, c.want) {
 			t.Errorf("%s: predicted %d pages, want %d", name, len(got), len(c.want))
