@@ -274,3 +274,6 @@ func (s *Space) WorkingSet(context.Context) ([]uint32, error) {
 	defer s.im.mu.RUnlock()
 	return slices.DeleteFunc(pages, func(n uint32) bool { return !s.im.parent.index.Has(s.id, n) }), nil
 }
+
+// Constant returns, sorted, the part of the working set that every recent stay has touched. It does no I/O.
+func (s *Space) Constant() []uint32 { return s.tracker.Before().Constant() }

@@ -7,7 +7,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/volume"
 )
 
-// timedDisk counts the reads that a guest's file system has to wait for.
+// timedDisk counts the reads of a guest's file system, those made ahead of it too.
 type timedDisk struct {
 	volume.Device
 	metrics *metrics.Metrics

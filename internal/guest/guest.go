@@ -20,6 +20,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox"
 	"github.com/torpor-dev/torpor/internal/sandbox/pager"
 	"github.com/torpor-dev/torpor/internal/volume"
+	"github.com/torpor-dev/torpor/internal/volume/ahead"
 	"github.com/torpor-dev/torpor/internal/wire"
 )
 
@@ -70,6 +71,8 @@ type guest struct {
 	image   *checkpoint.Image
 	volume  *volume.Volume
 	wire    *wire.Wire
+	// readAhead is bytes of the page cache, which the kernel charges to the node.
+	readAhead int64
 
 	mu      sync.Mutex
 	sandbox *sandbox.Sandbox // set once, during start
@@ -79,11 +82,15 @@ type guest struct {
 // start takes over image, also if it fails.
 func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec actor.Spec, gate node.Gate, output io.Writer) (_ *guest, err error) {
 	g := &guest{log: rt.Log, metrics: rt.Metrics, port: spec.Port, image: image}
+	constant := image.Disk.Constant()
+	g.readAhead = int64(min(len(constant), ahead.MaxBlocks)) * actor.PageSize
 	// The volume's reads have no context: only closing the image ends them.
 	stop := context.AfterFunc(ctx, image.Close)
 	mount := sync.OnceValue(func() (err error) {
 		if g.volume, err = rt.Volumes.Attach(timedDisk{image.Disk, rt.Metrics}, spec.Disk); err == nil {
 			g.volume.OnFailure(g.failIO)
+			// It outlives the start, and ends with the image. A real read will meet its error again.
+			go g.volume.ReadAhead(context.WithoutCancel(ctx), image.Disk, constant)
 		}
 		return err
 	})
@@ -139,8 +146,9 @@ func (g *guest) Dial(ctx context.Context) (net.Conn, error) { return g.wire.Dial
 func (g *guest) Freeze() error                              { return g.sandbox.Freeze() }
 func (g *guest) Thaw() error                                { return g.sandbox.Thaw() }
 func (g *guest) Ledger() node.Ledger                        { return g.image.Ledger }
-func (g *guest) Resident() int64                            { return g.sandbox.Resident() + g.image.Resident() }
 func (g *guest) Done() <-chan struct{}                      { return g.sandbox.Done() }
+
+func (g *guest) Resident() int64 { return g.sandbox.Resident() + g.image.Resident() + g.readAhead }
 
 func (g *guest) SetGate(gate node.Gate) {
 	if g.wire.Shut(); gate == nil {

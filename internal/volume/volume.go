@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/torpor-dev/torpor/internal/volume/ahead"
 	"github.com/torpor-dev/torpor/internal/volume/relay"
 )
 
@@ -128,6 +130,12 @@ func (v *Volume) openFolder(name string) (*os.File, error) {
 		return nil, fmt.Errorf("open %s: %w", name, err)
 	}
 	return os.NewFile(uintptr(fd), name), nil
+}
+
+// ReadAhead starts to bring most of the sorted blocks into the host's page cache.
+// src is the volume's own image. The volume may be used, or closed, meanwhile. An error does it no harm.
+func (v *Volume) ReadAhead(ctx context.Context, src ahead.Source, blocks []uint32) error {
+	return ahead.Mount{Head: v.trimmer.head, Device: v.loop, Folder: v.Root}.Read(ctx, src, blocks)
 }
 
 // Settle writes everything to the device, and discards free space. What is

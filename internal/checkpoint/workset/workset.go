@@ -146,6 +146,13 @@ func (h History) Stable() []uint32 {
 	return h.best(func(stays uint8) bool { return bits.OnesCount8(stays>>(depth-4)) >= need })
 }
 
+// Constant returns those of Predict's pages that each of the last three stays has
+// touched, or both if there have been two. One stay without a page takes it out.
+func (h History) Constant() []uint32 {
+	need := min(max(len(h.sizes), 2), 3)
+	return h.best(func(stays uint8) bool { return bits.LeadingZeros8(^stays) >= need })
+}
+
 func (h History) best(test func(stays uint8) bool) (pages []uint32) {
 	room := len(h.pages)
 	if len(h.sizes) > 0 {
