@@ -92,11 +92,12 @@ func (x *exchange) awaitCheckpoint(ctx context.Context, epoch actor.Epoch) (acto
 // describeWake says who ran the request and where its time went. turn is when the guest got it.
 func (x *exchange) describeWake(h http.Header, turn time.Time, inGuest time.Duration) {
 	ms := func(d time.Duration) float64 { return float64(max(d, 0)) / float64(time.Millisecond) }
-	w := x.woke
+	w, held := x.woke, turn.Sub(x.slot.Arrived)
+	w.restore = min(w.restore, held-w.lease) // it may have joined a wake that was under way
 	h.Set(peer.HeaderNode, x.r.n.cfg.Self.Node)
 	h.Set(peer.HeaderWokeFrom, w.from)
 	h.Set(peer.HeaderTiming, fmt.Sprintf("queue;dur=%.2f, lease;dur=%.2f, restore;dur=%.2f, actor;dur=%.2f",
-		ms(turn.Sub(x.slot.Arrived)-w.lease-w.restore), ms(w.lease), ms(w.restore), ms(inGuest)))
+		ms(held-w.lease-w.restore), ms(w.lease), ms(w.restore), ms(inGuest)))
 }
 
 // undelivered answers a letter that the guest does not see. The answer still

@@ -1,0 +1,27 @@
+# Journal
+
+One file for each key decision: the problem and how it showed, the options and their numbers, and what we got wrong.
+Most figures were taken on a busy shared machine while the decision was being made, and say so. Where a folder has
+an entry's name, it holds the experiment, or the design that lost.
+
+**What an actor is**
+- [sandbox](sandbox.md): gVisor, and why not CRIU ([the prototype](criu))
+- [file-tree](file-tree.md): an ext4 image, and why not overlayfs or FUSE
+- [guest-network](guest-network.md): a TCP/IP stack in the node, and why not a TAP device
+- [processor-models](processor-models.md): waking on another make of processor
+
+**Checkpoints**
+- [format-and-index](format-and-index.md), [codec](codec.md), [compaction](compaction.md), [collection](collection.md)
+- [store](store.md): three copies, with no master; and [repair](repair.md)
+
+**The promises**
+- [routing](routing.md): where the mailbox lives, and how order is kept
+- [registry-client](registry-client.md): why leases are not etcd's; and [lapsed-leases](lapsed-leases.md)
+- [member-rejoin](member-rejoin.md): a registry member with an empty or old disk
+- [model](model.md), [verify](verify.md), [one-machine-cluster](one-machine-cluster.md): how they are checked
+
+**Speed**
+- [pager](pager.md): faults, their windows, and giving up on prediction
+- [working-sets](working-sets.md): what to prefetch
+- [eviction](eviction.md): which actor leaves RAM
+- [measuring](measuring.md), [peer-and-floor](peer-and-floor.md): the benchmark, and what it compares with
