@@ -32,6 +32,26 @@ type Store interface {
 	Delete(ctx context.Context, id actor.PackID) (found bool, err error)
 }
 
+// Range is N bytes of a pack, from Off.
+type Range struct{ Off, N int }
+
+// Total returns how many bytes the ranges hold.
+func Total(ranges []Range) (n int) {
+	for _, r := range ranges {
+		n += r.N
+	}
+	return n
+}
+
+// Gatherer is a Store for which a request costs far more than a range does.
+type Gatherer interface {
+	Store
+	// Gather is Read for several ranges, which come from one copy, end to end.
+	//
+	// Preconditions: the ranges are in order, and none is empty or overlaps another.
+	Gather(ctx context.Context, id actor.PackID, ranges []Range, check func([]byte) error) ([]byte, error)
+}
+
 // Counter is a Store that can count a pack's copies. All of ours can.
 type Counter interface {
 	Store

@@ -64,7 +64,11 @@ func (r *Reader) Read(ctx context.Context, wants []Want, fn Deliver) error {
 			far = append(far, w)
 		}
 	}
-	spans := slices.AppendSeq(Plan(far), slices.Chunk(Span(near), 64))
+	var spans [][]Want
+	for _, batch := range batches(Plan(far), r.rangesPerRequest()) {
+		spans = append(spans, join(batch))
+	}
+	spans = slices.AppendSeq(spans, slices.Chunk(near, 64))
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	errs := make([]error, len(spans))
@@ -94,6 +98,13 @@ func (r *Reader) Read(ctx context.Context, wants []Want, fn Deliver) error {
 		return context.Cause(ctx)
 	}
 	return worst(errs...)
+}
+
+func (r *Reader) rangesPerRequest() int {
+	if _, ok := r.Store.(store.Gatherer); ok {
+		return maxRanges
+	}
+	return 1
 }
 
 // worst returns an error that waiting cannot mend, if there is one, or else the first.
@@ -171,8 +182,8 @@ func (r *Reader) claim(wants []Want) (flights []*flight, mine []Want, done chan 
 // flights until the disk cache has them, so that they are never in neither place.
 func (r *Reader) fly(ctx context.Context, mine []Want, flights []*flight, done chan struct{}) error {
 	t := trip{Reader: r, flights: flights}
-	for _, span := range Plan(t.fromDisk(mine)) {
-		t.fromStore(ctx, span)
+	for _, batch := range batches(replan(t.fromDisk(mine)), r.rangesPerRequest()) {
+		t.fromStore(ctx, batch...)
 	}
 	unlist := func(test func(*flight) bool) {
 		for _, w := range mine {
@@ -280,7 +291,7 @@ func (t *trip) accept(w Want, frame []byte) {
 
 // fromDisk takes what the disk cache has, and returns the rest.
 func (t *trip) fromDisk(wants []Want) (missing []Want) {
-	for _, span := range Plan(wants) {
+	for _, span := range replan(wants) {
 		off, n := span.Bounds()
 		data := t.Disk.Read(span[0].Pack, off, n)
 		for _, w := range span {
@@ -295,20 +306,36 @@ func (t *trip) fromDisk(wants []Want) (missing []Want) {
 	return missing
 }
 
-func (t *trip) fromStore(ctx context.Context, span Span) {
-	off, n := span.Bounds()
-	file := t.Disk.File(span[0].Pack)
-	data, err := t.request(ctx, span[0].Pack, off, n, func(data []byte) bool {
-		return !slices.ContainsFunc(span, func(w Want) bool { return !w.Matches(cut(w, off, data)) })
-	})
-	switch {
-	case err == nil:
-		for _, w := range span {
-			t.accept(w, cut(w, off, data))
+// fromStore reads spans of one pack with one request.
+func (t *trip) fromStore(ctx context.Context, batch ...Span) {
+	id, ranges := batch[0][0].Pack, make([]store.Range, len(batch))
+	for i, span := range batch {
+		ranges[i].Off, ranges[i].N = span.Bounds()
+	}
+	file := t.Disk.File(id)
+	data, err := t.request(ctx, id, ranges, func(data []byte) bool {
+		for i, r := range ranges {
+			if slices.ContainsFunc(batch[i], func(w Want) bool { return !w.Matches(cut(w, r.Off, data)) }) {
+				return false
+			}
+			data = data[r.N:]
 		}
-		t.fills = append(t.fills, fill{file, off, data})
-	case len(span) > 1 && errors.Is(err, actor.ErrDamaged) && !errors.Is(err, store.ErrNotFound):
-		// No copy has all of these frames whole, but each frame may be whole in some copy.
+		return true
+	})
+	// If no copy has all of these frames whole, each frame may still be whole in some copy.
+	spoilt := errors.Is(err, actor.ErrDamaged) && !errors.Is(err, store.ErrNotFound)
+	switch span := batch[0]; {
+	case err == nil:
+		for i, r := range ranges {
+			for _, w := range batch[i] {
+				t.accept(w, cut(w, r.Off, data))
+			}
+			t.fills, data = append(t.fills, fill{file, r.Off, data[:r.N]}), data[r.N:]
+		}
+	case spoilt && len(batch) > 1:
+		t.fromStore(ctx, batch[:len(batch)/2]...)
+		t.fromStore(ctx, batch[len(batch)/2:]...)
+	case spoilt && len(span) > 1:
 		t.fromStore(ctx, span[:len(span)/2])
 		t.fromStore(ctx, span[len(span)/2:])
 	default:
@@ -316,15 +343,23 @@ func (t *trip) fromStore(ctx context.Context, span Span) {
 	}
 }
 
-// request reads a range of a pack from the store.
-func (r *Reader) request(ctx context.Context, id actor.PackID, off, n int, sound func([]byte) bool) ([]byte, error) {
+// request reads ranges of a pack from the store.
+//
+// Preconditions: len(ranges) <= r.rangesPerRequest().
+func (r *Reader) request(ctx context.Context, id actor.PackID, ranges []store.Range, sound func([]byte) bool) (data []byte, err error) {
 	r.Requests.Add(1)
-	data, err := r.Store.Read(ctx, id, off, n, func(data []byte) error {
+	off, n := ranges[0].Off, store.Total(ranges)
+	check := func(data []byte) error {
 		if len(data) != n || !sound(data) {
 			return fmt.Errorf("checksum mismatch: %w", actor.ErrDamaged)
 		}
 		return nil
-	})
+	}
+	if len(ranges) == 1 {
+		data, err = r.Store.Read(ctx, id, off, n, check)
+	} else {
+		data, err = r.Store.(store.Gatherer).Gather(ctx, id, ranges, check)
+	}
 	if errors.Is(err, store.ErrNotFound) {
 		err = fmt.Errorf("%w: %w", actor.ErrDamaged, err)
 	}

@@ -14,6 +14,9 @@ const (
 	maxGap     = 256 << 10 // about what a slow link carries in one round trip
 	cheapGap   = 32 << 10  // costs less to carry than a request does to serve
 	freeWaste  = 64 << 10
+
+	// A batch is kept small, because a fault on one of its frames waits for them all.
+	maxRanges, maxBatch = 32, 512 << 10
 )
 
 // Want is a frame to read.
@@ -25,9 +28,11 @@ type Want struct {
 	// a save, which must neither wait on a guest's stalled read nor slow one down.
 	Alone bool
 	Tag   int // for the caller's use
+
+	span int // which of a Read's spans it was planned in
 }
 
-// Span is frames of one pack, in order, that are read with one request.
+// Span is frames of one pack, in order, that are read as one range.
 type Span []Want
 
 // Bounds returns the range of the pack that the span covers.
@@ -53,6 +58,47 @@ func Plan(wants []Want) (spans []Span) {
 			}
 			spans, near = append(spans, near[:end:end]), near[end:]
 		}
+	}
+	return spans
+}
+
+// batches divides sorted spans into those that can share a request, up to limit in each.
+func batches(spans []Span, limit int) (all [][]Span) {
+	for len(spans) > 0 {
+		end, length, decoded := 0, 0, 0
+		for ; end < min(len(spans), limit) && spans[end][0].Pack == spans[0][0].Pack; end++ {
+			_, n := spans[end].Bounds()
+			length += n
+			for _, w := range spans[end] {
+				decoded += w.Size
+			}
+			if end > 0 && (length > maxBatch || decoded > maxDecoded) {
+				break
+			}
+		}
+		all, spans = append(all, spans[:end:end]), spans[end:]
+	}
+	return all
+}
+
+// join returns the wants of a batch, marked for replan.
+func join(batch []Span) []Want {
+	for i, span := range batch {
+		for j := range span {
+			span[j].span = i
+		}
+	}
+	return slices.Concat(batch...)
+}
+
+// replan is Plan for what is left of a joined batch. It bridges no gap that the first plan left open.
+func replan(wants []Want) (spans []Span) {
+	for len(wants) > 0 {
+		end := 1
+		for end < len(wants) && wants[end].span == wants[0].span {
+			end++
+		}
+		spans, wants = append(spans, Plan(wants[:end:end])...), wants[end:]
 	}
 	return spans
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/store"
 )
 
 // MaxManifest is enough for terabytes of pages.
@@ -21,7 +22,8 @@ func (r *Reader) Manifest(ctx context.Context, root actor.Root) ([]byte, error) 
 	if frame == nil {
 		file := r.Disk.File(root.Pack)
 		var err error
-		frame, err = r.request(ctx, root.Pack, int(root.Offset), int(root.Length), func(data []byte) bool { return pack.Sum(data) == root.Sum })
+		where := []store.Range{{Off: int(root.Offset), N: int(root.Length)}}
+		frame, err = r.request(ctx, root.Pack, where, func(data []byte) bool { return pack.Sum(data) == root.Sum })
 		if err != nil {
 			return nil, err
 		}

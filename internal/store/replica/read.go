@@ -22,16 +22,21 @@ const (
 
 // Read implements store.Store. It calls check from the caller's goroutine.
 func (s *Store) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
+	return s.Gather(ctx, id, []store.Range{{Off: off, N: n}}, check)
+}
+
+// Gather implements store.Gatherer.
+func (s *Store) Gather(ctx context.Context, id actor.PackID, ranges []store.Range, check func([]byte) error) ([]byte, error) {
 	servers := s.Servers()
-	if data := s.readDirect(ctx, servers, id, off, n, check); data != nil {
+	if data := s.readDirect(ctx, servers, id, ranges, check); data != nil {
 		return data, nil
 	}
-	data, err := s.search(ctx, servers, id, off, n, check)
+	data, err := s.search(ctx, servers, id, ranges, check)
 	if !final(err) {
 		return data, err
 	}
 	// Repair may have moved the copies past our search, or to servers that we have not heard of yet.
-	if data, err = s.search(ctx, servers, id, off, n, check); !final(err) {
+	if data, err = s.search(ctx, servers, id, ranges, check); !final(err) {
 		return data, err
 	}
 	if current, listErr := s.Current(ctx, servers); !current {
@@ -42,7 +47,7 @@ func (s *Store) Read(ctx context.Context, id actor.PackID, off, n int, check fun
 
 // readDirect returns nil unless this machine's files have bytes that check accepts. A refusal
 // may be only a race with a vacuum, so it is left to the server to say that its copy is damaged.
-func (s *Store) readDirect(ctx context.Context, servers Servers, id actor.PackID, off, n int, check func([]byte) error) []byte {
+func (s *Store) readDirect(ctx context.Context, servers Servers, id actor.PackID, ranges []store.Range, check func([]byte) error) []byte {
 	if check == nil || ctx.Err() != nil {
 		return nil
 	}
@@ -50,7 +55,7 @@ func (s *Store) readDirect(ctx context.Context, servers Servers, id actor.PackID
 		if server.files == nil {
 			continue
 		}
-		if data := server.files.Read(ctx, id, off, n); data != nil && check(data) == nil {
+		if data := server.files.Read(ctx, id, ranges); data != nil && check(data) == nil {
 			s.direct.Add(1)
 			return data
 		}
@@ -69,7 +74,7 @@ type answer struct {
 }
 
 // search asks one server after another, without waiting long for any, until it has a good copy or all have answered.
-func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
+func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, ranges []store.Range, check func([]byte) error) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -98,12 +103,12 @@ func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, of
 	ask := func(done func()) {
 		server := queue[asked]
 		asked++
-		wait := server.hedgeAfter(lengthOf(n))
+		wait := server.hedgeAfter(lengthOf(ranges))
 		due = time.Now().Add(wait)
 		hedge.Reset(min(wait, silentAfter))
 		go func() {
 			defer done()
-			answers <- server.read(ctx, id, off, n)
+			answers <- server.read(ctx, id, ranges)
 		}()
 	}
 	askNext := func() {
@@ -169,11 +174,11 @@ func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, of
 	return nil, store.ErrNotFound
 }
 
-func lengthOf(n int) int {
-	if n < 0 {
-		return usualPack
+func lengthOf(ranges []store.Range) int {
+	if n := store.Total(ranges); n >= 0 {
+		return n
 	}
-	return n
+	return usualPack
 }
 
 func (s *Store) report(id actor.PackID) {
@@ -183,10 +188,10 @@ func (s *Store) report(id actor.PackID) {
 	}
 }
 
-func (server *Server) read(ctx context.Context, id actor.PackID, off, n int) answer {
+func (server *Server) read(ctx context.Context, id actor.PackID, ranges []store.Range) answer {
 	a, start := answer{server: server}, time.Now()
 	a.err = server.patient(ctx, giveUpAfter, func(ctx context.Context) (err error) {
-		a.data, err = server.Get(ctx, id, off, n)
+		a.data, err = server.GetRanges(ctx, id, ranges)
 		return err
 	})
 	// A read that lost to its hedge counts too, or a busy server would never seem slow.
@@ -202,7 +207,7 @@ func (s *Store) Copies(ctx context.Context, id actor.PackID, check func([]byte) 
 	count := func(server *Server) {
 		a := answer{err: errSilent}
 		if !server.silentFor(giveUpAfter) {
-			a = server.read(ctx, id, 0, -1)
+			a = server.read(ctx, id, []store.Range{{N: -1}})
 		}
 		if a.err == nil && (check == nil || check(a.data) == nil) {
 			good.Add(1)

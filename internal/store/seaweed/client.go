@@ -33,6 +33,8 @@ var (
 	ErrRefused = errors.New("refused")
 	// ErrMisfiled means that a needle's key has rotted, so that no read of its pack can find it.
 	ErrMisfiled = fmt.Errorf("%w: the needle is under another's key", actor.ErrDamaged)
+
+	errShort = fmt.Errorf("%w: %w", actor.ErrDamaged, store.ErrShort)
 )
 
 // Client talks to one server. Its calls have no deadline but their context's.
@@ -124,15 +126,20 @@ func (c *Client) Get(ctx context.Context, id actor.PackID, off, n int) ([]byte, 
 		req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", off, off+max(n, 1)-1))
 	}
 	data, err := c.get(req, n)
+	return data, c.explain(ctx, place, err)
+}
+
+// explain returns the reason for a read's error. When a needle fails its CRC,
+// the server hangs up, just as if it had died. So we ask which it was.
+func (c *Client) explain(ctx context.Context, place Place, err error) error {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, ErrRefused) {
-		// When a needle fails its CRC, the server hangs up, just as if it had died. Ask which it was.
 		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 		defer cancel()
 		if _, verdict := c.examine(ctx, place.Volume, place.Key); errors.Is(verdict, actor.ErrDamaged) || errors.Is(verdict, store.ErrNotFound) {
-			return nil, verdict
+			return verdict
 		}
 	}
-	return data, err
+	return err
 }
 
 func (c *Client) get(req *http.Request, n int) ([]byte, error) {
@@ -143,7 +150,7 @@ func (c *Client) get(req *http.Request, n int) ([]byte, error) {
 	defer resp.Body.Close()
 	switch length := resp.ContentLength; {
 	case resp.StatusCode == http.StatusRequestedRangeNotSatisfiable:
-		return nil, fmt.Errorf("%w: %w", actor.ErrDamaged, store.ErrShort)
+		return nil, errShort
 	case resp.StatusCode/100 != 2:
 		return nil, statusError(resp)
 	case length < int64(max(n, 0)), length > maxPack:

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/store"
 )
 
 const (
@@ -62,20 +63,20 @@ func NewFiles(dir string) *Files {
 	return &Files{dir: filepath.Join(dir, "volumes"), waiting: make(chan struct{}, maxWaiting)}
 }
 
-// Read returns what seem to be n bytes of a pack from off, or nil.
-func (f *Files) Read(ctx context.Context, id actor.PackID, off, n int) []byte {
-	if off < 0 || n <= 0 || f.overdue.Load() > 0 {
+// Read returns what seem to be some ranges of a pack, end to end, or nil.
+func (f *Files) Read(ctx context.Context, id actor.PackID, ranges []store.Range) []byte {
+	if ranges[0].Off < 0 || ranges[0].N <= 0 || f.overdue.Load() > 0 {
 		return nil
 	}
 	place := PlaceOf(id)
-	data, err := f.read(place, off, n, false)
+	data, err := f.read(place, ranges, false)
 	if err == errCold {
-		return f.readCold(ctx, place, off, n)
+		return f.readCold(ctx, place, ranges)
 	}
 	return data
 }
 
-func (f *Files) readCold(ctx context.Context, place Place, off, n int) []byte {
+func (f *Files) readCold(ctx context.Context, place Place, ranges []store.Range) []byte {
 	late, cancel := context.WithTimeout(ctx, diskPatience)
 	defer cancel()
 	select {
@@ -86,7 +87,7 @@ func (f *Files) readCold(ctx context.Context, place Place, off, n int) []byte {
 	result := make(chan []byte, 1)
 	go func() {
 		alarm := time.AfterFunc(diskPatience, func() { f.overdue.Add(1) })
-		data, _ := f.read(place, off, n, true)
+		data, _ := f.read(place, ranges, true)
 		if !alarm.Stop() {
 			f.overdue.Add(-1)
 		}
@@ -101,7 +102,7 @@ func (f *Files) readCold(ctx context.Context, place Place, off, n int) []byte {
 	}
 }
 
-func (f *Files) read(place Place, off, n int, wait bool) ([]byte, error) {
+func (f *Files) read(place Place, ranges []store.Range, wait bool) ([]byte, error) {
 	base := f.dir + "/" + strconv.Itoa(place.Volume)
 	r, err := f.find(base+".idx", place, wait)
 	if err != nil {
@@ -120,13 +121,23 @@ func (f *Files) read(place Place, off, n int, wait bool) ([]byte, error) {
 		return nil, err
 	}
 	be := binary.BigEndian
-	length := int(be.Uint32(header[needleHeaderSize:]))
-	if be.Uint32(header[:]) != place.cookie || Key(be.Uint64(header[4:])) != place.Key || length > int(r.size) || n > length-off {
+	length, last := int(be.Uint32(header[needleHeaderSize:])), ranges[len(ranges)-1]
+	if be.Uint32(header[:]) != place.cookie || Key(be.Uint64(header[4:])) != place.Key || length > int(r.size) || last.N > length-last.Off {
 		return nil, errMiss
 	}
-	data := make([]byte, n)
-	if err := dat.readAt(data, r.offset+int64(len(header)+off)); err != nil {
-		return nil, err
+	start := r.offset + int64(len(header))
+	if wait { // let the disk work on them all at once
+		for _, part := range ranges[1:] {
+			_ = unix.Fadvise(dat.fd, start+int64(part.Off), int64(part.N), unix.FADV_WILLNEED)
+		}
+	}
+	data := make([]byte, store.Total(ranges))
+	rest := data
+	for _, part := range ranges {
+		if err := dat.readAt(rest[:part.N], start+int64(part.Off)); err != nil {
+			return nil, err
+		}
+		rest = rest[part.N:]
 	}
 	return data, nil
 }
