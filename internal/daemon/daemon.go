@@ -182,6 +182,11 @@ func (d *daemon) startStore(ctx context.Context) (err error) {
 	return d.registry.WatchStores(watch, copies.SetServers)
 }
 
+func (d *daemon) stray(uid actor.UID) bool {
+	machines := d.machines(uid)
+	return len(machines) > 0 && !slices.Contains(machines, d.Machine)
+}
+
 func (d *daemon) startRuntime(ctx context.Context) error {
 	// The first node sets the features that guests see, for good, so that any node can resume any guest.
 	features, err := d.registry.Agree(ctx, "cpu-features", strings.Join(sandbox.PortableCPUFeatures(), ","))
@@ -225,7 +230,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 		return err
 	}
 	d.node = node.New(node.Config{Self: d.self.Holder, Registry: d.registry, Runtime: d.runtime, Workers: d.Workers,
-		Memory: d.Memory - d.engineMemory(), CheckpointEvery: d.CheckpointEvery, Passed: passed, Metrics: d.metrics, Log: d.Log})
+		Memory: d.Memory - d.engineMemory(), CheckpointEvery: d.CheckpointEvery, Stray: d.stray, Passed: passed, Metrics: d.metrics, Log: d.Log})
 	if err := d.serve(peer.NewServer(d.node, d.Keys.TLS(), d.Lease), d.PeerListen); err != nil {
 		return err
 	}

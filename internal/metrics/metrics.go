@@ -12,7 +12,7 @@ import (
 
 // Metrics belongs to one node.
 type Metrics struct {
-	Wakes                             *prometheus.CounterVec
+	Wakes, StrayWakes                 *prometheus.CounterVec
 	WakeSeconds                       *prometheus.HistogramVec
 	Faults, FaultSeconds, LoadedBytes *prometheus.CounterVec
 	Checkpoints                       prometheus.Counter
@@ -49,6 +49,7 @@ func New() *Metrics {
 		return m.factory.NewHistogramVec(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets}, []string{label})
 	}
 	m.Wakes = counters("torpor_wakes_total", "Actors woken, by where they were.", "from", "memory", "disk", "remote", "template")
+	m.StrayWakes = counters("torpor_stray_wakes_total", "Those of the wakes whose packs are all on other machines.", "from", "memory", "disk", "remote", "template")
 	m.WakeSeconds = seconds("torpor_wake_seconds", "Time from getting a worker to a running guest.", "from")
 	m.Faults = counters("torpor_faults_total", "Reads of memory or disk that a guest waited for.", "of", "memory", "disk")
 	m.FaultSeconds = counters("torpor_fault_seconds_total", "The sum of those waits.", "of", "memory", "disk")

@@ -152,6 +152,9 @@ func (r *resident) stepWake(v view) bool {
 	report.restore = report.at.Sub(began) - report.lease
 	r.woke = report
 	r.n.cfg.Metrics.Wakes.WithLabelValues(report.from).Inc()
+	if stray := r.n.cfg.Stray; stray != nil && stray(r.inc.rec.UID) {
+		r.n.cfg.Metrics.StrayWakes.WithLabelValues(report.from).Inc()
+	}
 	r.n.cfg.Metrics.WakeSeconds.WithLabelValues(report.from).Observe(report.at.Sub(began).Seconds())
 	r.n.mu.Lock()
 	r.inc.lastBusy = report.at

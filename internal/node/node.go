@@ -91,6 +91,9 @@ type Config struct {
 	Memory          int64 // bytes of RAM for all guests, running or frozen
 	CheckpointEvery time.Duration
 
+	// Stray, if set, reports whether an actor's packs belong only on other machines. It is for the metrics.
+	Stray func(actor.UID) bool
+
 	// Passed is told of each step of a save: "cut", "packs" and "commit". Fault tests crash the node there.
 	Passed  func(step string)
 	Metrics *metrics.Metrics

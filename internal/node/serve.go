@@ -49,7 +49,7 @@ func (n *Node) Serve(ctx context.Context, a *peer.Attempt, emit func(peer.Event)
 	}
 	l.slot = &mailbox.Letter[*letter]{Router: a.Router, Counter: a.Counter, After: a.After,
 		Arrived: now.Add(-a.Age), Bytes: len(a.Body), Value: l}
-	r, err := n.post(l)
+	r, err := n.post(l, a.IfWarm && !n.cfg.Runtime.Cached(a.Record.Head.Root))
 	if err != nil {
 		return err
 	}
@@ -87,8 +87,8 @@ func (r *resident) expire(l *letter, graced bool) bool {
 	return true
 }
 
-// post puts a letter in its actor's mailbox.
-func (n *Node) post(l *letter) (*resident, error) {
+// post puts a letter in its actor's mailbox. With ifHere, it does so only if there already is one.
+func (n *Node) post(l *letter, ifHere bool) (*resident, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if !n.closing.IsZero() {
@@ -99,6 +99,9 @@ func (n *Node) post(l *letter) (*resident, error) {
 	}
 	uid := l.Record.UID
 	r := n.residents[uid]
+	if r == nil && ifHere {
+		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: "its last node no longer had it"}
+	}
 	if r == nil && !l.Record.Held() && n.table.Hopeless(l.slot.Arrived, l.deadline, l.queued) {
 		return nil, &peer.TurnedBack{Reason: peer.Swamped, Detail: "more actors wait for a worker than can get one in time"}
 	}

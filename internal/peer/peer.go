@@ -53,6 +53,8 @@ type Attempt struct {
 	// Patience is how long to wait for a worker before turning the attempt
 	// back, so that another node may be tried. Zero means until the deadline.
 	Patience time.Duration
+	// IfWarm has the node turn the attempt back unless it has the actor in RAM or in its cache.
+	IfWarm bool
 
 	Request
 	// Upstream is what the client sends after a protocol upgrade.

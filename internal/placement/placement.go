@@ -36,6 +36,9 @@ const (
 type Choice struct {
 	Node     actor.Node
 	Patience time.Duration
+	// IfWarm is set for a last node that is not beside the actor's packs. Once
+	// it has lost its copy of the actor, any node that is beside them is better.
+	IfWarm bool
 }
 
 // Choose returns where to make try number n, counted from 0, for an actor that
@@ -56,15 +59,16 @@ func Choose(rec actor.Record, nodes []actor.Node, machines []string, n int) Choi
 	round, i := n/perRound, n%perRound
 	switch {
 	case i >= near:
-		return Choice{far[(round*strangers+i-near)%len(far)], glance}
+		return Choice{Node: far[(round*strangers+i-near)%len(far)], Patience: glance}
 	case i > 0:
-		return Choice{ranked[i], glance}
+		return Choice{Node: ranked[i], Patience: glance}
 	case round > 0:
-		return Choice{ranked[0], roundPatience << min(round-1, maxDoublings)}
+		return Choice{Node: ranked[0], Patience: roundPatience << min(round-1, maxDoublings)}
 	case ranked[0].Node == rec.LastNode:
-		return Choice{ranked[0], lastPatience}
+		stray := !slices.Contains(machines, ranked[0].Machine) && slices.Contains(machines, ranked[1].Machine)
+		return Choice{Node: ranked[0], Patience: lastPatience, IfWarm: stray}
 	}
-	return Choice{ranked[0], glance}
+	return Choice{Node: ranked[0], Patience: glance}
 }
 
 // HeldPatience is how long a node may keep an actor's request waiting for a

@@ -28,6 +28,19 @@ func TestLastNodeThenItsPacksThenEveryone(t *testing.T) {
 	}
 }
 
+func TestALastNodeOutsideTheGroupIsAskedOnlyIfWarm(t *testing.T) {
+	for _, c := range []struct {
+		machines []string
+		want     bool
+	}{{[]string{"m1", "m2", "m3"}, true}, {[]string{"m0", "m2", "m3"}, false}, {nil, false}, {[]string{"only stores"}, false}} {
+		for n := range 12 {
+			if got := Choose(actor.Record{LastNode: "n0"}, cluster(4), c.machines, n); got.IfWarm != (c.want && n == 0) {
+				t.Errorf("try %d with packs on %v: %+v", n, c.machines, got)
+			}
+		}
+	}
+}
+
 func TestNewActorsSpread(t *testing.T) {
 	nodes, count := cluster(4), map[string]int{}
 	for i := range 1000 {

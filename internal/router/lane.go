@@ -29,6 +29,7 @@ type route struct {
 	rec      actor.Record
 	to       *member
 	patience time.Duration
+	ifWarm   bool
 	after    uint64
 }
 

@@ -213,7 +213,7 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 		}
 		rec.LastNode = t.lastNode
 		c := placement.Choose(rec, nodes, r.cfg.Machines(rec.UID), t.places)
-		holder, rt.patience = c.Node.Holder, c.Patience
+		holder, rt.patience, rt.ifWarm = c.Node.Holder, c.Patience, c.IfWarm
 	}
 	if rt.to = r.members.live(holder); rt.to == nil {
 		t.obstacle = "no node could take the actor"
@@ -271,7 +271,7 @@ func (t *trip) lengthOf(e peer.Event) int64 {
 func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 	r := t.r
 	a := &peer.Attempt{Kind: kind, Record: rt.rec, Router: r.cfg.Self.Boot, Counter: t.counter, After: rt.after,
-		Age: time.Since(t.Arrived), Wait: time.Until(t.deadline), Patience: rt.patience, Request: t.Request.Request}
+		Age: time.Since(t.Arrived), Wait: time.Until(t.deadline), Patience: rt.patience, IfWarm: rt.ifWarm, Request: t.Request.Request}
 	live, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var upstream *io.PipeWriter

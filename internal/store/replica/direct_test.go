@@ -172,3 +172,75 @@ func TestDirectReadsDuringVacuumAndRot(t *testing.T) {
 	})
 	t.Logf("%+v", st.Stats())
 }
+
+func TestDirectReadsLeaveAHungDiskBehind(t *testing.T) {
+	t.Parallel()
+	c := NewCluster(t, 3)
+	st, dat := beside(t, c), c.Servers[0].File(1, ".dat")
+	id, other := putIn(t, st, 1), putIn(t, st, 2)
+	// Opening a pipe hangs until somebody writes to it. The server keeps the file that it has open.
+	Must(t, errors.Join(os.Rename(dat, dat+".aside"), unix.Mkfifo(dat, 0o600)))
+	Must(t, readRange(t, st, id, 0, 100))
+	Eventually(t, func() error {
+		before := st.Stats().Direct
+		if Must(t, readRange(t, st, other, 0, 100)); st.Stats().Direct > before {
+			return errors.New("the disk is still in use")
+		}
+		return nil
+	})
+	for range 200 {
+		Must(t, readRange(t, st, id, 0, 100))
+	}
+	pipe, err := os.OpenFile(dat, os.O_RDWR, 0)
+	Must(t, err)
+	defer pipe.Close()
+	Must(t, os.Rename(dat+".aside", dat))
+	readDirectly(t, st, id, 0, 100)
+}
+
+func TestGather(t *testing.T) {
+	t.Parallel()
+	c := NewCluster(t, 3)
+	const size = 3 << 20
+	for name, st := range map[string]*replica.Store{"direct": beside(t, c), "remote": c.Store(c.Servers[0].Machine)} {
+		id := NewID()
+		data := Pack(id, size)
+		Must(t, st.Put(t.Context(), id, data))
+		ranges := []store.Range{{Off: 0, N: 4096}, {Off: 4096, N: 1}, {Off: 70_000, N: 200_000}, {Off: size - 5, N: 5}}
+		var want []byte
+		for _, r := range ranges {
+			want = append(want, data[r.Off:r.Off+r.N]...)
+		}
+		gather := func() {
+			t.Helper()
+			got, err := st.Gather(t.Context(), id, ranges, func(got []byte) error {
+				if !bytes.Equal(got, want) {
+					return errors.New("wrong bytes")
+				}
+				return nil
+			})
+			if !bytes.Equal(got, want) {
+				t.Errorf("%s: got %d bytes, %v", name, len(got), err)
+			}
+		}
+		gather()
+		accept := func([]byte) error { return nil }
+		for _, past := range []int{size - 1, size, 2 * size} {
+			for _, within := range [][]store.Range{ranges[:1:1], ranges[:2:2]} {
+				if _, err := st.Gather(t.Context(), id, append(within, store.Range{Off: past, N: 2}), accept); !errors.Is(err, actor.ErrDamaged) {
+					t.Errorf("%s: past the end, at %d: %v", name, past, err)
+				}
+			}
+		}
+		if _, err := st.Gather(t.Context(), NewID(), ranges, accept); !errors.Is(err, store.ErrNotFound) {
+			t.Errorf("%s: a missing pack: %v", name, err)
+		}
+		for i, s := range c.Servers {
+			gather()
+			Rot(t, s.File(seaweed.PlaceOf(id).Volume, ".dat"), id, []int{AtData, 100_000, size - 1}[i])
+		}
+		if _, err := st.Gather(t.Context(), id, ranges, nil); !errors.Is(err, actor.ErrDamaged) {
+			t.Errorf("%s: three rotten copies: %v", name, err)
+		}
+	}
+}

@@ -197,7 +197,7 @@ func openFile(path string, wait bool) (file, error) {
 		return file{fd, wait}, err
 	}
 	const resolveCached = 0x20
-	fd, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: flags, Resolve: resolveCached})
+	fd, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: flags | unix.O_NONBLOCK, Resolve: resolveCached})
 	if err != nil && err != unix.ENOENT {
 		err = errCold
 	}
