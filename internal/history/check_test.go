@@ -252,6 +252,16 @@ func TestFailoverIsTimedFromTheDeath(t *testing.T) {
 	}
 }
 
+func TestAFailoverThatOutlastsAWaitIsTimedToo(t *testing.T) {
+	s := newStory()
+	s.call()
+	s.crash()
+	s.late(s.refuse("k", "not_delivered"), 10*time.Second)
+	if got := Summarize(s.end()).Failovers; len(got) != 2 || got[1].Last != 10220*ms {
+		t.Errorf("got %v", got)
+	}
+}
+
 func TestASavedHistoryReadsBack(t *testing.T) {
 	h := newStory().end()
 	h.Lags = []Span{{1, 2}}

@@ -128,7 +128,7 @@ func (l *life) struckBy(f Fault) bool {
 }
 
 // failover returns how long after f the actor answered again, or never unless
-// f rolled it back and the request was there before the lease had to end.
+// f rolled it back and clients were asking from when the lease had to end.
 func (l *life) failover(f Fault) time.Duration {
 	n := l.lastBefore(f.Start)
 	if n == nil || n.op.Node != f.Target || len(l.crashes) > 0 {
@@ -138,10 +138,21 @@ func (l *life) failover(f Fault) time.Duration {
 	for next != nil && next.op.Node == f.Target && next.op.Rollbacks == n.op.Rollbacks {
 		next = l.nextAnswer(next.Seq) // it was on its way
 	}
-	if next == nil || next.op.Rollbacks == n.op.Rollbacks || next.op.Sent > f.Start+l.h.Run.Lease {
+	if next == nil || next.op.Rollbacks == n.op.Rollbacks || !l.askedFor(f.Start+l.h.Run.Lease, next.op.Sent) {
 		return never
 	}
 	return next.op.Answered - next.op.Work.Sleep - f.Start
+}
+
+// askedFor reports whether some call was waiting, with only short gaps, from one time to another.
+func (l *life) askedFor(from, to Time) bool {
+	const gap = 250 * time.Millisecond
+	for _, op := range l.ops {
+		if op.Kind == Call && op.Sent <= from+gap {
+			from = max(from, op.Ended)
+		}
+	}
+	return from >= to
 }
 
 func (s Summary) String() string {
