@@ -41,7 +41,7 @@ The checker's test plants violations in made-up histories. We also planted bugs 
 Under a frozen node the dial hung, so what it said after the fence never reached a socket, and only the
 node's own counter gave the bug away. Now ticks stay on one connection.
 
-Three more ways in which the test was weaker than it looked, or wrong:
+Four more ways in which the test was weaker than it looked, or wrong:
 
 - In `cut-each`, the client asked through the router that was cut off, and the fault ended after 8 s
   whether or not anyone had taken over. In two rounds of three no one had. Now the client avoids that
@@ -51,13 +51,15 @@ Three more ways in which the test was weaker than it looked, or wrong:
 - The checker took `queue`, `lease` and `restore` in `Server-Timing` for the time that a request was held.
   A request that joins a wake is told of all of it: one showed 3.0 s, and reached the guest in 0.7 s.
   The header now convicts unless the guest's clock shows that the delivery was in time.
+- The report of failover left out any that outlasted one request's wait, which are the worst. The test
+  that wants a failover measured found that.
 
 ## Bugs found
 
 | what | how to see it | state |
 |---|---|---|
-| 404 for an actor that exists. Its id had been deleted and used again, a router still had the old route, and the old node was cut off | `torpor verify mix --for 150s --actors 4 --rate 40 --lease 2s --checkpoint-every 1s --seed 386746677`; once in 5,890 requests | STATE1 |
-| 503 came 1.26 s and 1.38 s after the wait, against promise 5. The router itself used 0.75 s of the second that it is allowed | `taskset -c 30,31 go test ./test/faults -run Scenarios/old-disk` on a machine that is otherwise busy | STATE2 |
+| 404 for an actor that exists. Its id had been deleted and used again, a router still had the old route, and the old node was cut off | `torpor verify mix --for 150s --actors 4 --rate 40 --lease 2s --checkpoint-every 1s --seed 386746677`; once in 5,890 requests | fixed: the router now says `unconfirmed` |
+| 503 came 1.26 s and 1.38 s after the wait, against promise 5. The router itself used 0.75 s of the second that it is allowed | `taskset -c 30,31 go test ./test/faults -run Scenarios/old-disk` on a machine that is otherwise busy | the router now uses 0.45 s. Not yet tried again on a starved machine |
 
 A seed fixes what is asked, not the timing, so a command only makes its bug likely.
 
@@ -90,7 +92,8 @@ work. The bar is 6.5 s.
 | a node alone | 4.98 to 5.86 s |
 | a node, the registry's leader and a store server | 6.40 to 6.87 s |
 
-An overloaded machine misses the bar: 11.5 s at a load of 440, and 7.5 s on two shared cores.
+An overloaded machine misses the bar: 7.5 s on two shared cores, 11.5 s at a load of 440, and once 17.7 s at
+a load of 200. That time the registry's reads were timing out, and it took 14.7 s to give the node up.
 
 ## Not covered
 
