@@ -18,7 +18,8 @@ const (
 	// The same goes for a region after denseRegion faults that are slow enough to have crossed a network.
 	denseRegion, regionBlocks = 8, 8
 	slowFault                 = time.Millisecond
-	slowShare                 = 0.4
+	// On a busy host some faults are slow. When the bytes are far, nearly all are.
+	nearShare, farShare = 0.4, 0.85
 	// A fault costs as much time as loading faultPages in bulk. A burst of them that has
 	// cost as much as loading everything would, and is at least lostAfter long, does that.
 	faultPages, lostAfter = 64, 1500
@@ -137,11 +138,10 @@ func (b *block) widen(want uint64) uint64 {
 func (p *Pager) fillIfDense(page uint32, took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	// One slow fault may be only a busy host, so go by the share of them.
 	if p.slow -= p.slow / 16; took > slowFault {
 		p.slow += 1.0 / 16
 	}
-	if p.slow < slowShare {
+	if p.slow < farShare {
 		return
 	}
 	start := page &^ (regionBlocks*blockPages - 1)
@@ -171,7 +171,7 @@ func (p *Pager) fillIfLost(now time.Time) {
 		p.burst = 0
 	}
 	p.lastFault, p.burst = now, p.burst+1
-	if !p.filling && p.slow < slowShare && p.burst >= max(lostAfter, p.absent.Load()/faultPages) {
+	if !p.filling && p.slow < nearShare && p.burst >= max(lostAfter, p.absent.Load()/faultPages) {
 		p.filling = true
 		p.tasks.Go(p.fill)
 	}
