@@ -287,3 +287,21 @@ func TestABurstOfQuickFaultsLoadsEverything(t *testing.T) {
 		})
 	}
 }
+
+// The pager is part of the node, and not of a sandbox build. After an upgrade it
+// has to read the page maps that it wrote before, and talk to the sentries of that time.
+func TestWhatSleepingActorsRelyOnIsFixed(t *testing.T) {
+	pageMap := []byte{3, 62, 200, 1, 7}
+	blocks, err := decode(pageMap)
+	check(t, err)
+	var stored []span
+	for n, b := range blocks.all() {
+		stored = appendSpans(stored, n, b.stored)
+	}
+	if !slices.Equal(stored, []span{{62, 65}, {72, 272}}) || !bytes.Equal(blocks.encode(), pageMap) {
+		t.Errorf("the page map gives %v, and is written as %v", stored, blocks.encode())
+	}
+	if got := [...]int{opLoad, opDrop, opSave}; got != [...]int{1, 2, 3} {
+		t.Errorf("the requests are numbered %v", got)
+	}
+}
