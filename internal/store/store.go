@@ -16,6 +16,9 @@ var ErrNotFound = errors.New("pack not found")
 // ErrShort means that a copy ends before the range that was asked for.
 var ErrShort = errors.New("the copy is too short")
 
+// ErrRuined means that no part of a copy can be read.
+var ErrRuined = errors.New("the whole copy is unreadable")
+
 // Store is safe for concurrent use.
 type Store interface {
 	// Put returns nil only when every copy is synced to disk. After an error,

@@ -323,7 +323,7 @@ func (t *trip) fromStore(ctx context.Context, batch ...Span) {
 		return true
 	})
 	// If no copy has all of these frames whole, each frame may still be whole in some copy.
-	spoilt := errors.Is(err, actor.ErrDamaged) && !errors.Is(err, store.ErrNotFound)
+	spoilt := errors.Is(err, actor.ErrDamaged) && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrRuined)
 	switch span := batch[0]; {
 	case err == nil:
 		for i, r := range ranges {

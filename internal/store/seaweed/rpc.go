@@ -89,7 +89,7 @@ func (c *Client) examine(ctx context.Context, volume int, key Key) (Place, error
 	case s.Code() == codes.NotFound, s.Message() == "already deleted", strings.HasPrefix(s.Message(), "volume not found"):
 		return Place{}, store.ErrNotFound
 	case s.Code() == codes.Unknown:
-		return Place{}, fmt.Errorf("%w: %s", actor.ErrDamaged, s.Message())
+		return Place{}, fmt.Errorf("%w: %w: %s", actor.ErrDamaged, store.ErrRuined, s.Message())
 	}
 	cookie, _ := protowire.ConsumeVarint(reply.field(2))
 	return Place{volume, key, uint32(cookie)}, err
