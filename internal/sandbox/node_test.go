@@ -151,7 +151,7 @@ func TestTheFilterThatWasCompiledEarlyIsInstalled(t *testing.T) {
 	filter.Code = []byte{6, 0, 0, 0, 0, 0, 0, 0x80} // return SECCOMP_RET_KILL_PROCESS
 	deadly, err := json.Marshal(filter)
 	check(t, err)
-	r.pool.prepared[r.pool.current] = prepared{deadly}
+	r.pool.prepared[r.pool.current] = prepared{Filter: deadly}
 	if _, err := r.start(nil); err == nil || !strings.Contains(err.Error(), "bad system call") {
 		t.Errorf("under a filter that allows nothing: %v", err)
 	}

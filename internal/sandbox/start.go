@@ -81,7 +81,10 @@ func newSandbox(program, build string, cpuFeatures []string, group cgroup.Group,
 }
 
 // prepared is what one sandbox has worked out, before it had a guest, that the next of its build can use.
-type prepared struct{ Filter json.RawMessage }
+type prepared struct {
+	Filter json.RawMessage
+	Types  uint64 // a hash of all that the sentry can save
+}
 
 func (s *Sandbox) prepare(theirs []*os.File, known prepared) (result prepared, err error) {
 	s.mu.Lock()
@@ -91,7 +94,7 @@ func (s *Sandbox) prepare(theirs []*os.File, known prepared) (result prepared, e
 	}
 	s.memoryFiles, err = s.sentry.call("Prepare", map[string]any{
 		"GuestIP": wire.GuestIP, "GuestMAC": wire.GuestMAC, "HostIP": wire.HostIP, "HostMAC": wire.HostMAC,
-		"PrefixLen": wire.PrefixLen, "MTU": wire.MTU, "Filter": known.Filter,
+		"PrefixLen": wire.PrefixLen, "MTU": wire.MTU, "Filter": known.Filter, "Types": known.Types,
 	}, &result, theirs, 2)
 	return result, s.explain(err)
 }

@@ -1,0 +1,45 @@
+package sandbox
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestARestoreWaitsForNoMemory(t *testing.T) {
+	r := newRig(t)
+	saved := r.boot().cycle().sleep()
+	restored := make(chan struct{})
+	saved.memory.intercept(func(string) error {
+		select {
+		case <-restored:
+		case <-time.After(patience / 2):
+			t.Error("the restore is waiting for a page")
+		}
+		return nil
+	})
+	g, err := r.start(&saved)
+	close(restored)
+	check(t, err)
+	// The page that was not loaded is the one that tells the time.
+	for range 2 {
+		before := time.Now()
+		now := time.Unix(0, int64(g.number("now")))
+		if now.Before(before.Add(-time.Second)) || now.After(time.Now().Add(time.Second)) {
+			t.Errorf("the guest's clock says %v at %v", now, before)
+		}
+		g = g.cycle()
+	}
+}
+
+func TestTheTypesAreHashedOnce(t *testing.T) {
+	t.Parallel()
+	r := newRigWith(t, Config{})
+	saved := r.boot().sleep()
+	known := r.pool.prepared[r.pool.current]
+	known.Types++
+	r.pool.prepared[r.pool.current] = known
+	if _, err := r.start(&saved); err == nil || !strings.Contains(err.Error(), "different types") {
+		t.Errorf("a sandbox that was given another hash: %v", err)
+	}
+}
