@@ -5,6 +5,7 @@
 package test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,7 +85,7 @@ func (r *rig) get(t *testing.T) *rig {
 func (r *rig) launch() (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	r.options.Program = program
+	r.options.Program = cmp.Or(r.options.Program, program)
 	r.Running, err = cluster.Launch(ctx, r.options)
 	return err
 }

@@ -17,7 +17,7 @@ import (
 
 // uncached opens a checkpoint so that every read goes to the store.
 func uncached(ctx context.Context, st store.Store, root actor.Root) (*snapshot, error) {
-	reader := fetch.NewReader(st, cache.NewRAM(0), cache.OpenDisk("", 0, slog.Default()))
+	reader := fetch.NewReader(st, cache.NewRAM(0), cache.OpenDisk("", 0, nil, slog.Default()))
 	s, err := readSnapshot(ctx, reader, root.Pack.Owner, root)
 	if err != nil {
 		return nil, fmt.Errorf("read the manifest: %w", err)

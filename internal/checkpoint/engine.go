@@ -30,6 +30,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/checkpoint/cache"
 	"github.com/torpor-dev/torpor/internal/checkpoint/fetch"
 	"github.com/torpor-dev/torpor/internal/checkpoint/overlay"
+	"github.com/torpor-dev/torpor/internal/pagecache"
 	"github.com/torpor-dev/torpor/internal/store"
 )
 
@@ -46,7 +47,9 @@ type Config struct {
 	// MemoryBytes bounds what the engine keeps in RAM: half for cached frames, and
 	// half for unsaved pages. The default is 256 MiB.
 	MemoryBytes int64
-	Log         *slog.Logger
+	// WarmBytes bounds what the kernel keeps in RAM of the files in Dir. The default is 256 MiB.
+	WarmBytes int64
+	Log       *slog.Logger
 }
 
 // Engine opens checkpoints, through the node's caches.
@@ -72,10 +75,11 @@ func NewEngine(cfg Config) (*Engine, error) {
 	if err := errors.Join(os.RemoveAll(spill), os.MkdirAll(spill, 0o700)); err != nil {
 		log.Warn("unsaved pages have nowhere to spill", "err", err)
 	}
-	disk := cache.OpenDisk(filepath.Join(cfg.Dir, "packs"), cfg.CacheBytes, log)
+	warm := &pagecache.Budget{Limit: cmp.Or(cfg.WarmBytes, defaultMemory)}
+	disk := cache.OpenDisk(filepath.Join(cfg.Dir, "packs"), cfg.CacheBytes, warm, log)
 	e := &Engine{
 		reader:   fetch.NewReader(cfg.Store, cache.NewRAM(half), disk),
-		unsaved:  &overlay.Pool{Dir: spill, Limit: half, Yield: disk.Yield, Log: log},
+		unsaved:  &overlay.Pool{Dir: spill, Limit: half, Warm: warm, Yield: disk.Yield, Log: log},
 		ramLimit: half,
 		log:      log,
 	}

@@ -34,8 +34,6 @@ import (
 const (
 	// At shutdown, requests in progress get requestGrace to end, and actors saveGrace to be saved.
 	requestGrace, saveGrace = 5 * time.Second, 2 * time.Minute
-	// The checkpoint engine's caches get this share of the node's RAM.
-	engineShare, maxEngineMemory = 8, 1 << 30
 )
 
 // Config describes a node.
@@ -195,7 +193,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 	}
 	rt := &guest.Runtime{Metrics: d.metrics, Log: d.Log}
 	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.store, Dir: filepath.Join(d.Dir, "cache"),
-		CacheBytes: d.Cache, MemoryBytes: d.engineMemory(), Log: d.Log})
+		CacheBytes: d.Cache, MemoryBytes: d.engineMemory(), WarmBytes: d.warmMemory(), Log: d.Log})
 	if err != nil {
 		return err
 	}
@@ -205,7 +203,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 	}
 	d.atExit(rt.Volumes.Close)
 	rt.Sandboxes, err = sandbox.NewPool(sandbox.Config{Builds: filepath.Join(d.Bin, "sandbox"), Dir: filepath.Join(d.Dir, "sandboxes"),
-		Spares: min(d.Workers, 16), CPUFeatures: strings.Split(features, ","), Log: d.Log})
+		Spares: d.spares(), CPUFeatures: strings.Split(features, ","), Log: d.Log})
 	if err != nil {
 		return err
 	}
@@ -222,15 +220,14 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 	return nil
 }
 
-func (d *daemon) engineMemory() int64 { return min(d.Memory/engineShare, maxEngineMemory) }
-
 func (d *daemon) startNode(ctx context.Context) error {
 	passed, err := crashPoint()
 	if err != nil {
 		return err
 	}
 	d.node = node.New(node.Config{Self: d.self.Holder, Registry: d.registry, Runtime: d.runtime, Workers: d.Workers,
-		Memory: d.Memory - d.engineMemory(), CheckpointEvery: d.CheckpointEvery, Stray: d.stray, Passed: passed, Metrics: d.metrics, Log: d.Log})
+		Memory: d.Memory, CheckpointEvery: d.CheckpointEvery, Stray: d.stray, Passed: passed, Metrics: d.metrics, Log: d.Log})
+	d.keepMemory()
 	if err := d.serve(peer.NewServer(d.node, d.Keys.TLS(), d.Lease), d.PeerListen); err != nil {
 		return err
 	}

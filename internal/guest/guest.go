@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -26,6 +27,8 @@ import (
 
 // closeGrace is how long a dying guest may wait for a page before that read is failed.
 const closeGrace = time.Second
+
+const smallCache = 32 << 20
 
 // Runtime implements node.Runtime.
 type Runtime struct {
@@ -73,6 +76,8 @@ type guest struct {
 	wire    *wire.Wire
 	// readAhead is bytes of the page cache, which the kernel charges to the node.
 	readAhead int64
+
+	frozen, trimming atomic.Bool
 
 	mu      sync.Mutex
 	sandbox *sandbox.Sandbox // set once, during start
@@ -143,8 +148,8 @@ func (g *guest) failIO(err error) {
 }
 
 func (g *guest) Dial(ctx context.Context) (net.Conn, error) { return g.wire.Dial(ctx, g.port) }
-func (g *guest) Freeze() error                              { return g.sandbox.Freeze() }
-func (g *guest) Thaw() error                                { return g.sandbox.Thaw() }
+func (g *guest) Freeze() error                              { g.frozen.Store(true); return g.sandbox.Freeze() }
+func (g *guest) Thaw() error                                { g.frozen.Store(false); return g.sandbox.Thaw() }
 func (g *guest) Ledger() node.Ledger                        { return g.image.Ledger }
 func (g *guest) Done() <-chan struct{}                      { return g.sandbox.Done() }
 
@@ -172,9 +177,25 @@ func (g *guest) Err() error {
 	return g.sandbox.Err()
 }
 
+// Trim leaves a small cache alone: the guest would only read it again.
+func (g *guest) Trim() {
+	if !g.trimming.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer g.trimming.Store(false)
+		if g.sandbox.FileCache() > smallCache && g.volume.Flush() == nil {
+			g.sandbox.DropFileCache()
+		}
+	}()
+}
+
 // Cut settles the volume while the sandbox is stopped, and keeps the guest's
 // later writes off the disk until memory and disk have been fixed together.
 func (g *guest) Cut() (node.Cut, error) {
+	if !g.frozen.Load() {
+		_ = g.volume.Flush() // leaves less for when the guest is stopped. Settle reports any failure
+	}
 	release := func() {}
 	defer func() { release() }()
 	kernel, err := g.sandbox.Save(func() error {

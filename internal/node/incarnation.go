@@ -215,7 +215,7 @@ func (r *resident) activate(rec actor.Record, report *wakeReport) error {
 		inc.end(errReleased)
 		cancel()
 		if <-started; guest != nil {
-			n.work.Go(guest.Close)
+			n.closeLater(guest)
 		}
 		return err
 	}

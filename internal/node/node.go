@@ -58,6 +58,8 @@ type Guest interface {
 	Ledger() Ledger
 	// Resident returns the bytes of RAM that it holds. It may be called after Close.
 	Resident() int64
+	// Trim starts to give back the RAM that only caches its files.
+	Trim()
 	// Done is closed when the guest has crashed, and Err says how. Err may know
 	// first: what the guest made before a nil Err was not shaped by the crash.
 	Done() <-chan struct{}
@@ -113,6 +115,8 @@ type Node struct {
 	residents map[actor.UID]*resident
 	table     *schedule.Table[actor.UID]
 	predictor schedule.Predictor[actor.UID]
+	sizes     schedule.Sizes[actor.UID]
+	dying     int64     // RAM of guests that are closing, and no longer have a resident
 	closing   time.Time // when requests in progress will be cut short; zero until Close
 }
 

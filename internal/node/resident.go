@@ -21,7 +21,7 @@ const (
 	// One that is not yet listening keeps a worker that others want for this long.
 	bootQuantum = 5 * time.Second
 	// A running guest's RAM is measured this often.
-	weighEvery = 500 * time.Millisecond
+	weighEvery = 200 * time.Millisecond
 
 	stopping = "the node is stopping"
 )
@@ -34,10 +34,11 @@ const (
 //	frozen   set    off its worker, but not yet saved and released
 //	running  set    on a worker
 type resident struct {
-	n     *Node
-	uid   actor.UID
-	log   *slog.Logger
-	poked chan struct{}
+	n        *Node
+	uid      actor.UID
+	template string
+	log      *slog.Logger
+	poked    chan struct{}
 	// cutting is set while the guest's changes are copied, which takes as long as they are many.
 	cutting atomic.Bool
 
@@ -60,10 +61,12 @@ type resident struct {
 	yielded time.Time // when it last gave up a worker
 	revive  bool      // it should run although no letter asks for that
 	alarm   time.Time // when run must look again
+	grownTo int64     // bytes of RAM, at grewAt
+	grewAt  time.Time
 }
 
 func newResident(n *Node, rec actor.Record) *resident {
-	return &resident{n: n, uid: rec.UID, log: n.cfg.Log.With("actor", rec.ID), poked: make(chan struct{}, 1),
+	return &resident{n: n, uid: rec.UID, template: rec.Template, log: n.cfg.Log.With("actor", rec.ID), poked: make(chan struct{}, 1),
 		waitingFor: "the actor was still being woken"}
 }
 
@@ -188,14 +191,18 @@ func (r *resident) tell(s schedule.State) bool {
 		delete(n.residents, r.uid)
 		return false
 	}
+	r.expectLocked(&s)
 	n.table.Update(r.uid, s)
+	if r.running() && n.table.Pressed() {
+		r.guest.Trim()
+	}
 	r.waking = r.waking && r.running() && r.woke.unused
 	if r.pause != nil {
 		r.waitingFor = "the actor was being paused"
 	} else if r.running() {
 		r.waitingFor = cmp.Or(r.inc.obstacle, "the actor was busy with earlier requests")
 	} else if s.Wants && n.table.Order(r.uid) != schedule.Run {
-		r.waitingFor = "no worker was free"
+		r.waitingFor = "no worker was free, or there was no room in RAM"
 	}
 	return true
 }
@@ -313,7 +320,7 @@ func (r *resident) stepDrop(v view) bool {
 // discard closes the guest without waiting for that.
 func (r *resident) discard() {
 	if r.guest != nil {
-		r.n.work.Go(r.guest.Close)
+		r.n.closeLater(r.guest)
 		r.guest = nil
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -112,6 +113,19 @@ func (p *Pool) Close() error {
 	p.tasks.Wait()
 	p.netns.Close()
 	return Clean(p.cfg.Dir)
+}
+
+// SpareBytes returns the RAM of the sandboxes that have no guest yet.
+func (p *Pool) SpareBytes() (sum int64) {
+	p.mu.Lock()
+	live := slices.Collect(maps.Keys(p.live))
+	p.mu.Unlock()
+	for _, s := range live {
+		if !s.taken.Load() {
+			sum += s.group.MemoryUsed()
+		}
+	}
+	return sum
 }
 
 func (p *Pool) keepSpare() {

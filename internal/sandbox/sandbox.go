@@ -25,12 +25,12 @@ type Sandbox struct {
 	pager        *pager.Pager
 	link, output *os.File
 
-	started atomic.Bool
-	tasks   sync.WaitGroup
-	ending  sync.Once
-	err     error         // set before done is closed
-	done    chan struct{} // the guest's life is over
-	gone    chan struct{} // and all that it held is free
+	taken, started atomic.Bool
+	tasks          sync.WaitGroup
+	ending         sync.Once
+	err            error         // set before done is closed
+	done           chan struct{} // the guest's life is over
+	gone           chan struct{} // and all that it held is free
 
 	mu          sync.Mutex // held during each call to the sentry
 	memoryFiles []*os.File // for a boot, and for a restore
@@ -124,6 +124,12 @@ func (s *Sandbox) Resident() int64 {
 	resident, _ := s.pager.Size()
 	return s.group.MemoryUsed() + min(resident, stats.Prefetched+stats.Faulted)
 }
+
+// FileCache returns the part of Resident that is the host's cache of the guest's files.
+func (s *Sandbox) FileCache() int64 { return s.group.FileCache() }
+
+// DropFileCache frees as much of that as has been written back.
+func (s *Sandbox) DropFileCache() { s.group.DropFileCache() }
 
 // Done is closed when the guest has exited, run out of memory, or needed a page that could not be had. Err says which.
 func (s *Sandbox) Done() <-chan struct{} { return s.done }

@@ -139,6 +139,7 @@ func (p *Pool) Start(ctx context.Context, o Options) (*Sandbox, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.taken.Store(true)
 	stop := context.AfterFunc(ctx, func() { s.fail(context.Cause(ctx)) })
 	err = s.start(o, args)
 	if !stop() && err == nil {

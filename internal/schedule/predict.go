@@ -21,7 +21,7 @@ const (
 
 // Predictor is a Policy that learns from each actor's recent gaps between requests.
 // The zero value is ready. It is not safe for concurrent use.
-type Predictor[K comparable] struct{ young, old map[K]*history }
+type Predictor[K comparable] struct{ histories recent[K, *history] }
 
 type history struct {
 	last time.Time
@@ -31,24 +31,14 @@ type history struct {
 
 // Observe notes a request.
 func (p *Predictor[K]) Observe(k K, now time.Time) {
-	h := p.find(k)
+	h := p.histories.get(k)
 	if h == nil {
 		h = new(history)
 	} else if gap := now.Sub(h.last); gap > burst {
 		h.gaps[h.next], h.next = gap, (h.next+1)%len(h.gaps)
 	}
 	h.last = now
-	if p.young == nil || len(p.young) >= generation {
-		p.young, p.old = map[K]*history{}, p.young
-	}
-	p.young[k] = h
-}
-
-func (p *Predictor[K]) find(k K) *history {
-	if h := p.young[k]; h != nil {
-		return h
-	}
-	return p.old[k]
+	p.histories.put(k, h)
 }
 
 // Next supposes that the present gap will be like one of the actor's earlier gaps
@@ -56,7 +46,7 @@ func (p *Predictor[K]) find(k K) *history {
 // the time waited for each request that holding on to the actor would catch, at
 // the best moment to give up.
 func (p *Predictor[K]) Next(k K, now time.Time) time.Duration {
-	h := p.find(k)
+	h := p.histories.get(k)
 	if h == nil {
 		return prior
 	}

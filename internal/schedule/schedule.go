@@ -5,7 +5,6 @@
 package schedule
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -25,7 +24,8 @@ type State struct {
 	// Idle is set if it has a worker, and could give it up.
 	Idle bool
 
-	Bytes int64 // of RAM
+	// Bytes is the RAM that it holds, and Expect what it is likely to hold once it has had a worker for a while.
+	Bytes, Expect int64
 }
 
 // Order is what an actor should do.
@@ -48,6 +48,8 @@ type Table[K comparable] struct {
 	entries []*entry[K] // a slice, so that the same events give the same plan
 	byKey   map[K]*entry[K]
 	starved bool        // a waiter has no worker coming
+	pressed bool        // RAM is short, and no idle actor is left to give any up
+	loaded  time.Time   // when an actor that was not in RAM last got a worker
 	grants  []time.Time // the latest, since the queue was last empty
 }
 
@@ -65,6 +67,15 @@ func (e *entry[K]) hasWorker() bool { return e.order == Run || e.order == Yield 
 func New[K comparable](workers int, memory int64, policy Policy[K]) *Table[K] {
 	return &Table[K]{workers: workers, memory: memory, policy: policy, byKey: map[K]*entry[K]{}}
 }
+
+// Memory returns the RAM that the actors share.
+func (t *Table[K]) Memory() int64 { return t.memory }
+
+// SetMemory changes it.
+func (t *Table[K]) SetMemory(bytes int64) { t.memory = bytes }
+
+// Pressed reports whether running actors should give back what RAM they can.
+func (t *Table[K]) Pressed() bool { return t.pressed }
 
 // Update records an actor's state. One that no longer Wants a worker has given it up.
 func (t *Table[K]) Update(k K, s State) {
@@ -125,78 +136,4 @@ func (t *Table[K]) Usage() (running []K, waiting int, bytes int64) {
 		bytes += e.Bytes
 	}
 	return running, waiting, bytes
-}
-
-// Plan decides afresh, and returns the actors that have a new order.
-func (t *Table[K]) Plan(now time.Time) (changed []K) {
-	var waiting, idle, frozen []*entry[K]
-	var running int
-	var used int64
-	for _, e := range t.entries {
-		used += e.Bytes
-		if e.hasWorker() {
-			running++
-			if e.order = Run; e.Idle {
-				idle = append(idle, e)
-			}
-		} else if e.order = None; e.Wants {
-			waiting = append(waiting, e)
-		} else if e.Bytes > 0 {
-			frozen = append(frozen, e)
-		}
-	}
-
-	// Past the bound, only those that are in RAM already may start, unless nothing
-	// runs at all. That is also what bounds unsaved bytes when the store is slow.
-	slices.SortStableFunc(waiting, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
-	unserved := 0
-	for _, e := range waiting {
-		fits := used < t.memory || e.Bytes > 0 || running == 0 && len(frozen) == 0
-		if running < t.workers && fits {
-			e.order, e.granted = Run, now
-			t.grants = append(t.grants[max(0, len(t.grants)+1-sample):], now)
-			running++
-		} else {
-			unserved++
-		}
-	}
-	if unserved == 0 {
-		t.grants = t.grants[:0]
-	}
-
-	// Eviction starts short of the bound, so that wakes seldom wait for it.
-	excess := used - t.memory/8*7
-	if excess > 0 {
-		// A byte of RAM is worth least where it waits longest to save one wake.
-		t.rank(frozen, func(e *entry[K]) float64 { return t.policy.Next(e.key, now).Seconds() * float64(e.Bytes) })
-		for _, e := range frozen {
-			if excess > 0 {
-				e.order, excess = Evict, excess-e.Bytes
-			}
-		}
-	}
-	if unserved > 0 || excess > 0 {
-		t.rank(idle, func(e *entry[K]) float64 { return t.policy.Next(e.key, now).Seconds() })
-		for _, e := range idle {
-			if unserved > 0 || excess > 0 {
-				e.order, unserved, excess = Yield, unserved-1, excess-e.Bytes
-			}
-		}
-	}
-	t.starved = unserved > 0
-
-	for _, e := range t.entries {
-		if e.order != e.told {
-			e.told, changed = e.order, append(changed, e.key)
-		}
-	}
-	return changed
-}
-
-// rank sorts the highest score first.
-func (t *Table[K]) rank(es []*entry[K], score func(*entry[K]) float64) {
-	for _, e := range es {
-		e.score = score(e)
-	}
-	slices.SortStableFunc(es, func(a, b *entry[K]) int { return cmp.Compare(b.score, a.score) })
 }

@@ -100,3 +100,50 @@ func TestRefusesEarlyOnlyOnEvidence(t *testing.T) {
 		t.Error("hopeless at the head of the queue")
 	}
 }
+
+func TestAWakeReservesWhatItWillGrowTo(t *testing.T) {
+	table := New(4, 1000, next{})
+	for i, k := range []string{"a", "b", "c"} {
+		table.Update(k, State{Wants: true, Since: start.Add(time.Duration(i)), Expect: 400})
+	}
+	table.Update("small", State{Wants: true, Since: start.Add(3), Expect: 10})
+	wantOrders(t, table, map[string]Order{"a": Run, "b": Run, "c": None, "small": None})
+	if !table.Pressed() {
+		t.Error("the running actors are not asked for their caches")
+	}
+	table.Update("a", State{Bytes: 400})
+	wantOrders(t, table, map[string]Order{"a": Evict, "c": None})
+	table.Remove("a")
+	wantOrders(t, table, map[string]Order{"c": Run, "small": Run})
+}
+
+func TestNoActorStarvesForRAM(t *testing.T) {
+	table := New(3, 1000, next{})
+	table.Update("huge", State{Wants: true, Since: start, Expect: 5000})
+	wantOrders(t, table, map[string]Order{"huge": Run})
+	table.Remove("huge")
+
+	// Two that are in RAM take turns, so that the node is never empty.
+	table.Update("cold", State{Wants: true, Since: start, Expect: 500})
+	hot, now := []string{"a", "b"}, start
+	for _, k := range hot {
+		table.Update(k, State{Wants: true, Since: start.Add(-1), Bytes: 450})
+	}
+	for turn := 0; table.Order("cold") != Run; turn++ {
+		if now = now.Add(quantum); now.Sub(start) > 2*patience {
+			t.Fatal("the cold actor is passed over for good")
+		}
+		table.Plan(now)
+		table.Update(hot[turn%2], State{Bytes: 450})
+		table.Update(hot[turn%2], State{Wants: true, Since: now, Bytes: 450})
+	}
+}
+
+func TestALongRequestKeepsOutOnlyThoseThatDoNotFit(t *testing.T) {
+	table := New(3, 1000, next{})
+	table.Update("long", State{Wants: true, Bytes: 700})
+	table.Plan(start.Add(-time.Hour))
+	table.Update("large", State{Wants: true, Expect: 700})
+	table.Update("small", State{Wants: true, Since: start, Expect: 100})
+	wantOrders(t, table, map[string]Order{"large": None, "small": Run})
+}

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/pagecache"
 )
 
 // folderSlack is left free for the registry, which shares the disk and stops for good if it cannot write.
@@ -111,6 +112,7 @@ func (f *Folder) publish(path string, data []byte) error {
 		err = tmp.Sync()
 	}
 	if err == nil {
+		pagecache.Drop(tmp) // the node has caches of its own, within its bounds
 		err = os.Rename(tmp.Name(), path)
 	}
 	if err != nil {
@@ -140,14 +142,16 @@ func (f *Folder) Read(ctx context.Context, id actor.PackID, off, n int, check fu
 }
 
 func readFile(path string, off, n int) ([]byte, error) {
-	if n < 0 {
-		return os.ReadFile(path)
-	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
+	defer pagecache.Drop(file)
+	if n < 0 {
+		return io.ReadAll(file)
+	}
+	pagecache.NoReadAhead(file)
 	data := make([]byte, n)
 	_, err = file.ReadAt(data, int64(off))
 	return data, err

@@ -109,6 +109,16 @@ func (h *Host) Close() error {
 	return nil
 }
 
+// Pid returns the volume server's process id, or zero once closed.
+func (h *Host) Pid() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.server == nil {
+		return 0
+	}
+	return h.server.Pid()
+}
+
 // addFile replaces the server first, if that has died.
 func (h *Host) addFile(size int64) (*relay.File, error) {
 	server, err := h.serverOtherThan(nil)

@@ -144,15 +144,19 @@ func (v *Volume) ReadAhead(ctx context.Context, src ahead.Source, blocks []uint3
 func (v *Volume) Settle() error {
 	v.settling.Lock()
 	defer v.settling.Unlock()
-	err := v.control(unix.Syncfs)
+	err := control(v.Root, unix.Syncfs)
 	if err == nil {
-		err = v.trimmer.trim(func() error { return v.control(emptyJournal) })
+		err = v.trimmer.trim(func() error { return control(v.Root, emptyJournal) })
 	}
 	if err = v.blame(err); err != nil {
 		return fmt.Errorf("settle the volume: %w", err)
 	}
 	return nil
 }
+
+// Flush writes the files' data to the device. It may be called at any time, and waits out a Hold.
+// It has a descriptor of its own, because the kernel tells each of an error only once, and Settle must hear it.
+func (v *Volume) Flush() error { return control(v.Unlinked, unix.Syncfs) }
 
 // emptyJournal writes the journal home and discards it, so that it is not
 // stored and the next mount replays nothing.
@@ -161,9 +165,9 @@ func emptyJournal(fd int) error {
 	return unix.IoctlSetPointerInt(fd, ext4Checkpoint, discard)
 }
 
-// control keeps Root's descriptor from being closed, and its number reused, during call.
-func (v *Volume) control(call func(fd int) error) error {
-	raw, err := v.Root.SyscallConn()
+// control keeps f's descriptor from being closed, and its number reused, during call.
+func control(f *os.File, call func(fd int) error) error {
+	raw, err := f.SyscallConn()
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,7 @@ Each request but /log is noted in memory and in a file. The query says what else
 
     sleep=S      wait S seconds before answering      status=N   answer with that status
     header=K:V   add a response header                size=N     answer with N random bytes
-    until=NOTE   wait for that note before answering
+    until=NOTE   wait for that note before answering  keep=N     keep N random MiB, and read them all
     after=S      note "after" S seconds from now      crash=HOW  "exit", exit "later", or eat "memory"
 """
 import base64
@@ -16,9 +16,11 @@ import subprocess
 import threading
 import time
 import urllib.parse
+import zlib
 
 boot = os.urandom(8).hex()
 notes = []
+kept = []
 unanswered = 0  # requests that have not begun their response
 lock = threading.Condition()
 
@@ -90,6 +92,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
             os._exit(3)
         if self.arg("crash") == "later":
             threading.Timer(3, os._exit, [3]).start()
+        while len(kept) < int(self.arg("keep", 0)):
+            data = os.urandom(1 << 20)
+            kept.append((data, zlib.crc32(data)))
+        assert all(zlib.crc32(data) == crc for data, crc in kept)
         hoard = []
         while self.arg("crash") == "memory":
             hoard.append(b"x" * (16 << 20))

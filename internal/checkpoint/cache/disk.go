@@ -16,6 +16,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/pagecache"
 )
 
 const (
@@ -33,6 +34,7 @@ const (
 type Disk struct {
 	dir     string
 	limit   int64
+	warm    *pagecache.Budget
 	log     *slog.Logger
 	waiting atomic.Int64 // bytes
 	warned  atomic.Int64 // when, in Unix seconds
@@ -47,6 +49,7 @@ type Disk struct {
 type File struct {
 	disk *Disk
 	id   actor.PackID
+	warm *pagecache.File
 	size int64 // guarded by Disk.mu
 	gone bool  // guarded by Disk.mu
 
@@ -54,11 +57,12 @@ type File struct {
 }
 
 // OpenDisk returns a cache of at most limit bytes, with what an earlier run left in dir.
-func OpenDisk(dir string, limit int64, log *slog.Logger) *Disk {
-	d := &Disk{dir: dir, limit: limit, log: log, owners: map[actor.UID]map[actor.PackID]*File{}}
+func OpenDisk(dir string, limit int64, warm *pagecache.Budget, log *slog.Logger) *Disk {
+	d := &Disk{dir: dir, limit: limit, warm: warm, log: log, owners: map[actor.UID]map[actor.PackID]*File{}}
 	d.files = newLRU(func(id actor.PackID, f *File) {
 		d.bytes -= f.size
 		f.gone = true
+		f.warm.Gone()
 		if delete(d.owners[id.Owner], id); len(d.owners[id.Owner]) == 0 {
 			delete(d.owners, id.Owner)
 		}
@@ -109,6 +113,8 @@ func (d *Disk) Read(id actor.PackID, off, n int) []byte {
 		return nil
 	}
 	defer file.Close()
+	pagecache.NoReadAhead(file)
+	defer f.warm.Used(int64(off), int64(n))
 	data := make([]byte, n)
 	if got, _ := file.ReadAt(data, int64(off)); got == 0 {
 		return nil
@@ -128,7 +134,12 @@ func (d *Disk) File(id actor.PackID) *File {
 	if d.Off() {
 		return &File{disk: d, id: id, gone: true}
 	}
-	f = &File{disk: d, id: id}
+	f = &File{disk: d, id: id, warm: d.warm.Track(func() {
+		if file, err := os.Open(d.path(id)); err == nil {
+			pagecache.Drop(file)
+			file.Close()
+		}
+	})}
 	d.files.Add(id, f)
 	if d.owners[id.Owner] == nil {
 		d.owners[id.Owner] = map[actor.PackID]*File{}
@@ -158,6 +169,7 @@ func (f *File) Write(off int, data []byte) {
 	grew, err := f.write(off, data)
 	d.warn(err)
 	d.resize(f, func(n int64) int64 { return n - room + grew })
+	f.warm.Used(int64(off), int64(len(data)))
 }
 
 func (f *File) write(off int, data []byte) (grew int64, err error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/pagecache"
 )
 
 const (
@@ -26,9 +27,10 @@ const (
 
 // Pool is a node's room for unsaved pages.
 type Pool struct {
-	Dir   string      // where pages spill
-	Limit int64       // the bytes of RAM to fill before they do
-	Yield func(int64) // asked to free so many bytes of disk, when a spill fails
+	Dir   string            // where pages spill
+	Limit int64             // the bytes of RAM to fill before they do
+	Warm  *pagecache.Budget // for the files that they spill to
+	Yield func(int64)       // asked to free so many bytes of disk, when a spill fails
 	Log   *slog.Logger
 
 	ram, spilled atomic.Int64
@@ -52,7 +54,8 @@ type Holder struct {
 	mu           sync.Mutex
 	ram, spilled int64    // bytes
 	file         *os.File // has no name, so a crash leaves nothing behind
-	slots        int64    // how many the file has
+	warm         *pagecache.File
+	slots        int64 // how many the file has
 	free         []int64
 	closed       bool
 }
@@ -97,7 +100,7 @@ func (h *Holder) countLocked(ram, spilled int64) {
 }
 
 func (h *Holder) spill(data []byte, pages []*Page) error {
-	file, err := h.allocate(pages)
+	file, warm, err := h.allocate(pages)
 	if err != nil {
 		return err
 	}
@@ -112,25 +115,26 @@ func (h *Holder) spill(data []byte, pages []*Page) error {
 			h.Release(pages)
 			return err
 		}
+		warm.Used(pages[start].slot*pageSize, int64(end-start)*pageSize)
 		start = end
 	}
 	return nil
 }
 
 // allocate fills pages with places in the spill file.
-func (h *Holder) allocate(pages []*Page) (*os.File, error) {
+func (h *Holder) allocate(pages []*Page) (*os.File, *pagecache.File, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.closed {
-		return nil, os.ErrClosed
+		return nil, nil, os.ErrClosed
 	}
 	if h.file == nil {
 		file, err := os.CreateTemp(h.pool.Dir, "")
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		os.Remove(file.Name()) // or else the next start does
-		h.file = file
+		h.file, h.warm = file, h.pool.Warm.Track(func() { pagecache.Drop(file) })
 	}
 	keep := max(len(h.free)-len(pages), 0)
 	slots := h.free[keep:]
@@ -145,7 +149,7 @@ func (h *Holder) allocate(pages []*Page) (*os.File, error) {
 	}
 	h.free = h.free[:keep]
 	h.countLocked(0, int64(len(pages))*pageSize)
-	return h.file, nil
+	return h.file, h.warm, nil
 }
 
 // Read returns the bytes of a page that has not been released. The caller must not change them.
@@ -154,7 +158,7 @@ func (h *Holder) Read(p *Page) ([]byte, error) {
 		return p.data[:], nil
 	}
 	h.mu.Lock()
-	file, closed := h.file, h.closed
+	file, warm, closed := h.file, h.warm, h.closed
 	h.mu.Unlock()
 	if closed {
 		return nil, os.ErrClosed
@@ -163,6 +167,7 @@ func (h *Holder) Read(p *Page) ([]byte, error) {
 	if _, err := file.ReadAt(data, p.slot*pageSize); err != nil {
 		return nil, fmt.Errorf("read a spilled page: %w: %w", err, actor.ErrDamaged)
 	}
+	warm.Used(p.slot*pageSize, pageSize)
 	if xxh3.Hash(data) != p.sum {
 		return nil, fmt.Errorf("a page that spilled to %s fails its checksum: %w", h.pool.Dir, actor.ErrDamaged)
 	}
@@ -191,6 +196,7 @@ func (h *Holder) Release(pages []*Page) {
 
 func (h *Holder) dropFileLocked() {
 	if h.file != nil {
+		h.warm.Gone()
 		go h.file.Close() // freeing gigabytes takes a while
 	}
 	h.file, h.slots, h.free = nil, 0, nil

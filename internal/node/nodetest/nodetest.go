@@ -100,6 +100,7 @@ func (g *Guest) Freeze() error         { g.frozen.Store(true); return nil }
 func (g *Guest) Thaw() error           { g.frozen.Store(false); return nil }
 func (g *Guest) Ledger() node.Ledger   { return g }
 func (g *Guest) Resident() int64       { return 1 << 20 }
+func (g *Guest) Trim()                 {}
 func (g *Guest) Done() <-chan struct{} { return g.done }
 
 func (g *Guest) Err() error {

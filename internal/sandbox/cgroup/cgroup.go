@@ -115,6 +115,26 @@ func (g Group) MemoryUsed() int64 {
 	return n
 }
 
+// FileCache returns the part of MemoryUsed that the kernel could read again from files.
+func (g Group) FileCache() (sum int64) {
+	for line := range strings.Lines(read(g.Memory, "memory.stat")) {
+		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); name == "active_file" || name == "inactive_file" {
+			n, _ := strconv.ParseInt(value, 10, 64)
+			sum += n
+		}
+	}
+	return sum
+}
+
+// DropFileCache has the kernel free what it can of that. Unlike a lower limit, it never kills.
+func (g Group) DropFileCache() {
+	name := "memory.force_empty"
+	if g.V2 {
+		name = "memory.reclaim"
+	}
+	_ = write(g.Memory, name, g.FileCache()) // fails if it freed less
+}
+
 // OOMKilled reports whether the kernel has killed a process of g for want of memory.
 func (g Group) OOMKilled() bool {
 	name := "memory.oom_control"

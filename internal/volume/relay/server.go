@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"strconv"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -31,6 +32,7 @@ func Main() {
 		_ = lockLifeline(lifelineFD, unix.F_SETLKW) // returns when the parent is gone
 		os.Exit(0)
 	}()
+	debug.SetGCPercent(25) // the heap is nearly all buffers, which cost nothing to scan
 	if err := runServer(); err != nil {
 		_, _ = unix.Write(controlFD, []byte(err.Error()))
 		os.Exit(1)

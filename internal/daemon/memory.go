@@ -1,0 +1,60 @@
+package daemon
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// weighEvery is how often the node measures what it holds apart from its guests.
+const weighEvery = 200 * time.Millisecond
+
+// engineMemory is for cached frames and unsaved pages. It is part of the heap.
+func (d *daemon) engineMemory() int64 { return min(d.Memory/8, 1<<30) }
+
+// heapMemory is what the Go heap may fill with garbage before it is collected.
+func (d *daemon) heapMemory() int64 { return d.engineMemory() + min(max(d.Memory/16, 48<<20), 1<<30) }
+
+// warmMemory is for the kernel's cache of the disk cache, and of spilled pages.
+func (d *daemon) warmMemory() int64 { return d.Memory / 16 }
+
+func (d *daemon) spares() int { return int(min(int64(d.Workers), 16, 1+d.Memory/(256<<20))) }
+
+// keepMemory gives the guests what the rest of the node leaves of its bound.
+func (d *daemon) keepMemory() {
+	var own atomic.Int64
+	weigh := func() {
+		// The limit stays well above what is live, or the collector would run without end.
+		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+		metrics.Read(live)
+		debug.SetMemoryLimit(max(d.heapMemory(), int64(live[0].Value.Uint64()*3/2+live[1].Value.Uint64())+32<<20))
+
+		own.Store(max(private(os.Getpid()), d.heapMemory()) + private(d.runtime.Volumes.Pid()) +
+			d.runtime.Sandboxes.SpareBytes() + d.warmMemory())
+		// A bound that is too small for the node itself should not leave the guests nothing.
+		d.node.SetMemory(max(d.Memory-own.Load(), d.Memory/4))
+	}
+	weigh()
+	d.metrics.Gauge("torpor_own_memory_bytes", "RAM that the node holds or sets aside for its heap, caches and spare sandboxes.", own.Load)
+	d.background(func(ctx context.Context) {
+		for tick := time.Tick(weighEvery); ; weigh() {
+			select {
+			case <-ctx.Done():
+				return
+			case <-tick:
+			}
+		}
+	})
+}
+
+// private returns the RAM of a process, but for its program's text, or zero if it is gone.
+func private(pid int) int64 {
+	p, _ := procfs.NewProc(pid)
+	status, _ := p.NewStatus()
+	return int64(status.RssAnon + status.VmPTE)
+}

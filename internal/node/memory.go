@@ -1,0 +1,49 @@
+package node
+
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/schedule"
+)
+
+// A busy guest keeps its claim to more RAM until it has not grown for this long.
+const grownAfter = 2 * time.Second
+
+// SetMemory replaces Config.Memory, as what the rest of the node needs changes.
+func (n *Node) SetMemory(bytes int64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.table.SetMemory(bytes - n.dying)
+	n.planLocked()
+}
+
+// closeLater closes a guest in the background. Its RAM counts until then.
+func (n *Node) closeLater(g Guest) {
+	count := func(bytes int64) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.dying += bytes
+		n.table.SetMemory(n.table.Memory() - bytes)
+		n.planLocked()
+	}
+	bytes := g.Resident()
+	count(bytes)
+	n.work.Go(func() {
+		g.Close()
+		count(-bytes)
+	})
+}
+
+// expectLocked completes a report with the RAM that the actor is likely to come to.
+func (r *resident) expectLocked(s *schedule.State) {
+	n := r.n
+	if !r.running() || s.Bytes > r.grownTo+1<<20 {
+		r.grownTo, r.grewAt = s.Bytes, time.Now()
+	}
+	if r.running() && !r.woke.unused && !r.inc.unbegun {
+		n.sizes.Observe(r.uid, r.template, s.Bytes)
+	}
+	if !s.Idle && time.Since(r.grewAt) < grownAfter {
+		s.Expect = n.sizes.Expect(r.uid, r.template)
+	}
+}

@@ -1,0 +1,44 @@
+package schedule
+
+import "cmp"
+
+// firstGuess is the size of an actor when none of its kind has run here.
+const firstGuess = 128 << 20
+
+// Sizes guesses how much RAM an actor will take once it is woken: as much as last
+// time, or else as much as the larger of its kind lately. The zero value is ready.
+// It is not safe for concurrent use.
+type Sizes[K comparable] struct {
+	actors recent[K, int64]
+	kinds  recent[string, int64]
+}
+
+// Observe notes what an actor holds, having done its work.
+func (s *Sizes[K]) Observe(k K, kind string, bytes int64) {
+	if s.actors.get(k) != bytes {
+		s.actors.put(k, bytes)
+		s.kinds.put(kind, max(bytes, s.kinds.get(kind)/8*7))
+	}
+}
+
+// Expect returns the guess.
+func (s *Sizes[K]) Expect(k K, kind string) int64 {
+	return cmp.Or(s.actors.get(k), s.kinds.get(kind), firstGuess)
+}
+
+// recent is a map that keeps at least the last generation keys that were put.
+type recent[K comparable, V any] struct{ young, old map[K]V }
+
+func (r *recent[K, V]) get(k K) V {
+	if v, ok := r.young[k]; ok {
+		return v
+	}
+	return r.old[k]
+}
+
+func (r *recent[K, V]) put(k K, v V) {
+	if r.young == nil || len(r.young) >= generation {
+		r.young, r.old = map[K]V{}, r.young
+	}
+	r.young[k] = v
+}
