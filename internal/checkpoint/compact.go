@@ -12,6 +12,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/checkpoint/pageset"
+	"github.com/torpor-dev/torpor/internal/priority"
 )
 
 // Compaction copies pages that have not changed into a save's packs, for two
@@ -72,7 +73,7 @@ func (c *compaction) try(read func(context.Context) error) {
 	if patience <= 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	ctx, cancel := context.WithTimeout(priority.With(c.ctx, priority.Background), patience)
 	defer cancel()
 	err := read(ctx)
 	if err != nil && c.ctx.Err() == nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/checkpoint/ledger"
+	"github.com/torpor-dev/torpor/internal/priority"
 )
 
 const (
@@ -62,6 +63,7 @@ func (im *Image) prefetch(s *snapshot, working [guestSpaces][]uint32) {
 	slow.Stop()
 	indexed()
 
+	ctx = priority.With(ctx, priority.Prefetch) // the leaves were few, and every fault needs them
 	var wave sync.WaitGroup
 	warm := func(space index.Space, pages []uint32) {
 		pages = pages[:min(len(pages), int(im.engine.ramLimit/4/pageSize))]

@@ -21,6 +21,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/priority"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/member"
 	"github.com/torpor-dev/torpor/internal/router"
@@ -87,6 +88,7 @@ type daemon struct {
 
 	registry *registry.Registry
 	store    store.Store
+	link     priority.Link
 	machines func(actor.UID) []string
 	runtime  *guest.Runtime
 	node     *node.Node
@@ -185,6 +187,16 @@ func (d *daemon) stray(uid actor.UID) bool {
 	return len(machines) > 0 && !slices.Contains(machines, d.Machine)
 }
 
+// ordered leaves a folder or a bucket as it is. Their delays vary too much to tell when a link is full.
+func (d *daemon) ordered() store.Store {
+	copies, ok := d.store.(*replica.Store)
+	if !ok {
+		return d.store
+	}
+	d.metrics.Counter("torpor_store_held_total", "Transfers that waited for their turn on the link to the store.", d.link.Held.Load)
+	return store.Ordered{Gatherer: copies, Link: &d.link}
+}
+
 func (d *daemon) startRuntime(ctx context.Context) error {
 	// The first node sets the features that guests see, for good, so that any node can resume any guest.
 	features, err := d.registry.Agree(ctx, "cpu-features", strings.Join(sandbox.PortableCPUFeatures(), ","))
@@ -192,7 +204,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		return err
 	}
 	rt := &guest.Runtime{Metrics: d.metrics, Log: d.Log}
-	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.store, Dir: filepath.Join(d.Dir, "cache"),
+	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.ordered(), Dir: filepath.Join(d.Dir, "cache"),
 		CacheBytes: d.Cache, MemoryBytes: d.engineMemory(), WarmBytes: d.warmMemory(), Log: d.Log})
 	if err != nil {
 		return err

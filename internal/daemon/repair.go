@@ -32,7 +32,7 @@ func (d *daemon) startRepair(ctx context.Context) error {
 		collect.Run(ctx, collect.Config{Registry: d.registry, Store: d.store, Self: d.Name, Nodes: nodes, Stats: collected, Log: d.Log})
 	})
 	d.background(func(ctx context.Context) {
-		repair.Run(ctx, repair.Config{Store: d.store, Self: d.Name, Nodes: nodes,
+		repair.Run(ctx, repair.Config{Store: d.store, Link: &d.link, Self: d.Name, Nodes: nodes,
 			Check: checkpoint.CheckPack, Dead: collect.NewJudge(d.registry, d.store).Dead, Stats: stats, Log: d.Log})
 	})
 

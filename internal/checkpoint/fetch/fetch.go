@@ -14,6 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/checkpoint/cache"
 	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/priority"
 	"github.com/torpor-dev/torpor/internal/store"
 )
 
@@ -38,8 +39,9 @@ type Reader struct {
 
 // A flight is one frame that somebody is fetching.
 type flight struct {
-	done <-chan struct{}
-	data []byte // set before done is closed; nil if the fetch failed
+	done  <-chan struct{}
+	hurry func() // for a fault that waits for it
+	data  []byte // set before done is closed; nil if the fetch failed
 }
 
 // NewReader returns a reader of st through the two caches.
@@ -123,8 +125,15 @@ func worst(errs ...error) (first error) {
 // readSpan claims its frames only now that it is about to fetch them. A fault
 // therefore never waits for a prefetch that is still in a queue.
 func (r *Reader) readSpan(ctx context.Context, wants []Want, fn Deliver) (failure error) {
+	urgent := priority.Of(ctx) == priority.Fault
+	ctx, hurry := priority.WithHurry(ctx)
 	for len(wants) > 0 {
-		flights, mine, done := r.claim(wants)
+		flights, mine, done := r.claim(wants, hurry)
+		for _, f := range flights {
+			if urgent && f.done != nil {
+				f.hurry()
+			}
+		}
 		if len(mine) > 0 {
 			failure = worst(failure, r.fly(ctx, mine, flights, done))
 		}
@@ -156,7 +165,7 @@ func (r *Reader) readSpan(ctx context.Context, wants []Want, fn Deliver) (failur
 
 // claim returns a flight for each want. Those in mine, which are tagged with
 // their places in wants, are the caller's to fetch; it then closes done.
-func (r *Reader) claim(wants []Want) (flights []*flight, mine []Want, done chan struct{}) {
+func (r *Reader) claim(wants []Want, hurry func()) (flights []*flight, mine []Want, done chan struct{}) {
 	flights, done = make([]*flight, len(wants)), make(chan struct{})
 	fresh := make([]flight, len(wants))
 	r.mu.Lock()
@@ -167,7 +176,7 @@ func (r *Reader) claim(wants []Want) (flights []*flight, mine []Want, done chan 
 		}
 		flights[i] = &fresh[i]
 		if fresh[i].data = r.RAM.Get(w.Ref); fresh[i].data == nil {
-			fresh[i].done = done
+			fresh[i].done, fresh[i].hurry = done, hurry
 			if !w.Alone {
 				r.flights[w.Ref] = flights[i]
 			}

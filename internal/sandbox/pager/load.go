@@ -1,6 +1,7 @@
 package pager
 
 import (
+	"context"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/priority"
 )
 
 const (
@@ -35,7 +37,7 @@ func (p *Pager) Restore(pageMap []byte) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.blocks = blocks
+	p.blocks, p.ahead = blocks, priority.With(p.ctx, priority.Prefetch)
 	for n, b := range blocks.all() {
 		if b.absent == 0 {
 			continue
@@ -71,7 +73,7 @@ func (p *Pager) prefetch() {
 // fetchAhead loads pages that are marked as coming. If that fails, a page that
 // the guest does need is asked for again by its fault.
 func (p *Pager) fetchAhead(pages []uint32) (ok bool) {
-	if p.load(pages, &p.prefetched) == nil {
+	if p.load(p.ahead, pages, &p.prefetched) == nil {
 		return true
 	}
 	p.mu.Lock()
@@ -92,7 +94,7 @@ func (p *Pager) fault(s span) error {
 	}()
 	for pages := p.missing(s); len(pages) > 0; pages = p.missing(s) {
 		asked := time.Now()
-		if err := p.load(pages, &p.faulted); err != nil {
+		if err := p.load(p.ctx, pages, &p.faulted); err != nil {
 			return fmt.Errorf("load memory at page %d: %w", pages[0], err)
 		}
 		p.fillIfDense(pages[0], time.Since(asked))
@@ -200,11 +202,11 @@ func (p *Pager) fill() {
 }
 
 // load makes sorted pages present, and adds the bytes to count.
-func (p *Pager) load(pages []uint32, count *atomic.Int64) error {
+func (p *Pager) load(ctx context.Context, pages []uint32, count *atomic.Int64) error {
 	if len(pages) == 0 {
 		return nil
 	}
-	err := p.memory.Load(p.ctx, pages, func(first uint32, data []byte) error {
+	err := p.memory.Load(ctx, pages, func(first uint32, data []byte) error {
 		count.Add(int64(len(data)))
 		for len(data) > 0 {
 			size := min(len(data), int(blockPages-first%blockPages)*pageSize)

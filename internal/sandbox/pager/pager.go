@@ -66,6 +66,7 @@ type Pager struct {
 	lanes  []*os.File
 	shared *bitmaps
 	ctx    context.Context
+	ahead  context.Context // ctx, for loads that the guest has not asked for. Set by Restore
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 	cuts   chan func() // holds what to do at the sentry's next save

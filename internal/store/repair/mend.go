@@ -113,7 +113,7 @@ func (j *job) inspect(ctx context.Context, server *replica.Server) error {
 		return err
 	}
 	var data []byte
-	err := server.Do(ctx, func(ctx context.Context) (err error) {
+	err := j.transfer(ctx, server, func(ctx context.Context) (err error) {
 		data, err = server.Get(ctx, j.id, 0, -1)
 		return err
 	})
@@ -142,7 +142,7 @@ func (j *job) inspect(ctx context.Context, server *replica.Server) error {
 func (j *job) copyTo(ctx context.Context, server *replica.Server) bool {
 	try := func() error {
 		j.pace.spend(ctx, len(j.data))
-		putErr := server.Do(ctx, func(ctx context.Context) error { return server.Put(ctx, j.id, j.data) })
+		putErr := j.transfer(ctx, server, func(ctx context.Context) error { return server.Put(ctx, j.id, j.data) })
 		// Even if that failed, another node may have made a good copy since we looked, and counted on it.
 		delete(j.verdicts, server.Name)
 		if err := j.inspect(ctx, server); err != nil {

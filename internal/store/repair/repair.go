@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/priority"
 	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/store/replica"
 )
@@ -39,11 +40,12 @@ type Config struct {
 
 	// The rest may be zero.
 
-	Every      time.Duration // between looks at the servers
-	Grace      time.Duration // how long a server may be down before its copies are made elsewhere
-	Rate       int           // bytes a second that mending may read and write
-	ScrubRate  int           // the same for the scrubber
-	ScrubPause time.Duration // the least between one scrub of everything and the next
+	Link       *priority.Link // shared with the node's wakes and saves, which go first
+	Every      time.Duration  // between looks at the servers
+	Grace      time.Duration  // how long a server may be down before its copies are made elsewhere
+	Rate       int            // bytes a second that mending may read and write
+	ScrubRate  int            // the same for the scrubber
+	ScrubPause time.Duration  // the least between one scrub of everything and the next
 }
 
 // Stats counts this node's work.
@@ -71,6 +73,7 @@ func Run(ctx context.Context, cfg Config) {
 	cfg.Rate = cmp.Or(cfg.Rate, 64<<20)
 	cfg.ScrubRate = cmp.Or(cfg.ScrubRate, 4<<20)
 	cfg.ScrubPause = cmp.Or(cfg.ScrubPause, 30*time.Second)
+	cfg.Link = cmp.Or(cfg.Link, new(priority.Link))
 	cfg.Stats = cmp.Or(cfg.Stats, new(Stats))
 	r := &repairer{Config: cfg, mending: newPace(cfg.Rate), scrubbing: newPace(cfg.ScrubRate)}
 
@@ -95,6 +98,11 @@ type repairer struct {
 	store              *replica.Store
 	view               atomic.Pointer[view]
 	mending, scrubbing pace
+}
+
+// transfer calls a server to move a pack, when the link has room.
+func (r *repairer) transfer(ctx context.Context, server *replica.Server, fn func(context.Context) error) error {
+	return r.Link.Do(priority.With(ctx, priority.Background), store.UsualPack, func() error { return server.Do(ctx, fn) })
 }
 
 // mine reports whether an item of work falls to this node, by rendezvous hashing.

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// usualPack is the size that we expect of a whole pack.
-	usualPack = 4 << 20
 	// maxHedges bounds the hedges in flight. In a wake storm every read is slow, and hedging them all would double the storm.
 	maxHedges = 8
 )
@@ -178,7 +176,7 @@ func lengthOf(ranges []store.Range) int {
 	if n := store.Total(ranges); n >= 0 {
 		return n
 	}
-	return usualPack
+	return store.UsualPack
 }
 
 func (s *Store) report(id actor.PackID) {

@@ -1,0 +1,91 @@
+package priority
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// use is what a context says of the transfers that are made under it.
+type use struct {
+	class Class
+	since time.Time
+	hurry <-chan struct{}
+}
+
+type useKey struct{}
+
+func useOf(ctx context.Context) use {
+	u, _ := ctx.Value(useKey{}).(use)
+	return u
+}
+
+// With gives a class to the transfers under ctx, and a place in it as of now. With none, they are faults.
+func With(ctx context.Context, c Class) context.Context {
+	return context.WithValue(ctx, useKey{}, use{class: c, since: time.Now()})
+}
+
+// Of returns the class of ctx.
+func Of(ctx context.Context) Class { return useOf(ctx).class }
+
+// WithHurry returns a function that makes faults of the transfers under the new
+// context. It is for when a fault comes to wait for one of them.
+func WithHurry(ctx context.Context) (_ context.Context, hurry func()) {
+	u := useOf(ctx)
+	if u.class == Fault {
+		return ctx, func() {}
+	}
+	hurried := make(chan struct{})
+	u.hurry = hurried
+	return context.WithValue(ctx, useKey{}, u), sync.OnceFunc(func() { close(hurried) })
+}
+
+// Link is a Queue for goroutines. The zero value is ready.
+type Link struct {
+	// Held counts the transfers that had to wait.
+	Held atomic.Int64
+
+	mu    sync.Mutex
+	queue Queue
+}
+
+// Do calls transfer, which moves about so many bytes, when its turn comes.
+func (l *Link) Do(ctx context.Context, bytes int, transfer func() error) error {
+	u, turn := useOf(ctx), make(chan struct{})
+	r := &Request{Class: u.class, Since: u.since, Bytes: int64(bytes), Start: func() { close(turn) }}
+	l.decide(func(now time.Time) { l.queue.Add(r, now) })
+	var err error
+	select {
+	case <-turn:
+	default:
+		err = l.wait(ctx, r, turn, u.hurry)
+	}
+	if err == nil {
+		err = transfer()
+	}
+	l.decide(func(now time.Time) { l.queue.Done(r, err == nil, now) })
+	return err
+}
+
+func (l *Link) wait(ctx context.Context, r *Request, turn, hurry <-chan struct{}) error {
+	l.Held.Add(1)
+	for tick := time.Tick(stale / 2); ; {
+		select {
+		case <-turn:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-hurry:
+			l.decide(func(now time.Time) { l.queue.Hurry(r, now) })
+		case <-tick:
+			l.decide(l.queue.Step)
+		}
+	}
+}
+
+func (l *Link) decide(fn func(now time.Time)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fn(time.Now())
+}

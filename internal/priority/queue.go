@@ -1,0 +1,131 @@
+// Package priority says who goes first on a node's link to the store.
+//
+// A link has no idea of priority: a request waits behind every byte that was
+// sent for before it. So we keep the queue here, and send for only as many bytes as
+// the link carries in a moment. That needs no configured bandwidth, because it is
+// what the link has just carried. Queue only decides; Link adds the clock and the waiting.
+package priority
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Class is a kind of use. Lower ones go first.
+type Class uint8
+
+// The classes.
+const (
+	Fault      Class = iota // a guest is stopped for it. It never waits
+	Prefetch                // of a wake. The oldest wake goes first
+	Upload                  // goes the other way, so it is held back only while wakes are
+	Background              // compaction and repair
+	classes
+)
+
+const (
+	// delay is how long a fault should wait on the link, beyond a round trip.
+	delay = 25 * time.Millisecond
+	// minWindow is the bytes that may be in flight however slow the link seems.
+	minWindow = 2 << 20
+	// uploadFloor is the bytes of uploads that may be in flight while wakes wait.
+	uploadFloor = 8 << 20
+	// stale is when a request is taken to be stuck at its server, and no longer on the link.
+	stale = time.Second
+)
+
+// Request is one transfer.
+type Request struct {
+	Class Class
+	Since time.Time // orders those of a class
+	Bytes int64
+	Start func() // is called when it may go
+
+	began, ended time.Time
+}
+
+// Queue holds requests back. The zero value is ready. It is not safe for concurrent use.
+type Queue struct {
+	waiting []*Request // in order
+	flying  []*Request // oldest first
+	landed  []*Request // the reads of the last moment, oldest first
+	fastest time.Duration
+}
+
+// Add queues a request, and starts it if it may go.
+func (q *Queue) Add(r *Request, now time.Time) {
+	at, _ := slices.BinarySearchFunc(q.waiting, r, func(a, b *Request) int {
+		return cmp.Or(cmp.Compare(a.Class, b.Class), a.Since.Compare(b.Since), -1)
+	})
+	q.waiting = slices.Insert(q.waiting, at, r)
+	q.Step(now)
+}
+
+// Hurry makes a waiting request a fault.
+func (q *Queue) Hurry(r *Request, now time.Time) {
+	if remove(&q.waiting, r) {
+		r.Class = Fault
+		q.Add(r, now)
+	}
+}
+
+// Done ends a request, started or not. carried says whether its bytes crossed the link.
+func (q *Queue) Done(r *Request, carried bool, now time.Time) {
+	if !remove(&q.waiting, r) && remove(&q.flying, r) && carried && r.Class <= Prefetch { // the size of the others may be a guess
+		r.ended, q.landed = now, append(q.landed, r)
+		if took := now.Sub(r.began); q.fastest == 0 || took < q.fastest {
+			q.fastest = took
+		}
+	}
+	q.Step(now)
+}
+
+func remove(list *[]*Request, r *Request) bool {
+	i := slices.Index(*list, r)
+	if i >= 0 {
+		*list = slices.Delete(*list, i, i+1)
+	}
+	return i >= 0
+}
+
+// Step starts what may go. While any request waits, it should be called a few times a second.
+func (q *Queue) Step(now time.Time) {
+	for len(q.flying) > 0 && now.Sub(q.flying[0].began) > stale {
+		q.flying[0], q.flying = nil, q.flying[1:]
+	}
+	for len(q.landed) > 0 && now.Sub(q.landed[0].ended) > delay+q.fastest {
+		q.landed[0], q.landed = nil, q.landed[1:]
+	}
+	if len(q.waiting) == 0 {
+		return
+	}
+	var flying [classes]int64
+	for _, r := range q.flying {
+		flying[r.Class] += r.Bytes
+	}
+	// While reads come back within the delay, each makes room for more than itself.
+	var window int64
+	for _, r := range q.landed {
+		window += r.Bytes
+	}
+	window = max(window, minWindow)
+
+	wakesWait := false
+	q.waiting = slices.DeleteFunc(q.waiting, func(r *Request) bool {
+		urgent := flying[Fault] + flying[Prefetch]
+		switch {
+		case r.Class == Fault, flying[r.Class] == 0: // no class starves
+		case r.Class == Upload && (!wakesWait || flying[Upload] < uploadFloor):
+		case r.Class == Prefetch && urgent < window:
+		case r.Class == Background && urgent+flying[Background] < window:
+		default:
+			wakesWait = wakesWait || r.Class == Prefetch
+			return false
+		}
+		flying[r.Class] += r.Bytes
+		r.began, q.flying = now, append(q.flying, r)
+		r.Start()
+		return true
+	})
+}
