@@ -48,7 +48,9 @@ type Phase struct {
 	Offered float64 `json:"offered_per_s"`
 	Goodput float64 `json:"goodput_per_s"`
 	// Serving is the share of the workers' time that guests spent on requests.
-	Serving float64        `json:"serving_share"`
+	Serving float64 `json:"serving_share"`
+	// Saving is the share that they spent saving, or waiting on a save.
+	Saving  float64        `json:"saving_share"`
 	Retries map[string]int `json:"retries,omitempty"` // by error code
 
 	// Rows are all requests, then each Torpor-Woke-From, then each group.
@@ -167,6 +169,7 @@ var wokeFrom = []string{"running", "memory", "disk", "remote", "template"}
 // newPhase sums up the requests that were due in the length of time after start.
 func (r *run) newPhase(name string, start time.Time, length time.Duration, samples []Sample, before, after usage) Phase {
 	p := Phase{Name: name, Seconds: length.Seconds(), Retries: map[string]int{}, Counters: after.since(before), Samples: samples}
+	p.Saving = p.Counters["torpor_worker_saving_seconds_total"] / p.Seconds / float64(r.workers)
 	subsets, groups := map[string][]Sample{}, []string{}
 	for i := range samples {
 		s := &samples[i]

@@ -35,7 +35,7 @@ func (r *Report) tables() []table {
 	cost := table{Title: fmt.Sprintf("Cost of a request, which touches %s and changes %s", mib(r.Touched), mib(r.Changed))}
 	cost.add("phase", "fetched", "reads", "from cache", "stored", "CPU ms", "pause p50", "pause p99")
 	load := table{Title: "Load"}
-	load.add("phase", "seconds", "offered/s", "answered/s", "workers serving", "unserved", "retried")
+	load.add("phase", "seconds", "offered/s", "answered/s", "workers serving", "saving", "unserved", "retried")
 	age := table{Title: "Ageing (ms)"}
 	age.add("phase", "p50", "p99", "pause p50", "reads", "fetched", "stored")
 
@@ -58,7 +58,7 @@ func (r *Report) tables() []table {
 		p50, p99 := pauseCells(p.Pause)
 		cost.add(p.Name, mib(c.Fetched), fmt.Sprintf("%.0f", c.Reads), mib(c.CacheRead), mib(c.Stored), orDash(c.CPU), p50, p99)
 		load.add(p.Name, fmt.Sprintf("%.0f", p.Seconds), fmt.Sprintf("%.1f", p.Offered), fmt.Sprintf("%.1f", p.Goodput),
-			fmt.Sprintf("%.0f%%", 100*p.Serving), p.Rows[0].Unserved, counts(p.Retries))
+			fmt.Sprintf("%.0f%%", 100*p.Serving), fmt.Sprintf("%.1f%%", 100*p.Saving), p.Rows[0].Unserved, counts(p.Retries))
 		for _, t := range p.Tenths {
 			p50, _ := pauseCells(t.Pause)
 			age.add(p.Name+", "+t.Name, t.Latency.P50, t.Latency.P99, p50, fmt.Sprintf("%.0f", t.Cost.Reads), mib(t.Cost.Fetched), mib(t.Cost.Stored))

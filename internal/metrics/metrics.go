@@ -21,6 +21,7 @@ type Metrics struct {
 	Fenced                            *prometheus.CounterVec
 	Crashes                           prometheus.Counter
 	Rollbacks                         prometheus.Counter
+	SavingSeconds                     prometheus.Counter
 	Evictions                         prometheus.Counter
 	Requests                          *prometheus.CounterVec
 
@@ -60,6 +61,7 @@ func New() *Metrics {
 	m.Fenced = counters("torpor_fenced_total", "Output of fenced incarnations that was kept in.", "kind", "answer", "outbound", "checkpoint")
 	m.Crashes = counter("torpor_crashes_total", "Incarnations on this node that failed.")
 	m.Rollbacks = counter("torpor_rollbacks_total", "Rollbacks that this node recorded, of its own actors or a dead node's.")
+	m.SavingSeconds = counter("torpor_worker_saving_seconds_total", "Workers' time spent on a cut, waiting for a save, or waiting for the RAM that a save will free.")
 	m.Evictions = counter("torpor_evictions_total", "Frozen actors dropped from RAM to make room.")
 	m.Requests = counters("torpor_requests_total", "Requests to actors that this router received, by outcome.", "code", "ok")
 	return m

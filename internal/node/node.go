@@ -116,7 +116,8 @@ type Node struct {
 	table     *schedule.Table[actor.UID]
 	predictor schedule.Predictor[actor.UID]
 	sizes     schedule.Sizes[actor.UID]
-	dying     int64     // RAM of guests that are closing, and no longer have a resident
+	dying     int64 // RAM of guests that are closing, and no longer have a resident
+	planned   time.Time
 	closing   time.Time // when requests in progress will be cut short; zero until Close
 }
 
@@ -192,7 +193,10 @@ func (n *Node) Close(ctx context.Context, grace time.Duration) error {
 
 // planLocked lets the scheduler decide, and tells the residents that it concerns.
 func (n *Node) planLocked() {
-	for _, uid := range n.table.Plan(time.Now()) {
+	now := time.Now()
+	n.cfg.Metrics.SavingSeconds.Add(float64(n.table.Saving()) * now.Sub(n.planned).Seconds())
+	n.planned = now
+	for _, uid := range n.table.Plan(now) {
 		n.residents[uid].poke()
 	}
 }

@@ -172,6 +172,7 @@ func (r *resident) step(v view) bool {
 func (r *resident) report(v view) bool {
 	s := schedule.State{Wants: r.running() || r.wantsWorker(v), Since: r.yielded}
 	s.Idle = r.running() && v.head == nil && !r.busy(v)
+	s.Saving = r.inc != nil && (r.frozen || v.head != nil && !v.unbegun && r.inc.save != nil && r.wantsCut(v))
 	if v.head != nil && v.head.slot.Arrived.After(s.Since) {
 		s.Since = v.head.slot.Arrived
 	}

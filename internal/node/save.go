@@ -50,7 +50,7 @@ func (r *resident) stepCut(v view) bool {
 	inc, n := r.inc, r.n
 	s := &save{done: make(chan struct{})}
 	s.checkpoint.Epoch, s.checkpoint.Seq, s.checkpoint.Busy = inc.epoch, inc.rec.Seq, r.busy(v)
-	r.tell(schedule.State{Wants: r.running()}) // it cannot yield meanwhile
+	r.tell(schedule.State{Wants: r.running(), Saving: true}) // it cannot yield meanwhile
 
 	began := time.Now()
 	r.cutting.Store(true)

@@ -13,6 +13,8 @@ const patience = 2 * time.Second
 type census[K comparable] struct {
 	waiting, idle, frozen []*entry[K]
 	running               int
+	saving                int   // of those
+	blocked               int   // waiters that have a worker free, and lack only RAM
 	used                  int64 // by all, and what those with a worker will grow by
 	lasting               int64 // by those that have long been busy
 }
@@ -33,6 +35,9 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 		for _, e := range c.frozen {
 			if excess > 0 {
 				e.order, excess = Evict, excess-e.Bytes
+				if e.Saving && c.blocked > 0 {
+					c.blocked, c.saving = c.blocked-1, c.saving+1
+				}
 			}
 		}
 	}
@@ -44,7 +49,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 			}
 		}
 	}
-	t.starved, t.pressed = unserved > 0, excess > 0
+	t.starved, t.pressed, t.saving = unserved > 0, excess > 0, c.saving
 
 	for _, e := range t.entries {
 		if e.order != e.told {
@@ -60,6 +65,9 @@ func (t *Table[K]) count(now time.Time) (c census[K]) {
 		c.used += e.Bytes
 		if e.hasWorker() {
 			c.running, c.used = c.running+1, c.used+e.growth()
+			if e.Saving {
+				c.saving++
+			}
 			if e.order = Run; e.Idle {
 				c.idle = append(c.idle, e)
 			} else if now.Sub(e.granted) > patience {
@@ -80,7 +88,6 @@ func (t *Table[K]) count(now time.Time) (c census[K]) {
 // also what bounds unsaved bytes when the store is slow.
 func (t *Table[K]) admit(c *census[K], now time.Time) (unserved int, wanted int64) {
 	slices.SortStableFunc(c.waiting, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
-	blocked := 0 // waiters that lack only RAM, and will get it
 	for _, e := range c.waiting {
 		if c.running >= t.workers {
 			unserved++
@@ -94,9 +101,9 @@ func (t *Table[K]) admit(c *census[K], now time.Time) (unserved int, wanted int6
 			// When nothing can be evicted, waiting would be for good.
 			passedOver := len(c.idle) == 0 && now.Sub(e.Since) > patience && now.Sub(t.loaded) > patience
 			stuck := len(c.frozen) == 0 && (c.running == 0 || passedOver)
-			if blocked > 0 || c.used+max(e.Expect, 1) > t.memory && !stuck {
-				if unserved, blocked = unserved+1, blocked+1; c.running+blocked <= t.workers {
-					wanted += e.Expect
+			if c.blocked > 0 || c.used+max(e.Expect, 1) > t.memory && !stuck {
+				if unserved++; c.running+c.blocked < t.workers {
+					c.blocked, wanted = c.blocked+1, wanted+e.Expect
 				}
 				continue
 			}

@@ -23,6 +23,8 @@ type State struct {
 	Since time.Time
 	// Idle is set if it has a worker, and could give it up.
 	Idle bool
+	// Saving is set while it is being cut, its requests wait for a save, or it is off its worker and unsaved.
+	Saving bool
 
 	// Bytes is the RAM that it holds, and Expect what it is likely to hold once it has had a worker for a while.
 	Bytes, Expect int64
@@ -49,6 +51,7 @@ type Table[K comparable] struct {
 	byKey   map[K]*entry[K]
 	starved bool        // a waiter has no worker coming
 	pressed bool        // RAM is short, and no idle actor is left to give any up
+	saving  int         // see Saving
 	loaded  time.Time   // when an actor that was not in RAM last got a worker
 	grants  []time.Time // the latest, since the queue was last empty
 }
@@ -76,6 +79,9 @@ func (t *Table[K]) SetMemory(bytes int64) { t.memory = bytes }
 
 // Pressed reports whether running actors should give back what RAM they can.
 func (t *Table[K]) Pressed() bool { return t.pressed }
+
+// Saving returns how many workers a save keeps from their work: their own actor's, or one that will make room in RAM.
+func (t *Table[K]) Saving() int { return t.saving }
 
 // Update records an actor's state. One that no longer Wants a worker has given it up.
 func (t *Table[K]) Update(k K, s State) {
