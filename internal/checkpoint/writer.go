@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// uploads is how many packs one save has on their way to the store.
+	// uploads is the most packs that one save has on their way to the store.
 	uploads = 6
 	// window is how many pages a save compresses at a time.
 	window = pack.Size / pageSize
@@ -47,7 +47,7 @@ type writer struct {
 func newWriter(ctx context.Context, e *Engine, edit *index.Editor, next *actor.PackID) *writer {
 	w := &writer{engine: e, edit: edit, next: next, salt: rand.Uint64()}
 	w.uploads, w.ctx = errgroup.WithContext(ctx)
-	w.uploads.SetLimit(uploads)
+	w.uploads.SetLimit(int(min(max(e.ramLimit/(4*pack.Size), 2), uploads))) // each holds a pack in RAM
 	return w
 }
 

@@ -11,14 +11,18 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// weighEvery is how often the node measures what it holds apart from its guests.
-const weighEvery = 200 * time.Millisecond
+const (
+	// weighEvery is how often the node measures what it holds apart from its guests.
+	weighEvery = 200 * time.Millisecond
+	// leastForGuests is theirs even if the bound is too small for the node itself.
+	leastForGuests = 192 << 20
+)
 
 // engineMemory is for cached frames and unsaved pages. It is part of the heap.
 func (d *daemon) engineMemory() int64 { return min(d.Memory/8, 1<<30) }
 
 // heapMemory is what the Go heap may fill with garbage before it is collected.
-func (d *daemon) heapMemory() int64 { return d.engineMemory() + min(max(d.Memory/16, 48<<20), 1<<30) }
+func (d *daemon) heapMemory() int64 { return d.engineMemory() + min(max(d.Memory/16, 96<<20), 1<<30) }
 
 // warmMemory is for the kernel's cache of the disk cache, and of spilled pages.
 func (d *daemon) warmMemory() int64 { return d.Memory / 16 }
@@ -32,12 +36,13 @@ func (d *daemon) keepMemory() {
 		// The limit stays well above what is live, or the collector would run without end.
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 		metrics.Read(live)
-		debug.SetMemoryLimit(max(d.heapMemory(), int64(live[0].Value.Uint64()*3/2+live[1].Value.Uint64())+32<<20))
+		debug.SetMemoryLimit(max(d.heapMemory(), int64(live[0].Value.Uint64()*5/4+live[1].Value.Uint64())+32<<20))
 
+		// The margin is for the kernel's own records, and for guests that outgrow their estimates.
+		margin := d.Memory / 16
 		own.Store(max(private(os.Getpid()), d.heapMemory()) + private(d.runtime.Volumes.Pid()) +
-			d.runtime.Sandboxes.SpareBytes() + d.warmMemory())
-		// A bound that is too small for the node itself should not leave the guests nothing.
-		d.node.SetMemory(max(d.Memory-own.Load(), d.Memory/4))
+			d.runtime.Sandboxes.SpareBytes() + d.warmMemory() + margin)
+		d.node.SetMemory(max(d.Memory-own.Load(), min(d.Memory, leastForGuests)))
 	}
 	weigh()
 	d.metrics.Gauge("torpor_own_memory_bytes", "RAM that the node holds or sets aside for its heap, caches and spare sandboxes.", own.Load)
