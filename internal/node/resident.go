@@ -172,6 +172,7 @@ func (r *resident) step(v view) bool {
 func (r *resident) report(v view) bool {
 	s := schedule.State{Wants: r.running() || r.wantsWorker(v), Since: r.yielded}
 	s.Idle = r.running() && v.head == nil && !r.busy(v)
+	s.Pinned = r.inc != nil && r.inc.failure != nil
 	s.Saving = r.inc != nil && (r.frozen || v.head != nil && !v.unbegun && r.inc.save != nil && r.wantsCut(v))
 	if v.head != nil && v.head.slot.Arrived.After(s.Since) {
 		s.Since = v.head.slot.Arrived
@@ -298,7 +299,7 @@ func (r *resident) stepFreeze(v view) bool {
 
 // stepDrop closes a guest that is only a cache.
 func (r *resident) stepDrop(v view) bool {
-	evict := r.guest != nil && r.inc == nil && (!v.closing.IsZero() || v.order == schedule.Evict && v.head == nil)
+	evict := r.guest != nil && r.inc == nil && (!v.closing.IsZero() || v.order == schedule.Displace || v.order == schedule.Evict && v.head == nil)
 	if !evict && len(v.drops) == 0 {
 		return false
 	}

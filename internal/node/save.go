@@ -39,7 +39,7 @@ func (r *resident) wantsCut(v view) bool {
 	if r.leaving(v) && r.frozen || v.awaited >= inc.epoch || inc.failure != nil && inc.save == nil || r.due() {
 		return true
 	}
-	return r.frozen && (v.order == schedule.Evict || r.impatient(v))
+	return r.frozen && (v.order == schedule.Evict || v.order == schedule.Displace || r.impatient(v))
 }
 
 // stepCut begins a checkpoint. It ends the epoch, so every request of that epoch must have begun its response.
@@ -135,7 +135,7 @@ func (r *resident) stepCommit(v view) bool {
 
 // mayRelease reports whether the last cut holds all that the guest has done, and nobody needs the lease.
 func (r *resident) mayRelease(v view) bool {
-	return r.frozen && !r.inc.dirty && v.open == 0 && (r.leaving(v) || v.head == nil && !r.revive || r.impatient(v))
+	return r.frozen && !r.inc.dirty && v.open == 0 && (r.leaving(v) || v.head == nil && !r.revive || v.order == schedule.Displace || r.impatient(v))
 }
 
 // stepRelease ends an incarnation that could not end with its last commit.

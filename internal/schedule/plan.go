@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// patience is how long actors that are in RAM may keep one that is not from starting.
+// patience is how long actors that are in RAM may go ahead of one that has no room there.
 const patience = 2 * time.Second
 
 // census sorts the actors by what can be asked of them.
@@ -16,8 +16,11 @@ type census[K comparable] struct {
 	saving                int   // of those
 	blocked               int   // waiters that have a worker free, and lack only RAM
 	used                  int64 // by all, and what those with a worker will grow by
+	spare                 int64 // by the idle and the frozen
 	lasting               int64 // by those that have long been busy
 }
+
+func (e *entry[K]) inRAM() bool { return e.Bytes > 0 }
 
 // growth is the RAM that an actor is expected to take, beyond what it holds.
 func (e *entry[K]) growth() int64 { return max(e.Expect-e.Bytes, 0) }
@@ -69,14 +72,14 @@ func (t *Table[K]) count(now time.Time) (c census[K]) {
 				c.saving++
 			}
 			if e.order = Run; e.Idle {
-				c.idle = append(c.idle, e)
+				c.idle, c.spare = append(c.idle, e), c.spare+e.Bytes
 			} else if now.Sub(e.granted) > patience {
 				c.lasting += e.Bytes
 			}
 		} else if e.order = None; e.Wants {
 			c.waiting = append(c.waiting, e)
 		} else if e.Bytes > 0 {
-			c.frozen = append(c.frozen, e)
+			c.frozen, c.spare = append(c.frozen, e), c.spare+e.Bytes
 		}
 	}
 	return c
@@ -88,35 +91,50 @@ func (t *Table[K]) count(now time.Time) (c census[K]) {
 // also what bounds unsaved bytes when the store is slow.
 func (t *Table[K]) admit(c *census[K], now time.Time) (unserved int, wanted int64) {
 	slices.SortStableFunc(c.waiting, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
-	for _, e := range c.waiting {
-		if c.running >= t.workers {
-			unserved++
+	lacking := 0 // waiters that RAM is being freed for
+	for i, e := range c.waiting {
+		switch {
+		case e.order == Displace:
+		case !e.inRAM() && c.lasting > 0 && c.lasting+e.Expect > t.memory:
+			// It may have long to wait, so smaller ones go past it.
+		case !e.inRAM() && (lacking > 0 || !t.fits(c, i)):
+			if c.running+c.blocked < t.workers {
+				c.blocked++
+			}
+			overdue := now.Sub(e.Since) > patience
+			if lacking < c.blocked || overdue && 2*lacking < t.workers {
+				lacking, wanted = lacking+1, wanted+e.Expect
+				if overdue {
+					displace(c.waiting[i:], c.used-c.spare+wanted-t.memory)
+				}
+			}
+		case c.running < t.workers:
+			e.order, e.granted = Run, now
+			t.grants = append(t.grants[max(0, len(t.grants)+1-sample):], now)
+			c.running, c.used = c.running+1, c.used+e.growth()
 			continue
 		}
-		if e.Bytes == 0 {
-			if c.lasting > 0 && c.lasting+e.Expect > t.memory {
-				unserved++ // it may have long to wait, so smaller ones go past it
-				continue
-			}
-			// When nothing can be evicted, waiting would be for good.
-			passedOver := len(c.idle) == 0 && now.Sub(e.Since) > patience && now.Sub(t.loaded) > patience
-			stuck := len(c.frozen) == 0 && (c.running == 0 || passedOver)
-			if c.blocked > 0 || c.used+max(e.Expect, 1) > t.memory && !stuck {
-				if unserved++; c.running+c.blocked < t.workers {
-					c.blocked, wanted = c.blocked+1, wanted+e.Expect
-				}
-				continue
-			}
-			t.loaded = now
-		}
-		e.order, e.granted = Run, now
-		t.grants = append(t.grants[max(0, len(t.grants)+1-sample):], now)
-		c.running, c.used = c.running+1, c.used+e.growth()
+		unserved++
 	}
 	if unserved == 0 {
 		t.grants = t.grants[:0]
 	}
 	return unserved, wanted
+}
+
+// fits reports whether there is RAM for the ith waiter. One that is larger than all of it runs alone.
+func (t *Table[K]) fits(c *census[K], i int) bool {
+	return c.used+max(c.waiting[i].Expect, 1) <= t.memory ||
+		c.running == 0 && len(c.frozen) == 0 && !slices.ContainsFunc(c.waiting[i:], (*entry[K]).inRAM)
+}
+
+// displace frees bytes of RAM by turning out the last in line.
+func displace[K comparable](waiting []*entry[K], bytes int64) {
+	for _, e := range slices.Backward(waiting) {
+		if bytes > 0 && e.inRAM() && !e.Pinned {
+			e.order, bytes = Displace, bytes-e.Bytes
+		}
+	}
 }
 
 // rank sorts the highest score first.

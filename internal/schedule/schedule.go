@@ -25,6 +25,8 @@ type State struct {
 	Idle bool
 	// Saving is set while it is being cut, its requests wait for a save, or it is off its worker and unsaved.
 	Saving bool
+	// Pinned is set if it cannot leave RAM, because its last save failed.
+	Pinned bool
 
 	// Bytes is the RAM that it holds, and Expect what it is likely to hold once it has had a worker for a while.
 	Bytes, Expect int64
@@ -35,10 +37,11 @@ type Order uint8
 
 // The orders.
 const (
-	None  Order = iota
-	Run         // it has a worker
-	Yield       // it has a worker, and should give it up
-	Evict       // it should leave RAM, saving first if it has to
+	None     Order = iota
+	Run            // it has a worker
+	Yield          // it has a worker, and should give it up
+	Evict          // it should leave RAM, saving first if it has to
+	Displace       // the same, although it waits for a worker
 )
 
 // Table schedules the actors of one node. It is not safe for concurrent use.
@@ -52,7 +55,6 @@ type Table[K comparable] struct {
 	starved bool        // a waiter has no worker coming
 	pressed bool        // RAM is short, and no idle actor is left to give any up
 	saving  int         // see Saving
-	loaded  time.Time   // when an actor that was not in RAM last got a worker
 	grants  []time.Time // the latest, since the queue was last empty
 }
 

@@ -123,19 +123,24 @@ func TestNoActorStarvesForRAM(t *testing.T) {
 	wantOrders(t, table, map[string]Order{"huge": Run})
 	table.Remove("huge")
 
-	// Two that are in RAM take turns, so that the node is never empty.
+	// Those in RAM always have more to do, so the node never empties by itself.
 	table.Update("cold", State{Wants: true, Since: start, Expect: 500})
-	hot, now := []string{"a", "b"}, start
-	for _, k := range hot {
-		table.Update(k, State{Wants: true, Since: start.Add(-1), Bytes: 450})
-	}
-	for turn := 0; table.Order("cold") != Run; turn++ {
+	for now := start; table.Order("cold") != Run; {
 		if now = now.Add(quantum); now.Sub(start) > 2*patience {
 			t.Fatal("the cold actor is passed over for good")
 		}
+		for _, k := range []string{"a", "b"} {
+			bytes := int64(450)
+			if table.Order(k) == Displace {
+				bytes = 0
+			}
+			table.Update(k, State{})
+			table.Update(k, State{Wants: true, Since: now, Bytes: bytes, Expect: 450})
+		}
 		table.Plan(now)
-		table.Update(hot[turn%2], State{Bytes: 450})
-		table.Update(hot[turn%2], State{Wants: true, Since: now, Bytes: 450})
+	}
+	if _, _, bytes := table.Usage(); bytes != 450 {
+		t.Errorf("the others hold %d bytes, want just one of them displaced", bytes)
 	}
 }
 
@@ -146,4 +151,15 @@ func TestALongRequestKeepsOutOnlyThoseThatDoNotFit(t *testing.T) {
 	table.Update("large", State{Wants: true, Expect: 700})
 	table.Update("small", State{Wants: true, Since: start, Expect: 100})
 	wantOrders(t, table, map[string]Order{"large": None, "small": Run})
+}
+
+func TestRoomIsMadeWhileEveryWorkerIsBusy(t *testing.T) {
+	table := New(1, 1000, next{})
+	table.Update("busy", State{Wants: true, Bytes: 300})
+	table.Plan(start)
+	table.Update("cold", State{Wants: true, Since: start.Add(-2 * patience), Expect: 300})
+	table.Update("next", State{Wants: true, Since: start.Add(-2), Bytes: 200})
+	table.Update("later", State{Wants: true, Since: start.Add(-1), Bytes: 200})
+	table.Update("pinned", State{Wants: true, Since: start, Bytes: 200, Pinned: true})
+	wantOrders(t, table, map[string]Order{"busy": Run, "cold": None, "next": None, "later": Displace, "pinned": None})
 }
