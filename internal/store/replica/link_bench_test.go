@@ -82,7 +82,7 @@ func BenchmarkStorm(b *testing.B) {
 			copies.SetServers(servers)
 			var st store.Store = copies
 			if name == "ordered" {
-				st = store.Ordered{Store: copies, Link: new(priority.Link)}
+				st = store.Ordered{Gatherer: copies, Link: new(priority.Link)}
 			}
 			read := func(ctx context.Context, n int) error {
 				_, err := st.Read(ctx, id, 0, n, nil)
