@@ -59,7 +59,7 @@ Four more ways in which the test was weaker than it looked, or wrong:
 | what | how to see it | state |
 |---|---|---|
 | 404 for an actor that exists. Its id had been deleted and used again, a router still had the old route, and the old node was cut off | `torpor verify mix --for 150s --actors 4 --rate 40 --lease 2s --checkpoint-every 1s --seed 386746677`; once in 5,890 requests | fixed: the router now says `unconfirmed` |
-| 503 came 1.26 s and 1.38 s after the wait, against promise 5. The router itself used 0.75 s of the second that it is allowed | `taskset -c 30,31 go test ./test/faults -run Scenarios/old-disk` on a machine that is otherwise busy | the router now uses 0.45 s. Not yet tried again on a starved machine |
+| 503 came 1.26 s and 1.38 s after the wait, against promise 5. The router itself used 0.75 s of the second that it is allowed | `taskset -c 30,31 go test ./test/faults -run Scenarios/old-disk` on a machine that is otherwise busy | the router now uses 0.45 s. One run since passed, at a lower load |
 
 A seed fixes what is asked, not the timing, so a command only makes its bug likely.
 
