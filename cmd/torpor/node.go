@@ -61,6 +61,8 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	flags.DurationVar(&cfg.CheckpointEvery, "checkpoint-every", 10*time.Second, "how long acknowledged work may go unsaved")
 	flags.DurationVar(&cfg.Lease, "lease", 5*time.Second, "how long a silent node keeps its actors")
 	flags.BoolVar(&cfg.DirectReads, "direct-reads", true, "read the files of a store server on the same machine, rather than ask it")
+	flags.BoolVar(&cfg.Hurry, "hurry", false, "for fault tests: collect, scrub, vacuum and repair with hardly a rest")
+	flags.MarkHidden("hurry")
 	flags.StringVar(&cfg.Store, "store", "", "a `folder` or s3://BUCKET that all nodes share, instead of store servers")
 }
 

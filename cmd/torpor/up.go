@@ -74,6 +74,9 @@ that you leave out then keeps its last value.`,
 		if !node.DirectReads {
 			cfg.NodeArgs = append(cfg.NodeArgs, "--direct-reads=false")
 		}
+		if node.Hurry {
+			cfg.NodeArgs = append(cfg.NodeArgs, "--hurry")
+		}
 		cfg.Ready = func(info cluster.Info) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Torpor is up. Ctrl-C stops it. In another shell:\n\n"+
 				"  export TORPOR_URL=%s\n  export TORPOR_TOKEN=$(%s secret token --secret-file %s)\n\n",

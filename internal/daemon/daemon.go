@@ -55,6 +55,8 @@ type Config struct {
 	Store string
 	// DirectReads lets the node read the files of a store server on its machine.
 	DirectReads bool
+	// Hurry has collection, scrubbing, vacuum and repair hardly rest, so that a fault test meets their races.
+	Hurry bool
 
 	Workers         int
 	Memory, Cache   int64

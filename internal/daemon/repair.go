@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/checkpoint"
@@ -28,13 +29,16 @@ func (d *daemon) startRepair(ctx context.Context) error {
 	}
 	nodes := func() []string { return *live.Load() }
 	collected, stats := new(collect.Stats), new(repair.Stats)
-	d.background(func(ctx context.Context) {
-		collect.Run(ctx, collect.Config{Registry: d.registry, Store: d.store, Self: d.Name, Nodes: nodes, Stats: collected, Log: d.Log})
-	})
-	d.background(func(ctx context.Context) {
-		repair.Run(ctx, repair.Config{Store: d.store, Link: &d.link, Self: d.Name, Nodes: nodes,
-			Check: checkpoint.CheckPack, Dead: collect.NewJudge(d.registry, d.store).Dead, Stats: stats, Log: d.Log})
-	})
+	collecting := collect.Config{Registry: d.registry, Store: d.store, Self: d.Name, Nodes: nodes, Stats: collected, Log: d.Log}
+	repairing := repair.Config{Store: d.store, Link: &d.link, Self: d.Name, Nodes: nodes,
+		Check: checkpoint.CheckPack, Dead: collect.NewJudge(d.registry, d.store).Dead, Stats: stats, Log: d.Log}
+	if d.Hurry {
+		collecting.Every, collecting.Linger = 20*time.Millisecond, 2*time.Second
+		repairing.Every, repairing.Grace = 500*time.Millisecond, time.Second
+		repairing.ScrubRate, repairing.ScrubPause = 64<<20, 500*time.Millisecond
+	}
+	d.background(func(ctx context.Context) { collect.Run(ctx, collecting) })
+	d.background(func(ctx context.Context) { repair.Run(ctx, repairing) })
 
 	m := d.metrics
 	m.Counter("torpor_collected_packs_total", "Dead packs that the collector deleted.", collected.Packs.Load)

@@ -25,7 +25,7 @@ const (
 	templateFence = 1
 )
 
-var userPattern = regexp.MustCompile(`^(\d{1,9}(:\d{1,9})?)?$`)
+var userPattern = regexp.MustCompile(`^(\d{1,9}:\d{1,9})?$`)
 
 // CompleteSpec fills in the defaults, and refuses a spec that cannot work.
 func CompleteSpec(s actor.Spec) (actor.Spec, error) {
@@ -48,7 +48,7 @@ func CompleteSpec(s actor.Spec) (actor.Spec, error) {
 	case s.CPUs < 0.01 || s.Processes < 1 || s.MaxBusy < 0:
 		problem = "--cpus, --processes and --max-busy must be above zero"
 	case !userPattern.MatchString(s.User):
-		problem = "the user must be UID or UID:GID, in numbers"
+		problem = "the user must be UID:GID, in numbers"
 	default:
 		if err := wire.CheckAllow(s.AllowEgress); err != nil {
 			problem = err.Error()

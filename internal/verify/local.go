@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/cluster"
@@ -53,7 +54,8 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 	defer cancel()
 	program := filepath.Join(cfg.Bin, "torpor")
 	running, err := cluster.Launch(starting, cluster.Options{Program: program, Dir: dir, Nodes: nodes, Workers: workers, Netns: true,
-		Args: []string{"--lease", cfg.Lease.String(), "--checkpoint-every", cfg.CheckpointEvery.String(), "--node-memory", "1GiB", "--node-cache", "256MiB"}})
+		Args: []string{"--lease", cfg.Lease.String(), "--checkpoint-every", cfg.CheckpointEvery.String(), "--node-memory", "1GiB", "--node-cache", "256MiB",
+			"--hurry=" + strconv.FormatBool(cfg.Hurry)}})
 	if err != nil {
 		return err
 	}

@@ -38,6 +38,8 @@ type Config struct {
 	For time.Duration
 	// KeepData leaves a local cluster's folder, of some GiB, beside the logs.
 	KeepData bool
+	// Hurry has a local cluster collect, scrub, vacuum and repair with hardly a rest.
+	Hurry bool
 	// These are the cluster's settings.
 	Lease, CheckpointEvery time.Duration
 	Log                    *slog.Logger
