@@ -24,5 +24,6 @@ an entry's name, it holds the experiment, or the design that lost.
 - [pager](pager.md): faults, their windows, and giving up on prediction
 - [working-sets](working-sets.md): what to prefetch
 - [locality](locality.md): waking beside the packs, and reading them without a server
+- [serial-reads](serial-reads.md): reading files ahead, and the sentry's restore
 - [eviction](eviction.md): which actor leaves RAM
 - [measuring](measuring.md), [peer-and-floor](peer-and-floor.md): the benchmark, and what it compares with
