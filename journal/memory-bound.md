@@ -47,6 +47,12 @@ The disk cache already kept its bound: 599 of 600 MiB.
 - **That it is enough to displace when a worker is free.** The worker went to an actor in RAM in the same plan, and the next
   plan took the order back. The unit test passed; the benchmark still showed 14 of 97.
 
+## In doubt
+
+One later run of `thrash` fell to 22% of its peak goodput, while the machine's load rose from 17 to 500 and its disk was
+saturated. We have not told our part from the machine's. One suspect is ours: when the cooling falls behind, a
+wake that reads a cached pack can wait for that pack's writeback.
+
 ## What is not bounded
 
 A running guest that grows past its estimate. It cannot be saved before its response begins, and stopping it
