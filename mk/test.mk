@@ -15,7 +15,9 @@ CORES := $(shell nproc)
 TEST_TIMEOUT ?= $(shell [ $(CORES) -ge 16 ] && echo 15m || echo 90m)
 # A test with real sandboxes keeps a few cores busy.
 TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
-TEST_FLAGS = -count=1 -timeout=$(TEST_TIMEOUT) -p=$(TEST_PACKAGES_AT_ONCE)
+# It also takes a few GB of disk.
+TESTS_AT_ONCE ?= $(shell echo $$(( $(CORES) < 8 ? 2 : $(CORES) > 32 ? 10 : $(CORES) / 3 )))
+TEST_FLAGS = -count=1 -timeout=$(TEST_TIMEOUT) -p=$(TEST_PACKAGES_AT_ONCE) -parallel=$(TESTS_AT_ONCE)
 
 # These run real sandboxes, mounts or clusters, where the race detector would see little and cost much.
 SYSTEM_PACKAGES := /(test|cmd|internal/(sandbox|volume|daemon|verify|bench))(/|$$)

@@ -2,15 +2,18 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/audit"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/store/replica"
 )
@@ -34,12 +37,14 @@ func storeCheckCommand() *cobra.Command {
 	cmd.Flags().StringVar(&where.store, "store", "", "the nodes' --store, if they have one: a `folder` or s3://BUCKET")
 	want := cmd.Flags().Uint("copies", 0, "fail below this `number` of copies (default: all that the store keeps)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		ctx := cmd.Context()
+		ctx, giveUp := context.WithCancelCause(cmd.Context())
+		defer giveUp(nil)
 		reg, err := where.connect(cmd)
 		if err != nil {
 			return err
 		}
 		defer reg.Close()
+		go func() { giveUp(untilSilent(ctx, reg)) }()
 		var st store.Counter
 		keeps := 1
 		if where.store == "" {
@@ -67,12 +72,23 @@ func storeCheckCommand() *cobra.Command {
 				sum.Problems = append(sum.Problems, f)
 			}
 		})
-		if err != nil {
+		if err := cmp.Or(context.Cause(ctx), err); err != nil {
 			return err
 		}
 		return sum.show(cmd)
 	}
 	return cmd
+}
+
+// untilSilent returns once the registry has stopped answering, which its calls would wait out for ever.
+func untilSilent(ctx context.Context, reg *registry.Registry) error {
+	for ; ; time.Sleep(5 * time.Second) {
+		asking, cancel := context.WithTimeout(ctx, time.Minute)
+		_, err := reg.Stores(asking)
+		if cancel(); err != nil {
+			return fmt.Errorf("the registry has stopped answering, so the check is incomplete: %w", err)
+		}
+	}
 }
 
 func (sum checkSummary) show(cmd *cobra.Command) (err error) {
