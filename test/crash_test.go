@@ -81,6 +81,7 @@ type diary struct {
 	*modelled
 	acknowledged []reply // and not since lost
 	floor        int     // how many requests the guest held after the last crash
+	warned       bool    // a request has been refused with state_lost since then
 	// These are the highest seen.
 	epoch, checkpoint, rollbacks uint64
 }
@@ -92,7 +93,7 @@ func (d *diary) keepBusy(ctx context.Context, answered func()) {
 	for {
 		req, durable := d.model.Next(), rand.N(6) == 0
 		r, err := d.try(ctx, http.MethodPost, "/http/work", marshal(req), expect, "Torpor-Durable: "+strconv.FormatBool(durable))
-		if err != nil || r.Err() != nil {
+		if !d.served(r, err) {
 			return
 		}
 		var answer model.Answer
@@ -112,12 +113,17 @@ func (d *diary) keepBusy(ctx context.Context, answered func()) {
 
 		if rand.N(5) == 0 {
 			path := []string{"/pause", "/pause?drop=memory", "/pause?drop=true"}[rand.N(3)]
-			if p, err := d.try(ctx, http.MethodPost, path, nil, expect); err != nil || p.Err() != nil {
+			if !d.served(d.try(ctx, http.MethodPost, path, nil, expect)) {
 				return
 			}
 			d.checkpoint = max(d.checkpoint, r.epoch())
 		}
 	}
+}
+
+func (d *diary) served(r reply, err error) bool {
+	d.warned = err == nil && r.Status == http.StatusPreconditionFailed
+	return err == nil && r.Err() == nil
 }
 
 // checkRecovery checks that the actor holds exactly the requests of its newest checkpoint, and owns up to the rest.
@@ -132,10 +138,10 @@ func (d *diary) checkRecovery() {
 	listed := func(r reply) bool {
 		return slices.ContainsFunc(s.Lost, func(l client.SeqRange) bool { return uint64(l.First) <= r.seq() && r.seq() <= uint64(l.Last) })
 	}
-	// A checkpoint above every epoch that we saw may be younger than the crash, since a refused
-	// request also wakes an actor. Then the one that it resumed from shows in what was lost.
+	// A request that is refused with state_lost wakes the actor, so a checkpoint above every epoch that we
+	// saw may be younger than the crash. Then the one that it resumed from shows in what was lost.
 	resumed := s.Checkpoint
-	if i := slices.IndexFunc(d.acknowledged, listed); i >= 0 && s.Checkpoint > d.epoch {
+	if i := slices.IndexFunc(d.acknowledged, listed); i >= 0 && d.warned && s.Checkpoint > d.epoch {
 		resumed = max(d.checkpoint, d.acknowledged[i].epoch()-1)
 	}
 	kept := 0 // requests, by the guest's own count
@@ -157,6 +163,9 @@ func (d *diary) checkRecovery() {
 	r.decode(&audit)
 	if r.epoch() <= d.epoch {
 		t.Errorf("%s resumed in epoch %d, having been in %d", d.id, r.epoch(), d.epoch)
+	}
+	if r.checkpoint() < d.checkpoint {
+		t.Errorf("%s resumed from checkpoint %d, though %d was complete", d.id, r.checkpoint(), d.checkpoint)
 	}
 	// If nothing acknowledged was lost, the checkpoint may also hold the request that got no answer.
 	kept = max(kept, d.floor)

@@ -9,6 +9,8 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -169,7 +171,11 @@ func TestIdleWiresAreCheap(t *testing.T) {
 	bytesNow, goroutinesNow := usage()
 	each, goroutinesEach := int64(bytesNow-bytes)/wires, (goroutinesNow-goroutines)/wires
 	t.Logf("each wire holds %d bytes and %d goroutines", each, goroutinesEach)
-	if each > 96<<10 || goroutinesEach > 3 {
-		t.Error("over the budget of 96 KiB and 3 goroutines") // the race detector adds a quarter
+	budget := int64(64)
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		budget = 96 // the race detector adds nearly half
+	}
+	if each > budget<<10 || goroutinesEach > 3 {
+		t.Errorf("over the budget of %d KiB and 3 goroutines", budget)
 	}
 }
