@@ -63,6 +63,7 @@ func verifyCommand() *cobra.Command {
 	config := verifyFlags(cmd, 0, 2*time.Second)
 	keep := cmd.Flags().Bool("keep-data", false, "keep each cluster's data as well as its logs")
 	hurry := cmd.Flags().Bool("hurry", false, "have the cluster collect, scrub, vacuum and repair with hardly a rest")
+	direct := cmd.Flags().Bool("direct-reads", true, "as for a node; without it, every read goes through a store server and feels its faults")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		scenarios, err := faults.Find(names...)
 		if err != nil {
@@ -75,7 +76,7 @@ func verifyCommand() *cobra.Command {
 		var failed []string
 		for _, s := range scenarios {
 			one := cfg
-			one.Dir, one.KeepData, one.Hurry = filepath.Join(cfg.Dir, s.Name), *keep, *hurry
+			one.Dir, one.KeepData, one.Hurry, one.AskServers = filepath.Join(cfg.Dir, s.Name), *keep, *hurry, !*direct
 			if err := verify.Conclude(cmd.OutOrStdout(), one.Dir, verify.Play(cmd.Context(), one, s)); err != nil {
 				fmt.Fprintf(cmd.OutOrStdout(), "FAIL %s\n%v\n", s.Name, err)
 				failed = append(failed, s.Name)

@@ -55,7 +55,7 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 	program := filepath.Join(cfg.Bin, "torpor")
 	running, err := cluster.Launch(starting, cluster.Options{Program: program, Dir: dir, Nodes: nodes, Workers: workers, Netns: true,
 		Args: []string{"--lease", cfg.Lease.String(), "--checkpoint-every", cfg.CheckpointEvery.String(), "--node-memory", "1GiB", "--node-cache", "256MiB",
-			"--hurry=" + strconv.FormatBool(cfg.Hurry)}})
+			"--hurry=" + strconv.FormatBool(cfg.Hurry), "--direct-reads=" + strconv.FormatBool(!cfg.AskServers)}})
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,8 @@ type Config struct {
 	KeepData bool
 	// Hurry has a local cluster collect, scrub, vacuum and repair with hardly a rest.
 	Hurry bool
+	// AskServers keeps a local cluster's nodes from reading the store servers' files directly.
+	AskServers bool
 	// These are the cluster's settings.
 	Lease, CheckpointEvery time.Duration
 	Log                    *slog.Logger

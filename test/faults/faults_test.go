@@ -127,7 +127,7 @@ func requestsAreRefused(t *testing.T, h *history.History) {
 	}
 }
 
-// The canary is under a hold when the first fault strikes, so a fault that really struck rolls it back.
+// The canary is under a hold when a fault strikes, so a kill that really struck rolls it back.
 func workIsLost(t *testing.T, h *history.History) {
 	if !slices.ContainsFunc(canaryCalls(h), func(op history.Op) bool { return op.Rollbacks > 0 }) {
 		t.Error("the canary was never rolled back")

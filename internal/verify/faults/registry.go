@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"time"
@@ -92,3 +93,19 @@ var revoke = harm{kind: "revoke", do: func(ctx context.Context, in *Injector, p 
 	}
 	return err
 }}
+
+// leasesRanOut wants each node to have lost its lease n times, or the faults have shown nothing.
+func leasesRanOut(n int) func(context.Context, *Injector) error {
+	return func(_ context.Context, in *Injector) error {
+		for _, p := range in.Cluster.Info().Role(cluster.RoleNode) {
+			log, err := os.ReadFile(p.Log())
+			if err != nil {
+				return err
+			}
+			if got := strings.Count(string(log), "lease ran out"); got < n {
+				return fmt.Errorf("%w: %s lost its lease %d times, want %d", history.ErrWeak, p.Name, got, n)
+			}
+		}
+		return nil
+	}
+}

@@ -61,6 +61,8 @@ var Scenarios = []Scenario{
 		hit(stall, freeze, oneOfEach...)}},
 	{Name: "all-at-once", About: "revoke every lease; then SIGKILL every process", rounds: []round{
 		hit(brief, revoke, leader), hit(time.Second, kill, everything).asOutage()}},
+	{Name: "all-leases", About: "revoke every lease, twice; then SIGSTOP every node until all have run out", Harmless: true, rounds: []round{
+		hit(brief, revoke, leader), hit(brief, revoke, leader), hit(long, freeze, allBut(0, cluster.RoleNode)).asOutage()}, after: leasesRanOut(3)},
 	{Name: "node-parts", About: "kill a node's volume server; restart a node, the leader and a store server with their clocks shifted", rounds: []round{
 		hit(brief, killVolumes, busyNode), hit(brief, shiftClock, oneOfEach...)}},
 	{Name: "wiped-disk", About: "a store server, the registry's leader and a node return with empty disks", rounds: []round{
