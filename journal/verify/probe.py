@@ -1,0 +1,421 @@
+#!/usr/bin/env python3
+"""Uses Torpor as an outsider would, from the contract alone. Run as root, after `make build rootfs`:
+
+    probe.py FOLDER [one] [four]
+
+It prints each claim that it tests, and writes all that it sent and got to FOLDER/record.jsonl.
+"""
+import glob, http.client, json, os, random, shutil, signal, socket, subprocess, sys, threading, time, traceback, uuid
+from types import SimpleNamespace
+from urllib.parse import urlsplit
+
+HERE = os.path.dirname(os.path.abspath(__file__))
+REPO, WORK = os.path.dirname(os.path.dirname(HERE)), os.path.abspath(sys.argv[1])
+TORPOR = WORK + "/install/torpor"
+shutil.copytree(REPO + "/bin", WORK + "/install", symlinks=True)
+record, failures, claims = open(WORK + "/record.jsonl", "w", buffering=1), [], []
+
+
+def claim(what, ok, seen=""):
+    print("ok  " if ok else "FAIL", what, "" if ok else f"{seen!r:.900}", flush=True)
+    claims.append(what)
+    if not ok:
+        failures.append(what)
+
+
+def sh(*argv, **options):
+    return subprocess.run(argv, capture_output=True, text=True, timeout=300, **options)
+
+
+def spawn(f, *args):
+    t = threading.Thread(target=f, args=args, daemon=True)
+    t.start()
+    return t
+
+
+def alive(pid):
+    try:
+        return open(f"/proc/{pid}/stat").read().rsplit(")")[-1].split()[0] != "Z"
+    except OSError:
+        return False
+
+
+def until(test, seconds=60):
+    end = time.time() + seconds
+    while not test() and time.time() < end:
+        time.sleep(0.1)
+    return test()
+
+
+class Cluster:
+    def __init__(self, name, *flags):
+        self.dir = f"{WORK}/{name}"
+        with socket.create_server(("127.0.0.1", 0)) as s:
+            self.flags = [*flags, "--port", str(20000 + s.getsockname()[1] % 10000)]
+        self.up()
+
+    def up(self):
+        self.main = subprocess.Popen([TORPOR, "up", "--dir", self.dir, *self.flags], cwd="/", stderr=open(self.dir + ".log", "a"))
+        path = self.dir + "/cluster.json"
+        assert until(lambda: os.path.exists(path) and all(alive(p["pid"]) for p in self.processes()), 180), "it did not start"
+        info = json.load(open(path))
+        self.token, self.routers, self.host = info["token"], info["routers"], info.get("host", "127.0.0.1")
+        claim("cluster.json is private, and means that it serves",
+              os.stat(path).st_mode & 0o777 == 0o600 and all(self.do("GET", "/v1/nodes", via=r).status == 200 for r in self.routers))
+
+    def processes(self):
+        return json.load(open(self.dir + "/cluster.json"))["processes"]
+
+    def process(self, name):
+        return next(p for p in self.processes() if p["name"] == name)
+
+    def others(self, node):
+        return [r for r in self.routers if r != self.process(node)["router"]]
+
+    def kill(self, name):
+        pid = self.process(name)["pid"]
+        os.kill(pid, signal.SIGKILL)
+        until(lambda: not alive(pid))
+
+    def restart(self, name):
+        p = self.process(name)
+        child = subprocess.Popen(p["argv"], env={}, cwd="/", stderr=open(f"{self.dir}-{name}.log", "a"), start_new_session=True)
+        spawn(child.wait)
+        back = until(lambda: self.process(name)["pid"] == child.pid and (not p.get("router") or self.do("GET", "/v1/nodes", via=p["router"]).status == 200))
+        claim(f"{name} comes back by its argv, with no environment", back)
+
+    def link(self, name, state):
+        sh("ip", "-n", self.process(name)["netns"], "link", "set", "eth0", state).check_returncode()
+
+    def stop(self):
+        processes = self.processes()
+        groups = {line.split(":")[2] for pid in self.descendants() for line in sh("cat", f"/proc/{pid}/cgroup").stdout.split() if "/torpor-" in line and "torpor-host" not in line}
+        family = self.descendants()
+        self.main.send_signal(signal.SIGINT)
+        claim("SIGINT stops it with status 0", self.main.wait(200) == 0)
+        left = [pid for pid in family if alive(pid)]
+        left += [p["netns"] for p in processes if p.get("netns") and os.path.exists("/run/netns/" + p["netns"])]
+        left += [line for line in open("/proc/mounts") if self.dir in line]
+        left += [d for g in groups for d in glob.glob("/sys/fs/cgroup/*" + g)]
+        left += [line for line in sh("ip", "-o", "addr").stdout.splitlines() if self.host != "127.0.0.1" and f" {self.host}/" in line]
+        claim("and leaves no process, namespace, bridge, mount or cgroup", not left, left)
+
+    def descendants(self):
+        pids = [p["pid"] for p in self.processes()]
+        for pid in pids:
+            pids += map(int, sh("cat", "/dev/null", *glob.glob(f"/proc/{pid}/task/*/children")).stdout.split())
+        return pids
+
+    def cli(self, *args):
+        return sh(TORPOR, *args, cwd=REPO, env={"TORPOR_URL": self.routers[0], "TORPOR_TOKEN": self.token})
+
+    def template(self, name, *flags):
+        r = self.cli("template", "create", name, "--rootfs", "build/rootfs.tar", "--copy", HERE + "/guest.js:/guest.js", *flags, "--", "node", "/guest.js")
+        assert r.returncode == 0, r
+
+    def do(self, method, path, body=None, via=None, stream=False, **headers):
+        via = via or random.choice(self.routers)
+        headers = {k.replace("_", "-"): str(v) for k, v in headers.items()}
+        r = SimpleNamespace(method=method, path=path, via=via, sent=time.time(), asked=headers, status=0, h={}, body=b"")
+        try:
+            c = http.client.HTTPConnection(urlsplit(via).netloc, timeout=90)
+            c.connect()
+            sock = c.sock
+            c.request(method, path, body, {"Authorization": "Bearer " + self.token, **headers})
+            resp = c.getresponse()
+            r.h = {k.lower().removeprefix("torpor-"): int(v) if v.isdigit() else v for k, v in resp.getheaders()}
+            r.body, r.status = b"" if stream else resp.read(), resp.status
+        except (OSError, http.client.HTTPException) as e:
+            r.body = repr(e).encode()
+        r.took, r.error = time.time() - r.sent, r.h.get("error")
+        record.write(json.dumps({**vars(r), "body": r.body[:300].decode("latin1")}) + "\n")
+        r.json = lambda: json.loads(r.body)
+        if stream and r.status:
+            r.resp, r.sock = resp, sock
+        return r
+
+    def actor(self, template):
+        id = uuid.uuid4().hex[:8]
+        r = self.do("PUT", "/v1/actors/" + id, json.dumps({"template": template}))
+        assert r.status == 201, r
+        base = "/v1/actors/" + id
+        return SimpleNamespace(
+            id=id, call=lambda path="/", body=None, method="POST", **h: self.do(method, base + "/http" + path, body, **h),
+            post=lambda path, **h: self.do("POST", base + path, **h), get=lambda **h: self.do("GET", base, **h).json())
+
+
+class Witness:
+    """A TCP server outside the sandbox."""
+
+    def __init__(self, host):
+        self.socket, self.lines = socket.create_server((host, 0)), []
+        self.port = self.socket.getsockname()[1]
+        spawn(self.accept)
+
+    def accept(self):
+        while True:
+            spawn(self.serve, self.socket.accept()[0])
+
+    def serve(self, s):
+        try:
+            s.sendall(b"welcome")
+            self.lines.extend(line.decode().split() for line in s.makefile("rb"))
+        except OSError:
+            pass
+
+
+def websocket(a, **h):
+    return a.call("/ws", method="GET", stream=True, Connection="Upgrade", Upgrade="websocket",
+                  Sec_WebSocket_Key="dGhlIHNhbXBsZSBub25jZQ==", Sec_WebSocket_Version=13, **h)
+
+
+def chat(ws):
+    try:
+        ws.sock.sendall(b"\x81\x81\0\0\0\0x")
+        return int(ws.sock.recv(99)[2:] or 0)
+    except ConnectionError:
+        return 0
+
+
+def follow(sse):
+    sse.ticks, sse.end = [], None
+
+    def read():
+        try:
+            text = b""
+            while more := sse.resp.read1():
+                *events, text = (text + more).split(b"\n\n")
+                sse.ticks += [tuple(map(int, e.split()[1:])) for e in events]
+            sse.end = "whole"
+        except (OSError, http.client.HTTPException):
+            sse.end = "broken"
+    spawn(read)
+    return sse
+
+
+def readme(c):
+    token = sh(TORPOR, "secret", "token", "--secret-file", c.dir + "/secret").stdout.strip()
+    runs = [c.cli(*line.split()) for line in (
+        "template create notebook --rootfs build/rootfs.tar --copy examples/notebook/notebook.py:/notebook.py -- python3 /notebook.py",
+        "actor create ada --template notebook", "actor call ada --data hello", "actor pause ada --drop", "status")]
+    runs.append(sh("curl", "-i", "-H", "Authorization: Bearer " + token, c.routers[0] + "/v1/actors/ada/http/", "-d", "again"))
+    claim("the README's commands work", not any(r.returncode for r in runs) and "count=2" in runs[-1].stdout and "From: remote" in runs[-1].stdout, runs)
+
+
+def edges(c):
+    a = c.actor("plain")
+    s = a.get()
+    claim("a new actor has every field", s.keys() >= set("id template state node epoch checkpoint rollbacks lost".split()) and s["lost"] == [] and s["state"] == "asleep", s)
+    r = a.post("/pause")
+    claim("one that never ran can be paused", r.status == 200 and "checkpoint" in r.json() and r.h.get("rollbacks") == 0, r)
+    claim("its first wake is from the template", (r := a.call()).h.get("woke-from") == "template", r)
+    for path in "/a%2Fb//c/../d?x=%20&x=2;y", "/", "/pause", "/?":
+        claim(f"the path {path} arrives as sent", (r := a.call(path)).status == 200 and r.json()["url"] == path, r)
+    for method in "HEAD", "OPTIONS", "PATCH", "DELETE", "PROPFIND":
+        claim(f"{method} is passed on", (r := a.call(method=method)).status == 200 and "seq" in r.h, r)
+    claim("a chunked body arrives", (r := a.call(body=iter([b"x" * 70000] * 3))).json()["size"] == 210000, r)
+    claim("Expect: 100-continue works", (r := a.call(body=b"abc", Expect="100-continue")).json()["size"] == 3, r)
+    claim("the token is nowhere in the guest's request", c.token not in r.body.decode(), r)
+    claim("an id of 128 bytes is taken, and 129 refused", [a.call(Idempotency_Key="k" * n).status for n in (128, 129)] == [200, 400])
+    claim("a wait of 5m is taken", a.call(Torpor_Wait="5m").status == 200)
+    claim("bad waits are refused", [a.call(Torpor_Wait=w).error for w in ("301s", "-1s", "soon")] == ["bad_request"] * 3)
+    claim("a wait of 0s reaches a running actor", (r := a.call(Torpor_Wait="0s")).status == 200, r)
+    for path, method in ("/bytes?n=65536", "POST"), ("/bytes?n=0&status=204", "POST"), ("/bytes?n=9&status=503", "POST"), ("/bytes?n=9", "HEAD"):
+        first = a.call(path, method=method, Idempotency_Key=method + path)
+        a.post("/pause?drop=true")
+        r = a.call(path, method=method, Idempotency_Key=method + path)
+        claim(f"{method} {path} is replayed after a pause, with its first headers",
+              r.h.get("replayed") == "true" and (r.status, r.body) == (first.status, first.body) and first.h.items() <= r.h.items(), (first.h, r.h))
+    big = [a.call("/bytes?n=30000000", Idempotency_Key="big") for _ in "12"]
+    claim("a large answer comes whole, and its repeat is already_ran", len(big[0].body) == 30000000 and big[1].error == "already_ran", big[1])
+    claim("another query is key_reused", (r := a.call("/bytes?n=1", Idempotency_Key="big")).error == "key_reused", r)
+    ws = websocket(a, Idempotency_Key="ws")
+    claim("a WebSocket's 101 has the runtime's headers", ws.status == 101 and ws.h.keys() >= {"epoch", "seq", "rollbacks", "node"} and chat(ws), ws)
+    claim("its repeat is not delivered", (r := websocket(a, Idempotency_Key="ws")).error == "already_ran", r)
+    n = chat(ws)
+    r = a.post("/pause?drop=true", Torpor_Wait="1s")
+    claim("a pause cuts it, and holds its work", r.status == 200 and not chat(ws) and a.call().json()["n"] == n + 1 and a.get()["rollbacks"] == 0, r)
+    r = follow(a.call("/sse?n=5", stream=True, Torpor_Durable="true"))
+    claim("a durable stream is saved before it begins", r.h["checkpoint"] >= r.h["epoch"] and until(lambda: r.end) == "whole" and len(r.ticks) == 5, r)
+    slow = spawn(a.call, "/?sleep=3000")
+    time.sleep(1)
+    r = a.post("/pause", Torpor_Wait="500ms")
+    claim("a pause behind a slow request is refused in time", r.error == "not_delivered" and r.took < 1.5, r)
+    slow.join()
+    for method, path, body, want in (
+            ("PUT", "/v1/actors/Bad", '{"template":"plain"}', 400), ("PUT", "/v1/actors/" + "a" * 64, '{"template":"plain"}', 400),
+            ("PUT", "/v1/actors/x", "{", 400), ("PUT", "/v1/actors/x", '{"template":"none"}', 404), ("GET", "/v1/actors?limit=x", None, 400),
+            ("POST", f"/v1/actors/{a.id}/resume?node=none", None, 404), ("POST", "/v1/actors/none/pause", None, 404), ("GET", "/v1/none", None, 404),
+            ("DELETE", "/v1/templates/plain", None, 409)):
+        r = c.do(method, path, body)
+        claim(f"{method} {path:.40} is a problem", r.status in (want, 400) and r.error and r.h["content-type"] == "application/problem+json", r)
+    claim("/healthz needs no token, and /metrics does", [c.do("GET", p, Authorization="").status for p in ("/healthz", "/metrics")] == [200, 401])
+
+
+def egress(c):
+    own = c.host if c.host != "127.0.0.1" else sh("hostname", "-I").stdout.split()[0]
+    allowed, barred, local = Witness(own), Witness(own), Witness("127.0.0.1")
+    c.template("out", "--allow-egress", f"{own}:{allowed.port}", "--allow-egress", f"localhost:{local.port}", "--allow-egress", f"127.0.0.1:{local.port}")
+    a, closed = c.actor("out"), c.actor("plain")
+    dial = lambda a, host, port: a.call(f"/dial?host={host}&port={port}").json()
+    for _ in "12":
+        claim("a guest reaches the host's own address if allowed", (r := dial(a, own, allowed.port)) == "welcome", r)
+        a.post("/pause?drop=true")
+    if not c.processes()[0].get("netns"):
+        claim("and the host's loopback, at the documented address", (r := dial(a, "169.254.7.1", local.port)) == "welcome", r)
+    router = urlsplit(c.routers[0])
+    tries = [dial(*t) for t in ((a, own, barred.port), (closed, own, allowed.port), (closed, "169.254.7.1", local.port),
+                                (a, "169.254.7.1", router.port), (a, router.hostname, router.port), (a, "example.com", 80))]
+    claim("and nothing else", all(t.startswith("E") for t in tries) and not barred.lines, tries)
+    c.witness = allowed
+
+
+def unreadable(c):
+    a, store = c.actor("plain"), c.processes()[0]["dir"] + "/store"
+    for _ in "12":
+        a.call()
+        a.post("/pause?drop=true")
+    os.rename(store, store + ".away")
+    r = a.call(Torpor_Wait="2s", Idempotency_Key="k")
+    shutil.rmtree(store, ignore_errors=True)
+    os.rename(store + ".away", store)
+    claim("while its checkpoint cannot be read, an actor waits", r.error == "not_delivered" and r.took < 3, r)
+    claim("and then it wakes whole", (r := a.call(Idempotency_Key="k")).status == 200 and r.json()["n"] == 3 and r.h["rollbacks"] == 0, r)
+
+
+def streams_across_a_kill(c):
+    a = c.actor("plain")
+    node = a.call(Torpor_Durable="true").h["node"]
+    via = (c.others(node) or c.routers)[0]
+    ws, sse = websocket(a, via=via, Idempotency_Key="ws"), follow(a.call("/sse", stream=True, via=via))
+    time.sleep(0.5)
+    seen, node = chat(ws), ws.h["node"]
+    c.kill(node)
+    claim("a kill breaks SSE off, and ends a WebSocket", until(lambda: sse.end, 15) == "broken" and not chat(ws), sse.end)
+    if len(c.routers) == 1:
+        c.restart(node)
+    r = a.call(via=via, Torpor_Wait="30s")
+    claim("the streams' lost work is counted, in a higher epoch", r.h["epoch"] > sse.h["epoch"] and r.h["rollbacks"] == 1, (seen, r))
+    kept = "ws" in a.call("/notes", via=via).json()["notes"]
+    claim("the WebSocket's id is spent", (r := websocket(a, via=via, Idempotency_Key="ws")).error == ("already_ran" if kept else "rolled_back"), r)
+    if len(c.routers) > 1:
+        c.restart(node)
+
+
+def cut_off(c):
+    a = c.actor("out")
+    first = a.call(f"/beacon?host={c.host}&port={c.witness.port}&hold=2m")
+    node = first.h["node"]
+    via = c.others(node)[0]
+    sse, ws, owed = follow(a.call("/sse", stream=True, via=via)), websocket(a, via=via), []
+    slow = spawn(lambda: owed.append(a.call("/?sleep=2000", via=via, Idempotency_Key="owed")))
+    time.sleep(0.7)
+    c.link(node, "down")
+    short = a.call(via=c.others(node)[1], Torpor_Wait="1s")
+    claim("with its node cut off, a request is refused within 1 s of its wait", short.status in (503, 504) and short.took < 2, short)
+    r = a.call(via=via, Torpor_Wait="30s", Torpor_Durable="true")
+    claim("the actor resumes elsewhere", r.status == 200 and r.h["node"] != node and r.h["rollbacks"] == 1, r)
+    claim("its old streams end without waiting for the node", until(lambda: sse.end, 5) == "broken" and not chat(ws), sse.end)
+    c.link(node, "up")
+    slow.join()
+    claim("the answer that it owed does not get out", owed[0].error in ("interrupted", "unconfirmed"), owed)
+    claim("and that id is rolled_back", (again := a.call("/?sleep=2000", via=via, Idempotency_Key="owed")).error == "rolled_back", again)
+    claim("the node rejoins, and takes the actor", until(lambda: a.post("/resume?node=" + node, via=via).status < 300) and a.call().h["node"] == node)
+    made = [int(line[1]) for line in c.witness.lines if len(line) == 2] + [at for _, at in sse.ticks]
+    claim("nothing made after the takeover reached the witness or the stream", made and max(made) < r.json()["now"], (max(made), r.json()["now"]))
+    a.post("/pause")
+
+
+def warm_under_faults(c):
+    c.template("warm", "--warm")
+    actors, log, done = [c.actor("warm") for _ in range(4)], [], threading.Event()
+
+    def client():
+        while not done.wait(0.02):
+            if random.random() < 0.02:  # a new clone, in the midst of a fault
+                try:
+                    actors.append(c.actor("warm"))
+                except AssertionError:
+                    pass
+            a, key, durable = random.choice(actors[-10:]), uuid.uuid4().hex, str(random.random() < 0.2).lower()
+            for _ in range(3):
+                log.append((a, key, r := a.call(Idempotency_Key=key, Torpor_Wait="3s", Torpor_Durable=durable, via=random.choice(reachable))))
+                if r.status not in (0, 503, 504):
+                    break
+            if random.random() < 0.1:
+                a.post("/pause?drop=true", Torpor_Wait="3s", via=random.choice(reachable))
+
+    reachable, struck = c.routers, []
+    clients = [spawn(client) for _ in range(12)]
+    for i, cut in (1, False), (2, True), (3, False):
+        time.sleep(5)
+        victims, start = [f"node-{i}", f"registry-{i}", f"store-{i + 1}"], time.time()
+        reachable = c.others(victims[0])
+        for name in victims:
+            c.link(name, "down") if cut else c.kill(name)
+        time.sleep(10)
+        served = sum(r.status == 200 and r.sent > start for _, _, r in list(log))
+        claim(f"it serves with one of each kind {'cut off' if cut else 'dead'}", served > 0)
+        for name in victims:
+            c.link(name, "up") if cut else c.restart(name)
+        struck.append((c.process(victims[0])["router"], start, time.time()))
+        time.sleep(2)
+        reachable = c.routers
+    done.set()
+    [t.join() for t in clients]
+
+    spared = [r for _, _, r in log if not any(via == r.via and r.sent < end and start < r.sent + r.took for via, start, end in struck)]
+    bad = [r for r in spared if r.status == 0 or r.status == 503 and r.took > 4]
+    claim("no sound router dropped a request, or refused one late", not bad, bad)
+    randoms = [r.json()["random"] for _, _, r in log if r.status == 200 and "replayed" not in r.h]
+    claim("the kernel's random bytes never repeat among clones", len(set(randoms)) == len(randoms))
+    wrong, lost = [], 0
+    for a in actors:
+        a.post("/pause?drop=true", Torpor_Wait="60s")
+        last = a.call("/notes", Torpor_Wait="60s")
+        notes, s, mine = last.json()["notes"], a.get(), [(k, r) for b, k, r in log if b is a]
+        if notes != last.json()["file"] or len(set(notes)) != len(notes) or set(notes[:-1]) - {k for k, _ in mine}:
+            wrong.append(("memory and file differ, or hold an id twice, or another's", a.id))
+        for key, r in mine:
+            if r.status == 200:
+                listed = any(l["first_seq"] <= r.h["seq"] <= l["last_seq"] for l in s["lost"])
+                lost += listed
+                safe = any(o.status == 200 and o.h["rollbacks"] == r.h["rollbacks"] and o.h["checkpoint"] >= r.h["epoch"] for _, o in mine)
+                if (key in notes) == listed or listed and (safe or r.h["rollbacks"] == s["rollbacks"]) or not listed and notes[r.json()["n"] - 1] != key:
+                    wrong.append(r)
+            elif key in notes and (r.status == 410 or all(o.status == 503 for k, o in mine if k == key)):
+                wrong.append(r)
+    claim(f"{len(actors)} warm clones hold just what their answers said ({len(log)} requests, {len(randoms)} answers, {lost} lost)", not wrong and lost, wrong)
+
+
+def stop_and_return(c):
+    a = c.actor("plain")
+    a.call("/?hold=10m", Idempotency_Key="before")
+    sse = follow(a.call("/sse", stream=True))
+    time.sleep(0.5)
+    c.stop()
+    c.up()
+    r = a.call()
+    claim("the same folder brings back unsaved work, a stream's too", r.status == 200 and r.json()["n"] > sse.ticks[-1][0] and r.h["rollbacks"] == 0, r)
+    claim("and the answers that it kept", (r := a.call("/?hold=10m", Idempotency_Key="before")).h.get("replayed") == "true", r)
+
+
+PARTS = {
+    "one": ([], [readme, edges, egress, unreadable, streams_across_a_kill, stop_and_return]),
+    "four": (["--nodes", "4", "--workers", "2", "--netns"], [edges, egress, streams_across_a_kill, cut_off, warm_under_faults, stop_and_return]),
+}
+for name in sys.argv[2:] or PARTS:
+    flags, probes = PARTS[name]
+    print("#", name, flush=True)
+    cluster = Cluster(name, *flags)
+    try:
+        cluster.template("plain")
+        for probe in probes:
+            try:
+                probe(cluster)
+            except Exception:
+                claim(probe.__name__, False, traceback.format_exc()[-850:])
+    finally:
+        cluster.stop()
+print(f"{len(failures)} of {len(claims)} claims failed")
+sys.exit(bool(failures))
