@@ -183,7 +183,7 @@ func TestMissingPrivilege(t *testing.T) {
 	cmd := exec.CommandContext(t.Context(), "/proc/self/fd/3", "up", "--dir", dir)
 	cmd.Dir, cmd.ExtraFiles = "/", []*os.File{file}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
-	if out, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(out), "run as root") {
+	if out, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(out), "need root") || !strings.Contains(string(out), "sudo") {
 		t.Errorf("got %v and %q, want advice to run it as root", err, out)
 	}
 }
