@@ -89,3 +89,9 @@ The fourth is a snapshot's small file, so we ask for snapshots ourselves, when t
 freed block, 6,333 and 8,667 writes of 2 KiB succeeded before the member paused, and it came back by itself.
 
 A registry of one serves 50 to 170 ms after it is started.
+
+## A lease that never ended
+
+The leader's look at the heartbeats first had one second to finish, and one that failed counted for nothing. With three test
+suites sharing one disk, syncs took one to five seconds and every look failed. Five fault scenarios then found a dead node's actors
+unserved for 90 s or more, although the registry was slow and not down. A look now has 20 s, and still counts for at most half a second of silence.

@@ -35,6 +35,8 @@ import (
 const (
 	// At shutdown, requests in progress get requestGrace to end, and actors saveGrace to be saved.
 	requestGrace, saveGrace = 5 * time.Second, 2 * time.Minute
+	// The disk cache leaves this share of its bound for its folders, and for files on their way out.
+	cacheSlack = 16
 )
 
 // Config describes a node.
@@ -207,7 +209,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 	}
 	rt := &guest.Runtime{Metrics: d.metrics, Log: d.Log}
 	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.ordered(), Dir: filepath.Join(d.Dir, "cache"),
-		CacheBytes: d.Cache, MemoryBytes: d.engineMemory(), WarmBytes: d.warmMemory(), Log: d.Log})
+		CacheBytes: d.Cache - d.Cache/cacheSlack, MemoryBytes: d.engineMemory(), WarmBytes: d.warmMemory(), Log: d.Log})
 	if err != nil {
 		return err
 	}

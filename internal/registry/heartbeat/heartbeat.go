@@ -19,6 +19,8 @@ const (
 	scanEvery = 100 * time.Millisecond
 	// maxStep is the most that one scan adds to a silence. Time in which the leader itself stood still is nobody's fault.
 	maxStep = 5 * scanEvery
+	// scanTimeout is long because a scan that fails counts for nothing. On a slow disk, no lease would ever end.
+	scanTimeout = 20 * time.Second
 )
 
 // Beat keeps key alive for ttl.
@@ -66,7 +68,7 @@ func Expire(ctx context.Context, s Server, leads func() bool) {
 }
 
 func scan(ctx context.Context, s Server, before map[string]silence, step time.Duration) map[string]silence {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 	defer cancel()
 	// The read needs a quorum, as a beat does. Without one, silence means nothing.
 	beats, err := s.Range(ctx, &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(prefixEnd)})
