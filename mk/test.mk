@@ -1,5 +1,5 @@
 # `make test` sets up, builds, lints and runs every test. It needs root.
-.PHONY: test test-tools test-race test-system iproute2
+.PHONY: test test-tools test-race test-long test-system iproute2
 
 # A file in mk/ whose tests need a tool adds it with `test-tools: its-target`.
 test-tools:
@@ -22,14 +22,22 @@ TEST_FLAGS = -count=1 -timeout=$(TEST_TIMEOUT) -p=$(TEST_PACKAGES_AT_ONCE) -para
 # These run real sandboxes, mounts or clusters, where the race detector would see little and cost much.
 SYSTEM_PACKAGES := /(test|cmd|internal/(sandbox|volume|daemon|verify|bench))(/|$$)
 
+# These count bytes over thousands of cycles, and would take ten times as long under it.
+LONG_TESTS := TestAnOldActorCostsWhatAYoungOneDoes|TestCostFollowsUseNotSize|TestManyActors|TestTheRegistryDoesNotGrowWithUse
+LONG_PACKAGES := ./internal/checkpoint ./internal/registry/member
+
 test: build rootfs test-tools
 	@[ "$$(id -u)" = 0 ] || { echo "The tests start sandboxes and mount images: run them as root." >&2; exit 1; }
-	@$(MAKE) --no-print-directory --keep-going --jobs=$(shell [ $(CORES) -ge 16 ] && echo 3 || echo 1) lint test-race test-system
+	@$(MAKE) --no-print-directory --keep-going --jobs=$(shell [ $(CORES) -ge 16 ] && echo 3 || echo 1) lint test-race test-long
+	@$(MAKE) --no-print-directory test-system
 
 # -p also limits the compiler, so each of these compiles first, on every core.
 test-race:
 	@export CGO_ENABLED=1; packages=$$(go list ./... | grep -Ev '$(SYSTEM_PACKAGES)') && \
-	go list -race -test -export $$packages >/dev/null && go test -race $(TEST_FLAGS) $$packages
+	go list -race -test -export $$packages >/dev/null && go test -race $(TEST_FLAGS) -skip '$(LONG_TESTS)' $$packages
+
+test-long:
+	@go test $(TEST_FLAGS) -run '$(LONG_TESTS)' $(LONG_PACKAGES)
 
 test-system:
 	@packages=$$(go list ./... | grep -E '$(SYSTEM_PACKAGES)') && \
