@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Uses Torpor as an outsider would, from the contract alone. Run as root, after `make build rootfs`:
 
-    probe.py FOLDER [one] [four]
+    probe.py FOLDER [one] [three] [four]
 
 It prints each claim that it tests, and writes all that it sent and got to FOLDER/record.jsonl.
 """
@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 HERE = os.path.dirname(os.path.abspath(__file__))
 REPO, WORK = os.path.dirname(os.path.dirname(HERE)), os.path.abspath(sys.argv[1])
 TORPOR = WORK + "/install/torpor"
+os.mkdir(WORK, 0o700)
 shutil.copytree(REPO + "/bin", WORK + "/install", symlinks=True)
 record, failures, claims = open(WORK + "/record.jsonl", "w", buffering=1), [], []
 
@@ -49,13 +50,13 @@ def until(test, seconds=60):
 
 class Cluster:
     def __init__(self, name, *flags):
-        self.dir = f"{WORK}/{name}"
+        self.dir = f"{WORK}/{name} {'long' * 25}"
         with socket.create_server(("127.0.0.1", 0)) as s:
             self.flags = [*flags, "--port", str(20000 + s.getsockname()[1] % 10000)]
         self.up()
 
     def up(self):
-        self.main = subprocess.Popen([TORPOR, "up", "--dir", self.dir, *self.flags], cwd="/", stderr=open(self.dir + ".log", "a"))
+        self.main = subprocess.Popen([TORPOR, "up", "--dir", os.path.basename(self.dir), *self.flags], cwd=WORK, start_new_session=True, stderr=open(self.dir + ".log", "a"))
         path = self.dir + "/cluster.json"
         assert until(lambda: os.path.exists(path) and all(alive(p["pid"]) for p in self.processes()), 180), "it did not start"
         info = json.load(open(path))
@@ -91,11 +92,11 @@ class Cluster:
         processes = self.processes()
         groups = {line.split(":")[2] for pid in self.descendants() for line in sh("cat", f"/proc/{pid}/cgroup").stdout.split() if "/torpor-" in line and "torpor-host" not in line}
         family = self.descendants()
-        self.main.send_signal(signal.SIGINT)
+        os.killpg(self.main.pid, signal.SIGINT)  # as Ctrl-C does
         claim("SIGINT stops it with status 0", self.main.wait(200) == 0)
         left = [pid for pid in family if alive(pid)]
         left += [p["netns"] for p in processes if p.get("netns") and os.path.exists("/run/netns/" + p["netns"])]
-        left += [line for line in open("/proc/mounts") if self.dir in line]
+        left += [line for line in open("/proc/mounts") if WORK in line]
         left += [d for g in groups for d in glob.glob("/sys/fs/cgroup/*" + g)]
         left += [line for line in sh("ip", "-o", "addr").stdout.splitlines() if self.host != "127.0.0.1" and f" {self.host}/" in line]
         claim("and leaves no process, namespace, bridge, mount or cgroup", not left, left)
@@ -388,6 +389,74 @@ def warm_under_faults(c):
     claim(f"{len(actors)} warm clones hold just what their answers said ({len(log)} requests, {len(randoms)} answers, {lost} lost)", not wrong and lost, wrong)
 
 
+def stock_servers(c):
+    for i, bind in enumerate(("0.0.0.0", "::", "127.0.0.1")):
+        r = c.cli("template", "create", f"stock{i}", "--rootfs", "build/rootfs.tar", "--", "python3", "-m", "http.server", "8080", "--bind", bind)
+        if r.returncode == 0:
+            a = c.actor(f"stock{i}")
+            a.call("/", method="GET"), a.post("/pause?drop=true")
+            r = a.call("/etc/passwd", method="GET")
+        claim(f"python3 -m http.server on {bind} is a guest", getattr(r, "status", 0) == 200, r)
+
+
+def slow_clients(c):
+    a = c.actor("plain")
+    deaf = a.call("/bytes?n=100000000", stream=True)
+    with socket.create_connection(urlsplit(c.routers[0]).netloc.split(":")) as mute:
+        mute.sendall(f"POST /v1/actors/{a.id}/http/ HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {c.token}\r\nContent-Length: 9\r\n\r\nhalf".encode())
+        claim("a client that does not read, and one that does not write, block no other", (r := a.call(via=c.routers[0], Torpor_Wait="5s")).status == 200, r)
+        claim("nor a pause", (r := a.post("/pause", Torpor_Wait="1s")).status == 200, r)
+    claim("half a request is not delivered", (r := a.call()).json()["n"] == 3 and deaf.status == 200, r)
+    sse = follow(a.call("/sse", stream=True))
+    claim("a deletion breaks a stream off", c.do("DELETE", "/v1/actors/" + a.id).status == 204 and until(lambda: sse.end, 5) == "broken", sse.end)
+
+
+def outages(c):
+    for role, n, sig in ("registry", 2, signal.SIGSTOP), ("registry", 3, signal.SIGKILL), ("store", 4, signal.SIGSTOP), ("store", 2, signal.SIGKILL):
+        busy, held, cold, out = c.actor("plain"), c.actor("plain"), c.actor("plain"), {}
+        cold.call(), cold.post("/pause?drop=true"), busy.call("/?hold=1m"), held.call("/?hold=1m")
+        ws = websocket(busy)
+        victims = [p for p in c.processes() if p["role"] == role][:n]
+        for p in victims:
+            os.kill(p["pid"], sig)
+        time.sleep(0.5)
+        calls = {"a request": lambda: busy.call(Torpor_Wait="2s"), "a wake": lambda: cold.call(Torpor_Wait="2s"),
+                 "a pause": lambda: held.post("/pause", Torpor_Wait="2s"), "a resume": lambda: cold.post("/resume", Torpor_Wait="2s")}
+        threads = [spawn(lambda k=k: out.update({k: calls[k]()})) for k in calls]
+        time.sleep(12)
+        for p in victims:
+            os.kill(p["pid"], signal.SIGCONT) if sig == signal.SIGSTOP else c.restart(p["name"])
+        [t.join() for t in threads]
+        for k, r in out.items():
+            claim(f"{sig.name} of {n} {role} processes: {k} ends on time ({r.status})", r.status in (200, 204, 503, 504) and r.took < 3, r)
+        claim("a WebSocket outlasts that", chat(ws))
+        ws.resp.close(), ws.sock.close()
+        after = [a.post("/pause", Torpor_Wait="30s") for a in (busy, held, cold)]
+        claim("and nothing is lost", all(r.status == 200 and r.h["rollbacks"] == 0 for r in after), after)
+
+
+def egress_after_a_cut(c):
+    own = sh("hostname", "-I").stdout.split()[0]
+    w = Witness(own)
+    c.template("far", "--allow-egress", f"{own}:{w.port}")
+    a = c.actor("far")
+    for when in "before", "after":
+        a.post("/resume?node=node-4", Torpor_Wait="30s")
+        r = a.call(f"/dial?host={own}&port={w.port}")
+        claim(f"a guest reaches the machine's main address {when} its node's link was down", r.json() == "welcome", r)
+        c.link("node-4", "down"), c.link("node-4", "up")
+
+
+def stop_with_a_frozen_node(c):
+    roles = [p["role"] for p in c.processes()]
+    claim("three nodes come with 3 members and 4 store servers", [roles.count(r) for r in ("node", "registry", "store")] == [3, 3, 4], roles)
+    a = c.actor("plain")
+    os.kill(c.process(a.call("/?hold=10m").h["node"])["pid"], signal.SIGSTOP)
+    c.stop()
+    c.up()
+    claim("SIGINT saves even a frozen node's actor", (r := a.call()).json()["n"] == 2 and r.h["rollbacks"] == 0, r)
+
+
 def stop_and_return(c):
     a = c.actor("plain")
     a.call("/?hold=10m", Idempotency_Key="before")
@@ -401,8 +470,9 @@ def stop_and_return(c):
 
 
 PARTS = {
-    "one": ([], [readme, edges, egress, unreadable, streams_across_a_kill, stop_and_return]),
-    "four": (["--nodes", "4", "--workers", "2", "--netns"], [edges, egress, streams_across_a_kill, cut_off, warm_under_faults, stop_and_return]),
+    "one": ([], [readme, edges, egress, unreadable, stock_servers, streams_across_a_kill, stop_and_return]),
+    "three": (["--nodes", "3", "--workers", "3"], [slow_clients, outages, stop_with_a_frozen_node]),
+    "four": (["--nodes", "4", "--workers", "2", "--netns"], [edges, egress, egress_after_a_cut, streams_across_a_kill, cut_off, warm_under_faults, stop_and_return]),
 }
 for name in sys.argv[2:] or PARTS:
     flags, probes = PARTS[name]
