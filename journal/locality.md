@@ -78,6 +78,8 @@ that served 24% of the time, it counted 12 of 535, where chance gives a quarter.
 - The capped storm shapes what the servers send, and direct reads go round that. It now runs with `--direct-reads=false`.
 - The first test of vacuum with rot waited for a vacuum that never came. The server had hung up on a rotten needle,
   so `Store.Delete` passed it over, as it may, and there was no garbage. The test now deletes on that server itself.
+- With every store server dead, an actor whose caches were dropped still woke, from the servers' files. The answer was right, but
+  the actor could never have saved. The manifest, one read in 500, is now always asked of a server, so such a wake waits.
 - A direct read meets rot only in its own frames. Rot elsewhere in that copy waits for the scrubber.
 - The hung disk in the test is a pipe. On a real one, the kernel's read-ahead could still block a caller.
 - Direct reads still take their turn in `store.Ordered`, though they use no link.

@@ -82,7 +82,7 @@ func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec actor.
 	}
 	defer g.Close()
 	if err := awaitListening(ctx, g); err != nil {
-		return saved, actor.Errorf(actor.BadRequest, "%v. The command must be an HTTP server that stays in the foreground and listens on 0.0.0.0:%d; for another port, use --port%s", err, spec.Port, output)
+		return saved, actor.Errorf(actor.BadRequest, "%v. The command must be an HTTP server that stays in the foreground and listens on 127.0.0.1 or 0.0.0.0:%d; for another port, use --port%s", err, spec.Port, output)
 	}
 	if !spec.Warm {
 		return saved, nil

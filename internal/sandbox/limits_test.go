@@ -78,6 +78,12 @@ func TestOrphansAreReaped(t *testing.T) {
 	eventually(t, "only pid 1 is left", func() bool { return g.number("processes") == 1 })
 }
 
+func TestAServerOnLoopbackIsReached(t *testing.T) {
+	r := newRig(t)
+	r.spec.Env = append(r.spec.Env, "HOST=127.0.0.1")
+	r.boot().cycle().cycle().do("self")
+}
+
 func TestCPUTimeIsLimited(t *testing.T) {
 	r := newRig(t)
 	r.spec.CPUs = 0.2

@@ -48,7 +48,10 @@ func guestStack(t testing.TB, fd int) *stack.Stack {
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, arp.NewProtocol},
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
 	})
-	t.Cleanup(s.Destroy)
+	t.Cleanup(func() {
+		ep.Attach(nil) // Destroy would wait for the reader while holding a lock that the reader needs
+		s.Destroy()
+	})
 	s.CreateNIC(1, ep)
 	s.AddProtocolAddress(1, tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: guestAddr.WithPrefix()}, stack.AddressProperties{})
 	s.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, Gateway: hostAddr, NIC: 1}})

@@ -23,7 +23,8 @@ func (r *Reader) Manifest(ctx context.Context, root actor.Root) ([]byte, error) 
 		file := r.Disk.File(root.Pack)
 		var err error
 		where := []store.Range{{Off: int(root.Offset), N: int(root.Length)}}
-		frame, err = r.request(ctx, root.Pack, where, func(data []byte) bool { return pack.Sum(data) == root.Sum })
+		// No actor wakes from the store on a node that no server would answer: it could never save.
+		frame, err = r.request(store.FromServer(ctx), root.Pack, where, func(data []byte) bool { return pack.Sum(data) == root.Sum })
 		if err != nil {
 			return nil, err
 		}

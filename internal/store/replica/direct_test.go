@@ -80,6 +80,8 @@ func TestDirectReads(t *testing.T) {
 	// These must ask a server.
 	_, err := st.Read(t.Context(), id, 0, 100, nil)
 	Must(t, errors.Join(err, read(t, st, id)))
+	_, err = st.Read(store.FromServer(t.Context()), id, 0, 100, func([]byte) error { return nil })
+	Must(t, err)
 	plain := c.Store(c.Servers[0].Machine)
 	Must(t, readRange(t, plain, id, 0, 100))
 	if _, err := st.Read(t.Context(), id, smallPack-1, 2, func([]byte) error { return nil }); !errors.Is(err, actor.ErrDamaged) {

@@ -53,7 +53,7 @@ func main() {
 		words := strings.Split(r.URL.Path[1:], "/")
 		fmt.Fprint(w, ops[words[0]](words[1:]))
 	})
-	check(http.ListenAndServe(":8080", nil))
+	check(http.ListenAndServe(os.Getenv("HOST")+":8080", nil))
 }
 
 // echoEnd is the error that ended the latest echo.
