@@ -69,13 +69,16 @@ type Session struct {
 	listeners sync.WaitGroup
 }
 
+// length is how long the load lasts at least, however soon the faults are over.
+func (cfg Config) length() time.Duration { return max(cfg.For, 20*time.Second) }
+
 // Open starts the witness and the history, and makes the template and the actors.
 // run gives the name and the expectations; Open fills in the rest.
 func Open(ctx context.Context, cfg Config, t Target, run history.Run) (_ *Session, err error) {
 	run.Start, run.Seed, run.Skew = time.Now(), cfg.Seed, t.Skew
 	run.Lease, run.CheckpointEvery = cfg.Lease, cfg.CheckpointEvery
 	// The final audit alone gets two answers from each actor.
-	run.MinAnswers = 2*cfg.Actors + int(cfg.Rate*max(cfg.For, 20*time.Second).Seconds()/5)
+	run.MinAnswers = 2*cfg.Actors + int(cfg.Rate*cfg.length().Seconds()/5)
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -144,7 +147,7 @@ func (s *Session) Drive(ctx context.Context, during func(context.Context) error)
 	loading, stop := context.WithCancel(ctx)
 	var load sync.WaitGroup
 	load.Go(func() { s.Load.Run(loading, s.cfg.Rate, s.cfg.Seed) })
-	enough := time.After(s.cfg.For)
+	enough := time.After(s.cfg.length())
 	err := during(ctx)
 	if err == nil {
 		select {
