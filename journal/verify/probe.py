@@ -34,11 +34,17 @@ def spawn(f, *args):
     return t
 
 
-def alive(pid):
+def birth(pid):
+    """Returns a live process's name and start time. A pid alone is soon used again."""
     try:
-        return open(f"/proc/{pid}/stat").read().rsplit(")")[-1].split()[0] != "Z"
+        name, _, rest = open(f"/proc/{pid}/stat").read().partition("(")[2].rpartition(")")
     except OSError:
-        return False
+        return None
+    return (name, rest.split()[19]) if rest.split()[0] != "Z" else None
+
+
+def alive(pid):
+    return birth(pid) is not None
 
 
 def until(test, seconds=60):
@@ -91,10 +97,12 @@ class Cluster:
     def stop(self):
         processes = self.processes()
         groups = {line.split(":")[2] for pid in self.descendants() for line in sh("cat", f"/proc/{pid}/cgroup").stdout.split() if "/torpor-" in line and "torpor-host" not in line}
-        family = self.descendants()
+        family = {pid: born for pid in self.descendants() if (born := birth(pid))}
         os.killpg(self.main.pid, signal.SIGINT)  # as Ctrl-C does
         claim("SIGINT stops it with status 0", self.main.wait(200) == 0)
-        left = [pid for pid in family if alive(pid)]
+        now = {pid: birth(pid) for pid in family}
+        left = [(pid, born) for pid, born in family.items() if now[pid] and now[pid][1] == born[1]]
+        print("    pids that others have taken since:", [(family[pid], b) for pid, b in now.items() if b and b[1] != family[pid][1]], "of", len(family))
         left += [p["netns"] for p in processes if p.get("netns") and os.path.exists("/run/netns/" + p["netns"])]
         left += [line for line in open("/proc/mounts") if WORK in line]
         left += [d for g in groups for d in glob.glob("/sys/fs/cgroup/*" + g)]
@@ -427,6 +435,8 @@ def outages(c):
         for p in victims:
             os.kill(p["pid"], signal.SIGCONT) if sig == signal.SIGSTOP else c.restart(p["name"])
         [t.join() for t in threads]
+        if (role, n) == ("store", 4):
+            claim("with no store server to read from, a dropped actor waits", out["a wake"].error == "not_delivered", out["a wake"])
         for k, r in out.items():
             claim(f"{sig.name} of {n} {role} processes: {k} ends on time ({r.status})", r.status in (200, 204, 503, 504) and r.took < 3, r)
         claim("a WebSocket outlasts that", chat(ws))
