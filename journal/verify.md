@@ -95,9 +95,62 @@ work. The bar is 6.5 s.
 An overloaded machine misses the bar: 7.5 s on two shared cores, 11.5 s at a load of 440, and once 17.7 s at
 a load of 200. That time the registry's reads were timing out, and it took 14.7 s to give the node up.
 
+## A second check, of commit 2720b87
+
+After the last fixes, someone who wrote neither the system nor the checker ran it all again, on a machine at a load
+of 25 to 340. **No promise was broken.** Two checks failed, and both were themselves wrong (the first two rows under "Tests that were changed").
+
+| `torpor verify ...` | runs | operations | answers | faults | rollbacks | result |
+|---|---|---|---|---|---|---|
+| each scenario, `--seed 100` | 20 | 17,456 | 8,429 | 80 | 135 | 19 passed; `restart` was too weak to count |
+| `restart --seed 100`, with that mended | 1 | 730 | 341 | 1 | 3 | passed |
+| the storage ones, `--hurry --seed 200` | 8 | 7,154 | 3,518 | 25 | 56 | passed |
+| those and `kill`, `--hurry --direct-reads=false --seed 300` | 9 | 8,606 | 4,208 | 31 | 43 | passed |
+| `mix --hurry --for 4m --seed 400` | 1 | 5,888 | 2,774 | 44 | 31 | passed |
+
+The storage ones are `rot`, `wiped-disk`, `old-disk`, `full-disk`, `cut-store`, `crash-in-save`, `outage` and `freeze-others`.
+A node that died alone was failed over in 5.14, 5.24 and 6.12 s. With other faults it took up to 7.24 s.
+
+**Upkeep really ran during the long `mix`.** By the nodes' metrics, read each second: 1,906 checkpoints, 2,129 packs collected,
+2,516 vacuums, 808 copies made by repair, 552 spares trimmed, and 6.6 GB scrubbed. Compaction has no metric. The nodes'
+allocation profiles show it copying pages, but not how many.
+
+**[The probe](verify/probe.py)** is a Python client with a Node guest, for what the checker leaves out: a copy of `bin/`, restarts
+by `argv` with no environment, links taken down, WebSockets and SSE across a kill, egress, outages, Ctrl-C, leftovers and the README.
+Its 180 claims hold. In one, 97 `--warm` clones took 5,560 requests while one process of each kind was killed or cut off,
+and held just what their answers said. On earlier commits it found two things, both since mended:
+
+- A guest that listened only on 127.0.0.1, as many servers do by default, could not be reached.
+- With every store server frozen, a dropped actor still woke, from their files. It was intact, but now it waits.
+
+### Tests that were changed
+
+| test | was the old one wrong? | verdict on the new one |
+|---|---|---|
+| the floor on answers | Yes. It assumes 20 s of load, and on a quiet machine `restart` was over in 5 s: 87 answers of 112 | The load now lasts 20 s. The floor is the same |
+| the probe's search for leftovers | Yes. It took a pid that had been used again for a leftover, as we then reproduced | It compares start times too, and still allows no delay |
+| `checkRecovery` | Yes: a checkpoint's number says nothing across a rollback | **Too loose:** it excused any checkpoint above the epochs seen. Now only after a `state_lost`. 100 kills passed, with 259 rollbacks |
+| `revoke` | Yes: leases are no longer etcd's | **Too loose:** it let work be lost. `all-leases` allows none, and wants every lease to have ended. With the routers' grace set to 0 it fails for 7 actors |
+| an idle wire's budget | Only under the race detector: 69 to 79 KiB, against 48 to 56 | **Too loose.** It is 64 KiB again, and 96 under the detector |
+| `TestMissingPrivilege` | not known* | **Too loose:** any message with "root" passed. It now wants the advice |
+| `TestGuestCrash`, `crashAfterLiveCheckpoints` | Yes*: nothing promises exactly one checkpoint | Sound. The guest's own state shows where it resumed |
+| the awkward guest | Yes: gVisor has no `MADV_REMOVE`, and the package* changed a folder that the guest watched | As strict. Truncation frees shared pages too, and the gap is documented |
+| the leader lookup | Yes: it could not find the leader | The same question, asked another way |
+| double activation, timed from delivery | Yes | As strict |
+| the guest's clock over `Server-Timing` | Yes | Sound. The clock acquits only with the skew counted against it, and is itself checked |
+| the report of failover | Yes | Stricter |
+| `lost` need hold only 1,024 ranges | It asked more than the API's document gives | Looser, by that documented limit |
+| the wire's source port | Yes*: it expected a move that TCP does not need | The two new tests cover both cases |
+| the wire's clean-up | Yes: the test's own stack deadlocked | No assertion changed |
+| `fifos_and_sockets`, `locks_and_watches` | Yes: they did not wait for the child to block | Stricter |
+| `TestPredictions` | It followed the code from 5/4 to 9/8 | As exact as before |
+| `TestDirectReadsDuringVacuumAndRot` | Yes*: its set-up could leave no garbage | Sound, and it now checks that there is some |
+
+\* The old version was never committed, so we judged the new one against the API's document and its author's notes.
+
 ## Not covered
 
 - A jump of the wall clock and a loss of power need real machines. A time namespace shifts only the
   monotonic clocks, and only from a process's start.
 - The collector waits 30 s before it deletes, so it does little in the shortest scenarios. Use `--for`.
-- One guest program, with no `--warm` template and no WebSocket.
+- `torpor verify` has one guest program, with no `--warm` template and no WebSocket. Only the probe puts those under faults, and `make test` does not run it.

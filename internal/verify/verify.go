@@ -142,7 +142,7 @@ func install(ctx context.Context, bin string, c *traffic.Client, witness string,
 	return names, err
 }
 
-// Drive runs the load for Config.For, and until during has returned. Then it audits every actor.
+// Drive runs the load for Config.For, but at least 20 s, and until during has returned. Then it audits every actor.
 func (s *Session) Drive(ctx context.Context, during func(context.Context) error) error {
 	loading, stop := context.WithCancel(ctx)
 	var load sync.WaitGroup
