@@ -4,10 +4,13 @@ One file for each key decision: the problem and how it showed, the options and t
 Most figures were taken on a busy shared machine while the decision was being made, and say so. Where a folder has
 an entry's name, it holds the experiment, or the design that lost.
 
+Start with [baseline](baseline.md): every bar that we set, and whether it is met.
+
 **What an actor is**
 - [sandbox](sandbox.md): gVisor, and why not CRIU ([the prototype](criu))
 - [file-tree](file-tree.md): an ext4 image, and why not overlayfs or FUSE
 - [guest-network](guest-network.md): a TCP/IP stack in the node, and why not a TAP device
+- [intact](intact.md): real programs through hundreds of sleeps
 - [processor-models](processor-models.md): waking on another make of processor
 
 **Checkpoints**
@@ -25,5 +28,6 @@ an entry's name, it holds the experiment, or the design that lost.
 - [working-sets](working-sets.md): what to prefetch
 - [locality](locality.md): waking beside the packs, and reading them without a server
 - [serial-reads](serial-reads.md): reading files ahead, and the sentry's restore
-- [eviction](eviction.md): which actor leaves RAM
+- [eviction](eviction.md): which actor leaves RAM; and [memory-bound](memory-bound.md): how much there is
+- [priorities](priorities.md): who goes first on the link to the store
 - [measuring](measuring.md), [peer-and-floor](peer-and-floor.md): the benchmark, and what it compares with

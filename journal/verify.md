@@ -150,7 +150,7 @@ and held just what their answers said. On earlier commits it found two things, b
 
 ## Not covered
 
-- A jump of the wall clock and a loss of power need real machines. A time namespace shifts only the
+- A jump of the wall clock and a loss of power need real machines: see [baseline](baseline.md#faults-on-separate-machines). A time namespace shifts only the
   monotonic clocks, and only from a process's start.
 - The collector waits 30 s before it deletes, so it does little in the shortest scenarios. Use `--for`.
 - `torpor verify` has one guest program, with no `--warm` template and no WebSocket. Only the probe puts those under faults, and `make test` does not run it.
