@@ -148,6 +148,13 @@ and held just what their answers said. On earlier commits it found two things, b
 
 \* The old version was never committed, so we judged the new one against the API's document and its author's notes.
 
+## On two cores
+
+The tests with real sandboxes or servers were split among machines of 2 cores and 8 GiB, at 2720b87. One failed: in `double-activation`, the
+canary was resumed on the thawed node, and its next request, sent at once, was answered by another node. No promise was broken, but
+the test was right. A resumed actor counted as idle, so a busy node took its worker back at once, and the request went elsewhere rather than wait.
+It now keeps its worker for half a second, or until that request. The scenario is unchanged.
+
 ## Not covered
 
 - A jump of the wall clock and a loss of power need real machines: see [baseline](baseline.md#faults-on-separate-machines). A time namespace shifts only the

@@ -20,6 +20,8 @@ const (
 	quietFor = 2 * time.Second
 	// One that is not yet listening keeps a worker that others want for this long.
 	bootQuantum = 5 * time.Second
+	// One that a resume woke keeps it this long for the request that is to follow.
+	resumeQuantum = 500 * time.Millisecond
 	// A running guest's RAM is measured this often.
 	weighEvery = 200 * time.Millisecond
 
@@ -59,6 +61,7 @@ type resident struct {
 	pause   *pause
 	woke    wakeReport
 	yielded time.Time // when it last gave up a worker
+	expects time.Time // until when it awaits the request that it was resumed for
 	revive  bool      // it should run although no letter asks for that
 	alarm   time.Time // when run must look again
 	grownTo int64     // bytes of RAM, at grewAt
@@ -171,7 +174,7 @@ func (r *resident) step(v view) bool {
 // nothing, it retires the resident and returns false.
 func (r *resident) report(v view) bool {
 	s := schedule.State{Wants: r.running() || r.wantsWorker(v), Since: r.yielded}
-	s.Idle = r.running() && v.head == nil && !r.busy(v)
+	s.Idle = r.running() && v.head == nil && !r.busy(v) && r.reached(r.expects)
 	s.Pinned = r.inc != nil && r.inc.failure != nil
 	s.Saving = r.inc != nil && (r.frozen || v.head != nil && !v.unbegun && r.inc.save != nil && r.wantsCut(v))
 	if v.head != nil && v.head.slot.Arrived.After(s.Since) {
@@ -267,7 +270,7 @@ func (r *resident) stepFreeze(v view) bool {
 	inc := r.inc
 	switch {
 	case r.leaving(v): // a hold ends with the incarnation
-	case r.busy(v):
+	case r.busy(v) || !r.reached(r.expects):
 		return false
 	case v.head != nil:
 		if !v.overdue || r.woke.unused && time.Since(r.woke.at) < bootQuantum {

@@ -70,6 +70,18 @@ func TestABusyActorSharesItsWorker(t *testing.T) {
 	g.want(g.do(0, call(b, "1", "/")), "1")
 }
 
+// Otherwise a busy node would undo a resume before the request that it was for could arrive.
+func TestAResumedActorKeepsItsWorkerForAMoment(t *testing.T) {
+	g := newRig(t, 1, 1)
+	a, b := g.create("a"), g.create("b")
+	start := time.Now()
+	g.want(g.do(0, resume(a, "node-0")), "")
+	g.want(g.do(0, call(b, "1", "/")), "1")
+	if took := time.Since(start); took < 500*time.Millisecond {
+		t.Errorf("another actor had its worker within %v", took)
+	}
+}
+
 // Otherwise a crash after that checkpoint would count as a rollback, though it lost nothing.
 func TestACheckpointThatIsDueWaitsForAShortBody(t *testing.T) {
 	g := newRig(t, 1, 1, func(c *node.Config) { c.CheckpointEvery = time.Nanosecond })
