@@ -155,6 +155,18 @@ canary was resumed on the thawed node, and its next request, sent at once, was a
 the test was right. A resumed actor counted as idle, so a busy node took its worker back at once, and the request went elsewhere rather than wait.
 It now keeps its worker for half a second, or until that request. The scenario is unchanged.
 
+## A third check, of commit db297e7
+
+An outsider ran the 20 scenarios with `--seed 500` (18,759 operations, 81 faults, 137 rollbacks), `mix --hurry --for 2m` (3,435, 37 and 31) and the
+probe (180 claims). On 32 cores all passed. The 20 s load is as strict as before: the floor and the checker are unchanged, and judge more.
+**`double-activation --seed 500` failed in its one run under `taskset -c 30,31`**, on cores shared with other work at a load of about 300. The canary's
+request, sent 30 ms after its resume, was again answered by another node. And a 503 came 1.03 s after its wait, against promise 5.
+**Resumes that no request follows now hold up other actors.** On 2 workers, a request behind 10, 30 and 60 of them took 3.3 s, took 7.5 s, and
+was refused at 10 s, as were 24 of the 60. On the commit before, it took at most 0.4 s. A pause, a durable request or a deletion just after a resume took
+at most 0.2 s. SIGTERM among 20 resumes took 1.4 s and lost nothing; the 18 still queued got `unconfirmed`.
+**One stall is unexplained.** With 61 first boots queued and no resume, two of them held both workers for 61 s, got no request, and logged nothing.
+29 requests were refused, on time, after their 80 s. It did not recur in 24 runs of 24 boots.
+
 ## Not covered
 
 - A jump of the wall clock and a loss of power need real machines: see [baseline](baseline.md#faults-on-separate-machines). A time namespace shifts only the
