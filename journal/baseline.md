@@ -8,9 +8,25 @@ Every answer in every run was checked, and none was wrong.
 
 ## Baseline against now
 
-@AB@
+`torpor bench full --tiers store --wakes 90`: six actors, three wakes a second, on machines of 32 cores that ran nothing else.
+They are slower than the ones further down: the guest's warm time is 57 to 69 ms. The two columns come from two machines
+of one kind, because a time limit of ours cut short the runs that were to alternate.
 
-## One machine
+| | baseline | now |
+|---|---|---|
+| p50 | 672, 674, 665 | 475, 470, 496 |
+| p99, against a bar of 500 | 807, 802, 787 | 516, 541, 583: **missed** |
+| the first wake after filling, p50 | 1,126, 1,028, 1,023 | 1,048, 1,032, 983 |
+| pause p99 | 136, 132, 123 | 113, 112, 111 |
+| fetched, MiB | 60 | 43 |
+| CPU | 1,174, 1,187, 1,145 | 959, 966, 985 |
+| stored, MiB | 5.3 | 6.4 |
+
+The gain costs a fifth more bytes stored. On the same kind of machine, `packed` had a p99 of 304 and 290
+in two runs, against a bar of 250, and the peer was 2.7 times slower than Torpor in one.
+@ALT@
+
+## One machine of 8 cores
 
 Virtual machines with 8 AMD cores, a different one for each run. They share their hosts, and it shows: the same
 program's warm time was 20 ms on one and 35 on the next. Their disks are small, so `full` had 1 to 3 actors in place of 6.
@@ -43,7 +59,13 @@ at four times the size a wake fetched 45 MiB against 44, stored the same, and ma
 | the same: refusals that were late | none | 0 of 2,297 | met |
 | `thrash`, 4 workers: time spent saving | 5% | 1.7% at most | met |
 | the same: goodput at twice the capacity | 90% of its peak | 94%, 91%, 85% | **missed** in one |
-@FAULT@
+| `packed --fault`, 80 actors on 4 nodes of 1 worker: that node's actors, at worst | 6.5 s | killed: 3.9, 5.0, 2.7 s; stalled: 0.6, 5.0, 2.2 s | met |
+| the same: the others' p99 | 500 | killed: 3,154, 4,967, 3,291; stalled: 819, 2,893, 740 | **missed** |
+| the same with 160 actors on 16 workers and 32 cores, one run each: that node's actors | 6.5 s | 2.9 s killed, 4.3 s stalled | met |
+| the same: the others' p99 | 500 | 424 killed, 430 stalled | met |
+
+With one worker on a node, requests queue even with no fault: the p99 outside it was 940 to 1,500. In the last stalled run it was 3,057,
+while compilers shared the machine.
 
 ## Separate machines
 
