@@ -153,7 +153,9 @@ and held just what their answers said. On earlier commits it found two things, b
 The tests with real sandboxes or servers were split among machines of 2 cores and 8 GiB, at 2720b87. One failed: in `double-activation`, the
 canary was resumed on the thawed node, and its next request, sent at once, was answered by another node. No promise was broken, but
 the test was right. A resumed actor counted as idle, so a busy node took its worker back at once, and the request went elsewhere rather than wait.
-It now keeps its worker for half a second, or until that request. The scenario is unchanged.
+Our first cure, in db297e7, let it keep its worker for half a second. That was wrong: it still raced, and resumes
+could starve other actors (see the third check). Now it gives up its worker as before, but that request waits up to 5 s for one
+on the same node. The scenario is unchanged.
 
 ## A third check, of commit db297e7
 

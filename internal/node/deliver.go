@@ -90,7 +90,7 @@ func (r *resident) deliver(l *letter, entry actor.Entry, conn net.Conn) bool {
 		return false
 	}
 	r.guest.Ledger().Add(entry)
-	r.expects = time.Time{}
+	r.resumed = false
 	if inc.dueAt.IsZero() {
 		inc.dueAt = began.Add(r.n.cfg.CheckpointEvery)
 	}
@@ -117,9 +117,7 @@ func (r *resident) resume(ctx context.Context, l *letter) bool {
 	if ok, _ := r.take(l); !ok {
 		return true
 	}
-	if r.woke.unused {
-		r.expects = time.Now().Add(resumeQuantum)
-	}
+	r.resumed = true
 	x := r.newExchange(l)
 	l.next <- x.undelivered(func(context.Context) (peer.Event, error) {
 		if err := l.CheckRollbacks(x.rec.Rollbacks); err != nil {

@@ -126,6 +126,7 @@ func (r *resident) stepWake(v view) bool {
 	}
 	if v.order != schedule.Run {
 		if r.inc == nil && r.impatient(v) {
+			r.resumed = false
 			r.turnBackAll(peer.Busy, "no worker was free")
 			return true
 		}

@@ -20,8 +20,8 @@ const (
 	quietFor = 2 * time.Second
 	// One that is not yet listening keeps a worker that others want for this long.
 	bootQuantum = 5 * time.Second
-	// One that a resume woke keeps it this long for the request that is to follow.
-	resumeQuantum = 500 * time.Millisecond
+	// The first request after a resume waits this long for a worker here, or half the time that it has.
+	resumePatience = 5 * time.Second
 	// A running guest's RAM is measured this often.
 	weighEvery = 200 * time.Millisecond
 
@@ -61,7 +61,7 @@ type resident struct {
 	pause   *pause
 	woke    wakeReport
 	yielded time.Time // when it last gave up a worker
-	expects time.Time // until when it awaits the request that it was resumed for
+	resumed bool      // it was resumed here, and has had no request since
 	revive  bool      // it should run although no letter asks for that
 	alarm   time.Time // when run must look again
 	grownTo int64     // bytes of RAM, at grewAt
@@ -174,7 +174,7 @@ func (r *resident) step(v view) bool {
 // nothing, it retires the resident and returns false.
 func (r *resident) report(v view) bool {
 	s := schedule.State{Wants: r.running() || r.wantsWorker(v), Since: r.yielded}
-	s.Idle = r.running() && v.head == nil && !r.busy(v) && r.reached(r.expects)
+	s.Idle = r.running() && v.head == nil && !r.busy(v)
 	s.Pinned = r.inc != nil && r.inc.failure != nil
 	s.Saving = r.inc != nil && (r.frozen || v.head != nil && !v.unbegun && r.inc.save != nil && r.wantsCut(v))
 	if v.head != nil && v.head.slot.Arrived.After(s.Since) {
@@ -221,8 +221,15 @@ func (r *resident) wantsWorker(v view) bool {
 
 // impatient reports whether the first letter has waited so long for a worker that it should try elsewhere.
 func (r *resident) impatient(v view) bool {
-	return v.head != nil && v.head.Patience > 0 && !r.running() && v.order != schedule.Run &&
-		r.reached(later(v.head.queued, r.yielded).Add(v.head.Patience))
+	l := v.head
+	if l == nil || l.Patience <= 0 || r.running() || v.order == schedule.Run {
+		return false
+	}
+	patience := l.Patience
+	if r.resumed {
+		patience = max(patience, min(resumePatience, l.deadline.Sub(l.queued)/2))
+	}
+	return r.reached(later(l.queued, r.yielded).Add(patience))
 }
 
 // stepStale turns back a letter that this node cannot deliver under its fence.
@@ -270,7 +277,7 @@ func (r *resident) stepFreeze(v view) bool {
 	inc := r.inc
 	switch {
 	case r.leaving(v): // a hold ends with the incarnation
-	case r.busy(v) || !r.reached(r.expects):
+	case r.busy(v):
 		return false
 	case v.head != nil:
 		if !v.overdue || r.woke.unused && time.Since(r.woke.at) < bootQuantum {

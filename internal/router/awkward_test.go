@@ -70,16 +70,27 @@ func TestABusyActorSharesItsWorker(t *testing.T) {
 	g.want(g.do(0, call(b, "1", "/")), "1")
 }
 
-// Otherwise a busy node would undo a resume before the request that it was for could arrive.
-func TestAResumedActorKeepsItsWorkerForAMoment(t *testing.T) {
-	g := newRig(t, 1, 1)
+// Otherwise a busy node would undo a resume, and the request that it was for would wake the actor again elsewhere.
+func TestTheRequestAfterAResumeWaitsForThatNode(t *testing.T) {
+	g := newRig(t, 2, 1)
 	a, b := g.create("a"), g.create("b")
-	start := time.Now()
 	g.want(g.do(0, resume(a, "node-0")), "")
-	g.want(g.do(0, call(b, "1", "/")), "1")
-	if took := time.Since(start); took < 500*time.Millisecond {
-		t.Errorf("another actor had its worker within %v", took)
-	}
+	g.want(g.do(0, resume(b, "node-0")), "")
+	g.want(g.do(0, call(b, "1", "/hold")), "1", peer.HeaderNode, "node-0")
+	g.await(func() bool { return !g.record(a).Held() })
+	next := g.start(0, call(a, "1", "/"))
+	time.Sleep(time.Second) // longer than any other request would wait
+	g.check(g.do(0, pause(b)).err)
+	g.want(<-next, "1", peer.HeaderNode, "node-0")
+}
+
+func TestTheRequestAfterAResumeMovesOnInTime(t *testing.T) {
+	g := newRig(t, 2, 1)
+	a, b := g.create("a"), g.create("b")
+	g.want(g.do(0, resume(a, "node-0")), "")
+	g.want(g.do(0, resume(b, "node-0")), "")
+	g.want(g.do(0, call(b, "1", "/hold")), "1", peer.HeaderNode, "node-0")
+	g.want(g.do(0, call(a, "1", "/")), "1", peer.HeaderNode, "node-1")
 }
 
 // Otherwise a crash after that checkpoint would count as a rollback, though it lost nothing.
