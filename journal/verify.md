@@ -157,6 +157,15 @@ Our first cure, in db297e7, let it keep its worker for half a second. That was w
 could starve other actors (see the third check). Now it gives up its worker as before, but that request waits up to 5 s for one
 on the same node. The scenario is unchanged.
 
+## One report of a broken order
+
+At db297e7, with three suites sharing the machine at a load near 300, `rot` failed once: a request overtook one that the client had written to the
+same router 1.6 s earlier. The checker allows a router 1 s to notice a request. By the first one's own `Server-Timing`, the router began on it
+1.9 s after it was written, and so after the second. And both ran in one incarnation, whose mailbox refuses a request that its router
+numbered before one already delivered. So the order was lost before the router's handler, in a starved thread of the client or of the
+router; the record cannot say which. We changed neither the checker nor the system. A client that needs order between two connections
+cannot get it from timing alone on such a machine.
+
 ## A third check, of commit db297e7
 
 An outsider ran the 20 scenarios with `--seed 500` (18,759 operations, 81 faults, 137 rollbacks), `mix --hurry --for 2m` (3,435, 37 and 31) and the

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/bench"
+	"github.com/torpor-dev/torpor/internal/cluster"
 )
 
 // runBench runs `torpor bench`, which fails by itself if an answer is wrong.
@@ -54,7 +55,8 @@ func TestCostFollowsUse(t *testing.T) {
 
 func TestBenchReachesEachTier(t *testing.T) {
 	t.Parallel()
-	info := four.get(t).Info()
+	// Its own cluster: a node that other tests keep busy rightly passes a wake on, to a colder tier.
+	info := ownRig(t, cluster.Options{Nodes: 4, Workers: 2, Args: rarely}).Info()
 	env := []string{"TORPOR_URL=" + strings.Join(info.Routers, ","), "TORPOR_TOKEN=" + info.Token}
 	page := filepath.Join(tempDir(t), "report.html")
 	report := runBench(t, env, "full", "--node", "--scatter", "--scale=0.01", "--actors=1", "--wakes=3", "--rate=0",
