@@ -178,6 +178,15 @@ at most 0.2 s. SIGTERM among 20 resumes took 1.4 s and lost nothing; the 18 stil
 **One stall is unexplained.** With 61 first boots queued and no resume, two of them held both workers for 61 s, got no request, and logged nothing.
 29 requests were refused, on time, after their 80 s. It did not recur in 24 runs of 24 boots.
 
+## A fourth check, of commit 8a1ae00
+
+An outsider ran the 20 scenarios with `--seed 500` (18,675 operations, 81 faults, 144 rollbacks) and the probe (180 claims). On 32 cores all passed.
+**Resumes no longer hold up other actors.** In three runs on 2 workers, a request behind 10, 30 and 60 resumes took at most 0.06, 0.17 and 0.63 s, and none was refused.
+SIGTERM among 20 resumes lost nothing. The stall did not recur, and is still unexplained: 61 first boots took 32 to 33 s, with at most 1.2 s between answers.
+**`double-activation --seed 500` failed again in its one run under `taskset -c 30,31`**, on cores shared with other work at a load of 100 to 210. Its one violation
+was of promise 5: a request with a wait of 10 s got `unconfirmed` after 11.07 s, where 11 s is allowed. Its node, which no fault had struck, did not answer,
+and the router, which should give up 450 ms after the wait, was 0.6 s late; the cause is not established. The canary's race did not show, but one run does not prove it cured.
+
 ## Not covered
 
 - A jump of the wall clock and a loss of power need real machines: see [baseline](baseline.md#faults-on-separate-machines). A time namespace shifts only the
