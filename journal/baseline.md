@@ -113,7 +113,18 @@ The mean for each request, by the node's counters. Faults overlap, so their time
 
 ## An old actor
 
-@AGE@
+`torpor bench full --tiers store --actors 1 --wakes 5000 --rate 0`, on 8 cores. The first 500 cycles against the last 500, where the bar is 1.25 times:
+
+| commit | wake p50 | reads | a copy of the store, over the 1,424 MiB of data |
+|---|---|---|---|
+| 60a14dd | 204, 269: **1.32** | 542, 569 | 1.99 |
+| 2720b87 | 190, 195: 1.03 | 519, 540 | 1.99 |
+| 2720b87 | 281, 203: 0.72 | 516, 545 | 1.99 |
+
+We first took the 1.32 for age, and suspected the kernel's state. That stayed at 69 kB, and a young actor on the same machine then took 302 ms.
+The machines drift by more than the bar; straight after each of the other two runs, a new actor took 232. The reads are the better evidence.
+The store's bar is 2, so there is no slack there, though the root file system and garbage not yet vacuumed count against it.
+A fourth run finished its cycles, but its machine was released before it reported.
 
 ## Faults on separate machines
 

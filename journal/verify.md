@@ -155,16 +155,15 @@ canary was resumed on the thawed node, and its next request, sent at once, was a
 the test was right. A resumed actor counted as idle, so a busy node took its worker back at once, and the request went elsewhere rather than wait.
 Our first cure, in db297e7, let it keep its worker for half a second. That was wrong: it still raced, and resumes
 could starve other actors (see the third check). Now it gives up its worker as before, but that request waits up to 5 s for one
-on the same node. The scenario is unchanged.
+on the same node. The scenario is unchanged, and then passed 16 times of 16 on four such machines, with seeds 1 and 500.
 
 ## One report of a broken order
 
 At db297e7, with three suites sharing the machine at a load near 300, `rot` failed once: a request overtook one that the client had written to the
-same router 1.6 s earlier. The checker allows a router 1 s to notice a request. By the first one's own `Server-Timing`, the router began on it
-1.9 s after it was written, and so after the second. And both ran in one incarnation, whose mailbox refuses a request that its router
-numbered before one already delivered. So the order was lost before the router's handler, in a starved thread of the client or of the
-router; the record cannot say which. We changed neither the checker nor the system. A client that needs order between two connections
-cannot get it from timing alone on such a machine.
+same router 1.6 s earlier. The checker allows a router 1 s to notice a request. Both ran in one incarnation, whose mailbox refuses a request that its router
+numbered before one already delivered. So the order was lost before the router numbered them. The first one's `Server-Timing` suggests that its handler
+began 1.9 s after it was written, which points to a starved thread of the client or of the router. A reviewer could not exclude a stall
+early in the handler. **This is open:** we changed neither the checker nor the system. A router that logged when it accepted and numbered each request would settle it.
 
 ## A third check, of commit db297e7
 
