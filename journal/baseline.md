@@ -24,7 +24,6 @@ of one kind, because a time limit of ours cut short the runs that were to altern
 
 The gain costs a fifth more bytes stored. On the same kind of machine, `packed` had a p99 of 304 and 290
 in two runs, against a bar of 250, and the peer was 2.7 times slower than Torpor in one.
-@ALT@
 
 ## One machine of 8 cores
 
