@@ -25,6 +25,14 @@ of one kind, because a time limit of ours cut short the runs that were to altern
 The gain costs a fifth more bytes stored. On the same kind of machine, `packed` had a p99 of 304 and 290
 in two runs, against a bar of 250, and the peer was 2.7 times slower than Torpor in one.
 
+A lighter run, `--actors 2 --wakes 60 --rate 1.5`, did alternate the two on one machine. The third run of db297e7 reached our limit of
+180 s and gave no figures; its other two had taken 177 s, since the benchmark now also measures the floor.
+
+| | baseline | db297e7 |
+|---|---|---|
+| p50 | 515, 463, 522 | 342, 332 |
+| p99 | 639, 604, 651 | 408, 395 |
+
 ## One machine of 8 cores
 
 Virtual machines with 8 AMD cores, a different one for each run. They share their hosts, and it shows: the same
