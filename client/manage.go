@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -83,6 +84,17 @@ func (c *Client) CreateActor(ctx context.Context, id, template string) error {
 	body, _ := json.Marshal(map[string]string{"template": template})
 	_, err := c.manage(ctx, http.MethodPut, actorPath(id), bytes.NewReader(body), nil)
 	return err
+}
+
+// CreateActors registers any number of actors, much faster than CreateActor. After an error, some may have been.
+func (c *Client) CreateActors(ctx context.Context, ids []string, template string) error {
+	for some := range slices.Chunk(ids, 1000) {
+		body, _ := json.Marshal(map[string]any{"template": template, "ids": some})
+		if _, err := c.manage(ctx, http.MethodPost, "/v1/actors", bytes.NewReader(body), nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Actor returns an actor's status, without waking it.

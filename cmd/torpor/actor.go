@@ -20,9 +20,18 @@ func init() {
 func actorCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "create ID --template NAME", Short: "Register an actor. It costs nothing until its first request", Args: takes(1)}
 	template := cmd.Flags().String("template", "", "the template that it starts from")
+	count := cmd.Flags().Int("count", 0, "register this many, called ID-0, ID-1 and so on")
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		if *template == "" {
 			return result{}, errors.New("give --template: `torpor template list` shows them")
+		}
+		if *count > 0 {
+			ids := make([]string, *count)
+			for i := range ids {
+				ids[i] = fmt.Sprintf("%s-%d", args[0], i)
+			}
+			err := c.CreateActors(cmd.Context(), ids, *template)
+			return says(map[string]any{"count": *count, "template": *template}, "Created actors %s to %s", ids[0], ids[*count-1]), err
 		}
 		err := c.CreateActor(cmd.Context(), args[0], *template)
 		return says(map[string]string{"id": args[0], "template": *template}, "Created actor %s", args[0]), err

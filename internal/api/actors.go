@@ -81,6 +81,30 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 	return s.getActor(w, r)
 }
 
+func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
+	const shape = `{"template": "NAME", "ids": ["ID", ...]}`
+	text, err := io.ReadAll(io.LimitReader(r.Body, maxJSON+1))
+	var body struct {
+		Template string
+		IDs      []actor.ID
+	}
+	broken := err != nil || json.Unmarshal(text, &body) != nil
+	if len(text) > maxJSON || len(body.IDs) > maxPage {
+		return actor.Errorf(actor.TooLarge, "send at most %d ids at a time", maxPage)
+	}
+	if broken || body.Template == "" || len(body.IDs) == 0 {
+		return actor.Errorf(actor.BadRequest, "the body must be JSON that names a template and some actors: %s", shape)
+	}
+	if err := actor.CheckName("template name", body.Template); err != nil {
+		return err
+	}
+	if err := s.Registry.CreateAll(r.Context(), body.IDs, body.Template); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
 func (s *server) getActor(w http.ResponseWriter, r *http.Request) error {
 	id, err := checkID(r.PathValue("id"))
 	if err != nil {

@@ -47,6 +47,7 @@ func New(cfg Config) http.Handler {
 		"PUT /v1/actors/{id}":         s.bounded(s.createActor),
 		"GET /v1/actors/{id}":         s.bounded(s.getActor),
 		"DELETE /v1/actors/{id}":      s.bounded(s.deleteActor),
+		"POST /v1/actors":             s.bounded(s.createActors),
 		"GET /v1/actors":              s.bounded(s.listActors),
 		"POST /v1/actors/{id}/pause":  s.pause,
 		"POST /v1/actors/{id}/resume": s.resume,

@@ -1,0 +1,68 @@
+package registry
+
+import (
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+const (
+	// Each actor takes two of the 128 operations that etcd allows a transaction.
+	createsPerTxn = 60
+	createsAtOnce = 8 // transactions
+)
+
+// CreateAll registers actors, several times as fast as Create does. After an error, some may have been.
+// It is like calling Create for each once or more: an actor that is deleted meanwhile may be made again.
+func (r *Registry) CreateAll(ctx context.Context, ids []actor.ID, template string) error {
+	for _, id := range ids {
+		if err := actor.CheckName("actor id", string(id)); err != nil {
+			return err
+		}
+	}
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(createsAtOnce)
+	// Neighbours share the database's pages.
+	for some := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(ids))), createsPerTxn) {
+		work.Go(func() error { return r.createSome(ctx, some, template) })
+	}
+	return work.Wait()
+}
+
+// createSome supposes that the ids are all new, and leaves any other case to Create.
+func (r *Registry) createSome(ctx context.Context, ids []actor.ID, template string) error {
+	resp, err := r.read(ctx, get(templatePrefix+template))
+	if err != nil {
+		return err
+	}
+	stored := one(resp, 0)
+	if stored == nil {
+		return noTemplate(template)
+	}
+	t, err := decodeTemplate(stored)
+	if err != nil {
+		return err
+	}
+	txn := &pb.TxnRequest{Compare: when(unchanged(templatePrefix+template, stored.ModRevision))}
+	for _, id := range ids {
+		rec := actor.Record{ID: id, UID: newActorUID(t.UID), Template: template}
+		// As in Create, the tombstone disarms a late copy.
+		txn.Compare = append(txn.Compare, absent(recordKey(id)), modified(deletionKey(id), pb.Compare_LESS, resp.Header.Revision+1))
+		txn.Success = append(txn.Success, put(recordKey(id), encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id)))
+	}
+	if resp, err = r.txn(ctx, txn); err != nil || resp.Succeeded {
+		return err
+	}
+	var each errgroup.Group
+	for _, id := range ids {
+		each.Go(func() error {
+			_, _, err := r.Create(ctx, id, template)
+			return err
+		})
+	}
+	return each.Wait()
+}
