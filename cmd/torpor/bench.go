@@ -89,6 +89,8 @@ func benchCrowdCommand(kind, short string, perWorker int) func() *cobra.Command 
 		f.Float64Var(&w.Scale, "scale", 1, "multiplies the size of the template")
 		if kind != "thrash" {
 			f.Float64Var(&w.Rate, "rate", 0.4, "requests a second for each worker")
+			f.Float64SliceVar(&w.Climb, "climb", nil, "first try each of these `rates`, to find the highest with a p99 under 500 ms")
+			f.DurationVar(&w.Step, "step", time.Minute, "how long each rate of --climb lasts")
 			f.BoolVar(&w.NoHold, "no-hold", false, "do not ask guests to sleep on their workers")
 		}
 		if kind == "storm" {

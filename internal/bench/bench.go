@@ -116,7 +116,7 @@ func (r *run) cleanUp() error {
 		}
 		return err
 	}
-	err := each(ctx, r.actors, 16, func(ctx context.Context, s *subject) error {
+	err := each(ctx, r.actors, max(16, r.atOnce()), func(ctx context.Context, s *subject) error {
 		return gone(r.routers[0].DeleteActor(ctx, s.id))
 	})
 	return errors.Join(err, gone(r.routers[0].DeleteTemplate(ctx, r.name)), r.close())

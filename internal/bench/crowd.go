@@ -22,6 +22,9 @@ type Crowd struct {
 	Rate   float64 // wakes a second for each worker
 	NoHold bool
 	Fault  string // "", "kill" or "stall"
+	// Climb has more rates, each of which is played for Step before the run proper.
+	Climb []float64
+	Step  time.Duration
 	// StoreRate, if not zero, caps the MB a second that the store sends during a storm.
 	StoreRate float64
 }
@@ -58,6 +61,8 @@ func (c Crowd) check(cfg Config) error {
 	switch {
 	case c.PerWorker < 1 || c.Length <= 0 || c.Scale <= 0 || c.Rate <= 0 && c.Kind != "thrash":
 		return errors.New("--per-worker, --duration, --scale and --rate must be above zero")
+	case len(c.Climb) > 0 && (slices.Min(c.Climb) <= 0 || c.Step <= 0):
+		return errors.New("--climb and --step must be above zero")
 	case c.Fault != "" && c.Fault != "kill" && c.Fault != "stall":
 		return fmt.Errorf("%q is not a fault: choose kill or stall", c.Fault)
 	case c.Fault != "" && (len(cfg.Routers) > 0 || cfg.Nodes < 3):
@@ -108,17 +113,15 @@ func (c Crowd) run(ctx context.Context, r *run) error {
 
 // packed is storm too, if there are cold actors. They wake in the middle half of the run.
 func (c Crowd) packed(ctx context.Context, r *run, active, cold int) (err error) {
+	if err := c.climb(ctx, r, active); err != nil {
+		return err
+	}
 	arrivals := agentTraffic(r.rand, active, c.Rate*float64(r.workers), c.Length)
 	if cold > 0 {
 		for i := range arrivals {
 			arrivals[i].group = "bystanders"
 		}
 		arrivals = sortArrivals(append(arrivals, stormTraffic(r.rand, active, cold, c.Length/4, c.Length/2)...))
-	}
-	if c.NoHold {
-		for i := range arrivals {
-			arrivals[i].hold = 0
-		}
 	}
 	var capped *storeCap
 	if c.StoreRate > 0 {
@@ -130,7 +133,7 @@ func (c Crowd) packed(ctx context.Context, r *run, active, cold int) (err error)
 	if c.Fault != "" {
 		f = r.planFault(ctx, c.Fault, c.Length/3)
 	}
-	phases, err := r.play(ctx, arrivals, c.Length, []string{c.Kind}, f)
+	phases, err := r.play(ctx, c.withHolds(arrivals), c.Length, []string{c.Kind}, f)
 	if f != nil {
 		err = errors.Join(err, f.wait())
 	}
@@ -153,8 +156,18 @@ func (c Crowd) packed(ctx context.Context, r *run, active, cold int) (err error)
 		r.report.Notes = append(r.report.Notes, fmt.Sprintf("The storm lasted from %.0f s to %.0f s. Its last request was served at %.1f s.",
 			(c.Length/4).Seconds(), (c.Length*3/4).Seconds(), last))
 	}
-	r.report.Phases = phases
+	r.report.Phases = append(r.report.Phases, phases...)
 	return nil
+}
+
+// withHolds takes the holds off, if they are not wanted.
+func (c Crowd) withHolds(arrivals []arrival) []arrival {
+	if c.NoHold {
+		for i := range arrivals {
+			arrivals[i].hold = 0
+		}
+	}
+	return arrivals
 }
 
 func (c Crowd) thrash(ctx context.Context, r *run) (err error) {
@@ -177,7 +190,11 @@ func (c Crowd) thrash(ctx context.Context, r *run) (err error) {
 // play sends each request when it is due, whatever became of those before it.
 // It returns a phase for each name, one step long.
 func (r *run) play(ctx context.Context, arrivals []arrival, step time.Duration, names []string, f *fault) ([]Phase, error) {
-	r.progress.begin(r.report.Workload, len(arrivals))
+	what := r.report.Workload
+	if len(names) == 1 {
+		what = names[0]
+	}
+	r.progress.begin(what, len(arrivals))
 	samples := make([]Sample, len(arrivals))
 	marks := []usage{r.usage(ctx)}
 	start := time.Now()

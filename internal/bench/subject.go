@@ -104,8 +104,13 @@ func (r *run) warm(ctx context.Context, s *subject) error {
 	return nil
 }
 
-// atOnce is how many actors to fill or audit together.
-func (r *run) atOnce() int { return min(r.workers, runtime.NumCPU()) }
+// atOnce is how many actors to fill or audit together. This machine's cores limit only a cluster that is on it.
+func (r *run) atOnce() int {
+	if r.own == nil {
+		return r.workers
+	}
+	return min(r.workers, runtime.NumCPU())
+}
 
 func (r *run) routerOf(s *subject, attempt int) *client.Client {
 	return r.routers[(s.router+attempt)%r.entries]

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -116,10 +117,12 @@ type usage struct {
 }
 
 func (t *target) usage(ctx context.Context) usage {
-	u := usage{cpu: t.cpu()}
-	for _, c := range t.routers {
-		u.counters = append(u.counters, scrape(ctx, c))
+	u := usage{cpu: t.cpu(), counters: make([]map[string]float64, len(t.routers))}
+	var wg sync.WaitGroup
+	for i, c := range t.routers {
+		wg.Go(func() { u.counters[i] = scrape(ctx, c) })
 	}
+	wg.Wait()
 	return u
 }
 
