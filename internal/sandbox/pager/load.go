@@ -17,11 +17,8 @@ const (
 	prefetchBatch = 64 << 20 / pageSize
 	// After denseBlock faults, a block has cost as much as loading the rest of it would.
 	denseBlock = 6
-	// The same goes for a region after denseRegion faults that are slow enough to have crossed a network.
-	denseRegion, regionBlocks = 8, 8
-	slowFault                 = time.Millisecond
 	// On a busy host some faults are slow. When the bytes are far, nearly all are.
-	nearShare, farShare = 0.4, 0.85
+	slowFault, nearShare = time.Millisecond, 0.4
 	// A fault costs as much time as loading faultPages in bulk. A burst of them that has
 	// cost as much as loading everything would, and is at least lostAfter long, does that.
 	faultPages, lostAfter = 64, 1500
@@ -97,7 +94,7 @@ func (p *Pager) fault(s span) error {
 		if err := p.load(p.ctx, pages, &p.faulted); err != nil {
 			return fmt.Errorf("load memory at page %d: %w", pages[0], err)
 		}
-		p.fillIfDense(pages[0], time.Since(asked))
+		p.notePace(time.Since(asked))
 		p.fillIfLost(asked)
 	}
 	return nil
@@ -136,31 +133,13 @@ func (b *block) widen(want uint64) uint64 {
 	return want
 }
 
-// fillIfDense fetches the rest of a page's region in the background, once faults there have cost enough.
-func (p *Pager) fillIfDense(page uint32, took time.Duration) {
+// notePace keeps the share of slow faults. It can only hold a fill back, so counts alone bound what a wake loads.
+func (p *Pager) notePace(took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.slow -= p.slow / 16; took > slowFault {
 		p.slow += 1.0 / 16
 	}
-	if p.slow < farShare {
-		return
-	}
-	start := page &^ (regionBlocks*blockPages - 1)
-	region := p.blocks.within(start, start+regionBlocks*blockPages)
-	faults := 0
-	for _, b := range region {
-		faults += int(b.faults)
-	}
-	if faults < denseRegion {
-		return
-	}
-	var pages []uint32
-	for n, b := range region {
-		pages = appendPages(pages, n, b.absent&^b.coming)
-		b.coming |= b.absent
-	}
-	p.tasks.Go(func() { p.fetchAhead(pages) })
 }
 
 // fillIfLost fetches all of memory in the background once prediction has plainly
