@@ -28,6 +28,7 @@ type save struct {
 	abort   context.CancelCauseFunc
 
 	changed, copied int64 // the stored bytes of the guest's changes, and of compaction's copies
+	pages, added    int64 // how many pages the guest changed, and how many of those were zeros before
 }
 
 func newSave(ctx context.Context, c *Cut, parent *snapshot) *save {
@@ -66,7 +67,9 @@ func (s *save) run(fence actor.Fence) (child *snapshot, unused []actor.PackID, e
 func (s *save) writeManifest() (*snapshot, []actor.PackID, error) {
 	branches := s.edit.WriteLeaves(func(data []byte) index.Place { return s.out.add(pack.Compress(data)) })
 	s.out.begin()
-	s.child.credit.earn(s.changed, s.out.bytes-s.changed-s.copied+int64(s.parent.root.Length))
+	// Added pages leave no garbage. If they earned in full, the saves after a fill would each overspend.
+	grown := s.changed * s.added / max(s.pages, 1)
+	s.child.credit.earn(s.changed-grown+min(grown, 2*pack.Size), s.out.bytes-s.changed-s.copied+int64(s.parent.root.Length))
 	var unused []actor.PackID
 	s.child.index, unused = s.edit.Finish(branches)
 	// A head that cannot be read would strand the actor for good, and a failed save does not.
@@ -165,8 +168,10 @@ func (s *save) writeGuest(space *Space, pages []uint32) error {
 	for _, n := range pages {
 		if !s.parent.index.Has(id, n) {
 			stored++
+			s.added++
 		}
 	}
+	s.pages += int64(len(pages))
 	s.child.used[id] = space.tracker.Learn(stored)
 
 	get := func(n uint32) ([]byte, error) {
