@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/conduct"
 	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/schedule"
@@ -24,20 +25,14 @@ const (
 
 // stepDeliver deals with the first letter.
 func (r *resident) stepDeliver(v view) bool {
+	if !v.MayDeliver() {
+		return false
+	}
 	l, inc := v.head, r.inc
-	if l == nil || l.Kind == peer.Pause || !r.running() || v.unbegun || r.leaving(v) || !r.reached(inc.dialAt) {
-		return false
-	}
-	if v.finishing && (v.overdue || r.wantsCut(v)) { // or responses could overlap for ever
-		return false
-	}
-	if inc.save != nil && r.wantsCut(v) && !r.reached(inc.save.began.Add(uploadWait)) {
-		return false
-	}
 	r.tell(schedule.State{Wants: true})
 	ctx, cancel := inc.within(l.ctx)
 	defer cancel()
-	ctx, cancel = context.WithDeadline(ctx, l.deadline.Add(wakeGrace))
+	ctx, cancel = context.WithDeadline(ctx, l.deadline.Add(conduct.WakeGrace))
 	defer cancel()
 
 	if l.Kind == peer.Resume {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/conduct"
 	"github.com/torpor-dev/torpor/internal/peer"
 )
 
@@ -105,7 +106,7 @@ func (x *exchange) describeWake(h http.Header, turn time.Time, inGuest time.Dura
 func (x *exchange) undelivered(answer func(context.Context) (peer.Event, error)) func() error {
 	return func() error {
 		defer x.cancel(nil)
-		ctx, cancel := context.WithDeadline(x.life, x.deadline.Add(wakeGrace+100*time.Millisecond))
+		ctx, cancel := context.WithDeadline(x.life, x.deadline.Add(conduct.WakeGrace+100*time.Millisecond))
 		defer cancel()
 		defer context.AfterFunc(x.ctx, cancel)()
 

@@ -58,8 +58,6 @@ type activity struct {
 	awaited   actor.Epoch // a client waits for this checkpoint
 }
 
-func (a activity) idleSince() time.Time { return later(a.lastBusy, a.holdUntil) }
-
 // finishByLocked returns until when it is worth waiting for the guest to finish
 // every response. That is never, if it has none in progress or one is a stream.
 func (inc *incarnation) finishByLocked(now time.Time) (first time.Time) {

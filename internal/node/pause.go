@@ -30,9 +30,6 @@ type pause struct {
 	err error
 }
 
-// leaving reports whether the actor is to be saved and released, whatever else it wants.
-func (r *resident) leaving(v view) bool { return r.pause != nil || !v.closing.IsZero() }
-
 // stepPause takes up a pause, and clears the way for it, or for the node's shutdown.
 func (r *resident) stepPause(v view) bool {
 	inc := r.inc
@@ -43,25 +40,25 @@ func (r *resident) stepPause(v view) bool {
 		r.beginPause(l)
 		return true
 	}
-	if !r.leaving(v) {
+	if !v.Leaving() {
 		return false
 	}
 	deadline := v.closing
 	if p := r.pause; p != nil {
-		if p.ctx.Err() != nil || inc.failure != nil && r.reached(p.deadline) {
+		if p.ctx.Err() != nil || inc.failure != nil && v.Reached(p.deadline) {
 			r.endPause(actor.Errorf(actor.NotDelivered, "the actor could not be saved, and goes on running with its changes: %v", inc.failure))
-			r.revive = r.frozen && (inc.failure != nil || r.busy(v))
+			r.revive = r.frozen && (inc.failure != nil || v.Busy())
 			return true
 		}
 		if deadline.IsZero() || p.deadline.Before(deadline) {
 			deadline = p.deadline
 		}
 	}
-	if v.open > 0 && r.reached(deadline) {
+	if v.open > 0 && v.Reached(deadline) {
 		if r.pause != nil {
 			r.pause.overran.Store(true)
 		}
-		flushed := !inc.dirty && inc.save == nil && r.reached(inc.savedAt.Add(flushFor))
+		flushed := !inc.dirty && inc.save == nil && v.Reached(inc.savedAt.Add(flushFor))
 		r.n.mu.Lock()
 		defer r.n.mu.Unlock()
 		for x := range inc.exchanges {

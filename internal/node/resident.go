@@ -8,20 +8,13 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/conduct"
 	"github.com/torpor-dev/torpor/internal/mailbox"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/schedule"
 )
 
 const (
-	// An idle actor keeps a worker that nobody wants for this long.
-	idleFor = 10 * time.Second
-	// One that has been idle this long when a checkpoint is due goes to sleep with it.
-	quietFor = 2 * time.Second
-	// One that is not yet listening keeps a worker that others want for this long.
-	bootQuantum = 5 * time.Second
-	// The first request after a resume waits this long for a worker here, or half the time that it has.
-	resumePatience = 5 * time.Second
 	// A running guest's RAM is measured this often.
 	weighEvery = 200 * time.Millisecond
 
@@ -63,7 +56,6 @@ type resident struct {
 	yielded time.Time // when it last gave up a worker
 	resumed bool      // it was resumed here, and has had no request since
 	revive  bool      // it should run although no letter asks for that
-	alarm   time.Time // when run must look again
 	grownTo int64     // bytes of RAM, at grewAt
 	grewAt  time.Time
 }
@@ -81,47 +73,45 @@ func (r *resident) poke() {
 	}
 }
 
-// reached reports whether it is t yet, and if not, has run look again then.
-func (r *resident) reached(t time.Time) bool {
-	if !time.Now().Before(t) {
-		return true
-	}
-	if r.alarm.IsZero() || t.Before(r.alarm) {
-		r.alarm = t
-	}
-	return false
-}
-
 func (r *resident) running() bool { return r.guest != nil && !r.frozen }
 
-// view is a copy of what other goroutines change.
+// view is a copy of what other goroutines change, and of all else that conduct asks.
 type view struct {
-	activity
+	*conduct.Facts
 	head    *letter
 	order   schedule.Order
-	overdue bool
 	closing time.Time
 	deleted bool
 	drops   []chan struct{}
-	// finishing is set while the guest has responses in progress, and all are likely to end at once.
-	finishing bool
+	activity
 }
 
 func (r *resident) look() view {
 	n := r.n
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	v := view{order: n.table.Order(r.uid), overdue: n.table.Overdue(r.uid, time.Now()),
-		closing: n.closing, deleted: r.deleted, drops: r.drops}
-	if !n.closing.IsZero() {
+	now := time.Now()
+	v := view{order: n.table.Order(r.uid), closing: n.closing, deleted: r.deleted, drops: r.drops}
+	v.Facts = &conduct.Facts{Now: now, Order: v.order, Overdue: n.table.Overdue(r.uid, now), Closing: !n.closing.IsZero(), Pausing: r.pause != nil,
+		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, Yielded: r.yielded,
+		Resumed: r.resumed, Revive: r.revive, Fence: r.fence}
+	if v.Closing {
 		turnBack(r.box.Drain(), peer.Busy, stopping)
 	}
 	if slot := r.box.Head(); slot != nil {
-		v.head = slot.Value
+		l := slot.Value
+		v.head, v.Head = l, &conduct.Letter{Pause: l.Kind == peer.Pause, Held: l.Record.Held(), Fence: l.Fence(),
+			Patience: l.Patience, Arrived: slot.Arrived, Queued: l.queued, Deadline: l.deadline}
 	}
-	if r.inc != nil {
-		v.activity = r.inc.activity
-		v.finishing = v.working > 0 && !r.reached(r.inc.finishByLocked(time.Now()))
+	if inc := r.inc; inc != nil {
+		v.activity = inc.activity
+		v.Inc = &conduct.Incarnation{Fence: inc.rec.Fence, Epoch: inc.epoch, Unbegun: inc.unbegun, Working: inc.working,
+			Finishing: inc.working > 0 && !v.Reached(inc.finishByLocked(now)), Open: inc.open,
+			HoldUntil: inc.holdUntil, LastBusy: inc.lastBusy, DialAt: inc.dialAt,
+			Dirty: inc.dirty, DueAt: inc.dueAt, Awaited: inc.awaited, Failed: inc.failure != nil, RetryAt: inc.retryAt}
+		if inc.save != nil {
+			v.Inc.Uploading = inc.save.began
+		}
 	}
 	return v
 }
@@ -130,7 +120,6 @@ func (r *resident) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
-		r.alarm = time.Time{}
 		v := r.look()
 		if r.step(v) {
 			continue
@@ -149,10 +138,10 @@ func (r *resident) run() {
 			}
 		}
 		if r.running() {
-			r.reached(time.Now().Add(weighEvery))
+			v.Reached(time.Now().Add(weighEvery))
 		}
-		if timer.Stop(); !r.alarm.IsZero() {
-			timer.Reset(time.Until(r.alarm))
+		if timer.Stop(); !v.Alarm.IsZero() {
+			timer.Reset(time.Until(v.Alarm))
 		}
 		select {
 		case <-r.poked:
@@ -212,38 +201,17 @@ func (r *resident) tell(s schedule.State) bool {
 	return true
 }
 
-// busy reports whether the guest has a request or stream in progress, or a hold.
-func (r *resident) busy(v view) bool { return v.working > 0 || !r.reached(v.holdUntil) }
-
-func (r *resident) wantsWorker(v view) bool {
-	return r.pause == nil && v.closing.IsZero() && (r.revive || v.head != nil && v.head.Kind != peer.Pause)
-}
-
-// impatient reports whether the first letter has waited so long for a worker that it should try elsewhere.
-func (r *resident) impatient(v view) bool {
-	l := v.head
-	if l == nil || l.Patience <= 0 || r.running() || v.order == schedule.Run {
-		return false
-	}
-	patience := l.Patience
-	if r.resumed {
-		patience = max(patience, min(resumePatience, l.deadline.Sub(l.queued)/2))
-	}
-	return r.reached(later(l.queued, r.yielded).Add(patience))
-}
+func (r *resident) busy(v view) bool        { return v.Busy() }
+func (r *resident) wantsWorker(v view) bool { return v.WantsWorker() }
+func (r *resident) impatient(v view) bool   { return v.Impatient() }
+func (r *resident) wantsCut(v view) bool    { return v.WantsCut() }
 
 // stepStale turns back a letter that this node cannot deliver under its fence.
 func (r *resident) stepStale(v view) bool {
-	l := v.head
-	switch {
-	case l == nil:
-		return false
-	case r.inc != nil && l.Fence() == r.inc.rec.Fence:
-		return false
-	case r.inc == nil && !l.Record.Held() && l.Record.Fence >= r.fence && l.Kind != peer.Pause:
+	if !v.Stale() {
 		return false
 	}
-	r.withdraw(l, peer.Stale, "the actor had moved")
+	r.withdraw(v.head, peer.Stale, "the actor had moved")
 	return true
 }
 
@@ -271,22 +239,7 @@ func (r *resident) take(l *letter) (ok, late bool) {
 
 // stepFreeze gives up the worker.
 func (r *resident) stepFreeze(v view) bool {
-	if !r.running() || v.working > 0 {
-		return false
-	}
-	inc := r.inc
-	switch {
-	case r.leaving(v): // a hold ends with the incarnation
-	case r.busy(v):
-		return false
-	case v.head != nil:
-		if !v.overdue || r.woke.unused && time.Since(r.woke.at) < bootQuantum {
-			return false
-		}
-	case v.order == schedule.Yield:
-	case inc.failure != nil: // sleep would not save it
-		return false
-	case !r.reached(v.idleSince().Add(idleFor)) && !(r.due() && r.reached(v.idleSince().Add(quietFor))):
+	if !v.ShouldFreeze() {
 		return false
 	}
 	if err := r.killable(r.guest.Freeze); err != nil {
@@ -295,21 +248,16 @@ func (r *resident) stepFreeze(v view) bool {
 	}
 	now := time.Now()
 	r.frozen, r.yielded = true, now
-
-	// Put the save off only if it is likely to cover the next request too.
 	r.n.mu.Lock()
-	next := now.Add(r.n.predictor.Next(r.uid, now))
+	r.inc.dueAt = v.SaveAt(now.Add(r.n.predictor.Next(r.uid, now)))
 	r.n.mu.Unlock()
-	if inc.dueAt.IsZero() || v.head == nil && next.After(inc.dueAt) {
-		inc.dueAt = now
-	}
 	r.tell(schedule.State{})
 	return true
 }
 
 // stepDrop closes a guest that is only a cache.
 func (r *resident) stepDrop(v view) bool {
-	evict := r.guest != nil && r.inc == nil && (!v.closing.IsZero() || v.order == schedule.Displace || v.order == schedule.Evict && v.head == nil)
+	evict := v.ShouldEvict()
 	if !evict && len(v.drops) == 0 {
 		return false
 	}

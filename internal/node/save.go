@@ -6,15 +6,9 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/conduct"
 	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/schedule"
-)
-
-const (
-	// A failed save is tried again after this long.
-	saveRetry = time.Second
-	// Deliveries wait this long for an upload that stands between them and a cut that is due.
-	uploadWait = time.Second
 )
 
 // save is a cut that is being uploaded. The guest may run meanwhile.
@@ -27,29 +21,14 @@ type save struct {
 	err        error
 }
 
-// due reports whether promise 1 calls for a checkpoint now.
-func (r *resident) due() bool { return !r.inc.dueAt.IsZero() && r.reached(r.inc.dueAt) }
-
-// wantsCut reports whether a cut should be the next thing that happens to the guest.
-func (r *resident) wantsCut(v view) bool {
-	inc := r.inc
-	if inc == nil || !inc.dirty || !r.reached(inc.retryAt) {
-		return false
-	}
-	if r.leaving(v) && r.frozen || v.awaited >= inc.epoch || inc.failure != nil && inc.save == nil || r.due() {
-		return true
-	}
-	return r.frozen && (v.order == schedule.Evict || v.order == schedule.Displace || r.impatient(v))
-}
-
-// stepCut begins a checkpoint. It ends the epoch, so every request of that epoch must have begun its response.
+// stepCut begins a checkpoint.
 func (r *resident) stepCut(v view) bool {
-	if !r.wantsCut(v) || v.unbegun || v.finishing || r.inc.save != nil {
+	if !v.ShouldCut() {
 		return false
 	}
 	inc, n := r.inc, r.n
 	s := &save{done: make(chan struct{})}
-	s.checkpoint.Epoch, s.checkpoint.Seq, s.checkpoint.Busy = inc.epoch, inc.rec.Seq, r.busy(v)
+	s.checkpoint.Epoch, s.checkpoint.Seq, s.checkpoint.Busy = inc.epoch, inc.rec.Seq, v.Busy()
 	r.tell(schedule.State{Wants: r.running(), Saving: true}) // it cannot yield meanwhile
 
 	began := time.Now()
@@ -84,7 +63,7 @@ func (r *resident) stepCut(v view) bool {
 // there can be none, and the actor must not go on acknowledging what it is bound to lose.
 func (r *resident) saveFailed(err error) {
 	inc := r.inc
-	inc.dirty, inc.failure, inc.retryAt = true, err, time.Now().Add(saveRetry)
+	inc.dirty, inc.failure, inc.retryAt = true, err, time.Now().Add(conduct.SaveRetry)
 	r.n.cfg.Metrics.SaveFailures.Inc()
 	if errors.Is(err, actor.ErrDamaged) {
 		inc.end(err)
@@ -109,7 +88,7 @@ func (r *resident) stepCommit(v view) bool {
 	}
 	n.cfg.Passed("packs")
 	step := lease.Commit
-	if r.mayRelease(v) {
+	if v.MayRelease() {
 		step, s.checkpoint.Busy = lease.CommitAndRelease, false // a hold ends here
 	}
 	began := time.Now()
@@ -133,14 +112,9 @@ func (r *resident) stepCommit(v view) bool {
 	return true
 }
 
-// mayRelease reports whether the last cut holds all that the guest has done, and nobody needs the lease.
-func (r *resident) mayRelease(v view) bool {
-	return r.frozen && !r.inc.dirty && v.open == 0 && (r.leaving(v) || v.head == nil && !r.revive || v.order == schedule.Displace || r.impatient(v))
-}
-
 // stepRelease ends an incarnation that could not end with its last commit.
 func (r *resident) stepRelease(v view) bool {
-	if r.inc == nil || r.inc.save != nil || !r.mayRelease(v) {
+	if r.inc == nil || r.inc.save != nil || !v.MayRelease() {
 		return false
 	}
 	rec := r.inc.rec

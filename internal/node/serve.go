@@ -6,14 +6,10 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/conduct"
 	"github.com/torpor-dev/torpor/internal/mailbox"
 	"github.com/torpor-dev/torpor/internal/peer"
 )
-
-// wakeGrace lets a wake that has begun outlast its letter's deadline, within the
-// second that promise 5 allows. Under overload a letter gets its worker just as
-// its time runs out, so without this nearly every wake would be in vain.
-const wakeGrace = 300 * time.Millisecond
 
 // letter is an attempt in a mailbox. Whoever takes it out sends on next, once.
 type letter struct {
@@ -65,7 +61,7 @@ func (n *Node) Serve(ctx context.Context, a *peer.Attempt, emit func(peer.Event)
 			r.withdraw(l, peer.Stale, "an earlier request was withdrawn")
 		case <-expired.C:
 			if !r.expire(l, graced) {
-				expired.Reset(wakeGrace)
+				expired.Reset(conduct.WakeGrace)
 				continue
 			}
 		}
@@ -74,7 +70,7 @@ func (n *Node) Serve(ctx context.Context, a *peer.Attempt, emit func(peer.Event)
 	}
 }
 
-// expire refuses a letter whose time is up, unless it should get wakeGrace.
+// expire refuses a letter whose time is up, unless it should get conduct.WakeGrace.
 func (r *resident) expire(l *letter, graced bool) bool {
 	r.n.mu.Lock()
 	defer r.n.mu.Unlock()
