@@ -19,11 +19,11 @@ import (
 	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/placement"
 )
 
 const (
-	// pollEvery is how often a record is read while its holder cannot be reached.
-	pollEvery = 50 * time.Millisecond
+	pollEvery = placement.PollEvery
 	// askTimeout bounds the questions whose answers are only for show.
 	askTimeout = 500 * time.Millisecond
 	// dropTimeout bounds the wait for a node to drop its caches.
@@ -143,7 +143,7 @@ func (r *Router) Loads(ctx context.Context, pick func(actor.Holder) bool) []Node
 func (r *Router) Forget(ctx context.Context, rec actor.Record) {
 	r.mu.Lock()
 	if l := r.lanes[rec.ID]; l != nil {
-		l.fresh = false
+		l.Doubt()
 	}
 	r.mu.Unlock()
 	r.drop(ctx, peer.Drop{UID: rec.UID, Disk: true, Deleted: true}, rec.LastNode)

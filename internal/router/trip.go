@@ -11,27 +11,18 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/mailbox"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/placement"
 )
 
 const (
-	// minWait gives even a request that will not wait the time to reach a running actor.
-	minWait = 100 * time.Millisecond
-	// lateness is how long after its deadline a request waits to hear what became
-	// of it. Promise 5 allows a second, and a busy machine needs the rest.
-	lateness = 450 * time.Millisecond
+	minWait, lateness, ackTimeout = placement.MinWait, placement.Lateness, placement.AckTimeout
 	// silence is how long a pause that is being saved may show no progress.
 	silence = 900 * time.Millisecond
-	// ackTimeout is how long a node may take to queue an attempt, if another could take it instead.
-	ackTimeout = 400 * time.Millisecond
 	// lastWord is how long a node has to end an attempt whose answer is whole. The
 	// client may already have sent its next request on the same connection.
 	lastWord = 50 * time.Millisecond
-	// A request is refused early once this many nodes have said that it stands no chance.
-	enoughSwamped = 4
-	// The wait after a failed wake doubles between these.
-	minBackoff, maxBackoff = 20 * time.Millisecond, time.Second
 )
 
 var (
@@ -62,18 +53,16 @@ type trip struct {
 	nudged   chan struct{}
 
 	// Set by Router.enter.
-	lane    *lane
-	counter uint64
-	queued  *route // guarded by Router.mu
+	lane  *lane
+	place *mailbox.Place[route]
 
+	search    placement.Search
 	uid       actor.UID // of the actor that an attempt has gone to
 	uncertain bool      // an attempt's fate is unknown
 	delivered bool
 	answering bool
 	unsent    int64  // bytes of the answer's body; negative if its header does not say
 	extended  bool   // the deadline has been put off for a move
-	places    int    // nodes that have been asked to wake the actor
-	lastNode  string // the actor's, before any of them failed to
 	obstacle  string // what last held it up
 	failure   string // the same, if that was more than a wait
 }
@@ -97,9 +86,8 @@ func (r *Router) Do(ctx context.Context, req *Request, emit func(peer.Event) err
 func (t *trip) run(ctx context.Context) error {
 	waiting, cancel := context.WithDeadline(ctx, t.deadline)
 	defer cancel()
-	backoff, stale, swamped := minBackoff, 0, 0
 	for waiting.Err() == nil {
-		kind, rt, err := t.plan(waiting, stale < 2)
+		kind, rt, err := t.plan(waiting, t.search.MayFollow())
 		if actor.CodeOf(err) != "" {
 			return err
 		} else if err != nil {
@@ -126,6 +114,7 @@ func (t *trip) run(ctx context.Context) error {
 		}
 		var back *peer.TurnedBack
 		var wait time.Duration
+		only := rt.rec.Held() || rt.patience == 0
 		switch {
 		case t.whole():
 			return nil
@@ -142,22 +131,17 @@ func (t *trip) run(ctx context.Context) error {
 			t.uncertain = t.uncertain || t.Kind == peer.Call && !errors.Is(err, peer.ErrUnsent)
 			t.obstacle = fmt.Sprintf("%s could not be reached: %v", rt.to.Node.Node, err)
 			t.r.members.doubt(rt.to)
-			if rt.rec.Held() || rt.patience == 0 {
-				wait = pollEvery
-			}
+			wait = t.search.Unreachable(only)
 		case back.Reason == peer.Stale:
-			wait, stale = min(time.Duration(stale)*time.Millisecond, pollEvery), stale+1
+			wait = t.search.Stale()
 		case back.Reason == peer.Swamped:
-			if t.places, swamped = t.places+1, swamped+1; swamped >= min(len(t.r.members.all()), enoughSwamped) {
+			if t.search.Swamped(len(t.r.members.all())) {
 				return actor.Errorf(actor.Overloaded, "%s: try again later, or add nodes", back.Detail)
 			}
 		case back.Reason == peer.Busy:
-			if t.obstacle, t.places = back.Detail, t.places+1; rt.rec.Held() || rt.patience == 0 || t.places%8 == 0 {
-				wait = minBackoff // it may be stopping, and so quick to say no
-			}
+			t.obstacle, wait = back.Detail, t.search.Busy(only)
 		default:
-			t.failure, t.places = back.Detail, t.places+1
-			wait, backoff = backoff, min(2*backoff, maxBackoff)
+			t.failure, wait = back.Detail, t.search.Failed()
 		}
 		t.r.doubtRecord(t.lane)
 		_ = sleep(waiting, wait)
@@ -207,12 +191,7 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 	case kind == peer.Pause:
 		return kind, rt, nil
 	case len(nodes) > 0:
-		// A failed wake makes its node the last one. If that changed the order, some node might never be asked.
-		if t.failure == "" {
-			t.lastNode = rec.LastNode
-		}
-		rec.LastNode = t.lastNode
-		c := placement.Choose(rec, nodes, r.cfg.Machines(rec.UID), t.places)
+		c := t.search.Next(rec, nodes, r.cfg.Machines(rec.UID))
 		holder, rt.patience, rt.ifWarm = c.Node.Holder, c.Patience, c.IfWarm
 	}
 	if rt.to = r.members.live(holder); rt.to == nil {
@@ -270,7 +249,7 @@ func (t *trip) lengthOf(e peer.Event) int64 {
 // attempt runs the node's side in another goroutine, so that the router can give up on it at any moment.
 func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 	r := t.r
-	a := &peer.Attempt{Kind: kind, Record: rt.rec, Router: r.cfg.Self.Boot, Counter: t.counter, After: rt.after,
+	a := &peer.Attempt{Kind: kind, Record: rt.rec, Router: r.cfg.Self.Boot, Counter: t.place.Counter, After: rt.after,
 		Age: time.Since(t.Arrived), Wait: time.Until(t.deadline), Patience: rt.patience, IfWarm: rt.ifWarm, Request: t.Request.Request}
 	live, cancel := context.WithCancel(ctx)
 	defer cancel()
