@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -80,8 +81,13 @@ func TestOrphansAreReaped(t *testing.T) {
 
 func TestAServerOnLoopbackIsReached(t *testing.T) {
 	r := newRig(t)
-	r.spec.Env = append(r.spec.Env, "HOST=127.0.0.1")
-	r.boot().cycle().cycle().do("self")
+	env := slices.Clip(r.spec.Env)
+	for _, host := range []string{"127.0.0.1", "[::1]"} {
+		r.spec.Env = append(env, "HOST="+host)
+		g := r.boot()
+		g.echo() // is open at the cut
+		g.cycle().cycle().do("self")
+	}
 }
 
 func TestCPUTimeIsLimited(t *testing.T) {
