@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -207,5 +209,39 @@ func TestPeriodicCheckpoints(t *testing.T) {
 				a.noted("socket")
 			})
 		})
+	}
+}
+
+// Such a response ends when the guest hangs up, and a process that dies hangs up too.
+func TestAResponseWithNoLengthIsWholeOnlyIfTheGuestEndedIt(t *testing.T) {
+	t.Parallel()
+	r := one.get(t)
+	for query, whole := range map[string]bool{
+		"end=close": true, "end=0": false, "end=3": false, // the guest's first process
+		"end=0&fork=": true, "end=3&fork=": false, "end=kill&fork=": false,
+	} {
+		a := r.actor(t, probe)
+		for _, proto := range []string{"HTTP/1.1", "HTTP/1.0"} {
+			conn, err := net.Dial("tcp", strings.TrimPrefix(r.Info().Routers[0], "http://"))
+			check(t, err)
+			defer conn.Close()
+			path, forks := "unframed?"+query, strings.HasSuffix(query, "fork=")
+			if forks {
+				path += proto
+			}
+			fmt.Fprintf(conn, "GET %s %s\r\nHost: guest\r\nAuthorization: Bearer %s\r\nTorpor-Wait: %v\r\n\r\n",
+				client.ActorPath(a.id, path), proto, r.Info().Token, patience)
+			resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			check(t, err)
+			_, err = io.ReadFull(resp.Body, make([]byte, len("half")))
+			check(t, err)
+			if forks {
+				a.call("/log?until=" + proto).ok() // so that the child is the last to let go
+			}
+			_, _ = a.try(t.Context(), http.MethodPost, "/http/sh", []byte("touch /tmp/go")) // the guest may not live to answer
+			if _, err = io.ReadAll(resp.Body); (err == nil) != whole {
+				t.Errorf("with %s, a response in %s ended with the error %v", query, proto, err)
+			}
+		}
 	}
 }

@@ -161,6 +161,9 @@ func (s *server) route(w http.ResponseWriter, r *http.Request, req *router.Reque
 		a.conn.Close()
 		return nil
 	case a.begun && err != nil:
+		if !r.ProtoAtLeast(1, 1) {
+			a.reset()
+		}
 		panic(http.ErrAbortHandler) // so that the client cannot take part of an answer for the whole
 	}
 	_ = a.control.SetWriteDeadline(time.Time{})
@@ -225,6 +228,16 @@ func (a *answer) begin(e peer.Event) error {
 	_ = e.Header.Write(buffered) // Flush has the error
 	_, _ = buffered.WriteString("\r\n")
 	return buffered.Flush()
+}
+
+// reset is for a client of HTTP/1.0, which gets no chunks, and would take a clean close for the end.
+func (a *answer) reset() {
+	if conn, _, err := a.control.Hijack(); err == nil {
+		if tcp, ok := conn.(*net.TCPConn); ok {
+			_ = tcp.SetLinger(0)
+		}
+		conn.Close()
+	}
 }
 
 // Read returns what the client sends after an upgrade.

@@ -147,7 +147,23 @@ func (g *guest) failIO(err error) {
 	}
 }
 
-func (g *guest) Dial(ctx context.Context) (net.Conn, error) { return g.wire.Dial(ctx, g.port) }
+func (g *guest) Dial(ctx context.Context) (net.Conn, error) {
+	c, err := g.wire.Dial(ctx, g.port)
+	if err != nil {
+		return nil, err
+	}
+	return conn{c, g.sandbox, c.LocalAddr().(*net.TCPAddr).Port}, nil
+}
+
+// conn implements node.Dropper.
+type conn struct {
+	net.Conn
+	sandbox *sandbox.Sandbox
+	port    int
+}
+
+func (c conn) Dropped() bool { return c.sandbox.Dropped(c.port) }
+
 func (g *guest) Freeze() error                              { g.frozen.Store(true); return g.sandbox.Freeze() }
 func (g *guest) Thaw() error                                { g.frozen.Store(false); return g.sandbox.Thaw() }
 func (g *guest) Ledger() node.Ledger                        { return g.image.Ledger }

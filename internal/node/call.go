@@ -243,9 +243,26 @@ func (x *exchange) readResponse(conn net.Conn) (*http.Response, io.Reader, error
 			return resp, r, nil
 		case resp.StatusCode >= 200:
 			limited.N = math.MaxInt64
+			if d, ok := conn.(Dropper); ok && resp.Body != http.NoBody && resp.ContentLength < 0 && resp.TransferEncoding == nil {
+				return resp, untilClosed{resp.Body, d}, nil
+			}
 			return resp, resp.Body, nil
 		}
 	}
+}
+
+// untilClosed is a body that has neither a length nor chunks. It ends when the guest hangs up, which a crash does too.
+type untilClosed struct {
+	io.Reader
+	conn Dropper
+}
+
+func (b untilClosed) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	if err == io.EOF && b.conn.Dropped() {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
 }
 
 // holdOf returns until when the guest asks to stay awake. A hold is never

@@ -68,6 +68,12 @@ type Guest interface {
 	Close()
 }
 
+// Dropper is a connection from Guest.Dial that knows why it ended.
+type Dropper interface {
+	// Dropped reports, after the end of file, whether a crash closed it.
+	Dropped() bool
+}
+
 // Cut is a checkpoint on its way to the store.
 type Cut interface {
 	// Save returns once the store has synced it. After an error its changes are part of the next cut.

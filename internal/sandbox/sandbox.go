@@ -117,6 +117,21 @@ func (s *Sandbox) Save(alongside func() error) (kernel []byte, err error) {
 	return joinState(pageMap, file, s.limit+128<<20)
 }
 
+// Dropped reports whether a connection from the node's port ended because its process failed,
+// or the whole guest did, and not because the guest closed it. Ask once, after the end of file.
+func (s *Sandbox) Dropped(port int) (dropped bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.Err() != nil {
+		return true
+	}
+	_, err := s.sentry.call("Dropped", port, &dropped, nil, 0)
+	if _, refused := err.(refusal); refused { // an older build cannot tell
+		return false
+	}
+	return s.explain(err) != nil || dropped
+}
+
 // Resident returns the bytes of RAM that the sandbox holds. It is cheap.
 func (s *Sandbox) Resident() int64 {
 	// The kernel charges the pages that the pager wrote to the node.

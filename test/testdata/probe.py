@@ -102,6 +102,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
         if url.path == "/events":
             return self.events()
+        if url.path == "/unframed":
+            return self.unframed()
         if url.path == "/socket":
             return self.websocket()
         out = noted() | {
@@ -127,6 +129,22 @@ class Handler(http.server.BaseHTTPRequestHandler):
             n += 1
             time.sleep(0.02)
         self.wfile.write(b"0\r\n\r\n")
+
+    def unframed(self):
+        """Sends "half" with no length, and once the client has it, ends as end=HOW says. With fork=NOTE a child does all that."""
+        self.begin(200)
+        self.close_connection = True
+        if self.arg("fork") and os.fork():
+            os.close(self.connection.detach())
+            return note(self.arg("fork"))
+        self.wfile.write(b"half")
+        while not os.path.exists("/tmp/go"):
+            time.sleep(0.01)
+        os.unlink("/tmp/go")
+        if self.arg("end") == "kill":
+            os.kill(os.getpid(), 9)
+        if self.arg("end") != "close":
+            os._exit(int(self.arg("end")))
 
     def websocket(self):
         """Notes each short message, and sends it back. "?NOTE" waits for that note instead, and "!" exits."""
