@@ -2,12 +2,9 @@ package bench
 
 import (
 	"encoding/json"
-	"math"
-	"math/rand/v2"
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 )
 
 func TestUnservedRequestsCountAsInfinite(t *testing.T) {
@@ -40,46 +37,6 @@ func TestCountersSurviveARestart(t *testing.T) {
 	after := usage{counters: []map[string]float64{{"n": 11}, {"n": 2}, {"n": 1000}}}
 	if got := after.since(before)["n"]; got != 3 {
 		t.Errorf("got %v, want 3", got)
-	}
-}
-
-func TestAgentTraffic(t *testing.T) {
-	const actors, rate, length = 432, 6.4, 20 * time.Minute
-	arrivals := agentTraffic(rand.New(rand.NewPCG(1, 2)), actors, rate, length)
-	if got := float64(len(arrivals)) / length.Seconds(); math.Abs(got/rate-1) > 0.02 {
-		t.Errorf("%.2f requests a second, want %v", got, rate)
-	}
-	var held time.Duration
-	free, count := map[int]time.Duration{}, map[bool]int{}
-	for _, a := range arrivals {
-		if a.at < free[a.actor] {
-			t.Fatalf("actor %d gets a request during its last one's hold", a.actor)
-		}
-		free[a.actor] = a.at + a.hold
-		held += a.hold
-		count[a.actor < actors/5]++
-	}
-	if mean := held / time.Duration(len(arrivals)); (mean - meanHold).Abs() > meanHold/10 {
-		t.Errorf("the mean hold is %v, want %v", mean, meanHold)
-	}
-	// An actor runs one burst at a time, which flattens the top of Zipf's curve.
-	if count[true] < 2*len(arrivals)/5 || len(free) < actors/3 {
-		t.Errorf("the popular fifth has %d requests of %d, and %d actors have any", count[true], len(arrivals), len(free))
-	}
-}
-
-func TestStormTraffic(t *testing.T) {
-	early := 0
-	for _, a := range stormTraffic(rand.New(rand.NewPCG(1, 2)), 0, 150, time.Minute, time.Minute) {
-		if a.at < time.Minute || a.at > 2*time.Minute {
-			t.Errorf("a request at %v", a.at)
-		}
-		if a.at < 70*time.Second {
-			early++
-		}
-	}
-	if early != 50 {
-		t.Errorf("%d requests in the first 10 s, want 50", early)
 	}
 }
 

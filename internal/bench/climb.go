@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+
+	"github.com/torpor-dev/torpor/internal/traffic"
 )
 
 // wakeBar is the p99 that Torpor aims to keep.
@@ -17,7 +19,7 @@ func (c Crowd) climb(ctx context.Context, r *run, active int) error {
 	}
 	var steps []Phase
 	for _, rate := range slices.Sorted(slices.Values(c.Climb)) {
-		arrivals := c.withHolds(agentTraffic(r.rand, active, rate*float64(r.workers), c.Step))
+		arrivals := c.withHolds(traffic.Agents(r.rand, active, rate*float64(r.workers), c.Step))
 		phases, err := r.play(ctx, arrivals, c.Step, []string{fmt.Sprint("rate ", rate)}, nil)
 		if err != nil {
 			return err

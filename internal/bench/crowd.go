@@ -10,6 +10,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/bench/model"
+	"github.com/torpor-dev/torpor/internal/traffic"
 )
 
 // Crowd is many small actors on few workers, over one large warm template.
@@ -116,12 +117,12 @@ func (c Crowd) packed(ctx context.Context, r *run, active, cold int) (err error)
 	if err := c.climb(ctx, r, active); err != nil {
 		return err
 	}
-	arrivals := agentTraffic(r.rand, active, c.Rate*float64(r.workers), c.Length)
+	arrivals := traffic.Agents(r.rand, active, c.Rate*float64(r.workers), c.Length)
 	if cold > 0 {
 		for i := range arrivals {
-			arrivals[i].group = "bystanders"
+			arrivals[i].Group = "bystanders"
 		}
-		arrivals = sortArrivals(append(arrivals, stormTraffic(r.rand, active, cold, c.Length/4, c.Length/2)...))
+		arrivals = traffic.Sort(append(arrivals, traffic.Storm(r.rand, active, cold, c.Length/4, c.Length/2)...))
 	}
 	var capped *storeCap
 	if c.StoreRate > 0 {
@@ -161,10 +162,10 @@ func (c Crowd) packed(ctx context.Context, r *run, active, cold int) (err error)
 }
 
 // withHolds takes the holds off, if they are not wanted.
-func (c Crowd) withHolds(arrivals []arrival) []arrival {
+func (c Crowd) withHolds(arrivals []traffic.Arrival) []traffic.Arrival {
 	if c.NoHold {
 		for i := range arrivals {
-			arrivals[i].hold = 0
+			arrivals[i].Hold = 0
 		}
 	}
 	return arrivals
@@ -172,11 +173,11 @@ func (c Crowd) withHolds(arrivals []arrival) []arrival {
 
 func (c Crowd) thrash(ctx context.Context, r *run) (err error) {
 	var names []string
-	for _, load := range thrashLoads {
+	for _, load := range traffic.ThrashLoads {
 		names = append(names, fmt.Sprintf("load %.0f%%", 100*load))
 	}
 	step := c.Length / time.Duration(len(names))
-	if r.report.Phases, err = r.play(ctx, thrashTraffic(len(r.actors), r.workers, step), step, names, nil); err != nil {
+	if r.report.Phases, err = r.play(ctx, traffic.Thrash(len(r.actors), r.workers, step), step, names, nil); err != nil {
 		return err
 	}
 	var peak, last float64
@@ -189,7 +190,7 @@ func (c Crowd) thrash(ctx context.Context, r *run) (err error) {
 
 // play sends each request when it is due, whatever became of those before it.
 // It returns a phase for each name, one step long.
-func (r *run) play(ctx context.Context, arrivals []arrival, step time.Duration, names []string, f *fault) ([]Phase, error) {
+func (r *run) play(ctx context.Context, arrivals []traffic.Arrival, step time.Duration, names []string, f *fault) ([]Phase, error) {
 	what := r.report.Workload
 	if len(names) == 1 {
 		what = names[0]
@@ -206,7 +207,7 @@ func (r *run) play(ctx context.Context, arrivals []arrival, step time.Duration, 
 		}
 	})
 	for i, a := range arrivals {
-		due, s := start.Add(a.at), r.actors[a.actor]
+		due, s := start.Add(a.At), r.actors[a.Actor]
 		if sleepUntil(ctx, due) != nil {
 			break
 		}
@@ -214,8 +215,8 @@ func (r *run) play(ctx context.Context, arrivals []arrival, step time.Duration, 
 			s.mu.Lock()
 			lastNode := s.node
 			s.mu.Unlock()
-			samples[i] = r.work(ctx, s, due, a.hold)
-			samples[i].Group = a.group
+			samples[i] = r.work(ctx, s, due, a.Hold)
+			samples[i].Group = a.Group
 			if f != nil {
 				samples[i].Group = f.group(due, lastNode)
 			}
@@ -229,13 +230,13 @@ func (r *run) play(ctx context.Context, arrivals []arrival, step time.Duration, 
 
 	all := slices.Clone(samples)
 	for i := range all {
-		all[i].At = arrivals[i].at.Seconds()
+		all[i].At = arrivals[i].At.Seconds()
 	}
 	var phases []Phase
 	for i, name := range names {
 		from, to := time.Duration(i)*step, time.Duration(i+1)*step
 		index := func(t time.Duration) int {
-			at, _ := slices.BinarySearchFunc(arrivals, t, func(a arrival, t time.Duration) int { return int(a.at - t) })
+			at, _ := slices.BinarySearchFunc(arrivals, t, func(a traffic.Arrival, t time.Duration) int { return int(a.At - t) })
 			return at
 		}
 		p := r.newPhase(name, start.Add(from), step, samples[index(from):index(to)], marks[i], marks[i+1])

@@ -127,6 +127,8 @@ func serverTiming(h http.Header) map[string]Millis {
 	return timing
 }
 
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
 func sleepUntil(ctx context.Context, t time.Time) error {
 	select {
 	case <-ctx.Done():

@@ -1,4 +1,5 @@
-package bench
+// Package traffic draws the requests of the workloads, for the benchmark and the simulator alike.
+package traffic
 
 import (
 	"cmp"
@@ -9,16 +10,16 @@ import (
 	"time"
 )
 
-// arrival is a request that is due. A workload's arrivals are all drawn before it starts.
-type arrival struct {
-	at, hold time.Duration
-	actor    int
-	group    string
+// Arrival is a request that is due. A workload's arrivals are all drawn before it starts.
+type Arrival struct {
+	At, Hold time.Duration
+	Actor    int
+	Group    string
 }
 
 // These follow recorded runs of coding agents: see docs/benchmarks.md.
 const (
-	meanHold     = 500 * time.Millisecond
+	MeanHold     = 500 * time.Millisecond
 	longestBurst = 113
 )
 
@@ -34,25 +35,28 @@ func drawBurst(r *rand.Rand) int {
 }
 func drawThought(r *rand.Rand) time.Duration { return seconds(logNormal(r, 5.7, 22)) }
 
-// drawHold has the mean meanHold.
-func drawHold(r *rand.Rand) time.Duration { return seconds(min(logNormal(r, 0.245, 1.14), 30)) }
+// Hold draws how long a request keeps its worker. Its mean is MeanHold.
+func Hold(r *rand.Rand) time.Duration { return seconds(min(logNormal(r, 0.245, 1.14), 30)) }
 
-// agentTraffic draws requests at about rate a second. Prompts arrive at random, each
+// Agents draws requests at about rate a second. Prompts arrive at random, each
 // for an idle actor picked by Zipf's law, and start a burst of tool calls with thought between them.
 //
 // Bursts have a heavy tail, so the load of one draw can be far from rate. It takes the nearest of several.
-func agentTraffic(r *rand.Rand, actors int, rate float64, length time.Duration) []arrival {
+func Agents(r *rand.Rand, actors int, rate float64, length time.Duration) []Arrival {
 	want := rate * length.Seconds()
-	var best []arrival
+	var best []Arrival
 	for range 50 {
 		if a := drawPrompts(r, actors, rate, length); math.Abs(float64(len(a))-want) < math.Abs(float64(len(best))-want) {
 			best = a
 		}
+		if math.Abs(float64(len(best))-want) < want/500 {
+			break
+		}
 	}
-	return sortArrivals(best)
+	return Sort(best)
 }
 
-func drawPrompts(r *rand.Rand, actors int, rate float64, length time.Duration) (arrivals []arrival) {
+func drawPrompts(r *rand.Rand, actors int, rate float64, length time.Duration) (arrivals []Arrival) {
 	const (
 		meanBurst = 11.5
 		runUp     = 30 * time.Minute // so that the run starts among bursts of every age
@@ -71,9 +75,9 @@ func drawPrompts(r *rand.Rand, actors int, rate float64, length time.Duration) (
 		}
 		at := max(now, idleFrom[actor])
 		for range drawBurst(r) {
-			hold := drawHold(r)
+			hold := Hold(r)
 			if 0 <= at && at < length {
-				arrivals = append(arrivals, arrival{at: at, hold: hold, actor: actor})
+				arrivals = append(arrivals, Arrival{At: at, Hold: hold, Actor: actor})
 			}
 			at += hold + drawThought(r)
 		}
@@ -82,34 +86,35 @@ func drawPrompts(r *rand.Rand, actors int, rate float64, length time.Duration) (
 	return arrivals
 }
 
-// stormTraffic wakes n actors from first on, once each within length, and a third of them in its first sixth.
-func stormTraffic(r *rand.Rand, first, n int, start, length time.Duration) (arrivals []arrival) {
+// Storm wakes n actors from first on, once each within length, and a third of them in its first sixth.
+func Storm(r *rand.Rand, first, n int, start, length time.Duration) (arrivals []Arrival) {
 	for i := range n {
 		from, span := start, length/6
 		if i >= n/3 {
 			from, span = start+span, length-span
 		}
 		at := from + time.Duration(r.Float64()*float64(span))
-		arrivals = append(arrivals, arrival{at: at, hold: drawHold(r), actor: first + i, group: "storm"})
+		arrivals = append(arrivals, Arrival{At: at, Hold: Hold(r), Actor: first + i, Group: "storm"})
 	}
 	return arrivals
 }
 
-// thrashLoads are the steps of thrash, as shares of what the workers could serve if waking took no time.
-var thrashLoads = []float64{0.25, 0.5, 0.75, 1, 1.5, 2}
+// ThrashLoads are the steps of thrash, as shares of what the workers could serve if waking took no time.
+var ThrashLoads = []float64{0.25, 0.5, 0.75, 1, 1.5, 2}
 
-// thrashTraffic goes round the actors, so that the next is always the one that LRU would evict first.
-func thrashTraffic(actors, workers int, step time.Duration) (arrivals []arrival) {
-	for i, load := range thrashLoads {
-		gap := time.Duration(float64(meanHold) / float64(workers) / load)
+// Thrash goes round the actors, so that the next is always the one that LRU would evict first.
+func Thrash(actors, workers int, step time.Duration) (arrivals []Arrival) {
+	for i, load := range ThrashLoads {
+		gap := time.Duration(float64(MeanHold) / float64(workers) / load)
 		for at := time.Duration(0); at < step; at += gap {
-			arrivals = append(arrivals, arrival{at: time.Duration(i)*step + at, hold: meanHold, actor: len(arrivals) % actors})
+			arrivals = append(arrivals, Arrival{At: time.Duration(i)*step + at, Hold: MeanHold, Actor: len(arrivals) % actors})
 		}
 	}
 	return arrivals
 }
 
-func sortArrivals(a []arrival) []arrival {
-	slices.SortFunc(a, func(x, y arrival) int { return cmp.Compare(x.at, y.at) })
+// Sort puts arrivals in the order in which they are due.
+func Sort(a []Arrival) []Arrival {
+	slices.SortFunc(a, func(x, y Arrival) int { return cmp.Compare(x.At, y.At) })
 	return a
 }
