@@ -49,6 +49,9 @@ type (
 	Seq uint64
 )
 
+// TemplateFence is the fence of a template's packs. No incarnation has it.
+const TemplateFence Fence = 0
+
 // PageSize is the unit in which memory and disks are tracked.
 const PageSize = 4096
 

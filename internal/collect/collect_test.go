@@ -63,7 +63,7 @@ func (w *world) build(name string, by actor.Holder) actor.Template {
 	im := must(w.engine.Open(w.ctx, uid, actor.Root{}))
 	defer im.Close()
 	scribble(im.Disk, 1200)
-	return actor.Template{Name: name, UID: uid, Root: must(im.Cut().Save(w.ctx, 1)).Root}
+	return actor.Template{Name: name, UID: uid, Root: must(im.Cut().Save(w.ctx, actor.TemplateFence)).Root}
 }
 
 func scribble(s *checkpoint.Space, pages int) {

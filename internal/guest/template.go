@@ -21,8 +21,6 @@ const (
 	bootTimeout, maxBootTimeout = 30 * time.Second, 10 * time.Minute
 	// settleFor lets a warm template's server finish with the connection that found it listening.
 	settleFor = 100 * time.Millisecond
-	// templateFence is the fence of all of a template's packs.
-	templateFence = 1
 )
 
 var userPattern = regexp.MustCompile(`^(\d{1,9}:\d{1,9})?$`)
@@ -99,7 +97,7 @@ func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec actor.
 }
 
 func saveTemplate(ctx context.Context, c node.Cut) (saved checkpoint.Saved, err error) {
-	if saved.Root, saved.Dropped, err = c.Save(ctx, templateFence); err != nil {
+	if saved.Root, saved.Dropped, err = c.Save(ctx, actor.TemplateFence); err != nil {
 		return saved, fmt.Errorf("store the template: %w", err)
 	}
 	c.Committed()

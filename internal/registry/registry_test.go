@@ -243,7 +243,7 @@ func TestTemplates(t *testing.T) {
 	check(r.CommitTemplate(ctx, old, nil))
 	check(r.AbortTemplate(ctx, old.UID))
 	equal(t, "losing the race", actor.CodeOf(r.CommitTemplate(ctx, actor.Template{Name: "new", UID: loser}, nil)), actor.Conflict)
-	equal(t, "the garbage", garbage(t, r), []actor.Garbage{{Owner: loser, Orphans: actor.PackID{Owner: loser, Fence: 1}}})
+	equal(t, "the garbage", garbage(t, r), []actor.Garbage{{Owner: loser, Orphans: actor.PackID{Owner: loser, Fence: actor.TemplateFence}}})
 	equal(t, "a template's owner", must(r.Owner(ctx, old.UID)), Owner{Template: &old})
 
 	rec := first(r.Create(ctx, "a", "new"))

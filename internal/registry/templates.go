@@ -9,9 +9,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// buildFence is the fence of every template's packs.
-const buildFence = 1
-
 // storedTemplate has the fields that a template keeps from users.
 type storedTemplate struct {
 	Name string
@@ -97,7 +94,7 @@ func (r *Registry) AbortTemplate(ctx context.Context, uid actor.UID) error {
 }
 
 func abortTxn(uid actor.UID) *pb.TxnRequest {
-	g := actor.Garbage{Owner: uid, Orphans: actor.PackID{Owner: uid, Fence: buildFence}}
+	g := actor.Garbage{Owner: uid, Orphans: actor.PackID{Owner: uid, Fence: actor.TemplateFence}}
 	return &pb.TxnRequest{Compare: when(present(buildKey(uid))), Success: do(del(buildKey(uid)), putGarbage(g, 0))}
 }
 

@@ -116,7 +116,7 @@ func (r *repairer) heedReads(ctx context.Context) {
 		case id := <-r.store.Faulty():
 			if !recent[id] {
 				recent[id] = true
-				order := r.store.Servers().Order(seaweed.GroupOf(id.Owner))
+				order := r.store.Servers().Order(seaweed.GroupOfPack(id))
 				r.mend(ctx, r.mending, id, order[:min(len(order), 2*replica.Copies)])
 			}
 		}

@@ -71,7 +71,7 @@ func BenchmarkFrozen(b *testing.B) {
 		st := c.Store("")
 		op := func(int) {
 			if verb == "put" {
-				Must(b, st.Put(b.Context(), actor.PackID{Owner: id.Owner, N: rand.Uint32()}, data))
+				Must(b, st.Put(b.Context(), actor.PackID{Owner: id.Owner, Fence: id.Fence, N: rand.Uint32()}, data))
 			} else {
 				_, err := st.Read(b.Context(), id, 0, 64<<10, nil)
 				Must(b, err)

@@ -37,6 +37,26 @@ func (all Servers) Order(g seaweed.Group) Servers {
 	})
 }
 
+// First returns the first Copies of Order, without sorting the rest.
+func (all Servers) First(g seaweed.Group) Servers {
+	first := make(Servers, 0, Copies)
+	for len(first) < Copies {
+		var best *Server
+		var high uint64
+		for _, s := range all {
+			if score := Score(s.seed, uint64(g)); score >= high && !s.Retiring &&
+				!slices.ContainsFunc(first, func(f *Server) bool { return f.Machine == s.Machine }) {
+				best, high = s, score
+			}
+		}
+		if best == nil { // there are too few machines
+			return all.Order(g)[:min(Copies, len(all))]
+		}
+		first = append(first, best)
+	}
+	return first
+}
+
 // by returns the servers by rising rank, and otherwise as they were. It calls rank once for each, in order.
 func (all Servers) by(rank func(*Server) int) Servers {
 	type ranked struct {

@@ -48,3 +48,42 @@ func TestRetiringMovesOnlyThatServersCopies(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstIsTheStartOfOrder(t *testing.T) {
+	for _, all := range []Servers{nil, fleet(1, 2), fleet(2, 3), fleet(3, 1), fleet(4, 2), fleet(100, 1)} {
+		for g := range seaweed.Group(500) {
+			for i, s := range all {
+				s.Retiring = i == int(g)%10
+			}
+			if !slices.Equal(all.First(g), all.Order(g)[:min(Copies, len(all))]) {
+				t.Fatalf("they differ for group %d on %d servers", g, len(all))
+			}
+		}
+	}
+}
+
+func TestTemplatesAreSpreadAndActorsAreNot(t *testing.T) {
+	all := fleet(48, 1)
+	for fence, want := range map[actor.Fence]int{actor.TemplateFence: 48, 1: Copies} {
+		used := make(map[*Server]bool)
+		for n := range uint32(400) {
+			for _, s := range all.First(seaweed.PlaceOf(actor.PackID{Owner: actor.UID{1}, Fence: fence, N: n}).Key.Group()) {
+				used[s] = true
+			}
+		}
+		if len(used) != want {
+			t.Errorf("the packs of fence %d are on %d servers, want %d", fence, len(used), want)
+		}
+	}
+}
+
+func BenchmarkOrder(b *testing.B) {
+	all := fleet(1000, 1)
+	for name, fn := range map[string]func(seaweed.Group) Servers{"all": all.Order, "first": all.First} {
+		b.Run(name, func(b *testing.B) {
+			for g := seaweed.Group(0); b.Loop(); g++ {
+				fn(g)
+			}
+		})
+	}
+}

@@ -25,7 +25,7 @@ func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	order := s.order(id.Owner)
+	order := s.order(id)
 	untried := slices.DeleteFunc(slices.Clone(order), func(s *Server) bool { return s.Retiring })
 	type result struct {
 		server *Server
@@ -96,7 +96,7 @@ func (l *link) put(ctx context.Context, id actor.PackID, data []byte) error {
 // Delete implements store.Store. It does not wait for up to two servers that are down: the pack had
 // three copies, so found is still right, and repair deletes what they hold when they return.
 func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
-	order := s.order(id.Owner)
+	order := s.order(id)
 	var (
 		mu       sync.Mutex
 		deleted  int

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,8 +79,12 @@ func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, ra
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	order := servers.Order(seaweed.GroupOf(id.Owner))
+	order := servers.Order(seaweed.GroupOfPack(id))
 	preferred := order[:min(Copies, len(order))]
+	if id.Fence == actor.TemplateFence { // machines start at different copies, since all want the same few packs
+		me := Seed(s.machine)
+		slices.SortFunc(preferred, func(a, b *Server) int { return cmp.Compare(Score(a.seed, me), Score(b.seed, me)) })
+	}
 	queue := order.by(func(server *Server) int {
 		switch {
 		case server.silent():
@@ -213,7 +218,7 @@ func (s *Store) Copies(ctx context.Context, id actor.PackID, check func([]byte) 
 			unknown.Add(1)
 		}
 	}
-	order := s.order(id.Owner)
+	order := s.order(id)
 	split := min(likely, len(order))
 	order[:split].Each(count)
 	if good.Load() < Copies {

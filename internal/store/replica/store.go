@@ -1,7 +1,7 @@
 // Package replica keeps three copies of each pack on the cluster's store servers.
 //
-// An owner's name puts the servers in an order. Its packs go to the first three that
-// will take them, and are sought in that order, so no location is recorded anywhere.
+// A pack's group puts the servers in an order. It goes to the first three that
+// will take it, and is sought in that order, so no location is recorded anywhere.
 // Package repair moves copies to the front of the order afterwards.
 package replica
 
@@ -129,11 +129,10 @@ func (s *Store) Current(ctx context.Context, servers Servers) (bool, error) {
 // Machine returns where this process runs.
 func (s *Store) Machine() string { return s.machine }
 
-// Machines returns where owner's packs prefer to be, the most preferred first.
+// Machines returns where an actor's packs prefer to be, the most preferred first.
 func (s *Store) Machines(owner actor.UID) []string {
 	var machines []string
-	order := s.order(owner)
-	for _, server := range order[:min(Copies, len(order))] {
+	for _, server := range s.Servers().First(seaweed.GroupOf(owner)) {
 		if !slices.Contains(machines, server.Machine) {
 			machines = append(machines, server.Machine)
 		}
@@ -141,7 +140,7 @@ func (s *Store) Machines(owner actor.UID) []string {
 	return machines
 }
 
-func (s *Store) order(owner actor.UID) Servers { return s.Servers().Order(seaweed.GroupOf(owner)) }
+func (s *Store) order(id actor.PackID) Servers { return s.Servers().Order(seaweed.GroupOfPack(id)) }
 
 // Faulty yields packs of which a read found one copy good, and another damaged or missing. It drops them if nobody listens.
 func (s *Store) Faulty() <-chan actor.PackID { return s.faulty }

@@ -21,11 +21,21 @@ func GroupOf(owner actor.UID) Group {
 	return Group(binary.BigEndian.Uint16(sum[:]))
 }
 
+// GroupOfPack returns a pack's group. An actor's packs stay together, so that it can wake beside them.
+// A template's are spread, because every node reads them, and three servers' links would not do.
+func GroupOfPack(id actor.PackID) Group {
+	if id.Fence != actor.TemplateFence {
+		return GroupOf(id.Owner)
+	}
+	sum := sha256.Sum256(binary.BigEndian.AppendUint32(id.Owner[:], id.N))
+	return Group(binary.BigEndian.Uint16(sum[:]))
+}
+
 // Key names a needle, which is SeaweedFS's word for an object, within its volume.
 // It begins with the group, so a volume's index alone says where each of its packs belongs.
 type Key uint64
 
-// Group returns the group of the pack's owner.
+// Group returns the pack's group.
 func (k Key) Group() Group { return Group(k >> 48) }
 
 // Place is where a pack is, on any server that has it.
@@ -45,7 +55,7 @@ func PlaceOf(id actor.PackID) Place {
 	low := max(binary.BigEndian.Uint64(sum[:])>>16, 1) // no key may be 0
 	return Place{
 		Volume: 1 + int(sum[8])%Volumes,
-		Key:    Key(GroupOf(id.Owner))<<48 | Key(low),
+		Key:    Key(GroupOfPack(id))<<48 | Key(low),
 		cookie: binary.BigEndian.Uint32(sum[12:]),
 	}
 }

@@ -16,6 +16,10 @@ func TestPlaceIsFixed(t *testing.T) {
 	if PlaceOf(id).Key.Group() != GroupOf(id.Owner) {
 		t.Error("the key does not begin with the group")
 	}
+	id.Fence = actor.TemplateFence
+	if got, want := PlaceOf(id).String(), "93,6af1e9fa8fa485d8b7034baa"; got != want {
+		t.Errorf("a template's: got %s, want %s", got, want)
+	}
 }
 
 func FuzzSoundRows(f *testing.F) {
