@@ -41,7 +41,7 @@ func (r *repairer) mendKey(ctx context.Context, pace pace, volume int, key seawe
 	}
 	done := true
 	for _, id := range ids {
-		done = r.mend(ctx, pace, id, holders) && done
+		done = r.mend(ctx, pace, r.view.Load(), id, holders) && done
 	}
 	return done
 }
@@ -49,7 +49,7 @@ func (r *repairer) mendKey(ctx context.Context, pace pace, volume int, key seawe
 // mend gives a live pack verified copies on the first three servers that will have them, and then
 // removes one spare. It deletes a dead pack. It reports whether nothing is left to do.
 // holders need only be likely to have a copy.
-func (r *repairer) mend(ctx context.Context, pace pace, id actor.PackID, holders replica.Servers) bool {
+func (r *repairer) mend(ctx context.Context, pace pace, view *view, id actor.PackID, holders replica.Servers) bool {
 	j := &job{repairer: r, pace: pace, id: id, place: seaweed.PlaceOf(id), verdicts: make(map[string]error)}
 	if r.dead(ctx, id) {
 		return j.bury(ctx, holders)
@@ -58,7 +58,6 @@ func (r *repairer) mend(ctx context.Context, pace pace, id actor.PackID, holders
 		return j.despair(holders)
 	}
 
-	view := r.view.Load()
 	var kept replica.Servers
 	trusted, copied, done := 0, false, true
 	for _, server := range view.candidates(j.place.Key) {

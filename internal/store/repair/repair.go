@@ -84,7 +84,8 @@ func Run(ctx context.Context, cfg Config) {
 		}
 	case *replica.Store:
 		r.store = st
-		r.view.Store(survey(ctx, st.Servers(), nil, r.Grace))
+		r.view.Store(new(view))
+		r.look(ctx)
 		var wg sync.WaitGroup
 		for _, loop := range []func(context.Context){r.keepSurveying, r.keepReviewing, r.keepScrubbing, r.keepVacuuming, r.heedReads} {
 			wg.Go(func() { loop(ctx) })

@@ -13,7 +13,7 @@ import (
 // If the server is up, those are the packs on it. If it is down, they are the packs that have
 // fewer than three copies on the others. It is an error if that cannot be known.
 func Remaining(ctx context.Context, st *replica.Store, name string) (packs int, err error) {
-	view := survey(ctx, st.Servers(), nil, 0)
+	view := survey(ctx, st.Servers())
 	state, ok := view.states[name]
 	if !ok {
 		return 0, fmt.Errorf("there is no store server named %s", name)

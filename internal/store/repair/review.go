@@ -42,9 +42,12 @@ func (r *repairer) keepReviewing(ctx context.Context) {
 		)
 		group.SetLimit(menders)
 		for volume := 1; volume <= seaweed.Volumes; volume++ {
+			if !r.mine(uint64(volume)) {
+				continue
+			}
 			group.Go(func() error {
 				view := r.view.Load()
-				if marks := view.marks(volume); !slices.Equal(marks, settledAt[volume]) && r.mine(uint64(volume)) {
+				if marks := view.marks(volume); !slices.Equal(marks, settledAt[volume]) {
 					left, complete := r.review(ctx, view, volume)
 					if unsettled.Add(int64(left)); left == 0 && complete {
 						settledAt[volume] = marks
@@ -117,7 +120,12 @@ func (r *repairer) heedReads(ctx context.Context) {
 			if !recent[id] {
 				recent[id] = true
 				order := r.store.Servers().Order(seaweed.GroupOfPack(id))
-				r.mend(ctx, r.mending, id, order[:min(len(order), 2*replica.Copies)])
+				likely := order[:min(len(order), 2*replica.Copies)]
+				view := r.view.Load()
+				if !r.hasVolumes() {
+					view = survey(ctx, likely)
+				}
+				r.mend(ctx, r.mending, view, id, likely)
 			}
 		}
 	}

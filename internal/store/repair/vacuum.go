@@ -31,7 +31,7 @@ func (r *repairer) keepVacuuming(ctx context.Context) {
 	)
 	defer wg.Wait()
 	for sleep(ctx, r.Every) {
-		for _, server := range r.view.Load().servers {
+		for _, server := range r.store.Servers() {
 			if _, busy := tending.Load(server.Name); !busy && r.mine(replica.Seed(server.Name)) {
 				tending.Store(server.Name, true)
 				wg.Go(func() {
@@ -51,12 +51,16 @@ func (r *repairer) tend(ctx context.Context, name string) {
 		revived time.Time
 	)
 	for ok := true; ok && r.mine(replica.Seed(name)); ok = sleep(ctx, r.Every) {
-		view := r.view.Load()
-		i := slices.IndexFunc(view.servers, func(s *replica.Server) bool { return s.Name == name })
-		if i < 0 || !view.states[name].up() {
+		servers := r.store.Servers()
+		i := slices.IndexFunc(servers, func(s *replica.Server) bool { return s.Name == name })
+		if i < 0 {
 			return
 		}
-		server, status := view.servers[i], view.states[name].Status
+		server, state := servers[i], survey(ctx, servers[i:i+1]).states[name]
+		if !state.up() {
+			return
+		}
+		status := state.Status
 
 		if quiet++; deletedSince(last, status.Volumes) {
 			quiet = 0

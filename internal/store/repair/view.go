@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ type view struct {
 
 type state struct {
 	seaweed.Status
+	asked     time.Time
 	downSince time.Time // zero if it answered
 	lost      bool      // down for longer than the grace
 }
@@ -36,17 +38,53 @@ func (s state) accepts(v int) bool {
 	return s.volume(v).Open() && !s.volume(v).ReadOnly && s.Room() > 0
 }
 
+// In a large cluster, a server that seems well is not asked at every look: its word stands for one
+// more look for each serversPerLook, up to maxLooks. Reviews follow its word, so they slow down too.
+const serversPerLook, maxLooks = 8, 5
+
 func (r *repairer) keepSurveying(ctx context.Context) {
 	for sleep(ctx, r.Every) {
-		r.view.Store(survey(ctx, r.store.Servers(), r.view.Load(), r.Grace))
+		r.look(ctx)
 	}
 }
 
-func survey(ctx context.Context, servers replica.Servers, last *view, grace time.Duration) *view {
-	v := &view{servers: servers, states: make(map[string]state)}
+// look renews the view. Only nodes that have volumes need one, so at most seaweed.Volumes of them ask a server.
+func (r *repairer) look(ctx context.Context) {
+	if r.hasVolumes() {
+		servers := r.store.Servers()
+		stands := r.Every * time.Duration(min(len(servers)/serversPerLook, maxLooks))
+		r.view.Store(r.view.Load().renew(ctx, servers, stands, r.Grace))
+	}
+}
+
+func (r *repairer) hasVolumes() bool {
+	for volume := range uint64(seaweed.Volumes) {
+		if r.mine(volume + 1) {
+			return true
+		}
+	}
+	return false
+}
+
+// survey returns a first view, in which no server is lost.
+func survey(ctx context.Context, servers replica.Servers) *view {
+	return new(view).renew(ctx, servers, 0, math.MaxInt64)
+}
+
+// renew returns the next view. It does not ask a server that answered less than stands ago, and has not gone silent since.
+func (v *view) renew(ctx context.Context, servers replica.Servers, stands, grace time.Duration) *view {
+	next := &view{servers: servers, states: make(map[string]state)}
+	var due replica.Servers
+	for _, server := range servers {
+		if s := v.states[server.Name]; s.up() && time.Since(s.asked) < stands && !server.Silent() {
+			next.states[server.Name] = s
+		} else {
+			due = append(due, server)
+		}
+	}
 	var mu sync.Mutex
-	servers.Each(func(server *replica.Server) {
-		var s state
+	due.Each(func(server *replica.Server) {
+		s := state{asked: time.Now()}
 		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 		defer cancel()
 		if err := server.Do(ctx, func(ctx context.Context) (err error) {
@@ -54,16 +92,16 @@ func survey(ctx context.Context, servers replica.Servers, last *view, grace time
 			return err
 		}); err != nil {
 			s.downSince = time.Now()
-			if last != nil && !last.states[server.Name].up() {
-				s.downSince = last.states[server.Name].downSince
+			if !v.states[server.Name].up() {
+				s.downSince = v.states[server.Name].downSince
 			}
 			s.lost = time.Since(s.downSince) >= grace
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		v.states[server.Name] = s
+		next.states[server.Name] = s
 	})
-	return v
+	return next
 }
 
 // candidates returns the servers that may keep a key, in its order.
@@ -76,6 +114,10 @@ func (v *view) candidates(key seaweed.Key) replica.Servers {
 // settled reports whether there is nothing to do for a key, if the holders' copies are sound.
 // A server that is down, and not yet lost, is trusted to hold what it should.
 func (v *view) settled(volume int, key seaweed.Key, holders replica.Servers) bool {
+	first := v.servers.First(key.Group())
+	if len(holders) == len(first) && !slices.ContainsFunc(first, func(s *replica.Server) bool { return s.Retiring || !slices.Contains(holders, s) }) {
+		return true // as nearly all are, and this is much quicker than the whole order
+	}
 	held, trusted := 0, 0
 	for _, server := range v.candidates(key) {
 		switch s := v.states[server.Name]; {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -182,4 +183,21 @@ func TestStalledDiskIsGoneRound(t *testing.T) {
 	if st.Stats().Detours == 0 {
 		t.Error("no put met the stalled disk")
 	}
+}
+
+// In a large cluster some servers are always down.
+func TestDeleteLeavesUnlikelyServersAlone(t *testing.T) {
+	t.Parallel()
+	c := NewCluster(t, 6)
+	for range 3 {
+		c.Add(t.TempDir()) // never started
+	}
+	st, id := c.Store(""), NewID()
+	for slices.ContainsFunc(c.Order(st, id.Owner)[:6], func(s *Server) bool { return slices.Contains(c.Servers[6:], s) }) {
+		id = NewID()
+	}
+	Eventually(t, func() error { // a live server may seem silent on a busy machine
+		_, err := st.Delete(t.Context(), id)
+		return err
+	})
 }

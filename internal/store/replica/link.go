@@ -61,7 +61,8 @@ func (l *link) close() {
 	l.Client.Close()
 }
 
-func (l *link) silent() bool { return l.silentFor(silentAfter) }
+// Silent reports whether the server has stopped answering us.
+func (l *link) Silent() bool { return l.silentFor(silentAfter) }
 
 // shunned reports whether puts should go to other servers first.
 func (l *link) shunned() bool {
@@ -69,7 +70,7 @@ func (l *link) shunned() bool {
 	l.mu.Lock()
 	lagged := l.lagged
 	l.mu.Unlock()
-	return time.Since(lagged) < lagRemembered || l.silent()
+	return time.Since(lagged) < lagRemembered || l.Silent()
 }
 
 func (l *link) noteLag() {

@@ -36,7 +36,7 @@ func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	patience := callTimeout
 	hopeful := func() (n int) {
 		for server, since := range writing {
-			if server.silent() {
+			if server.Silent() {
 				continue
 			} else if time.Since(since) > patience {
 				server.noteLag()
@@ -95,6 +95,9 @@ func (l *link) put(ctx context.Context, id actor.PackID, data []byte) error {
 
 // Delete implements store.Store. It does not wait for up to two servers that are down: the pack had
 // three copies, so found is still right, and repair deletes what they hold when they return.
+//
+// It goes past the likely servers only for the rest of a pack that they had part of. The collector tries
+// many names that never existed, and each would cost a call to every server. Repair finds what that misses.
 func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
 	order := s.order(id)
 	var (
@@ -104,7 +107,7 @@ func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err er
 	)
 	deleteOn := func(server *Server) {
 		had, err := false, errSilent
-		if !server.silent() {
+		if !server.Silent() {
 			err = server.patient(ctx, silentAfter, func(ctx context.Context) (err error) {
 				had, err = server.Delete(ctx, id)
 				return err
@@ -120,13 +123,14 @@ func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err er
 	}
 	split := min(likely, len(order))
 	order[:split].Each(deleteOn)
-	if deleted+len(failures) < Copies || deleted == 0 {
+	enough := len(failures) < min(Copies, len(order))
+	if deleted > 0 && deleted+len(failures) < Copies {
 		order[split:].Each(deleteOn)
 	}
 	if err := ctx.Err(); err != nil {
 		return deleted > 0, err
 	}
-	if len(failures) >= min(Copies, len(order)) {
+	if !enough {
 		return deleted > 0, tooFew("delete", id, failures)
 	}
 	return deleted > 0, nil

@@ -87,7 +87,7 @@ func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, ra
 	}
 	queue := order.by(func(server *Server) int {
 		switch {
-		case server.silent():
+		case server.Silent():
 			return 3
 		case !slices.Contains(preferred, server):
 			return 2
@@ -133,7 +133,7 @@ func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, ra
 		case <-hedge.C:
 			switch {
 			case asked == len(queue):
-			case queue[asked-1].silent():
+			case queue[asked-1].Silent():
 				askNext()
 			case time.Now().Before(due) || s.hedging.Load() >= maxHedges:
 				hedge.Reset(tick)

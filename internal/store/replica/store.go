@@ -158,7 +158,7 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	stats := Stats{Hedges: s.hedges.Load(), Detours: s.detours.Load(), BadCopies: s.badCopies.Load(), Direct: s.direct.Load()}
 	for _, server := range s.Servers() {
-		if server.silent() {
+		if server.Silent() {
 			stats.Silent++
 		}
 	}

@@ -1,0 +1,50 @@
+package repair
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/store/seaweed"
+	"github.com/torpor-dev/torpor/internal/store/storetest"
+)
+
+func TestFewNodesOfManySurvey(t *testing.T) {
+	var nodes []string
+	for i := range 1000 {
+		nodes = append(nodes, fmt.Sprint("node-", i))
+	}
+	surveyors := 0
+	for _, self := range nodes {
+		if r := (repairer{Config: Config{Self: self, Nodes: func() []string { return nodes }}}); r.hasVolumes() {
+			surveyors++
+		}
+	}
+	if surveyors < seaweed.Volumes/2 || surveyors > seaweed.Volumes {
+		t.Errorf("%d nodes survey the servers", surveyors)
+	}
+}
+
+func TestAServersWordStandsUntilItGoesSilent(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	st, name := c.Store(""), c.Servers[0].Name
+	var first *view
+	storetest.Eventually(t, func() error {
+		first = survey(t.Context(), st.Servers())
+		if !first.states[name].up() || st.Servers()[0].Silent() {
+			return fmt.Errorf("%s is not up", name)
+		}
+		return nil
+	})
+	c.Servers[0].Kill()
+	if !first.renew(t.Context(), st.Servers(), time.Hour, 0).states[name].up() {
+		t.Error("it was asked again at once")
+	}
+	if !first.renew(t.Context(), st.Servers(), 0, 0).states[name].lost {
+		t.Error("its old word stood")
+	}
+	if !first.renew(t.Context(), st.Servers(), time.Hour, 0).states[name].lost {
+		t.Error("its word stood after a call had failed")
+	}
+}
