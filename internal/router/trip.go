@@ -118,8 +118,10 @@ func (t *trip) run(ctx context.Context) error {
 		switch {
 		case t.whole():
 			return nil
+		case ctx.Err() != nil && actor.CodeOf(err) == "": // whatever else went wrong followed from that
+			return ctx.Err()
 		case err == nil || t.answering || ctx.Err() != nil:
-			return cmp.Or(err, ctx.Err())
+			return err
 		case actor.CodeOf(err) == actor.NotDelivered:
 			t.obstacle = err.Error()
 			return t.refusal()
