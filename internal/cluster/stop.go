@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/store/seaweed"
 )
 
 const (
@@ -30,6 +32,9 @@ func (r *run) stop() error {
 	return errors.Join(
 		r.each(isNode, r.stopNode),
 		r.each(func(p Process) bool { return !isNode(p) }, func(p Process) error {
+			if p.Role == RoleStore {
+				defer seaweed.Sweep(p.Addr)
+			}
 			if r.end(p, syscall.SIGTERM, serverPatience) {
 				return nil
 			}

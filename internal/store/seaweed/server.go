@@ -108,6 +108,14 @@ func Command(cfg Config) (*exec.Cmd, error) {
 	return cmd, nil
 }
 
+// Sweep removes the sockets that the server at addr has left in /tmp. SeaweedFS always makes them, and nothing uses them.
+func Sweep(addr string) {
+	if at, err := netip.ParseAddrPort(addr); err == nil {
+		os.Remove(fmt.Sprintf("/tmp/seaweedfs-volume-grpc-%d.sock", at.Port()+portVolumeRPC))
+		os.Remove(fmt.Sprintf("/tmp/seaweedfs-master-grpc-%d.sock", at.Port()+portMasterRPC))
+	}
+}
+
 func resolve(host string) (netip.Addr, error) {
 	if host == "" {
 		return netip.IPv4Unspecified(), nil
