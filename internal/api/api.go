@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/door"
 	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
@@ -40,7 +41,7 @@ type server struct {
 	buffered atomic.Int64 // bytes of the requests' bodies
 }
 
-// New returns the API's handler.
+// New returns the API's handler. Its server must serve a door.Door.
 func New(cfg Config) http.Handler {
 	s := &server{Config: cfg, mux: http.NewServeMux()}
 	for pattern, h := range map[string]func(http.ResponseWriter, *http.Request) error{
@@ -81,6 +82,9 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if id, target, ok := splitCall(r); ok {
 		s.report(w, s.call(w, r, id, target))
 		return
+	}
+	if r.Method != http.MethodPost { // only a pause or a resume has a place in an actor's order
+		door.Of(r).Pass()
 	}
 	s.mux.ServeHTTP(w, r)
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/door"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/router"
 )
@@ -42,7 +43,7 @@ func waitOf(r *http.Request) (time.Duration, error) {
 
 // parse reads the headers that calls, pauses and resumes share.
 func parse(r *http.Request, kind peer.Kind, id string) (req *router.Request, err error) {
-	req = &router.Request{Kind: kind, Arrived: time.Now()}
+	req = &router.Request{Kind: kind, Arrived: door.Of(r).Arrived()}
 	if req.ID, err = checkID(id); err != nil {
 		return nil, err
 	}
@@ -105,8 +106,8 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string)
 	if err != nil {
 		return err
 	}
-	if time.Since(req.Arrived) > req.Wait/2 { // a slow upload was not being held
-		req.Arrived = time.Now()
+	if whole := door.Of(r).Arrived(); whole.Sub(req.Arrived) > req.Wait/2 { // a slow upload was not being held
+		req.Arrived = whole
 	}
 	req.Method, req.Target, req.Header = r.Method, target, r.Header.Clone()
 	peer.Scrub(req.Header)
@@ -154,6 +155,7 @@ func (s *server) route(w http.ResponseWriter, r *http.Request, req *router.Reque
 	if req.Header.Get("Upgrade") != "" {
 		req.Upstream = a
 	}
+	req.Door = door.Of(r)
 	err := s.Router.Do(ctx, req, a.write)
 	s.Metrics.Requests.WithLabelValues(outcome(err, a.begun)).Inc()
 	switch {

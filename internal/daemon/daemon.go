@@ -17,6 +17,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/api"
 	"github.com/torpor-dev/torpor/internal/checkpoint"
+	"github.com/torpor-dev/torpor/internal/door"
 	"github.com/torpor-dev/torpor/internal/guest"
 	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/node"
@@ -272,20 +273,38 @@ func (d *daemon) startNode(ctx context.Context) error {
 }
 
 func (d *daemon) startAPI(context.Context) error {
-	return d.serve(&http.Server{
+	s := &http.Server{
 		Handler: api.New(api.Config{Token: d.Keys.Token(), Registry: d.registry, Router: d.router,
 			Build: d.buildTemplate, Metrics: d.metrics, Log: d.Log}),
 		ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute, MaxHeaderBytes: 64 << 10,
-	}, d.Listen)
+	}
+	l, err := listen(d.Listen)
+	if err != nil {
+		return err
+	}
+	front, err := door.Open(l, s)
+	if err != nil {
+		return err
+	}
+	d.serveOn(front, s)
+	return nil
 }
 
 func (d *daemon) serve(s *http.Server, addr string) error {
-	l, err := net.Listen("tcp", addr)
+	l, err := listen(addr)
 	if err != nil {
-		return fmt.Errorf("%w: stop what uses that port, or choose another", err)
+		return err
 	}
 	d.serveOn(l, s)
 	return nil
+}
+
+func listen(addr string) (*net.TCPListener, error) {
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("%w: stop what uses that port, or choose another", err)
+	}
+	return l.(*net.TCPListener), nil
 }
 
 func (d *daemon) serveOn(l net.Listener, s *http.Server) {

@@ -39,9 +39,16 @@ type Request struct {
 
 	Arrived time.Time
 	Wait    time.Duration
+	Door    Door // may be nil
 
 	Node string     // where a resume wakes the actor; empty for anywhere
 	Drop *peer.Drop // what a pause has every node forget
+}
+
+// Door keeps a request from being numbered before those that arrived earlier. *door.Conn is one.
+type Door interface {
+	Await(context.Context)
+	Pass()
 }
 
 // trip is a request, through all its attempts.
@@ -72,7 +79,7 @@ type trip struct {
 // or ctx's. One after it means that the answer was broken off.
 func (r *Router) Do(ctx context.Context, req *Request, emit func(peer.Event) error) error {
 	t := &trip{Request: req, r: r, emit: emit, deadline: req.Arrived.Add(max(req.Wait, minWait)), nudged: make(chan struct{}, 1)}
-	if err := r.enter(t); err != nil {
+	if err := t.enter(ctx); err != nil {
 		return err
 	}
 	defer r.exit(t)
@@ -81,6 +88,20 @@ func (r *Router) Do(ctx context.Context, req *Request, emit func(peer.Event) err
 		return actor.Errorf(actor.Unconfirmed, "it is not known whether the request was delivered (%v): send it again with the same id to find out", err)
 	}
 	return err
+}
+
+// enter numbers the request. One whose time runs out at the door is never sent, so it overtakes nothing.
+func (t *trip) enter(ctx context.Context) error {
+	if t.Door != nil {
+		waiting, cancel := context.WithDeadline(ctx, t.deadline)
+		defer cancel()
+		defer t.Door.Pass()
+		if t.Door.Await(waiting); waiting.Err() != nil {
+			t.obstacle = "the router was too busy"
+			return cmp.Or(ctx.Err(), t.refusal())
+		}
+	}
+	return t.r.enter(t)
 }
 
 func (t *trip) run(ctx context.Context) error {
