@@ -20,6 +20,9 @@ import (
 
 func init() { register("store", storeCheckCommand) }
 
+// readLimit is under the minute after which the store's client drops a call, and would go on to wait for the next.
+const readLimit = 50 * time.Second
+
 type checkSummary struct {
 	Templates int             `json:"templates"`
 	Actors    int             `json:"actors"`
@@ -62,7 +65,7 @@ func storeCheckCommand() *cobra.Command {
 		}
 
 		sum := checkSummary{Copies: keeps, Problems: []audit.Finding{}}
-		err = audit.Run(ctx, reg, st, cmp.Or(int(*want), keeps), func(f audit.Finding) {
+		err = audit.Run(ctx, reg, audit.Timed{Counter: st, Limit: readLimit, GiveUp: giveUp}, cmp.Or(int(*want), keeps), func(f audit.Finding) {
 			if sum.Copies = min(sum.Copies, f.Copies); f.Kind == "actor" {
 				sum.Actors++
 			} else {

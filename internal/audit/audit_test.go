@@ -94,6 +94,13 @@ func TestTheAuditNamesJustTheDamaged(t *testing.T) {
 		}
 	}}, 1, map[string]bool{"box": true, "new": true, "sound": true, "moving": true, "rotten": false})
 
+	hung, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	_ = Run(hung, reg, Timed{meddled{st, func(actor.PackID) { <-ctx.Done() }}, 100 * time.Millisecond, giveUp}, 1, func(Finding) {})
+	if context.Cause(hung) == nil {
+		t.Error("a store that hangs was not given up")
+	}
+
 	none := map[string]bool{"box": false, "new": false, "sound": false, "moving": false, "rotten": false}
 	expect(st, 2, none)
 	flip(actor.PackID{Owner: box.UID, Fence: 1})
