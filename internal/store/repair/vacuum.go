@@ -13,10 +13,14 @@ import (
 
 // A vacuum copies all that is live in a volume. While packs are being deleted we wait for a third to be
 // garbage, which bounds the copying at twice the bytes freed. When that stops, or room runs short, we tidy up.
+//
+// Volumes fill evenly, so left to that they would all be at their worst together. The dirtiest therefore go
+// early if a sixth of the server is garbage, which soon staggers them.
 const (
-	busyShare = 3
-	busyLeast = 256 << 10
-	tidyShare = 40
+	serverShare = 6
+	busyShare   = 3
+	busyLeast   = 256 << 10
+	tidyShare   = 40
 	// quietLooks is how many looks must find no new deletions before we tidy.
 	quietLooks = 3
 
@@ -96,9 +100,12 @@ func dirty(status seaweed.Status, quiet bool) (volumes []seaweed.Volume) {
 		bytes, garbage = bytes+v.Bytes, garbage+v.Garbage
 	}
 	tidy := (quiet || status.Room() < garbage) && garbage > bytes/tidyShare
-	for _, v := range status.Volumes {
-		if v.Garbage > max(v.Bytes/busyShare, busyLeast) || tidy && v.Garbage > v.Bytes/tidyShare {
+	share := func(v seaweed.Volume) float64 { return float64(v.Garbage) / float64(max(v.Bytes, 1)) }
+	for _, v := range slices.SortedFunc(slices.Values(status.Volumes), func(a, b seaweed.Volume) int { return cmp.Compare(share(b), share(a)) }) {
+		due := v.Garbage > v.Bytes/busyShare || garbage > bytes/serverShare
+		if due && v.Garbage > busyLeast || tidy && v.Garbage > v.Bytes/tidyShare {
 			volumes = append(volumes, v)
+			bytes, garbage = bytes-v.Garbage, garbage-v.Garbage
 		}
 	}
 	slices.SortFunc(volumes, func(a, b seaweed.Volume) int { return cmp.Compare(a.Bytes-a.Garbage, b.Bytes-b.Garbage) })
