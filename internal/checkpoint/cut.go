@@ -71,6 +71,8 @@ func (c *Cut) Save(ctx context.Context, fence actor.Fence) (Saved, error) {
 	child, unused, err := s.run(fence)
 	if err != nil {
 		s.out.discard(ctx)
+	} else {
+		im.engine.copied.Add(s.copied)
 	}
 
 	im.mu.Lock()

@@ -59,6 +59,7 @@ type Engine struct {
 	ramLimit int64
 	log      *slog.Logger
 	stored   atomic.Int64
+	copied   atomic.Int64
 
 	life context.Context
 	end  context.CancelCauseFunc
@@ -127,6 +128,7 @@ func (e *Engine) Drop(owner actor.UID, disk bool) {
 type Stats struct {
 	Fetched      int64 // bytes read from the store
 	Stored       int64 // bytes put in it, counting one copy
+	Compacted    int64 // those of them that compaction copied
 	CacheRead    int64 // bytes read from the disk cache
 	StoreReads   int64 // requests to read from the store
 	CacheBytes   int64 // the size of the disk cache
@@ -139,7 +141,7 @@ func (e *Engine) Stats() Stats {
 	r := e.reader
 	ram, spilled := e.unsaved.Bytes()
 	return Stats{
-		Fetched: r.Fetched.Load(), Stored: e.stored.Load(), CacheRead: r.CacheRead.Load(), StoreReads: r.Requests.Load(),
+		Fetched: r.Fetched.Load(), Stored: e.stored.Load(), Compacted: e.copied.Load(), CacheRead: r.CacheRead.Load(), StoreReads: r.Requests.Load(),
 		CacheBytes: r.Disk.Bytes(), UnsavedBytes: ram + spilled, RAMBytes: r.RAM.Bytes(),
 	}
 }

@@ -230,6 +230,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 	m, stats := d.metrics, rt.Engine.Stats
 	m.Counter("torpor_store_fetched_bytes_total", "Bytes read from the store.", func() int64 { return stats().Fetched })
 	m.Counter("torpor_store_stored_bytes_total", "Bytes written to the store, for one copy.", func() int64 { return stats().Stored })
+	m.Counter("torpor_compacted_bytes_total", "Those of them that had not changed, and that compaction copied.", func() int64 { return stats().Compacted })
 	m.Counter("torpor_store_reads_total", "Reads sent to the store.", func() int64 { return stats().StoreReads })
 	m.Counter("torpor_cache_read_bytes_total", "Bytes read from this node's disk cache.", func() int64 { return stats().CacheRead })
 	m.Gauge("torpor_cache_bytes", "Size of this node's disk cache.", func() int64 { return stats().CacheBytes })
