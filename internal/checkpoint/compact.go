@@ -212,11 +212,12 @@ func chooseVictims(old, added []index.Pack, credit int64) (victims map[uint32]bo
 		cost, size = cost+p.Live, size-p.Size+p.Live
 	}
 
-	// Whatever it costs, keep the store within twice the live bytes.
-	if size*10 > live*19 {
+	// Whatever it costs, keep the store within twice the live bytes. An old actor stays at this
+	// limit, so that of a large one leaves room for its template, and for what awaits a vacuum.
+	if limit := min(live*19/10, live*15/10+4*pack.Size); size > limit {
 		slices.SortStableFunc(old, func(a, b index.Pack) int { return cmp.Compare(a.Live*b.Size, b.Live*a.Size) })
 		for _, p := range old {
-			if size*10 <= live*19 && (size*10 <= live*17 || cost+p.Live > pack.Size) {
+			if size <= limit && (size <= limit-live/5 || cost+p.Live > pack.Size) {
 				break
 			}
 			take(p)

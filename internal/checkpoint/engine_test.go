@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint/index"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/store"
 )
 
@@ -97,7 +99,21 @@ func TestABigDeleteFreesTheStore(t *testing.T) {
 	if _, size := r.st.held(alice); size > 2*16*mib {
 		t.Errorf("the store holds %d MiB for 16 that live", size/mib)
 	}
+	if r.Stats().Compacted < 8*mib {
+		t.Errorf("compaction says that it copied %d bytes", r.Stats().Compacted)
+	}
 	r.expect(r.open(alice, root).Disk, 0, want)
+}
+
+func TestALargeActorStaysWellUnderTwiceItsSize(t *testing.T) {
+	var old []index.Pack
+	for serial := range uint32(600) {
+		old = append(old, index.Pack{Serial: serial, Size: pack.Size, Live: pack.Size * 55 / 100})
+	}
+	victims, cost := chooseVictims(old, nil, 0)
+	if size, live := int64(len(old)-len(victims))*pack.Size+cost, int64(len(old))*old[0].Live; size*100 > live*152 {
+		t.Errorf("the store would hold %d MiB for %d that live", size/mib, live/mib)
+	}
 }
 
 func TestAWakeTakesThreeRoundTrips(t *testing.T) {
