@@ -33,7 +33,16 @@ func TestFullDisk(t *testing.T) {
 			a := r.modelled(t, model.Small)
 			saved := a.pause(client.DropNothing)
 			a.work()
-			ballast := fill(t, disk)
+			ballast := fill(t, disk, 0)
+			if under == "" { // the cache gives way, so take its room too
+				eventually(t, func() error {
+					cached, err := os.ReadDir(filepath.Join(dir, "node-1/cache/packs"))
+					if fill(t, disk, 0); len(cached) > 0 {
+						return fmt.Errorf("the cache still has %d packs", len(cached))
+					}
+					return err
+				})
+			}
 			for range 2 {
 				refusal := a.do(http.MethodPost, "/pause", nil, "Torpor-Wait: 3s").refused(http.StatusServiceUnavailable, "not_delivered")
 				mentions(t, refusal.Err(), "space")
@@ -50,9 +59,21 @@ func TestFullDisk(t *testing.T) {
 	}
 }
 
-// fill takes all the space under dir, with one file.
-func fill(t *testing.T, dir string) string {
-	f, err := os.Create(filepath.Join(dir, "ballast"))
+func TestTheCacheGivesWayToTheStore(t *testing.T) {
+	t.Parallel()
+	dir := tempDir(t)
+	check(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "size=1g,mode=700"))
+	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	a := ownRig(t, cluster.Options{Dir: dir, Nodes: 1, Workers: 1, Args: rarely}).actor(t, probe)
+	a.call("/kept").ok()
+	fill(t, dir, 80<<20) // the store wants 96 MiB to stay free, and the cache holds the template
+	a.pause(client.DropAll)
+	a.noted("kept")
+}
+
+// fill takes all the space under dir but leave, with one file.
+func fill(t *testing.T, dir string, leave int64) string {
+	f, err := os.OpenFile(filepath.Join(dir, "ballast"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	check(t, err)
 	defer f.Close()
 	for chunk := make([]byte, 1<<20); err == nil; {
@@ -61,6 +82,9 @@ func fill(t *testing.T, dir string) string {
 	if !errors.Is(err, syscall.ENOSPC) {
 		t.Fatal(err)
 	}
+	info, err := f.Stat()
+	check(t, err)
+	check(t, f.Truncate(info.Size()-leave))
 	return f.Name()
 }
 

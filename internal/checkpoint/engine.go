@@ -25,6 +25,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/checkpoint/cache"
@@ -122,6 +123,17 @@ func (e *Engine) Cached(root actor.Root) bool { return !root.IsZero() && e.reade
 // Drop forgets what the node caches of owner's own packs, in RAM, and on disk too if disk is set.
 func (e *Engine) Drop(owner actor.UID, disk bool) {
 	e.reader.Drop(owner, disk, func(actor.PackID) bool { return true })
+}
+
+// KeepRoom has the disk cache give way to whatever else fills its file system, until ctx ends.
+func (e *Engine) KeepRoom(ctx context.Context) {
+	for ctx.Err() == nil {
+		e.reader.Disk.Fit()
+		select {
+		case <-ctx.Done():
+		case <-time.After(250 * time.Millisecond):
+		}
+	}
 }
 
 // Stats describes an engine's work since the node started, and what it holds now.

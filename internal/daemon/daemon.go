@@ -215,6 +215,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		return err
 	}
 	d.atExit(rt.Engine.Close)
+	d.background(rt.Engine.KeepRoom)
 	if rt.Volumes, err = volume.NewHost(filepath.Join(d.Dir, "volumes"), d.Log); err != nil {
 		return err
 	}

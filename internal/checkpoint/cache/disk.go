@@ -33,7 +33,8 @@ const (
 // misses, and a restart has nothing to recover.
 type Disk struct {
 	dir     string
-	limit   int64
+	most    int64
+	limit   atomic.Int64 // most, or less while the file system is short of room
 	warm    *pagecache.Budget
 	log     *slog.Logger
 	waiting atomic.Int64 // bytes
@@ -58,7 +59,8 @@ type File struct {
 
 // OpenDisk returns a cache of at most limit bytes, with what an earlier run left in dir.
 func OpenDisk(dir string, limit int64, warm *pagecache.Budget, log *slog.Logger) *Disk {
-	d := &Disk{dir: dir, limit: limit, warm: warm, log: log, owners: map[actor.UID]map[actor.PackID]*File{}}
+	d := &Disk{dir: dir, most: limit, warm: warm, log: log, owners: map[actor.UID]map[actor.PackID]*File{}}
+	d.limit.Store(limit)
 	d.files = newLRU(func(id actor.PackID, f *File) {
 		d.bytes -= f.size
 		f.gone = true
@@ -149,17 +151,17 @@ func (d *Disk) File(id actor.PackID) *File {
 }
 
 // Off reports whether the cache can hold nothing at all.
-func (d *Disk) Off() bool { return d.limit <= 0 }
+func (d *Disk) Off() bool { return d.limit.Load() <= 0 }
 
 // Write keeps data at off, if it can.
 func (f *File) Write(off int, data []byte) {
 	d := f.disk
 	room := int64(len(data)) + 3*blockSize
 	defer d.waiting.Add(-room)
-	if d.waiting.Add(room) > maxWaiting || room > d.limit || !d.resize(f, func(n int64) int64 { return n + room }) {
+	if d.waiting.Add(room) > maxWaiting || room > d.limit.Load() || !d.resize(f, func(n int64) int64 { return n + room }) {
 		return
 	}
-	d.shrinkTo(d.limit)
+	d.shrinkTo(d.limit.Load())
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -251,6 +253,20 @@ func (d *Disk) Drop(owner actor.UID, test func(actor.PackID) bool) {
 
 // Yield gives n bytes back to the file system, for a use that matters more.
 func (d *Disk) Yield(n int64) { d.shrinkTo(max(d.Bytes()-n, 0)) }
+
+// Fit bounds the cache, until the next call, so that it leaves room for a store or a registry on the same file system.
+func (d *Disk) Fit() {
+	var fs syscall.Statfs_t
+	if syscall.Statfs(filepath.Dir(d.dir), &fs) != nil {
+		return
+	}
+	all, free := int64(fs.Blocks)*fs.Bsize, int64(fs.Bavail)*fs.Bsize
+	// A store calls its disk full at the first term. The second is for what it writes before we look again.
+	spare := max(all/100, min(all/8, 96<<20)) + min(all/8, 1<<30)
+	limit := max(0, min(d.most, d.Bytes()+free-spare))
+	d.limit.Store(limit)
+	d.shrinkTo(limit)
+}
 
 // Bytes returns how much disk the cache takes.
 func (d *Disk) Bytes() int64 {
