@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/torpor-dev/torpor/internal/buffer"
 	"github.com/torpor-dev/torpor/internal/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/checkpoint/overlay"
 	"github.com/torpor-dev/torpor/internal/checkpoint/pageset"
@@ -23,11 +24,11 @@ type Space struct {
 }
 
 // runPages is the most pages that Load passes in one call.
-const runPages = 256
+const runPages = 64
 
 var (
 	zeroPage   [pageSize]byte
-	runBuffers = sync.Pool{New: func() any { return new([runPages * pageSize]byte) }}
+	runBuffers = buffer.NewPool(runPages*pageSize, 16)
 )
 
 func isZero(data []byte) bool { return bytes.Equal(data, zeroPage[:]) }
@@ -62,8 +63,8 @@ func (s *Space) ReadAt(p []byte, off int64) error {
 // as they arrive, each page once. Pages of zeros are left out. data is valid only during the call.
 func (s *Space) Load(ctx context.Context, pages []uint32, fn func(first uint32, data []byte) error) error {
 	return s.load(ctx, pages, func(batch []page) error {
-		buf := runBuffers.Get().(*[runPages * pageSize]byte)
-		defer runBuffers.Put(buf)
+		buf, free := runBuffers.Get()
+		defer free()
 		for len(batch) > 0 {
 			n := 0
 			for ; n < min(len(batch), runPages) && batch[n].n == batch[0].n+uint32(n); n++ {
@@ -82,7 +83,7 @@ func (s *Space) Load(ctx context.Context, pages []uint32, fn func(first uint32, 
 func (s *Space) load(ctx context.Context, pages []uint32, fn func([]page) error) error {
 	var parent *snapshot
 	var stored []uint32
-	for part := range slices.Chunk(pages, 4*runPages) {
+	for part := range slices.Chunk(pages, 1024) {
 		unsaved, rest, from, err := s.readLayers(part)
 		if err == nil && len(unsaved) > 0 {
 			err = fn(unsaved)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/buffer"
 	"github.com/torpor-dev/torpor/internal/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
 )
@@ -22,10 +23,8 @@ const (
 	window = pack.Size / pageSize
 )
 
-// A packBuffer has room for a full pack and a large manifest.
-type packBuffer [pack.Size + 256<<10]byte
-
-var packBuffers = sync.Pool{New: func() any { return new(packBuffer) }}
+// Each of packBuffers has room for a full pack and a large manifest.
+var packBuffers = buffer.NewPool(pack.Size+256<<10, 2)
 
 // A writer turns one save's pages into packs, uploads each as it fills, and tells the index where they went.
 type writer struct {
@@ -38,7 +37,7 @@ type writer struct {
 	uploads *errgroup.Group
 
 	open   *pack.Builder // nil between packs
-	buf    *packBuffer
+	free   func()        // its buffer
 	serial uint32
 	named  []actor.PackID // every pack that has been started
 	bytes  int64          // of all the frames
@@ -59,8 +58,8 @@ func (w *writer) begin() {
 	id := *w.next
 	w.next.N++
 	w.named = append(w.named, id)
-	w.buf = packBuffers.Get().(*packBuffer)
-	w.open = pack.NewBuilder(id, w.salt, w.buf[:])
+	buf, free := packBuffers.Get()
+	w.open, w.free = pack.NewBuilder(id, w.salt, buf), free
 	w.serial = w.edit.AddPack(id, w.salt)
 	w.edit.SetSize(w.open.Len())
 }
@@ -79,11 +78,11 @@ func (w *writer) add(body pack.Body) index.Place {
 
 // seal starts to upload the open pack, if there is one. It waits while too many are on their way.
 func (w *writer) seal() {
-	b, buf := w.open, w.buf
+	b, free := w.open, w.free
 	if b == nil {
 		return
 	}
-	w.open, w.buf = nil, nil
+	w.open, w.free = nil, nil
 	w.uploads.Go(func() error {
 		if err := context.Cause(w.ctx); err != nil {
 			return err
@@ -94,7 +93,7 @@ func (w *writer) seal() {
 		caching.Go(func() { file.Write(0, data) })
 		err := reader.Store.Put(w.ctx, b.ID(), data)
 		caching.Wait()
-		packBuffers.Put(buf)
+		free()
 		if err != nil {
 			reader.Disk.Drop(b.ID().Owner, func(id actor.PackID) bool { return id == b.ID() })
 			return fmt.Errorf("put pack %v: %w", b.ID(), err)

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/buffer"
 )
 
 // ErrOverLimit means that a guest held more memory than its limit when it was saved.
@@ -70,10 +72,10 @@ func (p *Pager) cut() (pageMap []byte, err error) {
 	errs := make([]error, min(len(work)/32+1, runtime.GOMAXPROCS(0), 8))
 	for w := range errs {
 		wg.Go(func() {
-			buf := buffers.Get().(*[blockPages * pageSize]byte)
-			defer buffers.Put(buf)
+			buf, free := buffer.Get(blockPages * pageSize)
+			defer free()
 			for i := next.Add(1) - 1; i < int64(len(work)) && errs[w] == nil; i = next.Add(1) - 1 {
-				errs[w] = p.saveBlock(&work[i], buf[:])
+				errs[w] = p.saveBlock(&work[i], buf)
 			}
 		})
 	}
@@ -127,10 +129,7 @@ func (p *Pager) presentLocked() (work []present, err error) {
 	}
 }
 
-var (
-	buffers  = sync.Pool{New: func() any { return new([blockPages * pageSize]byte) }}
-	zeroPage [pageSize]byte
-)
+var zeroPage [pageSize]byte
 
 // saveBlock writes the pages that have changed, and takes those of zeros out of w.pages.
 func (p *Pager) saveBlock(w *present, buf []byte) error {

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
 	"net"
-	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/buffer"
 )
 
 // ErrServerDied means that the server process is gone, and all its files with it.
@@ -72,7 +72,7 @@ func (f *File) Serve(dev Device) {
 			go func() { f.reply(h, nil, dev.Discard(h.off, h.length)) }()
 			continue
 		}
-		data, free := borrow(h.length)
+		data, free := buffer.Get(int(h.length))
 		if h.op == opRead {
 			go func() { f.reply(h, data, dev.ReadAt(data, h.off)); free() }()
 			continue
@@ -119,16 +119,4 @@ func hungUp(conn *net.UnixConn) bool {
 		}
 	})
 	return err != nil || poll[0].Revents&unix.POLLHUP != 0
-}
-
-// buffers has a pool for each power of two.
-var buffers [bits.UintSize]sync.Pool
-
-func borrow(n int64) (data []byte, free func()) {
-	class := bits.Len(uint(n - 1))
-	buf, ok := buffers[class].Get().(*[]byte)
-	if !ok {
-		buf = new(make([]byte, 1<<class))
-	}
-	return (*buf)[:n], func() { buffers[class].Put(buf) }
 }
