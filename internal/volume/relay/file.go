@@ -21,6 +21,7 @@ type File struct {
 	server *Server
 	name   string
 	conn   *net.UnixConn
+	stream stream // of conn
 }
 
 // Add makes a file whose name begins with label. It returns ErrServerDied if so.
@@ -43,7 +44,7 @@ func (s *Server) Add(label string, size int64) (*File, error) {
 		}
 		return nil, err
 	}
-	return &File{server: s, name: fmt.Sprintf("%s.%d", label, node), conn: conn}, nil
+	return &File{server: s, name: fmt.Sprintf("%s.%d", label, node), conn: conn, stream: streamOf(conn)}, nil
 }
 
 // Open returns the file's one descriptor. It is no os.File, because Go's poller would send FUSE a request.
@@ -64,7 +65,7 @@ func (f *File) Open() (fd int, err error) {
 // the file is closed or the server dies. It does not wait for calls in progress.
 func (f *File) Serve(dev Device) {
 	for {
-		h, err := receive(f.conn)
+		h, err := receive(f.stream)
 		if err != nil {
 			return
 		}
@@ -77,7 +78,7 @@ func (f *File) Serve(dev Device) {
 			go func() { f.reply(h, data, dev.ReadAt(data, h.off)); free() }()
 			continue
 		}
-		if _, err := io.ReadFull(f.conn, data); err != nil {
+		if _, err := io.ReadFull(f.stream, data); err != nil {
 			return
 		}
 		go func() { f.reply(h, nil, dev.WriteAt(data, h.off)); free() }()
@@ -88,7 +89,7 @@ func (f *File) reply(h header, data []byte, err error) {
 	if err != nil {
 		h.op, data = opFailed, nil
 	}
-	if h.send(f.conn, data) != nil {
+	if h.send(f.stream, data) != nil {
 		f.conn.Close()
 	}
 }

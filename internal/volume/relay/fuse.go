@@ -22,7 +22,7 @@ type fileSystem struct {
 }
 
 func (fs *fileSystem) add(o offer, conn *net.UnixConn) {
-	r := &remote{size: o.Size, conn: conn, calls: map[uint32]*call{}}
+	r := &remote{size: o.Size, conn: conn, stream: streamOf(conn), calls: map[uint32]*call{}}
 	fs.files.Store(o.Node, r)
 	go func() {
 		_, _ = conn.Write([]byte{0}) // the file can now be opened

@@ -47,16 +47,13 @@ type header struct {
 
 const headerSize = 24
 
-// send is one writev, and Go holds the connection's write lock for all of it.
-func (h header) send(conn *net.UnixConn, data []byte) error {
+func (h header) send(to stream, data []byte) error {
 	b := make([]byte, 0, headerSize)
 	b = binary.LittleEndian.AppendUint32(b, uint32(h.op))
 	b = binary.LittleEndian.AppendUint32(b, h.tag)
 	b = binary.LittleEndian.AppendUint64(b, uint64(h.off))
 	b = binary.LittleEndian.AppendUint64(b, uint64(h.length))
-	message := net.Buffers{b, data}
-	_, err := message.WriteTo(conn)
-	return err
+	return to.write(b, data)
 }
 
 func receive(r io.Reader) (header, error) {

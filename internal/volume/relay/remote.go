@@ -8,8 +8,9 @@ import (
 
 // remote is the server's end of one file's socket.
 type remote struct {
-	size uint64
-	conn *net.UnixConn
+	size   uint64
+	conn   *net.UnixConn
+	stream stream // of conn
 
 	mu      sync.Mutex
 	lastTag uint32           // guarded by mu
@@ -45,7 +46,7 @@ func (r *remote) do(h header, data []byte) outcome {
 	r.calls[h.tag] = c
 	r.mu.Unlock()
 
-	if h.send(r.conn, data) != nil {
+	if h.send(r.stream, data) != nil {
 		r.conn.Close()
 	}
 	return <-c.done
@@ -65,7 +66,7 @@ func (r *remote) receiveReplies() {
 }
 
 func (r *remote) receiveReply() bool {
-	h, err := receive(r.conn)
+	h, err := receive(r.stream)
 	if err != nil {
 		return false
 	}
@@ -76,7 +77,7 @@ func (r *remote) receiveReply() bool {
 
 	if h.op == opFailed {
 		c.done <- failed
-	} else if _, err = io.ReadFull(r.conn, c.into); err != nil {
+	} else if _, err = io.ReadFull(r.stream, c.into); err != nil {
 		c.done <- cutOff
 	} else {
 		c.done <- succeeded

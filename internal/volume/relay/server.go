@@ -4,10 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"os/signal"
-	"runtime/debug"
+	"runtime"
 	"strconv"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -32,7 +31,8 @@ func Main() {
 		_ = lockLifeline(lifelineFD, unix.F_SETLKW) // returns when the parent is gone
 		os.Exit(0)
 	}()
-	debug.SetGCPercent(25) // the heap is nearly all buffers, which cost nothing to scan
+	// One thread moves over 1 GB/s. With more, they spend as long on waking each other.
+	runtime.GOMAXPROCS(max(1, runtime.NumCPU()/16))
 	if err := runServer(); err != nil {
 		_, _ = unix.Write(controlFD, []byte(err.Error()))
 		os.Exit(1)
@@ -62,19 +62,9 @@ func runServer() error {
 		return err
 	}
 	fs := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem()}
-	server, err := fuse.NewServer(fs, fmt.Sprint("/dev/fd/", device), &fuse.MountOptions{
-		DisableXAttrs: true, DisableSplice: true, MaxWrite: maxTransfer,
-		ExtraCapabilities: fuse.CAP_ASYNC_DIO,
-		// All of a loop device's I/O counts as background, and one file whose
-		// Device has stalled must not use up a limit that the others share.
-		MaxBackground: math.MaxUint16,
-	})
-	if err != nil {
-		return fmt.Errorf("serve FUSE: %w", err)
-	}
 	go func() {
-		server.Serve()
-		os.Exit(1) // the connection was aborted
+		serveDevice(streamOf(os.NewFile(uintptr(device), "/dev/fuse")), fs)
+		os.Exit(1)
 	}()
 	if err := sendFD(control, []byte("mount"), mount); err != nil {
 		return err
@@ -99,7 +89,7 @@ func runServer() error {
 
 // mountFUSE makes a mount that is attached to no namespace, and so ends with its last descriptor.
 func mountFUSE() (device, mount int, err error) {
-	if device, err = unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0); err != nil {
+	if device, err = unix.Open("/dev/fuse", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
 		return -1, -1, fmt.Errorf("open /dev/fuse: %w", err)
 	}
 	fs, err := unix.Fsopen("fuse", unix.FSOPEN_CLOEXEC)
