@@ -34,6 +34,7 @@ func (p *Pager) Restore(pageMap []byte) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.reach(blocks)
 	p.blocks, p.ahead = blocks, priority.With(p.ctx, priority.Prefetch)
 	for n, b := range blocks.all() {
 		if b.absent == 0 {
@@ -185,11 +186,16 @@ func (p *Pager) load(ctx context.Context, pages []uint32, count *atomic.Int64) e
 	if len(pages) == 0 {
 		return nil
 	}
+	var chute *chute
+	if len(pages) >= chutePages {
+		chute = openChute(p.file, span{pages[0], pages[len(pages)-1] + 1})
+		defer chute.close()
+	}
 	err := p.memory.Load(ctx, pages, func(first uint32, data []byte) error {
 		count.Add(int64(len(data)))
 		for len(data) > 0 {
 			size := min(len(data), int(blockPages-first%blockPages)*pageSize)
-			if err := p.install(first, data[:size]); err != nil {
+			if err := p.install(chute, first, data[:size]); err != nil {
 				return err
 			}
 			first, data = first+uint32(size/pageSize), data[size:]
@@ -206,32 +212,6 @@ func (p *Pager) load(ctx context.Context, pages []uint32, count *atomic.Int64) e
 		if p.blocks.find(page/blockPages).absent>>(page%blockPages)&1 != 0 {
 			return fmt.Errorf("%w: the checkpoint lacks page %d", actor.ErrDamaged, page)
 		}
-	}
-	return nil
-}
-
-// install writes those of a run of pages, all in one block, that are still absent.
-func (p *Pager) install(first uint32, data []byte) error {
-	var sums [blockPages]digest
-	n, base, count := first/blockPages, int(first%blockPages), len(data)/pageSize
-	for i := range count {
-		sums[base+i] = sum(data[i*pageSize:][:pageSize])
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	b := p.blocks.find(n)
-	if b == nil {
-		return nil
-	}
-	for lo, hi := range runs(b.absent & mask(n, first, first+uint32(count))) {
-		start := n*blockPages + uint32(lo)
-		if _, err := p.file.WriteAt(data[(lo-base)*pageSize:(hi-base)*pageSize], int64(start)*pageSize); err != nil {
-			return err
-		}
-		for i := lo; i < hi; i++ {
-			b.setSum(i, sums[i])
-		}
-		p.settleLocked(n, b, mask(n, start, start+uint32(hi-lo)))
 	}
 	return nil
 }

@@ -8,7 +8,7 @@
 // unchanged, holes are zeros, and the rest are compared with their digests.
 //
 // The sandbox is not trusted. The pager keeps its own copy of all that it relies
-// on, bounds each request, and never maps the memory file. A sentry that lies
+// on, bounds each request, and never touches a mapping of the memory file. A sentry that lies
 // can spoil only its own guest. The other end is patch 0001 in third_party/gvisor.
 package pager
 
@@ -81,10 +81,11 @@ type Pager struct {
 	faults, faultTime                      atomic.Int64
 	prefetched, faulted, written, discards atomic.Int64
 
-	mu      sync.Mutex // held while the memory file is written or saved
-	arrived sync.Cond  // a page is no longer absent, or no longer coming
-	blocks  table
-	slow    float64 // the share of recent faults that were slow
+	mu        sync.Mutex // held while the memory file is saved
+	arrived   sync.Cond  // a page is no longer absent, or no longer coming
+	installed sync.Cond  // a page is no longer being written
+	blocks    table
+	slow      float64 // the share of recent faults that were slow
 	// burst counts the faults up to lastFault that came close together.
 	burst     int64
 	lastFault time.Time
@@ -98,7 +99,7 @@ func New() (*Pager, []*os.File, error) {
 		return nil, nil, fmt.Errorf("make the pager's bitmaps: %w", err)
 	}
 	p := &Pager{shared: shared, cuts: make(chan func(), 1)}
-	p.arrived.L = &p.mu
+	p.arrived.L, p.installed.L = &p.mu, &p.mu
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	theirs := []*os.File{file}
 	for range lanes {
@@ -188,6 +189,7 @@ func (p *Pager) handle(op, start, end uint64) error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		for n, b := range p.blocks.within(s.start, s.end) {
+			p.awaitWritesLocked(b, mask(n, s.start, s.end))
 			p.settleLocked(n, b, mask(n, s.start, s.end))
 		}
 		return nil

@@ -34,6 +34,7 @@ type block struct {
 	restored uint64 // was stored at the restore
 	absent   uint64 // is yet to be written to the memory file
 	coming   uint64 // is being fetched ahead of need
+	writing  uint64 // is absent, and an install is writing it. Only that install may settle it
 	used     uint64 // is known to have been used, whatever the cold bitmap says
 
 	faults uint8 // not counting those that went on from the last one
