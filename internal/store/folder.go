@@ -142,19 +142,16 @@ func (f *Folder) Read(ctx context.Context, id actor.PackID, off, n int, check fu
 }
 
 func readFile(path string, off, n int) ([]byte, error) {
+	if n >= 0 {
+		return pagecache.ReadPast(path, off, n)
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	defer pagecache.Drop(file)
-	if n < 0 {
-		return io.ReadAll(file)
-	}
-	pagecache.NoReadAhead(file)
-	data := make([]byte, n)
-	_, err = file.ReadAt(data, int64(off))
-	return data, err
+	return io.ReadAll(file)
 }
 
 // Delete implements Store.

@@ -140,6 +140,12 @@ func (s *Store) Machines(owner actor.UID) []string {
 	return machines
 }
 
+// Local reports whether a pack prefers a server whose files we read ourselves.
+func (s *Store) Local(id actor.PackID) bool {
+	order := s.order(id)
+	return slices.ContainsFunc(order[:min(Copies, len(order))], func(server *Server) bool { return server.files != nil })
+}
+
 func (s *Store) order(id actor.PackID) Servers { return s.Servers().Order(seaweed.GroupOfPack(id)) }
 
 // Faulty yields packs of which a read found one copy good, and another damaged or missing. It drops them if nobody listens.
