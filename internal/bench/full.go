@@ -223,9 +223,10 @@ func (r *run) settle(ctx context.Context, s *subject, tier string) (Millis, erro
 	start := time.Now()
 	err := r.pause(ctx, s, drop)
 	took := time.Since(start)
-	if drop == client.DropAll {
+	if drop == client.DropAll || drop == client.DropMemory { // a node with a local copy reads that from `disk` too
 		r.chill()
-	} else if drop == client.DropMemory {
+	}
+	if drop == client.DropMemory {
 		r.chillCaches()
 	}
 	return millis(took), err

@@ -51,6 +51,8 @@ type Config struct {
 	// WarmBytes bounds what the kernel keeps in RAM of the files in Dir. The default is 256 MiB.
 	WarmBytes int64
 	Log       *slog.Logger
+	// Local, if set, reports whether the store keeps an owner's packs on this machine's disk.
+	Local func(actor.UID) bool
 }
 
 // Engine opens checkpoints, through the node's caches.
@@ -85,6 +87,7 @@ func NewEngine(cfg Config) (*Engine, error) {
 		ramLimit: half,
 		log:      log,
 	}
+	e.reader.Local = cfg.Local
 	e.life, e.end = context.WithCancelCause(context.Background())
 	return e, nil
 }

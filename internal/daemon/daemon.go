@@ -202,6 +202,17 @@ func (d *daemon) ordered() store.Store {
 	return store.Ordered{Gatherer: copies, Link: &d.link}
 }
 
+// local returns the test of whether an owner's packs are as near as the disk cache is, or nil if none is.
+func (d *daemon) local() func(actor.UID) bool {
+	if copies, ok := d.store.(*replica.Store); ok {
+		return copies.Local
+	}
+	if folder, ok := d.store.(*store.Folder); ok && folder.SharesDisk(d.Dir) {
+		return func(actor.UID) bool { return true }
+	}
+	return nil
+}
+
 func (d *daemon) startRuntime(ctx context.Context) error {
 	// The first node sets the features that guests see, for good, so that any node can resume any guest.
 	features, err := d.registry.Agree(ctx, "cpu-features", strings.Join(sandbox.PortableCPUFeatures(), ","))
@@ -209,7 +220,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		return err
 	}
 	rt := &guest.Runtime{Metrics: d.metrics, Log: d.Log}
-	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.ordered(), Dir: filepath.Join(d.Dir, "cache"),
+	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.ordered(), Local: d.local(), Dir: filepath.Join(d.Dir, "cache"),
 		CacheBytes: d.Cache - d.Cache/cacheSlack, MemoryBytes: d.engineMemory(), WarmBytes: d.warmMemory(), Log: d.Log})
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/big"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,8 +29,8 @@ const (
 // Disk keeps a sparse file for each pack, with the parts that this node has
 // read or written at their own offsets.
 //
-// It has no record of which parts those are, and never syncs. Whoever reads it
-// checks each frame, so a hole, a torn write and a rotten block are all just
+// It never syncs, and its record of which parts those are is only a hint, in RAM. Whoever
+// reads it checks each frame, so a hole, a torn write and a rotten block are all just
 // misses, and a restart has nothing to recover.
 type Disk struct {
 	dir     string
@@ -53,6 +54,9 @@ type File struct {
 	warm *pagecache.File
 	size int64 // guarded by Disk.mu
 	gone bool  // guarded by Disk.mu
+	// written has a bit for each block that this run has written to. An old file may have others.
+	written big.Int // guarded by Disk.mu
+	old     bool    // guarded by Disk.mu
 
 	mu sync.Mutex // held while the file is written or removed
 }
@@ -79,7 +83,9 @@ func OpenDisk(dir string, limit int64, warm *pagecache.Budget, log *slog.Logger)
 	slices.SortFunc(found, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
 	for _, info := range found {
 		if id, ok := parseName(info.Name()); ok && info.Mode().IsRegular() {
-			d.resize(d.File(id), func(int64) int64 { return allocated(info) })
+			f := d.File(id)
+			f.old = true
+			d.resize(f, func(int64) int64 { return allocated(info) })
 		} else {
 			d.warn(os.RemoveAll(filepath.Join(dir, info.Name())))
 		}
@@ -101,6 +107,17 @@ func (d *Disk) path(id actor.PackID) string { return filepath.Join(d.dir, fileNa
 // allocated is what a file costs: its blocks, and one more for its name and inode.
 func allocated(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Blocks*512 + blockSize }
 
+// Lacks reports whether some of the n bytes at off in a pack are known not to be cached. It does no I/O.
+func (d *Disk) Lacks(id actor.PackID, off, n int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f, ok := d.files.Peek(id)
+	for block := off / blockSize; ok && !f.old && block*blockSize < off+n; block++ {
+		ok = f.written.Bit(block) == 1
+	}
+	return !ok
+}
+
 // Read returns the n bytes at off in a pack's file, unchecked, or nil.
 func (d *Disk) Read(id actor.PackID, off, n int) []byte {
 	d.mu.Lock()
@@ -110,7 +127,7 @@ func (d *Disk) Read(id actor.PackID, off, n int) []byte {
 	if !ok {
 		return nil
 	}
-	file, err := os.Open(d.path(id))
+	file, err := pagecache.Open(d.path(id), os.O_RDONLY)
 	if err != nil {
 		return nil
 	}
@@ -170,7 +187,12 @@ func (f *File) Write(off int, data []byte) {
 	}
 	grew, err := f.write(off, data)
 	d.warn(err)
-	d.resize(f, func(n int64) int64 { return n - room + grew })
+	d.resize(f, func(n int64) int64 {
+		for block := off / blockSize; block*blockSize < off+len(data); block++ {
+			f.written.SetBit(&f.written, block, 1)
+		}
+		return n - room + grew
+	})
 	f.warm.Used(int64(off), int64(len(data)))
 }
 
@@ -182,7 +204,7 @@ func (f *File) write(off int, data []byte) (grew int64, err error) {
 	} else if err := os.MkdirAll(f.disk.dir, 0o700); err != nil {
 		return 0, err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := pagecache.Open(path, os.O_WRONLY|os.O_CREATE)
 	if err != nil {
 		return 0, err
 	}

@@ -26,6 +26,9 @@ type Reader struct {
 	Store store.Store
 	RAM   *cache.RAM
 	Disk  *cache.Disk
+	// Local, if set, reports whether the store keeps an owner's packs on this machine.
+	// Their frames are not copied to the disk cache, from where they would come no sooner.
+	Local func(actor.UID) bool
 
 	// These count bytes from the store, requests to it, and bytes from the disk cache.
 	Fetched, Requests, CacheRead atomic.Int64
@@ -300,7 +303,15 @@ func (t *trip) accept(w Want, frame []byte) {
 
 // fromDisk takes what the disk cache has, and returns the rest.
 func (t *trip) fromDisk(wants []Want) (missing []Want) {
-	for _, span := range replan(wants) {
+	var cached []Want
+	for _, w := range wants {
+		if t.Disk.Lacks(w.Pack, int(w.Offset), int(w.Length)) {
+			missing = append(missing, w)
+		} else {
+			cached = append(cached, w)
+		}
+	}
+	for _, span := range replan(cached) {
 		off, n := span.Bounds()
 		data := t.Disk.Read(span[0].Pack, off, n)
 		for _, w := range span {
@@ -312,6 +323,7 @@ func (t *trip) fromDisk(wants []Want) (missing []Want) {
 			t.accept(w, cut(w, off, data))
 		}
 	}
+	slices.SortStableFunc(missing, func(a, b Want) int { return a.span - b.span })
 	return missing
 }
 
@@ -321,7 +333,10 @@ func (t *trip) fromStore(ctx context.Context, batch ...Span) {
 	for i, span := range batch {
 		ranges[i].Off, ranges[i].N = span.Bounds()
 	}
-	file := t.Disk.File(id)
+	var file *cache.File
+	if t.Local == nil || !t.Local(id.Owner) {
+		file = t.Disk.File(id)
+	}
 	data, err := t.request(ctx, id, ranges, func(data []byte) bool {
 		for i, r := range ranges {
 			if slices.ContainsFunc(batch[i], func(w Want) bool { return !w.Matches(cut(w, r.Off, data)) }) {
@@ -339,7 +354,10 @@ func (t *trip) fromStore(ctx context.Context, batch ...Span) {
 			for _, w := range batch[i] {
 				t.accept(w, cut(w, r.Off, data))
 			}
-			t.fills, data = append(t.fills, fill{file, r.Off, data[:r.N]}), data[r.N:]
+			if file != nil {
+				t.fills = append(t.fills, fill{file, r.Off, data[:r.N]})
+			}
+			data = data[r.N:]
 		}
 	case spoilt && len(batch) > 1:
 		t.fromStore(ctx, batch[:len(batch)/2]...)
