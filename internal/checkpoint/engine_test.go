@@ -182,6 +182,23 @@ func TestOneReaderGivingUpDoesNotFailAnother(t *testing.T) {
 	})
 }
 
+func TestLocalPacksAreNotCopiedToTheDiskCache(t *testing.T) {
+	r, want := newRig(t, 20*mib, 0), noise(newRand(1), 500)
+	r.cfg.Local = func(owner actor.UID) bool { return owner == alice }
+	r.restart()
+	for owner, copied := range map[actor.UID]bool{alice: false, bob: true} {
+		im := r.open(owner, actor.Root{})
+		r.write(im.Memory, 0, want)
+		root := r.sleep(im)
+		before := r.Stats().CacheBytes
+		r.expect(r.open(owner, root).Memory, 0, want)
+		r.reader.Settle()
+		if grew := r.Stats().CacheBytes - before; !r.Cached(root) || (grew >= int64(len(want))) != copied {
+			t.Errorf("owner %v: the cache grew by %d, and has the manifest: %v", owner, grew, r.Cached(root))
+		}
+	}
+}
+
 func TestTheDiskCache(t *testing.T) {
 	r, rng := newRig(t, 20*mib, 0), newRand(1)
 	want := noise(rng, 2000)
