@@ -278,3 +278,6 @@ func (s *Space) WorkingSet(context.Context) ([]uint32, error) {
 
 // Constant returns, sorted, the part of the working set that every recent stay has touched. It does no I/O.
 func (s *Space) Constant() []uint32 { return s.tracker.Before().Constant() }
+
+// Latest returns, sorted, the pages that the last stay touched. It does no I/O.
+func (s *Space) Latest() []uint32 { return s.tracker.Before().Latest() }

@@ -87,15 +87,15 @@ type guest struct {
 // start takes over image, also if it fails.
 func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec actor.Spec, gate node.Gate, output io.Writer) (_ *guest, err error) {
 	g := &guest{log: rt.Log, metrics: rt.Metrics, port: spec.Port, image: image}
-	constant := image.Disk.Constant()
-	g.readAhead = int64(min(len(constant), ahead.MaxBlocks)) * actor.PageSize
+	blocks := ahead.Blocks{Constant: image.Disk.Constant(), Latest: image.Disk.Latest()}
+	g.readAhead = blocks.Size()
 	// The volume's reads have no context: only closing the image ends them.
 	stop := context.AfterFunc(ctx, image.Close)
 	mount := sync.OnceValue(func() (err error) {
 		if g.volume, err = rt.Volumes.Attach(timedDisk{image.Disk, rt.Metrics}, spec.Disk); err == nil {
 			g.volume.OnFailure(g.failIO)
 			// It outlives the start, and ends with the image. A real read will meet its error again.
-			go g.volume.ReadAhead(context.WithoutCancel(ctx), image.Disk, constant)
+			go g.volume.ReadAhead(context.WithoutCancel(ctx), image.Disk, blocks)
 		}
 		return err
 	})

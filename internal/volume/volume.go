@@ -132,9 +132,9 @@ func (v *Volume) openFolder(name string) (*os.File, error) {
 	return os.NewFile(uintptr(fd), name), nil
 }
 
-// ReadAhead starts to bring most of the sorted blocks into the host's page cache.
+// ReadAhead starts to bring most of the blocks into the host's page cache.
 // src is the volume's own image. The volume may be used, or closed, meanwhile. An error does it no harm.
-func (v *Volume) ReadAhead(ctx context.Context, src ahead.Source, blocks []uint32) error {
+func (v *Volume) ReadAhead(ctx context.Context, src ahead.Source, blocks ahead.Blocks) error {
 	return ahead.Mount{Head: v.trimmer.head, Device: v.loop, Folder: v.Root}.Read(ctx, src, blocks)
 }
 

@@ -153,6 +153,16 @@ func (h History) Constant() []uint32 {
 	return h.best(func(stays uint8) bool { return bits.LeadingZeros8(^stays) >= need })
 }
 
+// Latest returns, sorted, the pages that the latest stay touched.
+func (h History) Latest() (pages []uint32) {
+	for i, stays := range h.stays {
+		if stays>>(depth-1) != 0 {
+			pages = append(pages, h.pages[i])
+		}
+	}
+	return pages
+}
+
 func (h History) best(test func(stays uint8) bool) (pages []uint32) {
 	room := len(h.pages)
 	if len(h.sizes) > 0 {

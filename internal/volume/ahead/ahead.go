@@ -21,8 +21,8 @@ import (
 
 const (
 	blockSize = 4096
-	// MaxBlocks bounds what one wake reads on a guess.
-	MaxBlocks = 32 << 20 / blockSize
+	// These bound what one wake reads on a guess.
+	maxBlocks, maxMetadata = 32 << 20 / blockSize, 8 << 20 / blockSize
 	// maxAdvice is in blocks. The kernel cuts longer advice short.
 	maxAdvice = 128
 
@@ -44,14 +44,30 @@ type Mount struct {
 	Folder *os.File // any that is open
 }
 
-// Read starts the kernel reading most of the sorted blocks.
-func (m Mount) Read(ctx context.Context, src Source, blocks []uint32) error {
-	blocks = blocks[:min(len(blocks), MaxBlocks)] // the inode tables come first
+// Blocks are what earlier stays read. Each list is sorted.
+type Blocks struct {
+	Constant []uint32 // several in a row
+	Latest   []uint32 // the last, whether or not they are constant
+}
+
+// Size returns the most bytes that Read brings into the page cache.
+func (b Blocks) Size() int64 {
+	return int64(min(len(b.Constant), maxBlocks)+min(max(len(b.Latest)-len(b.Constant), 0), maxMetadata)) * blockSize
+}
+
+// Read starts the kernel reading most of the constant blocks, and most of the latest that are metadata.
+// A folder or a table of inodes serves many files, so it is likely to be wanted again when a file's data is not.
+func (m Mount) Read(ctx context.Context, src Source, b Blocks) error {
+	first := func(blocks []uint32) []uint32 { return blocks[:min(len(blocks), maxBlocks)] } // the inode tables come first
+	constant := first(b.Constant)
+	blocks := slices.Concat(constant, first(b.Latest))
+	slices.Sort(blocks)
+	blocks = slices.Compact(blocks)
 	files, err := findFiles(ctx, src, m.Head, blocks)
 	if err != nil {
 		return err
 	}
-	metadata, data := divide(sample(blocks), files)
+	metadata, data := divide(sample(blocks), constant, files)
 
 	// A read that fails ends the guest, and one that stalls holds a place in the
 	// device's queue. So the kernel is asked only for what src has just produced.
@@ -89,25 +105,29 @@ func sample(blocks []uint32) (kept []uint32) {
 	return kept
 }
 
-// divide gives each file its share of the sorted blocks.
-func divide(blocks []uint32, files []*file) (metadata, data []uint32) {
+// divide gives each file its share of those of the sorted blocks that are constant. Metadata is what no file has.
+// If there is too much, the last is kept: that is folders, which save more trips for their size than inodes do.
+func divide(blocks, constant []uint32, files []*file) (metadata, data []uint32) {
 	owned := make([]bool, len(blocks))
 	for _, f := range files {
 		for _, e := range f.extents {
 			for i, end := e.among(blocks); i < end; i++ {
-				owned[i], f.wanted = true, append(f.wanted, e.offset+blocks[i]-e.first)
+				owned[i] = true
+				if _, ok := slices.BinarySearch(constant, blocks[i]); ok {
+					data, f.wanted = append(data, blocks[i]), append(f.wanted, e.offset+blocks[i]-e.first)
+				}
 			}
 		}
 		slices.Sort(f.wanted)
 	}
-	for i, b := range blocks {
-		if owned[i] {
-			data = append(data, b)
-		} else {
+	for i, b := range slices.Backward(blocks) {
+		if !owned[i] && len(metadata) < maxMetadata {
 			metadata = append(metadata, b)
 		}
 	}
-	return metadata, data
+	slices.Reverse(metadata)
+	slices.Sort(data)
+	return metadata, slices.Compact(data)
 }
 
 // read does nothing if the guest has deleted the file: another in its inode has another generation.
