@@ -51,8 +51,8 @@ type Config struct {
 	// WarmBytes bounds what the kernel keeps in RAM of the files in Dir. The default is 256 MiB.
 	WarmBytes int64
 	Log       *slog.Logger
-	// Local, if set, reports whether the store keeps an owner's packs on this machine's disk.
-	Local func(actor.UID) bool
+	// Local, if set, reports whether the store keeps a pack on this machine's disk.
+	Local func(actor.PackID) bool
 }
 
 // Engine opens checkpoints, through the node's caches.

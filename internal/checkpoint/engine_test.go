@@ -184,7 +184,7 @@ func TestOneReaderGivingUpDoesNotFailAnother(t *testing.T) {
 
 func TestLocalPacksAreNotCopiedToTheDiskCache(t *testing.T) {
 	r, want := newRig(t, 20*mib, 0), noise(newRand(1), 500)
-	r.cfg.Local = func(owner actor.UID) bool { return owner == alice }
+	r.cfg.Local = func(id actor.PackID) bool { return id.Owner == alice }
 	r.restart()
 	for owner, copied := range map[actor.UID]bool{alice: false, bob: true} {
 		im := r.open(owner, actor.Root{})

@@ -202,13 +202,14 @@ func (d *daemon) ordered() store.Store {
 	return store.Ordered{Gatherer: copies, Link: &d.link}
 }
 
-// local returns the test of whether an owner's packs are as near as the disk cache is, or nil if none is.
-func (d *daemon) local() func(actor.UID) bool {
+// local returns the test of whether a pack is as near as the disk cache is, or nil if none is.
+// A folder outside the node's own may be anywhere.
+func (d *daemon) local() func(actor.PackID) bool {
 	if copies, ok := d.store.(*replica.Store); ok {
 		return copies.Local
 	}
-	if folder, ok := d.store.(*store.Folder); ok && folder.SharesDisk(d.Dir) {
-		return func(actor.UID) bool { return true }
+	if filepath.Dir(d.Store) == filepath.Clean(d.Dir) {
+		return func(actor.PackID) bool { return true }
 	}
 	return nil
 }

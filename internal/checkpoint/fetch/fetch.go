@@ -26,9 +26,9 @@ type Reader struct {
 	Store store.Store
 	RAM   *cache.RAM
 	Disk  *cache.Disk
-	// Local, if set, reports whether the store keeps an owner's packs on this machine.
-	// Their frames are not copied to the disk cache, from where they would come no sooner.
-	Local func(actor.UID) bool
+	// Local, if set, reports whether the store keeps a pack on this machine.
+	// Its frames are not copied to the disk cache, from where they would come no sooner.
+	Local func(actor.PackID) bool
 
 	// These count bytes from the store, requests to it, and bytes from the disk cache.
 	Fetched, Requests, CacheRead atomic.Int64
@@ -334,7 +334,7 @@ func (t *trip) fromStore(ctx context.Context, batch ...Span) {
 		ranges[i].Off, ranges[i].N = span.Bounds()
 	}
 	var file *cache.File
-	if t.Local == nil || !t.Local(id.Owner) {
+	if t.Local == nil || !t.Local(id) {
 		file = t.Disk.File(id)
 	}
 	data, err := t.request(ctx, id, ranges, func(data []byte) bool {
