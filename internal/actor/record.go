@@ -23,7 +23,8 @@ type Record struct {
 	// Settled divides the requests: each one up to it is in Head, or is in Lost.
 	Settled   Seq
 	Rollbacks uint64
-	Lost      []SeqRange // oldest first
+	Lost      []SeqRange // the latest, oldest first
+	LostPages uint64     // how many runs of earlier ones the registry keeps apart
 }
 
 // Held reports whether an incarnation exists, on a live node or a dead one.

@@ -111,6 +111,9 @@ func (s *server) getActor(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	rec, err := s.Router.Lookup(r.Context(), id)
+	if err == nil {
+		rec.Lost, err = s.Registry.Lost(r.Context(), rec)
+	}
 	if err != nil {
 		return err
 	}
@@ -136,12 +139,17 @@ func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
 	}
 	var recs []actor.Record
 	for _, rec := range page {
+		var err error
 		if rec.Held() { // its holder may be dead
-			if rec, err = s.Router.Lookup(r.Context(), rec.ID); actor.CodeOf(err) == actor.NotFound {
-				continue
-			} else if err != nil {
-				return err
-			}
+			rec, err = s.Router.Lookup(r.Context(), rec.ID)
+		}
+		if err == nil {
+			rec.Lost, err = s.Registry.Lost(r.Context(), rec)
+		}
+		if actor.CodeOf(err) == actor.NotFound {
+			continue
+		} else if err != nil {
+			return err
 		}
 		recs = append(recs, rec)
 	}

@@ -164,10 +164,10 @@ type conn struct {
 
 func (c conn) Dropped() bool { return c.sandbox.Dropped(c.port) }
 
-func (g *guest) Freeze() error                              { g.frozen.Store(true); return g.sandbox.Freeze() }
-func (g *guest) Thaw() error                                { g.frozen.Store(false); return g.sandbox.Thaw() }
-func (g *guest) Ledger() node.Ledger                        { return g.image.Ledger }
-func (g *guest) Done() <-chan struct{}                      { return g.sandbox.Done() }
+func (g *guest) Freeze() error         { g.frozen.Store(true); return g.sandbox.Freeze() }
+func (g *guest) Thaw() error           { g.frozen.Store(false); return g.sandbox.Thaw() }
+func (g *guest) Ledger() node.Ledger   { return g.image.Ledger }
+func (g *guest) Done() <-chan struct{} { return g.sandbox.Done() }
 
 func (g *guest) Resident() int64 { return g.sandbox.Resident() + g.image.Resident() + g.readAhead }
 

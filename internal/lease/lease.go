@@ -13,9 +13,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// maxLost bounds the record of an actor that crashes for ever. The ledger
-// still knows of each older request that it was undone.
-const maxLost = 1024
+// maxLost bounds the record, which every request rewrites. So many ranges move to a page of their own.
+const maxLost = 32
 
 // Step is one transaction. It holds only if the stored record still has
 // Record.Revision, Alive has a lease and Gone has none.
@@ -26,6 +25,8 @@ type Step struct {
 	Add     *actor.Entry   // a request id to keep
 	Clear   actor.Seq      // forget the ids up to this one: the ledger has them
 	Garbage *actor.Garbage // for the collector
+	// LostPage, if set, has moved out of the record, and is the last of Record.LostPages.
+	LostPage []actor.SeqRange
 	// WantEntries asks for the ids that the registry keeps for this actor.
 	WantEntries bool
 }
@@ -85,17 +86,20 @@ func CommitAndRelease(r actor.Record, c Checkpoint) Step {
 //
 // Preconditions: r.Held().
 func Abandon(r actor.Record) Step {
-	garbage := &actor.Garbage{Owner: r.UID, Orphans: FirstOrphan(r)}
+	s := Step{Garbage: &actor.Garbage{Owner: r.UID, Orphans: FirstOrphan(r)}}
 	if r.Unsaved {
 		r.Rollbacks++
 	}
 	if r.Seq > r.Settled {
-		kept := r.Lost[max(0, len(r.Lost)+1-maxLost):]
-		r.Lost = append(slices.Clone(kept), actor.SeqRange{First: r.Settled + 1, Last: r.Seq})
+		if len(r.Lost) >= maxLost {
+			s.LostPage, r.Lost, r.LostPages = r.Lost, nil, r.LostPages+1
+		}
+		r.Lost = append(slices.Clone(r.Lost), actor.SeqRange{First: r.Settled + 1, Last: r.Seq})
 	}
 	r.Fence++
 	r.Holder, r.Unsaved, r.Settled = actor.Holder{}, false, r.Seq
-	return Step{Record: r, Garbage: garbage}
+	s.Record = r
+	return s
 }
 
 // Reap is Abandon by anyone who finds that the holder's lease is gone.
@@ -110,8 +114,8 @@ func Reap(r actor.Record) Step {
 //
 // Preconditions: floor is above every fence, epoch, seq and count of rollbacks that the actor has ever had.
 func Restore(r actor.Record, floor uint64) actor.Record {
-	r.Seq = actor.Seq(floor)
-	r = Abandon(r).Record
+	r.Lost = append(slices.Clone(r.Lost), actor.SeqRange{First: r.Settled + 1, Last: actor.Seq(floor)})
+	r.Holder, r.Unsaved, r.Seq, r.Settled = actor.Holder{}, false, actor.Seq(floor), actor.Seq(floor)
 	r.Fence, r.Epoch, r.Rollbacks = actor.Fence(floor), actor.Epoch(floor), floor
 	return r
 }

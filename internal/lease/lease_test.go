@@ -75,7 +75,7 @@ func TestLostIsBoundedAndNotShared(t *testing.T) {
 			t.Fatal("a step changed the record that it was given")
 		}
 	}
-	if len(r.Lost) != maxLost || r.Lost[0].First != 6 || r.Lost[maxLost-1].Last != r.Seq {
+	if len(r.Lost) != 5 || r.LostPages != 1 || r.Lost[0].First != maxLost+1 || r.Lost[4].Last != r.Seq {
 		t.Fatalf("%d ranges, from %v", len(r.Lost), r.Lost[0])
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -86,6 +87,22 @@ func (r *Registry) Get(ctx context.Context, id actor.ID) (rec actor.Record, aliv
 	}
 }
 
+// Lost returns every range of requests that crashes had undone, as of rec.
+func (r *Registry) Lost(ctx context.Context, rec actor.Record) ([]actor.SeqRange, error) {
+	if rec.LostPages == 0 {
+		return rec.Lost, nil
+	}
+	resp, err := r.read(ctx, getSpan(span{lostKey(rec.UID, 0), lostKey(rec.UID, rec.LostPages)}))
+	if err != nil {
+		return nil, err
+	}
+	if uint64(len(all(resp, 0))) != rec.LostPages { // they go only with the actor
+		return nil, noActor(rec.ID)
+	}
+	pages, err := decodeAll(all(resp, 0), decodeLost)
+	return slices.Concat(append(pages, rec.Lost)...), err
+}
+
 // List returns up to limit records whose ids follow after, and whether there are more.
 func (r *Registry) List(ctx context.Context, after actor.ID, limit int) (recs []actor.Record, more bool, err error) {
 	kvs, more, err := r.page(ctx, prefixed(recordPrefix).beyond(recordKey(after)), max(limit, 0))
@@ -112,7 +129,7 @@ func (r *Registry) Delete(ctx context.Context, id actor.ID) (actor.Record, error
 	}
 	ours := append(bytes.Clone(rec.UID[:]), rand.Text()...)
 	for {
-		ops := do(del(key), del(userKey(rec.UID)), delSpan(entriesOf(rec.UID)), put(tombstone, ours))
+		ops := do(del(key), del(userKey(rec.UID)), delSpan(entriesOf(rec.UID)), delSpan(lostOf(rec.UID)), put(tombstone, ours))
 		if rec.Held() || !rec.Head.Root.IsZero() {
 			g := actor.Garbage{Owner: rec.UID, Deleted: rec.Head.Root}
 			if rec.Held() {

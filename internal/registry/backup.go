@@ -28,7 +28,7 @@ const backupComment = "torpor registry backup 1"
 // backupOrder lets a backup take its time while the cluster runs. Notes come before
 // records, so none dooms a pack of a head in the backup. Templates come after
 // them, so one that is missing was deleted, and so were its actors.
-var backupOrder = []string{garbagePrefix, recordPrefix, entryPrefix, templatePrefix, agreedPrefix, storePrefix, floorKey}
+var backupOrder = []string{garbagePrefix, recordPrefix, entryPrefix, lostPrefix, templatePrefix, agreedPrefix, storePrefix, floorKey}
 
 // Contents counts what a backup holds.
 type Contents struct {
@@ -213,7 +213,7 @@ func (p *restorePlan) restore(prefix string, kv *mvccpb.KeyValue) ([]*pb.Request
 		t, err := decodeTemplate(kv)
 		p.Templates++
 		return do(put(key, kv.Value), put(ownerKey(t.UID), []byte(t.Name))), err
-	case entryPrefix:
+	case entryPrefix, lostPrefix:
 		var owner actor.UID
 		if copy(owner[:], key[len(prefix):]); !p.actors[owner] {
 			return nil, nil

@@ -14,7 +14,9 @@ import (
 // text is its length and its bytes. The other values are few, and are JSON.
 //
 //	record:  format stamp[8] uid[16] template fence holder boot lastNode epoch seq
-//	         headEpoch root unsaved settled rollbacks count (first last)...
+//	         headEpoch root unsaved settled rollbacks ranges [lostPages]
+//	lost:    format ranges
+//	ranges:  count (first last)...
 //	entry:   format key[16] print origin seq epoch undone
 //	garbage: format owner[16] count pack... orphans(pack) deleted(root)
 //	root:    0, or 1 pack offset length sum[16]
@@ -60,6 +62,13 @@ func (e *encoder) root(owner actor.UID, r actor.Root) {
 		e.pack(owner, r.Pack)
 		e.numbers(uint64(r.Offset), uint64(r.Length))
 		e.bytes(r.Sum[:])
+	}
+}
+
+func (e *encoder) ranges(rs []actor.SeqRange) {
+	e.numbers(uint64(len(rs)))
+	for _, r := range rs {
+		e.numbers(uint64(r.First), uint64(r.Last))
 	}
 }
 
@@ -135,6 +144,13 @@ func (d *decoder) root(owner actor.UID) (r actor.Root) {
 	return r
 }
 
+func (d *decoder) ranges() (rs []actor.SeqRange) {
+	for range d.count() {
+		rs = append(rs, actor.SeqRange{First: actor.Seq(d.number()), Last: actor.Seq(d.number())})
+	}
+	return rs
+}
+
 func encodeRecord(r actor.Record, s stamp) []byte {
 	e := encoder{format}
 	e.bytes(s[:])
@@ -147,9 +163,10 @@ func encodeRecord(r actor.Record, s stamp) []byte {
 	e.numbers(uint64(r.Epoch), uint64(r.Seq), uint64(r.Head.Epoch))
 	e.root(r.UID, r.Head.Root)
 	e.flag(r.Unsaved)
-	e.numbers(uint64(r.Settled), r.Rollbacks, uint64(len(r.Lost)))
-	for _, lost := range r.Lost {
-		e.numbers(uint64(lost.First), uint64(lost.Last))
+	e.numbers(uint64(r.Settled), r.Rollbacks)
+	e.ranges(r.Lost)
+	if r.LostPages > 0 {
+		e.numbers(r.LostPages)
 	}
 	return e
 }
@@ -164,10 +181,23 @@ func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
 	r.Epoch, r.Seq = actor.Epoch(d.number()), actor.Seq(d.number())
 	r.Head = actor.Head{Epoch: actor.Epoch(d.number()), Root: d.root(r.UID)}
 	r.Unsaved, r.Settled, r.Rollbacks = d.flag(), actor.Seq(d.number()), d.number()
-	for range d.count() {
-		r.Lost = append(r.Lost, actor.SeqRange{First: actor.Seq(d.number()), Last: actor.Seq(d.number())})
+	r.Lost = d.ranges()
+	if len(d.rest) > 0 {
+		r.LostPages = d.number()
 	}
 	return r, d.finish(kv)
+}
+
+func encodeLost(page []actor.SeqRange) []byte {
+	e := encoder{format}
+	e.ranges(page)
+	return e
+}
+
+func decodeLost(kv *mvccpb.KeyValue) ([]actor.SeqRange, error) {
+	d := newDecoder(kv)
+	page := d.ranges()
+	return page, d.finish(kv)
 }
 
 func encodeEntry(entry actor.Entry) []byte {

@@ -19,6 +19,7 @@ const (
 	garbagePrefix    = "g/" // UID REVISION → garbage
 	identityKey      = "i"  // → random, and new after a restore
 	joinedPrefix     = "j/" // NAME → nothing; written when such a node joins or leaves
+	lostPrefix       = "l/" // UID NUMBER → a page of lost ranges
 	nodePrefix       = "n/" // NAME 0 BOOT → node, while it has a lease
 	floorKey         = "r"  // → the first fence since the latest restore
 	storePrefix      = "s/" // NAME → store server
@@ -59,10 +60,13 @@ func familyKey(uid actor.UID) string { return familyPrefix + string(uid[ownBytes
 func usersOf(uid actor.UID) span     { return prefixed(userPrefix + string(uid[ownBytes:])) }
 func userKey(uid actor.UID) string   { return usersOf(uid).from + string(uid[:ownBytes]) }
 func entriesOf(uid actor.UID) span   { return prefixed(entryPrefix + string(uid[:])) }
+func lostOf(uid actor.UID) span      { return prefixed(lostPrefix + string(uid[:])) }
 func bootsOf(node string) span       { return prefixed(nodePrefix + node + "\x00") }
 func nodeKey(h actor.Holder) string  { return bootsOf(h.Node).from + be64(h.Boot) }
 
 func entryKey(uid actor.UID, seq actor.Seq) string { return entriesOf(uid).from + be64(uint64(seq)) }
+
+func lostKey(uid actor.UID, page uint64) string { return lostOf(uid).from + be64(page) }
 
 // garbageKey takes the revision that the transaction is conditional on, so no two notes share a key.
 func garbageKey(owner actor.UID, revision int64) string {

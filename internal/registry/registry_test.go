@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -372,4 +373,34 @@ func TestAnotherSecretIsRefused(t *testing.T) {
 	if _, err := Connect(ctx, r.pool.seeds, must(trust.New(trust.NewSecret())), "", nil); err == nil {
 		t.Fatal("connected")
 	}
+}
+
+func TestEveryLostRangeIsKeptOutsideTheRecord(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	rec := first(r.Create(ctx, "a", "box"))
+	var want []actor.SeqRange
+	for i := range 1100 {
+		// Only the crashes that fill a page, and the last, need to reach the registry.
+		s := lease.Abandon(deliver(lease.Activate(rec, ann).Record, 1).Record)
+		if rec = s.Record; s.LostPage != nil || i == 1099 {
+			rec = first(r.Apply(ctx, s))
+		}
+		want = append(want, actor.SeqRange{First: rec.Seq, Last: rec.Seq})
+	}
+	rec = first(r.Get(ctx, "a"))
+	equal(t, "lost", must(r.Lost(ctx, rec)), want)
+	if size := len(encodeRecord(rec, stamp{})); size > 256 {
+		t.Errorf("the record has grown to %d bytes", size)
+	}
+
+	var file bytes.Buffer
+	must(r.Backup(ctx, &file))
+	addr := startMember(t, t.TempDir()).Addr()
+	must(Restore(ctx, []string{addr}, keys, bytes.NewReader(file.Bytes())))
+	restored := dial(t, addr)
+	equal(t, "lost, after a restore", must(restored.Lost(ctx, first(restored.Get(ctx, "a"))))[:len(want)], want)
+
+	must(r.Delete(ctx, "a"))
+	equal(t, "the pages of a deleted actor", len(first(r.page(ctx, prefixed(lostPrefix), 1))), 0)
 }

@@ -91,6 +91,9 @@ func stepTxn(s lease.Step, value []byte) *pb.TxnRequest {
 	if s.Garbage != nil {
 		txn.Success = append(txn.Success, putGarbage(*s.Garbage, s.Record.Revision))
 	}
+	if s.LostPage != nil {
+		txn.Success = append(txn.Success, put(lostKey(uid, s.Record.LostPages-1), encodeLost(s.LostPage)))
+	}
 	if s.WantEntries {
 		txn.Success = append(txn.Success, getSpan(entriesOf(uid)))
 		txn.Failure = append(txn.Failure, getSpan(entriesOf(uid)))
