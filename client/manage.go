@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -33,7 +34,15 @@ type Actor struct {
 	Checkpoint uint64     `json:"checkpoint"`
 	Rollbacks  uint64     `json:"rollbacks"`
 	Lost       []SeqRange `json:"lost"`
-	Group      []string   `json:"group"` // the nodes on whose machines its packs belong
+	Group      []string   `json:"group"`                // the nodes on whose machines its packs belong
+	CrashLoop  *CrashLoop `json:"crash_loop,omitempty"` // nil unless it crashes at each wake
+}
+
+// CrashLoop describes an actor whose guest was about to exit when its checkpoint was cut.
+type CrashLoop struct {
+	Crashes  uint64    `json:"crashes"` // since that checkpoint
+	Cause    string    `json:"cause"`
+	NextWake time.Time `json:"next_wake"` // the earliest
 }
 
 // Node is a live node.

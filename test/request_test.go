@@ -254,6 +254,23 @@ func TestCrashUnderAHoldIsARollback(t *testing.T) {
 	})
 }
 
+func TestAGuestThatExitsAtEveryWakeIsLeftAsleep(t *testing.T) {
+	t.Parallel()
+	a := one.get(t).actor(t, probe)
+	a.call("/doom?crash=waking").ok()
+	a.pause(client.DropMemory)
+	time.Sleep(2 * time.Second) // so that it can tell
+	a.await("a crash loop", func(s client.Actor) bool {
+		if s.CrashLoop == nil {
+			a.do(http.MethodPost, "/resume", nil, "Torpor-Wait: 2s")
+			return false
+		}
+		equal(t, "the cause", s.CrashLoop.Cause, "the guest exited with status 5")
+		equal(t, "rollbacks", s.Rollbacks, 0)
+		return true
+	})
+}
+
 func TestUnconfirmed(t *testing.T) {
 	t.Parallel()
 	r := ownRig(t, cluster.Options{Nodes: 4, Workers: 1, Args: []string{"--lease", "30s"}})

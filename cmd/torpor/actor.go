@@ -62,6 +62,9 @@ func actorShowCommand() *cobra.Command {
 			for _, lost := range a.Lost {
 				fmt.Fprintf(w, "A crash lost requests %d to %d\n", lost.First, lost.Last)
 			}
+			if loop := a.CrashLoop; loop != nil {
+				fmt.Fprintf(w, "It crashes at each wake, %d times so far: %s\n", loop.Crashes, loop.Cause)
+			}
 		}}, err
 	})
 }

@@ -50,6 +50,10 @@ func CodeOf(err error) Code {
 var (
 	// ErrFenced means that the actor's record has moved on, or is gone.
 	ErrFenced = errors.New("the incarnation has been fenced")
+	// ErrExited means that the guest's first process ended.
+	ErrExited = errors.New("the guest exited")
+	// ErrOutOfMemory means that the guest went over its template's limit.
+	ErrOutOfMemory = errors.New("the guest ran out of memory")
 	// ErrDamaged means that no copy of some stored bytes passes its checksum, or that none exists.
 	ErrDamaged = errors.New("stored data is damaged")
 )

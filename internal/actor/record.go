@@ -25,6 +25,17 @@ type Record struct {
 	Rollbacks uint64
 	Lost      []SeqRange // the latest, oldest first
 	LostPages uint64     // how many runs of earlier ones the registry keeps apart
+
+	Exits Exits
+}
+
+// Exits is how the guest has ended by itself since Head was saved.
+type Exits struct {
+	Count uint64
+	// Unasked counts the latest of them in a row that came before the guest had got a request.
+	Unasked uint64
+	At      int64 // of the last, in Unix milliseconds
+	Cause   string
 }
 
 // Held reports whether an incarnation exists, on a live node or a dead one.

@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
 )
 
 const (
@@ -26,6 +28,13 @@ type actorJSON struct {
 	Rollbacks  uint64           `json:"rollbacks"`
 	Lost       []actor.SeqRange `json:"lost"`
 	Group      []string         `json:"group"`
+	CrashLoop  *crashLoopJSON   `json:"crash_loop,omitempty"`
+}
+
+type crashLoopJSON struct {
+	Crashes  uint64    `json:"crashes"`
+	Cause    string    `json:"cause"`
+	NextWake time.Time `json:"next_wake"`
 }
 
 // describe asks the holders which of their actors have a worker. The registry is not told of each freeze.
@@ -48,6 +57,9 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 			Checkpoint: rec.Head.Epoch, Rollbacks: rec.Rollbacks, Lost: append([]actor.SeqRange{}, rec.Lost...), Group: s.Router.Group(rec.UID)}
 		if rec.Held() && !frozen[rec.UID] {
 			out[i].State = "running"
+		}
+		if now := time.Now().UTC(); lease.Looping(rec) {
+			out[i].CrashLoop = &crashLoopJSON{rec.Exits.Count, rec.Exits.Cause, now.Add(lease.Rest(rec, now))}
 		}
 	}
 	return out

@@ -47,6 +47,7 @@ func Activate(r actor.Record, by actor.Holder) Step {
 // Preconditions: e.Seq == r.Seq+1; e.Epoch >= r.Epoch; e.Key is not in the ledger.
 func Deliver(r actor.Record, e actor.Entry) Step {
 	r.Seq, r.Epoch, r.Unsaved = e.Seq, e.Epoch, true
+	r.Exits.Unasked = 0
 	return Step{Record: r, Alive: r.Holder, Add: &e}
 }
 
@@ -60,7 +61,9 @@ type Checkpoint struct {
 
 // Commit makes a checkpoint complete.
 func Commit(r actor.Record, c Checkpoint) Step {
-	r.Head = c.Head
+	if r.Head != c.Head {
+		r.Head, r.Exits = c.Head, actor.Exits{}
+	}
 	r.Epoch = max(r.Epoch, c.Epoch)
 	r.Settled = max(r.Settled, c.Seq)
 	r.Unsaved = c.Busy || r.Seq > c.Seq

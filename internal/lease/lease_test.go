@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -143,5 +144,30 @@ func TestEveryRequestIsAccountedFor(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAGuestThatKeepsExitingIsWatchedAndThenRested(t *testing.T) {
+	now, r := time.UnixMilli(1e12), actor.Record{UID: uid}
+	var watched []uint64
+	for range 20 {
+		if r = Exit(deliver(Activate(r, ann).Record), true, "a request did it", now).Record; Suspect(r) {
+			watched = append(watched, r.Exits.Count)
+		}
+	}
+	if !slices.Equal(watched, []uint64{3, 7, 15}) || Rest(r, now) != 0 {
+		t.Errorf("crashes by requests had it watched at %v, and rested for %v", watched, Rest(r, now))
+	}
+	for _, seconds := range []time.Duration{0, 1, 2, 4, 8, 16, 30, 30} {
+		if r = Exit(Activate(r, ann).Record, false, "nothing did it", now).Record; Rest(r, now) != seconds*time.Second || !Suspect(r) {
+			t.Errorf("after %+v it rests for %v", r.Exits, Rest(r, now))
+		}
+	}
+	if Rest(r, now.Add(time.Minute)) != 0 || Rest(r, now.Add(-time.Hour)) != 0 {
+		t.Error("its rest does not end")
+	}
+	r = deliver(Activate(r, ann).Record)
+	if saved := Commit(r, Checkpoint{Head: actor.Head{Epoch: r.Epoch}}).Record; Looping(r) || saved.Exits != (actor.Exits{}) {
+		t.Errorf("a request left %+v, and a checkpoint %+v", r.Exits, saved.Exits)
 	}
 }

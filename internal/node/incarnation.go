@@ -231,6 +231,9 @@ func (r *resident) activate(rec actor.Record, report *wakeReport) error {
 	} else {
 		r.guest.SetGate(inc.outbound)
 	}
+	if lease.Suspect(rec) {
+		inc.dialAt, inc.obstacle = time.Now().Add(lease.Watch), "the guest was being watched, because it keeps crashing: "+rec.Exits.Cause
+	}
 	for _, e := range undone {
 		e.Undone = true
 		r.guest.Ledger().Add(e)
@@ -310,8 +313,12 @@ func (r *resident) fail(cause error) {
 		}
 	} else {
 		n.cfg.Metrics.Crashes.Inc()
+		step := lease.Abandon(inc.rec)
+		if errors.Is(cause, actor.ErrExited) || errors.Is(cause, actor.ErrOutOfMemory) {
+			step = lease.Exit(inc.rec, inc.rec.Seq > inc.lease.Seq, fmt.Sprintf("%.200s", cause), time.Now())
+		}
 		// An error means that another has done it, or will once this node's lease is gone.
-		if _, _, err := n.cfg.Registry.Apply(n.ctx, lease.Abandon(inc.rec)); err == nil && inc.rec.Unsaved {
+		if _, _, err := n.cfg.Registry.Apply(n.ctx, step); err == nil && inc.rec.Unsaved {
 			n.cfg.Metrics.Rollbacks.Inc()
 		}
 	}

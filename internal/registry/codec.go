@@ -14,7 +14,7 @@ import (
 // text is its length and its bytes. The other values are few, and are JSON.
 //
 //	record:  format stamp[8] uid[16] template fence holder boot lastNode epoch seq
-//	         headEpoch root unsaved settled rollbacks ranges [lostPages]
+//	         headEpoch root unsaved settled rollbacks ranges [lostPages exits unasked at cause]
 //	lost:    format ranges
 //	ranges:  count (first last)...
 //	entry:   format key[16] print origin seq epoch undone
@@ -165,8 +165,9 @@ func encodeRecord(r actor.Record, s stamp) []byte {
 	e.flag(r.Unsaved)
 	e.numbers(uint64(r.Settled), r.Rollbacks)
 	e.ranges(r.Lost)
-	if r.LostPages > 0 {
-		e.numbers(r.LostPages)
+	if r.LostPages > 0 || r.Exits != (actor.Exits{}) {
+		e.numbers(r.LostPages, r.Exits.Count, r.Exits.Unasked, uint64(r.Exits.At))
+		e.text(r.Exits.Cause)
 	}
 	return e
 }
@@ -184,6 +185,7 @@ func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
 	r.Lost = d.ranges()
 	if len(d.rest) > 0 {
 		r.LostPages = d.number()
+		r.Exits = actor.Exits{Count: d.number(), Unasked: d.number(), At: int64(d.number()), Cause: d.text()}
 	}
 	return r, d.finish(kv)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/peer"
 )
@@ -164,4 +165,20 @@ func TestAPauseOrMoveGoesOnAfterCuttingAStream(t *testing.T) {
 		g.runtime.Stall.Unlock()
 		g.want(<-done, "", peer.HeaderNode, map[peer.Kind]string{peer.Pause: "node-0", peer.Resume: "node-1"}[req.Kind])
 	}
+}
+
+func TestAnActorThatCrashesAtEachWakeTakesNoWorker(t *testing.T) {
+	g := newRig(t, 1, 1)
+	a, b := g.create("a"), g.create("b")
+	rec := g.record(a)
+	rec.Exits = actor.Exits{Count: 99, Unasked: 99, At: time.Now().UnixMilli(), Cause: "it is doomed"}
+	rec, _, err := g.registry.Apply(t.Context(), lease.Step{Record: rec})
+	g.check(err)
+	req := call(a, "1", "/")
+	req.Wait = time.Second
+	g.wantError(g.do(0, req), actor.NotDelivered)
+	if now := g.record(a); now.Fence != rec.Fence && lease.Rest(rec, time.Now()) > 0 {
+		t.Errorf("it was woken: %+v", now)
+	}
+	g.want(g.do(0, call(b, "1", "/")), "1")
 }

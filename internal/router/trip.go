@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/mailbox"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/placement"
@@ -26,8 +27,9 @@ const (
 )
 
 var (
-	errSilent = errors.New("it did not answer")
-	errGone   = errors.New("its lease ran out")
+	errSilent  = errors.New("it did not answer")
+	errGone    = errors.New("its lease ran out")
+	errResting = errors.New("it keeps crashing")
 )
 
 // Request is a client's call, pause or resume.
@@ -194,6 +196,12 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 			return 0, nil, err
 		}
 		rec = r.remember(t.lane, rec)
+	}
+
+	if rest := lease.Rest(rec, time.Now()); rest > 0 && t.Kind != peer.Pause {
+		t.failure = fmt.Sprintf("the actor crashes at each wake from checkpoint %d (%s), so it is woken less and less often", rec.Head.Epoch, rec.Exits.Cause)
+		_ = sleep(ctx, min(rest, time.Second)) // it may be deleted meanwhile
+		return 0, nil, errResting
 	}
 
 	kind, rt := t.Kind, &route{rec: rec}

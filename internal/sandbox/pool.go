@@ -21,6 +21,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 )
 
@@ -28,9 +29,9 @@ var (
 	// ErrNoBuild means that this node lacks the sandbox build that made a checkpoint.
 	ErrNoBuild = errors.New("sandbox build is not installed")
 	// ErrOutOfMemory means that the guest went over its template's limit.
-	ErrOutOfMemory = errors.New("the guest ran out of memory")
+	ErrOutOfMemory = actor.ErrOutOfMemory
 	// ErrExited means that the guest's first process ended.
-	ErrExited = errors.New("the guest exited")
+	ErrExited = actor.ErrExited
 	// ErrKilled means that Kill or Close ended the sandbox.
 	ErrKilled = errors.New("the sandbox was killed")
 

@@ -5,7 +5,7 @@ Each request but /log is noted in memory and in a file. The query says what else
     sleep=S      wait S seconds before answering      status=N   answer with that status
     header=K:V   add a response header                size=N     answer with N random bytes
     until=NOTE   wait for that note before answering  keep=N     keep N random MiB, and read them all
-    after=S      note "after" S seconds from now      crash=HOW  "exit", exit "later", or eat "memory"
+    after=S      note "after" S seconds from now      crash=HOW  "exit", exit "later" or on "waking", or eat "memory"
 """
 import base64
 import hashlib
@@ -35,6 +35,20 @@ def note(text):
 def await_note(text):
     with lock:
         lock.wait_for(lambda: text in notes)
+
+
+def exit_on_waking():
+    """The monotonic clock stands still while there is no sandbox, and the other does not."""
+    def slept():
+        before = time.monotonic()
+        return time.time() - before, time.monotonic() - before
+    start, _ = slept()
+    note("watching")
+    while True:
+        now, doubt = slept()
+        if now - doubt > start + 1:
+            os._exit(5)
+        time.sleep(0.001)
 
 
 def noted():
@@ -92,6 +106,9 @@ class Handler(http.server.BaseHTTPRequestHandler):
             os._exit(3)
         if self.arg("crash") == "later":
             threading.Timer(3, os._exit, [3]).start()
+        if self.arg("crash") == "waking":
+            threading.Thread(target=exit_on_waking, daemon=True).start()
+            await_note("watching")
         while len(kept) < int(self.arg("keep", 0)):
             data = os.urandom(1 << 20)
             kept.append((data, zlib.crc32(data)))
