@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/checkpoint/ledger"
 	"github.com/torpor-dev/torpor/internal/priority"
@@ -80,6 +81,25 @@ func (im *Image) prefetch(s *snapshot, working [guestSpaces][]uint32) {
 	warm(index.Kernel, pageRange(0, pagesFor(s.kernelSize)))
 	warm(index.Disk, without(working[index.Disk], mount))
 	wave.Wait()
+}
+
+// Fetch brings all that a wake from a checkpoint is likely to read into the node's caches.
+func (e *Engine) Fetch(ctx context.Context, owner actor.UID, from actor.Root) error {
+	if e.reader.Disk.Off() {
+		return nil
+	}
+	im, err := e.Open(ctx, owner, from)
+	if err != nil {
+		return err
+	}
+	defer im.Close()
+	defer context.AfterFunc(ctx, im.Close)()
+	pages, err := im.Memory.WorkingSet(ctx)
+	if err == nil {
+		err = im.Memory.load(priority.With(ctx, priority.Prefetch), pages, func([]page) error { return nil })
+	}
+	<-im.prefetched
+	return err
 }
 
 // awaitIndex holds back a read while the prefetch is reading leaves, so that

@@ -50,6 +50,11 @@ type Facts struct {
 	Revive        bool        // it should run although no letter asks for that
 	Fence         actor.Fence // the highest that this node has seen
 
+	// Fetched is when its working set came, if that was before it had a worker.
+	Fetched time.Time
+	// Refetch is how long another node would take to get the bytes that this one has. See schedule.Table.Patience.
+	Refetch time.Duration
+
 	Head *Letter      // nil if its mailbox is empty
 	Inc  *Incarnation // nil if this node does not hold it
 }
@@ -116,14 +121,14 @@ func (f *Facts) WantsWorker() bool {
 // Impatient reports whether the first letter has waited so long for a worker that it should try elsewhere.
 func (f *Facts) Impatient() bool {
 	l := f.Head
-	if l == nil || l.Patience <= 0 || f.Running() || f.Order == schedule.Run {
+	if l == nil || l.Patience <= 0 || f.Running() || f.Order == schedule.Run || f.Order == schedule.Fetch {
 		return false
 	}
-	patience := l.Patience
+	patience := max(l.Patience, f.Refetch)
 	if f.Resumed {
 		patience = max(patience, min(resumePatience, l.Deadline.Sub(l.Queued)/2))
 	}
-	return f.Reached(later(l.Queued, f.Yielded).Add(patience))
+	return f.Reached(later(later(l.Queued, f.Yielded), f.Fetched).Add(patience))
 }
 
 // Stale reports whether this node cannot deliver the first letter under its fence.

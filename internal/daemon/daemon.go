@@ -180,6 +180,9 @@ func (d *daemon) startStore(ctx context.Context) (err error) {
 	}
 	copies := replica.New(d.Keys, d.Machine, d.Log)
 	copies.Lister, copies.ShortCircuit = d.registry.Stores, d.DirectReads
+	// A folder or a bucket gets no such order. Their delays vary too much to tell when a link is full.
+	copies.Link, copies.Disk = &d.link, new(priority.Link)
+	d.metrics.Counter("torpor_store_held_total", "Transfers that waited for their turn on the link to the store.", d.link.Held.Load)
 	d.atExit(func() error { copies.Close(); return nil })
 	d.store, d.machines = copies, copies.Machines
 	watch, started := d.watching(ctx)
@@ -190,16 +193,6 @@ func (d *daemon) startStore(ctx context.Context) (err error) {
 func (d *daemon) stray(uid actor.UID) bool {
 	machines := d.machines(uid)
 	return len(machines) > 0 && !slices.Contains(machines, d.Machine)
-}
-
-// ordered leaves a folder or a bucket as it is. Their delays vary too much to tell when a link is full.
-func (d *daemon) ordered() store.Store {
-	copies, ok := d.store.(*replica.Store)
-	if !ok {
-		return d.store
-	}
-	d.metrics.Counter("torpor_store_held_total", "Transfers that waited for their turn on the link to the store.", d.link.Held.Load)
-	return store.Ordered{Gatherer: copies, Link: &d.link}
 }
 
 // local returns the test of whether a pack is as near as the disk cache is, or nil if none is.
@@ -221,7 +214,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		return err
 	}
 	rt := &guest.Runtime{Metrics: d.metrics, Log: d.Log}
-	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.ordered(), Local: d.local(), Dir: filepath.Join(d.Dir, "cache"),
+	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.store, Local: d.local(), Dir: filepath.Join(d.Dir, "cache"),
 		CacheBytes: d.Cache - d.Cache/cacheSlack, MemoryBytes: d.engineMemory(), WarmBytes: d.warmMemory(), Log: d.Log})
 	if err != nil {
 		return err
@@ -257,7 +250,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 		return err
 	}
 	d.node = node.New(node.Config{Self: d.self.Holder, Registry: d.registry, Runtime: d.runtime, Workers: d.Workers,
-		Memory: d.Memory, CheckpointEvery: d.CheckpointEvery, Stray: d.stray, Passed: passed, Metrics: d.metrics, Log: d.Log})
+		Memory: d.Memory, CheckpointEvery: d.CheckpointEvery, Link: link{d}, Stray: d.stray, Passed: passed, Metrics: d.metrics, Log: d.Log})
 	d.keepMemory()
 	if err := d.serve(peer.NewServer(d.node, d.Keys.TLS(), d.Lease), d.PeerListen); err != nil {
 		return err

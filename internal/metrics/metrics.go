@@ -22,7 +22,7 @@ type Metrics struct {
 	Crashes                           prometheus.Counter
 	Rollbacks                         prometheus.Counter
 	SavingSeconds                     prometheus.Counter
-	Evictions                         prometheus.Counter
+	Evictions, Fetches                prometheus.Counter
 	Requests                          *prometheus.CounterVec
 
 	registry *prometheus.Registry
@@ -63,6 +63,7 @@ func New() *Metrics {
 	m.Rollbacks = counter("torpor_rollbacks_total", "Rollbacks that this node recorded, of its own actors or a dead node's.")
 	m.SavingSeconds = counter("torpor_worker_saving_seconds_total", "Workers' time spent on a cut, waiting for a save, or waiting for the RAM that a save will free.")
 	m.Evictions = counter("torpor_evictions_total", "Frozen actors dropped from RAM to make room.")
+	m.Fetches = counter("torpor_early_fetches_total", "Wakes that got their working set before their worker, because the link to the store was slow.")
 	m.Requests = counters("torpor_requests_total", "Requests to actors that this router received, by outcome.", "code", "ok")
 	return m
 }

@@ -200,7 +200,7 @@ func (r *resident) activate(rec actor.Record, report *wakeReport) error {
 	if r.guest != nil {
 		close(started)
 	} else {
-		report.from = r.tier(rec)
+		report.from, r.arrival.fetchedAt = r.tier(rec), time.Time{}
 		go func() {
 			defer close(started)
 			guest, startErr = n.cfg.Runtime.Start(starting, rec, t, inc.outbound)
@@ -245,7 +245,7 @@ func (r *resident) tier(rec actor.Record) string {
 	switch {
 	case rec.Head.Root.IsZero():
 		return "template"
-	case r.n.cfg.Runtime.Cached(rec.Head.Root):
+	case r.arrival.fetchedAt.IsZero() && r.n.cfg.Runtime.Cached(rec.Head.Root):
 		return "disk"
 	}
 	return "remote"

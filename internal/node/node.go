@@ -42,6 +42,16 @@ type Runtime interface {
 	Stored() int64
 }
 
+// Link is the node's way to the store.
+type Link interface {
+	// Near reports whether an actor's packs can be read without it.
+	Near(uid actor.UID) bool
+	// Delay returns how long a wake that needs it now waits for its working set.
+	Delay() time.Duration
+	// Fetch brings the working set of rec's head into the node's cache.
+	Fetch(ctx context.Context, rec actor.Record) error
+}
+
 // Gate returns nil if what the guest made before the call may leave.
 type Gate = func(context.Context) error
 
@@ -94,6 +104,7 @@ type Config struct {
 	Self     actor.Holder
 	Registry Registry
 	Runtime  Runtime
+	Link     Link // nil if it is never slow
 
 	Workers         int
 	Memory          int64 // bytes of RAM for all guests, running or frozen
@@ -202,6 +213,9 @@ func (n *Node) planLocked() {
 	now := time.Now()
 	n.cfg.Metrics.SavingSeconds.Add(float64(n.table.Saving()) * now.Sub(n.planned).Seconds())
 	n.planned = now
+	if n.cfg.Link != nil {
+		n.table.SetDelay(n.cfg.Link.Delay())
+	}
 	for _, uid := range n.table.Plan(now) {
 		n.residents[uid].poke()
 	}

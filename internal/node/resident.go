@@ -53,6 +53,7 @@ type resident struct {
 	fence   actor.Fence // the highest that this node has seen
 	pause   *pause
 	woke    wakeReport
+	arrival arrival
 	yielded time.Time // when it last gave up a worker
 	resumed bool      // it was resumed here, and has had no request since
 	revive  bool      // it should run although no letter asks for that
@@ -95,6 +96,9 @@ func (r *resident) look() view {
 	v.Facts = &conduct.Facts{Now: now, Order: v.order, Overdue: n.table.Overdue(r.uid, now), Closing: !n.closing.IsZero(), Pausing: r.pause != nil,
 		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, Yielded: r.yielded,
 		Resumed: r.resumed, Revive: r.revive, Fence: r.fence}
+	if a := r.arrival; a.far && !a.cold {
+		v.Fetched, v.Refetch = a.fetchedAt, n.table.Patience()
+	}
 	if v.Closing {
 		turnBack(r.box.Drain(), peer.Busy, stopping)
 	}
@@ -149,13 +153,14 @@ func (r *resident) run() {
 		case <-crashed:
 		case <-ended:
 		case <-uploaded:
+		case <-r.arrival.done:
 		}
 	}
 }
 
 // step does the most urgent thing, and reports whether there was one.
 func (r *resident) step(v view) bool {
-	return r.stepFail(v) || r.stepCommit(v) || r.stepDrop(v) || r.stepStale(v) || r.stepPause(v) ||
+	return r.stepFail(v) || r.stepCommit(v) || r.stepFetch(v) || r.stepDrop(v) || r.stepStale(v) || r.stepPause(v) ||
 		r.stepFreeze(v) || r.stepRelease(v) || r.stepCut(v) || r.stepWake(v) || r.stepDeliver(v)
 }
 
@@ -173,14 +178,14 @@ func (r *resident) report(v view) bool {
 }
 
 func (r *resident) tell(s schedule.State) bool {
-	if r.guest != nil {
+	if s.Cold = r.arrival.cold; r.guest != nil {
 		s.Bytes = max(1, r.guest.Resident())
 	}
 	n := r.n
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	defer n.planLocked()
-	if !s.Wants && r.guest == nil && r.box.Len() == 0 && len(r.drops) == 0 {
+	if !s.Wants && r.guest == nil && r.arrival.done == nil && r.box.Len() == 0 && len(r.drops) == 0 {
 		n.table.Remove(r.uid)
 		delete(n.residents, r.uid)
 		return false
@@ -195,6 +200,8 @@ func (r *resident) tell(s schedule.State) bool {
 		r.waitingFor = "the actor was being paused"
 	} else if r.running() {
 		r.waitingFor = cmp.Or(r.inc.obstacle, "the actor was busy with earlier requests")
+	} else if s.Cold && n.table.Patience() > 0 {
+		r.waitingFor = "the store was busy, and the actor's memory and files had not yet come"
 	} else if s.Wants && n.table.Order(r.uid) != schedule.Run {
 		r.waitingFor = "no worker was free, or there was no room in RAM"
 	}

@@ -45,6 +45,9 @@ func (n *Node) Serve(ctx context.Context, a *peer.Attempt, emit func(peer.Event)
 	}
 	l.slot = &mailbox.Letter[*letter]{Router: a.Router, Counter: a.Counter, After: a.After,
 		Arrived: now.Add(-a.Age), Bytes: len(a.Body), Value: l}
+	if n.swamped(l) {
+		return &peer.TurnedBack{Reason: peer.Swamped, Detail: "more actors wait for the store than it can serve in time"}
+	}
 	r, err := n.post(l, a.IfWarm && !n.cfg.Runtime.Cached(a.Record.Head.Root))
 	if err != nil {
 		return err

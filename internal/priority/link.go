@@ -50,8 +50,11 @@ type Link struct {
 	queue Queue
 }
 
-// Do calls transfer, which moves about so many bytes, when its turn comes.
+// Do calls transfer, which moves about so many bytes, when its turn comes. On a nil Link that is at once.
 func (l *Link) Do(ctx context.Context, bytes int, transfer func() error) error {
+	if l == nil {
+		return transfer()
+	}
 	u, turn := useOf(ctx), make(chan struct{})
 	r := &Request{Class: u.class, Since: u.since, Bytes: int64(bytes), Start: func() { close(turn) }}
 	l.decide(func(now time.Time) { l.queue.Add(r, now) })
@@ -66,6 +69,12 @@ func (l *Link) Do(ctx context.Context, bytes int, transfer func() error) error {
 	}
 	l.decide(func(now time.Time) { l.queue.Done(r, err == nil, now) })
 	return err
+}
+
+// Delay is Queue.Delay.
+func (l *Link) Delay() (d time.Duration) {
+	l.decide(func(now time.Time) { d = l.queue.Delay(now) })
+	return d
 }
 
 func (l *Link) wait(ctx context.Context, r *Request, turn, hurry <-chan struct{}) error {

@@ -141,3 +141,26 @@ func TestAWaiterCanGiveUpOrBeHurried(t *testing.T) {
 		}
 	})
 }
+
+func TestDelayIsWhatTheLatestWakesWaited(t *testing.T) {
+	var q Queue
+	now := time.Unix(1000, 0)
+	carry := func(class Class, took time.Duration) {
+		r := &Request{Class: class, Bytes: mib, Start: func() {}}
+		q.Add(r, now)
+		now = now.Add(took)
+		q.Done(r, true, now)
+	}
+	carry(Prefetch, 3*time.Second)
+	carry(Upload, time.Hour)
+	if d := q.Delay(now); d != 3*time.Second {
+		t.Errorf("after a slow wake and a long quiet, the delay is %v", d)
+	}
+	for range 4 {
+		carry(Prefetch, time.Millisecond)
+		now = now.Add(recall)
+	}
+	if d := q.Delay(now); d != time.Millisecond {
+		t.Errorf("after quick wakes, the delay is %v", d)
+	}
+}

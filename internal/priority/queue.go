@@ -33,6 +33,8 @@ const (
 	uploadFloor = 8 << 20
 	// stale is when a request is taken to be stuck at its server, and no longer on the link.
 	stale = time.Second
+	// recall is how much of the link's latest use, at the least, Delay goes by.
+	recall = 5 * time.Second
 )
 
 // Request is one transfer.
@@ -42,7 +44,7 @@ type Request struct {
 	Bytes int64
 	Start func() // is called when it may go
 
-	began, ended time.Time
+	added, began, ended time.Time
 }
 
 // Queue holds requests back. The zero value is ready. It is not safe for concurrent use.
@@ -51,10 +53,16 @@ type Queue struct {
 	flying  []*Request // oldest first
 	landed  []*Request // the reads of the last moment, oldest first
 	fastest time.Duration
+
+	// The longest that a prefetch has taken since turned, and in the period before.
+	// An idle link does not turn, because it has learnt nothing.
+	slowest [2]time.Duration
+	turned  time.Time
 }
 
 // Add queues a request, and starts it if it may go.
 func (q *Queue) Add(r *Request, now time.Time) {
+	r.added = now
 	at, _ := slices.BinarySearchFunc(q.waiting, r, func(a, b *Request) int {
 		return cmp.Or(cmp.Compare(a.Class, b.Class), a.Since.Compare(b.Since), -1)
 	})
@@ -72,6 +80,12 @@ func (q *Queue) Hurry(r *Request, now time.Time) {
 
 // Done ends a request, started or not. carried says whether its bytes crossed the link.
 func (q *Queue) Done(r *Request, carried bool, now time.Time) {
+	if carried && r.Class == Prefetch {
+		if now.Sub(q.turned) > recall {
+			q.slowest, q.turned = [2]time.Duration{0, q.slowest[0]}, now
+		}
+		q.slowest[0] = max(q.slowest[0], now.Sub(r.added))
+	}
 	if !remove(&q.waiting, r) && remove(&q.flying, r) && carried && r.Class <= Prefetch { // the size of the others may be a guess
 		r.ended, q.landed = now, append(q.landed, r)
 		if took := now.Sub(r.began); q.fastest == 0 || took < q.fastest {
@@ -79,6 +93,16 @@ func (q *Queue) Done(r *Request, carried bool, now time.Time) {
 		}
 	}
 	q.Step(now)
+}
+
+// Delay returns about how long a wake has lately had to wait for its working set.
+// A wake asks for all of it at once, so that is how long the last of its requests takes.
+func (q *Queue) Delay(now time.Time) time.Duration {
+	d := max(q.slowest[0], q.slowest[1])
+	if i := slices.IndexFunc(q.waiting, func(r *Request) bool { return r.Class == Prefetch }); i >= 0 {
+		d = max(d, now.Sub(q.waiting[i].added))
+	}
+	return d
 }
 
 func remove(list *[]*Request, r *Request) bool {

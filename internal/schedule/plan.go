@@ -14,6 +14,7 @@ type census[K comparable] struct {
 	waiting, idle, frozen []*entry[K]
 	running               int
 	saving                int   // of those
+	fetching              int   // cold wakes that are using the link, with a worker or without
 	blocked               int   // waiters that have a worker free, and lack only RAM
 	used                  int64 // by all, and what those with a worker will grow by
 	spare                 int64 // by the idle and the frozen
@@ -28,6 +29,8 @@ func (e *entry[K]) growth() int64 { return max(e.Expect-e.Bytes, 0) }
 // Plan decides afresh, and returns the actors that have a new order.
 func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	c := t.count(now)
+	slices.SortStableFunc(c.waiting, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
+	t.admitBytes(&c)
 	unserved, wanted := t.admit(&c, now)
 
 	// Eviction starts short of the bound, so that wakes seldom wait for it.
@@ -62,10 +65,16 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	return changed
 }
 
-// count also takes back every order but Run.
+// count also takes back every order but Run and Fetch.
 func (t *Table[K]) count(now time.Time) (c census[K]) {
 	for _, e := range t.entries {
 		c.used += e.Bytes
+		if e.Cold && (e.hasWorker() || e.order == Fetch) {
+			c.fetching++
+		}
+		if e.Cold && e.order == Fetch {
+			continue
+		}
 		if e.hasWorker() {
 			c.running, c.used = c.running+1, c.used+e.growth()
 			if e.Saving {
@@ -85,12 +94,32 @@ func (t *Table[K]) count(now time.Time) (c census[K]) {
 	return c
 }
 
+// admitBytes keeps cold wakes off the workers while the link is slow. They take turns
+// to fetch, a few at a time, and the others are as if they did not wait for a worker at all.
+//
+// A wake that fetches as it runs is a little quicker, so it still may if that leaves half of the workers.
+func (t *Table[K]) admitBytes(c *census[K]) {
+	busy := c.running - len(c.idle)
+	c.waiting = slices.DeleteFunc(c.waiting, func(e *entry[K]) bool {
+		if t.lacksBytes(e) {
+			if c.fetching >= t.fetchers() {
+				return true
+			}
+			if c.fetching++; 2*(busy+1) > t.workers {
+				e.order = Fetch
+				return true
+			}
+		}
+		busy++
+		return false
+	})
+}
+
 // admit gives out workers. It returns how many waiters got none, and the RAM that would let more of them start.
 //
 // An actor that is not in RAM starts only if all that it will grow to fits. That is
 // also what bounds unsaved bytes when the store is slow.
 func (t *Table[K]) admit(c *census[K], now time.Time) (unserved int, wanted int64) {
-	slices.SortStableFunc(c.waiting, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
 	lacking := 0 // waiters that RAM is being freed for
 	for i, e := range c.waiting {
 		switch {

@@ -1,4 +1,4 @@
-// Package schedule shares one node's workers and RAM among its actors.
+// Package schedule shares one node's workers, RAM and link to the store among its actors.
 //
 // It only decides. Actors report their State, and Plan gives each an Order.
 // There is no clock, goroutine or I/O here, so a simulator can run the same code.
@@ -14,6 +14,8 @@ const (
 	quantum = 200 * time.Millisecond
 	// sample is how many grants of a worker it takes to measure the queue's pace.
 	sample = 16
+	// slowLink is the delay beyond which bytes, and not workers, are what a wake lacks.
+	slowLink = 500 * time.Millisecond
 )
 
 // State is what an actor reports.
@@ -27,6 +29,8 @@ type State struct {
 	Saving bool
 	// Pinned is set if it cannot leave RAM, because its last save failed.
 	Pinned bool
+	// Cold is set while its working set has yet to come over the link.
+	Cold bool
 
 	// Bytes is the RAM that it holds, and Expect what it is likely to hold once it has had a worker for a while.
 	Bytes, Expect int64
@@ -42,12 +46,14 @@ const (
 	Yield          // it has a worker, and should give it up
 	Evict          // it should leave RAM, saving first if it has to
 	Displace       // the same, although it waits for a worker
+	Fetch          // it should bring its working set to this node, and will get a worker only then
 )
 
 // Table schedules the actors of one node. It is not safe for concurrent use.
 type Table[K comparable] struct {
 	workers int
 	memory  int64
+	delay   time.Duration
 	policy  Policy[K]
 
 	entries []*entry[K] // a slice, so that the same events give the same plan
@@ -78,6 +84,24 @@ func (t *Table[K]) Memory() int64 { return t.memory }
 
 // SetMemory changes it.
 func (t *Table[K]) SetMemory(bytes int64) { t.memory = bytes }
+
+// SetDelay says how long a cold wake now waits for its working set.
+func (t *Table[K]) SetDelay(d time.Duration) { t.delay = d }
+
+// lacksBytes reports whether e must take its turn on the link before it takes one for a worker.
+func (t *Table[K]) lacksBytes(e *entry[K]) bool { return e.Cold && t.delay > slowLink }
+
+// fetchers is how many cold wakes share a slow link. More than one keeps it full between two of them.
+func (t *Table[K]) fetchers() int { return max(2, t.workers/4) }
+
+// Patience returns how long an actor whose bytes came over the link should wait for a worker
+// here, at the least. Another node would have to fetch them again, as slowly.
+func (t *Table[K]) Patience() time.Duration {
+	if t.delay > slowLink {
+		return t.delay
+	}
+	return 0
+}
 
 // Pressed reports whether running actors should give back what RAM they can.
 func (t *Table[K]) Pressed() bool { return t.pressed }
@@ -125,12 +149,26 @@ func (t *Table[K]) Hopeless(since, deadline, now time.Time) bool {
 	}
 	ahead := 0
 	for _, e := range t.entries {
-		if e.Wants && !e.hasWorker() && !e.Since.After(since) {
+		if e.Wants && !e.hasWorker() && !t.lacksBytes(e) && !e.Since.After(since) {
 			ahead++
 		}
 	}
 	pace := now.Sub(t.grants[0]) / sample
 	return ahead >= 2*t.workers && time.Duration(ahead)*pace > 2*deadline.Sub(now)
+}
+
+// Swamped is Hopeless for the link: it reports whether a cold wake stands no chance of its bytes in time.
+func (t *Table[K]) Swamped(since, deadline, now time.Time) bool {
+	if t.delay <= slowLink {
+		return false
+	}
+	ahead := 0
+	for _, e := range t.entries {
+		if e.Wants && t.lacksBytes(e) && e.order == None && !e.Since.After(since) {
+			ahead++
+		}
+	}
+	return ahead >= t.fetchers() && time.Duration(ahead/t.fetchers())*t.delay > deadline.Sub(now)
 }
 
 // Usage returns the actors that have a worker, how many wait for one, and the bytes that all hold.

@@ -163,3 +163,39 @@ func TestRoomIsMadeWhileEveryWorkerIsBusy(t *testing.T) {
 	table.Update("pinned", State{Wants: true, Since: start, Bytes: 200, Pinned: true})
 	wantOrders(t, table, map[string]Order{"busy": Run, "cold": None, "next": None, "later": Displace, "pinned": None})
 }
+
+func TestOnASlowLinkAColdWakeGetsItsBytesBeforeItsWorker(t *testing.T) {
+	table := New(1, 1000, next{})
+	table.SetDelay(3 * time.Second)
+	for i, k := range []string{"a", "b", "c", "d"} {
+		table.Update(k, State{Wants: true, Since: start.Add(time.Duration(i)), Cold: true})
+	}
+	table.Update("warm", State{Wants: true, Since: start.Add(9)})
+	wantOrders(t, table, map[string]Order{"a": Fetch, "b": Fetch, "c": None, "d": None, "warm": Run})
+	if table.Overdue("warm", start.Add(time.Hour)) {
+		t.Error("an actor must make way for those that could not use its worker")
+	}
+	if late := start.Add(10); !table.Swamped(late, start.Add(time.Second), start) || table.Swamped(late, start.Add(10*time.Second), start) {
+		t.Error("misjudged the queue for the link")
+	}
+
+	table.Update("b", State{Cold: true}) // its client has gone, and its fetch goes on
+	table.Update("a", State{Wants: true, Since: start})
+	table.Update("warm", State{Bytes: 1})
+	wantOrders(t, table, map[string]Order{"a": Run, "b": Fetch, "c": Fetch, "d": None})
+
+	table.SetDelay(0)
+	table.Remove("a")
+	wantOrders(t, table, map[string]Order{"b": Fetch, "c": Fetch, "d": Run})
+}
+
+func TestALoneColdWakeTakesASpareWorker(t *testing.T) {
+	table := New(4, 1000, next{})
+	table.SetDelay(3 * time.Second)
+	table.Update("busy", State{Wants: true})
+	table.Plan(start)
+	for i, k := range []string{"a", "b", "c"} {
+		table.Update(k, State{Wants: true, Since: start.Add(time.Duration(i)), Cold: true})
+	}
+	wantOrders(t, table, map[string]Order{"a": Run, "b": Fetch, "c": None})
+}

@@ -115,3 +115,6 @@ func ParseName(name string) (id actor.PackID, ok bool) {
 	_, err := fmt.Sscanf(rest, "%d-%d", &id.Fence, &id.N)
 	return id, err == nil && Name(id) == name
 }
+
+// UsualPack is the size to expect of a whole pack.
+const UsualPack = 4 << 20

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/priority"
-	"github.com/torpor-dev/torpor/internal/store"
 	. "github.com/torpor-dev/torpor/internal/store/storetest"
 )
 
@@ -80,12 +79,11 @@ func BenchmarkStorm(b *testing.B) {
 				servers[i].Addr = link.proxy(b, servers[i].Addr)
 			}
 			copies.SetServers(servers)
-			var st store.Store = copies
 			if name == "ordered" {
-				st = store.Ordered{Gatherer: copies, Link: new(priority.Link)}
+				copies.Link = new(priority.Link)
 			}
 			read := func(ctx context.Context, n int) error {
-				_, err := st.Read(ctx, id, 0, n, nil)
+				_, err := copies.Read(ctx, id, 0, n, nil)
 				return err
 			}
 			Must(b, read(b.Context(), 4096)) // as a manifest is

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/priority"
 )
 
 // A server that answers pings may still have a stuck disk. It lags if a put takes it slowPut more than
@@ -20,6 +21,10 @@ var errFull = errors.New("its disk is full")
 // Put implements store.Store. It keeps three writes going to servers that answer, until three have
 // succeeded. A write to a silent server is not cancelled, so a wrong suspicion costs only a spare copy.
 func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
+	return s.Link.Do(priority.With(ctx, priority.Upload), len(data), func() error { return s.putCopies(ctx, id, data) })
+}
+
+func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) error {
 	var writers sync.WaitGroup
 	defer writers.Wait() // they hold data
 	ctx, cancel := context.WithCancel(ctx)

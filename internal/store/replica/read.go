@@ -26,10 +26,19 @@ func (s *Store) Read(ctx context.Context, id actor.PackID, off, n int, check fun
 
 // Gather implements store.Gatherer.
 func (s *Store) Gather(ctx context.Context, id actor.PackID, ranges []store.Range, check func([]byte) error) ([]byte, error) {
-	servers := s.Servers()
-	if data := s.readDirect(ctx, servers, id, ranges, check); data != nil {
+	if data := s.readDirect(ctx, s.Servers(), id, ranges, check); data != nil {
 		return data, nil
 	}
+	var data []byte
+	err := s.Link.Do(ctx, lengthOf(ranges), func() (err error) {
+		data, err = s.readServed(ctx, id, ranges, check)
+		return err
+	})
+	return data, err
+}
+
+func (s *Store) readServed(ctx context.Context, id actor.PackID, ranges []store.Range, check func([]byte) error) ([]byte, error) {
+	servers := s.Servers()
 	data, err := s.search(ctx, servers, id, ranges, check)
 	if !final(err) {
 		return data, err
@@ -54,7 +63,14 @@ func (s *Store) readDirect(ctx context.Context, servers Servers, id actor.PackID
 		if server.files == nil {
 			continue
 		}
-		if data := server.files.Read(ctx, id, ranges); data != nil && check(data) == nil {
+		var data []byte
+		err := s.Disk.Do(ctx, lengthOf(ranges), func() error {
+			if data = server.files.Read(ctx, id, ranges); data == nil {
+				return store.ErrNotFound
+			}
+			return nil
+		})
+		if err == nil && check(data) == nil {
 			s.direct.Add(1)
 			return data
 		}

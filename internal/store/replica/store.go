@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/priority"
 	"github.com/torpor-dev/torpor/internal/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
@@ -36,6 +37,9 @@ type Store struct {
 	// ShortCircuit, if set before SetServers, lets Read take a range that it can check straight
 	// from the files of a server on this machine. Such a read says nothing of that server's health.
 	ShortCircuit bool
+	// Link, if set, makes transfers to and from servers take turns, by the class in their context.
+	// Disk does the same for reads of this machine's files, which wait for nothing on the network.
+	Link, Disk *priority.Link
 
 	keys    *trust.Keys
 	machine string

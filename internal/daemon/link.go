@@ -1,0 +1,19 @@
+package daemon
+
+import (
+	"context"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// link implements node.Link.
+type link struct{ d *daemon }
+
+func (l link) Delay() time.Duration { return l.d.link.Delay() }
+
+func (l link) Near(uid actor.UID) bool { return l.d.DirectReads && !l.d.stray(uid) }
+
+func (l link) Fetch(ctx context.Context, rec actor.Record) error {
+	return l.d.runtime.Engine.Fetch(ctx, rec.UID, rec.Head.Root)
+}
