@@ -11,6 +11,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/conduct"
 	"github.com/torpor-dev/torpor/internal/mailbox"
 	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/placement"
 	"github.com/torpor-dev/torpor/internal/schedule"
 )
 
@@ -169,6 +170,7 @@ func (r *resident) step(v view) bool {
 func (r *resident) report(v view) bool {
 	s := schedule.State{Wants: r.running() || r.wantsWorker(v), Since: r.yielded}
 	s.Idle = r.running() && v.head == nil && !r.busy(v)
+	s.Passing = v.head != nil && v.head.Patience == placement.Glance
 	s.Pinned = r.inc != nil && r.inc.failure != nil
 	s.Saving = r.inc != nil && (r.frozen || v.head != nil && !v.unbegun && r.inc.save != nil && r.wantsCut(v))
 	if v.head != nil && v.head.slot.Arrived.After(s.Since) {

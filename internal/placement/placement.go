@@ -24,8 +24,8 @@ const (
 
 	// A wake on the last node is faster by about this much, so it is worth waiting for.
 	lastPatience = 60 * time.Millisecond
-	// glance takes only a worker that is free, or idle.
-	glance = 10 * time.Millisecond
+	// Glance takes only a worker that is free, or idle, and no turn on a slow link.
+	Glance = 10 * time.Millisecond
 	// roundPatience is spent at the first choice after a round in which all were busy.
 	// It doubles, so that a long queue does not keep asking everyone.
 	roundPatience, maxDoublings = 150 * time.Millisecond, 3
@@ -59,16 +59,16 @@ func Choose(rec actor.Record, nodes []actor.Node, machines []string, n int) Choi
 	round, i := n/perRound, n%perRound
 	switch {
 	case i >= near:
-		return Choice{Node: far[(round*strangers+i-near)%len(far)], Patience: glance}
+		return Choice{Node: far[(round*strangers+i-near)%len(far)], Patience: Glance}
 	case i > 0:
-		return Choice{Node: ranked[i], Patience: glance}
+		return Choice{Node: ranked[i], Patience: Glance}
 	case round > 0:
 		return Choice{Node: ranked[0], Patience: roundPatience << min(round-1, maxDoublings)}
 	case ranked[0].Node == rec.LastNode:
 		stray := !slices.Contains(machines, ranked[0].Machine) && slices.Contains(machines, ranked[1].Machine)
 		return Choice{Node: ranked[0], Patience: lastPatience, IfWarm: stray}
 	}
-	return Choice{Node: ranked[0], Patience: glance}
+	return Choice{Node: ranked[0], Patience: Glance}
 }
 
 // HeldPatience is how long a node may keep an actor's request waiting for a

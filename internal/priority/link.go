@@ -52,11 +52,26 @@ type Link struct {
 
 // Do calls transfer, which moves about so many bytes, when its turn comes. On a nil Link that is at once.
 func (l *Link) Do(ctx context.Context, bytes int, transfer func() error) error {
+	return l.do(ctx, &Request{Bytes: int64(bytes)}, transfer)
+}
+
+// DoParts is Do for a transfer that can be made n bytes at a time, from off. A slow link
+// takes it in small parts, since a fault can pass only what has not yet been sent for.
+func (l *Link) DoParts(ctx context.Context, bytes int, transfer func(off, n int) error) (err error) {
+	r := &Request{Divisible: true}
+	for off := 0; err == nil && off < bytes; off += int(r.Bytes) {
+		r.Bytes = int64(bytes - off)
+		err = l.do(ctx, r, func() error { return transfer(off, int(r.Bytes)) })
+	}
+	return err
+}
+
+func (l *Link) do(ctx context.Context, r *Request, transfer func() error) error {
 	if l == nil {
 		return transfer()
 	}
 	u, turn := useOf(ctx), make(chan struct{})
-	r := &Request{Class: u.class, Since: u.since, Bytes: int64(bytes), Start: func() { close(turn) }}
+	r.Class, r.Since, r.Start = u.class, u.since, func() { close(turn) }
 	l.decide(func(now time.Time) { l.queue.Add(r, now) })
 	var err error
 	select {

@@ -127,7 +127,7 @@ func TestAWaiterCanGiveUpOrBeHurried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var l Link
 		ctx, began := With(t.Context(), Prefetch), time.Now()
-		go l.Do(ctx, minWindow, func() error { <-ctx.Done(); return nil })
+		go l.Do(ctx, usualFloor, func() error { <-ctx.Done(); return nil })
 		synctest.Wait()
 		brief, cancel := context.WithTimeout(ctx, time.Millisecond)
 		defer cancel()
@@ -152,7 +152,7 @@ func TestDelayIsWhatTheLatestWakesWaited(t *testing.T) {
 		q.Done(r, true, now)
 	}
 	carry(Prefetch, 3*time.Second)
-	carry(Upload, time.Hour)
+	carry(Upload, forget/2)
 	if d := q.Delay(now); d != 3*time.Second {
 		t.Errorf("after a slow wake and a long quiet, the delay is %v", d)
 	}

@@ -27,14 +27,18 @@ const (
 const (
 	// delay is how long a fault should wait on the link, beyond a round trip.
 	delay = 25 * time.Millisecond
-	// minWindow is the bytes that may be in flight however slow the link seems.
-	minWindow = 2 << 20
+	// usualFloor is the bytes that may be in flight however little the link has just carried.
+	// On a link that is too slow for that, the floor sinks towards leastFloor.
+	usualFloor, leastFloor = 2 << 20, 96 << 10
+	// parts is how many requests share a sunken floor: one for each copy of a pack.
+	parts = 3
 	// uploadFloor is the bytes of uploads that may be in flight while wakes wait.
 	uploadFloor = 8 << 20
 	// stale is when a request is taken to be stuck at its server, and no longer on the link.
 	stale = time.Second
 	// recall is how much of the link's latest use, at the least, Delay goes by.
-	recall = 5 * time.Second
+	// What a link showed is forgotten once it has had no use for forget.
+	recall, forget = 5 * time.Second, time.Minute
 )
 
 // Request is one transfer.
@@ -42,29 +46,38 @@ type Request struct {
 	Class Class
 	Since time.Time // orders those of a class
 	Bytes int64
-	Start func() // is called when it may go
+	// Divisible lets the queue lower Bytes as it starts the request. Add the same request again for the rest.
+	Divisible bool
+	Start     func() // is called when it may go
 
-	added, began, ended time.Time
+	added, began time.Time
+}
+
+type landing struct {
+	bytes int64
+	at    time.Time
 }
 
 // Queue holds requests back. The zero value is ready. It is not safe for concurrent use.
 type Queue struct {
 	waiting []*Request // in order
 	flying  []*Request // oldest first
-	landed  []*Request // the reads of the last moment, oldest first
+	landed  []landing  // the reads of the last moment, oldest first
 	fastest time.Duration
+	floor   int64 // zero while it is usualFloor
 
 	// The longest that a prefetch has taken since turned, and in the period before.
-	// An idle link does not turn, because it has learnt nothing.
 	slowest [2]time.Duration
 	turned  time.Time
 }
 
 // Add queues a request, and starts it if it may go.
 func (q *Queue) Add(r *Request, now time.Time) {
-	r.added = now
+	if r.added.IsZero() {
+		r.added = now
+	}
 	at, _ := slices.BinarySearchFunc(q.waiting, r, func(a, b *Request) int {
-		return cmp.Or(cmp.Compare(a.Class, b.Class), a.Since.Compare(b.Since), -1)
+		return cmp.Or(cmp.Compare(a.Class, b.Class), a.Since.Compare(b.Since), a.added.Compare(b.added), -1)
 	})
 	q.waiting = slices.Insert(q.waiting, at, r)
 	q.Step(now)
@@ -85,9 +98,10 @@ func (q *Queue) Done(r *Request, carried bool, now time.Time) {
 			q.slowest, q.turned = [2]time.Duration{0, q.slowest[0]}, now
 		}
 		q.slowest[0] = max(q.slowest[0], now.Sub(r.added))
+		q.moveFloor(now.Sub(r.began) - q.fastest)
 	}
 	if !remove(&q.waiting, r) && remove(&q.flying, r) && carried && r.Class <= Prefetch { // the size of the others may be a guess
-		r.ended, q.landed = now, append(q.landed, r)
+		q.landed = append(q.landed, landing{r.Bytes, now})
 		if took := now.Sub(r.began); q.fastest == 0 || took < q.fastest {
 			q.fastest = took
 		}
@@ -95,10 +109,25 @@ func (q *Queue) Done(r *Request, carried bool, now time.Time) {
 	q.Step(now)
 }
 
+// moveFloor keeps a prefetch's time on the link, beyond a round trip, within a few delays.
+// That is about what a fault waits, whichever nodes' bytes are ahead of it.
+func (q *Queue) moveFloor(took time.Duration) {
+	if took > 8*delay || q.floor > 0 && took > 2*delay {
+		q.floor = max(cmp.Or(q.floor, usualFloor)/4*3, leastFloor)
+	} else if took < delay {
+		if q.floor += q.floor / 8; q.floor >= usualFloor {
+			q.floor = 0
+		}
+	}
+}
+
 // Delay returns about how long a wake has lately had to wait for its working set.
 // A wake asks for all of it at once, so that is how long the last of its requests takes.
 func (q *Queue) Delay(now time.Time) time.Duration {
-	d := max(q.slowest[0], q.slowest[1])
+	var d time.Duration
+	if now.Sub(q.turned) < forget {
+		d = max(q.slowest[0], q.slowest[1])
+	}
 	if i := slices.IndexFunc(q.waiting, func(r *Request) bool { return r.Class == Prefetch }); i >= 0 {
 		d = max(d, now.Sub(q.waiting[i].added))
 	}
@@ -118,8 +147,8 @@ func (q *Queue) Step(now time.Time) {
 	for len(q.flying) > 0 && now.Sub(q.flying[0].began) > stale {
 		q.flying[0], q.flying = nil, q.flying[1:]
 	}
-	for len(q.landed) > 0 && now.Sub(q.landed[0].ended) > delay+q.fastest {
-		q.landed[0], q.landed = nil, q.landed[1:]
+	for len(q.landed) > 0 && now.Sub(q.landed[0].at) > delay+q.fastest {
+		q.landed = q.landed[1:]
 	}
 	if len(q.waiting) == 0 {
 		return
@@ -130,10 +159,10 @@ func (q *Queue) Step(now time.Time) {
 	}
 	// While reads come back within the delay, each makes room for more than itself.
 	var window int64
-	for _, r := range q.landed {
-		window += r.Bytes
+	for _, l := range q.landed {
+		window += l.bytes
 	}
-	window = max(window, minWindow)
+	window = max(window, cmp.Or(q.floor, usualFloor))
 
 	wakesWait := false
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *Request) bool {
@@ -146,6 +175,9 @@ func (q *Queue) Step(now time.Time) {
 		default:
 			wakesWait = wakesWait || r.Class == Prefetch
 			return false
+		}
+		if r.Divisible && r.Class != Fault && q.floor > 0 {
+			r.Bytes = min(r.Bytes, window/parts)
 		}
 		flying[r.Class] += r.Bytes
 		r.began, q.flying = now, append(q.flying, r)

@@ -30,7 +30,7 @@ func (e *entry[K]) growth() int64 { return max(e.Expect-e.Bytes, 0) }
 func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	c := t.count(now)
 	slices.SortStableFunc(c.waiting, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
-	t.admitBytes(&c)
+	t.admitBytes(&c, now)
 	unserved, wanted := t.admit(&c, now)
 
 	// Eviction starts short of the bound, so that wakes seldom wait for it.
@@ -97,12 +97,15 @@ func (t *Table[K]) count(now time.Time) (c census[K]) {
 // admitBytes keeps cold wakes off the workers while the link is slow. They take turns
 // to fetch, a few at a time, and the others are as if they did not wait for a worker at all.
 //
+// One that is only passing gets a turn last of all. Its first choice probably has its bytes, or will
+// fetch them, and is where a repeat of its request will go.
+//
 // A wake that fetches as it runs is a little quicker, so it still may if that leaves half of the workers.
-func (t *Table[K]) admitBytes(c *census[K]) {
+func (t *Table[K]) admitBytes(c *census[K], now time.Time) {
 	busy := c.running - len(c.idle)
 	c.waiting = slices.DeleteFunc(c.waiting, func(e *entry[K]) bool {
 		if t.lacksBytes(e) {
-			if c.fetching >= t.fetchers() {
+			if c.fetching >= t.fetchers() || e.Passing && (c.fetching > 0 || now.Sub(e.Since) < t.Patience()) {
 				return true
 			}
 			if c.fetching++; 2*(busy+1) > t.workers {

@@ -16,6 +16,8 @@ const (
 	sample = 16
 	// slowLink is the delay beyond which bytes, and not workers, are what a wake lacks.
 	slowLink = 500 * time.Millisecond
+	// maxPatience bounds what a slow link adds to the wait before a move, in case it is slow only here.
+	maxPatience = 5 * time.Second
 )
 
 // State is what an actor reports.
@@ -31,6 +33,8 @@ type State struct {
 	Pinned bool
 	// Cold is set while its working set has yet to come over the link.
 	Cold bool
+	// Passing is set if this node is not its first choice.
+	Passing bool
 
 	// Bytes is the RAM that it holds, and Expect what it is likely to hold once it has had a worker for a while.
 	Bytes, Expect int64
@@ -98,7 +102,7 @@ func (t *Table[K]) fetchers() int { return max(2, t.workers/4) }
 // here, at the least. Another node would have to fetch them again, as slowly.
 func (t *Table[K]) Patience() time.Duration {
 	if t.delay > slowLink {
-		return t.delay
+		return min(t.delay, maxPatience)
 	}
 	return 0
 }

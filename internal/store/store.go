@@ -46,10 +46,21 @@ func Total(ranges []Range) (n int) {
 	return n
 }
 
+// Part returns the ranges that hold n bytes from off, were all laid end to end.
+func Part(ranges []Range, off, n int) (part []Range) {
+	for _, r := range ranges {
+		if from, to := max(off, 0), min(off+n, r.N); from < to {
+			part = append(part, Range{r.Off + from, to - from})
+		}
+		off -= r.N
+	}
+	return part
+}
+
 // Gatherer is a Store for which a request costs far more than a range does.
 type Gatherer interface {
 	Store
-	// Gather is Read for several ranges, which come from one copy, end to end.
+	// Gather is Read for several ranges, which come end to end.
 	//
 	// Preconditions: the ranges are in order, and none is empty or overlaps another.
 	Gather(ctx context.Context, id actor.PackID, ranges []Range, check func([]byte) error) ([]byte, error)

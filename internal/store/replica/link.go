@@ -86,6 +86,13 @@ func (l *link) silentFor(d time.Duration) bool {
 	return l.quiet >= d || l.broken && d <= silentAfter
 }
 
+// busy returns how many of our calls the server has in hand.
+func (l *link) busy() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.calls
+}
+
 // call runs fn, and keeps a watch on the server meanwhile.
 func (l *link) call(ctx context.Context, fn func(context.Context) error) error {
 	l.mu.Lock()

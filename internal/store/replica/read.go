@@ -30,21 +30,47 @@ func (s *Store) Gather(ctx context.Context, id actor.PackID, ranges []store.Rang
 		return data, nil
 	}
 	var data []byte
-	err := s.Link.Do(ctx, lengthOf(ranges), func() (err error) {
+	whole := func() (err error) {
 		data, err = s.readServed(ctx, id, ranges, check)
 		return err
-	})
+	}
+	if total := store.Total(ranges); total > 0 && check != nil {
+		divided := false
+		err := s.Link.DoParts(ctx, total, func(off, n int) error {
+			if n == total {
+				return whole()
+			}
+			divided = true
+			part, err := s.search(ctx, s.Servers(), id, store.Part(ranges, off, n), nil, idlestFirst)
+			data = append(data, part...)
+			return err
+		})
+		// Parts come unchecked, and from any copy. Only a whole read can say which copy is bad, or that all are.
+		if !divided || err == nil && check(data) == nil {
+			return data, err
+		}
+	}
+	err := s.Link.Do(ctx, lengthOf(ranges), whole)
 	return data, err
+}
+
+// idlestFirst spreads reads over the copies, for when it is the servers' links that are full.
+func idlestFirst(copies Servers) {
+	calls := map[*Server]int{}
+	for _, server := range copies {
+		calls[server] = server.busy()
+	}
+	slices.SortStableFunc(copies, func(a, b *Server) int { return calls[a] - calls[b] })
 }
 
 func (s *Store) readServed(ctx context.Context, id actor.PackID, ranges []store.Range, check func([]byte) error) ([]byte, error) {
 	servers := s.Servers()
-	data, err := s.search(ctx, servers, id, ranges, check)
+	data, err := s.search(ctx, servers, id, ranges, check, nil)
 	if !final(err) {
 		return data, err
 	}
 	// Repair may have moved the copies past our search, or to servers that we have not heard of yet.
-	if data, err = s.search(ctx, servers, id, ranges, check); !final(err) {
+	if data, err = s.search(ctx, servers, id, ranges, check, nil); !final(err) {
 		return data, err
 	}
 	if current, listErr := s.Current(ctx, servers); !current {
@@ -89,7 +115,8 @@ type answer struct {
 }
 
 // search asks one server after another, without waiting long for any, until it has a good copy or all have answered.
-func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, ranges []store.Range, check func([]byte) error) ([]byte, error) {
+// rank, if not nil, sorts the servers that should have one.
+func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, ranges []store.Range, check func([]byte) error, rank func(Servers)) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -100,6 +127,9 @@ func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, ra
 	if id.Fence == actor.TemplateFence { // machines start at different copies, since all want the same few packs
 		me := Seed(s.machine)
 		slices.SortFunc(preferred, func(a, b *Server) int { return cmp.Compare(Score(a.seed, me), Score(b.seed, me)) })
+	}
+	if rank != nil {
+		rank(preferred)
 	}
 	queue := order.by(func(server *Server) int {
 		switch {
