@@ -235,7 +235,7 @@ func (a *answer) begin(e peer.Event) error {
 // reset is for a client of HTTP/1.0, which gets no chunks, and would take a clean close for the end.
 func (a *answer) reset() {
 	if conn, _, err := a.control.Hijack(); err == nil {
-		if tcp, ok := conn.(*net.TCPConn); ok {
+		if tcp, ok := conn.(interface{ SetLinger(int) error }); ok {
 			_ = tcp.SetLinger(0)
 		}
 		conn.Close()
