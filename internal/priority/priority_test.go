@@ -164,3 +164,54 @@ func TestDelayIsWhatTheLatestWakesWaited(t *testing.T) {
 		t.Errorf("after quick wakes, the delay is %v", d)
 	}
 }
+
+func TestAVerySlowLinkTakesPrefetchInParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, link := &wire{rate: 2.5e6, trip: time.Millisecond}, new(Link)
+		fault := func() time.Duration {
+			began := time.Now()
+			link.Do(t.Context(), 4096, func() error { return w.carry(4096) })
+			return time.Since(began)
+		}
+		wake := func() time.Duration {
+			ctx, began := With(t.Context(), Prefetch), time.Now()
+			var reads sync.WaitGroup
+			for range 20 {
+				reads.Go(func() {
+					next := 0
+					link.DoParts(ctx, mib, func(off, n int) error {
+						if off != next || n < 1 {
+							t.Errorf("%d bytes at %d follow %d", n, off, next)
+						}
+						next += n
+						return w.carry(n)
+					})
+					if next != mib {
+						t.Errorf("the parts came to %d", next)
+					}
+				})
+			}
+			reads.Wait()
+			return time.Since(began)
+		}
+		fault()
+		wake() // from which it learns
+
+		took := make(chan time.Duration)
+		go func() { took <- wake() }()
+		for range 20 {
+			time.Sleep(100 * time.Millisecond)
+			if d := fault(); d > 4*delay {
+				t.Errorf("a fault took %v", d)
+			}
+		}
+		if d := <-took; d.Seconds() > 1.02*20*mib/w.rate || link.Delay() < d*9/10 {
+			t.Errorf("the wake took %v, and the link's delay is %v", d, link.Delay())
+		}
+
+		w.rate = 1e9
+		if d := wake(); d > 50*time.Millisecond {
+			t.Errorf("once the link was quick again, a wake took %v", d)
+		}
+	})
+}
