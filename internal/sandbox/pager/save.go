@@ -20,7 +20,8 @@ var ErrOverLimit = errors.New("over the memory limit")
 
 // bulk is the most new memory that counts as used. A guest that fills more
 // than this in one wake is loading data, and will not want all of it next time.
-const bulk = 32 << 20 / pageSize
+// So is one that fills more than smallBulk, and more than it needed of its old memory.
+const bulk, smallBulk = 32 << 20 / pageSize, 4 << 20 / pageSize
 
 // Save writes the pages that have changed to Memory, and returns the page map
 // for Restore. save makes the sentry save, and alongside runs while the pages
@@ -200,16 +201,18 @@ func (p *Pager) discardLocked(kept []present) error {
 
 // usedLocked returns the stored pages that the guest has used since it woke.
 func (p *Pager) usedLocked() (pages []uint32) {
-	fresh := 0
+	fresh, old := 0, 0
 	for _, b := range p.blocks.all() {
 		fresh += bits.OnesCount64(b.stored &^ b.restored)
+		old += bits.OnesCount64(b.stored & b.restored &^ b.absent)
 	}
+	loading := fresh > bulk || old > 0 && fresh > max(smallBulk, old)
 	for n, b := range p.blocks.all() {
 		used := b.stored &^ b.absent
 		if used == 0 {
 			continue
 		}
-		if fresh > bulk && p.amidFreshLocked(n) {
+		if loading && p.amidFreshLocked(n) {
 			continue
 		}
 		pages = appendPages(pages, n, used&(b.used|^p.shared.cold[n].Load()))
