@@ -136,9 +136,10 @@ func (w *writer) write(space index.Space, pages []uint32, get func(n uint32) ([]
 		var g errgroup.Group
 		for first := range workers {
 			g.Go(func() (err error) {
-				buf := make([]byte, 0, pack.FrameSize)
+				buf, free := buffer.Get(pack.FrameSize)
+				defer free()
 				for i := first; i < len(groups) && err == nil; i += workers {
-					pieces[i], zeros[i], err = encodePages(groups[i], get, buf)
+					pieces[i], zeros[i], err = encodePages(groups[i], get, buf[:0])
 				}
 				return err
 			})

@@ -14,8 +14,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/pager"
 )
 
-// watchEvery is how often a running guest's memory is measured.
-const watchEvery = 50 * time.Millisecond
+const (
+	// watchEvery is how often a running guest's memory is measured.
+	watchEvery = 50 * time.Millisecond
+	// The cgroup is asked at one in so many of those times: it costs far more, and a save asks too.
+	askCgroupEvery = 5
+)
 
 // Sandbox is a running guest. Its methods may be called concurrently.
 type Sandbox struct {
@@ -207,7 +211,7 @@ func (s *Sandbox) watchLocked() {
 	go func() {
 		tick := time.NewTicker(watchEvery)
 		defer tick.Stop()
-		for over := 0; ; {
+		for over, ticks := 0, 1; ; ticks++ {
 			select {
 			case <-thawed:
 				return
@@ -221,7 +225,7 @@ func (s *Sandbox) watchLocked() {
 				over++
 			}
 			// Freed pages take a moment to leave the file.
-			if over == 3 || s.group.OOMKilled() {
+			if over == 3 || ticks%askCgroupEvery == 0 && s.group.OOMKilled() {
 				s.fail(s.outOfMemory())
 			}
 		}
