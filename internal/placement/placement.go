@@ -49,17 +49,18 @@ func Choose(rec actor.Record, nodes []actor.Node, machines []string, n int) Choi
 	if len(nodes) == 1 {
 		return Choice{Node: nodes[0]}
 	}
-	ranked := rank(rec, nodes, machines)
+	ranked := rank(rec, nodes, machines, group+1)
 	near := min(len(ranked), group)
 	if slices.Contains(machines, ranked[min(near, len(ranked)-1)].Machine) && near < len(ranked) {
 		near++ // the last node was not one of the group
 	}
-	far := ranked[near:]
-	perRound := near + min(len(far), strangers)
+	far := len(nodes) - near
+	perRound := near + min(far, strangers)
 	round, i := n/perRound, n%perRound
 	switch {
 	case i >= near:
-		return Choice{Node: far[(round*strangers+i-near)%len(far)], Patience: Glance}
+		at := near + (round*strangers+i-near)%far
+		return Choice{Node: rank(rec, nodes, machines, at+1)[at], Patience: Glance}
 	case i > 0:
 		return Choice{Node: ranked[i], Patience: Glance}
 	case round > 0:
@@ -80,26 +81,31 @@ func HeldPatience(nodes int) time.Duration {
 	return roundPatience
 }
 
-// rank puts the last node first, then those that have the actor's packs, and
-// breaks ties by rendezvous hashing.
-func rank(rec actor.Record, nodes []actor.Node, machines []string) []actor.Node {
+// rank returns the first few nodes: the last node, then those that have the actor's packs,
+// with ties broken by rendezvous hashing. Sorting a thousand would take longer than the rest of routing.
+func rank(rec actor.Record, nodes []actor.Node, machines []string, few int) []actor.Node {
 	type scored struct {
 		index, class int
 		hash         uint64
 	}
-	scores := make([]scored, len(nodes))
+	order := func(a, b scored) int { return cmp.Or(a.class-b.class, cmp.Compare(a.hash, b.hash)) }
+	best := make([]scored, 0, few+1)
 	seed := binary.LittleEndian.Uint64(rec.UID[8:]) ^ binary.LittleEndian.Uint64(rec.UID[:8])
-	for i, n := range nodes {
-		scores[i] = scored{index: i, class: 2, hash: mix(seed ^ xxhash.Sum64String(n.Node))}
+	for i := range nodes {
+		n := &nodes[i]
+		s := scored{index: i, class: 2, hash: mix(seed ^ xxhash.Sum64String(n.Node))}
 		if n.Node == rec.LastNode {
-			scores[i].class = 0
+			s.class = 0
 		} else if slices.Contains(machines, n.Machine) {
-			scores[i].class = 1
+			s.class = 1
+		}
+		if len(best) < few || order(s, best[few-1]) < 0 {
+			at, _ := slices.BinarySearchFunc(best, s, order)
+			best = slices.Insert(best, at, s)[:min(few, len(best)+1)]
 		}
 	}
-	slices.SortFunc(scores, func(a, b scored) int { return cmp.Or(a.class-b.class, cmp.Compare(a.hash, b.hash)) })
-	ranked := make([]actor.Node, len(nodes))
-	for i, s := range scores {
+	ranked := make([]actor.Node, len(best))
+	for i, s := range best {
 		ranked[i] = nodes[s.index]
 	}
 	return ranked

@@ -52,3 +52,10 @@ func TestNewActorsSpread(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkChoose(b *testing.B) {
+	nodes := cluster(1000)
+	for b.Loop() {
+		Choose(actor.Record{LastNode: "n7"}, nodes, []string{"m7", "m400", "m900"}, 0)
+	}
+}
