@@ -119,11 +119,11 @@ type wakeReport struct {
 
 // stepWake gets the guest running, once it has a worker.
 func (r *resident) stepWake(v view) bool {
-	if r.running() || !r.wantsWorker(v) {
+	if r.running() || !v.WantsWorker() {
 		return false
 	}
 	if v.order != schedule.Run {
-		if r.inc == nil && r.impatient(v) {
+		if r.inc == nil && v.Impatient() {
 			r.resumed = false
 			r.turnBackAll(peer.Busy, "no worker was free")
 			return true

@@ -6,9 +6,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/schedule"
 )
 
-// A busy guest keeps its claim to more RAM until it has not grown for this long.
-const grownAfter = 2 * time.Second
-
 // SetMemory replaces Config.Memory, as what the rest of the node needs changes.
 func (n *Node) SetMemory(bytes int64) {
 	n.mu.Lock()
@@ -37,13 +34,10 @@ func (n *Node) closeLater(g Guest) {
 // expectLocked completes a report with the RAM that the actor is likely to come to.
 func (r *resident) expectLocked(s *schedule.State) {
 	n := r.n
-	if !r.running() || s.Bytes > r.grownTo+1<<20 {
-		r.grownTo, r.grewAt = s.Bytes, time.Now()
-	}
 	if r.running() && !r.woke.unused && !r.inc.unbegun {
 		n.sizes.Observe(r.uid, r.template, s.Bytes)
 	}
-	if !s.Idle && time.Since(r.grewAt) < grownAfter {
+	if r.growth.MayGrow(*s, r.running(), time.Now()) {
 		s.Expect = n.sizes.Expect(r.uid, r.template)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/conduct"
 	"github.com/torpor-dev/torpor/internal/mailbox"
 	"github.com/torpor-dev/torpor/internal/peer"
-	"github.com/torpor-dev/torpor/internal/placement"
 	"github.com/torpor-dev/torpor/internal/schedule"
 )
 
@@ -58,8 +57,7 @@ type resident struct {
 	yielded time.Time // when it last gave up a worker
 	resumed bool      // it was resumed here, and has had no request since
 	revive  bool      // it should run although no letter asks for that
-	grownTo int64     // bytes of RAM, at grewAt
-	grewAt  time.Time
+	growth  conduct.Growth
 }
 
 func newResident(n *Node, rec actor.Record) *resident {
@@ -129,7 +127,7 @@ func (r *resident) run() {
 		if r.step(v) {
 			continue
 		}
-		if !r.report(v) {
+		if !r.tell(v.State()) {
 			return
 		}
 		var crashed, ended, uploaded <-chan struct{}
@@ -165,20 +163,8 @@ func (r *resident) step(v view) bool {
 		r.stepFreeze(v) || r.stepRelease(v) || r.stepCut(v) || r.stepWake(v) || r.stepDeliver(v)
 }
 
-// report tells the scheduler what the resident holds and needs. If that is
+// tell tells the scheduler what the resident holds and needs. If that is
 // nothing, it retires the resident and returns false.
-func (r *resident) report(v view) bool {
-	s := schedule.State{Wants: r.running() || r.wantsWorker(v), Since: r.yielded}
-	s.Idle = r.running() && v.head == nil && !r.busy(v)
-	s.Passing = v.head != nil && v.head.Patience == placement.Glance
-	s.Pinned = r.inc != nil && r.inc.failure != nil
-	s.Saving = r.inc != nil && (r.frozen || v.head != nil && !v.unbegun && r.inc.save != nil && r.wantsCut(v))
-	if v.head != nil && v.head.slot.Arrived.After(s.Since) {
-		s.Since = v.head.slot.Arrived
-	}
-	return r.tell(s)
-}
-
 func (r *resident) tell(s schedule.State) bool {
 	if s.Cold = r.arrival.cold; r.guest != nil {
 		s.Bytes = max(1, r.guest.Resident())
@@ -209,11 +195,6 @@ func (r *resident) tell(s schedule.State) bool {
 	}
 	return true
 }
-
-func (r *resident) busy(v view) bool        { return v.Busy() }
-func (r *resident) wantsWorker(v view) bool { return v.WantsWorker() }
-func (r *resident) impatient(v view) bool   { return v.Impatient() }
-func (r *resident) wantsCut(v view) bool    { return v.WantsCut() }
 
 // stepStale turns back a letter that this node cannot deliver under its fence.
 func (r *resident) stepStale(v view) bool {

@@ -17,6 +17,10 @@ const (
 	AckTimeout = 400 * time.Millisecond
 	// PollEvery is how often a record is read while its holder cannot be reached.
 	PollEvery = 50 * time.Millisecond
+	// ReturnGrace is how long a node whose lease has gone gets to take a new one, and so keep its actors.
+	ReturnGrace = 250 * time.Millisecond
+	// SuspectFor is how long a node that failed to answer is passed over, where there is a choice.
+	SuspectFor = 2 * time.Second
 
 	// A request is refused early once this many nodes have said that it stands no chance.
 	enoughSwamped = 4

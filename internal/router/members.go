@@ -6,15 +6,13 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/placement"
 )
 
 const (
-	// A node whose lease has gone gets this long to take a new one, and so keep its actors.
-	returnGrace = 250 * time.Millisecond
+	returnGrace, suspectFor = placement.ReturnGrace, placement.SuspectFor
 	// If this node's lease went too, the registry is the likelier culprit, and all get longer.
 	outageGrace = 2 * time.Second
-	// A node that failed to answer is passed over for this long, where there is a choice.
-	suspectFor = 2 * time.Second
 )
 
 // members is what a router knows of the nodes.

@@ -49,7 +49,7 @@ func Agents(r *rand.Rand, actors int, rate float64, length time.Duration) []Arri
 		if a := drawPrompts(r, actors, rate, length); math.Abs(float64(len(a))-want) < math.Abs(float64(len(best))-want) {
 			best = a
 		}
-		if math.Abs(float64(len(best))-want) < want/500 {
+		if math.Abs(float64(len(best))-want) < want/100 {
 			break
 		}
 	}

@@ -1,0 +1,39 @@
+package conduct
+
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/placement"
+	"github.com/torpor-dev/torpor/internal/schedule"
+)
+
+// A busy guest keeps its claim to more RAM until it has not grown for this long.
+const grownAfter = 2 * time.Second
+
+// State returns what to report to the scheduler, but for sizes.
+func (f *Facts) State() schedule.State {
+	s := schedule.State{Wants: f.Running() || f.WantsWorker(), Since: f.Yielded}
+	s.Idle = f.Running() && f.Head == nil && !f.Busy()
+	if inc := f.Inc; inc != nil {
+		s.Pinned = inc.Failed
+		s.Saving = f.Frozen || f.Head != nil && !inc.Unbegun && !inc.Uploading.IsZero() && f.WantsCut()
+	}
+	if f.Head != nil {
+		s.Since, s.Passing = later(s.Since, f.Head.Arrived), f.Head.Patience == placement.Glance
+	}
+	return s
+}
+
+// Growth follows a guest's RAM. The zero value is ready.
+type Growth struct {
+	to int64 // bytes, at at
+	at time.Time
+}
+
+// MayGrow notes a report, and says whether it should claim the RAM that the actor is likely to come to.
+func (g *Growth) MayGrow(s schedule.State, running bool, now time.Time) bool {
+	if !running || s.Bytes > g.to+1<<20 {
+		g.to, g.at = s.Bytes, now
+	}
+	return !s.Idle && now.Sub(g.at) < grownAfter
+}
