@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/history"
+)
+
+// strike begins a fault on some machines, and has it end after a time. Any that is already struck is passed over.
+func (w *world) strike(kind string, d time.Duration, machines ...*machine) {
+	for _, m := range machines {
+		n := m.node
+		if n.dead || n.stalled || m.cut || m.storeDown {
+			continue
+		}
+		fault := history.Fault{Span: history.Span{Start: w.now, End: w.now + d}, Kind: kind, Target: m.name, Node: true, Routers: []string{m.name}}
+		n.struckAt = w.now
+		switch kind {
+		case "stall": // the whole machine
+			n.stalled, m.storeDown = true, true
+			w.after(d, func() {
+				m.storeDown = false
+				n.resume()
+			})
+		case history.FaultKill:
+			n.kill()
+			w.after(d, func() { w.boot(m, n.self.Workers) })
+		case "partition":
+			m.cut = true
+			w.after(d, m.reconnect)
+		case "store":
+			m.storeDown, fault.Node, fault.Routers = true, false, nil
+			w.after(d, func() { m.storeDown = false })
+		}
+		w.history.Faults = append(w.history.Faults, fault)
+	}
+}
+
+func (n *node) kill() {
+	n.dead = true
+	for _, c := range n.calls {
+		c.fail(history.Broken)
+	}
+	n.reset()
+	for _, m := range n.machines {
+		for _, a := range m.node.attempts {
+			if a.out.from == n {
+				a.cancel()
+			}
+		}
+	}
+}
+
+// reset breaks the connections on which routers wait for this node.
+func (n *node) reset() {
+	for _, a := range n.attempts {
+		if a.in.to != n {
+			a.tell(0, nil, errLost)
+			a.cancel()
+		}
+	}
+}
+
+func (m *machine) reconnect() {
+	unsent := m.unsent
+	m.cut, m.unsent = false, nil
+	for _, send := range unsent {
+		send()
+	}
+}
+
+// strikeAtRandom makes one fault of any kind.
+func (w *world) strikeAtRandom() {
+	m, d := w.machines[w.rand.IntN(len(w.machines))], scale(3*w.cfg.Lease, w.rand.Float64())
+	fault := history.Fault{Span: history.Span{Start: w.now, End: w.now}}
+	switch kinds := []string{"stall", "stall", history.FaultKill, "partition", "store", "registry", "reset"}; kinds[w.rand.IntN(len(kinds))] {
+	case "registry":
+		if w.registry.stalled {
+			return
+		}
+		w.registry.stalled, fault.Kind, fault.End = true, "registry", w.now+d/2
+		w.after(d/2, w.registry.resume)
+	case "reset":
+		fault.Kind, fault.Target = "reset", m.name
+		m.node.reset()
+	default:
+		w.strike(kinds[w.rand.IntN(5)], d, m)
+		return
+	}
+	w.history.Faults = append(w.history.Faults, fault)
+}

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/history"
+	"github.com/torpor-dev/torpor/internal/lease"
+)
+
+var seeds = flag.Uint64("seeds", 300, "how many runs with random faults")
+
+func play(t testing.TB, c Config) *world {
+	t.Helper()
+	if err := c.complete(); err != nil {
+		t.Fatal(err)
+	}
+	w := newWorld(c)
+	if err := w.run(t.Context()); err != nil {
+		t.Fatalf("%s, seed %d: %v", c.Scenario, c.Seed, err)
+	}
+	return w
+}
+
+// small is a scenario at a hundredth of the target.
+func small(scenario string) Config {
+	c := Target(scenario)
+	c.Nodes, c.Workers, c.Active, c.Rate, c.Storm, c.Stalled, c.Length = 8, 15, 400, 6, 150, 2, time.Minute
+	return c
+}
+
+func TestRandomFaultsBreakNoPromise(t *testing.T) {
+	const shards = 4
+	for shard := range uint64(shards) {
+		t.Run(fmt.Sprint(shard), func(t *testing.T) {
+			t.Parallel()
+			seen := map[string]int{}
+			for seed := shard; seed < *seeds; seed += shards {
+				h := &play(t, Faults(seed)).history
+				if err := history.Verdict(history.Check(h)); err != nil {
+					t.Errorf("torpor sim faults --seed %d:\n%v", seed, err)
+				}
+				for _, f := range h.Faults {
+					seen[f.Kind]++
+				}
+				for _, op := range h.Ops {
+					seen[op.Code]++
+					seen[op.WokeFrom]++
+				}
+			}
+			for _, want := range []string{"stall", "kill", "partition", "store", "registry", "reset",
+				"not_delivered", "unconfirmed", "interrupted", "rolled_back", "running", "memory", "disk", "remote"} {
+				if seen[want] == 0 {
+					t.Errorf("no run had %q: %v", want, seen)
+				}
+			}
+		})
+	}
+}
+
+func TestPlantedFaultsAreCaught(t *testing.T) {
+	for name, plant := range map[string]struct {
+		breaks error
+		tamper func(actor.Record, *lease.Step)
+		noGate bool
+	}{
+		"a step is not conditional on the record": {breaks: history.ErrOrder, tamper: func(stored actor.Record, s *lease.Step) {
+			s.Record.Revision = stored.Revision
+		}},
+		"a rollback is not counted": {breaks: history.ErrRollback, tamper: func(_ actor.Record, s *lease.Step) { s.Record.Rollbacks = 0 }},
+		"an id is not kept":         {breaks: history.ErrOrder, tamper: func(_ actor.Record, s *lease.Step) { s.Add = nil }},
+		"a release forgets its head": {breaks: history.ErrPause, tamper: func(stored actor.Record, s *lease.Step) {
+			s.Record.Head.Root = stored.Head.Root
+		}},
+		"there is no gate": {breaks: history.ErrIncarnation, noGate: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range *seeds {
+				c := Faults(seed)
+				c.tamper, c.noGate = plant.tamper, plant.noGate
+				if slices.ContainsFunc(history.Check(&play(t, c).history), func(err error) bool { return errors.Is(err, plant.breaks) }) {
+					t.Log("caught by seed", seed)
+					return
+				}
+			}
+			t.Errorf("no seed broke %v", plant.breaks)
+		})
+	}
+}
+
+func TestASeedReplaysItsRun(t *testing.T) {
+	t.Parallel()
+	for _, c := range []Config{small("stall"), Faults(1), Faults(2), Faults(3)} {
+		first := play(t, c).history
+		if !reflect.DeepEqual(first, play(t, c).history) {
+			t.Errorf("%s differs from itself", c.Scenario)
+		}
+		if c.Seed++; reflect.DeepEqual(first.Ops, play(t, c).history.Ops) {
+			t.Errorf("%s is the same with another seed", c.Scenario)
+		}
+	}
+}
+
+func BenchmarkTarget(b *testing.B) {
+	for _, nodes := range []int{200, 1000} {
+		b.Run(fmt.Sprint(nodes), func(b *testing.B) {
+			c := Target("steady")
+			c.Nodes, c.Length = nodes, time.Minute
+			for b.Loop() {
+				history.Check(&play(b, c).history)
+			}
+		})
+	}
+}
