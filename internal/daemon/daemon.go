@@ -60,6 +60,8 @@ type Config struct {
 	DirectReads bool
 	// Hurry has collection, scrubbing, vacuum and repair hardly rest, so that a fault test meets their races.
 	Hurry bool
+	// StandIn makes what runs and saves guests in place of sandboxes. Only test/fleet sets it.
+	StandIn func(store.Store) node.Runtime
 
 	Workers         int
 	Memory, Cache   int64
@@ -96,6 +98,7 @@ type daemon struct {
 	link     priority.Link
 	machines func(actor.UID) []string
 	runtime  *guest.Runtime
+	guests   node.Runtime // runtime, or its stand-in
 	node     *node.Node
 	session  *registry.Session
 	router   *router.Router
@@ -208,6 +211,10 @@ func (d *daemon) local() func(actor.PackID) bool {
 }
 
 func (d *daemon) startRuntime(ctx context.Context) error {
+	if d.StandIn != nil {
+		d.guests = d.StandIn(d.store)
+		return nil
+	}
 	// The first node sets the features that guests see, for good, so that any node can resume any guest.
 	features, err := d.registry.Agree(ctx, "cpu-features", strings.Join(sandbox.PortableCPUFeatures(), ","))
 	if err != nil {
@@ -231,7 +238,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		return err
 	}
 	d.atExit(rt.Sandboxes.Close)
-	d.runtime = rt
+	d.runtime, d.guests = rt, rt
 
 	m, stats := d.metrics, rt.Engine.Stats
 	m.Counter("torpor_store_fetched_bytes_total", "Bytes read from the store.", func() int64 { return stats().Fetched })
@@ -249,9 +256,11 @@ func (d *daemon) startNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.node = node.New(node.Config{Self: d.self.Holder, Registry: d.registry, Runtime: d.runtime, Workers: d.Workers,
+	d.node = node.New(node.Config{Self: d.self.Holder, Registry: d.registry, Runtime: d.guests, Workers: d.Workers,
 		Memory: d.Memory, CheckpointEvery: d.CheckpointEvery, Link: link{d}, Stray: d.stray, Passed: passed, Metrics: d.metrics, Log: d.Log})
-	d.keepMemory()
+	if d.StandIn == nil {
+		d.keepMemory()
+	}
 	if err := d.serve(peer.NewServer(d.node, d.Keys.TLS(), d.Lease), d.PeerListen); err != nil {
 		return err
 	}

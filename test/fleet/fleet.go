@@ -1,0 +1,244 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+const template = "stand-in"
+
+type fleet struct {
+	dir, store string
+	log        *os.File // of every process
+	token      string
+	nice       int
+
+	members, nodes []*process
+	routers        []*client.Client // one for each node
+	actors         int
+}
+
+type process struct {
+	*exec.Cmd
+	// away is set while a fault has it. Clients avoid such a router, as a load balancer would.
+	away atomic.Bool
+	done chan struct{}
+}
+
+// startFleet starts the registry. The caller must stop the fleet, even after an error.
+func startFleet(ctx context.Context, o options) (f *fleet, err error) {
+	f = &fleet{nice: o.nice}
+	if err := raiseLoopback(); err != nil {
+		return f, err
+	}
+	if f.dir, err = os.MkdirTemp(o.dir, "fleet"); err != nil {
+		return f, err
+	}
+	if f.store, err = os.MkdirTemp(o.storeDir, "fleet"); err != nil {
+		return f, err
+	}
+	if f.log, err = os.OpenFile(filepath.Join(f.dir, "log"), os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o600); err != nil {
+		return f, err
+	}
+	for i := range members {
+		f.members = append(f.members, new(process))
+		if err := f.startMember(i); err != nil {
+			return f, err
+		}
+	}
+	for i, m := range f.members {
+		if err := m.await(ctx, "http://"+addr(metricsPorts, i)+"/metrics"); err != nil {
+			return f, err
+		}
+	}
+	return f, f.publish(ctx)
+}
+
+func raiseLoopback() error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	lo, err := unix.NewIfreq("lo")
+	if err != nil {
+		return err
+	}
+	lo.SetUint16(unix.IFF_UP)
+	return unix.IoctlIfreq(fd, unix.SIOCSIFFLAGS, lo)
+}
+
+// publish makes the template, which has no files.
+func (f *fleet) publish(ctx context.Context) error {
+	keys, err := trust.New(secret)
+	if err != nil {
+		return err
+	}
+	f.token = keys.Token()
+	r, err := registry.Connect(ctx, memberAddrs(), keys, "", nil)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	uid, err := r.BeginTemplate(ctx, template, actor.Holder{})
+	if err != nil {
+		return err
+	}
+	return r.CommitTemplate(ctx, actor.Template{Name: template, UID: uid, Spec: actor.Spec{MaxBusy: time.Hour}}, nil)
+}
+
+func (f *fleet) startMember(i int) error {
+	return f.start(f.members[i], self(context.Background(), "member", strconv.Itoa(i), f.dir))
+}
+
+func (f *fleet) start(p *process, cmd *exec.Cmd) error {
+	cmd.Stderr = f.log
+	cmd.SysProcAttr.Setpgid = true // so that an interrupt is the driver's alone
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	done := make(chan struct{})
+	p.Cmd, p.done = cmd, done
+	go func() {
+		defer close(done)
+		_ = cmd.Wait() // see casualty
+	}()
+	return nil
+}
+
+// await returns once url answers.
+func (p *process) await(ctx context.Context, url string) error {
+	for !p.ended() && sleep(ctx, 50*time.Millisecond) {
+		if resp, err := http.Get(url); err == nil {
+			return resp.Body.Close()
+		}
+	}
+	return fmt.Errorf("%s never answered", url)
+}
+
+func (p *process) ended() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *process) kill() {
+	if p.Cmd != nil {
+		_ = p.Process.Kill() // it may have ended
+		<-p.done
+	}
+}
+
+// casualty returns an error if a process has ended by itself.
+func (f *fleet) casualty() error {
+	for _, p := range slices.Concat(f.members, f.nodes) {
+		if p.ended() {
+			log, _ := os.ReadFile(f.log.Name())
+			return fmt.Errorf("%v ended with %v, and the log ends:\n%s", p.Args[1:], p.ProcessState, log[max(0, len(log)-8000):])
+		}
+	}
+	return nil
+}
+
+func (f *fleet) stop() {
+	all := slices.Concat(f.nodes, f.members)
+	for _, p := range all {
+		if p.Cmd != nil {
+			_ = p.Process.Kill() // all at once, or those that are left would take each death to heart
+		}
+	}
+	for _, p := range all {
+		p.kill()
+	}
+	os.RemoveAll(f.dir)
+	os.RemoveAll(f.store)
+}
+
+func (f *fleet) startNode(ctx context.Context, i int) error {
+	cmd := self(context.Background(), "node", strconv.Itoa(i), f.store)
+	cmd.Env = append(cmd.Env, "GOMAXPROCS=1") // or they would have more threads than the machine has pids
+	if err := f.start(f.nodes[i], cmd); err != nil {
+		return err
+	}
+	if err := unix.Setpriority(unix.PRIO_PGRP, cmd.Process.Pid, f.nice); err != nil {
+		return err
+	}
+	return f.nodes[i].await(ctx, f.routers[i].URL+"/healthz")
+}
+
+// grow starts nodes until there are n.
+func (f *fleet) grow(ctx context.Context, n int) error {
+	first := len(f.nodes)
+	for i := first; i < n; i++ {
+		f.nodes, f.routers = append(f.nodes, new(process)), append(f.routers, client.New("http://"+addr(apiPorts, i), f.token))
+	}
+	var starting errgroup.Group
+	starting.SetLimit(32)
+	for i := first; i < n; i++ {
+		starting.Go(func() error { return f.startNode(ctx, i) })
+	}
+	defer http.DefaultClient.CloseIdleConnections()
+	return starting.Wait()
+}
+
+func actorID(i int) string { return fmt.Sprint("agent-", i) }
+
+// register makes actors until there are n.
+func (f *fleet) register(ctx context.Context, n int) error {
+	var work errgroup.Group
+	work.SetLimit(4)
+	for f.actors < n {
+		var ids []string
+		for ; f.actors < n && len(ids) < 1000; f.actors++ {
+			ids = append(ids, actorID(f.actors))
+		}
+		router := f.routers[f.actors/1000%min(len(f.routers), 4)]
+		work.Go(func() error {
+			for {
+				err := router.CreateActors(ctx, ids, template)
+				if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != string(actor.Unconfirmed) {
+					return err
+				}
+			}
+		})
+	}
+	return work.Wait()
+}
+
+// ask makes the two calls whose cost follows the number of nodes.
+//
+// Preconditions: the fleet has been at rest for long enough that every worker is free.
+func (f *fleet) ask(ctx context.Context) (string, error) {
+	began := time.Now()
+	nodes, err := f.routers[0].Nodes(ctx)
+	if err != nil {
+		return "", err
+	}
+	listed, workers, free := time.Now(), 0, 0
+	for _, n := range nodes {
+		workers, free = workers+n.Workers, free+n.FreeWorkers
+	}
+	_, err = f.routers[len(f.routers)-1].Pause(ctx, actorID(0), client.DropAll)
+	return fmt.Sprintf("GET /v1/nodes took %d ms, and showed %d nodes, %d of %d workers free; a pause with drop took %d ms",
+		listed.Sub(began).Milliseconds(), len(nodes), free, workers, time.Since(listed).Milliseconds()), err
+}

@@ -1,0 +1,126 @@
+// Fleet runs up to a thousand real nodes and a real registry of three on this machine, with a
+// stand-in for the sandboxes. It checks every answer, and says what each step cost. It needs root.
+//
+//	fleet [flags] STEP...
+//
+//	nodes=1000            starts nodes until there are that many
+//	actors=2000000        registers actors until there are that many
+//	rest=30s              does nothing
+//	load=600,10m[,FAULT]  wakes 600 actors a second; see faults.go
+//	ask                   makes the calls that reach every node
+//
+// It fails if an answer was wrong, or a request was never served.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// roleVariable tells a copy of this program what to be.
+const roleVariable = "TORPOR_FLEET_ROLE"
+
+type options struct {
+	dir, storeDir string
+	active, nice  int
+	seed          uint64
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	role := map[string]func(context.Context, []string) error{"": isolate, "driver": drive, "node": runNode, "member": runMember}
+	if err := role[os.Getenv(roleVariable)](ctx, os.Args[1:]); err != nil {
+		fmt.Fprintln(os.Stderr, "fleet:", err)
+		os.Exit(1)
+	}
+}
+
+// self returns a command that runs this program in a role, and dies with this process.
+func self(ctx context.Context, role string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "/proc/self/exe", args...)
+	cmd.Env = append(os.Environ(), roleVariable+"="+role)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+// isolate gives the fleet a network of its own, so that it has every port, and its traffic can be counted.
+func isolate(ctx context.Context, args []string) error {
+	cmd := self(ctx, "driver", args...)
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr.Cloneflags = os.Stdout, os.Stderr, syscall.CLONE_NEWNET
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	return cmd.Run()
+}
+
+func drive(ctx context.Context, args []string) error {
+	var o options
+	flags := flag.NewFlagSet("fleet", flag.ExitOnError)
+	flags.StringVar(&o.dir, "dir", os.TempDir(), "where the registry's members keep their files")
+	flags.StringVar(&o.storeDir, "store-dir", "/dev/shm", "where the store's folder goes. One disk cannot sync for a thousand nodes")
+	flags.IntVar(&o.active, "active", 40000, "how many actors are in use at a time")
+	flags.IntVar(&o.nice, "nice", 19, "the nodes' niceness. They give way to the registry, which would have machines of its own")
+	flags.Uint64Var(&o.seed, "seed", uint64(time.Now().UnixNano()), "seed of the traffic")
+	_ = flags.Parse(args) // it exits
+	f, err := startFleet(ctx, o)
+	defer f.stop()
+	if err != nil {
+		return err
+	}
+	t := newTraffic(f, o)
+	fmt.Printf("stand-in sandboxes; seed %d\n", o.seed)
+	for _, step := range flags.Args() {
+		before := f.measure()
+		result, err := take(ctx, f, t, step)
+		fmt.Printf("%s: %s\n%s", step, result, f.measure().since(before))
+		if err := errors.Join(err, ctx.Err(), f.casualty()); err != nil {
+			return fmt.Errorf("%s: %w", step, err)
+		}
+	}
+	return nil
+}
+
+func take(ctx context.Context, f *fleet, t *traffic, step string) (result string, err error) {
+	verb, arg, _ := strings.Cut(step, "=")
+	args := append(strings.Split(arg, ","), "", "")
+	n, _ := strconv.Atoi(args[0])
+	length, _ := time.ParseDuration(args[0])
+	if verb == "load" {
+		length, _ = time.ParseDuration(args[1])
+	}
+	began := time.Now()
+	switch {
+	case verb == "nodes" && n > 0:
+		err = f.grow(ctx, n)
+	case verb == "rest" && length > 0:
+		sleep(ctx, length)
+		return fmt.Sprintf("%d nodes, %d actors", len(f.nodes), f.actors), nil
+	case verb == "actors" && n > 0 && len(f.nodes) > 0:
+		err = f.register(ctx, n)
+	case verb == "load" && n > 0 && length > 0 && f.actors > 0 && faults[args[2]] != nil:
+		return t.run(ctx, n, length, faults[args[2]])
+	case verb == "ask" && f.actors > 0:
+		return f.ask(ctx)
+	default:
+		return "", errors.New("no such step, or it is too early: see go doc ./test/fleet")
+	}
+	return fmt.Sprintf("took %.1f s", time.Since(began).Seconds()), err
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// reading is the fleet as the kernel sees it, and etcd's own counts.
+type reading struct {
+	f              *fleet
+	at             time.Time
+	nodes, members map[int]usage // by pid
+	etcd           map[int]map[string]float64
+	loopback       procfs.NetDevLine
+	logged         int64
+}
+
+type usage struct {
+	cpu     float64 // seconds
+	memory  float64 // MiB, but for the program's text and the database's pages
+	sockets int
+}
+
+func (f *fleet) measure() reading {
+	r := reading{f: f, at: time.Now(), nodes: usages(f.nodes), members: usages(f.members), etcd: map[int]map[string]float64{}}
+	for i, m := range f.members {
+		r.etcd[m.Process.Pid] = scrape(i)
+	}
+	own, _ := procfs.Self()
+	devices, _ := own.NetDev()
+	r.loopback = devices["lo"]
+	r.logged, _ = f.log.Seek(0, io.SeekEnd)
+	return r
+}
+
+// usages has zeros for a process that has gone.
+func usages(processes []*process) map[int]usage {
+	all := map[int]usage{}
+	for _, p := range processes {
+		if p.Cmd == nil {
+			continue
+		}
+		proc, _ := procfs.NewProc(p.Process.Pid)
+		stat, _ := proc.Stat()
+		status, _ := proc.NewStatus()
+		files, _ := proc.FileDescriptorTargets()
+		all[p.Process.Pid] = usage{stat.CPUTime(), float64(status.RssAnon) / (1 << 20), strings.Count(strings.Join(files, ""), "socket:")}
+	}
+	return all
+}
+
+// scrape returns a member's metrics, each summed over its labels.
+func scrape(member int) map[string]float64 {
+	sums := map[string]float64{}
+	resp, err := http.Get("http://" + addr(metricsPorts, member) + "/metrics")
+	if err != nil {
+		return sums
+	}
+	defer resp.Body.Close()
+	for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
+		line := lines.Text()
+		value, _ := strconv.ParseFloat(line[strings.LastIndex(line, " ")+1:], 64)
+		sums[line[:strings.IndexAny(line+" ", "{ ")]] += value
+	}
+	return sums
+}
+
+var logMessage = regexp.MustCompile(`msg="([^"]{0,50})`)
+
+// since gives rates since an earlier reading, and levels as they are now.
+func (r reading) since(before reading) string {
+	seconds, n := r.at.Sub(before.at).Seconds(), float64(max(len(r.nodes), 1))
+	total := func(now, then map[int]usage) (sum, most usage) {
+		for pid, u := range now {
+			u.cpu = (u.cpu - then[pid].cpu) / seconds
+			sum = usage{sum.cpu + u.cpu, sum.memory + u.memory, sum.sockets + u.sockets}
+			most = usage{max(most.cpu, u.cpu), max(most.memory, u.memory), max(most.sockets, u.sockets)}
+		}
+		return sum, most
+	}
+	rise := func(metric string) (sum, most float64) {
+		for pid, now := range r.etcd {
+			d := now[metric] - before.etcd[pid][metric]
+			sum, most = sum+d, max(most, d)
+		}
+		return sum, most
+	}
+	nodes, busiestNode := total(r.nodes, before.nodes)
+	registry, busiestMember := total(r.members, before.members)
+	calls, _ := rise("grpc_server_started_total")
+	_, writes := rise("etcd_server_proposals_committed_total")
+	syncing, _ := rise("etcd_disk_wal_fsync_duration_seconds_sum")
+	syncs, _ := rise("etcd_disk_wal_fsync_duration_seconds_count")
+	size := 0.0
+	for _, now := range r.etcd {
+		size = max(size, now["etcd_mvcc_db_total_size_in_bytes"])
+	}
+	text := fmt.Sprintf("  a node: %.1f MiB (most %.0f), %.1f sockets (%d), %.2f%% of a core, %.1f kB/s, %.0f packets/s\n",
+		nodes.memory/n, busiestNode.memory, float64(nodes.sockets)/n, busiestNode.sockets, 100*nodes.cpu/n,
+		float64(r.loopback.TxBytes-before.loopback.TxBytes)/1e3/seconds/n, float64(r.loopback.TxPackets-before.loopback.TxPackets)/seconds/n)
+	text += fmt.Sprintf("  registry: %.0f calls/s, %.0f writes/s, %.2f cores (most %.2f), %.0f MiB, file %.0f MiB, sync %.1f ms\n",
+		calls/seconds, writes/seconds, registry.cpu, busiestMember.cpu, busiestMember.memory, size/(1<<20), 1e3*syncing/math.Max(syncs, 1))
+
+	events := map[string]int{}
+	log, _ := io.ReadAll(io.NewSectionReader(r.f.log, before.logged, r.logged-before.logged))
+	for _, match := range logMessage.FindAllSubmatch(log, -1) {
+		events[strconv.Quote(string(match[1]))]++
+	}
+	for event, metric := range map[string]string{"elections": "etcd_server_leader_changes_seen_total",
+		"compactions": "etcd_debugging_mvcc_db_compaction_total_duration_milliseconds_count", "snapshots sent": "etcd_network_snapshot_send_success"} {
+		if _, most := rise(metric); most > 0 {
+			events[event] = int(most)
+		}
+	}
+	if len(events) > 0 {
+		text += "  " + strings.TrimPrefix(counts(events), "; ") + "\n"
+	}
+	return text
+}

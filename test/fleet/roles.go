@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	_ "net/http/pprof" // for the members
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/torpor-dev/torpor/internal/daemon"
+	"github.com/torpor-dev/torpor/internal/registry/member"
+	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/test/fleet/standin"
+)
+
+const (
+	// The fleet has a network to itself, so nobody else has these ports, or can use this secret.
+	secret                                     = "only for the fleet's own network"
+	memberPorts, memberPeerPorts, metricsPorts = 7000, 7100, 7200
+	apiPorts, nodePeerPorts                    = 10000, 20000
+
+	members = 3
+	// With a thousand nodes, a fifth of 40,000 active actors fit in RAM.
+	guestsInRAM = 8
+)
+
+func addr(ports, i int) string { return fmt.Sprintf("127.0.0.1:%d", ports+i) }
+
+func memberAddrs() (addrs []string) {
+	for i := range members {
+		addrs = append(addrs, addr(memberPorts, i))
+	}
+	return addrs
+}
+
+// workersOf gives a thousand nodes 1,500.
+func workersOf(node int) int { return 1 + node%2 }
+
+func newLog(name string) *slog.Logger {
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})).With("from", name)
+}
+
+// runNode is `torpor node` with its default lease and checkpoints. args are its number and the store's folder.
+func runNode(ctx context.Context, args []string) error {
+	i, _ := strconv.Atoi(args[0])
+	keys, err := trust.New(secret)
+	if err != nil {
+		return err
+	}
+	name := fmt.Sprint("node-", i)
+	return daemon.Run(ctx, daemon.Config{
+		Name: name, Machine: name, Keys: keys, Log: newLog(name), Registry: memberAddrs(), Store: args[1],
+		Listen: addr(apiPorts, i), PeerListen: addr(nodePeerPorts, i), PeerAddr: addr(nodePeerPorts, i),
+		Workers: workersOf(i), Memory: guestsInRAM * standin.Bytes * 8 / 7, // eviction begins at 7/8
+		CheckpointEvery: 10 * time.Second, Lease: 5 * time.Second, StandIn: standin.New,
+	})
+}
+
+// runMember is `torpor registry`, and also serves etcd's metrics. args are its number and the fleet's folder.
+func runMember(ctx context.Context, args []string) error {
+	i, _ := strconv.Atoi(args[0])
+	keys, err := trust.New(secret)
+	if err != nil {
+		return err
+	}
+	name, peers := fmt.Sprint("member-", i), map[string]string{}
+	for i := range members {
+		peers[fmt.Sprint("member-", i)] = addr(memberPeerPorts, i)
+	}
+	m, err := member.Start(ctx, member.Config{Name: name, Dir: filepath.Join(args[1], name), Keys: keys, Log: newLog(name),
+		Listen: addr(memberPorts, i), Peers: peers})
+	if err != nil {
+		return err
+	}
+	http.Handle("/metrics", promhttp.Handler())
+	go http.ListenAndServe(addr(metricsPorts, i), nil)
+	<-m.Done()
+	return m.Close()
+}

@@ -1,0 +1,211 @@
+// Package standin takes the place of a node's sandboxes, volumes and checkpoint engine, so
+// that a thousand nodes fit on one machine. Unlike nodetest, it works across processes.
+//
+// A guest's whole state is a hash of the requests that it has had. A checkpoint is
+// one pack in the node's real store, and drops the pack before it.
+package standin
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/store"
+)
+
+const (
+	// Bytes is the RAM that a guest claims to hold.
+	Bytes = 64 << 20
+	// SleepHeader says how long a request keeps its worker.
+	SleepHeader = "Sleep"
+
+	cachedActors = 64
+	keptAnswers  = 4
+)
+
+// Next returns the state that a request leaves. A guest begins at "", and answers with the state that the request found.
+func Next(state, id, key string) string {
+	sum := sha256.Sum256([]byte(state + " " + id + " " + key))
+	return fmt.Sprintf("%x", sum[:8])
+}
+
+// image is what a checkpoint holds.
+type image struct {
+	State   string
+	Entries []byte // see ledger.go
+	Answers map[actor.Seq][]byte
+}
+
+type cached struct {
+	root actor.Root
+	pack []byte
+}
+
+type runtime struct {
+	store  store.Store
+	stored atomic.Int64
+
+	mu    sync.Mutex
+	cache map[actor.UID]cached // in place of the disk cache
+}
+
+// New returns a runtime that saves to st.
+func New(st store.Store) node.Runtime { return &runtime{store: st, cache: map[actor.UID]cached{}} }
+
+func (rt *runtime) Start(ctx context.Context, rec actor.Record, _ actor.Template, _ node.Gate) (node.Guest, error) {
+	g := &guest{rt: rt, uid: rec.UID, done: make(chan struct{}), image: image{Answers: map[actor.Seq][]byte{}}}
+	root := rec.Head.Root
+	if root.IsZero() {
+		return g, nil
+	}
+	pack := rt.recall(root)
+	if pack == nil {
+		var err error
+		pack, err = rt.store.Read(ctx, root.Pack, 0, int(root.Length), func(pack []byte) error {
+			if rootOf(root.Pack, pack) != root {
+				return errors.New("wrong checksum")
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	g.packs = []actor.PackID{root.Pack}
+	return g, json.Unmarshal(pack, &g.image)
+}
+
+func rootOf(id actor.PackID, pack []byte) actor.Root {
+	sum := sha256.Sum256(pack)
+	return actor.Root{Pack: id, Length: uint32(len(pack)), Sum: [16]byte(sum[:])}
+}
+
+func (rt *runtime) recall(root actor.Root) []byte {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	if c := rt.cache[root.Pack.Owner]; c.root == root {
+		return c.pack
+	}
+	return nil
+}
+
+func (rt *runtime) remember(c cached) {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	for uid := range rt.cache {
+		if len(rt.cache) < cachedActors {
+			break
+		}
+		delete(rt.cache, uid)
+	}
+	rt.cache[c.root.Pack.Owner] = c
+}
+
+func (rt *runtime) Cached(root actor.Root) bool { return rt.recall(root) != nil }
+func (rt *runtime) Stored() int64               { return rt.stored.Load() }
+
+func (rt *runtime) Drop(uid actor.UID, disk bool) {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	if disk {
+		delete(rt.cache, uid)
+	}
+}
+
+type guest struct {
+	rt     *runtime
+	uid    actor.UID
+	frozen atomic.Bool
+	once   sync.Once
+	done   chan struct{}
+
+	// A node makes one save at a time.
+	next  actor.PackID
+	packs []actor.PackID // the head's, and those written since
+
+	mu sync.Mutex
+	image
+}
+
+func (g *guest) Dial(context.Context) (net.Conn, error) {
+	outside, inside := net.Pipe()
+	go g.serve(inside)
+	return outside, nil
+}
+
+func (g *guest) serve(conn net.Conn) {
+	defer conn.Close()
+	req, err := http.ReadRequest(bufio.NewReader(conn))
+	if err != nil {
+		return
+	}
+	sleep, _ := time.ParseDuration(req.Header.Get(SleepHeader))
+	time.Sleep(sleep)
+	g.mu.Lock()
+	found := g.State
+	g.State = Next(found, req.Header.Get(peer.HeaderActor), req.Header.Get(peer.HeaderKey))
+	g.mu.Unlock()
+	if g.frozen.Load() {
+		found = "a frozen guest ran"
+	}
+	fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(found), found)
+}
+
+func (g *guest) SetGate(node.Gate)     {}
+func (g *guest) Freeze() error         { g.frozen.Store(true); return nil }
+func (g *guest) Thaw() error           { g.frozen.Store(false); return nil }
+func (g *guest) Ledger() node.Ledger   { return g }
+func (g *guest) Resident() int64       { return Bytes }
+func (g *guest) Trim()                 {}
+func (g *guest) Done() <-chan struct{} { return g.done }
+func (g *guest) Close()                { g.once.Do(func() { close(g.done) }) }
+
+func (g *guest) Err() error {
+	select {
+	case <-g.done:
+		return errors.New("the guest was closed")
+	default:
+		return nil
+	}
+}
+
+func (g *guest) Cut() (node.Cut, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	pack, err := json.Marshal(g.image)
+	return cut{g, pack}, err
+}
+
+type cut struct {
+	g    *guest
+	pack []byte
+}
+
+func (c cut) Save(ctx context.Context, fence actor.Fence) (actor.Root, []actor.PackID, error) {
+	g := c.g
+	if g.next.Fence != fence {
+		g.next = actor.PackID{Owner: g.uid, Fence: fence}
+	}
+	root, dropped := rootOf(g.next, c.pack), g.packs
+	g.packs = append(g.packs, g.next)
+	g.next.N++
+	if err := g.rt.store.Put(ctx, root.Pack, c.pack); err != nil {
+		return actor.Root{}, nil, err
+	}
+	g.rt.stored.Add(1)
+	g.rt.remember(cached{root, c.pack})
+	return root, dropped, nil
+}
+
+func (c cut) Committed() { c.g.packs = c.g.packs[len(c.g.packs)-1:] }

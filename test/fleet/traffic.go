@@ -1,0 +1,237 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/test/fleet/standin"
+)
+
+const (
+	// busyShare of the workers are kept busy at any rate, so that they are not what runs out.
+	// At 600 wakes a second on 1,500 workers, a request has its worker for 0.5 s on average.
+	busyShare = 0.2
+	// Of the requests, these shares are for an actor that has not been in use, and are sent twice.
+	newShare, repeatShare = 0.05, 0.01
+	// A request that has not been served after giveUp never is.
+	giveUp = 5 * time.Minute
+)
+
+// traffic is an open loop: requests are due at random, whatever has become of the earlier ones.
+type traffic struct {
+	f *fleet
+
+	mu     sync.Mutex
+	random *rand.Rand
+	active []*model // the popular first; nil until first used
+	models map[int]*model
+	busy   map[*model]bool
+	sent   int
+	tally
+}
+
+// tally is what came of one load.
+type tally struct {
+	waits  map[string][]time.Duration // by Torpor-Woke-From
+	events map[string]int
+	errs   []error
+}
+
+type request struct {
+	*model
+	key    string
+	due    time.Time
+	sleep  time.Duration
+	repeat bool
+}
+
+func newTraffic(f *fleet, o options) *traffic {
+	return &traffic{f: f, random: rand.New(rand.NewPCG(o.seed, 0)), active: make([]*model, o.active), models: map[int]*model{}, busy: map[*model]bool{}}
+}
+
+// run makes rate wakes a second.
+func (t *traffic) run(ctx context.Context, rate int, length time.Duration, fault fault) (string, error) {
+	t.tally = tally{waits: map[string][]time.Duration{}, events: map[string]int{}}
+	workers := len(t.f.nodes) * 3 / 2
+	meanSleep := min(busyShare*float64(workers)/float64(rate), 0.5) * float64(time.Second)
+	var wg sync.WaitGroup
+	var faultErr error
+	var undoing time.Duration
+	wg.Go(func() {
+		sleep(ctx, length/4)
+		undo := fault(t.f)
+		sleep(ctx, min(faultFor, length/4))
+		began := time.Now()
+		faultErr, undoing = undo(ctx), time.Since(began)
+	})
+	gaps, began := rand.New(rand.NewPCG(t.random.Uint64(), 0)), time.Now()
+	due := began
+	for range int(float64(rate) * length.Seconds()) {
+		due = due.Add(time.Duration(gaps.ExpFloat64() / float64(rate) * float64(time.Second)))
+		if time.Until(due) > 0 && !sleep(ctx, time.Until(due)) {
+			break
+		}
+		at := due
+		wg.Go(func() {
+			// A request that finds its actor running is no wake, so another follows it.
+			for t.send(ctx, t.next(at, meanSleep)) == "running" && time.Since(began) < length {
+				at = time.Now()
+			}
+		})
+	}
+	wg.Wait()
+	if undoing > 100*time.Millisecond {
+		t.events["ms to undo the fault"] = int(undoing.Milliseconds())
+	}
+	return t.describe(due.Sub(began)), errors.Join(append(t.errs[:min(len(t.errs), 5)], faultErr)...)
+}
+
+// next picks an actor that has no request in progress.
+func (t *traffic) next(due time.Time, meanSleep float64) request {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// The first hundredth of the active actors get a tenth of the requests.
+	rank := int(math.Pow(t.random.Float64(), 2) * float64(len(t.active)))
+	if t.random.Float64() < newShare {
+		t.active[rank] = nil
+	}
+	for tries := 0; t.active[rank] == nil || t.busy[t.active[rank]]; tries++ {
+		if t.active[rank] != nil && tries < 8 {
+			rank = t.random.IntN(len(t.active))
+			continue
+		}
+		i := t.random.IntN(t.f.actors)
+		if t.models[i] == nil {
+			t.models[i] = newModel(actorID(i))
+		}
+		t.active[rank] = t.models[i]
+	}
+	t.busy[t.active[rank]] = true
+	t.sent++
+	// Log-normal, with a p99 of six times the mean.
+	sleep := time.Duration(meanSleep * min(math.Exp(t.random.NormFloat64()-0.5), 20))
+	return request{t.active[rank], fmt.Sprint("request-", t.sent), due, sleep, t.random.Float64() < repeatShare}
+}
+
+// send takes a request to its end, and returns where it found the actor.
+func (t *traffic) send(ctx context.Context, r request) (from string) {
+	ctx, cancel := context.WithTimeout(ctx, giveUp)
+	defer cancel()
+	resp, retried, err := t.call(ctx, r)
+	wait, rollbacks := time.Since(r.due)-r.sleep, r.rollbacks
+	switch {
+	case err != nil:
+	case resp.Status == http.StatusOK:
+		from = resp.Header.Get(peer.HeaderWokeFrom)
+		if err = r.answered(r.key, resp); err == nil && r.repeat {
+			err = t.repeat(ctx, r, resp)
+		}
+	case isSpent(resp, retried):
+		r.spent(r.key)
+	default:
+		err = fmt.Errorf("actor %s, request %s: %d %s", r.id, r.key, resp.Status, resp.Body)
+	}
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.busy, r.model)
+	if err != nil {
+		t.errs = append(t.errs, err)
+	}
+	if r.rollbacks > rollbacks {
+		t.events["rollbacks"]++
+	}
+	if from != "" {
+		t.waits[from] = append(t.waits[from], wait)
+	}
+	return from
+}
+
+// isSpent reports whether a crash has cost a request its answer.
+func isSpent(resp *client.Response, repeated bool) bool {
+	code := actor.Code(resp.Header.Get(peer.HeaderError))
+	return code == actor.Interrupted || repeated && (code == actor.RolledBack || code == actor.AlreadyRan)
+}
+
+func (t *traffic) repeat(ctx context.Context, r request, first *client.Response) error {
+	again, _, err := t.call(ctx, r)
+	if err != nil || isSpent(again, true) {
+		return err
+	}
+	if again.Header.Get(peer.HeaderReplayed) == "" || !bytes.Equal(again.Body, first.Body) || again.Number(peer.HeaderSeq) != first.Number(peer.HeaderSeq) {
+		return fmt.Errorf("actor %s, request %s: a repeat got %+v, after %+v", r.id, r.key, again, first)
+	}
+	return nil
+}
+
+// call tries one router after another, for as long as it is told to.
+func (t *traffic) call(ctx context.Context, r request) (_ *client.Response, retried bool, _ error) {
+	header := http.Header{peer.HeaderKey: {r.key}, standin.SleepHeader: {r.sleep.String()}}
+	for ctx.Err() == nil {
+		i := rand.IntN(len(t.f.routers))
+		if t.f.nodes[i].away.Load() {
+			continue
+		}
+		resp, err := t.f.routers[i].Call(ctx, r.id, http.MethodPost, "/", header, nil)
+		event := "broken connections"
+		if err == nil {
+			event = resp.Header.Get(peer.HeaderError)
+		}
+		if event != "" {
+			t.mu.Lock()
+			t.events[event]++
+			t.mu.Unlock()
+		}
+		if err == nil && resp.Header.Get("Retry-After") == "" {
+			return resp, retried, nil
+		}
+		retried = true
+		sleep(ctx, time.Second)
+	}
+	return nil, retried, fmt.Errorf("actor %s, request %s: never served", r.id, r.key)
+}
+
+// describe gives times from when a request was due to its answer's end, less the sleep that it asked for.
+func (t *tally) describe(length time.Duration) string {
+	var wakes []time.Duration
+	var tiers []string
+	for _, from := range slices.Sorted(maps.Keys(t.waits)) {
+		waits := t.waits[from]
+		tiers = append(tiers, fmt.Sprintf("%s %d (%d)", from, len(waits), quantile(waits, 0.99)))
+		if from != "running" {
+			wakes = append(wakes, waits...)
+		}
+	}
+	return fmt.Sprintf("%.0f wakes/s, p50 %d p99 %d max %d ms; %d wrong or unserved%s\n  from (p99): %s",
+		float64(len(wakes))/length.Seconds(), quantile(wakes, 0.5), quantile(wakes, 0.99), quantile(wakes, 1),
+		len(t.errs), counts(t.events), strings.Join(tiers, ", "))
+}
+
+// quantile is in milliseconds.
+func quantile(waits []time.Duration, q float64) int64 {
+	if len(waits) == 0 {
+		return 0
+	}
+	slices.Sort(waits)
+	return waits[int(q*float64(len(waits)-1))].Milliseconds()
+}
+
+func counts(events map[string]int) (text string) {
+	for _, event := range slices.Sorted(maps.Keys(events)) {
+		text += fmt.Sprintf("; %d %s", events[event], event)
+	}
+	return text
+}
