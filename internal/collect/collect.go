@@ -25,9 +25,13 @@ import (
 )
 
 const (
-	notesPerPage = 512
-	notesAtOnce  = 16
-	packsAtOnce  = 8
+	// A large cluster looks less often, so that all its nodes together make this many looks in Config.Every.
+	looksAtMost = 100
+
+	notesPerPage  = 512
+	notesPerWrite = 64
+	notesAtOnce   = 16
+	packsAtOnce   = 8
 	// absentRun is how many packs in a row must be absent to end a search for
 	// orphans. A save has several uploads in flight, so a crash leaves gaps.
 	absentRun = 16
@@ -83,7 +87,7 @@ func Run(ctx context.Context, cfg Config) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(c.Every):
+		case <-time.After(c.Every * time.Duration(max(len(c.Nodes()), looksAtMost)) / looksAtMost):
 		}
 		nodes := c.Nodes()
 		share := slices.Index(nodes, c.Self)
@@ -106,6 +110,19 @@ func (c *collector) look(ctx context.Context, share, shares int) error {
 	work.SetLimit(notesAtOnce)
 	var mu sync.Mutex
 	left := map[string]*progress{}
+	var done []registry.Note
+	// One write removes many notes. One that stays is only done again.
+	remove := func(least int) error {
+		mu.Lock()
+		if len(done) < least {
+			mu.Unlock()
+			return nil
+		}
+		notes := done
+		done = nil
+		mu.Unlock()
+		return c.Registry.Collected(ctx, notes...)
+	}
 	for after, more := "", true; more; {
 		var notes []registry.Note
 		var err error
@@ -116,20 +133,22 @@ func (c *collector) look(ctx context.Context, share, shares int) error {
 			after = note.Key
 			p := cmp.Or(c.waiting[note.Key], new(progress))
 			work.Go(func() (err error) {
-				done := false
+				finished := false
 				if !time.Now().Before(p.due) {
-					done, err = c.attempt(ctx, note, p)
+					finished, err = c.attempt(ctx, note, p)
 				}
-				if !done {
-					mu.Lock()
-					defer mu.Unlock()
+				mu.Lock()
+				if finished {
+					done = append(done, note)
+				} else {
 					left[note.Key] = p
 				}
-				return err
+				mu.Unlock()
+				return errors.Join(err, remove(notesPerWrite))
 			})
 		}
 	}
-	if err := work.Wait(); err != nil && ctx.Err() == nil {
+	if err := errors.Join(work.Wait(), remove(1)); err != nil && ctx.Err() == nil {
 		c.Log.Warn("cannot delete some garbage, and will try again", "error", err)
 	}
 	c.waiting = left
@@ -163,8 +182,7 @@ func (c *collector) attempt(ctx context.Context, note registry.Note, p *progress
 			return false, nil
 		}
 	}
-	err = c.Registry.Collected(ctx, note)
-	return err == nil, err
+	return true, nil
 }
 
 // delete reports whether any of the packs existed. It spares those of other owners, which are a template's.

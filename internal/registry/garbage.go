@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -44,10 +45,19 @@ func (r *Registry) Notes(ctx context.Context, i, n int, after string, limit int)
 	return notes, more, err
 }
 
-// Collected removes a note whose packs are gone.
-func (r *Registry) Collected(ctx context.Context, n Note) error {
-	_, err := r.removals.do(ctx, n.Key, &pb.TxnRequest{Success: do(del(n.Key))})
-	return err
+// Collected removes notes whose packs are gone. It stays out of the batches of writes: etcd refuses a whole
+// transaction that could put a key and delete it, and a stale step may hold such a note.
+func (r *Registry) Collected(ctx context.Context, notes ...Note) error {
+	for some := range slices.Chunk(notes, maxBatch) {
+		txn := new(pb.TxnRequest)
+		for _, n := range some {
+			txn.Success = append(txn.Success, del(n.Key))
+		}
+		if _, err := r.txn(ctx, txn); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // StrandedBuilds returns the unpublished templates whose builders have no lease.

@@ -35,10 +35,7 @@ type Registry struct {
 	pool          *pool
 	identity      string // of the registry's contents; a restore changes it
 	reads, writes *batcher
-	// removals has the notes that are done. etcd refuses a whole batch in which one
-	// job could put a key that another deletes, and a stale step may hold such a note.
-	removals *batcher
-	log      *slog.Logger
+	log           *slog.Logger
 
 	session   atomic.Pointer[Session] // the latest
 	templates sync.Map                // name → the latest actor.Template seen
@@ -73,7 +70,7 @@ func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 	r := &Registry{pool: p, log: log}
 	r.life, r.stop = context.WithCancel(context.Background())
 	r.replaced, r.replace = context.WithCancel(context.Background())
-	r.reads, r.writes, r.removals = &batcher{r: r}, &batcher{r: r}, &batcher{r: r}
+	r.reads, r.writes = &batcher{r: r}, &batcher{r: r}
 	if err := r.identify(ctx); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("connect to the registry at %s: %w", strings.Join(addrs, ", "), err)
