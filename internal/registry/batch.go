@@ -3,8 +3,10 @@ package registry
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -17,13 +19,15 @@ const (
 )
 
 // batcher sends the transactions that wait for a lane as the branches of one. An
-// idle batcher adds no delay, and a busy one bounds what hedging can multiply.
+// idle batcher adds no delay, and a busy one bounds what hedging can multiply. While
+// the registry is slow it keeps to one lane, so that it gets fewer and larger batches.
 type batcher struct {
 	r *Registry
 
 	mu    sync.Mutex
 	queue []*job
 	lanes int
+	sent  []time.Time // of the batches in flight, oldest first
 }
 
 type job struct {
@@ -43,7 +47,7 @@ func (b *batcher) do(ctx context.Context, key string, txn *pb.TxnRequest) (*pb.T
 	j := &job{ctx: ctx, key: key, txn: txn, size: proto.Size(txn), done: make(chan struct{})}
 	b.mu.Lock()
 	b.queue = append(b.queue, j)
-	if b.lanes < maxLanes {
+	if b.lanes < maxLanes && !b.lateLocked() {
 		b.lanes++
 		go func() {
 			for jobs := b.take(); len(jobs) > 0; jobs = b.take() {
@@ -66,7 +70,7 @@ func (b *batcher) take() []*job {
 	defer b.mu.Unlock()
 	var jobs, later []*job
 	keys, size := map[string]bool{}, 0
-	for len(b.queue) > 0 && len(jobs) < maxBatch && size < maxBatchBytes {
+	for late := b.lateLocked(); !late && len(b.queue) > 0 && len(jobs) < maxBatch && size < maxBatchBytes; {
 		j := b.queue[0]
 		b.queue = b.queue[1:]
 		switch {
@@ -86,6 +90,25 @@ func (b *batcher) take() []*job {
 	return jobs
 }
 
+// lateLocked reports whether a batch in flight has taken long. Its lane will take up the queue.
+func (b *batcher) lateLocked() bool {
+	return len(b.sent) > 0 && time.Since(b.sent[0]) > hedgeAfter
+}
+
+// inFlight notes a batch until landed is called.
+func (b *batcher) inFlight() (landed func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	b.sent = append(b.sent, now)
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		i := slices.Index(b.sent, now)
+		b.sent = slices.Delete(b.sent, i, i+1)
+	}
+}
+
 // send keeps trying for as long as any of the jobs is wanted.
 func (b *batcher) send(jobs []*job) {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -100,7 +123,9 @@ func (b *batcher) send(jobs []*job) {
 			}
 		})()
 	}
+	landed := b.inFlight()
 	resp, err := b.r.txn(ctx, batch)
+	landed()
 	if err != nil && ctx.Err() != nil {
 		return // each caller returns its own context's error
 	}

@@ -26,12 +26,14 @@ import (
 )
 
 const (
-	// hedgeAfter is how long a call waits before it also tries the next member. It must keep on
-	// trying, even members that it has tried: what they forwarded to a frozen leader is lost.
+	// hedgeAfter is how long a call waits before it also tries the next member.
 	hedgeAfter = 150 * time.Millisecond
-	// After an election's time, or with only one member, more copies would only add to an overload.
-	hedgeFor       = 2500 * time.Millisecond
-	slowHedgeAfter = 500 * time.Millisecond
+	// When answers are slow, it waits twice as long as they take, up to this. Or else
+	// each call would be sent many times, and a registry that had once fallen behind would stay so.
+	maxHedgeAfter = 2 * time.Second
+	// A member that has a call is sent it again after this long. That is seldom needed: it
+	// fails the calls that it may have forwarded to a frozen leader, as soon as there is a new one.
+	repeatAfter = 2 * time.Second
 
 	attemptTimeout = 5 * time.Second
 	retryAfter     = 25 * time.Millisecond
@@ -49,10 +51,12 @@ type pool struct {
 	mu sync.Mutex
 	// conns is replaced, never changed. Its first member gave the latest answer. It is empty once closed.
 	conns []*grpc.ClientConn
+	heard map[*grpc.ClientConn]time.Time // when each last gave an answer, which takes a quorum
+	took  time.Duration                  // the slowest of the last few answers
 }
 
 func newPool(seeds []string, keys *trust.Keys, dir string) (*pool, error) {
-	p := &pool{seeds: seeds, keys: keys}
+	p := &pool{seeds: seeds, keys: keys, heard: map[*grpc.ClientConn]time.Time{}}
 	var known []byte
 	if dir != "" {
 		p.file = filepath.Join(dir, "registry-members")
@@ -87,6 +91,8 @@ func (p *pool) dial(addr string, more ...grpc.DialOption) (*grpc.ClientConn, err
 			MinConnectTimeout: attemptTimeout,
 		}),
 		grpc.WithIdleTimeout(0),
+		// With windows that adapt, gRPC follows nearly every message with a ping.
+		grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(16<<20),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))...)
 }
 
@@ -99,6 +105,7 @@ func (p *pool) setLocked(addrs []string) (added bool) {
 			conns = append(conns, c)
 		} else {
 			c.Close()
+			delete(p.heard, c)
 		}
 	}
 	for _, addr := range addrs {
@@ -156,9 +163,31 @@ func (p *pool) members() []*grpc.ClientConn {
 	return p.conns
 }
 
-func (p *pool) prefer(c *grpc.ClientConn) {
+func (p *pool) hear(c *grpc.ClientConn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.heard[c] = time.Now()
+}
+
+// silence returns how long it is since c answered.
+func (p *pool) silence(c *grpc.ClientConn) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.heard[c])
+}
+
+// pace returns how long an answer may take without being late.
+func (p *pool) pace() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(hedgeAfter, 2*p.took)
+}
+
+// prefer notes that c was the first to answer a call.
+func (p *pool) prefer(c *grpc.ClientConn, took time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.heard[c], p.took = time.Now(), min(max(took, p.took/2), maxHedgeAfter/2)
 	if i := slices.Index(p.conns, c); i > 0 {
 		p.conns = slices.Concat(p.conns[i:], p.conns[:i])
 	}
@@ -185,6 +214,7 @@ func call[T any](ctx context.Context, p *pool, fn func(context.Context, *grpc.Cl
 		from  *grpc.ClientConn
 		value T
 		err   error
+		took  time.Duration
 	}
 	var none T
 	if err := ctx.Err(); err != nil {
@@ -196,27 +226,28 @@ func call[T any](ctx context.Context, p *pool, fn func(context.Context, *grpc.Cl
 	attempt := func(c *grpc.ClientConn) {
 		try, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
+		sent := time.Now()
 		value, err := fn(try, c)
 		select {
-		case answers <- answer{c, value, err}:
+		case answers <- answer{c, value, err, time.Since(sent)}:
 		case <-ctx.Done():
 		}
 	}
 
 	var conns []*grpc.ClientConn // still to try in this round
 	last := errors.New("no member has answered")
-	for began := time.Now(); ; conns = conns[1:] {
+	asked := map[*grpc.ClientConn]time.Time{} // of those that have not failed
+	for retry := retryAfter; ; conns = conns[1:] {
 		if len(conns) == 0 {
 			if conns = p.members(); len(conns) == 0 {
 				return none, errClosed
 			}
 		}
-		go attempt(conns[0])
-		wait := hedgeAfter
-		if time.Since(began) > hedgeFor || len(p.members()) == 1 {
-			wait = slowHedgeAfter
+		if c := conns[0]; time.Since(asked[c]) >= repeatAfter {
+			asked[c] = time.Now()
+			go attempt(c)
 		}
-		for next := time.After(wait); next != nil; {
+		for next := time.After(p.pace()); next != nil; {
 			select {
 			case <-next:
 				next = nil
@@ -225,14 +256,16 @@ func call[T any](ctx context.Context, p *pool, fn func(context.Context, *grpc.Cl
 			case a := <-answers:
 				switch status.Code(a.err) {
 				case codes.OK:
-					p.prefer(a.from)
+					p.prefer(a.from, a.took)
 					return a.value, nil
 				case codes.InvalidArgument:
 					return none, a.err
 				case codes.DeadlineExceeded, codes.Canceled:
 				default:
-					if last = a.err; a.from == conns[0] {
-						next = time.After(retryAfter)
+					delete(asked, a.from)
+					last, next = a.err, time.After(retry)
+					if status.Code(a.err) == codes.ResourceExhausted { // it is far behind
+						retry = min(2*retry, maxHedgeAfter)
 					}
 				}
 			}

@@ -3,9 +3,10 @@ package registry
 import (
 	"context"
 	"crypto/rand"
-	"maps"
-	"reflect"
+	"log/slog"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,11 +16,17 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// probeEvery is how often a watch checks that its member is still in touch, and how long the check may take.
-const probeEvery = 500 * time.Millisecond
+const (
+	// A watch checks that its member is in touch once it has answered nothing for quietFor.
+	// That is longer than between two beats of the usual lease, so a node seldom needs to.
+	quietFor, probeTimeout = 900 * time.Millisecond, 500 * time.Millisecond
+	// restPerKey is how long a watch gathers changes after showing one. Every node works through the whole
+	// list each time, so one by one a thousand joins would cost the cluster a billion steps.
+	restPerKey = 250 * time.Microsecond
+)
 
 // WatchNodes calls fn with all live nodes, sorted by name: once before it returns, and then
-// after each change until ctx ends. It does not go quiet behind a frozen member.
+// after changes until ctx ends. It does not go quiet behind a frozen member.
 func (r *Registry) WatchNodes(ctx context.Context, fn func([]actor.Node)) error {
 	return watch(ctx, r, prefixed(nodePrefix), fn)
 }
@@ -69,38 +76,109 @@ func (r *Registry) changeStore(ctx context.Context, op *pb.RequestOp) error {
 type listing struct {
 	from     *grpc.ClientConn
 	revision int64
-	kvs      map[string]*mvccpb.KeyValue
+	kvs      []*mvccpb.KeyValue
+}
+
+// view is a span's values in the order of their keys. It decodes only those that change.
+type view[T any] struct {
+	log *slog.Logger
+	// changed has a token while fn has not seen the latest.
+	changed chan struct{}
+
+	mu    sync.Mutex
+	items []item[T]
+}
+
+type item[T any] struct {
+	key, text string
+	value     T
+}
+
+func (v *view[T]) findLocked(key []byte) (int, bool) {
+	return slices.BinarySearchFunc(v.items, string(key), func(it item[T], key string) int { return strings.Compare(it.key, key) })
+}
+
+// apply makes the puts and deletions as one change. If whole is set, they are all that there is.
+func (v *view[T]) apply(events []*mvccpb.Event, whole bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	changed, named := false, map[string]bool{}
+	for _, e := range events {
+		named[string(e.Kv.Key)] = true
+		i, found := v.findLocked(e.Kv.Key)
+		if found && v.items[i].text == string(e.Kv.Value) { // a deletion has no value
+			continue
+		}
+		if changed = true; found {
+			v.items = slices.Delete(v.items, i, i+1)
+		}
+		if e.Type == mvccpb.Event_DELETE {
+			continue
+		}
+		if value, err := decodeJSON[T](e.Kv); err == nil {
+			v.items = slices.Insert(v.items, i, item[T]{string(e.Kv.Key), string(e.Kv.Value), value})
+		} else {
+			v.log.Error("ignoring a member of the cluster", "error", err)
+		}
+	}
+	if had := len(v.items); whole {
+		v.items = slices.DeleteFunc(v.items, func(it item[T]) bool { return !named[it.key] })
+		changed = changed || len(v.items) < had
+	}
+	if changed && len(v.changed) == 0 {
+		v.changed <- struct{}{}
+	}
+}
+
+func (v *view[T]) replace(l listing) {
+	puts := make([]*mvccpb.Event, len(l.kvs))
+	for i, kv := range l.kvs {
+		puts[i] = &mvccpb.Event{Kv: kv}
+	}
+	v.apply(puts, true)
+}
+
+func (v *view[T]) values() []T {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	select {
+	case <-v.changed:
+	default:
+	}
+	values := make([]T, len(v.items))
+	for i, it := range v.items {
+		values[i] = it.value
+	}
+	return values
 }
 
 func watch[T any](ctx context.Context, r *Registry, s span, fn func([]T)) error {
-	var last []T
-	show := func(l listing) {
-		values := []T{}
-		for _, key := range slices.Sorted(maps.Keys(l.kvs)) {
-			if v, err := decodeJSON[T](l.kvs[key]); err == nil {
-				values = append(values, v)
-			} else {
-				r.log.Error("ignoring a member of the cluster", "error", err)
-			}
-		}
-		if !reflect.DeepEqual(values, last) {
-			last = values
-			fn(slices.Clone(values))
-		}
-	}
 	l, err := r.list(ctx, s)
 	if err != nil {
 		return err
 	}
-	show(l)
+	v := &view[T]{log: r.log, changed: make(chan struct{}, 1)}
+	v.replace(l)
+	fn(v.values())
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel() // ctx has ended, or the client is closed
+		for ; err == nil; l, err = r.list(ctx, s) {
+			v.replace(l)
+			r.follow(ctx, s, l, func(events []*mvccpb.Event) { v.apply(events, false) })
+			sleep(ctx, retryAfter)
+		}
+	}()
 	go func() {
 		for {
-			follow(ctx, s, l, show)
-			sleep(ctx, retryAfter)
-			if l, err = r.list(ctx, s); err != nil {
-				return // ctx has ended, or the client is closed
+			select {
+			case <-ctx.Done():
+				return
+			case <-v.changed:
 			}
-			show(l)
+			values := v.values()
+			fn(values)
+			sleep(ctx, time.Duration(len(values))*restPerKey)
 		}
 	}()
 	return nil
@@ -109,26 +187,18 @@ func watch[T any](ctx context.Context, r *Registry, s span, fn func([]T)) error 
 func (r *Registry) list(ctx context.Context, s span) (listing, error) {
 	return call(ctx, r.pool, func(ctx context.Context, c *grpc.ClientConn) (listing, error) {
 		resp, err := pb.NewKVClient(c).Range(ctx, getSpan(s).GetRequestRange())
-		l := listing{from: c, revision: resp.GetHeader().GetRevision(), kvs: map[string]*mvccpb.KeyValue{}}
-		for _, kv := range resp.GetKvs() {
-			l.kvs[string(kv.Key)] = kv
-		}
-		return l, err
+		return listing{c, resp.GetHeader().GetRevision(), resp.GetKvs()}, err
 	})
 }
 
-// follow shows each change after l, for as long as l's member serves linearizable
-// reads. A member that is frozen or cut off would just fall silent.
-func follow(ctx context.Context, s span, l listing, show func(listing)) {
+// follow passes on each change after l, for as long as l's member is in touch with
+// the others. One that is frozen or cut off would just fall silent.
+func (r *Registry) follow(ctx context.Context, s span, l listing, apply func([]*mvccpb.Event)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for err := error(nil); err == nil && sleep(ctx, probeEvery); {
-			brief, cancel := context.WithTimeout(ctx, probeEvery)
-			_, err = pb.NewKVClient(l.from).Range(brief, get(identityKey).GetRequestRange())
-			cancel()
-		}
+		r.pool.awaitSilence(ctx, l.from)
 	}()
 	stream, err := pb.NewWatchClient(l.from).Watch(ctx)
 	if err != nil {
@@ -141,13 +211,26 @@ func follow(ctx context.Context, s span, l listing, show func(listing)) {
 		if err != nil || resp.Canceled {
 			return
 		}
-		for _, event := range resp.Events {
-			if event.Type == mvccpb.Event_DELETE {
-				delete(l.kvs, string(event.Kv.Key))
-			} else {
-				l.kvs[string(event.Kv.Key)] = event.Kv
-			}
+		apply(resp.Events)
+	}
+}
+
+// awaitSilence returns once c serves no linearizable read, and another member does. If all
+// are slow it stays, since every node would otherwise ask an overloaded registry for the whole list.
+func (p *pool) awaitSilence(ctx context.Context, c *grpc.ClientConn) {
+	probe := func(ctx context.Context, c *grpc.ClientConn) (*pb.RangeResponse, error) {
+		return pb.NewKVClient(c).Range(ctx, get(identityKey).GetRequestRange())
+	}
+	for sleep(ctx, quietFor-p.silence(c)) {
+		if p.silence(c) < quietFor {
+			continue
 		}
-		show(l)
+		brief, cancel := context.WithTimeout(ctx, max(probeTimeout, 2*p.pace()))
+		_, err := probe(brief, c)
+		if cancel(); err == nil {
+			p.hear(c)
+		} else if _, err := call(ctx, p, probe); err != nil || p.silence(c) >= quietFor {
+			return
+		}
 	}
 }

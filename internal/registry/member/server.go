@@ -167,8 +167,11 @@ func (m *Member) serveClients(ctx context.Context, s *etcdserver.EtcdServer) err
 	if err != nil {
 		return err
 	}
-	server := v3rpc.Server(s, nil, nil, grpc.Creds(credentials.NewTLS(m.cfg.Keys.TLS())), grpc.WaitForHandlers(true),
-		grpc.ConnectionTimeout(5*time.Second))
+	server := v3rpc.Server(s, nil, failAtElections(ctx, s), grpc.Creds(credentials.NewTLS(m.cfg.Keys.TLS())), grpc.WaitForHandlers(true),
+		grpc.ConnectionTimeout(5*time.Second),
+		grpc.NumStreamWorkers(256), // whose stacks have grown already
+		// With windows that adapt, gRPC follows nearly every message with a ping.
+		grpc.StaticStreamWindowSize(1<<20), grpc.StaticConnWindowSize(16<<20))
 	defer server.Stop()
 	defer context.AfterFunc(ctx, server.Stop)()
 	select {
