@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -102,6 +103,7 @@ type daemon struct {
 	node     *node.Node
 	session  *registry.Session
 	router   *router.Router
+	live     atomic.Pointer[[]string] // the nodes' names
 }
 
 // Run serves until ctx ends, and then checkpoints every actor and cleans up.
@@ -261,7 +263,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 	if d.StandIn == nil {
 		d.keepMemory()
 	}
-	if err := d.serve(peer.NewServer(d.node, d.Keys.TLS(), d.Lease), d.PeerListen); err != nil {
+	if err := d.serve(peer.NewServer(d.node, d.Keys.ResumingTLS(), d.Lease), d.PeerListen); err != nil {
 		return err
 	}
 	if d.session, err = d.registry.Join(ctx, d.self, d.Lease); err != nil {
@@ -274,7 +276,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 		return nil
 	})
 
-	dialer := peer.NewDialer(d.Keys.TLS(), d.Lease)
+	dialer := peer.NewDialer(d.Keys.ResumingTLS(), d.Lease)
 	d.router = router.New(router.Config{Self: d.self.Holder, Registry: d.registry, Machines: d.machines,
 		Lapsed: d.session.Lapsed, Lease: d.Lease, Metrics: d.metrics, Log: d.Log,
 		Reach: func(n actor.Node) peer.Node {
@@ -285,7 +287,15 @@ func (d *daemon) startNode(ctx context.Context) error {
 		}})
 	watch, started := d.watching(ctx)
 	defer started()
-	return d.registry.WatchNodes(watch, d.router.SetNodes)
+	return d.registry.WatchNodes(watch, func(nodes []actor.Node) {
+		names := make([]string, len(nodes))
+		for i, n := range nodes {
+			names[i] = n.Node
+		}
+		d.live.Store(&names)
+		dialer.SetCount(len(nodes))
+		d.router.SetNodes(nodes)
+	})
 }
 
 func (d *daemon) startAPI(context.Context) error {

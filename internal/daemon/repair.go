@@ -2,10 +2,8 @@ package daemon
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/checkpoint"
 	"github.com/torpor-dev/torpor/internal/collect"
 	"github.com/torpor-dev/torpor/internal/store/repair"
@@ -13,21 +11,8 @@ import (
 )
 
 // startRepair takes on this node's share of keeping the store whole and small.
-func (d *daemon) startRepair(ctx context.Context) error {
-	var live atomic.Pointer[[]string]
-	watch, started := d.watching(ctx)
-	defer started()
-	err := d.registry.WatchNodes(watch, func(nodes []actor.Node) {
-		var names []string
-		for _, n := range nodes {
-			names = append(names, n.Node)
-		}
-		live.Store(&names)
-	})
-	if err != nil {
-		return err
-	}
-	nodes := func() []string { return *live.Load() }
+func (d *daemon) startRepair(context.Context) error {
+	nodes := func() []string { return *d.live.Load() }
 	collected, stats := new(collect.Stats), new(repair.Stats)
 	collecting := collect.Config{Registry: d.registry, Store: d.store, Self: d.Name, Nodes: nodes, Stats: collected, Log: d.Log}
 	repairing := repair.Config{Store: d.store, Link: &d.link, Self: d.Name, Nodes: nodes,

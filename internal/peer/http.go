@@ -95,24 +95,45 @@ func handler[Arg any](fn func(context.Context, *Arg, io.Reader, func(frame) erro
 	}
 }
 
+// Above this many nodes, a router seldom calls the same one twice in a minute. To keep
+// each connection for that long would cost memory and a ping a second, and save nothing.
+const fewNodes = 64
+
 // Dialer reaches other nodes. It connects on first use, and hangs up when idle.
-type Dialer struct{ transport *http.Transport }
+type Dialer struct {
+	lasting, brief *http.Transport
+	many           atomic.Bool
+}
 
 // NewDialer returns a Dialer for a cluster whose leases last this long.
 func NewDialer(cfg *tls.Config, lease time.Duration) *Dialer {
-	return &Dialer{&http.Transport{
-		TLSClientConfig: cfg, Protocols: onlyHTTP2(), HTTP2: http2(lease), DisableCompression: true,
-		DialContext:         (&net.Dialer{Timeout: lease / 2}).DialContext,
-		TLSHandshakeTimeout: lease / 2, IdleConnTimeout: time.Minute,
-		MaxConnsPerHost: 1, // or a burst of first calls would dial once each
-	}}
+	transport := func(idle time.Duration) *http.Transport {
+		return &http.Transport{
+			TLSClientConfig: cfg.Clone(), Protocols: onlyHTTP2(), HTTP2: http2(lease), DisableCompression: true,
+			DialContext:         (&net.Dialer{Timeout: lease / 2}).DialContext,
+			TLSHandshakeTimeout: lease / 2, IdleConnTimeout: idle,
+			MaxConnsPerHost: 1, // or a burst of first calls would dial once each
+		}
+	}
+	return &Dialer{lasting: transport(time.Minute), brief: transport(lease / 6)} // before the first ping
 }
 
+// SetCount says how many nodes the cluster has.
+func (d *Dialer) SetCount(nodes int) { d.many.Store(nodes > fewNodes) }
+
 // Node returns the node at addr.
-func (d *Dialer) Node(addr string) Node { return remote{d.transport, addr} }
+func (d *Dialer) Node(addr string) Node {
+	if d.many.Load() {
+		return remote{d.brief, addr}
+	}
+	return remote{d.lasting, addr}
+}
 
 // Close hangs up.
-func (d *Dialer) Close() { d.transport.CloseIdleConnections() }
+func (d *Dialer) Close() {
+	d.lasting.CloseIdleConnections()
+	d.brief.CloseIdleConnections()
+}
 
 type remote struct {
 	transport *http.Transport

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/metrics"
@@ -28,6 +30,7 @@ const (
 	askTimeout = 500 * time.Millisecond
 	// dropTimeout bounds the wait for a node to drop its caches.
 	dropTimeout = 2 * time.Second
+	asksAtOnce  = 64
 )
 
 // Registry is the part of *registry.Registry that a router needs.
@@ -123,19 +126,28 @@ type NodeLoad struct {
 
 // Loads asks the live nodes that pick chooses.
 func (r *Router) Loads(ctx context.Context, pick func(actor.Holder) bool) []NodeLoad {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
 	nodes := slices.DeleteFunc(slices.Clone(r.members.all()), func(n actor.Node) bool { return !pick(n.Holder) })
 	loads := make([]NodeLoad, len(nodes))
-	var wg sync.WaitGroup
+	r.askEach(ctx, nodes, askTimeout, func(ctx context.Context, i int, n peer.Node) {
+		load, err := n.Load(ctx)
+		loads[i] = NodeLoad{nodes[i], load.Running, err == nil}
+	})
+	return loads
+}
+
+// askEach gives each node its own timeout. Asked all at once, a thousand would use it up on one another's handshakes.
+func (r *Router) askEach(ctx context.Context, nodes []actor.Node, timeout time.Duration, ask func(context.Context, int, peer.Node)) {
+	var asking errgroup.Group
+	asking.SetLimit(asksAtOnce)
 	for i, n := range nodes {
-		wg.Go(func() {
-			load, err := r.cfg.Reach(n).Load(ctx)
-			loads[i] = NodeLoad{n, load.Running, err == nil}
+		asking.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			ask(ctx, i, r.cfg.Reach(n))
+			return nil
 		})
 	}
-	wg.Wait()
-	return loads
+	_ = asking.Wait()
 }
 
 // Forget tells the node that ran a deleted actor. One that does not hear of it
@@ -151,15 +163,15 @@ func (r *Router) Forget(ctx context.Context, rec actor.Record) {
 
 // drop goes to the named node, or to all if there is no name.
 func (r *Router) drop(ctx context.Context, d peer.Drop, node string) {
-	ctx, cancel := context.WithTimeout(ctx, dropTimeout)
-	defer cancel()
-	var wg sync.WaitGroup
+	var nodes []actor.Node
 	for _, n := range r.members.all() {
 		if n.Node == node || node == "" && !d.Deleted {
-			wg.Go(func() { _ = r.cfg.Reach(n).Drop(ctx, d) }) // caches are checked before use
+			nodes = append(nodes, n)
 		}
 	}
-	wg.Wait()
+	r.askEach(ctx, nodes, dropTimeout, func(ctx context.Context, _ int, n peer.Node) {
+		_ = n.Drop(ctx, d) // caches are checked before use
+	})
 }
 
 func (r *Router) nodeNamed(name string) (actor.Node, error) {

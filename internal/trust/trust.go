@@ -95,6 +95,15 @@ func (k *Keys) TLS() *tls.Config {
 	}
 }
 
+// ResumingTLS is TLS for those who make many short connections. A session with any
+// member can be resumed with any other, which spares both the signatures.
+func (k *Keys) ResumingTLS() *tls.Config {
+	cfg := k.TLS()
+	cfg.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	cfg.SetSessionTicketKeys([][32]byte{[32]byte(k.Derive("session tickets"))})
+	return cfg
+}
+
 // Files are the paths of PEM files, for servers that read their credentials from disk.
 type Files struct{ CA, Cert, Key string }
 
