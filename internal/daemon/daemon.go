@@ -258,9 +258,12 @@ func (d *daemon) startNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.node = node.New(node.Config{Self: d.self.Holder, Registry: d.registry, Runtime: d.guests, Workers: d.Workers,
-		Memory: d.Memory, CheckpointEvery: d.CheckpointEvery, Link: link{d}, Stray: d.stray, Passed: passed, Metrics: d.metrics, Log: d.Log})
-	if d.StandIn == nil {
+	cfg := node.Config{Self: d.self.Holder, Registry: d.registry, Runtime: d.guests, Workers: d.Workers,
+		Memory: d.Memory, CheckpointEvery: d.CheckpointEvery, Link: link{d}, Stray: d.stray, Passed: passed, Metrics: d.metrics, Log: d.Log}
+	if d.StandIn != nil {
+		cfg.Link = nil
+	}
+	if d.node = node.New(cfg); d.StandIn == nil {
 		d.keepMemory()
 	}
 	if err := d.serve(peer.NewServer(d.node, d.Keys.ResumingTLS(), d.Lease), d.PeerListen); err != nil {

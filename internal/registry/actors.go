@@ -44,7 +44,7 @@ func (r *Registry) Create(ctx context.Context, id actor.ID, template string) (re
 			break
 		}
 		rec = actor.Record{ID: id, UID: newActorUID(t.UID), Template: template}
-		resp, err = r.writes.do(ctx, tombstone, &pb.TxnRequest{
+		resp, err = r.write(ctx, tombstone, &pb.TxnRequest{
 			// But for the tombstone, a late copy of this could bring a deleted uid back at fence 0.
 			Compare: when(absent(key), unchanged(templateKey, stored.ModRevision), unchanged(tombstone, deletion.GetModRevision())),
 			Success: do(put(key, encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id))),
@@ -137,7 +137,7 @@ func (r *Registry) Delete(ctx context.Context, id actor.ID) (actor.Record, error
 			}
 			ops = append(ops, putGarbage(g, rec.Revision))
 		}
-		resp, err := r.writes.do(ctx, tombstone, &pb.TxnRequest{
+		resp, err := r.write(ctx, tombstone, &pb.TxnRequest{
 			Compare: when(unchanged(key, rec.Revision)), Success: ops, Failure: do(get(key), get(tombstone)),
 		})
 		if err != nil || resp.Succeeded {

@@ -64,7 +64,7 @@ func (r *Registry) Backup(ctx context.Context, w io.Writer) (Contents, error) {
 		}
 	}
 	// The pages did not check that they all came from one registry.
-	if _, err := r.read(ctx); err != nil {
+	if _, err := r.read(ctx, get(identityKey)); err != nil {
 		return c, err
 	}
 	if _, err := protodelim.MarshalTo(z, &mvccpb.KeyValue{}); err != nil {

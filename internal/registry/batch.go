@@ -14,11 +14,11 @@ import (
 
 const (
 	maxLanes      = 4  // batches in flight
-	maxBatch      = 64 // etcd allows 128 operations along any path of a transaction
+	maxBatch      = 64 // operations, before the last job. etcd allows 128 along any path of a transaction
 	maxBatchBytes = 256 << 10
 )
 
-// batcher sends the transactions that wait for a lane as the branches of one. An
+// batcher sends the operations that wait for a lane as one transaction. An
 // idle batcher adds no delay, and a busy one bounds what hedging can multiply. While
 // the registry is slow it keeps to one lane, so that it gets fewer and larger batches.
 type batcher struct {
@@ -35,7 +35,7 @@ type job struct {
 	// etcd judges all of a batch's conditions before any of its writes,
 	// so jobs that write the same thing have one key, and travel apart.
 	key  string
-	txn  *pb.TxnRequest
+	ops  []*pb.RequestOp
 	size int
 
 	done chan struct{}
@@ -43,8 +43,8 @@ type job struct {
 	err  error
 }
 
-func (b *batcher) do(ctx context.Context, key string, txn *pb.TxnRequest) (*pb.TxnResponse, error) {
-	j := &job{ctx: ctx, key: key, txn: txn, size: proto.Size(txn), done: make(chan struct{})}
+func (b *batcher) do(ctx context.Context, key string, ops ...*pb.RequestOp) (*pb.TxnResponse, error) {
+	j := &job{ctx: ctx, key: key, ops: ops, size: proto.Size(&pb.TxnRequest{Success: ops}), done: make(chan struct{})}
 	b.mu.Lock()
 	b.queue = append(b.queue, j)
 	if b.lanes < maxLanes && !b.lateLocked() {
@@ -69,8 +69,8 @@ func (b *batcher) take() []*job {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var jobs, later []*job
-	keys, size := map[string]bool{}, 0
-	for late := b.lateLocked(); !late && len(b.queue) > 0 && len(jobs) < maxBatch && size < maxBatchBytes; {
+	keys, ops, size := map[string]bool{}, 0, 0
+	for late := b.lateLocked(); !late && len(b.queue) > 0 && ops < maxBatch && size < maxBatchBytes; {
 		j := b.queue[0]
 		b.queue = b.queue[1:]
 		switch {
@@ -78,7 +78,7 @@ func (b *batcher) take() []*job {
 		case j.key != "" && keys[j.key]:
 			later = append(later, j)
 		default:
-			jobs, keys[j.key], size = append(jobs, j), true, size+j.size
+			jobs, keys[j.key], ops, size = append(jobs, j), true, ops+len(j.ops), size+j.size
 		}
 	}
 	if len(later) > 0 || len(b.queue) == 0 {
@@ -114,9 +114,9 @@ func (b *batcher) send(jobs []*job) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	var unwanted atomic.Int64
-	batch := &pb.TxnRequest{}
+	var batch []*pb.RequestOp
 	for _, j := range jobs {
-		batch.Success = append(batch.Success, nested(j.txn))
+		batch = append(batch, j.ops...)
 		defer context.AfterFunc(j.ctx, func() {
 			if unwanted.Add(1) == int64(len(jobs)) {
 				cancel()
@@ -124,15 +124,15 @@ func (b *batcher) send(jobs []*job) {
 		})()
 	}
 	landed := b.inFlight()
-	resp, err := b.r.txn(ctx, batch)
+	resp, err := b.r.run(ctx, batch...)
 	landed()
 	if err != nil && ctx.Err() != nil {
 		return // each caller returns its own context's error
 	}
-	for i, j := range jobs {
+	for _, j := range jobs {
 		if j.err = err; err == nil {
-			j.resp = resp.Responses[i].GetResponseTxn()
-			j.resp.Header = resp.Header
+			j.resp = &pb.TxnResponse{Header: resp.Header, Responses: resp.Responses[:len(j.ops)]}
+			resp.Responses = resp.Responses[len(j.ops):]
 		}
 		close(j.done)
 	}

@@ -76,6 +76,13 @@ func nested(t *pb.TxnRequest) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: t}}
 }
 
+// innerOf returns the answer to a transaction that was nested alone in another.
+func innerOf(resp *pb.TxnResponse) *pb.TxnResponse {
+	inner := resp.Responses[0].GetResponseTxn()
+	inner.Header = resp.Header
+	return inner
+}
+
 // setIfAbsent ends with a get of the key.
 func setIfAbsent(key, value string) *pb.TxnRequest {
 	return &pb.TxnRequest{Compare: when(absent(key)), Success: do(put(key, []byte(value)), get(key)), Failure: do(get(key))}

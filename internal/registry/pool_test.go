@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
@@ -51,7 +52,9 @@ func TestASlowRegistryIsNotBuriedInCopies(t *testing.T) {
 
 func TestAViewChangesOnlyWithItsKeys(t *testing.T) {
 	v := &view[int]{log: slog.New(slog.DiscardHandler), changed: make(chan struct{}, 1)}
-	kv := func(key, value string) *mvccpb.KeyValue { return &mvccpb.KeyValue{Key: []byte(key), Value: []byte(value)} }
+	kv := func(key, value string) *mvccpb.KeyValue {
+		return &mvccpb.KeyValue{Key: []byte(key), Value: []byte(value)}
+	}
 	shows := func(changes int, want ...int) {
 		t.Helper()
 		equal(t, "the changes to show", len(v.changed), changes)
@@ -67,4 +70,21 @@ func TestAViewChangesOnlyWithItsKeys(t *testing.T) {
 	shows(1, 1, 3, 5)
 	v.replace(listing{kvs: []*mvccpb.KeyValue{kv("c", "3")}})
 	shows(1, 3)
+}
+
+func TestReadsStayOutOfTheLog(t *testing.T) {
+	r, ctx := start(t)
+	logged := func() uint64 {
+		return must(pb.NewMaintenanceClient(r.pool.members()[0]).Status(ctx, &pb.StatusRequest{})).RaftIndex
+	}
+	first(r.Create(ctx, "a", "box"))
+	before := logged()
+	const reads = 200
+	for range reads {
+		first(r.Get(ctx, "a"))
+	}
+	// The member may add a few entries of its own.
+	if added := logged() - before; added >= reads {
+		t.Errorf("%d reads added %d entries to the log", reads, added)
+	}
 }

@@ -110,10 +110,10 @@ func (r *Registry) Close() error {
 // Replaced is closed once a call has met ErrReplaced. The client is of no more use.
 func (r *Registry) Replaced() <-chan struct{} { return r.replaced.Done() }
 
-// txn runs one transaction, unless the registry has been replaced. Revisions
+// run runs ops as one transaction, unless the registry has been replaced. Revisions
 // start again in a new registry, so an old one could match by chance.
-func (r *Registry) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, error) {
-	resp, err := r.pool.txn(ctx, &pb.TxnRequest{Compare: when(valueIs(identityKey, r.identity)), Success: do(nested(t))})
+func (r *Registry) run(ctx context.Context, ops ...*pb.RequestOp) (*pb.TxnResponse, error) {
+	resp, err := r.pool.txn(ctx, &pb.TxnRequest{Compare: when(valueIs(identityKey, r.identity)), Success: ops})
 	if err != nil {
 		return nil, err
 	}
@@ -121,14 +121,32 @@ func (r *Registry) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, 
 		r.replace()
 		return nil, ErrReplaced
 	}
-	inner := resp.Responses[0].GetResponseTxn()
-	inner.Header = resp.Header
-	return inner, nil
+	return resp, nil
 }
 
-// read runs gets at one revision, in a linearizable read that begins after the call.
+func (r *Registry) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, error) {
+	resp, err := r.run(ctx, nested(t))
+	if err != nil {
+		return nil, err
+	}
+	return innerOf(resp), nil
+}
+
+// read runs gets at one revision, in a linearizable read that begins after the call. They
+// are not nested, because etcd would take that for a write, and put it through its log.
+//
+// Preconditions: len(gets) > 0.
 func (r *Registry) read(ctx context.Context, gets ...*pb.RequestOp) (*pb.TxnResponse, error) {
-	return r.reads.do(ctx, "", &pb.TxnRequest{Success: gets})
+	return r.reads.do(ctx, "", gets...)
+}
+
+// write is txn in a batch. Those that write the same thing must have one key.
+func (r *Registry) write(ctx context.Context, key string, t *pb.TxnRequest) (*pb.TxnResponse, error) {
+	resp, err := r.writes.do(ctx, key, nested(t))
+	if err != nil {
+		return nil, err
+	}
+	return innerOf(resp), nil
 }
 
 // Agree sets a cluster-wide value if it has none, and returns the value that it has.

@@ -29,7 +29,7 @@ func (r *Registry) Apply(ctx context.Context, s lease.Step) (actor.Record, []act
 	value := encodeRecord(rec, stampOf(s))
 	txn := stepTxn(s, value)
 	for {
-		resp, err := r.writes.do(ctx, deletionKey(rec.ID), txn)
+		resp, err := r.write(ctx, deletionKey(rec.ID), txn)
 		if err != nil {
 			return actor.Record{}, nil, err
 		}
