@@ -11,12 +11,15 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager/userfault"
 )
 
 var cycles = flag.Int("cycles", 15, "how many sandboxes the long tests go through")
 
-func TestMemorySurvivesAnyHistory(t *testing.T) {
-	g := newRig(t).boot()
+func TestMemorySurvivesAnyHistory(t *testing.T) { bothWays(t, memorySurvivesAnyHistory) }
+
+func memorySurvivesAnyHistory(t *testing.T, r *rig) {
+	g := r.boot()
 	g.do("heap", 48, 1)
 	random := rand.New(rand.NewPCG(1, 2))
 	for range *cycles {
@@ -35,8 +38,10 @@ func TestMemorySurvivesAnyHistory(t *testing.T) {
 	g.cycle().do("verify", 1)
 }
 
-func TestCostFollowsUse(t *testing.T) {
-	g := newRig(t).boot()
+func TestCostFollowsUse(t *testing.T) { bothWays(t, costFollowsUse) }
+
+func costFollowsUse(t *testing.T, r *rig) {
+	g := r.boot()
 	g.do("heap", 256, 1)
 	for seed := range 3 {
 		g = g.cycle()
@@ -87,7 +92,10 @@ func TestMemoryBeyond4GiB(t *testing.T) {
 }
 
 func TestAPageThatCannotBeHadEndsTheGuest(t *testing.T) {
-	r := newRig(t)
+	bothWays(t, aPageThatCannotBeHadEndsTheGuest)
+}
+
+func aPageThatCannotBeHadEndsTheGuest(t *testing.T, r *rig) {
 	g := r.boot()
 	g.do("heap", 64, 1)
 	saved := g.sleep()
@@ -109,8 +117,9 @@ func TestAPageThatCannotBeHadEndsTheGuest(t *testing.T) {
 	g.wantEnd(actor.ErrDamaged)
 }
 
-func TestFaultsAreServedConcurrently(t *testing.T) {
-	r := newRig(t)
+func TestFaultsAreServedConcurrently(t *testing.T) { bothWays(t, faultsAreServedConcurrently) }
+
+func faultsAreServedConcurrently(t *testing.T, r *rig) {
 	g := r.boot()
 	g.do("heap", 64, 1)
 	saved := g.sleep()
@@ -161,8 +170,12 @@ func TestAFailedSaveLosesNothing(t *testing.T) {
 }
 
 func TestAScatteredWorkingSetIsMappedInBatches(t *testing.T) {
+	bothWays(t, aScatteredWorkingSetIsMappedInBatches)
+}
+
+func aScatteredWorkingSetIsMappedInBatches(t *testing.T, r *rig) {
 	const pages = 4000
-	g := newRig(t).boot()
+	g := r.boot()
 	g.do("heap", 256, 1)
 	for range 3 {
 		g = g.cycle()
@@ -187,5 +200,33 @@ func TestAScatteredWorkingSetIsMappedInBatches(t *testing.T) {
 	g.do("verify", 256) // a fault in each stretch
 	if after := len(g.save().memory.used); before < pages*9/10 || after > before-pages*3/4 {
 		t.Errorf("%d pages counted as used, and then %d", before, after)
+	}
+}
+
+// A collector touches one page in each of its chunks. The host would map, and so count, the neighbours of each.
+func TestOnlyTouchedPagesCountAsUsed(t *testing.T) {
+	const pages, step = 32 * mib / actor.PageSize, 16
+	r := newRig(t)
+	g := r.boot()
+	g.do("heap", 64, 1)
+	g = g.cycle()
+	g.do("read", pages, pages, 0) // half of the heap joins the working set, and the other half stays absent
+	g = g.cycle()
+	g.do("verify", step)
+	used := len(g.save().memory.used)
+	if exact := used < pages/2; used < 2*pages/step || exact != userfault.Available() {
+		t.Errorf("%d pages were touched, and %d count as used", 2*pages/step, used)
+	}
+}
+
+func TestHolesAmongAbsentPagesAreZeros(t *testing.T) {
+	g := newRig(t).boot()
+	g.do("heap", 32, 40)
+	for seed := range 2 {
+		saved := g.sleep()
+		saved.memory.used = nil
+		g = g.rig.restore(saved)
+		g.do("write", 500, 50, seed)
+		g.do("verify", 1)
 	}
 }

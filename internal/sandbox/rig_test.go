@@ -177,6 +177,8 @@ type rig struct {
 	pool *Pool
 	dir  string
 	spec actor.Spec
+	// unwatched sends every fault through the sentry, as on a host with no userfaultfd.
+	unwatched bool
 }
 
 func newRig(t testing.TB) *rig {
@@ -244,7 +246,9 @@ func (r *rig) start(from *image) (*guest, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	var err error
-	if g.Sandbox, err = r.pool.Start(ctx, o); err != nil {
+	if r.unwatched {
+		g.Sandbox = r.startUnwatched(ctx, o)
+	} else if g.Sandbox, err = r.pool.Start(ctx, o); err != nil {
 		return nil, err
 	}
 	g.wire, err = wire.New(g.Link(), r.spec.AllowEgress)
@@ -255,6 +259,29 @@ func (r *rig) start(from *image) (*guest, error) {
 		g.wire.Close()
 	}()
 	return g, nil
+}
+
+func (r *rig) startUnwatched(ctx context.Context, o Options) *Sandbox {
+	args, err := newGuestArgs(o.Spec)
+	check(r.t, err)
+	s, err := r.pool.take(ctx, r.pool.current)
+	check(r.t, err)
+	s.pager.Descriptor = nil
+	s.taken.Store(true)
+	check(r.t, s.start(o, args))
+	return s
+}
+
+// bothWays runs a test with faults that go straight to the pager, and with faults that go through the sentry.
+func bothWays(t *testing.T, test func(*testing.T, *rig)) {
+	t.Parallel()
+	for name, unwatched := range map[string]bool{"watched": false, "unwatched": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.unwatched = unwatched
+			test(t, r)
+		})
+	}
 }
 
 func (r *rig) boot() *guest {

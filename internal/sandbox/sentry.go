@@ -80,6 +80,16 @@ func (s *sentry) kill() {
 	}
 }
 
+// descriptor returns a copy of one of the sentry's.
+func (s *sentry) descriptor(theirs int) (ours int, err error) {
+	conn, err := s.pidfd.SyscallConn()
+	if err != nil {
+		return -1, err
+	}
+	closed := conn.Control(func(fd uintptr) { ours, err = unix.PidfdGetfd(int(fd), theirs, 0) })
+	return ours, errors.Join(closed, err)
+}
+
 // wait returns when every process of the sandbox is gone. It holds no thread meanwhile.
 func (s *sentry) wait() unix.WaitStatus {
 	if conn, err := s.pidfd.SyscallConn(); err == nil {

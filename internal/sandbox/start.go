@@ -74,6 +74,7 @@ func newSandbox(program, build string, cpuFeatures []string, group cgroup.Group,
 	if s.sentry, err = launch(program, args, output, netns); err != nil {
 		return nil, nil, err
 	}
+	s.pager.Descriptor = s.sentry.descriptor
 	s.pager.Processes = func() []int {
 		return slices.DeleteFunc(group.Processes(), func(pid int) bool { return pid == s.sentry.pid })
 	}

@@ -1,11 +1,10 @@
 package pager
 
-// chutePages is the least for which a load opens a chute.
-const chutePages = 8 << 20 / pageSize
+import "fmt"
 
 // install writes those of a run of pages, all in one block, that are still absent.
 // It holds no lock while it does, so installs run side by side, and faults pass them.
-func (p *Pager) install(c *chute, first uint32, data []byte) (err error) {
+func (p *Pager) install(first uint32, data []byte) error {
 	var sums [blockPages]digest
 	n, base, count := first/blockPages, int(first%blockPages), len(data)/pageSize
 	for i := range count {
@@ -17,8 +16,14 @@ func (p *Pager) install(c *chute, first uint32, data []byte) (err error) {
 	}
 	for lo, hi := range runs(set) {
 		run, off := data[(lo-base)*pageSize:(hi-base)*pageSize], (int64(n)*blockPages+int64(lo))*pageSize
-		if err == nil && !c.write(run, off) {
-			_, err = p.file.WriteAt(run, off)
+		if err := p.write(run, off); err != nil {
+			// Some may have been written, and the guest may be changing them already.
+			p.failUnlessClosed(fmt.Errorf("write to the guest's memory: %w", err))
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			b.writing &^= set
+			p.installed.Broadcast()
+			return err
 		}
 	}
 
@@ -26,9 +31,6 @@ func (p *Pager) install(c *chute, first uint32, data []byte) (err error) {
 	defer p.mu.Unlock()
 	b.writing &^= set
 	p.installed.Broadcast()
-	if err != nil {
-		return err
-	}
 	for lo, hi := range runs(set) {
 		for i := lo; i < hi; i++ {
 			b.setSum(i, sums[i])
@@ -59,16 +61,10 @@ func (p *Pager) awaitWritesLocked(b *block, set uint64) {
 	}
 }
 
-// reach makes the memory file long enough for the stored pages, as a chute needs. The sentry
-// will make it longer still, so this must come before its restore. A failure costs only time.
-func (p *Pager) reach(blocks table) {
-	var size int64
-	for n, b := range blocks.all() {
-		if b.stored != 0 {
-			size = int64(n+1) * blockPages * pageSize
-		}
+func (p *Pager) write(data []byte, off int64) error {
+	if p.filler != nil {
+		return p.filler.Fill(data, off)
 	}
-	if info, err := p.file.Stat(); err == nil && info.Size() < size {
-		_ = p.file.Truncate(size)
-	}
+	_, err := p.file.WriteAt(data, off)
+	return err
 }

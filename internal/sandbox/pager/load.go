@@ -10,18 +10,17 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/priority"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager/userfault"
 )
 
 const (
 	// prefetchBatch bounds the pages in flight, and so how long a fault can wait behind them.
 	prefetchBatch = 64 << 20 / pageSize
-	// After denseBlock faults, a block has cost as much as loading the rest of it would.
-	denseBlock = 6
 	// On a busy host some faults are slow. When the bytes are far, nearly all are.
 	slowFault, nearShare = time.Millisecond, 0.4
 	// A fault costs as much time as loading faultPages in bulk. A burst of them that has
 	// cost as much as loading everything would, and is at least lostAfter long, does that.
-	faultPages, lostAfter = 64, 1500
+	faultPages, lostAfter = 32, 2500
 	burstGap              = 50 * time.Millisecond
 )
 
@@ -34,15 +33,19 @@ func (p *Pager) Restore(pageMap []byte) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.reach(blocks)
 	p.blocks, p.ahead = blocks, priority.With(p.ctx, priority.Prefetch)
+	var size int64
 	for n, b := range blocks.all() {
 		if b.absent == 0 {
 			continue
 		}
+		size = (int64(n)*blockPages + int64(bits.Len64(b.absent))) * pageSize
 		p.shared.absent[n].Store(b.absent)
 		p.shared.cold[n].Store(b.absent)
 		p.absent.Add(int64(bits.OnesCount64(b.absent)))
+	}
+	if p.Descriptor != nil {
+		p.filler, _ = userfault.NewFiller(p.file, size) // without one, faults take the long way
 	}
 	p.tasks.Go(p.prefetch)
 	return nil
@@ -71,28 +74,41 @@ func (p *Pager) prefetch() {
 // fetchAhead loads pages that are marked as coming. If that fails, a page that
 // the guest does need is asked for again by its fault.
 func (p *Pager) fetchAhead(pages []uint32) (ok bool) {
-	if p.load(p.ahead, pages, &p.prefetched) == nil {
-		return true
+	if p.load(p.ahead, pages, &p.prefetched) != nil {
+		p.giveUp(pages)
+		return false
 	}
+	p.tidy()
+	return true
+}
+
+// tidy keeps the pages that the node has written from counting as its own.
+func (p *Pager) tidy() {
+	if p.filler != nil {
+		p.filler.Forget()
+	}
+}
+
+func (p *Pager) giveUp(pages []uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, page := range pages {
 		p.blocks.find(page / blockPages).coming &^= 1 << (page % blockPages)
 	}
 	p.arrived.Broadcast()
-	return false
 }
 
-// fault returns when no page of s is absent.
-func (p *Pager) fault(s span) error {
+// fault returns when no page of s is absent. It may load others of within too.
+func (p *Pager) fault(s, within span) error {
 	began := time.Now()
 	defer func() {
 		p.faults.Add(1)
 		p.faultTime.Add(int64(time.Since(began)))
 	}()
-	for pages := p.missing(s); len(pages) > 0; pages = p.missing(s) {
+	for pages := p.missing(s, within); len(pages) > 0; pages = p.missing(s, within) {
 		asked := time.Now()
 		if err := p.load(p.ctx, pages, &p.faulted); err != nil {
+			p.giveUp(pages)
 			return fmt.Errorf("load memory at page %d: %w", pages[0], err)
 		}
 		p.notePace(time.Since(asked))
@@ -101,37 +117,33 @@ func (p *Pager) fault(s span) error {
 	return nil
 }
 
-// missing returns the pages to load for s. If all that it lacks are coming, it waits for them.
-func (p *Pager) missing(s span) (pages []uint32) {
+// missing returns the pages to load for s, and marks them as coming. If all that s lacks are coming already, it waits for them.
+func (p *Pager) missing(s, within span) (pages []uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for {
-		wait := false
+		var lacks, idle uint64
 		for n, b := range p.blocks.within(s.start, s.end) {
 			want := b.absent & mask(n, s.start, s.end)
-			wait = wait || want&b.coming != 0
-			if want &^= b.coming; want != 0 {
-				pages = appendPages(pages, n, b.widen(want)&b.absent&^b.coming)
-			}
+			lacks, idle = lacks|want, idle|want&^b.coming
 		}
-		if len(pages) > 0 || !wait {
-			return pages
+		if lacks == 0 {
+			return nil
+		}
+		if idle != 0 {
+			break
 		}
 		p.arrived.Wait()
 	}
-}
-
-// widen counts a fault on some of b's pages, and returns those that are worth loading with them.
-func (b *block) widen(want uint64) uint64 {
-	if b.next != 0 && want == 1<<b.next {
-		b.next = 0
-		return want * (1<<15 - 1) // a scan: finish 64 KiB, which was probably stored together
+	if s.end-s.start == 1 {
+		s = p.pattern.window(p.blocks, s.start, within)
 	}
-	b.next = uint8(bits.Len64(want))
-	if b.faults++; b.faults >= denseBlock {
-		return ^uint64(0)
+	for n, b := range p.blocks.within(s.start, s.end) {
+		set := b.absent &^ b.coming & mask(n, s.start, s.end)
+		b.coming, b.faulted = b.coming|set, b.faulted|set
+		pages = appendPages(pages, n, set)
 	}
-	return want
+	return pages
 }
 
 // notePace keeps the share of slow faults. It can only hold a fill back, so counts alone bound what a wake loads.
@@ -186,16 +198,11 @@ func (p *Pager) load(ctx context.Context, pages []uint32, count *atomic.Int64) e
 	if len(pages) == 0 {
 		return nil
 	}
-	var chute *chute
-	if len(pages) >= chutePages {
-		chute = openChute(p.file, span{pages[0], pages[len(pages)-1] + 1})
-		defer chute.close()
-	}
 	err := p.memory.Load(ctx, pages, func(first uint32, data []byte) error {
 		count.Add(int64(len(data)))
 		for len(data) > 0 {
 			size := min(len(data), int(blockPages-first%blockPages)*pageSize)
-			if err := p.install(chute, first, data[:size]); err != nil {
+			if err := p.install(first, data[:size]); err != nil {
 				return err
 			}
 			first, data = first+uint32(size/pageSize), data[size:]

@@ -3,7 +3,9 @@
 // All of a guest's memory is one file in RAM, which the pager shares with the
 // sentry. After a restore the file is empty and every stored page is absent. The
 // sentry asks for an absent page before it uses it, and says so before it frees
-// one. A page never becomes absent again, and the pager writes only to absent
+// one. The guest's own faults come straight from the host, as watch.go tells.
+//
+// A page never becomes absent again, and the pager writes only to absent
 // pages, so it can prefetch while the guest runs. At a save, absent pages are
 // unchanged, holes are zeros, and the rest are compared with their digests.
 //
@@ -25,6 +27,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/sandbox/pager/userfault"
 )
 
 // Memory is where pages come from and go to. Its methods are called concurrently.
@@ -44,6 +48,7 @@ const (
 	opLoad = iota + 1
 	opDrop
 	opSave
+	opWatch // see watch.go
 )
 
 // lanes is how many requests the sentry can have open at once.
@@ -62,6 +67,8 @@ type Stats struct {
 type Pager struct {
 	// Processes, if set before Start, lists the host processes that run the guest's code.
 	Processes func() []int
+	// Descriptor, if set before Start, returns a copy of one of the sentry's.
+	Descriptor func(theirs int) (ours int, err error)
 
 	lanes  []*os.File
 	shared *bitmaps
@@ -77,6 +84,12 @@ type Pager struct {
 	limit  int64
 	fail   func(error)
 
+	// Set by Restore. It is nil if the host cannot show a guest its memory while that is being written.
+	filler *userfault.Filler
+
+	watching sync.Mutex
+	spaces   map[uint64]*space // by the sentry's descriptor; guarded by watching
+
 	absent                                 atomic.Int64 // pages
 	faults, faultTime                      atomic.Int64
 	prefetched, faulted, written, discards atomic.Int64
@@ -85,6 +98,7 @@ type Pager struct {
 	arrived   sync.Cond  // a page is no longer absent, or no longer coming
 	installed sync.Cond  // a page is no longer being written
 	blocks    table
+	pattern   pattern
 	slow      float64 // the share of recent faults that were slow
 	// burst counts the faults up to lastFault that came close together.
 	burst     int64
@@ -98,7 +112,7 @@ func New() (*Pager, []*os.File, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("make the pager's bitmaps: %w", err)
 	}
-	p := &Pager{shared: shared, cuts: make(chan func(), 1)}
+	p := &Pager{shared: shared, cuts: make(chan func(), 1), spaces: map[uint64]*space{}}
 	p.arrived.L, p.installed.L = &p.mu, &p.mu
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	theirs := []*os.File{file}
@@ -137,6 +151,9 @@ func (p *Pager) Close() {
 		lane.Close()
 	}
 	p.tasks.Wait()
+	if p.filler != nil {
+		p.filler.Close()
+	}
 	p.shared.close()
 }
 
@@ -165,15 +182,25 @@ func (p *Pager) serve(lane *os.File) {
 			return
 		}
 		le := binary.LittleEndian
-		if err := p.handle(le.Uint64(req[:]), le.Uint64(req[8:]), le.Uint64(req[16:])); err != nil {
-			if p.ctx.Err() == nil {
-				p.fail(err)
-			}
+		var err error
+		if op, a, b := le.Uint64(req[:]), le.Uint64(req[8:]), le.Uint64(req[16:]); op == opWatch {
+			req[0], err = p.watch(lane, a, b)
+		} else {
+			err = p.handle(op, a, b)
+		}
+		if err != nil {
+			p.failUnlessClosed(err)
 			return
 		}
 		if _, err := lane.Write(req[:1]); err != nil {
 			return
 		}
+	}
+}
+
+func (p *Pager) failUnlessClosed(err error) {
+	if p.ctx.Err() == nil {
+		p.fail(err)
 	}
 }
 
@@ -184,7 +211,7 @@ func (p *Pager) handle(op, start, end uint64) error {
 	s := span{uint32(min(start, maxPages)), uint32(min(end, maxPages))}
 	switch op {
 	case opLoad:
-		return p.fault(s)
+		return p.fault(s, span{0, maxPages})
 	case opDrop:
 		p.mu.Lock()
 		defer p.mu.Unlock()

@@ -92,6 +92,7 @@ func newSentry(t *testing.T, memory *ram, pageMap []byte) *sentry {
 	file := os.NewFile(uintptr(fd), "memory")
 	check(t, file.Truncate(2*maxPages*pageSize))
 	s := &sentry{p, t, theirs[1], make(chan error, 1)}
+	p.Descriptor = unix.Dup
 	p.Start(file, memory, 1<<20, func(err error) { s.failed <- err })
 	if pageMap != nil {
 		check(t, p.Restore(pageMap))
@@ -204,6 +205,7 @@ func TestALatePrefetchDoesNotOverwriteAReusedPage(t *testing.T) {
 func TestAHostileSentry(t *testing.T) {
 	for name, request := range map[string][3]uint64{
 		"unknown request": {99, 0, 0}, "backward range": {opLoad, 6, 5}, "save unasked": {opSave, 0, 0},
+		"endless watch": {opWatch, 0, maxRows + 1},
 	} {
 		s := newSentry(t, &ram{}, nil)
 		s.send(request[0], request[1], request[2])

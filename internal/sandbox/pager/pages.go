@@ -33,12 +33,12 @@ type block struct {
 	stored   uint64 // Memory may hold something other than zeros
 	restored uint64 // was stored at the restore
 	absent   uint64 // is yet to be written to the memory file
-	coming   uint64 // is being fetched ahead of need
+	coming   uint64 // is being fetched
 	writing  uint64 // is absent, and an install is writing it. Only that install may settle it
 	used     uint64 // is known to have been used, whatever the cold bitmap says
 
-	faults uint8 // not counting those that went on from the last one
-	next   uint8 // the page after the last fault, or zero
+	faulted uint64 // was loaded for a fault
+	probes  uint64 // was loaded alone, to see whether the guest goes on to the next
 
 	// sums describes what Memory holds of the stored pages that are not absent.
 	sums *[blockPages]digest
@@ -167,4 +167,10 @@ func decode(pageMap []byte) (t table, err error) {
 		}
 	}
 	return t, nil
+}
+
+// has reports whether a page is in one of its block's sets.
+func (t table) has(page uint32, set func(*block) uint64) bool {
+	b := t.find(page / blockPages)
+	return b != nil && set(b)>>(page%blockPages)&1 != 0
 }

@@ -94,6 +94,7 @@ func (p *Pager) cut() (pageMap []byte, err error) {
 	if err := p.discardLocked(work); err != nil {
 		return nil, fmt.Errorf("discard freed memory: %w", err)
 	}
+	p.tidy()
 	p.memory.MarkUsed(p.usedLocked())
 	return p.blocks.encode(), nil
 }
@@ -122,6 +123,9 @@ func (p *Pager) presentLocked() (work []present, err error) {
 			}
 			w := &work[len(work)-1]
 			pages := mask(n, s.start, s.end) &^ w.b.absent
+			if p.filler != nil && mask(n, s.start, s.end)&w.b.absent&^w.b.writing != 0 {
+				return nil, fmt.Errorf("block %d has a page that the pager did not put there", n)
+			}
 			w.pages |= pages
 			if total += int64(bits.OnesCount64(pages)) * pageSize; total > p.limit {
 				return nil, ErrOverLimit

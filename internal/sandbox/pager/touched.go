@@ -4,10 +4,14 @@ import (
 	"bufio"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // touchedLocked returns the cold pages that the host's page tables show to be in use.
@@ -20,14 +24,25 @@ import (
 // Preconditions: p.mu is held.
 func (p *Pager) touchedLocked() (spans []span) {
 	info, err := p.file.Stat()
-	if err != nil || p.Processes == nil || p.prefetched.Load() == 0 {
+	if err != nil || p.Processes == nil || p.prefetched.Load()+p.faulted.Load() == 0 {
 		return nil
 	}
 	inode := strconv.FormatUint(info.Sys().(*syscall.Stat_t).Ino, 10)
+	var seen []int
 	for _, pid := range p.Processes() {
-		spans = p.appendTouched(spans, pid, inode)
+		// Each of a guest's threads on the host is a process, so most share their memory with another.
+		if !slices.ContainsFunc(seen[max(0, len(seen)-8):], func(other int) bool { return sameMemory(pid, other) }) {
+			seen = append(seen, pid)
+			spans = p.appendTouched(spans, pid, inode)
+		}
 	}
 	return spans
+}
+
+func sameMemory(a, b int) bool {
+	const kcmpVM = 1
+	order, _, errno := unix.Syscall(unix.SYS_KCMP, uintptr(a), uintptr(b), kcmpVM)
+	return errno == 0 && order == 0
 }
 
 func (p *Pager) appendTouched(spans []span, pid int, inode string) []span {
@@ -55,15 +70,18 @@ func (p *Pager) appendTouched(spans []span, pid int, inode string) []span {
 		}
 		start, end := uint32(first), uint32(first+to-from)
 		for n, b := range p.blocks.within(start, end) {
-			var present uint64
-			for lo, hi := range runs(mask(n, start, end) & b.restored & p.shared.cold[n].Load()) {
-				address := from + uint64(n)*blockPages + uint64(lo) - first
-				got, _ := pagemap.ReadAt(entries[:8*(hi-lo)], int64(8*address))
-				for i := range got / 8 {
-					present |= binary.NativeEndian.Uint64(entries[8*i:]) >> 63 << (lo + i)
-				}
+			unsure := mask(n, start, end) & b.restored &^ b.absent & p.shared.cold[n].Load()
+			if unsure == 0 {
+				continue
 			}
-			spans = appendSpans(spans, n, present)
+			var present uint64
+			lo, hi := bits.TrailingZeros64(unsure), bits.Len64(unsure)
+			address := from + uint64(n)*blockPages + uint64(lo) - first
+			got, _ := pagemap.ReadAt(entries[:8*(hi-lo)], int64(8*address))
+			for i := range got / 8 {
+				present |= binary.NativeEndian.Uint64(entries[8*i:]) >> 63 << (lo + i)
+			}
+			spans = appendSpans(spans, n, present&unsure)
 		}
 	}
 	return spans

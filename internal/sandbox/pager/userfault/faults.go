@@ -1,0 +1,88 @@
+// Package userfault hears of another process's faults on a file in RAM, and fills that file's holes.
+package userfault
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"strconv"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+const pageSize = actor.PageSize
+
+// Faults is the userfaultfd of one address space.
+type Faults struct {
+	file *os.File
+	conn syscall.RawConn
+}
+
+// Adopt takes over fd, which need not be trusted. It must be a new userfaultfd.
+func Adopt(fd int) (*Faults, error) {
+	kind, err := os.Readlink("/proc/self/fd/" + strconv.Itoa(fd))
+	if err == nil && kind != "anon_inode:[userfaultfd]" {
+		err = fmt.Errorf("%q is not a userfaultfd", kind)
+	}
+	if err == nil {
+		// This works only once, so nobody can turn on events that we do not expect.
+		err = ioctl(fd, ioctlAPI, &arguments{api})
+	}
+	if err == nil {
+		err = unix.SetNonblock(fd, true)
+	}
+	if err != nil {
+		unix.Close(fd)
+		return nil, err
+	}
+	f := &Faults{file: os.NewFile(uintptr(fd), "userfaultfd")}
+	f.conn, _ = f.file.SyscallConn() // fails only for a nil file
+	return f, nil
+}
+
+func (f *Faults) ioctl(request uintptr, args arguments) (err error) {
+	if closed := f.conn.Control(func(fd uintptr) { err = ioctl(int(fd), request, &args) }); closed != nil {
+		return closed
+	}
+	return err
+}
+
+// Watch makes a thread wait when it touches a hole in a range of addresses.
+//
+// It also asks for write protection, which it never uses. That keeps the kernel from
+// mapping a page's neighbours with it, so the page tables show just what was touched.
+func (f *Faults) Watch(address, length uint64) error {
+	err := f.ioctl(ioctlRegister, arguments{address, length, modeMissing | modeWP})
+	if err == unix.EINVAL { // before Linux 5.19
+		err = f.ioctl(ioctlRegister, arguments{address, length, modeMissing})
+	}
+	return err
+}
+
+// Next waits for a fault, and returns the address of its page. It has one caller at a time.
+func (f *Faults) Next() (address uint64, err error) {
+	var message [messageSize]byte
+	for message[0] != eventFault {
+		closed := f.conn.Read(func(fd uintptr) bool {
+			// The other process shares the descriptor's flags, and so could make a plain read block for ever.
+			if _, err = unix.Preadv2(int(fd), [][]byte{message[:]}, -1, unix.RWF_NOWAIT); err == unix.EOPNOTSUPP { // before Linux 6.10
+				_, err = unix.Read(int(fd), message[:])
+			}
+			return err != unix.EAGAIN
+		})
+		if err := cmp.Or(closed, err); err != nil && err != unix.EINTR {
+			return 0, err
+		}
+	}
+	return binary.NativeEndian.Uint64(message[16:]) &^ (pageSize - 1), nil
+}
+
+// Wake lets the threads that wait for a page try again.
+func (f *Faults) Wake(address uint64) error { return f.ioctl(ioctlWake, arguments{address, pageSize}) }
+
+// Close ends Next. Threads go on waiting for as long as their own process has the userfaultfd.
+func (f *Faults) Close() { f.file.Close() }

@@ -1,0 +1,97 @@
+package userfault
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// Filler puts pages into the holes of a file in RAM that others have mapped.
+//
+// A write would not do: if it is interrupted, the kernel shows the page as zeros
+// until it goes on. Here a page appears whole, and threads do not queue for the file's lock.
+// The mapping is only a name for the file's pages. Nothing reads it, so it cannot fault.
+type Filler struct {
+	fd      int
+	mapping []byte
+}
+
+// own is this process's userfaultfd.
+var own = sync.OnceValues(func() (int, error) {
+	if hugePages() {
+		return -1, errors.New("files in RAM may get huge pages, which would fill the holes beside a page")
+	}
+	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC|userModeOnly, 0, 0)
+	if errno != 0 {
+		return -1, errno
+	}
+	return int(fd), ioctl(int(fd), ioctlAPI, &arguments{api, featureSIGBUS})
+})
+
+// Available reports whether this host allows a Filler.
+func Available() bool {
+	_, err := own()
+	return err == nil
+}
+
+func hugePages() bool {
+	const dir = "/sys/kernel/mm/transparent_hugepage/"
+	sizes, _ := filepath.Glob(dir + "hugepages-*/shmem_enabled")
+	for _, path := range append(sizes, dir+"shmem_enabled") {
+		text, err := os.ReadFile(path)
+		has := func(choice string) bool { return bytes.Contains(text, []byte(choice)) }
+		if !errors.Is(err, os.ErrNotExist) && !has("[never]") && !has("[deny]") && !has("[inherit]") {
+			return true
+		}
+	}
+	return false
+}
+
+// NewFiller returns a filler for the first size bytes of file, and lengthens it to that.
+func NewFiller(file *os.File, size int64) (*Filler, error) {
+	fd, err := own()
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil && info.Size() < size {
+		err = file.Truncate(size)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer runtime.KeepAlive(file)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	f := &Filler{fd, mapping}
+	if err := ioctl(fd, ioctlRegister, &arguments{addressOf(mapping), uint64(size), modeMissing}); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+// Fill puts whole pages at off. It fails if one of them is not a hole.
+func (f *Filler) Fill(data []byte, off int64) error {
+	for len(data) > 0 {
+		n, err := copyTo(f.fd, addressOf(f.mapping[off:][:len(data)]), data)
+		if err != nil && err != unix.EAGAIN {
+			return err
+		}
+		data, off = data[n:], off+int64(n)
+	}
+	return nil
+}
+
+// Forget empties this process's page tables for the file, so that it is not counted twice.
+func (f *Filler) Forget() { _ = unix.Madvise(f.mapping, unix.MADV_DONTNEED) }
+
+// Close must follow all other calls.
+func (f *Filler) Close() { _ = unix.Munmap(f.mapping) }

@@ -1,0 +1,226 @@
+package pager
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/sandbox/pager/userfault"
+)
+
+// The sentry maps absent pages into a guest's process, and asks the pager to watch them.
+// A thread that touches one then waits in the host's kernel, and the pager hears of it directly.
+//
+// News of a fault may be out of date by the time that it is acted on. That is harmless,
+// because all that the pager does is to make some page of the file what it should be, and
+// let the thread try again. The other end is patch 0041.
+const (
+	// Beyond these, the pager says no, and the sentry passes that process's faults on itself.
+	maxSpaces, maxMappings = 64, 1 << 15
+	// maxRows bounds one request.
+	maxRows = 1024
+	// maxWaiting is how many faults of one address space are served at once.
+	maxWaiting = 32
+	// maxZeros is the most zeros that one fault makes.
+	maxZeros = 16
+)
+
+// A mapping is some pages of the memory file, from a page of an address space on.
+type mapping struct {
+	at uint64
+	span
+}
+
+func (m mapping) limit() uint64 { return m.at + uint64(m.end-m.start) }
+
+// A space is the address space of one of the guest's processes.
+type space struct {
+	faults *userfault.Faults
+
+	mu       sync.Mutex
+	mappings []mapping       // sorted, and apart. Some may be gone
+	waiting  map[uint64]bool // the addresses that are being served
+	zeros    span            // the last that were made
+}
+
+// watch serves opWatch, which has a descriptor and a count of rows. Each row is three
+// uint64s: an address, and the start and end of the pages there. The reply is 0 for no.
+func (p *Pager) watch(lane io.Reader, fd, count uint64) (reply byte, err error) {
+	if count > maxRows {
+		return 0, fmt.Errorf("the sandbox asked to have %d mappings watched", count)
+	}
+	rows := make([]byte, 24*count)
+	if _, err := io.ReadFull(lane, rows); err != nil {
+		return 0, err
+	}
+	s := p.space(fd)
+	if s == nil {
+		return 0, nil
+	}
+	for row := range slices.Chunk(rows, 24) {
+		le := binary.LittleEndian
+		address, start, end := le.Uint64(row), le.Uint64(row[8:]), le.Uint64(row[16:])
+		if start >= end || end > maxPages {
+			return 0, fmt.Errorf("the sandbox asked to have pages %d to %d watched", start, end)
+		}
+		if !s.add(mapping{address / pageSize, span{uint32(start), uint32(end)}}) || s.faults.Watch(address, (end-start)*pageSize) != nil {
+			return 0, nil
+		}
+	}
+	return opWatch, nil
+}
+
+// space returns the address space that has a descriptor of the sentry's, or nil.
+func (p *Pager) space(theirs uint64) *space {
+	p.watching.Lock()
+	defer p.watching.Unlock()
+	if s := p.spaces[theirs]; s != nil || p.filler == nil || len(p.spaces) == maxSpaces {
+		return s
+	}
+	fd, err := p.Descriptor(int(theirs))
+	if err != nil {
+		return nil
+	}
+	faults, err := userfault.Adopt(fd)
+	if err != nil {
+		return nil
+	}
+	s := &space{faults: faults, waiting: map[uint64]bool{}}
+	p.spaces[theirs] = s
+	context.AfterFunc(p.ctx, faults.Close)
+	p.tasks.Go(func() { p.listen(s) })
+	return s
+}
+
+func (p *Pager) listen(s *space) {
+	room := make(chan struct{}, maxWaiting)
+	for {
+		address, err := s.faults.Next()
+		if err != nil {
+			p.failUnlessClosed(fmt.Errorf("wait for a fault: %w", err))
+			return
+		}
+		if !s.mark(address, true) {
+			continue // one wake will do for both
+		}
+		room <- struct{}{}
+		p.tasks.Go(func() {
+			defer func() { <-room }()
+			if err := p.resolve(s, address/pageSize); err != nil {
+				p.failUnlessClosed(err)
+				return
+			}
+			s.mark(address, false)
+			_ = s.faults.Wake(address) // the process may be gone
+		})
+	}
+}
+
+// resolve makes the page at an address present.
+func (p *Pager) resolve(s *space, at uint64) error {
+	m, ok := s.find(at)
+	if !ok {
+		return nil
+	}
+	page := m.start + uint32(at-m.at)
+	p.mu.Lock()
+	b, bit := p.blocks.find(page/blockPages), uint64(1)<<(page%blockPages)
+	absent := b != nil && b.absent&bit != 0
+	if absent {
+		b.used |= bit
+	}
+	p.mu.Unlock()
+	if absent {
+		return p.fault(span{page, page + 1}, m.span)
+	}
+	return p.makeZeros(s.zerosFor(page, m.end))
+}
+
+// makeZeros turns the holes at the start of s into zeros, up to the first page that is absent.
+func (p *Pager) makeZeros(s span) (err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	end := s.start
+	for end < s.end && !p.blocks.has(end, func(b *block) uint64 { return b.absent }) {
+		end++
+	}
+	conn, closed := p.file.SyscallConn()
+	if closed == nil {
+		closed = conn.Control(func(fd uintptr) {
+			for err = unix.EINTR; err == unix.EINTR; {
+				err = unix.Fallocate(int(fd), unix.FALLOC_FL_KEEP_SIZE, int64(s.start)*pageSize, int64(end-s.start)*pageSize)
+			}
+		})
+	}
+	if err = cmp.Or(closed, err); err != nil {
+		return fmt.Errorf("make page %d: %w", s.start, err)
+	}
+	return nil
+}
+
+// zerosFor returns the pages to make for a fault on a hole: twice the last lot, if it follows them.
+func (s *space) zerosFor(page, limit uint32) span {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	count := uint32(1)
+	if page == s.zeros.end {
+		count = min(max(2*(s.zeros.end-s.zeros.start), 1), maxZeros)
+	}
+	s.zeros = span{page, min(page+count, limit)}
+	return s.zeros
+}
+
+// mark says whether an address is being served, and reports whether that is news.
+func (s *space) mark(address uint64, waiting bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	was := s.waiting[address]
+	if delete(s.waiting, address); waiting {
+		s.waiting[address] = true
+	}
+	return was != waiting
+}
+
+// searchLocked returns the place of the first mapping that ends after at.
+func (s *space) searchLocked(at uint64) int {
+	i, _ := slices.BinarySearchFunc(s.mappings, at+1, func(m mapping, at uint64) int { return cmp.Compare(m.limit(), at) })
+	return i
+}
+
+func (s *space) find(at uint64) (mapping, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := s.searchLocked(at); i < len(s.mappings) && s.mappings[i].at <= at {
+		return s.mappings[i], true
+	}
+	return mapping{}, false
+}
+
+// add puts m in place of whatever it overlaps, if there is room.
+func (s *space) add(m mapping) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.mappings) >= maxMappings {
+		return false
+	}
+	pieces := []mapping{m}
+	first := s.searchLocked(m.at)
+	last := first
+	for ; last < len(s.mappings) && s.mappings[last].at < m.limit(); last++ {
+		old := s.mappings[last]
+		if old.at < m.at {
+			pieces = slices.Insert(pieces, 0, mapping{old.at, span{old.start, old.start + uint32(m.at-old.at)}})
+		}
+		if old.limit() > m.limit() {
+			pieces = append(pieces, mapping{m.limit(), span{old.end - uint32(old.limit()-m.limit()), old.end}})
+		}
+	}
+	s.mappings = slices.Replace(s.mappings, first, last, pieces...)
+	return true
+}
