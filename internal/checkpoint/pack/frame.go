@@ -123,8 +123,11 @@ func Decode(frame []byte, limit int) ([]byte, error) {
 func Shares(frame []byte) bool { return frame[0] == codecRaw }
 
 var encoder = sync.OnceValue(func() *zstd.Encoder {
+	// Each keeps 700 kB of a heap that may be small, and a save uses at most 8.
+	procs := runtime.GOMAXPROCS(0)
+	encoders := min(procs, max(8, procs/4))
 	return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-		zstd.WithSingleSegment(true), zstd.WithWindowSize(2*FrameSize), zstd.WithEncoderConcurrency(runtime.GOMAXPROCS(0))))
+		zstd.WithSingleSegment(true), zstd.WithWindowSize(2*FrameSize), zstd.WithEncoderConcurrency(encoders)))
 })
 
 var decoder = sync.OnceValue(func() *zstd.Decoder {
