@@ -24,6 +24,9 @@ const (
 	classes
 )
 
+// Slow is the Delay beyond which the link, more than anything else, is what wakes wait for.
+const Slow = 500 * time.Millisecond
+
 const (
 	// delay is how long a fault should wait on the link, beyond a round trip.
 	delay = 25 * time.Millisecond

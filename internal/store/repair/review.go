@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/priority"
 	"github.com/torpor-dev/torpor/internal/store/replica"
 	"github.com/torpor-dev/torpor/internal/store/seaweed"
 )
@@ -89,7 +90,7 @@ func (r *repairer) keepScrubbing(ctx context.Context) {
 			if volume := i + 1; r.mine(uint64(volume)) && r.view.Load().holdsAny(volume) {
 				holders, _ := r.view.Load().list(ctx, volume)
 				for key := range holders {
-					if ctx.Err() != nil {
+					if r.giveWay(ctx); ctx.Err() != nil {
 						return
 					}
 					r.mendKey(ctx, r.scrubbing, volume, key, holders[key])
@@ -98,6 +99,16 @@ func (r *repairer) keepScrubbing(ctx context.Context) {
 		}
 		r.Log.Debug("scrubbed our share of the store", "took", time.Since(start))
 		pause = max(r.ScrubPause, min(2*time.Since(start), time.Hour)) // a small store rests most of the time
+	}
+}
+
+// giveWay holds the scrubber to a pack a minute while wakes queue for the link. Even one
+// pack in flight fills a slow link's buffers, and then faults lose packets.
+func (r *repairer) giveWay(ctx context.Context) {
+	for range 60 {
+		if r.Link.Delay() <= priority.Slow || !sleep(ctx, time.Second) {
+			return
+		}
 	}
 }
 

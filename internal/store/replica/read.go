@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/priority"
 	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/store/seaweed"
 )
@@ -41,7 +42,7 @@ func (s *Store) Gather(ctx context.Context, id actor.PackID, ranges []store.Rang
 				return whole()
 			}
 			divided = true
-			part, err := s.search(ctx, s.Servers(), id, store.Part(ranges, off, n), nil, idlestFirst)
+			part, err := s.search(ctx, s.Servers(), id, store.Part(ranges, off, n), nil)
 			data = append(data, part...)
 			return err
 		})
@@ -54,7 +55,7 @@ func (s *Store) Gather(ctx context.Context, id actor.PackID, ranges []store.Rang
 	return data, err
 }
 
-// idlestFirst spreads reads over the copies, for when it is the servers' links that are full.
+// idlestFirst spreads a working set over the copies, for when it is the servers' links that are full.
 func idlestFirst(copies Servers) {
 	calls := map[*Server]int{}
 	for _, server := range copies {
@@ -65,12 +66,12 @@ func idlestFirst(copies Servers) {
 
 func (s *Store) readServed(ctx context.Context, id actor.PackID, ranges []store.Range, check func([]byte) error) ([]byte, error) {
 	servers := s.Servers()
-	data, err := s.search(ctx, servers, id, ranges, check, nil)
+	data, err := s.search(ctx, servers, id, ranges, check)
 	if !final(err) {
 		return data, err
 	}
 	// Repair may have moved the copies past our search, or to servers that we have not heard of yet.
-	if data, err = s.search(ctx, servers, id, ranges, check, nil); !final(err) {
+	if data, err = s.search(ctx, servers, id, ranges, check); !final(err) {
 		return data, err
 	}
 	if current, listErr := s.Current(ctx, servers); !current {
@@ -115,8 +116,7 @@ type answer struct {
 }
 
 // search asks one server after another, without waiting long for any, until it has a good copy or all have answered.
-// rank, if not nil, sorts the servers that should have one.
-func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, ranges []store.Range, check func([]byte) error, rank func(Servers)) ([]byte, error) {
+func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, ranges []store.Range, check func([]byte) error) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -128,8 +128,8 @@ func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, ra
 		me := Seed(s.machine)
 		slices.SortFunc(preferred, func(a, b *Server) int { return cmp.Compare(Score(a.seed, me), Score(b.seed, me)) })
 	}
-	if rank != nil {
-		rank(preferred)
+	if priority.Of(ctx) == priority.Prefetch {
+		idlestFirst(preferred)
 	}
 	queue := order.by(func(server *Server) int {
 		switch {
