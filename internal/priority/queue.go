@@ -32,7 +32,7 @@ const (
 	delay = 25 * time.Millisecond
 	// usualFloor is the bytes that may be in flight however little the link has just carried.
 	// On a link that is too slow for that, the floor sinks towards leastFloor.
-	usualFloor, leastFloor = 2 << 20, 96 << 10
+	usualFloor, leastFloor = 2 << 20, 48 << 10
 	// parts is how many requests share a sunken floor: one for each copy of a pack.
 	parts = 3
 	// uploadFloor is the bytes of uploads that may be in flight while wakes wait.
@@ -112,12 +112,12 @@ func (q *Queue) Done(r *Request, carried bool, now time.Time) {
 	q.Step(now)
 }
 
-// moveFloor keeps a prefetch's time on the link, beyond a round trip, within a few delays.
+// moveFloor keeps a prefetch's time on the link, beyond a round trip, within the delay, once it has been far longer.
 // That is about what a fault waits, whichever nodes' bytes are ahead of it.
 func (q *Queue) moveFloor(took time.Duration) {
-	if took > 8*delay || q.floor > 0 && took > 2*delay {
+	if took > 8*delay || q.floor > 0 && took > delay {
 		q.floor = max(cmp.Or(q.floor, usualFloor)/4*3, leastFloor)
-	} else if took < delay {
+	} else if took < delay/2 {
 		if q.floor += q.floor / 8; q.floor >= usualFloor {
 			q.floor = 0
 		}

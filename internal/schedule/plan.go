@@ -96,24 +96,24 @@ func (t *Table[K]) count(now time.Time) (c census[K]) {
 
 // admitBytes keeps cold wakes off the workers while the link is slow. They take turns
 // to fetch, a few at a time, and the others are as if they did not wait for a worker at all.
-//
-// One that is only passing gets a turn last of all. Its first choice probably has its bytes, or will
-// fetch them, and is where a repeat of its request will go.
-//
-// A wake that fetches as it runs is a little quicker, so it still may if that leaves half of the workers.
 func (t *Table[K]) admitBytes(c *census[K], now time.Time) {
-	busy := c.running - len(c.idle)
+	ahead := c.running - len(c.idle) // in the line for workers, counting those that have one
 	c.waiting = slices.DeleteFunc(c.waiting, func(e *entry[K]) bool {
-		if t.lacksBytes(e) {
-			if c.fetching >= t.fetchers() || e.Passing && (c.fetching > 0 || now.Sub(e.Since) < t.Patience()) {
-				return true
-			}
-			if c.fetching++; 2*(busy+1) > t.workers {
-				e.order = Fetch
-				return true
-			}
+		switch {
+		case !t.lacksBytes(e):
+		case c.fetching >= t.fetchers():
+			return true
+		case ahead+c.fetching >= t.workers+t.fetchers():
+			return true // its bytes would wait for a worker, having slowed the faults of those that have one
+		case e.Passing && (c.fetching > 0 || ahead >= t.workers || now.Sub(e.Since) < t.Patience()):
+			return true // its first choice has its bytes or will fetch them, and a repeat will go there
+		case 2*(ahead+1) > t.workers:
+			e.order, c.fetching = Fetch, c.fetching+1
+			return true
+		default: // with half of the workers to spare it may fetch as it runs, which is a little quicker
+			c.fetching++
 		}
-		busy++
+		ahead++
 		return false
 	})
 }
