@@ -111,13 +111,11 @@ func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err er
 		failures []error
 	)
 	deleteOn := func(server *Server) {
-		had, err := false, errSilent
-		if !server.Silent() {
-			err = server.patient(ctx, silentAfter, func(ctx context.Context) (err error) {
-				had, err = server.Delete(ctx, id)
-				return err
-			})
-		}
+		var had bool
+		err := server.Do(ctx, func(ctx context.Context) (err error) { // nobody is in a hurry, so a slow server is not taken for down
+			had, err = server.Delete(ctx, id)
+			return err
+		})
 		mu.Lock()
 		defer mu.Unlock()
 		if had {
