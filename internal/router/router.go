@@ -174,6 +174,27 @@ func (r *Router) drop(ctx context.Context, d peer.Drop, node string) {
 	})
 }
 
+// dropEverywhere is for a pause. The actor's last node has a sandbox to close, which is slow on
+// a busy machine. So if it needs more time, it has until the deadline, or until its lease runs out.
+func (r *Router) dropEverywhere(ctx context.Context, d peer.Drop, last string, deadline time.Time) {
+	patient, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	n, _ := r.nodeNamed(last)
+	home := r.members.live(n.Holder)
+	if home != nil {
+		go func() {
+			defer cancel()
+			_ = r.cfg.Reach(n).Drop(patient, d)
+		}()
+	}
+	if r.drop(ctx, d, ""); home != nil {
+		select {
+		case <-patient.Done():
+		case <-home.gone:
+		}
+	}
+}
+
 func (r *Router) nodeNamed(name string) (actor.Node, error) {
 	var names []string
 	for _, n := range r.members.all() {

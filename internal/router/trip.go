@@ -67,6 +67,7 @@ type trip struct {
 
 	search    placement.Search
 	uid       actor.UID // of the actor that an attempt has gone to
+	home      string    // the node that has that actor, or last had it
 	uncertain bool      // an attempt's fate is unknown
 	delivered bool
 	answering bool
@@ -121,7 +122,7 @@ func (t *trip) run(ctx context.Context) error {
 			// Not "not found": the router's record may have been older than the request.
 			return actor.Errorf(actor.Unconfirmed, "the request may have gone to an earlier actor of this id, which has been deleted")
 		}
-		t.uid = rt.rec.UID
+		t.uid, t.home = rt.rec.UID, cmp.Or(rt.rec.Holder.Node, rt.rec.LastNode)
 		if kind == peer.Pause && !rt.rec.Held() {
 			return t.answerAsleep(ctx, rt.rec)
 		}
@@ -243,7 +244,7 @@ func (t *trip) answerAsleep(ctx context.Context, rec actor.Record) error {
 func (t *trip) answer(ctx context.Context, e peer.Event) error {
 	if t.Drop != nil && !t.answering {
 		t.Drop.UID = t.uid
-		t.r.drop(ctx, *t.Drop, "")
+		t.r.dropEverywhere(ctx, *t.Drop, t.home, t.deadline)
 	}
 	if !t.answering {
 		t.answering, t.unsent = true, -1
