@@ -84,6 +84,11 @@ func (r *rig) announce() {
 	}
 }
 
+// holders returns the servers that have a pack. They are its first three, unless one was slow and the put went round it.
+func (r *rig) holders(id actor.PackID) []*Server {
+	return slices.DeleteFunc(r.Order(r.st, id.Owner), func(s *Server) bool { return !s.Has(id) })
+}
+
 // collect does what the collector would.
 func (r *rig) collect(ids []actor.PackID) {
 	for _, id := range ids {
@@ -250,7 +255,7 @@ func TestScrubberMendsRotAndDeletesOrphans(t *testing.T) {
 	r := newRig(t, 4, 40)
 	for i, id := range r.live {
 		place := seaweed.PlaceOf(id)
-		for _, s := range r.Order(r.st, id.Owner)[:1+i/4%2] {
+		for _, s := range r.holders(id)[:1+i/4%2] {
 			Rot(t, s.File(place.Volume, ".dat"), id, []int{AtData, AtCookie, AtKey, AtSize}[i%4])
 		}
 	}

@@ -232,11 +232,14 @@ func Must(t testing.TB, err error) {
 // Eventually waits until cond returns nil. Its limit is there to end a test that would hang.
 func Eventually(t testing.TB, cond func() error) {
 	t.Helper()
-	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+	for start := time.Now(); ; {
+		asked := time.Now()
 		if err := cond(); err == nil {
 			return
-		} else if time.Since(start) > 2*time.Minute {
+		} else if asked.Sub(start) > 2*time.Minute {
 			t.Fatal(err)
 		}
+		// Asking can cost more than the work that is awaited, so it gets only part of the time.
+		time.Sleep(20*time.Millisecond + min(2*time.Since(asked), 2*time.Second))
 	}
 }
