@@ -1,16 +1,21 @@
 package test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/bench/model"
@@ -121,6 +126,29 @@ func (a *actor) start(path string, header ...string) func() reply {
 		check(a.t, <-done)
 		return r
 	}
+}
+
+// send is start for a test of order: by the time that it returns, the request is on the wire.
+func (a *actor) send(path string) *net.TCPConn {
+	a.t.Helper()
+	c := a.router()
+	req, err := http.NewRequest(http.MethodPost, c.URL+"/v1/actors/"+a.id+path, nil)
+	check(a.t, err)
+	req.Header = headers("Authorization: Bearer " + c.Token)
+	conn, err := net.Dial("tcp", req.Host)
+	check(a.t, err)
+	a.t.Cleanup(func() { conn.Close() })
+	check(a.t, errors.Join(conn.SetDeadline(time.Now().Add(2*patience)), req.Write(conn)))
+	return conn.(*net.TCPConn)
+}
+
+func (a *actor) receive(conn net.Conn) reply {
+	a.t.Helper()
+	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	check(a.t, err)
+	body, err := io.ReadAll(resp.Body)
+	check(a.t, err)
+	return reply{&client.Response{Status: resp.StatusCode, Header: resp.Header, Body: body}, a.t}
 }
 
 // pause returns the checkpoint. drop is "", "memory" or "true".

@@ -15,7 +15,7 @@ var localityNodes = flag.Int("locality-nodes", 4, "size of the cluster in TestAc
 func TestActorsWakeBesideTheirPacks(t *testing.T) {
 	t.Parallel()
 	// Its own cluster, with workers to spare: a busy node rightly passes an actor on.
-	r := ownRig(t, cluster.Options{Nodes: *localityNodes, Workers: 2, Args: rarely})
+	r := ownRig(t, cluster.Options{Nodes: *localityNodes, Workers: 2, Args: unharmed})
 	for range 6 {
 		a := r.actor(t, probe)
 		group := a.status().Group

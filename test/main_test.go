@@ -66,10 +66,14 @@ type rig struct {
 // rarely puts periodic checkpoints off, so that a test knows what is unsaved.
 var rarely = []string{"--checkpoint-every", "1h"}
 
-// The shared clusters. Each starts when a test first needs it.
+// unharmed is for a cluster in which no node fails. Its lease outlasts a stall of the machine, which would roll actors back.
+var unharmed = append([]string{"--lease", "1m"}, rarely...)
+
+// The shared clusters. Each starts when a test first needs it. Each node has about a worker for
+// every test that can run at once, because a busy node rightly passes an actor on, to a colder tier.
 var (
-	one  = rig{options: cluster.Options{Nodes: 1, Workers: 12, Args: rarely}}
-	four = rig{options: cluster.Options{Nodes: 4, Workers: 4, Args: rarely}}
+	one  = rig{options: cluster.Options{Nodes: 1, Workers: 12, Args: unharmed}}
+	four = rig{options: cluster.Options{Nodes: 4, Workers: 8, Args: unharmed}}
 )
 
 func (r *rig) get(t *testing.T) *rig {
@@ -127,6 +131,17 @@ func onEach(t *testing.T, test func(*testing.T, *rig)) {
 		t.Run(fmt.Sprint("nodes=", r.options.Nodes), func(t *testing.T) {
 			t.Parallel()
 			test(t, r.get(t))
+		})
+	}
+}
+
+// onEachOwn is onEach for a test that takes every worker, and so would get in the others' way.
+func onEachOwn(t *testing.T, workers int, test func(*testing.T, *rig)) {
+	t.Parallel()
+	for _, nodes := range []int{1, 4} {
+		t.Run(fmt.Sprint("nodes=", nodes), func(t *testing.T) {
+			t.Parallel()
+			test(t, ownRig(t, cluster.Options{Nodes: nodes, Workers: workers, Args: unharmed}))
 		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"regexp"
 	"slices"
@@ -334,22 +335,19 @@ func TestOrder(t *testing.T) {
 	onEach(t, func(t *testing.T, r *rig) {
 		a := r.actor(t, probe).pinned()
 		b := a.block()
-		ctx, leave := context.WithCancel(t.Context())
-		var waits []func() reply
-		for _, path := range []string{"/http/1", "/http/2", "gone", "/http/3", "/pause?drop=true", "/http/4", "/http/5"} {
-			if path == "gone" {
-				go a.try(ctx, http.MethodPost, "/http/gone", nil)
-			} else {
-				waits = append(waits, a.start(path))
-			}
+		var conns []*net.TCPConn
+		for _, path := range []string{"/http/1", "/http/2", "/http/gone", "/http/3", "/pause?drop=true", "/http/4", "/http/5"} {
+			conns = append(conns, a.send(path))
 			time.Sleep(settle)
 		}
-		leave()
+		// The router answers a client that has hung up, and so shows that it has noticed.
+		check(t, conns[2].CloseWrite())
+		a.receive(conns[2])
 		time.Sleep(settle)
 		b.release()
 		var got []reply
-		for _, wait := range waits {
-			got = append(got, wait().ok())
+		for _, conn := range slices.Delete(conns, 2, 3) {
+			got = append(got, a.receive(conn).ok())
 		}
 		var p client.Paused
 		got[3].decode(&p)
@@ -362,7 +360,7 @@ func TestOrder(t *testing.T) {
 
 // Many clients call each actor through every router, and the actors take turns on the workers.
 func TestMoreActorsThanWorkers(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEachOwn(t, 4, func(t *testing.T, r *rig) {
 		const calls = 6
 		waits := map[*actor][]func() reply{}
 		for range 2*r.options.Nodes*r.options.Workers + 1 {
