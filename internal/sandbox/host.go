@@ -126,14 +126,22 @@ func makeGroup(dir string) (cgroup.Group, error) {
 	record, _ := json.Marshal(g) // strings always marshal
 	for _, step := range []func() error{
 		own.Delegate, g.Remove, func() error { return os.WriteFile(filepath.Join(dir, groupFile), record, 0o600) }, g.Make, g.Delegate,
-		// By default, all the sandboxes together would get no more CPU time than one of the node's threads.
-		func() error { return g.Weigh(runtime.NumCPU()) },
+		func() error { return g.Weigh(weightBeside(own)) },
 	} {
 		if err := step(); err != nil {
 			return cgroup.Group{}, err
 		}
 	}
 	return g, nil
+}
+
+// weightBeside makes all the sandboxes together count for as much as the node, when processors are scarce.
+// With less, guests would crawl. With more, they would keep the node from its deadlines and their own page faults.
+func weightBeside(own cgroup.Group) (threads int) {
+	if own.BySession() {
+		return 1
+	}
+	return runtime.NumCPU()
 }
 
 // Clean removes the processes and cgroups that a killed pool left for dir. A pool makes no mounts.

@@ -105,6 +105,15 @@ func (g Group) Weigh(threads int) error {
 	return write(g.CPU, "cpu.shares", min(1024*threads, 1<<18))
 }
 
+// BySession reports whether the kernel counts all the threads of a session in g as one.
+// Most kernels do that (autogroup), but only in the root group.
+func (g Group) BySession() bool {
+	_, lacksType := os.Stat(filepath.Join(g.CPU, "cgroup.type"))
+	_, lacksAgent := os.Stat(filepath.Join(g.CPU, "release_agent"))
+	root := g.V2 && lacksType != nil || !g.V2 && lacksAgent == nil
+	return root && read("/proc/sys/kernel", "sched_autogroup_enabled") == "1\n" && read("/proc/self", "autogroup") != ""
+}
+
 // MemoryUsed returns the bytes that are charged to g, or zero if g is gone.
 func (g Group) MemoryUsed() int64 {
 	name := "memory.usage_in_bytes"
