@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -47,6 +48,8 @@ type Member struct {
 	clients *net.TCPListener
 	peers   *peers // nil in a registry of one
 	dbSize  int64  // when the last server stopped
+
+	tidy atomic.Pointer[tidy] // of the latest server
 
 	serving chan struct{} // closed when it first serves
 	stop    context.CancelFunc

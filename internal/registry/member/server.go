@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
+	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
@@ -33,7 +34,7 @@ func (m *Member) dataDir() string { return filepath.Join(m.cfg.Dir, "etcd") }
 
 // etcdConfig describes a founder.
 func (m *Member) etcdConfig() config.ServerConfig {
-	log := newLogger(m.cfg.Log, m.logIsShort)
+	log := newLogger(m.cfg.Log, m.logIsShort).WithOptions(zap.WithPanicHook(fullDiskHook{m}))
 	c := config.ServerConfig{
 		Name: m.cfg.Name, DataDir: m.dataDir(), ClientURLs: urls(m.cfg.Addr),
 		NewCluster: true, InitialClusterToken: "torpor", InitialPeerURLsMap: types.URLsMap{},
@@ -107,7 +108,7 @@ func (m *Member) serve(ctx context.Context) error {
 	}
 	wg.Go(func() { stop(m.keepSpace(ctx, s)) })
 	wg.Go(func() { heartbeat.Expire(ctx, s, func() bool { return s.Leader() == s.MemberID() }) })
-	wg.Go(func() { m.keepTidy(ctx, s) })
+	wg.Go(func() { stop(m.keepTidy(ctx, s)) })
 	wg.Go(func() { stop(m.serveClients(ctx, s)) })
 
 	select {

@@ -30,13 +30,15 @@ func init() { wal.SegmentSizeBytes = segmentBytes }
 
 var errNoSpace = errors.New("its disk is full")
 
+func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+
 // spares are the names, used in turn, under which etcd prepares the next segment. It uses a file that it finds there.
 var spares = [...]string{"0.tmp", "1.tmp"}
 
 func (m *Member) awaitSpace(ctx context.Context) error {
 	for warned := false; ; warned = true {
 		err := m.reserve()
-		if !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT) {
+		if !isFull(err) {
 			return err
 		}
 		if !warned {

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -34,25 +35,69 @@ func bulky(rec actor.Record, size int) lease.Step {
 	return lease.Step{Record: rec}
 }
 
-func TestAFullDiskOnlyPausesTheMember(t *testing.T) {
+// smallDisk runs the test again in a mount namespace, which takes the disk with it. Only there does it return a folder.
+func smallDisk(t *testing.T) string {
 	t.Parallel()
 	const dirVar = "TORPOR_TEST_SMALL_DISK"
 	dir := os.Getenv(dirVar)
-	if dir == "" { // run again in a mount namespace, which takes the disk with it
+	if dir == "" {
 		cmd := exec.Command(must(os.Executable()), "-test.v", "-test.timeout=5m", "-test.run=^"+t.Name()+"$")
 		cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), dirVar+"="+t.TempDir()), t.Output(), t.Output()
 		cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
 		if err := cmd.Run(); err != nil {
 			t.Fatal(err)
 		}
-		return
+		return ""
 	}
 	check(syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=160m"))
-	_, r := one(t, filepath.Join(dir, "registry"))
+	return dir
+}
+
+func hasSpares(m *Member) bool {
+	return len(must(filepath.Glob(filepath.Join(m.dataDir(), "member/wal/*.tmp")))) == len(spares)
+}
+
+func TestADiskThatFillsBeforeASnapshotLosesNothing(t *testing.T) {
+	dir := smallDisk(t)
+	if dir == "" {
+		return
+	}
+	m, r := one(t, filepath.Join(dir, "registry"))
 	rec := first(r.Create(t.Context(), "a", "box"))
-	eventually(t, "the spares exist", func() bool {
-		return len(must(filepath.Glob(filepath.Join(dir, "registry/etcd/member/wal/*.tmp")))) == len(spares)
-	})
+	eventually(t, "the spares exist", func() bool { return hasSpares(m) && m.tidy.Load() != nil })
+	for segment := m.lastSegment(); m.lastSegment() == segment; {
+		rec = first(r.Apply(t.Context(), bulky(rec, 64<<10)))
+	}
+	// Unless a snapshot has just come between, the old segment is still needed.
+	hog := must(os.Create(filepath.Join(dir, "hog")))
+	for err := error(nil); err == nil; {
+		_, err = hog.Write(make([]byte, 64<<10))
+	}
+	m.tidy.Load().askForSnapshot()
+	step := bulky(rec, 0)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*tidyEvery) // as long as a wrong purge would take
+	defer cancel()
+	_, _, _ = r.Apply(ctx, step)
+	<-ctx.Done()
+	check(errors.Join(hog.Close(), os.Remove(hog.Name())))
+	rec = first(r.Apply(t.Context(), step))
+
+	check(m.Close())
+	m = must(Start(t.Context(), Config{Dir: m.cfg.Dir, Keys: keys}))
+	defer m.Close()
+	if got := first(dial(t, m.Addr()).Get(t.Context(), "a")); got.Seq != rec.Seq {
+		t.Fatalf("the record is at %d, want %d", got.Seq, rec.Seq)
+	}
+}
+
+func TestAFullDiskOnlyPausesTheMember(t *testing.T) {
+	dir := smallDisk(t)
+	if dir == "" {
+		return
+	}
+	m, r := one(t, filepath.Join(dir, "registry"))
+	rec := first(r.Create(t.Context(), "a", "box"))
+	eventually(t, "the spares exist", func() bool { return hasSpares(m) })
 
 	for round := range 2 {
 		hog := must(os.Create(filepath.Join(dir, "hog")))

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.uber.org/zap/zapcore"
 )
 
 const (
@@ -22,8 +23,9 @@ const (
 
 // tidy keeps one server's files small.
 type tidy struct {
-	m *Member
-	s *etcdserver.EtcdServer
+	m    *Member
+	s    *etcdserver.EtcdServer
+	halt func() // ends the tidying, and so the server
 
 	snapshotAt  uint64 // a raft index
 	snapshotIn  string // the segment that was being written then
@@ -33,29 +35,51 @@ type tidy struct {
 	least       int64 // bytes in use, since the last compaction
 }
 
-func (m *Member) keepTidy(ctx context.Context, s *etcdserver.EtcdServer) {
+// keepTidy runs until ctx ends, or until a snapshot finds the disk full.
+func (m *Member) keepTidy(ctx context.Context, s *etcdserver.EtcdServer) error {
+	ctx, stop := context.WithCancel(ctx)
 	// etcd's own purge runs only twice a minute. This one passes over segments that etcd has locked.
 	purged, _ := fileutil.PurgeFileWithDoneNotify(s.Logger(), s.Cfg.WALDir(), "wal", 1, tidyEvery, ctx.Done())
-	defer func() { <-purged }()
-	t := tidy{m: m, s: s, snapshotIn: m.lastSegment(), compactedAt: time.Now(), least: s.Backend().SizeInUse()}
+	halt := func() { stop(); <-purged }
+	defer halt()
+	t := &tidy{m: m, s: s, halt: halt, snapshotIn: m.lastSegment(), compactedAt: time.Now(), least: s.Backend().SizeInUse()}
+	m.tidy.Store(t)
 	for sleep(ctx, tidyEvery) {
 		t.snapshot()
 		t.compact(ctx)
 		t.defragment()
 	}
+	return errNoSpace
+}
+
+// fullDiskHook stands in for etcd's panics. A snapshot is written some time after it is asked for, and the disk may
+// have filled since. etcd then goes on as if it were saved, so no segment may be purged before the server has restarted.
+type fullDiskHook struct{ m *Member }
+
+func (h fullDiskHook) OnWrite(e *zapcore.CheckedEntry, fields []zapcore.Field) {
+	for _, f := range fields {
+		if err, _ := f.Interface.(error); e.Message == "failed to save snapshot" && isFull(err) {
+			h.m.tidy.Load().halt()
+			return
+		}
+	}
+	panic(e.Message)
 }
 
 // snapshot lets etcd delete old segments of its log. Left to itself, etcd
 // would write the snapshot's small file to a full disk too, and panic.
-//
-//go:norace
 func (t *tidy) snapshot() {
 	applied, segment := t.s.AppliedIndex(), t.m.lastSegment()
 	if (applied-t.snapshotAt >= snapshotEvery || segment != t.snapshotIn) && t.m.free() >= segmentBytes {
 		t.snapshotAt, t.snapshotIn = applied, segment
-		t.s.ForceSnapshot() // sets a flag without a lock; a lost one only puts the snapshot off
+		t.askForSnapshot()
 	}
 }
+
+// askForSnapshot sets a flag without a lock. A lost one only puts the snapshot off.
+//
+//go:norace
+func (t *tidy) askForSnapshot() { t.s.ForceSnapshot() }
 
 func (t *tidy) compact(ctx context.Context) {
 	revision, inUse := t.lastTick, t.s.Backend().SizeInUse()
