@@ -16,7 +16,7 @@ const (
 	idleFor = 10 * time.Second
 	// One that has been idle this long when a checkpoint is due goes to sleep with it.
 	quietFor = 2 * time.Second
-	// One that is not yet listening keeps a worker that others want for this long.
+	// One that is not yet listening keeps a worker that others want until it has not grown for this long.
 	bootQuantum = 5 * time.Second
 	// The first request after a resume waits this long for a worker here, or half the time that it has.
 	resumePatience = 5 * time.Second
@@ -42,13 +42,13 @@ type Facts struct {
 	Closing bool // the node is stopping
 	Pausing bool
 
-	Guest, Frozen bool
-	Unused        bool // it has had no request since WokeAt
-	WokeAt        time.Time
-	Yielded       time.Time   // when it last gave up a worker
-	Resumed       bool        // it was resumed here, and has had no request since
-	Revive        bool        // it should run although no letter asks for that
-	Fence         actor.Fence // the highest that this node has seen
+	Guest, Frozen  bool
+	Unused         bool // it has had no request since WokeAt
+	WokeAt, GrewAt time.Time
+	Yielded        time.Time   // when it last gave up a worker
+	Resumed        bool        // it was resumed here, and has had no request since
+	Revive         bool        // it should run although no letter asks for that
+	Fence          actor.Fence // the highest that this node has seen
 
 	// Fetched is when its working set came, if that was before it had a worker.
 	Fetched time.Time
@@ -153,7 +153,7 @@ func (f *Facts) ShouldFreeze() bool {
 	case f.Busy():
 		return false
 	case f.Head != nil:
-		return f.Overdue && !(f.Unused && f.Now.Sub(f.WokeAt) < bootQuantum)
+		return f.Overdue && !(f.Unused && f.Now.Sub(later(f.WokeAt, f.GrewAt)) < bootQuantum)
 	case f.Order == schedule.Yield:
 		return true
 	case inc.Failed: // sleep would not save it

@@ -7,8 +7,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/schedule"
 )
 
-// A busy guest keeps its claim to more RAM until it has not grown for this long.
-const grownAfter = 2 * time.Second
+// A busy guest keeps its claim to more RAM until it has not grown for this long. On a busy machine it may stall for seconds.
+const grownAfter = 10 * time.Second
 
 // State returns what to report to the scheduler, but for sizes.
 func (f *Facts) State() schedule.State {
@@ -29,6 +29,9 @@ type Growth struct {
 	to int64 // bytes, at at
 	at time.Time
 }
+
+// At returns when the guest last grew.
+func (g *Growth) At() time.Time { return g.at }
 
 // MayGrow notes a report, and says whether it should claim the RAM that the actor is likely to come to.
 func (g *Growth) MayGrow(s schedule.State, running bool, now time.Time) bool {

@@ -74,7 +74,7 @@ func (r *resident) look(f *conduct.Facts) {
 	n, uid := r.node, r.subject.uid
 	now := n.time()
 	*f = conduct.Facts{Now: now, Order: n.table.Order(uid), Overdue: n.table.Overdue(uid, now), Pausing: r.pause != nil,
-		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, Yielded: r.yielded, Fence: r.fence}
+		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, GrewAt: r.growth.At(), Yielded: r.yielded, Fence: r.fence}
 	if a := r.arrival; a.far && !a.cold {
 		f.Fetched, f.Refetch = a.fetchedAt, n.table.Patience()
 	}
