@@ -15,6 +15,9 @@ import (
 // startTimeout bounds how long a store that cannot be reached holds a worker.
 const startTimeout = 30 * time.Second
 
+// slowStop is how long a freeze or a cut may take before the log says so.
+const slowStop = 20 * time.Second
+
 var errReleased = errors.New("the actor has gone to sleep")
 
 // incarnation is one stay of an actor on this node, under one fence.
@@ -265,6 +268,10 @@ func (r *resident) apply(s lease.Step) bool {
 // killable runs a call that stops the guest, and closes the guest if the incarnation ends
 // meanwhile. A task that waits for a page does not stop until the store answers, which may be never.
 func (r *resident) killable(call func() error) error {
+	slow := time.AfterFunc(slowStop, func() {
+		r.log.Warn("the guest is slow to stop: it may be waiting for the store or the disk", "after", slowStop)
+	})
+	defer slow.Stop()
 	spare := context.AfterFunc(r.inc.ctx, r.guest.Close)
 	if err := call(); spare() {
 		return err
