@@ -7,8 +7,6 @@ package schedule
 import (
 	"slices"
 	"time"
-
-	"github.com/torpor-dev/torpor/internal/priority"
 )
 
 const (
@@ -16,6 +14,8 @@ const (
 	quantum = 200 * time.Millisecond
 	// sample is how many grants of a worker it takes to measure the queue's pace.
 	sample = 16
+	// slowLink is the delay beyond which bytes, and not workers, are what a wake lacks. It equals priority.Slow.
+	slowLink = 500 * time.Millisecond
 	// maxPatience bounds what a slow link adds to the wait before a move, in case it is slow only here.
 	maxPatience = 5 * time.Second
 )
@@ -93,7 +93,7 @@ func (t *Table[K]) SetMemory(bytes int64) { t.memory = bytes }
 func (t *Table[K]) SetDelay(d time.Duration) { t.delay = d }
 
 // lacksBytes reports whether e must take its turn on the link before it takes one for a worker.
-func (t *Table[K]) lacksBytes(e *entry[K]) bool { return e.Cold && t.delay > priority.Slow }
+func (t *Table[K]) lacksBytes(e *entry[K]) bool { return e.Cold && t.delay > slowLink }
 
 // fetchers is how many cold wakes share a slow link. More than one keeps it full between two of them.
 func (t *Table[K]) fetchers() int { return max(2, t.workers/4) }
@@ -101,7 +101,7 @@ func (t *Table[K]) fetchers() int { return max(2, t.workers/4) }
 // Patience returns how long an actor whose bytes came over the link should wait for a worker
 // here, at the least. Another node would have to fetch them again, as slowly.
 func (t *Table[K]) Patience() time.Duration {
-	if t.delay > priority.Slow {
+	if t.delay > slowLink {
 		return min(t.delay, maxPatience)
 	}
 	return 0
@@ -163,7 +163,7 @@ func (t *Table[K]) Hopeless(since, deadline, now time.Time) bool {
 
 // Swamped is Hopeless for the link: it reports whether a cold wake stands no chance of its bytes in time.
 func (t *Table[K]) Swamped(since, deadline, now time.Time) bool {
-	if t.delay <= priority.Slow {
+	if t.delay <= slowLink {
 		return false
 	}
 	ahead := 0
