@@ -14,7 +14,7 @@ type census[K comparable] struct {
 	waiting, idle, frozen []*entry[K]
 	running               int
 	saving                int   // of those
-	fetching              int   // cold wakes that are using the link, with a worker or without
+	fetching, cold        int   // wakes that are using the link without a worker, and with one
 	blocked               int   // waiters that have a worker free, and lack only RAM
 	used                  int64 // by all, and what those with a worker will grow by
 	spare                 int64 // by the idle and the frozen
@@ -69,11 +69,11 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 func (t *Table[K]) count(now time.Time) (c census[K]) {
 	for _, e := range t.entries {
 		c.used += e.Bytes
-		if e.Cold && (e.hasWorker() || e.order == Fetch) {
-			c.fetching++
-		}
 		if e.Cold && e.order == Fetch {
+			c.fetching++
 			continue
+		} else if e.Cold && e.hasWorker() {
+			c.cold++
 		}
 		if e.hasWorker() {
 			c.running, c.used = c.running+1, c.used+e.growth()
@@ -105,13 +105,13 @@ func (t *Table[K]) admitBytes(c *census[K], now time.Time) {
 			return true
 		case ahead+c.fetching >= t.workers+t.fetchers():
 			return true // its bytes would wait for a worker, having slowed the faults of those that have one
-		case e.Passing && (c.fetching > 0 || ahead >= t.workers || now.Sub(e.Since) < t.Patience()):
+		case e.Passing && (c.fetching+c.cold > 0 || ahead >= t.workers || now.Sub(e.Since) < t.Patience()):
 			return true // its first choice has its bytes or will fetch them, and a repeat will go there
-		case 2*(ahead+1) > t.workers:
+		case c.fetching+c.cold > 0 || 2*(ahead+1) > t.workers:
 			e.order, c.fetching = Fetch, c.fetching+1
 			return true
-		default: // with half of the workers to spare it may fetch as it runs, which is a little quicker
-			c.fetching++
+		default: // alone, and with workers to spare, it may fetch as it runs, which is a little quicker
+			c.cold++
 		}
 		ahead++
 		return false

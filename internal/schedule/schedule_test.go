@@ -197,5 +197,27 @@ func TestALoneColdWakeTakesASpareWorker(t *testing.T) {
 	for i, k := range []string{"a", "b", "c"} {
 		table.Update(k, State{Wants: true, Since: start.Add(time.Duration(i)), Cold: true})
 	}
-	wantOrders(t, table, map[string]Order{"a": Run, "b": Fetch, "c": None})
+	wantOrders(t, table, map[string]Order{"a": Run, "b": Fetch, "c": Fetch})
+}
+
+func TestNothingIsFetchedThatWouldOnlyWaitForAWorker(t *testing.T) {
+	table := New(1, 1000, next{})
+	table.SetDelay(3 * time.Second)
+	for i, k := range []string{"a", "b", "c"} {
+		table.Update(k, State{Wants: true, Since: start.Add(time.Duration(i))})
+	}
+	table.Update("cold", State{Wants: true, Since: start.Add(3), Cold: true})
+	table.Update("later", State{Wants: true, Since: start.Add(4)})
+	wantOrders(t, table, map[string]Order{"a": Run, "cold": None})
+	table.Remove("a")
+	wantOrders(t, table, map[string]Order{"b": Run, "cold": Fetch})
+}
+
+func TestASlowLinkTakesInAPasserByOnlyLate(t *testing.T) {
+	table := New(1, 1000, next{})
+	table.SetDelay(3 * time.Second)
+	table.Update("a", State{Wants: true, Since: start.Add(-time.Second), Cold: true, Passing: true})
+	wantOrders(t, table, map[string]Order{"a": None})
+	table.Update("a", State{Wants: true, Since: start.Add(-4 * time.Second), Cold: true, Passing: true})
+	wantOrders(t, table, map[string]Order{"a": Fetch})
 }

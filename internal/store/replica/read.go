@@ -55,7 +55,7 @@ func (s *Store) Gather(ctx context.Context, id actor.PackID, ranges []store.Rang
 	return data, err
 }
 
-// idlestFirst spreads a working set over the copies, for when it is the servers' links that are full.
+// idlestFirst spreads reads over the copies, for when it is the servers' links that are full.
 func idlestFirst(copies Servers) {
 	calls := map[*Server]int{}
 	for _, server := range copies {
@@ -128,7 +128,7 @@ func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, ra
 		me := Seed(s.machine)
 		slices.SortFunc(preferred, func(a, b *Server) int { return cmp.Compare(Score(a.seed, me), Score(b.seed, me)) })
 	}
-	if priority.Of(ctx) == priority.Prefetch {
+	if priority.Of(ctx) == priority.Prefetch || s.Link != nil && s.Link.Delay() > priority.Slow {
 		idlestFirst(preferred)
 	}
 	queue := order.by(func(server *Server) int {
