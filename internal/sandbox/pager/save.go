@@ -224,12 +224,19 @@ func (p *Pager) usedLocked() (pages []uint32) {
 	return pages
 }
 
-// amidFreshLocked reports whether block n is part of an aligned 2 MiB that is all new.
+// amidFreshLocked reports whether block n is part of 2 MiB that is all new.
 func (p *Pager) amidFreshLocked(n uint32) bool {
-	for i := range uint32(8) {
-		if b := p.blocks.find(n&^7 + i); b.stored&^b.restored != ^uint64(0) {
-			return false
-		}
+	const blocks = 2 << 20 / pageSize / blockPages
+	fresh := func(n uint32) bool {
+		b := p.blocks.find(n)
+		return b != nil && b.stored&^b.restored == ^uint64(0)
 	}
-	return true
+	start, end := n, n
+	for end-start < blocks && fresh(end) {
+		end++
+	}
+	for end > n && end-start < blocks && start > 0 && fresh(start-1) {
+		start--
+	}
+	return end-start == blocks
 }

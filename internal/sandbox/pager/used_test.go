@@ -37,8 +37,8 @@ func TestLoadingDataIsNotUsingIt(t *testing.T) {
 			check(t, err)
 			return pageMap
 		}
-		stay(stay(nil, 0, c.old), 64*mib, 64*mib+c.fresh)
-		if counts := len(memory.used) > 0 && memory.used[len(memory.used)-1] >= 64*mib; counts != c.counts {
+		stay(stay(nil, 0, c.old), 65*mib, 65*mib+c.fresh)
+		if counts := len(memory.used) > 0 && memory.used[len(memory.used)-1] >= 65*mib; counts != c.counts {
 			t.Errorf("%s: the new memory counts as used: %v", c.name, counts)
 		}
 	}
