@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/seen"
 )
 
 // Numbers and uids in keys are big-endian bytes. Package heartbeat has "h/".
@@ -17,7 +18,6 @@ const (
 	entryPrefix      = "e/" // UID SEQ → entry
 	familyPrefix     = "f/" // FAMILY → nothing; it began in this registry, and since any restore
 	garbagePrefix    = "g/" // UID REVISION → garbage
-	identityKey      = "i"  // → random, and new after a restore
 	joinedPrefix     = "j/" // NAME → nothing; written when such a node joins or leaves
 	lostPrefix       = "l/" // UID NUMBER → a page of lost ranges
 	nodePrefix       = "n/" // NAME 0 BOOT → node, while it has a lease
@@ -28,6 +28,8 @@ const (
 	userPrefix       = "u/" // FAMILY, the rest of the UID → ID
 	ownerPrefix      = "v/" // UID → a template's name
 )
+
+const identityKey = seen.IdentityKey
 
 // restoring begins the identity of a registry that is half restored.
 const restoring = "restoring "

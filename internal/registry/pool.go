@@ -20,8 +20,10 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/torpor-dev/torpor/internal/registry/seen"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
@@ -48,6 +50,8 @@ type pool struct {
 	keys  *trust.Keys
 	file  string // remembers the members; may be empty
 
+	witness witness
+
 	mu sync.Mutex
 	// conns is replaced, never changed. Its first member gave the latest answer. It is empty once closed.
 	conns []*grpc.ClientConn
@@ -61,6 +65,7 @@ func newPool(seeds []string, keys *trust.Keys, dir string) (*pool, error) {
 	if dir != "" {
 		p.file = filepath.Join(dir, "registry-members")
 		known, _ = os.ReadFile(p.file) // only a hint
+		p.witness.load(dir)
 	}
 	for _, addr := range seeds {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
@@ -204,7 +209,13 @@ func (p *pool) close() {
 
 func (p *pool) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, error) {
 	return call(ctx, p, func(ctx context.Context, c *grpc.ClientConn) (*pb.TxnResponse, error) {
-		return pb.NewKVClient(c).Txn(ctx, t)
+		var trailer metadata.MD
+		before := p.witness.furthest()
+		resp, err := pb.NewKVClient(c).Txn(ctx, t, grpc.Trailer(&trailer))
+		if err == nil {
+			err = p.witness.hear(before, seen.In(trailer))
+		}
+		return resp, err
 	})
 }
 
@@ -227,7 +238,7 @@ func call[T any](ctx context.Context, p *pool, fn func(context.Context, *grpc.Cl
 		try, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		sent := time.Now()
-		value, err := fn(try, c)
+		value, err := fn(metadata.AppendToOutgoingContext(try, seen.Key, p.witness.furthest().String()), c)
 		select {
 		case answers <- answer{c, value, err, time.Since(sent)}:
 		case <-ctx.Done():
@@ -254,6 +265,9 @@ func call[T any](ctx context.Context, p *pool, fn func(context.Context, *grpc.Cl
 			case <-ctx.Done():
 				return none, fmt.Errorf("%w (registry: %v)", ctx.Err(), last)
 			case a := <-answers:
+				if a.err == ErrWentBack {
+					return none, a.err
+				}
 				switch status.Code(a.err) {
 				case codes.OK:
 					p.prefer(a.from, a.took)

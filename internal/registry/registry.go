@@ -26,7 +26,7 @@ var (
 	// ErrAlive means that a step's Gone holder has a lease.
 	ErrAlive = errors.New("the holder is alive")
 	// ErrReplaced means that nothing which this process knows of the registry still holds.
-	ErrReplaced = errors.New("the registry has been emptied or restored since this process connected: restart it")
+	ErrReplaced = errors.New("the registry has been emptied, put back or restored since this process connected: restart it")
 )
 
 // Registry is a client. Reads are linearizable unless they say otherwise. Each call goes round dead and
@@ -48,7 +48,7 @@ type Registry struct {
 	wg   sync.WaitGroup
 }
 
-// Connect needs one member's HOST:PORT, and learns the others, remembering them in dir if that is not empty.
+// Connect needs one member's HOST:PORT, and learns the others, remembering them, and how far their log has come, in dir if that is not empty.
 // It waits for a quorum. ctx bounds only that wait.
 func Connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, log *slog.Logger) (*Registry, error) {
 	r, err := connect(ctx, addrs, keys, dir, log)
@@ -71,6 +71,7 @@ func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 	r.life, r.stop = context.WithCancel(context.Background())
 	r.replaced, r.replace = context.WithCancel(context.Background())
 	r.reads, r.writes = &batcher{r: r}, &batcher{r: r}
+	r.wg.Go(func() { p.witness.keep(r.life) })
 	if err := r.identify(ctx); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("connect to the registry at %s: %w", strings.Join(addrs, ", "), err)
@@ -92,7 +93,7 @@ func (r *Registry) identify(ctx context.Context) error {
 			return nil
 		case strings.Contains(err.Error(), "x509:"):
 			return errors.New("it has another join secret")
-		case ctx.Err() != nil:
+		case ctx.Err() != nil, err == ErrWentBack:
 			return err
 		}
 		r.log.Warn("waiting for the registry", "error", err)
@@ -114,10 +115,10 @@ func (r *Registry) Replaced() <-chan struct{} { return r.replaced.Done() }
 // start again in a new registry, so an old one could match by chance.
 func (r *Registry) run(ctx context.Context, ops ...*pb.RequestOp) (*pb.TxnResponse, error) {
 	resp, err := r.pool.txn(ctx, &pb.TxnRequest{Compare: when(valueIs(identityKey, r.identity)), Success: ops})
-	if err != nil {
+	if err != nil && err != ErrWentBack {
 		return nil, err
 	}
-	if !resp.Succeeded {
+	if !resp.GetSucceeded() {
 		r.replace()
 		return nil, ErrReplaced
 	}

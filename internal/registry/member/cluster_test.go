@@ -12,6 +12,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -86,12 +88,32 @@ type process struct {
 	cfg   Config
 	cmd   *exec.Cmd
 	stdin io.Writer
+	log   transcript
+}
+
+// transcript is what a member has logged.
+type transcript struct {
+	mu   sync.Mutex
+	text []byte
+}
+
+func (l *transcript) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.text = append(l.text, p...)
+	return len(p), nil
+}
+
+func (l *transcript) has(err error) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return strings.Contains(string(l.text), err.Error())
 }
 
 func (p *process) start() {
 	p.cmd = exec.Command(must(os.Executable()))
 	p.cmd.Env = append(os.Environ(), configVar+"="+string(must(json.Marshal(p.cfg))))
-	p.cmd.Stderr, p.stdin = p.t.Output(), must(p.cmd.StdinPipe())
+	p.cmd.Stderr, p.stdin = io.MultiWriter(p.t.Output(), &p.log), must(p.cmd.StdinPipe())
 	check(p.cmd.Start())
 }
 

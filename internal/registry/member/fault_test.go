@@ -2,7 +2,9 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -260,4 +262,93 @@ func TestASpoiltMemberCannotOutvoteAWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The laggard goes first, so no member that is left has seen the victim since its disk was copied.
+func TestClientsExposeADiskThatNoMemberCan(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("the client restarts=", restarts), func(t *testing.T) {
+			members, other := three(t)
+			other.Close()
+			keeper, victim, laggard := members[0], members[1], members[2]
+			dir := t.TempDir()
+			connect := func(ctx context.Context) (*registry.Registry, error) {
+				return registry.Connect(ctx, []string{keeper.cfg.Listen, victim.cfg.Listen, laggard.cfg.Listen}, keys, dir, nil)
+			}
+			r := must(connect(t.Context()))
+			defer r.Close()
+			for _, p := range members {
+				eventually(t, "each knows which registry it is", func() bool { return p.status().GetHeader().GetRevision() > 1 })
+			}
+			laggard.kill()
+			victim.freeze()
+			putBack := victim.copyDisk()
+			victim.thaw()
+			first(r.Create(t.Context(), "precious", "box"))
+			keeper.kill()
+			victim.kill()
+			putBack()
+			if restarts {
+				r.Close()
+			}
+			victim.start()
+			laggard.start()
+			bothSay := func(objection error) {
+				eventually(t, "both say: "+objection.Error(), func() bool { return victim.log.has(objection) && laggard.log.has(objection) })
+			}
+			if restarts {
+				bothSay(errUnheard)
+			}
+			answer := make(chan error, 1)
+			go func() {
+				r, err := r, error(nil)
+				if restarts {
+					r, err = connect(t.Context())
+				}
+				if err == nil {
+					defer r.Close()
+					_, _, err = r.Get(t.Context(), "precious")
+				}
+				answer <- err
+			}()
+			bothSay(errMissed)
+			keeper.start()
+			check(<-answer)
+			for _, p := range members {
+				p.id()
+			}
+		})
+	}
+}
+
+func TestAClientRefusesARegistryThatWasPutBack(t *testing.T) {
+	members, _ := three(t)
+	var putBack []func()
+	for _, p := range members {
+		p.kill()
+		putBack = append(putBack, p.copyDisk())
+	}
+	for _, p := range members {
+		p.start()
+	}
+	dir, addrs := t.TempDir(), []string{members[0].cfg.Listen}
+	r := must(registry.Connect(t.Context(), addrs, keys, dir, nil))
+	for i := range 300 { // far more than elections and repeats add to the log
+		first(r.Create(t.Context(), actor.ID(fmt.Sprint("a", i)), "box"))
+	}
+	for i, p := range members {
+		p.kill()
+		putBack[i]()
+	}
+	for _, p := range members {
+		p.start()
+	}
+	if _, _, err := r.Get(t.Context(), "a0"); err != registry.ErrReplaced {
+		t.Errorf("a client that was running got %v", err)
+	}
+	r.Close()
+	if _, err := registry.Connect(t.Context(), addrs, keys, dir, nil); !errors.Is(err, registry.ErrWentBack) {
+		t.Errorf("a client that started again got %v", err)
+	}
+	must(dial(t, addrs[0]).Backup(t.Context(), io.Discard))
 }

@@ -1,8 +1,8 @@
 // Package member runs one member of the registry: an embedded etcd server.
 //
 // A loop looks after the server. It starts it only once the disk has room
-// (space.go) and is known not to have gone back in time (witness.go), replaces
-// a member whose disk has (rejoin.go), and keeps its history short (tidy.go).
+// (space.go) and is known not to have gone back in time (witness.go, clients.go),
+// replaces a member whose disk has (rejoin.go), and keeps its history short (tidy.go).
 package member
 
 import (
@@ -49,7 +49,8 @@ type Member struct {
 	peers   *peers // nil in a registry of one
 	dbSize  int64  // when the last server stopped
 
-	tidy atomic.Pointer[tidy] // of the latest server
+	tidy     atomic.Pointer[tidy] // of the latest server
+	identity atomic.Uint64        // see seen.Point
 
 	serving chan struct{} // closed when it first serves
 	stop    context.CancelFunc
@@ -115,7 +116,9 @@ func (m *Member) open() (err error) {
 	if m.files, err = cfg.Keys.WriteFiles(filepath.Join(cfg.Dir, "tls")); err != nil {
 		return err
 	}
-	m.peers, err = openPeers(*cfg)
+	if m.peers, err = openPeers(*cfg); err == nil {
+		m.peers.mux.Handle("POST "+logPath, handle(m.describeLog))
+	}
 	return err
 }
 

@@ -22,12 +22,13 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 )
 
-// peers is the port for other members. It carries our own two calls from the
+// peers is the port for other members. It carries our own calls from the
 // start, and raft only once a server is attached.
 type peers struct {
 	cfg    Config
 	marks  *marks
 	server *http.Server
+	mux    *http.ServeMux
 	client *http.Client
 	etcd   atomic.Pointer[attached]
 }
@@ -52,6 +53,7 @@ func openPeers(cfg Config) (*peers, error) {
 	p.client = &http.Client{Transport: &http.Transport{TLSClientConfig: cfg.Keys.TLS(), IdleConnTimeout: 2 * time.Second, TLSHandshakeTimeout: 2 * time.Second,
 		DialContext: (&net.Dialer{Timeout: 2 * time.Second}).DialContext}}
 	mux := http.NewServeMux()
+	p.mux = mux
 	mux.Handle("POST "+witnessPath, handle(p.witness))
 	mux.Handle("POST "+readmitPath, handle(p.readmit))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

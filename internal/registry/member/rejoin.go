@@ -17,7 +17,7 @@ import (
 const (
 	readmitPath    = "/torpor/readmit"
 	readmitTimeout = 3 * time.Second
-	// patience is how long a member waits for all its witnesses, before a majority will do.
+	// patience is how long a member waits for all the others before a majority will do, and for more clients after the first.
 	patience = 1500 * time.Millisecond
 )
 
@@ -34,11 +34,8 @@ func (m *Member) settle(ctx context.Context, cfg *config.ServerConfig) error {
 	if err != nil {
 		return err
 	}
-	hasLog, began := wal.Exist(cfg.WALDir()), time.Now()
-	t, err := p.tellUntil(ctx, 0, func(t testimony) bool {
-		// Only all the others together can say that a member with no log has never had one.
-		return t.heard == len(m.cfg.Peers) || t.highest > mark || hasLog && p.majority(t) && time.Since(began) > patience
-	})
+	hasLog := wal.Exist(cfg.WALDir())
+	t, err := m.inquire(ctx, mark, hasLog)
 	if err != nil {
 		return err
 	}
@@ -76,6 +73,36 @@ func (m *Member) settle(ctx context.Context, cfg *config.ServerConfig) error {
 	}
 	_, err = p.marks.change(condemned, func(uint64) uint64 { return 0 })
 	return err
+}
+
+// inquire returns once the witnesses have exposed this disk, or have all been heard, or those that are missing can be done without.
+func (m *Member) inquire(ctx context.Context, mark uint64, hasLog bool) (testimony, error) {
+	p, next := m.peers, time.Now().Add(patience)
+	complete := func(t testimony) bool { return t.heard == len(m.cfg.Peers) || t.highest > mark }
+	// Only all the others together can say that a member with no log has never had one.
+	if t, err := p.tellUntil(ctx, 0, func(t testimony) bool { return hasLog || complete(t) }); err != nil || complete(t) {
+		return t, err
+	}
+	clients, err := m.hearClients()
+	if err != nil {
+		return testimony{}, err
+	}
+	defer clients.Stop()
+	var objection error
+	return p.tellUntil(ctx, 0, func(t testimony) bool {
+		if t.highest > mark || complete(t) && objection == nil {
+			return true
+		}
+		if !p.majority(t) || time.Now().Before(next) {
+			return false
+		}
+		began, last := time.Now(), objection
+		if objection = m.object(ctx, clients, complete(t)); objection != nil && objection != last {
+			m.cfg.Log.Warn("this registry member cannot start yet", "reason", objection)
+		}
+		next = time.Now().Add(4 * time.Since(began)) // reading a log takes a while
+		return objection == nil
+	})
 }
 
 func (p *peers) askToRejoin(ctx context.Context) (members []*membership.Member, err error) {

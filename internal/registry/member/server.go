@@ -151,6 +151,16 @@ func catchUp(ctx context.Context, s *etcdserver.EtcdServer) error {
 	return ctx.Err()
 }
 
+// clientListener returns a copy, because a server closes its listener, and the port must outlast it.
+func (m *Member) clientListener() (net.Listener, error) {
+	socket, err := m.clients.File()
+	if err != nil {
+		return nil, err
+	}
+	defer socket.Close()
+	return net.FileListener(socket)
+}
+
 func (m *Member) serveClients(ctx context.Context, s *etcdserver.EtcdServer) error {
 	if err := catchUp(ctx, s); err != nil {
 		return err
@@ -158,18 +168,12 @@ func (m *Member) serveClients(ctx context.Context, s *etcdserver.EtcdServer) err
 	if err := m.promote(ctx, s); err != nil {
 		return err
 	}
-	// A server closes its listener, and the port must outlast it.
-	socket, err := m.clients.File()
-	if err != nil {
-		return err
-	}
-	l, err := net.FileListener(socket)
-	socket.Close()
+	l, err := m.clientListener()
 	if err != nil {
 		return err
 	}
 	server := v3rpc.Server(s, nil, failAtElections(ctx, s), grpc.Creds(credentials.NewTLS(m.cfg.Keys.TLS())), grpc.WaitForHandlers(true),
-		grpc.ConnectionTimeout(5*time.Second),
+		grpc.ConnectionTimeout(5*time.Second), grpc.ChainUnaryInterceptor(m.stamp(s)),
 		grpc.NumStreamWorkers(256), // whose stacks have grown already
 		// With windows that adapt, gRPC follows nearly every message with a ping.
 		grpc.StaticStreamWindowSize(1<<20), grpc.StaticConnWindowSize(16<<20))

@@ -45,6 +45,7 @@ func (m *Member) keepTidy(ctx context.Context, s *etcdserver.EtcdServer) error {
 	t := &tidy{m: m, s: s, halt: halt, snapshotIn: m.lastSegment(), compactedAt: time.Now(), least: s.Backend().SizeInUse()}
 	m.tidy.Store(t)
 	for sleep(ctx, tidyEvery) {
+		m.learnIdentity(ctx, s)
 		t.snapshot()
 		t.compact(ctx)
 		t.defragment()

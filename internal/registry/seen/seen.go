@@ -1,0 +1,58 @@
+// Package seen lets the registry's clients be witnesses of how far its log has come.
+//
+// Each answer says where the log stood. A client remembers the furthest such point, and names
+// it in each call. That takes no calls of its own, and since clients keep trying while there is
+// no quorum, it reaches a member just when that is deciding whether its disk can be trusted.
+package seen
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+
+	"google.golang.org/grpc/metadata"
+)
+
+// Key is the name of a Point in a call's metadata, and in its answer's trailer.
+const Key = "torpor-seen"
+
+// IdentityKey is the registry's key whose value is random, and new after a restore.
+const IdentityKey = "i"
+
+// Point is a place in a raft log. The zero Point says nothing.
+type Point struct {
+	Registry    uint64 // a hash of its identity
+	Term, Index uint64
+}
+
+func (p Point) String() string {
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, 24), p.Registry)
+	return hex.EncodeToString(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, p.Term), p.Index))
+}
+
+// Parse is the reverse of String. It returns the zero Point for anything else.
+func Parse(text string) Point {
+	b, err := hex.DecodeString(text)
+	if err != nil || len(b) != 24 {
+		return Point{}
+	}
+	return Point{binary.BigEndian.Uint64(b), binary.BigEndian.Uint64(b[8:]), binary.BigEndian.Uint64(b[16:])}
+}
+
+// In returns the Point in some metadata.
+func In(md metadata.MD) Point {
+	if values := md[Key]; len(values) > 0 {
+		return Parse(values[0])
+	}
+	return Point{}
+}
+
+// Reaches reports whether a log that ends at p can hold the entry at q.
+func (p Point) Reaches(q Point) bool { return p.Term >= q.Term && p.Index >= q.Index }
+
+// Then returns what a witness of p knows once it has also seen q.
+func (p Point) Then(q Point) Point {
+	if q.Registry == 0 || q.Registry == p.Registry && q.Index <= p.Index {
+		return p
+	}
+	return q
+}
