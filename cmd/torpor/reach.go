@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +16,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/member"
+	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
@@ -34,6 +37,20 @@ func reachFlags(cmd *cobra.Command) *reach {
 	cmd.Flags().StringSliceVar(&r.join, "join", nil, "or else, `HOST[:PORT]` of one or more registry members")
 	cmd.Flags().Bool("json", false, "print the result as JSON")
 	return r
+}
+
+var errNoServers = errors.New("the cluster has no store servers: give the --store that its nodes have")
+
+func (r *reach) storeFlag(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&r.store, "store", "", "the nodes' --store, if they have one: a `folder` or s3://BUCKET")
+}
+
+// openStore does not make a folder that is missing.
+func (r *reach) openStore(ctx context.Context) (store.Scanner, error) {
+	if _, err := os.Stat(r.store); err != nil && !strings.Contains(r.store, "://") {
+		return nil, err
+	}
+	return store.Open(ctx, r.store)
 }
 
 func (r *reach) settle(cmd *cobra.Command) (err error) {

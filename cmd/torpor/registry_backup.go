@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -9,8 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/member"
+	"github.com/torpor-dev/torpor/internal/salvage"
+	"github.com/torpor-dev/torpor/internal/store/replica"
 )
 
 func init() { register("registry", backupCommand, restoreCommand) }
@@ -21,8 +26,8 @@ func backupCommand() *cobra.Command {
 		Short: "Save the registry of a running cluster to a file",
 		Long: `Save the registry of a running cluster to a file.
 
-The file names each actor's newest checkpoint, and does not hold it. An actor that
-runs after the backup soon drops that checkpoint: see docs/registry.md.`,
+The file names the actors and templates, and holds none of their data. A restore
+finds in the store what they have saved since: see docs/registry.md.`,
 		Args: takes(1),
 	}
 	where := reachFlags(cmd)
@@ -62,14 +67,15 @@ runs after the backup soon drops that checkpoint: see docs/registry.md.`,
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore FILE (--dir DIR | --join HOST[:PORT])",
-		Short: "Fill an empty registry from a backup, which rolls every actor back",
-		Long: `Fill an empty registry from a backup, which rolls every actor back.
+		Short: "Fill an empty registry from a backup, and from the checkpoints in the store",
+		Long: `Fill an empty registry from a backup, and from the checkpoints in the store.
 
-The members must be running, with empty folders. A node that stands alone must be
-stopped instead, and its registry folder moved aside. Read docs/registry.md first.`,
+The members must be running, with empty folders, and so must the store. A node that stands
+alone must be stopped instead, and its registry folder moved aside. Read docs/registry.md first.`,
 		Args: takes(1),
 	}
 	where := reachFlags(cmd)
+	where.storeFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		f, err := os.Open(args[0])
 		if err != nil {
@@ -87,18 +93,39 @@ stopped instead, and its registry folder moved aside. Read docs/registry.md firs
 			defer m.Close()
 			where.join = []string{m.Addr()}
 		}
-		contents, err := registry.Restore(cmd.Context(), where.join, where.keys, f)
+		contents, err := registry.Restore(cmd.Context(), where.join, where.keys, f, where.search)
 		if err != nil {
 			return fmt.Errorf("restore %s: %w", args[0], err)
 		}
 		if wantsJSON(cmd) {
 			return printJSON(cmd, contents)
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), `Restored %d actors and %d templates as they were at %s.
-All that happened since is lost, and every actor's count of rollbacks has risen.
+		fmt.Fprintf(cmd.OutOrStdout(), `Restored %d actors and %d templates from the backup of %s. The store had newer checkpoints of %d.
+What no checkpoint holds is lost, and every actor's count of rollbacks has risen.
 Start every node again. Then "torpor store check" names the actors whose checkpoints are gone.
-`, contents.Actors, contents.Templates, contents.Taken.UTC().Format(time.RFC3339))
+`, contents.Actors, contents.Templates, contents.Taken.UTC().Format(time.RFC3339), contents.Advanced)
+		for _, id := range contents.Found {
+			fmt.Fprintf(cmd.OutOrStdout(), "An actor that was made since the backup is now called %s.\n", id)
+		}
 		return nil
 	}
 	return cmd
+}
+
+// search is a registry.Search.
+func (r *reach) search(ctx context.Context, servers []actor.StoreServer, backup func(actor.UID) (actor.Record, bool)) (map[actor.UID]lease.Found, error) {
+	if r.store != "" {
+		st, err := r.openStore(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return salvage.Find(ctx, st, st.Scan, backup)
+	}
+	if len(servers) == 0 {
+		return nil, errNoServers
+	}
+	st := replica.New(r.keys, hostname(), newLog())
+	defer st.Close()
+	st.SetServers(servers)
+	return salvage.Find(ctx, st, st.Names, backup)
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/cluster"
@@ -24,6 +26,15 @@ func TestALostRegistryIsRestored(t *testing.T) {
 			sh.fails(t, "2 of them failed", "store", "check", "--dir", dir, "--copies", "5")
 			sh.prints(t, "Saved 1 actors and 1 templates", "registry", "backup", backup, "--dir", dir)
 			sh.fails(t, "stop", "registry", "restore", backup, "--dir", dir)
+			// Each pause drops packs of the checkpoint in the backup.
+			for n := 2; n <= 3; n++ {
+				sh.counts(t, n)
+				sh.ok(t, "actor", "pause", "a")
+			}
+			sh.prints(t, "4", "actor", "call", "a", wait, "--header=Idempotency-Key: four")
+			sh.ok(t, "actor", "create", "b", "--template", "shell")
+			sh.prints(t, "1", "actor", "call", "b", wait)
+			sound = strings.Replace(sound, "1 actors", "2 actors", 1)
 			members := r.Info().Role(cluster.RoleRegistry)
 			must(t, r.Stop())
 
@@ -34,7 +45,10 @@ func TestALostRegistryIsRestored(t *testing.T) {
 			if nodes > 1 {
 				r = launch(t, cluster.Options{Dir: dir, Nodes: nodes})
 			}
-			sh.prints(t, "Restored 1 actors", "registry", "restore", backup, "--dir", dir)
+			said := sh.ok(t, "registry", "restore", backup, "--dir", dir)
+			if !strings.Contains(said, "Restored 2 actors") {
+				t.Errorf("the restore said %q", said)
+			}
 			if nodes > 1 {
 				for _, p := range r.Info().Role(cluster.RoleNode) {
 					must(t, p.Wait(patient(t))) // it has noticed
@@ -45,9 +59,12 @@ func TestALostRegistryIsRestored(t *testing.T) {
 			sh = clientOf(launch(t, cluster.Options{Dir: dir, Nodes: nodes}).Info())
 			sh.prints(t, sound, "store", "check", "--dir", dir)
 			sh.fails(t, "state_lost", "actor", "call", "a", wait, "--header=Torpor-Expect-Rollbacks: 0")
-			sh.counts(t, 2)
+			sh.prints(t, "A crash lost requests 5 to ", "actor", "show", "a")
+			sh.prints(t, "4", "actor", "call", "a", wait, "--header=Idempotency-Key: four")
+			sh.counts(t, 5)
 			sh.ok(t, "actor", "pause", "a", "--drop")
-			sh.counts(t, 3)
+			sh.counts(t, 6)
+			sh.prints(t, "2", "actor", "call", regexp.MustCompile(`found-\w+`).FindString(said), wait)
 		})
 	}
 }

@@ -3,11 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,7 +34,7 @@ func storeCheckCommand() *cobra.Command {
 		Args:  takes(0),
 	}
 	where := reachFlags(cmd)
-	cmd.Flags().StringVar(&where.store, "store", "", "the nodes' --store, if they have one: a `folder` or s3://BUCKET")
+	where.storeFlag(cmd)
 	want := cmd.Flags().Uint("copies", 0, "fail below this `number` of copies (default: all that the store keeps)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx, giveUp := context.WithCancelCause(cmd.Context())
@@ -55,10 +52,10 @@ func storeCheckCommand() *cobra.Command {
 			defer servers.Close()
 			st, keeps, servers.Lister = servers, replica.Copies, reg.Stores
 			if err = reg.WatchStores(ctx, servers.SetServers); err == nil && len(servers.Servers()) == 0 {
-				err = errors.New("the cluster has no store servers: give the --store that its nodes have")
+				err = errNoServers
 			}
-		} else if _, err = os.Stat(where.store); err == nil || strings.Contains(where.store, "://") {
-			st, err = store.Open(ctx, where.store)
+		} else {
+			st, err = where.openStore(ctx)
 		}
 		if err != nil {
 			return err

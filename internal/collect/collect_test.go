@@ -270,7 +270,7 @@ func TestARestoredRegistrySparesWhatItsBackupMissed(t *testing.T) {
 	w.wake("later").upload(10)()
 
 	other := registrytest.Start(t)
-	must(registry.Restore(w.ctx, []string{other.Addr()}, other.Keys, bytes.NewReader(backup.Bytes())))
+	must(registry.Restore(w.ctx, []string{other.Addr()}, other.Keys, bytes.NewReader(backup.Bytes()), nil))
 	w.reg = other.Connect(t)
 	if dead := w.dead(w.reg); len(dead) > 0 {
 		t.Fatal("it condemns", dead)

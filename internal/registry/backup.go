@@ -4,21 +4,15 @@ import (
 	"bufio"
 	"compress/gzip"
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/trust"
 )
 
 // A backup is one gzip stream, with this comment and its time in the header. It holds
@@ -35,6 +29,11 @@ type Contents struct {
 	Taken     time.Time `json:"taken"`
 	Actors    int       `json:"actors"`
 	Templates int       `json:"templates"`
+
+	// These are set by a restore. Advanced counts the actors that have a newer checkpoint than the
+	// backup knew of. Found names those that were made since, whose own ids are lost.
+	Advanced int        `json:"advanced,omitempty"`
+	Found    []actor.ID `json:"found,omitempty"`
 }
 
 // Backup writes each actor and template as it was at some moment during the call.
@@ -97,130 +96,4 @@ func readBackup(file io.ReadSeeker, fn func(prefix string, kv *mvccpb.KeyValue) 
 			return time.Time{}, err
 		}
 	}
-}
-
-// Restore fills a registry that has no actors or templates from a backup. Every
-// actor is rolled back, and its counters leap past any that it can have reached
-// since. Clients that were connected get ErrReplaced. See docs/registry.md.
-func Restore(ctx context.Context, addrs []string, keys *trust.Keys, file io.ReadSeeker) (Contents, error) {
-	plan, err := planRestore(file, time.Now())
-	if err != nil {
-		return Contents{}, err
-	}
-	r, err := connect(ctx, addrs, keys, "", nil)
-	if err != nil {
-		return Contents{}, err
-	}
-	defer r.Close()
-
-	var mustBeEmpty []*pb.Compare
-	if !strings.HasPrefix(r.identity, restoring) {
-		mustBeEmpty = when(empty(prefixed(templatePrefix))) // no actor is without one
-	}
-	wipe := do(delSpan(span{"\x00", identityKey}), delSpan(span{identityKey + "\x00", "\xff"}))
-	if err := r.become(ctx, restoring+rand.Text(), mustBeEmpty, wipe); err != nil {
-		return Contents{}, err
-	}
-	load := &pb.TxnRequest{}
-	size := 0
-	flush := func() error {
-		_, err := r.txn(ctx, load)
-		load, size = &pb.TxnRequest{}, 0
-		return err
-	}
-	if _, err := readBackup(file, func(prefix string, kv *mvccpb.KeyValue) error {
-		ops, err := plan.restore(prefix, kv)
-		load.Success, size = append(load.Success, ops...), size+len(kv.Value)
-		if err == nil && (len(load.Success) >= 120 || size >= maxBatchBytes) {
-			err = flush()
-		}
-		return err
-	}); err != nil {
-		return Contents{}, err
-	}
-	if err := flush(); err != nil {
-		return Contents{}, err
-	}
-	return plan.Contents, r.become(ctx, rand.Text(), nil, do(put(floorKey, []byte(be64(plan.floor)))))
-}
-
-// become changes the registry's identity, which disarms every transaction made for the last one.
-func (r *Registry) become(ctx context.Context, identity string, conditions []*pb.Compare, ops []*pb.RequestOp) error {
-	resp, err := r.pool.txn(ctx, &pb.TxnRequest{
-		Compare: append(conditions, valueIs(identityKey, r.identity)),
-		Success: append(ops, put(identityKey, []byte(identity))),
-		Failure: do(get(identityKey)),
-	})
-	switch {
-	case err != nil:
-		return err
-	case resp.Succeeded || string(one(resp, 0).GetValue()) == identity:
-		r.identity = identity
-		return nil
-	case string(one(resp, 0).GetValue()) != r.identity:
-		return errors.New("another restore has taken over")
-	}
-	return errors.New("the registry is not empty: stop its members, move their folders aside, start them again, and then restore")
-}
-
-type restorePlan struct {
-	Contents
-	// floor is the time in microseconds. No counter rises that fast, so it is above all that was given out before,
-	// even by an earlier restore of the same backup. It stays exact in a JSON number until the year 2255.
-	floor    uint64
-	families map[family]bool
-	actors   map[actor.UID]bool
-}
-
-// planRestore checks all of a backup, before anything is changed.
-func planRestore(file io.ReadSeeker, now time.Time) (*restorePlan, error) {
-	p := &restorePlan{floor: uint64(max(0, now.UnixMicro())), families: map[family]bool{}, actors: map[actor.UID]bool{}}
-	var highest uint64
-	var err error
-	p.Taken, err = readBackup(file, func(prefix string, kv *mvccpb.KeyValue) error {
-		switch {
-		case prefix == templatePrefix:
-			t, err := decodeTemplate(kv)
-			p.families[familyOf(t.UID)] = true
-			return err
-		case prefix == recordPrefix:
-			rec, err := decodeRecord(kv)
-			highest = max(highest, uint64(rec.Fence), uint64(rec.Epoch), uint64(rec.Seq), rec.Rollbacks)
-			return err
-		case prefix == floorKey && len(kv.Value) == 8:
-			highest = max(highest, binary.BigEndian.Uint64(kv.Value))
-		}
-		return nil
-	})
-	if err == nil && (now.Before(p.Taken) || p.floor <= highest) {
-		err = fmt.Errorf("this machine's clock is behind the backup, which is from %s: set the clock", p.Taken.UTC().Format(time.RFC3339))
-	}
-	return p, err
-}
-
-func (p *restorePlan) restore(prefix string, kv *mvccpb.KeyValue) ([]*pb.RequestOp, error) {
-	key := string(kv.Key)
-	switch prefix {
-	case recordPrefix:
-		rec, err := decodeRecord(kv)
-		if err != nil || !p.families[familyOf(rec.UID)] {
-			return nil, err
-		}
-		p.Actors++
-		p.actors[rec.UID] = true
-		return do(put(key, encodeRecord(lease.Restore(rec, p.floor), stamp{})), put(userKey(rec.UID), []byte(rec.ID))), nil
-	case templatePrefix:
-		t, err := decodeTemplate(kv)
-		p.Templates++
-		return do(put(key, kv.Value), put(ownerKey(t.UID), []byte(t.Name))), err
-	case entryPrefix, lostPrefix:
-		var owner actor.UID
-		if copy(owner[:], key[len(prefix):]); !p.actors[owner] {
-			return nil, nil
-		}
-	case garbagePrefix:
-		// Revisions start again, and a new note must not take an old one's key.
-		key += "r"
-	}
-	return do(put(key, kv.Value)), nil
 }

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -24,7 +25,7 @@ func TestARestoreReusesNothingAndShowsItsRollback(t *testing.T) {
 	var file bytes.Buffer
 	must(r.Backup(ctx, &file))
 	unknown := first(r.Create(ctx, "later", "box"))
-	if _, err := Restore(ctx, r.pool.seeds, keys, bytes.NewReader(file.Bytes())); err == nil {
+	if _, err := Restore(ctx, r.pool.seeds, keys, bytes.NewReader(file.Bytes()), nil); err == nil {
 		t.Fatal("restored over a registry that is in use")
 	}
 
@@ -35,7 +36,7 @@ func TestARestoreReusesNothingAndShowsItsRollback(t *testing.T) {
 		}
 		addr := startMember(t, t.TempDir()).Addr()
 		early := dial(t, addr)
-		c := must(Restore(ctx, []string{addr}, keys, bytes.NewReader(file.Bytes())))
+		c := must(Restore(ctx, []string{addr}, keys, bytes.NewReader(file.Bytes()), nil))
 		equal(t, "the counts", []int{c.Actors, c.Templates}, []int{201, 1})
 		_, _, err := early.Get(ctx, "a")
 		equal(t, "an earlier client's error", err, ErrReplaced)
@@ -76,4 +77,34 @@ func TestARestoreRefusesABadFileOrClock(t *testing.T) {
 	if _, err := planRestore(bytes.NewReader(file), time.Now()); err == nil {
 		t.Error("accepted a flipped bit")
 	}
+}
+
+func TestARestoreTakesWhatTheStoreHolds(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	rec := first(r.Apply(ctx, deliver(first(r.Apply(ctx, deliver(activate(t, r, "a", ann), 1))), 2)))
+	deleted := activate(t, r, "deleted", ann)
+	must(r.Delete(ctx, deleted.ID))
+	var file bytes.Buffer
+	must(r.Backup(ctx, &file))
+
+	addr, added := startMember(t, t.TempDir()).Addr(), actor.StoreServer{Name: "added"}
+	check(dial(t, addr).PutStore(ctx, added))
+	root := rootAt(rec.UID, 1, 0)
+	must(Restore(ctx, []string{addr}, keys, bytes.NewReader(file.Bytes()),
+		func(_ context.Context, servers []actor.StoreServer, backup func(actor.UID) (actor.Record, bool)) (map[actor.UID]lease.Found, error) {
+			equal(t, "the servers", servers, []actor.StoreServer{added})
+			for _, uid := range []actor.UID{deleted.UID, must(r.TemplateOf(ctx, rec)).UID, newTemplateUID()} {
+				if rec, ok := backup(uid); ok {
+					t.Errorf("it would bring back %+v", rec)
+				}
+			}
+			return map[actor.UID]lease.Found{rec.UID: {Root: root, Requests: []actor.Seq{1}}}, nil
+		}))
+
+	r = dial(t, addr)
+	join(t, r, ann)
+	got, undone, err := r.Apply(ctx, lease.Activate(first(r.Get(ctx, "a")), ann))
+	equal(t, "its head, and what is undone", []any{got.Head.Root, undone, err}, []any{root, []actor.Entry{{Key: [16]byte{2}, Seq: 2, Epoch: 1, Undone: true}}, nil})
+	equal(t, "the servers afterwards", must(r.Stores(ctx)), []actor.StoreServer{added})
 }

@@ -397,7 +397,7 @@ func TestEveryLostRangeIsKeptOutsideTheRecord(t *testing.T) {
 	var file bytes.Buffer
 	must(r.Backup(ctx, &file))
 	addr := startMember(t, t.TempDir()).Addr()
-	must(Restore(ctx, []string{addr}, keys, bytes.NewReader(file.Bytes())))
+	must(Restore(ctx, []string{addr}, keys, bytes.NewReader(file.Bytes()), nil))
 	restored := dial(t, addr)
 	equal(t, "lost, after a restore", must(restored.Lost(ctx, first(restored.Get(ctx, "a"))))[:len(want)], want)
 

@@ -60,7 +60,7 @@ func (t Table) Bucket(key [16]byte) (page uint32, ok bool) {
 
 // Find looks for key in a bucket.
 func Find(bucket []byte, key [16]byte) (actor.Entry, bool, error) {
-	entries, err := decode(bucket)
+	entries, err := Decode(bucket)
 	if i := slices.IndexFunc(entries, func(e actor.Entry) bool { return e.Key == key }); i >= 0 {
 		return entries[i], true, nil
 	}
@@ -82,7 +82,7 @@ func (t Table) Update(entries map[[16]byte]actor.Entry, read func(firstPages []u
 	changed := map[uint32][]byte{}
 	for page, list := range added {
 		if t.Stored(page) {
-			kept, err := decode(old[page])
+			kept, err := Decode(old[page])
 			if err != nil {
 				return nil, err
 			}
@@ -128,7 +128,8 @@ func encode(entries []actor.Entry) []byte {
 	return b[:BucketSize]
 }
 
-func decode(bucket []byte) ([]actor.Entry, error) {
+// Decode returns a bucket's entries.
+func Decode(bucket []byte) ([]actor.Entry, error) {
 	if len(bucket) != BucketSize || bucket[0] != 1 || le.Uint16(bucket[1:]) > capacity {
 		return nil, fmt.Errorf("malformed ledger bucket: %w", actor.ErrDamaged)
 	}

@@ -14,14 +14,14 @@ func FuzzBucket(f *testing.F) {
 	f.Fuzz(func(t *testing.T, start []byte) {
 		bucket := make([]byte, max(BucketSize, len(start)))
 		copy(bucket, start)
-		entries, err := decode(bucket)
+		entries, err := Decode(bucket)
 		if err != nil {
 			if _, _, err := Find(bucket, [16]byte{}); !errors.Is(err, actor.ErrDamaged) {
 				t.Fatalf("Find gave %v", err)
 			}
 			return
 		}
-		if again, err := decode(encode(entries)); err != nil || !slices.Equal(again, entries) {
+		if again, err := Decode(encode(entries)); err != nil || !slices.Equal(again, entries) {
 			t.Fatalf("it does not survive encoding: %v", err)
 		}
 	})

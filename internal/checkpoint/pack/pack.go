@@ -31,6 +31,7 @@ const (
 	magic       = "TORPORPK"
 	headerSize  = 64
 	trailerSize = 16
+	zstdMagic   = 0xfd2fb528
 )
 
 var le = binary.LittleEndian
@@ -104,4 +105,19 @@ func Check(data []byte) (actor.PackID, error) {
 	// Every version keeps the name and the checksum in these places, so that
 	// an old node can repair a new node's packs.
 	return actor.PackID{N: le.Uint32(data[12:]), Owner: actor.UID(data[16:32]), Fence: actor.Fence(le.Uint64(data[32:]))}, nil
+}
+
+// Last finds the last frame of a pack that Check has accepted. Nothing records where
+// a frame begins, but its tag fits only one offset.
+func Last(id actor.PackID, data []byte) (Ref, bool) {
+	end := len(data) - trailerSize
+	for start := end - frameOverhead; start >= headerSize; start-- {
+		if data[start] != codecRaw && (data[start] != codecZstd || le.Uint32(data[start+1:]) != zstdMagic) {
+			continue
+		}
+		if ref := (Ref{id, le.Uint64(data[40:]), uint32(start), uint32(end - start)}); ref.Matches(data[start:end]) {
+			return ref, true
+		}
+	}
+	return Ref{}, false
 }
