@@ -92,6 +92,7 @@ type frame struct {
 func (s *snapshot) locate(space index.Space, pages []uint32) (wants []fetch.Want, frames []frame, err error) {
 	shared := map[index.Place]int{}
 	slots := make([]uint8, len(pages))
+	wants, frames = make([]fetch.Want, 0, len(pages)), make([]frame, 0, len(pages))
 	for i, n := range pages {
 		loc, _ := s.index.Get(space, n)
 		if loc.IsZero() {

@@ -61,7 +61,8 @@ type Deliver func(wants []Want, data [][]byte) error
 // It tries each once, and carries on past those that fail, but not past an error from fn.
 func (r *Reader) Read(ctx context.Context, wants []Want, fn Deliver) error {
 	// What RAM holds is planned apart, so that it neither waits for the store nor widens a request.
-	var near, far []Want
+	var near []Want
+	far := make([]Want, 0, len(wants))
 	for _, w := range wants {
 		if r.RAM.Get(w.Ref) != nil {
 			near = append(near, w)
@@ -70,7 +71,7 @@ func (r *Reader) Read(ctx context.Context, wants []Want, fn Deliver) error {
 		}
 	}
 	var spans [][]Want
-	for _, batch := range batches(Plan(far), r.rangesPerRequest()) {
+	for _, batch := range compressedFirst(batches(Plan(far), r.rangesPerRequest())) {
 		spans = append(spans, join(batch))
 	}
 	spans = slices.AppendSeq(spans, slices.Chunk(near, 64))
@@ -140,8 +141,8 @@ func (r *Reader) readSpan(ctx context.Context, wants []Want, fn Deliver) (failur
 		if len(mine) > 0 {
 			failure = worst(failure, r.fly(ctx, mine, flights, done))
 		}
-		var got, again []Want
-		var data [][]byte
+		var again []Want
+		got, data := make([]Want, 0, len(wants)), make([][]byte, 0, len(wants))
 		for i, f := range flights {
 			if f.done != nil && f.done != done {
 				select {
@@ -169,7 +170,7 @@ func (r *Reader) readSpan(ctx context.Context, wants []Want, fn Deliver) (failur
 // claim returns a flight for each want. Those in mine, which are tagged with
 // their places in wants, are the caller's to fetch; it then closes done.
 func (r *Reader) claim(wants []Want, hurry func()) (flights []*flight, mine []Want, done chan struct{}) {
-	flights, done = make([]*flight, len(wants)), make(chan struct{})
+	flights, mine, done = make([]*flight, len(wants)), make([]Want, 0, len(wants)), make(chan struct{})
 	fresh := make([]flight, len(wants))
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -304,6 +305,7 @@ func (t *trip) accept(w Want, frame []byte) {
 // fromDisk takes what the disk cache has, and returns the rest.
 func (t *trip) fromDisk(wants []Want) (missing []Want) {
 	var cached []Want
+	missing = make([]Want, 0, len(wants))
 	for _, w := range wants {
 		if t.Disk.Lacks(w.Pack, int(w.Offset), int(w.Length)) {
 			missing = append(missing, w)

@@ -81,6 +81,26 @@ func batches(spans []Span, limit int) (all [][]Span) {
 	return all
 }
 
+// compressedFirst puts first the batches that are compressed. They take
+// longest to decode, and are likely a program's own state, without which it cannot begin.
+func compressedFirst(all [][]Span) [][]Span {
+	var dense, rest [][]Span
+	for _, batch := range all {
+		length, decoded := 0, 0
+		for _, span := range batch {
+			for _, w := range span {
+				length, decoded = length+int(w.Length), decoded+w.Size
+			}
+		}
+		if decoded > length+length/8 {
+			dense = append(dense, batch)
+		} else {
+			rest = append(rest, batch)
+		}
+	}
+	return append(dense, rest...)
+}
+
 // join returns the wants of a batch, marked for replan.
 func join(batch []Span) []Want {
 	for i, span := range batch {
