@@ -18,8 +18,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/store"
 )
 
-// parallel is how many requests one Read keeps open.
-const parallel = 48
+const (
+	// parallel is how many requests one Read keeps open.
+	parallel = 48
+	// parallelLocal is for this machine's disk. More would only keep the processors from the rest of a wake.
+	parallelLocal = 16
+)
 
 // Reader serves all the actors of a node.
 type Reader struct {
@@ -64,7 +68,7 @@ func (r *Reader) Read(ctx context.Context, wants []Want, fn Deliver) error {
 	var near []Want
 	far := make([]Want, 0, len(wants))
 	for _, w := range wants {
-		if r.RAM.Get(w.Ref) != nil {
+		if r.inRAM(w) != nil {
 			near = append(near, w)
 		} else {
 			far = append(far, w)
@@ -73,6 +77,10 @@ func (r *Reader) Read(ctx context.Context, wants []Want, fn Deliver) error {
 	var spans [][]Want
 	for _, batch := range compressedFirst(batches(Plan(far), r.rangesPerRequest())) {
 		spans = append(spans, join(batch))
+	}
+	limit := parallel
+	if len(spans) > parallelLocal && r.local(spans[len(spans)/2][0].Pack) {
+		limit = parallelLocal
 	}
 	spans = slices.AppendSeq(spans, slices.Chunk(near, 64))
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -95,7 +103,7 @@ func (r *Reader) Read(ctx context.Context, wants []Want, fn Deliver) error {
 		}
 	}
 	var workers sync.WaitGroup
-	for range min(parallel, len(spans)) - 1 {
+	for range min(limit, len(spans)) - 1 {
 		workers.Go(work)
 	}
 	work()
@@ -105,6 +113,16 @@ func (r *Reader) Read(ctx context.Context, wants []Want, fn Deliver) error {
 	}
 	return worst(errs...)
 }
+
+// inRAM does not look for a frame that a guest takes only once, of which a wake has thousands.
+func (r *Reader) inRAM(w Want) []byte {
+	if !w.Keep && !w.Alone {
+		return nil
+	}
+	return r.RAM.Get(w.Ref)
+}
+
+func (r *Reader) local(id actor.PackID) bool { return r.Local != nil && r.Local(id) }
 
 func (r *Reader) rangesPerRequest() int {
 	if _, ok := r.Store.(store.Gatherer); ok {
@@ -179,7 +197,7 @@ func (r *Reader) claim(wants []Want, hurry func()) (flights []*flight, mine []Wa
 			continue
 		}
 		flights[i] = &fresh[i]
-		if fresh[i].data = r.RAM.Get(w.Ref); fresh[i].data == nil {
+		if fresh[i].data = r.inRAM(w); fresh[i].data == nil {
 			fresh[i].done, fresh[i].hurry = done, hurry
 			if !w.Alone {
 				r.flights[w.Ref] = flights[i]
@@ -336,7 +354,7 @@ func (t *trip) fromStore(ctx context.Context, batch ...Span) {
 		ranges[i].Off, ranges[i].N = span.Bounds()
 	}
 	var file *cache.File
-	if t.Local == nil || !t.Local(id) {
+	if !t.local(id) {
 		file = t.Disk.File(id)
 	}
 	data, err := t.request(ctx, id, ranges, func(data []byte) bool {
