@@ -44,7 +44,8 @@ func benchFullCommand() *cobra.Command {
 	f.StringSliceVar(&where.join, "join", nil, "for the floor and the peer on a running cluster: `HOST[:PORT]` of its registry")
 	f.StringVar(&where.store, "store", "", "or else its nodes' --store: a `folder` or s3://BUCKET")
 	f.IntVar(&w.Actors, "actors", 6, "how many actors")
-	f.Float64Var(&w.Scale, "scale", 1, "multiplies each actor's memory and files, but not what a request uses")
+	f.Float64SliceVar(&w.Scales, "scale", []float64{1}, "multiplies each actor's memory and files, but not what a request uses; actors take several in turn")
+	f.Lookup("scale").DefValue = "1"
 	f.BoolVar(&w.Scatter, "scatter", false, "use memory in scattered 4 KiB pages, not 64 KiB runs")
 	f.BoolVar(&w.Node, "node", false, "use a garbage-collected heap of small objects, in Node.js")
 	f.StringSliceVar(&w.Tiers, "tiers", bench.Tiers[:4], "where actors wait between requests: any of "+strings.Join(bench.Tiers, ", "))

@@ -88,11 +88,13 @@ func (r *run) warmTime(ctx context.Context) (Millis, error) {
 	return spread(all).P50, r.judge(ctx)
 }
 
-// linkRate returns the bytes a second at which whole objects come from a cold store, in the best of three tries.
+// linkRate returns the bytes a second at which whole objects come from a cold store, in the median of five
+// tries. The best would not do: a shaped link lets a burst through at far more than its rate.
 func (r *run) linkRate(ctx context.Context, near bool) (rate float64, err error) {
 	owner, ok := r.owner(near)
 	if !ok && near {
-		r.report.Notes = append(r.report.Notes, "This machine holds no copies, so the peer and every floor cross the network, while Torpor's wakes may not.")
+		r.report.Notes = append(r.report.Notes, "This machine holds no copies, so the peer and every floor cross the network, while Torpor's wakes may not. "+
+			"The floors are of this machine's link, and a node's may differ: run the benchmark on a node's machine.")
 	} else if !ok {
 		r.report.Notes = append(r.report.Notes, fmt.Sprintf("This machine holds a copy of everything, so the floor of %q is too low.", movedOutside))
 	}
@@ -113,16 +115,21 @@ func (r *run) linkRate(ctx context.Context, near bool) (rate float64, err error)
 		rand.Read(data)
 		return r.store.Put(ctx, id, data)
 	})
-	for try := 0; try < 3 && err == nil; try++ {
+	var rates []float64
+	for len(rates) < 5 && err == nil {
 		r.chill()
 		start := time.Now()
 		err = each(ctx, ids, len(ids), func(ctx context.Context, id actor.PackID) error {
 			_, err := r.store.Read(ctx, id, 0, stock.ObjectSize, nil)
 			return err
 		})
-		rate = max(rate, float64(len(ids)*stock.ObjectSize)/time.Since(start).Seconds())
+		rates = append(rates, float64(len(ids)*stock.ObjectSize)/time.Since(start).Seconds())
 	}
-	return rate, err
+	if err != nil {
+		return 0, err
+	}
+	slices.Sort(rates)
+	return rates[len(rates)/2], nil
 }
 
 // owner makes up an owner whose objects have a copy on this machine, or none, and reports whether there is such a one.

@@ -19,10 +19,13 @@ import (
 // Tiers are the states that Full can leave an actor in between its requests.
 var Tiers = []string{"store", "disk", "memory", "running", "moved"}
 
+// scaleGroup begins the name of each group of requests, in a run of several scales.
+const scaleGroup = "scale "
+
 // Full wakes a few actors of real size, in turn, from each of some tiers.
 type Full struct {
 	Actors        int
-	Scale         float64
+	Scales        []float64 // actors take them in turn, so a drift of the machine strikes all alike
 	Scatter, Node bool
 	Tiers         []string
 	Wakes         int // for each tier
@@ -34,8 +37,9 @@ type Full struct {
 	PeerWakes int
 }
 
-func (f Full) shape() model.Shape {
-	s := model.Full.Scaled(f.Scale)
+// shape returns that of actor i.
+func (f Full) shape(i int) model.Shape {
+	s := model.Full.Scaled(f.scale(i))
 	if f.Scatter {
 		s.Run = 4096
 	}
@@ -43,12 +47,16 @@ func (f Full) shape() model.Shape {
 	return s
 }
 
-func (f Full) needs(Config) (int64, []string) {
-	images := f.Actors
-	if f.Runsc != "" {
-		images++
+func (f Full) scale(i int) float64 { return f.Scales[i%len(f.Scales)] }
+
+func (f Full) needs(Config) (bytes int64, _ []string) {
+	for i := range f.Actors {
+		bytes += f.shape(i).Size()
 	}
-	return int64(images) * f.shape().Size(), nil
+	if f.Runsc != "" {
+		bytes += f.shape(0).Size()
+	}
+	return bytes, nil
 }
 
 func (f Full) check(cfg Config) error {
@@ -57,8 +65,11 @@ func (f Full) check(cfg Config) error {
 			return fmt.Errorf("%q is not a tier: choose from %s", tier, strings.Join(Tiers, ", "))
 		}
 	}
-	if f.Actors < 1 || f.Wakes < 1 || f.Scale <= 0 || f.Rate < 0 {
+	if f.Actors < 1 || f.Wakes < 1 || len(f.Scales) == 0 || slices.Min(f.Scales) <= 0 || f.Rate < 0 {
 		return errors.New("--actors, --wakes and --scale must be above zero, and --rate not below it")
+	}
+	if f.Actors < len(f.Scales) {
+		return errors.New("each --scale needs an actor: raise --actors")
 	}
 	if f.Runsc == "" {
 		return nil
@@ -77,18 +88,24 @@ func (f Full) run(ctx context.Context, r *run) error {
 	if slices.Contains(f.Tiers, "moved") && len(r.nodes) < 2 {
 		return errors.New("the tier `moved` needs more than one node: add --nodes 4")
 	}
-	shape := f.shape()
-	r.report.describe("full", shape)
+	var shapes []model.Shape
+	for i := range f.Scales {
+		shapes = append(shapes, f.shape(i))
+	}
+	r.report.describe("full", shapes[0])
+	if len(shapes) > 1 {
+		r.report.Shape += fmt.Sprintf(" That is at scale %g, and the actors take the scales %v in turn.", f.Scales[0], f.Scales)
+	}
 	if r.own == nil {
 		r.report.Notes = append(r.report.Notes, "The store's page cache was left warm, because the cluster was already running.")
 	}
 	if f.Rate == 0 {
 		r.report.Notes = append(r.report.Notes, "The loop was closed (--rate 0).")
 	}
-	if err := r.createTemplate(ctx, shape, nil); err != nil {
+	if err := r.createTemplate(ctx, shapes[slices.Index(f.Scales, slices.Max(f.Scales))], nil); err != nil {
 		return err
 	}
-	if err := r.createActors(ctx, f.Actors, shape); err != nil {
+	if err := r.createActors(ctx, f.Actors, shapes...); err != nil {
 		return err
 	}
 	// An actor's first wake differs: all it has ever done is to fill itself.
@@ -183,6 +200,9 @@ func (f Full) phase(ctx context.Context, r *run, name, tier string, n int) error
 				return err
 			}
 			samples[i] = r.wake(ctx, s, due, name, tier)
+			if len(f.Scales) > 1 {
+				samples[i].Group = fmt.Sprint(scaleGroup, f.scale(i%len(r.actors)))
+			}
 			r.progress.saw(samples[i])
 			if samples[i].Pause, err = r.settle(ctx, s, tier); err != nil {
 				return err

@@ -38,7 +38,7 @@ func (f Full) peer(ctx context.Context, r *run) (err error) {
 		return err
 	}
 	defer rootfs.Close()
-	spec, script := guest(f.shape())
+	spec, script := guest(f.shape(0))
 	owner, _ := r.owner(true)
 	a, err := stock.Start(ctx, stock.Config{Runsc: f.Runsc, TempDir: tempRoot(), Root: io.MultiReader(script, rootfs),
 		Command: spec.Command, Port: spec.Port, Store: r.store, Owner: owner})
@@ -46,7 +46,7 @@ func (f Full) peer(ctx context.Context, r *run) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, a.Close()) }()
-	m := model.New(f.shape(), rand.New(rand.NewPCG(r.rand.Uint64(), 0)))
+	m := model.New(f.shape(0), rand.New(rand.NewPCG(r.rand.Uint64(), 0)))
 	if err := a.Post(ctx, "/fill", m.Layout, new(any)); err != nil {
 		return err
 	}

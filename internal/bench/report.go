@@ -65,10 +65,11 @@ type Phase struct {
 
 // Row sums up some requests.
 type Row struct {
-	Name     string `json:"name"`
-	Requests int    `json:"requests"`
-	Unserved int    `json:"unserved"`
-	Latency  Spread `json:"latency_ms"`
+	Name     string  `json:"name"`
+	Requests int     `json:"requests"`
+	Unserved int     `json:"unserved"`
+	Latency  Spread  `json:"latency_ms"`
+	Pause    *Spread `json:"pause_ms,omitempty"`
 	// Timing is the mean of each of timingParts, so that they add up.
 	Timing map[string]Millis `json:"mean_timing_ms"`
 }
@@ -211,7 +212,7 @@ func throughput(samples []Sample, from, to float64, workers int) (goodput, servi
 }
 
 func newRow(name string, samples []Sample) Row {
-	row := Row{Name: name, Requests: len(samples), Latency: spread(latencies(samples)), Timing: map[string]Millis{}}
+	row := Row{Name: name, Requests: len(samples), Latency: spread(latencies(samples)), Pause: pauses(samples), Timing: map[string]Millis{}}
 	for _, s := range samples {
 		if s.Latency == never {
 			row.Unserved++

@@ -72,15 +72,18 @@ func (r *run) createTemplate(ctx context.Context, shape model.Shape, base *model
 }
 
 // createActors makes n actors, each of which fills itself with data, serves one request and is paused.
-func (r *run) createActors(ctx context.Context, n int, shape model.Shape) error {
+// They take the shapes in turn.
+func (r *run) createActors(ctx context.Context, n int, shapes ...model.Shape) error {
 	r.progress.begin("filling actors", n)
 	for i := range n {
+		shape := shapes[i%len(shapes)]
+		r.report.LiveBytes += shape.Size()
 		r.actors = append(r.actors, &subject{
 			id: fmt.Sprint(r.name, "-", i), router: i,
 			model: model.New(shape, rand.New(rand.NewPCG(r.rand.Uint64(), 0))),
 		})
 	}
-	r.report.Actors, r.report.LiveBytes = n, r.report.LiveBytes+int64(n)*shape.Size()
+	r.report.Actors = n
 	return each(ctx, r.actors, r.atOnce(), func(ctx context.Context, s *subject) error {
 		defer r.progress.step()
 		if err := r.routerOf(s, 0).CreateActor(ctx, s.id, r.name); err != nil {

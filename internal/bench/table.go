@@ -57,6 +57,11 @@ func (r *Report) tables() []table {
 		c := p.Cost
 		p50, p99 := pauseCells(p.Pause)
 		cost.add(p.Name, mib(c.Fetched), fmt.Sprintf("%.0f", c.Reads), mib(c.CacheRead), mib(c.Stored), orDash(c.CPU), p50, p99)
+		for _, row := range p.Rows {
+			if p50, p99 := pauseCells(row.Pause); strings.HasPrefix(row.Name, scaleGroup) {
+				cost.add("  "+row.Name, "", "", "", "", "", p50, p99)
+			}
+		}
 		load.add(p.Name, fmt.Sprintf("%.0f", p.Seconds), fmt.Sprintf("%.1f", p.Offered), fmt.Sprintf("%.1f", p.Goodput),
 			fmt.Sprintf("%.0f%%", 100*p.Serving), fmt.Sprintf("%.1f%%", 100*p.Saving), p.Rows[0].Unserved, counts(p.Retries))
 		for _, t := range p.Tenths {
