@@ -117,6 +117,12 @@ func (f *Files) read(place Place, ranges []store.Range, wait bool) ([]byte, erro
 	}
 	defer dat.close()
 	var header [needleHeaderSize + 4]byte // a needle's bytes begin with the length of its pack
+	start := r.offset + int64(len(header))
+	if wait { // let the disk work on the header and all the ranges at once
+		for _, part := range ranges {
+			_ = unix.Fadvise(dat.fd, start+int64(part.Off), int64(min(part.N, int(r.size))), unix.FADV_WILLNEED)
+		}
+	}
 	if err := dat.readAt(header[:], r.offset); err != nil {
 		return nil, err
 	}
@@ -124,12 +130,6 @@ func (f *Files) read(place Place, ranges []store.Range, wait bool) ([]byte, erro
 	length, last := int(be.Uint32(header[needleHeaderSize:])), ranges[len(ranges)-1]
 	if be.Uint32(header[:]) != place.cookie || Key(be.Uint64(header[4:])) != place.Key || length > int(r.size) || last.N > length-last.Off {
 		return nil, errMiss
-	}
-	start := r.offset + int64(len(header))
-	if wait { // let the disk work on them all at once
-		for _, part := range ranges[1:] {
-			_ = unix.Fadvise(dat.fd, start+int64(part.Off), int64(part.N), unix.FADV_WILLNEED)
-		}
 	}
 	data := make([]byte, store.Total(ranges))
 	rest := data
