@@ -43,7 +43,7 @@ func allowance(changed int64) int64 { return changed*3/10 + 640<<10 }
 // is what it stored that was neither the guest's changes nor copies.
 func (c *credit) earn(changed, overhead int64) {
 	income := max(allowance(changed)-overhead, changed/5+128<<10)
-	clean := min(income/2, maxCredit-c.clean)
+	clean := min(income*2/3, maxCredit-c.clean)
 	layout := min(income-clean, maxCredit-c.layout)
 	c.layout, c.clean = c.layout+layout, min(c.clean+income-layout, maxCredit)
 }

@@ -46,7 +46,7 @@ func (s Span) Bounds() (off, n int) {
 
 // Plan sorts wants, and divides them into the spans that Read asks for.
 func Plan(wants []Want) (spans []Span) {
-	for _, near := range Neighbours(wants) {
+	for _, near := range bridge(wants, 0.2, 0.2) {
 		_, length := near.Bounds()
 		share := length/(length/maxSpan+1) + pack.FrameSize // equal parts, so that none is tiny
 		for len(near) > 0 {
@@ -123,10 +123,12 @@ func replan(wants []Want) (spans []Span) {
 	return spans
 }
 
-// Neighbours is Plan with no limit on a span's length. It bridges the narrowest
-// gaps first, until the bytes that nobody wants come to a third of those wanted,
-// or to two thirds while the gaps are cheap.
-func Neighbours(wants []Want) []Span {
+// Neighbours sorts wants, and divides them into those that lie near enough together to be left where they are.
+func Neighbours(wants []Want) []Span { return bridge(wants, 1.0/3, 2.0/3) }
+
+// bridge joins wants across the narrowest gaps first, until the bytes that nobody
+// wants come to a share of those wanted, or to cheapShare while the gaps are cheap.
+func bridge(wants []Want, share, cheapShare float64) []Span {
 	slices.SortFunc(wants, func(a, b Want) int {
 		if a.Pack == b.Pack {
 			return cmp.Compare(a.Offset, b.Offset)
@@ -149,9 +151,9 @@ func Neighbours(wants []Want) []Span {
 		}
 	}
 	slices.SortStableFunc(bridges, func(i, j int) int { return cmp.Compare(gap(i), gap(j)) })
-	spare := freeWaste + wanted/3
+	waste := -freeWaste
 	for _, i := range bridges {
-		if spare -= gap(i); spare < 0 && (gap(i) > cheapGap || spare < -wanted/3) {
+		if waste += gap(i); waste > int(share*float64(wanted)) && (gap(i) > cheapGap || waste > int(cheapShare*float64(wanted))) {
 			break
 		}
 		joined[i] = true
