@@ -110,6 +110,7 @@ func TestBadRequestsAreNotDelivered(t *testing.T) {
 			name, _, _ := strings.Cut(header, ":")
 			mentions(t, a.call("/bad", header).refused(http.StatusBadRequest, "bad_request").Err(), name)
 		}
+		a.call("/bad", "X-Long: "+strings.Repeat("x", 100_000)).refused(http.StatusRequestEntityTooLarge, "too_large")
 		a.call("/longest", "Torpor-Wait: 5m", "Idempotency-Key: "+strings.Repeat("k", 128)).ok()
 
 		// The body is announced and never sent, so the refusal cannot race with it.

@@ -21,6 +21,7 @@ import (
 const (
 	defaultWait, maxWait = 10 * time.Second, 5 * time.Minute
 	maxKey               = 128
+	maxHead              = 64 << 10
 
 	// A body is held in RAM until it is delivered, because it may have to be sent twice.
 	maxBody     = 64 << 20
@@ -100,6 +101,9 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string)
 		return actor.Errorf(actor.BadRequest, "%s has %d bytes: use at most %d", peer.HeaderKey, len(req.Key), maxKey)
 	}
 	w.Header().Set(peer.HeaderKey, req.Key)
+	if headSize(r) > maxHead {
+		return actor.Errorf(actor.TooLarge, "the path and headers are larger than %d KiB: send that data in the body", maxHead>>10)
+	}
 
 	req.Body, err = s.readBody(w, r)
 	defer s.buffered.Add(-int64(len(req.Body)))
@@ -118,6 +122,16 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string)
 		peer.SetNumber(req.Header, "Content-Length", len(req.Body))
 	}
 	return s.route(w, r, req)
+}
+
+func headSize(r *http.Request) int {
+	size := len(r.RequestURI)
+	for name, values := range r.Header {
+		for _, value := range values {
+			size += len(name) + len(value)
+		}
+	}
+	return size
 }
 
 // readBody counts what it returns in s.buffered, also with an error.

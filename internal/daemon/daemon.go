@@ -305,7 +305,7 @@ func (d *daemon) startAPI(context.Context) error {
 	s := &http.Server{
 		Handler: api.New(api.Config{Token: d.Keys.Token(), Registry: d.registry, Router: d.router,
 			Build: d.buildTemplate, Metrics: d.metrics, Log: d.Log}),
-		ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute, MaxHeaderBytes: 64 << 10,
+		ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute,
 	}
 	l, err := listen(d.Listen)
 	if err != nil {
