@@ -218,10 +218,10 @@ func TestAResponseWithNoLengthIsWholeOnlyIfTheGuestEndedIt(t *testing.T) {
 	r := one.get(t)
 	for query, whole := range map[string]bool{
 		"end=close": true, "end=0": false, "end=3": false, // the guest's first process
-		"end=0&fork=": true, "end=3&fork=": false, "end=kill&fork=": false,
+		"end=0&fork=": true, "end=3&fork=": false, "end=kill&fork=": false, "shut=1&end=3&fork=": false,
 	} {
 		a := r.actor(t, probe)
-		for _, proto := range []string{"HTTP/1.1", "HTTP/1.0"} {
+		for i, proto := range []string{"HTTP/1.1", "HTTP/1.0"} {
 			conn, err := net.Dial("tcp", strings.TrimPrefix(r.Info().Routers[0], "http://"))
 			check(t, err)
 			defer conn.Close()
@@ -241,6 +241,9 @@ func TestAResponseWithNoLengthIsWholeOnlyIfTheGuestEndedIt(t *testing.T) {
 			_, _ = a.try(t.Context(), http.MethodPost, "/http/sh", []byte("touch /tmp/go")) // the guest may not live to answer
 			if _, err = io.ReadAll(resp.Body); (err == nil) != whole {
 				t.Errorf("with %s, a response in %s ended with the error %v", query, proto, err)
+			}
+			if !whole && !forks {
+				a.awaitRollbacks(uint64(i + 1))
 			}
 		}
 	}

@@ -148,7 +148,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.wfile.write(b"0\r\n\r\n")
 
     def unframed(self):
-        """Sends "half" with no length, and once the client has it, ends as end=HOW says. With fork=NOTE a child does all that."""
+        """Sends "half" with no length, and once the client has it, ends as end=HOW says, hanging up first if shut=1. With fork=NOTE a child does all that."""
         self.begin(200)
         self.close_connection = True
         if self.arg("fork") and os.fork():
@@ -158,6 +158,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         while not os.path.exists("/tmp/go"):
             time.sleep(0.01)
         os.unlink("/tmp/go")
+        if self.arg("shut"):
+            self.connection.shutdown(1)
         if self.arg("end") == "kill":
             os.kill(os.getpid(), 9)
         if self.arg("end") != "close":
