@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -29,6 +30,8 @@ const (
 	maxWaiting = 32
 	// maxZeros is the most zeros that one fault makes.
 	maxZeros = 16
+	// lookFor is how long the pager keeps its processor after a fault.
+	lookFor = 120 * time.Microsecond
 )
 
 // A mapping is some pages of the memory file, from a page of an address space on.
@@ -42,6 +45,9 @@ func (m mapping) limit() uint64 { return m.at + uint64(m.end-m.start) }
 // A space is the address space of one of the guest's processes.
 type space struct {
 	faults *userfault.Faults
+
+	looking      sync.Mutex
+	misses, rest int // looks that found nothing, in a row; and looks to leave out
 
 	mu       sync.Mutex
 	mappings []mapping       // sorted, and apart. Some may be gone
@@ -106,20 +112,44 @@ func (p *Pager) listen(s *space) {
 			p.failUnlessClosed(fmt.Errorf("wait for a fault: %w", err))
 			return
 		}
-		if !s.mark(address, true) {
-			continue // one wake will do for both
-		}
 		room <- struct{}{}
 		p.tasks.Go(func() {
-			defer func() { <-room }()
-			if err := p.resolve(s, address/pageSize); err != nil {
-				p.failUnlessClosed(err)
-				return
-			}
-			s.mark(address, false)
-			_ = s.faults.Wake(address) // the process may be gone
+			p.follow(s, address)
+			<-room
 		})
 	}
+}
+
+// follow serves a fault, and those that come straight after it. Waking a thread for each would cost more than looking out for them does.
+func (p *Pager) follow(s *space, address uint64) {
+	// If the address is being served already, one wake will do for both.
+	for more := true; more && s.mark(address, true); address, more = s.soon() {
+		if err := p.resolve(s, address/pageSize); err != nil {
+			p.failUnlessClosed(err)
+			return
+		}
+		s.mark(address, false)
+		_ = s.faults.Wake(address) // the process may be gone
+	}
+}
+
+// soon returns the next fault, if it comes at once. After each miss it looks less often, for the guest may lack a processor.
+func (s *space) soon() (address uint64, ok bool) {
+	if !s.looking.TryLock() {
+		return 0, false
+	}
+	defer s.looking.Unlock()
+	if s.rest > 0 {
+		s.rest--
+		return 0, false
+	}
+	if address, ok = s.faults.Soon(lookFor); ok {
+		s.misses = 0
+	} else {
+		s.misses = min(s.misses+1, 8)
+		s.rest = 1 << s.misses / 8
+	}
+	return address, ok
 }
 
 // resolve makes the page at an address present.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -65,16 +66,33 @@ func (f *Faults) Watch(address, length uint64) error {
 
 // Next waits for a fault, and returns the address of its page. It has one caller at a time.
 func (f *Faults) Next() (address uint64, err error) {
+	closed := f.conn.Read(func(fd uintptr) bool {
+		address, err = read(int(fd))
+		return err != unix.EAGAIN
+	})
+	return address, cmp.Or(closed, err)
+}
+
+// Soon is Next for any number of callers. It keeps the processor, and gives up after a time.
+func (f *Faults) Soon(patience time.Duration) (address uint64, ok bool) {
+	f.conn.Control(func(fd uintptr) {
+		for began := time.Now(); !ok && time.Since(began) < patience; {
+			var err error
+			address, err = read(int(fd))
+			ok = err == nil
+		}
+	})
+	return address, ok
+}
+
+func read(fd int) (address uint64, err error) {
 	var message [messageSize]byte
 	for message[0] != eventFault {
-		closed := f.conn.Read(func(fd uintptr) bool {
-			// The other process shares the descriptor's flags, and so could make a plain read block for ever.
-			if _, err = unix.Preadv2(int(fd), [][]byte{message[:]}, -1, unix.RWF_NOWAIT); err == unix.EOPNOTSUPP { // before Linux 6.10
-				_, err = unix.Read(int(fd), message[:])
-			}
-			return err != unix.EAGAIN
-		})
-		if err := cmp.Or(closed, err); err != nil && err != unix.EINTR {
+		// The other process shares the descriptor's flags, and so could make a plain read block for ever.
+		if _, err = unix.Preadv2(fd, [][]byte{message[:]}, -1, unix.RWF_NOWAIT); err == unix.EOPNOTSUPP { // before Linux 6.10
+			_, err = unix.Read(fd, message[:])
+		}
+		if err != nil && err != unix.EINTR {
 			return 0, err
 		}
 	}
