@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
@@ -38,7 +39,27 @@ type Client struct {
 }
 
 // Each request has a connection of its own. On a shared one, net/http would repeat it unseen.
-var transport = &http.Transport{DisableKeepAlives: true, DisableCompression: true}
+var transport = &http.Transport{DisableKeepAlives: true, DisableCompression: true,
+	DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+		if err != nil {
+			return nil, err
+		}
+		return &watched{Conn: conn}, nil
+	}}
+
+// watched tells when bytes are on the wire. net/http reports a request as written while it is still in a buffer.
+type watched struct {
+	net.Conn
+	wrote func() // may be nil
+}
+
+func (w *watched) Write(p []byte) (int, error) {
+	if w.wrote != nil {
+		defer w.wrote()
+	}
+	return w.Conn.Write(p)
+}
 
 func (c *Client) newKey() string { return fmt.Sprint("k", c.keys.Add(1)) }
 
@@ -49,10 +70,20 @@ func (c *Client) Do(ctx context.Context, op history.Op) history.Op {
 	op.N, op.Wait = int(c.ops.Add(1)), cmp.Or(op.Wait, defaultWait)
 	var connected atomic.Bool
 	var wrote atomic.Int64
+	flushed := func() {
+		if wrote.Load() > 0 { // so this was the last of it
+			wrote.Store(int64(c.Record.Now()))
+		}
+	}
 	limited, cancel := context.WithTimeout(ctx, op.Wait+patience)
 	defer cancel()
 	req, err := c.request(httptrace.WithClientTrace(limited, &httptrace.ClientTrace{
-		GotConn:      func(httptrace.GotConnInfo) { connected.Store(true) },
+		GotConn: func(got httptrace.GotConnInfo) {
+			connected.Store(true)
+			if conn, plain := got.Conn.(*watched); plain {
+				conn.wrote = flushed
+			}
+		},
 		WroteRequest: func(httptrace.WroteRequestInfo) { wrote.Store(int64(c.Record.Now())) },
 	}), &op)
 	op.Sent = c.Record.Now()
