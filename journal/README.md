@@ -21,6 +21,8 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [routing](routing.md): where the mailbox lives, and how order is kept
 - [registry-client](registry-client.md): why leases are not etcd's; and [lapsed-leases](lapsed-leases.md)
 - [member-rejoin](member-rejoin.md): a registry member with an empty or old disk
+- [door](door.md): when a request arrived, and why the router was late
+- [steady-tests](steady-tests.md): hunting for tests that fail by chance
 - [model](model.md), [verify](verify.md), [one-machine-cluster](one-machine-cluster.md): how they are checked
 
 **Speed**

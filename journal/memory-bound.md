@@ -30,7 +30,7 @@ The disk cache already kept its bound: 599 of 600 MiB.
   written out first, and a writer that is ahead of the disk does that for its own file. The folder store keeps nothing warm.
 - **The heap.** A fixed Go memory limit makes the collector run without end once more than that is live. Ours follows the live heap.
 - **Growth.** A waking actor holds nothing yet, so six were let in at once. Now it reserves what it held last time, or else what
-  its template's actors held. A reservation lapses after 2 s without growth, or one large actor would make all its small
+  its template's actors held. A reservation lapses after 10 s without growth ([at first 2 s](steady-tests.md)), or one large actor would make all its small
   siblings look large for as long as they were busy.
 - **A running guest's file cache** is dropped with `memory.force_empty` or `memory.reclaim`. Lowering its limit would do it too, but can kill.
 
