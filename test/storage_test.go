@@ -64,7 +64,8 @@ func TestTheCacheGivesWayToTheStore(t *testing.T) {
 	dir := tempDir(t)
 	check(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "size=1g,mode=700"))
 	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
-	a := ownRig(t, cluster.Options{Dir: dir, Nodes: 1, Workers: 1, Args: rarely}).actor(t, probe)
+	args := append([]string{"--store", filepath.Join(dir, "store")}, rarely...) // a node does not cache the store in its own folder
+	a := ownRig(t, cluster.Options{Dir: dir, Nodes: 1, Workers: 1, Args: args}).actor(t, probe)
 	a.call("/kept").ok()
 	fill(t, dir, 80<<20) // the store wants 96 MiB to stay free, and the cache holds the template
 	a.pause(client.DropAll)
