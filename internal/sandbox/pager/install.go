@@ -26,7 +26,12 @@ func (p *Pager) install(first uint32, data []byte) error {
 			return err
 		}
 	}
+	p.finish(n, b, set, &sums)
+	return nil
+}
 
+// finish follows the writing of a set that was claimed.
+func (p *Pager) finish(n uint32, b *block, set uint64, sums *[blockPages]digest) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	b.writing &^= set
@@ -37,7 +42,6 @@ func (p *Pager) install(first uint32, data []byte) error {
 		}
 	}
 	p.settleLocked(n, b, set)
-	return nil
 }
 
 // claim marks as writing those of a set of block n's pages that are absent, and returns them.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync"
 	"testing"
+	"time"
 )
 
 const many = 4096
@@ -53,5 +54,23 @@ func TestNoInstallOverwritesTheGuest(t *testing.T) {
 		if got := s.read(page); got != want {
 			t.Fatalf("page %d holds %d, want %d", page, got, want)
 		}
+	}
+}
+
+// A guest can change a page as soon as it is written, which on a busy host may be long before its install ends.
+func TestASaveHoldsAChangeToAPageThatIsStillBeingInstalled(t *testing.T) {
+	memory := &ram{pages: map[uint32][]byte{0: bytes.Repeat([]byte{1}, pageSize)}, unknown: true}
+	var stored table
+	stored.at(0).stored = 1
+	s := newSentry(t, memory, stored.encode())
+	b, set := s.claim(0, 1)
+	check(t, s.Pager.write(memory.pages[0], 0))
+	sums := &[blockPages]digest{sum(memory.pages[0])}
+	s.write(0, 2)
+	time.AfterFunc(200*time.Millisecond, func() { s.finish(0, b, set, sums) })
+	_, err := s.save()
+	check(t, err)
+	if got := memory.pages[0][0]; got != 2 {
+		t.Errorf("the saved page holds %d, want 2", got)
 	}
 }

@@ -60,6 +60,11 @@ type present struct {
 func (p *Pager) cut() (pageMap []byte, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	// A page that is being written still counts as absent, yet the guest may have changed it.
+	// Installs that begin meanwhile do no harm, since the guest is stopped.
+	for _, b := range p.blocks.all() {
+		p.awaitWritesLocked(b, b.writing)
+	}
 	work, err := p.presentLocked()
 	if err != nil {
 		return nil, err
