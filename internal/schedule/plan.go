@@ -28,8 +28,9 @@ func (e *entry[K]) growth() int64 { return max(e.Expect-e.Bytes, 0) }
 
 // Plan decides afresh, and returns the actors that have a new order.
 func (t *Table[K]) Plan(now time.Time) (changed []K) {
+	// They stay nearly in order from one plan to the next, so this is cheap however many wait.
+	slices.SortStableFunc(t.entries, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
 	c := t.count(now)
-	slices.SortStableFunc(c.waiting, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
 	t.admitBytes(&c, now)
 	unserved, wanted := t.admit(&c, now)
 
