@@ -22,6 +22,8 @@ const (
 	resumePatience = 5 * time.Second
 	// Deliveries wait this long for an upload that stands between them and a cut that is due.
 	uploadWait = time.Second
+	// So few workers are often all busy, even in a quiet cluster.
+	fewWorkers = 2
 
 	// SaveRetry is how soon a failed save is tried again.
 	SaveRetry = time.Second
@@ -38,6 +40,7 @@ type Facts struct {
 	Alarm time.Time
 
 	Order   schedule.Order
+	Workers int  // of the node
 	Overdue bool // it has had its worker for long, and others wait
 	Closing bool // the node is stopping
 	Pausing bool
@@ -48,6 +51,7 @@ type Facts struct {
 	Yielded        time.Time   // when it last gave up a worker
 	Resumed        bool        // it was resumed here, and has had no request since
 	Revive         bool        // it should run although no letter asks for that
+	Movable        bool        // its last request was ready to try another node
 	Fence          actor.Fence // the highest that this node has seen
 
 	// Fetched is when its working set came, if that was before it had a worker.
@@ -164,10 +168,12 @@ func (f *Facts) ShouldFreeze() bool {
 	}
 }
 
-// SaveAt returns when a guest that has just been frozen is saved. That is put
-// off only if it is likely to cover the next request too, which is expected at next.
+// SaveAt returns when a guest that has just been frozen is saved. That is put off only if
+// it is likely to cover the next request too, which is expected at next. On a node of few
+// workers, that request may well find none free, and would then wait for the save before it could move.
 func (f *Facts) SaveAt(next time.Time) time.Time {
-	if due := f.Inc.DueAt; !due.IsZero() && (f.Head != nil || !next.After(due)) {
+	stays := !f.Movable || f.Workers > fewWorkers
+	if due := f.Inc.DueAt; !due.IsZero() && (f.Head != nil || stays && !next.After(due)) {
 		return due
 	}
 	return f.Now

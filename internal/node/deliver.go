@@ -85,7 +85,7 @@ func (r *resident) deliver(l *letter, entry actor.Entry, conn net.Conn) bool {
 		return false
 	}
 	r.guest.Ledger().Add(entry)
-	r.resumed = false
+	r.resumed, r.movable = false, l.Patience > 0
 	if inc.dueAt.IsZero() {
 		inc.dueAt = began.Add(r.n.cfg.CheckpointEvery)
 	}

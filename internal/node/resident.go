@@ -56,6 +56,7 @@ type resident struct {
 	arrival arrival
 	yielded time.Time // when it last gave up a worker
 	resumed bool      // it was resumed here, and has had no request since
+	movable bool      // its last request was ready to try another node
 	revive  bool      // it should run although no letter asks for that
 	growth  conduct.Growth
 }
@@ -94,7 +95,7 @@ func (r *resident) look() view {
 	v := view{order: n.table.Order(r.uid), closing: n.closing, deleted: r.deleted, drops: r.drops}
 	v.Facts = &conduct.Facts{Now: now, Order: v.order, Overdue: n.table.Overdue(r.uid, now), Closing: !n.closing.IsZero(), Pausing: r.pause != nil,
 		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, GrewAt: r.growth.At(), Yielded: r.yielded,
-		Resumed: r.resumed, Revive: r.revive, Fence: r.fence}
+		Workers: n.cfg.Workers, Movable: r.movable, Resumed: r.resumed, Revive: r.revive, Fence: r.fence}
 	if a := r.arrival; a.far && !a.cold {
 		v.Fetched, v.Refetch = a.fetchedAt, n.table.Patience()
 	}

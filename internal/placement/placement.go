@@ -21,6 +21,8 @@ const (
 	group = 3
 	// strangers is how many others are asked in each round, when all of those are busy.
 	strangers = 2
+	// many is how many nodes make a large cluster.
+	many = 16
 
 	// A wake on the last node is faster by about this much, so it is worth waiting for.
 	lastPatience = 60 * time.Millisecond
@@ -67,18 +69,18 @@ func Choose(rec actor.Record, nodes []actor.Node, machines []string, n int) Choi
 		return Choice{Node: ranked[0], Patience: roundPatience << min(round-1, maxDoublings)}
 	case ranked[0].Node == rec.LastNode:
 		stray := !slices.Contains(machines, ranked[0].Machine) && slices.Contains(machines, ranked[1].Machine)
-		return Choice{Node: ranked[0], Patience: lastPatience, IfWarm: stray}
+		return Choice{Node: ranked[0], Patience: worthWaiting(ranked[0], len(nodes), lastPatience), IfWarm: stray}
 	}
 	return Choice{Node: ranked[0], Patience: Glance}
 }
 
-// HeldPatience is how long a node may keep an actor's request waiting for a
-// worker before it saves and releases the actor, so that it can move.
-func HeldPatience(nodes int) time.Duration {
-	if nodes <= 1 {
-		return 0
+// worthWaiting shortens the patience with a node of few workers. Those are seldom
+// free soon, and among many nodes another is nearly sure to have one.
+func worthWaiting(n actor.Node, nodes int, patience time.Duration) time.Duration {
+	if nodes < many {
+		return patience
 	}
-	return roundPatience
+	return min(patience, time.Duration(n.Workers+1)*Glance)
 }
 
 // rank returns the first few nodes: the last node, then those that have the actor's packs,

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -57,5 +58,53 @@ func BenchmarkChoose(b *testing.B) {
 	nodes := cluster(1000)
 	for b.Loop() {
 		Choose(actor.Record{LastNode: "n7"}, nodes, []string{"m7", "m400", "m900"}, 0)
+	}
+}
+
+func TestAFewWorkersAreNotWaitedForAmongManyNodes(t *testing.T) {
+	patience := func(nodes, workers int) (last, held time.Duration) {
+		all := cluster(nodes)
+		all[0].Workers = workers
+		return Choose(actor.Record{LastNode: "n0"}, all, nil, 0).Patience, new(Search).Held(all[0], nodes)
+	}
+	if last, held := patience(1000, 1); last <= Glance || last >= lastPatience || held >= lastPatience {
+		t.Errorf("one worker of a thousand is waited for for %v, and %v if it holds the actor", last, held)
+	}
+	for _, c := range [][2]int{{4, 1}, {1000, 32}} {
+		if last, held := patience(c[0], c[1]); last != lastPatience || held != roundPatience {
+			t.Errorf("nodes and workers %v: %v and %v", c, last, held)
+		}
+	}
+}
+
+func TestWithNoBudgetARequestStaysAtItsFirstChoice(t *testing.T) {
+	var b Budget
+	var s Search
+	nodes, rec, now := cluster(1000), actor.Record{LastNode: "n7"}, time.Unix(1e9, 0)
+	try := func() Choice {
+		s.Pay(&b, now, len(nodes))
+		defer s.Busy(false)
+		return s.Next(rec, nodes, nil)
+	}
+	roams := func() (tries int) {
+		for try().Patience != settle && tries < 1000 {
+			tries++
+		}
+		return tries
+	}
+	if n := roams(); n != burst+2 {
+		t.Errorf("a full budget paid for %d tries", n)
+	}
+	if c := try(); c.Node.Node != "n7" || s.Held(nodes[0], len(nodes)) != settle {
+		t.Errorf("with none, it asks %+v", c)
+	}
+	if wait, giveUp := s.Swamped(len(nodes)); wait != settle || giveUp {
+		t.Errorf("swamped, it waits %v, and gives up: %v", wait, giveUp)
+	}
+	if b.Delivered(); roams() != earned {
+		t.Error("a delivery earned nothing")
+	}
+	if now = now.Add(time.Second); roams() != 2 {
+		t.Error("a second earned nothing")
 	}
 }

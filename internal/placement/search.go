@@ -35,7 +35,25 @@ type Search struct {
 	asked          int    // nodes that have been asked to wake the actor
 	lastNode       string // the actor's, before any of them failed to
 	stale, swamped int
+	settled        bool          // the budget could not pay for the latest attempt
 	backoff        time.Duration // zero until a wake has failed
+}
+
+// Pay comes before each attempt. If the budget has nothing to spare, that attempt goes to the first choice, and waits there.
+func (s *Search) Pay(b *Budget, now time.Time, nodes int) {
+	s.settled = nodes > 1 && !b.Take(now, nodes)
+}
+
+// Held returns how long the holder of an actor, one of so many nodes, may keep the request waiting
+// for a worker. It then saves and releases the actor, so that it can move.
+func (s *Search) Held(holder actor.Node, nodes int) time.Duration {
+	switch {
+	case nodes <= 1:
+		return 0
+	case s.settled:
+		return settle
+	}
+	return worthWaiting(holder, nodes, roundPatience)
 }
 
 // Next returns where to ask for an actor that no node holds. See Choose.
@@ -45,6 +63,9 @@ func (s *Search) Next(rec actor.Record, nodes []actor.Node, machines []string) C
 		s.lastNode = rec.LastNode
 	}
 	rec.LastNode = s.lastNode
+	if s.settled && s.backoff == 0 {
+		return Choice{Node: rank(rec, nodes, machines, 1)[0], Patience: settle}
+	}
 	return Choose(rec, nodes, machines, s.asked)
 }
 
@@ -73,10 +94,14 @@ func (s *Search) Busy(only bool) time.Duration {
 	return 0
 }
 
-// Swamped notes that one of so many nodes will have no worker in time, and reports whether to give up.
-func (s *Search) Swamped(nodes int) bool {
-	s.asked, s.swamped = s.asked+1, s.swamped+1
-	return s.swamped >= min(nodes, enoughSwamped)
+// Swamped notes that one of so many nodes will have no worker in time, and says whether to give up.
+// With no budget the request is held instead, since its client would only be back the sooner.
+func (s *Search) Swamped(nodes int) (wait time.Duration, giveUp bool) {
+	if s.asked++; s.settled {
+		return settle, false
+	}
+	s.swamped++
+	return 0, s.swamped >= min(nodes, enoughSwamped)
 }
 
 // Failed notes that a node could not wake the actor.

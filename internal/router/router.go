@@ -62,6 +62,7 @@ type Router struct {
 	mu      sync.Mutex
 	lanes   map[actor.ID]*lane
 	counter uint64
+	budget  placement.Budget
 }
 
 // New returns a router that knows of no nodes until SetNodes.
@@ -112,6 +113,18 @@ func (r *Router) Lookup(ctx context.Context, id actor.ID) (actor.Record, error) 
 			}
 		}
 	}
+}
+
+func (r *Router) pay(t *trip, nodes int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t.search.Pay(&r.budget, time.Now(), nodes)
+}
+
+func (r *Router) earn() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.budget.Delivered()
 }
 
 // Alive reports whether this router believes that a holder has its lease.

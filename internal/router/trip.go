@@ -161,9 +161,11 @@ func (t *trip) run(ctx context.Context) error {
 		case back.Reason == peer.Stale:
 			wait = t.search.Stale()
 		case back.Reason == peer.Swamped:
-			if t.search.Swamped(len(t.r.members.all())) {
+			var giveUp bool
+			if wait, giveUp = t.search.Swamped(len(t.r.members.all())); giveUp {
 				return actor.Errorf(actor.Overloaded, "%s: try again later, or add nodes", back.Detail)
 			}
+			t.obstacle = back.Detail
 		case back.Reason == peer.Busy:
 			t.obstacle, wait = back.Detail, t.search.Busy(only)
 		default:
@@ -219,10 +221,14 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 			kind = peer.Pause
 		}
 	case rec.Held():
-		rt.patience = placement.HeldPatience(len(nodes))
+		r.pay(t, len(nodes))
+		if to := r.members.live(holder); to != nil {
+			rt.patience = t.search.Held(to.Node, len(nodes))
+		}
 	case kind == peer.Pause:
 		return kind, rt, nil
 	case len(nodes) > 0:
+		r.pay(t, len(nodes))
 		c := t.search.Next(rec, nodes, r.cfg.Machines(rec.UID))
 		holder, rt.patience, rt.ifWarm = c.Node.Holder, c.Patience, c.IfWarm
 	}
@@ -333,6 +339,7 @@ func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 			giveUp.Stop()
 			t.delivered = true
 			r.stepAside(t)
+			r.earn()
 			t.noteWake(rt)
 		case kind != t.Kind: // the pause before a move
 		case t.delivered && r.undone(t.lane, rt.rec):

@@ -97,7 +97,10 @@ func (c *call) reply(answer *history.Answer, code actor.Code) {
 			c.retry(time.Duration(1+n.rand.IntN(2)) * time.Second) // the API's Retry-After
 		case "":
 			c.latency, c.from = n.now-c.due-op.Work.Sleep, op.WokeFrom
-			if op.Kind == history.Call {
+			if m := &n.meter; op.Kind == history.Call {
+				if m.from <= n.now && n.now < m.to && m.stopped == 0 && op.WokeFrom != "running" {
+					m.woken++
+				}
 				c.subject.lastNode = n.byName[op.Node].node
 			}
 			c.end()

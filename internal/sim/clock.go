@@ -1,14 +1,16 @@
 package sim
 
 import (
-	"iter"
 	"math"
-	"slices"
 	"time"
 )
 
-// forever is a time that never comes.
-const forever = time.Duration(math.MaxInt64)
+const (
+	// forever is a time that never comes.
+	forever = time.Duration(math.MaxInt64)
+	// Only the events of the present page of time are kept in order, so the many deadlines cost little.
+	page = 4 * time.Millisecond
+)
 
 // epoch is what the product's code is told the time was at the start.
 var epoch = time.Unix(1<<30, 0)
@@ -16,7 +18,9 @@ var epoch = time.Unix(1<<30, 0)
 // clock runs events one at a time: by their time, and then in the order in which they were planned.
 type clock struct {
 	now     time.Duration
-	events  []event // a heap
+	turned  int64   // the present page
+	events  []event // on it, as a heap
+	later   map[int64][]event
 	planned uint64
 
 	threads, idle []*thread
@@ -36,7 +40,15 @@ func (c *clock) after(d time.Duration, do func()) { c.at(c.now+d, do) }
 
 func (c *clock) at(t time.Duration, do func()) {
 	c.planned++
-	e, i := event{max(t, c.now), c.planned, do}, len(c.events)
+	if e, p := (event{max(t, c.now), c.planned, do}), int64(t/page); p > c.turned {
+		c.later[p] = append(c.later[p], e)
+	} else {
+		c.push(e)
+	}
+}
+
+func (c *clock) push(e event) {
+	i := len(c.events)
 	c.events = append(c.events, e)
 	for ; i > 0 && e.before(&c.events[(i-1)/2]); i = (i - 1) / 2 {
 		c.events[i] = c.events[(i-1)/2]
@@ -46,10 +58,17 @@ func (c *clock) at(t time.Duration, do func()) {
 
 // step runs the next event, and reports whether there was one.
 func (c *clock) step() bool {
-	n := len(c.events) - 1
-	if n < 0 {
-		return false
+	for len(c.events) == 0 {
+		if len(c.later) == 0 {
+			return false
+		}
+		c.turned++
+		for _, e := range c.later[c.turned] {
+			c.push(e)
+		}
+		delete(c.later, c.turned)
 	}
+	n := len(c.events) - 1
 	first, last, i := c.events[0], c.events[n], 0
 	for child := 1; child < n; child = 2*i + 1 {
 		if child+1 < n && c.events[child+1].before(&c.events[child]) {
@@ -65,156 +84,4 @@ func (c *clock) step() bool {
 	c.now = first.at
 	first.do()
 	return true
-}
-
-// process is something that can be stalled or killed.
-type process struct {
-	clock         *clock
-	dead, stalled bool
-	missed        []func() // while it was stalled
-}
-
-// do calls fn now, or once the process runs again.
-func (p *process) do(fn func()) {
-	switch {
-	case p.dead:
-	case p.stalled:
-		p.missed = append(p.missed, fn)
-	default:
-		fn()
-	}
-}
-
-func (p *process) after(d time.Duration, fn func()) { p.clock.after(d, func() { p.do(fn) }) }
-
-func (p *process) resume() {
-	missed := p.missed
-	p.stalled, p.missed = false, nil
-	for _, fn := range missed {
-		p.do(fn)
-	}
-}
-
-// task stands for a goroutine. Only one runs at a time, and until it waits, so no order is left to chance.
-type task struct {
-	*process
-	thread *thread // nil once it has ended
-	run    func()
-	poked  bool
-	alarms []time.Duration // at which it will be poked
-}
-
-// thread is a coroutine that runs one task after another.
-type thread struct {
-	job   func()
-	yield func(struct{}) bool
-	next  func() (struct{}, bool)
-	stop  func()
-}
-
-// stopped unwinds the tasks that are still waiting when a run ends.
-type stopped struct{}
-
-func (p *process) spawn(job func(*task)) *task {
-	c := p.clock
-	t := &task{process: p, thread: c.thread()}
-	t.thread.job = func() {
-		job(t)
-		c.idle, t.thread = append(c.idle, t.thread), nil
-	}
-	resume := func() {
-		if t.poked = false; t.thread != nil {
-			t.thread.next()
-		}
-	}
-	t.run = func() { p.do(resume) }
-	t.poke()
-	return t
-}
-
-func (c *clock) thread() *thread {
-	if n := len(c.idle) - 1; n >= 0 {
-		th := c.idle[n]
-		c.idle = c.idle[:n]
-		return th
-	}
-	th := new(thread)
-	th.next, th.stop = iter.Pull(func(yield func(struct{}) bool) {
-		defer func() {
-			if r := recover(); r != nil && r != (stopped{}) {
-				panic(r)
-			}
-		}()
-		for th.yield = yield; ; {
-			if th.job(); !yield(struct{}{}) {
-				return
-			}
-		}
-	})
-	c.threads = append(c.threads, th)
-	return th
-}
-
-func (c *clock) close() {
-	for _, th := range c.threads {
-		th.stop()
-	}
-}
-
-// poke has the task look again at what it waits for.
-func (t *task) poke() {
-	if !t.poked && t.thread != nil {
-		t.poked = true
-		t.clock.after(0, t.run)
-	}
-}
-
-// await waits until done or the deadline, and returns done. Whoever makes that true must poke the task.
-func (t *task) await(deadline time.Duration, done func() bool) bool {
-	c := t.clock
-	for !done() {
-		if c.now >= deadline {
-			return false
-		}
-		if deadline != forever && !slices.Contains(t.alarms, deadline) {
-			t.alarms = append(slices.DeleteFunc(t.alarms, func(at time.Duration) bool { return at <= c.now }), deadline)
-			c.at(deadline, t.poke)
-		}
-		if !t.thread.yield(struct{}{}) {
-			panic(stopped{})
-		}
-	}
-	return true
-}
-
-func (t *task) sleep(d time.Duration) { t.await(t.clock.now+d, func() bool { return false }) }
-
-// latch is closed once, and waited for by any number of tasks.
-type latch struct {
-	closed  bool
-	waiters []*task
-}
-
-func (l *latch) close() {
-	l.closed = true
-	for _, t := range l.waiters {
-		t.poke()
-	}
-	l.waiters = nil
-}
-
-func (l *latch) wait(t *task, deadline time.Duration) bool {
-	if !l.closed {
-		l.waiters = append(l.waiters, t)
-	}
-	return t.await(deadline, func() bool { return l.closed })
-}
-
-// countdown returns a function that calls done at its nth call.
-func countdown(n int, done func()) func() {
-	return func() {
-		if n--; n == 0 {
-			done()
-		}
-	}
 }

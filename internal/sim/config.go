@@ -79,15 +79,15 @@ func Target(scenario string) Config {
 	c := Config{Scenario: scenario, Seed: 1, Length: 10 * time.Minute,
 		Registered: 2_000_000, Active: 40_000, Rate: 600, Hold: 500 * time.Millisecond,
 		Actor: Shape{Memory: 400 * mib, Sandbox: 40 * mib, WorkingSet: 37 * mib, Fresh: 7 * mib, Faults: 140, Stored: 6.6e6},
-		Nodes: 200, Workers: 1500, Cores: 8, NodeCache: 20 << 30, Link: 10e9 / 8, Disk: 1e9, RoundTrip: 500 * time.Microsecond,
-		Costs: Costs{Restore: 40 * time.Millisecond, Load: 120 * time.Millisecond, Cores: 3, Warm: 30 * time.Millisecond,
-			Cut: 25 * time.Millisecond, Pack: 20 * time.Millisecond, Upkeep: 200 * time.Millisecond, Spread: 0.2,
+		Nodes: 200, Workers: 1500, Cores: 16, NodeCache: 20 << 30, Link: 10e9 / 8, Disk: 1e9, RoundTrip: 500 * time.Microsecond,
+		Costs: Costs{Restore: 45 * time.Millisecond, Load: 135 * time.Millisecond, Cores: 3, Warm: 35 * time.Millisecond,
+			Cut: 45 * time.Millisecond, Pack: 40 * time.Millisecond, Upkeep: 100 * time.Millisecond, Spread: 0.15,
 			DiskRead: 200 * time.Microsecond, ServerRead: 320 * time.Microsecond, Sync: 10 * time.Millisecond,
-			RegistryRead: 500 * time.Microsecond, RegistryWrite: 2 * time.Millisecond, Reads: 54_000, Writes: 21_000},
+			RegistryRead: time.Millisecond, RegistryWrite: 2 * time.Millisecond, Reads: 54_000, Writes: 21_000},
 		Lease: 5 * time.Second, CheckpointEvery: 10 * time.Second,
 		Storm: 15_000, Stalled: 50, StallFor: 20 * time.Second}
 	if scenario == "thrash" {
-		c.Active, c.Length = 30*c.Workers, 2*time.Minute
+		c.Active, c.Length = 30*c.Workers, time.Minute
 	}
 	return c
 }

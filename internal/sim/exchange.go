@@ -46,6 +46,7 @@ func (r *resident) deliver(l *letter) {
 		if inc.Unbegun, inc.Working = true, inc.Working+1; inc.DueAt.IsZero() {
 			inc.DueAt = now.Add(n.cfg.CheckpointEvery)
 		}
+		r.movable = l.Letter.Patience > 0
 		spent := g.note(entry)
 		r.exchange(l, func(x *exchange) { x.call(spent, answer) })
 	}

@@ -91,13 +91,14 @@ func (g *guest) work(x *exchange, e *spent) string {
 
 	if g.arrived != nil {
 		n.compute(t, n.machine, scale(costs.Load, g.luck), costs.Cores)
+	}
+	if n.fault(t, s, shape.Faults, shape.Fresh); g.arrived != nil {
 		g.arrived.wait(t, forever)
 		if g.arrived = nil; !n.cache.has(s, g.root) {
 			n.cache.add(s, g.root, shape.WorkingSet, shape.Memory)
 		}
 		g.grow(shape.WorkingSet)
 	}
-	n.fault(t, s, shape.Faults, shape.Fresh)
 	g.grow(shape.Fresh)
 	n.compute(t, n.machine, scale(costs.Warm, n.luck()), 1)
 	if rest := shape.Sandbox + shape.Memory - g.resident; x.trip.readAll && rest > 0 {

@@ -10,7 +10,7 @@ import (
 
 const (
 	// slice is how long work runs before it looks again at what shares its cores.
-	slice = 25 * time.Millisecond
+	slice = 50 * time.Millisecond
 	// buffered is the longest that a small message waits behind bulk on a link. TCP keeps the rest at its sender.
 	buffered = 20 * time.Millisecond
 )

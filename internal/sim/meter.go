@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -14,10 +15,12 @@ const moments = 60
 // meter measures what is due between two times.
 type meter struct {
 	from, to time.Duration
-	event    history.Span // the storm or the stall
+	stopped  time.Duration // how long the load lasted, if it was cut short
+	event    history.Span  // the storm or the stall
 
 	requests     []*request
 	wakesAsked   int // requests since the start, but for the storm's and those that found their actor running
+	woken        int // wakes that were answered
 	stormFetched int64
 	timeline     []Moment
 	mostInRAM    int
@@ -90,7 +93,7 @@ func (w *world) outcome(violations []error) Outcome {
 	if c.oneHost {
 		hosts = 1
 	}
-	o := Outcome{Violations: len(violations), Bytes: m.spent.Bytes, StormFetched: m.stormFetched, Timeline: m.timeline,
+	o := Outcome{StoppedAt: round(m.stopped.Seconds()), Violations: len(violations), Bytes: m.spent.Bytes, StormFetched: m.stormFetched, Timeline: m.timeline,
 		MostInRAM: m.mostInRAM, RegistryPerS: round(float64(m.spent.transactions) / length),
 		Attempts: round(float64(m.spent.attempts) / float64(max(1, len(m.requests)))),
 		CPU:      round(100*m.spent.coreSeconds/length/float64(hosts*c.Cores)) / 100}
@@ -104,7 +107,9 @@ func (w *world) outcome(violations []error) Outcome {
 		if op := &w.history.Ops[i]; (op.Status == 503 || op.Status == 429) && op.Sent >= m.from && !op.Work.Audit {
 			o.Refused++
 			m.moment(op.Answered).Refused++
-			o.SlowestRefusal = max(o.SlowestRefusal, millis(op.Answered-op.Sent))
+			if !slices.ContainsFunc(w.history.Faults, func(f history.Fault) bool { return f.Target == op.Router && f.Start < op.Ended && op.Sent < f.End }) {
+				o.SlowestRefusal = max(o.SlowestRefusal, millis(op.Answered-op.Sent))
+			}
 		}
 	}
 
@@ -128,7 +133,7 @@ func (w *world) outcome(violations []error) Outcome {
 		}
 	}
 	wakes := o.Row("wakes")
-	o.WakesPerS, o.WakeP50, o.WakeP99 = round(float64(wakes.Requests-wakes.Unserved)/length), wakes.P50, wakes.P99
+	o.WakesPerS, o.WakeP50, o.WakeP99 = round(float64(m.woken)/cmp.Or(m.stopped, c.Length).Seconds()), wakes.P50, wakes.P99
 	o.RemoteP99, o.Unserved = o.Row("remote").P99, o.Row("all").Unserved
 	for i := range o.Timeline {
 		at, step := &o.Timeline[i], length/moments

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/conduct"
 	"github.com/torpor-dev/torpor/internal/placement"
+	"github.com/torpor-dev/torpor/internal/schedule"
 )
 
-// The naive policy has Torpor's leases, lazy pages and increments, and the first thing that one would
-// think of for each choice. The two below replace placement and the predictor. Where Config.naive is
-// read, it also saves an actor before it frees its worker, refuses nothing early, and lets transfers go as they come.
+// The naive policy has Torpor's leases, lazy pages and increments, and the first thing that one would think
+// of for each choice. Beyond what is in this file, it refuses nothing early, and lets transfers go as they come.
 
 // chooseNaively asks the actor's last node, and then any, until one has a worker.
 func (t *trip) chooseNaively(rec actor.Record, nodes []actor.Node) placement.Choice {
@@ -23,7 +24,12 @@ func (t *trip) chooseNaively(rec actor.Record, nodes []actor.Node) placement.Cho
 		i = t.router.rand.IntN(len(nodes))
 	}
 	// It waits longer at each, or an overloaded run would be all questions.
-	return placement.Choice{Node: nodes[i], Patience: 50 * time.Millisecond << min(t.tries/2, 6)}
+	return placement.Choice{Node: nodes[i], Patience: 50 * time.Millisecond << min(t.tries-1, 7)}
+}
+
+// savesOnWorker reports whether a frozen actor keeps its worker, because it is not yet saved.
+func (r *resident) savesOnWorker(f *conduct.Facts) bool {
+	return r.node.cfg.naive && f.Frozen && f.Inc != nil && (f.Order == schedule.Run || f.Order == schedule.Yield)
 }
 
 // lru expects the actor that has been idle longest to stay so longest.

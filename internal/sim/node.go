@@ -9,6 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/history"
 	"github.com/torpor-dev/torpor/internal/mailbox"
 	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/placement"
 	"github.com/torpor-dev/torpor/internal/priority"
 	"github.com/torpor-dev/torpor/internal/schedule"
 )
@@ -27,6 +28,7 @@ type node struct {
 
 	lanes    map[*subject]*lane
 	counter  uint64
+	budget   placement.Budget
 	suspects map[actor.Holder]time.Duration // until then
 	calls    []*call                        // of clients
 
@@ -36,7 +38,10 @@ type node struct {
 		schedule.Policy[actor.UID]
 		Observe(actor.UID, time.Time)
 	}
-	sizes schedule.Sizes[actor.UID]
+	sizes    schedule.Sizes[actor.UID]
+	planned  time.Duration
+	planning bool
+	waiting  int // residents that want a worker, and have none
 
 	link, direct priority.Queue
 	ticking      bool
@@ -58,7 +63,23 @@ func (w *world) boot(m *machine, workers int) {
 	w.after(scale(w.cfg.Lease/6, w.rand.Float64()), func() { n.beat(0) })
 }
 
+// plan asks the scheduler. That takes time in proportion to a node's actors, so a long queue is planned less often.
 func (n *node) plan() {
+	const long, each = 32, 100 * time.Microsecond
+	switch {
+	case n.waiting < long:
+		n.planNow()
+	case !n.planning:
+		n.planning = true
+		n.process.after(n.planned+time.Duration(n.waiting)*each-n.now, func() {
+			n.planning = false
+			n.planNow()
+		})
+	}
+}
+
+func (n *node) planNow() {
+	n.planned = n.now
 	n.table.SetDelay(n.link.Delay(n.time()))
 	for _, uid := range n.table.Plan(n.time()) {
 		n.residents[uid].poke()

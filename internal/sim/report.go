@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -47,6 +48,8 @@ type Outcome struct {
 	Rollbacks      uint64   `json:"rollbacks"`
 	Violations     int      `json:"violations"`
 	Broken         []string `json:"first_violations,omitempty"`
+	// StoppedAt is set if the load was cut short, because the cluster was hopelessly behind.
+	StoppedAt float64 `json:"overloaded_at_s,omitempty"`
 
 	Bytes
 	StormFetched int64   `json:"storm_fetched_bytes,omitempty"`
@@ -152,6 +155,9 @@ func (r *Report) WriteText(out io.Writer) error {
 		count(r.Nodes), r.Cores, humanize.IBytes(uint64(r.NodeMemory)), number(r.LinkGbit))
 	line := func(name string, of func(*Outcome) any) {
 		fmt.Fprintf(w, "%s\t%v\t%v\n", name, of(&r.Outcome), of(&r.Naive))
+	}
+	if r.StoppedAt+r.Naive.StoppedAt > 0 {
+		line("OVERLOADED, so the load was stopped at", func(o *Outcome) any { return seconds(cmp.Or(o.StoppedAt, r.Seconds)) })
 	}
 	line("wakes a second", func(o *Outcome) any { return number(o.WakesPerS) })
 	line("wake p50, p99 in ms", func(o *Outcome) any { return fmt.Sprint(o.WakeP50, "  ", o.WakeP99) })

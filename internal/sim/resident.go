@@ -19,9 +19,9 @@ type resident struct {
 	task    *task
 	changed bool
 
-	box     mailbox.Box[*letter]
-	waking  bool // it has been given a worker, and has not yet used it
-	dropped bool
+	box                     mailbox.Box[*letter]
+	waking                  bool // it has been given a worker, and has not yet used it
+	waits, dropped, movable bool
 
 	guest   *guest
 	frozen  bool
@@ -74,7 +74,8 @@ func (r *resident) look(f *conduct.Facts) {
 	n, uid := r.node, r.subject.uid
 	now := n.time()
 	*f = conduct.Facts{Now: now, Order: n.table.Order(uid), Overdue: n.table.Overdue(uid, now), Pausing: r.pause != nil,
-		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, GrewAt: r.growth.At(), Yielded: r.yielded, Fence: r.fence}
+		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, GrewAt: r.growth.At(), Yielded: r.yielded,
+		Workers: n.self.Workers, Movable: r.movable, Fence: r.fence}
 	if a := r.arrival; a.far && !a.cold {
 		f.Fetched, f.Refetch = a.fetchedAt, n.table.Patience()
 	}
@@ -93,9 +94,7 @@ func (r *resident) run(t *task) {
 			continue
 		}
 		s := f.State()
-		if r.node.cfg.naive && f.Frozen && f.Inc != nil && f.Order != schedule.None {
-			s.Wants = true // it is saved on its worker
-		}
+		s.Wants = s.Wants || r.savesOnWorker(f)
 		if !r.tell(s) {
 			return
 		}
@@ -151,6 +150,13 @@ func (r *resident) step(f *conduct.Facts) bool {
 func (r *resident) tell(s schedule.State) bool {
 	n, uid, running := r.node, r.subject.uid, r.guest != nil && !r.frozen
 	defer n.plan()
+	if waits := s.Wants && !running; waits != r.waits {
+		if r.waits = waits; waits {
+			n.waiting++
+		} else {
+			n.waiting--
+		}
+	}
 	if s.Cold = r.arrival.cold; r.guest != nil {
 		s.Bytes = r.guest.resident
 	} else if !s.Wants && r.box.Len() == 0 && r.arrival.fetch == nil {
@@ -274,7 +280,7 @@ func (r *resident) cut(f *conduct.Facts) {
 	n, inc, g := r.node, r.inc, r.guest
 	s := &save{Checkpoint: lease.Checkpoint{Head: actor.Head{Epoch: inc.Epoch}, Seq: inc.rec.Seq, Busy: f.Busy()}}
 	s.Root.Pack = lease.FirstOrphan(inc.rec)
-	r.tell(schedule.State{Wants: f.Running() || n.cfg.naive && f.Order != schedule.None, Saving: true})
+	r.tell(schedule.State{Wants: f.Running() || r.savesOnWorker(f), Saving: true})
 	g.cut(r.task, s.Root, func() {
 		s.done = true
 		r.poke()

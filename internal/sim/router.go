@@ -118,7 +118,8 @@ func (t *trip) run() (*history.Answer, error) {
 		case back.Reason == peer.Stale:
 			wait = t.search.Stale()
 		case back.Reason == peer.Swamped:
-			if t.search.Swamped(len(n.registry.nodes)) {
+			var giveUp bool
+			if wait, giveUp = t.search.Swamped(len(n.registry.nodes)); giveUp {
 				return nil, refusal(actor.Overloaded)
 			}
 		default:
@@ -154,9 +155,13 @@ func (t *trip) plan() *route {
 		}
 	}
 	rt, nodes := &route{rec: rec}, n.trusted()
+	if isCall && !n.cfg.naive {
+		t.search.Pay(&n.budget, n.time(), len(nodes))
+	}
 	switch {
 	case rec.Held():
-		rt.choice = placement.Choice{Node: n.boots[rec.Holder].self, Patience: placement.HeldPatience(len(nodes))}
+		holder := n.boots[rec.Holder].self
+		rt.choice = placement.Choice{Node: holder, Patience: t.search.Held(holder, len(nodes))}
 	case !isCall:
 		return rt
 	case len(nodes) == 0:
@@ -233,6 +238,7 @@ func (t *trip) attempt(rt *route) (*attempt, error) {
 		case a.stage > seen:
 			seen, giveUp = a.stage, forever
 			t.lane.Leave(&t.place)
+			n.budget.Delivered()
 			t.noteWake(rt)
 		case a.answer != nil && a.stage == peer.Delivered && t.lane.Undone(rt.rec):
 			a.answer = nil

@@ -36,7 +36,10 @@ func (w *world) play(t *task) {
 		w.subject(a.Actor)
 	}
 	for _, a := range arrivals {
-		t.sleep(a.At - w.now)
+		if t.sleep(a.At - w.now); w.hopeless() {
+			m.stopped = w.now - m.from
+			break
+		}
 		w.arrive(a)
 	}
 	for t.sleep(m.to + c.Hold - w.now); w.open > 0; {
@@ -50,6 +53,20 @@ func (w *world) play(t *task) {
 			m.stormFetched += r.subject.fetched
 		}
 	}
+}
+
+// hopeless reports whether the cluster has fallen so far behind that more load would show nothing new.
+func (w *world) hopeless() bool {
+	c, behind := &w.cfg, 20*time.Second
+	switch c.Scenario {
+	case "storm":
+		behind += seconds(float64(c.Storm) / c.Rate)
+	case "stall":
+		behind += c.StallFor
+	case "thrash", "replay":
+		return false
+	}
+	return w.now > w.meter.from+10*time.Second && float64(w.open) > max(c.Rate*behind.Seconds(), 1000)
 }
 
 // agents returns the traffic of `torpor bench packed`, and adds the storm or the stall a third of the way in.
@@ -90,7 +107,7 @@ func (w *world) busiest(n int) []*machine {
 // actor running, and in each lull, it wakes one of the active actors that no prompt reaches in this run.
 func (w *world) topUp(t *task, quiet []int) {
 	const margin = 1.005 // so that chance does not leave it below
-	for c, m, next := &w.cfg, &w.meter, 0; w.now < m.to && len(quiet) > 0; t.sleep(seconds(w.load.ExpFloat64() / c.Rate)) {
+	for c, m, next := &w.cfg, &w.meter, 0; w.now < m.to && m.stopped == 0 && len(quiet) > 0; t.sleep(seconds(w.load.ExpFloat64() / c.Rate)) {
 		if float64(m.wakesAsked) < margin*c.Rate*w.now.Seconds() {
 			w.arrive(traffic.Arrival{Actor: quiet[next%len(quiet)], Hold: c.stretch(traffic.Hold(w.load))})
 			next++

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +33,9 @@ func play(t testing.TB, c Config) *world {
 func small(scenario string) Config {
 	c := Target(scenario)
 	c.Nodes, c.Workers, c.Active, c.Rate, c.Storm, c.Stalled, c.Length = 8, 15, 400, 6, 150, 2, time.Minute
+	if scenario == "thrash" {
+		c.Nodes, c.Workers, c.Active, c.Length = 5, 5, 150, 24*time.Second
+	}
 	return c
 }
 
@@ -59,6 +63,32 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 				if seen[want] == 0 {
 					t.Errorf("no run had %q: %v", want, seen)
 				}
+			}
+		})
+	}
+}
+
+// The scenarios at a hundredth of their size keep the promises, and Torpor's policy earns its keep in each.
+func TestScenarios(t *testing.T) {
+	for _, scenario := range []string{"steady", "storm", "stall", "thrash"} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			r, err := Run(t.Context(), small(scenario))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if r.Violations > 0 || r.Naive.Violations > 0 {
+				t.Errorf("broke %q, and the naive policy %q", r.Broken, r.Naive.Broken)
+			}
+			if r.WakeP50 >= r.Naive.WakeP50 || r.Network >= r.Naive.Network {
+				t.Errorf("no better than naive: a p50 of %v for %v, and %d bytes for %d", r.WakeP50, r.Naive.WakeP50, r.Network, r.Naive.Network)
+			}
+			if r.MostInRAM > r.Active/5+r.Nodes {
+				t.Errorf("%d actors were in RAM", r.MostInRAM)
+			}
+			var text strings.Builder
+			if err := r.WriteText(&text); err != nil || !strings.Contains(text.String(), "█") {
+				t.Errorf("no timeline: %v\n%s", err, &text)
 			}
 		})
 	}

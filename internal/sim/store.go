@@ -15,7 +15,8 @@ const (
 	// silentFor is how long a node then keeps away from that server.
 	silentFor = 2 * time.Second
 
-	readSize, packSize = 2 << 20, 4 << 20
+	// Real reads are smaller, and many are sent together. These save events.
+	readSize, packSize = 4 << 20, 4 << 20
 	// faultRuns is how many times a request's serial faults sample the queues.
 	faultRuns = 3
 )
