@@ -53,6 +53,8 @@ type Config struct {
 	Log       *slog.Logger
 	// Local, if set, reports whether the store keeps a pack on this machine's disk.
 	Local func(actor.PackID) bool
+	// LocalIsWarm says that such a pack stays in the kernel's cache once it is put. The disk cache then takes only the manifest of a large one.
+	LocalIsWarm bool
 }
 
 // Engine opens checkpoints, through the node's caches.
@@ -60,6 +62,7 @@ type Engine struct {
 	reader   *fetch.Reader
 	unsaved  *overlay.Pool
 	ramLimit int64
+	near     func(actor.PackID) bool // reports whether the store's copy of a pack is as quick as a cached one
 	log      *slog.Logger
 	stored   atomic.Int64
 	copied   atomic.Int64
@@ -85,6 +88,7 @@ func NewEngine(cfg Config) (*Engine, error) {
 		reader:   fetch.NewReader(cfg.Store, cache.NewRAM(half), disk),
 		unsaved:  &overlay.Pool{Dir: spill, Limit: half, Warm: warm, Yield: disk.Yield, Log: log},
 		ramLimit: half,
+		near:     func(id actor.PackID) bool { return cfg.LocalIsWarm && cfg.Local(id) },
 		log:      log,
 	}
 	e.reader.Local = cfg.Local

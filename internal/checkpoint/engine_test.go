@@ -317,3 +317,23 @@ func TestTheLedgerDoesNotSlowAnOldActor(t *testing.T) {
 		}
 	})
 }
+
+func TestASaveCachesOnlyTheManifestOfAWarmPack(t *testing.T) {
+	r, want := newRig(t, 20*mib, 0), noise(newRand(1), 1500) // two packs
+	r.cfg.Local, r.cfg.LocalIsWarm = func(id actor.PackID) bool { return id.Owner == alice }, true
+	r.restart()
+	for owner, copied := range map[actor.UID]bool{alice: false, bob: true} {
+		before, im := r.Stats().CacheBytes, r.open(owner, actor.Root{})
+		r.write(im.Memory, 0, want)
+		cut := im.Cut()
+		saved, err := cut.Save(t.Context(), 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		cut.Committed()
+		if grew := r.Stats().CacheBytes - before; !r.Cached(saved.Root) || (grew > 64<<10) != copied {
+			t.Errorf("owner %v: the cache grew by %d, and has the manifest: %v", owner, grew, r.Cached(saved.Root))
+		}
+		r.expect(r.open(owner, saved.Root).Memory, 0, want)
+	}
+}

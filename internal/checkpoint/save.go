@@ -77,9 +77,9 @@ func (s *save) writeManifest() (*snapshot, []actor.PackID, error) {
 	if _, err := decodeManifest(data); err != nil || len(data) > fetch.MaxManifest {
 		return nil, nil, fmt.Errorf("its manifest, of %d bytes, could not be read back: %v", len(data), err)
 	}
-	root := s.out.open.AddRoot(pack.Compress(data))
+	s.out.root = s.out.open.AddRoot(pack.Compress(data))
 	s.out.seal()
-	child := &snapshot{manifest: s.child, root: root, owner: s.parent.owner, reader: s.parent.reader}
+	child := &snapshot{manifest: s.child, root: s.out.root, owner: s.parent.owner, reader: s.parent.reader}
 	child.countManifest()
 	return child, unused, nil
 }

@@ -21,6 +21,8 @@ const (
 	uploads = 6
 	// window is how many pages a save compresses at a time.
 	window = pack.Size / pageSize
+	// A smallPack is cached whole wherever the store keeps it: the file costs more than its bytes.
+	smallPack = 512 << 10
 )
 
 // Each of packBuffers has room for a full pack and a large manifest.
@@ -39,6 +41,7 @@ type writer struct {
 	open   *pack.Builder // nil between packs
 	free   func()        // its buffer
 	serial uint32
+	root   actor.Root     // the manifest, once the last pack has it
 	named  []actor.PackID // every pack that has been started
 	bytes  int64          // of all the frames
 }
@@ -78,7 +81,7 @@ func (w *writer) add(body pack.Body) index.Place {
 
 // seal starts to upload the open pack, if there is one. It waits while too many are on their way.
 func (w *writer) seal() {
-	b, free := w.open, w.free
+	b, free, root := w.open, w.free, w.root
 	if b == nil {
 		return
 	}
@@ -89,8 +92,14 @@ func (w *writer) seal() {
 		}
 		data, reader := b.Finish(), w.engine.reader
 		var caching sync.WaitGroup
-		file := reader.Disk.File(b.ID())
-		caching.Go(func() { file.Write(0, data) })
+		off, n := 0, len(data)
+		if n > smallPack && w.engine.near(b.ID()) {
+			off, n = int(root.Offset), int(root.Length)
+		}
+		if n > 0 {
+			file := reader.Disk.File(b.ID())
+			caching.Go(func() { file.Write(off, data[off:][:n]) })
+		}
 		err := reader.Store.Put(w.ctx, b.ID(), data)
 		caching.Wait()
 		free()

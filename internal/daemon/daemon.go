@@ -223,7 +223,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		return err
 	}
 	rt := &guest.Runtime{Metrics: d.metrics, Log: d.Log}
-	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.store, Local: d.local(), Dir: filepath.Join(d.Dir, "cache"),
+	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.store, Local: d.local(), LocalIsWarm: d.Store == "", Dir: filepath.Join(d.Dir, "cache"),
 		CacheBytes: d.Cache - d.Cache/cacheSlack, MemoryBytes: d.engineMemory(), WarmBytes: d.warmMemory(), Log: d.Log})
 	if err != nil {
 		return err
