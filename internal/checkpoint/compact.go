@@ -213,8 +213,8 @@ func chooseVictims(old, added []index.Pack, credit int64) (victims map[uint32]bo
 	}
 
 	// Whatever it costs, keep the store within twice the live bytes. An old actor stays at this
-	// limit, so that of a large one leaves room for its template, and for what awaits a vacuum.
-	if limit := min(live*19/10, live*15/10+4*pack.Size); size > limit {
+	// limit, so that of a large one leaves room for its template. Any lower, and it would store too much each time.
+	if limit := min(live*19/10, live*7/4+4*pack.Size); size > limit {
 		slices.SortStableFunc(old, func(a, b index.Pack) int { return cmp.Compare(a.Live*b.Size, b.Live*a.Size) })
 		for _, p := range old {
 			if size <= limit && (size <= limit-live/5 || cost+p.Live > pack.Size) {
