@@ -63,9 +63,6 @@ func (l *life) lostTicksAreCounted() {
 
 func endsHold(op *Op) bool { return op.Kind == Pause || op.Kind == Resume || op.Kind == Delete }
 
-// lostKept is how many ranges a GET must list.
-const lostKept = 1024
-
 func (l *life) lossesAreListed() {
 	for _, get := range l.views {
 		if get.Kind != Get {
@@ -77,8 +74,7 @@ func (l *life) lossesAreListed() {
 				l.fail(ErrRollback, "%s lists as lost %s, which lived on", get, n)
 				break
 			}
-			forgotten := len(get.Lost) >= lostKept && n.Seq < get.Lost[0].First
-			if !listed && !forgotten && n.lostBy != nil && n.lostBy.seen < get.Sent {
+			if !listed && n.lostBy != nil && n.lostBy.seen < get.Sent {
 				l.fail(ErrRollback, "%s does not list the lost %s", get, n)
 				break
 			}
