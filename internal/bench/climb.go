@@ -4,12 +4,17 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/traffic"
 )
 
 // wakeBar is the p99 that Torpor aims to keep.
 const wakeBar Millis = 500
+
+// leadIn is the load before each step that is checked, but not timed. A step's traffic is a new draw, so it
+// begins with none of its busy actors in RAM, and without this a short step would seem worse than a long one.
+const leadIn = 10 * time.Second
 
 // climb plays each of c.Climb's rates as a phase, and lets its requests end before the next.
 // It stops once two in a row have missed the bar, since one may do so by chance.
@@ -19,7 +24,10 @@ func (c Crowd) climb(ctx context.Context, r *run, active int) error {
 	}
 	var steps []Phase
 	for _, rate := range slices.Sorted(slices.Values(c.Climb)) {
-		arrivals := c.withHolds(traffic.Agents(r.rand, active, rate*float64(r.workers), c.Step))
+		arrivals := c.withHolds(traffic.Agents(r.rand, active, rate*float64(r.workers), leadIn+c.Step))
+		for i := range arrivals {
+			arrivals[i].At -= leadIn
+		}
 		phases, err := r.play(ctx, arrivals, c.Step, []string{fmt.Sprint("rate ", rate)}, nil)
 		if err != nil {
 			return err

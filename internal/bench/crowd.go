@@ -189,7 +189,7 @@ func (c Crowd) thrash(ctx context.Context, r *run) (err error) {
 }
 
 // play sends each request when it is due, whatever became of those before it.
-// It returns a phase for each name, one step long.
+// It returns a phase for each name, one step long. Requests that are due before 0 are in none.
 func (r *run) play(ctx context.Context, arrivals []traffic.Arrival, step time.Duration, names []string, f *fault) ([]Phase, error) {
 	what := r.report.Workload
 	if len(names) == 1 {
@@ -200,7 +200,15 @@ func (r *run) play(ctx context.Context, arrivals []traffic.Arrival, step time.Du
 	marks := []usage{r.usage(ctx)}
 	start := time.Now()
 	var wg sync.WaitGroup
+	early := len(arrivals) > 0 && arrivals[0].At < 0
+	if early {
+		start = start.Add(-arrivals[0].At)
+	}
 	wg.Go(func() {
+		if early {
+			sleepUntil(ctx, start)
+			marks[0] = r.usage(ctx)
+		}
 		for i := range names {
 			sleepUntil(ctx, start.Add(time.Duration(i+1)*step))
 			marks = append(marks, r.usage(ctx))
