@@ -65,6 +65,9 @@ func (r *repairer) keepReviewing(ctx context.Context) {
 // review mends the packs of a volume that are out of place, and returns how many it could not.
 func (r *repairer) review(ctx context.Context, view *view, volume int) (left int, complete bool) {
 	holders, complete := view.list(ctx, volume)
+	if !complete {
+		view = view.withoutSilent()
+	}
 	var keys []seaweed.Key
 	for key := range holders {
 		if !view.settled(volume, key, holders[key]) {

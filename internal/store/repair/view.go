@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -101,6 +102,17 @@ func (v *view) renew(ctx context.Context, servers replica.Servers, stands, grace
 		defer mu.Unlock()
 		next.states[server.Name] = s
 	})
+	return next
+}
+
+// withoutSilent returns the view with the servers that have gone silent since marked as down.
+func (v *view) withoutSilent() *view {
+	next := &view{servers: v.servers, states: maps.Clone(v.states)}
+	for _, server := range v.servers {
+		if server.Silent() && v.states[server.Name].up() {
+			next.states[server.Name] = state{downSince: time.Now()}
+		}
+	}
 	return next
 }
 

@@ -1,10 +1,13 @@
 package repair
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/priority"
 	"github.com/torpor-dev/torpor/internal/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/store/storetest"
 )
@@ -46,5 +49,32 @@ func TestAServersWordStandsUntilItGoesSilent(t *testing.T) {
 	}
 	if !first.renew(t.Context(), st.Servers(), time.Hour, 0).states[name].lost {
 		t.Error("its word stood after a call had failed")
+	}
+}
+
+// Or else every pack that it held would be read from the other two, to no purpose.
+func TestAServerThatDiedSinceTheSurveyIsTrusted(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 3)
+	st, id := c.Store(""), storetest.NewID()
+	storetest.Must(t, st.Put(t.Context(), id, storetest.Pack(id, 1000)))
+	r := &repairer{store: st, mending: newPace(1 << 30), Config: Config{
+		Check: storetest.CheckPack, Stats: new(Stats), Log: storetest.Log(t), Link: new(priority.Link),
+		Dead: func(context.Context, actor.PackID) (bool, error) {
+			t.Error("the pack is being mended")
+			return false, nil
+		}}}
+	storetest.Eventually(t, func() error {
+		r.view.Store(survey(t.Context(), st.Servers()))
+		for name, s := range r.view.Load().states {
+			if !s.up() {
+				return fmt.Errorf("%s is not up", name)
+			}
+		}
+		return nil
+	})
+	c.Servers[0].Kill()
+	if _, complete := r.review(t.Context(), r.view.Load(), seaweed.PlaceOf(id).Volume); complete {
+		t.Error("the review is complete without that server")
 	}
 }
