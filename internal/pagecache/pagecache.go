@@ -30,6 +30,17 @@ func Drop(f *os.File) {
 	}
 }
 
+// DropPart is Drop for the pages that hold n bytes at off.
+func DropPart(f *os.File, off, n int) {
+	skip := off % sector
+	_ = unix.Fadvise(int(f.Fd()), int64(off-skip), int64((skip+n+sector-1)/sector*sector), unix.FADV_DONTNEED)
+}
+
+// Want starts to read n bytes at off, and does not wait for them.
+func Want(f *os.File, off, n int) {
+	_ = unix.Fadvise(int(f.Fd()), int64(off), int64(n), unix.FADV_WILLNEED)
+}
+
 // NoReadAhead keeps reads of f from bringing in more than they ask for.
 func NoReadAhead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
 

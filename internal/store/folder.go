@@ -128,6 +128,42 @@ func (f *Folder) Read(ctx context.Context, id actor.PackID, off, n int, check fu
 		return nil, err
 	}
 	data, err := readFile(f.path(id), off, n)
+	return judgeRead(id, data, err, check)
+}
+
+// Gather implements Gatherer.
+func (f *Folder) Gather(ctx context.Context, id actor.PackID, ranges []Range, check func([]byte) error) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	data, err := gatherFile(f.path(id), ranges)
+	return judgeRead(id, data, err, check)
+}
+
+// gatherFile goes through the page cache, which lets the disk work on all the ranges at once.
+func gatherFile(path string, ranges []Range) ([]byte, error) {
+	file, err := pagecache.Open(path, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	pagecache.NoReadAhead(file)
+	first, last := ranges[0], ranges[len(ranges)-1]
+	defer pagecache.DropPart(file, first.Off, last.Off+last.N-first.Off)
+	for _, r := range ranges {
+		pagecache.Want(file, r.Off, r.N)
+	}
+	data := make([]byte, 0, Total(ranges))
+	for _, r := range ranges {
+		data = data[:len(data)+r.N]
+		if _, err := file.ReadAt(data[len(data)-r.N:], int64(r.Off)); err != nil {
+			return nil, err
+		}
+	}
+	return data, nil
+}
+
+func judgeRead(id actor.PackID, data []byte, err error, check func([]byte) error) ([]byte, error) {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, ErrNotFound

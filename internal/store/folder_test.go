@@ -1,9 +1,11 @@
 package store_test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -90,5 +92,27 @@ func TestFolderTakesAnIOErrorForDamage(t *testing.T) {
 		if _, err := st.Read(t.Context(), id, 0, n, nil); !errors.Is(err, actor.ErrDamaged) {
 			t.Errorf("reading %d bytes: %v", n, err)
 		}
+	}
+}
+
+func TestFolderGathers(t *testing.T) {
+	st, id := open(t, t.TempDir()).(store.Gatherer), NewID()
+	pack := Pack(id, 1<<20)
+	Must(t, st.Put(t.Context(), id, pack))
+	ranges := []store.Range{{Off: 3, N: 5}, {Off: 4000, N: 200_000}, {Off: len(pack) - 7, N: 7}}
+	got, err := st.Gather(t.Context(), id, ranges, nil)
+	Must(t, err)
+	if !bytes.Equal(got, slices.Concat(pack[3:8], pack[4000:204_000], pack[len(pack)-7:])) {
+		t.Error("the bytes are wrong")
+	}
+	if _, err := st.Gather(t.Context(), id, ranges, func([]byte) error { return errors.New("no") }); !errors.Is(err, actor.ErrDamaged) {
+		t.Errorf("bytes that fail their check: %v", err)
+	}
+	if _, err := st.Gather(t.Context(), NewID(), ranges, nil); !errors.Is(err, store.ErrNotFound) {
+		t.Errorf("no such pack: %v", err)
+	}
+	ranges[2].N++
+	if _, err := st.Gather(t.Context(), id, ranges, nil); !errors.Is(err, actor.ErrDamaged) {
+		t.Errorf("past the end: %v", err)
 	}
 }
