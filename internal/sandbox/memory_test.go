@@ -5,6 +5,7 @@ import (
 	"flag"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -205,17 +206,20 @@ func aScatteredWorkingSetIsMappedInBatches(t *testing.T, r *rig) {
 
 // A collector touches one page in each of its chunks. The host would map, and so count, the neighbours of each.
 func TestOnlyTouchedPagesCountAsUsed(t *testing.T) {
-	const pages, step = 32 * mib / actor.PageSize, 16
+	const pages, step = 64 * mib / actor.PageSize, 16
 	r := newRig(t)
 	g := r.boot()
 	g.do("heap", 64, 1)
 	g = g.cycle()
-	g.do("read", pages, pages, 0) // half of the heap joins the working set, and the other half stays absent
-	g = g.cycle()
+	g.do("verify", 1)
+	saved := g.sleep()
+	// Nearly all is prefetched. A mapping with nothing absent would not be watched.
+	saved.memory.used = slices.DeleteFunc(saved.memory.used, func(page uint32) bool { return page%61 == 0 })
+	g = r.restore(saved)
 	g.do("verify", step)
 	used := len(g.save().memory.used)
-	if exact := used < pages/2; used < 2*pages/step || exact != userfault.Available() {
-		t.Errorf("%d pages were touched, and %d count as used", 2*pages/step, used)
+	if used < pages/step || used > pages/3 && userfault.Available() {
+		t.Errorf("%d pages were touched, and %d count as used", pages/step, used)
 	}
 }
 
@@ -228,5 +232,22 @@ func TestHolesAmongAbsentPagesAreZeros(t *testing.T) {
 		g = g.rig.restore(saved)
 		g.do("write", 500, 50, seed)
 		g.do("verify", 1)
+	}
+}
+
+func TestPagesTouchedBeforeAForkCountAsUsed(t *testing.T) {
+	const pages = 4000
+	g := newRig(t).boot()
+	g.do("heap", 64, 1)
+	for range 2 {
+		g = g.cycle()
+		g.do("read", pages, 16, 0)
+	}
+	before := g.save().memory.used
+	g = g.cycle()
+	g.do("read", pages, 16, 0)
+	g.do("fork")
+	if after := g.save().memory.used; len(after) < len(before)*3/4 {
+		t.Errorf("%d pages counted as used, and with a fork %d", len(before), len(after))
 	}
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// prefetchBatch bounds the pages in flight, and so how long a fault can wait behind them.
 	prefetchBatch = 64 << 20 / pageSize
+	// tidyEvery is in faults.
+	tidyEvery = 256
 	// On a busy host some faults are slow. When the bytes are far, nearly all are.
 	slowFault, nearShare = time.Millisecond, 0.4
 	// A fault costs as much time as loading faultPages in bulk. A burst of them that has
@@ -110,6 +112,9 @@ func (p *Pager) fault(s, within span) error {
 		if err := p.load(p.ctx, pages, &p.faulted); err != nil {
 			p.giveUp(pages)
 			return fmt.Errorf("load memory at page %d: %w", pages[0], err)
+		}
+		if p.faults.Load()%tidyEvery == tidyEvery-1 || len(pages) >= maxWindow {
+			p.tidy()
 		}
 		p.notePace(time.Since(asked))
 		p.fillIfLost(asked)

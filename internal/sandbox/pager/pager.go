@@ -49,6 +49,7 @@ const (
 	opDrop
 	opSave
 	opWatch // see watch.go
+	opLook  // a fork is about to empty the page tables
 )
 
 // lanes is how many requests the sentry can have open at once.
@@ -98,6 +99,7 @@ type Pager struct {
 	arrived   sync.Cond  // a page is no longer absent, or no longer coming
 	installed sync.Cond  // a page is no longer being written
 	blocks    table
+	looks     int
 	pattern   pattern
 	slow      float64 // the share of recent faults that were slow
 	// burst counts the faults up to lastFault that came close together.
@@ -219,6 +221,9 @@ func (p *Pager) handle(op, start, end uint64) error {
 			p.awaitWritesLocked(b, mask(n, s.start, s.end))
 			p.settleLocked(n, b, mask(n, s.start, s.end))
 		}
+		return nil
+	case opLook:
+		p.look()
 		return nil
 	case opSave:
 		select {

@@ -91,7 +91,7 @@ func newSentry(t *testing.T, memory *ram, pageMap []byte) *sentry {
 	check(t, err)
 	file := os.NewFile(uintptr(fd), "memory")
 	check(t, file.Truncate(2*maxPages*pageSize))
-	s := &sentry{p, t, theirs[1], make(chan error, 1)}
+	s := &sentry{p, t, theirs[1], make(chan error, 2)}
 	p.Descriptor = unix.Dup
 	p.Start(file, memory, 1<<20, func(err error) { s.failed <- err })
 	if pageMap != nil {
@@ -303,7 +303,7 @@ func TestWhatSleepingActorsRelyOnIsFixed(t *testing.T) {
 	if !slices.Equal(stored, []span{{62, 65}, {72, 272}}) || !bytes.Equal(blocks.encode(), pageMap) {
 		t.Errorf("the page map gives %v, and is written as %v", stored, blocks.encode())
 	}
-	if got := [...]int{opLoad, opDrop, opSave}; got != [...]int{1, 2, 3} {
+	if got := [...]int{opLoad, opDrop, opSave, opWatch, opLook}; got != [...]int{1, 2, 3, 4, 5} {
 		t.Errorf("the requests are numbered %v", got)
 	}
 }

@@ -86,11 +86,7 @@ func (p *Pager) cut() (pageMap []byte, err error) {
 		})
 	}
 	wg.Wait()
-	for _, s := range <-touched {
-		for n, b := range p.blocks.within(s.start, s.end) {
-			b.used |= mask(n, s.start, s.end)
-		}
-	}
+	p.markLocked(<-touched)
 	for _, err := range errs {
 		if err != nil {
 			return nil, fmt.Errorf("save memory: %w", err)
@@ -129,7 +125,9 @@ func (p *Pager) presentLocked() (work []present, err error) {
 			w := &work[len(work)-1]
 			pages := mask(n, s.start, s.end) &^ w.b.absent
 			if p.filler != nil && mask(n, s.start, s.end)&w.b.absent&^w.b.writing != 0 {
-				return nil, fmt.Errorf("block %d has a page that the pager did not put there", n)
+				err := fmt.Errorf("block %d has a page that the pager did not put there", n)
+				p.failUnlessClosed(err) // the guest may have read it
+				return nil, err
 			}
 			w.pages |= pages
 			if total += int64(bits.OnesCount64(pages)) * pageSize; total > p.limit {

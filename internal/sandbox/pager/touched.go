@@ -14,12 +14,32 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxLooks is how many of a stay's forks are worth reading the page tables for.
+const maxLooks = 4
+
+// look notes what has been touched so far.
+func (p *Pager) look() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.looks++; p.looks <= maxLooks {
+		p.markLocked(p.touchedLocked())
+	}
+}
+
+func (p *Pager) markLocked(used []span) {
+	for _, s := range used {
+		for n, b := range p.blocks.within(s.start, s.end) {
+			b.used |= mask(n, s.start, s.end)
+		}
+	}
+}
+
 // touchedLocked returns the cold pages that the host's page tables show to be in use.
 //
 // A fault costs several context switches even if the page is present, so the
 // sentry maps prefetched pages unasked, and never hears whether they were used.
 // To assume so would keep them in the working set for good. This is only a hint:
-// a guest's fork empties its page tables, and errors are ignored.
+// forks after the first few lose what came before them, and errors are ignored.
 //
 // Preconditions: p.mu is held.
 func (p *Pager) touchedLocked() (spans []span) {

@@ -47,7 +47,7 @@ func TestAPageThatComesFromElsewhereIsNoticed(t *testing.T) {
 	s.write(5, 0)
 	_, saveErr := s.save()
 	loadErr := s.handle(opLoad, 5, 6)
-	if want := userfault.Available(); (saveErr != nil) != want || (loadErr != nil) != want || (len(s.failed) > 0) != want {
+	if want := userfault.Available(); (saveErr != nil) != want || (loadErr != nil) != want || (len(s.failed) == 2) != want {
 		t.Errorf("the save gave %v, and the load %v", saveErr, loadErr)
 	}
 }
