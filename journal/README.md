@@ -20,7 +20,8 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 **The promises**
 - [routing](routing.md): where the mailbox lives, and how order is kept
 - [registry-client](registry-client.md): why leases are not etcd's; and [lapsed-leases](lapsed-leases.md)
-- [member-rejoin](member-rejoin.md): a registry member with an empty or old disk
+- [member-rejoin](member-rejoin.md): a registry member with an empty or old disk, and restoring a backup
+- [crashing-guests](crashing-guests.md): half an answer, and a guest that exits at every wake
 - [door](door.md): when a request arrived, and why the router was late
 - [steady-tests](steady-tests.md): hunting for tests that fail by chance
 - [model](model.md), [verify](verify.md), [one-machine-cluster](one-machine-cluster.md): how they are checked

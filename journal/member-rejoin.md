@@ -37,7 +37,27 @@ took 1.6 to 2.6 s on a busy machine: it is killed up to three times in that test
 
 That last test showed a member taking 7 s to serve. etcd declares itself ready through one proposal, and waits 6.4 s if that is lost. We now wait for a read instead.
 
-docs/registry.md lists what witnesses cannot catch.
+## When the witness is down too
+
+C stops. B's disk is copied. A and B go on, and then both stop. B returns on the copy, and C returns. To those two this is just a
+restart of the whole cluster in which A was lost, which must succeed. So no rule among the members can tell, and we need a witness outside.
+
+1. **Wait for all three.** Then one lost member and a power cut stop the cluster for good.
+2. **Nodes and store servers poll for the counters.** That is three more connections from each of 1,000 processes, and it is always a poll behind.
+   The write that matters is the last one.
+3. **Compare revisions at the client.** It is exact, but comes after the election, when A's copy is already outvoted.
+4. **Each answer carries the log's term and index, and each call the highest that its client has seen.** Chosen. A write that anyone was told of
+   is in the logs of a majority, so with A missing it must be in B's or C's. They read the ends of their logs, and wait if it is in neither.
+   Nodes keep calling while there is no quorum, so their word arrives by itself. Store servers would add nothing: they see no write that a node does not.
+
+The price is that two members of three no longer start until some client calls. With real processes, a cluster of four nodes that was
+killed whole and restarted without one member served after 2.7 s (one run, busy machine).
+
+Our first version let both go on as soon as A's port answered. The test then hung: the copy was too young for the counters, and B and C
+elected each other while A was still opening its files. So the members that lack the entry now start one at a time. The second version
+had that rule in one branch and not in the other, and the test lost its write once, when A came up between two questions. There is now one rule, and it passed 96 runs.
+
+The same index catches all three disks put back together, though only at the client. docs/registry.md lists what is left.
 
 ## Restoring a backup
 
@@ -47,3 +67,15 @@ The count of rollbacks leaps too, since one more than the backup's may equal wha
 
 We write records, not etcd's snapshot file, because each must be rewritten anyway. Revisions then start again, and an old
 node's could match by chance. So every transaction is also conditional on a random identity, which a restore changes.
+
+### Actors that ran after the backup
+
+A restore used to put each actor back at the backup's checkpoint. In a test, a small actor then lost two completed pauses, and a request's id ran twice.
+One that had rewritten its data could not be read at all, since the collector had taken the old packs. Its newest checkpoint was in the store all along.
+
+1. **Keep the packs that a backup names.** The registry would have to know of each backup, the store would grow with them, and the actor would still go back.
+2. **Write each head to the store too.** That is one more synced write in every save, for a day that may never come.
+3. **Search the store at the restore.** Chosen. It needs no change to the format, and costs nothing until then. Packs are numbered in order, and a
+   manifest is the last frame of its pack. Nothing says where that frame starts, but its tag fits only one offset. The ledger then says which requests the checkpoint holds, so `lost` is exact.
+
+What the store cannot say is whether a checkpoint was committed, or what a new actor was called. docs/registry.md has the consequences.

@@ -40,7 +40,8 @@ leaves the volume closed (`TestRevive` does this). By the source, one that follo
 abandoned compact installs a half-written file. So we ask the server's own master, which makes both calls under a lock in the same process.
 
 A vacuum copies what is live. At a threshold of a third, the disk holds at most 1.5 times the live packs, and we copy two bytes
-for each one freed. That alone would never give back the last third, so once deletions pause the threshold falls to a fortieth.
+for each one freed. Volumes fill evenly, so the dirtiest also go early when a sixth of the whole server is garbage. In a model of one actor's churn, that took
+the worst from 1.26 times to 1.20, and the bytes copied for each one freed from 1.38 to 1.44. That alone would never give back the last third, so once deletions pause the threshold falls to a fortieth.
 Names are hashed evenly over the volumes, so old packs are copied along with short-lived ones. Keeping them apart would
 cut that cost, but a name does not say how long its pack will live.
 

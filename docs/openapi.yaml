@@ -1,0 +1,285 @@
+openapi: 3.0.3
+info:
+  title: Torpor
+  version: "1"
+  description: The calls of the HTTP API. api.md says what each promises.
+  license: {name: Apache-2.0}
+servers:
+  - url: http://127.0.0.1:7420
+security:
+  - token: []
+
+paths:
+  /v1/actors:
+    get:
+      summary: List actors by id
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: At most 1000 are returned.}
+        - {name: after, in: query, schema: {type: string}, description: The last page's `next`.}
+      responses:
+        "200":
+          description: A page. `next` is empty on the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  actors: {type: array, items: {$ref: "#/components/schemas/Actor"}}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      summary: Register many actors
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [template, ids]
+              properties:
+                template: {$ref: "#/components/schemas/Name"}
+                ids: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Name"}}
+      responses:
+        "204": {description: They all exist.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/actors/{id}:
+    parameters:
+      - $ref: "#/components/parameters/ID"
+    put:
+      summary: Register an actor
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [template]
+              properties:
+                template: {$ref: "#/components/schemas/Name"}
+      responses:
+        "200": {$ref: "#/components/responses/Actor"}
+        "201": {$ref: "#/components/responses/Actor"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      summary: Describe an actor, without waking it
+      responses:
+        "200": {$ref: "#/components/responses/Actor"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Fence an actor, and free its storage
+      responses:
+        "204": {description: It is gone.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/actors/{id}/http/{path}:
+    parameters:
+      - $ref: "#/components/parameters/ID"
+      - {name: path, in: path, required: true, schema: {type: string}, description: "The guest's path, which may have slashes and a query."}
+      - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: The request id. It is made up if absent.}
+      - {name: Torpor-Durable, in: header, schema: {type: boolean}, description: Answer only once a complete checkpoint holds the request.}
+      - $ref: "#/components/parameters/Wait"
+      - $ref: "#/components/parameters/ExpectRollbacks"
+    post:
+      summary: Hand a request to an actor, and wake it if need be
+      description: Every other method is passed on in the same way.
+      requestBody:
+        content:
+          "*/*": {schema: {type: string, format: binary}}
+      responses:
+        default:
+          description: The guest's response, with any status. If it has `Torpor-Error`, it is a Problem instead.
+          headers:
+            Idempotency-Key: {schema: {type: string}}
+            Torpor-Epoch: {schema: {$ref: "#/components/schemas/Count"}, description: The epoch that the request ran in.}
+            Torpor-Checkpoint: {schema: {$ref: "#/components/schemas/Count"}, description: The newest complete checkpoint.}
+            Torpor-Seq: {schema: {$ref: "#/components/schemas/Count"}, description: Its place in the actor's order.}
+            Torpor-Rollbacks: {schema: {$ref: "#/components/schemas/Count"}, description: How many crashes have lost work.}
+            Torpor-Node: {schema: {type: string}}
+            Torpor-Woke-From: {schema: {type: string, enum: [running, memory, disk, remote, template]}}
+            Torpor-Replayed: {schema: {type: boolean}, description: Set on the answer to a repeat.}
+            Torpor-Error: {schema: {$ref: "#/components/schemas/Code"}}
+            Server-Timing: {schema: {type: string}, description: "Milliseconds for queue, lease, restore and actor."}
+
+  /v1/actors/{id}/pause:
+    post:
+      summary: Save an actor, and free its worker
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/ExpectRollbacks"
+        - {name: drop, in: query, schema: {type: string, enum: ["false", memory, "true"]}, description: Which cached copies every node forgets.}
+      responses:
+        "200": {$ref: "#/components/responses/Checkpoint"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/actors/{id}/resume:
+    post:
+      summary: Wake an actor ahead of need
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Wait"
+        - {name: node, in: query, schema: {type: string}, description: "Wake it there, and move it if need be."}
+      responses:
+        "200": {$ref: "#/components/responses/Checkpoint"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/templates:
+    get:
+      summary: List templates
+      responses:
+        "200":
+          description: All of them.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  templates: {type: array, items: {$ref: "#/components/schemas/Template"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/templates/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    put:
+      summary: Make a template, and boot it once
+      requestBody:
+        required: true
+        description: A Template as one line of JSON, and then its files as a tar stream.
+        content:
+          application/octet-stream: {schema: {type: string, format: binary}}
+      responses:
+        "201":
+          description: It has been made.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Template"}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Delete a template that no actor uses
+      responses:
+        "204": {description: It is gone.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/nodes:
+    get:
+      summary: List the live nodes
+      responses:
+        "200":
+          description: All of them.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        workers: {type: integer}
+                        free_workers: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /metrics:
+    get:
+      summary: This node's metrics
+      responses:
+        "200": {description: Prometheus text.}
+
+  /healthz:
+    get:
+      summary: Liveness
+      security: []
+      responses:
+        "200": {description: The node serves.}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    Wait: {name: Torpor-Wait, in: header, schema: {type: string, default: 10s}, description: "How long to hold it before delivery, up to 5m."}
+    ExpectRollbacks:
+      {name: Torpor-Expect-Rollbacks, in: header, schema: {$ref: "#/components/schemas/Count"}, description: Refuse it unless the count of rollbacks is still this.}
+
+  responses:
+    Actor:
+      description: The actor.
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Actor"}}
+    Checkpoint:
+      description: The newest complete checkpoint.
+      headers:
+        Torpor-Rollbacks: {schema: {$ref: "#/components/schemas/Count"}}
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              checkpoint: {$ref: "#/components/schemas/Count"}
+    Problem:
+      description: An error of the runtime's own.
+      headers:
+        Torpor-Error: {schema: {$ref: "#/components/schemas/Code"}}
+        Retry-After: {schema: {type: integer}, description: "Seconds, with 429, 503 and 504."}
+      content:
+        application/problem+json:
+          schema:
+            type: object
+            properties:
+              type: {type: string}
+              title: {type: string}
+              status: {type: integer}
+              code: {$ref: "#/components/schemas/Code"}
+              detail: {type: string}
+
+  schemas:
+    Name: {type: string, pattern: "^[a-z0-9][a-z0-9-]{0,62}$"}
+    Count: {type: integer, format: int64, minimum: 0}
+    Code:
+      type: string
+      enum: [not_delivered, overloaded, unconfirmed, interrupted, rolled_back, already_ran, state_lost, key_reused,
+             conflict, bad_request, unauthenticated, forbidden, not_found, too_large]
+    Actor:
+      type: object
+      properties:
+        id: {$ref: "#/components/schemas/Name"}
+        template: {$ref: "#/components/schemas/Name"}
+        state: {type: string, enum: [running, asleep]}
+        node: {type: string}
+        epoch: {$ref: "#/components/schemas/Count"}
+        checkpoint: {$ref: "#/components/schemas/Count"}
+        rollbacks: {$ref: "#/components/schemas/Count"}
+        lost:
+          type: array
+          items:
+            type: object
+            properties:
+              first_seq: {$ref: "#/components/schemas/Count"}
+              last_seq: {$ref: "#/components/schemas/Count"}
+        group: {type: array, items: {type: string}, description: The nodes on whose machines its packs belong.}
+        crash_loop:
+          type: object
+          description: Present only while the guest exits at each wake.
+          properties:
+            crashes: {$ref: "#/components/schemas/Count"}
+            cause: {type: string}
+            next_wake: {type: string, format: date-time}
+    Template:
+      type: object
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        command: {type: array, items: {type: string}}
+        env: {type: array, items: {type: string}}
+        workdir: {type: string}
+        user: {type: string, description: "UID:GID, in numbers."}
+        port: {type: integer}
+        warm: {type: boolean}
+        allow_egress: {type: array, items: {type: string}}
+        memory: {type: integer, format: int64, description: Bytes.}
+        disk: {type: integer, format: int64, description: Bytes.}
+        cpus: {type: number}
+        processes: {type: integer}
+        max_busy_ns: {type: integer, format: int64}
