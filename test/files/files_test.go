@@ -57,6 +57,12 @@ func TestStories(t *testing.T) {
 			t.Errorf("a log of 5,000 bytes cost %d bytes of writes", written)
 		}
 	})
+	t.Run("read_at_open", func(t *testing.T) {
+		t.Parallel()
+		if read := r.tell(t, story{name: "read_at_open"})[1].Counts().BytesRead; read < 400*100_000 {
+			t.Errorf("only %d bytes were read of 40 MB in small files that were opened", read)
+		}
+	})
 	t.Run("stat_by_name", func(t *testing.T) {
 		t.Parallel()
 		watch, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)

@@ -349,6 +349,16 @@ def fsync_often():
     equal(read("log"), b"line\n" * 1000)
 
 
+def read_at_open():
+    names = [str(i) for i in range(400)]
+    for name in names:
+        write(name, b"x" * 100_000)
+    yield
+    for name in names:
+        os.close(os.open(name, os.O_RDONLY))
+        os.truncate(name, 0)  # waits for reads that are under way
+
+
 def other_users():
     os.mkdir("shared")
     os.chown("shared", 0, 50)
