@@ -48,6 +48,10 @@ func (s *snapshot) own(p index.Place) bool {
 	return err == nil && ref.Pack.Owner == s.owner
 }
 
+// leafWeight is the size of pages that takes as long to decode as a leaf does. A wake needs
+// hundreds of leaves before it can read anything else, and this spreads them over several processors.
+const leafWeight = 32 << 10
+
 // readLeaves reads those leaves of branches that have not been read. It gets as many as it can.
 func (s *snapshot) readLeaves(ctx context.Context, branches []*index.Branch) error {
 	var wants []fetch.Want
@@ -59,7 +63,7 @@ func (s *snapshot) readLeaves(ctx context.Context, branches []*index.Branch) err
 		if err != nil {
 			return err
 		}
-		wants = append(wants, fetch.Want{Ref: ref, Keep: ref.Pack.Owner != s.owner, Tag: i})
+		wants = append(wants, fetch.Want{Ref: ref, Size: leafWeight, Keep: ref.Pack.Owner != s.owner, Tag: i})
 	}
 	if len(wants) == 0 {
 		return nil
