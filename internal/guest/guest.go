@@ -94,12 +94,16 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	mount := sync.OnceValue(func() (err error) {
 		if g.volume, err = rt.Volumes.Attach(timedDisk{image.Disk, rt.Metrics}, spec.Disk); err == nil {
 			g.volume.OnFailure(g.failIO)
-			// It outlives the start, and ends with the image. A real read will meet its error again.
-			go g.volume.ReadAhead(context.WithoutCancel(ctx), image.Disk, blocks)
 		}
 		return err
 	})
 	go mount()
+	go func() { // outlives the start, and ends with the image. A real read will meet its error again
+		plan, err := ahead.NewPlan(context.WithoutCancel(ctx), image.Disk, spec.Disk, blocks)
+		if err == nil && mount() == nil {
+			_ = g.volume.ReadAhead(plan)
+		}
+	}()
 	defer func() {
 		if !stop() {
 			err = ctx.Err()

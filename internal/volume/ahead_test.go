@@ -106,7 +106,13 @@ func (h habit) check(t *testing.T, v *Volume) {
 	}
 }
 
-func steady(blocks []uint32) ahead.Blocks { return ahead.Blocks{Constant: blocks, Latest: blocks} }
+func planAndRead(t *testing.T, v *Volume, src ahead.Source, blocks []uint32) error {
+	plan, err := ahead.NewPlan(t.Context(), src, testSize, ahead.Blocks{Constant: blocks, Latest: blocks})
+	if err != nil {
+		return err
+	}
+	return v.ReadAhead(plan)
+}
 
 // A block that went to the wrong cache, or to none, is read again when the guest comes for it.
 func TestWhatIsReadAheadIsNotReadAgain(t *testing.T) {
@@ -114,7 +120,7 @@ func TestWhatIsReadAheadIsNotReadAgain(t *testing.T) {
 	w := watch(h.disk)
 	v := attach(t, h.host, w, testSize)
 	mounted := w.counts()
-	must(t, v.ReadAhead(t.Context(), w, steady(h.blocks)))
+	must(t, planAndRead(t, v, w, h.blocks))
 	h.check(t, v)
 	for block, n := range w.counts() {
 		if n > max(mounted[block], 1) {
@@ -129,7 +135,7 @@ func TestReadAheadLeavesSomeForTheGuestToAskFor(t *testing.T) {
 	v := attach(t, h.host, w, testSize)
 	always := h.blocks
 	for wake := range 30 {
-		must(t, v.ReadAhead(t.Context(), w, steady(always)))
+		must(t, planAndRead(t, v, w, always))
 		// The unmount waits for the reads.
 		must(t, v.mount.Close())
 		must(t, errors.Join(v.Root.Close(), v.Unlinked.Close()))
@@ -153,7 +159,7 @@ func TestReadAheadOfDamageDoesNotFailTheVolume(t *testing.T) {
 		w := watch(h.disk)
 		w.damaged = h.blocks[len(h.blocks)-1]
 		v := attach(t, h.host, w, testSize)
-		if err := v.ReadAhead(t.Context(), w, steady(h.blocks)); err != nil && !errors.Is(err, errDamaged) {
+		if err := planAndRead(t, v, w, h.blocks); err != nil && !errors.Is(err, errDamaged) {
 			t.Fatal(err)
 		}
 		wantFile(t, in(v, "hello"), []byte("world"))
@@ -166,11 +172,11 @@ func TestAWrongReadAheadChangesNothing(t *testing.T) {
 	h := newHabit(t)
 	w := watch(h.disk)
 	v := attach(t, h.host, w, testSize)
-	must(t, v.ReadAhead(t.Context(), w, steady(h.blocks[len(h.blocks)/4:]))) // with no inodes, all pass for metadata
+	must(t, planAndRead(t, v, w, h.blocks[len(h.blocks)/4:])) // with no inodes, all pass for metadata
 	var racing sync.WaitGroup
 	racing.Go(func() {
 		for range 20 {
-			if err := v.ReadAhead(t.Context(), w, steady(h.blocks)); err != nil {
+			if err := planAndRead(t, v, w, h.blocks); err != nil {
 				t.Error(err)
 			}
 		}

@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -132,11 +131,9 @@ func (v *Volume) openFolder(name string) (*os.File, error) {
 	return os.NewFile(uintptr(fd), name), nil
 }
 
-// ReadAhead starts to bring most of the blocks into the host's page cache.
-// src is the volume's own image. The volume may be used, or closed, meanwhile. An error does it no harm.
-func (v *Volume) ReadAhead(ctx context.Context, src ahead.Source, blocks ahead.Blocks) error {
-	return ahead.Mount{Head: v.trimmer.head, Device: v.loop, Folder: v.Root}.Read(ctx, src, blocks)
-}
+// ReadAhead starts to bring a plan for the volume's own image into the host's page cache.
+// The volume may be used, or closed, meanwhile. An error does it no harm.
+func (v *Volume) ReadAhead(plan *ahead.Plan) error { return plan.Read(v.loop, v.Root) }
 
 // Settle writes everything to the device, and discards free space. What is
 // written to the volume meanwhile may be left out. It fails if any I/O of this

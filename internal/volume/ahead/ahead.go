@@ -37,57 +37,62 @@ type Source interface {
 	Load(ctx context.Context, blocks []uint32, fn func(first uint32, data []byte) error) error
 }
 
-// Mount is a mounted image. Its files may be closed at any time.
-type Mount struct {
-	Head   []byte   // the superblock and the groups' descriptors, from block 0 on
-	Device *os.File // the loop device
-	Folder *os.File // any that is open
-}
-
 // Blocks are what earlier stays read. Each list is sorted.
 type Blocks struct {
 	Constant []uint32 // several in a row
 	Latest   []uint32 // the last, whether or not they are constant
 }
 
-// Size returns the most bytes that Read brings into the page cache.
+// Size returns the most bytes that a Plan of them brings into the page cache.
 func (b Blocks) Size() int64 {
 	return int64(min(len(b.Constant), maxBlocks)+min(max(len(b.Latest)-len(b.Constant), 0), maxMetadata)) * blockSize
 }
 
-// Read starts the kernel reading most of the constant blocks, and most of the latest that are metadata.
-// A folder or a table of inodes serves many files, so it is likely to be wanted again when a file's data is not.
-func (m Mount) Read(ctx context.Context, src Source, b Blocks) error {
+// A Plan is blocks that are worth reading, and that their source has at hand.
+type Plan struct {
+	metadata []uint32
+	files    []*file
+}
+
+// NewPlan picks most of the constant blocks, and most of the latest that are metadata: a folder or a table
+// of inodes serves many files, so it is likely to be wanted again when a file's data is not.
+// size is the image's. It need not be mounted yet.
+func NewPlan(ctx context.Context, src Source, size int64, b Blocks) (*Plan, error) {
 	first := func(blocks []uint32) []uint32 { return blocks[:min(len(blocks), maxBlocks)] } // the inode tables come first
 	constant := first(b.Constant)
 	blocks := slices.Concat(constant, first(b.Latest))
 	slices.Sort(blocks)
-	blocks = slices.Compact(blocks)
-	files, err := findFiles(ctx, src, m.Head, blocks)
+	if blocks = slices.Compact(blocks); len(blocks) == 0 {
+		return new(Plan), nil
+	}
+	head, err := readHead(ctx, src, size)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	files, err := findFiles(ctx, src, head, blocks)
+	if err != nil {
+		return nil, err
 	}
 	metadata, data := divide(sample(blocks), constant, files)
 
 	// A read that fails ends the guest, and one that stalls holds a place in the
 	// device's queue. So the kernel is asked only for what src has just produced.
-	ready := func(blocks []uint32) error {
-		return src.Load(ctx, blocks, func(uint32, []byte) error { return nil })
+	all := slices.Concat(metadata, data)
+	slices.Sort(all)
+	if err := src.Load(ctx, all, func(uint32, []byte) error { return nil }); err != nil {
+		return nil, err
 	}
-	if err := ready(metadata); err != nil {
+	return &Plan{metadata, slices.DeleteFunc(files, func(f *file) bool { return len(f.wanted) == 0 })}, nil
+}
+
+// Read starts the kernel reading, given the image's loop device and any open folder of its mount. They may be closed at any time.
+func (p *Plan) Read(device, folder *os.File) error {
+	if err := control(device, func(fd int) { advise(fd, p.metadata) }); err != nil {
 		return err
 	}
-	if err := control(m.Device, func(fd int) { advise(fd, metadata) }); err != nil {
-		return err
-	}
-	if err := ready(data); err != nil {
-		return err
-	}
-	return control(m.Folder, func(fd int) {
-		for _, f := range files {
-			if len(f.wanted) > 0 && ctx.Err() == nil {
-				f.read(fd)
-			}
+	return control(folder, func(fd int) {
+		for _, f := range p.files {
+			f.read(fd)
 		}
 	})
 }

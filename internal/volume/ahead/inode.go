@@ -14,6 +14,7 @@ import (
 const (
 	inodeSize      = 256
 	descriptorSize = 64
+	blocksPerGroup = 8 * blockSize
 
 	offInodeCount     = 1024 + 0x00 // in block 0
 	offInodesPerGroup = 1024 + 0x28
@@ -55,6 +56,20 @@ type finder struct {
 	blocks []uint32
 	files  []*file
 	deeper map[uint32]*file // the next level of the trees
+}
+
+// readHead returns the superblock and the groups' descriptors, from block 0 on.
+func readHead(ctx context.Context, src Source, size int64) ([]byte, error) {
+	groups := size/(blocksPerGroup*blockSize) + 1
+	blocks := make([]uint32, 1+(groups*descriptorSize+blockSize-1)/blockSize)
+	for i := range blocks {
+		blocks[i] = uint32(i)
+	}
+	head := make([]byte, len(blocks)*blockSize)
+	return head, src.Load(ctx, blocks, func(first uint32, data []byte) error {
+		copy(head[first*blockSize:], data)
+		return nil
+	})
 }
 
 func findFiles(ctx context.Context, src Source, head []byte, blocks []uint32) ([]*file, error) {
