@@ -39,7 +39,7 @@ func (r *rig) actor(t *testing.T, g guest) *actor {
 func (r *rig) actorOf(t *testing.T, template string) *actor {
 	t.Helper()
 	a := r.handle(t, newName("actor"))
-	check(t, a.router().CreateActor(t.Context(), a.id, template))
+	a.put(template).ok()
 	if r == &one || r == &four {
 		t.Cleanup(func() { a.router().DeleteActor(context.Background(), a.id) }) // the test may have done it
 	}
