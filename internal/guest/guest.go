@@ -170,6 +170,7 @@ func (c conn) Dropped() bool { return c.sandbox.Dropped(c.port) }
 
 func (g *guest) Freeze() error         { g.frozen.Store(true); return g.sandbox.Freeze() }
 func (g *guest) Thaw() error           { g.frozen.Store(false); return g.sandbox.Thaw() }
+func (g *guest) Exiting() bool         { return g.sandbox.Exiting() }
 func (g *guest) Ledger() node.Ledger   { return g.image.Ledger }
 func (g *guest) Done() <-chan struct{} { return g.sandbox.Done() }
 

@@ -189,12 +189,19 @@ func (x *exchange) sleep(d time.Duration) {
 	}
 }
 
+// awaitExit keeps the next request from being spent on a guest that is dying, however slowly.
 func (x *exchange) awaitExit() {
-	select {
-	case <-x.guest.Done():
-		x.inc.end(x.guest.Err())
-	case <-x.life.Done():
-	case <-time.After(exitLinger):
+	for linger := time.After(exitLinger); ; linger = nil {
+		select {
+		case <-x.guest.Done():
+			x.inc.end(x.guest.Err())
+		case <-x.life.Done():
+		case <-linger:
+			if g, ok := x.guest.(Exiter); ok && g.Exiting() {
+				continue
+			}
+		}
+		return
 	}
 }
 

@@ -84,6 +84,9 @@ type Dropper interface {
 	Dropped() bool
 }
 
+// Exiter is a Guest that can tell when it is on its way out.
+type Exiter interface{ Exiting() bool }
+
 // Cut is a checkpoint on its way to the store.
 type Cut interface {
 	// Save returns once the store has synced it. After an error its changes are part of the next cut.

@@ -151,3 +151,27 @@ func TestDeletingAStuckActorFreesItsWorker(t *testing.T) {
 		})
 	}
 }
+
+// lingering is a guest that has hung up, and takes its time to die.
+type lingering struct {
+	node.Guest
+	dead chan struct{}
+}
+
+func (g lingering) Done() <-chan struct{} { return g.dead }
+func (g lingering) Exiting() bool         { close(g.dead); return true }
+
+func TestAGuestThatIsSlowToDieGetsNoFurtherRequest(t *testing.T) {
+	var starts atomic.Int64
+	g := newRig(t, 1, 1, func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(g node.Guest) (node.Guest, error) {
+			if starts.Add(1) == 1 {
+				return lingering{g, make(chan struct{})}, nil
+			}
+			return g, nil
+		}}
+	})
+	a := g.create("a")
+	g.wantError(g.do(0, call(a, "1", "/crash")), actor.Interrupted)
+	g.want(g.do(0, call(a, "2", "/")), "2", peer.HeaderRollbacks, "1")
+}

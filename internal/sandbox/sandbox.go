@@ -136,6 +136,9 @@ func (s *Sandbox) Dropped(port int) (dropped bool) {
 	return s.explain(err) != nil || dropped
 }
 
+// Exiting reports whether the guest's first process has begun to exit. Done may come seconds later.
+func (s *Sandbox) Exiting() bool { return s.Dropped(0) } // no connection has that port
+
 // Resident returns the bytes of RAM that the sandbox holds. It is cheap.
 func (s *Sandbox) Resident() int64 {
 	// The kernel charges the pages that the pager wrote to the node.
