@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -118,9 +117,6 @@ func simCompareCommand() *cobra.Command {
 }
 
 func simulate(cmd *cobra.Command, c sim.Config) error {
-	// Most of the heap is the history, which is no garbage.
-	debug.SetGCPercent(300)
-	debug.SetMemoryLimit(8 << 30)
 	report, err := sim.Run(cmd.Context(), c)
 	if err != nil {
 		return err

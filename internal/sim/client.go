@@ -116,7 +116,10 @@ func (c *call) fail(how history.Failure) {
 }
 
 func (c *call) retry(wait time.Duration) {
-	if w := c.router.world; w.now+wait < c.due+patience {
+	w := c.router.world
+	// An overloaded cluster takes longer to drain than to fill, and that shows nothing.
+	over := !c.op.Work.Audit && (w.meter.stopped > 0 || w.cfg.Scenario == "thrash" && w.now >= w.meter.to)
+	if w.now+wait < c.due+patience && !over {
 		w.after(wait, func() { w.try(c.request) })
 	} else {
 		c.end()

@@ -41,7 +41,9 @@ func (n *node) kill() {
 	for _, c := range n.calls {
 		c.fail(history.Broken)
 	}
-	n.reset()
+	for _, a := range n.attempts {
+		a.reset()
+	}
 	for _, m := range n.machines {
 		for _, a := range m.node.attempts {
 			if a.out.from == n {
@@ -51,13 +53,11 @@ func (n *node) kill() {
 	}
 }
 
-// reset breaks the connections on which routers wait for this node.
-func (n *node) reset() {
-	for _, a := range n.attempts {
-		if a.in.to != n {
-			a.tell(0, nil, errLost)
-			a.cancel()
-		}
+// reset breaks an attempt's connection, if it has one.
+func (a *attempt) reset() {
+	if a.in.from != a.in.to {
+		a.tell(0, nil, errLost)
+		a.cancel()
 	}
 }
 
@@ -69,23 +69,24 @@ func (m *machine) reconnect() {
 	}
 }
 
-// strikeAtRandom makes one fault of any kind.
+// strikeAtRandom makes one fault that lasts.
 func (w *world) strikeAtRandom() {
 	m, d := w.machines[w.rand.IntN(len(w.machines))], scale(3*w.cfg.Lease, w.rand.Float64())
-	fault := history.Fault{Span: history.Span{Start: w.now, End: w.now}}
-	switch kinds := []string{"stall", "stall", history.FaultKill, "partition", "store", "registry", "reset"}; kinds[w.rand.IntN(len(kinds))] {
-	case "registry":
-		if w.registry.stalled {
-			return
-		}
-		w.registry.stalled, fault.Kind, fault.End = true, "registry", w.now+d/2
+	kinds := []string{"stall", "stall", history.FaultKill, "partition", "store", "registry"}
+	if kind := kinds[w.rand.IntN(len(kinds))]; kind != "registry" {
+		w.strike(kind, d, m)
+	} else if !w.registry.stalled {
+		w.registry.stalled = true
 		w.after(d/2, w.registry.resume)
-	case "reset":
-		fault.Kind, fault.Target = "reset", m.name
-		m.node.reset()
-	default:
-		w.strike(kinds[w.rand.IntN(5)], d, m)
-		return
+		w.history.Faults = append(w.history.Faults, history.Fault{Span: history.Span{Start: w.now, End: w.now + d/2}, Kind: kind})
 	}
-	w.history.Faults = append(w.history.Faults, fault)
+}
+
+// resetAtRandom may break one connection: the more likely, the more requests wait at a node.
+func (w *world) resetAtRandom() {
+	n := w.machines[w.rand.IntN(len(w.machines))].node
+	if i := w.rand.IntN(8); i < len(n.attempts) {
+		n.attempts[i].reset()
+		w.history.Faults = append(w.history.Faults, history.Fault{Span: history.Span{Start: w.now, End: w.now}, Kind: "reset", Target: n.name})
+	}
 }

@@ -165,11 +165,14 @@ func (w *world) mischief(t *task) {
 			op.Key = r.subject.lastKey
 		case n < 28:
 			op.Work.Crash = true
+		case n < 36: // so that others queue behind it, far enough apart for their order to be judged
+			op.Work.Sleep = scale(5*time.Second, rand.Float64())
 		}
 		w.meter.add(w, r)
 		if w.ask(r); rand.Float64() < 0.25/c.Rate {
 			w.after(scale(c.Hold, rand.Float64()), w.strikeAtRandom)
 		}
+		w.after(scale(c.Hold, rand.Float64()), w.resetAtRandom)
 	}
 }
 

@@ -1,0 +1,28 @@
+package main
+
+import (
+	"encoding/json"
+	"testing"
+)
+
+func TestSimPrintsTheSameJSONForASeed(t *testing.T) {
+	t.Parallel()
+	args := []string{"sim", "storm", "--nodes", "8", "--seed", "7", "--json", "--workers", "15", "--active", "400", "--rate", "6", "--storm", "150", "--duration", "1m"}
+	out := shell{}.ok(t, args...)
+	if out != (shell{"GOMAXPROCS=1"}).ok(t, args...) {
+		t.Error("a second run differs")
+	}
+	var report map[string]any
+	must(t, json.Unmarshal([]byte(out), &report))
+	for key, want := range map[string]float64{"registered": 2e6, "active": 400, "workers": 15, "nodes": 8, "violations": 0} {
+		if report[key] != want {
+			t.Errorf("%s is %v, want %v", key, report[key], want)
+		}
+	}
+	for _, key := range []string{"wakes_per_s", "wake_p99_ms", "remote_p99_ms", "refused", "storm_fetched_bytes"} {
+		if n, ok := report[key].(float64); !ok || n == 0 && key != "refused" {
+			t.Errorf("%s is %v", key, report[key])
+		}
+	}
+	shell{}.fails(t, "a worker for each", "sim", "steady", "--nodes", "2000")
+}
