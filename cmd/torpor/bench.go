@@ -96,6 +96,7 @@ func benchCrowdCommand(kind, short string, perWorker int) func() *cobra.Command 
 		}
 		if kind == "storm" {
 			f.Float64Var(&w.StoreRate, "store-rate", 0, "cap what the store's servers send, all together, at this many `MB` a second")
+			f.BoolVar(&w.FirstWakes, "first-wakes", false, "the storm's actors have not woken since they were filled, so little is known of what they touch")
 		}
 		if kind == "packed" {
 			f.StringVar(&w.Fault, "fault", "", "kill or stall one node for 20 s, a third of the way in")

@@ -28,6 +28,8 @@ type Crowd struct {
 	Step  time.Duration
 	// StoreRate, if not zero, caps the MB a second that the store sends during a storm.
 	StoreRate float64
+	// FirstWakes makes a storm of actors that have not woken since they were filled.
+	FirstWakes bool
 }
 
 const coldPerWorker = 10
@@ -94,6 +96,11 @@ func (c Crowd) run(ctx context.Context, r *run) error {
 		return err
 	}
 	err := each(ctx, r.actors[active:], r.atOnce(), func(ctx context.Context, s *subject) error {
+		if !c.FirstWakes { // the stay that filled it says nothing of what a request touches
+			if err := errors.Join(r.pause(ctx, s, client.DropMemory), r.warm(ctx, s)); err != nil {
+				return err
+			}
+		}
 		return r.pause(ctx, s, client.DropAll)
 	})
 	if err != nil {

@@ -9,25 +9,30 @@ import (
 	"github.com/torpor-dev/torpor/internal/schedule"
 )
 
+// maxFetched bounds Node.fetched.
+const maxFetched = 1024
+
 // arrival is how far a checkpoint's working set is from this node.
 type arrival struct {
 	known bool
 	root  actor.Root
 	far   bool // its packs are on other machines
 	cold  bool // and its working set is not here
+	fresh bool // or was fetched without a worker, and it has not answered since
 
 	// These are set while it is fetched without a worker.
 	done   chan struct{}
 	cancel context.CancelFunc
 	err    error // is set before done is closed
 
-	// fetchedAt is when that ended, until a wake has used it.
+	// fetchedAt is when that ended, if this resident saw it.
 	fetchedAt time.Time
 }
 
 func (n *Node) arrivalOf(rec actor.Record) arrival {
 	a := arrival{known: true, root: rec.Head.Root, far: n.cfg.Link != nil && !n.cfg.Link.Near(rec.UID)}
 	a.cold = a.far && !a.root.IsZero() && !n.cfg.Runtime.Cached(a.root)
+	a.fresh = !a.cold && n.fetched.Contains(a.root)
 	return a
 }
 
@@ -51,11 +56,13 @@ func (r *resident) stepFetch(v view) bool {
 		} else if !closed(a.done) {
 			return false
 		}
-		if a.done, a.cold, a.fetchedAt = nil, false, time.Now(); errors.Is(a.err, context.DeadlineExceeded) {
+		r.n.fetched.Add(a.root, struct{}{})
+		if a.done, a.cold, a.fresh, a.fetchedAt = nil, false, true, time.Now(); errors.Is(a.err, context.DeadlineExceeded) {
 			r.wakeFailed(v.head, errors.New("its memory and files did not come from the store in time"))
 		}
 	case r.guest != nil:
-		a.cold = a.cold && r.running() && (r.woke.unused || v.unbegun)
+		first := r.running() && (r.woke.unused || v.unbegun)
+		a.cold, a.fresh = a.cold && first, a.fresh && first
 		return false
 	case v.head == nil:
 		return false

@@ -203,7 +203,7 @@ func (r *resident) activate(rec actor.Record, report *wakeReport) error {
 	if r.guest != nil {
 		close(started)
 	} else {
-		report.from, r.arrival.fetchedAt = r.tier(rec), time.Time{}
+		report.from = r.tier(rec)
 		go func() {
 			defer close(started)
 			guest, startErr = n.cfg.Runtime.Start(starting, rec, t, inc.outbound)
@@ -248,7 +248,7 @@ func (r *resident) tier(rec actor.Record) string {
 	switch {
 	case rec.Head.Root.IsZero():
 		return "template"
-	case r.arrival.fetchedAt.IsZero() && r.n.cfg.Runtime.Cached(rec.Head.Root):
+	case !r.n.fetched.Remove(rec.Head.Root) && r.n.cfg.Runtime.Cached(rec.Head.Root):
 		return "disk"
 	}
 	return "remote"

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/metrics"
@@ -130,6 +132,8 @@ type Node struct {
 	ctx  context.Context
 	stop context.CancelFunc
 	work sync.WaitGroup // residents, and guests that are closing
+	// fetched has the checkpoints that were fetched without a worker, and have not been woken. Their requests may have to be repeated first.
+	fetched *lru.Cache[actor.Root, struct{}]
 
 	mu        sync.Mutex
 	residents map[actor.UID]*resident
@@ -144,6 +148,7 @@ type Node struct {
 // New returns a node with no actors.
 func New(cfg Config) *Node {
 	n := &Node{cfg: cfg, residents: map[actor.UID]*resident{}}
+	n.fetched, _ = lru.New[actor.Root, struct{}](maxFetched) // only a size below 1 is an error
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.table = schedule.New(cfg.Workers, cfg.Memory, &n.predictor)
 

@@ -167,7 +167,7 @@ func (r *resident) step(v view) bool {
 // tell tells the scheduler what the resident holds and needs. If that is
 // nothing, it retires the resident and returns false.
 func (r *resident) tell(s schedule.State) bool {
-	if s.Cold = r.arrival.cold; r.guest != nil {
+	if s.Cold, s.Fresh = r.arrival.cold, r.arrival.fresh; r.guest != nil {
 		s.Bytes = max(1, r.guest.Resident())
 	}
 	n := r.n

@@ -31,8 +31,8 @@ const (
 	// delay is how long a fault should wait on the link, beyond a round trip.
 	delay = 25 * time.Millisecond
 	// usualFloor is the bytes that may be in flight however little the link has just carried.
-	// On a link that is too slow for that, the floor sinks towards leastFloor.
-	usualFloor, leastFloor = 2 << 20, 48 << 10
+	// On a link that is too slow for that, the floor sinks towards leastFloor, which faults do not use up.
+	usualFloor, leastFloor = 2 << 20, 96 << 10
 	// parts is how many requests share a sunken floor: one for each copy of a pack.
 	parts = 3
 	// uploadFloor is the bytes of uploads that may be in flight while wakes wait.
@@ -173,7 +173,7 @@ func (q *Queue) Step(now time.Time) {
 		switch {
 		case r.Class == Fault, flying[r.Class] == 0: // no class starves
 		case r.Class == Upload && (!wakesWait || flying[Upload] < uploadFloor):
-		case r.Class == Prefetch && urgent < window:
+		case r.Class == Prefetch && (urgent < window || flying[Prefetch] < leastFloor):
 		case r.Class == Background && urgent+flying[Background] < window:
 		default:
 			wakesWait = wakesWait || r.Class == Prefetch

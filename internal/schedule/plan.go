@@ -14,7 +14,7 @@ type census[K comparable] struct {
 	waiting, idle, frozen []*entry[K]
 	running               int
 	saving                int   // of those
-	fetching, cold        int   // wakes that are using the link without a worker, and with one
+	fetching, slowed      int   // wakes that are using the link without a worker, and with one
 	blocked               int   // waiters that have a worker free, and lack only RAM
 	used                  int64 // by all, and what those with a worker will grow by
 	spare                 int64 // by the idle and the frozen
@@ -73,8 +73,8 @@ func (t *Table[K]) count(now time.Time) (c census[K]) {
 		if e.Cold && e.order == Fetch {
 			c.fetching++
 			continue
-		} else if e.Cold && e.hasWorker() {
-			c.cold++
+		} else if (e.Cold || e.Fresh) && e.hasWorker() {
+			c.slowed++
 		}
 		if e.hasWorker() {
 			c.running, c.used = c.running+1, c.used+e.growth()
@@ -95,24 +95,31 @@ func (t *Table[K]) count(now time.Time) (c census[K]) {
 	return c
 }
 
-// admitBytes keeps cold wakes off the workers while the link is slow. They take turns
-// to fetch, a few at a time, and the others are as if they did not wait for a worker at all.
+// admitBytes is for when the link is slow. Cold wakes then take turns to fetch, a few at a time,
+// and get at most half of the workers. Those that it holds back are as if they did not wait for one at all.
 func (t *Table[K]) admitBytes(c *census[K], now time.Time) {
+	if t.delay <= slowLink {
+		return
+	}
 	ahead := c.running - len(c.idle) // in the line for workers, counting those that have one
+	ready := 0                       // have their working sets, and are held back
 	c.waiting = slices.DeleteFunc(c.waiting, func(e *entry[K]) bool {
 		switch {
-		case !t.lacksBytes(e):
-		case c.fetching >= t.fetchers():
+		case e.Fresh && 2*c.slowed >= t.workers:
+			ready++
 			return true
-		case ahead+c.fetching >= t.workers+t.fetchers():
+		case e.Fresh:
+			c.slowed++
+		case !e.Cold:
+		case c.fetching+ready >= t.fetchers() || ahead+c.fetching >= t.workers+t.fetchers():
 			return true // its bytes would wait for a worker, having slowed the faults of those that have one
-		case e.Passing && (c.fetching+c.cold > 0 || ahead >= t.workers || now.Sub(e.Since) < t.Patience()):
+		case e.Passing && (c.fetching+c.slowed > 0 || ahead >= t.workers || now.Sub(e.Since) < t.Patience()):
 			return true // its first choice has its bytes or will fetch them, and a repeat will go there
-		case c.fetching+c.cold > 0 || 2*(ahead+1) > t.workers:
+		case c.fetching+c.slowed > 0 || 2*(ahead+1) > t.workers:
 			e.order, c.fetching = Fetch, c.fetching+1
 			return true
 		default: // alone, and with workers to spare, it may fetch as it runs, which is a little quicker
-			c.cold++
+			c.slowed++
 		}
 		ahead++
 		return false

@@ -33,6 +33,8 @@ type State struct {
 	Pinned bool
 	// Cold is set while its working set has yet to come over the link.
 	Cold bool
+	// Fresh is set from then until its first answer, for it will fault over the link for whatever else it touches.
+	Fresh bool
 	// Passing is set if this node is not its first choice.
 	Passing bool
 
@@ -153,7 +155,7 @@ func (t *Table[K]) Hopeless(since, deadline, now time.Time) bool {
 	}
 	ahead := 0
 	for _, e := range t.entries {
-		if e.Wants && !e.hasWorker() && !t.lacksBytes(e) && !e.Since.After(since) {
+		if e.Wants && !e.hasWorker() && !t.lacksBytes(e) && !(e.Fresh && t.delay > slowLink) && !e.Since.After(since) {
 			ahead++
 		}
 	}

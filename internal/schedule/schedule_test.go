@@ -221,3 +221,16 @@ func TestASlowLinkTakesInAPasserByOnlyLate(t *testing.T) {
 	table.Update("a", State{Wants: true, Since: start.Add(-4 * time.Second), Cold: true, Passing: true})
 	wantOrders(t, table, map[string]Order{"a": Fetch})
 }
+
+func TestWakesThatFaultOverASlowLinkLeaveHalfOfTheWorkers(t *testing.T) {
+	table := New(4, 1000, next{})
+	table.SetDelay(3 * time.Second)
+	for i, k := range []string{"a", "b", "c", "d"} {
+		table.Update(k, State{Wants: true, Since: start.Add(time.Duration(i)), Fresh: true})
+	}
+	table.Update("cold", State{Wants: true, Since: start.Add(8), Cold: true})
+	table.Update("warm", State{Wants: true, Since: start.Add(9)})
+	wantOrders(t, table, map[string]Order{"a": Run, "b": Run, "c": None, "d": None, "cold": None, "warm": Run})
+	table.Update("a", State{Wants: true})
+	wantOrders(t, table, map[string]Order{"c": Run, "d": None, "cold": Fetch})
+}

@@ -10,10 +10,10 @@ import (
 
 // arrival is how far a checkpoint's working set is from a node.
 type arrival struct {
-	root      actor.Root
-	far, cold bool
-	fetch     *latch // while it is fetched without a worker
-	fetchedAt time.Time
+	root             actor.Root
+	far, cold, fresh bool
+	fetch            *latch // while it is fetched without a worker
+	fetchedAt        time.Time
 }
 
 func (n *node) arrivalOf(s *subject, root actor.Root) arrival {
@@ -29,9 +29,10 @@ func (r *resident) stepFetch(f *conduct.Facts) bool {
 		if !a.fetch.closed {
 			return false
 		}
-		a.fetch, a.cold, a.fetchedAt = nil, false, f.Now
+		a.fetch, a.cold, a.fresh, a.fetchedAt = nil, false, true, f.Now
 	case r.guest != nil:
-		a.cold = a.cold && f.Running() && (f.Unused || f.Inc.Unbegun)
+		first := f.Running() && (f.Unused || f.Inc.Unbegun)
+		a.cold, a.fresh = a.cold && first, a.fresh && first
 		return false
 	case l == nil:
 		return false

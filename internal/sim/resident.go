@@ -157,7 +157,7 @@ func (r *resident) tell(s schedule.State) bool {
 			n.waiting--
 		}
 	}
-	if s.Cold = r.arrival.cold; r.guest != nil {
+	if s.Cold, s.Fresh = r.arrival.cold, r.arrival.fresh; r.guest != nil {
 		s.Bytes = r.guest.resident
 	} else if !s.Wants && r.box.Len() == 0 && r.arrival.fetch == nil {
 		n.table.Remove(uid)
