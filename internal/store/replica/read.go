@@ -128,7 +128,8 @@ func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, ra
 		me := Seed(s.machine)
 		slices.SortFunc(preferred, func(a, b *Server) int { return cmp.Compare(Score(a.seed, me), Score(b.seed, me)) })
 	}
-	if priority.Of(ctx) == priority.Prefetch || s.Link != nil && s.Link.Delay() > priority.Slow {
+	slow := s.Link != nil && s.Link.Delay() > priority.Slow
+	if slow || priority.Of(ctx) == priority.Prefetch {
 		idlestFirst(preferred)
 	}
 	queue := order.by(func(server *Server) int {
@@ -137,7 +138,7 @@ func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, ra
 			return 3
 		case !slices.Contains(preferred, server):
 			return 2
-		case server.Machine != s.machine:
+		case server.Machine != s.machine && !slow:
 			return 1
 		}
 		return 0
