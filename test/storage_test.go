@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"os"
@@ -33,11 +34,11 @@ func TestFullDisk(t *testing.T) {
 			a := r.modelled(t, model.Small)
 			saved := a.pause(client.DropNothing)
 			a.work()
-			ballast := fill(t, disk, 0)
+			ballast := fill(t, disk)
 			if under == "" { // the cache gives way, so take its room too
 				eventually(t, func() error {
 					cached, err := os.ReadDir(filepath.Join(dir, "node-1/cache/packs"))
-					if fill(t, disk, 0); len(cached) > 0 {
+					if fill(t, disk); len(cached) > 0 {
 						return fmt.Errorf("the cache still has %d packs", len(cached))
 					}
 					return err
@@ -64,16 +65,30 @@ func TestTheCacheGivesWayToTheStore(t *testing.T) {
 	dir := tempDir(t)
 	check(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "size=1g,mode=700"))
 	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
-	args := append([]string{"--store", filepath.Join(dir, "store")}, rarely...) // a node does not cache the store in its own folder
-	a := ownRig(t, cluster.Options{Dir: dir, Nodes: 1, Workers: 1, Args: args}).actor(t, probe)
+	a := ownRig(t, cluster.Options{Dir: dir, Nodes: 1, Workers: 1, Args: rarely}).actor(t, probe)
 	a.call("/kept").ok()
-	fill(t, dir, 80<<20) // the store wants 96 MiB to stay free, and the cache holds the template
+	// The store wants 96 MiB to stay free, and the cache holds the template. The size
+	// is settled first, or the ballast would also take the room that the cache gives up meanwhile.
+	var disk unix.Statfs_t
+	check(t, unix.Statfs(dir, &disk))
+	ballast, err := os.Create(filepath.Join(dir, "ballast"))
+	check(t, err)
+	defer ballast.Close()
+	_, err = io.CopyN(ballast, zeros{}, int64(disk.Bavail)*disk.Bsize-80<<20)
+	check(t, err)
 	a.pause(client.DropAll)
 	a.noted("kept")
 }
 
-// fill takes all the space under dir but leave, with one file.
-func fill(t *testing.T, dir string, leave int64) string {
+type zeros struct{}
+
+func (zeros) Read(p []byte) (int, error) {
+	clear(p)
+	return len(p), nil
+}
+
+// fill takes all the space under dir, with one file.
+func fill(t *testing.T, dir string) string {
 	f, err := os.OpenFile(filepath.Join(dir, "ballast"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	check(t, err)
 	defer f.Close()
@@ -83,9 +98,6 @@ func fill(t *testing.T, dir string, leave int64) string {
 	if !errors.Is(err, syscall.ENOSPC) {
 		t.Fatal(err)
 	}
-	info, err := f.Stat()
-	check(t, err)
-	check(t, f.Truncate(info.Size()-leave))
 	return f.Name()
 }
 
