@@ -49,5 +49,5 @@ The last row is why a bucket is not ordered. Nor is a folder, which has no link.
 
 ## Left undone
 
-A fault on a page that the guest's own prefetch has listed still waits for that page's turn. Reads from a server on
-the same machine take turns too, though they cross no link.
+A fault on a page that the guest's own prefetch has listed still waits for that page's turn.
+[Admission](admission.md) tells how the 2 MiB came to sink on a very slow link.
