@@ -23,6 +23,7 @@ type members struct {
 	mu       sync.Mutex
 	nodes    []actor.Node // replaced, never changed
 	byHolder map[actor.Holder]*member
+	suspect  time.Time // until then, some node may be
 }
 
 type member struct {
@@ -100,7 +101,7 @@ func (m *members) trusted() []actor.Node {
 	defer m.mu.Unlock()
 	now := time.Now()
 	suspect := func(n actor.Node) bool { return m.byHolder[n.Holder].suspect.After(now) }
-	if !slices.ContainsFunc(m.nodes, suspect) {
+	if !m.suspect.After(now) {
 		return m.nodes
 	}
 	if rest := slices.DeleteFunc(slices.Clone(m.nodes), suspect); len(rest) > 0 {
@@ -113,4 +114,5 @@ func (m *members) doubt(n *member) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	n.suspect = time.Now().Add(suspectFor)
+	m.suspect = n.suspect
 }
