@@ -32,6 +32,7 @@ type fleet struct {
 
 	members, nodes []*process
 	routers        []*client.Client // one for each node
+	bare           []bareNode
 	actors         int
 }
 
@@ -154,7 +155,7 @@ func (f *fleet) casualty() error {
 	for _, p := range slices.Concat(f.members, f.nodes) {
 		if p.ended() {
 			log, _ := os.ReadFile(f.log.Name())
-			return fmt.Errorf("%v ended with %v, and the log ends:\n%s", p.Args[1:], p.ProcessState, log[max(0, len(log)-8000):])
+			return fmt.Errorf("%v ended with %v, and the log ends:\n%s", p.Args[1:], p.ProcessState, log[max(0, len(log)-3000):])
 		}
 	}
 	return nil

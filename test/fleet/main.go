@@ -7,7 +7,9 @@
 //	actors=2000000        registers actors until there are that many
 //	rest=30s              does nothing
 //	load=600,10m[,FAULT]  wakes 600 actors a second; see faults.go
+//	ramp=600,30s          repeats such a load, a fifth faster each time, until p99 reaches 500 ms
 //	ask                   makes the calls that reach every node
+//	bare                  has later loads reach only the registry; see bare.go
 //
 // It fails if an answer was wrong, or a request was never served.
 package main
@@ -20,6 +22,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -77,12 +80,18 @@ func drive(ctx context.Context, args []string) error {
 	}
 	t := newTraffic(f, o)
 	fmt.Printf("stand-in sandboxes; seed %d\n", o.seed)
-	for _, step := range flags.Args() {
+	for steps := flags.Args(); len(steps) > 0; steps = steps[1:] {
+		step := steps[0]
 		before := f.measure()
 		result, err := take(ctx, f, t, step)
 		fmt.Printf("%s: %s\n%s", step, result, f.measure().since(before))
 		if err := errors.Join(err, ctx.Err(), f.casualty()); err != nil {
 			return fmt.Errorf("%s: %w", step, err)
+		}
+		var rate int
+		var length string
+		if n, _ := fmt.Sscanf(step, "ramp=%d,%s", &rate, &length); n == 2 && t.held() {
+			steps = slices.Insert(steps, 1, fmt.Sprintf("ramp=%d,%s", (rate*6+499)/500*100, length))
 		}
 	}
 	return nil
@@ -93,7 +102,8 @@ func take(ctx context.Context, f *fleet, t *traffic, step string) (result string
 	args := append(strings.Split(arg, ","), "", "")
 	n, _ := strconv.Atoi(args[0])
 	length, _ := time.ParseDuration(args[0])
-	if verb == "load" {
+	if verb == "load" || verb == "ramp" {
+		verb = "load"
 		length, _ = time.ParseDuration(args[1])
 	}
 	began := time.Now()
@@ -107,6 +117,8 @@ func take(ctx context.Context, f *fleet, t *traffic, step string) (result string
 		err = f.register(ctx, n)
 	case verb == "load" && n > 0 && length > 0 && f.actors > 0 && faults[args[2]] != nil:
 		return t.run(ctx, n, length, faults[args[2]])
+	case verb == "bare" && f.bare == nil:
+		err = f.joinBare(ctx)
 	case verb == "ask" && f.actors > 0:
 		return f.ask(ctx)
 	default:

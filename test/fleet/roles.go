@@ -25,7 +25,8 @@ const (
 	memberPorts, memberPeerPorts, metricsPorts = 7000, 7100, 7200
 	apiPorts, nodePeerPorts                    = 10000, 20000
 
-	members = 3
+	members   = 3
+	leaseTime = 5 * time.Second
 	// With a thousand nodes, a fifth of 40,000 active actors fit in RAM.
 	guestsInRAM = 8
 )
@@ -58,7 +59,7 @@ func runNode(ctx context.Context, args []string) error {
 		Name: name, Machine: name, Keys: keys, Log: newLog(name), Registry: memberAddrs(), Store: args[1],
 		Listen: addr(apiPorts, i), PeerListen: addr(nodePeerPorts, i), PeerAddr: addr(nodePeerPorts, i),
 		Workers: workersOf(i), Memory: guestsInRAM * standin.Bytes * 8 / 7, // eviction begins at 7/8
-		CheckpointEvery: 10 * time.Second, Lease: 5 * time.Second, StandIn: standin.New,
+		CheckpointEvery: 10 * time.Second, Lease: leaseTime, StandIn: standin.New,
 	})
 }
 

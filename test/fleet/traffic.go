@@ -5,12 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -30,7 +27,7 @@ const (
 	giveUp = 5 * time.Minute
 )
 
-// traffic is an open loop: requests are due at random, whatever has become of the earlier ones.
+// traffic is the clients, and what they know of their actors.
 type traffic struct {
 	f *fleet
 
@@ -40,14 +37,7 @@ type traffic struct {
 	models map[int]*model
 	busy   map[*model]bool
 	sent   int
-	tally
-}
-
-// tally is what came of one load.
-type tally struct {
-	waits  map[string][]time.Duration // by Torpor-Woke-From
-	events map[string]int
-	errs   []error
+	*tally
 }
 
 type request struct {
@@ -64,39 +54,18 @@ func newTraffic(f *fleet, o options) *traffic {
 
 // run makes rate wakes a second.
 func (t *traffic) run(ctx context.Context, rate int, length time.Duration, fault fault) (string, error) {
-	t.tally = tally{waits: map[string][]time.Duration{}, events: map[string]int{}}
-	workers := len(t.f.nodes) * 3 / 2
+	if t.tally = newTally(); t.f.bare != nil {
+		return t.f.loadBare(ctx, t.tally, rate, length, fault)
+	}
+	workers, began := len(t.f.nodes)*3/2, time.Now()
 	meanSleep := min(busyShare*float64(workers)/float64(rate), 0.5) * float64(time.Second)
-	var wg sync.WaitGroup
-	var faultErr error
-	var undoing time.Duration
-	wg.Go(func() {
-		sleep(ctx, length/4)
-		undo := fault(t.f)
-		sleep(ctx, min(faultFor, length/4))
-		began := time.Now()
-		faultErr, undoing = undo(ctx), time.Since(began)
-	})
-	gaps, began := rand.New(rand.NewPCG(t.random.Uint64(), 0)), time.Now()
-	due := began
-	for range int(float64(rate) * length.Seconds()) {
-		due = due.Add(time.Duration(gaps.ExpFloat64() / float64(rate) * float64(time.Second)))
-		if time.Until(due) > 0 && !sleep(ctx, time.Until(due)) {
-			break
+	took, err := t.offer(ctx, t.f, rate, length, fault, t.random.Uint64(), func(due time.Time) {
+		// A request that finds its actor running is no wake, so another follows it.
+		for t.send(ctx, t.next(due, meanSleep)) == "running" && time.Since(began) < length {
+			due = time.Now()
 		}
-		at := due
-		wg.Go(func() {
-			// A request that finds its actor running is no wake, so another follows it.
-			for t.send(ctx, t.next(at, meanSleep)) == "running" && time.Since(began) < length {
-				at = time.Now()
-			}
-		})
-	}
-	wg.Wait()
-	if undoing > 100*time.Millisecond {
-		t.events["ms to undo the fault"] = int(undoing.Milliseconds())
-	}
-	return t.describe(due.Sub(began)), errors.Join(append(t.errs[:min(len(t.errs), 5)], faultErr)...)
+	})
+	return t.describe(took), errors.Join(err, t.verdict())
 }
 
 // next picks an actor that has no request in progress.
@@ -202,36 +171,4 @@ func (t *traffic) call(ctx context.Context, r request) (_ *client.Response, retr
 		sleep(ctx, time.Second)
 	}
 	return nil, retried, fmt.Errorf("actor %s, request %s: never served", r.id, r.key)
-}
-
-// describe gives times from when a request was due to its answer's end, less the sleep that it asked for.
-func (t *tally) describe(length time.Duration) string {
-	var wakes []time.Duration
-	var tiers []string
-	for _, from := range slices.Sorted(maps.Keys(t.waits)) {
-		waits := t.waits[from]
-		tiers = append(tiers, fmt.Sprintf("%s %d (%d)", from, len(waits), quantile(waits, 0.99)))
-		if from != "running" {
-			wakes = append(wakes, waits...)
-		}
-	}
-	return fmt.Sprintf("%.0f wakes/s, p50 %d p99 %d max %d ms; %d wrong or unserved%s\n  from (p99): %s",
-		float64(len(wakes))/length.Seconds(), quantile(wakes, 0.5), quantile(wakes, 0.99), quantile(wakes, 1),
-		len(t.errs), counts(t.events), strings.Join(tiers, ", "))
-}
-
-// quantile is in milliseconds.
-func quantile(waits []time.Duration, q float64) int64 {
-	if len(waits) == 0 {
-		return 0
-	}
-	slices.Sort(waits)
-	return waits[int(q*float64(len(waits)-1))].Milliseconds()
-}
-
-func counts(events map[string]int) (text string) {
-	for _, event := range slices.Sorted(maps.Keys(events)) {
-		text += fmt.Sprintf("; %d %s", events[event], event)
-	}
-	return text
 }

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/collect"
+	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+const bareNodes = 1000
+
+// bareNode is only a node's part in the registry: its connections, its lease and its collector.
+// A thousand in one process leave the machine's cores to the registry, so its own limit can be found.
+type bareNode struct {
+	*registry.Registry
+	self    actor.Holder
+	session *registry.Session
+}
+
+// joinBare starts the bare nodes. Routers cannot reach them, so all later loads are theirs.
+func (f *fleet) joinBare(ctx context.Context) error {
+	keys, err := trust.New(secret)
+	if err != nil {
+		return err
+	}
+	folder, err := store.NewFolder(f.store)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for i := range bareNodes {
+		names = append(names, fmt.Sprint("bare-", i))
+	}
+	f.bare = make([]bareNode, bareNodes)
+	var joining errgroup.Group
+	joining.SetLimit(32)
+	for i, name := range names {
+		joining.Go(func() (err error) {
+			n := &f.bare[i]
+			n.self = actor.Holder{Node: name, Boot: 1}
+			if n.Registry, err = registry.Connect(ctx, memberAddrs(), keys, "", nil); err != nil {
+				return err
+			}
+			go collect.Run(ctx, collect.Config{Registry: n.Registry, Store: folder, Self: name, Nodes: func() []string { return names }, Log: newLog(name)})
+			n.session, err = n.Join(ctx, actor.Node{Holder: n.self}, leaseTime)
+			return err
+		})
+	}
+	return joining.Wait()
+}
+
+// loadBare makes the registry's part of rate wakes a second.
+func (f *fleet) loadBare(ctx context.Context, t *tally, rate int, length time.Duration, fault fault) (string, error) {
+	var mu sync.Mutex
+	began := time.Now()
+	took, err := t.offer(ctx, f, rate, length, fault, rand.Uint64(), func(due time.Time) {
+		answered, err := f.bare[rand.IntN(bareNodes)].wake(ctx, actor.ID(actorID(rand.IntN(f.actors))))
+		mu.Lock()
+		defer mu.Unlock()
+		if errors.Is(err, actor.ErrFenced) {
+			t.events["met another wake"]++
+		} else if err != nil {
+			t.errs = append(t.errs, err)
+		} else {
+			t.waits["bare"] = append(t.waits["bare"], answered.Sub(due))
+		}
+	})
+	lapsed := slices.DeleteFunc(slices.Clone(f.bare), func(n bareNode) bool { return n.session.Lapsed().Before(began) })
+	t.events["leases lapsed"] = len(lapsed)
+	return t.describe(took), errors.Join(err, t.verdict())
+}
+
+// wake takes the steps of a wake and a sleep, and returns when the answer could have left.
+func (n bareNode) wake(ctx context.Context, id actor.ID) (answered time.Time, err error) {
+	rec, _, err := n.Get(ctx, id)
+	if err == nil && rec.Held() {
+		err = actor.ErrFenced
+	}
+	if err == nil {
+		rec, _, err = n.Apply(ctx, lease.Activate(rec, n.self))
+	}
+	if err == nil {
+		rec, _, err = n.Apply(ctx, lease.Deliver(rec, actor.Entry{Seq: rec.Seq + 1, Epoch: rec.Epoch}))
+	}
+	if err == nil {
+		err = n.Confirm(ctx, rec)
+	}
+	if answered = time.Now(); err == nil {
+		saved := lease.Checkpoint{Head: actor.Head{Epoch: rec.Epoch, Root: rec.Head.Root}, Seq: rec.Seq,
+			Dropped: []actor.PackID{{Owner: rec.UID, N: math.MaxUint32}}}
+		_, _, err = n.Apply(ctx, lease.CommitAndRelease(rec, saved))
+	}
+	return answered, err
+}
