@@ -14,7 +14,8 @@ const (
 	tidyEvery     = time.Second
 	snapshotEvery = 5000 // entries, which a restart must read
 	// A compaction visits every key, so it waits until the database has grown by a
-	// quarter or by minGrowth, or else for a time in proportion to its size.
+	// quarter and by minGrowth. Its cost for each write is then the same at any size. One that
+	// is small enough to defragment is also compacted after a time in proportion to its size.
 	minGrowth        = 1 << 20
 	compactPerSecond = 1 << 20
 	// Defragmenting stops the member while it copies what is in use.
@@ -86,7 +87,7 @@ func (t *tidy) compact(ctx context.Context) {
 	revision, inUse := t.lastTick, t.s.Backend().SizeInUse()
 	t.lastTick, t.least = t.s.KV().Rev(), min(t.least, inUse)
 	grown := inUse-t.least >= max(minGrowth, t.least/4)
-	overdue := time.Since(t.compactedAt) >= time.Duration(10+inUse/compactPerSecond)*time.Second
+	overdue := inUse <= maxDefragInUse && time.Since(t.compactedAt) >= time.Duration(10+inUse/compactPerSecond)*time.Second
 	if t.s.Leader() != t.s.MemberID() || revision <= t.compactedTo || !grown && !overdue {
 		return
 	}
