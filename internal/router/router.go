@@ -58,6 +58,7 @@ type Config struct {
 type Router struct {
 	cfg     Config
 	members members
+	acks    placement.Acks
 
 	mu      sync.Mutex
 	lanes   map[actor.ID]*lane

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	minWait, lateness, ackTimeout = placement.MinWait, placement.Lateness, placement.AckTimeout
+	minWait, lateness = placement.MinWait, placement.Lateness
 	// silence is how long a pause that is being saved may show no progress.
 	silence = 900 * time.Millisecond
 	// lastWord is how long a node has to end an attempt whose answer is whole. The
@@ -310,9 +310,10 @@ func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 
 	giveUp := time.NewTimer(time.Until(t.deadline) + lateness)
 	defer giveUp.Stop()
-	if !rt.rec.Held() && rt.patience > 0 && rt.after == 0 {
+	sent, timed := time.Now(), !rt.rec.Held() && rt.patience > 0 && rt.after == 0
+	if timed {
 		const bytesPerMicrosecond = 10
-		giveUp.Reset(min(ackTimeout+time.Duration(len(t.Body)/bytesPerMicrosecond)*time.Microsecond, time.Until(t.deadline)+lateness))
+		giveUp.Reset(min(r.acks.Timeout()+time.Duration(len(t.Body)/bytesPerMicrosecond)*time.Microsecond, time.Until(t.deadline)+lateness))
 	}
 	for {
 		var e peer.Event
@@ -321,11 +322,18 @@ func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 		case err := <-done:
 			return err
 		case <-giveUp.C:
+			if timed {
+				r.acks.Took(time.Since(sent))
+			}
 			return errSilent
 		case <-rt.to.gone:
 			return errGone
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		if timed {
+			r.acks.Took(time.Since(sent))
+			timed = false
 		}
 		switch {
 		case e.Stage == peer.Queued:
