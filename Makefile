@@ -19,7 +19,8 @@ build: torpor
 
 torpor:
 	@command -v go >/dev/null || { echo "Install Go 1.21 or later: see https://go.dev/doc/install" >&2; exit 1; }
-	go build -o bin/torpor ./cmd/torpor
+	@$(call need,patch,patch)
+	third_party/etcd/build.sh -o bin/torpor ./cmd/torpor
 
 clean:
 	rm -rf bin build

@@ -6,5 +6,6 @@ FLEET ?= nodes=10 actors=2000000 nodes=1000 rest=30s ask load=600,10m \
 
 .PHONY: fleet
 fleet:
-	go build -o build/fleet ./test/fleet
+	@$(call need,patch,patch)
+	third_party/etcd/build.sh -o build/fleet ./test/fleet
 	build/fleet $(FLEET)

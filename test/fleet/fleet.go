@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -106,7 +107,9 @@ func (f *fleet) publish(ctx context.Context) error {
 }
 
 func (f *fleet) startMember(i int) error {
-	return f.start(f.members[i], self(context.Background(), "member", strconv.Itoa(i), f.dir))
+	cmd := self(context.Background(), "member", strconv.Itoa(i), f.dir)
+	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", max(runtime.NumCPU()/4, 3))) // or each one's collector would take every core
+	return f.start(f.members[i], cmd)
 }
 
 func (f *fleet) start(p *process, cmd *exec.Cmd) error {

@@ -7,17 +7,19 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap/zapcore"
 )
 
 const (
 	tidyEvery     = time.Second
 	snapshotEvery = 5000 // entries, which a restart must read
-	// A compaction visits every key, so it waits until the database has grown by a
-	// quarter and by minGrowth. Its cost for each write is then the same at any size. One that
+	// A compaction visits every key, so it waits until the database has grown by
+	// half and by minGrowth. Its cost for each write is then the same at any size. One that
 	// is small enough to defragment is also compacted after a time in proportion to its size.
 	minGrowth        = 1 << 20
 	compactPerSecond = 1 << 20
+	maxCompaction    = 5 * time.Minute
 	// Defragmenting stops the member while it copies what is in use.
 	minDefrag, maxDefragInUse = 32 << 20, 64 << 20
 )
@@ -86,14 +88,24 @@ func (t *tidy) askForSnapshot() { t.s.ForceSnapshot() }
 func (t *tidy) compact(ctx context.Context) {
 	revision, inUse := t.lastTick, t.s.Backend().SizeInUse()
 	t.lastTick, t.least = t.s.KV().Rev(), min(t.least, inUse)
-	grown := inUse-t.least >= max(minGrowth, t.least/4)
+	grown := inUse-t.least >= max(minGrowth, t.least/2)
 	overdue := inUse <= maxDefragInUse && time.Since(t.compactedAt) >= time.Duration(10+inUse/compactPerSecond)*time.Second
-	if t.s.Leader() != t.s.MemberID() || revision <= t.compactedTo || !grown && !overdue {
+	if t.s.Leader() != t.s.MemberID() || revision <= t.compactedTo || !grown && !overdue || t.compacting() {
 		return
 	}
 	// An error is a lost election, or a revision that the last leader has compacted.
-	_, _ = t.s.Compact(ctx, &pb.CompactionRequest{Revision: revision})
-	t.compactedTo, t.compactedAt, t.least = revision, time.Now(), inUse
+	if _, err := t.s.Compact(ctx, &pb.CompactionRequest{Revision: revision}); err == nil {
+		t.compactedTo, t.compactedAt, t.least = revision, time.Now(), inUse
+	}
+}
+
+// compacting reports whether the last compaction is still at work. Another would only queue behind it.
+func (t *tidy) compacting() bool {
+	tx := t.s.Backend().ReadTx()
+	tx.RLock()
+	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
+	tx.RUnlock()
+	return finished < t.compactedTo && time.Since(t.compactedAt) < maxCompaction
 }
 
 func (t *tidy) defragment() {
