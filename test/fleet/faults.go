@@ -43,8 +43,8 @@ func stallNodes(f *fleet) func(context.Context) error {
 func killNodes(f *fleet) func(context.Context) error {
 	for _, p := range f.victims() {
 		p.away.Store(true)
-		p.kill()
 	}
+	killAll(f.victims())
 	return func(ctx context.Context) error {
 		var starting errgroup.Group
 		for i, p := range f.victims() {
@@ -63,7 +63,7 @@ func killMember(f *fleet, leader bool) func(context.Context) error {
 	for victim < members-1 && (scrape(victim)["etcd_server_is_leader"] == 1) != leader {
 		victim++
 	}
-	f.members[victim].kill()
+	killAll(f.members[victim : victim+1])
 	return func(ctx context.Context) error {
 		if err := f.startMember(victim); err != nil {
 			return err

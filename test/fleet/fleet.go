@@ -146,13 +146,6 @@ func (p *process) ended() bool {
 	}
 }
 
-func (p *process) kill() {
-	if p.Cmd != nil {
-		_ = p.Process.Kill() // it may have ended
-		<-p.done
-	}
-}
-
 // casualty returns an error if a process has ended by itself.
 func (f *fleet) casualty() error {
 	for _, p := range slices.Concat(f.members, f.nodes) {
@@ -164,16 +157,18 @@ func (f *fleet) casualty() error {
 	return nil
 }
 
-func (f *fleet) stop() {
-	all := slices.Concat(f.nodes, f.members)
-	for _, p := range all {
+// killAll kills them together, or those that are left would work on each death.
+func killAll(processes []*process) {
+	for _, p := range processes {
 		if p.Cmd != nil {
-			_ = p.Process.Kill() // all at once, or those that are left would take each death to heart
+			_ = p.Process.Kill() // it may have ended
+			defer func() { <-p.done }()
 		}
 	}
-	for _, p := range all {
-		p.kill()
-	}
+}
+
+func (f *fleet) stop() {
+	killAll(slices.Concat(f.nodes, f.members))
 	os.RemoveAll(f.dir)
 	os.RemoveAll(f.store)
 }
@@ -190,9 +185,11 @@ func (f *fleet) startNode(ctx context.Context, i int) error {
 	return f.nodes[i].await(ctx, f.routers[i].URL+"/healthz")
 }
 
-// grow starts nodes until there are n.
-func (f *fleet) grow(ctx context.Context, n int) error {
-	first := len(f.nodes)
+// resize starts or kills nodes until there are n.
+func (f *fleet) resize(ctx context.Context, n int) error {
+	first := min(len(f.nodes), n)
+	killAll(f.nodes[first:])
+	f.nodes, f.routers = f.nodes[:first], f.routers[:first]
 	for i := first; i < n; i++ {
 		f.nodes, f.routers = append(f.nodes, new(process)), append(f.routers, client.New("http://"+addr(apiPorts, i), f.token))
 	}

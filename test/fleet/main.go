@@ -3,7 +3,7 @@
 //
 //	fleet [flags] STEP...
 //
-//	nodes=1000            starts nodes until there are that many
+//	nodes=1000            starts or kills nodes until there are that many
 //	actors=2000000        registers actors until there are that many
 //	rest=30s              does nothing
 //	load=600,10m[,FAULT]  wakes 600 actors a second; see faults.go
@@ -109,7 +109,7 @@ func take(ctx context.Context, f *fleet, t *traffic, step string) (result string
 	began := time.Now()
 	switch {
 	case verb == "nodes" && n > 0:
-		err = f.grow(ctx, n)
+		err = f.resize(ctx, n)
 	case verb == "rest" && length > 0:
 		sleep(ctx, length)
 		return fmt.Sprintf("%d nodes, %d actors", len(f.nodes), f.actors), nil
