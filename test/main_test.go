@@ -71,9 +71,10 @@ var unharmed = append([]string{"--lease", "1m"}, rarely...)
 
 // The shared clusters. Each starts when a test first needs it. Each node has about a worker for
 // every test that can run at once, because a busy node rightly passes an actor on, to a colder tier.
+// With the default memory, the five nodes' caches would fill a machine of 8 GiB.
 var (
 	one  = rig{options: cluster.Options{Nodes: 1, Workers: 12, Args: unharmed}}
-	four = rig{options: cluster.Options{Nodes: 4, Workers: 8, Args: unharmed}}
+	four = rig{options: cluster.Options{Nodes: 4, Workers: 8, Args: append([]string{"--node-memory", "3GiB"}, unharmed...)}}
 )
 
 func (r *rig) get(t *testing.T) *rig {
