@@ -62,7 +62,10 @@ type Stats struct {
 
 const (
 	// leastCost is what a pack counts for against a rate, however small it is.
-	leastCost   = 128 << 10
+	leastCost = 128 << 10
+	// The scrubber asks the registry about each pack. A pack also counts for judgeCost for each node that
+	// scrubs, so that at the usual rate all of them together ask about 256 a second at most.
+	judgeCost   = 16 << 10
 	deadTimeout = 10 * time.Second
 )
 

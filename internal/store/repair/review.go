@@ -97,6 +97,9 @@ func (r *repairer) keepScrubbing(ctx context.Context) {
 						return
 					}
 					r.mendKey(ctx, r.scrubbing, volume, key, holders[key])
+					if cost := min(len(r.Nodes()), seaweed.Volumes) * judgeCost; cost > leastCost {
+						r.scrubbing.spend(ctx, cost)
+					}
 				}
 			}
 		}
