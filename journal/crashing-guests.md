@@ -5,7 +5,7 @@ Three things went wrong around a guest's own crash. Figures are from single runs
 ## Half an answer looked whole
 
 A response with no length and no chunks ends when the guest hangs up, and Python's `http.server` answers that way by default. A process that dies
-hangs up too. In a test, all eight ways of dying half way gave the client a clean end.
+hangs up too. In a test, each of four ways of dying half way gave the client a clean end.
 
 - **Wait a while after each such response, to see if the guest exits.** Every answer pays, no wait is long enough on a busy machine, and a child's death is missed.
 - **Have the sandbox reset a dying process's connections.** That also throws away the unsent end of a whole response whose process then fails, as a CGI script's may.
@@ -13,7 +13,7 @@ hangs up too. In a test, all eight ways of dying half way gave the client a clea
 
 We first asked only whether the socket had been closed by an exit. Trying it by hand showed that `sys.exit` in a handler still passed, because the server
 closes the socket on its way out. So the sandbox now notes which task hung up, and answers once that task has exited or has waited for something.
-An ordinary server does one or the other at once, and its answers still took under 10 ms. One that computes straight after holds the end up, for about a second at most.
+An ordinary server does one or the other at once, and its answers still took about 10 ms in all. One that computes straight after holds the end up, for about a second at most.
 A server that hangs up half way and lives on cannot be told from one that has finished.
 
 ## A guest that exits at every wake
