@@ -212,7 +212,7 @@ func (p *pool) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, erro
 		var trailer metadata.MD
 		before := p.witness.furthest()
 		resp, err := pb.NewKVClient(c).Txn(ctx, t, grpc.Trailer(&trailer))
-		if err == nil {
+		if err == nil && len(t.Success) > 0 { // a member that is behind may answer an empty one by itself
 			err = p.witness.hear(before, seen.In(trailer))
 		}
 		return resp, err
