@@ -48,7 +48,7 @@ func simCommand(scenario, short string) func() *cobra.Command {
 		}
 
 		f.IntVar(&c.Cores, "cores", c.Cores, "of each machine")
-		f.Var((*size)(&c.NodeMemory), "node-memory", "each node's RAM for guests; 0B holds a fifth of the active actors")
+		f.Var((*size)(&c.NodeMemory), "node-memory", "each node's RAM for guests; unless it is given, they hold a fifth of the active actors")
 		f.Var((*size)(&c.NodeCache), "node-cache", "each node's disk cache")
 		link := f.Float64("link", c.Link*8/1e9, "each machine's link, in `Gbit/s`")
 		disk := f.Float64("disk", c.Disk/1e6, "each machine's disk, in `MB/s`")

@@ -2,7 +2,10 @@ package main
 
 import (
 	"encoding/json"
+	"math"
 	"testing"
+
+	"github.com/torpor-dev/torpor/internal/sim"
 )
 
 func TestSimPrintsTheSameJSONForASeed(t *testing.T) {
@@ -25,4 +28,14 @@ func TestSimPrintsTheSameJSONForASeed(t *testing.T) {
 		}
 	}
 	shell{}.fails(t, "a worker for each", "sim", "steady", "--nodes", "2000")
+}
+
+// Both are real runs of the benchmark, cut down to what a replay reads. journal/simulator.md describes them.
+func TestSimIsWithinAQuarterOfARealRunThatItWasNotFittedTo(t *testing.T) {
+	t.Parallel()
+	var c sim.Comparison
+	must(t, json.Unmarshal([]byte(shell{}.ok(t, "sim", "compare", "--json", "../../journal/simulator/fit.json", "../../journal/simulator/run.json")), &c))
+	if real, simulated := c.Real[0], c.Simulated[0]; math.Abs(float64(simulated.P50/real.P50-1)) > 0.25 || math.Abs(float64(simulated.P99/real.P99-1)) > 0.25 {
+		t.Errorf("real: %+v\nsimulated: %+v", real, simulated)
+	}
 }

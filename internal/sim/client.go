@@ -26,10 +26,11 @@ type request struct {
 	group   string
 	router  *machine // nil for any
 	// template is its Op, but for what differs in each try.
-	template        history.Op
-	readAll, speaks bool
-	ended           func(served bool)
-	foundRunning    func()
+	template     history.Op
+	readAll      bool
+	speaks       bool // its guest sends outbound traffic
+	ended        func(served bool)
+	foundRunning func()
 
 	latency time.Duration // less the hold; forever if it was never served
 	from    string

@@ -78,7 +78,7 @@ const mib = 1 << 20
 func Target(scenario string) Config {
 	c := Config{Scenario: scenario, Seed: 1, Length: 10 * time.Minute,
 		Registered: 2_000_000, Active: 40_000, Rate: 600, Hold: 500 * time.Millisecond,
-		Actor: Shape{Memory: 400 * mib, Sandbox: 40 * mib, WorkingSet: 37 * mib, Fresh: 7 * mib, Faults: 140, Stored: 6.6e6},
+		Actor: Shape{Memory: 400 * mib, Sandbox: 40 * mib, WorkingSet: 37 * mib, Fresh: 7 * mib, Faults: 140, Stored: 6656 << 10},
 		Nodes: 200, Workers: 1500, Cores: 16, NodeCache: 20 << 30, Link: 10e9 / 8, Disk: 1e9, RoundTrip: 500 * time.Microsecond,
 		Costs: Costs{Restore: 45 * time.Millisecond, Load: 135 * time.Millisecond, Cores: 3, Warm: 35 * time.Millisecond,
 			Cut: 45 * time.Millisecond, Pack: 40 * time.Millisecond, Upkeep: 100 * time.Millisecond, Spread: 0.15,

@@ -17,8 +17,8 @@ type arrival struct {
 }
 
 func (n *node) arrivalOf(s *subject, root actor.Root) arrival {
-	far := !n.near(s)
-	return arrival{root: root, far: far, cold: far && !n.cache.has(s, root)}
+	cold := !n.near(s) && !n.cache.has(s, root)
+	return arrival{root: root, far: !n.near(s), cold: cold, fresh: !cold && n.fetched[root]}
 }
 
 // stepFetch gets a cold actor's bytes before it has a worker or a lease, if the scheduler says so.
@@ -29,7 +29,7 @@ func (r *resident) stepFetch(f *conduct.Facts) bool {
 		if !a.fetch.closed {
 			return false
 		}
-		a.fetch, a.cold, a.fresh, a.fetchedAt = nil, false, true, f.Now
+		a.fetch, a.cold, a.fresh, a.fetchedAt, n.fetched[a.root] = nil, false, true, f.Now, true
 	case r.guest != nil:
 		first := f.Running() && (f.Unused || f.Inc.Unbegun)
 		a.cold, a.fresh = a.cold && first, a.fresh && first

@@ -41,13 +41,11 @@ func (m *machine) serves() bool { return !m.cut && !m.storeDown }
 type pipe struct {
 	rate   float64 // bytes a second
 	freeAt time.Duration
-	busy   time.Duration
 }
 
 // carry returns when so many bytes, asked for now, have passed.
 func (p *pipe) carry(now time.Duration, bytes int64) time.Duration {
-	d := seconds(float64(bytes) / p.rate)
-	p.freeAt, p.busy = max(p.freeAt, now)+d, p.busy+d
+	p.freeAt = max(p.freeAt, now) + seconds(float64(bytes)/p.rate)
 	return p.freeAt
 }
 

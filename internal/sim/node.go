@@ -29,6 +29,7 @@ type node struct {
 	lanes    map[*subject]*lane
 	counter  uint64
 	budget   placement.Budget
+	acks     placement.Acks
 	suspects map[actor.Holder]time.Duration // until then
 	calls    []*call                        // of clients
 
@@ -43,6 +44,7 @@ type node struct {
 	planning bool
 	waiting  int // residents that want a worker, and have none
 
+	fetched      map[actor.Root]bool // without a worker, and not yet woken
 	link, direct priority.Queue
 	ticking      bool
 	silent       map[*machine]time.Duration // store servers, until then
@@ -53,7 +55,7 @@ func (w *world) boot(m *machine, workers int) {
 	n := &node{world: w, machine: m, process: process{clock: &w.clock}, predictor: new(schedule.Predictor[actor.UID]),
 		self:  actor.Node{Holder: actor.Holder{Node: m.name, Boot: w.rand.Uint64()>>1 | 1}, Machine: m.name, Workers: workers},
 		lanes: map[*subject]*lane{}, suspects: map[actor.Holder]time.Duration{},
-		residents: map[actor.UID]*resident{}, silent: map[*machine]time.Duration{}}
+		residents: map[actor.UID]*resident{}, fetched: map[actor.Root]bool{}, silent: map[*machine]time.Duration{}}
 	if w.cfg.naive {
 		n.predictor = lru{}
 	}

@@ -19,9 +19,11 @@ type resident struct {
 	task    *task
 	changed bool
 
-	box                     mailbox.Box[*letter]
-	waking                  bool // it has been given a worker, and has not yet used it
-	waits, dropped, movable bool
+	box     mailbox.Box[*letter]
+	waking  bool // it has been given a worker, and has not yet used it
+	waits   bool // it counts in node.waiting
+	dropped bool // a router has said that its frozen copy is of no use
+	movable bool
 
 	guest   *guest
 	frozen  bool
@@ -198,7 +200,7 @@ func (r *resident) wake(l *letter) {
 			r.guest = nil // the actor has run elsewhere since
 		}
 		if r.guest == nil {
-			from, r.arrival.fetchedAt = r.tier(l.Record), time.Time{}
+			from = r.tier(l.Record)
 		}
 		if !r.activate(l.Record) {
 			r.withdraw(l)
@@ -210,7 +212,8 @@ func (r *resident) wake(l *letter) {
 }
 
 func (r *resident) tier(rec actor.Record) string {
-	if r.arrival.fetchedAt.IsZero() && r.node.cache.has(r.subject, rec.Head.Root) {
+	defer delete(r.node.fetched, rec.Head.Root)
+	if !r.node.fetched[rec.Head.Root] && r.node.cache.has(r.subject, rec.Head.Root) {
 		return "disk"
 	}
 	return "remote"

@@ -223,12 +223,16 @@ func (t *trip) attempt(rt *route) (*attempt, error) {
 	defer func() { to.attempts = slices.DeleteFunc(to.attempts, func(b *attempt) bool { return b == a }) }()
 	n.write(&a.out, func() { to.serve(a) })
 
-	giveUp := t.deadline + placement.Lateness
-	if !rt.rec.Held() && a.Patience > 0 && a.After == 0 {
-		giveUp = min(giveUp, n.now+placement.AckTimeout)
+	sent, giveUp, timed := n.now, t.deadline+placement.Lateness, !rt.rec.Held() && a.Patience > 0 && a.After == 0
+	if timed {
+		giveUp = min(giveUp, sent+n.acks.Timeout())
 	}
 	for seen := peer.Stage(0); ; {
 		heard := t.task.await(giveUp, func() bool { return a.stage > seen || a.answer != nil || a.err != nil || to.givenUp })
+		if timed && (!heard || a.stage > 0) {
+			n.acks.Took(n.now - sent)
+			timed = false
+		}
 		switch {
 		case a.stage > seen && a.stage == peer.Queued:
 			seen, giveUp = a.stage, t.deadline+placement.Lateness
