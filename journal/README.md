@@ -15,7 +15,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 
 **Checkpoints**
 - [format-and-index](format-and-index.md), [codec](codec.md), [compaction](compaction.md), [collection](collection.md)
-- [store](store.md): three copies, with no master; and [repair](repair.md)
+- [store](store.md): three copies, with no master; [repair](repair.md); and [store-at-size](store-at-size.md): up to a thousand servers
 
 **The promises**
 - [routing](routing.md): where the mailbox lives, and how order is kept

@@ -35,7 +35,7 @@ will share the 71 bits of volume and key about once in 50 years. That is too oft
 
 We also meant to make volumes on demand. Making all 128 before the server starts costs 1.1 MiB, and takes a call and a race out of a put.
 
-Templates are not spread. The store cannot tell one from an actor, and each node reads a template only once.
+At first we did not spread templates, since each node reads one only once. [Now we do](store-at-size.md).
 
 ## How big a needle
 
