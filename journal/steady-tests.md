@@ -1,0 +1,48 @@
+# Tests that fail by chance
+
+## The problem
+
+The suite passed for us, and then failed on another machine: one test counted bytes that depended on timing. It must pass
+at its first try, on 2 cores or on a swamped 32. So we read the tests for waits, counts, ports and random data,
+and ran them over and over on VMs of 2 and 8 cores, with up to 16 threads waiting for each core, some beside hogs of CPU and disk.
+
+Reading found suspects, and few of them ever failed. Running found the real ones, and most of those were bugs in Torpor.
+
+## Bugs in Torpor
+
+| test that failed | cause | cure |
+|---|---|---|
+| `TestBenchReachesEachTier`, once: the guest got SIGSEGV | Probably this, which a unit test shows. A guest can write to a page as soon as the pager has put it in. If the pager's thread then stalled until a save, the page still counted as absent, and **the write was lost**. Slowing the pager on purpose did not bring the crash back in 20 wakes | A save waits for installs |
+| `TestNodeKeepsItsBounds`, 5 times in 7: 550 to 560 MiB of 512 | Two guests were let in where one fits. A slow one lost its claim to RAM after 2 s without growth, and a slow boot lost its worker after 5 s and came back with no check | The claim lasts 10 s, and a boot keeps its worker while it grows. Then 435 to 453 MiB |
+| `TestAFullDiskOnlyPausesTheMember`: etcd panicked | We ask for a snapshot when there is room, but etcd writes it at its next entry, and the disk had filled by then | The member catches that panic, stops purging its log, and restarts |
+| `TestAwkwardGuestCrashesAfterLiveCheckpoints`, once | A dying sandbox took over the second that a node waits for it, so the next request was spent on it too | The node asks the sandbox whether it is exiting, and then waits |
+| `TestVacuumGivesSpaceBack` | A delete gave up on servers that were silent for 0.3 s | It waits 3 s, as other calls do |
+| none, found by reading | A pause with `drop` gave the actor's node 2 s, and then answered as if it had dropped | That node has until the deadline |
+
+Late refusals and a broken order have [their own page](door.md).
+
+## Tests that were wrong
+
+| test | what was wrong | now |
+|---|---|---|
+| `TestTheCacheGivesWayToTheStore` | A slow ballast also took the room that the cache gave up. Our first cure blamed something else, and did nothing | Its size is settled first |
+| `TestScrubberMendsRotAndDeletesOrphans` | It rotted a copy on a server that a put had gone round | It rots as many, where they are |
+| the shared clusters | Five nodes' caches filled a VM of 8 GiB, and the kernel killed one | Four of them have 3 GiB each |
+| the shared clusters | One test took every worker, which sends others' actors to colder tiers. A stall of 5 s would end a lease | It has its own. They have 8 workers and a lease of a minute |
+| `TestOrder` | It slept, and hoped that a goroutine had sent its request | It writes to the socket itself |
+| creating a test's actor | It had the default 10 s, and once a registry stalled for longer | The same 4 minutes as other calls |
+| `storetest.Eventually` | Its polling took the CPU time from the repair that it waited for | It rests between polls. Its limit is the same |
+
+## What still fails
+
+On 2 cores with 6 CPU hogs and a disk hog, the race tests of `repair` and `member` miss their limits: leases lapse, and one request took 42 s.
+Those tests check deadlines, so we left the limits alone.
+
+## The stall of two first boots
+
+[verify](verify.md) once saw two boots hold both workers for 61 s during heavy disk I/O. With a disk capped at 100 MiB/s and six writers, we
+got stalls of 90 s: both workers waited for the registry, whose syncs took 35 s each. A node of one shares its disk with its registry, and
+nothing may be delivered before it is recorded. With the registry in RAM there was no stall, also if the guests wrote files.
+
+**That is not quite the stall that was seen.** There the two boots were frozen afterwards, not served, so they more likely waited for a read, and the freeze
+for them. It remains unexplained. A node now logs a guest that takes over 20 s to stop.
