@@ -74,7 +74,7 @@ func TestBenchMovesByGroup(t *testing.T) {
 func TestBenchCapsTheStore(t *testing.T) {
 	t.Parallel()
 	report := runBench(t, nil, "storm", "--nodes=3", "--workers=1", "--per-worker=1", "--scale=0.01", "--duration=4s", "--store-rate=40",
-		"--", "--node-memory=512MiB")
+		"--", "--node-memory=512MiB", "--lease=1m")
 	// However slow this machine is, the store sends something and no more than the cap, give or take a bucket.
 	if c := report.Capped; c.Busy <= 0 || c.Busy > 1.1 || c.Share <= 0 || c.Demand <= 1 || c.WakeBytes < report.Touched {
 		t.Errorf("got %+v", c)

@@ -56,7 +56,7 @@ func TestCostFollowsUse(t *testing.T) {
 func TestBenchReachesEachTier(t *testing.T) {
 	t.Parallel()
 	// Its own cluster: a node that other tests keep busy rightly passes a wake on, to a colder tier.
-	info := ownRig(t, cluster.Options{Nodes: 4, Workers: 2, Args: rarely}).Info()
+	info := ownRig(t, cluster.Options{Nodes: 4, Workers: 2, Args: unharmed}).Info()
 	env := []string{"TORPOR_URL=" + strings.Join(info.Routers, ","), "TORPOR_TOKEN=" + info.Token}
 	page := filepath.Join(tempDir(t), "report.html")
 	report := runBench(t, env, "full", "--node", "--scatter", "--scale=0.01", "--actors=1", "--wakes=3", "--rate=0",

@@ -313,7 +313,8 @@ func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 	sent, timed := time.Now(), !rt.rec.Held() && rt.patience > 0 && rt.after == 0
 	if timed {
 		const bytesPerMicrosecond = 10
-		giveUp.Reset(min(r.acks.Timeout()+time.Duration(len(t.Body)/bytesPerMicrosecond)*time.Microsecond, time.Until(t.deadline)+lateness))
+		ack := max(r.acks.Timeout(), r.cfg.Lease/16) // a long lease says that silence is common here
+		giveUp.Reset(min(ack+time.Duration(len(t.Body)/bytesPerMicrosecond)*time.Microsecond, time.Until(t.deadline)+lateness))
 	}
 	for {
 		var e peer.Event
