@@ -18,6 +18,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/checkpoint"
 	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/priority"
 	"github.com/torpor-dev/torpor/internal/sandbox"
 	"github.com/torpor-dev/torpor/internal/sandbox/pager"
 	"github.com/torpor-dev/torpor/internal/volume"
@@ -99,7 +100,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	})
 	go mount()
 	go func() { // outlives the start, and ends with the image. A real read will meet its error again
-		plan, err := ahead.NewPlan(context.WithoutCancel(ctx), image.Disk, spec.Disk, blocks)
+		plan, err := ahead.NewPlan(priority.With(context.WithoutCancel(ctx), priority.Prefetch), image.Disk, spec.Disk, blocks)
 		if err == nil && mount() == nil {
 			_ = g.volume.ReadAhead(plan)
 		}
