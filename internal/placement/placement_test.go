@@ -98,6 +98,9 @@ func TestWithNoBudgetARequestStaysAtItsFirstChoice(t *testing.T) {
 	if c := try(); c.Node.Node != "n7" || s.Held(nodes[0], len(nodes)) != settle {
 		t.Errorf("with none, it asks %+v", c)
 	}
+	if s.Busy(false) < PollEvery {
+		t.Error("a first choice that says no at once is asked again at once")
+	}
 	if wait, giveUp := s.Swamped(len(nodes)); wait != settle || giveUp {
 		t.Errorf("swamped, it waits %v, and gives up: %v", wait, giveUp)
 	}

@@ -88,8 +88,11 @@ func (s *Search) Stale() time.Duration {
 
 // Busy notes that a node had no worker. only is as for Unreachable.
 func (s *Search) Busy(only bool) time.Duration {
-	if s.asked++; only || s.asked%8 == 0 {
-		return minBackoff // it may be stopping, and so quick to say no
+	// It may be stopping, and so quick to say no.
+	if s.asked++; s.settled {
+		return maxBackoff / 4
+	} else if only || s.asked%8 == 0 {
+		return minBackoff
 	}
 	return 0
 }
