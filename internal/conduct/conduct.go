@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/placement"
 	"github.com/torpor-dev/torpor/internal/schedule"
 )
 
@@ -53,6 +54,8 @@ type Facts struct {
 	Revive         bool        // it should run although no letter asks for that
 	Movable        bool        // its last request was ready to try another node
 	Fence          actor.Fence // the highest that this node has seen
+
+	Crowded time.Time // see schedule.Table.Crowded
 
 	// Fetched is when its working set came, if that was before it had a worker.
 	Fetched time.Time
@@ -131,6 +134,11 @@ func (f *Facts) Impatient() bool {
 	patience := max(l.Patience, f.Refetch)
 	if f.Resumed {
 		patience = max(patience, min(resumePatience, l.Deadline.Sub(l.Queued)/2))
+	}
+	// It has been round the other nodes, and all were busy. By its age it would now jump their
+	// queues, to wake without its cache, and so make every queue longer.
+	if l.Patience >= placement.RoundPatience && !f.Reached(f.Crowded) {
+		return false
 	}
 	return f.Reached(later(later(l.Queued, f.Yielded), f.Fetched).Add(patience))
 }

@@ -3,6 +3,8 @@ package conduct
 import (
 	"testing"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/placement"
 )
 
 func TestASaveIsPutOffOnlyIfThatIsLikelyToPay(t *testing.T) {
@@ -21,6 +23,21 @@ func TestASaveIsPutOffOnlyIfThatIsLikelyToPay(t *testing.T) {
 		c.Now, c.Inc = now, &Incarnation{DueAt: due}
 		if got := c.SaveAt(c.next); !got.Equal(c.want) {
 			t.Errorf("%s: it is saved after %v", why, got.Sub(now))
+		}
+	}
+}
+
+func TestARequestThatFoundEveryNodeBusyStaysWhileItsQueueMoves(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	moving, stuck := now.Add(time.Second), now.Add(-time.Second)
+	for _, c := range []struct {
+		patience time.Duration
+		crowded  time.Time
+		leaves   bool
+	}{{placement.Glance, moving, true}, {placement.RoundPatience, moving, false}, {placement.RoundPatience, stuck, true}} {
+		f := Facts{Now: now, Crowded: c.crowded, Head: &Letter{Patience: c.patience, Queued: now.Add(-time.Minute)}}
+		if f.Impatient() != c.leaves || !c.leaves && !f.Alarm.Equal(moving) {
+			t.Errorf("%+v: its alarm is at %v", c, f.Alarm)
 		}
 	}
 }

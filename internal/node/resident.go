@@ -93,7 +93,7 @@ func (r *resident) look() view {
 	defer n.mu.Unlock()
 	now := time.Now()
 	v := view{order: n.table.Order(r.uid), closing: n.closing, deleted: r.deleted, drops: r.drops}
-	v.Facts = &conduct.Facts{Now: now, Order: v.order, Overdue: n.table.Overdue(r.uid, now), Closing: !n.closing.IsZero(), Pausing: r.pause != nil,
+	v.Facts = &conduct.Facts{Now: now, Order: v.order, Crowded: n.table.Crowded(), Overdue: n.table.Overdue(r.uid, now), Closing: !n.closing.IsZero(), Pausing: r.pause != nil,
 		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, GrewAt: r.growth.At(), Yielded: r.yielded,
 		Workers: n.cfg.Workers, Movable: r.movable, Resumed: r.resumed, Revive: r.revive, Fence: r.fence}
 	if a := r.arrival; a.far && !a.cold {

@@ -28,9 +28,9 @@ const (
 	lastPatience = 60 * time.Millisecond
 	// Glance takes only a worker that is free, or idle, and no turn on a slow link.
 	Glance = 10 * time.Millisecond
-	// roundPatience is spent at the first choice after a round in which all were busy.
+	// RoundPatience is spent at the first choice after a round in which all were busy.
 	// It doubles, so that a long queue does not keep asking everyone.
-	roundPatience, maxDoublings = 150 * time.Millisecond, 3
+	RoundPatience, maxDoublings = 150 * time.Millisecond, 3
 )
 
 // Choice is a node to ask, and how long it may keep the request waiting for a
@@ -66,7 +66,7 @@ func Choose(rec actor.Record, nodes []actor.Node, machines []string, n int) Choi
 	case i > 0:
 		return Choice{Node: ranked[i], Patience: Glance}
 	case round > 0:
-		return Choice{Node: ranked[0], Patience: roundPatience << min(round-1, maxDoublings)}
+		return Choice{Node: ranked[0], Patience: RoundPatience << min(round-1, maxDoublings)}
 	case ranked[0].Node == rec.LastNode:
 		stray := !slices.Contains(machines, ranked[0].Machine) && slices.Contains(machines, ranked[1].Machine)
 		return Choice{Node: ranked[0], Patience: worthWaiting(ranked[0], len(nodes), lastPatience), IfWarm: stray}

@@ -71,7 +71,7 @@ func TestAFewWorkersAreNotWaitedForAmongManyNodes(t *testing.T) {
 		t.Errorf("one worker of a thousand is waited for for %v, and %v if it holds the actor", last, held)
 	}
 	for _, c := range [][2]int{{4, 1}, {1000, 32}} {
-		if last, held := patience(c[0], c[1]); last != lastPatience || held != roundPatience {
+		if last, held := patience(c[0], c[1]); last != lastPatience || held != RoundPatience {
 			t.Errorf("nodes and workers %v: %v and %v", c, last, held)
 		}
 	}

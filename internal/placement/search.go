@@ -53,7 +53,7 @@ func (s *Search) Held(holder actor.Node, nodes int) time.Duration {
 	case s.settled:
 		return settle
 	}
-	return worthWaiting(holder, nodes, roundPatience)
+	return worthWaiting(holder, nodes, RoundPatience)
 }
 
 // Next returns where to ask for an actor that no node holds. See Choose.

@@ -147,6 +147,14 @@ func (t *Table[K]) Overdue(k K, now time.Time) bool {
 	return t.starved && e != nil && e.hasWorker() && now.Sub(e.granted) > quantum
 }
 
+// Crowded returns until when the queue for workers counts as long and moving. It is zero if the queue was lately empty.
+func (t *Table[K]) Crowded() time.Time {
+	if len(t.grants) < sample/2 {
+		return time.Time{}
+	}
+	return t.grants[len(t.grants)-1].Add(patience)
+}
+
 // Hopeless reports whether a request that has waited since then stands no chance of a worker
 // by its deadline. It says so only on good evidence: a long queue, whose pace has been measured.
 func (t *Table[K]) Hopeless(since, deadline, now time.Time) bool {

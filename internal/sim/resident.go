@@ -75,7 +75,7 @@ func (r *resident) head() *letter {
 func (r *resident) look(f *conduct.Facts) {
 	n, uid := r.node, r.subject.uid
 	now := n.time()
-	*f = conduct.Facts{Now: now, Order: n.table.Order(uid), Overdue: n.table.Overdue(uid, now), Pausing: r.pause != nil,
+	*f = conduct.Facts{Now: now, Order: n.table.Order(uid), Crowded: n.table.Crowded(), Overdue: n.table.Overdue(uid, now), Pausing: r.pause != nil,
 		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, GrewAt: r.growth.At(), Yielded: r.yielded,
 		Workers: n.self.Workers, Movable: r.movable, Fence: r.fence}
 	if a := r.arrival; a.far && !a.cold {
