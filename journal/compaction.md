@@ -19,7 +19,7 @@ Each save earns credit: what is left of the first bar. Half goes to each of two 
 - **Layout** plans the next wake's requests, and copies the pages of those that would bring under 512 KiB, or be mostly waste.
 - **Cleaning** starts when there are a fifth more packs than the live bytes need. It merges the emptiest.
   A pack joins only others that are together about its size, so small ones are not copied again and again.
-- Above 1.9 times the live bytes, cleaning ignores its credit. That is what frees the store after a big delete.
+- Above 1.9 times the live bytes, or 1.75 times plus 16 MiB if that is less, cleaning ignores its credit. That is what frees the store after a big delete.
 
 What cannot be read within a second stays where it is, and the save goes on.
 
@@ -56,6 +56,24 @@ On the roaming variant, after 700 to 1,000 cycles:
 
 There is not enough credit for both. We gave it to requests, which a user waits for. An extra pack costs a row in
 the manifest and some disk, which the second bar bounds.
+
+## The limit
+
+After 5,000 cycles of a real guest, the store held 1.99 times its data, in each of three runs. We first blamed garbage that awaited a vacuum,
+but that store was a folder. An old actor simply sits at the limit, which was 1.9, and its template made up the rest. A lower limit means more copying, so
+the first two bars pull against each other. `torpor bench full --tiers store --actors 1 --rate 0`, one run each on a busy machine, with counts only:
+
+| data, MiB | cycles | limit | store over data | stored in the last tenth, MiB (bar 7.15) |
+|---|---|---|---|---|
+| 214 | 1,000 | 1.9 | 2.54 | 6.99 |
+| 214 | 1,000 | 1.5, plus 16 MiB | 2.13 | **7.96** |
+| 570 | 2,200 | 1.9 | 2.10 | 6.76 |
+| 570 | 2,200 | 1.7, plus 16 MiB | 1.94 | **7.16** |
+| 570 | 2,200 | 1.6, plus 16 MiB | 1.83 | **7.40** |
+| 1,424 | 5,000 | **1.75, plus 16 MiB** | 1.84 | 6.39 |
+
+The template weighs more in the small runs. The last run also had a later change, which gives cleaning two thirds of the credit.
+On store servers, garbage that awaits a vacuum adds up to a fifth while packs are being deleted, which can pass the bar until they pause. We have not measured that case.
 
 ## Wrong guesses
 - I first kept small actors to one spare pack. A 20 MiB actor then stored 0.5 MiB a cycle, where three spare packs cost 0.19.

@@ -112,7 +112,7 @@ The storage ones are `rot`, `wiped-disk`, `old-disk`, `full-disk`, `cut-store`, 
 A node that died alone was failed over in 5.14, 5.24 and 6.12 s. With other faults it took up to 7.24 s.
 
 **Upkeep really ran during the long `mix`.** By the nodes' metrics, read each second: 1,906 checkpoints, 2,129 packs collected,
-2,516 vacuums, 808 copies made by repair, 552 spares trimmed, and 6.6 GB scrubbed. Compaction has no metric. The nodes'
+2,516 vacuums, 808 copies made by repair, 552 spares trimmed, and 6.6 GB scrubbed. Compaction had no metric then. The nodes'
 allocation profiles show it copying pages, but not how many.
 
 **[The probe](verify/probe.py)** is a Python client with a Node guest, for what the checker leaves out: a copy of `bin/`, restarts
