@@ -19,6 +19,8 @@ import (
 type Filler struct {
 	fd      int
 	mapping []byte
+	// tables keeps Forget from freeing a page table under a copy, which would then be told that its page exists.
+	tables sync.RWMutex
 }
 
 // own is this process's userfaultfd.
@@ -70,7 +72,7 @@ func NewFiller(file *os.File, size int64) (*Filler, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Filler{fd, mapping}
+	f := &Filler{fd: fd, mapping: mapping}
 	if err := ioctl(fd, ioctlRegister, &arguments{addressOf(mapping), uint64(size), modeMissing}); err != nil {
 		f.Close()
 		return nil, err
@@ -80,6 +82,8 @@ func NewFiller(file *os.File, size int64) (*Filler, error) {
 
 // Fill puts whole pages at off. It fails if one of them is not a hole.
 func (f *Filler) Fill(data []byte, off int64) error {
+	f.tables.RLock()
+	defer f.tables.RUnlock()
 	for len(data) > 0 {
 		n, err := copyTo(f.fd, addressOf(f.mapping[off:][:len(data)]), data)
 		if err != nil && err != unix.EAGAIN {
@@ -91,7 +95,11 @@ func (f *Filler) Fill(data []byte, off int64) error {
 }
 
 // Forget empties this process's page tables for the file, so that it is not counted twice.
-func (f *Filler) Forget() { _ = unix.Madvise(f.mapping, unix.MADV_DONTNEED) }
+func (f *Filler) Forget() {
+	f.tables.Lock()
+	defer f.tables.Unlock()
+	_ = unix.Madvise(f.mapping, unix.MADV_DONTNEED)
+}
 
 // Close must follow all other calls.
 func (f *Filler) Close() { _ = unix.Munmap(f.mapping) }
