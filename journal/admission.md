@@ -56,3 +56,11 @@ row at 75 ms each. So a wake has its worker for 5 s, which costs bystanders too:
 - **That faults go first because we never hold them back.** They still share the server's queue with all that every node has sent for.
 - **That the storm's actors were ordinary.** They had slept only once, straight after they were filled, so nothing was known of what a request
   touches. The benchmark now gives them one ordinary stay, from the eighth row on, and `--first-wakes` brings the old kind back. It changed little.
+
+## Overload with no cap
+
+Under `thrash` on several nodes, waiting requests go round the nodes, and by their age jump each queue, to wake where they have no cache.
+Now one that has found every node busy stays at its first choice for as long as that queue moves. In the simulator, on 4 nodes of 4 workers, that
+cut the p99 of the wakes that moved from 22 s to 0.6. **On real machines the gain is within the noise.** Goodput at twice the capacity, over its peak,
+on 4 nodes of one worker sharing a VM of 8 cores, in turn: 85, 81 and 78% before, and 86, 79 and 88% after. What lowers it there is
+the work of saving: by the last step, the store had filled the disk and pushed out the caches.
