@@ -89,8 +89,10 @@ func (r reading) since(before reading) string {
 	}
 	rise := func(metric string) (sum, most float64) {
 		for pid, now := range r.etcd {
-			d := now[metric] - before.etcd[pid][metric]
-			sum, most = sum+d, max(most, d)
+			if then, ok := before.etcd[pid]; ok { // one that has restarted counts its old log again
+				d := now[metric] - then[metric]
+				sum, most = sum+d, max(most, d)
+			}
 		}
 		return sum, most
 	}
