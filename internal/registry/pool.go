@@ -15,6 +15,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
@@ -278,7 +279,9 @@ func call[T any](ctx context.Context, p *pool, fn func(context.Context, *grpc.Cl
 				default:
 					delete(asked, a.from)
 					last, next = a.err, time.After(retry)
-					if status.Code(a.err) == codes.ResourceExhausted { // it is far behind
+					if errors.Is(a.err, rpctypes.ErrGRPCLeaderChanged) { // it is in touch, so it is next
+						conns = slices.Concat(conns[:1], []*grpc.ClientConn{a.from}, conns[1:])
+					} else if status.Code(a.err) == codes.ResourceExhausted { // it is far behind
 						retry = min(2*retry, maxHedgeAfter)
 					}
 				}

@@ -88,3 +88,20 @@ func TestReadsStayOutOfTheLog(t *testing.T) {
 		t.Errorf("%d reads added %d entries to the log", reads, added)
 	}
 }
+
+// The election has made some other call slow, so the wait for a hedge is long.
+func TestAfterAnElectionACallDoesNotWaitForTheFrozenMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &pool{conns: []*grpc.ClientConn{{}, {}, {}}, heard: map[*grpc.ClientConn]time.Time{}, took: time.Second}
+		began, follower := time.Now(), p.conns[0]
+		must(call(t.Context(), p, func(ctx context.Context, c *grpc.ClientConn) (bool, error) {
+			if c != follower {
+				<-ctx.Done()
+			} else if time.Since(began) == 0 {
+				return false, rpctypes.ErrGRPCLeaderChanged
+			}
+			return true, ctx.Err()
+		}))
+		equal(t, "the time taken", time.Since(began), retryAfter)
+	})
+}
