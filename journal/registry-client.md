@@ -15,6 +15,7 @@ compare-and-swaps a second, or 45,000 in batches of 16. They also showed that it
 We use etcd's gRPC stubs, with one connection to each member. A call starts at the member that last answered,
 and every 150 ms tries the next, without giving up on the earlier ones. It must come back to members that it has
 tried, because a follower forwards a write to the frozen leader, where it is lost. Elections begin after 0.7 s, not etcd's 1 s.
+(With a thousand clients those copies buried the registry. [The fleet](fleet.md) changed this, the watch's probe, and the reads below.)
 
 The slowest write and read of six busy clients, in two runs on a busy machine:
 
