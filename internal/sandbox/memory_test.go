@@ -251,3 +251,16 @@ func TestPagesTouchedBeforeAForkCountAsUsed(t *testing.T) {
 		t.Errorf("%d pages counted as used, and with a fork %d", len(before), len(after))
 	}
 }
+
+// The pager fills a restored heap's holes, so the kernel charges them to the node, and not to the guest's cgroup.
+func TestHolesThatAreFilledAfterAWakeCountAsResident(t *testing.T) {
+	g := newRig(t).boot()
+	g.do("heap", 192, 64)
+	saved := g.sleep()
+	saved.memory.used = nil
+	g = g.rig.restore(saved)
+	g.do("verify", 1)
+	if got := g.Resident(); got < 128*mib {
+		t.Errorf("the guest has touched 192 MiB, and %d count as resident", got/mib)
+	}
+}

@@ -141,10 +141,10 @@ func (s *Sandbox) Exiting() bool { return s.Dropped(0) } // no connection has th
 
 // Resident returns the bytes of RAM that the sandbox holds. It is cheap.
 func (s *Sandbox) Resident() int64 {
-	// The kernel charges the pages that the pager wrote to the node.
+	// The kernel charges the pages that the pager made to the node.
 	stats := s.pager.Stats()
 	resident, _ := s.pager.Size()
-	return s.group.MemoryUsed() + min(resident, stats.Prefetched+stats.Faulted)
+	return s.group.MemoryUsed() + min(resident, stats.Prefetched+stats.Faulted+stats.Zeroed)
 }
 
 // FileCache returns the part of Resident that is the host's cache of the guest's files.

@@ -62,6 +62,8 @@ type Stats struct {
 
 	// In bytes.
 	Prefetched, Faulted, Written, Discarded int64
+	// Zeroed is at least the bytes of the holes that were filled.
+	Zeroed int64
 }
 
 // Pager serves one sandbox.
@@ -92,7 +94,7 @@ type Pager struct {
 	spaces   map[uint64]*space // by the sentry's descriptor; guarded by watching
 
 	absent                                 atomic.Int64 // pages
-	faults, faultTime                      atomic.Int64
+	faults, faultTime, zeroed              atomic.Int64
 	prefetched, faulted, written, discards atomic.Int64
 
 	mu        sync.Mutex // held while the memory file is saved
@@ -164,6 +166,7 @@ func (p *Pager) Stats() Stats {
 	return Stats{
 		Faults: p.faults.Load(), FaultTime: time.Duration(p.faultTime.Load()),
 		Prefetched: p.prefetched.Load(), Faulted: p.faulted.Load(), Written: p.written.Load(), Discarded: p.discards.Load(),
+		Zeroed: p.zeroed.Load(),
 	}
 }
 

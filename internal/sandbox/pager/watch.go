@@ -180,6 +180,7 @@ func (p *Pager) makeZeros(s span) (err error) {
 	for end < s.end && !p.blocks.has(end, func(b *block) uint64 { return b.absent }) {
 		end++
 	}
+	p.zeroed.Add(int64(end-s.start) * pageSize)
 	conn, closed := p.file.SyscallConn()
 	if closed == nil {
 		closed = conn.Control(func(fd uintptr) {
