@@ -74,3 +74,30 @@ func TestASaveHoldsAChangeToAPageThatIsStillBeingInstalled(t *testing.T) {
 		t.Errorf("the saved page holds %d, want 2", got)
 	}
 }
+
+func TestASaveHasAChangeToAPageThatIsStillArriving(t *testing.T) {
+	memory, pageMap := onePage(t)
+	memory.unknown = true
+	s := newSentry(t, memory, pageMap)
+	b, set := s.claim(0, 1<<5)
+	s.write(5, 2) // the install has written the page, and the guest has changed it
+	saved := make(chan struct{})
+	go func() {
+		select {
+		case <-saved:
+		case <-time.After(50 * time.Millisecond): // any time will do for a save that waits
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		b.writing &^= set
+		b.setSum(5, sum(bytes.Repeat([]byte{1}, pageSize)))
+		s.settleLocked(0, b, set)
+		s.installed.Broadcast()
+	}()
+	_, err := s.save()
+	close(saved)
+	check(t, err)
+	if got := memory.pages[5][0]; got != 2 {
+		t.Errorf("the stored page holds %d", got)
+	}
+}
