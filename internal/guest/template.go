@@ -78,10 +78,11 @@ func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec actor.
 	if err != nil {
 		return saved, actor.Errorf(actor.BadRequest, "%q did not start: %v. Check that the root file system has it%s", spec.Command[0], err, output)
 	}
-	defer g.Close()
 	if err := awaitListening(ctx, g); err != nil {
+		g.Close() // which waits for the last of its output
 		return saved, actor.Errorf(actor.BadRequest, "%v. The command must be an HTTP server that stays in the foreground and listens on 127.0.0.1 or 0.0.0.0:%d; for another port, use --port%s", err, spec.Port, output)
 	}
+	defer g.Close()
 	if !spec.Warm {
 		return saved, nil
 	}
