@@ -69,12 +69,14 @@ var rarely = []string{"--checkpoint-every", "1h"}
 // unharmed is for a cluster in which no node fails. Its lease outlasts a stall of the machine, which would roll actors back.
 var unharmed = append([]string{"--lease", "1m"}, rarely...)
 
+// withMemory is unharmed with less than the default memory, with which a few nodes' caches would fill a machine of 8 GiB.
+func withMemory(size string) []string { return append([]string{"--node-memory", size}, unharmed...) }
+
 // The shared clusters. Each starts when a test first needs it. Each node has about a worker for
 // every test that can run at once, because a busy node rightly passes an actor on, to a colder tier.
-// With the default memory, the five nodes' caches would fill a machine of 8 GiB.
 var (
-	one  = rig{options: cluster.Options{Nodes: 1, Workers: 12, Args: unharmed}}
-	four = rig{options: cluster.Options{Nodes: 4, Workers: 8, Args: append([]string{"--node-memory", "3GiB"}, unharmed...)}}
+	one  = rig{options: cluster.Options{Nodes: 1, Workers: 12, Args: withMemory("4GiB")}}
+	four = rig{options: cluster.Options{Nodes: 4, Workers: 8, Args: withMemory("3GiB")}}
 )
 
 func (r *rig) get(t *testing.T) *rig {
@@ -142,7 +144,7 @@ func onEachOwn(t *testing.T, workers int, test func(*testing.T, *rig)) {
 	for _, nodes := range []int{1, 4} {
 		t.Run(fmt.Sprint("nodes=", nodes), func(t *testing.T) {
 			t.Parallel()
-			test(t, ownRig(t, cluster.Options{Nodes: nodes, Workers: workers, Args: unharmed}))
+			test(t, ownRig(t, cluster.Options{Nodes: nodes, Workers: workers, Args: withMemory("1GiB")}))
 		})
 	}
 }
