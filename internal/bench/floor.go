@@ -89,7 +89,7 @@ func (r *run) warmTime(ctx context.Context) (Millis, error) {
 }
 
 // linkRate returns the bytes a second at which whole objects come from a cold store, in the median of five
-// tries. The best would not do: a shaped link lets a burst through at far more than its rate.
+// tries. The best would be a rate that no run of wakes can count on.
 func (r *run) linkRate(ctx context.Context, near bool) (rate float64, err error) {
 	owner, ok := r.owner(near)
 	if !ok && near {
