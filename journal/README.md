@@ -32,6 +32,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [locality](locality.md): waking beside the packs, and reading them without a server
 - [serial-reads](serial-reads.md): reading files ahead, and the sentry's restore
 - [small-wakes](small-wakes.md): where the CPU time of one small wake goes
+- [one-wake](one-wake.md): a timeline of a wake from the store, and what halved it
 - [eviction](eviction.md): which actor leaves RAM; and [memory-bound](memory-bound.md): how much there is
 - [priorities](priorities.md): who goes first on the link to the store; and [admission](admission.md): a storm when that link is full
 - [measuring](measuring.md), [peer-and-floor](peer-and-floor.md): the benchmark, and what it compares with

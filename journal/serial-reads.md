@@ -31,6 +31,8 @@ The working set lists blocks, but the kernel caches a file's data under the file
 
 Files are opened by handle, and the remaining blocks go to the loop device's own cache. A wrong guess about a block costs only time.
 
+Since then, folders and inodes need only one stay: see [one-wake](one-wake.md).
+
 **It must not grow for ever.** What is read ahead looks used, and we cannot see hits in the page cache. So each wake leaves out one
 64 KiB chunk in 16, at random. If the guest wants it, that is one read. If not, its run of three stays is broken, and it is out. With two stays
 instead of three, we reckon that a guest that reads a random tenth of its files would have 14% of them read ahead, not 2%.
