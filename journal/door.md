@@ -22,7 +22,10 @@ for actors that could get no worker, with a wait of 1 s. Three runs of 30 s each
 | the same, under `nice -5` | 0.35 to 0.36 s | 2.1 to 2.3 s | 8 to 15% |
 | the same, under `nice -10` | 0.32 to 0.38 s | 2.4 to 3.3 s | 6 to 13% |
 
-There the node gets about 1% of the machine. No design keeps a deadline without running, so promise 5 still needs some CPU time.
+`taskset -c 30,31 torpor verify double-activation --seed 500`, which had failed twice, then passed 4 times of 4, on a machine at a load of 60 to 90.
+That is less load than before, and one scenario on a 2-core VM [has been late since](steady-tests.md#what-still-fails).
+
+In the table's runs the node gets about 1% of the machine. No design keeps a deadline without running, so promise 5 still needs some CPU time.
 
 ## Options
 

@@ -17,6 +17,8 @@ Reading found suspects, and few of them ever failed. Running found the real ones
 | `TestAFullDiskOnlyPausesTheMember`: etcd panicked | We ask for a snapshot when there is room, but etcd writes it at its next entry, and the disk had filled by then | The member catches that panic, stops purging its log, and restarts |
 | `TestAwkwardGuestCrashesAfterLiveCheckpoints`, once | A dying sandbox took over the second that a node waits for it, so the next request was spent on it too | The node asks the sandbox whether it is exiting, and then waits |
 | `TestVacuumGivesSpaceBack` | A delete gave up on servers that were silent for 0.3 s | It waits 3 s, as other calls do |
+| `TestBenchReachesEachTier`, once: a wake missed the disk cache | Probably a node took over 400 ms to queue a request, and was rightly passed over | That time grows with the lease, and this test has a long one |
+| `TestTemplateThatCannotServe`, once | The error quoted the guest's output before all of it was read | It is read first |
 | none, found by reading | A pause with `drop` gave the actor's node 2 s, and then answered as if it had dropped | That node has until the deadline |
 
 Late refusals and a broken order have [their own page](door.md).
@@ -27,7 +29,7 @@ Late refusals and a broken order have [their own page](door.md).
 |---|---|---|
 | `TestTheCacheGivesWayToTheStore` | A slow ballast also took the room that the cache gave up. Our first cure blamed something else, and did nothing | Its size is settled first |
 | `TestScrubberMendsRotAndDeletesOrphans` | It rotted a copy on a server that a put had gone round | It rots as many, where they are |
-| the shared clusters | Five nodes' caches filled a VM of 8 GiB, and the kernel killed one | Four of them have 3 GiB each |
+| the shared clusters | The nodes' caches filled a VM of 8 GiB, and the kernel killed one, twice. It began when we gave one test a cluster of its own | They have 1 to 4 GiB each |
 | the shared clusters | One test took every worker, which sends others' actors to colder tiers. A stall of 5 s would end a lease | It has its own. They have 8 workers and a lease of a minute |
 | `TestOrder` | It slept, and hoped that a goroutine had sent its request | It writes to the socket itself |
 | creating a test's actor | It had the default 10 s, and once a registry stalled for longer | The same 4 minutes as other calls |
@@ -36,7 +38,12 @@ Late refusals and a broken order have [their own page](door.md).
 ## What still fails
 
 On 2 cores with 6 CPU hogs and a disk hog, the race tests of `repair` and `member` miss their limits: leases lapse, and one request took 42 s.
-Those tests check deadlines, so we left the limits alone.
+Those tests check deadlines, so we left the limits alone. `TestReplaceEveryServerUnderLoad` takes 20 s of its 120 on 32 busy cores,
+and twice ran out of time on 8 cores with a load of 50 or more.
+
+**Promise 5 was broken once more.** Of the fault scenarios, 295 of 295 passed on 8 cores, and 48 of 49 on 2. In `wiped-disk`, at a load near 30 on 2 cores,
+`unconfirmed` came 1.24 s after a wait, while the store was being repaired. That run had the door. We deleted its history by mistake, so the cause
+is not established. Eleven servers shared those cores; giving the nodes a higher priority than the others is the next thing to try.
 
 ## The stall of two first boots
 

@@ -164,7 +164,7 @@ same router 1.6 s earlier. The checker allows a router 1 s to notice a request. 
 numbered before one already delivered. So the order was lost before the router numbered them. The first one's `Server-Timing` suggests that its handler
 began 1.9 s after it was written, which points to a starved thread of the client or of the router. A reviewer could not exclude a stall
 early in the handler. **This is open:** we changed neither the checker nor the system. A router that logged when it accepted and numbered each request would settle it.
-(Since then both have been mended: see [door](door.md), which also takes up the late refusals below. [steady-tests](steady-tests.md) has the stall.)
+(Both have since been changed: see [door](door.md), which also takes up the late refusals below. [steady-tests](steady-tests.md) has the stall.)
 
 ## A third check, of commit db297e7
 
