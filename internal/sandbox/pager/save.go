@@ -65,11 +65,6 @@ func (p *Pager) cut() (pageMap []byte, err error) {
 	for _, b := range p.blocks.all() {
 		p.awaitWritesLocked(b, b.writing)
 	}
-	// The guest sees a page as soon as it is written, and may have changed it while it still counted as absent.
-	// The guest is stopped now, so it has not seen those that are claimed while we wait.
-	for _, b := range p.blocks.all() {
-		p.awaitWritesLocked(b, b.writing)
-	}
 	work, err := p.presentLocked()
 	if err != nil {
 		return nil, err
