@@ -36,3 +36,6 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [eviction](eviction.md): which actor leaves RAM; and [memory-bound](memory-bound.md): how much there is
 - [priorities](priorities.md): who goes first on the link to the store; and [admission](admission.md): a storm when that link is full
 - [measuring](measuring.md), [peer-and-floor](peer-and-floor.md): the benchmark, and what it compares with
+
+**Scale**
+- [simulator](simulator.md): the target on virtual time, what broke there, and how near it is to a real run

@@ -1,0 +1,139 @@
+# The target's size, simulated
+
+No test bed of ours holds 40,000 active actors on 1,000 machines. [`torpor sim`](../docs/simulator.md) does, on virtual time.
+**Every figure here is simulated, unless it is marked real.** Times are in ms.
+
+## How to run the same code
+
+| option | verdict |
+|---|---|
+| all of `node` and `router` under `testing/synctest` | Nothing is written twice. But Go picks among ready goroutines and `select` cases at random, so a seed replays nothing. Not built |
+| rewrite both as state machines | One code, but a rewrite of the part that has been tested hardest. Not built |
+| **move the decisions out, and write the loops twice** | Chosen. `conduct`, `mailbox.Lane` and `placement.Search` came out of the goroutines |
+
+The price is drift. In its first hour the daemon gained four facts that the simulator's loops had to be told of, and nothing but a reader notices a missing one.
+The loops are coroutines (`iter.Pull`) on one queue of events, so they read like the daemon's.
+
+## Costs
+
+| | default | from (all real) |
+|---|---|---|
+| a wake from the store | restore 45, load 135, the guest 35, and 140 serial reads: about 265 in all | `full` on [four machines of 8 cores](baseline.md): p50 250 to 291. With [later gains](one-wake.md), 190 and 250 on two VMs |
+| its spread | 0.15 in the logarithm | p99 over p50 in those runs: 0.11 to 0.24 |
+| fetched, stored | 44 and 6.5 MiB | `full` |
+| a save | cut 45, pack 40, sync 10 | a pause's p50, 107 to 120. The split is a guess |
+| registry | 54,000 reads and 21,000 writes a second | our early experiments with etcd: three members, 2,000,000 records |
+| 16 cores, a disk of 1 GB/s, a round trip of 0.5, 40 MiB for a bare sandbox | | assumed |
+
+## Against the real benchmark
+
+`torpor bench packed --scale 0.25` ran four times on each of two VMs of 8 cores, with 4 nodes and about 110 actors. Costs were fitted to the run with 4 workers
+a node, never to a p99, and the other three were replayed request for request. The model was fixed before any of them ran. The bar is 25%.
+
+| VM | workers a node | p50 real, simulated | p99 real, simulated | | real p50 of a running actor, against the fitted run's |
+|---|---|---|---|---|---|
+| A | 2 | 90, 82 (−9%) | 275, 282 (+2%) | met | 67, 68 |
+| A | 1 | 81, 87 (+7%) | 571, 467 (−18%) | met | 55, 68 |
+| A | 3 | 66, 87 (+31%) | 196, 254 (+29%) | **missed** | 47, 68 |
+| B | 2 | 59, 69 (+17%) | 210, 229 (+9%) | met | 43, 56 |
+| B | 1 | 117, 71 (−39%) | 455, 277 (−39%) | **missed** | 79, 56 |
+| B | 3 | 132, 73 (−45%) | 426, 217 (−49%) | **missed** | 111, 56 |
+
+We put the misses down to the VMs, whose own speed moved as much (the last column). B's host took a fifth of its CPU time in its last two runs, and 1% before;
+fitted to the first of those, the second is within 3%. The same try on A made it worse, +39% and +51%, so the model may be at fault too.
+Single tiers are further off than the whole, by up to 110% at a p99 of 40 requests. [simulator/](simulator) has the first row's runs, and a test replays them.
+
+Nothing real checks the model beyond four nodes. A wake with none of its bytes, over 75 MB/s and 3 ms, takes 853 against a real 793; but we knew that figure when we let faults overlap the prefetch.
+
+## At the target
+
+Commit 8b573a3, ten minutes each, with 603 wakes a second and the storm on top. No run broke a promise. Several figures in a cell are seeds 1 to 3.
+
+| | nodes | wake p50 | wake p99 | `remote` p99 | bystanders' p99 | refused | naive: p50, p99 |
+|---|---|---|---|---|---|---|---|
+| steady | 200 | 101 | 385, 386 | 410, 412 |  | 0 | 247, 686 |
+| steady | 1,000 | 246 | 424, 423, 425 | 467, 469, 468 |  | 0 | 437, 1,192 |
+| the same, with 8 cores | 1,000 | 254 | 438 | 479 |  | 0 | 440, 1,218 |
+| storm | 200 | 107 | 400 | 432 | 433 | 0 | 277, 726 |
+| storm | 1,000 | 251 | 437 | 474 | 470 | 0 | 443, 1,276 |
+| storm `--read-all` | 200 | 215 | 7,707 | 9,989 | 11,441 | 432 | 373, 11,933 |
+| storm `--read-all` | 1,000 | 258 | 3,169 | 5,351 | 6,156 | 114 | 463, 7,685 |
+| stall | 200 | 105 | 407 | 857 | 15,562 | 71 | 251, 734 |
+| stall | 1,000 | 246 | 430 | 475 | 479 | 3 | 437, 1,221 |
+
+- **The storm fetched 692 GB,** where whole images would be 6.3 TB.
+- **With `--read-all`** it fetched the 6.3 TB. On 200 nodes the workers were full, and reads peaked at 129 GB/s of the disks' 200. Every request was served, and no refusal was late. But the bystanders wait as long as the storm does.
+- **The stall** rolled back 595 and 122 actors, and interrupted the requests in progress there. With a quarter of 200 machines stopped, one actor in 64 has all three copies on them, and waits out the 20 s on a worker. Nothing spreads copies over racks.
+- At most 6,175 of the 40,000 were in RAM. The registry saw 3,200 to 3,400 transactions a second, so ten times the target would bring its writes near their ceiling.
+- Ten simulated minutes, of both policies at once, took 118 to 211 real seconds and under 4.5 GiB on a VM of 8 cores. Thrash is slower than real time: 169 to 248 s and 6 GiB for its one minute.
+
+| thrash: answers a second at a load of | 25% | 50% | 75% | 100% | 150% | 200% |
+|---|---|---|---|---|---|---|
+| 200 nodes | 688 | 1,427 | 1,653 | 1,635 | 1,598 | 1,878 |
+| naive | 676 | 1,232 | 1,293 | 1,293 | 1,314 | 1,309 |
+| 1,000 nodes | 691 | 1,430 | 1,823 | 1,912 | 1,896 | 1,982 |
+| naive | 670 | 1,289 | 1,471 | 1,484 | 1,504 | 1,541 |
+
+Where it does not hold, in runs of three minutes:
+
+| | wake p99 | |
+|---|---|---|
+| `steady` on 100 nodes, and on 50 | 460, **674** | short of cores |
+| `steady` on 1,000, with wakes a third slower, as on one of our VMs | **522** | there is little slack |
+| `storm` on 1,000, with links of 75 MB/s and 3 ms | **1,203** | nothing refused. The naive policy never serves 8,753 |
+| `storm --read-all --disk 400` on 200 | **never** | The disks stay full, at up to 70 GB/s of reads, and refusals are on time. But 5,404 clients give up after their minute |
+
+In the last, admission by bytes does nothing: it watches the link, and these bytes come from the node's own disk, after the wake has its worker.
+
+## What it found
+
+**Overload swamped the registry.** A request with no worker went round five nodes again and again, and read its record before each. In an early model,
+with one queue of 15,000 transactions a second, a tenth of the target was enough: goodput fell from 165 a second to 32, as workers waited for their leases.
+That model was too harsh, since etcd reads faster than it writes. With the present one, on 200 nodes:
+
+| thrash | attempts for a request | transactions a second, over the whole run | answers a second at 200% |
+|---|---|---|---|
+| before | 11 | 40,576 | 1,507, and falling |
+| **with `placement.Budget`** | 2.75 | 14,217 | 1,882 |
+
+A router now pays for each impatient try, and deliveries earn it more. With none to spare, a request waits at its first choice. The cost: it may wait there
+for 10 s while another node has a worker, and is refused at its deadline, not early. A router in a cluster of four has 500 tries a second, so small ones seldom notice.
+
+**Nodes of one or two workers missed the bar.** 1,500 workers on 1,000 nodes are often all busy on a given node. A request waited 150 ms there, then for a save, and
+only then woke elsewhere. At a quarter of the size, one seed each:
+
+| | wake p99 | `remote` p99 |
+|---|---|---|
+| before (with a spread of 0.2, and 8 cores) | 603 | 666 |
+| wait 40, not 150 and 60 (the same) | 507 | 551 |
+| wait 20 (the same) | 482 | 525 |
+| wait 10 for each worker and 10 more, among 16 nodes or more (with the present costs) | 461 | 501 |
+| **and save at once, on a node of one or two workers** | 422 | 459 |
+| or else glance at other nodes for 3, not 10 | 436 | 468 |
+
+The shorter glance lost because a real idle actor may need that long to give up its worker. Saving at once costs no bytes in the model, which adds up each request's changes.
+In truth two requests rewrite some of the same pages, so it does cost some, and we have not measured it.
+
+**Choosing a node sorted all of them:** a real 139 to 174 µs among 1,000, on a busy machine. It now takes 19.
+
+## Does the checker see anything?
+
+20,000 seeds of `faults` broke no promise. We then broke the product's own source, one line at a time, and ran 300:
+
+| taken out | seeds that fail |
+|---|---|
+| `lease.Activate` raises the epoch | 300 |
+| `lease.Deliver` marks the actor unsaved | 297 |
+| `lease.Commit` keeps that mark for later requests | 83 |
+| `conduct` releases only an actor that is saved | 297 |
+| a lane waits for the request before | 12 |
+| a mailbox refuses a late request, and turns back followers: both | 16 |
+| either of those alone; its refusal of a request whose predecessor is missing; the fence's rise in `Abandon`; the check of a letter's fence | 0 |
+
+Other guards stand behind those in the last row, but we have shown that only for the pair above it.
+
+## Wrong guesses
+
+- **That work slows only once the cores are full.** Fitted that way, one real run predicted another's p99 30% too low. A wake slows with every other that shares the machine; those two runs were then set aside.
+- **That an actor's first wake needs a cost of its own.** In `packed` it is no slower than later ones.
+- **That the naive policy's thrash was just slow to simulate.** It was our own livelock: an actor told to leave RAM asked for a worker, which took the order back.
