@@ -14,7 +14,9 @@ bars, and they pull against each other:
 Compaction is a part of a save. A background job would need a lease and a commit of its own, and would
 have to wake sleeping actors, which make no garbage anyway. The manifest's table of live bytes says what to do with no I/O.
 
-Each save earns credit: what is left of the first bar. Half goes to each of two jobs, and what one cannot use goes to the other.
+Each save earns credit: what is left of the first bar. Two thirds go to cleaning and the rest to layout, and what one cannot use goes to the other.
+(The tables below are from an even split, with which a small old actor had up to 1.24 times a young one's packs. Now it has 1.17.)
+Pages that were added earn for 8 MiB at most: a first fill used to earn so much that the next twelve saves stored 7.7 MiB each, not 6.7.
 
 - **Layout** plans the next wake's requests, and copies the pages of those that would bring under 512 KiB, or be mostly waste.
 - **Cleaning** starts when there are a fifth more packs than the live bytes need. It merges the emptiest.

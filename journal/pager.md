@@ -1,5 +1,7 @@
 # The pager
 
+[heaps.md](heaps.md) carries on from here. Faults now come by userfaultfd, the mapping rules below are only for hosts that lack it, and slow faults fetch no regions.
+
 **The problem.** Stock gVisor writes and reads all of a guest's memory in each cycle: 409 MiB and 1.2 s of CPU time for
 a guest that changed 4 MiB ([sandbox.md](sandbox.md)). Our prototype's pager fixed that, but in our early experiments:
 
