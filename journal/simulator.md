@@ -47,32 +47,34 @@ Nothing real checks the model beyond four nodes. A wake with none of its bytes, 
 
 ## At the target
 
-Commit 8b573a3, ten minutes each, with 603 wakes a second and the storm on top. No run broke a promise. Several figures in a cell are seeds 1 to 3.
+Commit 0b260ac, ten minutes each, with 603 wakes a second and the storm on top. No run broke a promise. Several figures in a cell are seeds 1 to 3.
 
 | | nodes | wake p50 | wake p99 | `remote` p99 | bystanders' p99 | refused | naive: p50, p99 |
 |---|---|---|---|---|---|---|---|
-| steady | 200 | 101 | 385, 386 | 410, 412 |  | 0 | 247, 686 |
+| steady | 200 | 101 | 385, 386, 385 | 410, 412, 409 |  | 0 | 247, 686 |
 | steady | 1,000 | 246 | 424, 423, 425 | 467, 469, 468 |  | 0 | 437, 1,192 |
+| the same, with 8 cores | 200 | 112 | 485 | 530 |  | 0 | 255, 733 |
 | the same, with 8 cores | 1,000 | 254 | 438 | 479 |  | 0 | 440, 1,218 |
 | storm | 200 | 107 | 400 | 432 | 433 | 0 | 277, 726 |
 | storm | 1,000 | 251 | 437 | 474 | 470 | 0 | 443, 1,276 |
-| storm `--read-all` | 200 | 215 | 7,707 | 9,989 | 11,441 | 432 | 373, 11,933 |
-| storm `--read-all` | 1,000 | 258 | 3,169 | 5,351 | 6,156 | 114 | 463, 7,685 |
+| storm `--read-all` | 200 | 215 | 7,829 | 9,913 | 14,208 | 562 | 376, 21,940 |
+| storm `--read-all` | 1,000 | 258 | 3,196 | 5,285 | 6,010 | 110 | 463, 8,319 |
 | stall | 200 | 105 | 407 | 857 | 15,562 | 71 | 251, 734 |
 | stall | 1,000 | 246 | 430 | 475 | 479 | 3 | 437, 1,221 |
 
+- **On 200 nodes of 8 cores `remote` misses 500.** We began with 8, and made the default 16 on seeing that: a node there has 7 or 8 workers.
 - **The storm fetched 692 GB,** where whole images would be 6.3 TB.
-- **With `--read-all`** it fetched the 6.3 TB. On 200 nodes the workers were full, and reads peaked at 129 GB/s of the disks' 200. Every request was served, and no refusal was late. But the bystanders wait as long as the storm does.
+- **With `--read-all`** it fetched the 6.3 TB. On 200 nodes the workers were full, and reads peaked at 130 GB/s of the disks' 200. Every request was served, and no refusal was late. But the bystanders wait as long as the storm does. (The naive policy shares `conduct`, and a late change there took its p99 on 200 nodes from 11,933 to that above.)
 - **The stall** rolled back 595 and 122 actors, and interrupted the requests in progress there. With a quarter of 200 machines stopped, one actor in 64 has all three copies on them, and waits out the 20 s on a worker. Nothing spreads copies over racks.
 - At most 6,175 of the 40,000 were in RAM. The registry saw 3,200 to 3,400 transactions a second, so ten times the target would bring its writes near their ceiling.
-- Ten simulated minutes, of both policies at once, took 118 to 211 real seconds and under 4.5 GiB on a VM of 8 cores. Thrash is slower than real time: 169 to 248 s and 6 GiB for its one minute.
+- Ten simulated minutes, of both policies at once, took 168 to 239 real seconds and under 5 GiB, with four runs sharing a VM of 8 cores. Thrash is slower than real time: 196 to 200 s and under 7 GiB for its one minute.
 
 | thrash: answers a second at a load of | 25% | 50% | 75% | 100% | 150% | 200% |
 |---|---|---|---|---|---|---|
-| 200 nodes | 688 | 1,427 | 1,653 | 1,635 | 1,598 | 1,878 |
-| naive | 676 | 1,232 | 1,293 | 1,293 | 1,314 | 1,309 |
-| 1,000 nodes | 691 | 1,430 | 1,823 | 1,912 | 1,896 | 1,982 |
-| naive | 670 | 1,289 | 1,471 | 1,484 | 1,504 | 1,541 |
+| 200 nodes | 688 | 1,427 | 1,650 | 1,637 | 1,590 | 1,875 |
+| naive | 676 | 1,226 | 1,294 | 1,289 | 1,310 | 1,324 |
+| 1,000 nodes | 691 | 1,430 | 1,821 | 1,911 | 1,894 | 1,987 |
+| naive | 670 | 1,289 | 1,467 | 1,472 | 1,501 | 1,526 |
 
 Where it does not hold, in runs of three minutes:
 
