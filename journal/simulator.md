@@ -62,7 +62,7 @@ Commit 0b260ac, ten minutes each, with 603 wakes a second and the storm on top. 
 | stall | 200 | 105 | 407 | 857 | 15,562 | 71 | 251, 734 |
 | stall | 1,000 | 246 | 430 | 475 | 479 | 3 | 437, 1,221 |
 
-- **On 200 nodes of 8 cores `remote` misses 500.** We began with 8, and made the default 16 on seeing that: a node there has 7 or 8 workers.
+- **On 200 nodes of 8 cores `remote` misses 500.** We began with 8, and made the default 16 on seeing that: a node there has 7 or 8 workers. The spread went from a guessed 0.2 to the measured 0.15 at the same time.
 - **The storm fetched 692 GB,** where whole images would be 6.3 TB.
 - **With `--read-all`** it fetched the 6.3 TB. On 200 nodes the workers were full, and reads peaked at 130 GB/s of the disks' 200. Every request was served, and no refusal was late. But the bystanders wait as long as the storm does. (The naive policy shares `conduct`, and a late change there took its p99 on 200 nodes from 11,933 to that above.)
 - **The stall** rolled back 595 and 122 actors, and interrupted the requests in progress there. With a quarter of 200 machines stopped, one actor in 64 has all three copies on them, and waits out the 20 s on a worker. Nothing spreads copies over racks.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -157,7 +156,12 @@ func (r *Report) WriteText(out io.Writer) error {
 		fmt.Fprintf(w, "%s\t%v\t%v\n", name, of(&r.Outcome), of(&r.Naive))
 	}
 	if r.StoppedAt+r.Naive.StoppedAt > 0 {
-		line("OVERLOADED, so the load was stopped at", func(o *Outcome) any { return seconds(cmp.Or(o.StoppedAt, r.Seconds)) })
+		line("overloaded", func(o *Outcome) any {
+			if o.StoppedAt == 0 {
+				return "no"
+			}
+			return fmt.Sprintf("YES: stopped at %.0f s", o.StoppedAt)
+		})
 	}
 	line("wakes a second", func(o *Outcome) any { return number(o.WakesPerS) })
 	line("wake p50, p99 in ms", func(o *Outcome) any { return fmt.Sprint(o.WakeP50, "  ", o.WakeP99) })
