@@ -301,39 +301,31 @@ func (d *daemon) startNode(ctx context.Context) error {
 	})
 }
 
-func (d *daemon) startAPI(context.Context) error {
+func (d *daemon) startAPI(ctx context.Context) error {
 	s := &http.Server{
 		Handler: api.New(api.Config{Token: d.Keys.Token(), Registry: d.registry, Router: d.router,
 			Build: d.buildTemplate, Metrics: d.metrics, Log: d.Log}),
 		ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute,
 	}
-	l, err := listen(d.Listen)
+	front, err := door.Open(ctx, d.Listen, s)
 	if err != nil {
-		return err
-	}
-	front, err := door.Open(l, s)
-	if err != nil {
-		return err
+		return cannotListen(err)
 	}
 	d.serveOn(front, s)
 	return nil
 }
 
 func (d *daemon) serve(s *http.Server, addr string) error {
-	l, err := listen(addr)
+	l, err := net.Listen("tcp", addr)
 	if err != nil {
-		return err
+		return cannotListen(err)
 	}
 	d.serveOn(l, s)
 	return nil
 }
 
-func listen(addr string) (*net.TCPListener, error) {
-	l, err := net.Listen("tcp", addr)
-	if err != nil {
-		return nil, fmt.Errorf("%w: stop what uses that port, or choose another", err)
-	}
-	return l.(*net.TCPListener), nil
+func cannotListen(err error) error {
+	return fmt.Errorf("%w: stop what uses that port, or choose another", err)
 }
 
 func (d *daemon) serveOn(l net.Listener, s *http.Server) {

@@ -22,6 +22,8 @@ type Conn struct {
 	seen   atomic.Uint64 // how many had been read when the server last asked for more
 	passed atomic.Bool   // the request in hand has its place, or needs none
 	idled  atomic.Int64  // when the last answer ended. A request that was sent before then arrives then
+
+	bufferEnd atomic.Pointer[byte] // of the server's latest buffer
 }
 
 type connKey struct{}
@@ -50,12 +52,22 @@ func (c *Conn) Await(ctx context.Context) {
 func (c *Conn) Pass() { c.passed.Store(true) }
 
 func (c *Conn) Read(p []byte) (int, error) {
-	if len(p) > 1 { // with one byte, net/http only watches for the client to leave
+	if c.asksForMore(p) {
 		c.seen.Store(c.read.Load())
 	}
 	n, err := c.TCPConn.Read(p)
 	c.read.Add(uint64(n))
 	return n, err
+}
+
+// asksForMore tells a read that the server waits for from one with which net/http only watches for the client
+// to leave. That one has a byte of its own. The last byte of a buffer that is nearly full must not pass for it.
+func (c *Conn) asksForMore(p []byte) bool {
+	p = p[:cap(p)]
+	if len(p) > 1 {
+		c.bufferEnd.Store(&p[len(p)-1])
+	}
+	return len(p) > 0 && &p[len(p)-1] == c.bufferEnd.Load()
 }
 
 func (c *Conn) Write(p []byte) (int, error) {

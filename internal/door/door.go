@@ -9,6 +9,7 @@ package door
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -51,8 +52,15 @@ type Door struct {
 	sweepAt atomic.Int64
 }
 
-// Open takes over l, and sets the hooks of s, which must then serve the Door.
-func Open(l *net.TCPListener, s *http.Server) (*Door, error) {
+// Open listens on addr, and sets the hooks of s, which must then serve the Door.
+func Open(ctx context.Context, addr string, s *http.Server) (*Door, error) {
+	var plain net.ListenConfig
+	plain.SetMultipathTCP(false) // Go's default where the kernel allows it. Such a socket refuses SO_OOBINLINE
+	socket, err := plain.Listen(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	l := socket.(*net.TCPListener)
 	twin, err := l.File()
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
@@ -110,9 +118,11 @@ func before(at moment, milliseconds uint32) moment {
 // where a request can be in the order in which it gets there, and so misses none.
 func (d *Door) sweep() {
 	oldest, due := now(), d.sweepAt.Load()
-	if oldest < due || !d.sweepAt.CompareAndSwap(due, oldest+moment(sweepEvery)) {
+	if oldest < due || !d.sweepAt.CompareAndSwap(due, math.MaxInt64) {
 		return
 	}
+	// One at a time: among many connections a sweep is slow, and each waiter would start its own.
+	defer func() { d.sweepAt.Store(now() + moment(sweepEvery)) }()
 	joined, waiting := d.joined.Load(), false
 	_ = d.queue.Control(func(fd uintptr) { waiting = queued(fd) }) // a closed door has no queue
 	if (waiting || d.taking.Load()) && !d.failing.Load() {

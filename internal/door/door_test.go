@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -29,10 +30,9 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	g := &rig{T: t, proceed: make(chan struct{})}
-	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	g.check(err)
 	g.server = &http.Server{Handler: g}
-	g.door, err = Open(l, g.server)
+	var err error
+	g.door, err = Open(t.Context(), "127.0.0.1:0", g.server)
 	g.check(err)
 	t.Cleanup(func() { g.server.Close() })
 	return g
@@ -157,6 +157,9 @@ func TestNoClientCanHoldUpAnother(t *testing.T) {
 	g.dial()
 	g.send(g.dial(), "GET / HTTP/1.1\r\nHo")
 	g.send(g.dial(), "POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\nh")
+	// These leave room for just one byte in net/http's buffer.
+	g.send(g.dial(), strings.Repeat("G", 4095))
+	g.send(g.dial(), "POST / HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n1;"+strings.Repeat("x", 4093))
 	raw, err := g.dial().SyscallConn()
 	g.check(err)
 	raw.Control(func(fd uintptr) { err = unix.Send(int(fd), []byte("G"), unix.MSG_OOB) })
