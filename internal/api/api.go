@@ -83,7 +83,8 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.report(w, s.call(w, r, id, target))
 		return
 	}
-	if r.Method != http.MethodPost { // only a pause or a resume has a place in an actor's order
+	// Only a pause or a resume has a place in an actor's order.
+	if r.Method != http.MethodPost || !strings.HasPrefix(r.URL.Path, "/v1/actors/") {
 		door.Of(r).Pass()
 	}
 	s.mux.ServeHTTP(w, r)

@@ -1,0 +1,45 @@
+package api
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/door"
+	"github.com/torpor-dev/torpor/internal/metrics"
+)
+
+func TestASlowCreationHoldsUpNoRequest(t *testing.T) {
+	api := New(Config{Token: "t", Metrics: metrics.New()})
+	body, stall := io.Pipe() // stands for a registry that does not answer
+	defer stall.Close()
+	s := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			door.Of(r).Await(r.Context())
+			return
+		}
+		r.Body = body
+		r.Header.Set("Authorization", "Bearer t")
+		api.ServeHTTP(w, r)
+	})}
+	front, err := door.Open(t.Context(), "127.0.0.1:0", s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	go s.Serve(front)
+	defer s.Close()
+
+	client, url := http.Client{Timeout: 5 * time.Minute}, "http://"+front.Addr().String()
+	go http.Post(url+"/v1/actors", "", strings.NewReader("{}"))
+	if _, err := io.WriteString(stall, "{"); err != nil { // returns once the handler is at work
+		t.Fatal(err)
+	}
+	time.Sleep(3 * door.Gap)
+	resp, err := client.Get(url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	resp.Body.Close()
+}
