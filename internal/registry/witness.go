@@ -3,9 +3,12 @@ package registry
 import (
 	"context"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,7 +33,15 @@ type witness struct {
 func (w *witness) load(dir string) {
 	w.file = filepath.Join(dir, "registry-seen")
 	text, _ := os.ReadFile(w.file) // without it, this witness knows nothing
-	w.point = seen.Parse(string(text))
+	point, _, _ := strings.Cut(string(text), " ")
+	if p := seen.Parse(point); sealed(p) == string(text) {
+		w.point = p
+	}
+}
+
+// sealed adds a checksum, or one rotten bit could accuse a sound registry for good.
+func sealed(p seen.Point) string {
+	return fmt.Sprintf("%s %08x", p, crc32.ChecksumIEEE([]byte(p.String())))
 }
 
 func (w *witness) furthest() seen.Point {
@@ -68,6 +79,6 @@ func (w *witness) save(p seen.Point) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteString(p.String())
+	_, err = f.WriteString(sealed(p))
 	return errors.Join(err, f.Close())
 }
