@@ -125,20 +125,24 @@ func (s Scenario) MountDisks(dir string) (unmount func() error, err error) {
 	return unmount, nil
 }
 
-// fill shrinks a disk from MountDisks to what it holds. Space that is then freed can be used again.
+// fill shrinks a disk from MountDisks to what it holds. A node's cache gives way, so fill
+// goes on until it has taken all of that room too. Space that is then freed can be used again.
 var fill = harm{kind: "fill", do: func(ctx context.Context, _ *Injector, p cluster.Process) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	for ctx.Err() == nil {
+		cached, _ := os.ReadDir(filepath.Join(p.Dir, "cache", "packs")) // a store server has none
 		var stat unix.Statfs_t
 		if err := unix.Statfs(p.Dir, &stat); err != nil || stat.Type != unix.TMPFS_MAGIC {
 			return errors.Join(errors.New("it has no disk of its own"), err)
 		}
 		err := resize(p.Dir, fmt.Sprint("nr_blocks=", stat.Blocks-stat.Bfree))
-		if !errors.Is(err, unix.EINVAL) { // else it has grown meanwhile
+		if grown := errors.Is(err, unix.EINVAL); !grown && (err != nil || len(cached) == 0) {
 			return err
 		}
-		sleep(ctx, time.Millisecond)
+		sleep(ctx, 5*time.Millisecond)
 	}
-	return ctx.Err()
+	return fmt.Errorf("its disk did not stay full: %w", ctx.Err())
 }, undo: func(_ context.Context, _ *Injector, p cluster.Process) error { return resize(p.Dir, roomy) }}
 
 func resize(dir, size string) error { return unix.Mount("", dir, "", unix.MS_REMOUNT, size) }
