@@ -364,7 +364,7 @@ func TestMoreActorsThanWorkers(t *testing.T) {
 	onEachOwn(t, 4, func(t *testing.T, r *rig) {
 		const calls = 6
 		waits := map[*actor][]func() reply{}
-		for range 2*r.options.Nodes*r.options.Workers + 1 {
+		for range max(25, 2*r.options.Nodes*r.options.Workers+1) {
 			waits[r.actor(t, probe)] = nil
 		}
 		for i := range calls {

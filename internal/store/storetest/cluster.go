@@ -236,7 +236,7 @@ func Eventually(t testing.TB, cond func() error) {
 		asked := time.Now()
 		if err := cond(); err == nil {
 			return
-		} else if asked.Sub(start) > 2*time.Minute {
+		} else if time.Since(start) > 2*time.Minute {
 			t.Fatal(err)
 		}
 		// Asking can cost more than the work that is awaited, so it gets only part of the time.
