@@ -119,3 +119,6 @@ threads of shared ones: in the last row it cost over 500 ms. One store server wa
 On one such machine with all four nodes, 2 requests a second for each core were tried in three runs. The p99 was about 420, 721 and 2,402,
 but the traffic fell short of that rate, and a quarter or more of it found the actor in RAM.
 
+On a quiet machine of 32 cores, c44d023 ran `packed --scale 0.1 --duration 75s` once: 483 requests, a p50 of 128 and **a p99 of 221,**
+against a bar of 250, and 257 at worst for `remote`. Earlier full-length runs of older code had given 290 and 304. The runs that were to
+alternate with it, and one with `--no-hold`, reached our own limit of 220 s and gave no figures. So this is one run, and not a comparison.
