@@ -42,6 +42,15 @@ known. That costs a system call for each idle connection, at most every 60 ms, a
 A client that sends half a request, or a byte of urgent data, holds up nobody. Two cases have no promise of order: a request that
 was sent before the router had finished the last on its connection, and one with `Expect: 100-continue`.
 
+## What a review found
+
+- **A client with no token could stop a router for 30 s.** We knew net/http's watch for a leaving client by its size, one byte. But half a line of
+  exactly 4,095 bytes leaves one byte of room in the server's buffer, so the wait for the rest looked the same. Now the buffer's address tells them apart.
+- **A bulk creation held up every request** for as long as it waited for the registry. It is a POST, and so was taken for a pause.
+- **Go listens with MPTCP where the kernel allows it,** and by the kernel's source such a socket refuses `SO_OOBINLINE`, so no node would have started.
+  MPTCP is off on our machines, so we have not seen that happen. The door now asks for plain TCP.
+- **Idle connections are not free.** With 15,000, a lone request waited about 60 ms for a sweep, on a busy machine. Sweeps no longer overlap, but that cost remains.
+
 ## The wrong guess: nice
 
 We expected a higher priority to help, and it did nothing. These kernels have autogroup on: in the root cgroup, all the threads of a

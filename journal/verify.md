@@ -187,6 +187,28 @@ SIGTERM among 20 resumes lost nothing. The stall did not recur, and is still une
 was of promise 5: a request with a wait of 10 s got `unconfirmed` after 11.07 s, where 11 s is allowed. Its node, which no fault had struck, did not answer,
 and the router, which should give up 450 ms after the wait, was 0.6 s late; the cause is not established. The canary's race did not show, but one run does not prove it cured.
 
+## A review of the changes for speed and scale
+
+Someone who wrote none of them read each change to an existing test, at 714203f. Those not listed only add checks, or follow a new signature.
+
+| test | verdict |
+|---|---|
+| the `full-disk` fault, itself unchanged | **Too loose:** a node's cache now gives way, so its disk did not stay full. The fault now takes that room too, until the cache is empty. It passed its one run |
+| `TestMoreActorsThanWorkers` | **Too loose:** on one node, its own cluster cut it from 25 actors to 9. It has 25 again, now on 4 workers and not 12 |
+| `storetest.Eventually` | **Slightly loose:** it allowed one more poll after its limit. No longer. The rests between polls are sound |
+| a lease of a minute, 8 workers and less memory | Sound. No node is harmed in those tests, and no assertion changed. But a lease that lapses for no reason is now left to `test/faults` to find |
+| verify's time of writing | Sound. The old time came before the bytes had left, so it could convict wrongly. The new one is late only if the client's thread is |
+| `TestFullDisk` | As strict. It takes the cache's room too, and wants the same refusals |
+| `TestOrder` | As strict. The client that leaves now only closes its half, to see that the router has noticed |
+| creating a test's actor | A longer wait, but only in the set-up |
+| `TestScrubberMendsRotAndDeletesOrphans` | As strict: it rots as many copies |
+| the checker's `lost`, the restored registry, and the pager's tests run both ways | Stricter |
+
+The same review attacked [the door](door.md#what-a-review-found), and the registry's witnesses. On a busy machine, with four clients creating actors:
+157 kills of a lone node; 20 of a whole cluster, 9 of them with a member left dead; 25 of two members; and 12 wiped or old disks.
+Each time every router served again, within 6.2 s, and no node took the registry for put back. No read missed one of the 58,260 creations, and
+the fifth of them that were checked at the end were all there. Power was not cut. By reading, one rotten bit in `registry-seen` could have stopped a node for good, so it has a checksum.
+
 ## Not covered
 
 - A jump of the wall clock and a loss of power need real machines: see [baseline](baseline.md#faults-on-separate-machines). A time namespace shifts only the
