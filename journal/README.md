@@ -28,6 +28,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 
 **Speed**
 - [pager](pager.md): faults, their windows, and giving up on prediction
+- [memory-review](memory-review.md): an attack on the path of memory and files, and the two bugs that it found
 - [heaps](heaps.md): what Node really touches, faults by userfaultfd, and [the window](fault-windows)
 - [working-sets](working-sets.md): what to prefetch
 - [locality](locality.md): waking beside the packs, and reading them without a server

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -42,6 +43,11 @@ func must(t *testing.T, err error) {
 
 func TestStories(t *testing.T) {
 	r := newRig(t)
+	t.Run("stalled_disk", func(t *testing.T) { // first, because it is long and idle
+		t.Parallel()
+		wait := sync.OnceFunc(func() { time.Sleep(33 * time.Second) }) // stock gVisor has 30 s of patience
+		r.tell(t, story{name: "stalled_disk", device: func(d *volumetest.Disk) volume.Device { return stalling{d, wait} }})
+	})
 	for _, name := range []string{
 		"deleted_files", "metadata", "tmpfile", "xattrs", "deleted_folders", "full_volume", "fifos_and_sockets",
 		"waiting_on_a_fifo", "sparse_files", "punch_hole", "rename_onto_link", "setuid", "other_users", "renamed_folders", "locks_and_watches", "races",
@@ -83,6 +89,20 @@ func TestStories(t *testing.T) {
 			r.compareWithLinux(t, fmt.Sprint("SEED=", seed))
 		})
 	}
+}
+
+// stalling holds up reads of the file of the story stalled_disk.
+type stalling struct {
+	*volumetest.Disk
+	wait func()
+}
+
+func (d stalling) ReadAt(p []byte, off int64) error {
+	err := d.Disk.ReadAt(p, off)
+	if bytes.HasPrefix(p, []byte("stalled!stalled!")) {
+		d.wait()
+	}
+	return err
 }
 
 func hostPath(v *volume.Volume) string {

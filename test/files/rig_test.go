@@ -52,6 +52,7 @@ type story struct {
 	name     string
 	env      []string
 	attached func(*volume.Volume)
+	device   func(*volumetest.Disk) volume.Device
 }
 
 func (s story) spec() actor.Spec {
@@ -81,7 +82,11 @@ func (r *rig) tell(t *testing.T, story story) []*volumetest.Disk {
 func (r *rig) stay(t *testing.T, story story, s *state) (next *state, more bool) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	v, err := r.volumes.Attach(s.disk, diskSize)
+	var device volume.Device = s.disk
+	if story.device != nil {
+		device = story.device(s.disk)
+	}
+	v, err := r.volumes.Attach(device, diskSize)
 	must(t, err)
 	defer v.Close()
 	if story.attached != nil {

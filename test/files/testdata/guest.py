@@ -359,6 +359,21 @@ def read_at_open():
         os.truncate(name, 0)  # waits for reads that are under way
 
 
+def stalled_disk():
+    write("mapped", b"stalled!" * 100_000)
+    yield
+    with open("mapped", "r+b") as f:
+        mapped = mmap.mmap(f.fileno(), 0)
+    address, copy = ctypes.addressof(ctypes.c_char.from_buffer(mapped)), ctypes.create_string_buffer(8)
+    # More threads than processors, so that gVisor tries to preempt those that wait. ctypes lets go of Python's lock.
+    threads = [threading.Thread(target=ctypes.memmove, args=(copy, address, 8)) for _ in range(16)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    equal(copy.raw, b"stalled!")
+
+
 def other_users():
     os.mkdir("shared")
     os.chown("shared", 0, 50)
