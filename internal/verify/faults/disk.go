@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -79,7 +80,7 @@ var rot = harm{kind: "rot", do: func(_ context.Context, in *Injector, p cluster.
 	return nil
 }}
 
-// flipBits flips one bit in about each 128 KiB that a file has written, and returns how many.
+// flipBits flips one bit in about each 128 KiB that a file has written, and one in a smaller file too. It returns how many.
 func (in *Injector) flipBits(path string) (flips int) {
 	f, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
@@ -87,8 +88,9 @@ func (in *Injector) flipBits(path string) (flips int) {
 	}
 	defer f.Close()
 	var b [1]byte
-	for at := int64(0); ; flips++ {
-		if at, err = f.Seek(at+1+in.Rand.Int64N(256<<10), unix.SEEK_DATA); err != nil {
+	size, _ := f.Seek(0, io.SeekEnd)
+	for at := int64(-1); ; flips++ {
+		if at, err = f.Seek(at+1+in.Rand.Int64N(min(max(size, 1), 256<<10)), unix.SEEK_DATA); err != nil {
 			return flips
 		}
 		if _, err := f.ReadAt(b[:], at); err != nil {
