@@ -27,7 +27,7 @@ func TestFullDisk(t *testing.T) {
 			dir := tempDir(t)
 			disk := filepath.Join(dir, under)
 			check(t, os.MkdirAll(disk, 0o700))
-			check(t, unix.Mount("tmpfs", disk, "tmpfs", 0, "size=1500m,mode=700"))
+			check(t, unix.Mount("tmpfs", disk, "tmpfs", 0, "size=800m,mode=700"))
 			t.Cleanup(func() { check(t, unix.Unmount(disk, unix.MNT_DETACH)) })
 			r := ownRig(t, cluster.Options{Dir: dir, Nodes: 1, Workers: 2, Args: rarely})
 
