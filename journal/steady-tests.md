@@ -12,7 +12,7 @@ Reading found suspects, and few of them ever failed. Running found the real ones
 
 | test that failed | cause | cure |
 |---|---|---|
-| `TestBenchReachesEachTier`, once: the guest got SIGSEGV | Probably this, which a unit test shows. A guest can write to a page as soon as the pager has put it in. If the pager's thread then stalled until a save, the page still counted as absent, and **the write was lost**. Slowing the pager on purpose did not bring the crash back in 20 wakes | A save waits for installs |
+| none: found while looking for the crash below | A guest can write to a page as soon as the pager has put it in. If the pager's thread then stalled until a save, the page still counted as absent, and **the write was lost**. A unit test shows it | A save waits for installs |
 | `TestNodeKeepsItsBounds`, 5 times in 7: 550 to 560 MiB of 512 | Two guests were let in where one fits. A slow one lost its claim to RAM after 2 s without growth, and a slow boot lost its worker after 5 s and came back with no check | The claim lasts 10 s, and a boot keeps its worker while it grows. Then 435 to 453 MiB |
 | `TestAFullDiskOnlyPausesTheMember`: etcd panicked | We ask for a snapshot when there is room, but etcd writes it at its next entry, and the disk had filled by then | The member catches that panic, stops purging its log, and restarts |
 | `TestAwkwardGuestCrashesAfterLiveCheckpoints`, once | A dying sandbox took over the second that a node waits for it, so the next request was spent on it too | The node asks the sandbox whether it is exiting, and then waits |
@@ -29,13 +29,18 @@ Late refusals and a broken order have [their own page](door.md).
 |---|---|---|
 | `TestTheCacheGivesWayToTheStore` | A slow ballast also took the room that the cache gave up. Our first cure blamed something else, and did nothing | Its size is settled first |
 | `TestScrubberMendsRotAndDeletesOrphans` | It rotted a copy on a server that a put had gone round | It rots as many, where they are |
-| the shared clusters | The nodes' caches filled a VM of 8 GiB, and the kernel killed one, twice. It began when we gave one test a cluster of its own | They have 1 to 4 GiB each |
+| the shared clusters | The nodes' caches filled a VM of 8 GiB, and the kernel killed one, twice. It began when we gave one test a cluster of its own | They have 1 to 4 GiB each. Since then only parts of the package have been run to the end on 2 cores |
 | the shared clusters | One test took every worker, which sends others' actors to colder tiers. A stall of 5 s would end a lease | It has its own. They have 8 workers and a lease of a minute |
+| `TestFullDisk` | Its two disks of 1,500 MiB are in RAM, and a VM of 8 GiB once had only 65 MiB left | 800 MiB each, filled as before |
 | `TestOrder` | It slept, and hoped that a goroutine had sent its request | It writes to the socket itself |
 | creating a test's actor | It had the default 10 s, and once a registry stalled for longer | The same 4 minutes as other calls |
 | `storetest.Eventually` | Its polling took the CPU time from the repair that it waited for | It rests between polls. Its limit is the same |
 
 ## What still fails
+
+**The Node guest of `TestBenchReachesEachTier` died of SIGSEGV twice in about 30 runs.** We blamed the lost write above, but the second crash came after that cure.
+Both came after the tier `memory`, and both before the change to the trampolines that [heaps](heaps.md) describes, which may be the cure. 60 runs of a like
+workload on one node did not bring it back: 33 with the userfaultfd, and 27 without. **This is open.**
 
 On 2 cores with 6 CPU hogs and a disk hog, the race tests of `repair` and `member` miss their limits: leases lapse, and one request took 42 s.
 Those tests check deadlines, so we left the limits alone. `TestReplaceEveryServerUnderLoad` takes 20 s of its 120 on 32 busy cores,
