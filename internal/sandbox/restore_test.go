@@ -1,6 +1,9 @@
 package sandbox
 
 import (
+	"os"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,5 +44,31 @@ func TestTheTypesAreHashedOnce(t *testing.T) {
 	r.pool.prepared[r.pool.current] = known
 	if _, err := r.start(&saved); err == nil || !strings.Contains(err.Error(), "different types") {
 		t.Errorf("a sandbox that was given another hash: %v", err)
+	}
+}
+
+// A thread that faults in the middle of a trampoline dies. The pager watches only
+// mappings that were made inaccessible first, so it must never watch their table.
+func TestTrampolinesAreNeverShut(t *testing.T) {
+	r := newRig(t)
+	g := r.boot()
+	g.do("spin", 4)
+	g.do("spun")
+	saved := g.sleep()
+	saved.memory.used = nil
+	g = r.restore(saved)
+	g.do("spun")
+
+	table, found := regexp.MustCompile(`(?ms)^0006.*?^VmFlags:([^\n]*)`), false
+	for _, pid := range hostProcesses(g.group.Memory) {
+		smaps, _ := os.ReadFile("/proc/" + pid + "/smaps")
+		for _, m := range table.FindAllStringSubmatch(string(smaps), -1) {
+			if found = true; slices.Contains(strings.Fields(m[1]), "um") {
+				t.Fatalf("the table is watched:\n%s", m[0])
+			}
+		}
+	}
+	if !found {
+		t.Error("no process has a table of trampolines")
 	}
 }
