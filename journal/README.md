@@ -41,3 +41,4 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 
 **Scale**
 - [simulator](simulator.md): the target on virtual time, what broke there, and how near it is to a real run
+- [machines](machines.md): 4, 16 and 50 real machines, a storm and a lost machine, and why growth misses its bar

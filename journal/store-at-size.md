@@ -1,7 +1,7 @@
 # The store, from six servers to a thousand
 
 The store had only run on six servers. We read it for every cost that has the number of servers, S, in it, and then ran it
-on about 50 machines. Figures for 1,000 servers are **worked out, not measured**, unless they say otherwise.
+on [50 machines](machines.md). Figures for 1,000 servers are **worked out, not measured**, unless they say otherwise.
 
 ## A template on three servers
 
@@ -56,7 +56,7 @@ It does cap repair at 128 nodes, which is 8 GiB/s of traffic.
 **Real,** 47 machines: in the ten seconds after one was destroyed, each of the others sent 43 MB/s, up from 12, though repair waits 30 s.
 A review began with a survey in which the server was up, failed to list it, and took all its packs for misplaced. It read both other
 copies of each before it found that there was nothing to do yet. The slower survey had made an old race likely.
-A review now trusts a server that has just gone silent, as it does one that was down in the survey.
+A review now trusts a server that has just gone silent, as it does one that was down in the survey. In the next such run, of 50 machines, they stayed at 10 MB/s.
 
 ## What is left
 
