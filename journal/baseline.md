@@ -1,137 +1,137 @@
 # The baseline, and where we stand
 
-The baseline is commit **d3ad3e5**, tagged `baseline`: the first that kept the five promises on several machines,
-before any work on speed. The figures here are from 2720b87 unless they say otherwise. Times are in ms. Three
-figures in a cell are three runs. With 150 requests or fewer, a p99 is one of the two worst.
+Every bar for speed, met or missed. The baseline is commit **d3ad3e5**, tagged `baseline`: the first that kept the five promises
+on several machines, before any work on speed. "Now" is **ea2882c**, and "before" is 2720b87, unless a row names another commit.
+Times are in ms. Three figures in a cell are three runs, and the worst decides. With 150 requests or fewer, a p99 is one of the two worst.
 
-Every answer in every run was checked, and none was wrong.
+All figures here are **real**. Every answer was checked, and none was wrong. For size, see [fifty machines](machines.md) (real),
+[the fleet](fleet.md) (stand-in) and [the simulator](simulator.md) (simulated).
+
+The machines of 8 AMD cores are virtual, and each run had its own. They share their hosts, which were busy: Python's warm time was
+32 to 55 ms, where it was 20 to 35 for "before". So those two columns are no fair race. Only runs that alternated are.
 
 ## Baseline against now
 
-`torpor bench full --tiers store --wakes 90`: six actors, three wakes a second, on machines of 32 cores that ran nothing else.
-They are slower than the ones further down: the guest's warm time is 57 to 69 ms. The two columns come from two machines
-of one kind, because a time limit of ours cut short the runs that were to alternate.
+`torpor bench full --tiers store --wakes 90`: six actors, three wakes a second, on quiet machines of 32 cores. The last two columns
+alternated on one machine, and are from [one-wake](one-wake.md). The first is from another machine, of a slower kind.
 
-| | baseline | now |
-|---|---|---|
-| p50 | 672, 674, 665 | 475, 470, 496 |
-| p99, against a bar of 500 | 807, 802, 787 | 516, 541, 583: **missed** |
-| the first wake after filling, p50 | 1,126, 1,028, 1,023 | 1,048, 1,032, 983 |
-| pause p99 | 136, 132, 123 | 113, 112, 111 |
-| fetched, MiB | 60 | 43 |
-| CPU | 1,174, 1,187, 1,145 | 959, 966, 985 |
-| stored, MiB | 5.3 | 6.4 |
-
-The gain costs a fifth more bytes stored. On the same kind of machine, `packed` had a p99 of 304 and 290
-in two runs, against a bar of 250, and the peer was 2.7 times slower than Torpor in one.
-
-A lighter run, `--actors 2 --wakes 60 --rate 1.5`, did alternate the two on one machine. The third run of db297e7 reached our limit of
-180 s and gave no figures; its other two had taken 177 s, since the benchmark now also measures the floor.
-
-| | baseline | db297e7 |
-|---|---|---|
-| p50 | 515, 463, 522 | 342, 332 |
-| p99 | 639, 604, 651 | 408, 395 |
-
-## One machine of 8 cores
-
-Virtual machines with 8 AMD cores, a different one for each run. They share their hosts, and it shows: the same
-program's warm time was 20 ms on one and 35 on the next. Their disks are small, so `full` had 1 to 3 actors in place of 6.
-
-| `full` | bar | measured | |
+| | baseline | e56d0a8 | with one-wake's changes |
 |---|---|---|---|
-| from the store, p99 | 500, and the goal is 200 | 206, 325, 350 (p50 167, 271, 286) | met |
-| the same, one actor in a closed loop | 500 | 241, 311, 715 (p50 206, 253, 497) | **missed** on a slow machine |
-| with `--scatter` | 500 | 1,186, 1,249, 1,255 (p50 586, 662, 716) | **missed** |
-| with `--node` | 500 | 903, 939, 1,430 (p50 776, 801, 1,117) | **missed** |
-| from disk, p99 | 200 | 178, 314, 335 | **missed** in two |
-| from RAM, p99 above the warm time | 25 | 16, 29, 32 | **missed** in two |
-| running, p50 above the warm time | 5 | 4.1, 6.0, 6.8 | **missed** in two |
-| pause, p99 | 300 | 66, 95, 98; `--scatter` 242 to 306; `--node` 231 to 471 | met, but for one run of each variant |
-| stored, MiB | 7.15 | 6.6; `--scatter` 6.7; `--node` 24 | met, but not by Node |
-| fetched, MiB | 53 | 44; `--scatter` 175; `--node` 195 | met, but not by the variants |
-| `--scale 4` over `--scale 1`, wake p50 | 1.2 | 1.33, 1.24, 0.62 | not shown: see below |
-| the same, pause p50 | 1.2 | 1.13, 1.08, 0.77 | met |
-| times faster than the peer | 5 | 4.8, 4.1, 3.1 | **missed** |
-| times fewer bytes stored than the peer | 50 | 226, 231, 227 | met |
+| p50 | 672, 674, 665 | 352, 421, 466 | 213, 215, 218 |
+| p99, against a bar of 500 and a goal of 200 | 807, 802, 787 | 475, 494, 521 | 238, 264, 292: met, but not the goal |
+| the first wake after filling, p50 | 1,126, 1,028, 1,023 | 961, 870, 1,098 | 454, 555, 514 |
+| pause p99 | 136, 132, 123 | 114, 115, 110 | 70, 82, 82 |
+| CPU | 1,174, 1,187, 1,145 | 901, 913, 968 | 586, 599, 617 |
+| fetched, MiB | 60 | 43 | 44 |
 
-The two scales ran one after the other, and the machines drifted by more than the bar. The counts did not drift:
-at four times the size a wake fetched 45 MiB against 44, stored the same, and made 605 reads against 493.
+The gain costs a fifth more bytes stored: 6.4 MiB against the baseline's 5.3.
 
-| crowds | bar | measured | |
+## `full` on one machine of 8 cores
+
+`--actors 3 --wakes 100 --rate 1.5`. The disks are too small for six actors.
+
+| | bar | before | now | |
+|---|---|---|---|---|
+| from the store, p99 | 500, and the goal is 200 | 206, 325, 350 | 233, 285, 321 (p50 195, 244, 278) | met, but not the goal |
+| with `--scatter` | 500 | 1,186, 1,249, 1,255 | 494, 557, 954 (p50 419, 445, 525) | **missed** in two |
+| with `--node` | 500 | 903, 939, 1,430 | 574, 765, 975 (p50 480, 550, 648) | **missed** |
+| from disk, p99 | 200 | 178, 314, 335 | 232, 305, 307 | **missed** |
+| from RAM, p99 above the warm time | 25 | 16, 29, 32 | 34, 54, 87 | **missed** |
+| running, p50 above the warm time | 5 | 4.1, 6.0, 6.8 | 6.4, 7.5, 7.8 | **missed** |
+| pause, p99 | 300 | 66, 95, 98 | 68, 89, 89 | met |
+| the same, with `--scatter` or `--node` | 300 | 231 to 471 | 121 to 251 | met |
+| stored, MiB | 7.15 | 6.6; `--scatter` 6.7 | 6.4; `--scatter` 6.6 | met |
+| the same, with `--node` | 7.15 | 24 | 24 | **missed** |
+| fetched, MiB | 53 | 44; `--scatter` 175 | 44; `--scatter` 49 | met |
+| the same, with `--node` | 53 | 195 | 82 | **missed** |
+| four times the size: the ratio of wakes' p50 | 1.2 | | 1.30, 1.26, 1.25 (53b1b2c) | **missed** |
+| the same, of pauses' | 1.2 | | 1.15, 1.11, 1.16 (53b1b2c) | met |
+| times faster than the peer | 5 | 4.8, 4.1, 3.1 | 6.1, 5.9, 5.3 (53b1b2c) | met |
+| times fewer bytes stored than the peer | 50 | 226, 231, 227 | not run again | met |
+
+The bytes stored are a mean. In each run's last ten wakes from the store they were 8.3 to 8.5 MiB, and about 6 in its first ten.
+With six actors and three wakes a second the variants are far worse: [a p99 of 1.0 to 1.4 s scattered, and 3.5 s or more for Node](heaps.md#where-it-stands).
+
+## Crowds on one machine of 8 cores
+
+    torpor bench storm --nodes 3 --workers 3 --per-worker 2 --rate 0.2 --scale 0.1 --store-rate 9 -- --node-memory 1GiB
+
+| a saturated store | bar | e56d0a8, one run | now | |
+|---|---|---|---|---|
+| goodput, of what the cap allows | 90% | 24% | 64%, 72%, 74% | **missed** |
+| refusals that were late | none | | 0 of 1,363 | met |
+| requests never served, of 305 | | 201 | 9, 1, 3 | |
+| bystanders' p50 | | | 124, 89, 86 | |
+| bystanders' p99 | | | 31,531, 7,064, 5,466 | |
+
+    torpor bench packed --fault kill --per-worker 8 --scale 0.1 -- --node-memory 691MiB --node-cache 512MiB
+
+That is the whole load of 16 workers, on as many actors as the disk holds: 128.
+
+| a node is lost for 20 s | bar | now | |
 |---|---|---|---|
-| `storm`, 120 actors on 4 nodes of 1 worker: bystanders' p99 | 500 | 337, 482, 1,628 | **missed** in one |
-| the same: all served | within 10 s of its end | before its end, in all three | met |
-| `storm --store-rate 10`, 84 actors: goodput | 90% of what the cap allows | 36%, 35%, 26% | **missed** |
-| the same: refusals that were late | none | 0 of 2,297 | met |
-| `thrash`, 4 workers: time spent saving | 5% | 1.7% at most | met |
-| the same: goodput at twice the capacity | 90% of its peak | 94%, 91%, 85% | **missed** in one |
-| `packed --fault`, 80 actors on 4 nodes of 1 worker: that node's actors, at worst | 6.5 s | killed: 3.9, 5.0, 2.7 s; stalled: 0.6, 5.0, 2.2 s | met |
-| the same: the others' p99 | 500 | killed: 3,154, 4,967, 3,291; stalled: 819, 2,893, 740 | **missed** |
-| the same with 160 actors on 16 workers and 32 cores, one run each: that node's actors | 6.5 s | 2.9 s killed, 4.3 s stalled | met |
-| the same: the others' p99 | 500 | 424 killed, 430 stalled | met |
+| killed: its actors, at worst | 6.5 s | 3.6, 4.3, 4.5 s | met |
+| killed: the others' p99 | 500 | 634, 510, 1,039 | **missed** |
+| stalled: its actors, at worst | 6.5 s | 2.7, 4.4, 0.8 s | met |
+| stalled: the others' p99 | 500 | 388, 217, 554 | **missed** in one |
 
-With one worker on a node, requests queue even with no fault: the p99 outside it was 940 to 1,500. In the last stalled run it was 3,057,
-while compilers shared the machine.
+Up to three requests in a run were not served, and the first of each, which is all that the report prints, was in that node's guests and got `interrupted`. Three to five actors
+were rolled back after a kill, two to seven after a stall, and said so. On 32 cores, with 160 actors, 2720b87 gave the others a p99 of 424 killed and 430 stalled, in one run each.
 
 ## Separate machines
 
-Four of 8 cores, with a 3 ms round trip and links of about 75 MB/s, and a fifth for the client. Commit c760513.
-`packed` had 432 actors on 16 workers, and `--node-memory 900MiB`.
+Four of 8 cores, each with a store server and a node of 4 workers, three with a registry member, and a fifth for the client.
+Three such clusters ran side by side. Delay was added up to a round trip of 3 ms (we measured 3.1 to 4.4 when quiet), and **each link was capped at 75 MB/s** (we measured 75).
+`--node-memory` held a fifth of the actors' data. "Before" is c760513, whose links had no cap and carried 190 MB/s or more, and whose nodes had a third more RAM.
 
-| | bar | p50 | p99 | |
+| | bar | before, with no cap | now | |
 |---|---|---|---|---|
-| `full` from the store | 500 | 253, 250, 291 | 326, 436, 417 | met |
-| moved within its group | 500 | 258, 257, 286 | 354, 365, 417 | met |
-| moved to a machine with none of its bytes | 1.5 times the floor | 793, 788, 803 | 961, 934, 1,037 | **missed** |
-| `full`, pause | 300 | 107, 114, 120 | 208, 362, 348 | **missed** in two |
-| `packed` | 250 | 81, 78, 80 | 224, 226, 225 | met, with nothing refused |
-| `packed`, `remote` alone | 500 | 144, 134, 143 | 251, 260, 235 | met |
-| `packed --no-hold`, 43 wakes a second, one run | 500 at 2 wakes a second for each core | 380 | 984 | **missed**, at 1.3 for each core |
-| `storm`, bystanders, one run of 3d75296 | 500 | | 251 | met |
+| `packed` straight after filling, p99 | 500 here, and 250 | 224, 226, 225 (p50 80) | 575, 485, 531 (p50 211, 179, 206) | **missed** |
+| the same, `remote` alone | 500 | 251, 260, 235 | 931, 834, 1,072 | **missed** |
+| the same, refused | none | none | none | met |
+| `storm` straight after filling, bystanders' p99 | 500 | 251 (3d75296, one run) | 602, 558, 710 | **missed** |
+| the same, all served | within 10 s of its end | | by its end | met |
+| `full` from the store, p99 | 500 | 326, 436, 417 | not run again | met |
+| moved within its group | 500 | 354, 365, 417 | not run again | met |
+| moved outside, p50 over the floor | 1.5 | | 2.5, 2.8 ([one-wake](one-wake.md#the-other-bars), capped) | **missed** |
+| `full`, pause p99 | 300 | 208, 362, 348 | 805, 660 (the same) | **missed** |
+| wakes a second for each core, at a p99 of 500 | 2 | under 1.3 | about 1.0 ([small-wakes](small-wakes.md#where-that-leaves-us)) | **missed** |
 
-The benchmark's floor for the move outside was 116 to 192 ms, which makes the ratio 4.1 to 6.9. But it measured the link at 190 to
-310 MB/s, more than a link there carries for long. At 75 MB/s the floor is about 400 ms, and the ratio 2.
-
-`full` ran at 1.5 wakes a second. At 3 a second, on 3d75296, its p99 from the store was 618.
+On one quiet machine of 32 cores, c44d023 gave `packed --scale 0.1` a p99 of 221, and 257 at worst for `remote`, in one short run.
 
 ## Why the misses
 
-The mean for each request, by the node's counters. Faults overlap, so their times do not add up.
-
-| | wake p50 | memory faults | waiting for them | memory loaded | store reads | fetched | CPU |
-|---|---|---|---|---|---|---|---|
-| Python, in runs | 253 | 95 | 29 | 40 MiB | 301 | 43 MiB | 480 to 780 |
-| `--scatter` | 641 | 962 | 295 | 136 MiB | 3,122 | 175 MiB | 1,647 |
-| `--node` | 994 | 783 | 424 | 218 MiB | 1,595 | 195 MiB | 2,421 |
-| moved outside | 793 | 95 | 334 | 40 MiB | 321 | 44 MiB | |
-
-- **Scattered pages.** A fifth of a request's pages are new, and at 4 KiB each that is a thousand faults that no history predicts.
-  The pager then fills ahead, and loads five times what is touched. See [pager](pager.md).
-- **Node** loads 218 MiB of a heap of 545 and stores six times what the request changes. We put that down to its collector,
-  which reads and moves what the request does not, but have not traced it.
-- **From disk** is hardly faster than from the store, since both are local files. Restoring takes 30 to 50 ms, and the rest is in
-  the guest, which waits for its pages to be checked, copied and mapped, and for its files.
-- **Outside the group,** 44 MiB take 615 ms of the link. The floor counts only the 26.7 that the request touches.
-- **A saturated store takes the bystanders down too.** The link was 80 to 86% busy, yet a cold wake of these actors fetches 19 MiB to touch 3.8.
-  Worse, it holds its worker for the 14 s that it waits for them, and with one worker on a node everybody waits behind it: 4 or 5 requests in 10
-  were never served. [Ordering the link](priorities.md) was not enough. Admission has to count bytes, so that a wake gets a worker only once its
-  working set has arrived. **That is not built,** and is the first thing to build.
+- **Repair takes a slow link from the wakes.** Filling the actors saturates the capped links, and a round trip rises to 50 ms, and at times past 300.
+  Nodes then take a server for silent, and put packs on the next: 540 to 630 times on each of the three nodes that we asked after `storm`. Repair moves those back,
+  at up to 64 MiB/s of reads and writes a node. So all through the load each machine sent about 38 MB/s, where its saves need about 5, and a round trip took about 11 ms, and 40 at p90.
+  A request to a *running* actor took 120 to 160. Repair gives way to its own node's wakes, but not to the queue that it makes for others. **That is not mended.**
+- **From disk, and the goal of 200.** A wake makes some 140 reads, one after another, of places that no history predicts, and about 60 ms pass before its request begins. See [one-wake](one-wake.md).
+- **From RAM, and running.** A running actor's own p99 was 24 to 39 ms above its warm time on these machines. The registry's write is 2.7 ms of the 5.
+- **Four times the size.** The larger actor has more inodes and folders, so its request makes 175 reads against 77.
+- **Scattered pages.** A fifth of a request's pages are new, which is 1,200 faults in a row. **Node** has 540, and 110 to 160 ms of work of its own. V8 touches 61 MiB and
+  changes 22, so no pager can meet the bars for bytes. See [heaps](heaps.md), which also has a crash of a Node guest in an earlier run.
+- **Outside the group,** 44 MiB cross the link and the floor counts 26.7. Nor does it count the 140 round trips, which wait behind the prefetch.
+- **A pause** sends two copies of 6.4 MiB over that link, which takes 180 ms at 75 MB/s.
+- **Wakes for each core.** A small wake costs 350 ms of CPU time, and more as the machine fills. There is no one large item: see [small-wakes](small-wakes.md).
+- **A saturated store.** Wakes are now [admitted by bytes](admission.md), and the link was 92 to 94% busy. But protocols take an eighth of it, and half of a small actor's
+  bytes are still faults, for which it keeps its worker for 5 s. Bystanders wait behind those.
+- **The others, when a node is lost.** All four nodes share 8 cores, and the p99 outside the fault was already 387 to 686. The others' p99 is the second worst of about 110 requests.
 
 ## An old actor
 
 `torpor bench full --tiers store --actors 1 --wakes 5000 --rate 0`, on 8 cores. The first 500 cycles against the last 500, where the bar is 1.25 times:
 
-| commit | wake p50 | reads | a copy of the store, over the 1,424 MiB of data |
-|---|---|---|---|
-| 60a14dd | 204, 269: **1.32** | 542, 569 | 1.99 |
-| 2720b87 | 190, 195: 1.03 | 519, 540 | 1.99 |
-| 2720b87 | 281, 203: 0.72 | 516, 545 | 1.99 |
+| commit | wake p50 | reads |
+|---|---|---|
+| 60a14dd | 204, 269: **1.32** | 542, 569 |
+| 2720b87 | 190, 195: 1.03 | 519, 540 |
+| 2720b87 | 281, 203: 0.72 | 516, 545 |
 
 We first took the 1.32 for age, and suspected the kernel's state. That stayed at 69 kB, and a young actor on the same machine then took 302 ms.
-The machines drift by more than the bar; straight after each of the other two runs, a new actor took 232. The reads are the better evidence.
-The store's bar is 2, so there is no slack there, though the root file system and garbage not yet vacuumed count against it.
-A fourth run finished its cycles, but its machine was released before it reported.
+The machines drift by more than the bar, so the reads are the better evidence.
+
+A copy of the store was then 1.99 times the actor's data, against a bar of 2. With [a lower limit](compaction.md) it is 1.84, in one run on a folder.
+On store servers, garbage that awaits a vacuum can add a fifth to that, which we have not measured.
 
 ## Faults on separate machines
 
@@ -149,5 +149,5 @@ Afterwards `torpor store check` found three good copies of everything. The basel
 ## Wrong guesses
 
 - That a run which stalled in `packed` was a livelock in the scheduler. The disk was full, and every node was rightly refusing to drop
-  what it could not save. But the nodes' caches, at 2.6 GB each, were what filled it: a cache does not give way to a store server on its disk.
-  Set `--node-cache` so that both fit.
+  what it could not save. The nodes' caches had filled it. A cache now gives way when its disk is short of room.
+- That our machines' links carried 75 MB/s by themselves. They carry 160 to 250, so the earlier figures for separate machines were too kind.
