@@ -118,18 +118,42 @@ What is left:
 - **Distance.** With a sleep in place of a link of 3 ms and 75 MB/s, the p50 went from 5,665 to 3,385 for Node (6,955 with windows of one page), and from 7,130 to
   5,833 for scattered pages. These guests must wake beside their packs.
 
-## Bugs, and a crash that is not explained
+## Bugs
 
 A guest now sees a page the moment that it is written. Our first version forgot that at a save, and could lose a change to a page that was still arriving.
 A save now waits for those.
 
-In the last Node run above, two requests ended in an error, and we kept neither its text nor the node's log. We then ran Node with a full collection in
-every third request. **In 1,550 such wakes, one guest died of a segmentation fault.** It was rolled back, and went on with right answers. We do not know the cause, nor whether
-the old way does it too. Some 1,900 other wakes, 1,150 of them with V8's own stress flags, had no error. The search mended two things:
+In emptying its own page tables, the node could make a concurrent `UFFDIO_COPY` fail, which ended the guest. A stress test showed that 24 times, and not once after the fix.
 
-- In emptying its own page tables, the node could make a concurrent `UFFDIO_COPY` fail, which ended the guest. A stress test showed that 24 times, and not once after the fix.
-  It seems too rare to have struck twice in one run, and it gives no segmentation fault.
-- gVisor's trampolines for system calls do not look able to resume from a fault in their middle, and their table could be made inaccessible for a moment. It is now
-  loaded first. That is from reading the code: 1,300 restores did not provoke it, and none of the runs above had the change.
+In the last Node run above, two requests ended in an error, and we kept neither its text nor the node's log. Either that bug or the next could be why.
+
+### The crash
+
+With a full collection in every third request, **one Node guest in 1,550 wakes died of a segmentation fault.** So did two in [a test](steady-tests.md). We feared for its memory.
+
+gVisor rewrites each system call into a jump to a trampoline, and a thread cannot resume from a fault in the middle of one. Node has about 64, on two pages.
+At a wake several threads fault on their table at once. If one page was still absent, each fault made the whole table inaccessible for a moment,
+under the threads that had gone ahead. gVisor's stub then stops itself by writing to the address `0x1c5`, and the guest gets SIGSEGV. No page was wrong.
+The table is now loaded before it is mapped.
+
+That fix came from reading the code, so we put it to the test. The sentry was built to report each fault's address, and 16 VMs of 8 cores were kept short of CPU time.
+
+| crashes | without the fix | with it | no userfaultfd |
+|---|---|---|---|
+| restores of a guest whose 7 threads spin through a trampoline | **46** of 5,957 | 0 of 6,510 | not run |
+| runs of `TestBenchReachesEachTier`'s command | **1** of 187 | 0 of 194 | 0 of 28 |
+| [wakes of Node](trampolines/soak.py), with heaps of 16 or 64 MiB and forced collections | 0 of 14,038 | 0 of 24,954 | 0 of 5,446 |
+| the same, with 200 or 400 MiB | 0 of 4,071 | 0 of 8,460 | 0 of 1,087 |
+
+Node's answers were all checked, and none was wrong. Without the fix means with just that taken out, but for 747 wakes and 74 runs of an older node, which had the one crash of Node.
+About 800 of the restores, and 4,150 of the small wakes with the fix, were on the busy 32-core machine.
+
+- **Node's crash was at `0x1c5`,** at the same instruction of the stub. So were the spinning guest's, in the few where it died whole and we saw the address, and one that we forced by shutting Node's table over and over.
+- **The window was often open.** A sentry that stops when it is about to shut the table again did so in 13 of 525 large wakes, in 31 of 34 runs of the test's command, and in none of 269 small wakes.
+  Of 74 ends in the logs of those runs, 71 named that stop. We did not keep the other three.
+- **The soak alone proves nothing:** it did not crash without the fix either. Nor did our first spinning guest, whose one fault loaded the whole table.
+
+So this was a real bug, it did kill Node, and it is mended. That it was also the first three crashes is likely, but we have no address for those.
+`TestTrampolinesAreNeverShut` failed 15 times of 15 without the fix. The userfaultfd stays on.
 
 To go back to the old way, leave `Descriptor` unset in `newSandbox`.

@@ -40,7 +40,7 @@ Late refusals and a broken order have [their own page](door.md).
 
 **The Node guest of `TestBenchReachesEachTier` died of SIGSEGV twice in about 30 runs.** We blamed the lost write above, but the second crash came after that cure.
 Both came after the tier `memory`, and both before the change to the trampolines that [heaps](heaps.md) describes, which may be the cure. 60 runs of a like
-workload on one node did not bring it back: 33 with the userfaultfd, and 27 without. **This is open.**
+workload on one node did not bring it back: 33 with the userfaultfd, and 27 without. Later its own command crashed once in 187 runs without that change, in a trampoline, and never in 194 with it.
 
 On 2 cores with 6 CPU hogs and a disk hog, the race tests of `repair` and `member` miss their limits: leases lapse, and one request took 42 s.
 Those tests check deadlines, so we left the limits alone. `TestReplaceEveryServerUnderLoad` takes 20 s of its 120 on 32 busy cores,
