@@ -4,6 +4,20 @@ const notes = [];
 const note = id => { notes.push(id); fs.appendFileSync('/tmp/notes', id + '\n'); return notes.length; };
 const onDisk = () => fs.existsSync('/tmp/notes') ? fs.readFileSync('/tmp/notes', 'utf8').split('\n').slice(0, -1) : [];
 
+// Random bytes in memory and in a file, and a child that reads the file through a mapping when asked.
+let ballast, mapper;
+const sha = b => crypto.createHash('sha1').update(b).digest('hex');
+const mapping = `import hashlib, mmap, sys
+f = open('/tmp/ballast', 'r+b')
+m = mmap.mmap(f.fileno(), 0)
+while print('ready', flush=True) or sys.stdin.readline():
+    print(hashlib.sha1(m).hexdigest(), end=' ')`;
+const heard = () => new Promise(done => {
+  let text = '';
+  const hear = d => (text += d).endsWith('ready\n') && (mapper.stdout.off('data', hear), done(text.split(' ')[0]));
+  mapper.stdout.on('data', hear).once('end', () => done('dead'));
+});
+
 const server = http.createServer(async (req, res) => {
   const url = new URL('http://guest' + req.url), q = name => url.searchParams.get(name), chunks = [];
   for await (const c of req) chunks.push(c);
@@ -14,6 +28,20 @@ const server = http.createServer(async (req, res) => {
     case '/notes': return json({notes, file: onDisk()});
     case '/bytes': res.statusCode = +q('status') || 200; return res.end(Buffer.alloc(+q('n'), 'x'));
     case '/exit': return process.exit(1);
+    case '/doom': {
+      const at = Date.now() + +q('in');
+      setInterval(() => Date.now() > at && process.exit(5), 20);
+      return json(at);
+    }
+    case '/unframed':
+      req.socket.write('HTTP/1.1 200 OK\r\n\r\nhalf');
+      return setTimeout(() => q('die') ? process.exit(1) : req.socket.end(' and half'), 300);
+    case '/fill':
+      fs.writeFileSync('/tmp/ballast', ballast = crypto.randomBytes(q('mib') << 20));
+      if (q('map')) { mapper = require('child_process').spawn('python3', ['-c', mapping]); await heard(); }
+      return json(sha(ballast));
+    case '/mapped': mapper.stdin.write('\n'); return json(await heard());
+    case '/sum': return json([sha(ballast), sha(fs.readFileSync('/tmp/ballast'))]);
     case '/sse': {
       res.writeHead(200, {'Content-Type': 'text/event-stream'});
       let i = 0;

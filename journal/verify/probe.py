@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """Uses Torpor as an outsider would, from the contract alone. Run as root, after `make build rootfs`:
 
-    probe.py FOLDER [one] [three] [four]
+    probe.py FOLDER [one] [three] [four] [crashes] [disks] [store]
 
 It prints each claim that it tests, and writes all that it sent and got to FOLDER/record.jsonl.
 """
-import glob, http.client, json, os, random, shutil, signal, socket, subprocess, sys, threading, time, traceback, uuid
+import glob, http.client, json, os, random, re, shutil, signal, socket, subprocess, sys, threading, time, traceback, uuid
 from types import SimpleNamespace
 from urllib.parse import urlsplit
 
@@ -398,7 +398,7 @@ def warm_under_faults(c):
 
 
 def stock_servers(c):
-    for i, bind in enumerate(("0.0.0.0", "::", "127.0.0.1")):
+    for i, bind in enumerate(("0.0.0.0", "::", "127.0.0.1", "::1")):
         r = c.cli("template", "create", f"stock{i}", "--rootfs", "build/rootfs.tar", "--", "python3", "-m", "http.server", "8080", "--bind", bind)
         if r.returncode == 0:
             a = c.actor(f"stock{i}")
@@ -479,10 +479,175 @@ def stop_and_return(c):
     claim("and the answers that it kept", (r := a.call("/?hold=10m", Idempotency_Key="before")).h.get("replayed") == "true", r)
 
 
+def listed(state, seq):
+    return any(l["first_seq"] <= seq <= l["last_seq"] for l in state["lost"])
+
+
+def bulk(c):
+    post = lambda ids, template="plain": c.do("POST", "/v1/actors", json.dumps({"template": template, "ids": ids}))
+    ids, old = [f"bulk-{i:04}" for i in range(1000)], c.actor("plain")
+    old.call()
+    claim("1,000 actors are made in one call, which can be repeated", [post(ids).status for _ in "12"] == [204, 204])
+    claim("an actor that exists is left as it was", post([old.id, old.id]).status == 204 and old.call().json()["n"] == 2)
+    refused = [post([*(f"no-{i}" for i in range(1001))]), post(["no-1", "Bad"]), post([]), post(["no-1"], "none")]
+    claim("too many, a bad id, none, or no such template are refused", all(r.status in (400, 404, 413) and r.error for r in refused), refused)
+    seen, after = [], ""
+    while not seen or after:
+        page = c.do("GET", "/v1/actors?limit=300&after=" + after).json()
+        seen, after = seen + [a["id"] for a in page["actors"]], page["next"]
+    claim("the list has each once, and none of the refused", [i for i in seen if i.startswith(("bulk-", "no-"))] == ids)
+    claim("the last one runs", (r := c.do("POST", "/v1/actors/bulk-0999/http/")).status == 200 and r.json()["n"] == 1, r)
+
+
+def no_length(c):
+    a = c.actor("plain")
+    claim("a response with no length comes whole", (r := a.call("/unframed")).body == b"half and half", r)
+    claim("but is broken off if its guest dies", (r := a.call("/unframed?die=1", Idempotency_Key="k")).status in (0, 502), r)
+    claim("and its half is not replayed", (r := a.call("/unframed?die=1", Idempotency_Key="k")).error in ("rolled_back", "already_ran"), r)
+
+
+def crash_loop(c):
+    a = c.actor("plain")
+    at = a.call("/doom?in=4000").json() / 1000
+    saved = a.post("/pause?drop=true").json()["checkpoint"]
+    time.sleep(max(0, at + 0.1 - time.time()))
+    tries = [a.call(Torpor_Wait="2s") for _ in range(10)]
+    s = a.get()
+    claim("a guest that exits at every wake spends at most three ids", all(r.error == "not_delivered" for r in tries[3:]), tries)
+    claim("its requests are refused on time, with the cause", all(r.took < 3 for r in tries[3:]) and b"status 5" in tries[-1].body, tries[3:])
+    claim("GET shows the loop, and no older checkpoint", s.get("crash_loop", {}).keys() == {"crashes", "cause", "next_wake"} and s["checkpoint"] == saved, s)
+    claim("it is woken less and less often", s["crash_loop"]["crashes"] < 10, s)
+    claim("and can be deleted", c.do("DELETE", "/v1/actors/" + a.id).status == 204)
+
+
+def many_crashes(c):
+    a, answers = c.actor("plain"), []
+    for i in range(1060):
+        answers += [a.call(Idempotency_Key=f"kept{i}", Torpor_Durable="true", Torpor_Wait="60s"), a.call(Idempotency_Key=f"lost{i}")]
+        a.call("/exit")
+    notes = set(a.call("/notes").json()["notes"])
+    c.stop()
+    c.up()
+    s = a.get()
+    claim("an actor that is crashed again and again is still served", all(r.status == 200 for r in answers), [r for r in answers if r.status != 200])
+    claim("no durable request was lost", all(f"kept{i}" in notes for i in range(1060)))
+    wrong = [r for r in answers if r.status == 200 and listed(s, r.h["seq"]) == (r.asked["Idempotency-Key"] in notes)]
+    claim(f"`lost` is true in all its {len(s['lost'])} ranges, after a restart", len(s["lost"]) > 1024 and s["rollbacks"] == 1060 and not wrong, (s["rollbacks"], wrong))
+
+
+def frozen_router(c):
+    for own in True, False:
+        a = c.actor("plain")
+        holder = a.call("/?hold=1m").h["node"]
+        p = next(p for p in c.processes() if p["role"] == "node" and (p["name"] == holder) == own)
+        os.kill(p["pid"], signal.SIGSTOP)
+        threads = []
+        for i in range(8):
+            threads.append(spawn(lambda i=i: a.call(via=p["router"], Idempotency_Key=i, Torpor_Wait="30s")))
+            time.sleep(0.25)
+        os.kill(p["pid"], signal.SIGCONT)
+        [t.join() for t in threads]
+        notes = a.call("/notes?hold=0s").json()["notes"][1:-1]
+        claim(f"requests keep their order through a frozen router ({'the' if own else 'not the'} holder)", notes == list("01234567"), notes)
+
+
+def old_registry_disk(c):
+    a, folder = c.actor("plain"), c.process("registry-1")["dir"]
+    a.call(Torpor_Durable="true")
+    c.kill("registry-1")
+    sh("cp", "-a", folder, folder + ".old").check_returncode()
+    c.restart("registry-1")
+    time.sleep(5)
+    c.kill("registry-3")  # so only two members have what follows, and one of them will forget it
+    last = [a.call(Idempotency_Key=f"k{i}", Torpor_Durable="true", Torpor_Wait="30s") for i in range(5)][-1]
+    a.post("/pause?drop=true")
+    time.sleep(2)
+    c.kill("registry-1"), c.kill("registry-2")
+    shutil.rmtree(folder), os.rename(folder + ".old", folder)
+    c.restart("registry-1"), c.restart("registry-3")
+    time.sleep(5)
+    tries = [a.call(via=via, Idempotency_Key="k4", Torpor_Wait="3s") for via in c.routers]
+    claim("two members that lack acknowledged writes serve nothing", last.status == 200 and all(r.status in (503, 504) and r.took < 4 for r in tries), tries)
+    c.restart("registry-2")
+    r = a.call("/notes", Torpor_Wait="60s")
+    claim("with the third back, nothing is lost", r.status == 200 and r.json()["notes"][1:-1] == [f"k{i}" for i in range(5)] and r.h["rollbacks"] == 0, r)
+
+
+def restore(c):
+    a, backup = c.actor("plain"), c.dir + ".backup"
+    a.call(Idempotency_Key="before", Torpor_Durable="true")
+    claim("the registry is backed up", (r := c.cli("registry", "backup", backup, "--dir", c.dir)).returncode == 0, r)
+    after, young = a.call(Idempotency_Key="after"), c.actor("plain")
+    young.call(Idempotency_Key="young")
+    c.stop()
+    for folder in glob.glob(c.dir + "/registry-*"):
+        shutil.rmtree(folder)
+    c.up()
+    claim("and restored", (r := c.cli("registry", "restore", backup, "--dir", c.dir)).returncode == 0, r)
+    found = re.findall("found-[0-9a-f]{20}", r.stdout + r.stderr)
+    c.stop()
+    c.up()
+    claim("a restore is not silent", (r := a.call(Torpor_Expect_Rollbacks=after.h["rollbacks"])).error == "state_lost", r)
+    claim("a request made since the backup is replayed", (r := a.call(Idempotency_Key="after")).h.get("replayed") == "true" and r.body == after.body, r)
+    r = a.call("/notes")
+    claim("the actor is at its newest checkpoint, and no number is used again",
+          r.json()["notes"][:-1] == ["before", "after"] and r.h["epoch"] > after.h["epoch"] and r.h["seq"] > after.h["seq"] and not listed(a.get(), after.h["seq"]), r)
+    claim("an actor made since is found", any(c.do("POST", f"/v1/actors/{id}/http/notes").json()["notes"][0] == "young" for id in found), found)
+    claim("the store's check passes", (r := c.cli("store", "check", "--dir", c.dir)).returncode == 0, r)
+
+
+def long_outage(c):
+    actors, out = {path: c.actor("plain") for path in ("/sum", "/mapped")}, {}
+    sums = {path: a.call("/fill?mib=64&map=1").json() for path, a in actors.items()}
+    for a in actors.values():
+        a.post("/pause?drop=true", Torpor_Wait="60s"), a.call("/?hold=5m")
+    stores = [p for p in c.processes() if p["role"] == "store"]
+    [os.kill(p["pid"], signal.SIGSTOP) for p in stores]
+    threads = [spawn(lambda path=path: out.update({path: actors[path].call(path)})) for path in actors]
+    time.sleep(40)
+    [os.kill(p["pid"], signal.SIGCONT) for p in stores]
+    [t.join() for t in threads]
+    for path, a in actors.items():
+        r, want = out[path], [sums[path]] * 2 if path == "/sum" else sums[path]
+        claim(f"{path} waits for a store that is away for 40 s, and is right ({r.took:.0f} s)", r.status == 200 and r.json() == want and r.took > 35, r)
+        a.post("/pause?drop=true", Torpor_Wait="60s")
+        r = a.call("/mapped", Torpor_Wait="60s")
+        claim("and its guest is whole after the next wake", r.json() == sums[path] and a.call("/sum").json() == [sums[path]] * 2 and r.h["rollbacks"] == 0, r)
+        c.do("DELETE", "/v1/actors/" + a.id)
+
+
+def capped_storm(c):
+    actors, log = [c.actor("plain") for _ in range(30)], []
+    sums = {a.id: a.call("/fill?mib=2", Torpor_Wait="60s").json() for a in actors}
+    for a in actors:
+        a.post("/pause?drop=true", Torpor_Wait="60s")
+    tc = lambda *args: [sh("tc", "-n", p["netns"], "qdisc", *args).check_returncode() for p in c.processes() if p["role"] == "store"]
+    tc("add", "dev", "eth0", "root", "tbf", "rate", "2mbps", "burst", "64k", "latency", "50ms")
+    threads = []
+    for i in range(300):
+        threads.append(spawn(lambda a, key: log.append((a, key, a.call("/sum", Idempotency_Key=key, Torpor_Wait="3s"))), random.choice(actors), f"k{i}"))
+        time.sleep(0.05)
+    [t.join() for t in threads]
+    tc("del", "dev", "eth0", "root")
+    answers, refusals = [(a, r) for a, _, r in log if r.status == 200], [r for _, _, r in log if r.status in (429, 503, 504)]
+    claim(f"a storm on a capped store drops nothing ({len(answers)} answers, {len(refusals)} refusals)",
+          answers and refusals and len(answers) + len(refusals) == 300, [r for _, _, r in log if r.status not in (200, 429, 503, 504)])
+    claim(f"its refusals are on time (at most {max(r.took for r in refusals):.2f} s)", not (late := [r for r in refusals if r.took > 4 or "retry-after" not in r.h]), late)
+    delivery = lambda r: r.took - float(re.search(r"actor;dur=([0-9.]+)", r.h["server-timing"])[1]) / 1000
+    claim(f"and so are its deliveries (at most {max(delivery(r) for _, r in answers):.2f} s)", not (late := [r for _, r in answers if delivery(r) > 4]), late)
+    claim("its answers are right", all(r.json() == [sums[a.id]] * 2 and r.h["rollbacks"] == 0 for a, r in answers))
+    notes = {a.id: a.call("/notes", Torpor_Wait="60s").json()["notes"] for a in actors}
+    wrong = [r for a, key, r in log if r.status != 504 and notes[a.id].count(key) != (r.status == 200)]
+    claim("what was answered ran once, and what was refused never", not wrong, wrong)
+
+
 PARTS = {
-    "one": ([], [readme, edges, egress, unreadable, stock_servers, streams_across_a_kill, stop_and_return]),
+    "one": ([], [readme, edges, egress, unreadable, stock_servers, no_length, crash_loop, streams_across_a_kill, stop_and_return]),
     "three": (["--nodes", "3", "--workers", "3"], [slow_clients, outages, stop_with_a_frozen_node]),
     "four": (["--nodes", "4", "--workers", "2", "--netns"], [edges, egress, egress_after_a_cut, streams_across_a_kill, cut_off, warm_under_faults, stop_and_return]),
+    "crashes": ([], [many_crashes]),
+    "disks": (["--nodes", "3", "--workers", "2"], [frozen_router, old_registry_disk, restore, bulk]),
+    "store": (["--nodes", "4", "--workers", "2", "--netns", "--direct-reads=false"], [long_outage, capped_storm]),
 }
 for name in sys.argv[2:] or PARTS:
     flags, probes = PARTS[name]
