@@ -209,6 +209,47 @@ The same review attacked [the door](door.md#what-a-review-found), and the regist
 Each time every router served again, within 6.2 s, and no node took the registry for put back. No read missed one of the 58,260 creations, and
 the fifth of them that were checked at the end were all there. Power was not cut. By reading, one rotten bit in `registry-seen` could have stopped a node for good, so it has a checksum.
 
+## A fifth check, of commit 5f47c40
+
+An outsider ran each of these once, after the last fix. **No promise was broken, and no check failed.**
+
+| what | where | operations | answers | faults | rollbacks |
+|---|---|---|---|---|---|
+| the 20 scenarios, `--seed 600` | 32 cores, at a load of up to about 50 | 18,316 | 9,285 | 82 | 157 |
+| `verify load` for 240 s, with 24 actors and a checkpoint every 2 s | four machines of 4 cores and 3 workers, and a client | 7,153 | 3,264 | 7 | 45 |
+| the probe: 239 claims | beside the scenarios | 8,625 | | | |
+
+On the four machines, power was lost on one at a time, three times, and once on all together. One was paused for 20 s, one was cut off, and one was cut off one way.
+Every fault struck live work. Afterwards `torpor store check` found three good copies of everything.
+
+**Failover missed its bar of 6.5 s twice.** The three machines that lost power alone took 5.08, 5.68 and 6.94 s. The slowest also held a registry member and a store server, as did
+the second; we do not know which member led. In `kill`, a node alone took 5.09 s, and one with the leader and a store server 6.73 s.
+
+The probe has new claims:
+
+| claim | how it was tried |
+|---|---|
+| `lost` has no cap | 1,060 crashes of one actor, and a restart. Its 1,060 ranges agree with the guest's own notes on all 2,120 answers |
+| a crash loop backs off | at most three ids are spent. Then come refusals on time, with the cause |
+| a response with no length | comes whole, is broken off if the guest dies, and is then not replayed |
+| a server on `::1`; bulk creation | 1,000 ids in one call, twice. A refused call makes none |
+| order through a frozen router | 8 requests 250 ms apart, through the holder and through another |
+| a registry member with an old disk | with the only member that has the writes down, the other two serve nothing. Once it is back, nothing is lost |
+| a restore | is not silent, replays an answer given since the backup, and finds an actor made since |
+| a store that is away for 40 s | reads of memory and of a mapped file wait, and are right. No process is killed |
+| a storm on a capped store | 300 requests in 15 s for 30 cold actors, at 2 MB/s a server, with a wait of 3 s. 19 were answered and 281 refused. The latest refusal took 3.01 s, and the latest delivery 3.12 s |
+
+Two rehearsals on the machines used the same program. One passed. In the other we restarted a machine only after the load had ended, so the judge rightly
+found no durable answers after the last fault. After a loss of power SeaweedFS may log "volume growth frozen". Torpor makes the volumes itself, and that server went on taking packs.
+
+| test that was changed | verdict |
+|---|---|
+| the `full-disk` fault takes the cache's room too | Stricter. It fails if the disk will not stay full |
+| `TestMoreActorsThanWorkers`, `storetest.Eventually` | Stricter: both undo a loosening |
+| `rot` flips a bit in a small file too | Stricter. Large files get as many flips as before |
+| `TestFullDisk` on 800 MiB, not 1,500 | As strict. The disk is still filled to the last byte, and the cache still had 38 packs to give up |
+| `stalled_disk`, `TestTrampolinesAreNeverShut` | New. They change no other check |
+
 ## Not covered
 
 - A jump of the wall clock and a loss of power need real machines: see [baseline](baseline.md#faults-on-separate-machines). A time namespace shifts only the
