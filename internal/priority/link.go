@@ -86,6 +86,12 @@ func (l *Link) do(ctx context.Context, r *Request, transfer func() error) error 
 	return err
 }
 
+// InUse is Queue.InUse.
+func (l *Link) InUse() (used bool) {
+	l.decide(func(now time.Time) { used = l.queue.InUse(now) })
+	return used
+}
+
 // Delay is Queue.Delay.
 func (l *Link) Delay() (d time.Duration) {
 	l.decide(func(now time.Time) { d = l.queue.Delay(now) })

@@ -67,7 +67,8 @@ type Queue struct {
 	flying  []*Request // oldest first
 	landed  []landing  // the reads of the last moment, oldest first
 	fastest time.Duration
-	floor   int64 // zero while it is usualFloor
+	wanted  time.Time // when the latest request that is not background work came
+	floor   int64     // zero while it is usualFloor
 
 	// The longest that a prefetch has taken since turned, and in the period before.
 	slowest [2]time.Duration
@@ -76,6 +77,9 @@ type Queue struct {
 
 // Add queues a request, and starts it if it may go.
 func (q *Queue) Add(r *Request, now time.Time) {
+	if r.Class != Background {
+		q.wanted = now
+	}
 	if r.added.IsZero() {
 		r.added = now
 	}
@@ -123,6 +127,9 @@ func (q *Queue) moveFloor(took time.Duration) {
 		}
 	}
 }
+
+// InUse reports whether wakes or saves have lately needed the link.
+func (q *Queue) InUse(now time.Time) bool { return now.Sub(q.wanted) < recall }
 
 // Delay returns about how long a wake has lately had to wait for its working set.
 // A wake asks for all of it at once, so that is how long the last of its requests takes.

@@ -40,6 +40,7 @@ func (r *repairer) keepReviewing(ctx context.Context) {
 		var (
 			group     errgroup.Group
 			unsettled atomic.Int64
+			moves     = &allowance{left: r.Every / moveShare, applies: r.Link.InUse}
 		)
 		group.SetLimit(menders)
 		for volume := 1; volume <= seaweed.Volumes; volume++ {
@@ -49,7 +50,7 @@ func (r *repairer) keepReviewing(ctx context.Context) {
 			group.Go(func() error {
 				view := r.view.Load()
 				if marks := view.marks(volume); !slices.Equal(marks, settledAt[volume]) {
-					left, complete := r.review(ctx, view, volume)
+					left, complete := r.review(ctx, view, volume, moves)
 					if unsettled.Add(int64(left)); left == 0 && complete {
 						settledAt[volume] = marks
 					}
@@ -63,7 +64,7 @@ func (r *repairer) keepReviewing(ctx context.Context) {
 }
 
 // review mends the packs of a volume that are out of place, and returns how many it could not.
-func (r *repairer) review(ctx context.Context, view *view, volume int) (left int, complete bool) {
+func (r *repairer) review(ctx context.Context, view *view, volume int, moves *allowance) (left int, complete bool) {
 	holders, complete := view.list(ctx, volume)
 	if !complete {
 		view = view.withoutSilent()
@@ -77,7 +78,11 @@ func (r *repairer) review(ctx context.Context, view *view, volume int) (left int
 	// Those with the fewest copies are in most danger.
 	slices.SortFunc(keys, func(a, b seaweed.Key) int { return len(holders[a]) - len(holders[b]) })
 	for _, key := range keys {
-		if ctx.Err() != nil || !r.mendKey(ctx, r.mending, volume, key, holders[key]) {
+		mend := func() bool { return ctx.Err() == nil && r.mendKey(ctx, r.mending, volume, key, holders[key]) }
+		if safe(holders[key]) && moves.applies() {
+			mend = moves.limit(mend)
+		}
+		if !mend() {
 			left++
 		}
 	}

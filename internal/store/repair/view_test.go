@@ -74,7 +74,7 @@ func TestAServerThatDiedSinceTheSurveyIsTrusted(t *testing.T) {
 		return nil
 	})
 	c.Servers[0].Kill()
-	if _, complete := r.review(t.Context(), r.view.Load(), seaweed.PlaceOf(id).Volume); complete {
+	if _, complete := r.review(t.Context(), r.view.Load(), seaweed.PlaceOf(id).Volume, &allowance{applies: r.Link.InUse}); complete {
 		t.Error("the review is complete without that server")
 	}
 }

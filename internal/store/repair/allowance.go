@@ -1,0 +1,41 @@
+package repair
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/store/replica"
+)
+
+// While a node has actors to serve, packs that are only out of place get one part in moveShare of its time.
+// A share of time suits any link, where a rate in bytes would fill a slow one, and delay every call that crosses it.
+const moveShare = 16
+
+// safe reports whether a pack has all its copies, on servers that are staying.
+func safe(holders replica.Servers) bool {
+	return len(holders) >= replica.Copies && !slices.ContainsFunc(holders, func(s *replica.Server) bool { return s.Retiring })
+}
+
+// allowance is time for work that can be left to the next round.
+type allowance struct {
+	applies func() bool
+
+	mu   sync.Mutex
+	left time.Duration
+}
+
+// limit returns work that fails at once if the time is spent, or is being spent. So it never keeps urgent work waiting for long.
+func (a *allowance) limit(work func() bool) func() bool {
+	return func() bool {
+		if !a.mu.TryLock() {
+			return false
+		}
+		defer a.mu.Unlock()
+		if a.left <= 0 {
+			return false
+		}
+		defer func(began time.Time) { a.left -= time.Since(began) }(time.Now())
+		return work()
+	}
+}
