@@ -12,19 +12,20 @@ The machines of 8 AMD cores are virtual, and each run had its own. They share th
 
 ## Baseline against now
 
-`torpor bench full --tiers store --wakes 90`: six actors, three wakes a second, on quiet machines of 32 cores. The last two columns
-alternated on one machine, and are from [one-wake](one-wake.md). The first is from another machine, of a slower kind.
+`torpor bench full --tiers store --wakes 90 --actors 4`: three wakes a second, alternately, on one machine of 32 AMD cores that ran nothing else.
+Four actors and not six, to fit our time. With six, [one-wake](one-wake.md#the-result) had a p99 of 238, 264 and 292.
 
-| | baseline | e56d0a8 | with one-wake's changes |
-|---|---|---|---|
-| p50 | 672, 674, 665 | 352, 421, 466 | 213, 215, 218 |
-| p99, against a bar of 500 and a goal of 200 | 807, 802, 787 | 475, 494, 521 | 238, 264, 292: met, but not the goal |
-| the first wake after filling, p50 | 1,126, 1,028, 1,023 | 961, 870, 1,098 | 454, 555, 514 |
-| pause p99 | 136, 132, 123 | 114, 115, 110 | 70, 82, 82 |
-| CPU | 1,174, 1,187, 1,145 | 901, 913, 968 | 586, 599, 617 |
-| fetched, MiB | 60 | 43 | 44 |
+| | baseline | 5f47c40 |
+|---|---|---|
+| p50 | 593, 606, 635 | 206, 230, 242 |
+| p99, against a bar of 500 and a goal of 200 | 656, 660, 728 | 246, 269, 279: met, but not the goal |
+| the first wake after filling, p50 | 948, 903, 1,123 | 416, 543, 468 |
+| pause p99 | 141, 130, 136 | 71, 79, 80 |
+| CPU | 1,011, 1,054, 1,162 | 570, 633, 662 |
+| fetched, MiB | 61 | 44 |
+| stored, MiB | 5.5 | 6.1 |
 
-The gain costs a fifth more bytes stored: 6.4 MiB against the baseline's 5.3.
+That is 2.6 times faster, for a tenth more bytes stored.
 
 ## `full` on one machine of 8 cores
 
@@ -44,8 +45,8 @@ The gain costs a fifth more bytes stored: 6.4 MiB against the baseline's 5.3.
 | the same, with `--node` | 7.15 | 24 | 24 | **missed** |
 | fetched, MiB | 53 | 44; `--scatter` 175 | 44; `--scatter` 49 | met |
 | the same, with `--node` | 53 | 195 | 82 | **missed** |
-| four times the size: the ratio of wakes' p50 | 1.2 | | 1.30, 1.26, 1.25 (53b1b2c) | **missed** |
-| the same, of pauses' | 1.2 | | 1.15, 1.11, 1.16 (53b1b2c) | met |
+| `--scale 1,4`, two actors: the ratio of wakes' p50 | 1.2 | | 1.29, 1.25, 1.19 | **missed** in two |
+| the same, of pauses' | 1.2 | | 1.15, 1.18, 1.11 | met |
 | times faster than the peer | 5 | 4.8, 4.1, 3.1 | 6.1, 5.9, 5.3 (53b1b2c) | met |
 | times fewer bytes stored than the peer | 50 | 226, 231, 227 | not run again | met |
 
@@ -75,7 +76,7 @@ That is the whole load of 16 workers, on as many actors as the disk holds: 128.
 | stalled: its actors, at worst | 6.5 s | 2.7, 4.4, 0.8 s | met |
 | stalled: the others' p99 | 500 | 388, 217, 554 | **missed** in one |
 
-Up to three requests in a run were not served, and the first of each, which is all that the report prints, was in that node's guests and got `interrupted`. Three to five actors
+Up to three requests in a run were not served. The report prints only the first, which each time was in that node's guests and got `interrupted`. Three to five actors
 were rolled back after a kill, two to seven after a stall, and said so. On 32 cores, with 160 actors, 2720b87 gave the others a p99 of 424 killed and 430 stalled, in one run each.
 
 ## Separate machines
@@ -86,16 +87,28 @@ Three such clusters ran side by side. Delay was added up to a round trip of 3 ms
 
 | | bar | before, with no cap | now | |
 |---|---|---|---|---|
-| `packed` straight after filling, p99 | 500 here, and 250 | 224, 226, 225 (p50 80) | 575, 485, 531 (p50 211, 179, 206) | **missed** |
-| the same, `remote` alone | 500 | 251, 260, 235 | 931, 834, 1,072 | **missed** |
-| the same, refused | none | none | none | met |
+| `packed` once repair has settled, p99 | 500 on such links, and 250 | 224, 226, 225 (p50 80) | 413, 320, 376 (p50 142, 151, 144) | met, but **not the 250** |
+| the same, `remote` alone: the worst of about 14 | 500 | 251, 260, 235 | 629, 506, 564 | **missed** |
+| `packed` straight after filling, p99 | 500 | | 575, 485, 531 (p50 211, 179, 206) | **missed** in two |
+| the same, `remote` alone | 500 | | 931, 834, 1,072 | **missed** |
+| refused, in either | none | none | none | met |
 | `storm` straight after filling, bystanders' p99 | 500 | 251 (3d75296, one run) | 602, 558, 710 | **missed** |
 | the same, all served | within 10 s of its end | | by its end | met |
-| `full` from the store, p99 | 500 | 326, 436, 417 | not run again | met |
-| moved within its group | 500 | 354, 365, 417 | not run again | met |
-| moved outside, p50 over the floor | 1.5 | | 2.5, 2.8 ([one-wake](one-wake.md#the-other-bars), capped) | **missed** |
-| `full`, pause p99 | 300 | 208, 362, 348 | 805, 660 (the same) | **missed** |
-| wakes a second for each core, at a p99 of 500 | 2 | under 1.3 | about 1.0 ([small-wakes](small-wakes.md#where-that-leaves-us)) | **missed** |
+| `thrash`: goodput at twice the capacity | 90% of its peak | | 97%, 100%, 100% | met |
+| the same: time spent saving, in the worst step | 5% | | 18%, 19%, 19% | **missed** |
+| `full` from the store, p99 | 500 | 326, 436, 417 | 505, 515, 478 (p50 358, 391, 342) | **missed** in two |
+| moved within its group, p99 | 500 | 354, 365, 417 | 475, 646, 546 (p50 366, 386, 368) | **missed** in two |
+| moved outside, p50 | | 793, 788, 803 | 2,032, 1,801, 2,140 (p99 3,107, 2,446, 2,753) | |
+| the same, over the floor | 1.5 | 4.1 to 6.9 | 4.3, 4.4, 4.9 | **missed** |
+| `full`, pause p99 from the store's tier | 300 | 208, 362, 348 | 729, 818, 842 | **missed** |
+| wakes a second for each core, at a p99 of 500 | 2 | under 1.3 | about 1.0 (9514137, [small-wakes](small-wakes.md#where-that-leaves-us)) | **missed** |
+
+We ran `packed` straight after filling first, as the benchmark does by itself. The settled runs came later, to test the reason given below:
+`--climb 0.1 --step 170s` puts three minutes of light load before the run. `full` had six actors and `--wakes 100 --rate 1.5`, and a loop evicted the store's files from the
+page cache twice a second. While it measured its floor, repair logged that "every copy of a pack is damaged". Those were the floor's own random objects, which are not packs.
+
+`thrash` peaked at 14 or 15 answers a second, where its workers could serve 32, and four requests in ten were never served. Late in each run the store servers found their disks full,
+so saves failed and were tried again. Nothing was rolled back. On one machine with no cap, 2720b87 spent 1.7% of its time saving, and its goodput was 94%, 91% and 85%.
 
 On one quiet machine of 32 cores, c44d023 gave `packed --scale 0.1` a p99 of 221, and 257 at worst for `remote`, in one short run.
 
@@ -104,14 +117,17 @@ On one quiet machine of 32 cores, c44d023 gave `packed --scale 0.1` a p99 of 221
 - **Repair takes a slow link from the wakes.** Filling the actors saturates the capped links, and a round trip rises to 50 ms, and at times past 300.
   Nodes then take a server for silent, and put packs on the next: 540 to 630 times on each of the three nodes that we asked after `storm`. Repair moves those back,
   at up to 64 MiB/s of reads and writes a node. So all through the load each machine sent about 38 MB/s, where its saves need about 5, and a round trip took about 11 ms, and 40 at p90.
-  A request to a *running* actor took 120 to 160. Repair gives way to its own node's wakes, but not to the queue that it makes for others. **That is not mended.**
+  Repair gave way to its own node's wakes, but not to the queue that it made for others. Since a4abba1 it moves such packs gently; **every figure here is from before that.**
+- **`packed`, settled.** The guest and its restore take about 77 ms of a request. The queue, the lease and the routers take about 78, against 26 to 29 on one machine: the difference is the network.
 - **From disk, and the goal of 200.** A wake makes some 140 reads, one after another, of places that no history predicts, and about 60 ms pass before its request begins. See [one-wake](one-wake.md).
 - **From RAM, and running.** A running actor's own p99 was 24 to 39 ms above its warm time on these machines. The registry's write is 2.7 ms of the 5.
 - **Four times the size.** The larger actor has more inodes and folders, so its request makes 175 reads against 77.
 - **Scattered pages.** A fifth of a request's pages are new, which is 1,200 faults in a row. **Node** has 540, and 110 to 160 ms of work of its own. V8 touches 61 MiB and
-  changes 22, so no pager can meet the bars for bytes. See [heaps](heaps.md), which also has a crash of a Node guest in an earlier run.
-- **Outside the group,** 44 MiB cross the link and the floor counts 26.7. Nor does it count the 140 round trips, which wait behind the prefetch.
-- **A pause** sends two copies of 6.4 MiB over that link, which takes 180 ms at 75 MB/s.
+  changes 22, so no pager can meet the bars for bytes. See [heaps](heaps.md), which also explains a crash of Node that is now mended.
+- **Outside the group,** 44 MiB cross the link and the floor counts 26.7. Nor does it count the 140 round trips, which wait behind the prefetch and other actors' bytes.
+  One actor alone took [2.5 to 2.8 times the floor](one-wake.md#the-other-bars).
+- **A pause** sends two copies of 6.4 MiB over that link, which takes 180 ms at 75 MB/s, and other wakes' round trips wait behind it.
+  The first of `full`'s phases also met repair. **`thrash`** sends two copies of 6 MiB for each answer, and the links were nearly full.
 - **Wakes for each core.** A small wake costs 350 ms of CPU time, and more as the machine fills. There is no one large item: see [small-wakes](small-wakes.md).
 - **A saturated store.** Wakes are now [admitted by bytes](admission.md), and the link was 92 to 94% busy. But protocols take an eighth of it, and half of a small actor's
   bytes are still faults, for which it keeps its worker for 5 s. Bystanders wait behind those.
@@ -150,4 +166,4 @@ Afterwards `torpor store check` found three good copies of everything. The basel
 
 - That a run which stalled in `packed` was a livelock in the scheduler. The disk was full, and every node was rightly refusing to drop
   what it could not save. The nodes' caches had filled it. A cache now gives way when its disk is short of room.
-- That our machines' links carried 75 MB/s by themselves. They carry 160 to 250, so the earlier figures for separate machines were too kind.
+- That our machines' links carried 75 MB/s by themselves. These carried 160 to 250, so the earlier figures for separate machines were too kind.
