@@ -90,7 +90,8 @@ Three such clusters ran side by side. Delay was added up to a round trip of 3 ms
 | `packed` once repair has settled, p99 | 500 on such links, and 250 | 224, 226, 225 (p50 80) | 413, 320, 376 (p50 142, 151, 144) | met, but **not the 250** |
 | the same, `remote` alone: the worst of about 14 | 500 | 251, 260, 235 | 629, 506, 564 | **missed** |
 | `packed` straight after filling, p99 | 500 | | 575, 485, 531 (p50 211, 179, 206) | **missed** in two |
-| the same, `remote` alone | 500 | | 931, 834, 1,072 | **missed** |
+| the same, with [gentle moves](repair.md#moving-packs-without-filling-the-link) (a4abba1, four runs) | 500 | | 507, 356, 389, 387 (p50 140 to 174) | **missed** in one |
+| straight after filling, `remote` alone | 500 | | 931, 834, 1,072 | **missed** |
 | refused, in either | none | none | none | met |
 | `storm` straight after filling, bystanders' p99 | 500 | 251 (3d75296, one run) | 602, 558, 710 | **missed** |
 | the same, all served | within 10 s of its end | | by its end | met |
@@ -117,7 +118,7 @@ On one quiet machine of 32 cores, c44d023 gave `packed --scale 0.1` a p99 of 221
 - **Repair takes a slow link from the wakes.** Filling the actors saturates the capped links, and a round trip rises to 50 ms, and at times past 300.
   Nodes then take a server for silent, and put packs on the next: 540 to 630 times on each of the three nodes that we asked after `storm`. Repair moves those back,
   at up to 64 MiB/s of reads and writes a node. So all through the load each machine sent about 38 MB/s, where its saves need about 5, and a round trip took about 11 ms, and 40 at p90.
-  Repair gave way to its own node's wakes, but not to the queue that it made for others. Since a4abba1 it moves such packs gently; **every figure here is from before that.**
+  Repair gave way to its own node's wakes, but not to the queue that it made for others. Since a4abba1 it moves such packs gently; **only one row here is from after that.**
 - **`packed`, settled.** The guest and its restore take about 77 ms of a request. The queue, the lease and the routers take about 78, against 26 to 29 on one machine: the difference is the network.
 - **From disk, and the goal of 200.** A wake makes some 140 reads, one after another, of places that no history predicts, and about 60 ms pass before its request begins. See [one-wake](one-wake.md).
 - **From RAM, and running.** A running actor's own p99 was 24 to 39 ms above its warm time on these machines. The registry's write is 2.7 ms of the 5.

@@ -66,3 +66,26 @@ With real actors on `torpor up --nodes 4`, the servers' folders took 4 MiB when 
 four actors. 15 s after the actors were deleted, they took 352 MiB.
 
 The grace is 30 s so that a 20 s stall or a restart moves nothing. For that long a pack may have two reachable copies.
+
+## Moving packs without filling the link
+
+Filling 432 actors over links of 75 MB/s made nodes take servers for silent, and go round them some 1,700 times. Repair then moved those packs back at its
+full rate, all through `packed`. Every call to the registry queued behind that, and the p99 passed 500 ms.
+
+- **A lower rate in bytes** would be wrong for a quick link. Not built.
+- **Not going round a server that is only slow** mends the cause, but it is hard to tell from a frozen one. Not built.
+- **A share of time.** While a node serves, packs that have all their copies get a sixteenth of each round, one at a time. Those in danger never wait. Chosen.
+
+`torpor bench packed` straight after filling, on four clusters of four real machines, with a round trip of 3 ms. Each ran both builds, and two began with each. In ms:
+
+| | cluster 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| p50 before | 227 | 219 | 214 | 227 |
+| p50 after | 140 | 157 | 162 | 174 |
+| p99 before | 592 | 542 | 593 | 517 |
+| p99 after | **507** | 356 | 389 | 387 |
+| the worst `remote`, before | 983 | 977 | 791 | 862 |
+| the same, after | 1,339 | 624 | 787 | 726 |
+
+The price: about 1,100 packs were still out of place when a run ended, where there had been none. A wake that needs one reads it over the link. A server that is added under load
+fills more slowly too, which we have not timed.
