@@ -250,6 +250,26 @@ found no durable answers after the last fault. After a loss of power SeaweedFS m
 | `TestFullDisk` on 800 MiB, not 1,500 | As strict. The disk is still filled to the last byte, and the cache still had 38 packs to give up |
 | `stalled_disk`, `TestTrampolinesAreNeverShut` | New. They change no other check |
 
+## A sixth check, of commit a4abba1
+
+One change followed: repair moves a pack that has three copies gently. Another outsider ran everything once more, on 32 cores at a load of 30 to 280.
+The 20 scenarios, with `--seed 700`, made 17,696 operations, 8,784 answers, 83 faults and 107 rollbacks. The probe made 239 claims, in 5,689 operations.
+**No promise was broken, and no check failed.** In `kill`, failover took 5.16 s, and 6.28 s with the leader and a store server. Separate machines were not tried again.
+
+We also reviewed single packs on five real servers, with no time allowed for moves. A pack of a lost server was copied at once, and a retiring server was emptied at once.
+**But two kinds of pack are taken for safe, and now wait their turn while the node serves.** Without the limit, one review made each safe.
+
+- **Three copies on one machine,** though other machines have servers. `safe` counts servers, not machines. This needs several servers on a machine,
+  as when a cluster grows from one or two machines. Until the pack moves, that machine's loss would lose it.
+- **Two good copies and a rotten one, out of place.** A review sees only indexes. The scrubber and reads are not limited, so this is no worse than rot in a pack that is in place.
+
+By reading, spare copies are removed at the same gentle pace, so a new server is also slow to relieve full ones.
+
+| test that was changed | verdict |
+|---|---|
+| `TestAServerThatDiedSinceTheSurveyIsTrusted` passes an allowance | As strict. It still fails when `withoutSilent` is taken out |
+| the fleet accepts `already_ran` only after a retry | Sound for a first attempt, where it would be a wrong answer. The old version was never committed. The fleet's deliberate repeat still accepts it with no crash, so only `torpor verify` checks that answers are kept |
+
 ## Not covered
 
 - A jump of the wall clock and a loss of power need real machines: see [baseline](baseline.md#faults-on-separate-machines). A time namespace shifts only the
