@@ -88,4 +88,4 @@ full rate, all through `packed`. Every call to the registry queued behind that, 
 | the same, after | 1,339 | 624 | 787 | 726 |
 
 The price: about 1,100 packs were still out of place when a run ended, where there had been none. A wake that needs one reads it over the link. A server that is added under load
-fills more slowly too, which we have not timed.
+fills more slowly too, which we have not timed. We first counted copies, and a reviewer showed that three on one machine then waited too. Now machines are counted.

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -12,9 +11,16 @@ import (
 // A share of time suits any link, where a rate in bytes would fill a slow one, and delay every call that crosses it.
 const moveShare = 16
 
-// safe reports whether a pack has all its copies, on servers that are staying.
+// safe reports whether a pack has all its copies, on different machines, and on servers that are staying.
 func safe(holders replica.Servers) bool {
-	return len(holders) >= replica.Copies && !slices.ContainsFunc(holders, func(s *replica.Server) bool { return s.Retiring })
+	machines := map[string]bool{}
+	for _, s := range holders {
+		if s.Retiring {
+			return false
+		}
+		machines[s.Machine] = true
+	}
+	return len(machines) >= replica.Copies
 }
 
 // allowance is time for work that can be left to the next round.

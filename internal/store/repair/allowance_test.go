@@ -8,6 +8,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/priority"
+	"github.com/torpor-dev/torpor/internal/store/replica"
 	"github.com/torpor-dev/torpor/internal/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/store/storetest"
 )
@@ -42,4 +43,16 @@ func TestOnlyAPackWithAllItsCopiesWaitsForTime(t *testing.T) {
 		t.Error("a pack with three copies moved with no time allowed")
 	}
 	storetest.Eventually(t, func() error { return whole(time.Hour) })
+}
+
+func TestCopiesOnOneMachineAreNotSafe(t *testing.T) {
+	on := func(machines ...string) (holders replica.Servers) {
+		for _, m := range machines {
+			holders = append(holders, &replica.Server{StoreServer: actor.StoreServer{Machine: m}})
+		}
+		return holders
+	}
+	if safe(on("a", "a", "b")) || !safe(on("a", "b", "c")) {
+		t.Error("servers were counted, and not machines")
+	}
 }
