@@ -270,6 +270,12 @@ By reading, spare copies are removed at the same gentle pace, so a new server is
 | `TestAServerThatDiedSinceTheSurveyIsTrusted` passes an allowance | As strict. It still fails when `withoutSilent` is taken out |
 | the fleet accepts `already_ran` only after a retry | Sound for a first attempt, where it would be a wrong answer. The old version was never committed. The fleet's deliberate repeat still accepts it with no crash, so only `torpor verify` checks that answers are kept |
 
+## A seventh check, of commit 1e94cc6
+
+Repair now counts machines. A third outsider ran everything once, at a load of 30 to 375: the 20 scenarios with `--seed 831` (19,043 operations, 9,251 answers, 81 faults, 104 rollbacks)
+and the probe (239 claims, 10,307 operations). **No promise was broken, and no check failed. But failover in `kill` took 7.97 s, and missed its bar of 6.5 s,** at a load above 300. We did not run it again, or trace the cause.
+With no time allowed for moves, one review now spreads three copies on one machine over three machines. A rotten copy out of place still waits. Separate machines were not tried again.
+
 ## Not covered
 
 - A jump of the wall clock and a loss of power need real machines: see [baseline](baseline.md#faults-on-separate-machines). A time namespace shifts only the
