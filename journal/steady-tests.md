@@ -32,6 +32,7 @@ Late refusals and a broken order have [their own page](door.md).
 | the shared clusters | The nodes' caches filled a VM of 8 GiB, and the kernel killed one, twice. It began when we gave one test a cluster of its own | They have 1 to 4 GiB each. Since then only parts of the package have been run to the end on 2 cores |
 | the shared clusters | One test took every worker, which sends others' actors to colder tiers. A stall of 5 s would end a lease | It has its own. They have 8 workers and a lease of a minute |
 | `TestFullDisk` | Its two disks of 1,500 MiB are in RAM, and a VM of 8 GiB once had only 65 MiB left | 800 MiB each, filled as before |
+| `TestStories` | Its guest took a step for each connection, and so for one that `Dial` had given up as slow. It failed once so | It steps when it is sent a byte, and every step now follows such a connection |
 | `TestOrder` | It slept, and hoped that a goroutine had sent its request | It writes to the socket itself |
 | creating a test's actor | It had the default 10 s, and once a registry stalled for longer | The same 4 minutes as other calls |
 | `storetest.Eventually` | Its polling took the CPU time from the repair that it waited for | It rests between polls. Its limit is the same |

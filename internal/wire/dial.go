@@ -30,6 +30,7 @@ var errNextPort = errors.New("try the next source port")
 // A restored guest may remember a connection from the source port that we pick, and in
 // TIME-WAIT it may ignore our SYN. TCP would try again after a second. So ports run on from
 // a random start, which makes that rare, and an unanswered SYN soon gives way to the next port.
+// On a busy machine, the guest may therefore accept a connection that ends with nothing sent.
 func (w *Wire) Dial(ctx context.Context, port int) (net.Conn, error) {
 	for patience := firstPatience; ; patience = min(2*patience, lastPatience) {
 		from := lowestPort + w.lastPort.Add(1)%(1<<16-lowestPort)

@@ -132,7 +132,7 @@ func step(ctx context.Context, box *sandbox.Sandbox) (string, error) {
 	}
 	defer w.Close()
 	defer context.AfterFunc(ctx, w.Close)()
-	for {
+	for abandoned := false; ; {
 		conn, err := w.Dial(ctx, 8080)
 		if errors.Is(err, syscall.ECONNREFUSED) { // it is booting
 			time.Sleep(10 * time.Millisecond)
@@ -140,7 +140,15 @@ func step(ctx context.Context, box *sandbox.Sandbox) (string, error) {
 		} else if err != nil {
 			return "", err
 		}
+		if !abandoned { // as Dial itself does, now and then, when a handshake is slow
+			abandoned = true
+			conn.Close()
+			continue
+		}
 		defer conn.Close()
+		if _, err := conn.Write([]byte("\n")); err != nil {
+			return "", err
+		}
 		answer, err := io.ReadAll(conn)
 		return string(answer), err
 	}

@@ -558,6 +558,11 @@ def serve(steps):
     while True:
         with server.accept()[0] as conn:
             try:
+                if not conn.recv(1):  # nobody asked for a step
+                    continue
+            except ConnectionError:
+                continue
+            try:
                 answer = next(steps)
             except Exception:
                 answer = traceback.format_exc()
