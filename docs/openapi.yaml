@@ -77,6 +77,7 @@ paths:
       - $ref: "#/components/parameters/ID"
       - {name: path, in: path, required: true, schema: {type: string}, description: "The guest's path, which may have slashes and a query."}
       - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: The request id. It is made up if absent.}
+      - {name: Torpor-Port, in: header, schema: {type: integer, minimum: 1, maximum: 65535}, description: "A port of the guest, in place of the template's."}
       - {name: Torpor-Durable, in: header, schema: {type: boolean}, description: Answer only once a complete checkpoint holds the request.}
       - $ref: "#/components/parameters/Wait"
       - $ref: "#/components/parameters/ExpectRollbacks"
@@ -241,7 +242,7 @@ components:
     Code:
       type: string
       enum: [not_delivered, overloaded, unconfirmed, interrupted, rolled_back, already_ran, state_lost, key_reused,
-             conflict, bad_request, unauthenticated, forbidden, not_found, too_large]
+             conflict, bad_request, unauthenticated, forbidden, not_found, too_large, port_closed]
     Actor:
       type: object
       properties:

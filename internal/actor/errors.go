@@ -24,6 +24,7 @@ const (
 	NotFound        Code = "not_found"
 	TooLarge        Code = "too_large"
 	Conflict        Code = "conflict"
+	PortClosed      Code = "port_closed"
 )
 
 // Error is an error that a client sees. Detail says what was wrong and how to mend it.

@@ -148,6 +148,7 @@ var statuses = map[actor.Code]int{
 	actor.NotFound:        http.StatusNotFound,
 	actor.TooLarge:        http.StatusRequestEntityTooLarge,
 	actor.Conflict:        http.StatusConflict,
+	actor.PortClosed:      http.StatusBadGateway,
 }
 
 // report is the one place where an error becomes a response.

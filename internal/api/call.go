@@ -101,6 +101,11 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string)
 		return actor.Errorf(actor.BadRequest, "%s has %d bytes: use at most %d", peer.HeaderKey, len(req.Key), maxKey)
 	}
 	w.Header().Set(peer.HeaderKey, req.Key)
+	if text := r.Header.Get(peer.HeaderPort); text != "" {
+		if req.Port, err = strconv.Atoi(text); err != nil || req.Port < 1 || req.Port > 65535 {
+			return actor.Errorf(actor.BadRequest, "%s must be from 1 to 65535, not %.40q", peer.HeaderPort, text)
+		}
+	}
 	if headSize(r) > maxHead {
 		return actor.Errorf(actor.TooLarge, "the path and headers are larger than %d KiB: send that data in the body", maxHead>>10)
 	}

@@ -152,8 +152,8 @@ func (g *guest) failIO(err error) {
 	}
 }
 
-func (g *guest) Dial(ctx context.Context) (net.Conn, error) {
-	c, err := g.wire.Dial(ctx, g.port)
+func (g *guest) Dial(ctx context.Context, port int) (net.Conn, error) {
+	c, err := g.wire.Dial(ctx, port)
 	if err != nil {
 		return nil, err
 	}

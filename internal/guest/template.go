@@ -110,7 +110,7 @@ func awaitListening(ctx context.Context, g *guest) error {
 	grew, size := began, int64(0)
 	for {
 		dialing, cancel := context.WithTimeout(ctx, time.Second)
-		conn, err := g.Dial(dialing)
+		conn, err := g.Dial(dialing, g.port)
 		if cancel(); err == nil {
 			return conn.Close()
 		}

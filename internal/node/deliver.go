@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -38,7 +40,8 @@ func (r *resident) stepDeliver(v view) bool {
 	if l.Kind == peer.Resume {
 		return r.resume(ctx, l)
 	}
-	entry := entryOf(l.Attempt)
+	port := cmp.Or(l.Port, inc.spec.Port)
+	entry := entryOf(l.Attempt, port != inc.spec.Port)
 	old, repeat, err := r.guest.Ledger().Lookup(ctx, entry.Key)
 	if errors.Is(err, actor.ErrDamaged) {
 		r.withdraw(l, peer.Failed, fmt.Sprintf("the actor's ledger of request ids could not be read: %v", err))
@@ -57,14 +60,33 @@ func (r *resident) stepDeliver(v view) bool {
 	}
 
 	// Connect first, so that no id is spent on a guest that cannot be reached.
-	conn, ok := r.dial(ctx)
-	if !ok {
-		return true
+	conn, err := r.dial(ctx, port)
+	if errors.Is(err, syscall.ECONNREFUSED) && port != inc.spec.Port {
+		conn, err = r.dialOnceBooted(ctx, port)
 	}
-	if !r.deliver(l, entry, conn) {
+	if actor.CodeOf(err) == actor.PortClosed {
+		if ok, _ := r.take(l); ok {
+			l.next <- r.newExchange(l).refuse(err)
+		}
+	} else if err == nil && !r.deliver(l, entry, conn) {
 		conn.Close()
 	}
 	return true
+}
+
+// dialOnceBooted tells a closed port from one whose guest is still booting. To hold a request
+// for a port that may never open would hold up all those behind it, such as the one that opens it.
+func (r *resident) dialOnceBooted(ctx context.Context, port int) (net.Conn, error) {
+	conn, err := r.dial(ctx, r.inc.spec.Port)
+	if err != nil {
+		return nil, err
+	}
+	conn.Close()
+	if conn, err = r.dial(ctx, port); errors.Is(err, syscall.ECONNREFUSED) {
+		r.inc.dialAt, r.inc.obstacle = time.Time{}, ""
+		return nil, actor.Errorf(actor.PortClosed, "nothing in the actor listens on port %d: start its server, and send the request again", port)
+	}
+	return conn, err
 }
 
 func (r *resident) deliver(l *letter, entry actor.Entry, conn net.Conn) bool {
@@ -103,8 +125,8 @@ func (r *resident) deliver(l *letter, entry actor.Entry, conn net.Conn) bool {
 // resume answers once the actor could take a request.
 func (r *resident) resume(ctx context.Context, l *letter) bool {
 	if r.woke.unused && r.woke.from == "template" {
-		conn, ok := r.dial(ctx)
-		if !ok {
+		conn, err := r.dial(ctx, r.inc.spec.Port)
+		if err != nil {
 			return true
 		}
 		conn.Close()
@@ -125,20 +147,21 @@ func (r *resident) resume(ctx context.Context, l *letter) bool {
 	return true
 }
 
-func (r *resident) dial(ctx context.Context) (net.Conn, bool) {
+// dial has the first letter tried again if it fails.
+func (r *resident) dial(ctx context.Context, port int) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := r.guest.Dial(ctx)
+	conn, err := r.guest.Dial(ctx, port)
 	if err != nil {
-		r.notYet(fmt.Sprintf("the guest was not listening on port %d", r.inc.spec.Port))
-		return nil, false
+		r.notYet(fmt.Sprintf("the guest was not listening on port %d", port))
+		return nil, err
 	}
 	if w := &r.woke; w.unused && w.from == "template" { // a boot lasts until the port accepts
 		now := time.Now()
 		w.restore, w.at = w.restore+now.Sub(w.at), now
 	}
 	r.inc.obstacle = ""
-	return conn, true
+	return conn, nil
 }
 
 // notYet leaves the first letter where it is, for another try.
@@ -148,9 +171,12 @@ func (r *resident) notYet(why string) bool {
 }
 
 // entryOf identifies a request. The print leaves out the headers, which a retry may change.
-func entryOf(a *peer.Attempt) actor.Entry {
+func entryOf(a *peer.Attempt, otherPort bool) actor.Entry {
 	key := sha256.Sum256([]byte(a.Key))
 	h := sha256.New()
+	if otherPort { // no method has a colon
+		fmt.Fprintf(h, ":%d ", a.Port)
+	}
 	fmt.Fprintf(h, "%s %s\n", a.Method, a.Target)
 	h.Write(a.Body)
 	return actor.Entry{Key: [16]byte(key[:16]), Print: binary.LittleEndian.Uint64(h.Sum(nil)), Origin: a.Router + a.Counter}

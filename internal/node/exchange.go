@@ -139,7 +139,7 @@ func (x *exchange) repeat(first, again actor.Entry) func() error {
 	own := first.Origin == again.Origin
 	switch {
 	case first.Print != again.Print:
-		return x.refuse(actor.Errorf(actor.KeyReused, "this id was used for request %d, with another method, path or body: give each request its own id", first.Seq))
+		return x.refuse(actor.Errorf(actor.KeyReused, "this id was used for request %d, with another port, method, path or body: give each request its own id", first.Seq))
 	case first.Undone && own:
 		return x.refuse(actor.Errorf(actor.Interrupted, "the actor crashed after request %d was delivered, and its effects are lost", first.Seq))
 	case first.Undone:

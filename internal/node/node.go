@@ -59,8 +59,8 @@ type Gate = func(context.Context) error
 
 // Guest is an actor's processes, files and ledger.
 type Guest interface {
-	// Dial connects to the guest's HTTP server.
-	Dial(ctx context.Context) (net.Conn, error)
+	// Dial connects to a port of the guest. If nothing listens there, the error wraps syscall.ECONNREFUSED.
+	Dial(ctx context.Context, port int) (net.Conn, error)
 	// SetGate resets the outbound connections, and sends new ones through gate. nil refuses them.
 	SetGate(gate Gate)
 	Freeze() error

@@ -75,6 +75,7 @@ func (a *Attempt) Fence() actor.Fence {
 type Request struct {
 	Key            string // the request id
 	Method, Target string
+	Port           int // of the guest; zero for the template's
 	Header         http.Header
 	Body           []byte
 	Durable        bool
@@ -146,6 +147,7 @@ type Load struct {
 const (
 	HeaderKey             = "Idempotency-Key"
 	HeaderWait            = "Torpor-Wait"
+	HeaderPort            = "Torpor-Port"
 	HeaderDurable         = "Torpor-Durable"
 	HeaderExpectRollbacks = "Torpor-Expect-Rollbacks"
 	HeaderKeepAwake       = "Torpor-Keep-Awake"

@@ -92,7 +92,7 @@ func (g *Guest) Append(line string) []string {
 	return slices.Clone(g.lines)
 }
 
-func (g *Guest) Dial(ctx context.Context) (net.Conn, error) {
+func (g *Guest) Dial(ctx context.Context, _ int) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", g.addr)
 }
 func (g *Guest) SetGate(node.Gate)     {}

@@ -138,7 +138,7 @@ type guest struct {
 	image
 }
 
-func (g *guest) Dial(context.Context) (net.Conn, error) {
+func (g *guest) Dial(context.Context, int) (net.Conn, error) {
 	outside, inside := net.Pipe()
 	go g.serve(inside)
 	return outside, nil
