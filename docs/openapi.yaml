@@ -125,6 +125,42 @@ paths:
         "200": {$ref: "#/components/responses/Checkpoint"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/actors/{id}/timers:
+    get:
+      summary: List an actor's timers, the earliest first
+      parameters:
+        - $ref: "#/components/parameters/ID"
+      responses:
+        "200":
+          description: The guest's own call it. The others are the runtime's.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [timers]
+                properties:
+                  timers:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, at, do]
+                      properties:
+                        name: {type: string}
+                        at: {type: string, format: date-time}
+                        do: {type: string, enum: [call, pause, delete]}
+                        failed: {type: integer, description: How often it has been fired in vain.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/actors/{id}/timers/{name}:
+    delete:
+      summary: Cancel a timer that the guest has set
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+      responses:
+        "204": {description: It has no such timer now.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/templates:
     get:
       summary: List templates

@@ -45,18 +45,20 @@ type server struct {
 func New(cfg Config) http.Handler {
 	s := &server{Config: cfg, mux: http.NewServeMux()}
 	for pattern, h := range map[string]func(http.ResponseWriter, *http.Request) error{
-		"PUT /v1/actors/{id}":         s.bounded(s.createActor),
-		"GET /v1/actors/{id}":         s.bounded(s.getActor),
-		"DELETE /v1/actors/{id}":      s.bounded(s.deleteActor),
-		"POST /v1/actors":             s.bounded(s.createActors),
-		"GET /v1/actors":              s.bounded(s.listActors),
-		"POST /v1/actors/{id}/pause":  s.pause,
-		"POST /v1/actors/{id}/resume": s.resume,
-		"PUT /v1/templates/{name}":    s.createTemplate,
-		"GET /v1/templates":           s.bounded(s.listTemplates),
-		"DELETE /v1/templates/{name}": s.bounded(s.deleteTemplate),
-		"GET /v1/nodes":               s.listNodes,
-		"/":                           noSuchCall,
+		"PUT /v1/actors/{id}":                  s.bounded(s.createActor),
+		"GET /v1/actors/{id}":                  s.bounded(s.getActor),
+		"DELETE /v1/actors/{id}":               s.bounded(s.deleteActor),
+		"POST /v1/actors":                      s.bounded(s.createActors),
+		"GET /v1/actors":                       s.bounded(s.listActors),
+		"POST /v1/actors/{id}/pause":           s.pause,
+		"POST /v1/actors/{id}/resume":          s.resume,
+		"GET /v1/actors/{id}/timers":           s.bounded(s.listTimers),
+		"DELETE /v1/actors/{id}/timers/{name}": s.bounded(s.deleteTimer),
+		"PUT /v1/templates/{name}":             s.createTemplate,
+		"GET /v1/templates":                    s.bounded(s.listTemplates),
+		"DELETE /v1/templates/{name}":          s.bounded(s.deleteTemplate),
+		"GET /v1/nodes":                        s.listNodes,
+		"/":                                    noSuchCall,
 	} {
 		s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { s.report(w, h(w, r)) })
 	}

@@ -118,7 +118,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 			err = errors.Join(err, undo())
 		}
 	}()
-	for _, start := range []func(context.Context) error{d.startRegistry, d.startStore, d.startRuntime, d.startNode, d.startRepair, d.startAPI} {
+	for _, start := range []func(context.Context) error{d.startRegistry, d.startStore, d.startRuntime, d.startNode, d.startRepair, d.startTimers, d.startAPI} {
 		if err := start(ctx); err != nil {
 			return err
 		}

@@ -60,16 +60,27 @@ func (x *exchange) call(conn net.Conn) error {
 		x.writeRequest(conn)
 	}()
 	_ = x.emit(peer.Event{Stage: peer.Delivered}) // the id is spent, so it goes on without its client
+	unanswered := func(err error) error {
+		x.update(func() { x.inc.unbegun = false })
+		x.finishWork()
+		return x.interrupted(err)
+	}
 	resp, body, err := x.readResponse(conn)
 	if err != nil {
 		x.awaitExit()
-		x.update(func() { x.inc.unbegun = false })
-		x.finishWork()
-		return x.interrupted(errNoResponse)
+		return unanswered(errNoResponse)
 	}
+	timers, refusal := x.addTimers(resp.Header)
+	if refusal != nil && actor.CodeOf(refusal) == "" {
+		return unanswered(refusal)
+	}
+	x.durable = x.Durable || len(timers) > 0
 
 	hold, holds := x.holdOf(resp.Header)
 	first := x.describe(resp, turn)
+	if refusal != nil {
+		first.Header.Set(peer.HeaderTimerError, refusal.Error())
+	}
 	upgraded := resp.StatusCode == http.StatusSwitchingProtocols
 	if upgraded && x.Upstream != nil {
 		go func() {
@@ -92,7 +103,7 @@ func (x *exchange) call(conn net.Conn) error {
 			if !stream {
 				x.finishBy = finishBy
 			}
-			if inc.unbegun = false; x.Durable {
+			if inc.unbegun = false; x.durable {
 				inc.awaited = max(inc.awaited, x.entry.Epoch)
 			}
 		})
@@ -101,19 +112,22 @@ func (x *exchange) call(conn net.Conn) error {
 		x.update(func() { x.inc.holdUntil = hold })
 	}
 	out := x.pump(body, first, !upgraded)
-	if !x.Durable {
+	if !x.durable {
 		begin()
 	}
 	if !stream {
 		linger := bodyLinger
-		if x.Durable {
+		if x.durable {
 			linger = finishLinger
 		}
 		out.linger(linger)
 	}
-	if x.Durable {
+	if x.durable {
 		begin()
 		if err := x.awaitDurable(first.Header, out); err != nil {
+			return x.interrupted(err)
+		}
+		if err := x.dropOldTimers(timers); err != nil {
 			return x.interrupted(err)
 		}
 	}
@@ -295,7 +309,7 @@ func (x *exchange) describe(resp *http.Response, turn time.Time) peer.Event {
 		h.Set("Date", time.Now().UTC().Format(http.TimeFormat))
 	}
 	head := x.entry.Epoch // by the time that a durable answer gets out
-	if !x.Durable {
+	if !x.durable {
 		x.update(func() { head = x.inc.head })
 	}
 	h.Set(peer.HeaderKey, x.Key)

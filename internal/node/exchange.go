@@ -25,6 +25,8 @@ type exchange struct {
 	rec   actor.Record // as of its turn
 	woke  wakeReport
 	entry actor.Entry // if it was delivered
+	// durable is set if its answer waits for a checkpoint, at the client's wish or the guest's.
+	durable bool
 
 	// life ends with the incarnation, or when the exchange is cut short. It outlasts the client.
 	life   context.Context
@@ -152,17 +154,18 @@ func (x *exchange) repeat(first, again actor.Entry) func() error {
 			return peer.Event{}, err
 		}
 		e, valid := decodeAnswer(kept)
-		if !ok || !valid {
-			if own {
-				return e, actor.Errorf(actor.Unconfirmed, "the answer to request %d was lost on its way", first.Seq)
-			}
-			return e, actor.Errorf(actor.AlreadyRan, "this id was used for request %d, which ran, and whose answer is not held", first.Seq)
+		held := ok && valid
+		if own && !held {
+			return e, actor.Errorf(actor.Unconfirmed, "the answer to request %d was lost on its way", first.Seq)
 		}
 		// The first answer of a durable request names a checkpoint that may not be complete yet.
 		if epoch := checkpointOf(e.Header); x.Durable || epoch >= first.Epoch {
 			if _, err := x.awaitCheckpoint(ctx, first.Epoch); err != nil {
 				return e, err
 			}
+		}
+		if !held {
+			return e, actor.Errorf(actor.AlreadyRan, "this id was used for request %d, which ran, and whose answer is not held", first.Seq)
 		}
 		if !own {
 			e.Header.Set(peer.HeaderReplayed, "true")

@@ -29,6 +29,8 @@ type Registry interface {
 	Apply(ctx context.Context, s lease.Step) (actor.Record, []actor.Entry, error)
 	Confirm(ctx context.Context, rec actor.Record) error
 	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
+	AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error
+	DropGuestTimers(ctx context.Context, rec actor.Record, names []string, seq actor.Seq) error
 }
 
 // Runtime makes guests.

@@ -151,6 +151,8 @@ const (
 	HeaderDurable         = "Torpor-Durable"
 	HeaderExpectRollbacks = "Torpor-Expect-Rollbacks"
 	HeaderKeepAwake       = "Torpor-Keep-Awake"
+	HeaderTimer           = "Torpor-Timer"
+	HeaderTimerError      = "Torpor-Timer-Error"
 	HeaderActor           = "Torpor-Actor"
 	HeaderEpoch           = "Torpor-Epoch"
 	HeaderCheckpoint      = "Torpor-Checkpoint"

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -115,6 +116,11 @@ func (r *Registry) List(ctx context.Context, after actor.ID, limit int) (recs []
 
 // Delete removes an actor and its ids, leaves its Garbage, and returns its last record.
 func (r *Registry) Delete(ctx context.Context, id actor.ID) (actor.Record, error) {
+	return r.deleteIf(ctx, id, func(agenda) error { return nil })
+}
+
+// deleteIf deletes nothing if check objects to the actor's timers.
+func (r *Registry) deleteIf(ctx context.Context, id actor.ID, check func(agenda) error) (actor.Record, error) {
 	key, tombstone := recordKey(id), deletionKey(id)
 	resp, err := r.read(ctx, get(key))
 	if err != nil {
@@ -129,7 +135,14 @@ func (r *Registry) Delete(ctx context.Context, id actor.ID) (actor.Record, error
 	}
 	ours := append(bytes.Clone(rec.UID[:]), rand.Text()...)
 	for {
+		timers, revision, err := r.agenda(ctx, rec.UID)
+		if err = cmp.Or(err, check(timers)); err != nil {
+			return actor.Record{}, err
+		}
 		ops := do(del(key), del(userKey(rec.UID)), delSpan(entriesOf(rec.UID)), delSpan(lostOf(rec.UID)), put(tombstone, ours))
+		if revision != 0 {
+			ops = append(ops, del(agendaKey(rec.UID)), del(timers.dueKey(rec.UID)))
+		}
 		if rec.Held() || !rec.Head.Root.IsZero() {
 			g := actor.Garbage{Owner: rec.UID, Deleted: rec.Head.Root}
 			if rec.Held() {
@@ -138,7 +151,7 @@ func (r *Registry) Delete(ctx context.Context, id actor.ID) (actor.Record, error
 			ops = append(ops, putGarbage(g, rec.Revision))
 		}
 		resp, err := r.write(ctx, tombstone, &pb.TxnRequest{
-			Compare: when(unchanged(key, rec.Revision)), Success: ops, Failure: do(get(key), get(tombstone)),
+			Compare: when(unchanged(key, rec.Revision), unchanged(agendaKey(rec.UID), revision)), Success: ops, Failure: do(get(key), get(tombstone)),
 		})
 		if err != nil || resp.Succeeded {
 			return rec, err

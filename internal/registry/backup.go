@@ -22,7 +22,7 @@ const backupComment = "torpor registry backup 1"
 // backupOrder lets a backup take its time while the cluster runs. Notes come before
 // records, so none dooms a pack of a head in the backup. Templates come after
 // them, so one that is missing was deleted, and so were its actors.
-var backupOrder = []string{garbagePrefix, recordPrefix, entryPrefix, lostPrefix, templatePrefix, agreedPrefix, storePrefix, floorKey}
+var backupOrder = []string{garbagePrefix, recordPrefix, entryPrefix, lostPrefix, agendaPrefix, templatePrefix, agreedPrefix, storePrefix, floorKey}
 
 // Contents counts what a backup holds.
 type Contents struct {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -69,6 +70,14 @@ func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
 		rec, entries, err := r.Apply(ctx, lease.Activate(rec, ann))
 		equal(t, "the entries", []any{len(entries), err}, []any{1, nil})
 		equal(t, "the record", first(plain.Get(ctx, "a")), rec)
+		replay()
+		check(r.SetTimer(ctx, rec, actor.Timer{Name: "end", Do: actor.DoDelete}))
+		check(r.CancelTimer(ctx, rec, "end"))
+		replay()
+		check(r.AddGuestTimers(ctx, rec, []actor.Timer{{Name: "one", Seq: 1}, {Name: "two", Seq: 1}}))
+		d, timer := claim(t, r, time.Now())
+		check(r.TimerFired(ctx, d, timer))
+		equal(t, "the timers left", len(must(r.Timers(ctx, rec))), 1)
 		replay()
 		equal(t, "deleting a template in use", actor.CodeOf(r.DeleteTemplate(ctx, "new")), actor.Conflict)
 		equal(t, "the deleted record", must(r.Delete(ctx, "a")), rec)

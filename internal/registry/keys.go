@@ -27,6 +27,9 @@ const (
 	templatePrefix   = "t/" // NAME → template
 	userPrefix       = "u/" // FAMILY, the rest of the UID → ID
 	ownerPrefix      = "v/" // UID → a template's name
+	agendaPrefix     = "w/" // UID → an actor's timers
+	duePrefix        = "x/" // SHARE TIME UID → ID; when an agenda is next due
+	agendaEndPrefix  = "y/" // a hash of ID → nothing; written when such an actor's last timer goes
 )
 
 const identityKey = seen.IdentityKey
@@ -58,6 +61,7 @@ func be64(n uint64) string { return string(binary.BigEndian.AppendUint64(nil, n)
 func recordKey(id actor.ID) string   { return recordPrefix + string(id) }
 func buildKey(uid actor.UID) string  { return buildPrefix + string(uid[:]) }
 func ownerKey(uid actor.UID) string  { return ownerPrefix + string(uid[:]) }
+func agendaKey(uid actor.UID) string { return agendaPrefix + string(uid[:]) }
 func familyKey(uid actor.UID) string { return familyPrefix + string(uid[ownBytes:]) }
 func usersOf(uid actor.UID) span     { return prefixed(userPrefix + string(uid[ownBytes:])) }
 func userKey(uid actor.UID) string   { return usersOf(uid).from + string(uid[:ownBytes]) }
@@ -77,6 +81,11 @@ func garbageKey(owner actor.UID, revision int64) string {
 
 // deletionKey is a tombstone that many ids share, so that tombstones never need collecting.
 // It is also the batch key of every write to those ids.
-func deletionKey(id actor.ID) string {
-	return deletionPrefix + string(binary.BigEndian.AppendUint16(nil, uint16(crc32.ChecksumIEEE([]byte(id))%1024)))
+func deletionKey(id actor.ID) string { return deletionPrefix + bucketOf(id) }
+
+// agendaEndKey is a tombstone of the same kind.
+func agendaEndKey(id actor.ID) string { return agendaEndPrefix + bucketOf(id) }
+
+func bucketOf(id actor.ID) string {
+	return string(binary.BigEndian.AppendUint16(nil, uint16(crc32.ChecksumIEEE([]byte(id))%1024)))
 }

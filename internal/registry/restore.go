@@ -184,12 +184,22 @@ func (p *restorePlan) restore(prefix string, kv *mvccpb.KeyValue) ([]*pb.Request
 		t, err := decodeTemplate(kv)
 		p.Templates++
 		return do(put(key, kv.Value), put(ownerKey(t.UID), []byte(t.Name))), err
-	case entryPrefix, lostPrefix:
+	case entryPrefix, lostPrefix, agendaPrefix:
 		var owner actor.UID
 		copy(owner[:], key[len(prefix):])
 		_, known := p.actors[owner]
 		if _, ok := p.record(owner); !ok || !known {
 			return nil, nil
+		}
+		if prefix == agendaPrefix {
+			a, err := decodeJSON[agenda](kv)
+			// A timer may have been put off since, and then it must not delete the actor.
+			for i, t := range a.Timers {
+				if t.Do == actor.DoDelete {
+					a.Timers[i].Do = actor.DoPause
+				}
+			}
+			return a.writes(owner, ""), err
 		}
 		// An entry that stayed would count as undone. The ledger has all up to the last request that it holds.
 		if held := p.found[owner].Requests; prefix == entryPrefix && len(held) > 0 && key <= entryKey(owner, held[len(held)-1]) {

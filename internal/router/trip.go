@@ -35,6 +35,7 @@ var (
 // Request is a client's call, pause or resume.
 type Request struct {
 	ID   actor.ID
+	UID  actor.UID // if set, no other actor of that id gets it
 	Kind peer.Kind
 	peer.Request
 	Upstream io.Reader
@@ -117,6 +118,10 @@ func (t *trip) run(ctx context.Context) error {
 		} else if err != nil {
 			_ = sleep(waiting, pollEvery)
 			continue
+		}
+		if t.UID != (actor.UID{}) && rt.rec.UID != t.UID {
+			t.r.doubtRecord(t.lane)
+			return actor.Errorf(actor.NotFound, "actor %q has been deleted", t.ID)
 		}
 		if t.uncertain && rt.rec.UID != t.uid {
 			// Not "not found": the router's record may have been older than the request.

@@ -6,6 +6,8 @@ Each request but /log is noted in memory and in a file. The query says what else
     header=K:V   add a response header                size=N     answer with N random bytes
     until=NOTE   wait for that note before answering  keep=N     keep N random MiB, and read them all
     after=S      note "after" S seconds from now      crash=HOW  "exit", exit "later" or on "waking", or eat "memory"
+
+The first call of a timer named "fatal" ends it.
 """
 import base64
 import hashlib
@@ -97,6 +99,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         body = self.body()
         if url.path != "/log":
             note(url.path[1:])
+        if url.path == "/timers/fatal" and self.headers["Idempotency-Key"].endswith("-0"):
+            os._exit(4)
         time.sleep(float(self.arg("sleep", 0)))
         if self.arg("until"):
             await_note(self.arg("until"))

@@ -1,0 +1,51 @@
+package api
+
+import (
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// record returns that of the actor in the path.
+func (s *server) record(r *http.Request) (actor.Record, error) {
+	id, err := checkID(r.PathValue("id"))
+	if err != nil {
+		return actor.Record{}, err
+	}
+	return s.Router.Lookup(r.Context(), id)
+}
+
+func (s *server) listTimers(w http.ResponseWriter, r *http.Request) error {
+	type timerJSON struct {
+		Name   string       `json:"name"`
+		At     time.Time    `json:"at"`
+		Do     actor.Action `json:"do"`
+		Failed int          `json:"failed,omitempty"`
+	}
+	rec, err := s.record(r)
+	if err != nil {
+		return err
+	}
+	timers, err := s.Registry.Timers(r.Context(), rec)
+	if err != nil {
+		return err
+	}
+	out := make([]timerJSON, len(timers))
+	for i, t := range timers {
+		out[i] = timerJSON{t.Name, t.At.UTC(), t.Do, t.Failed}
+	}
+	return reply(w, http.StatusOK, map[string]any{"timers": out})
+}
+
+func (s *server) deleteTimer(w http.ResponseWriter, r *http.Request) error {
+	rec, err := s.record(r)
+	if err == nil {
+		err = s.Registry.DropGuestTimers(r.Context(), rec, []string{r.PathValue("name")}, math.MaxUint64)
+	}
+	if err == nil {
+		w.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}

@@ -1,0 +1,111 @@
+package registry
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
+)
+
+var noon = time.Date(2031, 5, 1, 12, 0, 0, 0, time.UTC)
+
+func due(t *testing.T, r *Registry, now time.Time) []Due {
+	shares := make([]int, TimerShares)
+	for i := range shares {
+		shares[i] = i
+	}
+	return must(r.DueTimers(t.Context(), shares, now, 100))
+}
+
+// claim takes the one timer that is due, for a minute.
+func claim(t *testing.T, r *Registry, now time.Time) (Due, actor.Timer) {
+	t.Helper()
+	all := due(t, r, now)
+	equal(t, "the number of actors that are due", len(all), 1)
+	return all[0], must(r.ClaimTimer(t.Context(), all[0], now, now.Add(time.Minute)))
+}
+
+func TestATimerIsClaimedByOneNodeAtATime(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	rec := activate(t, r, "a", ann)
+	check(r.AddGuestTimers(ctx, rec, []actor.Timer{{Name: "late", At: noon.Add(time.Hour), Seq: 1}, {Name: "soon", At: noon, Seq: 1}}))
+	equal(t, "due too early", len(due(t, r, noon.Add(-time.Second))), 0)
+
+	now := noon.Add(time.Second)
+	d, timer := claim(t, r, now)
+	equal(t, "the timer", timer.Name, "soon")
+	_, err := r.ClaimTimer(ctx, d, now, now.Add(time.Hour))
+	equal(t, "a second claim", err, ErrNotDue)
+
+	// Its node dies, and the next has the same timer to fire.
+	d, again := claim(t, r, now.Add(2*time.Minute))
+	equal(t, "the timer after a lapsed claim", again, timer)
+	for range 2 { // both nodes may learn of one crash
+		check(r.TimerFailed(ctx, d, timer, true, now))
+	}
+	d, again = claim(t, r, now.Add(time.Second))
+	equal(t, "its undone calls", again.Undone, 1)
+	check(r.TimerFired(ctx, d, again))
+	_, timer = claim(t, r, noon.Add(2*time.Hour))
+	equal(t, "the next timer", timer.Name, "late")
+}
+
+func TestAGuestHasOnlyItsOwnTimers(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	rec := activate(t, r, "a", ann)
+	check(r.SetTimer(ctx, rec, actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
+	check(r.AddGuestTimers(ctx, rec, []actor.Timer{{Name: "end", At: noon.Add(-time.Hour), Seq: 1}}))
+	check(r.AddGuestTimers(ctx, rec, []actor.Timer{{Name: "end", At: noon.Add(-time.Minute), Seq: 3}}))
+	check(r.DropGuestTimers(ctx, rec, []string{"end"}, 2)) // request 3 has overtaken it
+	timers := must(r.Timers(ctx, rec))
+	equal(t, "what is left", []any{len(timers), timers[0].Seq}, []any{2, actor.Seq(3)})
+	_, timer := claim(t, r, noon.Add(time.Second))
+	equal(t, "what goes first", timer.Do, actor.DoDelete)
+
+	many := make([]actor.Timer, maxTimers)
+	for i := range many {
+		many[i] = actor.Timer{Name: fmt.Sprint(i), Seq: 4}
+	}
+	equal(t, "too many", actor.CodeOf(r.AddGuestTimers(ctx, rec, many)), actor.TooLarge)
+	first(r.Apply(ctx, lease.Abandon(rec)))
+	equal(t, "a fenced guest's", r.AddGuestTimers(ctx, rec, many[:1]), actor.ErrFenced)
+	equal(t, "the timers after both", len(must(r.Timers(ctx, rec))), 2)
+}
+
+func TestATimerThatWasPutOffDeletesNothing(t *testing.T) {
+	r, ctx := start(t)
+	rec := first(r.Create(ctx, "a", "box"))
+	check(r.SetTimer(ctx, rec, actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
+	d, timer := claim(t, r, noon.Add(time.Second))
+	check(r.SetTimer(ctx, rec, actor.Timer{Name: "end", At: noon.Add(time.Hour), Do: actor.DoDelete}))
+	_, err := r.DeleteByTimer(ctx, d, timer)
+	equal(t, "the old timer", err, ErrNotDue)
+
+	d, timer = claim(t, r, noon.Add(2*time.Hour))
+	must(r.DeleteByTimer(ctx, d, timer))
+	for _, line := range dump(t, r) {
+		if strings.Contains(line, string(rec.UID[:])) && !strings.HasPrefix(line, deletionPrefix) {
+			t.Errorf("%q has outlived its actor", line)
+		}
+	}
+	first(r.Create(ctx, "a", "box"))
+	_, err = r.DeleteByTimer(ctx, d, timer)
+	equal(t, "a timer of an earlier actor of that id", err, ErrNotDue)
+}
+
+func TestARestoredTimerFiresAndDeletesNothing(t *testing.T) {
+	r, ctx := start(t)
+	check(r.SetTimer(ctx, first(r.Create(ctx, "a", "box")), actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
+	var file bytes.Buffer
+	must(r.Backup(ctx, &file))
+	addr := startMember(t, t.TempDir()).Addr()
+	must(Restore(ctx, []string{addr}, keys, bytes.NewReader(file.Bytes()), nil))
+	_, timer := claim(t, dial(t, addr), noon.Add(time.Second))
+	equal(t, "what it does", timer.Do, actor.DoPause)
+}

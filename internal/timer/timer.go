@@ -1,0 +1,145 @@
+// Package timer fires actors' timers when they are due.
+//
+// A call is an ordinary durable request, whose id comes from the timer. So it does no harm if two
+// nodes fire one timer, or one dies halfway: the actor's ledger delivers it once. The timer goes
+// only when a checkpoint holds the call. If a crash undoes the call, it is made again, with a new id.
+package timer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/router"
+)
+
+const (
+	lookEvery = 250 * time.Millisecond
+	// A firing that has not ended after claimFor is tried again, by whichever node has its share then.
+	wait, claimFor = 10 * time.Second, 15 * time.Second
+	// atOnce bounds the storm when a million timers are set for midnight.
+	atOnce = 256
+	// A timer that fails waits twice as long each time, up to about maxRest.
+	maxRest = 2 * time.Minute
+)
+
+// Router is the part of *router.Router that timers need.
+type Router interface {
+	Do(ctx context.Context, req *router.Request, emit func(peer.Event) error) error
+	Forget(ctx context.Context, rec actor.Record)
+}
+
+// Config describes one node's part in firing timers.
+type Config struct {
+	Registry *registry.Registry
+	Router   Router
+	// Self is this node's name, and Nodes returns those of the live nodes, sorted.
+	Self  string
+	Nodes func() []string
+	// Fired is told of each timer that has done its work.
+	Fired func(actor.Timer)
+	Log   *slog.Logger
+}
+
+// Run works until ctx ends.
+func Run(ctx context.Context, c Config) {
+	var firing errgroup.Group
+	firing.SetLimit(atOnce)
+	defer firing.Wait()
+	tick := time.NewTicker(lookEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		shares := sharesOf(c.Self, c.Nodes())
+		if len(shares) == 0 {
+			continue
+		}
+		due, err := c.Registry.DueTimers(ctx, shares, time.Now(), atOnce/len(shares))
+		if err != nil && ctx.Err() == nil {
+			c.Log.Warn("cannot look for timers", "error", err)
+		}
+		for _, d := range due {
+			firing.Go(func() error {
+				err := c.fire(ctx, d)
+				if err != nil && !errors.Is(err, registry.ErrNotDue) && actor.CodeOf(err) != actor.NotFound && ctx.Err() == nil {
+					c.Log.Info("a timer will be fired again", "actor", d.ID, "error", err)
+				}
+				return nil
+			})
+		}
+	}
+}
+
+func sharesOf(self string, nodes []string) (shares []int) {
+	place := slices.Index(nodes, self)
+	for share := range registry.TimerShares {
+		if share*len(nodes)/registry.TimerShares == place {
+			shares = append(shares, share)
+		}
+	}
+	return shares
+}
+
+func (c Config) fire(ctx context.Context, d registry.Due) error {
+	now := time.Now()
+	until := now.Add(claimFor)
+	ctx, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	t, err := c.Registry.ClaimTimer(ctx, d, now, until)
+	if err != nil {
+		return err
+	}
+	if t.Do == actor.DoDelete {
+		rec, err := c.Registry.DeleteByTimer(ctx, d, t)
+		if err == nil {
+			c.Router.Forget(ctx, rec)
+			c.Fired(t)
+		}
+		return err
+	}
+
+	answered, err := c.send(ctx, d, t)
+	if actor.CodeOf(err) == actor.Interrupted { // a repeat learns whether it was undone
+		answered, err = c.send(ctx, d, t)
+	}
+	// The answer may have used up the claim.
+	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	code := actor.CodeOf(err)
+	if answered || code == actor.AlreadyRan {
+		c.Fired(t)
+		return c.Registry.TimerFired(ctx, d, t)
+	}
+	rest := min(time.Second<<min(t.Failed, 20), maxRest)
+	rest += rand.N(rest) // so that those refused together do not come back together
+	return errors.Join(err, c.Registry.TimerFailed(ctx, d, t, code == actor.RolledBack, time.Now().Add(rest)))
+}
+
+// send reports whether an answer began, which it does only once the actor is saved.
+func (c Config) send(ctx context.Context, d registry.Due, t actor.Timer) (answered bool, err error) {
+	req := &router.Request{ID: d.ID, UID: d.UID, Kind: peer.Pause, Arrived: time.Now(), Wait: wait}
+	if t.Do == actor.DoCall {
+		req.Kind = peer.Call
+		req.Request = peer.Request{Key: fmt.Sprintf("timer-%s-%d", t.Nonce, t.Undone), Method: http.MethodPost, Target: "/timers/" + t.Name, Durable: true,
+			Header: http.Header{"Host": {"localhost"}, "Content-Length": {"0"}, peer.HeaderTimer: {t.Name}}}
+	}
+	err = c.Router.Do(ctx, req, func(peer.Event) error {
+		answered = true
+		return nil
+	})
+	return answered, err
+}

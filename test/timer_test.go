@@ -1,0 +1,100 @@
+package test
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+// setTimers has the probe answer with a Torpor-Timer header.
+func (a *actor) setTimers(value string) reply {
+	a.t.Helper()
+	return a.call("/set?header=" + url.QueryEscape("Torpor-Timer:"+value)).ok()
+}
+
+// awaitTimers waits until the actor has just these timers. It does not wake it.
+func (a *actor) awaitTimers(want string) {
+	a.t.Helper()
+	eventually(a.t, func() error {
+		timers, err := a.router().Timers(a.t.Context(), a.id)
+		var names []string
+		for _, timer := range timers {
+			names = append(names, timer.Name)
+		}
+		if got := strings.Join(names, " "); err == nil && got != want {
+			return fmt.Errorf("the timers are %q, want %q", got, want)
+		}
+		return err
+	})
+}
+
+func TestATimerWakesItsActor(t *testing.T) {
+	onEach(t, func(t *testing.T, r *rig) {
+		a := r.actor(t, probe)
+		a.setTimers("moved=1h, cancelled=1h, far=" + time.Now().AddDate(1, 0, 0).Format(time.RFC3339))
+		asked := time.Now()
+		set := a.setTimers("moved=3s, cancelled=off")
+		if set.checkpoint() < set.epoch() || set.Header.Get("Torpor-Timer") != "" {
+			t.Errorf("the answer is not durable, or shows the guest's header: %v", set.Header)
+		}
+		a.pause(client.DropAll)
+		a.awaitTimers("far")
+		if waited := time.Since(asked); waited < 3*time.Second {
+			t.Errorf("it fired after %v", waited)
+		}
+		a.noted("set set timers/moved")
+
+		refused := a.setTimers("far=off, bad=soon")
+		if why := refused.Header.Get("Torpor-Timer-Error"); !strings.Contains(why, "bad=90s") {
+			t.Errorf("Torpor-Timer-Error is %q", why)
+		}
+		a.awaitTimers("far")
+		a.do(http.MethodDelete, "/timers/far", nil).ok()
+		a.awaitTimers("")
+
+		if forged := a.call("/timers/far", "Torpor-Timer: far").seen(); forged.Header.Get("Torpor-Timer") != "" {
+			t.Error("a client can pass for a timer")
+		}
+	})
+}
+
+func TestATimerWhoseCallIsUndoneFiresAgain(t *testing.T) {
+	t.Parallel()
+	a := one.get(t).actor(t, probe)
+	a.setTimers("fatal=1s")
+	a.awaitTimers("")
+	a.noted("set timers/fatal")
+	equal(t, "rollbacks", a.status().Rollbacks, 1)
+}
+
+func TestTimersFireOnceThroughNodeKills(t *testing.T) {
+	t.Parallel()
+	r := ownRig(t, cluster.Options{Nodes: 3, Workers: 3, Args: []string{"--node-memory", "1GiB"}})
+	var actors []*actor
+	for range 6 {
+		a := r.actor(t, probe)
+		a.setTimers("a=2s, b=4s, c=6s, d=8s")
+		actors = append(actors, a)
+	}
+	for _, p := range r.Info().Role(cluster.RoleNode) {
+		check(t, r.Signal(p.Name, syscall.SIGKILL))
+		check(t, r.Wait(t.Context(), p.Name))
+		check(t, r.Restart(p.Name))
+		check(t, r.Ready(t.Context(), p.Name))
+	}
+	for _, a := range actors {
+		a.connect()
+		a.awaitTimers("")
+		notes := a.call("/log").seen().Notes
+		slices.Sort(notes)
+		equal(t, "the guest's notes", strings.Join(notes, " "), "set timers/a timers/b timers/c timers/d")
+	}
+}
