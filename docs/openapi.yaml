@@ -23,6 +23,7 @@ paths:
             application/json:
               schema:
                 type: object
+                required: [actors, next]
                 properties:
                   actors: {type: array, items: {$ref: "#/components/schemas/Actor"}}
                   next: {type: string}
@@ -171,6 +172,7 @@ paths:
             application/json:
               schema:
                 type: object
+                required: [templates]
                 properties:
                   templates: {type: array, items: {$ref: "#/components/schemas/Template"}}
         default: {$ref: "#/components/responses/Problem"}
@@ -197,6 +199,57 @@ paths:
         "204": {description: It is gone.}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/tokens:
+    post:
+      summary: Make a token
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: Give exactly one of actor, prefix, read and admin.
+              additionalProperties: false
+              properties:
+                actor: {$ref: "#/components/schemas/Name"}
+                prefix: {$ref: "#/components/schemas/Name"}
+                read: {type: boolean}
+                admin: {type: boolean}
+                ttl: {type: string, description: "How long it lasts, such as 24h. Without it, until it is revoked."}
+                note: {type: string, maxLength: 200}
+      responses:
+        "201":
+          description: It has been made. Only this answer has `token`.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Token"}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      summary: List the tokens that still work
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: At most 1000 are returned.}
+        - {name: after, in: query, schema: {type: string}, description: The last page's `next`.}
+      responses:
+        "200":
+          description: A page, which may be short. `next` is empty on the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens, next]
+                properties:
+                  tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tokens/{token}:
+    delete:
+      summary: Revoke a token, and all that were made from it
+      parameters:
+        - {name: token, in: path, required: true, schema: {type: string}, description: Its id.}
+      responses:
+        "204": {description: Within 5 s no router takes it.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/nodes:
     get:
       summary: List the live nodes
@@ -207,6 +260,7 @@ paths:
             application/json:
               schema:
                 type: object
+                required: [nodes]
                 properties:
                   nodes:
                     type: array
@@ -223,6 +277,7 @@ paths:
       summary: This node's metrics
       responses:
         "200": {description: Prometheus text.}
+        default: {$ref: "#/components/responses/Problem"}
 
   /healthz:
     get:
@@ -254,17 +309,19 @@ components:
         application/json:
           schema:
             type: object
+            required: [checkpoint]
             properties:
               checkpoint: {$ref: "#/components/schemas/Count"}
     Problem:
       description: An error of the runtime's own.
       headers:
-        Torpor-Error: {schema: {$ref: "#/components/schemas/Code"}}
+        Torpor-Error: {required: true, schema: {$ref: "#/components/schemas/Code"}}
         Retry-After: {schema: {type: integer}, description: "Seconds, with 429, 503 and 504."}
       content:
         application/problem+json:
           schema:
             type: object
+            required: [type, title, status, code, detail]
             properties:
               type: {type: string}
               title: {type: string}
@@ -281,6 +338,7 @@ components:
              conflict, bad_request, unauthenticated, forbidden, not_found, too_large, port_closed]
     Actor:
       type: object
+      required: [id, template, state, node, epoch, checkpoint, rollbacks, lost]
       properties:
         id: {$ref: "#/components/schemas/Name"}
         template: {$ref: "#/components/schemas/Name"}
@@ -304,8 +362,23 @@ components:
             crashes: {$ref: "#/components/schemas/Count"}
             cause: {type: string}
             next_wake: {type: string, format: date-time}
+    Token:
+      type: object
+      required: [id, created]
+      properties:
+        id: {type: string}
+        token: {type: string, description: The secret.}
+        actor: {$ref: "#/components/schemas/Name"}
+        prefix: {$ref: "#/components/schemas/Name"}
+        read: {type: boolean}
+        admin: {type: boolean}
+        note: {type: string}
+        parent: {type: string, description: "The id of the token that made it, and that it is revoked with."}
+        created: {type: string, format: date-time}
+        expires: {type: string, format: date-time}
     Template:
       type: object
+      required: [name, command]
       properties:
         name: {$ref: "#/components/schemas/Name"}
         command: {type: array, items: {type: string}}

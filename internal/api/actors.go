@@ -110,6 +110,11 @@ func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
 	if err := actor.CheckName("template name", body.Template); err != nil {
 		return err
 	}
+	for _, id := range body.IDs {
+		if err := mayUse(r, id); err != nil {
+			return err
+		}
+	}
 	if err := s.Registry.CreateAll(r.Context(), body.IDs, body.Template); err != nil {
 		return err
 	}
@@ -132,22 +137,34 @@ func (s *server) getActor(w http.ResponseWriter, r *http.Request) error {
 	return reply(w, http.StatusOK, s.describe(r.Context(), rec)[0])
 }
 
-func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
-	limit := defaultPage
-	if text := r.URL.Query().Get("limit"); text != "" {
-		n, err := strconv.Atoi(text)
-		if err != nil || n < 1 {
-			return actor.Errorf(actor.BadRequest, "limit must be a number from 1 to %d, not %.40q", maxPage, text)
-		}
-		limit = min(n, maxPage)
+// limitOf returns the size of a page.
+func limitOf(r *http.Request) (int, error) {
+	text := r.URL.Query().Get("limit")
+	if text == "" {
+		return defaultPage, nil
 	}
-	page, more, err := s.Registry.List(r.Context(), actor.ID(r.URL.Query().Get("after")), limit)
+	n, err := strconv.Atoi(text)
+	if err != nil || n < 1 {
+		return 0, actor.Errorf(actor.BadRequest, "limit must be a number from 1 to %d, not %.40q", maxPage, text)
+	}
+	return min(n, maxPage), nil
+}
+
+func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
+	limit, err := limitOf(r)
 	if err != nil {
 		return err
 	}
+	// One more than is shown, because even whether there are more may not depend on the actors of others.
+	g := grantOf(r)
+	page, _, err := s.Registry.List(r.Context(), max(actor.ID(r.URL.Query().Get("after")), g.Before()), limit+1)
+	if err != nil {
+		return err
+	}
+	page = slices.DeleteFunc(page, func(rec actor.Record) bool { return !g.Sees(rec.ID) })
 	var next actor.ID
-	if more && len(page) > 0 {
-		next = page[len(page)-1].ID
+	if len(page) > limit {
+		page, next = page[:limit], page[limit-1].ID
 	}
 	var recs []actor.Record
 	for _, rec := range page {

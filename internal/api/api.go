@@ -3,7 +3,6 @@ package api
 
 import (
 	"context"
-	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"io"
@@ -11,10 +10,10 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/pprof"
+	"path"
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/door"
@@ -22,11 +21,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/token"
 )
 
 // Config is what the API stands on.
 type Config struct {
-	Token    string
+	Tokens   *token.Authority
 	Registry *registry.Registry
 	Router   *router.Router
 	// Build makes and publishes a template from a tar stream.
@@ -38,35 +38,68 @@ type Config struct {
 type server struct {
 	Config
 	mux      *http.ServeMux
+	patterns []string     // of the mux
 	buffered atomic.Int64 // bytes of the requests' bodies
 }
 
 // New returns the API's handler. Its server must serve a door.Door.
 func New(cfg Config) http.Handler {
 	s := &server{Config: cfg, mux: http.NewServeMux()}
-	for pattern, h := range map[string]func(http.ResponseWriter, *http.Request) error{
-		"PUT /v1/actors/{id}":                  s.bounded(s.createActor),
-		"GET /v1/actors/{id}":                  s.bounded(s.getActor),
-		"DELETE /v1/actors/{id}":               s.bounded(s.deleteActor),
-		"POST /v1/actors":                      s.bounded(s.createActors),
-		"GET /v1/actors":                       s.bounded(s.listActors),
-		"POST /v1/actors/{id}/pause":           s.pause,
-		"POST /v1/actors/{id}/resume":          s.resume,
-		"GET /v1/actors/{id}/timers":           s.bounded(s.listTimers),
-		"DELETE /v1/actors/{id}/timers/{name}": s.bounded(s.deleteTimer),
-		"PUT /v1/templates/{name}":             s.createTemplate,
-		"GET /v1/templates":                    s.bounded(s.listTemplates),
-		"DELETE /v1/templates/{name}":          s.bounded(s.deleteTemplate),
-		"GET /v1/nodes":                        s.listNodes,
-		"/":                                    noSuchCall,
-	} {
-		s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { s.report(w, h(w, r)) })
-	}
-	s.mux.Handle("GET /metrics", cfg.Metrics.Handler())
-	s.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	s.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	s.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	s.handle("PUT /v1/actors/{id}", owners, s.bounded(s.createActor))
+	s.handle("GET /v1/actors/{id}", viewers, s.bounded(s.getActor))
+	s.handle("DELETE /v1/actors/{id}", owners, s.bounded(s.deleteActor))
+	s.handle("POST /v1/actors", anyToken, s.bounded(s.createActors))
+	s.handle("GET /v1/actors", anyToken, s.bounded(s.listActors))
+	s.handle("POST /v1/actors/{id}/pause", owners, s.pause)
+	s.handle("POST /v1/actors/{id}/resume", owners, s.resume)
+	s.handle("GET /v1/actors/{id}/timers", owners, s.bounded(s.listTimers))
+	s.handle("DELETE /v1/actors/{id}/timers/{name}", owners, s.bounded(s.deleteTimer))
+
+	s.handle("PUT /v1/templates/{name}", admins, s.createTemplate)
+	s.handle("GET /v1/templates", observers, s.bounded(s.listTemplates))
+	s.handle("DELETE /v1/templates/{name}", admins, s.bounded(s.deleteTemplate))
+
+	s.handle("POST /v1/tokens", admins, s.bounded(s.createToken))
+	s.handle("GET /v1/tokens", admins, s.bounded(s.listTokens))
+	s.handle("DELETE /v1/tokens/{token}", admins, s.bounded(s.revokeToken))
+
+	s.handle("GET /v1/nodes", observers, s.listNodes)
+	s.handle("GET /metrics", observers, plain(cfg.Metrics.Handler().ServeHTTP))
+	s.handle("GET /debug/pprof/", admins, plain(pprof.Index))
+	s.handle("GET /debug/pprof/profile", admins, plain(pprof.Profile))
+	s.handle("GET /debug/pprof/trace", admins, plain(pprof.Trace))
+	s.handle("/", anyToken, noSuchCall)
 	return s
+}
+
+// A handler returns an error only if it has written nothing.
+type handler = func(http.ResponseWriter, *http.Request) error
+
+// handle adds a call, which only those may make whom the rule allows. docs/openapi.yaml must have it too.
+func (s *server) handle(pattern string, allows rule, h handler) {
+	s.patterns = append(s.patterns, pattern)
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if g := grantOf(r); !allows(g, r) {
+			s.report(w, actor.Errorf(actor.Forbidden, "this token is %v: use one that allows %s %.200s", g, r.Method, r.URL.Path))
+			return
+		}
+		s.report(w, whyEnded(r, h(w, r)))
+	})
+}
+
+func plain(h http.HandlerFunc) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		h(w, r)
+		return nil
+	}
+}
+
+// whyEnded explains a call that was stopped because its token no longer holds. It may have had its effect.
+func whyEnded(r *http.Request, err error) error {
+	if cause := context.Cause(r.Context()); errors.Is(err, context.Canceled) && actor.CodeOf(cause) != "" {
+		return actor.Errorf(actor.Unconfirmed, "the request was given up half way: %v", cause)
+	}
+	return err
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -74,15 +107,19 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.WriteString(w, "ok\n")
 		return
 	}
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), []byte(s.Token)) != 1 {
-		w.Header().Set("WWW-Authenticate", "Bearer")
-		s.report(w, actor.Errorf(actor.Unauthenticated, `send the header "Authorization: Bearer TOKEN", with the token from cluster.json`))
+	r, stop, err := s.authenticate(r)
+	if err != nil {
+		s.report(w, err)
 		return
 	}
+	defer stop()
 	// The guest's path is none of our business, so it goes round the mux, which would clean it.
 	if id, target, ok := splitCall(r); ok {
-		s.report(w, s.call(w, r, id, target))
+		s.report(w, whyEnded(r, s.call(w, r, id, target)))
+		return
+	}
+	if clean := path.Clean(r.URL.EscapedPath()); clean != strings.TrimSuffix(r.URL.EscapedPath(), "/") && r.URL.Path != "/" {
+		s.report(w, noSuchCall(w, r)) // the mux would redirect
 		return
 	}
 	// Only a pause or a resume has a place in an actor's order.
@@ -117,13 +154,13 @@ func noSuchCall(_ http.ResponseWriter, r *http.Request) error {
 }
 
 // bounded gives a call that only needs the registry its Torpor-Wait to reach it.
-func (s *server) bounded(h func(http.ResponseWriter, *http.Request) error) func(http.ResponseWriter, *http.Request) error {
+func (s *server) bounded(h handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		wait, err := waitOf(r)
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), max(wait, 500*time.Millisecond))
+		ctx, cancel := context.WithTimeout(r.Context(), max(wait, minWait))
 		defer cancel()
 		if err = h(w, r.WithContext(ctx)); err == nil || actor.CodeOf(err) != "" {
 			return err
@@ -167,6 +204,9 @@ func (s *server) report(w http.ResponseWriter, err error) {
 	if code == actor.NotDelivered || code == actor.Overloaded || code == actor.Unconfirmed {
 		// Spread out, so that those refused together do not all come back together.
 		w.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(2)))
+	}
+	if code == actor.Unauthenticated {
+		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
 	status := statuses[code]
 	w.Header().Set(peer.HeaderError, string(code))

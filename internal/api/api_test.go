@@ -9,10 +9,22 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/door"
 	"github.com/torpor-dev/torpor/internal/metrics"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/token"
+	"github.com/torpor-dev/torpor/internal/trust"
 )
 
+// newServer returns an API with nothing behind it, and its admin's token.
+func newServer(t testing.TB) (*server, string) {
+	keys, err := trust.New(trust.NewSecret())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return New(Config{Tokens: token.New(keys, new(registry.Registry)), Metrics: metrics.New()}).(*server), keys.Token()
+}
+
 func TestASlowCreationHoldsUpNoRequest(t *testing.T) {
-	api := New(Config{Token: "t", Metrics: metrics.New()})
+	api, admin := newServer(t)
 	body, stall := io.Pipe() // stands for a registry that does not answer
 	defer stall.Close()
 	s := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -21,7 +33,7 @@ func TestASlowCreationHoldsUpNoRequest(t *testing.T) {
 			return
 		}
 		r.Body = body
-		r.Header.Set("Authorization", "Bearer t")
+		r.Header.Set("Authorization", "Bearer "+admin)
 		api.ServeHTTP(w, r)
 	})}
 	front, err := door.Open(t.Context(), "127.0.0.1:0", s)

@@ -20,6 +20,7 @@ import (
 
 const (
 	defaultWait, maxWait = 10 * time.Second, 5 * time.Minute
+	minWait              = 500 * time.Millisecond // for the registry
 	maxKey               = 128
 	maxHead              = 64 << 10
 
@@ -91,6 +92,9 @@ func (s *server) resume(w http.ResponseWriter, r *http.Request) error {
 
 // call is the main job.
 func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string) error {
+	if err := mayUse(r, actor.ID(id)); err != nil {
+		return err
+	}
 	req, err := parse(r, peer.Call, id)
 	if err != nil {
 		return err

@@ -30,6 +30,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox"
 	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/store/replica"
+	"github.com/torpor-dev/torpor/internal/token"
 	"github.com/torpor-dev/torpor/internal/trust"
 	"github.com/torpor-dev/torpor/internal/volume"
 )
@@ -302,8 +303,10 @@ func (d *daemon) startNode(ctx context.Context) error {
 }
 
 func (d *daemon) startAPI(ctx context.Context) error {
+	tokens := token.New(d.Keys, d.registry)
+	d.background(tokens.Run)
 	s := &http.Server{
-		Handler: api.New(api.Config{Token: d.Keys.Token(), Registry: d.registry, Router: d.router,
+		Handler: api.New(api.Config{Tokens: tokens, Registry: d.registry, Router: d.router,
 			Build: d.buildTemplate, Metrics: d.metrics, Log: d.Log}),
 		ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute,
 	}

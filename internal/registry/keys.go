@@ -11,25 +11,28 @@ import (
 
 // Numbers and uids in keys are big-endian bytes. Package heartbeat has "h/".
 const (
-	recordPrefix     = "a/" // ID → record
-	buildPrefix      = "b/" // UID → a template that is being built
-	agreedPrefix     = "c/" // KEY → what Agree settled on
-	deletionPrefix   = "d/" // a hash of ID → the latest deletion of such an id
-	entryPrefix      = "e/" // UID SEQ → entry
-	familyPrefix     = "f/" // FAMILY → nothing; it began in this registry, and since any restore
-	garbagePrefix    = "g/" // UID REVISION → garbage
-	joinedPrefix     = "j/" // NAME → nothing; written when such a node joins or leaves
-	lostPrefix       = "l/" // UID NUMBER → a page of lost ranges
-	nodePrefix       = "n/" // NAME 0 BOOT → node, while it has a lease
-	floorKey         = "r"  // → the first fence since the latest restore
-	storePrefix      = "s/" // NAME → store server
-	storesChangedKey = "sc" // → random; written with each change to a store server
-	templatePrefix   = "t/" // NAME → template
-	userPrefix       = "u/" // FAMILY, the rest of the UID → ID
-	ownerPrefix      = "v/" // UID → a template's name
-	agendaPrefix     = "w/" // UID → an actor's timers
-	duePrefix        = "x/" // SHARE TIME UID → ID; when an agenda is next due
-	agendaEndPrefix  = "y/" // a hash of ID → nothing; written when such an actor's last timer goes
+	recordPrefix      = "a/"  // ID → record
+	buildPrefix       = "b/"  // UID → a template that is being built
+	agreedPrefix      = "c/"  // KEY → what Agree settled on
+	deletionPrefix    = "d/"  // a hash of ID → the latest deletion of such an id
+	entryPrefix       = "e/"  // UID SEQ → entry
+	familyPrefix      = "f/"  // FAMILY → nothing; it began in this registry, and since any restore
+	garbagePrefix     = "g/"  // UID REVISION → garbage
+	joinedPrefix      = "j/"  // NAME → nothing; written when such a node joins or leaves
+	lostPrefix        = "l/"  // UID NUMBER → a page of lost ranges
+	nodePrefix        = "n/"  // NAME 0 BOOT → node, while it has a lease
+	floorKey          = "r"   // → the first fence since the latest restore
+	storePrefix       = "s/"  // NAME → store server
+	storesChangedKey  = "sc"  // → random; written with each change to a store server
+	templatePrefix    = "t/"  // NAME → template
+	userPrefix        = "u/"  // FAMILY, the rest of the UID → ID
+	ownerPrefix       = "v/"  // UID → a template's name
+	agendaPrefix      = "w/"  // UID → an actor's timers
+	duePrefix         = "x/"  // SHARE TIME UID → ID; when an agenda is next due
+	agendaEndPrefix   = "y/"  // a hash of ID → nothing; written when such an actor's last timer goes
+	tokenPrefix       = "tk/" // ID → a token that was issued
+	revokedPrefix     = "tr/" // ID → nothing; that token is revoked
+	revokedChangedKey = "trc" // → nothing; written with each revocation
 )
 
 const identityKey = seen.IdentityKey

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/client"
+)
+
+func init() {
+	register("", group("token", "Make and revoke tokens that allow less than the admin's"))
+	register("token", tokenCreateCommand, tokenListCommand, tokenRevokeCommand)
+}
+
+func tokenCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "create (--actor ID | --prefix TEXT | --read | --admin) [--ttl 24h]", Short: "Make a token, and print it. It cannot be shown again", Args: takes(0)}
+	var scope client.Scope
+	cmd.Flags().StringVar(&scope.Actor, "actor", "", "allow anything to the actor of this `id`")
+	cmd.Flags().StringVar(&scope.Prefix, "prefix", "", "allow anything to the actors whose ids begin with this `text`, such as team-a-")
+	cmd.Flags().BoolVar(&scope.Read, "read", false, "allow the status and metrics, as for Prometheus or the dashboard")
+	cmd.Flags().BoolVar(&scope.Admin, "admin", false, "allow everything")
+	cmd.MarkFlagsMutuallyExclusive("actor", "prefix", "read", "admin")
+	ttl := cmd.Flags().Duration("ttl", 0, "how long it lasts (default: until it is revoked)")
+	note := cmd.Flags().String("note", "", "whose it is, or what for")
+	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
+		if scope == (client.Scope{}) {
+			return result{}, errors.New("say what the token is for: --actor ID, --prefix TEXT, --read or --admin")
+		}
+		t, err := c.CreateToken(cmd.Context(), scope, *ttl, *note)
+		return result{t, func(w io.Writer) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "To end it: torpor token revoke %s\n", t.ID)
+			fmt.Fprintln(w, t.Token)
+		}}, err
+	})
+}
+
+func tokenListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the tokens that still work", Args: takes(0)}
+	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
+		tokens, err := c.Tokens(cmd.Context())
+		return result{map[string]any{"tokens": tokens}, func(w io.Writer) {
+			fmt.Fprintln(w, "ID\tALLOWS\tCREATED\tEXPIRES\tNOTE")
+			for _, t := range tokens {
+				expires := "never"
+				if !t.Expires.IsZero() {
+					expires = t.Expires.Format(time.RFC3339)
+				}
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%q\n", t.ID, allows(t.Scope), t.Created.Format(time.RFC3339), expires, t.Note)
+			}
+		}}, err
+	})
+}
+
+func allows(s client.Scope) string {
+	switch {
+	case s.Admin:
+		return "everything"
+	case s.Read:
+		return "reading"
+	case s.Prefix != "":
+		return "actors " + s.Prefix + "*"
+	}
+	return "actor " + s.Actor
+}
+
+func tokenRevokeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "revoke ID", Short: "End a token, and all that were made from it", Args: takes(1)}
+	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
+		return says(map[string]string{"revoked": args[0]}, "Revoked token %s. Within 5 s no router takes it", args[0]), c.RevokeToken(cmd.Context(), args[0])
+	})
+}

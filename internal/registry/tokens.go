@@ -1,0 +1,94 @@
+package registry
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/token"
+)
+
+// Token is the note that a token was issued. The token itself is stored nowhere.
+type Token struct {
+	Grant   token.Grant
+	Note    string
+	Created time.Time
+}
+
+// Identity names the registry's contents. It changes when they are emptied or restored.
+func (r *Registry) Identity() string { return r.identity }
+
+// forgetExpired rides on each change to the tokens, so that neither list grows with the cluster's age.
+func forgetExpired(prefix string) *pb.RequestOp {
+	return delSpan(span{prefix, prefix + token.Horizon(time.Now())})
+}
+
+// PutToken notes a token, so that it can be listed and revoked.
+func (r *Registry) PutToken(ctx context.Context, t Token) error {
+	id := t.Grant.ID()
+	_, err := r.txn(ctx, &pb.TxnRequest{
+		Compare: when(absent(tokenPrefix+id), absent(revokedPrefix+id)),
+		Success: do(forgetExpired(tokenPrefix), forgetExpired(revokedPrefix), put(tokenPrefix+id, encodeJSON(t))),
+	})
+	return err
+}
+
+// Tokens returns up to limit of them whose ids follow after. Some may have expired, or descend from one that is revoked.
+func (r *Registry) Tokens(ctx context.Context, after string, limit int) (tokens []Token, more bool, err error) {
+	kvs, more, err := r.page(ctx, prefixed(tokenPrefix).beyond(tokenPrefix+after), limit)
+	if err != nil {
+		return nil, false, err
+	}
+	tokens, err = decodeAll(kvs, decodeJSON[Token])
+	return tokens, more, err
+}
+
+// RevokeToken succeeds too if the token has been revoked before.
+func (r *Registry) RevokeToken(ctx context.Context, id string) error {
+	resp, err := r.txn(ctx, &pb.TxnRequest{
+		Compare: when(present(tokenPrefix + id)),
+		Success: do(del(tokenPrefix+id), put(revokedPrefix+id, nil), put(revokedChangedKey, nil)),
+		Failure: do(get(revokedPrefix + id)),
+	})
+	if err == nil && !resp.Succeeded && one(resp, 0) == nil {
+		return actor.Errorf(actor.NotFound, "there is no token with the id %.40q: see torpor token list", id)
+	}
+	return err
+}
+
+// Revoked implements token.Registry. If there is no news, it reads one key.
+func (r *Registry) Revoked(ctx context.Context, after int64) (ids []string, upTo int64, err error) {
+	resp, err := r.read(ctx, get(revokedChangedKey))
+	if err != nil {
+		return nil, 0, err
+	}
+	if upTo = one(resp, 0).GetModRevision(); upTo <= after {
+		return nil, after, nil
+	}
+	var kvs []*mvccpb.KeyValue
+	if after > 0 {
+		news := getSpan(prefixed(revokedPrefix))
+		news.GetRequestRange().MinModRevision = after + 1
+		if resp, err = r.run(ctx, news); err != nil {
+			return nil, 0, err
+		}
+		kvs = all(resp, 0)
+	}
+	for s, more := prefixed(revokedPrefix), after == 0; more; {
+		var page []*mvccpb.KeyValue
+		if page, more, err = r.page(ctx, s, 5000); err != nil {
+			return nil, 0, err
+		}
+		if kvs = append(kvs, page...); more {
+			s = s.beyond(string(page[len(page)-1].Key))
+		}
+	}
+	for _, kv := range kvs {
+		ids = append(ids, strings.TrimPrefix(string(kv.Key), revokedPrefix))
+	}
+	return ids, upTo, nil
+}

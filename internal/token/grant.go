@@ -1,0 +1,138 @@
+package token
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// Scope is a kind of grant.
+type Scope string
+
+// docs/tokens.md lists the calls that each may make.
+const (
+	ScopeAdmin  Scope = "admin"  // everything
+	ScopeRead   Scope = "read"   // the status of every actor, node and template, but nothing inside an actor
+	ScopePrefix Scope = "prefix" // anything to the actors whose ids begin with Name
+	ScopeActor  Scope = "actor"  // anything to the actor whose id is Name
+)
+
+// Grant is what a token allows. The zero Grant allows nothing.
+type Grant struct {
+	Scope   Scope     `json:"s"`
+	Name    string    `json:"n,omitempty"`
+	Expires time.Time `json:"e,omitzero"` // zero for never
+	// Line has the ids of the issued tokens that this one descends from, and then its own if it was issued.
+	// To revoke any of them revokes it.
+	Line []string `json:"l,omitempty"`
+}
+
+// Admin reports whether it allows everything.
+func (g Grant) Admin() bool { return g.Scope == ScopeAdmin }
+
+// Observer reports whether it may see the status of the whole cluster.
+func (g Grant) Observer() bool { return g.Admin() || g.Scope == ScopeRead }
+
+// Allows reports whether it may do anything to an actor.
+func (g Grant) Allows(id actor.ID) bool {
+	switch g.Scope {
+	case ScopeActor:
+		return string(id) == g.Name
+	case ScopePrefix:
+		return strings.HasPrefix(string(id), g.Name)
+	}
+	return g.Admin()
+}
+
+// Sees reports whether it may know of an actor, and its status.
+func (g Grant) Sees(id actor.ID) bool { return g.Observer() || g.Allows(id) }
+
+// For returns a grant for one actor, which expires and is revoked with g. It allows nothing if g does not allow that actor.
+func (g Grant) For(id actor.ID) Grant {
+	if !g.Allows(id) {
+		return Grant{}
+	}
+	g.Scope, g.Name = ScopeActor, string(id)
+	return g
+}
+
+// Until returns g, with an end no later than t.
+func (g Grant) Until(t time.Time) Grant {
+	if !t.IsZero() && (g.Expires.IsZero() || t.Before(g.Expires)) {
+		g.Expires = t.UTC()
+	}
+	return g
+}
+
+// Before returns where a listing by id begins: after the result, and with the first id that g can see.
+// Those that it sees are all in one run.
+func (g Grant) Before() actor.ID {
+	if g.Name == "" {
+		return ""
+	}
+	last := len(g.Name) - 1
+	return actor.ID(g.Name[:last] + string([]byte{g.Name[last] - 1, 0xff}))
+}
+
+// String finishes the sentence "this token is ...".
+func (g Grant) String() string {
+	switch g.Scope {
+	case ScopeAdmin:
+		return "an admin's"
+	case ScopeRead:
+		return "only for reading the cluster's status"
+	case ScopePrefix:
+		return fmt.Sprintf("only for the actors whose ids begin with %q", g.Name)
+	case ScopeActor:
+		return fmt.Sprintf("only for actor %q", g.Name)
+	}
+	return "for nothing"
+}
+
+// maxLine keeps tokens short.
+const maxLine = 8
+
+// Child returns a grant with an id of its own, which ends no later than g, and is revoked with it.
+//
+// Preconditions: g.Admin().
+func (g Grant) Child(scope Scope, name string, expires time.Time) (Grant, error) {
+	switch {
+	case len(g.Line) >= maxLine:
+		return Grant{}, actor.Errorf(actor.Forbidden, "this token is the last of %d that each made the next: use an earlier one", maxLine)
+	case scope == ScopeActor || scope == ScopePrefix:
+		if err := actor.CheckName("actor id or prefix", name); err != nil {
+			return Grant{}, err
+		}
+	case scope != ScopeAdmin && scope != ScopeRead || name != "":
+		return Grant{}, actor.Errorf(actor.BadRequest, "a token is for one of: an actor, a prefix, reading, or an admin")
+	}
+	child := Grant{Scope: scope, Name: name, Expires: g.Expires}.Until(expires)
+	var unique [8]byte
+	rand.Read(unique[:])
+	child.Line = append(slices.Clone(g.Line), fmt.Sprintf("%s%x", idAt(child.Expires), unique))
+	return child, nil
+}
+
+// ID returns the id of the latest issued token in its line, or "" if there is none.
+func (g Grant) ID() string {
+	if len(g.Line) == 0 {
+		return ""
+	}
+	return g.Line[len(g.Line)-1]
+}
+
+// idAt begins the id of a token that expires at t. Ids sort by that time, so the expired are one range.
+func idAt(t time.Time) string {
+	if t.IsZero() {
+		return "fffffffff"
+	}
+	return fmt.Sprintf("%09x", t.Unix())
+}
+
+// Horizon returns the id below which tokens may be forgotten, revoked or not. They
+// expired a day ago, so a router whose clock is slow by less does not take them.
+func Horizon(now time.Time) string { return idAt(now.Add(-24 * time.Hour)) }
