@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/audit"
+	"github.com/torpor-dev/torpor/internal/checkpoint"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/store/replica"
@@ -62,7 +63,7 @@ func storeCheckCommand() *cobra.Command {
 		}
 
 		sum := checkSummary{Copies: keeps, Problems: []audit.Finding{}}
-		err = audit.Run(ctx, reg, audit.Timed{Counter: st, Limit: readLimit, GiveUp: giveUp}, cmp.Or(int(*want), keeps), func(f audit.Finding) {
+		err = audit.Run(ctx, reg, audit.Timed{Counter: st, Limit: readLimit, GiveUp: giveUp}, checkpoint.KeyOf(where.keys), cmp.Or(int(*want), keeps), func(f audit.Finding) {
 			if sum.Copies = min(sum.Copies, f.Copies); f.Kind == "actor" {
 				sum.Actors++
 			} else {

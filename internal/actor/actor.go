@@ -70,7 +70,7 @@ type Root struct {
 	// Pack is the highest-numbered pack of the save that made the checkpoint.
 	Pack           PackID
 	Offset, Length uint32
-	Sum            [16]byte
+	Sum            [16]byte // tells its frame from any other
 }
 
 // IsZero reports whether r is the empty checkpoint.

@@ -34,6 +34,7 @@ type Finding struct {
 type auditor struct {
 	registry *registry.Registry
 	store    store.Counter
+	key      *checkpoint.Key
 	want     int
 	// templates is not changed once the actors' turn has come.
 	templates map[actor.UID]Finding
@@ -41,8 +42,8 @@ type auditor struct {
 
 // Run calls report, one at a time, for each template and each actor. Fewer than
 // want copies is a problem. An actor that has no checkpoint is as good as its template.
-func Run(ctx context.Context, reg *registry.Registry, st store.Counter, want int, report func(Finding)) error {
-	a := &auditor{registry: reg, store: st, want: want, templates: map[actor.UID]Finding{}}
+func Run(ctx context.Context, reg *registry.Registry, st store.Counter, key *checkpoint.Key, want int, report func(Finding)) error {
+	a := &auditor{registry: reg, store: st, key: key, want: want, templates: map[actor.UID]Finding{}}
 	templates, err := reg.Templates(ctx)
 	if err != nil {
 		return err
@@ -121,7 +122,7 @@ func (a *auditor) checkActor(ctx context.Context, rec actor.Record) (f Finding, 
 
 // check fills in f. counted has the packs that are known to have enough copies.
 func (a *auditor) check(ctx context.Context, f Finding, root actor.Root, counted map[actor.PackID]int) Finding {
-	packs, err := checkpoint.Packs(ctx, a.store, root)
+	packs, err := checkpoint.Packs(ctx, a.store, a.key, root)
 	if err != nil {
 		f.Problem = err.Error()
 		return f
@@ -157,7 +158,7 @@ func (a *auditor) check(ctx context.Context, f Finding, root actor.Root, counted
 	if len(packs) == 0 {
 		f.Copies = a.want
 	}
-	switch err := verify(ctx, a.store, root); {
+	switch err := verify(ctx, a.store, a.key, root); {
 	case err != nil:
 		f.Problem = "cannot be read: " + err.Error()
 	case countErr != nil:

@@ -17,6 +17,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/store"
 )
 
+var testKey = &checkpoint.Key{4}
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -40,7 +42,7 @@ func (m meddled) Copies(ctx context.Context, id actor.PackID, check func([]byte)
 func TestTheAuditNamesJustTheDamaged(t *testing.T) {
 	ctx, reg, ann := t.Context(), registrytest.Start(t).Connect(t), actor.Holder{Node: "ann", Boot: 1}
 	st := must(store.Open(ctx, t.TempDir()))
-	engine := must(checkpoint.NewEngine(checkpoint.Config{Store: st, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}))
+	engine := must(checkpoint.NewEngine(checkpoint.Config{Store: st, Key: testKey, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}))
 	defer engine.Close()
 	must(reg.Join(ctx, actor.Node{Holder: ann}, time.Minute))
 	save := func(owner actor.UID, from actor.Root, fence actor.Fence, off int64) checkpoint.Saved {
@@ -69,7 +71,7 @@ func TestTheAuditNamesJustTheDamaged(t *testing.T) {
 	expect := func(st store.Counter, copies int, want map[string]bool) {
 		t.Helper()
 		got := map[string]bool{}
-		must(0, Run(ctx, reg, st, copies, func(f Finding) { got[f.Name] = f.Problem == "" && f.Copies == 1 }))
+		must(0, Run(ctx, reg, st, testKey, copies, func(f Finding) { got[f.Name] = f.Problem == "" && f.Copies == 1 }))
 		if !maps.Equal(got, want) {
 			t.Fatalf("sound: %v, want %v", got, want)
 		}
@@ -96,7 +98,7 @@ func TestTheAuditNamesJustTheDamaged(t *testing.T) {
 
 	hung, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	_ = Run(hung, reg, Timed{meddled{st, func(actor.PackID) { <-ctx.Done() }}, 100 * time.Millisecond, giveUp}, 1, func(Finding) {})
+	_ = Run(hung, reg, Timed{meddled{st, func(actor.PackID) { <-ctx.Done() }}, 100 * time.Millisecond, giveUp}, testKey, 1, func(Finding) {})
 	if context.Cause(hung) == nil {
 		t.Error("a store that hangs was not given up")
 	}

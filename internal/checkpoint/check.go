@@ -16,8 +16,8 @@ import (
 )
 
 // uncached opens a checkpoint so that every read goes to the store.
-func uncached(ctx context.Context, st store.Store, root actor.Root) (*snapshot, error) {
-	reader := fetch.NewReader(st, cache.NewRAM(0), cache.OpenDisk("", 0, nil, slog.Default()))
+func uncached(ctx context.Context, st store.Store, key *Key, root actor.Root) (*snapshot, error) {
+	reader := fetch.NewReader(st, key, cache.NewRAM(0), cache.OpenDisk("", 0, nil, slog.Default()))
 	s, err := readSnapshot(ctx, reader, root.Pack.Owner, root)
 	if err != nil {
 		return nil, fmt.Errorf("read the manifest: %w", err)
@@ -27,8 +27,8 @@ func uncached(ctx context.Context, st store.Store, root actor.Root) (*snapshot, 
 
 // Packs lists every pack that a checkpoint names, its template's too. The manifest's own comes last.
 // If that one is gone, the error wraps store.ErrNotFound as well as actor.ErrDamaged.
-func Packs(ctx context.Context, st store.Store, root actor.Root) ([]actor.PackID, error) {
-	s, err := uncached(ctx, st, root)
+func Packs(ctx context.Context, st store.Store, key *Key, root actor.Root) ([]actor.PackID, error) {
+	s, err := uncached(ctx, st, key, root)
 	if err != nil {
 		return nil, err
 	}
@@ -40,17 +40,17 @@ func Packs(ctx context.Context, st store.Store, root actor.Root) ([]actor.PackID
 }
 
 // Verify reads all of a checkpoint from the store, and checks every checksum, and the table of live bytes.
-func Verify(ctx context.Context, st store.Store, root actor.Root) error {
-	return verify(ctx, st, root, false)
+func Verify(ctx context.Context, st store.Store, key *Key, root actor.Root) error {
+	return verify(ctx, st, key, root, false)
 }
 
 // VerifyOwn is Verify, but for the pages that are in a template's packs.
-func VerifyOwn(ctx context.Context, st store.Store, root actor.Root) error {
-	return verify(ctx, st, root, true)
+func VerifyOwn(ctx context.Context, st store.Store, key *Key, root actor.Root) error {
+	return verify(ctx, st, key, root, true)
 }
 
-func verify(ctx context.Context, st store.Store, root actor.Root, ownOnly bool) error {
-	s, err := uncached(ctx, st, root)
+func verify(ctx context.Context, st store.Store, key *Key, root actor.Root, ownOnly bool) error {
+	s, err := uncached(ctx, st, key, root)
 	if err != nil {
 		return err
 	}

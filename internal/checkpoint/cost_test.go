@@ -218,7 +218,7 @@ func TestAnOldActorCostsWhatAYoungOneDoes(t *testing.T) {
 			if i := slices.IndexFunc(bills, func(b bill) bool { return b.held > 2 }); i >= 0 {
 				t.Errorf("after cycle %d the store held %.2f times the live bytes", i+1, bills[i].held)
 			}
-			g.must(Verify(t.Context(), g.st, g.root))
+			g.must(Verify(t.Context(), g.st, testKey, g.root))
 			if _, ok, err := g.open(alice, g.root).Ledger.Lookup(t.Context(), keyOf(1)); !ok {
 				t.Errorf("the first id is forgotten: %v", err)
 			}

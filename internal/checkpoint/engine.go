@@ -31,8 +31,10 @@ import (
 	"github.com/torpor-dev/torpor/internal/checkpoint/cache"
 	"github.com/torpor-dev/torpor/internal/checkpoint/fetch"
 	"github.com/torpor-dev/torpor/internal/checkpoint/overlay"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/pagecache"
 	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/trust"
 )
 
 // ErrClosed is the error of any use of an image after it, or its engine, was closed.
@@ -40,9 +42,16 @@ var ErrClosed = errors.New("the image is closed")
 
 const defaultMemory = 256 << 20
 
+// Key is what a cluster's packs are encrypted with.
+type Key = pack.Key
+
+// KeyOf returns that of the cluster whose credentials these are.
+func KeyOf(keys *trust.Keys) *Key { return (*Key)(keys.Derive("packs")) }
+
 // Config is the same for all the actors of a node.
 type Config struct {
 	Store      store.Store
+	Key        *Key
 	Dir        string // for the disk cache, and for unsaved pages that spill
 	CacheBytes int64  // bounds the disk cache; with 0 there is none
 	// MemoryBytes bounds what the engine keeps in RAM: half for cached frames, and
@@ -73,8 +82,8 @@ type Engine struct {
 
 // NewEngine takes up the disk cache that an earlier run left in cfg.Dir. Only one engine may use that folder.
 func NewEngine(cfg Config) (*Engine, error) {
-	if cfg.Store == nil || cfg.Dir == "" {
-		return nil, errors.New("a checkpoint engine needs a store and a folder")
+	if cfg.Store == nil || cfg.Key == nil || cfg.Dir == "" {
+		return nil, errors.New("a checkpoint engine needs a store, a key and a folder")
 	}
 	log := cmp.Or(cfg.Log, slog.Default())
 	half := cmp.Or(cfg.MemoryBytes, defaultMemory) / 2
@@ -85,7 +94,7 @@ func NewEngine(cfg Config) (*Engine, error) {
 	warm := &pagecache.Budget{Limit: cmp.Or(cfg.WarmBytes, defaultMemory)}
 	disk := cache.OpenDisk(filepath.Join(cfg.Dir, "packs"), cfg.CacheBytes, warm, log)
 	e := &Engine{
-		reader:   fetch.NewReader(cfg.Store, cache.NewRAM(half), disk),
+		reader:   fetch.NewReader(cfg.Store, cfg.Key, cache.NewRAM(half), disk),
 		unsaved:  &overlay.Pool{Dir: spill, Limit: half, Warm: warm, Yield: disk.Yield, Log: log},
 		ramLimit: half,
 		near:     func(id actor.PackID) bool { return cfg.LocalIsWarm && cfg.Local(id) },

@@ -41,7 +41,7 @@ func TestOnARealStore(t *testing.T) {
 	im := r.open(alice, actor.Root{})
 	r.write(im.Disk, 7, want)
 	root := r.sleep(im)
-	r.must(Verify(t.Context(), folder, root))
+	r.must(Verify(t.Context(), folder, testKey, root))
 	r.expect(r.open(alice, root).Disk, 7, want)
 }
 
@@ -265,7 +265,7 @@ func TestClonesInheritTheWorkingSetAndLeaveTheTemplateAlone(t *testing.T) {
 			t.Fatalf("a clone that wrote nothing stored %d bytes", n)
 		}
 	}
-	r.must(Verify(t.Context(), r.st, template))
+	r.must(Verify(t.Context(), r.st, testKey, template))
 }
 
 func TestTheLedgerDoesNotSlowAnOldActor(t *testing.T) {

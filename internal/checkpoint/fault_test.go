@@ -80,7 +80,7 @@ func TestEachCallToTheStoreFailsInTurn(t *testing.T) {
 
 		h := history{rig: r, owner: alice, root: root}
 		h.checkGarbage()
-		r.must(Verify(t.Context(), r.st, root))
+		r.must(Verify(t.Context(), r.st, testKey, root))
 		im = r.open(alice, root)
 		r.expect(im.Memory, 0, want)
 		r.expect(im.Disk, 0, disk[:100*pageSize])
@@ -125,7 +125,7 @@ func TestAFlippedBitInAPackIsAnErrorOrHarmless(t *testing.T) {
 			r.Drop(alice, true)
 		}
 		inFrame := at >= 64 && at < len(data)-16
-		if verified := Verify(t.Context(), r.st, root); errors.Is(err, actor.ErrDamaged) != inFrame || errors.Is(verified, actor.ErrDamaged) != inFrame {
+		if verified := Verify(t.Context(), r.st, testKey, root); errors.Is(err, actor.ErrDamaged) != inFrame || errors.Is(verified, actor.ErrDamaged) != inFrame {
 			t.Fatalf("byte %d of %d: the read gave %v, and Verify %v", at, len(data), err, verified)
 		}
 		if !inFrame && !bytes.Equal(got, want) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/checkpoint/fetch"
 	"github.com/torpor-dev/torpor/internal/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/checkpoint/ledger"
 	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
@@ -13,7 +12,7 @@ import (
 )
 
 // RootIn returns the root of the checkpoint whose manifest ends a pack, or the zero Root. It is for when the registry has been lost.
-func RootIn(ctx context.Context, st store.Store, id actor.PackID) (actor.Root, error) {
+func RootIn(ctx context.Context, st store.Store, key *Key, id actor.PackID) (actor.Root, error) {
 	data, err := st.Read(ctx, id, 0, -1, func(data []byte) error {
 		_, err := pack.Check(data)
 		return err
@@ -21,26 +20,12 @@ func RootIn(ctx context.Context, st store.Store, id actor.PackID) (actor.Root, e
 	if err != nil {
 		return actor.Root{}, err
 	}
-	ref, ok := pack.Last(id, data)
-	if !ok {
-		return actor.Root{}, nil
-	}
-	frame := data[ref.Offset:ref.End()]
-	decoded, err := pack.Decode(frame, fetch.MaxManifest)
-	if err != nil {
-		return actor.Root{}, nil
-	}
-	// The frame may be a guest's page, but a guest cannot know the salt.
-	m, err := decodeManifest(decoded)
-	if err != nil || !slices.ContainsFunc(m.index.Packs, func(p index.Pack) bool { return p.ID == id && p.Salt == ref.Salt }) {
-		return actor.Root{}, nil
-	}
-	return actor.Root{Pack: id, Offset: ref.Offset, Length: ref.Length, Sum: pack.Sum(frame)}, nil
+	return key.RootIn(id, data)
 }
 
 // Requests returns the requests later than after whose effects a checkpoint holds, in order.
-func Requests(ctx context.Context, st store.Store, root actor.Root, after actor.Seq) (held []actor.Seq, err error) {
-	s, err := uncached(ctx, st, root)
+func Requests(ctx context.Context, st store.Store, key *Key, root actor.Root, after actor.Seq) (held []actor.Seq, err error) {
+	s, err := uncached(ctx, st, key, root)
 	if err != nil {
 		return nil, err
 	}

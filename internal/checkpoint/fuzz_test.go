@@ -38,10 +38,10 @@ func FuzzManifest(f *testing.F) {
 		for _, h := range m.used {
 			h.Predict()
 		}
-		b := pack.NewBuilder(actor.PackID{Owner: alice, Fence: 99}, 0, nil)
+		b := pack.NewBuilder(testKey, actor.PackID{Owner: alice, Fence: 99}, 0, nil)
 		root := b.AddRoot(pack.Raw(data))
 		seed.st.packs[root.Pack] = b.Finish()
-		if err := Verify(t.Context(), seed.st, root); err != nil && !errors.Is(err, actor.ErrDamaged) {
+		if err := Verify(t.Context(), seed.st, testKey, root); err != nil && !errors.Is(err, actor.ErrDamaged) {
 			t.Fatal(err)
 		}
 	})

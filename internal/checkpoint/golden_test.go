@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"encoding/gob"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
 )
 
 var writeGolden = flag.Bool("write-golden", false, "save a checkpoint in today's format. Add a file for a new version; never replace one")
@@ -19,14 +21,20 @@ type golden struct {
 }
 
 // Actors sleep through upgrades, so what an earlier release stored must always be readable.
-func TestReadsACheckpointOfVersion1(t *testing.T) {
-	const path = "testdata/version1.gob"
+func TestReadsACheckpointOfEveryVersion(t *testing.T) {
+	for version := 1; version <= pack.Version; version++ {
+		t.Run(fmt.Sprint(version), func(t *testing.T) { testVersion(t, version) })
+	}
+}
+
+func testVersion(t *testing.T, version int) {
+	path := fmt.Sprintf("testdata/version%d.gob", version)
 	text, random := bytes.Repeat([]byte("torpor\n\n"), 2*pageSize/8), make([]byte, pageSize)
 	rand.NewChaCha8([32]byte{}).Read(random)
 	entry := actor.Entry{Key: [16]byte{7}, Print: 8, Origin: 9, Seq: 10, Epoch: 11, Undone: true}
 	r := newRig(t, 0, 0)
 
-	if *writeGolden {
+	if *writeGolden && version == pack.Version {
 		im := r.open(alice, actor.Root{})
 		r.must(im.Memory.WriteAt(text, 5*pageSize))
 		r.must(im.Disk.WriteAt(random, 5<<30))
@@ -60,5 +68,14 @@ func TestReadsACheckpointOfVersion1(t *testing.T) {
 	}
 	if string(kernel) != "kernel" || build != "build" || found != entry || string(answer) != "answer" {
 		t.Errorf("got %q of %q, and %+v with %q", kernel, build, found, answer)
+	}
+
+	// Its next checkpoint has packs of both versions.
+	r.must(im.Memory.WriteAt(random, 900*pageSize))
+	root := r.save(im)
+	r.must(Verify(t.Context(), r.st, testKey, root))
+	r.must(r.open(alice, root).Disk.ReadAt(disk, 5<<30))
+	if !bytes.Equal(disk, random) {
+		t.Error("a page differs after a save")
 	}
 }

@@ -22,6 +22,7 @@ var (
 	bob         = actor.UID{2}
 	templateUID = actor.UID{3}
 	errInjected = errors.New("injected failure")
+	testKey     = &Key{4}
 )
 
 // memStore is a store in RAM, whose calls a test can watch and fail.
@@ -125,7 +126,7 @@ type rig struct {
 
 func newRig(t testing.TB, cacheBytes, memoryBytes int64) *rig {
 	r := &rig{TB: t, st: newMemStore(t)}
-	r.cfg = Config{Store: r.st, Dir: t.TempDir(), CacheBytes: cacheBytes, MemoryBytes: memoryBytes, Log: slog.New(slog.DiscardHandler)}
+	r.cfg = Config{Store: r.st, Key: testKey, Dir: t.TempDir(), CacheBytes: cacheBytes, MemoryBytes: memoryBytes, Log: slog.New(slog.DiscardHandler)}
 	r.restart()
 	t.Cleanup(func() { r.Close() })
 	return r

@@ -164,7 +164,7 @@ func (h *history) checkpoint() {
 	h.Drop(h.owner, h.rng.IntN(2) == 0)
 	h.steps(2)
 	cut.Committed()
-	h.must(Verify(h.Context(), h.st, h.root))
+	h.must(Verify(h.Context(), h.st, testKey, h.root))
 	h.checkGarbage()
 	if fate == 4 {
 		h.fence += 2 // released, kept frozen, and activated again
@@ -173,7 +173,7 @@ func (h *history) checkpoint() {
 
 // checkGarbage checks that the store holds just the packs that the head names, and none above the manifest's.
 func (h *history) checkGarbage() {
-	named, err := Packs(h.Context(), h.st, h.root)
+	named, err := Packs(h.Context(), h.st, testKey, h.root)
 	h.must(err)
 	for id := range h.st.packs {
 		if id.Owner == h.owner && (!slices.Contains(named, id) || id.Fence == h.root.Pack.Fence && id.N > h.root.Pack.N) {
@@ -184,7 +184,7 @@ func (h *history) checkGarbage() {
 
 func (h *history) crash() {
 	h.im.Close()
-	named, err := Packs(h.Context(), h.st, h.root)
+	named, err := Packs(h.Context(), h.st, testKey, h.root)
 	h.must(err)
 	maps.DeleteFunc(h.st.packs, func(id actor.PackID, _ []byte) bool { return id.Owner == h.owner && !slices.Contains(named, id) })
 	if n := h.Stats().UnsavedBytes; n != 0 {
@@ -262,7 +262,7 @@ func TestRandomHistoriesMatchTheTwin(t *testing.T) {
 			}
 			h.crash()
 			h.compare()
-			h.must(Verify(t.Context(), h.st, template))
+			h.must(Verify(t.Context(), h.st, testKey, template))
 		})
 	}
 }

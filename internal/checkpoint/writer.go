@@ -2,8 +2,9 @@ package checkpoint
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -47,7 +48,9 @@ type writer struct {
 }
 
 func newWriter(ctx context.Context, e *Engine, edit *index.Editor, next *actor.PackID) *writer {
-	w := &writer{engine: e, edit: edit, next: next, salt: rand.Uint64()}
+	var salt [8]byte
+	rand.Read(salt[:])
+	w := &writer{engine: e, edit: edit, next: next, salt: binary.LittleEndian.Uint64(salt[:])}
 	w.uploads, w.ctx = errgroup.WithContext(ctx)
 	w.uploads.SetLimit(int(min(max(e.ramLimit/(4*pack.Size), 2), uploads))) // each holds a pack in RAM
 	return w
@@ -62,7 +65,7 @@ func (w *writer) begin() {
 	w.next.N++
 	w.named = append(w.named, id)
 	buf, free := packBuffers.Get()
-	w.open, w.free = pack.NewBuilder(id, w.salt, buf), free
+	w.open, w.free = pack.NewBuilder(w.engine.reader.Key, id, w.salt, buf), free
 	w.serial = w.edit.AddPack(id, w.salt)
 	w.edit.SetSize(w.open.Len())
 }

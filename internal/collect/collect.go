@@ -45,6 +45,7 @@ const (
 type Config struct {
 	Registry *registry.Registry
 	Store    store.Store
+	Key      *checkpoint.Key
 	// Self is this node's name, and Nodes returns those of the live nodes, sorted.
 	Self  string
 	Nodes func() []string
@@ -212,7 +213,7 @@ func (c *collector) deleteCheckpoint(ctx context.Context, owner actor.UID, root 
 	if root.IsZero() || root.Pack.Owner != owner {
 		return nil
 	}
-	packs, err := checkpoint.Packs(ctx, c.Store, root)
+	packs, err := checkpoint.Packs(ctx, c.Store, c.Key, root)
 	switch {
 	case errors.Is(err, store.ErrNotFound):
 		return nil

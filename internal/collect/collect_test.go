@@ -22,6 +22,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/store"
 )
 
+var testKey = &checkpoint.Key{4}
+
 var ann = actor.Holder{Node: "ann", Boot: 1}
 
 func check(err error) {
@@ -50,7 +52,7 @@ type world struct {
 func newWorld(t *testing.T) *world {
 	t.Parallel()
 	w := &world{T: t, ctx: t.Context(), reg: registrytest.Start(t).Connect(t), store: must(store.Open(t.Context(), t.TempDir()))}
-	w.engine = must(checkpoint.NewEngine(checkpoint.Config{Store: w.store, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}))
+	w.engine = must(checkpoint.NewEngine(checkpoint.Config{Store: w.store, Key: testKey, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}))
 	t.Cleanup(func() { w.engine.Close() })
 	must(w.reg.Join(w.ctx, actor.Node{Holder: ann}, time.Minute))
 	w.box = w.build("box", ann)
@@ -111,7 +113,7 @@ func (w *world) stored() map[actor.PackID]bool {
 func (w *world) named(roots ...actor.Root) map[actor.PackID]bool {
 	packs := map[actor.PackID]bool{}
 	for _, root := range roots {
-		for _, id := range must(checkpoint.Packs(w.ctx, w.store, root)) {
+		for _, id := range must(checkpoint.Packs(w.ctx, w.store, testKey, root)) {
 			packs[id] = true
 		}
 	}
@@ -152,7 +154,7 @@ func (w *world) collectors(st store.Store) {
 	nodes := []string{"a", "b", "c"}
 	for _, self := range nodes {
 		w.background(func() {
-			Run(w.ctx, Config{Registry: w.reg, Store: st, Self: self, Nodes: func() []string { return nodes },
+			Run(w.ctx, Config{Registry: w.reg, Store: st, Key: testKey, Self: self, Nodes: func() []string { return nodes },
 				Every: 10 * time.Millisecond, Linger: 50 * time.Millisecond, Log: slog.New(slog.DiscardHandler)})
 		})
 	}
@@ -220,7 +222,7 @@ func TestOrphansAreFoundPastGapsAndAfterAStall(t *testing.T) {
 }
 
 func (w *world) dead(reg *registry.Registry) (dead []actor.PackID) {
-	judge := NewJudge(reg, w.store)
+	judge := NewJudge(reg, w.store, testKey)
 	for id := range w.stored() {
 		if must(judge.Dead(w.ctx, id)) {
 			dead = append(dead, id)
@@ -255,7 +257,7 @@ func TestTheJudgeCondemnsOnlyTheDead(t *testing.T) {
 	}
 
 	must(w.store.Delete(w.ctx, saving.rec.Head.Root.Pack))
-	if dead, _ := NewJudge(w.reg, w.store).Dead(w.ctx, before.Pack); dead {
+	if dead, _ := NewJudge(w.reg, w.store, testKey).Dead(w.ctx, before.Pack); dead {
 		t.Fatal("a pack was condemned although its owner's head cannot be read")
 	}
 }
@@ -280,7 +282,7 @@ func TestARestoredRegistrySparesWhatItsBackupMissed(t *testing.T) {
 	in.upload(10)()
 	old := in.rec.Head.Root.Pack
 	in.upload(10)()
-	check(checkpoint.Verify(w.ctx, w.store, in.rec.Head.Root))
+	check(checkpoint.Verify(w.ctx, w.store, testKey, in.rec.Head.Root))
 	if dead := w.dead(w.reg); !slices.Equal(dead, []actor.PackID{old}) {
 		t.Fatalf("it condemns %v, want %v", dead, old)
 	}
@@ -290,7 +292,7 @@ func TestNoHeadSuffersWhileEverythingRunsAtOnce(t *testing.T) {
 	w := newWorld(t)
 	w.collectors(w.store)
 	w.background(func() {
-		judge := NewJudge(w.reg, w.store)
+		judge := NewJudge(w.reg, w.store, testKey)
 		_ = w.store.Scan(w.ctx, func(id actor.PackID) (err error) { // it fails only as the test ends
 			if dead, _ := judge.Dead(w.ctx, id); dead {
 				_, err = w.store.Delete(w.ctx, id)
@@ -306,7 +308,7 @@ func TestNoHeadSuffersWhileEverythingRunsAtOnce(t *testing.T) {
 				in := w.wake(id)
 				for range random.IntN(4) {
 					in.upload(1 + random.IntN(200))()
-					if err := checkpoint.Verify(w.ctx, w.store, in.rec.Head.Root); err != nil {
+					if err := checkpoint.Verify(w.ctx, w.store, testKey, in.rec.Head.Root); err != nil {
 						t.Error(err)
 					}
 				}

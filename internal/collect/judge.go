@@ -19,6 +19,7 @@ const rememberFor, rememberOwners = 10 * time.Second, 4096
 type Judge struct {
 	registry *registry.Registry
 	store    store.Store
+	key      *checkpoint.Key
 
 	mu     sync.Mutex
 	owners map[actor.UID]*owner
@@ -33,7 +34,9 @@ type owner struct {
 }
 
 // NewJudge returns a judge of the packs in st.
-func NewJudge(reg *registry.Registry, st store.Store) *Judge { return &Judge{registry: reg, store: st} }
+func NewJudge(reg *registry.Registry, st store.Store, key *checkpoint.Key) *Judge {
+	return &Judge{registry: reg, store: st, key: key}
+}
 
 // Dead reports whether no checkpoint names the pack, or ever will. On any doubt the pack
 // lives: so do those of owners that the registry never knew, or knows only from a backup.
@@ -55,7 +58,7 @@ func (j *Judge) Dead(ctx context.Context, id actor.PackID) (bool, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.named == nil {
-		packs, err := checkpoint.Packs(ctx, j.store, root)
+		packs, err := checkpoint.Packs(ctx, j.store, j.key, root)
 		if err != nil {
 			return false, err
 		}

@@ -97,6 +97,7 @@ type daemon struct {
 
 	registry *registry.Registry
 	store    store.Store
+	packKey  *checkpoint.Key
 	link     priority.Link
 	machines func(actor.UID) []string
 	runtime  *guest.Runtime
@@ -179,6 +180,14 @@ func (d *daemon) startRegistry(ctx context.Context) (err error) {
 }
 
 func (d *daemon) startStore(ctx context.Context) (err error) {
+	// A registry of one, or a restored one, lets any secret in. With the wrong one, every pack would seem damaged.
+	d.packKey = checkpoint.KeyOf(d.Keys)
+	ours := fmt.Sprintf("%x", d.packKey.Name())
+	if theirs, err := d.registry.Agree(ctx, "pack-key", ours); err != nil {
+		return err
+	} else if theirs != ours {
+		return errors.New("this cluster's packs are encrypted under another join secret: put that one back")
+	}
 	if d.Store != "" {
 		d.machines = func(actor.UID) []string { return nil }
 		d.store, err = store.Open(ctx, d.Store)
@@ -224,7 +233,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		return err
 	}
 	rt := &guest.Runtime{Metrics: d.metrics, Log: d.Log}
-	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.store, Local: d.local(), LocalIsWarm: d.Store == "", Dir: filepath.Join(d.Dir, "cache"),
+	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.store, Key: d.packKey, Local: d.local(), LocalIsWarm: d.Store == "", Dir: filepath.Join(d.Dir, "cache"),
 		CacheBytes: d.Cache - d.Cache/cacheSlack, MemoryBytes: d.engineMemory(), WarmBytes: d.warmMemory(), Log: d.Log})
 	if err != nil {
 		return err

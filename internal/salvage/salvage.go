@@ -27,7 +27,7 @@ type Scan func(context.Context, func(actor.PackID) error) error
 
 // Find returns the newest checkpoint of each actor that has one past its record. backup
 // gives an owner's record, or reports false if its packs are of no interest.
-func Find(ctx context.Context, st store.Store, scan Scan, backup func(actor.UID) (actor.Record, bool)) (map[actor.UID]lease.Found, error) {
+func Find(ctx context.Context, st store.Store, key *checkpoint.Key, scan Scan, backup func(actor.UID) (actor.Record, bool)) (map[actor.UID]lease.Found, error) {
 	since := map[actor.UID][]actor.PackID{}
 	err := scan(ctx, func(id actor.PackID) error {
 		if rec, ok := backup(id.Owner); ok && !lease.IsDead(rec, id) {
@@ -48,7 +48,7 @@ func Find(ctx context.Context, st store.Store, scan Scan, backup func(actor.UID)
 		slices.SortFunc(packs, byAge)
 		work.Go(func() error {
 			for _, id := range slices.Backward(packs) {
-				found, err := whole(ctx, st, rec, id, packs)
+				found, err := whole(ctx, st, key, rec, id, packs)
 				if err != nil && !errors.Is(err, actor.ErrDamaged) {
 					return fmt.Errorf("look for the newest checkpoint of %s: %w", rec.ID, err)
 				}
@@ -71,12 +71,12 @@ func byAge(a, b actor.PackID) int {
 
 // whole returns the checkpoint that ends in a pack, unless there is none or a crash cut its upload short.
 // stored has the packs since the backup. Older ones go only once a later checkpoint is complete.
-func whole(ctx context.Context, st store.Store, rec actor.Record, id actor.PackID, stored []actor.PackID) (lease.Found, error) {
-	root, err := checkpoint.RootIn(ctx, st, id)
+func whole(ctx context.Context, st store.Store, key *checkpoint.Key, rec actor.Record, id actor.PackID, stored []actor.PackID) (lease.Found, error) {
+	root, err := checkpoint.RootIn(ctx, st, key, id)
 	if err != nil || root.IsZero() {
 		return lease.Found{}, err
 	}
-	named, err := checkpoint.Packs(ctx, st, root)
+	named, err := checkpoint.Packs(ctx, st, key, root)
 	if err != nil {
 		return lease.Found{}, err
 	}
@@ -85,6 +85,6 @@ func whole(ctx context.Context, st store.Store, rec actor.Record, id actor.PackI
 			return lease.Found{}, nil
 		}
 	}
-	held, err := checkpoint.Requests(ctx, st, root, rec.Settled)
+	held, err := checkpoint.Requests(ctx, st, key, root, rec.Settled)
 	return lease.Found{Root: root, Requests: held}, err
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/store"
 )
 
+var testKey = &checkpoint.Key{4}
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -22,7 +24,7 @@ func must[T any](v T, err error) T {
 func TestTheNewestWholeCheckpointIsFound(t *testing.T) {
 	ctx, uid := t.Context(), actor.UID{1}
 	st := must(store.Open(ctx, t.TempDir()))
-	engine := must(checkpoint.NewEngine(checkpoint.Config{Store: st, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}))
+	engine := must(checkpoint.NewEngine(checkpoint.Config{Store: st, Key: testKey, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}))
 	defer engine.Close()
 	// save writes two packs, and holds some requests. A negative one was undone.
 	save := func(from actor.Root, fence actor.Fence, requests ...int) checkpoint.Saved {
@@ -38,7 +40,7 @@ func TestTheNewestWholeCheckpointIsFound(t *testing.T) {
 	backup := actor.Record{UID: uid, Fence: 4, Seq: 2, Settled: 2, Head: actor.Head{Epoch: 1, Root: save(actor.Root{}, 1, 1).Root}}
 	expect := func(what string, want lease.Found) {
 		t.Helper()
-		got := must(Find(ctx, st, st.Scan, func(actor.UID) (actor.Record, bool) { return backup, true }))[uid]
+		got := must(Find(ctx, st, testKey, st.Scan, func(actor.UID) (actor.Record, bool) { return backup, true }))[uid]
 		if !reflect.DeepEqual(got, want) {
 			t.Fatalf("%s: found %+v, want %+v", what, got, want)
 		}
@@ -51,7 +53,7 @@ func TestTheNewestWholeCheckpointIsFound(t *testing.T) {
 	for _, id := range head.Dropped {
 		must(st.Delete(ctx, id))
 	}
-	if checkpoint.Verify(ctx, st, backup.Head.Root) == nil {
+	if checkpoint.Verify(ctx, st, testKey, backup.Head.Root) == nil {
 		t.Fatal("the backup's checkpoint is still there")
 	}
 	found := lease.Found{Root: head.Root, Requests: []actor.Seq{3, 6}}

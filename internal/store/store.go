@@ -26,7 +26,7 @@ type Store interface {
 	Put(ctx context.Context, id actor.PackID, data []byte) error
 
 	// Read returns n bytes of a pack from off, or all of it if n < 0, from a copy
-	// that check, if not nil, accepts. check may run concurrently, on different copies.
+	// that check, if not nil, accepts. check sees one copy at a time, and may change its bytes.
 	// The error wraps actor.ErrDamaged if all copies were reached and refused,
 	// and is ErrNotFound if there is none. Any other error may pass.
 	Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error)

@@ -28,6 +28,7 @@ const (
 // Reader serves all the actors of a node.
 type Reader struct {
 	Store store.Store
+	Key   *pack.Key
 	RAM   *cache.RAM
 	Disk  *cache.Disk
 	// Local, if set, reports whether the store keeps a pack on this machine.
@@ -52,8 +53,8 @@ type flight struct {
 }
 
 // NewReader returns a reader of st through the two caches.
-func NewReader(st store.Store, ram *cache.RAM, disk *cache.Disk) *Reader {
-	r := &Reader{Store: st, RAM: ram, Disk: disk, flights: map[pack.Ref]*flight{}}
+func NewReader(st store.Store, key *pack.Key, ram *cache.RAM, disk *cache.Disk) *Reader {
+	r := &Reader{Store: st, Key: key, RAM: ram, Disk: disk, flights: map[pack.Ref]*flight{}}
 	r.landed = sync.NewCond(&r.mu)
 	return r
 }
@@ -309,7 +310,7 @@ type trip struct {
 func cut(w Want, off int, data []byte) []byte { return data[int(w.Offset)-off : w.End()-off] }
 
 func (t *trip) accept(w Want, frame []byte) {
-	data, err := pack.Decode(frame, pack.FrameSize)
+	data, err := pack.Decode(w.Body(frame), pack.FrameSize)
 	if err != nil {
 		t.err = worst(t.err, fmt.Errorf("read pack %v at %d: %w", w.Pack, w.Offset, err))
 		return
@@ -333,9 +334,9 @@ func (t *trip) fromDisk(wants []Want) (missing []Want) {
 	}
 	for _, span := range replan(cached) {
 		off, n := span.Bounds()
-		data := t.Disk.Read(span[0].Pack, off, n)
+		data, cipher := t.Disk.Read(span[0].Pack, off, n), t.Key.Cipher(span[0].Pack, span[0].Salt)
 		for _, w := range span {
-			if data == nil || !w.Matches(cut(w, off, data)) {
+			if data == nil || !cipher.Open(w.Ref, cut(w, off, data)) {
 				missing = append(missing, w)
 				continue
 			}
@@ -354,12 +355,17 @@ func (t *trip) fromStore(ctx context.Context, batch ...Span) {
 		ranges[i].Off, ranges[i].N = span.Bounds()
 	}
 	var file *cache.File
-	if !t.local(id) {
+	if !t.local(id) && !t.Disk.Off() {
 		file = t.Disk.File(id)
 	}
+	var sealed []byte // for the disk cache, which is at rest too
+	cipher := t.Key.Cipher(id, batch[0][0].Salt)
 	data, err := t.request(ctx, id, ranges, func(data []byte) bool {
+		if file != nil {
+			sealed = append(sealed[:0], data...)
+		}
 		for i, r := range ranges {
-			if slices.ContainsFunc(batch[i], func(w Want) bool { return !w.Matches(cut(w, r.Off, data)) }) {
+			if slices.ContainsFunc(batch[i], func(w Want) bool { return !cipher.Open(w.Ref, cut(w, r.Off, data)) }) {
 				return false
 			}
 			data = data[r.N:]
@@ -375,7 +381,7 @@ func (t *trip) fromStore(ctx context.Context, batch ...Span) {
 				t.accept(w, cut(w, r.Off, data))
 			}
 			if file != nil {
-				t.fills = append(t.fills, fill{file, r.Off, data[:r.N]})
+				t.fills, sealed = append(t.fills, fill{file, r.Off, sealed[:r.N]}), sealed[r.N:]
 			}
 			data = data[r.N:]
 		}
@@ -398,7 +404,7 @@ func (r *Reader) request(ctx context.Context, id actor.PackID, ranges []store.Ra
 	off, n := ranges[0].Off, store.Total(ranges)
 	check := func(data []byte) error {
 		if len(data) != n || !sound(data) {
-			return fmt.Errorf("checksum mismatch: %w", actor.ErrDamaged)
+			return fmt.Errorf("checksum mismatch: it is damaged, forged, or sealed with another secret: %w", actor.ErrDamaged)
 		}
 		return nil
 	}

@@ -18,20 +18,23 @@ func (r *Reader) Manifest(ctx context.Context, root actor.Root) ([]byte, error) 
 		return nil, fmt.Errorf("a manifest of %d bytes: %w", root.Length, actor.ErrDamaged)
 	}
 	frame := r.cachedManifest(root)
-	r.CacheRead.Add(int64(len(frame)))
-	if frame == nil {
-		file := r.Disk.File(root.Pack)
-		var err error
-		where := []store.Range{{Off: int(root.Offset), N: int(root.Length)}}
-		// No actor wakes from the store on a node that no server would answer: it could never save.
-		frame, err = r.request(store.FromServer(ctx), root.Pack, where, func(data []byte) bool { return pack.Sum(data) == root.Sum })
-		if err != nil {
-			return nil, err
-		}
-		r.mu.Lock()
-		r.landLocked([]fill{{file, int(root.Offset), frame}}, func() {})
-		r.mu.Unlock()
+	if frame != nil {
+		r.CacheRead.Add(int64(root.Length))
+		return pack.Decode(frame, MaxManifest)
 	}
+	file := r.Disk.File(root.Pack)
+	where := []store.Range{{Off: int(root.Offset), N: int(root.Length)}}
+	// No actor wakes from the store on a node that no server would answer: it could never save.
+	stored, err := r.request(store.FromServer(ctx), root.Pack, where, func(stored []byte) bool {
+		frame = r.Key.OpenManifest(root, stored)
+		return frame != nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.mu.Lock()
+	r.landLocked([]fill{{file, int(root.Offset), stored}}, func() {})
+	r.mu.Unlock()
 	return pack.Decode(frame, MaxManifest)
 }
 
@@ -41,9 +44,5 @@ func (r *Reader) HasManifest(root actor.Root) bool {
 }
 
 func (r *Reader) cachedManifest(root actor.Root) []byte {
-	frame := r.Disk.Read(root.Pack, int(root.Offset), int(root.Length))
-	if frame == nil || pack.Sum(frame) != root.Sum {
-		return nil
-	}
-	return frame
+	return r.Key.OpenManifest(root, r.Disk.Read(root.Pack, int(root.Offset), int(root.Length)))
 }

@@ -2,6 +2,7 @@ package index
 
 import (
 	"math"
+	"sort"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/checkpoint/pageset"
@@ -14,6 +15,7 @@ var allPages = pageset.Range(0, pageset.Group)
 
 // Encode appends the index to a manifest, as docs/format.md lays out.
 func (x *Index) Encode(w *varint.Writer) {
+	w.Len(sort.Search(len(x.Packs), func(i int) bool { return !x.Packs[i].Plain }))
 	w.Uint32(x.nextSerial)
 	w.Len(len(x.Packs))
 	var last Pack
@@ -72,7 +74,11 @@ func encodeBranches(w *varint.Writer, branches []*Branch) {
 }
 
 // Decode reads what Encode wrote. The result is of no use if in fails.
-func Decode(in *varint.Reader) *Index {
+func Decode(in *varint.Reader, version uint32) *Index {
+	plain := math.MaxInt
+	if version > 1 {
+		plain = in.Len()
+	}
 	x := &Index{nextSerial: in.Uint32()}
 	var p Pack
 	for i := range in.Len() {
@@ -80,7 +86,7 @@ func Decode(in *varint.Reader) *Index {
 		if !in.Require((i == 0 || serial > p.Serial) && serial < x.nextSerial) {
 			break
 		}
-		p.Serial = serial
+		p.Serial, p.Plain = serial, i < plain
 		change := in.Uint(newOwner)
 		if change == newOwner {
 			copy(p.ID.Owner[:], in.Bytes(len(p.ID.Owner)))

@@ -11,9 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/buffer"
 	"github.com/torpor-dev/torpor/internal/pagecache"
 )
 
@@ -23,6 +22,8 @@ const (
 	// anywhere: 4 MiB a second. The writer cannot be stopped outright, for the
 	// save that would make room may be waiting for this very write.
 	pagePause = time.Millisecond
+	// spillRun is the most pages that spill in one write.
+	spillRun = 60
 )
 
 // Pool is a node's room for unsaved pages.
@@ -44,7 +45,7 @@ func (p *Pool) Bytes() (ram, spilled int64) { return p.ram.Load(), p.spilled.Loa
 type Page struct {
 	data *[pageSize]byte // nil if it has spilled
 	slot int64           // its place in the spill file
-	sum  uint64
+	seal *seal
 }
 
 // Holder keeps one image's pages. It is safe for concurrent use.
@@ -104,14 +105,17 @@ func (h *Holder) spill(data []byte, pages []*Page) error {
 	if err != nil {
 		return err
 	}
-	for i, p := range pages {
-		p.sum = xxh3.Hash(data[i*pageSize:][:pageSize])
-	}
+	buf, free := buffer.Get(spillRun*pageSize + tagSize)
+	defer free()
 	for start, end := 0, 1; start < len(pages); end++ {
-		if end < len(pages) && pages[end].slot == pages[end-1].slot+1 {
+		if end < len(pages) && end-start < spillRun && pages[end].slot == pages[end-1].slot+1 {
 			continue
 		}
-		if _, err := file.WriteAt(data[start*pageSize:end*pageSize], pages[start].slot*pageSize); err != nil {
+		run := buf[:0]
+		for i := start; i < end; i++ {
+			run, pages[i].seal = sealPage(run, data[i*pageSize:][:pageSize])
+		}
+		if _, err := file.WriteAt(run, pages[start].slot*pageSize); err != nil {
 			h.Release(pages)
 			return err
 		}
@@ -163,12 +167,12 @@ func (h *Holder) Read(p *Page) ([]byte, error) {
 	if closed {
 		return nil, os.ErrClosed
 	}
-	data := make([]byte, pageSize)
+	data := make([]byte, pageSize, pageSize+tagSize)
 	if _, err := file.ReadAt(data, p.slot*pageSize); err != nil {
 		return nil, fmt.Errorf("read a spilled page: %w: %w", err, actor.ErrDamaged)
 	}
 	warm.Used(p.slot*pageSize, pageSize)
-	if xxh3.Hash(data) != p.sum {
+	if !p.seal.open(data) {
 		return nil, fmt.Errorf("a page that spilled to %s fails its checksum: %w", h.pool.Dir, actor.ErrDamaged)
 	}
 	return data, nil

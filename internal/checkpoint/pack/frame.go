@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
-	"github.com/zeebo/xxh3"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -16,16 +15,16 @@ import (
 //
 //	size  field
 //	   1  codec: 0 raw, 1 zstd
-//	   n  payload
-//	   8  tag: XXH3-64(codec, payload) xor XXH3-64(pack's number, owner, fence, salt, frame's offset)
+//	   n  payload, in AES-256-GCM
+//	  16  tag, of both
 //
-// The tag binds the bytes to the reference that leads to them. Sound bytes from
+// Key and nonce bind the bytes to the reference that leads to them. Sound bytes from
 // another offset, another pack or an older pack of the same name all fail.
 const (
 	codecRaw = iota
 	codecZstd
 
-	tagSize       = 8
+	tagSize       = 16
 	frameOverhead = 1 + tagSize
 
 	// FramePages is the most pages that share a frame.
@@ -39,20 +38,18 @@ type Ref struct {
 	Pack           actor.PackID
 	Salt           uint64
 	Offset, Length uint32
+	Plain          bool // the pack is of version 1
 }
 
 // End is the offset just past the frame.
 func (r Ref) End() int { return int(r.Offset) + int(r.Length) }
 
-func (r Ref) tag(body []byte) uint64 {
-	var buf [40]byte
-	return xxh3.Hash(body) ^ xxh3.Hash(le.AppendUint32(appendName(buf[:0], r.Pack, r.Salt), r.Offset))
-}
-
-// Matches reports whether frame is the one that r refers to, undamaged.
-func (r Ref) Matches(frame []byte) bool {
-	end := len(frame) - tagSize
-	return len(frame) == int(r.Length) && end > 0 && le.Uint64(frame[end:]) == r.tag(frame[:end])
+// Body returns the codec and payload of a frame that has been opened.
+func (r Ref) Body(frame []byte) []byte {
+	if r.Plain {
+		return frame[:len(frame)-plainTagSize]
+	}
+	return frame[:len(frame)-tagSize]
 }
 
 // Body is a frame that has no place in a pack yet.
@@ -94,13 +91,13 @@ func LooksRandom(page []byte) bool {
 	return 138 <= n && n <= 186
 }
 
-// Decode returns the data of a frame that has been checked, if it is at most
+// Decode returns the data in what Ref.Body gave, if it is at most
 // limit bytes. The result may be a part of frame.
 func Decode(frame []byte, limit int) ([]byte, error) {
-	if len(frame) < frameOverhead {
+	if len(frame) == 0 {
 		return nil, fmt.Errorf("frame is too short: %w", actor.ErrDamaged)
 	}
-	payload := frame[1 : len(frame)-tagSize]
+	payload := frame[1:]
 	switch frame[0] {
 	case codecRaw:
 		if len(payload) <= limit {
@@ -136,7 +133,7 @@ var decoder = sync.OnceValue(func() *zstd.Decoder {
 
 func must[T any](v T, err error) T {
 	if err != nil {
-		panic(err) // the options are constants
+		panic(err) // the options and the lengths of keys are constants
 	}
 	return v
 }

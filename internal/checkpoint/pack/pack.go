@@ -2,19 +2,22 @@
 //
 //	offset  size  field (numbers are little-endian)
 //	     0     8  "TORPORPK"
-//	     8     2  format version: 1
-//	    10     2  cipher: 0, none
+//	     8     2  format version: 2
+//	    10     2  cipher: 1, AES-256-GCM
 //	    12     4  the pack's number
 //	    16    16  its owner
 //	    32     8  its fence
 //	    40     8  salt
-//	    48    16  zeros, kept for a key's name
+//	    48     8  the name of the cluster's key
+//	    56     4  the manifest's offset, or 0
+//	    60     4  zeros
 //	    64        frames
 //	   -16    16  XXH3-128 of all that comes before, big-endian
 package pack
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
@@ -26,34 +29,41 @@ const (
 	// Size is how large a pack is meant to get. Only a manifest takes one past it.
 	Size = 4 << 20
 	// Version is the format of packs and of all that is in them.
-	Version = 1
+	Version = 2
 
 	magic       = "TORPORPK"
 	headerSize  = 64
 	trailerSize = 16
-	zstdMagic   = 0xfd2fb528
+	cipherGCM   = 1
+	// sealedRoot and a salt stand where a root of version 1 has a checksum.
+	sealedRoot = "TORPORv2"
 )
 
 var le = binary.LittleEndian
 
-// Sum is the checksum of a whole pack, and of a manifest's frame.
+// Sum is the checksum of a whole pack. It needs no key, and guards only against accident.
 func Sum(data []byte) [16]byte { return xxh3.Hash128(data).Bytes() }
 
 // Builder makes one pack.
 type Builder struct {
-	id   actor.PackID
-	salt uint64
-	data []byte
+	id     actor.PackID
+	salt   uint64
+	cipher *Cipher
+	data   []byte
 }
 
-// NewBuilder starts a pack, in buf if it fits. salt should be random.
-func NewBuilder(id actor.PackID, salt uint64, buf []byte) *Builder {
+// NewBuilder starts a pack, in buf if it fits.
+//
+// Preconditions: no other pack has this id and salt, or both would give their contents away. So salt is random.
+func NewBuilder(key *Key, id actor.PackID, salt uint64, buf []byte) *Builder {
+	name := key.Name()
 	data := append(buf[:0], magic...)
 	data = le.AppendUint16(data, Version)
-	data = le.AppendUint16(data, 0)
+	data = le.AppendUint16(data, cipherGCM)
 	data = appendName(data, id, salt)
+	data = append(data, name[:]...)
 	data = append(data, make([]byte, headerSize-len(data))...)
-	return &Builder{id, salt, data}
+	return &Builder{id, salt, key.Cipher(id, salt), data}
 }
 
 func appendName(b []byte, id actor.PackID, salt uint64) []byte {
@@ -73,18 +83,23 @@ func (b *Builder) Len() int { return len(b.data) + trailerSize }
 func (b *Builder) Fits(body Body) bool { return b.Len()+len(body.payload)+frameOverhead <= Size }
 
 // Add appends a frame, whether or not it fits.
-func (b *Builder) Add(body Body) Ref {
-	start := len(b.data)
-	ref := Ref{b.id, b.salt, uint32(start), uint32(len(body.payload) + frameOverhead)}
-	b.data = append(append(b.data, body.codec), body.payload...)
-	b.data = le.AppendUint64(b.data, ref.tag(b.data[start:]))
+func (b *Builder) Add(body Body) Ref { return b.add(body, ofPages) }
+
+func (b *Builder) add(body Body, of uint32) Ref {
+	ref := Ref{Pack: b.id, Salt: b.salt, Offset: uint32(len(b.data)), Length: uint32(len(body.payload) + frameOverhead)}
+	b.data = b.cipher.seal(b.data, b.cipher.nonceAt(b.id, ref.Offset, of), body)
 	return ref
 }
 
-// AddRoot appends a manifest's frame.
+// AddRoot appends a manifest's frame, which ends the pack.
 func (b *Builder) AddRoot(body Body) actor.Root {
-	ref := b.Add(body)
-	return actor.Root{Pack: b.id, Offset: ref.Offset, Length: ref.Length, Sum: Sum(b.data[ref.Offset:])}
+	ref := b.add(body, ofManifest)
+	le.PutUint32(b.data[56:], ref.Offset)
+	return ref.root()
+}
+
+func (r Ref) root() actor.Root {
+	return actor.Root{Pack: r.Pack, Offset: r.Offset, Length: r.Length, Sum: [16]byte(le.AppendUint64([]byte(sealedRoot), r.Salt))}
 }
 
 // Finish returns the whole pack.
@@ -107,17 +122,22 @@ func Check(data []byte) (actor.PackID, error) {
 	return actor.PackID{N: le.Uint32(data[12:]), Owner: actor.UID(data[16:32]), Fence: actor.Fence(le.Uint64(data[32:]))}, nil
 }
 
-// Last finds the last frame of a pack that Check has accepted. Nothing records where
-// a frame begins, but its tag fits only one offset.
-func Last(id actor.PackID, data []byte) (Ref, bool) {
-	end := len(data) - trailerSize
-	for start := end - frameOverhead; start >= headerSize; start-- {
-		if data[start] != codecRaw && (data[start] != codecZstd || le.Uint32(data[start+1:]) != zstdMagic) {
-			continue
-		}
-		if ref := (Ref{id, le.Uint64(data[40:]), uint32(start), uint32(end - start)}); ref.Matches(data[start:end]) {
-			return ref, true
-		}
+// ErrOtherKey means that a pack is sound, but was not sealed with this cluster's key.
+var ErrOtherKey = errors.New("it was written with another join secret")
+
+// RootIn returns the root of the manifest that ends a pack which Check has accepted, or the zero Root.
+// One of version 1 has none, since anyone could have written it.
+func (k *Key) RootIn(id actor.PackID, data []byte) (actor.Root, error) {
+	offset, end := le.Uint32(data[56:]), len(data)-trailerSize
+	if offset < headerSize || int(offset) > end {
+		return actor.Root{}, nil
 	}
-	return Ref{}, false
+	if [8]byte(data[48:]) != k.Name() {
+		return actor.Root{}, fmt.Errorf("pack %v: %w", id, ErrOtherKey)
+	}
+	root := Ref{Pack: id, Salt: le.Uint64(data[40:]), Offset: offset, Length: uint32(end) - offset}.root()
+	if k.OpenManifest(root, data[offset:end]) == nil {
+		return actor.Root{}, fmt.Errorf("the manifest in pack %v is not authentic: %w", id, actor.ErrDamaged)
+	}
+	return root, nil
 }

@@ -11,14 +11,21 @@ import (
 
 var name = actor.PackID{Owner: actor.UID{1, 2, 3}, Fence: 1 << 40, N: 7}
 
+var key = &Key{9}
+
+// frameOf returns a frame that has been opened.
 func frameOf(body Body) []byte {
-	b := NewBuilder(name, 5, nil)
+	b := NewBuilder(key, name, 5, nil)
 	ref := b.Add(body)
-	return b.Finish()[ref.Offset:ref.End()]
+	frame := b.Finish()[ref.Offset:ref.End()]
+	if !key.Cipher(name, 5).Open(ref, frame) {
+		panic("a frame does not open")
+	}
+	return ref.Body(frame)
 }
 
 func FuzzCheck(f *testing.F) {
-	b := NewBuilder(name, 5, nil)
+	b := NewBuilder(key, name, 5, nil)
 	b.Add(Raw([]byte("frame")))
 	sound := b.Finish()
 	f.Add(sound)
@@ -62,4 +69,81 @@ func TestLooksRandom(t *testing.T) {
 	if clear(page[:actor.PageSize/2]); LooksRandom(page) {
 		t.Error("a half-empty page looks random")
 	}
+}
+
+func TestAFrameOpensOnlyWhereItWasSealed(t *testing.T) {
+	secret := []byte("sk-a-users-secret-key")
+	b := NewBuilder(key, name, 5, nil)
+	ref, twin := b.Add(Raw(secret)), b.Add(Raw(secret))
+	root := b.AddRoot(Raw(secret))
+	data := b.Finish()
+	frame := data[ref.Offset:ref.End()]
+	if bytes.Contains(data, secret) || bytes.Equal(frame[:8], data[twin.Offset:][:8]) {
+		t.Fatal("the pack shows what it holds")
+	}
+	opens := func(k *Key, r Ref, frame []byte) bool { return k.Cipher(r.Pack, r.Salt).Open(r, bytes.Clone(frame)) }
+	if !opens(key, ref, frame) || key.OpenManifest(root, data[root.Offset:][:root.Length]) == nil {
+		t.Fatal("it does not open")
+	}
+	if opens(&Key{10}, ref, frame) {
+		t.Error("it opens in another cluster")
+	}
+	for what, change := range map[string]func(*Ref){
+		"owner": func(r *Ref) { r.Pack.Owner[15]++ }, "fence": func(r *Ref) { r.Pack.Fence++ }, "number": func(r *Ref) { r.Pack.N++ },
+		"salt": func(r *Ref) { r.Salt++ }, "offset": func(r *Ref) { r.Offset = twin.Offset }, "version": func(r *Ref) { r.Plain = true },
+	} {
+		other := ref
+		if change(&other); opens(key, other, frame) {
+			t.Errorf("it opens with another %s", what)
+		}
+	}
+	for bit := range 8 * len(frame) {
+		changed := bytes.Clone(frame)
+		if changed[bit/8] ^= 1 << (bit % 8); opens(key, ref, changed) {
+			t.Errorf("it opens with bit %d flipped", bit)
+		}
+	}
+	if key.OpenManifest(ref.root(), frame) != nil {
+		t.Error("a page passes for a manifest")
+	}
+	if found, err := key.RootIn(name, data); found != root || err != nil {
+		t.Errorf("found %v, %v", found, err)
+	}
+	if _, err := new(Key).RootIn(name, data); !errors.Is(err, ErrOtherKey) || errors.Is(err, actor.ErrDamaged) {
+		t.Errorf("with another key: %v", err)
+	}
+}
+
+func BenchmarkPage(b *testing.B) {
+	page, buf := make([]byte, actor.PageSize), make([]byte, 2*Size)
+	fill := func() (*Builder, []Ref) {
+		pack, refs := NewBuilder(key, name, 5, buf), make([]Ref, 1000)
+		for i := range refs {
+			refs[i] = pack.Add(Raw(page))
+		}
+		return pack, refs
+	}
+	b.Run("seal", func(b *testing.B) {
+		b.SetBytes(1000 * actor.PageSize)
+		for b.Loop() {
+			fill()
+		}
+	})
+	b.Run("open", func(b *testing.B) {
+		b.SetBytes(1000 * actor.PageSize)
+		for b.Loop() {
+			b.StopTimer()
+			pack, refs := fill()
+			b.StartTimer()
+			cipher := key.Cipher(name, 5)
+			for _, r := range refs {
+				cipher.Open(r, pack.data[r.Offset:r.End()])
+			}
+		}
+	})
+	b.Run("key", func(b *testing.B) {
+		for b.Loop() {
+			key.Cipher(name, 5)
+		}
+	})
 }

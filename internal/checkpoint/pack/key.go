@@ -1,0 +1,83 @@
+package pack
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// Key is a cluster's key to its packs. It seals nothing itself:
+//
+//	an owner's key = HKDF-Expand(Key, "owner" uid)
+//	a save's key   = HKDF-Expand(its owner's, "save" fence salt)
+//
+// One key for each save leaves a nonce only the pack's number and the frame's offset to hold, and
+// keeps an actor that lives for years far from the limits of AES-GCM. It costs 2 µs, so none is kept.
+type Key [32]byte
+
+// Name tells one key from another, and gives nothing away.
+func (k *Key) Name() [8]byte { return [8]byte(expand(k[:], "name")) }
+
+func expand(key []byte, info string) []byte {
+	return must(hkdf.Expand(sha256.New, key, info, len(Key{})))
+}
+
+// Cipher seals and opens the frames of one save. It is not safe for concurrent use.
+type Cipher struct {
+	aead  cipher.AEAD
+	nonce [12]byte
+}
+
+// Cipher returns the cipher of the save that made a pack.
+func (k *Key) Cipher(id actor.PackID, salt uint64) *Cipher {
+	owners := expand(k[:], "owner"+string(id.Owner[:]))
+	saves := expand(owners, string(le.AppendUint64(le.AppendUint64([]byte("save"), uint64(id.Fence)), salt)))
+	return &Cipher{aead: must(cipher.NewGCM(must(aes.NewCipher(saves))))}
+}
+
+// What a frame holds is part of its nonce, so that no guest's page can pass for a manifest.
+const (
+	ofPages = iota
+	ofManifest
+)
+
+func (c *Cipher) nonceAt(id actor.PackID, offset, of uint32) []byte {
+	return le.AppendUint32(le.AppendUint32(le.AppendUint32(c.nonce[:0], id.N), offset), of)
+}
+
+// seal appends a frame.
+func (c *Cipher) seal(data []byte, nonce []byte, body Body) []byte {
+	data = append(data, body.codec)
+	return c.aead.Seal(data, nonce, body.payload, data[len(data)-1:])
+}
+
+// Open decrypts a frame in place, and reports whether it is the one that r refers to, unchanged. If not, it is spoilt.
+func (c *Cipher) Open(r Ref, frame []byte) bool { return c.open(r, frame, ofPages) }
+
+func (c *Cipher) open(r Ref, frame []byte, of uint32) bool {
+	if r.Plain {
+		return r.matchesPlain(frame)
+	}
+	if len(frame) != int(r.Length) || len(frame) < frameOverhead {
+		return false
+	}
+	_, err := c.aead.Open(frame[1:1], c.nonceAt(r.Pack, r.Offset, of), frame[1:], frame[:1])
+	return err == nil
+}
+
+// OpenManifest is Open for the frame that root names. It leaves that as it is, and returns a body for Decode, or nil.
+func (k *Key) OpenManifest(root actor.Root, frame []byte) []byte {
+	salt, sealed := bytes.CutPrefix(root.Sum[:], []byte(sealedRoot))
+	if !sealed {
+		return plainManifest(root, frame)
+	}
+	r, frame := Ref{Pack: root.Pack, Salt: le.Uint64(salt), Offset: root.Offset, Length: root.Length}, bytes.Clone(frame)
+	if !k.Cipher(r.Pack, r.Salt).open(r, frame, ofManifest) {
+		return nil
+	}
+	return r.Body(frame)
+}
