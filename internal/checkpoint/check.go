@@ -32,11 +32,24 @@ func Packs(ctx context.Context, st store.Store, key *Key, root actor.Root) ([]ac
 	if err != nil {
 		return nil, err
 	}
+	return s.packs(), nil
+}
+
+// Packs is the function of that name, through the node's caches.
+func (e *Engine) Packs(ctx context.Context, root actor.Root) ([]actor.PackID, error) {
+	s, err := readSnapshot(ctx, e.reader, root.Pack.Owner, root)
+	if err != nil {
+		return nil, fmt.Errorf("read the manifest: %w", err)
+	}
+	return s.packs(), nil
+}
+
+func (s *snapshot) packs() []actor.PackID {
 	ids := make([]actor.PackID, len(s.index.Packs))
 	for i, p := range s.index.Packs {
 		ids[i] = p.ID
 	}
-	return ids, nil
+	return ids
 }
 
 // Verify reads all of a checkpoint from the store, and checks every checksum, and the table of live bytes.

@@ -112,7 +112,7 @@ func (c *compaction) gather(space index.Space) error {
 	if err != nil {
 		return nil
 	}
-	wants = slices.DeleteFunc(wants, func(w fetch.Want) bool { return w.Pack.Owner != c.parent.owner })
+	wants = slices.DeleteFunc(wants, func(w fetch.Want) bool { return !c.parent.movable(w.Pack) })
 	type read struct {
 		useful int64
 		pages  []uint32
@@ -147,11 +147,15 @@ func (c *compaction) gather(space index.Space) error {
 	return c.copyPages(space, pages)
 }
 
-// clean copies all that lives in the packs that chooseVictims picks.
+// clean copies all that lives in the packs that overLimit or toMerge picks.
 func (c *compaction) clean() error {
 	old, added := c.edit.Packs()
-	old = slices.DeleteFunc(slices.Clone(old), func(p index.Pack) bool { return p.ID.Owner != c.parent.owner || p.Live == 0 })
-	victims, cost := chooseVictims(old, added, c.child.credit.clean)
+	old = slices.DeleteFunc(slices.Clone(old), func(p index.Pack) bool { return !c.parent.movable(p.ID) || p.Live == 0 })
+	// A pin keeps what was inherited, so to copy that frees nothing. It is only worth credit.
+	victims, cost := overLimit(slices.DeleteFunc(slices.Clone(old), func(p index.Pack) bool { return p.ID.Owner != c.parent.owner }), added)
+	if len(victims) == 0 {
+		victims, cost = toMerge(old, added, c.child.credit.clean)
+	}
 	if len(victims) == 0 {
 		return nil
 	}
@@ -200,34 +204,31 @@ func (c *compaction) clean() error {
 	return nil
 }
 
-// chooseVictims picks packs to empty from old, and says how many live bytes they have.
-func chooseVictims(old, added []index.Pack, credit int64) (victims map[uint32]bool, cost int64) {
+// overLimit picks packs to empty from old whatever it costs, to keep the store within twice the live bytes. It says how many they have.
+func overLimit(old, added []index.Pack) (victims map[uint32]bool, cost int64) {
 	victims = map[uint32]bool{}
-	var size, live int64
-	for _, p := range slices.Concat(old, added) {
-		size, live = size+p.Size, live+p.Live
+	size, live := totals(old, added)
+	// An old actor stays at this limit, so that of a large one leaves room for its template. Any lower, and it would store too much each time.
+	limit := min(live*19/10, live*7/4+4*pack.Size)
+	if size <= limit {
+		return nil, 0
 	}
-	take := func(p index.Pack) {
+	slices.SortStableFunc(old, func(a, b index.Pack) int { return cmp.Compare(a.Live*b.Size, b.Live*a.Size) })
+	for _, p := range old {
+		if size <= limit && (size <= limit-live/5 || cost+p.Live > pack.Size) {
+			break
+		}
 		victims[p.Serial] = true
 		cost, size = cost+p.Live, size-p.Size+p.Live
 	}
+	return victims, cost
+}
 
-	// Whatever it costs, keep the store within twice the live bytes. An old actor stays at this
-	// limit, so that of a large one leaves room for its template. Any lower, and it would store too much each time.
-	if limit := min(live*19/10, live*7/4+4*pack.Size); size > limit {
-		slices.SortStableFunc(old, func(a, b index.Pack) int { return cmp.Compare(a.Live*b.Size, b.Live*a.Size) })
-		for _, p := range old {
-			if size <= limit && (size <= limit-live/5 || cost+p.Live > pack.Size) {
-				break
-			}
-			take(p)
-		}
-		return victims, cost
-	}
-
-	// With credit, keep the number of packs near what the live bytes need, by
-	// merging the smallest. One joins only those that together are about its
-	// size, so that the same bytes are not copied over and over.
+// toMerge is overLimit for what credit allows. It keeps the number of packs near what the live bytes need, by merging
+// the smallest. One joins only those that together are about its size, so that the same bytes are not copied over and over.
+func toMerge(old, added []index.Pack, credit int64) (victims map[uint32]bool, cost int64) {
+	victims = map[uint32]bool{}
+	_, live := totals(old, added)
 	needed := int(live/pack.Size) + 1
 	if len(old)+len(added) <= needed+max(needed/5, 3) {
 		return nil, 0
@@ -238,12 +239,20 @@ func chooseVictims(old, added []index.Pack, credit int64) (victims map[uint32]bo
 		if p.Live > pack.Size/2 || cost+p.Live > batch || len(victims) >= 2 && p.Live > max(2*cost, 64<<10) {
 			break
 		}
-		take(p)
+		victims[p.Serial] = true
+		cost += p.Live
 	}
 	if len(victims) < 2 || cost > credit {
 		return nil, 0
 	}
 	return victims, cost
+}
+
+func totals(old, added []index.Pack) (size, live int64) {
+	for _, p := range slices.Concat(old, added) {
+		size, live = size+p.Size, live+p.Live
+	}
+	return size, live
 }
 
 // copyPages writes again as many of the parent's sorted pages as it can read. It fails only if the save has.

@@ -110,7 +110,7 @@ func TestALargeActorStaysWellUnderTwiceItsSize(t *testing.T) {
 	for serial := range uint32(600) {
 		old = append(old, index.Pack{Serial: serial, Size: pack.Size, Live: pack.Size * 55 / 100})
 	}
-	victims, cost := chooseVictims(old, nil, 0)
+	victims, cost := overLimit(old, nil)
 	if size, live := int64(len(old)-len(victims))*pack.Size+cost, int64(len(old))*old[0].Live; size*100 > live*177 {
 		t.Errorf("the store would hold %d MiB for %d that live", size/mib, live/mib)
 	}

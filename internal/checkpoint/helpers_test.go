@@ -160,8 +160,11 @@ func (r *rig) open(owner actor.UID, root actor.Root) *Image {
 // save cuts, saves, commits and collects.
 func (r *rig) save(im *Image) actor.Root {
 	r.Helper()
-	cut := im.Cut()
-	saved, err := cut.Save(r.Context(), r.fence)
+	cut, fence := im.Cut(), r.fence
+	if im.parent.owner == templateUID {
+		fence = actor.TemplateFence
+	}
+	saved, err := cut.Save(r.Context(), fence)
 	r.must(err)
 	r.collect(saved)
 	cut.Committed()

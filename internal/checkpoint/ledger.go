@@ -26,8 +26,10 @@ func latest(older []answer, newer ...answer) []answer {
 }
 
 func (s *snapshot) ids() ledger.Table {
-	return ledger.Table{Salt: s.ledgerSalt, Stored: func(n uint32) bool { return s.index.Has(index.Ledger, n) }}
+	return ledger.Table{Salt: s.ledgerSalt, Stored: func(n uint32) bool { return s.hasIDs() && s.index.Has(index.Ledger, n) }}
 }
+
+func (s *snapshot) hasIDs() bool { return len(s.index.Branches[index.Ledger]) > 0 && !s.foreign() }
 
 // inLayers calls found with each layer, newest first, until it reports true. If
 // none does, it returns the parent.
@@ -46,7 +48,7 @@ func (l *Ledger) Lookup(ctx context.Context, key [16]byte) (e actor.Entry, ok bo
 		e, ok = c.entries[key]
 		return ok
 	})
-	if parent == nil || len(parent.index.Branches[index.Ledger]) == 0 {
+	if parent == nil || !parent.hasIDs() {
 		return e, ok, err
 	}
 	err = l.im.read(ctx, parent, func(ctx context.Context, s *snapshot) error {

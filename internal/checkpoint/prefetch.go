@@ -75,7 +75,7 @@ func (im *Image) prefetch(s *snapshot, working [guestSpaces][]uint32) {
 		mount = s.used[index.Disk].First
 		warm(index.Disk, mount)
 	}
-	if s.index.Count(index.Ledger) <= ledger.BucketPages { // with more buckets, we cannot tell which is needed
+	if s.hasIDs() && s.index.Count(index.Ledger) <= ledger.BucketPages { // with more buckets, we cannot tell which is needed
 		warm(index.Ledger, storedPages(s.index.Branches[index.Ledger]))
 	}
 	warm(index.Kernel, pageRange(0, pagesFor(s.kernelSize)))

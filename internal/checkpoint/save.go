@@ -98,6 +98,9 @@ func (b *blobs) put(space index.Space, first uint32, count int, data []byte) {
 }
 
 func (s *save) writeChanges() error {
+	if err := s.forgetSource(); err != nil {
+		return err
+	}
 	var own blobs
 	if err := s.kernelPages(&own); err != nil {
 		return err
@@ -142,6 +145,21 @@ func (s *save) writeChanges() error {
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// forgetSource has a fork's first save drop the request ids and answers of its source.
+func (s *save) forgetSource() error {
+	if !s.parent.foreign() {
+		return nil
+	}
+	for _, space := range []index.Space{index.Ledger, index.Answers} {
+		branches := s.parent.index.Branches[space]
+		if err := s.parent.readLeaves(s.ctx, branches); err != nil {
+			return fmt.Errorf("read the index: %w", err)
+		}
+		s.out.clear(space, storedPages(branches))
 	}
 	return nil
 }
@@ -229,7 +247,7 @@ func (s *save) ledgerPages(own *blobs) error {
 		return nil
 	}
 	ids := s.parent.ids()
-	if len(s.parent.index.Branches[index.Ledger]) == 0 {
+	if !s.parent.hasIDs() {
 		ids.Salt = rand.Uint64()
 		s.child.ledgerSalt = ids.Salt
 	}

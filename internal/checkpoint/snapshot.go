@@ -18,7 +18,7 @@ const pageSize = actor.PageSize
 type snapshot struct {
 	manifest
 	root   actor.Root
-	owner  actor.UID // the reader: packs with another owner are its template's
+	owner  actor.UID // the reader: packs with another owner are its template's, or inherited
 	reader *fetch.Reader
 }
 
@@ -35,17 +35,28 @@ func readSnapshot(ctx context.Context, reader *fetch.Reader, owner actor.UID, ro
 	if s.manifest, err = decodeManifest(data); err != nil {
 		return nil, err
 	}
-	s.countManifest()
+	if s.countManifest(); s.foreign() {
+		s.answers = nil
+	}
 	return s, nil
 }
 
 // countManifest adds the manifest to the size of its pack, which it could not itself record.
 func (s *snapshot) countManifest() { s.index.Packs[len(s.index.Packs)-1].Size += int64(s.root.Length) }
 
-// own reports whether a frame is in one of the actor's own packs.
+// own reports whether a frame is in a movable pack.
 func (s *snapshot) own(p index.Place) bool {
 	ref, err := s.index.Ref(p)
-	return err == nil && ref.Pack.Owner == s.owner
+	return err == nil && s.movable(ref.Pack)
+}
+
+// foreign reports whether another actor saved the checkpoint. Its ledger and answers then count as empty.
+func (s *snapshot) foreign() bool { return !s.root.IsZero() && s.root.Pack.Owner != s.owner }
+
+// movable reports whether compaction may spend its credit on a pack: the actor's own, or one that it has inherited.
+// Or else a long line of forks would gather the small packs of every generation.
+func (s *snapshot) movable(id actor.PackID) bool {
+	return id.Owner == s.owner || id.Fence != actor.TemplateFence
 }
 
 // leafWeight is the size of pages that takes as long to decode as a leaf does. A wake needs

@@ -234,21 +234,25 @@ func (h *history) compare() {
 	}
 }
 
-// newHistory returns an actor that has just been cloned from a random template.
-func newHistory(r *rig, rng *rand.Rand) *history {
-	h := &history{rig: r, rng: rng, now: newTwin(), im: r.open(templateUID, actor.Root{})}
+// newHistory returns an actor that has just been cloned from a random template, or forked from a random actor.
+func newHistory(r *rig, rng *rand.Rand, source actor.UID) *history {
+	h := &history{rig: r, rng: rng, now: newTwin(), im: r.open(source, actor.Root{})}
 	h.steps(30)
+	h.now.entries, h.now.answers = map[[16]byte]actor.Entry{}, nil // they are not passed on
 	h.root, h.head = h.sleep(h.im), h.now.clone()
 	h.owner, h.im = alice, r.open(alice, h.root)
 	return h
 }
 
-func TestRandomHistoriesMatchTheTwin(t *testing.T) {
-	for seed := range uint64(*histories) {
+func TestRandomHistoriesMatchTheTwin(t *testing.T) { testHistories(t, templateUID, *histories) }
+func TestAForksHistoryMatchesTheTwin(t *testing.T) { testHistories(t, bob, *histories/3) }
+
+func testHistories(t *testing.T, source actor.UID, count int) {
+	for seed := range uint64(count) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			// The sizes of the caches must not matter.
-			h := newHistory(newRig(t, []int64{0, 3 * mib, 256 * mib}[seed%3], []int64{64 << 10, 2 * mib, 8 * mib, 256 * mib}[seed%4]), newRand(seed))
+			h := newHistory(newRig(t, []int64{0, 3 * mib, 256 * mib}[seed%3], []int64{64 << 10, 2 * mib, 8 * mib, 256 * mib}[seed%4]), newRand(seed), source)
 			template := h.root
 			for range 60 {
 				h.steps(8)
