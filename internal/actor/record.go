@@ -27,6 +27,10 @@ type Record struct {
 	LostPages uint64     // how many runs of earlier ones the registry keeps apart
 
 	Exits Exits
+
+	Origin Origin
+	// Lent is the last of its own packs that it has ever let a fork or a snapshot pin.
+	Lent PackID
 }
 
 // Exits is how the guest has ended by itself since Head was saved.
@@ -41,7 +45,7 @@ type Exits struct {
 // Held reports whether an incarnation exists, on a live node or a dead one.
 func (r Record) Held() bool { return r.Holder != Holder{} }
 
-// Head is the newest complete checkpoint. It is zero until there is one.
+// Head is the newest complete checkpoint. It is zero until there is one, but a fork begins with its source's Root.
 type Head struct {
 	Epoch Epoch
 	Root  Root
@@ -100,6 +104,11 @@ type Garbage struct {
 	Orphans PackID
 	// Deleted, if set, is the last head of an owner that no longer exists.
 	Deleted Root
+
+	// Lent, if set, says that the packs up to it may still be needed, by a pin or by the owner.
+	Lent PackID
+	// Unpin, if set, is a pin that the deleted owner held.
+	Unpin PackID
 }
 
 // Template is what new actors start from.
@@ -108,6 +117,9 @@ type Template struct {
 	Spec
 	UID  UID  `json:"-"`
 	Root Root `json:"-"` // the files, and with Warm the booted memory too
+
+	Snapshot bool   `json:"snapshot,omitempty"` // it was made of an actor
+	Origin   Origin `json:"-"`
 }
 
 // Spec is the part of a template that its author chooses.

@@ -4,6 +4,8 @@
 // so the work follows the garbage and not the number of actors. The nodes share the
 // notes out. A dead pack is dead for good, so it does no harm if two nodes take one
 // note, or if one stalls halfway. What the notes miss, the scrubber finds with a Judge.
+//
+// A pack that a fork or a snapshot shares is dead only once its owner has let go of it, and every pin has too.
 package collect
 
 import (
@@ -167,10 +169,17 @@ func (c *collector) attempt(ctx context.Context, note registry.Note, p *progress
 			p.due = time.Now().Add(p.retry)
 		}
 	}()
-	if _, err := c.delete(ctx, note.Owner, note.Packs); err != nil {
+	if note.Unpin != (actor.PackID{}) {
+		if err := c.Registry.Unpin(ctx, note.Unpin); err != nil {
+			return false, err
+		}
+	}
+	if err := c.deleteUnneeded(ctx, note.Garbage, note.Packs); err == errNotYet {
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
-	if err := c.deleteCheckpoint(ctx, note.Owner, note.Deleted); err != nil {
+	if err := c.deleteCheckpoint(ctx, note.Garbage); err != nil {
 		return false, err
 	}
 	if note.Orphans != (actor.PackID{}) {
@@ -186,7 +195,7 @@ func (c *collector) attempt(ctx context.Context, note registry.Note, p *progress
 	return true, nil
 }
 
-// delete reports whether any of the packs existed. It spares those of other owners, which are a template's.
+// delete reports whether any of the packs existed. It spares those of other owners.
 func (c *collector) delete(ctx context.Context, owner actor.UID, packs []actor.PackID) (bool, error) {
 	var found atomic.Int64
 	work, ctx := errgroup.WithContext(ctx)
@@ -209,8 +218,9 @@ func (c *collector) delete(ctx context.Context, owner actor.UID, packs []actor.P
 }
 
 // deleteCheckpoint deletes the manifest's pack last, since it is the only list of the others.
-func (c *collector) deleteCheckpoint(ctx context.Context, owner actor.UID, root actor.Root) error {
-	if root.IsZero() || root.Pack.Owner != owner {
+func (c *collector) deleteCheckpoint(ctx context.Context, g actor.Garbage) error {
+	root := g.Deleted
+	if root.IsZero() || root.Pack.Owner != g.Owner {
 		return nil
 	}
 	packs, err := checkpoint.Packs(ctx, c.Store, c.Key, root)
@@ -222,11 +232,10 @@ func (c *collector) deleteCheckpoint(ctx context.Context, owner actor.UID, root 
 	case err != nil:
 		return err
 	}
-	if _, err := c.delete(ctx, owner, slices.DeleteFunc(packs, func(id actor.PackID) bool { return id == root.Pack })); err != nil {
+	if err := c.deleteUnneeded(ctx, g, slices.DeleteFunc(packs, func(id actor.PackID) bool { return id == root.Pack })); err != nil {
 		return err
 	}
-	_, err = c.delete(ctx, owner, []actor.PackID{root.Pack})
-	return err
+	return c.deleteUnneeded(ctx, g, []actor.PackID{root.Pack})
 }
 
 // deleteOrphans deletes upward from next until a run is absent, and returns where it

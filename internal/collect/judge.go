@@ -41,6 +41,16 @@ func NewJudge(reg *registry.Registry, st store.Store, key *checkpoint.Key) *Judg
 // Dead reports whether no checkpoint names the pack, or ever will. On any doubt the pack
 // lives: so do those of owners that the registry never knew, or knows only from a backup.
 func (j *Judge) Dead(ctx context.Context, id actor.PackID) (bool, error) {
+	// In this order: see unneeded.
+	if dropped, err := j.dropped(ctx, id); err != nil || !dropped {
+		return false, err
+	}
+	free, err := j.registry.Unpinned(ctx, id.Owner, []actor.PackID{id})
+	return len(free) > 0, err
+}
+
+// dropped reports whether the pack's owner has no more use for it.
+func (j *Judge) dropped(ctx context.Context, id actor.PackID) (bool, error) {
 	o, err := j.owner(ctx, id.Owner)
 	if err != nil {
 		return false, err

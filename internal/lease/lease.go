@@ -29,6 +29,7 @@ type Step struct {
 	LostPage []actor.SeqRange
 	// WantEntries asks for the ids that the registry keeps for this actor.
 	WantEntries bool
+	Birth       *Birth
 }
 
 // Activate begins an incarnation, in a new epoch. The entries that come back
@@ -69,7 +70,7 @@ func Commit(r actor.Record, c Checkpoint) Step {
 	r.Unsaved = c.Busy || r.Seq > c.Seq
 	s := Step{Record: r, Alive: r.Holder, Clear: c.Seq}
 	if len(c.Dropped) > 0 {
-		s.Garbage = &actor.Garbage{Owner: r.UID, Packs: c.Dropped}
+		s.Garbage = &actor.Garbage{Owner: r.UID, Packs: c.Dropped, Lent: r.Lent}
 	}
 	return s
 }
@@ -116,6 +117,8 @@ func Reap(r actor.Record) Step {
 type Found struct {
 	Root     actor.Root
 	Requests []actor.Seq // that it holds, past the record's Settled, in order
+	// Borrowed are the packs of other owners that it names.
+	Borrowed []actor.PackID
 }
 
 // Restore returns a record from a backup as it must be now. Nobody knows what the actor

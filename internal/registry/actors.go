@@ -144,11 +144,11 @@ func (r *Registry) deleteIf(ctx context.Context, id actor.ID, check func(agenda)
 			ops = append(ops, del(agendaKey(rec.UID)), del(timers.dueKey(rec.UID)))
 		}
 		if rec.Held() || !rec.Head.Root.IsZero() {
-			g := actor.Garbage{Owner: rec.UID, Deleted: rec.Head.Root}
+			g := actor.Garbage{Owner: rec.UID, Deleted: rec.Head.Root, Lent: rec.Lent, Unpin: rec.Origin.Pin}
 			if rec.Held() {
 				g.Orphans = lease.FirstOrphan(rec)
 			}
-			ops = append(ops, putGarbage(g, rec.Revision))
+			ops = append(append(ops, putGarbage(g, rec.Revision)), letGo(rec.Origin, rec.UID)...)
 		}
 		resp, err := r.write(ctx, tombstone, &pb.TxnRequest{
 			Compare: when(unchanged(key, rec.Revision), unchanged(agendaKey(rec.UID), revision)), Success: ops, Failure: do(get(key), get(tombstone)),

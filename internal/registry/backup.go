@@ -19,10 +19,13 @@ import (
 // etcd's KeyValue messages, each after its length, and then one with no key.
 const backupComment = "torpor registry backup 1"
 
+// madeMeanwhile is the Version of a pin that is younger than the backup's start.
+const madeMeanwhile = 1
+
 // backupOrder lets a backup take its time while the cluster runs. Notes come before
 // records, so none dooms a pack of a head in the backup. Templates come after
-// them, so one that is missing was deleted, and so were its actors.
-var backupOrder = []string{garbagePrefix, recordPrefix, entryPrefix, lostPrefix, agendaPrefix, templatePrefix, agreedPrefix, storePrefix, floorKey}
+// them, so one that is missing was deleted, and so were its actors. The same goes for pins and their holders.
+var backupOrder = []string{garbagePrefix, recordPrefix, entryPrefix, lostPrefix, agendaPrefix, templatePrefix, pinPrefix, agreedPrefix, storePrefix, floorKey}
 
 // Contents counts what a backup holds.
 type Contents struct {
@@ -41,6 +44,10 @@ func (r *Registry) Backup(ctx context.Context, w io.Writer) (Contents, error) {
 	c := Contents{Taken: time.Now()}
 	z := gzip.NewWriter(w)
 	z.Comment, z.ModTime = backupComment, c.Taken
+	began, err := r.read(ctx, get(identityKey))
+	if err != nil {
+		return c, err
+	}
 	for _, prefix := range backupOrder {
 		for s, more := prefixed(prefix), true; more; {
 			var kvs []*mvccpb.KeyValue
@@ -49,7 +56,11 @@ func (r *Registry) Backup(ctx context.Context, w io.Writer) (Contents, error) {
 				return c, err
 			}
 			for _, kv := range kvs {
-				if _, err := protodelim.MarshalTo(z, &mvccpb.KeyValue{Key: kv.Key, Value: kv.Value}); err != nil {
+				saved := &mvccpb.KeyValue{Key: kv.Key, Value: kv.Value}
+				if prefix == pinPrefix && kv.CreateRevision > began.Header.Revision {
+					saved.Version = madeMeanwhile
+				}
+				if _, err := protodelim.MarshalTo(z, saved); err != nil {
 					return c, err
 				}
 				s = s.beyond(string(kv.Key))

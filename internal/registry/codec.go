@@ -14,11 +14,13 @@ import (
 // text is its length and its bytes. The other values are few, and are JSON.
 //
 //	record:  format stamp[8] uid[16] template fence holder boot lastNode epoch seq
-//	         headEpoch root unsaved settled rollbacks ranges [lostPages exits unasked at cause]
+//	         headEpoch root unsaved settled rollbacks ranges [lostPages exits unasked at cause [origin (0, or 1 lent(pack))]]
+//	origin:  source[16] checkpoint pin(pack)
 //	lost:    format ranges
 //	ranges:  count (first last)...
 //	entry:   format key[16] print origin seq epoch undone
-//	garbage: format owner[16] count pack... orphans(pack) deleted(root)
+//	garbage: format owner[16] count pack... orphans(pack) deleted(root) [lent(pack) unpin(pack)]
+//	packs:   format count (first(pack) length)..., where a run's own owner is that of the run before
 //	root:    0, or 1 pack offset length sum[16]
 //	pack:    0 for the owner's own or 1 owner[16], then fence n
 const format = 1
@@ -165,9 +167,18 @@ func encodeRecord(r actor.Record, s stamp) []byte {
 	e.flag(r.Unsaved)
 	e.numbers(uint64(r.Settled), r.Rollbacks)
 	e.ranges(r.Lost)
-	if r.LostPages > 0 || r.Exits != (actor.Exits{}) {
+	related := r.Origin != actor.Origin{} || r.Lent != actor.PackID{}
+	if related || r.LostPages > 0 || r.Exits != (actor.Exits{}) {
 		e.numbers(r.LostPages, r.Exits.Count, r.Exits.Unasked, uint64(r.Exits.At))
 		e.text(r.Exits.Cause)
+	}
+	if related {
+		e.bytes(r.Origin.Source[:])
+		e.numbers(uint64(r.Origin.Checkpoint))
+		e.pack(r.Origin.Source, r.Origin.Pin)
+		if e.flag(r.Lent != actor.PackID{}) {
+			e.pack(r.UID, r.Lent)
+		}
 	}
 	return e
 }
@@ -186,6 +197,13 @@ func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
 	if len(d.rest) > 0 {
 		r.LostPages = d.number()
 		r.Exits = actor.Exits{Count: d.number(), Unasked: d.number(), At: int64(d.number()), Cause: d.text()}
+	}
+	if len(d.rest) > 0 {
+		d.bytes(r.Origin.Source[:])
+		r.Origin.Checkpoint, r.Origin.Pin = actor.Epoch(d.number()), d.pack(r.Origin.Source)
+		if d.flag() {
+			r.Lent = d.pack(r.UID)
+		}
 	}
 	return r, d.finish(kv)
 }
@@ -226,6 +244,10 @@ func encodeGarbage(g actor.Garbage) []byte {
 	}
 	e.pack(g.Owner, g.Orphans)
 	e.root(g.Owner, g.Deleted)
+	if g.Lent != (actor.PackID{}) || g.Unpin != (actor.PackID{}) {
+		e.pack(g.Owner, g.Lent)
+		e.pack(g.Owner, g.Unpin)
+	}
 	return e
 }
 
@@ -236,7 +258,47 @@ func decodeGarbage(kv *mvccpb.KeyValue) (g actor.Garbage, err error) {
 		g.Packs = append(g.Packs, d.pack(g.Owner))
 	}
 	g.Orphans, g.Deleted = d.pack(g.Owner), d.root(g.Owner)
+	if len(d.rest) > 0 {
+		g.Lent, g.Unpin = d.pack(g.Owner), d.pack(g.Owner)
+	}
 	return g, d.finish(kv)
+}
+
+func encodePacks(sorted []actor.PackID) []byte {
+	var starts []int
+	for i, p := range sorted {
+		if p.N--; i == 0 || sorted[i-1] != p {
+			starts = append(starts, i)
+		}
+	}
+	e := encoder{format}
+	e.numbers(uint64(len(starts)))
+	var owner actor.UID
+	for i, end := range append(starts, len(sorted))[1:] {
+		first := sorted[starts[i]]
+		e.pack(owner, first)
+		e.numbers(uint64(end - starts[i]))
+		owner = first.Owner
+	}
+	return e
+}
+
+func decodePacks(kv *mvccpb.KeyValue) (packs []actor.PackID, err error) {
+	d := newDecoder(kv)
+	var p actor.PackID
+	for range d.count() {
+		p = d.pack(p.Owner)
+		length := d.number()
+		if length > uint64(maxPinned-len(packs)) {
+			d.fail()
+			break
+		}
+		for range length {
+			packs = append(packs, p)
+			p.N++
+		}
+	}
+	return packs, d.finish(kv)
 }
 
 func encodeJSON(v any) []byte {

@@ -13,6 +13,9 @@ import (
 )
 
 func putGarbage(g actor.Garbage, revision int64) *pb.RequestOp {
+	if !g.Deleted.IsZero() && g.Lent != (actor.PackID{}) {
+		return put(deletedKey(g.Owner), encodeGarbage(g))
+	}
 	return put(garbageKey(g.Owner, revision), encodeGarbage(g))
 }
 

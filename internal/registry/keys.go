@@ -35,6 +35,13 @@ const (
 	revokedChangedKey = "trc" // → nothing; written with each revocation
 )
 
+// These keep the packs that forks and snapshots share. PIN is the name of a pack.
+const (
+	loanPrefix   = "o/" // UID, whether the pin is of another's checkpoint, PIN → the packs of that owner which the pin keeps
+	pinPrefix    = "p/" // PIN → all the packs that it keeps
+	holderPrefix = "q/" // PIN UID → nothing; that fork or snapshot holds the pin
+)
+
 const identityKey = seen.IdentityKey
 
 // restoring begins the identity of a registry that is half restored.
@@ -80,6 +87,26 @@ func lostKey(uid actor.UID, page uint64) string { return lostOf(uid).from + be64
 // garbageKey takes the revision that the transaction is conditional on, so no two notes share a key.
 func garbageKey(owner actor.UID, revision int64) string {
 	return garbagePrefix + string(owner[:]) + be64(uint64(revision))
+}
+
+// deletedKey is the key of the note that an owner's deletion leaves, if it may have lent packs.
+func deletedKey(owner actor.UID) string { return garbagePrefix + string(owner[:]) + "deleted" }
+
+func packKey(p actor.PackID) string {
+	return string(p.Owner[:]) + be64(uint64(p.Fence)) + string(binary.BigEndian.AppendUint32(nil, p.N))
+}
+
+func pinKey(pin actor.PackID) string                   { return pinPrefix + packKey(pin) }
+func holdersOf(pin actor.PackID) span                  { return prefixed(holderPrefix + packKey(pin)) }
+func holderKey(pin actor.PackID, uid actor.UID) string { return holdersOf(pin).from + string(uid[:]) }
+func loansOf(owner actor.UID) span                     { return prefixed(loanPrefix + string(owner[:])) }
+
+// loanKey puts the pins of an owner's own checkpoints first, since they keep the most of its packs.
+func loanKey(owner actor.UID, pin actor.PackID) string {
+	if pin.Owner == owner {
+		return loansOf(owner).from + "0" + packKey(pin)
+	}
+	return loansOf(owner).from + "1" + packKey(pin)
 }
 
 // deletionKey is a tombstone that many ids share, so that tombstones never need collecting.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -74,6 +75,14 @@ func touch(key string) *pb.RequestOp {
 
 func nested(t *pb.TxnRequest) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: t}}
+}
+
+// folded lets one transaction hold 2,000 writes beside 100 conditions, since etcd limits only each path through it.
+func folded(ops []*pb.RequestOp) (outer []*pb.RequestOp) {
+	for some := range slices.Chunk(ops, 20) {
+		outer = append(outer, nested(&pb.TxnRequest{Success: some}))
+	}
+	return outer
 }
 
 // innerOf returns the answer to a transaction that was nested alone in another.

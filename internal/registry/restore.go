@@ -59,6 +59,9 @@ func Restore(ctx context.Context, addrs []string, keys *trust.Keys, file io.Read
 			return Contents{}, err
 		}
 	}
+	if err := plan.pinFound(); err != nil {
+		return Contents{}, err
+	}
 	load := &pb.TxnRequest{}
 	size := 0
 	flush := func() error {
@@ -68,6 +71,10 @@ func Restore(ctx context.Context, addrs []string, keys *trust.Keys, file io.Read
 	}
 	add := func(prefix string, kv *mvccpb.KeyValue) error {
 		ops, err := plan.restore(prefix, kv)
+		if len(ops) > 4 { // a pin of many owners
+			_, err = r.txn(ctx, &pb.TxnRequest{Success: folded(ops)})
+			return err
+		}
 		load.Success, size = append(load.Success, ops...), size+len(kv.Value)
 		if err == nil && (len(load.Success) >= 120 || size >= maxBatchBytes) {
 			err = flush()
@@ -85,6 +92,11 @@ func Restore(ctx context.Context, addrs []string, keys *trust.Keys, file io.Read
 			if err := add(recordPrefix, &mvccpb.KeyValue{Key: []byte(recordKey(rec.ID)), Value: encodeRecord(rec, stamp{})}); err != nil {
 				return Contents{}, err
 			}
+		}
+	}
+	for _, p := range plan.foundPins {
+		if err := add(pinPrefix, &mvccpb.KeyValue{Key: []byte(pinKey(p.id)), Value: encodePacks(p.packs)}); err != nil {
+			return Contents{}, err
 		}
 	}
 	slices.Sort(plan.Found)
@@ -123,21 +135,28 @@ type restorePlan struct {
 	deleted   map[actor.UID]bool // before the backup; some of their packs are still to go
 	servers   map[string]actor.StoreServer
 	found     map[actor.UID]lease.Found
+
+	pins      map[actor.PackID]bool
+	lenders   map[actor.UID]bool // a pin keeps some of their packs
+	foundPins map[actor.UID]pin  // for the forks that were made since the backup
 }
 
 // record returns what the backup knows of an actor. For one that was made since, the uid gives away its template.
 func (p *restorePlan) record(uid actor.UID) (actor.Record, bool) {
 	t, ok := p.templates[familyOf(uid)]
 	if rec, known := p.actors[uid]; known {
-		return rec, ok
+		return rec, ok && p.hasPin(rec.Origin)
 	}
-	return actor.Record{ID: actor.ID(fmt.Sprintf("found-%x", uid[:ownBytes])), UID: uid, Template: t.Name}, ok && uid != t.UID && !p.deleted[uid]
+	rec := actor.Record{ID: actor.ID(fmt.Sprintf("found-%x", uid[:ownBytes])), UID: uid, Template: t.Name}
+	rec.Origin.Pin = p.foundPins[uid].id
+	return rec, ok && uid != t.UID && !p.deleted[uid]
 }
 
 // planRestore checks all of a backup, before anything is changed.
 func planRestore(file io.ReadSeeker, now time.Time) (*restorePlan, error) {
 	p := &restorePlan{floor: uint64(max(0, now.UnixMicro())), templates: map[family]actor.Template{},
-		actors: map[actor.UID]actor.Record{}, deleted: map[actor.UID]bool{}, servers: map[string]actor.StoreServer{}}
+		actors: map[actor.UID]actor.Record{}, deleted: map[actor.UID]bool{}, servers: map[string]actor.StoreServer{},
+		pins: map[actor.PackID]bool{}, lenders: map[actor.UID]bool{}, foundPins: map[actor.UID]pin{}}
 	var highest uint64
 	var err error
 	p.Taken, err = readBackup(file, func(prefix string, kv *mvccpb.KeyValue) error {
@@ -155,6 +174,8 @@ func planRestore(file io.ReadSeeker, now time.Time) (*restorePlan, error) {
 			g, err := decodeGarbage(kv)
 			p.deleted[g.Owner] = true // or it has a record
 			return err
+		case prefix == pinPrefix:
+			return p.notePin(kv)
 		case prefix == storePrefix:
 			s, err := decodeJSON[actor.StoreServer](kv)
 			p.servers[s.Name] = s
@@ -164,6 +185,7 @@ func planRestore(file io.ReadSeeker, now time.Time) (*restorePlan, error) {
 		}
 		return nil
 	})
+	maps.DeleteFunc(p.templates, func(_ family, t actor.Template) bool { return !p.hasPin(t.Origin) })
 	if err == nil && (now.Before(p.Taken) || p.floor <= highest) {
 		err = fmt.Errorf("this machine's clock is behind the backup, which is from %s: set the clock", p.Taken.UTC().Format(time.RFC3339))
 	}
@@ -179,11 +201,19 @@ func (p *restorePlan) restore(prefix string, kv *mvccpb.KeyValue) ([]*pb.Request
 			return nil, err
 		}
 		p.Actors++
-		return do(put(key, encodeRecord(lease.Restore(rec, p.found[rec.UID], p.floor), stamp{})), put(userKey(rec.UID), []byte(rec.ID))), nil
+		if p.lenders[rec.UID] { // its record may be older than the pin
+			rec.Lent = actor.PackID{Owner: rec.UID, Fence: actor.Fence(p.floor)}
+		}
+		return putActor(lease.Restore(rec, p.found[rec.UID], p.floor)), nil
 	case templatePrefix:
 		t, err := decodeTemplate(kv)
+		if err != nil || !p.hasPin(t.Origin) {
+			return nil, err
+		}
 		p.Templates++
-		return do(put(key, kv.Value), put(ownerKey(t.UID), []byte(t.Name))), err
+		return putTemplate(t), nil
+	case pinPrefix:
+		return restorePin(kv)
 	case entryPrefix, lostPrefix, agendaPrefix:
 		var owner actor.UID
 		copy(owner[:], key[len(prefix):])

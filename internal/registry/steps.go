@@ -28,8 +28,17 @@ func (r *Registry) Apply(ctx context.Context, s lease.Step) (actor.Record, []act
 	}
 	value := encodeRecord(rec, stampOf(s))
 	txn := stepTxn(s, value)
+	send := func() (*pb.TxnResponse, error) { return r.write(ctx, deletionKey(rec.ID), txn) }
+	if s.Birth != nil {
+		birth, err := birthTxn(rec, *s.Birth)
+		if err != nil {
+			return actor.Record{}, nil, err
+		}
+		txn.Success = append(txn.Success, nested(birth))
+		send = func() (*pb.TxnResponse, error) { return r.txn(ctx, txn) } // it writes more than one batch key covers
+	}
 	for {
-		resp, err := r.write(ctx, deletionKey(rec.ID), txn)
+		resp, err := send()
 		if err != nil {
 			return actor.Record{}, nil, err
 		}
@@ -63,6 +72,9 @@ func stampOf(s lease.Step) stamp {
 	}
 	if e.flag(s.Garbage != nil) {
 		e.bytes(encodeGarbage(*s.Garbage))
+	}
+	if s.Birth != nil {
+		e.bytes(encodeJSON(s.Birth.Offspring))
 	}
 	sum := sha256.Sum256(e)
 	return stamp(sum[:])

@@ -15,11 +15,13 @@ type storedTemplate struct {
 	Spec actor.Spec
 	UID  actor.UID
 	Root actor.Root
+
+	Origin actor.Origin `json:",omitzero"`
 }
 
 func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
 	t, err := decodeJSON[storedTemplate](kv)
-	return actor.Template{Name: t.Name, Spec: t.Spec, UID: t.UID, Root: t.Root}, err
+	return actor.Template{Name: t.Name, Spec: t.Spec, UID: t.UID, Root: t.Root, Snapshot: t.Origin != actor.Origin{}, Origin: t.Origin}, err
 }
 
 type build struct {
@@ -62,7 +64,7 @@ func (r *Registry) BeginTemplate(ctx context.Context, name string, by actor.Hold
 // CommitTemplate publishes it, and leaves dropped for the collector. It is Conflict if the name has been taken or the build given up.
 func (r *Registry) CommitTemplate(ctx context.Context, t actor.Template, dropped []actor.PackID) error {
 	key := templatePrefix + t.Name
-	ops := do(del(buildKey(t.UID)), put(ownerKey(t.UID), []byte(t.Name)), put(key, encodeJSON(storedTemplate{t.Name, t.Spec, t.UID, t.Root})))
+	ops := append(putTemplate(t), del(buildKey(t.UID)))
 	if len(dropped) > 0 {
 		ops = append(ops, putGarbage(actor.Garbage{Owner: t.UID, Packs: dropped}, 0))
 	}
@@ -115,6 +117,12 @@ func (r *Registry) TemplateOf(ctx context.Context, rec actor.Record) (actor.Temp
 	return t, nil
 }
 
+// Template returns the template of that name.
+func (r *Registry) Template(ctx context.Context, name string) (actor.Template, error) {
+	t, _, err := r.template(ctx, name)
+	return t, err
+}
+
 func (r *Registry) template(ctx context.Context, name string) (t actor.Template, revision int64, err error) {
 	resp, err := r.read(ctx, get(templatePrefix+name))
 	if err != nil {
@@ -143,7 +151,10 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	key := templatePrefix + name
+	key, g := templatePrefix+name, actor.Garbage{Owner: t.UID, Deleted: t.Root, Unpin: t.Origin.Pin}
+	if t.Root.Pack.Owner == t.UID {
+		g.Lent = t.Root.Pack // snapshots outlive it
+	}
 	for {
 		// The transaction checks this too, but would read every user to do so.
 		users, _, err := r.page(ctx, usersOf(t.UID), 1)
@@ -155,7 +166,7 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 		}
 		resp, err := r.txn(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(key, revision), empty(usersOf(t.UID))),
-			Success: do(del(key), del(ownerKey(t.UID)), putGarbage(actor.Garbage{Owner: t.UID, Deleted: t.Root}, revision)),
+			Success: append(do(del(key), del(ownerKey(t.UID)), putGarbage(g, revision)), letGo(t.Origin, t.UID)...),
 			// Writing it again disarms late copies of this, which could follow a Conflict.
 			Failure: do(nested(&pb.TxnRequest{Compare: when(unchanged(key, revision)), Success: do(touch(key))}), get(key), get(ownerKey(t.UID))),
 		})

@@ -80,11 +80,15 @@ func whole(ctx context.Context, st store.Store, key *checkpoint.Key, rec actor.R
 	if err != nil {
 		return lease.Found{}, err
 	}
+	var borrowed []actor.PackID
 	for _, p := range named {
+		if p.Owner != rec.UID {
+			borrowed = append(borrowed, p)
+		}
 		if _, ok := slices.BinarySearchFunc(stored, p, byAge); !ok && p.Owner == rec.UID && !lease.IsDead(rec, p) {
 			return lease.Found{}, nil
 		}
 	}
 	held, err := checkpoint.Requests(ctx, st, key, root, rec.Settled)
-	return lease.Found{Root: root, Requests: held}, err
+	return lease.Found{Root: root, Requests: held, Borrowed: borrowed}, err
 }

@@ -1,0 +1,110 @@
+package registry
+
+import (
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
+)
+
+// PlanFork returns the step that makes offspring of rec's head. packs lists what a checkpoint names.
+// It is actor.ErrFenced if the actor has been deleted.
+func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Offspring, packs func(context.Context, actor.Root) ([]actor.PackID, error)) (lease.Step, error) {
+	t, err := r.TemplateOf(ctx, rec)
+	if actor.CodeOf(err) == actor.NotFound {
+		return lease.Step{}, actor.ErrFenced
+	}
+	b := lease.Birth{Offspring: want, Spec: t.Spec, Root: rec.Head.Root}
+	if b.Root.IsZero() && want.Snapshot != "" {
+		b.Root = t.Root
+	}
+	if err == nil && !b.Root.IsZero() {
+		if b.Packs, err = packs(ctx, b.Root); err == nil {
+			_, err = newPin(b.Root.Pack, b.Packs) // a holder cannot survive the failure of a step
+		}
+	}
+	return lease.Fork(rec, b), err
+}
+
+// birthTxn makes all of a step's offspring, or none if a name is taken. The step happens
+// either way, and that disarms late copies of this. Unborn tells the outcome.
+func birthTxn(source actor.Record, b lease.Birth) (*pb.TxnRequest, error) {
+	origin := actor.Origin{Source: source.UID, Checkpoint: source.Head.Epoch, Pin: b.Root.Pack}
+	txn := new(pb.TxnRequest)
+	var ops []*pb.RequestOp
+	if !b.Root.IsZero() {
+		p, err := newPin(origin.Pin, b.Packs)
+		if err != nil {
+			return nil, err
+		}
+		ops = p.puts()
+	}
+	for _, id := range b.Forks {
+		rec := actor.Record{ID: id, UID: newActorUID(source.UID), Template: source.Template,
+			LastNode: source.LastNode, Head: actor.Head{Root: b.Root}, Origin: origin}
+		txn.Compare = append(txn.Compare, absent(recordKey(id)))
+		ops = append(ops, putActor(rec)...)
+	}
+	if b.Snapshot != "" {
+		t := actor.Template{Name: b.Snapshot, Spec: b.Spec, UID: newTemplateUID(), Root: b.Root, Origin: origin}
+		t.Warm = t.Warm || !source.Head.Root.IsZero()
+		txn.Compare = append(txn.Compare, absent(templatePrefix+t.Name), absent(familyKey(t.UID)))
+		ops = append(append(ops, put(familyKey(t.UID), nil)), putTemplate(t)...)
+	}
+	txn.Success = folded(ops)
+	return txn, nil
+}
+
+// putActor writes a new record, and the keys that follow from it.
+func putActor(rec actor.Record) []*pb.RequestOp {
+	return append(do(put(recordKey(rec.ID), encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(rec.ID))), hold(rec.Origin, rec.UID)...)
+}
+
+// putTemplate is the same for a template.
+func putTemplate(t actor.Template) []*pb.RequestOp {
+	stored := storedTemplate{t.Name, t.Spec, t.UID, t.Root, t.Origin}
+	return append(do(put(templatePrefix+t.Name, encodeJSON(stored)), put(ownerKey(t.UID), []byte(t.Name))), hold(t.Origin, t.UID)...)
+}
+
+// Unborn returns those of want that do not exist, and the oldest of source's checkpoints that the rest came from.
+// It is Conflict if a name belongs to something that did not come from source.
+func (r *Registry) Unborn(ctx context.Context, source actor.UID, want actor.Offspring) (rest actor.Offspring, from actor.Epoch, err error) {
+	var gets []*pb.RequestOp
+	for _, id := range want.Forks {
+		gets = append(gets, get(recordKey(id)))
+	}
+	// It is too large for a batch. One revision shows all of a birth or none.
+	resp, err := r.run(ctx, append(gets, get(templatePrefix+want.Snapshot))...)
+	if err != nil {
+		return rest, 0, err
+	}
+	var epochs []actor.Epoch
+	for i, id := range want.Forks {
+		if one(resp, i) == nil {
+			rest.Forks = append(rest.Forks, id)
+			continue
+		}
+		rec, err := decodeRecord(one(resp, i))
+		if err != nil {
+			return rest, 0, err
+		}
+		if rec.Origin.Source != source {
+			return rest, 0, actor.Errorf(actor.Conflict, "actor %q exists, and is no fork of this actor: delete it first, or use another id", id)
+		}
+		epochs = append(epochs, rec.Origin.Checkpoint)
+	}
+	if kv := one(resp, len(gets)); kv == nil {
+		rest.Snapshot = want.Snapshot
+	} else if t, err := decodeTemplate(kv); err != nil {
+		return rest, 0, err
+	} else if epochs = append(epochs, t.Origin.Checkpoint); t.Origin.Source != source {
+		return rest, 0, nameTaken(t.Name)
+	}
+	if len(epochs) > 0 {
+		from = slices.Min(epochs)
+	}
+	return rest, from, nil
+}

@@ -1,0 +1,165 @@
+package registry
+
+import (
+	"context"
+	"encoding/binary"
+	"iter"
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+const (
+	// These keep a pin, and its removal, within one transaction. So many packs hold about a terabyte.
+	maxPinned, maxPinnedOwners = 1 << 18, 1000
+	// glance is how many of an owner's pins are tried before all are read.
+	glance = 32
+)
+
+// A pin keeps every pack of one checkpoint, whoever owns it, while a fork or a snapshot that began there exists.
+// It refers to no other pin, so a fork of a fork keeps nothing of its ancestors that its own checkpoint does not name.
+type pin struct {
+	id    actor.PackID
+	packs []actor.PackID // sorted
+}
+
+func newPin(id actor.PackID, packs []actor.PackID) (pin, error) {
+	p := pin{id, slices.SortedFunc(slices.Values(packs), actor.PackID.Compare)}
+	if owners := len(maps.Collect(p.byOwner())); len(packs) > maxPinned || owners > maxPinnedOwners {
+		return p, actor.Errorf(actor.TooLarge, "the actor's checkpoint has %d packs, from %d actors: at most %d, from %d, can be shared",
+			len(packs), owners, maxPinned, maxPinnedOwners)
+	}
+	return p, nil
+}
+
+func (p pin) byOwner() iter.Seq2[actor.UID, []actor.PackID] {
+	return func(yield func(actor.UID, []actor.PackID) bool) {
+		for start, end := 0, 1; start < len(p.packs); end++ {
+			if end < len(p.packs) && p.packs[end].Owner == p.packs[start].Owner {
+				continue
+			}
+			if !yield(p.packs[start].Owner, p.packs[start:end]) {
+				return
+			}
+			start = end
+		}
+	}
+}
+
+func (p pin) puts() []*pb.RequestOp {
+	ops := do(put(pinKey(p.id), encodePacks(p.packs)))
+	for owner, packs := range p.byOwner() {
+		ops = append(ops, put(loanKey(owner, p.id), encodePacks(packs)))
+	}
+	return ops
+}
+
+func decodePin(kv *mvccpb.KeyValue) (p pin, err error) {
+	name := &decoder{rest: kv.Key[len(pinPrefix):]}
+	var fence [8]byte
+	var n [4]byte
+	name.bytes(p.id.Owner[:])
+	name.bytes(fence[:])
+	name.bytes(n[:])
+	p.id.Fence, p.id.N = actor.Fence(binary.BigEndian.Uint64(fence[:])), binary.BigEndian.Uint32(n[:])
+	if err := name.finish(kv); err != nil {
+		return p, err
+	}
+	p.packs, err = decodePacks(kv)
+	return p, err
+}
+
+// hold has a fork or a snapshot keep its pin.
+func hold(o actor.Origin, holder actor.UID) []*pb.RequestOp {
+	if o.Pin == (actor.PackID{}) {
+		return nil
+	}
+	return do(put(holderKey(o.Pin, holder), nil))
+}
+
+// letGo undoes hold. The same transaction must leave Garbage that names the pin.
+func letGo(o actor.Origin, holder actor.UID) []*pb.RequestOp {
+	if o.Pin == (actor.PackID{}) {
+		return nil
+	}
+	return do(del(holderKey(o.Pin, holder)))
+}
+
+// Unpin removes a pin unless it has a holder, and leaves Garbage for all its packs, which others may still need.
+// The pin goes first: if it stayed until they had been judged, two pins could each spare a pack for the other.
+func (r *Registry) Unpin(ctx context.Context, id actor.PackID) error {
+	for {
+		// The transaction checks this too, but would read every holder to do so.
+		if holders, _, err := r.page(ctx, holdersOf(id), 1); err != nil || len(holders) > 0 {
+			return err
+		}
+		resp, err := r.read(ctx, get(pinKey(id)))
+		if err != nil || one(resp, 0) == nil {
+			return err
+		}
+		p, err := decodePin(one(resp, 0))
+		if err != nil {
+			return err
+		}
+		revision, ops := one(resp, 0).ModRevision, do(del(pinKey(id)))
+		for owner, packs := range p.byOwner() {
+			g := actor.Garbage{Owner: owner, Packs: packs, Lent: packs[len(packs)-1]}
+			ops = append(ops, del(loanKey(owner, id)), put(garbageKey(owner, revision)+packKey(id), encodeGarbage(g)))
+		}
+		resp, err = r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(pinKey(id), revision), empty(holdersOf(id))), Success: folded(ops)})
+		if err != nil || resp.Succeeded {
+			return err
+		}
+	}
+}
+
+// Unpinned returns those of owner's packs that, at one moment during the call, no pin kept.
+// If owner's head had dropped them before the call, no pin will ever keep them again.
+func (r *Registry) Unpinned(ctx context.Context, owner actor.UID, packs []actor.PackID) ([]actor.PackID, error) {
+	free := map[actor.PackID]bool{}
+	for _, id := range packs {
+		free[id] = true
+	}
+	spare := func(loans []*mvccpb.KeyValue) error {
+		for _, kv := range loans {
+			kept, err := decodePacks(kv)
+			if err != nil {
+				return err
+			}
+			for _, id := range kept {
+				delete(free, id)
+			}
+		}
+		return nil
+	}
+	if len(free) == 0 {
+		return nil, nil
+	}
+	// An owner may have a great many pins, and then the first few mostly keep all that is asked about.
+	loans, _, err := r.page(ctx, loansOf(owner), glance)
+	if err == nil {
+		err = spare(loans)
+	}
+	if err != nil || len(free) == 0 {
+		return nil, err
+	}
+	// Only one read can prove a pack free. Between two pages, it could pass from a later pin to an earlier one.
+	resp, err := r.run(ctx, getSpan(loansOf(owner)))
+	if err == nil {
+		err = spare(all(resp, 0))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return slices.SortedFunc(maps.Keys(free), actor.PackID.Compare), nil
+}
+
+// Deleting reports whether the collector has yet to finish with the last head of a deleted owner.
+func (r *Registry) Deleting(ctx context.Context, owner actor.UID) (bool, error) {
+	resp, err := r.read(ctx, get(deletedKey(owner)))
+	return err == nil && one(resp, 0) != nil, err
+}
