@@ -126,6 +126,49 @@ paths:
         "200": {$ref: "#/components/responses/Checkpoint"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/actors/{id}/fork:
+    post:
+      summary: Make new actors with this one's memory, processes and files
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/ExpectRollbacks"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: Give one of the two.
+              properties:
+                id: {$ref: "#/components/schemas/Name"}
+                ids: {type: array, minItems: 1, maxItems: 100, items: {$ref: "#/components/schemas/Name"}}
+      responses:
+        "200": {$ref: "#/components/responses/Forked"}
+        "201": {$ref: "#/components/responses/Forked"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/actors/{id}/snapshot:
+    post:
+      summary: Make a warm template of an actor
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/ExpectRollbacks"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {$ref: "#/components/schemas/Name"}
+      responses:
+        "200": {$ref: "#/components/responses/Forked"}
+        "201": {$ref: "#/components/responses/Forked"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/actors/{id}/timers:
     get:
       summary: List an actor's timers, the earliest first
@@ -312,6 +355,19 @@ components:
             required: [checkpoint]
             properties:
               checkpoint: {$ref: "#/components/schemas/Count"}
+    Forked:
+      description: It has been made, by this call (201) or an earlier one (200).
+      headers:
+        Torpor-Rollbacks: {schema: {$ref: "#/components/schemas/Count"}}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [checkpoint]
+            properties:
+              checkpoint: {$ref: "#/components/schemas/Count"}
+              ids: {type: array, items: {$ref: "#/components/schemas/Name"}}
+              name: {$ref: "#/components/schemas/Name"}
     Problem:
       description: An error of the runtime's own.
       headers:
@@ -387,6 +443,7 @@ components:
         user: {type: string, description: "UID:GID, in numbers."}
         port: {type: integer}
         warm: {type: boolean}
+        snapshot: {type: boolean, description: It was made of an actor.}
         allow_egress: {type: array, items: {type: string}}
         memory: {type: integer, format: int64, description: Bytes.}
         disk: {type: integer, format: int64, description: Bytes.}

@@ -131,8 +131,13 @@ func (a *actor) start(path string, header ...string) func() reply {
 // send is start for a test of order: by the time that it returns, the request is on the wire.
 func (a *actor) send(path string) *net.TCPConn {
 	a.t.Helper()
+	return a.sendBody(path, nil)
+}
+
+func (a *actor) sendBody(path string, body []byte) *net.TCPConn {
+	a.t.Helper()
 	c := a.router()
-	req, err := http.NewRequest(http.MethodPost, c.URL+"/v1/actors/"+a.id+path, nil)
+	req, err := http.NewRequest(http.MethodPost, c.URL+"/v1/actors/"+a.id+path, bytes.NewReader(body))
 	check(a.t, err)
 	req.Header = headers("Authorization: Bearer " + c.Token)
 	conn, err := net.Dial("tcp", req.Host)

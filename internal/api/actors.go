@@ -83,6 +83,9 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 	if err := actor.CheckName("template name", body.Template); err != nil {
 		return err
 	}
+	if err := s.mayClone(r, body.Template); err != nil {
+		return err
+	}
 	rec, created, err := s.Registry.Create(r.Context(), id, body.Template)
 	if err != nil {
 		return err
@@ -114,6 +117,9 @@ func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
 		if err := mayUse(r, id); err != nil {
 			return err
 		}
+	}
+	if err := s.mayClone(r, body.Template); err != nil {
+		return err
 	}
 	if err := s.Registry.CreateAll(r.Context(), body.IDs, body.Template); err != nil {
 		return err

@@ -52,12 +52,14 @@ func New(cfg Config) http.Handler {
 	s.handle("GET /v1/actors", anyToken, s.bounded(s.listActors))
 	s.handle("POST /v1/actors/{id}/pause", owners, s.pause)
 	s.handle("POST /v1/actors/{id}/resume", owners, s.resume)
+	s.handle("POST /v1/actors/{id}/fork", owners, s.fork)
+	s.handle("POST /v1/actors/{id}/snapshot", owners, s.snapshot)
 	s.handle("GET /v1/actors/{id}/timers", owners, s.bounded(s.listTimers))
 	s.handle("DELETE /v1/actors/{id}/timers/{name}", owners, s.bounded(s.deleteTimer))
 
 	s.handle("PUT /v1/templates/{name}", admins, s.createTemplate)
 	s.handle("GET /v1/templates", observers, s.bounded(s.listTemplates))
-	s.handle("DELETE /v1/templates/{name}", admins, s.bounded(s.deleteTemplate))
+	s.handle("DELETE /v1/templates/{name}", anyToken, s.bounded(s.deleteTemplate))
 
 	s.handle("POST /v1/tokens", admins, s.bounded(s.createToken))
 	s.handle("GET /v1/tokens", admins, s.bounded(s.listTokens))
@@ -122,7 +124,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.report(w, noSuchCall(w, r)) // the mux would redirect
 		return
 	}
-	// Only a pause or a resume has a place in an actor's order.
+	// Only a pause, a resume or a fork has a place in an actor's order.
 	if r.Method != http.MethodPost || !strings.HasPrefix(r.URL.Path, "/v1/actors/") {
 		door.Of(r).Pass()
 	}

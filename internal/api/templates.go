@@ -45,6 +45,9 @@ func (s *server) deleteTemplate(w http.ResponseWriter, r *http.Request) error {
 	if err := actor.CheckName("template name", name); err != nil {
 		return err
 	}
+	if err := s.mayDeleteTemplate(r, name); err != nil {
+		return err
+	}
 	if err := s.Registry.DeleteTemplate(r.Context(), name); err != nil {
 		return err
 	}

@@ -45,6 +45,7 @@ type Facts struct {
 	Overdue bool // it has had its worker for long, and others wait
 	Closing bool // the node is stopping
 	Pausing bool
+	Forking bool // a fork's turn has come, and it has not yet been made
 
 	Guest, Frozen  bool
 	Unused         bool // it has had no request since WokeAt
@@ -68,7 +69,7 @@ type Facts struct {
 
 // Letter is the attempt whose turn it is.
 type Letter struct {
-	Pause bool
+	Pause bool // or a fork: neither needs the guest to run
 	// Held says whether its router saw a holder, and Fence is the only one that it may be delivered under.
 	Held  bool
 	Fence actor.Fence
@@ -211,7 +212,7 @@ func (f *Facts) ShouldCut() bool {
 //
 // Preconditions: f.Inc != nil.
 func (f *Facts) MayRelease() bool {
-	return f.Frozen && !f.Inc.Dirty && f.Inc.Open == 0 &&
+	return f.Frozen && !f.Inc.Dirty && f.Inc.Open == 0 && !f.Forking &&
 		(f.Leaving() || f.Head == nil && !f.Revive || f.Order == schedule.Displace || f.Impatient())
 }
 
@@ -223,7 +224,7 @@ func (f *Facts) ShouldEvict() bool {
 // MayDeliver reports whether the guest can be given the first letter.
 func (f *Facts) MayDeliver() bool {
 	inc := f.Inc
-	if f.Head == nil || f.Head.Pause || !f.Running() || inc.Unbegun || f.Leaving() || !f.Reached(inc.DialAt) {
+	if f.Head == nil || f.Head.Pause || !f.Running() || inc.Unbegun || f.Leaving() || f.Forking || !f.Reached(inc.DialAt) {
 		return false
 	}
 	if inc.Finishing && (f.Overdue || f.WantsCut()) { // or responses could overlap for ever

@@ -268,7 +268,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cfg := node.Config{Self: d.self.Holder, Registry: d.registry, Runtime: d.guests, Workers: d.Workers,
+	cfg := node.Config{Self: d.self.Holder, Registry: d.registry, Runtime: d.guests, PlanFork: forks{d}.PlanFork, Workers: d.Workers,
 		Memory: d.Memory, CheckpointEvery: d.CheckpointEvery, Link: link{d}, Stray: d.stray, Passed: passed, Metrics: d.metrics, Log: d.Log}
 	if d.StandIn != nil {
 		cfg.Link = nil
@@ -290,7 +290,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 	})
 
 	dialer := peer.NewDialer(d.Keys.ResumingTLS(), d.Lease)
-	d.router = router.New(router.Config{Self: d.self.Holder, Registry: d.registry, Machines: d.machines,
+	d.router = router.New(router.Config{Self: d.self.Holder, Registry: d.registry, Machines: d.machines, Forks: forks{d},
 		Lapsed: d.session.Lapsed, Lease: d.Lease, Metrics: d.metrics, Log: d.Log,
 		Reach: func(n actor.Node) peer.Node {
 			if n.Holder == d.self.Holder {

@@ -30,7 +30,7 @@ type arrival struct {
 }
 
 func (n *Node) arrivalOf(rec actor.Record) arrival {
-	a := arrival{known: true, root: rec.Head.Root, far: n.cfg.Link != nil && !n.cfg.Link.Near(rec.UID)}
+	a := arrival{known: true, root: rec.Head.Root, far: n.cfg.Link != nil && !n.cfg.Link.Near(rec.Home())}
 	a.cold = a.far && !a.root.IsZero() && !n.cfg.Runtime.Cached(a.root)
 	a.fresh = !a.cold && n.fetched.Contains(a.root)
 	return a

@@ -154,7 +154,7 @@ func (r *resident) stepWake(v view) bool {
 	report.restore = report.at.Sub(began) - report.lease
 	r.woke = report
 	r.n.cfg.Metrics.Wakes.WithLabelValues(report.from).Inc()
-	if stray := r.n.cfg.Stray; stray != nil && stray(r.inc.rec.UID) {
+	if stray := r.n.cfg.Stray; stray != nil && stray(r.inc.rec.Home()) {
 		r.n.cfg.Metrics.StrayWakes.WithLabelValues(report.from).Inc()
 	}
 	r.n.cfg.Metrics.WakeSeconds.WithLabelValues(report.from).Observe(report.at.Sub(began).Seconds())
@@ -330,6 +330,7 @@ func (r *resident) fail(cause error) {
 		}
 	}
 	r.endPause(&peer.TurnedBack{Reason: peer.Stale, Detail: "the actor crashed"})
+	r.endFork(&peer.TurnedBack{Reason: peer.Stale, Detail: "the actor crashed"})
 	r.ended()
 }
 

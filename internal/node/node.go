@@ -113,6 +113,9 @@ type Config struct {
 	Runtime  Runtime
 	Link     Link // nil if it is never slow
 
+	// PlanFork returns the step that makes offspring of a record's head.
+	PlanFork func(context.Context, actor.Record, actor.Offspring) (lease.Step, error)
+
 	Workers         int
 	Memory          int64 // bytes of RAM for all guests, running or frozen
 	CheckpointEvery time.Duration

@@ -36,7 +36,7 @@ func (r *resident) stepPause(v view) bool {
 	if inc == nil {
 		return false
 	}
-	if l := v.head; r.pause == nil && l != nil && l.Kind == peer.Pause && !v.unbegun {
+	if l := v.head; r.pause == nil && r.fork == nil && l != nil && l.Kind == peer.Pause && !v.unbegun {
 		r.beginPause(l)
 		return true
 	}

@@ -52,6 +52,7 @@ type resident struct {
 	inc     *incarnation
 	fence   actor.Fence // the highest that this node has seen
 	pause   *pause
+	fork    *fork
 	woke    wakeReport
 	arrival arrival
 	yielded time.Time // when it last gave up a worker
@@ -93,7 +94,7 @@ func (r *resident) look() view {
 	defer n.mu.Unlock()
 	now := time.Now()
 	v := view{order: n.table.Order(r.uid), closing: n.closing, deleted: r.deleted, drops: r.drops}
-	v.Facts = &conduct.Facts{Now: now, Order: v.order, Crowded: n.table.Crowded(), Overdue: n.table.Overdue(r.uid, now), Closing: !n.closing.IsZero(), Pausing: r.pause != nil,
+	v.Facts = &conduct.Facts{Now: now, Order: v.order, Crowded: n.table.Crowded(), Overdue: n.table.Overdue(r.uid, now), Closing: !n.closing.IsZero(), Pausing: r.pause != nil, Forking: r.fork != nil,
 		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, GrewAt: r.growth.At(), Yielded: r.yielded,
 		Workers: n.cfg.Workers, Movable: r.movable, Resumed: r.resumed, Revive: r.revive, Fence: r.fence}
 	if a := r.arrival; a.far && !a.cold {
@@ -104,7 +105,7 @@ func (r *resident) look() view {
 	}
 	if slot := r.box.Head(); slot != nil {
 		l := slot.Value
-		v.head, v.Head = l, &conduct.Letter{Pause: l.Kind == peer.Pause, Held: l.Record.Held(), Fence: l.Fence(),
+		v.head, v.Head = l, &conduct.Letter{Pause: l.Kind == peer.Pause || l.Kind == peer.Fork, Held: l.Record.Held(), Fence: l.Fence(),
 			Patience: l.Patience, Arrived: slot.Arrived, Queued: l.queued, Deadline: l.deadline}
 	}
 	if inc := r.inc; inc != nil {
@@ -160,7 +161,7 @@ func (r *resident) run() {
 
 // step does the most urgent thing, and reports whether there was one.
 func (r *resident) step(v view) bool {
-	return r.stepFail(v) || r.stepCommit(v) || r.stepFetch(v) || r.stepDrop(v) || r.stepStale(v) || r.stepPause(v) ||
+	return r.stepFail(v) || r.stepCommit(v) || r.stepFetch(v) || r.stepDrop(v) || r.stepStale(v) || r.stepFork(v) || r.stepPause(v) ||
 		r.stepFreeze(v) || r.stepRelease(v) || r.stepCut(v) || r.stepWake(v) || r.stepDeliver(v)
 }
 
@@ -187,6 +188,8 @@ func (r *resident) tell(s schedule.State) bool {
 	r.waking = r.waking && r.running() && r.woke.unused
 	if r.pause != nil {
 		r.waitingFor = "the actor was being paused"
+	} else if r.fork != nil {
+		r.waitingFor = "the actor was being forked"
 	} else if r.running() {
 		r.waitingFor = cmp.Or(r.inc.obstacle, "the actor was busy with earlier requests")
 	} else if s.Cold && n.table.Patience() > 0 {

@@ -29,11 +29,12 @@ var ErrUnsent = errors.New("node is unreachable")
 // Kind is what an attempt asks for.
 type Kind uint8
 
-// The kinds of attempt. All three wait their turn in the actor's mailbox.
+// The kinds of attempt. All wait their turn in the actor's mailbox.
 const (
 	Call Kind = iota
 	Pause
 	Resume
+	Fork
 )
 
 // Attempt is one try at getting a request to an actor.
@@ -82,6 +83,8 @@ type Request struct {
 	// If Expects is set, the actor's rollback count has to be Rollbacks.
 	Expects   bool
 	Rollbacks uint64
+	// Offspring is what a Fork makes.
+	Offspring actor.Offspring
 }
 
 // CheckRollbacks returns the error for a request that expects another count.
@@ -98,7 +101,7 @@ type Stage uint8
 // The stages, in order.
 const (
 	Queued    Stage = iota + 1 // in the mailbox
-	Delivered                  // the id is spent. A pause repeats it while it makes progress
+	Delivered                  // the id is spent. A pause or a fork repeats it while it makes progress
 	Begun                      // the answer's status, header and first bytes
 	Flowing                    // more of the answer's bytes
 )

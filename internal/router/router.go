@@ -47,6 +47,7 @@ type Config struct {
 	Reach func(actor.Node) peer.Node
 	// Machines returns where an actor's packs are stored.
 	Machines func(actor.UID) []string
+	Forks    Forks
 	// Lapsed returns when this node last found its own lease gone.
 	Lapsed  func() time.Time
 	Lease   time.Duration

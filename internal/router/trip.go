@@ -32,7 +32,7 @@ var (
 	errResting = errors.New("it keeps crashing")
 )
 
-// Request is a client's call, pause or resume.
+// Request is a client's call, pause, resume or fork.
 type Request struct {
 	ID   actor.ID
 	UID  actor.UID // if set, no other actor of that id gets it
@@ -66,6 +66,7 @@ type trip struct {
 	lane  *lane
 	place *mailbox.Place[route]
 
+	forking
 	search    placement.Search
 	uid       actor.UID // of the actor that an attempt has gone to
 	home      string    // the node that has that actor, or last had it
@@ -82,11 +83,18 @@ type trip struct {
 // and any number that are Flowing. An error before the first is an *actor.Error,
 // or ctx's. One after it means that the answer was broken off.
 func (r *Router) Do(ctx context.Context, req *Request, emit func(peer.Event) error) error {
-	t := &trip{Request: req, r: r, emit: emit, deadline: req.Arrived.Add(max(req.Wait, minWait)), nudged: make(chan struct{}, 1)}
+	return r.newTrip(req, emit).do(ctx)
+}
+
+func (r *Router) newTrip(req *Request, emit func(peer.Event) error) *trip {
+	return &trip{Request: req, r: r, emit: emit, deadline: req.Arrived.Add(max(req.Wait, minWait)), nudged: make(chan struct{}, 1)}
+}
+
+func (t *trip) do(ctx context.Context) error {
 	if err := t.enter(ctx); err != nil {
 		return err
 	}
-	defer r.exit(t)
+	defer t.r.exit(t)
 	err := t.run(ctx)
 	if code := actor.CodeOf(err); t.uncertain && (code == actor.NotDelivered || code == actor.Overloaded) {
 		return actor.Errorf(actor.Unconfirmed, "it is not known whether the request was delivered (%v): send it again with the same id to find out", err)
@@ -132,6 +140,14 @@ func (t *trip) run(ctx context.Context) error {
 			return t.answerAsleep(ctx, rt.rec)
 		}
 
+		if kind == peer.Fork {
+			if ended, err := t.prepareFork(waiting, rt.rec); ended {
+				return err
+			} else if err != nil {
+				continue
+			}
+		}
+
 		err = t.attempt(ctx, kind, rt)
 		t.r.setQueued(t, nil)
 		if err == nil && kind != t.Kind { // the actor is asleep, and can be moved
@@ -159,7 +175,7 @@ func (t *trip) run(ctx context.Context) error {
 		case t.delivered:
 			return t.inquire(ctx, rt.rec, err)
 		case !errors.As(err, &back):
-			t.uncertain = t.uncertain || t.Kind == peer.Call && !errors.Is(err, peer.ErrUnsent)
+			t.uncertain = t.uncertain || (t.Kind == peer.Call || t.Kind == peer.Fork) && !errors.Is(err, peer.ErrUnsent)
 			t.obstacle = fmt.Sprintf("%s could not be reached: %v", rt.to.Node.Node, err)
 			t.r.members.doubt(rt.to)
 			wait = t.search.Unreachable(only)
@@ -206,7 +222,7 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 		rec = r.remember(t.lane, rec)
 	}
 
-	if rest := lease.Rest(rec, time.Now()); rest > 0 && t.Kind != peer.Pause {
+	if rest := lease.Rest(rec, time.Now()); rest > 0 && t.Kind != peer.Pause && t.Kind != peer.Fork {
 		t.failure = fmt.Sprintf("the actor crashes at each wake from checkpoint %d (%s), so it is woken less and less often", rec.Head.Epoch, rec.Exits.Cause)
 		_ = sleep(ctx, min(rest, time.Second)) // it may be deleted meanwhile
 		return 0, nil, errResting
@@ -230,11 +246,11 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 		if to := r.members.live(holder); to != nil {
 			rt.patience = t.search.Held(to.Node, len(nodes))
 		}
-	case kind == peer.Pause:
+	case kind == peer.Pause, kind == peer.Fork:
 		return kind, rt, nil
 	case len(nodes) > 0:
 		r.pay(t, len(nodes))
-		c := t.search.Next(rec, nodes, r.cfg.Machines(rec.UID))
+		c := t.search.Next(rec, nodes, r.cfg.Machines(rec.Home()))
 		holder, rt.patience, rt.ifWarm = c.Node.Holder, c.Patience, c.IfWarm
 	}
 	if rt.to = r.members.live(holder); rt.to == nil {

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/client"
+)
+
+func init() { register("actor", actorForkCommand, actorSnapshotCommand) }
+
+const generatorsRepeat = `Each copy also gets the state of the guest's own random number generators (OpenSSL's,
+Node's, Python's), so it should seed them again. The kernel's source never repeats.`
+
+func actorForkCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "fork ID NEW...",
+		Short: "Make new actors with this one's memory, processes and files",
+		Long:  "Make new actors with this one's memory, processes and files. It runs on, or sleeps on.\n\n" + generatorsRepeat,
+		Args:  func(cmd *cobra.Command, args []string) error { return takes(2)(cmd, args[:min(len(args), 2)]) },
+	}
+	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
+		f, err := c.Fork(cmd.Context(), args[0], args[1:]...)
+		if !f.Created {
+			return says(f, "Nothing changed: %s had been forked from %s before", strings.Join(args[1:], ", "), args[0]), err
+		}
+		return says(f, "Forked %s at checkpoint %d into %s", args[0], f.Checkpoint, strings.Join(args[1:], ", ")), err
+	})
+}
+
+func actorSnapshotCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "snapshot ID TEMPLATE",
+		Short: "Make a warm template of an actor as it is now",
+		Long:  "Make a warm template of an actor as it is now. It runs on, or sleeps on.\n\n" + generatorsRepeat,
+		Args:  takes(2),
+	}
+	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
+		f, err := c.Snapshot(cmd.Context(), args[0], args[1])
+		if !f.Created {
+			return says(f, "Nothing changed: template %s had been made of %s before, at checkpoint %d", args[1], args[0], f.Checkpoint), err
+		}
+		return says(f, "Made template %s of %s at checkpoint %d", args[1], args[0], f.Checkpoint), err
+	})
+}

@@ -1,0 +1,25 @@
+package daemon
+
+import (
+	"context"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint"
+	"github.com/torpor-dev/torpor/internal/lease"
+)
+
+// forks implements router.Forks.
+type forks struct{ d *daemon }
+
+func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.Offspring) (lease.Step, error) {
+	return f.d.registry.PlanFork(ctx, rec, want, func(ctx context.Context, root actor.Root) ([]actor.PackID, error) {
+		if f.d.runtime == nil {
+			return checkpoint.Packs(ctx, f.d.store, f.d.packKey, root)
+		}
+		return f.d.runtime.Engine.Packs(ctx, root)
+	})
+}
+
+func (f forks) Unborn(ctx context.Context, source actor.UID, want actor.Offspring) (actor.Offspring, actor.Epoch, error) {
+	return f.d.registry.Unborn(ctx, source, want)
+}
