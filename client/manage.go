@@ -50,6 +50,8 @@ type Node struct {
 	Name        string `json:"name"`
 	Workers     int    `json:"workers"`
 	FreeWorkers int    `json:"free_workers"`
+	State       string `json:"state"`                 // "serving", "draining", "drained" or "unreachable"
+	ActorsLeft  int    `json:"actors_left,omitempty"` // while it is draining
 }
 
 // Paused is the outcome of a pause.

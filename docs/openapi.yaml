@@ -307,12 +307,77 @@ paths:
                 properties:
                   nodes:
                     type: array
+                    items: {$ref: "#/components/schemas/Node"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/nodes/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    get:
+      summary: Describe a live node
+      responses:
+        "200":
+          description: The node.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Node"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/nodes/{name}/drain:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    post:
+      summary: Have a node hand its actors over and take no more
+      parameters:
+        - {name: streams, in: query, description: How long open streams may go on., schema: {type: string, default: 30s}}
+        - {name: force, in: query, description: Drain even the last node that serves., schema: {type: boolean}}
+      responses:
+        "200":
+          description: The drain has begun.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Node"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Have a node take actors again
+      responses:
+        "200":
+          description: It does.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Node"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/members:
+    get:
+      summary: Examine every process of the cluster
+      responses:
+        "200":
+          description: If it is ready, any one of them may be restarted.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  ready: {type: boolean}
+                  members:
+                    type: array
                     items:
                       type: object
                       properties:
+                        role: {type: string, enum: [registry, store, node]}
                         name: {type: string}
-                        workers: {type: integer}
-                        free_workers: {type: integer}
+                        addr: {type: string}
+                        state: {type: string, enum: [serving, leading, retiring, draining, drained, down]}
+                        problem: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /readyz:
+    get:
+      summary: Whether a load balancer should use this node
+      security: []
+      responses:
+        "200": {description: It is neither drained nor stopping.}
         default: {$ref: "#/components/responses/Problem"}
 
   /metrics:
@@ -386,6 +451,14 @@ components:
               detail: {type: string}
 
   schemas:
+    Node:
+      type: object
+      properties:
+        name: {type: string}
+        workers: {type: integer}
+        free_workers: {type: integer}
+        state: {type: string, enum: [serving, draining, drained, unreachable]}
+        actors_left: {type: integer, description: While it is draining.}
     Name: {type: string, pattern: "^[a-z0-9][a-z0-9-]{0,62}$"}
     Count: {type: integer, format: int64, minimum: 0}
     Code:

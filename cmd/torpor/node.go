@@ -22,7 +22,7 @@ func nodeCommand() *cobra.Command {
 		Long: `Run a node, which routes requests and hosts workers.
 
 Without --join it stands alone, with its own registry and store under --dir.
-SIGINT or SIGTERM checkpoints every actor on it, and stops it.`,
+SIGINT or SIGTERM drains it, with 30 s for the requests in progress, and stops it.`,
 		Args: takes(0),
 	}
 	var cfg daemon.Config

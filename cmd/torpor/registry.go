@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/registry/member"
+	"github.com/torpor-dev/torpor/internal/systemd"
 )
 
 func init() { register("", registryCommand) }
@@ -40,6 +41,7 @@ func registryCommand() *cobra.Command {
 		if err != nil {
 			return unlessStopped(cmd, err)
 		}
+		systemd.Ready()
 		select {
 		case <-cmd.Context().Done():
 		case <-m.Done():

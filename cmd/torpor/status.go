@@ -16,9 +16,9 @@ func statusCommand() *cobra.Command {
 	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
 		nodes, err := c.Nodes(cmd.Context())
 		return result{map[string]any{"nodes": nodes}, func(w io.Writer) {
-			fmt.Fprintln(w, "NODE\tWORKERS\tFREE")
+			fmt.Fprintln(w, "NODE\tWORKERS\tFREE\tSTATE")
 			for _, n := range nodes {
-				fmt.Fprintf(w, "%s\t%d\t%d\n", n.Name, n.Workers, n.FreeWorkers)
+				fmt.Fprintf(w, "%s\t%d\t%d\t%s\n", n.Name, n.Workers, n.FreeWorkers, n.State)
 			}
 		}}, err
 	})

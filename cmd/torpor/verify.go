@@ -110,6 +110,7 @@ func verifyLoadCommand() *cobra.Command {
 	cmd.Flags().StringVar(&target.Witness, "witness", "", "`IP:PORT` of this machine at which the nodes can reach it")
 	cmd.Flags().DurationVar(&target.Skew, "skew", time.Second, "how far the nodes' clocks may be from this machine's")
 	cmd.Flags().BoolVar(&run.Harmless, "harmless", false, "the faults must roll back no actor")
+	cmd.Flags().BoolVar(&run.Gentle, "gentle", false, "nor fail a request, as befits drains and orderly restarts; adds slow requests to the load")
 	cmd.MarkFlagRequired("router")
 	cmd.MarkFlagRequired("witness")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -117,7 +118,7 @@ func verifyLoadCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		target.Token = c.Token
+		target.Token, run.Harmless = c.Token, run.Harmless || run.Gentle
 		cfg, err := config()
 		if err != nil {
 			return err

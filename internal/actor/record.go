@@ -69,6 +69,8 @@ type Node struct {
 	Addr    string // where other nodes reach it
 	Machine string // the same for a store server that it reaches without a network
 	Workers int
+	// Draining is set while it takes no new actors.
+	Draining bool `json:",omitempty"`
 }
 
 // StoreServer is a member of the replicated store.

@@ -204,20 +204,3 @@ func (s *server) deleteActor(w http.ResponseWriter, r *http.Request) error {
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }
-
-func (s *server) listNodes(w http.ResponseWriter, r *http.Request) error {
-	type nodeJSON struct {
-		Name        string `json:"name"`
-		Workers     int    `json:"workers"`
-		FreeWorkers int    `json:"free_workers"`
-	}
-	nodes := []nodeJSON{}
-	for _, load := range s.Router.Loads(r.Context(), func(actor.Holder) bool { return true }) {
-		n := nodeJSON{Name: load.Node.Node, Workers: load.Workers}
-		if load.Reachable {
-			n.FreeWorkers = load.Workers - len(load.Running)
-		}
-		nodes = append(nodes, n)
-	}
-	return reply(w, http.StatusOK, map[string]any{"nodes": nodes})
-}

@@ -30,9 +30,13 @@ type Config struct {
 	Registry *registry.Registry
 	Router   *router.Router
 	// Build makes and publishes a template from a tar stream.
-	Build   func(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error)
-	Metrics *metrics.Metrics
-	Log     *slog.Logger
+	Build func(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error)
+	// Members examines every process of the cluster.
+	Members func(ctx context.Context) ([]actor.Member, error)
+	// Draining reports whether this node is on its way out.
+	Draining func() bool
+	Metrics  *metrics.Metrics
+	Log      *slog.Logger
 }
 
 type server struct {
@@ -66,6 +70,10 @@ func New(cfg Config) http.Handler {
 	s.handle("DELETE /v1/tokens/{token}", admins, s.bounded(s.revokeToken))
 
 	s.handle("GET /v1/nodes", observers, s.listNodes)
+	s.handle("GET /v1/nodes/{name}", observers, s.getNode)
+	s.handle("POST /v1/nodes/{name}/drain", admins, s.drainNode)
+	s.handle("DELETE /v1/nodes/{name}/drain", admins, s.drainNode)
+	s.handle("GET /v1/members", observers, s.bounded(s.listMembers))
 	s.handle("GET /metrics", observers, plain(cfg.Metrics.Handler().ServeHTTP))
 	s.handle("GET /debug/pprof/", admins, plain(pprof.Index))
 	s.handle("GET /debug/pprof/profile", admins, plain(pprof.Profile))
@@ -107,6 +115,10 @@ func whyEnded(r *http.Request, err error) error {
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == "/healthz" {
 		_, _ = io.WriteString(w, "ok\n")
+		return
+	}
+	if r.URL.Path == "/readyz" {
+		s.report(w, s.ready(w))
 		return
 	}
 	r, stop, err := s.authenticate(r)

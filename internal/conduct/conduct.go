@@ -43,7 +43,7 @@ type Facts struct {
 	Order   schedule.Order
 	Workers int  // of the node
 	Overdue bool // it has had its worker for long, and others wait
-	Closing bool // the node is stopping
+	Closing bool // the node is stopping or draining, and the actor is to go
 	Pausing bool
 	Forking bool // a fork's turn has come, and it has not yet been made
 

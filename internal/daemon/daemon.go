@@ -30,14 +30,13 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox"
 	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/store/replica"
+	"github.com/torpor-dev/torpor/internal/systemd"
 	"github.com/torpor-dev/torpor/internal/token"
 	"github.com/torpor-dev/torpor/internal/trust"
 	"github.com/torpor-dev/torpor/internal/volume"
 )
 
 const (
-	// At shutdown, requests in progress get requestGrace to end, and actors saveGrace to be saved.
-	requestGrace, saveGrace = 5 * time.Second, 2 * time.Minute
 	// The disk cache leaves this share of its bound for its folders, and for files on their way out.
 	cacheSlack = 16
 )
@@ -106,6 +105,9 @@ type daemon struct {
 	session  *registry.Session
 	router   *router.Router
 	live     atomic.Pointer[[]string] // the nodes' names
+	front    *door.Door
+	server   *http.Server // of the front door
+	drain
 }
 
 // Run serves until ctx ends, and then checkpoints every actor and cleans up.
@@ -125,17 +127,15 @@ func Run(ctx context.Context, cfg Config) (err error) {
 			return err
 		}
 	}
-	d.Log.Info("serving", "node", cfg.Name, "listen", cfg.Listen, "workers", cfg.Workers)
+	d.Log.Info("serving", "node", cfg.Name, "listen", cfg.Listen, "workers", cfg.Workers, "drained", d.draining.Load())
+	systemd.Ready()
 	select {
 	case <-ctx.Done():
 	case err = <-d.failed:
 	case <-d.registry.Replaced():
 		err = registry.ErrReplaced
 	}
-	d.Log.Info("saving every actor, and stopping")
-	saving, cancel := context.WithTimeout(life, saveGrace)
-	defer cancel()
-	return errors.Join(err, d.node.Close(saving, requestGrace))
+	return errors.Join(err, d.stop(err == nil))
 }
 
 func (d *daemon) atExit(undo func() error) { d.undo = append(d.undo, undo) }
@@ -269,17 +269,18 @@ func (d *daemon) startNode(ctx context.Context) error {
 		return err
 	}
 	cfg := node.Config{Self: d.self.Holder, Registry: d.registry, Runtime: d.guests, PlanFork: forks{d}.PlanFork, Workers: d.Workers,
-		Memory: d.Memory, CheckpointEvery: d.CheckpointEvery, Link: link{d}, Stray: d.stray, Passed: passed, Metrics: d.metrics, Log: d.Log}
+		Memory: d.Memory, CheckpointEvery: d.CheckpointEvery, Link: link{d}, Stray: d.stray, HandOver: d.handOver, Passed: passed, Metrics: d.metrics, Log: d.Log}
 	if d.StandIn != nil {
 		cfg.Link = nil
 	}
 	if d.node = node.New(cfg); d.StandIn == nil {
 		d.keepMemory()
 	}
-	if err := d.serve(peer.NewServer(d.node, d.Keys.ResumingTLS(), d.Lease), d.PeerListen); err != nil {
+	d.stayDrained()
+	if err := d.serve(peer.NewServer(host{d.node, d}, d.Keys.ResumingTLS(), d.Lease), d.PeerListen); err != nil {
 		return err
 	}
-	if d.session, err = d.registry.Join(ctx, d.self, d.Lease); err != nil {
+	if err := d.join(ctx); err != nil {
 		return fmt.Errorf("join the cluster: %w", err)
 	}
 	d.atExit(func() error {
@@ -294,7 +295,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 		Lapsed: d.session.Lapsed, Lease: d.Lease, Metrics: d.metrics, Log: d.Log,
 		Reach: func(n actor.Node) peer.Node {
 			if n.Holder == d.self.Holder {
-				return d.node
+				return host{d.node, d}
 			}
 			return dialer.Node(n.Addr)
 		}})
@@ -316,13 +317,15 @@ func (d *daemon) startAPI(ctx context.Context) error {
 	d.background(tokens.Run)
 	s := &http.Server{
 		Handler: api.New(api.Config{Tokens: tokens, Registry: d.registry, Router: d.router,
-			Build: d.buildTemplate, Metrics: d.metrics, Log: d.Log}),
+			Build: d.buildTemplate, Members: d.members, Draining: d.draining.Load, Metrics: d.metrics, Log: d.Log}),
 		ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute,
 	}
+	s.Handler = d.seeOff(s.Handler)
 	front, err := door.Open(ctx, d.Listen, s)
 	if err != nil {
 		return cannotListen(err)
 	}
+	d.front, d.server = front, s
 	d.serveOn(front, s)
 	return nil
 }

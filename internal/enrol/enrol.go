@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
@@ -30,6 +31,14 @@ func Store(ctx context.Context, s actor.StoreServer, dir string, join []string, 
 		log.Warn("the next start will need the registry too", "err", err) // a full disk can still be read
 	}
 	return nil
+}
+
+// Addr returns the address at which the server of dir is enrolled.
+func Addr(dir string) (addr string, err error) {
+	note, err := os.ReadFile(filepath.Join(dir, "enrolled"))
+	_, rest, _ := strings.Cut(string(note), " at ")
+	addr, _, _ = strings.Cut(rest, " ")
+	return addr, err
 }
 
 func list(ctx context.Context, s actor.StoreServer, enrolledBefore bool, join []string, keys *trust.Keys, log *slog.Logger) error {

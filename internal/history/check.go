@@ -19,6 +19,7 @@ var (
 	ErrProtocol    = errors.New("the rules of the headers and errors")
 	ErrRecovery    = errors.New("service returns by itself")
 	ErrHarm        = errors.New("these faults roll back no actor")
+	ErrGentle      = errors.New("a drain or an orderly restart fails no request")
 	// ErrWeak means that the run proves too little, not that the system is wrong.
 	ErrWeak = errors.New("the run is too weak to count")
 )
@@ -48,8 +49,9 @@ func Check(h *History) []error {
 		l.checkIntact()
 		l.checkProtocol()
 		l.checkRecovery()
+		l.checkGentle()
 	}
-	found = append(found, checkNonces(h)...)
+	found = slices.Concat(found, checkNonces(h), checkSlow(h))
 	return append(found, checkStrength(h, lives)...)
 }
 

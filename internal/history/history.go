@@ -42,6 +42,8 @@ type Run struct {
 	Calm bool `json:"calm,omitempty"`
 	// Harmless is set if the run's faults must roll back no actor.
 	Harmless bool `json:"harmless,omitempty"`
+	// Gentle is set if they must fail no request either, but in ways that can be retried.
+	Gentle bool `json:"gentle,omitempty"`
 }
 
 // Actor names one life of an actor: Life rises when its id is used again.
@@ -130,8 +132,9 @@ type Answer struct {
 	BodySum string `json:"body_sum,omitempty"`
 	BodyLen int    `json:"body_len,omitempty"`
 
-	State string  `json:"state,omitempty"`
-	Lost  []Range `json:"lost,omitempty"`
+	State  string  `json:"state,omitempty"`
+	Holder string  `json:"holder,omitempty"`
+	Lost   []Range `json:"lost,omitempty"`
 
 	// Flaws lists headers and fields that were missing, malformed or forged.
 	Flaws []string `json:"flaws,omitempty"`

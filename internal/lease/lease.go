@@ -52,6 +52,12 @@ func Deliver(r actor.Record, e actor.Entry) Step {
 	return Step{Record: r, Alive: r.Holder, Add: &e}
 }
 
+// Hold makes the work under a hold count, where no request of this incarnation has done so.
+func Hold(r actor.Record) Step {
+	r.Unsaved = true
+	return Step{Record: r, Alive: r.Holder}
+}
+
 // Checkpoint is a cut whose packs the store has synced.
 type Checkpoint struct {
 	actor.Head

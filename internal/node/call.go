@@ -100,7 +100,7 @@ func (x *exchange) call(conn net.Conn) error {
 	begin := func() {
 		x.update(func() {
 			inc := x.inc
-			if !stream {
+			if x.began = time.Now(); !stream {
 				x.finishBy = finishBy
 			}
 			if inc.unbegun = false; x.durable {

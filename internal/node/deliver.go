@@ -134,6 +134,10 @@ func (r *resident) resume(ctx context.Context, l *letter) bool {
 	if ok, _ := r.take(l); !ok {
 		return true
 	}
+	if !r.takeHold(l.Hold) {
+		l.finish(&peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had moved"})
+		return true
+	}
 	r.resumed = true
 	x := r.newExchange(l)
 	l.next <- x.undelivered(func(context.Context) (peer.Event, error) {

@@ -36,6 +36,7 @@ type exchange struct {
 
 	// Guarded by Node.mu.
 	working  bool      // finished is not closed
+	began    time.Time // when its response did
 	finishBy time.Time // after this, a response that has begun is taken for a stream
 }
 

@@ -50,7 +50,7 @@ func (r *resident) stepFetch(v view) bool {
 	a := &r.arrival
 	switch {
 	case a.done != nil:
-		if len(v.drops) > 0 || !v.closing.IsZero() {
+		if len(v.drops) > 0 || v.Closing {
 			a.cancel()
 			<-a.done
 		} else if !closed(a.done) {

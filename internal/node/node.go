@@ -123,6 +123,9 @@ type Config struct {
 	// Stray, if set, reports whether an actor's packs belong only on other machines. It is for the metrics.
 	Stray func(actor.UID) bool
 
+	// HandOver, if set, resumes an actor on another node, with a hold that a drain has interrupted.
+	HandOver func(ctx context.Context, rec actor.Record, until time.Time) error
+
 	// Passed is told of each step of a save: "cut", "packs" and "commit". Fault tests crash the node there.
 	Passed  func(step string)
 	Metrics *metrics.Metrics
@@ -148,6 +151,8 @@ type Node struct {
 	dying     int64 // RAM of guests that are closing, and no longer have a resident
 	planned   time.Time
 	closing   time.Time // when requests in progress will be cut short; zero until Close
+	draining  time.Time // when streams will be; zero unless the node drains
+	handing   int       // holds on their way to other nodes
 }
 
 // New returns a node with no actors.
@@ -176,7 +181,7 @@ func (n *Node) Load(context.Context) (peer.Load, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	running, _, _ := n.table.Usage()
-	return peer.Load{Workers: n.cfg.Workers, Running: running}, nil
+	return peer.Load{Workers: n.cfg.Workers, Running: running, Draining: !n.draining.IsZero(), Left: len(n.residents) + n.handing}, nil
 }
 
 // Drop implements peer.Node. Unless the actor was deleted, an incarnation is left alone.

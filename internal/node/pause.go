@@ -54,20 +54,26 @@ func (r *resident) stepPause(v view) bool {
 			deadline = p.deadline
 		}
 	}
-	if v.open > 0 && v.Reached(deadline) {
+	if v.open > 0 && !deadline.IsZero() && v.Reached(deadline) {
 		if r.pause != nil {
 			r.pause.overran.Store(true)
 		}
-		flushed := !inc.dirty && inc.save == nil && v.Reached(inc.savedAt.Add(flushFor))
-		r.n.mu.Lock()
-		defer r.n.mu.Unlock()
-		for x := range inc.exchanges {
-			if flushed || x.working {
-				x.cancel(errCutShort)
-			}
-		}
+		r.cutShort(v, func(*exchange) bool { return true })
 	}
 	return false
+}
+
+// cutShort ends the exchanges that are due. Those that the guest has finished first get to reach their clients.
+func (r *resident) cutShort(v view, due func(*exchange) bool) {
+	inc := r.inc
+	flushed := !inc.dirty && inc.save == nil && v.Reached(inc.savedAt.Add(flushFor))
+	r.n.mu.Lock()
+	defer r.n.mu.Unlock()
+	for x := range inc.exchanges {
+		if (flushed || x.working) && due(x) {
+			x.cancel(errCutShort)
+		}
+	}
 }
 
 func (r *resident) beginPause(l *letter) {

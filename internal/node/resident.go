@@ -18,7 +18,7 @@ const (
 	// A running guest's RAM is measured this often.
 	weighEvery = 200 * time.Millisecond
 
-	stopping = "the node is stopping"
+	stopping, draining = "the node is stopping", "the node is draining"
 )
 
 // resident is an actor that has letters, an incarnation or a guest on this node.
@@ -80,11 +80,12 @@ func (r *resident) running() bool { return r.guest != nil && !r.frozen }
 // view is a copy of what other goroutines change, and of all else that conduct asks.
 type view struct {
 	*conduct.Facts
-	head    *letter
-	order   schedule.Order
-	closing time.Time
-	deleted bool
-	drops   []chan struct{}
+	head     *letter
+	order    schedule.Order
+	closing  time.Time
+	draining time.Time
+	deleted  bool
+	drops    []chan struct{}
 	activity
 }
 
@@ -93,7 +94,7 @@ func (r *resident) look() view {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := time.Now()
-	v := view{order: n.table.Order(r.uid), closing: n.closing, deleted: r.deleted, drops: r.drops}
+	v := view{order: n.table.Order(r.uid), closing: n.closing, draining: n.draining, deleted: r.deleted, drops: r.drops}
 	v.Facts = &conduct.Facts{Now: now, Order: v.order, Crowded: n.table.Crowded(), Overdue: n.table.Overdue(r.uid, now), Closing: !n.closing.IsZero(), Pausing: r.pause != nil, Forking: r.fork != nil,
 		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, GrewAt: r.growth.At(), Yielded: r.yielded,
 		Workers: n.cfg.Workers, Movable: r.movable, Resumed: r.resumed, Revive: r.revive, Fence: r.fence}
@@ -102,6 +103,8 @@ func (r *resident) look() view {
 	}
 	if v.Closing {
 		turnBack(r.box.Drain(), peer.Busy, stopping)
+	} else if !v.draining.IsZero() {
+		r.leaveLocked(v)
 	}
 	if slot := r.box.Head(); slot != nil {
 		l := slot.Value
@@ -161,7 +164,7 @@ func (r *resident) run() {
 
 // step does the most urgent thing, and reports whether there was one.
 func (r *resident) step(v view) bool {
-	return r.stepFail(v) || r.stepCommit(v) || r.stepFetch(v) || r.stepDrop(v) || r.stepStale(v) || r.stepFork(v) || r.stepPause(v) ||
+	return r.stepFail(v) || r.stepCommit(v) || r.stepFetch(v) || r.stepDrop(v) || r.stepStale(v) || r.stepFork(v) || r.stepPause(v) || r.stepDrain(v) ||
 		r.stepFreeze(v) || r.stepRelease(v) || r.stepCut(v) || r.stepWake(v) || r.stepDeliver(v)
 }
 

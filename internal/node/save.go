@@ -129,6 +129,7 @@ func (r *resident) released() {
 	r.guest.SetGate(nil)
 	r.inc.end(errReleased)
 	r.clean = r.inc.rec.Head.Root
+	r.handOver()
 	r.endPause(nil)
 	r.ended()
 }

@@ -98,6 +98,9 @@ func (n *Node) post(l *letter, ifHere bool) (*resident, error) {
 	}
 	uid := l.Record.UID
 	r := n.residents[uid]
+	if r == nil && !n.draining.IsZero() {
+		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: draining}
+	}
 	if r == nil && ifHere {
 		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: "its last node no longer had it"}
 	}

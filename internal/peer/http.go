@@ -59,6 +59,9 @@ func NewServer(n Node, cfg *tls.Config, lease time.Duration) *http.Server {
 	mux.Handle("POST /drop", handler(func(ctx context.Context, d *Drop, _ io.Reader, _ func(frame) error) error {
 		return n.Drop(ctx, *d)
 	}))
+	mux.Handle("POST /drain", handler(func(ctx context.Context, d *Drain, _ io.Reader, _ func(frame) error) error {
+		return n.Drain(ctx, *d)
+	}))
 	mux.Handle("POST /load", handler(func(ctx context.Context, _ *bool, _ io.Reader, send func(frame) error) error {
 		load, err := n.Load(ctx)
 		if err != nil {
@@ -153,6 +156,10 @@ func (r remote) Serve(ctx context.Context, a *Attempt, emit func(Event) error) e
 
 func (r remote) Drop(ctx context.Context, d Drop) error {
 	return r.call(ctx, "drop", d, nil, func(frame) error { return nil })
+}
+
+func (r remote) Drain(ctx context.Context, d Drain) error {
+	return r.call(ctx, "drain", d, nil, func(frame) error { return nil })
 }
 
 func (r remote) Load(ctx context.Context) (load Load, err error) {

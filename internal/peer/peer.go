@@ -21,6 +21,8 @@ type Node interface {
 	// Drop forgets what the node caches of an actor.
 	Drop(ctx context.Context, d Drop) error
 	Load(ctx context.Context) (Load, error)
+	// Drain begins or ends a drain, and does not wait for it.
+	Drain(ctx context.Context, d Drain) error
 }
 
 // ErrUnsent means that an attempt never left this process.
@@ -85,6 +87,8 @@ type Request struct {
 	Rollbacks uint64
 	// Offspring is what a Fork makes.
 	Offspring actor.Offspring
+	// Hold is what a resume brings along from a node that is draining.
+	Hold Hold
 }
 
 // CheckRollbacks returns the error for a request that expects another count.
@@ -144,6 +148,21 @@ type Drop struct {
 type Load struct {
 	Workers int
 	Running []actor.UID
+	// While it is Draining, it has so many actors Left to hand over.
+	Draining bool
+	Left     int
+}
+
+// Drain asks a node to hand its actors over and take no more, or to serve again.
+type Drain struct {
+	Undo    bool
+	Streams time.Duration // how long those that are open may go on
+}
+
+// Hold is what is left of an actor's hold.
+type Hold struct {
+	UID actor.UID // since the id may have been used again
+	For time.Duration
 }
 
 // The headers of the HTTP API.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,12 +22,13 @@ var errDisplaced = errors.New("another process has joined under this node's name
 // Session is a node's lease. A node has a lease while its key exists.
 type Session struct {
 	r    *Registry
-	node actor.Node
+	node actor.Node // as announced. Once Join has returned, only keep changes it
 	ttl  time.Duration
 
-	missing chan struct{} // tells keep to take a new lease now
-	stop    context.CancelFunc
-	done    chan struct{}
+	draining atomic.Bool
+	missing  chan struct{} // tells keep to take a new lease, or to announce a change, now
+	stop     context.CancelFunc
+	done     chan struct{}
 
 	mu     sync.Mutex
 	since  int64 // a revision at which the latest lease existed; 0 once it is known to be gone
@@ -37,6 +39,7 @@ type Session struct {
 // If the lease runs out, the same Holder takes a new one. ctx bounds only the call.
 func (r *Registry) Join(ctx context.Context, n actor.Node, ttl time.Duration) (*Session, error) {
 	s := &Session{r: r, node: n, ttl: max(ttl, 100*time.Millisecond), missing: make(chan struct{}, 1), done: make(chan struct{})}
+	s.draining.Store(n.Draining)
 	if err := s.take(ctx, true); err != nil {
 		return nil, fmt.Errorf("join the cluster as %s: %w", n.Node, err)
 	}
@@ -95,6 +98,7 @@ func (s *Session) keep(ctx context.Context) {
 			s.missingAt(resp.Header.Revision)
 		}
 		if s.hasLease() && err == nil {
+			s.announce(ctx)
 			continue
 		}
 		if err = s.take(ctx, false); err == nil {
@@ -102,6 +106,32 @@ func (s *Session) keep(ctx context.Context) {
 		} else if ctx.Err() == nil {
 			s.r.log.Error("this node has no lease", "error", err)
 			sleep(ctx, s.ttl/2)
+		}
+	}
+}
+
+// SetDraining has the routers told, soon, whether the node takes new actors.
+func (s *Session) SetDraining(on bool) {
+	s.draining.Store(on)
+	select {
+	case s.missing <- struct{}{}:
+	default:
+	}
+}
+
+// announce rewrites the node's key if it is out of date, in such a way that a late copy cannot undo a later change.
+func (s *Session) announce(ctx context.Context) {
+	key, now := nodeKey(s.node.Holder), s.node
+	if now.Draining = s.draining.Load(); now == s.node {
+		return
+	}
+	resp, err := s.r.read(ctx, get(key))
+	for err == nil && one(resp, 0) != nil { // or else the next beat tries again
+		resp, err = s.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, one(resp, 0).ModRevision)),
+			Success: do(put(key, encodeJSON(now))), Failure: do(get(key))})
+		if resp.GetSucceeded() {
+			s.node.Draining = now.Draining
+			return
 		}
 	}
 }

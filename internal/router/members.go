@@ -22,6 +22,7 @@ type members struct {
 
 	mu       sync.Mutex
 	nodes    []actor.Node // replaced, never changed
+	serving  []actor.Node // those of them that are not draining
 	byHolder map[actor.Holder]*member
 	suspect  time.Time // until then, some node may be
 }
@@ -38,7 +39,7 @@ type member struct {
 func (m *members) set(nodes []actor.Node) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.nodes = nodes
+	m.nodes, m.serving = nodes, slices.DeleteFunc(slices.Clone(nodes), func(n actor.Node) bool { return n.Draining })
 	present := make(map[actor.Holder]bool, len(nodes))
 	for _, n := range nodes {
 		present[n.Holder] = true
@@ -95,19 +96,19 @@ func (m *members) all() []actor.Node {
 	return m.nodes
 }
 
-// trusted returns the nodes that are not suspect, or all if there are none.
+// trusted returns the serving nodes that are not suspect, or all of them if there are none.
 func (m *members) trusted() []actor.Node {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := time.Now()
 	suspect := func(n actor.Node) bool { return m.byHolder[n.Holder].suspect.After(now) }
 	if !m.suspect.After(now) {
-		return m.nodes
+		return m.serving
 	}
-	if rest := slices.DeleteFunc(slices.Clone(m.nodes), suspect); len(rest) > 0 {
+	if rest := slices.DeleteFunc(slices.Clone(m.serving), suspect); len(rest) > 0 {
 		return rest
 	}
-	return m.nodes
+	return m.serving
 }
 
 func (m *members) doubt(n *member) {

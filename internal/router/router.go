@@ -136,6 +136,7 @@ func (r *Router) Alive(h actor.Holder) bool { return r.members.live(h) != nil }
 type NodeLoad struct {
 	actor.Node
 	Running   []actor.UID
+	Left      int // see peer.Load
 	Reachable bool
 }
 
@@ -145,7 +146,9 @@ func (r *Router) Loads(ctx context.Context, pick func(actor.Holder) bool) []Node
 	loads := make([]NodeLoad, len(nodes))
 	r.askEach(ctx, nodes, askTimeout, func(ctx context.Context, i int, n peer.Node) {
 		load, err := n.Load(ctx)
-		loads[i] = NodeLoad{nodes[i], load.Running, err == nil}
+		if loads[i] = (NodeLoad{nodes[i], load.Running, load.Left, err == nil}); err == nil {
+			loads[i].Draining = load.Draining // the registry may not have heard yet
+		}
 	})
 	return loads
 }

@@ -236,6 +236,9 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 		if err != nil {
 			return 0, nil, err
 		}
+		if pinned.Draining {
+			return 0, nil, actor.Errorf(actor.NotDelivered, "%s is draining, and takes no actors: choose another node", t.Node)
+		}
 		if !rec.Held() {
 			holder = pinned.Holder
 		} else if holder != pinned.Holder {

@@ -109,6 +109,11 @@ func Open(ctx context.Context, cfg Config, t Target, run history.Run) (_ *Sessio
 	if s.Load, err = traffic.NewLoad(ctx, c, cfg.Actors, nodes); err != nil {
 		return nil, err
 	}
+	if run.Gentle {
+		if err := s.Load.AddSlow(ctx, max(1, cfg.Actors/8)); err != nil {
+			return nil, err
+		}
+	}
 	s.Canary, err = s.Load.NewCanary(ctx)
 	return s, err
 }

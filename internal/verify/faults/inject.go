@@ -26,6 +26,10 @@ type Canary interface {
 	Work(ctx context.Context, node string) (string, error)
 	// Ask returns while it is at a slow request, sent through a router other than those given.
 	Ask(ctx context.Context, avoid []string) (wait func(), err error)
+	// Dawdle is Ask with a longer request, or a stream, through one router.
+	Dawdle(ctx context.Context, router string, stream bool) (wait func(), err error)
+	// Where returns the node that has it on a worker, if any does.
+	Where(ctx context.Context) (string, error)
 	// Chase calls it until it answers, through routers other than those given.
 	Chase(ctx context.Context, avoid []string) error
 	// Rest ends its work.
@@ -66,6 +70,8 @@ type round struct {
 	node   string // where the canary must work, if that matters
 	asked  bool   // the blows fall while the canary owes an answer
 	outage bool   // the canary need not be served until they end
+	via    string // the node through which the canary has got a slow request, when they fall
+	stream bool   // that request is a stream
 }
 
 func hit(length time.Duration, h harm, aims ...aim) round {
@@ -100,6 +106,11 @@ func (in *Injector) Play(ctx context.Context, s Scenario) error {
 		rounds = append(rounds, draw(in.Rand))
 	}
 	for _, r := range rounds {
+		if !s.Gentle {
+			sleep(ctx, 2*time.Second) // for the load to spread again
+		} else if err := in.awaitReady(ctx); err != nil {
+			return fmt.Errorf("%w: %v", history.ErrRecovery, err)
+		}
 		if err := in.play(ctx, r); err != nil {
 			return err
 		}
@@ -111,7 +122,6 @@ func (in *Injector) Play(ctx context.Context, s Scenario) error {
 }
 
 func (in *Injector) play(ctx context.Context, r round) (err error) {
-	sleep(ctx, 2*time.Second) // for the load to spread again
 	if in.busy, err = in.Canary.Work(ctx, r.node); err != nil {
 		return err
 	}
@@ -126,6 +136,12 @@ func (in *Injector) play(ctx context.Context, r round) (err error) {
 			return err
 		}
 		defer wait()
+	}
+	answered := func() {}
+	if via, ok := in.Cluster.Info().Process(r.via); ok {
+		if answered, err = in.Canary.Dawdle(ctx, via.Router, r.stream); err != nil {
+			return err
+		}
 	}
 	for i, w := range wounds {
 		in.Log.Info("fault", "kind", w.kind, "target", w.Target, "at", in.Record.Now().Round(time.Millisecond))
@@ -142,6 +158,7 @@ func (in *Injector) play(ctx context.Context, r round) (err error) {
 		chase.Wait()
 	}
 	err = in.heal(ctx, wounds)
+	answered()
 	if chase.Wait(); err != nil || lost != nil {
 		return errors.Join(err, lost)
 	}

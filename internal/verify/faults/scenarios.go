@@ -18,6 +18,8 @@ type Scenario struct {
 	Name, About string
 	// Harmless is set if no actor may be rolled back.
 	Harmless bool
+	// Gentle is set if no request may fail either, but in a way that can be retried.
+	Gentle bool
 
 	rounds     []round
 	draws      int // so many more rounds are drawn at random
@@ -41,6 +43,7 @@ var (
 
 // Scenarios lists them all, the longest first. Guests crash in every one.
 var Scenarios = []Scenario{
+	{Name: "rolling", About: "restart every process in turn, under slow requests, as soon as `torpor ready` allows", Harmless: true, Gentle: true, rounds: rolling()},
 	{Name: "kill", About: "SIGKILL a node, the registry's leader, a store server, and then one of each", rounds: []round{
 		hit(long, kill, busyNode), hit(brief, kill, leader), hit(brief, kill, busyStore), hit(long, kill, oneOfEach...)}},
 	{Name: "freeze-others", About: "SIGSTOP the registry's leader, and then a store server, for 20 s", Harmless: true, rounds: []round{
@@ -74,6 +77,8 @@ var Scenarios = []Scenario{
 		hit(brief, nothing), hit(long, rot, store1), hit(long, rot, busyNode)}, after: mended},
 	{Name: "full-disk", About: "the disk of a store server fills up, and then that of a node", smallDisks: []string{"store-1", "node-1"}, rounds: []round{
 		hit(long, fill, store1).on("node-1"), hit(long, fill, node1).on("node-1").asOutage()}},
+	{Name: "drain", About: "drain a node, restart it and undrain it; then one leaves, and a new one joins", Harmless: true, Gentle: true, rounds: []round{
+		hit(0, drain, node1).on("node-1").slowly(2), hit(brief, replace, named("node-2")).on("node-2").streaming(2), hit(0, nothing).on("node-2")}},
 	{Name: "calm", About: "no fault", Harmless: true, rounds: []round{hit(stall, nothing)}},
 	{Name: "restart", About: "SIGTERM a node and start it again", Harmless: true, rounds: []round{hit(time.Second, terminate, busyNode)}},
 }

@@ -63,7 +63,7 @@ func (c *Client) read(resp *http.Response, op *history.Op) error {
 	case !op.OK():
 		r.problem(body)
 	case op.Kind == history.Get:
-		r.fields(body, map[string]any{"id": new(string), "template": new(string), "node": new(string), "state": &op.State,
+		r.fields(body, map[string]any{"id": new(string), "template": new(string), "node": &op.Holder, "state": &op.State,
 			"epoch": &op.Epoch, "checkpoint": &op.Checkpoint, "rollbacks": &op.Rollbacks, "lost": &op.Lost})
 		if op.State != "running" && op.State != "asleep" {
 			r.flaw("the state is %q", op.State)

@@ -100,8 +100,11 @@ func (c *Canary) routersBut(avoid []string) []string {
 // Ask returns once the witness has heard that the canary is at a request of
 // 3 s, after which it will work as after Work. wait awaits that request's end.
 func (c *Canary) Ask(ctx context.Context, avoid []string) (wait func(), err error) {
-	op := history.Op{Kind: history.Call, Actor: c.actor, Router: c.routersBut(avoid)[0], Key: c.newKey(),
-		Work: history.Work{Sleep: 3 * time.Second, Hold: time.Minute}}
+	return c.ask(ctx, c.routersBut(avoid)[0], history.Work{Sleep: 3 * time.Second, Hold: time.Minute})
+}
+
+func (c *Canary) ask(ctx context.Context, router string, work history.Work) (wait func(), err error) {
+	op := history.Op{Kind: history.Call, Actor: c.actor, Router: router, Key: c.newKey(), Work: work}
 	asking, ended := context.WithCancel(context.Background())
 	go func() {
 		defer ended()

@@ -17,6 +17,7 @@ type Load struct {
 	actors []*subject
 	// The last so many actors get no visits.
 	canaries int
+	slow     []history.Actor
 }
 
 // subject is what the clients remember of an actor.
@@ -62,6 +63,9 @@ func (l *Load) Run(ctx context.Context, rate float64, seed uint64) {
 	defer visits.Wait()
 	rng := rand.New(rand.NewPCG(seed, 0))
 	visits.Go(func() { l.mayflies(ctx, rand.New(rand.NewPCG(seed, 1))) })
+	for i, a := range l.slow {
+		visits.Go(func() { l.dawdle(ctx, a, rand.New(rand.NewPCG(seed, uint64(3+i)))) })
+	}
 	popular := rand.NewZipf(rng, 1.1, 2, uint64(len(l.actors)-l.canaries-1))
 	for nap(ctx, time.Duration(rng.ExpFloat64()/rate*float64(time.Second))) {
 		v := &visit{Load: l, subject: l.actors[popular.Uint64()], router: pick(rng, l.Routers),

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/client"
+)
+
+func init() { register("", readyCommand) }
+
+func readyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "ready",
+		Short: "Say whether every process of the cluster serves, so that one may be restarted",
+		Long: "Say whether every registry member, store server and live node serves, so that one may be restarted.\n" +
+			"It fails if not. A node that is stopped is no longer listed: give --nodes to miss it.",
+		Args: takes(0),
+	}
+	wait := cmd.Flags().Duration("wait", 0, "keep looking for this long")
+	nodes := cmd.Flags().Uint("nodes", 1, "fail unless this `number` of nodes take actors")
+	var verdict error
+	withClient(cmd, func(c *client.Client, _ []string) (result, error) {
+		ctx, by := cmd.Context(), time.Now().Add(*wait)
+		for said := ""; ; nap(ctx, 250*time.Millisecond) {
+			found, err := c.Members(ctx)
+			verdict = cmp.Or(err, unready(found.Members, int(*nodes)))
+			refusal, refused := errors.AsType[*client.Error](err)
+			if verdict == nil || time.Now().After(by) || ctx.Err() != nil || refused && refusal.Code != "not_delivered" {
+				found.Ready = verdict == nil
+				return result{found, func(w io.Writer) {
+					fmt.Fprintln(w, "ROLE\tNAME\tADDRESS\tSTATE")
+					for _, m := range found.Members {
+						fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", m.Role, m.Name, m.Addr, m.State)
+					}
+				}}, err
+			}
+			if verdict.Error() != said {
+				said = verdict.Error()
+				fmt.Fprintln(cmd.ErrOrStderr(), "waiting:", said)
+			}
+		}
+	})
+	cmd.PostRunE = func(*cobra.Command, []string) error { return verdict } // after the table
+	return cmd
+}
+
+func unready(members []client.Member, nodes int) (err error) {
+	serving := 0
+	for _, m := range members {
+		if m.Problem != "" {
+			err = errors.Join(err, fmt.Errorf("%s %s: %s", m.Role, m.Name, m.Problem))
+		} else if m.Role == "node" && m.State == "serving" {
+			serving++
+		}
+	}
+	if serving < nodes {
+		return errors.Join(err, fmt.Errorf("%d nodes take actors, and --nodes is %d", serving, nodes))
+	}
+	return err
+}

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/internal/enrol"
+	"github.com/torpor-dev/torpor/internal/store/seaweed"
+)
+
+func init() { register("store", storeAwaitCommand) }
+
+// A store server becomes another program, which cannot tell systemd that it is ready. This does so for it.
+func storeAwaitCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "await --dir DIR", Short: "Wait until the store server of this folder serves", Args: takes(0)}
+	dir, readSecret := cmd.Flags().String("dir", "", "the server's `folder`"), secretFlag(cmd)
+	cmd.MarkFlagRequired("dir")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		keys, err := readSecret()
+		if err != nil {
+			return err
+		}
+		serves := func() error {
+			addr, err := enrol.Addr(*dir)
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), 10*time.Second)
+			defer cancel()
+			return seaweed.Serves(ctx, addr, keys)
+		}
+		for err = serves(); err != nil; err = serves() {
+			if nap(cmd.Context(), 100*time.Millisecond); cmd.Context().Err() != nil {
+				return fmt.Errorf("the server does not serve yet: %w", err)
+			}
+		}
+		return nil
+	}
+	return cmd
+}

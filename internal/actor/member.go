@@ -1,0 +1,11 @@
+package actor
+
+// Member is a process of the cluster, as one node finds it.
+type Member struct {
+	Role string `json:"role"` // "registry", "store" or "node"
+	Name string `json:"name"`
+	Addr string `json:"addr"`
+	// State is "serving", "leading", "retiring", "draining" or "drained", or else "down", and Problem says why.
+	State   string `json:"state"`
+	Problem string `json:"problem,omitempty"`
+}

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+// A node that drains takes no new actors, and each of its own goes as soon as nothing is lost by that:
+//
+//   - A request that has not begun its response is waited for, up to the template's limit.
+//   - A stream is waited for until the drain's deadline, and then cut. It may end only by another
+//     request, such as the input of a command, so its actor takes requests until lastWords before then.
+//   - A hold moves with the actor, which is resumed on another node.
+
+// lastWords is the least time that any response gets, from when it begins.
+const lastWords = 5 * time.Second
+
+// Drain implements peer.Node. A second drain can bring the deadline forward, but not put it off.
+func (n *Node) Drain(_ context.Context, d peer.Drain) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if by := time.Now().Add(d.Streams); d.Undo {
+		n.draining = time.Time{}
+	} else if n.draining.IsZero() || by.Before(n.draining) {
+		n.draining = by
+	}
+	for _, r := range n.residents {
+		r.poke()
+	}
+	return nil
+}
+
+// leaveLocked decides whether it is time for the actor to go, and if so sends its letters back to their routers.
+func (r *resident) leaveLocked(v view) {
+	if r.inc != nil && r.inc.streamingLocked(v.Now) && !v.Reached(v.draining.Add(-lastWords)) {
+		return
+	}
+	v.Closing = true
+	if head := r.box.Head(); head == nil || head.Value.Kind != peer.Pause { // which ends a hold, so it keeps its turn
+		turnBack(r.box.Drain(), peer.Busy, draining)
+	}
+}
+
+func (inc *incarnation) streamingLocked(now time.Time) bool {
+	for x := range inc.exchanges {
+		if x.working && !x.began.IsZero() && !x.finishBy.After(now) {
+			return true
+		}
+	}
+	return false
+}
+
+// stepDrain cuts the streams whose time is up. After a drain that was undone, it lets a hold go on.
+func (r *resident) stepDrain(v view) bool {
+	switch {
+	case r.inc == nil:
+	case r.frozen && !r.revive && !v.Leaving() && v.Busy():
+		r.revive = true
+		return true
+	case !v.draining.IsZero() && v.open > 0:
+		r.cutShort(v, func(x *exchange) bool {
+			return !x.began.IsZero() && v.Reached(later(v.draining, x.began.Add(lastWords)))
+		})
+	}
+	return false
+}
+
+// handOver follows a release. If that interrupted a hold, the actor goes on with it elsewhere.
+func (r *resident) handOver() {
+	n, rec := r.n, r.inc.rec
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	until := r.inc.holdUntil
+	if r.pause != nil || n.cfg.HandOver == nil || time.Now().After(until) {
+		return
+	}
+	n.handing++
+	n.work.Go(func() {
+		if err := n.cfg.HandOver(n.ctx, rec, until); err != nil {
+			r.log.Warn("the actor sleeps before its hold has ended", "err", err)
+		}
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.handing--
+	})
+}
+
+// takeHold goes on with a hold that another node has handed over. It returns false if the incarnation has ended.
+func (r *resident) takeHold(h peer.Hold) bool {
+	inc, now := r.inc, time.Now()
+	if h.For <= 0 || h.UID != r.uid {
+		return true
+	}
+	if !inc.rec.Unsaved && !r.apply(lease.Hold(inc.rec)) {
+		return false
+	}
+	if inc.save != nil {
+		inc.save.checkpoint.Busy = true
+	}
+	if inc.dueAt.IsZero() {
+		inc.dueAt = now.Add(r.n.cfg.CheckpointEvery)
+	}
+	r.n.mu.Lock()
+	defer r.n.mu.Unlock()
+	inc.holdUntil = later(inc.holdUntil, now.Add(h.For))
+	return true
+}

@@ -1,0 +1,66 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// examineFor is how long a member has to show that it serves.
+const examineFor = 2 * time.Second
+
+// Members examines each member. One serves if it votes, and has all that is committed.
+func (r *Registry) Members(ctx context.Context) ([]actor.Member, error) {
+	list, err := call(ctx, r.pool, func(ctx context.Context, c *grpc.ClientConn) (*pb.MemberListResponse, error) {
+		return pb.NewClusterClient(c).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
+	})
+	if err != nil {
+		return nil, err
+	}
+	members := make([]actor.Member, len(list.Members))
+	var asking sync.WaitGroup
+	for i, m := range list.Members {
+		members[i] = actor.Member{Role: "registry", Name: m.Name, Addr: strings.TrimPrefix(cmp.Or(m.ClientURLs...), "https://"), State: "serving"}
+		asking.Go(func() {
+			if leads, err := r.examine(ctx, m, members[i].Addr); err != nil {
+				members[i].State, members[i].Problem = "down", status.Convert(err).Message()
+			} else if leads {
+				members[i].State = "leading"
+			}
+		})
+	}
+	asking.Wait()
+	slices.SortFunc(members, func(a, b actor.Member) int { return cmp.Compare(a.Name, b.Name) })
+	if len(members)%2 == 0 {
+		members = append(members, actor.Member{Role: "registry", State: "down", Problem: "a member has been removed, and has not yet joined again"})
+	}
+	return members, nil
+}
+
+func (r *Registry) examine(ctx context.Context, m *pb.Member, addr string) (leads bool, err error) {
+	if m.IsLearner || addr == "" {
+		return false, errors.New("it is catching up, and has no vote yet")
+	}
+	c, err := r.pool.dial(addr)
+	if err != nil {
+		return false, err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, examineFor)
+	defer cancel()
+	if _, err := pb.NewKVClient(c).Range(ctx, get(identityKey).GetRequestRange()); err != nil {
+		return false, err
+	}
+	own, err := pb.NewMaintenanceClient(c).Status(ctx, &pb.StatusRequest{})
+	return own.GetLeader() == m.ID, err
+}

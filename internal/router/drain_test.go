@@ -1,0 +1,109 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+// newDrainRig has two nodes, and an actor that has had the request "a" on node-0.
+func newDrainRig(t *testing.T, path string) (g *rig, id actor.ID) {
+	t.Parallel()
+	g = newRig(t, 2, 2, func(cfg *node.Config) {
+		cfg.HandOver = func(ctx context.Context, rec actor.Record, until time.Time) error {
+			return g.routers[0].HandOver(ctx, rec, until)
+		}
+	})
+	t.Cleanup(func() { g.routers[0].SetNodes(nil) }) // or a hold would look for a node that has closed
+	id = g.create("x")
+	g.want(g.do(1, &Request{ID: id, Kind: peer.Resume, Node: "node-0", Wait: time.Minute}), "")
+	g.want(g.do(1, call(id, "a", path)), "a", peer.HeaderNode, "node-0")
+	return g, id
+}
+
+// drain drains node-0. The routers are not told, as if the registry were slow.
+func (g *rig) drain(streams time.Duration) {
+	g.check(g.routers[1].Drain(g.Context(), "node-0", peer.Drain{Streams: streams}, false))
+}
+
+func (g *rig) state() string {
+	load, err := g.routers[1].Load(g.Context(), "node-0")
+	g.check(err)
+	return load.State()
+}
+
+func (g *rig) awaitDrained() { g.await(func() bool { return g.state() == "drained" }) }
+
+func TestADrainWaitsForARequestAndMovesTheNext(t *testing.T) {
+	g, id := newDrainRig(t, "/")
+	slow := g.start(1, call(id, "b", "/block"))
+	g.await(func() bool { return g.record(id).Seq == 2 })
+	g.drain(0)
+	next := g.start(1, call(id, "c", "/"))
+	g.await(func() bool { return g.state() == "draining" })
+	close(g.proceed)
+	g.want(<-slow, "a b", peer.HeaderNode, "node-0")
+	g.want(<-next, "a b c", peer.HeaderNode, "node-1", peer.HeaderRollbacks, "0")
+	g.awaitDrained()
+	for _, id := range []actor.ID{"p", "q", "r", "s", "t", "u", "v", "w"} {
+		g.want(g.do(0, call(g.create(id), "a", "/")), "a", peer.HeaderNode, "node-1")
+	}
+
+	g.check(g.routers[1].Drain(g.Context(), "node-0", peer.Drain{Undo: true}, false))
+	g.want(g.do(1, &Request{ID: id, Kind: peer.Resume, Node: "node-0", Wait: time.Minute}), "", peer.HeaderNode, "node-0")
+}
+
+func TestAStreamKeepsItsActorServingUntilTheDrainCutsIt(t *testing.T) {
+	g, id := newDrainRig(t, "/")
+	stream := g.start(1, call(id, "b", "/stream"))
+	g.want(g.do(1, call(id, "c", "/")), "a b c")
+	g.drain(time.Hour)
+	g.want(g.do(1, call(id, "d", "/")), "a b c d", peer.HeaderNode, "node-0")
+	g.drain(0)
+	g.wantError(<-stream, actor.Interrupted)
+	g.want(g.do(1, call(id, "e", "/")), "a b c d e", peer.HeaderNode, "node-1", peer.HeaderRollbacks, "0")
+}
+
+func TestAHoldMovesWithItsActor(t *testing.T) {
+	g, id := newDrainRig(t, "/hold")
+	g.drain(0)
+	g.awaitDrained()
+	if rec := g.record(id); rec.Holder.Node != "node-1" || !rec.Unsaved || rec.Rollbacks != 0 {
+		t.Fatalf("the work under the hold does not go on, or would be lost uncounted: %+v", rec)
+	}
+	// A drain hands over nothing but a hold, so a second one shows that it has come along.
+	g.check(g.routers[1].Drain(g.Context(), "node-0", peer.Drain{Undo: true}, false))
+	g.check(g.routers[1].Drain(g.Context(), "node-1", peer.Drain{}, false))
+	g.await(func() bool { return g.record(id).Holder.Node == "node-0" })
+}
+
+func TestAHoldGoesOnAfterADrainThatCouldNotSave(t *testing.T) {
+	g, id := newDrainRig(t, "/hold")
+	running := func() bool {
+		load, err := g.routers[1].Load(g.Context(), "node-0")
+		g.check(err)
+		return load.Reachable && slices.Contains(load.Running, g.record(id).UID)
+	}
+	g.runtime.Full.Store(true)
+	defer g.runtime.Full.Store(false)
+	g.drain(0)
+	g.await(func() bool { return !running() && g.state() == "draining" })
+	g.check(g.routers[1].Drain(g.Context(), "node-0", peer.Drain{Undo: true}, false))
+	g.await(running)
+}
+
+func TestTheLastNodeIsDrainedOnlyByForce(t *testing.T) {
+	g, id := newDrainRig(t, "/hold")
+	nodes := slices.Clone(g.routers[0].members.all())
+	nodes[1].Draining = true
+	g.routers[0].SetNodes(nodes)
+	g.wantError(g.do(0, &Request{ID: id, Kind: peer.Resume, Node: "node-1", Wait: time.Minute}), actor.NotDelivered)
+	g.wantError(result{err: g.routers[0].Drain(g.Context(), "node-0", peer.Drain{}, false)}, actor.Conflict)
+	g.check(g.routers[0].Drain(g.Context(), "node-0", peer.Drain{}, true))
+	g.awaitDrained()
+}

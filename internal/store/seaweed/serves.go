@@ -1,0 +1,23 @@
+package seaweed
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+// Serves returns nil if the server at addr could be given any pack.
+func Serves(ctx context.Context, addr string, keys *trust.Keys) error {
+	c, err := NewClient(addr, keys)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	status, err := c.Status(ctx)
+	if err == nil && slices.ContainsFunc(status.Volumes, func(v Volume) bool { return !v.Open() }) {
+		return errors.New("some of its volumes are not open")
+	}
+	return err
+}

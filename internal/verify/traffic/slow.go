@@ -1,0 +1,57 @@
+package traffic
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/history"
+)
+
+// These take 7 s: one before its response begins, and one after.
+var (
+	SlowRequest = history.Work{Sleep: 7 * time.Second}
+	SlowStream  = history.Work{Stream: 70}
+)
+
+// AddSlow registers n actors that Run keeps at slow requests and streams, one after another.
+//
+// Preconditions: Run has not been called.
+func (l *Load) AddSlow(ctx context.Context, n int) error {
+	for i := range n {
+		s, err := l.add(ctx, fmt.Sprint("slow-", i))
+		if err != nil {
+			return err
+		}
+		l.slow = append(l.slow, s.Actor)
+		l.canaries++
+	}
+	return nil
+}
+
+func (l *Load) dawdle(ctx context.Context, a history.Actor, rng *rand.Rand) {
+	for nap(ctx, 100*time.Millisecond) {
+		l.Do(context.WithoutCancel(ctx), history.Op{Kind: history.Call, Actor: a, Key: l.newKey(), Router: pick(rng, l.Routers),
+			Work: pick(rng, []history.Work{SlowRequest, SlowStream})})
+	}
+}
+
+// Dawdle is Ask with a request or a stream of 7 s, through the router given.
+func (c *Canary) Dawdle(ctx context.Context, router string, stream bool) (wait func(), err error) {
+	work := SlowRequest
+	if stream {
+		work = SlowStream
+	}
+	work.Hold = time.Minute
+	return c.ask(ctx, router, work)
+}
+
+// Where returns the node that has the canary on a worker, if any does. It does not wake it.
+func (c *Canary) Where(ctx context.Context) (string, error) {
+	op, err := c.insist(ctx, history.Op{Kind: history.Get, Actor: c.actor}, c.Routers)
+	if op.State != "running" {
+		return "", err
+	}
+	return op.Holder, err
+}
