@@ -42,3 +42,9 @@ test-long:
 test-system:
 	@packages=$$(go list ./... | grep -E '$(SYSTEM_PACKAGES)') && \
 	go list -test -export $$packages >/dev/null && go test $(TEST_FLAGS) $$packages
+
+# test/ops has systemd check the units in deploy/.
+.PHONY: systemd-analyze
+test-tools: systemd-analyze
+systemd-analyze:
+	@$(call need,systemd-analyze,systemd)

@@ -2,7 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,7 +36,11 @@ func storeAwaitCommand() *cobra.Command {
 			defer cancel()
 			return seaweed.Serves(ctx, addr, keys)
 		}
+		server, _ := strconv.Atoi(os.Getenv("MAINPID")) // systemd does not restart it until this command has ended
 		for err = serves(); err != nil; err = serves() {
+			if server > 0 && syscall.Kill(server, 0) == syscall.ESRCH {
+				return errors.New("the server has ended")
+			}
 			if nap(cmd.Context(), 100*time.Millisecond); cmd.Context().Err() != nil {
 				return fmt.Errorf("the server does not serve yet: %w", err)
 			}
