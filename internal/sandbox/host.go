@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -26,6 +27,11 @@ var portable = strings.Fields(`fpu tsc cx8 cmov clflush mmx fxsr sse sse2 syscal
 // PortableCPUFeatures returns the features of this host that survive a move between processor models.
 func PortableCPUFeatures() []string { return slices.DeleteFunc(slices.Clone(portable), hostLacks) }
 
+// LackingCPUFeatures returns those that would survive one, but that this host does not have.
+func LackingCPUFeatures() []string {
+	return slices.DeleteFunc(slices.Clone(portable), func(name string) bool { return !hostLacks(name) })
+}
+
 func hostLacks(name string) bool {
 	cpuid.Initialize()
 	feature, ok := cpuid.FeatureFromString(name)
@@ -34,15 +40,43 @@ func hostLacks(name string) bool {
 
 // Check says what this host lacks, and how to mend it.
 func Check(builds string) error {
+	_, noGroups := cgroup.Own()
+	return cmp.Or(CheckProcessor(), CheckRoot(), CheckBuild(builds), CheckNamespaces(), noGroups)
+}
+
+// CheckProcessor is a part of Check.
+func CheckProcessor() error {
 	if runtime.GOARCH != "amd64" {
 		return errors.New("sandboxes need an x86-64 processor")
 	}
+	return nil
+}
+
+// CheckRoot is a part of Check.
+func CheckRoot() error {
 	if os.Geteuid() != 0 {
 		return errors.New("sandboxes need root, for their namespaces and cgroups: run this with sudo")
 	}
-	if _, err := currentBuild(builds); err != nil {
+	return nil
+}
+
+// CheckBuild is a part of Check.
+func CheckBuild(builds string) error {
+	build, err := currentBuild(builds)
+	if err != nil {
 		return err
 	}
+	for _, name := range []string{"launch", "sentry"} {
+		path := filepath.Join(builds, build, name)
+		if err := unix.Access(path, unix.X_OK); err != nil {
+			return fmt.Errorf("cannot run %s (%w): copy all of bin/ with its modes, to a file system that is not noexec", path, err)
+		}
+	}
+	return nil
+}
+
+// CheckNamespaces is a part of Check.
+func CheckNamespaces() error {
 	if limit, _ := os.ReadFile("/proc/sys/user/max_user_namespaces"); len(limit) == 0 || limit[0] == '0' {
 		return errors.New("sandboxes need user namespaces: raise the sysctl user.max_user_namespaces")
 	}
@@ -50,9 +84,7 @@ func Check(builds string) error {
 	if err != nil {
 		return err
 	}
-	netns.Close()
-	_, err = cgroup.Own()
-	return err
+	return netns.Close()
 }
 
 func currentBuild(builds string) (string, error) {

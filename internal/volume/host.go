@@ -8,6 +8,7 @@
 package volume
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -31,20 +32,34 @@ type Device = relay.Device
 func Main() { relay.Main() }
 
 // Check says what this host lacks, and how to mend it.
-func Check() error {
-	for _, need := range []struct{ device, module string }{{"/dev/fuse", "fuse"}, {loopControl, "loop"}} {
-		fd, err := unix.Open(need.device, unix.O_RDWR|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return fmt.Errorf("cannot open %s (%w): run as root, after `modprobe %s`; a container must be privileged", need.device, err, need.module)
-		}
-		unix.Close(fd)
+func Check() error { return cmp.Or(CheckFUSE(), CheckLoop(), CheckExt4(), CheckMke2fs()) }
+
+// CheckFUSE is a part of Check.
+func CheckFUSE() error { return checkDevice("/dev/fuse", "fuse") }
+
+// CheckLoop is a part of Check.
+func CheckLoop() error { return checkDevice(loopControl, "loop") }
+
+func checkDevice(device, module string) error {
+	fd, err := unix.Open(device, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("cannot open %s (%w): run as root, after `modprobe %s`; a container must be privileged", device, err, module)
 	}
+	return unix.Close(fd)
+}
+
+// CheckExt4 is a part of Check.
+func CheckExt4() error {
 	fd, err := unix.Fsopen("ext4", unix.FSOPEN_CLOEXEC)
 	if err != nil {
 		return fmt.Errorf("cannot mount ext4 (%w): run as root, on Linux 5.16 or later; a container must be privileged", err)
 	}
-	unix.Close(fd)
-	_, err = findMke2fs()
+	return unix.Close(fd)
+}
+
+// CheckMke2fs is a part of Check.
+func CheckMke2fs() error {
+	_, err := findMke2fs()
 	return err
 }
 

@@ -62,9 +62,9 @@ func Exec(cfg Config) error {
 // Command readies cfg.Dir, and returns the command that serves it. Its one
 // extra file is the lock on that folder; close it once the command has started.
 func Command(cfg Config) (*exec.Cmd, error) {
-	weed, err := exec.LookPath(filepath.Join(cfg.Bin, "weed"))
+	weed, err := Program(cfg.Bin)
 	if err != nil {
-		return nil, fmt.Errorf("%w: run `make build`, and keep all of bin/ together", err)
+		return nil, err
 	}
 	ip, err := resolve(cfg.Host)
 	if err != nil {
@@ -106,6 +106,15 @@ func Command(cfg Config) (*exec.Cmd, error) {
 	cmd.Env = []string{"HOME=" + run, "GOGC=400", "GOMEMLIMIT=2GiB"}
 	cmd.ExtraFiles = []*os.File{lock}
 	return cmd, nil
+}
+
+// Program finds the server's program in the folder bin.
+func Program(bin string) (string, error) {
+	weed, err := exec.LookPath(filepath.Join(bin, "weed"))
+	if err != nil {
+		return "", fmt.Errorf("%w: run `make build`, and keep all of bin/ together", err)
+	}
+	return weed, nil
 }
 
 // Sweep removes the sockets that the server at addr has left in /tmp. SeaweedFS always makes them, and nothing uses them.

@@ -36,9 +36,12 @@ var own = sync.OnceValues(func() (int, error) {
 })
 
 // Available reports whether this host allows a Filler.
-func Available() bool {
+func Available() bool { return Check() == nil }
+
+// Check says why it does not.
+func Check() error {
 	_, err := own()
-	return err == nil
+	return err
 }
 
 func hugePages() bool {
