@@ -517,7 +517,7 @@ components:
         port: {type: integer}
         warm: {type: boolean}
         snapshot: {type: boolean, description: It was made of an actor.}
-        allow_egress: {type: array, items: {type: string}}
+        allow_egress: {type: array, items: {type: string}, description: "HOST or HOST:PORT, where HOST is a name, *.DOMAIN, an IPv4 address or range, or * for the public internet"}
         memory: {type: integer, format: int64, description: Bytes.}
         disk: {type: integer, format: int64, description: Bytes.}
         cpus: {type: number}

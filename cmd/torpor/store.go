@@ -12,6 +12,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/enrol"
 	"github.com/torpor-dev/torpor/internal/store/seaweed"
+	"github.com/torpor-dev/torpor/internal/wire"
 )
 
 func init() { register("", storeCommand) }
@@ -38,7 +39,7 @@ func storeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		server := actor.StoreServer{Name: role.name, Addr: place.addr(), Machine: place.machine, Dir: dir}
+		server := actor.StoreServer{Name: role.name, Addr: place.addr(), Machine: place.machine, Dir: dir, Addresses: wire.OwnAddresses()}
 		if err := enrol.Store(cmd.Context(), server, role.dir, place.join, role.keys, log); err != nil {
 			return unlessStopped(cmd, err)
 		}

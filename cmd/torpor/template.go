@@ -42,7 +42,7 @@ func templateCreateCommand() *cobra.Command {
 	flags.IntVar(&spec.Port, "port", 8080, "where the guest serves HTTP")
 	flags.StringArrayVar(&spec.Env, "env", nil, "set a variable, as `KEY=VALUE`; may be repeated")
 	flags.StringVar(&spec.Workdir, "workdir", "", "`folder` in which COMMAND starts (default: the image's, or /)")
-	flags.StringArrayVar(&spec.AllowEgress, "allow-egress", nil, "let the guest reach `HOST[:PORT]`; may be repeated")
+	flags.StringArrayVar(&spec.AllowEgress, "allow-egress", nil, "let the guest reach `HOST[:PORT]`: a name, *.DOMAIN, an address, a range, or * for the public internet; may be repeated")
 	flags.BoolVar(&spec.Warm, "warm", false, "start actors as clones of the booted memory. They then share the state of the guest's own random generators")
 	flags.Var((*size)(&spec.Memory), "memory", "ceiling on an actor's memory")
 	flags.Var((*size)(&spec.Disk), "disk", "ceiling on an actor's files")

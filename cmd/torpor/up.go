@@ -71,6 +71,9 @@ that you leave out then keeps its last value.`,
 			"--node-memory", (*size)(&node.Memory).String(), "--node-cache", (*size)(&node.Cache).String(),
 			"--checkpoint-every", node.CheckpointEvery.String(), "--lease", node.Lease.String(),
 		}
+		for _, denied := range node.DenyEgress {
+			cfg.NodeArgs = append(cfg.NodeArgs, "--deny-egress", denied)
+		}
 		if !node.DirectReads {
 			cfg.NodeArgs = append(cfg.NodeArgs, "--direct-reads=false")
 		}

@@ -71,6 +71,8 @@ type Node struct {
 	Workers int
 	// Draining is set while it takes no new actors.
 	Draining bool `json:",omitempty"`
+	// Addresses has its machine's addresses, with spaces between them. Guests are kept from them.
+	Addresses string `json:",omitempty"`
 }
 
 // StoreServer is a member of the replicated store.
@@ -79,6 +81,8 @@ type StoreServer struct {
 	Addr    string
 	Machine string
 	Dir     string // its folder, which nodes on its machine read for themselves
+	// Addresses is as in Node.
+	Addresses string `json:",omitempty"`
 	// Retiring is set while its packs move to other servers. It takes no new ones.
 	Retiring bool
 }
@@ -132,7 +136,8 @@ type Spec struct {
 	User    string   `json:"user,omitempty"` // "UID:GID", in numbers; root if empty
 	Port    int      `json:"port"`
 	Warm    bool     `json:"warm"`
-	// AllowEgress lists HOST or HOST:PORT. The guest reaches nothing else.
+	// AllowEgress lists HOST or HOST:PORT, where HOST is a name, *.DOMAIN, an IPv4 address or range, or * for
+	// the public internet. The guest reaches nothing else.
 	AllowEgress []string `json:"allow_egress,omitempty"`
 
 	Memory    int64   `json:"memory"` // bytes

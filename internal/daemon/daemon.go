@@ -34,6 +34,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/token"
 	"github.com/torpor-dev/torpor/internal/trust"
 	"github.com/torpor-dev/torpor/internal/volume"
+	"github.com/torpor-dev/torpor/internal/wire"
 )
 
 const (
@@ -59,6 +60,8 @@ type Config struct {
 	Store string
 	// DirectReads lets the node read the files of a store server on its machine.
 	DirectReads bool
+	// DenyEgress lists addresses and ranges that count as this machine's.
+	DenyEgress []string
 	// Hurry has collection, scrubbing, vacuum and repair hardly rest, so that a fault test meets their races.
 	Hurry bool
 	// StandIn makes what runs and saves guests in place of sandboxes. Only test/fleet sets it.
@@ -99,6 +102,7 @@ type daemon struct {
 	packKey  *checkpoint.Key
 	link     priority.Link
 	machines func(actor.UID) []string
+	inside   inside
 	runtime  *guest.Runtime
 	guests   node.Runtime // runtime, or its stand-in
 	node     *node.Node
@@ -117,6 +121,8 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	defer end()
 	d := &daemon{Config: cfg, metrics: metrics.New(), life: life, failed: make(chan error, 3),
 		self: actor.Node{Holder: actor.Holder{Node: cfg.Name, Boot: rand.Uint64() | 1}, Addr: cfg.PeerAddr, Machine: cfg.Machine, Workers: cfg.Workers}}
+	d.self.Addresses = strings.Join(append([]string{wire.OwnAddresses()}, cfg.DenyEgress...), " ")
+	d.inside.Add(d.self.Addresses)
 	defer func() {
 		for _, undo := range slices.Backward(d.undo) {
 			err = errors.Join(err, undo())
@@ -176,6 +182,7 @@ func (d *daemon) startRegistry(ctx context.Context) (err error) {
 		return fmt.Errorf("reach the registry: %w", err)
 	}
 	d.atExit(d.registry.Close)
+	d.background(func(ctx context.Context) { d.inside.follow(ctx, d.registry.Addrs) })
 	return nil
 }
 
@@ -202,7 +209,12 @@ func (d *daemon) startStore(ctx context.Context) (err error) {
 	d.store, d.machines = copies, copies.Machines
 	watch, started := d.watching(ctx)
 	defer started()
-	return d.registry.WatchStores(watch, copies.SetServers)
+	return d.registry.WatchStores(watch, func(servers []actor.StoreServer) {
+		copies.SetServers(servers)
+		for _, s := range servers {
+			d.inside.note(d.life, s.Addr, s.Addresses)
+		}
+	})
 }
 
 func (d *daemon) stray(uid actor.UID) bool {
@@ -232,7 +244,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rt := &guest.Runtime{Metrics: d.metrics, Log: d.Log}
+	rt := &guest.Runtime{Machines: &d.inside.Machines, Metrics: d.metrics, Log: d.Log}
 	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.store, Key: d.packKey, Local: d.local(), LocalIsWarm: d.Store == "", Dir: filepath.Join(d.Dir, "cache"),
 		CacheBytes: d.Cache - d.Cache/cacheSlack, MemoryBytes: d.engineMemory(), WarmBytes: d.warmMemory(), Log: d.Log})
 	if err != nil {
@@ -305,6 +317,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 		names := make([]string, len(nodes))
 		for i, n := range nodes {
 			names[i] = n.Node
+			d.inside.note(d.life, n.Addr, n.Addresses)
 		}
 		d.live.Store(&names)
 		dialer.SetCount(len(nodes))

@@ -36,6 +36,7 @@ type Runtime struct {
 	Engine    *checkpoint.Engine
 	Volumes   *volume.Host
 	Sandboxes *sandbox.Pool
+	Machines  *wire.Machines
 	Metrics   *metrics.Metrics
 	Log       *slog.Logger
 }
@@ -75,6 +76,7 @@ type guest struct {
 	image   *checkpoint.Image
 	volume  *volume.Volume
 	wire    *wire.Wire
+	policy  *wire.Policy
 	// readAhead is bytes of the page cache, which the kernel charges to the node.
 	readAhead int64
 
@@ -115,6 +117,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		}
 	}()
 
+	var names []byte
 	box, err := rt.Sandboxes.Start(ctx, sandbox.Options{
 		Spec: spec, Memory: image.Memory, Build: image.Build(), Output: output,
 		Files: func() (root, unlinked *os.File, err error) {
@@ -125,6 +128,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		},
 		Kernel: func() ([]byte, error) {
 			state, _, err := image.Kernel(ctx)
+			names, state = splitNames(state)
 			return state, err
 		},
 	})
@@ -136,7 +140,10 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	if err != nil {
 		return nil, err
 	}
-	if g.wire, err = wire.New(box.Link(), spec.AllowEgress); err != nil {
+	if g.policy, err = wire.NewPolicy(spec.AllowEgress, rt.Machines, names); err != nil {
+		return nil, err
+	}
+	if g.wire, err = wire.New(box.Link(), g.policy); err != nil {
 		return nil, err
 	}
 	g.SetGate(gate)
@@ -231,7 +238,7 @@ func (g *guest) Cut() (node.Cut, error) {
 		return nil, err
 	}
 	g.countFaults()
-	g.image.SetKernel(kernel, g.sandbox.Build())
+	g.image.SetKernel(joinNames(g.policy.Save(), kernel), g.sandbox.Build())
 	return cut{g.image.Cut()}, nil
 }
 

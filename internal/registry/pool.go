@@ -102,6 +102,16 @@ func (p *pool) dial(addr string, more ...grpc.DialOption) (*grpc.ClientConn, err
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))...)
 }
 
+// Addrs returns the HOST:PORT of each member that this client knows.
+func (r *Registry) Addrs() (addrs []string) {
+	r.pool.mu.Lock()
+	defer r.pool.mu.Unlock()
+	for _, c := range r.pool.conns {
+		addrs = append(addrs, strings.TrimPrefix(c.Target(), scheme))
+	}
+	return addrs
+}
+
 // setLocked connects to the seeds and addrs, and to no others. It reports whether any is new.
 func (p *pool) setLocked(addrs []string) (added bool) {
 	addrs = slices.Concat(p.seeds, addrs)

@@ -251,7 +251,9 @@ func (r *rig) start(from *image) (*guest, error) {
 	} else if g.Sandbox, err = r.pool.Start(ctx, o); err != nil {
 		return nil, err
 	}
-	g.wire, err = wire.New(g.Link(), r.spec.AllowEgress)
+	policy, err := wire.NewPolicy(r.spec.AllowEgress, nil, nil)
+	check(r.t, err)
+	g.wire, err = wire.New(g.Link(), policy)
 	check(r.t, err)
 	g.wire.Open(func(context.Context) error { return nil })
 	go func() {

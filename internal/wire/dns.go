@@ -1,13 +1,18 @@
 package wire
 
 import (
+	"errors"
 	"net"
+	"net/netip"
 
 	"golang.org/x/net/dns/dnsmessage"
 )
 
-// serveDNS answers for allowed names with their made-up addresses. No query is
-// passed on, so DNS cannot carry data out. The real lookup happens at connect.
+// maxAnswers keeps an answer within 512 bytes.
+const maxAnswers = 12
+
+// serveDNS answers for listed names with their made-up addresses. The real lookup happens at connect. Only
+// for a guest that may use the whole internet is a query passed on, so DNS cannot carry data out.
 func (w *Wire) serveDNS() {
 	buf := make([]byte, 512) // a header and one question always fit
 	for w.life.Err() == nil {
@@ -39,8 +44,8 @@ func (w *Wire) answer(head dnsmessage.Header, q dnsmessage.Question, to net.Addr
 			w.dns.WriteTo(packed, to) // if it is lost, the guest asks again
 		}
 	}
-	addr := w.policy.lookUp(canonical(q.Name.String()))
-	if !addr.IsValid() {
+	name := canonical(q.Name.String())
+	if !w.policy.knows(name) {
 		reply(dnsmessage.RCodeNameError)
 		return
 	}
@@ -55,13 +60,28 @@ func (w *Wire) answer(head dnsmessage.Header, q dnsmessage.Question, to net.Addr
 	}
 	go func() {
 		defer w.end(f)
-		if f.pass() != nil {
+		addrs, err := w.resolve(f, name)
+		if e, ok := errors.AsType[*net.DNSError](err); err != nil && !(ok && e.IsNotFound) {
 			reply(dnsmessage.RCodeServerFailure)
 			return
 		}
-		reply(dnsmessage.RCodeSuccess, dnsmessage.Resource{
-			Header: dnsmessage.ResourceHeader{Name: q.Name, Class: dnsmessage.ClassINET, TTL: 3600},
-			Body:   &dnsmessage.AResource{A: addr.As4()},
-		})
+		code, answers := dnsmessage.RCodeNameError, []dnsmessage.Resource{}
+		for _, addr := range addrs[:min(len(addrs), maxAnswers)] {
+			code, answers = dnsmessage.RCodeSuccess, append(answers, dnsmessage.Resource{
+				Header: dnsmessage.ResourceHeader{Name: q.Name, Class: dnsmessage.ClassINET, TTL: 30},
+				Body:   &dnsmessage.AResource{A: addr.As4()},
+			})
+		}
+		reply(code, answers...)
 	}()
+}
+
+func (w *Wire) resolve(f *flow, name string) ([]netip.Addr, error) {
+	if addr, ok := w.policy.alias(name); ok {
+		return []netip.Addr{addr}, f.pass()
+	}
+	if err := w.takeTurn(f); err != nil {
+		return nil, err
+	}
+	return w.policy.lookUp(f.ctx, name)
 }

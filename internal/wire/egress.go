@@ -18,6 +18,8 @@ const (
 	maxFlows = 256
 	// chunk is the most that leaves on one confirmation of the lease.
 	chunk = 128 << 10
+	// flowsPerSecond paces connections and real lookups, which use up the node's ports and its resolver.
+	flowsPerSecond = 200
 )
 
 // flow is one outbound connection or lookup.
@@ -59,6 +61,14 @@ func (f *flow) pass() error {
 	return f.ctx.Err()
 }
 
+// takeTurn returns nil when a new flow may go outside.
+func (w *Wire) takeTurn(f *flow) error {
+	if err := w.pace.Wait(f.ctx); err != nil {
+		return err
+	}
+	return f.pass()
+}
+
 // reset ends the flow, in a way that neither side can take for a clean close.
 func (f *flow) reset() {
 	f.mu.Lock()
@@ -73,7 +83,7 @@ func (f *flow) reset() {
 // forward handles a guest's SYN. It connects first and answers after, so the guest sees a refusal as one.
 func (w *Wire) forward(req *tcp.ForwarderRequest) {
 	id := req.ID()
-	rule, allowed := w.policy.match(netip.AddrPortFrom(netip.AddrFrom4(id.LocalAddress.As4()), id.LocalPort))
+	to, allowed := w.policy.match(netip.AddrPortFrom(netip.AddrFrom4(id.LocalAddress.As4()), id.LocalPort))
 	var f *flow
 	if allowed {
 		f = w.begin()
@@ -85,9 +95,10 @@ func (w *Wire) forward(req *tcp.ForwarderRequest) {
 	defer w.end(f)
 
 	var outside *net.TCPConn
-	err := f.pass()
+	var shared bool
+	err := w.takeTurn(f)
 	if err == nil {
-		outside, err = rule.dial(f.ctx, id.LocalPort)
+		outside, shared, err = w.policy.dial(f.ctx, to)
 	}
 	if err != nil {
 		req.Complete(true)
@@ -111,8 +122,18 @@ func (w *Wire) forward(req *tcp.ForwarderRequest) {
 		return
 	}
 
+	send := func() error { return f.send(guest) }
+	if shared && to.port == httpsPort && !w.policy.has(internet, httpsPort) {
+		send = func() error {
+			checked, err := checkHello(guest, func(name string) bool { return w.policy.lists(name, httpsPort) })
+			if err != nil {
+				return err
+			}
+			return f.send(checked)
+		}
+	}
 	var wg sync.WaitGroup
-	for _, relay := range []func() error{f.send, f.receive} {
+	for _, relay := range []func() error{send, f.receive} {
 		wg.Go(func() {
 			if relay() != nil {
 				f.reset()
@@ -149,10 +170,10 @@ func (w *Wire) accept(ctx context.Context, req *tcp.ForwarderRequest) *conn {
 }
 
 // send relays from the guest. The order is the point: read, then confirm the lease, then write.
-func (f *flow) send() error {
+func (f *flow) send(guest io.Reader) error {
 	buf := make([]byte, chunk)
 	for {
-		n, readErr := f.guest.Read(buf)
+		n, readErr := guest.Read(buf)
 		if readErr != nil && readErr != io.EOF {
 			return readErr
 		}

@@ -191,15 +191,17 @@ func TestANameCannotRebindInwards(t *testing.T) {
 	}}
 
 	l, port := outside(t)
-	if _, err := (rule{host: "evil.test"}).dial(patient(t), port); err == nil || !strings.Contains(err.Error(), "may not lead to 127.0.0.1") {
+	if _, _, err := new(Policy).dial(patient(t), target{"evil.test", port, true}); err == nil || !strings.Contains(err.Error(), "may not lead to 127.0.0.1") {
 		t.Errorf("got %v", err)
 	}
 	wantNoVisitor(t, l)
 	for addr, inward := range map[string]bool{
 		"169.254.169.254": true, "[::1]": true, "[::ffff:127.0.0.1]": true, "0.0.0.0": true, "[fe80::1]": true, "[fd00:ec2::254]": true,
-		"10.1.2.3": false, "192.0.2.1": false,
+		"10.1.2.3": true, "192.0.2.1": true, "100.64.0.1": true, "168.63.129.16": true, "[fec0::1]": true, "[::10.1.2.3]": true,
+		"[64:ff9b::a9fe:a9fe]": true, "[64:ff9b:1::1]": true, "[2002:a01:203::1]": true, "[2001:0:a01:203::1]": true,
+		"192.31.196.1": false, "[64:ff9b::192.31.196.1]": false, "[2620:4f:8000::1]": false,
 	} {
-		if err := refuseInward("tcp", addr+":80", nil); (err != nil) != inward {
+		if err := new(Policy).refuseInward("tcp", addr+":80", nil); (err != nil) != inward {
 			t.Errorf("%s gave %v", addr, err)
 		}
 	}
@@ -258,10 +260,38 @@ func FuzzFrames(f *testing.F) {
 }
 
 func TestCheckAllow(t *testing.T) {
-	must(t, CheckAllow([]string{"pypi.org", "PyPI.org.:443", "10.0.0.1", "10.0.0.1:65535", "localhost:1", "my_db"}))
-	for _, bad := range []string{"", ":80", "a.org:", "a.org:0", "a.org:65536", "https://a.org", "a.org/x", "*.a.org", "a..org", "[::1]:80", "::1", "0.0.0.0", "10.0.0.0/8", "10.1", "a b"} {
+	must(t, CheckAllow([]string{"pypi.org", "PyPI.org.:443", "10.0.0.1", "10.0.0.1:65535", "localhost:1", "my_db", "*.a.org", "*.a.org:443", "*", "*:443", "10.0.0.0/8", "10.0.0.0/8:80"}))
+	for _, bad := range []string{"", ":80", "a.org:", "a.org:0", "a.org:65536", "https://a.org", "a.org/x", "*a.org", "a.*.org", "*.*.org", "*.", "a..org", "[::1]:80", "::1", "0.0.0.0", "10.0.0.1/8", "10.1", "a b"} {
 		if CheckAllow([]string{bad}) == nil {
 			t.Errorf("%q was accepted", bad)
+		}
+	}
+}
+
+func TestAliasesAreBoundedAndOutliveTheirPolicy(t *testing.T) {
+	p, err := NewPolicy([]string{"*.a.test"}, nil, nil)
+	must(t, err)
+	addrs := map[string]netip.Addr{}
+	for i := range 3 * maxAliases { // enough for some hashes to collide
+		name := fmt.Sprint("n", i, ".a.test")
+		if addr, _ := p.alias(name); i >= 2*maxAliases {
+			addrs[name] = addr
+		}
+	}
+	saved := p.Save()
+	if n := bytes.Count(saved, []byte("\n")); n != maxAliases {
+		t.Errorf("%d names were saved", n)
+	}
+	woken, err := NewPolicy([]string{"*.a.test"}, nil, saved)
+	must(t, err)
+	narrowed, err := NewPolicy([]string{"*.b.test"}, nil, saved)
+	must(t, err)
+	for name, addr := range addrs {
+		if to, ok := woken.match(netip.AddrPortFrom(addr, 80)); !ok || to.host != name+"." {
+			t.Fatalf("%s was given %s, which now leads to %+v (%v)", name, addr, to, ok)
+		}
+		if _, ok := narrowed.match(netip.AddrPortFrom(addr, 80)); ok {
+			t.Fatalf("%s outlived its rule", name)
 		}
 	}
 }

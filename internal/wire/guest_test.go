@@ -59,7 +59,9 @@ func guestStack(t testing.TB, fd int) *stack.Stack {
 }
 
 func (g *guest) wire(t testing.TB, allow ...string) *Wire {
-	w, err := New(g.link, allow)
+	policy, err := NewPolicy(allow, nil, nil)
+	must(t, err)
+	w, err := New(g.link, policy)
 	must(t, err)
 	t.Cleanup(w.Close)
 	return w

@@ -6,118 +6,114 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-const (
-	maxRules       = 1024
-	connectTimeout = 30 * time.Second
-)
+const connectTimeout = 30 * time.Second
 
-// firstAlias begins the made-up addresses of allowed names. It is in a range that is kept for benchmarks (RFC 2544).
-var firstAlias = netip.MustParseAddr("198.19.128.1")
-
-// The last label starts with a letter, so that no resolver can take the name for an address.
-var hostName = regexp.MustCompile(`^([a-z0-9_][a-z0-9_-]{0,62}\.)*[a-z][a-z0-9_-]{0,62}$`)
-
-// rule is one --allow-egress entry.
-type rule struct {
-	host string
-	port uint16 // 0 for any
-	// addr is where the guest finds host. For a name it is made up, and depends only on the
-	// template's list, so an address that a guest has cached works after any sleep or move.
-	addr   netip.Addr
-	isName bool
+// Policy says where one guest may connect.
+//
+// What the operator named outright may lead anywhere. What the guest chose, through a wildcard
+// or a range, and what a stranger's DNS answered, may never lead to a machine of the cluster.
+type Policy struct {
+	rules    []rule
+	machines *Machines
+	aliases  aliases
 }
 
-type policy []rule
-
-// CheckAllow refuses a malformed --allow-egress entry.
-func CheckAllow(allow []string) error {
-	_, err := parsePolicy(allow)
-	return err
-}
-
-func parsePolicy(allow []string) (policy, error) {
-	if len(allow) > maxRules {
-		return nil, actor.Errorf(actor.BadRequest, "a template may allow egress to at most %d hosts", maxRules)
+// NewPolicy takes a template's --allow-egress entries. saved is what Save returned at the guest's checkpoint, if anything.
+func NewPolicy(allow []string, machines *Machines, saved []byte) (p *Policy, err error) {
+	p = &Policy{machines: machines}
+	if p.rules, err = parseRules(allow); err != nil {
+		return nil, err
 	}
-	var p policy
-	for _, entry := range allow {
-		r, ok := parseRule(entry)
-		if !ok {
-			return nil, actor.Errorf(actor.BadRequest, "cannot allow egress to %.80q: write a host name or an IPv4 address, and perhaps a port, such as pypi.org:443, with no scheme, path or wildcard", entry)
-		}
-		p = append(p, r)
-	}
-	taken := map[netip.Addr]bool{}
-	for _, r := range p {
-		taken[r.addr] = true
-	}
-	next := firstAlias
-	for i, r := range p {
-		if r.isName {
-			for taken[next] {
-				next = next.Next()
-			}
-			if p[i].addr = p.lookUp(r.host); !p[i].addr.IsValid() {
-				p[i].addr, taken[next] = next, true
-			}
-		}
+	for line := range strings.Lines(string(saved)) {
+		p.aliases.recall(line)
 	}
 	return p, nil
 }
 
-func parseRule(entry string) (r rule, ok bool) {
-	host, port, hasPort := strings.Cut(entry, ":")
-	r.host = canonical(host)
-	if hasPort {
-		n, err := strconv.ParseUint(port, 10, 16)
-		if err != nil || n == 0 {
-			return r, false
-		}
-		r.port = uint16(n)
-	}
-	if addr, err := netip.ParseAddr(r.host); err == nil {
-		r.addr = addr
-		return r, !addr.IsUnspecified() && !addr.IsMulticast() && addr != HostIP && addr != GuestIP
-	}
-	r.isName = true
-	return r, len(r.host) <= 253 && hostName.MatchString(r.host)
-}
+// Save returns what the guest has been told about names under a wildcard, which it may still believe when it wakes.
+func (p *Policy) Save() []byte { return p.aliases.save() }
 
-func canonical(name string) string { return strings.ToLower(strings.TrimSuffix(name, ".")) }
-
-// lookUp returns the address of an allowed name, or the zero Addr.
-func (p policy) lookUp(name string) netip.Addr {
-	for _, r := range p {
-		if r.isName && r.host == name {
-			return r.addr
-		}
-	}
-	return netip.Addr{}
-}
-
-// match finds the rule that allows a connection. A guest's own loopback
-// hides the node's, so a rule for the node's loopback is also found at HostIP.
-func (p policy) match(to netip.AddrPort) (rule, bool) {
-	for _, r := range p {
-		loopback := r.host == "localhost" || r.addr.IsLoopback()
-		if (r.port == 0 || r.port == to.Port()) && (r.addr == to.Addr() || loopback && to.Addr() == HostIP) {
-			return r, true
-		}
+func (p *Policy) find(match func(rule) bool) (rule, bool) {
+	if i := slices.IndexFunc(p.rules, match); i >= 0 {
+		return p.rules[i], true
 	}
 	return rule{}, false
 }
 
-// hostsFile resolves only the names in this machine's /etc/hosts.
+func (p *Policy) has(k kind, port uint16) bool {
+	return slices.ContainsFunc(p.rules, func(r rule) bool { return r.kind == k && r.hasPort(port) })
+}
+
+// lists reports whether a name is allowed by a rule for it or for its domain.
+func (p *Policy) lists(name string, port uint16) bool {
+	return slices.ContainsFunc(p.rules, func(r rule) bool { return r.hasName(name) && r.hasPort(port) })
+}
+
+// knows reports whether the guest may look a name up.
+func (p *Policy) knows(name string) bool {
+	return isHostName(name) && slices.ContainsFunc(p.rules, func(r rule) bool { return r.hasName(name) || r.kind == internet })
+}
+
+// alias returns the made-up address of a listed name.
+func (p *Policy) alias(name string) (netip.Addr, bool) {
+	if r, ok := p.find(func(r rule) bool { return r.kind == oneName && r.host == name }); ok {
+		return r.addr, true
+	}
+	if _, ok := p.find(func(r rule) bool { return r.hasName(name) }); ok {
+		return p.aliases.of(name), true
+	}
+	return netip.Addr{}, false
+}
+
+// lookUp returns the real addresses of a name, for a guest that may use the whole internet.
+func (p *Policy) lookUp(ctx context.Context, name string) ([]netip.Addr, error) {
+	addrs, err := publicDNS.LookupNetIP(ctx, "ip4", name+".")
+	for i, addr := range addrs {
+		addrs[i] = addr.Unmap()
+	}
+	return slices.DeleteFunc(addrs, func(addr netip.Addr) bool { return !addr.Is4() || !isPublic(addr) }), err
+}
+
+// A target is where a connection goes.
+type target struct {
+	host     string
+	port     uint16
+	outright bool // the operator wrote this very host
+}
+
+// match finds where a connection to an address in the guest's world should go, if it may be tried.
+func (p *Policy) match(to netip.AddrPort) (target, bool) {
+	addr, port := to.Addr(), to.Port()
+	if r, ok := p.find(func(r rule) bool {
+		// A guest's own loopback hides the node's, so a rule for the node's loopback is also found at HostIP.
+		loopback := r.host == "localhost" || r.addr.IsLoopback()
+		return r.hasPort(port) && (r.addr == addr || loopback && addr == HostIP)
+	}); ok {
+		return target{r.host, port, true}, true
+	}
+	name := p.aliases.name(addr)
+	if r, ok := p.find(func(r rule) bool { return r.kind == oneName && r.addr == addr }); ok {
+		name = r.host // with another port, which a wider rule may have
+	}
+	if name != "" {
+		// The dot keeps the node's search domains out of it.
+		return target{name + ".", port, false}, p.lists(name, port) || p.has(internet, port)
+	}
+	return target{addr.String(), port, false}, p.inRange(to) || isPublic(addr) && p.has(internet, port)
+}
+
+func (p *Policy) inRange(to netip.AddrPort) bool {
+	return slices.ContainsFunc(p.rules, func(r rule) bool { return r.prefix.Contains(to.Addr()) && r.hasPort(to.Port()) })
+}
+
+// hostsFile resolves only addresses, and the names in this machine's /etc/hosts.
 var hostsFile = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
 	return nil, errors.ErrUnsupported
 }}
@@ -125,34 +121,40 @@ var hostsFile = &net.Resolver{PreferGo: true, Dial: func(context.Context, string
 // publicDNS is replaced by tests.
 var publicDNS = net.DefaultResolver
 
-// dial connects to the rule's host. What the operator wrote, in the rule or in /etc/hosts,
-// may lead anywhere. What DNS says is up to the name's owner, so it may not lead inwards.
-func (r rule) dial(ctx context.Context, port uint16) (*net.TCPConn, error) {
-	d := net.Dialer{Timeout: connectTimeout, Resolver: hostsFile}
-	if _, err := hostsFile.LookupHost(ctx, r.host); err != nil {
-		d.Resolver, d.Control = publicDNS, refuseInward
-	}
-	c, err := d.DialContext(ctx, "tcp", net.JoinHostPort(r.host, strconv.Itoa(int(port))))
-	if err != nil {
-		return nil, err
-	}
-	return c.(*net.TCPConn), nil
+// isInternal reports whether a name is of a kind that no stranger can own.
+func isInternal(name string) bool {
+	return !strings.Contains(name, ".") || strings.HasSuffix(name, ".internal") || strings.HasSuffix(name, ".local") || strings.HasSuffix(name, ".home.arpa")
 }
 
-// metadata lists the clouds' metadata services that are not link-local.
-var metadata = []netip.Addr{
-	netip.MustParseAddr("100.100.100.200"), netip.MustParseAddr("168.63.129.16"), netip.MustParseAddr("192.0.0.192"),
-	netip.MustParseAddr("fd00:ec2::254"), netip.MustParseAddr("fd20:ce::254"),
+// dial connects to t. shared says that it went by a stranger's name, whose address may serve other sites too.
+func (p *Policy) dial(ctx context.Context, t target) (_ *net.TCPConn, shared bool, _ error) {
+	d := net.Dialer{Timeout: connectTimeout, Resolver: hostsFile}
+	if _, err := hostsFile.LookupHost(ctx, t.host); err != nil || !t.outright {
+		d.Resolver = publicDNS
+		if !t.outright || !isInternal(t.host) {
+			_, notAddr := netip.ParseAddr(t.host)
+			d.Control, shared = p.refuseInward, notAddr != nil
+		}
+	}
+	c, err := d.DialContext(ctx, "tcp", net.JoinHostPort(t.host, strconv.Itoa(int(t.port))))
+	if err != nil {
+		return nil, false, err
+	}
+	return c.(*net.TCPConn), shared, nil
 }
 
 // refuseInward sees the very address that is about to be dialled, so a second answer cannot slip past it.
-func refuseInward(_, address string, _ syscall.RawConn) error {
+func (p *Policy) refuseInward(_, address string, _ syscall.RawConn) error {
 	to, err := netip.ParseAddrPort(address)
 	if err != nil {
 		return err
 	}
-	if addr := to.Addr().Unmap(); !addr.IsGlobalUnicast() || slices.Contains(metadata, addr) {
-		return fmt.Errorf("an allowed name may not lead to %s", addr)
+	addr, port := unwrap(to.Addr()), to.Port()
+	if _, ok := p.find(func(r rule) bool { return r.kind == oneAddress && r.addr == addr && r.hasPort(port) }); ok {
+		return nil
 	}
-	return nil
+	if (isPublic(addr) || p.inRange(netip.AddrPortFrom(addr, port)) && !isLocal(addr)) && !p.machines.has(addr) {
+		return nil
+	}
+	return fmt.Errorf("an allowed name may not lead to %s", addr)
 }

@@ -6,6 +6,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
 	"gvisor.dev/gvisor/pkg/gomaxprocs"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
@@ -58,7 +60,8 @@ type Wire struct {
 	stack    *stack.Stack
 	link     *endpoint
 	dns      *gonet.UDPConn
-	policy   policy
+	policy   *Policy
+	pace     *rate.Limiter
 	lastPort atomic.Uint32
 	close    sync.Once
 
@@ -70,14 +73,10 @@ type Wire struct {
 	flows map[*flow]struct{} // outbound connections and lookups
 }
 
-// New serves link, which the caller keeps. Nothing gets out until Open.
+// New serves link, which the caller keeps. Nothing gets out until Open, or at all with a nil policy.
 // The Wire closes by itself when the other end of the link does.
-func New(link *os.File, allow []string) (*Wire, error) {
-	policy, err := parsePolicy(allow)
-	if err != nil {
-		return nil, err
-	}
-	w := &Wire{policy: policy, flows: map[*flow]struct{}{}}
+func New(link *os.File, policy *Policy) (_ *Wire, err error) {
+	w := &Wire{policy: cmp.Or(policy, new(Policy)), pace: rate.NewLimiter(flowsPerSecond, maxFlows), flows: map[*flow]struct{}{}}
 	if w.link, err = newEndpoint(link); err != nil {
 		return nil, fmt.Errorf("take the guest's link: %w", err)
 	}
