@@ -27,6 +27,8 @@ type Record struct {
 	LostPages uint64     // how many runs of earlier ones the registry keeps apart
 
 	Exits Exits
+	// Timeline is its latest stays, as package timeline packs them. No decision rests on it.
+	Timeline string
 
 	Origin Origin
 	// Lent is the last of its own packs that it has ever let a fork or a snapshot pin.

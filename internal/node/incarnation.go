@@ -10,6 +10,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/schedule"
+	"github.com/torpor-dev/torpor/internal/timeline"
 )
 
 // startTimeout bounds how long a store that cannot be reached holds a worker.
@@ -141,6 +142,8 @@ func (r *resident) stepWake(v view) bool {
 	var err error
 	if r.inc == nil {
 		err = r.activate(v.head.Record, &report)
+	} else {
+		r.inc.rec = timeline.Thawed(r.inc.rec)
 	}
 	if err == nil && r.frozen {
 		err = r.guest.Thaw()
@@ -211,7 +214,7 @@ func (r *resident) activate(rec actor.Record, report *wakeReport) error {
 	}
 	began := time.Now()
 	var undone []actor.Entry
-	inc.rec, undone, err = n.cfg.Registry.Apply(n.ctx, step)
+	inc.rec, undone, err = n.cfg.Registry.Apply(n.ctx, timeline.Activated(step, report.from, began))
 	report.lease = time.Since(began)
 	if err != nil {
 		inc.end(errReleased)
@@ -224,7 +227,7 @@ func (r *resident) activate(rec actor.Record, report *wakeReport) error {
 	close(inc.active)
 	r.inc, r.fence = inc, inc.rec.Fence
 	n.mu.Lock()
-	r.endInc = inc.end
+	r.endInc, r.ranAt = inc.end, inc.rec.Fence
 	n.mu.Unlock()
 	if <-started; startErr != nil {
 		return startErr
@@ -320,10 +323,11 @@ func (r *resident) fail(cause error) {
 		}
 	} else {
 		n.cfg.Metrics.Crashes.Inc()
-		step := lease.Abandon(inc.rec)
+		step, end := lease.Abandon(inc.rec), timeline.Failed
 		if errors.Is(cause, actor.ErrExited) || errors.Is(cause, actor.ErrOutOfMemory) {
-			step = lease.Exit(inc.rec, inc.rec.Seq > inc.lease.Seq, fmt.Sprintf("%.200s", cause), time.Now())
+			step, end = lease.Exit(inc.rec, inc.rec.Seq > inc.lease.Seq, fmt.Sprintf("%.200s", cause), time.Now()), timeline.Crashed
 		}
+		step = timeline.Abandoned(inc.rec, step, end, fmt.Sprint(cause), time.Now())
 		// An error means that another has done it, or will once this node's lease is gone.
 		if _, _, err := n.cfg.Registry.Apply(n.ctx, step); err == nil && inc.rec.Unsaved {
 			n.cfg.Metrics.Rollbacks.Inc()

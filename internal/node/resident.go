@@ -30,6 +30,7 @@ const (
 //	running  set    on a worker
 type resident struct {
 	n        *Node
+	id       actor.ID
 	uid      actor.UID
 	template string
 	log      *slog.Logger
@@ -44,6 +45,7 @@ type resident struct {
 	drops      []chan struct{}
 	deleted    bool
 	endInc     context.CancelCauseFunc // ends the latest incarnation, if there has been one
+	ranAt      actor.Fence             // that incarnation's
 
 	// The rest belongs to run.
 	guest   Guest
@@ -63,7 +65,7 @@ type resident struct {
 }
 
 func newResident(n *Node, rec actor.Record) *resident {
-	return &resident{n: n, uid: rec.UID, template: rec.Template, log: n.cfg.Log.With("actor", rec.ID), poked: make(chan struct{}, 1),
+	return &resident{n: n, id: rec.ID, uid: rec.UID, template: rec.Template, log: n.cfg.Log.With("actor", rec.ID), poked: make(chan struct{}, 1),
 		waitingFor: "the actor was still being woken"}
 }
 

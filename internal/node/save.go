@@ -9,6 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/conduct"
 	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/schedule"
+	"github.com/torpor-dev/torpor/internal/timeline"
 )
 
 // save is a cut that is being uploaded. The guest may run meanwhile.
@@ -92,7 +93,7 @@ func (r *resident) stepCommit(v view) bool {
 		step, s.checkpoint.Busy = lease.CommitAndRelease, false // a hold ends here
 	}
 	began := time.Now()
-	if !r.apply(step(inc.rec, s.checkpoint)) {
+	if !r.apply(timeline.Committed(inc.rec, step(inc.rec, s.checkpoint), began)) {
 		return true
 	}
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("commit").Observe(time.Since(began).Seconds())
@@ -118,7 +119,7 @@ func (r *resident) stepRelease(v view) bool {
 		return false
 	}
 	rec := r.inc.rec
-	if r.apply(lease.CommitAndRelease(rec, lease.Checkpoint{Head: rec.Head, Seq: rec.Seq})) {
+	if r.apply(timeline.Committed(rec, lease.CommitAndRelease(rec, lease.Checkpoint{Head: rec.Head, Seq: rec.Seq}), time.Now())) {
 		r.released()
 	}
 	return true

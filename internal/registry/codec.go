@@ -14,7 +14,7 @@ import (
 // text is its length and its bytes. The other values are few, and are JSON.
 //
 //	record:  format stamp[8] uid[16] template fence holder boot lastNode epoch seq
-//	         headEpoch root unsaved settled rollbacks ranges [lostPages exits unasked at cause [origin (0, or 1 lent(pack))]]
+//	         headEpoch root unsaved settled rollbacks ranges [lostPages exits unasked at cause [timeline [origin (0, or 1 lent(pack))]]]
 //	origin:  source[16] checkpoint pin(pack)
 //	lost:    format ranges
 //	ranges:  count (first last)...
@@ -168,9 +168,12 @@ func encodeRecord(r actor.Record, s stamp) []byte {
 	e.numbers(uint64(r.Settled), r.Rollbacks)
 	e.ranges(r.Lost)
 	related := r.Origin != actor.Origin{} || r.Lent != actor.PackID{}
-	if related || r.LostPages > 0 || r.Exits != (actor.Exits{}) {
+	if related || r.Timeline != "" || r.LostPages > 0 || r.Exits != (actor.Exits{}) {
 		e.numbers(r.LostPages, r.Exits.Count, r.Exits.Unasked, uint64(r.Exits.At))
 		e.text(r.Exits.Cause)
+	}
+	if related || r.Timeline != "" {
+		e.text(r.Timeline)
 	}
 	if related {
 		e.bytes(r.Origin.Source[:])
@@ -197,6 +200,9 @@ func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
 	if len(d.rest) > 0 {
 		r.LostPages = d.number()
 		r.Exits = actor.Exits{Count: d.number(), Unasked: d.number(), At: int64(d.number()), Cause: d.text()}
+	}
+	if len(d.rest) > 0 {
+		r.Timeline = d.text()
 	}
 	if len(d.rest) > 0 {
 		d.bytes(r.Origin.Source[:])

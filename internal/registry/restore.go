@@ -17,6 +17,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/timeline"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
@@ -204,7 +205,7 @@ func (p *restorePlan) restore(prefix string, kv *mvccpb.KeyValue) ([]*pb.Request
 		if p.lenders[rec.UID] { // its record may be older than the pin
 			rec.Lent = actor.PackID{Owner: rec.UID, Fence: actor.Fence(p.floor)}
 		}
-		return putActor(lease.Restore(rec, p.found[rec.UID], p.floor)), nil
+		return putActor(timeline.Restored(rec, lease.Restore(rec, p.found[rec.UID], p.floor), time.UnixMicro(int64(p.floor)))), nil
 	case templatePrefix:
 		t, err := decodeTemplate(kv)
 		if err != nil || !p.hasPin(t.Origin) {

@@ -22,6 +22,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/placement"
+	"github.com/torpor-dev/torpor/internal/timeline"
 )
 
 const (
@@ -75,6 +76,9 @@ func New(cfg Config) *Router {
 // SetNodes tells the router which nodes have a lease.
 func (r *Router) SetNodes(nodes []actor.Node) { r.members.set(nodes) }
 
+// Nodes returns those that have a lease. The caller must not change them.
+func (r *Router) Nodes() []actor.Node { return r.members.all() }
+
 // Group returns the names of the live nodes on whose machines an actor's packs belong.
 func (r *Router) Group(uid actor.UID) []string {
 	machines, names := r.cfg.Machines(uid), []string{}
@@ -103,7 +107,7 @@ func (r *Router) Lookup(ctx context.Context, id actor.ID) (actor.Record, error) 
 			}
 			continue
 		}
-		reaped, _, err := r.cfg.Registry.Apply(ctx, lease.Reap(rec))
+		reaped, _, err := r.cfg.Registry.Apply(ctx, timeline.Abandoned(rec, lease.Reap(rec), timeline.NodeLost, "", time.Now()))
 		if err == nil {
 			r.cfg.Log.Warn("gave up on a dead node's actor", "actor", id, "node", rec.Holder.Node, "unsaved", rec.Unsaved)
 			r.cfg.Metrics.Rollbacks.Add(float64(reaped.Rollbacks - rec.Rollbacks))
