@@ -136,6 +136,11 @@ func (e *Engine) Open(ctx context.Context, owner actor.UID, from actor.Root) (*I
 // whether it was saved or opened here, and its manifest has not been evicted since.
 func (e *Engine) Cached(root actor.Root) bool { return !root.IsZero() && e.reader.HasManifest(root) }
 
+// CachedOwners returns the highest fence that the disk cache has a pack of, for each owner that pick chooses.
+func (e *Engine) CachedOwners(pick func(actor.UID) bool) map[actor.UID]actor.Fence {
+	return e.reader.Disk.Owners(pick)
+}
+
 // Drop forgets what the node caches of owner's own packs, in RAM, and on disk too if disk is set.
 func (e *Engine) Drop(owner actor.UID, disk bool) {
 	e.reader.Drop(owner, disk, func(actor.PackID) bool { return true })

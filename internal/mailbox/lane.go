@@ -36,6 +36,9 @@ func (l *Lane[R]) Enter(p *Place[R]) error {
 	return nil
 }
 
+// Len returns how many requests wait.
+func (l *Lane[R]) Len() int { return len(l.waiting) }
+
 // Leave follows a request's delivery, or its final refusal.
 func (l *Lane[R]) Leave(p *Place[R]) {
 	if i := l.nudgeNext(p); i >= 0 {

@@ -98,6 +98,7 @@ func (x *exchange) describeWake(h http.Header, turn time.Time, inGuest time.Dura
 	ms := func(d time.Duration) float64 { return float64(max(d, 0)) / float64(time.Millisecond) }
 	w, held := x.woke, turn.Sub(x.slot.Arrived)
 	w.restore = min(w.restore, held-w.lease) // it may have joined a wake that was under way
+	x.r.n.wakes.Observe(w.from, held, turn)
 	h.Set(peer.HeaderNode, x.r.n.cfg.Self.Node)
 	h.Set(peer.HeaderWokeFrom, w.from)
 	h.Set(peer.HeaderTiming, fmt.Sprintf("queue;dur=%.2f, lease;dur=%.2f, restore;dur=%.2f, actor;dur=%.2f",

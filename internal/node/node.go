@@ -20,6 +20,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/metrics"
+	"github.com/torpor-dev/torpor/internal/overview"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/schedule"
 )
@@ -142,6 +143,7 @@ type Node struct {
 	work sync.WaitGroup // residents, and guests that are closing
 	// fetched has the checkpoints that were fetched without a worker, and have not been woken. Their requests may have to be repeated first.
 	fetched *lru.Cache[actor.Root, struct{}]
+	wakes   overview.Window
 
 	mu        sync.Mutex
 	residents map[actor.UID]*resident

@@ -23,8 +23,9 @@ import (
 // client that goes away resets the stream. The request is a gob, followed by
 // Attempt.Upstream. The response is a run of frames.
 type frame struct {
-	Event *Event
-	Load  Load
+	Event  *Event
+	Load   Load
+	Answer []byte // see Ask
 	// The last frame has End set, and at most one of the errors.
 	End        bool
 	Error      *actor.Error

@@ -103,6 +103,16 @@ func (r *Router) awaitTurn(ctx context.Context, t *trip, mayFollow bool) (*route
 	}
 }
 
+// Held returns how many of this router's requests have been neither delivered nor refused.
+func (r *Router) Held() (n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, l := range r.lanes {
+		n += l.Len()
+	}
+	return n
+}
+
 func (r *Router) remembered(l *lane) (actor.Record, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -185,6 +185,13 @@ func (t *Table[K]) Swamped(since, deadline, now time.Time) bool {
 	return ahead >= t.fetchers() && time.Duration(ahead/t.fetchers())*t.delay > deadline.Sub(now)
 }
 
+// Each calls fn with what every actor last reported, and whether it has a worker.
+func (t *Table[K]) Each(fn func(k K, s State, hasWorker bool)) {
+	for _, e := range t.entries {
+		fn(e.key, e.State, e.hasWorker())
+	}
+}
+
 // Usage returns the actors that have a worker, how many wait for one, and the bytes that all hold.
 func (t *Table[K]) Usage() (running []K, waiting int, bytes int64) {
 	for _, e := range t.entries {

@@ -290,6 +290,21 @@ func (d *Disk) Fit() {
 	d.shrinkTo(limit)
 }
 
+// Owners returns the highest fence among the packs of each owner that pick chooses.
+func (d *Disk) Owners(pick func(actor.UID) bool) map[actor.UID]actor.Fence {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	fences := map[actor.UID]actor.Fence{}
+	for owner, files := range d.owners {
+		if pick(owner) {
+			for id := range files {
+				fences[owner] = max(fences[owner], id.Fence)
+			}
+		}
+	}
+	return fences
+}
+
 // Bytes returns how much disk the cache takes.
 func (d *Disk) Bytes() int64 {
 	d.mu.Lock()

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/overview"
+	"github.com/torpor-dev/torpor/internal/schedule"
+)
+
+// Report describes the node's workers, queues and wakes, and those of its residents that are in a sample.
+func (n *Node) Report(sample overview.Sample) overview.Report {
+	now := time.Now()
+	out := overview.Report{Sample: sample, Wakes: n.wakes.Read(now)}
+	out.Name, out.Workers = n.cfg.Self.Node, n.cfg.Workers
+
+	n.mu.Lock()
+	out.MemoryLimit = n.table.Memory()
+	n.table.Each(func(uid actor.UID, s schedule.State, hasWorker bool) {
+		r := n.residents[uid]
+		kept := overview.Copy{UID: uid, Fence: r.ranAt, Place: overview.InMemory}
+		switch {
+		case hasWorker:
+			out.Running = append(out.Running, actor.Worker{ID: r.id, Idle: s.Idle})
+			kept.Fence, kept.Place = ^actor.Fence(0), overview.OnWorker // it may not have its fence yet
+		case s.Bytes > 0:
+			out.Frozen++
+		}
+		if (hasWorker || s.Bytes > 0) && sample.Has(uid) {
+			out.Copies = append(out.Copies, kept)
+		}
+		if s.Wants && !hasWorker {
+			out.Waiting++
+		}
+		if s.Saving {
+			out.Saving++
+		}
+		if head := r.box.Head(); head != nil {
+			out.Longest = append(out.Longest, actor.Mailbox{ID: r.id, Node: out.Name, Requests: r.box.Len(), Oldest: max(0, now.Sub(head.Arrived).Milliseconds())})
+		}
+		out.Memory += s.Bytes
+	})
+	n.mu.Unlock()
+
+	out.Longest = overview.Longest(out.Longest)
+	return out
+}

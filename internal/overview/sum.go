@@ -1,0 +1,81 @@
+package overview
+
+import (
+	"cmp"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// maxCopies bounds the sample, from all nodes together. Up to so many, the tiers' counts are exact.
+const maxCopies = 8192
+
+// sum adds up the reports of the nodes that are up. It also returns the sample to ask for next.
+func sum(reports []Report, registered count) (o actor.Overview, next Sample) {
+	var tiers [len(actor.Tiers)]histogram
+	var all histogram
+	var sample Sample
+	o.Queues.Longest = []actor.Mailbox{}
+	for _, r := range reports {
+		sample = max(sample, r.Sample)
+		o.Actors.Running += int64(len(r.Running))
+		o.Queues.Held += r.Held
+		o.Queues.Waiting += r.Waiting
+		o.Queues.Saving += r.Saving
+		o.Queues.Longest = Longest(append(o.Queues.Longest, r.Longest...))
+		for tier, counts := range r.Wakes {
+			tiers[tier].add(counts)
+			all.add(counts)
+		}
+	}
+	for tier, name := range actor.Tiers {
+		o.Wakes = append(o.Wakes, tiers[tier].summary(name))
+	}
+	o.Wakes = append(o.Wakes, all.summary("all"))
+
+	nearest, copies := map[actor.UID]Copy{}, 0
+	for _, r := range reports {
+		for _, c := range r.Copies {
+			if !sample.Has(c.UID) {
+				continue
+			}
+			copies++
+			if old, ok := nearest[c.UID]; !ok || cmp.Or(cmp.Compare(c.Fence, old.Fence), cmp.Compare(old.Place, c.Place)) > 0 {
+				nearest[c.UID] = c
+			}
+		}
+	}
+	var places [OnDisk + 1]int64
+	for _, c := range nearest {
+		places[min(c.Place, OnDisk)] += 1 << sample
+	}
+	o.Actors = census(o.Actors.Running, places[InMemory], places[OnDisk], sample, registered)
+
+	for next = sample; copies > maxCopies; copies /= 2 {
+		next++
+	}
+	for ; next > 0 && copies < maxCopies/4; copies = max(1, copies*2) {
+		next--
+	}
+	return o, next
+}
+
+// census makes the tiers add up. A node may still cache an actor that has been deleted, and the counts are from different moments.
+func census(running, memory, disk int64, sample Sample, registered count) actor.Census {
+	c := actor.Census{Registered: registered.n, Running: running, Memory: memory, Disk: disk, Estimated: []string{}, Stale: registered.stale}
+	if !c.Stale {
+		c.Registered = max(c.Registered, running)
+		c.Memory = min(c.Memory, c.Registered-running)
+		c.Disk = min(c.Disk, c.Registered-running-c.Memory)
+	}
+	c.Stored = max(0, c.Registered-running-c.Memory-c.Disk)
+	if registered.estimated {
+		c.Estimated = append(c.Estimated, "registered")
+	}
+	if sample > 0 {
+		c.Estimated = append(c.Estimated, "memory", "disk")
+	}
+	if len(c.Estimated) > 0 {
+		c.Estimated = append(c.Estimated, "stored")
+	}
+	return c
+}
