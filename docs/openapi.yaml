@@ -293,6 +293,34 @@ paths:
         "204": {description: Within 5 s no router takes it.}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/actors/{id}/timeline:
+    parameters:
+      - $ref: "#/components/parameters/ID"
+    get:
+      summary: Read an actor's latest wakes, checkpoints, moves and rollbacks
+      responses:
+        "200":
+          description: The actor, and up to 12 stays, oldest first. dashboard.md explains them.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [actor, stays]
+                properties:
+                  actor: {$ref: "#/components/schemas/Actor"}
+                  stays: {type: array, items: {$ref: "#/components/schemas/Stay"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/overview:
+    get:
+      summary: Read the whole cluster's tiers, wakes, queues and workers
+      responses:
+        "200":
+          description: The latest gathering. dashboard.md explains it.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Overview"}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/nodes:
     get:
       summary: List the live nodes
@@ -491,6 +519,90 @@ components:
             crashes: {$ref: "#/components/schemas/Count"}
             cause: {type: string}
             next_wake: {type: string, format: date-time}
+    SeqRange:
+      type: object
+      required: [first_seq, last_seq]
+      properties:
+        first_seq: {$ref: "#/components/schemas/Count"}
+        last_seq: {$ref: "#/components/schemas/Count"}
+    Stay:
+      type: object
+      required: [node, began, wakes, first_epoch, last_epoch, checkpoints, checkpoint, rolled_back]
+      properties:
+        node: {type: string}
+        moved_from: {type: string}
+        began: {type: string, format: date-time}
+        ended: {type: string, format: date-time}
+        wakes: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}, description: By tier.}
+        first_epoch: {$ref: "#/components/schemas/Count"}
+        last_epoch: {$ref: "#/components/schemas/Count"}
+        requests: {$ref: "#/components/schemas/SeqRange"}
+        checkpoints: {$ref: "#/components/schemas/Count"}
+        checkpoint: {$ref: "#/components/schemas/Count"}
+        end: {type: string, enum: [slept, crashed, failed, node_lost, restored, unknown], description: Absent while it lasts.}
+        cause: {type: string}
+        rolled_back: {type: boolean}
+        lost: {$ref: "#/components/schemas/SeqRange"}
+    Overview:
+      type: object
+      required: [age_ms, every_ms, actors, wakes, queues, nodes]
+      properties:
+        age_ms: {type: integer}
+        every_ms: {type: integer}
+        actors:
+          type: object
+          properties:
+            registered: {$ref: "#/components/schemas/Count"}
+            running: {$ref: "#/components/schemas/Count"}
+            memory: {$ref: "#/components/schemas/Count"}
+            disk: {$ref: "#/components/schemas/Count"}
+            stored: {$ref: "#/components/schemas/Count"}
+            estimated: {type: array, items: {type: string}, description: The counts that come from a sample.}
+            stale: {type: boolean, description: The registry has not answered lately.}
+        wakes:
+          type: array
+          items:
+            type: object
+            properties:
+              from: {type: string, enum: [memory, disk, remote, template, all]}
+              count: {$ref: "#/components/schemas/Count"}
+              p50_ms: {type: number}
+              p99_ms: {type: number}
+        queues:
+          type: object
+          properties:
+            held: {type: integer}
+            waiting: {type: integer}
+            saving: {type: integer}
+            longest:
+              type: array
+              items:
+                type: object
+                properties:
+                  id: {$ref: "#/components/schemas/Name"}
+                  node: {type: string}
+                  requests: {type: integer}
+                  oldest_ms: {type: integer}
+        nodes:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              state: {type: string, enum: [up, pending, silent, gone]}
+              draining: {type: boolean}
+              workers: {type: integer}
+              running:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    id: {$ref: "#/components/schemas/Name"}
+                    idle: {type: boolean}
+              waiting: {type: integer}
+              frozen: {type: integer}
+              memory_bytes: {$ref: "#/components/schemas/Count"}
+              memory_limit_bytes: {$ref: "#/components/schemas/Count"}
     Token:
       type: object
       required: [id, created]

@@ -78,6 +78,7 @@ type Mailbox struct {
 type NodeOverview struct {
 	Name        string   `json:"name"`
 	State       string   `json:"state"` // "up", "pending", "silent" or "gone"
+	Draining    bool     `json:"draining"`
 	Workers     int      `json:"workers"`
 	Running     []Worker `json:"running"`
 	Waiting     int      `json:"waiting"`

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/dashboard"
 	"github.com/torpor-dev/torpor/internal/door"
 	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/peer"
@@ -29,6 +30,7 @@ type Config struct {
 	Tokens   *token.Authority
 	Registry *registry.Registry
 	Router   *router.Router
+	Overview func() actor.Overview
 	// Build makes and publishes a template from a tar stream.
 	Build func(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error)
 	// Members examines every process of the cluster.
@@ -54,6 +56,7 @@ func New(cfg Config) http.Handler {
 	s.handle("DELETE /v1/actors/{id}", owners, s.bounded(s.deleteActor))
 	s.handle("POST /v1/actors", anyToken, s.bounded(s.createActors))
 	s.handle("GET /v1/actors", anyToken, s.bounded(s.listActors))
+	s.handle("GET /v1/actors/{id}/timeline", viewers, s.bounded(s.getTimeline))
 	s.handle("POST /v1/actors/{id}/pause", owners, s.pause)
 	s.handle("POST /v1/actors/{id}/resume", owners, s.resume)
 	s.handle("POST /v1/actors/{id}/fork", owners, s.fork)
@@ -74,6 +77,7 @@ func New(cfg Config) http.Handler {
 	s.handle("POST /v1/nodes/{name}/drain", admins, s.drainNode)
 	s.handle("DELETE /v1/nodes/{name}/drain", admins, s.drainNode)
 	s.handle("GET /v1/members", observers, s.bounded(s.listMembers))
+	s.handle("GET /v1/overview", observers, s.getOverview)
 	s.handle("GET /metrics", observers, plain(cfg.Metrics.Handler().ServeHTTP))
 	s.handle("GET /debug/pprof/", admins, plain(pprof.Index))
 	s.handle("GET /debug/pprof/profile", admins, plain(pprof.Profile))
@@ -119,6 +123,11 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if r.URL.Path == "/readyz" {
 		s.report(w, s.ready(w))
+		return
+	}
+	if dashboard.Wanted(r) {
+		door.Of(r).Pass() // or a client that does not read could hold up the others
+		dashboard.Serve(w, r)
 		return
 	}
 	r, stop, err := s.authenticate(r)

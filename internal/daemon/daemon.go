@@ -22,6 +22,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/guest"
 	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/overview"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/priority"
 	"github.com/torpor-dev/torpor/internal/registry"
@@ -108,7 +109,8 @@ type daemon struct {
 	node     *node.Node
 	session  *registry.Session
 	router   *router.Router
-	live     atomic.Pointer[[]string] // the nodes' names
+	live     atomic.Pointer[[]string]       // the nodes' names
+	board    atomic.Pointer[overview.Board] // set once there is a router
 	front    *door.Door
 	server   *http.Server // of the front door
 	drain
@@ -289,7 +291,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 		d.keepMemory()
 	}
 	d.stayDrained()
-	if err := d.serve(peer.NewServer(host{d.node, d}, d.Keys.ResumingTLS(), d.Lease), d.PeerListen); err != nil {
+	if err := d.serve(d.withOverview(peer.NewServer(host{d.node, d}, d.Keys.ResumingTLS(), d.Lease)), d.PeerListen); err != nil {
 		return err
 	}
 	if err := d.join(ctx); err != nil {
@@ -311,6 +313,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 			}
 			return dialer.Node(n.Addr)
 		}})
+	d.startOverview(dialer)
 	watch, started := d.watching(ctx)
 	defer started()
 	return d.registry.WatchNodes(watch, func(nodes []actor.Node) {
@@ -330,7 +333,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 	d.background(tokens.Run)
 	s := &http.Server{
 		Handler: api.New(api.Config{Tokens: tokens, Registry: d.registry, Router: d.router,
-			Build: d.buildTemplate, Members: d.members, Draining: d.draining.Load, Metrics: d.metrics, Log: d.Log}),
+			Overview: d.board.Load().Get, Build: d.buildTemplate, Members: d.members, Draining: d.draining.Load, Metrics: d.metrics, Log: d.Log}),
 		ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute,
 	}
 	s.Handler = d.seeOff(s.Handler)

@@ -15,7 +15,7 @@ func (n *Node) Report(sample overview.Sample) overview.Report {
 	out.Name, out.Workers = n.cfg.Self.Node, n.cfg.Workers
 
 	n.mu.Lock()
-	out.MemoryLimit = n.table.Memory()
+	out.MemoryLimit, out.Draining = n.table.Memory(), !n.draining.IsZero()
 	n.table.Each(func(uid actor.UID, s schedule.State, hasWorker bool) {
 		r := n.residents[uid]
 		kept := overview.Copy{UID: uid, Fence: r.ranAt, Place: overview.InMemory}

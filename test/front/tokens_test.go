@@ -66,7 +66,8 @@ func TestALimitedTokenHasNothingElse(t *testing.T) {
 		c := r.as(t, 1, r.token(t, scope, 0).Token)
 		for path, item := range spec().Paths.Map() {
 			for method := range item.Operations() {
-				if path == "/healthz" || method == http.MethodGet && (path == "/v1/actors" || scope.Read && !strings.Contains(path, "{id}/")) {
+				status := !strings.Contains(path, "{id}/") || path == "/v1/actors/{id}/timeline"
+				if path == "/healthz" || method == http.MethodGet && (path == "/v1/actors" || scope.Read && status) {
 					continue
 				}
 				parts := strings.Split(path, "/")

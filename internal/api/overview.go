@@ -1,0 +1,30 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/timeline"
+)
+
+func (s *server) getOverview(w http.ResponseWriter, _ *http.Request) error {
+	return reply(w, http.StatusOK, s.Overview())
+}
+
+func (s *server) getTimeline(w http.ResponseWriter, r *http.Request) error {
+	id, err := checkID(r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	rec, err := s.Router.Lookup(r.Context(), id)
+	if err == nil {
+		rec.Lost, err = s.Registry.Lost(r.Context(), rec)
+	}
+	if err != nil {
+		return err
+	}
+	return reply(w, http.StatusOK, struct {
+		Actor actorJSON    `json:"actor"`
+		Stays []actor.Stay `json:"stays"`
+	}{s.describe(r.Context(), rec)[0], timeline.Stays(rec)})
+}

@@ -1,0 +1,54 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/overview"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+var errStarting = errors.New("the node is starting")
+
+// withOverview has s answer other nodes' boards.
+func (d *daemon) withOverview(s *http.Server) *http.Server {
+	peer.Answer(s, "report", d.report)
+	peer.Answer(s, "overview", func(bool) (actor.Overview, error) {
+		if board := d.board.Load(); board != nil {
+			return board.Gather(), nil
+		}
+		return actor.Overview{}, errStarting
+	})
+	return s
+}
+
+func (d *daemon) startOverview(dialer *peer.Dialer) {
+	d.board.Store(overview.New(overview.Config{Self: d.self.Holder, Nodes: d.router.Nodes, Count: d.registry.Count,
+		Report: func(ctx context.Context, n actor.Node, sample overview.Sample) (overview.Report, error) {
+			if n.Holder == d.self.Holder {
+				return d.report(sample)
+			}
+			return peer.Ask[overview.Report](ctx, dialer, n.Addr, "report", sample)
+		},
+		Gather: func(ctx context.Context, n actor.Node) (actor.Overview, error) {
+			return peer.Ask[actor.Overview](ctx, dialer, n.Addr, "overview", true)
+		}}))
+}
+
+func (d *daemon) report(sample overview.Sample) (overview.Report, error) {
+	if d.board.Load() == nil {
+		return overview.Report{}, errStarting
+	}
+	r := d.node.Report(sample)
+	r.Held = d.router.Held()
+	if d.runtime != nil {
+		for uid, fence := range d.runtime.Engine.CachedOwners(sample.Has) {
+			if fence != actor.TemplateFence {
+				r.Copies = append(r.Copies, overview.Copy{UID: uid, Fence: fence, Place: overview.OnDisk})
+			}
+		}
+	}
+	return r, nil
+}

@@ -1,0 +1,157 @@
+// Signing in, and keeping the page fresh.
+
+import { $, actorHash, duration } from "./dom.js";
+import { showCluster } from "./cluster.js";
+import { showActor, showFound, showNote } from "./actor.js";
+
+const timeout = 5000, signInTimeout = 120_000, staleAfter = 3000, actorEvery = 1000, listEvery = 5000, listed = 15;
+
+// Guests' answers share this origin, so the token is in no cookie and no storage: only here.
+let token = "";
+// heard is when the latest answer was made, pace how often one is due, and failure why the last call had none.
+let heard = 0, pace = actorEvery, failure = "", limited = false;
+
+class Refusal extends Error {
+  constructor(status, detail) {
+    super(detail);
+    this.status = status;
+  }
+}
+
+async function get(path, bearer = token) {
+  const response = await fetch("../v1/" + path, {
+    headers: { Authorization: "Bearer " + bearer, "Torpor-Wait": "3s" },
+    credentials: "omit", cache: "no-store", redirect: "error", signal: AbortSignal.timeout(token ? timeout : signInTimeout),
+  });
+  if (response.ok) return response.json();
+  const problem = await response.json().catch(() => ({}));
+  if (response.status === 401 && token) leave();
+  throw new Refusal(response.status, problem.detail ?? `The router answered ${response.status}.`);
+}
+
+const explain = (err) => (err instanceof Refusal ? err.message : "The router does not answer.");
+
+// leave drops the token, and all that it has shown.
+function leave() {
+  token = "";
+  location.reload();
+}
+
+// repeat runs step, which returns how long to wait, while the page is in view. It returns a function that runs it now.
+// An earlier run may still be waiting for its answer then, and must check current() before it shows that.
+function repeat(step) {
+  let timer, runs = 0;
+  async function run() {
+    const mine = ++runs, current = () => mine === runs;
+    clearTimeout(timer);
+    if (!token || document.hidden) return;
+    const wait = await step(current);
+    if (current()) timer = setTimeout(run, wait);
+  }
+  document.addEventListener("visibilitychange", run);
+  return run;
+}
+
+function hear(age = 0) {
+  [heard, failure] = [performance.now() - age, ""];
+  showStatus();
+}
+
+function showStatus() {
+  const age = performance.now() - heard;
+  const state = failure ? "Unreachable" : age > 2 * pace + staleAfter ? "Stale" : "Live";
+  $("#status").textContent = state;
+  $("#app").dataset.state = state.toLowerCase();
+  $("#banner").hidden = state === "Live";
+  $("#banner").textContent = `${failure || "Waiting for the router."} What you see is ${duration(age / 1000)} old. Any other router shows the same cluster.`;
+}
+
+const watchCluster = repeat(async (current) => {
+  if (limited) return listEvery;
+  try {
+    const overview = await get("overview");
+    if (current()) {
+      pace = overview.every_ms;
+      showCluster(overview);
+      hear(overview.age_ms);
+    }
+  } catch (err) {
+    failure = explain(err);
+  }
+  return pace;
+});
+
+// The list is in order of id, so those with a prefix come just after this.
+const justBefore = (prefix) => prefix && prefix.slice(0, -1) + String.fromCharCode(prefix.charCodeAt(prefix.length - 1) - 1) + "~";
+
+const typed = () => $("#prefix").value.trim().toLowerCase();
+const chosen = () => location.hash.match(/^#\/actors\/([a-z0-9-]+)$/)?.[1];
+
+const watchActor = repeat(async (current) => {
+  const id = chosen(), prefix = typed();
+  try {
+    if (id) {
+      const timeline = await get(`actors/${id}/timeline`);
+      if (current()) showActor(timeline);
+    } else {
+      const page = await get(`actors?limit=${listed}&after=${encodeURIComponent(justBefore(prefix))}`);
+      const actors = page.actors.filter((a) => a.id.startsWith(prefix));
+      if (current()) showFound(prefix, actors, page.next !== "" && actors.length === page.actors.length);
+    }
+    if (limited) hear();
+  } catch (err) {
+    const reasons = { 403: "This token may not see that.", 404: `There is no actor “${id}”.` };
+    if (current()) showNote(id, reasons[err.status] ?? explain(err), !reasons[err.status]);
+    if (limited && reasons[err.status]) hear();
+    else if (limited) failure = explain(err);
+  }
+  return id ? actorEvery : listEvery;
+});
+
+$("#sign-in").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  const offered = $("#token").value.trim();
+  const button = $("#sign-in button");
+  $("#refusal").textContent = "";
+  try {
+    [button.disabled, button.textContent] = [true, "Signing in…"];
+    if (!/^[!-~]+$/.test(offered)) throw new Refusal(401); // it could not even be sent
+    await get("overview", offered);
+  } catch (err) {
+    if (!(limited = err.status === 403)) {
+      $("#refusal").textContent = err.status === 401 ? "That token is wrong, has expired or has been revoked." : explain(err);
+      return $("#token").select();
+    }
+  } finally {
+    [button.disabled, button.textContent] = [false, "Sign in"];
+  }
+  [token, $("#token").value] = [offered, ""];
+  if (limited) pace = listEvery;
+  $("#sign-in").hidden = true;
+  $("#app").hidden = false;
+  $("#app").classList.toggle("limited", limited);
+  $("#limited").hidden = !limited;
+  $("#router").textContent = location.host;
+  hear();
+  setInterval(showStatus, 1000);
+  watchCluster();
+  watchActor();
+});
+
+let typing;
+$("#prefix").addEventListener("input", () => {
+  if (chosen()) history.pushState(null, "", "#/");
+  clearTimeout(typing);
+  typing = setTimeout(watchActor, 120);
+});
+$("#find").addEventListener("submit", (event) => {
+  event.preventDefault();
+  if (typed()) location.hash = actorHash(typed());
+});
+addEventListener("hashchange", () => {
+  $("aside").scrollIntoView({ block: "nearest" });
+  watchActor();
+});
+$("#sign-out").addEventListener("click", leave);
+$("#sign-in").hidden = false;
+$("#token").focus();

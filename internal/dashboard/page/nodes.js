@@ -1,0 +1,83 @@
+// The workers: a row for each node, or in a large cluster a tile for each and rows for a few.
+
+import { $, actorHash, bytes, el, fill, percent, plural, whole } from "./dom.js";
+
+const maxRows = 12, rowsUnderMap = 4, maxNamedSlots = 32;
+const trouble = { pending: "Waiting for its answer", silent: "Not answering", gone: "Gone: it left, or lost its lease" };
+
+// Elements are kept by node's name, so that an actor stays in its slot, and colours can fade.
+const rows = new Map(), tiles = new Map();
+let picked = "", latest = [];
+
+export function showNodes(nodes) {
+  latest = nodes;
+  const ailing = nodes.filter((n) => n.state === "silent" || n.state === "gone" || n.draining);
+  const counts = Object.keys(trouble).map((state) => [nodes.filter((n) => n.state === state).length, state]);
+  fill($("#node-count"), plural(nodes.length, "node"), counts.map(([n, state]) => n > 0 && el(`span.${state}`, ` · ${whole(n)} ${state}`)));
+
+  const many = nodes.length > maxRows;
+  $("#map").hidden = $("#map-note").hidden = !many;
+  $("#map").classList.toggle("dense", nodes.length > 200);
+  $("#map-note").textContent = "Each tile is a node, and fills with its workers. Pick one to see them.";
+  keep($("#map"), tiles, many ? nodes : [], newTile, showTile);
+  const few = new Set([...nodes.filter((n) => n.name === picked), ...ailing.slice(0, rowsUnderMap / 2), ...nodes.slice(0, rowsUnderMap)]);
+  keep($("#nodes"), rows, many ? [...few].slice(0, rowsUnderMap) : nodes, newRow, showRow);
+}
+
+function keep(parent, kept, nodes, make, show) {
+  const names = new Set(nodes.map((n) => n.name));
+  for (const [name, e] of kept) {
+    if (!names.has(name)) {
+      e.remove();
+      kept.delete(name);
+    }
+  }
+  let next = parent.firstChild;
+  for (const node of nodes) {
+    if (!kept.has(node.name)) kept.set(node.name, make(node));
+    const e = kept.get(node.name);
+    if (e === next) next = e.nextSibling;
+    else parent.insertBefore(e, next);
+    e.dataset.node = node.name;
+    e.dataset.state = node.state;
+    show(e, node);
+  }
+}
+
+function newTile({ name }) {
+  const pick = () => {
+    picked = name;
+    showNodes(latest);
+  };
+  return el("button.tile", { onclick: pick, tabIndex: tiles.size > 50 ? -1 : 0 });
+}
+
+function showTile(tile, node) {
+  tile.title = `${node.name}: ${trouble[node.state] ?? `${node.running.length} of ${node.workers} in use, ${node.waiting} waiting`}`;
+  tile.style.setProperty("--full", percent(node.running.length / node.workers));
+  tile.classList.toggle("picked", node.name === picked);
+}
+
+const newRow = ({ name }) => el("div.node", el("div", el("b", name), el("span.note")), el("div.slots"));
+
+function showRow(row, node) {
+  fill($(".note", row), trouble[node.state] ?? [
+    `${whole(node.frozen)} frozen · ${bytes(node.memory_bytes)}`,
+    (node.draining || node.waiting > 0) && el("span.waiting", node.draining ? "draining" : `${whole(node.waiting)} waiting`)]);
+  $(".note", row).title = node.state === "up" ? `Its actors may use ${bytes(node.memory_limit_bytes)} of RAM` : "";
+
+  const box = $(".slots", row);
+  box.classList.toggle("dense", node.workers > maxNamedSlots);
+  if (box.children.length !== node.workers) box.replaceChildren(...Array.from({ length: node.workers }, () => el("a.slot")));
+  const running = new Map(node.running.map((w) => [w.id, w]));
+  const seated = new Set([...box.children].map((slot) => slot.textContent));
+  const arrivals = node.running.filter((w) => !seated.has(w.id));
+  for (const slot of box.children) {
+    const worker = running.get(slot.textContent) ?? arrivals.shift();
+    slot.className = worker ? (worker.idle ? "slot idle" : "slot busy") : "slot";
+    if ((worker?.id ?? "") === slot.textContent) continue;
+    slot.textContent = slot.title = worker?.id ?? "";
+    if (worker) slot.href = actorHash(worker.id);
+    else slot.removeAttribute("href");
+  }
+}
