@@ -1,0 +1,5 @@
+# test/dashboard drives a real browser.
+.PHONY: chromium
+test-tools: chromium
+chromium:
+	@$(call need,chromium,chromium)

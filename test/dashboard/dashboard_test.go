@@ -1,0 +1,219 @@
+package dashboard
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"syscall"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+// hold keeps an actor on its worker, and unsaved.
+const hold = "/http/?header=Torpor-Keep-Awake:1h"
+
+// rig is one cluster and one browser. The tests take turns on it, and later ones see the earlier ones' actors.
+type rig struct {
+	*cluster.Running
+	browser context.Context
+	api     *client.Client // of node-2, which neither gathers the overview nor runs an actor
+}
+
+func TestDashboard(t *testing.T) {
+	c := startCluster(t)
+	r := rig{c, startBrowser(t), c.Client(1)}
+	_ = t.Run("SigningIn", r.signingIn) &&
+		t.Run("AWorkerFillsAndEmpties", r.aWorkerFillsAndEmpties) &&
+		t.Run("ATimelineOutlivesItsNode", r.aTimelineOutlivesItsNode) &&
+		t.Run("ALimitedTokenSeesOnlyItsActors", r.aLimitedTokenSeesOnlyItsActors) &&
+		t.Run("TextIsNeverMarkup", r.textIsNeverMarkup) &&
+		t.Run("AThousandNodes", r.aThousandNodes) &&
+		t.Run("AFrozenNodeAndAFrozenRouter", r.aFrozenNodeAndAFrozenRouter)
+}
+
+func (r rig) admin(t *testing.T) *page {
+	p := open(t, r.browser, r.api.URL)
+	p.signIn(r.Info().Token)
+	p.shows("#status", "Live")
+	return p
+}
+
+func (r rig) statusWith(t *testing.T, token, path string) int {
+	resp, err := client.New(r.api.URL, token).Do(t.Context(), http.MethodGet, path, nil, nil)
+	check(t, err)
+	return resp.Status
+}
+
+func (r rig) signingIn(t *testing.T) {
+	for _, path := range []string{"/v1/overview", "/v1/actors/ada/timeline"} {
+		if status := r.statusWith(t, "", path); status != http.StatusUnauthorized {
+			t.Errorf("%s without a token: %d", path, status)
+		}
+	}
+	p := open(t, r.browser, r.api.URL)
+	p.signIn("not-the-token")
+	p.shows("#refusal, #app", "That token is wrong.*revoked\\.")
+
+	p.signIn(r.Info().Token)
+	p.shows("#in-use p, #registered, .node b", `0 of 6 \| node-1 \| node-2 \| node-3 \| 0 registered`)
+	p.shows("#found", "There are no actors yet.*")
+	p.yields(`[document.cookie.length, localStorage.length, sessionStorage.length, (await indexedDB.databases()).length, token.value.length]`, "0,0,0,0,0")
+
+	p.do(chromedp.Click(chromedp.CSS("#sign-out")))
+	p.shows("#sign-in button, #app", "Sign in")
+}
+
+func (r rig) aWorkerFillsAndEmpties(t *testing.T) {
+	p := r.admin(t)
+	const tiers = "[class*=count-]" // running, memory, disk, and the rest
+	check(t, r.api.CreateActors(t.Context(), []string{"ada", "bob-1", "bob-2", "cy"}, "probe"))
+	p.shows(tiers, `0 \| 0 \| 0 \| 4`)
+
+	check(t, post(t, r.api, "ada/resume?node=node-3"))
+	p.shows(".wakes-template", "1")
+	check(t, post(t, r.api, "ada"+hold))
+	p.shows("[data-node=node-3] .slot.busy, #in-use p", `1 of 6 \| ada`)
+	p.shows(tiers, `1 \| 0 \| 0 \| 3`)
+
+	// A request that the guest sits on keeps the next two in the mailbox.
+	check(t, post(t, r.api, "bob-1/resume?node=node-3"))
+	waiting, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	for range 3 {
+		go r.api.Call(waiting, "bob-1", http.MethodGet, "/?sleep=3600", http.Header{"Torpor-Wait": {"5m"}}, nil) //nolint:errcheck // it is given up
+	}
+	p.shows("#held p, .mailbox", `2 \| bob-1 2 requests .* on node-\d`)
+	giveUp()
+	check(t, r.api.DeleteActor(t.Context(), "bob-1"))
+	p.shows("#held p, #longest", `0 \| No request is waiting.*`)
+
+	p.do(chromedp.Click(chromedp.CSS(".slot[title=ada]")))
+	p.shows("#actor h2, #actor .pill", `ada \| Running on node-3`)
+
+	for _, step := range [][2]string{{"", `0 \| 1 \| 0 \| 2`}, {"?drop=memory", `0 \| 0 \| 1 \| 2`}, {"?drop=true", `0 \| 0 \| 0 \| 3`}} {
+		check(t, post(t, r.api, "ada/pause"+step[0]))
+		p.shows(tiers, step[1])
+	}
+	p.shows(".slot:not(:empty), #in-use p, #actor .pill", `0 of 6 \| Asleep`)
+}
+
+func (r rig) aTimelineOutlivesItsNode(t *testing.T) {
+	check(t, post(t, r.api, "cy/resume?node=node-1"))
+	check(t, post(t, r.api, "cy"+hold))
+	check(t, post(t, r.api, "cy/resume?node=node-3"))
+	check(t, post(t, r.api, "cy"+hold))
+	check(t, post(t, r.api, "cy"+hold))
+	check(t, r.Signal("node-3", syscall.SIGKILL))
+	check(t, r.Wait(t.Context(), "node-3"))
+	check(t, r.Restart("node-3")) // which ends the old lease
+	check(t, r.Ready(t.Context(), "node-3"))
+
+	p := r.admin(t)
+	p.enter("#prefix", "c")
+	p.shows(".result .id", "cy")
+	p.enter("#prefix", "cy\r")
+	p.shows("#actor .move", `Moved from node-1 to node-3 .* From the store.*`)
+	p.shows("#actor li:first-child", `Rolled back to checkpoint \d+ .* Its node was lost\. Lost requests 2–3\.`)
+	p.shows("#actor li:last-child", `Woke on node-1 .* From its template.*`)
+
+	if err := post(t, r.api, "cy/http/?crash=exit"); err == nil {
+		t.Fatal("a guest that exited has answered")
+	}
+	p.shows("#actor li:first-child", `Rolled back to .* The guest crashed\. Lost request 4\. the guest exited with status 3`)
+
+	cmd := exec.CommandContext(t.Context(), "../../bin/torpor", "actor", "timeline", "cy")
+	cmd.Env = append(os.Environ(), "TORPOR_URL="+r.api.URL, "TORPOR_TOKEN="+r.Info().Token)
+	if out, err := cmd.CombinedOutput(); err != nil || !regexp.MustCompile(`(?s)node-1 -> node-3 .*node lost, rolled back, lost 2-3\n.*status 3.*lost 4\n`).Match(out) {
+		t.Errorf("%v:\n%s", err, out)
+	}
+	p.enter("#prefix", "nobody\r")
+	p.shows("#found p, #actor li", "There is no actor “nobody”.")
+}
+
+func (r rig) aLimitedTokenSeesOnlyItsActors(t *testing.T) {
+	token, err := r.api.CreateToken(t.Context(), client.Scope{Prefix: "bob-"}, 0, "")
+	check(t, err)
+	for path, want := range map[string]int{"/v1/overview": 403, "/v1/actors/ada/timeline": 403, "/v1/actors/bob-2/timeline": 200} {
+		if status := r.statusWith(t, token.Token, path); status != want {
+			t.Errorf("%s: %d, want %d", path, status, want)
+		}
+	}
+	p := open(t, r.browser, r.api.URL)
+	p.signIn(token.Token)
+	p.shows("#cluster, .result .id", "bob-2")
+	p.enter("#prefix", "ada\r")
+	p.shows("#found p, #actor li", "This token may not see that.")
+	p.enter("#prefix", "bob-2\r")
+	p.shows("#actor .empty", "It has never run.*")
+
+	check(t, r.api.RevokeToken(t.Context(), token.ID))
+	p.shows("#sign-in button, #app", "Sign in")
+}
+
+func (r rig) textIsNeverMarkup(t *testing.T) {
+	p := r.admin(t)
+	const evil = `<img src=x onerror=alert(1)>`
+	timeline, _ := json.Marshal(client.Timeline{
+		Actor: client.Actor{ID: evil, Template: evil, Lost: []client.SeqRange{}, CrashLoop: &client.CrashLoop{Cause: evil}},
+		Stays: []client.Stay{{Node: evil, Wakes: map[string]uint64{"disk": 1}, End: "crashed", Cause: evil}}})
+	p.yields(fmt.Sprintf(`import("./actor.js").then((m) => {
+		m.showActor(%s);
+		return [document.querySelectorAll("aside img").length, actor.innerText.split(%q).length - 1];
+	})`, timeline, evil), "0,5")
+
+	// Even a mistake in the page could not make markup.
+	p.yields(`(() => { try { actor.innerHTML = "<b>"; return "allowed"; } catch { return "refused"; } })()`, "refused")
+	// Another page of this origin, as a guest's would be, gets no handle on it.
+	p.do(chromedp.Navigate(r.api.URL + "/healthz"))
+	p.yields(`new Promise((done) => {
+		const opened = window.open("/dashboard/");
+		setInterval(() => {
+			try {
+				if (opened.closed) done("cut off");
+				else if (opened.document.querySelector("#token")) done("in reach");
+			} catch {} // it is being cut off
+		}, 20);
+	})`, "cut off")
+}
+
+func (r rig) aThousandNodes(t *testing.T) {
+	o, err := r.api.Overview(t.Context())
+	check(t, err)
+	o.Nodes = nil
+	for i := range 1000 {
+		o.Nodes = append(o.Nodes, actor.NodeOverview{Name: fmt.Sprint("n", i), State: "up", Workers: 2, Running: []actor.Worker{{ID: actor.ID(fmt.Sprint("a", i))}}})
+	}
+	o.Nodes[700].State, o.Nodes[700].Running = "silent", []actor.Worker{}
+	overview, _ := json.Marshal(o)
+	r.admin(t).yields(fmt.Sprintf(`import("./cluster.js").then((m) => {
+		m.showCluster(%s);
+		document.querySelector(".tile[data-node=n900]").click();
+		const all = (selector) => [...document.querySelectorAll(selector)];
+		return [all(".tile").length, all(".node b").map((e) => e.innerText), all(".slot.busy")[0].innerText, document.querySelector("#node-count").innerText];
+	})`, overview), "1000,n900,n700,n0,n1,a900,1,000 nodes · 1 silent")
+}
+
+func (r rig) aFrozenNodeAndAFrozenRouter(t *testing.T) {
+	p := r.admin(t)
+	whileFrozen := func(node string, look func()) {
+		check(t, r.Signal(node, syscall.SIGSTOP))
+		defer func() { check(t, r.Signal(node, syscall.SIGCONT)) }()
+		look()
+	}
+	whileFrozen("node-1", func() { // the one that gathers
+		p.shows("#status, #node-count, .node[data-state=silent] div:first-child", `Live \| 3 nodes · 1 silent \| node-1 Not answering`)
+	})
+	whileFrozen("node-2", func() {
+		p.shows("#status, #banner", `(Stale|Unreachable) \| .* What you see is \d+ (s|min) old.*`)
+	})
+	p.shows("#status, #banner, #node-count", `Live \| 3 nodes`)
+}
