@@ -1,0 +1,107 @@
+// Torpor-agent is the first process of a guest whose template was made with --agent. See docs/agent.md.
+//
+//	torpor-agent serve USER [COMMAND...]   serves, and runs COMMAND as USER, which is UID:GID or empty
+//	torpor-agent pack SRC                  writes a file or a folder to stdout, for `torpor actor cp`
+//	torpor-agent unpack SRC DST            reads one from stdin
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"syscall"
+
+	"github.com/torpor-dev/torpor/internal/agent"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/agent/tree"
+)
+
+func main() {
+	err := errors.New("this program runs inside an actor: see `torpor template create --agent`")
+	switch args := os.Args[1:]; {
+	case len(args) >= 2 && args[0] == "serve":
+		err = serve(args[1], args[2:])
+	case len(args) == 2 && args[0] == "pack":
+		out := bufio.NewWriterSize(os.Stdout, 64<<10)
+		err = cmp.Or(tree.Pack(out, args[1]), out.Flush())
+	case len(args) == 3 && args[0] == "unpack":
+		if err = tree.Unpack(bufio.NewReaderSize(os.Stdin, 64<<10), args[1], args[2]); err == nil {
+			_, err = io.Copy(io.Discard, os.Stdin)
+		}
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func serve(user string, command []string) error {
+	// Each page of the heap that garbage passes through has to be saved, and each thread restored.
+	debug.SetGCPercent(50)
+	runtime.GOMAXPROCS(1)
+	reserveThreads(4)
+	// A careless `pkill` must not roll the actor back. Ignoring these would pass to our children.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGCHLD)
+
+	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{Port: protocol.Port})
+	if err != nil {
+		return err
+	}
+	workdir, _ := os.Getwd()
+	if workdir == "/" {
+		workdir = ""
+	}
+	failed := make(chan error)
+	if len(command) > 0 {
+		go func() {
+			status, err := agent.RunCommand(user, command)
+			if err == nil {
+				os.Exit(status)
+			}
+			failed <- err
+		}()
+	}
+	go func() { failed <- http.Serve(fromNode{listener}, agent.New(user, workdir)) }()
+	return <-failed
+}
+
+// reserveThreads makes idle threads now. Go dies if it cannot get one later, as when a fork bomb has taken them all.
+func reserveThreads(count int) {
+	var locked sync.WaitGroup
+	locked.Add(count)
+	for range count {
+		go func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			locked.Done()
+			locked.Wait()
+		}()
+	}
+	locked.Wait()
+}
+
+// fromNode turns the guest's own processes away, since the agent would make any of them root.
+type fromNode struct{ *net.TCPListener }
+
+func (l fromNode) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		if conn.RemoteAddr().(*net.TCPAddr).IP.Equal(net.IPv4(169, 254, 7, 1)) { // wire.HostIP, without its TCP/IP stack
+			_ = conn.SetKeepAlive(false)
+			return conn, nil
+		}
+		conn.Close()
+	}
+}

@@ -1,0 +1,95 @@
+// Package agent is the server inside a guest that runs commands and handles files. docs/agent.md has its protocol.
+//
+// It is in every checkpoint of its actor, so it keeps its heap small and has no timer while idle.
+// It draws no random numbers, so clones of it are safe.
+package agent
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+// Agent is an http.Handler.
+type Agent struct {
+	http.Handler
+	templateUser string // UID:GID, or empty
+	streams      streams
+	cpu          cpuMeter
+
+	mu        sync.Mutex // taken before a process's
+	defaults  protocol.Init
+	processes []*process // oldest first
+	watchers  int        // ever made
+}
+
+// New returns an agent. user, as UID:GID, and workdir are the template's, and may be empty.
+func New(user, workdir string) *Agent {
+	mux := http.NewServeMux()
+	a := &Agent{Handler: mux, templateUser: user, defaults: protocol.Init{Workdir: workdir, Envs: map[string]string{}}}
+	a.streams.patience, a.cpu.at = patience, time.Now()
+	for pattern, h := range map[string]http.HandlerFunc{
+		"POST /process.Process/Start":       streaming(a.start),
+		"POST /process.Process/Connect":     streaming(a.connect),
+		"POST /process.Process/StreamInput": a.streamInput,
+		"POST /process.Process/List":        plain(a.list),
+		"POST /process.Process/SendInput":   plain(a.sendInput),
+		"POST /process.Process/CloseStdin":  plain(a.closeStdin),
+		"POST /process.Process/SendSignal":  plain(a.sendSignal),
+		"POST /process.Process/Update":      plain(a.resize),
+
+		"POST /filesystem.Filesystem/Stat":             plain(a.stat),
+		"POST /filesystem.Filesystem/MakeDir":          plain(a.makeDir),
+		"POST /filesystem.Filesystem/Move":             plain(a.move),
+		"POST /filesystem.Filesystem/Remove":           plain(a.remove),
+		"POST /filesystem.Filesystem/ListDir":          plain(a.listDir),
+		"POST /filesystem.Filesystem/WatchDir":         streaming(a.watchDir),
+		"POST /filesystem.Filesystem/CreateWatcher":    plain(a.createWatcher),
+		"POST /filesystem.Filesystem/GetWatcherEvents": plain(a.watcherEvents),
+		"POST /filesystem.Filesystem/RemoveWatcher":    plain(a.removeWatcher),
+
+		"POST /agent.Stream/Resume":  streaming(a.resume),
+		"POST /agent.Stream/Release": plain(a.release),
+
+		"GET /files":   rest(a.download),
+		"POST /files":  rest(a.upload),
+		"POST /init":   rest(a.init),
+		"GET /envs":    rest(a.envs),
+		"GET /metrics": rest(a.metrics),
+		"GET /health":  func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) },
+	} {
+		mux.HandleFunc(pattern, h)
+	}
+	return a
+}
+
+func (a *Agent) init(c *call) error {
+	var req protocol.Init
+	if err := json.NewDecoder(c.r.Body).Decode(&req); err != nil {
+		return malformed(err)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	d := &a.defaults
+	d.User, d.Workdir, d.Envs = cmp.Or(req.User, d.User), cmp.Or(req.Workdir, d.Workdir), maps.Clone(d.Envs)
+	maps.Copy(d.Envs, req.Envs)
+	c.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// currentDefaults returns a map that is never written again.
+func (a *Agent) currentDefaults() protocol.Init {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.defaults
+}
+
+func (a *Agent) envs(c *call) error {
+	c.reply(http.StatusOK, a.currentDefaults().Envs)
+	return nil
+}

@@ -1,0 +1,100 @@
+package agent
+
+import (
+	"io/fs"
+	"os"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+// metadataPrefix begins the extended attributes that hold a file's metadata. E2B's users may read them by this name.
+const metadataPrefix = "user.e2b."
+
+// describer makes entries. It remembers the names of owners, so it should serve one call.
+type describer struct{ users, groups map[uint32]string }
+
+func newDescriber() describer { return describer{map[uint32]string{}, map[uint32]string{}} }
+
+func (d describer) describe(path string) (*protocol.Entry, error) {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return nil, err
+	}
+	stat := info.Sys().(*syscall.Stat_t)
+	e := &protocol.Entry{Name: filepath.Base(path), Path: path, Size: info.Size(), Mode: uint32(info.Mode().Perm()),
+		Permissions: info.Mode().String(), Owner: d.user(stat.Uid), Group: d.group(stat.Gid)}
+	if t := info.ModTime().UTC(); t.Year() > 0 && t.Year() < 10000 { // JSON has no others
+		e.Modified = t
+	}
+	switch info.Mode().Type() {
+	case 0:
+		e.Type, e.Metadata = protocol.TypeFile, metadataOf(path)
+	case fs.ModeDir:
+		e.Type = protocol.TypeFolder
+	case fs.ModeSymlink:
+		e.Type = protocol.TypeSymlink
+		e.SymlinkTarget, err = os.Readlink(path)
+	}
+	return e, err
+}
+
+func (d describer) user(id uint32) string {
+	if d.users[id] == "" {
+		d.users[id] = strconv.Itoa(int(id))
+		if u, err := user.LookupId(d.users[id]); err == nil {
+			d.users[id] = u.Username
+		}
+	}
+	return d.users[id]
+}
+
+func (d describer) group(id uint32) string {
+	if d.groups[id] == "" {
+		d.groups[id] = strconv.Itoa(int(id))
+		if g, err := user.LookupGroupId(d.groups[id]); err == nil {
+			d.groups[id] = g.Name
+		}
+	}
+	return d.groups[id]
+}
+
+// metadataOf leaves out what it cannot read.
+func metadataOf(path string) (metadata map[string]string) {
+	if size, _ := unix.Listxattr(path, nil); size <= 0 {
+		return nil
+	}
+	chunk := chunks.Get().(*[32 << 10]byte)
+	defer chunks.Put(chunk)
+	size, _ := unix.Listxattr(path, chunk[:])
+	metadata = map[string]string{}
+	for name := range strings.SplitSeq(string(chunk[:max(size, 0)]), "\x00") {
+		if key, ours := strings.CutPrefix(name, metadataPrefix); ours {
+			if size, err := unix.Getxattr(path, name, chunk[:]); err == nil {
+				metadata[key] = string(chunk[:size])
+			}
+		}
+	}
+	return metadata
+}
+
+// setMetadata replaces all that the file had.
+func setMetadata(path string, metadata map[string]string) error {
+	for key := range metadataOf(path) {
+		if err := unix.Removexattr(path, metadataPrefix+key); err != nil {
+			return &fs.PathError{Op: "remove the metadata of", Path: path, Err: err}
+		}
+	}
+	for key, value := range metadata {
+		if err := unix.Setxattr(path, metadataPrefix+key, []byte(value), 0); err != nil {
+			return protocol.Errorf(protocol.InvalidArgument, "%s cannot hold the metadata %.60q: %v", path, key, err)
+		}
+	}
+	return nil
+}

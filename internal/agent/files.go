@@ -1,0 +1,201 @@
+package agent
+
+import (
+	"cmp"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"mime"
+	"mime/multipart"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+// openFile refuses all but a regular file. A FIFO or a device could keep the mailbox waiting for ever.
+func openFile(path string, flags int) (*os.File, fs.FileInfo, error) {
+	f, err := os.OpenFile(path, flags|syscall.O_NONBLOCK|syscall.O_NOCTTY, 0o644)
+	if errors.Is(err, syscall.ENXIO) {
+		return nil, nil, notAFile(path)
+	} else if err != nil {
+		return nil, nil, err
+	}
+	info, err := f.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = notAFile(path)
+	}
+	if err != nil {
+		f.Close()
+		return nil, nil, err
+	}
+	return f, info, nil
+}
+
+func notAFile(path string) error {
+	return protocol.Errorf(protocol.InvalidArgument, "%s is a directory or a special file", path)
+}
+
+func (a *Agent) download(c *call) error {
+	_, path, err := a.locate(c, c.r.URL.Query().Get("path"))
+	if err != nil {
+		return err
+	}
+	f, info, err := openFile(path, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	h := c.w.Header()
+	h.Set("Content-Type", "application/octet-stream")
+	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": info.Name()}))
+	switch ranged := c.r.Header.Get("Range") != ""; {
+	case info.Size() == 0 && !ranged: // as the files of /proc claim
+		_, err = io.Copy(struct{ io.Writer }{c.w}, f)
+	case c.r.Header.Get("Accept-Encoding") == "gzip" && !ranged: // and not the list that clients send unasked
+		h.Set("Content-Encoding", "gzip")
+		c.begin()
+		z, _ := gzip.NewWriterLevel(c.w, gzip.BestSpeed)
+		if _, err = io.Copy(z, f); err == nil {
+			err = z.Close()
+		}
+	default:
+		h.Set("ETag", fmt.Sprintf(`"%x-%x"`, info.ModTime().UnixNano(), info.Size()))
+		http.ServeContent(c.w, c.r, "", info.ModTime(), f)
+	}
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	return nil
+}
+
+// written describes a file that was uploaded.
+type written struct {
+	Name     string            `json:"name"`
+	Type     string            `json:"type"`
+	Path     string            `json:"path"`
+	Metadata map[string]string `json:"metadata,omitempty"`
+}
+
+// upload is what the files of one request share.
+type upload struct {
+	account
+	offset   int64
+	metadata map[string]string
+	written  []written
+}
+
+func (a *Agent) upload(c *call) (err error) {
+	u, query := upload{metadata: map[string]string{}, written: []written{}}, c.r.URL.Query()
+	if u.account, err = a.accountOf(c); err != nil {
+		return err
+	}
+	if u.offset, err = strconv.ParseInt(cmp.Or(query.Get("offset"), "0"), 10, 64); err != nil {
+		return malformed(err)
+	}
+	for name, values := range c.r.Header {
+		if key, ok := strings.CutPrefix(name, "X-Metadata-"); ok {
+			u.metadata[strings.ToLower(key)] = values[0]
+		}
+	}
+	var body io.Reader = c.r.Body
+	switch encoding := c.r.Header.Get("Content-Encoding"); encoding {
+	case "", "identity":
+	case "gzip":
+		if body, err = gzip.NewReader(body); err != nil {
+			return malformed(err)
+		}
+	default:
+		return protocol.Errorf(protocol.InvalidArgument, "the only Content-Encoding is gzip, not %.40q", encoding)
+	}
+	if kind, params, _ := mime.ParseMediaType(c.r.Header.Get("Content-Type")); kind == "multipart/form-data" {
+		err = u.saveParts(query.Get("path"), multipart.NewReader(body, params["boundary"]))
+	} else {
+		err = u.save(query.Get("path"), body)
+	}
+	if err == nil {
+		c.reply(http.StatusOK, u.written)
+	}
+	return err
+}
+
+// formEscapes undoes what browsers and Node do to the name of a file in a form.
+var formEscapes = strings.NewReplacer("%22", `"`, "%0A", "\n", "%0D", "\r")
+
+func (u *upload) saveParts(path string, parts *multipart.Reader) error {
+	for {
+		part, err := parts.NextRawPart()
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return malformed(err)
+		}
+		// Not part.FileName, which drops the folders.
+		_, params, err := mime.ParseMediaType(part.Header.Get("Content-Disposition"))
+		switch {
+		case err != nil:
+			return malformed(err)
+		case params["name"] != "file":
+		case path != "" && len(u.written) > 0:
+			return protocol.Errorf(protocol.InvalidArgument, "several files cannot share one path")
+		default:
+			if err := u.save(cmp.Or(path, formEscapes.Replace(params["filename"])), part); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// save writes in place, so that a file keeps its owner, its mode and its links.
+func (u *upload) save(name string, body io.Reader) error {
+	if name == "" {
+		return errNoPath
+	}
+	path := u.resolve(name)
+	f, info, err := openFile(path, os.O_WRONLY)
+	if vanished(err) && u.offset == 0 {
+		f, info, err = u.create(path)
+	}
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if u.offset > info.Size() {
+		return protocol.Errorf(protocol.FailedPrecondition, "%s has %d bytes, so a part cannot begin at %d", path, info.Size(), u.offset)
+	} else if u.offset < info.Size() {
+		if err := f.Truncate(u.offset); err != nil {
+			return err
+		}
+	}
+	chunk := chunks.Get().(*[32 << 10]byte)
+	defer chunks.Put(chunk)
+	if _, err := io.CopyBuffer(io.NewOffsetWriter(f, u.offset), body, chunk[:]); err != nil {
+		return err
+	}
+	if u.offset == 0 || len(u.metadata) > 0 {
+		if err := setMetadata(path, u.metadata); err != nil {
+			return err
+		}
+	}
+	u.written = append(u.written, written{filepath.Base(path), "file", path, metadataOf(path)})
+	return f.Close()
+}
+
+func (u *upload) create(path string) (*os.File, fs.FileInfo, error) {
+	if err := u.makeFolders(filepath.Dir(path)); err != nil {
+		return nil, nil, err
+	}
+	f, info, err := openFile(path, os.O_WRONLY|os.O_CREATE)
+	if err == nil {
+		if err = f.Chown(u.uid, u.gid); err != nil {
+			f.Close()
+		}
+	}
+	return f, info, err
+}

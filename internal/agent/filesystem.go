@@ -1,0 +1,118 @@
+package agent
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+func entryAnswer(path string) (any, error) {
+	e, err := newDescriber().describe(path)
+	return map[string]any{"entry": e}, err
+}
+
+func (a *Agent) stat(c *call, req protocol.Files) (any, error) {
+	_, path, err := a.locate(c, req.Path)
+	if err != nil {
+		return nil, err
+	}
+	return entryAnswer(path)
+}
+
+func (a *Agent) makeDir(c *call, req protocol.Files) (any, error) {
+	acc, path, err := a.locate(c, req.Path)
+	if err != nil {
+		return nil, err
+	}
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return nil, protocol.Errorf(protocol.AlreadyExists, "the folder %s exists", path)
+	}
+	if err := acc.makeFolders(path); err != nil {
+		return nil, err
+	}
+	return entryAnswer(path)
+}
+
+var errNoPath = protocol.Errorf(protocol.InvalidArgument, "give a path")
+
+func (a *Agent) move(c *call, req protocol.Files) (any, error) {
+	acc, from, err := a.locate(c, req.Source)
+	if err != nil {
+		return nil, err
+	} else if req.Source == "" || req.Destination == "" {
+		return nil, errNoPath
+	}
+	to := acc.resolve(req.Destination)
+	if _, err := os.Lstat(from); err != nil {
+		return nil, err
+	}
+	if err := acc.makeFolders(filepath.Dir(to)); err != nil {
+		return nil, err
+	}
+	if err := os.Rename(from, to); err != nil {
+		return nil, err
+	}
+	return entryAnswer(to)
+}
+
+func (a *Agent) remove(c *call, req protocol.Files) (any, error) {
+	_, path, err := a.locate(c, req.Path)
+	if err != nil {
+		return nil, err
+	} else if req.Path == "" { // which would mean the home folder
+		return nil, errNoPath
+	}
+	return nothing, c.slowly(func() error { return os.RemoveAll(path) })
+}
+
+// locateFolder follows a symlink to see, but leaves it in the path.
+func (a *Agent) locateFolder(c *call, path string) (string, error) {
+	_, path, err := a.locate(c, path)
+	if err != nil {
+		return "", err
+	}
+	info, err := os.Stat(path)
+	if err == nil && !info.IsDir() {
+		err = protocol.Errorf(protocol.InvalidArgument, "%s is not a folder", path)
+	}
+	return path, err
+}
+
+// listDir writes entries as it finds them, so that a large tree takes neither the heap nor the mailbox.
+func (a *Agent) listDir(c *call, req protocol.Files) (any, error) {
+	path, err := a.locateFolder(c, req.Path)
+	if err != nil {
+		return nil, err
+	}
+	_, _ = io.WriteString(c.w, `{"entries":[`)
+	c.begin()
+	d, comma := newDescriber(), ""
+	var list func(folder string, depth int) error
+	list = func(folder string, depth int) error {
+		files, err := os.ReadDir(folder)
+		for i := 0; i < len(files) && (err == nil || vanished(err)); i++ {
+			var e *protocol.Entry
+			if e, err = d.describe(filepath.Join(folder, files[i].Name())); err != nil {
+				continue
+			}
+			_, err = io.WriteString(c.w, comma+string(encode(e)))
+			if comma = ","; err == nil && depth > 1 && e.Type == protocol.TypeFolder {
+				err = list(e.Path, depth-1)
+			}
+		}
+		if vanished(err) {
+			return nil
+		}
+		return err
+	}
+	if err := list(path, req.Depth); err != nil {
+		return nil, err
+	}
+	_, err = io.WriteString(c.w, "]}")
+	return nil, err
+}
+
+// vanished reports whether err says that a file went while we were looking.
+func vanished(err error) bool { return err != nil && explain(err).Code == protocol.NotFound }

@@ -1,0 +1,135 @@
+package agent
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+// maxQueued is how much input may wait for a process before more is refused.
+const maxQueued = 8 << 20
+
+// input writes to a process in the order of the calls, without making the mailbox wait for it to read.
+type input struct {
+	file *os.File
+
+	mu     sync.Mutex
+	last   chan struct{} // closed when all that is queued has been done; nil at first
+	queued int
+	closed bool
+}
+
+// queueLocked runs do after all that was queued before. The channel is then closed.
+func (in *input) queueLocked(do func()) <-chan struct{} {
+	before, done := in.last, make(chan struct{})
+	in.last = done
+	go func() {
+		defer close(done)
+		if before != nil {
+			<-before
+		}
+		do()
+	}()
+	return done
+}
+
+func (in *input) write(data []byte) (<-chan struct{}, error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	switch {
+	case in.closed:
+		return nil, protocol.Errorf(protocol.FailedPrecondition, "the process's stdin is closed")
+	case in.queued >= maxQueued:
+		return nil, protocol.Errorf(protocol.ResourceExhausted, "the process has not read the %d MiB that it was sent before", in.queued>>20)
+	}
+	cost := len(data) + 4096 // for the goroutine
+	in.queued += cost
+	return in.queueLocked(func() {
+		_, err := in.file.Write(data)
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.queued, in.closed = in.queued-cost, in.closed || err != nil
+	}), nil
+}
+
+func (in *input) close() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.closed = true
+	in.queueLocked(func() { in.file.Close() })
+}
+
+func (a *Agent) write(sel protocol.Selector, data protocol.Data) (written <-chan struct{}, err error) {
+	p, err := a.find(sel)
+	if err != nil {
+		return nil, err
+	} else if p.input == nil {
+		return nil, protocol.Errorf(protocol.FailedPrecondition, "process %d was started without stdin", p.PID)
+	}
+	return p.input.write(append(data.Stdin, data.PTY...))
+}
+
+func (a *Agent) sendInput(c *call, req protocol.Control) (any, error) {
+	written, err := a.write(req.Process, req.Input)
+	if err != nil {
+		return nil, err
+	}
+	c.begin()
+	select {
+	case <-written:
+	case <-c.r.Context().Done():
+	}
+	return nothing, nil
+}
+
+func (a *Agent) closeStdin(_ *call, req protocol.Control) (any, error) {
+	p, err := a.find(req.Process)
+	switch {
+	case err != nil:
+		return nil, err
+	case p.terminal != nil:
+		return nil, protocol.Errorf(protocol.FailedPrecondition, "process %d has a terminal: send it Ctrl-D", p.PID)
+	case p.input != nil:
+		p.input.close()
+	}
+	return nothing, nil
+}
+
+// streamInput only queues, since the front door has already gathered the whole of its request.
+func (a *Agent) streamInput(w http.ResponseWriter, r *http.Request) {
+	var frames []byte
+	err := a.queueFrames(r.Body)
+	if err == nil {
+		frames = protocol.AppendFrame(nil, 0, encode(nothing))
+	}
+	_, _ = io.Copy(io.Discard, r.Body)
+	w.Header().Set("Content-Type", protocol.StreamType)
+	_, _ = w.Write(appendLast(frames, protocol.Last{Error: explain(err)}))
+}
+
+func (a *Agent) queueFrames(r io.Reader) error {
+	var sel protocol.Selector
+	for {
+		var m struct{ Start, Data *protocol.Control }
+		_, message, err := protocol.ReadFrame(r, maxMessage)
+		if err == io.EOF {
+			return nil
+		} else if err == nil {
+			err = json.Unmarshal(message, &m)
+		}
+		switch {
+		case err != nil:
+			return malformed(err)
+		case m.Start != nil:
+			sel = m.Start.Process
+		case m.Data != nil:
+			if _, err := a.write(sel, m.Data.Input); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package agent
+
+import (
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+const (
+	// stragglers is how long the children of a process that has ended may add to its output.
+	// They may be servers, which never close it.
+	stragglers = 250 * time.Millisecond
+	// maxPipe is the most that a pipe can hold.
+	maxPipe = 1 << 20
+)
+
+// chunks lends buffers, so that a quiet process holds none.
+var chunks = sync.Pool{New: func() any { return new([32 << 10]byte) }}
+
+// output is our end of a pipe or a terminal that a process writes to.
+type output struct {
+	file *os.File
+	wrap func([]byte) *protocol.Data
+}
+
+// copy passes output on until its end or the file's deadline, and then calls drained.
+func (o output) copy(p *process, drained func()) {
+	var err error
+	for err == nil {
+		_, err = o.pass(p, true)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		// A slow client may have used the time up, and what the process wrote must all get out.
+		err = o.file.SetReadDeadline(time.Time{})
+		for n, total := 0, 0; err == nil && total < maxPipe; total += n {
+			n, err = o.pass(p, false)
+		}
+	}
+	drained()
+	if o.file != p.terminal { // which is closed with the input
+		_, _ = io.Copy(io.Discard, o.file) // or a server that it left behind would die of SIGPIPE
+		o.file.Close()
+	}
+}
+
+// pass reads once, and gives that to the process's streams.
+func (o output) pass(p *process, wait bool) (n int, err error) {
+	raw, err := o.file.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var streams []*stream
+	var message []byte
+	failed := raw.Read(func(fd uintptr) bool {
+		chunk := chunks.Get().(*[32 << 10]byte)
+		defer chunks.Put(chunk)
+		for n, err = 0, syscall.EINTR; err == syscall.EINTR; {
+			n, err = syscall.Read(int(fd), chunk[:])
+		}
+		if streams = p.readers(); n > 0 && len(streams) > 0 {
+			message = encode(protocol.Message{Event: protocol.Event{Data: o.wrap(chunk[:n])}})
+		}
+		return err != syscall.EAGAIN || !wait
+	})
+	switch {
+	case failed != nil:
+		return 0, failed
+	case err != nil:
+		return 0, err
+	case n == 0:
+		return 0, io.EOF
+	}
+	for _, s := range streams {
+		s.push(message)
+	}
+	return n, nil
+}

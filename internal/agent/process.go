@@ -1,0 +1,247 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+const processKeepalive = `{"event":{"keepalive":{}}}`
+
+// process is a command that a client started. It outlives its streams.
+type process struct {
+	protocol.Process
+	child    *child
+	terminal *os.File // our end, if it has one
+	input    *input   // nil if it takes none
+
+	mu      sync.Mutex
+	streams []*stream // replaced, and never written
+}
+
+func (a *Agent) start(c *call, req protocol.Start) error {
+	return a.streams.answer(c, processKeepalive, func(s *stream) error {
+		acc, err := a.accountOf(c)
+		if err != nil {
+			return err
+		}
+		p := &process{Process: protocol.Process{Tag: req.Tag, Config: req.Process}}
+		outputs, err := p.spawn(acc, req, a.currentDefaults().Envs)
+		if err != nil {
+			return err
+		}
+		a.mu.Lock()
+		a.processes = append(a.processes, p)
+		a.mu.Unlock()
+		p.attach(s)
+		go a.follow(p, outputs, s, c.duration(protocol.HeaderTimeout, time.Millisecond))
+		return nil
+	})
+}
+
+func (p *process) spawn(acc account, req protocol.Start, defaults map[string]string) (outputs []output, err error) {
+	var ours, theirs []*os.File
+	defer func() {
+		if closeAll(theirs); err != nil {
+			closeAll(ours)
+		}
+	}()
+	if req.PTY != nil {
+		master, slave, err := openTerminal(req.PTY.Size)
+		if err != nil {
+			return nil, err
+		}
+		ours, theirs = []*os.File{master}, []*os.File{slave, slave, slave}
+		p.terminal, p.input = master, &input{file: master}
+		outputs = []output{{master, func(b []byte) *protocol.Data { return &protocol.Data{PTY: b} }}}
+	} else {
+		for fd := range 3 {
+			r, w, err := os.Pipe()
+			if err != nil {
+				return nil, err
+			} else if fd == 0 {
+				r, w = w, r
+			}
+			ours, theirs = append(ours, r), append(theirs, w)
+		}
+		if req.Stdin == nil || *req.Stdin {
+			p.input = &input{file: ours[0]}
+		} else {
+			ours[0].Close()
+			theirs[0].Close()
+			if theirs[0], err = os.Open(os.DevNull); err != nil { // some programs would search an empty pipe, and not the folder
+				return nil, err
+			}
+		}
+		outputs = []output{
+			{ours[1], func(b []byte) *protocol.Data { return &protocol.Data{Stdout: b} }},
+			{ours[2], func(b []byte) *protocol.Data { return &protocol.Data{Stderr: b} }},
+		}
+	}
+	for fd, f := range theirs {
+		if fd > 0 || p.input != nil {
+			_ = f.Chown(acc.uid, acc.gid) // only so that it can open /dev/stdout and the like
+		}
+	}
+
+	env := environment()
+	env["HOME"], env["USER"], env["LOGNAME"] = acc.user.HomeDir, acc.user.Username, acc.user.Username
+	maps.Copy(env, defaults)
+	maps.Copy(env, p.Config.Envs)
+	argv := append([]string{p.Config.Cmd}, p.Config.Args...)
+	if p.child, err = spawn(acc, argv, env, acc.resolve(p.Config.Cwd), theirs, req.PTY != nil); err != nil {
+		return nil, err
+	}
+	p.PID = p.child.pid
+	return outputs, nil
+}
+
+func closeAll(files []*os.File) {
+	for _, f := range files {
+		f.Close()
+	}
+}
+
+// follow sees a process to its end. first is the stream that started it.
+func (a *Agent) follow(p *process, outputs []output, first *stream, timeout time.Duration) {
+	var drained sync.WaitGroup
+	for _, o := range outputs {
+		drained.Add(1)
+		go o.copy(p, drained.Done)
+	}
+	stop := func() bool { return false }
+	if timeout > 0 {
+		stop = time.AfterFunc(timeout, func() {
+			first.finish(timedOut(timeout))
+			_ = p.child.signal(syscall.SIGKILL) // it may just have ended
+		}).Stop
+	}
+	status := p.child.wait()
+	stop()
+	for _, o := range outputs {
+		_ = o.file.SetReadDeadline(time.Now().Add(stragglers)) // it may have been closed
+	}
+	drained.Wait()
+	if p.input != nil {
+		p.input.file.Close()
+	}
+
+	a.mu.Lock()
+	a.processes = slices.DeleteFunc(a.processes, func(other *process) bool { return other == p })
+	a.mu.Unlock()
+	for _, s := range p.readers() {
+		s.add(protocol.Message{Event: protocol.Event{End: endOf(status)}})
+		s.finish(nil)
+	}
+}
+
+func endOf(status syscall.WaitStatus) *protocol.End {
+	end := &protocol.End{ExitCode: status.ExitStatus(), Exited: status.Exited(), Status: fmt.Sprint("exit status ", status.ExitStatus())}
+	if status.Signaled() {
+		end.Signal, end.Status = int(status.Signal()), "signal: "+status.Signal().String()
+	}
+	if end.ExitCode != 0 {
+		end.Error = end.Status
+	}
+	return end
+}
+
+func (p *process) attach(s *stream) {
+	s.add(protocol.Message{Event: protocol.Event{Start: &protocol.Selector{PID: p.PID}}})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.streams = append(slices.DeleteFunc(slices.Clone(p.streams), (*stream).finished), s)
+}
+
+func (p *process) readers() []*stream {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if slices.ContainsFunc(p.streams, (*stream).finished) {
+		p.streams = slices.DeleteFunc(slices.Clone(p.streams), (*stream).finished)
+	}
+	return p.streams
+}
+
+func (a *Agent) find(sel protocol.Selector) (*process, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.findLocked(sel)
+}
+
+// findLocked returns the newest process that matches.
+func (a *Agent) findLocked(sel protocol.Selector) (*process, error) {
+	for _, p := range slices.Backward(a.processes) {
+		if p.PID == sel.PID || sel.Tag != "" && p.Tag == sel.Tag {
+			return p, nil
+		}
+	}
+	if sel.Tag != "" {
+		return nil, protocol.Errorf(protocol.NotFound, "no process has the tag %.200q", sel.Tag)
+	}
+	return nil, protocol.Errorf(protocol.NotFound, "process %d has ended, or was not started by the agent", sel.PID)
+}
+
+func (a *Agent) connect(c *call, req protocol.Control) error {
+	return a.streams.answer(c, processKeepalive, func(s *stream) error {
+		a.mu.Lock() // so that it cannot miss the end
+		defer a.mu.Unlock()
+		p, err := a.findLocked(req.Process)
+		if err == nil {
+			p.attach(s)
+			s.limit(c)
+		}
+		return err
+	})
+}
+
+func (a *Agent) list(*call, struct{}) (any, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	all := []protocol.Process{}
+	for _, p := range a.processes {
+		all = append(all, p.Process)
+	}
+	return map[string]any{"processes": all}, nil
+}
+
+func (a *Agent) sendSignal(_ *call, req protocol.Control) (any, error) {
+	var sig syscall.Signal
+	switch given := req.Signal.(type) {
+	case float64:
+		sig = syscall.Signal(given)
+	case string:
+		sig = unix.SignalNum(strings.TrimPrefix(given, "SIGNAL_"))
+	}
+	if sig < 1 || sig > 64 {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "%.40v is not a signal", req.Signal)
+	}
+	p, err := a.find(req.Process)
+	if err != nil {
+		return nil, err
+	}
+	return nothing, p.child.signal(sig)
+}
+
+func (a *Agent) resize(_ *call, req protocol.Control) (any, error) {
+	p, err := a.find(req.Process)
+	switch {
+	case err != nil || req.PTY == nil:
+		return nothing, err
+	case p.terminal == nil:
+		return nil, protocol.Errorf(protocol.FailedPrecondition, "process %d has no terminal", p.PID)
+	}
+	if err = setSize(p.terminal, req.PTY.Size); errors.Is(err, os.ErrClosed) {
+		err = protocol.Errorf(protocol.NotFound, "process %d has ended", p.PID)
+	}
+	return nothing, err
+}

@@ -1,0 +1,145 @@
+package protocol
+
+import "time"
+
+// Config says what a process runs.
+type Config struct {
+	Cmd  string            `json:"cmd"`
+	Args []string          `json:"args,omitempty"`
+	Envs map[string]string `json:"envs,omitempty"`
+	Cwd  string            `json:"cwd,omitempty"`
+}
+
+// Size is a terminal's, in characters.
+type Size struct {
+	Cols uint16 `json:"cols"`
+	Rows uint16 `json:"rows"`
+}
+
+// PTY asks for a terminal.
+type PTY struct {
+	Size Size `json:"size"`
+}
+
+// Start asks for a process.
+type Start struct {
+	Process Config `json:"process"`
+	PTY     *PTY   `json:"pty,omitempty"`
+	Tag     string `json:"tag,omitempty"`
+	Stdin   *bool  `json:"stdin,omitempty"` // true if absent
+}
+
+// Selector picks a process by either field.
+type Selector struct {
+	PID int    `json:"pid,omitempty"`
+	Tag string `json:"tag,omitempty"`
+}
+
+// Control is any request about a process that runs.
+type Control struct {
+	Process Selector `json:"process"`
+	Input   Data     `json:"input,omitzero"`
+	Signal  any      `json:"signal,omitempty"` // a number, or a name such as SIGNAL_SIGTERM
+	PTY     *PTY     `json:"pty,omitempty"`
+}
+
+// Data is input or output. One field is set.
+type Data struct {
+	Stdin  []byte `json:"stdin,omitempty"`
+	Stdout []byte `json:"stdout,omitempty"`
+	Stderr []byte `json:"stderr,omitempty"`
+	PTY    []byte `json:"pty,omitempty"`
+}
+
+// Process is one that runs.
+type Process struct {
+	PID    int    `json:"pid"`
+	Tag    string `json:"tag,omitempty"`
+	Config Config `json:"config"`
+}
+
+// End says how a process ended.
+type End struct {
+	ExitCode int    `json:"exitCode"` // -1 after a signal
+	Exited   bool   `json:"exited"`
+	Signal   int    `json:"signal,omitempty"`
+	Status   string `json:"status"`
+	Error    string `json:"error,omitempty"`
+}
+
+// Event is a step in a process's life. One field is set, or none in a keepalive.
+type Event struct {
+	Start *Selector `json:"start,omitempty"`
+	Data  *Data     `json:"data,omitempty"`
+	End   *End      `json:"end,omitempty"`
+}
+
+// Message is one of a stream's.
+type Message struct {
+	Seq        uint64    `json:"seq,omitempty"`
+	Event      Event     `json:"event,omitzero"`
+	Start      *struct{} `json:"start,omitempty"` // of a watch
+	Filesystem *Change   `json:"filesystem,omitempty"`
+}
+
+// Resume asks for a named stream's messages from After + 1 on.
+type Resume struct {
+	Stream string `json:"stream"`
+	After  uint64 `json:"after"`
+}
+
+// Files is any request about files.
+type Files struct {
+	Path         string `json:"path,omitempty"`
+	Source       string `json:"source,omitempty"`
+	Destination  string `json:"destination,omitempty"`
+	Depth        int    `json:"depth,omitempty"`
+	Recursive    bool   `json:"recursive,omitempty"`
+	IncludeEntry bool   `json:"includeEntry,omitempty"`
+	WatcherID    string `json:"watcherId,omitempty"`
+}
+
+// The types of entry. A device, a FIFO or a socket has none.
+const (
+	TypeFile    = "FILE_TYPE_FILE"
+	TypeFolder  = "FILE_TYPE_DIRECTORY"
+	TypeSymlink = "FILE_TYPE_SYMLINK"
+)
+
+// Entry describes a file.
+type Entry struct {
+	Name          string            `json:"name"`
+	Type          string            `json:"type,omitempty"`
+	Path          string            `json:"path"`
+	Size          int64             `json:"size,string"`
+	Mode          uint32            `json:"mode"`
+	Permissions   string            `json:"permissions"`
+	Owner         string            `json:"owner"`
+	Group         string            `json:"group"`
+	Modified      time.Time         `json:"modifiedTime,omitzero"`
+	SymlinkTarget string            `json:"symlinkTarget,omitempty"`
+	Metadata      map[string]string `json:"metadata,omitempty"`
+}
+
+// The types of change. A rename is Renamed for the old name, and Created for the new.
+const (
+	Created  = "EVENT_TYPE_CREATE"
+	Written  = "EVENT_TYPE_WRITE"
+	Removed  = "EVENT_TYPE_REMOVE"
+	Renamed  = "EVENT_TYPE_RENAME"
+	Chmodded = "EVENT_TYPE_CHMOD"
+)
+
+// Change is something that a watch saw.
+type Change struct {
+	Name  string `json:"name"` // relative to the watched folder
+	Type  string `json:"type"`
+	Entry *Entry `json:"entry,omitempty"`
+}
+
+// Init sets the defaults of later calls.
+type Init struct {
+	Envs    map[string]string `json:"envVars,omitempty"`
+	User    string            `json:"defaultUser,omitempty"`
+	Workdir string            `json:"defaultWorkdir,omitempty"`
+}

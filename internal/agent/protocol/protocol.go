@@ -1,0 +1,115 @@
+// Package protocol is what the guest agent and its clients say to each other. docs/agent.md describes it.
+package protocol
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+const (
+	// Port is where the agent listens.
+	Port = 49983
+	// Program is where a template has the agent.
+	Program = "/.torpor/agent"
+
+	// HeaderUser names the user that a call is for.
+	HeaderUser = "Agent-User"
+	// HeaderStream names a stream, so that it can be resumed.
+	HeaderStream = "Agent-Stream"
+	// HeaderTimeout limits a stream, and a process that it starts, in milliseconds.
+	HeaderTimeout = "Connect-Timeout-Ms"
+	// StreamType is the content type of a run of frames.
+	StreamType = "application/connect+json"
+)
+
+// Code is one of Connect's error codes.
+type Code string
+
+// The codes that the agent uses.
+const (
+	InvalidArgument    Code = "invalid_argument"
+	NotFound           Code = "not_found"
+	AlreadyExists      Code = "already_exists"
+	PermissionDenied   Code = "permission_denied"
+	ResourceExhausted  Code = "resource_exhausted"
+	FailedPrecondition Code = "failed_precondition"
+	DeadlineExceeded   Code = "deadline_exceeded"
+	Unauthenticated    Code = "unauthenticated"
+	DataLoss           Code = "data_loss"
+	Internal           Code = "internal"
+)
+
+// Status returns the HTTP status that goes with c.
+func (c Code) Status() int {
+	switch c {
+	case InvalidArgument, FailedPrecondition:
+		return http.StatusBadRequest
+	case NotFound:
+		return http.StatusNotFound
+	case AlreadyExists:
+		return http.StatusConflict
+	case PermissionDenied:
+		return http.StatusForbidden
+	case ResourceExhausted:
+		return http.StatusTooManyRequests
+	case Unauthenticated:
+		return http.StatusUnauthorized
+	}
+	return http.StatusInternalServerError
+}
+
+// Error is the agent's refusal of a call.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf makes an Error.
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{code, fmt.Sprintf(format, args...)}
+}
+
+// FlagLast marks the last frame of a response, which holds a Last.
+const FlagLast = 2
+
+// Last ends a response. Unless More is set, it ends the stream too.
+type Last struct {
+	Error *Error `json:"error,omitempty"`
+	More  bool   `json:"more,omitempty"`
+}
+
+// AppendFrame lays a message, given in pieces, out as:
+//
+//	flags    1 byte
+//	length   4 bytes, big-endian
+//	message  JSON
+func AppendFrame(b []byte, flags byte, pieces ...[]byte) []byte {
+	start := len(b)
+	b = append(b, flags, 0, 0, 0, 0)
+	for _, p := range pieces {
+		b = append(b, p...)
+	}
+	binary.BigEndian.PutUint32(b[start+1:], uint32(len(b)-start-5))
+	return b
+}
+
+// ReadFrame refuses a message of more than limit bytes, with an *Error. It returns io.EOF only between frames.
+func ReadFrame(r io.Reader, limit int) (flags byte, message []byte, err error) {
+	var head [5]byte
+	if _, err := io.ReadFull(r, head[:]); err != nil {
+		return 0, nil, err
+	}
+	size := binary.BigEndian.Uint32(head[1:])
+	if int64(size) > int64(limit) {
+		return 0, nil, Errorf(InvalidArgument, "a message has %d bytes, and the most is %d", size, limit)
+	}
+	message = make([]byte, size)
+	if _, err = io.ReadFull(r, message); err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	return head[0], message, err
+}

@@ -1,0 +1,163 @@
+package agent
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+const defaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+
+// child is a process of ours that leads a session. Orphans are not our business: the sandbox reaps them.
+type child struct {
+	pid int
+
+	mu     sync.Mutex
+	reaped bool // so pid may be another's
+}
+
+// spawn starts a program on three files. If terminal is set, they are its controlling terminal.
+func spawn(acc account, argv []string, env map[string]string, dir string, files []*os.File, terminal bool) (*child, error) {
+	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "cwd %q does not exist, or is not a folder", dir)
+	}
+	program, err := lookPath(argv[0], cmp.Or(env["PATH"], defaultPath), dir)
+	if err != nil {
+		return nil, err
+	}
+	attr := &syscall.ProcAttr{Dir: dir, Sys: &syscall.SysProcAttr{Setsid: true, Setctty: terminal, Credential: acc.credential()}}
+	for _, key := range slices.Sorted(maps.Keys(env)) {
+		attr.Env = append(attr.Env, key+"="+env[key])
+	}
+	for _, f := range files {
+		attr.Files = append(attr.Files, f.Fd()) // which also makes it blocking
+	}
+	pid, err := syscall.ForkExec(program, argv, attr)
+	if err == syscall.EAGAIN {
+		return nil, protocol.Errorf(protocol.ResourceExhausted, "start %s: the actor has all the processes that its template allows", argv[0])
+	} else if err != nil {
+		return nil, fmt.Errorf("start %s in %s as %s: %w", argv[0], dir, acc.user.Username, err)
+	}
+	return &child{pid: pid}, nil
+}
+
+// lookPath is exec.LookPath with the child's PATH and folder in place of ours.
+func lookPath(name, path, dir string) (string, error) {
+	if strings.Contains(name, "/") {
+		return name, nil
+	}
+	for _, folder := range filepath.SplitList(path) {
+		program := filepath.Join(folder, name)
+		if !filepath.IsAbs(program) {
+			program = filepath.Join(dir, program)
+		}
+		if info, err := os.Stat(program); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 != 0 {
+			return program, nil
+		}
+	}
+	return "", protocol.Errorf(protocol.NotFound, "%.200q: command not found", name)
+}
+
+// wait holds no thread, as os.Process.Wait would. Each thread slows every wake.
+func (c *child) wait() (status syscall.WaitStatus) {
+	exits := make(chan os.Signal, 1)
+	signal.Notify(exits, syscall.SIGCHLD)
+	defer signal.Stop(exits)
+	for ; ; <-exits {
+		c.mu.Lock()
+		pid, _ := syscall.Wait4(c.pid, &status, syscall.WNOHANG, nil) // it is ours, and this does not block
+		c.reaped = pid == c.pid
+		c.mu.Unlock()
+		if pid == c.pid {
+			return status
+		}
+	}
+}
+
+// signal goes to the whole group, as a terminal's does, so that a shell's children get it too.
+func (c *child) signal(sig syscall.Signal) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.reaped {
+		return protocol.Errorf(protocol.NotFound, "process %d has ended", c.pid)
+	}
+	return syscall.Kill(-c.pid, sig)
+}
+
+func environment() map[string]string {
+	env := map[string]string{}
+	for _, pair := range os.Environ() {
+		key, value, _ := strings.Cut(pair, "=")
+		env[key] = value
+	}
+	return env
+}
+
+// RunCommand runs a template's own command as user, which is UID:GID or empty, and returns a status to exit with.
+func RunCommand(user string, argv []string) (int, error) {
+	acc, env := newAccount(userOf(cmp.Or(user, "0:0"))), environment()
+	if env["HOME"] == userOf("0:0").HomeDir { // the sandbox set it, for us
+		env["HOME"] = acc.user.HomeDir
+	}
+	c, err := spawn(acc, argv, env, ".", []*os.File{os.Stdin, os.Stdout, os.Stderr}, false)
+	if err != nil {
+		return 0, err
+	}
+	status := c.wait()
+	if status.Signaled() {
+		return 128 + int(status.Signal()), nil
+	}
+	return status.ExitStatus(), nil
+}
+
+// openTerminal returns both ends of a new one. Reads of ours can be given a deadline.
+func openTerminal(size protocol.Size) (ours, theirs *os.File, err error) {
+	if ours, err = os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY|unix.O_NONBLOCK, 0); err != nil {
+		return nil, nil, err
+	}
+	var number uint32
+	err = control(ours, func(fd int) (err error) {
+		if number, err = unix.IoctlGetUint32(fd, unix.TIOCGPTN); err != nil {
+			return err
+		}
+		return unix.IoctlSetPointerInt(fd, unix.TIOCSPTLCK, 0)
+	})
+	if err == nil {
+		err = setSize(ours, size)
+	}
+	if err == nil {
+		theirs, err = os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|unix.O_NOCTTY, 0)
+	}
+	if err != nil {
+		ours.Close()
+		return nil, nil, fmt.Errorf("open a terminal: %w", err)
+	}
+	return ours, theirs, nil
+}
+
+func setSize(terminal *os.File, size protocol.Size) error {
+	return control(terminal, func(fd int) error {
+		return unix.IoctlSetWinsize(fd, unix.TIOCSWINSZ, &unix.Winsize{Col: size.Cols, Row: size.Rows})
+	})
+}
+
+// control lends f's descriptor, and unlike Fd leaves it non-blocking.
+func control(f *os.File, use func(fd int) error) error {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) { err = use(int(fd)) })
+	return cmp.Or(closed, err)
+}

@@ -1,0 +1,257 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+// Bytes that a response has been given are not safe: megabytes of them lie in buffers between here
+// and the client, and a pause throws those away. So a named stream forgets a message only when a
+// client resumes after it. To make clients do that, each response stops after one window.
+const (
+	window   = 1 << 20
+	capacity = 2 * window // so that the process runs on while its client resumes
+	// overhead is what a message costs besides its bytes.
+	overhead = 48
+	// batch is the most that is written at a time.
+	batch = 64 << 10
+
+	// patience is how long a full stream with no response holds up what feeds it. It is counted in
+	// steps, because the clock runs on while the guest is frozen, and that must cost one step only.
+	patience      = time.Minute
+	patienceSteps = 60
+)
+
+// stream is the messages on their way to one client.
+type stream struct {
+	named    bool
+	patience time.Duration
+	done     chan struct{} // closed once no message will be added
+	pushing  sync.Mutex    // taken before mu
+
+	mu        sync.Mutex
+	changed   chan struct{} // closed and replaced at each change
+	messages  [][]byte      // never written, since other streams share them
+	forgotten uint64        // the seq before that of messages[0]
+	size      int
+	last      *protocol.Last // set as done is closed
+	reader    *call          // the open response, if there is one
+	leftAt    time.Time      // of the last response
+	sentWhole bool
+}
+
+func (s *stream) changeLocked() {
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// push adds a message once there is room. It reports whether the stream goes on.
+func (s *stream) push(message []byte) bool {
+	s.pushing.Lock()
+	defer s.pushing.Unlock()
+	for steps := 0; steps < patienceSteps; {
+		s.mu.Lock()
+		if s.last != nil || s.size < capacity {
+			defer s.mu.Unlock()
+			return s.addLocked(message)
+		}
+		changed, step := s.changed, (<-chan time.Time)(nil)
+		if s.reader == nil {
+			step = time.After(s.patience / patienceSteps)
+		} else {
+			steps = 0
+		}
+		s.mu.Unlock()
+		select {
+		case <-changed:
+		case <-step:
+			steps++
+		}
+	}
+	s.finish(protocol.Errorf(protocol.DataLoss, "nobody read the stream for %v while it was full, so the rest was not kept", s.patience))
+	return false
+}
+
+// add is push for the first and the last message, which do not wait.
+func (s *stream) add(m protocol.Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.addLocked(encode(m))
+}
+
+func (s *stream) addLocked(message []byte) bool {
+	if s.last != nil {
+		return false
+	}
+	s.messages, s.size = append(s.messages, message), s.size+len(message)+overhead
+	s.changeLocked()
+	return true
+}
+
+// finish ends the stream after the messages that it has. Only the first call counts.
+func (s *stream) finish(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.last == nil {
+		s.last = &protocol.Last{Error: explain(err)}
+		close(s.done)
+		s.changeLocked()
+	}
+}
+
+func (s *stream) finished() bool {
+	select {
+	case <-s.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// limit ends the stream when the call's time is up.
+func (s *stream) limit(c *call) {
+	if d := c.duration(protocol.HeaderTimeout, time.Millisecond); d > 0 {
+		go func() {
+			select {
+			case <-time.After(d):
+				s.finish(timedOut(d))
+			case <-s.done:
+			}
+		}()
+	}
+}
+
+func timedOut(d time.Duration) error {
+	return protocol.Errorf(protocol.DeadlineExceeded, "the timeout of %v is over", d)
+}
+
+func (s *stream) forgetLocked(count int) {
+	for _, m := range s.messages[:count] {
+		s.size -= len(m) + overhead
+	}
+	clear(s.messages[:count])
+	s.messages, s.forgotten = s.messages[count:], s.forgotten+uint64(count)
+	s.changeLocked()
+}
+
+// attach makes c the stream's only response.
+func (s *stream) attach(c *call, after uint64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if end := s.forgotten + uint64(len(s.messages)); after < s.forgotten || after > end {
+		return protocol.Errorf(protocol.DataLoss, "the stream can be resumed after %d to %d, not after %d", s.forgotten, end, after)
+	}
+	s.reader = c
+	s.forgetLocked(int(after - s.forgotten))
+	return nil
+}
+
+func (s *stream) detach(c *call) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reader == c {
+		s.reader, s.leftAt = nil, time.Now()
+		s.changeLocked()
+	}
+}
+
+// serve answers c with the messages after one, until the stream ends, c's client goes or another call takes over.
+func (s *stream) serve(c *call, after uint64, keepalive string) error {
+	if !s.named {
+		defer s.finish(nil)
+	}
+	if err := s.attach(c, after); err != nil {
+		return err
+	}
+	defer s.detach(c)
+	var ping <-chan time.Time
+	if every := c.duration("Keepalive-Ping-Interval", time.Second); every > 0 && keepalive != "" {
+		ticker := time.NewTicker(every)
+		defer ticker.Stop()
+		ping = ticker.C
+	}
+	for r := (response{after: after}); ; {
+		s.mu.Lock()
+		if s.reader != c {
+			s.mu.Unlock()
+			return nil
+		}
+		ended := r.fillLocked(s)
+		changed := s.changed
+		s.mu.Unlock()
+
+		if _, err := c.w.Write(r.frames); err != nil || ended {
+			return nil
+		}
+		wrote := len(r.frames) > 0
+		if r.frames = r.frames[:0]; wrote {
+			continue
+		}
+		c.begin()
+		select {
+		case <-changed:
+		case <-ping:
+			if !r.stopped {
+				r.frames = protocol.AppendFrame(r.frames, 0, []byte(keepalive))
+			}
+		case <-c.r.Context().Done():
+			return nil
+		}
+	}
+}
+
+// response is how far one call has got in a stream.
+type response struct {
+	frames  []byte // to be written
+	after   uint64
+	size    int
+	stopped bool // it has had its window
+}
+
+// fillLocked adds the next frames, and reports whether they end the stream.
+//
+// Preconditions: s.mu is held, and r is s's reader.
+func (r *response) fillLocked(s *stream) (ended bool) {
+	if r.stopped {
+		return false
+	}
+	unsent := s.messages[r.after-s.forgotten:]
+	for ; len(unsent) > 0 && len(r.frames) < batch; unsent = unsent[1:] {
+		r.after, r.size = r.after+1, r.size+len(unsent[0])+overhead
+		if s.named {
+			r.frames = protocol.AppendFrame(r.frames, 0, fmt.Appendf(nil, `{"seq":%d,`, r.after), unsent[0][1:])
+		} else {
+			r.frames = protocol.AppendFrame(r.frames, 0, unsent[0])
+		}
+	}
+	switch {
+	case len(unsent) == 0 && s.last != nil:
+		r.frames, s.sentWhole = appendLast(r.frames, *s.last), true
+		return true
+	case s.named && r.size >= window:
+		r.frames, r.stopped = appendLast(r.frames, protocol.Last{More: true}), true
+	case !s.named && r.after > s.forgotten:
+		s.forgetLocked(int(r.after - s.forgotten))
+	}
+	return false
+}
+
+// take is for a client that polls. It returns about size bytes of messages, and after those the stream's error.
+func (s *stream) take(size int) (messages [][]byte, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	count := 0
+	for ; count < len(s.messages) && size > 0; count++ {
+		size -= len(s.messages[count])
+	}
+	if count == 0 && s.last != nil && s.last.Error != nil {
+		return nil, s.last.Error
+	}
+	messages, s.leftAt = slices.Clone(s.messages[:count]), time.Now()
+	s.forgetLocked(count)
+	return messages, nil
+}

@@ -1,0 +1,122 @@
+package agent
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+// Clients need not release their streams, so old ones are forgotten. Those that were sent whole go
+// first, once their last bytes have had time to arrive. Others go only to keep the heap bounded.
+const (
+	arrival                = 30 * time.Second
+	fewStreams, fewBytes   = 64, 8 << 20
+	mostStreams, mostBytes = 4096, 64 << 20
+
+	maxStreamName = 128
+)
+
+// streams finds streams by name.
+type streams struct {
+	patience time.Duration
+
+	mu    sync.Mutex // taken before a stream's
+	named []namedStream
+}
+
+type namedStream struct {
+	name      string
+	keepalive string
+	*stream
+}
+
+// open makes a stream, which is not remembered if name is empty.
+func (t *streams) open(name, keepalive string) (*stream, error) {
+	s := &stream{named: name != "", patience: t.patience, done: make(chan struct{}), changed: make(chan struct{}), leftAt: time.Now()}
+	if name == "" {
+		return s, nil
+	} else if len(name) > maxStreamName {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "a stream's name may have %d bytes", maxStreamName)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.indexLocked(name) >= 0 {
+		return nil, protocol.Errorf(protocol.AlreadyExists, "there is a stream %q: resume it, or pick another name", name)
+	}
+	t.sweepLocked(time.Now())
+	t.named = append(t.named, namedStream{name, keepalive, s})
+	return s, nil
+}
+
+func (t *streams) indexLocked(name string) int {
+	return slices.IndexFunc(t.named, func(s namedStream) bool { return s.name == name })
+}
+
+func (t *streams) find(name string) (namedStream, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if i := t.indexLocked(name); i >= 0 {
+		return t.named[i], nil
+	}
+	return namedStream{}, protocol.Errorf(protocol.NotFound, "there is no stream or watcher %.128q", name)
+}
+
+func (t *streams) forget(name string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if i := t.indexLocked(name); i >= 0 {
+		t.named[i].finish(protocol.Errorf(protocol.NotFound, "the stream has been released"))
+		t.named = slices.Delete(t.named, i, i+1)
+	}
+}
+
+func (t *streams) sweepLocked(now time.Time) {
+	t.trimLocked(fewStreams, fewBytes, func(s *stream) bool { return s.sentWhole && now.Sub(s.leftAt) > arrival })
+	t.trimLocked(mostStreams/2, mostBytes/2, func(s *stream) bool { return s.sentWhole })
+	t.trimLocked(mostStreams, mostBytes, func(*stream) bool { return true })
+}
+
+// trimLocked keeps the newest of the streams that are picked and have no response.
+func (t *streams) trimLocked(count, bytes int, picked func(*stream) bool) {
+	for i, s := range slices.Backward(t.named) {
+		s.mu.Lock()
+		counts, size := s.reader == nil && picked(s.stream), s.size
+		s.mu.Unlock()
+		if !counts {
+			continue
+		}
+		if count, bytes = count-1, bytes-size; count < 0 || bytes < 0 {
+			s.finish(nil)
+			t.named[i].stream = nil
+		}
+	}
+	t.named = slices.DeleteFunc(t.named, func(s namedStream) bool { return s.stream == nil })
+}
+
+// answer opens the stream that c asks for, has feed start to fill it, and serves it. An error of
+// feed's is the stream's end, so that a client that missed it gets it when it resumes.
+func (t *streams) answer(c *call, keepalive string, feed func(*stream) error) error {
+	s, err := t.open(c.r.Header.Get(protocol.HeaderStream), keepalive)
+	if err != nil {
+		return err
+	}
+	if err := feed(s); err != nil {
+		s.finish(err)
+	}
+	return s.serve(c, 0, keepalive)
+}
+
+func (a *Agent) resume(c *call, req protocol.Resume) error {
+	s, err := a.streams.find(req.Stream)
+	if err != nil {
+		return err
+	}
+	return s.serve(c, req.After, s.keepalive)
+}
+
+func (a *Agent) release(_ *call, req protocol.Resume) (any, error) {
+	a.streams.forget(req.Stream)
+	return nothing, nil
+}

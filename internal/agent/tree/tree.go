@@ -1,0 +1,189 @@
+// Package tree copies a file or a folder as a tar stream. The side that unpacks does not trust the side that packs.
+package tree
+
+import (
+	"archive/tar"
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// Pack writes src as an entry called ".", and then what it holds. It follows src itself if that is a
+// symlink, and no other. Devices, FIFOs and sockets are left out.
+func Pack(w io.Writer, src string) error {
+	info, err := os.Stat(src)
+	if err != nil {
+		return err
+	} else if !info.IsDir() && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is neither a file nor a folder", src)
+	}
+	out := tar.NewWriter(w)
+	if err := pack(out, src, ".", info); err != nil {
+		return err
+	}
+	return out.Close()
+}
+
+func pack(out *tar.Writer, path, name string, info fs.FileInfo) (err error) {
+	h := &tar.Header{Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime().Truncate(time.Second)}
+	switch info.Mode().Type() {
+	case 0:
+		f, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		h.Typeflag, h.Size = tar.TypeReg, info.Size()
+		if err := out.WriteHeader(h); err != nil {
+			return err
+		}
+		if _, err = io.CopyN(out, f, h.Size); err == io.EOF {
+			err = fmt.Errorf("%s shrank while it was being copied", path)
+		}
+		return err
+	case fs.ModeSymlink:
+		h.Typeflag = tar.TypeSymlink
+		if h.Linkname, err = os.Readlink(path); err != nil {
+			return err
+		}
+		return out.WriteHeader(h)
+	case fs.ModeDir:
+		h.Typeflag = tar.TypeDir
+		files, err := os.ReadDir(path)
+		if err == nil {
+			err = out.WriteHeader(h)
+		}
+		for i := 0; err == nil && i < len(files); i++ {
+			if info, err = files[i].Info(); err == nil {
+				err = pack(out, path+"/"+info.Name(), filepath.Join(name, info.Name()), info)
+			}
+		}
+		return err
+	}
+	return nil
+}
+
+// Unpack makes what Pack wrote into dst, as cp would: if dst is a folder, the copy goes into it,
+// under the last part of src. Nothing outside the copy is written, whatever r holds.
+// Owners and setuid bits are not kept.
+func Unpack(r io.Reader, src, dst string) error {
+	if info, err := os.Stat(dst); err == nil && info.IsDir() {
+		if name := filepath.Base(src); filepath.IsLocal(name) {
+			dst += "/" + name
+		} else {
+			dst += "/."
+		}
+	} else if dst == "" || os.IsPathSeparator(dst[len(dst)-1]) {
+		return fmt.Errorf("there is no folder %q", dst)
+	}
+	in := tar.NewReader(r)
+	top, err := in.Next()
+	switch {
+	case err != nil:
+		return fmt.Errorf("read the copy: %w", err)
+	case top.Typeflag == tar.TypeDir:
+		return unpackFolder(in, top, dst)
+	case top.Typeflag != tar.TypeReg:
+		return errors.New("the copy is neither a file nor a folder")
+	}
+	folder, name := filepath.Split(dst)
+	root, err := os.OpenRoot(cmp.Or(folder, "."))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return unpack(root, name, top, in)
+}
+
+func unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
+	made := map[string]*tar.Header{} // folders that were there keep their modes
+	if err := os.Mkdir(dst, 0o700); err == nil {
+		made["."] = top
+	} else if info, _ := os.Lstat(dst); info == nil || !info.IsDir() { // a symlink may be from an earlier copy
+		return err
+	}
+	root, err := os.OpenRoot(dst)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	order := []string{"."}
+	for {
+		h, err := in.Next()
+		switch {
+		case err == io.EOF:
+			return finishFolders(root, order, made)
+		case err != nil:
+			return fmt.Errorf("read the copy: %w", err)
+		case !filepath.IsLocal(h.Name) || filepath.Clean(h.Name) != h.Name:
+			return fmt.Errorf("the copy has the name %q, which leads out of it", h.Name)
+		case h.Typeflag != tar.TypeDir:
+			err = unpack(root, h.Name, h, in)
+		default:
+			if err = root.Mkdir(h.Name, 0o700); err == nil {
+				order, made[h.Name] = append(order, h.Name), h
+			} else if info, _ := root.Stat(h.Name); info != nil && info.IsDir() {
+				err = nil
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// finishFolders comes last, and goes from the inside out, because a folder may be read-only.
+func finishFolders(root *os.Root, order []string, made map[string]*tar.Header) error {
+	for _, name := range slices.Backward(order) {
+		if h := made[name]; h != nil {
+			if err := errors.Join(root.Chtimes(name, h.ModTime, h.ModTime), root.Chmod(name, modeOf(h))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// modeOf lets no other user of this machine write.
+func modeOf(h *tar.Header) fs.FileMode { return fs.FileMode(h.Mode) & 0o775 }
+
+// unpack replaces a file only once the new one is whole, and never writes through a link.
+func unpack(root *os.Root, name string, h *tar.Header, data io.Reader) error {
+	err := create(root, name, h, data)
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	temp := filepath.Join(filepath.Dir(name), ".copy-"+rand.Text())
+	if err := create(root, temp, h, data); err != nil {
+		return err
+	}
+	if err = root.Rename(temp, name); err != nil {
+		_ = root.Remove(temp)
+	}
+	return err
+}
+
+func create(root *os.Root, name string, h *tar.Header, data io.Reader) error {
+	if h.Typeflag == tar.TypeSymlink {
+		return root.Symlink(h.Linkname, name)
+	} else if h.Typeflag != tar.TypeReg {
+		return fmt.Errorf("the copy has %q, which is not a file, a folder or a symlink", h.Name)
+	}
+	f, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, modeOf(h))
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(f, data)
+	if err = cmp.Or(err, f.Close()); err != nil {
+		_ = root.Remove(name)
+		return fmt.Errorf("write %q: %w", name, err)
+	}
+	return root.Chtimes(name, h.ModTime, h.ModTime)
+}

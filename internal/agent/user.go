@@ -1,0 +1,117 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+// account is the user that a call is for.
+type account struct {
+	user     *user.User
+	uid, gid int
+	workdir  string // where relative paths start
+}
+
+// accountOf reads /etc/passwd each time, since commands add users.
+func (a *Agent) accountOf(c *call) (account, error) {
+	defaults := a.currentDefaults()
+	basic, _, _ := c.r.BasicAuth()
+	name := cmp.Or(c.r.Header.Get(protocol.HeaderUser), basic, c.r.URL.Query().Get("username"), defaults.User)
+	u, err := user.Lookup(cmp.Or(name, "user"))
+	switch {
+	case name == "" && (err != nil || a.templateUser != ""), name == "root" && err != nil:
+		ids := "0:0"
+		if name == "" {
+			ids = cmp.Or(a.templateUser, ids)
+		}
+		u = userOf(ids)
+	case err != nil:
+		return account{}, protocol.Errorf(protocol.Unauthenticated, "the guest has no user %.60q", name)
+	}
+	acc := newAccount(u)
+	if defaults.Workdir != "" {
+		acc.workdir = acc.resolve(defaults.Workdir)
+	}
+	return acc, nil
+}
+
+// userOf takes UID:GID, which /etc/passwd need not know.
+func userOf(ids string) *user.User {
+	uid, gid, _ := strings.Cut(ids, ":")
+	u, err := user.LookupId(uid)
+	if err != nil {
+		return &user.User{Uid: uid, Gid: gid, Username: uid, HomeDir: "/"}
+	}
+	own := *u // the current user is shared
+	own.Gid = gid
+	return &own
+}
+
+func newAccount(u *user.User) account {
+	acc := account{user: u, workdir: u.HomeDir}
+	acc.uid, _ = strconv.Atoi(u.Uid)
+	acc.gid, _ = strconv.Atoi(u.Gid)
+	if _, err := os.Stat(acc.workdir); err != nil {
+		acc.workdir = "/"
+	}
+	return acc
+}
+
+func (acc account) credential() *syscall.Credential {
+	cred := &syscall.Credential{Uid: uint32(acc.uid), Gid: uint32(acc.gid), NoSetGroups: os.Getuid() != 0}
+	groups, _ := acc.user.GroupIds() // without /etc/group there are none
+	for _, group := range groups {
+		if gid, err := strconv.ParseUint(group, 10, 32); err == nil {
+			cred.Groups = append(cred.Groups, uint32(gid))
+		}
+	}
+	return cred
+}
+
+func (acc account) resolve(path string) string {
+	switch {
+	case path == "~" || strings.HasPrefix(path, "~/"):
+		return filepath.Join(acc.user.HomeDir, path[1:])
+	case filepath.IsAbs(path):
+		return filepath.Clean(path)
+	}
+	return filepath.Join(acc.workdir, path)
+}
+
+// locate returns who a call is for, and what path means to them.
+func (a *Agent) locate(c *call, path string) (account, string, error) {
+	acc, err := a.accountOf(c)
+	if err != nil {
+		return acc, "", err
+	}
+	return acc, acc.resolve(path), nil
+}
+
+// makeFolders is os.MkdirAll, and gives the account those that it makes.
+func (acc account) makeFolders(path string) error {
+	info, err := os.Stat(path)
+	if err == nil && !info.IsDir() {
+		return protocol.Errorf(protocol.InvalidArgument, "%s is not a folder", path)
+	} else if err == nil || path == "/" {
+		return err
+	}
+	if err := acc.makeFolders(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o755); errors.Is(err, fs.ErrExist) {
+		_, err = os.Stat(path) // another has just made it, or it is a link to nothing
+		return err
+	} else if err != nil {
+		return err
+	}
+	return os.Chown(path, acc.uid, acc.gid)
+}

@@ -1,0 +1,214 @@
+package agent
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+const (
+	watchKeepalive = `{"keepalive":{}}`
+	// pollSize keeps an answer small enough for the node to hold it for a repeat.
+	pollSize = 48 << 10
+
+	watched = unix.IN_CREATE | unix.IN_MODIFY | unix.IN_ATTRIB | unix.IN_DELETE | unix.IN_MOVED_FROM | unix.IN_MOVED_TO |
+		unix.IN_DELETE_SELF | unix.IN_MOVE_SELF | unix.IN_ONLYDIR | unix.IN_EXCL_UNLINK
+)
+
+// watch feeds a stream with the changes in a folder, until either ends.
+type watch struct {
+	protocol.Files // with Path resolved
+	stream         *stream
+	wrap           func(*protocol.Change) any
+	inotify        *os.File
+	folders        map[int]string // relative to Path, by watch descriptor
+
+	// A new folder may be filled before we watch it. What we then find in it is reported as created,
+	// and noted here with the number of the read, so that it is not reported twice.
+	found map[string]int
+	reads int
+}
+
+func (a *Agent) watchDir(c *call, req protocol.Files) error {
+	return a.streams.answer(c, watchKeepalive, func(s *stream) error {
+		w, err := a.newWatch(c, req, s, func(change *protocol.Change) any { return protocol.Message{Filesystem: change} })
+		if err == nil {
+			s.add(protocol.Message{Start: &nothing})
+			s.limit(c)
+			go w.run()
+		}
+		return err
+	})
+}
+
+func (a *Agent) createWatcher(c *call, req protocol.Files) (any, error) {
+	a.mu.Lock()
+	a.watchers++
+	id := fmt.Sprint("watcher ", a.watchers)
+	a.mu.Unlock()
+	s, err := a.streams.open(id, "")
+	if err != nil {
+		return nil, err
+	}
+	w, err := a.newWatch(c, req, s, func(change *protocol.Change) any { return change })
+	if err != nil {
+		a.streams.forget(id)
+		return nil, err
+	}
+	go w.run()
+	return protocol.Files{WatcherID: id}, nil
+}
+
+func (a *Agent) watcherEvents(_ *call, req protocol.Files) (any, error) {
+	s, err := a.streams.find(req.WatcherID)
+	if err != nil {
+		return nil, err
+	}
+	events, err := s.take(pollSize)
+	return json.RawMessage(fmt.Appendf(nil, `{"events":[%s]}`, bytes.Join(events, []byte(",")))), err
+}
+
+func (a *Agent) removeWatcher(_ *call, req protocol.Files) (any, error) {
+	_, err := a.streams.find(req.WatcherID)
+	a.streams.forget(req.WatcherID)
+	return nothing, err
+}
+
+func (a *Agent) newWatch(c *call, req protocol.Files, s *stream, wrap func(*protocol.Change) any) (_ *watch, err error) {
+	if req.Path, err = a.locateFolder(c, req.Path); err != nil {
+		return nil, err
+	}
+	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	if err != nil {
+		return nil, fmt.Errorf("watch %s: %w", req.Path, err)
+	}
+	w := &watch{Files: req, stream: s, wrap: wrap, inotify: os.NewFile(uintptr(fd), "inotify"), folders: map[int]string{}, found: map[string]int{}}
+	go func() {
+		<-s.done
+		w.inotify.Close()
+	}()
+	return w, c.slowly(func() error { return w.add(".", false) })
+}
+
+// add watches a folder, and those below it if the watch is recursive. If it is fresh, what it holds is reported.
+func (w *watch) add(folder string, fresh bool) error {
+	path := filepath.Join(w.Path, folder)
+	err := control(w.inotify, func(fd int) error {
+		wd, err := unix.InotifyAddWatch(fd, path, watched)
+		if err != nil {
+			return fmt.Errorf("watch %s: %w", path, err)
+		}
+		w.folders[wd] = folder
+		return nil
+	})
+	if err != nil || !w.Recursive {
+		return err
+	}
+	files, err := os.ReadDir(path)
+	for _, f := range files {
+		name := filepath.Join(folder, f.Name())
+		if fresh {
+			w.found[name] = w.reads
+			w.report(name, protocol.Created)
+		}
+		if f.IsDir() {
+			if err := w.add(name, fresh); err != nil && !vanished(err) {
+				return err
+			}
+		}
+	}
+	return err
+}
+
+// drop stops watching a folder that has been moved, and those below it.
+func (w *watch) drop(folder string) {
+	for wd, name := range w.folders {
+		if strings.HasPrefix(name+"/", folder+"/") {
+			delete(w.folders, wd)
+			_ = control(w.inotify, func(fd int) error { // it may be gone already
+				_, err := unix.InotifyRmWatch(fd, uint32(wd))
+				return err
+			})
+		}
+	}
+}
+
+func (w *watch) run() {
+	const longest = 2 * (unix.SizeofInotifyEvent + unix.NAME_MAX + 1)
+	buf := make([]byte, 8<<10)
+	var err error
+	for err == nil {
+		var n int
+		n, err = w.inotify.Read(buf)
+		w.reads++
+		for events := buf[:n]; len(events) > 0 && err == nil; {
+			// Each is a descriptor, a mask, a cookie and a length, of 4 bytes each, and then a padded name.
+			word := func(i int) uint32 { return binary.NativeEndian.Uint32(events[4*i:]) }
+			end := unix.SizeofInotifyEvent + word(3)
+			err = w.handle(int(int32(word(0))), word(1), unix.ByteSliceToString(events[unix.SizeofInotifyEvent:end]))
+			events = events[end:]
+		}
+		if n < len(buf)-longest { // the queue was empty, so nothing found earlier can turn up again
+			maps.DeleteFunc(w.found, func(_ string, read int) bool { return read < w.reads })
+		}
+	}
+	w.stream.finish(err)
+}
+
+func (w *watch) handle(wd int, mask uint32, name string) error {
+	folder, known := w.folders[wd]
+	has := func(bits uint32) bool { return mask&bits != 0 }
+	switch {
+	case has(unix.IN_Q_OVERFLOW):
+		return protocol.Errorf(protocol.DataLoss, "files changed faster than their events were read")
+	case has(unix.IN_IGNORED):
+		delete(w.folders, wd)
+		return nil
+	case !known || name == "" && folder != ".": // its parent says the same
+		return nil
+	}
+	name = filepath.Join(folder, name)
+	switch {
+	case has(unix.IN_CREATE | unix.IN_MOVED_TO):
+		if _, reported := w.found[name]; reported {
+			delete(w.found, name)
+			return nil
+		}
+		w.report(name, protocol.Created)
+		if has(unix.IN_ISDIR) && w.Recursive {
+			if err := w.add(name, has(unix.IN_CREATE)); !vanished(err) {
+				return err
+			}
+		}
+	case has(unix.IN_MODIFY):
+		w.report(name, protocol.Written)
+	case has(unix.IN_ATTRIB):
+		w.report(name, protocol.Chmodded)
+	case has(unix.IN_DELETE | unix.IN_DELETE_SELF):
+		delete(w.found, name)
+		w.report(name, protocol.Removed)
+	case has(unix.IN_MOVED_FROM | unix.IN_MOVE_SELF):
+		delete(w.found, name)
+		if w.report(name, protocol.Renamed); has(unix.IN_ISDIR) && name != "." {
+			w.drop(name)
+		}
+	}
+	return nil
+}
+
+func (w *watch) report(name, kind string) {
+	change := &protocol.Change{Name: name, Type: kind}
+	if w.IncludeEntry && kind != protocol.Removed && kind != protocol.Renamed {
+		change.Entry, _ = newDescriber().describe(filepath.Join(w.Path, name)) // it may be gone by now
+	}
+	w.stream.push(encode(w.wrap(change)))
+}
