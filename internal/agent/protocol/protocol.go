@@ -60,6 +60,19 @@ func (c Code) Status() int {
 	return http.StatusInternalServerError
 }
 
+// CodeOf is the other way, for the calls that are not Connect's.
+func CodeOf(status int) Code {
+	for _, c := range []Code{InvalidArgument, NotFound, AlreadyExists, PermissionDenied, Unauthenticated} {
+		if c.Status() == status {
+			return c
+		}
+	}
+	if status == http.StatusInsufficientStorage {
+		return ResourceExhausted
+	}
+	return Internal
+}
+
 // Error is the agent's refusal of a call.
 type Error struct {
 	Code    Code   `json:"code"`

@@ -1,0 +1,62 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/agent/tree"
+)
+
+// CopyIn copies a file or a folder of this machine's into the actor, as `cp -r` would. Symlinks in a folder
+// stay links. Modes and times are kept, and owners are not. progress gets the bytes that pass.
+func (c *Client) CopyIn(ctx context.Context, src, dst string, progress io.Writer) error {
+	if _, err := os.Stat(src); err != nil {
+		return err
+	}
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() { w.CloseWithError(tree.Pack(io.MultiWriter(w, progress), src)) }()
+	return c.runOwn(ctx, r, io.Discard, "unpack", src, cmp.Or(dst, "."))
+}
+
+// CopyOut is CopyIn the other way. Whatever the guest sends, nothing outside the copy is written.
+func (c *Client) CopyOut(ctx context.Context, src, dst string, progress io.Writer) error {
+	src = cmp.Or(src, ".")
+	r, w := io.Pipe()
+	unpacked := make(chan error)
+	go func() {
+		err := tree.Unpack(r, src, dst)
+		if err == nil {
+			_, err = io.Copy(io.Discard, io.LimitReader(r, 1<<20)) // the end of the tar
+		}
+		r.CloseWithError(err)
+		unpacked <- err
+	}()
+	err := c.runOwn(ctx, nil, io.MultiWriter(w, progress), "pack", src)
+	w.CloseWithError(err)
+	return cmp.Or(err, <-unpacked)
+}
+
+// runOwn runs the agent's own program, so that a copy is resumed as any command is, and needs no tar in the guest.
+func (c *Client) runOwn(ctx context.Context, stdin io.Reader, stdout io.Writer, args ...string) error {
+	var complaint firstBytes
+	end, err := c.Run(ctx, Config{Cmd: protocol.Program, Args: args}, stdin, stdout, &complaint)
+	if err != nil || end.ExitCode == 0 {
+		return err
+	}
+	quoted := strconv.Quote(cmp.Or(strings.TrimSpace(string(complaint)), end.Status)) // it may have codes for a terminal
+	return errors.New("in the actor: " + strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`))
+}
+
+type firstBytes []byte
+
+func (b *firstBytes) Write(p []byte) (int, error) {
+	*b = append(*b, p[:min(len(p), 2000-len(*b))]...)
+	return len(p), nil
+}

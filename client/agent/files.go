@@ -1,0 +1,149 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+// partSize is well below the most that the front door takes, since a router holds each part in RAM.
+const partSize = 8 << 20
+
+func files(method string, req protocol.Files) request {
+	return plain("filesystem.Filesystem/"+method, req)
+}
+
+// Stat describes a file, and does not follow a symlink.
+func (c *Client) Stat(ctx context.Context, path string) (Entry, error) {
+	var answer struct{ Entry Entry }
+	err := c.repeatable(ctx, files("Stat", protocol.Files{Path: path}), &answer)
+	return answer.Entry, err
+}
+
+// List describes what a folder holds, down to depth.
+func (c *Client) List(ctx context.Context, path string, depth int) ([]Entry, error) {
+	var answer struct{ Entries []Entry }
+	err := c.repeatable(ctx, files("ListDir", protocol.Files{Path: path, Depth: depth}), &answer)
+	return answer.Entries, err
+}
+
+// MakeDir makes a folder and its parents, unless it exists.
+func (c *Client) MakeDir(ctx context.Context, path string) error {
+	if err := c.repeatable(ctx, files("MakeDir", protocol.Files{Path: path}), nil); !hasCode(err, protocol.AlreadyExists) {
+		return err
+	}
+	return nil
+}
+
+// Move renames a file or a folder.
+func (c *Client) Move(ctx context.Context, from, to string) error {
+	return c.once(ctx, files("Move", protocol.Files{Source: from, Destination: to}), nil)
+}
+
+// Remove deletes a file, or a folder with all that it holds, if it exists.
+func (c *Client) Remove(ctx context.Context, path string) error {
+	return c.repeatable(ctx, files("Remove", protocol.Files{Path: path}), nil)
+}
+
+// WriteFile replaces a file's contents with r's, which may be of any size. It makes the folders that are missing.
+func (c *Client) WriteFile(ctx context.Context, path string, r io.Reader) error {
+	c, err := c.pinned(ctx)
+	for offset, size := int64(0), int64(partSize); err == nil && size == partSize; offset += size {
+		var part bytes.Buffer
+		if size, err = part.ReadFrom(io.LimitReader(r, partSize)); err == nil {
+			target := fmt.Sprintf("files?path=%s&offset=%d", url.QueryEscape(path), offset)
+			err = c.repeatable(ctx, post(target, "application/octet-stream", part.Bytes()), nil)
+		}
+	}
+	return err
+}
+
+// ReadFile copies a file to w. It fails if it has to resume, and the file has changed.
+func (c *Client) ReadFile(ctx context.Context, path string, w io.Writer) error {
+	c, err := c.pinned(ctx)
+	if err != nil {
+		return err
+	}
+	d := download{request: request{http.MethodGet, "files?path=" + url.QueryEscape(path), http.Header{}, nil}, to: w}
+	for b := new(backoff); ; {
+		before := d.size
+		if err = d.try(ctx, c); !errors.Is(err, errAlreadyRan) {
+			return err
+		} else if d.size > before {
+			b = new(backoff)
+		}
+		if err := b.wait(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+// download is a file on its way, over any number of responses.
+type download struct {
+	request
+	to     io.Writer
+	size   int64
+	tag    string
+	failed error // of to
+}
+
+func (d *download) try(ctx context.Context, c *Client) error {
+	if d.size > 0 {
+		d.header.Set("Range", fmt.Sprintf("bytes=%d-", d.size))
+	}
+	resp, err := c.send(ctx, d.request)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	tag := resp.Header.Get("ETag")
+	switch {
+	case d.size > 0 && (resp.StatusCode != http.StatusPartialContent || tag != d.tag):
+		return errors.New("the file changed while it was being read")
+	case resp.StatusCode/100 != 2:
+		return refusal(resp)
+	}
+	d.tag = tag
+	if _, err := io.Copy(d, resp.Body); err != nil && d.failed == nil {
+		return fmt.Errorf("%w: %w", errAlreadyRan, err)
+	}
+	return d.failed
+}
+
+func (d *download) Write(p []byte) (n int, _ error) {
+	n, d.failed = d.to.Write(p)
+	d.size += int64(n)
+	return n, d.failed
+}
+
+// Watch reports changes to a folder. It holds the actor awake until it is closed.
+type Watch struct{ stream *stream }
+
+// Watch returns once changes are being noted.
+func (c *Client) Watch(ctx context.Context, path string, recursive bool) (*Watch, error) {
+	s, _, err := c.open(ctx, "filesystem.Filesystem/WatchDir", protocol.Files{Path: path, Recursive: recursive}, 0)
+	if err != nil {
+		return nil, err
+	}
+	return &Watch{s}, nil
+}
+
+// Next waits for a change.
+func (w *Watch) Next() (Change, error) {
+	m, err := w.stream.next()
+	if err != nil {
+		return Change{}, err
+	} else if m.Filesystem == nil {
+		return Change{}, errors.New("the agent sent something other than a change")
+	}
+	return *m.Filesystem, nil
+}
+
+// Close ends the watch, and a Next that waits.
+func (w *Watch) Close() { w.stream.release() }

@@ -1,0 +1,209 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+)
+
+// Command says what to run.
+type Command struct {
+	Config
+	Stdin    bool          // or else it is empty
+	Terminal *Size         // nil for pipes
+	Tag      string        // by which Connect can find it
+	Timeout  time.Duration // after which it is killed; zero for none
+}
+
+// Process is a command that runs. It holds the actor awake until Wait returns or it is detached.
+// Its methods may be called during Wait, and they all end with the context that it was started with.
+type Process struct {
+	PID int
+
+	ctx    context.Context
+	stream *stream
+}
+
+// Start runs a command. Then call Wait or Detach.
+func (c *Client) Start(ctx context.Context, cmd Command) (*Process, error) {
+	req := protocol.Start{Process: cmd.Config, Tag: cmd.Tag, Stdin: &cmd.Stdin}
+	if cmd.Terminal != nil {
+		req.PTY = &protocol.PTY{Size: *cmd.Terminal}
+	}
+	return c.follow(ctx, "process.Process/Start", req, cmd.Timeout)
+}
+
+// Connect follows a process that runs, from now on.
+func (c *Client) Connect(ctx context.Context, which Selector) (*Process, error) {
+	return c.follow(ctx, "process.Process/Connect", protocol.Control{Process: which}, 0)
+}
+
+func (c *Client) follow(ctx context.Context, path string, req any, timeout time.Duration) (*Process, error) {
+	s, first, err := c.open(ctx, path, req, timeout)
+	if err != nil {
+		return nil, err
+	} else if first.Event.Start == nil {
+		s.stop()
+		return nil, errors.New("the agent did not say which process it is")
+	}
+	return &Process{PID: first.Event.Start.PID, ctx: ctx, stream: s}, nil
+}
+
+// Processes lists those that the agent has started, and that run.
+func (c *Client) Processes(ctx context.Context) ([]ProcessInfo, error) {
+	var list struct{ Processes []ProcessInfo }
+	err := c.repeatable(ctx, plain("process.Process/List", struct{}{}), &list)
+	return list.Processes, err
+}
+
+// Wait copies output until the process ends. A terminal's goes to stdout. After an error, the process may still run.
+func (p *Process) Wait(stdout, stderr io.Writer) (End, error) {
+	defer p.stream.stop()
+	for size := 0; ; {
+		m, err := p.stream.next()
+		switch data := m.Event.Data; {
+		case err == io.EOF:
+			return End{}, errors.New("the agent did not say how the process ended")
+		case err != nil:
+			return End{}, err
+		case m.Event.End != nil:
+			_, _ = p.stream.next() // to its end, so that the connection can be used again
+			if size > 64<<10 {
+				p.stream.release()
+			}
+			return *m.Event.End, nil
+		case data != nil:
+			w, bytes := stdout, append(data.Stdout, data.PTY...)
+			if len(data.Stderr) > 0 {
+				w, bytes = stderr, data.Stderr
+			}
+			if _, err := w.Write(bytes); err != nil {
+				p.Detach()
+				return End{}, err
+			}
+			size += len(bytes)
+		}
+	}
+}
+
+// Detach leaves the process to run in the background, and to sleep with its actor. Its output is thrown away.
+func (p *Process) Detach() { p.stream.release() }
+
+func (p *Process) control(method string, req protocol.Control) error {
+	req.Process.PID = p.PID
+	if err := p.stream.c.once(p.ctx, plain("process.Process/"+method, req), nil); !errors.Is(err, errAlreadyRan) {
+		return err
+	}
+	return p.ctx.Err()
+}
+
+// Write sends input, to a pipe or a terminal, and waits for the process to take it.
+func (p *Process) Write(data []byte) (n int, err error) {
+	for part := range slices.Chunk(data, 1<<20) {
+		err = p.control("SendInput", protocol.Control{Input: protocol.Data{Stdin: part}})
+		for b := new(backoff); hasCode(err, protocol.ResourceExhausted) && b.wait(p.ctx, err) == nil; {
+			err = p.control("SendInput", protocol.Control{Input: protocol.Data{Stdin: part}})
+		}
+		if hasCode(err, protocol.NotFound) || hasCode(err, protocol.FailedPrecondition) {
+			return n, io.ErrClosedPipe
+		} else if err != nil {
+			return n, err
+		}
+		n += len(part)
+	}
+	return n, nil
+}
+
+// CloseStdin ends the input of a process that has no terminal. It does nothing if the process has ended.
+func (p *Process) CloseStdin() error {
+	if err := p.control("CloseStdin", protocol.Control{}); !hasCode(err, protocol.NotFound) {
+		return err
+	}
+	return nil
+}
+
+// Signal goes to the process's group.
+func (p *Process) Signal(sig syscall.Signal) error {
+	return p.control("SendSignal", protocol.Control{Signal: int(sig)})
+}
+
+// Resize changes the size of its terminal.
+func (p *Process) Resize(size Size) error {
+	return p.control("Update", protocol.Control{PTY: &protocol.PTY{Size: size}})
+}
+
+// Feed writes all of r to the process, or as much as it takes. Each request carries
+// what r gave during the last, so a key is sent at once and a file in large parts.
+func (p *Process) Feed(r io.Reader) error {
+	const partSize, partsAhead = 64 << 10, 16
+	parts, stop := make(chan []byte, partsAhead), make(chan struct{})
+	defer close(stop)
+	var readErr error
+	go func() {
+		defer close(parts)
+		for buf := make([]byte, partSize); readErr == nil; {
+			var n int
+			n, readErr = r.Read(buf)
+			select {
+			case parts <- slices.Clone(buf[:n]):
+			case <-stop:
+				return
+			}
+		}
+	}()
+	for data := range parts {
+		for range len(parts) {
+			data = append(data, <-parts...)
+		}
+		if _, err := p.Write(data); err == io.ErrClosedPipe {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	if readErr == io.EOF {
+		return nil
+	}
+	return readErr
+}
+
+// Run starts a command, gives it stdin if that is not nil, and waits for its end.
+func (c *Client) Run(ctx context.Context, cmd Config, stdin io.Reader, stdout, stderr io.Writer) (End, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	p, err := c.Start(ctx, Command{Config: cmd, Stdin: stdin != nil})
+	if err != nil {
+		return End{}, err
+	}
+	if stdin != nil {
+		go func() {
+			err := p.Feed(stdin)
+			if err == nil {
+				err = p.CloseStdin()
+			}
+			if err != nil { // and stdin stays open, or the command would take part of it for the whole
+				cancel(err)
+			}
+		}()
+	}
+	end, err := p.Wait(stdout, stderr)
+	if err != nil && !errors.Is(err, ErrRolledBack) {
+		p.abandon()
+	}
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return end, err
+}
+
+// abandon kills a process that nobody will wait for, if that can be done soon.
+func (p *Process) abandon() {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(p.ctx), 5*time.Second)
+	defer cancel()
+	_ = (&Process{PID: p.PID, ctx: ctx, stream: p.stream}).Signal(syscall.SIGKILL)
+}
