@@ -218,6 +218,7 @@ paths:
                 required: [templates]
                 properties:
                   templates: {type: array, items: {$ref: "#/components/schemas/Template"}}
+                  offered: {type: array, items: {type: string}, description: Templates that are made when an actor first asks for them.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/templates/{name}:

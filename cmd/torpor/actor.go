@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/base"
 )
 
 func init() {
@@ -24,6 +26,11 @@ func actorCreateCommand() *cobra.Command {
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		if *template == "" {
 			return result{}, errors.New("give --template: `torpor template list` shows them")
+		}
+		if *template == base.Name {
+			defer time.AfterFunc(time.Second, func() {
+				fmt.Fprintf(cmd.ErrOrStderr(), "The first actor of %s waits while that template is made, which takes some seconds\n", base.Name)
+			}).Stop()
 		}
 		if *count > 0 {
 			ids := make([]string, *count)

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -13,6 +15,8 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/base"
 	"github.com/torpor-dev/torpor/internal/rootfs"
 	"github.com/torpor-dev/torpor/internal/wire"
 )
@@ -24,7 +28,7 @@ func init() {
 
 func templateCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "create NAME (--rootfs DIR_OR_TAR | --image OCI_REF) [flags] -- COMMAND...",
+		Use:   "create NAME (--rootfs DIR_OR_TAR | --image OCI_REF | --base) [flags] -- COMMAND...",
 		Short: "Import a root file system, and boot COMMAND once to see its port accept",
 		Args: func(cmd *cobra.Command, args []string) error {
 			if dash := cmd.ArgsLenAtDash(); dash != 1 && (dash != -1 || len(args) != 1) {
@@ -38,6 +42,8 @@ func templateCreateCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&src.Path, "rootfs", "", "a folder or a tar that holds the root file system")
 	flags.StringVar(&src.Image, "image", "", "an OCI image that holds it")
+	fromBase := flags.Bool("base", false, "use the files of the ready template base, and the agent")
+	withAgent := flags.Bool("agent", false, "add the guest agent, for exec, shell, cp and E2B's SDK. COMMAND may then be left out")
 	flags.StringArrayVar(&src.Copies, "copy", nil, "add a file or folder, as `SRC:DST`; may be repeated")
 	flags.IntVar(&spec.Port, "port", 8080, "where the guest serves HTTP")
 	flags.StringArrayVar(&spec.Env, "env", nil, "set a variable, as `KEY=VALUE`; may be repeated")
@@ -52,6 +58,11 @@ func templateCreateCommand() *cobra.Command {
 
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		name := args[0]
+		if *withAgent = *withAgent || *fromBase; *withAgent {
+			if err := addAgent(&src, *fromBase); err != nil {
+				return result{}, err
+			}
+		}
 		if err := checkTemplateFlags(src, spec); err != nil {
 			return result{}, err
 		}
@@ -60,17 +71,42 @@ func templateCreateCommand() *cobra.Command {
 			return result{}, err
 		}
 		defer files.Close()
-		if spec.Command = args[1:]; len(spec.Command) == 0 {
-			spec.Command = image.Command
+		if *fromBase {
+			image.Env = base.Spec().Env
 		}
-		if len(spec.Command) == 0 {
+		// An image's own command is often a shell, which would end at once, and take the agent with it.
+		if spec.Command = args[1:]; len(spec.Command) == 0 && !*withAgent {
+			spec.Command = image.Command
+		} else if len(spec.Command) == 0 && !flags.Changed("port") {
+			spec.Port = protocol.Port
+		}
+		if len(spec.Command) == 0 && !*withAgent {
 			return result{}, errors.New("give the guest's command after --, such as: -- python3 -m http.server 8080")
 		}
 		spec.Env, spec.Workdir, spec.User = mergeEnv(image.Env, spec.Env), cmp.Or(spec.Workdir, image.Workdir), image.User
+		if *withAgent {
+			spec = base.UnderAgent(spec)
+		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "Importing %s, and booting it once\n", cmp.Or(src.Path, src.Image))
 		t, err := c.CreateTemplate(cmd.Context(), name, spec, files)
 		return says(t, "Created template %s", name), err
 	})
+}
+
+// addAgent takes the agent, and the ready template's files if they are asked for, from beside this program.
+func addAgent(src *rootfs.Source, fromBase bool) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	agent, err := base.Agent(filepath.Dir(program))
+	if src.Copies = append(src.Copies, agent); err != nil || !fromBase {
+		return err
+	} else if src.Path != "" || src.Image != "" {
+		return errors.New("give only one of --rootfs, --image and --base")
+	}
+	src.Path, err = base.Files(filepath.Dir(program))
+	return err
 }
 
 // checkTemplateFlags finds what it can before a long upload does.
@@ -110,6 +146,9 @@ func templateListCommand() *cobra.Command {
 			fmt.Fprintln(w, "NAME\tMEMORY\tDISK\tWARM\tCOMMAND")
 			for _, t := range templates {
 				fmt.Fprintf(w, "%s\t%s\t%s\t%t\t%q\n", t.Name, (*size)(&t.Memory), (*size)(&t.Disk), t.Warm, t.Command)
+			}
+			if !slices.ContainsFunc(templates, func(t client.Template) bool { return t.Name == base.Name }) {
+				fmt.Fprintf(cmd.ErrOrStderr(), "There is also %s, with the agent, bash, git, python3 and node. It is made when an actor first asks for it.\n", base.Name)
 			}
 		}}, err
 	})

@@ -82,7 +82,8 @@ that you leave out then keeps its last value.`,
 		}
 		cfg.Ready = func(info cluster.Info) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Torpor is up. Ctrl-C stops it. In another shell:\n\n"+
-				"  export TORPOR_URL=%s\n  export TORPOR_TOKEN=$(%s secret token --secret-file %s)\n\n",
+				"  export TORPOR_URL=%s\n  export TORPOR_TOKEN=$(%s secret token --secret-file %s)\n"+
+				"  %[2]s actor create work --template base && %[2]s actor shell work\n\n",
 				info.Routers[0], cfg.Program, cluster.SecretPath(cfg.Dir))
 		}
 

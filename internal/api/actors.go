@@ -86,14 +86,16 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 	if err := s.mayClone(r, body.Template); err != nil {
 		return err
 	}
-	rec, created, err := s.Registry.Create(r.Context(), id, body.Template)
-	if err != nil {
-		return err
-	}
-	if created {
-		return reply(w, http.StatusCreated, s.describe(r.Context(), rec)[0])
-	}
-	return s.getActor(w, r)
+	return s.withBase(r, body.Template, func(r *http.Request) error {
+		rec, created, err := s.Registry.Create(r.Context(), id, body.Template)
+		if err != nil {
+			return err
+		}
+		if created {
+			return reply(w, http.StatusCreated, s.describe(r.Context(), rec)[0])
+		}
+		return s.getActor(w, r)
+	})
 }
 
 func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
@@ -121,7 +123,8 @@ func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
 	if err := s.mayClone(r, body.Template); err != nil {
 		return err
 	}
-	if err := s.Registry.CreateAll(r.Context(), body.IDs, body.Template); err != nil {
+	create := func(r *http.Request) error { return s.Registry.CreateAll(r.Context(), body.IDs, body.Template) }
+	if err := s.withBase(r, body.Template, create); err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/base"
 	"github.com/torpor-dev/torpor/internal/dashboard"
 	"github.com/torpor-dev/torpor/internal/door"
 	"github.com/torpor-dev/torpor/internal/metrics"
@@ -33,6 +34,7 @@ type Config struct {
 	Overview func() actor.Overview
 	// Build makes and publishes a template from a tar stream.
 	Build func(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error)
+	Base  *base.Offer // may be nil
 	// Members examines every process of the cluster.
 	Members func(ctx context.Context) ([]actor.Member, error)
 	// Draining reports whether this node is on its way out.

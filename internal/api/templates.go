@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"encoding/json"
 	"net/http"
+	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/base"
 )
 
 // createTemplate takes one line of JSON, and then a tar stream.
@@ -37,7 +39,11 @@ func (s *server) listTemplates(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return reply(w, http.StatusOK, map[string]any{"templates": append([]actor.Template{}, all...)})
+	offered := []string{}
+	if s.Base.Available() && !slices.ContainsFunc(all, func(t actor.Template) bool { return t.Name == base.Name }) {
+		offered = append(offered, base.Name)
+	}
+	return reply(w, http.StatusOK, map[string]any{"templates": append([]actor.Template{}, all...), "offered": offered})
 }
 
 func (s *server) deleteTemplate(w http.ResponseWriter, r *http.Request) error {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/api"
+	"github.com/torpor-dev/torpor/internal/base"
 	"github.com/torpor-dev/torpor/internal/checkpoint"
 	"github.com/torpor-dev/torpor/internal/door"
 	"github.com/torpor-dev/torpor/internal/guest"
@@ -109,6 +110,7 @@ type daemon struct {
 	node     *node.Node
 	session  *registry.Session
 	router   *router.Router
+	base     *base.Offer
 	live     atomic.Pointer[[]string]       // the nodes' names
 	board    atomic.Pointer[overview.Board] // set once there is a router
 	front    *door.Door
@@ -130,7 +132,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 			err = errors.Join(err, undo())
 		}
 	}()
-	for _, start := range []func(context.Context) error{d.startRegistry, d.startStore, d.startRuntime, d.startNode, d.startRepair, d.startTimers, d.startAPI} {
+	for _, start := range []func(context.Context) error{d.startRegistry, d.startStore, d.startRuntime, d.startNode, d.startRepair, d.offerBase, d.startTimers, d.startAPI} {
 		if err := start(ctx); err != nil {
 			return err
 		}
@@ -333,7 +335,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 	d.background(tokens.Run)
 	s := &http.Server{
 		Handler: api.New(api.Config{Tokens: tokens, Registry: d.registry, Router: d.router,
-			Overview: d.board.Load().Get, Build: d.buildTemplate, Members: d.members, Draining: d.draining.Load, Metrics: d.metrics, Log: d.Log}),
+			Overview: d.board.Load().Get, Build: d.buildTemplate, Base: d.base, Members: d.members, Draining: d.draining.Load, Metrics: d.metrics, Log: d.Log}),
 		ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute,
 	}
 	s.Handler = d.seeOff(s.Handler)

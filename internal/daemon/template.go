@@ -6,11 +6,20 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/base"
 	"github.com/torpor-dev/torpor/internal/guest"
 )
 
 // registryTimeout bounds each of the registry's steps in building a template.
 const registryTimeout = 10 * time.Second
+
+func (d *daemon) offerBase(context.Context) error {
+	if d.StandIn == nil {
+		d.base = &base.Offer{Bin: d.Bin, Build: d.buildTemplate, Log: d.Log}
+		d.background(d.base.Run)
+	}
+	return nil
+}
 
 func (d *daemon) buildTemplate(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (t actor.Template, err error) {
 	t.Name = name

@@ -1,0 +1,158 @@
+// Package base puts the guest agent into templates, and offers one that is ready to use. journal/base.md says why it is made so late.
+package base
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/rootfs"
+)
+
+// Name is the ready template's.
+const Name = "base"
+
+// Files returns the path of the ready template's files. bin is the folder of the torpor program.
+func Files(bin string) (string, error) {
+	path := filepath.Join(bin, "base.tar.zst")
+	if _, err := os.Stat(path); err != nil {
+		return "", actor.Errorf(actor.NotFound, "this install has no files for the template %s: run `make base` as root, and copy bin/base.tar.zst to it", Name)
+	}
+	return path, nil
+}
+
+// Agent returns the entry of rootfs.Source.Copies that adds the agent.
+func Agent(bin string) (string, error) {
+	path := filepath.Join(bin, "torpor-agent")
+	if _, err := os.Stat(path); err != nil {
+		return "", fmt.Errorf("%w: it belongs beside the torpor program, where `make build` puts it", err)
+	}
+	return path + ":" + protocol.Program, nil
+}
+
+// UnderAgent makes the agent the first process. It runs as root, and starts spec's own command, if there is one, as spec's user.
+func UnderAgent(spec actor.Spec) actor.Spec {
+	spec.Command, spec.User = append([]string{protocol.Program, "serve", spec.User}, spec.Command...), ""
+	return spec
+}
+
+// Spec returns the ready template's.
+func Spec() actor.Spec {
+	return UnderAgent(actor.Spec{Port: protocol.Port, Env: []string{"LANG=C.UTF-8"}, Memory: 2 << 30, Disk: 16 << 30})
+}
+
+// Offer makes the ready template when an actor first asks for it. A nil Offer has none.
+type Offer struct {
+	Bin string
+	// Build makes and publishes a template. Of two that build one name, the second gets actor.Conflict.
+	Build func(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error)
+	Log   *slog.Logger
+
+	wanted chan *build
+	once   sync.Once
+}
+
+// build is one try, which all who wait share.
+type build struct {
+	read atomic.Int64
+	done chan struct{}
+	err  error
+}
+
+func (o *Offer) builds() chan *build {
+	o.once.Do(func() { o.wanted = make(chan *build) })
+	return o.wanted
+}
+
+// Run builds on demand, until ctx ends. It does nothing before that.
+func (o *Offer) Run(ctx context.Context) {
+	for {
+		b := &build{done: make(chan struct{})}
+		select {
+		case o.builds() <- b:
+		case <-ctx.Done():
+			return
+		}
+		go func() {
+			defer close(b.done)
+			b.err = o.make(ctx, b)
+		}()
+		for running := true; running; {
+			select {
+			case o.builds() <- b:
+			case <-b.done:
+				running = false
+			}
+		}
+	}
+}
+
+func (o *Offer) make(ctx context.Context, b *build) error {
+	path, err := Files(o.Bin)
+	if err != nil {
+		return err
+	}
+	agent, err := Agent(o.Bin)
+	if err != nil {
+		return err
+	}
+	files, _, err := rootfs.Open(ctx, rootfs.Source{Path: path, Copies: []string{agent}})
+	if err != nil {
+		return err
+	}
+	defer files.Close()
+	o.Log.Info("making a template, since an actor has asked for it", "template", Name)
+	// After a conflict, another node or the user has made it, or else the caller will ask again.
+	if _, err = o.Build(ctx, Name, Spec(), io.TeeReader(files, b)); actor.CodeOf(err) == actor.Conflict {
+		return nil
+	} else if err != nil {
+		o.Log.Error("could not make a template", "template", Name, "err", err)
+	}
+	return err
+}
+
+func (b *build) Write(p []byte) (int, error) {
+	b.read.Add(int64(len(p)))
+	return len(p), nil
+}
+
+// Available reports whether this install can make the template.
+func (o *Offer) Available() bool {
+	if o == nil {
+		return false
+	}
+	_, err := Files(o.Bin)
+	return err == nil
+}
+
+// Mends reports whether Make would mend err, which came from creating an actor of template.
+func (o *Offer) Mends(template string, err error) bool {
+	return o != nil && template == Name && actor.CodeOf(err) == actor.NotFound
+}
+
+// Make returns once the template has been made. If ctx ends first, that goes on, and the error is actor.NotDelivered.
+func (o *Offer) Make(ctx context.Context) error {
+	var b *build
+	select {
+	case b = <-o.builds():
+	case <-ctx.Done():
+		return actor.Errorf(actor.NotDelivered, "the template %s has not been made yet: try again", Name)
+	}
+	select {
+	case <-b.done:
+	case <-ctx.Done():
+		return actor.Errorf(actor.NotDelivered, "the template %s is being made, which happens once, and has %d MiB so far: try again", Name, b.read.Load()>>20)
+	}
+	if e, ok := errors.AsType[*actor.Error](b.err); ok && e.Code == actor.NotFound || b.err == nil {
+		return b.err
+	}
+	return actor.Errorf(actor.NotDelivered, "the template %s could not be made: %v", Name, b.err)
+}
