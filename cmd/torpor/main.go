@@ -5,6 +5,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -19,8 +20,12 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := newRoot().ExecuteContext(ctx)
 	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "torpor:", err)
-		os.Exit(1)
+	if err == nil {
+		return
 	}
+	exit := exitError{1, err}
+	if errors.As(err, &exit); exit.err != nil {
+		fmt.Fprintln(os.Stderr, "torpor:", err)
+	}
+	os.Exit(exit.status)
 }

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/client/agent"
+	"github.com/torpor-dev/torpor/internal/console"
+)
+
+func init() { register("actor", actorExecCommand, actorShellCommand) }
+
+// exitError ends the program with a status of its own, and says nothing if err is nil.
+type exitError struct {
+	status int
+	err    error
+}
+
+func (e exitError) Error() string { return fmt.Sprint(e.err) }
+func (e exitError) Unwrap() error { return e.err }
+
+// Statuses that are not the command's own, as in Docker.
+const (
+	statusOurFault = 125
+	statusNotFound = 127
+)
+
+func actorExecCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "exec ID [flags] -- COMMAND...",
+		Short: "Run a command in an actor that has the agent",
+		Long: `Run a command in an actor that has the agent, with this terminal's input and output.
+
+It carries on if the actor is paused or moved. Ctrl-C is passed on, and a second one kills the command.
+The exit status is the command's; or 127 if there is no such command, and 125 if Torpor failed or the actor was rolled back.`,
+		Example: "  torpor actor exec work -- git status\n  torpor actor exec work --detach -- python3 -m http.server 3000",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if len(args) < 2 || cmd.ArgsLenAtDash() > 1 {
+				return fmt.Errorf("give one actor, and a command after --\nUsage: %s", cmd.UseLine())
+			}
+			return nil
+		},
+	}
+	tty := cmd.Flags().BoolP("tty", "t", false, "give it a terminal")
+	detach := cmd.Flags().BoolP("detach", "d", false, "leave it in the background, where it sleeps with the actor, and print its pid")
+	timeout := cmd.Flags().Duration("timeout", 0, "kill it after this long")
+	return withCommand(cmd, func(a *agent.Client, run agent.Command, args []string) (result, error) {
+		run.Cmd, run.Args, run.Timeout = args[0], args[1:], *timeout
+		if !*detach {
+			return result{}, attend(cmd, a, run, *tty)
+		} else if *tty {
+			run.Terminal = &console.DefaultSize
+		}
+		p, err := a.Start(cmd.Context(), run)
+		if err != nil {
+			return result{}, execError(a, err)
+		}
+		p.Detach()
+		return says(map[string]int{"pid": p.PID}, "%d", p.PID), nil
+	})
+}
+
+func actorShellCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "shell ID", Short: "Open a shell in an actor that has the agent. It carries on across a pause or a move", Args: takes(1)}
+	return withCommand(cmd, func(a *agent.Client, run agent.Command, _ []string) (result, error) {
+		run.Cmd, run.Args = "sh", []string{"-c", "command -v bash >/dev/null && exec bash -l; exec sh -l"}
+		return result{}, attend(cmd, a, run, term.IsTerminal(int(os.Stdin.Fd())))
+	})
+}
+
+// withCommand adds the flags that exec and shell share. run gets the arguments after the actor's id.
+func withCommand(cmd *cobra.Command, run func(*agent.Client, agent.Command, []string) (result, error)) *cobra.Command {
+	user := userFlag(cmd)
+	workdir := cmd.Flags().StringP("workdir", "w", "", "`folder` to start in (default: the template's, or the user's home)")
+	env := cmd.Flags().StringArrayP("env", "e", nil, "set a variable, as `KEY=VALUE`; may be repeated")
+	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
+		config := agent.Config{Cwd: *workdir, Envs: map[string]string{}}
+		for _, pair := range *env {
+			key, value, ok := strings.Cut(pair, "=")
+			if !ok || key == "" {
+				return result{}, fmt.Errorf("--env %q: write KEY=VALUE", pair)
+			}
+			config.Envs[key] = value
+		}
+		return run(&agent.Client{API: c, Actor: args[0], User: *user}, agent.Command{Config: config}, args[1:])
+	})
+}
+
+func userFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().StringP("user", "u", "", "the guest's user to act as (default: user, if there is one)")
+}
+
+func attend(cmd *cobra.Command, a *agent.Client, run agent.Command, tty bool) error {
+	if tty {
+		run.Envs["TERM"] = cmp.Or(run.Envs["TERM"], os.Getenv("TERM"), "xterm")
+	}
+	end, err := console.Run(cmd.Context(), a, run, tty)
+	switch {
+	case errors.Is(err, syscall.EPIPE):
+		return exitError{status: 128 + int(syscall.SIGPIPE)}
+	case err != nil:
+		return execError(a, err)
+	case end.Signal != 0:
+		return exitError{status: 128 + end.Signal&0x7f}
+	case end.ExitCode != 0:
+		return exitError{status: end.ExitCode}
+	}
+	return nil
+}
+
+func execError(a *agent.Client, err error) error {
+	if refusal, ok := errors.AsType[*agent.Error](err); ok && refusal.Code == "not_found" {
+		return exitError{statusNotFound, err}
+	}
+	return exitError{statusOurFault, explainRollback(a, err)}
+}
+
+func explainRollback(a *agent.Client, err error) error {
+	if !errors.Is(err, agent.ErrRolledBack) {
+		return err
+	}
+	return fmt.Errorf("%w\nSome or all of this work is undone, and if that checkpoint has it half done, it runs on from there. See `torpor actor show %s`", err, a.Actor)
+}
