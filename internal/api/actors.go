@@ -83,10 +83,7 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 	if err := actor.CheckName("template name", body.Template); err != nil {
 		return err
 	}
-	if err := s.mayClone(r, body.Template); err != nil {
-		return err
-	}
-	return s.withBase(r, body.Template, func(r *http.Request) error {
+	return s.withTemplate(r, body.Template, func(r *http.Request) error {
 		rec, created, err := s.Registry.Create(r.Context(), id, body.Template)
 		if err != nil {
 			return err
@@ -120,11 +117,8 @@ func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	if err := s.mayClone(r, body.Template); err != nil {
-		return err
-	}
 	create := func(r *http.Request) error { return s.Registry.CreateAll(r.Context(), body.IDs, body.Template) }
-	if err := s.withBase(r, body.Template, create); err != nil {
+	if err := s.withTemplate(r, body.Template, create); err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)

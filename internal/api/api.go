@@ -34,7 +34,7 @@ type Config struct {
 	Overview func() actor.Overview
 	// Build makes and publishes a template from a tar stream.
 	Build func(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error)
-	Base  *base.Offer // may be nil
+	Base  *base.Maker // may be nil
 	// Members examines every process of the cluster.
 	Members func(ctx context.Context) ([]actor.Member, error)
 	// Draining reports whether this node is on its way out.

@@ -11,9 +11,15 @@ import (
 // baseWait is how long the first actor of the ready template waits for it, unless its client has said how long.
 const baseWait = 3 * time.Minute
 
-// withBase runs create again if all that it lacked was the ready template, once that has been made.
-func (s *server) withBase(r *http.Request, template string, create func(*http.Request) error) error {
-	err := create(r)
+// withTemplate runs create if the caller may use the template, and makes that first if it is the ready one.
+func (s *server) withTemplate(r *http.Request, template string, create func(*http.Request) error) error {
+	try := func() error {
+		if err := s.mayClone(r, template); err != nil {
+			return err
+		}
+		return create(r)
+	}
+	err := try()
 	if !s.Base.Mends(template, err) {
 		return err
 	}
@@ -26,7 +32,7 @@ func (s *server) withBase(r *http.Request, template string, create func(*http.Re
 		if err := s.Base.Make(r.Context()); err != nil {
 			return err
 		}
-		err = create(r)
+		err = try()
 	}
 	return err
 }

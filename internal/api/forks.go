@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/base"
 	"github.com/torpor-dev/torpor/internal/door"
 	"github.com/torpor-dev/torpor/internal/peer"
 )
@@ -51,6 +52,9 @@ func (s *server) snapshot(w http.ResponseWriter, r *http.Request) error {
 	}
 	if err := mayUseSnapshot(r, body.Name); err != nil {
 		return err
+	}
+	if body.Name == base.Name && !grantOf(r).Admin() { // it would be everybody's default
+		return actor.Errorf(actor.Forbidden, "only an admin may make the template %s: pick another name", base.Name)
 	}
 	return s.makeOffspring(w, r, actor.Offspring{Snapshot: body.Name}, map[string]any{"name": body.Name})
 }

@@ -44,13 +44,14 @@ func UnderAgent(spec actor.Spec) actor.Spec {
 	return spec
 }
 
-// Spec returns the ready template's.
+// Spec returns the ready template's. It may reach the public internet, since a workspace has to clone and install.
 func Spec() actor.Spec {
-	return UnderAgent(actor.Spec{Port: protocol.Port, Env: []string{"LANG=C.UTF-8"}, Memory: 2 << 30, Disk: 16 << 30})
+	return UnderAgent(actor.Spec{Port: protocol.Port, Env: []string{"LANG=C.UTF-8"}, Memory: 2 << 30, Disk: 16 << 30,
+		AllowEgress: []string{"*"}})
 }
 
-// Offer makes the ready template when an actor first asks for it. A nil Offer has none.
-type Offer struct {
+// Maker makes the ready template when an actor first asks for it. A nil Maker has none.
+type Maker struct {
 	Bin string
 	// Build makes and publishes a template. Of two that build one name, the second gets actor.Conflict.
 	Build func(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error)
@@ -67,27 +68,27 @@ type build struct {
 	err  error
 }
 
-func (o *Offer) builds() chan *build {
-	o.once.Do(func() { o.wanted = make(chan *build) })
-	return o.wanted
+func (m *Maker) builds() chan *build {
+	m.once.Do(func() { m.wanted = make(chan *build) })
+	return m.wanted
 }
 
 // Run builds on demand, until ctx ends. It does nothing before that.
-func (o *Offer) Run(ctx context.Context) {
+func (m *Maker) Run(ctx context.Context) {
 	for {
 		b := &build{done: make(chan struct{})}
 		select {
-		case o.builds() <- b:
+		case m.builds() <- b:
 		case <-ctx.Done():
 			return
 		}
 		go func() {
 			defer close(b.done)
-			b.err = o.make(ctx, b)
+			b.err = m.make(ctx, b)
 		}()
 		for running := true; running; {
 			select {
-			case o.builds() <- b:
+			case m.builds() <- b:
 			case <-b.done:
 				running = false
 			}
@@ -95,12 +96,12 @@ func (o *Offer) Run(ctx context.Context) {
 	}
 }
 
-func (o *Offer) make(ctx context.Context, b *build) error {
-	path, err := Files(o.Bin)
+func (m *Maker) make(ctx context.Context, b *build) error {
+	path, err := Files(m.Bin)
 	if err != nil {
 		return err
 	}
-	agent, err := Agent(o.Bin)
+	agent, err := Agent(m.Bin)
 	if err != nil {
 		return err
 	}
@@ -109,12 +110,12 @@ func (o *Offer) make(ctx context.Context, b *build) error {
 		return err
 	}
 	defer files.Close()
-	o.Log.Info("making a template, since an actor has asked for it", "template", Name)
+	m.Log.Info("making a template, since an actor has asked for it", "template", Name)
 	// After a conflict, another node or the user has made it, or else the caller will ask again.
-	if _, err = o.Build(ctx, Name, Spec(), io.TeeReader(files, b)); actor.CodeOf(err) == actor.Conflict {
+	if _, err = m.Build(ctx, Name, Spec(), io.TeeReader(files, b)); actor.CodeOf(err) == actor.Conflict {
 		return nil
 	} else if err != nil {
-		o.Log.Error("could not make a template", "template", Name, "err", err)
+		m.Log.Error("could not make a template", "template", Name, "err", err)
 	}
 	return err
 }
@@ -125,24 +126,24 @@ func (b *build) Write(p []byte) (int, error) {
 }
 
 // Available reports whether this install can make the template.
-func (o *Offer) Available() bool {
-	if o == nil {
+func (m *Maker) Available() bool {
+	if m == nil {
 		return false
 	}
-	_, err := Files(o.Bin)
+	_, err := Files(m.Bin)
 	return err == nil
 }
 
 // Mends reports whether Make would mend err, which came from creating an actor of template.
-func (o *Offer) Mends(template string, err error) bool {
-	return o != nil && template == Name && actor.CodeOf(err) == actor.NotFound
+func (m *Maker) Mends(template string, err error) bool {
+	return m != nil && template == Name && actor.CodeOf(err) == actor.NotFound
 }
 
 // Make returns once the template has been made. If ctx ends first, that goes on, and the error is actor.NotDelivered.
-func (o *Offer) Make(ctx context.Context) error {
+func (m *Maker) Make(ctx context.Context) error {
 	var b *build
 	select {
-	case b = <-o.builds():
+	case b = <-m.builds():
 	case <-ctx.Done():
 		return actor.Errorf(actor.NotDelivered, "the template %s has not been made yet: try again", Name)
 	}

@@ -110,7 +110,7 @@ type daemon struct {
 	node     *node.Node
 	session  *registry.Session
 	router   *router.Router
-	base     *base.Offer
+	base     *base.Maker
 	live     atomic.Pointer[[]string]       // the nodes' names
 	board    atomic.Pointer[overview.Board] // set once there is a router
 	front    *door.Door

@@ -15,7 +15,7 @@ const registryTimeout = 10 * time.Second
 
 func (d *daemon) offerBase(context.Context) error {
 	if d.StandIn == nil {
-		d.base = &base.Offer{Bin: d.Bin, Build: d.buildTemplate, Log: d.Log}
+		d.base = &base.Maker{Bin: d.Bin, Build: d.buildTemplate, Log: d.Log}
 		d.background(d.base.Run)
 	}
 	return nil

@@ -90,7 +90,7 @@ func TestAServerSleepsWithItsActorAndACommandHoldsItAwake(t *testing.T) {
 	// One server is left behind by its command, and the other is detached. Both write more than any buffer holds.
 	b.sh(`echo hello >page; (until [ -e go ]; do sleep 0.05; done; head -c 9M /dev/zero && python3 -m http.server -b 127.0.0.1 3000) &`)
 	b.sh(`touch go`)
-	b.start(agent.Command{Config: bash(`head -c 9M /dev/zero; exec python3 -m http.server -b ::1 3001`), Tag: "web"}).Detach()
+	b.start(agent.Command{Config: bash(`head -c 9M /dev/zero; exec python3 -m http.server -b 127.0.0.1 3001`), Tag: "web"}).Detach()
 	serves := func() bool {
 		for _, port := range []string{"3000", "3001", "3000"} {
 			resp, err := b.API.Call(b.ctx, b.Actor, http.MethodGet, "page", http.Header{"Torpor-Port": {port}}, nil)
