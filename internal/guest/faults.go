@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/metrics"
@@ -11,11 +12,24 @@ import (
 type timedDisk struct {
 	volume.Device
 	metrics *metrics.Metrics
+	reads   *progress
+}
+
+// progress tells a disk that is stalled from one that is kept busy.
+type progress struct{ open, done, seen atomic.Int64 }
+
+// stalled reports whether a read is open, and none has ended since the last call.
+func (p *progress) stalled() bool {
+	done := p.done.Load()
+	return p.seen.Swap(done) == done && p.open.Load() > 0
 }
 
 func (d timedDisk) ReadAt(p []byte, off int64) error {
 	began := time.Now()
+	d.reads.open.Add(1)
 	err := d.Device.ReadAt(p, off)
+	d.reads.done.Add(1)
+	d.reads.open.Add(-1)
 	d.metrics.Faults.WithLabelValues("disk").Inc()
 	d.metrics.FaultSeconds.WithLabelValues("disk").Add(time.Since(began).Seconds())
 	d.metrics.LoadedBytes.WithLabelValues("disk").Add(float64(len(p)))

@@ -94,8 +94,9 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	g.readAhead = blocks.Size()
 	// The volume's reads have no context: only closing the image ends them.
 	stop := context.AfterFunc(ctx, image.Close)
+	reads := new(progress)
 	mount := sync.OnceValue(func() (err error) {
-		if g.volume, err = rt.Volumes.Attach(timedDisk{image.Disk, rt.Metrics}, spec.Disk); err == nil {
+		if g.volume, err = rt.Volumes.Attach(timedDisk{image.Disk, rt.Metrics, reads}, spec.Disk); err == nil {
 			g.volume.OnFailure(g.failIO)
 		}
 		return err
@@ -119,7 +120,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 
 	var names []byte
 	box, err := rt.Sandboxes.Start(ctx, sandbox.Options{
-		Spec: spec, Memory: image.Memory, Build: image.Build(), Output: output,
+		Spec: spec, Memory: image.Memory, Build: image.Build(), Output: output, DiskStalled: reads.stalled,
 		Files: func() (root, unlinked *os.File, err error) {
 			if err := mount(); err != nil {
 				return nil, nil, err

@@ -146,7 +146,7 @@ func (r *resident) stepWake(v view) bool {
 		r.inc.rec = timeline.Thawed(r.inc.rec)
 	}
 	if err == nil && r.frozen {
-		err = r.guest.Thaw()
+		err = r.killable(r.guest.Thaw)
 	}
 	if err != nil {
 		r.wakeFailed(v.head, err)

@@ -52,7 +52,7 @@ type Pool struct {
 	cfg     Config
 	current string
 	group   cgroup.Group
-	netns   *os.File // shared, and empty: a sandbox's only network is its link
+	shared  sharedFiles
 
 	spares  chan *Sandbox // a goroutine for each spare waits to send it
 	closing chan struct{}
@@ -86,8 +86,11 @@ func NewPool(cfg Config) (_ *Pool, err error) {
 	if err := Clean(cfg.Dir); err != nil {
 		return nil, err
 	}
-	if p.netns, err = newNetns(); err != nil {
+	if p.shared.netns, err = newNetns(); err != nil {
 		return nil, err
+	}
+	if p.shared.null, err = sealedNull(); err != nil {
+		return nil, errors.Join(err, p.Close())
 	}
 	if p.group, err = makeGroup(cfg.Dir); err != nil {
 		return nil, errors.Join(err, p.Close())
@@ -112,7 +115,7 @@ func (p *Pool) Close() error {
 		s.Kill()
 	}
 	p.tasks.Wait()
-	p.netns.Close()
+	closeAll(p.shared.netns, p.shared.null)
 	return Clean(p.cfg.Dir)
 }
 
@@ -181,7 +184,7 @@ func (p *Pool) create(ctx context.Context, build string) (*Sandbox, error) {
 	p.tasks.Add(1)
 	p.mu.Unlock()
 
-	s, theirs, err := newSandbox(program, build, p.cfg.CPUFeatures, group, p.netns)
+	s, theirs, err := newSandbox(program, build, p.cfg.CPUFeatures, group, p.shared)
 	if err != nil {
 		p.tasks.Done()
 		return nil, fmt.Errorf("create a sandbox: %w", err)

@@ -40,6 +40,8 @@ type Sandbox struct {
 	memoryFiles []*os.File // for a boot, and for a restore
 	limit       int64      // fixed once started
 	cpus        float64
+	tick        time.Duration // silenceTick, but for tests
+	diskStalled func() bool
 	thawed      chan struct{} // closed by Freeze; nil while frozen
 }
 
@@ -129,6 +131,7 @@ func (s *Sandbox) Dropped(port int) (dropped bool) {
 	if s.Err() != nil {
 		return true
 	}
+	defer s.limitSilence()()
 	_, err := s.sentry.call("Dropped", port, &dropped, nil, 0)
 	if _, refused := err.(refusal); refused { // an older build cannot tell
 		return false
@@ -180,13 +183,16 @@ func (s *Sandbox) Close() error {
 func (s *Sandbox) fail(cause error) {
 	s.ending.Do(func() {
 		s.sentry.kill()
-		s.err = cause
+		if s.err = cause; errors.Is(cause, pager.ErrOverLimit) {
+			s.err = s.outOfMemory()
+		}
 		close(s.done)
 		s.sentry.control.Close() // the process may be stuck in I/O for a while yet
 	})
 }
 
 func (s *Sandbox) callLocked(method string, arg any, files ...*os.File) error {
+	defer s.limitSilence()()
 	_, err := s.sentry.call(method, arg, nil, files, 0)
 	return s.explain(err)
 }

@@ -29,7 +29,7 @@ type sentry struct {
 }
 
 // launch starts a sentry whose guest will write to output.
-func launch(program string, args []string, output, netns *os.File) (_ *sentry, err error) {
+func launch(program string, args []string, output *os.File, shared sharedFiles) (_ *sentry, err error) {
 	s := new(sentry)
 	defer func() {
 		if err != nil {
@@ -52,7 +52,7 @@ func launch(program string, args []string, output, netns *os.File) (_ *sentry, e
 
 	cmd := exec.Command(program, args...)
 	cmd.Env = []string{"GOMAXPROCS=1"}
-	cmd.Stderr, cmd.ExtraFiles = s.stderr, []*os.File{theirs, output, netns}
+	cmd.Stdin, cmd.Stderr, cmd.ExtraFiles = shared.null, s.stderr, []*os.File{theirs, output, shared.netns}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // out of reach of the terminal's signals
 	pid, err := cmd.Output()
 	if err == nil {

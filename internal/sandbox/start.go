@@ -34,6 +34,8 @@ type Options struct {
 	Kernel func() ([]byte, error)
 	Build  string
 	Output io.Writer // the guest's stdout and stderr; may be nil
+	// DiskStalled, if set, reports whether the volume has kept the guest waiting since it was last asked.
+	DiskStalled func() bool
 }
 
 const (
@@ -43,8 +45,8 @@ const (
 )
 
 // newSandbox launches a sentry, and returns the files that prepare must give it.
-func newSandbox(program, build string, cpuFeatures []string, group cgroup.Group, netns *os.File) (_ *Sandbox, theirs []*os.File, err error) {
-	s := &Sandbox{build: build, group: group, done: make(chan struct{}), gone: make(chan struct{})}
+func newSandbox(program, build string, cpuFeatures []string, group cgroup.Group, shared sharedFiles) (_ *Sandbox, theirs []*os.File, err error) {
+	s := &Sandbox{build: build, group: group, tick: silenceTick, done: make(chan struct{}), gone: make(chan struct{})}
 	var link, output *os.File
 	var pagerFiles []*os.File
 	defer func() {
@@ -71,7 +73,7 @@ func newSandbox(program, build string, cpuFeatures []string, group cgroup.Group,
 		return nil, nil, err
 	}
 	args := append([]string{strings.Join(cpuFeatures, ",")}, group.JoinFiles()...)
-	if s.sentry, err = launch(program, args, output, netns); err != nil {
+	if s.sentry, err = launch(program, args, output, shared); err != nil {
 		return nil, nil, err
 	}
 	s.pager.Descriptor = s.sentry.descriptor
@@ -160,7 +162,7 @@ func (s *Sandbox) start(o Options, args guestArgs) error {
 		return err
 	}
 	s.tasks.Go(func() { s.copyOutput(o.Output) })
-	s.limit, s.cpus = args.Memory, o.Spec.CPUs
+	s.limit, s.cpus, s.diskStalled = args.Memory, o.Spec.CPUs, o.DiskStalled
 
 	var err error
 	if o.Build == "" {

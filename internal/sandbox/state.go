@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"syscall"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -24,6 +25,10 @@ func joinState(pageMap []byte, kernel *os.File, limit int64) ([]byte, error) {
 	}
 	if info.Size() > limit {
 		return nil, fmt.Errorf("the sandbox's kernel state has %d bytes, and may have %d", info.Size(), limit)
+	}
+	// Holes would cost the sandbox nothing, and the node their whole length.
+	if held := info.Sys().(*syscall.Stat_t).Blocks * 512; held < info.Size() {
+		return nil, fmt.Errorf("the sandbox's kernel state has %d bytes, and it wrote only %d", info.Size(), held)
 	}
 	state := make([]byte, 8+len(pageMap)+int(info.Size()))
 	copy(state, stateMagic)

@@ -203,6 +203,8 @@ func (p *Pager) load(ctx context.Context, pages []uint32, count *atomic.Int64) e
 	if len(pages) == 0 {
 		return nil
 	}
+	p.busy.Add(1)
+	defer p.busy.Add(-1)
 	err := p.memory.Load(ctx, pages, func(first uint32, data []byte) error {
 		count.Add(int64(len(data)))
 		for len(data) > 0 {

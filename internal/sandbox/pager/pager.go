@@ -93,6 +93,7 @@ type Pager struct {
 	watching sync.Mutex
 	spaces   map[uint64]*space // by the sentry's descriptor; guarded by watching
 
+	busy                                   atomic.Int64 // loads and saves in progress
 	absent                                 atomic.Int64 // pages
 	faults, faultTime, zeroed              atomic.Int64
 	prefetched, faulted, written, discards atomic.Int64
@@ -170,6 +171,9 @@ func (p *Pager) Stats() Stats {
 	}
 }
 
+// Busy reports whether the sentry may be waiting for a load or a save.
+func (p *Pager) Busy() bool { return p.busy.Load() > 0 }
+
 // Size returns the bytes of the guest's memory that are in RAM, and those that are still absent.
 func (p *Pager) Size() (resident, absent int64) {
 	var st unix.Stat_t
@@ -231,6 +235,8 @@ func (p *Pager) handle(op, start, end uint64) error {
 	case opSave:
 		select {
 		case cut := <-p.cuts:
+			p.busy.Add(1)
+			defer p.busy.Add(-1)
 			cut()
 			return nil
 		default:

@@ -91,7 +91,7 @@ func newSentry(t *testing.T, memory *ram, pageMap []byte) *sentry {
 	check(t, err)
 	file := os.NewFile(uintptr(fd), "memory")
 	check(t, file.Truncate(2*maxPages*pageSize))
-	s := &sentry{p, t, theirs[1], make(chan error, 2)}
+	s := &sentry{p, t, theirs[1], make(chan error, 64)}
 	p.Descriptor = unix.Dup
 	p.Start(file, memory, 1<<20, func(err error) { s.failed <- err })
 	if pageMap != nil {

@@ -66,6 +66,25 @@ func (t *table) at(n uint32) *block {
 	return &(*t)[leaf][n%leafBlocks]
 }
 
+// prune forgets what is no longer stored, so that a sandbox cannot grow the table by moving its pages about.
+func (t *table) prune() {
+	for i, leaf := range *t {
+		if leaf == nil {
+			continue
+		}
+		var kept uint64
+		for n := range leaf {
+			b := &leaf[n]
+			if kept |= b.stored | b.restored; b.stored == 0 { // a load may still come for what was restored
+				b.sums = nil
+			}
+		}
+		if kept == 0 {
+			(*t)[i] = nil
+		}
+	}
+}
+
 // find returns block n, or nil.
 func (t table) find(n uint32) *block {
 	if leaf := int(n / leafBlocks); leaf < len(t) && t[leaf] != nil {

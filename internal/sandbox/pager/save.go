@@ -65,6 +65,7 @@ func (p *Pager) cut() (pageMap []byte, err error) {
 	for _, b := range p.blocks.all() {
 		p.awaitWritesLocked(b, b.writing)
 	}
+	defer p.blocks.prune()
 	work, err := p.presentLocked()
 	if err != nil {
 		return nil, err

@@ -30,6 +30,9 @@ const (
 	maxWaiting = 32
 	// maxZeros is the most zeros that one fault makes.
 	maxZeros = 16
+	// The memory file is measured after each measureEvery bytes of zeros. Freed pages take a moment
+	// to leave it, so it may hold twice the guest's limit, and freeingSlack.
+	measureEvery, freeingSlack = 4 << 20, 64 << 20
 	// lookFor is how long the pager keeps its processor after a fault.
 	lookFor = 120 * time.Microsecond
 )
@@ -180,12 +183,18 @@ func (p *Pager) makeZeros(s span) (err error) {
 	for end < s.end && !p.blocks.has(end, func(b *block) uint64 { return b.absent }) {
 		end++
 	}
-	p.zeroed.Add(int64(end-s.start) * pageSize)
+	// These pages are charged to the node, and nothing else counts them for a sandbox that only says that it is frozen.
+	size := int64(end-s.start) * pageSize
+	if made := p.zeroed.Add(size); made/measureEvery != (made-size)/measureEvery {
+		if resident, _ := p.Size(); resident > 2*p.limit+freeingSlack {
+			return ErrOverLimit
+		}
+	}
 	conn, closed := p.file.SyscallConn()
 	if closed == nil {
 		closed = conn.Control(func(fd uintptr) {
 			for err = unix.EINTR; err == unix.EINTR; {
-				err = unix.Fallocate(int(fd), unix.FALLOC_FL_KEEP_SIZE, int64(s.start)*pageSize, int64(end-s.start)*pageSize)
+				err = unix.Fallocate(int(fd), unix.FALLOC_FL_KEEP_SIZE, int64(s.start)*pageSize, size)
 			}
 		})
 	}
