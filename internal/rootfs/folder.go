@@ -66,6 +66,16 @@ func addTree(out *output, src, dst string, edit func(*tar.Header)) error {
 	if err != nil {
 		return err
 	}
+	open := func(string) (*os.File, error) { return os.Open(src) }
+	// Whoever can write to the folder can swap a part of it for a symlink while we walk.
+	if info, err := os.Stat(src); err == nil && info.IsDir() {
+		root, err := os.OpenRoot(src)
+		if err != nil {
+			return err
+		}
+		defer root.Close()
+		open = root.Open
+	}
 	type inode struct{ dev, ino uint64 }
 	firstName := map[inode]string{}
 	return filepath.Walk(src, func(file string, info fs.FileInfo, err error) error {
@@ -92,7 +102,7 @@ func addTree(out *output, src, dst string, edit func(*tar.Header)) error {
 		if h.Typeflag != tar.TypeReg {
 			return out.add(h, nil)
 		}
-		f, err := os.Open(file)
+		f, err := open(rel)
 		if err != nil {
 			return err
 		}

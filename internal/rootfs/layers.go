@@ -25,8 +25,9 @@ const (
 // One pass from the top layer down is not enough: a hard link may point at a
 // file of a lower layer, which a higher one then deletes or replaces.
 type layers struct {
-	blobs []*os.File
-	root  *node
+	blobs  []*os.File
+	root   *node
+	memory tarstream.Budget
 }
 
 // position says which entry of which layer.
@@ -40,7 +41,7 @@ type node struct {
 	children map[string]*node // nil unless it is a folder
 }
 
-func newLayers() *layers { return &layers{root: newFolder()} }
+func newLayers() *layers { return &layers{root: newFolder(), memory: nameMemory} }
 func newFolder() *node   { return &node{children: map[string]*node{}} }
 
 func (l *layers) Close() error {
@@ -79,8 +80,14 @@ func (l *layers) scan(layer int, fn func(position, *tar.Header, io.Reader) error
 }
 
 func (l *layers) apply(at position, h *tar.Header) error {
+	if err := admit(h, &l.memory); err != nil {
+		return err
+	}
 	dir, name := path.Split(tarstream.Clean(h.Name))
-	parent := l.makeFolder(l.resolve(dir), at.layer)
+	if dir = l.resolve(dir); len(dir) > maxPath {
+		return tooLong(h)
+	}
+	parent := l.makeFolder(dir, at.layer)
 	switch {
 	case name == "":
 		l.root.source = &at
@@ -91,7 +98,7 @@ func (l *layers) apply(at position, h *tar.Header) error {
 	case strings.HasPrefix(name, whiteoutPrefix):
 		parent.hideLower(name[len(whiteoutPrefix):], at.layer)
 	case h.Typeflag == tar.TypeDir:
-		l.makeFolder(path.Join(l.resolve(dir), name), at.layer).source = &at
+		l.makeFolder(path.Join(dir, name), at.layer).source = &at
 	case h.Typeflag == tar.TypeLink:
 		dir, base := path.Split(tarstream.Clean(h.Linkname))
 		old := l.find(path.Join(l.resolve(dir), base))
@@ -100,7 +107,7 @@ func (l *layers) apply(at position, h *tar.Header) error {
 		}
 		parent.children[name] = &node{source: old.source, symlink: old.symlink, layer: at.layer}
 	case h.Typeflag == tar.TypeSymlink:
-		parent.children[name] = &node{source: &at, symlink: h.Linkname, layer: at.layer}
+		parent.children[name] = &node{source: &at, symlink: strings.Clone(h.Linkname), layer: at.layer}
 	default:
 		parent.children[name] = &node{source: &at, layer: at.layer}
 	}
@@ -123,7 +130,8 @@ func (l *layers) makeFolder(name string, layer int) *node {
 	n := l.root
 	for part := range strings.FieldsFuncSeq(name, isSlash) {
 		if child := n.children[part]; child == nil || child.children == nil {
-			n.children[part] = newFolder()
+			n.children[strings.Clone(part)] = newFolder()
+			_ = l.memory.Spend(len(name)) // the next entry is refused
 		}
 		n = n.children[part]
 		n.layer = layer

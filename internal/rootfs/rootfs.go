@@ -16,6 +16,13 @@ import (
 	"github.com/torpor-dev/torpor/internal/tarstream"
 )
 
+const (
+	// maxPath is the longest path that Linux takes.
+	maxPath = 4096
+	// nameMemory bounds what is remembered of names. It is enough for three million.
+	nameMemory = 1 << 30
+)
+
 // Source says where a template's files come from. It has a Path or an Image.
 type Source struct {
 	Path  string // a folder, or a tar that is plain or compressed with gzip, zstd, bzip2 or xz
@@ -76,7 +83,7 @@ func openPath(name string) (base, error) {
 
 func write(w io.Writer, files base, workdir string, copies []copyRule) error {
 	buf := bufio.NewWriterSize(w, 256<<10)
-	out := &output{tar: tar.NewWriter(buf), folders: map[string]bool{"/": true}, symlinks: map[string]string{}}
+	out := &output{tar: tar.NewWriter(buf), folders: map[string]bool{"/": true}, symlinks: map[string]string{}, memory: nameMemory}
 	if err := files.writeTo(out); err != nil {
 		return err
 	}
@@ -101,16 +108,23 @@ type output struct {
 	tar      *tar.Writer
 	folders  map[string]bool
 	symlinks map[string]string
+	memory   tarstream.Budget
 }
 
 func (o *output) add(h *tar.Header, data io.Reader) error {
+	if err := admit(h, &o.memory); err != nil {
+		return err
+	}
 	name := tarstream.Clean(h.Name)
 	for dir := path.Dir(name); !o.folders[dir]; dir = path.Dir(dir) {
+		if err := o.memory.Spend(len(dir)); err != nil {
+			return err
+		}
 		o.folders[dir] = true
 	}
 	o.folders[name] = h.Typeflag == tar.TypeDir || name == "/"
 	if h.Typeflag == tar.TypeSymlink {
-		o.symlinks[name] = h.Linkname
+		o.symlinks[name] = strings.Clone(h.Linkname) // or it keeps the whole header
 	} else if !tarstream.IsIfMissing(h.Name) {
 		delete(o.symlinks, name)
 	}
@@ -130,15 +144,28 @@ func (o *output) add(h *tar.Header, data io.Reader) error {
 	return nil
 }
 
+// admit refuses an entry that could not be unpacked, or remembered.
+func admit(h *tar.Header, memory *tarstream.Budget) error {
+	if max(len(h.Name), len(h.Linkname)) > maxPath {
+		return tooLong(h)
+	}
+	return memory.Spend(len(h.Name) + len(h.Linkname))
+}
+
+func tooLong(h *tar.Header) error {
+	return actor.Errorf(actor.BadRequest, "the path of %.200q, or what it links to, is over %d bytes long: remove that entry", h.Name, maxPath)
+}
+
 func (o *output) isFolder(name string) bool {
 	return o.folders[resolve(name, func(name string) string { return o.symlinks[name] })]
 }
 
 // resolve follows the symlinks in a path. readlink returns "" for anything else.
+// It gives up at a path that is longer than maxPath, and returns that.
 func resolve(name string, readlink func(string) string) string {
 	const maxLinks = 40
 	at, rest := "/", strings.Split(name, "/")
-	for links := 0; len(rest) > 0; {
+	for links := 0; len(rest) > 0 && len(at) <= maxPath; {
 		next := path.Join(at, rest[0])
 		rest = rest[1:]
 		target := readlink(next)

@@ -38,6 +38,19 @@ func IfMissing(name string) string { return path.Join(".", Clean(name)) + "/." }
 // IsIfMissing reports whether name came from IfMissing.
 func IsIfMissing(name string) bool { return strings.HasSuffix(name, "/.") }
 
+// A Budget is the bytes of memory that are left for remembering a tar's entries.
+// Without one, a few kilobytes of compressed names could fill a machine.
+type Budget int
+
+// Spend takes the cost of one entry, which has so many bytes of text.
+func (b *Budget) Spend(text int) error {
+	const overhead = 192
+	if *b -= Budget(overhead + text); *b < 0 {
+		return actor.Errorf(actor.BadRequest, "the root file system has too many names, or too long ones: leave some of its folders out")
+	}
+	return nil
+}
+
 // Reader is like tar.Reader. Its errors, but for io.EOF, are actor.BadRequest.
 type Reader struct {
 	src     *tail

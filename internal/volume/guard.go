@@ -44,7 +44,7 @@ func (g *guard) Discard(off, n int64) error {
 
 func (g *guard) do(verb string, off, n int64, call func() error) error {
 	err := g.failure()
-	if err == nil && (off%blockSize != 0 || n%blockSize != 0 || off+n > g.size) {
+	if err == nil && (off%blockSize != 0 || n%blockSize != 0 || n > g.size-off) {
 		err = os.ErrInvalid
 	}
 	if err == nil {

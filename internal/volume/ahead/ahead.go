@@ -116,7 +116,8 @@ func divide(blocks, constant []uint32, files []*file) (metadata, data []uint32) 
 	owned := make([]bool, len(blocks))
 	for _, f := range files {
 		for _, e := range f.extents {
-			for i, end := e.among(blocks); i < end; i++ {
+			// Extents overlap only if a guest has reused a block of a tree for its own data, which we then misread.
+			for i, end := e.among(blocks); i < end && !owned[i]; i++ {
 				owned[i] = true
 				if _, ok := slices.BinarySearch(constant, blocks[i]); ok {
 					data, f.wanted = append(data, blocks[i]), append(f.wanted, e.offset+blocks[i]-e.first)

@@ -66,7 +66,7 @@ func (f *File) Open() (fd int, err error) {
 func (f *File) Serve(dev Device) {
 	for {
 		h, err := receive(f.stream)
-		if err != nil {
+		if err != nil || !h.isRequest() {
 			return
 		}
 		if h.op == opDiscard {

@@ -71,6 +71,7 @@ func (s *Server) supervise(title string, control *os.File, started chan<- error)
 	defer lifeline.Close()
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{serverName, title}, Dir: "/", Stderr: os.Stderr,
+		Env:         []string{}, // ours may hold the store's credentials
 		ExtraFiles:  []*os.File{control, lifeline},
 		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
 	}

@@ -47,6 +47,10 @@ type header struct {
 
 const headerSize = 24
 
+func (h header) isRequest() bool {
+	return h.op < opFailed && h.off >= 0 && h.length >= 0 && (h.op == opDiscard || h.length <= maxTransfer)
+}
+
 func (h header) send(to stream, data []byte) error {
 	b := make([]byte, 0, headerSize)
 	b = binary.LittleEndian.AppendUint32(b, uint32(h.op))

@@ -20,13 +20,24 @@ import (
 	"github.com/torpor-dev/torpor/internal/tarstream"
 )
 
-const defaultACL = "system.posix_acl_default"
+const (
+	defaultACL = "system.posix_acl_default"
+	// maxHoles is by how much a tar's files may be longer than the disk. Holes take no room, but time.
+	maxHoles = 64 << 30
+	// folderMemory bounds what is remembered of folders. It is enough for a million.
+	folderMemory = 256 << 20
+)
 
 // Tar unpacks r into root, and adds what every guest needs. Later entries
 // replace earlier ones. Device nodes are left out: the sandbox has its own /dev.
 // A fault of the tar is an actor.BadRequest; a full disk wraps ENOSPC.
 func Tar(ctx context.Context, root *os.File, r io.Reader) error {
-	u := &unpacker{ctx: ctx, tree: tree{int(root.Fd())}, folders: map[string]folderState{}, buf: make([]byte, 256<<10)}
+	u := &unpacker{ctx: ctx, tree: tree{int(root.Fd())}, folders: map[string]folderState{}, memory: folderMemory, buf: make([]byte, 256<<10)}
+	var disk unix.Statfs_t
+	if err := unix.Fstatfs(u.root, &disk); err != nil {
+		return err
+	}
+	room := int64(disk.Blocks)*disk.Bsize + maxHoles
 	stream := tarstream.NewReader(bufio.NewReaderSize(r, len(u.buf)))
 	for {
 		h, err := stream.Next()
@@ -34,6 +45,9 @@ func Tar(ctx context.Context, root *os.File, r io.Reader) error {
 			break
 		} else if err != nil {
 			return err
+		}
+		if room -= max(h.Size, 0); room < 0 {
+			return actor.Errorf(actor.BadRequest, "with %.200q, the files are over %d GiB longer than the disk: leave out such sparse files, or give a larger --disk", h.Name, maxHoles>>30)
 		}
 		if err := u.add(h, stream); err != nil {
 			return err
@@ -49,6 +63,7 @@ type unpacker struct {
 	ctx context.Context
 	tree
 	folders map[string]folderState
+	memory  tarstream.Budget
 	buf     []byte
 }
 
@@ -98,8 +113,9 @@ func (u *unpacker) create(h *tar.Header, data io.Reader) error {
 	case tar.TypeReg:
 		err = p.replace(func() error { return u.writeFile(p, h.Size, data) })
 	case tar.TypeDir:
-		u.folders[name] = folderState{times(h), h.PAXRecords[tarstream.XattrPrefix+defaultACL]}
-		if !p.isFolder() {
+		acl := strings.Clone(h.PAXRecords[tarstream.XattrPrefix+defaultACL]) // or it keeps the whole header
+		u.folders[name] = folderState{times(h), acl}
+		if err = u.memory.Spend(len(h.Name) + len(acl)); err == nil && !p.isFolder() {
 			err = p.replace(func() error { return unix.Mkdirat(p.dir, p.name, 0o700) })
 		}
 	case tar.TypeSymlink:
