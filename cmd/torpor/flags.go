@@ -50,6 +50,9 @@ func secretFlag(cmd *cobra.Command) func() (*trust.Keys, error) {
 			if err != nil {
 				return nil, fmt.Errorf("read --secret-file: %w", err)
 			}
+			if info, err := os.Stat(*file); err == nil && info.Mode().IsRegular() && info.Mode()&0o004 != 0 {
+				newLog().Warn("every user of this machine can read the cluster's secret: chmod 600 it", "file", *file)
+			}
 			secret = string(data)
 		} else if secret == "" {
 			return nil, errors.New("no secret: give --secret-file or set TORPOR_SECRET (`torpor secret new` makes one for a new cluster)")

@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"strconv"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -18,14 +20,20 @@ const (
 // claims keep other clusters on this machine off our ports and subnet, also before a
 // process has bound its port, and while it is down. Each is an abstract Unix socket,
 // which only one process can have, and which the kernel frees however that process ends.
-type claims []net.Listener
+// It does not listen, so nobody can send it anything.
+type claims []*os.File
 
 func (c *claims) take(what string) bool {
-	l, err := net.Listen("unix", "@torpor/"+what)
-	if err == nil {
-		*c = append(*c, l)
+	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return false
 	}
-	return err == nil
+	if unix.Bind(fd, &unix.SockaddrUnix{Name: "@torpor/" + what}) != nil {
+		unix.Close(fd)
+		return false
+	}
+	*c = append(*c, os.NewFile(uintptr(fd), what))
+	return true
 }
 
 // releaseFrom gives up all but the first n claims.

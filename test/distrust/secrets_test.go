@@ -1,0 +1,167 @@
+package distrust
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+// secrets are texts to look for, each with what it is.
+type secrets map[string]string
+
+func (s secrets) addKey(what string, key []byte) {
+	for _, text := range []string{string(key), hex.EncodeToString(key), base64.RawStdEncoding.EncodeToString(key), base64.RawURLEncoding.EncodeToString(key)} {
+		s[text] = what
+	}
+}
+
+func (s secrets) in(data []byte) (found []string) {
+	for text, what := range s {
+		if bytes.Contains(data, []byte(text)) {
+			found = append(found, what)
+		}
+	}
+	return found
+}
+
+// purposes reads the source for the keys that are derived from the join secret, so that a new one is covered too.
+func purposes(t *testing.T) (all []string) {
+	derive := regexp.MustCompile(`\bDerive\("([^"]+)"\)`)
+	check(t, filepath.WalkDir("../../internal", func(path string, _ fs.DirEntry, err error) error {
+		if strings.HasSuffix(path, ".go") && !strings.HasSuffix(path, "_test.go") {
+			source, _ := os.ReadFile(path)
+			for _, match := range derive.FindAllSubmatch(source, -1) {
+				all = append(all, string(match[1]))
+			}
+		}
+		return err
+	}))
+	if !slices.Contains(all, "certificate authority") {
+		t.Fatalf("found only the purposes %q", all)
+	}
+	return all
+}
+
+// othersCanRead reports whether a user who is not the owner can get from dir to a file, and read it.
+func othersCanRead(dir, path string) bool {
+	for need := fs.FileMode(0o044); path != dir; path, need = filepath.Dir(path), 0o011 {
+		if info, err := os.Stat(path); err != nil || info.Mode()&need == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func TestSecretsStayWhereTheyBelong(t *testing.T) {
+	onEach(t, func(t *testing.T, r *rig) {
+		secret, keys := r.secret(t)
+		token := r.Info().Token
+		all := secrets{secret: "the join secret", storePassword: "the store's password", imagePassword: "an image's password", imageLogin: "an image's login"}
+		for _, purpose := range purposes(t) {
+			all.addKey("the key for "+purpose, keys.Derive(purpose))
+		}
+		all[token] = "the token"
+
+		// An image may ask for its importer's variables by name. Failures give the logs something to say.
+		private := newWord()
+		check(t, r.importImage(t, private, v1.Config{Env: []string{"A=$TORPOR_TOKEN", "B=${AWS_SECRET_ACCESS_KEY}"}}, nil))
+		if r.importImage(t, newWord(), v1.Config{Env: []string{"TORPOR_TOKEN"}}, nil) == nil {
+			t.Error("a variable with no value was given one")
+		}
+		if r.importImage(t, newWord(), v1.Config{}, [][]byte{[]byte("no tar")}) == nil {
+			t.Error("a broken image was imported")
+		}
+		a := r.newActor(t, newWord(), private)
+		limited, err := a.CreateToken(t.Context(), client.Scope{Actor: a.id}, time.Hour, "")
+		check(t, err)
+		all[limited.Token] = "a limited token"
+		_, err = client.New(a.URL, limited.Token).Nodes(t.Context())
+		if err == nil {
+			t.Error("an actor's token lists the nodes")
+		}
+		for _, wrong := range []string{secret, token + "x", limited.Token + "x"} {
+			client.New(a.URL, wrong).Call(t.Context(), a.id, "GET", "/self/", nil, nil)
+		}
+		check(t, syscall.Kill(a.sentry(), syscall.SIGKILL))
+		eventually(t, func() error { _, err := a.try("/self/"); return err })
+		a.pause(client.DropAll)
+
+		wantNone := func(place string, data []byte) {
+			if found := all.in(data); found != nil {
+				t.Errorf("%s has %q", place, found)
+			}
+		}
+		wantNone("what the guest sees", []byte(a.call("/self/")))
+		withinReach(t, a.sentry(), func(place string, data []byte) { wantNone("a sandbox's "+place, data) })
+
+		// Members keep the environment that their operator gave them. What they start gets none of it.
+		members := r.members()
+		for _, pid := range r.processes() {
+			arguments, _ := os.ReadFile(proc(pid, "cmdline"))
+			wantNone("the command line "+string(arguments), arguments)
+			environment, _ := os.ReadFile(proc(pid, "environ"))
+			// A child that has not yet called exec is still a copy of its node.
+			if slices.Contains(members, pid) || bytes.HasPrefix(arguments, []byte(program+"\x00")) || len(arguments) == 0 {
+				environment = bytes.ReplaceAll(environment, []byte(storePassword), nil)
+			}
+			wantNone("the environment of "+string(arguments), environment)
+		}
+
+		holders := map[string]string{"secret": "the join secret", "cluster.json": "the token"}
+		check(t, filepath.WalkDir(r.Dir(), func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.Type().IsRegular() {
+				return nil // files come and go
+			}
+			if othersCanRead(r.Dir(), path) {
+				t.Errorf("other users can read %s", path)
+			}
+			var found []string
+			eachExtent(path, func(data []byte) { found = append(found, all.in(data)...) })
+			if own, ok := holders[strings.TrimPrefix(path, r.Dir()+"/")]; ok && !slices.Equal(found, []string{own}) || !ok && found != nil {
+				t.Errorf("%s has %q", path, found)
+			}
+			return nil
+		}))
+	})
+}
+
+// No secret is in a process's arguments, so it must find them with no environment at all.
+func TestArgumentsAloneRestartAProcess(t *testing.T) {
+	r := three.get(t)
+	for _, role := range []string{cluster.RoleStore, cluster.RoleRegistry, cluster.RoleNode} {
+		p := r.Info().Role(role)[2]
+		stop := syscall.SIGTERM
+		if role == cluster.RoleStore {
+			stop = syscall.SIGKILL // it takes ten seconds to go politely
+		}
+		check(t, p.Signal(stop))
+		check(t, p.Wait(t.Context()))
+		cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
+		cmd.Dir, cmd.Env = "/", []string{}
+		check(t, cmd.Start())
+		go cmd.Wait() // `torpor up` stops it
+		eventually(t, func() error {
+			if now, _ := r.Info().Process(p.Name); now.PID != cmd.Process.Pid {
+				return errors.New(p.Name + " has not started")
+			}
+			return nil
+		})
+		check(t, r.Ready(t.Context(), p.Name))
+	}
+}

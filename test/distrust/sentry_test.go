@@ -1,0 +1,162 @@
+package distrust
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/client"
+)
+
+func TestASentryThatIsTakenOverReachesNoFileOfTheHost(t *testing.T) {
+	r := three.get(t)
+	outside := t.TempDir()
+	secret := filepath.Join(outside, "secret")
+	check(t, os.WriteFile(secret, nil, 0o666))
+	sentry := r.newActor(t, newWord(), "guest").sentry()
+	root, open := descriptorOf(t, sentry, "/root"), descriptors(sentry)
+	up := strings.Repeat("../", 20)
+
+	for _, path := range []string{"root", "cwd", fmt.Sprint("fd/", root)} {
+		var fs unix.Statfs_t
+		check(t, unix.Statfs(proc(sentry, path), &fs))
+		if want := int64(unix.ST_NOSUID | unix.ST_NODEV); fs.Flags&want != want {
+			t.Errorf("its %s is not mounted nosuid and nodev", path)
+		}
+	}
+	// The mounts of /proc/self/fd and /dev/null have no name but "/".
+	known := regexp.MustCompile(`^(/root.*|/unlinked.*|/|/memfd:.*|(pipe|socket|anon_inode):.*)$`)
+	for fd, target := range open {
+		if !known.MatchString(target) {
+			t.Errorf("it has inherited %s as %d", target, fd)
+		}
+	}
+
+	takeOver(t, sentry, func(h *hijack) {
+		succeed := func(number uint64, args ...any) {
+			if _, err := h.call(number, args...); err != nil {
+				t.Fatalf("the attack is broken: call %d with %v: %v", number, args, err)
+			}
+		}
+		succeed(unix.SYS_OPENAT, root, "guest", unix.O_NOFOLLOW, 0)
+		succeed(unix.SYS_SYMLINKAT, outside, root, "absolute")
+		succeed(unix.SYS_SYMLINKAT, up+outside, root, "relative")
+
+		paths := []string{secret, up + secret, "absolute/secret", "relative/secret", "/proc/self/environ", "/dev/null",
+			"../environ", "../root" + secret, "../../sys/kernel/core_pattern", fmt.Sprint(root, "/", up, secret)}
+		for fd := range open {
+			flags := unix.O_PATH | unix.O_NOFOLLOW
+			var fs unix.Statfs_t
+			if unix.Statfs(proc(sentry, "fd", fd), &fs); fs.Type == unix.PROC_SUPER_MAGIC {
+				flags = unix.O_PATH // its own /proc/self/fd, in which it may follow links
+			}
+			for _, path := range paths {
+				if _, err := h.call(unix.SYS_OPENAT, fd, path, flags, 0); err == nil || err == errForbidden {
+					t.Fatalf("opening %s from %s gave %v", path, open[fd], err)
+				}
+			}
+		}
+
+		// These would change nothing even if they worked.
+		devices := 0
+		for fd := range open {
+			var st unix.Stat_t
+			if unix.Stat(proc(sentry, "fd", fd), &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFCHR {
+				continue
+			}
+			devices++
+			_, chmod := h.call(unix.SYS_FCHMOD, fd, int(st.Mode&0o7777))
+			_, chown := h.call(unix.SYS_FCHOWNAT, fd, "", int(st.Uid), int(st.Gid), unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW)
+			if chmod == nil || chown == nil {
+				t.Errorf("it can change the mode or the owner of the host's %s", open[fd])
+			}
+		}
+		if devices == 0 {
+			t.Error("the sentry has no /dev/null to attack")
+		}
+	})
+}
+
+func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
+	t.Parallel() // beside the test of root file systems, which has the other cluster
+	r := three.get(t)
+	word, neighbour := newWord(), r.newActor(t, newWord(), "guest")
+	check(t, neighbour.Resume(t.Context(), neighbour.id, "node-2"))
+	neighbour.call("/plant/" + word)
+	count := neighbour.call("/count/" + word)
+
+	forbidden := func(number uint64, args ...any) func(*testing.T, int) {
+		return func(t *testing.T, sentry int) {
+			takeOver(t, sentry, func(h *hijack) {
+				if _, err := h.call(number, args...); err != errForbidden {
+					t.Errorf("the call gave %v", err)
+				}
+			})
+		}
+	}
+	// Through copies, because the node may kill the sentry halfway.
+	withEach := func(kind string, attack func(fd int)) func(*testing.T, int) {
+		return func(t *testing.T, sentry int) {
+			pidfd, err := unix.PidfdOpen(sentry, 0)
+			check(t, err)
+			defer unix.Close(pidfd)
+			for theirs, target := range descriptors(sentry) {
+				if fd, err := unix.PidfdGetfd(pidfd, theirs, 0); err == nil {
+					if strings.HasPrefix(target, kind) {
+						attack(fd)
+					}
+					unix.Close(fd)
+				}
+			}
+		}
+	}
+	const ext4Resize = 0x40086610
+	for name, attack := range map[string]func(*testing.T, int){
+		"socket":         forbidden(unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_STREAM, 0),
+		"execve":         forbidden(unix.SYS_EXECVE, "/none", 0, 0),
+		"mount":          forbidden(unix.SYS_MOUNT, "none", "/none", "ext4", 0, 0),
+		"open by handle": forbidden(unix.SYS_OPEN_BY_HANDLE_AT, 0, 0, 0),
+		"block device":   forbidden(unix.SYS_MKNODAT, 0, "disk", unix.S_IFBLK|0o600, int(unix.Mkdev(7, 0))),
+		"ext4's ioctls":  forbidden(unix.SYS_IOCTL, 0, ext4Resize, 0),
+		"noise on every socket": withEach("socket:", func(fd int) {
+			unix.Sendto(fd, []byte(strings.Repeat("\xff{", 8192)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, nil)
+		}),
+		"memory cut short": withEach("/memfd:", func(fd int) { unix.Ftruncate(fd, 0) }),
+		"silence":          func(t *testing.T, sentry int) { check(t, unix.Kill(sentry, unix.SIGSTOP)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := r.newActor(t, newWord(), "guest")
+			check(t, a.Resume(t.Context(), a.id, "node-2"))
+			a.call("/self/")
+			a.pause(client.DropAll) // so that the pager has absent pages
+			check(t, a.Resume(t.Context(), a.id, "node-2"))
+			sentry := a.sentry()
+			gone, err := unix.PidfdOpen(sentry, 0)
+			check(t, err)
+			defer unix.Close(gone)
+			attack(t, sentry)
+
+			// The node must be waiting for the sentry, if it can be made to, when the actor is deleted.
+			a.Do(t.Context(), "POST", "/v1/actors/"+a.id+"/pause", map[string][]string{"Torpor-Wait": {"200ms"}}, nil)
+			if got := neighbour.call("/count/" + word); got != count {
+				t.Errorf("its neighbour counts %s, not %s", got, count)
+			}
+			check(t, a.DeleteActor(t.Context(), a.id))
+			eventually(t, func() error {
+				if unix.PidfdSendSignal(gone, 0, nil, 0) == nil {
+					return fmt.Errorf("the sentry of a deleted actor lives")
+				}
+				return nil
+			})
+		})
+	}
+	neighbour.pause(client.DropAll)
+	if resp, err := neighbour.try("/count/" + word); err != nil || string(resp.Body) != count || resp.Number("Torpor-Rollbacks") != 0 {
+		t.Errorf("afterwards, its neighbour answers %+v, %v", resp, err)
+	}
+}
