@@ -1,0 +1,23 @@
+.PHONY: vulncheck fuzz
+
+# Where the database cannot be reached, this says so and checks nothing.
+VULNDB ?= https://vuln.go.dev
+vulncheck: build/govulncheck
+	@third_party/govulncheck/check.sh $< $(VULNDB)
+
+test-tools: build/govulncheck
+build/govulncheck: third_party/govulncheck/go.mod third_party/govulncheck/go.sum
+	go build -C third_party/govulncheck -o $(CURDIR)/$@ golang.org/x/vuln/cmd/govulncheck
+	touch $@
+
+# `make test` runs only the seeds of the fuzz targets. This runs each for FUZZTIME, and needs root.
+FUZZTIME ?= 1m
+FUZZ_PACKAGES ?= ./internal/...
+FUZZ_WORKERS ?= $(shell nproc)
+fuzz: build
+	@status=0; for dir in $$(go list -f '{{.Dir}}' $(FUZZ_PACKAGES)); do \
+		for target in $$(sed -sn 's/^func \(Fuzz[A-Za-z0-9]*\)(.*/\1/p' $$dir/*.go); do \
+			echo "$$target in $${dir#$(CURDIR)/}"; \
+			go test -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 2s -parallel $(FUZZ_WORKERS) $$dir || status=1; \
+		done; \
+	done; exit $$status
