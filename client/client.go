@@ -1,29 +1,43 @@
-// Package client calls Torpor's HTTP API. It hides nothing: it never retries or
-// follows a redirect, and Call returns the status, headers and body as they came.
+// Package client calls Torpor's HTTP API. Most programs want a Session, which gives
+// each request an id, retries it on any router, and tells of rollbacks:
+//
+//	c := client.New("http://a:7420", token).Retrying("http://b:7420")
+//	s := c.Session("alice")
+//	answer, err := s.Call(ctx, "POST", "/run", nil, []byte("make test"))
+//	if lost, ok := errors.AsType[*client.RollbackError](err); ok {
+//		s.Accept(lost) // and do again what lost.Undid
+//	}
+//
+// A Client from New alone hides nothing: it never retries or follows a
+// redirect, and Call returns the status, headers and body as they came.
 package client
 
 import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 )
 
-// Client talks to one router. It is safe for concurrent use.
+// Client talks to one router, unless it is Retrying. It is safe for concurrent use.
 type Client struct {
 	URL   string
 	Token string
 	HTTP  *http.Client
+
+	routers *routers // set if it retries
 }
 
 // New returns a client of the router at url, such as http://127.0.0.1:7420.
 func New(url, token string) *Client {
 	return &Client{URL: strings.TrimRight(url, "/"), Token: token, HTTP: &http.Client{
-		Transport:     &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true},
+		Transport:     &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true, IdleConnTimeout: 4 * time.Minute},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 }
@@ -44,7 +58,7 @@ func (r *Response) Number(header string) uint64 {
 // Err returns an *Error if the runtime refused the request, and nil if the
 // answer is a success or is the guest's own, whatever its status.
 func (r *Response) Err() error {
-	if r.Header.Get("Torpor-Error") == "" {
+	if r.Header.Get(headerError) == "" {
 		return nil
 	}
 	return r.problem()
@@ -55,7 +69,7 @@ func (r *Response) problem() *Error {
 	if json.Unmarshal(r.Body, &body) != nil || body.Detail == "" {
 		body.Detail = fmt.Sprintf("%.200s", bytes.TrimSpace(r.Body))
 	}
-	return &Error{Status: r.Status, Code: r.Header.Get("Torpor-Error"), Detail: body.Detail, Header: r.Header}
+	return &Error{Status: r.Status, Code: r.Header.Get(headerError), Detail: body.Detail, Key: r.Header.Get(headerKey), Header: r.Header}
 }
 
 // Error is a refusal by the runtime.
@@ -63,16 +77,53 @@ type Error struct {
 	Status int
 	Code   string // such as "not_delivered"
 	Detail string
+	Key    string // the request's id, with which it can be sent again
 	Header http.Header
+
+	cause error
 }
 
 func (e *Error) Error() string {
 	return fmt.Sprintf("%s (%s)", e.Detail, strings.TrimSpace(fmt.Sprint(e.Status, " ", e.Code)))
 }
 
+// Unwrap returns why a client that retries gave up, such as its context's error.
+func (e *Error) Unwrap() error { return e.cause }
+
+// The codes of errors. docs/api.md says what each promises about delivery.
+const (
+	NotDelivered    = "not_delivered"
+	Overloaded      = "overloaded"
+	Unconfirmed     = "unconfirmed"
+	Interrupted     = "interrupted"
+	RolledBack      = "rolled_back"
+	AlreadyRan      = "already_ran"
+	StateLost       = "state_lost"
+	KeyReused       = "key_reused"
+	Conflict        = "conflict"
+	BadRequest      = "bad_request"
+	Unauthenticated = "unauthenticated"
+	Forbidden       = "forbidden"
+	NotFound        = "not_found"
+	TooLarge        = "too_large"
+)
+
+const headerError, headerKey = "Torpor-Error", "Idempotency-Key"
+
+// Code returns the code of the first *Error in err's chain, or "".
+func Code(err error) string {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	return ""
+}
+
 // Open sends a request to a path of the API, and returns once the answer has
 // begun. It suits streams. The caller closes the body. header and body may be nil.
 func (c *Client) Open(ctx context.Context, method, path string, header http.Header, body io.Reader) (*http.Response, error) {
+	if c.routers != nil {
+		return c.retry(ctx, method, path, header, body, false)
+	}
 	req, err := http.NewRequestWithContext(ctx, method, c.URL+path, body)
 	if err != nil {
 		return nil, err
@@ -100,7 +151,13 @@ func isEmpty(body io.Reader) bool {
 
 // Do is Open, and reads the whole answer. If the body breaks off, it returns what came with the error.
 func (c *Client) Do(ctx context.Context, method, path string, header http.Header, body io.Reader) (*Response, error) {
-	resp, err := c.Open(ctx, method, path, header, body)
+	var resp *http.Response
+	var err error
+	if c.routers != nil {
+		resp, err = c.retry(ctx, method, path, header, body, true)
+	} else {
+		resp, err = c.Open(ctx, method, path, header, body)
+	}
 	if err != nil {
 		return nil, err
 	}

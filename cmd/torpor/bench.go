@@ -139,7 +139,9 @@ func benchCommand(name, short string, nodes, workers int, workload func(*cobra.C
 				return err
 			}
 			for url := range strings.SplitSeq(c.URL, ",") {
-				cfg.Routers = append(cfg.Routers, client.New(url, c.Token))
+				router := client.New(url, c.Token)
+				router.HTTP.Transport = c.HTTP.Transport
+				cfg.Routers = append(cfg.Routers, router)
 			}
 		}
 		if len(args) > 0 && (cmd.ArgsLenAtDash() != 0 || len(cfg.Routers) > 0) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/url"
@@ -66,6 +67,10 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	flags.StringSliceVar(&cfg.DenyEgress, "deny-egress", nil, "an `ADDRESS[/BITS]` that no wildcard, range or DNS answer may lead guests to, such as one that NAT gives this machine")
 	flags.BoolVar(&cfg.Hurry, "hurry", false, "for fault tests: collect, scrub, vacuum and repair with hardly a rest")
 	flags.MarkHidden("hurry")
+	flags.StringVar(&cfg.TLSCert, "tls-cert", "", "serve HTTPS with the certificate chain in this PEM `file`, which is read again when it changes")
+	flags.StringVar(&cfg.TLSKey, "tls-key", "", "the PEM `file` of its key")
+	flags.DurationVar(&cfg.Stall, "stall", 0, "for tests: how long a client may stall")
+	flags.MarkHidden("stall")
 	flags.StringVar(&cfg.Store, "store", "", "a `folder` or s3://BUCKET that all nodes share, instead of store servers")
 }
 
@@ -74,6 +79,9 @@ func settleNodeFlags(cfg *daemon.Config) (err error) {
 		if _, err := wire.ParseRange(text); err != nil {
 			return fmt.Errorf("--deny-egress takes an address or a range, such as 203.0.113.0/24, and not %q", text)
 		}
+	}
+	if err := settleTLS(cfg); err != nil {
+		return err
 	}
 	switch {
 	case cfg.Workers < 1:
@@ -88,6 +96,21 @@ func settleNodeFlags(cfg *daemon.Config) (err error) {
 		}
 	case cfg.Store != "":
 		cfg.Store, err = filepath.Abs(cfg.Store)
+	}
+	return err
+}
+
+func settleTLS(cfg *daemon.Config) (err error) {
+	if (cfg.TLSCert == "") != (cfg.TLSKey == "") {
+		return errors.New("give both --tls-cert and --tls-key, or neither")
+	} else if cfg.TLSCert == "" {
+		return nil
+	}
+	if _, err := tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey); err != nil {
+		return fmt.Errorf("--tls-cert and --tls-key must be a certificate and its key, in PEM: %w", err)
+	}
+	if cfg.TLSCert, err = filepath.Abs(cfg.TLSCert); err == nil {
+		cfg.TLSKey, err = filepath.Abs(cfg.TLSKey)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -34,6 +35,8 @@ func withClient(cmd *cobra.Command, run func(c *client.Client, args []string) (r
 		res, err := run(c, args)
 		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" && op.Addr != nil {
 			return fmt.Errorf("%w\nIs Torpor running at %s? Start it with `torpor up`, or set TORPOR_URL", err, c.URL)
+		} else if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
+			return fmt.Errorf("%w\nSet TORPOR_CA to a PEM file with the certificate of the authority that signed the router's", err)
 		} else if err != nil || res.text == nil {
 			return err
 		}

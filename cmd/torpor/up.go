@@ -77,6 +77,12 @@ that you leave out then keeps its last value.`,
 		if !node.DirectReads {
 			cfg.NodeArgs = append(cfg.NodeArgs, "--direct-reads=false")
 		}
+		if node.TLSCert != "" {
+			cfg.NodeArgs = append(cfg.NodeArgs, "--tls-cert", node.TLSCert, "--tls-key", node.TLSKey)
+		}
+		if node.Stall != 0 {
+			cfg.NodeArgs = append(cfg.NodeArgs, "--stall", node.Stall.String())
+		}
 		if node.Hurry {
 			cfg.NodeArgs = append(cfg.NodeArgs, "--hurry")
 		}

@@ -55,8 +55,21 @@ func (s *server) authenticate(r *http.Request) (_ *http.Request, stop func(), er
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, stop := s.Tokens.While(r.Context(), g)
-	return r.WithContext(context.WithValue(ctx, grantKey{}, g)), stop, nil
+	return s.admit(r, g)
+}
+
+// admit is the rest of authenticate. It gives the request its share of the router's memory.
+func (s *server) admit(r *http.Request, g token.Grant) (_ *http.Request, stop func(), err error) {
+	share := s.budget.open(g)
+	if err := share.take(requestCost + 3*int64(headSize(r))); err != nil {
+		return nil, nil, err
+	}
+	door.Of(r).Admit()
+	ctx, end := s.Tokens.While(r.Context(), g)
+	if r = r.WithContext(context.WithValue(ctx, grantKey{}, g)); r.ContentLength != 0 {
+		r.Body = &counted{ReadCloser: r.Body, share: share, unpaid: maxBody}
+	}
+	return r, func() { end(); share.end() }, nil
 }
 
 // expired spares the usual check, which does not wait, a timer and a system call.

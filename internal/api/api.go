@@ -2,6 +2,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,9 +12,9 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/base"
@@ -32,6 +33,8 @@ type Config struct {
 	Registry *registry.Registry
 	Router   *router.Router
 	Overview func() actor.Overview
+	// Memory bounds the bytes of the requests in progress.
+	Memory int64
 	// Build makes and publishes a template from a tar stream.
 	Build func(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error)
 	Base  *base.Maker // may be nil
@@ -46,13 +49,14 @@ type Config struct {
 type server struct {
 	Config
 	mux      *http.ServeMux
-	patterns []string     // of the mux
-	buffered atomic.Int64 // bytes of the requests' bodies
+	patterns []string // of the mux
+	budget   *budget
 }
 
 // New returns the API's handler. Its server must serve a door.Door.
 func New(cfg Config) http.Handler {
-	s := &server{Config: cfg, mux: http.NewServeMux()}
+	s := &server{Config: cfg, mux: http.NewServeMux(), budget: newBudget(cfg.Memory)}
+	cfg.Metrics.Gauge("torpor_request_bytes", "Memory that is held for the requests in progress.", s.budget.used)
 	s.handle("PUT /v1/actors/{id}", owners, s.bounded(s.createActor))
 	s.handle("GET /v1/actors/{id}", viewers, s.bounded(s.getActor))
 	s.handle("DELETE /v1/actors/{id}", owners, s.bounded(s.deleteActor))
@@ -96,10 +100,10 @@ func (s *server) handle(pattern string, allows rule, h handler) {
 	s.patterns = append(s.patterns, pattern)
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		if g := grantOf(r); !allows(g, r) {
-			s.report(w, actor.Errorf(actor.Forbidden, "this token is %v: use one that allows %s %.200s", g, r.Method, r.URL.Path))
+			s.fail(w, r, actor.Errorf(actor.Forbidden, "this token is %v: use one that allows %s %.200s", g, r.Method, r.URL.Path))
 			return
 		}
-		s.report(w, whyEnded(r, h(w, r)))
+		s.fail(w, r, h(w, r))
 	})
 }
 
@@ -110,12 +114,18 @@ func plain(h http.HandlerFunc) handler {
 	}
 }
 
-// whyEnded explains a call that was stopped because its token no longer holds. It may have had its effect.
-func whyEnded(r *http.Request, err error) error {
-	if cause := context.Cause(r.Context()); errors.Is(err, context.Canceled) && actor.CodeOf(cause) != "" {
-		return actor.Errorf(actor.Unconfirmed, "the request was given up half way: %v", cause)
+// fail reports a handler's error, or what lies behind it.
+func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
+	if err == nil {
+		return
 	}
-	return err
+	if cause := context.Cause(r.Context()); errors.Is(err, context.Canceled) && actor.CodeOf(cause) != "" {
+		err = actor.Errorf(actor.Unconfirmed, "the request was given up half way: %v", cause) // its token has ended
+	}
+	if door.Of(r).Unread() { // or net/http would wait for the rest before it answered
+		w.Header().Set("Connection", "close")
+	}
+	s.report(w, cmp.Or(bodyError(r), err))
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -132,27 +142,30 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		dashboard.Serve(w, r)
 		return
 	}
-	r, stop, err := s.authenticate(r)
+	admitted, stop, err := s.authenticate(r)
 	if err != nil {
-		s.report(w, err)
+		s.fail(w, r, err)
 		return
 	}
 	defer stop()
+	r = admitted
 	// The guest's path is none of our business, so it goes round the mux, which would clean it.
 	if id, target, ok := splitCall(r); ok {
-		s.report(w, whyEnded(r, s.call(w, r, id, target)))
+		s.fail(w, r, s.call(w, r, id, target))
 		return
 	}
-	if clean := path.Clean(r.URL.EscapedPath()); clean != strings.TrimSuffix(r.URL.EscapedPath(), "/") && r.URL.Path != "/" {
-		s.report(w, noSuchCall(w, r)) // the mux would redirect
+	if at := r.URL.EscapedPath(); path.Clean("/"+at) != strings.TrimSuffix(at, "/") {
+		s.fail(w, r, noSuchCall(w, r)) // the mux would redirect, or answer in its own words
 		return
 	}
-	// Only a pause, a resume or a fork has a place in an actor's order.
-	if r.Method != http.MethodPost || !strings.HasPrefix(r.URL.Path, "/v1/actors/") {
+	if verb := path.Base(r.URL.Path); r.Method != http.MethodPost || !slices.Contains(queued, verb) {
 		door.Of(r).Pass()
 	}
 	s.mux.ServeHTTP(w, r)
 }
+
+// queued has the calls that take a place in an actor's order. Any other must not hold up those that do.
+var queued = []string{"pause", "resume", "fork", "snapshot"}
 
 // splitCall takes /v1/actors/ID/http/PATH?QUERY apart, and leaves PATH as it was sent.
 func splitCall(r *http.Request) (id, target string, ok bool) {

@@ -25,10 +25,7 @@ const (
 	maxHead              = 64 << 10
 
 	// A body is held in RAM until it is delivered, because it may have to be sent twice.
-	maxBody     = 64 << 20
-	maxBuffered = 1 << 30
-	// A client that sends or takes nothing for this long is given up on.
-	stallTimeout = time.Minute
+	maxBody = 64 << 20
 )
 
 func waitOf(r *http.Request) (time.Duration, error) {
@@ -114,9 +111,7 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string)
 		return actor.Errorf(actor.TooLarge, "the path and headers are larger than %d KiB: send that data in the body", maxHead>>10)
 	}
 
-	req.Body, err = s.readBody(w, r)
-	defer s.buffered.Add(-int64(len(req.Body)))
-	if err != nil {
+	if req.Body, err = readBody(r); err != nil {
 		return err
 	}
 	if whole := door.Of(r).Arrived(); whole.Sub(req.Arrived) > req.Wait/2 { // a slow upload was not being held
@@ -143,31 +138,16 @@ func headSize(r *http.Request) int {
 	return size
 }
 
-// readBody counts what it returns in s.buffered, also with an error.
-func (s *server) readBody(w http.ResponseWriter, r *http.Request) (body []byte, err error) {
-	tooLarge := actor.Errorf(actor.TooLarge, "the body is larger than %d MiB: send it in parts", maxBody>>20)
-	if r.ContentLength > maxBody {
-		return nil, tooLarge
-	} else if r.ContentLength == 0 {
+func readBody(r *http.Request) (body []byte, err error) {
+	if r.ContentLength == 0 {
 		return nil, nil
+	} else if r.ContentLength <= maxBody {
+		body, err = io.ReadAll(io.LimitReader(r.Body, maxBody+1))
 	}
-	control := http.NewResponseController(w)
-	buf := make([]byte, 32<<10)
-	for {
-		_ = control.SetReadDeadline(time.Now().Add(stallTimeout))
-		n, err := r.Body.Read(buf)
-		body = append(body, buf[:n]...)
-		switch all := s.buffered.Add(int64(n)); {
-		case len(body) > maxBody:
-			return body, tooLarge
-		case all > maxBuffered:
-			return body, actor.Errorf(actor.Overloaded, "this router holds too many large requests: try again, or use another")
-		case err == io.EOF:
-			return body, control.SetReadDeadline(time.Time{})
-		case err != nil:
-			return body, actor.Errorf(actor.BadRequest, "the body could not be read: %v", err)
-		}
+	if r.ContentLength > maxBody || len(body) > maxBody {
+		return nil, actor.Errorf(actor.TooLarge, "the body is larger than %d MiB: send it in parts", maxBody>>20)
 	}
+	return body, err
 }
 
 // route takes a request to its actor, and writes the answer.
@@ -186,12 +166,11 @@ func (s *server) route(w http.ResponseWriter, r *http.Request, req *router.Reque
 		a.conn.Close()
 		return nil
 	case a.begun && err != nil:
-		if !r.ProtoAtLeast(1, 1) {
-			a.reset()
+		if !r.ProtoAtLeast(1, 1) { // it gets no chunks, and would take a clean close for the end
+			door.Of(r).Reset()
 		}
 		panic(http.ErrAbortHandler) // so that the client cannot take part of an answer for the whole
 	}
-	_ = a.control.SetWriteDeadline(time.Time{})
 	return err
 }
 
@@ -224,11 +203,9 @@ func (a *answer) write(e peer.Event) error {
 		}
 	}
 	if a.conn != nil {
-		_ = a.conn.SetWriteDeadline(time.Now().Add(stallTimeout))
 		_, err := a.conn.Write(e.Body)
 		return err
 	}
-	_ = a.control.SetWriteDeadline(time.Now().Add(stallTimeout))
 	if len(e.Body) > 0 {
 		if _, err := a.w.Write(e.Body); err != nil {
 			return err
@@ -253,16 +230,6 @@ func (a *answer) begin(e peer.Event) error {
 	_ = e.Header.Write(buffered) // Flush has the error
 	_, _ = buffered.WriteString("\r\n")
 	return buffered.Flush()
-}
-
-// reset is for a client of HTTP/1.0, which gets no chunks, and would take a clean close for the end.
-func (a *answer) reset() {
-	if conn, _, err := a.control.Hijack(); err == nil {
-		if tcp, ok := conn.(interface{ SetLinger(int) error }); ok {
-			_ = tcp.SetLinger(0)
-		}
-		conn.Close()
-	}
 }
 
 // Read returns what the client sends after an upgrade.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/base"
+	"github.com/torpor-dev/torpor/internal/door"
 )
 
 // createTemplate takes one line of JSON, and then a tar stream.
@@ -16,6 +17,8 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 	if err := actor.CheckName("template name", name); err != nil {
 		return err
 	}
+	streamed(r)
+	door.Of(r).Indulge() // the client may be fetching an image as it goes
 	body := bufio.NewReaderSize(r.Body, maxJSON)
 	var spec actor.Spec
 	line, err := body.ReadSlice('\n')

@@ -95,7 +95,7 @@ func (r *Running) Info() Info {
 // Client returns a new client of the ith router, counting from 0.
 func (r *Running) Client(i int) *client.Client {
 	info := r.Info()
-	return client.New(info.Routers[i], info.Token)
+	return info.Role(RoleNode)[i].Client(info.Token)
 }
 
 func (r *Running) process(name string) (Process, error) {

@@ -151,7 +151,9 @@ func (l layout) processes(cfg Config) (all []Process) {
 			if l.Store != "" {
 				add("--store", l.Store)
 			}
-			add(cfg.NodeArgs...)
+			if add(cfg.NodeArgs...); p.certificate() != "" {
+				p.Router = "https://" + listen
+			}
 		}
 		all = append(all, p)
 	}

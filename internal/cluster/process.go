@@ -10,8 +10,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/torpor-dev/torpor/client"
 )
 
 const (
@@ -148,7 +146,7 @@ func (p Process) serves(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if p.Role == RoleNode {
-		c := client.New(p.Router, "")
+		c := p.Client("")
 		defer c.HTTP.CloseIdleConnections()
 		return c.Healthy(ctx) == nil
 	}

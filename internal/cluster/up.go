@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
@@ -152,7 +151,7 @@ func (r *run) start(ctx context.Context, token string) error {
 		}
 	}
 	for _, p := range info.Role(RoleNode) {
-		if err := r.await(starting, p, func() bool { return countNodes(starting, p.Router, token) == r.Nodes }); err != nil {
+		if err := r.await(starting, p, func() bool { return countNodes(starting, p, token) == r.Nodes }); err != nil {
 			return err
 		}
 		info.Routers = append(info.Routers, p.Router)
@@ -187,10 +186,10 @@ func (r *run) await(ctx context.Context, p Process, ready func() bool) error {
 	return err
 }
 
-func countNodes(ctx context.Context, router, token string) int {
+func countNodes(ctx context.Context, node Process, token string) int {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	c := client.New(router, token)
+	c := node.Client(token)
 	defer c.HTTP.CloseIdleConnections()
 	nodes, _ := c.Nodes(ctx)
 	return len(nodes)

@@ -52,9 +52,11 @@ type Config struct {
 	Keys    *trust.Keys
 	Bin     string // the folder of the torpor program
 
-	Listen     string // HOST:PORT of the front door
-	PeerListen string // HOST:PORT for other nodes
-	PeerAddr   string // the same, as they should dial it
+	Listen          string        // HOST:PORT of the front door
+	TLSCert, TLSKey string        // PEM files, if it speaks TLS
+	Stall           time.Duration // see door.Door; zero for the default
+	PeerListen      string        // HOST:PORT for other nodes
+	PeerAddr        string        // the same, as they should dial it
 
 	// Registry lists members' HOST:PORT. If it is empty, the node runs its own, under Dir.
 	Registry []string
@@ -334,14 +336,13 @@ func (d *daemon) startAPI(ctx context.Context) error {
 	tokens := token.New(d.Keys, d.registry)
 	d.background(tokens.Run)
 	s := &http.Server{
-		Handler: api.New(api.Config{Tokens: tokens, Registry: d.registry, Router: d.router,
+		Handler: api.New(api.Config{Tokens: tokens, Memory: d.requestMemory(), Registry: d.registry, Router: d.router,
 			Overview: d.board.Load().Get, Build: d.buildTemplate, Base: d.base, Members: d.members, Draining: d.draining.Load, Metrics: d.metrics, Log: d.Log}),
-		ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute,
 	}
 	s.Handler = d.seeOff(s.Handler)
-	front, err := door.Open(ctx, d.Listen, s)
+	front, err := d.openDoor(ctx, s)
 	if err != nil {
-		return cannotListen(err)
+		return err
 	}
 	d.front, d.server = front, s
 	d.serveOn(front, s)

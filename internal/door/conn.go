@@ -2,29 +2,47 @@ package door
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
-// Conn is a client's connection. It holds up later requests from when bytes arrive, until
+// ErrOvertaken means that a request held up the others for so long that they went ahead. It must not be delivered.
+var ErrOvertaken = errors.New("later requests have gone ahead")
+
+// Conn is a client's connection, above any TLS. It holds up later requests from when bytes arrive, until
 // the server asks it for more, writes to it, or calls Pass. So a slow client holds up nobody.
 type Conn struct {
-	*net.TCPConn
-	door *Door
-	raw  syscall.RawConn
+	net.Conn // the socket, or TLS over it
+	socket   *socket
+	door     *Door
 
-	read   atomic.Uint64 // bytes
-	seen   atomic.Uint64 // how many had been read when the server last asked for more
-	passed atomic.Bool   // the request in hand has its place, or needs none
-	idled  atomic.Int64  // when the last answer ended. A request that was sent before then arrives then
+	passed atomic.Bool  // the request in hand has its place, or needs none
+	fate   atomic.Int32 // of that request
+	idled  atomic.Int64 // when the last answer ended. A request that was sent before then arrives then
+	stuck  stuck
+	tab    tab
 
 	bufferEnd atomic.Pointer[byte] // of the server's latest buffer
+	deadline  atomic.Bool          // a handler has set its own for writes
+
+	// Only the server's goroutine changes these.
+	handled atomic.Bool // the request in hand has got as far as the handler
+	head    []byte      // what was read until then
+	body    *body
+	refused bool
 }
+
+// Await and a sweep race to settle a request's fate.
+const (
+	undecided int32 = iota
+	awaiting
+	overtaken
+)
 
 type connKey struct{}
 
@@ -37,8 +55,11 @@ func (c *Conn) Arrived() time.Time {
 	return start.Add(time.Duration(min(arrived+moment(tick), now())))
 }
 
-// Await returns once all the requests that arrived a Gap before this one have passed, or ctx ends.
-func (c *Conn) Await(ctx context.Context) {
+// Await returns once all the requests that arrived a Gap before this one have passed. The error is ErrOvertaken, or ctx's.
+func (c *Conn) Await(ctx context.Context) error {
+	if c.fate.CompareAndSwap(undecided, awaiting); c.fate.Load() == overtaken {
+		return ErrOvertaken
+	}
 	arrived, _ := c.arrival()
 	behind := func() bool { return c.door.placed.Load() < arrived-moment(Gap-2*tick) }
 	for behind() && ctx.Err() == nil {
@@ -46,17 +67,35 @@ func (c *Conn) Await(ctx context.Context) {
 			time.Sleep(sweepEvery)
 		}
 	}
+	return ctx.Err()
 }
 
 // Pass says that the request has its place, or needs none.
 func (c *Conn) Pass() { c.passed.Store(true) }
 
-func (c *Conn) Read(p []byte) (int, error) {
-	if c.asksForMore(p) {
-		c.seen.Store(c.read.Load())
+// idle follows an answer.
+func (c *Conn) idle() {
+	if c.head = c.head[:0]; cap(c.head) > 4<<10 {
+		c.head = nil
 	}
-	n, err := c.TCPConn.Read(p)
-	c.read.Add(uint64(n))
+	c.body = nil
+	c.handled.Store(false)
+	c.deadline.Store(false)
+	c.loiter()
+	c.idled.Store(now())
+	c.fate.Store(undecided)
+	c.passed.Store(false)
+}
+
+func (c *Conn) Read(p []byte) (int, error) {
+	asking := c.asksForMore(p)
+	c.socket.asking.Store(asking)
+	n, err := c.Conn.Read(p)
+	if asking && !c.handled.Load() {
+		if c.head = append(c.head, p[:n]...); errors.Is(err, os.ErrDeadlineExceeded) && len(c.head) > 0 {
+			c.refuse(errSlowHead)
+		}
+	}
 	return n, err
 }
 
@@ -71,34 +110,53 @@ func (c *Conn) asksForMore(p []byte) bool {
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
-	c.Pass()
-	return c.TCPConn.Write(p)
+	if !c.handled.Load() { // net/http is answering by itself
+		c.refuse(ownWords(p))
+		return len(p), nil
+	}
+	return c.write(p)
+}
+
+func (c *Conn) write(p []byte) (int, error) {
+	if c.Pass(); !c.deadline.Load() {
+		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.door.Stall)) // or Write fails too
+	}
+	return c.Conn.Write(p)
+}
+
+// SetWriteDeadline implements net.Conn. With no deadline, each write has the door's Stall.
+func (c *Conn) SetWriteDeadline(t time.Time) error {
+	c.deadline.Store(!t.IsZero())
+	return c.Conn.SetWriteDeadline(t)
+}
+
+// CloseWrite lets net/http get a refusal to a client that is still sending.
+func (c *Conn) CloseWrite() error {
+	if secure, ok := c.Conn.(*tls.Conn); ok {
+		c.socket.closing.Store(true)
+		_ = secure.CloseWrite() // the client learns of it below in any case
+	}
+	return c.socket.CloseWrite()
 }
 
 // Close implements net.Conn.
 func (c *Conn) Close() error {
 	c.door.conns.Delete(c)
-	return c.TCPConn.Close()
+	c.leave()
+	c.socket.closing.Store(true)
+	return c.Conn.Close()
+}
+
+// Reset closes the connection in a way that the client cannot take for the end of an answer.
+func (c *Conn) Reset() {
+	_ = c.socket.SetLinger(0)
+	c.socket.Close() // before TLS can say goodbye
+	c.Close()
 }
 
 // arrival returns when the newest bytes arrived, and whether the server has yet to deal with them.
 func (c *Conn) arrival() (arrived moment, unseen bool) {
-	seen := c.seen.Load()
-	info, at := c.info()
+	seen := c.socket.seen.Load()
+	info, at := c.socket.info()
 	return max(before(at, info.Last_data_recv), c.idled.Load()), info.Bytes_received > seen
-}
-
-// info returns what the kernel knew at some moment. A closed connection has nothing to tell.
-func (c *Conn) info() (info unix.TCPInfo, at moment) {
-	for {
-		at = now()
-		_ = c.raw.Control(func(fd uintptr) {
-			if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				info = *got
-			}
-		})
-		if now()-at < moment(tick/4) { // or this thread was kept waiting, and the ages count from who knows when
-			return info, at
-		}
-	}
 }

@@ -4,12 +4,14 @@
 // order. The kernel knows better: it says how many bytes a connection has received, and when.
 // So a request's wait is counted from that time, and it takes its place in its router's order
 // only once every request that arrived a Gap before it has one.
+//
+// The door also stands between the API and clients that are slow, many or malformed, and speaks TLS.
 package door
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
-	"math"
 	"net"
 	"net/http"
 	"os"
@@ -29,6 +31,8 @@ const (
 	tick = 20 * time.Millisecond
 	// sweepEvery is the time between sweeps while requests are held.
 	sweepEvery = 2 * time.Millisecond
+	// patience is how long one request may hold up the others. Then it is refused, so that the order still holds.
+	patience = 5 * time.Second
 )
 
 // A moment is a time since start, which fits in an atomic.
@@ -41,9 +45,20 @@ func now() moment { return moment(time.Since(start)) }
 // Door is a listener for one http.Server.
 type Door struct {
 	*net.TCPListener
-	twin  *os.File // the same socket, to wait for a connection without taking it
-	queue syscall.RawConn
-	conns sync.Map // of *Conn
+
+	// These may be changed until the server serves.
+	TLS *tls.Config
+	// Memory bounds the bytes that are held for connections which are not at work for a token.
+	Memory int64
+	// Stall is how long a client may send nothing of a body, or take nothing of an answer.
+	Stall time.Duration
+
+	patience time.Duration
+	unread   *unread
+	crowd    crowd
+	twin     *os.File // the same socket, to wait for a connection without taking it
+	queue    syscall.RawConn
+	conns    sync.Map // of *Conn
 
 	taking  atomic.Bool  // a connection may have left the kernel's queue, and not yet be in conns
 	failing atomic.Bool  // the queue cannot be emptied, so nobody waits for it
@@ -65,18 +80,24 @@ func Open(ctx context.Context, addr string, s *http.Server) (*Door, error) {
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
-	d := &Door{TCPListener: l, twin: twin}
+	unread, err := newUnread()
+	if err != nil {
+		return nil, errors.Join(err, twin.Close(), l.Close())
+	}
+	d := &Door{TCPListener: l, Memory: 256 << 20, Stall: time.Minute, patience: patience, unread: unread, twin: twin}
 	d.queue, _ = twin.SyscallConn() // fails only for nil
 	// Or a client could send a byte that is counted and never read, and so hold up all the others.
 	_ = d.queue.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_OOBINLINE, 1) })
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
-	s.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) }
+	s.Handler, s.MaxHeaderBytes, s.DisableGeneralOptionsHandler = guard(s.Handler), maxHead, true
+	s.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, inner(c))
+	}
 	s.ConnState = func(c net.Conn, state http.ConnState) {
 		if state == http.StateIdle {
-			c.(*Conn).idled.Store(now())
-			c.(*Conn).passed.Store(false)
+			inner(c).idle()
 		}
 	}
 	return d, nil
@@ -84,6 +105,22 @@ func Open(ctx context.Context, addr string, s *http.Server) (*Door, error) {
 
 // Accept implements net.Listener.
 func (d *Door) Accept() (net.Conn, error) {
+	for {
+		c, err := d.take()
+		if err != nil {
+			return nil, err
+		} else if c == nil {
+			continue
+		}
+		if c.loiter(); d.TLS != nil {
+			return secure{c}, nil
+		}
+		return c, nil
+	}
+}
+
+// take returns nil for a connection that it had to close.
+func (d *Door) take() (*Conn, error) {
 	if err := d.queue.Read(func(fd uintptr) bool { return queued(fd) }); err != nil {
 		return nil, err
 	}
@@ -93,16 +130,28 @@ func (d *Door) Accept() (net.Conn, error) {
 	if d.failing.Store(err != nil); err != nil {
 		return nil, err
 	}
-	c := &Conn{TCPConn: tcp, door: d}
-	c.raw, _ = tcp.SyscallConn() // fails only for nil
+	s := &socket{TCPConn: tcp}
+	c := &Conn{Conn: s, socket: s, door: d}
+	if s.conn = c; d.TLS != nil {
+		c.Conn = tls.Server(s, d.TLS)
+	}
+	s.asking.Store(true)         // for the handshake
+	s.raw, _ = tcp.SyscallConn() // fails only for nil
+	_ = s.raw.Control(func(fd uintptr) { s.fd = int32(fd) })
+	if d.unread.watch(s.fd) != nil {
+		tcp.Close()
+		return nil, nil
+	}
 	d.conns.Store(c, nil)
-	info, at := c.info()
+	info, at := s.info()
 	d.joined.Store(before(at, info.Last_data_sent)) // it has sent nothing yet
 	return c, nil
 }
 
 // Close implements net.Listener.
-func (d *Door) Close() error { return errors.Join(d.twin.Close(), d.TCPListener.Close()) }
+func (d *Door) Close() error {
+	return errors.Join(d.unread.epoll.Close(), d.twin.Close(), d.TCPListener.Close())
+}
 
 // queued reports whether connections wait to be taken from a listening socket.
 func queued(fd uintptr) bool {
@@ -112,30 +161,4 @@ func queued(fd uintptr) bool {
 
 func before(at moment, milliseconds uint32) moment {
 	return at - moment(milliseconds)*moment(time.Millisecond)
-}
-
-// sweep moves d.placed up to the oldest request that has no place. It looks
-// where a request can be in the order in which it gets there, and so misses none.
-func (d *Door) sweep() {
-	oldest, due := now(), d.sweepAt.Load()
-	if oldest < due || !d.sweepAt.CompareAndSwap(due, math.MaxInt64) {
-		return
-	}
-	// One at a time: among many connections a sweep is slow, and each waiter would start its own.
-	defer func() { d.sweepAt.Store(now() + moment(sweepEvery)) }()
-	joined, waiting := d.joined.Load(), false
-	_ = d.queue.Control(func(fd uintptr) { waiting = queued(fd) }) // a closed door has no queue
-	if (waiting || d.taking.Load()) && !d.failing.Load() {
-		oldest = min(oldest, joined)
-	}
-	for key := range d.conns.Range {
-		if c := key.(*Conn); !c.passed.Load() {
-			if arrived, unseen := c.arrival(); unseen {
-				oldest = min(oldest, arrived)
-			}
-		}
-	}
-	for placed := d.placed.Load(); placed < oldest && !d.placed.CompareAndSwap(placed, oldest); {
-		placed = d.placed.Load()
-	}
 }

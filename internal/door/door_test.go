@@ -34,6 +34,7 @@ func newRig(t *testing.T) *rig {
 	var err error
 	g.door, err = Open(t.Context(), "127.0.0.1:0", g.server)
 	g.check(err)
+	g.door.patience = time.Hour
 	t.Cleanup(func() { g.server.Close() })
 	return g
 }

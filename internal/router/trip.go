@@ -50,7 +50,7 @@ type Request struct {
 
 // Door keeps a request from being numbered before those that arrived earlier. *door.Conn is one.
 type Door interface {
-	Await(context.Context)
+	Await(context.Context) error
 	Pass()
 }
 
@@ -108,7 +108,7 @@ func (t *trip) enter(ctx context.Context) error {
 		waiting, cancel := context.WithDeadline(ctx, t.deadline)
 		defer cancel()
 		defer t.Door.Pass()
-		if t.Door.Await(waiting); waiting.Err() != nil {
+		if t.Door.Await(waiting) != nil {
 			t.obstacle = "the router was too busy"
 			return cmp.Or(ctx.Err(), t.refusal())
 		}

@@ -52,15 +52,21 @@ func TestMain(m *testing.M) {
 // rig is a cluster that has the template "probe".
 type rig struct{ *cluster.Running }
 
-func launch(nodes int, args ...string) (*rig, error) {
+func launchIn(dir string, nodes int, args ...string) (*rig, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	running, err := cluster.Launch(ctx, cluster.Options{Program: program, Dir: filepath.Join(scratch, newName("c")), Nodes: nodes, Workers: 8,
+	running, err := cluster.Launch(ctx, cluster.Options{Program: program, Dir: dir, Nodes: nodes, Workers: 8,
 		Args: append([]string{"--node-memory", "2GiB", "--checkpoint-every", "1h", "--lease", "1m"}, args...)})
+	return &rig{running}, err
+}
+
+func launch(nodes int, args ...string) (*rig, error) {
+	r, err := launchIn(filepath.Join(scratch, newName("c")), nodes, args...)
 	if err != nil {
 		return nil, err
 	}
-	r := &rig{running}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
 	if err := r.addProbe(ctx); err != nil {
 		return nil, errors.Join(err, r.Stop())
 	}

@@ -149,13 +149,13 @@ func TestForgedTokens(t *testing.T) {
 }
 
 // streams opens an event stream and a WebSocket, and returns a function that waits for both to be broken off.
-func streams(t *testing.T, r *rig, token, id string) (awaitCut func()) {
+func streams(t *testing.T, r *rig, router int, token, id string) (awaitCut func()) {
 	t.Helper()
-	c := r.as(t, 1, token)
+	c := r.as(t, router, token)
 	events, err := c.Open(t.Context(), http.MethodGet, client.ActorPath(id, "events"), nil, nil)
 	check(t, err)
 	socket, _, err := websocket.Dial(t.Context(), c.URL+client.ActorPath(id, "socket"),
-		&websocket.DialOptions{HTTPClient: r.Client(1).HTTP, HTTPHeader: http.Header{"Authorization": {"Bearer " + token}, "Torpor-Wait": {patience.String()}}})
+		&websocket.DialOptions{HTTPClient: r.Client(router).HTTP, HTTPHeader: http.Header{"Authorization": {"Bearer " + token}, "Torpor-Wait": {patience.String()}}})
 	check(t, err)
 	return func() {
 		t.Helper()
@@ -180,7 +180,7 @@ func TestRevocation(t *testing.T) {
 	if child.Parent != parent.ID || !child.Expires.Equal(parent.Expires) {
 		t.Errorf("%+v would outlive %+v", child, parent)
 	}
-	awaitCut := streams(t, r, child.Token, id)
+	awaitCut := streams(t, r, 1, child.Token, id)
 
 	for range 2 {
 		check(t, r.admin(t).RevokeToken(t.Context(), parent.ID))

@@ -1,0 +1,28 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/door"
+)
+
+func (d *daemon) openDoor(ctx context.Context, s *http.Server) (*door.Door, error) {
+	front, err := door.Open(ctx, d.Listen, s)
+	if err != nil {
+		return nil, cannotListen(err)
+	}
+	if d.TLSCert != "" {
+		if front.TLS, err = door.LoadTLS(d.TLSCert, d.TLSKey, d.Log); err != nil {
+			return nil, errors.Join(err, front.Close())
+		}
+	}
+	front.Memory, front.Stall = d.crowdMemory(), cmp.Or(d.Stall, front.Stall)
+	s.ReadHeaderTimeout, s.IdleTimeout = front.Stall/2, 5*time.Minute
+	d.metrics.Gauge("torpor_crowd_bytes", "Memory that is held for connections which are idle, or have yet to show a token.", front.Held)
+	d.metrics.Counter("torpor_crowd_closed_total", "Such connections that were closed to make room.", front.Closed)
+	return front, nil
+}

@@ -1,0 +1,193 @@
+package front
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+func (r *rig) signalAll(t *testing.T, role string, sig syscall.Signal) {
+	t.Helper()
+	for _, p := range r.Info().Role(role) {
+		check(t, r.Signal(p.Name, sig))
+	}
+}
+
+func (r *rig) kill(t *testing.T, name string) {
+	t.Helper()
+	check(t, r.Signal(name, syscall.SIGKILL))
+	check(t, r.Wait(t.Context(), name))
+}
+
+func (r *rig) restart(t *testing.T, name string) {
+	t.Helper()
+	check(t, r.Restart(name))
+	check(t, r.Ready(t.Context(), name))
+}
+
+func TestRevocationThroughFaults(t *testing.T) {
+	t.Parallel()
+	r := own(t, 2)
+	missed, kept := r.token(t, client.Scope{Read: true}, 0), r.token(t, client.Scope{Read: true}, 0)
+	const call = "GET /metrics" // which needs no registry
+	expect(t, "200", r.as(t, 1, missed.Token), call, "")
+
+	t.Log("a router that was down does not take a token that was revoked meanwhile")
+	r.kill(t, "node-2")
+	check(t, r.admin(t).RevokeToken(t.Context(), missed.ID))
+	r.restart(t, "node-2")
+	expect(t, unauthenticated, r.as(t, 1, missed.Token), call, "")
+	expect(t, "200", r.as(t, 1, kept.Token), call, "")
+
+	t.Log("a router that cannot reach the registry stops taking tokens that can be revoked")
+	r.signalAll(t, cluster.RoleRegistry, syscall.SIGSTOP)
+	defer r.signalAll(t, cluster.RoleRegistry, syscall.SIGCONT)
+	until(t, "503 not_delivered", r.as(t, 1, kept.Token), call, "Torpor-Wait: 0s")
+	expect(t, unauthenticated, r.as(t, 1, missed.Token), call, "")
+	expect(t, "200", r.as(t, 1, r.Info().Token), call, "")
+	r.signalAll(t, cluster.RoleRegistry, syscall.SIGCONT)
+	expect(t, "200", r.as(t, 1, kept.Token), call, "")
+}
+
+// lossy is a proxy to a router that passes each request on, and loses the answers to the first few.
+func lossy(t *testing.T, to *client.Client, lose *atomic.Int32) string {
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		resp, err := to.Do(r.Context(), r.Method, r.RequestURI, r.Header, r.Body)
+		if err != nil || lose.Add(-1) >= 0 {
+			panic(http.ErrAbortHandler)
+		}
+		for name, values := range resp.Header {
+			w.Header()[name] = values
+		}
+		w.WriteHeader(resp.Status)
+		w.Write(resp.Body)
+	}))
+	t.Cleanup(s.Close)
+	return s.URL
+}
+
+func patient(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func TestTheClientRepeatsOnlyWhatIsSafe(t *testing.T) {
+	t.Parallel()
+	r, ctx := pair(t), patient(t)
+	var lose atomic.Int32
+	c, id := client.New(lossy(t, r.admin(t), &lose), "").Retrying(), newName("lossy")
+
+	lose.Store(2)
+	check(t, c.CreateActor(ctx, id, "probe"))
+	lose.Store(2)
+	resp, err := c.Call(ctx, id, http.MethodPost, "/once", nil, []byte("body"))
+	check(t, err)
+	if notes := r.notes(t, id); resp.Header.Get("Torpor-Replayed") != "true" || !slices.Equal(notes, []string{"once"}) {
+		t.Errorf("the actor got %q, and the answer is %v", notes, resp.Header)
+	}
+	lose.Store(1)
+	if _, err := c.Session(id).Call(ctx, http.MethodPost, "/?status=503", nil, nil); err != nil {
+		t.Errorf("a guest's own 503 is %v", err)
+	}
+	lose.Store(1)
+	_, err = c.Do(ctx, http.MethodPost, client.ActorPath(id, "stream"), nil, io.LimitReader(new(zeros), 10))
+	if e, ok := errors.AsType[*client.Error](err); !ok || e.Code != client.Unconfirmed || e.Key == "" {
+		t.Errorf("a body that cannot be sent again: %v", err)
+	}
+	lose.Store(1)
+	check(t, c.DeleteActor(ctx, id))
+	if err := c.DeleteActor(ctx, id); client.Code(err) != client.NotFound {
+		t.Errorf("a second deletion: %v", err)
+	}
+
+	lose.Store(1)
+	if _, err := c.CreateToken(ctx, client.Scope{Actor: id}, 0, ""); client.Code(err) != client.Unconfirmed {
+		t.Errorf("a token whose answer was lost: %v", err)
+	}
+	tokens, err := c.Tokens(ctx)
+	check(t, err)
+	if made := len(slices.DeleteFunc(tokens, func(token client.Token) bool { return token.Actor != id })); made != 1 {
+		t.Errorf("%d tokens were made", made)
+	}
+}
+
+type zeros struct{}
+
+func (*zeros) Read(p []byte) (int, error) {
+	clear(p)
+	return len(p), nil
+}
+
+func TestASessionThroughFaults(t *testing.T) {
+	t.Parallel()
+	r, ctx := own(t, 2, "--lease", "5s"), patient(t)
+	id := r.actor(t, "session")
+	routers := r.Info().Routers
+	s := client.New(routers[0], r.Info().Token).Retrying(routers[1]).Session(id)
+
+	// want is what the actor must have noted, going only by what the session has told.
+	type ack struct {
+		note   string
+		answer *client.Response
+	}
+	var want []ack
+	rollbacks := 0
+	call := func(query string, header http.Header) {
+		t.Helper()
+		for {
+			note := newName("n")
+			answer, err := s.Call(ctx, http.MethodPost, note+query, header, nil)
+			if lost, ok := errors.AsType[*client.RollbackError](err); ok {
+				if _, err := s.Pause(ctx); client.Code(err) != client.StateLost && client.Code(err) != client.Unconfirmed {
+					t.Fatalf("the session went on unasked: %v", err)
+				}
+				want = slices.DeleteFunc(want, func(a ack) bool { return lost.Undid(a.answer) })
+				rollbacks++
+				s.Accept(lost)
+				continue
+			}
+			check(t, err)
+			want = append(want, ack{note, answer})
+			var got struct{ Notes []string }
+			check(t, json.Unmarshal(answer.Body, &got))
+			if !slices.EqualFunc(got.Notes, want, func(note string, a ack) bool { return note == a.note }) {
+				t.Fatalf("the actor has %q, want %v", got.Notes, want)
+			}
+			return
+		}
+	}
+	holder := func() string { return want[len(want)-1].answer.Header.Get("Torpor-Node") }
+	other := map[string]string{"node-1": "node-2", "node-2": "node-1"}
+	unsaved := "?header=Torpor-Keep-Awake:1h"
+
+	call("", http.Header{"Torpor-Durable": {"true"}})
+	_, err := s.Pause(ctx)
+	check(t, err)
+	t.Log("its router freezes")
+	check(t, r.Signal("node-1", syscall.SIGSTOP))
+	defer r.Signal("node-1", syscall.SIGCONT)
+	call(unsaved, nil)
+	check(t, r.Signal("node-1", syscall.SIGCONT))
+
+	for range 2 {
+		t.Log("the actor's node dies, with work unsaved")
+		call(unsaved, nil)
+		dead, before := holder(), rollbacks
+		r.kill(t, dead)
+		if call(unsaved, nil); rollbacks == before || holder() != other[dead] {
+			t.Errorf("after %s died, %s answered, and the session told of no rollback", dead, holder())
+		}
+		r.restart(t, dead)
+	}
+}
