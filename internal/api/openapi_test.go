@@ -18,7 +18,7 @@ func TestTheSpecHasEveryCallAndNoOther(t *testing.T) {
 		t.Fatal(err)
 	}
 	wildcard := regexp.MustCompile(`\{[^}]*\}`)
-	served := map[string]bool{"GET /healthz": true, "POST /v1/actors/{}/http/{}": true} // these go round the mux
+	served := map[string]bool{"GET /healthz": true, "GET /readyz": true, "POST /v1/actors/{}/http/{}": true} // these go round the mux
 	s, _ := newServer(t)
 	for _, pattern := range s.patterns {
 		// What lies elsewhere is not our own API, but Go's profiles, pages, or the protocols of others.
@@ -32,7 +32,7 @@ func TestTheSpecHasEveryCallAndNoOther(t *testing.T) {
 			if !served[call] {
 				t.Errorf("docs/openapi.yaml has %s %s, which the server does not", method, path)
 			}
-			if delete(served, call); op.Responses.Default() == nil && path != "/healthz" {
+			if delete(served, call); op.Responses.Default() == nil && op.Security == nil {
 				t.Errorf(`%s %s needs the response default: {$ref: "#/components/responses/Problem"}`, method, path)
 			}
 		}
