@@ -10,6 +10,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/bench/stock"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/store/replica"
 )
 
@@ -113,7 +114,7 @@ func (r *run) linkRate(ctx context.Context, near bool) (rate float64, err error)
 	err = each(ctx, ids, len(ids), func(ctx context.Context, id actor.PackID) error {
 		data := make([]byte, stock.ObjectSize)
 		rand.Read(data)
-		return r.store.Put(ctx, id, data)
+		return r.store.Put(ctx, id, pack.Disguise(id, data))
 	})
 	var rates []float64
 	for len(rates) < 5 && err == nil {

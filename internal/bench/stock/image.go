@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
 )
 
 // An image is cut into objects of ObjectSize, of which Transfers move at once.
@@ -53,7 +54,7 @@ func (a *Actor) upload(ctx context.Context) error {
 	}
 	buffers := make(chan []byte, Transfers)
 	for range Transfers {
-		buffers <- make([]byte, ObjectSize)
+		buffers <- make([]byte, ObjectSize+2*pack.Margin)
 	}
 	return transfer(ctx, a.image, func(ctx context.Context, o object) error {
 		f, err := os.Open(filepath.Join(a.staging(), o.file))
@@ -63,10 +64,10 @@ func (a *Actor) upload(ctx context.Context) error {
 		defer f.Close()
 		buf := <-buffers
 		defer func() { buffers <- buf }()
-		if _, err := io.ReadFull(io.NewSectionReader(f, o.off, int64(o.size)), buf[:o.size]); err != nil {
+		if _, err := io.ReadFull(io.NewSectionReader(f, o.off, int64(o.size)), buf[pack.Margin:][:o.size]); err != nil {
 			return err
 		}
-		return a.cfg.Store.Put(ctx, o.id, buf[:o.size])
+		return a.cfg.Store.Put(ctx, o.id, pack.Disguise(o.id, buf[:o.size+2*pack.Margin]))
 	})
 }
 
@@ -85,7 +86,7 @@ func (a *Actor) download(ctx context.Context) error {
 		maps[name] = m
 	}
 	return transfer(ctx, a.image, func(ctx context.Context, o object) error {
-		data, err := a.cfg.Store.Read(ctx, o.id, 0, o.size, nil)
+		data, err := a.cfg.Store.Read(ctx, o.id, pack.Margin, o.size, nil)
 		if err != nil {
 			return err
 		}
