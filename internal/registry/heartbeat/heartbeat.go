@@ -44,45 +44,60 @@ type Server interface {
 }
 
 type silence struct {
-	revision int64 // of the last beat
-	length   time.Duration
+	revision    int64 // of the last beat
+	length, ttl time.Duration
 }
 
-// Expire ends overdue leases while leads says so, until ctx ends. A new leader gives each lease its whole time again.
+// inherited is how much of a silence counts with a member that has just been elected. A node may have died with the old leader,
+// and its actors should not wait for the election and then for a whole lease. But a live node could not beat meanwhile
+// either, so it keeps four fifths of its time, and all of it after an outage, when the registry is the likelier culprit.
+func (s silence) inherited() time.Duration {
+	if s.length > s.ttl/2 {
+		return 0
+	}
+	return min(s.length, s.ttl/5)
+}
+
+// Expire ends overdue leases while leads says so, until ctx ends. Otherwise it only listens.
 func Expire(ctx context.Context, s Server, leads func() bool) {
 	tick := time.NewTicker(scanEvery)
 	defer tick.Stop()
 	var silences map[string]silence
-	for last := time.Now(); ctx.Err() == nil; {
+	for last, led := time.Now(), false; ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-tick.C:
 		}
 		step := min(time.Since(last), maxStep)
-		if last = time.Now(); leads() {
-			silences = scan(ctx, s, silences, step)
-		} else {
-			silences = nil
+		leading := leads()
+		if leading && !led {
+			for key, quiet := range silences {
+				quiet.length = quiet.inherited()
+				silences[key] = quiet
+			}
 		}
+		last, led = time.Now(), leading
+		silences = scan(ctx, s, silences, step, leading)
 	}
 }
 
-func scan(ctx context.Context, s Server, before map[string]silence, step time.Duration) map[string]silence {
+func scan(ctx context.Context, s Server, before map[string]silence, step time.Duration, leading bool) map[string]silence {
 	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 	defer cancel()
-	// The read needs a quorum, as a beat does. Without one, silence means nothing.
-	beats, err := s.Range(ctx, &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(prefixEnd)})
+	// The leader's read needs a quorum, as a beat does. Without one, silence means nothing.
+	beats, err := s.Range(ctx, &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(prefixEnd), Serializable: !leading})
 	if err != nil {
 		return before
 	}
 	now := make(map[string]silence, len(beats.Kvs))
 	for _, beat := range beats.Kvs {
-		key, quiet := string(beat.Key[len(prefix):]), silence{revision: beat.ModRevision}
+		ms, _ := strconv.ParseInt(string(beat.Value), 10, 64)
+		key, quiet := string(beat.Key[len(prefix):]), silence{revision: beat.ModRevision, ttl: time.Duration(ms) * time.Millisecond}
 		if was := before[key]; was.revision == beat.ModRevision {
 			quiet.length = was.length + step
 		}
 		now[key] = quiet
-		if ms, _ := strconv.ParseInt(string(beat.Value), 10, 64); quiet.length.Milliseconds() >= ms {
+		if leading && quiet.length >= quiet.ttl {
 			unchanged := &pb.Compare{Key: beat.Key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: beat.ModRevision}}
 			_, _ = s.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{unchanged}, Success: End(key)}) // or at the next scan
 		}
