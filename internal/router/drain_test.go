@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"testing"
@@ -106,4 +107,31 @@ func TestTheLastNodeIsDrainedOnlyByForce(t *testing.T) {
 	g.wantError(result{err: g.routers[0].Drain(g.Context(), "node-0", peer.Drain{}, false)}, actor.Conflict)
 	g.check(g.routers[0].Drain(g.Context(), "node-0", peer.Drain{}, true))
 	g.awaitDrained()
+}
+
+// The node is done once its answer is in the router's buffers, and may leave before a slow client has taken it.
+func TestAnAnswerOutlivesANodeThatLeavesInOrder(t *testing.T) {
+	g, id := newDrainRig(t, "/")
+	r, nodes := g.routers[1], slices.Clone(g.routers[1].members.all())
+	leaver, more := r.members.live(nodes[0].Holder), make(chan struct{})
+	g.meddle.Store(new(func(ctx context.Context, n peer.Node, a *peer.Attempt, emit func(peer.Event) error) error {
+		err := n.Serve(ctx, a, emit)
+		<-more
+		for range 64 {
+			err = cmp.Or(err, emit(peer.Event{Stage: peer.Flowing, Body: []byte(".")}))
+		}
+		return err
+	}))
+	req := call(id, "b", "/trickle")
+	req.Arrived = time.Now()
+	g.check(r.Do(t.Context(), req, func(e peer.Event) error {
+		if e.Stage == peer.Begun {
+			nodes[0].Draining = true
+			r.SetNodes(nodes)
+			r.SetNodes(nodes[1:])
+			<-leaver.gone
+			close(more)
+		}
+		return nil
+	}))
 }

@@ -3,6 +3,7 @@ package router
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -30,6 +31,8 @@ type members struct {
 type member struct {
 	actor.Node
 	gone chan struct{} // closed once the router has given up on it
+	// leaving is its Draining, as last announced.
+	leaving atomic.Bool
 
 	// Guarded by members.mu.
 	missed  time.Time // when its lease went; zero while it has one
@@ -48,6 +51,7 @@ func (m *members) set(nodes []actor.Node) {
 		} else {
 			m.byHolder[n.Holder] = &member{Node: n, gone: make(chan struct{})}
 		}
+		m.byHolder[n.Holder].leaving.Store(n.Draining)
 	}
 	for h, old := range m.byHolder {
 		if !present[h] && old.missed.IsZero() {

@@ -340,7 +340,10 @@ func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 		ack := max(r.acks.Timeout(), r.cfg.Lease/16) // a long lease says that silence is common here
 		giveUp.Reset(min(ack+time.Duration(len(t.Body)/bytesPerMicrosecond)*time.Microsecond, time.Until(t.deadline)+lateness))
 	}
-	for {
+	for gone := rt.to.gone; ; {
+		if gone == nil {
+			giveUp.Reset(max(silence, r.cfg.Lease))
+		}
 		var e peer.Event
 		select {
 		case e = <-events:
@@ -351,8 +354,12 @@ func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 				r.acks.Took(time.Since(sent))
 			}
 			return errSilent
-		case <-rt.to.gone:
-			return errGone
+		case <-gone:
+			if !t.answering || !rt.to.leaving.Load() {
+				return errGone
+			}
+			gone = nil // it has left in order, and the rest of its answer may still be in our buffers
+			continue
 		case <-ctx.Done():
 			return ctx.Err()
 		}
