@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/torpor-dev/torpor/internal/base"
 	"github.com/torpor-dev/torpor/internal/sandbox"
 	"github.com/torpor-dev/torpor/internal/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/volume"
@@ -54,6 +55,17 @@ func plain(found string, need func() error) check {
 	return func() (string, error) { return found, need() }
 }
 
+// optional looks for a file that only some templates need.
+func optional(find func(bin string) (string, error), bin string) check {
+	return func() (string, error) {
+		path, err := find(bin)
+		if err != nil {
+			return "", warning{err}
+		}
+		return path, nil
+	}
+}
+
 func (c Config) has(role string) bool { return slices.Contains(c.Roles, role) }
 
 // Examine makes every check. It changes nothing.
@@ -79,6 +91,8 @@ func Examine(c Config) (findings []Finding) {
 		{"mappings", node, mappings},
 		{"files", true, files},
 		{"sandbox", node, plain("is beside torpor", func() error { return sandbox.CheckBuild(filepath.Join(c.Bin, "sandbox")) })},
+		{"agent", node, optional(base.Agent, c.Bin)},
+		{"base", node, optional(base.Files, c.Bin)},
 		{"mke2fs", node, plain("is installed", volume.CheckMke2fs)},
 		{"weed", c.has("store"), func() (string, error) { return seaweed.Program(c.Bin) }},
 		{"file system", true, c.fileSystem},

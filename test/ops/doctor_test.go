@@ -71,6 +71,7 @@ func TestDoctorSaysHowToMendWhatIsBroken(t *testing.T) {
 		{"sandbox", doctor.Fault, "make build", hide + "$BIN/sandbox; $DOCTOR"},
 		{"sandbox", doctor.Fault, "noexec", "mount --bind $BIN/sandbox $BIN/sandbox; mount -o remount,bind,noexec $BIN/sandbox; $DOCTOR"},
 		{"weed", doctor.Fault, "make build", "mount --bind /dev/null $BIN/weed; $DOCTOR"},
+		{"agent", doctor.Warning, "make", "touch $D/torpor; mount --bind $BIN/torpor $D/torpor; $D/torpor doctor --json"},
 		{"mke2fs", doctor.Fault, "e2fsprogs", "mount --bind /dev/null /sbin/mke2fs; $DOCTOR"},
 		{"file system", doctor.Fault, "on a disk", hide + "$D; $DOCTOR --role registry"},
 		{"file system", doctor.Warning, "on a disk", hide + "$D; $DOCTOR --role node"},
