@@ -65,14 +65,15 @@ func (c *claims) takePorts(first, count int) error {
 // pickPorts claims count consecutive free ports. They are outside the range that the kernel
 // gives to outgoing connections, one of which could take a port while its process is down.
 func (c *claims) pickPorts(count int) (int, error) {
-	low, high := 32768, 60999
+	const usualLow, usualHigh = 32768, 60999 // in a new network namespace, whatever the machine has
+	low, high := usualLow, usualHigh
 	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
 		fmt.Sscan(string(text), &low, &high)
 	}
 	const tries = 2000
 	for try := range tries {
 		first := lowestPort + rand.IntN(maxPort-lowestPort-count)
-		ephemeral := first+count > low && first <= high
+		ephemeral := first+count > low && first <= high || first+count > usualLow && first <= usualHigh
 		// Some machines give the whole range to outgoing connections.
 		if (!ephemeral || try > tries/2) && c.takePorts(first, count) == nil {
 			return first, nil
