@@ -18,9 +18,9 @@ const (
 	// A node that has lost its lease stays in view for goneFor.
 	goneFor = 5 * time.Minute
 
-	// The registry counts up to maxCounted keys, every countEvery, or ten times as seldom once that is only a sample.
-	maxCounted, countEvery = 32768, time.Second
-	countTimeout           = 3 * time.Second
+	// The registry counts about maxCounted keys at most: every minCountRest if it has few, and every maxCountRest if it has so many.
+	maxCounted, minCountRest, maxCountRest = 32768, time.Second, 10 * time.Second
+	countTimeout                           = 3 * time.Second
 )
 
 type gatherer struct {
@@ -96,10 +96,7 @@ func (g *gatherer) gather() actor.Overview {
 }
 
 func (c count) lasts() time.Duration {
-	if c.estimated {
-		return 10 * countEvery
-	}
-	return countEvery
+	return max(minCountRest, maxCountRest*time.Duration(min(c.n, maxCounted))/maxCounted)
 }
 
 func (g *gatherer) ask(w *watched, sample Sample) {

@@ -10,11 +10,17 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// firstShift is the share of the actors, as a power of two, that says how large a share can be afforded.
-const firstShift = 10
+const (
+	// The first two bytes of a uid put its actor in one of so many lots.
+	lots = 1 << 16
+	// The first firstLots of them say how many more can be afforded.
+	firstLots = lots >> 10
+	// No write waits for a count of much more than keysAtOnce.
+	keysAtOnce = 2048
+)
 
 // Count returns how many actors there are, and counts about most of them at most. If there are
-// more, it is an estimate: uids are random, so those that begin with some zero bits are a fair sample.
+// more, it is an estimate: uids are random, so those in the first lots are a fair sample.
 // To count them all, etcd would walk millions of keys under the lock that every write needs.
 func (r *Registry) Count(ctx context.Context, most int64) (n int64, exact bool, err error) {
 	owners := getSpan(prefixed(ownerPrefix))
@@ -27,26 +33,39 @@ func (r *Registry) Count(ctx context.Context, most int64) (n int64, exact bool, 
 	for i, kv := range all(resp, 0) {
 		copy(templates[i][:], kv.Key[len(ownerPrefix):])
 	}
-	if n, err = r.countShare(ctx, templates, firstShift); err != nil {
+	first, err := r.countLots(ctx, templates, 0, firstLots)
+	if err != nil {
 		return 0, false, err
 	}
-	shift := 0
-	for shift < firstShift && n<<firstShift>>shift > most {
-		shift++
+	fit := func(keys int64) int { // so many lots hold no more than keys
+		some := lots
+		for some > firstLots && first*int64(some/firstLots) > keys {
+			some /= 2
+		}
+		return some
 	}
-	n, err = r.countShare(ctx, templates, shift)
-	return n << shift, shift == 0, err
+	sample := fit(most)
+	for from, step := 0, min(sample, fit(keysAtOnce)); from < sample; from += step {
+		counted, err := r.countLots(ctx, templates, from, from+step)
+		if err != nil {
+			return 0, false, err
+		}
+		n += counted
+	}
+	return n * int64(lots/sample), sample == lots, nil
 }
 
-// countShare counts the users of templates whose uids begin with shift zero bits.
-func (r *Registry) countShare(ctx context.Context, templates []actor.UID, shift int) (n int64, err error) {
+// countLots counts the users of templates in the lots from from up to, but not including, to.
+func (r *Registry) countLots(ctx context.Context, templates []actor.UID, from, to int) (n int64, err error) {
+	lot := func(n int) string { return string(binary.BigEndian.AppendUint16(nil, uint16(n))) }
 	for some := range slices.Chunk(templates, maxBatch) {
 		ops := make([]*pb.RequestOp, len(some))
 		for i, uid := range some {
 			s := usersOf(uid)
-			if shift > 0 {
-				s.to = s.from + string(binary.BigEndian.AppendUint16(nil, 1<<(16-shift)))
+			if to < lots {
+				s.to = s.from + lot(to)
 			}
+			s.from += lot(from)
 			ops[i] = getSpan(s)
 			ops[i].GetRequestRange().CountOnly = true
 		}

@@ -26,18 +26,22 @@ func TestCountIsExactOrASample(t *testing.T) {
 	must(r.Delete(ctx, "box-7"))
 	equal(t, "the count", fmt.Sprint(count(1<<20)), "2999 true")
 
-	// The uids are random, so the share is checked against them, and not against chance.
-	recs, templates := first(r.List(ctx, "", 5000)), must(r.Templates(ctx))
-	for _, shift := range []int{1, 8, firstShift} {
-		var want int64
+	// The uids are random, so a sample is checked against them, and not against chance.
+	recs := first(r.List(ctx, "", 5000))
+	below := func(lot int) (n int64) {
 		for _, rec := range recs {
-			if (int(rec.UID[0])<<8|int(rec.UID[1]))>>(16-shift) == 0 {
-				want++
+			if int(rec.UID[0])<<8|int(rec.UID[1]) < lot {
+				n++
 			}
 		}
-		equal(t, fmt.Sprint("the share at ", shift), must(r.countShare(ctx, []actor.UID{templates[0].UID, templates[1].UID}, shift)), want)
-		if shift == firstShift && want > 0 {
-			equal(t, "the cheapest estimate", fmt.Sprint(count(0)), fmt.Sprint(want<<shift, false))
+		return n
+	}
+	seen := below(firstLots)
+	for _, share := range []int64{2, 16, lots / firstLots} {
+		want := fmt.Sprint(below(lots/int(share))*share, false)
+		if seen == 0 { // there seem to be few enough
+			want = "2999 true"
 		}
+		equal(t, fmt.Sprint("an estimate from one in ", share), fmt.Sprint(count(seen*lots/firstLots/share)), want)
 	}
 }
