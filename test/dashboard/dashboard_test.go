@@ -210,7 +210,7 @@ func (r rig) aFrozenNodeAndAFrozenRouter(t *testing.T) {
 		look()
 	}
 	whileFrozen("node-1", func() { // the one that gathers
-		p.shows("#status, #node-count, .node[data-state=silent] div:first-child", `Live \| 3 nodes · 1 silent \| node-1 Not answering`)
+		p.shows("#status, #node-count, .node[data-state=silent] > :first-child", `Live \| 3 nodes · 1 silent \| node-1 Not answering`)
 	})
 	whileFrozen("node-2", func() {
 		p.shows("#status, #banner", `(Stale|Unreachable) \| .* What you see is \d+ (s|min) old.*`)

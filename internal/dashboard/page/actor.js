@@ -74,7 +74,7 @@ function events(stay, previous) {
   }
   if (ends[stay.end]) {
     const target = stay.checkpoint ? `checkpoint ${stay.checkpoint}` : "its template";
-    const lost = stay.lost ? `Lost ${requests(stay.lost)}` : !stay.rolled_back ? "Nothing was lost" : tiers.length > 0 && "Lost the work of a hold or a stream";
+    const lost = stay.lost ? `Lost ${requests(stay.lost)}` : !stay.rolled_back ? stay.end !== "unknown" && "Nothing was lost" : tiers.length > 0 && "Lost the work of a hold or a stream";
     out.push(event(stay.rolled_back ? "rollback" : "ended", stay.ended, stay.rolled_back ? `Rolled back to ${target}` : ends[stay.end],
       el("p", stay.rolled_back && ends[stay.end] + ". ", lost && el("span.lost", lost + ".")),
       stay.cause && el("code", stay.cause)));

@@ -3,7 +3,7 @@
 import { $, actorHash, bytes, el, fill, percent, plural, whole } from "./dom.js";
 
 const maxRows = 12, rowsUnderMap = 4, maxNamedSlots = 32;
-const trouble = { pending: "Waiting for its answer", silent: "Not answering", gone: "Gone: it left, or lost its lease" };
+const trouble = { pending: "Waiting for its answer", silent: "Not answering", gone: "Left, or lost its lease" };
 
 // Elements are kept by node's name, so that an actor stays in its slot, and colours can fade.
 const rows = new Map(), tiles = new Map();
@@ -58,12 +58,11 @@ function showTile(tile, node) {
   tile.classList.toggle("picked", node.name === picked);
 }
 
-const newRow = ({ name }) => el("div.node", el("div", el("b", name), el("span.note")), el("div.slots"));
+const newRow = ({ name }) => el("div.node", el("div", el("div.title", el("b", name), el("span.waiting")), el("span.note")), el("div.slots"));
 
 function showRow(row, node) {
-  fill($(".note", row), trouble[node.state] ?? [
-    `${whole(node.frozen)} frozen · ${bytes(node.memory_bytes)}`,
-    (node.draining || node.waiting > 0) && el("span.waiting", node.draining ? "draining" : `${whole(node.waiting)} waiting`)]);
+  fill($(".note", row), trouble[node.state] ?? `${whole(node.frozen)} frozen · ${bytes(node.memory_bytes)}`);
+  fill($(".waiting", row), node.draining ? "draining" : node.waiting > 0 && `${whole(node.waiting)} waiting`);
   $(".note", row).title = node.state === "up" ? `Its actors may use ${bytes(node.memory_limit_bytes)} of RAM` : "";
 
   const box = $(".slots", row);
@@ -76,7 +75,8 @@ function showRow(row, node) {
     const worker = running.get(slot.textContent) ?? arrivals.shift();
     slot.className = worker ? (worker.idle ? "slot idle" : "slot busy") : "slot";
     if ((worker?.id ?? "") === slot.textContent) continue;
-    slot.textContent = slot.title = worker?.id ?? "";
+    slot.title = worker?.id ?? "";
+    fill(slot, worker && el("bdi", worker.id));
     if (worker) slot.href = actorHash(worker.id);
     else slot.removeAttribute("href");
   }
