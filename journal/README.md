@@ -37,6 +37,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [one-wake](one-wake.md): a timeline of a wake from the store, and what halved it
 - [eviction](eviction.md): which actor leaves RAM; and [memory-bound](memory-bound.md): how much there is
 - [priorities](priorities.md): who goes first on the link to the store; and [admission](admission.md): a storm when that link is full
+- [dashboard](dashboard.md): where an actor's timeline lives, and counting 2,000,000 actors without stopping the registry
 - [fleet](fleet.md): 1,000 nodes and 2,000,000 actors on one machine; and [ten-times](ten-times.md): what breaks beyond that
 - [measuring](measuring.md), [peer-and-floor](peer-and-floor.md): the benchmark, and what it compares with
 
