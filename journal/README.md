@@ -16,12 +16,14 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 **Checkpoints**
 - [format-and-index](format-and-index.md), [codec](codec.md), [compaction](compaction.md), [collection](collection.md)
 - [store](store.md): three copies, with no master; [repair](repair.md); and [store-at-size](store-at-size.md): up to a thousand servers
+- [encryption](encryption.md): sealing each frame, where keys come from, and the cost
 
 **The promises**
 - [routing](routing.md): where the mailbox lives, and how order is kept
 - [registry-client](registry-client.md): why leases are not etcd's; and [lapsed-leases](lapsed-leases.md)
 - [member-rejoin](member-rejoin.md): a registry member with an empty or old disk, and restoring a backup
 - [crashing-guests](crashing-guests.md): half an answer, and a guest that exits at every wake
+- [timers](timers.md): keeping them in step with a guest that may roll back
 - [door](door.md): when a request arrived, and why the router was late
 - [steady-tests](steady-tests.md): hunting for tests that fail by chance
 - [model](model.md), [verify](verify.md), [one-machine-cluster](one-machine-cluster.md): how they are checked

@@ -1,0 +1,38 @@
+# Timers
+
+A guest asks to be woken at a time. That has to survive crashes, arrive once, and cost nothing for the two million actors that have none.
+Nothing here was a question of speed, so the options were weighed and only one was built.
+
+## Where they are kept
+
+| option | |
+|---|---|
+| in the checkpoint | Exactly in step with the guest, but nobody could find what is due without opening every actor. |
+| a field of the record | Every request would rewrite it, and finding what is due would be a scan. |
+| a key for each timer | A late copy of "set, if absent" could bring back one that had been cancelled. |
+| **one key for all of an actor's timers, and one in an index by time** | An actor with none has neither. One comparison guards every change, and the bound of 64 is easy to keep. |
+
+The index is in 16 shares, so at most 16 nodes look at it, each with one read every 250 ms, however large the cluster.
+
+## In step with a guest that may roll back
+
+Our first plan wrote the guest's wishes to the registry before its answer left. It has a hole. A guest has a timer for 10:00, a request
+cancels it, and the node dies before the next checkpoint. The guest wakes as it was, waits for 10:00, and nothing comes.
+
+| option | |
+|---|---|
+| write them with the commit | Exact, but the answer would promise a timer that a crash could still lose, and every commit would have to know of timers. |
+| mark each change with its seq, and judge it by the record's lost ranges when it is due | Exact, and needs no save. But a guest that puts a timer off at each request keeps an entry for each until they settle. |
+| **add before the checkpoint, and remove after it** | The answer waits for a save. A crash in between leaves both timers, so one fires needlessly, and none is missed. |
+
+## Firing once
+
+A firing is an ordinary durable request, with an id made from the timer's nonce. So the ledger makes it safe for two nodes to fire one timer,
+and the claim that a node takes first only saves effort. The timer goes when the answer begins, which is after the checkpoint.
+If a repeat is told `rolled_back`, the timer gets a new id.
+
+That showed a gap in the API. A durable repeat whose answer was too large to keep was told `already_ran` at once, when a crash could
+still undo the request. It now waits for the checkpoint, as a replayed answer does.
+
+The runtime's own timers, which end an E2B sandbox, delete in one transaction with a check that the timer still stands. Otherwise a
+client could be told that its sandbox has another hour, and lose it a moment later. After a restore from a backup they only pause it, for the same reason.
