@@ -61,7 +61,7 @@ func (s *server) authenticate(r *http.Request) (_ *http.Request, stop func(), er
 // admit is the rest of authenticate. It gives the request its share of the router's memory.
 func (s *server) admit(r *http.Request, g token.Grant) (_ *http.Request, stop func(), err error) {
 	share := s.budget.open(g)
-	if err := share.take(requestCost + 3*int64(headSize(r))); err != nil {
+	if err := share.take(share.cost(r)); err != nil {
 		return nil, nil, err
 	}
 	door.Of(r).Admit()

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/door"
 	"github.com/torpor-dev/torpor/internal/token"
 )
 
@@ -50,11 +51,20 @@ type share struct {
 
 // open returns an empty share. Tokens that were minted from an issued one count as that one, or minting would be a way to more.
 func (b *budget) open(g token.Grant) *share {
-	s := &share{budget: b, caller: cmp.Or(g.ID(), g.Name), weight: 1}
+	s := &share{budget: b, caller: cmp.Or(g.ID(), "/"+g.Name), weight: 1}
 	if g.Admin() {
 		s.weight = adminWeight
 	}
 	return s
+}
+
+// cost is what a request takes before its body. A limited token must run out of its share before the node runs out of descriptors.
+func (s *share) cost(r *http.Request) int64 {
+	cost := requestCost + 3*int64(headSize(r))
+	if s.weight == 1 {
+		return max(cost, s.budget.size/door.Descriptors())
+	}
+	return cost
 }
 
 func (s *share) take(n int64) error {

@@ -36,8 +36,8 @@ func (d *Door) Held() int64 { return d.crowd.held.Load() }
 // Closed counts those of them that were closed to make room.
 func (d *Door) Closed() int64 { return d.crowd.closed.Load() }
 
-// descriptors is how many the crowd may have. The rest are for the node.
-var descriptors = sync.OnceValue(func() int64 {
+// Descriptors returns half of those that the process may have. The crowd gets no more.
+var Descriptors = sync.OnceValue(func() int64 {
 	limit := unix.Rlimit{Cur: 1024}
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
 	return int64(min(limit.Cur, 1<<30) / 2)
@@ -45,9 +45,9 @@ var descriptors = sync.OnceValue(func() int64 {
 
 func (d *Door) connCost() int64 {
 	if d.TLS != nil {
-		return max(tlsCost, d.Memory/descriptors())
+		return max(tlsCost, d.Memory/Descriptors())
 	}
-	return max(plainCost, d.Memory/descriptors())
+	return max(plainCost, d.Memory/Descriptors())
 }
 
 // change edits the tab, and keeps the crowd's sum in step.
@@ -81,7 +81,15 @@ func (c *Conn) owe(n int) {
 	c.door.thin()
 }
 
-// thin makes room, if there is none. Those go first that have never shown a token, and then the oldest.
+// The order in which connections are closed. Within a rank, the oldest go first.
+const (
+	stranger = iota // it has never shown a token, or is sending a large head
+	regular
+	// newcomer is a stranger in the youngest quarter of the room. Or idle regulars could shut out everybody new.
+	newcomer
+)
+
+// thin makes room, if there is none.
 // It spares any whose request the server has yet to look at, since that delay is not the client's fault.
 func (d *Door) thin() {
 	if d.Held() <= d.Memory {
@@ -95,6 +103,7 @@ func (d *Door) thin() {
 	type candidate struct {
 		*Conn
 		rank  int
+		bytes int64
 		since moment
 	}
 	var all []candidate
@@ -102,11 +111,17 @@ func (d *Door) thin() {
 		c := key.(*Conn)
 		c.change(func(t *tab) {
 			if t.bytes > 0 {
-				all = append(all, candidate{c, t.rank(d), t.since})
+				all = append(all, candidate{c, t.rank(d), t.bytes, t.since})
 			}
 		})
 	}
-	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.since, b.since)) })
+	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(a.since, b.since) })
+	for i, room := len(all)-1, d.Memory/4; i >= 0 && room > 0; i-- {
+		if all[i].rank == stranger {
+			all[i].rank, room = newcomer, room-all[i].bytes
+		}
+	}
+	slices.SortStableFunc(all, func(a, b candidate) int { return a.rank - b.rank })
 	for _, c := range all {
 		if d.Held() <= d.Memory-d.Memory/8 {
 			break
@@ -138,7 +153,7 @@ func (t *tab) large(d *Door) bool { return t.bytes > d.connCost()+byteCost*(16<<
 
 func (t *tab) rank(d *Door) int {
 	if t.known && !t.large(d) {
-		return 1
+		return regular
 	}
-	return 0
+	return stranger
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -190,4 +192,31 @@ func TestASessionThroughFaults(t *testing.T) {
 		}
 		r.restart(t, dead)
 	}
+}
+
+// The backup is from before the revocation, and must not undo it.
+func TestARestoreBringsNoTokenBack(t *testing.T) {
+	t.Parallel()
+	r := own(t, 1)
+	restart := func(between ...string) {
+		t.Helper()
+		check(t, r.Stop())
+		if len(between) > 0 {
+			check(t, os.RemoveAll(filepath.Join(r.Dir(), "node-1", "registry")))
+			_, err := r.torpor(t, nil, between...)
+			check(t, err)
+		}
+		again, err := launchIn(r.Dir(), 1)
+		check(t, err)
+		r.Running = again.Running
+	}
+	token, backup := r.token(t, client.Scope{Read: true}, 0), filepath.Join(scratch, newName("backup"))
+	restart()
+	expect(t, "200", r.as(t, 0, token.Token), "GET /v1/nodes", "")
+	_, err := r.torpor(t, nil, "registry", "backup", backup, "--dir", r.Dir())
+	check(t, err)
+	check(t, r.admin(t).RevokeToken(t.Context(), token.ID))
+	restart("registry", "restore", backup, "--dir", r.Dir())
+	expect(t, unauthenticated, r.as(t, 0, token.Token), "GET /v1/nodes", "")
+	expect(t, "200", r.as(t, 0, r.token(t, client.Scope{Read: true}, 0).Token), "GET /v1/nodes", "")
 }

@@ -1,0 +1,241 @@
+package door
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"flag"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// secure has the door speak TLS. Its certificate is for nobody in particular.
+func (g *rig) secure() *rig {
+	s := httptest.NewTLSServer(nil)
+	defer s.Close()
+	g.door.TLS = &tls.Config{Certificates: s.TLS.Certificates}
+	return g
+}
+
+func (g *rig) shake(c net.Conn, version uint16) *tls.Conn {
+	secure := tls.Client(c, &tls.Config{InsecureSkipVerify: true, MaxVersion: version})
+	g.check(secure.Handshake())
+	return secure
+}
+
+// say is send for any connection.
+func (g *rig) say(c net.Conn, records ...string) net.Conn {
+	for _, text := range records {
+		_, err := io.WriteString(c, text)
+		g.check(err)
+	}
+	time.Sleep(3 * Gap)
+	return c
+}
+
+func TestALateGoroutineIsNotOvertakenOverTLS(t *testing.T) {
+	t.Parallel()
+	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+		t.Run(tls.VersionName(version), func(t *testing.T) {
+			t.Parallel()
+			g := newRig(t).secure()
+			go g.server.Serve(g.door)
+			first := g.say(g.shake(g.dial(), version), "POST /late HTTP/1.1\r\nHost: x\r\n", "Content-Length: 2\r\n\r\n", "h", "i")
+			second := g.say(g.shake(g.dial(), version), get("/"))
+			close(g.proceed)
+			g.want(first, 1)
+			g.want(second, 2)
+		})
+	}
+}
+
+// clipped keeps back the last byte of each write, once it is told to.
+type clipped struct {
+	net.Conn
+	clip bool
+}
+
+func (c *clipped) Write(p []byte) (int, error) {
+	if c.clip {
+		_, err := c.Conn.Write(p[:len(p)-1])
+		return len(p), err
+	}
+	return c.Conn.Write(p)
+}
+
+func TestNoHandshakeCanHoldUpAnother(t *testing.T) {
+	t.Parallel()
+	g := newRig(t).secure()
+	go g.server.Serve(g.door)
+	g.dial()
+	g.send(g.dial(), "\x16\x03")
+	g.send(g.dial(), "\x16\x03\x01\x02\x00\x01")
+	g.send(g.dial(), get("/"))
+	// This one says hello, and never reads the answer.
+	hello, mute := net.Pipe()
+	defer hello.Close()
+	go tls.Client(hello, &tls.Config{InsecureSkipVerify: true}).Handshake()
+	go io.Copy(g.dial(), mute)
+	half := &clipped{Conn: g.dial()}
+	secure := g.shake(half, tls.VersionTLS13)
+	half.clip = true
+	g.say(secure, get("/"))
+	g.say(g.shake(g.dial(), tls.VersionTLS13), strings.Repeat("G", 4095))
+	g.want(g.say(g.shake(g.dial(), tls.VersionTLS13), get("/")), 1)
+}
+
+func TestOneThatHoldsUpTheOthersTooLongIsRefused(t *testing.T) {
+	t.Parallel()
+	proceed, stuck := make(chan struct{}), make(chan struct{})
+	g := &rig{T: t, server: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/stuck" {
+			close(stuck)
+			<-proceed
+		}
+		if Of(r).Await(r.Context()) == ErrOvertaken {
+			fmt.Fprint(w, -1)
+		} else {
+			fmt.Fprint(w, 1)
+		}
+	})}}
+	var err error
+	g.door, err = Open(t.Context(), "127.0.0.1:0", g.server)
+	g.check(err)
+	defer g.server.Close()
+	g.door.patience = Gap
+	go g.server.Serve(g.door)
+
+	first := g.send(g.dial(), get("/stuck"))
+	<-stuck
+	g.want(g.say(g.say(g.dial()), get("/")), 1)
+	close(proceed)
+	g.want(first, -1)
+	g.want(g.send(first, get("/")), 1)
+}
+
+func TestAFrozenServerClosesNobodyWhoHasAsked(t *testing.T) {
+	t.Parallel()
+	g := newRig(t)
+	g.door.Memory = 1
+	var conns []net.Conn
+	for range 20 {
+		c := g.dial()
+		io.WriteString(c, get("/"))
+		conns = append(conns, c)
+	}
+	for range conns {
+		c, err := g.door.Accept()
+		g.check(err)
+		defer c.Close()
+		time.Sleep(2 * tick)
+	}
+	if closed := g.door.Closed(); closed > 0 {
+		t.Errorf("%d were closed", closed)
+	}
+}
+
+func TestIdleRegularsShutOutNoNewcomer(t *testing.T) {
+	t.Parallel()
+	g := newRig(t)
+	g.door.Memory = 16 * plainCost
+	for i := range 40 {
+		client := g.dial()
+		c, err := g.door.Accept()
+		g.check(err)
+		defer c.Close()
+		if _, err := io.WriteString(client, "G"); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := io.ReadFull(c, make([]byte, 1)); err != nil {
+			t.Fatalf("connection %d was closed before it could ask: %v", i, err)
+		}
+		c.(*Conn).Admit()
+		c.(*Conn).socket.seen.Store(1)
+		c.(*Conn).idle()
+	}
+	if g.door.Closed() == 0 {
+		t.Error("there was room for all")
+	}
+}
+
+// Whatever is sent, each answer is the handler's or an error of the API's form, and nothing stays behind.
+func FuzzRequests(f *testing.F) {
+	for _, seed := range []string{get("/"), get("/") + get("/"), "hello\r\n\r\n", "GET / HTTP/9.9\r\n\r\n", "GET / HTTP/1.1\r\nHost: x\r\nExpect: x\r\n\r\n",
+		"POST / HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n" + get("/"),
+		"POST / HTTP/1.1\nHost: x\nContent-Length: 3\nTransfer-Encoding: chunked\n\n0\r\n\r\n" + get("/"),
+		"POST / HTTP/1.0\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n", "OPTIONS * HTTP/1.1\r\nHost: x\r\n\r\n"} {
+		f.Add([]byte(seed))
+	}
+	var served atomic.Int64
+	s := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		served.Add(1)
+		io.Copy(io.Discard, r.Body)
+		w.WriteHeader(http.StatusNoContent)
+	})}
+	d, err := Open(f.Context(), "127.0.0.1:0", s)
+	if err != nil {
+		f.Fatal(err)
+	}
+	go s.Serve(d)
+	defer s.Close()
+	f.Fuzz(func(t *testing.T, data []byte) {
+		g, before := &rig{T: t, door: d}, served.Load()
+		c := g.dial()
+		c.SetLinger(0) // or the ports would run out
+		c.Write(data)
+		c.CloseWrite()
+		for in := bufio.NewReader(c); ; {
+			resp, err := http.ReadResponse(in, nil)
+			if err != nil {
+				break
+			}
+			if resp.StatusCode != http.StatusNoContent && resp.StatusCode != http.StatusContinue {
+				if resp.Header.Get("Torpor-Error") == "" || !resp.Close {
+					t.Errorf("got %s %v", resp.Status, resp.Header)
+				}
+				break
+			}
+		}
+		// Both ways of ending a body, in the first head, may not let a second request in.
+		head, _, _ := bytes.Cut(bytes.ToLower(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n"))), []byte("\n\n"))
+		for c.Close(); !d.Empty() || d.Held() != 0; { // or the test times out
+			time.Sleep(50 * time.Microsecond)
+		}
+		if n := served.Load() - before; n > 0 && bytes.Contains(head, []byte("\ncontent-length:")) && bytes.Contains(head, []byte("\ntransfer-encoding:")) {
+			t.Errorf("%d requests were served", n)
+		}
+	})
+}
+
+var idle = flag.Int("idle", 5000, "connections for BenchmarkSweep")
+
+func BenchmarkSweep(b *testing.B) {
+	d, err := Open(b.Context(), "127.0.0.1:0", &http.Server{})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer d.Close()
+	d.Memory = 1 << 40
+	for range *idle {
+		c, err := net.Dial("tcp", d.Addr().String())
+		if err != nil {
+			b.Fatal(err)
+		}
+		defer c.Close()
+		if c, err = d.Accept(); err != nil {
+			b.Fatal(err)
+		}
+		defer c.Close()
+	}
+	for b.Loop() {
+		d.sweepAt.Store(0)
+		d.sweep()
+	}
+}
