@@ -25,6 +25,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [crashing-guests](crashing-guests.md): half an answer, and a guest that exits at every wake
 - [timers](timers.md): keeping them in step with a guest that may roll back
 - [door](door.md): when a request arrived, and why the router was late
+- [tokens](tokens.md): signed tokens, and how soon a revocation holds; [front-door](front-door.md): TLS, hostile clients, and a client that retries
 - [steady-tests](steady-tests.md): hunting for tests that fail by chance
 - [model](model.md), [verify](verify.md), [one-machine-cluster](one-machine-cluster.md): how they are checked
 

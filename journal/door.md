@@ -49,7 +49,7 @@ was sent before the router had finished the last on its connection, and one with
 - **A bulk creation held up every request** for as long as it waited for the registry. It is a POST, and so was taken for a pause.
 - **Go listens with MPTCP where the kernel allows it,** and by the kernel's source such a socket refuses `SO_OOBINLINE`, so no node would have started.
   MPTCP is off on our machines, so we have not seen that happen. The door now asks for plain TCP.
-- **Idle connections are not free.** With 15,000, a lone request waited about 60 ms for a sweep, on a busy machine. Sweeps no longer overlap, but that cost remains.
+- **Idle connections are not free.** With 15,000, a lone request waited about 60 ms for a sweep, on a busy machine. Sweeps no longer overlap, and [now ask once for all of them](front-door.md#idle-connections).
 
 ## The wrong guess: nice
 

@@ -33,10 +33,10 @@ func pace(r *http.Request) *http.Request {
 	return &paced
 }
 
-// Indulge gives the request's body five times the usual slack.
+// Indulge gives the request's body three times the usual slack.
 func (c *Conn) Indulge() {
 	if b := c.body; b != nil {
-		b.slack, b.left = 5*b.slack, 5*b.left
+		b.slack, b.left = 3*b.slack, 3*b.left
 	}
 }
 
@@ -52,6 +52,9 @@ func (b *body) Read(p []byte) (n int, _ error) {
 	_ = b.conn.SetReadDeadline(began.Add(b.left))
 	n, b.err = b.ReadCloser.Read(p)
 	b.left = min(b.slack, b.left+time.Duration(n)*time.Second/leastRate-time.Since(began))
+	if b.left < 0 && b.err == nil { // the bytes were in time, and this process was not
+		b.left = b.slack
+	}
 	switch {
 	case errors.Is(b.err, os.ErrDeadlineExceeded):
 		b.err = errSlowBody

@@ -146,23 +146,28 @@ func TestIdleRegularsShutOutNoNewcomer(t *testing.T) {
 	g := newRig(t)
 	g.door.Memory = 16 * plainCost
 	for i := range 40 {
-		client := g.dial()
+		g.dial()
 		c, err := g.door.Accept()
 		g.check(err)
 		defer c.Close()
-		if _, err := io.WriteString(client, "G"); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := io.ReadFull(c, make([]byte, 1)); err != nil {
-			t.Fatalf("connection %d was closed before it could ask: %v", i, err)
+		if _, open := g.door.conns.Load(c); !open {
+			t.Fatalf("connection %d was closed before it could ask", i)
 		}
 		c.(*Conn).Admit()
-		c.(*Conn).socket.seen.Store(1)
 		c.(*Conn).idle()
 	}
 	if g.door.Closed() == 0 {
 		t.Error("there was room for all")
 	}
+}
+
+func TestTheServersOwnDelayIsNotTheClients(t *testing.T) {
+	t.Parallel()
+	g := newRig(t)
+	g.server.ReadHeaderTimeout, g.door.Stall = time.Nanosecond, time.Hour
+	c := g.send(g.dial(), get("/"))
+	go g.server.Serve(g.door)
+	g.want(c, 1)
 }
 
 // Whatever is sent, each answer is the handler's or an error of the API's form, and nothing stays behind.

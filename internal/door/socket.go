@@ -1,6 +1,7 @@
 package door
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -31,7 +32,7 @@ func (s *socket) Read(p []byte) (n int, err error) {
 	if s.asking.Load() {
 		s.seen.Store(s.read.Load())
 	}
-	failed := s.raw.Read(func(fd uintptr) bool {
+	take := func(fd uintptr) bool {
 		s.taking.Store(true)
 		defer s.taking.Store(false)
 		for n, err = unix.Read(int(fd), p); err == unix.EINTR; {
@@ -40,7 +41,15 @@ func (s *socket) Read(p []byte) (n int, err error) {
 		n = max(n, 0)
 		s.read.Add(uint64(n))
 		return err != unix.EAGAIN
-	})
+	}
+	failed := s.raw.Read(take)
+	if errors.Is(failed, os.ErrDeadlineExceeded) && s.asking.Load() { // if bytes are there, it was this process that was slow
+		_ = s.raw.Control(func(fd uintptr) {
+			if take(fd) {
+				failed = nil
+			}
+		})
+	}
 	switch {
 	case failed != nil:
 		failed.(*net.OpError).Op = "read" // by which net/http knows not to answer

@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
 )
@@ -23,6 +25,22 @@ func (r *rig) signalAll(t *testing.T, role string, sig syscall.Signal) {
 	for _, p := range r.Info().Role(role) {
 		check(t, r.Signal(p.Name, sig))
 	}
+}
+
+// freeze returns once every thread of a process has stopped.
+func (r *rig) freeze(t *testing.T, name string) {
+	t.Helper()
+	check(t, r.Signal(name, syscall.SIGSTOP))
+	p, _ := r.Info().Process(name)
+	eventually(t, func() error {
+		threads, err := procfs.AllThreads(p.PID)
+		for _, thread := range threads {
+			if stat, err := thread.Stat(); err == nil && stat.State != "T" {
+				return errors.New("a thread still runs")
+			}
+		}
+		return err
+	})
 }
 
 func (r *rig) kill(t *testing.T, name string) {

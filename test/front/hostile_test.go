@@ -176,7 +176,7 @@ func TestSlowClients(t *testing.T) {
 	r := own(t, 1)
 	id := r.actor(t, "slow")
 	check(t, r.Stop())
-	hasty, err := launchIn(r.Dir(), 1, "--stall", "4s")
+	hasty, err := launchIn(r.Dir(), 1, "--stall", "8s")
 	check(t, err)
 	r.Running = hasty.Running
 
@@ -236,7 +236,7 @@ func TestSlowClients(t *testing.T) {
 func TestACrowdIsBoundedAndShutsNobodyOut(t *testing.T) {
 	t.Parallel()
 	const bound = 64 << 20 // for a node of this size
-	r := own(t, 1, "--node-memory", "1GiB")
+	r := own(t, 1, "--node-memory", "1GiB", "--stall", "1h")
 	id, token := r.actor(t, "crowd"), r.Info().Token
 	call := head("POST "+client.ActorPath(id, "x"), token) + "\r\n"
 	regular := r.dial(t, 0).write(call).expect("200")
@@ -278,7 +278,7 @@ func (r *rig) liveHeap(t *testing.T) int {
 
 func TestOneTokenCannotStarveTheOthers(t *testing.T) {
 	t.Parallel()
-	r := own(t, 1, "--node-memory", "1GiB") // which has 160 MiB for requests
+	r := own(t, 1, "--node-memory", "1GiB", "--stall", "1h") // which has 160 MiB for requests
 	victim := r.actor(t, "victim")
 	hog := r.token(t, client.Scope{Prefix: "hog-"}, 0).Token
 

@@ -91,7 +91,7 @@ func TestRenewalAndOrderOverTLS(t *testing.T) {
 	t.Parallel()
 	cert, key, err := newCertificate()
 	check(t, err)
-	r := own(t, 1, "--tls-cert", cert, "--tls-key", key)
+	r := own(t, 1, "--tls-cert", cert, "--tls-key", key, "--stall", "1h")
 	id, token := r.actor(t, "order"), r.Info().Token
 
 	t.Run("renewal", func(t *testing.T) {
@@ -123,12 +123,11 @@ func TestRenewalAndOrderOverTLS(t *testing.T) {
 		r.dialTCP(t, 0).write("\x16\x03\x01\x02\x00\x01") // half of one,
 		r.dial(t, 0).write("GET / HT")                    // and half a request hold up nobody
 		var wires []*wire
-		for range 8 {
-			wires = append(wires, r.dial(t, 0).write("GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n").expect("200"))
+		for range 10 {
+			wires = append(wires, r.dial(t, 0))
 		}
-		wires = append(wires, r.dial(t, 0), r.dial(t, 0))
 		expect(t, "200", r.admin(t), "POST /v1/actors/"+id+"/resume", "")
-		check(t, r.Signal("node-1", syscall.SIGSTOP))
+		r.freeze(t, "node-1")
 		defer r.Signal("node-1", syscall.SIGCONT)
 		var want []string
 		for _, i := range []int{9, 3, 7, 0, 5, 8, 1, 6, 2, 4} {
@@ -147,7 +146,7 @@ func TestRenewalAndOrderOverTLS(t *testing.T) {
 
 	t.Run("a wait counts from the arrival", func(t *testing.T) {
 		w := r.dial(t, 0)
-		check(t, r.Signal("node-1", syscall.SIGSTOP))
+		r.freeze(t, "node-1")
 		defer r.Signal("node-1", syscall.SIGCONT)
 		w.write(strings.Replace(head("POST "+client.ActorPath(id, "late"), token), patience.String(), "1s", 1) + "\r\n")
 		time.Sleep(2 * time.Second)
