@@ -146,7 +146,11 @@ func TestAnswersAreAsTheSpecSays(t *testing.T) {
 		{"200", "GET /v1/actors?limit=1", ""},
 		{"200", "POST " + at + "/pause", ""},
 		{"200", "POST " + at + "/resume", ""},
+		{"201", "POST " + at + "/fork", `{"id": "` + id + `-fork"}`},
+		{"204", "DELETE " + at + "-fork", ""},
+		{"201", "POST " + at + "/snapshot", `{"name": "` + id + `"}`},
 		{"200", "GET /v1/templates", ""},
+		{"204", "DELETE /v1/templates/" + id, ""},
 		{"409 conflict", "DELETE /v1/templates/probe", ""},
 		{"400 bad_request", "PUT /v1/templates/other", "nonsense"},
 		{"413 too_large", "PUT " + at, strings.Repeat(" ", 2<<20)},
@@ -159,6 +163,20 @@ func TestAnswersAreAsTheSpecSays(t *testing.T) {
 		{"404 not_found", "GET " + at, ""},
 	} {
 		expect(t, step[0], c, step[1], step[2], step[3:]...)
+	}
+}
+
+// It goes through the spec, so a call that is added later is checked too.
+func TestEveryGetAnswersAsTheSpecSays(t *testing.T) {
+	t.Parallel()
+	r := pair(t)
+	c, id := r.admin(t), r.actor(t, "read")
+	expect(t, "200", c, "POST "+client.ActorPath(id, "x"), "")
+	fill := strings.NewReplacer("{id}", id, "nodes/{name}", "nodes/node-1", "templates/{name}", "templates/probe")
+	for path, item := range spec().Paths.Map() {
+		if path = fill.Replace(path); item.Get != nil && !strings.Contains(path, "{") {
+			expect(t, "200", c, "GET "+path, "")
+		}
 	}
 }
 
