@@ -127,6 +127,7 @@ type Template struct {
 	Root Root `json:"-"` // the files, and with Warm the booted memory too
 
 	Snapshot bool   `json:"snapshot,omitempty"` // it was made of an actor
+	Of       ID     `json:"-"`                  // that actor
 	Origin   Origin `json:"-"`
 }
 

@@ -140,7 +140,11 @@ func (r *Registry) deleteIf(ctx context.Context, id actor.ID, check func(agenda)
 			return actor.Record{}, err
 		}
 		ops := do(del(key), del(userKey(rec.UID)), delSpan(entriesOf(rec.UID)), delSpan(lostOf(rec.UID)), put(tombstone, ours))
-		if revision != 0 {
+		sameWorkspace, drops, err := r.dropWorkspace(ctx, id)
+		if err != nil {
+			return actor.Record{}, err
+		}
+		if ops = append(ops, drops...); revision != 0 {
 			ops = append(ops, del(agendaKey(rec.UID)), del(timers.dueKey(rec.UID)))
 		}
 		if rec.Held() || !rec.Head.Root.IsZero() {
@@ -151,7 +155,7 @@ func (r *Registry) deleteIf(ctx context.Context, id actor.ID, check func(agenda)
 			ops = append(append(ops, putGarbage(g, rec.Revision)), letGo(rec.Origin, rec.UID)...)
 		}
 		resp, err := r.write(ctx, tombstone, &pb.TxnRequest{
-			Compare: when(unchanged(key, rec.Revision), unchanged(agendaKey(rec.UID), revision)), Success: ops, Failure: do(get(key), get(tombstone)),
+			Compare: when(unchanged(key, rec.Revision), unchanged(agendaKey(rec.UID), revision), sameWorkspace), Success: ops, Failure: do(get(key), get(tombstone)),
 		})
 		if err != nil || resp.Succeeded {
 			return rec, err

@@ -49,7 +49,7 @@ func birthTxn(source actor.Record, b lease.Birth) (*pb.TxnRequest, error) {
 		ops = append(ops, putActor(rec)...)
 	}
 	if b.Snapshot != "" {
-		t := actor.Template{Name: b.Snapshot, Spec: b.Spec, UID: newTemplateUID(), Root: b.Root, Origin: origin}
+		t := actor.Template{Name: b.Snapshot, Spec: b.Spec, UID: newTemplateUID(), Root: b.Root, Of: source.ID, Origin: origin}
 		t.Warm = t.Warm || !source.Head.Root.IsZero()
 		txn.Compare = append(txn.Compare, absent(templatePrefix+t.Name), absent(familyKey(t.UID)))
 		ops = append(append(ops, put(familyKey(t.UID), nil)), putTemplate(t)...)
@@ -65,7 +65,7 @@ func putActor(rec actor.Record) []*pb.RequestOp {
 
 // putTemplate is the same for a template.
 func putTemplate(t actor.Template) []*pb.RequestOp {
-	stored := storedTemplate{t.Name, t.Spec, t.UID, t.Root, t.Origin}
+	stored := storedTemplate{t.Name, t.Spec, t.UID, t.Root, t.Origin, t.Of}
 	return append(do(put(templatePrefix+t.Name, encodeJSON(stored)), put(ownerKey(t.UID), []byte(t.Name))), hold(t.Origin, t.UID)...)
 }
 

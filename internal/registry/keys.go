@@ -42,6 +42,14 @@ const (
 	holderPrefix = "q/" // PIN UID → nothing; that fork or snapshot holds the pin
 )
 
+// These are for the actors that E2B's API has made.
+const (
+	labelPrefix     = "i/" // a hash of a label, AGE ID → nothing
+	workspacePrefix = "k/" // ID → workspace
+)
+
+func workspaceKey(id actor.ID) string { return workspacePrefix + string(id) }
+
 const identityKey = seen.IdentityKey
 
 // restoring begins the identity of a registry that is half restored.

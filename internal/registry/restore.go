@@ -72,7 +72,7 @@ func Restore(ctx context.Context, addrs []string, keys *trust.Keys, file io.Read
 	}
 	add := func(prefix string, kv *mvccpb.KeyValue) error {
 		ops, err := plan.restore(prefix, kv)
-		if len(ops) > 4 { // a pin of many owners
+		if len(ops) > 4 { // a pin of many owners, or a workspace of many labels
 			_, err = r.txn(ctx, &pb.TxnRequest{Success: folded(ops)})
 			return err
 		}
@@ -236,6 +236,12 @@ func (p *restorePlan) restore(prefix string, kv *mvccpb.KeyValue) ([]*pb.Request
 		if held := p.found[owner].Requests; prefix == entryPrefix && len(held) > 0 && key <= entryKey(owner, held[len(held)-1]) {
 			return nil, nil
 		}
+	case workspacePrefix:
+		w, err := decodeJSON[Workspace](kv)
+		if rec, ok := p.record(w.UID); err != nil || !ok || rec.ID != w.ID {
+			return nil, err
+		}
+		return w.puts(), nil
 	case storePrefix:
 		return do(nested(setIfAbsent(key, string(kv.Value)))), nil
 	case garbagePrefix:

@@ -17,11 +17,12 @@ type storedTemplate struct {
 	Root actor.Root
 
 	Origin actor.Origin `json:",omitzero"`
+	Of     actor.ID     `json:",omitzero"`
 }
 
 func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
 	t, err := decodeJSON[storedTemplate](kv)
-	return actor.Template{Name: t.Name, Spec: t.Spec, UID: t.UID, Root: t.Root, Snapshot: t.Origin != actor.Origin{}, Origin: t.Origin}, err
+	return actor.Template{Name: t.Name, Spec: t.Spec, UID: t.UID, Root: t.Root, Snapshot: t.Origin != actor.Origin{}, Of: t.Of, Origin: t.Origin}, err
 }
 
 type build struct {

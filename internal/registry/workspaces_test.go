@@ -1,0 +1,123 @@
+package registry
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+func addWorkspace(ctx context.Context, r *Registry, w Workspace) Workspace {
+	rec := first(r.Create(ctx, w.ID, "box"))
+	w.UID, w.Template = rec.UID, "box"
+	check(r.AddWorkspace(ctx, w))
+	return w
+}
+
+func endingAt(at time.Time) func(*Workspace) error {
+	return func(w *Workspace) error {
+		w.Ends = at
+		return nil
+	}
+}
+
+func TestAWorkspacesTimeoutIsPutOffOrFiresButNotBoth(t *testing.T) {
+	r, ctx := start(t)
+	for i := range 40 {
+		w := addWorkspace(ctx, r, Workspace{ID: actor.ID(fmt.Sprint("w", i)), Ends: noon})
+		d, timer := claim(t, r, noon.Add(time.Second))
+		var fired, extended error
+		var both sync.WaitGroup
+		both.Go(func() { _, fired = r.DeleteByTimer(ctx, d, timer) })
+		both.Go(func() {
+			time.Sleep(time.Duration(i) * 50 * time.Microsecond)
+			_, extended = r.ChangeWorkspace(ctx, w, endingAt(noon.Add(time.Hour)))
+		})
+		both.Wait()
+		_, _, found := r.Workspace(ctx, w.ID)
+		if extended == nil {
+			equal(t, "the old timer, and the workspace", []error{fired, found}, []error{ErrNotDue, nil})
+		} else {
+			equal(t, "the extension, the timer, and the workspace", []any{actor.CodeOf(extended), fired, actor.CodeOf(found)}, []any{actor.NotFound, nil, actor.NotFound})
+		}
+	}
+}
+
+func TestAPausedWorkspaceHasNoTimerAndADeletedOneLeavesNothing(t *testing.T) {
+	r, ctx := start(t)
+	w := addWorkspace(ctx, r, Workspace{ID: "a-b-c", Ends: noon, Metadata: map[string]string{"user": "ann", "app": "shop"}})
+	must(r.ChangeWorkspace(ctx, w, func(w *Workspace) error {
+		w.Paused = true
+		return nil
+	}))
+	equal(t, "timers while it is paused", len(due(t, r, noon.Add(time.Hour))), 0)
+	must(r.Delete(ctx, w.ID))
+	equal(t, "keys left", len(first(r.page(ctx, prefixed(labelPrefix), 100)))+len(first(r.page(ctx, prefixed(workspacePrefix), 100))), 0)
+	equal(t, "adding it late", actor.CodeOf(r.AddWorkspace(ctx, w)), actor.NotFound)
+}
+
+func TestWorkspacesAreListedAsAFullScanWould(t *testing.T) {
+	r, ctx := start(t)
+	random := rand.New(rand.NewPCG(1, 2))
+	all := make([]Workspace, 3*entriesPerPage)
+	for i := range all {
+		// In bursts, and with ties, which is the hard case for lastPage.
+		ago := []time.Duration{0, time.Second, 1000 * time.Hour}[random.IntN(3)] * time.Duration(random.IntN(100))
+		all[i] = Workspace{ID: actor.ID(fmt.Sprintf("%s%04d", []string{"", "acme-", "acme-web-", "acme2-"}[random.IntN(4)], i)),
+			Started: noon.Add(-ago), Ends: noon, Metadata: map[string]string{"user": fmt.Sprint(i % 7), "app": fmt.Sprint(i % 2)}}
+	}
+	var adding sync.WaitGroup
+	for batch := range slices.Chunk(all, 20) {
+		adding.Go(func() {
+			for _, w := range batch {
+				addWorkspace(ctx, r, w)
+			}
+		})
+	}
+	adding.Wait()
+	slices.SortFunc(all, func(a, b Workspace) int {
+		return strings.Compare(be64(age(a.Started))+string(a.ID), be64(age(b.Started))+string(b.ID))
+	})
+	for _, q := range []WorkspaceQuery{{}, {Prefix: "acme"}, {Prefix: "acme-"}, {Prefix: "acme-w"}, {Since: noon.Add(-50 * time.Second)},
+		{Metadata: map[string]string{"user": "3", "app": "1"}, Prefix: "acme-"}, {Metadata: map[string]string{"user": "nobody"}}} {
+		var want []actor.ID
+		for _, w := range all {
+			if strings.HasPrefix(string(w.ID), q.Prefix) && q.matches(w) && !w.Started.Before(q.Since) {
+				want = append(want, w.ID)
+			}
+		}
+		for _, q.OldestFirst = range []bool{false, true} {
+			var got []actor.ID
+			for q.After = ""; ; {
+				page, after, err := r.Workspaces(ctx, q, 230)
+				check(err)
+				for _, w := range page {
+					got = append(got, w.ID)
+				}
+				if q.After = after; after == "" {
+					break
+				}
+			}
+			equal(t, fmt.Sprintf("%+v", q), got, want)
+			slices.Reverse(want)
+		}
+	}
+}
+
+func TestAWorkspaceIsInABackup(t *testing.T) {
+	r, ctx := start(t)
+	w := addWorkspace(ctx, r, Workspace{ID: "a-b-c", Started: noon, Ends: noon, Metadata: map[string]string{"user": "ann", "app": "shop"}})
+	var file bytes.Buffer
+	must(r.Backup(ctx, &file))
+	addr := startMember(t, t.TempDir()).Addr()
+	must(Restore(ctx, []string{addr}, keys, bytes.NewReader(file.Bytes()), nil))
+	found := first(dial(t, addr).Workspaces(ctx, WorkspaceQuery{Metadata: map[string]string{"user": "ann"}}, 10))
+	equal(t, "what is listed", found, []Workspace{w})
+}
