@@ -20,6 +20,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/base"
 	"github.com/torpor-dev/torpor/internal/dashboard"
 	"github.com/torpor-dev/torpor/internal/door"
+	"github.com/torpor-dev/torpor/internal/e2b"
 	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
@@ -51,12 +52,14 @@ type server struct {
 	mux      *http.ServeMux
 	patterns []string // of the mux
 	budget   *budget
+	e2b      *e2b.Server
 }
 
 // New returns the API's handler. Its server must serve a door.Door.
 func New(cfg Config) http.Handler {
 	s := &server{Config: cfg, mux: http.NewServeMux(), budget: newBudget(cfg.Memory)}
 	cfg.Metrics.Gauge("torpor_request_bytes", "Memory that is held for the requests in progress.", s.budget.used)
+	s.e2b = s.newE2B()
 	s.handle("PUT /v1/actors/{id}", owners, s.bounded(s.createActor))
 	s.handle("GET /v1/actors/{id}", viewers, s.bounded(s.getActor))
 	s.handle("DELETE /v1/actors/{id}", owners, s.bounded(s.deleteActor))
@@ -129,6 +132,10 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if e2b.Claims(r) { // first, since any path may be a guest's
+		s.e2b.ServeHTTP(w, r)
+		return
+	}
 	if r.URL.Path == "/healthz" {
 		_, _ = io.WriteString(w, "ok\n")
 		return
@@ -151,6 +158,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	r = admitted
 	// The guest's path is none of our business, so it goes round the mux, which would clean it.
 	if id, target, ok := splitCall(r); ok {
+		r.Header.Del("Authorization") // the guest never sees the token
 		s.fail(w, r, s.call(w, r, id, target))
 		return
 	}

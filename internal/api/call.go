@@ -119,7 +119,6 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string)
 	}
 	req.Method, req.Target, req.Header = r.Method, target, r.Header.Clone()
 	peer.Scrub(req.Header)
-	req.Header.Del("Authorization")
 	req.Header.Del("Expect")
 	req.Header.Set("Host", cmp.Or(r.Host, "localhost"))
 	if r.ContentLength < 0 {

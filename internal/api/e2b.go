@@ -1,0 +1,23 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/e2b"
+)
+
+// newE2B puts E2B's API behind the same door, and within the same bounds.
+func (s *server) newE2B() *e2b.Server {
+	return e2b.New(e2b.Config{Tokens: s.Tokens, Registry: s.Registry, Router: s.Router, Base: s.Base, Log: s.Log,
+		Admit: s.admit,
+		Streamed: func(r *http.Request, keeps int64) error {
+			streamed(r)
+			return r.Body.(*counted).share.take(keeps)
+		},
+		Forward: func(w http.ResponseWriter, r *http.Request, id actor.ID, target string) {
+			s.fail(w, r, s.call(w, r, string(id), target))
+		},
+		Count: func(err error, begun bool) { s.Metrics.Requests.WithLabelValues(outcome(err, begun)).Inc() },
+	})
+}

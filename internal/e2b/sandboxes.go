@@ -1,0 +1,313 @@
+package e2b
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/token"
+)
+
+const (
+	// agentVersion tells the SDK what it may ask of the guest agent.
+	agentVersion = "0.6.4"
+	// maxGrants is how many API keys' links to one sandbox work at a time.
+	maxGrants = 8
+	// pauseWait is how long a pause first waits for calls in progress.
+	pauseWait = time.Second
+
+	defaultPage, maxPage = 100, 1000
+)
+
+// isPaused is E2B's state, which Torpor's own sleep does not touch.
+func isPaused(ws registry.Workspace) bool {
+	return ws.Paused || ws.AutoPause && !time.Now().Before(ws.Ends)
+}
+
+func stateOf(ws registry.Workspace) string {
+	if isPaused(ws) {
+		return "paused"
+	}
+	return "running"
+}
+
+func (s *Server) load(ctx context.Context, id actor.ID) (ws registry.Workspace, rec actor.Record, err error) {
+	err = briefly(ctx, actor.NotDelivered, func(ctx context.Context) error {
+		ws, rec, err = s.Registry.Workspace(ctx, id)
+		return err
+	})
+	return ws, rec, err
+}
+
+func forbidden(g token.Grant, id actor.ID) error {
+	return actor.Errorf(actor.Forbidden, "this token is %v: use one that allows sandbox %.80q", g, id)
+}
+
+// owned returns the workspace that a call's path names.
+func (s *Server) owned(r *http.Request, g token.Grant) (registry.Workspace, error) {
+	id := actor.ID(r.PathValue("id"))
+	if !g.Allows(id) {
+		return registry.Workspace{}, forbidden(g, id)
+	}
+	ws, _, err := s.load(r.Context(), id)
+	return ws, err
+}
+
+func (s *Server) change(ctx context.Context, ws registry.Workspace, change func(*registry.Workspace) error) (now registry.Workspace, err error) {
+	err = briefly(ctx, actor.Unconfirmed, func(ctx context.Context) error {
+		now, err = s.Registry.ChangeWorkspace(ctx, ws, change)
+		return err
+	})
+	return now, err
+}
+
+// access is the answer that lets a client into a sandbox. Its tokens end when the API key does.
+func (s *Server) access(r *http.Request, g token.Grant, ws registry.Workspace) map[string]any {
+	s.signers.note(ws)
+	text := s.Tokens.Mint(g.For(ws.ID))
+	return map[string]any{"sandboxID": ws.ID, "templateID": ws.Template, "clientID": "torpor", "envdVersion": agentVersion,
+		"envdAccessToken": text, "trafficAccessToken": trafficToken(ws, text), "domain": domainOf(r, ws, text)}
+}
+
+// resume ends a pause, and sees that ws has at least life left.
+func resume(ws *registry.Workspace, life time.Duration) {
+	if ends := time.Now().UTC().Add(life); isPaused(*ws) || ends.After(ws.Ends) {
+		ws.Ends, ws.Paused = ends, false
+	}
+}
+
+// connect wakes nothing: the next call will.
+func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) error {
+	var body struct {
+		Timeout *int32
+		Memory  *bool
+	}
+	if err := decode(r, &body); err != nil {
+		return err
+	}
+	if body.Memory != nil && !*body.Memory {
+		return errNoReboot
+	}
+	life, err := lifeOf(body.Timeout)
+	if err != nil {
+		return err
+	}
+	ws, err := s.owned(r, g)
+	if err != nil {
+		return err
+	}
+	status, ours := http.StatusOK, s.Tokens.Mint(g.For(ws.ID))
+	ws, err = s.change(r.Context(), ws, func(ws *registry.Workspace) error {
+		if isPaused(*ws) {
+			status = http.StatusCreated
+		}
+		resume(ws, life)
+		others := slices.DeleteFunc(ws.Grants, func(old token.Grant) bool { return s.Tokens.Mint(old) == ours })
+		ws.Grants = append(others[max(0, len(others)-maxGrants+1):], g.For(ws.ID))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return reply(w, status, s.access(r, g, ws))
+}
+
+func (s *Server) setTimeout(w http.ResponseWriter, r *http.Request, g token.Grant) error {
+	var body struct{ Timeout *int32 }
+	if err := decode(r, &body); err != nil {
+		return err
+	}
+	life, err := lifeOf(body.Timeout)
+	if err != nil {
+		return err
+	}
+	ws, err := s.owned(r, g)
+	if err != nil {
+		return err
+	}
+	_, err = s.change(r.Context(), ws, func(ws *registry.Workspace) error {
+		if isPaused(*ws) {
+			return actor.Errorf(actor.Conflict, "the sandbox is paused, so it has no timeout: connect to it first")
+		}
+		ws.Ends = time.Now().UTC().Add(life)
+		return nil
+	})
+	return noContent(w, err)
+}
+
+func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) error {
+	var body struct{ Memory *bool }
+	if err := decode(r, &body); err != nil {
+		return err
+	}
+	if body.Memory != nil && !*body.Memory {
+		return errNoReboot
+	}
+	ws, err := s.owned(r, g)
+	if err != nil {
+		return err
+	}
+	ctx, already := r.Context(), false
+	if ws, err = s.change(ctx, ws, func(ws *registry.Workspace) error {
+		already, ws.Paused = isPaused(*ws), true
+		return nil
+	}); err != nil {
+		return err
+	}
+	s.streams.end(ws.UID, pausedError(ws))
+	// Also if it was paused already, since that pause may not have got as far as a checkpoint.
+	for _, patience := range []time.Duration{pauseWait, wait} {
+		req := requestFor(ws, peer.Request{})
+		req.Kind, req.Wait = peer.Pause, patience
+		err = s.Router.Do(ctx, req, func(peer.Event) error { return nil })
+		if s.Count(err, false); actor.CodeOf(err) != actor.NotDelivered {
+			break
+		}
+	}
+	switch code := actor.CodeOf(err); {
+	case code == actor.NotDelivered || code == actor.Overloaded:
+		return actor.Errorf(actor.Unconfirmed, "the sandbox is paused, but may not be saved yet (%v): pause it again to be sure", err)
+	case err == nil && already:
+		return actor.Errorf(actor.Conflict, "the sandbox was paused already")
+	}
+	return noContent(w, s.explain(ctx, ws, err))
+}
+
+// requestFor returns a request that goes only to the actor that ws knows, and only if no crash has gone untold.
+func requestFor(ws registry.Workspace, req peer.Request) *router.Request {
+	req.Expects, req.Rollbacks = true, ws.Told
+	return &router.Request{ID: ws.ID, UID: ws.UID, Request: req, Arrived: time.Now(), Wait: wait}
+}
+
+func (s *Server) kill(w http.ResponseWriter, r *http.Request, g token.Grant) error {
+	ws, err := s.owned(r, g)
+	if err != nil {
+		return err
+	}
+	return noContent(w, s.delete(r.Context(), ws.ID))
+}
+
+func (s *Server) delete(ctx context.Context, id actor.ID) error {
+	return briefly(ctx, actor.Unconfirmed, func(ctx context.Context) error {
+		rec, err := s.Registry.Delete(ctx, id)
+		if err == nil {
+			s.Router.Forget(ctx, rec)
+		}
+		return err
+	})
+}
+
+func (s *Server) info(w http.ResponseWriter, r *http.Request, g token.Grant) error {
+	id := actor.ID(r.PathValue("id"))
+	if !g.Sees(id) {
+		return forbidden(g, id)
+	}
+	ws, _, err := s.load(r.Context(), id)
+	if err != nil {
+		return err
+	}
+	info, err := s.describe(r.Context(), ws)
+	if err != nil {
+		return err
+	}
+	return reply(w, http.StatusOK, info)
+}
+
+func (s *Server) describe(ctx context.Context, ws registry.Workspace) (map[string]any, error) {
+	var t actor.Template
+	err := briefly(ctx, actor.NotDelivered, func(ctx context.Context) (err error) {
+		t, err = s.Registry.TemplateOf(ctx, actor.Record{ID: ws.ID, UID: ws.UID, Template: ws.Template})
+		return err
+	})
+	lifecycle := map[string]any{"onTimeout": "kill", "autoResume": ws.AutoResume}
+	if ws.AutoPause {
+		lifecycle["onTimeout"] = "pause"
+	}
+	network := map[string]any{"allowOut": append([]string{}, t.AllowEgress...), "denyOut": []string{"0.0.0.0/0"}}
+	if ws.Public != nil {
+		network["allowPublicTraffic"] = *ws.Public
+	}
+	return map[string]any{"sandboxID": ws.ID, "templateID": ws.Template, "alias": ws.Template, "clientID": "torpor",
+		"startedAt": ws.Started, "endAt": ws.Ends, "state": stateOf(ws), "metadata": ws.Metadata, "lifecycle": lifecycle,
+		"cpuCount": int(math.Ceil(t.CPUs)), "memoryMB": t.Memory >> 20, "diskSizeMB": t.Disk >> 20, "envdVersion": agentVersion,
+		"network": network, "allowInternetAccess": slices.Contains(t.AllowEgress, internet)}, err
+}
+
+func limitOf(q url.Values) (int, error) {
+	n, err := strconv.Atoi(cmp.Or(q.Get("limit"), strconv.Itoa(defaultPage)))
+	if err != nil || n < 1 {
+		return 0, actor.Errorf(actor.BadRequest, "limit must be a number from 1 to %d", maxPage)
+	}
+	return min(n, maxPage), nil
+}
+
+func queryOf(params url.Values, g token.Grant) (q registry.WorkspaceQuery, err error) {
+	q = registry.WorkspaceQuery{Prefix: g.Name, Metadata: map[string]string{}, OldestFirst: params.Get("order") == "asc", After: params.Get("nextToken")}
+	if text := params.Get("startedAfter"); text != "" {
+		if q.Since, err = time.Parse(time.RFC3339, text); err != nil {
+			return q, actor.Errorf(actor.BadRequest, "startedAfter must be a time such as 2030-01-02T15:04:05Z")
+		}
+	}
+	pairs, err := url.ParseQuery(params.Get("metadata"))
+	for name := range pairs { // the SDK escapes each once more
+		key, badKey := url.PathUnescape(name)
+		value, badValue := url.PathUnescape(pairs.Get(name))
+		q.Metadata[key], err = value, cmp.Or(err, badKey, badValue)
+	}
+	if err != nil {
+		return q, actor.Errorf(actor.BadRequest, "metadata must be escaped pairs, such as user=ann&app=shop")
+	}
+	states, template := strings.Join(params["state"], ","), templateName(params.Get("template"))
+	q.Keep = func(ws registry.Workspace) bool {
+		return g.Sees(ws.ID) && (states == "" || strings.Contains(states, stateOf(ws))) && (template == "" || template == ws.Template)
+	}
+	if g.Scope == token.ScopeActor {
+		q.Only = actor.ID(g.Name)
+	}
+	return q, nil
+}
+
+func (s *Server) list(w http.ResponseWriter, r *http.Request, g token.Grant) error {
+	q, err := queryOf(r.URL.Query(), g)
+	if err != nil {
+		return err
+	}
+	limit, err := limitOf(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	var found []registry.Workspace
+	var next string
+	if err := briefly(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
+		found, next, err = s.Registry.Workspaces(ctx, q, limit)
+		return err
+	}); err != nil {
+		return err
+	}
+	page := []any{}
+	for _, ws := range found {
+		if info, err := s.describe(r.Context(), ws); err == nil {
+			page = append(page, info)
+		} else if actor.CodeOf(err) != actor.NotFound {
+			return err
+		}
+	}
+	return replyPage(w, page, next)
+}
+
+func replyPage(w http.ResponseWriter, page []any, next string) error {
+	if next != "" {
+		w.Header().Set("X-Next-Token", next)
+	}
+	return reply(w, http.StatusOK, page)
+}
