@@ -86,7 +86,7 @@ func (w *Wire) connect(ctx context.Context, from, to uint16, patience time.Durat
 	}
 	switch problem.(type) {
 	case nil:
-		return newConn(&queue, ep), nil
+		return newConn(&queue, ep, w.linger), nil
 	case *tcpip.ErrPortInUse:
 		return nil, errNextPort
 	case *tcpip.ErrConnectionRefused:
@@ -100,10 +100,11 @@ type conn struct {
 	*gonet.TCPConn
 	ep     tcpip.Endpoint
 	closed atomic.Bool
+	after  func(tcpip.Endpoint) // if set, follows Close
 }
 
-func newConn(queue *waiter.Queue, ep tcpip.Endpoint) *conn {
-	return &conn{TCPConn: gonet.NewTCPConn(queue, ep), ep: ep}
+func newConn(queue *waiter.Queue, ep tcpip.Endpoint, after func(tcpip.Endpoint)) *conn {
+	return &conn{TCPConn: gonet.NewTCPConn(queue, ep), ep: ep, after: after}
 }
 
 // Read gives io.EOF only for the guest's own clean close. The stack also gives it after our
@@ -121,6 +122,8 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) Close() error {
-	c.closed.Store(true)
+	if !c.closed.Swap(true) && c.after != nil {
+		defer c.after(c.ep)
+	}
 	return c.TCPConn.Close()
 }

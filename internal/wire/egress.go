@@ -16,17 +16,16 @@ import (
 const (
 	// maxFlows bounds a guest's outbound connections and lookups, and so the node's memory and sockets.
 	maxFlows = 256
-	// chunk is the most that leaves on one confirmation of the lease.
-	chunk = 128 << 10
 	// flowsPerSecond paces connections and real lookups, which use up the node's ports and its resolver.
 	flowsPerSecond = 200
 )
 
 // flow is one outbound connection or lookup.
 type flow struct {
-	gate   Gate
-	ctx    context.Context // ends at reset
-	cancel context.CancelFunc
+	gate    Gate
+	buffers *buffers
+	ctx     context.Context // ends at reset
+	cancel  context.CancelFunc
 
 	mu      sync.Mutex // taken after Wire.mu
 	guest   *conn
@@ -40,7 +39,10 @@ func (w *Wire) begin() *flow {
 	if w.gate == nil || len(w.flows) >= maxFlows {
 		return nil
 	}
-	f := &flow{gate: w.gate}
+	f := &flow{gate: w.gate, buffers: &lean}
+	if w.roomy < maxRoomy {
+		f.buffers, w.roomy = &roomy, w.roomy+1
+	}
 	f.ctx, f.cancel = context.WithCancel(w.life)
 	w.flows[f] = struct{}{}
 	return f
@@ -50,7 +52,9 @@ func (w *Wire) end(f *flow) {
 	f.cancel()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	delete(w.flows, f)
+	if delete(w.flows, f); f.buffers == &roomy {
+		w.roomy--
+	}
 }
 
 // pass returns nil if what the guest has sent so far may leave.
@@ -98,7 +102,7 @@ func (w *Wire) forward(req *tcp.ForwarderRequest) {
 	var shared bool
 	err := w.takeTurn(f)
 	if err == nil {
-		outside, shared, err = w.policy.dial(f.ctx, to)
+		outside, shared, err = w.policy.dial(f.ctx, to, f.buffers)
 	}
 	if err != nil {
 		req.Complete(true)
@@ -114,6 +118,8 @@ func (w *Wire) forward(req *tcp.ForwarderRequest) {
 		return
 	}
 	defer guest.Close()
+	guest.ep.SocketOptions().SetSendBufferSize(f.buffers.stack, true) // true stops it from growing
+	guest.ep.SocketOptions().SetReceiveBufferSize(f.buffers.stack, true)
 	f.mu.Lock()
 	f.guest, f.outside = guest, outside
 	f.mu.Unlock()
@@ -141,6 +147,7 @@ func (w *Wire) forward(req *tcp.ForwarderRequest) {
 		})
 	}
 	wg.Wait()
+	f.drain()
 }
 
 // accept finishes the guest's handshake, or returns nil.
@@ -166,12 +173,12 @@ func (w *Wire) accept(ctx context.Context, req *tcp.ForwarderRequest) *conn {
 	if err != nil {
 		return nil
 	}
-	return newConn(&queue, ep)
+	return newConn(&queue, ep, nil)
 }
 
 // send relays from the guest. The order is the point: read, then confirm the lease, then write.
 func (f *flow) send(guest io.Reader) error {
-	buf := make([]byte, chunk)
+	buf := make([]byte, f.buffers.chunk)
 	for {
 		n, readErr := guest.Read(buf)
 		if readErr != nil && readErr != io.EOF {

@@ -191,7 +191,7 @@ func TestANameCannotRebindInwards(t *testing.T) {
 	}}
 
 	l, port := outside(t)
-	if _, _, err := new(Policy).dial(patient(t), target{"evil.test", port, true}); err == nil || !strings.Contains(err.Error(), "may not lead to 127.0.0.1") {
+	if _, _, err := new(Policy).dial(patient(t), target{"evil.test", port, true}, &lean); err == nil || !strings.Contains(err.Error(), "may not lead to 127.0.0.1") {
 		t.Errorf("got %v", err)
 	}
 	wantNoVisitor(t, l)
@@ -201,7 +201,7 @@ func TestANameCannotRebindInwards(t *testing.T) {
 		"[64:ff9b::a9fe:a9fe]": true, "[64:ff9b:1::1]": true, "[2002:a01:203::1]": true, "[2001:0:a01:203::1]": true,
 		"192.31.196.1": false, "[64:ff9b::192.31.196.1]": false, "[2620:4f:8000::1]": false,
 	} {
-		if err := new(Policy).refuseInward("tcp", addr+":80", nil); (err != nil) != inward {
+		if err := new(Policy).refuseInward(addr + ":80"); (err != nil) != inward {
 			t.Errorf("%s gave %v", addr, err)
 		}
 	}

@@ -44,9 +44,7 @@ func newEndpoint(link *os.File) (*endpoint, error) {
 		unix.Close(fd)
 		return nil, err
 	}
-	if unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, linkBuffer) != nil {
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, linkBuffer) // as much as is allowed
-	}
+	setBuffer(fd, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, linkBuffer)
 	e := &endpoint{file: os.NewFile(uintptr(fd), "guest link")}
 	e.raw, err = e.file.SyscallConn()
 	return e, err

@@ -127,24 +127,26 @@ func isInternal(name string) bool {
 }
 
 // dial connects to t. shared says that it went by a stranger's name, whose address may serve other sites too.
-func (p *Policy) dial(ctx context.Context, t target) (_ *net.TCPConn, shared bool, _ error) {
-	d := net.Dialer{Timeout: connectTimeout, Resolver: hostsFile}
-	if _, err := hostsFile.LookupHost(ctx, t.host); err != nil || !t.outright {
-		d.Resolver = publicDNS
-		if !t.outright || !isInternal(t.host) {
-			_, notAddr := netip.ParseAddr(t.host)
-			d.Control, shared = p.refuseInward, notAddr != nil
+func (p *Policy) dial(ctx context.Context, t target, b *buffers) (_ *net.TCPConn, shared bool, _ error) {
+	trusted := true
+	d := net.Dialer{Timeout: connectTimeout, Resolver: hostsFile, Control: func(_, address string, socket syscall.RawConn) error {
+		if err := b.setOn(socket); err != nil || trusted {
+			return err
 		}
+		return p.refuseInward(address)
+	}}
+	if _, err := hostsFile.LookupHost(ctx, t.host); err != nil || !t.outright {
+		d.Resolver, trusted = publicDNS, t.outright && isInternal(t.host)
 	}
 	c, err := d.DialContext(ctx, "tcp", net.JoinHostPort(t.host, strconv.Itoa(int(t.port))))
 	if err != nil {
 		return nil, false, err
 	}
-	return c.(*net.TCPConn), shared, nil
+	return c.(*net.TCPConn), !trusted && isHostName(canonical(t.host)), nil
 }
 
 // refuseInward sees the very address that is about to be dialled, so a second answer cannot slip past it.
-func (p *Policy) refuseInward(_, address string, _ syscall.RawConn) error {
+func (p *Policy) refuseInward(address string) error {
 	to, err := netip.ParseAddrPort(address)
 	if err != nil {
 		return err

@@ -68,9 +68,11 @@ type Wire struct {
 	life   context.Context // ends at Close
 	cancel context.CancelFunc
 
-	mu    sync.Mutex
-	gate  Gate               // nil while shut
-	flows map[*flow]struct{} // outbound connections and lookups
+	mu        sync.Mutex
+	gate      Gate               // nil while shut
+	flows     map[*flow]struct{} // outbound connections and lookups
+	roomy     int                // how many of them have large buffers
+	lingering []tcpip.Endpoint   // see maxUnheard
 }
 
 // New serves link, which the caller keeps. Nothing gets out until Open, or at all with a nil policy.
