@@ -53,6 +53,7 @@ type Pool struct {
 	current string
 	group   cgroup.Group
 	shared  sharedFiles
+	room    cgroup.Room // of group
 
 	spares  chan *Sandbox // a goroutine for each spare waits to send it
 	closing chan struct{}
@@ -93,6 +94,10 @@ func NewPool(cfg Config) (_ *Pool, err error) {
 		return nil, errors.Join(err, p.Close())
 	}
 	if p.group, err = makeGroup(cfg.Dir); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	p.room = poolShare(p.group.Room())
+	if err := p.group.Confine(p.room); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	for range cfg.Spares {
@@ -190,6 +195,7 @@ func (p *Pool) create(ctx context.Context, build string) (*Sandbox, error) {
 		return nil, fmt.Errorf("create a sandbox: %w", err)
 	}
 	defer closeAll(theirs...)
+	s.maxThreads = int(p.room.Threads / 3 * 2) // so that no one guest can take them all
 	p.mu.Lock()
 	if p.live != nil {
 		p.live[s] = true

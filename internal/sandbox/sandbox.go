@@ -30,6 +30,7 @@ type Sandbox struct {
 	link, output *os.File
 
 	taken, started atomic.Bool
+	score          atomic.Int64 // see rank
 	tasks          sync.WaitGroup
 	ending         sync.Once
 	err            error         // set before done is closed
@@ -42,6 +43,8 @@ type Sandbox struct {
 	cpus        float64
 	tick        time.Duration // silenceTick, but for tests
 	diskStalled func() bool
+	maxThreads  int
+	refusals    int
 	thawed      chan struct{} // closed by Freeze; nil while frozen
 }
 
@@ -109,7 +112,18 @@ func (s *Sandbox) Save(alongside func() error) (kernel []byte, err error) {
 			}
 		}()
 	}
-	pageMap, err := s.pager.Save(func() error { return s.callLocked("Save", nil, file) }, alongside)
+	s.sentry.holdBackFiles(false)
+	defer s.sentry.holdBackFiles(true)
+	var refused error
+	pageMap, err := s.pager.Save(func() error {
+		refused = s.callLocked("Save", nil, file)
+		return refused
+	}, alongside)
+	if err == nil {
+		kernel, refused = joinState(pageMap, file, s.limit+128<<20)
+		err = refused
+	}
+	s.countRefusalLocked(refused)
 	// The kernel may have killed one process and left the rest. That is a crash, and no state to keep.
 	if errors.Is(err, pager.ErrOverLimit) || s.group.OOMKilled() {
 		s.fail(s.outOfMemory())
@@ -120,7 +134,7 @@ func (s *Sandbox) Save(alongside func() error) (kernel []byte, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("save the sandbox: %w", err)
 	}
-	return joinState(pageMap, file, s.limit+128<<20)
+	return kernel, nil
 }
 
 // Dropped reports whether a connection from the node's port ended because its process failed,
@@ -228,7 +242,8 @@ func (s *Sandbox) watchLocked() {
 				return
 			case <-tick.C:
 			}
-			if resident, absent := s.pager.Size(); resident+absent <= s.limit {
+			resident, absent := s.pager.Size()
+			if s.rank(resident); resident+absent <= s.limit {
 				over = 0
 			} else {
 				over++
@@ -242,6 +257,9 @@ func (s *Sandbox) watchLocked() {
 }
 
 func (s *Sandbox) outOfMemory() error {
+	if s.group.OOMKilled() && !s.group.HitMemoryLimit() {
+		return fmt.Errorf("%w: the node's machine had no more, though its template allows %d MiB", ErrOutOfMemory, s.limit>>20)
+	}
 	return fmt.Errorf("%w: its template allows %d MiB; raise --memory", ErrOutOfMemory, s.limit>>20)
 }
 

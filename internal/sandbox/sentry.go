@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"runtime"
 	"strconv"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -26,6 +27,9 @@ type sentry struct {
 	pidfd   *os.File
 	control *net.UnixConn
 	stderr  *os.File // in RAM
+
+	reaping sync.Mutex
+	reaped  bool
 }
 
 // launch starts a sentry whose guest will write to output.
@@ -102,6 +106,9 @@ func (s *sentry) wait() unix.WaitStatus {
 }
 
 func (s *sentry) reap() (status unix.WaitStatus) {
+	s.reaping.Lock()
+	s.reaped = true
+	s.reaping.Unlock()
 	for {
 		if _, err := unix.Wait4(s.pid, &status, 0, nil); err != unix.EINTR {
 			return status

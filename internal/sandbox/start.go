@@ -12,8 +12,10 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
@@ -174,6 +176,7 @@ func (s *Sandbox) start(o Options, args guestArgs) error {
 		return err
 	}
 	s.started.Store(true)
+	s.sentry.holdBackFiles(true)
 	s.watchLocked()
 	// Last, so that a small share of a processor does not slow the wake.
 	return s.group.LimitCPU(s.cpus)
@@ -219,7 +222,7 @@ func (s *Sandbox) runLocked(method string, o Options, args guestArgs, more ...*o
 	if err := s.group.LimitMemory(args.Memory + args.Memory/8 + 128<<20 + int64(args.Tasks)<<18); err != nil {
 		return err
 	}
-	if err := s.group.LimitThreads(1024 + args.Tasks*(args.Cores+4)); err != nil {
+	if err := s.group.LimitThreads(min(1024+args.Tasks*(args.Cores+4), s.maxThreads)); err != nil {
 		return err
 	}
 	root, unlinked, err := o.Files()
@@ -229,10 +232,12 @@ func (s *Sandbox) runLocked(method string, o Options, args guestArgs, more ...*o
 	return s.callLocked(method, args, append([]*os.File{root, unlinked}, more...)...)
 }
 
-// copyOutput goes on reading after w fails, so that the guest never blocks on it.
+// copyOutput reads at most 8 MiB a second, which bounds what a flood costs the node.
+// It goes on after w fails, so that the guest never blocks for long.
 func (s *Sandbox) copyOutput(w io.Writer) {
-	buf := make([]byte, 4096)
+	buf, pace := make([]byte, 4096), rate.NewLimiter(2048, 256)
 	for {
+		time.Sleep(pace.Reserve().Delay())
 		n, err := s.output.Read(buf)
 		if n > 0 && w != nil {
 			w.Write(buf[:n])

@@ -90,6 +90,7 @@ type Pager struct {
 	// Set by Restore. It is nil if the host cannot show a guest its memory while that is being written.
 	filler *userfault.Filler
 
+	room     chan struct{} // has a token for each fault that is being served
 	watching sync.Mutex
 	spaces   map[uint64]*space // by the sentry's descriptor; guarded by watching
 
@@ -117,7 +118,7 @@ func New() (*Pager, []*os.File, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("make the pager's bitmaps: %w", err)
 	}
-	p := &Pager{shared: shared, cuts: make(chan func(), 1), spaces: map[uint64]*space{}}
+	p := &Pager{shared: shared, cuts: make(chan func(), 1), room: make(chan struct{}, maxWaiting), spaces: map[uint64]*space{}}
 	p.arrived.L, p.installed.L = &p.mu, &p.mu
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	theirs := []*os.File{file}

@@ -26,7 +26,7 @@ const (
 	maxSpaces, maxMappings = 64, 1 << 15
 	// maxRows bounds one request.
 	maxRows = 1024
-	// maxWaiting is how many faults of one address space are served at once.
+	// maxWaiting is how many faults of one guest are served at once. Each may be a read that goes ahead of all others.
 	maxWaiting = 32
 	// maxZeros is the most zeros that one fault makes.
 	maxZeros = 16
@@ -108,17 +108,16 @@ func (p *Pager) space(theirs uint64) *space {
 }
 
 func (p *Pager) listen(s *space) {
-	room := make(chan struct{}, maxWaiting)
 	for {
 		address, err := s.faults.Next()
 		if err != nil {
 			p.failUnlessClosed(fmt.Errorf("wait for a fault: %w", err))
 			return
 		}
-		room <- struct{}{}
+		p.room <- struct{}{}
 		p.tasks.Go(func() {
 			p.follow(s, address)
-			<-room
+			<-p.room
 		})
 	}
 }
