@@ -67,6 +67,7 @@ func (r hogRig) usage() (u usage) {
 	descriptors, _ := p.FileDescriptorTargets()
 	u = usage{heap: int64(status.RssAnon), descriptors: int64(len(descriptors)), threads: int64(stat.NumThreads)}
 	fs, _ := procfs.NewFS(fmt.Sprint("/proc/", r.node.PID))
+	//lint:ignore SA1019 it is quick enough for a few hundred
 	sockets, _ := fs.NetTCP()
 	for _, s := range sockets {
 		if s.RemPort == floodPort && slices.Contains(descriptors, fmt.Sprintf("socket:[%d]", s.Inode)) {
