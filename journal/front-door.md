@@ -43,7 +43,8 @@ net/http allows 1 MB of headers on any number of connections, before anybody has
 | A count for each address | Not built. Behind a load balancer there is one address |
 | **Count bytes, and close the oldest that are not at work** | Chosen. To shut out a client, one must fill the room in the time that it takes to send its headers |
 
-With 4,000 connections that each sent 100 KB of a head and stopped, the whole heap of a 1 GiB node had 102 MB, and a stream and a kept connection went on.
+With 4,000 connections that each sent 100 KB of a head and stopped, the whole heap of a 1 GiB node had 102 and 114 MB in two runs, and 974 MB with the bound taken out.
+A stream and a kept connection went on.
 
 **The wrong guess:** we closed those that had never shown a token first. So once idle regulars had filled the room, each newcomer was the only stranger,
 and was closed before it could speak. The youngest quarter of the room is now the last to go.
