@@ -17,7 +17,6 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
-	"sync"
 	"syscall"
 
 	"github.com/torpor-dev/torpor/internal/agent"
@@ -48,7 +47,6 @@ func serve(user string, command []string) error {
 	// Each page of the heap that garbage passes through has to be saved, and each thread restored.
 	debug.SetGCPercent(50)
 	runtime.GOMAXPROCS(1)
-	reserveThreads(4)
 	// A careless `pkill` must not roll the actor back. Ignoring these would pass to our children.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGCHLD)
 
@@ -72,21 +70,6 @@ func serve(user string, command []string) error {
 	}
 	go func() { failed <- http.Serve(fromNode{listener}, agent.New(user, workdir)) }()
 	return <-failed
-}
-
-// reserveThreads makes idle threads now. Go dies if it cannot get one later, as when a fork bomb has taken them all.
-func reserveThreads(count int) {
-	var locked sync.WaitGroup
-	locked.Add(count)
-	for range count {
-		go func() {
-			runtime.LockOSThread()
-			defer runtime.UnlockOSThread()
-			locked.Done()
-			locked.Wait()
-		}()
-	}
-	locked.Wait()
 }
 
 // fromNode turns the guest's own processes away, since the agent would make any of them root.

@@ -156,15 +156,14 @@ func TestATimeoutKillsTheGroupAndOrphansAreReaped(t *testing.T) {
 func TestTheAgentOutlivesALackOfProcesses(t *testing.T) {
 	t.Parallel()
 	name := fmt.Sprint("few-", names.Add(1))
-	succeeds(t, "template", "create", name, "--rootfs", t.TempDir(), "--agent", "--processes", "40")
+	succeeds(t, "template", "create", name, "--rootfs", "../../build/rootfs.tar", "--agent", "--processes", "40")
 	b := boxOf(t, name)
-	// The only program there is the agent's, which waits for input when it unpacks.
 	var all []*agent.Process
 	for {
-		p, err := b.Start(b.ctx, agent.Command{Config: agent.Config{Cmd: "/.torpor/agent", Args: []string{"unpack", "a", "b"}}, Stdin: true})
+		p, err := b.Start(b.ctx, agent.Command{Config: agent.Config{Cmd: "cat"}, Stdin: true})
 		if codeOf(err) == "resource_exhausted" {
 			break
-		} else if len(all) > 2000 {
+		} else if len(all) > 40 {
 			t.Fatal("there is no limit")
 		}
 		check(t, err)
@@ -183,11 +182,22 @@ func TestTheAgentOutlivesALackOfProcesses(t *testing.T) {
 	equal(t, "rollbacks", b.status().Rollbacks, 0)
 }
 
+func TestTheAgentNeedsNothingOfItsTemplate(t *testing.T) {
+	t.Parallel()
+	name := fmt.Sprint("empty-", names.Add(1))
+	succeeds(t, "template", "create", name, "--rootfs", t.TempDir(), "--agent")
+	b := boxOf(t, name)
+	succeeds(t, "actor", "cp", "rig_test.go", b.Actor+":")
+	e, err := b.Stat(b.ctx, "/rig_test.go")
+	check(t, err)
+	equal(t, "the owner", e.Owner, "0")
+}
+
 func TestATemplateWithACommandOfItsOwn(t *testing.T) {
 	t.Parallel()
 	name := fmt.Sprint("own-", names.Add(1))
 	succeeds(t, "template", "create", name, "--rootfs", "../../build/rootfs.tar", "--agent", "--workdir", "/srv", "--env", "A=b",
-		"--", "python3", "-m", "http.server", "8080")
+		"--", "sh", "-c", "echo $$ >/pid; exec python3 -m http.server -b 127.0.0.1 8080")
 	b := boxOf(t, name)
 	equal(t, "the defaults", b.sh(`echo $(id -u) $PWD $A | tee page`), "0 /srv b")
 	equal(t, "its own server", succeeds(t, "actor", "call", b.Actor, "/page"), "0 /srv b")
@@ -198,7 +208,7 @@ func TestATemplateWithACommandOfItsOwn(t *testing.T) {
 	check(t, cmd.Start())
 	out.await(t, "began")
 	b.move()
-	_, err := b.Run(b.ctx, bash(`rm page; pkill -x python3; sleep 1000`), nil, io.Discard, io.Discard)
+	_, err := b.Run(b.ctx, bash(`rm page; kill $(cat /pid); sleep 1000`), nil, io.Discard, io.Discard)
 	equal(t, "the error when its command ends", err, agent.ErrRolledBack)
 	_ = cmd.Wait()
 	equal(t, "exec's status", cmd.ProcessState.ExitCode(), 125)
