@@ -29,7 +29,6 @@ const (
 // stream is the messages on their way to one client.
 type stream struct {
 	named     bool
-	patience  time.Duration
 	processes func() []*process // all the agent's
 	done      chan struct{}     // closed once no message will be added
 	pushing   sync.Mutex        // taken before mu
@@ -62,7 +61,7 @@ func (s *stream) push(message []byte) bool {
 		}
 		changed, step := s.changed, (<-chan time.Time)(nil)
 		if s.reader == nil {
-			step = time.After(s.patience / patienceSteps)
+			step = time.After(patience / patienceSteps)
 		} else {
 			steps = 0
 		}
@@ -73,7 +72,7 @@ func (s *stream) push(message []byte) bool {
 			steps++
 		}
 	}
-	s.finish(protocol.Errorf(protocol.DataLoss, "nobody read the stream for %v while it was full, so the rest was not kept", s.patience))
+	s.finish(protocol.Errorf(protocol.DataLoss, "nobody read the stream for %v while it was full, so the rest was not kept", patience))
 	return false
 }
 
@@ -102,6 +101,15 @@ func (s *stream) finish(err error) {
 		close(s.done)
 		s.changeLocked()
 	}
+}
+
+// discard ends the stream and its response, and frees its messages, though a process may still point at it.
+func (s *stream) discard() {
+	s.finish(protocol.Errorf(protocol.NotFound, "the stream has been forgotten"))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reader = nil
+	s.forgetLocked(len(s.messages))
 }
 
 func (s *stream) finished() bool {

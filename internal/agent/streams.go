@@ -20,7 +20,6 @@ const (
 
 // streams finds streams by name.
 type streams struct {
-	patience  time.Duration
 	processes func() []*process
 
 	mu    sync.Mutex // taken before a stream's
@@ -35,7 +34,7 @@ type namedStream struct {
 
 // open makes a stream, which is not remembered if name is empty.
 func (t *streams) open(name, keepalive string) (*stream, error) {
-	s := &stream{named: name != "", patience: t.patience, processes: t.processes, done: make(chan struct{}), changed: make(chan struct{}), leftAt: time.Now()}
+	s := &stream{named: name != "", processes: t.processes, done: make(chan struct{}), changed: make(chan struct{}), leftAt: time.Now()}
 	if name == "" {
 		return s, nil
 	} else if len(name) > maxStreamName {
@@ -68,7 +67,7 @@ func (t *streams) forget(name string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if i := t.indexLocked(name); i >= 0 {
-		t.named[i].finish(protocol.Errorf(protocol.NotFound, "the stream has been released"))
+		t.named[i].discard()
 		t.named = slices.Delete(t.named, i, i+1)
 	}
 }
@@ -89,7 +88,7 @@ func (t *streams) trimLocked(count, bytes int, picked func(*stream) bool) {
 			continue
 		}
 		if count, bytes = count-1, bytes-size; count < 0 || bytes < 0 {
-			s.finish(nil)
+			s.discard()
 			t.named[i].stream = nil
 		}
 	}
