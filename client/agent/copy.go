@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"strconv"
 	"strings"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
@@ -50,8 +49,7 @@ func (c *Client) runOwn(ctx context.Context, stdin io.Reader, stdout io.Writer, 
 	if err != nil || end.ExitCode == 0 {
 		return err
 	}
-	quoted := strconv.Quote(cmp.Or(strings.TrimSpace(string(complaint)), end.Status)) // it may have codes for a terminal
-	return errors.New("in the actor: " + strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`))
+	return errors.New("in the actor: " + cmp.Or(strings.TrimSpace(string(complaint)), end.Status))
 }
 
 type firstBytes []byte

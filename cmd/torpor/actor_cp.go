@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -44,6 +45,9 @@ outside the copy is written, whatever the actor sends. It carries on if the acto
 			err = a.CopyIn(cmd.Context(), src, dst, &copied)
 		} else {
 			err = a.CopyOut(cmd.Context(), src, dst, &copied)
+		}
+		if err != nil && strings.ContainsFunc(err.Error(), unicode.IsControl) { // the guest's words must not drive the terminal
+			err = fmt.Errorf("%q", err)
 		}
 		size := copied.Load()
 		return says(map[string]uint64{"bytes": size}, "Copied %s to %s (%s)", args[0], args[1], humanize.IBytes(size)), explainRollback(a, err)
