@@ -17,6 +17,7 @@ build: base-begin
 
 BASE_TOOLS = $(call need,mmdebstrap,mmdebstrap); $(call need,zstd,zstd)
 
+# Each command of E2B's SDK reads /etc/profile, so that is spared a process.
 bin/base.tar.zst:
 	@$(BASE_TOOLS)
 	mkdir -p bin
@@ -24,6 +25,7 @@ bin/base.tar.zst:
 	timeout 15m mmdebstrap --variant=apt --include=$(ROOTFS_PACKAGES),less,npm,python3-venv,sudo $(ROOTFS_TRIM) \
 		--dpkgopt=force-unsafe-io \
 		--customize-hook='echo localhost >"$$1/etc/hostname"' \
+		--customize-hook='sed -i "s/\$$(id -u)/\$${EUID:-&}/" "$$1/etc/profile"' \
 		--customize-hook='chroot "$$1" useradd --create-home --shell /bin/bash --groups sudo user' \
 		--customize-hook='echo "user ALL=(ALL:ALL) NOPASSWD: ALL" >"$$1/etc/sudoers.d/user"' \
 		$(ROOTFS_SUITE) $$tmp $(ROOTFS_SOURCES) </dev/null && \

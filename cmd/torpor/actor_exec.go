@@ -101,6 +101,7 @@ func userFlag(cmd *cobra.Command) *string {
 func attend(cmd *cobra.Command, a *agent.Client, run agent.Command, tty bool) error {
 	if tty {
 		run.Envs["TERM"] = cmp.Or(run.Envs["TERM"], os.Getenv("TERM"), "xterm")
+		run.Envs["LANG"] = cmp.Or(run.Envs["LANG"], "C.UTF-8") // or a shell would not take what is typed
 	}
 	end, err := console.Run(cmd.Context(), a, run, tty)
 	switch {

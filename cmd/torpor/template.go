@@ -71,9 +71,6 @@ func templateCreateCommand() *cobra.Command {
 			return result{}, err
 		}
 		defer files.Close()
-		if *fromBase {
-			image.Env = base.Spec().Env
-		}
 		// An image's own command is often a shell, which would end at once, and take the agent with it.
 		if spec.Command = args[1:]; len(spec.Command) == 0 && !*withAgent {
 			spec.Command = image.Command

@@ -45,9 +45,9 @@ func UnderAgent(spec actor.Spec) actor.Spec {
 }
 
 // Spec returns the ready template's. It may reach the public internet, since a workspace has to clone and install.
+// It is warm, which is safe only because its one process is the agent, and that draws no random numbers.
 func Spec() actor.Spec {
-	return UnderAgent(actor.Spec{Port: protocol.Port, Env: []string{"LANG=C.UTF-8"}, Memory: 2 << 30, Disk: 16 << 30,
-		AllowEgress: []string{"*"}})
+	return UnderAgent(actor.Spec{Port: protocol.Port, Warm: true, Memory: 2 << 30, Disk: 16 << 30, AllowEgress: []string{"*"}})
 }
 
 // Maker makes the ready template when an actor first asks for it. A nil Maker has none.
