@@ -183,12 +183,7 @@ func (w *watch) handle(wd int, mask uint32, name string) error {
 			delete(w.found, name)
 			return nil
 		}
-		w.report(name, protocol.Created)
-		if has(unix.IN_ISDIR) && w.Recursive {
-			if err := w.add(name, has(unix.IN_CREATE)); !vanished(err) {
-				return err
-			}
-		}
+		return w.arrived(name, has(unix.IN_ISDIR), has(unix.IN_CREATE))
 	case has(unix.IN_MODIFY):
 		w.report(name, protocol.Written)
 	case has(unix.IN_ATTRIB):
@@ -203,6 +198,21 @@ func (w *watch) handle(wd int, mask uint32, name string) error {
 		}
 	}
 	return nil
+}
+
+// arrived reports a fresh folder before what it holds, and a moved one once changes in it will be seen.
+func (w *watch) arrived(name string, folder, fresh bool) (err error) {
+	if fresh {
+		w.report(name, protocol.Created)
+	} else {
+		defer w.report(name, protocol.Created)
+	}
+	if folder && w.Recursive {
+		if err = w.add(name, fresh); vanished(err) {
+			return nil
+		}
+	}
+	return err
 }
 
 func (w *watch) report(name, kind string) {
