@@ -10,7 +10,7 @@ import (
 // Forked is the outcome of a fork or a snapshot.
 type Forked struct {
 	Checkpoint uint64 `json:"checkpoint"` // the source's that it came from
-	Rollbacks  uint64 `json:"rollbacks"`  // the source's count
+	Rollbacks  uint64 `json:"rollbacks"`  // the source's count at the time
 	Created    bool   `json:"created"`    // or else an earlier call had made it
 }
 

@@ -91,10 +91,10 @@ func TestAForkWaitsItsTurn(t *testing.T) {
 		a := r.actor(t, probe).pinned()
 		a.call("/log").ok()
 		f := a.unborn()
-		slow := a.send("/http/slow?sleep=1")
-		time.Sleep(200 * time.Millisecond) // requests keep their order if they arrive 100 ms apart
+		slow := a.send("/http/slow?sleep=2")
+		time.Sleep(settle)
 		fork := a.sendBody("/fork", marshal(map[string]string{"id": f.id}))
-		time.Sleep(200 * time.Millisecond)
+		time.Sleep(settle)
 		for _, conn := range []net.Conn{a.send("/http/later"), fork, slow} {
 			a.receive(conn).ok()
 		}
@@ -135,6 +135,8 @@ func TestForksOfASleeperAndTheirRefusals(t *testing.T) {
 		if after := a.status(); after.Epoch != before.Epoch || after.State != "asleep" {
 			t.Errorf("the source was woken: %+v", after)
 		}
+
+		equal(t, "where a fork wakes", strings.Join(forks[0].status().Group, " "), strings.Join(before.Group, " "))
 
 		a.call("/two").ok()
 		repeat := a.forkInto(forks[99]).ok()

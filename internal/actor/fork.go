@@ -19,8 +19,10 @@ func (o Offspring) Empty() bool { return len(o.Forks) == 0 && o.Snapshot == "" }
 
 // Origin is where a fork or a snapshot came from. It is zero for any other actor or template.
 type Origin struct {
-	Source     UID
-	Checkpoint Epoch // the source's
+	Source UID
+	// These were the source's at the time.
+	Checkpoint Epoch
+	Rollbacks  uint64
 	// Pin names the pin that it holds, by the pack of the checkpoint's manifest. It is zero if it needs none.
 	Pin PackID
 }

@@ -54,7 +54,7 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 	out := make([]actorJSON, len(recs))
 	for i, rec := range recs {
 		out[i] = actorJSON{ID: rec.ID, Template: rec.Template, State: "asleep", Node: rec.Holder.Node, Epoch: rec.Epoch,
-			Checkpoint: rec.Head.Epoch, Rollbacks: rec.Rollbacks, Lost: append([]actor.SeqRange{}, rec.Lost...), Group: s.Router.Group(rec.UID)}
+			Checkpoint: rec.Head.Epoch, Rollbacks: rec.Rollbacks, Lost: append([]actor.SeqRange{}, rec.Lost...), Group: s.Router.Group(rec.Home())}
 		if rec.Held() && !frozen[rec.UID] {
 			out[i].State = "running"
 		}

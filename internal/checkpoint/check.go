@@ -35,8 +35,11 @@ func Packs(ctx context.Context, st store.Store, key *Key, root actor.Root) ([]ac
 	return s.packs(), nil
 }
 
-// Packs is the function of that name, through the node's caches.
+// Packs is the function of that name, from the node's cache if that has the checkpoint. It does not add it, or it would count as Cached.
 func (e *Engine) Packs(ctx context.Context, root actor.Root) ([]actor.PackID, error) {
+	if !e.Cached(root) {
+		return Packs(ctx, e.reader.Store, e.reader.Key, root)
+	}
 	s, err := readSnapshot(ctx, e.reader, root.Pack.Owner, root)
 	if err != nil {
 		return nil, fmt.Errorf("read the manifest: %w", err)

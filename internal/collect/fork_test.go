@@ -395,6 +395,37 @@ func TestALineOfForksDoesNotGrow(t *testing.T) {
 	}
 }
 
+func TestATemplateAndItsSnapshotsOutliveEachOther(t *testing.T) {
+	w := newForkWorld(t)
+	c := w.clan(0)
+	snapshot := func(name string, pages int) {
+		id := c.create("box")
+		if pages > 0 {
+			c.write(id, pages)()
+		}
+		c.bear(id, actor.Offspring{Snapshot: name})
+		c.delete(id)
+	}
+	snapshot("brief", 5)
+	check(w.reg.DeleteTemplate(w.ctx, "brief"))
+	w.drain()
+	w.settles(w.box.Root)
+
+	snapshot("blank", 0)
+	snapshot("used", 5)
+	check(w.reg.DeleteTemplate(w.ctx, "box"))
+	for _, name := range []string{"blank", "used"} {
+		w.drain()
+		w.scrub()
+		id := c.create(name)
+		c.verifyAll()
+		c.delete(id)
+		check(w.reg.DeleteTemplate(w.ctx, name))
+	}
+	w.drain()
+	w.settles()
+}
+
 func TestTheLastManifestOutlivesTheNoteThatNeedsIt(t *testing.T) {
 	w := newForkWorld(t)
 	c := w.clan(0)

@@ -20,6 +20,6 @@ func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.Offspr
 	})
 }
 
-func (f forks) Unborn(ctx context.Context, source actor.UID, want actor.Offspring) (actor.Offspring, actor.Epoch, error) {
+func (f forks) Unborn(ctx context.Context, source actor.UID, want actor.Offspring) (actor.Offspring, actor.Origin, error) {
 	return f.d.registry.Unborn(ctx, source, want)
 }

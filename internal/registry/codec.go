@@ -15,7 +15,7 @@ import (
 //
 //	record:  format stamp[8] uid[16] template fence holder boot lastNode epoch seq
 //	         headEpoch root unsaved settled rollbacks ranges [lostPages exits unasked at cause [timeline [origin (0, or 1 lent(pack))]]]
-//	origin:  source[16] checkpoint pin(pack)
+//	origin:  source[16] checkpoint rollbacks pin(pack)
 //	lost:    format ranges
 //	ranges:  count (first last)...
 //	entry:   format key[16] print origin seq epoch undone
@@ -177,7 +177,7 @@ func encodeRecord(r actor.Record, s stamp) []byte {
 	}
 	if related {
 		e.bytes(r.Origin.Source[:])
-		e.numbers(uint64(r.Origin.Checkpoint))
+		e.numbers(uint64(r.Origin.Checkpoint), r.Origin.Rollbacks)
 		e.pack(r.Origin.Source, r.Origin.Pin)
 		if e.flag(r.Lent != actor.PackID{}) {
 			e.pack(r.UID, r.Lent)
@@ -206,7 +206,7 @@ func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
 	}
 	if len(d.rest) > 0 {
 		d.bytes(r.Origin.Source[:])
-		r.Origin.Checkpoint, r.Origin.Pin = actor.Epoch(d.number()), d.pack(r.Origin.Source)
+		r.Origin.Checkpoint, r.Origin.Rollbacks, r.Origin.Pin = actor.Epoch(d.number()), d.number(), d.pack(r.Origin.Source)
 		if d.flag() {
 			r.Lent = d.pack(r.UID)
 		}

@@ -59,7 +59,7 @@ func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
 		}
 	}
 
-	for range 2 {
+	for round := range 2 {
 		publish(t, r, "new")
 		replay()
 		rec, created, err := r.Create(ctx, "a", "new")
@@ -79,6 +79,9 @@ func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
 		check(r.TimerFired(ctx, d, timer))
 		equal(t, "the timers left", len(must(r.Timers(ctx, rec))), 1)
 		replay()
+		if round == 1 {
+			rec = forkAndUndo(t, r, rec, replay)
+		}
 		equal(t, "deleting a template in use", actor.CodeOf(r.DeleteTemplate(ctx, "new")), actor.Conflict)
 		equal(t, "the deleted record", must(r.Delete(ctx, "a")), rec)
 		check(r.CreateAll(ctx, []actor.ID{"b", "c"}, "new"))
@@ -104,6 +107,9 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(encodeRecord(actor.Record{UID: uid, Holder: ann, Head: actor.Head{Root: rootAt(actor.UID{2}, 1, 2)}, Lost: []actor.SeqRange{{First: 1, Last: 2}}}, stamp{}))
 	f.Add(encodeEntry(actor.Entry{Print: 1, Origin: 2, Seq: 3, Epoch: 4, Undone: true}))
 	f.Add(encodeGarbage(actor.Garbage{Owner: uid, Packs: []actor.PackID{{Owner: uid, N: 3}}, Deleted: rootAt(uid, 1, 2)}))
+	f.Add(encodeRecord(actor.Record{UID: uid, Origin: actor.Origin{Source: actor.UID{2}, Checkpoint: 3, Rollbacks: 4, Pin: packs(actor.UID{2}, 1)[0]}, Lent: packs(uid, 1)[0]}, stamp{}))
+	f.Add(encodeGarbage(actor.Garbage{Owner: uid, Lent: packs(uid, 1)[0], Unpin: packs(actor.UID{2}, 1)[0]}))
+	f.Add(encodePacks(slices.Concat(packs(uid, 3), packs(actor.UID{2}, 2))))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		as := func(value []byte) *mvccpb.KeyValue { return &mvccpb.KeyValue{Key: []byte("a/a"), Value: value} }
 		if r, err := decodeRecord(as(value)); err == nil {
@@ -111,6 +117,9 @@ func FuzzDecoders(f *testing.F) {
 		}
 		if e, err := decodeEntry(as(value)); err == nil {
 			equal(t, "the entry", must(decodeEntry(as(encodeEntry(e)))), e)
+		}
+		if p, err := decodePacks(as(value)); err == nil {
+			equal(t, "the packs", must(decodePacks(as(encodePacks(p)))), p)
 		}
 		if g, err := decodeGarbage(as(value)); err == nil {
 			equal(t, "the note", must(decodeGarbage(as(encodeGarbage(g)))), g)

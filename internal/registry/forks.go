@@ -2,7 +2,6 @@ package registry
 
 import (
 	"context"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -32,7 +31,7 @@ func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Of
 // birthTxn makes all of a step's offspring, or none if a name is taken. The step happens
 // either way, and that disarms late copies of this. Unborn tells the outcome.
 func birthTxn(source actor.Record, b lease.Birth) (*pb.TxnRequest, error) {
-	origin := actor.Origin{Source: source.UID, Checkpoint: source.Head.Epoch, Pin: b.Root.Pack}
+	origin := actor.Origin{Source: source.UID, Checkpoint: source.Head.Epoch, Rollbacks: source.Rollbacks, Pin: b.Root.Pack}
 	txn := new(pb.TxnRequest)
 	var ops []*pb.RequestOp
 	if !b.Root.IsZero() {
@@ -69,9 +68,9 @@ func putTemplate(t actor.Template) []*pb.RequestOp {
 	return append(do(put(templatePrefix+t.Name, encodeJSON(stored)), put(ownerKey(t.UID), []byte(t.Name))), hold(t.Origin, t.UID)...)
 }
 
-// Unborn returns those of want that do not exist, and the oldest of source's checkpoints that the rest came from.
-// It is Conflict if a name belongs to something that did not come from source.
-func (r *Registry) Unborn(ctx context.Context, source actor.UID, want actor.Offspring) (rest actor.Offspring, from actor.Epoch, err error) {
+// Unborn returns those of want that do not exist. Of the rest, from has the oldest checkpoint and the highest count
+// of rollbacks. It is Conflict if a name belongs to something that did not come from source.
+func (r *Registry) Unborn(ctx context.Context, source actor.UID, want actor.Offspring) (rest actor.Offspring, from actor.Origin, err error) {
 	var gets []*pb.RequestOp
 	for _, id := range want.Forks {
 		gets = append(gets, get(recordKey(id)))
@@ -79,32 +78,30 @@ func (r *Registry) Unborn(ctx context.Context, source actor.UID, want actor.Offs
 	// It is too large for a batch. One revision shows all of a birth or none.
 	resp, err := r.run(ctx, append(gets, get(templatePrefix+want.Snapshot))...)
 	if err != nil {
-		return rest, 0, err
+		return rest, from, err
 	}
-	var epochs []actor.Epoch
+	ours := func(o actor.Origin) bool {
+		if from.Source != source {
+			from = o
+		}
+		from.Checkpoint, from.Rollbacks = min(from.Checkpoint, o.Checkpoint), max(from.Rollbacks, o.Rollbacks)
+		return o.Source == source
+	}
 	for i, id := range want.Forks {
-		if one(resp, i) == nil {
+		if kv := one(resp, i); kv == nil {
 			rest.Forks = append(rest.Forks, id)
-			continue
+		} else if rec, err := decodeRecord(kv); err != nil {
+			return rest, from, err
+		} else if !ours(rec.Origin) {
+			return rest, from, actor.Errorf(actor.Conflict, "actor %q exists, and is no fork of this actor: delete it first, or use another id", id)
 		}
-		rec, err := decodeRecord(one(resp, i))
-		if err != nil {
-			return rest, 0, err
-		}
-		if rec.Origin.Source != source {
-			return rest, 0, actor.Errorf(actor.Conflict, "actor %q exists, and is no fork of this actor: delete it first, or use another id", id)
-		}
-		epochs = append(epochs, rec.Origin.Checkpoint)
 	}
 	if kv := one(resp, len(gets)); kv == nil {
 		rest.Snapshot = want.Snapshot
 	} else if t, err := decodeTemplate(kv); err != nil {
-		return rest, 0, err
-	} else if epochs = append(epochs, t.Origin.Checkpoint); t.Origin.Source != source {
-		return rest, 0, nameTaken(t.Name)
-	}
-	if len(epochs) > 0 {
-		from = slices.Min(epochs)
+		return rest, from, err
+	} else if !ours(t.Origin) {
+		return rest, from, nameTaken(t.Name)
 	}
 	return rest, from, nil
 }

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// These keep a pin, and its removal, within one transaction. So many packs hold about a terabyte.
-	maxPinned, maxPinnedOwners = 1 << 18, 1000
+	// These keep a pin, and its removal, within one transaction. So many packs hold 256 GiB.
+	maxPinned, maxPinnedOwners = 1 << 16, 1000
 	// glance is how many of an owner's pins are tried before all are read.
 	glance = 32
 )

@@ -17,8 +17,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
@@ -37,8 +39,8 @@ type Registry struct {
 	reads, writes *batcher
 	log           *slog.Logger
 
-	session   atomic.Pointer[Session] // the latest
-	templates sync.Map                // name → the latest actor.Template seen
+	session   atomic.Pointer[Session]            // the latest
+	templates *lru.Cache[string, actor.Template] // the latest seen of each name
 
 	replaced context.Context // ends at the first ErrReplaced
 	replace  context.CancelFunc
@@ -68,6 +70,7 @@ func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 		return nil, err
 	}
 	r := &Registry{pool: p, log: log}
+	r.templates, _ = lru.New[string, actor.Template](cachedTemplates) // only a size below 1 is an error
 	r.life, r.stop = context.WithCancel(context.Background())
 	r.replaced, r.replace = context.WithCancel(context.Background())
 	r.reads, r.writes = &batcher{r: r}, &batcher{r: r}

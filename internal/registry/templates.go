@@ -9,6 +9,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
+// cachedTemplates bounds the cache, since snapshots come and go without end.
+const cachedTemplates = 16 << 10
+
 // storedTemplate has the fields that a template keeps from users.
 type storedTemplate struct {
 	Name string
@@ -104,14 +107,14 @@ func abortTxn(uid actor.UID) *pb.TxnRequest {
 // TemplateOf returns an actor's template, from a cache that cannot confuse it with an older one of the same name.
 // It is NotFound only if the actor has been deleted.
 func (r *Registry) TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error) {
-	if cached, ok := r.templates.Load(rec.Template); ok && familyOf(cached.(actor.Template).UID) == familyOf(rec.UID) {
-		return cached.(actor.Template), nil
+	if cached, ok := r.templates.Get(rec.Template); ok && familyOf(cached.UID) == familyOf(rec.UID) {
+		return cached, nil
 	}
 	t, _, err := r.template(ctx, rec.Template)
 	if err != nil {
 		return actor.Template{}, err
 	}
-	r.templates.Store(t.Name, t)
+	r.templates.Add(t.Name, t)
 	if familyOf(t.UID) != familyOf(rec.UID) {
 		return actor.Template{}, noActor(rec.ID)
 	}

@@ -14,14 +14,14 @@ import (
 // Forks is what a router needs for Fork. See the methods of *registry.Registry.
 type Forks interface {
 	PlanFork(context.Context, actor.Record, actor.Offspring) (lease.Step, error)
-	Unborn(ctx context.Context, source actor.UID, want actor.Offspring) (rest actor.Offspring, from actor.Epoch, err error)
+	Unborn(ctx context.Context, source actor.UID, want actor.Offspring) (rest actor.Offspring, from actor.Origin, err error)
 }
 
 // Forked is the outcome of a fork or a snapshot.
 type Forked struct {
 	Created    bool        // or else an earlier call had made it all
 	Checkpoint actor.Epoch // the source's that it came from
-	Rollbacks  uint64      // the source's count, then or later
+	Rollbacks  uint64      // the source's count at the time
 }
 
 // Fork makes req.Offspring of an actor, when its turn comes. Those that an earlier call has made are left as they are.
@@ -37,16 +37,16 @@ func (r *Router) Fork(ctx context.Context, req *Request) (Forked, error) {
 		return Forked{}, err
 	}
 	// Only the registry knows if a name was taken meanwhile, or what became of an attempt that was lost.
-	patience := time.Until(t.deadline) + lateness + minWait
-	if err == nil {
-		patience = max(patience, silence)
+	patience := max(time.Until(t.deadline)+lateness, minWait)
+	if err == nil { // it is past its turn, so promise 5 is kept
+		patience = max(patience, t.r.cfg.Lease)
 	}
-	asking, cancel := context.WithTimeout(ctx, max(patience, minWait))
+	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	rest, from, unknown := r.cfg.Forks.Unborn(asking, t.uid, want)
 	switch {
 	case unknown == nil && rest.Empty():
-		return Forked{Created: t.unborn, Checkpoint: from, Rollbacks: t.rollbacks}, nil
+		return Forked{Created: t.unborn, Checkpoint: from.Checkpoint, Rollbacks: from.Rollbacks}, nil
 	case actor.CodeOf(unknown) != "":
 		return Forked{}, unknown
 	case err != nil && unknown == nil:
@@ -56,16 +56,9 @@ func (r *Router) Fork(ctx context.Context, req *Request) (Forked, error) {
 		cmp.Or(unknown, errors.New("something else was done to those names meanwhile")))
 }
 
-// forking is a trip's state, if it is a fork.
-type forking struct {
-	unborn    bool   // there was something to make
-	rollbacks uint64 // the source's count, as last seen
-}
-
 // prepareFork leaves out what exists already, and makes the rest if no node holds the actor.
 // Unless that ends the trip, an error means that it should be planned again.
 func (t *trip) prepareFork(ctx context.Context, rec actor.Record) (ended bool, err error) {
-	t.rollbacks = rec.Rollbacks
 	rest, _, err := t.r.cfg.Forks.Unborn(ctx, rec.UID, t.Offspring)
 	if err == nil && rest.Empty() {
 		return true, nil

@@ -62,7 +62,7 @@ func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig
 		reg, m := etcd.Connect(t), metrics.New()
 		session, err := reg.Join(t.Context(), self, lease)
 		g.check(err)
-		cfg := node.Config{Self: self.Holder, Registry: reg, Runtime: g.runtime, Workers: workers, Memory: 4 << 20,
+		cfg := node.Config{Self: self.Holder, Registry: reg, Runtime: g.runtime, PlanFork: forks{reg}.PlanFork, Workers: workers, Memory: 4 << 20,
 			CheckpointEvery: time.Hour, Passed: func(string) {}, Metrics: m, Log: log}
 		for _, tweak := range tweaks {
 			tweak(&cfg)
@@ -79,7 +79,7 @@ func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig
 			}
 		})
 		all = append(all, self)
-		g.routers = append(g.routers, New(Config{Self: self.Holder, Registry: reg, Lapsed: session.Lapsed, Lease: lease, Metrics: m, Log: log,
+		g.routers = append(g.routers, New(Config{Self: self.Holder, Registry: reg, Forks: forks{reg}, Lapsed: session.Lapsed, Lease: lease, Metrics: m, Log: log,
 			Machines: func(actor.UID) []string { return nil },
 			Reach: func(to actor.Node) peer.Node {
 				if to == self {

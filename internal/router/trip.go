@@ -66,11 +66,11 @@ type trip struct {
 	lane  *lane
 	place *mailbox.Place[route]
 
-	forking
 	search    placement.Search
 	uid       actor.UID // of the actor that an attempt has gone to
 	home      string    // the node that has that actor, or last had it
 	uncertain bool      // an attempt's fate is unknown
+	unborn    bool      // a fork has found something to make
 	delivered bool
 	answering bool
 	unsent    int64  // bytes of the answer's body; negative if its header does not say

@@ -1,0 +1,146 @@
+package registry
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
+)
+
+func packs(owner actor.UID, count int) (ids []actor.PackID) {
+	for n := range uint32(count) {
+		ids = append(ids, actor.PackID{Owner: owner, Fence: 1, N: n})
+	}
+	return ids
+}
+
+// bear gives a held actor a head that names some packs, and makes offspring of it.
+func bear(ctx context.Context, r *Registry, rec actor.Record, want actor.Offspring, named []actor.PackID) (actor.Record, error) {
+	head := actor.Head{Epoch: rec.Epoch, Root: actor.Root{Pack: named[len(named)-1], Length: 1}}
+	rec = first(r.Apply(ctx, lease.Commit(rec, lease.Checkpoint{Head: head, Seq: rec.Seq})))
+	step, err := r.PlanFork(ctx, rec, want, func(context.Context, actor.Root) ([]actor.PackID, error) { return named, nil })
+	if err != nil {
+		return rec, err
+	}
+	return first(r.Apply(ctx, step)), nil
+}
+
+func pinKeys(t *testing.T, r *Registry) (n int) {
+	for _, prefix := range []string{loanPrefix, pinPrefix, holderPrefix} {
+		n += len(first(r.page(t.Context(), prefixed(prefix), 1<<20)))
+	}
+	return n
+}
+
+// forkAndUndo is a part of TestCopiesOfTransactionsDoNoHarm.
+func forkAndUndo(t *testing.T, r *Registry, rec actor.Record, replay func()) actor.Record {
+	ctx, named := t.Context(), packs(rec.UID, 3)
+	first(r.Create(ctx, "taken", "new"))
+	for _, want := range []actor.Offspring{{Forks: []actor.ID{"free", "taken"}}, {Forks: []actor.ID{"fork"}}, {Snapshot: "snapshot"}} {
+		rec = must(bear(ctx, r, rec, want, named))
+	}
+	must(r.Delete(ctx, "taken"))
+	replay()
+	rest := first(r.Unborn(ctx, rec.UID, actor.Offspring{Forks: []actor.ID{"fork", "free", "taken"}, Snapshot: "snapshot"}))
+	equal(t, "what was not made", rest, actor.Offspring{Forks: []actor.ID{"free", "taken"}})
+
+	must(r.Delete(ctx, "fork"))
+	check(r.Unpin(ctx, named[2]))
+	equal(t, "the packs that the snapshot leaves free", len(must(r.Unpinned(ctx, rec.UID, named))), 0)
+	check(r.DeleteTemplate(ctx, "snapshot"))
+	check(r.Unpin(ctx, named[2]))
+	equal(t, "the keys of pins", pinKeys(t, r), 0)
+
+	rec = must(bear(ctx, r, rec, actor.Offspring{Forks: []actor.ID{"fork"}}, named)) // the same checkpoint is pinned again
+	replay()
+	must(r.Delete(ctx, "fork"))
+	check(r.Unpin(ctx, named[2]))
+	return rec
+}
+
+// A step that etcd refused would crash the source, and a pin that it would not remove would stay for good.
+func TestTheLargestPinCanBeMadeRestoredAndRemoved(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	rec := activate(t, r, "a", ann)
+	var named []actor.PackID
+	for i := range maxPinned - 1 { // no two are a run, and their numbers are as long as after a restore
+		owner := i % (maxPinnedOwners - 1)
+		named = append(named, actor.PackID{Owner: actor.UID{byte(owner), byte(owner >> 8), 1}, Fence: actor.Fence(1<<51 + i), N: 1000})
+	}
+	named = append(named, packs(rec.UID, 1)...)
+	var want actor.Offspring
+	for i := range actor.MaxForks {
+		want.Forks = append(want.Forks, actor.ID(fmt.Sprintf("%063d", i)))
+	}
+	rec, err := bear(ctx, r, rec, want, slices.Concat(packs(actor.UID{9}, 1), named))
+	equal(t, "the error for one pack more", actor.CodeOf(err), actor.TooLarge)
+	rec = must(bear(ctx, r, rec, want, named))
+	equal(t, "what was not made", first(r.Unborn(ctx, rec.UID, want)), actor.Offspring{})
+
+	var backup bytes.Buffer
+	must(r.Backup(ctx, &backup))
+	addr := startMember(t, t.TempDir()).Addr()
+	must(Restore(ctx, []string{addr}, keys, bytes.NewReader(backup.Bytes()), nil))
+	r = dial(t, addr)
+	equal(t, "the keys of pins", pinKeys(t, r), 1+maxPinnedOwners+actor.MaxForks)
+	for _, id := range want.Forks {
+		must(r.Delete(ctx, id))
+	}
+	check(r.Unpin(ctx, rec.Lent))
+	equal(t, "the keys of pins", pinKeys(t, r), 0)
+}
+
+func TestAPackIsFreeOnlyWhenNoneOfManyPinsKeepsIt(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	rec := activate(t, r, "a", ann)
+	all := packs(rec.UID, 3*glance+1)
+	for i := range 3 * glance {
+		rec = must(bear(ctx, r, rec, actor.Offspring{Forks: []actor.ID{actor.ID(fmt.Sprint("f", i))}}, all[i:i+1]))
+	}
+	equal(t, "the free packs", must(r.Unpinned(ctx, rec.UID, all)), all[3*glance:])
+}
+
+// during calls a function at the first write.
+type during struct {
+	bytes.Buffer
+	do func()
+}
+
+func (d *during) Write(p []byte) (int, error) {
+	if do := d.do; do != nil {
+		d.do = nil
+		do()
+	}
+	return d.Buffer.Write(p)
+}
+
+func TestABackupThatRacesWithForks(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	a, b := activate(t, r, "a", ann), activate(t, r, "b", ann)
+	a = must(bear(ctx, r, a, actor.Offspring{Forks: []actor.ID{"deleted"}}, packs(a.UID, 2)))
+	file := &during{do: func() { // the records have been read, and the pins have not
+		must(r.Delete(ctx, "deleted"))
+		check(r.Unpin(ctx, a.Lent))
+		b = must(bear(ctx, r, b, actor.Offspring{Snapshot: "late"}, packs(b.UID, 2)))
+	}}
+	must(r.Backup(ctx, file))
+
+	addr := startMember(t, t.TempDir()).Addr()
+	must(Restore(ctx, []string{addr}, keys, bytes.NewReader(file.Bytes()), nil))
+	r = dial(t, addr)
+	var ids []string
+	for _, rec := range first(r.List(ctx, "", 10)) {
+		ids = append(ids, string(rec.ID))
+	}
+	equal(t, "the actors", strings.Join(ids, " "), "a b")
+	equal(t, "whether b knows that it has lent", actor.Garbage{Lent: first(r.Get(ctx, "b")).Lent}.MayBePinned(b.Lent), true)
+	equal(t, "the packs that the snapshot leaves free", len(must(r.Unpinned(ctx, b.UID, packs(b.UID, 2)))), 0)
+}
