@@ -20,8 +20,8 @@ func crashPoint() (passed func(step string), err error) {
 	}
 	at, count, _ := strings.Cut(setting, ":")
 	nth, err := strconv.ParseInt(cmp.Or(count, "1"), 10, 64)
-	if err != nil || !slices.Contains([]string{"cut", "packs", "commit"}, at) {
-		return nil, fmt.Errorf("TORPOR_CRASH_AT is %q: use cut, packs or commit, and perhaps :N", setting)
+	if err != nil || !slices.Contains([]string{"cut", "packs", "commit", "fork"}, at) {
+		return nil, fmt.Errorf("TORPOR_CRASH_AT is %q: use cut, packs, commit or fork, and perhaps :N", setting)
 	}
 	var seen atomic.Int64
 	return func(step string) {

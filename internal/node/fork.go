@@ -80,6 +80,7 @@ func (r *resident) makeFork(f *fork) {
 	defer close(f.done)
 	if r.fork = nil; r.apply(step) {
 		f.rec = r.inc.rec
+		r.n.cfg.Passed("fork")
 	} else { // perhaps after it was made
 		f.err = errors.New("the incarnation ended during a fork")
 	}

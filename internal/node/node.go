@@ -127,7 +127,7 @@ type Config struct {
 	// HandOver, if set, resumes an actor on another node, with a hold that a drain has interrupted.
 	HandOver func(ctx context.Context, rec actor.Record, until time.Time) error
 
-	// Passed is told of each step of a save: "cut", "packs" and "commit". Fault tests crash the node there.
+	// Passed is told of each step of a save: "cut", "packs" and "commit"; and of each "fork". Fault tests crash the node there.
 	Passed  func(step string)
 	Metrics *metrics.Metrics
 	Log     *slog.Logger

@@ -54,6 +54,7 @@ func TestThePromisesHold(t *testing.T) {
 		// This allows all that the last does, and more. So leases only decide how soon we recover.
 		"lease, with no lease checked": {"lease.pml", "NO_LEASES " + *size},
 		"order":                        {"order.pml", ""},
+		"pins":                         {"pins.pml", ""},
 		// A router names a fence only once every lower one has ended, so going back just wastes a trip.
 		"order, with fences that fall": {"order.pml", "FALLING_FENCES LIVES=2"},
 	} {
@@ -88,6 +89,15 @@ var guards = map[string]map[string]string{
 		"NO_ONE_READ":             "headIsWhole",
 		"NO_SPARING_THE_HOLDER":   "headIsWhole",
 		"NO_SPARING_THE_HEAD":     "headIsWhole",
+	},
+	"pins.pml": {
+		"NO_REVISION_IN_FORK":    "headIsWhole",
+		"NO_NOTING_WHAT_IS_LENT": "headIsWhole",
+		"NO_ASKING_THE_OWNER":    "headIsWhole",
+		"NO_HEAD_FIRST":          "headIsWhole",
+		"NO_ONE_READ_OF_PINS":    "headIsWhole",
+		"NO_HOLDERS_IN_UNPIN":    "headIsWhole",
+		"NO_UNPINNING_FIRST":     "nothingLeaks",
 	},
 	"order.pml": {
 		"NO_NAMED_FENCE": "inOrder",
