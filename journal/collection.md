@@ -20,7 +20,7 @@ So notes do the bulk within a second or two. The scrubber reads every pack anywa
 
 ## Why it needs no locks
 
-A checkpoint names only its parent's packs and its own, so a dropped pack is dead for good. Any node may delete it, at any
+A checkpoint names only its parent's packs and its own, so a dropped pack is dead for good, unless [a fork](forks.md) has pinned it. Any node may delete it, at any
 time, twice. Nodes split the notes by the list of live nodes, and it does not matter if their lists differ.
 The [model](model.md) checks the judge's rule. It fails if head and fence are not read together, or if the holder's newest packs are not spared.
 
