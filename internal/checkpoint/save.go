@@ -253,6 +253,9 @@ func (s *save) ledgerPages(own *blobs) error {
 	}
 	changed, err := ids.Update(s.changes.entries, func(firsts []uint32) (map[uint32][]byte, error) {
 		buckets := map[uint32][]byte{}
+		if !s.parent.hasIDs() {
+			return buckets, nil
+		}
 		var pages []uint32
 		for _, first := range firsts {
 			buckets[first] = make([]byte, ledger.BucketSize)
