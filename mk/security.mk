@@ -18,6 +18,6 @@ fuzz: build
 	@status=0; for dir in $$(go list -f '{{.Dir}}' $(FUZZ_PACKAGES)); do \
 		for target in $$(sed -sn 's/^func \(Fuzz[A-Za-z0-9]*\)(.*/\1/p' $$dir/*.go); do \
 			echo "$$target in $${dir#$(CURDIR)/}"; \
-			go test -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 2s -parallel $(FUZZ_WORKERS) $$dir || status=1; \
+			go test -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 5x -parallel $(FUZZ_WORKERS) $$dir || status=1; \
 		done; \
 	done; exit $$status

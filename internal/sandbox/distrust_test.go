@@ -130,12 +130,13 @@ func TestASentryThatOnlySaysItIsFrozenCannotFillTheNode(t *testing.T) {
 	r.spec.Memory = 64 * mib
 	g := r.boot()
 	g.do("heap", 600, 64) // nearly all holes
-	g = g.cycle()
+	saved := g.sleep()
+	saved.memory.used = nil // only holes among absent pages are filled by the pager
+	g = r.restore(saved)
 	check(t, g.Freeze())
 	_, err := g.sentry.call("Thaw", nil, nil, nil, 0) // behind the node's back
 	check(t, err)
-	if _, err := g.try("verify", 1); err == nil {
-		resident, _ := g.pager.Size()
-		t.Fatalf("a guest of 64 MiB holds %d", resident/mib)
+	if _, err := g.try("verify", 1); err == nil || g.Stats().Zeroed > 300*mib {
+		t.Fatalf("for a guest of 64 MiB the node made %d, and it ended with %v", g.Stats().Zeroed/mib, err)
 	}
 }

@@ -116,6 +116,8 @@ func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
 		}
 	}
 	const ext4Resize = 0x40086610
+	var a *actor
+	briefly := map[string][]string{"Torpor-Wait": {"200ms"}}
 	for name, attack := range map[string]func(*testing.T, int){
 		"socket":         forbidden(unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_STREAM, 0),
 		"execve":         forbidden(unix.SYS_EXECVE, "/none", 0, 0),
@@ -128,9 +130,14 @@ func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
 		}),
 		"memory cut short": withEach("/memfd:", func(fd int) { unix.Ftruncate(fd, 0) }),
 		"silence":          func(t *testing.T, sentry int) { check(t, unix.Kill(sentry, unix.SIGSTOP)) },
+		"silence when frozen": func(t *testing.T, sentry int) {
+			a.pause(client.DropNothing)
+			unix.Kill(sentry, unix.SIGSTOP) // unless the node was short of RAM
+			a.Do(t.Context(), "POST", "/v1/actors/"+a.id+"/resume?node=node-2", briefly, nil)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			a := r.newActor(t, newWord(), "guest")
+			a = r.newActor(t, newWord(), "guest")
 			check(t, a.Resume(t.Context(), a.id, "node-2"))
 			a.call("/self/")
 			a.pause(client.DropAll) // so that the pager has absent pages
@@ -142,7 +149,7 @@ func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
 			attack(t, sentry)
 
 			// The node must be waiting for the sentry, if it can be made to, when the actor is deleted.
-			a.Do(t.Context(), "POST", "/v1/actors/"+a.id+"/pause", map[string][]string{"Torpor-Wait": {"200ms"}}, nil)
+			a.Do(t.Context(), "POST", "/v1/actors/"+a.id+"/pause", briefly, nil)
 			if got := neighbour.call("/count/" + word); got != count {
 				t.Errorf("its neighbour counts %s, not %s", got, count)
 			}

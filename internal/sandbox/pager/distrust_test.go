@@ -38,7 +38,7 @@ func FuzzSentry(f *testing.F) {
 	f.Add([]byte{write, 3, 90, save, 0, 0, wake, 0, 0, opLoad, 4, 5, opDrop, 0, 50, punch, 0, 50, opLook, 0, 0, save, 0, 0})
 	f.Add([]byte{write, 247, 1, write, 0, 9, save, 0, 0, wake, 1, 0, truncate, 2, 0, opLoad, 0, 255, save, 0, 0})
 	f.Add([]byte{write, 60, 9, save, 0, 0, wake, 1, 0, scribble, 0, 0, mapAndFault, 0, 248, mapAndFault, 254, 64, opWatch, 3, 2, save, 0, 0})
-	f.Add([]byte{write, 0, 240, write, 246, 240, save, 0, 0, opSave, 0, 0})
+	f.Add([]byte{write, 0, 241, write, 246, 241, save, 0, 0, opSave, 0, 0})
 	f.Fuzz(func(t *testing.T, script []byte) {
 		const anothers = 0xEE
 		buf, free := buffer.Get(blockPages * pageSize)
