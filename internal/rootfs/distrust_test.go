@@ -50,17 +50,18 @@ func TestNamesAreBounded(t *testing.T) {
 	}
 
 	// Each of these costs an image a few bytes, and us 2,000 folders.
-	files, out := newLayers(), &output{tar: tar.NewWriter(io.Discard), folders: map[string]bool{"/": true}, memory: nameMemory}
+	files, out := newLayers(), &output{tar: tar.NewWriter(io.Discard), folders: map[string]bool{"/": true}, memory: 16 << 20}
+	files.memory = out.memory
 	for name, add := range map[string]func(*tar.Header) error{
 		"image": func(h *tar.Header) error { return files.apply(position{}, h) },
 		"tar":   func(h *tar.Header) error { return out.add(h, nil) },
 	} {
 		var err error
-		for i := 0; i < 500 && err == nil; i++ {
+		for i := 0; i < 20 && err == nil; i++ {
 			err = add(&tar.Header{Name: fmt.Sprint(i, "/", deep, "x")})
 		}
 		if err == nil || !strings.Contains(err.Error(), "too many names") {
-			t.Errorf("a million folders in one %s: %.200v", name, err)
+			t.Errorf("40,000 folders in one %s: %.200v", name, err)
 		}
 	}
 }

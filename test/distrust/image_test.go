@@ -83,7 +83,7 @@ func TestAHostileRootFileSystemStaysInItsVolume(t *testing.T) {
 	}
 	before := state()
 
-	links := map[string]string{"etc/passwd": secret, "etc/hosts": up + secret, "out": outside, "climb": up + outside, "magic": "/proc/self/root" + outside}
+	links := map[string]string{"etc/passwd": secret, "etc/hosts": secret, "etc/group": up + secret, "out": outside, "climb": up + outside, "magic": "/proc/self/root" + outside}
 	folder := t.TempDir()
 	check(t, os.Mkdir(filepath.Join(folder, "etc"), 0o755))
 	check(t, unix.Mknod(filepath.Join(folder, "disk"), unix.S_IFBLK|0o666, int(unix.Mkdev(7, 0))))
@@ -111,7 +111,7 @@ func TestAHostileRootFileSystemStaysInItsVolume(t *testing.T) {
 		if a.call("/read/out/copied") == "" {
 			t.Errorf("the %s's link does not lead to its own files", template)
 		}
-		for _, name := range []string{"etc/passwd", "etc/hosts", "out/secret", "climb/secret", "magic/secret", "hard", "disk"} {
+		for _, name := range []string{"etc/passwd", "etc/hosts", "etc/group", "out/secret", "climb/secret", "magic/secret", "hard", "disk"} {
 			a.call("/read/" + name)
 		}
 		if places := a.placesOf(word); places != nil {

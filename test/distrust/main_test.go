@@ -218,11 +218,22 @@ func (a *actor) call(path string) string {
 	return string(resp.Body)
 }
 
+func (a *actor) post(call string, wait time.Duration) error {
+	resp, err := a.Do(a.t.Context(), "POST", "/v1/actors/"+a.id+"/"+call, map[string][]string{"Torpor-Wait": {wait.String()}}, nil)
+	if err != nil {
+		return err
+	}
+	return resp.Err()
+}
+
 func (a *actor) pause(drop client.Drop) {
 	a.t.Helper()
-	resp, err := a.Do(a.t.Context(), "POST", "/v1/actors/"+a.id+"/pause?drop="+string(drop), map[string][]string{"Torpor-Wait": {patience.String()}}, nil)
-	check(a.t, err)
-	check(a.t, resp.Err())
+	check(a.t, a.post("pause?drop="+string(drop), patience))
+}
+
+func (a *actor) resume(node string) {
+	a.t.Helper()
+	check(a.t, a.post("resume?node="+node, patience))
 }
 
 // sentry wakes the actor, and returns the pid of its kernel.

@@ -42,7 +42,8 @@ func listeners(pids []int) []socket {
 			tables[netns] = listenersOfNetwork(pid)
 		}
 		for _, target := range descriptors(pid) {
-			if s, ok := tables[netns][target]; ok {
+			// The first is the owner, and not a child that is about to exec.
+			if s, ok := tables[netns][target]; ok && found[target].pid == 0 {
 				s.pid = pid
 				found[target] = s
 			}
@@ -148,13 +149,17 @@ func TestEverySocketNeedsTheClustersCredentials(t *testing.T) {
 			"another's, with a member's behind it": {Certificate: slices.Concat(foreign.Certificate, member.Certificate), PrivateKey: foreign.PrivateKey},
 		}
 
-		unseen := map[string]bool{}
-		for _, p := range r.Info().Processes {
-			unseen[p.Addr] = true
-		}
-		sockets := listeners(r.processes())
+		var sockets []socket
+		eventually(t, func() error { // the kernel's list can skip a line while others open and close theirs
+			sockets = listeners(r.processes())
+			for _, p := range r.Info().Processes {
+				if !slices.ContainsFunc(sockets, func(s socket) bool { return s.address == p.Addr }) {
+					return fmt.Errorf("the list of sockets lacks %s's", p.Name)
+				}
+			}
+			return nil
+		})
 		for _, s := range sockets {
-			delete(unseen, s.address)
 			if door := "http://" + s.address; slices.Contains(r.Info().Routers, door) {
 				attackDoor(t, door, theirs.Token())
 				continue
@@ -182,9 +187,6 @@ func TestEverySocketNeedsTheClustersCredentials(t *testing.T) {
 					}
 				}
 			}
-		}
-		if len(unseen) > 0 {
-			t.Errorf("the list of sockets lacks %v", unseen)
 		}
 		t.Logf("attacked %d sockets", len(sockets))
 	})

@@ -90,21 +90,21 @@ func TestNothingIsLeftForTheNextActor(t *testing.T) {
 	onEach(t, func(t *testing.T, r *rig) {
 		word := newWord()
 		first := r.newActor(t, "first", "guest")
-		check(t, first.Resume(t.Context(), first.id, "node-1"))
+		first.resume("node-1")
 		first.call("/plant/" + word)
 		if places := first.placesOf(word); !slices.Contains(places, "RAM") || !slices.Contains(places, "disk") {
 			t.Fatalf("the search is blind: the word's owner has it only in %q", places)
 		}
 		// A wake from the store puts the word through every cache and buffer on the way in, too.
 		first.pause(client.DropAll)
-		check(t, first.Resume(t.Context(), first.id, "node-1"))
+		first.resume("node-1")
 		if first.call("/count/"+word) == "0" {
 			t.Fatal("the word did not survive a sleep")
 		}
 		first.pause(client.DropMemory)
 
 		search := func(a *actor) {
-			check(t, a.Resume(t.Context(), a.id, "node-1"))
+			a.resume("node-1")
 			a.call("/take/")
 			if places := a.placesOf(word); places != nil {
 				t.Errorf("%s has another actor's bytes in %q", a.id, places)
@@ -118,7 +118,7 @@ func TestNothingIsLeftForTheNextActor(t *testing.T) {
 		search(r.newActor(t, "next", "guest"))
 
 		// This leaves the deleted actor both frozen in RAM, and in the disk cache.
-		check(t, first.Resume(t.Context(), first.id, "node-1"))
+		first.resume("node-1")
 		first.pause(client.DropNothing)
 		check(t, first.DeleteActor(t.Context(), first.id))
 		search(r.newActor(t, first.id, "guest"))

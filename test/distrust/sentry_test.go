@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -86,10 +87,12 @@ func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
 	t.Parallel() // beside the test of root file systems, which has the other cluster
 	r := three.get(t)
 	word, neighbour := newWord(), r.newActor(t, newWord(), "guest")
-	check(t, neighbour.Resume(t.Context(), neighbour.id, "node-2"))
+	neighbour.resume("node-2")
 	neighbour.call("/plant/" + word)
 	count := neighbour.call("/count/" + word)
 
+	var a *actor  // the attacker of the moment
+	var pidfd int // of its sentry
 	forbidden := func(number uint64, args ...any) func(*testing.T, int) {
 		return func(t *testing.T, sentry int) {
 			takeOver(t, sentry, func(h *hijack) {
@@ -102,9 +105,6 @@ func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
 	// Through copies, because the node may kill the sentry halfway.
 	withEach := func(kind string, attack func(fd int)) func(*testing.T, int) {
 		return func(t *testing.T, sentry int) {
-			pidfd, err := unix.PidfdOpen(sentry, 0)
-			check(t, err)
-			defer unix.Close(pidfd)
 			for theirs, target := range descriptors(sentry) {
 				if fd, err := unix.PidfdGetfd(pidfd, theirs, 0); err == nil {
 					if strings.HasPrefix(target, kind) {
@@ -116,8 +116,7 @@ func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
 		}
 	}
 	const ext4Resize = 0x40086610
-	var a *actor
-	briefly := map[string][]string{"Torpor-Wait": {"200ms"}}
+	const briefly = 200 * time.Millisecond
 	for name, attack := range map[string]func(*testing.T, int){
 		"socket":         forbidden(unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_STREAM, 0),
 		"execve":         forbidden(unix.SYS_EXECVE, "/none", 0, 0),
@@ -129,33 +128,34 @@ func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
 			unix.Sendto(fd, []byte(strings.Repeat("\xff{", 8192)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, nil)
 		}),
 		"memory cut short": withEach("/memfd:", func(fd int) { unix.Ftruncate(fd, 0) }),
-		"silence":          func(t *testing.T, sentry int) { check(t, unix.Kill(sentry, unix.SIGSTOP)) },
+		"silence":          func(t *testing.T, sentry int) { check(t, unix.PidfdSendSignal(pidfd, unix.SIGSTOP, nil, 0)) },
 		"silence when frozen": func(t *testing.T, sentry int) {
 			a.pause(client.DropNothing)
-			unix.Kill(sentry, unix.SIGSTOP) // unless the node was short of RAM
-			a.Do(t.Context(), "POST", "/v1/actors/"+a.id+"/resume?node=node-2", briefly, nil)
+			unix.PidfdSendSignal(pidfd, unix.SIGSTOP, nil, 0) // unless the node was short of RAM
+			a.post("resume?node=node-2", briefly)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a = r.newActor(t, newWord(), "guest")
-			check(t, a.Resume(t.Context(), a.id, "node-2"))
+			a.resume("node-2")
 			a.call("/self/")
 			a.pause(client.DropAll) // so that the pager has absent pages
-			check(t, a.Resume(t.Context(), a.id, "node-2"))
+			a.resume("node-2")
 			sentry := a.sentry()
-			gone, err := unix.PidfdOpen(sentry, 0)
+			var err error
+			pidfd, err = unix.PidfdOpen(sentry, 0)
 			check(t, err)
-			defer unix.Close(gone)
+			defer unix.Close(pidfd)
 			attack(t, sentry)
 
 			// The node must be waiting for the sentry, if it can be made to, when the actor is deleted.
-			a.Do(t.Context(), "POST", "/v1/actors/"+a.id+"/pause", briefly, nil)
+			a.post("pause", briefly)
 			if got := neighbour.call("/count/" + word); got != count {
 				t.Errorf("its neighbour counts %s, not %s", got, count)
 			}
 			check(t, a.DeleteActor(t.Context(), a.id))
 			eventually(t, func() error {
-				if unix.PidfdSendSignal(gone, 0, nil, 0) == nil {
+				if unix.PidfdSendSignal(pidfd, 0, nil, 0) == nil {
 					return fmt.Errorf("the sentry of a deleted actor lives")
 				}
 				return nil
