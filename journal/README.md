@@ -10,6 +10,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [sandbox](sandbox.md): gVisor, and why not CRIU ([the prototype](criu))
 - [file-tree](file-tree.md): an ext4 image, and why not overlayfs or FUSE
 - [guest-network](guest-network.md): a TCP/IP stack in the node, and why not a TAP device
+- [distrust](distrust.md): attacking it as a sentry that is taken over, a hostile image and a stranger
 - [intact](intact.md): real programs through hundreds of sleeps
 - [processor-models](processor-models.md): waking on another make of processor
 
