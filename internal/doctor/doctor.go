@@ -58,11 +58,10 @@ func plain(found string, need func() error) check {
 // optional looks for a file that only some templates need.
 func optional(find func(bin string) (string, error), bin string) check {
 	return func() (string, error) {
-		path, err := find(bin)
-		if err != nil {
+		if _, err := find(bin); err != nil {
 			return "", warning{err}
 		}
-		return path, nil
+		return "is beside torpor", nil
 	}
 }
 
