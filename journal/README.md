@@ -31,6 +31,10 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [steady-tests](steady-tests.md): hunting for tests that fail by chance
 - [model](model.md), [verify](verify.md), [one-machine-cluster](one-machine-cluster.md): how they are checked
 
+**Operation**
+- [drain](drain.md): streams, holds and a closing port in a rolling restart; and failover when the leader dies too
+- [deploying](deploying.md): the guide, followed under systemd on five machines
+
 **Speed**
 - [pager](pager.md): faults, their windows, and giving up on prediction
 - [memory-review](memory-review.md): an attack on the path of memory and files, and the two bugs that it found

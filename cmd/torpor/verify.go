@@ -142,7 +142,8 @@ func verifyJudgeCommand() *cobra.Command {
 
   {"start": 1799078400.5, "end": 1799078420, "kind": "kill", "target": "node-2", "routers": ["http://10.0.0.2:7420"]}
 
-Times are Unix seconds, and a fault ends when its target serves again. "routers" lists those
+Times are Unix seconds by the clock of the machine that ran the load, and a fault ends when its target serves again.
+"routers" lists those
 that were dead, frozen or out of the client's reach. The kind is free text, but "kill" of a
 node times the failover, and "clock" says that a node's wall clock was set.`,
 		Args: takes(1, 2),

@@ -13,15 +13,20 @@ import (
 )
 
 func TestAShutDoorAnswersAllWhoGotIn(t *testing.T) {
-	g := newRig(t)
-	go g.server.Serve(g.door)
+	server := &http.Server{Handler: http.NotFoundHandler()}
+	door, err := Open(t.Context(), "127.0.0.77:0", server) // where no other test will take the port once it is free
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	go server.Serve(door)
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	var answered atomic.Int64
 	var clients sync.WaitGroup
 	for range 32 {
 		clients.Go(func() {
 			for {
-				resp, err := client.Post("http://"+g.door.Addr().String(), "", nil)
+				resp, err := client.Post("http://"+door.Addr().String(), "", nil)
 				if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" && errors.Is(err, syscall.ECONNREFUSED) {
 					return
 				} else if err != nil {
@@ -37,9 +42,9 @@ func TestAShutDoorAnswersAllWhoGotIn(t *testing.T) {
 	for answered.Load() < 100 && !t.Failed() {
 		time.Sleep(time.Millisecond)
 	}
-	g.door.Shut()
+	door.Shut()
 	clients.Wait()
-	for !g.door.Empty() { // or the test times out
+	for !door.Empty() { // or the test times out
 		time.Sleep(time.Millisecond)
 	}
 }

@@ -63,7 +63,11 @@ func TestEachRoleSaysWhenItIsReady(t *testing.T) {
 	}
 	fails := func(want string, args ...string) {
 		t.Helper()
-		if _, err := torpor(args...); err == nil || !strings.Contains(err.Error(), want) {
+		_, err := torpor(args...)
+		for ctx := patient(t); err != nil && strings.Contains(err.Error(), "not_delivered") && ctx.Err() == nil; { // until there is a leader
+			_, err = torpor(args...)
+		}
+		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Fatalf("%q: want %q, got %v", args, want, err)
 		}
 	}

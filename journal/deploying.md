@@ -1,0 +1,56 @@
+# Following the guide
+
+We followed [docs/deploy.md](../docs/deploy.md) once, on five virtual machines of 4 cores and 16 GiB, with Linux 7.3 and cgroup v1.
+A script cut the commands out of the page, and changed only the addresses and the sizes (4 workers, 8 GiB, 10 GiB of cache).
+
+Those machines do not boot with systemd. So on each, systemd 252 ran as pid 1 of new pid, mount and cgroup namespaces, with only the journal and the bus beside our units.
+
+## The record
+
+`torpor verify load --gentle` ran for 240 s over TLS, through four routers, with 40 actors and 40 visits a second. Five more actors were always at requests or streams of 7 s.
+
+| meanwhile | took |
+|---|---|
+| (before the load) the first start, until all served | 2.5 s |
+| a restart of every process, machine by machine | 10.3, 7.1, 6.9 and 8.0 s |
+| an upgrade, with the sandbox's build under a new name | 7.8, 8.4, 9.3 and 5.1 s |
+| a drain of a node with 7 actors; then a restart, after which it was still drained, and `undrain` | 0.3 s for the drain |
+| a fifth machine joined, and went on to answer 588 requests | |
+| the fourth left: a drain, its 281 packs moved, and its units stopped. It then joined again with empty disks | 26 s in all |
+
+The registry's leader was on the machine in at least four of the eight restarts. There were 13,523 operations and 6,899 answers, 164 of them slow.
+
+- **No actor was rolled back, and no request got a 502,** but those of the guests that the load tells to crash, and of actors that it deletes. Three other streams were cut, each by a client's own pause.
+- No call that would wait 10 s was refused. 16 moves to a draining node got 503, as did 172 requests that would wait less. 902 connections to stopped routers were refused.
+- Afterwards `torpor store check` found three good copies of everything.
+
+**The judge failed the history at first,** for two connections that were refused 4 and 12 ms after a restart had ended. We had noted each
+fault's times on the machine that it struck. The guests' own timestamps show those two machines' clocks 5 to 22 and 9 to 26 ms behind the recorder's.
+With the faults moved by the middle of those ranges, the same history passes. `verify judge --help` now says whose clock to use.
+
+With the load over, systemd restarted a node and a store server after SIGKILL, reported a store server that could not start, and on the way to a shutdown stopped the node first.
+
+## Where the guide misled us
+
+- **The order of the units in `systemctl try-restart` matters.** We had trusted `After=`. But `systemctl` queues one job at a time, and with the node named last, the registry member
+  and the store server were gone 4 s before it. No harm came, since the cluster can spare one of each. The second round named the node first, and so does the guide.
+- `torpor ready --nodes 4` failed just after the first start, because two other machines were 0.2 s behind. It now has `--wait`.
+- The trial certificate did not cover the fifth machine.
+
+## Choices in the units
+
+- **A store server becomes SeaweedFS,** which cannot tell systemd that it is ready. A parent that stayed to do so would change what `cluster.json`'s pid means. So `ExecStartPost` runs `torpor store await`.
+  systemd does not restart a service while that command runs, so it must notice a server that has died.
+- **The secret is a file of mode 0600,** and no systemd credential. All three run as root, and the operator's commands need the file anyway.
+- **No start has a timeout.** A member that is catching up on 2,000,000 actors needs minutes, and killing it would only make it start again.
+
+## Not tried
+
+A real boot, cgroup v2, a firewall, a load balancer, a bucket, restoring the backup that we took, replacing a registry member's machine, and an upgrade between two programs that really differ.
+At each restart SeaweedFS logs "volume growth frozen", which is harmless: its volumes are fixed.
+
+## `torpor doctor`
+
+It calls the parts of the node's own check one by one, so the two cannot disagree. Its test breaks things for real, inside namespaces: a seccomp filter takes system calls away,
+mounts hide devices, cgroups and programs, and a cgroup limits threads. Two of the machine's own sysctls are only covered with a file, and nothing tests a processor that lacks features.
+Most of its thresholds are reasoned, not measured. It does not start a sandbox, since on cgroup v2 that would move the caller's shell into another group.
