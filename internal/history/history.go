@@ -98,6 +98,7 @@ type Work struct {
 	Sleep  time.Duration `json:"sleep,omitempty"`  // before its response begins
 	Hold   time.Duration `json:"hold,omitempty"`   // ask for a hold, and tick through half of it
 	Stream int           `json:"stream,omitempty"` // ticks to stream
+	Pace   time.Duration `json:"pace,omitempty"`   // more time between them
 	Crash  bool          `json:"crash,omitempty"`  // exit without an answer
 	Audit  bool          `json:"audit,omitempty"`  // check every byte of the state
 }

@@ -74,7 +74,7 @@ func (g *Guest) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if http.NewResponseController(w).Flush() != nil || r.Context().Err() != nil {
 			return
 		}
-		time.Sleep(tickEvery)
+		time.Sleep(tickEvery + order.Pace)
 		g.mu.Lock()
 		report := g.addLocked(history.Link{Op: op, Tick: true}, nil)
 		g.mu.Unlock()

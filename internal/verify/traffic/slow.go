@@ -12,7 +12,7 @@ import (
 // These take 7 s: one before its response begins, and one after.
 var (
 	SlowRequest = history.Work{Sleep: 7 * time.Second}
-	SlowStream  = history.Work{Stream: 70}
+	SlowStream  = history.Work{Stream: 7, Pace: 900 * time.Millisecond} // few ticks, so that a slow machine adds little
 )
 
 // AddSlow registers n actors that Run keeps at slow requests and streams, one after another.
