@@ -82,10 +82,19 @@ func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec actor.
 		g.Close() // which waits for the last of its output
 		return saved, actor.Errorf(actor.BadRequest, "%v. The command must be an HTTP server that stays in the foreground and listens on 127.0.0.1 or 0.0.0.0:%d; for another port, use --port%s", err, spec.Port, output)
 	}
-	defer g.Close()
 	if !spec.Warm {
+		g.Close()
 		return saved, nil
 	}
+	if saved, err = saveWarm(ctx, g); err != nil || !onlyAgent(spec) {
+		return saved, err
+	}
+	return rt.rehearse(ctx, uid, spec, saved)
+}
+
+// saveWarm closes g.
+func saveWarm(ctx context.Context, g *guest) (saved checkpoint.Saved, err error) {
+	defer g.Close()
 	time.Sleep(settleFor)
 	if err := g.Freeze(); err != nil {
 		return saved, err

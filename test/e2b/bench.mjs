@@ -46,9 +46,9 @@ subscribe('undici:request:headers', ({ request, response }) => {
 })
 
 const rows = new Map()
-function note(row, ms, box) {
+function note(row, ms, box, create = 0) {
   const parts = Object.fromEntries([...told.get(box.sandboxId).timing.matchAll(/(\w+);dur=([\d.]+)/g)].map((m) => [m[1], Number(m[2])]))
-  rows.set(row, [...(rows.get(row) ?? []), { ms, ...parts }])
+  rows.set(row, [...(rows.get(row) ?? []), { ms, create, ...parts }])
 }
 
 async function command(box, text, want) {
@@ -64,8 +64,9 @@ async function creates(row, rounds, envs) {
     const boxes = await times(opt['at-once'], async () => {
       const began = performance.now()
       const box = await Sandbox.create(opt.template, { envs })
+      const create = performance.now() - began
       await command(box, 'echo hello', 'hello\n')
-      note(row, performance.now() - began, box)
+      note(row, performance.now() - began, box, create)
       return box
     })
     await Promise.all(boxes.map((box) => box.kill()))
@@ -122,8 +123,8 @@ try {
 }
 
 const at = (samples, field, share) => Math.round(samples.map((s) => s[field]).sort((a, b) => a - b)[Math.ceil(share * samples.length) - 1])
-console.log(`${availableParallelism()} cores. Milliseconds. The last four are medians, of the command's request up to the start of its answer.`)
-const parts = ['queue', 'lease', 'restore', 'actor']
+console.log(`${availableParallelism()} cores. Milliseconds. The last five are medians: of create, and of the command's request up to the start of its answer.`)
+const parts = ['create', 'queue', 'lease', 'restore', 'actor']
 const print = (row, cells) => console.log(row.padEnd(40) + cells.map((cell) => String(cell).padStart(8)).join(''))
 print('', ['n', 'p50', 'p99', 'max', ...parts])
 for (const [row, s] of rows) print(row, [s.length, ...[0.5, 0.99, 1].map((share) => at(s, 'ms', share)), ...parts.map((part) => at(s, part, 0.5))])
