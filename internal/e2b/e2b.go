@@ -33,9 +33,9 @@ const (
 	headerID      = "E2b-Sandbox-Id"
 	headerPort    = "E2b-Sandbox-Port"
 
-	// wait is how long a call is held, as by the default Torpor-Wait.
-	wait    = 10 * time.Second
-	maxJSON = 1 << 20
+	// leastWait is the least time that the registry gets, whatever Torpor-Wait says.
+	leastWait = 10 * time.Second
+	maxJSON   = 1 << 20
 )
 
 // These are beside the codes of package actor.
@@ -51,6 +51,8 @@ type Config struct {
 	Router   *router.Router
 	// Admit gives a request its share of the router's memory, and a context that ends with its grant. Call stop at its end.
 	Admit func(*http.Request, token.Grant) (_ *http.Request, stop func(), _ error)
+	// Wait returns how long a request may be held.
+	Wait func(*http.Request) (time.Duration, error)
 	// Streamed says that no more than so much of an admitted request's body is kept at a time.
 	Streamed func(r *http.Request, keeps int64) error
 	// Base makes the ready template when it is first wanted.
@@ -105,7 +107,11 @@ func Claims(r *http.Request) bool {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	wait, err := s.Wait(r)
+	r = r.WithContext(context.WithValue(r.Context(), waitKey{}, wait))
 	switch to, ok := addressOf(r); {
+	case err != nil:
+		s.report(w, r, err)
 	case ok && to.port != protocol.Port:
 		s.report(w, r, s.servePort(w, r, to))
 	case ok || r.URL.Path == filesPath:
@@ -114,6 +120,16 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		door.Of(r).Pass()
 		s.mux.ServeHTTP(w, r)
 	}
+}
+
+type waitKey struct{}
+
+// waitIn returns the Torpor-Wait of the call that ctx comes from.
+func waitIn(ctx context.Context) time.Duration { return ctx.Value(waitKey{}).(time.Duration) }
+
+// bounded is for a step that should not take long.
+func bounded(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, max(waitIn(ctx), leastWait))
 }
 
 // handle adds a call that takes an API key. h returns an error only if it has written nothing.
@@ -142,7 +158,7 @@ func (s *Server) as(r *http.Request, g token.Grant, serve func(*http.Request) er
 
 // check returns a token's grant. advice is for one that is no good.
 func (s *Server) check(ctx context.Context, text, advice string) (token.Grant, error) {
-	ctx, cancel := context.WithTimeout(ctx, wait)
+	ctx, cancel := bounded(ctx)
 	defer cancel()
 	g, err := s.Tokens.Check(ctx, text)
 	if actor.CodeOf(err) == actor.Unauthenticated {
@@ -153,7 +169,7 @@ func (s *Server) check(ctx context.Context, text, advice string) (token.Grant, e
 
 // briefly gives a step that only needs the registry its time to reach it. An error that has no code gets the one given.
 func briefly(ctx context.Context, code actor.Code, step func(context.Context) error) error {
-	limited, cancel := context.WithTimeout(ctx, wait)
+	limited, cancel := bounded(ctx)
 	defer cancel()
 	err := step(limited)
 	if err != nil && actor.CodeOf(err) == "" && ctx.Err() == nil {

@@ -15,6 +15,7 @@ import (
 	"strconv"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/door"
 	"github.com/torpor-dev/torpor/internal/peer"
 )
@@ -35,6 +36,7 @@ func (v *visit) files(out *frames, r *http.Request, req peer.Request) error {
 		}
 	}
 	req.Target = filesPath + "?" + params.Encode()
+	req.Header.Del(protocol.HeaderUser)
 	ctx := r.Context()
 	switch {
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:

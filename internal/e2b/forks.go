@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,7 +43,7 @@ func foreignSnapshot(g token.Grant, name string) error {
 // beget makes forks or a snapshot, and reports whether this call made them. They are safe to ask for twice.
 func (s *Server) beget(ctx context.Context, ws registry.Workspace, want actor.Offspring) (created bool, err error) {
 	for try := range tries {
-		forked, failed := s.Router.Fork(ctx, requestFor(ws, peer.Request{Offspring: want}))
+		forked, failed := s.Router.Fork(ctx, requestFor(ctx, ws, peer.Request{Offspring: want}))
 		created, err = forked.Created || try > 0, failed
 		if s.Count(err, false); actor.CodeOf(err) != actor.Unconfirmed {
 			break
@@ -79,8 +78,7 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 		}
 	}
 	// It goes on without its client, or it could leave forks that have no timeout.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), time.Minute)
-	defer cancel()
+	ctx := context.WithoutCancel(r.Context())
 	_, unborn := s.beget(ctx, source, actor.Offspring{Forks: ids})
 	results := make([]map[string]any, len(ids))
 	var each errgroup.Group

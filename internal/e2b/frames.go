@@ -55,6 +55,7 @@ func (f *frames) pass(e peer.Event) error {
 	if !f.begun {
 		f.begun = true
 		maps.Copy(f.w.Header(), e.Header)
+		f.w.Header().Del("Location") // the SDK would follow it, from inside its own network
 		f.w.WriteHeader(e.Status)
 	}
 	if len(e.Body) > 0 {

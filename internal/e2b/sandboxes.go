@@ -42,6 +42,9 @@ func stateOf(ws registry.Workspace) string {
 }
 
 func (s *Server) load(ctx context.Context, id actor.ID) (ws registry.Workspace, rec actor.Record, err error) {
+	if actor.CheckName("", string(id)) != nil {
+		return ws, rec, actor.Errorf(actor.NotFound, "there is no sandbox %.80q", id)
+	}
 	err = briefly(ctx, actor.NotDelivered, func(ctx context.Context) error {
 		ws, rec, err = s.Registry.Workspace(ctx, id)
 		return err
@@ -164,10 +167,10 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 	}); err != nil {
 		return err
 	}
-	s.streams.end(ws.UID, pausedError(ws))
+	s.streams.end(ctx, ws.UID, pausedError(ws))
 	// Also if it was paused already, since that pause may not have got as far as a checkpoint.
-	for _, patience := range []time.Duration{pauseWait, wait} {
-		req := requestFor(ws, peer.Request{})
+	for _, patience := range []time.Duration{pauseWait, waitIn(ctx)} {
+		req := requestFor(ctx, ws, peer.Request{})
 		req.Kind, req.Wait = peer.Pause, patience
 		err = s.Router.Do(ctx, req, func(peer.Event) error { return nil })
 		if s.Count(err, false); actor.CodeOf(err) != actor.NotDelivered {
@@ -184,9 +187,9 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 }
 
 // requestFor returns a request that goes only to the actor that ws knows, and only if no crash has gone untold.
-func requestFor(ws registry.Workspace, req peer.Request) *router.Request {
+func requestFor(ctx context.Context, ws registry.Workspace, req peer.Request) *router.Request {
 	req.Expects, req.Rollbacks = true, ws.Told
-	return &router.Request{ID: ws.ID, UID: ws.UID, Request: req, Arrived: time.Now(), Wait: wait}
+	return &router.Request{ID: ws.ID, UID: ws.UID, Request: req, Arrived: time.Now(), Wait: waitIn(ctx)}
 }
 
 func (s *Server) kill(w http.ResponseWriter, r *http.Request, g token.Grant) error {

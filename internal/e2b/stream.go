@@ -199,7 +199,7 @@ func (s *stream) keepAlive(ctx context.Context, watch bool) {
 // release has the agent drop the stream. Otherwise its process would be held up for a while, once it had filled that.
 func (s *stream) release(ctx context.Context) {
 	own := actor.CodeOf(context.Cause(ctx)) == paused // the pause waits for this
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), wait)
+	ctx, cancel := bounded(context.WithoutCancel(ctx))
 	defer cancel()
 	if ws, _, err := s.load(ctx, s.ws.ID); !s.opened || err != nil || isPaused(ws) && !own {
 		return
@@ -234,7 +234,7 @@ func (s *streams) add(uid actor.UID, cancel context.CancelCauseFunc) (remove fun
 }
 
 // end ends a sandbox's streams, and waits a little for them to be released.
-func (s *streams) end(uid actor.UID, why error) {
+func (s *streams) end(ctx context.Context, uid actor.UID, why error) {
 	var ending []chan struct{}
 	s.mu.Lock()
 	for done, cancel := range s.open[uid] {
@@ -242,11 +242,12 @@ func (s *streams) end(uid actor.UID, why error) {
 		ending = append(ending, done)
 	}
 	s.mu.Unlock()
-	late := time.After(wait)
+	ctx, cancel := bounded(ctx)
+	defer cancel()
 	for _, done := range ending {
 		select {
 		case <-done:
-		case <-late:
+		case <-ctx.Done():
 			return
 		}
 	}

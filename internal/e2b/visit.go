@@ -44,6 +44,9 @@ func (s *Server) serveAgent(w http.ResponseWriter, r *http.Request, id actor.ID)
 	if err == nil {
 		err = s.as(r, g, func(r *http.Request) error { return s.enter(out, r, id) })
 	}
+	if errors.Is(err, context.Canceled) { // or else nobody is listening
+		err = actor.Errorf(actor.Unconfirmed, "the router is stopping. The call may have run, and its process may still be there")
+	}
 	switch {
 	case isStream(r):
 		if err != nil {
@@ -138,7 +141,7 @@ func (v *visit) send(ctx context.Context, req peer.Request, emit func(peer.Event
 	h := http.Header{"Host": {"localhost"}}
 	maps.Copy(h, req.Header)
 	req.Header, req.Port = h, protocol.Port
-	trip, begun := requestFor(v.ws, req), false
+	trip, begun := requestFor(ctx, v.ws, req), false
 	trip.Door, v.door = v.door, nil
 	var enough error
 	err := v.Router.Do(ctx, trip, func(e peer.Event) error {
@@ -191,6 +194,9 @@ func (v *visit) ask(ctx context.Context, req peer.Request, spill func(peer.Event
 		if actor.CodeOf(err) == actor.AlreadyRan && mayRunTwice(req) {
 			req.Key = rand.Text()
 			continue
+		}
+		if actor.CodeOf(err) == actor.AlreadyRan && a.Status == http.StatusOK && path.Base(req.Target) == "SendInput" {
+			a.Body, err = []byte("{}"), nil // its answer begins once the input is queued
 		}
 		if spilt || !lostOnTheWay(ctx, err) {
 			break

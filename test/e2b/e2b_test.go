@@ -63,7 +63,7 @@ func TestSDK(t *testing.T) {
 	var building sync.WaitGroup
 	building.Go(func() { run(t, program, "template", "create", "offline", "--base", "--memory", "2GiB") })
 	building.Go(func() {
-		run(t, program, "template", "create", "brief", "--rootfs", "../../build/rootfs.tar", "--agent", "--max-busy", "1s")
+		run(t, program, "template", "create", "brief", "--rootfs", "../../build/rootfs.tar", "--agent", "--max-busy", "12s")
 	})
 	if building.Wait(); t.Failed() {
 		return
@@ -79,7 +79,7 @@ func TestSDK(t *testing.T) {
 		}
 		t.Run("example", func(t *testing.T) {
 			t.Parallel()
-			run(t, node, beside(t, "../../examples/workspace/workspace.ts"), "offline")
+			run(t, node, "--import", "./patient.mjs", beside(t, "../../examples/workspace/workspace.ts"), "offline")
 		})
 	})
 	t.Run("faults", func(t *testing.T) { run(t, node, "faults.test.mjs") })

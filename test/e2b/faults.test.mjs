@@ -1,38 +1,58 @@
 import assert from 'node:assert/strict'
 import { describe, it } from 'node:test'
 import { Sandbox } from 'e2b'
-import { actorOf, admitted, create, eventually, routers, run, template, torpor, unhurried, via } from './rig.mjs'
+import { wait } from './patient.mjs'
+import { actorOf, create, eventually, flood, routers, run, template, torpor, unhurried, via } from './rig.mjs'
 
-// The SDK's router is the first node's, so the others may die.
-async function placed(t, node, options) {
-  const box = await create(t, options)
-  await run(box, 'echo saved > note')
-  await torpor('POST', `actors/${box.sandboxId}/pause`)
-  assert.equal((await torpor('POST', `actors/${box.sandboxId}/resume?node=${node}`)).status, 200)
-  await run(box, 'echo unsaved > note')
-  return box
+// atWork has a sandbox busy on node-2, with a change that is not saved. The handle goes through a router of the caller's choice.
+async function atWork(box, router) {
+  const through = await Sandbox.connect(box.sandboxId, { ...via(router), requestTimeoutMs: unhurried.requestTimeoutMs })
+  let handle
+  await eventually('work on node-2', async () => {
+    await handle?.kill()
+    await run(box, 'echo saved > note')
+    await torpor('POST', `actors/${box.sandboxId}/pause`)
+    await torpor('POST', `actors/${box.sandboxId}/resume?node=node-2`)
+    handle = await through.commands.run('echo unsaved > note; echo begun; sleep infinity', { background: true, ...unhurried })
+    await eventually('its start', () => handle.stdout)
+    return (await actorOf(box)).node === 'node-2'
+  })
+  return handle
 }
 
 describe('faults', () => {
   it('never hides a crash, and keeps what was saved', async (t) => {
-    const streaming = await placed(t, 'node-2', { envs: { KEPT: 'yes' } })
-    const command = await streaming.commands.run('echo begun; sleep infinity', { background: true, ...unhurried })
-    const quiet = await placed(t, 'node-2')
-    const hold = await quiet.commands.run('sleep infinity', { background: true, ...unhurried })
-    const doomed = await Sandbox.create(template, { timeoutMs: 3_600_000, ...via(routers[1]) })
+    const [told, untold, doomed] = await Promise.all([create(t, { envs: { KEPT: 'yes' } }), create(t), create(t, via(routers[1]))])
+    // The second handle dies with its router, which is node-2's.
+    const [command, lost] = await Promise.all([atWork(told, routers[0]), atWork(untold, routers[1])])
     await doomed.setTimeout(3000)
-    // Its handle goes through the router that dies, so nobody is told of the crash.
-    const lost = await (await Sandbox.connect(quiet.sandboxId, via(routers[1]))).commands.connect(hold.pid, unhurried)
-    await hold.disconnect()
 
     assert.equal((await fetch(`${process.env.RESTART}/node-2`, { method: 'POST' })).status, 200)
     await assert.rejects(command.wait(), /data_loss.*rolled back/)
-    assert.equal(await run(streaming, 'echo $KEPT $(cat note)'), 'yes saved')
+    assert.equal(await run(told, 'echo $KEPT $(cat note)'), 'yes saved')
 
     await assert.rejects(lost.wait())
-    await assert.rejects(admitted(() => quiet.files.read('note')), /410.*rolled back/)
-    assert.equal(await quiet.files.read('note'), 'saved\n')
+    await assert.rejects(untold.files.read('note'), /410.*rolled back/)
+    assert.equal(await untold.files.read('note'), 'saved\n')
     await eventually('the timeout', async () => (await actorOf(doomed)).status === 404)
+  })
+
+  it('keeps its variables through a crash that comes at once', async (t) => {
+    const box = await create(t, { envs: { KEPT: 'yes' } })
+    await assert.rejects(run(box, 'kill -SEGV 1; kill -ABRT 1; sleep infinity', { user: 'root' }), /data_loss/)
+    assert.equal(await run(box, 'echo $KEPT'), 'yes')
+  })
+
+  it('carries a command through a drain', async (t) => {
+    const box = await create(t)
+    const counting = await flood(box)
+    await counting.more()
+    const { node } = await actorOf(box)
+    t.after(() => torpor('DELETE', `nodes/${node}/drain`))
+    await torpor('POST', `nodes/${node}/drain`)
+    await eventually('another node', async () => ![node, ''].includes((await actorOf(box)).node))
+    await counting.more()
+    await counting.end()
   })
 
   it('refuses a command in the stream when no worker is free', async (t) => {
@@ -41,12 +61,13 @@ describe('faults', () => {
     t.after(() => late.kill())
     await Promise.all(nodes.flatMap((node) => Array.from({ length: node.workers }, async () => {
       const box = await create(t)
-      await admitted(() => box.commands.run('sleep infinity', { background: true, ...unhurried }))
+      await box.commands.run('sleep infinity', { background: true, ...unhurried })
     })))
+    wait.text = '500ms'
     await Promise.all([
       assert.rejects(late.commands.run('touch ran', unhurried), { name: 'RateLimitError', message: /resource_exhausted/ }),
       assert.rejects(late.files.list('.'), { name: 'RateLimitError' }),
       assert.rejects(late.files.read('ran'), { name: 'RateLimitError' }),
-    ])
+    ]).finally(() => { wait.text = '4m' })
   })
 })

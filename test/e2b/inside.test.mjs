@@ -1,5 +1,7 @@
 import assert from 'node:assert/strict'
 import { randomBytes } from 'node:crypto'
+import { once } from 'node:events'
+import http from 'node:http'
 import { describe, it } from 'node:test'
 import { Sandbox } from 'e2b'
 import { create, eventually, request, routers, run, sha256, terminal, unhurried, via } from './rig.mjs'
@@ -92,6 +94,7 @@ describe('inside a sandbox', { concurrency: 3 }, () => {
     assert.equal((await fetch(`${download}&sandbox=${box.sandboxId}`)).status, 200)
     for (const url of [upload, download.replace('page.html', '.bashrc'), `${download}&username=root`, download.split('&')[0],
       await box.downloadUrl('page.html', { useSignatureExpiration: -10 })]) assert.equal((await fetch(url)).status, 401, url)
+    assert.equal((await fetch(download, { headers: { Authorization: `Basic ${btoa('root:')}` } })).status, 200, "it is still the user's own file")
     assert.equal((await fetch(download, { method: 'POST', body: form })).status, 401)
   })
 
@@ -101,6 +104,9 @@ describe('inside a sandbox', { concurrency: 3 }, () => {
       await b.files.write('echo.js', `require('http').createServer((req, res) => {
         res.setHeader('Set-Cookie', ['own=1', 'tossed=1; Domain=localhost'])
         res.end(JSON.stringify({ url: req.url, ...req.headers }))
+      }).on('upgrade', (req, socket) => {
+        socket.write('HTTP/1.1 101 OK\\r\\nConnection: Upgrade\\r\\nUpgrade: echo\\r\\n\\r\\n')
+        socket.pipe(socket)
       }).listen(3000, '127.0.0.1')`)
       await run(b, 'node echo.js >/dev/null 2>&1 & until curl -so /dev/null localhost:3000; do sleep .1; done')
       return b
@@ -127,6 +133,11 @@ describe('inside a sandbox', { concurrency: 3 }, () => {
     assert.equal(await status(request('/', { Host: box.getHost(3001) })), 502)
     for (const b of [box, open]) assert.equal(await status(request('/envs', { Host: b.getHost(49983), 'Torpor-Port': 3000 })), 401, 'the agent is no other port')
     assert.match((await request('/envs', { Host: open.getHost(3000), 'Torpor-Port': 49983 })).text, /"url":"\/envs"/)
+
+    const [, socket] = await once(http.get(routers[0], { headers: { Host: box.getHost(3000), Connection: 'Upgrade', Upgrade: 'echo', 'Torpor-Wait': '2m' } }), 'upgrade')
+    socket.write('!')
+    assert.equal(String(await once(socket, 'data')), '!')
+    socket.destroy()
 
     const later = await Sandbox.connect(box.sandboxId, via(routers[2]))
     assert.equal(await status(request('/', { Host: later.getHost(3000) })), 200)

@@ -4,6 +4,7 @@ import { createHash } from 'node:crypto'
 import http from 'node:http'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { Sandbox } from 'e2b'
+import './patient.mjs'
 
 // It bounds every wait. No test passes or fails by being quick.
 export const patience = 240_000
@@ -16,27 +17,16 @@ export const unhurried = { timeoutMs: 0, requestTimeoutMs: patience }
 export const via = (router) => ({ apiUrl: router, sandboxUrl: router })
 export const sha256 = (bytes) => createHash('sha256').update(bytes).digest('hex')
 
-// A call that is refused for want of a worker has not run, and a loaded machine may refuse any.
-export async function admitted(call) {
-  for (const deadline = Date.now() + patience; ; ) {
-    try {
-      return await call()
-    } catch (err) {
-      if (err.name !== 'RateLimitError' || Date.now() > deadline) throw err
-    }
-  }
-}
-
 // create returns a sandbox that has booted, and is killed at the test's end.
 export async function create(t, options = {}) {
-  const box = await admitted(() => Sandbox.create({ template, timeoutMs: 3_600_000, requestTimeoutMs: patience, ...options }))
+  const box = await Sandbox.create({ template, timeoutMs: 3_600_000, requestTimeoutMs: patience, ...options })
   t.after(() => Sandbox.kill(box.sandboxId))
   await run(box, 'true')
   return box
 }
 
 export const run = async (box, command, options) =>
-  (await admitted(() => box.commands.run(command, { ...unhurried, ...options }))).stdout.trim()
+  (await box.commands.run(command, { ...unhurried, ...options })).stdout.trim()
 
 // torpor makes a call of Torpor's own API.
 export async function torpor(method, path, { body, wait = '2m', router = routers[0] } = {}) {
@@ -55,13 +45,14 @@ export async function eventually(what, holds) {
   }
 }
 
-// move forces a sandbox to another node, through another router than the SDK's. Its short wait cuts the streams.
+// move forces a sandbox to another node, through another router than the SDK's. Its wait, once over, cuts the streams.
 export async function move(box) {
   const { nodes } = await torpor('GET', 'nodes')
   const from = (await actorOf(box)).node
   const to = nodes[(nodes.findIndex((n) => n.name === from) + 1) % nodes.length].name
+  let ms = 0
   await eventually(`a move to ${to}`, async () => {
-    const moved = await torpor('POST', `actors/${box.sandboxId}/resume?node=${to}`, { wait: '500ms', router: routers[1] })
+    const moved = await torpor('POST', `actors/${box.sandboxId}/resume?node=${to}`, { wait: `${(ms += 500)}ms`, router: routers[1] })
     return moved.status === 200 && moved.headers.get('Torpor-Node') === to
   })
 }
@@ -79,7 +70,7 @@ export function request(path, headers, router = routers[0]) {
 export async function terminal(box) {
   const term = { screen: '' }
   term.handle = await box.pty.create({ cols: 80, rows: 24, ...unhurried, onData: (bytes) => { term.screen += Buffer.from(bytes) } })
-  term.type = (text, through = box) => admitted(() => through.pty.sendInput(term.handle.pid, Buffer.from(text)))
+  term.type = (text, through = box) => through.pty.sendInput(term.handle.pid, Buffer.from(text))
   term.shows = (text) => eventually(`the terminal shows ${text}`, () => term.screen.includes(text))
   return term
 }
@@ -88,4 +79,22 @@ export async function all(paginator) {
   const items = []
   while (paginator.hasNext) items.push(...(await paginator.nextItems()))
   return items
+}
+
+// flood starts a command that counts as fast as it can. Its end checks that each number came once.
+export async function flood(box) {
+  const handle = await box.commands.run('for ((n=1; ; n+=20000)); do seq $n $((n+19999)); [ -e stop ] && break; sleep .05; done; echo $((n+19999)) >&2',
+    { background: true, ...unhurried })
+  return {
+    async more() {
+      const bytes = handle.stdout.length
+      await eventually('more output', () => handle.stdout.length > bytes + 500_000)
+    },
+    async end() {
+      await run(box, 'touch stop')
+      const { stdout, stderr } = await handle.wait()
+      const lines = stdout.trimEnd().split('\n')
+      assert.deepEqual([lines.length, lines.findIndex((line, i) => line !== String(i + 1))], [Number(stderr), -1])
+    },
+  }
 }

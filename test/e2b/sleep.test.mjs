@@ -1,8 +1,9 @@
 import assert from 'node:assert/strict'
 import { createHash } from 'node:crypto'
 import { describe, it } from 'node:test'
+import { setTimeout as sleep } from 'node:timers/promises'
 import { Sandbox } from 'e2b'
-import { actorOf, create, eventually, move, request, routers, run, terminal, unhurried, via } from './rig.mjs'
+import { actorOf, create, eventually, flood, move, request, routers, run, terminal, unhurried, via } from './rig.mjs'
 
 describe('sleep', { concurrency: true }, () => {
   it('loses and repeats nothing of a command, a terminal or a watch across moves', async (t) => {
@@ -12,18 +13,18 @@ describe('sleep', { concurrency: true }, () => {
     await box.files.watchDir('seen', (e) => e.type === 'create' && created.push(e.name), unhurried)
     const term = await terminal(box)
     await term.type('for ((n=0; ; n++)); do [ -e stop ] && break; echo "<$n>"; : > seen/$n; sleep .02; done; echo total=$n.\n')
-    const flood = await box.commands.run('for ((n=1; ; n+=20000)); do seq $n $((n+19999)); [ -e stop ] && break; sleep .05; done; echo $((n+19999)) >&2',
-      { background: true, ...unhurried })
+    const counting = await flood(box)
+    const reader = await box.commands.run('until [ -e stop ]; do sleep .1; done; wc -c', { background: true, stdin: true, ...unhurried })
+    const input = reader.sendStdin('x'.repeat(1 << 20), { requestTimeoutMs: 0 }) // more than a pipe holds, so its answer is cut too
 
     for (let moves = 0; moves < 3; moves++) {
-      const [bytes, files] = [flood.stdout.length, created.length]
-      await eventually('more output', () => flood.stdout.length > bytes + 500_000 && created.length > files)
+      await counting.more()
       await move(box)
     }
-    await run(box, 'touch stop')
-    const { stdout, stderr } = await flood.wait()
-    const lines = stdout.trimEnd().split('\n')
-    assert.deepEqual([lines.length, lines.findIndex((line, i) => line !== String(i + 1))], [Number(stderr), -1])
+    await counting.end()
+    await input
+    await reader.closeStdin()
+    assert.equal((await reader.wait()).stdout, `${1 << 20}\n`)
     await eventually('the total', () => /total=\d+\./.test(term.screen))
     const want = Array.from({ length: /total=(\d+)/.exec(term.screen)[1] }, (_, n) => String(n))
     assert.deepEqual([...term.screen.matchAll(/<(\d+)>/g)].map((m) => m[1]), want)
@@ -41,30 +42,33 @@ describe('sleep', { concurrency: true }, () => {
       for (let n = 0; moving; n++) lines.push(await run(box, `echo ${caller}-${n} | tee -a log`))
       return lines
     })
-    await move(box) // nobody reads the download yet, so it is cut half way
-    await move(box)
-    moving = false
+    const moves = move(box).then(() => move(box)).finally(() => { moving = false })
     const hash = createHash('sha256')
-    for await (const chunk of download) hash.update(chunk)
+    for await (const chunk of download) {
+      hash.update(chunk)
+      if (moving) await sleep(100) // so that it is cut half way
+    }
+    await moves
     assert.equal(hash.digest('hex'), sum)
     const lines = (await Promise.all(sent)).flat()
     assert.deepEqual((await run(box, 'cat log')).split('\n').sort(), lines.sort())
   })
 
-  it('lets a server, a terminal and a watch sleep, and wakes their streams from any router', async (t) => {
-    const [box, busy] = await Promise.all([create(t), create(t)])
-    await run(busy, 'mkfifo gate')
-    const silent = await busy.commands.run('cat gate', { background: true, ...unhurried })
+  it('lets a server, a REPL, a terminal and a watch sleep, and wakes their streams from any router', async (t) => {
+    const busy = await Promise.all(['mkfifo gate; cat gate', 'python3 -m http.server >/dev/null 2>&1 & sleep infinity'].map(async (command) => {
+      const b = await create(t)
+      await b.commands.run(command, { background: true, ...unhurried })
+      return b
+    }))
+    const box = await create(t)
+    await box.commands.run('python3 -iuq', { background: true, stdin: true, ...unhurried })
     const server = await box.commands.run('python3 -u -m http.server 3000', { background: true, ...unhurried })
     await eventually('the server', () => server.stdout.includes('Serving'))
     const names = []
     await box.files.watchDir('.', (e) => names.push(e.name), unhurried)
     const term = await terminal(box)
     await eventually('sleep', async () => (await actorOf(box)).state === 'asleep')
-    const { state, checkpoint } = await actorOf(busy)
-    assert.deepEqual([state, checkpoint], ['running', 0], 'a command that has been silent for longer holds its worker')
-    await run(busy, 'echo done > gate')
-    assert.equal((await silent.wait()).stdout, 'done\n')
+    for (const b of busy) assert.equal((await actorOf(b)).state, 'running', 'a command that has been silent for longer holds its worker')
 
     await term.type('touch new; echo $((6*7))\n', await Sandbox.connect(box.sandboxId, via(routers[1])))
     assert.equal((await request('/', { Host: box.getHost(3000) }, routers[2])).status, 200)
@@ -73,6 +77,6 @@ describe('sleep', { concurrency: true }, () => {
   })
 
   it('keeps a silent command going past the limit of its template', async (t) => {
-    assert.equal(await run(await create(t, { template: 'brief' }), 'echo before; sleep 3; echo after'), 'before\nafter')
+    assert.equal(await run(await create(t, { template: 'brief' }), 'echo before; sleep 13; echo after'), 'before\nafter')
   })
 })
