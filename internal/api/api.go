@@ -33,6 +33,7 @@ type Config struct {
 	Tokens   *token.Authority
 	Registry *registry.Registry
 	Router   *router.Router
+	EnvKey   [32]byte // see e2b.Config
 	Overview func() actor.Overview
 	// Memory bounds the bytes of the requests in progress.
 	Memory int64

@@ -9,7 +9,7 @@ import (
 
 // newE2B puts E2B's API behind the same door, and within the same bounds.
 func (s *server) newE2B() *e2b.Server {
-	return e2b.New(e2b.Config{Tokens: s.Tokens, Registry: s.Registry, Router: s.Router, Base: s.Base, Log: s.Log,
+	return e2b.New(e2b.Config{Tokens: s.Tokens, Registry: s.Registry, Router: s.Router, Base: s.Base, EnvKey: s.EnvKey, Log: s.Log,
 		Admit: s.admit, Wait: waitOf,
 		Streamed: func(r *http.Request, keeps int64) error {
 			streamed(r)

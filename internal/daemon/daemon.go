@@ -336,7 +336,8 @@ func (d *daemon) startAPI(ctx context.Context) error {
 	tokens := token.New(d.Keys, d.registry)
 	d.background(tokens.Run)
 	s := &http.Server{
-		Handler: api.New(api.Config{Tokens: tokens, Memory: d.requestMemory(), Registry: d.registry, Router: d.router,
+		Handler: api.New(api.Config{EnvKey: [32]byte(d.Keys.Derive("environment variables")),
+			Tokens: tokens, Memory: d.requestMemory(), Registry: d.registry, Router: d.router,
 			Overview: d.board.Load().Get, Build: d.buildTemplate, Base: d.base, Members: d.members, Draining: d.draining.Load, Metrics: d.metrics, Log: d.Log}),
 	}
 	s.Handler = d.seeOff(s.Handler)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/token"
 )
@@ -116,6 +115,10 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 	}
 	ws := registry.Workspace{ID: actor.ID(id), Template: t.Name, Metadata: body.Metadata, Life: life,
 		AutoPause: body.AutoPause, AutoResume: body.AutoResume.Enabled, Public: body.Network.AllowPublicTraffic}
+	env := encode(map[string]any{"envVars": body.EnvVars})
+	if len(body.EnvVars) > 0 && len(env) <= maxSealed {
+		ws.Env = s.sealer().Seal(nil, nil, env, nil)
+	}
 	err = briefly(ctx, actor.Unconfirmed, func(ctx context.Context) error {
 		rec, _, err := s.Registry.Create(ctx, ws.ID, t.Name)
 		if err == nil {
@@ -124,7 +127,7 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 		return err
 	})
 	if err == nil && len(body.EnvVars) > 0 {
-		err = s.setEnv(ctx, ws, body.EnvVars)
+		err = s.explain(ctx, ws, s.setEnv(ctx, ws, env))
 	}
 	if err != nil {
 		s.discard(ctx, ws.ID)
@@ -146,15 +149,4 @@ func (s *Server) discard(ctx context.Context, id actor.ID) {
 	if err := s.delete(context.WithoutCancel(ctx), id); err != nil && actor.CodeOf(err) != actor.NotFound {
 		s.Log.Warn("cannot delete a sandbox that was half made", "actor", id, "err", err)
 	}
-}
-
-// setEnv keeps the variables nowhere but in the guest. So they have to be in its first checkpoint, or a crash would lose them.
-func (s *Server) setEnv(ctx context.Context, ws registry.Workspace, vars map[string]string) error {
-	body, _ := json.Marshal(map[string]any{"envVars": vars}) // strings always can be
-	v := &visit{Server: s, ws: ws}
-	a, err := v.ask(ctx, peer.Request{Method: http.MethodPost, Target: "/init", Body: body, Durable: true}, nil)
-	if err == nil && a.Status >= http.StatusMultipleChoices {
-		err = actor.Errorf(actor.BadRequest, "the guest agent would not take the environment variables (%d)", a.Status)
-	}
-	return err
 }

@@ -49,6 +49,8 @@ type Config struct {
 	Tokens   *token.Authority
 	Registry *registry.Registry
 	Router   *router.Router
+	// EnvKey seals sandboxes' environment variables. All routers have the same.
+	EnvKey [32]byte
 	// Admit gives a request its share of the router's memory, and a context that ends with its grant. Call stop at its end.
 	Admit func(*http.Request, token.Grant) (_ *http.Request, stop func(), _ error)
 	// Wait returns how long a request may be held.

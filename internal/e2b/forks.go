@@ -70,6 +70,7 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	if source.Life, err = lifeOf(body.Timeout); err != nil {
 		return err
 	}
+	source.Env = nil // a fork begins with a checkpoint that has them
 	ids := make([]actor.ID, body.Count)
 	for i := range ids {
 		name, err := newName(g)

@@ -170,7 +170,13 @@ func mayRunTwice(req peer.Request) bool {
 
 // ask returns the agent's answer to a call, which runs once, or at most once if there is an error.
 // If the answer is large and spill is set, spill gets all of it, and ask returns only the header.
-func (v *visit) ask(ctx context.Context, req peer.Request, spill func(peer.Event) error) (a peer.Event, err error) {
+func (v *visit) ask(ctx context.Context, req peer.Request, spill func(peer.Event) error) (peer.Event, error) {
+	a, err := v.insist(ctx, req, spill)
+	return a, v.explain(ctx, v.ws, err)
+}
+
+// insist is ask, with the router's own errors.
+func (v *visit) insist(ctx context.Context, req peer.Request, spill func(peer.Event) error) (a peer.Event, err error) {
 	req.Key = rand.Text()
 	spilt, doubt := false, false
 	for range tries {
@@ -208,7 +214,7 @@ func (v *visit) ask(ctx context.Context, req peer.Request, spill func(peer.Event
 	if code := actor.CodeOf(err); doubt && (code == actor.NotDelivered || code == actor.Overloaded) {
 		err = actor.Errorf(actor.Unconfirmed, "%v", err)
 	}
-	return a, v.explain(ctx, v.ws, err)
+	return a, err
 }
 
 // relay passes a plain call on, and its answer back.
@@ -240,6 +246,9 @@ func (s *Server) explain(ctx context.Context, ws registry.Workspace, err error) 
 	// If this fails, the next call is told again.
 	_ = briefly(ctx, actor.NotDelivered, func(ctx context.Context) error {
 		rec, err := s.Router.Lookup(ctx, ws.ID)
+		if err == nil {
+			err = s.restoreEnv(ctx, ws, rec)
+		}
 		if err == nil {
 			_, err = s.Registry.ChangeWorkspace(ctx, ws, func(ws *registry.Workspace) error {
 				ws.Told = max(ws.Told, rec.Rollbacks)

@@ -23,6 +23,7 @@ type Workspace struct {
 	Template   string
 	Started    time.Time
 	Metadata   map[string]string `json:",omitempty"`
+	Env        []byte            `json:",omitempty"` // its variables, sealed
 	Life       time.Duration     // the timeout that it began with
 	AutoPause  bool              `json:",omitempty"` // at Ends it is paused, not deleted
 	AutoResume bool              `json:",omitempty"`

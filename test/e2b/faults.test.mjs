@@ -38,9 +38,11 @@ describe('faults', () => {
   })
 
   it('keeps its variables through a crash that comes at once', async (t) => {
-    const box = await create(t, { envs: { KEPT: 'yes' } })
-    await assert.rejects(run(box, 'kill -SEGV 1; kill -ABRT 1; sleep infinity', { user: 'root' }), /data_loss/)
-    assert.equal(await run(box, 'echo $KEPT'), 'yes')
+    for (const KEPT of ['few', 'many'.repeat(5000)]) {
+      const box = await create(t, { envs: { KEPT } })
+      await assert.rejects(run(box, 'kill -ABRT 1; sleep infinity', { user: 'root' }), /data_loss/)
+      assert.equal(await run(box, 'echo $KEPT'), KEPT)
+    }
   })
 
   it('carries a command through a drain', async (t) => {
