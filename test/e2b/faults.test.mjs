@@ -51,7 +51,7 @@ describe('faults', () => {
     await counting.more()
     const { node } = await actorOf(box)
     t.after(() => torpor('DELETE', `nodes/${node}/drain`))
-    await torpor('POST', `nodes/${node}/drain`)
+    await torpor('POST', `nodes/${node}/drain?streams=1s`)
     await eventually('another node', async () => ![node, ''].includes((await actorOf(box)).node))
     await counting.more()
     await counting.end()
