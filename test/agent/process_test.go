@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/client/agent"
 )
 
@@ -214,4 +216,17 @@ func TestATemplateWithACommandOfItsOwn(t *testing.T) {
 	equal(t, "exec's status", cmd.ProcessState.ExitCode(), 125)
 	out.await(t, "rolled back")
 	equal(t, "the file that was removed", b.sh(`cat page`), "0 /srv b")
+}
+
+func TestOnlyAnAdminMayTakeTheNameOfBase(t *testing.T) {
+	t.Parallel()
+	admin := running.Client(0)
+	check(t, admin.CreateActor(t.Context(), "bait", "base"))
+	resp, err := admin.Do(t.Context(), http.MethodPost, "/v1/tokens", nil, strings.NewReader(`{"prefix": "ba"}`))
+	check(t, err)
+	var made struct{ Token string }
+	check(t, json.Unmarshal(resp.Body, &made))
+	resp, err = client.New(admin.URL, made.Token).Do(t.Context(), http.MethodPost, "/v1/actors/bait/snapshot", nil, strings.NewReader(`{"name": "base"}`))
+	check(t, err)
+	equal(t, "the refusal, which is not just that the name is taken", resp.Status, http.StatusForbidden)
 }
