@@ -31,6 +31,10 @@ type Client struct {
 	Token string
 	HTTP  *http.Client
 
+	// KeepTrying, if set, is asked before a Retrying client tries again. spent counts from the start of the call,
+	// or from when its effect first came into doubt. Unlike a deadline, it never cuts short an answer that is slow.
+	KeepTrying func(err error, tries int, spent time.Duration) bool
+
 	routers *routers // set if it retries
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -125,6 +126,18 @@ func (c *Client) Actors(ctx context.Context, after string, limit int) (actors []
 	return page.Actors, page.Next, err
 }
 
+// ActorsWithPrefix is Actors for the ids that begin with prefix. It costs the same however many others there are.
+func (c *Client) ActorsWithPrefix(ctx context.Context, prefix, after string, limit int) (actors []Actor, next string, err error) {
+	if n := len(prefix); n > 0 { // no id has a ~, so none lies between this and the prefix
+		after = max(after, prefix[:n-1]+string(rune(prefix[n-1]-1))+"~")
+	}
+	actors, next, err = c.Actors(ctx, after, limit)
+	if !strings.HasPrefix(next, prefix) {
+		next = ""
+	}
+	return slices.DeleteFunc(actors, func(a Actor) bool { return !strings.HasPrefix(a.ID, prefix) }), next, err
+}
+
 // DeleteActor ends an actor and frees its storage.
 func (c *Client) DeleteActor(ctx context.Context, id string) error {
 	_, err := c.manage(ctx, http.MethodDelete, actorPath(id), nil, nil)
@@ -170,6 +183,17 @@ func (c *Client) Templates(ctx context.Context) ([]Template, error) {
 	var list struct{ Templates []Template }
 	_, err := c.manage(ctx, http.MethodGet, "/v1/templates", nil, &list)
 	return list.Templates, err
+}
+
+// Template returns one template. If there is none, the error's code is NotFound.
+func (c *Client) Template(ctx context.Context, name string) (Template, error) {
+	all, err := c.Templates(ctx)
+	if err != nil {
+		return Template{}, err
+	} else if i := slices.IndexFunc(all, func(t Template) bool { return t.Name == name }); i >= 0 {
+		return all[i], nil
+	}
+	return Template{}, &Error{Status: http.StatusNotFound, Code: NotFound, Detail: fmt.Sprintf("there is no template %q", name)}
 }
 
 // DeleteTemplate deletes a template that no actor uses.

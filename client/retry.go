@@ -78,8 +78,9 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 		}
 		return &Error{Status: http.StatusGatewayTimeout, Code: Unconfirmed, Key: header.Get(headerKey), Detail: fmt.Sprintf("it is not known whether the call had its effect: %v", err), cause: err}
 	}
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		turn := c.routers.current.Load()
+	since := time.Now()
+	for tries, pause := 1, firstPause; ; tries, pause = tries+1, min(2*pause, longestPause) {
+		turn, sure := c.routers.current.Load(), !doubt
 		resp, sent, err := c.attempt(ctx, turn, method, path, header, fresh(), whole)
 		wait := pause/2 + mathrand.N(pause/2)
 		if err == nil {
@@ -107,6 +108,12 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 			return nil, giveUp(err)
 		}
 		c.routers.current.CompareAndSwap(turn, turn+1)
+		if sure && doubt {
+			since = time.Now()
+		}
+		if c.KeepTrying != nil && ctx.Err() == nil && !c.KeepTrying(err, tries, time.Since(since)) {
+			return nil, giveUp(err)
+		}
 		select {
 		case <-ctx.Done():
 			return nil, giveUp(errors.Join(ctx.Err(), err))
