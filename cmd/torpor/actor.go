@@ -2,10 +2,8 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,37 +18,49 @@ func init() {
 }
 
 func actorCreateCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "create ID --template NAME", Short: "Register an actor. It costs nothing until its first request", Args: takes(1)}
-	template := cmd.Flags().String("template", "", "the template that it starts from")
-	count := cmd.Flags().Int("count", 0, "register this many, called ID-0, ID-1 and so on")
+	cmd := &cobra.Command{Use: "create ID [--template NAME]", Short: "Register an actor. It costs nothing until its first request", Args: takes(1)}
+	template := cmd.Flags().String("template", base.Name, "the template that it starts from")
+	count := cmd.Flags().Uint("count", 0, "register `N` actors, called ID-0, ID-1 and so on")
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
-		if *template == "" {
-			return result{}, errors.New("give --template: `torpor template list` shows them")
-		}
 		if *template == base.Name {
-			defer time.AfterFunc(time.Second, func() {
-				fmt.Fprintf(cmd.ErrOrStderr(), "The first actor of %s waits while that template is made, which takes some seconds\n", base.Name)
-			}).Stop()
+			progress(cmd).Say("Creating %s. A cluster's first actor of %s waits while that template is made", args[0], base.Name)
 		}
-		if *count > 0 {
-			ids := make([]string, *count)
-			for i := range ids {
-				ids[i] = fmt.Sprintf("%s-%d", args[0], i)
-			}
-			err := c.CreateActors(cmd.Context(), ids, *template)
-			return says(map[string]any{"count": *count, "template": *template}, "Created actors %s to %s", ids[0], ids[*count-1]), err
+		if cmd.Flags().Changed("count") {
+			return createActors(cmd, c, args[0], int(*count), *template)
 		}
 		err := c.CreateActor(cmd.Context(), args[0], *template)
-		return says(map[string]string{"id": args[0], "template": *template}, "Created actor %s", args[0]), err
+		return says(map[string]string{"id": args[0], "template": *template}, "Created actor %s from %s", args[0], *template), err
 	})
+}
+
+func createActors(cmd *cobra.Command, c *client.Client, stem string, count int, template string) (result, error) {
+	if count < 1 {
+		return result{}, usageError("--count must be 1 or more")
+	}
+	for done := 0; done < count; {
+		ids := make([]string, min(1000, count-done))
+		for i := range ids {
+			ids[i] = fmt.Sprintf("%s-%d", stem, done+i)
+		}
+		if err := c.CreateActors(cmd.Context(), ids, template); err != nil {
+			if done > 0 && !wantsJSON(cmd) {
+				fmt.Fprintf(cmd.ErrOrStderr(), "At least %d were created. The same command makes the rest.\n", done)
+			}
+			return result{}, err
+		}
+		done += len(ids)
+		progress(cmd).Say("Created %d of %d actors", done, count)
+	}
+	return says(map[string]any{"count": count, "template": template}, "Created actors %s-0 to %[1]s-%d from %s", stem, count-1, template), nil
 }
 
 func actorListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List actors, a page at a time", Args: takes(0)}
-	limit := cmd.Flags().Int("limit", 100, "the most to list")
+	limit := cmd.Flags().Int("limit", 100, "the most to list, up to 1000")
 	after := cmd.Flags().String("after", "", "begin after this `ID`")
+	prefix := cmd.Flags().String("prefix", "", "only those whose ids begin with this `text`")
 	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
-		actors, next, err := c.Actors(cmd.Context(), *after, *limit)
+		actors, next, err := c.ActorsWithPrefix(cmd.Context(), *prefix, *after, *limit)
 		return result{map[string]any{"actors": actors, "next": next}, func(w io.Writer) {
 			writeActors(w, actors...)
 			if next != "" {
@@ -70,7 +80,7 @@ func actorShowCommand() *cobra.Command {
 				fmt.Fprintf(w, "A crash lost requests %d to %d\n", lost.First, lost.Last)
 			}
 			if loop := a.CrashLoop; loop != nil {
-				fmt.Fprintf(w, "It crashes at each wake, %d times so far: %s\n", loop.Crashes, loop.Cause)
+				fmt.Fprintf(w, "It crashes at each wake, %d times so far: %q\n", loop.Crashes, loop.Cause)
 			}
 		}}, err
 	})
@@ -90,8 +100,9 @@ func actorPauseCommand() *cobra.Command {
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		what, ok := map[string]client.Drop{"": client.DropNothing, "memory": client.DropMemory, "all": client.DropAll}[*drop]
 		if !ok {
-			return result{}, errors.New("write --drop or --drop=memory")
+			return result{}, usageError("write --drop or --drop=memory")
 		}
+		progress(cmd).Say("Pausing %s: waiting for its requests, and saving it", args[0])
 		p, err := c.Pause(cmd.Context(), args[0], what)
 		return says(p, "Paused %s at checkpoint %d, with %d rollbacks", args[0], p.Checkpoint, p.Rollbacks), err
 	})
@@ -101,6 +112,7 @@ func actorResumeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "resume ID", Short: "Wake an actor ahead of need", Args: takes(1)}
 	node := cmd.Flags().String("node", "", "wake it on this node, moving it if need be")
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
+		progress(cmd).Say("Waking %s", args[0])
 		if err := c.Resume(cmd.Context(), args[0], *node); err != nil {
 			return result{}, err
 		}

@@ -2,94 +2,172 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"strings"
+	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/console"
 )
 
 func actorCallCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "call ID [PATH]",
 		Short: "Send an actor a request, waking it if need be, and print the answer",
-		Args:  takes(1, 2),
+		Long: `Send an actor a request, waking it if need be, and print the answer as it comes.
+
+The request has an id, and is sent again with it until it is answered or --wait is over, so it runs at most once.
+The command fails if the actor's status is 400 or more.`,
+		Args: takes(1, 2),
 	}
-	method := cmd.Flags().StringP("method", "X", "", "the HTTP method (default GET, or POST with --data)")
-	data := cmd.Flags().StringP("data", "d", "", "the body; @FILE reads a file, and @- standard input")
-	headers := cmd.Flags().StringArrayP("header", "H", nil, "add a header, such as 'Torpor-Durable: true'; may be repeated")
-	include := cmd.Flags().BoolP("include", "i", false, "print the status and headers first")
+	flags := cmd.Flags()
+	method := flags.StringP("method", "X", "", "the HTTP method (default GET, or POST with --data)")
+	data := flags.StringP("data", "d", "", "the body; @FILE reads a file, and @- standard input")
+	headers := flags.StringArrayP("header", "H", nil, "add a header, as `'Name: value'`; may be repeated")
+	include := flags.BoolP("include", "i", false, "print the status and headers first")
+	flags.String("id", "", "the request's id, with which it is safe to run this again (default: a new one)")
+	flags.Bool("durable", false, "answer only once no crash can undo the request")
+	flags.Uint64("expect-rollbacks", 0, "do not deliver it unless the actor's rollback count is still `N`")
+	flags.Uint16("port", 0, "send it to this `port` of the guest (default: the template's)")
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
-		header, err := parseHeaders(*headers)
+		header, err := callHeaders(cmd, *headers)
 		if err != nil {
 			return result{}, err
 		}
-		body, err := openBody(*data)
+		progress(cmd).Hide() // the body may be typed
+		body, err := readBody(cmd.Context(), *data)
 		if err != nil {
 			return result{}, err
 		}
-		if *method == "" && cmd.Flags().Changed("data") {
+		if *method == "" && flags.Changed("data") {
 			*method = http.MethodPost
 		}
-		resp, err := c.Open(cmd.Context(), *method, client.ActorPath(args[0], strings.Join(args[1:], "")), header, body)
+		progress(cmd).Say("Waiting for %s to answer", args[0])
+		resp, err := c.Open(cmd.Context(), *method, client.ActorPath(args[0], strings.Join(args[1:], "")), header, bytes.NewReader(body))
 		if err != nil {
 			return result{}, err
 		}
 		defer resp.Body.Close()
-		return result{}, printAnswer(cmd, resp, *include)
+		answer := &client.Response{Status: resp.StatusCode, Header: resp.Header}
+		if answer.Err() != nil {
+			answer.Body, _ = io.ReadAll(resp.Body) // the header has the code
+			return result{}, answer.Err()
+		}
+		if !wantsJSON(cmd) && !flags.Changed("expect-rollbacks") {
+			warnOfRollback(cmd, c, args[0], answer)
+		}
+		if err := printAnswer(cmd, resp, answer, *include); err != nil {
+			return result{}, exitError{statusUnknown, fmt.Errorf("the answer was broken off: %w\n`torpor actor timeline %s` shows whether a crash undid the request", err, args[0])}
+		} else if answer.Status >= 400 {
+			return result{}, fmt.Errorf("the actor answered %s", resp.Status)
+		}
+		return result{}, nil
 	})
 }
 
-// printAnswer streams the guest's answer. A status of 400 or more is an error too.
-func printAnswer(cmd *cobra.Command, resp *http.Response, include bool) (err error) {
-	out, answer := cmd.OutOrStdout(), client.Response{Status: resp.StatusCode, Header: resp.Header}
-	if include && !wantsJSON(cmd) {
-		fmt.Fprintln(out, resp.Status)
-		resp.Header.Write(out)
-		fmt.Fprintln(out)
-	}
-	if wantsJSON(cmd) || answer.Err() != nil {
-		answer.Body, err = io.ReadAll(resp.Body)
-	} else {
-		_, err = io.Copy(out, resp.Body)
-	}
-	if err == nil && wantsJSON(cmd) {
-		err = printJSON(cmd, map[string]any{"status": answer.Status, "headers": answer.Header, "body": string(answer.Body)})
-	}
-	if err == nil {
-		err = answer.Err()
-	}
-	if err == nil && answer.Status >= 400 {
-		err = fmt.Errorf("the actor answered %s", resp.Status)
-	}
-	return err
-}
-
-func parseHeaders(lines []string) (http.Header, error) {
-	header := http.Header{}
+func callHeaders(cmd *cobra.Command, lines []string) (http.Header, error) {
+	header, flags := http.Header{}, cmd.Flags()
 	for _, line := range lines {
 		name, value, ok := strings.Cut(line, ":")
 		if !ok {
-			return nil, fmt.Errorf("--header %q: write 'Name: value'", line)
+			return nil, usageError("--header %q: write 'Name: value'", line)
 		}
 		header.Add(strings.TrimSpace(name), strings.TrimSpace(value))
+	}
+	for flag, name := range map[string]string{"id": "Idempotency-Key", "durable": "Torpor-Durable", "expect-rollbacks": "Torpor-Expect-Rollbacks", "port": "Torpor-Port"} {
+		if flags.Changed(flag) {
+			header.Set(name, flags.Lookup(flag).Value.String())
+		}
+	}
+	// One request that is held keeps its place in the queue, as a series of them would not.
+	if wait, _ := flags.GetDuration("wait"); header.Get("Torpor-Wait") == "" {
+		header.Set("Torpor-Wait", min(max(wait, time.Second), 5*time.Minute).String())
+	} else if !flags.Changed("wait") {
+		_ = flags.Lookup("wait").Value.Set(header.Get("Torpor-Wait")) // the router will say what is wrong with it
 	}
 	return header, nil
 }
 
-// openBody reads a file whole, so that the request has a length: many small servers need one.
-func openBody(data string) (io.Reader, error) {
+// readBody reads a file whole, so that the request has a length and can be sent again.
+func readBody(ctx context.Context, data string) ([]byte, error) {
 	path, isFile := strings.CutPrefix(data, "@")
 	if !isFile {
-		return strings.NewReader(data), nil
+		return []byte(data), nil
 	}
-	if path == "-" {
-		path = "/dev/stdin"
+	var body []byte
+	done := make(chan error, 1)
+	go func() { // or Ctrl-C would wait for the input
+		var err error
+		if path == "-" {
+			body, err = io.ReadAll(os.Stdin)
+		} else {
+			body, err = os.ReadFile(path)
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return body, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	body, err := os.ReadFile(path)
-	return bytes.NewReader(body), err
+}
+
+// warnOfRollback speaks up at the first request after a loss, since a command remembers nothing of the last one.
+func warnOfRollback(cmd *cobra.Command, c *client.Client, id string, answer *client.Response) {
+	if answer.Number("Torpor-Rollbacks") == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), 10*time.Second)
+	defer cancel()
+	a, _ := c.Actor(ctx, id) // the answer matters more
+	for _, lost := range a.Lost {
+		if uint64(lost.Last)+1 == answer.Number("Torpor-Seq") {
+			fmt.Fprintf(cmd.ErrOrStderr(), "torpor: before this request, %s crashed and was rolled back, which undid any of the requests %s\n", id, span(lost.First, lost.Last))
+		}
+	}
+}
+
+// printAnswer streams the guest's answer: byte for byte, unless it goes to a terminal.
+func printAnswer(cmd *cobra.Command, resp *http.Response, answer *client.Response, include bool) error {
+	if wantsJSON(cmd) {
+		body, err := io.ReadAll(resp.Body)
+		if err != nil {
+			return err
+		}
+		out := map[string]any{"status": answer.Status, "headers": answer.Header, "request_id": answer.Header.Get("Idempotency-Key")}
+		for _, name := range []string{"epoch", "seq", "checkpoint", "rollbacks"} {
+			out[name] = answer.Number("Torpor-" + name)
+		}
+		putBytes(out, "body", body)
+		return printJSON(cmd, out)
+	}
+	var head bytes.Buffer
+	if include {
+		fmt.Fprintln(&head, resp.Status)
+		resp.Header.Write(&head)
+		fmt.Fprintln(&head)
+	}
+	progress(cmd).Hide()
+	if console.IsTerminal(os.Stdout) {
+		return console.CopyHarmless(cmd.OutOrStdout(), io.MultiReader(&head, resp.Body))
+	}
+	_, err := io.Copy(cmd.OutOrStdout(), io.MultiReader(&head, resp.Body))
+	return err
+}
+
+// putBytes adds NAME_base64 in place of NAME if JSON cannot hold the bytes as text.
+func putBytes(out map[string]any, name string, data []byte) {
+	if utf8.Valid(data) {
+		out[name] = string(data)
+	} else {
+		out[name+"_base64"] = data
+	}
 }

@@ -2,19 +2,13 @@ package main
 
 import (
 	"fmt"
-	"io"
-	"os"
 	"strings"
-	"sync/atomic"
-	"time"
 	"unicode"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/client/agent"
 )
 
 func init() { register("actor", actorCopyCommand) }
@@ -31,20 +25,23 @@ outside the copy is written, whatever the actor sends. It carries on if the acto
 		Example: "  torpor actor cp ./project work:\n  torpor actor cp work:project/dist .",
 		Args:    takes(2),
 	}
-	user := userFlag(cmd)
+	user := agentFlags(cmd)
 	return withClient(cmd, func(c *client.Client, args []string) (_ result, err error) {
 		from, src := splitPlace(args[0])
 		to, dst := splitPlace(args[1])
 		if (from == "") == (to == "") {
 			return result{}, fmt.Errorf("write one side, and only one, as ID:PATH\nUsage: %s", cmd.UseLine())
 		}
-		a := &agent.Client{API: c, Actor: from + to, User: *user}
-		var copied byteCount
-		defer copied.show(cmd.ErrOrStderr())()
+		a, err := wakeAgent(cmd, c, from+to, *user)
+		if err != nil {
+			return result{}, err
+		}
+		copied := newMeter()
+		progress(cmd).Say("Copied %v", copied)
 		if to != "" {
-			err = a.CopyIn(cmd.Context(), src, dst, &copied)
+			err = a.CopyIn(cmd.Context(), src, dst, copied)
 		} else {
-			err = a.CopyOut(cmd.Context(), src, dst, &copied)
+			err = a.CopyOut(cmd.Context(), src, dst, copied)
 		}
 		if err != nil && strings.ContainsFunc(err.Error(), unicode.IsControl) { // the guest's words must not drive the terminal
 			err = fmt.Errorf("%q", err)
@@ -60,35 +57,4 @@ func splitPlace(arg string) (id, path string) {
 		return id, strings.TrimPrefix(path, "~/")
 	}
 	return "", arg
-}
-
-type byteCount struct{ atomic.Uint64 }
-
-func (c *byteCount) Write(p []byte) (int, error) {
-	c.Add(uint64(len(p)))
-	return len(p), nil
-}
-
-// show reports progress until stop is called: in place on a terminal, and otherwise now and then.
-func (c *byteCount) show(w io.Writer) (stop func()) {
-	every, line, clean := 5*time.Second, "%s so far, at %s/s\n", ""
-	if f, ok := w.(*os.File); ok && term.IsTerminal(int(f.Fd())) {
-		every, line, clean = 200*time.Millisecond, "\r\x1b[K%s so far, at %s/s", "\r\x1b[K"
-	}
-	began, done := time.Now(), make(chan struct{})
-	go func() {
-		for {
-			select {
-			case <-done:
-				return
-			case <-time.After(every):
-				n := c.Load()
-				fmt.Fprintf(w, line, humanize.IBytes(n), humanize.IBytes(uint64(float64(n)/time.Since(began).Seconds())))
-			}
-		}
-	}()
-	return func() {
-		done <- struct{}{}
-		fmt.Fprint(w, clean)
-	}
 }

@@ -1,15 +1,16 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/client/agent"
@@ -17,21 +18,6 @@ import (
 )
 
 func init() { register("actor", actorExecCommand, actorShellCommand) }
-
-// exitError ends the program with a status of its own, and says nothing if err is nil.
-type exitError struct {
-	status int
-	err    error
-}
-
-func (e exitError) Error() string { return fmt.Sprint(e.err) }
-func (e exitError) Unwrap() error { return e.err }
-
-// Statuses that are not the command's own, as in Docker.
-const (
-	statusOurFault = 125
-	statusNotFound = 127
-)
 
 func actorExecCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -44,7 +30,7 @@ The exit status is the command's; or 127 if there is no such command, and 125 if
 		Example: "  torpor actor exec work -- git status\n  torpor actor exec work --detach -- python3 -m http.server 3000",
 		Args: func(cmd *cobra.Command, args []string) error {
 			if len(args) < 2 || cmd.ArgsLenAtDash() > 1 {
-				return fmt.Errorf("give one actor, and a command after --\nUsage: %s", cmd.UseLine())
+				return usageError("give one actor, and a command after --\nUsage: %s", cmd.UseLine())
 			}
 			return nil
 		},
@@ -54,7 +40,9 @@ The exit status is the command's; or 127 if there is no such command, and 125 if
 	timeout := cmd.Flags().Duration("timeout", 0, "kill it after this long")
 	return withCommand(cmd, func(a *agent.Client, run agent.Command, args []string) (result, error) {
 		run.Cmd, run.Args, run.Timeout = args[0], args[1:], *timeout
-		if !*detach {
+		if !*detach && wantsJSON(cmd) {
+			return result{}, collect(cmd, a, run, *tty)
+		} else if !*detach {
 			return result{}, attend(cmd, a, run, *tty)
 		} else if *tty {
 			run.Terminal = &console.DefaultSize
@@ -72,13 +60,13 @@ func actorShellCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "shell ID", Short: "Open a shell in an actor that has the agent. It carries on across a pause or a move", Args: takes(1)}
 	return withCommand(cmd, func(a *agent.Client, run agent.Command, _ []string) (result, error) {
 		run.Cmd, run.Args = "sh", []string{"-c", "command -v bash >/dev/null && exec bash -l; exec sh -l"}
-		return result{}, attend(cmd, a, run, term.IsTerminal(int(os.Stdin.Fd())))
+		return result{}, attend(cmd, a, run, console.IsTerminal(os.Stdin))
 	})
 }
 
 // withCommand adds the flags that exec and shell share. run gets the arguments after the actor's id.
 func withCommand(cmd *cobra.Command, run func(*agent.Client, agent.Command, []string) (result, error)) *cobra.Command {
-	user := userFlag(cmd)
+	user := agentFlags(cmd)
 	workdir := cmd.Flags().StringP("workdir", "w", "", "`folder` to start in (default: the template's, or the user's home)")
 	env := cmd.Flags().StringArrayP("env", "e", nil, "set a variable, as `KEY=VALUE`; may be repeated")
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
@@ -86,15 +74,33 @@ func withCommand(cmd *cobra.Command, run func(*agent.Client, agent.Command, []st
 		for _, pair := range *env {
 			key, value, ok := strings.Cut(pair, "=")
 			if !ok || key == "" {
-				return result{}, fmt.Errorf("--env %q: write KEY=VALUE", pair)
+				return result{}, usageError("--env %q: write KEY=VALUE", pair)
 			}
 			config.Envs[key] = value
 		}
-		return run(&agent.Client{API: c, Actor: args[0], User: *user}, agent.Command{Config: config}, args[1:])
+		a, err := wakeAgent(cmd, c, args[0], *user)
+		if err != nil {
+			return result{}, err
+		}
+		progress(cmd).Hide()
+		return run(a, agent.Command{Config: config}, args[1:])
 	})
 }
 
-func userFlag(cmd *cobra.Command) *string {
+// wakeAgent does the waiting for a worker, where it can be shown and bounded. From then on the agent's client retries by itself.
+func wakeAgent(cmd *cobra.Command, c *client.Client, id, user string) (*agent.Client, error) {
+	progress(cmd).Say("Waking %s", id)
+	a, err := c.Actor(cmd.Context(), id)
+	if err == nil && a.State != "running" {
+		err = c.Resume(cmd.Context(), id, "")
+	}
+	api := *c
+	api.KeepTrying = oneRound(otherRouters(c.URL))
+	return &agent.Client{API: &api, Actor: id, User: user}, err
+}
+
+func agentFlags(cmd *cobra.Command) (user *string) {
+	waitFlag(cmd, 5*time.Minute)
 	return cmd.Flags().StringP("user", "u", "", "the guest's user to act as (default: user, if there is one)")
 }
 
@@ -103,7 +109,24 @@ func attend(cmd *cobra.Command, a *agent.Client, run agent.Command, tty bool) er
 		run.Envs["TERM"] = cmp.Or(run.Envs["TERM"], os.Getenv("TERM"), "xterm")
 		run.Envs["LANG"] = cmp.Or(run.Envs["LANG"], "C.UTF-8") // or a shell would not take what is typed
 	}
-	end, err := console.Run(cmd.Context(), a, run, tty)
+	end, err := console.Run(cmd.Context(), a, run, tty, os.Stdout, os.Stderr)
+	return exitOf(a, end, err)
+}
+
+// collect is attend for --json, which prints the output at the end.
+func collect(cmd *cobra.Command, a *agent.Client, run agent.Command, tty bool) error {
+	var stdout, stderr bytes.Buffer
+	end, err := console.Run(cmd.Context(), a, run, tty, &stdout, &stderr)
+	if err == nil {
+		out := map[string]any{"exit_code": end.ExitCode, "signal": end.Signal}
+		putBytes(out, "stdout", stdout.Bytes())
+		putBytes(out, "stderr", stderr.Bytes())
+		err = printJSON(cmd, out)
+	}
+	return exitOf(a, end, err)
+}
+
+func exitOf(a *agent.Client, end agent.End, err error) error {
 	switch {
 	case errors.Is(err, syscall.EPIPE):
 		return exitError{status: 128 + int(syscall.SIGPIPE)}
@@ -121,12 +144,12 @@ func execError(a *agent.Client, err error) error {
 	if refusal, ok := errors.AsType[*agent.Error](err); ok && refusal.Code == "not_found" {
 		return exitError{statusNotFound, err}
 	}
-	return exitError{statusOurFault, explainRollback(a, err)}
+	return explainRollback(a, err)
 }
 
 func explainRollback(a *agent.Client, err error) error {
 	if !errors.Is(err, agent.ErrRolledBack) {
 		return err
 	}
-	return fmt.Errorf("%w\nSome or all of this work is undone, and if that checkpoint has it half done, it runs on from there. See `torpor actor show %s`", err, a.Actor)
+	return exitError{statusRolledBack, fmt.Errorf("%w\nSome or all of this work is undone, and if that checkpoint has it half done, it runs on from there. See `torpor actor show %s`", err, a.Actor)}
 }

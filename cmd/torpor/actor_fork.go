@@ -21,6 +21,7 @@ func actorForkCommand() *cobra.Command {
 		Args:  func(cmd *cobra.Command, args []string) error { return takes(2)(cmd, args[:min(len(args), 2)]) },
 	}
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
+		progress(cmd).Say("Saving %s, to fork it", args[0])
 		f, err := c.Fork(cmd.Context(), args[0], args[1:]...)
 		if !f.Created {
 			return says(f, "Nothing changed: %s had been forked from %s before", strings.Join(args[1:], ", "), args[0]), err
@@ -37,6 +38,7 @@ func actorSnapshotCommand() *cobra.Command {
 		Args:  takes(2),
 	}
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
+		progress(cmd).Say("Saving %s, to make a template of it", args[0])
 		f, err := c.Snapshot(cmd.Context(), args[0], args[1])
 		if !f.Created {
 			return says(f, "Nothing changed: template %s had been made of %s before, at checkpoint %d", args[1], args[0], f.Checkpoint), err

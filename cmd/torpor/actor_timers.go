@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +24,7 @@ func actorTimersCommand() *cobra.Command {
 		return result{map[string]any{"timers": timers}, func(w io.Writer) {
 			fmt.Fprintln(w, "NAME\tAT\tDO\tFAILED")
 			for _, t := range timers {
-				fmt.Fprintf(w, "%s\t%s\t%s\t%d\n", t.Name, t.At.Format(time.RFC3339), t.Do, t.Failed)
+				fmt.Fprintf(w, "%s\t%s\t%s\t%d\n", t.Name, localTime(t.At), t.Do, t.Failed)
 			}
 		}}, err
 	})

@@ -54,7 +54,7 @@ func TestCommandsSayWhatToDo(t *testing.T) {
 		"Is Torpor running":         {"status"},
 		`unknown command "wake"`:    {"actor", "wake"},
 		"Usage: torpor actor show":  {"actor", "show"},
-		"give --template":           {"actor", "create", "a"},
+		"--count must be":           {"actor", "create", "a", "--count", "0"},
 		"not a valid template name": {"template", "create", "Big", "--rootfs", "testdata", "--", "true"},
 		"put -- before":             {"template", "create", "t", "--rootfs", "testdata", "true"},
 		"either --rootfs or":        {"template", "create", "t", "--", "true"},

@@ -29,7 +29,7 @@ func doctorCommand() *cobra.Command {
 	flags.IntVar(&cfg.Workers, "workers", 8, "as for the node")
 	flags.Var((*size)(&cfg.Memory), "node-memory", "as for the node")
 	flags.Var((*size)(&cfg.Cache), "node-cache", "as for the node")
-	flags.Bool("json", false, "print the result as JSON")
+	jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(cfg.Roles) == 0 || slices.ContainsFunc(cfg.Roles, func(r string) bool { return !slices.Contains(roles, r) }) {
 			return fmt.Errorf("--role takes some of %q", roles)

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,7 +11,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
@@ -61,23 +58,4 @@ func secretFlag(cmd *cobra.Command) func() (*trust.Keys, error) {
 	}
 }
 
-// newClient returns a client of the cluster that TORPOR_URL, TORPOR_TOKEN and TORPOR_CA describe.
-func newClient() (*client.Client, error) {
-	token := os.Getenv("TORPOR_TOKEN")
-	if token == "" {
-		return nil, errors.New("TORPOR_TOKEN is not set: use the token in cluster.json, or the one that `torpor secret token` prints")
-	}
-	c := client.New(cmp.Or(os.Getenv("TORPOR_URL"), "http://127.0.0.1:7420"), token)
-	if file := os.Getenv("TORPOR_CA"); file != "" {
-		return c, c.TrustFile(file)
-	}
-	return c, nil
-}
-
 func newLog() *slog.Logger { return slog.New(slog.NewTextHandler(os.Stderr, nil)) }
-
-func printJSON(cmd *cobra.Command, v any) error {
-	enc := json.NewEncoder(cmd.OutOrStdout())
-	enc.SetIndent("", "  ")
-	return enc.Encode(v)
-}

@@ -5,8 +5,6 @@ package main
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -18,14 +16,9 @@ func main() {
 	volume.Main()
 
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-	err := newRoot().ExecuteContext(ctx)
+	cmd, err := newRoot().ExecuteContextC(ctx)
 	stop()
-	if err == nil {
-		return
+	if err != nil {
+		os.Exit(report(os.Stderr, cmd, os.Args[1:], err))
 	}
-	exit := exitError{1, err}
-	if errors.As(err, &exit); exit.err != nil {
-		fmt.Fprintln(os.Stderr, "torpor:", err)
-	}
-	os.Exit(exit.status)
 }

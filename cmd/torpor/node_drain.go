@@ -25,7 +25,7 @@ The node goes on draining if this command is stopped, and stays drained through 
 	streams := cmd.Flags().Duration("streams", 30*time.Second, "how long open streams may go on before they are cut")
 	force := cmd.Flags().Bool("force", false, "drain even the last node that serves")
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
-		ctx, said := cmd.Context(), ""
+		ctx := cmd.Context()
 		n, err := c.Drain(ctx, args[0], *streams, *force)
 		for ; err == nil && n.State != "drained"; n, err = c.Node(ctx, args[0]) {
 			news := fmt.Sprintf("%s has %d actors left", n.Name, n.ActorsLeft)
@@ -35,10 +35,7 @@ The node goes on draining if this command is stopped, and stays drained through 
 			case "unreachable":
 				news = n.Name + " does not answer"
 			}
-			if news != said {
-				said = news
-				fmt.Fprintln(cmd.ErrOrStderr(), news)
-			}
+			progress(cmd).Say("%s", news)
 			nap(ctx, 200*time.Millisecond)
 		}
 		if ctx.Err() != nil {

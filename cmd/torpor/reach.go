@@ -35,7 +35,7 @@ func reachFlags(cmd *cobra.Command) *reach {
 	r := &reach{readSecret: secretFlag(cmd)}
 	cmd.Flags().StringVar(&r.dir, "dir", "", "the `folder` of a cluster on this machine, or of a node that stands alone")
 	cmd.Flags().StringSliceVar(&r.join, "join", nil, "or else, `HOST[:PORT]` of one or more registry members")
-	cmd.Flags().Bool("json", false, "print the result as JSON")
+	jsonFlag(cmd)
 	return r
 }
 

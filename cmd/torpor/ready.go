@@ -26,12 +26,14 @@ func readyCommand() *cobra.Command {
 	nodes := cmd.Flags().Uint("nodes", 1, "fail unless this `number` of nodes take actors")
 	var verdict error
 	withClient(cmd, func(c *client.Client, _ []string) (result, error) {
+		c.KeepTrying = oneRound(otherRouters(c.URL)) // this loop does the waiting
 		ctx, by := cmd.Context(), time.Now().Add(*wait)
-		for said := ""; ; nap(ctx, 250*time.Millisecond) {
+		for ; ; nap(ctx, 250*time.Millisecond) {
 			found, err := c.Members(ctx)
 			verdict = cmp.Or(err, unready(found.Members, int(*nodes)))
-			refusal, refused := errors.AsType[*client.Error](err)
-			if verdict == nil || time.Now().After(by) || ctx.Err() != nil || refused && refusal.Code != "not_delivered" {
+			code := client.Code(err)
+			refused := code != "" && code != client.NotDelivered && code != client.Unconfirmed
+			if verdict == nil || time.Now().After(by) || ctx.Err() != nil || refused {
 				found.Ready = verdict == nil
 				return result{found, func(w io.Writer) {
 					fmt.Fprintln(w, "ROLE\tNAME\tADDRESS\tSTATE")
@@ -40,10 +42,7 @@ func readyCommand() *cobra.Command {
 					}
 				}}, err
 			}
-			if verdict.Error() != said {
-				said = verdict.Error()
-				fmt.Fprintln(cmd.ErrOrStderr(), "waiting:", said)
-			}
+			progress(cmd).Say("Waiting: %v", verdict)
 		}
 	})
 	cmd.PostRunE = func(*cobra.Command, []string) error { return verdict } // after the table

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -20,14 +19,19 @@ func register(noun string, makers ...func() *cobra.Command) {
 
 func newRoot() *cobra.Command {
 	root := &cobra.Command{
-		Use:               "torpor",
-		Short:             "Run stateful, sandboxed actors that sleep when idle and wake intact",
-		SilenceErrors:     true,
-		SilenceUsage:      true,
-		CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
+		Use:  "torpor",
+		Long: introduction,
+		Example: `  torpor up --dir /var/lib/torpor &
+  eval "$(torpor env --dir /var/lib/torpor)"
+  torpor actor create work
+  torpor actor shell work`,
+		Args:          takes(0),
+		RunE:          showHelp,
+		SilenceErrors: true,
+		SilenceUsage:  true,
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		return fmt.Errorf("%w\nSee `%s --help`", err, cmd.CommandPath())
+		return usageError("%w\nSee `%s --help`", err, cmd.CommandPath())
 	})
 	for _, makeNoun := range commands[""] {
 		noun := makeNoun()
@@ -35,18 +39,23 @@ func newRoot() *cobra.Command {
 			noun.AddCommand(makeVerb())
 		}
 		root.AddCommand(noun)
+		for _, cmd := range append(slices.Clone(noun.Commands()), noun) {
+			addExample(cmd)
+			addCompletion(cmd)
+		}
 	}
+	addSections(root)
 	return root
 }
 
 // group makes a noun that only holds verbs.
 func group(name, short string) func() *cobra.Command {
 	return func() *cobra.Command {
-		return &cobra.Command{Use: name, Short: short, Args: takes(0), RunE: func(cmd *cobra.Command, _ []string) error {
-			return cmd.Help()
-		}}
+		return &cobra.Command{Use: name, Short: short, Args: takes(0), RunE: showHelp}
 	}
 }
+
+func showHelp(cmd *cobra.Command, _ []string) error { return cmd.Help() }
 
 // takes accepts the given numbers of arguments, and otherwise shows how the command is used.
 func takes(counts ...int) cobra.PositionalArgs {
@@ -55,8 +64,12 @@ func takes(counts ...int) cobra.PositionalArgs {
 		case slices.Contains(counts, len(args)):
 			return nil
 		case cmd.HasSubCommands() && len(args) > 0:
-			return fmt.Errorf("unknown command %q\nSee `%s --help`", args[0], cmd.CommandPath())
+			cmd.SuggestionsMinimumDistance = 2
+			if near := cmd.SuggestionsFor(args[0]); len(near) > 0 {
+				return usageError("unknown command %q\nDid you mean `%s %s`?", args[0], cmd.CommandPath(), near[0])
+			}
+			return usageError("unknown command %q\nSee `%s --help`", args[0], cmd.CommandPath())
 		}
-		return fmt.Errorf("wrong number of arguments\nUsage: %s", cmd.UseLine())
+		return usageError("wrong number of arguments\nUsage: %s", cmd.UseLine())
 	}
 }

@@ -27,7 +27,7 @@ func simCommand(scenario, short string) func() *cobra.Command {
 		cmd := &cobra.Command{Use: scenario, Short: short, Args: takes(0)}
 		f := cmd.Flags()
 		f.SortFlags = false
-		f.Bool("json", false, "print the result as JSON")
+		jsonFlag(cmd)
 		f.Uint64Var(&c.Seed, "seed", c.Seed, "the same seed and flags give the same run")
 		f.DurationVar(&c.Length, "duration", c.Length, "how long the load lasts, in simulated time")
 		f.IntVar(&c.Nodes, "nodes", c.Nodes, "machines, each with a node and a store server")
@@ -78,7 +78,7 @@ func simCommand(scenario, short string) func() *cobra.Command {
 
 func simFaultsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "faults", Short: "A small cluster of random size, with random faults", Args: takes(0)}
-	cmd.Flags().Bool("json", false, "print the result as JSON")
+	jsonFlag(cmd)
 	seed := cmd.Flags().Uint64("seed", 1, "decides all of the run")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return simulate(cmd, sim.Faults(*seed)) }
 	return cmd
@@ -87,7 +87,7 @@ func simFaultsCommand() *cobra.Command {
 func simCompareCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "compare FIT.json RUN.json", Args: takes(2),
 		Short: "Take costs from one report of `torpor bench packed --json`, and replay another with them"}
-	cmd.Flags().Bool("json", false, "print the result as JSON")
+	jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var runs [2]*sim.Bench
 		for i, path := range args {

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
@@ -12,14 +15,56 @@ import (
 func init() { register("", statusCommand) }
 
 func statusCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "status", Short: "Show the live nodes and their workers", Args: takes(0)}
+	cmd := &cobra.Command{Use: "status", Short: "Show the nodes, the actors by tier, and how fast they wake", Args: takes(0)}
 	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
 		nodes, err := c.Nodes(cmd.Context())
-		return result{map[string]any{"nodes": nodes}, func(w io.Writer) {
-			fmt.Fprintln(w, "NODE\tWORKERS\tFREE\tSTATE")
-			for _, n := range nodes {
-				fmt.Fprintf(w, "%s\t%d\t%d\t%s\n", n.Name, n.Workers, n.FreeWorkers, n.State)
+		if err != nil {
+			return result{}, err
+		}
+		// The nodes matter most when the cluster is in trouble, so they do not wait for the rest.
+		once := *c
+		once.KeepTrying = oneRound(nil)
+		o, failed := once.Overview(cmd.Context())
+		value := map[string]any{"nodes": nodes, "overview": o}
+		if failed != nil {
+			value["overview"] = nil
+		}
+		return result{value, func(w io.Writer) {
+			waiting := map[string]any{}
+			for _, n := range o.Nodes {
+				waiting[n.Name] = n.Waiting
 			}
-		}}, err
+			fmt.Fprintln(w, "NODE\tWORKERS\tFREE\tSTATE\tWAITING")
+			for _, n := range nodes {
+				fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%v\n", n.Name, n.Workers, n.FreeWorkers, n.State, cmp.Or[any](waiting[n.Name], "-"))
+			}
+			if failed != nil {
+				fmt.Fprintf(w, "\nThere are no figures for actors just now: %v\n", failed)
+				return
+			}
+			writeOverview(w, o)
+			fmt.Fprintf(w, "\n%d requests are held. The dashboard is at %s/dashboard/\n", o.Queues.Held, c.URL)
+		}}, nil
 	})
+}
+
+func writeOverview(w io.Writer, o client.Overview) {
+	count := func(name string, n int64) string {
+		if slices.Contains(o.Actors.Estimated, name) {
+			return "about " + humanize.Comma(n)
+		}
+		return humanize.Comma(n)
+	}
+	a := o.Actors
+	fmt.Fprintf(w, "\nACTORS\tRUNNING\tIN MEMORY\tON DISK\tSTORED OR NEVER RUN\n%s\t%d\t%s\t%s\t%s\n",
+		count("registered", a.Registered), a.Running, count("memory", a.Memory), count("disk", a.Disk), count("stored", a.Stored))
+	if a.Stale {
+		fmt.Fprintln(w, "The registry has not answered yet, so the first and the last are out of date.")
+	}
+	fmt.Fprintln(w, "\nWAKES FROM\tIN THE LAST MINUTE\tP50\tP99")
+	for _, wakes := range o.Wakes {
+		if wakes.Count > 0 || wakes.From == "all" {
+			fmt.Fprintf(w, "%s\t%d\t%.1f ms\t%.1f ms\n", wakes.From, wakes.Count, wakes.P50, wakes.P99)
+		}
+	}
 }

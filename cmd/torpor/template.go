@@ -23,7 +23,7 @@ import (
 
 func init() {
 	register("", group("template", "Manage templates: the files, command and limits that actors start from"))
-	register("template", templateCreateCommand, templateListCommand, templateDeleteCommand)
+	register("template", templateCreateCommand, templateListCommand, templateShowCommand, templateDeleteCommand)
 }
 
 func templateCreateCommand() *cobra.Command {
@@ -32,7 +32,7 @@ func templateCreateCommand() *cobra.Command {
 		Short: "Import a root file system, and boot COMMAND once to see its port accept",
 		Args: func(cmd *cobra.Command, args []string) error {
 			if dash := cmd.ArgsLenAtDash(); dash != 1 && (dash != -1 || len(args) != 1) {
-				return fmt.Errorf("give one name, and put -- before the guest's command\nUsage: %s", cmd.UseLine())
+				return usageError("give one name, and put -- before the guest's command\nUsage: %s", cmd.UseLine())
 			}
 			return actor.CheckName("template name", args[0])
 		},
@@ -66,6 +66,8 @@ func templateCreateCommand() *cobra.Command {
 		if err := checkTemplateFlags(src, spec); err != nil {
 			return result{}, err
 		}
+		from := cmp.Or(src.Path, src.Image)
+		progress(cmd).Say("Opening %s", from)
 		files, image, err := rootfs.Open(cmd.Context(), src)
 		if err != nil {
 			return result{}, err
@@ -84,10 +86,35 @@ func templateCreateCommand() *cobra.Command {
 		if *withAgent {
 			spec = base.UnderAgent(spec)
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "Importing %s, and booting it once\n", cmp.Or(src.Path, src.Image))
-		t, err := c.CreateTemplate(cmd.Context(), name, spec, files)
+		// An upload cannot be sent twice, so find a router that serves first.
+		if _, err := c.Templates(cmd.Context()); err != nil {
+			return result{}, err
+		}
+		t, err := upload(cmd, c, name, spec, files, from)
 		return says(t, "Created template %s", name), err
 	})
+}
+
+// upload shows its progress. If the files cannot be read it says that, and not that the connection broke.
+func upload(cmd *cobra.Command, c *client.Client, name string, spec actor.Spec, files io.Reader, from string) (client.Template, error) {
+	sent, unread := newMeter(), make(chan error, 1)
+	progress(cmd).Say("Importing %v from %s", sent, from)
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() {
+		_, err := io.Copy(w, io.TeeReader(files, sent))
+		if err == nil {
+			progress(cmd).Say("Saving the files, and booting them once")
+		} else if !errors.Is(err, io.ErrClosedPipe) {
+			unread <- err
+		}
+		w.CloseWithError(err)
+	}()
+	t, err := c.CreateTemplate(cmd.Context(), name, spec, r)
+	if err != nil && len(unread) > 0 {
+		err = <-unread
+	}
+	return t, err
 }
 
 // addAgent takes the agent, and the ready template's files if they are asked for, from beside this program.
@@ -147,6 +174,22 @@ func templateListCommand() *cobra.Command {
 			if !slices.ContainsFunc(templates, func(t client.Template) bool { return t.Name == base.Name }) {
 				fmt.Fprintf(cmd.ErrOrStderr(), "There is also %s, with the agent, bash, git, python3 and node. It is made when an actor first asks for it.\n", base.Name)
 			}
+		}}, err
+	})
+}
+
+func templateShowCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "show NAME", Short: "Show a template's command, limits and network", Args: takes(1)}
+	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
+		t, err := c.Template(cmd.Context(), args[0])
+		if client.Code(err) == client.NotFound && args[0] == base.Name {
+			err = exitError{statusFailed, fmt.Errorf("%w\nIt is made for its first actor: `torpor actor create ID`", err)}
+		}
+		return result{t, func(w io.Writer) {
+			fmt.Fprintf(w, "Name\t%s\nCommand\t%q\nPort\t%d\n", t.Name, t.Command, t.Port)
+			fmt.Fprintf(w, "Workdir\t%q\nUser\t%s\nEnv\t%q\n", cmp.Or(t.Workdir, "/"), cmp.Or(t.User, "root"), t.Env)
+			fmt.Fprintf(w, "Warm\t%t\nSnapshot\t%t\nEgress\t%s\n", t.Warm, t.Snapshot, cmp.Or(strings.Join(t.AllowEgress, ", "), "none"))
+			fmt.Fprintf(w, "Memory\t%s\nDisk\t%s\nCPUs\t%g\nProcesses\t%d\nMax busy\t%v\n", (*size)(&t.Memory), (*size)(&t.Disk), t.CPUs, t.Processes, t.MaxBusy)
 		}}, err
 	})
 }

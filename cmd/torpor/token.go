@@ -1,10 +1,8 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +26,7 @@ func tokenCreateCommand() *cobra.Command {
 	note := cmd.Flags().String("note", "", "whose it is, or what for")
 	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
 		if scope == (client.Scope{}) {
-			return result{}, errors.New("say what the token is for: --actor ID, --prefix TEXT, --read or --admin")
+			return result{}, usageError("say what the token is for: --actor ID, --prefix TEXT, --read or --admin")
 		}
 		t, err := c.CreateToken(cmd.Context(), scope, *ttl, *note)
 		return result{t, func(w io.Writer) {
@@ -47,9 +45,9 @@ func tokenListCommand() *cobra.Command {
 			for _, t := range tokens {
 				expires := "never"
 				if !t.Expires.IsZero() {
-					expires = t.Expires.Format(time.RFC3339)
+					expires = localTime(t.Expires)
 				}
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%q\n", t.ID, allows(t.Scope), t.Created.Format(time.RFC3339), expires, t.Note)
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%q\n", t.ID, allows(t.Scope), localTime(t.Created), expires, t.Note)
 			}
 		}}, err
 	})

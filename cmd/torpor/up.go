@@ -87,10 +87,8 @@ that you leave out then keeps its last value.`,
 			cfg.NodeArgs = append(cfg.NodeArgs, "--hurry")
 		}
 		cfg.Ready = func(info cluster.Info) {
-			fmt.Fprintf(cmd.ErrOrStderr(), "Torpor is up. Ctrl-C stops it. In another shell:\n\n"+
-				"  export TORPOR_URL=%s\n  export TORPOR_TOKEN=$(%s secret token --secret-file %s)\n"+
-				"  %[2]s actor create work --template base && %[2]s actor shell work\n\n",
-				info.Routers[0], cfg.Program, cluster.SecretPath(cfg.Dir))
+			fmt.Fprintf(cmd.ErrOrStderr(), "Torpor is up at %s, with a dashboard at /dashboard/. Ctrl-C stops it. In another shell:\n\n%s\n",
+				info.Routers[0], nextSteps(cfg.Program, cfg.Dir))
 		}
 
 		// A closed terminal or pipe must not end this process before it has cleaned up.
@@ -109,6 +107,15 @@ that you leave out then keeps its last value.`,
 		return cluster.Up(ctx, cfg)
 	}
 	return cmd
+}
+
+// nextSteps never has the token itself, since it may go to a log.
+func nextSteps(program, dir string) string {
+	sudo, torpor := "", shellWord(program)
+	if os.Getenv("SUDO_USER") != "" {
+		sudo = "sudo "
+	}
+	return fmt.Sprintf("  eval \"$(%s%s env --dir %s)\"\n  %[2]s actor create work\n  %[2]s actor shell work\n", sudo, torpor, shellWord(dir))
 }
 
 // recallFlags gives each flag that was left out the value that it had in dir's last run.

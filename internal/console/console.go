@@ -1,10 +1,12 @@
 // Package console joins this process's input, output, terminal and signals to a command in an actor.
+// It also shows progress, and keeps what a guest says from driving the terminal.
 package console
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"syscall"
@@ -19,7 +21,7 @@ var DefaultSize = agent.Size{Cols: 80, Rows: 24}
 
 // Run returns how the command ended. ctx covers only its start: from then on, signals go to the command.
 // If nobody reads our output any more, the error is syscall.EPIPE.
-func Run(ctx context.Context, a *agent.Client, cmd agent.Command, tty bool) (agent.End, error) {
+func Run(ctx context.Context, a *agent.Client, cmd agent.Command, tty bool, stdout, stderr io.Writer) (agent.End, error) {
 	signals := make(chan os.Signal, 8)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT, syscall.SIGPIPE, syscall.SIGWINCH)
 	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
@@ -51,7 +53,7 @@ func Run(ctx context.Context, a *agent.Client, cmd agent.Command, tty bool) (age
 	}()
 	go forward(life, signals, p, tty, end)
 
-	status, err := p.Wait(os.Stdout, os.Stderr)
+	status, err := p.Wait(stdout, stderr)
 	if errors.Is(err, syscall.EPIPE) {
 		_ = p.Signal(syscall.SIGPIPE) // it may have ended
 	}

@@ -1,0 +1,140 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+func init() { register("", envCommand) }
+
+const findCluster = `For a cluster on this machine: eval "$(torpor env --dir DIR)", with the --dir of ` + "`torpor up`"
+
+func envCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "env --dir DIR", Short: "Print the variables that point a shell at a cluster on this machine", Args: takes(0)}
+	cmd.Example = `  eval "$(sudo torpor env --dir /var/lib/torpor)"`
+	dir := cmd.Flags().String("dir", "/var/lib/torpor", "the `folder` that torpor up was given")
+	jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		info, err := cluster.Read(*dir)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return fmt.Errorf("no cluster is up in %s\nStart one with `torpor up --dir %s`, or give another --dir", *dir, shellWord(*dir))
+		case errors.Is(err, fs.ErrPermission):
+			return fmt.Errorf("%w\nIt holds the admin's token, so run this with sudo", err)
+		case err != nil:
+			return err
+		}
+		env := map[string]string{"TORPOR_URL": info.Routers[0], "TORPOR_ROUTERS": strings.Join(info.Routers, ","), "TORPOR_TOKEN": info.Token}
+		return result{env, func(w io.Writer) {
+			for _, name := range []string{"TORPOR_URL", "TORPOR_ROUTERS", "TORPOR_TOKEN"} {
+				fmt.Fprintf(w, "export %s=%s\n", name, shellWord(env[name]))
+			}
+		}}.print(cmd)
+	}
+	return cmd
+}
+
+func shellWord(text string) string {
+	if regexp.MustCompile(`^[\w./:,-]+$`).MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}
+
+// newClient returns a client, which never retries, of the router that TORPOR_URL, TORPOR_TOKEN and TORPOR_CA describe.
+func newClient() (*client.Client, error) {
+	c := client.New(cmp.Or(os.Getenv("TORPOR_URL"), "http://127.0.0.1:7420"), strings.TrimSpace(os.Getenv("TORPOR_TOKEN")))
+	if c.Token == "" {
+		return nil, errors.New("TORPOR_TOKEN is not set\n" + findCluster + ".\nFor another, set TORPOR_URL, and TORPOR_TOKEN from `torpor token create` or `torpor secret token`")
+	}
+	if u, err := url.Parse(c.URL); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("TORPOR_URL is %q\nWrite it as http://HOST:7420 or https://HOST:7420", c.URL)
+	}
+	if file := os.Getenv("TORPOR_CA"); file != "" {
+		return c, c.TrustFile(file)
+	}
+	return c, nil
+}
+
+// otherRouters ignores a TORPOR_ROUTERS that lacks url: it is left over from another cluster, which must not get this one's token.
+func otherRouters(url string) []string {
+	var all []string
+	for router := range strings.SplitSeq(os.Getenv("TORPOR_ROUTERS"), ",") {
+		all = append(all, strings.TrimRight(strings.TrimSpace(router), "/"))
+	}
+	if !slices.Contains(all, url) {
+		return nil
+	}
+	return slices.DeleteFunc(all, func(router string) bool { return router == url || router == "" })
+}
+
+// oneRound is a KeepTrying that gives each router one try.
+func oneRound(others []string) func(error, int, time.Duration) bool {
+	return func(_ error, tries int, _ time.Duration) bool { return tries <= len(others) }
+}
+
+func waitFlag(cmd *cobra.Command, wait time.Duration) {
+	cmd.Flags().Duration("wait", wait, "how long to keep trying while the cluster is full or out of reach")
+}
+
+var errSilent = errors.New("no router answers")
+
+// patientClient returns a client that retries for as long as --wait says. It calls giveUp if every router is frozen for that long.
+func patientClient(cmd *cobra.Command, giveUp context.CancelCauseFunc) (*client.Client, error) {
+	plain, err := newClient()
+	if err != nil {
+		return nil, err
+	}
+	var reached atomic.Bool
+	plain.HTTP.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := (&net.Dialer{Timeout: 10 * time.Second}).DialContext(ctx, network, addr)
+		reached.CompareAndSwap(false, err == nil)
+		return conn, err
+	}
+	others := otherRouters(plain.URL)
+	c := plain.Retrying(others...)
+	c.KeepTrying = func(err error, tries int, spent time.Duration) bool {
+		wait, _ := cmd.Flags().GetDuration("wait")
+		progress(cmd).Say("Still trying: %v", err)
+		if client.Code(err) == "" && tries <= len(others) {
+			return true
+		}
+		// A router that was never there is most likely a mistake, so say it at once.
+		return spent < wait && (reached.Load() || cmd.Flags().Changed("wait"))
+	}
+
+	// A guest may take an hour to answer, so only a probe can tell that the router is not listening.
+	ctx, probe := cmd.Context(), plain.Retrying(others...)
+	// One that refuses connections may be stopping, and still answer those that it has.
+	probe.KeepTrying = oneRound(others)
+	wait, _ := cmd.Flags().GetDuration("wait")
+	wait = max(wait, 10*time.Second)
+	go func() {
+		for nap(ctx, 2*time.Second); ctx.Err() == nil; nap(ctx, 2*time.Second) {
+			asking, cancel := context.WithTimeout(ctx, wait)
+			if probe.Healthy(asking) != nil && asking.Err() != nil {
+				giveUp(fmt.Errorf("%w, for %v now", errSilent, wait))
+			}
+			cancel()
+		}
+	}()
+	return c, nil
+}

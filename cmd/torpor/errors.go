@@ -1,0 +1,149 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/console"
+)
+
+// Exit statuses, which docs/cli.md lists.
+const (
+	statusFailed     = 1
+	statusUsage      = 2
+	statusTryLater   = 3
+	statusUnknown    = 4
+	statusRolledBack = 5
+	statusStopped    = 130
+
+	// Those of exec and shell that are not the command's own, as in Docker.
+	statusOurFault = 125
+	statusNotFound = 127
+)
+
+// exitError ends the program with a status of its own, and says nothing if err is nil.
+// The first line of any error says what is wrong, and the rest what to do.
+type exitError struct {
+	status int
+	err    error
+}
+
+func (e exitError) Error() string { return fmt.Sprint(e.err) }
+func (e exitError) Unwrap() error { return e.err }
+
+func usageError(format string, args ...any) error {
+	return exitError{statusUsage, fmt.Errorf(format, args...)}
+}
+
+// advise gives the error of a client command its status, and says what to do next.
+func advise(cmd *cobra.Command, c *client.Client, args []string, err error) error {
+	if _, settled := errors.AsType[exitError](err); settled {
+		return err
+	}
+	with := func(status int, format string, args ...any) error {
+		return exitError{status, fmt.Errorf("%w\n%s", err, fmt.Sprintf(format, args...))}
+	}
+	refusal, _ := errors.AsType[*client.Error](err)
+	op, _ := errors.AsType[*net.OpError](err)
+	_, untrusted := errors.AsType[x509.UnknownAuthorityError](err)
+	code, cause := client.Code(err), context.Cause(cmd.Context())
+	next := "Run it again, or look with `torpor status`"
+	if cmd.Name() == "call" && refusal != nil {
+		next = fmt.Sprintf("To find out, run it again with --id %s. It will not run twice", shellWord(refusal.Key))
+	}
+	switch {
+	case errors.Is(cause, errSilent):
+		err = &client.Error{Status: 504, Code: client.Unconfirmed, Detail: cause.Error(), Key: cmp.Or(refusal, &client.Error{}).Key}
+		return with(statusUnknown, "Is the node at %s frozen or cut off? %s", c.URL, next)
+	case cause != nil && (errors.Is(err, context.Canceled) || errors.Is(err, cause)):
+		if err = errors.New("stopped"); code == client.Unconfirmed && cmd.Name() == "call" {
+			return with(statusStopped, "The request may have run. %s", next)
+		}
+		return with(statusStopped, "What the cluster had begun may still take effect")
+	case code == client.Unconfirmed:
+		return with(statusUnknown, "%s", next)
+	case code == client.NotDelivered || code == client.Overloaded:
+		return with(statusTryLater, "It is safe to try again, with a longer --wait if need be. `torpor status` shows the free workers")
+	case cmd.Name() == "call" && (code == client.StateLost || code == client.RolledBack):
+		return with(statusRolledBack, "%s", lossOf(cmd.Context(), c, args[0]))
+	case cmd.Name() == "call" && code == client.Interrupted:
+		return with(statusUnknown, "The request began, and its id is spent. `torpor actor timeline %s` shows whether a crash undid it", args[0])
+	case code == client.Unauthenticated:
+		refusal.Detail = fmt.Sprintf("%s does not take TORPOR_TOKEN: it is wrong, has ended, or is for another cluster", c.URL)
+		return with(statusFailed, findCluster)
+	case code == client.NotFound && strings.HasPrefix(refusal.Detail, "there is no actor"):
+		refusal.Detail, _, _ = strings.Cut(refusal.Detail, ": ") // the rest is advice for HTTP
+		return with(statusFailed, "`torpor actor list` shows them, and `torpor actor create ID` makes one")
+	case code == client.NotFound && strings.HasPrefix(refusal.Detail, "there is no template"):
+		refusal.Detail, _, _ = strings.Cut(refusal.Detail, ": ")
+		return with(statusFailed, "`torpor template list` shows them, and `torpor template create` makes one")
+	case refusal != nil && code == "":
+		return with(statusFailed, "That is not an answer of Torpor's. Is TORPOR_URL (%s) right, and should it be https?", c.URL)
+	case op != nil && op.Op == "dial" && (op.Addr != nil || strings.Contains(c.URL, lookedUp(err))):
+		return with(statusTryLater, "Is Torpor running at %s? Start it with `torpor up`, or set TORPOR_URL", c.URL)
+	case untrusted:
+		return with(statusFailed, "Set TORPOR_CA to a PEM file with the certificate of the authority that signed the router's")
+	}
+	return err
+}
+
+// lookedUp returns the host whose name could not be found, which may be an image's and not the router's.
+func lookedUp(err error) string {
+	if dns, ok := errors.AsType[*net.DNSError](err); ok {
+		return "//" + dns.Name
+	}
+	return ""
+}
+
+// lossOf says what an actor's latest crash has undone.
+func lossOf(ctx context.Context, c *client.Client, id string) string {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	next := fmt.Sprintf("See `torpor actor timeline %s`", id)
+	a, err := c.Actor(ctx, id)
+	if err != nil {
+		return next
+	} else if n := len(a.Lost); n > 0 {
+		next = fmt.Sprintf("The last requests that it lost were %s. %s", span(a.Lost[n-1].First, a.Lost[n-1].Last), next)
+	}
+	return fmt.Sprintf("The rollback count of %s is now %d. %s", id, a.Rollbacks, next)
+}
+
+// report prints an error, as one line of JSON if args ask for that, and returns the exit status.
+func report(w io.Writer, cmd *cobra.Command, args []string, err error) int {
+	exit := exitError{statusFailed, err}
+	if errors.As(err, &exit); exit.err == nil {
+		return exit.status
+	}
+	status := exit.status
+	if runsCommand := cmd.Name() == "exec" || cmd.Name() == "shell"; runsCommand && status != statusNotFound {
+		status = statusOurFault // any other could be the command's
+	}
+	if dash := slices.Index(args, "--"); dash >= 0 {
+		args = args[:dash]
+	}
+	if !wantsJSON(cmd) && !slices.Contains(args, "--json") { // the flags may not have been read
+		fmt.Fprintln(w, "torpor:", console.Harmless(err.Error()))
+		return status
+	}
+	codes := map[int]string{statusUsage: "usage", statusTryLater: "unreachable", statusRolledBack: client.RolledBack, statusStopped: "stopped"}
+	out := map[string]any{"code": cmp.Or(client.Code(err), codes[exit.status], "failed")}
+	out["message"], out["hint"], _ = strings.Cut(err.Error(), "\n")
+	if refusal, ok := errors.AsType[*client.Error](err); ok {
+		out["status"], out["request_id"] = refusal.Status, refusal.Key
+	}
+	json.NewEncoder(w).Encode(map[string]any{"error": out})
+	return status
+}
