@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Six actors take turns on two workers, and keep their memory and files through it all.
-# `make demo` builds what this needs, and runs it. It needs root.
+# `make demo` builds what this needs, and runs it. It needs root. Any arguments go to `torpor up`.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 PATH=$PWD/bin:$PATH
 
+flags=("$@")
 actors=(ada bob cy dee eve fay)
 dir=$(mktemp -d -t torpor-demo.XXXXXX)
 server=
@@ -14,15 +15,13 @@ say() { printf '\n== %s\n' "$*"; }
 fail() { echo "demo: $*" >&2; exit 1; }
 
 start() {
-	torpor up --dir "$dir" --workers 2 --port 0 2>"$dir/up.log" &
+	torpor up --dir "$dir" --workers 2 --port 0 "${flags[@]}" 2>"$dir/up.log" &
 	server=$!
 	until [[ -e $dir/cluster.json ]]; do
 		kill -0 "$server" 2>/dev/null || fail "$(<"$dir/up.log")"
 		sleep 0.1
 	done
-	TORPOR_URL=$(grep -om1 'http://[^"]*' "$dir/cluster.json")
-	TORPOR_TOKEN=$(torpor secret token --secret-file "$dir/secret")
-	export TORPOR_URL TORPOR_TOKEN
+	eval "$(torpor env --dir "$dir")"
 }
 
 stop() {

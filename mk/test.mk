@@ -50,3 +50,9 @@ test-system:
 test-tools: systemd-analyze
 systemd-analyze:
 	@$(call need,systemd-analyze,systemd)
+
+# test/examples runs the example in plain curl.
+.PHONY: curl
+test-tools: curl
+curl:
+	@$(call need,curl,curl)
