@@ -48,6 +48,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [eviction](eviction.md): which actor leaves RAM; and [memory-bound](memory-bound.md): how much there is
 - [priorities](priorities.md): who goes first on the link to the store; and [admission](admission.md): a storm when that link is full
 - [dashboard](dashboard.md): where an actor's timeline lives, and counting 2,000,000 actors without stopping the registry
+- [command-line](command-line.md): how long to retry, a rollback between two commands, and completing one of 2,000,000 ids
 - [fleet](fleet.md): 1,000 nodes and 2,000,000 actors on one machine; and [ten-times](ten-times.md): what breaks beyond that
 - [measuring](measuring.md), [peer-and-floor](peer-and-floor.md): the benchmark, and what it compares with
 
