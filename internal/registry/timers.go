@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -16,8 +17,8 @@ import (
 const (
 	// TimerShares is how many nodes can share the firing of timers.
 	TimerShares = 16
-	// maxTimers bounds what one guest can keep in the registry.
-	maxTimers = 64
+	// These bound what one guest can keep in the registry. A timer that is moved stands beside its old self until a checkpoint.
+	maxTimers, maxUndropped = 64, 3 * 64
 )
 
 // ErrNotDue means that a timer has been fired, claimed or changed by someone else.
@@ -163,8 +164,16 @@ func (r *Registry) AddGuestTimers(ctx context.Context, rec actor.Record, timers 
 		for _, t := range timers {
 			a.add(t)
 		}
-		if len(a.Timers) > maxTimers {
+		names, count := map[string]bool{}, 0
+		for _, t := range a.Timers {
+			if t.Seq != 0 {
+				names[t.Name], count = true, count+1
+			}
+		}
+		if len(names) > maxTimers {
 			return actor.Errorf(actor.TooLarge, "an actor has at most %d timers", maxTimers)
+		} else if count > maxUndropped {
+			return actor.Errorf(actor.TooLarge, "too many changes to the actor's timers have waited for a checkpoint")
 		}
 		return nil
 	})
@@ -192,24 +201,20 @@ type Due struct {
 func (d Due) record() actor.Record { return actor.Record{ID: d.ID, UID: d.UID} }
 
 // DueTimers returns, for each of some shares, up to limit actors whose timers are due and unclaimed.
-//
-// Preconditions: len(shares) > 0.
-func (r *Registry) DueTimers(ctx context.Context, shares []int, now time.Time, limit int) (due []Due, err error) {
-	gets := make([]*pb.RequestOp, len(shares))
+func (r *Registry) DueTimers(ctx context.Context, shares []int, now time.Time, limit int) ([]Due, error) {
+	due := make([][]Due, len(shares))
+	var looking errgroup.Group
 	for i, share := range shares {
-		gets[i] = getSpan(span{dueAt(share, time.Time{}), dueAt(share, now)})
-		gets[i].GetRequestRange().Limit = int64(limit)
+		looking.Go(func() error {
+			kvs, _, err := r.page(ctx, span{dueAt(share, time.Time{}), dueAt(share, now)}, limit)
+			for _, kv := range kvs {
+				due[i] = append(due[i], Due{actor.ID(kv.Value), actor.UID(kv.Key[len(kv.Key)-len(actor.UID{}):]), string(kv.Key)})
+			}
+			return err
+		})
 	}
-	resp, err := r.read(ctx, gets...)
-	if err != nil {
-		return nil, err
-	}
-	for i := range shares {
-		for _, kv := range all(resp, i) {
-			due = append(due, Due{actor.ID(kv.Value), actor.UID(kv.Key[len(kv.Key)-len(actor.UID{}):]), string(kv.Key)})
-		}
-	}
-	return due, nil
+	err := looking.Wait()
+	return slices.Concat(due...), err
 }
 
 // ClaimTimer returns the timer to fire, and keeps others from the actor's timers until then.

@@ -2,10 +2,15 @@ package registry
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lease"
@@ -76,6 +81,45 @@ func TestAGuestHasOnlyItsOwnTimers(t *testing.T) {
 	first(r.Apply(ctx, lease.Abandon(rec)))
 	equal(t, "a fenced guest's", r.AddGuestTimers(ctx, rec, many[:1]), actor.ErrFenced)
 	equal(t, "the timers after both", len(must(r.Timers(ctx, rec))), 2)
+}
+
+// A timer that repeats is set again in the answer to its own call, where nobody would see a refusal.
+func TestAGuestWithAllItsTimersCanMoveThem(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	rec := activate(t, r, "a", ann)
+	check(r.SetTimer(ctx, rec, actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
+	all := make([]actor.Timer, maxTimers)
+	for i := range all {
+		all[i] = actor.Timer{Name: fmt.Sprint(i), At: noon, Seq: 1}
+	}
+	for range maxUndropped / maxTimers {
+		check(r.AddGuestTimers(ctx, rec, all))
+	}
+	equal(t, "one more, with none dropped", actor.CodeOf(r.AddGuestTimers(ctx, rec, all[:1])), actor.TooLarge)
+}
+
+// etcd would count all that are due, at every look, while wakes wait behind it.
+func TestALookForTimersCountsNothing(t *testing.T) {
+	r, ctx := start(t)
+	var ops []*pb.RequestOp
+	for i := range 100 {
+		ops = append(ops, put(agenda{Timers: []actor.Timer{{At: noon}}}.dueKey(actor.UID{3, byte(i)}), []byte("a")))
+	}
+	must(r.txn(ctx, &pb.TxnRequest{Success: ops}))
+	watched := must(r.pool.dial(r.pool.seeds[0], grpc.WithUnaryInterceptor(
+		func(ctx context.Context, method string, req, reply any, c *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+			err := invoke(ctx, method, req, reply, c, opts...)
+			if resp, ok := reply.(*pb.TxnResponse); ok && slices.ContainsFunc(resp.Responses, func(op *pb.ResponseOp) bool { return op.GetResponseRange().GetMore() }) {
+				t.Error("it read a range with a limit")
+			}
+			return err
+		})))
+	r.pool.close()
+	r.pool.mu.Lock()
+	r.pool.conns = []*grpc.ClientConn{watched}
+	r.pool.mu.Unlock()
+	equal(t, "how many it found", len(must(r.DueTimers(ctx, []int{2, 3}, noon.Add(time.Second), 7))), 7)
 }
 
 func TestATimerThatWasPutOffDeletesNothing(t *testing.T) {
