@@ -89,12 +89,17 @@ func (x *exchange) call(conn net.Conn) error {
 		}()
 	}
 	stream := upgraded || strings.HasPrefix(resp.Header.Get("Content-Type"), "text/event-stream")
-	defer context.AfterFunc(x.ctx, func() {
-		if !stream {
-			x.sleep(orphanLinger)
-		}
-		x.cancel(errClientGone)
-	})()
+	endWithClient := func() (stop func() bool) {
+		return context.AfterFunc(x.ctx, func() {
+			if !stream {
+				x.sleep(orphanLinger)
+			}
+			x.cancel(errClientGone)
+		})
+	}
+	if len(timers) == 0 { // or else the old ones must go first
+		defer endWithClient()()
+	}
 
 	finishBy := time.Now().Add(finishLinger)
 	begin := func() {
@@ -127,9 +132,12 @@ func (x *exchange) call(conn net.Conn) error {
 		if err := x.awaitDurable(first.Header, out); err != nil {
 			return x.interrupted(err)
 		}
+	}
+	if len(timers) > 0 {
 		if err := x.dropOldTimers(timers); err != nil {
 			return x.interrupted(err)
 		}
+		defer endWithClient()()
 	}
 	return x.relay(first, out)
 }

@@ -26,7 +26,8 @@ func (x *exchange) addTimers(h http.Header) (names []string, err error) {
 		for i := range timers {
 			timers[i].Seq = x.entry.Seq
 		}
-		err = x.r.n.cfg.Registry.AddGuestTimers(x.life, x.inc.lease, timers)
+		// Not x.life: if the exchange is cut short, a checkpoint will still hold the request.
+		err = x.r.n.cfg.Registry.AddGuestTimers(x.inc.ctx, x.inc.lease, timers)
 	}
 	if errors.Is(err, actor.ErrFenced) {
 		x.inc.end(err)
@@ -39,9 +40,6 @@ func (x *exchange) addTimers(h http.Header) (names []string, err error) {
 
 // dropOldTimers follows the checkpoint that holds the request.
 func (x *exchange) dropOldTimers(names []string) error {
-	if len(names) == 0 {
-		return nil
-	}
 	return x.r.n.cfg.Registry.DropGuestTimers(x.life, x.inc.lease, names, x.entry.Seq)
 }
 

@@ -1,0 +1,75 @@
+package router
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/node/nodetest"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+// newTimerRig has a guest that puts one timer off at each request.
+func newTimerRig(t *testing.T, tweaks ...func(*node.Config)) (*rig, actor.ID) {
+	t.Parallel()
+	g := newRig(t, 1, 2, tweaks...)
+	g.runtime.Serve = func(self *nodetest.Guest, w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(peer.HeaderTimer, "idle=1h")
+		g.guest(self, w, r)
+	}
+	return g, g.create("a")
+}
+
+func (g *rig) timers(id actor.ID) []actor.Timer {
+	timers, err := g.registry.Timers(g.Context(), g.record(id))
+	g.check(err)
+	return timers
+}
+
+func TestATimerIsPutOffThoughTheClientHasGone(t *testing.T) {
+	g, id := newTimerRig(t)
+	g.want(g.do(0, call(id, "1", "/")), "1")
+	g.runtime.Stall.Lock()
+	ctx, hangUp := context.WithCancel(t.Context())
+	req := call(id, "2", "/stream")
+	req.Arrived = time.Now()
+	go g.routers[0].Do(ctx, req, func(peer.Event) error { return nil })
+	g.await(func() bool { return len(g.timers(id)) == 2 })
+	hangUp()
+	time.Sleep(200 * time.Millisecond) // for the node to notice
+	g.runtime.Stall.Unlock()
+	g.await(func() bool { return len(g.timers(id)) == 1 })
+	if left := g.timers(id)[0]; left.Seq != 2 {
+		t.Errorf("%+v is left", left)
+	}
+}
+
+// slowTimers is a registry that takes its time to add timers.
+type slowTimers struct {
+	node.Registry
+	asked chan struct{}
+}
+
+func (s slowTimers) AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error {
+	close(s.asked)
+	if err := sleep(ctx, 500*time.Millisecond); err != nil {
+		return err
+	}
+	return s.Registry.AddGuestTimers(ctx, rec, timers)
+}
+
+func TestANodeThatStopsSavesNoRequestWithoutItsTimer(t *testing.T) {
+	asked := make(chan struct{})
+	g, id := newTimerRig(t, func(cfg *node.Config) { cfg.Registry = slowTimers{cfg.Registry, asked} })
+	answer := g.start(0, call(id, "1", "/"))
+	<-asked
+	r := g.routers[0]
+	g.check(r.cfg.Reach(r.Nodes()[0]).(meddled).Node.(*node.Node).Close(t.Context(), 0))
+	<-answer
+	if rec, timers := g.record(id), g.timers(id); rec.Settled != 1 || rec.Rollbacks != 0 || len(timers) != 1 {
+		t.Errorf("the actor is saved as %+v, with the timers %v", rec, timers)
+	}
+}
