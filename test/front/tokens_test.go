@@ -65,9 +65,9 @@ func TestALimitedTokenHasNothingElse(t *testing.T) {
 	for _, scope := range []client.Scope{{Actor: mine}, {Prefix: mine + "-"}, {Read: true}} {
 		c := r.as(t, 1, r.token(t, scope, 0).Token)
 		for path, item := range spec().Paths.Map() {
-			for method, op := range item.Operations() {
+			for method := range item.Operations() {
 				status := !strings.Contains(path, "{id}/") || path == "/v1/actors/{id}/timeline"
-				if public := op.Security != nil; public || method == http.MethodGet && (path == "/v1/actors" || scope.Read && status) {
+				if public := path == "/healthz" || path == "/readyz"; public || method == http.MethodGet && (path == "/v1/actors" || scope.Read && status) {
 					continue
 				}
 				parts := strings.Split(path, "/")
