@@ -73,5 +73,8 @@ From the kill to the last waiting actor's answer, on idle virtual machines of 4 
 
 The cost is that a live node has 4 s, not 5, to find the new leader. This does not explain the 8 s that we once saw on a machine at a load of 300.
 
+An outsider read this change. A live node can now lose a lease that it would have kept, but only if it has been silent for its whole time, and for about four fifths of it since the election.
+Its client tries the next member within 2 s, and dials again within 0.4. Members that have all just restarted cannot tell that there was an outage, so they too take off up to a fifth.
+
 One of the eight runs never started: a node found its port taken. That machine gives outgoing connections other ports than a
 new network namespace does, and `torpor up --netns` had avoided only the machine's. It now avoids both.

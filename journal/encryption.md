@@ -63,3 +63,11 @@ In the first pair the machine's processors waited for their host, 6 s before and
 
 How many bytes each actor has, when it saves, which frames a wake reads, and how well each frame compresses.
 Repair checks a copy by its checksum, which needs no key, so it does not notice a forgery. A reader does, and goes to another copy.
+
+## A review
+
+An outsider read every caller of a store's `check`, since a failed open spoils its buffer. Each gives it fresh bytes, once, and the disk cache gets only the sealed copy.
+No nonce is used twice, and we found no way for a store to pass a plain frame for a sealed one.
+
+We also upgraded real clusters of one node and of three, from the last build of format 1, with its sandbox kept as [the guide](../docs/deploy.md#upgrading) says. Four actors of a cold and a warm template
+woke with their memory and files, an old id was replayed, and two actors that had never run started. A fork and snapshots of old checkpoints outlived their sources and the warm template, and a restart with no caches.

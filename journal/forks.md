@@ -106,6 +106,9 @@ always happened to pin it, so those have a test of their own. One is redundant. 
 `TestForksWhileNodesDie` forks real sandboxes while nodes are killed, at random and at each step. With `-fork-kills 16 -fork-servers` it made 545 forks and snapshots,
 10 of them by a call that got no answer, and each held what it should.
 
+An outsider then read the pins, the collector, the judge and the restore against races of fork, commit, delete and unpin, late copies and ids used again, and found no fault.
+That was by reading, but for [forks of checkpoints of format 1](encryption.md#a-review).
+
 ## Left undone
 
 - A pin could shrink as its forks overwrite it. That needs a registry write at their commits.

@@ -12,7 +12,7 @@ Nothing here was a question of speed, so the options were weighed and only one w
 | a key for each timer | A late copy of "set, if absent" could bring back one that had been cancelled. |
 | **one key for all of an actor's timers, and one in an index by time** | An actor with none has neither. One comparison guards every change, and the bound of 64 is easy to keep. |
 
-The index is in 16 shares, so at most 16 nodes look at it, each with one read every 250 ms, however large the cluster.
+The index is in 16 shares, so at most 16 nodes look at it, with one read of each share every 250 ms, however large the cluster.
 
 ## In step with a guest that may roll back
 
@@ -36,3 +36,22 @@ still undo the request. It now waits for the checkpoint, as a replayed answer do
 
 The runtime's own timers, which end an E2B sandbox, delete in one transaction with a check that the timer still stands. Otherwise a
 client could be told that its sandbox has another hour, and lose it a moment later. After a restore from a backup they only pause it, for the same reason.
+
+## A review
+
+An outsider found four faults, and each now has a test that failed first.
+
+- **A node that stopped could lose a timer.** It cut the exchange short while the timer was being written, and then saved the request. That write now lasts as long as the incarnation.
+- **A timer that had been put off still fired,** if the client hung up before the checkpoint, since the old one was then never dropped. Such an exchange now outlasts its client.
+- **A guest with 64 timers could move none,** because the new one was counted beside the old. A timer that repeats then ended in silence. The bound is now on names, and on 192 entries.
+- **A million timers that were due stalled every wake.** etcd counts all of a range even if it has a limit, and the look shared a batch with wakes' reads. It now hangs up on a stream, as listing does.
+
+With 1,000,000 due, on one member of stock etcd, once each, on a shared machine of 32 cores at a load of 120 to 130. Each is the median and the p99, in ms:
+
+| | one look, of 40 | reading a record meanwhile | making an actor meanwhile |
+|---|---|---|---|
+| ranges with a limit | 469, 685 | 36, 474 | 60, 637 |
+| streams | 12, 41 | 0.9, 23 | 3, 33 |
+
+Two limits remain. Timers fire in the order of their times, 256 at once on a node, so a crowd or slow handlers make later ones late, an E2B timeout too.
+And if a stop cuts a timer's call short before it answers, the call has run, so the timer ends, and whatever the answer would have set is not set.

@@ -276,6 +276,25 @@ Repair now counts machines. A third outsider ran everything once, at a load of 3
 and the probe (239 claims, 10,307 operations). **No promise was broken, and no check failed. But failover in `kill` took 7.97 s, and missed its bar of 6.5 s,** at a load above 300. We did not run it again, or trace the cause.
 With no time allowed for moves, one review now spreads three copies on one machine over three machines. A rotten copy out of place still waits. Separate machines were not tried again.
 
+## The tests that changed with forks, timers, encryption and drains
+
+An outsider read each change to an existing test since commit 1d2e910.
+
+| test that was changed | verdict |
+|---|---|
+| `api`, `audit`, `checkpoint`, `pack`, `collect`, `salvage`, `router`, `sandbox`, `wire` and the fleet pass a key, a token, a policy or a port | As strict |
+| the golden checkpoint, `TestCopiesOfTransactionsDoNoHarm`, `FuzzDecoders`, the model | Stricter: they only gain cases |
+| the checkpoint's twin forgets its source's ids, and templates are saved under their own fence | Rightly changed: a fork must not have them, and the twin checks that it does not |
+| `TestALargeActorStaysWellUnderTwiceItsSize` calls `overLimit` | As strict. That is the half of the old function which it reached |
+| the door's rig has an hour's patience | As strict: the door had no limit before. The new one has a test of its own |
+| the pager's rig holds 64 failures, not 2 | Stricter, since a test wants exactly two |
+| `TestANameCannotRebindInwards` refuses private addresses; `TestCheckAllow` accepts wildcards and ranges | Rightly changed. The first can cut an old template off from a private host, which the guide now says |
+| the layering lets the client use the agent's protocol and trees | Rightly changed. A new rule keeps the agent from the server |
+| the injector rests 2 s in `Play`, not in `play`; the checker has two more checks | The same for every old scenario |
+| `TestALimitedTokenHasNothingElse` skips what the spec calls public, and lets a reader get a timeline | **The first was weaker,** since a route could excuse itself in the spec. It now names `/healthz` and `/readyz`. The second is documented |
+| new, and then changed: the slow stream has 7 ticks a second apart, not 70 | As long, and judged the same. It has fewer bytes in flight. 70 ticks of work could outlast a drain's 30 s on a swamped machine, and be cut rightly |
+| new, and then changed: `TestEachRoleSaysWhenItIsReady` asks again after `not_delivered`; the E2B drain cuts its stream after 1 s | As strict: a `ready` that passes still fails the first, and the second must still lose no output |
+
 ## Not covered
 
 - A jump of the wall clock and a loss of power need real machines: see [baseline](baseline.md#faults-on-separate-machines). A time namespace shifts only the
