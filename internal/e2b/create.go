@@ -106,42 +106,44 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 		return err
 	}
 	ctx := r.Context()
-	t, err := s.template(ctx, g, body.TemplateID)
-	if err != nil {
-		return err
-	}
-	if err := body.check(t); err != nil {
-		return err
-	}
-	ws := registry.Workspace{ID: actor.ID(id), Template: t.Name, Metadata: body.Metadata, Life: life,
+	ws := registry.Workspace{Template: templateName(body.TemplateID), Metadata: body.Metadata, Life: life,
 		AutoPause: body.AutoPause, AutoResume: body.AutoResume.Enabled, Public: body.Network.AllowPublicTraffic}
 	env := encode(map[string]any{"envVars": body.EnvVars})
 	if len(body.EnvVars) > 0 && len(env) <= maxSealed {
 		ws.Env = s.sealer().Seal(nil, nil, env, nil)
 	}
-	err = briefly(ctx, actor.Unconfirmed, func(ctx context.Context) error {
-		rec, _, err := s.Registry.Create(ctx, ws.ID, t.Name)
-		if err == nil {
-			ws, err = s.adopt(ctx, g, ws, rec)
+	register := func(ctx context.Context) error {
+		ws = born(ws, actor.ID(id), g)
+		return s.Registry.CreateWorkspace(ctx, &ws, func(t actor.Template) error {
+			if t.Snapshot && !g.Allows(actor.ID(t.Name)) {
+				return foreignSnapshot(g, t.Name)
+			}
+			return body.check(t)
+		})
+	}
+	for err = briefly(ctx, actor.Unconfirmed, register); s.Base.Mends(ws.Template, err); err = briefly(ctx, actor.Unconfirmed, register) {
+		if err := s.Base.Make(ctx); err != nil {
+			return err
 		}
-		return err
-	})
-	if err == nil && len(body.EnvVars) > 0 {
-		err = s.explain(ctx, ws, s.setEnv(ctx, ws, env))
 	}
 	if err != nil {
-		s.discard(ctx, ws.ID)
 		return err
+	}
+	if len(body.EnvVars) > 0 {
+		if err := s.explain(ctx, ws, s.setEnv(ctx, ws, env)); err != nil {
+			s.discard(ctx, ws.ID)
+			return err
+		}
 	}
 	return reply(w, http.StatusCreated, s.access(r, g, ws))
 }
 
-// adopt makes a new actor a workspace like ws, and starts its timeout.
-func (s *Server) adopt(ctx context.Context, g token.Grant, ws registry.Workspace, rec actor.Record) (registry.Workspace, error) {
+// born returns a workspace like ws, whose life begins now.
+func born(ws registry.Workspace, id actor.ID, g token.Grant) registry.Workspace {
 	now := time.Now().UTC()
-	ws.ID, ws.UID, ws.Started, ws.Ends = rec.ID, rec.UID, now, now.Add(ws.Life)
-	ws.Paused, ws.Told, ws.Grants = false, rec.Rollbacks, []token.Grant{g.For(rec.ID)}
-	return ws, s.Registry.AddWorkspace(ctx, ws)
+	ws.ID, ws.Started, ws.Ends = id, now, now.Add(ws.Life)
+	ws.Paused, ws.Told, ws.Grants = false, 0, []token.Grant{g.For(id)}
+	return ws
 }
 
 // discard deletes what a failed call may have made. Nobody has been told its id.

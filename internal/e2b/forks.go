@@ -18,24 +18,7 @@ func templateName(id string) string {
 	return strings.TrimSuffix(strings.TrimSuffix(id, ":default"), ":latest")
 }
 
-// template returns one that g may use. A snapshot's name counts as an actor's id, since it holds all that an actor knew.
-func (s *Server) template(ctx context.Context, g token.Grant, id string) (t actor.Template, err error) {
-	name := templateName(id)
-	read := func(ctx context.Context) error {
-		t, err = s.Registry.Template(ctx, name)
-		return err
-	}
-	for err = briefly(ctx, actor.NotDelivered, read); s.Base.Mends(name, err); err = briefly(ctx, actor.NotDelivered, read) {
-		if err := s.Base.Make(ctx); err != nil {
-			return t, err
-		}
-	}
-	if err == nil && t.Snapshot && !g.Allows(actor.ID(t.Name)) {
-		err = foreignSnapshot(g, t.Name)
-	}
-	return t, err
-}
-
+// foreignSnapshot refuses one. A snapshot's name counts as an actor's id, since it holds all that an actor knew.
 func foreignSnapshot(g token.Grant, name string) error {
 	return actor.Errorf(actor.Forbidden, "this token is %v: a snapshot needs one that would allow an actor called %.80q", g, name)
 }
@@ -85,12 +68,12 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	var each errgroup.Group
 	for i, id := range ids {
 		each.Go(func() error {
-			ws, err := source, unborn
+			ws, err := born(source, id, g), unborn
 			if err == nil {
 				err = briefly(ctx, actor.Unconfirmed, func(ctx context.Context) error {
 					rec, _, err := s.Registry.Get(ctx, id)
-					if err == nil {
-						ws, err = s.adopt(ctx, g, source, rec)
+					if ws.UID = rec.UID; err == nil {
+						err = s.Registry.AddWorkspace(ctx, ws)
 					}
 					return err
 				})

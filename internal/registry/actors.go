@@ -19,6 +19,11 @@ func noActor(id actor.ID) error {
 
 // Create registers an actor. An unknown template is NotFound; an actor that exists with another template is Conflict.
 func (r *Registry) Create(ctx context.Context, id actor.ID, template string) (rec actor.Record, created bool, err error) {
+	return r.create(ctx, id, template, func(actor.Template, actor.UID) ([]*pb.RequestOp, error) { return nil, nil })
+}
+
+// create also writes, in the same step, what with returns for the new actor.
+func (r *Registry) create(ctx context.Context, id actor.ID, template string, with func(actor.Template, actor.UID) ([]*pb.RequestOp, error)) (rec actor.Record, created bool, err error) {
 	if err := actor.CheckName("actor id", string(id)); err != nil {
 		return actor.Record{}, false, err
 	}
@@ -45,10 +50,14 @@ func (r *Registry) Create(ctx context.Context, id actor.ID, template string) (re
 			break
 		}
 		rec = actor.Record{ID: id, UID: newActorUID(t.UID), Template: template}
+		var more []*pb.RequestOp
+		if more, err = with(t, rec.UID); err != nil {
+			break
+		}
 		resp, err = r.write(ctx, tombstone, &pb.TxnRequest{
 			// But for the tombstone, a late copy of this could bring a deleted uid back at fence 0.
 			Compare: when(absent(key), unchanged(templateKey, stored.ModRevision), unchanged(tombstone, deletion.GetModRevision())),
-			Success: do(put(key, encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id))),
+			Success: append(more, put(key, encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id))),
 			Failure: look,
 		})
 		if err == nil && resp.Succeeded {

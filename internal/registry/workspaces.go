@@ -65,6 +65,18 @@ func (r *Registry) Workspace(ctx context.Context, id actor.ID) (w Workspace, rec
 	return w, rec, err
 }
 
+// CreateWorkspace makes an actor, its workspace and its timer in one step, unless accept objects to the template. It sets w.UID.
+func (r *Registry) CreateWorkspace(ctx context.Context, w *Workspace, accept func(actor.Template) error) error {
+	_, created, err := r.create(ctx, w.ID, w.Template, func(t actor.Template, uid actor.UID) ([]*pb.RequestOp, error) {
+		w.UID = uid
+		return append(w.puts(), agenda{ID: w.ID, Timers: []actor.Timer{w.timeout()}}.writes(uid, "")...), accept(t)
+	})
+	if err == nil && !created {
+		return actor.Errorf(actor.Conflict, "actor %q exists", w.ID)
+	}
+	return err
+}
+
 // AddWorkspace makes the actor of w.UID a workspace, unless it is one.
 func (r *Registry) AddWorkspace(ctx context.Context, w Workspace) error {
 	_, err := r.changeWorkspace(ctx, w, true, func(*Workspace) error { return nil })

@@ -15,9 +15,8 @@ import (
 )
 
 func addWorkspace(ctx context.Context, r *Registry, w Workspace) Workspace {
-	rec := first(r.Create(ctx, w.ID, "box"))
-	w.UID, w.Template = rec.UID, "box"
-	check(r.AddWorkspace(ctx, w))
+	w.Template = "box"
+	check(r.CreateWorkspace(ctx, &w, func(actor.Template) error { return nil }))
 	return w
 }
 

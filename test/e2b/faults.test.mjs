@@ -48,6 +48,7 @@ describe('faults', () => {
   it('carries a command through a drain', async (t) => {
     const box = await create(t)
     const counting = await flood(box)
+    const silent = await box.commands.run('until [ -e stop ]; do sleep .1; done; echo done', { background: true, ...unhurried })
     await counting.more()
     const { node } = await actorOf(box)
     t.after(() => torpor('DELETE', `nodes/${node}/drain`))
@@ -55,6 +56,7 @@ describe('faults', () => {
     await eventually('another node', async () => ![node, ''].includes((await actorOf(box)).node))
     await counting.more()
     await counting.end()
+    assert.equal((await silent.wait()).stdout, 'done\n')
   })
 
   it('refuses a command in the stream when no worker is free', async (t) => {
