@@ -169,6 +169,21 @@ paths:
         "201": {$ref: "#/components/responses/Forked"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/actors/{id}/logs:
+    get:
+      summary: Read the latest of an actor's stdout and stderr, without waking it
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - {name: tail, in: query, schema: {type: integer, minimum: 0}, description: Begin with so many of the last lines.}
+        - {name: follow, in: query, schema: {type: boolean}, description: Go on until the actor is deleted.}
+      responses:
+        "200":
+          description: The guest's own bytes, which may hold anything.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/actors/{id}/timers:
     get:
       summary: List an actor's timers, the earliest first

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/torpor-dev/torpor/internal/logging"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
@@ -58,4 +59,4 @@ func secretFlag(cmd *cobra.Command) func() (*trust.Keys, error) {
 	}
 }
 
-func newLog() *slog.Logger { return slog.New(slog.NewTextHandler(os.Stderr, nil)) }
+func newLog() *slog.Logger { return logging.New(os.Stderr) }

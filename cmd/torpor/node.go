@@ -12,7 +12,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/daemon"
+	"github.com/torpor-dev/torpor/internal/tracing"
 	"github.com/torpor-dev/torpor/internal/wire"
 )
 
@@ -48,8 +50,18 @@ SIGINT or SIGTERM drains it, with 30 s for the requests in progress, and stops i
 		if len(place.join) == 0 && cfg.Store == "" {
 			cfg.Store = filepath.Join(role.dir, "store")
 		}
-		cfg.Name, cfg.Dir, cfg.Keys, cfg.Bin, cfg.Log = role.name, role.dir, role.keys, role.bin, newLog()
+		cfg.Name, cfg.Dir, cfg.Keys, cfg.Bin, cfg.Log = role.name, role.dir, role.keys, role.bin, role.log
 		cfg.Machine, cfg.Registry, cfg.PeerListen, cfg.PeerAddr = place.machine, place.join, place.addr(), place.addr()
+		if role.clusterDir != "" {
+			if err := cluster.RecallOTel(role.clusterDir); err != nil {
+				role.log.Warn("cannot read the OTEL variables that `torpor up` had", "error", err)
+			}
+		}
+		stopTracing, err := tracing.Start(cmd.Context(), role.name, role.log)
+		if err != nil {
+			return err
+		}
+		defer stopTracing()
 		return unlessStopped(cmd, daemon.Run(cmd.Context(), cfg))
 	}
 	return cmd

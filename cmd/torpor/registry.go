@@ -35,7 +35,7 @@ func registryCommand() *cobra.Command {
 			return err
 		}
 		m, err := member.Start(cmd.Context(), member.Config{
-			Name: role.name, Dir: role.dir, Keys: role.keys, Log: newLog(),
+			Name: role.name, Dir: role.dir, Keys: role.keys, Log: role.log,
 			Listen: withPort(own, registryPort), Addr: withPort(own, registryPort), PeerListen: peers[role.name], Peers: peers,
 		})
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -19,7 +20,7 @@ const registryPort = 7430
 
 // role holds what `torpor node`, `torpor store` and `torpor registry` have in common.
 type role struct {
-	name, dir         string
+	kind, name, dir   string
 	netns, clusterDir string
 	readSecret        func() (*trust.Keys, error)
 
@@ -27,10 +28,11 @@ type role struct {
 	keys *trust.Keys
 	bin  string
 	lock cluster.Lock
+	log  *slog.Logger
 }
 
 func roleFlags(cmd *cobra.Command) *role {
-	r := &role{readSecret: secretFlag(cmd)}
+	r := &role{kind: cmd.Name(), readSecret: secretFlag(cmd)}
 	flags := cmd.Flags()
 	flags.StringVar(&r.name, "name", hostname(), "a name that no other "+cmd.Name()+" of the cluster has")
 	flags.StringVar(&r.dir, "dir", "", "`folder` for its data")
@@ -52,6 +54,8 @@ func (r *role) begin() (err error) {
 	if r.name == "" {
 		return errors.New("give a --name")
 	}
+	r.log = newLog().With("role", r.kind, "process", r.name)
+	slog.SetDefault(r.log) // for libraries, and for package log
 	if r.keys, err = r.readSecret(); err != nil {
 		return err
 	}
@@ -70,7 +74,7 @@ func (r *role) begin() (err error) {
 	}
 	if r.clusterDir != "" {
 		if err := cluster.Announce(r.clusterDir, r.name, os.Getpid()); err != nil {
-			newLog().Warn("cannot put this pid in cluster.json", "err", err) // the lock still tells `torpor up`
+			r.log.Warn("cannot put this pid in cluster.json", "error", err) // the lock still tells `torpor up`
 		}
 	}
 	return nil

@@ -34,7 +34,7 @@ func storeCommand() *cobra.Command {
 		if err := place.settle(); err != nil {
 			return err
 		}
-		log := newLog()
+		log := role.log
 		dir, err := filepath.Abs(role.dir)
 		if err != nil {
 			return err

@@ -8,4 +8,6 @@ type Member struct {
 	// State is "serving", "leading", "retiring", "draining" or "drained", or else "down", and Problem says why.
 	State   string `json:"state"`
 	Problem string `json:"problem,omitempty"`
+	// Size is a registry member's quota or a store server's disk, and Free how much of it may still be filled. They are for the metrics.
+	Size, Free int64 `json:"-"`
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/door"
 	"github.com/torpor-dev/torpor/internal/token"
+	"github.com/torpor-dev/torpor/internal/tracing"
 )
 
 // A rule says which grants may make a call.
@@ -65,7 +66,7 @@ func (s *server) admit(r *http.Request, g token.Grant) (_ *http.Request, stop fu
 		return nil, nil, err
 	}
 	door.Of(r).Admit()
-	ctx, end := s.Tokens.While(r.Context(), g)
+	ctx, end := s.Tokens.While(tracing.WithParent(r.Context(), r.Header), g)
 	if r = r.WithContext(context.WithValue(ctx, grantKey{}, g)); r.ContentLength != 0 {
 		r.Body = &counted{ReadCloser: r.Body, share: share, unpaid: maxBody}
 	}

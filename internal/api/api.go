@@ -21,6 +21,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/dashboard"
 	"github.com/torpor-dev/torpor/internal/door"
 	"github.com/torpor-dev/torpor/internal/e2b"
+	"github.com/torpor-dev/torpor/internal/logs"
 	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
@@ -35,6 +36,7 @@ type Config struct {
 	Router   *router.Router
 	EnvKey   [32]byte // see e2b.Config
 	Overview func() actor.Overview
+	Logs     logs.Sources
 	// Memory bounds the bytes of the requests in progress.
 	Memory int64
 	// Build makes and publishes a template from a tar stream.
@@ -67,6 +69,7 @@ func New(cfg Config) http.Handler {
 	s.handle("POST /v1/actors", anyToken, s.bounded(s.createActors))
 	s.handle("GET /v1/actors", anyToken, s.bounded(s.listActors))
 	s.handle("GET /v1/actors/{id}/timeline", viewers, s.bounded(s.getTimeline))
+	s.handle("GET /v1/actors/{id}/logs", owners, s.getLogs)
 	s.handle("POST /v1/actors/{id}/pause", owners, s.pause)
 	s.handle("POST /v1/actors/{id}/resume", owners, s.resume)
 	s.handle("POST /v1/actors/{id}/fork", owners, s.fork)
@@ -245,7 +248,7 @@ func (s *server) report(w http.ResponseWriter, err error) {
 	code := actor.CodeOf(err)
 	if code == "" { // the one code that promises nothing
 		if code = actor.Unconfirmed; !errors.Is(err, context.Canceled) {
-			s.Log.Error("request failed", "err", err)
+			s.Log.Error("request failed", "error", err)
 		}
 	}
 	if code == actor.NotDelivered || code == actor.Overloaded || code == actor.Unconfirmed {

@@ -158,7 +158,12 @@ func (s *server) route(w http.ResponseWriter, r *http.Request, req *router.Reque
 		req.Upstream = a
 	}
 	req.Door = door.Of(r)
-	err := s.Router.Do(ctx, req, a.write)
+	err := s.Router.Do(ctx, req, func(e peer.Event) error {
+		if e.Stage == peer.Begun {
+			s.Metrics.RequestSeconds.WithLabelValues(req.Kind.String()).Observe(time.Since(req.Arrived).Seconds())
+		}
+		return a.write(e)
+	})
 	s.Metrics.Requests.WithLabelValues(outcome(err, a.begun)).Inc()
 	switch {
 	case a.conn != nil:

@@ -94,7 +94,7 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 	if err := s.Registry.PutToken(r.Context(), t); err != nil {
 		return err
 	}
-	s.Log.Info("issued a token", "id", t.Grant.ID(), "scope", scope, "name", name)
+	s.Log.Info("issued a token", "token_id", t.Grant.ID(), "scope", scope, "name", name)
 	shown := showToken(t)
 	shown.Token = s.Tokens.Mint(t.Grant)
 	w.Header().Set("Cache-Control", "no-store")
@@ -133,7 +133,7 @@ func (s *server) revokeToken(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	s.Tokens.Revoke(id)
-	s.Log.Info("revoked a token", "id", id)
+	s.Log.Info("revoked a token", "token_id", id)
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }

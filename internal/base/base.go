@@ -115,7 +115,7 @@ func (m *Maker) make(ctx context.Context, b *build) error {
 	if _, err = m.Build(ctx, Name, Spec(), io.TeeReader(files, b)); actor.CodeOf(err) == actor.Conflict {
 		return nil
 	} else if err != nil {
-		m.Log.Error("could not make a template", "template", Name, "err", err)
+		m.Log.Error("could not make a template", "template", Name, "error", err)
 	}
 	return err
 }

@@ -77,7 +77,7 @@ func (c *compaction) try(read func(context.Context) error) {
 	defer cancel()
 	err := read(ctx)
 	if err != nil && c.ctx.Err() == nil {
-		c.im.engine.log.Warn("compaction left behind what it could not read", "owner", c.parent.owner, "err", err)
+		c.im.engine.log.Warn("compaction left behind what it could not read", "owner", c.parent.owner, "error", err)
 	}
 	if err != nil && !final(err) {
 		c.deadline = time.Now() // the store is in trouble; do not add to it

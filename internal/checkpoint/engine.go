@@ -34,6 +34,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/pagecache"
 	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/tracing"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
@@ -89,7 +90,7 @@ func NewEngine(cfg Config) (*Engine, error) {
 	half := cmp.Or(cfg.MemoryBytes, defaultMemory) / 2
 	spill := filepath.Join(cfg.Dir, "spill")
 	if err := errors.Join(os.RemoveAll(spill), os.MkdirAll(spill, 0o700)); err != nil {
-		log.Warn("unsaved pages have nowhere to spill", "err", err)
+		log.Warn("unsaved pages have nowhere to spill", "error", err)
 	}
 	warm := &pagecache.Budget{Limit: cmp.Or(cfg.WarmBytes, defaultMemory)}
 	disk := cache.OpenDisk(filepath.Join(cfg.Dir, "packs"), cfg.CacheBytes, warm, log)
@@ -121,7 +122,7 @@ func (e *Engine) Open(ctx context.Context, owner actor.UID, from actor.Root) (*I
 	for wait := minWait; ; wait = min(2*wait, maxWait) {
 		parent, err := readSnapshot(ctx, e.reader, owner, from)
 		if err == nil {
-			return newImage(e, parent), nil
+			return newImage(tracing.ScopeOf(ctx).In(e.life), e, parent), nil
 		}
 		if !final(err) {
 			if err = pause(ctx, wait, err); err == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/checkpoint/overlay"
 	"github.com/torpor-dev/torpor/internal/checkpoint/workset"
+	"github.com/torpor-dev/torpor/internal/output"
 )
 
 // Image is an actor's state: a checkpoint, and the changes made since. It is safe for concurrent use.
@@ -42,6 +43,7 @@ type changes struct {
 	kernel  *kernelState // nil if it has not changed
 	entries map[[16]byte]actor.Entry
 	answers []answer // oldest first
+	output  []output.Chunk
 }
 
 type kernelState struct {
@@ -65,10 +67,11 @@ func (c *changes) absorb(under changes) (hidden []*overlay.Page) {
 	maps.Copy(entries, c.entries)
 	c.entries = entries
 	c.answers = latest(under.answers, c.answers...)
+	c.output = lastOutput(under.output, c.output)
 	return hidden
 }
 
-func newImage(e *Engine, parent *snapshot) *Image {
+func newImage(life context.Context, e *Engine, parent *snapshot) *Image {
 	im := &Image{
 		engine: e, holder: e.unsaved.NewHolder(), parent: parent, top: newChanges(),
 		indexed: make(chan struct{}), prefetched: make(chan struct{}),
@@ -78,7 +81,7 @@ func newImage(e *Engine, parent *snapshot) *Image {
 		im.next = parent.root.Pack
 		im.next.N++
 	}
-	im.life, im.end = context.WithCancelCause(e.life)
+	im.life, im.end = context.WithCancelCause(life)
 	space := func(id index.Space) *Space {
 		h := parent.used[id]
 		return &Space{im: im, id: id, tracker: workset.NewTracker(h), working: sync.OnceValue(h.Predict)}
@@ -166,6 +169,9 @@ func (im *Image) Resident() int64 {
 		}
 		for _, a := range c.answers {
 			n += int64(len(a.data))
+		}
+		for _, chunk := range c.output {
+			n += int64(len(chunk.Text))
 		}
 		n += int64(len(c.entries)) * 96
 	}

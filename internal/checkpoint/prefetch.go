@@ -31,7 +31,8 @@ func (s *snapshot) hotLeaves(pages [guestSpaces][]uint32) (hot [index.Spaces][]*
 			taken[b] = true
 		}
 	}
-	hot[index.Kernel] = s.index.Branches[index.Kernel]
+	kernel := s.index.Branches[index.Kernel]
+	hot[index.Kernel] = kernel[:len(kernel)-len(s.index.From(index.Kernel, outputGroup))]
 	take := func(room int, spaces ...index.Space) {
 		for _, space := range spaces {
 			for _, b := range s.index.Branches[space] {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/tracing"
 )
 
 // The bounds of the wait between tries at an unreachable store.
@@ -59,6 +60,7 @@ func until(ctx, life context.Context) (context.Context, context.CancelFunc) {
 func (im *Image) read(ctx context.Context, from *snapshot, try func(context.Context, *snapshot) error) error {
 	ctx, cancel := until(ctx, im.life)
 	defer cancel()
+	ctx = tracing.ScopeOf(im.life).In(ctx) // a page fault knows of no request
 	im.awaitIndex(ctx)
 	for wait := minWait; ; wait = min(2*wait, maxWait) {
 		err := try(ctx, from)

@@ -106,6 +106,7 @@ func (s *save) writeChanges() error {
 		return err
 	}
 	s.answerPages(&own)
+	s.outputPages(&own)
 	if err := s.ledgerPages(&own); err != nil {
 		return err
 	}
@@ -131,8 +132,14 @@ func (s *save) writeChanges() error {
 		}
 	}
 	s.changed = s.out.bytes
-	for _, space := range []index.Space{index.Answers, index.Ledger, index.Kernel} {
-		err := s.out.write(space, written[space], func(n uint32) ([]byte, error) {
+	// The output gets frames of its own, so that a wake reads none of it.
+	state, _ := slices.BinarySearch(written[index.Kernel], outputFirst)
+	for _, run := range []struct {
+		space index.Space
+		pages []uint32
+	}{{index.Kernel, written[index.Kernel][state:]}, {index.Answers, written[index.Answers]}, {index.Ledger, written[index.Ledger]}, {index.Kernel, written[index.Kernel][:state]}} {
+		space := run.space
+		err := s.out.write(space, run.pages, func(n uint32) ([]byte, error) {
 			switch data := own[space][n]; len(data) {
 			case 0:
 				return zeroPage[:], nil

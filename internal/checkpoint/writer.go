@@ -15,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/buffer"
 	"github.com/torpor-dev/torpor/internal/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/tracing"
 )
 
 const (
@@ -103,7 +104,9 @@ func (w *writer) seal() {
 			file := reader.Disk.File(b.ID())
 			caching.Go(func() { file.Write(off, data[off:][:n]) })
 		}
+		span := tracing.StoreCall(w.ctx, "store put", len(data))
 		err := reader.Store.Put(w.ctx, b.ID(), data)
+		span.End(err)
 		caching.Wait()
 		free()
 		if err != nil {

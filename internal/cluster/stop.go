@@ -54,10 +54,10 @@ func (r *run) revive(role string, needed int) {
 	for _, p := range dead {
 		c, err := p.start()
 		if err != nil {
-			r.Log.Warn("cannot start a process that the last checkpoints need", "name", p.Name, "err", err)
+			r.Log.Warn("cannot start a process that the last checkpoints need", "process", p.Name, "error", err)
 			continue
 		}
-		r.Log.Info("started a process that the last checkpoints need", "name", p.Name)
+		r.Log.Info("started a process that the last checkpoints need", "process", p.Name)
 		r.children[p.Name] = c
 	}
 }

@@ -56,6 +56,9 @@ func Up(ctx context.Context, cfg Config) error {
 	if err := r.clearLastRun(); err != nil {
 		return err
 	}
+	if err := keepOTel(cfg.Dir); err != nil {
+		return err
+	}
 	var claims claims
 	defer claims.releaseFrom(0)
 	token, err := r.prepare(&claims)
@@ -88,7 +91,7 @@ func (r *run) clearLastRun() (err error) {
 	}
 	for _, p := range r.processes {
 		if p.Alive() {
-			r.Log.Info("stopping a process that the last run left", "name", p.Name)
+			r.Log.Info("stopping a process that the last run left", "process", p.Name)
 		}
 	}
 	defer clear(r.children)
@@ -198,7 +201,7 @@ func countNodes(ctx context.Context, node Process, token string) int {
 func (r *run) reportDeath(ctx context.Context, p Process, c *child) {
 	<-c.exited
 	if ctx.Err() == nil {
-		r.Log.Warn("a process has ended; its argv in cluster.json starts it again", "name", p.Name, "how", c.err, "log", p.Log())
+		r.Log.Warn("a process has ended; its argv in cluster.json starts it again", "process", p.Name, "error", c.err, "log", p.Log())
 	}
 }
 

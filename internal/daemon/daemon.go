@@ -21,6 +21,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/checkpoint"
 	"github.com/torpor-dev/torpor/internal/door"
 	"github.com/torpor-dev/torpor/internal/guest"
+	"github.com/torpor-dev/torpor/internal/logs"
 	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/overview"
@@ -112,6 +113,7 @@ type daemon struct {
 	node     *node.Node
 	session  *registry.Session
 	router   *router.Router
+	logs     logs.Sources
 	base     *base.Maker
 	live     atomic.Pointer[[]string]       // the nodes' names
 	board    atomic.Pointer[overview.Board] // set once there is a router
@@ -134,12 +136,12 @@ func Run(ctx context.Context, cfg Config) (err error) {
 			err = errors.Join(err, undo())
 		}
 	}()
-	for _, start := range []func(context.Context) error{d.startRegistry, d.startStore, d.startRuntime, d.startNode, d.startRepair, d.offerBase, d.startTimers, d.startAPI} {
+	for _, start := range []func(context.Context) error{d.startRegistry, d.startStore, d.startRuntime, d.startNode, d.startRepair, d.exportGauges, d.offerBase, d.startTimers, d.startAPI} {
 		if err := start(ctx); err != nil {
 			return err
 		}
 	}
-	d.Log.Info("serving", "node", cfg.Name, "listen", cfg.Listen, "workers", cfg.Workers, "drained", d.draining.Load())
+	d.Log.Info("serving", "listen", cfg.Listen, "workers", cfg.Workers, "drained", d.draining.Load())
 	systemd.Ready()
 	select {
 	case <-ctx.Done():
@@ -287,7 +289,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 		return err
 	}
 	cfg := node.Config{Self: d.self.Holder, Registry: d.registry, Runtime: d.guests, PlanFork: forks{d}.PlanFork, Workers: d.Workers,
-		Memory: d.Memory, CheckpointEvery: d.CheckpointEvery, Link: link{d}, Stray: d.stray, HandOver: d.handOver, Passed: passed, Metrics: d.metrics, Log: d.Log}
+		Memory: d.Memory, CheckpointEvery: d.CheckpointEvery, Link: link{d}, Stray: d.stray, HandOver: d.handOver, OutputKey: d.outputKey(), Passed: passed, Metrics: d.metrics, Log: d.Log}
 	if d.StandIn != nil {
 		cfg.Link = nil
 	}
@@ -295,7 +297,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 		d.keepMemory()
 	}
 	d.stayDrained()
-	if err := d.serve(d.withOverview(peer.NewServer(host{d.node, d}, d.Keys.ResumingTLS(), d.Lease)), d.PeerListen); err != nil {
+	if err := d.serve(d.withOutput(d.withOverview(peer.NewServer(host{d.node, d}, d.Keys.ResumingTLS(), d.Lease))), d.PeerListen); err != nil {
 		return err
 	}
 	if err := d.join(ctx); err != nil {
@@ -318,6 +320,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 			return dialer.Node(n.Addr)
 		}})
 	d.startOverview(dialer)
+	d.logs = d.logSources(dialer)
 	watch, started := d.watching(ctx)
 	defer started()
 	return d.registry.WatchNodes(watch, func(nodes []actor.Node) {
@@ -338,7 +341,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 	s := &http.Server{
 		Handler: api.New(api.Config{EnvKey: [32]byte(d.Keys.Derive("environment variables")),
 			Tokens: tokens, Memory: d.requestMemory(), Registry: d.registry, Router: d.router,
-			Overview: d.board.Load().Get, Build: d.buildTemplate, Base: d.base, Members: d.members, Draining: d.draining.Load, Metrics: d.metrics, Log: d.Log}),
+			Overview: d.board.Load().Get, Logs: d.logs, Build: d.buildTemplate, Base: d.base, Members: d.members, Draining: d.draining.Load, Metrics: d.metrics, Log: d.Log}),
 	}
 	s.Handler = d.seeOff(s.Handler)
 	front, err := d.openDoor(ctx, s)

@@ -39,7 +39,11 @@ func (d *daemon) stores(ctx context.Context) ([]actor.Member, error) {
 			ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 			defer cancel()
 			members[i] = actor.Member{Role: "store", Name: s.Name, Addr: s.Addr, State: "serving"}
-			if err := seaweed.Serves(ctx, s.Addr, d.Keys); err != nil {
+			status, err := seaweed.Examine(ctx, s.Addr, d.Keys)
+			if len(status.Disks) > 0 {
+				members[i].Size, members[i].Free = status.Disks[0].All, max(0, status.Room())
+			}
+			if err != nil {
 				members[i].State, members[i].Problem = "down", err.Error()
 			} else if s.Retiring {
 				members[i].State = "retiring"

@@ -92,7 +92,7 @@ func (c *certificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	defer c.mu.Unlock()
 	if versions != c.tried {
 		if err := c.loadLocked(); err != nil {
-			c.log.Warn("keeping the last certificate", "err", err)
+			c.log.Warn("keeping the last certificate", "error", err)
 		} else {
 			c.log.Info("serving a new certificate", "expires", c.latest.Leaf.NotAfter)
 		}

@@ -149,6 +149,6 @@ func born(ws registry.Workspace, id actor.ID, g token.Grant) registry.Workspace 
 // discard deletes what a failed call may have made. Nobody has been told its id.
 func (s *Server) discard(ctx context.Context, id actor.ID) {
 	if err := s.delete(context.WithoutCancel(ctx), id); err != nil && actor.CodeOf(err) != actor.NotFound {
-		s.Log.Warn("cannot delete a sandbox that was half made", "actor", id, "err", err)
+		s.Log.Warn("cannot delete a sandbox that was half made", "actor", id, "error", err)
 	}
 }

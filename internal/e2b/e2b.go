@@ -207,7 +207,7 @@ func (s *Server) describeError(err error) errorJSON {
 		status = http.StatusInternalServerError
 	}
 	if actor.CodeOf(err) == "" && !errors.Is(err, context.Canceled) {
-		s.Log.Error("an E2B call failed", "err", err)
+		s.Log.Error("an E2B call failed", "error", err)
 	}
 	return errorJSON{status, err.Error()}
 }

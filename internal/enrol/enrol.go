@@ -28,7 +28,7 @@ func Store(ctx context.Context, s actor.StoreServer, dir string, join []string, 
 		return fmt.Errorf("enrol %s: %w", s.Name, err)
 	}
 	if err := os.WriteFile(path, []byte(note), 0o600); err != nil {
-		log.Warn("the next start will need the registry too", "err", err) // a full disk can still be read
+		log.Warn("the next start will need the registry too", "error", err) // a full disk can still be read
 	}
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -18,6 +17,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/checkpoint"
 	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/output"
 	"github.com/torpor-dev/torpor/internal/priority"
 	"github.com/torpor-dev/torpor/internal/sandbox"
 	"github.com/torpor-dev/torpor/internal/sandbox/pager"
@@ -51,7 +51,9 @@ func (rt *Runtime) Start(ctx context.Context, rec actor.Record, t actor.Template
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", what, err)
 	}
-	g, err := rt.start(ctx, image, t.Spec, gate, io.Discard)
+	printed := new(output.Buffer)
+	printed.SetFence(rec.Fence + 1)
+	g, err := rt.start(ctx, image, t.Spec, gate, printed)
 	if err != nil {
 		return nil, fmt.Errorf("start from %s: %w", what, err)
 	}
@@ -77,6 +79,7 @@ type guest struct {
 	volume  *volume.Volume
 	wire    *wire.Wire
 	policy  *wire.Policy
+	printed *output.Buffer
 	// readAhead is bytes of the page cache, which the kernel charges to the node.
 	readAhead int64
 
@@ -88,8 +91,8 @@ type guest struct {
 }
 
 // start takes over image, also if it fails.
-func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec actor.Spec, gate node.Gate, output io.Writer) (_ *guest, err error) {
-	g := &guest{log: rt.Log, metrics: rt.Metrics, port: spec.Port, image: image}
+func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec actor.Spec, gate node.Gate, printed *output.Buffer) (_ *guest, err error) {
+	g := &guest{printed: printed, log: rt.Log, metrics: rt.Metrics, port: spec.Port, image: image}
 	blocks := ahead.Blocks{Constant: image.Disk.Constant(), Latest: image.Disk.Latest()}
 	g.readAhead = blocks.Size()
 	// The volume's reads have no context: only closing the image ends them.
@@ -120,7 +123,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 
 	var names []byte
 	box, err := rt.Sandboxes.Start(ctx, sandbox.Options{
-		Spec: spec, Memory: image.Memory, Build: image.Build(), Output: output, DiskStalled: reads.stalled,
+		Spec: spec, Memory: image.Memory, Build: image.Build(), Output: printed, DiskStalled: reads.stalled,
 		Files: func() (root, unlinked *os.File, err error) {
 			if err := mount(); err != nil {
 				return nil, nil, err
@@ -183,7 +186,15 @@ func (g *guest) Exiting() bool         { return g.sandbox.Exiting() }
 func (g *guest) Ledger() node.Ledger   { return g.image.Ledger }
 func (g *guest) Done() <-chan struct{} { return g.sandbox.Done() }
 
-func (g *guest) Resident() int64 { return g.sandbox.Resident() + g.image.Resident() + g.readAhead }
+func (g *guest) Resident() int64 {
+	return g.sandbox.Resident() + g.image.Resident() + g.readAhead + g.printed.Size()
+}
+
+// Output implements node.Printer.
+func (g *guest) Output() *output.Buffer {
+	g.sandbox.FlushOutput()
+	return g.printed
+}
 
 func (g *guest) SetGate(gate node.Gate) {
 	if g.wire.Shut(); gate == nil {
@@ -239,6 +250,7 @@ func (g *guest) Cut() (node.Cut, error) {
 		return nil, err
 	}
 	g.countFaults()
+	g.image.AddOutput(g.Output().Take())
 	g.image.SetKernel(joinNames(g.policy.Save(), kernel), g.sandbox.Build())
 	return cut{g.image.Cut()}, nil
 }
@@ -270,6 +282,6 @@ func (g *guest) Close() {
 		g.image.Close()
 	}
 	if err := errors.Join(errs...); err != nil {
-		g.log.Error("could not clean up after a guest", "err", err)
+		g.log.Error("could not clean up after a guest", "error", err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/checkpoint"
+	"github.com/torpor-dev/torpor/internal/output"
 )
 
 const (
@@ -30,7 +31,7 @@ func (rt *Runtime) rehearse(ctx context.Context, uid actor.UID, spec actor.Spec,
 		if err != nil {
 			return saved, err
 		}
-		g, err := rt.start(ctx, image, spec, nil, io.Discard)
+		g, err := rt.start(ctx, image, spec, nil, new(output.Buffer))
 		if err != nil {
 			return saved, err
 		}

@@ -7,12 +7,12 @@ import (
 	"io"
 	"regexp"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/checkpoint"
 	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/output"
 	"github.com/torpor-dev/torpor/internal/wire"
 )
 
@@ -73,14 +73,14 @@ func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec actor.
 		return saved, err
 	}
 
-	output := new(tail)
-	g, err := rt.start(ctx, image, spec, func(context.Context) error { return nil }, output)
+	printed := new(output.Buffer)
+	g, err := rt.start(ctx, image, spec, func(context.Context) error { return nil }, printed)
 	if err != nil {
-		return saved, actor.Errorf(actor.BadRequest, "%q did not start: %v. Check that the root file system has it%s", spec.Command[0], err, output)
+		return saved, actor.Errorf(actor.BadRequest, "%q did not start: %v. Check that the root file system has it%s", spec.Command[0], err, lastOutput(printed))
 	}
 	if err := awaitListening(ctx, g); err != nil {
 		g.Close() // which waits for the last of its output
-		return saved, actor.Errorf(actor.BadRequest, "%v. The command must be an HTTP server that stays in the foreground and listens on 127.0.0.1 or 0.0.0.0:%d; for another port, use --port%s", err, spec.Port, output)
+		return saved, actor.Errorf(actor.BadRequest, "%v. The command must be an HTTP server that stays in the foreground and listens on 127.0.0.1 or 0.0.0.0:%d; for another port, use --port%s", err, spec.Port, lastOutput(printed))
 	}
 	if !spec.Warm {
 		g.Close()
@@ -139,27 +139,11 @@ func awaitListening(ctx context.Context, g *guest) error {
 	}
 }
 
-// tail keeps the last of what a guest printed.
-type tail struct {
-	mu   sync.Mutex
-	text []byte
-}
-
-func (t *tail) Write(p []byte) (int, error) {
-	const keep = 2000
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.text = append(t.text, p[max(0, len(p)-keep):]...)
-	t.text = t.text[max(0, len(t.text)-keep):]
-	return len(p), nil
-}
-
-// String returns the end of an error message.
-func (t *tail) String() string {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if len(t.text) == 0 {
+// lastOutput returns the end of an error message.
+func lastOutput(printed *output.Buffer) string {
+	text := output.Text(output.Last(2000, printed.Since(output.Position{})))
+	if len(text) == 0 {
 		return ""
 	}
-	return ". Its last output was:\n" + strings.TrimSpace(string(t.text))
+	return ". Its last output was:\n" + strings.TrimSpace(string(text))
 }

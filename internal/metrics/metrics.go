@@ -3,6 +3,7 @@ package metrics
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -24,6 +25,7 @@ type Metrics struct {
 	SavingSeconds                     prometheus.Counter
 	Evictions, Fetches                prometheus.Counter
 	Requests                          *prometheus.CounterVec
+	RequestSeconds, QueueSeconds      *prometheus.HistogramVec
 
 	registry *prometheus.Registry
 	factory  promauto.Factory
@@ -45,18 +47,22 @@ func New() *Metrics {
 		}
 		return vec
 	}
-	seconds := func(name, help, label string) *prometheus.HistogramVec {
+	seconds := func(name, help, label string, values ...string) *prometheus.HistogramVec {
 		buckets := prometheus.ExponentialBuckets(0.001, 2, 15)
-		return m.factory.NewHistogramVec(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets}, []string{label})
+		vec := m.factory.NewHistogramVec(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets}, []string{label})
+		for _, v := range values {
+			vec.WithLabelValues(v)
+		}
+		return vec
 	}
 	m.Wakes = counters("torpor_wakes_total", "Actors woken, by where they were.", "from", "memory", "disk", "remote", "template")
 	m.StrayWakes = counters("torpor_stray_wakes_total", "Those of the wakes whose packs are all on other machines.", "from", "memory", "disk", "remote", "template")
-	m.WakeSeconds = seconds("torpor_wake_seconds", "Time from getting a worker to a running guest.", "from")
+	m.WakeSeconds = seconds("torpor_wake_seconds", "Time from getting a worker to a running guest.", "from", "memory", "disk", "remote", "template")
 	m.Faults = counters("torpor_faults_total", "Reads of memory that a guest waited for, and of its disk, which include those made ahead.", "of", "memory", "disk")
 	m.FaultSeconds = counters("torpor_fault_seconds_total", "The sum of the times that they took.", "of", "memory", "disk")
 	m.LoadedBytes = counters("torpor_loaded_bytes_total", "Bytes given to guests: of memory at a fault, of memory ahead of need, and of disk.", "for", "memory", "ahead", "disk")
 	m.Checkpoints = counter("torpor_checkpoints_total", "Checkpoints committed.")
-	m.SaveSeconds = seconds("torpor_save_seconds", "Time spent in each step of a save.", "step")
+	m.SaveSeconds = seconds("torpor_save_seconds", "Time spent in each step of a save.", "step", "cut", "upload", "commit")
 	m.SaveFailures = counter("torpor_save_failures_total", "Saves that failed, and left their changes for the next.")
 	m.Fenced = counters("torpor_fenced_total", "Output of fenced incarnations that was kept in.", "kind", "answer", "outbound", "checkpoint")
 	m.Crashes = counter("torpor_crashes_total", "Incarnations on this node that failed.")
@@ -64,7 +70,9 @@ func New() *Metrics {
 	m.SavingSeconds = counter("torpor_worker_saving_seconds_total", "Workers' time spent on a cut, waiting for a save, or waiting for the RAM that a save will free.")
 	m.Evictions = counter("torpor_evictions_total", "Frozen actors dropped from RAM to make room.")
 	m.Fetches = counter("torpor_early_fetches_total", "Wakes that got their working set before their worker, because the link to the store was slow.")
-	m.Requests = counters("torpor_requests_total", "Requests to actors that this router received, by outcome.", "code", "ok")
+	m.Requests = counters("torpor_requests_total", "Requests to actors that this router received, by outcome.", "code", "ok", "not_delivered", "overloaded", "unconfirmed", "interrupted")
+	m.RequestSeconds = seconds("torpor_request_seconds", "Time from a request's arrival at this router to the start of its answer.", "kind", "call", "pause", "resume")
+	m.QueueSeconds = seconds("torpor_queue_seconds", "Time that a request spent in a mailbox, and that a wake waited for a worker.", "queue", "mailbox", "worker")
 	return m
 }
 
@@ -77,6 +85,19 @@ func (m *Metrics) Counter(name, help string, read func() int64) {
 func (m *Metrics) Gauge(name, help string, read func() int64) {
 	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 }
+
+// Seconds is Gauge for a duration.
+func (m *Metrics) Seconds(name, help string, read func() time.Duration) {
+	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read().Seconds() })
+}
+
+// Timer is Counter for nanoseconds, which it exports as seconds.
+func (m *Metrics) Timer(name, help string, read func() int64) {
+	m.factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return time.Duration(read()).Seconds() })
+}
+
+// Register exports metrics whose labels come and go.
+func (m *Metrics) Register(c prometheus.Collector) { m.registry.MustRegister(c) }
 
 // Handler serves Prometheus text.
 func (m *Metrics) Handler() http.Handler {

@@ -3,6 +3,7 @@ package node
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/tracing"
 )
 
 const (
@@ -54,6 +56,8 @@ func (x *exchange) call(conn net.Conn) error {
 	defer limit.Stop()
 
 	turn := time.Now()
+	x.guestSpan = x.span.Child("guest", turn)
+	x.r.scope.Move(x.guestSpan)
 	sent := make(chan struct{})
 	go func() { // a guest may answer before it has read everything
 		defer close(sent)
@@ -61,6 +65,7 @@ func (x *exchange) call(conn net.Conn) error {
 	}()
 	_ = x.emit(peer.Event{Stage: peer.Delivered}) // the id is spent, so it goes on without its client
 	unanswered := func(err error) error {
+		x.guestSpan.End(err)
 		x.update(func() { x.inc.unbegun = false })
 		x.finishWork()
 		return x.interrupted(err)
@@ -70,6 +75,7 @@ func (x *exchange) call(conn net.Conn) error {
 		x.awaitExit()
 		return unanswered(errNoResponse)
 	}
+	x.guestSpan.SetNumber("status", int64(resp.StatusCode))
 	timers, refusal := x.addTimers(resp.Header)
 	if refusal != nil && actor.CodeOf(refusal) == "" {
 		return unanswered(refusal)
@@ -108,6 +114,7 @@ func (x *exchange) call(conn net.Conn) error {
 			if x.began = time.Now(); !stream {
 				x.finishBy = finishBy
 			}
+			inc.unsavedAt, inc.uncutAt = cmp.Or(inc.unsavedAt, x.began), cmp.Or(inc.uncutAt, x.began)
 			if inc.unbegun = false; x.durable {
 				inc.awaited = max(inc.awaited, x.entry.Epoch)
 			}
@@ -143,7 +150,7 @@ func (x *exchange) call(conn net.Conn) error {
 }
 
 // awaitDurable returns once the request's effects are in a complete checkpoint.
-func (x *exchange) awaitDurable(h http.Header, out *output) error {
+func (x *exchange) awaitDurable(h http.Header, out *spool) error {
 	head, err := x.awaitCheckpoint(x.life, x.entry.Epoch)
 	if err != nil || head == x.entry.Epoch {
 		return err
@@ -157,7 +164,7 @@ func (x *exchange) awaitDurable(h http.Header, out *output) error {
 }
 
 // relay passes the answer through the gate, as much at a time as the guest has made.
-func (x *exchange) relay(e peer.Event, out *output) error {
+func (x *exchange) relay(e peer.Event, out *spool) error {
 	for wait := false; ; wait = true {
 		body, more := out.take(wait)
 		if !more && out.err != nil && (len(body) == 0 || e.Stage == peer.Begun) {
@@ -228,6 +235,7 @@ func (x *exchange) awaitExit() {
 }
 
 func (x *exchange) finishWork() {
+	x.guestSpan.End(nil)
 	x.update(func() {
 		x.working = false
 		x.inc.working--
@@ -240,6 +248,9 @@ func (x *exchange) writeRequest(conn net.Conn) {
 	h := x.Header.Clone()
 	if h == nil {
 		h = http.Header{}
+	}
+	if p := cmp.Or(x.guestSpan, x.span).Parent(); p != (tracing.Parent{}) { // or else the client's own goes through
+		h.Set("Traceparent", p.Span)
 	}
 	h.Set(peer.HeaderActor, string(x.rec.ID))
 	h.Set(peer.HeaderKey, x.Key)
@@ -329,8 +340,8 @@ func (x *exchange) describe(resp *http.Response, turn time.Time) peer.Event {
 	return peer.Event{Stage: peer.Begun, Status: resp.StatusCode, Header: h}
 }
 
-// output is a response's body, on its way from the guest to the gate.
-type output struct {
+// spool is a response's body, on its way from the guest to the gate.
+type spool struct {
 	chunks chan []byte
 	taken  []byte
 	ended  bool // chunks was seen to be closed
@@ -343,8 +354,8 @@ type output struct {
 }
 
 // pump reads a body until the guest has finished it, and keeps a small one for repeats.
-func (x *exchange) pump(body io.Reader, first peer.Event, keep bool) *output {
-	out := &output{chunks: make(chan []byte, chunksAhead), status: first.Status, keep: keep}
+func (x *exchange) pump(body io.Reader, first peer.Event, keep bool) *spool {
+	out := &spool{chunks: make(chan []byte, chunksAhead), status: first.Status, keep: keep}
 	header := first.Header.Clone()
 	go func() {
 		defer close(out.chunks)
@@ -378,7 +389,7 @@ func (x *exchange) pump(body io.Reader, first peer.Event, keep bool) *output {
 }
 
 // linger waits a little for the body to end.
-func (o *output) linger(d time.Duration) {
+func (o *spool) linger(d time.Duration) {
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	for !o.ended && len(o.taken) < chunkSize*chunksAhead {
@@ -392,7 +403,7 @@ func (o *output) linger(d time.Duration) {
 }
 
 // take returns what the guest has made so far, and whether more may follow.
-func (o *output) take(wait bool) (body []byte, more bool) {
+func (o *spool) take(wait bool) (body []byte, more bool) {
 	if wait && !o.ended {
 		chunk, ok := <-o.chunks
 		o.add(chunk, ok)
@@ -409,6 +420,6 @@ func (o *output) take(wait bool) (body []byte, more bool) {
 	return body, !o.ended
 }
 
-func (o *output) add(chunk []byte, ok bool) {
+func (o *spool) add(chunk []byte, ok bool) {
 	o.taken, o.ended = append(o.taken, chunk...), !ok
 }

@@ -111,8 +111,12 @@ func (r *resident) deliver(l *letter, entry actor.Entry, conn net.Conn) bool {
 	if inc.dueAt.IsZero() {
 		inc.dueAt = began.Add(r.n.cfg.CheckpointEvery)
 	}
-	x := r.newExchange(l)
+	if l.Durable && l.span != nil {
+		inc.durable = l.span
+	}
+	x := r.exchangeAt(l, began)
 	x.entry = entry
+	l.span.Past("deliver", began, time.Now())
 	x.woke.lease += time.Since(began)
 	r.n.mu.Lock()
 	x.working, inc.unbegun = true, true

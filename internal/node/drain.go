@@ -80,7 +80,7 @@ func (r *resident) handOver() {
 	n.handing++
 	n.work.Go(func() {
 		if err := n.cfg.HandOver(n.ctx, rec, until); err != nil {
-			r.log.Warn("the actor sleeps before its hold has ended", "err", err)
+			r.log.Warn("the actor sleeps before its hold has ended", "error", err)
 		}
 		n.mu.Lock()
 		defer n.mu.Unlock()

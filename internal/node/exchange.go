@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/conduct"
 	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/tracing"
 )
 
 // repeatWait is how long a repeat waits for the guest to finish the first answer.
@@ -25,6 +27,8 @@ type exchange struct {
 	rec   actor.Record // as of its turn
 	woke  wakeReport
 	entry actor.Entry // if it was delivered
+	// guestSpan lasts until the guest has no more to say.
+	guestSpan *tracing.Span
 	// durable is set if its answer waits for a checkpoint, at the client's wish or the guest's.
 	durable bool
 
@@ -40,7 +44,10 @@ type exchange struct {
 	finishBy time.Time // after this, a response that has begun is taken for a stream
 }
 
-func (r *resident) newExchange(l *letter) *exchange {
+func (r *resident) newExchange(l *letter) *exchange { return r.exchangeAt(l, time.Now()) }
+
+// exchangeAt is for a letter whose turn came a moment ago.
+func (r *resident) exchangeAt(l *letter, turn time.Time) *exchange {
 	inc := r.inc
 	x := &exchange{letter: l, r: r, inc: inc, guest: r.guest, rec: inc.rec, finished: make(chan struct{})}
 	x.life, x.cancel = context.WithCancelCause(inc.ctx)
@@ -48,6 +55,9 @@ func (r *resident) newExchange(l *letter) *exchange {
 		x.woke = r.woke
 	}
 	r.woke.unused = false
+	waited := later(l.queued, cmp.Or(x.woke.began, turn)) // a wake is not a wait
+	r.n.cfg.Metrics.QueueSeconds.WithLabelValues("mailbox").Observe(waited.Sub(l.queued).Seconds())
+	l.span.Past("queue", l.queued, waited)
 	x.update(func() {
 		inc.exchanges[x] = struct{}{}
 		inc.open++

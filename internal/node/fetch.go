@@ -7,6 +7,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/schedule"
+	"github.com/torpor-dev/torpor/internal/tracing"
 )
 
 // maxFetched bounds Node.fetched.
@@ -73,11 +74,13 @@ func (r *resident) stepFetch(v view) bool {
 		rec, done := v.head.Record, make(chan struct{})
 		a.done, a.cancel = done, cancel
 		r.n.cfg.Metrics.Fetches.Inc()
+		span := v.head.span.Child("fetch", time.Now())
 		go func() {
 			defer close(done)
 			defer cancel()
-			_ = r.n.cfg.Link.Fetch(ctx, rec) // if the wake needs what is damaged, it will say so
+			_ = r.n.cfg.Link.Fetch(tracing.NewScope(span).In(ctx), rec) // if the wake needs what is damaged, it will say so
 			a.err = ctx.Err()
+			span.End(a.err)
 		}()
 	default:
 		return false

@@ -11,6 +11,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/schedule"
 	"github.com/torpor-dev/torpor/internal/timeline"
+	"github.com/torpor-dev/torpor/internal/tracing"
 )
 
 // startTimeout bounds how long a store that cannot be reached holds a worker.
@@ -23,9 +24,10 @@ var errReleased = errors.New("the actor has gone to sleep")
 
 // incarnation is one stay of an actor on this node, under one fence.
 type incarnation struct {
-	n     *Node
-	spec  actor.Spec
-	lease actor.Record // as activated; never changes
+	n       *Node
+	spec    actor.Spec
+	lease   actor.Record // as activated; never changes
+	printer Printer      // its guest, if that is one; fixed before it is shown
 	// ctx ends, with the reason, as soon as anyone knows that the incarnation is over.
 	ctx context.Context
 	end context.CancelCauseFunc
@@ -37,6 +39,8 @@ type incarnation struct {
 	exchanges map[*exchange]struct{}
 	head      actor.Epoch   // the newest complete checkpoint
 	headMoved chan struct{} // closed and replaced when head rises
+	// When the first answer began that is in no complete checkpoint, and in no cut. They are for the metrics.
+	unsavedAt, uncutAt time.Time
 
 	// The rest belongs to the resident's goroutine.
 	rec     actor.Record
@@ -47,6 +51,7 @@ type incarnation struct {
 	savedAt time.Time
 	failure error // of the last save
 	retryAt time.Time
+	durable *tracing.Span // of a request that waits for the next cut
 	// After obstacle has kept a letter from being delivered, it is tried again at dialAt.
 	obstacle string
 	dialAt   time.Time
@@ -117,7 +122,7 @@ func (inc *incarnation) outbound(ctx context.Context) error {
 type wakeReport struct {
 	unused         bool
 	from           string
-	at             time.Time
+	began, at      time.Time
 	lease, restore time.Duration
 }
 
@@ -138,17 +143,24 @@ func (r *resident) stepWake(v view) bool {
 	r.waking, r.waitingFor = true, "the actor was still being woken"
 	r.n.mu.Unlock()
 	began := time.Now()
-	report := wakeReport{unused: true, from: "memory"}
+	report := wakeReport{unused: true, from: "memory", began: began}
+	if v.head != nil {
+		r.n.cfg.Metrics.QueueSeconds.WithLabelValues("worker").Observe(began.Sub(later(v.head.queued, r.yielded)).Seconds())
+	}
+	span := v.head.trace().Child("restore", began)
+	r.scope.Move(span)
 	var err error
 	if r.inc == nil {
-		err = r.activate(v.head.Record, &report)
+		err = r.activate(v.head.Record, &report, span)
 	} else {
 		r.inc.rec = timeline.Thawed(r.inc.rec)
 	}
 	if err == nil && r.frozen {
 		err = r.killable(r.guest.Thaw)
 	}
-	if err != nil {
+	span.Set("from", report.from)
+	r.scope.Move(v.head.trace())
+	if span.End(err); err != nil {
 		r.wakeFailed(v.head, err)
 		return true
 	}
@@ -181,7 +193,7 @@ func (r *resident) wakeFailed(l *letter, err error) {
 }
 
 // activate begins an incarnation from rec. It sets r.inc if the registry agreed, even if the guest then fails to start.
-func (r *resident) activate(rec actor.Record, report *wakeReport) error {
+func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.Span) error {
 	n := r.n
 	if r.guest != nil && r.clean != rec.Head.Root {
 		r.discard() // the actor has run elsewhere since
@@ -209,13 +221,14 @@ func (r *resident) activate(rec actor.Record, report *wakeReport) error {
 		report.from = r.tier(rec)
 		go func() {
 			defer close(started)
-			guest, startErr = n.cfg.Runtime.Start(starting, rec, t, inc.outbound)
+			guest, startErr = n.cfg.Runtime.Start(r.scope.In(starting), rec, t, inc.outbound)
 		}()
 	}
 	began := time.Now()
 	var undone []actor.Entry
 	inc.rec, undone, err = n.cfg.Registry.Apply(n.ctx, timeline.Activated(step, report.from, began))
 	report.lease = time.Since(began)
+	span.Past("lease", began, began.Add(report.lease))
 	if err != nil {
 		inc.end(errReleased)
 		cancel()
@@ -237,6 +250,7 @@ func (r *resident) activate(rec actor.Record, report *wakeReport) error {
 	} else {
 		r.guest.SetGate(inc.outbound)
 	}
+	r.show()
 	if lease.Suspect(rec) {
 		inc.dialAt, inc.obstacle = time.Now().Add(lease.Watch), "the guest was being watched, because it keeps crashing: "+rec.Exits.Cause
 	}
@@ -316,7 +330,7 @@ func (r *resident) fail(cause error) {
 		<-inc.save.done // so that the collector finds every pack
 	}
 	r.discard()
-	r.log.Warn("incarnation ended", "fence", inc.lease.Fence, "unsaved", inc.rec.Unsaved, "cause", cause)
+	r.log.Warn("incarnation ended", "fence", inc.lease.Fence, "unsaved", inc.rec.Unsaved, "error", cause)
 	if errors.Is(cause, actor.ErrFenced) {
 		if inc.dirty || inc.save != nil {
 			n.cfg.Metrics.Fenced.WithLabelValues("checkpoint").Inc()
@@ -328,6 +342,7 @@ func (r *resident) fail(cause error) {
 			step, end = lease.Exit(inc.rec, inc.rec.Seq > inc.lease.Seq, fmt.Sprintf("%.200s", cause), time.Now()), timeline.Crashed
 		}
 		step = timeline.Abandoned(inc.rec, step, end, fmt.Sprint(cause), time.Now())
+		step.LastWords = inc.lastWords()
 		// An error means that another has done it, or will once this node's lease is gone.
 		if _, _, err := n.cfg.Registry.Apply(n.ctx, step); err == nil && inc.rec.Unsaved {
 			n.cfg.Metrics.Rollbacks.Inc()
@@ -345,5 +360,6 @@ func (r *resident) ended() {
 	r.inc, r.revive = nil, false
 	r.n.mu.Lock()
 	defer r.n.mu.Unlock()
+	r.shown = nil
 	r.box.Reset()
 }

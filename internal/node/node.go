@@ -20,6 +20,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/metrics"
+	"github.com/torpor-dev/torpor/internal/output"
 	"github.com/torpor-dev/torpor/internal/overview"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/schedule"
@@ -127,6 +128,9 @@ type Config struct {
 	// HandOver, if set, resumes an actor on another node, with a hold that a drain has interrupted.
 	HandOver func(ctx context.Context, rec actor.Record, until time.Time) error
 
+	// OutputKey is needed if guests are Printers.
+	OutputKey output.Key
+
 	// Passed is told of each step of a save: "cut", "packs" and "commit"; and of each "fork". Fault tests crash the node there.
 	Passed  func(step string)
 	Metrics *metrics.Metrics
@@ -175,6 +179,7 @@ func New(cfg Config) *Node {
 	gauge("torpor_actors_running", "Actors that hold a worker.", func(r, _ int, _ int64) int64 { return int64(r) })
 	gauge("torpor_actors_waiting", "Actors that wait for a worker.", func(_, w int, _ int64) int64 { return int64(w) })
 	gauge("torpor_actors_memory_bytes", "RAM held by running and frozen actors.", func(_, _ int, b int64) int64 { return b })
+	n.exportLevels()
 	return n
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/mailbox"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/schedule"
+	"github.com/torpor-dev/torpor/internal/tracing"
 )
 
 const (
@@ -35,6 +36,7 @@ type resident struct {
 	template string
 	log      *slog.Logger
 	poked    chan struct{}
+	scope    *tracing.Scope // of its guests' reads
 	// cutting is set while the guest's changes are copied, which takes as long as they are many.
 	cutting atomic.Bool
 
@@ -46,6 +48,7 @@ type resident struct {
 	deleted    bool
 	endInc     context.CancelCauseFunc // ends the latest incarnation, if there has been one
 	ranAt      actor.Fence             // that incarnation's
+	shown      *incarnation            // inc, once it has a guest
 
 	// The rest belongs to run.
 	guest   Guest
@@ -66,7 +69,7 @@ type resident struct {
 
 func newResident(n *Node, rec actor.Record) *resident {
 	return &resident{n: n, id: rec.ID, uid: rec.UID, template: rec.Template, log: n.cfg.Log.With("actor", rec.ID), poked: make(chan struct{}, 1),
-		waitingFor: "the actor was still being woken"}
+		scope: tracing.NewScope(nil), waitingFor: "the actor was still being woken"}
 }
 
 // poke makes run look again.

@@ -10,6 +10,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/schedule"
 	"github.com/torpor-dev/torpor/internal/timeline"
+	"github.com/torpor-dev/torpor/internal/tracing"
 )
 
 // save is a cut that is being uploaded. The guest may run meanwhile.
@@ -17,6 +18,7 @@ type save struct {
 	cut   Cut
 	began time.Time
 	done  chan struct{}
+	span  *tracing.Span
 	// These are complete once done is closed.
 	checkpoint lease.Checkpoint
 	err        error
@@ -33,6 +35,10 @@ func (r *resident) stepCut(v view) bool {
 	r.tell(schedule.State{Wants: r.running(), Saving: true}) // it cannot yield meanwhile
 
 	began := time.Now()
+	s.span = r.traceSave(began)
+	n.mu.Lock()
+	inc.uncutAt = time.Time{}
+	n.mu.Unlock()
 	r.cutting.Store(true)
 	var cut Cut
 	err := r.killable(func() (err error) {
@@ -41,11 +47,13 @@ func (r *resident) stepCut(v view) bool {
 	})
 	r.cutting.Store(false)
 	if err != nil {
+		s.span.End(err)
 		r.saveFailed(err)
 		return true
 	}
 	s.cut, s.began = cut, time.Now()
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("cut").Observe(s.began.Sub(began).Seconds())
+	s.span.Past("cut", began, s.began)
 	n.cfg.Passed("cut")
 
 	inc.save, inc.epoch, inc.dirty, inc.dueAt = s, inc.epoch+1, !r.frozen, time.Time{}
@@ -54,10 +62,30 @@ func (r *resident) stepCut(v view) bool {
 	}
 	go func() {
 		defer close(s.done)
-		s.checkpoint.Root, s.checkpoint.Dropped, s.err = cut.Save(inc.ctx, inc.lease.Fence)
+		s.checkpoint.Root, s.checkpoint.Dropped, s.err = cut.Save(tracing.NewScope(s.span).In(inc.ctx), inc.lease.Fence)
+		if s.err != nil {
+			s.span.End(s.err)
+		}
 		n.cfg.Metrics.SaveSeconds.WithLabelValues("upload").Observe(time.Since(s.began).Seconds())
 	}()
 	return true
+}
+
+// traceSave begins a save's span, under a request that waits for it. If none does, it is a trace of its own.
+func (r *resident) traceSave(began time.Time) *tracing.Span {
+	cause := r.inc.durable
+	if r.inc.durable = nil; r.pause != nil {
+		cause = r.pause.span
+	} else if r.fork != nil {
+		cause = r.fork.span
+	}
+	span := cause.Child("save", began)
+	if cause == nil {
+		span = tracing.Begin(tracing.Parent{}, "save")
+	}
+	span.Set("actor", string(r.id))
+	span.SetNumber("epoch", int64(r.inc.epoch))
+	return span
 }
 
 // saveFailed leaves the actor as it is, with its changes, for a later save. After damage
@@ -73,7 +101,7 @@ func (r *resident) saveFailed(err error) {
 		r.fail(cause)
 		return
 	}
-	r.log.Warn("save failed, and will be tried again", "err", err)
+	r.log.Warn("save failed, and will be tried again", "error", err)
 }
 
 // stepCommit completes a checkpoint that has been uploaded.
@@ -94,8 +122,11 @@ func (r *resident) stepCommit(v view) bool {
 	}
 	began := time.Now()
 	if !r.apply(timeline.Committed(inc.rec, step(inc.rec, s.checkpoint), began)) {
+		s.span.End(actor.ErrFenced)
 		return true
 	}
+	s.span.Past("commit", began, time.Now())
+	s.span.End(nil)
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("commit").Observe(time.Since(began).Seconds())
 	n.cfg.Metrics.Checkpoints.Inc()
 	n.cfg.Passed("commit")
@@ -103,7 +134,7 @@ func (r *resident) stepCommit(v view) bool {
 	inc.save, inc.failure, inc.savedAt = nil, nil, time.Now()
 
 	n.mu.Lock()
-	inc.head = s.checkpoint.Epoch
+	inc.head, inc.unsavedAt = s.checkpoint.Epoch, inc.uncutAt
 	close(inc.headMoved)
 	inc.headMoved = make(chan struct{})
 	n.mu.Unlock()

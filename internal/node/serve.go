@@ -9,6 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/conduct"
 	"github.com/torpor-dev/torpor/internal/mailbox"
 	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/tracing"
 )
 
 // letter is an attempt in a mailbox. Whoever takes it out sends on next, once.
@@ -19,9 +20,18 @@ type letter struct {
 	emit     func(peer.Event) error
 	queued   time.Time
 	deadline time.Time
+	span     *tracing.Span
 
 	// next is what the letter's own goroutine does for it, so that the resident never waits for a client.
 	next chan func() error
+}
+
+// trace returns nil if there is no letter.
+func (l *letter) trace() *tracing.Span {
+	if l == nil {
+		return nil
+	}
+	return l.span
 }
 
 func (l *letter) finish(err error) { l.next <- func() error { return err } }
@@ -32,11 +42,27 @@ func turnBack(slots []*mailbox.Letter[*letter], reason peer.Reason, detail strin
 	}
 }
 
-// Serve implements peer.Node. The deadline is kept here, and not by the
-// resident, so that it holds whatever the resident is waiting for.
+// Serve implements peer.Node.
 func (n *Node) Serve(ctx context.Context, a *peer.Attempt, emit func(peer.Event) error) error {
+	if a.Trace.Span == "" {
+		return n.serve(ctx, a, nil, emit)
+	}
+	span := tracing.Begin(a.Trace, "node")
+	span.Set("actor", string(a.Record.ID))
+	span.SetNumber("fence", int64(a.Fence()))
+	err := n.serve(ctx, a, span, emit)
+	if back, ok := errors.AsType[*peer.TurnedBack](err); ok && back.Reason != peer.Failed {
+		span.Set("turned_back", back.Reason.String())
+		span.End(nil)
+	}
+	span.End(err)
+	return err
+}
+
+// serve keeps the deadline, and not the resident, so that it holds whatever the resident is waiting for.
+func (n *Node) serve(ctx context.Context, a *peer.Attempt, span *tracing.Span, emit func(peer.Event) error) error {
 	now := time.Now()
-	l := &letter{Attempt: a, ctx: ctx, queued: now, deadline: now.Add(a.Wait), next: make(chan func() error, 1)}
+	l := &letter{Attempt: a, ctx: ctx, span: span, queued: now, deadline: now.Add(a.Wait), next: make(chan func() error, 1)}
 	l.emit = func(e peer.Event) error {
 		if err := ctx.Err(); err != nil { // parts of the answer may have been skipped since
 			return err

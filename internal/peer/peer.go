@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/tracing"
 )
 
 // Node is a host of workers, in this process or another.
@@ -39,6 +40,8 @@ const (
 	Fork
 )
 
+func (k Kind) String() string { return [...]string{"call", "pause", "resume", "fork"}[k%4] }
+
 // Attempt is one try at getting a request to an actor.
 type Attempt struct {
 	Kind Kind
@@ -58,6 +61,8 @@ type Attempt struct {
 	Patience time.Duration
 	// IfWarm has the node turn the attempt back unless it has the actor in RAM or in its cache.
 	IfWarm bool
+	// Trace is the router's span, if the node should add its own.
+	Trace tracing.Parent
 
 	Request
 	// Upstream is what the client sends after a protocol upgrade.
@@ -128,6 +133,8 @@ const (
 	Swamped                   // nor by the attempt's deadline
 	Failed                    // it tried to
 )
+
+func (r Reason) String() string { return [...]string{"", "stale", "busy", "swamped", "failed"}[r%5] }
 
 // TurnedBack means that an attempt was not delivered and never will be. The router may make another.
 type TurnedBack struct {

@@ -45,6 +45,8 @@ func WithHurry(ctx context.Context) (_ context.Context, hurry func()) {
 type Link struct {
 	// Held counts the transfers that had to wait.
 	Held atomic.Int64
+	// Waiting is how many wait now, and Waited the nanoseconds that the others did.
+	Waiting, Waited atomic.Int64
 
 	mu    sync.Mutex
 	queue Queue
@@ -100,6 +102,11 @@ func (l *Link) Delay() (d time.Duration) {
 
 func (l *Link) wait(ctx context.Context, r *Request, turn, hurry <-chan struct{}) error {
 	l.Held.Add(1)
+	l.Waiting.Add(1)
+	defer func(began time.Time) {
+		l.Waiting.Add(-1)
+		l.Waited.Add(int64(time.Since(began)))
+	}(time.Now())
 	for tick := time.Tick(stale / 2); ; {
 		select {
 		case <-turn:

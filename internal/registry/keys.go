@@ -30,6 +30,7 @@ const (
 	agendaPrefix      = "w/"  // UID → an actor's timers
 	duePrefix         = "x/"  // SHARE TIME UID → ID; when an agenda is next due
 	agendaEndPrefix   = "y/"  // a hash of ID → nothing; written when such an actor's last timer goes
+	wordsPrefix       = "z/"  // UID → the end of the output of its last guest that crashed, encrypted
 	tokenPrefix       = "tk/" // ID → a token that was issued
 	revokedPrefix     = "tr/" // ID → nothing; that token is revoked
 	revokedChangedKey = "trc" // → nothing; written with each revocation
@@ -80,6 +81,7 @@ func recordKey(id actor.ID) string   { return recordPrefix + string(id) }
 func buildKey(uid actor.UID) string  { return buildPrefix + string(uid[:]) }
 func ownerKey(uid actor.UID) string  { return ownerPrefix + string(uid[:]) }
 func agendaKey(uid actor.UID) string { return agendaPrefix + string(uid[:]) }
+func wordsKey(uid actor.UID) string  { return wordsPrefix + string(uid[:]) }
 func familyKey(uid actor.UID) string { return familyPrefix + string(uid[ownBytes:]) }
 func usersOf(uid actor.UID) span     { return prefixed(userPrefix + string(uid[ownBytes:])) }
 func userKey(uid actor.UID) string   { return usersOf(uid).from + string(uid[:ownBytes]) }

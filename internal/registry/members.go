@@ -32,9 +32,11 @@ func (r *Registry) Members(ctx context.Context) ([]actor.Member, error) {
 	for i, m := range list.Members {
 		members[i] = actor.Member{Role: "registry", Name: m.Name, Addr: strings.TrimPrefix(cmp.Or(m.ClientURLs...), "https://"), State: "serving"}
 		asking.Go(func() {
-			if leads, err := r.examine(ctx, m, members[i].Addr); err != nil {
+			own, err := r.examine(ctx, m, members[i].Addr)
+			members[i].Size, members[i].Free = own.GetDbSizeQuota(), own.GetDbSizeQuota()-own.GetDbSizeInUse()
+			if err != nil {
 				members[i].State, members[i].Problem = "down", status.Convert(err).Message()
-			} else if leads {
+			} else if own.Leader == m.ID {
 				members[i].State = "leading"
 			}
 		})
@@ -47,20 +49,19 @@ func (r *Registry) Members(ctx context.Context) ([]actor.Member, error) {
 	return members, nil
 }
 
-func (r *Registry) examine(ctx context.Context, m *pb.Member, addr string) (leads bool, err error) {
+func (r *Registry) examine(ctx context.Context, m *pb.Member, addr string) (*pb.StatusResponse, error) {
 	if m.IsLearner || addr == "" {
-		return false, errors.New("it is catching up, and has no vote yet")
+		return nil, errors.New("it is catching up, and has no vote yet")
 	}
 	c, err := r.pool.dial(addr)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(ctx, examineFor)
 	defer cancel()
 	if _, err := pb.NewKVClient(c).Range(ctx, get(identityKey).GetRequestRange()); err != nil {
-		return false, err
+		return nil, err
 	}
-	own, err := pb.NewMaintenanceClient(c).Status(ctx, &pb.StatusRequest{})
-	return own.GetLeader() == m.ID, err
+	return pb.NewMaintenanceClient(c).Status(ctx, &pb.StatusRequest{})
 }

@@ -21,6 +21,9 @@ var errDisplaced = errors.New("another process has joined under this node's name
 
 // Session is a node's lease. A node has a lease while its key exists.
 type Session struct {
+	// Lapses counts the times that it found its lease gone.
+	Lapses atomic.Int64
+
 	r    *Registry
 	node actor.Node // as announced. Once Join has returned, only keep changes it
 	ttl  time.Duration
@@ -30,9 +33,10 @@ type Session struct {
 	stop     context.CancelFunc
 	done     chan struct{}
 
-	mu     sync.Mutex
-	since  int64 // a revision at which the latest lease existed; 0 once it is known to be gone
-	lapsed time.Time
+	mu      sync.Mutex
+	since   int64 // a revision at which the latest lease existed; 0 once it is known to be gone
+	lapsed  time.Time
+	renewed time.Time
 }
 
 // Join announces a node, displaces an earlier boot of the same name, and keeps its lease alive.
@@ -73,6 +77,7 @@ func (s *Session) take(ctx context.Context, displace bool) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.renewed = time.Now()
 	if s.since = resp.Header.Revision; !s.lapsed.IsZero() {
 		s.lapsed = time.Now()
 	}
@@ -96,6 +101,10 @@ func (s *Session) keep(ctx context.Context) {
 		resp, err := s.r.txn(ctx, beat)
 		if err == nil && !resp.Succeeded {
 			s.missingAt(resp.Header.Revision)
+		} else if err == nil {
+			s.mu.Lock()
+			s.renewed = time.Now()
+			s.mu.Unlock()
 		}
 		if s.hasLease() && err == nil {
 			s.announce(ctx)
@@ -148,6 +157,7 @@ func (s *Session) missingAt(revision int64) {
 	defer s.mu.Unlock()
 	if s.since != 0 && revision >= s.since {
 		s.since, s.lapsed = 0, time.Now()
+		s.Lapses.Add(1)
 		select {
 		case s.missing <- struct{}{}:
 		default:
@@ -163,6 +173,13 @@ func (s *Session) Lapsed() time.Time {
 		return time.Now()
 	}
 	return s.lapsed
+}
+
+// Age returns how long ago the lease was last taken or renewed.
+func (s *Session) Age() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.renewed)
 }
 
 // ExpireLeases ends every node's lease at once, as a drill, and returns how many there were.

@@ -106,6 +106,9 @@ func stepTxn(s lease.Step, value []byte) *pb.TxnRequest {
 	if s.LostPage != nil {
 		txn.Success = append(txn.Success, put(lostKey(uid, s.Record.LostPages-1), encodeLost(s.LostPage)))
 	}
+	if s.LastWords != nil {
+		txn.Success = append(txn.Success, put(wordsKey(uid), s.LastWords))
+	}
 	if s.WantEntries {
 		txn.Success = append(txn.Success, getSpan(entriesOf(uid)))
 		txn.Failure = append(txn.Failure, getSpan(entriesOf(uid)))

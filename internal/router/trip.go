@@ -15,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/mailbox"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/placement"
+	"github.com/torpor-dev/torpor/internal/tracing"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	// lastWord is how long a node has to end an attempt whose answer is whole. The
 	// client may already have sent its next request on the same connection.
 	lastWord = 50 * time.Millisecond
+	// maxTraced is how many of a request's attempts get spans.
+	maxTraced = 16
 )
 
 var (
@@ -61,6 +64,8 @@ type trip struct {
 	emit     func(peer.Event) error
 	deadline time.Time
 	nudged   chan struct{}
+	span     *tracing.Span
+	attempts int64
 
 	// Set by Router.enter.
 	lane  *lane
@@ -91,6 +96,18 @@ func (r *Router) newTrip(req *Request, emit func(peer.Event) error) *trip {
 }
 
 func (t *trip) do(ctx context.Context) error {
+	if t.span = tracing.Begin(tracing.ParentOf(ctx), "router"); t.span == nil {
+		return t.travel(ctx)
+	}
+	t.span.Set("actor", string(t.ID))
+	t.span.Set("kind", t.Kind.String())
+	err := t.travel(ctx)
+	t.span.SetNumber("attempts", t.attempts)
+	t.span.End(err)
+	return err
+}
+
+func (t *trip) travel(ctx context.Context) error {
 	if err := t.enter(ctx); err != nil {
 		return err
 	}
@@ -313,6 +330,9 @@ func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 	r := t.r
 	a := &peer.Attempt{Kind: kind, Record: rt.rec, Router: r.cfg.Self.Boot, Counter: t.place.Counter, After: rt.after,
 		Age: time.Since(t.Arrived), Wait: time.Until(t.deadline), Patience: rt.patience, IfWarm: rt.ifWarm, Request: t.Request.Request}
+	if t.attempts++; t.attempts <= maxTraced {
+		a.Trace = t.span.Parent()
+	}
 	live, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var upstream *io.PipeWriter

@@ -152,7 +152,7 @@ func (p *Pool) keepSpare() {
 		case <-p.closing:
 			return
 		default:
-			p.cfg.Log.Warn("could not keep a sandbox pre-warmed", "err", err)
+			p.cfg.Log.Warn("could not keep a sandbox pre-warmed", "error", err)
 		}
 		select {
 		case <-p.closing:
@@ -206,7 +206,7 @@ func (p *Pool) create(ctx context.Context, build string) (*Sandbox, error) {
 	go func() {
 		defer p.tasks.Done()
 		if err := s.supervise(); err != nil {
-			p.cfg.Log.Warn("could not clean up after a sandbox", "err", err)
+			p.cfg.Log.Warn("could not clean up after a sandbox", "error", err)
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,10 @@ type Sandbox struct {
 	err            error         // set before done is closed
 	done           chan struct{} // the guest's life is over
 	gone           chan struct{} // and all that it held is free
+
+	printing sync.Mutex // held from a read of output until it has been passed on
+	printed  [4096]byte
+	printTo  io.Writer // fixed once started
 
 	mu          sync.Mutex // held during each call to the sentry
 	memoryFiles []*os.File // for a boot, and for a restore

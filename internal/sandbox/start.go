@@ -163,7 +163,8 @@ func (s *Sandbox) start(o Options, args guestArgs) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	s.tasks.Go(func() { s.copyOutput(o.Output) })
+	s.printTo = o.Output
+	s.tasks.Go(s.copyOutput)
 	s.limit, s.cpus, s.diskStalled = args.Memory, o.Spec.CPUs, o.DiskStalled
 
 	var err error
@@ -233,17 +234,9 @@ func (s *Sandbox) runLocked(method string, o Options, args guestArgs, more ...*o
 }
 
 // copyOutput reads at most 8 MiB a second, which bounds what a flood costs the node.
-// It goes on after w fails, so that the guest never blocks for long.
-func (s *Sandbox) copyOutput(w io.Writer) {
-	buf, pace := make([]byte, 4096), rate.NewLimiter(2048, 256)
-	for {
+// It goes on after Output fails, so that the guest never blocks for long.
+func (s *Sandbox) copyOutput() {
+	for pace := rate.NewLimiter(2048, 256); s.awaitOutput() == nil; {
 		time.Sleep(pace.Reserve().Delay())
-		n, err := s.output.Read(buf)
-		if n > 0 && w != nil {
-			w.Write(buf[:n])
-		}
-		if err != nil {
-			return
-		}
 	}
 }

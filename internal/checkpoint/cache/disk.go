@@ -319,6 +319,6 @@ func (d *Disk) warn(err error) {
 	}
 	now, last := time.Now().Unix(), d.warned.Load()
 	if now-last >= 60 && d.warned.CompareAndSwap(last, now) {
-		d.log.Warn("the disk cache is failing; reads will go to the store", "dir", d.dir, "err", err)
+		d.log.Warn("the disk cache is failing; reads will go to the store", "dir", d.dir, "error", err)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/priority"
 	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/tracing"
 )
 
 const (
@@ -408,12 +409,13 @@ func (r *Reader) request(ctx context.Context, id actor.PackID, ranges []store.Ra
 		}
 		return nil
 	}
+	span := tracing.StoreCall(ctx, "store read", n)
 	if len(ranges) == 1 {
 		data, err = r.Store.Read(ctx, id, off, n, check)
 	} else {
 		data, err = r.Store.(store.Gatherer).Gather(ctx, id, ranges, check)
 	}
-	if errors.Is(err, store.ErrNotFound) {
+	if span.End(err); errors.Is(err, store.ErrNotFound) {
 		err = fmt.Errorf("%w: %w", actor.ErrDamaged, err)
 	}
 	if err != nil {

@@ -73,7 +73,7 @@ func (h *Holder) Hold(ctx context.Context, data []byte) []*Page {
 		if was := pool.failing.Swap(err != nil); err == nil {
 			return pages
 		} else if !was && ctx.Err() == nil {
-			pool.Log.Warn("cannot spill unsaved pages; holding them in RAM", "dir", pool.Dir, "err", err)
+			pool.Log.Warn("cannot spill unsaved pages; holding them in RAM", "dir", pool.Dir, "error", err)
 		}
 		pool.Yield(size)
 		if pool.ram.Load() > 2*pool.Limit {

@@ -34,7 +34,7 @@ func (r *repairer) mendKey(ctx context.Context, pace pace, volume int, key seawe
 		// We do not destroy what we cannot name: the disk may read again tomorrow.
 		if len(doubts) == len(holders) && !slices.ContainsFunc(doubts, func(err error) bool { return !errors.Is(err, actor.ErrDamaged) }) {
 			r.Stats.Hopeless.Add(1)
-			r.Log.Error("every copy of a pack is damaged; `torpor store check` says whose it is", "volume", volume, "errors", doubts)
+			r.Log.Error("every copy of a pack is damaged; `torpor store check` says whose it is", "volume", volume, "error", fmt.Sprint(doubts))
 		}
 		pace.spend(ctx, 0)
 		return false

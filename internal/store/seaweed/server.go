@@ -88,7 +88,7 @@ func Command(cfg Config) (*exec.Cmd, error) {
 	}
 
 	port := func(offset int) string { return strconv.Itoa(cfg.Port + offset) }
-	cmd := exec.Command(weed, "-logtostderr", "-v=-1", "-config_dir="+run, "server",
+	cmd := exec.Command(weed, "-logtostderr", "-log_json", "-v=-1", "-config_dir="+run, "server",
 		// The master and the volume server would meet at sockets in /tmp that are named by port alone, so two
 		// servers in different network namespaces would mix them up. An address in brackets keeps them on TCP.
 		"-ip=["+netip.AddrFrom16(ip.As16()).String()+"]", "-ip.bind="+ip.String(),

@@ -1,0 +1,62 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint"
+	"github.com/torpor-dev/torpor/internal/logs"
+	"github.com/torpor-dev/torpor/internal/output"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+type outputQuestion struct {
+	UID   actor.UID
+	Fence actor.Fence
+	From  output.Position
+}
+
+func (d *daemon) outputKey() output.Key { return d.Keys.Derive("last words") }
+
+// withOutput has s tell other nodes what this one's guests have written.
+func (d *daemon) withOutput(s *http.Server) *http.Server {
+	peer.Answer(s, "output", d.liveOutput)
+	return s
+}
+
+func (d *daemon) liveOutput(q outputQuestion) ([]output.Chunk, error) {
+	ctx, cancel := context.WithTimeout(d.life, d.Lease)
+	defer cancel()
+	return d.node.Output(ctx, q.UID, q.Fence, q.From)
+}
+
+func (d *daemon) logSources(dialer *peer.Dialer) logs.Sources {
+	key := d.outputKey()
+	return logs.Sources{
+		Lookup: d.router.Lookup,
+		Live: func(ctx context.Context, rec actor.Record, from output.Position) ([]output.Chunk, error) {
+			if rec.Holder == d.self.Holder {
+				return d.node.Output(ctx, rec.UID, rec.Fence, from)
+			}
+			nodes := d.router.Nodes()
+			i := slices.IndexFunc(nodes, func(n actor.Node) bool { return n.Holder == rec.Holder })
+			if i < 0 {
+				return nil, errors.New("it has no lease")
+			}
+			return peer.Ask[[]output.Chunk](ctx, dialer, nodes[i].Addr, "output", outputQuestion{rec.UID, rec.Fence, from})
+		},
+		Saved: func(ctx context.Context, rec actor.Record) ([]output.Chunk, error) {
+			return checkpoint.Output(ctx, d.store, d.packKey, rec.UID, rec.Head.Root)
+		},
+		LastWords: func(ctx context.Context, rec actor.Record) ([]output.Chunk, error) {
+			sealed, err := d.registry.LastWords(ctx, rec.UID)
+			if err != nil {
+				return nil, err
+			}
+			return key.Open(rec.UID, sealed)
+		},
+	}
+}

@@ -1,0 +1,33 @@
+package node
+
+import "time"
+
+// levels is what the residents add up to, at one moment.
+type levels struct {
+	letters                     int
+	oldestLetter, oldestUnsaved time.Duration
+}
+
+func (n *Node) levels() (l levels) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := time.Now()
+	for _, r := range n.residents {
+		if head := r.box.Head(); head != nil {
+			l.letters, l.oldestLetter = l.letters+r.box.Len(), max(l.oldestLetter, now.Sub(head.Arrived))
+		}
+		if inc := r.shown; inc != nil && !inc.unsavedAt.IsZero() {
+			l.oldestUnsaved = max(l.oldestUnsaved, now.Sub(inc.unsavedAt))
+		}
+	}
+	return l
+}
+
+func (n *Node) exportLevels() {
+	m := n.cfg.Metrics
+	m.Gauge("torpor_workers", "This node's workers.", func() int64 { return int64(n.cfg.Workers) })
+	m.Gauge("torpor_mailbox_requests", "Requests that wait in this node's mailboxes.", func() int64 { return int64(n.levels().letters) })
+	m.Seconds("torpor_mailbox_oldest_seconds", "How long ago the oldest of them arrived.", func() time.Duration { return n.levels().oldestLetter })
+	m.Seconds("torpor_unsaved_age_seconds", "The age of the oldest answer that is in no complete checkpoint.", func() time.Duration { return n.levels().oldestUnsaved })
+	m.Seconds("torpor_checkpoint_every_seconds", "This node's --checkpoint-every.", func() time.Duration { return n.cfg.CheckpointEvery })
+}

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/output"
+)
+
+type printer struct{ output.Buffer }
+
+func (p *printer) Output() *output.Buffer { return &p.Buffer }
+
+type gate struct {
+	Registry
+	confirm func() error
+}
+
+func (g gate) Confirm(context.Context, actor.Record) error { return g.confirm() }
+
+func TestLiveOutputPassesTheGate(t *testing.T) {
+	p := new(printer)
+	p.SetFence(1)
+	var verdict error
+	n := &Node{cfg: Config{Registry: gate{confirm: func() error {
+		p.Write([]byte(", and too late"))
+		return verdict
+	}}}}
+	inc := &incarnation{n: n, lease: actor.Record{Fence: 1}, printer: p, active: make(chan struct{})}
+	inc.ctx, inc.end = context.WithCancelCause(t.Context())
+	close(inc.active)
+	n.residents = map[actor.UID]*resident{{}: {shown: inc}}
+
+	p.Write([]byte("in time"))
+	if got, err := n.Output(t.Context(), actor.UID{}, 1, output.Position{}); string(output.Text(got)) != "in time" || err != nil {
+		t.Errorf("got %q (%v)", output.Text(got), err)
+	}
+	verdict = actor.ErrFenced
+	if got, err := n.Output(t.Context(), actor.UID{}, 1, output.Position{}); got != nil || !errors.Is(err, actor.ErrFenced) {
+		t.Errorf("once fenced, got %q (%v)", output.Text(got), err)
+	}
+}
