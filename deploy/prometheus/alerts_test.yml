@@ -1,0 +1,86 @@
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a cluster with only passing troubles raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="torpor",instance="a"}', values: 1+0x180}
+      - {series: 'torpor_lease_seconds{job="torpor",instance="a"}', values: 5+0x180}
+      - {series: 'torpor_lease_age_seconds{job="torpor",instance="a"}', values: 1+0x180}
+      - {series: 'torpor_lease_lapses_total{job="torpor",instance="a"}', values: 1+0x180}
+      - {series: 'torpor_member_up{job="torpor",instance="a",role="store",name="s1"}', values: 1+0x180}
+      - {series: 'torpor_member_up{job="torpor",instance="a",role="store",name="s2"}', values: 1+0x170 0 0 1+0x8}
+      - {series: 'torpor_member_size_bytes{job="torpor",instance="a",role="store",name="s1"}', values: 100+0x180}
+      - {series: 'torpor_member_free_bytes{job="torpor",instance="a",role="store",name="s1"}', values: 20+0x180}
+      - {series: 'torpor_checkpoint_every_seconds{job="torpor",instance="a"}', values: 10+0x180}
+      - {series: 'torpor_unsaved_age_seconds{job="torpor",instance="a"}', values: 15+0x180}
+      - {series: 'torpor_save_failures_total{job="torpor",instance="a"}', values: 3+0x180}
+      - {series: 'torpor_rollbacks_total{job="torpor",instance="a"}', values: 2+0x180}
+      - {series: 'torpor_fenced_total{job="torpor",instance="a",kind="answer"}', values: 0+1x180}
+      - {series: 'torpor_requests_total{job="torpor",instance="a",code="ok"}', values: 0+1000x180}
+      - {series: 'torpor_requests_total{job="torpor",instance="a",code="not_delivered"}', values: 0+1x180}
+      - {series: 'torpor_wake_seconds_bucket{job="torpor",instance="a",from="remote",le="0.512"}', values: 0+1000x180}
+      - {series: 'torpor_wake_seconds_bucket{job="torpor",instance="a",from="remote",le="1.024"}', values: 0+1001x180}
+      - {series: 'torpor_wake_seconds_bucket{job="torpor",instance="a",from="remote",le="+Inf"}', values: 0+1001x180}
+      - {series: 'torpor_workers{job="torpor",instance="a"}', values: 8+0x180}
+      - {series: 'torpor_actors_waiting{job="torpor",instance="a"}', values: 2+0x180}
+      - {series: 'torpor_drain_actors_left{job="torpor",instance="a"}', values: 0+0x170 5+0x10}
+      - {series: 'torpor_repair_hopeless_total{job="torpor",instance="a"}', values: 0+0x180}
+      - {series: 'torpor_repair_damaged_total{job="torpor",instance="a"}', values: 4+0x180}
+      - {series: 'torpor_repair_unsettled_packs{job="torpor",instance="a"}', values: 0+0x150 9+0x30}
+      - {series: 'torpor_garbage_notes{job="torpor",instance="a"}', values: 10+0x170 5000+0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3h
+        exp_samples: []
+
+  - name: one in which all goes wrong raises everything
+    interval: 1m
+    input_series:
+      - {series: 'up{job="torpor",instance="a"}', values: 0+0x180}
+      - {series: 'torpor_lease_seconds{job="torpor",instance="a"}', values: 5+0x180}
+      - {series: 'torpor_lease_age_seconds{job="torpor",instance="a"}', values: 0+60x180}
+      - {series: 'torpor_lease_lapses_total{job="torpor",instance="a"}', values: 0+1x180}
+      - {series: 'torpor_member_up{job="torpor",instance="a",role="store",name="s1"}', values: 0+0x180}
+      - {series: 'torpor_member_up{job="torpor",instance="a",role="store",name="s2"}', values: 0+0x180}
+      - {series: 'torpor_member_size_bytes{job="torpor",instance="a",role="store",name="s1"}', values: 100+0x180}
+      - {series: 'torpor_member_free_bytes{job="torpor",instance="a",role="store",name="s1"}', values: 10+0x180}
+      - {series: 'torpor_checkpoint_every_seconds{job="torpor",instance="a"}', values: 10+0x180}
+      - {series: 'torpor_unsaved_age_seconds{job="torpor",instance="a"}', values: 0+60x180}
+      - {series: 'torpor_save_failures_total{job="torpor",instance="a"}', values: 0+10x180}
+      - {series: 'torpor_rollbacks_total{job="torpor",instance="a"}', values: 0+1x180}
+      - {series: 'torpor_fenced_total{job="torpor",instance="a",kind="answer"}', values: 0+20x180}
+      - {series: 'torpor_requests_total{job="torpor",instance="a",code="ok"}', values: 0+1000x180}
+      - {series: 'torpor_requests_total{job="torpor",instance="a",code="not_delivered"}', values: 0+100x180}
+      - {series: 'torpor_wake_seconds_bucket{job="torpor",instance="a",from="remote",le="0.512"}', values: 0+900x180}
+      - {series: 'torpor_wake_seconds_bucket{job="torpor",instance="a",from="remote",le="1.024"}', values: 0+1001x180}
+      - {series: 'torpor_wake_seconds_bucket{job="torpor",instance="a",from="remote",le="+Inf"}', values: 0+1001x180}
+      - {series: 'torpor_workers{job="torpor",instance="a"}', values: 8+0x180}
+      - {series: 'torpor_actors_waiting{job="torpor",instance="a"}', values: 20+0x180}
+      - {series: 'torpor_drain_actors_left{job="torpor",instance="a"}', values: 1+0x180}
+      - {series: 'torpor_repair_hopeless_total{job="torpor",instance="a"}', values: 0+1x180}
+      - {series: 'torpor_repair_damaged_total{job="torpor",instance="a"}', values: 0+1x180}
+      - {series: 'torpor_repair_unsettled_packs{job="torpor",instance="a"}', values: 9+0x180}
+      - {series: 'torpor_garbage_notes{job="torpor",instance="a"}', values: 0+100x180}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3h
+        exp_samples:
+          - {labels: '{alertname="TorporNodeDown"}', value: 1}
+          - {labels: '{alertname="TorporLeaseNotRenewed"}', value: 1}
+          - {labels: '{alertname="TorporLeasesLapse"}', value: 1}
+          - {labels: '{alertname="TorporMemberDown"}', value: 2}
+          - {labels: '{alertname="TorporMembersDown"}', value: 1}
+          - {labels: '{alertname="TorporMemberNearlyFull"}', value: 1}
+          - {labels: '{alertname="TorporWorkUnsaved"}', value: 1}
+          - {labels: '{alertname="TorporSavesFail"}', value: 1}
+          - {labels: '{alertname="TorporRollbacks"}', value: 1}
+          - {labels: '{alertname="TorporOutputFenced"}', value: 1}
+          - {labels: '{alertname="TorporRequestsRefused"}', value: 1}
+          - {labels: '{alertname="TorporWakesSlow"}', value: 1}
+          - {labels: '{alertname="TorporWorkersShort"}', value: 1}
+          - {labels: '{alertname="TorporDrainStuck"}', value: 1}
+          - {labels: '{alertname="TorporPackLost"}', value: 1}
+          - {labels: '{alertname="TorporCopiesDamaged"}', value: 1}
+          - {labels: '{alertname="TorporRepairStuck"}', value: 1}
+          - {labels: '{alertname="TorporGarbagePilesUp"}', value: 1}

@@ -1,0 +1,16 @@
+package monitor
+
+import "testing"
+
+// It comes last, by this file's name, so that no test has to wait for both nodes to notice.
+func TestMetricsCountALostLease(t *testing.T) {
+	c := shared.router(t, 0)
+	id := newActor(t, c)
+	send(t, 200, c, ask(id, ""))
+	reg := shared.registry(t)
+	raises(t, func() {
+		_, err := reg.ExpireLeases(t.Context())
+		check(t, err)
+		c.Call(t.Context(), id, "POST", "", nil, nil) // so that a node finds out before its next beat
+	}, "lease_lapses_total")
+}
