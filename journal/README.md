@@ -49,6 +49,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [priorities](priorities.md): who goes first on the link to the store; and [admission](admission.md): a storm when that link is full
 - [dashboard](dashboard.md): where an actor's timeline lives, and counting 2,000,000 actors without stopping the registry
 - [command-line](command-line.md): how long to retry, a rollback between two commands, and completing one of 2,000,000 ids
+- [guest-output](guest-output.md): keeping stdout through sleeps and crashes; [monitoring](monitoring.md): tracing page faults, and the cost
 - [fleet](fleet.md): 1,000 nodes and 2,000,000 actors on one machine; and [ten-times](ten-times.md): what breaks beyond that
 - [measuring](measuring.md), [peer-and-floor](peer-and-floor.md): the benchmark, and what it compares with
 
