@@ -2,15 +2,16 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/console"
 )
 
 func init() { register("actor", actorLogsCommand) }
@@ -26,6 +27,7 @@ func actorLogsCommand() *cobra.Command {
 			return result{}, err
 		}
 		defer text.Close()
+		progress(cmd).Hide()
 		out := cmd.OutOrStdout()
 		switch {
 		case wantsJSON(cmd):
@@ -33,48 +35,14 @@ func actorLogsCommand() *cobra.Command {
 		case *raw:
 			_, err = io.Copy(out, text)
 		default: // into a pipe too, which often ends at a terminal
-			err = copyHarmless(out, text)
+			err = console.CopyHarmless(out, text)
 		}
-		if err != nil && cmd.Context().Err() == nil {
+		if err != nil && !errors.Is(context.Cause(cmd.Context()), context.Canceled) { // which Ctrl-C is
 			return result{}, fmt.Errorf("the output was broken off: %w", err)
 		}
 		return result{}, nil
 	})
 	return cmd
-}
-
-// copyHarmless spells out what a terminal would obey, or could be misled by.
-func copyHarmless(to io.Writer, from io.Reader) error {
-	r, w := bufio.NewReader(from), bufio.NewWriter(to)
-	for {
-		c, _, err := r.ReadRune() // a byte that is not UTF-8 becomes U+FFFD
-		switch {
-		case err == io.EOF:
-			return w.Flush()
-		case err != nil:
-			w.Flush()
-			return err
-		case c == '\r' && r.Buffered() > 0 && nextIs(r, '\n'):
-		case c == '\n', c == '\t':
-			w.WriteRune(c)
-		case c < utf8.RuneSelf && unicode.IsControl(c):
-			fmt.Fprintf(w, `\x%02x`, c)
-		case unicode.IsControl(c), unicode.Is(unicode.Bidi_Control, c):
-			fmt.Fprintf(w, `\u%04x`, c)
-		default:
-			w.WriteRune(c)
-		}
-		if r.Buffered() == 0 {
-			if err := w.Flush(); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-func nextIs(r *bufio.Reader, c byte) bool {
-	next, _ := r.Peek(1)
-	return len(next) == 1 && next[0] == c
 }
 
 // copyLinesAsJSON writes {"text": LINE} for each line. A long one comes in parts.
