@@ -2,8 +2,10 @@ package sandbox
 
 import (
 	"fmt"
+	"maps"
 	"math/bits"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -14,13 +16,41 @@ import (
 // Then it has crashed: it must not hold its RAM for ever, nor go on acknowledging what it is bound to lose.
 const maxRefusals = 300
 
+var errMachineFull = fmt.Errorf("%w: the node's machine had no more", ErrOutOfMemory)
+
 // poolShare is what all sandboxes together may take. Limits are ceilings, so their sum may be
 // far more than the machine has. The rest is for the node, which dies if it cannot start a thread.
 func poolShare(machine cgroup.Room) cgroup.Room {
 	return cgroup.Room{Bytes: machine.Bytes - min(max(machine.Bytes/8, 256<<20), machine.Bytes/2), Threads: machine.Threads / 4 * 3}
 }
 
-// rank tells the kernel whom to kill when the machine runs out of memory: the largest guest. By itself
+// relieveEvery is how far a guest grows between two looks at the whole pool.
+const relieveEvery = 32 << 20
+
+// relieve ends the largest guest if the pool is about to run out of memory. The kernel would kill too, but
+// only after it has evicted every program's text, and it may read that in and evict it again for minutes.
+func (p *Pool) relieve() {
+	const perSandbox = 9 << 20
+	p.mu.Lock()
+	live := slices.Collect(maps.Keys(p.live))
+	p.mu.Unlock()
+	var largest *Sandbox
+	var most, sum int64
+	for _, s := range live {
+		if !s.started.Load() || s.Err() != nil {
+			continue
+		}
+		resident, _ := s.pager.Size()
+		if sum += resident + perSandbox; resident > most {
+			largest, most = s, resident
+		}
+	}
+	if room := p.room.Bytes; largest != nil && sum > room-min(max(room/16, 128<<20), room/4) {
+		largest.fail(errMachineFull)
+	}
+}
+
+// rank tells the kernel whom to kill if it comes to that all the same: the largest guest. By itself
 // it goes by what a process has mapped, and a guest can hold any amount with none of it mapped.
 func (s *Sandbox) rank(resident int64) {
 	const perDoubling, unranked = 75, 32 << 20

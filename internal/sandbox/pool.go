@@ -195,6 +195,7 @@ func (p *Pool) create(ctx context.Context, build string) (*Sandbox, error) {
 		return nil, fmt.Errorf("create a sandbox: %w", err)
 	}
 	defer closeAll(theirs...)
+	s.grew = p.relieve
 	s.maxThreads = int(p.room.Threads / 3 * 2) // so that no one guest can take them all
 	p.mu.Lock()
 	if p.live != nil {

@@ -29,6 +29,8 @@ type Sandbox struct {
 	sentry       *sentry
 	pager        *pager.Pager
 	link, output *os.File
+	maxThreads   int
+	grew         func() // see relieveEvery
 
 	taken, started atomic.Bool
 	score          atomic.Int64 // see rank
@@ -48,7 +50,6 @@ type Sandbox struct {
 	cpus        float64
 	tick        time.Duration // silenceTick, but for tests
 	diskStalled func() bool
-	maxThreads  int
 	refusals    int
 	thawed      chan struct{} // closed by Freeze; nil while frozen
 }
@@ -239,6 +240,7 @@ func (s *Sandbox) watchLocked() {
 	go func() {
 		tick := time.NewTicker(watchEvery)
 		defer tick.Stop()
+		least, _ := s.pager.Size() // since grew was last called
 		for over, ticks := 0, 1; ; ticks++ {
 			select {
 			case <-thawed:
@@ -248,6 +250,10 @@ func (s *Sandbox) watchLocked() {
 			case <-tick.C:
 			}
 			resident, absent := s.pager.Size()
+			if least = min(least, resident); resident-least >= relieveEvery {
+				least = resident
+				s.grew()
+			}
 			if s.rank(resident); resident+absent <= s.limit {
 				over = 0
 			} else {
@@ -263,7 +269,7 @@ func (s *Sandbox) watchLocked() {
 
 func (s *Sandbox) outOfMemory() error {
 	if s.group.OOMKilled() && !s.group.HitMemoryLimit() {
-		return fmt.Errorf("%w: the node's machine had no more, though its template allows %d MiB", ErrOutOfMemory, s.limit>>20)
+		return errMachineFull
 	}
 	return fmt.Errorf("%w: its template allows %d MiB; raise --memory", ErrOutOfMemory, s.limit>>20)
 }
