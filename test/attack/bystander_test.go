@@ -81,6 +81,16 @@ func (u usage) String() string {
 	return fmt.Sprintf("%d MiB of heap, %d descriptors, %d threads, %d MiB in sockets", u.heap/mib, u.descriptors, u.threads, u.sockets/mib)
 }
 
+func folderSize(dir string) (sum int64) {
+	filepath.Walk(dir, func(_ string, info os.FileInfo, err error) error {
+		if err == nil { // or else it has just been collected
+			sum += info.Size()
+		}
+		return nil
+	})
+	return sum
+}
+
 // most is what no attack may make the node hold. It is far below what any of them tries to.
 var most = usage{heap: 384 * mib, descriptors: 600, threads: 300, sockets: 128 * mib}
 

@@ -99,10 +99,27 @@ func TestFloods(t *testing.T) {
 	r := newHogRig(t, 3<<30, 3000)
 	template := r.template(t, small)
 	r.attack(t, "stdout and stderr", template, func(t *testing.T, a actor) {
-		contains(t, "writing", a.call("/stdout", "n", "16"), "done")
+		began := time.Now()
+		contains(t, "writing", a.call("/stdout", "n", "12"), "done")
+		if took := time.Since(began); took < time.Second { // a slow machine only helps
+			t.Errorf("the node took 12 MiB in %v", took)
+		}
 		a.call("/shout")
 		a.sleeps()
 		contains(t, "writing after a sleep", a.call("/stdout", "n", "2"), "done")
+	})
+	r.attack(t, "a disk that is rewritten", template, func(t *testing.T, a actor) {
+		for range 10 {
+			a.call("/forget")
+			contains(t, "writing", a.call("/disk", "n", "30"), "done")
+			a.must("/pause")
+		}
+		for ctx := patient(t); folderSize(r.node.Dir+"/store") > 150*mib; time.Sleep(100 * time.Millisecond) {
+			check(t, ctx.Err())
+		}
+		if size := folderSize(r.node.Dir + "/store"); size < 30*mib {
+			t.Errorf("the store has only %d bytes", size)
+		}
 	})
 	r.attack(t, "an endless answer", template, func(t *testing.T, a actor) {
 		resp, err := a.Open(patient(t), http.MethodGet, client.ActorPath(a.id, "/endless?n=1000"), waits, nil)
@@ -153,11 +170,11 @@ func TestNetworkFloods(t *testing.T) {
 		contains(t, "connecting", a.call("/unread", "n", "1000", "to", fmt.Sprint(site, ":", shortPort)), "step 256")
 	})
 	r.attack(t, "queries", template, func(t *testing.T, a actor) {
-		began := time.Now()
+		began, before := time.Now(), len(heard.with("flood"))
 		contains(t, "asking", a.call("/queries", "n", "20000"), "done")
 		a.sleeps()
 		// A slow machine only loosens this bound.
-		if n, took := len(heard.with("flood")), time.Since(began); float64(n) > 256+200*took.Seconds() {
+		if n, took := len(heard.with("flood"))-before, time.Since(began); float64(n) > 256+200*took.Seconds() {
 			t.Errorf("the node's resolver got %d queries in %v", n, took)
 		}
 	})

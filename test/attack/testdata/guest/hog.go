@@ -69,6 +69,7 @@ func init() {
 		return errors.Join(err, syscall.Close(fd))
 	})
 	hog("/disk", func(int, *http.Request) error { return grow("/hog") })
+	handle("/forget", func(*http.Request) (any, error) { return "done", os.RemoveAll("/hog") })
 	hog("/read", func(int, *http.Request) error {
 		f, err := os.Open("/hog")
 		for buf := make([]byte, mib); err == nil; {
@@ -108,8 +109,14 @@ func init() {
 		return err
 	})
 	hog("/stdout", func(i int, _ *http.Request) error {
-		_, err := syscall.Write(1+i%2, noise())
-		return err
+		for rest := noise(); len(rest) > 0; { // os.File would hide an EAGAIN
+			n, err := syscall.Write(1+i%2, rest)
+			if err != nil && err != syscall.EINTR {
+				return err
+			}
+			rest = rest[max(n, 0):]
+		}
+		return nil
 	})
 	handle("/shout", func(*http.Request) (any, error) {
 		go func() {
