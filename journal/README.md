@@ -12,6 +12,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [guest-network](guest-network.md): a TCP/IP stack in the node, and why not a TAP device
 - [distrust](distrust.md): attacking it as a sentry that is taken over, a hostile image and a stranger
 - [agent](agent.md): streams that outlast a move; and [base](base.md): when the ready template is made, first commands, and tools against native
+- [egress](egress.md): wildcards, the cluster's own addresses and CDNs; and [hogs](hogs.md): what gave way under attack, and cgroup v2
 - [intact](intact.md): real programs through hundreds of sleeps
 - [processor-models](processor-models.md): waking on another make of processor
 

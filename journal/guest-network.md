@@ -48,7 +48,7 @@ A guest caches addresses, sleeps for a week, and wakes on another node. Passing 
 "addresses that this guest was told", saved with the checkpoint, and the addresses would go stale. So each allowed name
 gets a made-up address, numbered from the template's list, and the node resolves the name when the guest connects. That needs
 no state, no query leaves the machine, and the check against rebinding sees the address that is really dialled.
-The price is that there are no wildcards.
+Wildcards came later, and do need a table: see [egress](egress.md).
 
 ## Wrong guesses
 
