@@ -144,7 +144,19 @@ func (r *Registry) Workspaces(ctx context.Context, q WorkspaceQuery, limit int) 
 			return found, "", nil
 		}
 	}
-	return found, hex.EncodeToString(cursor), nil
+	return found, hex.EncodeToString(hideOthers(cursor, q.Prefix)), nil
+}
+
+// hideOthers returns a cursor that has the same place among the ids with a prefix, and names no other.
+func hideOthers(cursor []byte, prefix string) []byte {
+	switch age, id := cursor[:8:8], string(cursor[8:]); {
+	case strings.HasPrefix(id, prefix):
+		return cursor
+	case id < prefix:
+		return age
+	default:
+		return append(age, 0xff)
+	}
 }
 
 // ageAt is where a key of the index has its age, and then its id.

@@ -3,6 +3,7 @@ package registry
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -119,4 +122,42 @@ func TestAWorkspaceIsInABackup(t *testing.T) {
 	must(Restore(ctx, []string{addr}, keys, bytes.NewReader(file.Bytes()), nil))
 	found := first(dial(t, addr).Workspaces(ctx, WorkspaceQuery{Metadata: map[string]string{"user": "ann"}}, 10))
 	equal(t, "what is listed", found, []Workspace{w})
+}
+
+func TestAPageThatEndsAmongOthersNamesNoneOfThem(t *testing.T) {
+	r, ctx := start(t)
+	// More than one call looks at, four to a microsecond. A prefix with no hyphen walks them all.
+	var puts []*pb.RequestOp
+	var want []actor.ID
+	for i := range pagesPerCall*entriesPerPage/4 + 100 {
+		started := noon.Add(-time.Duration(i) * time.Microsecond)
+		for _, name := range []string{"a-secret", "b-secret", "y-secret", "z-secret"} {
+			puts = append(puts, put(labelKey("")+be64(age(started))+fmt.Sprint(name, i), nil))
+		}
+		if mine := (Workspace{ID: actor.ID(fmt.Sprint("mine", i)), Started: started, Ends: noon}); i < 50 || i > pagesPerCall*entriesPerPage/4-50 {
+			want = append(want, addWorkspace(ctx, r, mine).ID)
+		}
+	}
+	for some := range slices.Chunk(puts, 120) {
+		must(r.run(ctx, some...))
+	}
+	q := WorkspaceQuery{Prefix: "mine"}
+	for _, q.OldestFirst = range []bool{false, true} {
+		var got []actor.ID
+		for q.After = ""; ; {
+			page, after, err := r.Workspaces(ctx, q, 1000)
+			check(err)
+			for _, w := range page {
+				got = append(got, w.ID)
+			}
+			if text := must(hex.DecodeString(after)); bytes.Contains(text, []byte("secret")) {
+				t.Errorf("the next token is %q", text)
+			}
+			if q.After = after; after == "" {
+				break
+			}
+		}
+		equal(t, fmt.Sprintf("%+v", q), got, want)
+		slices.Reverse(want)
+	}
 }
