@@ -19,6 +19,9 @@ import (
 // soonest keeps a guest from waking itself in a tight loop.
 const soonest = time.Second
 
+// maxNamed bounds the work for one response. It is well above what an actor may have.
+const maxNamed = 256
+
 // addTimers returns the names that the response speaks of. An *actor.Error refuses them all, and the answer goes on.
 func (x *exchange) addTimers(h http.Header) (names []string, err error) {
 	names, timers, err := parseTimers(h.Values(peer.HeaderTimer), time.Now())
@@ -50,6 +53,9 @@ func parseTimers(lines []string, now time.Time) (names []string, timers []actor.
 			name, when, _ := strings.Cut(strings.TrimSpace(item), "=")
 			if err := actor.CheckName("timer name", name); err != nil {
 				return nil, nil, err
+			}
+			if len(names) == maxNamed {
+				return nil, nil, actor.Errorf(actor.TooLarge, "a response names at most %d timers", maxNamed)
 			}
 			if slices.Contains(names, name) {
 				return nil, nil, actor.Errorf(actor.BadRequest, "timer %s is named twice", name)
