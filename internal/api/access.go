@@ -65,7 +65,9 @@ func (s *server) admit(r *http.Request, g token.Grant) (_ *http.Request, stop fu
 	if err := share.take(share.cost(r)); err != nil {
 		return nil, nil, err
 	}
-	door.Of(r).Admit()
+	if door.Of(r).Admit(); !g.Admin() {
+		door.Of(r).SetToll(s.budget.backlog(g))
+	}
 	ctx, end := s.Tokens.While(tracing.WithParent(r.Context(), r.Header), g)
 	if r = r.WithContext(context.WithValue(ctx, grantKey{}, g)); r.ContentLength != 0 {
 		r.Body = &counted{ReadCloser: r.Body, share: share, unpaid: maxBody}

@@ -14,6 +14,8 @@ import (
 const (
 	// requestCost is for a request's goroutines and buffers, and its connection's.
 	requestCost = 32 << 10
+	// backlogCost is for what piles up, here and on the actor's node, behind a client that does not take its answer.
+	backlogCost = 5 << 19
 	// leastBudget lets a limited token send the largest body.
 	leastBudget = 2*maxBody + 32<<20
 	// adminWeight is how many times what is free an admin may hold.
@@ -51,7 +53,7 @@ type share struct {
 
 // open returns an empty share. Tokens that were minted from an issued one count as that one, or minting would be a way to more.
 func (b *budget) open(g token.Grant) *share {
-	s := &share{budget: b, caller: cmp.Or(g.ID(), "/"+g.Name), weight: 1}
+	s := &share{budget: b, caller: cmp.Or(g.Payer, g.ID(), "/"+g.Name), weight: 1}
 	if g.Admin() {
 		s.weight = adminWeight
 	}
@@ -86,6 +88,14 @@ func (s *share) end() {
 		delete(b.held, s.caller)
 	}
 	s.bytes, s.ended = 0, true
+}
+
+// backlog is a limited token's toll. An admin pays none, since to break off an answer is worse than a 429.
+func (b *budget) backlog(g token.Grant) door.Toll {
+	return func() (func(), error) {
+		s := b.open(g)
+		return s.end, s.take(backlogCost)
+	}
 }
 
 // counted is a body whose bytes are paid for as they are read. No handler keeps more than maxBody of one.

@@ -30,7 +30,7 @@ func (d *daemon) warmMemory() int64 { return d.Memory / 16 }
 // requestMemory is the most for the requests in progress, and crowdMemory for the other connections.
 // Neither is set aside: they are part of the heap, which is weighed, and taken from the guests' part.
 func (d *daemon) requestMemory() int64 { return min(d.Memory/8, 1<<30) }
-func (d *daemon) crowdMemory() int64   { return min(max(d.Memory/16, 64<<20), 1<<30) }
+func (d *daemon) crowdMemory() int64   { return min(max(d.Memory/16, 256<<20), 1<<30) }
 
 func (d *daemon) spares() int { return int(min(int64(d.Workers), 16, 1+d.Memory/(256<<20))) }
 

@@ -29,6 +29,7 @@ type Conn struct {
 
 	bufferEnd atomic.Pointer[byte] // of the server's latest buffer
 	deadline  atomic.Bool          // a handler has set its own for writes
+	toll      atomic.Pointer[Toll]
 
 	// Only the server's goroutine changes these.
 	handled atomic.Bool // the request in hand has got as far as the handler
@@ -73,6 +74,14 @@ func (c *Conn) Await(ctx context.Context) error {
 // Pass says that the request has its place, or needs none.
 func (c *Conn) Pass() { c.passed.Store(true) }
 
+// A Toll is paid while a write waits for the client. If it cannot be, the write waits only for unpaid.
+type Toll func() (refund func(), _ error)
+
+const unpaid = time.Second
+
+// SetToll holds until the end of the answer.
+func (c *Conn) SetToll(t Toll) { c.toll.Store(&t) }
+
 // idle follows an answer.
 func (c *Conn) idle() {
 	if c.head = c.head[:0]; cap(c.head) > 4<<10 {
@@ -81,10 +90,11 @@ func (c *Conn) idle() {
 	c.body = nil
 	c.handled.Store(false)
 	c.deadline.Store(false)
-	c.loiter()
+	c.toll.Store(nil)
 	c.idled.Store(now())
 	c.fate.Store(undecided)
 	c.passed.Store(false)
+	c.loiter() // last, or to make room could reset it, with its answer unsent
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
@@ -124,7 +134,7 @@ func (c *Conn) write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// SetWriteDeadline implements net.Conn. With no deadline, each write has the door's Stall.
+// SetWriteDeadline implements net.Conn. With no deadline, a write fails once the client has taken nothing for the door's Stall.
 func (c *Conn) SetWriteDeadline(t time.Time) error {
 	c.deadline.Store(!t.IsZero())
 	return c.Conn.SetWriteDeadline(t)

@@ -12,6 +12,9 @@ import (
 // A connection costs its goroutine and buffers, and for each byte of a head the copies that are made of it.
 const plainCost, tlsCost, byteCost = 24 << 10, 64 << 10, 4
 
+// Past an ordinary head, each byte counts so many times. So large heads get only that part of the room that connections need.
+const ordinaryHead, headWeight = 4 << 10, 4
+
 // crowd is the connections that are not at work for a token: new, idle, half way through a head, or refused.
 // Anybody can make those, so when they hold too much, the door closes some.
 type crowd struct {
@@ -25,6 +28,7 @@ type crowd struct {
 type tab struct {
 	mu    sync.Mutex
 	bytes int64 // 0 while it is not in the crowd
+	read  int64 // since it joined the crowd
 	since moment
 	known bool // it has shown a token before
 	gone  bool
@@ -67,7 +71,7 @@ func (c *Conn) Admit() { c.change(func(t *tab) { t.bytes, t.known = 0, true }) }
 func (c *Conn) leave() { c.change(func(t *tab) { t.bytes, t.gone = 0, true }) }
 
 func (c *Conn) loiter() {
-	c.change(func(t *tab) { t.bytes, t.since = c.door.connCost(), now() })
+	c.change(func(t *tab) { t.bytes, t.read, t.since = c.door.connCost(), 0, now() })
 	c.door.thin()
 }
 
@@ -75,7 +79,8 @@ func (c *Conn) loiter() {
 func (c *Conn) owe(n int) {
 	c.change(func(t *tab) {
 		if t.bytes > 0 {
-			t.bytes += int64(n) * byteCost
+			t.read += int64(n)
+			t.bytes = c.door.connCost() + byteCost*(t.read+(headWeight-1)*max(0, t.read-ordinaryHead))
 		}
 	})
 	c.door.thin()
@@ -111,7 +116,7 @@ func (d *Door) thin() {
 		c := key.(*Conn)
 		c.change(func(t *tab) {
 			if t.bytes > 0 {
-				all = append(all, candidate{c, t.rank(d), t.bytes, t.since})
+				all = append(all, candidate{c, t.rank(), t.bytes, t.since})
 			}
 		})
 	}
@@ -129,7 +134,7 @@ func (d *Door) thin() {
 		_, unseen := c.arrival()
 		closing := false
 		c.change(func(t *tab) {
-			closing = t.bytes > 0 && t.since == c.since && (!unseen || c.passed.Load() || t.large(d))
+			closing = t.bytes > 0 && t.since == c.since && (!unseen || c.passed.Load() || t.large())
 			if closing {
 				t.bytes, t.gone = 0, true
 			}
@@ -148,11 +153,11 @@ func (d *Door) thin() {
 	}
 }
 
-// large reports whether the connection has sent more than an ordinary head.
-func (t *tab) large(d *Door) bool { return t.bytes > d.connCost()+byteCost*(16<<10) }
+// large reports whether the connection has sent far more than an ordinary head.
+func (t *tab) large() bool { return t.read > 4*ordinaryHead }
 
-func (t *tab) rank(d *Door) int {
-	if t.known && !t.large(d) {
+func (t *tab) rank() int {
+	if t.known && !t.large() {
 		return regular
 	}
 	return stranger

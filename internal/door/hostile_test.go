@@ -244,3 +244,46 @@ func BenchmarkSweep(b *testing.B) {
 		d.sweep()
 	}
 }
+
+// answering returns both ends of a connection whose request has been let in.
+func (g *rig) answering() (client *net.TCPConn, server *Conn) {
+	client = g.dial()
+	c, err := g.door.Accept()
+	g.check(err)
+	g.Cleanup(func() { c.Close() })
+	server = c.(*Conn)
+	server.handled.Store(true)
+	server.Admit()
+	return client, server
+}
+
+func TestMakingRoomLosesNoAnswer(t *testing.T) {
+	t.Parallel()
+	g := newRig(t)
+	client, server := g.answering()
+	_, err := io.WriteString(server, "answer")
+	g.check(err)
+	g.door.Memory = 1
+	server.idle()
+	if got, err := io.ReadAll(client); string(got) != "answer" || err != nil { // a reset drops what is yet to be sent
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestAReaderThatGoesOnIsNotCutOff(t *testing.T) {
+	t.Parallel()
+	g := newRig(t)
+	g.door.Stall = time.Hour
+	client, server := g.answering()
+	const size = 64 << 20
+	go func() {
+		server.Write(make([]byte, size))
+		server.Close()
+	}()
+	first, err := io.CopyN(io.Discard, client, 1<<20)
+	g.check(err)
+	g.check(server.socket.SetWriteDeadline(time.Now())) // as if the write had begun an hour ago
+	if rest, err := io.Copy(io.Discard, client); first+rest != size {
+		t.Errorf("got %d bytes of %d: %v", first+rest, size, err)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -66,16 +67,52 @@ func (s *socket) Read(p []byte) (n int, err error) {
 // Write is also called by TLS in the middle of a read or a close. A client that does not take those bytes may hold up nobody.
 func (s *socket) Write(p []byte) (int, error) {
 	if s.conn.passed.Load() && !s.closing.Load() {
-		return s.TCPConn.Write(p)
+		return s.writeAll(p)
 	}
-	n := 0
-	_ = s.raw.Control(func(fd uintptr) { n, _ = unix.SendmsgN(int(fd), p, nil, nil, unix.MSG_NOSIGNAL) })
-	if n = max(n, 0); n == len(p) {
+	n := s.writeNow(p)
+	if n == len(p) {
 		return n, nil
 	}
 	s.conn.Pass()
 	s.Close()
 	return n, io.ErrShortWrite
+}
+
+// writeNow writes what the kernel has room for.
+func (s *socket) writeNow(p []byte) (n int) {
+	_ = s.raw.Control(func(fd uintptr) { n, _ = unix.SendmsgN(int(fd), p, nil, nil, unix.MSG_NOSIGNAL) })
+	return max(n, 0)
+}
+
+// writeAll goes on past the door's deadline while the client takes anything. The kernel
+// lets a writer go on only when a third of its buffer is free, which takes a slow reader minutes.
+func (s *socket) writeAll(p []byte) (sent int, _ error) {
+	if toll := s.conn.toll.Load(); toll != nil {
+		if sent = s.writeNow(p); sent == len(p) {
+			return sent, nil
+		}
+		refund, err := (*toll)()
+		if err != nil {
+			_ = s.SetWriteDeadline(time.Now().Add(unpaid))
+			n, err := s.TCPConn.Write(p[sent:])
+			if err != nil {
+				_ = s.SetLinger(0) // or the kernel would go on holding its part
+			}
+			return sent + n, err
+		}
+		defer refund()
+	}
+	for {
+		n, err := s.TCPConn.Write(p[sent:])
+		if sent += n; !errors.Is(err, os.ErrDeadlineExceeded) || s.conn.deadline.Load() {
+			return sent, err
+		}
+		info, _ := s.info()
+		left := s.conn.door.Stall - time.Duration(info.Last_data_sent)*time.Millisecond
+		if left <= 0 || s.SetWriteDeadline(time.Now().Add(left)) != nil {
+			return sent, err
+		}
+	}
 }
 
 // info returns what the kernel knew at some moment. A closed connection has nothing to tell.

@@ -19,6 +19,8 @@ const (
 	ScopeRead   Scope = "read"   // the status of every actor, node and template, but nothing inside an actor
 	ScopePrefix Scope = "prefix" // anything to the actors whose ids begin with Name
 	ScopeActor  Scope = "actor"  // anything to the actor whose id is Name
+	// ScopeInside is for the access token of the sandbox Name. Only E2B's calls into that sandbox take it.
+	ScopeInside Scope = "inside"
 )
 
 // Grant is what a token allows. The zero Grant allows nothing.
@@ -29,6 +31,8 @@ type Grant struct {
 	// Line has the ids of the issued tokens that this one descends from, and then its own if it was issued.
 	// To revoke any of them revokes it.
 	Line []string `json:"l,omitempty"`
+	// Payer names the share of a router's memory that it uses, if it has none of its own. It is in no token.
+	Payer string `json:"-"`
 }
 
 // Admin reports whether it allows everything.
@@ -89,6 +93,8 @@ func (g Grant) String() string {
 		return fmt.Sprintf("only for the actors whose ids begin with %q", g.Name)
 	case ScopeActor:
 		return fmt.Sprintf("only for actor %q", g.Name)
+	case ScopeInside:
+		return fmt.Sprintf("only for the commands, files and ports of sandbox %q", g.Name)
 	}
 	return "for nothing"
 }

@@ -302,3 +302,56 @@ func TestOneTokenCannotStarveTheOthers(t *testing.T) {
 	expect(t, "200", other, "POST "+client.ActorPath(victim, "x"), strings.Repeat("x", 32<<20))
 	expect(t, "200", r.admin(t), "POST "+client.ActorPath(victim, "x"), strings.Repeat("x", 32<<20))
 }
+
+// A busy client may make thousands of connections before it gets to write on the first.
+func TestABurstOfConnectionsIsNoCrowd(t *testing.T) {
+	t.Parallel()
+	r := own(t, 1, "--node-memory", "512MiB", "--stall", "1h")
+	conns := make([]*wire, 4000)
+	for i := range conns {
+		conns[i] = r.dial(t, 0)
+	}
+	call := head("GET /healthz", r.Info().Token) + "\r\n"
+	conns[len(conns)-1].write(call).expect("200") // so all have been taken
+	for _, w := range conns {
+		w.write(call).expect("200")
+	}
+}
+
+func TestUnreadAnswersCountAgainstTheirToken(t *testing.T) {
+	t.Parallel()
+	r := own(t, 1, "--node-memory", "1GiB", "--stall", "1h")
+	id := r.actor(t, "flood")
+	token := r.token(t, client.Scope{Actor: id}, 0).Token
+	expect(t, "200", r.admin(t), "POST "+client.ActorPath(id, "sh"), `python3 -c '
+import os, socket, time
+server, conns, data = socket.create_server(("", 9000)), [], bytes(1 << 20)
+if os.fork() == 0:
+    server.setblocking(False)
+    while True:
+        try:
+            c = server.accept()[0]
+            c.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 65536)
+            c.send(b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n")
+            c.setblocking(False)
+            conns.append(c)
+        except OSError:
+            for c in conns:
+                try: c.send(data)
+                except OSError: pass
+            time.sleep(.001)' >/dev/null 2>&1`)
+	for range 80 {
+		_, err := r.dial(t, 0).write(head("GET "+client.ActorPath(id, "x"), token) + "Torpor-Port: 9000\r\n\r\n").in.Peek(1)
+		check(t, err)
+	}
+	eventually(t, func() error {
+		cut := 0
+		if found := regexp.MustCompile(`"broken_off"} (\d+)`).FindSubmatch(send(t, r.admin(t), "GET /metrics", "").Body); found != nil {
+			cut, _ = strconv.Atoi(string(found[1]))
+		}
+		if cut < 40 {
+			return fmt.Errorf("the node holds %d answers of 2 MiB each, for a token whose share is 80 MiB", 80-cut)
+		}
+		return nil
+	})
+}
