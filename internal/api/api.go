@@ -163,7 +163,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// The guest's path is none of our business, so it goes round the mux, which would clean it.
 	if id, target, ok := splitCall(r); ok {
 		r.Header.Del("Authorization") // the guest never sees the token
-		s.fail(w, r, s.call(w, r, id, target))
+		s.fail(w, r, s.call(confined{w, r.URL, id}, r, id, target))
 		return
 	}
 	if at := r.URL.EscapedPath(); path.Clean("/"+at) != strings.TrimSuffix(at, "/") {
