@@ -53,8 +53,8 @@ func (s *server) snapshot(w http.ResponseWriter, r *http.Request) error {
 	if err := mayUseSnapshot(r, body.Name); err != nil {
 		return err
 	}
-	if body.Name == base.Name && !grantOf(r).Admin() { // it would be everybody's default
-		return actor.Errorf(actor.Forbidden, "only an admin may make the template %s: pick another name", base.Name)
+	if err := base.MayTake(grantOf(r), body.Name); err != nil {
+		return err
 	}
 	return s.makeOffspring(w, r, actor.Offspring{Snapshot: body.Name}, map[string]any{"name": body.Name})
 }

@@ -15,10 +15,19 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/rootfs"
+	"github.com/torpor-dev/torpor/internal/token"
 )
 
 // Name is the ready template's.
 const Name = "base"
+
+// MayTake refuses the ready template's name to a snapshot that is not an admin's, since it would be everybody's default.
+func MayTake(g token.Grant, name string) error {
+	if name == Name && !g.Admin() {
+		return actor.Errorf(actor.Forbidden, "only an admin may make the template %s: pick another name", Name)
+	}
+	return nil
+}
 
 // Files returns the path of the ready template's files. bin is the folder of the torpor program.
 func Files(bin string) (string, error) {

@@ -142,7 +142,7 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 func born(ws registry.Workspace, id actor.ID, g token.Grant) registry.Workspace {
 	now := time.Now().UTC()
 	ws.ID, ws.Started, ws.Ends = id, now, now.Add(ws.Life)
-	ws.Paused, ws.Told, ws.Grants = false, 0, []token.Grant{g.For(id)}
+	ws.Paused, ws.Told, ws.Grants = false, 0, []token.Grant{inside(g, id)}
 	return ws
 }
 

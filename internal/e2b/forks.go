@@ -1,6 +1,7 @@
 package e2b
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/base"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/token"
@@ -112,7 +114,7 @@ func (s *Server) snapshot(w http.ResponseWriter, r *http.Request, g token.Grant)
 	} else if err = actor.CheckName("snapshot name", name); err == nil && !g.Allows(actor.ID(name)) {
 		err = foreignSnapshot(g, name)
 	}
-	if err != nil {
+	if err = cmp.Or(err, base.MayTake(g, name)); err != nil {
 		return err
 	}
 	created, err := s.beget(r.Context(), ws, actor.Offspring{Snapshot: name})

@@ -121,7 +121,8 @@ func (s *Server) portGrant(r *http.Request, to address, ws registry.Workspace) (
 		}
 	}
 	if ws.Public != nil && *ws.Public {
-		return token.Grant{Scope: token.ScopeActor, Name: string(ws.ID)}, nil
+		// One share for all of a prefix, or to make sandboxes would be a way to more.
+		return token.Grant{Scope: token.ScopeActor, Name: string(ws.ID), Payer: "public " + string(ws.ID[:len(ws.ID)-idLength])}, nil
 	}
 	for _, g := range ws.Grants {
 		access := s.Tokens.Mint(g)
@@ -132,7 +133,7 @@ func (s *Server) portGrant(r *http.Request, to address, ws registry.Workspace) (
 	}
 	refusal := error(actor.Errorf(actor.Forbidden, "this port needs credentials: %s", advice))
 	for _, text := range texts {
-		g, err := s.check(r.Context(), text, advice)
+		g, err := s.checkInside(r.Context(), text, advice)
 		if err == nil && g.Allows(to.id) {
 			return g, nil
 		} else if actor.CodeOf(err) == actor.NotDelivered {

@@ -24,7 +24,7 @@ const (
 
 // rest is what a stream knows of its idleness.
 type rest struct {
-	attached, outputAt time.Time
+	attached, outputAt, lookedAt time.Time
 
 	idle      bool      // the agent's last word
 	quietFrom time.Time // since then it has been idle, with no request after requests
@@ -37,6 +37,8 @@ func (s *stream) mayRest(ctx context.Context, idle bool) error {
 	if s.idle = idle; !idle {
 		return nil
 	}
+	_ = sleep(ctx, pollEvery-time.Since(s.lookedAt)) // a guest may send keepalives without pause
+	s.lookedAt = time.Now()
 	_, rec, err := s.load(ctx, s.ws.ID)
 	if err != nil || !was || rec.Seq != s.requests {
 		s.quietFrom, s.requests = time.Now(), rec.Seq

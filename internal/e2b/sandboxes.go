@@ -74,10 +74,28 @@ func (s *Server) change(ctx context.Context, ws registry.Workspace, change func(
 	return now, err
 }
 
+// inside returns the grant of an access token. That gets handed on, and may never expire. As a token for the
+// actor, it could put off the timeout, and once the sandbox was gone, make a new actor of any template.
+func inside(g token.Grant, id actor.ID) token.Grant {
+	if g = g.For(id); g.Scope == token.ScopeActor {
+		g.Scope = token.ScopeInside
+	}
+	return g
+}
+
+// checkInside is check, for a call into a sandbox.
+func (s *Server) checkInside(ctx context.Context, text, advice string) (token.Grant, error) {
+	g, err := s.check(ctx, text, advice)
+	if g.Scope == token.ScopeInside {
+		g.Scope = token.ScopeActor
+	}
+	return g, err
+}
+
 // access is the answer that lets a client into a sandbox. Its tokens end when the API key does.
 func (s *Server) access(r *http.Request, g token.Grant, ws registry.Workspace) map[string]any {
 	s.signers.note(ws)
-	text := s.Tokens.Mint(g.For(ws.ID))
+	text := s.Tokens.Mint(inside(g, ws.ID))
 	return map[string]any{"sandboxID": ws.ID, "templateID": ws.Template, "clientID": "torpor", "envdVersion": agentVersion,
 		"envdAccessToken": text, "trafficAccessToken": trafficToken(ws, text), "domain": domainOf(r, ws, text)}
 }
@@ -109,14 +127,14 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	if err != nil {
 		return err
 	}
-	status, ours := http.StatusOK, s.Tokens.Mint(g.For(ws.ID))
+	status, ours := http.StatusOK, s.Tokens.Mint(inside(g, ws.ID))
 	ws, err = s.change(r.Context(), ws, func(ws *registry.Workspace) error {
 		if isPaused(*ws) {
 			status = http.StatusCreated
 		}
 		resume(ws, life)
 		others := slices.DeleteFunc(ws.Grants, func(old token.Grant) bool { return s.Tokens.Mint(old) == ours })
-		ws.Grants = append(others[max(0, len(others)-maxGrants+1):], g.For(ws.ID))
+		ws.Grants = append(others[max(0, len(others)-maxGrants+1):], inside(g, ws.ID))
 		return nil
 	})
 	if err != nil {

@@ -23,13 +23,16 @@ import (
 // served lately, and then those of the newest. Anybody can ask for that, so it is bounded, and done for one at a time.
 const (
 	recentSigners, newestSigners = 5000, 2000
-	// searchRest follows each search of the registry.
+	// searchRest is the least time between two searches of the registry.
 	searchRest = 100 * time.Millisecond
 )
 
 // signers remembers between one and two times recentSigners sandboxes.
 type signers struct {
 	turn chan struct{}
+	// These are guarded by turn. One search of the registry serves all who were waiting when it began.
+	newest   []token.Grant
+	searched time.Time
 
 	mu         sync.Mutex
 	young, old map[actor.ID][]token.Grant
@@ -127,22 +130,27 @@ func (s *Server) signedBy(r *http.Request, id actor.ID) (string, error) {
 }
 
 func (s *Server) search(ctx context.Context, sig signature) (string, error) {
+	arrived, known := time.Now(), &s.signers
 	select {
-	case s.signers.turn <- struct{}{}:
+	case known.turn <- struct{}{}:
 	case <-ctx.Done():
 		return "", actor.Errorf(actor.Overloaded, "too many signed URLs are being looked up: add &sandbox=ID, or try again")
 	}
-	rest := time.Duration(0)
-	defer func() { time.AfterFunc(rest, func() { <-s.signers.turn }) }()
-	if text := s.signer(sig, s.signers.grants()); text != "" {
+	defer func() { <-known.turn }()
+	if text := s.signer(sig, known.grants()); text != "" {
 		return text, nil
 	}
-	rest = searchRest
-	newest, _, err := s.Registry.Workspaces(ctx, registry.WorkspaceQuery{}, newestSigners)
-	for _, ws := range newest {
-		if text := s.signer(sig, ws.Grants); text != "" {
-			return text, nil
+	if known.searched.Before(arrived) {
+		_ = sleep(ctx, searchRest-time.Since(known.searched)) // the search fails too
+		began := time.Now()
+		newest, _, err := s.Registry.Workspaces(ctx, registry.WorkspaceQuery{}, newestSigners)
+		if err != nil {
+			return "", err
+		}
+		known.newest, known.searched = nil, began
+		for _, ws := range newest {
+			known.newest = append(known.newest, ws.Grants...)
 		}
 	}
-	return "", err
+	return s.signer(sig, known.newest), nil
 }

@@ -79,7 +79,7 @@ func (s *Server) agentGrant(r *http.Request, id actor.ID) (_ actor.ID, g token.G
 			return "", g, err
 		}
 	}
-	if g, err = s.check(r.Context(), text, "connect to the sandbox again, for a new "+headerAccess); err != nil {
+	if g, err = s.checkInside(r.Context(), text, "connect to the sandbox again, for a new "+headerAccess); err != nil {
 		return "", g, err
 	}
 	if id == "" && g.Scope == token.ScopeActor {
