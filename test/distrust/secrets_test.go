@@ -2,10 +2,16 @@ package distrust
 
 import (
 	"bytes"
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"io/fs"
+	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,7 +25,11 @@ import (
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 
 	"github.com/torpor-dev/torpor/client"
+	torpor "github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/member"
+	"github.com/torpor-dev/torpor/internal/trust"
 )
 
 // secrets are texts to look for, each with what it is.
@@ -58,6 +68,57 @@ func purposes(t *testing.T) (all []string) {
 	return all
 }
 
+// addHiddenKeys adds those whose purposes are not in the source: the one that signs tokens, and that of an actor's packs.
+func (s secrets) addHiddenKeys(a *actor, keys *trust.Keys, limited string) {
+	t, info := a.t, a.rig.Info()
+	addr, err := member.AddrIn(filepath.Join(info.Processes[0].Dir, "registry"))
+	if members := info.Role(cluster.RoleRegistry); len(members) > 0 {
+		addr, err = members[0].Addr, nil
+	}
+	check(t, err)
+	r, err := registry.Connect(t.Context(), []string{addr}, keys, "", nil)
+	check(t, err)
+	defer r.Close()
+
+	signing := keys.Derive("tokens of " + r.Identity())
+	signed, signature, _ := strings.Cut(limited, ".")
+	mac := hmac.New(sha256.New, signing)
+	if mac.Write([]byte(signed)); base64.RawURLEncoding.EncodeToString(mac.Sum(nil)) != signature {
+		t.Fatal("tokens are signed with another key")
+	}
+	s.addKey("the key that signs tokens", signing)
+
+	rec, _, err := r.Get(t.Context(), torpor.ID(a.id))
+	check(t, err)
+	own, err := hkdf.Expand(sha256.New, keys.Derive("packs"), "owner"+string(rec.UID[:]), 32)
+	check(t, err)
+	s.addKey("the key of an actor's packs", own)
+}
+
+// addSandbox sends E2B's secrets through a router. The guest has no agent, so they get no further, and the calls fail.
+func (s secrets) addSandbox(a *actor) {
+	call := func(method, path, body string, header http.Header) []byte {
+		header.Set("Torpor-Wait", patience.String())
+		resp, err := a.Do(a.t.Context(), method, path, header, strings.NewReader(body))
+		check(a.t, err)
+		return resp.Body
+	}
+	variable := newWord()
+	s[variable] = "a sandbox's variable"
+	if said := call("POST", "/sandboxes", `{"templateID": "guest", "envVars": {"KEY": "`+variable+`"}}`, http.Header{"X-Api-Key": {a.Token}}); !bytes.Contains(said, []byte("no guest agent")) {
+		a.t.Errorf("the variable did not get as far as the guest: %s", said)
+	}
+	var box struct{ SandboxID, EnvdAccessToken, TrafficAccessToken string }
+	check(a.t, json.Unmarshal(call("POST", "/sandboxes", `{"templateID": "guest", "timeout": 3600}`, http.Header{"X-Api-Key": {a.Token}}), &box))
+	defer a.DeleteActor(a.t.Context(), box.SandboxID)
+	sum := sha256.Sum256([]byte("x:read::" + box.EnvdAccessToken))
+	link := base64.RawStdEncoding.EncodeToString(sum[:])
+	s[box.EnvdAccessToken], s[box.TrafficAccessToken] = "an access token", "a traffic token"
+	s[link], s[url.QueryEscape(link)] = "a link's signature", "a link's signature"
+	call("GET", "/files?path=x&signature=v1_"+url.QueryEscape(link), "", http.Header{})
+	call("GET", "/", "", http.Header{"E2b-Sandbox-Id": {box.SandboxID}, "E2b-Sandbox-Port": {"1"}, "E2b-Traffic-Access-Token": {box.TrafficAccessToken}})
+}
+
 // othersCanRead reports whether a user who is not the owner can get from dir to a file, and read it.
 func othersCanRead(dir, path string) bool {
 	for need := fs.FileMode(0o044); path != dir; path, need = filepath.Dir(path), 0o011 {
@@ -91,6 +152,8 @@ func TestSecretsStayWhereTheyBelong(t *testing.T) {
 		limited, err := a.CreateToken(t.Context(), client.Scope{Actor: a.id}, time.Hour, "")
 		check(t, err)
 		all[limited.Token] = "a limited token"
+		all.addHiddenKeys(a, keys, limited.Token)
+		all.addSandbox(a)
 		_, err = client.New(a.URL, limited.Token).Nodes(t.Context())
 		if err == nil {
 			t.Error("an actor's token lists the nodes")
@@ -108,6 +171,12 @@ func TestSecretsStayWhereTheyBelong(t *testing.T) {
 			}
 		}
 		wantNone("what the guest sees", []byte(a.call("/self/")))
+		for _, path := range []string{"/metrics", "/v1/overview", "/v1/members", "/v1/tokens", "/v1/templates", "/v1/actors/" + a.id + "/timeline", "/debug/pprof/goroutine?debug=1"} {
+			resp, err := a.Do(t.Context(), "GET", path, http.Header{"Torpor-Wait": {patience.String()}}, nil)
+			check(t, err)
+			check(t, resp.Err())
+			wantNone(path, resp.Body)
+		}
 		withinReach(t, a.sentry(), func(place string, data []byte) { wantNone("a sandbox's "+place, data) })
 
 		// Members keep the environment that their operator gave them. What they start gets none of it.
