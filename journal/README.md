@@ -35,6 +35,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 
 **Operation**
 - [drain](drain.md): streams, holds and a closing port in a rolling restart; and failover when the leader dies too
+- [security-review](security-review.md): what a tenant, a guest and a stranger could still do
 - [deploying](deploying.md): the guide, followed under systemd on five machines
 
 **Speed**

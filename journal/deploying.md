@@ -28,6 +28,12 @@ The registry's leader was on the machine in at least four of the eight restarts.
 fault's times on the machine that it struck. The guests' own timestamps show those two machines' clocks 5 to 22 and 9 to 26 ms behind the recorder's.
 With the faults moved by the middle of those ranges, the same history passes. `verify judge --help` now says whose clock to use.
 
+**A reviewer's verdict: likely, but not proved, so do not count this run as a pass.** Judging the same files again gave the same failure, and the same pass after the move.
+But the amount was chosen after the failure was seen, and the record only bounds it. Those clocks also drifted, by about 1 ms in 30 s. Around the first refusal, which came 3.8 ms late, the clock was at least
+5.4 ms behind, so that one is explained. Around the second, which came 12.5 ms late, it was 8.6 to 25.5 ms behind. With the faults moved by only the least amounts, the judge still fails that one.
+What speaks for the clocks is the code: a node listens before it tells systemd that it is ready, and that router answered a request that was sent 2 ms later.
+Nobody else can check any of this, since neither the history nor the faults are kept here. A new run should note its faults on the recorder's machine. No other check objected, and none of the figures above depends on the move.
+
 With the load over, systemd restarted a node and a store server after SIGKILL, reported a store server that could not start, and on the way to a shutdown stopped the node first.
 
 ## Where the guide misled us
