@@ -28,7 +28,7 @@ Counted by `TestAWakeReadsNoOutput`, for a tiny checkpoint and text that compres
 
 A crashed guest commits no checkpoint, but its node does make one transaction, *abandon*, which holds only if the incarnation was still the
 actor's. So 8 KiB ride on it, encrypted, under a key of their own: the record is rewritten by every request.
-If every one of 2,000,000 actors crashed with so much to say, that would fill the registry's 16 GiB. There is an alert, and no other bound.
+If every one of 2,000,000 actors crashed with so much to say, that would fill the registry's 16 GiB. So they share 65,536 slots by hash, which is 512 MiB at most.
 
 ## Joining three sources
 

@@ -148,7 +148,7 @@ func (r *Registry) deleteIf(ctx context.Context, id actor.ID, check func(agenda)
 		if err = cmp.Or(err, check(timers)); err != nil {
 			return actor.Record{}, err
 		}
-		ops := do(del(key), del(userKey(rec.UID)), delSpan(entriesOf(rec.UID)), delSpan(lostOf(rec.UID)), del(wordsKey(rec.UID)), put(tombstone, ours))
+		ops := do(del(key), del(userKey(rec.UID)), delSpan(entriesOf(rec.UID)), delSpan(lostOf(rec.UID)), del(wordsKey(rec)), put(tombstone, ours))
 		sameWorkspace, drops, err := r.dropWorkspace(ctx, id)
 		if err != nil {
 			return actor.Record{}, err
@@ -187,9 +187,9 @@ func (r *Registry) deleteIf(ctx context.Context, id actor.ID, check func(agenda)
 	}
 }
 
-// LastWords returns the latest lease.Step.LastWords of an actor, or nil.
-func (r *Registry) LastWords(ctx context.Context, uid actor.UID) ([]byte, error) {
-	resp, err := r.read(ctx, get(wordsKey(uid)))
+// LastWords returns the latest lease.Step.LastWords of an actor, or nil. Another's may have taken their slot.
+func (r *Registry) LastWords(ctx context.Context, rec actor.Record) ([]byte, error) {
+	resp, err := r.read(ctx, get(wordsKey(rec)))
 	if err != nil {
 		return nil, err
 	}

@@ -30,7 +30,7 @@ const (
 	agendaPrefix      = "w/"  // UID → an actor's timers
 	duePrefix         = "x/"  // SHARE TIME UID → ID; when an agenda is next due
 	agendaEndPrefix   = "y/"  // a hash of ID → nothing; written when such an actor's last timer goes
-	wordsPrefix       = "z/"  // UID → the end of the output of its last guest that crashed, encrypted
+	wordsPrefix       = "z/"  // SLOT UID → the end of the output of its last guest that crashed, encrypted
 	tokenPrefix       = "tk/" // ID → a token that was issued
 	revokedPrefix     = "tr/" // ID → nothing; that token is revoked
 	revokedChangedKey = "trc" // → nothing; written with each revocation
@@ -81,7 +81,6 @@ func recordKey(id actor.ID) string   { return recordPrefix + string(id) }
 func buildKey(uid actor.UID) string  { return buildPrefix + string(uid[:]) }
 func ownerKey(uid actor.UID) string  { return ownerPrefix + string(uid[:]) }
 func agendaKey(uid actor.UID) string { return agendaPrefix + string(uid[:]) }
-func wordsKey(uid actor.UID) string  { return wordsPrefix + string(uid[:]) }
 func familyKey(uid actor.UID) string { return familyPrefix + string(uid[ownBytes:]) }
 func usersOf(uid actor.UID) span     { return prefixed(userPrefix + string(uid[ownBytes:])) }
 func userKey(uid actor.UID) string   { return usersOf(uid).from + string(uid[:ownBytes]) }
@@ -129,3 +128,11 @@ func agendaEndKey(id actor.ID) string { return agendaEndPrefix + bucketOf(id) }
 func bucketOf(id actor.ID) string {
 	return string(binary.BigEndian.AppendUint16(nil, uint16(crc32.ChecksumIEEE([]byte(id))%1024)))
 }
+
+// wordsSlot holds the last words of one actor at a time, so that two million crashes cannot fill
+// the registry. There are 65,536, and the actors that share one also share their batch key.
+func wordsSlot(rec actor.Record) span {
+	return prefixed(wordsPrefix + bucketOf(rec.ID) + string([]byte{rec.UID[0] % 64}))
+}
+
+func wordsKey(rec actor.Record) string { return wordsSlot(rec).from + string(rec.UID[:]) }

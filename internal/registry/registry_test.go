@@ -404,3 +404,31 @@ func TestEveryLostRangeIsKeptOutsideTheRecord(t *testing.T) {
 	must(r.Delete(ctx, "a"))
 	equal(t, "the pages of a deleted actor", len(first(r.page(ctx, prefixed(lostPrefix), 1))), 0)
 }
+
+func TestLastWordsShareAFixedNumberOfSlots(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	var ids []actor.ID
+	for i := 0; len(ids) < 65; i++ { // one more than their bucket has slots
+		if id := actor.ID(fmt.Sprint("a", i)); bucketOf(id) == bucketOf("a") {
+			ids = append(ids, id)
+		}
+	}
+	var recs []actor.Record
+	latest := map[span]actor.ID{}
+	for _, id := range ids {
+		s := lease.Abandon(activate(t, r, id, ann))
+		s.LastWords = []byte(id)
+		recs = append(recs, first(r.Apply(ctx, s)))
+		latest[wordsSlot(s.Record)] = id
+	}
+	for _, rec := range recs {
+		want := ""
+		if latest[wordsSlot(rec)] == rec.ID {
+			want = string(rec.ID)
+		}
+		equal(t, "the last words", string(must(r.LastWords(ctx, rec))), want)
+		must(r.Delete(ctx, rec.ID))
+	}
+	equal(t, "the words left", len(first(r.page(ctx, prefixed(wordsPrefix), 1))), 0)
+}

@@ -107,7 +107,8 @@ func stepTxn(s lease.Step, value []byte) *pb.TxnRequest {
 		txn.Success = append(txn.Success, put(lostKey(uid, s.Record.LostPages-1), encodeLost(s.LostPage)))
 	}
 	if s.LastWords != nil {
-		txn.Success = append(txn.Success, put(wordsKey(uid), s.LastWords))
+		slot, ours := wordsSlot(s.Record), wordsKey(s.Record)
+		txn.Success = append(txn.Success, delSpan(span{slot.from, ours}), put(ours, s.LastWords), delSpan(slot.beyond(ours)))
 	}
 	if s.WantEntries {
 		txn.Success = append(txn.Success, getSpan(entriesOf(uid)))
