@@ -46,3 +46,10 @@ as a systemd service with `Delegate=yes`. The code for v2 needed no change: dele
 - **KVM was there, and did not work.** Nested in our virtual machine it never got past the BIOS in 40 s, where emulation boots in 3. So it always emulates, a wake takes 4 s or more, and it is not part of `make test`.
 - **One run hung, and that was the emulator.** The kernel patches its own code when the first CPU quota is set and when the last is lifted. A shell loop that did only that hung the machine within 100 turns.
   With a quota on the service, which never binds, it did 3,000.
+
+The host's load was 100 to 380 throughout. The target's default set then passed in 11 minutes. Most of the other attacks passed in separate runs, as did the tests of
+`internal/sandbox`, but for one that takes it for granted that no processor has 3DNow!, which the emulated one does. These did not:
+
+- The hog of inodes had not reached its limit after ten minutes, and failed for that. It takes 7 to 14 s unemulated. The test of open files comes after it, and was not run to its end.
+- The flood of queries was cut off by our own time limit.
+- Once, a template's first boot missed its 30 s.

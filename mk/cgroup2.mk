@@ -1,6 +1,6 @@
 # `make test-cgroup2` makes the attacks of test/attack on Debian's kernel, under systemd, with only cgroup v2.
 # That machine is emulated, and slow. So by default it makes those that lean on cgroups, with their sleeps
-# and wakes, which takes some minutes. RUN=. makes them all, and wants an hour of an idle machine.
+# and wakes, which took 11 minutes on a busy machine. RUN=. makes them all: see journal/hogs.md.
 .PHONY: test-cgroup2 vm-tools
 
 test-cgroup2: RUN = TestMemoryHogs/(anonymous|tmpfs|pipes)|TestDiskAndProcessorHogs/(forks|spin)|TestASmallMachine/(forks|anonymous)
