@@ -7,18 +7,28 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// busyTicks is how much processor time, in hundredths of a second, an idle process may use between two keepalives.
-const busyTicks = 5
+const (
+	// verdictLife is how long one judgement serves all keepalives. It reads all of /proc, so one for each stream would cost their square.
+	verdictLife = 1500 * time.Millisecond
+	// busyTicks is how much processor time, in hundredths of a second, idle processes may use between two judgements.
+	busyTicks = 5
+)
 
-// idleness judges, at each keepalive of a response, whether all the processes that somebody follows are only waiting for
+// idleness judges, for keepalives, whether all the processes that somebody follows are only waiting for
 // a request or for input. If so, their clients may hang up, let the actor sleep, and resume later. In doubt it says no.
 type idleness struct {
-	processes       func() []*process
-	ticks, messages uint64 // in all, as of the last keepalive
+	processes func() []*process
+
+	mu              sync.Mutex // taken before all others
+	at              time.Time  // of the last judgement
+	idle            bool
+	ticks, messages uint64 // in all
 }
 
 func (a *Agent) running() []*process {
@@ -28,22 +38,30 @@ func (a *Agent) running() []*process {
 }
 
 func (i *idleness) judge() bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if time.Since(i.at) < verdictLife {
+		return i.idle
+	}
 	var ticks, messages uint64
-	idle, all := true, tasks()
+	idle, sessions := true, map[int][]task{}
+	for _, t := range tasks() {
+		sessions[t.session] = append(sessions[t.session], t)
+	}
 	for _, p := range i.processes() {
 		count, followed := p.progress()
 		if !followed {
 			continue
 		}
-		session := slices.DeleteFunc(slices.Clone(all), func(t task) bool { return t.session != p.PID })
+		session := sessions[p.PID]
 		for _, t := range session {
 			ticks += t.ticks
 		}
 		messages, idle = messages+count, idle && p.waits(session)
 	}
-	idle = idle && messages == i.messages && ticks-i.ticks <= busyTicks
-	i.ticks, i.messages = ticks, messages
-	return idle
+	i.idle = idle && messages == i.messages && ticks-i.ticks <= busyTicks
+	i.at, i.ticks, i.messages = time.Now(), ticks, messages
+	return i.idle
 }
 
 // progress counts the messages of a process's streams that have a response.

@@ -28,10 +28,10 @@ const (
 
 // stream is the messages on their way to one client.
 type stream struct {
-	named     bool
-	processes func() []*process // all the agent's
-	done      chan struct{}     // closed once no message will be added
-	pushing   sync.Mutex        // taken before mu
+	named    bool
+	idleness *idleness     // the agent's
+	done     chan struct{} // closed once no message will be added
+	pushing  sync.Mutex    // taken before mu
 
 	mu        sync.Mutex
 	changed   chan struct{} // closed and replaced at each change
@@ -177,7 +177,6 @@ func (s *stream) serve(c *call, after uint64, keepalive string) error {
 		return err
 	}
 	defer s.detach(c)
-	idleness := idleness{processes: s.processes}
 	var ping <-chan time.Time
 	if every := c.duration("Keepalive-Ping-Interval", time.Second); every > 0 && keepalive != "" {
 		ticker := time.NewTicker(every)
@@ -205,7 +204,7 @@ func (s *stream) serve(c *call, after uint64, keepalive string) error {
 		select {
 		case <-changed:
 		case <-ping:
-			if !r.stopped && c.r.Header.Get(protocol.HeaderIdle) != "" && idleness.judge() {
+			if !r.stopped && c.r.Header.Get(protocol.HeaderIdle) != "" && s.idleness.judge() {
 				r.frames = protocol.AppendFrame(r.frames, 0, []byte(`{"idle":true,`+keepalive[1:]))
 			} else if !r.stopped {
 				r.frames = protocol.AppendFrame(r.frames, 0, []byte(keepalive))

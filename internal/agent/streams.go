@@ -20,7 +20,7 @@ const (
 
 // streams finds streams by name.
 type streams struct {
-	processes func() []*process
+	idleness idleness
 
 	mu    sync.Mutex // taken before a stream's
 	named []namedStream
@@ -34,7 +34,7 @@ type namedStream struct {
 
 // open makes a stream, which is not remembered if name is empty.
 func (t *streams) open(name, keepalive string) (*stream, error) {
-	s := &stream{named: name != "", processes: t.processes, done: make(chan struct{}), changed: make(chan struct{}), leftAt: time.Now()}
+	s := &stream{named: name != "", idleness: &t.idleness, done: make(chan struct{}), changed: make(chan struct{}), leftAt: time.Now()}
 	if name == "" {
 		return s, nil
 	} else if len(name) > maxStreamName {
