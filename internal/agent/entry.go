@@ -40,9 +40,19 @@ func (d describer) describe(path string) (*protocol.Entry, error) {
 		e.Type = protocol.TypeFolder
 	case fs.ModeSymlink:
 		e.Type = protocol.TypeSymlink
-		e.SymlinkTarget, err = os.Readlink(path)
+		if e.SymlinkTarget, err = os.Readlink(path); !filepath.IsAbs(e.SymlinkTarget) {
+			e.SymlinkTarget = targetOf(path, e.SymlinkTarget)
+		}
 	}
 	return e, err
+}
+
+// targetOf makes a link's relative target absolute, as E2B does. A client would otherwise take it from its home.
+func targetOf(link, target string) string {
+	if resolved, err := filepath.EvalSymlinks(link); err == nil {
+		return resolved
+	}
+	return filepath.Join(filepath.Dir(link), target)
 }
 
 func (d describer) user(id uint32) string {

@@ -78,7 +78,7 @@ func TestFiles(t *testing.T) {
 	for _, e := range list {
 		listed = append(listed, fmt.Sprint(strings.TrimPrefix(e.Path, "/home/user/a/"), ">", e.SymlinkTarget, len(e.Metadata)))
 	}
-	equal(t, "the list", fmt.Sprint(listed), "[c>0 c/d>0 f>0 f/one>0 link>b0]")
+	equal(t, "the list", fmt.Sprint(listed), "[c>0 c/d>0 f>0 f/one>0 link>/home/user/a/b0]")
 
 	equal(t, "init", b.raw("POST", "init", `{"envVars": {"A": "b"}, "defaultUser": "root", "defaultWorkdir": "/tmp"}`).Status, 204)
 	equal(t, "the defaults", b.sh(`echo $A $USER $PWD`), "b root /tmp")

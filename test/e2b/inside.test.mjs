@@ -69,6 +69,12 @@ describe('inside a sandbox', { concurrency: 3 }, () => {
     for (const call of ['read', 'list', 'getInfo']) await assert.rejects(files[call]('missing'), { name: 'FileNotFoundError' })
   })
 
+  it('says where a symlink leads', async (t) => {
+    const box = await create(t)
+    await run(box, 'mkdir d; touch f; ln -s ../f d/link')
+    assert.equal((await box.files.getInfo('d/link')).symlinkTarget, '/home/user/f')
+  })
+
   it('takes and gives files that are larger than a request', async (t) => {
     const box = await create(t)
     const [large, medium] = [randomBytes(66 << 20), randomBytes(8 << 20)]
