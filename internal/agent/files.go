@@ -125,9 +125,6 @@ func (a *Agent) upload(c *call) (err error) {
 	return err
 }
 
-// formEscapes undoes what browsers and Node do to the name of a file in a form.
-var formEscapes = strings.NewReplacer("%22", `"`, "%0A", "\n", "%0D", "\r")
-
 func (u *upload) saveParts(path string, parts *multipart.Reader) error {
 	for {
 		part, err := parts.NextRawPart()
@@ -136,16 +133,15 @@ func (u *upload) saveParts(path string, parts *multipart.Reader) error {
 		} else if err != nil {
 			return malformed(err)
 		}
-		// Not part.FileName, which drops the folders.
-		_, params, err := mime.ParseMediaType(part.Header.Get("Content-Disposition"))
+		name, isFile, err := protocol.FileOf(part.Header.Get("Content-Disposition"))
 		switch {
 		case err != nil:
 			return malformed(err)
-		case params["name"] != "file":
+		case !isFile:
 		case path != "" && len(u.written) > 0:
 			return protocol.Errorf(protocol.InvalidArgument, "several files cannot share one path")
 		default:
-			if err := u.save(cmp.Or(path, formEscapes.Replace(params["filename"])), part); err != nil {
+			if err := u.save(cmp.Or(path, name), part); err != nil {
 				return err
 			}
 		}

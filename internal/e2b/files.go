@@ -1,15 +1,8 @@
 package e2b
 
 import (
-	"bytes"
-	"cmp"
-	"compress/gzip"
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
-	"mime"
-	"mime/multipart"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -18,13 +11,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/door"
 	"github.com/torpor-dev/torpor/internal/peer"
-)
-
-const (
-	// partSize is how much of an upload a router holds at a time. Each part is a request.
-	partSize = 4 << 20
-	// maxListing bounds the answer to an upload of many files.
-	maxListing = 16 << 20
 )
 
 // files passes on only the parameters that a signature covers.
@@ -96,86 +82,4 @@ func (v *visit) download(ctx context.Context, out *frames, req peer.Request) err
 		req.Header.Set("If-Range", first.Header.Get("Etag"))
 		req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", from+sent, to))
 	}
-}
-
-// upload is one that is too large for a request, or of unknown size.
-type upload struct {
-	*visit
-	out    *frames
-	header http.Header
-	params url.Values
-
-	written []json.RawMessage
-	listing int // bytes in written
-}
-
-func (u *upload) run(ctx context.Context, body io.Reader) (err error) {
-	switch encoding := u.header.Get("Content-Encoding"); encoding {
-	case "gzip":
-		if body, err = gzip.NewReader(body); err != nil {
-			return unreadable(err)
-		}
-	case "", "identity":
-	default:
-		return actor.Errorf(actor.BadRequest, "an upload may be compressed with gzip, not with %.40q", encoding)
-	}
-	kind, options, _ := mime.ParseMediaType(u.header.Get("Content-Type")) // anything else is the file itself
-	u.header.Del("Content-Encoding")
-	u.header.Set("Content-Type", "application/octet-stream")
-	given := u.params.Get("path")
-	if kind != "multipart/form-data" {
-		return u.file(ctx, given, body)
-	}
-	for form := multipart.NewReader(body, options["boundary"]); err == nil && !u.out.begun; {
-		part, failed := form.NextRawPart()
-		if failed == io.EOF {
-			break
-		} else if failed != nil {
-			return unreadable(failed)
-		}
-		// FileName would drop the folders.
-		if _, about, _ := mime.ParseMediaType(part.Header.Get("Content-Disposition")); part.FormName() == "file" {
-			err = u.file(ctx, cmp.Or(given, about["filename"]), part)
-		}
-	}
-	return err
-}
-
-// file writes one file, in parts that say where they go, and so may be sent twice. If the agent refuses one, the client gets that answer.
-func (u *upload) file(ctx context.Context, path string, content io.Reader) error {
-	u.params.Set("path", path)
-	for offset := 0; ; offset += partSize {
-		var part bytes.Buffer // a new one, since a request that has been given up may still be reading the last
-		if _, err := part.ReadFrom(io.LimitReader(content, partSize)); err != nil {
-			return unreadable(err)
-		}
-		if err := u.stillRunning(ctx); err != nil {
-			return err
-		}
-		u.params.Set("offset", strconv.Itoa(offset))
-		a, err := u.ask(ctx, peer.Request{Method: http.MethodPost, Target: filesPath + "?" + u.params.Encode(), Header: u.header, Body: part.Bytes()}, nil)
-		if code := actor.CodeOf(err); (offset > 0 || u.written != nil) && (code == actor.NotDelivered || code == actor.Overloaded) {
-			return actor.Errorf(actor.Unconfirmed, "only part of the upload was written (%v): send it again", err)
-		} else if err != nil {
-			return err
-		}
-		var entries []json.RawMessage
-		if a.Status != http.StatusOK || json.Unmarshal(a.Body, &entries) != nil {
-			return u.out.pass(a)
-		}
-		if part.Len() < partSize {
-			if u.listing += len(a.Body); u.listing > maxListing {
-				return actor.Errorf(actor.TooLarge, "the upload has too many files: send fewer at a time")
-			}
-			u.written = append(u.written, entries...)
-			return nil
-		}
-	}
-}
-
-func unreadable(err error) error {
-	if actor.CodeOf(err) != "" {
-		return err
-	}
-	return actor.Errorf(actor.BadRequest, "the upload could not be read: %v", err)
 }

@@ -4,7 +4,7 @@ import { once } from 'node:events'
 import http from 'node:http'
 import { describe, it } from 'node:test'
 import { Sandbox } from 'e2b'
-import { create, eventually, request, routers, run, sha256, terminal, unhurried, via } from './rig.mjs'
+import { actorOf, create, eventually, request, routers, run, sha256, terminal, unhurried, via } from './rig.mjs'
 
 describe('inside a sandbox', { concurrency: 3 }, () => {
   it('runs commands', async (t) => {
@@ -67,6 +67,25 @@ describe('inside a sandbox', { concurrency: 3 }, () => {
     await watch.stop()
     assert.equal(await files.exists('d/e/f'), false)
     for (const call of ['read', 'list', 'getInfo']) await assert.rejects(files[call]('missing'), { name: 'FileNotFoundError' })
+  })
+
+  it('writes many files in few requests, in order, and each under its own name', async (t) => {
+    const box = await create(t)
+    const odd = ['a"b', 'a\\"b', 'a\\;b', 'new\nline', 'ends\\', 'ü %20+#?']
+    const large = 'x'.repeat(1 << 20)
+    const files = [
+      ...odd.flatMap((name) => [{ path: `small/${name}`, data: name }, { path: `large/${name}`, data: large }]),
+      ...Array.from({ length: 450 }, (_, n) => ({ path: `many/${n}`, data: `${n}\n` })),
+      ...['first', large, 'last'].map((data) => ({ path: 'twice', data })),
+    ]
+    const before = (await actorOf(box)).epoch
+    assert.deepEqual((await box.files.write(files)).map((f) => f.path), files.map((f) => `/home/user/${f.path}`))
+    assert.ok((await actorOf(box)).epoch - before < 100)
+    assert.equal(await run(box, 'cd many; cat $(seq 0 449) | cmp - <(seq 0 449) && cat ../twice'), 'last')
+    for (const name of odd) {
+      await box.files.write(`alone/${name}`, name)
+      assert.deepEqual([await box.files.read(`small/${name}`), await box.files.read(`alone/${name}`)], [name, name])
+    }
   })
 
   it('says where a symlink leads', async (t) => {
