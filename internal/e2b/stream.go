@@ -110,8 +110,8 @@ func (s *stream) run(ctx context.Context, req peer.Request) error {
 		case lostOnTheWay(ctx, err):
 			s.opened, err = true, s.regain(ctx, s.node)
 		}
-		if actor.CodeOf(err) == actor.StateLost && s.seq > 0 && s.idle {
-			return errCrashed // nobody may be listening, so the next call is told too
+		if code := actor.CodeOf(err); (code == actor.StateLost || code == actor.RolledBack) && s.seq > 0 {
+			return errCrashed // the SDK keeps quiet about a handle that nobody waits for, so the next call is told too
 		} else if err != nil {
 			return s.explain(ctx, s.ws, err)
 		}

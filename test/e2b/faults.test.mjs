@@ -29,6 +29,7 @@ describe('faults', () => {
 
     assert.equal((await fetch(`${process.env.RESTART}/node-2`, { method: 'POST' })).status, 200)
     await assert.rejects(command.wait(), /data_loss.*rolled back/)
+    await assert.rejects(run(told, 'echo ran > note'), /data_loss.*rolled back/, 'nobody need have waited for that handle')
     assert.equal(await run(told, 'echo $KEPT $(cat note)'), 'yes saved')
 
     await assert.rejects(lost.wait())
@@ -40,7 +41,12 @@ describe('faults', () => {
   it('keeps its variables through a crash that comes at once', async (t) => {
     for (const KEPT of ['few', 'many'.repeat(5000)]) {
       const box = await create(t, { envs: { KEPT } })
-      await assert.rejects(run(box, 'kill -ABRT 1; sleep infinity', { user: 'root' }), /data_loss/)
+      let begun = false // if the crash is quicker than the handle, the start itself is told
+      await assert.rejects(box.commands.run('kill -ABRT 1; sleep infinity', { user: 'root', background: true, ...unhurried }).then((handle) => {
+        begun = true
+        return handle.wait()
+      }), /data_loss/)
+      if (begun) await assert.rejects(run(box, 'true'), /data_loss/)
       assert.equal(await run(box, 'echo $KEPT'), KEPT)
     }
   })
