@@ -77,7 +77,7 @@ type Server struct {
 // New returns a Server.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux()}
-	s.signers.turn, s.streams.open = make(chan struct{}, 1), map[actor.UID]map[chan struct{}]context.CancelCauseFunc{}
+	s.signers.turn, s.streams.open = make(chan struct{}, 1), map[actor.UID]map[*stream]bool{}
 	s.handle("POST /sandboxes", s.create)
 	s.handle("POST /v2/sandboxes", s.create)
 	s.handle("GET /v2/sandboxes", s.list)

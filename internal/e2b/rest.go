@@ -2,9 +2,14 @@ package e2b
 
 import (
 	"context"
+	"encoding/json"
+	"path"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/peer"
 )
 
 // An open response keeps an actor on its worker. That is right for a build, and wrong for a shell at its prompt or a server
@@ -16,6 +21,8 @@ const (
 	// quietFor is how long a stream must have been idle, and its actor without a request.
 	quietFor  = time.Second
 	firstLook = 15 * time.Second
+	// awaitedFor bounds what it costs to take a server for a command in the foreground.
+	awaitedFor = 10 * time.Minute
 
 	pollEvery = 50 * time.Millisecond
 	// After a cut, an actor has leaveGrace to be saved and released, and then moveGrace to be woken by whoever moves it.
@@ -26,15 +33,27 @@ const (
 type rest struct {
 	attached, outputAt, lookedAt time.Time
 
-	idle      bool      // the agent's last word
+	idle      bool      // as of the last keepalive
 	quietFrom time.Time // since then it has been idle, with no request after requests
 	requests  actor.Seq
+
+	awaitedUntil time.Time
+	overtaken    atomic.Bool // the sandbox has had a later call through this router
+}
+
+// await notes a command that has a timeout. To be late would be to fail it, and a test that listens on a port looks just like
+// a server. So it is taken to be in the foreground, whatever the agent says, until its client goes on to another call.
+func (r *rest) await(first peer.Request) {
+	var start protocol.Start
+	if path.Base(first.Target) == "Start" && len(first.Body) > frameHead && json.Unmarshal(first.Body[frameHead:], &start) == nil && start.PTY == nil {
+		r.awaitedUntil = time.Now().Add(awaitedFor)
+	}
 }
 
 // mayRest follows a keepalive, and returns errIdle if the stream should be parked.
 func (s *stream) mayRest(ctx context.Context, idle bool) error {
 	was := s.idle
-	if s.idle = idle; !idle {
+	if s.idle = idle && (s.overtaken.Load() || time.Now().After(s.awaitedUntil)); !s.idle {
 		return nil
 	}
 	_ = sleep(ctx, pollEvery-time.Since(s.lookedAt)) // a guest may send keepalives without pause

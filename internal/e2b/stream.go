@@ -37,8 +37,10 @@ var (
 // The agent numbers the messages, so each response goes on where the last was cut.
 type stream struct {
 	*visit
-	out  *frames
-	name string
+	out    *frames
+	name   string
+	cancel context.CancelCauseFunc
+	done   chan struct{} // closed at its end
 
 	seq    uint64 // of the last message that the client has
 	size   int
@@ -51,13 +53,14 @@ type stream struct {
 func (v *visit) stream(ctx context.Context, out *frames, first peer.Request) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer v.streams.add(v.ws.UID, cancel)()
+	s := &stream{visit: v, out: out, name: rand.Text(), cancel: cancel, done: make(chan struct{})}
+	defer v.streams.add(s)()
 	if ms, err := strconv.ParseInt(first.Header.Get(protocol.HeaderTimeout), 10, 40); err == nil && ms > 0 {
+		s.await(first)
 		defer time.AfterFunc(time.Duration(ms)*time.Millisecond, func() {
 			cancel(protocol.Errorf(protocol.DeadlineExceeded, "the timeout of %d ms is over", ms))
 		}).Stop()
 	}
-	s := &stream{visit: v, out: out, name: rand.Text()}
 	var pinging sync.WaitGroup
 	pinging.Go(func() { s.keepAlive(ctx, path.Base(first.Target) == "WatchDir") })
 
@@ -212,24 +215,33 @@ func (s *stream) release(ctx context.Context) {
 // streams is this router's open streams, by sandbox.
 type streams struct {
 	mu   sync.Mutex
-	open map[actor.UID]map[chan struct{}]context.CancelCauseFunc // each channel is closed at its stream's end
+	open map[actor.UID]map[*stream]bool
 }
 
-func (s *streams) add(uid actor.UID, cancel context.CancelCauseFunc) (remove func()) {
+func (s *streams) add(st *stream) (remove func()) {
+	uid := st.ws.UID
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.open[uid] == nil {
-		s.open[uid] = map[chan struct{}]context.CancelCauseFunc{}
+		s.open[uid] = map[*stream]bool{}
 	}
-	done := make(chan struct{})
-	s.open[uid][done] = cancel
+	s.open[uid][st] = true
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if delete(s.open[uid], done); len(s.open[uid]) == 0 {
+		if delete(s.open[uid], st); len(s.open[uid]) == 0 {
 			delete(s.open, uid)
 		}
-		close(done)
+		close(st.done)
+	}
+}
+
+// overtake tells a sandbox's streams of a new call.
+func (s *streams) overtake(uid actor.UID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for st := range s.open[uid] {
+		st.overtaken.Store(true)
 	}
 }
 
@@ -237,9 +249,9 @@ func (s *streams) add(uid actor.UID, cancel context.CancelCauseFunc) (remove fun
 func (s *streams) end(ctx context.Context, uid actor.UID, why error) {
 	var ending []chan struct{}
 	s.mu.Lock()
-	for done, cancel := range s.open[uid] {
-		cancel(why)
-		ending = append(ending, done)
+	for st := range s.open[uid] {
+		st.cancel(why)
+		ending = append(ending, st.done)
 	}
 	s.mu.Unlock()
 	ctx, cancel := bounded(ctx)

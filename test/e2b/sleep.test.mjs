@@ -76,6 +76,18 @@ describe('sleep', { concurrency: true }, () => {
     await eventually('the log and the event', () => server.stderr.includes('GET /') && names.includes('new'))
   })
 
+  it('keeps a command that listens awake while its client may be waiting for it', async (t) => {
+    const [awaited, called] = await Promise.all([create(t), create(t)])
+    for (const box of [awaited, called]) {
+      const handle = await box.commands.run('python3 -u -m http.server 3000', { background: true, ...unhurried, timeoutMs: 3_600_000 })
+      await eventually('the server', () => handle.stdout.includes('Serving'))
+    }
+    await sleep(3000) // so that the first would be the first to sleep
+    assert.equal((await request('/', { Host: called.getHost(3000) })).status, 200)
+    await eventually('sleep', async () => (await actorOf(called)).state === 'asleep')
+    assert.equal((await actorOf(awaited)).state, 'running')
+  })
+
   it('keeps a silent command going past the limit of its template', async (t) => {
     assert.equal(await run(await create(t, { template: 'brief' }), 'echo before; sleep 13; echo after'), 'before\nafter')
   })
