@@ -19,6 +19,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -56,6 +57,7 @@ type Pool struct {
 	room    cgroup.Room // of group
 
 	spares  chan *Sandbox // a goroutine for each spare waits to send it
+	ready   atomic.Int32  // how many do
 	closing chan struct{}
 	tasks   sync.WaitGroup
 
@@ -141,10 +143,14 @@ func (p *Pool) keepSpare() {
 	for {
 		s, err := p.create(context.Background(), p.current)
 		if err == nil {
+			p.ready.Add(1)
 			select {
 			case p.spares <- s:
+				p.ready.Add(-1)
+				p.holdBack()
 				continue
 			case <-s.Done():
+				p.ready.Add(-1)
 				err = s.Err()
 			}
 		}
@@ -159,6 +165,14 @@ func (p *Pool) keepSpare() {
 			return
 		case <-time.After(time.Second):
 		}
+	}
+}
+
+// holdBack lets the wake that took a spare have the processors before its successor does, as long as plenty are left.
+func (p *Pool) holdBack() {
+	const plenty, longest, step = 8, 500 * time.Millisecond, 20 * time.Millisecond
+	for held := time.Duration(0); held < longest && p.ready.Load() >= plenty; held += step {
+		time.Sleep(step)
 	}
 }
 
