@@ -36,7 +36,7 @@ Each costs 200 to 290 ms of them, 70% in the sandbox, where the largest items ar
 
 We kept the first three changes. Warm is safe here: the agent draws no random numbers, its watchers are counted and its streams named by clients, and every
 other process starts after the clone. Turning off the spinning, or halving the processors, gave nothing that stood out from the drift, and would slow real work.
-[Running a command before the template is saved](base/rehearse.go) gave about 5% with 20 at once, and took one alone from 94 ms to 80. That did not pay for a second way to boot.
+[Running a command before the template is saved](base/rehearse.go) gave about 5% with 20 at once, and took one alone from 94 ms to 80. That did not pay for a second way to boot. [Doing so over several wakes](e2b-speed.md) did.
 
 As it is now, three runs each:
 

@@ -61,7 +61,7 @@ func TestSDK(t *testing.T) {
 		}
 	}
 	var building sync.WaitGroup
-	building.Go(func() { run(t, program, "template", "create", "offline", "--base", "--memory", "2GiB") })
+	building.Go(func() { run(t, program, "template", "create", "offline", "--base", "--warm", "--memory", "2GiB") })
 	building.Go(func() {
 		run(t, program, "template", "create", "brief", "--rootfs", "../../build/rootfs.tar", "--agent", "--max-busy", "12s")
 	})
