@@ -66,7 +66,9 @@ async function creates(row, rounds, envs) {
       const box = await Sandbox.create(opt.template, { envs })
       const create = performance.now() - began
       await command(box, 'echo hello', 'hello\n')
-      note(row, performance.now() - began, box, create)
+      const ms = performance.now() - began
+      note(row, ms, box, create)
+      if (round > 0 && !envs) note('  of those, once nodes have the template', ms, box, create)
       return box
     })
     await Promise.all(boxes.map((box) => box.kill()))
