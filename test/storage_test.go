@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -9,14 +10,19 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/client"
+	nouns "github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/bench/model"
+	"github.com/torpor-dev/torpor/internal/checkpoint"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/trust"
 )
 
 func TestFullDisk(t *testing.T) {
@@ -153,12 +159,20 @@ func testDamage(t *testing.T, r *rig, copies int, pick func(*model.Model, model.
 	bystander.pause(client.DropAll)
 	saved := victim.pause(client.DropAll)
 
-	// The data cannot be compressed, so the store holds it as it is.
-	good := pick(victim.model, req)[1000:1064]
-	bad := bytes.Clone(good)
-	bad[30] ^= 1
-	if n := r.replaceInStore(t, good, bad); n < copies {
-		t.Fatalf("the bytes are in %d of the store's folders, want %d", n, copies)
+	// The data cannot be compressed, so the store holds it in frames of one page.
+	sealed := r.sealedForms(t, pick(victim.model, req)[1000:1064])
+	if len(sealed) == 0 {
+		t.Fatal("the bytes are not in the store")
+	}
+	flipped := func(good []byte) []byte {
+		bad := bytes.Clone(good)
+		bad[30] ^= 1
+		return bad
+	}
+	for _, good := range sealed {
+		if n := r.replaceInStore(t, good, flipped(good)); n < copies {
+			t.Fatalf("the bytes are in %d of the store's folders, want %d", n, copies)
+		}
 	}
 
 	for range 2 {
@@ -172,12 +186,57 @@ func testDamage(t *testing.T, r *rig, copies int, pick func(*model.Model, model.
 	bystander.audit()
 
 	// One good copy is enough.
-	for _, dir := range r.Info().StoreDirs() {
-		if replaceUnder(t, dir, bad, good) {
-			break
+	for _, good := range sealed {
+		for _, dir := range r.Info().StoreDirs() {
+			if replaceUnder(t, dir, flipped(good), good) {
+				break
+			}
 		}
 	}
 	victim.audit()
+}
+
+// sealedForms returns what some bytes of a page have become, in each of the actors' packs that has them.
+func (r *rig) sealedForms(t *testing.T, plain []byte) (forms [][]byte) {
+	secret, err := os.ReadFile(cluster.SecretPath(r.Dir()))
+	check(t, err)
+	keys, err := trust.New(strings.TrimSpace(string(secret)))
+	check(t, err)
+	const header, frame = 64, 1 + nouns.PageSize + 16
+	le, searched := binary.LittleEndian, map[nouns.PackID]bool{}
+	for _, dir := range r.Info().StoreDirs() {
+		eachFile(t, dir, func(path string) error {
+			file, err := os.ReadFile(path)
+			const magic = "TORPORPK"
+			for _, rest := range bytes.Split(file, []byte(magic))[1:] {
+				data := append([]byte(magic), rest...)
+				if len(data) < header {
+					continue
+				}
+				id := nouns.PackID{N: le.Uint32(data[12:]), Owner: nouns.UID(data[16:]), Fence: nouns.Fence(le.Uint64(data[32:]))}
+				if searched[id] || id.Fence == nouns.TemplateFence {
+					continue
+				}
+				searched[id] = true
+				cipher := checkpoint.KeyOf(keys).Cipher(id, le.Uint64(data[40:]))
+				// Nothing says where a frame begins, but it opens at no other place.
+				for at := header; at+frame <= len(data); at++ {
+					if data[at] != 0 {
+						continue
+					}
+					opened := bytes.Clone(data[at:][:frame])
+					if cipher.Open(pack.Ref{Pack: id, Offset: uint32(at), Length: frame}, opened) {
+						if i := bytes.Index(opened, plain); i >= 0 {
+							forms = append(forms, data[at+i:][:len(plain)])
+						}
+						at += frame - 1
+					}
+				}
+			}
+			return err
+		})
+	}
+	return forms
 }
 
 // replaceInStore changes stored bytes in place, and returns the number of the store's folders that had them.

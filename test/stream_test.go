@@ -195,7 +195,8 @@ func TestPeriodicCheckpoints(t *testing.T) {
 				equal(t, "the end of the events", e.readToEnd(), io.EOF)
 
 				// What was said on the stream is safe, and the actor resumes though the stream does not.
-				a.awaitCheckpoint(a.status().Epoch + 1)
+				// The next checkpoint may have been cut already, but not the one after it.
+				a.awaitCheckpoint(a.status().Epoch + 2)
 				a.call("/fatal?crash=exit").refused(http.StatusBadGateway, "interrupted")
 				a.noted("events socket 0 1 2 stop")
 			})
