@@ -125,12 +125,17 @@ func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (s *server) getActor(w http.ResponseWriter, r *http.Request) error {
+// record returns that of the actor in the path.
+func (s *server) record(r *http.Request) (actor.Record, error) {
 	id, err := checkID(r.PathValue("id"))
 	if err != nil {
-		return err
+		return actor.Record{}, err
 	}
-	rec, err := s.Router.Lookup(r.Context(), id)
+	return s.Router.Lookup(r.Context(), id)
+}
+
+func (s *server) getActor(w http.ResponseWriter, r *http.Request) error {
+	rec, err := s.record(r)
 	if err == nil {
 		rec.Lost, err = s.Registry.Lost(r.Context(), rec)
 	}

@@ -12,11 +12,7 @@ func (s *server) getOverview(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (s *server) getTimeline(w http.ResponseWriter, r *http.Request) error {
-	id, err := checkID(r.PathValue("id"))
-	if err != nil {
-		return err
-	}
-	rec, err := s.Router.Lookup(r.Context(), id)
+	rec, err := s.record(r)
 	if err == nil {
 		rec.Lost, err = s.Registry.Lost(r.Context(), rec)
 	}

@@ -8,15 +8,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// record returns that of the actor in the path.
-func (s *server) record(r *http.Request) (actor.Record, error) {
-	id, err := checkID(r.PathValue("id"))
-	if err != nil {
-		return actor.Record{}, err
-	}
-	return s.Router.Lookup(r.Context(), id)
-}
-
 func (s *server) listTimers(w http.ResponseWriter, r *http.Request) error {
 	type timerJSON struct {
 		Name   string       `json:"name"`
