@@ -4,7 +4,7 @@ import { once } from 'node:events'
 import http from 'node:http'
 import { describe, it } from 'node:test'
 import { Sandbox } from 'e2b'
-import { actorOf, create, eventually, request, routers, run, sha256, terminal, unhurried, via } from './rig.mjs'
+import { create, eventually, request, routers, run, sha256, terminal, unhurried, via } from './rig.mjs'
 
 describe('inside a sandbox', { concurrency: 3 }, () => {
   it('runs commands', async (t) => {
@@ -78,9 +78,10 @@ describe('inside a sandbox', { concurrency: 3 }, () => {
       ...Array.from({ length: 450 }, (_, n) => ({ path: `many/${n}`, data: `${n}\n` })),
       ...['first', large, 'last'].map((data) => ({ path: 'twice', data })),
     ]
-    const before = (await actorOf(box)).epoch
+    const seq = async () => (await request('/envs', { 'E2b-Sandbox-Id': box.sandboxId, 'X-Access-Token': box.envdAccessToken })).headers['torpor-seq']
+    const before = await seq()
     assert.deepEqual((await box.files.write(files)).map((f) => f.path), files.map((f) => `/home/user/${f.path}`))
-    assert.ok((await actorOf(box)).epoch - before < 100)
+    assert.ok((await seq()) - before < 100)
     assert.equal(await run(box, 'cd many; cat $(seq 0 449) | cmp - <(seq 0 449) && cat ../twice'), 'last')
     for (const name of odd) {
       await box.files.write(`alone/${name}`, name)
