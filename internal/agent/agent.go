@@ -17,7 +17,7 @@ import (
 
 // Agent is an http.Handler.
 type Agent struct {
-	http.Handler
+	mux          *http.ServeMux
 	templateUser string // UID:GID, or empty
 	streams      streams
 	cpu          cpuMeter
@@ -31,7 +31,7 @@ type Agent struct {
 // New returns an agent. user, as UID:GID, and workdir are the template's, and may be empty.
 func New(user, workdir string) *Agent {
 	mux := http.NewServeMux()
-	a := &Agent{Handler: mux, templateUser: user, defaults: protocol.Init{Workdir: workdir, Envs: map[string]string{}}}
+	a := &Agent{mux: mux, templateUser: user, defaults: protocol.Init{Workdir: workdir, Envs: map[string]string{}}}
 	a.streams.idleness.processes, a.cpu.at = a.running, time.Now()
 	for pattern, h := range map[string]http.HandlerFunc{
 		"POST /process.Process/Start":       streaming(a.start),
@@ -66,6 +66,11 @@ func New(user, workdir string) *Agent {
 		mux.HandleFunc(pattern, h)
 	}
 	return a
+}
+
+func (a *Agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	a.streams.belongTo(r.Header.Get("Torpor-Actor"))
+	a.mux.ServeHTTP(w, r)
 }
 
 func (a *Agent) init(c *call) error {

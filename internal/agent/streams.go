@@ -24,6 +24,7 @@ type streams struct {
 
 	mu    sync.Mutex // taken before a stream's
 	named []namedStream
+	actor string // of the last call
 }
 
 type namedStream struct {
@@ -70,6 +71,24 @@ func (t *streams) forget(name string) {
 		t.named[i].discard()
 		t.named = slices.Delete(t.named, i, i+1)
 	}
+}
+
+// belongTo forgets the streams that a fork or a clone has from its source. Their clients stayed
+// there, so they would only hold their processes up. A watcher that is polled holds up none.
+func (t *streams) belongTo(actor string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if actor == t.actor || actor == "" {
+		return
+	}
+	t.actor = actor
+	t.named = slices.DeleteFunc(t.named, func(s namedStream) bool {
+		polled := s.keepalive == ""
+		if !polled {
+			s.discard()
+		}
+		return !polled
+	})
 }
 
 func (t *streams) sweepLocked(now time.Time) {

@@ -1,0 +1,36 @@
+package agent
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+)
+
+func TestAForkDoesNotWaitForItsSourcesClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := New("", "")
+		callAs := func(actor string) {
+			r := httptest.NewRequest(http.MethodGet, "/health", nil)
+			r.Header.Set("Torpor-Actor", actor)
+			a.ServeHTTP(httptest.NewRecorder(), r)
+			synctest.Wait()
+		}
+		callAs("source")
+		watcher := open(t, &a.streams, "watcher 1")
+		s, _ := a.streams.open("command", processKeepalive)
+		free := make(chan struct{})
+		go func() {
+			defer close(free)
+			for s.push(make([]byte, batch)) {
+			}
+		}()
+		if callAs("source"); s.finished() {
+			t.Error("the source lost its stream")
+		}
+		if callAs("fork"); !s.finished() || watcher.finished() {
+			t.Errorf("in the fork, the command's stream has ended: %v; the watcher: %v", s.finished(), watcher.finished())
+		}
+		<-free
+	})
+}
