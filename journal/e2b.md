@@ -27,7 +27,7 @@ So it watches that one key in etcd. Two parked streams could wake each other for
 ## Crashes between calls
 
 An open stream ends with `data_loss`. But a client that writes a file, and runs a command ten seconds later, has none. We could have put the count in the metadata, where no program looks.
-Instead the workspace keeps the count that a client has been told of, each call expects it, and the first one after a rollback fails, once. An idle handle's error does not count as telling, since nobody may be waiting on it.
+Instead the workspace keeps the count that a client has been told of, each call expects it, and the first one after a rollback fails, once. A handle's error does not count as telling, since nobody may be waiting on it.
 
 ## Listing
 
@@ -52,3 +52,28 @@ Tokens are minted from grants and never stored, so it keeps the grants. A search
 
 At E2B anybody who knows a sandbox's id can reach its ports, and programs hand `getHost()` to a browser. Our ids are in logs and listings. To be public by default would let strangers wake actors; to ask for a header would break those programs.
 But the SDK puts a domain of our choosing after the id, so the secret goes there. It costs a label, which a wildcard certificate does not cover.
+
+## A review by an outsider
+
+We ran E2B's own JavaScript tests (of 2.45, without those that need the internet or a mock) with the package 2.51, on two nodes: 178 of 188 passed. One failure was ours, the symlink below. Three want what we refuse,
+three compare the words of an error, two need DNS for `getHost`, and one expects a check that 2.51 leaves to the server. Then we wrote programs as an agent's author would. The machine had 32 cores, at a load of 10 to 580.
+
+| what went wrong | why | now |
+|---|---|---|
+| **A rollback was hidden.** Write a file, start a background command, crash: the next read gave the old file, with no error | A busy handle's error counted as telling, and the SDK keeps quiet about a handle that nobody waits for | The next call is always told. A foreground command's caller is so told twice, since the wire does not say which it is |
+| **A foreground command was put to sleep, and failed.** It listened on a port and waited 50 s for a timer: `TimeoutError` at 60 s. With a 25 s timer and an eviction at each sleep, it had not ended at 120 s | Above we say that this mistake costs only time. But a command has a timeout, and an evicted guest's timers stand still | A command that has a timeout holds its sandbox until the client makes another call, for 10 minutes at most. Whoever starts a server goes on to use it |
+| **Files were written under other names,** with `%22` for a quote. One that ended in a backslash was not written | The SDK gives no length, so every upload took the router's own path, which did not undo the form's escapes | The router and the agent share one parser |
+| 3,000 small files in one `write` passed the SDK's 60 s, at a load of about 500 | On that path each file was a request | 200 files share one |
+| A command that was running at a fork stopped in the copy, and its timeout killed it | It waited a minute for a reader that had stayed with the source | The agent drops its streams when `Torpor-Actor` changes |
+| With 100 silent commands the agent took 1.4 cores, at a load of 580 | Each stream's keepalive read all of /proc | One judgement serves all: 0.11 cores, though on a quieter machine |
+| `symlinkTarget` was relative | | It is absolute, as at E2B |
+
+Nothing was lost, repeated or run twice in uploads, input, 45 floods at once, and rounds of calls on files and processes, with 3 to 18 forced moves each; nor in `cp` and `exec` under 18 moves.
+24 sandboxes, each with a server and a terminal, shared 8 workers. Afterwards no router had a goroutine in this package, and every worker was free.
+
+What is left:
+
+- A foreground command that listens, is silent, and has `timeoutMs: 0` or a second call beside it, is still taken for a server. We thought of excepting ports that the kernel chose, but gVisor's begin at 16000.
+- A server that has a timeout and is never called now holds its worker until that timeout, or for 10 minutes.
+- By reading: a router that dies in the middle of a `fork` can leave actors that are no sandboxes, and have no timeout.
+- A pause that waits for a stream blocks the `Resume` that the stream needs after each MiB. So a large `cp` stands still for the pause's whole `Torpor-Wait`.

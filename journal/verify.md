@@ -295,6 +295,13 @@ An outsider read each change to an existing test since commit 1d2e910.
 | new, and then changed: the slow stream has 7 ticks a second apart, not 70 | As long, and judged the same. It has fewer bytes in flight. 70 ticks of work could outlast a drain's 30 s on a swamped machine, and be cut rightly |
 | new, and then changed: `TestEachRoleSaysWhenItIsReady` asks again after `not_delivered`; the E2B drain cuts its stream after 1 s | As strict: a `ready` that passes still fails the first, and the second must still lose no output |
 
+Another outsider read two later changes.
+
+| test that was changed | verdict |
+|---|---|
+| `TestCommandsSayWhatToDo` tries `--count 0`, and no longer a missing `--template` | Rightly changed, and as strict. `--template` now defaults to `base`, so the old refusal is gone. The new case is also a refusal of `actor create` that must come before any call, with its own words |
+| `TestALimitedTokenHasNothingElse` names `/healthz` and `/readyz` | Stricter than the version before, in which any call with a `security` of its own was skipped. It skips by name the two that need no token, so a new call cannot excuse itself |
+
 ## Not covered
 
 - A jump of the wall clock and a loss of power need real machines: see [baseline](baseline.md#faults-on-separate-machines). A time namespace shifts only the
