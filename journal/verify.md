@@ -299,7 +299,7 @@ Another outsider read two later changes.
 
 | test that was changed | verdict |
 |---|---|
-| `TestCommandsSayWhatToDo` tries `--count 0`, and no longer a missing `--template` | Rightly changed, and as strict. `--template` now defaults to `base`, so the old refusal is gone. The new case is also a refusal of `actor create` that must come before any call, with its own words |
+| `TestCommandsSayWhatToDo` tries `--count 0`, and no longer a missing `--template` | Rightly changed, and as strict. `--template` now defaults to `base`, so the old refusal is gone. The new case is also a refusal of `actor create` that must come before any call, with its own words. We found no test of the new default, which worked by hand |
 | `TestALimitedTokenHasNothingElse` names `/healthz` and `/readyz` | Stricter than the version before, in which any call with a `security` of its own was skipped. It skips by name the two that need no token, so a new call cannot excuse itself |
 
 ## Not covered
