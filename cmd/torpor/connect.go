@@ -65,7 +65,8 @@ func newClient() (*client.Client, error) {
 	if c.Token == "" {
 		return nil, errors.New("TORPOR_TOKEN is not set\n" + findCluster + ".\nFor another, set TORPOR_URL, and TORPOR_TOKEN from `torpor token create` or `torpor secret token`")
 	}
-	if u, err := url.Parse(c.URL); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+	first, _, _ := strings.Cut(c.URL, ",") // a benchmark takes a list
+	if u, err := url.Parse(first); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, fmt.Errorf("TORPOR_URL is %q\nWrite it as http://HOST:7420 or https://HOST:7420", c.URL)
 	}
 	if file := os.Getenv("TORPOR_CA"); file != "" {
