@@ -67,7 +67,7 @@ def old_token_works(j):
 
 
 def late_word(j, op):
-    e = first(j.ops[op], lambda e: e.get("lines"))
+    e = first(j.ops[op], lambda e: e.get("lines") and e["actor"] in j.final)
     e["lines"].append([0, f"note {e['actor']} 1 {j.own(e['actor'])[-1]['at']} ghost"])
 
 
