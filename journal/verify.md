@@ -302,6 +302,44 @@ Another outsider read two later changes.
 | `TestCommandsSayWhatToDo` tries `--count 0`, and no longer a missing `--template` | Rightly changed, and as strict. `--template` now defaults to `base`, so the old refusal is gone. The new case is also a refusal of `actor create` that must come before any call, with its own words. We found no test of the new default, which worked by hand |
 | `TestALimitedTokenHasNothingElse` names `/healthz` and `/readyz` | Stricter than the version before, in which any call with a `security` of its own was skipped. It skips by name the two that need no token, so a new call cannot excuse itself |
 
+## An eighth check: tokens, timers, forks, streams and drains
+
+An outsider listed [what the documents now promise](verify/README.md), and wrote clients and a judge for it without reading the code.
+`journal/verify/check.sh` runs those, all 22 scenarios and the probe, which needed no change. **No record broke a promise as the documents state it.**
+
+| what | commit | where | calls | commands | faults | rollbacks |
+|---|---|---|---|---|---|---|
+| the scenarios, `--seed 900`, and the probe's 239 claims | 4ee98ff | 32 cores, at a load of up to 490 | 21,882 | | 96 | 126 |
+| `harsh` | 4ee98ff | beside them: 584 s in all | 22,287 | 419 | 11 | 155 |
+| `gentle` | 4ee98ff | the same | 11,950 | 165 | 15 | 0 |
+| `harsh` | 9dcab08 | a load of up to 580 | 19,831 | 188 | 11 | 81 |
+| `outside` | 5d734db | four machines of 8 cores, and a client | 18,004 | 281 | 6 | 158 |
+| `outside` | 4ee98ff | the same | 26,064 | 444 | 8 | 203 |
+| `verify load`, beside it | 4ee98ff | the same | 7,750 | | 8 | 57 |
+
+Most rollbacks are guests that were told to exit. On the machines, power was lost four times on one and three times on all, two were paused, and there were
+five partitions: one way, two against two, and with a loss of power behind one. Afterwards the store had three good copies of everything.
+A revoked token was last taken 4.2 s after its revocation, against the 5 s promised. A stream outlasted its token by 1.9 s at most.
+
+What a user should know:
+
+- **An orderly stop can lose a timer that the guest remembers.** Send a request that takes 12 s and then sets one, stop the cluster, and start it again. The client gets
+  `interrupted`, the guest finishes after its wake, no rollback is counted, and the timer never fires. api.md says so. The load has no such request: we tried it by hand.
+- **Timers can be minutes late.** The median was 0.2 s. One whose call had failed seven times, most likely by crashing its guest, came 221 s late. At a load of 580 the median was 5.7 s,
+  and timers that crashed nothing were up to 126 s late, on actors whose other timers did.
+- **A registry member is slow to come back from a partition.** After a cut of 13 to 20 s, `torpor ready` took a further 14 to 35 s. The other two served meanwhile.
+
+Our own mistakes, and what was changed for them:
+
+| mistake | change |
+|---|---|
+| The guest exited just *after* answering a timer. That answer is durable, so the checkpoint held the decision, and it was the documented crash loop | It exits before the answer, and a client crashes it at about the time of others. That run was abandoned |
+| At a load of 380, one `gentle` run judged 489 writes under K1, and the floor is 500 | The floor is the same. The load now goes on until it has made 60 forks |
+| Two planted faults chose a request that the rule does not apply to, so they failed two runs | They choose one that it does. No rule changed |
+| The audit waits 150 s for timers, but repeated crashes may put one off for longer | No run failed. A timer's call now crashes the guest only in its first 20 s |
+
+One run of `check.sh` was stopped at a load of 580, because the disk was filling: `rolling` had taken five minutes, and held 4.9 GB.
+
 ## Not covered
 
 - A jump of the wall clock and a loss of power need real machines: see [baseline](baseline.md#faults-on-separate-machines). A time namespace shifts only the
