@@ -312,6 +312,7 @@ An outsider listed [what the documents now promise](verify/README.md), and wrote
 | the scenarios, `--seed 900`, and the probe's 239 claims | 4ee98ff | 32 cores, at a load of up to 490 | 21,882 | | 96 | 126 |
 | `harsh` | 4ee98ff | beside them: 584 s in all | 22,287 | 419 | 11 | 155 |
 | `gentle` | 4ee98ff | the same | 11,950 | 165 | 15 | 0 |
+| `harsh` and `gentle` | aa86aab | a load of about 200 | 37,325 | 666 | 26 | 166 |
 | `harsh` | 9dcab08 | a load of up to 580 | 19,831 | 188 | 11 | 81 |
 | `outside` | 5d734db | four machines of 8 cores, and a client | 18,004 | 281 | 6 | 158 |
 | `outside` | 4ee98ff | the same | 26,064 | 444 | 8 | 203 |
