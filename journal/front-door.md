@@ -62,3 +62,9 @@ so the door keeps the head's bytes and looks. If the head came along with an ear
 
 A frozen router and a guest that takes an hour look the same, so a timeout is wrong for one of them. The client asks `/healthz` while it waits, and leaves only if its
 router is silent while another answers. After an attempt in doubt, it does not pass on a later "nothing changed", such as a 401. That is true only of the later attempt.
+
+## A regular pushed out
+
+The test of a crowd failed once in a full run: the connection that had shown a token was closed. Strangers whose bytes the server has yet to read
+are spared, since that delay is ours. On a busy machine they filled the room alone, and the door went on to the next rank.
+Now regulars and newcomers make room only for one another. A unit test shows the fault without any load. That this was what happened in the full run is our inference.

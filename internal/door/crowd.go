@@ -127,8 +127,15 @@ func (d *Door) thin() {
 		}
 	}
 	slices.SortStableFunc(all, func(a, b candidate) int { return a.rank - b.rank })
+	// The others make room only for one another. Strangers who are spared, or grow meanwhile, go at the next look.
+	var others int64
 	for _, c := range all {
-		if d.Held() <= d.Memory-d.Memory/8 {
+		if c.rank != stranger {
+			others += c.bytes
+		}
+	}
+	for _, c := range all {
+		if enough := d.Memory - d.Memory/8; d.Held() <= enough || c.rank != stranger && others <= enough {
 			break
 		}
 		_, unseen := c.arrival()
@@ -141,6 +148,9 @@ func (d *Door) thin() {
 		})
 		if !closing {
 			continue
+		}
+		if c.rank != stranger {
+			others -= c.bytes
 		}
 		if d.crowd.closed.Add(1); c.passed.Load() { // the kernel may hold an answer that it will not take
 			c.Reset()

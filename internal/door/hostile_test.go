@@ -141,6 +141,24 @@ func TestAFrozenServerClosesNobodyWhoHasAsked(t *testing.T) {
 	}
 }
 
+func TestStrangersWhoAreSparedPushOutNoRegular(t *testing.T) {
+	t.Parallel()
+	g := newRig(t)
+	g.door.Memory = 16 * plainCost
+	_, known := g.answering()
+	known.idle()
+	for range 40 { // the server is too busy to read what they have sent
+		io.WriteString(g.dial(), "GET")
+		time.Sleep(2 * tick)
+		c, err := g.door.Accept()
+		g.check(err)
+		defer c.Close()
+	}
+	if _, open := g.door.conns.Load(known); !open {
+		t.Error("the regular was closed")
+	}
+}
+
 func TestIdleRegularsShutOutNoNewcomer(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
