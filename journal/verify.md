@@ -341,6 +341,37 @@ Our own mistakes, and what was changed for them:
 
 One run of `check.sh` was stopped at a load of 580, because the disk was filling: `rolling` had taken five minutes, and held 4.9 GB.
 
+## A ninth check, of commit df1809c
+
+After the last fix, another outsider ran `check.sh` once, with seed 1117. It took 611 s on 32 cores, beside a whole `make test`, at a load of 40 to 370.
+**All 32 parts passed, and no record broke a promise.** Separate machines were not tried again. The timer that an orderly stop can lose, above, is not mended.
+
+| what | calls | commands | faults | rollbacks | planted faults found |
+|---|---|---|---|---|---|
+| the 22 scenarios | 20,661 | | 95 | 67 | |
+| `harsh` | 25,575 | 479 | 11 | 204 | 22 of 22 |
+| `gentle` | 14,622 | 264 | 15 | 0 | 24 of 24 |
+
+The probe's 239 claims hold. In `kill`, which ran first, at a load of about 40, failover took 5.14 s, and 5.39 s with a registry member and a store server.
+The bar is 6.5 s. In `all-at-once` it took 2.6 to 5.0 s. A revoked token was last taken after 4.0 s. In `harsh`, timers were 0.26 s late at the median, and 36 s at worst.
+
+| test that was changed | verdict |
+|---|---|
+| `testDamage` finds the encrypted pages | As strict. It flips the same bit in as many copies. With a page's failed tag ignored, both cases fail: "the guest answered" |
+| "streams go on" waits for `Epoch + 2` | The old one was wrong. A GET gives the registry's epoch, so the next checkpoint may have been cut before the last word. This is the first that must hold it, and the assertion is the same |
+| two of E2B's cases want the next call's `data_loss` | Stricter. The first also shows that the refused call did not run. The second excuses it only if the start itself was told |
+| a link's target is absolute | As strict: still one exact value. It is a dangling link, and the SDK's test adds a live one |
+| `TestANameCannotRebindInwards` | Stricter. Two addresses go from allowed to refused, eight more are refused, and three public ones must pass |
+| `TestCheckAllow` | As strict. Two refusals became features, and five malformed neighbours take their place |
+| the search for secrets | Stricter: it only gains secrets and places. Its key of an actor's packs matches `pack` today, but nothing would tell if they drifted apart |
+| the load goes on until 60 forks | The floor and the rules are the same. The added forks come after the last fault, so they could pad a weak run. Here none were needed: 230 and 154 forks and snapshots came before it ended |
+| two planted faults pick another request | As strict. No rule changed, and a plant with nothing to spoil still fails the run. Only one of the two changes is in the history: we read the other as it stands |
+| a timer's call crashes its guest only in the first 20 s | **A lighter load,** though no rule changed and no failure prompted it. A call that keeps crashing until its tries are minutes apart is no longer tried. Here 6 of 603 timers fired later than that |
+
+**The last fix, to the door.** Its test failed three times of three without it, and passed three times with it. Regulars and newcomers are still bounded by the room.
+Strangers whose bytes the server has yet to read were outside that bound before, and still are. Now the two add up, so the peak can be higher by 7/8 of the room.
+With room for 16 connections, 40 regulars and 40 such strangers, the door held 50, where it had held 40. At the first look after their bytes were read, it held 15.
+
 ## Not covered
 
 - A jump of the wall clock and a loss of power need real machines: see [baseline](baseline.md#faults-on-separate-machines). A time namespace shifts only the
