@@ -163,6 +163,53 @@ power everywhere 17 s into that machine's repair, and one more.
 
 Afterwards `torpor store check` found three good copies of everything. The baseline passed a like run, without the wiped disks.
 
+## After security and the SDK
+
+All on one virtual machine of 32 AMD cores that ran nothing else. Old and new ran alternately, and "old" is 1d2e910, before encryption and the rest.
+The bar is that a wake's p99 rises by at most 10%. "Waited" is how long the machine's processors waited for their host in the whole run.
+
+    torpor bench full --tiers store --wakes 200 --actors 3
+
+| | old | 3bd69d1 | |
+|---|---|---|---|
+| p99 | 252, 232, 256 | 286, 268, 255 | **missed** by the worst, up 12%. The median is up 6% |
+| p50 | 216, 198, 226 | 243, 232, 212 | |
+| queue, lease and restore, mean | 46, 43, 48 | 50, 49, 46 | |
+| the actor, mean | 169, 155, 176 | 190, 180, 165 | |
+| CPU | 592, 543, 624 | 672, 637, 596 | |
+| the first wake after filling, the worst of three | 487, 456, 405 | 503, 520, 514 | slower in every pair, and now **over 500** |
+| waited, s | 0.6, 0.3, 0.4 | 0.6, 0.6, 0.4 | |
+
+Three runs cannot settle a difference of this size: the old code's own p99 spreads by 10%, and [earlier runs](encryption.md#the-cost) on a busier host had 254 to 361.
+Reads (340) and bytes (44 MiB) did not change. The rise is in the actor's part, where it waits for its pages, and decrypting them takes 11 ms of CPU.
+That is our guess at the cause, which we have not tested. It is too little to explain the first wakes, whose actor's part rose from 420, 359, 337 to 441, 459, 452.
+
+    torpor bench packed --nodes 4 --per-worker 8 --scale 0.1 --no-hold --rate 1 --duration 40s
+
+| about 540 requests a run | old | 26ebdcc | |
+|---|---|---|---|
+| p99 | 438, 304, 322 | 470, 333, 321 | met: the worst is up 7%, and the median 3% |
+| p50 | 186, 187, 173 | 202, 187, 156 | |
+| `remote` alone, the worst of 37 to 82 | 538, 329, 383 | 573, 376, 431 | up 7 to 14% |
+| CPU | 545, 533, 506 | 560, 558, 486 | |
+| waited, s (the new runs include the next benchmark) | 16.4, 2.2, 1.8 | 4.4, 4.2, 6.6 | |
+
+    make bench-e2b E2B_BENCH='--rounds 12 --wakes 100'
+
+| 26ebdcc, through E2B's SDK | p50 | p99, against a bar of 500 | |
+|---|---|---|---|
+| a create and a command, 20 at once (240 a run) | 239, 225, 226 | 300, 281, 316 | met |
+| the same, with `envs` | 249, 240, 252 | 299, 289, 311 | met |
+| `echo` in a workspace asleep in memory (100 a run, one at a time) | 57, 50, 54 | 74, 69, 75 | met |
+| on disk | 108, 97, 107 | 133, 112, 137 | met |
+| in the store | 106, 97, 106 | 130, 117, 134 | met |
+| `git status`, in memory | 118, 113, 107 | 206, 160, 203 | met |
+| on disk | 184, 177, 170 | 234, 233, 211 | met |
+| in the store | 180, 144, 166 | 216, 188, 206 | met |
+
+That is three nodes of 24 workers with no network between them. [On four machines](e2b-speed.md#four-machines) the creates **missed** in some runs, and on one of 8 cores they **missed**.
+[base](base.md) has `git status`, `tar x` and Node against the host.
+
 ## Wrong guesses
 
 - That a run which stalled in `packed` was a livelock in the scheduler. The disk was full, and every node was rightly refusing to drop

@@ -41,7 +41,9 @@ As it is now, in two runs of 500 on one new cluster:
 
 **So on these 32 cores the bar is met in some runs and missed in others, and on 8 it is missed.** One slow round of the 25 sets the p99, and the first run's includes the round in which the nodes fetch the template.
 We did not find out what slows the others. A create and its command make about nine trips to the registry in a row, which shares its processors with the burst, and the lease took 13 ms on one cluster and 26 on the next.
-No quiet machine of 32 cores has run it.
+
+On one quiet machine of 32 cores, 26ebdcc met the bar in three runs of 240: a p50 of 239, 225 and 226, and a p99 of 300, 281 and 316. With `envs` the p99 was 299, 289 and 311.
+[The baseline](baseline.md#after-security-and-the-sdk) has those runs' wakes too.
 
 ## A sleeping workspace
 
