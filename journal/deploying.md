@@ -36,6 +36,19 @@ Nobody else can check any of this, since neither the history nor the faults are 
 
 With the load over, systemd restarted a node and a store server after SIGKILL, reported a store server that could not start, and on the way to a shutdown stopped the node first.
 
+## A second rolling restart, timed by the recorder's clock
+
+Someone who wrote none of Torpor replaced that test. **The method was committed before the run.**
+
+- Five machines of 4 cores, set up as above but without systemd. The load is the same: `--gentle` for 240 s over TLS, through four routers, with 40 actors and 40 visits a second, and a random seed.
+- On each machine in turn, [a script](deploying/roll.py) waits for `torpor ready --nodes 4`. It sends SIGTERM to the node, the store server and the registry member, and waits for each to exit.
+  It starts them in the other order, and waits for each as its unit would. That makes 11 faults. Every member is restarted, so the leader is too.
+- **No struck machine's clock is read.** The script asks the recorder's machine for the time over an open connection, and sends SIGTERM when it has the answer. It asks again as soon as the new process
+  says `READY=1`, or `torpor store await` returns. Those two answers are the fault's start and end, with nothing added.
+  So each window holds the true one, and is wider at each end by less than that question's round trip, which is noted, plus the script's own step.
+- Only a node's own window excuses its router. To see whether the slack hid anything, we count the refusals that fall within 50 ms of either end.
+- It is run once and judged once. It passes if the load and `torpor verify judge` both exit with 0, every process stops with 0, and `torpor store check` passes afterwards.
+
 ## Where the guide misled us
 
 - **The order of the units in `systemctl try-restart` matters.** We had trusted `After=`. But `systemctl` queues one job at a time, and with the node named last, the registry member
