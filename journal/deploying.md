@@ -32,7 +32,7 @@ With the faults moved by the middle of those ranges, the same history passes. `v
 But the amount was chosen after the failure was seen, and the record only bounds it. Those clocks also drifted, by about 1 ms in 30 s. Around the first refusal, which came 3.8 ms late, the clock was at least
 5.4 ms behind, so that one is explained. Around the second, which came 12.5 ms late, it was 8.6 to 25.5 ms behind. With the faults moved by only the least amounts, the judge still fails that one.
 What speaks for the clocks is the code: a node listens before it tells systemd that it is ready, and that router answered a request that was sent 2 ms later.
-Nobody else can check any of this, since neither the history nor the faults are kept here. A new run should note its faults on the recorder's machine. No other check objected, and none of the figures above depends on the move.
+Nobody else can check any of this, since neither the history nor the faults are kept here. [A new run](#a-second-rolling-restart-timed-by-the-recorders-clock) took its faults' times from the recorder's machine. No other check objected, and none of the figures above depends on the move.
 
 With the load over, systemd restarted a node and a store server after SIGKILL, reported a store server that could not start, and on the way to a shutdown stopped the node first.
 
@@ -48,6 +48,24 @@ Someone who wrote none of Torpor replaced that test. **The method was committed 
   So each window holds the true one, and is wider at each end by less than that question's round trip, which is noted, plus the script's own step.
 - Only a node's own window excuses its router. To see whether the slack hid anything, we count the refusals that fall within 50 ms of either end.
 - It is run once and judged once. It passes if the load and `torpor verify judge` both exit with 0, every process stops with 0, and `torpor store check` passes afterwards.
+
+**It passed,** with the build of `df1809c` and seed 2990411745. Nothing was adjusted. There were 12,890 operations and 6,845 answers, and all 11 faults struck live work.
+The members on `b` and `c` each led at the check before their turn. The next machine began 0.8 to 1.8 s after the last had ended.
+
+| machine | the node's window | refused connections | the first, after the start | the last, before the end | round trips at the start and the end |
+|---|---|---|---|---|---|
+| `a` | 7.9 s | 104 | 1.27 s | 12 ms | 2.1 and 3.2 ms |
+| `b` | 6.4 s | 84 | 1.05 s | 81 ms | 2.3 and 1.8 ms |
+| `c` | 5.2 s | 57 | 1.18 s | 57 ms | 2.1 and 2.3 ms |
+| `d` | 6.0 s | 88 | 1.01 s | 54 ms | 1.6 and 2.0 ms |
+
+- All 333 refusals lie wholly inside their router's window. One is within 50 ms of an end, and it ended 12 ms before it, which is nearly four times that round trip. The script's own step was not measured.
+- No restart rolled an actor back: the 49 rollbacks are the 49 crashes that the load asked for. Each of the 84 `interrupted` requests met such a crash or a deletion.
+  Two streams were cut, each by a client's own pause, and neither during the restarts.
+- 251 requests got `not_delivered`. Two were moves to a draining node, and the rest would wait less than 5 s.
+- All 11 processes stopped with 0, and `torpor store check` found three good copies of everything.
+
+This is one round, which took 30 s of the 240. It does not repeat the first run's upgrade, drain, joining and leaving, or use systemd, so those still rest on that run. The history (1.8 MB compressed) is not kept here.
 
 ## Where the guide misled us
 
