@@ -184,6 +184,16 @@ Three runs cannot settle a difference of this size: the old code's own p99 sprea
 Reads (340) and bytes (44 MiB) did not change. The rise is in the actor's part, where it waits for its pages, and decrypting them takes 11 ms of CPU.
 That is our guess at the cause, which we have not tested. It is too little to explain the first wakes, whose actor's part rose from 420, 359, 337 to 441, 459, 452.
 
+We ran three more pairs, on the last commit, to settle it. They did not, because that machine's host was busy. The new code won each pair, and both passed 500.
+
+| | old | df1809c |
+|---|---|---|
+| p99 | 537, 725, 472 | 452, 603, 374 |
+| p50 | 275, 420, 304 | 255, 332, 283 |
+| CPU | 761, 919, 786 | 700, 854, 763 |
+| the first wake, the worst of three | 784, 562, 669 | 543, 724, 782 |
+| waited, s | 3, 84, 51 | 18, 81, 46 |
+
     torpor bench packed --nodes 4 --per-worker 8 --scale 0.1 --no-hold --rate 1 --duration 40s
 
 | about 540 requests a run | old | 26ebdcc | |
