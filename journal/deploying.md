@@ -91,3 +91,5 @@ At each restart SeaweedFS logs "volume growth frozen", which is harmless: its vo
 It calls the parts of the node's own check one by one, so the two cannot disagree. Its test breaks things for real, inside namespaces: a seccomp filter takes system calls away,
 mounts hide devices, cgroups and programs, and a cgroup limits threads. Two of the machine's own sysctls are only covered with a file, and nothing tests a processor that lacks features.
 Most of its thresholds are reasoned, not measured. It does not start a sandbox, since on cgroup v2 that would move the caller's shell into another group.
+
+An outsider read the method, the script and the record, and found this test as strict as the first for restarts, though it has four of nodes and not eight.
