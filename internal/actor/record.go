@@ -33,6 +33,12 @@ type Record struct {
 	Origin Origin
 	// Lent is the last of its own packs that it has ever let a fork or a snapshot pin.
 	Lent PackID
+
+	Limits Limits
+	// LastReboot is a hash of the request id of the latest reboot, so that a repeat of that request does not reboot the actor again.
+	LastReboot uint64
+	// Command, if the latest reboot gave one, is started in place of the template's.
+	Command []string
 }
 
 // Exits is how the guest has ended by itself since Head was saved.
@@ -42,6 +48,8 @@ type Exits struct {
 	Unasked uint64
 	At      int64 // of the last, in Unix milliseconds
 	Cause   string
+	// Unrestorable is set if the last of them was a restore that the sandbox refused, or that hung.
+	Unrestorable bool
 }
 
 // Held reports whether an incarnation exists, on a live node or a dead one.
@@ -51,6 +59,9 @@ func (r Record) Held() bool { return r.Holder != Holder{} }
 type Head struct {
 	Epoch Epoch
 	Root  Root
+	// Build names the sandbox build that saved its memory, and that alone can restore it.
+	// It is empty if the checkpoint holds only files, as that of a reboot does.
+	Build string
 }
 
 // SeqRange is a run of requests, both ends included.
@@ -71,6 +82,8 @@ type Node struct {
 	Addr    string // where other nodes reach it
 	Machine string // the same for a store server that it reaches without a network
 	Workers int
+	// Build is its newest sandbox build, on which it boots guests.
+	Build string `json:",omitempty"`
 	// Draining is set while it takes no new actors.
 	Draining bool `json:",omitempty"`
 	// Addresses has its machine's addresses, with spaces between them. Guests are kept from them.
@@ -125,6 +138,8 @@ type Template struct {
 	Spec
 	UID  UID  `json:"-"`
 	Root Root `json:"-"` // the files, and with Warm the booted memory too
+	// Build is as in Head.
+	Build string `json:"build,omitempty"`
 
 	Snapshot bool   `json:"snapshot,omitempty"` // it was made of an actor
 	Of       ID     `json:"-"`                  // that actor

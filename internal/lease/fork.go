@@ -5,10 +5,11 @@ import "github.com/torpor-dev/torpor/internal/actor"
 // Birth is the part of a step that makes forks or a snapshot of the record's head.
 type Birth struct {
 	actor.Offspring
-	Spec actor.Spec // of the source's template
+	Spec actor.Spec // that the source runs with
 	// Root is where they start, and Packs is all that it names. Both are zero for forks of an actor that has no head.
 	Root  actor.Root
 	Packs []actor.PackID
+	Build string // as in actor.Head
 }
 
 // Fork pins r's head for its offspring. Since it is a step of r's, none of those packs can have been dropped, and

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"math"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -14,7 +15,14 @@ import (
 // text is its length and its bytes. The other values are few, and are JSON.
 //
 //	record:  format stamp[8] uid[16] template fence holder boot lastNode epoch seq
-//	         headEpoch root unsaved settled rollbacks ranges [lostPages exits unasked at cause [timeline [origin (0, or 1 lent(pack))]]]
+//	         headEpoch root unsaved settled rollbacks ranges, and then each of these parts that is not zero, after its tag:
+//	  1      lostPages exits unasked at cause unrestorable
+//	  2      timeline
+//	  3      origin (0, or 1 lent(pack))
+//	  4      headBuild
+//	  5      lastReboot command(texts)
+//	  6      memory disk cpus(IEEE 754 bits) (0, or 1 allowEgress(texts))
+//	texts:   count text...
 //	origin:  source[16] checkpoint rollbacks pin(pack)
 //	lost:    format ranges
 //	ranges:  count (first last)...
@@ -24,6 +32,16 @@ import (
 //	root:    0, or 1 pack offset length sum[16]
 //	pack:    0 for the owner's own or 1 owner[16], then fence n
 const format = 1
+
+// These are the tags of a record's optional parts.
+const (
+	tagExits = iota + 1
+	tagTimeline
+	tagOrigin
+	tagBuild
+	tagReboot
+	tagLimits
+)
 
 // stamp identifies the step that wrote a record.
 type stamp [8]byte
@@ -41,6 +59,13 @@ func (e *encoder) numbers(ns ...uint64) {
 func (e *encoder) text(s string) {
 	e.numbers(uint64(len(s)))
 	*e = append(*e, s...)
+}
+
+func (e *encoder) texts(list []string) {
+	e.numbers(uint64(len(list)))
+	for _, s := range list {
+		e.text(s)
+	}
 }
 
 func (e *encoder) flag(set bool) bool {
@@ -129,6 +154,13 @@ func (d *decoder) text() string {
 	return string(b)
 }
 
+func (d *decoder) texts() (list []string) {
+	for range d.count() {
+		list = append(list, d.text())
+	}
+	return list
+}
+
 func (d *decoder) flag() bool { return d.number() != 0 }
 
 func (d *decoder) pack(owner actor.UID) actor.PackID {
@@ -167,20 +199,36 @@ func encodeRecord(r actor.Record, s stamp) []byte {
 	e.flag(r.Unsaved)
 	e.numbers(uint64(r.Settled), r.Rollbacks)
 	e.ranges(r.Lost)
-	related := r.Origin != actor.Origin{} || r.Lent != actor.PackID{}
-	if related || r.Timeline != "" || r.LostPages > 0 || r.Exits != (actor.Exits{}) {
-		e.numbers(r.LostPages, r.Exits.Count, r.Exits.Unasked, uint64(r.Exits.At))
+	if r.LostPages > 0 || r.Exits != (actor.Exits{}) {
+		e.numbers(tagExits, r.LostPages, r.Exits.Count, r.Exits.Unasked, uint64(r.Exits.At))
 		e.text(r.Exits.Cause)
+		e.flag(r.Exits.Unrestorable)
 	}
-	if related || r.Timeline != "" {
+	if r.Timeline != "" {
+		e.numbers(tagTimeline)
 		e.text(r.Timeline)
 	}
-	if related {
+	if r.Origin != (actor.Origin{}) || r.Lent != (actor.PackID{}) {
+		e.numbers(tagOrigin)
 		e.bytes(r.Origin.Source[:])
 		e.numbers(uint64(r.Origin.Checkpoint), r.Origin.Rollbacks)
 		e.pack(r.Origin.Source, r.Origin.Pin)
 		if e.flag(r.Lent != actor.PackID{}) {
 			e.pack(r.UID, r.Lent)
+		}
+	}
+	if r.Head.Build != "" {
+		e.numbers(tagBuild)
+		e.text(r.Head.Build)
+	}
+	if r.LastReboot != 0 || len(r.Command) > 0 {
+		e.numbers(tagReboot, r.LastReboot)
+		e.texts(r.Command)
+	}
+	if !r.Limits.IsZero() {
+		e.numbers(tagLimits, uint64(r.Limits.Memory), uint64(r.Limits.Disk), math.Float64bits(r.Limits.CPUs))
+		if e.flag(r.Limits.SetsEgress) {
+			e.texts(r.Limits.AllowEgress)
 		}
 	}
 	return e
@@ -197,21 +245,41 @@ func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
 	r.Head = actor.Head{Epoch: actor.Epoch(d.number()), Root: d.root(r.UID)}
 	r.Unsaved, r.Settled, r.Rollbacks = d.flag(), actor.Seq(d.number()), d.number()
 	r.Lost = d.ranges()
-	if len(d.rest) > 0 {
+	for len(d.rest) > 0 {
+		d.recordPart(&r)
+	}
+	return r, d.finish(kv)
+}
+
+// recordPart reads one of a record's optional parts.
+func (d *decoder) recordPart(r *actor.Record) {
+	switch d.number() {
+	case tagExits:
 		r.LostPages = d.number()
-		r.Exits = actor.Exits{Count: d.number(), Unasked: d.number(), At: int64(d.number()), Cause: d.text()}
-	}
-	if len(d.rest) > 0 {
+		r.Exits = actor.Exits{Count: d.number(), Unasked: d.number(), At: int64(d.number()), Cause: d.text(), Unrestorable: d.flag()}
+	case tagTimeline:
 		r.Timeline = d.text()
-	}
-	if len(d.rest) > 0 {
+	case tagOrigin:
 		d.bytes(r.Origin.Source[:])
-		r.Origin.Checkpoint, r.Origin.Rollbacks, r.Origin.Pin = actor.Epoch(d.number()), d.number(), d.pack(r.Origin.Source)
+		r.Origin.Checkpoint = actor.Epoch(d.number())
+		r.Origin.Rollbacks = d.number()
+		r.Origin.Pin = d.pack(r.Origin.Source)
 		if d.flag() {
 			r.Lent = d.pack(r.UID)
 		}
+	case tagBuild:
+		r.Head.Build = d.text()
+	case tagReboot:
+		r.LastReboot = d.number()
+		r.Command = d.texts()
+	case tagLimits:
+		r.Limits = actor.Limits{Memory: int64(d.number()), Disk: int64(d.number()), CPUs: math.Float64frombits(d.number())}
+		if d.flag() {
+			r.Limits.AllowEgress, r.Limits.SetsEgress = d.texts(), true
+		}
+	default:
+		d.fail()
 	}
-	return r, d.finish(kv)
 }
 
 func encodeLost(page []actor.SeqRange) []byte {

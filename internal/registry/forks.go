@@ -16,9 +16,9 @@ func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Of
 	if actor.CodeOf(err) == actor.NotFound {
 		return lease.Step{}, actor.ErrFenced
 	}
-	b := lease.Birth{Offspring: want, Spec: t.Spec, Root: rec.Head.Root}
+	b := lease.Birth{Offspring: want, Spec: rec.Spec(t), Root: rec.Head.Root, Build: rec.Head.Build}
 	if b.Root.IsZero() && want.Snapshot != "" {
-		b.Root = t.Root
+		b.Root, b.Build = t.Root, t.Build
 	}
 	if err == nil && !b.Root.IsZero() {
 		if b.Packs, err = packs(ctx, b.Root); err == nil {
@@ -43,12 +43,12 @@ func birthTxn(source actor.Record, b lease.Birth) (*pb.TxnRequest, error) {
 	}
 	for _, id := range b.Forks {
 		rec := actor.Record{ID: id, UID: newActorUID(source.UID), Template: source.Template,
-			LastNode: source.LastNode, Head: actor.Head{Root: b.Root}, Origin: origin}
+			LastNode: source.LastNode, Head: actor.Head{Root: b.Root, Build: b.Build}, Origin: origin, Limits: source.Limits, Command: source.Command}
 		txn.Compare = append(txn.Compare, absent(recordKey(id)))
 		ops = append(ops, putActor(rec)...)
 	}
 	if b.Snapshot != "" {
-		t := actor.Template{Name: b.Snapshot, Spec: b.Spec, UID: newTemplateUID(), Root: b.Root, Of: source.ID, Origin: origin}
+		t := actor.Template{Name: b.Snapshot, Spec: b.Spec, UID: newTemplateUID(), Root: b.Root, Build: b.Build, Of: source.ID, Origin: origin}
 		t.Warm = t.Warm || !source.Head.Root.IsZero()
 		txn.Compare = append(txn.Compare, absent(templatePrefix+t.Name), absent(familyKey(t.UID)))
 		ops = append(append(ops, put(familyKey(t.UID), nil)), putTemplate(t)...)
@@ -64,7 +64,7 @@ func putActor(rec actor.Record) []*pb.RequestOp {
 
 // putTemplate is the same for a template.
 func putTemplate(t actor.Template) []*pb.RequestOp {
-	stored := storedTemplate{t.Name, t.Spec, t.UID, t.Root, t.Origin, t.Of}
+	stored := storedTemplate{t.Name, t.Spec, t.UID, t.Root, t.Build, t.Origin, t.Of}
 	return append(do(put(templatePrefix+t.Name, encodeJSON(stored)), put(ownerKey(t.UID), []byte(t.Name))), hold(t.Origin, t.UID)...)
 }
 

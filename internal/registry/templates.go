@@ -19,13 +19,15 @@ type storedTemplate struct {
 	UID  actor.UID
 	Root actor.Root
 
+	Build  string       `json:",omitzero"`
 	Origin actor.Origin `json:",omitzero"`
 	Of     actor.ID     `json:",omitzero"`
 }
 
 func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
 	t, err := decodeJSON[storedTemplate](kv)
-	return actor.Template{Name: t.Name, Spec: t.Spec, UID: t.UID, Root: t.Root, Snapshot: t.Origin != actor.Origin{}, Of: t.Of, Origin: t.Origin}, err
+	return actor.Template{Name: t.Name, Spec: t.Spec, UID: t.UID, Root: t.Root, Build: t.Build,
+		Snapshot: t.Origin != actor.Origin{}, Of: t.Of, Origin: t.Origin}, err
 }
 
 type build struct {
