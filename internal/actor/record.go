@@ -17,6 +17,11 @@ type Record struct {
 	Epoch Epoch // the highest given out
 	Seq   Seq   // the highest given out
 	Head  Head
+	// CommitRevision is the registry's revision at which Head was committed. It is zero
+	// in the step that commits it, because only the registry knows that number.
+	CommitRevision int64
+	// PreviousCheckpoint is the number of the head before this one. The store's catalog has that one already.
+	PreviousCheckpoint Epoch
 
 	// Unsaved is set while a crash would lose a request, or work done under a hold.
 	Unsaved bool
@@ -55,7 +60,16 @@ type Exits struct {
 // Held reports whether an incarnation exists, on a live node or a dead one.
 func (r Record) Held() bool { return r.Holder != Holder{} }
 
-// Head is the newest complete checkpoint. It is zero until there is one, but a fork begins with its source's Root.
+// Complete returns the number of the newest checkpoint that a client may be told of, given the revision that
+// the store's catalog has reached. Such a checkpoint is found again even if the whole registry is lost.
+func (r Record) Complete(catalogMark int64) Epoch {
+	if r.CommitRevision > catalogMark {
+		return r.PreviousCheckpoint
+	}
+	return r.Head.Epoch
+}
+
+// Head is the newest committed checkpoint. It is zero until there is one, but a fork begins with its source's Root.
 type Head struct {
 	Epoch Epoch
 	Root  Root

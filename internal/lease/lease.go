@@ -68,10 +68,15 @@ type Checkpoint struct {
 	Dropped []actor.PackID // named by the last head, and not by this one
 }
 
-// Commit makes a checkpoint complete.
+// Commit makes a checkpoint the head.
+//
+// Preconditions: the store's catalog has reached r.CommitRevision, unless c.Head is the head already.
 func Commit(r actor.Record, c Checkpoint) Step {
 	if r.Head != c.Head {
-		r.Head, r.Exits = c.Head, actor.Exits{}
+		r.PreviousCheckpoint = r.Head.Epoch
+		r.Head = c.Head
+		r.CommitRevision = 0
+		r.Exits = actor.Exits{}
 	}
 	r.Epoch = max(r.Epoch, c.Epoch)
 	r.Settled = max(r.Settled, c.Seq)
@@ -138,6 +143,9 @@ func Restore(r actor.Record, found Found, floor uint64) actor.Record {
 	if !found.Root.IsZero() {
 		r.Head, r.Exits = actor.Head{Epoch: actor.Epoch(floor), Root: found.Root}, actor.Exits{}
 	}
+	// Revisions start again in the new registry, and the head is in the store's catalog already.
+	r.CommitRevision = 0
+	r.PreviousCheckpoint = r.Head.Epoch
 	r.Lost = slices.Clone(r.Lost)
 	for _, held := range append(slices.Clone(found.Requests), actor.Seq(floor+1)) {
 		if held > r.Settled+1 {

@@ -41,6 +41,7 @@ const (
 	tagBuild
 	tagReboot
 	tagLimits
+	tagCommit
 )
 
 // stamp identifies the step that wrote a record.
@@ -217,6 +218,9 @@ func encodeRecord(r actor.Record, s stamp) []byte {
 			e.pack(r.UID, r.Lent)
 		}
 	}
+	if r.CommitRevision != 0 || r.PreviousCheckpoint != 0 {
+		e.numbers(tagCommit, uint64(r.CommitRevision), uint64(r.PreviousCheckpoint))
+	}
 	if r.Head.Build != "" {
 		e.numbers(tagBuild)
 		e.text(r.Head.Build)
@@ -235,7 +239,7 @@ func encodeRecord(r actor.Record, s stamp) []byte {
 }
 
 func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
-	r := actor.Record{ID: actor.ID(kv.Key[len(recordPrefix):]), Revision: kv.ModRevision}
+	r := actor.Record{ID: actor.ID(kv.Key[len(recordPrefix):])}
 	d := newDecoder(kv)
 	d.bytes(new(stamp)[:])
 	d.bytes(r.UID[:])
@@ -248,7 +252,16 @@ func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
 	for len(d.rest) > 0 {
 		d.recordPart(&r)
 	}
-	return r, d.finish(kv)
+	return storedAt(r, kv.ModRevision), d.finish(kv)
+}
+
+// storedAt fills in the fields that a record gets from the revision of the write that stored it.
+func storedAt(r actor.Record, revision int64) actor.Record {
+	r.Revision = revision
+	if r.CommitRevision == 0 && r.Head.Epoch != 0 {
+		r.CommitRevision = revision
+	}
+	return r
 }
 
 // recordPart reads one of a record's optional parts.
@@ -267,6 +280,9 @@ func (d *decoder) recordPart(r *actor.Record) {
 		if d.flag() {
 			r.Lent = d.pack(r.UID)
 		}
+	case tagCommit:
+		r.CommitRevision = int64(d.number())
+		r.PreviousCheckpoint = actor.Epoch(d.number())
 	case tagBuild:
 		r.Head.Build = d.text()
 	case tagReboot:

@@ -43,13 +43,11 @@ func (r *Registry) Apply(ctx context.Context, s lease.Step) (actor.Record, []act
 			return actor.Record{}, nil, err
 		}
 		if resp.Succeeded {
-			rec.Revision = resp.Header.Revision
-			return withEntries(s, rec, resp)
+			return withEntries(s, storedAt(rec, resp.Header.Revision), resp)
 		}
 		switch stored := one(resp, 0); {
 		case bytes.Equal(stored.GetValue(), value): // an earlier copy did it
-			rec.Revision = stored.ModRevision
-			return withEntries(s, rec, resp)
+			return withEntries(s, storedAt(rec, stored.ModRevision), resp)
 		case stored.GetModRevision() != rec.Revision:
 			return actor.Record{}, nil, actor.ErrFenced
 		case one(resp, 1) != nil:
