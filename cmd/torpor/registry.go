@@ -1,14 +1,20 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/member"
+	"github.com/torpor-dev/torpor/internal/store/roster"
 	"github.com/torpor-dev/torpor/internal/systemd"
+	"github.com/torpor-dev/torpor/internal/trust"
 )
 
 func init() { register("", registryCommand) }
@@ -42,6 +48,7 @@ func registryCommand() *cobra.Command {
 			return unlessStopped(cmd, err)
 		}
 		systemd.Ready()
+		go keepRoster(cmd.Context(), m.Addr(), role.dir, role.keys, role.log)
 		select {
 		case <-cmd.Context().Done():
 		case <-m.Done():
@@ -49,6 +56,23 @@ func registryCommand() *cobra.Command {
 		return m.Close()
 	}
 	return cmd
+}
+
+// keepRoster keeps the list of store servers in a member's folder until ctx ends.
+func keepRoster(ctx context.Context, addr, dir string, keys *trust.Keys, log *slog.Logger) {
+	warn := func(err error) {
+		if err != nil && ctx.Err() == nil {
+			log.Warn("this member may not find the store if the registry is lost", "error", err)
+		}
+	}
+	reg, err := registry.Connect(ctx, []string{addr}, keys, "", log)
+	if err != nil {
+		warn(err)
+		return
+	}
+	defer reg.Close()
+	warn(reg.WatchStores(ctx, func(servers []actor.StoreServer) { warn(roster.Save(dir, servers)) }))
+	<-ctx.Done()
 }
 
 // peerAddrs returns the addresses at which members talk to each other: one port above their clients'.

@@ -33,6 +33,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox"
 	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/store/replica"
+	"github.com/torpor-dev/torpor/internal/store/roster"
 	"github.com/torpor-dev/torpor/internal/systemd"
 	"github.com/torpor-dev/torpor/internal/token"
 	"github.com/torpor-dev/torpor/internal/trust"
@@ -219,6 +220,9 @@ func (d *daemon) startStore(ctx context.Context) (err error) {
 	defer started()
 	return d.registry.WatchStores(watch, func(servers []actor.StoreServer) {
 		copies.SetServers(servers)
+		if err := roster.Save(d.Dir, servers); err != nil {
+			d.Log.Warn("this node may not find the store if the registry is lost", "error", err)
+		}
 		for _, s := range servers {
 			d.inside.note(d.life, s.Addr, s.Addresses)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"testing"
 
@@ -134,6 +135,8 @@ func testContract(t *testing.T, st store.Counter, copies int) {
 		}
 	})
 
+	t.Run("objects", func(t *testing.T) { testObjects(t, st.(store.ObjectStore)) })
+
 	if st, ok := st.(store.Scanner); ok {
 		t.Run("scan", func(t *testing.T) {
 			seen := make(map[actor.PackID]bool)
@@ -142,5 +145,50 @@ func testContract(t *testing.T, st store.Counter, copies int) {
 				t.Errorf("saw %d packs, which are not the %d that exist", len(seen), len(live))
 			}
 		})
+	}
+}
+
+// testObjects runs in a store that already holds packs, and leaves objects that Scan must pass over.
+func testObjects(t *testing.T, st store.ObjectStore) {
+	ctx := t.Context()
+	mustList := func(want []store.Object) {
+		t.Helper()
+		got, err := st.Objects(ctx)
+		if err != nil || !slices.Equal(got, want) {
+			t.Fatalf("listed %v, want %v: %v", got, want, err)
+		}
+	}
+	mustList(nil)
+
+	objects := []store.Object{
+		{Kind: store.KindSegment, Number: 0},
+		{Kind: store.KindSegment, Number: 9},
+		{Kind: store.KindSegment, Number: 10},
+		{Kind: store.KindSnapshot, Number: 9},
+		{Kind: store.MaxKind, Number: store.MaxNumber},
+	}
+	payload := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, i<<18) } // the first is empty
+	for i, o := range slices.Backward(objects) {
+		Must(t, store.PutObject(ctx, st, o, payload(i)))
+	}
+	mustList(objects)
+	for i, o := range objects {
+		got, err := store.ReadObject(ctx, st, o, nil)
+		if err != nil || !bytes.Equal(got, payload(i)) {
+			t.Errorf("object %s has %d bytes: %v", o, len(got), err)
+		}
+	}
+	_, err := store.ReadObject(ctx, st, objects[1], func([]byte) error { return errors.New("no") })
+	if !errors.Is(err, actor.ErrDamaged) {
+		t.Errorf("a refused object: %v", err)
+	}
+	if store.PutObject(ctx, st, store.Object{Kind: store.KindSegment, Number: store.MaxNumber + 1}, nil) == nil {
+		t.Error("a number that does not fit was accepted")
+	}
+
+	Must(t, store.DeleteObject(ctx, st, objects[0]))
+	mustList(objects[1:])
+	if _, err := store.ReadObject(ctx, st, objects[0], nil); !errors.Is(err, store.ErrNotFound) {
+		t.Errorf("a deleted object: %v", err)
 	}
 }

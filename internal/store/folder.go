@@ -21,6 +21,7 @@ const folderSlack = 96 << 20
 //
 //	packs/<first two digits of the owner>/<owner>-<fence>-<n>
 //
+// Objects have such names too, and are all in catalog/.
 // A pack is written under tmp/, and gets its name only once it is synced.
 type Folder struct {
 	dir string
@@ -41,6 +42,9 @@ func NewFolder(dir string) (*Folder, error) {
 
 func (f *Folder) prepare() error {
 	if err := os.MkdirAll(filepath.Join(f.dir, "tmp"), 0o700); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Join(f.dir, objectFolder), 0o700); err != nil {
 		return err
 	}
 	for i := range 256 {
@@ -77,6 +81,9 @@ func (f *Folder) shard(first byte) string {
 }
 
 func (f *Folder) path(id actor.PackID) string {
+	if IsObject(id) {
+		return filepath.Join(f.dir, objectFolder, Name(id))
+	}
 	return filepath.Join(f.shard(id.Owner[0]), Name(id))
 }
 
@@ -224,6 +231,19 @@ func (f *Folder) Scan(ctx context.Context, fn func(actor.PackID) error) error {
 		}
 	}
 	return nil
+}
+
+// Objects implements ObjectStore.
+func (f *Folder) Objects(ctx context.Context) ([]Object, error) {
+	entries, err := os.ReadDir(filepath.Join(f.dir, objectFolder))
+	if err := errors.Join(err, ctx.Err()); err != nil {
+		return nil, fmt.Errorf("list the store's objects: %w", err)
+	}
+	var names []string
+	for _, e := range entries {
+		names = append(names, e.Name())
+	}
+	return objectsNamed(names), nil
 }
 
 func tryLock(file *os.File) error {

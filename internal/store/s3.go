@@ -56,10 +56,17 @@ func NewS3(ctx context.Context, where string) (*S3, error) {
 	return s, nil
 }
 
+func (s *S3) key(id actor.PackID) string {
+	if IsObject(id) {
+		return s.prefix + objectFolder + "/" + Name(id)
+	}
+	return s.prefix + Name(id)
+}
+
 // Put implements Store.
 func (s *S3) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	data = bytes.Clone(data) // net/http may read it after we return
-	_, err := s.client.Client.PutObject(ctx, s.bucket, s.prefix+Name(id), bytes.NewReader(data), int64(len(data)),
+	_, err := s.client.Client.PutObject(ctx, s.bucket, s.key(id), bytes.NewReader(data), int64(len(data)),
 		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true})
 	if err != nil {
 		return fmt.Errorf("put pack %s: %w", id, err)
@@ -86,7 +93,7 @@ func (s *S3) get(ctx context.Context, id actor.PackID, off, n int) ([]byte, erro
 	if n >= 0 {
 		opts.Set("Range", fmt.Sprintf("bytes=%d-%d", off, off+max(n, 1)-1))
 	}
-	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+Name(id), opts)
+	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.key(id), opts)
 	if err != nil {
 		return nil, err
 	}
@@ -105,12 +112,12 @@ func (s *S3) get(ctx context.Context, id actor.PackID, off, n int) ([]byte, erro
 // Delete implements Store.
 func (s *S3) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
 	// S3's own answer is the same whether or not the object was there.
-	_, err = s.client.StatObject(ctx, s.bucket, s.prefix+Name(id), minio.StatObjectOptions{})
+	_, err = s.client.StatObject(ctx, s.bucket, s.key(id), minio.StatObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return false, nil
 	}
 	if err == nil {
-		err = s.client.RemoveObject(ctx, s.bucket, s.prefix+Name(id), minio.RemoveObjectOptions{})
+		err = s.client.RemoveObject(ctx, s.bucket, s.key(id), minio.RemoveObjectOptions{})
 	}
 	if err != nil {
 		return false, fmt.Errorf("delete pack %s: %w", id, err)
@@ -136,4 +143,20 @@ func (s *S3) Scan(ctx context.Context, fn func(actor.PackID) error) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// Objects implements ObjectStore.
+func (s *S3) Objects(ctx context.Context) ([]Object, error) {
+	prefix := s.prefix + objectFolder + "/"
+	var names []string
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
+		if object.Err != nil {
+			return nil, fmt.Errorf("list the store's objects: %w", object.Err)
+		}
+		names = append(names, strings.TrimPrefix(object.Key, prefix))
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return objectsNamed(names), nil
 }

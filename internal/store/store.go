@@ -76,7 +76,9 @@ type Counter interface {
 // Scanner is a Store that keeps one copy of each pack, and can list them.
 type Scanner interface {
 	Counter
-	// Scan calls fn with every pack that exists throughout the call, and perhaps others. It stops at fn's first error.
+	ObjectStore
+	// Scan calls fn with every pack that exists throughout the call, and perhaps others, but with no object.
+	// It stops at fn's first error.
 	Scan(ctx context.Context, fn func(actor.PackID) error) error
 }
 

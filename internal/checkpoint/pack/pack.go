@@ -34,6 +34,7 @@ const (
 	magic       = "TORPORPK"
 	headerSize  = 64
 	trailerSize = 16
+	cipherNone  = 0 // see Wrap
 	cipherGCM   = 1
 	// sealedRoot and a salt stand where a root of version 1 has a checksum.
 	sealedRoot = "TORPORv2"
@@ -116,6 +117,29 @@ func Disguise(id actor.PackID, padded []byte) []byte {
 	clear(padded[:Margin])
 	appendName(padded[:copy(padded, magic)+4], id, 0)
 	return (&Builder{data: padded[:len(padded)-trailerSize]}).Finish()
+}
+
+// Wrap returns a pack that holds payload in place of frames. Repair can check it as it checks any pack.
+func Wrap(id actor.PackID, payload []byte) []byte {
+	data := make([]byte, 0, headerSize+len(payload)+trailerSize)
+	data = append(data, magic...)
+	data = le.AppendUint16(data, Version)
+	data = le.AppendUint16(data, cipherNone)
+	data = appendName(data, id, 0)
+	data = append(data[:headerSize], payload...)
+	return (&Builder{data: data}).Finish()
+}
+
+// Unwrap checks a pack that Wrap made for id, and returns its payload.
+func Unwrap(id actor.PackID, data []byte) ([]byte, error) {
+	named, err := Check(data)
+	if err != nil {
+		return nil, err
+	}
+	if named != id {
+		return nil, fmt.Errorf("this is pack %s: %w", named, actor.ErrDamaged)
+	}
+	return data[headerSize : len(data)-trailerSize], nil
 }
 
 // Check checks a whole pack, and returns the name in its header.

@@ -60,7 +60,7 @@ func (r *repairer) mend(ctx context.Context, pace pace, view *view, id actor.Pac
 
 	var kept replica.Servers
 	trusted, copied, done := 0, false, true
-	for _, server := range view.candidates(j.place.Key) {
+	for _, server := range view.candidates(seaweed.GroupOfPack(id)) {
 		if len(kept)+trusted == replica.Copies {
 			break
 		}
@@ -168,7 +168,7 @@ func (j *job) copyTo(ctx context.Context, server *replica.Server) bool {
 // trim removes one spare copy, and reports whether that was all. Only one, so that a node
 // that stalls here, and wakes to a different list of servers, cannot take a pack's last copy.
 func (j *job) trim(ctx context.Context, view *view, holders, kept replica.Servers) bool {
-	order := view.servers.Order(j.place.Key.Group())
+	order := view.servers.Order(seaweed.GroupOfPack(j.id))
 	last := slices.Index(order, kept[len(kept)-1])
 	var spares replica.Servers
 	for i, server := range order {

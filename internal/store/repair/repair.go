@@ -120,8 +120,11 @@ func (r *repairer) mine(item uint64) bool {
 	return true
 }
 
-// dead is false when in doubt: a needless copy does no harm.
+// dead is false when in doubt: a needless copy does no harm. Only an object's writer knows when that is dead.
 func (r *repairer) dead(ctx context.Context, id actor.PackID) bool {
+	if store.IsObject(id) {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, deadTimeout)
 	defer cancel()
 	dead, err := r.Dead(ctx, id)

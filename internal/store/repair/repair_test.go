@@ -388,3 +388,27 @@ func TestFolderIsSwept(t *testing.T) {
 		return nil
 	})
 }
+
+func TestObjectsAreMendedAndNeverJudgedDead(t *testing.T) {
+	r := newRig(t, 4, 0)
+	id := store.Object{Kind: store.KindSegment, Number: 1}.ID()
+	r.dead.Store(id, true)
+	order := r.st.Servers().Order(seaweed.CatalogGroup)
+	first, last := order[0], order[3]
+	Must(t, first.Put(t.Context(), id, Pack(id, 1000)))
+	Must(t, last.Put(t.Context(), id, Pack(id, 1000)))
+	for _, s := range r.Servers {
+		if s.Name == first.Name {
+			Rot(t, s.File(seaweed.CatalogVolume, ".dat"), id, AtData)
+		}
+	}
+	r.run(true)
+	Eventually(t, func() error {
+		for _, s := range r.Servers {
+			if want := s.Name != last.Name; s.Has(id) != want {
+				return fmt.Errorf("whether %s has a good copy is not %v", s.Name, want)
+			}
+		}
+		return nil
+	})
+}

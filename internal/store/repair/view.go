@@ -116,9 +116,9 @@ func (v *view) withoutSilent() *view {
 	return next
 }
 
-// candidates returns the servers that may keep a key, in its order.
-func (v *view) candidates(key seaweed.Key) replica.Servers {
-	return slices.DeleteFunc(v.servers.Order(key.Group()), func(s *replica.Server) bool {
+// candidates returns the servers that may keep a group's packs, in its order.
+func (v *view) candidates(group seaweed.Group) replica.Servers {
+	return slices.DeleteFunc(v.servers.Order(group), func(s *replica.Server) bool {
 		return s.Retiring || v.states[s.Name].lost
 	})
 }
@@ -126,12 +126,12 @@ func (v *view) candidates(key seaweed.Key) replica.Servers {
 // settled reports whether there is nothing to do for a key, if the holders' copies are sound.
 // A server that is down, and not yet lost, is trusted to hold what it should.
 func (v *view) settled(volume int, key seaweed.Key, holders replica.Servers) bool {
-	first := v.servers.First(key.Group())
+	first := v.servers.First(key.Group(volume))
 	if len(holders) == len(first) && !slices.ContainsFunc(first, func(s *replica.Server) bool { return s.Retiring || !slices.Contains(holders, s) }) {
 		return true // as nearly all are, and this is much quicker than the whole order
 	}
 	held, trusted := 0, 0
-	for _, server := range v.candidates(key) {
+	for _, server := range v.candidates(key.Group(volume)) {
 		switch s := v.states[server.Name]; {
 		case held+trusted == replica.Copies:
 		case !s.up():

@@ -18,7 +18,7 @@ func (s *Store) Names(ctx context.Context, fn func(actor.PackID) error) error {
 	var mu sync.Mutex
 	work, ctx := errgroup.WithContext(ctx)
 	work.SetLimit(16)
-	for volume := 1; volume <= seaweed.Volumes; volume++ {
+	for volume := 1; volume < seaweed.CatalogVolume; volume++ {
 		work.Go(func() error {
 			return s.namesIn(ctx, volume, func(id actor.PackID) error {
 				mu.Lock()

@@ -67,7 +67,7 @@ func TestTemplatesAreSpreadAndActorsAreNot(t *testing.T) {
 	for fence, want := range map[actor.Fence]int{actor.TemplateFence: 48, 1: Copies} {
 		used := make(map[*Server]bool)
 		for n := range uint32(400) {
-			for _, s := range all.First(seaweed.PlaceOf(actor.PackID{Owner: actor.UID{1}, Fence: fence, N: n}).Key.Group()) {
+			for _, s := range all.First(seaweed.PlaceOf(actor.PackID{Owner: actor.UID{1}, Fence: fence, N: n}).Key.Group(1)) {
 				used[s] = true
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/priority"
+	"github.com/torpor-dev/torpor/internal/store"
 )
 
 // A server that answers pings may still have a stuck disk. It lags if a put takes it slowPut more than
@@ -21,6 +22,10 @@ var errFull = errors.New("its disk is full")
 // Put implements store.Store. It keeps three writes going to servers that answer, until three have
 // succeeded. A write to a silent server is not cancelled, so a wrong suspicion costs only a spare copy.
 func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
+	// Clients wait for the catalog, so its small segments do not queue behind checkpoints.
+	if store.IsObject(id) && len(data) <= smallObject {
+		return s.putCopies(ctx, id, data)
+	}
 	return s.Link.Do(priority.With(ctx, priority.Upload), len(data), func() error { return s.putCopies(ctx, id, data) })
 }
 
@@ -32,6 +37,9 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 
 	order := s.order(id)
 	untried := slices.DeleteFunc(slices.Clone(order), func(s *Server) bool { return s.Retiring })
+	if store.IsObject(id) {
+		untried = untried[:min(objectPutSpan, len(untried))]
+	}
 	type result struct {
 		server *Server
 		err    error

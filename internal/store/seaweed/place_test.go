@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/store"
 )
 
 // If this changes, no stored pack can be found.
@@ -13,12 +14,17 @@ func TestPlaceIsFixed(t *testing.T) {
 	if got, want := PlaceOf(id).String(), "71,96e313f8c1c98c9e16c03a95"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
-	if PlaceOf(id).Key.Group() != GroupOf(id.Owner) {
+	if PlaceOf(id).Key.Group(PlaceOf(id).Volume) != GroupOf(id.Owner) {
 		t.Error("the key does not begin with the group")
 	}
 	id.Fence = actor.TemplateFence
 	if got, want := PlaceOf(id).String(), "93,6af1e9fa8fa485d8b7034baa"; got != want {
 		t.Errorf("a template's: got %s, want %s", got, want)
+	}
+	object := store.Object{Kind: store.KindSnapshot, Number: 7}
+	place := PlaceOf(object.ID())
+	if place.Volume != 129 || place.Key != 0x2000000000000007 || place.Key.Object() != object {
+		t.Errorf("an object's: got %s", place)
 	}
 }
 

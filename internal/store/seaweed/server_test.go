@@ -25,6 +25,9 @@ import (
 
 // idIn returns a new pack that belongs in a volume.
 func idIn(volume int) actor.PackID {
+	if volume == seaweed.CatalogVolume {
+		return store.Object{Kind: store.KindSegment, Number: uint64(time.Now().UnixMicro())}.ID()
+	}
 	for {
 		if id := NewID(); seaweed.PlaceOf(id).Volume == volume {
 			return id
