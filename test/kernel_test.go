@@ -1,0 +1,52 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/torpor-dev/torpor/client"
+)
+
+var kernelStories = guest{name: "kernel", script: testdata("kernel.py")}
+
+// Each story is a function of testdata/kernel.py. third_party/gvisor/README.md says which story needs which patch.
+func TestKernelStories(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{
+		"ip_fragments", // first, because it is long and idle
+		"unshare_command", "lone_listener", "nested_networks", "networks_with_no_process", "dead_networks", "veth_and_bridge",
+		"retransmission",
+	} {
+		t.Run(name+"/running_on", func(t *testing.T) {
+			t.Parallel()
+			one.get(t).actor(t, kernelStories).tell(name, func(*actor) {})
+		})
+		t.Run(name+"/restored", func(t *testing.T) {
+			t.Parallel()
+			one.get(t).actor(t, kernelStories).tell(name, func(a *actor) { a.pause(client.DropAll) })
+		})
+	}
+}
+
+// tell runs a story to its end. At each of the story's yields, it has a checkpoint made and then calls between.
+func (a *actor) tell(story string, between func(*actor)) {
+	a.t.Helper()
+	for {
+		answer := a.call("/"+story, "Torpor-Durable: true").ok()
+		equal(a.t, "Torpor-Rollbacks", answer.rollbacks(), 0)
+		switch string(answer.Body) {
+		case "done":
+			return
+		case "sleep":
+			between(a)
+		default:
+			a.t.Fatalf("%s", answer.Body)
+		}
+	}
+}
+
+func TestAForkHasItsSourcesNetworkNamespaces(t *testing.T) {
+	t.Parallel()
+	a := one.get(t).actor(t, kernelStories)
+	equal(t, "the first step", string(a.call("/unshare_command").ok().Body), "sleep")
+	a.fork().tell("unshare_command", func(*actor) {})
+}
