@@ -1,0 +1,15 @@
+# CPython's tests and stress-ng, in an actor that sleeps every second. See test/suites.
+SUITES_PACKAGES := bubblewrap,gcc,iproute2,libc6-dev,libpython3.11-testsuite,netbase,procps,python3,python3-venv,strace,stress-ng,tzdata
+
+build/suites.tar:
+	@$(call need,mmdebstrap,mmdebstrap)
+	mkdir -p build
+	tmp=$$(mktemp $@.XXXXXX) && trap 'rm -f $$tmp' EXIT && \
+	mmdebstrap --variant=apt --format=tar --include=$(SUITES_PACKAGES) $(ROOTFS_TRIM) --dpkgopt=force-unsafe-io \
+		$(ROOTFS_SUITE) $$tmp $(ROOTFS_SOURCES) </dev/null && \
+	chmod 644 $$tmp && mv $$tmp $@
+
+# It needs root, and about an hour on 6 cores. For one part: make suites SUITES_FLAGS='-run cpython/test_socket'
+.PHONY: suites
+suites: build build/suites.tar
+	go run ./test/suites $(SUITES_FLAGS)
