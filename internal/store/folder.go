@@ -8,14 +8,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/pagecache"
 )
-
-// folderSlack is left free for the registry, which shares the disk and stops for good if it cannot write.
-const folderSlack = 96 << 20
 
 // Folder is a Store that keeps one copy of each pack, as the file
 //
@@ -25,6 +23,8 @@ const folderSlack = 96 << 20
 // A pack is written under tmp/, and gets its name only once it is synced.
 type Folder struct {
 	dir string
+	// ballastDropped is set while the file named ballast is missing. See Ballast.
+	ballastDropped atomic.Bool
 }
 
 // NewFolder opens the store in dir, which it makes if need be.
@@ -33,7 +33,7 @@ func NewFolder(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{dir}
+	f := &Folder{dir: dir}
 	if err := f.prepare(); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
@@ -57,6 +57,7 @@ func (f *Folder) prepare() error {
 			return err
 		}
 	}
+	f.takeBallast()
 	return f.removeAbandoned()
 }
 
@@ -92,20 +93,19 @@ func (f *Folder) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if err := f.publish(f.path(id), data); err != nil {
+	if err := f.checkRoom(len(data), IsObject(id)); err != nil {
+		return err
+	}
+	err := f.publish(f.path(id), data)
+	if errors.Is(err, syscall.ENOSPC) {
+		return f.full()
+	} else if err != nil {
 		return fmt.Errorf("put pack %s: %w", id, err)
 	}
 	return nil
 }
 
 func (f *Folder) publish(path string, data []byte) error {
-	var disk syscall.Statfs_t
-	if err := syscall.Statfs(f.dir, &disk); err != nil {
-		return err
-	}
-	if free := int64(disk.Bavail) * disk.Bsize; free-int64(len(data)) < min(folderSlack, int64(disk.Blocks)*disk.Bsize/8) {
-		return fmt.Errorf("%s has only %d MiB free: %w", f.dir, free>>20, syscall.ENOSPC)
-	}
 	tmp, err := os.CreateTemp(filepath.Join(f.dir, "tmp"), "")
 	if err != nil {
 		return err

@@ -38,6 +38,27 @@ func TestFolderLeavesSlack(t *testing.T) {
 	Must(t, st.Put(t.Context(), id, Pack(id, 1<<19)))
 }
 
+func TestAFullFolderStillTakesMetadata(t *testing.T) {
+	dir := SmallDisk(t, 32<<20)
+	st := open(t, dir)
+	filler := filepath.Join(dir, "filler")
+	for round := range uint64(2) { // the second round needs the ballast to have come back
+		if os.WriteFile(filler, make([]byte, 32<<20), 0o600) == nil {
+			t.Fatal("the disk is not full")
+		}
+		id := NewID()
+		refusal, _ := errors.AsType[*actor.StoreError](st.Put(t.Context(), id, Pack(id, 1000)))
+		if refusal == nil || refusal.Cause != actor.StoreFull {
+			t.Fatalf("an ordinary put got %v", refusal)
+		}
+		Must(t, store.PutObject(t.Context(), st, store.Object{Kind: store.KindSegment, Number: round}, make([]byte, 1000)))
+
+		Must(t, os.Remove(filler))
+		id = NewID()
+		Must(t, st.Put(t.Context(), id, Pack(id, 1000)))
+	}
+}
+
 func TestFolderRemovesOnlyAbandonedFiles(t *testing.T) {
 	dir := t.TempDir()
 	open(t, dir)

@@ -17,6 +17,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/diskroom"
 	"github.com/torpor-dev/torpor/internal/pagecache"
 )
 
@@ -278,14 +279,11 @@ func (d *Disk) Yield(n int64) { d.shrinkTo(max(d.Bytes()-n, 0)) }
 
 // Fit bounds the cache, until the next call, so that it leaves room for a store or a registry on the same file system.
 func (d *Disk) Fit() {
-	var fs syscall.Statfs_t
-	if syscall.Statfs(filepath.Dir(d.dir), &fs) != nil {
+	disk, err := diskroom.Of(filepath.Dir(d.dir))
+	if err != nil {
 		return
 	}
-	all, free := int64(fs.Blocks)*fs.Bsize, int64(fs.Bavail)*fs.Bsize
-	// A store calls its disk full at the first term. The second is for what it writes before we look again.
-	spare := max(all/100, min(all/8, 96<<20)) + min(all/8, 1<<30)
-	limit := max(0, min(d.most, d.Bytes()+free-spare))
+	limit := max(0, min(d.most, d.Bytes()+disk.ForCache()))
 	d.limit.Store(limit)
 	d.shrinkTo(limit)
 }

@@ -9,10 +9,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/buffer"
+	"github.com/torpor-dev/torpor/internal/diskroom"
 	"github.com/torpor-dev/torpor/internal/pagecache"
 )
 
@@ -40,6 +42,22 @@ type Pool struct {
 
 // Bytes returns how much is held in RAM, and how much on disk.
 func (p *Pool) Bytes() (ram, spilled int64) { return p.ram.Load(), p.spilled.Load() }
+
+// checkRoom returns an error unless the spill files may grow by so many bytes.
+// They must leave room for a store on the same disk, because only a save gets rid of them.
+func (p *Pool) checkRoom(bytes int64) error {
+	if bytes <= 0 {
+		return nil
+	}
+	disk, err := diskroom.Of(p.Dir)
+	if err != nil {
+		return err
+	}
+	if disk.ForSpill() < bytes {
+		return fmt.Errorf("the last %d MiB of the disk are kept for a store and a registry: %w", disk.Free>>20, syscall.ENOSPC)
+	}
+	return nil
+}
 
 // Page is the bytes of one page. They never change.
 type Page struct {
@@ -131,6 +149,9 @@ func (h *Holder) allocate(pages []*Page) (*os.File, *pagecache.File, error) {
 	defer h.mu.Unlock()
 	if h.closed {
 		return nil, nil, os.ErrClosed
+	}
+	if err := h.pool.checkRoom(int64(len(pages)-len(h.free)) * pageSize); err != nil {
+		return nil, nil, err
 	}
 	if h.file == nil {
 		file, err := os.CreateTemp(h.pool.Dir, "")

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/store/replica"
 	"github.com/torpor-dev/torpor/internal/store/seaweed"
 )
@@ -21,6 +22,10 @@ const (
 	busyShare   = 3
 	busyLeast   = 256 << 10
 	tidyShare   = 40
+	// On a full server any room is worth having, so that deleting even a few actors lets saves go on.
+	fullShare = 1000
+	// A server that is short of room is looked at this many times as often.
+	shortHurry = 5
 	// quietLooks is how many looks must find no new deletions before we tidy.
 	quietLooks = 3
 
@@ -53,8 +58,9 @@ func (r *repairer) tend(ctx context.Context, name string) {
 		last    []seaweed.Volume
 		quiet   int
 		revived time.Time
+		rest    time.Duration
 	)
-	for ok := true; ok && r.mine(replica.Seed(name)); ok = sleep(ctx, r.Every) {
+	for ok := true; ok && r.mine(replica.Seed(name)); ok = sleep(ctx, rest) {
 		servers := r.store.Servers()
 		i := slices.IndexFunc(servers, func(s *replica.Server) bool { return s.Name == name })
 		if i < 0 {
@@ -65,6 +71,11 @@ func (r *repairer) tend(ctx context.Context, name string) {
 			return
 		}
 		status := state.Status
+		rest = r.Every
+		if status.Room() < status.Disk().Reserve() {
+			rest = r.Every / shortHurry
+		}
+		r.adjustBallast(ctx, server, status)
 
 		if quiet++; deletedSince(last, status.Volumes) {
 			quiet = 0
@@ -84,6 +95,13 @@ func (r *repairer) tend(ctx context.Context, name string) {
 	}
 }
 
+func (r *repairer) adjustBallast(ctx context.Context, server *replica.Server, status seaweed.Status) {
+	err := server.Do(ctx, func(ctx context.Context) error { return server.AdjustBallast(ctx, status) })
+	if err != nil && ctx.Err() == nil {
+		r.Log.Warn("cannot adjust a store server's ballast", "server", server.Name, "error", err)
+	}
+}
+
 func deletedSince(last, now []seaweed.Volume) bool {
 	for i, v := range last {
 		if now[i].Deletes > v.Deletes || now[i].Vacuums != v.Vacuums && now[i].Deletes > 0 {
@@ -100,10 +118,11 @@ func dirty(status seaweed.Status, quiet bool) (volumes []seaweed.Volume) {
 		bytes, garbage = bytes+v.Bytes, garbage+v.Garbage
 	}
 	tidy := (quiet || status.Room() < garbage) && garbage > bytes/tidyShare
+	full := status.Room() < store.UsualPack
 	share := func(v seaweed.Volume) float64 { return float64(v.Garbage) / float64(max(v.Bytes, 1)) }
 	for _, v := range slices.SortedFunc(slices.Values(status.Volumes), func(a, b seaweed.Volume) int { return cmp.Compare(share(b), share(a)) }) {
 		due := v.Garbage > v.Bytes/busyShare || garbage > bytes/serverShare
-		if due && v.Garbage > busyLeast || tidy && v.Garbage > v.Bytes/tidyShare {
+		if due && v.Garbage > busyLeast || tidy && v.Garbage > v.Bytes/tidyShare || full && v.Garbage > v.Bytes/fullShare {
 			volumes = append(volumes, v)
 			bytes, garbage = bytes-v.Garbage, garbage-v.Garbage
 		}

@@ -36,7 +36,7 @@ func (s state) volume(v int) seaweed.Volume {
 
 // accepts reports whether the server can be given a pack of that volume.
 func (s state) accepts(v int) bool {
-	return s.volume(v).Open() && !s.volume(v).ReadOnly && s.Room() > 0
+	return s.volume(v).Open() && !s.volume(v).ReadOnly && (s.Room() > 0 || v == seaweed.CatalogVolume)
 }
 
 // In a large cluster, a server that seems well is not asked at every look: its word stands for one

@@ -34,6 +34,7 @@ type link struct {
 	log  *slog.Logger
 	life context.Context
 	end  context.CancelFunc
+	room *room
 
 	mu      sync.Mutex
 	calls   int           // in progress
@@ -43,16 +44,12 @@ type link struct {
 	watched bool          // a watch goroutine is running
 	lagged  time.Time     // when it last took far longer over a put than its peers
 	latency time.Duration // of reads; a moving average
-
-	room      int64 // at roomAt
-	spent     int64 // since roomAt
-	roomAt    time.Time
-	measuring bool
 }
 
 func newLink(client *seaweed.Client, log *slog.Logger) *link {
 	l := &link{Client: client, log: log}
 	l.life, l.end = context.WithCancel(context.Background())
+	l.room = &room{status: client.Status, life: l.life, log: log, measuring: make(chan struct{}, 1)}
 	return l
 }
 
@@ -116,7 +113,7 @@ func (l *link) call(ctx context.Context, fn func(context.Context) error) error {
 
 func (l *link) noteLocked(ctx context.Context, err error) {
 	switch {
-	case err == nil, errors.Is(err, seaweed.ErrRefused), errors.Is(err, store.ErrNotFound), errors.Is(err, actor.ErrDamaged):
+	case err == nil, errors.Is(err, errFull), errors.Is(err, seaweed.ErrRefused), errors.Is(err, store.ErrNotFound), errors.Is(err, actor.ErrDamaged):
 		if l.broken || l.quiet >= silentAfter {
 			l.log.Info("a store server answers again")
 		}
@@ -202,39 +199,4 @@ func (l *link) noteLatency(d time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.latency += (min(d, giveUpAfter) - l.latency) / 16
-}
-
-// full reports whether the server had no room when last measured. It measures again, in the
-// background, once that is old, or once we alone have used a good part of the room.
-func (l *link) full() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	age := time.Since(l.roomAt)
-	if !l.measuring && (age > 10*time.Second || l.spent > l.room/8 && (l.room > 0 || age > time.Second)) {
-		l.measuring = true
-		go l.measure()
-	}
-	return l.room < 0
-}
-
-func (l *link) spend(n int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.spent += int64(n)
-}
-
-func (l *link) measure() {
-	ctx, cancel := context.WithTimeout(l.life, giveUpAfter)
-	defer cancel()
-	status, err := l.Status(ctx)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.measuring, l.spent, l.roomAt = false, 0, time.Now()
-	if err != nil {
-		return
-	}
-	if status.Room() < 0 && l.room >= 0 {
-		l.log.Warn("a store server is full")
-	}
-	l.room = status.Room()
 }

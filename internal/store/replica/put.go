@@ -5,19 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/priority"
 	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/store/seaweed"
 )
 
 // A server that answers pings may still have a stuck disk. It lags if a put takes it slowPut more than
 // three times what it took the fastest. So when all are slow, under load, none lags and no work is added.
 const slowPut = 2 * time.Second
-
-var errFull = errors.New("its disk is full")
 
 // Put implements store.Store. It keeps three writes going to servers that answer, until three have
 // succeeded. A write to a silent server is not cancelled, so a wrong suspicion costs only a spare copy.
@@ -40,6 +40,15 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 	if store.IsObject(id) {
 		untried = untried[:min(objectPutSpan, len(untried))]
 	}
+	// Servers that are known to be full are left out now, so that a put that must fail writes no copy at all.
+	failures := make(map[string]error)
+	untried = slices.DeleteFunc(untried, func(s *Server) bool {
+		full := !store.IsObject(id) && s.room.lacks(int64(len(data)))
+		if full {
+			failures[s.Name] = errFull
+		}
+		return full
+	})
 	type result struct {
 		server *Server
 		err    error
@@ -62,13 +71,12 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 
-	var failures []error
 	for synced := 0; synced < Copies; {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		if synced+len(writing)+len(untried) < Copies {
-			return tooFew("put", id, failures)
+			return refusal(order, failures)
 		}
 		if synced+hopeful() < Copies && len(untried) > 0 {
 			i := max(slices.IndexFunc(untried, func(s *Server) bool { return !s.shunned() }), 0)
@@ -83,7 +91,7 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 			took := time.Since(writing[r.server])
 			delete(writing, r.server)
 			if r.err != nil {
-				failures = append(failures, fmt.Errorf("%s: %w", r.server.Name, r.err))
+				failures[r.server.Name] = r.err
 				continue
 			}
 			synced++
@@ -99,11 +107,67 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 }
 
 func (l *link) put(ctx context.Context, id actor.PackID, data []byte) error {
-	if l.full() {
-		return errFull
+	return l.patient(ctx, giveUpAfter, func(ctx context.Context) error { return l.PutIfRoom(ctx, id, data) })
+}
+
+// PutIfRoom is Put, but it leaves the server's reserve to the store's objects. Without those, no deletion could be recorded.
+func (l *link) PutIfRoom(ctx context.Context, id actor.PackID, data []byte) error {
+	if store.IsObject(id) {
+		return l.Put(ctx, id, data)
 	}
-	l.spend(len(data))
-	return l.patient(ctx, giveUpAfter, func(ctx context.Context) error { return l.Put(ctx, id, data) })
+	n := int64(len(data))
+	if err := l.room.take(ctx, n); err != nil {
+		return err
+	}
+	err := l.Put(ctx, id, data)
+	l.room.done(n, err)
+	return err
+}
+
+// refusal explains to a user why a put could not get its copies. failures are by the server's name.
+func refusal(servers Servers, failures map[string]error) error {
+	var full, down, other []string
+	staying := 0
+	for _, s := range servers {
+		if s.Retiring {
+			continue
+		}
+		staying++
+		switch err := failures[s.Name]; {
+		case isFull(err):
+			full = append(full, s.Name)
+		case errors.Is(err, seaweed.ErrRefused):
+			other = append(other, fmt.Sprintf("%s (%v)", s.Name, err))
+		case err != nil || s.Silent():
+			down = append(down, s.Name)
+		case s.room.lacks(store.UsualPack): // the put gave up before it had heard from this one
+			full = append(full, s.Name)
+		}
+	}
+	facts := []string{fmt.Sprintf("a checkpoint needs %d of the %d", Copies, staying)}
+	facts = appendNames(facts, "the disk is full on", full)
+	facts = appendNames(facts, "there is no answer from", down)
+	facts = appendNames(facts, "there is an error on", other)
+	detail := strings.Join(facts, "; ")
+	if len(full) > 0 && staying-len(down) >= Copies {
+		err := fmt.Errorf("the store is full: %w have space (%s): delete actors, or add disk", ErrTooFew, detail)
+		return &actor.StoreError{Cause: actor.StoreFull, Err: err}
+	}
+	err := fmt.Errorf("%w serve (%s): bring them back, or add others", ErrTooFew, detail)
+	return &actor.StoreError{Cause: actor.TooFewServers, Err: err}
+}
+
+// appendNames adds a fact about some servers, if there are any. It names only a few, because a cluster may have hundreds.
+func appendNames(facts []string, fact string, names []string) []string {
+	const most = 8
+	if len(names) == 0 {
+		return facts
+	}
+	slices.Sort(names)
+	if len(names) > most {
+		names = append(names[:most], fmt.Sprintf("and %d more", len(names)-most))
+	}
+	return append(facts, fact+" "+strings.Join(names, ", "))
 }
 
 // Delete implements store.Store. It does not wait for up to two servers that are down: the pack had

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/diskroom"
 	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
@@ -185,6 +186,8 @@ func (c *Client) Ping(ctx context.Context) error {
 type Status struct {
 	Disks   []struct{ All, Free int64 } `json:"DiskStatuses"`
 	Volumes []Volume
+	// Ballast lists the volumes that only hold space.
+	Ballast []int `json:"-"`
 }
 
 // Volume counts what has happened in a volume since its last vacuum.
@@ -202,15 +205,16 @@ type Volume struct {
 // Open is false for the zero Volume, and for one that a failed vacuum has left closed.
 func (v Volume) Open() bool { return v.Modified != 0 }
 
-// Room returns how many more bytes the server should be given. It leaves a hundredth of the
-// disk, because deleting and vacuuming need space, and so may a registry on the same disk.
-func (s Status) Room() int64 {
+// Disk describes the server's file system.
+func (s Status) Disk() diskroom.Disk {
 	if len(s.Disks) == 0 {
-		return 0
+		return diskroom.Disk{}
 	}
-	disk := s.Disks[0]
-	return disk.Free - max(disk.All/100, min(disk.All/8, 96<<20))
+	return diskroom.Disk{Size: s.Disks[0].All, Free: s.Disks[0].Free}
 }
+
+// Room returns how many more bytes of packs the server should be given. Ballast that it has given up is not for them.
+func (s Status) Room() int64 { return s.Disk().ForPacks() - s.missingBallast() }
 
 // Status returns the server's status, with volume v at Volumes[v-1].
 func (c *Client) Status(ctx context.Context) (Status, error) {
@@ -234,6 +238,8 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	for _, v := range s.Volumes {
 		if v.ID >= 1 && v.ID <= Volumes {
 			volumes[v.ID-1] = v
+		} else if v.ID >= firstBallast && v.ID <= lastBallast {
+			s.Ballast = append(s.Ballast, v.ID)
 		}
 	}
 	s.Volumes = volumes

@@ -82,7 +82,7 @@ func Command(cfg Config) (*exec.Cmd, error) {
 		return nil, err
 	}
 	volumes, run := filepath.Join(dir, "volumes"), filepath.Join(dir, "run")
-	if err := errors.Join(prepareRun(run, cfg.Keys), prepareVolumes(volumes, cfg.Log)); err != nil {
+	if err := errors.Join(removeBallast(volumes), prepareRun(run, cfg.Keys), prepareVolumes(volumes, cfg.Log)); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("prepare store server %s: %w", cfg.Name, err)
 	}
@@ -94,7 +94,7 @@ func Command(cfg Config) (*exec.Cmd, error) {
 		"-ip=["+netip.AddrFrom16(ip.As16()).String()+"]", "-ip.bind="+ip.String(),
 		"-volume.port="+port(portVolume), "-volume.port.grpc="+port(portVolumeRPC),
 		"-master.port="+port(portMaster), "-master.port.grpc="+port(portMasterRPC),
-		"-dir="+volumes, "-master.dir="+run, "-volume.max="+strconv.Itoa(Volumes),
+		"-dir="+volumes, "-master.dir="+run, "-volume.max="+strconv.Itoa(lastBallast),
 		"-master.peers=none", "-master.telemetry=false", "-disableHttp",
 		"-master.garbageThreshold=2", // never: package repair decides when to vacuum
 		"-volume.minFreeSpace=0",     // it looks only once a minute, so our client does this

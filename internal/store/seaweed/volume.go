@@ -74,6 +74,9 @@ func prepareVolumes(dir string, log *slog.Logger) error {
 			log.Error("cannot prepare a volume", "volume", v, "error", err)
 		}
 	}
+	if err := prepareBallast(dir, log); err != nil {
+		log.Warn("cannot allocate ballast, so deletions may fail if another program fills the disk", "error", err)
+	}
 	return errors.Join(syncPath(dir), syncPath(filepath.Dir(dir)), syncPath(filepath.Dir(filepath.Dir(dir))))
 }
 

@@ -1,0 +1,55 @@
+// Package diskroom says how much of a file system each of Torpor's writers may fill.
+//
+// A node's cache, its spilled pages, a store and a registry member may all share one disk. None of
+// them knows of the others. Instead each stops at its own level of free space, and the one that can
+// best do without stops first:
+//
+//	the cache       stops first, because it can be rebuilt
+//	spilled pages   stop next, because they can stay in RAM, and a save needs room to get rid of them
+//	packs           stop at the reserve
+//	the reserve     is for what frees space or must not stop: deletions, vacuums, the store's metadata and the registry
+package diskroom
+
+import "syscall"
+
+// Disk is a file system at one moment, in bytes.
+type Disk struct {
+	Size, Free int64
+}
+
+// Of measures the file system that holds path.
+func Of(path string) (Disk, error) {
+	var fs syscall.Statfs_t
+	if err := syscall.Statfs(path, &fs); err != nil {
+		return Disk{}, err
+	}
+	return Disk{Size: int64(fs.Blocks) * fs.Bsize, Free: int64(fs.Bavail) * fs.Bsize}, nil
+}
+
+// Reserve returns how much space packs must leave free.
+//
+// A vacuum copies one of a server's 128 volumes, so a hundredth of the disk is enough for it. The floor of
+// 96 MiB is for a registry member, which allocates 18 MiB at a time, and for puts that are already on their way.
+func (d Disk) Reserve() int64 {
+	return max(d.Size/100, min(d.Size/8, 96<<20))
+}
+
+// ForPacks returns how many more bytes of packs the disk should be given. It is negative if the reserve is in use.
+func (d Disk) ForPacks() int64 {
+	return d.Free - d.Reserve()
+}
+
+// ForSpill is ForPacks for unsaved pages. They stop halfway between the cache and the packs.
+func (d Disk) ForSpill() int64 {
+	return d.ForPacks() - d.cacheMargin()/2
+}
+
+// ForCache is ForPacks for the disk cache.
+func (d Disk) ForCache() int64 {
+	return d.ForPacks() - d.cacheMargin()
+}
+
+// cacheMargin is for what a store writes before the cache has next looked at the disk, and shrunk.
+func (d Disk) cacheMargin() int64 {
+	return min(d.Size/8, 1<<30)
+}
