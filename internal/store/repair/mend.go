@@ -50,7 +50,7 @@ func (r *repairer) mendKey(ctx context.Context, pace pace, volume int, key seawe
 // removes one spare. It deletes a dead pack. It reports whether nothing is left to do.
 // holders need only be likely to have a copy.
 func (r *repairer) mend(ctx context.Context, pace pace, view *view, id actor.PackID, holders replica.Servers) bool {
-	j := &job{repairer: r, pace: pace, id: id, place: seaweed.PlaceOf(id), verdicts: make(map[string]error)}
+	j := &job{repairer: r, pace: pace, id: id, place: seaweed.PlaceOf(id), verdicts: make(map[string]error), synced: make(map[string]bool)}
 	if r.dead(ctx, id) {
 		return j.bury(ctx, holders)
 	}
@@ -59,7 +59,7 @@ func (r *repairer) mend(ctx context.Context, pace pace, view *view, id actor.Pac
 	}
 
 	var kept replica.Servers
-	trusted, copied, done := 0, false, true
+	trusted, done := 0, true
 	for _, server := range view.candidates(seaweed.GroupOfPack(id)) {
 		if len(kept)+trusted == replica.Copies {
 			break
@@ -70,26 +70,33 @@ func (r *repairer) mend(ctx context.Context, pace pace, view *view, id actor.Pac
 			continue
 		}
 		switch err := j.inspect(ctx, server); {
-		case err == nil:
+		case err == nil && (holds(holders, server) || j.sync(ctx, server)):
 			kept = append(kept, server)
+		case err == nil: // it reads back, but the server's index on disk lacks it
+			done = false
 		case !final(err):
 			trusted++
 			done = false
 		case !state.accepts(j.place.Volume):
 		case j.copyTo(ctx, server):
-			kept, copied = append(kept, server), true
+			kept = append(kept, server)
 		default:
 			done = false
 		}
 	}
-	// The collector may have deleted the pack while we copied it.
-	if copied && r.dead(ctx, id) {
+	if len(kept) == replica.Copies {
+		done = j.trim(ctx, view, holders, kept) && done
+	}
+	// The collector may have deleted the pack while we put it.
+	if j.wrote && r.dead(ctx, id) {
 		return j.bury(ctx, slices.Concat(holders, kept))
 	}
-	if len(kept) < replica.Copies {
-		return done
-	}
-	return j.trim(ctx, view, holders, kept) && done
+	return done
+}
+
+// holds reports whether a list has a server. It compares names, because the two may come from different views.
+func holds(list replica.Servers, server *replica.Server) bool {
+	return slices.ContainsFunc(list, func(s *replica.Server) bool { return s.Name == server.Name })
 }
 
 // job is the mending of one pack.
@@ -100,6 +107,8 @@ type job struct {
 	place    seaweed.Place
 	data     []byte           // of a good copy
 	verdicts map[string]error // on each server's copy
+	synced   map[string]bool  // the servers that have acknowledged this job's put
+	wrote    bool             // this job has sent a put, whatever came of it
 }
 
 func final(err error) bool {
@@ -137,15 +146,43 @@ func (j *job) inspect(ctx context.Context, server *replica.Server) error {
 	return err
 }
 
+// put writes the good copy to a server, with one of that server's two ways to put.
+func (j *job) put(ctx context.Context, server *replica.Server, put func(context.Context, actor.PackID, []byte) error) error {
+	j.pace.spend(ctx, len(j.data))
+	j.wrote = true
+	err := j.transfer(ctx, server, func(ctx context.Context) error { return put(ctx, j.id, j.data) })
+	j.synced[server.Name] = err == nil
+	return err
+}
+
+// sync reports whether a copy that reads back is also on the server's disk.
+//
+// A read cannot show that. A server serves a copy from RAM even if its put failed, or has not yet ended, and
+// we cannot know whose put that was. So we put the same bytes again. The server stores nothing new, which is why
+// a full one may be asked. But it syncs the volume, and it refuses if an earlier write or sync of that volume has failed.
+func (j *job) sync(ctx context.Context, server *replica.Server) bool {
+	if j.synced[server.Name] {
+		return true
+	}
+	err := j.put(ctx, server, server.Put)
+	if err != nil && ctx.Err() == nil {
+		j.Log.Warn("a copy reads back, but its server cannot sync it", "pack", j.id, "server", server.Name, "error", err)
+	}
+	return err == nil
+}
+
 // copyTo reports whether the server now has a copy that is synced, and has been read back.
 func (j *job) copyTo(ctx context.Context, server *replica.Server) bool {
 	try := func() error {
-		j.pace.spend(ctx, len(j.data))
-		putErr := j.transfer(ctx, server, func(ctx context.Context) error { return server.Put(ctx, j.id, j.data) })
+		putErr := j.put(ctx, server, server.PutIfRoom)
 		// Even if that failed, another node may have made a good copy since we looked, and counted on it.
+		// We do not count such a copy, and we must not remove it.
 		delete(j.verdicts, server.Name)
 		if err := j.inspect(ctx, server); err != nil {
 			return errors.Join(putErr, err)
+		}
+		if putErr != nil {
+			return fmt.Errorf("the copy reads back, but its put failed: %v", putErr)
 		}
 		return nil
 	}
@@ -172,13 +209,22 @@ func (j *job) trim(ctx context.Context, view *view, holders, kept replica.Server
 	last := slices.Index(order, kept[len(kept)-1])
 	var spares replica.Servers
 	for i, server := range order {
-		held := slices.ContainsFunc(holders, func(s *replica.Server) bool { return s.Name == server.Name })
-		if held && (i > last || errors.Is(j.verdicts[server.Name], actor.ErrDamaged)) {
+		spare := holds(holders, server) && (i > last || errors.Is(j.verdicts[server.Name], actor.ErrDamaged))
+		if !spare {
+			continue
+		}
+		// The holders may be a guess, and a spare that does not exist is not worth the puts below.
+		if _, err := identify(ctx, server, j.place.Volume, j.place.Key); !errors.Is(err, store.ErrNotFound) {
 			spares = append(spares, server)
 		}
 	}
 	if len(spares) == 0 {
 		return true
+	}
+	for _, server := range kept {
+		if !j.sync(ctx, server) {
+			return false
+		}
 	}
 	if current, _ := j.store.Current(ctx, view.servers); !current {
 		return false

@@ -5,7 +5,7 @@
 // for every pack, slowly, to find rot and orphans. Vacuum gives the space of deleted packs back.
 //
 // It keeps no state and takes no locks. Two nodes may mend one pack at once, because a good copy is
-// removed only when the pack is dead, or when three copies ahead of it in its order have just been verified.
+// removed only when the pack is dead, or when three copies ahead of it in its order have just been verified and synced.
 package repair
 
 import (

@@ -64,6 +64,17 @@ func (d *Disk) RestorePower() {
 	Run(d.t, "mount", "-o", "loop", d.image, d.Dir)
 }
 
+// RefuseWrites fails every write to a file on a Disk, even through a descriptor that is already open.
+func RefuseWrites(t testing.TB, path string) {
+	const immutable = 0x10 // FS_IMMUTABLE_FL
+	f, err := os.Open(path)
+	Must(t, err)
+	defer f.Close()
+	flags, err := unix.IoctlGetInt(int(f.Fd()), unix.FS_IOC_GETFLAGS)
+	Must(t, err)
+	Must(t, unix.IoctlSetPointerInt(int(f.Fd()), unix.FS_IOC_SETFLAGS, flags|immutable))
+}
+
 // Run runs a command, which must succeed.
 func Run(t testing.TB, name string, args ...string) {
 	t.Helper()
