@@ -73,7 +73,29 @@ Nothing was lost, repeated or run twice in uploads, input, 45 floods at once, an
 
 What is left:
 
-- A foreground command that listens, is silent, and has `timeoutMs: 0` or a second call beside it, is still taken for a server. We thought of excepting ports that the kernel chose, but gVisor's begin at 16000.
-- A server that has a timeout and is never called now holds its worker until that timeout, or for 10 minutes.
+- A foreground command that listens, is silent, and has `timeoutMs: 0`, is still taken for a server, and runs slowly (see below). We thought of excepting ports that the kernel chose, but gVisor's begin at 16000.
+- A server that has a timeout holds its worker until that timeout.
 - By reading: a router that dies in the middle of a `fork` can leave actors that are no sandboxes, and have no timeout.
 - A pause that waits for a stream blocks the `Resume` that the stream needs after each MiB. So a large `cp` stands still for the pause's whole `Torpor-Wait`.
+
+## A command that a client waits for must finish
+
+2027-01-05. To rerun: `go test ./test/e2b -run TestSDK/unharmed/sleep`.
+
+**"Whoever starts a server goes on to use it" was true, and its converse was not.** We took any later call as a sign that nobody waited for a command.
+But an agent polls a file while its tests run. A 55 s job that listened on a port was then parked, and failed with `TimeoutError` at 60 s.
+The limit of 10 minutes had the same fault for longer jobs.
+
+| rule for a command with a timeout | what it gets wrong |
+|---|---|
+| park it after a later call, but not after a call on files | A job beside a second command still fails. |
+| park it only while much of its timeout is left | We cannot know how long the job needs. One of 55 minutes with a timeout of an hour fails. |
+| **never park it** | A server with a long timeout holds a worker until then. That costs a worker, and never an answer. |
+
+A command with no timeout cannot be treated so, because every dev server would keep its worker for ever. But with looks at doubling times, a job
+got about 4 s for each doubling of its age, so one of 55 s needed days. The looks at a command now come at least every 30 s.
+The price is that a server with an open handle is awake for about an eighth of the time. Only an exact signal from the guest's kernel could do better.
+
+**Six quick pauses ended a silent command.** The router gave up after five short responses with no message, to protect itself from a broken agent.
+It counted responses that the runtime had cut, too. It now counts only those that the agent itself ended. Cuts are paced by the wait for a move,
+and the router gives up on them only when the agent has not answered for five minutes.

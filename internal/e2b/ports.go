@@ -93,7 +93,6 @@ func (s *Server) servePort(w http.ResponseWriter, r *http.Request, to address) e
 	if err != nil {
 		return err
 	}
-	s.streams.overtake(ws.UID)
 	for _, name := range []string{headerAPIKey, headerAccess, headerTraffic, headerID, headerPort} {
 		r.Header.Del(name)
 	}

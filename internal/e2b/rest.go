@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"path"
-	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -15,14 +14,19 @@ import (
 // An open response keeps an actor on its worker. That is right for a build, and wrong for a shell at its prompt or a server
 // that nobody calls, but the SDK sends the same for all three. So the agent says in its keepalives whether the processes are
 // only waiting for somebody. The router then parks the stream: it hangs up on the agent, and not on the client. It resumes
-// when the actor next gets a request, from any router. In case the agent was wrong, it also looks in, less and less often.
+// when the actor next gets a request, from any router. In case the agent was wrong, it also looks in from time to time.
+//
+// A test run that listens on a port looks just like a server, and makes no progress while its sandbox sleeps. Its client may be
+// waiting for it, whatever other calls that client makes. So a command that has a timeout is never parked, since to be late
+// would be to fail. One that has none is looked in on at a steady rate, so it always gets a share of the time, and ends.
 const (
 	askEvery = 2 * time.Second
 	// quietFor is how long a stream must have been idle, and its actor without a request.
 	quietFor  = time.Second
 	firstLook = 15 * time.Second
-	// awaitedFor bounds what it costs to take a server for a command in the foreground.
-	awaitedFor = 10 * time.Minute
+	// commandLookEvery is the longest that a command is parked. A look lasts two keepalives,
+	// so a job that was taken for a server runs for at least 4 s in every 34.
+	commandLookEvery = 30 * time.Second
 
 	pollEvery = 50 * time.Millisecond
 	// After a cut, an actor has leaveGrace to be saved and released, and then moveGrace to be woken by whoever moves it.
@@ -31,29 +35,44 @@ const (
 
 // rest is what a stream knows of its idleness.
 type rest struct {
-	attached, outputAt, lookedAt time.Time
+	command bool // it is neither a new terminal nor a watch
+	timed   bool // it has a timeout
+
+	outputAt, lookedAt time.Time
 
 	idle      bool      // as of the last keepalive
 	quietFrom time.Time // since then it has been idle, with no request after requests
 	requests  actor.Seq
-
-	awaitedUntil time.Time
-	overtaken    atomic.Bool // the sandbox has had a later call through this router
 }
 
-// await notes a command that has a timeout. To be late would be to fail it, and a test that listens on a port looks just like
-// a server. So it is taken to be in the foreground, whatever the agent says, until its client goes on to another call.
-func (r *rest) await(first peer.Request) {
-	var start protocol.Start
-	if path.Base(first.Target) == "Start" && len(first.Body) > frameHead && json.Unmarshal(first.Body[frameHead:], &start) == nil && start.PTY == nil {
-		r.awaitedUntil = time.Now().Add(awaitedFor)
+// isCommand reports whether a stream follows a process that its client may be waiting for.
+// A call to connect to a process does not say whether that is a terminal, so it counts.
+func isCommand(first peer.Request) bool {
+	switch path.Base(first.Target) {
+	case "Connect":
+		return true
+	case "Start":
+		var start protocol.Start
+		return len(first.Body) > frameHead && json.Unmarshal(first.Body[frameHead:], &start) == nil && start.PTY == nil
 	}
+	return false
+}
+
+// parkFor returns how long the stream may be parked before the router looks in.
+func (r *rest) parkFor() time.Duration {
+	d := max(firstLook, time.Since(r.outputAt))
+	if r.command {
+		return min(d, commandLookEvery)
+	}
+	return d
 }
 
 // mayRest follows a keepalive, and returns errIdle if the stream should be parked.
 func (s *stream) mayRest(ctx context.Context, idle bool) error {
 	was := s.idle
-	if s.idle = idle && (s.overtaken.Load() || time.Now().After(s.awaitedUntil)); !s.idle {
+	awaited := s.command && s.timed
+	s.idle = idle && !awaited
+	if !s.idle {
 		return nil
 	}
 	_ = sleep(ctx, pollEvery-time.Since(s.lookedAt)) // a guest may send keepalives without pause
@@ -69,7 +88,7 @@ func (s *stream) mayRest(ctx context.Context, idle bool) error {
 
 // park returns when the stream should be resumed.
 func (s *stream) park(ctx context.Context) error {
-	parked, cancel := context.WithTimeout(ctx, max(firstLook, time.Since(s.outputAt)))
+	parked, cancel := context.WithTimeout(ctx, s.parkFor())
 	defer cancel()
 	s.Registry.AwaitRequest(parked, s.ws.ID, s.requests)
 	return s.stillRunning(ctx)

@@ -20,3 +20,16 @@ func TestAGuestsKeepalivesDoNotFloodTheRegistry(t *testing.T) {
 		}
 	})
 }
+
+// A job makes no progress while it is parked. If the looks grew rarer for ever, a long one would never end.
+func TestACommandIsLookedInOnAtASteadyRate(t *testing.T) {
+	silentSince := time.Now().Add(-24 * time.Hour)
+	command := rest{command: true, outputAt: silentSince}
+	if parked := command.parkFor(); parked > commandLookEvery {
+		t.Errorf("a command that has been silent for a day is parked for %v", parked)
+	}
+	terminal := rest{outputAt: silentSince}
+	if parked := terminal.parkFor(); parked < 24*time.Hour {
+		t.Errorf("a terminal that has been silent for a day is parked for only %v", parked)
+	}
+}

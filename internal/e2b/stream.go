@@ -31,6 +31,8 @@ var (
 	errMore = errors.New("the agent asks to be resumed")
 	errIdle = errors.New("the stream is idle")
 	errLast = errors.New("the stream is over")
+	// errEndedEarly is the agent's own doing. A response that the runtime cuts ends with an error that has a code.
+	errEndedEarly = errors.New("its response ended early")
 )
 
 // stream is a command, a terminal or a watch. The client has one response, however many the agent gives.
@@ -54,9 +56,10 @@ func (v *visit) stream(ctx context.Context, out *frames, first peer.Request) err
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s := &stream{visit: v, out: out, name: rand.Text(), cancel: cancel, done: make(chan struct{})}
+	s.command = isCommand(first)
 	defer v.streams.add(s)()
 	if ms, err := strconv.ParseInt(first.Header.Get(protocol.HeaderTimeout), 10, 40); err == nil && ms > 0 {
-		s.await(first)
+		s.timed = true
 		defer time.AfterFunc(time.Duration(ms)*time.Millisecond, func() {
 			cancel(protocol.Errorf(protocol.DeadlineExceeded, "the timeout of %d ms is over", ms))
 		}).Stop()
@@ -79,18 +82,23 @@ func (v *visit) stream(ctx context.Context, out *frames, first peer.Request) err
 	return err
 }
 
-// run returns nil only with s.last.
+// run returns nil only with s.last. The runtime may cut the stream any number of times, and each time it is resumed.
+// run gives up only if the agent itself keeps ending its responses for nothing, or has not answered for resumePatience.
 func (s *stream) run(ctx context.Context, req peer.Request) error {
 	req.Key = rand.Text()
 	req.Header.Set(protocol.HeaderStream, s.name)
-	for heard, failures := time.Now(), 0; ; {
+	heard := time.Now()
+	fruitless := 0 // responses in a row that the agent ended with no message
+	for {
 		seq := s.seq
 		answered, err := s.attach(ctx, req)
 		if answered {
 			heard = time.Now()
 		}
-		if failures++; s.seq > seq || err == errIdle || answered && time.Since(s.attached) > moveGrace {
-			failures = 0
+		if s.seq > seq || err == errIdle {
+			fruitless = 0
+		} else if err == errEndedEarly || err == errMore {
+			fruitless++
 		}
 		code := actor.CodeOf(err)
 		_, refused := errors.AsType[*protocol.Error](err)
@@ -100,18 +108,19 @@ func (s *stream) run(ctx context.Context, req peer.Request) error {
 		case ctx.Err() != nil || refused:
 			return err
 		case refusedHere && s.opened && time.Since(heard) < resumePatience:
-			failures--
 			err = sleep(ctx, pollEvery)
-		case refusedHere && s.opened:
+		case refusedHere && s.opened, lostOnTheWay(ctx, err) && time.Since(heard) >= resumePatience:
 			return actor.Errorf(actor.Unconfirmed, "the stream was cut, and could not be resumed (%v). Its process may still be there: connect to it", err)
-		case failures > tries:
+		case fruitless > tries:
 			return actor.Errorf(actor.Unconfirmed, "the guest agent keeps breaking the stream off: %v", err)
 		case err == errIdle:
 			err = s.park(ctx)
 		case err == errMore, code == actor.AlreadyRan:
 			err, answered = nil, true
 		case lostOnTheWay(ctx, err):
-			s.opened, err = true, s.regain(ctx, s.node)
+			s.opened = true
+			_ = sleep(ctx, pollEvery) // regain may return at once. It also reports the end of ctx.
+			err = s.regain(ctx, s.node)
 		}
 		if code := actor.CodeOf(err); (code == actor.StateLost || code == actor.RolledBack) && s.seq > 0 {
 			return errCrashed // the SDK keeps quiet about a handle that nobody waits for, so the next call is told too
@@ -134,7 +143,8 @@ func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, e
 	var pending []byte
 	err = s.send(ctx, req, func(e peer.Event) error {
 		if e.Stage == peer.Begun {
-			answered, s.node, s.attached = true, e.Header.Get(peer.HeaderNode), time.Now()
+			answered = true
+			s.node = e.Header.Get(peer.HeaderNode)
 			s.out.describe(e.Header)
 			if e.Status != http.StatusOK {
 				return protocol.Errorf(protocol.CodeOf(e.Status), "the guest agent answered %d: %.300s", e.Status, e.Body)
@@ -156,7 +166,7 @@ func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, e
 		s.opened = opened
 	}
 	if err == nil {
-		err = errors.New("its response ended early")
+		err = errEndedEarly
 	}
 	return answered, err
 }
@@ -233,15 +243,6 @@ func (s *streams) add(st *stream) (remove func()) {
 			delete(s.open, uid)
 		}
 		close(st.done)
-	}
-}
-
-// overtake tells a sandbox's streams of a new call.
-func (s *streams) overtake(uid actor.UID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for st := range s.open[uid] {
-		st.overtaken.Store(true)
 	}
 }
 

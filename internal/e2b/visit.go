@@ -107,7 +107,6 @@ func (s *Server) enter(out *frames, r *http.Request, id actor.ID) error {
 		return err
 	}
 	s.signers.note(ws)
-	s.streams.overtake(ws.UID)
 	v := &visit{Server: s, ws: ws, door: door.Of(r)}
 	req := peer.Request{Method: r.Method, Target: r.URL.EscapedPath(), Header: headerFor(r)}
 	if r.URL.Path == filesPath {

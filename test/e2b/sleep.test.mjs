@@ -3,7 +3,31 @@ import { createHash } from 'node:crypto'
 import { describe, it } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { Sandbox } from 'e2b'
-import { actorOf, create, eventually, flood, move, request, routers, run, terminal, unhurried, via } from './rig.mjs'
+import { actorOf, create, eventually, flood, move, request, routers, run, terminal, torpor, unhurried, via } from './rig.mjs'
+
+// listeningJob looks just like a server that nobody calls, until it ends. A sleep of the sandbox does not shorten its wait.
+const listeningJob = (seconds) => `python3 -uc "
+import socket, time
+server = socket.create_server(('', 3000))
+print('listening')
+for _ in range(${seconds} * 2): time.sleep(.5)
+print('done')"`
+
+// whileEvicting drops a sandbox from RAM whenever it falls asleep, until work has ended.
+async function whileEvicting(box, work) {
+  let ended = false
+  let evictedEpoch = 0
+  work.then(() => { ended = true }, () => { ended = true })
+  await eventually('the end of the work', async () => {
+    const { state, epoch } = await actorOf(box)
+    if (state === 'asleep' && epoch !== evictedEpoch) {
+      await torpor('POST', `actors/${box.sandboxId}/pause?drop=memory`)
+      evictedEpoch = (await actorOf(box)).epoch
+    }
+    return ended
+  })
+  await work
+}
 
 describe('sleep', { concurrency: true }, () => {
   it('loses and repeats nothing of a command, a terminal or a watch across moves', async (t) => {
@@ -76,16 +100,50 @@ describe('sleep', { concurrency: true }, () => {
     await eventually('the log and the event', () => server.stderr.includes('GET /') && names.includes('new'))
   })
 
-  it('keeps a command that listens awake while its client may be waiting for it', async (t) => {
-    const [awaited, called] = await Promise.all([create(t), create(t)])
-    for (const box of [awaited, called]) {
-      const handle = await box.commands.run('python3 -u -m http.server 3000', { background: true, ...unhurried, timeoutMs: 3_600_000 })
+  it('keeps a command that has a timeout awake, whatever other calls are made', async (t) => {
+    const [alone, called, server] = await Promise.all([create(t), create(t), create(t)])
+    const serve = async (box, timeoutMs) => {
+      const handle = await box.commands.run('python3 -u -m http.server 3000', { background: true, ...unhurried, timeoutMs })
       await eventually('the server', () => handle.stdout.includes('Serving'))
     }
-    await sleep(3000) // so that the first would be the first to sleep
+    await serve(alone, 3_600_000)
+    await serve(called, 3_600_000)
+    await called.files.list('.')
     assert.equal((await request('/', { Host: called.getHost(3000) })).status, 200)
-    await eventually('sleep', async () => (await actorOf(called)).state === 'asleep')
-    assert.equal((await actorOf(awaited)).state, 'running')
+    await sleep(3000) // so that those two would be the first to sleep
+    await serve(server, 0)
+    await eventually('sleep', async () => (await actorOf(server)).state === 'asleep')
+    assert.equal((await actorOf(alone)).state, 'running')
+    assert.equal((await actorOf(called)).state, 'running')
+  })
+
+  it('finishes a silent job that listens on a port, though another call is made meanwhile', async (t) => {
+    const box = await create(t)
+    const job = await box.commands.run(listeningJob(55), { background: true, ...unhurried, timeoutMs: 180_000 })
+    await eventually('its start', () => job.stdout)
+    await box.files.list('.')
+    await whileEvicting(box, job.wait())
+    assert.equal(job.stdout, 'listening\ndone\n')
+  })
+
+  it('finishes a silent job that listens on a port and has no timeout, though it is evicted at each sleep', async (t) => {
+    const box = await create(t)
+    const job = await box.commands.run(listeningJob(30), { background: true, ...unhurried })
+    await whileEvicting(box, job.wait())
+    assert.equal(job.stdout, 'listening\ndone\n')
+  })
+
+  it('carries a silent command through many quick pauses', async (t) => {
+    const box = await create(t)
+    const silent = await box.commands.run('until [ -e stop ]; do sleep .1; done; echo done', { background: true, ...unhurried })
+    let failed = false
+    silent.wait().catch(() => { failed = true })
+    for (let pauses = 0; pauses < 8; pauses++) {
+      await eventually('the resumed stream', async () => failed || (await actorOf(box)).state === 'running')
+      await torpor('POST', `actors/${box.sandboxId}/pause`, { wait: '200ms' })
+    }
+    await run(box, 'touch stop')
+    assert.equal((await silent.wait()).stdout, 'done\n')
   })
 
   it('keeps a silent command going past the limit of its template', async (t) => {
