@@ -14,6 +14,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [agent](agent.md): streams that outlast a move; and [base](base.md): when the ready template is made, first commands, and tools against native
 - [egress](egress.md): wildcards, the cluster's own addresses and CDNs; and [hogs](hogs.md): what gave way under attack, and cgroup v2
 - [e2b](e2b.md): serving a client that has no request ids, and when its sandbox may sleep; and [e2b-speed](e2b-speed.md): twenty creates at once
+- [service-clock](service-clock.md): why neither a wrong clock nor an outage deletes a sandbox
 - [intact](intact.md): real programs through hundreds of sleeps
 - [processor-models](processor-models.md): waking on another make of processor
 

@@ -53,5 +53,19 @@ With 1,000,000 due, on one member of stock etcd, once each, on a shared machine 
 | ranges with a limit | 469, 685 | 36, 474 | 60, 637 |
 | streams | 12, 41 | 0.9, 23 | 3, 33 |
 
-Two limits remain. Timers fire in the order of their times, 256 at once on a node, so a crowd or slow handlers make later ones late, an E2B timeout too.
-And if a stop cuts a timer's call short before it answers, the call has run, so the timer ends, and whatever the answer would have set is not set.
+One limit remains. Timers fire in the order of their times, 256 at once on a node, so a crowd or slow handlers make later ones late, an E2B timeout too.
+
+## A call that never answered
+
+2027-01-05. To rerun: `go test ./test -run TestATimerWhoseCallARestartCutsFiresAgain`.
+
+A stop gives requests 5 s, and then cuts them and saves the actor. If that cut a timer's call, the repeat was told `already_ran`, and the timer was removed.
+A repeating timer is set again by its call's answer, so it ended for good. The same happened at `--max-busy`, and when the guest hung up.
+
+| option | |
+|---|---|
+| fire again whenever the repeat finds no answer | An answer is also missing if it was large, or is 64 requests old. Those timers would fire twice. |
+| keep a mark "unanswered" among the kept answers | The mark is gone after 64 requests, and the timer with it. |
+| **the actor's node replaces the timer before a checkpoint can hold the call** | It is the rule for adding timers, once more. If the write fails, the call is rolled back, and that fires it again too. |
+
+The replacement waits as any failed timer does, so a guest that never answers costs a wake every few minutes.

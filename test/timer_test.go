@@ -1,6 +1,8 @@
 package test
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -73,6 +75,67 @@ func TestATimerWhoseCallIsUndoneFiresAgain(t *testing.T) {
 	a.awaitTimers("")
 	a.noted("set timers/fatal")
 	equal(t, "rollbacks", a.status().Rollbacks, 1)
+}
+
+// A repeating timer is set again by the answer to its call. So a call that never answered must not end it.
+func TestATimerWhoseCallARestartCutsFiresAgain(t *testing.T) {
+	t.Parallel()
+	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
+	a := r.actor(t, probe)
+	a.setTimers("stuck=1s")
+	eventually(t, func() error {
+		output, err := r.torpor(t, "actor", "logs", a.id)
+		if err == nil && !strings.Contains(output, "the call is stuck") {
+			return errors.New("the timer's call has not reached the guest")
+		}
+		return err
+	})
+	check(t, r.Stop())
+	check(t, r.launch())
+	a.connect()
+	a.awaitTimers("")
+	a.noted("set timers/stuck timers/stuck")
+	equal(t, "rollbacks", a.status().Rollbacks, 0)
+}
+
+// While the cluster is down, no client can extend a sandbox's timeout.
+func TestAnOutageDoesNotCountTowardsASandboxsTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout = 12 * time.Second
+	const tolerance = 3 * time.Second // docs/e2b.md allows it
+	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
+	template := r.template(t, probe)
+	e2b := func(method, path, body string) (status int, id string) {
+		req, err := http.NewRequestWithContext(t.Context(), method, r.Info().Routers[0]+path, strings.NewReader(body))
+		check(t, err)
+		req.Header.Set("X-API-Key", r.Info().Token)
+		resp, err := http.DefaultClient.Do(req)
+		check(t, err)
+		defer resp.Body.Close()
+		var answer struct{ SandboxID string }
+		check(t, json.NewDecoder(resp.Body).Decode(&answer))
+		return resp.StatusCode, answer.SandboxID
+	}
+
+	created := time.Now()
+	status, id := e2b(http.MethodPost, "/sandboxes", fmt.Sprintf(`{"templateID": %q, "timeout": %.0f}`, template, timeout.Seconds()))
+	equal(t, "the status of the creation", status, http.StatusCreated)
+	check(t, r.Stop())
+	upBefore := time.Since(created)
+	time.Sleep(timeout)
+
+	// The launch takes a while, and only its end is time in which the node serves.
+	check(t, r.launch())
+	restarted := time.Now()
+	eventually(t, func() error {
+		if status, _ := e2b(http.MethodGet, "/sandboxes/"+id, ""); status != http.StatusNotFound {
+			return fmt.Errorf("the sandbox has status %d", status)
+		}
+		return nil
+	})
+	if served := upBefore + time.Since(restarted); served < timeout-tolerance {
+		t.Errorf("a sandbox with a timeout of %v was deleted after the cluster had been up for %v", timeout, served)
+	}
 }
 
 func TestTimersFireOnceThroughNodeKills(t *testing.T) {

@@ -113,7 +113,11 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 		ws.Env = s.sealer().Seal(nil, nil, env, nil)
 	}
 	register := func(ctx context.Context) error {
-		ws = born(ws, actor.ID(id), g)
+		now, err := s.now(ctx)
+		if err != nil {
+			return err
+		}
+		ws = born(ws, actor.ID(id), g, now)
 		return s.Registry.CreateWorkspace(ctx, &ws, func(t actor.Template) error {
 			if t.Snapshot && !g.Allows(actor.ID(t.Name)) {
 				return foreignSnapshot(g, t.Name)
@@ -139,9 +143,10 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 }
 
 // born returns a workspace like ws, whose life begins now.
-func born(ws registry.Workspace, id actor.ID, g token.Grant) registry.Workspace {
-	now := time.Now().UTC()
-	ws.ID, ws.Started, ws.Ends = id, now, now.Add(ws.Life)
+func born(ws registry.Workspace, id actor.ID, g token.Grant, now registry.Moment) registry.Workspace {
+	ws.ID = id
+	ws.Started = now.Wall
+	ws.SetTimeout(now, ws.Life)
 	ws.Paused, ws.Told, ws.Grants = false, 0, []token.Grant{inside(g, id)}
 	return ws
 }

@@ -66,11 +66,12 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	// It goes on without its client, or it could leave forks that have no timeout.
 	ctx := context.WithoutCancel(r.Context())
 	_, unborn := s.beget(ctx, source, actor.Offspring{Forks: ids})
+	now, unread := s.now(ctx)
 	results := make([]map[string]any, len(ids))
 	var each errgroup.Group
 	for i, id := range ids {
 		each.Go(func() error {
-			ws, err := born(source, id, g), unborn
+			ws, err := born(source, id, g, now), cmp.Or(unborn, unread)
 			if err == nil {
 				err = briefly(ctx, actor.Unconfirmed, func(ctx context.Context) error {
 					rec, _, err := s.Registry.Get(ctx, id)

@@ -155,9 +155,13 @@ func (s *Server) running(ctx context.Context, ws registry.Workspace) (registry.W
 	case !ws.AutoResume:
 		return ws, pausedError(ws)
 	}
+	now, err := s.now(ctx)
+	if err != nil {
+		return ws, err
+	}
 	return s.change(ctx, ws, func(ws *registry.Workspace) error {
 		if isPaused(*ws) {
-			resume(ws, max(ws.Life, defaultLife))
+			resume(ws, now, max(ws.Life, defaultLife))
 		}
 		return nil
 	})

@@ -66,6 +66,16 @@ func (s *Server) owned(r *http.Request, g token.Grant) (registry.Workspace, erro
 	return ws, err
 }
 
+// now reads the clocks that a timeout is set by.
+func (s *Server) now(ctx context.Context) (now registry.Moment, err error) {
+	err = briefly(ctx, actor.NotDelivered, func(ctx context.Context) error {
+		now.Service, err = s.Registry.ServiceTime(ctx)
+		return err
+	})
+	now.Wall = time.Now().UTC()
+	return now, err
+}
+
 func (s *Server) change(ctx context.Context, ws registry.Workspace, change func(*registry.Workspace) error) (now registry.Workspace, err error) {
 	err = briefly(ctx, actor.Unconfirmed, func(ctx context.Context) error {
 		now, err = s.Registry.ChangeWorkspace(ctx, ws, change)
@@ -101,9 +111,12 @@ func (s *Server) access(r *http.Request, g token.Grant, ws registry.Workspace) m
 }
 
 // resume ends a pause, and sees that ws has at least life left.
-func resume(ws *registry.Workspace, life time.Duration) {
-	if ends := time.Now().UTC().Add(life); isPaused(*ws) || ends.After(ws.Ends) {
-		ws.Ends, ws.Paused = ends, false
+func resume(ws *registry.Workspace, now registry.Moment, life time.Duration) {
+	if isPaused(*ws) {
+		ws.Paused = false
+		ws.SetTimeout(now, life)
+	} else {
+		ws.ExtendTimeout(now, life)
 	}
 }
 
@@ -127,12 +140,16 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	if err != nil {
 		return err
 	}
+	now, err := s.now(r.Context())
+	if err != nil {
+		return err
+	}
 	status, ours := http.StatusOK, s.Tokens.Mint(inside(g, ws.ID))
 	ws, err = s.change(r.Context(), ws, func(ws *registry.Workspace) error {
 		if isPaused(*ws) {
 			status = http.StatusCreated
 		}
-		resume(ws, life)
+		resume(ws, now, life)
 		others := slices.DeleteFunc(ws.Grants, func(old token.Grant) bool { return s.Tokens.Mint(old) == ours })
 		ws.Grants = append(others[max(0, len(others)-maxGrants+1):], inside(g, ws.ID))
 		return nil
@@ -156,11 +173,15 @@ func (s *Server) setTimeout(w http.ResponseWriter, r *http.Request, g token.Gran
 	if err != nil {
 		return err
 	}
+	now, err := s.now(r.Context())
+	if err != nil {
+		return err
+	}
 	_, err = s.change(r.Context(), ws, func(ws *registry.Workspace) error {
 		if isPaused(*ws) {
 			return actor.Errorf(actor.Conflict, "the sandbox is paused, so it has no timeout: connect to it first")
 		}
-		ws.Ends = time.Now().UTC().Add(life)
+		ws.SetTimeout(now, life)
 		return nil
 	})
 	return noContent(w, err)

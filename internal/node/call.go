@@ -73,6 +73,7 @@ func (x *exchange) call(conn net.Conn) error {
 	resp, body, err := x.readResponse(conn)
 	if err != nil {
 		x.awaitExit()
+		x.retryTimer()
 		return unanswered(errNoResponse)
 	}
 	x.guestSpan.SetNumber("status", int64(resp.StatusCode))

@@ -32,6 +32,7 @@ type Registry interface {
 	Confirm(ctx context.Context, rec actor.Record) error
 	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
 	AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error
+	RetryGuestTimer(ctx context.Context, rec actor.Record, callID string) error
 	DropGuestTimers(ctx context.Context, rec actor.Record, names []string, seq actor.Seq) error
 }
 

@@ -41,6 +41,18 @@ func (x *exchange) addTimers(h http.Header) (names []string, err error) {
 	return names, nil
 }
 
+// retryTimer follows a request that ended before its response began. If that was a timer's call, the guest has had
+// no chance to set the timer again, so the call is made again. No checkpoint can hold the request before this returns.
+// So if the registry cannot be told, the request is rolled back, and that too makes the timer fire again.
+func (x *exchange) retryTimer() {
+	if x.Header.Get(peer.HeaderTimer) == "" {
+		return
+	}
+	if err := x.r.n.cfg.Registry.RetryGuestTimer(x.inc.ctx, x.inc.lease, x.Key); err != nil {
+		x.inc.end(err)
+	}
+}
+
 // dropOldTimers follows the checkpoint that holds the request.
 func (x *exchange) dropOldTimers(names []string) error {
 	return x.r.n.cfg.Registry.DropGuestTimers(x.life, x.inc.lease, names, x.entry.Seq)

@@ -25,7 +25,7 @@ const madeMeanwhile = 1
 // backupOrder lets a backup take its time while the cluster runs. Notes come before
 // records, so none dooms a pack of a head in the backup. Templates come after
 // them, so one that is missing was deleted, and so were its actors. The same goes for pins and their holders.
-var backupOrder = []string{garbagePrefix, recordPrefix, entryPrefix, lostPrefix, agendaPrefix, workspacePrefix, templatePrefix, pinPrefix, agreedPrefix, storePrefix, floorKey}
+var backupOrder = []string{garbagePrefix, recordPrefix, entryPrefix, lostPrefix, agendaPrefix, workspacePrefix, templatePrefix, pinPrefix, agreedPrefix, storePrefix, floorKey, clockKey}
 
 // Contents counts what a backup holds.
 type Contents struct {

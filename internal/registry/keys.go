@@ -47,6 +47,7 @@ const (
 const (
 	labelPrefix     = "i/" // a hash of a label, AGE ID → nothing
 	workspacePrefix = "k/" // ID → workspace
+	clockKey        = "ck" // → the service clock
 )
 
 func workspaceKey(id actor.ID) string { return workspacePrefix + string(id) }

@@ -179,6 +179,25 @@ func (r *Registry) AddGuestTimers(ctx context.Context, rec actor.Record, timers 
 	})
 }
 
+// RetryGuestTimer replaces the timer whose call had the request id callID with one that fires again soon, under a new id.
+// The replacement has a new nonce, so whoever fired the old timer cannot remove it. The error is actor.ErrFenced or ctx's.
+func (r *Registry) RetryGuestTimer(ctx context.Context, rec actor.Record, callID string) error {
+	nonce := rand.Text()
+	return r.changeAgenda(ctx, rec, true, func(a *agenda) error {
+		i := slices.IndexFunc(a.Timers, func(t actor.Timer) bool { return t.CallID() == callID })
+		if i < 0 { // It has been cancelled, or an earlier copy of this write has replaced it.
+			return nil
+		}
+		t := &a.Timers[i]
+		t.At = time.Now().Add(t.RetryDelay())
+		t.Nonce = nonce
+		t.Failed++
+		t.Undone++
+		a.Claimed = time.Time{}
+		return nil
+	})
+}
+
 // DropGuestTimers removes the guest's timers of these names that it asked for before request seq.
 func (r *Registry) DropGuestTimers(ctx context.Context, rec actor.Record, names []string, seq actor.Seq) error {
 	return r.removeTimers(ctx, rec, func(t actor.Timer) bool { return t.Seq != 0 && t.Seq < seq && slices.Contains(names, t.Name) })
@@ -258,6 +277,17 @@ func (r *Registry) TimerFailed(ctx context.Context, d Due, t actor.Timer, undone
 		if i := slices.IndexFunc(a.Timers, same(t)); i >= 0 && a.Timers[i].Failed == t.Failed {
 			a.Timers[i], a.Claimed = again, time.Time{}
 		}
+		return nil
+	})
+}
+
+// PostponeTimer makes t due at next, and ends the claim.
+func (r *Registry) PostponeTimer(ctx context.Context, d Due, t actor.Timer, next time.Time) error {
+	return r.changeAgenda(ctx, d.record(), false, func(a *agenda) error {
+		if i := slices.IndexFunc(a.Timers, same(t)); i >= 0 {
+			a.Timers[i].At = next
+		}
+		a.Claimed = time.Time{}
 		return nil
 	})
 }

@@ -3,6 +3,7 @@ package registry
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -29,7 +30,11 @@ type Workspace struct {
 	AutoResume bool              `json:",omitempty"`
 	Public     *bool             `json:",omitempty"` // whether its ports need no credentials, if the user said
 
-	Ends   time.Time
+	// Ends is when its timeout runs out, by the wall clock of the node that set it, and ServiceEnds is
+	// the same on the service clock. It is deleted only when both have passed.
+	Ends        time.Time
+	ServiceEnds time.Duration `json:",omitempty"`
+
 	Paused bool `json:",omitempty"` // by its user, which stops its timeout
 	// Told is the count of rollbacks that a client has been told of.
 	Told uint64 `json:",omitempty"`
@@ -37,9 +42,30 @@ type Workspace struct {
 	Grants []token.Grant
 }
 
+// Moment is one instant, on a node's wall clock and on the service clock.
+type Moment struct {
+	Wall    time.Time
+	Service time.Duration
+}
+
+// SetTimeout makes the workspace's timeout run out life after now.
+func (w *Workspace) SetTimeout(now Moment, life time.Duration) {
+	w.Ends = now.Wall.Add(life)
+	w.ServiceEnds = now.Service + life
+}
+
+// ExtendTimeout is SetTimeout, but it shortens the timeout on neither clock.
+func (w *Workspace) ExtendTimeout(now Moment, life time.Duration) {
+	if ends := now.Wall.Add(life); ends.After(w.Ends) {
+		w.Ends = ends
+	}
+	w.ServiceEnds = max(w.ServiceEnds, now.Service+life)
+}
+
 // timeout returns the timer that goes with w. Its nonce follows from the rest, so that to write it again changes nothing.
 func (w Workspace) timeout() actor.Timer {
-	t := actor.Timer{Name: timeoutTimer, At: w.Ends, Do: actor.DoDelete, Nonce: w.Ends.Format(time.RFC3339Nano)}
+	nonce := fmt.Sprintf("%s %d", w.Ends.Format(time.RFC3339Nano), w.ServiceEnds)
+	t := actor.Timer{Name: timeoutTimer, At: w.Ends, NotBefore: w.ServiceEnds, Do: actor.DoDelete, Nonce: nonce}
 	if w.AutoPause {
 		t.Do = actor.DoPause
 	}
@@ -122,7 +148,7 @@ func (r *Registry) changeWorkspace(ctx context.Context, first Workspace, add boo
 		if stored == nil {
 			ops = w.puts()
 		}
-		if stored == nil || w.Paused != before.Paused || !w.Ends.Equal(before.Ends) {
+		if stored == nil || w.Paused != before.Paused || w.timeout().Nonce != before.timeout().Nonce {
 			if a.remove(runtimes(timeoutTimer)); !w.Paused {
 				a.add(w.timeout())
 			}

@@ -3,16 +3,16 @@
 // A call is an ordinary durable request, whose id comes from the timer. So it does no harm if two
 // nodes fire one timer, or one dies halfway: the actor's ledger delivers it once. The timer goes
 // only when a checkpoint holds the call. If a crash undoes the call, it is made again, with a new id.
+// So is a call that ends before its response begins: the actor's own node sees to that (node/timers.go).
 package timer
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,8 +29,6 @@ const (
 	wait, claimFor = 10 * time.Second, 15 * time.Second
 	// atOnce bounds the storm when a million timers are set for midnight.
 	atOnce = 256
-	// A timer that fails waits twice as long each time, up to about maxRest.
-	maxRest = 2 * time.Minute
 )
 
 // Router is the part of *router.Router that timers need.
@@ -46,6 +44,8 @@ type Config struct {
 	// Self is this node's name, and Nodes returns those of the live nodes, sorted.
 	Self  string
 	Nodes func() []string
+	// Serving reports whether this node takes clients' requests.
+	Serving func() bool
 	// Fired is told of each timer that has done its work.
 	Fired func(actor.Timer)
 	Log   *slog.Logger
@@ -53,6 +53,10 @@ type Config struct {
 
 // Run works until ctx ends.
 func Run(ctx context.Context, c Config) {
+	var counting sync.WaitGroup
+	counting.Go(func() { c.keepClock(ctx) })
+	defer counting.Wait()
+
 	var firing errgroup.Group
 	firing.SetLimit(atOnce)
 	defer firing.Wait()
@@ -104,12 +108,7 @@ func (c Config) fire(ctx context.Context, d registry.Due) error {
 		return err
 	}
 	if t.Do == actor.DoDelete {
-		rec, err := c.Registry.DeleteByTimer(ctx, d, t)
-		if err == nil {
-			c.Router.Forget(ctx, rec)
-			c.Fired(t)
-		}
-		return err
+		return c.delete(ctx, d, t)
 	}
 
 	answered, err := c.send(ctx, d, t)
@@ -124,9 +123,25 @@ func (c Config) fire(ctx context.Context, d registry.Due) error {
 		c.Fired(t)
 		return c.Registry.TimerFired(ctx, d, t)
 	}
-	rest := min(time.Second<<min(t.Failed, 20), maxRest)
-	rest += rand.N(rest) // so that those refused together do not come back together
-	return errors.Join(err, c.Registry.TimerFailed(ctx, d, t, code == actor.RolledBack, time.Now().Add(rest)))
+	return errors.Join(err, c.Registry.TimerFailed(ctx, d, t, code == actor.RolledBack, time.Now().Add(t.RetryDelay())))
+}
+
+// delete deletes the actor if the service clock agrees that t is due. Otherwise it postpones t by the time that is left.
+func (c Config) delete(ctx context.Context, d registry.Due, t actor.Timer) error {
+	served, err := c.Registry.ServiceTime(ctx)
+	if err != nil {
+		return err
+	}
+	if left := t.NotBefore - served; left > 0 {
+		return c.Registry.PostponeTimer(ctx, d, t, time.Now().Add(left))
+	}
+	rec, err := c.Registry.DeleteByTimer(ctx, d, t)
+	if err != nil {
+		return err
+	}
+	c.Router.Forget(ctx, rec)
+	c.Fired(t)
+	return nil
 }
 
 // send reports whether an answer began, which it does only once the actor is saved.
@@ -134,7 +149,7 @@ func (c Config) send(ctx context.Context, d registry.Due, t actor.Timer) (answer
 	req := &router.Request{ID: d.ID, UID: d.UID, Kind: peer.Pause, Arrived: time.Now(), Wait: wait}
 	if t.Do == actor.DoCall {
 		req.Kind = peer.Call
-		req.Request = peer.Request{Key: fmt.Sprintf("timer-%s-%d", t.Nonce, t.Undone), Method: http.MethodPost, Target: "/timers/" + t.Name, Durable: true,
+		req.Request = peer.Request{Key: t.CallID(), Method: http.MethodPost, Target: "/timers/" + t.Name, Durable: true,
 			Header: http.Header{"Host": {"localhost"}, "Content-Length": {"0"}, peer.HeaderTimer: {t.Name}}}
 	}
 	err = c.Router.Do(ctx, req, func(peer.Event) error {

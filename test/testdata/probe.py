@@ -101,6 +101,11 @@ class Handler(http.server.BaseHTTPRequestHandler):
             note(url.path[1:])
         if url.path == "/timers/fatal" and self.headers["Idempotency-Key"].endswith("-0"):
             os._exit(4)
+        if url.path == "/timers/stuck" and self.headers["Idempotency-Key"].endswith("-0"):
+            with lock:
+                unanswered -= 1  # the runtime will give this call up, so later ones do not overlap it
+            print("the call is stuck", flush=True)
+            threading.Event().wait()
         time.sleep(float(self.arg("sleep", 0)))
         if self.arg("until"):
             await_note(self.arg("until"))

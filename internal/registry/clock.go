@@ -1,0 +1,71 @@
+package registry
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// Clock is the cluster's service clock. It counts only time in which the cluster served, and no
+// machine's wall clock has a part in it. Package timer advances it.
+type Clock struct {
+	// Now never falls.
+	Now time.Duration
+	// Proposed is the count of the node that wrote last. Now follows it only as far as another node has counted too.
+	Proposed   time.Duration
+	ProposedBy string
+}
+
+func decodeClock(kv *mvccpb.KeyValue) (Clock, error) {
+	if kv == nil {
+		return Clock{}, nil
+	}
+	return decodeJSON[Clock](kv)
+}
+
+// ServiceTime reads the service clock.
+func (r *Registry) ServiceTime(ctx context.Context) (time.Duration, error) {
+	resp, err := r.read(ctx, get(clockKey))
+	if err != nil {
+		return 0, err
+	}
+	clock, err := decodeClock(one(resp, 0))
+	return clock.Now, err
+}
+
+// AdvanceClock stores what advance makes of the service clock. advance may be called several times, and may meet its own work.
+func (r *Registry) AdvanceClock(ctx context.Context, advance func(Clock) Clock) error {
+	look := do(get(clockKey))
+	resp, err := r.read(ctx, look...)
+	if err != nil {
+		return err
+	}
+	for {
+		stored := one(resp, 0)
+		clock, err := decodeClock(stored)
+		if err != nil {
+			return err
+		}
+		value := encodeJSON(advance(clock))
+		if bytes.Equal(value, stored.GetValue()) {
+			return nil
+		}
+		resp, err = r.write(ctx, clockKey, &pb.TxnRequest{
+			Compare: when(unchanged(clockKey, stored.GetModRevision())),
+			Success: do(put(clockKey, value)),
+			Failure: look,
+		})
+		if err != nil || resp.Succeeded {
+			return err
+		}
+	}
+}
+
+// HasWorkspaces reports whether there is a workspace. Only their timeouts need the service clock.
+func (r *Registry) HasWorkspaces(ctx context.Context) (bool, error) {
+	kvs, _, err := r.page(ctx, prefixed(workspacePrefix), 1)
+	return len(kvs) > 0, err
+}

@@ -1,0 +1,42 @@
+# A clock for timeouts that delete
+
+2027-01-05. Status: built.
+
+An E2B sandbox was deleted when one node's wall clock passed a time that another node's wall clock had set.
+Now the deletion also waits for a service clock: a counter in the registry that two nodes must advance, and that stops in an outage.
+It costs up to 12 small writes a second, and only while a sandbox exists.
+
+To rerun: `go test ./internal/timer && go test ./test -run TestAnOutageDoesNotCountTowardsASandboxsTimeout`.
+
+## The problem
+
+We found it by reading. A node whose clock is an hour fast deletes every sandbox of its share that has less than an hour left. A node whose
+clock is an hour slow sets deadlines that have passed already. And after an outage longer than the timeout, every sandbox is deleted before its client
+can extend it. The test of that last case showed a sandbox with a timeout of 12 s gone after the cluster had been up for 0.4 s in all.
+
+## The options
+
+They were weighed, and only the last was built.
+
+| option | |
+|---|---|
+| two nodes' wall clocks must agree | It does nothing for a slow clock at the node that set the deadline, or for an outage. |
+| at the timeout, hide the sandbox, and delete it a day later | The client still loses its sandbox, and needs an operator to get it back. Every timeout keeps its storage for a day. |
+| after a start, wait some minutes before any deletion | A wrong clock still deletes. A client with a timeout of an hour may extend it only every half hour. |
+| an etcd lease for each sandbox | It rests on the leader's clock. Every election starts all of them afresh, and [a frozen leader revokes them all](registry-client.md). |
+| **count the time served, in the registry** | A deadline is a number on that counter. No wall clock has a part in it, and it stands still when nobody could extend a timeout. |
+
+## How it counts
+
+Up to three nodes each count steps of 250 ms on their monotonic clocks. A step counts for at most 1 s, so a suspended machine or a registry with no quorum adds almost nothing.
+Each node writes its count, and the clock follows the lower of two different nodes' counts. So it runs at the rate of the second fastest node.
+A node's count is kept within 2 s of the clock. Without that, a fast node would build up a lead, and the clock would jump when that node was left alone.
+
+The wall clock still decides when a timer is looked at. So the index of timers is unchanged, and in a healthy cluster a timeout is never early at all.
+If the service clock is behind, the timer is put off by the difference.
+
+## What is left
+
+- With one live node there is only one machine's monotonic clock. Its wall clock still cannot delete anything early.
+- A wrong wall clock can make a deletion late, by as much as it is wrong.
+- A router cannot see that its clients cannot reach it.
