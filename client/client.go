@@ -69,11 +69,15 @@ func (r *Response) Err() error {
 }
 
 func (r *Response) problem() *Error {
-	var body struct{ Detail string }
+	var body struct {
+		Detail      string
+		NeedsReboot bool `json:"needs_reboot"`
+	}
 	if json.Unmarshal(r.Body, &body) != nil || body.Detail == "" {
 		body.Detail = fmt.Sprintf("%.200s", bytes.TrimSpace(r.Body))
 	}
-	return &Error{Status: r.Status, Code: r.Header.Get(headerError), Detail: body.Detail, Key: r.Header.Get(headerKey), Header: r.Header}
+	return &Error{Status: r.Status, Code: r.Header.Get(headerError), Detail: body.Detail, Key: r.Header.Get(headerKey), Header: r.Header,
+		NeedsReboot: body.NeedsReboot}
 }
 
 // Error is a refusal by the runtime.
@@ -83,6 +87,8 @@ type Error struct {
 	Detail string
 	Key    string // the request's id, with which it can be sent again
 	Header http.Header
+	// NeedsReboot is set if the actor's memory cannot be restored. A client that retries gives up at once.
+	NeedsReboot bool
 
 	cause error
 }

@@ -70,6 +70,9 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 	if toGuest && header.Get(headerKey) == "" {
 		header.Set(headerKey, rand.Text())
 	}
+	if strings.HasSuffix(strings.Split(path, "?")[0], "/reboot") && header.Get(headerKey) != "" {
+		again = true // its id keeps it from happening twice
+	}
 	fresh, rewinds := copier(body)
 	doubt := false // an attempt may have had its effect
 	giveUp := func(err error) error {
@@ -98,7 +101,11 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 			default:
 				return resp, nil
 			}
-			err = refusal(resp)
+			refused := refusal(resp)
+			if refused.NeedsReboot {
+				return nil, giveUp(refused)
+			}
+			err = refused
 		} else if sent {
 			doubt = true
 		} else if !passing(err) {

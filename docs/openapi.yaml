@@ -126,6 +126,31 @@ paths:
         "200": {$ref: "#/components/responses/Checkpoint"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/actors/{id}/reboot:
+    post:
+      summary: End an actor's processes, and start its command afresh on the same files
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/ExpectRollbacks"
+        - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: A repeat of the latest reboot does nothing.}
+        - {name: rescue, in: query, schema: {type: boolean}, description: Start only the guest agent.}
+      responses:
+        "200":
+          description: A checkpoint that holds only the files is complete.
+          headers:
+            Torpor-Rollbacks: {required: true, schema: {$ref: "#/components/schemas/Count"}}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [checkpoint, started]
+                properties:
+                  checkpoint: {$ref: "#/components/schemas/Count"}
+                  started: {type: boolean, description: The new command was seen to listen.}
+                  problem: {type: string, description: Why it was not.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/actors/{id}/fork:
     post:
       summary: Make new actors with this one's memory, processes and files
@@ -493,6 +518,7 @@ components:
               status: {type: integer}
               code: {$ref: "#/components/schemas/Code"}
               detail: {type: string}
+              needs_reboot: {type: boolean, description: "The actor's memory cannot be restored, so a retry is of no use."}
 
   schemas:
     Node:
@@ -555,7 +581,7 @@ components:
         requests: {$ref: "#/components/schemas/SeqRange"}
         checkpoints: {$ref: "#/components/schemas/Count"}
         checkpoint: {$ref: "#/components/schemas/Count"}
-        end: {type: string, enum: [slept, crashed, failed, node_lost, restored, unknown], description: Absent while it lasts.}
+        end: {type: string, enum: [slept, rebooted, crashed, failed, node_lost, restored, unknown], description: Absent while it lasts.}
         cause: {type: string}
         rolled_back: {type: boolean}
         lost: {$ref: "#/components/schemas/SeqRange"}

@@ -74,6 +74,8 @@ func advise(cmd *cobra.Command, c *client.Client, args []string, err error) erro
 		return with(statusStopped, "What the cluster had begun may still take effect")
 	case code == client.Unconfirmed:
 		return with(statusUnknown, "%s", next)
+	case refusal != nil && refusal.NeedsReboot: // it says what to do, and to try again is of no use
+		return err
 	case code == client.NotDelivered || code == client.Overloaded:
 		return with(statusTryLater, "It is safe to try again, with a longer --wait if need be. `torpor status` shows the free workers")
 	case cmd.Name() == "call" && (code == client.StateLost || code == client.RolledBack):

@@ -50,6 +50,7 @@ var examples = map[string][]string{
 	"actor shell":      {"work", "work --user root"},
 	"actor pause":      {"work", "work --drop"},
 	"actor resume":     {"work --node node-2"},
+	"actor reboot":     {"work", "work --rescue"},
 	"actor fork":       {"work try-a try-b"},
 	"actor snapshot":   {"work installed"},
 	"actor timeline":   {"work"},

@@ -31,13 +31,15 @@ const (
 type Error struct {
 	Code   Code
 	Detail string
+	// NeedsReboot is set if the actor's memory cannot be restored, so that to try again is of no use.
+	NeedsReboot bool
 }
 
 func (e *Error) Error() string { return e.Detail }
 
 // Errorf makes an Error.
 func Errorf(code Code, format string, args ...any) *Error {
-	return &Error{code, fmt.Sprintf(format, args...)}
+	return &Error{Code: code, Detail: fmt.Sprintf(format, args...)}
 }
 
 // CodeOf returns the code of the Error in err's chain, or "".

@@ -43,6 +43,8 @@ func (r Record) Spec(t Template) Spec {
 	spec.AllowEgress = limits.AllowEgress
 	if len(r.Command) > 0 {
 		spec.Command = r.Command
+		spec.User = ""
+		spec.Workdir = "/"
 	}
 	return spec
 }

@@ -42,7 +42,7 @@ type Record struct {
 	Limits Limits
 	// LastReboot is a hash of the request id of the latest reboot, so that a repeat of that request does not reboot the actor again.
 	LastReboot uint64
-	// Command, if the latest reboot gave one, is started in place of the template's.
+	// Command, if the latest reboot gave one, is started in place of the template's, as root and in /. It is for a rescue.
 	Command []string
 }
 

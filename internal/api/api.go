@@ -72,6 +72,7 @@ func New(cfg Config) http.Handler {
 	s.handle("GET /v1/actors/{id}/logs", owners, s.getLogs)
 	s.handle("POST /v1/actors/{id}/pause", owners, s.pause)
 	s.handle("POST /v1/actors/{id}/resume", owners, s.resume)
+	s.handle("POST /v1/actors/{id}/reboot", owners, s.reboot)
 	s.handle("POST /v1/actors/{id}/fork", owners, s.fork)
 	s.handle("POST /v1/actors/{id}/snapshot", owners, s.snapshot)
 	s.handle("GET /v1/actors/{id}/timers", owners, s.bounded(s.listTimers))
@@ -262,8 +263,12 @@ func (s *server) report(w http.ResponseWriter, err error) {
 	w.Header().Set(peer.HeaderError, string(code))
 	w.Header().Set("Content-Type", "application/problem+json")
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(map[string]any{"type": "urn:torpor:error:" + code, "title": http.StatusText(status),
-		"status": status, "code": code, "detail": err.Error()})
+	problem := map[string]any{"type": "urn:torpor:error:" + code, "title": http.StatusText(status),
+		"status": status, "code": code, "detail": err.Error()}
+	if e, ok := errors.AsType[*actor.Error](err); ok && e.NeedsReboot {
+		problem["needs_reboot"] = true
+	}
+	_ = json.NewEncoder(w).Encode(problem)
 }
 
 func reply(w http.ResponseWriter, status int, body any) error {

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"maps"
@@ -96,12 +95,9 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string)
 	if err != nil {
 		return err
 	}
-	if req.Key = r.Header.Get(peer.HeaderKey); req.Key == "" {
-		req.Key = rand.Text()
-	} else if len(req.Key) > maxKey {
-		return actor.Errorf(actor.BadRequest, "%s has %d bytes: use at most %d", peer.HeaderKey, len(req.Key), maxKey)
+	if req.Key, err = keyOf(w, r); err != nil {
+		return err
 	}
-	w.Header().Set(peer.HeaderKey, req.Key)
 	if text := r.Header.Get(peer.HeaderPort); text != "" {
 		if req.Port, err = strconv.Atoi(text); err != nil || req.Port < 1 || req.Port > 65535 {
 			return actor.Errorf(actor.BadRequest, "%s must be from 1 to 65535, not %.40q", peer.HeaderPort, text)

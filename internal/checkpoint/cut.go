@@ -67,6 +67,9 @@ func (c *Cut) Save(ctx context.Context, fence actor.Fence) (Saved, error) {
 	}
 	ctx, cancel := until(ctx, im.life)
 	defer cancel()
+	if parent, err = c.base(ctx, parent); err != nil {
+		return Saved{}, err
+	}
 	s := newSave(ctx, c, parent)
 	child, unused, err := s.run(fence)
 	if err != nil {
@@ -94,6 +97,21 @@ func (c *Cut) Save(ctx context.Context, fence actor.Fence) (Saved, error) {
 	unused = slices.DeleteFunc(unused, func(id actor.PackID) bool { return id.Owner != parent.owner })
 	c.saved, c.dropped = child, slices.Concat(strays, unused)
 	return Saved{Root: child.root, Dropped: slices.Clone(c.dropped)}, nil
+}
+
+// base returns the snapshot that the cut's changes are applied to. After an error the cut is finished.
+func (c *Cut) base(ctx context.Context, parent *snapshot) (*snapshot, error) {
+	if !c.forgot {
+		return parent, nil
+	}
+	bare, err := parent.withoutMemory(ctx)
+	if err != nil {
+		c.im.mu.Lock()
+		defer c.im.mu.Unlock()
+		c.im.foldLocked()
+		return nil, fmt.Errorf("save a checkpoint of %v: %w", parent.owner, err)
+	}
+	return bare, nil
 }
 
 func (c *Cut) start() (parent *snapshot, err error) {

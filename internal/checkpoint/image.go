@@ -41,6 +41,7 @@ type Image struct {
 type changes struct {
 	pages   [guestSpaces]overlay.Layer
 	kernel  *kernelState // nil if it has not changed
+	forgot  bool         // see ForgetMemory
 	entries map[[16]byte]actor.Entry
 	answers []answer // oldest first
 	output  []output.Chunk
@@ -63,6 +64,7 @@ func (c *changes) absorb(under changes) (hidden []*overlay.Page) {
 	if c.kernel == nil {
 		c.kernel = under.kernel
 	}
+	c.forgot = c.forgot || under.forgot
 	entries := maps.Clone(under.entries)
 	maps.Copy(entries, c.entries)
 	c.entries = entries

@@ -197,7 +197,9 @@ func (s *save) writeGuest(space *Space, pages []uint32) error {
 		}
 	}
 	s.pages += int64(len(pages))
-	s.child.used[id] = space.tracker.Learn(stored)
+	if id != index.Memory || !s.changes.forgot { // the tracker's history is of processes that are gone
+		s.child.used[id] = space.tracker.Learn(stored)
+	}
 
 	get := func(n uint32) ([]byte, error) {
 		p, _ := s.changes.pages[id].Get(n)

@@ -256,7 +256,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rt := &guest.Runtime{Machines: &d.inside.Machines, Metrics: d.metrics, Log: d.Log}
+	rt := &guest.Runtime{Machines: &d.inside.Machines, Agent: filepath.Join(d.Bin, "torpor-agent"), Metrics: d.metrics, Log: d.Log}
 	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.store, Key: d.packKey, Local: d.local(), LocalIsWarm: d.Store == "", Dir: filepath.Join(d.Dir, "cache"),
 		CacheBytes: d.Cache - d.Cache/cacheSlack, MemoryBytes: d.engineMemory(), WarmBytes: d.warmMemory(), Log: d.Log})
 	if err != nil {
@@ -291,6 +291,12 @@ func (d *daemon) startNode(ctx context.Context) error {
 	passed, err := crashPoint()
 	if err != nil {
 		return err
+	}
+	d.self.Build = d.guests.NewestBuild()
+	if retired, err := d.registry.BuildRetired(ctx, d.self.Build); err != nil {
+		return err
+	} else if retired {
+		return fmt.Errorf("this node's newest sandbox build, %s, is retired: install a newer Torpor here", d.self.Build)
 	}
 	cfg := node.Config{Self: d.self.Holder, Registry: d.registry, Runtime: d.guests, PlanFork: forks{d}.PlanFork, Workers: d.Workers,
 		Memory: d.Memory, CheckpointEvery: d.CheckpointEvery, Link: link{d}, Stray: d.stray, HandOver: d.handOver, OutputKey: d.outputKey(), Passed: passed, Metrics: d.metrics, Log: d.Log}

@@ -38,6 +38,9 @@ func (d *daemon) buildTemplate(ctx context.Context, name string, spec actor.Spec
 	if err != nil {
 		return t, err
 	}
+	if t.Warm {
+		t.Build = d.runtime.NewestBuild()
+	}
 	saved, err := d.runtime.BuildTemplate(ctx, t.UID, t.Spec, tar)
 	if t.Root = saved.Root; err == nil {
 		err = step(func(ctx context.Context) error { return d.registry.CommitTemplate(ctx, t, saved.Dropped) })

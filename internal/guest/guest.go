@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/checkpoint"
 	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/node"
@@ -23,6 +24,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/pager"
 	"github.com/torpor-dev/torpor/internal/volume"
 	"github.com/torpor-dev/torpor/internal/volume/ahead"
+	"github.com/torpor-dev/torpor/internal/volume/unpack"
 	"github.com/torpor-dev/torpor/internal/wire"
 )
 
@@ -37,28 +39,47 @@ type Runtime struct {
 	Volumes   *volume.Host
 	Sandboxes *sandbox.Pool
 	Machines  *wire.Machines
+	Agent     string // the path of the guest agent's program
 	Metrics   *metrics.Metrics
 	Log       *slog.Logger
 }
 
 // Start implements node.Runtime.
 func (rt *Runtime) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Guest, error) {
-	from, what := rec.Head.Root, fmt.Sprint("checkpoint ", rec.Head.Epoch)
-	if from.IsZero() {
-		from, what = t.Root, "template "+t.Name
-	}
+	from, what := startOf(rec, t)
 	image, err := rt.Engine.Open(ctx, rec.UID, from)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", what, err)
 	}
+	if rec.Head.Root.IsZero() && !t.HoldsAnActor() && image.Build() != "" && image.Build() != rt.NewestBuild() {
+		// The template was warmed on another build. A new actor boots its files instead, and so has every fix.
+		if err := image.ForgetMemory(); err != nil {
+			image.Close()
+			return nil, err
+		}
+	}
 	printed := new(output.Buffer)
 	printed.SetFence(rec.Fence + 1)
-	g, err := rt.start(ctx, image, t.Spec, gate, printed)
+	g, err := rt.start(ctx, image, rec.Spec(t), gate, printed, len(rec.Command) > 0)
 	if err != nil {
 		return nil, fmt.Errorf("start from %s: %w", what, err)
 	}
 	return g, nil
 }
+
+// startOf returns the checkpoint that an actor starts from, and what to call it.
+func startOf(rec actor.Record, t actor.Template) (from actor.Root, what string) {
+	if rec.Head.Root.IsZero() {
+		return t.Root, "template " + t.Name
+	}
+	return rec.Head.Root, fmt.Sprint("checkpoint ", rec.Head.Epoch)
+}
+
+// NewestBuild implements node.Runtime.
+func (rt *Runtime) NewestBuild() string { return rt.Sandboxes.NewestBuild() }
+
+// HasBuild implements node.Runtime.
+func (rt *Runtime) HasBuild(build string) bool { return rt.Sandboxes.HasBuild(build) }
 
 // Cached implements node.Runtime.
 func (rt *Runtime) Cached(root actor.Root) bool { return rt.Engine.Cached(root) }
@@ -83,16 +104,18 @@ type guest struct {
 	// readAhead is bytes of the page cache, which the kernel charges to the node.
 	readAhead int64
 
-	frozen, trimming atomic.Bool
+	frozen, trimming, halted atomic.Bool
+	ioFailed                 chan struct{} // closed when ioErr is set
 
 	mu      sync.Mutex
 	sandbox *sandbox.Sandbox // set once, during start
 	ioErr   error            // of the volume
 }
 
-// start takes over image, also if it fails.
-func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec actor.Spec, gate node.Gate, printed *output.Buffer) (_ *guest, err error) {
-	g := &guest{printed: printed, log: rt.Log, metrics: rt.Metrics, port: spec.Port, image: image}
+// start takes over image, also if it fails. If rescue is set, a boot first puts the guest agent among the files.
+func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec actor.Spec, gate node.Gate, printed *output.Buffer,
+	rescue bool) (_ *guest, err error) {
+	g := &guest{printed: printed, log: rt.Log, metrics: rt.Metrics, port: spec.Port, image: image, ioFailed: make(chan struct{})}
 	blocks := ahead.Blocks{Constant: image.Disk.Constant(), Latest: image.Disk.Latest()}
 	g.readAhead = blocks.Size()
 	// The volume's reads have no context: only closing the image ends them.
@@ -128,7 +151,10 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 			if err := mount(); err != nil {
 				return nil, nil, err
 			}
-			return g.volume.Root, g.volume.Unlinked, nil
+			if image.Build() == "" {
+				err = rt.prepareBoot(ctx, g.volume, rescue)
+			}
+			return g.volume.Root, g.volume.Unlinked, err
 		},
 		Kernel: func() ([]byte, error) {
 			state, _, err := image.Kernel(ctx)
@@ -154,6 +180,20 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	return g, nil
 }
 
+func (rt *Runtime) prepareBoot(ctx context.Context, v *volume.Volume, rescue bool) error {
+	if err := v.ClearUnlinked(); err != nil {
+		return fmt.Errorf("free the deleted files of earlier processes: %w", err)
+	}
+	if !rescue {
+		return nil
+	}
+	if err := unpack.Program(ctx, v.Root, protocol.Program, rt.Agent); err != nil {
+		// Not %w: the fault is not the client's, whatever unpack thinks.
+		return fmt.Errorf("put the guest agent among the actor's files: %v", err)
+	}
+	return nil
+}
+
 // failIO ends the guest before it can see an I/O error, and act on it.
 func (g *guest) failIO(err error) {
 	g.mu.Lock()
@@ -161,6 +201,7 @@ func (g *guest) failIO(err error) {
 	if g.ioErr = fmt.Errorf("the actor's disk failed: %w", err); g.sandbox != nil {
 		g.sandbox.Kill()
 	}
+	close(g.ioFailed)
 }
 
 func (g *guest) Dial(ctx context.Context, port int) (net.Conn, error) {
@@ -180,11 +221,17 @@ type conn struct {
 
 func (c conn) Dropped() bool { return c.sandbox.Dropped(c.port) }
 
-func (g *guest) Freeze() error         { g.frozen.Store(true); return g.sandbox.Freeze() }
-func (g *guest) Thaw() error           { g.frozen.Store(false); return g.sandbox.Thaw() }
-func (g *guest) Exiting() bool         { return g.sandbox.Exiting() }
-func (g *guest) Ledger() node.Ledger   { return g.image.Ledger }
-func (g *guest) Done() <-chan struct{} { return g.sandbox.Done() }
+func (g *guest) Freeze() error       { g.frozen.Store(true); return g.unlessHalted(g.sandbox.Freeze()) }
+func (g *guest) Thaw() error         { g.frozen.Store(false); return g.unlessHalted(g.sandbox.Thaw()) }
+func (g *guest) Exiting() bool       { return g.sandbox.Exiting() }
+func (g *guest) Ledger() node.Ledger { return g.image.Ledger }
+
+func (g *guest) Done() <-chan struct{} {
+	if g.halted.Load() {
+		return g.ioFailed
+	}
+	return g.sandbox.Done()
+}
 
 func (g *guest) Resident() int64 {
 	return g.sandbox.Resident() + g.image.Resident() + g.readAhead + g.printed.Size()
@@ -215,7 +262,7 @@ func (g *guest) Err() error {
 	if g.ioErr != nil {
 		return g.ioErr
 	}
-	return g.sandbox.Err()
+	return g.unlessHalted(g.sandbox.Err())
 }
 
 // Trim leaves a small cache alone: the guest would only read it again.
@@ -234,6 +281,9 @@ func (g *guest) Trim() {
 // Cut settles the volume while the sandbox is stopped, and keeps the guest's
 // later writes off the disk until memory and disk have been fixed together.
 func (g *guest) Cut() (node.Cut, error) {
+	if g.halted.Load() {
+		return g.cutFiles()
+	}
 	if !g.frozen.Load() {
 		_ = g.volume.Flush() // leaves less for when the guest is stopped. Settle reports any failure
 	}
@@ -252,10 +302,15 @@ func (g *guest) Cut() (node.Cut, error) {
 	g.countFaults()
 	g.image.AddOutput(g.Output().Take())
 	g.image.SetKernel(joinNames(g.policy.Save(), kernel), g.sandbox.Build())
-	return cut{g.image.Cut()}, nil
+	return cut{g.image.Cut(), g.sandbox.Build()}, nil
 }
 
-type cut struct{ *checkpoint.Cut }
+type cut struct {
+	*checkpoint.Cut
+	build string
+}
+
+func (c cut) Build() string { return c.build }
 
 func (c cut) Save(ctx context.Context, fence actor.Fence) (actor.Root, []actor.PackID, error) {
 	saved, err := c.Cut.Save(ctx, fence)

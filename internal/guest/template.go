@@ -66,7 +66,7 @@ func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec actor.
 		return saved, err
 	}
 	if err = rt.Volumes.Build(ctx, image.Disk, spec.Disk, tar); err == nil && !spec.Warm {
-		saved, err = saveTemplate(ctx, cut{image.Cut()})
+		saved, err = saveTemplate(ctx, cut{Cut: image.Cut()})
 	}
 	if err != nil {
 		image.Close()
@@ -74,7 +74,7 @@ func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec actor.
 	}
 
 	printed := new(output.Buffer)
-	g, err := rt.start(ctx, image, spec, func(context.Context) error { return nil }, printed)
+	g, err := rt.start(ctx, image, spec, func(context.Context) error { return nil }, printed, false)
 	if err != nil {
 		return saved, actor.Errorf(actor.BadRequest, "%q did not start: %v. Check that the root file system has it%s", spec.Command[0], err, lastOutput(printed))
 	}

@@ -23,6 +23,7 @@ func Exit(r actor.Record, asked bool, cause string, now time.Time) Step {
 		r.Exits.Unasked++
 	}
 	r.Exits.At, r.Exits.Cause = now.UnixMilli(), cause
+	r.Exits.Unrestorable = false
 	return Abandon(r)
 }
 

@@ -208,7 +208,8 @@ func (x *exchange) interrupted(err error) error {
 		case <-time.After(settleWait):
 		}
 	}
-	return actor.Errorf(actor.Interrupted, "request %d was delivered, but its answer did not get out: %v", x.entry.Seq, err)
+	message := fmt.Sprintf("request %d was delivered, but its answer did not get out: %v", x.entry.Seq, err)
+	return actor.Errorf(actor.Interrupted, "%s", x.r.withAdvice(message, err))
 }
 
 // sleep returns early if the exchange is cut short.
@@ -224,7 +225,9 @@ func (x *exchange) awaitExit() {
 	for linger := time.After(exitLinger); ; linger = nil {
 		select {
 		case <-x.guest.Done():
-			x.inc.end(x.guest.Err())
+			if err := x.guest.Err(); err != nil { // or else it has been halted
+				x.inc.end(err)
+			}
 		case <-x.life.Done():
 		case <-linger:
 			if g, ok := x.guest.(Exiter); ok && g.Exiting() {

@@ -128,8 +128,8 @@ func (r *resident) deliver(l *letter, entry actor.Entry, conn net.Conn) bool {
 
 // resume answers once the actor could take a request.
 func (r *resident) resume(ctx context.Context, l *letter) bool {
-	if r.woke.unused && r.woke.from == "template" {
-		conn, err := r.dial(ctx, r.inc.spec.Port)
+	if r.woke.unused && r.woke.booted {
+		conn, err := r.dial(ctx, cmp.Or(l.Port, r.inc.spec.Port))
 		if err != nil {
 			return true
 		}
@@ -164,7 +164,7 @@ func (r *resident) dial(ctx context.Context, port int) (net.Conn, error) {
 		r.notYet(fmt.Sprintf("the guest was not listening on port %d", port))
 		return nil, err
 	}
-	if w := &r.woke; w.unused && w.from == "template" { // a boot lasts until the port accepts
+	if w := &r.woke; w.unused && w.booted { // a boot lasts until the port accepts
 		now := time.Now()
 		w.restore, w.at = w.restore+now.Sub(w.at), now
 	}

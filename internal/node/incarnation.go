@@ -27,6 +27,7 @@ type incarnation struct {
 	n       *Node
 	spec    actor.Spec
 	lease   actor.Record // as activated; never changes
+	guest   Guest        // fixed before it is shown
 	printer Printer      // its guest, if that is one; fixed before it is shown
 	// ctx ends, with the reason, as soon as anyone knows that the incarnation is over.
 	ctx context.Context
@@ -43,15 +44,17 @@ type incarnation struct {
 	unsavedAt, uncutAt time.Time
 
 	// The rest belongs to the resident's goroutine.
-	rec     actor.Record
-	epoch   actor.Epoch // of the next request. The registry hears of it with that request
-	dueAt   time.Time   // of the next checkpoint; zero if no promise calls for one
-	dirty   bool        // the guest differs from the last cut, or that cut failed
-	save    *save       // in progress
-	savedAt time.Time
-	failure error // of the last save
-	retryAt time.Time
-	durable *tracing.Span // of a request that waits for the next cut
+	rec      actor.Record
+	epoch    actor.Epoch // of the next request. The registry hears of it with that request
+	dueAt    time.Time   // of the next checkpoint; zero if no promise calls for one
+	dirty    bool        // the guest differs from the last cut, or that cut failed
+	save     *save       // in progress
+	savedAt  time.Time
+	failure  error // of the last save
+	retryAt  time.Time
+	durable  *tracing.Span // of a request that waits for the next cut
+	halted   bool          // a reboot has halted the guest
+	rebooted bool          // and has been committed
 	// After obstacle has kept a letter from being delivered, it is tried again at dialAt.
 	obstacle string
 	dialAt   time.Time
@@ -122,6 +125,7 @@ func (inc *incarnation) outbound(ctx context.Context) error {
 type wakeReport struct {
 	unused         bool
 	from           string
+	booted         bool // it began from a template or from files alone, so its server may not listen yet
 	began, at      time.Time
 	lease, restore time.Duration
 }
@@ -189,7 +193,11 @@ func (r *resident) wakeFailed(l *letter, err error) {
 		}
 		return
 	}
-	r.turnBackAll(peer.Failed, fmt.Sprintf("%s could not wake the actor: %v", r.n.cfg.Self.Node, err))
+	if back, ok := errors.AsType[*peer.TurnedBack](err); ok {
+		r.turnBackAll(back.Reason, back.Detail)
+		return
+	}
+	r.turnBackAll(peer.Failed, r.withAdvice(fmt.Sprintf("%s could not wake the actor: %v", r.n.cfg.Self.Node, err), err))
 }
 
 // activate begins an incarnation from rec. It sets r.inc if the registry agreed, even if the guest then fails to start.
@@ -206,6 +214,11 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 	} else if err != nil {
 		return err
 	}
+	if !r.rebootsAt(rec.Fence + 1) {
+		if err := r.checkBuild(starting, rec.Build(t)); err != nil {
+			return err
+		}
+	}
 	step := lease.Activate(rec, n.cfg.Self)
 	inc := &incarnation{n: n, spec: t.Spec, lease: step.Record, epoch: step.Record.Epoch, head: rec.Head.Epoch,
 		active: make(chan struct{}), settled: make(chan struct{}), headMoved: make(chan struct{}), exchanges: map[*exchange]struct{}{}}
@@ -219,9 +232,10 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 		close(started)
 	} else {
 		report.from = r.tier(rec)
+		report.booted = rec.Head.Build == ""
 		go func() {
 			defer close(started)
-			guest, startErr = n.cfg.Runtime.Start(r.scope.In(starting), rec, t, inc.outbound)
+			guest, startErr = r.startGuest(r.scope.In(starting), rec, t, inc.outbound)
 		}()
 	}
 	began := time.Now()
@@ -251,7 +265,7 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 		r.guest.SetGate(inc.outbound)
 	}
 	r.show()
-	if lease.Suspect(rec) {
+	if lease.Suspect(rec) && !rec.Exits.Unrestorable {
 		inc.dialAt, inc.obstacle = time.Now().Add(lease.Watch), "the guest was being watched, because it keeps crashing: "+rec.Exits.Cause
 	}
 	for _, e := range undone {
@@ -301,7 +315,7 @@ func (r *resident) stepFail(v view) bool {
 	switch {
 	case r.guest == nil:
 		return false
-	case closed(r.guest.Done()):
+	case r.crashed():
 		r.fail(r.guest.Err())
 	case r.inc == nil:
 		return false
@@ -315,6 +329,9 @@ func (r *resident) stepFail(v view) bool {
 	return true
 }
 
+// crashed asks for the error too, since a Halt may come between the call of Done and the look at its channel.
+func (r *resident) crashed() bool { return closed(r.guest.Done()) && r.guest.Err() != nil }
+
 // fail throws the guest away, and has the registry count what that loses.
 func (r *resident) fail(cause error) {
 	inc, n := r.inc, r.n
@@ -322,7 +339,7 @@ func (r *resident) fail(cause error) {
 		r.discard()
 		return
 	}
-	if r.guest != nil && closed(r.guest.Done()) && !errors.Is(cause, actor.ErrFenced) {
+	if r.guest != nil && r.crashed() && !errors.Is(cause, actor.ErrFenced) {
 		cause = r.guest.Err() // says more than the call that it broke
 	}
 	inc.end(cause)
@@ -340,6 +357,8 @@ func (r *resident) fail(cause error) {
 		step, end := lease.Abandon(inc.rec), timeline.Failed
 		if errors.Is(cause, actor.ErrExited) || errors.Is(cause, actor.ErrOutOfMemory) {
 			step, end = lease.Exit(inc.rec, inc.rec.Seq > inc.lease.Seq, fmt.Sprintf("%.200s", cause), time.Now()), timeline.Crashed
+		} else if errors.Is(cause, actor.ErrUnrestorable) {
+			step = lease.FailRestore(inc.rec, fmt.Sprintf("%.200s", cause), time.Now())
 		}
 		step = timeline.Abandoned(inc.rec, step, end, fmt.Sprint(cause), time.Now())
 		step.LastWords = inc.lastWords()
@@ -357,9 +376,11 @@ func (r *resident) fail(cause error) {
 func (r *resident) ended() {
 	close(r.inc.settled)
 	r.fence = r.inc.lease.Fence + 1
+	inc := r.inc
 	r.inc, r.revive = nil, false
 	r.n.mu.Lock()
-	defer r.n.mu.Unlock()
 	r.shown = nil
 	r.box.Reset()
+	r.n.mu.Unlock()
+	r.settleReboot(inc)
 }

@@ -34,6 +34,7 @@ type Registry interface {
 	AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error
 	RetryGuestTimer(ctx context.Context, rec actor.Record, callID string) error
 	DropGuestTimers(ctx context.Context, rec actor.Record, names []string, seq actor.Seq) error
+	BuildRetired(ctx context.Context, build string) (bool, error)
 }
 
 // Runtime makes guests.
@@ -41,6 +42,11 @@ type Runtime interface {
 	// Start runs an actor from rec's head, or from its template if it has none.
 	// ctx covers only the start. The guest's outbound traffic passes gate.
 	Start(ctx context.Context, rec actor.Record, t actor.Template, gate Gate) (Guest, error)
+	// StartHalted is Start and then Guest.Halt, but it reads none of the actor's memory, and runs nothing.
+	StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (Guest, error)
+	// NewestBuild names the sandbox build that guests boot on. HasBuild reports whether another can be had.
+	NewestBuild() string
+	HasBuild(build string) bool
 	// Cached reports whether this node's disk holds a checkpoint.
 	Cached(root actor.Root) bool
 	// Drop forgets what is cached of an actor in RAM, and on disk too if disk is set.
@@ -70,6 +76,9 @@ type Guest interface {
 	SetGate(gate Gate)
 	Freeze() error
 	Thaw() error
+	// Halt ends the processes for good, and keeps the files. It does not wait, and it ends a Freeze or a Cut that is in
+	// progress. The guest then counts as frozen and not as crashed, and its cuts hold no memory.
+	Halt()
 	// Cut fixes memory, files and ledger at one instant. The guest is then running or frozen as before.
 	Cut() (Cut, error)
 	Ledger() Ledger
@@ -99,6 +108,8 @@ type Cut interface {
 	// Save returns once the store has synced it. After an error its changes are part of the next cut.
 	Save(ctx context.Context, fence actor.Fence) (root actor.Root, dropped []actor.PackID, err error)
 	Committed()
+	// Build is as in actor.Head. It is empty only if the guest was halted.
+	Build() string
 }
 
 // Ledger holds an actor's spent request ids, and its latest answers.

@@ -42,6 +42,7 @@ func (r *resident) show() {
 	}
 	r.n.mu.Lock()
 	defer r.n.mu.Unlock()
+	r.inc.guest = r.guest
 	r.shown = r.inc
 }
 

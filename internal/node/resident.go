@@ -49,6 +49,8 @@ type resident struct {
 	endInc     context.CancelCauseFunc // ends the latest incarnation, if there has been one
 	ranAt      actor.Fence             // that incarnation's
 	shown      *incarnation            // inc, once it has a guest
+	reboot     *reboot                 // only run clears it
+	starting   starting
 
 	// The rest belongs to run.
 	guest   Guest
@@ -91,6 +93,7 @@ type view struct {
 	draining time.Time
 	deleted  bool
 	drops    []chan struct{}
+	reboot   *reboot
 	activity
 }
 
@@ -103,6 +106,9 @@ func (r *resident) look() view {
 	v.Facts = &conduct.Facts{Now: now, Order: v.order, Crowded: n.table.Crowded(), Overdue: n.table.Overdue(r.uid, now), Closing: !n.closing.IsZero(), Pausing: r.pause != nil, Forking: r.fork != nil,
 		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, GrewAt: r.growth.At(), Yielded: r.yielded,
 		Workers: n.cfg.Workers, Movable: r.movable, Resumed: r.resumed, Revive: r.revive, Fence: r.fence}
+	if r.reboot != nil {
+		v.reboot, v.Pausing = r.reboot, true
+	}
 	if a := r.arrival; a.far && !a.cold {
 		v.Fetched, v.Refetch = a.fetchedAt, n.table.Patience()
 	}
@@ -169,7 +175,8 @@ func (r *resident) run() {
 
 // step does the most urgent thing, and reports whether there was one.
 func (r *resident) step(v view) bool {
-	return r.stepFail(v) || r.stepCommit(v) || r.stepFetch(v) || r.stepDrop(v) || r.stepStale(v) || r.stepFork(v) || r.stepPause(v) || r.stepDrain(v) ||
+	return r.stepFail(v) || r.stepCommit(v) || r.stepReboot(v) || r.stepFetch(v) || r.stepDrop(v) || r.stepStale(v) ||
+		r.stepFork(v) || r.stepPause(v) || r.stepDrain(v) ||
 		r.stepFreeze(v) || r.stepRelease(v) || r.stepCut(v) || r.stepWake(v) || r.stepDeliver(v)
 }
 
@@ -183,7 +190,7 @@ func (r *resident) tell(s schedule.State) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	defer n.planLocked()
-	if !s.Wants && r.guest == nil && r.arrival.done == nil && r.box.Len() == 0 && len(r.drops) == 0 {
+	if !s.Wants && r.guest == nil && r.arrival.done == nil && r.box.Len() == 0 && len(r.drops) == 0 && r.reboot == nil {
 		n.table.Remove(r.uid)
 		delete(n.residents, r.uid)
 		return false
@@ -194,7 +201,9 @@ func (r *resident) tell(s schedule.State) bool {
 		r.guest.Trim()
 	}
 	r.waking = r.waking && r.running() && r.woke.unused
-	if r.pause != nil {
+	if r.reboot != nil {
+		r.waitingFor = "the actor was being rebooted"
+	} else if r.pause != nil {
 		r.waitingFor = "the actor was being paused"
 	} else if r.fork != nil {
 		r.waitingFor = "the actor was being forked"

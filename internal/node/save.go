@@ -8,6 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/conduct"
 	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/schedule"
 	"github.com/torpor-dev/torpor/internal/timeline"
 	"github.com/torpor-dev/torpor/internal/tracing"
@@ -52,6 +53,7 @@ func (r *resident) stepCut(v view) bool {
 		return true
 	}
 	s.cut, s.began = cut, time.Now()
+	s.checkpoint.Build = cut.Build()
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("cut").Observe(s.began.Sub(began).Seconds())
 	s.span.Past("cut", began, s.began)
 	n.cfg.Passed("cut")
@@ -112,19 +114,18 @@ func (r *resident) stepCommit(v view) bool {
 	inc, n, s := r.inc, r.n, r.inc.save
 	if s.err != nil {
 		inc.save = nil
-		r.saveFailed(s.err)
+		if !inc.halted || s.checkpoint.Build == "" { // or else the memory may be what failed, and a reboot has no need of that
+			r.saveFailed(s.err)
+		}
 		return true
 	}
 	n.cfg.Passed("packs")
-	step := lease.Commit
-	if v.MayRelease() {
-		step, s.checkpoint.Busy = lease.CommitAndRelease, false // a hold ends here
-	}
 	began := time.Now()
-	if !r.apply(timeline.Committed(inc.rec, step(inc.rec, s.checkpoint), began)) {
+	if !r.apply(r.commitStep(v, s.checkpoint, began)) {
 		s.span.End(actor.ErrFenced)
 		return true
 	}
+	inc.rebooted = s.checkpoint.Build == ""
 	s.span.Past("commit", began, time.Now())
 	s.span.End(nil)
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("commit").Observe(time.Since(began).Seconds())
@@ -144,6 +145,19 @@ func (r *resident) stepCommit(v view) bool {
 	return true
 }
 
+// commitStep returns the step that makes a checkpoint complete.
+func (r *resident) commitStep(v view, c lease.Checkpoint, now time.Time) lease.Step {
+	rec := r.inc.rec
+	switch {
+	case c.Build == "": // only a reboot halts a guest, and it stays until the incarnation ends
+		return timeline.Rebooted(rec, lease.Reboot(rec, c, v.reboot.Reboot), now)
+	case v.MayRelease():
+		c.Busy = false // a hold ends here
+		return timeline.Committed(rec, lease.CommitAndRelease(rec, c), now)
+	}
+	return timeline.Committed(rec, lease.Commit(rec, c), now)
+}
+
 // stepRelease ends an incarnation that could not end with its last commit.
 func (r *resident) stepRelease(v view) bool {
 	if r.inc == nil || r.inc.save != nil || !v.MayRelease() {
@@ -161,6 +175,11 @@ func (r *resident) released() {
 	r.guest.SetGate(nil)
 	r.inc.end(errReleased)
 	r.clean = r.inc.rec.Head.Root
+	if r.inc.rebooted { // the router starts these again, and checks the new count of rollbacks
+		back := &peer.TurnedBack{Reason: peer.Stale, Detail: errRebooted.Error()}
+		r.endPause(back)
+		r.endFork(back)
+	}
 	r.handOver()
 	r.endPause(nil)
 	r.ended()

@@ -69,6 +69,9 @@ func (n *Node) serve(ctx context.Context, a *peer.Attempt, span *tracing.Span, e
 		}
 		return emit(e)
 	}
+	if a.Kind == peer.Reboot {
+		return n.serveReboot(l)
+	}
 	l.slot = &mailbox.Letter[*letter]{Router: a.Router, Counter: a.Counter, After: a.After,
 		Arrived: now.Add(-a.Age), Bytes: len(a.Body), Value: l}
 	if n.swamped(l) {
@@ -134,9 +137,7 @@ func (n *Node) post(l *letter, ifHere bool) (*resident, error) {
 		return nil, &peer.TurnedBack{Reason: peer.Swamped, Detail: "more actors wait for a worker than can get one in time"}
 	}
 	if r == nil {
-		r = newResident(n, l.Record)
-		n.residents[uid] = r
-		n.work.Go(r.run)
+		r = n.addResidentLocked(l.Record)
 	}
 	switch err := r.box.Put(l.slot); {
 	case errors.Is(err, mailbox.ErrFull):
@@ -149,4 +150,11 @@ func (n *Node) post(l *letter, ifHere bool) (*resident, error) {
 	}
 	r.poke()
 	return r, nil
+}
+
+func (n *Node) addResidentLocked(rec actor.Record) *resident {
+	r := newResident(n, rec)
+	n.residents[rec.UID] = r
+	n.work.Go(r.run)
+	return r
 }

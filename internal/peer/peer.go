@@ -32,15 +32,16 @@ var ErrUnsent = errors.New("node is unreachable")
 // Kind is what an attempt asks for.
 type Kind uint8
 
-// The kinds of attempt. All wait their turn in the actor's mailbox.
+// The kinds of attempt. All but a reboot wait their turn in the actor's mailbox.
 const (
 	Call Kind = iota
 	Pause
 	Resume
 	Fork
+	Reboot
 )
 
-func (k Kind) String() string { return [...]string{"call", "pause", "resume", "fork"}[k%4] }
+func (k Kind) String() string { return [...]string{"call", "pause", "resume", "fork", "reboot"}[k%5] }
 
 // Attempt is one try at getting a request to an actor.
 type Attempt struct {
@@ -92,6 +93,7 @@ type Request struct {
 	Rollbacks uint64
 	// Offspring is what a Fork makes.
 	Offspring actor.Offspring
+	Reboot    actor.Reboot
 	// Hold is what a resume brings along from a node that is draining.
 	Hold Hold
 }
@@ -132,9 +134,13 @@ const (
 	Busy                      // this node will not wake the actor now
 	Swamped                   // nor by the attempt's deadline
 	Failed                    // it tried to
+	NoBuild                   // it lacks the sandbox build that the actor's memory needs
+	Retired                   // that build is retired, so no node may use it
 )
 
-func (r Reason) String() string { return [...]string{"", "stale", "busy", "swamped", "failed"}[r%5] }
+func (r Reason) String() string {
+	return [...]string{"", "stale", "busy", "swamped", "failed", "no_build", "retired"}[r%7]
+}
 
 // TurnedBack means that an attempt was not delivered and never will be. The router may make another.
 type TurnedBack struct {

@@ -33,6 +33,7 @@ const (
 	wordsPrefix       = "z/"  // SLOT UID → the end of the output of its last guest that crashed, encrypted
 	tokenPrefix       = "tk/" // ID → a token that was issued
 	revokedPrefix     = "tr/" // ID → nothing; that token is revoked
+	retiredPrefix     = "br/" // BUILD → nothing; that sandbox build is retired
 	revokedChangedKey = "trc" // → nothing; written with each revocation
 )
 

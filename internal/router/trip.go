@@ -35,7 +35,7 @@ var (
 	errResting = errors.New("it keeps crashing")
 )
 
-// Request is a client's call, pause, resume or fork.
+// Request is a client's call, pause, resume, fork or reboot.
 type Request struct {
 	ID   actor.ID
 	UID  actor.UID // if set, no other actor of that id gets it
@@ -72,11 +72,13 @@ type trip struct {
 	place *mailbox.Place[route]
 
 	search    placement.Search
-	uid       actor.UID // of the actor that an attempt has gone to
-	home      string    // the node that has that actor, or last had it
-	uncertain bool      // an attempt's fate is unknown
-	unborn    bool      // a fork has found something to make
+	uid       actor.UID             // of the actor that an attempt has gone to
+	home      string                // the node that has that actor, or last had it
+	uncertain bool                  // an attempt's fate is unknown
+	unborn    bool                  // a fork has found something to make
+	lackBuild map[actor.Holder]bool // the nodes that lack the actor's sandbox build
 	delivered bool
+	saving    bool // a node has taken up a pause, a fork or a reboot
 	answering bool
 	unsent    int64  // bytes of the answer's body; negative if its header does not say
 	extended  bool   // the deadline has been put off for a move
@@ -165,6 +167,12 @@ func (t *trip) run(ctx context.Context) error {
 			}
 		}
 
+		if kind == peer.Reboot {
+			if ended, err := t.prepareReboot(ctx, rt.rec); ended {
+				return err
+			}
+		}
+
 		err = t.attempt(ctx, kind, rt)
 		t.r.setQueued(t, nil)
 		if err == nil && kind != t.Kind { // the actor is asleep, and can be moved
@@ -192,8 +200,11 @@ func (t *trip) run(ctx context.Context) error {
 		case t.delivered:
 			return t.inquire(ctx, rt.rec, err)
 		case !errors.As(err, &back):
-			t.uncertain = t.uncertain || (t.Kind == peer.Call || t.Kind == peer.Fork) && !errors.Is(err, peer.ErrUnsent)
+			t.uncertain = t.uncertain || t.Kind != peer.Pause && t.Kind != peer.Resume && !errors.Is(err, peer.ErrUnsent)
 			t.obstacle = fmt.Sprintf("%s could not be reached: %v", rt.to.Node.Node, err)
+			if t.Kind == peer.Reboot && t.saving {
+				t.obstacle = "the reboot has begun, and its save has not ended: " + err.Error()
+			}
 			t.r.members.doubt(rt.to)
 			wait = t.search.Unreachable(only)
 		case back.Reason == peer.Stale:
@@ -206,6 +217,17 @@ func (t *trip) run(ctx context.Context) error {
 			t.obstacle = back.Detail
 		case back.Reason == peer.Busy:
 			t.obstacle, wait = back.Detail, t.search.Busy(only)
+		case back.Reason == peer.Retired:
+			return actor.NeedsReboot(t.ID, back.Detail)
+		case back.Reason == peer.NoBuild:
+			news, nobodyHasIt := t.noteLackOfBuild(rt)
+			if nobodyHasIt {
+				return actor.NeedsReboot(t.ID, back.Detail)
+			}
+			t.failure = back.Detail + ". " + actor.RebootAdvice(t.ID)
+			if !news {
+				wait = t.search.Failed()
+			}
 		default:
 			t.failure, wait = back.Detail, t.search.Failed()
 		}
@@ -222,7 +244,11 @@ func (t *trip) refusal() error {
 // plan waits for the request's turn, and decides on its next attempt.
 func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, error) {
 	r := t.r
-	follow, err := r.awaitTurn(ctx, t, mayFollow && t.Kind == peer.Call)
+	var follow *route
+	var err error
+	if t.Kind != peer.Reboot { // earlier requests may be stuck, for want of this very reboot
+		follow, err = r.awaitTurn(ctx, t, mayFollow && t.Kind == peer.Call)
+	}
 	if err != nil {
 		t.obstacle = cmp.Or(t.obstacle, "earlier requests were still waiting")
 		return 0, nil, err
@@ -239,8 +265,12 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 		rec = r.remember(t.lane, rec)
 	}
 
-	if rest := lease.Rest(rec, time.Now()); rest > 0 && t.Kind != peer.Pause && t.Kind != peer.Fork {
-		t.failure = fmt.Sprintf("the actor crashes at each wake from checkpoint %d (%s), so it is woken less and less often", rec.Head.Epoch, rec.Exits.Cause)
+	if rest := lease.Rest(rec, time.Now()); rest > 0 && (t.Kind == peer.Call || t.Kind == peer.Resume) {
+		if rec.Exits.Unrestorable {
+			return 0, nil, actor.NeedsReboot(t.ID, fmt.Sprintf("checkpoint %d does not wake: %s", rec.Head.Epoch, rec.Exits.Cause))
+		}
+		t.failure = fmt.Sprintf("the actor crashes at each wake from checkpoint %d (%s), so it is woken less and less often. %s",
+			rec.Head.Epoch, rec.Exits.Cause, crashAdvice(rec))
 		_ = sleep(ctx, min(rest, time.Second)) // it may be deleted meanwhile
 		return 0, nil, errResting
 	}
@@ -270,7 +300,7 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 		return kind, rt, nil
 	case len(nodes) > 0:
 		r.pay(t, len(nodes))
-		c := t.search.Next(rec, nodes, r.cfg.Machines(rec.Home()))
+		c := t.search.Next(rec, t.mayHaveBuild(nodes), r.cfg.Machines(rec.Home()))
 		holder, rt.patience, rt.ifWarm = c.Node.Holder, c.Patience, c.IfWarm
 	}
 	if rt.to = r.members.live(holder); rt.to == nil {
@@ -394,6 +424,7 @@ func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 				r.setQueued(t, rt)
 			}
 		case e.Stage == peer.Delivered && kind != peer.Call:
+			t.saving = true
 			giveUp.Reset(max(time.Until(t.deadline)+lateness, silence))
 		case e.Stage == peer.Delivered:
 			giveUp.Stop()

@@ -293,7 +293,7 @@ func (s *Sandbox) cause(status unix.WaitStatus) error {
 	case s.started.Load() && s.group.OOMKilled():
 		return s.outOfMemory()
 	case words != "":
-		return fmt.Errorf("the sandbox failed: %s", words)
+		return fmt.Errorf("%w: %s", errSentryFailed, words)
 	case status.Signaled():
 		return fmt.Errorf("the sandbox got the signal %q", status.Signal())
 	case status.ExitStatus() > 128:

@@ -212,8 +212,10 @@ func (s *Sandbox) restoreLocked(o Options, args guestArgs) error {
 		return err
 	}
 	defer state.Close()
+	ended := s.watchRestore(o.DiskStalled)
+	defer ended()
 	if err := s.runLocked("Restore", o, args, state); err != nil {
-		return fmt.Errorf("restore the sandbox: %w", err)
+		return s.blameRestore(err)
 	}
 	return nil
 }

@@ -33,9 +33,10 @@ const (
 	NodeLost     // its node's lease ran out
 	restored     // the registry was restored from a backup
 	unknown      // a step ended it without saying so
+	rebooted     // a reboot saved its files, and gave up its memory
 )
 
-var endNames = [8]string{"", "slept", "crashed", "failed", "node_lost", "restored", "unknown", "unknown"}
+var endNames = [8]string{"", "slept", "crashed", "failed", "node_lost", "restored", "unknown", "rebooted"}
 
 type stay struct {
 	node         string
@@ -94,6 +95,18 @@ func Committed(before actor.Record, s lease.Step, now time.Time) lease.Step {
 		if !s.Record.Held() {
 			last.end = Slept
 		}
+		s.Record.Timeline = l.encode()
+	}
+	return s
+}
+
+// Rebooted is Committed for a lease.Reboot.
+func Rebooted(before actor.Record, s lease.Step, now time.Time) lease.Step {
+	l := decode(before.Timeline)
+	if last := l.current(); last != nil {
+		last.reach(s.Record, now)
+		last.checkpoints++
+		last.end = rebooted
 		s.Record.Timeline = l.encode()
 	}
 	return s

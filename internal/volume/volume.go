@@ -214,3 +214,16 @@ func (v *Volume) Close() error {
 	})
 	return nil
 }
+
+// ClearUnlinked frees the deleted files that earlier processes had open. It comes before a boot, when no sandbox uses the volume.
+func (v *Volume) ClearUnlinked() error {
+	return control(v.Unlinked, func(fd int) error {
+		// The folder's contents are an earlier sandbox's work. RemoveAll follows no symlink that it finds there.
+		folder := fmt.Sprintf("/proc/self/fd/%d/", fd)
+		entries, err := os.ReadDir(folder)
+		for _, entry := range entries {
+			err = errors.Join(err, os.RemoveAll(folder+entry.Name()))
+		}
+		return err
+	})
+}

@@ -146,6 +146,7 @@ func TestAnswersAreAsTheSpecSays(t *testing.T) {
 		{"200", "GET /v1/actors?limit=1", ""},
 		{"200", "POST " + at + "/pause", ""},
 		{"200", "POST " + at + "/resume", ""},
+		{"200", "POST " + at + "/reboot", ""},
 		{"201", "POST " + at + "/fork", `{"id": "` + id + `-fork"}`},
 		{"204", "DELETE " + at + "-fork", ""},
 		{"201", "POST " + at + "/snapshot", `{"name": "` + id + `"}`},

@@ -178,19 +178,44 @@ func (x *Index) Resident() int64 {
 //
 // Preconditions: every leaf has been read.
 func (x *Index) CheckLive() error {
-	live := map[uint32]int64{}
-	for _, branches := range x.Branches {
-		for _, b := range branches {
-			live[b.Place.Serial] += int64(b.Place.Length)
-			for _, loc := range b.Leaf().All() {
-				live[loc.Serial] += loc.Weight()
-			}
-		}
-	}
+	live := liveBytes(slices.Concat(x.Branches[:]...))
 	for _, p := range x.Packs {
 		if p.Live != live[p.Serial] {
 			return fmt.Errorf("pack %v has %d live bytes, but the manifest says %d: %w", p.ID, live[p.Serial], p.Live, actor.ErrDamaged)
 		}
 	}
 	return nil
+}
+
+// Split returns an index that has only the branches that are kept. Its table of packs has every row of x's.
+//
+// Preconditions: each of x's branches is either kept or dropped. Every leaf of one of those two groups has been read.
+func (x *Index) Split(kept [Spaces][]*Branch, dropped []*Branch) *Index {
+	rest := &Index{Packs: slices.Clone(x.Packs), Branches: kept, nextSerial: x.nextSerial}
+	if slices.ContainsFunc(dropped, func(b *Branch) bool { return b.Leaf() == nil }) {
+		left := liveBytes(slices.Concat(kept[:]...))
+		for i, p := range rest.Packs {
+			rest.Packs[i].Live = left[p.Serial]
+		}
+		return rest
+	}
+	gone := liveBytes(dropped)
+	for i, p := range rest.Packs {
+		rest.Packs[i].Live -= gone[p.Serial]
+	}
+	return rest
+}
+
+// liveBytes counts what some branches keep alive in each pack, by serial.
+//
+// Preconditions: their leaves have been read.
+func liveBytes(branches []*Branch) map[uint32]int64 {
+	live := map[uint32]int64{}
+	for _, b := range branches {
+		live[b.Place.Serial] += int64(b.Place.Length)
+		for _, loc := range b.Leaf().All() {
+			live[loc.Serial] += loc.Weight()
+		}
+	}
+	return live
 }

@@ -72,7 +72,9 @@ function events(stay, previous) {
       el("p", "From " + new Intl.ListFormat("en").format(wakes), slept),
       el("p", [span("Epoch", stay.first_epoch, stay.last_epoch), stay.requests && requests(stay.requests), saved].filter(Boolean).join(" · "))));
   }
-  if (ends[stay.end]) {
+  if (stay.end === "rebooted") {
+    out.push(event("ended", stay.ended, "Rebooted", el("p", `Its files are in checkpoint ${stay.checkpoint}, and its memory was given up.`)));
+  } else if (ends[stay.end]) {
     const target = stay.checkpoint ? `checkpoint ${stay.checkpoint}` : "its template";
     const lost = stay.lost ? `Lost ${requests(stay.lost)}` : !stay.rolled_back ? stay.end !== "unknown" && "Nothing was lost" : tiers.length > 0 && "Lost the work of a hold or a stream";
     out.push(event(stay.rolled_back ? "rollback" : "ended", stay.ended, stay.rolled_back ? `Rolled back to ${target}` : ends[stay.end],

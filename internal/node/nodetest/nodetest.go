@@ -61,6 +61,24 @@ func (rt *Runtime) Start(_ context.Context, rec actor.Record, _ actor.Template, 
 	return g, nil
 }
 
+// Build is the name of the only sandbox build.
+const Build = "nodetest"
+
+// StartHalted implements node.Runtime.
+func (rt *Runtime) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+	g, err := rt.Start(ctx, rec, t, nil)
+	if err == nil {
+		g.Halt()
+	}
+	return g, err
+}
+
+// NewestBuild implements node.Runtime.
+func (rt *Runtime) NewestBuild() string { return Build }
+
+// HasBuild implements node.Runtime.
+func (rt *Runtime) HasBuild(build string) bool { return build == Build }
+
 // Cached implements node.Runtime.
 func (rt *Runtime) Cached(actor.Root) bool { return false }
 
@@ -77,6 +95,7 @@ type Guest struct {
 	addr   string
 	server http.Server
 	frozen atomic.Bool
+	halted atomic.Bool
 	once   sync.Once
 	done   chan struct{}
 
@@ -121,13 +140,25 @@ func (g *Guest) Close() {
 func (g *Guest) Cut() (node.Cut, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return cut{g, g.clone()}, nil
+	if g.halted.Load() {
+		return cut{g, g.clone(), ""}, nil
+	}
+	return cut{g, g.clone(), Build}, nil
+}
+
+// Halt keeps the lines, as if they were in a file.
+func (g *Guest) Halt() {
+	g.halted.Store(true)
+	g.server.Close()
 }
 
 type cut struct {
 	g *Guest
 	state
+	build string
 }
+
+func (c cut) Build() string { return c.build }
 
 func (c cut) Committed() {}
 

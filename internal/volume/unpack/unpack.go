@@ -59,6 +59,21 @@ func Tar(ctx context.Context, root *os.File, r io.Reader) error {
 	return u.finishFolders()
 }
 
+// Program copies one of the host's programs to name in root, in place of whatever is there. It distrusts the tree as Tar does.
+func Program(ctx context.Context, root *os.File, name, hostPath string) error {
+	program, err := os.Open(hostPath)
+	if err != nil {
+		return err
+	}
+	defer program.Close()
+	info, err := program.Stat()
+	if err != nil {
+		return err
+	}
+	u := &unpacker{ctx: ctx, tree: tree{int(root.Fd())}, buf: make([]byte, 256<<10)}
+	return u.add(&tar.Header{Typeflag: tar.TypeReg, Name: name, Mode: 0o755, Size: info.Size(), ModTime: info.ModTime()}, program)
+}
+
 type unpacker struct {
 	ctx context.Context
 	tree

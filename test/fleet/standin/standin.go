@@ -30,6 +30,7 @@ const (
 	// SleepHeader says how long a request keeps its worker.
 	SleepHeader = "Sleep"
 
+	build        = "standin"
 	cachedActors = 64
 	keptAnswers  = 4
 )
@@ -86,6 +87,17 @@ func (rt *runtime) Start(ctx context.Context, rec actor.Record, _ actor.Template
 	return g, json.Unmarshal(pack, &g.image)
 }
 
+func (rt *runtime) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+	g, err := rt.Start(ctx, rec, t, nil)
+	if err == nil {
+		g.Halt()
+	}
+	return g, err
+}
+
+func (rt *runtime) NewestBuild() string       { return build }
+func (rt *runtime) HasBuild(name string) bool { return name == build }
+
 func rootOf(id actor.PackID, pack []byte) actor.Root {
 	sum := sha256.Sum256(pack)
 	return actor.Root{Pack: id, Length: uint32(len(pack)), Sum: [16]byte(sum[:])}
@@ -127,6 +139,7 @@ type guest struct {
 	rt     *runtime
 	uid    actor.UID
 	frozen atomic.Bool
+	halted atomic.Bool
 	once   sync.Once
 	done   chan struct{}
 
@@ -167,6 +180,7 @@ func (g *guest) Freeze() error         { g.frozen.Store(true); return nil }
 func (g *guest) Thaw() error           { g.frozen.Store(false); return nil }
 func (g *guest) Ledger() node.Ledger   { return g }
 func (g *guest) Resident() int64       { return Bytes }
+func (g *guest) Halt()                 { g.halted.Store(true) }
 func (g *guest) Trim()                 {}
 func (g *guest) Done() <-chan struct{} { return g.done }
 func (g *guest) Close()                { g.once.Do(func() { close(g.done) }) }
@@ -184,13 +198,19 @@ func (g *guest) Cut() (node.Cut, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	pack, err := json.Marshal(g.image)
-	return cut{g, pack}, err
+	if g.halted.Load() {
+		return cut{g, pack, ""}, err
+	}
+	return cut{g, pack, build}, err
 }
 
 type cut struct {
-	g    *guest
-	pack []byte
+	g     *guest
+	pack  []byte
+	build string
 }
+
+func (c cut) Build() string { return c.build }
 
 func (c cut) Save(ctx context.Context, fence actor.Fence) (actor.Root, []actor.PackID, error) {
 	g := c.g

@@ -1,0 +1,45 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"net/http"
+)
+
+// Rebooted is the outcome of a reboot.
+type Rebooted struct {
+	Checkpoint uint64 `json:"checkpoint"` // it holds the files, and no memory
+	Rollbacks  uint64 `json:"rollbacks"`
+	// Started says whether the new command was seen to listen. If it was not, Problem says why, and the next request tries again.
+	Started bool   `json:"started"`
+	Problem string `json:"problem,omitempty"`
+}
+
+// Reboot ends an actor's processes, and starts its template's command afresh on the same files and the newest sandbox build.
+// It works even if the actor's memory cannot be restored. A client that retries reboots the actor only once.
+func (c *Client) Reboot(ctx context.Context, id string) (Rebooted, error) {
+	return c.reboot(ctx, actorPath(id)+"/reboot")
+}
+
+// Rescue is Reboot for an actor whose command no longer starts on its files. It starts only the guest agent,
+// through which the files can be read and mended. The next Reboot starts the template's command again.
+func (c *Client) Rescue(ctx context.Context, id string) (Rebooted, error) {
+	return c.reboot(ctx, actorPath(id)+"/reboot?rescue=true")
+}
+
+func (c *Client) reboot(ctx context.Context, path string) (r Rebooted, err error) {
+	resp, err := c.Do(ctx, http.MethodPost, path, http.Header{headerKey: {rand.Text()}}, nil)
+	if err != nil {
+		return r, err
+	}
+	if resp.Status != http.StatusOK {
+		return r, resp.problem()
+	}
+	if err := json.Unmarshal(resp.Body, &r); err != nil {
+		return r, fmt.Errorf("decode the answer to a reboot: %w", err)
+	}
+	r.Rollbacks = resp.Number("Torpor-Rollbacks")
+	return r, nil
+}

@@ -1,0 +1,48 @@
+package actor
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// Reboot is a request to give up an actor's memory, and keep its files.
+type Reboot struct {
+	Key     uint64   // see RebootKey
+	Command []string // as in Record
+}
+
+// RebootKey returns the hash of a reboot's request id that Record.LastReboot holds. It is never zero.
+func RebootKey(requestID string) uint64 {
+	sum := sha256.Sum256([]byte(requestID))
+	return binary.LittleEndian.Uint64(sum[:]) | 1
+}
+
+// ErrUnrestorable means that the sandbox refused a checkpoint's memory, or hung while it restored it.
+var ErrUnrestorable = errors.New("the sandbox cannot restore the actor's memory")
+
+// RebootAdvice ends the message of each error that a reboot may mend.
+func RebootAdvice(id ID) string {
+	return fmt.Sprintf("To give up its memory and keep its files, reboot it: POST /v1/actors/%s/reboot, or torpor actor reboot %[1]s", id)
+}
+
+// NeedsReboot is the error for a request whose actor cannot be woken with its memory.
+func NeedsReboot(id ID, why string) *Error {
+	return &Error{Code: NotDelivered, Detail: why + ". " + RebootAdvice(id), NeedsReboot: true}
+}
+
+// Build returns the sandbox build that the actor's next wake needs. It is empty if any will do.
+func (r Record) Build(t Template) string {
+	switch {
+	case !r.Head.Root.IsZero():
+		return r.Head.Build
+	case t.HoldsAnActor():
+		return t.Build
+	}
+	return ""
+}
+
+// HoldsAnActor reports whether the template is a snapshot of an actor that had run. The memory of any
+// other template is only that of a boot, so nothing is lost if an actor boots the template's files instead.
+func (t Template) HoldsAnActor() bool { return t.Root.Pack.Fence != TemplateFence }

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+// checkBuild comes before a wake takes the lease. It returns a *peer.TurnedBack if the sandbox
+// build that the actor's memory needs is retired, or is not on this node.
+func (r *resident) checkBuild(ctx context.Context, build string) error {
+	cfg := r.n.cfg
+	if build == "" || build == cfg.Runtime.NewestBuild() { // a node's newest build cannot be retired
+		return nil
+	}
+	retired, err := cfg.Registry.BuildRetired(ctx, build)
+	switch {
+	case err != nil:
+		return err
+	case retired:
+		r.discard()
+		return &peer.TurnedBack{Reason: peer.Retired, Detail: fmt.Sprintf("the actor's memory needs sandbox build %q, which is retired", build)}
+	case r.guest == nil && !cfg.Runtime.HasBuild(build):
+		detail := fmt.Sprintf("the actor's memory needs sandbox build %q, which is not installed: copy that folder into a node's bin/sandbox", build)
+		return &peer.TurnedBack{Reason: peer.NoBuild, Detail: detail}
+	}
+	return nil
+}
+
+// withAdvice names the way out, in the message of an error that may come from the actor's memory alone.
+func (r *resident) withAdvice(message string, err error) string {
+	if errors.Is(err, actor.ErrUnrestorable) || errors.Is(err, actor.ErrDamaged) {
+		return message + ". " + actor.RebootAdvice(r.id)
+	}
+	return message
+}
