@@ -55,7 +55,7 @@ var (
 	ErrFenced = errors.New("the incarnation has been fenced")
 	// ErrExited means that the guest's first process ended.
 	ErrExited = errors.New("the guest exited")
-	// ErrOutOfMemory means that the guest went over its template's limit.
+	// ErrOutOfMemory means that the guest ran out of memory, and no process but pid 1 could be killed for it.
 	ErrOutOfMemory = errors.New("the guest ran out of memory")
 	// ErrDamaged means that no copy of some stored bytes passes its checksum, or that none exists.
 	ErrDamaged = errors.New("stored data is damaged")

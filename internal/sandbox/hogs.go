@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -16,7 +17,9 @@ import (
 // Then it has crashed: it must not hold its RAM for ever, nor go on acknowledging what it is bound to lose.
 const maxRefusals = 300
 
-var errMachineFull = fmt.Errorf("%w: the node's machine had no more", ErrOutOfMemory)
+const machineFull = "the node's machine had no more"
+
+var errMachineFull = fmt.Errorf("%w: %s", ErrOutOfMemory, machineFull)
 
 // poolShare is what all sandboxes together may take. Limits are ceilings, so their sum may be
 // far more than the machine has. The rest is for the node, which dies if it cannot start a thread.
@@ -27,14 +30,30 @@ func poolShare(machine cgroup.Room) cgroup.Room {
 // relieveEvery is how far a guest grows between two looks at the whole pool.
 const relieveEvery = 32 << 20
 
-// relieve ends the largest guest if the pool is about to run out of memory. The kernel would kill too, but
-// only after it has evicted every program's text, and it may read that in and evict it again for minutes.
+// relievePatience is how long a guest may take to give up a process. It stops growing as soon as it hears,
+// so this only bounds what a sentry that does not answer can do. It is a guess, far above what we have seen.
+const relievePatience = 10 * time.Second
+
+// relieve has the largest guest lose its largest process if the pool is about to run out of memory. The kernel would kill
+// too, but only a whole sandbox, and only after it has evicted every program's text, which it may read in and evict again for minutes.
 func (p *Pool) relieve() {
+	p.relieving.Lock()
+	defer p.relieving.Unlock()
+	for largest := p.largestIfFull(); largest != nil; largest = p.largestIfFull() {
+		impatient := time.AfterFunc(relievePatience, func() { largest.fail(errMachineFull) })
+		if err := largest.killLargestProcess(machineFull); err != nil {
+			largest.fail(errMachineFull)
+		}
+		impatient.Stop()
+	}
+}
+
+// largestIfFull returns the guest that holds the most RAM, or nil if the pool has enough left.
+func (p *Pool) largestIfFull() (largest *Sandbox) {
 	const perSandbox = 9 << 20
 	p.mu.Lock()
 	live := slices.Collect(maps.Keys(p.live))
 	p.mu.Unlock()
-	var largest *Sandbox
 	var most, sum int64
 	for _, s := range live {
 		if !s.started.Load() || s.Err() != nil {
@@ -45,9 +64,10 @@ func (p *Pool) relieve() {
 			largest, most = s, resident
 		}
 	}
-	if room := p.room.Bytes; largest != nil && sum > room-min(max(room/16, 128<<20), room/4) {
-		largest.fail(errMachineFull)
+	if room := p.room.Bytes; sum <= room-min(max(room/16, 128<<20), room/4) {
+		return nil
 	}
+	return largest
 }
 
 // rank tells the kernel whom to kill if it comes to that all the same: the largest guest. By itself

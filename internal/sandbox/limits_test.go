@@ -10,10 +10,10 @@ import (
 	"time"
 )
 
-func TestRunningOutOfMemoryIsACrash(t *testing.T) {
+func TestRunningOutOfMemoryInPid1IsACrash(t *testing.T) {
 	r := newRig(t)
 	r.spec.Memory = 128 * mib
-	for _, size := range []int{150, 4000} { // the pager's count sees the first, and the cgroup the second
+	for _, size := range []int{150, 4000} {
 		g := r.boot()
 		g.try("grow", size)
 		g.wantEnd(ErrOutOfMemory)

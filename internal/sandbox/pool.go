@@ -29,7 +29,7 @@ import (
 var (
 	// ErrNoBuild means that this node lacks the sandbox build that made a checkpoint.
 	ErrNoBuild = errors.New("sandbox build is not installed")
-	// ErrOutOfMemory means that the guest went over its template's limit.
+	// ErrOutOfMemory means that the guest ran out of memory, and no process but pid 1 could be killed for it.
 	ErrOutOfMemory = actor.ErrOutOfMemory
 	// ErrExited means that the guest's first process ended.
 	ErrExited = actor.ErrExited
@@ -60,6 +60,8 @@ type Pool struct {
 	ready   atomic.Int32  // how many do
 	closing chan struct{}
 	tasks   sync.WaitGroup
+
+	relieving sync.Mutex // held by relieve, so that one shortage costs one process
 
 	mu       sync.Mutex
 	made     int

@@ -15,13 +15,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/pager"
 )
 
-const (
-	// watchEvery is how often a running guest's memory is measured.
-	watchEvery = 50 * time.Millisecond
-	// The cgroup is asked at one in so many of those times: it costs far more, and a save asks too.
-	askCgroupEvery = 5
-)
-
 // Sandbox is a running guest. Its methods may be called concurrently.
 type Sandbox struct {
 	build        string
@@ -34,6 +27,8 @@ type Sandbox struct {
 
 	taken, started atomic.Bool
 	score          atomic.Int64 // see rank
+	limit          atomic.Int64 // the guest's own limit on memory, which its sentry enforces
+	ceiling        atomic.Int64 // see memory.go
 	tasks          sync.WaitGroup
 	ending         sync.Once
 	err            error         // set before done is closed
@@ -46,7 +41,7 @@ type Sandbox struct {
 
 	mu          sync.Mutex // held during each call to the sentry
 	memoryFiles []*os.File // for a boot, and for a restore
-	limit       int64      // fixed once started
+	maxTasks    int
 	cpus        float64
 	tick        time.Duration // silenceTick, but for tests
 	diskStalled func() bool
@@ -126,7 +121,7 @@ func (s *Sandbox) Save(alongside func() error) (kernel []byte, err error) {
 		return refused
 	}, alongside)
 	if err == nil {
-		kernel, refused = joinState(pageMap, file, s.limit+128<<20)
+		kernel, refused = joinState(pageMap, file, s.ceiling.Load())
 		err = refused
 	}
 	s.countRefusalLocked(refused)
@@ -230,50 +225,6 @@ func (s *Sandbox) explain(err error) error {
 	return s.err
 }
 
-// watchLocked enforces the memory limit until the guest is frozen. The cgroup
-// cannot: it sees neither the absent pages nor those that the pager wrote.
-//
-// Preconditions: s.mu is held.
-func (s *Sandbox) watchLocked() {
-	thawed := make(chan struct{})
-	s.thawed = thawed
-	go func() {
-		tick := time.NewTicker(watchEvery)
-		defer tick.Stop()
-		least, _ := s.pager.Size() // since grew was last called
-		for over, ticks := 0, 1; ; ticks++ {
-			select {
-			case <-thawed:
-				return
-			case <-s.done:
-				return
-			case <-tick.C:
-			}
-			resident, absent := s.pager.Size()
-			if least = min(least, resident); resident-least >= relieveEvery {
-				least = resident
-				s.grew()
-			}
-			if s.rank(resident); resident+absent <= s.limit {
-				over = 0
-			} else {
-				over++
-			}
-			// Freed pages take a moment to leave the file.
-			if over == 3 || ticks%askCgroupEvery == 0 && s.group.OOMKilled() {
-				s.fail(s.outOfMemory())
-			}
-		}
-	}()
-}
-
-func (s *Sandbox) outOfMemory() error {
-	if s.group.OOMKilled() && !s.group.HitMemoryLimit() {
-		return errMachineFull
-	}
-	return fmt.Errorf("%w: its template allows %d MiB; raise --memory", ErrOutOfMemory, s.limit>>20)
-}
-
 // supervise waits for the sandbox to end, and frees all that it held.
 func (s *Sandbox) supervise() error {
 	status := s.sentry.wait()
@@ -290,7 +241,7 @@ func (s *Sandbox) supervise() error {
 
 func (s *Sandbox) cause(status unix.WaitStatus) error {
 	switch words := s.sentry.lastWords(); {
-	case s.started.Load() && s.group.OOMKilled():
+	case words == initOutOfMemory, s.started.Load() && s.group.OOMKilled():
 		return s.outOfMemory()
 	case words != "":
 		return fmt.Errorf("%w: %s", errSentryFailed, words)

@@ -109,6 +109,8 @@ type guestArgs struct {
 	Memory       int64
 	Cores, Tasks int
 
+	Restored int64 // the bytes of memory in the checkpoint
+
 	Command, Env []string
 	Workdir      string
 	UID, GID     uint32
@@ -116,7 +118,7 @@ type guestArgs struct {
 
 func newGuestArgs(spec actor.Spec) (guestArgs, error) {
 	a := guestArgs{
-		Memory:  cmp.Or(spec.Memory, 1<<40),
+		Memory:  cmp.Or(spec.Memory, unlimitedMemory),
 		Cores:   min(cmp.Or(int(math.Ceil(spec.CPUs)), runtime.NumCPU()), runtime.NumCPU()),
 		Tasks:   cmp.Or(spec.Processes, 1<<16),
 		Command: spec.Command, Env: spec.Env, Workdir: spec.Workdir,
@@ -165,7 +167,10 @@ func (s *Sandbox) start(o Options, args guestArgs) error {
 	}
 	s.printTo = o.Output
 	s.tasks.Go(s.copyOutput)
-	s.limit, s.cpus, s.diskStalled = args.Memory, o.Spec.CPUs, o.DiskStalled
+	s.cpus, s.diskStalled = o.Spec.CPUs, o.DiskStalled
+	s.maxTasks = args.Tasks
+	s.limit.Store(args.Memory)
+	s.ceiling.Store(ceilingFor(args.Memory))
 
 	var err error
 	if o.Build == "" {
@@ -187,7 +192,7 @@ func (s *Sandbox) bootLocked(o Options, args guestArgs) error {
 	if len(args.Command) == 0 {
 		return errors.New("the template has no command")
 	}
-	s.pager.Start(s.memoryFiles[0], o.Memory, s.limit, s.fail)
+	s.pager.Start(s.memoryFiles[0], o.Memory, s.ceiling.Load(), s.fail)
 	if err := s.runLocked("Boot", o, args); err != nil {
 		return fmt.Errorf("boot %s: %w", args.Command[0], err)
 	}
@@ -203,10 +208,11 @@ func (s *Sandbox) restoreLocked(o Options, args guestArgs) error {
 	if err != nil {
 		return err
 	}
-	s.pager.Start(s.memoryFiles[1], o.Memory, s.limit, s.fail)
+	s.pager.Start(s.memoryFiles[1], o.Memory, s.ceiling.Load(), s.fail)
 	if err := s.pager.Restore(pageMap); err != nil {
 		return fmt.Errorf("%w: %w", actor.ErrDamaged, err)
 	}
+	args.Restored = s.pager.Restored()
 	state, err := memFile("kernel", kernel)
 	if err != nil {
 		return err
@@ -222,7 +228,7 @@ func (s *Sandbox) restoreLocked(o Options, args guestArgs) error {
 
 func (s *Sandbox) runLocked(method string, o Options, args guestArgs, more ...*os.File) error {
 	// The host's limits only back up the guest's, so they leave room for the sandbox's own needs.
-	if err := s.group.LimitMemory(args.Memory + args.Memory/8 + 128<<20 + int64(args.Tasks)<<18); err != nil {
+	if err := s.limitCgroupLocked(); err != nil {
 		return err
 	}
 	if err := s.group.LimitThreads(min(1024+args.Tasks*(args.Cores+4), s.maxThreads)); err != nil {

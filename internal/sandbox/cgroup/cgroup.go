@@ -66,7 +66,11 @@ func (g Group) LimitMemory(bytes int64) error {
 			return err
 		}
 	}
-	if err := write(g.Memory, limit, bytes); err != nil {
+	err := write(g.Memory, limit, bytes)
+	if !g.V2 && errors.Is(err, unix.EINVAL) { // v1 keeps the limit at or below the one with swap, so to raise them that goes first
+		err = errors.Join(write(g.Memory, swap, swapValue), write(g.Memory, limit, bytes))
+	}
+	if err != nil {
 		return err
 	}
 	if err := write(g.Memory, swap, swapValue); !errors.Is(err, fs.ErrNotExist) { // a host may not count swap

@@ -46,6 +46,7 @@ func (p *Pager) Restore(pageMap []byte) error {
 		p.shared.cold[n].Store(b.absent)
 		p.absent.Add(int64(bits.OnesCount64(b.absent)))
 	}
+	p.restored = p.absent.Load() * pageSize
 	if p.Descriptor != nil {
 		p.filler, _ = userfault.NewFiller(p.file, size) // without one, faults take the long way
 	}

@@ -84,11 +84,13 @@ type Pager struct {
 	// Set by Start.
 	file   *os.File
 	memory Memory
-	limit  int64
+	limit  int64 // guarded by mu
 	fail   func(error)
 
 	// Set by Restore. It is nil if the host cannot show a guest its memory while that is being written.
 	filler *userfault.Filler
+	// Set by Restore, in bytes.
+	restored int64
 
 	room     chan struct{} // has a token for each fault that is being served
 	watching sync.Mutex
@@ -149,6 +151,16 @@ func (p *Pager) Start(file *os.File, memory Memory, limit int64, fail func(error
 		p.tasks.Go(func() { p.serve(lane) })
 	}
 }
+
+// SetLimit changes the limit that Start was given.
+func (p *Pager) SetLimit(limit int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.limit = limit
+}
+
+// Restored returns the bytes of memory that Restore found in the checkpoint.
+func (p *Pager) Restored() int64 { return p.restored }
 
 // Close ends all loads and waits for them. Memory is not used after it.
 func (p *Pager) Close() {

@@ -97,8 +97,8 @@ func init() {
 		return syscall.Symlink(string(bytes.Repeat([]byte("x"), 4000)), fmt.Sprintf("/dev/shm/%0250d", i))
 	})
 	hog("/xattrs", func(i int, _ *http.Request) error {
-		path := fmt.Sprint("/dev/shm/", i)
-		return errors.Join(syscall.Mkdir(path, 0o755), syscall.Setxattr(path, "user.hog", noise()[:60_000], 0))
+		path := fmt.Sprint("/dev/shm/", i/100) // or it would run out of inodes first
+		return errors.Join(os.MkdirAll(path, 0o755), syscall.Setxattr(path, fmt.Sprint("user.hog", i), noise()[:60_000], 0))
 	})
 	hog("/files", func(i int, _ *http.Request) error {
 		fd, err := create(fmt.Sprint("/", i))

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// leakThreads is how many threads of one process allocate at once.
+const leakThreads = 8
+
+func touch(memory []byte, step int) {
+	for i := 0; i < len(memory); i += step {
+		memory[i] = 1
+	}
+}
+
+func inThreads(size int, work func(size int)) {
+	var all sync.WaitGroup
+	for range leakThreads {
+		all.Go(func() { work(size / leakThreads) })
+	}
+	all.Wait()
+}
+
+// ways take so many bytes of memory, and keep them.
+var ways = map[string]func(size int){
+	"touch": func(size int) { touch(mmap(size), page) },
+	"slow": func(size int) {
+		for range size >> 20 {
+			touch(mmap(1<<20), page)
+			time.Sleep(5 * time.Millisecond)
+		}
+	},
+	"threads": func(size int) { inThreads(size, func(size int) { touch(mmap(size), page) }) },
+	// After the first pass the sentry has mapped it all, and sees no more faults.
+	"sparse": func(size int) {
+		inThreads(size, func(size int) {
+			memory := mmap(size)
+			touch(memory, 2<<20)
+			touch(memory, page)
+		})
+	},
+	"shared": func(size int) {
+		touch(must(unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_ANONYMOUS)), page)
+	},
+	"populate": func(size int) {
+		for range 2 { // gVisor never commits more than 1 GiB at once
+			flags := unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_POPULATE
+			touch(must(unix.Mmap(-1, 0, size/2, unix.PROT_READ|unix.PROT_WRITE, flags)), page)
+		}
+	},
+	"read": func(size int) {
+		if n := must(unix.Read(must(unix.Open("/dev/zero", 0, 0)), mmap(size))); n != size {
+			panic(fmt.Sprint("read only ", n))
+		}
+	},
+	"memfd": func(size int) {
+		fd, data := must(unix.MemfdCreate("leak", 0)), make([]byte, 1<<20)
+		for range size >> 20 {
+			must(unix.Write(fd, data))
+		}
+	},
+	// This one is large only by the measure of /proc/PID/status.
+	"thin": func(size int) { touch(mmap(size), 2<<20) },
+	"adjust": func(score int) {
+		check(os.WriteFile("/proc/self/oom_score_adj", fmt.Append(nil, score>>20), 0))
+	},
+}
+
+// leaker is a child that takes memory when it is told to.
+type leaker struct {
+	cmd     *exec.Cmd
+	orders  *os.File
+	answers *bufio.Reader
+}
+
+var (
+	leakersMu sync.Mutex
+	leakers   = map[string]*leaker{}
+)
+
+func leakerNamed(name string) *leaker {
+	leakersMu.Lock()
+	defer leakersMu.Unlock()
+	if leakers[name] == nil {
+		cmd := exec.Command("/bin/guest", "leaker")
+		cmd.Stderr = os.Stderr
+		theirs, orders, err := os.Pipe()
+		check(err)
+		defer theirs.Close()
+		cmd.Stdin = theirs
+		leakers[name] = &leaker{cmd, orders, bufio.NewReader(must(cmd.StdoutPipe()))}
+		check(cmd.Start())
+	}
+	return leakers[name]
+}
+
+func init() {
+	children["leaker"] = func() {
+		for {
+			var way string
+			var size int
+			must(fmt.Scan(&way, &size))
+			ways[way](size << 20)
+			fmt.Println("ok")
+		}
+	}
+	// leak/NAME/WAY/MIB has the child of that name take more memory. The answer is "ok", or how the child ended.
+	ops["leak"] = func(a args) any {
+		l := leakerNamed(a[0])
+		fmt.Fprintln(l.orders, a[1], a[2]) // if this fails, so does the read
+		if answer, err := l.answers.ReadString('\n'); err == nil {
+			return strings.TrimSpace(answer)
+		}
+		return l.cmd.Wait()
+	}
+	// fill/MIB/PATH... writes a file, and returns how many MiB fitted.
+	ops["fill"] = func(a args) any {
+		f := must(os.Create("/" + strings.Join(a[1:], "/")))
+		defer f.Close()
+		data := make([]byte, 1<<20)
+		for i := range a.int(0) {
+			if _, err := f.Write(data); errors.Is(err, unix.ENOSPC) {
+				return i
+			} else {
+				check(err)
+			}
+		}
+		return a.int(0)
+	}
+	ops["remove"] = func(a args) any { check(os.Remove("/" + strings.Join(a, "/"))); return "ok" }
+	// copy writes the heap to a file in one call, and reads it back in another.
+	ops["copy"] = func(args) any {
+		fd := must(unix.Open("/copy", unix.O_CREAT|unix.O_RDWR, 0o600))
+		defer unix.Close(fd)
+		written := must(unix.Write(fd, heap))
+		clear(heap)
+		return written + must(unix.Pread(fd, heap, 0))
+	}
+}
