@@ -128,7 +128,7 @@ type daemon struct {
 func Run(ctx context.Context, cfg Config) (err error) {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	d := &daemon{Config: cfg, metrics: metrics.New(), life: life, failed: make(chan error, 3),
+	d := &daemon{Config: cfg, metrics: metrics.New(), life: life, failed: make(chan error, 4),
 		self: actor.Node{Holder: actor.Holder{Node: cfg.Name, Boot: rand.Uint64() | 1}, Addr: cfg.PeerAddr, Machine: cfg.Machine, Workers: cfg.Workers}}
 	d.self.Addresses = strings.Join(append([]string{wire.OwnAddresses()}, cfg.DenyEgress...), " ")
 	d.inside.Add(d.self.Addresses)
@@ -137,7 +137,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 			err = errors.Join(err, undo())
 		}
 	}()
-	for _, start := range []func(context.Context) error{d.startRegistry, d.startStore, d.startRuntime, d.startNode, d.startRepair, d.exportGauges, d.offerBase, d.startTimers, d.startAPI} {
+	for _, start := range []func(context.Context) error{d.startRegistry, d.startStore, d.startCatalog, d.startRuntime, d.startNode, d.startRepair, d.exportGauges, d.offerBase, d.startTimers, d.recordStart, d.startAPI} {
 		if err := start(ctx); err != nil {
 			return err
 		}

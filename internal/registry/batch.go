@@ -124,8 +124,11 @@ func (b *batcher) send(jobs []*job) {
 		})()
 	}
 	landed := b.inFlight()
-	resp, err := b.r.run(ctx, batch...)
+	resp, err := b.r.run(ctx, append(batch, get(markKey))...)
 	landed()
+	if err == nil {
+		b.r.mark.noteKey(one(resp, len(batch)), resp.Header.Revision)
+	}
 	if err != nil && ctx.Err() != nil {
 		return // each caller returns its own context's error
 	}

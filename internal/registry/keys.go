@@ -51,9 +51,22 @@ const (
 	clockKey        = "ck" // → the service clock
 )
 
+// These say how far the store's catalog has come. See catalog.go.
+const (
+	catalogPrefix = "m/"
+	claimKey      = "m/claim"      // → nothing; its version counts the claims
+	generationKey = "m/generation" // → a number
+	markKey       = seen.MarkKey   // → Mark
+	troubleKey    = "m/trouble"    // → why the store refuses the catalog
+	writerKey     = "m/writer"     // → the writer's name, or nothing
+)
+
 func workspaceKey(id actor.ID) string { return workspacePrefix + string(id) }
 
 const identityKey = seen.IdentityKey
+
+// clusterKey has a random value that, unlike the identity, a rebuild keeps.
+const clusterKey = agreedPrefix + "cluster"
 
 // restoring begins the identity of a registry that is half restored.
 const restoring = "restoring "

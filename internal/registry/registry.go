@@ -36,7 +36,9 @@ var (
 type Registry struct {
 	pool          *pool
 	identity      string // of the registry's contents; a restore changes it
+	cluster       string // a rebuild keeps it
 	reads, writes *batcher
+	mark          *markTracker
 	log           *slog.Logger
 
 	session   atomic.Pointer[Session]            // the latest
@@ -69,7 +71,7 @@ func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 	if err != nil {
 		return nil, err
 	}
-	r := &Registry{pool: p, log: log}
+	r := &Registry{pool: p, mark: newMarkTracker(), log: log}
 	r.templates, _ = lru.New[string, actor.Template](cachedTemplates) // only a size below 1 is an error
 	r.life, r.stop = context.WithCancel(context.Background())
 	r.replaced, r.replace = context.WithCancel(context.Background())
@@ -79,20 +81,22 @@ func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 		r.Close()
 		return nil, fmt.Errorf("connect to the registry at %s: %w", strings.Join(addrs, ", "), err)
 	}
+	r.wg.Go(func() { r.pursueMark(r.life) })
 	complete := p.learn(ctx)
 	r.wg.Go(func() { p.keepLearning(r.life, complete) })
 	return r, nil
 }
 
 func (r *Registry) identify(ctx context.Context) error {
-	proposal := rand.Text()
+	name := do(nested(setIfAbsent(identityKey, rand.Text())), nested(setIfAbsent(clusterKey, rand.Text())), get(identityKey), get(clusterKey))
 	for {
 		try, cancel := context.WithTimeout(ctx, 2*time.Second)
-		resp, err := r.pool.txn(try, setIfAbsent(identityKey, proposal))
+		resp, err := r.pool.txn(try, &pb.TxnRequest{Success: name})
 		cancel()
 		switch {
 		case err == nil:
-			r.identity = string(one(resp, len(resp.Responses)-1).GetValue())
+			r.identity = string(one(resp, 2).GetValue())
+			r.cluster = string(one(resp, 3).GetValue())
 			return nil
 		case strings.Contains(err.Error(), "x509:"):
 			return errors.New("it has another join secret")

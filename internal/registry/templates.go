@@ -151,6 +151,12 @@ func (r *Registry) Templates(ctx context.Context) ([]actor.Template, error) {
 	return decodeAll(all(resp, 0), decodeTemplate)
 }
 
+// HasTemplates reports whether the registry has been used, since no actor is without a template.
+func (r *Registry) HasTemplates(ctx context.Context) (bool, error) {
+	found, _, err := r.page(ctx, prefixed(templatePrefix), 1)
+	return len(found) > 0, err
+}
+
 // DeleteTemplate is Conflict if an actor uses it.
 func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 	t, revision, err := r.template(ctx, name)

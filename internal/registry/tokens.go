@@ -19,8 +19,8 @@ type Token struct {
 	Created time.Time
 }
 
-// Identity names the registry's contents. It changes when they are emptied or restored.
-func (r *Registry) Identity() string { return r.identity }
+// Identity names the cluster. A registry that is rebuilt from the store keeps it, and one that starts afresh has a new one.
+func (r *Registry) Identity() string { return r.cluster }
 
 // forgetExpired rides on each change to the tokens, so that neither list grows with the cluster's age.
 func forgetExpired(prefix string) *pb.RequestOp {

@@ -3,6 +3,7 @@ package registry
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -192,8 +193,8 @@ func (r *Registry) list(ctx context.Context, s span) (listing, error) {
 }
 
 // follow passes on each change after l, for as long as l's member is in touch with
-// the others. One that is frozen or cut off would just fall silent.
-func (r *Registry) follow(ctx context.Context, s span, l listing, apply func([]*mvccpb.Event)) {
+// the others. One that is frozen or cut off would just fall silent. It returns why it stopped.
+func (r *Registry) follow(ctx context.Context, s span, l listing, apply func([]*mvccpb.Event)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -202,14 +203,19 @@ func (r *Registry) follow(ctx context.Context, s span, l listing, apply func([]*
 	}()
 	stream, err := pb.NewWatchClient(l.from).Watch(ctx)
 	if err != nil {
-		return
+		return err
 	}
 	create := &pb.WatchCreateRequest{Key: []byte(s.from), RangeEnd: []byte(s.to), StartRevision: l.revision + 1}
 	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}) // Recv fails too
 	for {
 		resp, err := stream.Recv()
-		if err != nil || resp.Canceled {
-			return
+		switch {
+		case err != nil:
+			return err
+		case resp.CompactRevision != 0:
+			return ErrCompacted
+		case resp.Canceled:
+			return fmt.Errorf("the registry cancelled a watch: %s", resp.CancelReason)
 		}
 		apply(resp.Events)
 	}

@@ -13,8 +13,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
+// Prefix begins the key of every heartbeat.
+const Prefix = "h/"
+
 const (
-	prefix, prefixEnd = "h/", "h0"
+	prefix, prefixEnd = Prefix, "h0"
 
 	scanEvery = 100 * time.Millisecond
 	// maxStep is the most that one scan adds to a silence. Time in which the leader itself stood still is nobody's fault.

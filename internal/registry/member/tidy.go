@@ -2,6 +2,8 @@ package member
 
 import (
 	"context"
+	"encoding/binary"
+	"math"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -9,6 +11,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap/zapcore"
+
+	"github.com/torpor-dev/torpor/internal/registry/seen"
 )
 
 const (
@@ -20,6 +24,9 @@ const (
 	minGrowth        = 1 << 20
 	compactPerSecond = 1 << 20
 	maxCompaction    = 5 * time.Minute
+	// History that the store's catalog lacks is kept until it takes this much room, a sixteenth of the quota.
+	// After that, the catalog's writer must start again with a snapshot.
+	maxHeldHistory = 1 << 30
 	// Defragmenting stops the member while it copies what is in use.
 	minDefrag, maxDefragInUse = 32 << 20, 64 << 20
 )
@@ -88,6 +95,9 @@ func (t *tidy) askForSnapshot() { t.s.ForceSnapshot() }
 func (t *tidy) compact(ctx context.Context) {
 	revision, inUse := t.lastTick, t.s.Backend().SizeInUse()
 	t.lastTick, t.least = t.s.KV().Rev(), min(t.least, inUse)
+	if inUse-t.least < maxHeldHistory {
+		revision = min(revision, t.catalogMark(ctx))
+	}
 	grown := inUse-t.least >= max(minGrowth, t.least/2)
 	overdue := inUse <= maxDefragInUse && time.Since(t.compactedAt) >= time.Duration(10+inUse/compactPerSecond)*time.Second
 	if t.s.Leader() != t.s.MemberID() || revision <= t.compactedTo || !grown && !overdue || t.compacting() {
@@ -97,6 +107,18 @@ func (t *tidy) compact(ctx context.Context) {
 	if _, err := t.s.Compact(ctx, &pb.CompactionRequest{Revision: revision}); err == nil {
 		t.compactedTo, t.compactedAt, t.least = revision, time.Now(), inUse
 	}
+}
+
+// catalogMark returns the revision that the store's catalog has reached. If there is no catalog, any revision will do.
+func (t *tidy) catalogMark(ctx context.Context) int64 {
+	found, err := t.s.KV().Range(ctx, []byte(seen.MarkKey), nil, mvcc.RangeOptions{})
+	if err != nil {
+		return 0
+	}
+	if len(found.KVs) == 0 || len(found.KVs[0].Value) < 8 {
+		return math.MaxInt64
+	}
+	return int64(binary.BigEndian.Uint64(found.KVs[0].Value))
 }
 
 // compacting reports whether the last compaction is still at work. Another would only queue behind it.

@@ -18,6 +18,9 @@ const Key = "torpor-seen"
 // IdentityKey is the registry's key whose value is random, and new after a restore.
 const IdentityKey = "i"
 
+// MarkKey is the registry's key whose value begins with the revision that the store's catalog has reached, in 8 big-endian bytes.
+const MarkKey = "m/mark"
+
 // Point is a place in a raft log. The zero Point says nothing.
 type Point struct {
 	Registry    uint64 // a hash of its identity

@@ -1,0 +1,91 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/store"
+)
+
+// objectsAtOnce bounds the reads or deletions in flight. It hides the round trips to a bucket, and is little for a store server.
+const objectsAtOnce = 16
+
+// snapshot describes one that is in the store.
+type snapshot struct {
+	number   uint64 // of its object. It needs no object of a lower number
+	revision int64
+	size     int // with its parts
+}
+
+// writeSnapshot copies all the lasting keys, as they are at one revision during the call.
+//
+// Reading two million records at one revision would stop etcd's compaction meanwhile. So each page is read
+// at whatever revision is current, and the snapshot ends with the changes that were made during the reading.
+func (o *output) writeSnapshot(ctx context.Context) (snapshot, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	first, err := o.reg.ClaimNumber(ctx)
+	if err != nil {
+		return snapshot{}, err
+	}
+	meanwhile := follow(ctx, o.reg, first.Revision, "", 0)
+	if err := o.reg.LastingKeys(ctx, func(c registry.Change) error { return o.add(ctx, c) }); err != nil {
+		o.discardParts(ctx)
+		return snapshot{}, err
+	}
+	o.header.Pages = len(o.header.Parts)
+
+	last, err := o.reg.ClaimNumber(ctx)
+	if err != nil {
+		return snapshot{}, err
+	}
+	changes := changeSet{}
+	if last, err = meanwhile.takeUpTo(last.Revision, changes); err != nil {
+		return snapshot{}, err
+	}
+	if err := o.addAll(ctx, changes); err != nil {
+		return snapshot{}, err
+	}
+	// It is named for its first claim, so that of two snapshots that are written at once, the
+	// one with the higher number has lost none of its parts to the other's call of prune.
+	if err := o.finish(ctx, kindSnapshot, first.Number, 0, last.Revision); err != nil {
+		return snapshot{}, err
+	}
+	return snapshot{number: numberOf(o.generation, first.Number), revision: last.Revision, size: o.stored}, nil
+}
+
+// discardParts gives back the room of a snapshot that has failed, perhaps for lack of room. prune deletes any part that this misses.
+func (o *output) discardParts(ctx context.Context) {
+	for _, number := range o.header.Parts {
+		if store.DeleteObject(ctx, o.Store, store.Object{Kind: kindPart, Number: number}) != nil {
+			return
+		}
+	}
+}
+
+// prune deletes the objects that a snapshot has replaced.
+//
+// Preconditions: that snapshot's put has succeeded.
+func (c Catalog) prune(ctx context.Context, by snapshot) error {
+	objects, err := c.list(ctx)
+	if err != nil {
+		return err
+	}
+	var deleting errgroup.Group
+	deleting.SetLimit(objectsAtOnce)
+	for _, o := range objects {
+		if o.Number >= by.number || ctx.Err() != nil {
+			break
+		}
+		deleting.Go(func() error {
+			if err := store.DeleteObject(ctx, c.Store, o); err != nil {
+				return fmt.Errorf("delete %s: %w", describe(o), err)
+			}
+			return nil
+		})
+	}
+	return deleting.Wait()
+}

@@ -1,0 +1,178 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/registry"
+)
+
+// These are chosen, not measured, as are those in writer.go.
+const (
+	// lazyEvery is the least time between a segment and the next that nobody waits for.
+	// It is also about how much of the latest deliveries a rebuild can forget.
+	lazyEvery = 100 * time.Millisecond
+	// idleEvery is how often the mark rises while nothing lasting changes. That shows the writer
+	// to be alive, and lets the registry compact its history. It writes nothing to the store.
+	idleEvery = time.Second
+	// A writer that waits for the store shows every aliveEvery that it is alive. After slowPut
+	// it reports trouble instead, so that a node with a better link can take over.
+	aliveEvery = 100 * time.Millisecond
+	slowPut    = time.Second
+	// retryEvery is the pause after the store has refused.
+	retryEvery = 250 * time.Millisecond
+)
+
+// term is one stretch of time for which a node is the writer.
+type term struct {
+	*Writer
+	name string
+
+	mark     registry.Mark
+	changes  changeSet // since mark.Logged, up to the latest claim
+	unlogged bool      // mark.Logged is the end of a snapshot that no segment has followed yet
+	failing  bool      // the last put failed
+}
+
+// run writes until another takes over, or the watch on the registry breaks. state shows this term as the writer.
+func (t *term) run(ctx context.Context, state registry.CatalogState) error {
+	t.mark = state.Mark
+	if t.mark.Reached != 0 {
+		err := t.writeSegments(ctx, state.Revision)
+		if !errors.Is(err, registry.ErrCompacted) {
+			return err
+		}
+		t.Log.Warn("the store's catalog needs a new snapshot", "error", err)
+	}
+
+	// There is no history to go on from, so the mark must stand still until a whole snapshot is in the store.
+	stop := t.showAlive(ctx, 0)
+	s, err := t.writeSnapshot(ctx)
+	stop()
+	if err != nil {
+		t.reportTrouble(ctx, state.Revision, err)
+		return err
+	}
+	t.mark = registry.Mark{Reached: s.revision, Logged: s.revision}
+	t.changes = changeSet{}
+	t.unlogged = true
+	state, err = t.Registry.CatalogState(ctx)
+	if err != nil {
+		return err
+	}
+	if state.Writer != t.name {
+		return errReplacedAsWriter
+	}
+	return t.writeSegments(ctx, state.Revision)
+}
+
+// writeSegments serves the claims that follow revision since, at which this term was the writer.
+func (t *term) writeSegments(ctx context.Context, since int64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	feed := follow(ctx, t.Registry, t.mark.Reached, t.name, since)
+	var lastClaim, lastBusy time.Time // lastBusy is when a segment was last claimed or written
+	for {
+		claim, err := feed.take(t.changes)
+		if err != nil {
+			return err
+		}
+		if claim.Number != 0 {
+			lastClaim = time.Now()
+			if len(t.changes) > 0 {
+				lastBusy = time.Now()
+			}
+			if err := t.serve(ctx, claim); err != nil {
+				return err
+			}
+			continue
+		}
+
+		busy := len(t.changes) > 0 || feed.hasUnclaimed()
+		due := lastClaim.Add(idleEvery)
+		if busy {
+			due = lastBusy.Add(lazyEvery)
+		}
+		if time.Now().Before(due) {
+			select {
+			case <-feed.news: // it also comes when ctx ends
+			case <-time.After(time.Until(due)):
+			}
+			continue
+		}
+		if _, err := t.Registry.ClaimNumber(ctx); err != nil {
+			return err
+		}
+		lastClaim = time.Now()
+		if busy {
+			lastBusy = time.Now()
+		}
+	}
+}
+
+// serve puts the segment of a claim, if there is anything to put, and raises the mark. If the store refuses, the
+// changes wait for the next claim, because a name is never put twice. It returns only the registry's errors.
+func (t *term) serve(ctx context.Context, claim registry.Claim) error {
+	asked := t.mustWrite.Swap(false)
+	if len(t.changes) > 0 || t.unlogged || asked {
+		if err := t.putSegment(ctx, claim); err != nil {
+			t.Stats.Failures.Add(1)
+			t.reportTrouble(ctx, claim.Revision, err)
+			return ctx.Err()
+		}
+		t.mark.Logged = claim.Revision
+		t.changes = changeSet{}
+		t.unlogged = false
+		t.failing = false
+	}
+	t.mark.Reached = claim.Revision
+	return t.Registry.RaiseMark(ctx, t.mark)
+}
+
+func (t *term) putSegment(ctx context.Context, claim registry.Claim) error {
+	defer t.showAlive(ctx, claim.Revision)()
+	out := t.newOutput()
+	if err := out.addAll(ctx, t.changes); err != nil {
+		out.discardParts(ctx)
+		return err
+	}
+	if err := out.finish(ctx, kindSegment, claim.Number, t.mark.Logged, claim.Revision); err != nil {
+		return err
+	}
+	t.Stats.Segments.Add(1)
+	t.Stats.Bytes.Add(int64(out.stored))
+	t.Stats.segmentBytes.Add(int64(out.stored))
+	return nil
+}
+
+// showAlive keeps others from taking over until stop is called. For the segment that
+// ends at a revision, it does so only until that is slow. For a snapshot, revision is 0.
+func (t *term) showAlive(ctx context.Context, revision int64) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	began := time.Now()
+	go func() {
+		for sleep(ctx, aliveEvery) {
+			if revision != 0 && time.Since(began) >= slowPut {
+				_ = t.Registry.ReportTrouble(ctx, revision, fmt.Errorf("%s has waited over %v for the store", t.Node, slowPut))
+				return
+			}
+			_ = t.Registry.KeepCatalog(ctx, t.name) // at worst, another node takes over
+		}
+	}()
+	return stop
+}
+
+// reportTrouble tells the log and the other nodes that the store has refused, and then pauses.
+func (t *term) reportTrouble(ctx context.Context, revision int64, cause error) {
+	if ctx.Err() != nil {
+		return
+	}
+	if !t.failing {
+		t.Log.Error("the store is not accepting the catalog", "error", cause)
+	}
+	t.failing = true
+	_ = t.Registry.ReportTrouble(ctx, revision, cause) // the next failure tries again
+	sleep(ctx, retryEvery)
+}

@@ -1,0 +1,157 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/store"
+)
+
+const (
+	// A snapshot replaces the segments once they outweigh the last snapshot, so snapshots at most double what is written.
+	// Each segment counts for segmentCost more than its bytes, which is a block of a file system. Up to leastLogBytes
+	// are always allowed, so a small cluster has a snapshot at every 250 segments or so.
+	segmentCost   = 4 << 10
+	leastLogBytes = 1 << 20
+
+	upkeepTick = time.Second
+	// The writer reads the whole catalog when it takes the post, and again at each verifyEvery.
+	verifyEvery = 10 * time.Minute
+	// upkeepRetry keeps a large snapshot from being read again and again for a store that refuses it.
+	upkeepRetry = 10 * time.Second
+
+	// A process that is about to rebuild waits inquiryWait for a writer's answer. The writer looks at each inquiryEvery.
+	inquiryEvery = time.Second
+	inquiryWait  = 3 * inquiryEvery
+)
+
+// upkeep is what the writer knows of the catalog's size and health.
+type upkeep struct {
+	*Writer
+	verified time.Time // zero if another node may have written since
+	snapshot snapshot  // the newest
+	pruned   bool
+	// before is the value that w.written had when the segments since the snapshot weighed nothing.
+	before int64
+}
+
+// written returns the weight of all the segments that this node has put.
+func (w *Writer) written() int64 {
+	return w.Stats.segmentBytes.Load() + segmentCost*w.Stats.Segments.Load()
+}
+
+// keepUp keeps the catalog small and whole while this node is the writer. It
+// finishes a snapshot even if another has taken over, or a long one might never end.
+func (w *Writer) keepUp(ctx context.Context) error {
+	u := &upkeep{Writer: w}
+	for sleep(ctx, upkeepTick) {
+		if w.Stats.Writing.Load() == 0 {
+			u.verified = time.Time{}
+			w.Stats.Broken.Store(false) // the next writer finds that out for itself
+			continue
+		}
+		err := u.step(ctx)
+		if errors.Is(err, ErrSuperseded) {
+			return err
+		}
+		if err != nil && ctx.Err() == nil {
+			w.Log.Warn("cannot look after the store's catalog", "error", err)
+			sleep(ctx, upkeepRetry)
+		}
+	}
+	return nil
+}
+
+func (u *upkeep) step(ctx context.Context) error {
+	if time.Since(u.verified) >= verifyEvery {
+		if err := u.verify(ctx); err != nil {
+			return err
+		}
+	}
+	weight := u.written() - u.before
+	if u.Stats.Broken.Load() || weight > int64(max(u.snapshot.size, cmp.Or(u.leastLogBytes, leastLogBytes))) {
+		before := u.written()
+		s, err := u.writeSnapshot(ctx)
+		if err != nil {
+			return err
+		}
+		u.snapshot = s
+		u.before = before
+		u.pruned = false
+		u.Stats.Broken.Store(false)
+	}
+	if u.pruned || u.snapshot.number == 0 {
+		return nil
+	}
+	err := u.prune(ctx, u.snapshot)
+	u.pruned = err == nil
+	return err
+}
+
+// verify reads the whole catalog, and notes whether it needs a snapshot.
+func (u *upkeep) verify(ctx context.Context) error {
+	state, err := u.Registry.CatalogState(ctx)
+	if err != nil || state.Reached == 0 { // the first snapshot is still being written
+		return err
+	}
+	before := u.written()
+	found, err := u.Verify(ctx)
+	if found != nil && found.Generation > u.generation {
+		return ErrSuperseded
+	}
+	if err == nil && (found.Generation < u.generation || found.Revision < state.Logged) {
+		err = errors.Join(ErrBroken, errors.New("its last segments are missing"))
+	}
+	if errors.Is(err, ErrBroken) || errors.Is(err, ErrNone) {
+		u.Log.Error("the store's catalog could not rebuild the registry, so it gets a new snapshot", "error", err)
+		u.Stats.Broken.Store(true)
+		u.verified = time.Now()
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	u.verified = time.Now()
+	u.before = before - int64(found.segmentBytes+segmentCost*found.segments)
+	// This snapshot's put may have failed, and left too few copies. So nothing is pruned for it.
+	u.snapshot = snapshot{size: found.snapshot.size}
+	return nil
+}
+
+// inquiry is the object with which a process that means to rebuild asks whether a generation still has a writer.
+func inquiry(generation uint64) store.Object {
+	return store.Object{Kind: kindInquiry, Number: numberOf(generation, 0)}
+}
+
+// answerInquiries keeps a second registry from being rebuilt beside this one, or else finds out that it has been.
+// It does nothing on store servers, where the search for a missing object asks every server.
+func (w *Writer) answerInquiries(ctx context.Context) error {
+	if _, cheap := w.Store.(store.Scanner); !cheap {
+		<-ctx.Done()
+		return nil
+	}
+	for sleep(ctx, inquiryEvery) {
+		if w.Stats.Writing.Load() == 0 {
+			continue
+		}
+		if _, err := store.ReadObject(ctx, w.Store, inquiry(w.generation), nil); err != nil {
+			continue
+		}
+		objects, err := w.list(ctx)
+		if err != nil {
+			continue
+		}
+		if slices.ContainsFunc(objects, func(o store.Object) bool { return o.Kind != kindPart && generationOf(o) > w.generation }) {
+			return ErrSuperseded
+		}
+		w.Log.Warn("another process was about to rebuild a registry from this node's store, and is told that the store is in use")
+		w.mustWrite.Store(true)
+		if w.Registry.AwaitCatalog(ctx, 0, true) == nil {
+			_ = store.DeleteObject(ctx, w.Store, inquiry(w.generation)) // or else it is answered again
+		}
+	}
+	return nil
+}

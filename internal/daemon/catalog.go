@@ -1,0 +1,76 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/catalog"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/store"
+)
+
+// A node that cannot yet read the catalog tries again after checkRetry, and says so in its log at each checkWarning.
+const (
+	checkRetry   = 100 * time.Millisecond
+	checkWarning = 5 * time.Second
+)
+
+// startCatalog makes sure that the registry is not old, and then takes this node's part in writing the catalog.
+// It comes before the node joins, serves or collects.
+func (d *daemon) startCatalog(ctx context.Context) error {
+	w := &catalog.Writer{
+		Catalog:  catalog.Catalog{Store: d.store.(store.ObjectStore), Key: d.packKey},
+		Registry: d.registry, Node: d.Name, Log: d.Log,
+	}
+	if err := d.beginCatalog(ctx, w); err != nil {
+		return err
+	}
+	d.background(func(ctx context.Context) {
+		if err := w.Run(ctx); err != nil {
+			d.failed <- err
+		}
+	})
+
+	m, stats := d.metrics, &w.Stats
+	m.Seconds("torpor_catalog_age_seconds", "Time since this node saw the store's catalog advance.", d.registry.CatalogAge)
+	m.Gauge("torpor_catalog_writer", "1 while this node writes the store's catalog.", func() int64 { return min(stats.Writing.Load(), 1) })
+	m.Gauge("torpor_catalog_broken", "1 while this node knows a part of the catalog to be missing or damaged.",
+		func() int64 { return one(stats.Broken.Load()) })
+	m.Counter("torpor_catalog_segments_total", "Segments of the catalog that this node put.", stats.Segments.Load)
+	m.Counter("torpor_catalog_snapshots_total", "Snapshots of the registry that this node put.", stats.Snapshots.Load)
+	m.Counter("torpor_catalog_stored_bytes_total", "Bytes of both, for one copy.", stats.Bytes.Load)
+	m.Counter("torpor_catalog_failures_total", "Segments and snapshots that this node failed to put.", stats.Failures.Load)
+	m.Counter("torpor_catalog_takeovers_total", "Times that this node became the catalog's writer.", stats.Takeovers.Load)
+	return nil
+}
+
+// beginCatalog waits for the store, since without it nobody can tell whether the registry is old.
+func (d *daemon) beginCatalog(ctx context.Context, w *catalog.Writer) error {
+	warned := time.Now()
+	for {
+		err := w.Begin(ctx)
+		switch {
+		case errors.Is(err, catalog.ErrBehind):
+			return fmt.Errorf("%w: run `torpor registry rebuild`, and start this node again", err)
+		case err == nil, ctx.Err() != nil, errors.Is(err, catalog.ErrForeign), errors.Is(err, registry.ErrReplaced):
+			return err
+		case time.Since(warned) >= checkWarning:
+			d.Log.Warn("waiting to check the registry against the store's catalog", "error", err)
+			warned = time.Now()
+		}
+		time.Sleep(checkRetry)
+	}
+}
+
+// recordStart has the catalog record that this node has joined, so that any earlier copy of the registry is seen to be old.
+// A node starts even if the store refuses, because it may be needed to delete actors.
+func (d *daemon) recordStart(ctx context.Context) error {
+	err := d.registry.AwaitCatalog(ctx, 0, true)
+	if errors.Is(err, registry.ErrCatalogStuck) {
+		d.Log.Warn("this node starts, though the store's catalog is behind", "error", err)
+		return nil
+	}
+	return err
+}

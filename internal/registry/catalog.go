@@ -1,0 +1,248 @@
+package registry
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
+	"github.com/torpor-dev/torpor/internal/registry/seen"
+)
+
+// This file has the calls with which package catalog copies the registry into the store.
+// That package explains claims, the mark and generations. mark.go has the calls that wait for the copy.
+
+// ErrCompacted means that the registry no longer has the history that FollowChanges was asked for.
+var ErrCompacted = errors.New("the registry has compacted its history past the catalog's mark")
+
+// CatalogState is what the registry knows of the catalog, at one revision.
+type CatalogState struct {
+	Revision int64
+	// Generation is zero until BeginCatalog, and rises at each rebuild.
+	Generation uint64
+	// Claims counts the claims of this generation.
+	Claims uint64
+	Mark
+	// Writer is the name that the current writer chose, or empty if there is none.
+	Writer string
+	// Trouble is why the store has refused the catalog, if it has since the mark last rose.
+	Trouble string
+	// Progress is the revision at which the mark last rose, or a writer last showed that it is alive.
+	Progress int64
+}
+
+// Mark says how far the catalog has come. It is zero until the first snapshot is in the store.
+type Mark struct {
+	// Reached is a revision up to which the catalog has every lasting change.
+	Reached int64
+	// Logged is where the last segment or snapshot ends. Invariant: nothing lasting changed between Logged and Reached.
+	Logged int64
+}
+
+// encode puts Reached first, so that etcd's comparison of two values compares the marks.
+func (m Mark) encode() []byte { return []byte(be64(uint64(m.Reached)) + be64(uint64(m.Logged))) }
+
+func decodeMark(value []byte) Mark {
+	if len(value) != 16 {
+		return Mark{}
+	}
+	return Mark{Reached: int64(binary.BigEndian.Uint64(value)), Logged: int64(binary.BigEndian.Uint64(value[8:]))}
+}
+
+func getCatalogState() *pb.RequestOp { return getSpan(prefixed(catalogPrefix)) }
+
+// catalogStateIn decodes the answer to a transaction whose last operation was getCatalogState, and tells the waiters.
+func (r *Registry) catalogStateIn(resp *pb.TxnResponse) CatalogState {
+	s := CatalogState{Revision: resp.Header.Revision}
+	for _, kv := range all(resp, len(resp.Responses)-1) {
+		switch string(kv.Key) {
+		case generationKey:
+			s.Generation = binary.BigEndian.Uint64(kv.Value)
+		case claimKey:
+			s.Claims = uint64(kv.Version)
+		case markKey:
+			s.Mark = decodeMark(kv.Value)
+			s.Progress = max(s.Progress, kv.ModRevision)
+		case writerKey:
+			s.Writer = string(kv.Value)
+			s.Progress = max(s.Progress, kv.ModRevision)
+		case troubleKey:
+			s.Trouble = string(kv.Value)
+		}
+	}
+	r.mark.noteState(s)
+	return s
+}
+
+// changeCatalogState applies ops if the conditions hold, and returns the state that follows in either case.
+func (r *Registry) changeCatalogState(ctx context.Context, conditions []*pb.Compare, ops ...*pb.RequestOp) (CatalogState, error) {
+	resp, err := r.txn(ctx, &pb.TxnRequest{Compare: conditions, Success: append(ops, getCatalogState()), Failure: do(getCatalogState())})
+	if err != nil {
+		return CatalogState{}, err
+	}
+	return r.catalogStateIn(resp), nil
+}
+
+// CatalogState reads the state now.
+func (r *Registry) CatalogState(ctx context.Context) (CatalogState, error) {
+	resp, err := r.read(ctx, getCatalogState())
+	if err != nil {
+		return CatalogState{}, err
+	}
+	return r.catalogStateIn(resp), nil
+}
+
+// BeginCatalog gives a registry that has never had a catalog its first generation, and a mark of zero.
+func (r *Registry) BeginCatalog(ctx context.Context) (CatalogState, error) {
+	return r.changeCatalogState(ctx, when(absent(generationKey)), put(generationKey, []byte(be64(1))), put(markKey, Mark{}.encode()))
+}
+
+// Claim is a number that no other claim of its generation has, and the revision at which the registry gave it out.
+type Claim struct {
+	Number   uint64
+	Revision int64
+}
+
+// ClaimNumber makes a claim. The counter is the version that etcd keeps for the key, so no two claims
+// conflict. A late copy of the transaction only makes one more claim.
+func (r *Registry) ClaimNumber(ctx context.Context) (Claim, error) {
+	s, err := r.changeCatalogState(ctx, nil, put(claimKey, nil))
+	return Claim{Number: s.Claims, Revision: s.Revision}, err
+}
+
+// TakeCatalog makes writer the catalog's writer, unless there has been progress since last. The returned state says who is the writer.
+func (r *Registry) TakeCatalog(ctx context.Context, writer string, last CatalogState) (CatalogState, error) {
+	noProgress := when(modified(markKey, pb.Compare_LESS, last.Progress+1), modified(writerKey, pb.Compare_LESS, last.Progress+1))
+	return r.changeCatalogState(ctx, noProgress, put(writerKey, []byte(writer)))
+}
+
+// KeepCatalog shows that writer is alive and at work, if it is still the writer.
+func (r *Registry) KeepCatalog(ctx context.Context, writer string) error {
+	_, err := r.changeCatalogState(ctx, when(valueIs(writerKey, writer)), touch(writerKey))
+	return err
+}
+
+// ReleaseCatalog lets another node take over from writer without waiting.
+func (r *Registry) ReleaseCatalog(ctx context.Context, writer string) error {
+	_, err := r.changeCatalogState(ctx, when(valueIs(writerKey, writer)), put(writerKey, nil))
+	return err
+}
+
+// RaiseMark sets the mark, unless it is that high already.
+//
+// Preconditions: the store has every lasting change up to m.Reached.
+func (r *Registry) RaiseMark(ctx context.Context, m Mark) error {
+	_, err := r.changeCatalogState(ctx, when(markBelow(m.Reached)), put(markKey, m.encode()), del(troubleKey))
+	return err
+}
+
+// ReportTrouble tells those who wait why the store has not taken the changes up to revision, unless it has by now.
+func (r *Registry) ReportTrouble(ctx context.Context, revision int64, cause error) error {
+	_, err := r.changeCatalogState(ctx, when(markBelow(revision)), put(troubleKey, []byte(cause.Error())))
+	return err
+}
+
+func markBelow(revision int64) *pb.Compare {
+	c := valueIs(markKey, be64(uint64(revision)))
+	c.Result = pb.Compare_LESS
+	return c
+}
+
+// PointAfter returns a committed place in the raft log that is no earlier than revision.
+func (r *Registry) PointAfter(ctx context.Context, revision int64) (seen.Point, error) {
+	if r.mark.latestRevision() < revision {
+		if _, err := r.CatalogState(ctx); err != nil {
+			return seen.Point{}, err
+		}
+	}
+	return r.pool.witness.furthest(), nil
+}
+
+// Change is a lasting key's new value, or its deletion.
+type Change struct {
+	Key     string
+	Value   []byte
+	Deleted bool
+}
+
+// lasting reports whether the catalog keeps a key. It keeps all that outlive the processes which wrote them.
+func lasting(key string) bool {
+	for _, prefix := range []string{heartbeat.Prefix, nodePrefix, catalogPrefix} {
+		if strings.HasPrefix(key, prefix) {
+			return false
+		}
+	}
+	return key != identityKey
+}
+
+// everyKey holds all the keys, since each begins with a letter.
+var everyKey = span{"\x00", "\xff"}
+
+// keysPerPage is as many as a member reads in about 10 ms.
+const keysPerPage = 5000
+
+// LastingKeys calls fn with each lasting key, in order, as it was at some moment during the call. It stops at fn's first error.
+func (r *Registry) LastingKeys(ctx context.Context, fn func(Change) error) error {
+	rest := everyKey
+	for {
+		kvs, more, err := r.page(ctx, rest, keysPerPage)
+		if err != nil {
+			return err
+		}
+		for _, kv := range kvs {
+			key := string(kv.Key)
+			rest = rest.beyond(key)
+			if !lasting(key) {
+				continue
+			}
+			if err := fn(Change{Key: key, Value: kv.Value}); err != nil {
+				return err
+			}
+		}
+		if !more {
+			return nil
+		}
+	}
+}
+
+// Follower is told of the registry's history, in order.
+type Follower interface {
+	Changed(Change)
+	Claimed(Claim)
+	// WriterIs may repeat the name that it gave last.
+	WriterIs(writer string, revision int64)
+}
+
+// FollowChanges tells f of everything after a revision, until ctx ends, the history is gone (ErrCompacted)
+// or the member that it follows loses touch with the others. It always returns an error.
+func (r *Registry) FollowChanges(ctx context.Context, after int64, f Follower) error {
+	start, err := r.list(ctx, span{from: identityKey})
+	if err != nil {
+		return err
+	}
+	if len(start.kvs) == 0 || string(start.kvs[0].Value) != r.identity {
+		r.replace()
+		return ErrReplaced
+	}
+	start.revision = after
+	err = r.follow(ctx, everyKey, start, func(events []*mvccpb.Event) {
+		for _, e := range events {
+			switch key := string(e.Kv.Key); {
+			case key == claimKey:
+				f.Claimed(Claim{Number: uint64(e.Kv.Version), Revision: e.Kv.ModRevision})
+			case key == writerKey:
+				f.WriterIs(string(e.Kv.Value), e.Kv.ModRevision)
+			case key == "ck":
+				// It is written four times a second, and an old value does no harm, so only snapshots have it.
+			case lasting(key):
+				f.Changed(Change{Key: key, Value: e.Kv.Value, Deleted: e.Type == mvccpb.Event_DELETE})
+			}
+		}
+	})
+	return fmt.Errorf("follow the registry's changes: %w", err)
+}

@@ -1,0 +1,241 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// ErrCatalogStuck means that the store has been refusing the catalog's writes.
+var ErrCatalogStuck = errors.New("the store is not accepting the catalog")
+
+const (
+	// A client that waits for the mark reads it again after a quarter of the time for which it has stood still,
+	// within these bounds. The lower is about one write to the registry. A watch would send every mark to every node.
+	leastMarkPoll = 2 * time.Millisecond
+	mostMarkPoll  = 100 * time.Millisecond
+	// stuckAfter is how long trouble must last to count. That gives a node that can reach the store the time to take over.
+	stuckAfter = 1500 * time.Millisecond
+)
+
+// markTracker is what one client has seen of the catalog's mark, and who waits for it.
+type markTracker struct {
+	// demand has a token when a waiter has come that pursueMark may not have seen.
+	demand chan struct{}
+
+	mu       sync.Mutex
+	revision int64         // the highest at which the mark was read
+	exists   bool          // the registry has had a mark
+	reached  int64         // the highest mark
+	roseAt   time.Time     // when reached last rose
+	changed  chan struct{} // is closed and replaced when reached rises, and at each read during trouble
+
+	trouble      string
+	troubleSince time.Time
+
+	waiters      int
+	waitingSince time.Time // when waiters last left zero
+	wanted       int64     // the highest revision that anyone has waited for
+}
+
+func newMarkTracker() *markTracker {
+	return &markTracker{demand: make(chan struct{}, 1), changed: make(chan struct{})}
+}
+
+// noteKey takes in the mark's key as it was at revision. kv is nil if there was none.
+func (t *markTracker) noteKey(kv *mvccpb.KeyValue, revision int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.noteLocked(kv != nil, decodeMark(kv.GetValue()).Reached, revision)
+}
+
+func (t *markTracker) noteState(s CatalogState) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if s.Revision < t.revision {
+		return
+	}
+	t.noteLocked(s.Generation != 0, s.Reached, s.Revision)
+	if t.trouble == "" {
+		t.troubleSince = time.Now()
+	}
+	t.trouble = s.Trouble
+	if s.Trouble != "" {
+		t.wakeLocked()
+	}
+}
+
+func (t *markTracker) noteLocked(exists bool, reached, revision int64) {
+	t.revision = max(t.revision, revision)
+	t.exists = t.exists || exists
+	if reached > t.reached {
+		t.reached = reached
+		t.roseAt = time.Now()
+		t.trouble = ""
+		t.wakeLocked()
+	}
+}
+
+func (t *markTracker) wakeLocked() {
+	close(t.changed)
+	t.changed = make(chan struct{})
+}
+
+func (t *markTracker) latestRevision() int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.revision
+}
+
+// CatalogMark returns the highest revision that this client has seen the store's catalog reach. It makes no call.
+// Get, Confirm and Apply keep it fresh: each reads the mark at its own revision.
+//
+// A registry has no catalog until a node has started on it. Until then, this is the highest revision that the client has seen.
+func (r *Registry) CatalogMark() int64 {
+	t := r.mark
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.exists {
+		return t.revision
+	}
+	return t.reached
+}
+
+// CatalogTrouble returns ErrCatalogStuck, with its cause, if the store has been refusing the catalog. It makes no call.
+func (r *Registry) CatalogTrouble() error {
+	t := r.mark
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.trouble == "" || time.Since(t.troubleSince) < stuckAfter {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", ErrCatalogStuck, t.trouble)
+}
+
+// CatalogAge returns how long ago this client last saw the mark rise, or zero if it never has. A healthy writer raises it every second.
+func (r *Registry) CatalogAge() time.Duration {
+	t := r.mark
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.roseAt.IsZero() {
+		return 0
+	}
+	return time.Since(t.roseAt)
+}
+
+// CatalogAwaitedFor returns for how long, without a break, some caller has been in AwaitCatalog.
+func (r *Registry) CatalogAwaitedFor() time.Duration {
+	t := r.mark
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.waiters == 0 {
+		return 0
+	}
+	return time.Since(t.waitingSince)
+}
+
+// AwaitCatalog returns once the catalog has everything up to revision; 0 means the registry's revision now.
+// Concurrent calls share their claims and reads. It goes on waiting while the store refuses writes, until ctx ends.
+// With giveUp it then returns ErrCatalogStuck, with the cause. A registry that has no catalog has nothing to wait for.
+func (r *Registry) AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error {
+	if revision == 0 || r.mark.latestRevision() < revision {
+		s, err := r.CatalogState(ctx)
+		if err != nil {
+			return err
+		}
+		if revision == 0 {
+			revision = s.Revision
+		}
+	}
+	if r.CatalogMark() >= revision {
+		return nil
+	}
+	defer r.mark.addWaiter(revision)()
+	for {
+		changed := r.mark.nextChange()
+		if r.CatalogMark() >= revision {
+			return nil
+		}
+		trouble := r.CatalogTrouble()
+		if giveUp && trouble != nil {
+			return trouble
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("wait for the store's catalog: %w", errors.Join(ctx.Err(), trouble))
+		case <-r.replaced.Done():
+			return ErrReplaced
+		case <-r.life.Done():
+			return errClosed
+		}
+	}
+}
+
+func (t *markTracker) nextChange() <-chan struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.changed
+}
+
+// addWaiter has pursueMark work towards revision until remove is called.
+func (t *markTracker) addWaiter(revision int64) (remove func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.waiters == 0 {
+		t.waitingSince = time.Now()
+	}
+	t.waiters++
+	t.wanted = max(t.wanted, revision)
+	select {
+	case t.demand <- struct{}{}:
+	default:
+	}
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.waiters--
+	}
+}
+
+// unmet returns the revision that the waiters need, or 0 if they need none, and when the mark should be read next.
+func (t *markTracker) unmet() (revision int64, poll time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.waiters == 0 || t.reached >= t.wanted {
+		return 0, 0
+	}
+	still := min(time.Since(t.waitingSince), time.Since(t.roseAt))
+	return t.wanted, min(max(still/4, leastMarkPoll), mostMarkPoll)
+}
+
+// pursueMark makes the calls of all who are in AwaitCatalog. A claim has the writer put a segment
+// at once, and the reads that follow find out when it has. A call that fails is made again.
+func (r *Registry) pursueMark(ctx context.Context) {
+	var claimed int64 // the revision of this client's latest claim
+	for ctx.Err() == nil {
+		wanted, poll := r.mark.unmet()
+		if wanted > claimed {
+			claim, err := r.ClaimNumber(ctx)
+			if err != nil {
+				sleep(ctx, retryAfter)
+			}
+			claimed = max(claimed, claim.Revision)
+			continue
+		}
+		var due <-chan time.Time
+		if wanted != 0 {
+			due = time.After(poll)
+		}
+		select {
+		case <-ctx.Done():
+		case <-r.mark.demand:
+		case <-due:
+			_, _ = r.CatalogState(ctx)
+		}
+	}
+}
