@@ -16,6 +16,8 @@ import (
 const (
 	defaultPage, maxPage = 100, 1000
 	maxJSON              = 1 << 20
+	// catalogWait is long enough for another node to take over the writing of the catalog.
+	catalogWait = 500 * time.Millisecond
 )
 
 type actorJSON struct {
@@ -51,10 +53,11 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 			frozen[uid] = load.Reachable && !slices.Contains(load.Running, uid)
 		}
 	}
+	mark := s.catalogMarkFor(ctx, recs)
 	out := make([]actorJSON, len(recs))
 	for i, rec := range recs {
 		out[i] = actorJSON{ID: rec.ID, Template: rec.Template, State: "asleep", Node: rec.Holder.Node, Epoch: rec.Epoch,
-			Checkpoint: rec.Head.Epoch, Rollbacks: rec.Rollbacks, Lost: append([]actor.SeqRange{}, rec.Lost...), Group: s.Router.Group(rec.Home())}
+			Checkpoint: rec.Complete(mark), Rollbacks: rec.Rollbacks, Lost: append([]actor.SeqRange{}, rec.Lost...), Group: s.Router.Group(rec.Home())}
 		if rec.Held() && !frozen[rec.UID] {
 			out[i].State = "running"
 		}
@@ -63,6 +66,21 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 		}
 	}
 	return out
+}
+
+// catalogMarkFor returns how far the store's catalog has come. It first gives the catalog a moment to
+// reach the records' latest commits, so that an actor that has just gone to sleep shows that checkpoint.
+func (s *server) catalogMarkFor(ctx context.Context, recs []actor.Record) int64 {
+	var latest int64
+	for _, rec := range recs {
+		latest = max(latest, rec.CommitRevision)
+	}
+	if latest > s.Registry.CatalogMark() {
+		waiting, cancel := context.WithTimeout(ctx, catalogWait)
+		defer cancel()
+		_ = s.Registry.AwaitCatalog(waiting, latest, true) // After an error, the checkpoint before is shown.
+	}
+	return s.Registry.CatalogMark()
 }
 
 func checkID(id string) (actor.ID, error) { return actor.ID(id), actor.CheckName("actor id", id) }
@@ -198,11 +216,9 @@ func (s *server) deleteActor(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	rec, err := s.Registry.Delete(r.Context(), id)
-	if err != nil {
+	if err := s.Router.Delete(r.Context(), id); err != nil {
 		return err
 	}
-	s.Router.Forget(r.Context(), rec)
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }

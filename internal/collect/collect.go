@@ -5,6 +5,9 @@
 // notes out. A dead pack is dead for good, so it does no harm if two nodes take one
 // note, or if one stalls halfway. What the notes miss, the scrubber finds with a Judge.
 //
+// A pack is deleted only once the store's catalog has the step that made it dead. Otherwise a registry
+// that is rebuilt from the catalog could have a head that names it.
+//
 // A pack that a fork or a snapshot shares is dead only once its owner has let go of it, and every pin has too.
 package collect
 
@@ -169,6 +172,9 @@ func (c *collector) attempt(ctx context.Context, note registry.Note, p *progress
 			p.due = time.Now().Add(p.retry)
 		}
 	}()
+	if err := c.Registry.AwaitCatalog(ctx, note.Revision, true); err != nil {
+		return false, err
+	}
 	if note.Unpin != (actor.PackID{}) {
 		if err := c.Registry.Unpin(ctx, note.Unpin); err != nil {
 			return false, err

@@ -43,6 +43,7 @@ func first[T, U any](v T, _ U, err error) T { return must(v, err) }
 type world struct {
 	*testing.T
 	ctx    context.Context
+	etcd   registrytest.Server
 	reg    *registry.Registry
 	store  store.Scanner
 	engine *checkpoint.Engine
@@ -51,7 +52,8 @@ type world struct {
 
 func newWorld(t *testing.T) *world {
 	t.Parallel()
-	w := &world{T: t, ctx: t.Context(), reg: registrytest.Start(t).Connect(t), store: must(store.Open(t.Context(), t.TempDir()))}
+	etcd := registrytest.Start(t)
+	w := &world{T: t, ctx: t.Context(), etcd: etcd, reg: etcd.Connect(t), store: must(store.Open(t.Context(), t.TempDir()))}
 	w.engine = must(checkpoint.NewEngine(checkpoint.Config{Store: w.store, Key: testKey, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}))
 	t.Cleanup(func() { w.engine.Close() })
 	must(w.reg.Join(w.ctx, actor.Node{Holder: ann}, time.Minute))

@@ -39,14 +39,21 @@ func NewJudge(reg *registry.Registry, st store.Store, key *checkpoint.Key) *Judg
 }
 
 // Dead reports whether no checkpoint names the pack, or ever will. On any doubt the pack
-// lives: so do those of owners that the registry never knew, or knows only from a backup.
+// lives: so do those of owners that the registry never knew, or may have forgotten in a rebuild.
 func (j *Judge) Dead(ctx context.Context, id actor.PackID) (bool, error) {
 	// In this order: see unneeded.
 	if dropped, err := j.dropped(ctx, id); err != nil || !dropped {
 		return false, err
 	}
 	free, err := j.registry.Unpinned(ctx, id.Owner, []actor.PackID{id})
-	return len(free) > 0, err
+	if err != nil || len(free) == 0 {
+		return false, err
+	}
+	// A registry that was rebuilt from the store's catalog would have to agree.
+	if err := j.registry.AwaitCatalog(ctx, 0, true); err != nil {
+		return false, err
+	}
+	return true, nil
 }
 
 // dropped reports whether the pack's owner has no more use for it.

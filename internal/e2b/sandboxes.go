@@ -240,13 +240,7 @@ func (s *Server) kill(w http.ResponseWriter, r *http.Request, g token.Grant) err
 }
 
 func (s *Server) delete(ctx context.Context, id actor.ID) error {
-	return briefly(ctx, actor.Unconfirmed, func(ctx context.Context) error {
-		rec, err := s.Registry.Delete(ctx, id)
-		if err == nil {
-			s.Router.Forget(ctx, rec)
-		}
-		return err
-	})
+	return briefly(ctx, actor.Unconfirmed, func(ctx context.Context) error { return s.Router.Delete(ctx, id) })
 }
 
 func (s *Server) info(w http.ResponseWriter, r *http.Request, g token.Grant) error {

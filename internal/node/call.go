@@ -333,7 +333,8 @@ func (x *exchange) describe(resp *http.Response, turn time.Time) peer.Event {
 	}
 	head := x.entry.Epoch // by the time that a durable answer gets out
 	if !x.durable {
-		x.update(func() { head = x.inc.head })
+		mark := x.r.n.cfg.Registry.CatalogMark()
+		x.update(func() { head = x.inc.committed.Complete(mark) })
 	}
 	h.Set(peer.HeaderKey, x.Key)
 	peer.SetNumber(h, peer.HeaderEpoch, x.entry.Epoch)

@@ -148,7 +148,7 @@ func (r *resident) resume(ctx context.Context, l *letter) bool {
 		if err := l.CheckRollbacks(x.rec.Rollbacks); err != nil {
 			return peer.Event{}, err
 		}
-		e := peer.Checkpointed(x.rec)
+		e := peer.Resumed(x.rec, r.n.cfg.Registry.CatalogMark())
 		x.describeWake(e.Header, time.Now(), 0)
 		return e, nil
 	})

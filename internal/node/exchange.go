@@ -83,17 +83,21 @@ func (x *exchange) update(change func()) {
 	x.r.poke()
 }
 
-// awaitCheckpoint returns the head once it has reached epoch.
+// awaitCheckpoint returns the number of a complete checkpoint that has reached epoch, once there is one.
 func (x *exchange) awaitCheckpoint(ctx context.Context, epoch actor.Epoch) (actor.Epoch, error) {
 	for {
-		var head actor.Epoch
+		var committed actor.Record
 		var moved chan struct{}
 		x.update(func() {
-			head, moved = x.inc.head, x.inc.headMoved
+			committed = x.inc.committed
+			moved = x.inc.headMoved
 			x.inc.awaited = max(x.inc.awaited, epoch)
 		})
-		if head >= epoch {
-			return head, nil
+		if committed.PreviousCheckpoint >= epoch {
+			return committed.Complete(x.r.n.cfg.Registry.CatalogMark()), nil
+		}
+		if committed.Head.Epoch >= epoch {
+			return committed.Head.Epoch, x.r.n.awaitCommit(ctx, committed.CommitRevision)
 		}
 		select {
 		case <-moved:

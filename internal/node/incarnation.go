@@ -38,8 +38,8 @@ type incarnation struct {
 	// Guarded by Node.mu.
 	activity
 	exchanges map[*exchange]struct{}
-	head      actor.Epoch   // the newest complete checkpoint
-	headMoved chan struct{} // closed and replaced when head rises
+	committed actor.Record  // rec as of the latest commit, or else as it was activated
+	headMoved chan struct{} // closed and replaced at each commit
 	// When the first answer began that is in no complete checkpoint, and in no cut. They are for the metrics.
 	unsavedAt, uncutAt time.Time
 
@@ -220,7 +220,7 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 		}
 	}
 	step := lease.Activate(rec, n.cfg.Self)
-	inc := &incarnation{n: n, spec: t.Spec, lease: step.Record, epoch: step.Record.Epoch, head: rec.Head.Epoch,
+	inc := &incarnation{n: n, spec: t.Spec, lease: step.Record, epoch: step.Record.Epoch, committed: rec,
 		active: make(chan struct{}), settled: make(chan struct{}), headMoved: make(chan struct{}), exchanges: map[*exchange]struct{}{}}
 	inc.ctx, inc.end = context.WithCancelCause(n.ctx)
 

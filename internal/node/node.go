@@ -30,6 +30,8 @@ import (
 type Registry interface {
 	Apply(ctx context.Context, s lease.Step) (actor.Record, []actor.Entry, error)
 	Confirm(ctx context.Context, rec actor.Record) error
+	CatalogMark() int64
+	AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error
 	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
 	AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error
 	RetryGuestTimer(ctx context.Context, rec actor.Record, callID string) error

@@ -62,15 +62,31 @@ func (r *resident) stepCut(v view) bool {
 	if s.checkpoint.Busy {
 		inc.dueAt = began.Add(n.cfg.CheckpointEvery)
 	}
+	lastCommit := inc.rec.CommitRevision
 	go func() {
 		defer close(s.done)
 		s.checkpoint.Root, s.checkpoint.Dropped, s.err = cut.Save(tracing.NewScope(s.span).In(inc.ctx), inc.lease.Fence)
+		n.cfg.Metrics.SaveSeconds.WithLabelValues("upload").Observe(time.Since(s.began).Seconds())
 		if s.err != nil {
 			s.span.End(s.err)
+			return
 		}
-		n.cfg.Metrics.SaveSeconds.WithLabelValues("upload").Observe(time.Since(s.began).Seconds())
+		// At most one commit of an actor may be missing from the catalog: see actor.Record.Complete.
+		s.err = n.awaitCommit(inc.ctx, lastCommit)
+		if s.err != nil {
+			s.span.End(s.err)
+			inc.end(s.err) // The guest's pages count as saved, so another cut would not hold them.
+		}
 	}()
 	return true
+}
+
+// awaitCommit returns once the store's catalog has the commit that was made at revision. Zero stands for no commit.
+func (n *Node) awaitCommit(ctx context.Context, revision int64) error {
+	if revision <= n.cfg.Registry.CatalogMark() {
+		return nil
+	}
+	return n.cfg.Registry.AwaitCatalog(ctx, revision, false)
 }
 
 // traceSave begins a save's span, under a request that waits for it. If none does, it is a trace of its own.
@@ -135,7 +151,8 @@ func (r *resident) stepCommit(v view) bool {
 	inc.save, inc.failure, inc.savedAt = nil, nil, time.Now()
 
 	n.mu.Lock()
-	inc.head, inc.unsavedAt = s.checkpoint.Epoch, inc.uncutAt
+	inc.committed = inc.rec
+	inc.unsavedAt = inc.uncutAt
 	close(inc.headMoved)
 	inc.headMoved = make(chan struct{})
 	n.mu.Unlock()

@@ -45,14 +45,26 @@ func SetNumber[N ~uint64 | ~int](h http.Header, name string, n N) {
 	h.Set(name, strconv.FormatUint(uint64(n), 10))
 }
 
-// Checkpointed is the answer to a pause or a resume that has left the actor at rec.
+// Checkpointed is the answer to a pause that has left the actor at rec.
 func Checkpointed(rec actor.Record) Event {
+	e := describeCheckpoint(rec, rec.Head.Epoch)
+	e.CommitRevision = rec.CommitRevision
+	return e
+}
+
+// Resumed is the answer to a resume. A wake does not wait for the store's catalog, so
+// the answer names the newest checkpoint that the catalog is known to have.
+func Resumed(rec actor.Record, catalogMark int64) Event {
+	return describeCheckpoint(rec, rec.Complete(catalogMark))
+}
+
+func describeCheckpoint(rec actor.Record, checkpoint actor.Epoch) Event {
 	h := http.Header{"Content-Type": {"application/json"}}
 	SetNumber(h, HeaderEpoch, rec.Epoch)
-	SetNumber(h, HeaderCheckpoint, rec.Head.Epoch)
+	SetNumber(h, HeaderCheckpoint, checkpoint)
 	SetNumber(h, HeaderRollbacks, rec.Rollbacks)
 	if rec.LastNode != "" {
 		h.Set(HeaderNode, rec.LastNode)
 	}
-	return Event{Stage: Begun, Status: http.StatusOK, Header: h, Body: fmt.Appendf(nil, "{\"checkpoint\":%d}\n", rec.Head.Epoch)}
+	return Event{Stage: Begun, Status: http.StatusOK, Header: h, Body: fmt.Appendf(nil, "{\"checkpoint\":%d}\n", checkpoint)}
 }

@@ -123,6 +123,9 @@ type Event struct {
 	Status int
 	Header http.Header
 	Body   []byte
+	// CommitRevision is set in an answer that names a checkpoint which may not be complete yet.
+	// The router holds the answer until the store's catalog has reached that revision.
+	CommitRevision int64
 }
 
 // Reason is why an attempt was turned back.

@@ -24,6 +24,15 @@ func (r *Registry) Create(ctx context.Context, id actor.ID, template string) (re
 
 // create also writes, in the same step, what with returns for the new actor.
 func (r *Registry) create(ctx context.Context, id actor.ID, template string, with func(actor.Template, actor.UID) ([]*pb.RequestOp, error)) (rec actor.Record, created bool, err error) {
+	rec, created, err = r.register(ctx, id, template, with)
+	if err != nil {
+		return actor.Record{}, false, err
+	}
+	return rec, created, r.AwaitRecorded(ctx, rec.Revision)
+}
+
+// register is create, without the wait for the store's catalog.
+func (r *Registry) register(ctx context.Context, id actor.ID, template string, with func(actor.Template, actor.UID) ([]*pb.RequestOp, error)) (rec actor.Record, created bool, err error) {
 	if err := actor.CheckName("actor id", string(id)); err != nil {
 		return actor.Record{}, false, err
 	}
@@ -124,6 +133,7 @@ func (r *Registry) List(ctx context.Context, after actor.ID, limit int) (recs []
 }
 
 // Delete removes an actor and its ids, leaves its Garbage, and returns its last record.
+// The caller must call AwaitRecorded before it tells a client.
 func (r *Registry) Delete(ctx context.Context, id actor.ID) (actor.Record, error) {
 	return r.deleteIf(ctx, id, func(agenda) error { return nil })
 }

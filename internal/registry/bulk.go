@@ -24,13 +24,16 @@ func (r *Registry) CreateAll(ctx context.Context, ids []actor.ID, template strin
 			return err
 		}
 	}
-	work, ctx := errgroup.WithContext(ctx)
+	work, working := errgroup.WithContext(ctx)
 	work.SetLimit(createsAtOnce)
 	// Neighbours share the database's pages.
 	for some := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(ids))), createsPerTxn) {
-		work.Go(func() error { return r.createSome(ctx, some, template) })
+		work.Go(func() error { return r.createSome(working, some, template) })
 	}
-	return work.Wait()
+	if err := work.Wait(); err != nil {
+		return err
+	}
+	return r.AwaitRecorded(ctx, 0)
 }
 
 // createSome supposes that the ids are all new, and leaves any other case to Create.

@@ -70,6 +70,7 @@ func putTemplate(t actor.Template) []*pb.RequestOp {
 
 // Unborn returns those of want that do not exist. Of the rest, from has the oldest checkpoint and the highest count
 // of rollbacks. It is Conflict if a name belongs to something that did not come from source.
+// It says that all of want exist only once the store's catalog has them, because a fork is a checkpoint too.
 func (r *Registry) Unborn(ctx context.Context, source actor.UID, want actor.Offspring) (rest actor.Offspring, from actor.Origin, err error) {
 	var gets []*pb.RequestOp
 	for _, id := range want.Forks {
@@ -103,5 +104,12 @@ func (r *Registry) Unborn(ctx context.Context, source actor.UID, want actor.Offs
 	} else if !ours(t.Origin) {
 		return rest, from, nameTaken(t.Name)
 	}
-	return rest, from, nil
+	if !rest.Empty() {
+		return rest, from, nil
+	}
+	var latest int64
+	for i := range resp.Responses {
+		latest = max(latest, one(resp, i).GetCreateRevision())
+	}
+	return rest, from, r.AwaitCatalog(ctx, latest, false)
 }

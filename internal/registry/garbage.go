@@ -22,7 +22,8 @@ func putGarbage(g actor.Garbage, revision int64) *pb.RequestOp {
 // Note is Garbage that waits for the collector.
 type Note struct {
 	actor.Garbage
-	Key string // unique, and orders the notes
+	Key      string // unique, and orders the notes
+	Revision int64  // of the step that left it
 }
 
 // Notes divides all notes into n shares by owner, and returns up to limit of share i whose keys follow after.
@@ -43,7 +44,7 @@ func (r *Registry) Notes(ctx context.Context, i, n int, after string, limit int)
 	}
 	notes, err = decodeAll(kvs, func(kv *mvccpb.KeyValue) (Note, error) {
 		g, err := decodeGarbage(kv)
-		return Note{g, string(kv.Key)}, err
+		return Note{Garbage: g, Key: string(kv.Key), Revision: kv.ModRevision}, err
 	})
 	return notes, more, err
 }

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -83,7 +84,7 @@ func (r *Registry) CommitTemplate(ctx context.Context, t actor.Template, dropped
 	case err != nil:
 		return err
 	case resp.Succeeded || one(resp, 0) != nil:
-		return nil
+		return r.AwaitRecorded(ctx, resp.Header.Revision)
 	case one(resp, 1) == nil:
 		return actor.Errorf(actor.Conflict, "the build of template %q was given up, because its node lost touch with the registry: try again", t.Name)
 	}
@@ -160,6 +161,10 @@ func (r *Registry) HasTemplates(ctx context.Context) (bool, error) {
 // DeleteTemplate is Conflict if an actor uses it.
 func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 	t, revision, err := r.template(ctx, name)
+	if actor.CodeOf(err) == actor.NotFound {
+		// This may be the answer to a repeat, so it confirms a deletion too.
+		return cmp.Or(r.AwaitRecorded(ctx, 0), err)
+	}
 	if err != nil {
 		return err
 	}
@@ -182,8 +187,11 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 			// Writing it again disarms late copies of this, which could follow a Conflict.
 			Failure: do(nested(&pb.TxnRequest{Compare: when(unchanged(key, revision)), Success: do(touch(key))}), get(key), get(ownerKey(t.UID))),
 		})
-		if err != nil || resp.Succeeded || one(resp, 2) == nil {
+		if err != nil {
 			return err
+		}
+		if resp.Succeeded || one(resp, 2) == nil {
+			return r.AwaitRecorded(ctx, resp.Header.Revision)
 		}
 		revision = one(resp, 1).GetModRevision()
 	}

@@ -30,11 +30,14 @@ func forgetExpired(prefix string) *pb.RequestOp {
 // PutToken notes a token, so that it can be listed and revoked.
 func (r *Registry) PutToken(ctx context.Context, t Token) error {
 	id := t.Grant.ID()
-	_, err := r.txn(ctx, &pb.TxnRequest{
+	resp, err := r.txn(ctx, &pb.TxnRequest{
 		Compare: when(absent(tokenPrefix+id), absent(revokedPrefix+id)),
 		Success: do(forgetExpired(tokenPrefix), forgetExpired(revokedPrefix), put(tokenPrefix+id, encodeJSON(t))),
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return r.AwaitRecorded(ctx, resp.Header.Revision)
 }
 
 // Tokens returns up to limit of them whose ids follow after. Some may have expired, or descend from one that is revoked.
@@ -54,10 +57,13 @@ func (r *Registry) RevokeToken(ctx context.Context, id string) error {
 		Success: do(del(tokenPrefix+id), put(revokedPrefix+id, nil), put(revokedChangedKey, nil)),
 		Failure: do(get(revokedPrefix + id)),
 	})
-	if err == nil && !resp.Succeeded && one(resp, 0) == nil {
+	if err != nil {
+		return err
+	}
+	if !resp.Succeeded && one(resp, 0) == nil {
 		return actor.Errorf(actor.NotFound, "there is no token with the id %.40q: see torpor token list", id)
 	}
-	return err
+	return r.AwaitRecorded(ctx, resp.Header.Revision)
 }
 
 // Revoked implements token.Registry. If there is no news, it reads one key.

@@ -105,8 +105,10 @@ func (r *Registry) CreateWorkspace(ctx context.Context, w *Workspace, accept fun
 
 // AddWorkspace makes the actor of w.UID a workspace, unless it is one.
 func (r *Registry) AddWorkspace(ctx context.Context, w Workspace) error {
-	_, err := r.changeWorkspace(ctx, w, true, func(*Workspace) error { return nil })
-	return err
+	if _, err := r.changeWorkspace(ctx, w, true, func(*Workspace) error { return nil }); err != nil {
+		return err
+	}
+	return r.AwaitRecorded(ctx, 0)
 }
 
 // ChangeWorkspace stores what change makes of the newest version of w, in one step with its timer. So a timeout

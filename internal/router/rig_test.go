@@ -25,6 +25,7 @@ import (
 // rig is nodes and routers on a real registry and real connections, with stand-in guests.
 type rig struct {
 	*testing.T
+	etcd     registrytest.Server
 	registry *registry.Registry
 	runtime  *nodetest.Runtime
 	routers  []*Router
@@ -51,7 +52,7 @@ func (m meddled) Serve(ctx context.Context, a *peer.Attempt, emit func(peer.Even
 func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig {
 	const lease = 30 * time.Second
 	etcd := registrytest.Start(t)
-	g := &rig{T: t, registry: etcd.Connect(t), proceed: make(chan struct{})}
+	g := &rig{T: t, etcd: etcd, registry: etcd.Connect(t), proceed: make(chan struct{})}
 	g.runtime = &nodetest.Runtime{Serve: g.guest}
 	log := slog.New(slog.DiscardHandler)
 	var all []actor.Node

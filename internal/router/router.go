@@ -7,6 +7,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,10 @@ const (
 type Registry interface {
 	Get(ctx context.Context, id actor.ID) (rec actor.Record, alive bool, err error)
 	Apply(ctx context.Context, s lease.Step) (actor.Record, []actor.Entry, error)
+	Delete(ctx context.Context, id actor.ID) (actor.Record, error)
+	AwaitRecorded(ctx context.Context, revision int64) error
+	CatalogMark() int64
+	AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error
 }
 
 // Config describes a router.
@@ -170,6 +175,19 @@ func (r *Router) askEach(ctx context.Context, nodes []actor.Node, timeout time.D
 		})
 	}
 	_ = asking.Wait()
+}
+
+// Delete removes an actor, and has its node let go of it. It returns once the deletion would outlive the registry.
+func (r *Router) Delete(ctx context.Context, id actor.ID) error {
+	rec, err := r.cfg.Registry.Delete(ctx, id)
+	switch {
+	case err == nil:
+		r.Forget(ctx, rec)
+	case actor.CodeOf(err) != actor.NotFound:
+		return err
+	}
+	// "Not found" may be the answer to a repeat, so it confirms a deletion too.
+	return cmp.Or(r.cfg.Registry.AwaitRecorded(ctx, 0), err)
 }
 
 // Forget tells the node that ran a deleted actor. One that does not hear of it

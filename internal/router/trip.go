@@ -323,10 +323,13 @@ func (t *trip) answer(ctx context.Context, e peer.Event) error {
 		t.Drop.UID = t.uid
 		t.r.dropEverywhere(ctx, *t.Drop, t.home, t.deadline)
 	}
+	t.r.stepAside(t)
+	if err := t.awaitCommit(ctx, e.CommitRevision); err != nil {
+		return err
+	}
 	if !t.answering {
 		t.answering, t.unsent = true, -1
 	}
-	t.r.stepAside(t)
 	if err := t.emit(e); err != nil {
 		return err
 	}
@@ -335,6 +338,25 @@ func (t *trip) answer(ctx context.Context, e peer.Event) error {
 	}
 	t.unsent -= int64(len(e.Body))
 	return nil
+}
+
+// awaitCommit returns once the store's catalog has the commit that was made at revision. Zero stands for no commit.
+// Only then is the checkpoint found again if the registry is lost, so only then may the client hear of it.
+func (t *trip) awaitCommit(ctx context.Context, revision int64) error {
+	if revision <= t.r.cfg.Registry.CatalogMark() {
+		return nil
+	}
+	patience := time.Until(t.deadline) + lateness
+	if t.attempts > 0 { // This is the last step of a save, which may have outlasted the request's wait.
+		patience = max(patience, silence)
+	}
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err := t.r.cfg.Registry.AwaitCatalog(waiting, revision, false)
+	if err == nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return actor.Errorf(actor.Unconfirmed, "the actor was saved, but the store has not yet recorded that (%v): it is safe to make the same call again", err)
 }
 
 // whole reports whether the client has all of its answer.

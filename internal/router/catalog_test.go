@@ -1,0 +1,142 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+// These tests stall the store's catalog, and let all else work. A checkpoint is then committed
+// in the registry, but would not be found again if the registry were lost.
+
+// stillWaiting fails the test if done yields within a moment. It cannot fail because a machine is slow.
+func (g *rig) stillWaiting(what string, done <-chan result) {
+	g.Helper()
+	select {
+	case res := <-done:
+		g.Fatalf("%s was answered before the catalog had its checkpoint: %q, %v", what, res.body, res.err)
+	case <-time.After(300 * time.Millisecond):
+	}
+}
+
+func TestAPauseWaitsForTheCatalog(t *testing.T) {
+	g := newRig(t, 2, 1)
+	catalog := g.etcd.StartCatalog(t)
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/")), "1")
+	resume := catalog.Stall()
+	first := g.start(0, pause(a))
+	g.await(func() bool { return !g.record(a).Held() })
+	g.stillWaiting("a pause", first)
+
+	// This one finds the actor asleep, and is answered from its record.
+	impatient := pause(a)
+	impatient.Wait = 0
+	if res := g.do(1, impatient); res.err == nil {
+		t.Fatalf("a pause of the sleeping actor was answered with %q", res.body)
+	}
+
+	resume()
+	g.want(<-first, "", peer.HeaderCheckpoint, "1")
+}
+
+func TestADurableAnswerWaitsForTheCatalog(t *testing.T) {
+	g := newRig(t, 1, 1)
+	catalog := g.etcd.StartCatalog(t)
+	a := g.create("a")
+	resume := catalog.Stall()
+	durable := call(a, "1", "/")
+	durable.Durable = true
+	first := g.start(0, durable)
+	g.await(func() bool { return g.record(a).Head.Epoch == 1 })
+	repeat := g.start(0, call(a, "1", "/"))
+	g.stillWaiting("a durable request", first)
+	g.stillWaiting("its repeat", repeat)
+
+	resume()
+	g.want(<-first, "1", peer.HeaderCheckpoint, "1")
+	g.want(<-repeat, "1", peer.HeaderCheckpoint, "1", peer.HeaderReplayed, "true")
+}
+
+func TestAWakeDoesNotWaitForTheCatalog(t *testing.T) {
+	g := newRig(t, 2, 1)
+	catalog := g.etcd.StartCatalog(t)
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/")), "1")
+	g.want(g.do(0, pause(a)), "", peer.HeaderCheckpoint, "1")
+	g.want(g.do(0, call(a, "2", "/")), "1 2")
+	resume := catalog.Stall()
+	paused := g.start(0, pause(a))
+	g.await(func() bool { return g.record(a).Head.Epoch == 2 })
+
+	// The actor wakes from checkpoint 2, but nobody may rely on that checkpoint yet.
+	g.want(g.do(1, &Request{ID: a, Kind: peer.Resume, Wait: time.Minute}), "", peer.HeaderCheckpoint, "1")
+	g.want(g.do(1, call(a, "3", "/")), "1 2 3", peer.HeaderCheckpoint, "1")
+
+	resume()
+	g.want(<-paused, "", peer.HeaderCheckpoint, "2")
+	g.want(g.do(1, call(a, "4", "/")), "1 2 3 4", peer.HeaderCheckpoint, "2")
+}
+
+// A record remembers only one earlier checkpoint, so that one has to be in the catalog.
+func TestASecondCommitWaitsUntilTheCatalogHasTheFirst(t *testing.T) {
+	g := newRig(t, 1, 1)
+	catalog := g.etcd.StartCatalog(t)
+	a := g.create("a")
+	resume := catalog.Stall()
+	var answers []<-chan result
+	for _, key := range []string{"1", "2"} {
+		durable := call(a, key, "/")
+		durable.Durable = true
+		answers = append(answers, g.start(0, durable))
+		g.await(func() bool { return g.record(a).Head.Epoch > 0 })
+	}
+	g.await(func() bool { return g.record(a).Seq == 2 })
+	g.stillWaiting("the first durable request", answers[0])
+	g.want(g.do(0, call(a, "3", "/")), "1 2 3", peer.HeaderCheckpoint, "0")
+
+	resume()
+	g.want(<-answers[0], "1")
+	g.want(<-answers[1], "1 2")
+}
+
+func TestAForkWaitsForTheCatalog(t *testing.T) {
+	g := newRig(t, 1, 1)
+	catalog := g.etcd.StartCatalog(t)
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/")), "1")
+	g.want(g.do(0, pause(a)), "")
+	resume := catalog.Stall()
+	forked := make(chan result, 1)
+	go func() {
+		_, err := g.fork(0, a, "f")
+		forked <- result{err: err}
+	}()
+	g.await(func() bool {
+		_, err := g.routers[0].Lookup(t.Context(), "f")
+		return err == nil
+	})
+	g.stillWaiting("a fork", forked)
+
+	resume()
+	g.want(<-forked, "")
+}
+
+func TestADeletionIsRecordedUnlessTheStoreRefuses(t *testing.T) {
+	g := newRig(t, 1, 1)
+	catalog := g.etcd.StartCatalog(t)
+	a, b := g.create("a"), g.create("b")
+	revision := g.record(b).Revision
+	g.check(g.routers[0].Delete(t.Context(), a))
+	if mark := g.routers[0].cfg.Registry.CatalogMark(); mark <= revision {
+		t.Fatalf("the deletion came after revision %d, but was answered with the catalog at %d", revision, mark)
+	}
+
+	defer catalog.Stall()()
+	g.check(g.routers[0].Delete(t.Context(), b))
+	if err := g.routers[0].Delete(t.Context(), b); actor.CodeOf(err) != actor.NotFound {
+		t.Fatalf("a repeated deletion gave %v", err)
+	}
+}
