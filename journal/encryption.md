@@ -30,9 +30,9 @@ The disk cache needs the sealed bytes, so they are copied first, but only when t
 | a random key for each actor, wrapped, in its record | Deleting the record would make its packs unreadable at once. But it adds 60 bytes to a record that each request rewrites, a fork needs its ancestors' keys to outlive them, and an actor made since the last backup could not be [found in the store](member-rejoin.md) after the registry is lost. |
 | **derived from the join secret and the owner's uid** | Nothing to store, fetch or lose. A fork or a clone reads another's packs with no more ado. |
 
-Only the second was built. Its price: **the join secret is now the key to all data.** Lose it and the data is gone; it cannot be changed;
-and a store server's machine, which has it for TLS, could derive every key. Deletion is by the collector, not by forgetting a key.
-A node that is given another secret refuses to start, or it would take every pack for damaged.
+Only the second was built. Its price was that the join secret was the key to all data, and could not be changed. Since then the owners' keys come from
+[a random data key](data-key.md), which the secret only wraps. Lose the secret and the data is still gone, and a store server's machine, which has it for TLS,
+could still derive every key. Deletion is by the collector, not by forgetting a key.
 
 ## Old packs
 

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -19,10 +18,9 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	nouns "github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/bench/model"
-	"github.com/torpor-dev/torpor/internal/checkpoint"
 	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/cluster"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/datakey/datakeytest"
 )
 
 func TestFullDisk(t *testing.T) {
@@ -198,10 +196,7 @@ func testDamage(t *testing.T, r *rig, copies int, pick func(*model.Model, model.
 
 // sealedForms returns what some bytes of a page have become, in each of the actors' packs that has them.
 func (r *rig) sealedForms(t *testing.T, plain []byte) (forms [][]byte) {
-	secret, err := os.ReadFile(cluster.SecretPath(r.Dir()))
-	check(t, err)
-	keys, err := trust.New(strings.TrimSpace(string(secret)))
-	check(t, err)
+	key := datakeytest.Of(t, r.Running)
 	const header, frame = 64, 1 + nouns.PageSize + 16
 	le, searched := binary.LittleEndian, map[nouns.PackID]bool{}
 	for _, dir := range r.Info().StoreDirs() {
@@ -218,7 +213,7 @@ func (r *rig) sealedForms(t *testing.T, plain []byte) (forms [][]byte) {
 					continue
 				}
 				searched[id] = true
-				cipher := checkpoint.KeyOf(keys).Cipher(id, le.Uint64(data[40:]))
+				cipher := key.Cipher(id, le.Uint64(data[40:]))
 				// Nothing says where a frame begins, but it opens at no other place.
 				for at := header; at+frame <= len(data); at++ {
 					if data[at] != 0 {

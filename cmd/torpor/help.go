@@ -73,6 +73,7 @@ var examples = map[string][]string{
 	"store":            {"--dir /var/lib/torpor/store --join a,b,c --secret-file /etc/torpor/secret"},
 	"store check":      {"--dir /var/lib/torpor"},
 	"store retire":     {"store-4 --dir /var/lib/torpor"},
+	"secret change":    {"--dir /var/lib/torpor", "--join a,b,c --secret-file /etc/torpor/secret --new-secret-file /etc/torpor/secret.new"},
 	"secret token":     {"--secret-file /etc/torpor/secret"},
 }
 

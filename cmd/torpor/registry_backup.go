@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/checkpoint"
+	"github.com/torpor-dev/torpor/internal/datakey"
 	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/member"
@@ -120,7 +120,11 @@ func (r *reach) search(ctx context.Context, servers []actor.StoreServer, backup 
 		if err != nil {
 			return nil, err
 		}
-		return salvage.Find(ctx, st, checkpoint.KeyOf(r.keys), st.Scan, backup)
+		key, err := datakey.Load(ctx, st, r.keys)
+		if err != nil {
+			return nil, err
+		}
+		return salvage.Find(ctx, st, key, st.Scan, backup)
 	}
 	if len(servers) == 0 {
 		return nil, errNoServers
@@ -128,5 +132,9 @@ func (r *reach) search(ctx context.Context, servers []actor.StoreServer, backup 
 	st := replica.New(r.keys, hostname(), newLog())
 	defer st.Close()
 	st.SetServers(servers)
-	return salvage.Find(ctx, st, checkpoint.KeyOf(r.keys), st.Names, backup)
+	key, err := datakey.Load(ctx, st, r.keys)
+	if err != nil {
+		return nil, err
+	}
+	return salvage.Find(ctx, st, key, st.Names, backup)
 }

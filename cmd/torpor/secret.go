@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	register("", group("secret", "Make a cluster's secret, and derive its API token"))
+	register("", group("secret", "Make or change a cluster's secret, and derive its API token"))
 	register("secret", secretNewCommand, secretTokenCommand)
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/audit"
-	"github.com/torpor-dev/torpor/internal/checkpoint"
+	"github.com/torpor-dev/torpor/internal/datakey"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/store/replica"
@@ -46,7 +46,10 @@ func storeCheckCommand() *cobra.Command {
 		}
 		defer reg.Close()
 		go func() { giveUp(untilSilent(ctx, reg)) }()
-		var st store.Counter
+		var st interface {
+			store.Counter
+			store.ObjectStore
+		}
 		keeps := 1
 		if where.store == "" {
 			servers := replica.New(where.keys, hostname(), newLog())
@@ -62,8 +65,13 @@ func storeCheckCommand() *cobra.Command {
 			return err
 		}
 
+		key, err := datakey.Load(ctx, st, where.keys)
+		if err != nil {
+			return err
+		}
+
 		sum := checkSummary{Copies: keeps, Problems: []audit.Finding{}}
-		err = audit.Run(ctx, reg, audit.Timed{Counter: st, Limit: readLimit, GiveUp: giveUp}, checkpoint.KeyOf(where.keys), cmp.Or(int(*want), keeps), func(f audit.Finding) {
+		err = audit.Run(ctx, reg, audit.Timed{Counter: st, Limit: readLimit, GiveUp: giveUp}, key, cmp.Or(int(*want), keeps), func(f audit.Finding) {
 			if sum.Copies = min(sum.Copies, f.Copies); f.Kind == "actor" {
 				sum.Actors++
 			} else {

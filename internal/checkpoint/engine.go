@@ -35,7 +35,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/pagecache"
 	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/tracing"
-	"github.com/torpor-dev/torpor/internal/trust"
 )
 
 // ErrClosed is the error of any use of an image after it, or its engine, was closed.
@@ -45,9 +44,6 @@ const defaultMemory = 256 << 20
 
 // Key is what a cluster's packs are encrypted with.
 type Key = pack.Key
-
-// KeyOf returns that of the cluster whose credentials these are.
-func KeyOf(keys *trust.Keys) *Key { return (*Key)(keys.Derive("packs")) }
 
 // Config is the same for all the actors of a node.
 type Config struct {

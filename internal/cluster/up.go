@@ -7,10 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"strings"
 	"time"
-
-	"github.com/torpor-dev/torpor/internal/trust"
 )
 
 // startPatience is long because a registry of millions of actors takes a while to load.
@@ -100,17 +97,12 @@ func (r *run) clearLastRun() (err error) {
 
 // prepare settles the layout and the secret, and makes them durable before any process depends on them.
 func (r *run) prepare(claims *claims) (token string, err error) {
-	secret, err := os.ReadFile(SecretPath(r.Dir))
-	if errors.Is(err, fs.ErrNotExist) {
-		secret = []byte(trust.NewSecret() + "\n")
-		err = writeFile(SecretPath(r.Dir), secret)
-	}
-	if err != nil {
+	if err := refuseUnfinishedChange(r.Dir); err != nil {
 		return "", err
 	}
-	keys, err := trust.New(strings.TrimSpace(string(secret)))
+	keys, err := readOrMakeSecret(SecretPath(r.Dir))
 	if err != nil {
-		return "", fmt.Errorf("%s: %w", SecretPath(r.Dir), err)
+		return "", err
 	}
 	if err := r.layout.reshape(r.Config); err != nil {
 		return "", err

@@ -137,7 +137,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 			err = errors.Join(err, undo())
 		}
 	}()
-	for _, start := range []func(context.Context) error{d.startRegistry, d.startStore, d.startCatalog, d.startRuntime, d.startNode, d.startRepair, d.exportGauges, d.offerBase, d.startTimers, d.recordStart, d.startAPI} {
+	for _, start := range []func(context.Context) error{d.startRegistry, d.startStore, d.loadDataKey, d.startCatalog, d.startRuntime, d.startNode, d.startRepair, d.exportGauges, d.offerBase, d.startTimers, d.recordStart, d.startAPI} {
 		if err := start(ctx); err != nil {
 			return err
 		}
@@ -196,14 +196,6 @@ func (d *daemon) startRegistry(ctx context.Context) (err error) {
 }
 
 func (d *daemon) startStore(ctx context.Context) (err error) {
-	// A registry of one, or a restored one, lets any secret in. With the wrong one, every pack would seem damaged.
-	d.packKey = checkpoint.KeyOf(d.Keys)
-	ours := fmt.Sprintf("%x", d.packKey.Name())
-	if theirs, err := d.registry.Agree(ctx, "pack-key", ours); err != nil {
-		return err
-	} else if theirs != ours {
-		return errors.New("this cluster's packs are encrypted under another join secret: put that one back")
-	}
 	if d.Store != "" {
 		d.machines = func(actor.UID) []string { return nil }
 		d.store, err = store.Open(ctx, d.Store)
@@ -349,7 +341,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 	tokens := token.New(d.Keys, d.registry)
 	d.background(tokens.Run)
 	s := &http.Server{
-		Handler: api.New(api.Config{EnvKey: [32]byte(d.Keys.Derive("environment variables")),
+		Handler: api.New(api.Config{EnvKey: d.packKey.Derive("environment variables"),
 			Tokens: tokens, Memory: d.requestMemory(), Registry: d.registry, Router: d.router,
 			Overview: d.board.Load().Get, Logs: d.logs, Build: d.buildTemplate, Base: d.base, Members: d.members, Draining: d.draining.Load, Metrics: d.metrics, Log: d.Log}),
 	}

@@ -19,7 +19,10 @@ type outputQuestion struct {
 	From  output.Position
 }
 
-func (d *daemon) outputKey() output.Key { return d.Keys.Derive("last words") }
+func (d *daemon) outputKey() output.Key {
+	key := d.packKey.Derive("last words")
+	return key[:]
+}
 
 // withOutput has s tell other nodes what this one's guests have written.
 func (d *daemon) withOutput(s *http.Server) *http.Server {

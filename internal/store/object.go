@@ -19,11 +19,12 @@ import (
 type Kind uint8
 
 const (
-	KindSegment  Kind = 1 // a segment of the catalog's log
-	KindSnapshot Kind = 2 // a snapshot of the catalog
-	KindKey      Kind = 3 // a wrapped data key
-	KindPart     Kind = 5 // a part of a large segment or snapshot
-	KindInquiry  Kind = 6 // asks whether the catalog still has a writer
+	KindSegment     Kind = 1 // a segment of the catalog's log
+	KindSnapshot    Kind = 2 // a snapshot of the catalog
+	KindKey         Kind = 3 // a wrapped data key
+	KindKeyProposal Kind = 4 // a wrapped key that a node offered when the store was new
+	KindPart        Kind = 5 // a part of a large segment or snapshot
+	KindInquiry     Kind = 6 // asks whether the catalog still has a writer
 )
 
 // An object's kind and number together fill the 64 bits of a key in a store server's index.

@@ -27,6 +27,7 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	torpor "github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/datakey/datakeytest"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/member"
 	"github.com/torpor-dev/torpor/internal/trust"
@@ -90,7 +91,13 @@ func (s secrets) addHiddenKeys(a *actor, keys *trust.Keys, limited string) {
 
 	rec, _, err := r.Get(t.Context(), torpor.ID(a.id))
 	check(t, err)
-	own, err := hkdf.Expand(sha256.New, keys.Derive("packs"), "owner"+string(rec.UID[:]), 32)
+	dataKey := datakeytest.Of(t, a.rig.Running)
+	s.addKey("the data key", dataKey[:])
+	for _, purpose := range purposes(t) {
+		derived := dataKey.Derive(purpose)
+		s.addKey("the data key's key for "+purpose, derived[:])
+	}
+	own, err := hkdf.Expand(sha256.New, dataKey[:], "owner"+string(rec.UID[:]), 32)
 	check(t, err)
 	s.addKey("the key of an actor's packs", own)
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// Key is a cluster's key to its packs. It seals nothing itself:
+// Key is a cluster's data key, which package datakey keeps. It seals nothing itself:
 //
 //	an owner's key = HKDF-Expand(Key, "owner" uid)
 //	a save's key   = HKDF-Expand(its owner's, "save" fence salt)
@@ -21,6 +21,9 @@ type Key [32]byte
 
 // Name tells one key from another, and gives nothing away.
 func (k *Key) Name() [8]byte { return [8]byte(expand(k[:], "name")) }
+
+// Derive returns a key for other data that must outlast a change of the join secret. It is different for each purpose.
+func (k *Key) Derive(purpose string) [32]byte { return [32]byte(expand(k[:], "purpose "+purpose)) }
 
 func expand(key []byte, info string) []byte {
 	return must(hkdf.Expand(sha256.New, key, info, len(Key{})))

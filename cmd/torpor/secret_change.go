@@ -1,0 +1,188 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/daemon"
+	"github.com/torpor-dev/torpor/internal/datakey"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/store/roster"
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+func init() { register("secret", secretChangeCommand) }
+
+// changePatience bounds the wait for the store. A server that has just started needs some seconds, and so may a vacuum.
+const changePatience = 2 * time.Minute
+
+func secretChangeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "change (--dir DIR | --join HOST[:PORT])",
+		Short: "Change the secret of a cluster whose nodes are stopped",
+		Long: `Change the secret of a cluster whose nodes are stopped.
+
+For a cluster of "torpor up", stop it and give only --dir. The new secret replaces DIR/secret.
+For any other, give --secret-file and --new-secret-file. Stop every node, and leave the registry
+and all the store's servers running. Read "Changing the secret" in docs/deploy.md first.
+
+Actors are not touched. Every token stops working. If the command is interrupted, run it again.`,
+		Args: takes(0),
+	}
+	where := reachFlags(cmd)
+	where.storeFlag(cmd)
+	newFile := cmd.Flags().String("new-secret-file", "", "`file` that holds the new secret, unless the cluster is one of torpor up")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		var processes []cluster.Process
+		var err error
+		if where.dir != "" {
+			if processes, err = cluster.Processes(where.dir); err != nil {
+				return err
+			}
+		}
+		switch {
+		case len(processes) > 0 && *newFile != "":
+			return errors.New("a cluster of torpor up makes its own new secret: leave --new-secret-file out")
+		case len(processes) > 0:
+			*newFile = cluster.SecretPath(where.dir)
+			err = where.changeSecretOfUp(cmd, processes)
+		case *newFile == "":
+			return errors.New("give --new-secret-file, a file that holds a secret from `torpor secret new`")
+		default:
+			err = where.changeSecret(cmd, *newFile)
+		}
+		if err != nil {
+			return err
+		}
+		if wantsJSON(cmd) {
+			return printJSON(cmd, map[string]string{"secret_file": *newFile})
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), `The store now opens only with the secret in %s. Keep a copy of it off the cluster.
+Start every process with that secret. The admin's token has changed, and no older token works.
+`, *newFile)
+		return nil
+	}
+	return cmd
+}
+
+// changeSecretOfUp is for a folder of `torpor up`.
+func (r *reach) changeSecretOfUp(cmd *cobra.Command, processes []cluster.Process) (err error) {
+	if err := r.settle(cmd); err != nil {
+		return err
+	}
+	cfg := cluster.Config{Clean: daemon.Clean, Log: newLog()}
+	if cfg.Dir, err = realDir(r.dir); err != nil {
+		return err
+	}
+	if cfg.Program, err = os.Executable(); err != nil {
+		return err
+	}
+	cfg.Check = func() error { return daemon.Check(filepath.Dir(cfg.Program)) }
+	setPath()
+	var dirs []string
+	for _, p := range processes {
+		dirs = append(dirs, p.Dir)
+	}
+	return cluster.ChangeSecret(cmd.Context(), cfg, func(oldKeys, newKeys *trust.Keys) error {
+		return r.rewrap(cmd.Context(), roster.Newest(dirs...), oldKeys, newKeys)
+	})
+}
+
+// changeSecret is for a cluster whose processes the operator starts, and for a node that stands alone.
+func (r *reach) changeSecret(cmd *cobra.Command, newFile string) error {
+	newKeys, err := readNewSecret(newFile)
+	if err != nil {
+		return err
+	}
+	if r.dir != "" {
+		if err := r.settle(cmd); err != nil {
+			return err
+		}
+		if _, err := cluster.LockDir(r.dir); err != nil {
+			return fmt.Errorf("%w\nThe node must be stopped before its secret is changed", err)
+		}
+		return r.rewrap(cmd.Context(), nil, r.keys, newKeys)
+	}
+
+	reg, err := r.connect(cmd)
+	if err != nil {
+		return err
+	}
+	defer reg.Close()
+	ctx, cancel := context.WithTimeout(cmd.Context(), changePatience)
+	defer cancel()
+	if err := refuseLiveNodes(ctx, reg); err != nil {
+		return err
+	}
+	servers, err := reg.Stores(ctx)
+	if err != nil {
+		return err
+	}
+	return r.rewrap(cmd.Context(), servers, r.keys, newKeys)
+}
+
+// readNewSecret also syncs the file, because it will soon be the only thing that opens the store.
+func readNewSecret(path string) (*trust.Keys, error) {
+	secret, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read --new-secret-file: %w", err)
+	}
+	for _, name := range []string{path, filepath.Dir(path)} {
+		f, err := os.Open(name)
+		if err == nil {
+			err = errors.Join(f.Sync(), f.Close())
+		}
+		if err != nil {
+			return nil, fmt.Errorf("--new-secret-file must be a file on a disk: %w", err)
+		}
+	}
+	return trust.New(strings.TrimSpace(string(secret)))
+}
+
+func refuseLiveNodes(ctx context.Context, reg *registry.Registry) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	first := make(chan []actor.Node, 1)
+	err := reg.WatchNodes(ctx, func(nodes []actor.Node) {
+		select {
+		case first <- nodes:
+		default:
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if nodes := <-first; len(nodes) > 0 {
+		return fmt.Errorf("%d nodes are running, among them %s: stop every node first", len(nodes), nodes[0].Node)
+	}
+	return nil
+}
+
+// rewrap changes the secret in the folder or bucket that --store names, or else on the servers.
+func (r *reach) rewrap(ctx context.Context, servers []actor.StoreServer, oldKeys, newKeys *trust.Keys) error {
+	ctx, cancel := context.WithTimeout(ctx, changePatience)
+	defer cancel()
+	log := newLog()
+	if r.store != "" {
+		st, err := r.openStore(ctx)
+		if err != nil {
+			return err
+		}
+		return datakey.ChangeSecret(ctx, st.(datakey.Store), oldKeys, newKeys, log)
+	}
+	if len(servers) == 0 {
+		return errNoServers
+	}
+	st := roster.Open(oldKeys, servers, log)
+	defer st.Close()
+	return datakey.ChangeSecret(ctx, st, oldKeys, newKeys, log)
+}

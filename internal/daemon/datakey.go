@@ -1,0 +1,40 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/datakey"
+)
+
+// checkKeyEvery is how often a node reads the wrapped data key. A thousand nodes then make 17 small reads a second.
+const checkKeyEvery = time.Minute
+
+// loadDataKey sets d.packKey, and sees to it that the store keeps a copy.
+func (d *daemon) loadDataKey(ctx context.Context) (err error) {
+	d.packKey, err = datakey.LoadOrCreate(ctx, d.store.(datakey.Store), d.Keys, d.registry, d.Log)
+	if err != nil {
+		return fmt.Errorf("load the data key: %w", err)
+	}
+	d.background(d.keepDataKey)
+	return nil
+}
+
+func (d *daemon) keepDataKey(ctx context.Context) {
+	tick := time.NewTicker(checkKeyEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		repaired, err := datakey.Repair(ctx, d.store, d.Keys, d.packKey)
+		if repaired {
+			d.Log.Error("the store had lost the wrapped data key, and this node has put it back")
+		} else if err != nil && ctx.Err() == nil {
+			d.Log.Warn("cannot check the wrapped data key", "error", err)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// These methods are what package datakey needs of a folder and of a bucket.
+
+// HasPacks reports whether the folder holds any part of a checkpoint.
+func (f *Folder) HasPacks(ctx context.Context) (bool, error) { return hasPacks(ctx, f) }
+
+// HasPacks reports whether the bucket holds any part of a checkpoint.
+func (s *S3) HasPacks(ctx context.Context) (bool, error) { return hasPacks(ctx, s) }
+
+func hasPacks(ctx context.Context, st Scanner) (bool, error) {
+	found := errors.New("found a pack")
+	err := st.Scan(ctx, func(actor.PackID) error { return found })
+	if errors.Is(err, found) {
+		return true, nil
+	}
+	return false, err
+}
+
+// EraseObjects deletes the chosen objects, so that a power cut does not bring them back.
+func (f *Folder) EraseObjects(ctx context.Context, chosen func(Object) bool) error {
+	if err := deleteObjects(ctx, f, chosen); err != nil {
+		return err
+	}
+	return syncDir(filepath.Join(f.dir, objectFolder))
+}
+
+// EraseObjects deletes the chosen objects. A bucket that keeps old versions still has those.
+func (s *S3) EraseObjects(ctx context.Context, chosen func(Object) bool) error {
+	return deleteObjects(ctx, s, chosen)
+}
+
+func deleteObjects(ctx context.Context, st ObjectStore, chosen func(Object) bool) error {
+	objects, err := st.Objects(ctx)
+	if err != nil {
+		return err
+	}
+	for _, o := range objects {
+		if !chosen(o) {
+			continue
+		}
+		if err := DeleteObject(ctx, st, o); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+// throughAChangeOfSecret checks what must hold across change, which stops the cluster and leaves the new secret in its folder.
+func throughAChangeOfSecret(t *testing.T, o cluster.Options, change func(r *rig)) {
+	t.Parallel()
+	o.Workers, o.Args = 1, withMemory("1GiB")
+	r := ownRig(t, o)
+	a := r.actor(t, probe)
+	boot := a.call("/before", "Idempotency-Key: spent").seen().Boot
+	oldTokens := map[string]string{"the admin's old token": r.Info().Token}
+	issued, err := r.torpor(t, "token", "create", "--read")
+	check(t, err)
+	oldTokens["a token that was issued"] = strings.TrimSpace(issued)
+	statusWith := func(token string) int {
+		c := r.Client(0)
+		defer c.HTTP.CloseIdleConnections()
+		c.Token = token
+		resp, err := c.Do(t.Context(), http.MethodGet, "/v1/actors", nil, nil)
+		check(t, err)
+		return resp.Status
+	}
+	for what, token := range oldTokens {
+		equal(t, "before the change, the status of "+what, statusWith(token), http.StatusOK)
+	}
+	secretPath := cluster.SecretPath(r.options.Dir)
+	oldSecret, err := os.ReadFile(secretPath)
+	check(t, err)
+	nodes := r.Info().Role(cluster.RoleNode)
+
+	change(r)
+
+	newSecret, err := os.ReadFile(secretPath)
+	check(t, err)
+	check(t, os.WriteFile(secretPath, oldSecret, 0o600))
+	mentions(t, r.launch(), "another join secret")
+	check(t, os.WriteFile(secretPath, newSecret, 0o600))
+
+	for _, node := range nodes { // so that the actor must come from the store
+		check(t, os.RemoveAll(filepath.Join(node.Dir, "cache")))
+	}
+	check(t, r.launch())
+	a.connect()
+	a.noted("before")
+	equal(t, "the guest's boot", a.call("/log").seen().Boot, boot)
+	equal(t, "the replay of a spent id", a.call("/before", "Idempotency-Key: spent").Header.Get("Torpor-Replayed"), "true")
+	equal(t, "rollbacks", a.status().Rollbacks, 0)
+	r.actor(t, probe).call("/new").ok()
+	for what, token := range oldTokens {
+		equal(t, "the status of "+what, statusWith(token), http.StatusUnauthorized)
+	}
+}
+
+func TestTheSecretOfTorporUpIsChangedThoughTheCommandIsKilled(t *testing.T) {
+	for _, o := range []cluster.Options{{Nodes: 1}, {Nodes: 4, Netns: true}} {
+		t.Run(fmt.Sprint(o.Nodes, " nodes"), func(t *testing.T) {
+			throughAChangeOfSecret(t, o, func(r *rig) {
+				args := []string{"secret", "change", "--dir", r.options.Dir}
+				_, err := torpor(t, nil, args...)
+				mentions(t, err, "must be stopped")
+				check(t, r.Stop())
+
+				// Each run gets half as long again as the last, until one has ended by itself.
+				for limit := 10 * time.Millisecond; ; limit += limit / 2 {
+					ctx, cancel := context.WithTimeout(t.Context(), limit)
+					out, err := exec.CommandContext(ctx, program, args...).CombinedOutput()
+					killed := ctx.Err() != nil
+					cancel()
+					if err == nil {
+						t.Logf("it ended within %v", limit)
+						return
+					}
+					if !killed || limit > patience {
+						t.Fatalf("%v: %s", err, out)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestTorporUpRefusesToStartInTheMiddleOfAChangeOfSecret(t *testing.T) {
+	t.Parallel()
+	r := &rig{options: cluster.Options{Dir: tempDir(t), Nodes: 1}}
+	check(t, os.WriteFile(cluster.SecretPath(r.options.Dir)+".new", []byte(trust.NewSecret()), 0o600))
+	mentions(t, r.launch(), "torpor secret change")
+}
+
+// This follows "Changing the secret" in docs/deploy.md, for a cluster and for a node that stands alone.
+func TestTheSecretOfADeploymentIsChanged(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			throughAChangeOfSecret(t, cluster.Options{Nodes: nodes}, func(r *rig) {
+				info, secretPath := r.Info(), cluster.SecretPath(r.options.Dir)
+				newPath := filepath.Join(r.options.Dir, "next-secret")
+				secret, err := torpor(t, nil, "secret", "new")
+				check(t, err)
+				check(t, os.WriteFile(newPath, []byte(secret), 0o600))
+				args := []string{"secret", "change", "--secret-file", secretPath, "--new-secret-file", newPath}
+				if members := info.Role(cluster.RoleRegistry); len(members) > 0 {
+					args = append(args, "--join", members[0].Addr)
+				} else {
+					args = append(args, "--dir", info.Role(cluster.RoleNode)[0].Dir)
+				}
+				_, err = torpor(t, nil, args...)
+				mentions(t, err, "stop")
+
+				for _, node := range info.Role(cluster.RoleNode) {
+					check(t, r.Signal(node.Name, syscall.SIGTERM))
+				}
+				for _, node := range info.Role(cluster.RoleNode) {
+					check(t, r.Wait(t.Context(), node.Name))
+				}
+				for range 2 { // An operator who is not sure that it ended runs it again.
+					_, err = torpor(t, nil, args...)
+					check(t, err)
+				}
+				check(t, r.Stop())
+				check(t, os.Rename(newPath, secretPath))
+			})
+		})
+	}
+}
