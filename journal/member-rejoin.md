@@ -1,5 +1,15 @@
 # A registry member that has forgotten
 
+2027-01-05. Status: in use.
+
+A member with an old or empty disk must not vote. Other members expose it by a counter, and the store exposes it when they are down.
+If two members go on without writes that never reached the store, the third gives its log up when it returns, and reports the loss.
+Restarting with one member lost still works, provided that the store can be read.
+
+    go test ./internal/registry/member -run 'Spoilt|Expose|Outvote|Absent'
+    go test ./test -run TestAnOldMemberAndALaggard
+    go test ./test/faults -run Scenarios/old-member
+
 ## The problem
 
 Raft trusts a member to remember. Say A and B hold a write that C missed. If A dies and B comes back with an
@@ -57,7 +67,55 @@ Our first version let both go on as soon as A's port answered. The test then hun
 elected each other while A was still opening its files. So the members that lack the entry now start one at a time. The second version
 had that rule in one branch and not in the other, and the test lost its write once, when A came up between two questions. There is now one rule, and it passed 96 runs.
 
-The same index catches all three disks put back together, though only at the client. docs/registry.md lists what is left.
+The same index catches all three disks put back together, though only at the client. 
+## When the power fails too
+
+Option 4 above was not enough. After a power cut no node remembers what it saw. Each kept the point in a file, which was a second behind and never synced.
+Worse, any call at all counted as a witness's word: a command, a store server that was enrolling, or a node with a new folder.
+
+We reproduced it from outside, with `torpor up`. C is killed, B's disk is copied, a durable write is answered, and everything is killed. B returns on the copy, with C
+and with nodes whose folders are new. The cluster served the actor without its durable write, and the count of rollbacks was 0.
+
+Only the third option was built. The others lost by reasoning.
+
+1. **Sync the node's file before each durable answer.** That is one more sync in each save, and the node with the right file may be the one that stays down.
+2. **Have each member write to the store.** The catalog already does that, with each segment, and reports already wait for it.
+3. **Take the word of the catalog's newest segment.** Chosen. The node's file is gone, since the catalog is always further on.
+   What a running node remembers stays, because it is exact. It can only accuse a disk.
+
+Who reads the store? Members alone would not do, since with `--store` they do not know where it is, and may have no credentials. Nodes alone would not do, since
+a node with a new folder does not know the store servers. So both do. A member sends a random question with its refusal, and a node answers from a reading
+that it begins afterwards. Without the question, a node that had been cut off for an hour could vouch for a disk with what it read at its start.
+A member asks at most ten clients a second, or a thousand nodes would each list a thousand servers.
+
+### The writes that the store had not heard of
+
+The catalog is a moment behind, so B and C can pass the test and still lack entries that A committed. In an idle cluster the gap can be longer, and holds nothing of value.
+B and C then fill those places with other entries. When A returns, raft skips all that A has committed, so A keeps the wrong entries and nothing notices.
+Meanwhile A's counters accuse B, which stops. That is the wedge.
+
+1. **Always replace a member that the others started without.** It is simple. But a sound member that boots two seconds late would copy the whole database,
+   and until it had, the loss of either other member would stop the registry for good.
+2. **Use the counters.** B's counter goes on rising and passes what A saw, and a copy less than 0.2 s old never differed.
+3. **Compare terms with the new leader.** B and C can elect a leader for a term that A and B had already used.
+4. **Record where the log ended.** Chosen. Before they vote, B and C record the end of their best log, and hold back raft's messages to and from A.
+   With sound disks that log has every committed entry, so A passes and carries on. If A has committed more, it joins afresh.
+
+Our first design had A give way whenever it had committed more. That fails the oldest test in this file. There C exposes B, and C alone records A's absence. A would give up
+the only good copy, and leave two members of three waiting to be readmitted. So A gives way only once the others have elected a leader.
+If they cannot elect one, A's log stands.
+
+A knows what was lost, since it is in A's log. It keeps the keys, and once it serves again it raises the count of rollbacks of each actor among them. That is late,
+but the alternative is to raise every actor's count whenever two members start without the third, and that is the ordinary restart which must lose nothing.
+
+The same reading of logs closed another hole. A copy less than 0.2 s old escapes the counters, so B and C could outvote an A that was up but slow.
+Now members compare logs at every start that finds no quorum, and those that lack what another has committed do not all vote.
+
+### What we did not build
+
+A store server does not enrol again by itself in a registry that does not list it. While a thousand servers came back one by one, a node would see a list
+of three, find no catalog on them, and take the store for a new one. Nodes and members keep the whole list in their folders instead. If the registry omits servers
+that a node knows, the node checks it against those servers too.
 
 ## Restoring a backup
 

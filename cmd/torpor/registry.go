@@ -6,13 +6,13 @@ import (
 	"log/slog"
 	"net"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/daemon"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/member"
-	"github.com/torpor-dev/torpor/internal/store/roster"
 	"github.com/torpor-dev/torpor/internal/systemd"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
@@ -40,15 +40,17 @@ func registryCommand() *cobra.Command {
 		if err := role.begin(); err != nil {
 			return err
 		}
+		witness := daemon.Witness{Dir: role.dir, Keys: role.keys, Log: role.log}
 		m, err := member.Start(cmd.Context(), member.Config{
 			Name: role.name, Dir: role.dir, Keys: role.keys, Log: role.log,
 			Listen: withPort(own, registryPort), Addr: withPort(own, registryPort), PeerListen: peers[role.name], Peers: peers,
+			ReadStore: witness.ReadStore, ReportLost: lossReporter(role.keys, role.log),
 		})
 		if err != nil {
 			return unlessStopped(cmd, err)
 		}
 		systemd.Ready()
-		go keepRoster(cmd.Context(), m.Addr(), role.dir, role.keys, role.log)
+		go keepRoster(cmd.Context(), m.Addr(), witness)
 		select {
 		case <-cmd.Context().Done():
 		case <-m.Done():
@@ -59,20 +61,50 @@ func registryCommand() *cobra.Command {
 }
 
 // keepRoster keeps the list of store servers in a member's folder until ctx ends.
-func keepRoster(ctx context.Context, addr, dir string, keys *trust.Keys, log *slog.Logger) {
-	warn := func(err error) {
+func keepRoster(ctx context.Context, addr string, w daemon.Witness) {
+	// A client is of no more use once the registry has been rebuilt.
+	for ctx.Err() == nil {
+		err := keepRosterUntilReplaced(ctx, addr, w)
 		if err != nil && ctx.Err() == nil {
-			log.Warn("this member may not find the store if the registry is lost", "error", err)
+			w.Log.Debug("cannot follow the list of store servers", "error", err)
 		}
+		time.Sleep(time.Second)
 	}
-	reg, err := registry.Connect(ctx, []string{addr}, keys, "", log)
+}
+
+func keepRosterUntilReplaced(ctx context.Context, addr string, w daemon.Witness) error {
+	reg, err := registry.Connect(ctx, []string{addr}, w.Keys, "", nil)
 	if err != nil {
-		warn(err)
-		return
+		return err
 	}
 	defer reg.Close()
-	warn(reg.WatchStores(ctx, func(servers []actor.StoreServer) { warn(roster.Save(dir, servers)) }))
-	<-ctx.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	err = w.KeepRoster(ctx, reg, func(err error) { w.Log.Error("nodes will refuse this registry", "reason", err) })
+	if err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+	case <-reg.Replaced():
+	}
+	return nil
+}
+
+// lossReporter returns a member's ReportLost.
+func lossReporter(keys *trust.Keys, log *slog.Logger) func(context.Context, string, [][]byte) error {
+	return func(ctx context.Context, addr string, lost [][]byte) error {
+		reg, err := registry.Connect(ctx, []string{addr}, keys, "", nil)
+		if err != nil {
+			return err
+		}
+		defer reg.Close()
+		ids, err := reg.ReportLost(ctx, lost)
+		if len(ids) > 0 {
+			log.Error("these actors may have lost requests with the end of this member's log, so their rollbacks have risen", "actors", ids)
+		}
+		return err
+	}
 }
 
 // peerAddrs returns the addresses at which members talk to each other: one port above their clients'.

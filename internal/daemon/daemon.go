@@ -33,7 +33,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox"
 	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/store/replica"
-	"github.com/torpor-dev/torpor/internal/store/roster"
 	"github.com/torpor-dev/torpor/internal/systemd"
 	"github.com/torpor-dev/torpor/internal/token"
 	"github.com/torpor-dev/torpor/internal/trust"
@@ -137,7 +136,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 			err = errors.Join(err, undo())
 		}
 	}()
-	for _, start := range []func(context.Context) error{d.startRegistry, d.startStore, d.loadDataKey, d.startCatalog, d.startRuntime, d.startNode, d.startRepair, d.exportGauges, d.offerBase, d.startTimers, d.recordStart, d.startAPI} {
+	for _, start := range []func(context.Context) error{d.startRegistry, d.keepRoster, d.startStore, d.loadDataKey, d.startCatalog, d.startRuntime, d.startNode, d.startRepair, d.exportGauges, d.offerBase, d.startTimers, d.recordStart, d.startAPI} {
 		if err := start(ctx); err != nil {
 			return err
 		}
@@ -187,7 +186,7 @@ func (d *daemon) startRegistry(ctx context.Context) (err error) {
 		}()
 		addrs, remember = []string{m.Addr()}, ""
 	}
-	if d.registry, err = registry.Connect(ctx, addrs, d.Keys, remember, d.Log); err != nil {
+	if d.registry, err = registry.ConnectAsWitness(ctx, addrs, d.Keys, remember, d.witness().ReadStore, d.Log); err != nil {
 		return fmt.Errorf("reach the registry: %w", err)
 	}
 	d.atExit(d.registry.Close)
@@ -212,9 +211,6 @@ func (d *daemon) startStore(ctx context.Context) (err error) {
 	defer started()
 	return d.registry.WatchStores(watch, func(servers []actor.StoreServer) {
 		copies.SetServers(servers)
-		if err := roster.Save(d.Dir, servers); err != nil {
-			d.Log.Warn("this node may not find the store if the registry is lost", "error", err)
-		}
 		for _, s := range servers {
 			d.inside.note(d.life, s.Addr, s.Addresses)
 		}

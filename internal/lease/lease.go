@@ -119,6 +119,17 @@ func Abandon(r actor.Record) Step {
 	return s
 }
 
+// CountRollback owns up to steps that the registry has forgotten. It ends
+// the actor's incarnation, if it has one, as any step by another than the holder does.
+func CountRollback(r actor.Record) Step {
+	if r.Held() {
+		r.Unsaved = true
+		return Abandon(r)
+	}
+	r.Rollbacks++
+	return Step{Record: r}
+}
+
 // Reap is Abandon by anyone who finds that the holder's lease is gone.
 func Reap(r actor.Record) Step {
 	s := Abandon(r)

@@ -51,7 +51,7 @@ type pool struct {
 	keys  *trust.Keys
 	file  string // remembers the members; may be empty
 
-	witness witness
+	witness *witness
 
 	mu sync.Mutex
 	// conns is replaced, never changed. Its first member gave the latest answer. It is empty once closed.
@@ -60,13 +60,12 @@ type pool struct {
 	took  time.Duration                  // the slowest of the last few answers
 }
 
-func newPool(seeds []string, keys *trust.Keys, dir string) (*pool, error) {
-	p := &pool{seeds: seeds, keys: keys, heard: map[*grpc.ClientConn]time.Time{}}
+func newPool(seeds []string, keys *trust.Keys, dir string, w *witness) (*pool, error) {
+	p := &pool{seeds: seeds, keys: keys, witness: w, heard: map[*grpc.ClientConn]time.Time{}}
 	var known []byte
 	if dir != "" {
 		p.file = filepath.Join(dir, "registry-members")
 		known, _ = os.ReadFile(p.file) // only a hint
-		p.witness.load(dir)
 	}
 	for _, addr := range seeds {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
@@ -88,6 +87,9 @@ func (p *pool) dial(addr string, more ...grpc.DialOption) (*grpc.ClientConn, err
 		Control: func(_, _ string, c syscall.RawConn) error {
 			return c.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 2500) })
 		},
+	}
+	if p.witness.readStore != nil {
+		more = append(more, grpc.WithChainUnaryInterceptor(p.witness.intercept))
 	}
 	return grpc.NewClient(scheme+addr, append(more,
 		grpc.WithTransportCredentials(credentials.NewTLS(p.keys.TLS())),

@@ -26,7 +26,7 @@ func copies(t *testing.T, p *pool, member func(context.Context) error) int64 {
 
 func TestASlowRegistryIsNotBuriedInCopies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &pool{conns: []*grpc.ClientConn{{}, {}, {}}, heard: map[*grpc.ClientConn]time.Time{}}
+		p := &pool{witness: new(witness), conns: []*grpc.ClientConn{{}, {}, {}}, heard: map[*grpc.ClientConn]time.Time{}}
 		takes := func(d time.Duration) func(context.Context) error {
 			return func(ctx context.Context) error { sleep(ctx, d); return ctx.Err() }
 		}
@@ -92,7 +92,7 @@ func TestReadsStayOutOfTheLog(t *testing.T) {
 // The election has made some other call slow, so the wait for a hedge is long.
 func TestAfterAnElectionACallDoesNotWaitForTheFrozenMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &pool{conns: []*grpc.ClientConn{{}, {}, {}}, heard: map[*grpc.ClientConn]time.Time{}, took: time.Second}
+		p := &pool{witness: new(witness), conns: []*grpc.ClientConn{{}, {}, {}}, heard: map[*grpc.ClientConn]time.Time{}, took: time.Second}
 		began, follower := time.Now(), p.conns[0]
 		must(call(t.Context(), p, func(ctx context.Context, c *grpc.ClientConn) (bool, error) {
 			if c != follower {

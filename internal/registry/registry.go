@@ -52,10 +52,16 @@ type Registry struct {
 	wg   sync.WaitGroup
 }
 
-// Connect needs one member's HOST:PORT, and learns the others, remembering them, and how far their log has come, in dir if that is not empty.
+// Connect needs one member's HOST:PORT, and learns the others, remembering them in dir if that is not empty.
 // It waits for a quorum. ctx bounds only that wait.
 func Connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, log *slog.Logger) (*Registry, error) {
-	r, err := connect(ctx, addrs, keys, dir, log)
+	return ConnectAsWitness(ctx, addrs, keys, dir, nil, log)
+}
+
+// ConnectAsWitness is Connect for a client that reads the store whenever a member needs its word in order to start.
+func ConnectAsWitness(ctx context.Context, addrs []string, keys *trust.Keys, dir string, readStore StoreReader,
+	log *slog.Logger) (*Registry, error) {
+	r, err := connect(ctx, addrs, keys, dir, readStore, log)
 	if err == nil && strings.HasPrefix(r.identity, restoring) {
 		r.Close()
 		return nil, errors.New("a restore of the registry has not finished: wait for it, or run it again")
@@ -63,11 +69,12 @@ func Connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 	return r, err
 }
 
-func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, log *slog.Logger) (*Registry, error) {
+func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, readStore StoreReader, log *slog.Logger) (*Registry, error) {
 	if log == nil {
 		log = slog.New(slog.DiscardHandler)
 	}
-	p, err := newPool(addrs, keys, dir)
+	w := &witness{readStore: readStore, log: log, answers: map[string]string{}, reading: map[string]bool{}}
+	p, err := newPool(addrs, keys, dir, w)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +83,7 @@ func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 	r.life, r.stop = context.WithCancel(context.Background())
 	r.replaced, r.replace = context.WithCancel(context.Background())
 	r.reads, r.writes = &batcher{r: r}, &batcher{r: r}
-	r.wg.Go(func() { p.witness.keep(r.life) })
+	w.life = r.life
 	if err := r.identify(ctx); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("connect to the registry at %s: %w", strings.Join(addrs, ", "), err)
@@ -111,6 +118,7 @@ func (r *Registry) identify(ctx context.Context) error {
 func (r *Registry) Close() error {
 	r.stop()
 	r.pool.close()
+	r.pool.witness.awaitReaders()
 	r.wg.Wait()
 	return nil
 }

@@ -32,7 +32,7 @@ func Restore(ctx context.Context, addrs []string, keys *trust.Keys, file io.Read
 	if err != nil {
 		return Contents{}, err
 	}
-	r, err := connect(ctx, addrs, keys, "", nil)
+	r, err := connect(ctx, addrs, keys, "", nil, nil)
 	if err != nil {
 		return Contents{}, err
 	}

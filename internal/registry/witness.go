@@ -4,44 +4,44 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
+	"log/slog"
 	"math"
-	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/registry/seen"
 )
 
 // ErrWentBack means that the registry has forgotten what it once told this client.
-var ErrWentBack = errors.New("the registry has gone back in time, as if its members' disks had been put back: " +
-	"run `torpor registry backup`, and restore that file")
+var ErrWentBack = errors.New("the registry has gone back in time, as if its members' disks had been put back: run `torpor registry rebuild`")
 
 // forgotten is the index of a witness that has caught the registry out. No growth of the log can hide that again.
 const forgotten = math.MaxUint64
 
-// witness remembers how far the registry's log has come. See package seen.
+// readStoreFor bounds one reading of the store. The member asks again.
+const readStoreFor = time.Minute
+
+// StoreReader returns how far the store's catalog says that the registry's log had come. It asks no registry.
+type StoreReader func(context.Context) (seen.Point, error)
+
+// witness tells members that are starting how far the registry's log had come. See package seen.
 type witness struct {
-	file string // may be empty
+	readStore StoreReader // nil if this client cannot
+	life      context.Context
+	readers   sync.WaitGroup
+	log       *slog.Logger
 
-	mu    sync.Mutex
-	point seen.Point
-}
-
-func (w *witness) load(dir string) {
-	w.file = filepath.Join(dir, "registry-seen")
-	text, _ := os.ReadFile(w.file) // without it, this witness knows nothing
-	point, _, _ := strings.Cut(string(text), " ")
-	if p := seen.Parse(point); sealed(p) == string(text) {
-		w.point = p
-	}
-}
-
-// sealed adds a checksum, or one rotten bit could accuse a sound registry for good.
-func sealed(p seen.Point) string {
-	return fmt.Sprintf("%s %08x", p, crc32.ChecksumIEEE([]byte(p.String())))
+	mu      sync.Mutex
+	point   seen.Point        // the furthest that any answer has shown
+	answers map[string]string // to each member's latest question, by its address
+	reading map[string]bool   // for which members the store is being read
 }
 
 func (w *witness) furthest() seen.Point {
@@ -62,23 +62,90 @@ func (w *witness) hear(before, now seen.Point) error {
 	return nil
 }
 
-// keep writes the file every second, and when ctx ends.
-func (w *witness) keep(ctx context.Context) {
-	var saved seen.Point
-	for more := w.file != ""; more; {
-		more = sleep(ctx, time.Second)
-		if p := w.furthest(); p != saved && w.save(p) == nil {
-			saved = p
-		}
+// intercept adds to a call the answer to its member's question, and looks for a new question if the call is turned away.
+func (w *witness) intercept(ctx context.Context, method string, req, reply any, c *grpc.ClientConn,
+	invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	member := c.Target()
+	w.mu.Lock()
+	answer := w.answers[member]
+	w.mu.Unlock()
+	if answer != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, seen.AnswerKey, answer)
+	}
+	var trailer metadata.MD
+	err := invoke(ctx, method, req, reply, c, append(slices.Clip(options), grpc.Trailer(&trailer))...)
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	questions := trailer[seen.QuestionKey]
+	switch {
+	case err == nil:
+		delete(w.answers, member)
+	case len(questions) > 0 && !w.reading[member] && w.life.Err() == nil:
+		w.reading[member] = true
+		w.readers.Go(func() { w.answer(member, questions[0]) })
+	}
+	return err
+}
+
+// answer reads the store for a member.
+func (w *witness) answer(member, question string) {
+	ctx, cancel := context.WithTimeout(w.life, readStoreFor)
+	defer cancel()
+	p, err := w.readStore(ctx)
+	if err != nil && w.life.Err() == nil {
+		w.log.Warn("cannot read the store for a member of the registry, which waits for its word", "error", err)
+		sleep(ctx, time.Second) // or this would be logged ten times a second
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.reading, member)
+	if err == nil {
+		w.answers[member] = seen.Answer(question, p)
 	}
 }
 
-// save overwrites in place, which needs no room on the disk, and is within one sector.
-func (w *witness) save(p seen.Point) error {
-	f, err := os.OpenFile(w.file, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
+// awaitReaders returns once no reading is in progress.
+//
+// Preconditions: w.life has ended.
+func (w *witness) awaitReaders() {
+	w.mu.Lock() // so no call is about to start one
+	w.mu.Unlock()
+	w.readers.Wait()
+}
+
+// ReportLost raises the count of rollbacks of each actor whose record is among keys, and returns their ids.
+// The keys are those of writes that the registry may have acknowledged, and has forgotten.
+func (r *Registry) ReportLost(ctx context.Context, keys [][]byte) ([]actor.ID, error) {
+	var ids []actor.ID
+	for _, key := range keys {
+		if id, ok := strings.CutPrefix(string(key), recordPrefix); ok {
+			ids = append(ids, actor.ID(id))
+		}
 	}
-	_, err = f.WriteString(sealed(p))
-	return errors.Join(err, f.Close())
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
+	for _, id := range ids {
+		if err := r.countRollback(ctx, id); err != nil {
+			return nil, fmt.Errorf("count a rollback of %s: %w", id, err)
+		}
+	}
+	return ids, nil
+}
+
+func (r *Registry) countRollback(ctx context.Context, id actor.ID) error {
+	for {
+		resp, err := r.read(ctx, get(recordKey(id)))
+		if err != nil || one(resp, 0) == nil {
+			return err
+		}
+		rec, err := decodeRecord(one(resp, 0))
+		if err != nil {
+			return err
+		}
+		_, _, err = r.Apply(ctx, lease.CountRollback(rec))
+		if !errors.Is(err, actor.ErrFenced) {
+			return err
+		}
+	}
 }

@@ -32,6 +32,7 @@ var stories = map[string]func(*testing.T, *history.History){
 	"kill":              failoverIsMeasured,
 	"outage":            requestsAreRefused,
 	"all-at-once":       workIsLost,
+	"old-member":        workIsLost,
 	"node-parts":        workIsLost,
 }
 

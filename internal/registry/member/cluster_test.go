@@ -24,6 +24,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/seen"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
@@ -61,6 +62,16 @@ func TestMain(m *testing.M) {
 	var cfg Config
 	check(json.Unmarshal([]byte(os.Getenv(configVar)), &cfg))
 	cfg.Keys, cfg.Log = keys, slog.With("member", cfg.Name)
+	cfg.ReadStore = storeIn(cfg.Dir + ".store")
+	cfg.ReportLost = func(ctx context.Context, addr string, lost [][]byte) error {
+		r, err := registry.Connect(ctx, []string{addr}, keys, "", nil)
+		if err != nil {
+			return err
+		}
+		defer r.Close()
+		_, err = r.ReportLost(ctx, lost)
+		return err
+	}
 	started := make(chan *Member, 1)
 	go func() {
 		member := must(Start(context.Background(), cfg))
@@ -80,6 +91,26 @@ func TestMain(m *testing.M) {
 				s.MendPeer(peer.ID)
 			}
 		}
+	}
+}
+
+// storeIn reads a file that stands in for the store, so that a test decides how far the catalog has come, and who can read it.
+func storeIn(path string) registry.StoreReader {
+	return func(context.Context) (seen.Point, error) {
+		text, err := os.ReadFile(path)
+		return seen.Parse(string(text)), err
+	}
+}
+
+// store returns the path of the file that a member takes for the store.
+func (p *process) store() string { return p.cfg.Dir + ".store" }
+
+// saveCatalog puts the leader's place in the log in each member's store, as a segment of the catalog would.
+func saveCatalog(leader *process, members []*process) {
+	status := leader.status()
+	p := seen.Point{Registry: 1, Term: status.GetRaftTerm(), Index: status.GetRaftAppliedIndex()}
+	for _, member := range members {
+		check(os.WriteFile(member.store(), []byte(p.String()), 0o600))
 	}
 }
 
@@ -149,6 +180,19 @@ func (p *process) status() *pb.StatusResponse {
 	return status
 }
 
+// contents returns all the keys and values of the member's own database, or "" if it does not serve.
+func (p *process) contents() string {
+	conn := must(grpc.NewClient(p.cfg.Listen, grpc.WithTransportCredentials(credentials.NewTLS(keys.TLS())), grpc.WithNoProxy()))
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(p.t.Context(), time.Second)
+	defer cancel()
+	resp, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Serializable: true})
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprint(resp.Kvs)
+}
+
 // id waits until the member serves.
 func (p *process) id() (id uint64) {
 	p.t.Helper()
@@ -190,6 +234,7 @@ func three(t *testing.T) ([]*process, *registry.Registry) {
 	members[2].id()
 	r := dial(t, members[0].cfg.Listen)
 	publish(t, r)
+	saveCatalog(members[0], members)
 	return members, r
 }
 

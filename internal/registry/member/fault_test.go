@@ -4,7 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -264,59 +265,162 @@ func TestASpoiltMemberCannotOutvoteAWrite(t *testing.T) {
 	}
 }
 
-// The laggard goes first, so no member that is left has seen the victim since its disk was copied.
-func TestClientsExposeADiskThatNoMemberCan(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		t.Run(fmt.Sprint("the client restarts=", restarts), func(t *testing.T) {
-			members, other := three(t)
-			other.Close()
-			keeper, victim, laggard := members[0], members[1], members[2]
-			dir := t.TempDir()
-			connect := func(ctx context.Context) (*registry.Registry, error) {
-				return registry.Connect(ctx, []string{keeper.cfg.Listen, victim.cfg.Listen, laggard.cfg.Listen}, keys, dir, nil)
+// unseenSnapshot is a registry whose last write, "precious", only the keeper and the victim have.
+// The laggard went first, so no member but the keeper has seen the victim since its disk was copied.
+type unseenSnapshot struct {
+	members                 []*process
+	keeper, victim, laggard *process
+	client                  *registry.Registry // that made the write
+	putBack                 func()
+}
+
+func newUnseenSnapshot(t *testing.T) *unseenSnapshot {
+	members, r := three(t)
+	s := &unseenSnapshot{members: members, keeper: members[0], victim: members[1], laggard: members[2], client: r}
+	first(r.Create(t.Context(), "older", "box"))
+	time.Sleep(2 * tidyEvery) // for each to learn which registry it is
+	s.laggard.kill()
+	s.victim.freeze()
+	s.putBack = s.victim.copyDisk()
+	s.victim.thaw()
+	first(r.Create(t.Context(), "precious", "box"))
+	return s
+}
+
+// restartTwo starts the victim on its old disk, and the laggard.
+func (s *unseenSnapshot) restartTwo() {
+	s.victim.kill()
+	s.putBack()
+	s.victim.start()
+	s.laggard.start()
+}
+
+func (s *unseenSnapshot) bothSay(t *testing.T, objection error) {
+	t.Helper()
+	eventually(t, "both say: "+objection.Error(), func() bool { return s.victim.log.has(objection) && s.laggard.log.has(objection) })
+}
+
+// mustAgree checks that each member serves, and that all hold the same keys.
+func (s *unseenSnapshot) mustAgree(t *testing.T) {
+	t.Helper()
+	eventually(t, "all serve, and hold the same keys", func() bool {
+		contents := s.keeper.contents()
+		return contents != "" && s.victim.contents() == contents && s.laggard.contents() == contents
+	})
+}
+
+func (s *unseenSnapshot) mustKeepTheWrite(t *testing.T) {
+	t.Helper()
+	s.mustAgree(t)
+	first(dial(t, s.laggard.cfg.Listen).Get(t.Context(), "precious"))
+}
+
+func TestARunningClientExposesADiskThatNoMemberCan(t *testing.T) {
+	s := newUnseenSnapshot(t)
+	s.keeper.kill()
+	s.restartTwo()
+	answer := make(chan error, 1)
+	go func() {
+		_, _, err := s.client.Get(t.Context(), "precious")
+		answer <- err
+	}()
+	s.bothSay(t, errMissed)
+	s.keeper.start()
+	check(<-answer)
+	s.mustKeepTheWrite(t)
+}
+
+func TestTheStoreExposesADiskThatNoMemberCan(t *testing.T) {
+	for _, reader := range []string{"members", "a node"} {
+		t.Run(reader, func(t *testing.T) {
+			s := newUnseenSnapshot(t)
+			saveCatalog(s.keeper, s.members)
+			s.client.Close()
+			s.keeper.kill()
+			if reader == "a node" {
+				check(errors.Join(os.Remove(s.victim.store()), os.Remove(s.laggard.store())))
 			}
-			r := must(connect(t.Context()))
-			defer r.Close()
-			for _, p := range members {
-				eventually(t, "each knows which registry it is", func() bool { return p.status().GetHeader().GetRevision() > 1 })
+			s.restartTwo()
+			var clients sync.WaitGroup
+			t.Cleanup(clients.Wait)
+			connect := func(readStore registry.StoreReader) {
+				clients.Go(func() {
+					addrs := []string{s.victim.cfg.Listen, s.laggard.cfg.Listen}
+					if r, err := registry.ConnectAsWitness(t.Context(), addrs, keys, "", readStore, nil); err == nil {
+						r.Close()
+					}
+				})
 			}
-			laggard.kill()
-			victim.freeze()
-			putBack := victim.copyDisk()
-			victim.thaw()
-			first(r.Create(t.Context(), "precious", "box"))
-			keeper.kill()
-			victim.kill()
-			putBack()
-			if restarts {
-				r.Close()
+			// A command, and a node that cannot find the store, are no witnesses.
+			connect(nil)
+			connect(storeIn("nowhere"))
+			if reader == "a node" {
+				s.bothSay(t, errUnheard)
+				time.Sleep(2 * patience)
+				connect(storeIn(s.keeper.store()))
 			}
-			victim.start()
-			laggard.start()
-			bothSay := func(objection error) {
-				eventually(t, "both say: "+objection.Error(), func() bool { return victim.log.has(objection) && laggard.log.has(objection) })
+			s.bothSay(t, errMissed)
+			s.keeper.start()
+			s.mustKeepTheWrite(t)
+		})
+	}
+}
+
+// The keeper's port answers, so nobody is missing, but it is slow to vote. The disk is too young for the marks.
+func TestShortLogsDoNotOutvoteAMemberThatIsSlowToStart(t *testing.T) {
+	s := newUnseenSnapshot(t)
+	first(s.client.Create(t.Context(), "later", "box")) // its entry carries the news that the last is committed
+	s.client.Close()
+	s.keeper.kill()
+	marks := must(openMarks(s.keeper.cfg.Dir))
+	check(marks.remove(marksBucket, s.victim.cfg.Name))
+	marks.close()
+
+	cfg := s.keeper.cfg
+	cfg.Keys, cfg.Log = keys, slog.New(slog.DiscardHandler)
+	slow := &Member{cfg: cfg}
+	check(slow.open())
+	s.restartTwo()
+	eventually(t, "one waits for a leader", func() bool { return s.victim.log.has(errBehind) || s.laggard.log.has(errBehind) })
+	slow.release()
+	s.keeper.start()
+	s.mustKeepTheWrite(t)
+}
+
+// Nobody can expose the disk, so the two go on. The keeper has then committed entries whose places they have filled with others.
+func TestAWriteThatOnlyAnAbsentMemberHasIsGivenUpAndReported(t *testing.T) {
+	for name, absence := range map[string]struct{ begin, end func(*process) }{
+		"killed": {(*process).kill, (*process).start},
+		"frozen": {(*process).freeze, (*process).thaw},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newUnseenSnapshot(t)
+			self := actor.Holder{Node: "node", Boot: 1}
+			must(s.client.Join(t.Context(), actor.Node{Holder: self}, leaseTime))
+			rec := first(s.client.Apply(t.Context(), lease.Activate(first(s.client.Get(t.Context(), "older")), self)))
+			first(s.client.Apply(t.Context(), lease.Deliver(rec, actor.Entry{Seq: 1, Epoch: rec.Epoch})))
+			time.Sleep(3 * markEvery) // so the keeper could accuse the victim
+			s.client.Close()
+			victim := s.victim.id()
+			absence.begin(s.keeper)
+			s.restartTwo()
+			laggard := s.laggard.id()
+			r := dial(t, s.laggard.cfg.Listen)
+			for i := range 20 {
+				first(r.Create(t.Context(), actor.ID(fmt.Sprint("a", i)), "box"))
 			}
-			if restarts {
-				bothSay(errUnheard)
+
+			absence.end(s.keeper)
+			eventually(t, "the lost request is counted", func() bool { return first(r.Get(t.Context(), "older")).Rollbacks == 1 })
+			s.mustAgree(t)
+			if s.victim.id() != victim || s.laggard.id() != laggard {
+				t.Error("a member that had gone on was replaced")
 			}
-			answer := make(chan error, 1)
-			go func() {
-				r, err := r, error(nil)
-				if restarts {
-					r, err = connect(t.Context())
-				}
-				if err == nil {
-					defer r.Close()
-					_, _, err = r.Get(t.Context(), "precious")
-				}
-				answer <- err
-			}()
-			bothSay(errMissed)
-			keeper.start()
-			check(<-answer)
-			for _, p := range members {
-				p.id()
+			if n := first(r.Get(t.Context(), "a0")).Rollbacks; n != 0 {
+				t.Errorf("an actor that lost nothing has %d rollbacks", n)
 			}
+			s.victim.kill()
+			first(r.Create(t.Context(), "last", "box"))
 		})
 	}
 }
@@ -331,8 +435,7 @@ func TestAClientRefusesARegistryThatWasPutBack(t *testing.T) {
 	for _, p := range members {
 		p.start()
 	}
-	dir, addrs := t.TempDir(), []string{members[0].cfg.Listen}
-	r := must(registry.Connect(t.Context(), addrs, keys, dir, nil))
+	r := dial(t, members[0].cfg.Listen)
 	for i := range 300 { // far more than elections and repeats add to the log
 		first(r.Create(t.Context(), actor.ID(fmt.Sprint("a", i)), "box"))
 	}
@@ -346,9 +449,4 @@ func TestAClientRefusesARegistryThatWasPutBack(t *testing.T) {
 	if _, _, err := r.Get(t.Context(), "a0"); err != registry.ErrReplaced {
 		t.Errorf("a client that was running got %v", err)
 	}
-	r.Close()
-	if _, err := registry.Connect(t.Context(), addrs, keys, dir, nil); !errors.Is(err, registry.ErrWentBack) {
-		t.Errorf("a client that started again got %v", err)
-	}
-	must(dial(t, addrs[0]).Backup(t.Context(), io.Discard))
 }

@@ -2,7 +2,8 @@
 //
 // A loop looks after the server. It starts it only once the disk has room
 // (space.go) and is known not to have gone back in time (witness.go, clients.go),
-// replaces a member whose disk has (rejoin.go), and keeps its history short (tidy.go).
+// replaces a member whose disk has (rejoin.go) or whose log the others have left behind
+// (absence.go), and keeps its history short (tidy.go).
 package member
 
 import (
@@ -20,6 +21,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/torpor-dev/torpor/internal/registry/seen"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
@@ -35,6 +37,12 @@ type Config struct {
 	PeerAddr   string // the same, as they should dial it; by default, Peers[Name]
 	// Peers has the PeerAddr of every founder, this one too, by name. It is empty in a registry of one.
 	Peers map[string]string
+
+	// ReadStore, if not nil, returns how far the store's catalog says that the log had come. It asks no registry.
+	ReadStore func(context.Context) (seen.Point, error) `json:"-"`
+	// ReportLost, if not nil, is given the keys of writes that this member had, and that the others went on without.
+	// The member serves at addr. A report is repeated until it succeeds.
+	ReportLost func(ctx context.Context, addr string, keys [][]byte) error `json:"-"`
 
 	Keys *trust.Keys
 	Log  *slog.Logger
@@ -189,7 +197,7 @@ func (m *Member) supervise(ctx context.Context) error {
 		switch err := m.serve(ctx); {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case errors.Is(err, errNoSpace), errors.Is(err, errRejoin):
+		case errors.Is(err, errNoSpace), errors.Is(err, errRejoin), errors.Is(err, errAbsent):
 			m.cfg.Log.Warn("the registry member is starting again", "reason", err)
 			sleep(ctx, 200*time.Millisecond)
 		default:

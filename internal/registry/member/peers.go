@@ -31,6 +31,9 @@ type peers struct {
 	mux    *http.ServeMux
 	client *http.Client
 	etcd   atomic.Pointer[attached]
+
+	voting   atomic.Bool // set from when this member decides to start a server until that has stopped
+	absences absences
 }
 
 type attached struct {
@@ -43,21 +46,27 @@ func openPeers(cfg Config) (*peers, error) {
 	if err != nil {
 		return nil, err
 	}
+	p := &peers{cfg: cfg, marks: marks}
+	if err := p.loadAbsences(); err != nil {
+		marks.close()
+		return nil, err
+	}
 	l, err := transport.NewTimeoutListener(cmp.Or(cfg.PeerListen, cfg.PeerAddr), "http", nil, rafthttp.DefaultConnReadTimeout, rafthttp.DefaultConnWriteTimeout)
 	if err != nil {
 		marks.close()
 		return nil, err
 	}
 	bypassProxy(cfg.Peers)
-	p := &peers{cfg: cfg, marks: marks}
 	p.client = &http.Client{Transport: &http.Transport{TLSClientConfig: cfg.Keys.TLS(), IdleConnTimeout: 2 * time.Second, TLSHandshakeTimeout: 2 * time.Second,
 		DialContext: (&net.Dialer{Timeout: 2 * time.Second}).DialContext}}
 	mux := http.NewServeMux()
 	p.mux = mux
 	mux.Handle("POST "+witnessPath, handle(p.witness))
 	mux.Handle("POST "+readmitPath, handle(p.readmit))
+	mux.Handle("POST "+absencePath, handle(p.recordAbsence))
+	mux.Handle("POST "+returnPath, handle(p.dropAbsence))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if etcd := p.etcd.Load(); etcd != nil {
+		if etcd := p.etcd.Load(); etcd != nil && !p.isAbsent(r.Header.Get("X-Server-From")) {
 			etcd.ServeHTTP(w, r)
 		} else {
 			http.Error(w, "this member is not serving yet", http.StatusServiceUnavailable)
@@ -84,7 +93,11 @@ func (p *peers) attach(s *etcdserver.EtcdServer) {
 	p.etcd.Store(&attached{s, etcdhttp.NewPeerHandler(s.Logger(), s)})
 }
 
-func (p *peers) detach() { p.etcd.Store(nil) }
+func (p *peers) detach() {
+	p.etcd.Store(nil)
+	p.cutAbsent(nil)
+	p.voting.Store(false)
+}
 
 func (p *peers) close() {
 	p.server.Close()
@@ -134,11 +147,11 @@ func (p *peers) call(ctx context.Context, addr, path string, timeout time.Durati
 }
 
 // others calls fn for each other member at once, and waits.
-func (p *peers) others(fn func(addr string)) {
+func (p *peers) others(fn func(name, addr string)) {
 	var wg sync.WaitGroup
 	for name, addr := range p.cfg.Peers {
 		if name != p.cfg.Name {
-			wg.Go(func() { fn(addr) })
+			wg.Go(func() { fn(name, addr) })
 		}
 	}
 	wg.Wait()

@@ -17,7 +17,7 @@ import (
 const (
 	readmitPath    = "/torpor/readmit"
 	readmitTimeout = 3 * time.Second
-	// patience is how long a member waits for all the others before a majority will do, and for more clients after the first.
+	// patience is how long a member waits for all the others before a majority will do.
 	patience = 1500 * time.Millisecond
 )
 
@@ -30,12 +30,12 @@ func (m *Member) settle(ctx context.Context, cfg *config.ServerConfig) error {
 	if err != nil {
 		return err
 	}
-	old, err := p.marks.get(condemned)
+	hasLog := wal.Exist(cfg.WALDir())
+	t, err := m.inquire(ctx, mark, hasLog)
 	if err != nil {
 		return err
 	}
-	hasLog := wal.Exist(cfg.WALDir())
-	t, err := m.inquire(ctx, mark, hasLog)
+	old, err := p.marks.get(condemned)
 	if err != nil {
 		return err
 	}
@@ -75,34 +75,56 @@ func (m *Member) settle(ctx context.Context, cfg *config.ServerConfig) error {
 	return err
 }
 
-// inquire returns once the witnesses have exposed this disk, or have all been heard, or those that are missing can be done without.
+// inquire returns once this disk is known to be old, or there is no objection to its member's start.
 func (m *Member) inquire(ctx context.Context, mark uint64, hasLog bool) (testimony, error) {
-	p, next := m.peers, time.Now().Add(patience)
-	complete := func(t testimony) bool { return t.heard == len(m.cfg.Peers) || t.highest > mark }
-	// Only all the others together can say that a member with no log has never had one.
-	if t, err := p.tellUntil(ctx, 0, func(t testimony) bool { return hasLog || complete(t) }); err != nil || complete(t) {
-		return t, err
-	}
-	clients, err := m.hearClients()
+	h, err := m.openHearing()
 	if err != nil {
 		return testimony{}, err
 	}
-	defer clients.Stop()
-	var objection error
-	return p.tellUntil(ctx, 0, func(t testimony) bool {
-		if t.highest > mark || complete(t) && objection == nil {
-			return true
-		}
-		if !p.majority(t) || time.Now().Before(next) {
+	defer h.close()
+	var next time.Time
+	var logged string
+	return m.peers.tellUntil(ctx, 0, func(t testimony) bool {
+		if time.Now().Before(next) {
 			return false
 		}
-		began, last := time.Now(), objection
-		if objection = m.object(ctx, clients, complete(t)); objection != nil && objection != last {
+		began := time.Now()
+		objection := m.weigh(ctx, h, t, mark, hasLog)
+		next = time.Now().Add(min(4*time.Since(began), logTimeout)) // reading a log takes a while
+		if objection != nil && objection != errTooFew && objection.Error() != logged {
+			logged = objection.Error()
 			m.cfg.Log.Warn("this registry member cannot start yet", "reason", objection)
 		}
-		next = time.Now().Add(4 * time.Since(began)) // reading a log takes a while
 		return objection == nil
 	})
+}
+
+// weigh returns why the inquiry must go on, or nil.
+func (m *Member) weigh(ctx context.Context, h *hearing, t testimony, mark uint64, hasLog bool) error {
+	p := m.peers
+	for _, a := range t.absences {
+		if err := m.compare(ctx, a); err != nil {
+			return err
+		}
+	}
+	old, err := p.marks.get(condemned)
+	switch {
+	case err != nil:
+		return err
+	case len(t.absences) > 0: // the next round has them dropped
+		return errTooFew
+	case t.highest > mark:
+		return nil
+	case !p.majority(t):
+		return errTooFew
+	case old != 0:
+		return nil
+	case hasLog:
+		return m.object(ctx, h, t)
+	case p.complete(t): // only all the others together can say that a member with no log has never had one
+		return nil
+	}
+	return errTooFew
 }
 
 func (p *peers) askToRejoin(ctx context.Context) (members []*membership.Member, err error) {
@@ -117,7 +139,8 @@ func (p *peers) askToRejoin(ctx context.Context) (members []*membership.Member, 
 		}
 		if time.Since(warned) > 5*time.Second {
 			warned = time.Now()
-			p.cfg.Log.Warn("waiting for a quorum of the other members; if they are lost too, restore a backup", "error", err)
+			p.cfg.Log.Warn("waiting for a quorum of the other members; if they are lost too, empty every member's folder, "+
+				"start them, and run `torpor registry rebuild`", "error", err)
 		}
 	}
 	return nil, ctx.Err()

@@ -70,9 +70,11 @@ func (m *Member) etcdConfig() config.ServerConfig {
 func (m *Member) serve(ctx context.Context) error {
 	cfg := m.etcdConfig()
 	if m.peers != nil {
+		defer m.peers.detach()
 		if err := m.settle(ctx, &cfg); err != nil {
 			return err
 		}
+		m.peers.voting.Store(true)
 	}
 	s, err := etcdserver.NewServer(cfg)
 	if err != nil && !cfg.NewCluster {
@@ -81,6 +83,7 @@ func (m *Member) serve(ctx context.Context) error {
 		return err
 	}
 	if m.peers != nil {
+		m.peers.cutAbsent(s)
 		// The others must know that this disk has moved on before the member does anything that it could forget.
 		if err := m.peers.announce(ctx); err != nil {
 			s.PauseSending()
@@ -98,9 +101,6 @@ func (m *Member) serve(ctx context.Context) error {
 		wg.Wait()
 		handOver(s)
 		s.HardStop()
-		if m.peers != nil {
-			m.peers.detach()
-		}
 	}()
 	if m.peers != nil {
 		m.peers.attach(s)
@@ -183,6 +183,13 @@ func (m *Member) serveClients(ctx context.Context, s *etcdserver.EtcdServer) err
 	case <-m.serving:
 	default:
 		close(m.serving)
+	}
+	if m.peers != nil {
+		var reporter sync.WaitGroup
+		defer reporter.Wait()
+		reporting, stop := context.WithCancel(ctx)
+		defer stop()
+		reporter.Go(func() { m.keepReportingLost(reporting) })
 	}
 	return server.Serve(l)
 }

@@ -1,11 +1,13 @@
 package member
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,7 +32,13 @@ const (
 // marks holds this member's mark, and the highest that it has heard from each other.
 type marks struct{ db *bolt.DB }
 
-var marksBucket = []byte("marks")
+var (
+	marksBucket = []byte("marks")
+	// These are keyed by the ID of an absence.
+	absencesBucket = []byte("absences") // another member's absence
+	comparedBucket = []byte("compared") // nothing; this member has compared its log with that absence of its own
+	lostBucket     = []byte("lost")     // the keys that it had written beyond that absence, until they are reported
+)
 
 // condemned is set, in place of a member's name, from when the data is known to be old until it has been put aside.
 const condemned = "\x00condemned"
@@ -80,42 +88,103 @@ func (m *marks) raise(name string, to uint64) (uint64, error) {
 	return m.change(name, func(mark uint64) uint64 { return max(mark, to) })
 }
 
+// put returns once the value is synced.
+func (m *marks) put(bucket []byte, key string, value []byte) error {
+	return m.db.Update(func(tx *bolt.Tx) error {
+		b, err := tx.CreateBucketIfNotExists(bucket)
+		if err != nil {
+			return err
+		}
+		return b.Put([]byte(key), value)
+	})
+}
+
+func (m *marks) remove(bucket []byte, key string) error {
+	return m.db.Update(func(tx *bolt.Tx) error {
+		if b := tx.Bucket(bucket); b != nil {
+			return b.Delete([]byte(key))
+		}
+		return nil
+	})
+}
+
+func (m *marks) all(bucket []byte) (map[string][]byte, error) {
+	values := map[string][]byte{}
+	err := m.db.View(func(tx *bolt.Tx) error {
+		b := tx.Bucket(bucket)
+		if b == nil {
+			return nil
+		}
+		return b.ForEach(func(key, value []byte) error {
+			values[string(key)] = bytes.Clone(value)
+			return nil
+		})
+	})
+	return values, err
+}
+
+// has is false if the bucket cannot be read.
+func (m *marks) has(bucket []byte, key string) bool {
+	values, _ := m.all(bucket)
+	_, found := values[key]
+	return found
+}
+
 type claim struct {
 	Name string
 	Mark uint64
 }
 
-// witness notes another member's mark, and returns the highest that it has ever claimed.
-func (p *peers) witness(_ context.Context, c claim) (uint64, error) {
+// statement is what one witness says of a member.
+type statement struct {
+	Highest  uint64 // of the marks that it has ever claimed
+	Absences []absence
+}
+
+// witness notes another member's mark.
+func (p *peers) witness(_ context.Context, c claim) (statement, error) {
 	if p.cfg.Peers[c.Name] == "" || c.Name == p.cfg.Name {
-		return 0, fmt.Errorf("%q is not another member", c.Name)
+		return statement{}, fmt.Errorf("%q is not another member", c.Name)
 	}
-	return p.marks.raise(c.Name, c.Mark)
+	highest, err := p.marks.raise(c.Name, c.Mark)
+	return statement{Highest: highest, Absences: p.absencesOf(c.Name)}, err
 }
 
 // testimony is what the witnesses say of this member.
 type testimony struct {
-	highest uint64
-	heard   int // counting this member
-	err     error
+	highest  uint64
+	heard    []string  // the witnesses' names
+	absences []absence // with which it has yet to compare its log
+	err      error
 }
 
-func (p *peers) majority(t testimony) bool { return t.heard > len(p.cfg.Peers)/2 }
+func (p *peers) majority(t testimony) bool { return len(t.heard)+1 > len(p.cfg.Peers)/2 }
+func (p *peers) complete(t testimony) bool { return len(t.heard)+1 == len(p.cfg.Peers) }
 
 func (p *peers) tell(ctx context.Context, mark uint64) testimony {
 	var mu sync.Mutex
-	t := testimony{heard: 1}
-	p.others(func(addr string) {
-		var highest uint64
-		err := p.call(ctx, addr, witnessPath, witnessTimeout, claim{p.cfg.Name, mark}, &highest)
+	var t testimony
+	p.others(func(name, addr string) {
+		wasAbsent := len(p.absencesOf(name)) > 0
+		var said statement
+		err := p.call(ctx, addr, witnessPath, witnessTimeout, claim{p.cfg.Name, mark}, &said)
+		if err == nil && (wasAbsent || len(p.absencesOf(name)) > 0) {
+			err = fmt.Errorf("%s was absent, and has yet to compare its log", name)
+		}
+		absences := p.uncompared(ctx, addr, said.Absences)
 		mu.Lock()
 		defer mu.Unlock()
+		for _, a := range absences {
+			if !slices.Contains(t.absences, a) {
+				t.absences = append(t.absences, a)
+			}
+		}
 		if err != nil {
 			t.err = err
 			return
 		}
-		t.heard++
-		t.highest = max(t.highest, highest)
+		t.heard = append(t.heard, name)
+		t.highest = max(t.highest, said.Highest)
 	})
 	return t
 }
@@ -143,12 +212,16 @@ func (p *peers) announce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t, err := p.tellUntil(ctx, mark, p.majority)
+	t, err := p.tellUntil(ctx, mark, func(t testimony) bool { return p.majority(t) || len(t.absences) > 0 })
 	return errors.Join(err, p.judge(t, mark))
 }
 
 // judge condemns the data if a witness, perhaps one that was away at the start, knows of a later mark.
+// Any error means that the server must stop.
 func (p *peers) judge(t testimony, mark uint64) error {
+	if len(t.absences) > 0 {
+		return errAbsent
+	}
 	if t.highest <= mark {
 		return nil
 	}
@@ -168,6 +241,7 @@ func (p *peers) keepAnnouncing(ctx context.Context, s *etcdserver.EtcdServer) er
 	defer wg.Wait()
 	var last [2]uint64
 	for sleep(ctx, markEvery) {
+		p.cutAbsent(s)
 		mark, err := p.marks.get(p.cfg.Name)
 		if now := [2]uint64{s.Term(), s.CommittedIndex()}; now != last && err == nil {
 			last = now

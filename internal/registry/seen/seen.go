@@ -3,17 +3,28 @@
 // Each answer says where the log stood. A client remembers the furthest such point, and names
 // it in each call. That takes no calls of its own, and since clients keep trying while there is
 // no quorum, it reaches a member just when that is deciding whether its disk can be trusted.
+//
+// Such a member also needs the word of the store, which outlasts a power cut. It turns a call away with a
+// question, which is a random string. A node then reads the store, and sends the answer with its later calls.
 package seen
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
+	"strings"
 
 	"google.golang.org/grpc/metadata"
 )
 
 // Key is the name of a Point in a call's metadata, and in its answer's trailer.
 const Key = "torpor-seen"
+
+// QuestionKey is the name of a member's question in a trailer. AnswerKey is that of the answer in a call's metadata.
+const (
+	QuestionKey = "torpor-question"
+	AnswerKey   = "torpor-answer"
+)
 
 // IdentityKey is the registry's key whose value is random, and new after a restore.
 const IdentityKey = "i"
@@ -47,6 +58,27 @@ func In(md metadata.MD) Point {
 		return Parse(values[0])
 	}
 	return Point{}
+}
+
+// Answer returns the answer to a question, from a client that has since found p in the store.
+func Answer(question string, p Point) string { return question + " " + p.String() }
+
+// AnswerIn returns the Point with which some metadata answers a question, or the zero Point.
+func AnswerIn(md metadata.MD, question string) Point {
+	for _, answer := range md[AnswerKey] {
+		if text, ok := strings.CutPrefix(answer, question+" "); ok {
+			return Parse(text)
+		}
+	}
+	return Point{}
+}
+
+// IsZero reports whether p names no place in a log.
+func (p Point) IsZero() bool { return p.Index == 0 }
+
+// Compare orders the ends of logs as an election does.
+func (p Point) Compare(q Point) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
 }
 
 // Reaches reports whether a log that ends at p can hold the entry at q.

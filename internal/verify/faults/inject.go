@@ -45,6 +45,8 @@ type Injector struct {
 	Log     *slog.Logger
 
 	busy string // the canary's node
+
+	logSizes map[string]int64 // by process; see noteLogs
 }
 
 // harm is something that can be done to a process, and undone.

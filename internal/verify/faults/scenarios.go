@@ -73,6 +73,8 @@ var Scenarios = []Scenario{
 	{Name: "old-disk", About: "a store server, a registry member and a node return with earlier copies of their disks", rounds: []round{
 		hit(0, copyDisk, store1, registry1, node1).on("node-1"), hit(long, nothing), hit(time.Second, oldDisk, store1, registry1, node1).on("node-1")},
 		after: mended},
+	{Name: "old-member", About: "a member lags, the power fails, and another returns from a snapshot before the third is up",
+		rounds: []round{oldMember()}, after: mended},
 	{Name: "rot", About: "flip bits in a store server's packs, and in a node's cache", rounds: []round{
 		hit(brief, nothing), hit(long, rot, store1), hit(long, rot, busyNode)}, after: mended},
 	{Name: "full-disk", About: "the disk of a store server fills up, and then that of a node", smallDisks: []string{"store-1", "node-1"}, rounds: []round{

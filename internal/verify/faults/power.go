@@ -1,0 +1,81 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/history"
+)
+
+// oldMember is one round. Member 3 lags, a snapshot is taken of member 2, and later the power fails everywhere.
+// Member 2 returns on that snapshot, beside 3, and the nodes return with empty disks. Member 1 is the last to return.
+func oldMember() round {
+	registry2, registry3 := named("registry-2"), named("registry-3")
+	return round{length: time.Second, outage: true, blows: []blow{
+		{kill, registry3},
+		{snapshot, registry2},
+		{powerOff, registry1},
+		{oldDisk, registry2},
+		{kill, allBut(0, cluster.RoleStore)},
+		{wipe, allBut(0, cluster.RoleNode)},
+		{returnLast, registry1},
+	}}
+}
+
+// snapshot takes the copy that oldDisk later puts back, from a process that goes on running. The load then outdates it.
+var snapshot = harm{kind: "snapshot", do: func(ctx context.Context, _ *Injector, p cluster.Process) error {
+	if err := p.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	err := run(exec.Command("cp", "--archive", "--sparse=always", p.Dir, p.Dir+".old"))
+	err = errors.Join(err, p.Signal(syscall.SIGCONT))
+	sleep(ctx, brief)
+	return err
+}}
+
+// powerOff leaves it to returnLast to start the member again.
+var powerOff = harm{kind: "power-off", do: stop(syscall.SIGKILL)}
+
+// returnLast starts a member only once each of the others has said that it cannot go on without it.
+var returnLast = harm{kind: "return-last", do: noteLogs, undo: func(ctx context.Context, in *Injector, p cluster.Process) error {
+	var err error
+	for _, other := range in.Cluster.Info().Role(cluster.RoleRegistry) {
+		if other.Name != p.Name {
+			err = errors.Join(err, in.awaitLog(ctx, other, "start the missing member"))
+		}
+	}
+	return errors.Join(err, restart(ctx, in, p))
+}}
+
+// noteLogs has awaitLog pass over what the members have logged so far.
+func noteLogs(_ context.Context, in *Injector, _ cluster.Process) error {
+	in.logSizes = map[string]int64{}
+	for _, p := range in.Cluster.Info().Role(cluster.RoleRegistry) {
+		info, err := os.Stat(p.Log())
+		if err != nil {
+			return err
+		}
+		in.logSizes[p.Name] = info.Size()
+	}
+	return nil
+}
+
+func (in *Injector) awaitLog(ctx context.Context, p cluster.Process, text string) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for ctx.Err() == nil {
+		log, err := os.ReadFile(p.Log())
+		if err != nil || strings.Contains(string(log[in.logSizes[p.Name]:]), text) {
+			return err
+		}
+		sleep(ctx, 100*time.Millisecond)
+	}
+	return fmt.Errorf("%w: %s never logged %q", history.ErrRecovery, p.Name, text)
+}

@@ -1,0 +1,136 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/daemon"
+)
+
+// Member 3 lags, and the power fails everywhere. Member 2 returns from a snapshot, beside 3, before 1 is up.
+// No member that is up and no node remembers the last durable write. Only the store does.
+func TestAnOldMemberAndALaggardWaitForTheThird(t *testing.T) {
+	t.Parallel()
+	// Each of these leaves only one role able to find the store.
+	for name, forget := range map[string]func(*testing.T, *rig){
+		"members read the store": func(t *testing.T, r *rig) {
+			for _, p := range r.Info().Role(cluster.RoleNode) {
+				check(t, daemon.Clean(p.Dir))
+				check(t, os.RemoveAll(p.Dir))
+			}
+		},
+		"nodes read the store": func(t *testing.T, r *rig) {
+			for _, p := range r.Info().Role(cluster.RoleRegistry) {
+				check(t, os.Remove(filepath.Join(p.Dir, "store-servers.json")))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := ownRig(t, cluster.Options{Nodes: 3, Workers: 1, Args: []string{"--node-memory", "1GiB"}})
+			members := r.Info().Role(cluster.RoleRegistry)
+			keeper, victim, laggard := members[0], members[1], members[2]
+			a := r.actor(t, probe)
+			a.call("/first", "Torpor-Durable: true").ok()
+
+			check(t, laggard.Signal(syscall.SIGKILL))
+			check(t, victim.Signal(syscall.SIGSTOP))
+			snapshot := filepath.Join(tempDir(t), "snapshot")
+			check(t, exec.Command("cp", "--archive", "--sparse=always", victim.Dir, snapshot).Run())
+			check(t, victim.Signal(syscall.SIGCONT))
+			before := a.call("/second", "Torpor-Durable: true").ok()
+			a.pause(client.DropNothing)
+
+			r.cutPower(t)
+			check(t, os.RemoveAll(victim.Dir))
+			check(t, os.Rename(snapshot, victim.Dir))
+			forget(t, r)
+			r.restartAllBut(t, keeper)
+			eventually(t, func() error {
+				if r.Client(0).Healthy(t.Context()) == nil {
+					a.connect()
+					after := a.call("/log").ok()
+					t.Fatalf("the cluster serves without the only good copy: %v, with %d rollbacks", after, after.rollbacks())
+				}
+				return errors.Join(logged(victim, "torpor registry rebuild"), logged(laggard, "torpor registry rebuild"))
+			})
+
+			check(t, r.Restart(keeper.Name))
+			mustBeWhole := func() {
+				t.Helper()
+				r.awaitNodes(t)
+				a.connect()
+				a.noted("first second")
+				equal(t, "rollbacks", a.status().Rollbacks, before.rollbacks())
+				a.pause(client.DropNothing)
+			}
+			mustBeWhole()
+			r.awaitReady(t)
+
+			// The same power cut with sound disks must not stop the two. That also shows that they have caught up.
+			r.cutPower(t)
+			forget(t, r)
+			r.restartAllBut(t, keeper)
+			mustBeWhole()
+			check(t, r.Restart(keeper.Name))
+			r.awaitReady(t)
+		})
+	}
+}
+
+// cutPower kills every process.
+func (r *rig) cutPower(t *testing.T) {
+	t.Helper()
+	for _, p := range r.Info().Processes {
+		if err := p.Signal(syscall.SIGKILL); !errors.Is(err, os.ErrProcessDone) {
+			check(t, err)
+		}
+	}
+	for _, p := range r.Info().Processes {
+		check(t, p.Wait(t.Context()))
+	}
+}
+
+func (r *rig) restartAllBut(t *testing.T, absent cluster.Process) {
+	t.Helper()
+	for _, p := range r.Info().Processes {
+		if p.Name != absent.Name {
+			check(t, r.Restart(p.Name))
+		}
+	}
+}
+
+func (r *rig) awaitNodes(t *testing.T) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	for _, p := range r.Info().Role(cluster.RoleNode) {
+		check(t, r.Ready(ctx, p.Name))
+	}
+}
+
+// awaitReady returns once every process serves, and every member votes.
+func (r *rig) awaitReady(t *testing.T) {
+	t.Helper()
+	eventually(t, func() error {
+		_, err := r.torpor(t, "ready")
+		return err
+	})
+}
+
+func logged(p cluster.Process, text string) error {
+	log, err := os.ReadFile(p.Log())
+	if err == nil && !strings.Contains(string(log), text) {
+		err = fmt.Errorf("%s has not logged %q", p.Name, text)
+	}
+	return err
+}
