@@ -1,5 +1,5 @@
 # CPython's tests and stress-ng, in an actor that sleeps every second. See test/suites.
-SUITES_PACKAGES := bubblewrap,gcc,iproute2,libc6-dev,libpython3.11-testsuite,netbase,procps,python3,python3-venv,strace,stress-ng,tzdata
+SUITES_PACKAGES := bubblewrap,gcc,iproute2,iptables,libc6-dev,libpython3.11-testsuite,mount,netbase,procps,python3,python3-venv,strace,stress-ng,tzdata
 
 build/suites.tar:
 	@$(call need,mmdebstrap,mmdebstrap)

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"regexp"
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
@@ -11,11 +12,10 @@ var kernelStories = guest{name: "kernel", script: testdata("kernel.py")}
 // Each story is a function of testdata/kernel.py. third_party/gvisor/README.md says which story needs which patch.
 func TestKernelStories(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{
-		"ip_fragments", // first, because it is long and idle
-		"unshare_command", "lone_listener", "nested_networks", "networks_with_no_process", "dead_networks", "veth_and_bridge",
-		"retransmission",
-	} {
+	script, err := kernelStories.script()
+	check(t, err)
+	for _, match := range regexp.MustCompile(`(?m)^def story_(\w+)`).FindAllStringSubmatch(string(script), -1) {
+		name := match[1]
 		t.Run(name+"/running_on", func(t *testing.T) {
 			t.Parallel()
 			one.get(t).actor(t, kernelStories).tell(name, func(*actor) {})

@@ -1,7 +1,7 @@
 """Stories about what the guest's kernel holds: namespaces, sockets, and the like.
 
-A story is a generator. POST /NAME runs it up to its next yield, and the test then puts the actor to sleep.
-`kernel.py NAME` tells one with no sandbox, to show that it asks only for what Linux does.
+A story is a generator called story_NAME. POST /NAME runs it up to its next yield, and the test then puts the actor to sleep.
+`kernel.py story_NAME` tells one with no sandbox, to show that it asks only for what Linux does.
 """
 import contextlib
 import ctypes
@@ -9,18 +9,22 @@ import errno
 import fcntl
 import hashlib
 import http.server
+import mmap
 import os
 import select
+import signal
 import socket
 import struct
 import subprocess
 import sys
+import threading
 import time
 import traceback
 
 libc = ctypes.CDLL(None, use_errno=True)
-CLONE_NEWNS, CLONE_NEWUSER, CLONE_NEWNET = 0x20000, 0x10000000, 0x40000000
-MS_BIND = 0x1000
+CLONE_NEWNS, CLONE_NEWUTS, CLONE_NEWIPC = 0x20000, 0x4000000, 0x8000000
+CLONE_NEWUSER, CLONE_NEWPID, CLONE_NEWNET = 0x10000000, 0x20000000, 0x40000000
+MS_RDONLY, MS_REMOUNT, MS_BIND, MS_REC, MNT_DETACH = 1, 0x20, 0x1000, 0x4000, 2
 PATIENCE = 60  # seconds; it only ends a wait that would never end
 socket.setdefaulttimeout(PATIENCE)
 
@@ -74,6 +78,34 @@ def enter_user_namespace():
     write("/proc/self/setgroups", "deny")
     write("/proc/self/uid_map", "0 0 1")
     write("/proc/self/gid_map", "0 0 1")
+
+
+def mount(source, target, kind="", flags=0, options=""):
+    checked(libc.mount(source.encode(), target.encode(), kind.encode(), ctypes.c_ulong(flags), options.encode()))
+
+
+def make_folders(*paths):
+    for path in paths:
+        os.makedirs(path)
+
+
+def syscall(number, *args):
+    """Makes a call that libc has no function for, by its number on x86-64."""
+    return checked(libc.syscall(number, *(ctypes.c_long(a) if isinstance(a, int) else a for a in args)))
+
+
+def fork(function):
+    """Runs function in a child, which exits with status 0 if that returns."""
+    pid = os.fork()
+    if pid == 0:
+        try:
+            function()
+            os._exit(0)
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(1)
+    return pid
 
 
 def set_up(name):
@@ -186,9 +218,10 @@ def loopback_traffic():
     return [Traffic(host) for host in ("127.0.0.1", "127.0.0.9", "::1")]
 
 
-def unshare_command():
+def story_unshare_command():
     """Debian's own unshare, as a coding agent's sandbox runs it."""
-    child = subprocess.Popen(["unshare", "-rn", sys.executable, __file__, "loopback_on_request"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    command = ["unshare", "-rn", sys.executable, __file__, "child_loopback"]
+    child = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     for _ in range(3):
         os.write(child.stdin.fileno(), b"\n")
         equal(child.stdout.readline(), b"ok\n")
@@ -198,7 +231,7 @@ def unshare_command():
     yield
 
 
-def loopback_on_request():
+def child_loopback():
     set_up("lo")
     traffic = loopback_traffic()
     for _ in sys.stdin:
@@ -208,7 +241,7 @@ def loopback_on_request():
         yield
 
 
-def lone_listener():
+def story_lone_listener():
     enter_user_namespace()
     enter_network_namespace()
     listener = socket.create_server(("127.0.0.1", 8080))  # the root namespace has its own listener on that port
@@ -218,7 +251,7 @@ def lone_listener():
     equal(listener.accept()[0].recv(1), b"!")
 
 
-def nested_networks():
+def story_nested_networks():
     """Each namespace is made after a restore, inside the one before. Only their sockets keep the older ones alive."""
     traffic = []
     for _ in range(3):
@@ -230,7 +263,7 @@ def nested_networks():
             t.check()
 
 
-def networks_with_no_process():
+def story_networks_with_no_process():
     """One namespace is kept alive by a descriptor, and one by a bind mount. They keep their addresses, and a loopback stays down."""
     enter_user_namespace()
     enter_network_namespace()
@@ -239,7 +272,7 @@ def networks_with_no_process():
     enter_network_namespace()
     add_address("lo", "10.2.2.2", 32)
     write("/tmp/network", "")
-    checked(libc.mount(b"/proc/thread-self/ns/net", b"/tmp/network", None, MS_BIND, None))
+    mount("/proc/thread-self/ns/net", "/tmp/network", flags=MS_BIND)
     checked(libc.unshare(CLONE_NEWNET))
     yield
     with fails(errno.ENETUNREACH):
@@ -253,7 +286,7 @@ def networks_with_no_process():
         t.check()
 
 
-def dead_networks():
+def story_dead_networks():
     """Namespaces end with connections in TIME-WAIT and with bytes unsent, both before a sleep and after one."""
     enter_user_namespace()
     for _ in range(3):
@@ -271,7 +304,7 @@ def dead_networks():
         last.check()
 
 
-def veth_and_bridge():
+def story_veth_and_bridge():
     """Two namespaces are joined by veth pairs, through a bridge in a third."""
     enter_user_namespace()
     networks = []
@@ -319,7 +352,7 @@ def joined_networks():
     return first, second
 
 
-def retransmission():
+def story_retransmission():
     """A segment that was lost just before a sleep is sent again after it."""
     first, second = joined_networks()
     listener = socket.create_server(("10.0.0.2", 0))
@@ -339,7 +372,7 @@ def retransmission():
     equal(receive(server, 5), b"again")
 
 
-def ip_fragments():
+def story_ip_fragments():
     """A datagram that comes in fragments starts a timer of 30 s, and the sentry must survive its end."""
     first, _ = joined_networks()
     yield
@@ -347,12 +380,411 @@ def ip_fragments():
     time.sleep(31)
 
 
+def story_cpuid_loop():
+    """Processes that run nothing but CPUID, which the sentry emulates, can be stopped for a save."""
+    code = mmap.mmap(-1, 4096, prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
+    code.write(bytes.fromhex("31c0 0fa2 ebfa"))  # again: xor eax, eax; cpuid; jmp again
+    loop = ctypes.CFUNCTYPE(None)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+    children = [fork(loop) for _ in range(2)]
+    for _ in range(8):
+        time.sleep(0.05)
+        yield
+    for pid in children:
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)
+
+
+def story_pivot_root():
+    """A root of its own, as bubblewrap makes one, with its own host name."""
+    enter_user_namespace()
+    checked(libc.unshare(CLONE_NEWUTS))
+    socket.sethostname("inner")
+    make_folders("/tmp/root", "/tmp/work")
+    write("/tmp/secret", "hidden")
+    mount("tmpfs", "/tmp/root", "tmpfs")
+    os.chdir("/tmp/root")
+    make_folders("usr", "work", "proc", "old")
+    os.symlink("usr/lib", "lib")
+    os.symlink("usr/lib64", "lib64")
+    write("file", "")
+    for source, target in ("/usr", "usr"), ("/tmp/work", "work"), ("/proc", "proc"), ("/tmp/secret", "file"):
+        mount(source, target, flags=MS_BIND | MS_REC)
+    mount("", "usr", flags=MS_BIND | MS_REMOUNT | MS_RDONLY)
+    syscall(155, b".", b"old")  # pivot_root
+    checked(libc.umount2(b"/old", MNT_DETACH))
+    mounts = read("/proc/self/mountinfo")
+    for i in range(2):
+        write(f"/work/{i}", "kept")
+        yield
+        equal(read("/proc/self/mountinfo"), mounts)
+        equal(subprocess.check_output(["/usr/bin/cat", "/file", f"/work/{i}"]), b"hiddenkept")
+        equal(socket.gethostname(), "inner")
+        with fails(errno.EROFS):
+            write("/usr/new", "")
+
+
+def story_mounts_with_no_name():
+    """Mounts are in use after they are detached, and after their sources are deleted, replaced or renamed."""
+    enter_user_namespace()
+    os.chdir("/tmp")
+    make_folders("detached", "source", "bound", "gone", "bound-gone", "moved", "bound-moved")
+    mount("tmpfs", "detached", "tmpfs")
+    for source, target in ("source", "bound"), ("gone", "bound-gone"), ("moved", "bound-moved"):
+        mount(source, target, flags=MS_BIND)
+    write("config", "old")
+    write("bound-config", "")
+    mount("config", "bound-config", flags=MS_BIND)
+    files = [open(f"{folder}/file", "w+b", buffering=0) for folder in ("detached", "bound")]
+    for f in files:
+        f.write(b"kept")
+    for folder in b"detached", b"bound":
+        checked(libc.umount2(folder, MNT_DETACH))
+    os.rmdir("gone")
+    os.rename("moved", "moved-on")
+    write("new", "new")
+    os.rename("new", "config")
+    for i in range(2):
+        yield
+        equal([os.pread(f.fileno(), 9, 0) for f in files], [b"kept", b"kept"])
+        equal((read("config"), read("bound-config")), ("new", "old"))
+        write(f"bound-moved/{i}", "seen")
+        equal(read(f"moved-on/{i}"), "seen")
+
+
+def overlay(upper):
+    os.chdir("/tmp")
+    make_folders("lower/folder", f"{upper}/upper", f"{upper}/work", "merged")
+    for name in "kept", "changed", "deleted", "in-use":
+        write(f"lower/{name}", name)
+    mount("overlay", "merged", "overlay", options=f"lowerdir=/tmp/lower,upperdir={upper}/upper,workdir={upper}/work,userxattr")
+    os.chdir("merged")
+    write("changed", "new")
+    os.unlink("deleted")
+    files = [open("in-use", "r+b"), open("nameless", "w+b")]
+    os.pwrite(files[1].fileno(), b"nameless", 0)
+    maps = [mmap.mmap(f.fileno(), 0) for f in files]
+    os.unlink("in-use")
+    os.unlink("nameless")
+    inode = os.stat("changed").st_ino
+    for _ in range(2):
+        yield
+        equal(sorted(os.listdir()), ["changed", "folder", "kept"])
+        equal((read("kept"), read("changed"), os.stat("changed").st_ino), ("kept", "new", inode))
+        equal([m[:] for m in maps], [b"in-use", b"nameless"])
+
+
+def story_overlay_on_tmpfs():
+    enter_user_namespace()
+    make_folders("/tmp/ram")
+    mount("tmpfs", "/tmp/ram", "tmpfs")
+    yield from overlay("/tmp/ram")
+
+
+def story_overlay_on_volume():
+    enter_user_namespace()
+    yield from overlay("/tmp/disk")
+
+
+def story_pid_namespace():
+    """Debian's unshare, with every kind of namespace. The shell in it is pid 1, and pids go on from where they were."""
+    command = "unshare -r --pid --fork --mount-proc --ipc --uts --net sh -c".split() + ["while read x; do sh -c 'echo $PPID $$'; done"]
+    child = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    for pid in 2, 3, 4:
+        os.write(child.stdin.fileno(), b"\n")
+        equal(child.stdout.readline(), b"1 %d\n" % pid)
+        yield
+
+
+SYS_GETPPID = 110
+
+
+def filter_getppid(action):
+    """Installs a seccomp filter that answers getppid with an action, and allows all else."""
+    load_number, jump_if_equal, give, allow = 0x20, 0x15, 0x06, 0x7FFF0000
+    program = [(load_number, 0, 0, 0), (jump_if_equal, 0, 1, SYS_GETPPID), (give, 0, 0, action), (give, 0, 0, allow)]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *line) for line in program))
+    syscall(157, 38, 1, 0, 0, 0)  # prctl(PR_SET_NO_NEW_PRIVS)
+    syscall(317, 1, 0, struct.pack("HP", len(program), ctypes.addressof(code)))  # seccomp(SECCOMP_SET_MODE_FILTER)
+
+
+def story_seccomp():
+    seccomp_ret_errno = 0x50000
+    filter_getppid(seccomp_ret_errno | errno.EXDEV)
+    yield
+    with fails(errno.EXDEV):
+        syscall(SYS_GETPPID)
+
+
+PTRACE_TRACEME, PTRACE_CONT, PTRACE_SYSCALL, PTRACE_SETOPTIONS = 0, 7, 24, 0x4200
+
+
+def story_ptrace():
+    """A traced child sleeps in each kind of stop, as under strace --seccomp-bpf or proot."""
+    def traced():
+        syscall(101, PTRACE_TRACEME, 0, 0, 0)
+        seccomp_ret_trace = 0x7FF00000
+        filter_getppid(seccomp_ret_trace)
+        signal.raise_signal(signal.SIGSTOP)
+        os.getppid()
+        os.execv("/bin/true", ["true"])
+
+    pid = fork(traced)
+    equal(os.WSTOPSIG(os.waitpid(pid, 0)[1]), signal.SIGSTOP)
+    yield
+    trace_syscalls, trace_exec, trace_exit, trace_seccomp = 0x1, 0x10, 0x40, 0x80
+    syscall(101, PTRACE_SETOPTIONS, pid, 0, trace_syscalls | trace_exec | trace_exit | trace_seccomp)
+    # The stops are: seccomp, the end of that call, the start of the next, exec, and exit.
+    for request, event in (PTRACE_CONT, 7), (PTRACE_SYSCALL, 0), (PTRACE_SYSCALL, 0), (PTRACE_CONT, 4), (PTRACE_CONT, 6):
+        syscall(101, request, pid, 0, 0)
+        equal(os.waitpid(pid, 0)[1] >> 16, event)
+        yield
+    syscall(101, PTRACE_CONT, pid, 0, 0)
+    equal(os.waitpid(pid, 0)[1], 0)
+
+
+def readable(fd):
+    return bool(select.select([fd], [], [], PATIENCE)[0])
+
+
+def story_descriptors():
+    """Descriptors that are not files: of a process, memory, a timer, events and signals. And files of /proc, one of a dead process."""
+    child = subprocess.Popen(["sleep", "1000"])
+    pidfd = os.pidfd_open(child.pid)
+    status = open(f"/proc/{child.pid}/status", "rb", buffering=0)
+    equal(status.read(5), b"Name:")
+    memory = os.open("/proc/self/mem", os.O_RDONLY)
+    memfd = os.memfd_create("sealed", os.MFD_ALLOW_SEALING)
+    os.write(memfd, b"sealed")
+    fcntl.fcntl(memfd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE)
+    timer = checked(libc.timerfd_create(time.CLOCK_MONOTONIC, 0))
+    checked(libc.timerfd_settime(timer, 0, struct.pack("4q", 0, 50_000_000, 0, 50_000_000), None))
+    events = os.eventfd(7)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    signals = checked(libc.signalfd(-1, struct.pack("Q120x", 1 << signal.SIGUSR1 - 1), 0))
+    signal.raise_signal(signal.SIGUSR1)
+    epoll = select.epoll()
+    epoll.register(pidfd, select.EPOLLIN)
+    yield
+    equal(status.read(6), b"\tsleep")
+    text = ctypes.create_string_buffer(b"text")
+    equal(os.pread(memory, 4, ctypes.addressof(text)), b"text")
+    equal(os.pread(memfd, 9, 0), b"sealed")
+    with fails(errno.EPERM):
+        os.write(memfd, b"x")
+    for _ in range(2):
+        assert readable(timer) and os.read(timer, 8)
+    equal(os.eventfd_read(events), 7)
+    equal(os.read(signals, 128)[0], signal.SIGUSR1)
+    signal.pidfd_send_signal(pidfd, signal.SIGKILL)
+    equal([fd for fd, _ in epoll.poll(PATIENCE)], [pidfd])
+    child.wait()
+    yield
+    with fails(errno.ESRCH):
+        signal.pidfd_send_signal(pidfd, signal.SIGKILL)
+
+
+def story_ipc():
+    """System V's memory, semaphores and messages, and a POSIX queue, in an IPC namespace of their own."""
+    enter_user_namespace()
+    checked(libc.unshare(CLONE_NEWIPC))
+    create, remove, get_value = 0o1600, 0, 12
+    libc.shmat.restype = ctypes.c_void_p
+    segment = checked(libc.shmget(1, 4096, create))
+    address = libc.shmat(segment, None, 0)
+    ctypes.memmove(address, b"shared", 6)
+    checked(libc.shmctl(segment, remove, None))
+    semaphore = checked(libc.semget(1, 1, create))
+    checked(libc.semop(semaphore, struct.pack("Hhh", 0, 3, 0), 1))
+    messages = checked(libc.msgget(1, create))
+    checked(libc.msgsnd(messages, struct.pack("q5s", 1, b"hello"), 5, 0))
+    queue = checked(libc.mq_open(b"/queue", os.O_CREAT | os.O_RDWR, 0o600, None))
+    yield
+    equal(ctypes.string_at(address, 6), b"shared")
+    equal(libc.semctl(libc.semget(1, 0, 0), 0, get_value), 3)
+    message = ctypes.create_string_buffer(13)
+    checked(libc.msgrcv(libc.msgget(1, 0), message, 5, ctypes.c_long(0), 0))
+    equal(message.raw[8:], b"hello")
+    checked(libc.mq_unlink(b"/queue"))
+    yield
+    os.close(queue)
+
+
+def story_descriptors_in_flight():
+    """Descriptors that only a unix socket's queue holds: a deleted file, a pipe, a listener in a namespace of its own, and that socket."""
+    enter_user_namespace()
+    enter_network_namespace()
+    listener = socket.create_server(("127.0.0.1", 80))
+    enter_network_namespace()
+    receiver = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    receiver.bind("\0abstract")
+    sender = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    sender.connect("\0abstract")
+    write("/tmp/gone", "file")
+    fds = [os.open("/tmp/gone", os.O_RDONLY), *os.pipe(), listener.detach(), os.dup(receiver.fileno())]
+    os.unlink("/tmp/gone")
+    os.write(fds[2], b"pipe")
+    socket.send_fds(sender, [b"!"], fds)
+    for fd in fds:
+        os.close(fd)
+    yield
+    fds = socket.recv_fds(receiver, 1, 5)[1]
+    equal((os.read(fds[0], 9), os.read(fds[1], 9)), (b"file", b"pipe"))
+    equal(socket.socket(fileno=fds[3]).getsockname(), ("127.0.0.1", 80))
+    sender.connect("\0abstract")
+    sender.send(b"found")
+    equal(receiver.recv(9), b"found")
+
+
+def story_raw_sockets():
+    """Sockets that only the owner of a network namespace may have, with packets waiting in them."""
+    enter_user_namespace()
+    enter_network_namespace()
+    raw = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP)
+    ipv4 = 0x800
+    packets = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ipv4))
+    packets.bind(("lo", ipv4))
+    rtmgrp_ipv4_ifaddr = 0x10
+    changes = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW)
+    changes.bind((0, rtmgrp_ipv4_ifaddr))
+    udp = socket.socket(type=socket.SOCK_DGRAM)
+    udp.bind(("127.0.0.1", 0))
+    for i in range(2):
+        udp.sendto(b"round %d" % i, udp.getsockname())
+        add_address("lo", f"10.0.0.{i + 1}", 32)
+        yield
+        for s in raw, packets:
+            while not s.recv(99).endswith(b"round %d" % i):
+                pass
+        assert bytes([10, 0, 0, i + 1]) in changes.recv(4096)
+
+
+def story_blocked_calls():
+    """Calls that wait through a sleep end as if there had been none: with no EINTR, and with all their bytes moved."""
+    size = 8 << 20
+    buffer = ctypes.create_string_buffer(size)
+    long_time = struct.pack("qq", 1000, 0)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    calls = {}  # by name: the call, what ends its wait, and what it must return
+
+    def drain(fd):
+        left = size
+        while left and readable(fd):
+            left -= len(os.read(fd, 1 << 20))
+
+    events = os.eventfd(0)
+    epoll = select.epoll()
+    epoll.register(events, select.EPOLLIN)
+    calls["epoll_wait"] = lambda: libc.epoll_wait(epoll.fileno(), buffer, 1, 1000_000), lambda: os.eventfd_write(events, 1), 1
+    calls["poll"] = lambda: libc.poll(struct.pack("ihh", events, 1, 0), 1, 1000_000), lambda: None, 1
+    usr1 = struct.pack("Q120x", 1 << signal.SIGUSR1 - 1)
+    calls["sigtimedwait"] = lambda: libc.sigtimedwait(usr1, None, long_time), lambda: os.kill(os.getpid(), signal.SIGUSR1), signal.SIGUSR1
+    semaphore = checked(libc.semget(0, 1, 0o600))
+    calls["semop"] = (lambda: libc.semop(semaphore, struct.pack("Hhh", 0, -1, 0), 1),
+                      lambda: libc.semop(semaphore, struct.pack("Hhh", 0, 1, 0), 1), 0)
+    messages = checked(libc.msgget(0, 0o600))
+    calls["msgrcv"] = (lambda: libc.msgrcv(messages, buffer, 1, ctypes.c_long(0), 0),
+                       lambda: libc.msgsnd(messages, struct.pack("qb", 1, 1), 1, 0), 1)
+    socket.setdefaulttimeout(None)
+    a, b = socket.socketpair()
+    a.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, long_time)
+    calls["recv with a timeout"] = lambda: libc.recv(a.fileno(), buffer, 1, 0), lambda: b.send(b"x"), 1
+    c, d = socket.socketpair()
+    d.send(b"x")
+    calls["recv with MSG_WAITALL"] = lambda: libc.recv(c.fileno(), buffer, 2, socket.MSG_WAITALL), lambda: d.send(b"x"), 2
+    r, w = os.pipe()
+    calls["write to a pipe"] = lambda: libc.write(w, buffer, size), lambda: drain(r), size
+    e, f = socket.socketpair()
+    calls["send"] = lambda: libc.send(e.fileno(), buffer, size, 0), lambda: drain(f.fileno()), size
+    listener = socket.create_server(("127.0.0.1", 0))
+    calls["accept"] = lambda: libc.accept(listener.fileno(), None, None) > 0, lambda: socket.create_connection(listener.getsockname()), True
+    locked = [open("/tmp/lock", "w") for _ in range(2)]
+    fcntl.flock(locked[0], fcntl.LOCK_EX)
+    calls["flock"] = lambda: libc.flock(locked[1].fileno(), fcntl.LOCK_EX), locked[0].close, 0
+
+    results = {}
+
+    def wait(name):
+        result = calls[name][0]()
+        results[name] = errno.errorcode[ctypes.get_errno()] if result == -1 else result
+
+    threads = [threading.Thread(target=wait, args=[name], daemon=True) for name in calls]
+    for thread in threads:
+        thread.start()
+    time.sleep(0.5)
+    yield
+    for _, release, _ in calls.values():
+        release()
+    for thread in threads:
+        thread.join(PATIENCE)
+    equal({name: results.get(name) for name, (_, _, want) in calls.items() if results.get(name) != want}, {})
+
+
+def story_long_write():
+    """With -u, Python drops what a short write leaves over. Its pipe is read a little between sleeps."""
+    text = blob("text", 200_000).hex()
+    write("/tmp/text", text)
+    child = subprocess.Popen([sys.executable, "-u", "-c", "print(open('/tmp/text').read(), end='')"], stdout=subprocess.PIPE)
+    got = b""
+    for _ in range(3):
+        got += os.read(child.stdout.fileno(), 50_000)
+        time.sleep(0.1)
+        yield
+    got += child.stdout.read()
+    equal(len(got), len(text))
+    equal(got.decode(), text)
+
+
+def story_socket_timeout():
+    """A timeout ends, though the guest is saved more often than that."""
+    socket.setdefaulttimeout(None)
+    silent, peer = socket.socketpair()
+    silent.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("qq", 3, 0))
+    waiter = threading.Thread(target=libc.recv, args=[silent.fileno(), ctypes.create_string_buffer(1), 1, 0], daemon=True)
+    waiter.start()
+    for _ in range(20):
+        waiter.join(0.5)
+        if not waiter.is_alive():
+            return
+        yield
+    raise AssertionError("a timeout of 3 s has not ended in 10 s")
+
+
+def story_signal_after_sleep():
+    """A real signal still ends a call that has waited through a sleep, with what it would have returned."""
+    signal.signal(signal.SIGUSR1, lambda *_: None)
+    _, pipe = os.pipe()
+    epoll = select.epoll()
+    results = {}
+
+    def write_too_much():
+        results["write"] = libc.write(pipe, bytes(1 << 20), 1 << 20)
+
+    def wait_with_other_mask():
+        signal.pthread_sigmask(signal.SIG_SETMASK, [signal.SIGUSR1])
+        libc.epoll_pwait(epoll.fileno(), ctypes.create_string_buffer(12), 1, -1, bytes(128))
+        results["epoll_pwait"] = ctypes.get_errno(), signal.pthread_sigmask(signal.SIG_BLOCK, [])
+
+    threads = [threading.Thread(target=target, daemon=True) for target in (write_too_much, wait_with_other_mask)]
+    for thread in threads:
+        thread.start()
+    for _ in range(2):
+        time.sleep(0.2)
+        yield
+    equal(results, {})
+    for thread in threads:
+        while thread.is_alive():  # on a busy machine, the first signal may come before the call
+            with contextlib.suppress(ProcessLookupError):
+                signal.pthread_kill(thread.ident, signal.SIGUSR1)
+            thread.join(0.1)
+    equal(results, {"write": 65536, "epoll_pwait": (errno.EINTR, {signal.SIGUSR1})})
+
+
 class Handler(http.server.BaseHTTPRequestHandler):
     story = None
 
     def do_POST(self):
         try:
-            Handler.story = Handler.story or globals()[self.path[1:]]()
+            Handler.story = Handler.story or globals()["story_" + self.path[1:]]()
             answer = next(Handler.story, "done") or "sleep"
         except Exception:
             answer = traceback.format_exc()
