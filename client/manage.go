@@ -37,6 +37,8 @@ type Actor struct {
 	Lost       []SeqRange `json:"lost"`
 	Group      []string   `json:"group"`                // the nodes on whose machines its packs belong
 	CrashLoop  *CrashLoop `json:"crash_loop,omitempty"` // nil unless it crashes at each wake
+	Build      string     `json:"build,omitempty"`      // the sandbox build that its memory needs, if it has any
+	Limits                // in force: its own, or else its template's
 }
 
 // CrashLoop describes an actor whose guest was about to exit when its checkpoint was cut.

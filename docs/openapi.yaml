@@ -16,6 +16,10 @@ paths:
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: At most 1000 are returned.}
         - {name: after, in: query, schema: {type: string}, description: The last page's `next`.}
+        - name: build
+          in: query
+          schema: {type: string}
+          description: Keep only the actors whose memory needs this sandbox build, or with `old` any old one. A page may then be empty, and not the last.
       responses:
         "200":
           description: A page. `next` is empty on the last.
@@ -58,9 +62,34 @@ paths:
               required: [template]
               properties:
                 template: {$ref: "#/components/schemas/Name"}
+                memory: {$ref: "#/components/schemas/Bytes"}
+                disk: {$ref: "#/components/schemas/Bytes"}
+                cpus: {type: number}
+                allow_egress: {$ref: "#/components/schemas/Egress"}
       responses:
         "200": {$ref: "#/components/responses/Actor"}
         "201": {$ref: "#/components/responses/Actor"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      summary: Give an actor limits of its own, with no reboot
+      parameters:
+        - $ref: "#/components/parameters/Wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: A limit that is left out stays as it is. Only an admin may raise one.
+              minProperties: 1
+              additionalProperties: false
+              properties:
+                memory: {$ref: "#/components/schemas/Bytes"}
+                disk: {$ref: "#/components/schemas/Bytes"}
+                cpus: {type: number}
+                allow_egress: {$ref: "#/components/schemas/Egress"}
+      responses:
+        "200": {$ref: "#/components/responses/Actor"}
         default: {$ref: "#/components/responses/Problem"}
     get:
       summary: Describe an actor, without waking it
@@ -281,6 +310,44 @@ paths:
       summary: Delete a template that no actor uses
       responses:
         "204": {description: It is gone.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/builds:
+    get:
+      summary: List the sandbox builds that nodes boot on, that templates need, or that are retired
+      responses:
+        "200":
+          description: All of them. `GET /v1/actors?build=old` finds those that only actors need.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [builds]
+                properties:
+                  builds:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, newest_on, retired, templates]
+                      properties:
+                        id: {type: string}
+                        newest_on: {type: array, items: {type: string}, description: The live nodes that boot guests on it.}
+                        retired: {type: boolean}
+                        templates: {type: array, items: {type: string}, description: The warm templates and snapshots whose memory it saved.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/builds/{build}/retire:
+    parameters:
+      - {name: build, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    post:
+      summary: Have every node refuse to wake an actor on a sandbox build
+      responses:
+        "204": {description: It is retired.}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Let nodes wake actors on it again
+      responses:
+        "204": {description: It is not retired.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/tokens:
@@ -531,6 +598,8 @@ components:
         actors_left: {type: integer, description: While it is draining.}
     Name: {type: string, pattern: "^[a-z0-9][a-z0-9-]{0,62}$"}
     Count: {type: integer, format: int64, minimum: 0}
+    Bytes: {type: integer, format: int64, minimum: 0}
+    Egress: {type: array, items: {type: string}, description: "As in a Template. An empty list allows nothing."}
     Code:
       type: string
       enum: [not_delivered, overloaded, unconfirmed, interrupted, rolled_back, already_ran, state_lost, key_reused,
@@ -554,6 +623,11 @@ components:
               first_seq: {$ref: "#/components/schemas/Count"}
               last_seq: {$ref: "#/components/schemas/Count"}
         group: {type: array, items: {type: string}, description: The nodes on whose machines its packs belong.}
+        build: {type: string, description: "The sandbox build that its memory needs, if it has any."}
+        memory: {$ref: "#/components/schemas/Bytes"}
+        disk: {$ref: "#/components/schemas/Bytes"}
+        cpus: {type: number}
+        allow_egress: {$ref: "#/components/schemas/Egress"}
         crash_loop:
           type: object
           description: Present only while the guest exits at each wake.
@@ -670,6 +744,7 @@ components:
         user: {type: string, description: "UID:GID, in numbers."}
         port: {type: integer}
         warm: {type: boolean}
+        build: {type: string, description: "The sandbox build that saved its memory, if it has any."}
         snapshot: {type: boolean, description: It was made of an actor.}
         allow_egress: {type: array, items: {type: string}, description: "HOST or HOST:PORT, where HOST is a name, *.DOMAIN, an IPv4 address or range, or * for the public internet"}
         memory: {type: integer, format: int64, description: Bytes.}

@@ -1,7 +1,7 @@
 package test
 
 import (
-	"context"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -13,32 +13,47 @@ import (
 	"github.com/torpor-dev/torpor/internal/cluster"
 )
 
-// The two builds are one program under two names, which is all that a node knows of them.
-func TestAnUpgradeStrandsNoActor(t *testing.T) {
-	t.Parallel()
-	bin, built := tempDir(t), filepath.Join(filepath.Dir(program), "sandbox")
-	current, err := os.ReadFile(filepath.Join(built, "current"))
+// upgradable is a cluster of one node that has an install of its own. Its sandbox builds are one program under
+// several names, which is all that a node knows of them.
+type upgradable struct {
+	*rig
+	t             *testing.T
+	builds, built string
+}
+
+func newUpgradable(t *testing.T) upgradable {
+	bin, ours := tempDir(t), filepath.Dir(program)
+	current, err := os.ReadFile(filepath.Join(ours, "sandbox", "current"))
 	check(t, err)
-	builds := filepath.Join(bin, "sandbox")
-	check(t, os.Mkdir(builds, 0o755))
-	check(t, exec.Command("cp", program, bin).Run())
-	install := func(name string) {
-		check(t, os.Symlink(filepath.Join(built, strings.TrimSpace(string(current))), filepath.Join(builds, name)))
-	}
-	r := &rig{options: cluster.Options{Program: filepath.Join(bin, "torpor"), Dir: tempDir(t), Nodes: 1, Workers: 2, Args: rarely}}
-	upgrade := func(name string) {
-		install(name)
-		check(t, os.WriteFile(filepath.Join(builds, "current"), []byte(name), 0o644))
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
-		defer cancel()
-		r.Running, err = cluster.Launch(ctx, r.options)
-		check(t, err)
-	}
+	u := upgradable{t: t, builds: filepath.Join(bin, "sandbox"), built: filepath.Join(ours, "sandbox", strings.TrimSpace(string(current)))}
+	check(t, os.Mkdir(u.builds, 0o755))
+	check(t, exec.Command("cp", program, filepath.Join(ours, "torpor-agent"), bin).Run())
+	check(t, os.Symlink(filepath.Join(ours, "base.tar.zst"), filepath.Join(bin, "base.tar.zst")))
+	args := append([]string{"--deny-egress", "0.0.0.0/0"}, rarely...)
+	u.rig = &rig{options: cluster.Options{Program: filepath.Join(bin, "torpor"), Dir: tempDir(t), Nodes: 1, Workers: 2, Args: args}}
 	t.Cleanup(func() {
-		if r.Running != nil {
-			check(t, r.Stop())
+		if u.Running != nil {
+			check(t, u.Stop())
 		}
 	})
+	return u
+}
+
+func (u upgradable) install(build string) {
+	check(u.t, os.Symlink(u.built, filepath.Join(u.builds, build)))
+}
+
+// upgrade starts the cluster with a new build as its newest.
+func (u upgradable) upgrade(build string) {
+	u.install(build)
+	check(u.t, os.WriteFile(filepath.Join(u.builds, "current"), []byte(build), 0o644))
+	check(u.t, u.launch())
+}
+
+func TestAnUpgradeStrandsNoActor(t *testing.T) {
+	t.Parallel()
+	u := newUpgradable(t)
+	r, builds, install, upgrade := u.rig, u.builds, u.install, u.upgrade
 
 	upgrade("older")
 	old := r.actor(t, probe)
@@ -61,4 +76,99 @@ func TestAnUpgradeStrandsNoActor(t *testing.T) {
 	install("older")
 	old.noted("one two")
 	equal(t, "rollbacks", old.status().Rollbacks, 0)
+}
+
+func TestAnOldBuildIsFoundAndRetired(t *testing.T) {
+	t.Parallel()
+	u := newUpgradable(t)
+	u.upgrade("older")
+	warm := guest{"warm", probe.script, client.Spec{Warm: true}}
+	first, second, early := u.actor(t, warm), u.actor(t, warm), u.actor(t, warm)
+	warmBoot := first.call("/one").seen().Boot
+	second.call("/one").ok()
+	_, err := first.router().Snapshot(t.Context(), first.id, "snapshot")
+	check(t, err)
+	clone := u.actorOf(t, "snapshot")
+	_, err = u.torpor(t, "build", "retire", "older")
+	mentions(t, err, "upgrade every node first")
+	u.stopCleanly(t)
+
+	u.upgrade("newer")
+	for _, a := range []*actor{first, second, early, clone} {
+		a.connect()
+	}
+	if early.call("/one").seen().Boot == warmBoot {
+		t.Error("a new actor was given the memory of the old build")
+	}
+	early.pause(client.DropAll)
+	early.noted("one")
+	equal(t, "its build", early.status().Build, "newer")
+	equal(t, "its rollbacks", early.status().Rollbacks, 0)
+	command := func(args ...string) string {
+		out, err := u.torpor(t, args...)
+		check(t, err)
+		return strings.Join(strings.Fields(out), " ")
+	}
+	equal(t, "the builds", command("build", "list"), "BUILD STATE ACTORS TEMPLATES newer newest on 1 nodes - - older old 3 snapshot, warm")
+	listed := command("build", "actors", "old") + " "
+	for _, a := range []*actor{first, second, early, clone} {
+		equal(t, "whether "+a.id+" is listed", strings.Contains(listed, a.id+" "), a != early)
+	}
+
+	// The refusals come at once, though these requests would wait for minutes.
+	first.noted("one")
+	first.pause(client.DropNothing)
+	command("build", "retire", "older")
+	for _, a := range []*actor{first, second, clone} {
+		mentions(t, a.call("/refused").refused(http.StatusServiceUnavailable, "not_delivered").Err(), "retired", "reboot")
+	}
+	_, err = u.torpor(t, "actor", "call", first.id, "/refused", "--wait", "1h")
+	mentions(t, err, "torpor actor reboot "+first.id)
+	command("build", "unretire", "older")
+	first.noted("one") // no memory was given up unasked
+
+	check(t, os.Remove(filepath.Join(u.builds, "older")))
+	mentions(t, second.call("/refused").refused(http.StatusServiceUnavailable, "not_delivered").Err(), "not installed", "reboot")
+	equal(t, "the outcome", command("build", "retire", "older", "--reboot"), "Retired build older, and rebooted 3 actors")
+	for _, a := range []*actor{first, second, clone} {
+		a.remembers("", "one")
+		a.pause(client.DropAll)
+		equal(t, "the build after a reboot", a.status().Build, "newer")
+	}
+}
+
+func TestBaseIsWarmAgainAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	u := newUpgradable(t)
+	run := func(a *actor, command string) string {
+		out, err := u.torpor(t, "actor", "exec", a.id, "--", "sh", "-c", command)
+		check(t, err)
+		return out
+	}
+	u.upgrade("older")
+	old := u.actorOf(t, "base")
+	run(old, "echo kept >/tmp/note")
+	u.stopCleanly(t)
+
+	u.upgrade("newer")
+	eventually(t, func() error {
+		base, err := u.Client(0).Template(t.Context(), "base")
+		if err == nil && base.Build != "newer" {
+			err = fmt.Errorf("base is warm on build %q", base.Build)
+		}
+		return err
+	})
+	run(u.actorOf(t, "base"), "true")
+	old.connect()
+	old.reboot()
+	equal(t, "the old actor's file", run(old, "cat /tmp/note"), "kept\n")
+
+	templates, err := u.Client(0).Templates(t.Context())
+	check(t, err)
+	equal(t, "how many templates there are", len(templates), 2)
+	former := templates[1].Name
+	mentions(t, u.Client(0).DeleteTemplate(t.Context(), former), "in use", old.id)
+	old.delete()
+	check(t, u.Client(0).DeleteTemplate(t.Context(), former))
+	run(u.actorOf(t, "base"), "true")
 }

@@ -68,7 +68,9 @@ func serve(user string, command []string) error {
 			failed <- err
 		}()
 	}
-	go func() { failed <- http.Serve(fromNode{listener}, agent.New(user, workdir)) }()
+	server := agent.New(user, workdir)
+	server.KeepDefaults(protocol.Program + ".json")
+	go func() { failed <- http.Serve(fromNode{listener}, server) }()
 	return <-failed
 }
 

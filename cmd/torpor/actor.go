@@ -21,14 +21,19 @@ func actorCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "create ID [--template NAME]", Short: "Register an actor. It costs nothing until its first request", Args: takes(1)}
 	template := cmd.Flags().String("template", base.Name, "the template that it starts from")
 	count := cmd.Flags().Uint("count", 0, "register `N` actors, called ID-0, ID-1 and so on")
+	readLimits := limitFlags(cmd)
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
+		limits, limited := readLimits()
+		if limited && cmd.Flags().Changed("count") {
+			return result{}, usageError("--count takes no limits: give them to the template")
+		}
 		if *template == base.Name {
 			progress(cmd).Say("Creating %s. A cluster's first actor of %s waits while that template is made", args[0], base.Name)
 		}
 		if cmd.Flags().Changed("count") {
 			return createActors(cmd, c, args[0], int(*count), *template)
 		}
-		err := c.CreateActor(cmd.Context(), args[0], *template)
+		err := c.CreateActorWithLimits(cmd.Context(), args[0], *template, limits)
 		return says(map[string]string{"id": args[0], "template": *template}, "Created actor %s from %s", args[0], *template), err
 	})
 }
@@ -76,6 +81,7 @@ func actorShowCommand() *cobra.Command {
 		a, err := c.Actor(cmd.Context(), args[0])
 		return result{a, func(w io.Writer) {
 			writeActors(w, a)
+			writeLimits(w, a)
 			for _, lost := range a.Lost {
 				fmt.Fprintf(w, "A crash lost requests %d to %d\n", lost.First, lost.Last)
 			}

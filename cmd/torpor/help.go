@@ -18,7 +18,7 @@ var sections = []struct {
 	nouns []string
 }{
 	{"Use a cluster:", []string{"actor", "template", "status", "token", "env"}},
-	{"Run a cluster:", []string{"up", "node", "registry", "store", "secret", "ready", "doctor"}},
+	{"Run a cluster:", []string{"up", "node", "registry", "store", "build", "secret", "ready", "doctor"}},
 	{"Test and measure:", []string{"verify", "bench", "sim"}},
 	{"Other:", nil},
 }
@@ -51,6 +51,11 @@ var examples = map[string][]string{
 	"actor pause":      {"work", "work --drop"},
 	"actor resume":     {"work --node node-2"},
 	"actor reboot":     {"work", "work --rescue"},
+	"actor limit":      {"work --memory 4GiB", "work --allow-egress pypi.org:443 --allow-egress files.pythonhosted.org:443"},
+	"build list":       {""},
+	"build actors":     {"old", "96bb70d78b86"},
+	"build retire":     {"96bb70d78b86", "96bb70d78b86 --reboot"},
+	"build unretire":   {"96bb70d78b86"},
 	"actor fork":       {"work try-a try-b"},
 	"actor snapshot":   {"work installed"},
 	"actor timeline":   {"work"},

@@ -1,6 +1,9 @@
 package actor
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // Limits are an actor's own limits, which take the place of its template's. A number that is zero leaves the template's in force.
 type Limits struct {
@@ -47,4 +50,46 @@ func (r Record) Spec(t Template) Spec {
 		spec.Workdir = "/"
 	}
 	return spec
+}
+
+// LimitChange is a request to set some of an actor's limits.
+type LimitChange struct {
+	To       Limits
+	Template Limits // in force where the actor has none of its own
+	// OnlyLower refuses whatever would give the actor more than it has now. It is set for all but an admin.
+	OnlyLower bool
+}
+
+// Apply returns an actor's own limits after the change.
+func (c LimitChange) Apply(own Limits) (Limits, error) {
+	now := c.Template.With(own)
+	if c.OnlyLower {
+		if err := refuseRaise(now, c.To); err != nil {
+			return own, err
+		}
+	}
+	if c.To.Disk != 0 && c.To.Disk != now.Disk {
+		return own, Errorf(BadRequest, "an actor's disk cannot be resized, and this one has %d bytes", now.Disk)
+	}
+	return own.With(c.To), nil
+}
+
+func refuseRaise(now, to Limits) error {
+	if to.Memory > now.Memory || to.Disk > now.Disk || to.CPUs > now.CPUs {
+		return Errorf(Forbidden, "only an admin may raise an actor's limits, which are %d bytes of memory, %d of disk and %v cpus",
+			now.Memory, now.Disk, now.CPUs)
+	}
+	// An entry that looks narrower may reach more: a host that is named outright may be a private one, and * never is.
+	for _, entry := range to.AllowEgress {
+		if !slices.Contains(now.AllowEgress, entry) {
+			return Errorf(Forbidden, "only an admin may add to allow_egress, and %.80q is not in it", entry)
+		}
+	}
+	return nil
+}
+
+// Has reports whether each limit that want sets is the same in l.
+func (l Limits) Has(want Limits) bool {
+	with := l.With(want)
+	return with.Memory == l.Memory && with.Disk == l.Disk && with.CPUs == l.CPUs && slices.Equal(with.AllowEgress, l.AllowEgress)
 }

@@ -154,6 +154,8 @@ type Template struct {
 	Root Root `json:"-"` // the files, and with Warm the booted memory too
 	// Build is as in Head.
 	Build string `json:"build,omitempty"`
+	// Ready is set if Torpor made it by itself, and so may make it again.
+	Ready bool `json:"-"`
 
 	Snapshot bool   `json:"snapshot,omitempty"` // it was made of an actor
 	Of       ID     `json:"-"`                  // that actor

@@ -19,6 +19,7 @@ import (
 type Agent struct {
 	mux          *http.ServeMux
 	templateUser string // UID:GID, or empty
+	defaultsFile string // see KeepDefaults
 	streams      streams
 	cpu          cpuMeter
 
@@ -80,11 +81,18 @@ func (a *Agent) init(c *call) error {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	d := &a.defaults
-	d.User, d.Workdir, d.Envs = cmp.Or(req.User, d.User), cmp.Or(req.Workdir, d.Workdir), maps.Clone(d.Envs)
-	maps.Copy(d.Envs, req.Envs)
+	a.addDefaultsLocked(req)
+	a.saveDefaultsLocked()
 	c.w.WriteHeader(http.StatusNoContent)
 	return nil
+}
+
+func (a *Agent) addDefaultsLocked(more protocol.Init) {
+	d := &a.defaults
+	d.User = cmp.Or(more.User, d.User)
+	d.Workdir = cmp.Or(more.Workdir, d.Workdir)
+	d.Envs = maps.Clone(d.Envs)
+	maps.Copy(d.Envs, more.Envs)
 }
 
 // currentDefaults returns a map that is never written again.

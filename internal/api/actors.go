@@ -31,6 +31,8 @@ type actorJSON struct {
 	Lost       []actor.SeqRange `json:"lost"`
 	Group      []string         `json:"group"`
 	CrashLoop  *crashLoopJSON   `json:"crash_loop,omitempty"`
+	Build      string           `json:"build,omitempty"`
+	limitsJSON
 }
 
 type crashLoopJSON struct {
@@ -58,6 +60,10 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 	for i, rec := range recs {
 		out[i] = actorJSON{ID: rec.ID, Template: rec.Template, State: "asleep", Node: rec.Holder.Node, Epoch: rec.Epoch,
 			Checkpoint: rec.Complete(mark), Rollbacks: rec.Rollbacks, Lost: append([]actor.SeqRange{}, rec.Lost...), Group: s.Router.Group(rec.Home())}
+		if t, err := s.Registry.TemplateOf(ctx, rec); err == nil { // it is nearly always cached, and the rest is still worth telling
+			out[i].Build = rec.Build(t)
+			out[i].limitsJSON = describeLimits(rec.Spec(t).Limits())
+		}
 		if rec.Held() && !frozen[rec.UID] {
 			out[i].State = "running"
 		}
@@ -94,20 +100,36 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 	if len(text) > maxJSON {
 		return actor.Errorf(actor.TooLarge, `the body is too large: send {"template": "NAME"}`)
 	}
-	var body struct{ Template string }
+	var body struct {
+		Template string
+		limitsJSON
+	}
 	if err != nil || json.Unmarshal(text, &body) != nil || body.Template == "" {
-		return actor.Errorf(actor.BadRequest, `the body must be JSON that names a template: {"template": "NAME"}`)
+		return actor.Errorf(actor.BadRequest, `the body must be JSON that names a template, and gives any sizes in bytes: {"template": "NAME"}`)
 	}
 	if err := actor.CheckName("template name", body.Template); err != nil {
 		return err
 	}
+	limits, err := body.limits()
+	if err != nil {
+		return err
+	}
 	return s.withTemplate(r, body.Template, func(r *http.Request) error {
-		rec, created, err := s.Registry.Create(r.Context(), id, body.Template)
+		rec, created, err := s.Registry.CreateWithLimits(r.Context(), id, body.Template, func(t actor.Template) (actor.Limits, error) {
+			return limitChange(r, t, limits).Apply(actor.Limits{})
+		})
 		if err != nil {
 			return err
 		}
 		if created {
 			return reply(w, http.StatusCreated, s.describe(r.Context(), rec)[0])
+		}
+		t, err := s.Registry.TemplateOf(r.Context(), rec)
+		if err != nil {
+			return err
+		}
+		if !rec.Spec(t).Limits().Has(limits) {
+			return actor.Errorf(actor.Conflict, "actor %q exists, with other limits: change them with PATCH /v1/actors/%[1]s", id)
 		}
 		return s.getActor(w, r)
 	})
@@ -119,6 +141,7 @@ func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
 	var body struct {
 		Template string
 		IDs      []actor.ID
+		limitsJSON
 	}
 	broken := err != nil || json.Unmarshal(text, &body) != nil
 	if len(text) > maxJSON || len(body.IDs) > maxPage {
@@ -126,6 +149,9 @@ func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
 	}
 	if broken || body.Template == "" || len(body.IDs) == 0 {
 		return actor.Errorf(actor.BadRequest, "the body must be JSON that names a template and some actors: %s", shape)
+	}
+	if body.limitsJSON != (limitsJSON{}) {
+		return actor.Errorf(actor.BadRequest, "this call takes no limits: give them to the template, or to each actor with PUT")
 	}
 	if err := actor.CheckName("template name", body.Template); err != nil {
 		return err
@@ -191,6 +217,9 @@ func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
 	var next actor.ID
 	if len(page) > limit {
 		page, next = page[:limit], page[limit-1].ID
+	}
+	if page, err = s.onBuild(r.Context(), page, r.URL.Query().Get("build")); err != nil {
+		return err
 	}
 	var recs []actor.Record
 	for _, rec := range page {

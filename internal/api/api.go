@@ -65,6 +65,7 @@ func New(cfg Config) http.Handler {
 	s.e2b = s.newE2B()
 	s.handle("PUT /v1/actors/{id}", owners, s.bounded(s.createActor))
 	s.handle("GET /v1/actors/{id}", viewers, s.bounded(s.getActor))
+	s.handle("PATCH /v1/actors/{id}", owners, s.patchActor)
 	s.handle("DELETE /v1/actors/{id}", owners, s.bounded(s.deleteActor))
 	s.handle("POST /v1/actors", anyToken, s.bounded(s.createActors))
 	s.handle("GET /v1/actors", anyToken, s.bounded(s.listActors))
@@ -81,6 +82,10 @@ func New(cfg Config) http.Handler {
 	s.handle("PUT /v1/templates/{name}", admins, s.createTemplate)
 	s.handle("GET /v1/templates", observers, s.bounded(s.listTemplates))
 	s.handle("DELETE /v1/templates/{name}", anyToken, s.bounded(s.deleteTemplate))
+
+	s.handle("GET /v1/builds", observers, s.bounded(s.listBuilds))
+	s.handle("POST /v1/builds/{build}/retire", admins, s.bounded(s.retireBuild))
+	s.handle("DELETE /v1/builds/{build}/retire", admins, s.bounded(s.retireBuild))
 
 	s.handle("POST /v1/tokens", admins, s.bounded(s.createToken))
 	s.handle("GET /v1/tokens", admins, s.bounded(s.listTokens))

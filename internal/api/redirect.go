@@ -28,7 +28,7 @@ func (c confined) WriteHeader(status int) {
 
 var (
 	// apiPath goes by no host, since a router has many names. Browsers read ///host/v1 as a host and a path.
-	apiPath = regexp.MustCompile(`/v1/(actors|templates|tokens|nodes|members|overview)(/|$)|^/metrics$|/debug/pprof`)
+	apiPath = regexp.MustCompile(`/v1/(actors|templates|builds|tokens|nodes|members|overview)(/|$)|^/metrics$|/debug/pprof`)
 	// asBrowsersDo is how they, and fetch, read a URL.
 	asBrowsersDo = strings.NewReplacer(`\`, "/", "\t", "")
 )

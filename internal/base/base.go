@@ -105,16 +105,22 @@ func (m *Maker) Run(ctx context.Context) {
 	}
 }
 
-func (m *Maker) make(ctx context.Context, b *build) error {
+// Open returns the template's files, as a tar stream.
+func (m *Maker) Open(ctx context.Context) (io.ReadCloser, error) {
 	path, err := Files(m.Bin)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	agent, err := Agent(m.Bin)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	files, _, err := rootfs.Open(ctx, rootfs.Source{Path: path, Copies: []string{agent}})
+	return files, err
+}
+
+func (m *Maker) make(ctx context.Context, b *build) error {
+	files, err := m.Open(ctx)
 	if err != nil {
 		return err
 	}

@@ -15,15 +15,21 @@ const registryTimeout = 10 * time.Second
 
 func (d *daemon) offerBase(context.Context) error {
 	if d.StandIn == nil {
-		d.base = &base.Maker{Bin: d.Bin, Build: d.buildTemplate, Log: d.Log}
+		d.base = &base.Maker{Bin: d.Bin, Build: d.buildBase, Log: d.Log}
 		d.background(d.base.Run)
+		d.background(d.renewBase)
 	}
 	return nil
 }
 
-func (d *daemon) buildTemplate(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (t actor.Template, err error) {
-	t.Name = name
-	if t.Spec, err = guest.CompleteSpec(spec); err != nil {
+func (d *daemon) buildTemplate(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error) {
+	return d.build(ctx, actor.Template{Name: name, Spec: spec}, tar, d.registry.CommitTemplate)
+}
+
+// build stores the files of t, fills in the rest of it, and has commit publish it.
+func (d *daemon) build(ctx context.Context, t actor.Template, tar io.Reader,
+	commit func(ctx context.Context, t actor.Template, dropped []actor.PackID) error) (_ actor.Template, err error) {
+	if t.Spec, err = guest.CompleteSpec(t.Spec); err != nil {
 		return t, err
 	}
 	step := func(do func(context.Context) error) error {
@@ -32,7 +38,7 @@ func (d *daemon) buildTemplate(ctx context.Context, name string, spec actor.Spec
 		return do(ctx)
 	}
 	err = step(func(ctx context.Context) (err error) {
-		t.UID, err = d.registry.BeginTemplate(ctx, name, d.self.Holder)
+		t.UID, err = d.registry.BeginTemplate(ctx, t.Name, d.self.Holder)
 		return err
 	})
 	if err != nil {
@@ -43,7 +49,7 @@ func (d *daemon) buildTemplate(ctx context.Context, name string, spec actor.Spec
 	}
 	saved, err := d.runtime.BuildTemplate(ctx, t.UID, t.Spec, tar)
 	if t.Root = saved.Root; err == nil {
-		err = step(func(ctx context.Context) error { return d.registry.CommitTemplate(ctx, t, saved.Dropped) })
+		err = step(func(ctx context.Context) error { return commit(ctx, t, saved.Dropped) })
 	}
 	if err != nil {
 		// This does nothing to a template that was published after all. If it

@@ -54,8 +54,8 @@ func (c createJSON) check(t actor.Template) error {
 	switch {
 	case len(c.Metadata) > registry.MaxMetadata || size > maxMetadata:
 		return actor.Errorf(actor.BadRequest, "metadata may have %d pairs and %d KiB: put the rest in a file", registry.MaxMetadata, maxMetadata>>10)
-	case c.AutoPauseMemory != nil && !*c.AutoPauseMemory:
-		return errNoReboot
+	case isFalse(c.AutoPauseMemory) && c.AutoResume.Enabled:
+		return actor.Errorf(actor.BadRequest, "a sandbox that keeps only its files at its timeout cannot resume by itself: leave autoResume out")
 	case len(c.VolumeMounts) > 0:
 		return actor.Errorf(unsupported, "Torpor does not support volumes: a sandbox's own files last as long as it does")
 	case slices.ContainsFunc(c.Network.DenyOut, func(to string) bool { return to != everything }) && len(t.AllowEgress) > 0,
@@ -65,8 +65,6 @@ func (c createJSON) check(t actor.Template) error {
 	}
 	return nil
 }
-
-var errNoReboot = actor.Errorf(unsupported, "Torpor always keeps a sandbox's memory: leave keepMemory and onResume out")
 
 func lifeOf(seconds *int32) (time.Duration, error) {
 	if seconds == nil {
@@ -107,7 +105,8 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 	}
 	ctx := r.Context()
 	ws := registry.Workspace{Template: templateName(body.TemplateID), Metadata: body.Metadata, Life: life,
-		AutoPause: body.AutoPause, AutoResume: body.AutoResume.Enabled, Public: body.Network.AllowPublicTraffic}
+		AutoPause: body.AutoPause, FilesOnly: isFalse(body.AutoPauseMemory), AutoResume: body.AutoResume.Enabled,
+		Public: body.Network.AllowPublicTraffic}
 	env := encode(map[string]any{"envVars": body.EnvVars})
 	if len(body.EnvVars) > 0 && len(env) <= maxSealed {
 		ws.Env = s.sealer().Seal(nil, nil, env, nil)

@@ -129,9 +129,6 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	if err := decode(r, &body); err != nil {
 		return err
 	}
-	if body.Memory != nil && !*body.Memory {
-		return errNoReboot
-	}
 	life, err := lifeOf(body.Timeout)
 	if err != nil {
 		return err
@@ -139,6 +136,11 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	ws, err := s.owned(r, g)
 	if err != nil {
 		return err
+	}
+	if isPaused(ws) && isFalse(body.Memory) || owesReboot(ws) {
+		if err := s.reboot(r.Context(), ws); err != nil {
+			return err
+		}
 	}
 	now, err := s.now(r.Context())
 	if err != nil {
@@ -192,14 +194,16 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 	if err := decode(r, &body); err != nil {
 		return err
 	}
-	if body.Memory != nil && !*body.Memory {
-		return errNoReboot
-	}
 	ws, err := s.owned(r, g)
 	if err != nil {
 		return err
 	}
 	ctx, already := r.Context(), false
+	if owesReboot(ws) { // before the change below, after which nothing would show that it was owed
+		if err := s.reboot(ctx, ws); err != nil {
+			return err
+		}
+	}
 	if ws, err = s.change(ctx, ws, func(ws *registry.Workspace) error {
 		already, ws.Paused = isPaused(*ws), true
 		return nil
@@ -208,13 +212,10 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 	}
 	s.streams.end(ctx, ws.UID, pausedError(ws))
 	// Also if it was paused already, since that pause may not have got as far as a checkpoint.
-	for _, patience := range []time.Duration{pauseWait, waitIn(ctx)} {
-		req := requestFor(ctx, ws, peer.Request{})
-		req.Kind, req.Wait = peer.Pause, patience
-		err = s.Router.Do(ctx, req, func(peer.Event) error { return nil })
-		if s.Count(err, false); actor.CodeOf(err) != actor.NotDelivered {
-			break
-		}
+	if isFalse(body.Memory) {
+		err = s.reboot(ctx, ws)
+	} else {
+		err = s.save(ctx, ws)
 	}
 	switch code := actor.CodeOf(err); {
 	case code == actor.NotDelivered || code == actor.Overloaded:
@@ -223,6 +224,20 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 		return actor.Errorf(actor.Conflict, "the sandbox was paused already")
 	}
 	return noContent(w, s.explain(ctx, ws, err))
+}
+
+// save puts a sandbox to sleep, with its memory.
+func (s *Server) save(ctx context.Context, ws registry.Workspace) (err error) {
+	for _, patience := range []time.Duration{pauseWait, waitIn(ctx)} {
+		req := requestFor(ctx, ws, peer.Request{})
+		req.Kind, req.Wait = peer.Pause, patience
+		err = s.Router.Do(ctx, req, func(peer.Event) error { return nil })
+		s.Count(err, false)
+		if actor.CodeOf(err) != actor.NotDelivered {
+			break
+		}
+	}
+	return err
 }
 
 // requestFor returns a request that goes only to the actor that ws knows, and only if no crash has gone untold.
@@ -248,23 +263,24 @@ func (s *Server) info(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	if !g.Sees(id) {
 		return forbidden(g, id)
 	}
-	ws, _, err := s.load(r.Context(), id)
+	ws, rec, err := s.load(r.Context(), id)
 	if err != nil {
 		return err
 	}
-	info, err := s.describe(r.Context(), ws)
+	info, err := s.describe(r.Context(), ws, rec.Limits)
 	if err != nil {
 		return err
 	}
 	return reply(w, http.StatusOK, info)
 }
 
-func (s *Server) describe(ctx context.Context, ws registry.Workspace) (map[string]any, error) {
+func (s *Server) describe(ctx context.Context, ws registry.Workspace, own actor.Limits) (map[string]any, error) {
 	var t actor.Template
 	err := briefly(ctx, actor.NotDelivered, func(ctx context.Context) (err error) {
 		t, err = s.Registry.TemplateOf(ctx, actor.Record{ID: ws.ID, UID: ws.UID, Template: ws.Template})
 		return err
 	})
+	t.Spec = actor.Record{Limits: own}.Spec(t)
 	lifecycle := map[string]any{"onTimeout": "kill", "autoResume": ws.AutoResume}
 	if ws.AutoPause {
 		lifecycle["onTimeout"] = "pause"
@@ -332,7 +348,8 @@ func (s *Server) list(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	}
 	page := []any{}
 	for _, ws := range found {
-		if info, err := s.describe(r.Context(), ws); err == nil {
+		// A list shows the template's limits, since to read each sandbox's record would double its cost.
+		if info, err := s.describe(r.Context(), ws, actor.Limits{}); err == nil {
 			page = append(page, info)
 		} else if actor.CodeOf(err) != actor.NotFound {
 			return err

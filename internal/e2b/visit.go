@@ -261,7 +261,8 @@ func (s *Server) explain(ctx context.Context, ws registry.Workspace, err error) 
 }
 
 var errCrashed = actor.Errorf(actor.StateLost, "the sandbox crashed, and was rolled back to its last checkpoint: "+
-	"what it did in its last seconds is undone, so check its files and processes before you go on")
+	"what it did in its last seconds is undone, so check its files and processes before you go on. "+
+	"If it was rebooted instead, it has all its files and none of its processes")
 
 // The SDK takes unavailable for "the sandbox is gone", and not_found for a file or a process.
 var connectCodes = map[actor.Code]protocol.Code{

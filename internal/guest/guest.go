@@ -100,6 +100,7 @@ type guest struct {
 	volume  *volume.Volume
 	wire    *wire.Wire
 	policy  *wire.Policy
+	limits  actor.Limits // in force
 	printed *output.Buffer
 	// readAhead is bytes of the page cache, which the kernel charges to the node.
 	readAhead int64
@@ -115,7 +116,8 @@ type guest struct {
 // start takes over image, also if it fails. If rescue is set, a boot first puts the guest agent among the files.
 func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec actor.Spec, gate node.Gate, printed *output.Buffer,
 	rescue bool) (_ *guest, err error) {
-	g := &guest{printed: printed, log: rt.Log, metrics: rt.Metrics, port: spec.Port, image: image, ioFailed: make(chan struct{})}
+	g := &guest{printed: printed, log: rt.Log, metrics: rt.Metrics, port: spec.Port, image: image,
+		limits: spec.Limits(), ioFailed: make(chan struct{})}
 	blocks := ahead.Blocks{Constant: image.Disk.Constant(), Latest: image.Disk.Latest()}
 	g.readAhead = blocks.Size()
 	// The volume's reads have no context: only closing the image ends them.

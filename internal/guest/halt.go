@@ -63,6 +63,8 @@ func (haltedGuest) Dial(context.Context, int) (net.Conn, error) {
 	return nil, errors.New("the guest is halted")
 }
 
+func (haltedGuest) SetLimits(actor.Limits) error { return nil }
+
 func (g haltedGuest) Cut() (node.Cut, error) { return cutWithoutMemory(g.image) }
 func (g haltedGuest) Ledger() node.Ledger    { return g.image.Ledger }
 func (g haltedGuest) Resident() int64        { return g.image.Resident() }

@@ -23,6 +23,13 @@ const (
 	settleFor = 100 * time.Millisecond
 )
 
+// These bound a guest's limits: the sizes of its memory and its disk, and its processors. The kernel's smallest
+// quota is a hundredth of a processor. The other bounds are only meant to catch a mistake in the units.
+const (
+	minSize, maxSize = 16 << 20, 1 << 40
+	minCPUs, maxCPUs = 0.01, 4096
+)
+
 var userPattern = regexp.MustCompile(`^(\d{1,9}:\d{1,9})?$`)
 
 // CompleteSpec fills in the defaults, and refuses a spec that cannot work.
@@ -39,11 +46,11 @@ func CompleteSpec(s actor.Spec) (actor.Spec, error) {
 		problem = "a template needs a command: put it after --"
 	case s.Port < 1 || s.Port > 65535:
 		problem = "--port must be from 1 to 65535"
-	case s.Memory < 16<<20 || s.Memory > 1<<40:
+	case s.Memory < minSize || s.Memory > maxSize:
 		problem = "--memory must be from 16MiB to 1TiB"
-	case s.Disk < 16<<20 || s.Disk > 1<<40:
+	case s.Disk < minSize || s.Disk > maxSize:
 		problem = "--disk must be from 16MiB to 1TiB"
-	case s.CPUs < 0.01 || s.Processes < 1 || s.MaxBusy < 0:
+	case s.CPUs < minCPUs || s.Processes < 1 || s.MaxBusy < 0:
 		problem = "--cpus, --processes and --max-busy must be above zero"
 	case !userPattern.MatchString(s.User):
 		problem = "the user must be UID:GID, in numbers"

@@ -262,6 +262,9 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 	if guest != nil {
 		r.guest, r.frozen = guest, false
 	} else {
+		if err := r.imposeLimits(); err != nil { // they may have changed while it slept
+			return err
+		}
 		r.guest.SetGate(inc.outbound)
 	}
 	r.show()

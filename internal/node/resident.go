@@ -51,6 +51,7 @@ type resident struct {
 	shown      *incarnation            // inc, once it has a guest
 	reboot     *reboot                 // only run clears it
 	starting   starting
+	limits     []*letter // changes of limits, in order. Only run removes them
 
 	// The rest belongs to run.
 	guest   Guest
@@ -94,6 +95,7 @@ type view struct {
 	deleted  bool
 	drops    []chan struct{}
 	reboot   *reboot
+	limits   *letter
 	activity
 }
 
@@ -106,6 +108,9 @@ func (r *resident) look() view {
 	v.Facts = &conduct.Facts{Now: now, Order: v.order, Crowded: n.table.Crowded(), Overdue: n.table.Overdue(r.uid, now), Closing: !n.closing.IsZero(), Pausing: r.pause != nil, Forking: r.fork != nil,
 		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, GrewAt: r.growth.At(), Yielded: r.yielded,
 		Workers: n.cfg.Workers, Movable: r.movable, Resumed: r.resumed, Revive: r.revive, Fence: r.fence}
+	if len(r.limits) > 0 {
+		v.limits = r.limits[0]
+	}
 	if r.reboot != nil {
 		v.reboot, v.Pausing = r.reboot, true
 	}
@@ -175,8 +180,8 @@ func (r *resident) run() {
 
 // step does the most urgent thing, and reports whether there was one.
 func (r *resident) step(v view) bool {
-	return r.stepFail(v) || r.stepCommit(v) || r.stepReboot(v) || r.stepFetch(v) || r.stepDrop(v) || r.stepStale(v) ||
-		r.stepFork(v) || r.stepPause(v) || r.stepDrain(v) ||
+	return r.stepFail(v) || r.stepCommit(v) || r.stepReboot(v) || r.stepLimits(v) || r.stepFetch(v) || r.stepDrop(v) ||
+		r.stepStale(v) || r.stepFork(v) || r.stepPause(v) || r.stepDrain(v) ||
 		r.stepFreeze(v) || r.stepRelease(v) || r.stepCut(v) || r.stepWake(v) || r.stepDeliver(v)
 }
 
@@ -190,7 +195,7 @@ func (r *resident) tell(s schedule.State) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	defer n.planLocked()
-	if !s.Wants && r.guest == nil && r.arrival.done == nil && r.box.Len() == 0 && len(r.drops) == 0 && r.reboot == nil {
+	if !s.Wants && r.guest == nil && r.arrival.done == nil && r.box.Len() == 0 && len(r.drops) == 0 && r.reboot == nil && len(r.limits) == 0 {
 		n.table.Remove(r.uid)
 		delete(n.residents, r.uid)
 		return false

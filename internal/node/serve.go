@@ -72,6 +72,9 @@ func (n *Node) serve(ctx context.Context, a *peer.Attempt, span *tracing.Span, e
 	if a.Kind == peer.Reboot {
 		return n.serveReboot(l)
 	}
+	if a.Kind == peer.Limit {
+		return n.serveLimits(l)
+	}
 	l.slot = &mailbox.Letter[*letter]{Router: a.Router, Counter: a.Counter, After: a.After,
 		Arrived: now.Add(-a.Age), Bytes: len(a.Body), Value: l}
 	if n.swamped(l) {

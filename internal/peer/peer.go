@@ -32,16 +32,19 @@ var ErrUnsent = errors.New("node is unreachable")
 // Kind is what an attempt asks for.
 type Kind uint8
 
-// The kinds of attempt. All but a reboot wait their turn in the actor's mailbox.
+// The kinds of attempt. All but a Reboot and a Limit wait their turn in the actor's mailbox.
 const (
 	Call Kind = iota
 	Pause
 	Resume
 	Fork
 	Reboot
+	Limit // a change of the actor's limits
 )
 
-func (k Kind) String() string { return [...]string{"call", "pause", "resume", "fork", "reboot"}[k%5] }
+func (k Kind) String() string {
+	return [...]string{"call", "pause", "resume", "fork", "reboot", "limit"}[k%6]
+}
 
 // Attempt is one try at getting a request to an actor.
 type Attempt struct {
@@ -94,6 +97,7 @@ type Request struct {
 	// Offspring is what a Fork makes.
 	Offspring actor.Offspring
 	Reboot    actor.Reboot
+	Limits    actor.LimitChange
 	// Hold is what a resume brings along from a node that is draining.
 	Hold Hold
 }

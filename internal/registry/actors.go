@@ -19,11 +19,23 @@ func noActor(id actor.ID) error {
 
 // Create registers an actor. An unknown template is NotFound; an actor that exists with another template is Conflict.
 func (r *Registry) Create(ctx context.Context, id actor.ID, template string) (rec actor.Record, created bool, err error) {
-	return r.create(ctx, id, template, func(actor.Template, actor.UID) ([]*pb.RequestOp, error) { return nil, nil })
+	return r.CreateWithLimits(ctx, id, template, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil })
 }
 
+// CreateWithLimits is Create for an actor that has limits of its own. It leaves those of an actor that exists as they are.
+func (r *Registry) CreateWithLimits(ctx context.Context, id actor.ID, template string,
+	limits func(actor.Template) (actor.Limits, error)) (rec actor.Record, created bool, err error) {
+	return r.create(ctx, id, template, func(t actor.Template, rec *actor.Record) (_ []*pb.RequestOp, err error) {
+		rec.Limits, err = limits(t)
+		return nil, err
+	})
+}
+
+// An addition returns what else is written with a new actor. It may also add to the actor's record.
+type addition func(actor.Template, *actor.Record) ([]*pb.RequestOp, error)
+
 // create also writes, in the same step, what with returns for the new actor.
-func (r *Registry) create(ctx context.Context, id actor.ID, template string, with func(actor.Template, actor.UID) ([]*pb.RequestOp, error)) (rec actor.Record, created bool, err error) {
+func (r *Registry) create(ctx context.Context, id actor.ID, template string, with addition) (rec actor.Record, created bool, err error) {
 	rec, created, err = r.register(ctx, id, template, with)
 	if err != nil {
 		return actor.Record{}, false, err
@@ -32,7 +44,7 @@ func (r *Registry) create(ctx context.Context, id actor.ID, template string, wit
 }
 
 // register is create, without the wait for the store's catalog.
-func (r *Registry) register(ctx context.Context, id actor.ID, template string, with func(actor.Template, actor.UID) ([]*pb.RequestOp, error)) (rec actor.Record, created bool, err error) {
+func (r *Registry) register(ctx context.Context, id actor.ID, template string, with addition) (rec actor.Record, created bool, err error) {
 	if err := actor.CheckName("actor id", string(id)); err != nil {
 		return actor.Record{}, false, err
 	}
@@ -60,7 +72,7 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 		}
 		rec = actor.Record{ID: id, UID: newActorUID(t.UID), Template: template}
 		var more []*pb.RequestOp
-		if more, err = with(t, rec.UID); err != nil {
+		if more, err = with(t, &rec); err != nil {
 			break
 		}
 		resp, err = r.write(ctx, tombstone, &pb.TxnRequest{

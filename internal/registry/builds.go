@@ -12,8 +12,11 @@ func (r *Registry) SetBuildRetired(ctx context.Context, build string, retired bo
 	if retired {
 		op = put(retiredPrefix+build, nil)
 	}
-	_, err := r.txn(ctx, &pb.TxnRequest{Success: do(op)})
-	return err
+	resp, err := r.txn(ctx, &pb.TxnRequest{Success: do(op)})
+	if err != nil {
+		return err
+	}
+	return r.AwaitRecorded(ctx, resp.Header.Revision)
 }
 
 // BuildRetired reports whether a sandbox build is retired.

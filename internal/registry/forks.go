@@ -64,7 +64,7 @@ func putActor(rec actor.Record) []*pb.RequestOp {
 
 // putTemplate is the same for a template.
 func putTemplate(t actor.Template) []*pb.RequestOp {
-	stored := storedTemplate{t.Name, t.Spec, t.UID, t.Root, t.Build, t.Origin, t.Of}
+	stored := storedTemplate{t.Name, t.Spec, t.UID, t.Root, t.Build, t.Ready, t.Origin, t.Of}
 	return append(do(put(templatePrefix+t.Name, encodeJSON(stored)), put(ownerKey(t.UID), []byte(t.Name))), hold(t.Origin, t.UID)...)
 }
 

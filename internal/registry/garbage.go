@@ -110,7 +110,7 @@ func (r *Registry) Owner(ctx context.Context, uid actor.UID) (Owner, error) {
 	if err != nil {
 		return Owner{}, err
 	}
-	// A uid never changes its name, so a second read can have the index and what it names at one revision.
+	// A uid keeps its name, bar a template that is replaced. So a second read can have the index and what it names at one revision.
 	if kv := one(resp, 0); kv != nil {
 		resp, err = r.read(ctx, append(index, get(recordKey(actor.ID(kv.Value))))...)
 	} else if kv := one(resp, 1); kv != nil {
@@ -137,6 +137,9 @@ func (r *Registry) Owner(ctx context.Context, uid actor.UID) (Owner, error) {
 	default:
 		o.Template = new(actor.Template)
 		*o.Template, err = decodeTemplate(one(resp, len(index)))
+		if err == nil && o.Template.UID != uid { // it was replaced between the two reads
+			return r.Owner(ctx, uid)
+		}
 	}
 	return o, err
 }

@@ -41,8 +41,8 @@ type Registry struct {
 	mark          *markTracker
 	log           *slog.Logger
 
-	session   atomic.Pointer[Session]            // the latest
-	templates *lru.Cache[string, actor.Template] // the latest seen of each name
+	session   atomic.Pointer[Session] // the latest
+	templates *lru.Cache[family, actor.Template]
 
 	replaced context.Context // ends at the first ErrReplaced
 	replace  context.CancelFunc
@@ -79,7 +79,7 @@ func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 		return nil, err
 	}
 	r := &Registry{pool: p, mark: newMarkTracker(), log: log}
-	r.templates, _ = lru.New[string, actor.Template](cachedTemplates) // only a size below 1 is an error
+	r.templates, _ = lru.New[family, actor.Template](cachedTemplates) // only a size below 1 is an error
 	r.life, r.stop = context.WithCancel(context.Background())
 	r.replaced, r.replace = context.WithCancel(context.Background())
 	r.reads, r.writes = &batcher{r: r}, &batcher{r: r}

@@ -3,6 +3,7 @@ package registry
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -21,13 +22,14 @@ type storedTemplate struct {
 	Root actor.Root
 
 	Build  string       `json:",omitzero"`
+	Ready  bool         `json:",omitzero"`
 	Origin actor.Origin `json:",omitzero"`
 	Of     actor.ID     `json:",omitzero"`
 }
 
 func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
 	t, err := decodeJSON[storedTemplate](kv)
-	return actor.Template{Name: t.Name, Spec: t.Spec, UID: t.UID, Root: t.Root, Build: t.Build,
+	return actor.Template{Name: t.Name, Spec: t.Spec, UID: t.UID, Root: t.Root, Build: t.Build, Ready: t.Ready,
 		Snapshot: t.Origin != actor.Origin{}, Of: t.Of, Origin: t.Origin}, err
 }
 
@@ -110,18 +112,25 @@ func abortTxn(uid actor.UID) *pb.TxnRequest {
 // TemplateOf returns an actor's template, from a cache that cannot confuse it with an older one of the same name.
 // It is NotFound only if the actor has been deleted.
 func (r *Registry) TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error) {
-	if cached, ok := r.templates.Get(rec.Template); ok && familyOf(cached.UID) == familyOf(rec.UID) {
+	f := familyOf(rec.UID)
+	if cached, ok := r.templates.Get(f); ok {
 		return cached, nil
 	}
-	t, _, err := r.template(ctx, rec.Template)
+	resp, err := r.read(ctx, get(templatePrefix+rec.Template), get(templatePrefix+formerName(rec.Template, f)))
 	if err != nil {
 		return actor.Template{}, err
 	}
-	r.templates.Add(t.Name, t)
-	if familyOf(t.UID) != familyOf(rec.UID) {
-		return actor.Template{}, noActor(rec.ID)
+	for _, kv := range slices.Concat(all(resp, 0), all(resp, 1)) {
+		t, err := decodeTemplate(kv)
+		if err != nil {
+			return t, err
+		}
+		if familyOf(t.UID) == f {
+			r.templates.Add(f, t)
+			return t, nil
+		}
 	}
-	return t, nil
+	return actor.Template{}, noActor(rec.ID)
 }
 
 // Template returns the template of that name.

@@ -27,6 +27,7 @@ type Workspace struct {
 	Env        []byte            `json:",omitempty"` // its variables, sealed
 	Life       time.Duration     // the timeout that it began with
 	AutoPause  bool              `json:",omitempty"` // at Ends it is paused, not deleted
+	FilesOnly  bool              `json:",omitempty"` // that pause keeps no memory
 	AutoResume bool              `json:",omitempty"`
 	Public     *bool             `json:",omitempty"` // whether its ports need no credentials, if the user said
 
@@ -93,9 +94,9 @@ func (r *Registry) Workspace(ctx context.Context, id actor.ID) (w Workspace, rec
 
 // CreateWorkspace makes an actor, its workspace and its timer in one step, unless accept objects to the template. It sets w.UID.
 func (r *Registry) CreateWorkspace(ctx context.Context, w *Workspace, accept func(actor.Template) error) error {
-	_, created, err := r.create(ctx, w.ID, w.Template, func(t actor.Template, uid actor.UID) ([]*pb.RequestOp, error) {
-		w.UID = uid
-		return append(w.puts(), agenda{ID: w.ID, Timers: []actor.Timer{w.timeout()}}.writes(uid, "")...), accept(t)
+	_, created, err := r.create(ctx, w.ID, w.Template, func(t actor.Template, rec *actor.Record) ([]*pb.RequestOp, error) {
+		w.UID = rec.UID
+		return append(w.puts(), agenda{ID: w.ID, Timers: []actor.Timer{w.timeout()}}.writes(w.UID, "")...), accept(t)
 	})
 	if err == nil && !created {
 		return actor.Errorf(actor.Conflict, "actor %q exists", w.ID)

@@ -35,7 +35,7 @@ var (
 	errResting = errors.New("it keeps crashing")
 )
 
-// Request is a client's call, pause, resume, fork or reboot.
+// Request is a client's call, pause, resume, fork, reboot or change of limits.
 type Request struct {
 	ID   actor.ID
 	UID  actor.UID // if set, no other actor of that id gets it
@@ -167,6 +167,12 @@ func (t *trip) run(ctx context.Context) error {
 			}
 		}
 
+		if kind == peer.Limit && !rt.rec.Held() {
+			if ended, err := t.limitAsleep(ctx, waiting, rt.rec); ended {
+				return err
+			}
+			continue
+		}
 		if kind == peer.Reboot {
 			if ended, err := t.prepareReboot(ctx, rt.rec); ended {
 				return err
@@ -246,7 +252,7 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 	r := t.r
 	var follow *route
 	var err error
-	if t.Kind != peer.Reboot { // earlier requests may be stuck, for want of this very reboot
+	if t.Kind != peer.Reboot && t.Kind != peer.Limit { // earlier requests may be stuck for want of these
 		follow, err = r.awaitTurn(ctx, t, mayFollow && t.Kind == peer.Call)
 	}
 	if err != nil {
@@ -296,7 +302,7 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 		if to := r.members.live(holder); to != nil {
 			rt.patience = t.search.Held(to.Node, len(nodes))
 		}
-	case kind == peer.Pause, kind == peer.Fork:
+	case kind == peer.Pause, kind == peer.Fork, kind == peer.Limit:
 		return kind, rt, nil
 	case len(nodes) > 0:
 		r.pay(t, len(nodes))

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -18,47 +20,58 @@ const (
 	// A restore has hung once the sentry has been asleep at so many looks, with nothing asked of the store. One that
 	// works is hardly ever found so. Two tries of 3 s fit in the default Torpor-Wait, with room to spare.
 	maxAsleepLooks = 30
-	// It has also hung once it has gone on for so many, asleep or not. That is just within the node's 30 s for a start.
-	maxLooks = 250
+	// It has also hung if it has used so much processor time after so many looks. The node gives up on any start after 30 s.
+	spinLooks, spinTime = 250, 20 * time.Second
 )
 
 // errSentryFailed means that the sentry ended itself, as it does when it panics.
 var errSentryFailed = errors.New("the sandbox failed")
 
 // watchRestore kills the sandbox if its restore hangs before ended is called.
+//
+// Preconditions: the volume is mounted, since the sentry sleeps until then.
 func (s *Sandbox) watchRestore(diskStalled func() bool) (ended func()) {
 	done := make(chan struct{})
 	go func() {
-		for looks, asleep := 0, 0; looks < maxLooks && asleep < maxAsleepLooks; {
+		for looks, asleep := 1, 0; ; looks++ {
 			select {
 			case <-done:
 				return
 			case <-time.After(restoreLook):
 			}
-			if s.pager.Busy() || diskStalled != nil && diskStalled() {
-				continue
-			}
-			looks++
-			if !s.sentry.working() {
+			waiting := s.pager.Busy() || diskStalled != nil && diskStalled()
+			awake, used := s.sentry.activity()
+			if !waiting && !awake {
 				asleep++
 			}
+			if asleep == maxAsleepLooks || looks >= spinLooks && used >= spinTime {
+				s.fail(fmt.Errorf("%w: the restore hung", actor.ErrUnrestorable))
+				return
+			}
 		}
-		s.fail(fmt.Errorf("%w: the restore hung", actor.ErrUnrestorable))
 	}()
 	return func() { close(done) }
 }
 
-// working reports whether a thread of the sentry runs, waits for a processor, or waits for a disk.
-func (s *sentry) working() bool {
+// activity reports whether a thread of the sentry runs, or waits for a processor or a disk. It also adds up the threads' processor time.
+func (s *sentry) activity() (awake bool, used time.Duration) {
+	// These count from the field after the thread's name. See proc_pid_stat(5).
+	const state, userTime, systemTime = 0, 11, 12
+	const clockTick = 10 * time.Millisecond
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", s.pid))
 	for _, path := range threads {
 		stat, _ := os.ReadFile(path) // the thread may have ended
-		state := stat[bytes.LastIndexByte(stat, ')')+1:]
-		if bytes.HasPrefix(state, []byte(" R")) || bytes.HasPrefix(state, []byte(" D")) {
-			return true
+		fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+		if len(fields) <= systemTime {
+			continue
+		}
+		awake = awake || fields[state] == "R" || fields[state] == "D"
+		for _, field := range []string{fields[userTime], fields[systemTime]} {
+			ticks, _ := strconv.Atoi(field)
+			used += time.Duration(ticks) * clockTick
 		}
 	}
-	return false
+	return awake, used
 }
 
 // blameRestore wraps actor.ErrUnrestorable around the error of a restore, if the sentry itself gave up.

@@ -1,12 +1,17 @@
 package sandbox
 
 import (
+	"errors"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 func TestARestoreWaitsForNoMemory(t *testing.T) {
@@ -70,5 +75,38 @@ func TestTrampolinesAreNeverShut(t *testing.T) {
 	}
 	if !found {
 		t.Error("no process has a table of trampolines")
+	}
+}
+
+func TestAnImageThatTheSentryRefusesIsUnrestorable(t *testing.T) {
+	r := newRig(t)
+	saved := r.boot().sleep()
+	saved.kernel = saved.kernel[:len(saved.kernel)-1000]
+	if _, err := r.start(&saved); !errors.Is(err, actor.ErrUnrestorable) {
+		t.Errorf("the restore of half a state: %v", err)
+	}
+}
+
+// The sentry is stopped by a signal, so it hangs. That is its own fault only once it waits for nothing else.
+func TestARestoreHangsOnlyIfItWaitsForNothing(t *testing.T) {
+	t.Parallel()
+	r := newRigWith(t, Config{})
+	saved := r.boot().sleep()
+	var looks atomic.Int64
+	o := Options{Spec: r.spec, Memory: saved.memory, Build: saved.build, Kernel: func() ([]byte, error) { return saved.kernel, nil }}
+	o.DiskStalled = func() bool { return looks.Add(1) <= maxAsleepLooks }
+	o.Files = func() (root, unlinked *os.File, err error) {
+		r.pool.mu.Lock()
+		defer r.pool.mu.Unlock()
+		for s := range r.pool.live {
+			if s.Err() == nil {
+				check(t, syscall.Kill(s.sentry.pid, syscall.SIGSTOP))
+			}
+		}
+		return volumeFiles(r.dir)()
+	}
+	_, err := r.pool.Start(t.Context(), o)
+	if !errors.Is(err, actor.ErrUnrestorable) || looks.Load() < 2*maxAsleepLooks {
+		t.Errorf("after %d looks, of which %d found the disk stalled: %v", looks.Load(), maxAsleepLooks, err)
 	}
 }

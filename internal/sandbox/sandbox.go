@@ -157,6 +157,17 @@ func (s *Sandbox) Dropped(port int) (dropped bool) {
 // Exiting reports whether the guest's first process has begun to exit. Done may come seconds later.
 func (s *Sandbox) Exiting() bool { return s.Dropped(0) } // no connection has that port
 
+// SetCPUs changes the guest's share of the processors. The number that it sees stays as it was at its boot.
+func (s *Sandbox) SetCPUs(cpus float64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	s.cpus = cpus
+	return s.group.LimitCPU(cpus)
+}
+
 // Resident returns the bytes of RAM that the sandbox holds. It is cheap.
 func (s *Sandbox) Resident() int64 {
 	// The kernel charges the pages that the pager made to the node.

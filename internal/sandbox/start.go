@@ -193,7 +193,11 @@ func (s *Sandbox) bootLocked(o Options, args guestArgs) error {
 		return errors.New("the template has no command")
 	}
 	s.pager.Start(s.memoryFiles[0], o.Memory, s.ceiling.Load(), s.fail)
-	if err := s.runLocked("Boot", o, args); err != nil {
+	files, err := s.readyLocked(o, args)
+	if err == nil {
+		err = s.callLocked("Boot", args, files...)
+	}
+	if err != nil {
 		return fmt.Errorf("boot %s: %w", args.Command[0], err)
 	}
 	return nil
@@ -218,27 +222,29 @@ func (s *Sandbox) restoreLocked(o Options, args guestArgs) error {
 		return err
 	}
 	defer state.Close()
+	files, err := s.readyLocked(o, args)
+	if err != nil {
+		return fmt.Errorf("restore the sandbox: %w", err)
+	}
 	ended := s.watchRestore(o.DiskStalled)
 	defer ended()
-	if err := s.runLocked("Restore", o, args, state); err != nil {
+	if err := s.callLocked("Restore", args, append(files, state)...); err != nil {
 		return s.blameRestore(err)
 	}
 	return nil
 }
 
-func (s *Sandbox) runLocked(method string, o Options, args guestArgs, more ...*os.File) error {
+// readyLocked sets the host's limits, and waits for the volume. It returns the files that Boot and Restore begin with.
+func (s *Sandbox) readyLocked(o Options, args guestArgs) ([]*os.File, error) {
 	// The host's limits only back up the guest's, so they leave room for the sandbox's own needs.
 	if err := s.limitCgroupLocked(); err != nil {
-		return err
+		return nil, err
 	}
 	if err := s.group.LimitThreads(min(1024+args.Tasks*(args.Cores+4), s.maxThreads)); err != nil {
-		return err
+		return nil, err
 	}
 	root, unlinked, err := o.Files()
-	if err != nil {
-		return err
-	}
-	return s.callLocked(method, args, append([]*os.File{root, unlinked}, more...)...)
+	return []*os.File{root, unlinked}, err
 }
 
 // copyOutput reads at most 8 MiB a second, which bounds what a flood costs the node.

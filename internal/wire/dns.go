@@ -45,7 +45,7 @@ func (w *Wire) answer(head dnsmessage.Header, q dnsmessage.Question, to net.Addr
 		}
 	}
 	name := canonical(q.Name.String())
-	if !w.policy.knows(name) {
+	if !w.policy.Load().knows(name) {
 		reply(dnsmessage.RCodeNameError)
 		return
 	}
@@ -77,11 +77,11 @@ func (w *Wire) answer(head dnsmessage.Header, q dnsmessage.Question, to net.Addr
 }
 
 func (w *Wire) resolve(f *flow, name string) ([]netip.Addr, error) {
-	if addr, ok := w.policy.alias(name); ok {
+	if addr, ok := w.policy.Load().alias(name); ok {
 		return []netip.Addr{addr}, f.pass()
 	}
 	if err := w.takeTurn(f); err != nil {
 		return nil, err
 	}
-	return w.policy.lookUp(f.ctx, name)
+	return w.policy.Load().lookUp(f.ctx, name)
 }

@@ -87,7 +87,8 @@ func (f *flow) reset() {
 // forward handles a guest's SYN. It connects first and answers after, so the guest sees a refusal as one.
 func (w *Wire) forward(req *tcp.ForwarderRequest) {
 	id := req.ID()
-	to, allowed := w.policy.match(netip.AddrPortFrom(netip.AddrFrom4(id.LocalAddress.As4()), id.LocalPort))
+	policy := w.policy.Load()
+	to, allowed := policy.match(netip.AddrPortFrom(netip.AddrFrom4(id.LocalAddress.As4()), id.LocalPort))
 	var f *flow
 	if allowed {
 		f = w.begin()
@@ -97,12 +98,16 @@ func (w *Wire) forward(req *tcp.ForwarderRequest) {
 		return
 	}
 	defer w.end(f)
+	if w.policy.Load() != policy { // SetPolicy came too early to reset this flow
+		req.Complete(true)
+		return
+	}
 
 	var outside *net.TCPConn
 	var shared bool
 	err := w.takeTurn(f)
 	if err == nil {
-		outside, shared, err = w.policy.dial(f.ctx, to, f.buffers)
+		outside, shared, err = policy.dial(f.ctx, to, f.buffers)
 	}
 	if err != nil {
 		req.Complete(true)
@@ -129,9 +134,9 @@ func (w *Wire) forward(req *tcp.ForwarderRequest) {
 	}
 
 	send := func() error { return f.send(guest) }
-	if shared && to.port == httpsPort && !w.policy.has(internet, httpsPort) {
+	if shared && to.port == httpsPort && !policy.has(internet, httpsPort) {
 		send = func() error {
-			checked, err := checkHello(guest, func(name string) bool { return w.policy.lists(name, httpsPort) })
+			checked, err := checkHello(guest, func(name string) bool { return policy.lists(name, httpsPort) })
 			if err != nil {
 				return err
 			}

@@ -40,6 +40,9 @@ func NewPolicy(allow []string, machines *Machines, saved []byte) (p *Policy, err
 // Save returns what the guest has been told about names under a wildcard, which it may still believe when it wakes.
 func (p *Policy) Save() []byte { return p.aliases.save() }
 
+// With returns a policy that has other --allow-egress entries, and knows the names that the guest has looked up under p.
+func (p *Policy) With(allow []string) (*Policy, error) { return NewPolicy(allow, p.machines, p.Save()) }
+
 func (p *Policy) find(match func(rule) bool) (rule, bool) {
 	if i := slices.IndexFunc(p.rules, match); i >= 0 {
 		return p.rules[i], true

@@ -60,7 +60,7 @@ type Wire struct {
 	stack    *stack.Stack
 	link     *endpoint
 	dns      *gonet.UDPConn
-	policy   *Policy
+	policy   atomic.Pointer[Policy]
 	pace     *rate.Limiter
 	lastPort atomic.Uint32
 	close    sync.Once
@@ -78,7 +78,8 @@ type Wire struct {
 // New serves link, which the caller keeps. Nothing gets out until Open, or at all with a nil policy.
 // The Wire closes by itself when the other end of the link does.
 func New(link *os.File, policy *Policy) (_ *Wire, err error) {
-	w := &Wire{policy: cmp.Or(policy, new(Policy)), pace: rate.NewLimiter(flowsPerSecond, maxFlows), flows: map[*flow]struct{}{}}
+	w := &Wire{pace: rate.NewLimiter(flowsPerSecond, maxFlows), flows: map[*flow]struct{}{}}
+	w.policy.Store(cmp.Or(policy, new(Policy)))
 	if w.link, err = newEndpoint(link); err != nil {
 		return nil, fmt.Errorf("take the guest's link: %w", err)
 	}
@@ -142,6 +143,16 @@ func (w *Wire) Shut() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.gate = nil
+	for f := range w.flows {
+		f.reset()
+	}
+}
+
+// SetPolicy resets all outbound connections, since the new policy may not allow them, and has new ones follow it.
+func (w *Wire) SetPolicy(policy *Policy) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.policy.Store(policy)
 	for f := range w.flows {
 		f.reset()
 	}

@@ -140,7 +140,6 @@ describe('sandboxes', { concurrency: 3 }, () => {
       { allowInternetAccess: true }, { network: { allowOut: ['example.com'] } }, { network: { egressProxy: { address: 'proxy:1080' } } },
       { network: { rules: { 'example.com': [{}] } } }, { network: { maskRequestHost: 'x' } }, { network: { httpsPorts: [443] } },
       { iam: { tokens: { a: { audience: 'x', tokenType: 'JWT-SVID' } } } }, { volumeMounts: { '/data': 'v' } }, { mcp: {} },
-      { lifecycle: { onTimeout: { action: 'pause', keepMemory: false } } },
     ]) await assert.rejects(Sandbox.create(template, options), /501/, JSON.stringify(options))
     await assert.rejects(Sandbox.create('nothing'), /no template "nothing"/)
     await assert.rejects(Sandbox.create('base', { allowInternetAccess: false }), /501/)
@@ -148,7 +147,7 @@ describe('sandboxes', { concurrency: 3 }, () => {
     const box = await Sandbox.create(template, { allowInternetAccess: false, timeoutMs: 3_600_000 }) // which is so
     t.after(() => box.kill())
     for (const call of [
-      () => box.updateNetwork({ allowInternetAccess: false }), () => box.pause({ keepMemory: false }), () => box.connect({ onResume: 'reboot' }),
+      () => box.updateNetwork({ allowInternetAccess: false }),
       () => box.getMetrics(), () => Volume.list(), () => Secret.list().nextItems(), () => Template.exists('base'),
     ]) await assert.rejects(call, /501/, String(call))
   })

@@ -114,6 +114,8 @@ func (g *Guest) Append(line string) []string {
 func (g *Guest) Dial(ctx context.Context, _ int) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", g.addr)
 }
+func (g *Guest) SetLimits(actor.Limits) error { return nil }
+
 func (g *Guest) SetGate(node.Gate)     {}
 func (g *Guest) Freeze() error         { g.frozen.Store(true); return nil }
 func (g *Guest) Thaw() error           { g.frozen.Store(false); return nil }

@@ -175,6 +175,8 @@ func (g *guest) serve(conn net.Conn) {
 	fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(found), found)
 }
 
+func (g *guest) SetLimits(actor.Limits) error { return nil }
+
 func (g *guest) SetGate(node.Gate)     {}
 func (g *guest) Freeze() error         { g.frozen.Store(true); return nil }
 func (g *guest) Thaw() error           { g.frozen.Store(false); return nil }

@@ -1,0 +1,40 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+)
+
+// Limits are an actor's own, in place of its template's. In a request, one that is zero or nil stays as it is.
+type Limits struct {
+	Memory int64   `json:"memory,omitzero"` // bytes
+	Disk   int64   `json:"disk,omitzero"`   // bytes
+	CPUs   float64 `json:"cpus,omitzero"`
+	// AllowEgress replaces the whole list. One that is empty, but not nil, allows nothing.
+	AllowEgress []string `json:"allow_egress,omitzero"`
+}
+
+// CreateActorWithLimits is CreateActor for an actor that has limits of its own. Only an admin may give it more than its template does.
+func (c *Client) CreateActorWithLimits(ctx context.Context, id, template string, limits Limits) error {
+	body, err := json.Marshal(struct {
+		Template string `json:"template"`
+		Limits
+	}{template, limits})
+	if err != nil {
+		return err
+	}
+	_, err = c.manage(ctx, http.MethodPut, actorPath(id), bytes.NewReader(body), nil)
+	return err
+}
+
+// SetLimits changes an actor's limits, with no reboot. Only an admin may raise one.
+func (c *Client) SetLimits(ctx context.Context, id string, limits Limits) (a Actor, err error) {
+	body, err := json.Marshal(limits)
+	if err != nil {
+		return a, err
+	}
+	_, err = c.manage(ctx, http.MethodPatch, actorPath(id), bytes.NewReader(body), &a)
+	return a, err
+}

@@ -1,0 +1,107 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// oldBuilds stands for every sandbox build that is no live node's newest.
+const oldBuilds = "old"
+
+type buildJSON struct {
+	ID        string   `json:"id"`
+	NewestOn  []string `json:"newest_on"`
+	Retired   bool     `json:"retired"`
+	Templates []string `json:"templates"`
+}
+
+// newestOn returns the live nodes that boot guests on a build.
+func (s *server) newestOn(build string) []string {
+	names := []string{}
+	for _, n := range s.Router.Nodes() {
+		if n.Build == build {
+			names = append(names, n.Node)
+		}
+	}
+	return names
+}
+
+// listBuilds leaves the actors out, since there may be millions. GET /v1/actors?build= has them.
+func (s *server) listBuilds(w http.ResponseWriter, r *http.Request) error {
+	retired, err := s.Registry.RetiredBuilds(r.Context())
+	if err != nil {
+		return err
+	}
+	templates, err := s.Registry.Templates(r.Context())
+	if err != nil {
+		return err
+	}
+	builds := map[string]*buildJSON{}
+	entry := func(id string) *buildJSON {
+		if builds[id] == nil {
+			builds[id] = &buildJSON{ID: id, NewestOn: s.newestOn(id), Templates: []string{}}
+		}
+		return builds[id]
+	}
+	for _, n := range s.Router.Nodes() {
+		entry(n.Build)
+	}
+	for _, id := range retired {
+		entry(id).Retired = true
+	}
+	for _, t := range templates {
+		b := entry(t.Build)
+		b.Templates = append(b.Templates, t.Name)
+	}
+	delete(builds, "") // that of the templates which hold only files
+	list := slices.SortedFunc(maps.Values(builds), func(a, b *buildJSON) int { return cmp.Compare(a.ID, b.ID) })
+	return reply(w, http.StatusOK, map[string]any{"builds": append([]*buildJSON{}, list...)})
+}
+
+// retireBuild retires a sandbox build, or undoes that.
+func (s *server) retireBuild(w http.ResponseWriter, r *http.Request) error {
+	build, retire := r.PathValue("build"), r.Method == http.MethodPost
+	if err := actor.CheckName("sandbox build", build); err != nil {
+		return err
+	}
+	if build == oldBuilds {
+		return actor.Errorf(actor.BadRequest, "name one build: GET /v1/builds lists them")
+	}
+	if nodes := s.newestOn(build); retire && len(nodes) > 0 {
+		return actor.Errorf(actor.Conflict, "%s still boots guests on build %s: upgrade every node first", nodes[0], build)
+	}
+	if err := s.Registry.SetBuildRetired(r.Context(), build, retire); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// onBuild returns those of recs whose next wake needs a build. If build is empty, it returns them all.
+func (s *server) onBuild(ctx context.Context, recs []actor.Record, build string) (found []actor.Record, _ error) {
+	if build == "" {
+		return recs, nil
+	}
+	newest := map[string]bool{}
+	for _, n := range s.Router.Nodes() {
+		newest[n.Build] = true
+	}
+	for _, rec := range recs {
+		t, err := s.Registry.TemplateOf(ctx, rec)
+		if actor.CodeOf(err) == actor.NotFound { // the actor has just been deleted
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		needs := rec.Build(t)
+		if needs == build || build == oldBuilds && needs != "" && !newest[needs] {
+			found = append(found, rec)
+		}
+	}
+	return found, nil
+}

@@ -1,0 +1,94 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/guest"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+// limitsJSON is an actor's limits in a request, where any may be left out, or in an answer.
+type limitsJSON struct {
+	Memory      *int64    `json:"memory,omitempty"`
+	Disk        *int64    `json:"disk,omitempty"`
+	CPUs        *float64  `json:"cpus,omitempty"`
+	AllowEgress *[]string `json:"allow_egress,omitempty"`
+}
+
+func describeLimits(l actor.Limits) limitsJSON {
+	return limitsJSON{Memory: &l.Memory, Disk: &l.Disk, CPUs: &l.CPUs, AllowEgress: new(append([]string{}, l.AllowEgress...))}
+}
+
+// limits returns those that a request sets, if they can work.
+func (j limitsJSON) limits() (l actor.Limits, err error) {
+	if j.Memory != nil && *j.Memory == 0 || j.Disk != nil && *j.Disk == 0 || j.CPUs != nil && *j.CPUs == 0 {
+		return l, actor.Errorf(actor.BadRequest, "a limit must be above zero: leave out those that are to stay as they are")
+	}
+	if j.Memory != nil {
+		l.Memory = *j.Memory
+	}
+	if j.Disk != nil {
+		l.Disk = *j.Disk
+	}
+	if j.CPUs != nil {
+		l.CPUs = *j.CPUs
+	}
+	if j.AllowEgress != nil {
+		l.AllowEgress, l.SetsEgress = *j.AllowEgress, true
+	}
+	err = guest.CheckLimits(l)
+	l.Disk -= l.Disk % actor.PageSize // as for a template
+	return l, err
+}
+
+// limitChange returns a change that the caller's token may make, of an actor of t.
+func limitChange(r *http.Request, t actor.Template, to actor.Limits) actor.LimitChange {
+	return actor.LimitChange{To: to, Template: t.Limits(), OnlyLower: !grantOf(r).Admin()}
+}
+
+// patchActor changes an actor's own limits.
+func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
+	const shape = `{"memory": BYTES, "cpus": N, "disk": BYTES, "allow_egress": ["HOST", ...]}, or some of those`
+	req, err := parse(r, peer.Limit, r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	var text json.RawMessage
+	if err := decodeSmall(r, &text, shape); err != nil {
+		return err
+	}
+	var body limitsJSON
+	strict := json.NewDecoder(bytes.NewReader(text))
+	strict.DisallowUnknownFields() // a limit that is misspelt must not seem to have been set
+	if err := strict.Decode(&body); err != nil || body == (limitsJSON{}) {
+		return actor.Errorf(actor.BadRequest, "the body must be JSON: %s", shape)
+	}
+	to, err := body.limits()
+	if err != nil {
+		return err
+	}
+	err = s.bounded(func(_ http.ResponseWriter, r *http.Request) error {
+		rec, err := s.record(r)
+		if err != nil {
+			return err
+		}
+		t, err := s.Registry.TemplateOf(r.Context(), rec)
+		req.UID, req.Limits = rec.UID, limitChange(r, t, to)
+		return err
+	})(w, r)
+	if err != nil {
+		return err
+	}
+	if err := s.Router.Do(r.Context(), req, func(peer.Event) error { return nil }); err != nil {
+		return err
+	}
+	return s.bounded(func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.Registry.AwaitRecorded(r.Context(), 0); err != nil {
+			return err
+		}
+		return s.getActor(w, r)
+	})(w, r)
+}

@@ -1,0 +1,75 @@
+package daemon
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/base"
+)
+
+const (
+	// renewEvery is how often a node looks whether an upgrade has ended. Nearly every look asks only its own list of the nodes.
+	renewEvery = 2 * time.Second
+	// renewRetry spaces out the tries, each of which keeps a few processors busy for seconds.
+	renewRetry = 5 * time.Minute
+)
+
+// buildBase makes the ready template.
+func (d *daemon) buildBase(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error) {
+	return d.build(ctx, actor.Template{Name: name, Spec: spec, Ready: true}, tar, d.registry.CommitTemplate)
+}
+
+// renewBase gives the ready template its warm start back, once every node has the same newest sandbox build.
+// Until then, its new actors boot its files. One node does this, and only to a template that Torpor itself made.
+func (d *daemon) renewBase(ctx context.Context) {
+	for wait := renewEvery; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+		if !d.base.Available() || !d.leadsRenewal() {
+			continue
+		}
+		err := d.renewBaseOnce(ctx)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		d.Log.Warn("could not renew a template", "template", base.Name, "error", err)
+		wait = renewRetry
+	}
+}
+
+// leadsRenewal reports whether all live nodes boot on one build, and this node is the first of them by name.
+func (d *daemon) leadsRenewal() bool {
+	for _, n := range d.router.Nodes() {
+		if n.Build != d.self.Build || n.Node < d.self.Node {
+			return false
+		}
+	}
+	return true
+}
+
+func (d *daemon) renewBaseOnce(ctx context.Context) error {
+	old, err := d.registry.Template(ctx, base.Name)
+	if actor.CodeOf(err) == actor.NotFound {
+		return nil
+	} else if err != nil || !old.Ready || old.Build == d.self.Build {
+		return err
+	}
+	files, err := d.base.Open(ctx)
+	if err != nil {
+		return err
+	}
+	defer files.Close()
+	d.Log.Info("making a template again, on the newest sandbox build", "template", base.Name)
+	replace := func(ctx context.Context, t actor.Template, dropped []actor.PackID) error {
+		return d.registry.ReplaceTemplate(ctx, old, t, dropped)
+	}
+	// The name only has to be free while it is built.
+	fresh := actor.Template{Name: base.Name + "-being-renewed", Spec: base.Spec(), Ready: true}
+	_, err = d.build(ctx, fresh, files, replace)
+	return err
+}

@@ -1,0 +1,206 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/peer"
+)
+
+func reboot(id actor.ID, key string) *Request {
+	return &Request{ID: id, Kind: peer.Reboot, Wait: time.Minute, Request: peer.Request{Reboot: actor.Reboot{Key: actor.RebootKey(key)}}}
+}
+
+func (g *rig) wantNeedsReboot(res result) {
+	g.Helper()
+	e, _ := errors.AsType[*actor.Error](res.err)
+	if e == nil || e.Code != actor.NotDelivered || !e.NeedsReboot || !strings.Contains(e.Detail, "reboot") {
+		g.Fatalf("got %q, %v; want a refusal that names the reboot", res.body, res.err)
+	}
+}
+
+// badRestore is a runtime that boots guests, and fails to restore any.
+type badRestore struct {
+	node.Runtime
+	fail func(context.Context) error
+}
+
+func (rt badRestore) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Guest, error) {
+	if rec.Head.Build != "" {
+		return nil, rt.fail(ctx)
+	}
+	return rt.Runtime.Start(ctx, rec, t, gate)
+}
+
+// asleepWithBadRestore returns a rig whose actor "a" has had the request "1", and sleeps in no node's RAM.
+func asleepWithBadRestore(t *testing.T, fail func(context.Context) error) *rig {
+	g := newRig(t, 2, 1, func(cfg *node.Config) { cfg.Runtime = badRestore{cfg.Runtime, fail} })
+	g.want(g.do(0, call(g.create("a"), "1", "/")), "1")
+	drop := pause("a")
+	drop.Drop = &peer.Drop{Disk: true}
+	g.want(g.do(0, drop), "")
+	return g
+}
+
+func TestMemoryThatCannotBeRestoredIsRefusedEarly(t *testing.T) {
+	g := asleepWithBadRestore(t, func(context.Context) error { return fmt.Errorf("%w: no", actor.ErrUnrestorable) })
+	g.wantNeedsReboot(g.do(0, call("a", "2", "/")))
+	if rec := g.record("a"); rec.Seq != 1 || rec.Rollbacks != 0 {
+		t.Errorf("a refused request counts as delivered: %+v", rec)
+	}
+	g.want(g.do(1, reboot("a", "r")), "", peer.HeaderRollbacks, "1")
+	g.want(g.do(0, call("a", "2", "/")), "1 2")
+}
+
+func TestAnOutageOfTheStoreIsNoReasonToReboot(t *testing.T) {
+	g := asleepWithBadRestore(t, func(context.Context) error { return errors.New("the store is away") })
+	req := call("a", "2", "/")
+	req.Wait = time.Second
+	res := g.do(0, req)
+	g.wantError(res, actor.NotDelivered)
+	if strings.Contains(res.err.Error(), "reboot") || g.record("a").Exits.Count > 0 {
+		t.Errorf("the actor's memory got the blame: %v", res.err)
+	}
+}
+
+func TestARebootEndsARestoreThatHangs(t *testing.T) {
+	hanging, ended := make(chan struct{}), make(chan error, 1)
+	g := asleepWithBadRestore(t, func(ctx context.Context) error {
+		close(hanging)
+		<-ctx.Done()
+		ended <- ctx.Err()
+		return ctx.Err()
+	})
+	waiting := g.start(0, call("a", "2", "/"))
+	<-hanging
+	g.await(func() bool { return g.record("a").Held() })
+	g.want(g.do(0, reboot("a", "r")), "", peer.HeaderRollbacks, "1")
+	if err := <-ended; !errors.Is(err, context.Canceled) {
+		t.Errorf("the reboot waited for the restore to end with %v", err)
+	}
+	g.want(<-waiting, "1 2")
+}
+
+// unsavable is a guest whose memory cannot be saved. If hang is set, its cuts wait until it is halted.
+type unsavable struct {
+	node.Guest
+	hang   bool
+	cuts   *atomic.Int64
+	halted chan struct{}
+	once   *sync.Once
+}
+
+func (g unsavable) Halt() {
+	g.Guest.Halt()
+	g.once.Do(func() { close(g.halted) })
+}
+
+func (g unsavable) Cut() (node.Cut, error) {
+	select {
+	case <-g.halted:
+		return g.Guest.Cut()
+	default:
+	}
+	g.cuts.Add(1)
+	if g.hang {
+		<-g.halted
+	}
+	return nil, errors.New("the sentry refuses")
+}
+
+func TestARebootSavesTheFilesOfAGuestThatCannotBeSaved(t *testing.T) {
+	for _, hang := range []bool{false, true} {
+		var cuts atomic.Int64
+		var starts atomic.Int64
+		g := newRig(t, 1, 1, func(cfg *node.Config) {
+			cfg.Runtime = altered{cfg.Runtime, func(g node.Guest) (node.Guest, error) {
+				if starts.Add(1) > 1 {
+					return g, nil
+				}
+				return unsavable{g, hang, &cuts, make(chan struct{}), new(sync.Once)}, nil
+			}}
+		})
+		g.want(g.do(0, call(g.create("a"), "1", "/")), "1")
+		stuck := pause("a")
+		stuck.Expects = true
+		paused := g.start(0, stuck)
+		g.await(func() bool { return cuts.Load() > 0 })
+		g.want(g.do(0, reboot("a", "r")), "", peer.HeaderRollbacks, "1")
+		g.wantError(<-paused, actor.StateLost) // it must not claim to have saved the memory
+		g.want(g.do(0, call("a", "2", "/")), "1 2", peer.HeaderRollbacks, "1")
+	}
+}
+
+func TestARebootOutlastsAFullStoreAndItsClient(t *testing.T) {
+	g := newRig(t, 2, 1)
+	g.want(g.do(0, call(g.create("a"), "1", "/")), "1")
+	g.runtime.Full.Store(true)
+	brief := reboot("a", "r")
+	brief.Wait = time.Second
+	g.wantError(g.do(0, brief), actor.Unconfirmed)
+	g.runtime.Full.Store(false)
+	g.want(g.do(1, call("a", "2", "/")), "1 2", peer.HeaderRollbacks, "1")
+	g.want(g.do(1, reboot("a", "r")), "", peer.HeaderRollbacks, "1")
+}
+
+func TestARebootWhoseAnswerIsLostHappensOnce(t *testing.T) {
+	g := newRig(t, 2, 1)
+	g.want(g.do(0, call(g.create("a"), "1", "/")), "1")
+	meddle := func(ctx context.Context, n peer.Node, a *peer.Attempt, _ func(peer.Event) error) error {
+		g.meddle.Store(nil)
+		return errors.Join(errors.New("the connection broke"), n.Serve(ctx, a, func(peer.Event) error { return nil }))
+	}
+	g.meddle.Store(&meddle)
+	g.want(g.do(0, reboot("a", "r")), "", peer.HeaderRollbacks, "1")
+}
+
+// upgraded is a runtime whose newest build is not the one that saves its guests. Only one node has that one.
+type upgraded struct {
+	node.Runtime
+	name  string
+	owner *atomic.Value
+}
+
+func (rt upgraded) NewestBuild() string  { return "newer" }
+func (rt upgraded) HasBuild(string) bool { return rt.owner.Load() == rt.name }
+
+func TestARequestIsRefusedOnlyIfNoNodeHasTheBuild(t *testing.T) {
+	const nodes = 4
+	var owner atomic.Value
+	g := newRig(t, nodes, 1, func(cfg *node.Config) { cfg.Runtime = upgraded{cfg.Runtime, cfg.Self.Node, &owner} })
+	drop := pause(g.create("a"))
+	drop.Drop = &peer.Drop{Disk: true}
+	g.want(g.do(0, call("a", "first", "/")), "")
+	g.want(g.do(0, drop), "")
+	for i := range nodes {
+		name := fmt.Sprint("node-", i)
+		owner.Store(name)
+		g.want(g.do(0, call("a", name, "/")), "", peer.HeaderNode, name)
+		g.want(g.do(0, drop), "")
+	}
+
+	// The node that has the build is away, so it is waited for.
+	all := g.routers[0].Nodes()
+	g.routers[0].SetNodes(all[:nodes-1])
+	brief := call("a", "x", "/")
+	brief.Wait = time.Second
+	if e, _ := errors.AsType[*actor.Error](g.do(0, brief).err); e == nil || e.Code != actor.NotDelivered || e.NeedsReboot {
+		t.Errorf("with the build's node away: %+v", e)
+	}
+	g.routers[0].SetNodes(all)
+
+	owner.Store("")
+	before := g.record("a")
+	g.wantNeedsReboot(g.do(0, call("a", "x", "/")))
+	if after := g.record("a"); after.Revision != before.Revision {
+		t.Errorf("the refusal changed the record from %+v to %+v", before, after)
+	}
+}
