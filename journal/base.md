@@ -22,7 +22,7 @@ The tar takes 96 s to make on a busy machine, and adds 110 MiB to `bin/`. `make 
 
 ## A first command
 
-`torpor bench workspace` makes 20 actors at once and runs `bash -l -c` in each, as E2B's SDK does. All figures are from virtual machines of 8 cores (AMD EPYC) that drift
+`torpor bench first-use` makes 20 actors at once and runs `bash -l -c` in each, as E2B's SDK does. All figures are from virtual machines of 8 cores (AMD EPYC) that drift
 by a third. We expected a cold boot of so small a program to do, and alone it does: 136 ms, against 115 warm. But 20 on one machine are bound by its processors.
 Each costs 200 to 290 ms of them, 70% in the sandbox, where the largest items are context switches and wake-ups. The p50 and p99 of 60 actors, in ms, in two passes:
 

@@ -28,7 +28,7 @@ LONG_PACKAGES := ./internal/checkpoint ./internal/registry/member
 
 test: build rootfs test-tools
 	@[ "$$(id -u)" = 0 ] || { echo "The tests start sandboxes and mount images: run them as root." >&2; exit 1; }
-	@$(MAKE) --no-print-directory --keep-going --jobs=$(shell [ $(CORES) -ge 16 ] && echo 3 || echo 1) lint test-race test-long
+	@$(MAKE) --no-print-directory --keep-going --jobs=$(shell [ $(CORES) -ge 16 ] && echo 4 || echo 1) lint test-race test-long workspace-rootfs
 	@$(MAKE) --no-print-directory test-system
 	@# The database changes without us, so a finding is shown here, and fails only `make vulncheck`.
 	@$(MAKE) --no-print-directory vulncheck || echo "The tests have passed, but see what vulncheck says above." >&2

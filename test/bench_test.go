@@ -83,3 +83,12 @@ func TestBenchCrowds(t *testing.T) {
 		})
 	}
 }
+
+// A real language server, dev server, compiler and test runner must give the right output after wakes from the store.
+func TestARealWorkspaceWakesIntact(t *testing.T) {
+	t.Parallel()
+	report := runBench(t, nil, "workspace", "--kinds=typescript", "--tiers=store", "--wakes=3", "--", "--workers=1", "--lease=1m")
+	p := report.Phases[0]
+	equal(t, "woke from", p.Rows[1].Name, "remote")
+	equal(t, "requests", p.Rows[1].Requests, 3)
+}

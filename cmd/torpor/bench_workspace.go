@@ -1,61 +1,36 @@
 package main
 
 import (
-	"errors"
-	"fmt"
-	"io"
-	"os"
 	"path/filepath"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/base"
+	"github.com/torpor-dev/torpor/internal/bench"
 	"github.com/torpor-dev/torpor/internal/bench/workspace"
 )
 
 func init() { register("bench", benchWorkspaceCommand) }
 
 func benchWorkspaceCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "workspace",
-		Short: "First commands, and git, tar and Node against native, on the cluster at TORPOR_URL",
-		Args:  takes(0),
-	}
-	b := workspace.Bench{Say: func(step string) { fmt.Fprintln(cmd.ErrOrStderr(), step) }}
-	f := cmd.Flags()
-	f.StringVar(&b.Template, "template", base.Name, "base, or one made with --base")
-	f.IntVar(&b.AtOnce, "at-once", 20, "how many actors are made, and woken, together")
-	f.IntVar(&b.Rounds, "rounds", 10, "how often")
-	f.IntVar(&b.Files, "files", 30000, "files in the repository and the tar; 0 leaves the tools out, which need root on a machine like the nodes'")
-	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
-		c = &client.Client{URL: c.URL, Token: c.Token, HTTP: c.HTTP} // a measurement must hide no failure behind a retry
-		if b.API = c; b.AtOnce < 1 || b.Rounds < 1 {
-			return result{}, errors.New("--at-once and --rounds must be above zero")
+	const short = "Real programs: a language server, a dev server, git, rg, a compiler and tests, in random order"
+	var w bench.Workspaces
+	cmd := benchCommand("workspace", short, 1, 4, func(cmd *cobra.Command, cfg *bench.Config) bench.Workload {
+		if !cmd.Flags().Changed("rootfs") {
+			cfg.Rootfs = filepath.Join(filepath.Dir(cfg.Rootfs), "workspace.tar")
 		}
-		program, err := os.Executable()
-		if err == nil && b.Files > 0 {
-			b.Rootfs, err = base.Files(filepath.Dir(program))
-		}
-		if err != nil {
-			return result{}, err
-		}
-		commands, err := b.Commands(cmd.Context())
-		var tools []workspace.Ratio
-		if err == nil && b.Files > 0 {
-			tools, err = b.Tools(cmd.Context())
-		}
-		return result{map[string]any{"commands": commands, "tools": tools}, func(w io.Writer) {
-			fmt.Fprintln(w, "\tCOUNT\tP50 MS\tP99 MS")
-			for _, l := range commands {
-				fmt.Fprintf(w, "%s\t%d\t%.0f\t%.0f\n", l.What, l.Count, l.Median, l.P99)
-			}
-			if len(tools) > 0 {
-				fmt.Fprintln(w, "\tNATIVE MS\tACTOR MS\tRATIO")
-			}
-			for _, r := range tools {
-				fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.1f\n", r.What, r.Native, r.Actor, r.Actor/r.Native)
-			}
-		}}, err
+		return w
 	})
+	f := cmd.Flags()
+	f.Lookup("rootfs").Usage = "a `tar` with the projects and their tools (default: the one from make workspace-rootfs)"
+	f.StringSliceVar(&w.Kinds, "kinds", workspace.Kinds, "the projects, which actors take in turn: any of "+strings.Join(workspace.Kinds, ", "))
+	f.StringSliceVar(&w.Tiers, "tiers", bench.Tiers[:4], "where one actor of each kind waits between requests")
+	f.IntVar(&w.Wakes, "wakes", 40, "requests for each kind in each tier")
+	f.BoolVar(&w.Crowd, "crowd", false, "in place of the tiers, give many actors the traffic of coding agents, with RAM for half of them")
+	f.IntVar(&w.PerWorker, "per-worker", 27, "actors in the crowd for each worker")
+	f.Float64Var(&w.Rate, "rate", 0.4, "the crowd's requests a second for each worker")
+	f.DurationVar(&w.Length, "duration", 5*time.Minute, "how long the crowd is measured")
+	f.DurationVar(&w.Prefetch, "prefetch", 0, "send a prefetch this long before each request of the crowd")
+	return cmd
 }

@@ -41,12 +41,14 @@ type Config struct {
 	Progress io.Writer
 }
 
-// A Workload is one of Full and Crowd.
+// A Workload is one of Full, Crowd and Workspaces.
 type Workload interface {
 	// needs returns the bytes that its actors will hold, and its flags for `torpor up`.
 	needs(Config) (bytes int64, upArgs []string)
 	check(Config) error
 	run(context.Context, *run) error
+	// audit checks what the actors hold at the end.
+	audit(context.Context, *run) error
 }
 
 // run is the state of one benchmark.
@@ -97,7 +99,7 @@ func Run(ctx context.Context, cfg Config, w Workload) (_ *Report, err error) {
 		return nil, err
 	}
 	r.report.StoreBytes = r.storeBytes()
-	if err := r.audit(ctx); err != nil {
+	if err := w.audit(ctx, r); err != nil {
 		return r.report, err
 	}
 	if n := len(r.report.Wrong); n > 0 {

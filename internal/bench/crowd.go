@@ -198,6 +198,25 @@ func (c Crowd) thrash(ctx context.Context, r *run) (err error) {
 // play sends each request when it is due, whatever became of those before it.
 // It returns a phase for each name, one step long. Requests that are due before 0 are in none.
 func (r *run) play(ctx context.Context, arrivals []traffic.Arrival, step time.Duration, names []string, f *fault) ([]Phase, error) {
+	send := func(ctx context.Context, s *subject, due time.Time, a traffic.Arrival) Sample {
+		s.mu.Lock()
+		lastNode := s.node
+		s.mu.Unlock()
+		sample := r.work(ctx, s, due, a.Hold)
+		sample.Group = a.Group
+		if f != nil {
+			sample.Group = f.group(due, lastNode)
+		}
+		return sample
+	}
+	return r.playWith(ctx, send, arrivals, step, names)
+}
+
+// sender makes the request of one arrival, which is due now.
+type sender func(ctx context.Context, s *subject, due time.Time, a traffic.Arrival) Sample
+
+// playWith is play for any kind of request.
+func (r *run) playWith(ctx context.Context, send sender, arrivals []traffic.Arrival, step time.Duration, names []string) ([]Phase, error) {
 	what := r.report.Workload
 	if len(names) == 1 {
 		what = names[0]
@@ -227,14 +246,7 @@ func (r *run) play(ctx context.Context, arrivals []traffic.Arrival, step time.Du
 			break
 		}
 		wg.Go(func() {
-			s.mu.Lock()
-			lastNode := s.node
-			s.mu.Unlock()
-			samples[i] = r.work(ctx, s, due, a.Hold)
-			samples[i].Group = a.Group
-			if f != nil {
-				samples[i].Group = f.group(due, lastNode)
-			}
+			samples[i] = send(ctx, s, due, a)
 			r.progress.saw(samples[i])
 		})
 	}

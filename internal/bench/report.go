@@ -28,12 +28,13 @@ type Report struct {
 	LiveBytes  int64 `json:"live_bytes"`
 	StoreBytes int64 `json:"store_bytes,omitempty"`
 
-	Phases    []Phase  `json:"phases"`
-	Floors    []Floor  `json:"floors,omitempty"`
-	Peer      *Peer    `json:"peer,omitempty"`
-	Capped    *Capped  `json:"capped,omitempty"`
-	Notes     []string `json:"notes,omitempty"`
-	Rollbacks uint64   `json:"rollbacks"`
+	Phases    []Phase     `json:"phases"`
+	Floors    []Floor     `json:"floors,omitempty"`
+	Peer      *Peer       `json:"peer,omitempty"`
+	Capped    *Capped     `json:"capped,omitempty"`
+	Tools     []ToolTimes `json:"tools,omitempty"`
+	Notes     []string    `json:"notes,omitempty"`
+	Rollbacks uint64      `json:"rollbacks"`
 
 	mu      sync.Mutex
 	Checked int      `json:"checked"` // guarded by mu

@@ -22,7 +22,7 @@ type Sample struct {
 	Group string `json:"group,omitempty"`
 	// At is when it was due, in seconds from the start of its phase.
 	At float64 `json:"at"`
-	// Latency runs from then to the end of the answer, less Hold.
+	// Latency runs from then to the end of the answer, less Hold. In a workspace, Hold is the tool's warm time.
 	Latency Millis `json:"latency_ms"`
 	Hold    Millis `json:"hold_ms,omitempty"`
 	From    string `json:"woke_from,omitempty"`
@@ -38,8 +38,9 @@ type Sample struct {
 	Held  Millis `json:"held_ms,omitempty"`
 	Error string `json:"error,omitempty"`
 
-	due  time.Time
-	sent time.Time // the last attempt
+	due            time.Time
+	sent           time.Time // the last attempt
+	seq, rollbacks uint64    // from the answer's headers
 }
 
 // Refusal is an attempt that was turned away.
@@ -59,18 +60,43 @@ func (r *run) work(ctx context.Context, s *subject, due time.Time, hold time.Dur
 	req.Hold = hold
 	body, _ := json.Marshal(req)
 
+	a := answer{id: req.ID}
+	sample := r.measure(ctx, s, call{path: "/work", key: fmt.Sprint("work-", req.ID), body: body, due: due, hold: hold}, &a.Answer)
+	if sample.Error != "" {
+		return sample
+	}
+	a.seq = sample.seq
+	a.rollbacks = sample.rollbacks
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unchecked = append(s.unchecked, a)
+	return sample
+}
+
+// call is a request to a guest.
+type call struct {
+	path, key string
+	body      []byte
+	due       time.Time
+	// hold is the part of its time that is not Torpor's, and that is taken off its latency.
+	hold time.Duration
+}
+
+// measure makes a call, and decodes the guest's JSON into answer.
+func (r *run) measure(ctx context.Context, s *subject, c call, answer any) Sample {
+	due, hold := c.due, c.hold
 	sample := Sample{Actor: s.id, Latency: never, Hold: millis(hold), due: due}
 	ctx, cancel := context.WithDeadline(ctx, due.Add(hold+patience))
 	defer cancel()
-	header := http.Header{"Idempotency-Key": {fmt.Sprint("work-", req.ID)}}
-	resp, err := r.persist(ctx, s, &sample, func(c *client.Client) (*client.Response, error) {
-		return c.Call(ctx, s.id, http.MethodPost, "/work", header, body)
+	header := http.Header{"Idempotency-Key": {c.key}}
+	resp, err := r.persist(ctx, s, &sample, func(router *client.Client) (*client.Response, error) {
+		return router.Call(ctx, s.id, http.MethodPost, c.path, header, c.body)
 	})
 	took := time.Since(due)
-	a := answer{id: req.ID}
 	if err == nil {
-		if err = decode(resp, &a.Answer); err != nil && resp.Err() == nil {
-			r.report.judged(s.id, fmt.Errorf("request %d: %w", req.ID, err)) // the guest itself failed
+		err = decode(resp, answer)
+		if err != nil && resp.Err() == nil {
+			r.report.judged(s.id, fmt.Errorf("request %s: %w", c.key, err)) // the guest itself failed
 		}
 	}
 	if err != nil {
@@ -83,10 +109,11 @@ func (r *run) work(ctx context.Context, s *subject, due time.Time, hold time.Dur
 	sample.Timing = serverTiming(resp.Header)
 	sample.Held = max(0, millis(due.Add(took).Sub(sample.sent))-sample.Timing["actor"])
 	sample.Timing["actor"] -= sample.Hold
-	a.seq, a.rollbacks = resp.Number("Torpor-Seq"), resp.Number("Torpor-Rollbacks")
+	sample.seq = resp.Number("Torpor-Seq")
+	sample.rollbacks = resp.Number("Torpor-Rollbacks")
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.unchecked, s.node = append(s.unchecked, a), sample.Node
+	s.node = sample.Node
 	return sample
 }
 

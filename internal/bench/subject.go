@@ -23,8 +23,10 @@ import (
 // subject is an actor under measurement.
 type subject struct {
 	id     string
-	router int      // its requests go here first
-	group  []string // the nodes whose machines hold its packs; known only for moves
+	router int // its requests go here first
+	// project is set in place of model if the actor is a workspace.
+	project *project
+	group   []string // the nodes whose machines hold its packs; known only for moves
 
 	mu        sync.Mutex
 	model     *model.Model
@@ -60,9 +62,14 @@ func (r *run) createTemplate(ctx context.Context, shape model.Shape, base *model
 		spec.Command, spec.Warm = append(spec.Command, string(layout)), true
 	}
 
+	return r.uploadTemplate(ctx, spec, script)
+}
+
+// uploadTemplate makes the run's template of the root file system, with a guest's script on top.
+func (r *run) uploadTemplate(ctx context.Context, spec client.Spec, script io.Reader) error {
 	rootfs, err := os.Open(r.rootfs)
 	if err != nil {
-		return fmt.Errorf("%w: run `make rootfs`, or give --rootfs", err)
+		return fmt.Errorf("%w: run `make rootfs workspace-rootfs`, or give --rootfs", err)
 	}
 	defer rootfs.Close()
 	if _, err := r.routers[0].CreateTemplate(ctx, r.name, spec, io.MultiReader(script, rootfs)); err != nil {
@@ -185,8 +192,11 @@ func (r *run) judge(ctx context.Context) error {
 	})
 }
 
-// audit compares every byte of each actor's own data with the model.
-func (r *run) audit(ctx context.Context) error {
+func (Full) audit(ctx context.Context, r *run) error  { return r.compareEveryByte(ctx) }
+func (Crowd) audit(ctx context.Context, r *run) error { return r.compareEveryByte(ctx) }
+
+// compareEveryByte compares each actor's own data with the model.
+func (r *run) compareEveryByte(ctx context.Context) error {
 	r.progress.begin("comparing every byte", len(r.actors))
 	err := each(ctx, r.actors, r.atOnce(), func(ctx context.Context, s *subject) error {
 		defer r.progress.step()

@@ -33,6 +33,10 @@ func (r *Report) tables() []table {
 	latency := table{Title: "Wake to answer, and the mean of each part (ms)"}
 	latency.add("phase / woke from", "requests", "p50", "p90", "p99", "max", "queue", "lease", "restore", "actor", "other")
 	cost := table{Title: fmt.Sprintf("Cost of a request, which touches %s and changes %s", mib(r.Touched), mib(r.Changed))}
+	if len(r.Tools) > 0 {
+		latency.Title = "Time added to the tool's warm time, and the mean of each part (ms)"
+		cost.Title = "Cost of a request"
+	}
 	cost.add("phase", "fetched", "reads", "from cache", "stored", "CPU ms", "pause p50", "pause p99")
 	load := table{Title: "Load"}
 	load.add("phase", "seconds", "offered/s", "answered/s", "workers serving", "saving", "unserved", "retried")
@@ -69,7 +73,7 @@ func (r *Report) tables() []table {
 			age.add(p.Name+", "+t.Name, t.Latency.P50, t.Latency.P99, p50, fmt.Sprintf("%.0f", t.Cost.Reads), mib(t.Cost.Fetched), mib(t.Cost.Stored))
 		}
 	}
-	return slices.DeleteFunc([]table{latency, cost, r.floorTable(), r.peerTable(), load, age}, func(t table) bool { return len(t.Rows) == 1 })
+	return slices.DeleteFunc([]table{latency, r.toolTable(), cost, r.floorTable(), r.peerTable(), load, age}, func(t table) bool { return len(t.Rows) == 1 })
 }
 
 func pauseCells(s *Spread) (p50, p99 string) {
@@ -105,7 +109,9 @@ func (r *Report) remarks() []string {
 			lines = append(lines, fmt.Sprintf("The first request unserved in %q: %s", p.Name, p.Samples[i].Error))
 		}
 	}
-	if r.StoreBytes > 0 {
+	if r.StoreBytes > 0 && r.LiveBytes == 0 {
+		lines = append(lines, fmt.Sprintf("At the end, a copy of the store took %s.", mib(r.StoreBytes)))
+	} else if r.StoreBytes > 0 {
 		lines = append(lines, fmt.Sprintf("At the end, a copy of the store took %s, for %s of data and the root file system.", mib(r.StoreBytes), mib(r.LiveBytes)))
 	}
 	lines = append(lines, fmt.Sprintf("%d answers were checked against the model, and %d were wrong. There were %d rollbacks.", r.Checked, len(r.Wrong), r.Rollbacks))

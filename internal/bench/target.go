@@ -32,6 +32,8 @@ type target struct {
 
 	own  *cluster.Running // nil unless the benchmark started it
 	temp string           // removed at the end
+	// config is what own was started from, with its folder filled in.
+	config Config
 }
 
 func connect(ctx context.Context, cfg Config, w Workload) (*target, error) {
@@ -41,16 +43,25 @@ func connect(ctx context.Context, cfg Config, w Workload) (*target, error) {
 			return nil, errors.Join(err, t.close())
 		}
 	}
+	if err := t.countWorkers(ctx); err != nil {
+		return nil, errors.Join(err, t.close())
+	}
+	return t, nil
+}
+
+func (t *target) countWorkers(ctx context.Context) error {
 	nodes, err := t.routers[0].Nodes(ctx)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("list the nodes: %w", err), t.close())
+		return fmt.Errorf("list the nodes: %w", err)
 	}
 	t.entries = len(t.routers)
+	t.nodes = nil
+	t.workers = 0
 	for _, n := range nodes {
 		t.nodes = append(t.nodes, n.Name)
 		t.workers += n.Workers
 	}
-	return t, nil
+	return nil
 }
 
 func (t *target) launch(ctx context.Context, cfg Config, w Workload) (err error) {
@@ -64,16 +75,35 @@ func (t *target) launch(ctx context.Context, cfg Config, w Workload) (err error)
 	if err := checkRoom(cfg.Dir, size*(copies(cfg.Nodes)+1)); err != nil { // one more in the nodes' caches
 		return err
 	}
+	t.config = cfg
+	return t.up(ctx, args)
+}
+
+// up starts the benchmark's own cluster. The user's flags come after args, and so override them.
+func (t *target) up(ctx context.Context, args []string) (err error) {
+	cfg := t.config
 	t.own, err = cluster.Launch(ctx, cluster.Options{
 		Program: cfg.Program, Dir: cfg.Dir, Nodes: cfg.Nodes, Workers: cfg.Workers, Args: slices.Concat(args, cfg.UpArgs),
 	})
 	if err != nil {
 		return err
 	}
+	t.routers = nil
 	for i := range t.own.Info().Routers {
 		t.routers = append(t.routers, t.own.Client(i))
 	}
 	return nil
+}
+
+// restart stops the benchmark's own cluster, and brings it back with other flags.
+func (t *target) restart(ctx context.Context, args []string) error {
+	if err := t.own.Stop(); err != nil {
+		return err
+	}
+	if err := t.up(ctx, args); err != nil {
+		return err
+	}
+	return t.countWorkers(ctx)
 }
 
 // tempRoot is not /tmp, which is often in RAM, where a sync costs nothing.
@@ -120,7 +150,7 @@ func (t *target) usage(ctx context.Context) usage {
 	u := usage{cpu: t.cpu(), counters: make([]map[string]float64, len(t.routers))}
 	var wg sync.WaitGroup
 	for i, c := range t.routers {
-		wg.Go(func() { u.counters[i] = scrape(ctx, c) })
+		wg.Go(func() { u.counters[i] = scrape(ctx, c, isCounter) })
 	}
 	wg.Wait()
 	return u
@@ -143,8 +173,23 @@ func (u usage) since(old usage) map[string]float64 {
 	return sum
 }
 
-// scrape returns a node's counters, named with their labels.
-func scrape(ctx context.Context, c *client.Client) map[string]float64 {
+// actorMemory is the one gauge that the benchmark reads: the RAM that a node holds for its actors.
+const actorMemory = "torpor_actors_memory_bytes"
+
+// heldMemory returns the bytes of RAM that all nodes hold for actors.
+func (t *target) heldMemory(ctx context.Context) (bytes int64) {
+	for _, c := range t.routers {
+		bytes += int64(scrape(ctx, c, func(name string) bool { return name == actorMemory })[actorMemory])
+	}
+	return bytes
+}
+
+func isCounter(name string) bool {
+	return strings.HasPrefix(name, "torpor_") && strings.Contains(name, "_total")
+}
+
+// scrape returns those of a node's metrics that are wanted, named with their labels.
+func scrape(ctx context.Context, c *client.Client, wanted func(name string) bool) map[string]float64 {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	resp, err := c.Do(ctx, http.MethodGet, "/metrics", nil, nil)
@@ -155,7 +200,7 @@ func scrape(ctx context.Context, c *client.Client) map[string]float64 {
 	for line := range strings.Lines(string(resp.Body)) {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
 		n, err := strconv.ParseFloat(value, 64)
-		if err == nil && strings.HasPrefix(name, "torpor_") && strings.Contains(name, "_total") {
+		if err == nil && wanted(name) {
 			counters[name] = n
 		}
 	}

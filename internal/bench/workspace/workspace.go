@@ -1,133 +1,115 @@
-// Package workspace measures what a coding agent meets: the first command in a new actor, one in
-// a sleeping actor, and everyday tools against the same programs outside a sandbox.
+// Package workspace is the guest of `torpor bench workspace`, and the model that checks its answers.
+//
+// The guest runs unmodified tools on a real project. Each edit adds a note with a new random name to one source
+// file, and sends only that line to the language server. The language server, git, rg, the compiler and the test
+// run must then each print exactly the notes made so far. So a lost write to a file or to memory shows in the output.
 package workspace
 
 import (
-	"bytes"
-	"context"
-	"crypto/rand"
+	_ "embed"
 	"fmt"
+	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
-	"time"
-
-	"golang.org/x/sync/errgroup"
-
-	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/client/agent"
 )
 
-// Bench is one run's settings.
-type Bench struct {
-	API      *client.Client
-	Template string
-	AtOnce   int
-	Rounds   int
-	Files    int    // in the repository and the tar
-	Rootfs   string // a tar of the template's files, for the native side
-	Say      func(string)
-}
+// Guest is a Python program. It needs the files that `make workspace-rootfs` makes.
+//
+//go:embed guest.py
+var Guest []byte
 
-// Latency is in milliseconds.
-type Latency struct {
-	What   string  `json:"what"`
-	Count  int     `json:"count"`
-	Median float64 `json:"p50_ms"`
-	P99    float64 `json:"p99_ms"`
-}
+// Kinds are the projects. An actor works on one of them.
+var Kinds = []string{"typescript", "python", "cpp"}
 
-func latency(what string, ms []float64) Latency {
-	slices.Sort(ms)
-	return Latency{what, len(ms), ms[len(ms)/2], ms[(len(ms)*99+99)/100-1]}
-}
+// These are the tools.
+const (
+	Echo   = "echo"   // a shell that does nothing else
+	Git    = "git"    // git status and git diff
+	Search = "search" // rg over a few thousand files
+	Edit   = "edit"   // an edit, and then a hover, a completion and the outline from the language server
+	Serve  = "serve"  // an edit, and then the page from a dev server that watches the files
+	Build  = "build"  // the compiler, on one file
+	Test   = "test"   // the test runner, on one file
+)
 
-// shell runs a script as E2B's SDK does, and returns what it prints.
-func shell(ctx context.Context, a *agent.Client, script string) (string, error) {
-	var stdout, stderr bytes.Buffer
-	end, err := a.Run(ctx, agent.Config{Cmd: "/bin/bash", Args: []string{"-l", "-c", script}}, nil, &stdout, &stderr)
-	if err == nil && end.ExitCode != 0 {
-		err = fmt.Errorf("a command in %s failed, with %s: %s", a.Actor, end.Status, &stderr)
+// Tools returns those that a kind of workspace has. Edit comes first, so that the others have a note to find.
+func Tools(kind string) []string {
+	tools := []string{Edit, Echo, Git, Search, Build, Test}
+	if kind == "cpp" { // It has no dev server.
+		return tools
 	}
-	return strings.TrimSpace(stdout.String()), err
+	return append(tools, Serve)
 }
 
-func (b Bench) newActor(ctx context.Context) (*agent.Client, error) {
-	a := agent.New(b.API, "bench-"+strings.ToLower(rand.Text()))
-	return a, b.API.CreateActor(ctx, a.Actor, b.Template)
+// Request asks the guest to run a tool.
+type Request struct {
+	Tool string `json:"tool"`
+	// Word is new in each request. Echo prints it, and Edit and Serve write it to a file.
+	Word string `json:"word"`
 }
 
-func (b Bench) delete(ctx context.Context, actors ...*agent.Client) {
-	for _, a := range actors {
-		if a != nil {
-			_ = b.API.DeleteActor(context.WithoutCancel(ctx), a.Actor) // it may never have been made
-		}
-	}
+// NewRequest returns a request with a random word.
+func NewRequest(tool string, random *rand.Rand) Request {
+	return Request{Tool: tool, Word: fmt.Sprintf("note_%013x", random.Uint64()>>12)}
 }
 
-// together adds the time that do takes for each of AtOnce to ms.
-func (b Bench) together(ms *[]float64, do func(i int) error) error {
-	took := make([]float64, b.AtOnce)
-	var all errgroup.Group
-	for i := range took {
-		all.Go(func() error {
-			began := time.Now()
-			defer func() { took[i] = time.Since(began).Seconds() * 1000 }()
-			return do(i)
-		})
-	}
-	err := all.Wait()
-	*ms = append(*ms, took...)
-	return err
+// Answer is what the tool printed, or why it failed.
+type Answer struct {
+	Output string `json:"output"`
+	Error  string `json:"error"`
 }
 
-// Commands times first commands, and then commands to the same actors once no node has them cached.
-func (b Bench) Commands(ctx context.Context) ([]Latency, error) {
-	b.Say("Making one actor, which may have to wait for its template")
-	began := time.Now()
-	a, err := b.newActor(ctx)
-	if err == nil {
-		_, err = shell(ctx, a, "true")
-	}
-	first := []float64{time.Since(began).Seconds() * 1000}
-	b.delete(ctx, a)
+var wordPattern = regexp.MustCompile(`note_[0-9a-f]{13}`)
 
-	b.Say(fmt.Sprintf("Making %d actors at once, %d times", b.AtOnce, b.Rounds))
-	var fresh, asleep []float64
-	for round := 0; round < b.Rounds && err == nil; round++ {
-		err = b.round(ctx, &fresh, &asleep)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return []Latency{latency("the very first actor", first), latency("create, and a first command", fresh), latency("a command, from the store", asleep)}, nil
+// Model knows what one actor's tools must print. The zero Model is that of an actor that has just started.
+type Model struct {
+	notes []string
+	page  []string // the word that the dev server's page has, if any
+	found string   // the lines that Search found in the project's own files, the first time
 }
 
-func (b Bench) round(ctx context.Context, fresh, asleep *[]float64) error {
-	actors := make([]*agent.Client, b.AtOnce)
-	defer b.delete(ctx, actors...)
-	time.Sleep(time.Second) // for the nodes to replace their spare sandboxes
-	err := b.together(fresh, func(i int) (err error) {
-		if actors[i], err = b.newActor(ctx); err == nil {
-			_, err = shell(ctx, actors[i], "echo kept >note")
-		}
-		return err
-	})
-	if err != nil {
-		return err
+// Check takes the actor's next request, and returns an error if its answer is wrong.
+//
+// Preconditions: requests come in the order in which the actor ran them.
+func (m *Model) Check(request Request, answer Answer) error {
+	var want []string
+	switch request.Tool {
+	case Echo:
+		want = []string{request.Word}
+	case Edit:
+		m.notes = append(m.notes, request.Word)
+		want = m.notes
+	case Serve:
+		want = append(m.page, request.Word)
+		m.page = []string{request.Word}
+	default:
+		want = m.notes
 	}
-	err = b.together(new([]float64), func(i int) error {
-		_, err := b.API.Pause(ctx, actors[i].Actor, client.DropAll)
-		return err
-	})
-	if err != nil {
-		return err
+	if answer.Error != "" {
+		return fmt.Errorf("%s failed: %s", request.Tool, answer.Error)
 	}
-	time.Sleep(time.Second)
-	return b.together(asleep, func(i int) error {
-		note, err := shell(ctx, actors[i], "cat note")
-		if err == nil && note != "kept" {
-			err = fmt.Errorf("%s woke with the note %q", actors[i].Actor, note)
-		}
-		return err
-	})
+	got := asSet(wordPattern.FindAllString(answer.Output, -1))
+	if want = asSet(want); !slices.Equal(got, want) {
+		return fmt.Errorf("%s printed the words %q, want %q", request.Tool, got, want)
+	}
+	if request.Tool == Search {
+		return m.checkSearch(answer.Output)
+	}
+	return nil
 }
+
+// checkSearch compares what a search found in the files that nobody edits with what the first search found there.
+func (m *Model) checkSearch(output string) error {
+	lines := slices.DeleteFunc(strings.Split(output, "\n"), wordPattern.MatchString)
+	found := strings.TrimSpace(strings.Join(lines, "\n"))
+	if m.found == "" {
+		m.found = found
+	}
+	if found == "" || found != m.found {
+		return fmt.Errorf("%s found %.200q in the project, and at first it found %.200q", Search, found, m.found)
+	}
+	return nil
+}
+
+func asSet(words []string) []string { return slices.Compact(slices.Sorted(slices.Values(words))) }

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/base"
+	"github.com/torpor-dev/torpor/internal/bench/firstuse"
+)
+
+func init() { register("bench", benchFirstUseCommand) }
+
+func benchFirstUseCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "first-use",
+		Short: "First commands, and git, tar and Node against native, on the cluster at TORPOR_URL",
+		Args:  takes(0),
+	}
+	b := firstuse.Bench{Say: func(step string) { fmt.Fprintln(cmd.ErrOrStderr(), step) }}
+	f := cmd.Flags()
+	f.StringVar(&b.Template, "template", base.Name, "base, or one made with --base")
+	f.IntVar(&b.AtOnce, "at-once", 20, "how many actors are made, and woken, together")
+	f.IntVar(&b.Rounds, "rounds", 10, "how often")
+	f.IntVar(&b.Files, "files", 30000, "files in the repository and the tar; 0 leaves the tools out, which need root on a machine like the nodes'")
+	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
+		c = &client.Client{URL: c.URL, Token: c.Token, HTTP: c.HTTP} // a measurement must hide no failure behind a retry
+		if b.API = c; b.AtOnce < 1 || b.Rounds < 1 {
+			return result{}, errors.New("--at-once and --rounds must be above zero")
+		}
+		program, err := os.Executable()
+		if err == nil && b.Files > 0 {
+			b.Rootfs, err = base.Files(filepath.Dir(program))
+		}
+		if err != nil {
+			return result{}, err
+		}
+		latencies, err := b.Commands(cmd.Context())
+		var tools []firstuse.Ratio
+		if err == nil && b.Files > 0 {
+			tools, err = b.Tools(cmd.Context())
+		}
+		return result{map[string]any{"commands": latencies, "tools": tools}, func(w io.Writer) {
+			fmt.Fprintln(w, "\tCOUNT\tP50 MS\tP99 MS")
+			for _, l := range latencies {
+				fmt.Fprintf(w, "%s\t%d\t%.0f\t%.0f\n", l.What, l.Count, l.Median, l.P99)
+			}
+			if len(tools) > 0 {
+				fmt.Fprintln(w, "\tNATIVE MS\tACTOR MS\tRATIO")
+			}
+			for _, r := range tools {
+				fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.1f\n", r.What, r.Native, r.Actor, r.Actor/r.Native)
+			}
+		}}, err
+	})
+}

@@ -1,0 +1,266 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/bench/model"
+	"github.com/torpor-dev/torpor/internal/bench/workspace"
+	"github.com/torpor-dev/torpor/internal/traffic"
+)
+
+const (
+	// workspaceBytes is about what one workspace takes in the store, and templateBytes what their files take. Both were measured.
+	workspaceBytes = 150 << 20
+	templateBytes  = 1 << 30
+	// thought is the time between two requests to one actor in a tier. A guest that stays awake can use it, as it would in life.
+	thought = 250 * time.Millisecond
+	// crowdLeadIn is how long the crowd's traffic runs before it is measured.
+	crowdLeadIn = 30 * time.Second
+)
+
+// Workspaces runs unmodified tools on real projects, and gives each request another tool. What it reports
+// is a request's added time: its whole time, less the median of the same tool in the same actor when that is warm.
+type Workspaces struct {
+	Kinds []string // actors take them in turn
+
+	// Without Crowd, one actor of each kind gets Wakes requests in each of Tiers.
+	Tiers []string
+	Wakes int
+
+	// With Crowd, PerWorker actors for each worker get the traffic of coding agents, and RAM holds half of them.
+	Crowd     bool
+	PerWorker int
+	Rate      float64 // requests a second for each worker
+	Length    time.Duration
+	// Prefetch, if not zero, is how long before each request of the crowd its hint is sent.
+	Prefetch time.Duration
+}
+
+func (w Workspaces) actors(workers int) int {
+	if w.Crowd {
+		return w.PerWorker * workers
+	}
+	return len(w.Kinds)
+}
+
+// needs asks for spare workers and RAM, because starting the workspaces takes far longer than measuring them.
+func (w Workspaces) needs(cfg Config) (int64, []string) {
+	workers := max(cfg.Workers, runtime.NumCPU()/2/cfg.Nodes)
+	args := []string{"--workers", fmt.Sprint(workers), "--node-memory", fmt.Sprint(2*workers+2, "GiB")}
+	return templateBytes + workspaceBytes*int64(w.actors(cfg.Nodes*cfg.Workers)), args
+}
+
+func (w Workspaces) check(Config) error {
+	for _, kind := range w.Kinds {
+		if !slices.Contains(workspace.Kinds, kind) {
+			return fmt.Errorf("%q is not a kind of workspace: choose from %s", kind, strings.Join(workspace.Kinds, ", "))
+		}
+	}
+	for _, tier := range w.Tiers {
+		if tier == "moved" || !slices.Contains(Tiers, tier) {
+			return fmt.Errorf("%q is not a tier: choose from running, memory, disk and store", tier)
+		}
+	}
+	if len(w.Kinds) == 0 || w.Wakes < 1 || w.PerWorker < 1 || w.Rate <= 0 || w.Length <= 0 {
+		return errors.New("give a kind of workspace, and keep --wakes, --per-worker, --rate and --duration above zero")
+	}
+	if w.Prefetch < 0 || w.Prefetch > 0 && !w.Crowd {
+		return errors.New("--prefetch must be above zero, and needs --crowd")
+	}
+	return nil
+}
+
+func (w Workspaces) run(ctx context.Context, r *run) error {
+	r.report.Workload = "workspace"
+	r.progress.begin("creating the template", 0)
+	spec := client.Spec{Command: []string{"python3", "/guest.py"}, Port: 8080, Memory: 3 << 30, Disk: 6 << 30}
+	if err := r.uploadTemplate(ctx, spec, model.TarEntry("guest.py", workspace.Guest)); err != nil {
+		return err
+	}
+	workers := r.workers
+	if r.own != nil {
+		workers = r.config.Nodes * r.config.Workers
+	}
+	for i := range max(w.actors(workers), len(w.Kinds)) {
+		r.actors = append(r.actors, &subject{id: fmt.Sprint(r.name, "-", i), router: i, project: newProject(w.Kinds[i%len(w.Kinds)], r.rand)})
+	}
+	r.report.Actors = len(r.actors)
+
+	awake, err := w.startAll(ctx, r)
+	if err != nil {
+		return err
+	}
+	if w.Crowd {
+		err = w.crowd(ctx, r, awake)
+	} else {
+		err = w.byTier(ctx, r)
+	}
+	r.report.Tools = toolTimes(r.actors, r.report.Phases)
+	return err
+}
+
+// startAll starts every workspace, and returns the bytes of RAM that they would hold if all were awake. It weighs
+// the first actor of each kind while that is alone in the cluster, so nothing that actors share makes it seem smaller.
+func (w Workspaces) startAll(ctx context.Context, r *run) (awake int64, err error) {
+	r.progress.begin("starting workspaces", len(r.actors))
+	holds := map[string]int64{}
+	var sizes []string
+	for _, s := range r.actors[:len(w.Kinds)] {
+		before := r.heldMemory(ctx)
+		if err := r.startWorkspace(ctx, s); err != nil {
+			return 0, err
+		}
+		holds[s.project.kind] = r.heldMemory(ctx) - before
+		sizes = append(sizes, fmt.Sprintf("%s holds %s", s.project.kind, mib(holds[s.project.kind])))
+		if err := r.pause(ctx, s, client.DropMemory); err != nil {
+			return 0, err
+		}
+	}
+	r.report.Shape = fmt.Sprintf("Each is a real project with its tools. Awake, with its cached files, %s.", strings.Join(sizes, ", "))
+	for _, s := range r.actors {
+		awake += holds[s.project.kind]
+	}
+	return awake, each(ctx, r.actors[len(w.Kinds):], r.atOnce(), func(ctx context.Context, s *subject) error {
+		if err := r.startWorkspace(ctx, s); err != nil {
+			return err
+		}
+		return r.pause(ctx, s, client.DropMemory)
+	})
+}
+
+// byTier measures one request at a time, so that no actor is in another's way.
+func (w Workspaces) byTier(ctx context.Context, r *run) error {
+	for _, tier := range w.Tiers {
+		for _, s := range r.actors {
+			if err := w.measureTier(ctx, r, s, tier); err != nil {
+				return err
+			}
+			if err := r.pause(ctx, s, client.DropAll); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w Workspaces) measureTier(ctx context.Context, r *run, s *subject, tier string) error {
+	name := s.project.kind + ", " + tier
+	r.progress.begin(name, w.Wakes)
+	cycle := func(tool string) (Sample, error) {
+		sample := r.useTool(ctx, s, tool, time.Now())
+		if sample.Error != "" {
+			return sample, fmt.Errorf("%s in %s: %s", tool, s.id, sample.Error)
+		}
+		var err error
+		sample.Pause, err = r.settle(ctx, s, tier)
+		if err != nil {
+			return sample, err
+		}
+		return sample, sleepUntil(ctx, time.Now().Add(thought))
+	}
+	// The actor comes from the store. Each tool runs once in this tier before any is measured.
+	for _, tool := range s.project.tools {
+		if _, err := cycle(tool); err != nil {
+			return err
+		}
+	}
+
+	before, start := r.usage(ctx), time.Now()
+	var samples []Sample
+	var held int64
+	for range w.Wakes {
+		held = max(held, r.heldMemory(ctx))
+		sample, err := cycle(s.project.nextTool())
+		if err != nil {
+			return err
+		}
+		r.progress.saw(sample)
+		samples = append(samples, sample)
+	}
+	phase := r.newPhase(name, start, time.Since(start), samples, before, r.usage(ctx))
+	phase.Rows = withoutGroups(phase.Rows)
+	r.report.Phases = append(r.report.Phases, phase)
+	r.report.Notes = append(r.report.Notes, fmt.Sprintf("Between the requests of %q, the nodes held at most %s for the actor.", name, mib(held)))
+	return nil
+}
+
+// withoutGroups leaves out the rows of single tools, which have a table of their own.
+func withoutGroups(rows []Row) []Row {
+	return slices.DeleteFunc(rows, func(row Row) bool { return row.Name != "all" && !slices.Contains(wokeFrom, row.Name) })
+}
+
+func (w Workspaces) crowd(ctx context.Context, r *run, awake int64) error {
+	half := awake / 2 / int64(len(r.nodes))
+	if r.own == nil {
+		r.report.Notes = append(r.report.Notes, fmt.Sprintf("The cluster was already running. RAM for half of the actors is a --node-memory of %s.", mib(half)))
+	} else {
+		r.progress.begin("restarting", 0)
+		if err := r.restart(ctx, []string{"--node-memory", fmt.Sprint(half)}); err != nil {
+			return err
+		}
+		r.report.Workers = r.workers
+		r.report.Notes = append(r.report.Notes, fmt.Sprintf("RAM for half of the actors is a --node-memory of %s.", mib(half)))
+	}
+
+	// Every actor of the crowd is active, so each has had a request. The most popular come last, and so begin in RAM.
+	r.progress.begin("waking each once", len(r.actors))
+	leastPopularFirst := slices.Clone(r.actors)
+	slices.Reverse(leastPopularFirst)
+	err := each(ctx, leastPopularFirst, r.workers, func(ctx context.Context, s *subject) error {
+		defer r.progress.step()
+		if sample := r.useTool(ctx, s, s.project.nextTool(), time.Now()); sample.Error != "" {
+			return fmt.Errorf("wake %s: %s", s.id, sample.Error)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+
+	send := func(ctx context.Context, s *subject, due time.Time, a traffic.Arrival) Sample {
+		if w.Prefetch > 0 {
+			due = due.Add(w.Prefetch)
+			go r.hint(ctx, s)
+			_ = sleepUntil(ctx, due) // The request then fails too.
+		}
+		return r.useTool(ctx, s, a.Group, due)
+	}
+	phases, err := r.playWith(ctx, send, w.drawCrowd(r), w.Length, []string{"crowd"})
+	if err != nil {
+		return err
+	}
+	phases[0].Rows = withoutGroups(phases[0].Rows)
+	r.report.Phases = phases
+	return nil
+}
+
+// drawCrowd returns the arrivals of `packed`, each with a tool as its group. An agent begins to think when its last
+// tool has ended. So the time for thought stays as it was drawn, and the tool's warm time replaces the hold that was drawn.
+func (w Workspaces) drawCrowd(r *run) []traffic.Arrival {
+	arrivals := traffic.Agents(r.rand, len(r.actors), w.Rate*float64(r.workers), crowdLeadIn+w.Length)
+	shifts := make([]time.Duration, len(r.actors))
+	for i := range arrivals {
+		a := &arrivals[i]
+		p := r.actors[a.Actor].project
+		a.Group = p.nextTool()
+		a.At = max(0, a.At+shifts[a.Actor]) - crowdLeadIn
+		shifts[a.Actor] += p.warm[a.Group] - a.Hold
+	}
+	return slices.DeleteFunc(traffic.Sort(arrivals), func(a traffic.Arrival) bool { return a.At >= w.Length })
+}
+
+// audit checks every answer. Each tool prints all the edits so far, so there is nothing more to compare at the end.
+func (w Workspaces) audit(_ context.Context, r *run) error {
+	for _, s := range r.actors {
+		r.judgeTools(s)
+		r.report.Rollbacks += s.rollbacks
+	}
+	return nil
+}

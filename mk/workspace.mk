@@ -1,0 +1,18 @@
+# The files of `torpor bench workspace`: real projects and the tools that work on them, from Debian and npm.
+.PHONY: workspace-rootfs
+workspace-rootfs: build/workspace.tar
+
+WORKSPACE_PACKAGES := ca-certificates,git,procps,ripgrep,make,gcc,g++,libc6-dev,clangd,googletest,libgtest-dev
+WORKSPACE_PACKAGES := $(WORKSPACE_PACKAGES),python3,python3-pylsp,python3-pytest,python3-sympy,python3-pandas,python3-flask,python3-watchdog
+WORKSPACE_SOURCES := internal/bench/workspace/rootfs
+
+build/workspace.tar: $(wildcard $(WORKSPACE_SOURCES)/*)
+	@$(call need,mmdebstrap,mmdebstrap)
+	@$(call need,npm,npm)
+	mkdir -p build
+	tmp=$$(mktemp $@.XXXXXX) && trap 'rm -f $$tmp' EXIT && \
+	mmdebstrap --variant=apt --format=tar --include=$(WORKSPACE_PACKAGES) $(ROOTFS_TRIM) --dpkgopt=force-unsafe-io \
+		--customize-hook='echo localhost >"$$1/etc/hostname"' \
+		--customize-hook='$(CURDIR)/$(WORKSPACE_SOURCES)/projects.sh "$$1"' \
+		$(ROOTFS_SUITE) $$tmp $(ROOTFS_SOURCES) </dev/null && \
+	chmod 644 $$tmp && mv $$tmp $@
