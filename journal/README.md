@@ -27,7 +27,8 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 **The promises**
 - [routing](routing.md): where the mailbox lives, and how order is kept
 - [registry-client](registry-client.md): why leases are not etcd's; and [lapsed-leases](lapsed-leases.md)
-- [member-rejoin](member-rejoin.md): a registry member with an empty or old disk, and restoring a backup
+- [member-rejoin](member-rejoin.md): a registry member with an empty or old disk
+- [catalog](catalog.md): a copy of the registry in the store, and why not a backup, a marker for each actor or a log for each node
 - [crashing-guests](crashing-guests.md): half an answer, and a guest that exits at every wake
 - [timers](timers.md): keeping them in step with a guest that may roll back
 - [door](door.md): when a request arrived, and why the router was late

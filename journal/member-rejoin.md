@@ -117,23 +117,6 @@ A store server does not enrol again by itself in a registry that does not list i
 of three, find no catalog on them, and take the store for a new one. Nodes and members keep the whole list in their folders instead. If the registry omits servers
 that a node knows, the node checks it against those servers too.
 
-## Restoring a backup
+## When every member is old or lost
 
-A restore is an old disk on purpose, so it must not reuse a number. Adding a large constant fails the second
-time that one backup is restored. Nothing survives to count restores, except time: counters leap to the clock in microseconds.
-The count of rollbacks leaps too, since one more than the backup's may equal what a client last saw.
-
-We write records, not etcd's snapshot file, because each must be rewritten anyway. Revisions then start again, and an old
-node's could match by chance. So every transaction is also conditional on a random identity, which a restore changes.
-
-### Actors that ran after the backup
-
-A restore used to put each actor back at the backup's checkpoint. In a test, a small actor then lost two completed pauses, and a request's id ran twice.
-One that had rewritten its data could not be read at all, since the collector had taken the old packs. Its newest checkpoint was in the store all along.
-
-1. **Keep the packs that a backup names.** The registry would have to know of each backup, the store would grow with them, and the actor would still go back.
-2. **Write each head to the store too.** That is one more synced write in every save, for a day that may never come.
-3. **Search the store at the restore.** Chosen. It needs no change to the format, and costs nothing until then. Packs are numbered in order, and a
-   manifest is the last frame of its pack. Nothing says where that frame starts, but its tag fits only one offset. The ledger then says which requests the checkpoint holds, so `lost` is exact.
-
-What the store cannot say is whether a checkpoint was committed, or what a new actor was called. docs/registry.md has the consequences.
+That once took a backup and a search of the whole store. [catalog](catalog.md) says what replaced both, and why.

@@ -37,6 +37,8 @@ This is the one place where safety rests on a clock: a node whose clock is a day
 A backup is older than the latest revocations. Saving the tokens in it would bring revoked ones back to life, and nobody would notice.
 So the signing key depends on the registry's identity, which a restore changes. Every token then has to be made again. That is a nuisance after a disaster, but one that is seen.
 
+Since then, [the catalog](catalog.md) has replaced backups. It has every revocation, so the signing key now depends on a name that a rebuild keeps.
+
 ## Ids, not actors
 
 A token could name an actor's uid, and die with it. But then it could not create its actor, and the check would need the record.

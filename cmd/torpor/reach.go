@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/member"
@@ -24,11 +25,13 @@ import (
 type reach struct {
 	dir, store string
 	join       []string
+	rosters    []string // folders that may list the store servers
 	readSecret func() (*trust.Keys, error)
 
 	// These are set by settle.
-	keys  *trust.Keys
-	alone string // the folder of a registry of one, if that is what --dir has
+	keys    *trust.Keys
+	servers []actor.StoreServer // those of `torpor up`, if that is what --dir has, or those that a flag names
+	alone   string              // the folder of a registry of one, if that is what --dir has
 }
 
 func reachFlags(cmd *cobra.Command) *reach {
@@ -74,11 +77,7 @@ func (r *reach) readDir(cmd *cobra.Command) error {
 	if processes, err := cluster.Processes(r.dir); err != nil {
 		return err
 	} else if len(processes) > 0 {
-		for _, p := range processes {
-			if p.Role == cluster.RoleRegistry {
-				r.join = append(r.join, p.Addr)
-			}
-		}
+		r.noteProcesses(processes)
 		node = processes[0].Dir
 		if at := slices.Index(processes[0].Argv, "--store"); at >= 0 {
 			r.store = cmp.Or(r.store, processes[0].Argv[at+1])

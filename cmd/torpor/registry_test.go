@@ -4,18 +4,17 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/cluster"
 )
 
-func TestALostRegistryIsRestored(t *testing.T) {
+func TestALostRegistryIsRebuilt(t *testing.T) {
 	for nodes, copies := range map[int]int{1: 1, 3: 3} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			t.Parallel()
-			dir, backup := t.TempDir(), filepath.Join(t.TempDir(), "backup")
+			dir := t.TempDir()
 			r := launch(t, cluster.Options{Dir: dir, Nodes: nodes})
 			sh := clientOf(r.Info())
 			sh.newActor(t)
@@ -24,9 +23,8 @@ func TestALostRegistryIsRestored(t *testing.T) {
 			sound := fmt.Sprintf("1 templates and 1 actors. The least count of good copies is %d.", copies)
 			sh.prints(t, sound, "store", "check", "--dir", dir)
 			sh.fails(t, "2 of them failed", "store", "check", "--dir", dir, "--copies", "5")
-			sh.prints(t, "Saved 1 actors and 1 templates", "registry", "backup", backup, "--dir", dir)
-			sh.fails(t, "stop", "registry", "restore", backup, "--dir", dir)
-			// Each pause drops packs of the checkpoint in the backup.
+			refusal := map[int]string{1: "must be stopped", 3: "nothing was changed"}[nodes]
+			sh.fails(t, refusal, "registry", "rebuild", "--dir", dir)
 			for n := 2; n <= 3; n++ {
 				sh.counts(t, n)
 				sh.ok(t, "actor", "pause", "a")
@@ -42,14 +40,12 @@ func TestALostRegistryIsRestored(t *testing.T) {
 			for _, p := range members {
 				must(t, os.RemoveAll(p.Dir))
 			}
-			if nodes > 1 {
+			if nodes == 1 {
+				sh.prints(t, "with 2 actors and 1 templates", "registry", "rebuild", "--dir", dir)
+			} else {
+				// `torpor up` rebuilds it by itself. A second rebuild, under running nodes, must stop them.
 				r = launch(t, cluster.Options{Dir: dir, Nodes: nodes})
-			}
-			said := sh.ok(t, "registry", "restore", backup, "--dir", dir)
-			if !strings.Contains(said, "Restored 2 actors") {
-				t.Errorf("the restore said %q", said)
-			}
-			if nodes > 1 {
+				sh.prints(t, "with 2 actors and 1 templates", "registry", "rebuild", "--dir", dir, "--force")
 				for _, p := range r.Info().Role(cluster.RoleNode) {
 					must(t, p.Wait(patient(t))) // it has noticed
 				}
@@ -64,7 +60,7 @@ func TestALostRegistryIsRestored(t *testing.T) {
 			sh.counts(t, 5)
 			sh.ok(t, "actor", "pause", "a", "--drop")
 			sh.counts(t, 6)
-			sh.prints(t, "2", "actor", "call", regexp.MustCompile(`found-\w+`).FindString(said), wait)
+			sh.prints(t, "2", "actor", "call", "b", wait)
 		})
 	}
 }

@@ -16,7 +16,10 @@ import (
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
-const registryPort = 7430
+const (
+	registryPort = 7430
+	storePort    = 7440
+)
 
 // role holds what `torpor node`, `torpor store` and `torpor registry` have in common.
 type role struct {

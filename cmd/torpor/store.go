@@ -23,7 +23,7 @@ func storeCommand() *cobra.Command {
 		Short: "Run a server of the store, which keeps checkpoints",
 		Args:  takes(0),
 	}
-	role, place := roleFlags(cmd), placeFlags(cmd, 7440, fmt.Sprintf("the first of its %d ports", seaweed.Ports))
+	role, place := roleFlags(cmd), placeFlags(cmd, storePort, fmt.Sprintf("the first of its %d ports", seaweed.Ports))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(place.join) == 0 {
 			return errors.New("give --join, the address of a registry member")

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/audit"
+	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/datakey"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/store"
@@ -31,7 +32,7 @@ type checkSummary struct {
 func storeCheckCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check (--dir DIR | --join HOST[:PORT])",
-		Short: "Read every template and every actor's newest checkpoint, and count their good copies",
+		Short: "Read the catalog, every template and every actor's newest checkpoint, and count good copies",
 		Args:  takes(0),
 	}
 	where := reachFlags(cmd)
@@ -83,6 +84,10 @@ func storeCheckCommand() *cobra.Command {
 		})
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {
 			return err
+		}
+		if _, err := (catalog.Catalog{Store: st, Key: key}).Verify(ctx, reg); err != nil {
+			problem := "could not rebuild the registry: " + err.Error()
+			sum.Problems = append(sum.Problems, audit.Finding{Kind: "catalog", Name: "of the registry", Problem: problem})
 		}
 		return sum.show(cmd)
 	}

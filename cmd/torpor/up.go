@@ -34,7 +34,7 @@ Ctrl-C checkpoints every actor and stops. The same --dir brings it all back, and
 that you leave out then keeps its last value.`,
 		Args: takes(0),
 	}
-	cfg := cluster.Config{Clean: daemon.Clean, Log: newLog(), Flags: map[string]string{}}
+	cfg := cluster.Config{Clean: daemon.Clean, CatchUp: catchUp, Log: newLog(), Flags: map[string]string{}}
 	var node daemon.Config
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Dir, "dir", "", "`folder` for all of the cluster's data")

@@ -57,6 +57,22 @@ groups:
           summary: "{{ $labels.instance }} has answered requests that a crash would lose, and that are long due to be saved."
           action: "Check the store, and the node's log for failed saves, before any restart. A request that is slow to begin its response also puts a save off."
 
+      - alert: TorporCatalogLags
+        expr: torpor_catalog_age_seconds > 10
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} sees the store's catalog stand still, so pauses and durable requests are not answered."
+          action: "Run torpor ready. The log of the node whose torpor_catalog_writer is 1 says why the store refuses."
+
+      - alert: TorporCatalogBroken
+        expr: torpor_catalog_broken > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has found the store's catalog damaged, and cannot replace it. The registry has no copy."
+          action: "Make room in the store, or bring its servers back. Its log has the cause."
+
       - alert: TorporSavesFail
         expr: increase(torpor_save_failures_total[5m]) > 5
         for: 5m

@@ -15,6 +15,8 @@ tests:
       - {series: 'torpor_checkpoint_every_seconds{job="torpor",instance="a"}', values: 10+0x180}
       - {series: 'torpor_unsaved_age_seconds{job="torpor",instance="a"}', values: 15+0x180}
       - {series: 'torpor_save_failures_total{job="torpor",instance="a"}', values: 3+0x180}
+      - {series: 'torpor_catalog_age_seconds{job="torpor",instance="a"}', values: 2+0x180}
+      - {series: 'torpor_catalog_broken{job="torpor",instance="a"}', values: 0+0x178 1 1}
       - {series: 'torpor_rollbacks_total{job="torpor",instance="a"}', values: 2+0x180}
       - {series: 'torpor_fenced_total{job="torpor",instance="a",kind="answer"}', values: 0+1x180}
       - {series: 'torpor_requests_total{job="torpor",instance="a",code="ok"}', values: 0+1000x180}
@@ -48,6 +50,8 @@ tests:
       - {series: 'torpor_checkpoint_every_seconds{job="torpor",instance="a"}', values: 10+0x180}
       - {series: 'torpor_unsaved_age_seconds{job="torpor",instance="a"}', values: 0+60x180}
       - {series: 'torpor_save_failures_total{job="torpor",instance="a"}', values: 0+10x180}
+      - {series: 'torpor_catalog_age_seconds{job="torpor",instance="a"}', values: 0+60x180}
+      - {series: 'torpor_catalog_broken{job="torpor",instance="a"}', values: 1+0x180}
       - {series: 'torpor_rollbacks_total{job="torpor",instance="a"}', values: 0+1x180}
       - {series: 'torpor_fenced_total{job="torpor",instance="a",kind="answer"}', values: 0+20x180}
       - {series: 'torpor_requests_total{job="torpor",instance="a",code="ok"}', values: 0+1000x180}
@@ -73,6 +77,8 @@ tests:
           - {labels: '{alertname="TorporMembersDown"}', value: 1}
           - {labels: '{alertname="TorporMemberNearlyFull"}', value: 1}
           - {labels: '{alertname="TorporWorkUnsaved"}', value: 1}
+          - {labels: '{alertname="TorporCatalogLags"}', value: 1}
+          - {labels: '{alertname="TorporCatalogBroken"}', value: 1}
           - {labels: '{alertname="TorporSavesFail"}', value: 1}
           - {labels: '{alertname="TorporRollbacks"}', value: 1}
           - {labels: '{alertname="TorporOutputFenced"}', value: 1}

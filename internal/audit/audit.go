@@ -23,7 +23,7 @@ const (
 
 // Finding is the state of one template or actor.
 type Finding struct {
-	Kind       string      `json:"kind"` // "template" or "actor"
+	Kind       string      `json:"kind"` // "template" or "actor"; the command adds "catalog"
 	Name       string      `json:"name"`
 	Checkpoint actor.Epoch `json:"checkpoint,omitempty"`
 	Packs      int         `json:"packs"`

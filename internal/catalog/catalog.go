@@ -46,7 +46,7 @@ var (
 // Catalog is the catalog in one store.
 type Catalog struct {
 	Store store.ObjectStore
-	Key   *pack.Key // the key to the cluster's packs
+	Key   *pack.Key // the cluster's data key
 }
 
 // End says how far the catalog has come. It is zero if the store has no catalog.

@@ -32,7 +32,7 @@ import (
 //	   n  the body, compressed with zstd, in AES-256-GCM
 //	  16  its tag, which also covers the object's kind and number
 //
-// The key is HKDF-Expand(the key to the packs, "catalog" salt). It seals one object, so the nonce is zero.
+// The key is HKDF-Expand(the data key, "catalog" salt). It seals one object, so the nonce is zero.
 // In the body, numbers are uvarints:
 //
 //	body:   length header(JSON) change...
@@ -195,7 +195,7 @@ func (c Catalog) open(o store.Object, sealed []byte) (contents, error) {
 	}
 	compressed, err := c.cipher(rest[:saltSize]).Open(nil, zeroNonce, rest[saltSize:], associatedData(o))
 	if err != nil {
-		return contents{}, fmt.Errorf("%w, or its catalog was encrypted under another join secret", ErrForeign)
+		return contents{}, fmt.Errorf("%w, or its catalog was encrypted under another data key", ErrForeign)
 	}
 	body, err := decompressor().DecodeAll(compressed, nil)
 	if err != nil {

@@ -39,8 +39,27 @@ type Copy struct {
 // With ErrBroken the Copy, unless it is nil, is that of the last revision before the damage.
 func (c Catalog) Read(ctx context.Context) (*Copy, error) { return c.readAll(ctx, true) }
 
-// Verify is Read for a caller that will not call Each. It keeps no key in memory.
-func (c Catalog) Verify(ctx context.Context) (*Copy, error) { return c.readAll(ctx, false) }
+// Verify checks that the catalog could rebuild a registry as far as that registry's mark says. It keeps no key in
+// memory, so the Copy is only a description. That is nil if the registry has yet to write its first snapshot.
+// The error may be ErrBroken, ErrForeign or ErrSuperseded.
+func (c Catalog) Verify(ctx context.Context, reg *registry.Registry) (*Copy, error) {
+	state, err := reg.CatalogState(ctx)
+	if err != nil || state.Reached == 0 {
+		return nil, err
+	}
+	found, err := c.readAll(ctx, false)
+	switch {
+	case errors.Is(err, ErrNone):
+		return nil, fmt.Errorf("%w: all of it is missing", ErrBroken)
+	case found != nil && found.Generation > state.Generation:
+		return nil, ErrSuperseded
+	case err != nil:
+		return nil, err
+	case found.Generation < state.Generation || found.Revision < state.Logged:
+		return nil, fmt.Errorf("%w: its last segments are missing", ErrBroken)
+	}
+	return found, nil
+}
 
 func (c Catalog) readAll(ctx context.Context, keep bool) (*Copy, error) {
 	objects, err := c.list(ctx)

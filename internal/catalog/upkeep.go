@@ -93,25 +93,15 @@ func (u *upkeep) step(ctx context.Context) error {
 
 // verify reads the whole catalog, and notes whether it needs a snapshot.
 func (u *upkeep) verify(ctx context.Context) error {
-	state, err := u.Registry.CatalogState(ctx)
-	if err != nil || state.Reached == 0 { // the first snapshot is still being written
-		return err
-	}
 	before := u.written()
-	found, err := u.Verify(ctx)
-	if found != nil && found.Generation > u.generation {
-		return ErrSuperseded
-	}
-	if err == nil && (found.Generation < u.generation || found.Revision < state.Logged) {
-		err = errors.Join(ErrBroken, errors.New("its last segments are missing"))
-	}
-	if errors.Is(err, ErrBroken) || errors.Is(err, ErrNone) {
+	found, err := u.Verify(ctx, u.Registry)
+	if errors.Is(err, ErrBroken) {
 		u.Log.Error("the store's catalog could not rebuild the registry, so it gets a new snapshot", "error", err)
 		u.Stats.Broken.Store(true)
 		u.verified = time.Now()
 		return nil
 	}
-	if err != nil {
+	if err != nil || found == nil {
 		return err
 	}
 	u.verified = time.Now()
@@ -126,10 +116,16 @@ func inquiry(generation uint64) store.Object {
 	return store.Object{Kind: kindInquiry, Number: numberOf(generation, 0)}
 }
 
+// findsInquiries is false for store servers, where the search for a missing object asks every
+// server. There, a writer gives itself away only by the segments that it puts anyway.
+func findsInquiries(st store.ObjectStore) bool {
+	_, single := st.(store.Scanner)
+	return single
+}
+
 // answerInquiries keeps a second registry from being rebuilt beside this one, or else finds out that it has been.
-// It does nothing on store servers, where the search for a missing object asks every server.
 func (w *Writer) answerInquiries(ctx context.Context) error {
-	if _, cheap := w.Store.(store.Scanner); !cheap {
+	if !findsInquiries(w.Store) {
 		<-ctx.Done()
 		return nil
 	}

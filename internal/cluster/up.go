@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"os"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/trust"
 )
 
 // startPatience is long because a registry of millions of actors takes a while to load.
@@ -28,12 +30,15 @@ type Config struct {
 	Clean func(nodeDir string) error // removes what a killed node left behind
 	Ready func(Info)                 // called once the cluster serves
 	Log   *slog.Logger
+	// CatchUp rebuilds the registry if it is old or empty. It is called once the members and the store serve, before any node starts.
+	CatchUp func(context.Context, Config, *trust.Keys, []Process) error
 }
 
 // run is one run of a cluster.
 type run struct {
 	Config
 	layout    layout
+	keys      *trust.Keys
 	processes []Process
 	children  map[string]*child // by name; those that this run started
 }
@@ -104,6 +109,7 @@ func (r *run) prepare(claims *claims) (token string, err error) {
 	if err != nil {
 		return "", err
 	}
+	r.keys = keys
 	if err := r.layout.reshape(r.Config); err != nil {
 		return "", err
 	}
@@ -130,6 +136,11 @@ func (r *run) start(ctx context.Context, token string) error {
 	starting, cancel := context.WithTimeoutCause(ctx, startPatience, fmt.Errorf("gave up after %s", startPatience))
 	defer cancel()
 	for _, role := range []string{RoleRegistry, RoleStore, RoleNode} {
+		if role == RoleNode && r.CatchUp != nil {
+			if err := r.CatchUp(ctx, r.Config, r.keys, r.processes); err != nil {
+				return err
+			}
+		}
 		for i, p := range r.processes {
 			if p.Role == role {
 				c, err := p.start()

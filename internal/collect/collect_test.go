@@ -1,7 +1,6 @@
 package collect
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -264,18 +263,15 @@ func TestTheJudgeCondemnsOnlyTheDead(t *testing.T) {
 	}
 }
 
-func TestARestoredRegistrySparesWhatItsBackupMissed(t *testing.T) {
+func TestARebuiltRegistrySparesWhatItsCatalogMissed(t *testing.T) {
 	w := newWorld(t)
 	in := w.wake("a")
 	in.upload(10)()
-	var backup bytes.Buffer
-	must(w.reg.Backup(w.ctx, &backup))
+	dump := registrytest.DumpOf(t, w.reg)
 	in.upload(10)()
 	w.wake("later").upload(10)()
 
-	other := registrytest.Start(t)
-	must(registry.Restore(w.ctx, []string{other.Addr()}, other.Keys, bytes.NewReader(backup.Bytes()), nil))
-	w.reg = other.Connect(t)
+	w.reg = dump.Rebuild(t).Connect(t)
 	if dead := w.dead(w.reg); len(dead) > 0 {
 		t.Fatal("it condemns", dead)
 	}

@@ -17,9 +17,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/checkpoint"
 	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
-	"github.com/torpor-dev/torpor/internal/salvage"
 	"github.com/torpor-dev/torpor/internal/store"
 )
 
@@ -454,29 +452,20 @@ func TestTheLastManifestOutlivesTheNoteThatNeedsIt(t *testing.T) {
 	w.endsEmpty()
 }
 
-// restore moves the clan to a new registry, as torpor registry restore does.
-func (c *clan) restore(backup []byte) registry.Contents {
+// rebuild moves the clan to a new registry, as torpor registry rebuild does.
+func (c *clan) rebuild() {
 	for id, in := range c.awake {
 		in.image.Close()
 		delete(c.awake, id)
 	}
-	other := registrytest.Start(c.T)
-	contents := must(registry.Restore(c.ctx, []string{other.Addr()}, other.Keys, bytes.NewReader(backup),
-		func(ctx context.Context, _ []actor.StoreServer, backup func(actor.UID) (actor.Record, bool)) (map[actor.UID]lease.Found, error) {
-			return salvage.Find(ctx, c.store, testKey, c.store.Scan, backup)
-		}))
-	c.reg = other.Connect(c.T)
+	c.reg = registrytest.DumpOf(c.T, c.reg).Rebuild(c.T).Connect(c.T)
 	must(c.reg.Join(c.ctx, actor.Node{Holder: ann}, time.Minute))
-	return contents
+	if recs := first(c.reg.List(c.ctx, "", 10_000)); len(recs) != len(c.actors) {
+		c.Fatalf("the rebuilt registry has %d actors, want %d", len(recs), len(c.actors))
+	}
 }
 
-func (c *clan) backup() []byte {
-	var b bytes.Buffer
-	must(c.reg.Backup(c.ctx, &b))
-	return b.Bytes()
-}
-
-func TestForksSurviveARestoreAndAreFreedAfterIt(t *testing.T) {
+func TestForksSurviveARebuildAndAreFreedAfterIt(t *testing.T) {
 	t.Parallel()
 	for seed := range *forkSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -486,10 +475,7 @@ func TestForksSurviveARestoreAndAreFreedAfterIt(t *testing.T) {
 				for range *forkSteps / 3 {
 					c.step()
 				}
-				w.drain() // or the restore would find the checkpoints that crashes had left
-				if found := c.restore(c.backup()).Found; len(found) > 0 {
-					t.Fatal("deleted actors came back from the packs that they had lent:", found)
-				}
+				c.rebuild()
 				w.drain()
 				w.scrub()
 				c.verifyAll()
@@ -500,21 +486,15 @@ func TestForksSurviveARestoreAndAreFreedAfterIt(t *testing.T) {
 	}
 }
 
-func TestAForkThatItsBackupMissedKeepsWhatItBorrowed(t *testing.T) {
+func TestALateForkKeepsWhatItBorrowedThroughARebuild(t *testing.T) {
 	w := newForkWorld(t)
 	c := w.clan(0)
 	source := c.create("box")
 	c.write(source, 48)()
-	backup := c.backup()
 	fork := c.fork(source, 1)
 	c.write(fork, 1)()
 
-	found := c.restore(backup).Found
-	if len(found) != 1 {
-		t.Fatal("the restore found", found)
-	}
-	c.actors[found[0]] = contents{pages: c.actors[fork].pages}
-	delete(c.actors, fork)
+	c.rebuild()
 	c.write(source, 48)()
 	w.drain()
 	c.verifyAll()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/catalog"
+	"github.com/torpor-dev/torpor/internal/datakey"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/store"
 )
@@ -16,6 +17,30 @@ const (
 	checkRetry   = 100 * time.Millisecond
 	checkWarning = 5 * time.Second
 )
+
+// catchUp rebuilds the registry of a node that stands alone, if its folder is old or empty.
+func (d *daemon) catchUp(ctx context.Context, addrs []string) error {
+	if d.Store == "" {
+		return nil
+	}
+	st, err := store.Open(ctx, d.Store)
+	if err != nil {
+		return err
+	}
+	key, err := datakey.Load(ctx, st, d.Keys)
+	if errors.Is(err, datakey.ErrNone) {
+		return nil // the store is new
+	}
+	if err != nil {
+		return fmt.Errorf("load the data key: %w", err)
+	}
+	reg, err := registry.ConnectToRebuild(ctx, addrs, d.Keys)
+	if err != nil {
+		return err
+	}
+	defer reg.Close()
+	return catalog.Rebuild{Catalog: catalog.Catalog{Store: st, Key: key}, Registry: reg, Log: d.Log}.RunIfNeeded(ctx)
+}
 
 // startCatalog makes sure that the registry is not old, and then takes this node's part in writing the catalog.
 // It comes before the node joins, serves or collects.

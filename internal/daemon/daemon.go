@@ -185,6 +185,9 @@ func (d *daemon) startRegistry(ctx context.Context) (err error) {
 			d.failed <- errors.New("the registry has stopped")
 		}()
 		addrs, remember = []string{m.Addr()}, ""
+		if err := d.catchUp(ctx, addrs); err != nil {
+			return err
+		}
 	}
 	if d.registry, err = registry.ConnectAsWitness(ctx, addrs, d.Keys, remember, d.witness().ReadStore, d.Log); err != nil {
 		return fmt.Errorf("reach the registry: %w", err)

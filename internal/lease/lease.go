@@ -137,35 +137,23 @@ func Reap(r actor.Record) Step {
 	return s
 }
 
-// Found is a checkpoint that is newer than a backup's record.
-type Found struct {
-	Root     actor.Root
-	Requests []actor.Seq // that it holds, past the record's Settled, in order
-	// Borrowed are the packs of other owners that it names.
-	Borrowed []actor.PackID
-}
-
-// Restore returns a record from a backup as it must be now. Nobody knows what the actor
-// has done since, so every counter leaps to floor, and all that is not in the head is lost.
-// If a checkpoint has been found, that is the head, and has floor for its epoch.
+// Rebuild returns a record from the store's catalog as it must be in a new registry. Nobody knows what
+// the actor has done since, so every counter leaps to floor, and all that is not in the head is lost.
 //
 // Preconditions: floor is above every fence, epoch, seq and count of rollbacks that the actor has ever had.
-func Restore(r actor.Record, found Found, floor uint64) actor.Record {
-	if !found.Root.IsZero() {
-		r.Head, r.Exits = actor.Head{Epoch: actor.Epoch(floor), Root: found.Root}, actor.Exits{}
-	}
+func Rebuild(r actor.Record, floor uint64) actor.Record {
 	// Revisions start again in the new registry, and the head is in the store's catalog already.
 	r.CommitRevision = 0
 	r.PreviousCheckpoint = r.Head.Epoch
-	r.Lost = slices.Clone(r.Lost)
-	for _, held := range append(slices.Clone(found.Requests), actor.Seq(floor+1)) {
-		if held > r.Settled+1 {
-			r.Lost = append(r.Lost, actor.SeqRange{First: r.Settled + 1, Last: held - 1})
-		}
-		r.Settled = held
-	}
-	r.Holder, r.Unsaved, r.Seq, r.Settled = actor.Holder{}, false, actor.Seq(floor), actor.Seq(floor)
-	r.Fence, r.Epoch, r.Rollbacks = actor.Fence(floor), actor.Epoch(floor), floor
+
+	r.Lost = append(slices.Clone(r.Lost), actor.SeqRange{First: r.Settled + 1, Last: actor.Seq(floor)})
+	r.Holder = actor.Holder{}
+	r.Unsaved = false
+	r.Fence = actor.Fence(floor)
+	r.Epoch = actor.Epoch(floor)
+	r.Seq = actor.Seq(floor)
+	r.Settled = r.Seq
+	r.Rollbacks = floor
 	return r
 }
 

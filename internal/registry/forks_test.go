@@ -1,11 +1,9 @@
 package registry
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -69,7 +67,7 @@ func TestTheLargestPinCanBeMadeRestoredAndRemoved(t *testing.T) {
 	join(t, r, ann)
 	rec := activate(t, r, "a", ann)
 	var named []actor.PackID
-	for i := range maxPinned - 1 { // no two are a run, and their numbers are as long as after a restore
+	for i := range maxPinned - 1 { // no two are a run, and their numbers are as long as after a rebuild
 		owner := i % (maxPinnedOwners - 1)
 		named = append(named, actor.PackID{Owner: actor.UID{byte(owner), byte(owner >> 8), 1}, Fence: actor.Fence(1<<51 + i), N: 1000})
 	}
@@ -83,11 +81,7 @@ func TestTheLargestPinCanBeMadeRestoredAndRemoved(t *testing.T) {
 	rec = must(bear(ctx, r, rec, want, named))
 	equal(t, "what was not made", first(r.Unborn(ctx, rec.UID, want)), actor.Offspring{})
 
-	var backup bytes.Buffer
-	must(r.Backup(ctx, &backup))
-	addr := startMember(t, t.TempDir()).Addr()
-	must(Restore(ctx, []string{addr}, keys, bytes.NewReader(backup.Bytes()), nil))
-	r = dial(t, addr)
+	r = rebuilt(ctx, t, r)
 	equal(t, "the keys of pins", pinKeys(t, r), 1+maxPinnedOwners+actor.MaxForks)
 	for _, id := range want.Forks {
 		must(r.Delete(ctx, id))
@@ -105,42 +99,4 @@ func TestAPackIsFreeOnlyWhenNoneOfManyPinsKeepsIt(t *testing.T) {
 		rec = must(bear(ctx, r, rec, actor.Offspring{Forks: []actor.ID{actor.ID(fmt.Sprint("f", i))}}, all[i:i+1]))
 	}
 	equal(t, "the free packs", must(r.Unpinned(ctx, rec.UID, all)), all[3*glance:])
-}
-
-// during calls a function at the first write.
-type during struct {
-	bytes.Buffer
-	do func()
-}
-
-func (d *during) Write(p []byte) (int, error) {
-	if do := d.do; do != nil {
-		d.do = nil
-		do()
-	}
-	return d.Buffer.Write(p)
-}
-
-func TestABackupThatRacesWithForks(t *testing.T) {
-	r, ctx := start(t)
-	join(t, r, ann)
-	a, b := activate(t, r, "a", ann), activate(t, r, "b", ann)
-	a = must(bear(ctx, r, a, actor.Offspring{Forks: []actor.ID{"deleted"}}, packs(a.UID, 2)))
-	file := &during{do: func() { // the records have been read, and the pins have not
-		must(r.Delete(ctx, "deleted"))
-		check(r.Unpin(ctx, a.Lent))
-		b = must(bear(ctx, r, b, actor.Offspring{Snapshot: "late"}, packs(b.UID, 2)))
-	}}
-	must(r.Backup(ctx, file))
-
-	addr := startMember(t, t.TempDir()).Addr()
-	must(Restore(ctx, []string{addr}, keys, bytes.NewReader(file.Bytes()), nil))
-	r = dial(t, addr)
-	var ids []string
-	for _, rec := range first(r.List(ctx, "", 10)) {
-		ids = append(ids, string(rec.ID))
-	}
-	equal(t, "the actors", strings.Join(ids, " "), "a b")
-	equal(t, "whether b knows that it has lent", actor.Garbage{Lent: first(r.Get(ctx, "b")).Lent}.MayBePinned(b.Lent), true)
-	equal(t, "the packs that the snapshot leaves free", len(must(r.Unpinned(ctx, b.UID, packs(b.UID, 2)))), 0)
 }

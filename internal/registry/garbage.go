@@ -97,9 +97,9 @@ type Owner struct {
 	Template *actor.Template
 	Building bool
 	// Gone means that this registry made the owner, and that it has been deleted.
-	// One that is merely unknown may be another registry's, or have been lost in a restore.
+	// One that is merely unknown may be another registry's, or have been lost in a rebuild.
 	Gone bool
-	// Floor is set for an actor that came from a backup. Packs of lower fences may belong to heads that the backup missed.
+	// Floor is set for an actor that came through a rebuild. Packs of lower fences may belong to heads that the catalog missed.
 	Floor actor.Fence
 }
 
@@ -130,7 +130,7 @@ func (r *Registry) Owner(ctx context.Context, uid actor.UID) (Owner, error) {
 	case isActor:
 		o.Actor = new(actor.Record)
 		*o.Actor, err = decodeRecord(one(resp, len(index)))
-		// An actor that was created since the restore has a small fence.
+		// An actor that was created since the rebuild has a small fence.
 		if floor := one(resp, 4).GetValue(); len(floor) == 8 && uint64(o.Actor.Fence) >= binary.BigEndian.Uint64(floor) {
 			o.Floor = actor.Fence(binary.BigEndian.Uint64(floor))
 		}

@@ -16,12 +16,12 @@ const (
 	agreedPrefix      = "c/"  // KEY → what Agree settled on
 	deletionPrefix    = "d/"  // a hash of ID → the latest deletion of such an id
 	entryPrefix       = "e/"  // UID SEQ → entry
-	familyPrefix      = "f/"  // FAMILY → nothing; it began in this registry, and since any restore
+	familyPrefix      = "f/"  // FAMILY → nothing; it began in this registry, and since any rebuild
 	garbagePrefix     = "g/"  // UID REVISION → garbage
 	joinedPrefix      = "j/"  // NAME → nothing; written when such a node joins or leaves
 	lostPrefix        = "l/"  // UID NUMBER → a page of lost ranges
 	nodePrefix        = "n/"  // NAME 0 BOOT → node, while it has a lease
-	floorKey          = "r"   // → the first fence since the latest restore
+	floorKey          = "r"   // → the first fence since the latest rebuild
 	storePrefix       = "s/"  // NAME → store server
 	storesChangedKey  = "sc"  // → random; written with each change to a store server
 	templatePrefix    = "t/"  // NAME → template
@@ -68,8 +68,8 @@ const identityKey = seen.IdentityKey
 // clusterKey has a random value that, unlike the identity, a rebuild keeps.
 const clusterKey = agreedPrefix + "cluster"
 
-// restoring begins the identity of a registry that is half restored.
-const restoring = "restoring "
+// rebuilding begins the identity of a registry that is half rebuilt.
+const rebuilding = "rebuilding "
 
 // family is the tail of a template's uid, which its actors' uids share. So one index
 // finds both an actor by its uid and the users of a template, and a pack's
@@ -114,7 +114,9 @@ func garbageKey(owner actor.UID, revision int64) string {
 }
 
 // deletedKey is the key of the note that an owner's deletion leaves, if it may have lent packs.
-func deletedKey(owner actor.UID) string { return garbagePrefix + string(owner[:]) + "deleted" }
+func deletedKey(owner actor.UID) string { return garbagePrefix + string(owner[:]) + deletedSuffix }
+
+const deletedSuffix = "deleted"
 
 func packKey(p actor.PackID) string {
 	return string(p.Owner[:]) + be64(uint64(p.Fence)) + string(binary.BigEndian.AppendUint32(nil, p.N))

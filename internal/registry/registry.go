@@ -28,14 +28,14 @@ var (
 	// ErrAlive means that a step's Gone holder has a lease.
 	ErrAlive = errors.New("the holder is alive")
 	// ErrReplaced means that nothing which this process knows of the registry still holds.
-	ErrReplaced = errors.New("the registry has been emptied, put back or restored since this process connected: restart it")
+	ErrReplaced = errors.New("the registry has been emptied, put back or rebuilt since this process connected: restart it")
 )
 
 // Registry is a client. Reads are linearizable unless they say otherwise. Each call goes round dead and
 // frozen members, and keeps trying until ctx ends. Errors that a user should see are *actor.Error.
 type Registry struct {
 	pool          *pool
-	identity      string // of the registry's contents; a restore changes it
+	identity      string // of the registry's contents; a rebuild changes it
 	cluster       string // a rebuild keeps it
 	reads, writes *batcher
 	mark          *markTracker
@@ -62,9 +62,9 @@ func Connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 func ConnectAsWitness(ctx context.Context, addrs []string, keys *trust.Keys, dir string, readStore StoreReader,
 	log *slog.Logger) (*Registry, error) {
 	r, err := connect(ctx, addrs, keys, dir, readStore, log)
-	if err == nil && strings.HasPrefix(r.identity, restoring) {
+	if err == nil && r.HalfRebuilt() {
 		r.Close()
-		return nil, errors.New("a restore of the registry has not finished: wait for it, or run it again")
+		return nil, errors.New("a rebuild of the registry has not finished: wait for it, or run it again")
 	}
 	return r, err
 }

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -394,12 +393,8 @@ func TestEveryLostRangeIsKeptOutsideTheRecord(t *testing.T) {
 		t.Errorf("the record has grown to %d bytes", size)
 	}
 
-	var file bytes.Buffer
-	must(r.Backup(ctx, &file))
-	addr := startMember(t, t.TempDir()).Addr()
-	must(Restore(ctx, []string{addr}, keys, bytes.NewReader(file.Bytes()), nil))
-	restored := dial(t, addr)
-	equal(t, "lost, after a restore", must(restored.Lost(ctx, first(restored.Get(ctx, "a"))))[:len(want)], want)
+	restored := rebuilt(ctx, t, r)
+	equal(t, "lost, after a rebuild", must(restored.Lost(ctx, first(restored.Get(ctx, "a"))))[:len(want)], want)
 
 	must(r.Delete(ctx, "a"))
 	equal(t, "the pages of a deleted actor", len(first(r.page(ctx, prefixed(lostPrefix), 1))), 0)

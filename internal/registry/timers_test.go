@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -143,13 +142,9 @@ func TestATimerThatWasPutOffDeletesNothing(t *testing.T) {
 	equal(t, "a timer of an earlier actor of that id", err, ErrNotDue)
 }
 
-func TestARestoredTimerFiresAndDeletesNothing(t *testing.T) {
+func TestARebuiltTimerFiresAndDeletesNothing(t *testing.T) {
 	r, ctx := start(t)
 	check(r.SetTimer(ctx, first(r.Create(ctx, "a", "box")), actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
-	var file bytes.Buffer
-	must(r.Backup(ctx, &file))
-	addr := startMember(t, t.TempDir()).Addr()
-	must(Restore(ctx, []string{addr}, keys, bytes.NewReader(file.Bytes()), nil))
-	_, timer := claim(t, dial(t, addr), noon.Add(time.Second))
+	_, timer := claim(t, rebuilt(ctx, t, r), noon.Add(time.Second))
 	equal(t, "what it does", timer.Do, actor.DoPause)
 }

@@ -113,14 +113,10 @@ func TestWorkspacesAreListedAsAFullScanWould(t *testing.T) {
 	}
 }
 
-func TestAWorkspaceIsInABackup(t *testing.T) {
+func TestAWorkspaceOutlivesARebuild(t *testing.T) {
 	r, ctx := start(t)
 	w := addWorkspace(ctx, r, Workspace{ID: "a-b-c", Started: noon, Ends: noon, Metadata: map[string]string{"user": "ann", "app": "shop"}})
-	var file bytes.Buffer
-	must(r.Backup(ctx, &file))
-	addr := startMember(t, t.TempDir()).Addr()
-	must(Restore(ctx, []string{addr}, keys, bytes.NewReader(file.Bytes()), nil))
-	found := first(dial(t, addr).Workspaces(ctx, WorkspaceQuery{Metadata: map[string]string{"user": "ann"}}, 10))
+	found := first(rebuilt(ctx, t, r).Workspaces(ctx, WorkspaceQuery{Metadata: map[string]string{"user": "ann"}}, 10))
 	equal(t, "what is listed", found, []Workspace{w})
 }
 

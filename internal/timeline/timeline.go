@@ -31,7 +31,7 @@ const (
 	Crashed      // the guest exited, or ran out of memory
 	Failed       // its node could not go on with it
 	NodeLost     // its node's lease ran out
-	restored     // the registry was restored from a backup
+	restored     // the registry was rebuilt from the store
 	unknown      // a step ended it without saying so
 	rebooted     // a reboot saved its files, and gave up its memory
 )
@@ -128,8 +128,8 @@ func Abandoned(before actor.Record, s lease.Step, end End, cause string, now tim
 	return s
 }
 
-// Restored notes, in what lease.Restore made of before, that the rest of the timeline is from a backup.
-func Restored(before, after actor.Record, now time.Time) actor.Record {
+// Rebuilt notes, in what lease.Rebuild made of before, that the rest of the timeline is from the store's catalog.
+func Rebuilt(before, after actor.Record, now time.Time) actor.Record {
 	l := decode(before.Timeline)
 	if len(l.stays) == 0 {
 		return after

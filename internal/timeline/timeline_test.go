@@ -71,7 +71,7 @@ func TestAMoveAndARollback(t *testing.T) {
 		t.Errorf("got  %+v\nwant %+v", got, want)
 	}
 
-	got := Stays(Restored(l.Record, lease.Restore(l.Record, lease.Found{}, 1e15), l.now))
+	got := Stays(Rebuilt(l.Record, lease.Rebuild(l.Record, 1e15), l.now))
 	if len(got) != 4 || got[2].End != "unknown" || got[2].LastEpoch != 4 || got[3].End != "restored" || !got[3].RolledBack || got[3].Checkpoint != 2 {
 		t.Errorf("after a restore: %+v", got)
 	}

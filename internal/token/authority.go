@@ -44,7 +44,7 @@ type Authority struct {
 
 // New returns an Authority. It lets in no token that can be revoked unless Run is running.
 func New(keys *trust.Keys, r Registry) *Authority {
-	// A restored registry has forgotten the latest revocations, so no token may outlive its registry.
+	// A registry that starts afresh knows no revocation, so no token may outlive its cluster. A rebuilt one keeps the identity.
 	return &Authority{root: []byte(keys.Token()), key: keys.Derive("tokens of " + r.Identity()), revoked: newRevocations(r)}
 }
 

@@ -212,29 +212,28 @@ func TestASessionThroughFaults(t *testing.T) {
 	}
 }
 
-// The backup is from before the revocation, and must not undo it.
-func TestARestoreBringsNoTokenBack(t *testing.T) {
+// The copy of the registry is from before the revocation, and must not undo it.
+func TestAnOldRegistryBringsNoTokenBack(t *testing.T) {
 	t.Parallel()
 	r := own(t, 1)
-	restart := func(between ...string) {
+	restart := func(between func()) {
 		t.Helper()
 		check(t, r.Stop())
-		if len(between) > 0 {
-			check(t, os.RemoveAll(filepath.Join(r.Dir(), "node-1", "registry")))
-			_, err := r.torpor(t, nil, between...)
-			check(t, err)
-		}
+		between()
 		again, err := launchIn(r.Dir(), 1)
 		check(t, err)
 		r.Running = again.Running
 	}
-	token, backup := r.token(t, client.Scope{Read: true}, 0), filepath.Join(scratch, newName("backup"))
-	restart()
+	token, kept := r.token(t, client.Scope{Read: true}, 0), r.token(t, client.Scope{Read: true}, 0)
+	folder, old := filepath.Join(r.Dir(), "node-1", "registry"), filepath.Join(scratch, newName("old"))
+	restart(func() { check(t, os.CopyFS(old, os.DirFS(folder))) })
 	expect(t, "200", r.as(t, 0, token.Token), "GET /v1/nodes", "")
-	_, err := r.torpor(t, nil, "registry", "backup", backup, "--dir", r.Dir())
-	check(t, err)
 	check(t, r.admin(t).RevokeToken(t.Context(), token.ID))
-	restart("registry", "restore", backup, "--dir", r.Dir())
+	restart(func() {
+		check(t, os.RemoveAll(folder))
+		check(t, os.Rename(old, folder))
+	})
+	expect(t, "200", r.as(t, 0, kept.Token), "GET /v1/nodes", "")
 	expect(t, unauthenticated, r.as(t, 0, token.Token), "GET /v1/nodes", "")
 	expect(t, "200", r.as(t, 0, r.token(t, client.Scope{Read: true}, 0).Token), "GET /v1/nodes", "")
 }

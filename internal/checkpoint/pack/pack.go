@@ -17,7 +17,6 @@ package pack
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
@@ -154,24 +153,4 @@ func Check(data []byte) (actor.PackID, error) {
 	// Every version keeps the name and the checksum in these places, so that
 	// an old node can repair a new node's packs.
 	return actor.PackID{N: le.Uint32(data[12:]), Owner: actor.UID(data[16:32]), Fence: actor.Fence(le.Uint64(data[32:]))}, nil
-}
-
-// ErrOtherKey means that a pack is sound, but was not sealed with this cluster's key.
-var ErrOtherKey = errors.New("it was written with another join secret")
-
-// RootIn returns the root of the manifest that ends a pack which Check has accepted, or the zero Root.
-// One of version 1 has none, since anyone could have written it.
-func (k *Key) RootIn(id actor.PackID, data []byte) (actor.Root, error) {
-	offset, end := le.Uint32(data[56:]), len(data)-trailerSize
-	if offset < headerSize || int(offset) > end {
-		return actor.Root{}, nil
-	}
-	if [8]byte(data[48:]) != k.Name() {
-		return actor.Root{}, fmt.Errorf("pack %v: %w", id, ErrOtherKey)
-	}
-	root := Ref{Pack: id, Salt: le.Uint64(data[40:]), Offset: offset, Length: uint32(end) - offset}.root()
-	if k.OpenManifest(root, data[offset:end]) == nil {
-		return actor.Root{}, fmt.Errorf("the manifest in pack %v is not authentic: %w", id, actor.ErrDamaged)
-	}
-	return root, nil
 }

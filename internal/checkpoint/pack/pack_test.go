@@ -106,12 +106,6 @@ func TestAFrameOpensOnlyWhereItWasSealed(t *testing.T) {
 	if key.OpenManifest(ref.root(), frame) != nil {
 		t.Error("a page passes for a manifest")
 	}
-	if found, err := key.RootIn(name, data); found != root || err != nil {
-		t.Errorf("found %v, %v", found, err)
-	}
-	if _, err := new(Key).RootIn(name, data); !errors.Is(err, ErrOtherKey) || errors.Is(err, actor.ErrDamaged) {
-		t.Errorf("with another key: %v", err)
-	}
 }
 
 func BenchmarkPage(b *testing.B) {

@@ -6,7 +6,7 @@ const ends = {
   crashed: "The guest crashed",
   failed: "Its node could not go on with it",
   node_lost: "Its node was lost",
-  restored: "The registry was restored from a backup",
+  restored: "The registry was rebuilt from the store",
   unknown: "Ended, for a reason that was not recorded",
 };
 

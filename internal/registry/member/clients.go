@@ -37,7 +37,7 @@ const (
 // identity is set, in place of a member's name, to the seen.Point.Registry of this disk.
 const identity = "\x00identity"
 
-// learnIdentity notes which registry this is. A restore changes that.
+// learnIdentity notes which registry this is. A rebuild changes that.
 func (m *Member) learnIdentity(ctx context.Context, s *etcdserver.EtcdServer) {
 	found, err := s.KV().Range(ctx, []byte(seen.IdentityKey), nil, mvcc.RangeOptions{})
 	if err != nil || len(found.KVs) == 0 {

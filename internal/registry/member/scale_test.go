@@ -3,8 +3,8 @@ package member
 import (
 	"flag"
 	"fmt"
-	"io"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/registry"
 )
 
 var (
@@ -69,10 +70,17 @@ func TestManyActors(t *testing.T) {
 	t.Log("an empty member caught up in", time.Since(began))
 	members[0].kill()
 	began = time.Now()
-	if got := must(dial(t, victim.cfg.Listen).Backup(ctx, io.Discard)).Actors; got != *actors {
+	got := 0
+	check(dial(t, victim.cfg.Listen).LastingKeys(ctx, func(c registry.Change) error {
+		if strings.HasPrefix(c.Key, "a/") {
+			got++
+		}
+		return nil
+	}))
+	if got != *actors {
 		t.Errorf("it has %d actors, want %d", got, *actors)
 	}
-	t.Log("an election and a backup took", time.Since(began))
+	t.Log("an election and a reading of every key took", time.Since(began))
 	if !session.Lapsed().IsZero() {
 		t.Error("the node lost its lease")
 	}

@@ -26,7 +26,7 @@ const (
 	AnswerKey   = "torpor-answer"
 )
 
-// IdentityKey is the registry's key whose value is random, and new after a restore.
+// IdentityKey is the registry's key whose value is random, and new after a rebuild.
 const IdentityKey = "i"
 
 // MarkKey is the registry's key whose value begins with the revision that the store's catalog has reached, in 8 big-endian bytes.

@@ -61,6 +61,21 @@ func Newest(dirs ...string) []actor.StoreServer {
 	return newest.Servers
 }
 
+// Union returns the servers that any of the lists has. Of two with one name or one address, it takes the one from the earlier list.
+func Union(lists ...[]actor.StoreServer) []actor.StoreServer {
+	var all []actor.StoreServer
+	names, addrs := map[string]bool{}, map[string]bool{}
+	for _, s := range slices.Concat(lists...) {
+		if names[s.Name] || addrs[s.Addr] {
+			continue
+		}
+		names[s.Name] = true
+		addrs[s.Addr] = true
+		all = append(all, s)
+	}
+	return all
+}
+
 // Save returns once the list is synced. It ignores an empty list, which is what a registry gives that has lost its data.
 func Save(dir string, servers []actor.StoreServer) error {
 	last, _ := Load(dir) // a damaged file is replaced

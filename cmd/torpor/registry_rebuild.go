@@ -1,0 +1,179 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/catalog"
+	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/datakey"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/member"
+	"github.com/torpor-dev/torpor/internal/store/replica"
+	"github.com/torpor-dev/torpor/internal/store/roster"
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+func init() { register("registry", rebuildCommand) }
+
+// quorumWait is how long a rebuild waits for the registry's members. One with two million records takes a minute to start.
+const quorumWait = 2 * time.Minute
+
+func rebuildCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rebuild (--dir DIR | --join HOST[:PORT])",
+		Short: "Rebuild a registry that is old or lost, from the catalog in the store",
+		Long: `Rebuild a registry that is old or lost, from the catalog in the store.
+
+The registry's members must be running, with empty folders or old ones, and so must the store.
+Start the nodes afterwards. It needs no backup, and can be run again if it is interrupted.
+"torpor up", and a node that stands alone, do this by themselves when they start.
+
+If a part of the catalog is missing or damaged, it changes nothing. Bring back any store server
+that is down, and try again before you use --accept-loss. docs/registry.md has the details.`,
+		Args: takes(0),
+	}
+	where := reachFlags(cmd)
+	where.storeFlag(cmd)
+	flags := cmd.Flags()
+	flags.StringSliceVar(&where.rosters, "servers-from", nil, "the `folder` of any node or member, which has a list of the store servers")
+	addrs := flags.StringSlice("servers", nil, "or else, `HOST[:PORT]` of every store server")
+	force := flags.Bool("force", false, "rebuild even if the registry has everything that the catalog has")
+	acceptLoss := flags.Bool("accept-loss", false, "rebuild from the last sound revision of a broken catalog, and lose what came after")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		ctx := cmd.Context()
+		if err := where.settle(cmd); err != nil {
+			return err
+		}
+		for _, addr := range *addrs {
+			// Only a put needs a server's true name, and the catalog gives that before anything is put.
+			where.servers = append(where.servers, actor.StoreServer{Name: addr, Addr: withPort(addr, storePort)})
+		}
+		if where.alone != "" {
+			m, err := member.Start(ctx, member.Config{Dir: where.alone, Keys: where.keys})
+			if err != nil {
+				return fmt.Errorf("%w\nA node that stands alone must be stopped before a rebuild", err)
+			}
+			defer m.Close()
+			where.join = []string{m.Addr()}
+		}
+		var report catalog.Report
+		err := where.withRebuild(ctx, newLog(), func(b catalog.Rebuild) error {
+			why, err := b.Needed(ctx)
+			if err != nil {
+				return err
+			}
+			if why == "" && !*force {
+				return errors.New("the registry has everything that the store's catalog has, so nothing was changed. " +
+					"If the nodes refuse it all the same, add --force")
+			}
+			b.AcceptLoss = *acceptLoss
+			report, err = b.Run(ctx)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("rebuild the registry: %w", err)
+		}
+		return showRebuilt(cmd, report)
+	}
+	return cmd
+}
+
+func showRebuilt(cmd *cobra.Command, report catalog.Report) error {
+	if wantsJSON(cmd) {
+		return printJSON(cmd, report)
+	}
+	out := cmd.OutOrStdout()
+	fmt.Fprintf(out, "Rebuilt the registry, with %d actors and %d templates.\n", report.Actors, report.Templates)
+	fmt.Fprintln(out, "Every actor is at its last complete checkpoint, and its count of rollbacks has risen. Start every node again.")
+	if report.Broken != "" {
+		fmt.Fprintf(out, "Later changes are lost, because %s.\n", report.Broken)
+		fmt.Fprintln(out, `"torpor store check" names the actors whose checkpoints are gone.`)
+	}
+	return nil
+}
+
+// withRebuild connects to the registry and the store, and calls fn with the rebuild of the one from the other.
+func (r *reach) withRebuild(ctx context.Context, log *slog.Logger, fn func(catalog.Rebuild) error) error {
+	connecting, cancel := context.WithTimeout(ctx, quorumWait)
+	defer cancel()
+	reg, err := registry.ConnectToRebuild(connecting, r.join, r.keys)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%w\nStart the registry's members first. If their folders are all empty, that takes all of them", err)
+	}
+	if err != nil {
+		return err
+	}
+	defer reg.Close()
+
+	b := catalog.Rebuild{Registry: reg, Log: log}
+	if r.store != "" {
+		if b.Store, err = r.openStore(ctx); err != nil {
+			return err
+		}
+	} else {
+		servers, err := r.knownServers(ctx, reg)
+		if err != nil {
+			return err
+		}
+		st := roster.Open(r.keys, servers, log)
+		defer st.Close()
+		b.Store = st
+		b.Loaded = func(ctx context.Context) error {
+			servers, err := reg.Stores(ctx)
+			st.SetServers(servers)
+			return err
+		}
+	}
+	if b.Key, err = datakey.Load(ctx, b.Store, r.keys); err != nil {
+		return err
+	}
+	return fn(b)
+}
+
+// knownServers returns every store server that any source knows. An old registry may know too few, and an empty one knows none.
+func (r *reach) knownServers(ctx context.Context, reg *registry.Registry) ([]actor.StoreServer, error) {
+	listed, err := reg.Stores(ctx)
+	if err != nil {
+		return nil, err
+	}
+	servers := roster.Union(r.servers, roster.Newest(r.rosters...), listed)
+	if len(servers) < replica.Copies {
+		return nil, errors.New("the store cannot be found: give the nodes' --store, or else --servers-from or --servers")
+	}
+	return servers, nil
+}
+
+// noteProcesses takes in where the members and the store servers of `torpor up` are.
+func (r *reach) noteProcesses(processes []cluster.Process) {
+	for _, p := range processes {
+		switch p.Role {
+		case cluster.RoleRegistry:
+			r.join = append(r.join, p.Addr)
+		case cluster.RoleStore:
+			r.servers = append(r.servers, actor.StoreServer{Name: p.Name, Addr: p.Addr})
+		}
+	}
+}
+
+// catchUp rebuilds the registry of `torpor up` if its members' folders are old or empty. Its members and its store are running.
+func catchUp(ctx context.Context, cfg cluster.Config, keys *trust.Keys, processes []cluster.Process) error {
+	if !slices.ContainsFunc(processes, func(p cluster.Process) bool { return p.Role == cluster.RoleRegistry }) {
+		return nil // the only node has its own, and looks after it
+	}
+	where := &reach{keys: keys, store: cfg.Store}
+	where.noteProcesses(processes)
+	err := where.withRebuild(ctx, cfg.Log, func(b catalog.Rebuild) error { return b.RunIfNeeded(ctx) })
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, datakey.ErrNone) {
+		return nil // the store is new
+	}
+	return err
+}

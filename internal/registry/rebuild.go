@@ -1,0 +1,210 @@
+package registry
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/timeline"
+	"github.com/torpor-dev/torpor/internal/trust"
+)
+
+const (
+	// GenerationSpan is how many fences, epochs and seqs an actor has in each generation. Each takes a write
+	// to the registry, so they last an actor 15 years at 2,000 a second. 9,000 generations stay exact in a JSON number.
+	GenerationSpan = 1_000_000_000_000
+
+	// A rebuild writes so many keys in one transaction, and has so many transactions in flight.
+	keysPerLoad = 1000
+	loadsAtOnce = 4
+)
+
+// Source is what a registry is rebuilt from.
+type Source struct {
+	Cluster string
+	// Generation is the new one. It must be above that of any registry which has ever served from this store.
+	Generation uint64
+	// Each calls its function once with each lasting key that the registry had at one revision.
+	Each func(context.Context, func(Change) error) error
+	// Save is called once the keys are loaded. It puts a snapshot of them in the store, and returns the snapshot's revision.
+	Save func(context.Context) (revision int64, err error)
+}
+
+// Contents counts what a rebuild has brought back.
+type Contents struct {
+	Actors    int `json:"actors"`
+	Templates int `json:"templates"`
+}
+
+// ConnectToRebuild is Connect, but it also accepts a registry whose rebuild has not finished.
+func ConnectToRebuild(ctx context.Context, addrs []string, keys *trust.Keys) (*Registry, error) {
+	return connect(ctx, addrs, keys, "", nil, nil)
+}
+
+// HalfRebuilt reports whether a rebuild had begun, and not finished, when this client connected.
+func (r *Registry) HalfRebuilt() bool { return strings.HasPrefix(r.identity, rebuilding) }
+
+// Rebuild replaces all of the registry's contents. Every actor counts a rollback to its head, and its counters leap
+// past any that it can have reached since. Other clients get ErrReplaced, and no new one can connect until it has finished.
+// If it is interrupted, it can be run again.
+//
+// Preconditions: no other call of this client's is in progress. Afterwards, the client must be closed.
+func (r *Registry) Rebuild(ctx context.Context, from Source) (Contents, error) {
+	// Store servers that have enrolled in an empty registry stay, since the source may not know them. An old registry's list goes.
+	var forget []*pb.RequestOp
+	if r.cluster == from.Cluster && !r.HalfRebuilt() {
+		forget = do(delSpan(prefixed(storePrefix)))
+	}
+	if err := r.become(ctx, rebuilding+rand.Text(), forget...); err != nil {
+		return Contents{}, err
+	}
+	if err := r.deleteAll(ctx); err != nil {
+		return Contents{}, err
+	}
+
+	// The change of identity keeps a late copy of a deletion from the keys that are loaded next.
+	err := r.become(ctx, rebuilding+rand.Text(), put(clusterKey, []byte(from.Cluster)), put(generationKey, []byte(be64(from.Generation))))
+	if err != nil {
+		return Contents{}, err
+	}
+	r.cluster = from.Cluster
+	contents, err := r.load(ctx, from)
+	if err != nil {
+		return Contents{}, err
+	}
+
+	revision, err := from.Save(ctx)
+	if err != nil {
+		return Contents{}, err
+	}
+	mark := Mark{Reached: revision, Logged: revision}
+	return contents, r.become(ctx, rand.Text(), put(markKey, mark.encode()))
+}
+
+// become changes the registry's identity, which disarms every transaction made for the last one.
+func (r *Registry) become(ctx context.Context, identity string, ops ...*pb.RequestOp) error {
+	resp, err := r.pool.txn(ctx, &pb.TxnRequest{
+		Compare: when(valueIs(identityKey, r.identity)),
+		Success: append(ops, put(identityKey, []byte(identity))),
+		Failure: do(get(identityKey)),
+	})
+	if err != nil {
+		return err
+	}
+	if !resp.Succeeded && string(one(resp, 0).GetValue()) != identity {
+		return errors.New("another rebuild has taken over")
+	}
+	r.identity = identity
+	return nil
+}
+
+// deleteAll deletes every key but the identity and the store servers. It goes by pages, so that no transaction is long.
+func (r *Registry) deleteAll(ctx context.Context) error {
+	stores := prefixed(storePrefix)
+	for _, s := range []span{{everyKey.from, identityKey}, {identityKey + "\x00", stores.from}, {stores.to, everyKey.to}} {
+		for {
+			kvs, _, err := r.page(ctx, s, keysPerPage)
+			if err != nil {
+				return err
+			}
+			if len(kvs) == 0 {
+				break
+			}
+			rest := s.beyond(string(kvs[len(kvs)-1].Key))
+			if _, err := r.run(ctx, delSpan(span{s.from, rest.from})); err != nil {
+				return err
+			}
+			s = rest
+		}
+	}
+	return nil
+}
+
+// load writes what the source's keys become.
+func (r *Registry) load(ctx context.Context, from Source) (Contents, error) {
+	rules := rebuildRules{floor: (from.Generation - 1) * GenerationSpan, now: time.Now()}
+	writing, ctx := errgroup.WithContext(ctx)
+	writing.SetLimit(loadsAtOnce)
+	batch := do(put(floorKey, []byte(be64(rules.floor))))
+	size := 0
+	flush := func() {
+		ops := folded(batch)
+		writing.Go(func() error {
+			_, err := r.run(ctx, ops...)
+			return err
+		})
+		batch = nil
+		size = 0
+	}
+	err := from.Each(ctx, func(c Change) error {
+		op, err := rules.apply(c)
+		if err != nil || op == nil {
+			return err
+		}
+		batch = append(batch, op)
+		size += len(c.Value)
+		if len(batch) >= keysPerLoad || size >= maxBatchBytes {
+			flush()
+		}
+		return ctx.Err()
+	})
+	if err == nil && len(batch) > 0 {
+		flush()
+	}
+	return rules.Contents, errors.Join(writing.Wait(), err)
+}
+
+// rebuildRules says what each key becomes in a new generation. A key that it does not know stays as it is.
+type rebuildRules struct {
+	Contents
+	floor uint64
+	now   time.Time
+}
+
+// apply returns the write for one key, or nil if the key is dropped.
+func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
+	kv := &mvccpb.KeyValue{Key: []byte(c.Key), Value: c.Value}
+	is := func(prefix string) bool { return strings.HasPrefix(c.Key, prefix) }
+	switch {
+	case c.Key == clusterKey, c.Key == floorKey:
+		return nil, nil // the rebuild writes these itself
+
+	case is(familyPrefix):
+		// The catalog may have missed a family's last actors, so the lack of a record no longer proves that one was deleted.
+		return nil, nil
+
+	case is(recordPrefix):
+		rec, err := decodeRecord(kv)
+		p.Actors++
+		return put(c.Key, encodeRecord(timeline.Rebuilt(rec, lease.Rebuild(rec, p.floor), p.now), stamp{})), err
+
+	case is(templatePrefix):
+		p.Templates++
+
+	case is(agendaPrefix):
+		// A timer may have been put off since, and then it must not delete the actor.
+		a, err := decodeJSON[agenda](kv)
+		for i, t := range a.Timers {
+			if t.Do == actor.DoDelete {
+				a.Timers[i].Do = actor.DoPause
+			}
+		}
+		return put(c.Key, encodeJSON(a)), err
+
+	case is(garbagePrefix) && !strings.HasSuffix(c.Key, deletedSuffix):
+		// A note's key has a revision in it. Revisions may start again, and a new note must not take an old one's key.
+		return put(c.Key+"r", c.Value), nil
+
+	case is(storePrefix):
+		return nested(setIfAbsent(c.Key, string(c.Value))), nil
+	}
+	return put(c.Key, c.Value), nil
+}

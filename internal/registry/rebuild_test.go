@@ -1,0 +1,134 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
+)
+
+// sourceOf stands in for the store's catalog, with the keys that r has now.
+func sourceOf(ctx context.Context, r *Registry, generation uint64) Source {
+	var copied []Change
+	check(r.LastingKeys(ctx, func(c Change) error {
+		copied = append(copied, c)
+		return nil
+	}))
+	each := func(_ context.Context, fn func(Change) error) error {
+		for _, c := range copied {
+			if err := fn(c); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	// No writer follows, so the mark is put out of reach, and nothing waits for it.
+	save := func(context.Context) (int64, error) { return 1 << 60, nil }
+	return Source{Cluster: r.Identity(), Generation: generation, Each: each, Save: save}
+}
+
+// rebuilt returns a client of a new registry that has been rebuilt from the keys that r has now.
+func rebuilt(ctx context.Context, t *testing.T, r *Registry) *Registry {
+	addr := startMember(t, t.TempDir()).Addr()
+	must(dial(t, addr).Rebuild(ctx, sourceOf(ctx, r, 2)))
+	return dial(t, addr)
+}
+
+func TestARebuildReusesNothingAndShowsItsRollback(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	for i := range 200 {
+		first(r.Create(ctx, actor.ID(fmt.Sprint("idle", i)), "box"))
+	}
+	rec := first(r.Apply(ctx, deliver(activate(t, r, "a", ann), 1)))
+	head := actor.Head{Epoch: 1, Root: rootAt(rec.UID, 1, 0)}
+	rec = first(r.Apply(ctx, lease.Commit(rec, lease.Checkpoint{Head: head, Seq: 1})))
+	rec = first(r.Apply(ctx, deliver(rec, 2)))
+	tpl := must(r.TemplateOf(ctx, rec))
+	source := sourceOf(ctx, r, 0)
+	unknown := first(r.Create(ctx, "later", "box"))
+
+	// The first rebuild is over a registry that is in use. The second must leap past the life that followed the first.
+	for i, addr := range []string{r.pool.seeds[0], startMember(t, t.TempDir()).Addr()} {
+		for range 3 {
+			rec = first(r.Apply(ctx, lease.Activate(first(r.Apply(ctx, lease.Abandon(rec))), ann)))
+			rec = first(r.Apply(ctx, deliver(rec, 3)))
+		}
+		early := dial(t, addr)
+		source.Generation = uint64(2 + i)
+		equal(t, "the counts", must(dial(t, addr).Rebuild(ctx, source)), Contents{Actors: 201, Templates: 1})
+		_, _, err := early.Get(ctx, "a")
+		equal(t, "an earlier client's error", err, ErrReplaced)
+
+		r = dial(t, addr)
+		equal(t, "the cluster", r.Identity(), source.Cluster)
+		got := first(r.Get(ctx, "a"))
+		if got.Held() || got.Head != head || got.Fence <= rec.Fence || got.Epoch <= rec.Epoch || got.Seq <= rec.Seq || got.Rollbacks <= rec.Rollbacks {
+			t.Fatalf("%+v was rebuilt as %+v", rec, got)
+		}
+		equal(t, "lost", got.Lost, []actor.SeqRange{{First: 2, Last: got.Seq}})
+		equal(t, "its template", must(r.TemplateOf(ctx, got)), tpl)
+		equal(t, "its owner", must(r.Owner(ctx, got.UID)), Owner{Actor: &got, Floor: got.Fence})
+		equal(t, "an owner that the catalog missed", must(r.Owner(ctx, unknown.UID)), Owner{})
+		equal(t, "deleting its template", actor.CodeOf(r.DeleteTemplate(ctx, "box")), actor.Conflict)
+
+		join(t, r, ann)
+		var entries []actor.Entry
+		rec, entries, err = r.Apply(ctx, lease.Activate(got, ann))
+		equal(t, "the entries", []any{entries, err}, []any{[]actor.Entry{{Key: [16]byte{2}, Seq: 2, Epoch: 1, Undone: true}}, nil})
+	}
+}
+
+func TestARebuildKeepsOnlyTheStoreServersThatMayExist(t *testing.T) {
+	r, ctx := start(t)
+	known, retired, added := actor.StoreServer{Name: "known"}, actor.StoreServer{Name: "retired"}, actor.StoreServer{Name: "added"}
+	check(r.PutStore(ctx, known))
+	source := sourceOf(ctx, r, 2)
+
+	empty := startMember(t, t.TempDir()).Addr()
+	check(dial(t, empty).PutStore(ctx, added))
+	must(dial(t, empty).Rebuild(ctx, source))
+	equal(t, "the servers of an empty registry", must(dial(t, empty).Stores(ctx)), []actor.StoreServer{added, known})
+
+	old := r.pool.seeds[0]
+	check(r.PutStore(ctx, retired))
+	must(r.Rebuild(ctx, source))
+	equal(t, "the servers of an old registry", must(dial(t, old).Stores(ctx)), []actor.StoreServer{known})
+}
+
+func TestNoClientConnectsToAHalfRebuiltRegistry(t *testing.T) {
+	r, ctx := start(t)
+	first(r.Create(ctx, "a", "box"))
+	source, addrs := sourceOf(ctx, r, 2), r.pool.seeds
+	interrupted := source
+	interrupted.Save = func(context.Context) (int64, error) { return 0, errors.New("killed") }
+	if _, err := r.Rebuild(ctx, interrupted); err == nil {
+		t.Fatal("it finished with no snapshot in the store")
+	}
+	if _, err := Connect(ctx, addrs, keys, "", nil); err == nil {
+		t.Fatal("a client has connected")
+	}
+	again := must(ConnectToRebuild(ctx, addrs, keys))
+	defer again.Close()
+	equal(t, "whether it is half rebuilt", again.HalfRebuilt(), true)
+	must(again.Rebuild(ctx, source))
+	first(dial(t, addrs[0]).Get(ctx, "a"))
+}
+
+func TestTheNotesOfTwoGenerationsNeverShareAKey(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	rec := activate(t, r, "a", ann)
+	first(r.Apply(ctx, lease.Abandon(rec)))
+	must(r.txn(ctx, &pb.TxnRequest{Success: do(put(deletedKey(rec.UID), encodeGarbage(actor.Garbage{Owner: rec.UID})))}))
+
+	r = rebuilt(ctx, t, r)
+	must(r.txn(ctx, &pb.TxnRequest{Success: do(putGarbage(actor.Garbage{Owner: rec.UID}, rec.Revision))}))
+	equal(t, "the notes", len(first(r.Notes(ctx, 0, 1, "", 10))), 3)
+	equal(t, "whether the deletion's note is found by its key", must(r.Deleting(ctx, rec.UID)), true)
+}

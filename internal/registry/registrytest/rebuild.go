@@ -1,0 +1,55 @@
+package registrytest
+
+import (
+	"context"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/registry"
+)
+
+// Dump stands in for the store's catalog. It has a registry's lasting keys as they were at one moment.
+type Dump struct {
+	cluster    string
+	generation uint64
+	keys       []registry.Change
+}
+
+// DumpOf copies a registry that nothing is changing.
+func DumpOf(t testing.TB, reg *registry.Registry) Dump {
+	t.Helper()
+	state, err := reg.CatalogState(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	d := Dump{cluster: reg.Identity(), generation: max(state.Generation, 1)}
+	err = reg.LastingKeys(t.Context(), func(c registry.Change) error {
+		d.keys = append(d.keys, c)
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+func (d Dump) each(_ context.Context, fn func(registry.Change) error) error {
+	for _, c := range d.keys {
+		if err := fn(c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Rebuild starts a new registry, rebuilds it from the dump, and starts its catalog.
+func (d Dump) Rebuild(t testing.TB) Server {
+	t.Helper()
+	s := Start(t)
+	save := func(context.Context) (int64, error) { return 1, nil }
+	_, err := s.Connect(t).Rebuild(t.Context(), registry.Source{Cluster: d.cluster, Generation: d.generation + 1, Each: d.each, Save: save})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.StartCatalog(t)
+	return s
+}

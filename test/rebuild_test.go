@@ -1,0 +1,399 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/store/storetest"
+)
+
+// scrubbingHard has the collector and the scrubber hardly rest, so that they soon delete whatever they take for garbage.
+var scrubbingHard = append([]string{"--hurry", "--node-memory", "1GiB"}, rarely...)
+
+// scrubbedWithin is several of a hurried scrubber's passes over a small store.
+const scrubbedWithin = 4 * time.Second
+
+// confirmed is what a cluster has told its clients, most of it after a copy was made of the registry's disks.
+type confirmed struct {
+	t   *testing.T
+	rig *rig
+
+	old, deleted, neverRan, late, fork, ofSnapshot *actor
+	kept, revoked                                  client.Token
+	snapshot                                       string
+	saved, unsaved, last                           reply
+}
+
+// beforeTheCopy does what an old disk will remember.
+func beforeTheCopy(t *testing.T, r *rig) *confirmed {
+	c := &confirmed{t: t, rig: r, old: r.actor(t, probe), deleted: r.actor(t, probe)}
+	c.old.call("/one", "Torpor-Durable: true").ok()
+	c.deleted.call("/one", "Torpor-Durable: true").ok()
+	c.revoked = c.newToken()
+	return c
+}
+
+func (c *confirmed) newToken() client.Token {
+	token, err := c.rig.Client(0).CreateToken(c.t.Context(), client.Scope{Read: true}, 0, "")
+	check(c.t, err)
+	return token
+}
+
+func (c *confirmed) actors() []*actor {
+	return slices.DeleteFunc([]*actor{c.old, c.deleted, c.neverRan, c.late, c.fork, c.ofSnapshot}, func(a *actor) bool { return a == nil })
+}
+
+func (c *confirmed) reconnect() {
+	for _, a := range c.actors() {
+		a.connect()
+	}
+}
+
+// afterTheCopy does what an old disk will forget. It ends with a durable answer, and the caller kills the cluster at once.
+func (c *confirmed) afterTheCopy() {
+	t, r := c.t, c.rig
+	c.reconnect()
+	c.deleted.delete()
+	check(t, r.Client(0).RevokeToken(t.Context(), c.revoked.ID))
+	c.kept = c.newToken()
+	c.neverRan = r.actor(t, probe)
+
+	c.late = r.actor(t, probe)
+	c.late.setTimers("tomorrow=24h")
+	c.fork = c.late.fork()
+	c.snapshot = newName("snapshot")
+	_, err := r.Client(0).Snapshot(t.Context(), c.late.id, c.snapshot)
+	check(t, err)
+	c.ofSnapshot = r.actorOf(t, c.snapshot)
+	c.saved = c.ofSnapshot.call("/own", "Torpor-Durable: true").ok()
+
+	c.unsaved = c.late.call("/unsaved", "Idempotency-Key: unsaved").ok()
+	c.last = c.old.call("/two", "Torpor-Durable: true", "Idempotency-Key: two").ok()
+}
+
+// holds checks that a rebuilt cluster stands by all of it.
+func (c *confirmed) holds() {
+	t, r := c.t, c.rig
+	c.reconnect()
+
+	c.old.call("/three", fmt.Sprint("Torpor-Expect-Rollbacks: ", c.last.rollbacks())).refused(http.StatusPreconditionFailed, "state_lost")
+	again := c.old.call("/two", "Idempotency-Key: two").ok()
+	equal(t, "Torpor-Replayed", again.Header.Get("Torpor-Replayed"), "true")
+	next := c.old.call("/three").ok()
+	c.old.noted("one two three")
+	if next.epoch() <= c.last.epoch() || next.seq() <= c.last.seq() || next.rollbacks() <= c.last.rollbacks() {
+		t.Errorf("the epoch, the seq and the rollbacks have not all risen:\n%v\n%v", c.last.Header, next.Header)
+	}
+	if lost := c.old.status().Lost; len(lost) != 1 || uint64(lost[0].First) != c.last.seq()+1 {
+		t.Errorf("lost is %v, and the last saved request is %d", lost, c.last.seq())
+	}
+
+	equal(t, "the checkpoint of an actor that slept through it", c.ofSnapshot.pause(client.DropNothing), c.saved.checkpoint())
+
+	// It was delivered before a durable answer was given, so the catalog has its id.
+	c.late.call("/unsaved", "Idempotency-Key: unsaved").refused(http.StatusGone, "rolled_back")
+	if lost := c.late.status().Lost; len(lost) != 1 || uint64(lost[0].First) != c.unsaved.seq() {
+		t.Errorf("lost is %v, and the first unsaved request is %d", lost, c.unsaved.seq())
+	}
+	c.late.awaitTimers("tomorrow")
+
+	c.deleted.do(http.MethodGet, "", nil).refused(http.StatusNotFound, "not_found")
+	equal(t, "the template of an actor that never ran", c.neverRan.status().Template, probe.name)
+	url := r.Info().Routers[0]
+	_, err := client.New(url, c.revoked.Token).Nodes(t.Context())
+	equal(t, "the error for a revoked token", client.Code(err), "unauthenticated")
+	_, err = client.New(url, c.kept.Token).Nodes(t.Context())
+	check(t, err)
+
+	// The fork and the snapshot must keep their source's packs when it is deleted, and nothing else may go either.
+	c.late.noted("set")
+	c.late.delete()
+	c.old.pause(client.DropAll)
+	time.Sleep(scrubbedWithin)
+	_, err = torpor(t, r.options.Env, "store", "check", "--dir", r.Dir())
+	check(t, err)
+	c.old.noted("one two three")
+	c.fork.noted("set")
+	c.ofSnapshot.noted("set own")
+	c.neverRan.noted("")
+	r.actorOf(t, c.snapshot).noted("set")
+}
+
+// kill sends SIGKILL to some processes, and waits until they have ended.
+func (r *rig) kill(t *testing.T, processes ...cluster.Process) {
+	t.Helper()
+	r.signal(t, syscall.SIGKILL, processes)
+	for _, p := range processes {
+		check(t, p.Wait(t.Context()))
+	}
+}
+
+func (r *rig) signal(t *testing.T, sig syscall.Signal, processes []cluster.Process) {
+	t.Helper()
+	for _, p := range processes {
+		check(t, r.Signal(p.Name, sig))
+	}
+}
+
+// startAll runs the argv of some processes, and waits until they serve.
+func (r *rig) startAll(t *testing.T, processes ...cluster.Process) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	for _, p := range processes {
+		check(t, r.Restart(p.Name, r.options.Env...))
+	}
+	for _, p := range processes {
+		check(t, r.Ready(ctx, p.Name))
+	}
+}
+
+// onDisk lists what a snapshot of a process's folder would hold. That leaves out its mounts, and the log that the test shows.
+func onDisk(t *testing.T, dir string) (paths []string) {
+	entries, err := os.ReadDir(dir)
+	check(t, err)
+	for _, e := range entries {
+		if !slices.Contains([]string{"sandboxes", "volumes", "log"}, e.Name()) {
+			paths = append(paths, filepath.Join(dir, e.Name()))
+		}
+	}
+	return paths
+}
+
+func copyInto(t *testing.T, dir string, paths []string) {
+	t.Helper()
+	for _, path := range paths {
+		if out, err := exec.Command("cp", "-a", "--sparse=always", path, dir).CombinedOutput(); err != nil {
+			t.Fatalf("cp: %v: %s", err, out)
+		}
+	}
+}
+
+// A mishap is what happens to the folders of some processes. It is called before the changes that must
+// survive, and returns what is done to the folders after those, when the processes are dead.
+type mishap func(t *testing.T, r *rig, processes []cluster.Process) (strike func())
+
+func emptied(t *testing.T, _ *rig, processes []cluster.Process) func() {
+	return func() {
+		for _, p := range processes {
+			for _, path := range onDisk(t, p.Dir) {
+				check(t, os.RemoveAll(path))
+			}
+		}
+	}
+}
+
+func copyFolders(t *testing.T, r *rig, processes []cluster.Process) (putBack func()) {
+	copies := map[string]string{}
+	for _, p := range processes {
+		copies[p.Dir] = tempDir(t)
+		copyInto(t, copies[p.Dir], onDisk(t, p.Dir))
+	}
+	return func() {
+		emptied(t, r, processes)()
+		for dir, old := range copies {
+			copyInto(t, dir, onDisk(t, old))
+		}
+	}
+}
+
+func copiedWhileRunning(t *testing.T, r *rig, processes []cluster.Process) func() {
+	r.signal(t, syscall.SIGSTOP, processes) // so that the copy is of one moment, as a snapshot of a disk is
+	defer r.signal(t, syscall.SIGCONT, processes)
+	return copyFolders(t, r, processes)
+}
+
+func copiedWhileStopped(t *testing.T, r *rig, processes []cluster.Process) func() {
+	r.signal(t, syscall.SIGTERM, processes)
+	for _, p := range processes {
+		check(t, p.Wait(t.Context()))
+	}
+	defer r.startAll(t, processes...)
+	return copyFolders(t, r, processes)
+}
+
+var mishaps = map[string]mishap{"emptied": emptied, "copied while running": copiedWhileRunning, "copied while stopped": copiedWhileStopped}
+
+// envOf collects the variables that a helper sets, since a parallel test cannot set its own.
+type envOf struct {
+	testing.TB
+	env []string
+}
+
+func (e *envOf) Setenv(key, value string) { e.env = append(e.env, key+"="+value) }
+
+// withStore returns the options of one node whose store is outside its own folder.
+func withStore(t *testing.T, kind string) cluster.Options {
+	where := tempDir(t)
+	vars := &envOf{TB: t}
+	if kind == "s3" {
+		where = storetest.S3(vars)
+	}
+	return cluster.Options{Nodes: 1, Workers: 4, Args: append([]string{"--store", where}, scrubbingHard...), Env: vars.env}
+}
+
+func TestALoneNodeCatchesUpWithItsStore(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"folder", "s3"} {
+		for name, prepare := range mishaps {
+			t.Run(kind+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				r := ownRig(t, withStore(t, kind))
+				c := beforeTheCopy(t, r)
+				strike := prepare(t, r, []cluster.Process{r.node()})
+				c.afterTheCopy()
+				r.kill(t, r.node())
+				strike()
+				r.startAll(t, r.node())
+				c.holds()
+			})
+		}
+	}
+}
+
+func TestAClusterIsRebuiltByOneCommand(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"emptied", "copied while running"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := ownRig(t, cluster.Options{Nodes: 3, Workers: 2, Args: scrubbingHard})
+			members, nodes := r.Info().Role(cluster.RoleRegistry), r.Info().Role(cluster.RoleNode)
+			rebuild := []string{"registry", "rebuild", "--join", members[0].Addr,
+				"--secret-file", cluster.SecretPath(r.Dir()), "--servers-from", nodes[0].Dir}
+			if name == "emptied" { // as if no folder with a list of the servers were left
+				rebuild = rebuild[:len(rebuild)-2]
+				for _, p := range r.Info().Role(cluster.RoleStore) {
+					rebuild = append(rebuild, "--servers", p.Addr)
+				}
+			}
+			c := beforeTheCopy(t, r)
+			_, err := torpor(t, nil, rebuild...)
+			mentions(t, err, "nothing was changed")
+
+			strike := mishaps[name](t, r, members)
+			c.afterTheCopy()
+			r.kill(t, slices.Concat(nodes, members)...)
+			strike()
+			r.startAll(t, members...)
+
+			// A node serves nothing from such a registry, and says what to do.
+			err = r.Restart(nodes[0].Name)
+			check(t, nodes[0].Wait(t.Context()))
+			log, readErr := os.ReadFile(nodes[0].Log())
+			mentions(t, errors.Join(err, readErr, errors.New(string(log))), "torpor registry rebuild")
+
+			// The rebuild can do without one of the store's servers.
+			server := r.Info().Role(cluster.RoleStore)[0]
+			r.kill(t, server)
+			said, err := torpor(t, nil, rebuild...)
+			check(t, err)
+			mentions(t, errors.New(said), "5 actors and 2 templates")
+			r.startAll(t, server)
+			r.startAll(t, nodes...)
+			c.holds()
+		})
+	}
+}
+
+func TestUpRebuildsItsRegistryByItself(t *testing.T) {
+	t.Parallel()
+	r := ownRig(t, cluster.Options{Nodes: 3, Workers: 2, Args: scrubbingHard})
+	lost := slices.Concat(r.Info().Role(cluster.RoleNode), r.Info().Role(cluster.RoleRegistry))
+	c := beforeTheCopy(t, r)
+	c.afterTheCopy()
+	r.kill(t, lost...)
+	_ = r.Stop() // it may report those that were killed
+	emptied(t, r, lost)()
+	check(t, r.launch())
+	c.holds()
+}
+
+func TestARebuildReadsNoPack(t *testing.T) {
+	t.Parallel()
+	options := withStore(t, "folder")
+	r := ownRig(t, options)
+	c := beforeTheCopy(t, r)
+	c.afterTheCopy()
+	r.kill(t, r.node())
+	emptied(t, r, []cluster.Process{r.node()})()
+
+	packs, aside := filepath.Join(options.Args[1], "packs"), filepath.Join(options.Args[1], "aside")
+	check(t, os.Rename(packs, aside))
+	_, err := torpor(t, nil, "registry", "rebuild", "--dir", r.Dir())
+	check(t, err)
+	check(t, os.RemoveAll(packs)) // the empty folders that the command has made
+	check(t, os.Rename(aside, packs))
+	r.startAll(t, r.node())
+	c.holds()
+}
+
+func TestALostCatalogIsReportedAndWrittenAgain(t *testing.T) {
+	t.Parallel()
+	options := withStore(t, "folder")
+	r := ownRig(t, options)
+	c := beforeTheCopy(t, r)
+	objects, err := store.NewFolder(options.Args[1])
+	check(t, err)
+
+	// The writer reads its catalog a second after it starts, and then not for ten minutes.
+	time.Sleep(scrubbedWithin)
+	all, err := objects.Objects(t.Context())
+	check(t, err)
+	for _, o := range all {
+		if o.Kind == store.KindSnapshot {
+			check(t, store.DeleteObject(t.Context(), objects, o))
+		}
+	}
+	said, _ := torpor(t, nil, "store", "check", "--dir", r.Dir())
+	mentions(t, errors.New(said), "catalog", "has no snapshot")
+
+	r.restart(t)
+	eventually(t, func() error {
+		_, err := torpor(t, nil, "store", "check", "--dir", r.Dir())
+		return err
+	})
+	c.afterTheCopy()
+	r.kill(t, r.node())
+	emptied(t, r, []cluster.Process{r.node()})()
+	r.startAll(t, r.node())
+	c.holds()
+}
+
+func TestASecondNodeRefusesAStoreThatIsInUse(t *testing.T) {
+	t.Parallel()
+	options := withStore(t, "folder")
+	r := ownRig(t, options)
+	a := r.actor(t, probe)
+	first := a.call("/one", "Torpor-Durable: true").ok()
+
+	second := &rig{options: options}
+	second.options.Dir = tempDir(t)
+	copyInto(t, second.options.Dir, []string{cluster.SecretPath(r.Dir())})
+	err := second.launch()
+	if err == nil {
+		check(t, second.Stop())
+	}
+	mentions(t, err, "the store is in use")
+	equal(t, "the rollbacks", a.call("/two", "Torpor-Durable: true").ok().rollbacks(), first.rollbacks())
+
+	// If the first is frozen, the second cannot tell. Then it is the first that must stop, when it thaws.
+	r.signal(t, syscall.SIGSTOP, []cluster.Process{r.node()})
+	second = ownRig(t, second.options)
+	r.signal(t, syscall.SIGCONT, []cluster.Process{r.node()})
+	check(t, r.node().Wait(t.Context()))
+	_ = r.Stop() // it may report the node
+	r.Running = nil
+	second.handle(t, a.id).noted("one two")
+}
