@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/store/replica"
 )
 
 func init() { register("", readyCommand) }
@@ -19,7 +21,8 @@ func readyCommand() *cobra.Command {
 		Use:   "ready",
 		Short: "Say whether every process of the cluster serves, so that one may be restarted",
 		Long: "Say whether every registry member, store server and live node serves, so that one may be restarted.\n" +
-			"It fails if not. A node that is stopped is no longer listed: give --nodes to miss it.",
+			"It fails if not, and while the store is full or refuses saves.\n" +
+			"A node that is stopped is no longer listed: give --nodes to miss it.",
 		Args: takes(0),
 	}
 	wait := cmd.Flags().Duration("wait", 0, "keep looking for this long")
@@ -50,11 +53,12 @@ func readyCommand() *cobra.Command {
 }
 
 func unready(members []client.Member, nodes int) (err error) {
+	for _, problem := range problems(members) {
+		err = errors.Join(err, errors.New(problem))
+	}
 	serving := 0
 	for _, m := range members {
-		if m.Problem != "" {
-			err = errors.Join(err, fmt.Errorf("%s %s: %s", m.Role, m.Name, m.Problem))
-		} else if m.Role == "node" && m.State == "serving" {
+		if m.Role == "node" && m.State == "serving" {
 			serving++
 		}
 	}
@@ -62,4 +66,29 @@ func unready(members []client.Member, nodes int) (err error) {
 		return errors.Join(err, fmt.Errorf("%d nodes take actors, and --nodes is %d", serving, nodes))
 	}
 	return err
+}
+
+// problems says what is wrong with each member. If that leaves the store unable to take checkpoints, it says so first.
+func problems(members []client.Member) []string {
+	found := []string{}
+	storeServers := map[string]int{} // by state
+	for _, m := range members {
+		if m.Problem != "" {
+			found = append(found, fmt.Sprintf("%s %s: %s", m.Role, m.Name, m.Problem))
+		}
+		if m.Role == "store" && m.Name != actor.FolderStore {
+			storeServers[m.State]++
+		}
+	}
+	serving, full, down := storeServers["serving"], storeServers["full"], storeServers["down"]
+	if serving >= replica.Copies || full+down == 0 {
+		return found
+	}
+	cause := "too few store servers serve"
+	if serving+full >= replica.Copies {
+		cause = "the store is full"
+	}
+	summary := fmt.Sprintf("%s, so no actor can be saved: a checkpoint needs %d servers, and %d serve, %d are full and %d are down",
+		cause, replica.Copies, serving, full, down)
+	return append([]string{summary}, found...)
 }

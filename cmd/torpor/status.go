@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -15,7 +16,7 @@ import (
 func init() { register("", statusCommand) }
 
 func statusCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "status", Short: "Show the nodes, the actors by tier, and how fast they wake", Args: takes(0)}
+	cmd := &cobra.Command{Use: "status", Short: "Show the nodes, any problems, the actors by tier, and how fast they wake", Args: takes(0)}
 	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
 		nodes, err := c.Nodes(cmd.Context())
 		if err != nil {
@@ -25,7 +26,12 @@ func statusCommand() *cobra.Command {
 		once := *c
 		once.KeepTrying = oneRound(nil)
 		o, failed := once.Overview(cmd.Context())
-		value := map[string]any{"nodes": nodes, "overview": o}
+		members, unexamined := once.Members(cmd.Context())
+		wrong := problems(members.Members)
+		if unexamined != nil {
+			wrong = append(wrong, fmt.Sprintf("the cluster's members could not be examined: %v", unexamined))
+		}
+		value := map[string]any{"nodes": nodes, "overview": o, "problems": wrong}
 		if failed != nil {
 			value["overview"] = nil
 		}
@@ -37,6 +43,9 @@ func statusCommand() *cobra.Command {
 			fmt.Fprintln(w, "NODE\tWORKERS\tFREE\tSTATE\tWAITING")
 			for _, n := range nodes {
 				fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%v\n", n.Name, n.Workers, n.FreeWorkers, n.State, cmp.Or[any](waiting[n.Name], "-"))
+			}
+			if len(wrong) > 0 {
+				fmt.Fprintf(w, "\nPROBLEMS\n%s\n", strings.Join(wrong, "\n"))
 			}
 			if failed != nil {
 				fmt.Fprintf(w, "\nThere are no figures for actors just now: %v\n", failed)

@@ -49,6 +49,30 @@ groups:
           summary: "{{ $labels.role }} {{ $labels.name }} has less than 15% of its room left."
           action: "Add store servers or disk, or delete actors."
 
+      - alert: TorporStoreDiskFull
+        expr: max by (name) (torpor_member_full) == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of store {{ $labels.name }} is full."
+          action: "Delete actors, or add store servers or disk. Saves fail once fewer than three servers have room."
+
+      - alert: TorporStoreFull
+        expr: sum(torpor_actors_save_refused{cause="full"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} actors cannot be saved because the store is full, so their requests are refused."
+          action: "`torpor status` names the full disks. Delete actors, or add store servers or disk. Restart no node meanwhile."
+
+      - alert: TorporTooFewStoreServers
+        expr: sum(torpor_actors_save_refused{cause="too_few_servers"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} actors cannot be saved because too few store servers answer, so their requests are refused."
+          action: "`torpor status` names the servers. Bring them back, or add others. Restart no node meanwhile."
+
       - alert: TorporWorkUnsaved
         expr: torpor_unsaved_age_seconds > 2 * torpor_checkpoint_every_seconds + 60
         for: 5m
@@ -79,7 +103,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Saves fail on {{ $labels.instance }}."
-          action: "Its log gives the error. Usually store servers are full, or too few can be reached."
+          action: "Its log gives the error, and so does `torpor status` if the store is to blame."
 
       - alert: TorporRollbacks
         expr: sum(increase(torpor_rollbacks_total[15m])) > 0

@@ -14,6 +14,10 @@ tests:
       - {series: 'torpor_member_free_bytes{job="torpor",instance="a",role="store",name="s1"}', values: 20+0x180}
       - {series: 'torpor_checkpoint_every_seconds{job="torpor",instance="a"}', values: 10+0x180}
       - {series: 'torpor_unsaved_age_seconds{job="torpor",instance="a"}', values: 15+0x180}
+      - {series: 'torpor_actors_save_overdue{job="torpor",instance="a"}', values: 1+0x180}
+      - {series: 'torpor_member_full{job="torpor",instance="a",role="store",name="s1"}', values: 0+0x179 1}
+      - {series: 'torpor_actors_save_refused{job="torpor",instance="a",cause="full"}', values: 0+0x179 3}
+      - {series: 'torpor_actors_save_refused{job="torpor",instance="a",cause="too_few_servers"}', values: 0+0x179 3}
       - {series: 'torpor_save_failures_total{job="torpor",instance="a"}', values: 3+0x180}
       - {series: 'torpor_catalog_age_seconds{job="torpor",instance="a"}', values: 2+0x180}
       - {series: 'torpor_catalog_broken{job="torpor",instance="a"}', values: 0+0x178 1 1}
@@ -49,6 +53,9 @@ tests:
       - {series: 'torpor_member_free_bytes{job="torpor",instance="a",role="store",name="s1"}', values: 10+0x180}
       - {series: 'torpor_checkpoint_every_seconds{job="torpor",instance="a"}', values: 10+0x180}
       - {series: 'torpor_unsaved_age_seconds{job="torpor",instance="a"}', values: 0+60x180}
+      - {series: 'torpor_member_full{job="torpor",instance="a",role="store",name="s1"}', values: 1+0x180}
+      - {series: 'torpor_actors_save_refused{job="torpor",instance="a",cause="full"}', values: 3+0x180}
+      - {series: 'torpor_actors_save_refused{job="torpor",instance="a",cause="too_few_servers"}', values: 3+0x180}
       - {series: 'torpor_save_failures_total{job="torpor",instance="a"}', values: 0+10x180}
       - {series: 'torpor_catalog_age_seconds{job="torpor",instance="a"}', values: 0+60x180}
       - {series: 'torpor_catalog_broken{job="torpor",instance="a"}', values: 1+0x180}
@@ -76,6 +83,9 @@ tests:
           - {labels: '{alertname="TorporMemberDown"}', value: 2}
           - {labels: '{alertname="TorporMembersDown"}', value: 1}
           - {labels: '{alertname="TorporMemberNearlyFull"}', value: 1}
+          - {labels: '{alertname="TorporStoreDiskFull"}', value: 1}
+          - {labels: '{alertname="TorporStoreFull"}', value: 1}
+          - {labels: '{alertname="TorporTooFewStoreServers"}', value: 1}
           - {labels: '{alertname="TorporWorkUnsaved"}', value: 1}
           - {labels: '{alertname="TorporCatalogLags"}', value: 1}
           - {labels: '{alertname="TorporCatalogBroken"}', value: 1}
@@ -90,3 +100,30 @@ tests:
           - {labels: '{alertname="TorporCopiesDamaged"}', value: 1}
           - {labels: '{alertname="TorporRepairStuck"}', value: 1}
           - {labels: '{alertname="TorporGarbagePilesUp"}', value: 1}
+
+  - name: a full store is named as the cause, and so is its disk
+    interval: 1m
+    input_series:
+      - {series: 'torpor_member_full{job="torpor",instance="a",role="store",name="s1"}', values: 1+0x5}
+      - {series: 'torpor_member_full{job="torpor",instance="a",role="store",name="s2"}', values: 0+0x5}
+      - {series: 'torpor_actors_save_refused{job="torpor",instance="a",cause="full"}', values: 3+0x5}
+      - {series: 'torpor_actors_save_refused{job="torpor",instance="b",cause="full"}', values: 2+0x5}
+      - {series: 'torpor_actors_save_refused{job="torpor",instance="a",cause="too_few_servers"}', values: 0+0x5}
+    alert_rule_test:
+      - alertname: TorporStoreFull
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: "5 actors cannot be saved because the store is full, so their requests are refused."
+              action: "`torpor status` names the full disks. Delete actors, or add store servers or disk. Restart no node meanwhile."
+      - alertname: TorporStoreDiskFull
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: ticket, name: s1}
+            exp_annotations:
+              summary: "The disk of store s1 is full."
+              action: "Delete actors, or add store servers or disk. Saves fail once fewer than three servers have room."
+      - alertname: TorporTooFewStoreServers
+        eval_time: 3m
+        exp_alerts: []

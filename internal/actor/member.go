@@ -1,11 +1,15 @@
 package actor
 
+// FolderStore is the name of the Member that stands for a store that is one folder.
+const FolderStore = "folder"
+
 // Member is a process of the cluster, as one node finds it.
 type Member struct {
 	Role string `json:"role"` // "registry", "store" or "node"
 	Name string `json:"name"`
 	Addr string `json:"addr"`
-	// State is "serving", "leading", "retiring", "draining" or "drained", or else "down", and Problem says why.
+	// State is "serving", "leading", "retiring", "draining" or "drained", or else "full" or "down".
+	// Problem says why for the last two, and is also set on a node whose saves the store refuses.
 	State   string `json:"state"`
 	Problem string `json:"problem,omitempty"`
 	// Size is a registry member's quota or a store server's disk, and Free how much of it may still be filled. They are for the metrics.

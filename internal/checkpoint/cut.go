@@ -71,11 +71,17 @@ func (c *Cut) Save(ctx context.Context, fence actor.Fence) (Saved, error) {
 		return Saved{}, err
 	}
 	s := newSave(ctx, c, parent)
-	child, unused, err := s.run(fence)
-	if err != nil {
-		s.out.discard(ctx)
-	} else {
+	wasFull := im.noRoom != nil
+	child, unused, err := s.runInTurn(fence)
+	switch {
+	case err == nil:
 		im.engine.copied.Add(s.copied)
+	case wasFull && ctx.Err() != nil:
+		// The actor has probably been deleted to make room. Its failed saves have left a gap in
+		// the packs' numbers, at which the collector would stop, and the scrubber is slow.
+		go s.out.discard(im.engine.life)
+	default:
+		s.out.discard(ctx)
 	}
 
 	im.mu.Lock()

@@ -72,6 +72,7 @@ type Engine struct {
 	log      *slog.Logger
 	stored   atomic.Int64
 	copied   atomic.Int64
+	retrying retryTurn
 
 	life context.Context
 	end  context.CancelCauseFunc

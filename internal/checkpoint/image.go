@@ -26,6 +26,7 @@ type Image struct {
 
 	// saving is held for the whole of a Save, and taken before mu.
 	saving sync.Mutex
+	noRoom error        // guarded by saving: why the last save failed, if it found the store full
 	next   actor.PackID // guarded by saving: the first name that has not been used
 
 	// mu is never held while the store is read. Whoever reads a page of top or

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,12 +41,13 @@ type writer struct {
 	ctx     context.Context // ends when an upload fails
 	uploads *errgroup.Group
 
-	open   *pack.Builder // nil between packs
-	free   func()        // its buffer
-	serial uint32
-	root   actor.Root     // the manifest, once the last pack has it
-	named  []actor.PackID // every pack that has been started
-	bytes  int64          // of all the frames
+	open      *pack.Builder // nil between packs
+	free      func()        // its buffer
+	serial    uint32
+	root      actor.Root     // the manifest, once the last pack has it
+	named     []actor.PackID // every pack that has been started
+	bytes     int64          // of all the frames
+	storedAny atomic.Bool    // the store has taken at least one pack
 }
 
 func newWriter(ctx context.Context, e *Engine, edit *index.Editor, next *actor.PackID) *writer {
@@ -111,8 +113,12 @@ func (w *writer) seal() {
 		free()
 		if err != nil {
 			reader.Disk.Drop(b.ID().Owner, func(id actor.PackID) bool { return id == b.ID() })
+			if w.ctx.Err() == nil {
+				err = asStoreError(err)
+			}
 			return fmt.Errorf("put pack %v: %w", b.ID(), err)
 		}
+		w.storedAny.Store(true)
 		w.engine.stored.Add(int64(len(data)))
 		return nil
 	})

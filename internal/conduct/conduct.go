@@ -25,6 +25,8 @@ const (
 	uploadWait = time.Second
 	// So few workers are often all busy, even in a quiet cluster.
 	fewWorkers = 2
+	// Promise 1 stops deliveries once an answer has been unsaved for so many times --checkpoint-every.
+	overdueIntervals = 3
 
 	// SaveRetry is how soon a failed save is tried again.
 	SaveRetry = time.Second
@@ -55,6 +57,8 @@ type Facts struct {
 	Revive         bool        // it should run although no letter asks for that
 	Movable        bool        // its last request was ready to try another node
 	Fence          actor.Fence // the highest that this node has seen
+
+	CheckpointEvery time.Duration
 
 	Crowded time.Time // see schedule.Table.Crowded
 
@@ -93,6 +97,7 @@ type Incarnation struct {
 
 	Dirty     bool        // the guest differs from the last cut, or that cut failed
 	DueAt     time.Time   // of the next checkpoint; zero if no promise calls for one
+	UnsavedAt time.Time   // when the oldest answer that is in no complete checkpoint began; zero if there is none
 	Awaited   actor.Epoch // a client waits for this checkpoint
 	Uploading time.Time   // since when; zero if no save is in progress
 	Failed    bool        // the last save did
@@ -121,9 +126,21 @@ func (f *Facts) Busy() bool {
 	return f.Inc != nil && (f.Inc.Working > 0 || !f.Reached(f.Inc.HoldUntil))
 }
 
-// WantsWorker reports whether the actor has a reason to run.
+// SaveDeadline returns when an actor stops taking requests, unless an answer that began at unsavedAt has been saved by then.
+func SaveDeadline(unsavedAt time.Time, checkpointEvery time.Duration) time.Time {
+	return unsavedAt.Add(overdueIntervals * checkpointEvery)
+}
+
+// SaveOverdue reports whether an answer has been unsaved for so long that requests must wait for its checkpoint.
+// That bounds what a crash can lose while the store is full or absent. It does not say that anything
+// is wrong: the save may be large, or a slow request may have put it off. Requests then wait only for that save.
+func (f *Facts) SaveOverdue() bool {
+	return f.Inc != nil && !f.Inc.UnsavedAt.IsZero() && f.Reached(SaveDeadline(f.Inc.UnsavedAt, f.CheckpointEvery))
+}
+
+// WantsWorker reports whether the actor has a reason to run. A request that may not be delivered is not one.
 func (f *Facts) WantsWorker() bool {
-	return !f.Leaving() && (f.Revive || f.Head != nil && !f.Head.Pause)
+	return !f.Leaving() && (f.Revive || f.Head != nil && !f.Head.Pause && !f.SaveOverdue())
 }
 
 // Impatient reports whether the first letter has waited so long for a worker that it should try elsewhere.
@@ -189,7 +206,7 @@ func (f *Facts) SaveAt(next time.Time) time.Time {
 }
 
 // due reports whether promise 1 calls for a checkpoint now.
-func (f *Facts) due() bool { return !f.Inc.DueAt.IsZero() && f.Reached(f.Inc.DueAt) }
+func (f *Facts) due() bool { return !f.Inc.DueAt.IsZero() && f.Reached(f.Inc.DueAt) || f.SaveOverdue() }
 
 // WantsCut reports whether a cut should be the next thing that happens to the guest.
 func (f *Facts) WantsCut() bool {
@@ -225,6 +242,9 @@ func (f *Facts) ShouldEvict() bool {
 func (f *Facts) MayDeliver() bool {
 	inc := f.Inc
 	if f.Head == nil || f.Head.Pause || !f.Running() || inc.Unbegun || f.Leaving() || f.Forking || !f.Reached(inc.DialAt) {
+		return false
+	}
+	if f.SaveOverdue() {
 		return false
 	}
 	if inc.Finishing && (f.Overdue || f.WantsCut()) { // or responses could overlap for ever

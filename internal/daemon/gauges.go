@@ -52,6 +52,7 @@ var (
 	memberUp     = prometheus.NewDesc("torpor_member_up", "1 if a registry member or a store server serves.", memberLabels, nil)
 	memberSize   = prometheus.NewDesc("torpor_member_size_bytes", "A registry member's quota, or a store server's disk.", memberLabels, nil)
 	memberFree   = prometheus.NewDesc("torpor_member_free_bytes", "How much of that it may still fill.", memberLabels, nil)
+	memberFull   = prometheus.NewDesc("torpor_member_full", "1 if a store server, or the store's folder, has no room for a pack.", memberLabels, nil)
 )
 
 // examiner speaks for the processes that Prometheus has no credentials for. A scrape never waits: it gets what the last one asked for.
@@ -93,6 +94,7 @@ func (e *examiner) Describe(out chan<- *prometheus.Desc) {
 	out <- memberUp
 	out <- memberSize
 	out <- memberFree
+	out <- memberFull
 }
 
 func (e *examiner) Collect(out chan<- prometheus.Metric) {
@@ -112,6 +114,9 @@ func (e *examiner) Collect(out chan<- prometheus.Metric) {
 		}
 		seen[key] = true
 		out <- prometheus.MustNewConstMetric(memberUp, prometheus.GaugeValue, float64(one(m.State != "down")), key[:]...)
+		if m.Role == "store" {
+			out <- prometheus.MustNewConstMetric(memberFull, prometheus.GaugeValue, float64(one(m.State == "full")), key[:]...)
+		}
 		if m.Size > 0 {
 			out <- prometheus.MustNewConstMetric(memberSize, prometheus.GaugeValue, float64(m.Size), key[:]...)
 			out <- prometheus.MustNewConstMetric(memberFree, prometheus.GaugeValue, float64(m.Free), key[:]...)

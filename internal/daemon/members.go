@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/store/seaweed"
 )
 
@@ -20,7 +21,7 @@ func (d *daemon) members(ctx context.Context) ([]actor.Member, error) {
 	stores, err := d.stores(ctx)
 	var nodes []actor.Member
 	for _, load := range d.router.Loads(ctx, func(actor.Holder) bool { return true }) {
-		m := actor.Member{Role: "node", Name: load.Node.Node, Addr: load.Addr, State: load.State()}
+		m := actor.Member{Role: "node", Name: load.Node.Node, Addr: load.Addr, State: load.State(), Problem: load.Problem}
 		if !load.Reachable {
 			m.State, m.Problem = "down", "it has a lease, but does not answer"
 		}
@@ -30,6 +31,9 @@ func (d *daemon) members(ctx context.Context) ([]actor.Member, error) {
 }
 
 func (d *daemon) stores(ctx context.Context) ([]actor.Member, error) {
+	if folder, ok := d.store.(*store.Folder); ok {
+		return []actor.Member{d.examineFolder(folder)}, nil
+	}
 	servers, err := d.registry.Stores(ctx)
 	members := make([]actor.Member, len(servers))
 	var asking errgroup.Group
@@ -47,10 +51,35 @@ func (d *daemon) stores(ctx context.Context) ([]actor.Member, error) {
 				members[i].State, members[i].Problem = "down", err.Error()
 			} else if s.Retiring {
 				members[i].State = "retiring"
+			} else {
+				noteIfFull(&members[i])
 			}
 			return nil
 		})
 	}
 	_ = asking.Wait()
 	return members, err
+}
+
+// examineFolder describes a store that is one folder as if it were a server.
+func (d *daemon) examineFolder(folder *store.Folder) actor.Member {
+	m := actor.Member{Role: "store", Name: actor.FolderStore, Addr: d.Store, State: "serving"}
+	disk, err := folder.Disk()
+	if err != nil {
+		m.State = "down"
+		m.Problem = err.Error()
+		return m
+	}
+	m.Size = disk.Size
+	m.Free = max(0, disk.ForPacks())
+	noteIfFull(&m)
+	return m
+}
+
+// noteIfFull marks a store that has no room for one more pack.
+func noteIfFull(m *actor.Member) {
+	if m.Free < store.UsualPack {
+		m.State = "full"
+		m.Problem = "its disk is full: delete actors, or add disk"
+	}
 }

@@ -26,8 +26,16 @@ var lawful = map[string]func(*story){
 		s.refuse(a.Key, "key_reused").Variant = 1
 		for range 64 {
 			s.call()
+			s.save()
 		}
 		s.refuse(a.Key, "already_ran")
+	},
+	"a request that was held until an overdue save was complete": func(s *story) {
+		s.call()
+		s.now += 3 * s.Run.CheckpointEvery
+		s.refuse("k", "not_delivered")
+		s.save()
+		s.callAs("k")
 	},
 	"a retry after a refusal": func(s *story) { s.refuse("k", "not_delivered"); s.callAs("k") },
 	"an unconfirmed request that ran": func(s *story) {
@@ -106,6 +114,11 @@ var planted = []struct {
 	{"half an epoch", ErrRollback, "half an epoch", func(s *story) { s.call(); s.saved = s.tip; s.call(); s.crash() }},
 	{"a lost durable answer", ErrRollback, "was durable", func(s *story) { s.call().Durable = true; s.crash() }},
 	{"an early durable answer", ErrRollback, "before its checkpoint", func(s *story) { s.call().Durable = true }},
+	{"a delivery while a save is overdue", ErrRollback, "unsaved for too long", func(s *story) {
+		s.call()
+		s.now += 3 * s.Run.CheckpointEvery
+		s.call()
+	}},
 	{"a falling count", ErrRollback, "count fell", func(s *story) { s.view(Get).Rollbacks-- }},
 	{"a falling checkpoint", ErrRollback, "checkpoint fell", func(s *story) { s.durable(); s.view(Get).Checkpoint-- }},
 	{"an unlisted loss", ErrRollback, "does not list", func(s *story) { s.view(Get).Lost = nil }},

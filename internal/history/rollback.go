@@ -11,6 +11,7 @@ func (l *life) checkRollback() {
 	l.countersRise()
 	l.safeStaysSafe()
 	l.savesAreTimely()
+	l.overdueSavesStopDeliveries()
 }
 
 func (l *life) lossesAreCounted() {
@@ -165,6 +166,26 @@ func (l *life) savesAreTimely() {
 		}
 		if v.Rollbacks == n.op.Rollbacks && v.Checkpoint < n.Epoch || n.lostBy != nil && n.lostBy.op.Sent > due {
 			l.fail(ErrRollback, "%s was in no checkpoint by %v: see %s", n, due, v)
+		}
+	}
+}
+
+// overdueSavesStopDeliveries checks that no request is delivered while an acknowledged one has been unsaved for three
+// times --checkpoint-every. That holds under any fault and needs no allowance: the node's count starts before
+// the client has the answer, and a request is delivered after it is sent.
+func (l *life) overdueSavesStopDeliveries() {
+	const intervals = 3
+	overdueAt := func(n *node) Time { return n.op.Ended + intervals*l.h.Run.CheckpointEvery }
+	for i, later := range l.answered {
+		// An earlier answer is unsaved if its epoch is above the checkpoint that the later one reports.
+		for _, earlier := range slices.Backward(l.answered[:i]) {
+			if earlier.Epoch <= later.op.Checkpoint || earlier.op.Rollbacks != later.op.Rollbacks {
+				break
+			}
+			if earlier.op.Failure == "" && overdueAt(earlier) < later.op.Sent {
+				l.fail(ErrRollback, "%s was delivered although %s had been unsaved for too long", later.op, earlier.op)
+				return
+			}
 		}
 	}
 }

@@ -86,6 +86,12 @@ func (m *Metrics) Gauge(name, help string, read func() int64) {
 	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 }
 
+// LabelledGauge is Gauge for one value of a label. Call it for each.
+func (m *Metrics) LabelledGauge(name, help, label, value string, read func() int64) {
+	options := prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{label: value}}
+	m.factory.NewGaugeFunc(options, func() float64 { return float64(read()) })
+}
+
 // Seconds is Gauge for a duration.
 func (m *Metrics) Seconds(name, help string, read func() time.Duration) {
 	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read().Seconds() })

@@ -1,10 +1,14 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
 
 // levels is what the residents add up to, at one moment.
 type levels struct {
-	letters                     int
+	letters, overdue            int
 	oldestLetter, oldestUnsaved time.Duration
 }
 
@@ -19,6 +23,9 @@ func (n *Node) levels() (l levels) {
 		if inc := r.shown; inc != nil && !inc.unsavedAt.IsZero() {
 			l.oldestUnsaved = max(l.oldestUnsaved, now.Sub(inc.unsavedAt))
 		}
+		if r.saveOverdueLocked(now) {
+			l.overdue++
+		}
 	}
 	return l
 }
@@ -29,5 +36,11 @@ func (n *Node) exportLevels() {
 	m.Gauge("torpor_mailbox_requests", "Requests that wait in this node's mailboxes.", func() int64 { return int64(n.levels().letters) })
 	m.Seconds("torpor_mailbox_oldest_seconds", "How long ago the oldest of them arrived.", func() time.Duration { return n.levels().oldestLetter })
 	m.Seconds("torpor_unsaved_age_seconds", "The age of the oldest answer that is in no complete checkpoint.", func() time.Duration { return n.levels().oldestUnsaved })
+	m.Gauge("torpor_actors_save_overdue", "Actors that take no requests until they have been saved.",
+		func() int64 { return int64(n.levels().overdue) })
+	for _, cause := range actor.StoreCauses {
+		m.LabelledGauge("torpor_actors_save_refused", "Actors whose latest save the store did not take.", "cause", string(cause),
+			func() int64 { return n.countRefused(cause) })
+	}
 	m.Seconds("torpor_checkpoint_every_seconds", "This node's --checkpoint-every.", func() time.Duration { return n.cfg.CheckpointEvery })
 }

@@ -40,8 +40,10 @@ type incarnation struct {
 	exchanges map[*exchange]struct{}
 	committed actor.Record  // rec as of the latest commit, or else as it was activated
 	headMoved chan struct{} // closed and replaced at each commit
-	// When the first answer began that is in no complete checkpoint, and in no cut. They are for the metrics.
+	// When the first answer began that is in no complete checkpoint, and in no cut.
 	unsavedAt, uncutAt time.Time
+	// lastSavedFrom is when the first answer began that the latest commit saved. See oldestUnsavedLocked.
+	lastSavedFrom time.Time
 
 	// The rest belongs to the resident's goroutine.
 	rec      actor.Record
@@ -55,6 +57,8 @@ type incarnation struct {
 	durable  *tracing.Span // of a request that waits for the next cut
 	halted   bool          // a reboot has halted the guest
 	rebooted bool          // and has been committed
+	watchedCommit int64 // the revision of the last commit whose arrival in the catalog pokes the resident
+	warnedAt time.Time     // when a failed save was last logged
 	// After obstacle has kept a letter from being delivered, it is tried again at dialAt.
 	obstacle string
 	dialAt   time.Time
@@ -138,7 +142,7 @@ func (r *resident) stepWake(v view) bool {
 	if v.order != schedule.Run {
 		if r.inc == nil && v.Impatient() {
 			r.resumed = false
-			r.turnBackAll(peer.Busy, "no worker was free")
+			r.turnBackAll(peer.Busy, r.n.explain("no worker was free"))
 			return true
 		}
 		return false
@@ -381,6 +385,7 @@ func (r *resident) ended() {
 	r.fence = r.inc.lease.Fence + 1
 	inc := r.inc
 	r.inc, r.revive = nil, false
+	r.noteSave(nil)
 	r.n.mu.Lock()
 	r.shown = nil
 	r.box.Reset()

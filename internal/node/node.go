@@ -175,11 +175,14 @@ type Node struct {
 	closing   time.Time // when requests in progress will be cut short; zero until Close
 	draining  time.Time // when streams will be; zero unless the node drains
 	handing   int       // holds on their way to other nodes
+	// refused has the actors whose latest saves the store did not take. lastRefusal is the newest of those errors.
+	refused     map[actor.UID]*actor.StoreError
+	lastRefusal *actor.StoreError
 }
 
 // New returns a node with no actors.
 func New(cfg Config) *Node {
-	n := &Node{cfg: cfg, residents: map[actor.UID]*resident{}}
+	n := &Node{cfg: cfg, residents: map[actor.UID]*resident{}, refused: map[actor.UID]*actor.StoreError{}}
 	n.fetched, _ = lru.New[actor.Root, struct{}](maxFetched) // only a size below 1 is an error
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.table = schedule.New(cfg.Workers, cfg.Memory, &n.predictor)
@@ -204,7 +207,8 @@ func (n *Node) Load(context.Context) (peer.Load, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	running, _, _ := n.table.Usage()
-	return peer.Load{Workers: n.cfg.Workers, Running: running, Draining: !n.draining.IsZero(), Left: len(n.residents) + n.handing}, nil
+	return peer.Load{Workers: n.cfg.Workers, Running: running, Draining: !n.draining.IsZero(), Left: len(n.residents) + n.handing,
+		Problem: n.storeProblemLocked()}, nil
 }
 
 // Drop implements peer.Node. Unless the actor was deleted, an incarnation is left alone.

@@ -43,6 +43,7 @@ type resident struct {
 	// Guarded by Node.mu.
 	box        mailbox.Box[*letter]
 	waitingFor string // what a letter that expires is told
+	saveErr    error  // of the latest save that has ended. Unlike incarnation.failure, it outlasts the start of a pause
 	waking     bool   // it has been given a worker, and has not yet used it
 	drops      []chan struct{}
 	deleted    bool
@@ -114,6 +115,7 @@ func (r *resident) look() view {
 	if r.reboot != nil {
 		v.reboot, v.Pausing = r.reboot, true
 	}
+	v.CheckpointEvery = n.cfg.CheckpointEvery
 	if a := r.arrival; a.far && !a.cold {
 		v.Fetched, v.Refetch = a.fetchedAt, n.table.Patience()
 	}
@@ -133,6 +135,7 @@ func (r *resident) look() view {
 			Finishing: inc.working > 0 && !v.Reached(inc.finishByLocked(now)), Open: inc.open,
 			HoldUntil: inc.holdUntil, LastBusy: inc.lastBusy, DialAt: inc.dialAt,
 			Dirty: inc.dirty, DueAt: inc.dueAt, Awaited: inc.awaited, Failed: inc.failure != nil, RetryAt: inc.retryAt}
+		v.Inc.UnsavedAt = inc.unsavedAt
 		if inc.save != nil {
 			v.Inc.Uploading = inc.save.began
 		}
@@ -217,7 +220,7 @@ func (r *resident) tell(s schedule.State) bool {
 	} else if s.Cold && n.table.Patience() > 0 {
 		r.waitingFor = "the store was busy, and the actor's memory and files had not yet come"
 	} else if s.Wants && n.table.Order(r.uid) != schedule.Run {
-		r.waitingFor = "no worker was free, or there was no room in RAM"
+		r.waitingFor = noWorker
 	}
 	return true
 }

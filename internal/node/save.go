@@ -119,7 +119,12 @@ func (r *resident) saveFailed(err error) {
 		r.fail(cause)
 		return
 	}
-	r.log.Warn("save failed, and will be tried again", "error", err)
+	// A save is tried every second, and the log may share the disk that is full.
+	if time.Since(inc.warnedAt) > time.Minute {
+		inc.warnedAt = time.Now()
+		r.log.Warn("save failed, and will be tried again", "error", err)
+	}
+	r.noteSave(err)
 }
 
 // stepCommit completes a checkpoint that has been uploaded.
@@ -149,6 +154,7 @@ func (r *resident) stepCommit(v view) bool {
 	n.cfg.Passed("commit")
 	s.cut.Committed()
 	inc.save, inc.failure, inc.savedAt = nil, nil, time.Now()
+	r.noteSave(nil)
 
 	n.mu.Lock()
 	inc.committed = inc.rec

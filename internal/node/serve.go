@@ -113,7 +113,7 @@ func (r *resident) expire(l *letter, graced bool) bool {
 		return false
 	}
 	if r.box.Expire(l.slot) {
-		l.finish(actor.Errorf(actor.NotDelivered, "%s", r.waitingFor))
+		l.finish(actor.Errorf(actor.NotDelivered, "%s", r.whyHeldLocked(time.Now())))
 	}
 	return true
 }
@@ -137,7 +137,7 @@ func (n *Node) post(l *letter, ifHere bool) (*resident, error) {
 		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: "its last node no longer had it"}
 	}
 	if r == nil && !l.Record.Held() && n.table.Hopeless(l.slot.Arrived, l.deadline, l.queued) {
-		return nil, &peer.TurnedBack{Reason: peer.Swamped, Detail: "more actors wait for a worker than can get one in time"}
+		return nil, &peer.TurnedBack{Reason: peer.Swamped, Detail: n.explainLocked("more actors wait for a worker than can get one in time")}
 	}
 	if r == nil {
 		r = n.addResidentLocked(l.Record)

@@ -171,6 +171,8 @@ type Load struct {
 	// While it is Draining, it has so many actors Left to hand over.
 	Draining bool
 	Left     int
+	// Problem is set while the store keeps the node from saving some of its actors, and says why.
+	Problem string
 }
 
 // Drain asks a node to hand its actors over and take no more, or to serve again.

@@ -13,6 +13,8 @@ type lane struct {
 	mailbox.Lane[route]
 	users  int // those that wait in it, and those whose answers are on their way
 	expiry *time.Timer
+	// obstacle is why a node last turned one of them back as busy. It is empty once one has been delivered.
+	obstacle string
 }
 
 // route is where an attempt goes.
@@ -74,6 +76,23 @@ func (r *Router) setQueued(t *trip, at *route) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	t.lane.SetQueued(t.place, at)
+}
+
+// noteObstacle records what holds up the first request of a lane, and so all those behind it.
+func (r *Router) noteObstacle(l *lane, obstacle string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	l.obstacle = obstacle
+}
+
+// whyQueued says why a request did not get its turn.
+func (r *Router) whyQueued(l *lane) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if l.obstacle == "" {
+		return "earlier requests were still waiting"
+	}
+	return "earlier requests were still waiting: " + l.obstacle
 }
 
 func (t *trip) nudge() {

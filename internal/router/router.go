@@ -145,7 +145,8 @@ func (r *Router) Alive(h actor.Holder) bool { return r.members.live(h) != nil }
 type NodeLoad struct {
 	actor.Node
 	Running   []actor.UID
-	Left      int // see peer.Load
+	Left      int    // see peer.Load
+	Problem   string // see peer.Load
 	Reachable bool
 }
 
@@ -155,7 +156,8 @@ func (r *Router) Loads(ctx context.Context, pick func(actor.Holder) bool) []Node
 	loads := make([]NodeLoad, len(nodes))
 	r.askEach(ctx, nodes, askTimeout, func(ctx context.Context, i int, n peer.Node) {
 		load, err := n.Load(ctx)
-		if loads[i] = (NodeLoad{nodes[i], load.Running, load.Left, err == nil}); err == nil {
+		loads[i] = NodeLoad{Node: nodes[i], Running: load.Running, Left: load.Left, Problem: load.Problem, Reachable: err == nil}
+		if err == nil {
 			loads[i].Draining = load.Draining // the registry may not have heard yet
 		}
 	})

@@ -223,6 +223,7 @@ func (t *trip) run(ctx context.Context) error {
 			t.obstacle = back.Detail
 		case back.Reason == peer.Busy:
 			t.obstacle, wait = back.Detail, t.search.Busy(only)
+			t.r.noteObstacle(t.lane, back.Detail)
 		case back.Reason == peer.Retired:
 			return actor.NeedsReboot(t.ID, back.Detail)
 		case back.Reason == peer.NoBuild:
@@ -256,7 +257,7 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 		follow, err = r.awaitTurn(ctx, t, mayFollow && t.Kind == peer.Call)
 	}
 	if err != nil {
-		t.obstacle = cmp.Or(t.obstacle, "earlier requests were still waiting")
+		t.obstacle = cmp.Or(t.obstacle, r.whyQueued(t.lane))
 		return 0, nil, err
 	}
 	if follow != nil {
@@ -458,6 +459,7 @@ func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 			giveUp.Stop()
 			t.delivered = true
 			r.stepAside(t)
+			r.noteObstacle(t.lane, "")
 			r.earn()
 			t.noteWake(rt)
 		case kind != t.Kind: // the pause before a move

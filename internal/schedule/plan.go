@@ -40,7 +40,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 		// A byte of RAM is worth least where it waits longest to save one wake.
 		t.rank(c.frozen, func(e *entry[K]) float64 { return t.policy.Next(e.key, now).Seconds() * float64(e.Bytes) })
 		for _, e := range c.frozen {
-			if excess > 0 {
+			if excess > 0 && !e.Pinned { // to count on its RAM would spare others that can go
 				e.order, excess = Evict, excess-e.Bytes
 				if e.Saving && c.blocked > 0 {
 					c.blocked, c.saving = c.blocked-1, c.saving+1

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -82,6 +83,8 @@ func (x *exchange) call(spent *spent, answer *history.Answer) {
 		answer.Checkpoint, inc.Awaited = answer.Epoch, max(inc.Awaited, spent.Epoch)
 	}
 	spent.answer = answer
+	inc.UnsavedAt = cmp.Or(inc.UnsavedAt, n.time())
+	inc.uncutAt = cmp.Or(inc.uncutAt, n.time())
 	x.update(func() { inc.Unbegun, inc.Working = false, inc.Working-1 })
 	made := n.now
 	if op.Durable && !x.awaitCheckpoint(spent.Epoch, forever) || x.confirm(forever) != nil {

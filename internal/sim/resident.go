@@ -52,6 +52,7 @@ type incarnation struct {
 	head      actor.Epoch // the newest complete checkpoint
 	headMoved latch
 	save      *save
+	uncutAt   time.Time // when the oldest answer that is in no cut began
 }
 
 // save is a cut that is being uploaded.
@@ -78,6 +79,7 @@ func (r *resident) look(f *conduct.Facts) {
 	*f = conduct.Facts{Now: now, Order: n.table.Order(uid), Crowded: n.table.Crowded(), Overdue: n.table.Overdue(uid, now), Pausing: r.pause != nil,
 		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, GrewAt: r.growth.At(), Yielded: r.yielded,
 		Workers: n.self.Workers, Movable: r.movable, Fence: r.fence}
+	f.CheckpointEvery = n.cfg.CheckpointEvery
 	if a := r.arrival; a.far && !a.cold {
 		f.Fetched, f.Refetch = a.fetchedAt, n.table.Patience()
 	}
@@ -289,6 +291,7 @@ func (r *resident) cut(f *conduct.Facts) {
 		r.poke()
 	})
 	inc.save, inc.Uploading, inc.Epoch, inc.Dirty, inc.DueAt = s, n.time(), inc.Epoch+1, !r.frozen, time.Time{}
+	inc.uncutAt = time.Time{}
 	if s.Busy {
 		inc.DueAt = f.Now.Add(n.cfg.CheckpointEvery)
 	}
@@ -301,6 +304,7 @@ func (r *resident) commit(f *conduct.Facts) {
 	}
 	if r.apply(step(inc.rec, s.Checkpoint)) {
 		inc.save, inc.Uploading, inc.head = nil, time.Time{}, s.Epoch
+		inc.UnsavedAt = inc.uncutAt
 		inc.headMoved.close()
 		inc.headMoved = latch{}
 	}

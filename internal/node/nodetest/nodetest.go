@@ -168,7 +168,7 @@ func (c cut) Save(_ context.Context, fence actor.Fence) (actor.Root, []actor.Pac
 	c.g.rt.Stall.RLock()
 	defer c.g.rt.Stall.RUnlock()
 	if c.g.rt.Full.Load() {
-		return actor.Root{}, nil, errors.New("the disk is full")
+		return actor.Root{}, nil, &actor.StoreError{Cause: actor.StoreFull, Err: errors.New("the disk is full")}
 	}
 	root := actor.Root{Pack: actor.PackID{Owner: c.g.uid, Fence: fence, N: uint32(c.g.rt.stored.Add(1))}}
 	c.g.rt.saved.Store(root, c.state)

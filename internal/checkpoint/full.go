@@ -1,0 +1,77 @@
+package checkpoint
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
+)
+
+// A save of several packs that runs out of room leaves garbage, which takes that room until it has been vacuumed.
+// If all such saves were tried again at once, they would share whatever a deletion frees, and could all fail
+// for ever, although each would fit alone. So a node tries them one at a time, and rests after each that leaves garbage.
+//
+// A full server is vacuumed every second, so the least rest is enough for a few rounds. The random
+// part keeps nodes from falling into step.
+const (
+	leastRest  = 3 * time.Second
+	randomRest = 6 * time.Second
+)
+
+// retryTurn is a node's one turn to retry a large save that found the store full.
+type retryTurn struct {
+	mu        sync.Mutex
+	taken     bool
+	restUntil time.Time
+}
+
+func (t *retryTurn) tryTake() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.taken || time.Now().Before(t.restUntil) {
+		return false
+	}
+	t.taken = true
+	return true
+}
+
+func (t *retryTurn) release(leftGarbage bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.taken = false
+	if leftGarbage {
+		t.restUntil = time.Now().Add(leastRest + rand.N(randomRest))
+	}
+}
+
+// runInTurn is run. But if the image's last save found the store full, and it is not this one's turn, it fails as that one did.
+//
+// Preconditions: s.im.saving is held.
+func (s *save) runInTurn(fence actor.Fence) (child *snapshot, unused []actor.PackID, err error) {
+	im := s.im
+	inRAM, spilled := im.holder.Bytes()
+	if im.noRoom != nil && inRAM+spilled > pack.Size {
+		if !im.engine.retrying.tryTake() {
+			s.abort(nil)
+			return nil, nil, im.noRoom
+		}
+		defer func() { im.engine.retrying.release(im.noRoom != nil && s.out.storedAny.Load()) }()
+	}
+	child, unused, err = s.run(fence)
+	im.noRoom = nil
+	if refusal, ok := errors.AsType[*actor.StoreError](err); ok && refusal.Cause == actor.StoreFull {
+		im.noRoom = refusal
+	}
+	return child, unused, err
+}
+
+// asStoreError gives a cause to the error of a put, unless the store has given it one.
+func asStoreError(err error) error {
+	if _, ok := errors.AsType[*actor.StoreError](err); ok {
+		return err
+	}
+	return &actor.StoreError{Cause: actor.StoreFailing, Err: err}
+}

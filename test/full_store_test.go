@@ -1,0 +1,175 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/diskroom"
+)
+
+// savingOften makes a save overdue after three seconds. With this memory, unsaved pages spill beyond 64 MiB.
+var savingOften = []string{"--checkpoint-every", "1s", "--lease", "1m", "--node-memory", "1GiB", "--deny-egress", "0.0.0.0/0"}
+
+// The actors themselves fill one small disk, which every process of the cluster shares. Nothing but deletions frees it.
+func TestActorsFillTheOnlyDisk(t *testing.T) {
+	t.Parallel()
+	for nodes, size := range map[int]string{1: "700m", 4: "1800m"} {
+		t.Run(fmt.Sprint("nodes=", nodes), func(t *testing.T) {
+			t.Parallel()
+			dir := tempDir(t)
+			check(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "mode=700,size="+size))
+			t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+			r := ownRig(t, cluster.Options{Dir: dir, Nodes: nodes, Workers: 2, Args: savingOften})
+
+			saved, stuck := r.fillWithActors(t)
+			if len(saved) < 4 {
+				t.Fatalf("the disk holds only %d actors, which is too few for this test", len(saved))
+			}
+			// This one has more unsaved pages than its node keeps in RAM, so they would spill.
+			large := r.actor(t, probe)
+			large.call("/grown?keep=100").ok()
+			for _, a := range []*actor{stuck, large} {
+				a.awaitRefusal("the store is full")
+			}
+			r.wantTrouble(t, "full", "the store is full")
+			eventually(t, func() error { // a save that is being tried again may have taken some of it
+				disk, err := diskroom.Of(dir)
+				if disk.Free < disk.Reserve()/2 {
+					return fmt.Errorf("only %d bytes of the reserve are left", disk.Free)
+				}
+				return err
+			})
+
+			check(t, large.router().DeleteActor(t.Context(), large.id))
+			eventually(t, func() error {
+				if unsaved := r.sumOfMetric(t, "torpor_unsaved_bytes"); unsaved > 90<<20 {
+					return fmt.Errorf("the nodes still hold %v unsaved bytes", unsaved)
+				}
+				return nil
+			})
+
+			held := stuck.start("/http/held")
+			deleted := time.Now()
+			for _, a := range saved[1:] {
+				check(t, a.router().DeleteActor(t.Context(), a.id))
+			}
+			equal(t, "Torpor-Rollbacks", held().ok().rollbacks(), 0)
+			t.Logf("the held request was delivered %v after the deletions", time.Since(deleted))
+			r.awaitReady(t)
+
+			// The probe checks all that it keeps at each request.
+			stuck.pause(client.DropAll)
+			stuck.noted("grown held")
+			saved[0].noted("grown")
+		})
+	}
+}
+
+// fillWithActors saves one actor of 40 MiB after another, until the store refuses one.
+func (r *rig) fillWithActors(t *testing.T) (saved []*actor, stuck *actor) {
+	for {
+		a := r.actor(t, probe)
+		a.call("/grown?keep=40").ok()
+		// A pause that is refused for want of time, and not of room, is tried again.
+		for {
+			paused := a.do(http.MethodPost, "/pause?drop=true", nil, "Torpor-Wait: 3s")
+			if paused.Err() == nil {
+				break
+			}
+			if regexp.MustCompile("store is full").Match(paused.Body) {
+				return saved, a
+			}
+			paused.refused(http.StatusServiceUnavailable, "not_delivered")
+		}
+		saved = append(saved, a)
+	}
+}
+
+func TestTwoOfFourStoreServersAreDown(t *testing.T) {
+	t.Parallel()
+	r := ownRig(t, cluster.Options{Nodes: 4, Workers: 1, Args: savingOften})
+	a, doomed := r.actor(t, probe), r.actor(t, probe)
+	a.call("/before", "Torpor-Durable: true").ok()
+	down := []string{"store-1", "store-3"}
+	for _, name := range down {
+		check(t, r.Signal(name, syscall.SIGKILL))
+		check(t, r.Wait(t.Context(), name))
+	}
+	a.call("/during").ok()
+	doomed.call("/during").ok()
+
+	a.awaitRefusal("too few store servers.*no answer from store-1, store-3")
+	r.wantTrouble(t, "too_few_servers", "too few store servers")
+	check(t, doomed.router().DeleteActor(t.Context(), doomed.id))
+
+	held := a.start("/http/held")
+	for _, name := range down {
+		check(t, r.Restart(name))
+	}
+	equal(t, "Torpor-Rollbacks", held().ok().rollbacks(), 0)
+	r.awaitReady(t)
+	a.pause(client.DropAll)
+	a.noted("before during held")
+}
+
+// awaitRefusal wants no request to be delivered once the actor's last one is overdue, and a refusal to give the cause.
+func (a *actor) awaitRefusal(cause string) {
+	a.t.Helper()
+	time.Sleep(3 * time.Second) // see savingOften
+	eventually(a.t, func() error {
+		refusal := a.call("/refused", "Torpor-Wait: 1s").refused(http.StatusServiceUnavailable, "not_delivered")
+		if !regexp.MustCompile(cause).Match(refusal.Body) {
+			return fmt.Errorf("the refusal does not give the cause: %v", refusal)
+		}
+		a.t.Log(refusal)
+		return nil
+	})
+}
+
+// wantTrouble checks that an operator is told why saves fail. label is the cause in the metrics.
+func (r *rig) wantTrouble(t *testing.T, label, words string) {
+	t.Helper()
+	_, err := r.torpor(t, "ready")
+	mentions(t, err, words)
+	status, err := r.torpor(t, "status")
+	check(t, err)
+	t.Log(status)
+	mentions(t, errors.New(status), words)
+	for _, metric := range []string{"torpor_actors_save_overdue", `torpor_actors_save_refused{cause="` + label + `"}`} {
+		if r.sumOfMetric(t, metric) == 0 {
+			t.Errorf("%s is 0 on every node", metric)
+		}
+	}
+}
+
+func (r *rig) awaitReady(t *testing.T) {
+	t.Helper()
+	_, err := r.torpor(t, "ready", "--wait", patience.String())
+	check(t, err)
+}
+
+// sumOfMetric adds up one series over all the nodes.
+func (r *rig) sumOfMetric(t *testing.T, series string) (sum float64) {
+	t.Helper()
+	line := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (.*)$`)
+	for i := range r.Info().Routers {
+		found := line.FindSubmatch(api(t, r.Client(i), http.MethodGet, "/metrics", "").ok().Body)
+		if found == nil {
+			t.Fatalf("there is no metric %s", series)
+		}
+		value, err := strconv.ParseFloat(string(found[1]), 64)
+		check(t, err)
+		sum += value
+	}
+	return sum
+}
