@@ -119,6 +119,13 @@ var planted = []struct {
 		s.now += 3 * s.Run.CheckpointEvery
 		s.call()
 	}},
+	{"a delivery while saves fail", ErrRollback, "unsaved for too long", func(s *story) {
+		start := s.now
+		s.call()
+		s.epoch++ // a cut whose save failed
+		s.now += 3 * s.Run.CheckpointEvery
+		s.Faults = append(s.Faults, Fault{Span: Span{start, s.call().Ended}, Kind: FaultNoSaves})
+	}},
 	{"a falling count", ErrRollback, "count fell", func(s *story) { s.view(Get).Rollbacks-- }},
 	{"a falling checkpoint", ErrRollback, "checkpoint fell", func(s *story) { s.durable(); s.view(Get).Checkpoint-- }},
 	{"an unlisted loss", ErrRollback, "does not list", func(s *story) { s.view(Get).Lost = nil }},

@@ -231,4 +231,6 @@ type Fault struct {
 const (
 	FaultKill  = "kill"  // of a node: failover is timed from its start
 	FaultClock = "clock" // guests' clocks prove nothing from its start on
+	// FaultNoSaves lies within other faults, and marks when they keep the store from taking checkpoints.
+	FaultNoSaves = "no-saves"
 )

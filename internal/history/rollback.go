@@ -182,10 +182,18 @@ func (l *life) overdueSavesStopDeliveries() {
 			if earlier.Epoch <= later.op.Checkpoint || earlier.op.Rollbacks != later.op.Rollbacks {
 				break
 			}
-			if earlier.op.Failure == "" && overdueAt(earlier) < later.op.Sent {
+			if earlier.op.Failure == "" && overdueAt(earlier) < later.op.Sent && l.h.cannotBeSaved(earlier, later) {
 				l.fail(ErrRollback, "%s was delivered although %s had been unsaved for too long", later.op, earlier.op)
 				return
 			}
 		}
 	}
+}
+
+// cannotBeSaved reports whether an answer was surely unsaved when a later one, which reports no checkpoint of it, was given.
+// A checkpoint is reported only once the store's catalog has it, and a fault can delay that for long after the commit.
+func (h *History) cannotBeSaved(earlier, later *node) bool {
+	return earlier.Epoch == later.Epoch || slices.ContainsFunc(h.Faults, func(f Fault) bool {
+		return f.Kind == FaultNoSaves && f.Start < earlier.op.Sent && later.op.Sent < f.End
+	})
 }

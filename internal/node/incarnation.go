@@ -46,19 +46,19 @@ type incarnation struct {
 	lastSavedFrom time.Time
 
 	// The rest belongs to the resident's goroutine.
-	rec      actor.Record
-	epoch    actor.Epoch // of the next request. The registry hears of it with that request
-	dueAt    time.Time   // of the next checkpoint; zero if no promise calls for one
-	dirty    bool        // the guest differs from the last cut, or that cut failed
-	save     *save       // in progress
-	savedAt  time.Time
-	failure  error // of the last save
-	retryAt  time.Time
-	durable  *tracing.Span // of a request that waits for the next cut
-	halted   bool          // a reboot has halted the guest
-	rebooted bool          // and has been committed
-	watchedCommit int64 // the revision of the last commit whose arrival in the catalog pokes the resident
-	warnedAt time.Time     // when a failed save was last logged
+	rec           actor.Record
+	epoch         actor.Epoch // of the next request. The registry hears of it with that request
+	dueAt         time.Time   // of the next checkpoint; zero if no promise calls for one
+	dirty         bool        // the guest differs from the last cut, or that cut failed
+	save          *save       // in progress
+	savedAt       time.Time
+	failure       error // of the last save
+	retryAt       time.Time
+	durable       *tracing.Span // of a request that waits for the next cut
+	halted        bool          // a reboot has halted the guest
+	rebooted      bool          // and has been committed
+	watchedCommit int64         // the revision of the last commit whose arrival in the catalog pokes the resident
+	warnedAt      time.Time     // when a failed save was last logged
 	// After obstacle has kept a letter from being delivered, it is tried again at dialAt.
 	obstacle string
 	dialAt   time.Time

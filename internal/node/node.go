@@ -31,6 +31,7 @@ type Registry interface {
 	Apply(ctx context.Context, s lease.Step) (actor.Record, []actor.Entry, error)
 	Confirm(ctx context.Context, rec actor.Record) error
 	CatalogMark() int64
+	CatalogTrouble() error
 	AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error
 	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
 	AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error

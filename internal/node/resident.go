@@ -135,7 +135,7 @@ func (r *resident) look() view {
 			Finishing: inc.working > 0 && !v.Reached(inc.finishByLocked(now)), Open: inc.open,
 			HoldUntil: inc.holdUntil, LastBusy: inc.lastBusy, DialAt: inc.dialAt,
 			Dirty: inc.dirty, DueAt: inc.dueAt, Awaited: inc.awaited, Failed: inc.failure != nil, RetryAt: inc.retryAt}
-		v.Inc.UnsavedAt = inc.unsavedAt
+		v.Inc.UnsavedAt = inc.oldestUnsavedLocked()
 		if inc.save != nil {
 			v.Inc.Uploading = inc.save.began
 		}
@@ -151,6 +151,7 @@ func (r *resident) run() {
 		if r.step(v) {
 			continue
 		}
+		r.watchCatalog(v)
 		if !r.tell(v.State()) {
 			return
 		}

@@ -158,6 +158,7 @@ func (r *resident) stepCommit(v view) bool {
 
 	n.mu.Lock()
 	inc.committed = inc.rec
+	inc.lastSavedFrom = inc.unsavedAt
 	inc.unsavedAt = inc.uncutAt
 	close(inc.headMoved)
 	inc.headMoved = make(chan struct{})

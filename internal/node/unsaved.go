@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -48,19 +49,44 @@ func (n *Node) explain(reason string) string {
 	return n.explainLocked(reason)
 }
 
+// oldestUnsavedLocked returns when the oldest answer began that a client cannot yet know to be saved, or zero.
+// A client hears of a checkpoint only once the store's catalog has its commit.
+func (inc *incarnation) oldestUnsavedLocked() time.Time {
+	if !inc.lastSavedFrom.IsZero() && inc.committed.CommitRevision > inc.n.cfg.Registry.CatalogMark() {
+		return inc.lastSavedFrom
+	}
+	return inc.unsavedAt
+}
+
+// watchCatalog has the resident look again when the catalog gets its last commit, if that may be all that an overdue save lacks.
+func (r *resident) watchCatalog(v view) {
+	inc := r.inc
+	if !v.SaveOverdue() || inc.watchedCommit == inc.rec.CommitRevision {
+		return
+	}
+	revision := inc.rec.CommitRevision
+	inc.watchedCommit = revision
+	go func() {
+		_ = r.n.awaitCommit(inc.ctx, revision) // it fails only when the incarnation or the node ends
+		r.poke()
+	}()
+}
+
 // saveOverdueLocked is conduct.Facts.SaveOverdue, for goroutines other than the resident's.
 func (r *resident) saveOverdueLocked(now time.Time) bool {
-	inc := r.shown
-	return inc != nil && !inc.unsavedAt.IsZero() && !now.Before(conduct.SaveDeadline(inc.unsavedAt, r.n.cfg.CheckpointEvery))
+	if r.shown == nil {
+		return false
+	}
+	unsavedAt := r.shown.oldestUnsavedLocked()
+	return !unsavedAt.IsZero() && !now.Before(conduct.SaveDeadline(unsavedAt, r.n.cfg.CheckpointEvery))
 }
 
 // whyHeldLocked says why a letter was not delivered in time. The resident may be stuck in a cut, so this does not wait for it.
 func (r *resident) whyHeldLocked(now time.Time) string {
 	if r.saveOverdueLocked(now) {
-		unsavedFor := now.Sub(r.shown.unsavedAt).Round(100 * time.Millisecond)
-		held := fmt.Sprintf("the actor takes no more requests until it has been saved, because it has work that has been unsaved for %v", unsavedFor)
-		if r.saveErr != nil {
-			return fmt.Sprintf("%s: %v", held, r.saveErr)
+		const held = "the actor takes no more requests until its overdue checkpoint is complete"
+		if err := cmp.Or(r.saveErr, r.n.cfg.Registry.CatalogTrouble()); err != nil {
+			return fmt.Sprintf("%s: %v", held, err)
 		}
 		if !r.shown.unbegun { // or else the save is late only because a request is slow
 			return held + ": its save is still in progress"

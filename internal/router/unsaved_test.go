@@ -113,3 +113,22 @@ func TestRequestsThatUnsavedActorsKeepOutAreToldWhy(t *testing.T) {
 		g.want(<-patient, "1")
 	}
 }
+
+func TestAHeldRequestIsToldOfTheCheckpointThatItWaitedFor(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 1, savingOften)
+	catalog := g.etcd.StartCatalog(t)
+	a := g.create("a")
+	resume := catalog.Stall()
+	g.want(g.do(0, call(a, "1", "/hold")), "1")
+	outlastSave()
+
+	g.wantRefusal(call(a, "2", "/"), "the test has stalled it")
+	held := g.start(0, call(a, "3", "/"))
+	resume()
+	res := <-held
+	g.want(res, "1 3")
+	if res.Get(peer.HeaderCheckpoint) == "0" {
+		t.Error("a request was delivered before clients could hear of the overdue save")
+	}
+}

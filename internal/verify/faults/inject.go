@@ -67,13 +67,14 @@ type blow struct {
 
 // round is some blows that fall at once. They last for a time, and until the canary has been served in spite of them.
 type round struct {
-	length time.Duration
-	blows  []blow
-	node   string // where the canary must work, if that matters
-	asked  bool   // the blows fall while the canary owes an answer
-	outage bool   // the canary need not be served until they end
-	via    string // the node through which the canary has got a slow request, when they fall
-	stream bool   // that request is a stream
+	length  time.Duration
+	blows   []blow
+	node    string // where the canary must work, if that matters
+	asked   bool   // the blows fall while the canary owes an answer
+	outage  bool   // the canary need not be served until they end
+	noSaves bool   // the store takes no checkpoint until they end
+	via     string // the node through which the canary has got a slow request, when they fall
+	stream  bool   // that request is a stream
 }
 
 func hit(length time.Duration, h harm, aims ...aim) round {
@@ -92,6 +93,12 @@ func (r round) on(node string) round {
 func (r round) asOutage() round {
 	r.outage = true
 	return r
+}
+
+// withoutSaves is asOutage for blows that keep the store from taking checkpoints.
+func (r round) withoutSaves() round {
+	r.noSaves = true
+	return r.asOutage()
 }
 
 // wound is one harm done to one process.
@@ -152,6 +159,7 @@ func (in *Injector) play(ctx context.Context, r round) (err error) {
 			return errors.Join(fmt.Errorf("%s %s: %w", w.kind, w.Target, err), in.heal(ctx, wounds[:i+1]))
 		}
 	}
+	struckAll := in.Record.Now()
 	var chase sync.WaitGroup
 	var lost error
 	chase.Go(func() { lost = in.Canary.Chase(ctx, struck) })
@@ -159,7 +167,11 @@ func (in *Injector) play(ctx context.Context, r round) (err error) {
 	if !r.outage {
 		chase.Wait()
 	}
+	lasted := history.Span{Start: struckAll, End: in.Record.Now()}
 	err = in.heal(ctx, wounds)
+	if r.noSaves {
+		in.Record.Add(history.Event{Fault: &history.Fault{Span: lasted, Kind: history.FaultNoSaves}})
+	}
 	answered()
 	if chase.Wait(); err != nil || lost != nil {
 		return errors.Join(err, lost)

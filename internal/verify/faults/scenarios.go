@@ -57,7 +57,7 @@ var Scenarios = []Scenario{
 		hit(0, crashAt("cut"), busyNode), hit(0, crashAt("packs"), busyNode), hit(0, crashAt("commit"), busyNode)}},
 	{Name: "outage", About: "the registry has no quorum; then there are too few store servers", Harmless: true, rounds: []round{
 		hit(12*time.Second, kill, allBut(1, cluster.RoleRegistry)).asOutage(),
-		hit(12*time.Second, kill, allBut(2, cluster.RoleStore)).asOutage()}},
+		hit(12*time.Second, kill, allBut(2, cluster.RoleStore)).withoutSaves()}},
 	{Name: "double-activation", About: "SIGSTOP a node for 20 s while its guest writes and calls out", rounds: []round{
 		{length: stall, blows: []blow{{freeze, busyNode}}, asked: true}}, after: ownsUpAndRejoins},
 	{Name: "freeze-each", About: "SIGSTOP a node, the registry's leader and a store server at once, for 20 s", rounds: []round{
