@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -51,12 +54,7 @@ func TestActorsFillTheOnlyDisk(t *testing.T) {
 			})
 
 			check(t, large.router().DeleteActor(t.Context(), large.id))
-			eventually(t, func() error {
-				if unsaved := r.sumOfMetric(t, "torpor_unsaved_bytes"); unsaved > 90<<20 {
-					return fmt.Errorf("the nodes still hold %v unsaved bytes", unsaved)
-				}
-				return nil
-			})
+			r.awaitUnsavedBelow(t, 90<<20)
 
 			held := stuck.start("/http/held")
 			deleted := time.Now()
@@ -86,7 +84,7 @@ func (r *rig) fillWithActors(t *testing.T) (saved []*actor, stuck *actor) {
 			if paused.Err() == nil {
 				break
 			}
-			if regexp.MustCompile("store is full").Match(paused.Body) {
+			if strings.Contains(string(paused.Body), "store is full") {
 				return saved, a
 			}
 			paused.refused(http.StatusServiceUnavailable, "not_delivered")
@@ -106,11 +104,16 @@ func TestTwoOfFourStoreServersAreDown(t *testing.T) {
 		check(t, r.Wait(t.Context(), name))
 	}
 	a.call("/during").ok()
-	doomed.call("/during").ok()
+	doomed.call("/during?keep=100").ok()
 
 	a.awaitRefusal("too few store servers.*no answer from store-1, store-3")
 	r.wantTrouble(t, "too_few_servers", "too few store servers")
+
+	// The actor that is deleted has unsaved pages both in RAM and on disk.
+	r.awaitSpill(t, true)
 	check(t, doomed.router().DeleteActor(t.Context(), doomed.id))
+	r.awaitSpill(t, false)
+	r.awaitUnsavedBelow(t, 50<<20)
 
 	held := a.start("/http/held")
 	for _, name := range down {
@@ -152,10 +155,33 @@ func (r *rig) wantTrouble(t *testing.T, label, words string) {
 	}
 }
 
-func (r *rig) awaitReady(t *testing.T) {
+func (r *rig) awaitUnsavedBelow(t *testing.T, bytes float64) {
 	t.Helper()
-	_, err := r.torpor(t, "ready", "--wait", patience.String())
-	check(t, err)
+	eventually(t, func() error {
+		if unsaved := r.sumOfMetric(t, "torpor_unsaved_bytes"); unsaved >= bytes {
+			return fmt.Errorf("the nodes still hold %v unsaved bytes", unsaved)
+		}
+		return nil
+	})
+}
+
+// awaitSpill waits until some node has a spill file open, or until none has. Those files have no names.
+func (r *rig) awaitSpill(t *testing.T, want bool) {
+	t.Helper()
+	eventually(t, func() error {
+		spilled := false
+		for _, node := range r.Info().Role(cluster.RoleNode) {
+			descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", node.PID)) // the pattern is well formed
+			for _, descriptor := range descriptors {
+				path, _ := os.Readlink(descriptor) // it may have been closed
+				spilled = spilled || strings.Contains(path, "/spill/")
+			}
+		}
+		if spilled != want {
+			return fmt.Errorf("a spill file is open: %v", spilled)
+		}
+		return nil
+	})
 }
 
 // sumOfMetric adds up one series over all the nodes.

@@ -131,4 +131,5 @@ func TestAHeldRequestIsToldOfTheCheckpointThatItWaitedFor(t *testing.T) {
 	if res.Get(peer.HeaderCheckpoint) == "0" {
 		t.Error("a request was delivered before clients could hear of the overdue save")
 	}
+	g.want(g.do(0, pause(a)), "") // the catalog stops before the node does
 }

@@ -67,7 +67,8 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 	if err != nil {
 		return err
 	}
-	in := &faults.Injector{Cluster: running, Record: s.Record, Canary: s.Canary, Rand: rand.New(rand.NewPCG(cfg.Seed, 2)), Log: cfg.Log}
+	in := &faults.Injector{Cluster: running, Record: s.Record, Canary: s.Canary, Rand: rand.New(rand.NewPCG(cfg.Seed, 2)),
+		CheckpointEvery: cfg.CheckpointEvery, Log: cfg.Log}
 	err = errors.Join(test(s, in), s.Close())
 	for _, p := range running.Info().Processes {
 		if !p.Alive() {

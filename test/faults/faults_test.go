@@ -31,6 +31,8 @@ var stories = map[string]func(*testing.T, *history.History){
 	"double-activation": doubleActivation,
 	"kill":              failoverIsMeasured,
 	"outage":            requestsAreRefused,
+	"full-cluster":      refusalsBlameTheStore,
+	"full-machine":      refusalsBlameTheStore,
 	"all-at-once":       workIsLost,
 	"old-member":        workIsLost,
 	"node-parts":        workIsLost,
@@ -132,5 +134,15 @@ func requestsAreRefused(t *testing.T, h *history.History) {
 func workIsLost(t *testing.T, h *history.History) {
 	if !slices.ContainsFunc(canaryCalls(h), func(op history.Op) bool { return op.Rollbacks > 0 }) {
 		t.Error("the canary was never rolled back")
+	}
+}
+
+// refusalsBlameTheStore wants a request to have been refused with the true cause while the store took no checkpoints.
+func refusalsBlameTheStore(t *testing.T, h *history.History) {
+	const cause = "the store is full"
+	if !slices.ContainsFunc(h.Ops, func(op history.Op) bool {
+		return op.Kind == history.Call && op.Code == "not_delivered" && strings.Contains(op.Detail, cause)
+	}) {
+		t.Errorf("no refusal says %q", cause)
 	}
 }

@@ -34,6 +34,8 @@ type Canary interface {
 	Chase(ctx context.Context, avoid []string) error
 	// Rest ends its work.
 	Rest(ctx context.Context) error
+	// AddSpares makes n other actors that only take room in the store, and returns a function that deletes them.
+	AddSpares(ctx context.Context, n int) (deleteAll func(context.Context) error, err error)
 }
 
 // Injector plays scenarios on one cluster.
@@ -43,10 +45,13 @@ type Injector struct {
 	Canary  Canary
 	Rand    *rand.Rand
 	Log     *slog.Logger
+	// CheckpointEvery is the cluster's setting.
+	CheckpointEvery time.Duration
 
 	busy string // the canary's node
 
-	logSizes map[string]int64 // by process; see noteLogs
+	logSizes map[string]int64                       // by process; see noteLogs
+	undos    map[string]func(context.Context) error // by process; see onHeal
 }
 
 // harm is something that can be done to a process, and undone.
@@ -67,14 +72,15 @@ type blow struct {
 
 // round is some blows that fall at once. They last for a time, and until the canary has been served in spite of them.
 type round struct {
-	length  time.Duration
-	blows   []blow
-	node    string // where the canary must work, if that matters
-	asked   bool   // the blows fall while the canary owes an answer
-	outage  bool   // the canary need not be served until they end
-	noSaves bool   // the store takes no checkpoint until they end
-	via     string // the node through which the canary has got a slow request, when they fall
-	stream  bool   // that request is a stream
+	length    time.Duration
+	intervals int // so many times --checkpoint-every are added to the length
+	blows     []blow
+	node      string // where the canary must work, if that matters
+	asked     bool   // the blows fall while the canary owes an answer
+	outage    bool   // the canary need not be served until they end
+	noSaves   bool   // the store takes no checkpoint until they end
+	via       string // the node through which the canary has got a slow request, when they fall
+	stream    bool   // that request is a stream
 }
 
 func hit(length time.Duration, h harm, aims ...aim) round {
@@ -99,6 +105,13 @@ func (r round) asOutage() round {
 func (r round) withoutSaves() round {
 	r.noSaves = true
 	return r.asOutage()
+}
+
+// untilRefusals is a round without saves. It lasts until they are overdue, and then for longer than a request's usual wait of 10 s.
+func untilRefusals(h harm, aims ...aim) round {
+	r := hit(14*time.Second, h, aims...).withoutSaves()
+	r.intervals = 3
+	return r
 }
 
 // wound is one harm done to one process.
@@ -163,7 +176,7 @@ func (in *Injector) play(ctx context.Context, r round) (err error) {
 	var chase sync.WaitGroup
 	var lost error
 	chase.Go(func() { lost = in.Canary.Chase(ctx, struck) })
-	sleep(ctx, r.length)
+	sleep(ctx, r.length+time.Duration(r.intervals)*in.CheckpointEvery)
 	if !r.outage {
 		chase.Wait()
 	}

@@ -79,6 +79,11 @@ var Scenarios = []Scenario{
 		hit(brief, nothing), hit(long, rot, store1), hit(long, rot, busyNode)}, after: mended},
 	{Name: "full-disk", About: "the disk of a store server fills up, and then that of a node", smallDisks: []string{"store-1", "node-1"}, rounds: []round{
 		hit(long, fill, store1).on("node-1"), hit(long, fill, node1).on("node-1").asOutage()}},
+	{Name: "full-cluster", About: "the disks of all the store servers are kept full, and then those of all the registry's members", Harmless: true,
+		smallDisks: []string{"store-1", "store-2", "store-3", "store-4", "registry-1", "registry-2", "registry-3"}, rounds: []round{
+			untilRefusals(keepFull, allBut(0, cluster.RoleStore)), hit(long, keepFull, allBut(0, cluster.RoleRegistry)).asOutage()}},
+	{Name: "full-machine", About: "one disk that all the processes share fills up, and only deletions free it", Harmless: true,
+		smallDisks: []string{"."}, rounds: []round{untilRefusals(fillMachine, store1)}},
 	{Name: "drain", About: "drain a node, restart it and undrain it; then one leaves, and a new one joins", Harmless: true, Gentle: true, rounds: []round{
 		hit(0, drain, node1).on("node-1").slowly(2), hit(brief, replace, named("node-2")).on("node-2").streaming(2), hit(0, nothing).on("node-2")}},
 	{Name: "calm", About: "no fault", Harmless: true, rounds: []round{hit(stall, nothing)}},

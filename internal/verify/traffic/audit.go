@@ -61,7 +61,8 @@ func (l *Load) audit(ctx context.Context, s *subject, router string) error {
 // Canary is an actor that a fault can be aimed at. Only its own methods call it.
 type Canary struct {
 	*Client
-	actor history.Actor
+	actor  history.Actor
+	spares int // how many AddSpares has made
 }
 
 // NewCanary registers a canary, which Audit will cover.
@@ -70,7 +71,7 @@ type Canary struct {
 func (l *Load) NewCanary(ctx context.Context) (*Canary, error) {
 	s, err := l.add(ctx, "canary")
 	l.canaries++
-	return &Canary{l.Client, s.Actor}, err
+	return &Canary{Client: l.Client, actor: s.Actor}, err
 }
 
 // Work sets the canary writing and calling out for half a minute, on node if that is not empty. It returns where.
@@ -122,4 +123,26 @@ func (c *Canary) ask(ctx context.Context, router string, work history.Work) (wai
 func (c *Canary) Rest(ctx context.Context) error {
 	_, err := c.insist(ctx, history.Op{Kind: history.Pause, Actor: c.actor, Wait: 2 * time.Second}, c.Routers)
 	return err
+}
+
+// AddSpares makes n actors that are saved once, and get no visits. The function that it returns deletes them.
+func (c *Canary) AddSpares(ctx context.Context, n int) (deleteAll func(context.Context) error, err error) {
+	spares := make([]history.Actor, n)
+	for i := range spares {
+		spares[i] = c.Client.actor(fmt.Sprint("spare-", c.spares))
+		c.spares++
+		for _, kind := range []history.Kind{history.Create, history.Call, history.Pause} {
+			if _, err := c.insist(ctx, history.Op{Kind: kind, Actor: spares[i]}, c.Routers); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return func(ctx context.Context) error {
+		for _, spare := range spares {
+			if _, err := c.insist(ctx, history.Op{Kind: history.Delete, Actor: spare}, c.Routers); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, nil
 }
