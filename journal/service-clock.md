@@ -35,8 +35,26 @@ A node's count is kept within 2 s of the clock. Without that, a fast node would 
 The wall clock still decides when a timer is looked at. So the index of timers is unchanged, and in a healthy cluster a timeout is never early at all.
 If the service clock is behind, the timer is put off by the difference.
 
+## Under load
+
+We ran three nodes with E2B's SDK, once, on a shared machine of 32 cores at a load of 60 to 90. Twenty sandboxes with a timeout of 5 s were gone between 56 and 313 ms after it.
+Then 300 clients each kept a sandbox with a timeout of 15 s, and extended it every 2 s through the routers in turn.
+
+| frozen for 25 s | sandboxes lost |
+|---|---|
+| all three members of the registry | 0 |
+| all three nodes | 0 |
+| two of the three nodes | 148 |
+
+In a second run of the last row we traced seven of the lost ones. Each client had sat in one call to a frozen router until the thaw, though it had asked the SDK for a
+`requestTimeoutMs` of 3 s. The third node served all along, so that time counted. We did not stop the clock for a missing node, since one that never came back would then keep every sandbox for ever.
+When the clients stopped, and a node was killed, all the rest were gone within 15 s.
+
+Reading that trace showed a fault of ours. A router read the clocks once, before its transaction. If it stalled in between, it could replace a later timeout
+with one that had run out. It now reads them at each try.
+
 ## What is left
 
 - With one live node there is only one machine's monotonic clock. Its wall clock still cannot delete anything early.
 - A wrong wall clock can make a deletion late, by as much as it is wrong.
-- A router cannot see that its clients cannot reach it.
+- The clock cannot see that a client has no way to a node that serves.

@@ -155,11 +155,7 @@ func (s *Server) running(ctx context.Context, ws registry.Workspace) (registry.W
 	case !ws.AutoResume:
 		return ws, pausedError(ws)
 	}
-	now, err := s.now(ctx)
-	if err != nil {
-		return ws, err
-	}
-	return s.change(ctx, ws, func(ws *registry.Workspace) error {
+	return s.changeTimeout(ctx, ws, func(ws *registry.Workspace, now registry.Moment) error {
 		if isPaused(*ws) {
 			resume(ws, now, max(ws.Life, defaultLife))
 		}

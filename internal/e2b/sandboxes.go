@@ -84,6 +84,20 @@ func (s *Server) change(ctx context.Context, ws registry.Workspace, change func(
 	return now, err
 }
 
+// changeTimeout is change, for a change that sets the timeout. It reads the clocks after the version of ws that it replaces.
+// Otherwise a router that had stalled could replace a later timeout with one that has already run out.
+func (s *Server) changeTimeout(
+	ctx context.Context, ws registry.Workspace, change func(*registry.Workspace, registry.Moment) error,
+) (registry.Workspace, error) {
+	return s.change(ctx, ws, func(ws *registry.Workspace) error {
+		now, err := s.now(ctx)
+		if err != nil {
+			return actor.Errorf(actor.Unconfirmed, "%v", err) // An earlier try of this change may have been stored.
+		}
+		return change(ws, now)
+	})
+}
+
 // inside returns the grant of an access token. That gets handed on, and may never expire. As a token for the
 // actor, it could put off the timeout, and once the sandbox was gone, make a new actor of any template.
 func inside(g token.Grant, id actor.ID) token.Grant {
@@ -142,12 +156,8 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 			return err
 		}
 	}
-	now, err := s.now(r.Context())
-	if err != nil {
-		return err
-	}
 	status, ours := http.StatusOK, s.Tokens.Mint(inside(g, ws.ID))
-	ws, err = s.change(r.Context(), ws, func(ws *registry.Workspace) error {
+	ws, err = s.changeTimeout(r.Context(), ws, func(ws *registry.Workspace, now registry.Moment) error {
 		if isPaused(*ws) {
 			status = http.StatusCreated
 		}
@@ -175,11 +185,7 @@ func (s *Server) setTimeout(w http.ResponseWriter, r *http.Request, g token.Gran
 	if err != nil {
 		return err
 	}
-	now, err := s.now(r.Context())
-	if err != nil {
-		return err
-	}
-	_, err = s.change(r.Context(), ws, func(ws *registry.Workspace) error {
+	_, err = s.changeTimeout(r.Context(), ws, func(ws *registry.Workspace, now registry.Moment) error {
 		if isPaused(*ws) {
 			return actor.Errorf(actor.Conflict, "the sandbox is paused, so it has no timeout: connect to it first")
 		}
