@@ -143,3 +143,24 @@ func TestACutAtAnyMomentRestores(t *testing.T) {
 	g.do("rest")
 	g.do("verify", 1)
 }
+
+// A cut can find a network namespace half made or half destroyed. One that has ended leaves nothing in later checkpoints.
+func TestNetworkNamespacesComeAndGo(t *testing.T) {
+	g := newRig(t).boot()
+	var sizes []int
+	for range 4 {
+		g.do("namespaces")
+		for range max(1, *cycles/4) {
+			time.Sleep(mathrand.N(20 * time.Millisecond))
+			g.save()
+			g = g.cycle()
+		}
+		made := g.number("namespaces-end")
+		sizes = append(sizes, len(g.save().kernel))
+		t.Logf("after %d namespaces, the kernel's state has %d bytes", made, sizes[len(sizes)-1])
+	}
+	// The guest's own threads and mappings vary by a few per cent. Each namespace that was kept would add more than that.
+	if sizes[3] > sizes[1]*130/100 {
+		t.Errorf("the kernel's state grows: %d bytes", sizes)
+	}
+}

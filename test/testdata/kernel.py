@@ -380,6 +380,40 @@ def story_ip_fragments():
     time.sleep(31)
 
 
+def story_firewall():
+    """A policy of DROP, as `iptables-legacy -P INPUT DROP` sets it. The structures are those of <linux/netfilter_ipv4/ip_tables.h>."""
+    enter_user_namespace()
+    enter_network_namespace()
+    control = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)
+    get_info, get_entries, set_replace = 64, 65, 64
+
+    def get(option, request):
+        buffer = ctypes.create_string_buffer(request, len(request))
+        checked(libc.getsockopt(control.fileno(), socket.IPPROTO_IP, option, buffer, ctypes.byref(ctypes.c_int(len(request)))))
+        return buffer.raw
+
+    def set_input_policy(verdict):
+        name, valid_hooks, hooks, count, size = struct.unpack("32sI40sII", get(get_info, struct.pack("84s", b"filter")))
+        rules = bytearray(get(get_entries, struct.pack("32sI4x", name, size) + bytes(size))[40:])
+        verdict_of_first_rule = 144
+        struct.pack_into("i", rules, verdict_of_first_rule, verdict)
+        counters = ctypes.create_string_buffer(16 * count)
+        header = struct.pack("32sIII40sIP", name, valid_hooks, count, size, hooks, count, ctypes.addressof(counters))
+        control.setsockopt(socket.IPPROTO_IP, set_replace, header + rules)
+
+    udp = socket.socket(type=socket.SOCK_DGRAM)
+    udp.bind(("127.0.0.1", 0))
+    drop, accept = -1, -2
+    set_input_policy(drop)
+    for _ in range(2):
+        yield
+        udp.sendto(b"dropped", udp.getsockname())
+    set_input_policy(accept)
+    yield
+    udp.sendto(b"accepted", udp.getsockname())
+    equal(udp.recv(9), b"accepted")
+
+
 def story_cpuid_loop():
     """Processes that run nothing but CPUID, which the sentry emulates, can be stopped for a save."""
     code = mmap.mmap(-1, 4096, prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
