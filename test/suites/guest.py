@@ -18,18 +18,29 @@ STRESSOR_LIMIT = 90
 REPORT = "/var/tmp/report.xml"
 OUTPUT = "/var/tmp/output"
 
+# These also run in bubblewrap, with every kind of namespace. Some of the stressors need the privileges that they have only there.
+BUBBLEWRAP = "bwrap --unshare-all --cap-add ALL --bind / / --dev /dev --proc /proc".split()
+BUBBLEWRAP_MODULES = "asyncio ftplib httpservers selectors socket socketserver ssl subprocess".split()
+BUBBLEWRAP_STRESSORS = """bind-mount clone epoll icmp-flood mq msg netdev ping-sock procfs ptrace pty ramfs rawpkt rawsock rawudp
+    sem-sysv shm-sysv sock sockabuse sockdiag sockfd sockmany tmpfs tun udp udp-flood unshare""".split()
+
 result = None
 
 
 def list_jobs():
     modules = subprocess.check_output([sys.executable, "-m", "test", "--list-tests"], text=True).split()
     stressors = subprocess.check_output(["stress-ng", "--stressors"], text=True).split()
-    return [f"cpython/{m}" for m in modules] + [f"stress-ng/{s}" for s in stressors]
+    jobs = [f"cpython/{m}" for m in modules] + [f"stress-ng/{s}" for s in stressors]
+    jobs += [f"bwrap/cpython/test_{m}" for m in BUBBLEWRAP_MODULES]
+    return jobs + [f"bwrap/stress-ng/{s}" for s in BUBBLEWRAP_STRESSORS]
 
 
 def command_of(job):
     """Returns a job's command, and its time limit in seconds."""
     suite, name = job.split("/", 1)
+    if suite == "bwrap":
+        command, limit = command_of(name)
+        return BUBBLEWRAP + command, limit
     if suite == "cpython":
         return [sys.executable, "-m", "test", "--verbose3", "--junit-xml", REPORT, name], CPYTHON_LIMIT
     if suite == "stress-ng":
