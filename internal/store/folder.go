@@ -23,7 +23,7 @@ import (
 // A pack is written under tmp/, and gets its name only once it is synced.
 type Folder struct {
 	dir string
-	// ballastDropped is set while the file named ballast is missing. See Ballast.
+	// ballastDropped is set while the file named torpor-ballast is missing. See Ballast.
 	ballastDropped atomic.Bool
 }
 

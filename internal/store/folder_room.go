@@ -44,7 +44,7 @@ func (f *Folder) full() error {
 	return &actor.StoreError{Cause: actor.StoreFull, Err: err}
 }
 
-func (f *Folder) ballastPath() string { return filepath.Join(f.dir, "ballast") }
+func (f *Folder) ballastPath() string { return filepath.Join(f.dir, "torpor-ballast") }
 
 // takeBallast allocates the ballast if there is room. The folder works without it.
 func (f *Folder) takeBallast() {
