@@ -165,6 +165,7 @@ func (w *Writer) newOutput() *output {
 }
 
 func (w *Writer) writeSnapshot(ctx context.Context) (snapshot, error) {
+	began := time.Now()
 	out := w.newOutput()
 	s, err := out.writeSnapshot(ctx)
 	w.Stats.Bytes.Add(int64(out.stored))
@@ -173,6 +174,9 @@ func (w *Writer) writeSnapshot(ctx context.Context) (snapshot, error) {
 		return s, fmt.Errorf("write a snapshot of the registry: %w", err)
 	}
 	w.Stats.Snapshots.Add(1)
+	if len(out.header.Parts) > 0 { // small ones are too frequent to log
+		w.Log.Info("put a snapshot of the registry in the store", "bytes", s.size, "seconds", time.Since(began).Seconds())
+	}
 	return s, nil
 }
 

@@ -2,6 +2,8 @@ package main
 
 import (
 	"bufio"
+	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"math"
@@ -22,6 +24,7 @@ type reading struct {
 	etcd           map[int]map[string]float64
 	loopback       procfs.NetDevLine
 	logged         int64
+	catalog        map[string]float64 // the nodes' metrics, summed
 }
 
 type usage struct {
@@ -35,6 +38,7 @@ func (f *fleet) measure() reading {
 	for i, m := range f.members {
 		r.etcd[m.Process.Pid] = scrape(i)
 	}
+	r.catalog = f.scrapeNodes()
 	own, _ := procfs.Self()
 	devices, _ := own.NetDev()
 	r.loopback = devices["lo"]
@@ -66,12 +70,33 @@ func scrape(member int) map[string]float64 {
 		return sums
 	}
 	defer resp.Body.Close()
-	for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
+	addMetrics(sums, resp.Body)
+	return sums
+}
+
+// scrapeNodes returns the sums of the nodes' metrics. It leaves a large fleet alone, since so many scrapes would show in its readings.
+func (f *fleet) scrapeNodes() map[string]float64 {
+	const most = 20
+	sums := map[string]float64{}
+	if len(f.routers) > most {
+		return sums
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	for _, router := range f.routers {
+		if resp, err := router.Do(ctx, http.MethodGet, "/metrics", nil, nil); err == nil {
+			addMetrics(sums, bytes.NewReader(resp.Body))
+		}
+	}
+	return sums
+}
+
+func addMetrics(sums map[string]float64, text io.Reader) {
+	for lines := bufio.NewScanner(text); lines.Scan(); {
 		line := lines.Text()
 		value, _ := strconv.ParseFloat(line[strings.LastIndex(line, " ")+1:], 64)
 		sums[line[:strings.IndexAny(line+" ", "{ ")]] += value
 	}
-	return sums
 }
 
 var logMessage = regexp.MustCompile(`msg="([^"]{0,50})`)
@@ -111,6 +136,14 @@ func (r reading) since(before reading) string {
 		float64(r.loopback.TxBytes-before.loopback.TxBytes)/1e3/seconds/n, float64(r.loopback.TxPackets-before.loopback.TxPackets)/seconds/n)
 	text += fmt.Sprintf("  registry: %.0f calls/s, %.0f writes/s, %.2f cores (most %.2f), %.0f MiB, file %.0f MiB, sync %.1f ms\n",
 		calls/seconds, writes/seconds, registry.cpu, busiestMember.cpu, busiestMember.memory, size/(1<<20), 1e3*syncing/math.Max(syncs, 1))
+	if len(r.catalog) > 0 && len(r.nodes) == len(before.nodes) {
+		counted := func(name string) float64 {
+			metric := "torpor_catalog_" + name + "_total"
+			return r.catalog[metric] - before.catalog[metric]
+		}
+		text += fmt.Sprintf("  catalog: %.1f segments/s, %.1f kB/s, %.0f snapshots, %.0f takeovers\n",
+			counted("segments")/seconds, counted("stored_bytes")/1e3/seconds, counted("snapshots"), counted("takeovers"))
+	}
 
 	events := map[string]int{}
 	log, _ := io.ReadAll(io.NewSectionReader(r.f.log, before.logged, r.logged-before.logged))
