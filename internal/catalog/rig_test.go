@@ -122,7 +122,12 @@ type node struct {
 
 // start starts a writer whose parts and logs are tiny, so that a short test meets many of them.
 func (r *rig) start(name string) *node {
+	return r.startWith(name, func(store.Object, bool) error { return nil })
+}
+
+func (r *rig) startWith(name string, fault func(o store.Object, done bool) error) *node {
 	n := &node{store: &faultyStore{Scanner: r.Store.(store.Scanner)}, done: make(chan struct{})}
+	n.store.setFault(fault)
 	n.Writer = &Writer{Catalog: Catalog{Store: n.store, Key: r.Key}, Registry: r.server.Connect(r), Node: name,
 		Log: slog.New(slog.DiscardHandler), partBytes: 700, leastLogBytes: 40 * segmentCost}
 	Must(r, n.Begin(r.ctx))

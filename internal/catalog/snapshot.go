@@ -16,6 +16,7 @@ const objectsAtOnce = 16
 // snapshot describes one that is in the store.
 type snapshot struct {
 	number   uint64 // of its object. It needs no object of a lower number
+	began    int64  // the revision of that number's claim; set only by writeSnapshot
 	revision int64
 	size     int // with its parts
 }
@@ -54,7 +55,7 @@ func (o *output) writeSnapshot(ctx context.Context) (snapshot, error) {
 	if err := o.finish(ctx, kindSnapshot, first.Number, 0, last.Revision); err != nil {
 		return snapshot{}, err
 	}
-	return snapshot{number: numberOf(o.generation, first.Number), revision: last.Revision, size: o.stored}, nil
+	return snapshot{number: numberOf(o.generation, first.Number), began: first.Revision, revision: last.Revision, size: o.stored}, nil
 }
 
 // discardParts gives back the room of a snapshot that has failed, perhaps for lack of room. prune deletes any part that this misses.

@@ -32,7 +32,7 @@ type term struct {
 
 	mark     registry.Mark
 	changes  changeSet // since mark.Logged, up to the latest claim
-	unlogged bool      // mark.Logged is the end of a snapshot that no segment has followed yet
+	unlogged bool      // no segment has followed this term's snapshot yet
 	failing  bool      // the last put failed
 }
 
@@ -55,7 +55,8 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 		t.reportTrouble(ctx, state.Revision, err)
 		return err
 	}
-	t.mark = registry.Mark{Reached: s.revision, Logged: s.revision}
+	// The log goes on from where the snapshot began. Another writer's snapshot may have a higher number, and yet have ended sooner.
+	t.mark = registry.Mark{Reached: s.began, Logged: s.began}
 	t.changes = changeSet{}
 	t.unlogged = true
 	state, err = t.Registry.CatalogState(ctx)

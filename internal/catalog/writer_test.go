@@ -232,6 +232,25 @@ func TestAWriterStartsAgainIfTheHistoryIsGone(t *testing.T) {
 	r.isCurrent()
 }
 
+func TestTheLogGoesOnFromASnapshotThatOvertookTheFirst(t *testing.T) {
+	r := newRig(t)
+	for i := range 10 {
+		r.create(actor.ID(fmt.Sprint("a", i)))
+	}
+	// While the writer puts the first part of its first snapshot, a writer that it had replaced puts a whole one.
+	overtake := sync.OnceFunc(func() {
+		_, err := (&output{Catalog: r.Catalog, reg: r.reg, generation: 1, partBytes: partBytes}).writeSnapshot(r.ctx)
+		Must(t, err)
+		r.change("between the ends of the two")
+	})
+	r.startWith("node", func(store.Object, bool) error {
+		overtake()
+		return nil
+	})
+	r.await()
+	r.isCurrent()
+}
+
 func TestTheRegistryKeepsTheHistoryThatTheCatalogLacks(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)

@@ -56,10 +56,10 @@ func (t *markTracker) noteKey(kv *mvccpb.KeyValue, revision int64) {
 func (t *markTracker) noteState(s CatalogState) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if s.Revision < t.revision {
+	t.noteLocked(s.Generation != 0, s.Reached, s.Revision)
+	if s.Reached < t.reached { // an answer that was overtaken, whose trouble is over
 		return
 	}
-	t.noteLocked(s.Generation != 0, s.Reached, s.Revision)
 	if t.trouble == "" {
 		t.troubleSince = time.Now()
 	}

@@ -71,7 +71,9 @@ func (r *Registry) Rebuild(ctx context.Context, from Source) (Contents, error) {
 	}
 
 	// The change of identity keeps a late copy of a deletion from the keys that are loaded next.
-	err := r.become(ctx, rebuilding+rand.Text(), put(clusterKey, []byte(from.Cluster)), put(generationKey, []byte(be64(from.Generation))))
+	// The mark of zero has the members keep the history that Save needs.
+	err := r.become(ctx, rebuilding+rand.Text(),
+		put(clusterKey, []byte(from.Cluster)), put(generationKey, []byte(be64(from.Generation))), put(markKey, Mark{}.encode()))
 	if err != nil {
 		return Contents{}, err
 	}

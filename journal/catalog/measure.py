@@ -2,6 +2,7 @@
 """Measures what the catalog costs. It needs root, and `make build rootfs`. Run it from the top of the repository.
 
     measure.py latency OLD_TORPOR NEW_TORPOR    times the same calls on both programs, in turn
+    measure.py takeover TORPOR                  times a creation right after the writer is frozen
     measure.py rebuild TORPOR ACTORS            times a snapshot and a rebuild of so many records
 """
 import contextlib
@@ -14,6 +15,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.request
 
 
 class Cluster:
@@ -80,6 +82,23 @@ def latency(old, new):
                 print(f"{nodes} nodes, {name}: before {cells[0]}; after {cells[1]} ms; load {os.getloadavg()[0]:.0f}", flush=True)
 
 
+def takeover(program):
+    def writes(p):
+        request = urllib.request.Request(p["router"] + "/metrics", headers={"Authorization": "Bearer " + c.info["token"]})
+        return b"\ntorpor_catalog_writer 1" in urllib.request.urlopen(request).read()
+
+    with contextlib.closing(Cluster(program, 3)) as c:
+        times = []
+        for turn in range(20):
+            time.sleep(1.3)
+            writer = next(p for p in c.role("node") if writes(p))
+            c.info["routers"][0] = next(p["router"] for p in c.role("node") if p is not writer)
+            os.kill(writer["pid"], signal.SIGSTOP)
+            times.append(round(c.call("PUT", f"/v1/actors/a{turn}", {"template": "probe"})))
+            os.kill(writer["pid"], signal.SIGCONT)
+        print("milliseconds:", sorted(times), f"load {os.getloadavg()[0]:.0f}")
+
+
 def anonymous_mib(pid):
     return next(int(line.split()[1]) >> 10 for line in open(f"/proc/{pid}/status") if line.startswith("RssAnon"))
 
@@ -111,4 +130,4 @@ def rebuild(program, actors):
             m.wait()
 
 
-{"latency": latency, "rebuild": rebuild}[sys.argv[1]](*sys.argv[2:])
+{"latency": latency, "takeover": takeover, "rebuild": rebuild}[sys.argv[1]](*sys.argv[2:])
