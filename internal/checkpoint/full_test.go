@@ -50,9 +50,12 @@ func TestLargeSavesThatFoundTheStoreFullAreRetriedOneAtATime(t *testing.T) {
 	if _, err := second.Cut().Save(t.Context(), r.fence); !errors.Is(err, errStoreFull) || putsOfSecond.Load() > 0 {
 		t.Errorf("the second did not wait for its turn: %v", err)
 	}
-	r.save(small)
+	_, err := small.Cut().Save(t.Context(), r.fence)
+	r.must(err)
 
 	close(proceed)
 	r.must(<-saved)
-	r.expect(r.open(actor.UID{2}, r.sleep(second)).Memory, 0, want)
+	last, err := second.Cut().Save(t.Context(), r.fence)
+	r.must(err)
+	r.expect(r.open(actor.UID{2}, last.Root).Memory, 0, want)
 }
