@@ -1,19 +1,35 @@
-# `make test-cgroup2` makes the attacks of test/attack on Debian's kernel, under systemd, with only cgroup v2.
-# That machine is emulated, and slow. So by default it makes those that lean on cgroups, with their sleeps
-# and wakes, which took 11 minutes on a busy machine. RUN=. makes them all: see journal/hogs.md.
-.PHONY: test-cgroup2 vm-tools
+# `make test-cgroup2` runs the demo, all the attacks of test/attack and one fault scenario on Debian's kernel,
+# under systemd, with only cgroup v2. Each gets an emulated machine of its own, so `make -j3` runs
+# them side by side. journal/cgroup2.md says how long they take.
+.PHONY: test-cgroup2 cgroup2-demo cgroup2-attacks cgroup2-faults vm-tools
 
-test-cgroup2: RUN = TestMemoryHogs/(anonymous|tmpfs|pipes)|TestDiskAndProcessorHogs/(forks|spin)|TestASmallMachine/(forks|anonymous)
-test-cgroup2: build vm-tools build/vm/vmlinuz
+VM := $(CURDIR)/test/vm/run.sh $(CURDIR)/build/vm
+ATTACKS ?= .
+SCENARIO ?= kill
+
+test-cgroup2: cgroup2-demo cgroup2-attacks cgroup2-faults
+
+cgroup2-demo: build rootfs vm-tools build/vm/vmlinuz
+	$(VM) examples/demo.sh
+
+cgroup2-attacks: build vm-tools build/vm/vmlinuz
 	go test -c -o build/vm/attack.test ./test/attack
 	go build -o build/vm/guest ./test/attack/testdata/guest
-	cd test/attack && ../vm/run.sh $(CURDIR)/build/vm $(CURDIR)/build/vm/attack.test -guest $(CURDIR)/build/vm/guest \
-		-test.v -test.timeout=100m -test.parallel=1 -test.run='$(RUN)'
+	cd test/attack && $(VM) $(CURDIR)/build/vm/attack.test -guest $(CURDIR)/build/vm/guest \
+		-test.v -test.timeout=100m -test.parallel=1 -test.run='$(ATTACKS)'
+
+# A scenario sends requests at a fixed rate, and holds the cluster to deadlines of a second or so. No emulator is
+# fast enough for that, so this machine's clocks are slowed to match. The test itself is the one of `make test`.
+# It keeps 2.3 real processors busy, and an emulated one does a twentieth of the work of a real one or less.
+cgroup2-faults: build vm-tools build/vm/vmlinuz
+	go test -c -o build/vm/faults.test ./test/faults
+	cd test/faults && PROCESSORS=8 SLOW_CLOCK=20 $(VM) $(CURDIR)/build/vm/faults.test -test.v -test.run='TestScenarios/^$(SCENARIO)$$'
 
 vm-tools:
 	@$(call need,qemu-system-x86_64,qemu-system-x86)
 	@$(call need,/bin/busybox,busybox-static)
 	@$(call need,depmod,kmod)
+	@$(call need,faketime,faketime)
 	@$(call need,/lib/systemd/systemd,systemd)
 
 build/vm/vmlinuz: test/vm/kernel.sh | vm-tools
