@@ -10,9 +10,10 @@ import (
 //
 // The sentry enforces the limit, by killing the guest's largest process (patch 0070 in third_party/gvisor). It counts
 // the pages that are in RAM and those that are still in the store, and not the host's cache of the guest's files.
+// It also kills when its own heap, which has the buffers of pipes and sockets, is about to outgrow the cgroup (patch 0072).
 //
 // The node does not trust the sentry to. It ends the whole sandbox at the ceiling, which is somewhat higher: here,
-// in the pager at a save, and through the cgroup, which alone sees the sentry's own heap.
+// in the pager at a save, and through the cgroup.
 
 const (
 	// watchEvery is how often a running guest's memory is measured.
@@ -31,13 +32,16 @@ const (
 // ceilingFor leaves room for what a guest can touch before its sentry has stopped it. journal/out-of-memory.md has the measurements.
 func ceilingFor(limit int64) int64 { return limit + limit/8 + 128<<20 }
 
-// limitCgroupLocked also leaves room for what the sentry needs for each task.
+// hostMemoryLocked returns the cgroup's limit, which also leaves room for what the sentry needs for each task.
 //
 // Preconditions: s.mu is held.
-func (s *Sandbox) limitCgroupLocked() error {
+func (s *Sandbox) hostMemoryLocked() int64 {
 	const perTask = 256 << 10
-	return s.group.LimitMemory(s.ceiling.Load() + int64(s.maxTasks)*perTask)
+	return s.ceiling.Load() + int64(s.maxTasks)*perTask
 }
+
+// memoryArgs is the argument of the sentry's SetMemory.
+type memoryArgs struct{ Memory, HostMemory int64 }
 
 // SetMemory changes the guest's limit. Zero is no limit. A guest that is over the new
 // one loses its largest process when it next runs. The ceiling falls only at the next wake.
@@ -51,12 +55,12 @@ func (s *Sandbox) SetMemory(bytes int64) error {
 	if ceiling := ceilingFor(bytes); ceiling > s.ceiling.Load() {
 		s.ceiling.Store(ceiling)
 		s.pager.SetLimit(ceiling)
-		if err := s.limitCgroupLocked(); err != nil {
+		if err := s.group.LimitMemory(s.hostMemoryLocked()); err != nil {
 			return fmt.Errorf("raise the sandbox's memory: %w", err)
 		}
 	}
 	s.limit.Store(bytes)
-	return s.callLocked("SetMemory", bytes)
+	return s.callLocked("SetMemory", memoryArgs{bytes, s.hostMemoryLocked()})
 }
 
 // killLargestProcess returns when the process's memory is free. It fails if that is pid 1, or if the guest is frozen.

@@ -38,7 +38,7 @@ func (g *guest) wantKills(want int) {
 
 func TestAChildThatLeaksIsKilled(t *testing.T) {
 	t.Parallel()
-	for _, way := range []string{"slow", "touch", "threads", "sparse", "shared", "populate", "read", "memfd"} {
+	for _, way := range []string{"slow", "touch", "threads", "sparse", "shared", "populate", "read", "random", "copy", "memfd", "pipes", "sockets"} {
 		t.Run(way, func(t *testing.T) {
 			g := newCrampedRig(t).boot()
 			g.do("heap", 16, 1)
@@ -103,6 +103,21 @@ func TestALeakAcrossSleepsIsKilledAtTheLimit(t *testing.T) {
 		t.Errorf("the checkpoint has %d MiB", size/mib)
 	}
 	g.wantKills(1)
+}
+
+// A save needs several times the sentry's heap, and must find room for that at every size.
+func TestALeakOfBuffersDoesNotCrashASave(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"pipes", "sockets"} {
+		t.Run(way, func(t *testing.T) {
+			g := newCrampedRig(t).boot()
+			g.do("heap", 60, 1)
+			for g.do("leak", "child", way, 8) != killed {
+				g.save()
+			}
+			g.cycle().do("verify", 1)
+		})
+	}
 }
 
 func TestTheVictimIsTheLargestProcess(t *testing.T) {
@@ -215,7 +230,7 @@ func TestTheNodeEnforcesTheCeiling(t *testing.T) {
 	grow := func(size int) *guest {
 		g := r.boot()
 		g.mu.Lock()
-		err := g.callLocked("SetMemory", unlimitedMemory)
+		err := g.callLocked("SetMemory", memoryArgs{Memory: unlimitedMemory})
 		g.mu.Unlock()
 		check(t, err)
 		g.try("grow", size)

@@ -109,7 +109,8 @@ type guestArgs struct {
 	Memory       int64
 	Cores, Tasks int
 
-	Restored int64 // the bytes of memory in the checkpoint
+	HostMemory int64 // the limit of the cgroup
+	Restored   int64 // the bytes of memory in the checkpoint
 
 	Command, Env []string
 	Workdir      string
@@ -171,6 +172,7 @@ func (s *Sandbox) start(o Options, args guestArgs) error {
 	s.maxTasks = args.Tasks
 	s.limit.Store(args.Memory)
 	s.ceiling.Store(ceilingFor(args.Memory))
+	args.HostMemory = s.hostMemoryLocked()
 
 	var err error
 	if o.Build == "" {
@@ -237,7 +239,7 @@ func (s *Sandbox) restoreLocked(o Options, args guestArgs) error {
 // readyLocked sets the host's limits, and waits for the volume. It returns the files that Boot and Restore begin with.
 func (s *Sandbox) readyLocked(o Options, args guestArgs) ([]*os.File, error) {
 	// The host's limits only back up the guest's, so they leave room for the sandbox's own needs.
-	if err := s.limitCgroupLocked(); err != nil {
+	if err := s.group.LimitMemory(s.hostMemoryLocked()); err != nil {
 		return nil, err
 	}
 	if err := s.group.LimitThreads(min(1024+args.Tasks*(args.Cores+4), s.maxThreads)); err != nil {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,6 +29,13 @@ func inThreads(size int, work func(size int)) {
 		all.Go(func() { work(size / leakThreads) })
 	}
 	all.Wait()
+}
+
+// fillBuffers leaves so many bytes unread in new pipes or sockets.
+func fillBuffers(size int, open func() [2]int) {
+	for data := make([]byte, 64<<10); size > 0; {
+		size -= must(unix.Write(open()[1], data))
+	}
 }
 
 // ways take so many bytes of memory, and keep them.
@@ -61,6 +69,26 @@ var ways = map[string]func(size int){
 		if n := must(unix.Read(must(unix.Open("/dev/zero", 0, 0)), mmap(size))); n != size {
 			panic(fmt.Sprint("read only ", n))
 		}
+	},
+	"random": func(size int) {
+		for rest := mmap(size); len(rest) > 0; {
+			rest = rest[must(unix.Getrandom(rest, 0)):]
+		}
+	},
+	"copy": func(size int) {
+		memory := mmap(size)
+		local := []unix.Iovec{{Base: &memory[0], Len: uint64(size / 2)}}
+		remote := []unix.RemoteIovec{{Base: uintptr(unsafe.Pointer(&memory[size/2])), Len: size / 2}}
+		must(unix.ProcessVMReadv(os.Getpid(), local, remote, 0))
+	},
+	"pipes": func(size int) {
+		fillBuffers(size, func() (ends [2]int) {
+			check(unix.Pipe2(ends[:], unix.O_NONBLOCK))
+			return ends
+		})
+	},
+	"sockets": func(size int) {
+		fillBuffers(size, func() [2]int { return must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0)) })
 	},
 	"memfd": func(size int) {
 		fd, data := must(unix.MemfdCreate("leak", 0)), make([]byte, 1<<20)
