@@ -1,25 +1,32 @@
 # `make test-cgroup2` runs the demo, all the attacks of test/attack and one fault scenario on Debian's kernel,
-# under systemd, with only cgroup v2. Each gets an emulated machine of its own, so `make -j3` runs
-# them side by side. journal/cgroup2.md says how long they take.
-.PHONY: test-cgroup2 cgroup2-demo cgroup2-attacks cgroup2-faults vm-tools
+# under systemd, with only cgroup v2. They take four emulated machines, which `make -j4` runs
+# side by side. journal/cgroup2.md says how long they take.
+.PHONY: test-cgroup2 cgroup2-demo cgroup2-hogs cgroup2-other-attacks cgroup2-faults vm-attack vm-tools
 
 VM := $(CURDIR)/test/vm/run.sh $(CURDIR)/build/vm
-ATTACKS ?= .
 SCENARIO ?= kill
 
-test-cgroup2: cgroup2-demo cgroup2-attacks cgroup2-faults
+test-cgroup2: cgroup2-demo cgroup2-hogs cgroup2-other-attacks cgroup2-faults
 
 cgroup2-demo: build rootfs vm-tools build/vm/vmlinuz
 	$(VM) examples/demo.sh
 
-cgroup2-attacks: build vm-tools build/vm/vmlinuz
+# An emulated save can take half a minute. By the true clock the next is due a second later, and the attack would never end.
+ATTACK = cd test/attack && SLOW_CLOCK=10 $(VM) $(CURDIR)/build/vm/attack.test -guest $(CURDIR)/build/vm/guest \
+	-test.v -test.timeout=100m -test.parallel=1
+
+cgroup2-hogs: vm-attack
+	$(ATTACK) -test.run='Hogs'
+
+cgroup2-other-attacks: vm-attack
+	$(ATTACK) -test.skip='Hogs'
+
+vm-attack: build vm-tools build/vm/vmlinuz
 	go test -c -o build/vm/attack.test ./test/attack
 	go build -o build/vm/guest ./test/attack/testdata/guest
-	cd test/attack && $(VM) $(CURDIR)/build/vm/attack.test -guest $(CURDIR)/build/vm/guest \
-		-test.v -test.timeout=100m -test.parallel=1 -test.run='$(ATTACKS)'
 
 # A scenario sends requests at a fixed rate, and holds the cluster to deadlines of a second or so. No emulator is
-# fast enough for that, so this machine's clocks are slowed to match. The test itself is the one of `make test`.
+# fast enough for that, so this machine's clocks are slowed further. The test itself is the one of `make test`.
 # It keeps 2.3 real processors busy, and an emulated one does a twentieth of the work of a real one or less.
 cgroup2-faults: build vm-tools build/vm/vmlinuz
 	go test -c -o build/vm/faults.test ./test/faults
