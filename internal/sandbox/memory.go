@@ -10,7 +10,7 @@ import (
 //
 // The sentry enforces the limit, by killing the guest's largest process (patch 0070 in third_party/gvisor). It counts
 // the pages that are in RAM and those that are still in the store, and not the host's cache of the guest's files.
-// It also kills when its own heap, which has the buffers of pipes and sockets, is about to outgrow the cgroup (patch 0072).
+// It also kills when its own heap, which has the buffers of pipes and sockets, is about to be too large to save (patch 0072).
 //
 // The node does not trust the sentry to. It ends the whole sandbox at the ceiling, which is somewhat higher: here,
 // in the pager at a save, and through the cgroup.
@@ -32,12 +32,21 @@ const (
 // ceilingFor leaves room for what a guest can touch before its sentry has stopped it. journal/out-of-memory.md has the measurements.
 func ceilingFor(limit int64) int64 { return limit + limit/8 + 128<<20 }
 
-// hostMemoryLocked returns the cgroup's limit, which also leaves room for what the sentry needs for each task.
+// hostMemoryLocked returns what the whole sandbox may hold, which includes what the sentry needs for each task.
 //
 // Preconditions: s.mu is held.
 func (s *Sandbox) hostMemoryLocked() int64 {
 	const perTask = 256 << 10
 	return s.ceiling.Load() + int64(s.maxTasks)*perTask
+}
+
+// limitCgroupLocked leaves room for a burst, because the host's kernel kills at once. A guest that fills pages which it
+// mapped earlier is found out only by a timer. On a machine with a load of three to each processor, eight of its own got 190 MiB that way.
+//
+// Preconditions: s.mu is held.
+func (s *Sandbox) limitCgroupLocked() error {
+	const perCore = 64 << 20
+	return s.group.LimitMemory(s.hostMemoryLocked() + int64(s.cores)*perCore)
 }
 
 // memoryArgs is the argument of the sentry's SetMemory.
@@ -55,7 +64,7 @@ func (s *Sandbox) SetMemory(bytes int64) error {
 	if ceiling := ceilingFor(bytes); ceiling > s.ceiling.Load() {
 		s.ceiling.Store(ceiling)
 		s.pager.SetLimit(ceiling)
-		if err := s.group.LimitMemory(s.hostMemoryLocked()); err != nil {
+		if err := s.limitCgroupLocked(); err != nil {
 			return fmt.Errorf("raise the sandbox's memory: %w", err)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 const killed = "signal: killed"
 
-// newCrampedRig leaves little between the guest's limit and its cgroup's.
+// newCrampedRig gives a guest little memory, and many processors to fill it with.
 func newCrampedRig(t *testing.T) *rig {
 	r := newRig(t)
 	r.spec.Memory, r.spec.CPUs = 128*mib, 8
@@ -181,7 +181,7 @@ func TestNothingIsKilledForMemoryThatCanBeFreed(t *testing.T) {
 		g.do("unmap")
 	}
 	g.do("heap", 100, 1)
-	if n := g.number("fill", 600, "cached"); n != 600 { // more than the cgroup allows
+	if n := g.number("fill", 1000, "cached"); n != 1000 { // more than the cgroup allows
 		t.Errorf("only %d MiB fitted on the volume", n)
 	}
 	if n := g.number("copy"); n != 2*100*mib {

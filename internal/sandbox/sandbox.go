@@ -42,6 +42,7 @@ type Sandbox struct {
 	mu          sync.Mutex // held during each call to the sentry
 	memoryFiles []*os.File // for a boot, and for a restore
 	maxTasks    int
+	cores       int
 	cpus        float64
 	tick        time.Duration // silenceTick, but for tests
 	diskStalled func() bool

@@ -109,7 +109,7 @@ type guestArgs struct {
 	Memory       int64
 	Cores, Tasks int
 
-	HostMemory int64 // the limit of the cgroup
+	HostMemory int64 // what the whole sandbox may hold
 	Restored   int64 // the bytes of memory in the checkpoint
 
 	Command, Env []string
@@ -170,6 +170,7 @@ func (s *Sandbox) start(o Options, args guestArgs) error {
 	s.tasks.Go(s.copyOutput)
 	s.cpus, s.diskStalled = o.Spec.CPUs, o.DiskStalled
 	s.maxTasks = args.Tasks
+	s.cores = args.Cores
 	s.limit.Store(args.Memory)
 	s.ceiling.Store(ceilingFor(args.Memory))
 	args.HostMemory = s.hostMemoryLocked()
@@ -239,7 +240,7 @@ func (s *Sandbox) restoreLocked(o Options, args guestArgs) error {
 // readyLocked sets the host's limits, and waits for the volume. It returns the files that Boot and Restore begin with.
 func (s *Sandbox) readyLocked(o Options, args guestArgs) ([]*os.File, error) {
 	// The host's limits only back up the guest's, so they leave room for the sandbox's own needs.
-	if err := s.group.LimitMemory(s.hostMemoryLocked()); err != nil {
+	if err := s.limitCgroupLocked(); err != nil {
 		return nil, err
 	}
 	if err := s.group.LimitThreads(min(1024+args.Tasks*(args.Cores+4), s.maxThreads)); err != nil {
