@@ -25,10 +25,7 @@ func TestACommandThatLeaksIsKilledAlone(t *testing.T) {
 		{"tail", `tail /dev/zero`},
 	}
 	for _, leak := range leaks {
-		out := b.sh(leak.script + ` 2>/dev/null; echo "status $?"`)
-		if !strings.HasSuffix(out, "status 137") {
-			t.Errorf("%s gave %q", leak.script, out)
-		}
+		equal(t, leak.script, b.sh(`exec 2>/dev/null; `+leak.script+`; echo $?`), "137")
 		logs := succeeds(t, "actor", "logs", b.Actor)
 		if last := logs[strings.LastIndex(logs, "\n")+1:]; !strings.Contains(last, "Out of memory") || !strings.Contains(last, leak.process) {
 			t.Errorf("after %s, the actor's output is %q", leak.script, logs)
