@@ -86,7 +86,32 @@ func (l *layout) assignSubnet(c *claims) error {
 // mark tells dir's bridge from that of a later cluster with the same subnet.
 func mark(dir string) string { return fmt.Sprintf("torpor-%x", sha256.Sum256([]byte(dir))) }
 
+// lockNetwork waits for any ip command that a killed run left at work on dir's network.
+// The descriptor is not closed on exec, so the ip commands that this run starts hold the lock too.
+func lockNetwork(dir string) (unlock func(), err error) {
+	fd, err := unix.Open(filepath.Join(dir, "network.lock"), unix.O_RDWR|unix.O_CREAT, 0o600)
+	if errors.Is(err, unix.ENOENT) { // The folder has been deleted, and its network must still be removed.
+		return func() {}, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("lock the network of %s: %w", dir, err)
+	}
+	if err := unix.Flock(fd, unix.LOCK_EX); err != nil {
+		unix.Close(fd)
+		return nil, fmt.Errorf("lock the network of %s: %w", dir, err)
+	}
+	return func() {
+		unix.Flock(fd, unix.LOCK_UN) // for any other child that has inherited it
+		unix.Close(fd)
+	}, nil
+}
+
 func (l layout) makeNetwork(dir string) error {
+	unlock, err := lockNetwork(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	s := l.Subnet
 	hostAddrs, err := net.InterfaceAddrs()
 	if err != nil {
@@ -133,6 +158,11 @@ func (l layout) removeNetwork(dir string) error {
 	if !s.IsValid() {
 		return nil
 	}
+	unlock, err := lockNetwork(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	if _, err := net.InterfaceByName(s.bridge()); err != nil {
 		return nil
 	}
