@@ -64,6 +64,17 @@ func throughAChangeOfSecret(t *testing.T, o cluster.Options, change func(r *rig)
 	for what, token := range oldTokens {
 		equal(t, "the status of "+what, statusWith(token), http.StatusUnauthorized)
 	}
+
+	// The store and the new secret are enough to find the key, and so the actor.
+	members := r.Info().Role(cluster.RoleRegistry)
+	check(t, r.Stop())
+	check(t, os.RemoveAll(filepath.Join(nodes[0].Dir, "registry")))
+	for _, member := range members {
+		check(t, os.RemoveAll(member.Dir))
+	}
+	check(t, r.launch())
+	a.connect()
+	a.noted("before")
 }
 
 func TestTheSecretOfTorporUpIsChangedThoughTheCommandIsKilled(t *testing.T) {
