@@ -57,4 +57,5 @@ with one that had run out. It now reads them at each try.
 
 - With one live node there is only one machine's monotonic clock. Its wall clock still cannot delete anything early.
 - A wrong wall clock can make a deletion late, by as much as it is wrong.
+- After a rebuild of the registry, a timeout only pauses its sandbox, because an extension may have been lost. That sandbox stays until it is killed or given a new timeout.
 - The clock cannot see that a client has no way to a node that serves.

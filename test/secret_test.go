@@ -78,6 +78,7 @@ func throughAChangeOfSecret(t *testing.T, o cluster.Options, change func(r *rig)
 }
 
 func TestTheSecretOfTorporUpIsChangedThoughTheCommandIsKilled(t *testing.T) {
+	t.Parallel()
 	for _, o := range []cluster.Options{{Nodes: 1}, {Nodes: 4, Netns: true}} {
 		t.Run(fmt.Sprint(o.Nodes, " nodes"), func(t *testing.T) {
 			throughAChangeOfSecret(t, o, func(r *rig) {
@@ -114,6 +115,7 @@ func TestTorporUpRefusesToStartInTheMiddleOfAChangeOfSecret(t *testing.T) {
 
 // This follows "Changing the secret" in docs/deploy.md, for a cluster and for a node that stands alone.
 func TestTheSecretOfADeploymentIsChanged(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{1, 3} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			throughAChangeOfSecret(t, cluster.Options{Nodes: nodes}, func(r *rig) {
