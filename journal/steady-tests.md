@@ -50,6 +50,7 @@ and twice ran out of time on 8 cores with a load of 50 or more.
 **Promise 5 was broken once more.** Of the fault scenarios, 295 of 295 passed on 8 cores, and 48 of 49 on 2. In `wiped-disk`, at a load near 30 on 2 cores,
 `unconfirmed` came 1.24 s after a wait, while the store was being repaired. That run had the door. We deleted its history by mistake, so the cause
 is not established. Eleven servers shared those cores; giving the nodes a higher priority than the others is the next thing to try.
+(They now go ahead of guests and other programs: see [starvation](starvation.md).)
 
 ## The stall of two first boots
 
@@ -59,3 +60,14 @@ nothing may be delivered before it is recorded. With the registry in RAM there w
 
 **That is not quite the stall that was seen.** There the two boots were frozen afterwards, not served, so they more likely waited for a read, and the freeze
 for them. It remains unexplained. A node now logs a guest that takes over 20 s to stop.
+
+## A fenced answer that was not counted
+
+`double-activation` failed once on a fresh, busy machine with "node-1 counted no fenced answer", and no broken promise. We guessed that the fault had come
+too late, after the guest's 3 s of work. But the node's log showed a race after the thaw. By then the answer's router has long given up, and a node reads an answer
+whose client has gone for only 1 s. That second also cut short the wait for the registry, so the answer was dropped before the node knew of its fence, and was not counted.
+The registry took 0.11 s on two swamped cores.
+
+We do not have that run's logs. But with the registry's members stopped for 1.5 s at the thaw, the scenario failed with just that message. The node now
+finds out whether it is fenced in any case, and the same experiment passes. The scenario is unchanged, and `TestAFencedAnswerIsCountedThoughItsClientHasGone` holds the race still.
+A fault that really came too late would fail the test with a second message too: "no call was at work when the node stopped".

@@ -198,6 +198,11 @@ func (x *exchange) interrupted(err error) error {
 	}
 	x.cancel(err)
 	<-x.finished
+	if errors.Is(err, errClientGone) {
+		// The gate may not have decided yet. That is how it goes after this node has been stopped for long: the router has
+		// left, and the registry is slow to reach. The answer must still count as fenced, if the incarnation is.
+		_ = x.inc.confirm(x.inc.ctx)
+	}
 	if cause := context.Cause(x.inc.ctx); cause != nil {
 		err = cause
 		if errors.Is(cause, actor.ErrFenced) {
