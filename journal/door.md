@@ -26,6 +26,7 @@ for actors that could get no worker, with a wait of 1 s. Three runs of 30 s each
 That is less load than before, and one scenario on a 2-core VM [has been late since](steady-tests.md#what-still-fails).
 
 In the table's runs the node gets about 1% of the machine. No design keeps a deadline without running, so promise 5 still needs some CPU time.
+(The node now gets it: see [starvation](starvation.md).)
 
 ## Options
 

@@ -134,12 +134,12 @@ func (a *actor) send(path string) *net.TCPConn {
 	return a.sendBody(path, nil)
 }
 
-func (a *actor) sendBody(path string, body []byte) *net.TCPConn {
+func (a *actor) sendBody(path string, body []byte, header ...string) *net.TCPConn {
 	a.t.Helper()
 	c := a.router()
 	req, err := http.NewRequest(http.MethodPost, c.URL+"/v1/actors/"+a.id+path, bytes.NewReader(body))
 	check(a.t, err)
-	req.Header = headers("Authorization: Bearer " + c.Token)
+	req.Header = headers(append(header, "Authorization: Bearer "+c.Token)...)
 	conn, err := net.Dial("tcp", req.Host)
 	check(a.t, err)
 	a.t.Cleanup(func() { conn.Close() })

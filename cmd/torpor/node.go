@@ -47,6 +47,9 @@ SIGINT or SIGTERM drains it, with 30 s for the requests in progress, and stops i
 		if err := daemon.Check(role.bin); err != nil {
 			return err
 		}
+		if role.clusterDir == "" {
+			defer prioritize(role.dir, role.log)()
+		}
 		if len(place.join) == 0 && cfg.Store == "" {
 			cfg.Store = filepath.Join(role.dir, "store")
 		}

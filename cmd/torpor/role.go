@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
@@ -76,11 +77,23 @@ func (r *role) begin() (err error) {
 		return err
 	}
 	if r.clusterDir != "" {
+		prioritize(r.clusterDir, r.log) // in case this is a restart. `torpor up` removes the group
 		if err := cluster.Announce(r.clusterDir, r.name, os.Getpid()); err != nil {
 			r.log.Warn("cannot put this pid in cluster.json", "error", err) // the lock still tells `torpor up`
 		}
 	}
 	return nil
+}
+
+// prioritize has this process run ahead of guests and neighbours. It shares that with the others that name the same folder.
+// A server can do without it, so a failure is only logged.
+func prioritize(dir string, log *slog.Logger) (undo func()) {
+	undo, err := cgroup.Prioritize(dir)
+	if err != nil {
+		log.Warn("cannot get priority for processor time, so refusals may be late when the machine is swamped", "error", err)
+		return func() {}
+	}
+	return undo
 }
 
 // place says how a node or a store server finds the cluster, and is found by it.

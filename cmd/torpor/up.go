@@ -104,6 +104,9 @@ that you leave out then keeps its last value.`,
 				stop()
 			}()
 		}
+		if cfg.Check() == nil { // or else Up says what is wrong
+			defer prioritize(cfg.Dir, cfg.Log)()
+		}
 		return cluster.Up(ctx, cfg)
 	}
 	return cmd

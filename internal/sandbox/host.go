@@ -167,8 +167,8 @@ func makeGroup(dir string) (cgroup.Group, error) {
 	return g, nil
 }
 
-// weightBeside makes all the sandboxes together count for as much as the node, when processors are scarce.
-// With less, guests would crawl. With more, they would keep the node from its deadlines and their own page faults.
+// weightBeside makes all the sandboxes together count for as much as one other busy program, when processors are scarce.
+// The node itself counts for far more: see cgroup.Prioritize.
 func weightBeside(own cgroup.Group) (threads int) {
 	if own.BySession() {
 		return 1

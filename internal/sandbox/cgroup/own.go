@@ -17,7 +17,7 @@ const leaf = "torpor-host"
 
 var controllers = []string{"memory", "cpu", "pids"}
 
-// Own returns the group that this process runs in.
+// Own returns the group that this process was started in, even if Delegate or Prioritize has moved it further down.
 func Own() (Group, error) {
 	g, err := locate(read("/proc/self", "cgroup"), read("/proc/self", "mountinfo"))
 	if err != nil {
@@ -71,7 +71,7 @@ func folder(cgroups, mounts, controller string) string {
 			}
 			if controller == "" && what[0] == "cgroup2" || what[0] == "cgroup" && lists(what[2]) {
 				if rel, err := filepath.Rel(where[3], own[2]); err == nil && filepath.IsLocal(rel) {
-					return filepath.Join(where[4], rel)
+					return beforePrioritize(filepath.Join(where[4], rel))
 				}
 			}
 		}

@@ -1,0 +1,108 @@
+package test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
+)
+
+// Promise 5, while a neighbour that weighs as much as 100 threads spins on the node's only processor.
+//
+// Lateness is measured in the neighbour's processor time, which cannot run faster than the wall clock. So the test
+// asks no more than the promise does, and time that the machine gives to other tests is not held against the node.
+// To those tests, the node and its neighbour together weigh as much as one thread.
+func TestRefusalsAreInTimeOnASwampedProcessor(t *testing.T) {
+	const requests, wait = 400, time.Second
+	t.Parallel()
+	r, machine := cagedRig(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
+	r.actor(t, probe).call("/hold?header=Torpor-Keep-Awake:1h") // so that the only worker stays taken
+	var waiting []*actor
+	for range requests {
+		waiting = append(waiting, r.actor(t, probe))
+	}
+	neighbour := startNeighbour(t, machine)
+	confineToOneProcessor(t, r.Info().Role(cluster.RoleNode)[0].PID, neighbour.PID)
+
+	var conns []*net.TCPConn
+	for _, a := range waiting {
+		conns = append(conns, a.sendBody("/http/", nil, "Torpor-Wait: "+wait.String()))
+	}
+	time.Sleep(wait)
+	whenDue := processorTime(t, neighbour)
+	var worst time.Duration
+	for i, conn := range conns {
+		reply := waiting[i].receive(conn)
+		if reply.Header.Get("Retry-After") == "" {
+			t.Fatalf("got %v, want a refusal", reply)
+		}
+		late := processorTime(t, neighbour) - whenDue
+		worst = max(worst, late-sinceLastReceived(t, conn)) // this test may have been slow to read it
+	}
+	t.Logf("the neighbour ran for %v while a refusal was overdue", worst)
+	if worst > time.Second {
+		t.Errorf("a refusal came at least %v after its wait", worst)
+	}
+}
+
+func startNeighbour(t *testing.T, machine cgroup.Group) procfs.Proc {
+	group := machine.Child("neighbour")
+	check(t, group.Make())
+	check(t, group.Weigh(100))
+	cmd := exec.CommandContext(t.Context(), "sh", "-c", "while [ -e /proc/$PPID ]; do :; done")
+	check(t, cmd.Start())
+	t.Cleanup(func() { _ = cmd.Wait() }) // it is killed when the test ends
+	check(t, os.WriteFile(filepath.Join(group.CPU, "cgroup.procs"), fmt.Append(nil, cmd.Process.Pid), 0))
+	neighbour, err := procfs.NewProc(cmd.Process.Pid)
+	check(t, err)
+	return neighbour
+}
+
+// confineToOneProcessor moves every thread of some processes to the last processor that this test may use.
+func confineToOneProcessor(t *testing.T, pids ...int) {
+	var allowed, one unix.CPUSet
+	check(t, unix.SchedGetaffinity(0, &allowed))
+	for cpu, left := 0, allowed.Count(); left > 0; cpu++ {
+		if allowed.IsSet(cpu) {
+			one.Zero()
+			one.Set(cpu)
+			left--
+		}
+	}
+	for _, pid := range pids {
+		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		check(t, err)
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			if err := unix.SchedSetaffinity(id, &one); err != unix.ESRCH { // a thread may end
+				check(t, err)
+			}
+		}
+	}
+}
+
+func processorTime(t *testing.T, p procfs.Proc) time.Duration {
+	stat, err := p.Stat()
+	check(t, err)
+	return time.Duration(stat.CPUTime() * float64(time.Second))
+}
+
+// sinceLastReceived asks the kernel how long ago a connection's newest bytes arrived.
+func sinceLastReceived(t *testing.T, conn *net.TCPConn) time.Duration {
+	raw, err := conn.SyscallConn()
+	check(t, err)
+	var info *unix.TCPInfo
+	check(t, raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) }))
+	check(t, err)
+	return time.Duration(info.Last_data_recv) * time.Millisecond
+}
