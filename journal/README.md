@@ -31,9 +31,9 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [catalog](catalog.md): a copy of the registry in the store, and why not a backup, a marker for each actor or a log for each node
 - [crashing-guests](crashing-guests.md): half an answer, and a guest that exits at every wake
 - [timers](timers.md): keeping them in step with a guest that may roll back
-- [door](door.md): when a request arrived, and why the router was late
+- [door](door.md): when a request arrived, and why the router was late; and [starvation](starvation.md): refusing in time on a swamped machine
 - [tokens](tokens.md): signed tokens, and how soon a revocation holds; [front-door](front-door.md): TLS, hostile clients, and a client that retries
-- [steady-tests](steady-tests.md): hunting for tests that fail by chance
+- [steady-tests](steady-tests.md): hunting for tests that fail by chance; and [planted-bugs](planted-bugs.md): hunting for tests that pass by chance
 - [model](model.md), [verify](verify.md), [one-machine-cluster](one-machine-cluster.md): how they are checked
 
 **Operation**

@@ -74,3 +74,15 @@ func TestBounds(t *testing.T) {
 		t.Errorf("past MaxLetters: %v", err)
 	}
 }
+
+func TestALetterNeedsTheOneThatItFollows(t *testing.T) {
+	var b Box[string]
+	first := &Letter[string]{Router: 1, Counter: 1}
+	second := &Letter[string]{Router: 1, Counter: 2, After: 1}
+	if err := b.Put(second); err != ErrOutOfOrder {
+		t.Errorf("without the first, the second got %v", err)
+	}
+	if b.Put(first) != nil || b.Put(second) != nil {
+		t.Error("in order, they were refused")
+	}
+}

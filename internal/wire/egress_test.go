@@ -93,6 +93,8 @@ func TestAFenceStopsOpenConnections(t *testing.T) {
 			_, err = io.ReadFull(witness, make([]byte, 5))
 			must(t, err)
 
+			deadline := time.Now().Add(time.Minute) // without a reset, the reads below would never end
+			must(t, errors.Join(witness.SetDeadline(deadline), c.SetDeadline(deadline)))
 			fenced.Store(true)
 			w.Open(alwaysOpen) // the next incarnation's gate must not serve this connection
 			switch late {

@@ -1,0 +1,56 @@
+# Planted bugs
+
+2027-01-05. Status: built.
+
+A review planted bugs in the node and the store, and the tests let three through.
+Now each step that a promise rests on has a bug of its own in [test/planted](../test/planted/README.md), and a test that catches it.
+`make test` checks that every bug still applies, and `make test-planted` that every one is caught.
+
+    make test-planted
+
+## The problem
+
+The three were: later chunks of a stream pass a failed confirm; a replay skips the confirm; the folder store never syncs a pack.
+
+**The first two hid behind other defences.** A node usually hears of its fence in several ways at once, and the router also drops the answers of
+an incarnation that it knows to be over. So the fault scenarios meet the one moment at which only the confirm stands in the way by luck, or never.
+`TestNothingOfAFencedIncarnationGetsOut` makes that moment: it moves the fence in the registry, and tells no node and no router.
+
+**The third hid behind ext4.** `TestFolderSurvivesPowerCut` really cuts a disk's power. But the store writes a pack out in any case, to drop it from the page cache,
+and the sync of the pack's folder then commits all of ext4's journal. So on ext4 the missing sync loses nothing, and POSIX promises no such thing.
+`TestFolderSyncsAPackAndThenItsName` puts the store on a FUSE file system that notes each write, sync and rename.
+
+## The form of a bug
+
+| option | verdict |
+|---|---|
+| A patch for each bug | Not built. It breaks when a file moves, or a line nearby changes |
+| A switch in the product for each bug | Not built. It puts a hundred ways to break a promise into the program that users run |
+| A tool that mutates every line | Not tried. Most mutants touch no promise, and each costs a run of the tests |
+| **A piece of code and what replaces it, found token by token anywhere in the tree** | Chosen. It names no file or package |
+
+To follow renames, a bug's code may also match with other names. At first that was allowed anywhere, if two thirds of the names stayed.
+Within the hour, repair's `len(kept) < replica.Copies` was rewritten, and its bug silently moved to another comparison of the same shape. The cheap check passed, and
+only the full run showed it. So renamed code is now sought only in the function that the bug names.
+
+## What else got through
+
+We named for each bug the existing test that seemed likeliest to catch it, or wrote one where we saw none. These then passed with the bug:
+
+| bug | why it got through | now caught by |
+|---|---|---|
+| Confirm ignores the fence | The holder changed too | `TestAnEarlierIncarnationOnTheSameNodeIsNotConfirmed` |
+| A commit drops ids that were spent during its upload | The test counted requests, and not ids | `TestAnIDThatWasSpentDuringAnUploadStaysSpent` |
+| Repair does not check a copy | The server's own checksum finds the rot that the test made | `TestRepairReplacesACopyThatItsServerTakesForSound` |
+| A mailbox takes a request without the one before it | Its test had no such case | `TestALetterNeedsTheOneThatItFollows` |
+| A deletion does not wait for the catalog | The catalog was quicker than the answer | `TestADeletionWaitsForTheCatalog` |
+| An outbound write skips the confirm | The test hung, which in `make test` hides every later result of its package | the same test, with a deadline |
+
+Two of our own new tests could not fail, and their bugs showed it. The FUSE watcher saw no write, because the library calls `Writev` and not `Write`.
+And a late attempt was stopped by its router's order before the fence had a say.
+
+## Limits
+
+- A bug shows that one mistake in a step is caught, and not that all are.
+- Nothing is planted in gVisor, etcd or SeaweedFS. Each patch to gVisor [names its own test](../third_party/gvisor/README.md).
+- A test that something does *not* happen waits half a second for it. On a very slow machine such a test can miss its bug, but it cannot fail wrongly.
