@@ -15,6 +15,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [egress](egress.md): wildcards, the cluster's own addresses and CDNs; and [hogs](hogs.md): what gave way under attack, and cgroup v2
 - [e2b](e2b.md): serving a client that has no request ids, and when its sandbox may sleep; and [e2b-speed](e2b-speed.md): twenty creates at once
 - [service-clock](service-clock.md): why neither a wrong clock nor an outage deletes a sandbox
+- [reboot](reboot.md): keeping the files and giving up the memory, old sandbox builds, and an actor's own limits
 - [intact](intact.md): real programs through hundreds of sleeps
 - [processor-models](processor-models.md): waking on another make of processor
 

@@ -80,6 +80,30 @@ func TestLimitsAreGivenAtCreationAndInherited(t *testing.T) {
 		refused(http.StatusBadRequest, "bad_request")
 }
 
+func TestAnActorsDiskGrowsUnderItsProcesses(t *testing.T) {
+	t.Parallel()
+	r := one.get(t)
+	const fill = "fallocate -l 700M /big; status=$?; rm /big; exit $status"
+	a := r.actor(t, cramped)
+	a.run(leaveFilesOpen)
+	boot := a.call("/log").seen().Boot
+	equal(t, "the status of a write that is too large", a.shell(fill).Exit, 1)
+	a.patch(fmt.Sprintf(`{"disk": %d}`, 20<<30)).ok()
+	for range 2 {
+		a.run(fill)
+		equal(t, "the size of a deleted file that is open", a.run("cat $(cat /work/path-of-gone) | wc -c"), fmt.Sprint(64<<20))
+		a.pause(client.DropAll)
+	}
+	equal(t, "the guest's boot", a.call("/log").seen().Boot, boot)
+	mentions(t, a.patch(fmt.Sprintf(`{"disk": %d}`, 10<<30)).refused(http.StatusBadRequest, "bad_request").Err(), "only grow")
+
+	b := r.handle(t, newName("actor"))
+	_, err := r.torpor(t, "actor", "create", b.id, "--template", r.template(t, cramped), "--disk", "2GiB")
+	check(t, err)
+	defer b.delete()
+	b.run(fill)
+}
+
 func TestAnActorsShareOfTheProcessorsChangesAtOnce(t *testing.T) {
 	t.Parallel()
 	a := one.get(t).actor(t, probe)

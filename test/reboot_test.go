@@ -1,8 +1,10 @@
 package test
 
 import (
+	"encoding/hex"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -128,6 +130,8 @@ os.link("deleted", "twin")
 os.unlink("deleted")
 os.write(keep("gone", os.O_RDWR), os.urandom(64 << 20))
 os.unlink("gone")
+with open("path-of-gone", "w") as f:
+    f.write(f"/proc/{os.getpid()}/fd/{held[-1]}")
 os.mkdir("ready")
 time.sleep(3600)
 END
@@ -230,4 +234,36 @@ func TestANodeIsKilledAtEachStepOfAReboot(t *testing.T) {
 			a.remembers("", "saved")
 		}
 	}
+}
+
+func TestARebootNeedsNoDamagedMemory(t *testing.T) {
+	t.Parallel()
+	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 1, Args: rarely})
+	a := r.actor(t, probe)
+	// These bytes are in the memory of a child and in no file, and they are stored as they are, since they do not compress.
+	a.run(`python3 -c '
+import os, time
+secret = os.urandom(1 << 20)
+print(secret[500000:500064].hex(), flush=True)
+while True:
+    sum(secret)
+    time.sleep(0.05)' >/hex 2>&1 & until test -s /hex; do sleep 0.1; done`)
+	sample, err := hex.DecodeString(a.run("cat /hex"))
+	check(t, err)
+	a.pause(client.DropAll)
+	sealed := slices.Concat(r.sealedForms(t, sample[:32]), r.sealedForms(t, sample[32:])) // one half may span two pages
+	if len(sealed) == 0 {
+		t.Fatal("the bytes are not in the store")
+	}
+	for _, good := range sealed {
+		r.replaceInStore(t, good, make([]byte, len(good)))
+	}
+
+	refusal := a.call("/log?sleep=60", "Torpor-Wait: 5s")
+	mentions(t, refusal.Err(), "damaged", "reboot")
+	a.reboot()
+	a.pause(client.DropAll)
+	a.remembers("", "sh sh")
+	_, err = torpor(t, nil, "store", "check", "--dir", r.Dir())
+	check(t, err)
 }

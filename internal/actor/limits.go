@@ -52,6 +52,9 @@ func (r Record) Spec(t Template) Spec {
 	return spec
 }
 
+// minGrowth is twice what a file system may fall short of its disk, so that a change is never too small to have an effect.
+const minGrowth = 32 << 20
+
 // LimitChange is a request to set some of an actor's limits.
 type LimitChange struct {
 	To       Limits
@@ -68,8 +71,8 @@ func (c LimitChange) Apply(own Limits) (Limits, error) {
 			return own, err
 		}
 	}
-	if c.To.Disk != 0 && c.To.Disk != now.Disk {
-		return own, Errorf(BadRequest, "an actor's disk cannot be resized, and this one has %d bytes", now.Disk)
+	if c.To.Disk != 0 && c.To.Disk != now.Disk && c.To.Disk < now.Disk+minGrowth {
+		return own, Errorf(BadRequest, "a disk can only grow, and by at least %d MiB. This one has %d bytes", minGrowth>>20, now.Disk)
 	}
 	return own.With(c.To), nil
 }

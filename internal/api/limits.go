@@ -8,6 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/guest"
 	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/router"
 )
 
 // limitsJSON is an actor's limits in a request, where any may be left out, or in an answer.
@@ -70,6 +71,7 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	var growsDisk bool
 	err = s.bounded(func(_ http.ResponseWriter, r *http.Request) error {
 		rec, err := s.record(r)
 		if err != nil {
@@ -77,6 +79,7 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 		}
 		t, err := s.Registry.TemplateOf(r.Context(), rec)
 		req.UID, req.Limits = rec.UID, limitChange(r, t, to)
+		growsDisk = to.Disk > rec.Spec(t).Disk
 		return err
 	})(w, r)
 	if err != nil {
@@ -84,6 +87,12 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 	}
 	if err := s.Router.Do(r.Context(), req, func(peer.Event) error { return nil }); err != nil {
 		return err
+	}
+	if growsDisk { // it grows at the next wake
+		pause := &router.Request{ID: req.ID, UID: req.UID, Kind: peer.Pause, Arrived: req.Arrived, Wait: req.Wait}
+		if err := s.Router.Do(r.Context(), pause, func(peer.Event) error { return nil }); err != nil {
+			return actor.Errorf(actor.Unconfirmed, "the limits are set, but the disk grows only after the actor has slept (%v): pause it", err)
+		}
 	}
 	return s.bounded(func(w http.ResponseWriter, r *http.Request) error {
 		if err := s.Registry.AwaitRecorded(r.Context(), 0); err != nil {

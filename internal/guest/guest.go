@@ -124,7 +124,11 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	stop := context.AfterFunc(ctx, image.Close)
 	reads := new(progress)
 	mount := sync.OnceValue(func() (err error) {
-		if g.volume, err = rt.Volumes.Attach(timedDisk{image.Disk, rt.Metrics, reads}, spec.Disk); err == nil {
+		disk := timedDisk{image.Disk, rt.Metrics, reads}
+		if err := rt.growDisk(ctx, disk, spec.Disk, printed); err != nil {
+			return err
+		}
+		if g.volume, err = rt.Volumes.Attach(disk, spec.Disk); err == nil {
 			g.volume.OnFailure(g.failIO)
 		}
 		return err

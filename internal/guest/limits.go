@@ -1,12 +1,20 @@
 package guest
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/volume"
 	"github.com/torpor-dev/torpor/internal/wire"
 )
+
+// growTimeout leaves a third of the 30 s that the node gives a start for the rest of it.
+const growTimeout = 20 * time.Second
 
 // CheckLimits refuses limits that cannot work. It passes over those that are not set.
 func CheckLimits(l actor.Limits) error {
@@ -43,5 +51,19 @@ func (g *guest) SetLimits(to actor.Limits) error {
 		}
 	}
 	g.limits = to
+	return nil
+}
+
+// growDisk makes the file system as large as the actor's limit. If it cannot, the actor wakes
+// with the size that it had, since a limit must not lock anyone out of their files. The next start tries again.
+func (rt *Runtime) growDisk(ctx context.Context, disk volume.Device, size int64, printed io.Writer) error {
+	ctx, cancel := context.WithTimeout(ctx, growTimeout)
+	defer cancel()
+	err := rt.Volumes.Grow(ctx, disk, size)
+	if !errors.Is(err, volume.ErrNotGrown) {
+		return err
+	}
+	rt.Log.Error("an actor keeps a smaller disk than its limit", "error", err)
+	fmt.Fprintf(printed, "torpor: the disk could not be grown to %d MiB, and keeps its size for now. The node's log says why\n", size>>20)
 	return nil
 }

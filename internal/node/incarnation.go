@@ -210,6 +210,10 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 	if r.guest != nil && r.clean != rec.Head.Root {
 		r.discard() // the actor has run elsewhere since
 	}
+	if r.disk != rec.Limits.Disk {
+		r.discard() // a disk grows only while it is not mounted
+		r.disk = rec.Limits.Disk
+	}
 	starting, cancel := context.WithTimeout(n.ctx, startTimeout)
 	defer cancel()
 	t, err := n.cfg.Registry.TemplateOf(starting, rec)

@@ -80,6 +80,7 @@ type Guest interface {
 	Freeze() error
 	Thaw() error
 	// SetLimits puts limits in force at once, in a running or a frozen guest. It does nothing if they are the same as before.
+	// A larger disk takes a new Start.
 	SetLimits(actor.Limits) error
 	// Halt ends the processes for good, and keeps the files. It does not wait, and it ends a Freeze or a Cut that is in
 	// progress. The guest then counts as frozen and not as crashed, and its cuts hold no memory.

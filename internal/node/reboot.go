@@ -34,7 +34,6 @@ type reboot struct{ pause }
 // serveReboot runs in the attempt's goroutine.
 func (n *Node) serveReboot(l *letter) error {
 	rb := &reboot{pause{letter: l, done: make(chan struct{})}}
-	rb.overran.Store(true) // until the upload begins, there is no progress to show
 	r, err := n.acceptReboot(rb)
 	if err != nil {
 		return err
@@ -64,11 +63,13 @@ func (n *Node) acceptReboot(rb *reboot) (*resident, error) {
 		r.starting.cancel()
 	}
 	if inc := r.shown; inc != nil && inc.lease.Fence == rb.Fence() {
+		rb.overran.Store(true) // so that the router waits while the guest is stopped, which shows no progress
 		time.AfterFunc(stuckAfter, func() {
 			n.mu.Lock()
 			defer n.mu.Unlock()
 			if r.shown == inc {
 				inc.guest.Halt()
+				rb.overran.Store(false)
 			}
 		})
 	}
@@ -118,7 +119,7 @@ func (r *resident) stepReboot(v view) bool {
 	case rb.Fence() > inc.rec.Fence:
 		r.fail(actor.ErrFenced)
 	case inc.halted:
-		rb.overran.Store(inc.save == nil && inc.failure == nil)
+		rb.overran.Store(false) // from here on, only the save's progress keeps the router waiting
 		return false
 	case v.open > 0 && !v.Reached(rb.queued.Add(rebootGrace)):
 		return false

@@ -58,6 +58,7 @@ type resident struct {
 	guest   Guest
 	frozen  bool
 	clean   actor.Root
+	disk    int64 // the actor's own limit on it when guest started
 	inc     *incarnation
 	fence   actor.Fence // the highest that this node has seen
 	pause   *pause

@@ -204,3 +204,34 @@ func TestARequestIsRefusedOnlyIfNoNodeHasTheBuild(t *testing.T) {
 		t.Errorf("the refusal changed the record from %+v to %+v", before, after)
 	}
 }
+
+// awayStore is a runtime that cannot open a checkpoint for a reboot until it is told to.
+type awayStore struct {
+	node.Runtime
+	back chan struct{}
+}
+
+func (rt awayStore) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+	<-rt.back
+	return rt.Runtime.StartHalted(ctx, rec, t)
+}
+
+func TestARebootThatWaitsForTheStoreClaimsNoProgress(t *testing.T) {
+	back := make(chan struct{})
+	defer close(back)
+	g := newRig(t, 1, 1, func(cfg *node.Config) { cfg.Runtime = awayStore{cfg.Runtime, back} })
+	var reports atomic.Int64
+	meddle := func(ctx context.Context, n peer.Node, a *peer.Attempt, emit func(peer.Event) error) error {
+		return n.Serve(ctx, a, func(e peer.Event) error {
+			reports.Add(1)
+			return emit(e)
+		})
+	}
+	g.meddle.Store(&meddle)
+	brief := reboot(g.create("a"), "r")
+	brief.Wait = time.Second
+	g.wantError(g.do(0, brief), actor.Unconfirmed)
+	if n := reports.Load(); n > 1 {
+		t.Errorf("the node reported progress %d times, and so kept the client past its wait", n)
+	}
+}

@@ -62,7 +62,7 @@ func (v *Volume) fill(ctx context.Context, tar io.Reader) error {
 }
 
 func (h *Host) format(ctx context.Context, dev Device, size int64) error {
-	mke2fs, err := findMke2fs()
+	mke2fs, err := findTool("mke2fs")
 	if err != nil {
 		return err
 	}
@@ -97,12 +97,12 @@ func (h *Host) format(ctx context.Context, dev Device, size int64) error {
 	return v.blame(v.loop.Sync())
 }
 
-// findMke2fs also looks in /sbin, which a service's PATH may lack.
-func findMke2fs() (string, error) {
-	for _, name := range []string{"mke2fs", "/sbin/mke2fs"} {
-		if path, err := exec.LookPath(name); err == nil {
+// findTool finds one of ext4's tools. It also looks in /sbin, which a service's PATH may lack.
+func findTool(name string) (string, error) {
+	for _, place := range []string{name, "/sbin/" + name} {
+		if path, err := exec.LookPath(place); err == nil {
 			return path, nil
 		}
 	}
-	return "", errors.New("mke2fs is missing: run `apt-get install e2fsprogs`")
+	return "", fmt.Errorf("%s is missing: run `apt-get install e2fsprogs`", name)
 }

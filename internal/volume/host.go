@@ -59,7 +59,7 @@ func CheckExt4() error {
 
 // CheckMke2fs is a part of Check.
 func CheckMke2fs() error {
-	_, err := findMke2fs()
+	_, err := findTool("mke2fs")
 	return err
 }
 

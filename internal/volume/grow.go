@@ -1,0 +1,117 @@
+package volume
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os/exec"
+	"slices"
+	"sync"
+)
+
+// slack is how far a file system may fall short of its device. ext4's tools leave out a last group
+// of blocks that is too short for its own inode table, which has at most 8 MiB.
+const slack = 16 << 20
+
+// ErrNotGrown means that Grow failed, and left the device as it was.
+var ErrNotGrown = errors.New("the disk could not be grown")
+
+// Grow makes the file system on dev fill size bytes, unless it does already. Files keep their inode numbers,
+// so a sandbox that was saved with them open can be restored. The kernel cannot do this to a mounted
+// file system of ours, because that has sparse_super2.
+//
+// The tools work on a draft, which reaches dev only once e2fsck has found it sound.
+//
+// Preconditions: dev is not attached.
+func (h *Host) Grow(ctx context.Context, dev Device, size int64) error {
+	head := make([]byte, blockSize)
+	if err := dev.ReadAt(head, 0); err != nil {
+		return err
+	}
+	if blocks := int64(binary.LittleEndian.Uint32(head[offBlockCount:])); blocks*blockSize > size-slack {
+		return nil
+	}
+	d := &draft{under: dev, blocks: map[int64][]byte{}}
+	if err := h.resize(ctx, d, size); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotGrown, err)
+	}
+	for off, block := range d.blocks {
+		if err := dev.WriteAt(block, off); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *Host) resize(ctx context.Context, dev Device, size int64) error {
+	v := h.newVolume(dev, size)
+	defer v.Close()
+	if err := v.bind(v.guard); err != nil {
+		return v.blame(err)
+	}
+	for _, args := range [][]string{
+		{"e2fsck", "-p", "-E", "journal_only"}, // every checkpoint is of a mounted file system, which resize2fs refuses
+		{"resize2fs", "-f"},
+		{"e2fsck", "-f", "-n"},
+	} {
+		program, err := findTool(args[0])
+		if err != nil {
+			return err
+		}
+		cmd := exec.CommandContext(ctx, program, append(slices.Clone(args[1:]), "/dev/fd/3")...)
+		// Without the first, resize2fs writes zeros over every new inode table.
+		cmd.Env = []string{"RESIZE2FS_FORCE_LAZY_ITABLE_INIT=1", "E2FSCK_CONFIG=/dev/null"}
+		cmd.ExtraFiles = append(cmd.ExtraFiles, v.loop)
+		if out, err := cmd.CombinedOutput(); err != nil {
+			return v.blame(fmt.Errorf("%s: %w: %.1000s", args[0], errors.Join(err, ctx.Err()), bytes.TrimSpace(out)))
+		}
+	}
+	return v.blame(v.loop.Sync())
+}
+
+// draft is a Device that keeps its changes to another in RAM.
+type draft struct {
+	under Device
+
+	mu     sync.Mutex
+	blocks map[int64][]byte // by offset
+}
+
+var zeroBlock = make([]byte, blockSize)
+
+func (d *draft) ReadAt(p []byte, off int64) error {
+	if err := d.under.ReadAt(p, off); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i := int64(0); i < int64(len(p)); i += blockSize {
+		copy(p[i:], d.blocks[off+i])
+	}
+	return nil
+}
+
+func (d *draft) WriteAt(p []byte, off int64) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for block := range slices.Chunk(p, blockSize) {
+		if bytes.Equal(block, zeroBlock) {
+			d.blocks[off] = zeroBlock
+		} else {
+			d.blocks[off] = bytes.Clone(block)
+		}
+		off += blockSize
+	}
+	return nil
+}
+
+func (d *draft) Discard(off, n int64) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for end := off + n; off < end; off += blockSize {
+		d.blocks[off] = zeroBlock
+	}
+	return nil
+}

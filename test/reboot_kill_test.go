@@ -1,0 +1,178 @@
+package test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+var rebootKills = flag.Int("reboot-kills", 3, "how many times a node dies among reboots")
+
+// rebooter is one client of one actor. It works, reboots the actor and changes its limits, through any failure,
+// and checks each answer against all that it has been told.
+type rebooter struct {
+	*family // for insist
+	id      string
+
+	filed      []string // what the file had at the last answer
+	safe       int      // so many of those are in a complete checkpoint
+	doubtful   []string // sent since, and never answered
+	last       seen
+	rollbacks  uint64
+	checkpoint uint64
+	rebooted   bool            // since the last answer
+	dead       map[string]bool // the boots that a reboot has ended
+	memory     int64
+}
+
+func (c *rebooter) work() {
+	for {
+		note := newName("n")
+		r, _ := c.insist(http.MethodPost, client.ActorPath(c.id, note), nil, "Idempotency-Key: "+note)
+		if slices.Contains([]string{"interrupted", "rolled_back", "already_ran"}, r.Header.Get("Torpor-Error")) {
+			c.doubtful = append(c.doubtful, note)
+			continue
+		}
+		var now seen
+		r.ok().decode(&now)
+		c.judge(note, now, r.rollbacks())
+		return
+	}
+}
+
+func (c *rebooter) judge(note string, now seen, rollbacks uint64) {
+	fail := func(what string) {
+		c.t.Fatalf("%s: %s.\nThe client knew %+v\nand with %d rollbacks it got %+v", c.id, what, *c, rollbacks, now)
+	}
+	crashed := rollbacks > c.rollbacks
+	if rollbacks < c.rollbacks {
+		fail("the count of rollbacks fell")
+	}
+	least := len(c.filed)
+	if crashed {
+		least = c.safe
+	}
+	optional := slices.Concat(c.filed[least:], c.doubtful)
+	optional = slices.DeleteFunc(optional, func(n string) bool { return !slices.Contains(now.Filed, n) })
+	if !slices.Equal(now.Filed, slices.Concat(c.filed[:least], optional, []string{note})) {
+		fail("its file has lost a note, or has one twice")
+	}
+	if len(now.Notes) > len(now.Filed) || !slices.Equal(now.Notes, now.Filed[len(now.Filed)-len(now.Notes):]) {
+		fail("its memory and its file are of different moments")
+	}
+	if c.dead[now.Boot] {
+		fail("memory from before a reboot came back")
+	}
+	if c.last.Boot != "" && now.Boot != c.last.Boot && !crashed && !c.rebooted {
+		fail("it lost its memory silently")
+	}
+	c.filed, c.doubtful, c.last = now.Filed, nil, now
+	c.rollbacks, c.rebooted = rollbacks, false
+}
+
+func (c *rebooter) reboot() {
+	r, repeated := c.insist(http.MethodPost, "/v1/actors/"+c.id+"/reboot", nil, "Idempotency-Key: "+newName("reboot"))
+	if r.ok().rollbacks() <= c.rollbacks || r.checkpoint() <= c.checkpoint {
+		c.t.Fatalf("%s: a reboot answered %v with %d rollbacks, and the client knew %+v", c.id, r, r.rollbacks(), *c)
+	}
+	// If the count rose by more than one, a crash came too, and the next answer shows what that lost.
+	if r.rollbacks() == c.rollbacks+1 {
+		c.safe, c.rollbacks = len(c.filed), r.rollbacks()
+	}
+	c.checkpoint, c.rebooted = r.checkpoint(), true
+	c.dead[c.last.Boot] = true
+	c.forks.Add(1)
+	if repeated {
+		c.doubts.Add(1)
+	}
+}
+
+func (c *rebooter) step() {
+	c.work()
+	path := "/v1/actors/" + c.id
+	switch dice := rand.N(10); {
+	case dice < 4:
+		c.reboot()
+	case dice < 6:
+		r, _ := c.insist(http.MethodPost, path+"/pause?drop=true", nil)
+		if r.ok().rollbacks() == c.rollbacks {
+			c.safe = len(c.filed)
+		}
+	case dice < 8:
+		c.memory = (512 + rand.Int64N(512)) << 20
+		r, _ := c.insist(http.MethodPatch, path, client.Limits{Memory: c.memory})
+		r.ok()
+	case c.memory != 0:
+		var status client.Actor
+		r, _ := c.insist(http.MethodGet, path, nil)
+		r.ok().decode(&status)
+		equal(c.t, "the limit on the memory of "+c.id, status.Memory, c.memory)
+	}
+}
+
+func TestRebootsWhileNodesDie(t *testing.T) {
+	t.Parallel()
+	r := ownRig(t, cluster.Options{Nodes: 3, Workers: 2, Args: []string{"--hurry", "--checkpoint-every", "1s", "--node-memory", "1GiB"}})
+	template := r.template(t, probe)
+
+	var reboots, repeated atomic.Int64
+	var clients []*rebooter
+	var load sync.WaitGroup
+	working, stop := context.WithCancel(t.Context())
+	defer load.Wait()
+	defer stop()
+	for range 8 { // more than there are workers
+		a := r.actorOf(t, template)
+		c := &rebooter{family: &family{t: t, routers: a.routers, forks: &reboots, doubts: &repeated}, id: a.id, dead: map[string]bool{}}
+		clients = append(clients, c)
+		load.Go(func() {
+			defer stop() // also if it fails
+			for working.Err() == nil {
+				c.step()
+			}
+		})
+	}
+
+	// Each node is killed at a random moment, and its successor dies at a step of a save, many of which are reboots.
+	nodes := r.Info().Role(cluster.RoleNode)
+	for i := 0; i < *rebootKills && working.Err() == nil; i++ {
+		node, step := nodes[rand.N(len(nodes))].Name, []string{"commit", "packs", "cut"}[i%3]
+		ctx, cancel := context.WithTimeout(working, patience)
+		defer cancel()
+		for enough := reboots.Load() + 8; reboots.Load() < enough; time.Sleep(50 * time.Millisecond) {
+			check(t, ctx.Err())
+		}
+		err := r.Restart(node, fmt.Sprintf("TORPOR_CRASH_AT=%s:%d", step, 1+rand.N(4)))
+		if err != nil && !strings.Contains(err.Error(), "ended at once") {
+			t.Fatal(err)
+		}
+		check(t, r.Wait(ctx, node))
+		check(t, r.Restart(node))
+		check(t, r.Ready(ctx, node))
+	}
+	stop()
+	load.Wait()
+	if t.Failed() {
+		return
+	}
+
+	for _, c := range clients {
+		reply, _ := c.insist(http.MethodPost, "/v1/actors/"+c.id+"/pause?drop=true", nil)
+		reply.ok()
+		c.work()
+	}
+	_, err := torpor(t, nil, "store", "check", "--dir", r.Dir())
+	check(t, err)
+	t.Logf("%d reboots, of which %d had to be sent again", reboots.Load(), repeated.Load())
+}
