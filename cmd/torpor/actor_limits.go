@@ -48,5 +48,6 @@ func writeLimits(w io.Writer, a client.Actor) {
 	if len(a.AllowEgress) > 0 {
 		reach = strings.Join(a.AllowEgress, ", ")
 	}
-	fmt.Fprintf(w, "It may use %v of memory, %v of disk and %v cpus, and may reach %s\n", (*size)(&a.Memory), (*size)(&a.Disk), a.CPUs, reach)
+	fmt.Fprintf(w, "It may use %v of memory, %v of disk and %v cpus, and may reach %s\n",
+		(*size)(&a.Memory), (*size)(&a.Disk), a.CPUs, reach)
 }

@@ -77,7 +77,11 @@ func buildRows(ctx context.Context, c *client.Client) (rows []buildRow, _ error)
 }
 
 func buildActorsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "actors BUILD", Short: "List the actors whose memory needs a build. `old` stands for every old one", Args: takes(1)}
+	cmd := &cobra.Command{
+		Use:   "actors BUILD",
+		Short: "List the actors whose memory needs a build. `old` stands for every old one",
+		Args:  takes(1),
+	}
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		actors := []client.Actor{}
 		for a, err := range c.ActorsOnBuild(cmd.Context(), args[0]) {
@@ -105,7 +109,8 @@ func buildRetireCommand() *cobra.Command {
 			return result{}, err
 		}
 		if !*reboot {
-			return says(map[string]any{"retired": build}, "Retired build %s. `torpor build actors %[1]s` lists those that need a reboot", build), nil
+			return says(map[string]any{"retired": build},
+				"Retired build %s. `torpor build actors %[1]s` lists those that need a reboot", build), nil
 		}
 		rebooted, err := rebootAll(cmd, c, build)
 		return says(map[string]any{"retired": build, "rebooted": rebooted}, "Retired build %s, and rebooted %d actors", build, rebooted), err
@@ -148,6 +153,7 @@ func rebootAll(cmd *cobra.Command, c *client.Client, build string) (rebooted int
 func buildUnretireCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "unretire BUILD", Short: "Let nodes wake actors on a sandbox build again", Args: takes(1)}
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
-		return says(map[string]string{"unretired": args[0]}, "Build %s is no longer retired", args[0]), c.UnretireBuild(cmd.Context(), args[0])
+		err := c.UnretireBuild(cmd.Context(), args[0])
+		return says(map[string]string{"unretired": args[0]}, "Build %s is no longer retired", args[0]), err
 	})
 }

@@ -105,7 +105,7 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 		limitsJSON
 	}
 	if err != nil || json.Unmarshal(text, &body) != nil || body.Template == "" {
-		return actor.Errorf(actor.BadRequest, `the body must be JSON that names a template, and gives any sizes in bytes: {"template": "NAME"}`)
+		return actor.Errorf(actor.BadRequest, `the body must be JSON that names a template, with any sizes in bytes: {"template": "NAME"}`)
 	}
 	if err := actor.CheckName("template name", body.Template); err != nil {
 		return err

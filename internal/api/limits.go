@@ -91,7 +91,7 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 	if growsDisk { // it grows at the next wake
 		pause := &router.Request{ID: req.ID, UID: req.UID, Kind: peer.Pause, Arrived: req.Arrived, Wait: req.Wait}
 		if err := s.Router.Do(r.Context(), pause, func(peer.Event) error { return nil }); err != nil {
-			return actor.Errorf(actor.Unconfirmed, "the limits are set, but the disk grows only after the actor has slept (%v): pause it", err)
+			return actor.Errorf(actor.Unconfirmed, "the limits are set, but the disk grows only after a sleep (%v): pause the actor", err)
 		}
 	}
 	return s.bounded(func(w http.ResponseWriter, r *http.Request) error {

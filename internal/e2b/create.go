@@ -55,7 +55,7 @@ func (c createJSON) check(t actor.Template) error {
 	case len(c.Metadata) > registry.MaxMetadata || size > maxMetadata:
 		return actor.Errorf(actor.BadRequest, "metadata may have %d pairs and %d KiB: put the rest in a file", registry.MaxMetadata, maxMetadata>>10)
 	case isFalse(c.AutoPauseMemory) && c.AutoResume.Enabled:
-		return actor.Errorf(actor.BadRequest, "a sandbox that keeps only its files at its timeout cannot resume by itself: leave autoResume out")
+		return actor.Errorf(actor.BadRequest, "a sandbox that keeps no memory cannot resume by itself: leave autoResume out")
 	case len(c.VolumeMounts) > 0:
 		return actor.Errorf(unsupported, "Torpor does not support volumes: a sandbox's own files last as long as it does")
 	case slices.ContainsFunc(c.Network.DenyOut, func(to string) bool { return to != everything }) && len(t.AllowEgress) > 0,

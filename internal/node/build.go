@@ -17,14 +17,15 @@ func (r *resident) checkBuild(ctx context.Context, build string) error {
 		return nil
 	}
 	retired, err := cfg.Registry.BuildRetired(ctx, build)
+	needs := fmt.Sprintf("the actor's memory needs sandbox build %q", build)
 	switch {
 	case err != nil:
 		return err
 	case retired:
 		r.discard()
-		return &peer.TurnedBack{Reason: peer.Retired, Detail: fmt.Sprintf("the actor's memory needs sandbox build %q, which is retired", build)}
+		return &peer.TurnedBack{Reason: peer.Retired, Detail: needs + ", which is retired"}
 	case r.guest == nil && !cfg.Runtime.HasBuild(build):
-		detail := fmt.Sprintf("the actor's memory needs sandbox build %q, which is not installed: copy that folder into a node's bin/sandbox", build)
+		detail := needs + ", which is not installed: copy that folder into a node's bin/sandbox"
 		return &peer.TurnedBack{Reason: peer.NoBuild, Detail: detail}
 	}
 	return nil

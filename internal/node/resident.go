@@ -200,7 +200,8 @@ func (r *resident) tell(s schedule.State) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	defer n.planLocked()
-	if !s.Wants && r.guest == nil && r.arrival.done == nil && r.box.Len() == 0 && len(r.drops) == 0 && r.reboot == nil && len(r.limits) == 0 {
+	asked := r.box.Len() > 0 || len(r.drops) > 0 || r.reboot != nil || len(r.limits) > 0
+	if !s.Wants && r.guest == nil && r.arrival.done == nil && !asked {
 		n.table.Remove(r.uid)
 		delete(n.residents, r.uid)
 		return false

@@ -108,7 +108,8 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(encodeEntry(actor.Entry{Print: 1, Origin: 2, Seq: 3, Epoch: 4, Undone: true}))
 	f.Add(encodeGarbage(actor.Garbage{Owner: uid, Packs: []actor.PackID{{Owner: uid, N: 3}}, Deleted: rootAt(uid, 1, 2)}))
 	limits := actor.Limits{Memory: 1 << 30, CPUs: 0.5, AllowEgress: []string{"example.com"}, SetsEgress: true}
-	f.Add(encodeRecord(actor.Record{UID: uid, Head: actor.Head{Build: "b"}, LastReboot: 7, Command: []string{"sh"}, Limits: limits}, stamp{}))
+	f.Add(encodeRecord(actor.Record{UID: uid, Head: actor.Head{Build: "b"},
+		LastReboot: 7, Command: []string{"sh"}, Limits: limits}, stamp{}))
 	f.Add(encodeRecord(actor.Record{UID: uid, Origin: actor.Origin{Source: actor.UID{2}, Checkpoint: 3, Rollbacks: 4, Pin: packs(actor.UID{2}, 1)[0]}, Lent: packs(uid, 1)[0]}, stamp{}))
 	f.Add(encodeGarbage(actor.Garbage{Owner: uid, Lent: packs(uid, 1)[0], Unpin: packs(actor.UID{2}, 1)[0]}))
 	f.Add(encodePacks(slices.Concat(packs(uid, 3), packs(actor.UID{2}, 2))))

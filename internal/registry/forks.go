@@ -43,12 +43,14 @@ func birthTxn(source actor.Record, b lease.Birth) (*pb.TxnRequest, error) {
 	}
 	for _, id := range b.Forks {
 		rec := actor.Record{ID: id, UID: newActorUID(source.UID), Template: source.Template,
-			LastNode: source.LastNode, Head: actor.Head{Root: b.Root, Build: b.Build}, Origin: origin, Limits: source.Limits, Command: source.Command}
+			LastNode: source.LastNode, Head: actor.Head{Root: b.Root, Build: b.Build}, Origin: origin,
+			Limits: source.Limits, Command: source.Command}
 		txn.Compare = append(txn.Compare, absent(recordKey(id)))
 		ops = append(ops, putActor(rec)...)
 	}
 	if b.Snapshot != "" {
-		t := actor.Template{Name: b.Snapshot, Spec: b.Spec, UID: newTemplateUID(), Root: b.Root, Build: b.Build, Of: source.ID, Origin: origin}
+		t := actor.Template{Name: b.Snapshot, Spec: b.Spec, UID: newTemplateUID(), Root: b.Root, Build: b.Build,
+			Of: source.ID, Origin: origin}
 		t.Warm = t.Warm || !source.Head.Root.IsZero()
 		txn.Compare = append(txn.Compare, absent(templatePrefix+t.Name), absent(familyKey(t.UID)))
 		ops = append(append(ops, put(familyKey(t.UID), nil)), putTemplate(t)...)
