@@ -380,6 +380,42 @@ def story_ip_fragments():
     time.sleep(31)
 
 
+def story_deleted_interface():
+    """Sockets outlive the interface that they used, and one of them is still connecting."""
+    first, _ = joined_networks()
+    traffic = Traffic("10.0.0.2", lambda: switch_to(first))
+    connecting = socket.socket()
+    connecting.setblocking(False)
+    connecting.connect_ex(("10.0.0.77", 80))
+    netlink(RTM_DELLINK, link_message("eth0", socket.if_nametoindex("eth0")), flags=0)
+    for _ in range(2):
+        yield
+        for s in traffic.client, traffic.udp_client, connecting:
+            s.setblocking(False)
+            with contextlib.suppress(OSError):  # all that matters is that the sentry survives
+                s.send(b"x")
+
+
+def story_tun():
+    """A tun device, as slirp4netns and pasta use, holds a packet that nobody has read."""
+    enter_user_namespace()
+    enter_network_namespace()
+    tun = os.open("/dev/net/tun", os.O_RDWR)
+    tunsetiff, iff_tun = 0x400454CA, 1
+    fcntl.ioctl(tun, tunsetiff, struct.pack("16sH22x", b"tun0", iff_tun))
+    set_up("tun0")
+    add_address("tun0", "10.0.0.1", 24)
+    socket.socket(type=socket.SOCK_DGRAM).sendto(b"hello", ("10.0.0.2", 53))
+    yield
+    packet = b""
+    while not packet.endswith(b"hello"):  # IPv6 sends packets of its own
+        assert readable(tun), "the packet is lost"
+        packet = os.read(tun, 2000)
+    os.close(tun)
+    yield
+    equal(socket.if_nameindex(), [(1, "lo")])
+
+
 def story_firewall():
     """A policy of DROP, as `iptables-legacy -P INPUT DROP` sets it. The structures are those of <linux/netfilter_ipv4/ip_tables.h>."""
     enter_user_namespace()
@@ -730,7 +766,8 @@ def story_blocked_calls():
     e, f = socket.socketpair()
     calls["send"] = lambda: libc.send(e.fileno(), buffer, size, 0), lambda: drain(f.fileno()), size
     listener = socket.create_server(("127.0.0.1", 0))
-    calls["accept"] = lambda: libc.accept(listener.fileno(), None, None) > 0, lambda: socket.create_connection(listener.getsockname()), True
+    address = listener.getsockname()
+    calls["accept"] = lambda: libc.accept(listener.fileno(), None, None) > 0, lambda: socket.create_connection(address), True
     locked = [open("/tmp/lock", "w") for _ in range(2)]
     fcntl.flock(locked[0], fcntl.LOCK_EX)
     calls["flock"] = lambda: libc.flock(locked[1].fileno(), fcntl.LOCK_EX), locked[0].close, 0
@@ -811,6 +848,53 @@ def story_signal_after_sleep():
                 signal.pthread_kill(thread.ident, signal.SIGUSR1)
             thread.join(0.1)
     equal(results, {"write": 65536, "epoll_pwait": (errno.EINTR, {signal.SIGUSR1})})
+
+
+def open_all(*folders):
+    """Opens all that it can under some folders, and reads a little of each file."""
+    fds = []
+    for folder in folders:
+        for parent, _, names in os.walk(folder):
+            for path in [parent] + [f"{parent}/{name}" for name in names if not parent.endswith("/fd")]:
+                with contextlib.suppress(OSError):
+                    fds.append(os.open(path, os.O_RDONLY | os.O_NONBLOCK | os.O_NOCTTY))
+                    os.read(fds[-1], 1)
+    return fds
+
+
+def use_all(fds):
+    for fd in fds:
+        for call in os.fstat, os.listdir, lambda fd: os.read(fd, 100), lambda fd: os.pread(fd, 100, 0):
+            with contextlib.suppress(OSError):
+                call(fd)
+
+
+def story_special_files():
+    """Every file of /proc, /sys and /dev is open, in the first namespaces and in new ones, and some are of a process that has ended."""
+    fds = open_all("/proc", "/sys", "/dev")
+    enter_user_namespace()
+    enter_network_namespace()
+    child = subprocess.Popen("exec unshare --net --ipc --uts --mount sh -c 'echo; exec sleep 1000'", shell=True, stdout=subprocess.PIPE)
+    child.stdout.readline()
+    fds += open_all(f"/proc/{child.pid}")
+    yield
+    use_all(fds)
+    child.kill()
+    child.wait()
+    yield
+    use_all(fds)
+    for fd in fds:
+        os.close(fd)
+    yield
+
+
+def story_many_mappings():
+    """One file is mapped 60,000 times. A save whose work grew with the square of that would outlast the test."""
+    fd = os.open(sys.executable, os.O_RDONLY)
+    libc.mmap.restype = ctypes.c_void_p
+    addresses = [libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_PRIVATE, fd, 0) for _ in range(60_000)]
+    yield
+    equal({ctypes.string_at(address, 4) for address in addresses[::1000]}, {b"\x7fELF"})
 
 
 class Handler(http.server.BaseHTTPRequestHandler):
