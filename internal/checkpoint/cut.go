@@ -76,12 +76,15 @@ func (c *Cut) Save(ctx context.Context, fence actor.Fence) (Saved, error) {
 	switch {
 	case err == nil:
 		im.engine.copied.Add(s.copied)
+		im.leftovers = nil // they are strays, so the commit has them collected
 	case wasFull && ctx.Err() != nil:
 		// The actor has probably been deleted to make room. Its failed saves have left a gap in
 		// the packs' numbers, at which the collector would stop, and the scrubber is slow.
-		go s.out.discard(im.engine.life)
+		go im.engine.discard(im.engine.life, slices.Concat(im.leftovers, s.out.named))
+	case im.noRoom != nil:
+		im.discardOnFullStore(ctx, s.out.named)
 	default:
-		s.out.discard(ctx)
+		im.engine.discard(ctx, s.out.named)
 	}
 
 	im.mu.Lock()

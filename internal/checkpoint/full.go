@@ -1,10 +1,13 @@
 package checkpoint
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
@@ -66,6 +69,38 @@ func (s *save) runInTurn(fence actor.Fence) (child *snapshot, unused []actor.Pac
 		im.noRoom = refusal
 	}
 	return child, unused, err
+}
+
+// discard deletes the packs of a save that has failed, as far as it can. The collector hears of them
+// only with the next commit, which may need their room. It returns those that it did not find to be absent.
+func (e *Engine) discard(ctx context.Context, packs []actor.PackID) (notAbsent []actor.PackID) {
+	var mu sync.Mutex
+	deletes, ctx := errgroup.WithContext(ctx)
+	deletes.SetLimit(uploads)
+	for _, id := range packs {
+		deletes.Go(func() error {
+			found, err := e.reader.Store.Delete(ctx, id)
+			if found || err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				notAbsent = append(notAbsent, id)
+			}
+			return err
+		})
+	}
+	_ = deletes.Wait() // what is left is still a stray
+	return notAbsent
+}
+
+// discardOnFullStore is discard, and also deletes the packs of earlier failed saves again, until it finds them absent.
+// A server may finish a put after it was cancelled and its pack deleted. Repair then gives that pack
+// its three copies, and over many retries such packs would take all the room that deletions make.
+//
+// Preconditions: im.saving is held.
+func (im *Image) discardOnFullStore(ctx context.Context, packs []actor.PackID) {
+	im.engine.discard(ctx, packs)
+	leftovers := append(im.engine.discard(ctx, im.leftovers), packs...)
+	im.leftovers = leftovers[max(0, len(leftovers)-maxStrays):]
 }
 
 // asStoreError gives a cause to the error of a put, unless the store has given it one.

@@ -59,3 +59,30 @@ func TestLargeSavesThatFoundTheStoreFullAreRetriedOneAtATime(t *testing.T) {
 	r.must(err)
 	r.expect(r.open(actor.UID{2}, last.Root).Memory, 0, want)
 }
+
+// A server may finish a put that was cancelled, after the failed save has deleted that pack. Repair would then make two more copies.
+func TestAPackThatArrivesAfterItsSaveHasFailedIsDeleted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, 64*mib)
+	im := r.open(alice, actor.Root{})
+	r.write(im.Memory, 0, noise(newRand(1), 1))
+	var late actor.PackID
+	r.st.setHook(func(_ context.Context, _ string, id actor.PackID) error {
+		late = id
+		return errStoreFull
+	})
+	mustFail := func() {
+		if _, err := im.Cut().Save(t.Context(), r.fence); !errors.Is(err, errStoreFull) {
+			t.Fatalf("a save with no room: %v", err)
+		}
+	}
+	mustFail()
+	first := late
+	for range 2 { // the second time, it is repair's copy
+		r.st.packs[first] = []byte("late")
+		mustFail()
+		if packs, _ := r.st.held(alice); packs > 0 {
+			t.Fatal("the late pack still takes room")
+		}
+	}
+}

@@ -25,9 +25,10 @@ type Image struct {
 	prefetched chan struct{} // closed when it has ended
 
 	// saving is held for the whole of a Save, and taken before mu.
-	saving sync.Mutex
-	noRoom error        // guarded by saving: why the last save failed, if it found the store full
-	next   actor.PackID // guarded by saving: the first name that has not been used
+	saving    sync.Mutex
+	noRoom    error          // guarded by saving: why the last save failed, if it found the store full
+	leftovers []actor.PackID // guarded by saving: packs of such saves that may still exist
+	next      actor.PackID   // guarded by saving: the first name that has not been used
 
 	// mu is never held while the store is read. Whoever reads a page of top or
 	// of cut holds it, so that the page is not released; Save alone need not.

@@ -124,20 +124,6 @@ func (w *writer) seal() {
 	})
 }
 
-// discard deletes the packs of a save that has failed, as far as it can. The collector
-// hears of them only with the next commit, which may need their room.
-func (w *writer) discard(ctx context.Context) {
-	deletes, ctx := errgroup.WithContext(ctx)
-	deletes.SetLimit(uploads)
-	for _, id := range w.named {
-		deletes.Go(func() error {
-			_, err := w.engine.reader.Store.Delete(ctx, id)
-			return err
-		})
-	}
-	_ = deletes.Wait() // what is left is still a stray
-}
-
 // A piece is some pages, ready to become a frame.
 type piece struct {
 	body  pack.Body
