@@ -425,6 +425,23 @@ func TestAWriteThatOnlyAnAbsentMemberHasIsGivenUpAndReported(t *testing.T) {
 	}
 }
 
+// The laggard exposes the victim, and starts alone. It has recorded the keeper's absence, but can elect nobody.
+func TestAnAbsentMemberKeepsItsLogIfTheOthersCouldNotGoOn(t *testing.T) {
+	members, r := three(t)
+	s := &unseenSnapshot{members: members, keeper: members[0], victim: members[1], laggard: members[2]}
+	s.putBack = spoilers["copied while stopped"](s.victim)
+	time.Sleep(3 * markEvery) // for the laggard to hear the victim's new mark
+	s.laggard.kill()
+	first(r.Create(t.Context(), "precious", "box"))
+	first(r.Create(t.Context(), "later", "box")) // its entry carries the news that the last is committed
+	r.Close()
+	s.keeper.kill()
+	s.restartTwo()
+	eventually(t, "the laggard starts", func() bool { return s.laggard.log.has(errors.New("starting without another")) })
+	s.keeper.start()
+	s.mustKeepTheWrite(t)
+}
+
 func TestAClientRefusesARegistryThatWasPutBack(t *testing.T) {
 	members, _ := three(t)
 	var putBack []func()
