@@ -5,10 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
@@ -37,32 +36,9 @@ func TestAnOldMemberAndALaggardWaitForTheThird(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := ownRig(t, cluster.Options{Nodes: 3, Workers: 1, Args: []string{"--node-memory", "1GiB"}})
-			members := r.Info().Role(cluster.RoleRegistry)
-			keeper, victim, laggard := members[0], members[1], members[2]
+			keeper := r.Info().Role(cluster.RoleRegistry)[0]
 			a := r.actor(t, probe)
-			a.call("/first", "Torpor-Durable: true").ok()
-
-			check(t, laggard.Signal(syscall.SIGKILL))
-			check(t, victim.Signal(syscall.SIGSTOP))
-			snapshot := filepath.Join(tempDir(t), "snapshot")
-			check(t, exec.Command("cp", "--archive", "--sparse=always", victim.Dir, snapshot).Run())
-			check(t, victim.Signal(syscall.SIGCONT))
-			before := a.call("/second", "Torpor-Durable: true").ok()
-			a.pause(client.DropNothing)
-
-			r.cutPower(t)
-			check(t, os.RemoveAll(victim.Dir))
-			check(t, os.Rename(snapshot, victim.Dir))
-			forget(t, r)
-			r.restartAllBut(t, keeper)
-			eventually(t, func() error {
-				if r.Client(0).Healthy(t.Context()) == nil {
-					a.connect()
-					after := a.call("/log").ok()
-					t.Fatalf("the cluster serves without the only good copy: %v, with %d rollbacks", after, after.rollbacks())
-				}
-				return errors.Join(logged(victim, "torpor registry rebuild"), logged(laggard, "torpor registry rebuild"))
-			})
+			before := r.strandTwoMembers(t, a, forget)
 
 			check(t, r.Restart(keeper.Name))
 			mustBeWhole := func() {
@@ -87,17 +63,61 @@ func TestAnOldMemberAndALaggardWaitForTheThird(t *testing.T) {
 	}
 }
 
-// cutPower kills every process.
+// The same, but member 1 never returns. The operator does what the other members' logs say.
+func TestAnOldMemberAndALaggardAreRebuiltIfTheThirdIsLost(t *testing.T) {
+	t.Parallel()
+	r := ownRig(t, cluster.Options{Nodes: 3, Workers: 1, Args: []string{"--node-memory", "1GiB"}})
+	keeper := r.Info().Role(cluster.RoleRegistry)[0]
+	a := r.actor(t, probe)
+	before := r.strandTwoMembers(t, a, func(*testing.T, *rig) {})
+
+	emptied(t, r, []cluster.Process{keeper})()
+	check(t, r.Restart(keeper.Name))
+	nodes := r.Info().Role(cluster.RoleNode)
+	for _, p := range nodes {
+		eventually(t, func() error { return logged(p, "torpor registry rebuild") })
+	}
+	_, err := torpor(t, nil, "registry", "rebuild", "--dir", r.Dir())
+	check(t, err)
+	r.startAll(t, nodes...)
+	a.connect()
+	a.noted("first second")
+	if after := a.status().Rollbacks; after <= before.rollbacks() {
+		t.Errorf("the count of rollbacks is still %d", after)
+	}
+	r.awaitReady(t)
+}
+
+// strandTwoMembers plays the story until members 2 and 3 wait for member 1. It returns the last durable answer.
+// It calls forget while the power is off.
+func (r *rig) strandTwoMembers(t *testing.T, a *actor, forget func(*testing.T, *rig)) reply {
+	members := r.Info().Role(cluster.RoleRegistry)
+	keeper, victim, laggard := members[0], members[1], members[2]
+	a.call("/first", "Torpor-Durable: true").ok()
+	r.kill(t, laggard)
+	putBack := copiedWhileRunning(t, r, []cluster.Process{victim})
+	last := a.call("/second", "Torpor-Durable: true").ok()
+	a.pause(client.DropNothing)
+
+	r.cutPower(t)
+	putBack()
+	forget(t, r)
+	r.restartAllBut(t, keeper)
+	eventually(t, func() error {
+		if r.Client(0).Healthy(t.Context()) == nil {
+			a.connect()
+			after := a.call("/log").ok()
+			t.Fatalf("the cluster serves without the only good copy: %v, with %d rollbacks", after, after.rollbacks())
+		}
+		return errors.Join(logged(victim, "torpor registry rebuild"), logged(laggard, "torpor registry rebuild"))
+	})
+	return last
+}
+
+// cutPower kills every process that runs.
 func (r *rig) cutPower(t *testing.T) {
 	t.Helper()
-	for _, p := range r.Info().Processes {
-		if err := p.Signal(syscall.SIGKILL); !errors.Is(err, os.ErrProcessDone) {
-			check(t, err)
-		}
-	}
-	for _, p := range r.Info().Processes {
-		check(t, p.Wait(t.Context()))
-	}
+	r.kill(t, slices.DeleteFunc(r.Info().Processes, func(p cluster.Process) bool { return !p.Alive() })...)
 }
 
 func (r *rig) restartAllBut(t *testing.T, absent cluster.Process) {

@@ -82,9 +82,7 @@ func summarize(h *History, lives []*life) Summary {
 		for _, n := range l.answered {
 			s.WokeFrom[n.op.WokeFrom]++
 		}
-		if len(l.views) > 0 {
-			s.Rollbacks += int(l.views[len(l.views)-1].Rollbacks)
-		}
+		s.Rollbacks += l.rollbacks()
 	}
 	for _, f := range h.Faults {
 		if slices.ContainsFunc(lives, func(l *life) bool { return l.struckBy(f) }) {
@@ -104,6 +102,23 @@ func summarize(h *History, lives []*life) Summary {
 		}
 	}
 	return s
+}
+
+// leastLeap is more rollbacks than any run has. A count that rises by so much has leapt, in a rebuild of the registry.
+const leastLeap = 1e9
+
+// rollbacks returns how often the actor was rolled back. A leap counts as once.
+func (l *life) rollbacks() (n int) {
+	var count uint64
+	for _, op := range l.views {
+		if op.Rollbacks >= count+leastLeap {
+			n++
+		} else if op.Rollbacks > count {
+			n += int(op.Rollbacks - count)
+		}
+		count = max(count, op.Rollbacks)
+	}
+	return n
 }
 
 // lastBefore returns the last answer that came before t, or nil.

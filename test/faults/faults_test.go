@@ -35,6 +35,7 @@ var stories = map[string]func(*testing.T, *history.History){
 	"full-machine":      refusalsBlameTheStore,
 	"all-at-once":       workIsLost,
 	"old-member":        workIsLost,
+	"lost-registry":     everyCountRises,
 	"node-parts":        workIsLost,
 }
 
@@ -144,5 +145,31 @@ func refusalsBlameTheStore(t *testing.T, h *history.History) {
 		return op.Kind == history.Call && op.Code == "not_delivered" && strings.Contains(op.Detail, cause)
 	}) {
 		t.Errorf("no refusal says %q", cause)
+	}
+}
+
+// A rebuild cannot tell which actors lost work, so it must warn the clients of every actor that it finds.
+func everyCountRises(t *testing.T, h *history.History) {
+	rebuild := h.Faults[slices.IndexFunc(h.Faults, func(f history.Fault) bool { return f.Kind == "rebuild" })]
+	answers := slices.DeleteFunc(slices.Clone(h.Ops), func(op history.Op) bool { return op.Kind != history.Call || !op.OK() || op.Replayed })
+	before := map[history.Actor]uint64{}
+	for _, op := range answers {
+		if op.Answered < rebuild.Start {
+			before[op.Actor] = max(before[op.Actor], op.Rollbacks)
+		}
+	}
+	compared := 0
+	for _, op := range answers {
+		count, known := before[op.Actor]
+		if !known || op.Answered < rebuild.Start {
+			continue
+		}
+		compared++
+		if op.Rollbacks <= count {
+			t.Errorf("the count was already %d before the rebuild: %s", count, &op)
+		}
+	}
+	if compared == 0 {
+		t.Error("no actor answered both before and after the rebuild")
 	}
 }

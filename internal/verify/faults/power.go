@@ -29,6 +29,34 @@ func oldMember() round {
 	}}
 }
 
+// lostRegistry is one round, in which every member loses its disk, and the registry is rebuilt from the store.
+//
+// Three nodes die with their work unsaved. The fourth stops in order, and so brings the catalog up to date. Otherwise the
+// rebuild could forget the ids of the last moment's requests, as docs/registry.md says, and the checker allows no id to run twice.
+func lostRegistry() round {
+	return round{length: time.Second, outage: true, node: "node-1", blows: []blow{
+		{powerOff, node1},
+		{powerOff, named("node-2")},
+		{powerOff, named("node-3")},
+		{shutDown, named("node-4")},
+		{wipe, allBut(0, cluster.RoleRegistry)},
+		{rebuild, registry1},
+	}}
+}
+
+// rebuild does no harm. When the round ends, it rebuilds the registry and starts the nodes, as an operator would.
+var rebuild = harm{kind: "rebuild", do: func(context.Context, *Injector, cluster.Process) error { return nil },
+	undo: func(ctx context.Context, in *Injector, p cluster.Process) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		info := in.Cluster.Info()
+		err := run(exec.CommandContext(ctx, info.Processes[0].Argv[0], "registry", "rebuild", "--dir", in.Cluster.Dir()))
+		for _, node := range info.Role(cluster.RoleNode) {
+			err = errors.Join(err, restart(ctx, in, node))
+		}
+		return err
+	}}
+
 // snapshot takes the copy that oldDisk later puts back, from a process that goes on running. The load then outdates it.
 var snapshot = harm{kind: "snapshot", do: func(ctx context.Context, _ *Injector, p cluster.Process) error {
 	if err := p.Signal(syscall.SIGSTOP); err != nil {
@@ -40,8 +68,11 @@ var snapshot = harm{kind: "snapshot", do: func(ctx context.Context, _ *Injector,
 	return err
 }}
 
-// powerOff leaves it to returnLast to start the member again.
-var powerOff = harm{kind: "power-off", do: stop(syscall.SIGKILL)}
+// These leave it to a later harm of the round to start the process again.
+var (
+	powerOff = harm{kind: "power-off", do: stop(syscall.SIGKILL), silences: true}
+	shutDown = harm{kind: "shut-down", do: stop(syscall.SIGTERM), silences: true}
+)
 
 // returnLast starts a member only once each of the others has said that it cannot go on without it.
 var returnLast = harm{kind: "return-last", do: noteLogs, undo: func(ctx context.Context, in *Injector, p cluster.Process) error {

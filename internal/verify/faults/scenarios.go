@@ -75,6 +75,8 @@ var Scenarios = []Scenario{
 		after: mended},
 	{Name: "old-member", About: "a member lags, the power fails, and another returns from a snapshot before the third is up",
 		rounds: []round{oldMember()}, after: mended},
+	{Name: "lost-registry", About: "every member of the registry loses its disk, and `torpor registry rebuild` brings the cluster back",
+		rounds: []round{hit(long, nothing), lostRegistry()}, after: mended},
 	{Name: "rot", About: "flip bits in a store server's packs, and in a node's cache", rounds: []round{
 		hit(brief, nothing), hit(long, rot, store1), hit(long, rot, busyNode)}, after: mended},
 	{Name: "full-disk", About: "the disk of a store server fills up, and then that of a node", smallDisks: []string{"store-1", "node-1"}, rounds: []round{
