@@ -8,7 +8,7 @@ Restarting with one member lost still works, provided that the store can be read
 
     go test ./internal/registry/member -run 'Spoilt|Expose|Outvote|Absent'
     go test ./test -run TestAnOldMemberAndALaggard
-    go test ./test/faults -run Scenarios/old-member
+    go test ./test/faults -run 'Scenarios/(old-member|lost-registry)'
 
 ## The problem
 
@@ -110,6 +110,21 @@ but the alternative is to raise every actor's count whenever two members start w
 
 The same reading of logs closed another hole. A copy less than 0.2 s old escapes the counters, so B and C could outvote an A that was up but slow.
 Now members compare logs at every start that finds no quorum, and those that lack what another has committed do not all vote.
+
+### How we checked it
+
+All of this ran on a machine that was far overloaded, so we give no times.
+
+| check | result |
+|---|---|
+| `torpor verify old-member`, 30 visits a second, the story played 6 times | no violation in 7,427 calls |
+| `torpor verify lost-registry`, the same load, 4 rebuilds | no violation in 7,120 calls |
+| the same with all four nodes killed, so that none brings the catalog up to date | no violation in 6,110 calls. We did not keep this form, because a rebuild may rightly forget the last ids, and the checker would object |
+| a throwaway test of 255 random power cuts of three members: an old or a sound disk, a lagging member, the third killed or frozen for 0 to 4 s | no wedge, no loss of what the store had, and no sound member replaced. In 16 the third gave its log up |
+| removing the record of absences, the comparison of committed entries, or the check that the others went on | each fails a test. The last failed none at first, so we wrote one |
+
+One of the 255 ended with a member stopped. Its disk was too young for the counters, and the leader had only been frozen, so it remembered the entries that the member had forgotten.
+Raft then ends the process, and the member joins afresh at its next start. That was known before, and docs/registry.md lists it.
 
 ### What we did not build
 
