@@ -9,6 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/checkpoint"
 	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/schedule"
 )
 
 // Halt implements node.Guest. The sentry passes each write straight to the volume, so to kill it loses none.
@@ -64,6 +65,14 @@ func (haltedGuest) Dial(context.Context, int) (net.Conn, error) {
 }
 
 func (haltedGuest) SetLimits(actor.Limits) error { return nil }
+
+func (haltedGuest) Rung() schedule.Rung { return schedule.Frozen }
+func (haltedGuest) Lower(context.Context, schedule.Rung) error {
+	return errors.New("the guest is halted")
+}
+func (haltedGuest) Fill(context.Context) error      { return nil }
+func (g haltedGuest) Footprint(schedule.Rung) int64 { return g.Resident() }
+func (haltedGuest) DiskBytes() int64                { return 0 }
 
 func (g haltedGuest) Cut() (node.Cut, error) { return cutWithoutMemory(g.image) }
 func (g haltedGuest) Ledger() node.Ledger    { return g.image.Ledger }

@@ -78,6 +78,7 @@ type Guest interface {
 	// SetGate resets the outbound connections, and sends new ones through gate. nil refuses them.
 	SetGate(gate Gate)
 	Freeze() error
+	// Thaw works from any rung. Pages that the guest's image has lost come from its packs.
 	Thaw() error
 	// SetLimits puts limits in force at once, in a running or a frozen guest. It does nothing if they are the same as before.
 	// A larger disk takes a new Start.
@@ -92,6 +93,20 @@ type Guest interface {
 	Resident() int64
 	// Trim starts to give back the RAM that only caches its files.
 	Trim()
+	// Rung returns the rung that the guest is on. A running guest is on schedule.Frozen.
+	Rung() schedule.Rung
+	// Lower moves a frozen guest down to a rung. The guest must not have run since its last cut was committed.
+	// If ctx ends first, Lower stops soon. After an error the guest is still usable, and Rung says where it is.
+	// A Thaw, a Fill or a Close may overlap it, and ends it.
+	Lower(ctx context.Context, to schedule.Rung) error
+	// Fill brings into RAM all that the guest is likely to need: its memory, and the files that it has been using.
+	// It needs no worker, and works on any rung, for a frozen or a running guest. It leaves the guest on schedule.Frozen.
+	// A Thaw may overlap it. The priority class of ctx says how urgent it is.
+	Fill(ctx context.Context) error
+	// Footprint returns about how many bytes of RAM the guest would hold on a rung. For schedule.Frozen, that is after a Fill.
+	Footprint(schedule.Rung) int64
+	// DiskBytes returns the bytes that the guest's image holds on the node's disk.
+	DiskBytes() int64
 	// Done is closed when the guest has crashed, and Err says how. Err may know
 	// first: what the guest made before a nil Err was not shaped by the crash.
 	Done() <-chan struct{}

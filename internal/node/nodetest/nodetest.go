@@ -14,6 +14,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/schedule"
 )
 
 // Runtime implements node.Runtime. The nodes of a cluster share one.
@@ -96,6 +97,7 @@ type Guest struct {
 	server http.Server
 	frozen atomic.Bool
 	halted atomic.Bool
+	rung   atomic.Uint32 // a schedule.Rung
 	once   sync.Once
 	done   chan struct{}
 
@@ -118,11 +120,44 @@ func (g *Guest) SetLimits(actor.Limits) error { return nil }
 
 func (g *Guest) SetGate(node.Gate)     {}
 func (g *Guest) Freeze() error         { g.frozen.Store(true); return nil }
-func (g *Guest) Thaw() error           { g.frozen.Store(false); return nil }
 func (g *Guest) Ledger() node.Ledger   { return g }
-func (g *Guest) Resident() int64       { return 1 << 20 }
+func (g *Guest) Resident() int64       { return g.Footprint(g.Rung()) }
 func (g *Guest) Trim()                 {}
 func (g *Guest) Done() <-chan struct{} { return g.done }
+
+func (g *Guest) Thaw() error {
+	g.rung.Store(uint32(schedule.Frozen))
+	g.frozen.Store(false)
+	return nil
+}
+
+func (g *Guest) Rung() schedule.Rung { return schedule.Rung(g.rung.Load()) }
+
+func (g *Guest) Lower(ctx context.Context, to schedule.Rung) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if !g.frozen.Load() {
+		return errors.New("a running guest cannot be lowered")
+	}
+	g.rung.Store(uint32(max(to, g.Rung())))
+	return nil
+}
+
+func (g *Guest) Fill(context.Context) error {
+	g.rung.Store(uint32(schedule.Frozen))
+	return nil
+}
+
+// Footprint is 1 MiB for a frozen guest, a quarter of that for a compressed one, and a sixteenth for a parked one.
+func (g *Guest) Footprint(on schedule.Rung) int64 { return 1 << 20 >> (2 * on) }
+
+func (g *Guest) DiskBytes() int64 {
+	if g.Rung() != schedule.Parked {
+		return 0
+	}
+	return g.Footprint(schedule.Compressed) - g.Footprint(schedule.Parked)
+}
 
 func (g *Guest) Err() error {
 	select {

@@ -21,6 +21,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/schedule"
 	"github.com/torpor-dev/torpor/internal/store"
 )
 
@@ -231,3 +232,11 @@ func (c cut) Save(ctx context.Context, fence actor.Fence) (actor.Root, []actor.P
 }
 
 func (c cut) Committed() { c.g.packs = c.g.packs[len(c.g.packs)-1:] }
+
+// A stand-in has no memory to compress, so it stays on the top rung.
+
+func (g *guest) Rung() schedule.Rung                        { return schedule.Frozen }
+func (g *guest) Lower(context.Context, schedule.Rung) error { return errors.ErrUnsupported }
+func (g *guest) Fill(context.Context) error                 { return nil }
+func (g *guest) Footprint(schedule.Rung) int64              { return g.Resident() }
+func (g *guest) DiskBytes() int64                           { return 0 }
