@@ -12,7 +12,8 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [guest-network](guest-network.md): a TCP/IP stack in the node, and why not a TAP device
 - [distrust](distrust.md): attacking it as a sentry that is taken over, a hostile image and a stranger
 - [agent](agent.md): streams that outlast a move; and [base](base.md): when the ready template is made, first commands, and tools against native
-- [egress](egress.md): wildcards, the cluster's own addresses and CDNs; and [hogs](hogs.md): what gave way under attack, and cgroup v2
+- [egress](egress.md): wildcards, the cluster's own addresses and CDNs; and [hogs](hogs.md): what gave way under attack
+- [out-of-memory](out-of-memory.md): killing the largest process before a leak reaches the cgroup; and [cgroup2](cgroup2.md): testing in an emulated machine
 - [e2b](e2b.md): serving a client that has no request ids, and when its sandbox may sleep; and [e2b-speed](e2b-speed.md): twenty creates at once
 - [service-clock](service-clock.md): why neither a wrong clock nor an outage deletes a sandbox
 - [reboot](reboot.md): keeping the files and giving up the memory, old sandbox builds, and an actor's own limits
