@@ -140,6 +140,15 @@ func TestTheVictimIsTheLargestProcess(t *testing.T) {
 	g.wantKills(3)
 }
 
+// The reader keeps the victim's memory alive for as long as its call lasts.
+func TestAVictimThatIsBeingReadIsTheOnlyOne(t *testing.T) {
+	g := newCrampedRig(t).boot()
+	if got := g.do("peek", "child", 2000); got != killed {
+		t.Errorf("the child ended with %q", got)
+	}
+	g.wantKills(1)
+}
+
 func TestAWakeUnderALowerLimit(t *testing.T) {
 	r := newRig(t)
 	g := r.boot()

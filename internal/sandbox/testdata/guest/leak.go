@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -97,7 +98,8 @@ var ways = map[string]func(size int){
 		}
 	},
 	// This one is large only by the measure of /proc/PID/status.
-	"thin": func(size int) { touch(mmap(size), 2<<20) },
+	"thin":    func(size int) { touch(mmap(size), 2<<20) },
+	"address": func(size int) { fmt.Println(uintptr(unsafe.Pointer(&mmap(size)[0]))) },
 	"adjust": func(score int) {
 		check(os.WriteFile("/proc/self/oom_score_adj", fmt.Append(nil, score>>20), 0))
 	},
@@ -148,6 +150,17 @@ func init() {
 		if answer, err := l.answers.ReadString('\n'); err == nil {
 			return strings.TrimSpace(answer)
 		}
+		return l.cmd.Wait()
+	}
+	// peek/NAME/MIB has pid 1 read so much of a child's untouched memory, which commits it. The answer is how the child ended.
+	ops["peek"] = func(a args) any {
+		l, size := leakerNamed(a[0]), a.int(1)<<20
+		fmt.Fprintln(l.orders, "address", a[1])
+		var address uintptr
+		must(fmt.Fscanln(l.answers, &address))
+		scratch := make([]byte, 2<<20)
+		local := slices.Repeat([]unix.Iovec{{Base: &scratch[0], Len: uint64(len(scratch))}}, size/len(scratch))
+		must(unix.ProcessVMReadv(l.cmd.Process.Pid, local, []unix.RemoteIovec{{Base: address, Len: size}}, 0))
 		return l.cmd.Wait()
 	}
 	// fill/MIB/PATH... writes a file, and returns how many MiB fitted.
