@@ -41,7 +41,7 @@ So the killer asks the host with `mincore`, and adds the absent pages.
 | One `read` into a huge buffer, as Python's `f.read()` makes. `SIGKILL` cannot end it | Reads and writes that are large beside the room that is left go in pieces. Others are as before |
 | `MAP_POPULATE` and `mlock` | A large one commits nothing, and its pages are touched later |
 | `fallocate` on a memfd | `ENOSPC`, if it cannot fit |
-| `getrandom` and `process_vm_readv` | The same pieces. stress-ng's `--vm-rw` found the second, after all our own tests had passed |
+| `getrandom` and `process_vm_readv` | They return early, as they may. stress-ng's `--vm-rw` found the second, after all our own tests had passed |
 | Writing to a memfd, which no process maps | It counts for the processes that hold it open. Linux does not do that, and kills every larger process first |
 | Touching one page in each 2 MiB, and then the rest, as a large hash table does. The sentry sees no fault | Only the timer. See below |
 
@@ -99,7 +99,9 @@ The first pair differs, and the other two do not. We take that for the machine's
 
 - *"Interrupt every running task, as a pause does."* An interrupt with no signal gives a bystander `EINTR`, or cuts its write short. The killer now interrupts only the platform, which a system call does not notice.
 - *"One `SIGKILL` is enough."* We repeat it, because a traced process stops once more as it exits, and its tracer is being held like all the rest.
+- *"Honour `oom_score_adj` just as Linux does."* stress-ng sets -1000 for itself, which gVisor allows to anyone. That left only the guest agent to kill, so a score may no longer choose pid 1.
+- *"A system call can wait for memory."* Not `process_vm_readv`, which keeps the victim's memory from being freed. Every other process was killed meanwhile. It now returns what it has copied.
 - *"To raise a cgroup's limit, write it."* On v1 that fails until the limit with swap has been raised.
 
 Python, Node, `tail /dev/zero`, a Python under `strace`, and stress-ng's `vm`, `bigheap`, `brk`, `malloc`, `memfd`, `mmap` and `shm` lost processes, and their actor did not crash.
-One actor of 256 MiB lost 295 processes that way in a minute.
+One actor of 256 MiB lost 295 processes that way in a minute. `shm-sysv` with segments as large as the limit does crash it: they outlive their processes, as they would on Linux.

@@ -137,7 +137,8 @@ func TestTheVictimIsTheLargestProcess(t *testing.T) {
 	g.leak("next", "touch", 100, killed)
 	g.leak("thin", "touch", 1, killed)
 	g.leak("small", "touch", 1, "ok")
-	g.wantKills(3)
+	g.leak("small", "touch", 2000, killed) // it is exempt, but the other choice is a crash
+	g.wantKills(4)
 }
 
 // The reader keeps the victim's memory alive for as long as its call lasts.
