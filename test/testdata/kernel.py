@@ -555,6 +555,60 @@ def story_overlay_on_volume():
     yield from overlay("/tmp/disk")
 
 
+def serve_fuse(device):
+    """Serves a file system that has only folders, and is slow to make them. The structures are those of <linux/fuse.h>."""
+    lookup, getattr_, mkdir, init, unanswered = 1, 3, 9, 26, (2, 36, 42)
+    nodes = {}
+
+    def attributes(node):
+        return struct.pack("Q52xII20x", node, 0o40755, 2)
+
+    while True:
+        request = os.read(device, 1 << 21)
+        opcode, unique, node = struct.unpack_from("4xIQQ", request)
+        name = request[48:] if opcode == mkdir else request[40:]
+        error, body = 0, b""
+        if opcode in unanswered:
+            continue
+        elif opcode == init:
+            body = struct.pack("II12xI40x", 7, 31, 4096)
+        elif opcode == getattr_:
+            body = bytes(16) + attributes(node)
+        elif opcode == mkdir and name not in nodes:
+            time.sleep(0.02)
+            nodes[name] = len(nodes) + 2
+        elif opcode != lookup or name not in nodes:
+            error = {mkdir: errno.EEXIST, lookup: errno.ENOENT}.get(opcode, errno.ENOSYS)
+        if opcode in (mkdir, lookup) and not error:
+            body = struct.pack("Q32x", nodes[name]) + attributes(nodes[name])
+        with contextlib.suppress(OSError):  # the request may have been given up
+            os.write(device, struct.pack("IiQ", 16 + len(body), -error, unique) + body)
+
+
+def story_fuse():
+    """A call to a FUSE server in the guest is made once, though nearly every save finds the server at work on one."""
+    enter_user_namespace()
+    make_folders("/tmp/fuse")
+    device = os.open("/dev/fuse", os.O_RDWR)
+    mount("story", "/tmp/fuse", "fuse", options=f"fd={device},rootmode=40000,user_id=0,group_id=0")
+    server = fork(lambda: serve_fuse(device))
+
+    def make_new_folders():
+        n = 0
+        while not os.path.exists("/tmp/enough"):
+            n += 1
+            os.mkdir(f"/tmp/fuse/{n}")
+
+    client = fork(make_new_folders)
+    for _ in range(4):
+        time.sleep(0.1)
+        yield
+    write("/tmp/enough", "")
+    status = os.waitpid(client, 0)[1]
+    os.kill(server, signal.SIGKILL)
+    equal(status, 0)
+
+
 def story_pid_namespace():
     """Debian's unshare, with every kind of namespace. The shell in it is pid 1, and pids go on from where they were."""
     command = "unshare -r --pid --fork --mount-proc --ipc --uts --net sh -c".split() + ["while read x; do sh -c 'echo $PPID $$'; done"]
