@@ -1,0 +1,68 @@
+# Network namespaces through a sleep
+
+5 January 2027. Status: done.
+
+gVisor restored only the root namespace's network stack, so one connection inside `unshare -rn` made every later wake hang.
+We now save and restore every stack whole: interfaces, addresses, routes, iptables and sockets.
+On the way we found more defects in the restore of a stack, two of which the root namespace had too.
+
+Rerun: `go test ./test -run 'KernelStories|SourcesNetworkNamespaces'` and `go test ./internal/sandbox -run NamespacesComeAndGo`.
+
+## The problem
+
+Coding agents run their commands in `bwrap --unshare-net` or `unshare -rn`. A pause succeeded. After it, a listener in such a namespace was deaf,
+and if there had been a connection, the wake hung for 30 s and failed, for ever, and for forks too.
+
+gVisor did save those stacks. But at a restore it gave each namespace a new, empty one, while the sockets still pointed to the saved one, which nobody started.
+TCP's restore has counters for the whole process: listeners wait until every connection that was loaded has been restored. So the root namespace's
+listener, which is the actor's server, waited for a connection in a stack that nobody would restore.
+
+## The options
+
+We built only the last. The others fell on paper.
+
+| option | why not |
+|---|---|
+| Refuse `CLONE_NEWNET` | It breaks the programs that we are here to run. |
+| Reset the connections of other namespaces at a restore | The wake works, but the actor is not intact. |
+| Make the interfaces again from a description, as is done for the root | The guest can change them, so we would have to describe addresses, routes, veth pairs and bridges ourselves. |
+| **Save the interfaces** | gVisor already does so for tun devices. An inner stack has no link to the host, so all of its interfaces can go that way. |
+
+The stacks are found through a list of their own, and not by walking tasks. A namespace can be kept alive by only a socket, a descriptor,
+a bind mount, or a descriptor in flight on a unix socket, and a walk would have to know each of those.
+
+Three details took most of the thought.
+
+- **A restore has phases across stacks.** It restores the sockets of all of them, then waits once, and only then starts their workers.
+- **A dead namespace can still be in a checkpoint,** for instance through an open file of `/proc/net`. Its sockets count towards the wait too, so it is restored, but never started.
+  gVisor destroyed a stack on a goroutine of its own. That could remove one end of a veth pair from a live stack while a save was writing it, so it is now done at once, under the lock that a save holds.
+- **Packets inside a veth pair are not saved.** A save first lets them reach their sockets. It gives up after a second, since bridges in a loop would never drain.
+
+## What else we found
+
+| defect | how it showed | patch |
+|---|---|---|
+| A restore cleared the segment size for segmentation offload, which veth uses | The sentry divided by zero at the first send | 0060 |
+| A bridge's table of addresses could not be saved, and a veth pair's queue was not made again | By reading | 0060 |
+| TCP's timers for retransmissions, window probes and keepalives did not start after a restore, in any namespace | By reading. The story `retransmission` then hung | 0061 |
+| The timer for IP fragments had no function after a restore, in any namespace | By reading. The story `ip_fragments` then crashed the sentry after 30 s | 0062 |
+| iptables rules were forgotten | By reading. In the story `firewall`, a dropped packet got through | 0063 |
+
+Ten kinds of match and two kinds of target cannot be saved, so 0063 keeps the last `setsockopt` for each table and makes it again. Tracked connections are not kept.
+
+## With real programs
+
+Each ran in an actor that was dropped and moved all the while, with `make suites SUITES_FLAGS='-every 100ms -command "..."'`. All gave the right answers.
+
+| program | sleeps |
+|---|---|
+| 20 MiB over 127.0.0.1 and ::1 in `bwrap --unshare-all`, three times, and then bubblewrap under `strace -f --seccomp-bpf` | 29 |
+| `ip netns` and `ip link add type veth`, with 136 connections of up to 1.8 MB, each checked by its hash | 50 |
+| The same with `iptables-legacy` rules for conntrack, owner, REJECT and REDIRECT, which were listed again at the end | 18 |
+
+Namespaces that have ended cost later checkpoints nothing: the kernel's state was 79 KB after 20 of them, and 81 KB after 80, with 200 restores between.
+
+## A wrong guess
+
+We expected that patch 0012, which resets outside connections at a restore, would also cut those across a veth pair or a tun device. An inner stack is
+simply exempt from it. Patches 0015 to 0017 go by the node's address, 169.254.7.1, and needed no change: an inner namespace has no way to the node or to the root namespace.
