@@ -7,7 +7,7 @@ The sentry does the counting and the killing, and holds all of the guest's code 
 We measured no cost to a wake or a page fault. The node and the host's cgroup remain as a backstop, some way above the limit.
 
     go test ./internal/sandbox -run 'Leak|Victim|Limit|NothingIsKilled|FilesInMemory|FullMachine|Ceiling'
-    go test ./test/agent -run ThatLeaks
+    go test ./test/agent -run 'ThatLeaks|ManySmall'
 
 All figures are from a shared 32-core machine with a load of 40 to 120, so its times say little.
 
@@ -100,6 +100,7 @@ The first pair differs, and the other two do not. We take that for the machine's
 - *"Interrupt every running task, as a pause does."* An interrupt with no signal gives a bystander `EINTR`, or cuts its write short. The killer now interrupts only the platform, which a system call does not notice.
 - *"One `SIGKILL` is enough."* We repeat it, because a traced process stops once more as it exits, and its tracer is being held like all the rest.
 - *"Honour `oom_score_adj` just as Linux does."* stress-ng sets -1000 for itself, which gVisor allows to anyone. That left only the guest agent to kill, so a score may no longer choose pid 1.
+- *"The guest agent is too small to be chosen."* Beside a hundred processes of 1 MiB it was the largest, and the actor crashed. It now exempts itself.
 - *"A system call can wait for memory."* Not `process_vm_readv`, which keeps the victim's memory from being freed. Every other process was killed meanwhile. It now returns what it has copied.
 - *"To raise a cgroup's limit, write it."* On v1 that fails until the limit with swap has been raised.
 

@@ -43,7 +43,9 @@ func spawn(acc account, argv []string, env map[string]string, dir string, files 
 	for _, f := range files {
 		attr.Files = append(attr.Files, f.Fd()) // which also makes it blocking
 	}
+	restore := liftExemption()
 	pid, err := syscall.ForkExec(program, argv, attr)
+	restore()
 	if err == syscall.EAGAIN {
 		return nil, protocol.Errorf(protocol.ResourceExhausted, "start %s: the actor has all the processes that its template allows", argv[0])
 	} else if err != nil {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"strings"
@@ -43,5 +44,22 @@ func TestACommandThatLeaksIsKilledAlone(t *testing.T) {
 	_, err = shell.Wait(&out, io.Discard)
 	check(t, err)
 	equal(t, "the shell beside them", out.String(), "still here, friend\n")
+	equal(t, "rollbacks", b.status().Rollbacks, 0)
+}
+
+func TestTheAgentOutlivesManySmallProcesses(t *testing.T) {
+	t.Parallel()
+	name := fmt.Sprint("cramped-", names.Add(1))
+	succeeds(t, "template", "create", name, "--rootfs", "../../build/rootfs.tar", "--agent", "--memory", "64MiB")
+	b := boxOf(t, name)
+	equal(t, "a command's score", b.sh(`cat /proc/self/oom_score_adj`), "0")
+	check(t, b.WriteFile(b.ctx, "/tmp/large", bytes.NewReader(make([]byte, 32<<20)))) // so that the agent has grown
+	// Each dd holds 1 MiB, and waits for a reader. `wait -n` returns when one has been killed.
+	b.sh(`mkfifo /tmp/full; exec 3<>/tmp/full
+		for i in $(seq 100); do dd if=/dev/zero bs=1M >/tmp/full 2>/dev/null & done
+		wait -n; kill $(jobs -p) 2>/dev/null; true`)
+	if logs := succeeds(t, "actor", "logs", b.Actor); !strings.Contains(logs, "(dd)") {
+		t.Errorf("the actor's output is %q", logs)
+	}
 	equal(t, "rollbacks", b.status().Rollbacks, 0)
 }
