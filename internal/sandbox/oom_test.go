@@ -137,7 +137,17 @@ func TestTheVictimIsTheLargestProcess(t *testing.T) {
 	g.leak("next", "touch", 100, killed)
 	g.leak("thin", "touch", 1, killed)
 	g.leak("small", "touch", 1, "ok")
-	g.wantKills(3)
+	g.leak("small", "touch", 2000, killed) // it is exempt, but the other choice is a crash
+	g.wantKills(4)
+}
+
+// The reader keeps the victim's memory alive for as long as its call lasts.
+func TestAVictimThatIsBeingReadIsTheOnlyOne(t *testing.T) {
+	g := newCrampedRig(t).boot()
+	if got := g.do("peek", "child", 2000); got != killed {
+		t.Errorf("the child ended with %q", got)
+	}
+	g.wantKills(1)
 }
 
 func TestAWakeUnderALowerLimit(t *testing.T) {
