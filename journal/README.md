@@ -18,6 +18,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [service-clock](service-clock.md): why neither a wrong clock nor an outage deletes a sandbox
 - [reboot](reboot.md): keeping the files and giving up the memory, old sandbox builds, and an actor's own limits
 - [intact](intact.md): real programs through hundreds of sleeps; and [suites](suites.md): CPython's tests and stress-ng through thousands
+- [suspend](suspend.md): which of the guest's clocks stand still in a sleep
 - [network-namespaces](network-namespaces.md): restoring the stacks that a guest makes for itself
 - [processor-models](processor-models.md): waking on another make of processor
 

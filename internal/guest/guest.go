@@ -46,6 +46,22 @@ type Runtime struct {
 
 // Start implements node.Runtime.
 func (rt *Runtime) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Guest, error) {
+	return rt.startActor(ctx, rec, t, startOptions{gate: gate})
+}
+
+// StartFrozen implements node.Runtime.
+func (rt *Runtime) StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+	return rt.startActor(ctx, rec, t, startOptions{frozen: true})
+}
+
+// startOptions are the ways in which starts differ.
+type startOptions struct {
+	gate   node.Gate
+	frozen bool // no guest code runs until Thaw
+	rescue bool // a boot first puts the guest agent among the files
+}
+
+func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Template, how startOptions) (node.Guest, error) {
 	from, what := startOf(rec, t)
 	image, err := rt.Engine.Open(ctx, rec.UID, from)
 	if err != nil {
@@ -60,7 +76,8 @@ func (rt *Runtime) Start(ctx context.Context, rec actor.Record, t actor.Template
 	}
 	printed := new(output.Buffer)
 	printed.SetFence(rec.Fence + 1)
-	g, err := rt.start(ctx, image, rec.Spec(t), gate, printed, len(rec.Command) > 0)
+	how.rescue = len(rec.Command) > 0
+	g, err := rt.start(ctx, image, rec.Spec(t), printed, how)
 	if err != nil {
 		return nil, fmt.Errorf("start from %s: %w", what, err)
 	}
@@ -113,9 +130,9 @@ type guest struct {
 	ioErr   error            // of the volume
 }
 
-// start takes over image, also if it fails. If rescue is set, a boot first puts the guest agent among the files.
-func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec actor.Spec, gate node.Gate, printed *output.Buffer,
-	rescue bool) (_ *guest, err error) {
+// start takes over image, also if it fails.
+func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec actor.Spec, printed *output.Buffer,
+	how startOptions) (_ *guest, err error) {
 	g := &guest{printed: printed, log: rt.Log, metrics: rt.Metrics, port: spec.Port, image: image,
 		limits: spec.Limits(), ioFailed: make(chan struct{})}
 	blocks := ahead.Blocks{Constant: image.Disk.Constant(), Latest: image.Disk.Latest()}
@@ -152,13 +169,13 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 
 	var names []byte
 	box, err := rt.Sandboxes.Start(ctx, sandbox.Options{
-		Spec: spec, Memory: image.Memory, Build: image.Build(), Output: printed, DiskStalled: reads.stalled,
+		Spec: spec, Memory: image.Memory, Build: image.Build(), Frozen: how.frozen, Output: printed, DiskStalled: reads.stalled,
 		Files: func() (root, unlinked *os.File, err error) {
 			if err := mount(); err != nil {
 				return nil, nil, err
 			}
 			if image.Build() == "" {
-				err = rt.prepareBoot(ctx, g.volume, rescue)
+				err = rt.prepareBoot(ctx, g.volume, how.rescue)
 			}
 			return g.volume.Root, g.volume.Unlinked, err
 		},
@@ -182,7 +199,8 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	if g.wire, err = wire.New(box.Link(), g.policy); err != nil {
 		return nil, err
 	}
-	g.SetGate(gate)
+	g.frozen.Store(how.frozen)
+	g.SetGate(how.gate)
 	return g, nil
 }
 

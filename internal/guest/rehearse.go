@@ -31,7 +31,7 @@ func (rt *Runtime) rehearse(ctx context.Context, uid actor.UID, spec actor.Spec,
 		if err != nil {
 			return saved, err
 		}
-		g, err := rt.start(ctx, image, spec, nil, new(output.Buffer), false)
+		g, err := rt.start(ctx, image, spec, new(output.Buffer), startOptions{})
 		if err != nil {
 			return saved, err
 		}

@@ -81,7 +81,7 @@ func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec actor.
 	}
 
 	printed := new(output.Buffer)
-	g, err := rt.start(ctx, image, spec, func(context.Context) error { return nil }, printed, false)
+	g, err := rt.start(ctx, image, spec, printed, startOptions{gate: func(context.Context) error { return nil }})
 	if err != nil {
 		return saved, actor.Errorf(actor.BadRequest, "%q did not start: %v. Check that the root file system has it%s", spec.Command[0], err, lastOutput(printed))
 	}

@@ -45,6 +45,9 @@ type Runtime interface {
 	// Start runs an actor from rec's head, or from its template if it has none.
 	// ctx covers only the start. The guest's outbound traffic passes gate.
 	Start(ctx context.Context, rec actor.Record, t actor.Template, gate Gate) (Guest, error)
+	// StartFrozen is Start and then Guest.Freeze, but it runs none of the guest's code, and so needs no worker and no lease.
+	// The guest has no gate until SetGate. It fails if the actor has no saved memory, since a boot runs the guest.
+	StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (Guest, error)
 	// StartHalted is Start and then Guest.Halt, but it reads none of the actor's memory, and runs nothing.
 	StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (Guest, error)
 	// NewestBuild names the sandbox build that guests boot on. HasBuild reports whether another can be had.

@@ -173,6 +173,8 @@ func (m *ram) Discard(off, n int64) error {
 
 // rig is a pool, and a plain folder that serves as one guest's volume.
 type rig struct {
+	restoreFrozen bool // restores leave their guests frozen
+
 	t    testing.TB
 	pool *Pool
 	dir  string
@@ -239,6 +241,7 @@ func (r *rig) start(from *image) (*guest, error) {
 	g := &guest{rig: r, memory: &ram{pages: map[uint32][]byte{}}}
 	o := Options{Spec: r.spec, Files: volumeFiles(r.dir), Output: &g.output}
 	if from != nil {
+		o.Frozen = r.restoreFrozen
 		g.memory, o.Build = from.memory, from.build
 		o.Kernel = func() ([]byte, error) { return from.kernel, nil }
 	}

@@ -35,6 +35,8 @@ type Options struct {
 	// Kernel returns the state to restore. If Build is empty it is not called, and Spec.Command boots.
 	Kernel func() ([]byte, error)
 	Build  string
+	// Frozen has the guest restored as Freeze leaves it, so that none of its code runs before Thaw. It needs a Build.
+	Frozen bool
 	Output io.Writer // the guest's stdout and stderr; may be nil
 	// DiskStalled, if set, reports whether the volume has kept the guest waiting since it was last asked.
 	DiskStalled func() bool
@@ -111,6 +113,7 @@ type guestArgs struct {
 
 	HostMemory int64 // what the whole sandbox may hold
 	Restored   int64 // the bytes of memory in the checkpoint
+	Frozen     bool  // a restore leaves the guest frozen
 
 	Command, Env []string
 	Workdir      string
@@ -175,6 +178,9 @@ func (s *Sandbox) start(o Options, args guestArgs) error {
 	s.ceiling.Store(ceilingFor(args.Memory))
 	args.HostMemory = s.hostMemoryLocked()
 
+	if o.Build == "" && o.Frozen {
+		return errors.New("a guest with no saved memory cannot be started frozen")
+	}
 	var err error
 	if o.Build == "" {
 		err = s.bootLocked(o, args)
@@ -186,7 +192,9 @@ func (s *Sandbox) start(o Options, args guestArgs) error {
 	}
 	s.started.Store(true)
 	s.sentry.holdBackFiles(true)
-	s.watchLocked()
+	if !o.Frozen {
+		s.watchLocked()
+	}
 	// Last, so that a small share of a processor does not slow the wake.
 	return s.group.LimitCPU(s.cpus)
 }
@@ -220,6 +228,7 @@ func (s *Sandbox) restoreLocked(o Options, args guestArgs) error {
 		return fmt.Errorf("%w: %w", actor.ErrDamaged, err)
 	}
 	args.Restored = s.pager.Restored()
+	args.Frozen = o.Frozen
 	state, err := memFile("kernel", kernel)
 	if err != nil {
 		return err

@@ -65,6 +65,15 @@ func (rt *Runtime) Start(_ context.Context, rec actor.Record, _ actor.Template, 
 // Build is the name of the only sandbox build.
 const Build = "nodetest"
 
+// StartFrozen implements node.Runtime.
+func (rt *Runtime) StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+	g, err := rt.Start(ctx, rec, t, nil)
+	if err != nil {
+		return nil, err
+	}
+	return g, g.Freeze()
+}
+
 // StartHalted implements node.Runtime.
 func (rt *Runtime) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
 	g, err := rt.Start(ctx, rec, t, nil)

@@ -88,6 +88,14 @@ func (rt *runtime) Start(ctx context.Context, rec actor.Record, _ actor.Template
 	return g, json.Unmarshal(pack, &g.image)
 }
 
+func (rt *runtime) StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+	g, err := rt.Start(ctx, rec, t, nil)
+	if err != nil {
+		return nil, err
+	}
+	return g, g.Freeze()
+}
+
 func (rt *runtime) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
 	g, err := rt.Start(ctx, rec, t, nil)
 	if err == nil {

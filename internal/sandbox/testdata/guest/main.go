@@ -22,6 +22,7 @@ func (a args) int(i int) int { return must(strconv.Atoi(a[i])) }
 var ops = map[string]func(args) any{
 	"ping":   func(args) any { return "pong" },
 	"now":    func(args) any { return time.Now().UnixNano() },
+	"clock":  func(a args) any { return readClock(a.int(0)) },
 	"random": func(args) any { return rand.Text() },
 	"exit":   func(a args) any { os.Exit(a.int(0)); return nil },
 	"print":  func(a args) any { fmt.Println(a[0]); fmt.Fprintln(os.Stderr, a[1]); return "ok" },
@@ -77,4 +78,13 @@ func check(err error) {
 func must[T any](v T, err error) T {
 	check(err)
 	return v
+}
+
+// readClock returns the nanoseconds of a clock such as CLOCK_MONOTONIC.
+func readClock(id int) int64 {
+	var now unix.Timespec
+	if err := unix.ClockGettime(int32(id), &now); err != nil {
+		panic(err)
+	}
+	return now.Nano()
 }
