@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -34,7 +36,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -51,6 +53,7 @@ func TestStories(t *testing.T) {
 	for _, name := range []string{
 		"deleted_files", "metadata", "tmpfile", "xattrs", "deleted_folders", "full_volume", "fifos_and_sockets",
 		"waiting_on_a_fifo", "sparse_files", "punch_hole", "rename_onto_link", "setuid", "other_users", "renamed_folders", "locks_and_watches", "races",
+		"watched_files",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -83,6 +86,17 @@ func TestStories(t *testing.T) {
 			t.Errorf("the sentry opened a file only to stat it (error: %v)", err)
 		}
 	})
+	t.Run("many_watches", func(t *testing.T) {
+		t.Parallel()
+		const files = 2000
+		stays := 0
+		r.tell(t, story{name: "many_watches", env: []string{fmt.Sprint("WATCHES=", files)}, started: func(v *volume.Volume, _ time.Duration) {
+			stays++
+			if open := countOpenFiles(t, v); stays > 1 && open > files/10 {
+				t.Errorf("a restore opened %d files, for a guest that only watches %d", open, files)
+			}
+		}})
+	})
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("random_calls/", seed), func(t *testing.T) {
 			t.Parallel()
@@ -103,6 +117,48 @@ func (d stalling) ReadAt(p []byte, off int64) error {
 		d.wait()
 	}
 	return err
+}
+
+// countOpenFiles counts the descriptors that the sandbox has on a volume.
+func countOpenFiles(t *testing.T, v *volume.Volume) (count int) {
+	var root unix.Stat_t
+	must(t, unix.Fstat(int(v.Root.Fd()), &root))
+	lists, err := filepath.Glob("/proc/self/task/*/children")
+	must(t, err)
+	for _, list := range lists {
+		children, _ := os.ReadFile(list) // the thread may have ended
+		for pid := range strings.FieldsSeq(string(children)) {
+			descriptors, _ := filepath.Glob("/proc/" + pid + "/fd/*")
+			for _, path := range descriptors {
+				var file unix.Stat_t
+				if unix.Stat(path, &file) == nil && file.Dev == root.Dev {
+					count++
+				}
+			}
+		}
+	}
+	if count == 0 {
+		t.Fatal("no sandbox was found on the volume")
+	}
+	return count
+}
+
+// BenchmarkRestoreWithWatches reports the median time of a restore.
+func BenchmarkRestoreWithWatches(b *testing.B) {
+	r := newRig(b)
+	for _, files := range []int{1, 2000, 10_000} {
+		b.Run(fmt.Sprint(files), func(b *testing.B) {
+			var times []time.Duration
+			r.tell(b, story{
+				name: "many_watches", env: []string{fmt.Sprint("WATCHES=", files), fmt.Sprint("SLEEPS=", b.N)},
+				started: func(_ *volume.Volume, took time.Duration) { times = append(times, took) },
+			})
+			restores := times[1:]
+			slices.Sort(restores)
+			b.ReportMetric(float64(restores[len(restores)/2]), "ns/op")
+			b.ReportMetric(float64(restores[0]), "least-ns")
+		})
+	}
 }
 
 func hostPath(v *volume.Volume) string {

@@ -27,7 +27,7 @@ type rig struct {
 	template *volumetest.Disk
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t testing.TB) *rig {
 	dir := t.TempDir()
 	volumes, err := volume.NewHost(dir, nil)
 	must(t, err)
@@ -52,6 +52,7 @@ type story struct {
 	name     string
 	env      []string
 	attached func(*volume.Volume)
+	started  func(v *volume.Volume, took time.Duration) // after each boot or restore
 	device   func(*volumetest.Disk) volume.Device
 }
 
@@ -67,7 +68,7 @@ type state struct {
 }
 
 // tell runs a story to its end, and returns the disk of each stay, and then the last cut.
-func (r *rig) tell(t *testing.T, story story) []*volumetest.Disk {
+func (r *rig) tell(t testing.TB, story story) []*volumetest.Disk {
 	s := &state{disk: r.template.Clone(), memory: new(volumetest.Disk)}
 	disks := []*volumetest.Disk{s.disk}
 	for more := true; more; {
@@ -79,7 +80,7 @@ func (r *rig) tell(t *testing.T, story story) []*volumetest.Disk {
 }
 
 // stay wakes the guest, has it take one step, and saves it.
-func (r *rig) stay(t *testing.T, story story, s *state) (next *state, more bool) {
+func (r *rig) stay(t testing.TB, story story, s *state) (next *state, more bool) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	var device volume.Device = s.disk
@@ -92,6 +93,7 @@ func (r *rig) stay(t *testing.T, story story, s *state) (next *state, more bool)
 	if story.attached != nil {
 		story.attached(v)
 	}
+	began := time.Now()
 	box, err := r.pool.Start(ctx, sandbox.Options{
 		Spec:   story.spec(),
 		Memory: memory{s.memory},
@@ -103,6 +105,9 @@ func (r *rig) stay(t *testing.T, story story, s *state) (next *state, more bool)
 	must(t, err)
 	defer box.Close()
 	defer context.AfterFunc(ctx, box.Kill)()
+	if story.started != nil {
+		story.started(v, time.Since(began))
+	}
 
 	answer, err := step(ctx, box)
 	if err != nil || answer != "sleep" && answer != "done" {

@@ -439,6 +439,107 @@ def locks_and_watches():
     equal(waiting.wait(), 0)
 
 
+class Watcher:
+    """An inotify instance that does not block."""
+    MODIFY, ATTRIB, DELETE, DELETE_SELF, MOVE_SELF, IGNORED = 0x2, 0x4, 0x200, 0x400, 0x800, 0x8000
+
+    def __init__(self):
+        self.fd = libc.inotify_init1(os.O_NONBLOCK)
+
+    def add(self, name):
+        watch = libc.inotify_add_watch(self.fd, name.encode(), self.MODIFY | self.ATTRIB | self.DELETE | self.DELETE_SELF | self.MOVE_SELF)
+        assert watch > 0, os.strerror(ctypes.get_errno())
+        return watch
+
+    def events(self):
+        """Returns the watch and the mask of each event since the last call."""
+        data, found = b"", []
+        with contextlib.suppress(BlockingIOError):
+            data = os.read(self.fd, 1 << 16)
+        while data:
+            watch, mask, _, size = struct.unpack_from("iIII", data)
+            found.append((watch, mask))
+            data = data[16 + size:]
+        return found
+
+
+def watched_files():
+    """The files are outside the story's folder, where a snapshot would open them after each wake."""
+    os.makedirs("/watched/a/b")
+    os.mkdir("/watched/store")
+    os.mkdir("/watched/empty")
+    at = lambda name: "/watched/a/b/" + name
+    stored = lambda name: "/watched/store/" + name
+    w, watches = Watcher(), {}
+    for name in ("written", "renamed", "deleted", "replaced", "left", "right", "linked", "known", "held", "gone", "unwatched"):
+        write(at(name), name.encode())
+        watches[name] = w.add(at(name))
+    for name in ("linked", "known", "held", "gone", "unwatched"):
+        os.link(at(name), stored(name))
+    for name in ("known", "unwatched"):
+        os.stat(stored(name))  # so that the sentry saves both names
+    held, gone = os.open(stored("held"), os.O_RDWR), os.open(stored("gone"), os.O_RDWR)
+    os.unlink(stored("gone"))
+    empty = w.add("/watched/empty")
+    w.events()
+    yield
+    yield  # saves the files that the last wake left unopened
+    os.rename("/watched/a", "/watched/moved")
+    at = lambda name: "/watched/moved/b/" + name
+
+    def sees(name, mask):
+        assert (watches[name], mask) in w.events(), f"no event {mask:#x} for {name}"
+
+    write(at("written"), b"new")
+    sees("written", w.MODIFY)
+    os.rename(at("renamed"), at("renamed2"))
+    sees("renamed", w.MOVE_SELF)
+    write(at("renamed"), b"another")
+    os.unlink(at("deleted"))
+    sees("deleted", w.DELETE_SELF)
+    old = os.open(at("replaced"), os.O_PATH)
+    os.rename(at("written"), at("replaced"))
+    equal(libc.renameat2(-100, at("left").encode(), -100, at("right").encode(), 2), 0)
+    write(stored("linked"), b"through the store")
+    sees("linked", w.MODIFY)
+    os.unlink(at("known"))
+    write(at("known"), b"another")
+    os.pwrite(held, b"H", 0)
+    sees("held", w.MODIFY)
+    os.pwrite(gone, b"G", 0)
+    os.rmdir("/watched/empty")
+    assert (empty, w.IGNORED) in w.events()
+    # The first name's dentry is evicted by the next save, and then the name goes.
+    other_name = os.open(stored("unwatched"), os.O_PATH)
+    libc.inotify_rm_watch(w.fd, watches["unwatched"])
+    for _ in range(2):
+        want = {"renamed2": b"renamed", "replaced": b"new", "left": b"right", "right": b"left",
+                "linked": b"through the store", "held": b"Held", "gone": b"Gone"}
+        equal({name: read(at(name)) for name in want}, want)
+        equal((read(stored("known")), read(f"/proc/self/fd/{old}")), (b"known", b"replaced"))
+        yield
+    os.unlink(at("unwatched"))
+    equal((read(f"/proc/self/fd/{other_name}"), os.fstat(other_name).st_nlink), (b"unwatched", 1))
+
+
+def many_watches():
+    """Half of the files have a second name, as pnpm gives them."""
+    os.makedirs("/watched/store")
+    names = [f"/watched/{i // 20}/file{i}" for i in range(int(os.environ["WATCHES"]))]
+    for i, name in enumerate(names):
+        os.makedirs(os.path.dirname(name), exist_ok=True)
+        write(name)
+        if i % 2:
+            os.link(name, f"/watched/store/{i}")
+    w = Watcher()
+    for name in names:
+        last = w.add(name)
+    for _ in range(int(os.environ.get("SLEEPS", 1))):
+        yield
+    write(name)
+    equal(w.events()[0], (last, w.MODIFY))
+
+
 def races():
     """Threads open, link, replace and delete the same few files, and go on through each save."""
     os.mkdir("/races")
