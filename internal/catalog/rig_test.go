@@ -65,6 +65,8 @@ type rig struct {
 	ctx    context.Context
 	server registrytest.Server
 	reg    *registry.Registry
+	// maxBacklog is given to the writers that start.
+	maxBacklog int64
 }
 
 func newRig(t *testing.T) *rig {
@@ -129,7 +131,7 @@ func (r *rig) startWith(name string, fault func(o store.Object, done bool) error
 	n := &node{store: &faultyStore{Scanner: r.Store.(store.Scanner)}, done: make(chan struct{})}
 	n.store.setFault(fault)
 	n.Writer = &Writer{Catalog: Catalog{Store: n.store, Key: r.Key}, Registry: r.server.Connect(r), Node: name,
-		Log: slog.New(slog.DiscardHandler), partBytes: 700, leastLogBytes: 40 * segmentCost}
+		Log: slog.New(slog.DiscardHandler), partBytes: 700, leastLogBytes: 40 * segmentCost, maxBacklog: r.maxBacklog}
 	Must(r, n.Begin(r.ctx))
 	ctx, cancel := context.WithCancel(r.ctx)
 	var err error

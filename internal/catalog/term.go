@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,11 @@ const (
 	retryEvery = 250 * time.Millisecond
 )
 
+// maxBacklog is the most revisions that a new writer catches up on. Beyond that it puts a snapshot. For each thousand
+// revisions that etcd sends a watch that is behind, it reads all the rest of its history, and takes no write meanwhile.
+// So the cost grows with the square of the backlog. journal/catalog-review.md has the times.
+const maxBacklog = 20_000
+
 // term is one stretch of time for which a node is the writer.
 type term struct {
 	*Writer
@@ -39,7 +45,8 @@ type term struct {
 // run writes until another takes over, or the watch on the registry breaks. state shows this term as the writer.
 func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 	t.mark = state.Mark
-	if t.mark.Reached != 0 {
+	backlog := state.Revision - t.mark.Reached
+	if t.mark.Reached != 0 && backlog <= cmp.Or(t.maxBacklog, maxBacklog) {
 		err := t.writeSegments(ctx, state.Revision)
 		if !errors.Is(err, registry.ErrCompacted) {
 			return err
@@ -48,11 +55,8 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 	}
 
 	// There is no history to go on from, so the mark must stand still until a whole snapshot is in the store.
-	stop := t.showAlive(ctx, 0)
-	s, err := t.writeSnapshot(ctx)
-	stop()
+	s, err := t.writeFirstSnapshot(ctx, state.Revision)
 	if err != nil {
-		t.reportTrouble(ctx, state.Revision, err)
 		return err
 	}
 	// The log goes on from where the snapshot began. Another writer's snapshot may have a higher number, and yet have ended sooner.
@@ -67,6 +71,27 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 		return errReplacedAsWriter
 	}
 	return t.writeSegments(ctx, state.Revision)
+}
+
+// writeFirstSnapshot tries until the snapshot is in the store, or another writer has taken over. The term began at revision.
+func (t *term) writeFirstSnapshot(ctx context.Context, revision int64) (snapshot, error) {
+	for {
+		stop := t.showAlive(ctx, 0)
+		s, err := t.writeSnapshot(ctx)
+		stop()
+		if err == nil {
+			t.failing = false
+			return s, nil
+		}
+		t.reportTrouble(ctx, revision, err)
+		state, err := t.Registry.CatalogState(ctx)
+		if err != nil {
+			return snapshot{}, err
+		}
+		if state.Writer != t.name {
+			return snapshot{}, errReplacedAsWriter
+		}
+	}
 }
 
 // writeSegments serves the claims that follow revision since, at which this term was the writer.
@@ -150,7 +175,11 @@ func (t *term) putSegment(ctx context.Context, claim registry.Claim) error {
 
 // showAlive keeps others from taking over until stop is called. For the segment that
 // ends at a revision, it does so only until that is slow. For a snapshot, revision is 0.
+// It does nothing while the store refuses, or a writer that tried again and again would never lose its post.
 func (t *term) showAlive(ctx context.Context, revision int64) (stop func()) {
+	if t.failing {
+		return func() {}
+	}
 	ctx, stop = context.WithCancel(ctx)
 	began := time.Now()
 	go func() {
@@ -174,6 +203,7 @@ func (t *term) reportTrouble(ctx context.Context, revision int64, cause error) {
 		t.Log.Error("the store is not accepting the catalog", "error", cause)
 	}
 	t.failing = true
+	t.refused.Store(true)
 	_ = t.Registry.ReportTrouble(ctx, revision, cause) // the next failure tries again
 	sleep(ctx, retryEvery)
 }

@@ -26,6 +26,8 @@ const (
 	// Every node considers that at each standbyTick, and reads the registry for it at least every standbyRead.
 	standbyTick = 50 * time.Millisecond
 	standbyRead = time.Second
+	// A node that the store has refused waits refusedDelay longer than an idle one, which may be two reads late.
+	refusedDelay = 3 * standbyRead
 	// handOverTimeout is how long a node that stops tries to record its last changes.
 	handOverTimeout = 3 * time.Second
 )
@@ -40,9 +42,11 @@ type Writer struct {
 
 	// Tests lower these. Zero means the constant of the same name.
 	partBytes, leastLogBytes int
+	maxBacklog               int64
 
 	generation uint64
 	mustWrite  atomic.Bool // the next claim gets a segment, even an empty one
+	refused    atomic.Bool // the store has refused this node since the mark last rose
 }
 
 // Stats counts what one node has done for the catalog.
@@ -131,6 +135,9 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup) {
 		if state.Progress != last.Progress {
 			progressAt = time.Now()
 		}
+		if state.Reached != last.Reached {
+			w.refused.Store(false)
+		}
 		last = state
 
 		// The time that the read took is the registry's doing, and the writer has suffered from it too.
@@ -138,6 +145,9 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup) {
 		// If one writer after another fails, the fault is not theirs, and each gets longer.
 		patience := min(max(busyPatience, w.Registry.CatalogAge()/8), mostPatience)
 		overdue := min(still, awaited) >= patience || still >= max(patience, idlePatience)
+		if w.refused.Load() {
+			overdue = still >= max(patience, idlePatience)+refusedDelay
+		}
 		vacant := state.Writer == "" || w.isOurs(state.Writer) && w.Stats.Writing.Load() == 0
 		if !vacant && !overdue {
 			continue

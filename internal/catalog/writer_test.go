@@ -267,3 +267,46 @@ func TestTheRegistryKeepsTheHistoryThatTheCatalogLacks(t *testing.T) {
 	}
 	r.isCurrent()
 }
+
+// refuseSlowly fails as a node does that is cut off from the store's servers: only after it has waited for them.
+func refuseSlowly(store.Object, bool) error {
+	time.Sleep(2 * aliveEvery)
+	return errRefused
+}
+
+func TestAWriterThatTheStoreRefusesGivesWayToOneThatItAccepts(t *testing.T) {
+	t.Parallel()
+	for name, segments := range map[string]bool{"its segments": true, "its first snapshot": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			if segments {
+				r.fill(1)
+			}
+			cutOff := r.startWith("cut-off", refuseSlowly)
+			r.change("key")
+			wantError(t, "the only writer", cutOff.Registry.AwaitCatalog(r.ctx, 0, true), registry.ErrCatalogStuck)
+
+			// Only the node that is cut off has a caller, so it is the one that watches the writer closely.
+			r.start("sound")
+			ctx, cancel := context.WithTimeout(r.ctx, time.Minute)
+			defer cancel()
+			Must(t, cutOff.Registry.AwaitCatalog(ctx, 0, false))
+			r.isCurrent()
+		})
+	}
+}
+
+func TestAWriterPutsASnapshotInPlaceOfALongBacklog(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	r.maxBacklog = 50
+	for i := range r.maxBacklog + 1 {
+		r.change(fmt.Sprint(i))
+	}
+	n := r.start("node")
+	r.await()
+	if n.Stats.Snapshots.Load() == 0 {
+		t.Error("the writer has read the whole backlog")
+	}
+	r.isCurrent()
+}
