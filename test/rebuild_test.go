@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -396,4 +397,34 @@ func TestASecondNodeRefusesAStoreThatIsInUse(t *testing.T) {
 	_ = r.Stop() // it may report the node
 	r.Running = nil
 	second.handle(t, a.id).noted("one two")
+}
+
+// takeStorePorts listens where a stopped cluster's store servers did, so that they must move.
+func takeStorePorts(t *testing.T, servers []cluster.Process) {
+	for _, p := range servers {
+		l, err := net.Listen("tcp", p.Addr)
+		check(t, err)
+		t.Cleanup(func() { l.Close() })
+	}
+}
+
+// After a disaster the store's disks may come back at other addresses, which the catalog does not know.
+func TestARebuildFindsStoreServersThatHaveMoved(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"emptied", "copied while running"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := ownRig(t, cluster.Options{Nodes: 3, Workers: 2, Args: scrubbingHard})
+			members, servers := r.Info().Role(cluster.RoleRegistry), r.Info().Role(cluster.RoleStore)
+			c := beforeTheCopy(t, r)
+			strike := mishaps[name](t, r, members)
+			c.afterTheCopy()
+			r.kill(t, slices.Concat(r.Info().Role(cluster.RoleNode), members)...)
+			_ = r.Stop() // it may report those that were killed
+			strike()
+			takeStorePorts(t, servers)
+			check(t, r.launch())
+			c.holds()
+		})
+	}
 }

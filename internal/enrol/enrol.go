@@ -3,6 +3,7 @@ package enrol
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -24,7 +25,8 @@ func Store(ctx context.Context, s actor.StoreServer, dir string, join []string, 
 		return nil
 	}
 	log.Info("enrolling in the registry", "join", join)
-	if err := list(ctx, s, len(last) > 0, join, keys, log); err != nil {
+	lastName, _, _ := strings.Cut(string(last), " at ")
+	if err := list(ctx, s, lastName, join, keys, log); err != nil {
 		return fmt.Errorf("enrol %s: %w", s.Name, err)
 	}
 	if err := os.WriteFile(path, []byte(note), 0o600); err != nil {
@@ -41,7 +43,8 @@ func Addr(dir string) (addr string, err error) {
 	return addr, err
 }
 
-func list(ctx context.Context, s actor.StoreServer, enrolledBefore bool, join []string, keys *trust.Keys, log *slog.Logger) error {
+// list puts s in the registry. lastName is the name under which its folder was enrolled, or empty if it never was.
+func list(ctx context.Context, s actor.StoreServer, lastName string, join []string, keys *trust.Keys, log *slog.Logger) error {
 	reg, err := registry.Connect(ctx, join, keys, "", log)
 	if err != nil {
 		return err
@@ -65,8 +68,23 @@ func list(ctx context.Context, s actor.StoreServer, enrolledBefore bool, join []
 		if s.Retiring = servers[at].Retiring; s == servers[at] {
 			return nil
 		}
-	} else if enrolledBefore {
-		return fmt.Errorf("this folder belongs to a server that was retired, or had another name: empty it to join afresh")
+	} else if lastName != "" {
+		if err := checkUnlisted(ctx, reg, s.Name, lastName); err != nil {
+			return err
+		}
 	}
 	return reg.PutStore(ctx, s)
+}
+
+// checkUnlisted returns nil if the registry omits a server only because it has lost its data. The rebuild needs that server.
+func checkUnlisted(ctx context.Context, reg *registry.Registry, name, lastName string) error {
+	if name != lastName {
+		return fmt.Errorf("this folder belongs to the server %s: give that --name, or empty the folder to join afresh", lastName)
+	}
+	state, err := reg.CatalogState(ctx)
+	if err != nil || state.Generation == 0 { // No node has ever started on this registry.
+		return err
+	}
+	return errors.New("the registry does not list this folder's server. If it was retired, empty the folder to join afresh. " +
+		"If the registry has been put back, keep this folder: empty the members' folders, and run `torpor registry rebuild`")
 }

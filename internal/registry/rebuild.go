@@ -58,10 +58,9 @@ func (r *Registry) HalfRebuilt() bool { return strings.HasPrefix(r.identity, reb
 //
 // Preconditions: no other call of this client's is in progress. Afterwards, the client must be closed.
 func (r *Registry) Rebuild(ctx context.Context, from Source) (Contents, error) {
-	// Store servers that have enrolled in an empty registry stay, since the source may not know them. An old registry's list goes.
-	var forget []*pb.RequestOp
-	if r.cluster == from.Cluster && !r.HalfRebuilt() {
-		forget = do(delSpan(prefixed(storePrefix)))
+	forget, err := r.forgetOldStores(ctx, from.Cluster)
+	if err != nil {
+		return Contents{}, err
 	}
 	if err := r.become(ctx, rebuilding+rand.Text(), forget...); err != nil {
 		return Contents{}, err
@@ -72,7 +71,7 @@ func (r *Registry) Rebuild(ctx context.Context, from Source) (Contents, error) {
 
 	// The change of identity keeps a late copy of a deletion from the keys that are loaded next.
 	// The mark of zero has the members keep the history that Save needs.
-	err := r.become(ctx, rebuilding+rand.Text(),
+	err = r.become(ctx, rebuilding+rand.Text(),
 		put(clusterKey, []byte(from.Cluster)), put(generationKey, []byte(be64(from.Generation))), put(markKey, Mark{}.encode()))
 	if err != nil {
 		return Contents{}, err
@@ -89,6 +88,27 @@ func (r *Registry) Rebuild(ctx context.Context, from Source) (Contents, error) {
 	}
 	mark := Mark{Reached: revision, Logged: revision}
 	return contents, r.become(ctx, rand.Text(), put(markKey, mark.encode()))
+}
+
+// forgetOldStores returns the writes that remove an old registry's list of store servers. Those that have enrolled
+// since the registry was emptied or put back stay, because the source may not know them, or may have their former addresses.
+func (r *Registry) forgetOldStores(ctx context.Context, cluster string) ([]*pb.RequestOp, error) {
+	if r.cluster != cluster || r.HalfRebuilt() {
+		return nil, nil
+	}
+	resp, err := r.read(ctx, getSpan(prefixed(storePrefix)), get(claimKey))
+	if err != nil {
+		return nil, err
+	}
+	// No node makes a claim in an old registry, so its last claim is from before it was put back.
+	lastClaim := one(resp, 1)
+	var forget []*pb.RequestOp
+	for _, kv := range all(resp, 0) {
+		if lastClaim == nil || kv.ModRevision < lastClaim.ModRevision {
+			forget = append(forget, del(string(kv.Key)))
+		}
+	}
+	return folded(forget), nil
 }
 
 // become changes the registry's identity, which disarms every transaction made for the last one.
