@@ -149,3 +149,15 @@ func TestTheSecretOfADeploymentIsChanged(t *testing.T) {
 		})
 	}
 }
+
+// The command cannot start a store server whose port is taken or whose folder is empty, but `torpor up` can.
+func TestAChangeOfSecretThatCannotBeginLeavesAClusterThatStarts(t *testing.T) {
+	t.Parallel()
+	r := ownRig(t, cluster.Options{Nodes: 3, Workers: 1, Args: withMemory("1GiB")})
+	servers := r.Info().Role(cluster.RoleStore)
+	check(t, r.Stop())
+	takeStorePorts(t, servers[:1])
+	_, err := torpor(t, nil, "secret", "change", "--dir", r.options.Dir)
+	mentions(t, err, servers[0].Name)
+	check(t, r.launch())
+}

@@ -59,14 +59,15 @@ func ChangeSecret(ctx context.Context, cfg Config, rewrap func(oldKeys, newKeys 
 	if err != nil {
 		return err
 	}
-	newKeys, err := readOrMakeSecret(newSecretPath(r.Dir))
-	if err != nil {
-		return err
-	}
 
 	var claims claims
 	defer claims.releaseFrom(0)
 	err = r.startStores(ctx, &claims)
+	// The new secret keeps the cluster from starting, and only a start can mend a store server that does not come up here.
+	var newKeys *trust.Keys
+	if err == nil {
+		newKeys, err = readOrMakeSecret(newSecretPath(r.Dir))
+	}
 	if err == nil {
 		err = rewrap(oldKeys, newKeys)
 	}
