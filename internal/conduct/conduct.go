@@ -229,7 +229,7 @@ func (f *Facts) ShouldCut() bool {
 //
 // Preconditions: f.Inc != nil.
 func (f *Facts) MayRelease() bool {
-	if f.SaveOverdue() && !f.Leaving() { // the next incarnation would deliver before clients could hear of the checkpoint
+	if f.SaveOverdue() && !f.Closing { // the next incarnation would deliver before clients could hear of the checkpoint
 		return false
 	}
 	return f.Frozen && !f.Inc.Dirty && f.Inc.Open == 0 && !f.Forking &&

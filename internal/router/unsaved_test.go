@@ -133,3 +133,26 @@ func TestAHeldRequestIsToldOfTheCheckpointThatItWaitedFor(t *testing.T) {
 	}
 	g.want(g.do(0, pause(a)), "") // the catalog stops before the node does
 }
+
+// A pause must not let a held request slip into a new incarnation, which would know nothing of the overdue save.
+func TestARequestBehindAPauseIsToldOfTheOverdueCheckpoint(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 1, savingOften)
+	catalog := g.etcd.StartCatalog(t)
+	a := g.create("a")
+	resume := catalog.Stall()
+	g.runtime.Full.Store(true)
+	g.want(g.do(0, call(a, "1", "/")), "1")
+	outlastSave()
+
+	paused := g.start(0, pause(a))
+	held := g.start(0, call(a, "2", "/"))
+	g.runtime.Full.Store(false)
+	g.await(func() bool { return g.record(a).Head.Epoch > 0 })
+	g.stillWaiting("the request behind the pause", held)
+
+	resume()
+	g.want(<-paused, "")
+	g.want(<-held, "1 2")
+	g.want(g.do(0, pause(a)), "") // the catalog stops before the node does
+}
