@@ -504,7 +504,7 @@ paths:
                         role: {type: string, enum: [registry, store, node]}
                         name: {type: string}
                         addr: {type: string}
-                        state: {type: string, enum: [serving, leading, retiring, draining, drained, down]}
+                        state: {type: string, enum: [serving, leading, retiring, draining, drained, full, down]}
                         problem: {type: string}
         default: {$ref: "#/components/responses/Problem"}
 

@@ -24,6 +24,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 **Checkpoints**
 - [format-and-index](format-and-index.md), [codec](codec.md), [compaction](compaction.md), [collection](collection.md)
 - [forks](forks.md): sharing packs between actors, and freeing them
+- [full-store](full-store.md): holding requests when saves are overdue, keeping room to delete, and copies whose puts failed
 - [store](store.md): three copies, with no master; [repair](repair.md); and [store-at-size](store-at-size.md): up to a thousand servers
 - [encryption](encryption.md): sealing each frame, where keys come from, and the cost; and [data-key](data-key.md): changing the join secret
 

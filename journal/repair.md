@@ -21,7 +21,7 @@ A lost, wiped, old, added or retiring server are then all one case: a key that i
 
 Nodes share the volumes by rendezvous hashing, and may disagree about who is alive. A lock would need fencing, which the
 servers cannot do. Instead each step is safe alone. Copying is idempotent. A good copy is removed only if three that come before it
-in the order have just been read and checked, so with one list of servers the first three good copies are never removed.
+in the order have just been read, checked and [synced](full-store.md#a-copy-whose-put-failed), so with one list of servers the first three good copies are never removed.
 
 A node that stalls between checking and removing may act on an old list. So it confirms the list with the registry
 after checking, and removes one copy at most. Every test runs three repairers, one of which thinks that it is alone.

@@ -1,6 +1,6 @@
 //go:build ignore
 
-// Ten actors each rewrite 25 MiB on a full store, and then one actor of 40 MiB is deleted. That is room for one save at a time.
+// Ten actors each rewrite 25 MiB on a full store, and then a few actors of 40 MiB are deleted.
 // To run it, copy this file to test/ without its first line. See ../full-store.md.
 package test
 
@@ -18,6 +18,7 @@ import (
 )
 
 func TestTightRecovery(t *testing.T) {
+	const deletions = 2
 	dir := tempDir(t)
 	check(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "mode=700,size=2300m"))
 	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
@@ -42,7 +43,9 @@ func TestTightRecovery(t *testing.T) {
 	time.Sleep(15 * time.Second)
 
 	began := time.Now()
-	check(t, saved[0].router().DeleteActor(t.Context(), saved[0].id))
+	for _, a := range saved[:deletions] {
+		check(t, a.router().DeleteActor(t.Context(), a.id))
+	}
 	for overdue := 1.0; overdue > 0 && time.Since(began) < 2*time.Minute; time.Sleep(2 * time.Second) {
 		overdue = r.sumOfMetric(t, "torpor_actors_save_overdue")
 		disk, err := diskroom.Of(dir)

@@ -1,0 +1,86 @@
+# A full or absent store
+
+2027-01-05. Status: built.
+
+A cluster whose store was full went on acknowledging requests, blamed its workers, and could not be freed by deletions.
+Now an overdue actor takes no requests, each writer of a disk stops at its own level, and each store holds ballast.
+With everything on one small disk, held requests were delivered 4 to 12 s after the deletions, and within 24 s when ten large saves had to share little room.
+
+    go test ./test -run 'TestActorsFillTheOnlyDisk|TestTwoOfFourStoreServersAreDown'
+    go test ./test/faults -run 'TestScenarios/full'
+    go test ./internal/store/repair -run 'Reserve|NoByte|Little|PutFailed'
+
+All times here are from a shared machine of 32 cores that was busy with other tests, and the disks were tmpfs. [docs/full-store.md](../docs/full-store.md) describes the result.
+
+## The problem
+
+With full disks, actors in RAM were acknowledged and unsaved for six minutes. `torpor ready` passed, and the 503 blamed workers. Deleting actors freed nothing.
+Tests on the old code showed three separate causes:
+
+- **Puts overran the reserve.** A client measured a server in the background, and went on putting meanwhile. Four clients on four servers that
+  shared 512 MiB left 1.1 MiB of a reserve of 64 MiB.
+- **Spilled pages ignored the reserve** altogether.
+- **SeaweedFS needs room to make room.** A deletion appends to two files, and a vacuum refuses to start without room for its copy. With no byte free, half of the packs
+  were deleted, and two minutes later no put had succeeded.
+
+## When to stop delivering
+
+`conduct` holds requests once the oldest unsaved answer is three intervals old, whatever the reason. We considered holding only after a save has failed.
+That would spare a healthy actor with a large save, but a store that hangs fails nothing for a minute, and the promise is about time. So the rule is by time, and only the
+*blame* depends on a failure: `ready`, the alert and the words of the refusal come from the store's own error.
+
+Three things followed that we had not foreseen:
+
+- A held request is no reason to take a worker. Otherwise unsaved actors would keep all the workers from those that can still be served.
+- The scheduler counted on the RAM of actors that could not be saved, and so did not evict others that could go.
+- A checkpoint is reported only once the catalog has it. A request that was released at the commit would have shown its predecessor as unsaved. So an overdue actor waits for the catalog too.
+
+For the same reason the checker cannot take `Torpor-Checkpoint` as proof that an answer is unsaved: a fault can hold the catalog up just after a commit. It
+judges pairs of answers in one epoch, and all pairs within a fault that is known to stop saves. With the hold taken out of `conduct`, both `outage` and `full-cluster` fail that check.
+
+## Keeping room to delete
+
+| option | verdict |
+|---|---|
+| SeaweedFS's `minFreeSpace` | It looks once a minute, which is several gigabytes late. |
+| A patch to SeaweedFS that refuses puts at the reserve | It would be exact. But we have no patches to it, and it would not stop other programs. Not built. |
+| Measure before every put | It adds a status call of 129 volumes to each save. Not built. |
+| Spend a sixteenth of the measured room, and then measure again | Chosen. It costs nothing on a roomy disk, and becomes a measurement for each put on a nearly full one. |
+| A ballast file, which a process of ours removes | `torpor store` becomes SeaweedFS, so no process of ours is there, and a node may be on another machine. Not built. |
+| An empty volume with preallocated space, as ballast | Chosen, as well. Any node can delete it and create it again through the server's own calls. |
+
+A ballast of a fixed hundredth of the disk would take gigabytes from every test cluster on a developer's machine. So it follows what the server stores, in powers of two from 8 MiB.
+
+## Many saves, and little room
+
+[tight_test.go](full-store/tight_test.go) has ten actors each rewrite 25 MiB on a full store, and then deletes one or two actors of 40 MiB. Each save needs 78 MiB
+with its copies, and then frees most of that. The table has every run that we made.
+
+| build | actors deleted | actors saved, of ten |
+|---|---|---|
+| retries take turns | 1 | 6 within 130 s; 3 within 60 s; 1 within 40 s. In the two runs that we watched, the room went to nothing and stayed there |
+| retries take turns, and a failed save's packs are deleted again (as built) | 1 | 10 within 35 s; 6 within 120 s, twice |
+| the same | 2 | 10, within 22, 24 and 22 s |
+| packs are deleted again, but retries do not take turns | 1 | 1 and 2, within 120 s |
+| the same | 2 | 4 and 6, within 120 s |
+
+One deletion is barely enough. In the two runs that stopped at six, the room came back to about 45 MiB after each try, which is less than a save needs. Without turns,
+the saves shared whatever room there was and all failed, and they also overran the reserve of 96 MiB by up to 90 MiB.
+
+**We had guessed that taking turns would be enough.** It was not, and the counters showed why: repair had made 18 copies and trimmed one. When one put of a save
+fails, the others are cancelled, and their packs are deleted. But a server may finish a cancelled put after that deletion. The pack's incarnation
+still lives, so repair took it for a live pack with one copy, and made two more. Each retry could leak 12 MiB in that way, until the next commit, which never came.
+
+## A copy whose put failed
+
+Repair counted any copy that read back. But SeaweedFS adds a pack to its index in RAM before it writes and syncs the row on disk. If either fails, the put fails and the copy
+is served until the next restart. `TestACopyWhosePutFailedIsNotCounted` makes the index file immutable. On the old code it ended with two synced copies in each of its three cases.
+
+- **Believing our own put's error** mends only one case. The put may have been a node's, or that of a repairer that has died.
+- **Listing the volume,** which syncs it, is cheap. But SeaweedFS ignores an error of that sync.
+- **Putting the same bytes again** before a trim was chosen. The server stores nothing new, syncs both files, and refuses if the volume has had an error.
+  Moving a pack now costs seven transfers, where it cost five. Scrubbing a pack that is in place costs no more than before.
+
+Our first test passed on the old code. The repairer had also reopened the broken volume, which dropped the unsynced copy, and had then made the third copy again. The test now gives that job to a node that does not get to it.
+
+One case remains: if a sync fails and the server is restarted without its machine, the kernel may still serve the row that it did not write, and report no error.
