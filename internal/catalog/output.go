@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
@@ -21,6 +22,7 @@ const (
 type output struct {
 	Catalog
 	reg        *registry.Registry
+	log        *slog.Logger
 	generation uint64
 	partBytes  int
 

@@ -152,6 +152,6 @@ func (b Rebuild) save(ctx context.Context, end End, generation uint64) (snapshot
 	if err := b.checkStill(ctx, end, moved); err != nil {
 		return snapshot{}, err
 	}
-	out := &output{Catalog: b.Catalog, reg: b.Registry, generation: generation, partBytes: cmp.Or(b.partBytes, partBytes)}
+	out := &output{Catalog: b.Catalog, reg: b.Registry, log: b.Log, generation: generation, partBytes: cmp.Or(b.partBytes, partBytes)}
 	return out.writeSnapshot(ctx)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"sync/atomic"
 	"testing"
@@ -35,7 +34,7 @@ func (r *rig) rebuilder() Rebuild {
 	reg, err := registry.ConnectToRebuild(r.ctx, []string{r.server.Addr()}, r.server.Keys)
 	Must(r, err)
 	r.Cleanup(func() { reg.Close() })
-	return Rebuild{Catalog: r.Catalog, Registry: reg, Log: slog.New(slog.DiscardHandler), partBytes: 700, inquiryWait: time.Nanosecond}
+	return Rebuild{Catalog: r.Catalog, Registry: reg, Log: quiet, partBytes: 700, inquiryWait: time.Nanosecond}
 }
 
 // actors reconnects, and returns all the records.

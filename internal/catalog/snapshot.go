@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +29,7 @@ type snapshot struct {
 func (o *output) writeSnapshot(ctx context.Context) (snapshot, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	started := time.Now()
 	first, err := o.reg.ClaimNumber(ctx)
 	if err != nil {
 		return snapshot{}, err
@@ -54,6 +56,9 @@ func (o *output) writeSnapshot(ctx context.Context) (snapshot, error) {
 	// one with the higher number has lost none of its parts to the other's call of prune.
 	if err := o.finish(ctx, kindSnapshot, first.Number, 0, last.Revision); err != nil {
 		return snapshot{}, err
+	}
+	if len(o.header.Parts) > 0 { // small ones are too frequent to log
+		o.log.Info("put a snapshot of the registry in the store", "bytes", o.stored, "seconds", time.Since(started).Seconds())
 	}
 	return snapshot{number: numberOf(o.generation, first.Number), began: first.Revision, revision: last.Revision, size: o.stored}, nil
 }

@@ -171,11 +171,10 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup) {
 }
 
 func (w *Writer) newOutput() *output {
-	return &output{Catalog: w.Catalog, reg: w.Registry, generation: w.generation, partBytes: cmp.Or(w.partBytes, partBytes)}
+	return &output{Catalog: w.Catalog, reg: w.Registry, log: w.Log, generation: w.generation, partBytes: cmp.Or(w.partBytes, partBytes)}
 }
 
 func (w *Writer) writeSnapshot(ctx context.Context) (snapshot, error) {
-	began := time.Now()
 	out := w.newOutput()
 	s, err := out.writeSnapshot(ctx)
 	w.Stats.Bytes.Add(int64(out.stored))
@@ -184,9 +183,6 @@ func (w *Writer) writeSnapshot(ctx context.Context) (snapshot, error) {
 		return s, fmt.Errorf("write a snapshot of the registry: %w", err)
 	}
 	w.Stats.Snapshots.Add(1)
-	if len(out.header.Parts) > 0 { // small ones are too frequent to log
-		w.Log.Info("put a snapshot of the registry in the store", "bytes", s.size, "seconds", time.Since(began).Seconds())
-	}
 	return s, nil
 }
 

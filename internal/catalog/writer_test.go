@@ -164,7 +164,7 @@ func TestASnapshotIsExactThoughTheRegistryChangesMeanwhile(t *testing.T) {
 		meanwhile()
 		return nil
 	})
-	out := &output{Catalog: Catalog{Store: st, Key: r.Key}, reg: r.reg, generation: 1, partBytes: 64 << 10}
+	out := &output{Catalog: Catalog{Store: st, Key: r.Key}, reg: r.reg, log: quiet, generation: 1, partBytes: 64 << 10}
 	_, err := out.writeSnapshot(r.ctx)
 	Must(t, err)
 	if out.header.Pages == 0 {
@@ -239,7 +239,7 @@ func TestTheLogGoesOnFromASnapshotThatOvertookTheFirst(t *testing.T) {
 	}
 	// While the writer puts the first part of its first snapshot, a writer that it had replaced puts a whole one.
 	overtake := sync.OnceFunc(func() {
-		_, err := (&output{Catalog: r.Catalog, reg: r.reg, generation: 1, partBytes: partBytes}).writeSnapshot(r.ctx)
+		_, err := (&output{Catalog: r.Catalog, reg: r.reg, log: quiet, generation: 1, partBytes: partBytes}).writeSnapshot(r.ctx)
 		Must(t, err)
 		r.change("between the ends of the two")
 	})
