@@ -179,7 +179,8 @@ func TestAnObjectOpensUnderNoOtherNameAndWithNoBitChanged(t *testing.T) {
 }
 
 func FuzzDecodeBody(f *testing.F) {
-	f.Add(appendChange(appendChange([]byte("\x02{}"), registry.Change{Key: "a", Value: []byte("b")}), registry.Change{Key: "c", Deleted: true}))
+	put := appendChange([]byte("\x02{}"), registry.Change{Key: "a", Value: []byte("b")})
+	f.Add(appendChange(put, registry.Change{Key: "c", Deleted: true}))
 	f.Fuzz(func(t *testing.T, body []byte) { _, _ = decodeBody(body) })
 }
 

@@ -68,7 +68,8 @@ func TestARebuildReusesNothingAndShowsItsRollback(t *testing.T) {
 		r = dial(t, addr)
 		equal(t, "the cluster", r.Identity(), source.Cluster)
 		got := first(r.Get(ctx, "a"))
-		if got.Held() || got.Head != head || got.Fence <= rec.Fence || got.Epoch <= rec.Epoch || got.Seq <= rec.Seq || got.Rollbacks <= rec.Rollbacks {
+		leapt := got.Fence > rec.Fence && got.Epoch > rec.Epoch && got.Seq > rec.Seq && got.Rollbacks > rec.Rollbacks
+		if got.Held() || got.Head != head || !leapt {
 			t.Fatalf("%+v was rebuilt as %+v", rec, got)
 		}
 		equal(t, "lost", got.Lost, []actor.SeqRange{{First: 2, Last: got.Seq}})
