@@ -4,7 +4,7 @@
 
 A cluster whose store was full went on acknowledging requests, blamed its workers, and could not be freed by deletions.
 Now an overdue actor takes no requests, each writer of a disk stops at its own level, and each store holds ballast.
-With everything on one small disk, held requests were delivered 4 to 12 s after the deletions, and within 24 s when ten large saves had to share little room.
+With everything on one small disk, saves went on 2 to 12 s after the deletions, and within 24 s when ten large saves had to share little room.
 
     go test ./test -run 'TestActorsFillTheOnlyDisk|TestTwoOfFourStoreServersAreDown'
     go test ./test/faults -run 'TestScenarios/full'
