@@ -164,7 +164,7 @@ func TestASnapshotIsExactThoughTheRegistryChangesMeanwhile(t *testing.T) {
 		meanwhile()
 		return nil
 	})
-	out := &output{Catalog: Catalog{Store: st, Key: r.Key}, reg: r.reg, generation: 1, partBytes: 64 << 10}
+	out := &output{Catalog: Catalog{Store: st, Key: r.Key}, reg: r.reg, log: quiet, generation: 1, partBytes: 64 << 10}
 	_, err := out.writeSnapshot(r.ctx)
 	Must(t, err)
 	if out.header.Pages == 0 {
@@ -239,7 +239,7 @@ func TestTheLogGoesOnFromASnapshotThatOvertookTheFirst(t *testing.T) {
 	}
 	// While the writer puts the first part of its first snapshot, a writer that it had replaced puts a whole one.
 	overtake := sync.OnceFunc(func() {
-		_, err := (&output{Catalog: r.Catalog, reg: r.reg, generation: 1, partBytes: partBytes}).writeSnapshot(r.ctx)
+		_, err := (&output{Catalog: r.Catalog, reg: r.reg, log: quiet, generation: 1, partBytes: partBytes}).writeSnapshot(r.ctx)
 		Must(t, err)
 		r.change("between the ends of the two")
 	})
@@ -264,6 +264,49 @@ func TestTheRegistryKeepsTheHistoryThatTheCatalogLacks(t *testing.T) {
 	r.await()
 	if n.Stats.Snapshots.Load() != 0 {
 		t.Error("the writer had to start again with a snapshot")
+	}
+	r.isCurrent()
+}
+
+// refuseSlowly fails as a node does that is cut off from the store's servers: only after it has waited for them.
+func refuseSlowly(store.Object, bool) error {
+	time.Sleep(2 * aliveEvery)
+	return errRefused
+}
+
+func TestAWriterThatTheStoreRefusesGivesWayToOneThatItAccepts(t *testing.T) {
+	t.Parallel()
+	for name, segments := range map[string]bool{"its segments": true, "its first snapshot": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			if segments {
+				r.fill(1)
+			}
+			cutOff := r.startWith("cut-off", refuseSlowly)
+			r.change("key")
+			wantError(t, "the only writer", cutOff.Registry.AwaitCatalog(r.ctx, 0, true), registry.ErrCatalogStuck)
+
+			// Only the node that is cut off has a caller, so it is the one that watches the writer closely.
+			r.start("sound")
+			ctx, cancel := context.WithTimeout(r.ctx, time.Minute)
+			defer cancel()
+			Must(t, cutOff.Registry.AwaitCatalog(ctx, 0, false))
+			r.isCurrent()
+		})
+	}
+}
+
+func TestAWriterPutsASnapshotInPlaceOfALongBacklog(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	r.maxBacklog = 50
+	for i := range r.maxBacklog + 1 {
+		r.change(fmt.Sprint(i))
+	}
+	n := r.start("node")
+	r.await()
+	if n.Stats.Snapshots.Load() == 0 {
+		t.Error("the writer has read the whole backlog")
 	}
 	r.isCurrent()
 }
