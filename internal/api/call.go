@@ -70,7 +70,7 @@ func (s *server) pause(w http.ResponseWriter, r *http.Request) error {
 	switch drop := r.URL.Query().Get("drop"); drop {
 	case "", "false":
 	case "true", "memory":
-		req.Drop = &peer.Drop{Disk: drop == "true"}
+		req.Drop = &peer.Drop{Disk: drop == "true", Park: drop == "memory"}
 	default:
 		return actor.Errorf(actor.BadRequest, "drop must be true, memory or false, not %.40q", drop)
 	}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -259,6 +260,11 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		return err
 	}
 	d.atExit(rt.Volumes.Close)
+	// Images have no names, so only a crash while one is made leaves a file here.
+	rt.ImageDir = filepath.Join(d.Dir, "images")
+	if err := errors.Join(os.RemoveAll(rt.ImageDir), os.Mkdir(rt.ImageDir, 0o700)); err != nil {
+		return err
+	}
 	rt.Sandboxes, err = sandbox.NewPool(sandbox.Config{Builds: filepath.Join(d.Bin, "sandbox"), Dir: filepath.Join(d.Dir, "sandboxes"),
 		Spares: d.spares(), CPUFeatures: strings.Split(features, ","), Log: d.Log})
 	if err != nil {

@@ -40,6 +40,7 @@ type Runtime struct {
 	Sandboxes *sandbox.Pool
 	Machines  *wire.Machines
 	Agent     string // the path of the guest agent's program
+	ImageDir  string // a folder on the disk where parked guests keep their memory
 	Metrics   *metrics.Metrics
 	Log       *slog.Logger
 }
@@ -122,6 +123,8 @@ type guest struct {
 	// readAhead is bytes of the page cache, which the kernel charges to the node.
 	readAhead int64
 
+	rungs rungs
+
 	frozen, trimming, halted atomic.Bool
 	ioFailed                 chan struct{} // closed when ioErr is set
 
@@ -135,6 +138,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	how startOptions) (_ *guest, err error) {
 	g := &guest{printed: printed, log: rt.Log, metrics: rt.Metrics, port: spec.Port, image: image,
 		limits: spec.Limits(), ioFailed: make(chan struct{})}
+	g.rungs.dir = rt.ImageDir
 	blocks := ahead.Blocks{Constant: image.Disk.Constant(), Latest: image.Disk.Latest()}
 	g.readAhead = blocks.Size()
 	// The volume's reads have no context: only closing the image ends them.
@@ -246,7 +250,6 @@ type conn struct {
 func (c conn) Dropped() bool { return c.sandbox.Dropped(c.port) }
 
 func (g *guest) Freeze() error       { g.frozen.Store(true); return g.unlessHalted(g.sandbox.Freeze()) }
-func (g *guest) Thaw() error         { g.frozen.Store(false); return g.unlessHalted(g.sandbox.Thaw()) }
 func (g *guest) Exiting() bool       { return g.sandbox.Exiting() }
 func (g *guest) Ledger() node.Ledger { return g.image.Ledger }
 

@@ -237,6 +237,9 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 	var startErr error
 	started := make(chan struct{})
 	if r.guest != nil {
+		if r.guest.Rung() == schedule.Parked {
+			report.from = "disk"
+		}
 		close(started)
 	} else {
 		report.from = r.tier(rec)

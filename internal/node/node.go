@@ -236,7 +236,7 @@ func (n *Node) Drop(ctx context.Context, d peer.Drop) error {
 	n.mu.Lock()
 	done := make(chan struct{})
 	if r := n.residents[d.UID]; r != nil {
-		r.drops = append(r.drops, done)
+		r.drops = append(r.drops, drop{park: d.Park, done: done})
 		r.deleted = r.deleted || d.Deleted
 		if d.Deleted && r.endInc != nil {
 			r.endInc(actor.ErrFenced)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +46,7 @@ type resident struct {
 	waitingFor string // what a letter that expires is told
 	saveErr    error  // of the latest save that has ended. Unlike incarnation.failure, it outlasts the start of a pause
 	waking     bool   // it has been given a worker, and has not yet used it
-	drops      []chan struct{}
+	drops      []drop
 	deleted    bool
 	endInc     context.CancelCauseFunc // ends the latest incarnation, if there has been one
 	ranAt      actor.Fence             // that incarnation's
@@ -95,7 +96,7 @@ type view struct {
 	closing  time.Time
 	draining time.Time
 	deleted  bool
-	drops    []chan struct{}
+	drops    []drop
 	reboot   *reboot
 	limits   *letter
 	activity
@@ -277,7 +278,7 @@ func (r *resident) stepFreeze(v view) bool {
 	return true
 }
 
-// stepDrop closes a guest that is only a cache.
+// stepDrop parks or closes a guest that is only a cache.
 func (r *resident) stepDrop(v view) bool {
 	evict := v.ShouldEvict()
 	if !evict && len(v.drops) == 0 {
@@ -287,13 +288,16 @@ func (r *resident) stepDrop(v view) bool {
 		r.n.cfg.Metrics.Evictions.Inc()
 	}
 	if r.guest != nil && r.inc == nil {
-		r.guest.Close()
-		r.guest = nil
+		onlyPark := !evict && !slices.ContainsFunc(v.drops, func(d drop) bool { return !d.park })
+		if !onlyPark || !r.park() {
+			r.guest.Close()
+			r.guest = nil
+		}
 	}
 	r.n.mu.Lock()
 	defer r.n.mu.Unlock()
-	for _, done := range v.drops {
-		close(done)
+	for _, d := range v.drops {
+		close(d.done)
 	}
 	r.drops = r.drops[len(v.drops):]
 	return true

@@ -161,6 +161,7 @@ func (t *TurnedBack) Error() string { return t.Detail }
 type Drop struct {
 	UID     actor.UID
 	Disk    bool // its disk cache too, and not only what is in RAM
+	Park    bool // keep its sandbox, with its memory on the node's disk, if that can be done
 	Deleted bool // a running incarnation too
 }
 

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -39,6 +40,10 @@ type Sandbox struct {
 	printed  [4096]byte
 	printTo  io.Writer // fixed once started
 
+	lowering     sync.RWMutex // held by Lower, before mu
+	stopLowering atomic.Pointer[context.CancelCauseFunc]
+	wanted       atomic.Int32 // how many calls need the guest not to be lowered
+
 	mu          sync.Mutex // held during each call to the sentry
 	memoryFiles []*os.File // for a boot, and for a restore
 	maxTasks    int
@@ -74,13 +79,18 @@ func (s *Sandbox) Freeze() error {
 	return nil
 }
 
-// Thaw lets a frozen guest run again. It does nothing to a running one.
+// Thaw lets a frozen guest run again, also one that has been lowered. It does nothing to a running one.
 func (s *Sandbox) Thaw() error {
+	defer s.excludeLowering()()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.thawed != nil {
 		return s.Err()
 	}
+	if err := s.Err(); err != nil {
+		return err
+	}
+	s.pager.Wake()
 	if err := s.callLocked("Thaw", nil); err != nil {
 		return err
 	}
@@ -172,9 +182,9 @@ func (s *Sandbox) SetCPUs(cpus float64) error {
 // Resident returns the bytes of RAM that the sandbox holds. It is cheap.
 func (s *Sandbox) Resident() int64 {
 	// The kernel charges the pages that the pager made to the node.
-	stats := s.pager.Stats()
 	resident, _ := s.pager.Size()
-	return s.group.MemoryUsed() + min(resident, stats.Prefetched+stats.Faulted+stats.Zeroed)
+	image, _ := s.pager.ImageBytes()
+	return s.group.MemoryUsed() + min(resident, s.pager.Charged()) + image
 }
 
 // FileCache returns the part of Resident that is the host's cache of the guest's files.

@@ -10,7 +10,12 @@ func (p *Pager) install(first uint32, data []byte) error {
 	for i := range count {
 		sums[base+i] = sum(data[i*pageSize:][:pageSize])
 	}
-	b, set := p.claim(n, mask(n, first, first+uint32(count)))
+	return p.installSet(n, mask(n, first, first+uint32(count)), base, data, &sums)
+}
+
+// installSet is install for any set of block n's pages. data begins at the block's page base.
+func (p *Pager) installSet(n uint32, set uint64, base int, data []byte, sums *[blockPages]digest) error {
+	b, set := p.claim(n, set)
 	if set == 0 {
 		return nil
 	}
@@ -26,7 +31,7 @@ func (p *Pager) install(first uint32, data []byte) error {
 			return err
 		}
 	}
-	p.finish(n, b, set, &sums)
+	p.finish(n, b, set, sums)
 	return nil
 }
 

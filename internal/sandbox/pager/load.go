@@ -10,7 +10,6 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/priority"
-	"github.com/torpor-dev/torpor/internal/sandbox/pager/userfault"
 )
 
 const (
@@ -47,8 +46,8 @@ func (p *Pager) Restore(pageMap []byte) error {
 		p.absent.Add(int64(bits.OnesCount64(b.absent)))
 	}
 	p.restored = p.absent.Load() * pageSize
-	if p.Descriptor != nil {
-		p.filler, _ = userfault.NewFiller(p.file, size) // without one, faults take the long way
+	if p.filler != nil && p.filler.Grow(size) != nil {
+		p.filler = nil // faults then take the long way
 	}
 	p.tasks.Go(p.prefetch)
 	return nil
@@ -92,6 +91,7 @@ func (p *Pager) tidy() {
 	}
 }
 
+// giveUp says that pages are no longer coming, whether or not they came.
 func (p *Pager) giveUp(pages []uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -199,13 +199,25 @@ func (p *Pager) fill() {
 	}
 }
 
-// load makes sorted pages present, and adds the bytes to count.
+// load makes sorted pages present, and adds the bytes to count. They are marked as coming, and if it succeeds they no longer are.
 func (p *Pager) load(ctx context.Context, pages []uint32, count *atomic.Int64) error {
 	if len(pages) == 0 {
 		return nil
 	}
 	p.busy.Add(1)
 	defer p.busy.Add(-1)
+	rest, err := p.loadFromImage(pages, count)
+	if err == nil && len(rest) > 0 {
+		err = p.loadFromMemory(ctx, rest, count)
+	}
+	if err != nil {
+		return err
+	}
+	p.giveUp(pages)
+	return nil
+}
+
+func (p *Pager) loadFromMemory(ctx context.Context, pages []uint32, count *atomic.Int64) error {
 	err := p.memory.Load(ctx, pages, func(first uint32, data []byte) error {
 		count.Add(int64(len(data)))
 		for len(data) > 0 {

@@ -5,9 +5,9 @@
 // sentry asks for an absent page before it uses it, and says so before it frees
 // one. The guest's own faults come straight from the host, as watch.go tells.
 //
-// A page never becomes absent again, and the pager writes only to absent
-// pages, so it can prefetch while the guest runs. At a save, absent pages are
-// unchanged, holes are zeros, and the rest are compared with their digests.
+// The pager writes only to absent pages, so it can prefetch while the guest runs. A page becomes
+// absent again only while the guest is frozen, as lower.go tells.
+// At a save, absent pages are unchanged, holes are zeros, and the rest are compared with their digests.
 //
 // The sandbox is not trusted. The pager keeps its own copy of all that it relies
 // on, bounds each request, and never touches a mapping of the memory file. A sentry that lies
@@ -50,6 +50,7 @@ const (
 	opSave
 	opWatch // see watch.go
 	opLook  // a fork is about to empty the page tables
+	opLower // see lower.go
 )
 
 // lanes is how many requests the sentry can have open at once.
@@ -64,6 +65,9 @@ type Stats struct {
 	Prefetched, Faulted, Written, Discarded int64
 	// Zeroed is at least the bytes of the holes that were filled.
 	Zeroed int64
+	// ToImage is the compressed bytes that were written to the image. FromImage is the part of Prefetched
+	// and Faulted that came from there. ImageLost is the bytes of pages that it should have had, and did not.
+	ToImage, FromImage, ImageLost int64
 }
 
 // Pager serves one sandbox.
@@ -80,6 +84,9 @@ type Pager struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 	cuts   chan func() // holds what to do at the sentry's next save
+	// lowerings holds what to do at the sentry's next opLower.
+	lowerings chan func() (took bool)
+	image     image
 
 	// Set by Start.
 	file   *os.File
@@ -87,7 +94,7 @@ type Pager struct {
 	limit  int64 // guarded by mu
 	fail   func(error)
 
-	// Set by Restore. It is nil if the host cannot show a guest its memory while that is being written.
+	// Set by Start. It is nil if the host cannot show a guest its memory while that is being written.
 	filler *userfault.Filler
 	// Set by Restore, in bytes.
 	restored int64
@@ -100,6 +107,9 @@ type Pager struct {
 	absent                                 atomic.Int64 // pages
 	faults, faultTime, zeroed              atomic.Int64
 	prefetched, faulted, written, discards atomic.Int64
+	toImage, fromImage, imageLost          atomic.Int64
+	lowered                                atomic.Int64 // pages that are absent, and in the image
+	uncharged                              atomic.Int64 // see Charged
 
 	mu        sync.Mutex // held while the memory file is saved
 	arrived   sync.Cond  // a page is no longer absent, or no longer coming
@@ -112,6 +122,7 @@ type Pager struct {
 	burst     int64
 	lastFault time.Time
 	filling   bool
+	stays     stays
 }
 
 // New returns a pager, and the files that the sentry needs. The caller closes those.
@@ -121,6 +132,7 @@ func New() (*Pager, []*os.File, error) {
 		return nil, nil, fmt.Errorf("make the pager's bitmaps: %w", err)
 	}
 	p := &Pager{shared: shared, cuts: make(chan func(), 1), room: make(chan struct{}, maxWaiting), spaces: map[uint64]*space{}}
+	p.lowerings = make(chan func() bool, 1)
 	p.arrived.L, p.installed.L = &p.mu, &p.mu
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	theirs := []*os.File{file}
@@ -147,6 +159,9 @@ func New() (*Pager, []*os.File, error) {
 // and the sentry gets no reply. fail must kill the sandbox, and must not wait for the pager.
 func (p *Pager) Start(file *os.File, memory Memory, limit int64, fail func(error)) {
 	p.file, p.memory, p.limit, p.fail = file, memory, limit, fail
+	if p.Descriptor != nil {
+		p.filler, _ = userfault.NewFiller(file) // without one, faults take the long way
+	}
 	for _, lane := range p.lanes {
 		p.tasks.Go(func() { p.serve(lane) })
 	}
@@ -168,7 +183,11 @@ func (p *Pager) Close() {
 	for _, lane := range p.lanes {
 		lane.Close()
 	}
+	p.stopStream()
 	p.tasks.Wait()
+	for _, file := range p.image.files() {
+		file.Close()
+	}
 	if p.filler != nil {
 		p.filler.Close()
 	}
@@ -180,7 +199,8 @@ func (p *Pager) Stats() Stats {
 	return Stats{
 		Faults: p.faults.Load(), FaultTime: time.Duration(p.faultTime.Load()),
 		Prefetched: p.prefetched.Load(), Faulted: p.faulted.Load(), Written: p.written.Load(), Discarded: p.discards.Load(),
-		Zeroed: p.zeroed.Load(),
+		Zeroed:  p.zeroed.Load(),
+		ToImage: p.toImage.Load(), FromImage: p.fromImage.Load(), ImageLost: p.imageLost.Load(),
 	}
 }
 
@@ -207,6 +227,8 @@ func (p *Pager) serve(lane *os.File) {
 		var err error
 		if op, a, b := le.Uint64(req[:]), le.Uint64(req[8:]), le.Uint64(req[16:]); op == opWatch {
 			req[0], err = p.watch(lane, a, b)
+		} else if op == opLower {
+			req[0], err = p.serveLower()
 		} else {
 			err = p.handle(op, a, b)
 		}
@@ -267,6 +289,7 @@ func (p *Pager) settleLocked(n uint32, b *block, set uint64) {
 		return
 	}
 	b.absent &^= set
+	p.setImagedLocked(b, b.imaged&^set)
 	p.shared.absent[n].Store(b.absent)
 	p.absent.Add(-int64(bits.OnesCount64(set)))
 	if set&b.coming != 0 {

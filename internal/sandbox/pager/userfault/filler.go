@@ -18,6 +18,7 @@ import (
 // The mapping is only a name for the file's pages. Nothing reads it, so it cannot fault.
 type Filler struct {
 	fd      int
+	file    *os.File
 	mapping []byte
 	// tables keeps Forget from freeing a page table under a copy, which would then be told that its page exists.
 	tables sync.RWMutex
@@ -57,30 +58,41 @@ func hugePages() bool {
 	return false
 }
 
-// NewFiller returns a filler for the first size bytes of file, and lengthens it to that.
-func NewFiller(file *os.File, size int64) (*Filler, error) {
+// NewFiller returns a filler for file, which the caller keeps open. It can fill nothing until Grow.
+func NewFiller(file *os.File) (*Filler, error) {
 	fd, err := own()
 	if err != nil {
 		return nil, err
 	}
-	info, err := file.Stat()
+	return &Filler{fd: fd, file: file}, nil
+}
+
+// Grow lets f fill at least the first size bytes of its file, and lengthens the file to that.
+func (f *Filler) Grow(size int64) error {
+	f.tables.Lock()
+	defer f.tables.Unlock()
+	if size <= int64(len(f.mapping)) {
+		return nil
+	}
+	info, err := f.file.Stat()
 	if err == nil && info.Size() < size {
-		err = file.Truncate(size)
+		err = f.file.Truncate(size)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer runtime.KeepAlive(file)
-	mapping, err := unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
+	defer runtime.KeepAlive(f.file)
+	mapping, err := unix.Mmap(int(f.file.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	f := &Filler{fd: fd, mapping: mapping}
-	if err := ioctl(fd, ioctlRegister, &arguments{addressOf(mapping), uint64(size), modeMissing}); err != nil {
-		f.Close()
-		return nil, err
+	if err := ioctl(f.fd, ioctlRegister, &arguments{addressOf(mapping), uint64(size), modeMissing}); err != nil {
+		_ = unix.Munmap(mapping)
+		return err
 	}
-	return f, nil
+	_ = unix.Munmap(f.mapping) // fails only if there was none
+	f.mapping = mapping
+	return nil
 }
 
 // Fill puts whole pages at off. It fails if one of them is not a hole.

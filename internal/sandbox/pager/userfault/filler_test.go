@@ -19,13 +19,16 @@ func TestFillsSurviveForgetting(t *testing.T) {
 	}
 	file := os.NewFile(uintptr(fd), "memory")
 	defer file.Close()
-	f, err := NewFiller(file, tables*table)
+	f, err := NewFiller(file)
 	if (err == nil) != Available() {
 		t.Fatal(err)
 	} else if err != nil {
 		return // this host has no fillers, and said so
 	}
 	defer f.Close()
+	if err := f.Grow(tables * table); err != nil {
+		t.Fatal(err)
+	}
 
 	var fills, forgets sync.WaitGroup
 	var done atomic.Bool

@@ -1,0 +1,216 @@
+package pager
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/torpor-dev/torpor/internal/buffer"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager/pieces"
+)
+
+// The image is a copy of pages that Memory has too, in a form that loads much faster. lower.go makes it.
+//
+// A page from the image is used only if it matches the digest of what Memory holds. So a piece
+// that is damaged, missing or out of date costs only time: its pages are loaded from Memory.
+const (
+	// A piece is what a fault loads from the image. journal/parking.md has the reasons for its size.
+	piecePages  = 16
+	pieceBytes  = piecePages * pageSize
+	blockPieces = blockPages / piecePages
+)
+
+// image has its pieces in RAM, on disk, or in both places. Either file may be nil.
+type image struct {
+	ram, disk atomic.Pointer[pieces.File]
+}
+
+func (im *image) files() [2]*pieces.File { return [2]*pieces.File{im.ram.Load(), im.disk.Load()} }
+
+// ImageBytes returns the space that the image takes in RAM, and on disk.
+func (p *Pager) ImageBytes() (ram, disk int64) {
+	return p.image.ram.Load().Bytes(), p.image.disk.Load().Bytes()
+}
+
+// Lowered returns the bytes of the absent pages that the image has.
+func (p *Pager) Lowered() int64 { return p.lowered.Load() * pageSize }
+
+// Preconditions: p.mu is held.
+func (p *Pager) setImagedLocked(b *block, set uint64) {
+	p.lowered.Add(int64(bits.OnesCount64(set) - bits.OnesCount64(b.imaged)))
+	b.imaged = set
+}
+
+// pieceMask returns the pages of a piece, as a set of its block's.
+func pieceMask(number uint32) uint64 {
+	return (1<<piecePages - 1) << (number % blockPieces * piecePages)
+}
+
+// ofPiece returns the part of a set of a block's pages that is in a piece, with the piece's first page as bit 0.
+func ofPiece(number uint32, set uint64) uint16 {
+	return uint16(set >> (number % blockPieces * piecePages))
+}
+
+// piecesOf yields the numbers of the pieces that have some of a set of block n's pages.
+func piecesOf(n uint32, set uint64) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for number := n * blockPieces; number < (n+1)*blockPieces; number++ {
+			if set&pieceMask(number) != 0 && !yield(number) {
+				return
+			}
+		}
+	}
+}
+
+// A piece's data is its pages one after another, compressed with s2.
+var pieceBuffers = buffer.NewPool(2*pieceBytes, 16)
+
+// encodePiece compresses a set of the pages of a piece, which are at their places in plain. It spoils plain.
+func encodePiece(into, plain []byte, set uint16) []byte {
+	size := 0
+	for lo, hi := range runs(uint64(set)) {
+		size += copy(plain[size:], plain[lo*pageSize:hi*pageSize])
+	}
+	return s2.Encode(into, plain[:size])
+}
+
+// decodePiece puts each page of a piece at its place in plain, and returns the pages that match sums, as a set of the block's.
+func decodePiece(plain []byte, piece pieces.Piece, sums *[piecePages]digest) (good uint64) {
+	count := bits.OnesCount16(piece.Pages)
+	if size, err := s2.DecodedLen(piece.Data); err != nil || size != count*pageSize {
+		return 0
+	}
+	if _, err := s2.Decode(plain, piece.Data); err != nil {
+		return 0
+	}
+	for i := piecePages - 1; i >= 0; i-- {
+		if piece.Pages>>i&1 == 0 {
+			continue
+		}
+		count--
+		page := plain[i*pageSize:][:pageSize]
+		if count != i {
+			copy(page, plain[count*pageSize:])
+		}
+		if sum(page) == sums[i] {
+			good |= 1 << i
+		}
+	}
+	return good << (piece.Number % blockPieces * piecePages)
+}
+
+// A pieceLoad is pages of one piece that are marked as coming.
+type pieceLoad struct {
+	number uint32
+	b      *block
+	pages  uint64 // are yet to be found in the image
+	marked uint64 // were marked for this load, which must clear the marks
+	sums   [piecePages]digest
+}
+
+// beginPieceLocked marks as coming those pages of a piece that the image has, and that nobody else is loading.
+// The load is also for ours, which the caller has marked.
+//
+// Preconditions: p.mu is held.
+func (p *Pager) beginPieceLocked(number uint32, ours uint64) (l pieceLoad, ok bool) {
+	b := p.blocks.find(number / blockPieces)
+	if b == nil || b.sums == nil {
+		return l, false
+	}
+	wanted := b.imaged & pieceMask(number)
+	l = pieceLoad{number: number, b: b, marked: wanted &^ b.coming}
+	l.pages = l.marked | wanted&ours
+	if l.pages == 0 {
+		return l, false
+	}
+	copy(l.sums[:], b.sums[number%blockPieces*piecePages:])
+	b.coming |= l.marked
+	p.shared.likely[number/blockPieces].Or(l.pages)
+	return l, true
+}
+
+// loadFromImage loads the whole pieces that have some of the sorted pages, which the caller has
+// marked as coming. It returns the pages that must still come from Memory.
+func (p *Pager) loadFromImage(pages []uint32, count *atomic.Int64) (rest []uint32, err error) {
+	if p.image.files() == [2]*pieces.File{} {
+		return pages, nil
+	}
+	for left := pages; len(left) > 0; {
+		var loads []pieceLoad
+		p.mu.Lock()
+		for len(left) > 0 && len(loads) < pieces.MaxBatch {
+			number := left[0] / piecePages
+			var ours uint64
+			for len(left) > 0 && left[0]/piecePages == number {
+				ours |= 1 << (left[0] % blockPages)
+				left = left[1:]
+			}
+			if l, ok := p.beginPieceLocked(number, ours); ok {
+				loads = append(loads, l)
+			}
+		}
+		if count == &p.faulted {
+			p.noteMissesLocked(len(loads))
+		}
+		p.mu.Unlock()
+		if err := p.loadPieces(loads, count); err != nil {
+			return nil, err
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(pages), func(page uint32) bool { return !p.blocks.has(page, absent) }), nil
+}
+
+func absent(b *block) uint64 { return b.absent }
+
+// loadPieces finishes loads. It fails only if the guest's memory cannot be written.
+func (p *Pager) loadPieces(loads []pieceLoad, count *atomic.Int64) (err error) {
+	if len(loads) == 0 {
+		return nil
+	}
+	p.busy.Add(1)
+	defer p.busy.Add(-1)
+	plain, free := pieceBuffers.Get()
+	defer free()
+	for _, file := range p.image.files() {
+		var numbers []uint32
+		for i := range loads {
+			if loads[i].pages != 0 {
+				numbers = append(numbers, loads[i].number)
+			}
+		}
+		file.Read(numbers, func(piece pieces.Piece) {
+			l := &loads[slices.IndexFunc(loads, func(l pieceLoad) bool { return l.number == piece.Number })]
+			good := decodePiece(plain, piece, &l.sums) & l.pages
+			if err == nil {
+				err = p.installPiece(l, good, plain)
+			}
+			l.pages &^= good
+			count.Add(int64(bits.OnesCount64(good)) * pageSize)
+			p.fromImage.Add(int64(bits.OnesCount64(good)) * pageSize)
+		})
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := range loads {
+		l := &loads[i]
+		lost := l.b.imaged & l.pages
+		p.setImagedLocked(l.b, l.b.imaged&^lost)
+		l.b.coming &^= l.marked
+		p.imageLost.Add(int64(bits.OnesCount64(lost)) * pageSize)
+	}
+	p.arrived.Broadcast()
+	return err
+}
+
+// installPiece writes a set of a piece's pages, whose digests are known.
+func (p *Pager) installPiece(l *pieceLoad, set uint64, plain []byte) error {
+	var sums [blockPages]digest
+	base := int(l.number % blockPieces * piecePages)
+	copy(sums[base:], l.sums[:])
+	return p.installSet(l.number/blockPieces, set, base, plain, &sums)
+}

@@ -1,0 +1,397 @@
+package pager
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/buffer"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager/pieces"
+)
+
+// Lowering is the one time when a page becomes absent again. It copies a frozen guest's pages to the image, and
+// frees them. Three rules keep that safe.
+//
+//   - Only a page that equals what Memory holds is taken, so the image is never the only copy. Any other page stays.
+//   - A page that is coming stays too. Its load may have fetched it before it last changed, and must not find it absent.
+//   - It happens inside a call of the sentry's, which uses no page meanwhile. The sentry then removes every
+//     mapping of the guest's, since one that nobody watches would read an absent page as zeros.
+//
+// The other end is patch 0100.
+const (
+	// lowerThreads leaves most processors to the guests that are awake.
+	lowerThreads = 4
+	// One call frees at most maxPunch pages, so that a lowering that is cancelled stops within a few milliseconds.
+	maxPunch = 8 << 20 / pageSize
+)
+
+// Lower moves the guest's pages to an image in RAM, or, if dir is not empty, to one on the disk that holds dir.
+// ask makes the sentry call opLower. Pages that are absent and in no image stay with Memory.
+// After an error, some pages may have been taken all the same. That only makes the next run slower.
+//
+// Preconditions: The guest is frozen. No Save or other Lower is in progress.
+func (p *Pager) Lower(ctx context.Context, dir string, ask func() error) error {
+	p.stopStream()
+	done := make(chan error, 1)
+	p.lowerings <- func() (took bool) {
+		took, err := p.lower(ctx, dir)
+		done <- err
+		return took
+	}
+	err := ask()
+	select {
+	case <-p.lowerings:
+		return cmp.Or(err, errors.New("the sandbox did not give up its memory"))
+	default:
+		return errors.Join(err, <-done)
+	}
+}
+
+// serveLower serves opLower. The reply is 0 if no page was taken.
+func (p *Pager) serveLower() (reply byte, err error) {
+	select {
+	case lower := <-p.lowerings:
+		if lower() {
+			return opLower, nil
+		}
+		return 0, nil
+	default:
+		return 0, errors.New("the sandbox began a lowering that nobody asked for")
+	}
+}
+
+// A lowering is one block on its way to the image.
+type lowering struct {
+	n       uint32
+	b       *block
+	present uint64 // is in the memory file
+
+	// These are set by copyBlock.
+	imaged uint64 // is in the image, as Memory has it
+	zeros  uint64 // is present, and all zeros
+	labels [blockPieces]pieces.Label
+}
+
+func (p *Pager) lower(ctx context.Context, dir string) (took bool, err error) {
+	target, err := p.imageFile(dir)
+	if err != nil {
+		return false, err
+	}
+	work, err := p.planLowering()
+	if err != nil || len(work) == 0 {
+		return false, err
+	}
+	if p.filler != nil {
+		end := int64(work[len(work)-1].n+1) * blockPages * pageSize
+		if err := p.filler.Grow(end); err != nil {
+			return false, fmt.Errorf("map the guest's memory: %w", err)
+		}
+	}
+	if err := p.copyBlocks(ctx, work, target); err != nil {
+		if ctx.Err() == nil {
+			p.dropUnneededPieces(target) // the disk may be full, and others need it more
+		}
+		return false, err
+	}
+	p.dropStalePieces(work)
+	took, err = p.take(ctx, work)
+	if dir != "" {
+		p.image.ram.Swap(nil).Close()
+	}
+	return took, err
+}
+
+// imageFile returns the file in RAM or the one on disk, and makes it if need be.
+func (p *Pager) imageFile(dir string) (file *pieces.File, err error) {
+	slot := &p.image.ram
+	if dir != "" {
+		slot = &p.image.disk
+	}
+	if file = slot.Load(); file != nil {
+		return file, nil
+	}
+	if dir == "" {
+		file, err = pieces.InRAM()
+	} else {
+		file, err = pieces.OnDisk(dir)
+	}
+	if err == nil {
+		slot.Store(file)
+	}
+	return file, err
+}
+
+// planLowering lists, in order, the blocks that have pages in the memory file or in the image.
+func (p *Pager) planLowering() (work []lowering, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, b := range p.blocks.all() {
+		p.awaitWritesLocked(b, b.writing)
+	}
+	defer p.blocks.prune()
+	found, err := p.presentLocked()
+	if err != nil {
+		return nil, err
+	}
+	for n, b := range p.blocks.all() {
+		w := lowering{n: n, b: b}
+		if len(found) > 0 && found[0].n == n {
+			w.present = found[0].pages
+			found = found[1:]
+		}
+		if w.present|b.imaged != 0 {
+			work = append(work, w)
+		}
+	}
+	return work, nil
+}
+
+// copyBlocks brings target up to date.
+func (p *Pager) copyBlocks(ctx context.Context, work []lowering, target *pieces.File) error {
+	const step = pieces.MaxBatch / blockPieces
+	var next atomic.Int64
+	var failed atomic.Bool
+	var wg sync.WaitGroup
+	errs := make([]error, min(runtime.GOMAXPROCS(0), lowerThreads))
+	for thread := range errs {
+		wg.Go(func() {
+			for !failed.Load() {
+				start := int(next.Add(step) - step)
+				if start >= len(work) {
+					return
+				}
+				err := cmp.Or(context.Cause(ctx), p.ctx.Err())
+				if err == nil {
+					err = p.copyBatch(work[start:min(start+step, len(work))], target)
+				}
+				if err != nil {
+					errs[thread] = err
+					failed.Store(true)
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return cmp.Or(errs...)
+}
+
+// copyBatch writes the pieces of a few blocks that target lacks.
+func (p *Pager) copyBatch(work []lowering, target *pieces.File) error {
+	plain, free := buffer.Get(blockPages * pageSize)
+	defer free()
+	var batch []pieces.Piece
+	for i := range work {
+		w := &work[i]
+		sums, err := p.compareBlock(w, plain)
+		if err != nil {
+			return err
+		}
+		for number := range piecesOf(w.n, w.imaged) {
+			index := number % blockPieces
+			pieceSums := (*[piecePages]digest)(sums[index*piecePages:])
+			w.labels[index] = labelFor(ofPiece(number, w.imaged), pieceSums)
+			if target.Label(number) == w.labels[index] {
+				continue
+			}
+			into, free := pieceBuffers.Get()
+			defer free()
+			if piece := p.makePiece(w, number, pieceSums, plain[index*pieceBytes:][:pieceBytes], into); piece.Pages != 0 {
+				batch = append(batch, piece)
+			}
+		}
+	}
+	if err := target.Put(batch); err != nil {
+		return err
+	}
+	for _, piece := range batch {
+		p.toImage.Add(int64(len(piece.Data)))
+	}
+	return nil
+}
+
+// compareBlock reads a block's present pages into plain, and sets w.imaged and w.zeros. It returns the digests of what Memory holds.
+func (p *Pager) compareBlock(w *lowering, plain []byte) (sums [blockPages]digest, err error) {
+	p.mu.Lock()
+	stored := w.b.stored
+	w.imaged = w.b.imaged
+	if w.b.sums != nil {
+		sums = *w.b.sums
+	}
+	p.mu.Unlock()
+	for lo, hi := range runs(w.present) {
+		if _, err := p.file.ReadAt(plain[lo*pageSize:hi*pageSize], (int64(w.n)*blockPages+int64(lo))*pageSize); err != nil {
+			return sums, fmt.Errorf("read the guest's memory: %w", err)
+		}
+		for i := lo; i < hi; i++ {
+			page := plain[i*pageSize:][:pageSize]
+			if bytes.Equal(page, zeroPage[:]) {
+				w.zeros |= 1 << i
+			} else if stored>>i&1 != 0 && sum(page) == sums[i] {
+				w.imaged |= 1 << i
+			}
+		}
+	}
+	return sums, nil
+}
+
+func labelFor(set uint16, sums *[piecePages]digest) pieces.Label {
+	const oddMultiplier = 0x9e3779b97f4a7c15 // makes the order of the pages count
+	label := pieces.Label{Pages: set}
+	for i, d := range sums {
+		if set>>i&1 != 0 {
+			label.Version[0] = label.Version[0]*oddMultiplier + d[0]
+			label.Version[1] = label.Version[1]*oddMultiplier + d[1]
+		}
+	}
+	return label
+}
+
+// makePiece returns a piece, with its data in into. plain has the piece's present pages, and the rest come from
+// an older piece. If that is damaged, makePiece takes those pages out of w.imaged, and out of the label.
+func (p *Pager) makePiece(w *lowering, number uint32, sums *[piecePages]digest, plain, into []byte) pieces.Piece {
+	label := &w.labels[number%blockPieces]
+	lacking := w.imaged &^ w.present & pieceMask(number)
+	var data []byte
+	for _, file := range p.image.files() {
+		if data != nil || lacking == 0 {
+			break
+		}
+		file.Read([]uint32{number}, func(old pieces.Piece) {
+			if old.Label == *label { // it only moves between RAM and the disk
+				data = append(into[:0], old.Data...)
+				return
+			}
+			good := decodePiece(into, old, sums) & lacking
+			for lo, hi := range runs(uint64(ofPiece(number, good))) {
+				copy(plain[lo*pageSize:hi*pageSize], into[lo*pageSize:])
+			}
+			lacking &^= good
+		})
+	}
+	if data == nil {
+		w.imaged &^= lacking
+		*label = labelFor(ofPiece(number, w.imaged), sums)
+		data = encodePiece(into, plain, label.Pages)
+	}
+	return pieces.Piece{Number: number, Label: *label, Data: data}
+}
+
+// dropStalePieces removes, from both files, each piece that differs from what copyBlocks has put in its target.
+func (p *Pager) dropStalePieces(work []lowering) {
+	for _, file := range p.image.files() {
+		file.RemoveIf(func(number uint32, label pieces.Label) bool {
+			i, ok := slices.BinarySearchFunc(work, number/blockPieces, func(w lowering, n uint32) int { return cmp.Compare(w.n, n) })
+			return !ok || work[i].labels[number%blockPieces] != label
+		})
+	}
+}
+
+// dropUnneededPieces removes the pieces that no absent page needs from a file.
+func (p *Pager) dropUnneededPieces(file *pieces.File) {
+	needed := map[uint32]bool{}
+	p.mu.Lock()
+	for n, b := range p.blocks.all() {
+		for number := range piecesOf(n, b.imaged) {
+			needed[number] = true
+		}
+	}
+	p.mu.Unlock()
+	ram := p.image.ram.Load()
+	if file != ram {
+		for number := range needed {
+			needed[number] = ram.Label(number).Pages == 0
+		}
+	}
+	file.RemoveIf(func(number uint32, _ pieces.Label) bool { return !needed[number] })
+}
+
+// take frees the pages that are in the image, and those of zeros.
+func (p *Pager) take(ctx context.Context, work []lowering) (took bool, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.recordStayLocked()
+	for i := range work {
+		b := work[i].b
+		p.setImagedLocked(b, b.imaged&work[i].imaged)
+	}
+	for batch := range slices.Chunk(work, maxPunch/blockPages) {
+		if err = context.Cause(ctx); err != nil {
+			break
+		}
+		var holes []span
+		for i := range batch {
+			w := &batch[i]
+			gone := w.imaged & w.present &^ w.b.coming
+			holes = appendSpans(holes, w.n, gone|w.zeros)
+			p.makeAbsentLocked(w.n, w.b, gone)
+			took = took || gone != 0
+		}
+		if err = p.punch(holes); err != nil {
+			p.failUnlessClosed(err) // a page that is both absent and in the file cannot be loaded
+			break
+		}
+	}
+	if took {
+		p.forgetMappings()
+	}
+	resident, _ := p.Size()
+	p.uncharged.Add(max(0, p.Charged()-resident))
+	return took, err
+}
+
+// makeAbsentLocked leaves a set of block n's pages as they are after a restore, but for their digests.
+//
+// Preconditions: p.mu is held.
+func (p *Pager) makeAbsentLocked(n uint32, b *block, set uint64) {
+	b.absent |= set
+	p.setImagedLocked(b, b.imaged|set)
+	b.restored |= set
+	b.used &^= set
+	b.faulted &^= set
+	b.probes &^= set
+	p.shared.absent[n].Store(b.absent)
+	p.shared.cold[n].Or(set)
+	p.shared.likely[n].And(^set)
+	p.absent.Add(int64(bits.OnesCount64(set)))
+}
+
+func (p *Pager) punch(holes []span) (err error) {
+	conn, _ := p.file.SyscallConn() // only a nil file fails
+	closed := conn.Control(func(fd uintptr) {
+		for _, s := range holes {
+			start, size := int64(s.start)*pageSize, int64(s.end-s.start)*pageSize
+			if err = unix.Fallocate(int(fd), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, start, size); err != nil {
+				return
+			}
+		}
+	})
+	if err = cmp.Or(closed, err); err != nil {
+		return fmt.Errorf("free the guest's memory: %w", err)
+	}
+	return nil
+}
+
+// forgetMappings makes room for the mappings that the sentry will make afresh.
+func (p *Pager) forgetMappings() {
+	p.watching.Lock()
+	defer p.watching.Unlock()
+	for _, s := range p.spaces {
+		s.mu.Lock()
+		s.mappings = nil
+		s.mu.Unlock()
+	}
+}
+
+// Charged returns at least the bytes of the memory file that the host charges to the node, because the pager made those pages.
+func (p *Pager) Charged() int64 {
+	return p.prefetched.Load() + p.faulted.Load() + p.zeroed.Load() - p.uncharged.Load()
+}
