@@ -121,7 +121,8 @@ type guest struct {
 	limits  actor.Limits // in force
 	printed *output.Buffer
 	// readAhead is bytes of the page cache, which the kernel charges to the node.
-	readAhead int64
+	readAhead atomic.Int64
+	diskSize  int64 // as it was mounted
 
 	rungs rungs
 
@@ -139,8 +140,6 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	g := &guest{printed: printed, log: rt.Log, metrics: rt.Metrics, port: spec.Port, image: image,
 		limits: spec.Limits(), ioFailed: make(chan struct{})}
 	g.rungs.dir = rt.ImageDir
-	blocks := ahead.Blocks{Constant: image.Disk.Constant(), Latest: image.Disk.Latest()}
-	g.readAhead = blocks.Size()
 	// The volume's reads have no context: only closing the image ends them.
 	stop := context.AfterFunc(ctx, image.Close)
 	reads := new(progress)
@@ -155,12 +154,8 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		return err
 	})
 	go mount()
-	go func() { // outlives the start, and ends with the image. A real read will meet its error again
-		plan, err := ahead.NewPlan(priority.With(context.WithoutCancel(ctx), priority.Prefetch), image.Disk, spec.Disk, blocks)
-		if err == nil && mount() == nil {
-			_ = g.volume.ReadAhead(plan)
-		}
-	}()
+	g.diskSize = spec.Disk
+	g.startReadAhead(ctx, mount)
 	defer func() {
 		if !stop() {
 			err = ctx.Err()
@@ -206,6 +201,18 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	g.frozen.Store(how.frozen)
 	g.SetGate(how.gate)
 	return g, nil
+}
+
+// startReadAhead has the host cache the blocks that recent stays have read, once mounted has returned nil.
+func (g *guest) startReadAhead(ctx context.Context, mounted func() error) {
+	blocks := ahead.Blocks{Constant: g.image.Disk.Constant(), Latest: g.image.Disk.Latest()}
+	g.readAhead.Store(blocks.Size())
+	go func() { // outlives the call, and ends with the image. A real read will meet its error again
+		plan, err := ahead.NewPlan(priority.With(context.WithoutCancel(ctx), priority.Prefetch), g.image.Disk, g.diskSize, blocks)
+		if err == nil && mounted() == nil {
+			_ = g.volume.ReadAhead(plan)
+		}
+	}()
 }
 
 func (rt *Runtime) prepareBoot(ctx context.Context, v *volume.Volume, rescue bool) error {
@@ -261,7 +268,7 @@ func (g *guest) Done() <-chan struct{} {
 }
 
 func (g *guest) Resident() int64 {
-	return g.sandbox.Resident() + g.image.Resident() + g.readAhead + g.printed.Size()
+	return g.sandbox.Resident() + g.image.Resident() + g.readAhead.Load() + g.printed.Size()
 }
 
 // Output implements node.Printer.

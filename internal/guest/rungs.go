@@ -68,6 +68,7 @@ func (g *guest) Lower(ctx context.Context, to schedule.Rung) error {
 		r.shrink = float64(max(usage.ImageInRAM, usage.ImageOnDisk)) / float64(usage.Lowered)
 	}
 	r.mu.Unlock()
+	g.image.Memory.NextStay()
 	if to == schedule.Parked {
 		g.parkFiles()
 	}
@@ -81,18 +82,22 @@ func (g *guest) parkFiles() {
 		return
 	}
 	g.sandbox.DropFileCache()
+	g.image.Disk.NextStay()
 	g.rungs.mu.Lock()
 	defer g.rungs.mu.Unlock()
 	g.rungs.dropped = cached
 }
 
-// raise puts the guest on the top rung.
+// raise puts the guest on the top rung, and starts to read back the files that parking dropped.
 func (g *guest) raise() {
 	g.rungs.mu.Lock()
 	defer g.rungs.mu.Unlock()
 	g.rungs.rung = schedule.Frozen
 	g.rungs.raises++
-	g.rungs.dropped = 0
+	if g.rungs.dropped > 0 {
+		g.rungs.dropped = 0
+		g.startReadAhead(context.Background(), func() error { return nil })
+	}
 }
 
 // Thaw implements node.Guest.

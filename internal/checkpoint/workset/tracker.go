@@ -14,19 +14,32 @@ const (
 
 // Tracker records one stay. It is safe for concurrent use.
 type Tracker struct {
+	mu     sync.Mutex
 	before History
-
-	mu    sync.Mutex
-	used  pageset.Set
-	order []uint32 // the earliest pages, as they came
-	early []uint32 // all that was used at the last Learn that saw no sweep
+	used   pageset.Set
+	order  []uint32 // the earliest pages, as they came
+	early  []uint32 // all that was used at the last Learn that saw no sweep
 }
 
 // NewTracker starts a stay that follows those in before.
 func NewTracker(before History) *Tracker { return &Tracker{before: before} }
 
 // Before returns the history as it was when the stay began.
-func (t *Tracker) Before() History { return t.before }
+func (t *Tracker) Before() History {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.before
+}
+
+// Restart forgets the stay so far, and starts one that follows those in before.
+func (t *Tracker) Restart(before History) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.before = before
+	t.used = pageset.Set{}
+	t.order = nil
+	t.early = nil
+}
 
 // Mark counts pages as touched.
 func (t *Tracker) Mark(pages []uint32) {

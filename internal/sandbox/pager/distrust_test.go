@@ -26,19 +26,22 @@ func number(b byte) uint64 {
 // FuzzSentry plays a sentry that is taken over. Each three bytes are one thing that it does to its socket, its bitmaps or its memory file.
 func FuzzSentry(f *testing.F) {
 	const (
-		write = opLook + 1 + iota
+		write = opLower + 1 + iota
 		punch
 		truncate
 		scribble
 		mapAndFault
 		save
 		wake
+		lower
 		moves
 	)
 	f.Add([]byte{write, 3, 90, save, 0, 0, wake, 0, 0, opLoad, 4, 5, opDrop, 0, 50, punch, 0, 50, opLook, 0, 0, save, 0, 0})
 	f.Add([]byte{write, 247, 1, write, 0, 9, save, 0, 0, wake, 1, 0, truncate, 2, 0, opLoad, 0, 255, save, 0, 0})
 	f.Add([]byte{write, 60, 9, save, 0, 0, wake, 1, 0, scribble, 0, 0, mapAndFault, 0, 248, mapAndFault, 254, 64, opWatch, 3, 2, save, 0, 0})
 	f.Add([]byte{write, 0, 241, write, 246, 241, save, 0, 0, opSave, 0, 0})
+	f.Add([]byte{write, 3, 90, save, 0, 0, lower, 0, 0, write, 5, 2, opLoad, 0, 50, lower, 1, 0, truncate, 2, 0, opLoad, 0, 99, save, 0, 0})
+	f.Add([]byte{write, 247, 1, save, 0, 0, lower, 1, 1, scribble, 1, 255, opDrop, 0, 255, lower, 0, 0, opLower, 0, 0})
 	f.Fuzz(func(t *testing.T, script []byte) {
 		const anothers = 0xEE
 		buf, free := buffer.Get(blockPages * pageSize)
@@ -95,6 +98,19 @@ func FuzzSentry(f *testing.F) {
 					if bytes.IndexByte(page, anothers) >= 0 {
 						t.Fatalf("page %d was saved with another's bytes", n)
 					}
+				}
+			case lower:
+				alive := true
+				dir := ""
+				if a%2 == 1 {
+					dir = t.TempDir()
+				}
+				_ = s.Lower(t.Context(), dir, func() error { alive = ask(opLower, a, b); return nil }) // it may fail, but must end
+				if !alive {
+					return
+				}
+				if b%2 == 1 {
+					s.Wake()
 				}
 			case wake:
 				if pageMap != nil {

@@ -319,6 +319,9 @@ func (p *Pager) take(ctx context.Context, work []lowering) (took bool, err error
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.recordStayLocked()
+	for _, b := range p.blocks.all() {
+		b.restored &= b.stored | b.coming // or prune would keep every block that has ever been lowered
+	}
 	for i := range work {
 		b := work[i].b
 		p.setImagedLocked(b, b.imaged&work[i].imaged)
