@@ -79,6 +79,7 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	flags.DurationVar(&cfg.CheckpointEvery, "checkpoint-every", 10*time.Second, "how long acknowledged work may go unsaved")
 	flags.DurationVar(&cfg.Lease, "lease", 5*time.Second, "how long a silent node keeps its actors")
 	flags.BoolVar(&cfg.DirectReads, "direct-reads", true, "read the files of a store server on the same machine, rather than ask it")
+	flags.BoolVar(&cfg.ShareTemplates, "share-templates", true, "cache a template's files once for all of a node's actors; see SECURITY.md")
 	flags.StringSliceVar(&cfg.DenyEgress, "deny-egress", nil, "an `ADDRESS[/BITS]` that no wildcard, range or DNS answer may lead guests to, such as one that NAT gives this machine")
 	flags.BoolVar(&cfg.Hurry, "hurry", false, "for fault tests: collect, scrub, vacuum and repair with hardly a rest")
 	flags.MarkHidden("hurry")

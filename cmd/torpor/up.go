@@ -77,6 +77,9 @@ that you leave out then keeps its last value.`,
 		if !node.DirectReads {
 			cfg.NodeArgs = append(cfg.NodeArgs, "--direct-reads=false")
 		}
+		if !node.ShareTemplates {
+			cfg.NodeArgs = append(cfg.NodeArgs, "--share-templates=false")
+		}
 		if node.TLSCert != "" {
 			cfg.NodeArgs = append(cfg.NodeArgs, "--tls-cert", node.TLSCert, "--tls-key", node.TLSKey)
 		}

@@ -38,6 +38,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/token"
 	"github.com/torpor-dev/torpor/internal/trust"
 	"github.com/torpor-dev/torpor/internal/volume"
+	"github.com/torpor-dev/torpor/internal/volume/share"
 	"github.com/torpor-dev/torpor/internal/wire"
 )
 
@@ -66,6 +67,8 @@ type Config struct {
 	Store string
 	// DirectReads lets the node read the files of a store server on its machine.
 	DirectReads bool
+	// ShareTemplates lets the node's actors share the host's cache of their template's files.
+	ShareTemplates bool
 	// DenyEgress lists addresses and ranges that count as this machine's.
 	DenyEgress []string
 	// Hurry has collection, scrubbing, vacuum and repair hardly rest, so that a fault test meets their races.
@@ -260,6 +263,10 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		return err
 	}
 	d.atExit(rt.Volumes.Close)
+	if d.ShareTemplates {
+		rt.Templates = share.NewPool(share.Config{Volumes: rt.Volumes, Open: rt.OpenTemplate, Log: d.Log})
+		d.atExit(rt.Templates.Close)
+	}
 	// Images have no names, so only a crash while one is made leaves a file here.
 	rt.ImageDir = filepath.Join(d.Dir, "images")
 	if err := errors.Join(os.RemoveAll(rt.ImageDir), os.Mkdir(rt.ImageDir, 0o700)); err != nil {
@@ -280,6 +287,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 	m.Counter("torpor_store_reads_total", "Reads sent to the store.", func() int64 { return stats().StoreReads })
 	m.Counter("torpor_cache_read_bytes_total", "Bytes read from this node's disk cache.", func() int64 { return stats().CacheRead })
 	m.Gauge("torpor_cache_bytes", "Size of this node's disk cache.", func() int64 { return stats().CacheBytes })
+	m.Gauge("torpor_shared_file_bytes", "RAM that caches templates' files, for all of this node's actors.", rt.Templates.Cached)
 	m.Gauge("torpor_unsaved_bytes", "Changed pages that wait for a checkpoint.", func() int64 { return stats().UnsavedBytes })
 	return nil
 }

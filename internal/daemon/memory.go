@@ -47,7 +47,11 @@ func (d *daemon) keepMemory() {
 		margin := d.Memory / 16
 		own.Store(max(private(os.Getpid()), d.heapMemory()) + private(d.runtime.Volumes.Pid()) +
 			d.runtime.Sandboxes.SpareBytes() + d.warmMemory() + margin)
-		d.node.SetMemory(max(d.Memory-own.Load(), min(d.Memory, leastForGuests)))
+		forGuests := max(d.Memory-own.Load(), min(d.Memory, leastForGuests))
+
+		// The templates' cached files are the guests' too, and may take up to half of their part.
+		d.runtime.Templates.Shrink(forGuests / 2)
+		d.node.SetMemory(max(forGuests-d.runtime.Templates.Cached(), forGuests/4))
 	}
 	weigh()
 	d.metrics.Gauge("torpor_own_memory_bytes", "RAM that the node holds or sets aside for its heap, caches and spare sandboxes.", own.Load)

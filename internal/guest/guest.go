@@ -24,6 +24,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/pager"
 	"github.com/torpor-dev/torpor/internal/volume"
 	"github.com/torpor-dev/torpor/internal/volume/ahead"
+	"github.com/torpor-dev/torpor/internal/volume/share"
 	"github.com/torpor-dev/torpor/internal/volume/unpack"
 	"github.com/torpor-dev/torpor/internal/wire"
 )
@@ -37,6 +38,7 @@ const smallCache = 32 << 20
 type Runtime struct {
 	Engine    *checkpoint.Engine
 	Volumes   *volume.Host
+	Templates *share.Pool // nil if actors share no files
 	Sandboxes *sandbox.Pool
 	Machines  *wire.Machines
 	Agent     string // the path of the guest agent's program
@@ -57,6 +59,7 @@ func (rt *Runtime) StartFrozen(ctx context.Context, rec actor.Record, t actor.Te
 
 // startOptions are the ways in which starts differ.
 type startOptions struct {
+	share  *share.Share // of the template's mount; may be nil
 	gate   node.Gate
 	frozen bool // no guest code runs until Thaw
 	rescue bool // a boot first puts the guest agent among the files
@@ -78,6 +81,7 @@ func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Tem
 	printed := new(output.Buffer)
 	printed.SetFence(rec.Fence + 1)
 	how.rescue = len(rec.Command) > 0
+	how.share = rt.Templates.Join(t)
 	g, err := rt.start(ctx, image, rec.Spec(t), printed, how)
 	if err != nil {
 		return nil, fmt.Errorf("start from %s: %w", what, err)
@@ -110,16 +114,19 @@ func (rt *Runtime) Stored() int64 { return rt.Engine.Stats().Stored }
 
 // guest implements node.Guest.
 type guest struct {
-	log     *slog.Logger
-	metrics *metrics.Metrics
-	counted pager.Stats
-	port    int
-	image   *checkpoint.Image
-	volume  *volume.Volume
-	wire    *wire.Wire
-	policy  *wire.Policy
-	limits  actor.Limits // in force
-	printed *output.Buffer
+	log       *slog.Logger
+	metrics   *metrics.Metrics
+	counted   pager.Stats
+	port      int
+	image     *checkpoint.Image
+	volume    *volume.Volume
+	share     *share.Share // of the template's mount; may be nil
+	templates *share.Pool
+	charge    charge
+	wire      *wire.Wire
+	policy    *wire.Policy
+	limits    actor.Limits // in force
+	printed   *output.Buffer
 	// readAhead is bytes of the page cache, which the kernel charges to the node.
 	readAhead atomic.Int64
 	diskSize  int64 // as it was mounted
@@ -134,14 +141,14 @@ type guest struct {
 	ioErr   error            // of the volume
 }
 
-// start takes over image, also if it fails.
+// start takes over image and how.share, also if it fails.
 func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec actor.Spec, printed *output.Buffer,
 	how startOptions) (_ *guest, err error) {
 	g := &guest{printed: printed, log: rt.Log, metrics: rt.Metrics, port: spec.Port, image: image,
-		limits: spec.Limits(), ioFailed: make(chan struct{})}
+		share: how.share, templates: rt.Templates, limits: spec.Limits(), ioFailed: make(chan struct{})}
 	g.rungs.dir = rt.ImageDir
 	// The volume's reads have no context: only closing the image ends them.
-	stop := context.AfterFunc(ctx, image.Close)
+	stop := context.AfterFunc(ctx, g.endReads)
 	reads := new(progress)
 	mount := sync.OnceValue(func() (err error) {
 		disk := timedDisk{image.Disk, rt.Metrics, reads}
@@ -149,7 +156,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 			return err
 		}
 		if g.volume, err = rt.Volumes.Attach(disk, spec.Disk); err == nil {
-			g.volume.OnFailure(g.failIO)
+			g.volume.OnFailure(g.FailIO)
 		}
 		return err
 	})
@@ -168,7 +175,9 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 
 	var names []byte
 	box, err := rt.Sandboxes.Start(ctx, sandbox.Options{
-		Spec: spec, Memory: image.Memory, Build: image.Build(), Frozen: how.frozen, Output: printed, DiskStalled: reads.stalled,
+		Spec: spec, Memory: image.Memory, Build: image.Build(), Frozen: how.frozen, Output: printed,
+		DiskStalled: func() bool { return reads.stalled() || g.share.Reading() },
+		Template:    func() *os.File { return g.templateRoot(ctx) },
 		Files: func() (root, unlinked *os.File, err error) {
 			if err := mount(); err != nil {
 				return nil, nil, err
@@ -229,10 +238,13 @@ func (rt *Runtime) prepareBoot(ctx context.Context, v *volume.Volume, rescue boo
 	return nil
 }
 
-// failIO ends the guest before it can see an I/O error, and act on it.
-func (g *guest) failIO(err error) {
+// FailIO ends the guest before it can see an I/O error, and act on it. The first cause is the one that counts.
+func (g *guest) FailIO(err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.ioErr != nil {
+		return
+	}
 	if g.ioErr = fmt.Errorf("the actor's disk failed: %w", err); g.sandbox != nil {
 		g.sandbox.Kill()
 	}
@@ -268,7 +280,7 @@ func (g *guest) Done() <-chan struct{} {
 }
 
 func (g *guest) Resident() int64 {
-	return g.sandbox.Resident() + g.image.Resident() + g.readAhead.Load() + g.printed.Size()
+	return g.ownResident() + g.image.Resident() + g.readAhead.Load() + g.printed.Size()
 }
 
 // Output implements node.Printer.
@@ -282,7 +294,7 @@ func (g *guest) SetGate(gate node.Gate) {
 		return
 	}
 	g.wire.Open(func(ctx context.Context) error {
-		if err := g.volume.Err(); err != nil {
+		if err := g.diskErr(); err != nil {
 			return err
 		}
 		return gate(ctx)
@@ -290,7 +302,7 @@ func (g *guest) SetGate(gate node.Gate) {
 }
 
 func (g *guest) Err() error {
-	_ = g.volume.Err() // calls failIO if the volume server has died
+	_ = g.diskErr() // calls FailIO if the volume server has died
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.ioErr != nil {
@@ -306,9 +318,10 @@ func (g *guest) Trim() {
 	}
 	go func() {
 		defer g.trimming.Store(false)
-		if g.sandbox.FileCache() > smallCache && g.volume.Flush() == nil {
-			g.sandbox.DropFileCache()
+		if g.ownFileCache() > smallCache && g.volume.Flush() == nil {
+			g.dropFileCache()
 		}
+		g.templates.Shrink(smallCache)
 	}()
 }
 
@@ -328,7 +341,7 @@ func (g *guest) Cut() (node.Cut, error) {
 			return fmt.Errorf("settle the volume: %w", err)
 		}
 		release = g.volume.Hold()
-		return nil
+		return g.share.Err()
 	})
 	if err != nil {
 		return nil, err
@@ -351,9 +364,17 @@ func (c cut) Save(ctx context.Context, fence actor.Fence) (actor.Root, []actor.P
 	return saved.Root, saved.Dropped, err
 }
 
+// endReads fails the reads that the guest is waiting for. Those of its template fail only if no other guest uses it.
+//
+// Preconditions: the guest has been killed, or its start has been called off.
+func (g *guest) endReads() {
+	g.share.Release()
+	g.image.Close()
+}
+
 // Close also takes apart a guest that start has only partly made.
 func (g *guest) Close() {
-	stuck := time.AfterFunc(closeGrace, g.image.Close)
+	stuck := time.AfterFunc(closeGrace, g.endReads)
 	var errs []error
 	if g.sandbox != nil {
 		g.sandbox.Kill()
@@ -368,7 +389,7 @@ func (g *guest) Close() {
 		errs = append(errs, g.volume.Close())
 	}
 	if stuck.Stop() {
-		g.image.Close()
+		g.endReads()
 	}
 	if err := errors.Join(errs...); err != nil {
 		g.log.Error("could not clean up after a guest", "error", err)

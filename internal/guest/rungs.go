@@ -77,11 +77,11 @@ func (g *guest) Lower(ctx context.Context, to schedule.Rung) error {
 
 // parkFiles drops the cache of the guest's files. It leaves a small one alone, as Trim does: that is mostly metadata.
 func (g *guest) parkFiles() {
-	cached := g.sandbox.FileCache()
+	cached := g.ownFileCache()
 	if cached <= smallCache {
 		return
 	}
-	g.sandbox.DropFileCache()
+	g.dropFileCache()
 	g.image.Disk.NextStay()
 	g.rungs.mu.Lock()
 	defer g.rungs.mu.Unlock()
@@ -141,8 +141,8 @@ func (g *guest) Footprint(on schedule.Rung) int64 {
 		overhead = usualOverhead
 	}
 	// This is what the node holds for the guest outside its sandbox, and the sandbox itself.
-	bytes := max(0, resident-g.sandbox.Resident()) + min(overhead, g.overhead())
-	files := g.sandbox.FileCache()
+	bytes := max(0, resident-g.ownResident()) + min(overhead, g.overhead())
+	files := g.ownFileCache()
 	if on == schedule.Compressed {
 		return bytes + files + dropped + int64(shrink*float64(usage.Present+usage.Lowered))
 	}

@@ -53,6 +53,8 @@ type Sandbox struct {
 	diskStalled func() bool
 	refusals    int
 	thawed      chan struct{} // closed by Freeze; nil while frozen
+
+	usesTemplate bool // guarded by mu
 }
 
 // Link returns the node's end of the guest's only network link, for wire.New. The sandbox closes it.

@@ -32,6 +32,8 @@ type Options struct {
 	Memory Memory
 	// Files waits for the volume, which is mounted while memory is prefetched. The caller keeps both files.
 	Files func() (root, unlinked *os.File, err error)
+	// Template, if set, is called after Files. It returns the root of the template's shared mount, or nil. The caller keeps it.
+	Template func() *os.File
 	// Kernel returns the state to restore. If Build is empty it is not called, and Spec.Command boots.
 	Kernel func() ([]byte, error)
 	Build  string
@@ -256,6 +258,11 @@ func (s *Sandbox) readyLocked(o Options, args guestArgs) ([]*os.File, error) {
 		return nil, err
 	}
 	root, unlinked, err := o.Files()
+	if err == nil && o.Template != nil {
+		if template := o.Template(); template != nil {
+			err = s.useTemplateLocked(template)
+		}
+	}
 	return []*os.File{root, unlinked}, err
 }
 

@@ -23,11 +23,13 @@ type Volume struct {
 	Root     *os.File // the folder that the guest sees as /
 	Unlinked *os.File // where the sandbox keeps files that were deleted while in use
 
-	host    *Host
-	guard   *guard
-	trimmer *trimmer
-	file    *relay.File
-	loop    *os.File
+	host     *Host
+	readOnly bool
+	guard    *guard
+	trimmer  *trimmer
+	recorder *recorder
+	file     *relay.File
+	loop     *os.File
 	// mount stays open while the volume is in use. Closing it is a lazy unmount,
 	// after which every path lookup takes the kernel's global mount lock.
 	mount *os.File
@@ -38,7 +40,17 @@ type Volume struct {
 
 // Attach mounts dev, which Build filled for the same size. If dev fails, the error wraps dev's.
 func (h *Host) Attach(dev Device, size int64) (*Volume, error) {
+	return h.newVolume(dev, size).attach()
+}
+
+// AttachReadOnly is Attach for a volume that nobody can change through its mount. The kernel may still write to dev as it mounts.
+func (h *Host) AttachReadOnly(dev Device, size int64) (*Volume, error) {
 	v := h.newVolume(dev, size)
+	v.readOnly = true
+	return v.attach()
+}
+
+func (v *Volume) attach() (*Volume, error) {
 	err := v.mountImage()
 	if err == nil {
 		err = v.openFolders()
@@ -52,7 +64,8 @@ func (h *Host) Attach(dev Device, size int64) (*Volume, error) {
 }
 
 func (h *Host) newVolume(dev Device, size int64) *Volume {
-	return &Volume{host: h, guard: newGuard(dev, size/blockSize*blockSize)}
+	r := &recorder{Device: dev}
+	return &Volume{host: h, recorder: r, guard: newGuard(r, size/blockSize*blockSize)}
 }
 
 // bind shows dev, which ends in v.guard, as a loop device.
@@ -80,13 +93,13 @@ func (v *Volume) mountImage() (err error) {
 	if err := v.bind(v.trimmer); err != nil {
 		return err
 	}
-	if v.mount, err = mountExt4(v.loop.Name()); err != nil {
+	if v.mount, err = mountExt4(v.loop.Name(), v.readOnly); err != nil {
 		return fmt.Errorf("mount %s: %w", v.loop.Name(), err)
 	}
 	return nil
 }
 
-func mountExt4(device string) (*os.File, error) {
+func mountExt4(device string, readOnly bool) (*os.File, error) {
 	fs, err := unix.Fsopen("ext4", unix.FSOPEN_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -102,13 +115,18 @@ func mountExt4(device string) (*os.File, error) {
 		// A Device has no cache to flush: what it has acknowledged is in the next cut.
 		unix.FsconfigSetFlag(fs, "nobarrier"),
 	)
+	attributes := unix.MOUNT_ATTR_NOATIME | unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
+	if err == nil && readOnly {
+		attributes |= unix.MOUNT_ATTR_RDONLY
+		err = unix.FsconfigSetFlag(fs, "ro")
+	}
 	if err == nil {
 		err = unix.FsconfigCreate(fs)
 	}
 	if err != nil {
 		return nil, err
 	}
-	fd, err := unix.Fsmount(fs, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOATIME|unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV)
+	fd, err := unix.Fsmount(fs, unix.FSMOUNT_CLOEXEC, attributes)
 	if err != nil {
 		return nil, err
 	}

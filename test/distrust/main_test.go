@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/trust"
@@ -252,17 +254,21 @@ func (a *actor) sentry() int {
 	return 0
 }
 
-// descriptorOf returns the one by which a process has target open.
-func descriptorOf(t *testing.T, pid int, target string) int {
+// rootOf returns the descriptor by which a sentry has its own root open, or else its template's, whose mount is read-only.
+func rootOf(t *testing.T, pid int, template bool) int {
 	t.Helper()
 	lowest := -1
 	for fd, has := range descriptors(pid) {
-		if has == target && (lowest < 0 || fd < lowest) {
+		var fs unix.Statfs_t
+		if has != "/root" || unix.Statfs(proc(pid, "fd", fd), &fs) != nil || (fs.Flags&unix.ST_RDONLY != 0) != template {
+			continue
+		}
+		if lowest < 0 || fd < lowest {
 			lowest = fd
 		}
 	}
 	if lowest < 0 {
-		t.Fatalf("process %d does not have %s open", pid, target)
+		t.Fatalf("process %d does not have that root open", pid)
 	}
 	return lowest
 }

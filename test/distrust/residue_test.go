@@ -38,7 +38,7 @@ func withinReach(t *testing.T, sentry int, look func(place string, data []byte))
 		}
 	}
 
-	root, err := os.Open(proc(sentry, "fd", descriptorOf(t, sentry, "/root"))) // keeps the device the actor's
+	root, err := os.Open(proc(sentry, "fd", rootOf(t, sentry, false))) // keeps the device the actor's
 	check(t, err)
 	defer root.Close()
 	var st unix.Stat_t

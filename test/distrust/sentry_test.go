@@ -20,7 +20,7 @@ func TestASentryThatIsTakenOverReachesNoFileOfTheHost(t *testing.T) {
 	secret := filepath.Join(outside, "secret")
 	check(t, os.WriteFile(secret, nil, 0o666))
 	sentry := r.newActor(t, newWord(), "guest").sentry()
-	root, open := descriptorOf(t, sentry, "/root"), descriptors(sentry)
+	root, open := rootOf(t, sentry, false), descriptors(sentry)
 	up := strings.Repeat("../", 20)
 
 	for _, path := range []string{"root", "cwd", fmt.Sprint("fd/", root)} {
@@ -80,6 +80,38 @@ func TestASentryThatIsTakenOverReachesNoFileOfTheHost(t *testing.T) {
 		if devices == 0 {
 			t.Error("the sentry has no /dev/null to attack")
 		}
+	})
+}
+
+func TestASentryThatIsTakenOverCannotChangeItsTemplate(t *testing.T) {
+	sentry := three.get(t).newActor(t, newWord(), "guest").sentry()
+	own, template := rootOf(t, sentry, false), rootOf(t, sentry, true)
+	magicLinks := -1
+	for fd := range descriptors(sentry) {
+		var fs unix.Statfs_t
+		if unix.Statfs(proc(sentry, "fd", fd), &fs) == nil && fs.Type == unix.PROC_SUPER_MAGIC {
+			magicLinks = fd
+		}
+	}
+	takeOver(t, sentry, func(h *hijack) {
+		file, err := h.call(unix.SYS_OPENAT, template, "guest", unix.O_NOFOLLOW, 0)
+		if err != nil {
+			t.Fatalf("the attack is broken: %v", err)
+		}
+		refused := func(want unix.Errno, number uint64, args ...any) {
+			if _, err := h.call(number, args...); err != want {
+				t.Errorf("call %d with %v gave %v, and not %v", number, args, err, want)
+			}
+		}
+		refused(unix.EROFS, unix.SYS_OPENAT, template, "guest", unix.O_NOFOLLOW|unix.O_WRONLY, 0)
+		refused(unix.EROFS, unix.SYS_OPENAT, template, "guest", unix.O_NOFOLLOW|unix.O_TRUNC, 0)
+		refused(unix.EROFS, unix.SYS_OPENAT, template, "../new", unix.O_NOFOLLOW|unix.O_CREAT, 0o644)
+		refused(unix.EROFS, unix.SYS_OPENAT, magicLinks, fmt.Sprint(file), unix.O_RDWR, 0)
+		refused(unix.EROFS, unix.SYS_UNLINKAT, template, "guest", 0)
+		refused(unix.EROFS, unix.SYS_FCHMOD, file, 0)
+		refused(unix.EINVAL, unix.SYS_FTRUNCATE, file, 0)
+		refused(unix.EXDEV, unix.SYS_LINKAT, magicLinks, fmt.Sprint(file), own, "link", unix.AT_SYMLINK_FOLLOW)
+		refused(unix.EACCES, unix.SYS_MMAP, 0, 4096, unix.PROT_WRITE, unix.MAP_SHARED, file, 0)
 	})
 }
 

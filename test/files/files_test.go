@@ -53,7 +53,7 @@ func TestStories(t *testing.T) {
 	for _, name := range []string{
 		"deleted_files", "metadata", "tmpfile", "xattrs", "deleted_folders", "full_volume", "fifos_and_sockets",
 		"waiting_on_a_fifo", "sparse_files", "punch_hole", "rename_onto_link", "setuid", "other_users", "renamed_folders", "locks_and_watches", "races",
-		"watched_files",
+		"watched_files", "template_files", "template_races",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -84,6 +84,14 @@ func TestStories(t *testing.T) {
 		events := make([]byte, 64<<10)
 		if _, err := unix.Read(watch, events); err != nil || bytes.Contains(events, []byte("GPL-3")) {
 			t.Errorf("the sentry opened a file only to stat it (error: %v)", err)
+		}
+	})
+	t.Run("unchanged_files", func(t *testing.T) {
+		t.Parallel()
+		for stay, disk := range r.tell(t, story{name: "unchanged_files"}) {
+			if read := disk.Counts().BytesRead; read > 8<<20 {
+				t.Errorf("stay %d read %d MiB of its own disk, for files that it shares with its template", stay, read>>20)
+			}
 		}
 	})
 	t.Run("many_watches", func(t *testing.T) {

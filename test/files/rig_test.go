@@ -25,6 +25,7 @@ type rig struct {
 	volumes  *volume.Host
 	pool     *sandbox.Pool
 	template *volumetest.Disk
+	shared   *volume.Volume // the template's read-only mount
 }
 
 func newRig(t testing.TB) *rig {
@@ -42,8 +43,11 @@ func newRig(t testing.TB) *rig {
 		Path: "../../build/rootfs.tar", Copies: []string{"testdata/guest.py:/", fifo + ":/template-fifo"}})
 	must(t, err)
 	defer files.Close()
-	r := &rig{volumes, pool, new(volumetest.Disk)}
+	r := &rig{volumes: volumes, pool: pool, template: new(volumetest.Disk)}
 	must(t, volumes.Build(t.Context(), r.template, diskSize, files))
+	r.shared, err = volumes.AttachReadOnly(r.template.Clone(), diskSize)
+	must(t, err)
+	t.Cleanup(func() { must(t, r.shared.Close()) })
 	return r
 }
 
@@ -95,12 +99,13 @@ func (r *rig) stay(t testing.TB, story story, s *state) (next *state, more bool)
 	}
 	began := time.Now()
 	box, err := r.pool.Start(ctx, sandbox.Options{
-		Spec:   story.spec(),
-		Memory: memory{s.memory},
-		Files:  func() (root, unlinked *os.File, err error) { return v.Root, v.Unlinked, nil },
-		Kernel: func() ([]byte, error) { return s.kernel, nil },
-		Build:  s.build,
-		Output: t.Output(),
+		Spec:     story.spec(),
+		Memory:   memory{s.memory},
+		Files:    func() (root, unlinked *os.File, err error) { return v.Root, v.Unlinked, nil },
+		Template: func() *os.File { return r.shared.Root },
+		Kernel:   func() ([]byte, error) { return s.kernel, nil },
+		Build:    s.build,
+		Output:   t.Output(),
 	})
 	must(t, err)
 	defer box.Close()

@@ -129,9 +129,16 @@ func (g Group) MemoryUsed() int64 {
 }
 
 // FileCache returns the part of MemoryUsed that the kernel could read again from files.
-func (g Group) FileCache() (sum int64) {
+func (g Group) FileCache() int64 { return g.sumMemoryStat("active_file", "inactive_file") }
+
+// UnwrittenFiles returns the part of FileCache that has not been written back yet. v1 and v2 have different names for it.
+func (g Group) UnwrittenFiles() int64 {
+	return g.sumMemoryStat("dirty", "writeback", "file_dirty", "file_writeback")
+}
+
+func (g Group) sumMemoryStat(names ...string) (sum int64) {
 	for line := range strings.Lines(read(g.Memory, "memory.stat")) {
-		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); name == "active_file" || name == "inactive_file" {
+		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); slices.Contains(names, name) {
 			n, _ := strconv.ParseInt(value, 10, 64)
 			sum += n
 		}

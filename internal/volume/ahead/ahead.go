@@ -11,7 +11,6 @@ package ahead
 
 import (
 	"context"
-	"encoding/binary"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -136,11 +135,9 @@ func divide(blocks, constant []uint32, files []*file) (metadata, data []uint32) 
 	return metadata, slices.Compact(data)
 }
 
-// read does nothing if the guest has deleted the file: another in its inode has another generation.
+// read does nothing if the guest has deleted the file.
 func (f *file) read(folder int) {
-	const inodeAndGeneration = 1 // FILEID_INO32_GEN
-	handle := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, f.inode), f.generation)
-	fd, err := unix.OpenByHandleAt(folder, unix.NewFileHandle(inodeAndGeneration, handle), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC)
+	fd, err := f.open(folder)
 	if err == nil {
 		advise(fd, f.wanted)
 		unix.Close(fd)

@@ -540,6 +540,155 @@ def many_watches():
     equal(w.events()[0], (last, w.MODIFY))
 
 
+def template_sources(count):
+    """Returns files of the template that have several pages, and that nothing here needs."""
+    found = (os.path.join(folder, name) for folder, _, names in os.walk("/usr/share/perl") for name in names)
+    found = sorted(name for name in found if not os.path.islink(name) and os.stat(name).st_size > 3 * 4096)
+    assert len(found) >= count, f"the template has only {len(found)} such files"
+    return found[:count]
+
+
+def unchanged_files():
+    """The test sees how much of its own disk each stay reads."""
+    with open("/usr/bin/node", "rb") as f:
+        held = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)
+    for _ in range(2):
+        subprocess.run(["node", "-e", "0"], check=True)
+        equal(held[:], read("/usr/bin/node"))
+        yield
+
+
+def template_files():
+    """Each way to change a file of the template is seen by every reader, at once and after a sleep."""
+    def overwrite(name, flags=os.O_WRONLY):
+        fd = os.open(name, flags)
+        os.write(fd, b"changed")
+        os.close(fd)
+
+    def forge_times(name):
+        before = os.stat(name)
+        overwrite(name)
+        os.utime(name, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+    def store(name):
+        with open(name, "r+b") as f, mmap.mmap(f.fileno(), 0) as mapped:
+            mapped[:7] = b"changed"
+
+    def cut_and_grow(name):
+        size = os.stat(name).st_size
+        os.truncate(name, 10)
+        os.truncate(name, size)
+
+    def truncate_at_open(name):
+        size = os.stat(name).st_size
+        os.close(os.open(name, os.O_RDONLY | os.O_TRUNC))
+        os.truncate(name, size)
+
+    def through_a_link(name):
+        os.link(name, name + ".link")
+        overwrite(name + ".link")
+
+    def rename_and_back(name):
+        os.rename(name, name + ".away")
+        overwrite(name + ".away")
+        os.rename(name + ".away", name)
+
+    def punch(name):
+        subprocess.run(["fallocate", "--punch-hole", "--length=4096", name], check=True)
+
+    changed = lambda old: b"changed" + old[7:]
+    changes = [
+        (overwrite, changed), (forge_times, changed), (store, changed), (through_a_link, changed), (rename_and_back, changed),
+        (lambda name: overwrite(name, os.O_RDWR), changed),
+        (lambda name: overwrite(name, os.O_WRONLY | os.O_APPEND), lambda old: old + b"changed"),
+        (cut_and_grow, lambda old: old[:10].ljust(len(old), b"\0")),
+        (truncate_at_open, lambda old: bytes(len(old))),
+        (punch, lambda old: bytes(4096) + old[4096:]),
+        (lambda name: os.chmod(name, 0o600), lambda old: old),
+    ]
+    names = iter(template_sources(3 * len(changes) + 4))
+    readers, wanted = [], {}
+
+    def hold(name):
+        fd = os.open(name, os.O_RDONLY)
+        maps = [mmap.mmap(fd, 0, flags, mmap.PROT_READ) for flags in (mmap.MAP_SHARED, mmap.MAP_PRIVATE)]
+        readers.append((name, fd, maps))
+
+    def check():
+        for name, fd, maps in readers:
+            assert os.pread(fd, 1 << 24, 0) == wanted[name], f"a descriptor of {name} reads other data"
+            for mapped in maps:
+                assert mapped[:] == wanted[name][:len(mapped)], f"a mapping of {name} has other data"
+                os.pwrite(scratch, mapped, 0)  # so that the sentry maps it too
+                assert os.pread(scratch, len(mapped), 0) == mapped[:], f"the sentry's mapping of {name} has other data"
+
+    scratch = os.open("/tmp", os.O_TMPFILE | os.O_RDWR)
+    later = []
+    for change, result in changes:
+        held, unheld, held_through_a_sleep = next(names), next(names), next(names)
+        wanted.update({name: read(name) for name in (held, unheld, held_through_a_sleep)})
+        hold(held)
+        hold(held_through_a_sleep)
+        check()
+        for name in (held, unheld):
+            change(name)
+            wanted[name] = result(wanted[name])
+        check()
+        later.append((held_through_a_sleep, change, result))
+
+    # A private copy of a page outlives the move, and names lead to whatever has them now.
+    copied, replaced, left, right = names
+    wanted.update({name: read(name) for name in (copied, replaced, left, right)})
+    with open(copied, "rb") as f:
+        private = mmap.mmap(f.fileno(), 0, mmap.MAP_PRIVATE)
+    private[4096:4100] = b"mine"
+    overwrite(copied)
+    wanted[copied] = changed(wanted[copied])
+    old, before, was = os.open(replaced, os.O_RDONLY), os.stat(replaced), wanted[replaced]
+    os.unlink(replaced)
+    wanted[replaced] = changed(was)
+    write(replaced, wanted[replaced])
+    os.utime(replaced, ns=(before.st_atime_ns, before.st_mtime_ns))
+    equal(libc.renameat2(-100, left.encode(), -100, right.encode(), 2), 0)
+    wanted[left], wanted[right] = wanted[right], wanted[left]
+    yield
+    check()
+    for name, change, result in later:
+        change(name)
+        wanted[name] = result(wanted[name])
+    for _ in range(2):
+        check()
+        equal([name for name in wanted if read(name) != wanted[name]], [])
+        equal((private[4096:4100], os.pread(old, 1 << 24, 0) == was), (b"mine", True))
+        yield
+
+
+def template_races():
+    """Once a write has returned, no mapping has the template's page, though another open may still be moving the file."""
+    failures = []
+    threading.excepthook = lambda e: failures.append(traceback.format_exception(e.exc_value))
+
+    def race(name, mapped, at, start):
+        start.wait()
+        fd = os.open(name, os.O_WRONLY)
+        os.pwrite(fd, b"\1", at)
+        equal(mapped[at], 1)
+        os.close(fd)
+
+    for name in template_sources(100):
+        with open(name, "rb") as f:
+            mapped = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)
+        assert 1 not in mapped[:4]
+        start = threading.Barrier(4)
+        threads = [threading.Thread(target=race, args=(name, mapped, at, start)) for at in range(4)]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+    equal(failures, [])
+    yield
+
+
 def races():
     """Threads open, link, replace and delete the same few files, and go on through each save."""
     os.mkdir("/races")

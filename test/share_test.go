@@ -1,0 +1,101 @@
+package test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+// dataSize is the size of the file /data, which snapshotWithData makes.
+const dataSize = 96 << 20
+
+// snapshotWithData returns a template that has a large random file, and the paths of the packs that hold that file.
+func snapshotWithData(t *testing.T, r *rig) (template string, packs []string) {
+	list := func() []string {
+		paths, err := filepath.Glob(filepath.Join(r.Info().StoreDirs()[0], "packs", "*", "*"))
+		check(t, err)
+		return paths
+	}
+	source := r.actor(t, probe)
+	source.shell("true")
+	source.pause(client.DropNothing)
+	before := list()
+	equal(t, "the exit status", source.shell(fmt.Sprintf("head -c %d /dev/urandom >/data", dataSize)).Exit, 0)
+	template = newName("snapshot")
+	_, err := source.router().Snapshot(t.Context(), source.id, template)
+	check(t, err)
+	source.pause(client.DropAll)
+	return template, slices.DeleteFunc(list(), func(path string) bool { return slices.Contains(before, path) })
+}
+
+func TestActorsShareTheirTemplatesPages(t *testing.T) {
+	t.Parallel()
+	const actors = 4
+	for _, sharing := range []bool{true, false} {
+		t.Run(fmt.Sprint("sharing=", sharing), func(t *testing.T) {
+			t.Parallel()
+			r := ownRig(t, cluster.Options{Nodes: 1, Workers: actors,
+				Args: append(withMemory("2GiB"), fmt.Sprint("--share-templates=", sharing))})
+			template, _ := snapshotWithData(t, r)
+			const loaded = `torpor_loaded_bytes_total{for="disk"}`
+			before := r.sumOfMetric(t, loaded)
+			var all []*actor
+			sums := map[string]bool{}
+			for range actors {
+				a := r.actorOf(t, template)
+				sums[a.shell("md5sum /data").Output] = true
+				all = append(all, a)
+			}
+			copies := int(r.sumOfMetric(t, loaded)-before) / dataSize
+			shared := int(r.sumOfMetric(t, "torpor_shared_file_bytes")) / dataSize
+			if sharing && (copies != 1 || shared != 1) || !sharing && (copies < actors || shared != 0) {
+				t.Errorf("%d copies of the file were read, and the node counts %d as shared", copies, shared)
+			}
+
+			// A change is the actor's own, and a fork and a reboot keep it.
+			changed := all[0].shell("echo changed | dd of=/data conv=notrunc status=none; md5sum /data").Output
+			fork := r.handle(t, newName("fork"))
+			all[0].do(http.MethodPost, "/fork", fmt.Appendf(nil, `{"id": %q}`, fork.id))
+			all[0].do(http.MethodPost, "/reboot", nil).ok()
+			for _, a := range []*actor{all[0], fork} {
+				var got seen // after a reboot its memory and its files differ, which shell would object to
+				a.do(http.MethodPost, "/http/sh", []byte("md5sum /data")).ok().decode(&got)
+				equal(t, "the changed file", got.Output, changed)
+			}
+			sums[all[1].shell("md5sum /data").Output] = true
+			if len(sums) != 1 || sums[changed] {
+				t.Errorf("the unchanged file has the sums %v, and the changed one %s", sums, changed)
+			}
+		})
+	}
+}
+
+func TestADamagedPageOfATemplateEndsOnlyItsReader(t *testing.T) {
+	t.Parallel()
+	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 3, Args: withMemory("1GiB")})
+	template, packs := snapshotWithData(t, r)
+	pack, err := os.OpenFile(packs[len(packs)/2], os.O_WRONLY, 0)
+	check(t, err)
+	_, err = pack.WriteAt([]byte("damage"), 1<<20)
+	check(t, err)
+	check(t, pack.Close())
+
+	reader, bystander := r.actorOf(t, template), r.actorOf(t, template)
+	bystander.call("/unsaved").ok()
+	start := bystander.shell("head -c 1M /data | md5sum").Output
+	reader.call("/lost").ok()
+	// The guest must not see the error, so it never answers.
+	reader.do(http.MethodPost, "/http/sh", []byte("md5sum /data")).refused(http.StatusBadGateway, "interrupted")
+	reader.awaitRollbacks(1)
+
+	equal(t, "the bystander's file", bystander.shell("head -c 1M /data | md5sum").Output, start)
+	equal(t, "the bystander's new program", bystander.shell("node -p 1+1").Output, "2\n")
+	equal(t, "the bystander's rollbacks", bystander.status().Rollbacks, 0)
+	equal(t, "the file in the reader, once it has woken again", reader.shell("head -c 1M /data | md5sum").Output, start)
+}
