@@ -24,6 +24,10 @@ func TestKernelStories(t *testing.T) {
 			t.Parallel()
 			one.get(t).actor(t, kernelStories).tell(name, func(a *actor) { a.pause(client.DropAll) })
 		})
+		t.Run(name+"/parked", func(t *testing.T) {
+			t.Parallel()
+			one.get(t).actor(t, kernelStories).tell(name, func(a *actor) { a.pause(client.DropMemory) })
+		})
 	}
 }
 

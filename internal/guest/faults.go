@@ -38,10 +38,15 @@ func (d timedDisk) ReadAt(p []byte, off int64) error {
 
 // countFaults adds what the pager has done since the last call.
 func (g *guest) countFaults() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	now, last := g.sandbox.Stats(), g.counted
 	g.counted = now
 	g.metrics.Faults.WithLabelValues("memory").Add(float64(now.Faults - last.Faults))
 	g.metrics.FaultSeconds.WithLabelValues("memory").Add((now.FaultTime - last.FaultTime).Seconds())
 	g.metrics.LoadedBytes.WithLabelValues("memory").Add(float64(now.Faulted - last.Faulted))
 	g.metrics.LoadedBytes.WithLabelValues("ahead").Add(float64(now.Prefetched - last.Prefetched))
+	g.metrics.ImageBytes.WithLabelValues("written").Add(float64(now.ToImage - last.ToImage))
+	g.metrics.ImageBytes.WithLabelValues("loaded").Add(float64(now.FromImage - last.FromImage))
+	g.metrics.ImageBytes.WithLabelValues("lost").Add(float64(now.ImageLost - last.ImageLost))
 }

@@ -116,7 +116,7 @@ func (rt *Runtime) Stored() int64 { return rt.Engine.Stats().Stored }
 type guest struct {
 	log       *slog.Logger
 	metrics   *metrics.Metrics
-	counted   pager.Stats
+	counted   pager.Stats // guarded by mu
 	port      int
 	image     *checkpoint.Image
 	volume    *volume.Volume

@@ -51,6 +51,7 @@ func (g *guest) Lower(ctx context.Context, to schedule.Rung) error {
 			return errors.New("this node has no folder for parked guests")
 		}
 	}
+	defer g.countFaults()
 	if err := g.sandbox.Lower(ctx, dir); err != nil {
 		return fmt.Errorf("lower the guest to the rung %s: %w", to, err)
 	}

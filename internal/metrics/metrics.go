@@ -16,6 +16,7 @@ type Metrics struct {
 	Wakes, StrayWakes                 *prometheus.CounterVec
 	WakeSeconds                       *prometheus.HistogramVec
 	Faults, FaultSeconds, LoadedBytes *prometheus.CounterVec
+	ImageBytes                        *prometheus.CounterVec
 	Checkpoints                       prometheus.Counter
 	SaveSeconds                       *prometheus.HistogramVec
 	SaveFailures                      prometheus.Counter
@@ -61,6 +62,8 @@ func New() *Metrics {
 	m.Faults = counters("torpor_faults_total", "Reads of memory that a guest waited for, and of its disk, which include those made ahead.", "of", "memory", "disk")
 	m.FaultSeconds = counters("torpor_fault_seconds_total", "The sum of the times that they took.", "of", "memory", "disk")
 	m.LoadedBytes = counters("torpor_loaded_bytes_total", "Bytes given to guests: of memory at a fault, of memory ahead of need, and of disk.", "for", "memory", "ahead", "disk")
+	m.ImageBytes = counters("torpor_image_bytes_total",
+		"Bytes of guests' memory images: written (compressed), loaded, and lost to damage.", "what", "written", "loaded", "lost")
 	m.Checkpoints = counter("torpor_checkpoints_total", "Checkpoints committed.")
 	m.SaveSeconds = seconds("torpor_save_seconds", "Time spent in each step of a save.", "step", "cut", "upload", "commit")
 	m.SaveFailures = counter("torpor_save_failures_total", "Saves that failed, and left their changes for the next.")

@@ -192,7 +192,7 @@ func TestASteadyGuestLoadsAndRewritesLittle(t *testing.T) {
 		g.do("write", mib/actor.PageSize, 16, 0)
 		g.lower(dir)
 	}
-	for range 7 { // a guest is streamed until its record shows that there is no need
+	for range 3 { // the first stays have no record to go by
 		stay()
 	}
 	before := g.Stats()

@@ -153,7 +153,7 @@ func (p *Pager) loadFromImage(pages []uint32, count *atomic.Int64) (rest []uint3
 			}
 		}
 		if count == &p.faulted {
-			p.noteMissesLocked(len(loads))
+			p.noteFaultLocked(loads)
 		}
 		p.mu.Unlock()
 		if err := p.loadPieces(loads, count); err != nil {

@@ -103,7 +103,7 @@ func (p *Pager) lower(ctx context.Context, dir string) (took bool, err error) {
 		return false, err
 	}
 	p.dropStalePieces(work)
-	took, err = p.take(ctx, work)
+	took, err = p.take(ctx, work, target.Bytes())
 	if dir != "" {
 		p.image.ram.Swap(nil).Close()
 	}
@@ -315,10 +315,10 @@ func (p *Pager) dropUnneededPieces(file *pieces.File) {
 }
 
 // take frees the pages that are in the image, and those of zeros.
-func (p *Pager) take(ctx context.Context, work []lowering) (took bool, err error) {
+func (p *Pager) take(ctx context.Context, work []lowering, imageBytes int64) (took bool, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.recordStayLocked()
+	p.recordStayLocked(imageBytes)
 	for _, b := range p.blocks.all() {
 		b.restored &= b.stored | b.coming // or prune would keep every block that has ever been lowered
 	}

@@ -12,43 +12,52 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/pager/pieces"
 )
 
-// A guest that has been lowered runs at once, and each fault loads one piece of the image. Meanwhile the pager loads the
-// pieces that recent stays have used. It goes on to stream all the rest if that prediction has often failed for this guest,
-// or as soon as it fails in this stay. A stay lasts from one lowering to the next. journal/parking.md has the measurements.
+// A guest that has been lowered runs at once, and each fault loads a piece of the image. Meanwhile the pager loads the
+// pieces that recent stays have used. A stay lasts from one lowering to the next. If a stay needs many pieces that were
+// not predicted, the pager streams all the rest. The guest's own record says how soon. journal/parking.md has the measurements.
 const (
 	// streamThreads keep a disk busy, and fill the memory file about as fast as the host's kernel allows.
 	streamThreads = 8
-	// A piece is predicted, and a guest is streamed from the start, if that would have been right for two of the last four stays.
-	recentStays, enoughStays = 0b1111, 2
-	// A prediction has failed if it missed one piece in missShare, and at least minMisses. A fault takes about as
-	// long as streaming 24 pieces does, so by then the faults have cost as much time as a stream would have.
-	missShare, minMisses = 24, 32
+	// recentStays picks the last four from a history.
+	recentStays = 0b1111
+
+	// A fault takes about as long as streaming faultPieces does, or as reading faultBytes from a disk.
+	// A stay is heavy if faults for the pieces that were not predicted would take longer than a stream of the whole image.
+	faultPieces, faultBytes = 24, 300 << 10
+	// A guest that had a heavy stay lately is streamed after so many faults. Light commands in a real workspace need fewer.
+	fewFaults = 64
 )
 
-// stays is a guest's own record. Each byte has a bit for each of the last eight stays, with the latest as bit 0.
+// stays is a guest's own record. Each history has a bit for each of the last eight stays, with the latest as bit 0.
 // It is guarded by Pager.mu.
 type stays struct {
-	used      map[uint32]uint8 // by piece: the stay used it
-	predicted uint8            // the prediction held. This begins as zero, so a guest with no record is streamed
+	used       map[uint32]uint8 // by piece: the stay used it
+	heavy      uint8            // the stay was heavy. The first does not count, since nothing could predict it
+	lastWasBig bool             // the last stay was heavy, or would have been if it counted
 
-	asleep  bool // the guest has not run since it was lowered
-	misses  int  // pieces that this stay's faults have loaded
-	allowed int  // how many of those it takes to start a stream
-	stream  *stream
+	asleep bool // the guest has not run since it was lowered
+	faults int  // pieces that this stay's faults have loaded
+	limit  int  // how many of those start a stream
+	stream *stream
 }
 
-func often(history uint8) bool { return bits.OnesCount8(history&recentStays) >= enoughStays }
+func recently(history uint8) int { return bits.OnesCount8(history & recentStays) }
+
+// predicts reports whether the next stay is likely to use a piece that has this history.
+func (s *stays) predicts(history uint8) bool {
+	return recently(history) >= 2 || history&1 != 0 && !s.lastWasBig
+}
 
 // recordStayLocked adds the stay that has just ended to the record.
 //
 // Preconditions: p.mu is held.
-func (p *Pager) recordStayLocked() {
+func (p *Pager) recordStayLocked(imageBytes int64) {
 	s := &p.stays
 	if s.asleep {
 		return
 	}
 	used := make(map[uint32]uint8, len(s.used))
-	total, misses := 0, 0
+	total, unpredicted := 0, 0
 	for n, b := range p.blocks.all() {
 		if b.stored == 0 {
 			continue
@@ -59,8 +68,8 @@ func (p *Pager) recordStayLocked() {
 			history := s.used[number] << 1
 			if touched&pieceMask(number) != 0 {
 				history |= 1
-				if !often(s.used[number]) {
-					misses++
+				if !s.predicts(s.used[number]) {
+					unpredicted++
 				}
 			}
 			if history != 0 {
@@ -68,10 +77,18 @@ func (p *Pager) recordStayLocked() {
 			}
 		}
 	}
-	*s = stays{used: used, predicted: s.predicted << 1, asleep: true, allowed: max(minMisses, total/missShare), stream: s.stream}
-	if misses < s.allowed {
-		s.predicted |= 1
+	s.limit = max(fewFaults, total/faultPieces, int(imageBytes/faultBytes))
+	s.lastWasBig = unpredicted >= s.limit
+	s.heavy <<= 1
+	if s.lastWasBig && s.used != nil {
+		s.heavy |= 1
 	}
+	if s.heavy != 0 {
+		s.limit = fewFaults
+	}
+	s.used = used
+	s.asleep = true
+	s.faults = 0
 	p.pattern = pattern{}
 	p.looks = 0
 }
@@ -84,21 +101,27 @@ func (p *Pager) Wake() {
 		return
 	}
 	p.stays.asleep = false
-	p.streamLocked(often(^p.stays.predicted))
+	nearlyAlwaysHeavy := recently(p.stays.heavy) >= 3
+	p.streamLocked(nearlyAlwaysHeavy)
 }
 
-// noteMissesLocked counts pieces that a fault is about to load.
+// noteFaultLocked is told of the pieces that a fault is about to load, in order.
 //
 // Preconditions: p.mu is held.
-func (p *Pager) noteMissesLocked(count int) {
+func (p *Pager) noteFaultLocked(loads []pieceLoad) {
 	s := &p.stays
-	if s.asleep {
+	if s.asleep || len(loads) == 0 {
 		return
 	}
-	if s.misses < s.allowed && s.misses+count >= s.allowed {
+	before := s.faults
+	s.faults += len(loads)
+	if before < s.limit && s.faults >= s.limit {
 		p.streamLocked(true)
 	}
-	s.misses += count
+	// What a guest uses together seldom ends where a piece does, so the next one is loaded alongside.
+	if next, ok := p.beginPieceLocked(loads[len(loads)-1].number+1, 0); ok {
+		p.tasks.Go(func() { _ = p.loadPieces([]pieceLoad{next}, &p.prefetched) }) // an error has failed the sandbox
+	}
 }
 
 // Raise starts to load all that the image has. await returns when that has ended, or a Lower has stopped it.
@@ -156,7 +179,7 @@ func (p *Pager) stopStream() {
 	p.mu.Lock()
 	s := p.stays.stream
 	p.stays.stream = nil
-	p.stays.misses = 0 // so that faults can start another
+	p.stays.faults = 0 // so that faults can start another
 	p.mu.Unlock()
 	if s != nil {
 		s.cancel()
@@ -171,7 +194,7 @@ func (p *Pager) streamOrder(whole bool) []uint32 {
 	defer p.mu.Unlock()
 	for n, b := range p.blocks.all() {
 		for number := range piecesOf(n, b.imaged) {
-			if history := p.stays.used[number]; whole || often(history) {
+			if history := p.stays.used[number]; whole || p.stays.predicts(history) {
 				rank := 8 - bits.OnesCount8(history)
 				byStays[rank] = append(byStays[rank], number)
 			}

@@ -1,0 +1,89 @@
+package test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/bench/model"
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+// images returns paths to the nameless files that hold parked guests' memory.
+func (r *rig) images(t *testing.T) (paths []string) {
+	links, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", nodeProcess(t, r).pid))
+	check(t, err)
+	for _, link := range links {
+		if target, _ := os.Readlink(link); strings.Contains(target, "/images/image-") {
+			paths = append(paths, link)
+		}
+	}
+	return paths
+}
+
+func TestAnAwkwardGuestIsParkedAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	a := one.get(t).awkward(t)
+	a.step()
+	for range 2 * *cycles {
+		a.pause(client.DropMemory)
+		equal(t, "Torpor-Woke-From", a.step().wokeFrom(), "disk")
+	}
+}
+
+func TestAParkedActorOutlivesItsImage(t *testing.T) {
+	t.Parallel()
+	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 2})
+	a := r.modelled(t, model.Full.Scaled(*scale))
+	park := func() (image string) {
+		a.pause(client.DropMemory)
+		images := r.images(t)
+		if len(images) != 1 {
+			t.Fatalf("one actor is parked, and the node has the images %q", images)
+		}
+		return images[0]
+	}
+	const lost = `torpor_image_bytes_total{what="lost"}`
+
+	for range 3 {
+		park()
+		equal(t, "Torpor-Woke-From", a.work().wokeFrom(), "disk")
+	}
+	park()
+	a.audit()
+	a.pause(client.DropNothing)
+	equal(t, "the bytes lost from a sound image", r.sumOfMetric(t, lost), 0)
+
+	check(t, os.Truncate(park(), 0))
+	a.work()
+	a.audit()
+	park()
+	if r.sumOfMetric(t, lost) == 0 {
+		t.Error("the image was emptied, and no bytes count as lost")
+	}
+
+	// Each request arrives at some other moment of the parking.
+	for range 10 {
+		a.work()
+		paused := a.start("/pause?drop=memory")
+		time.Sleep(rand.N(300 * time.Millisecond))
+		a.work()
+		paused().ok()
+	}
+
+	park()
+	check(t, syscall.Kill(nodeProcess(t, r).pid, syscall.SIGKILL))
+	r.restart(t)
+	a.connect()
+	if images := r.images(t); len(images) > 0 {
+		t.Errorf("after a kill, the node has the images %q", images)
+	}
+	equal(t, "Torpor-Rollbacks", a.work().rollbacks(), 0)
+	a.audit()
+}
