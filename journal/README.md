@@ -53,6 +53,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [working-sets](working-sets.md): what to prefetch
 - [locality](locality.md): waking beside the packs, and reading them without a server
 - [serial-reads](serial-reads.md): reading files ahead, and the sentry's restore
+- [shared-files](shared-files.md): one cache of a template's files for a node, and reading folders ahead; and [watched-files](watched-files.md): restoring 10,000 of them
 - [small-wakes](small-wakes.md): where the CPU time of one small wake goes
 - [one-wake](one-wake.md): a timeline of a wake from the store, and what halved it
 - [eviction](eviction.md): which actor leaves RAM; and [memory-bound](memory-bound.md): how much there is

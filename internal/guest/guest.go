@@ -157,6 +157,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		}
 		if g.volume, err = rt.Volumes.Attach(disk, spec.Disk); err == nil {
 			g.volume.OnFailure(g.FailIO)
+			g.volume.ReadFoldersAhead(priority.With(context.WithoutCancel(ctx), priority.Prefetch), image.Disk)
 		}
 		return err
 	})
@@ -280,7 +281,7 @@ func (g *guest) Done() <-chan struct{} {
 }
 
 func (g *guest) Resident() int64 {
-	return g.ownResident() + g.image.Resident() + g.readAhead.Load() + g.printed.Size()
+	return g.ownResident() + g.volume.FoldersAhead() + g.image.Resident() + g.readAhead.Load() + g.printed.Size()
 }
 
 // Output implements node.Printer.

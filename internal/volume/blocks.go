@@ -5,6 +5,9 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
+
+	"github.com/torpor-dev/torpor/internal/volume/ahead"
 )
 
 // blockSet is a set of an image's blocks. The zero blockSet is empty. It is safe for concurrent use.
@@ -74,12 +77,18 @@ type recorder struct {
 	Device
 	ever   blockSet // all that were read
 	cached blockSet // those read or written since the cache was last dropped, and not discarded
+
+	folders atomic.Pointer[ahead.Folders] // if set, it is told of each read
 }
 
 func (r *recorder) ReadAt(p []byte, off int64) error {
 	r.ever.set(off, int64(len(p)), true)
 	r.cached.set(off, int64(len(p)), true)
-	return r.Device.ReadAt(p, off)
+	err := r.Device.ReadAt(p, off)
+	if folders := r.folders.Load(); folders != nil && err == nil {
+		folders.NoteRead(p, off)
+	}
+	return err
 }
 
 func (r *recorder) WriteAt(p []byte, off int64) error {

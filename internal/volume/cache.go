@@ -10,8 +10,26 @@ import (
 // It is too high if the kernel has evicted pages by itself.
 func (v *Volume) Cached() int64 { return v.recorder.cached.bytes() }
 
-// ForgetCached sets Cached to zero. It comes before the caller drops the cache.
-func (v *Volume) ForgetCached() { v.recorder.cached.clear() }
+// ForgetCached sets Cached to zero, and drops the folders that were read ahead. It comes before the caller drops the rest of the cache.
+func (v *Volume) ForgetCached() {
+	v.recorder.cached.clear()
+	if folders := v.recorder.folders.Load(); folders != nil {
+		folders.Drop()
+	}
+}
+
+// ReadFoldersAhead has the volume read folders ahead of a guest that walks a tree, from now on. src has the volume's own image.
+func (v *Volume) ReadFoldersAhead(ctx context.Context, src ahead.Source) {
+	v.recorder.folders.Store(ahead.NewFolders(ctx, src, v.loop))
+}
+
+// FoldersAhead returns the bytes of the page cache that this has filled. The kernel charges them to this process.
+func (v *Volume) FoldersAhead() int64 {
+	if folders := v.recorder.folders.Load(); folders != nil {
+		return folders.Bytes()
+	}
+	return 0
+}
 
 // CachedBlocks returns, sorted, the blocks that Cached counts.
 func (v *Volume) CachedBlocks() []uint32 { return v.recorder.cached.sorted() }

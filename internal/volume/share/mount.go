@@ -72,6 +72,7 @@ func (m *mount) run(guess []uint32) {
 	}
 	defer v.Close()
 	v.OnFailure(m.fail)
+	v.ReadFoldersAhead(priority.With(m.life, priority.Prefetch), image)
 	m.volume.Store(v)
 	ready()
 
