@@ -14,7 +14,8 @@ import (
 
 // A guest that has been lowered runs at once, and each fault loads a piece of the image. Meanwhile the pager loads the
 // pieces that recent stays have used. A stay lasts from one lowering to the next. If a stay needs many pieces that were
-// not predicted, the pager streams all the rest. The guest's own record says how soon. journal/parking.md has the measurements.
+// not predicted, the pager streams all that any remembered stay has used. If it needs many others, the pager streams the whole image.
+// The guest's own record says how many that takes. journal/parking.md has the measurements.
 const (
 	// streamThreads keep a disk busy, and fill the memory file about as fast as the host's kernel allows.
 	streamThreads = 8
@@ -35,10 +36,30 @@ type stays struct {
 	heavy      uint8            // the stay was heavy. The first does not count, since nothing could predict it
 	lastWasBig bool             // the last stay was heavy, or would have been if it counted
 
-	asleep bool // the guest has not run since it was lowered
-	faults int  // pieces that this stay's faults have loaded
-	limit  int  // how many of those start a stream
+	asleep bool              // the guest has not run since it was lowered
+	faults [reachAll + 1]int // the pieces that this stay's faults have loaded, by the least reach that covers them
+	limit  int               // so many faults start a stream of their reach
 	stream *stream
+}
+
+// A reach is how much of the image a stream loads. Each includes the one before.
+type reach int
+
+const (
+	reachPredicted  reach = iota
+	reachRemembered       // the pieces that any of the last eight stays used
+	reachAll
+)
+
+// reachOf returns the least reach that covers a piece.
+func (s *stays) reachOf(number uint32) reach {
+	switch history := s.used[number]; {
+	case s.predicts(history):
+		return reachPredicted
+	case history != 0:
+		return reachRemembered
+	}
+	return reachAll
 }
 
 func recently(history uint8) int { return bits.OnesCount8(history & recentStays) }
@@ -88,7 +109,7 @@ func (p *Pager) recordStayLocked(imageBytes int64) {
 	}
 	s.used = used
 	s.asleep = true
-	s.faults = 0
+	clear(s.faults[:])
 	p.pattern = pattern{}
 	p.looks = 0
 }
@@ -101,8 +122,11 @@ func (p *Pager) Wake() {
 		return
 	}
 	p.stays.asleep = false
-	nearlyAlwaysHeavy := recently(p.stays.heavy) >= 3
-	p.streamLocked(nearlyAlwaysHeavy)
+	if recently(p.stays.heavy) >= 3 { // nearly every stay is heavy
+		p.streamLocked(reachAll)
+	} else {
+		p.streamLocked(reachPredicted)
+	}
 }
 
 // noteFaultLocked is told of the pieces that a fault is about to load, in order.
@@ -113,10 +137,12 @@ func (p *Pager) noteFaultLocked(loads []pieceLoad) {
 	if s.asleep || len(loads) == 0 {
 		return
 	}
-	before := s.faults
-	s.faults += len(loads)
-	if before < s.limit && s.faults >= s.limit {
-		p.streamLocked(true)
+	for _, l := range loads {
+		needed := s.reachOf(l.number)
+		s.faults[needed]++
+		if s.faults[needed] == s.limit {
+			p.streamLocked(needed)
+		}
 	}
 	// What a guest uses together seldom ends where a piece does, so the next one is loaded alongside.
 	if next, ok := p.beginPieceLocked(loads[len(loads)-1].number+1, 0); ok {
@@ -129,7 +155,7 @@ func (p *Pager) noteFaultLocked(loads []pieceLoad) {
 func (p *Pager) Raise() (await func(context.Context) error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := p.streamLocked(true)
+	s := p.streamLocked(reachAll)
 	return func(ctx context.Context) error {
 		select {
 		case <-s.done:
@@ -145,18 +171,18 @@ type stream struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	done   chan struct{}
-	whole  bool // it is for all of the image, and not only for the pieces that are predicted
+	reach  reach
 }
 
 // streamLocked returns a stream that will load at least what is asked for.
 //
 // Preconditions: p.mu is held.
-func (p *Pager) streamLocked(whole bool) *stream {
+func (p *Pager) streamLocked(to reach) *stream {
 	last := p.stays.stream
-	if last != nil && last.whole && last.ctx.Err() == nil {
+	if last != nil && last.reach >= to && last.ctx.Err() == nil {
 		return last
 	}
-	s := &stream{done: make(chan struct{}), whole: whole}
+	s := &stream{done: make(chan struct{}), reach: to}
 	s.ctx, s.cancel = context.WithCancel(p.ctx)
 	if p.ctx.Err() != nil { // Close may be waiting for the tasks already
 		close(s.done)
@@ -179,7 +205,7 @@ func (p *Pager) stopStream() {
 	p.mu.Lock()
 	s := p.stays.stream
 	p.stays.stream = nil
-	p.stays.faults = 0 // so that faults can start another
+	clear(p.stays.faults[:]) // so that faults can start another
 	p.mu.Unlock()
 	if s != nil {
 		s.cancel()
@@ -188,14 +214,14 @@ func (p *Pager) stopStream() {
 }
 
 // streamOrder returns the pieces to load. Those that more stays have used come first.
-func (p *Pager) streamOrder(whole bool) []uint32 {
+func (p *Pager) streamOrder(to reach) []uint32 {
 	var byStays [9][]uint32
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for n, b := range p.blocks.all() {
 		for number := range piecesOf(n, b.imaged) {
-			if history := p.stays.used[number]; whole || p.stays.predicts(history) {
-				rank := 8 - bits.OnesCount8(history)
+			if p.stays.reachOf(number) <= to {
+				rank := 8 - bits.OnesCount8(p.stays.used[number])
 				byStays[rank] = append(byStays[rank], number)
 			}
 		}
@@ -204,7 +230,7 @@ func (p *Pager) streamOrder(whole bool) []uint32 {
 }
 
 func (p *Pager) runStream(s *stream) {
-	order := p.streamOrder(s.whole)
+	order := p.streamOrder(s.reach)
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	for range min(streamThreads, cmp.Or(runtime.GOMAXPROCS(0)-1, 1)) {
@@ -231,7 +257,7 @@ func (p *Pager) runStream(s *stream) {
 	}
 	wg.Wait()
 	p.tidy()
-	if s.whole && s.ctx.Err() == nil {
+	if s.reach == reachAll && s.ctx.Err() == nil {
 		p.dropImageInRAM()
 	}
 }
