@@ -3,9 +3,7 @@ package pager
 import (
 	"cmp"
 	"context"
-	"math/bits"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -19,100 +17,7 @@ import (
 const (
 	// streamThreads keep a disk busy, and fill the memory file about as fast as the host's kernel allows.
 	streamThreads = 8
-	// recentStays picks the last four from a history.
-	recentStays = 0b1111
-
-	// A fault takes about as long as streaming faultPieces does, or as reading faultBytes from a disk.
-	// A stay is heavy if faults for the pieces that were not predicted would take longer than a stream of the whole image.
-	faultPieces, faultBytes = 24, 300 << 10
-	// A guest that had a heavy stay lately is streamed after so many faults. Light commands in a real workspace need fewer.
-	fewFaults = 64
 )
-
-// stays is a guest's own record. Each history has a bit for each of the last eight stays, with the latest as bit 0.
-// It is guarded by Pager.mu.
-type stays struct {
-	used       map[uint32]uint8 // by piece: the stay used it
-	heavy      uint8            // the stay was heavy. The first does not count, since nothing could predict it
-	lastWasBig bool             // the last stay was heavy, or would have been if it counted
-
-	asleep bool              // the guest has not run since it was lowered
-	faults [reachAll + 1]int // the pieces that this stay's faults have loaded, by the least reach that covers them
-	limit  int               // so many faults start a stream of their reach
-	stream *stream
-}
-
-// A reach is how much of the image a stream loads. Each includes the one before.
-type reach int
-
-const (
-	reachPredicted  reach = iota
-	reachRemembered       // the pieces that any of the last eight stays used
-	reachAll
-)
-
-// reachOf returns the least reach that covers a piece.
-func (s *stays) reachOf(number uint32) reach {
-	switch history := s.used[number]; {
-	case s.predicts(history):
-		return reachPredicted
-	case history != 0:
-		return reachRemembered
-	}
-	return reachAll
-}
-
-func recently(history uint8) int { return bits.OnesCount8(history & recentStays) }
-
-// predicts reports whether the next stay is likely to use a piece that has this history.
-func (s *stays) predicts(history uint8) bool {
-	return recently(history) >= 2 || history&1 != 0 && !s.lastWasBig
-}
-
-// recordStayLocked adds the stay that has just ended to the record.
-//
-// Preconditions: p.mu is held.
-func (p *Pager) recordStayLocked(imageBytes int64) {
-	s := &p.stays
-	if s.asleep {
-		return
-	}
-	used := make(map[uint32]uint8, len(s.used))
-	total, unpredicted := 0, 0
-	for n, b := range p.blocks.all() {
-		if b.stored == 0 {
-			continue
-		}
-		touched := b.stored &^ b.absent & (b.used | ^p.shared.cold[n].Load())
-		for number := range piecesOf(n, b.stored) {
-			total++
-			history := s.used[number] << 1
-			if touched&pieceMask(number) != 0 {
-				history |= 1
-				if !s.predicts(s.used[number]) {
-					unpredicted++
-				}
-			}
-			if history != 0 {
-				used[number] = history
-			}
-		}
-	}
-	s.limit = max(fewFaults, total/faultPieces, int(imageBytes/faultBytes))
-	s.lastWasBig = unpredicted >= s.limit
-	s.heavy <<= 1
-	if s.lastWasBig && s.used != nil {
-		s.heavy |= 1
-	}
-	if s.heavy != 0 {
-		s.limit = fewFaults
-	}
-	s.used = used
-	s.asleep = true
-	clear(s.faults[:])
-	p.pattern = pattern{}
-	p.looks = 0
-}
 
 // Wake comes before a frozen guest runs. If the guest has been lowered, it starts to bring pages back. It does not wait for them.
 func (p *Pager) Wake() {
@@ -122,11 +27,7 @@ func (p *Pager) Wake() {
 		return
 	}
 	p.stays.asleep = false
-	if recently(p.stays.heavy) >= 3 { // nearly every stay is heavy
-		p.streamLocked(reachAll)
-	} else {
-		p.streamLocked(reachPredicted)
-	}
+	p.streamLocked(p.stays.firstReach())
 }
 
 // noteFaultLocked is told of the pieces that a fault is about to load, in order.
@@ -213,20 +114,24 @@ func (p *Pager) stopStream() {
 	}
 }
 
-// streamOrder returns the pieces to load. Those that more stays have used come first.
+// streamOrder returns the pieces to load, with the likeliest first.
 func (p *Pager) streamOrder(to reach) []uint32 {
-	var byStays [9][]uint32
+	var byHistory [256][]uint32
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for n, b := range p.blocks.all() {
 		for number := range piecesOf(n, b.imaged) {
 			if p.stays.reachOf(number) <= to {
-				rank := 8 - bits.OnesCount8(p.stays.used[number])
-				byStays[rank] = append(byStays[rank], number)
+				history := p.stays.used[number]
+				byHistory[history] = append(byHistory[history], number)
 			}
 		}
 	}
-	return slices.Concat(byStays[:]...)
+	var order []uint32
+	for _, history := range p.stays.ranking() {
+		order = append(order, byHistory[history]...)
+	}
+	return order
 }
 
 func (p *Pager) runStream(s *stream) {
