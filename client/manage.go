@@ -162,6 +162,13 @@ func (c *Client) Resume(ctx context.Context, id, node string) error {
 	return err
 }
 
+// Prefetch hints that a request for an actor is coming. The cluster brings the actor into RAM, with no worker.
+// Prefetch does not wait for that. Call it when a model begins to answer.
+func (c *Client) Prefetch(ctx context.Context, id string) error {
+	_, err := c.manage(ctx, http.MethodPost, actorPath(id)+"/prefetch", nil, nil)
+	return err
+}
+
 func optional(key, value string) string {
 	if value == "" {
 		return ""

@@ -58,7 +58,7 @@ func repeatable(method, path string) (repeatable, toGuest bool) {
 	}
 	ofActors := strings.HasPrefix(path, "/v1/actors")
 	return method == http.MethodGet || method == http.MethodDelete || ofActors && len(parts) <= 4 ||
-		ofActors && len(parts) == 5 && slices.Contains([]string{"pause", "resume"}, parts[4]), false
+		ofActors && len(parts) == 5 && slices.Contains([]string{"pause", "resume", "prefetch"}, parts[4]), false
 }
 
 // retry is Open for a client that retries. If whole is set, an answer only counts once all of it has been read.

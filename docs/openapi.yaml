@@ -155,6 +155,16 @@ paths:
         "200": {$ref: "#/components/responses/Checkpoint"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/actors/{id}/prefetch:
+    post:
+      summary: Hint that a request is coming, so that the actor is brought into RAM
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Wait"
+      responses:
+        "202": {description: The hint was accepted. It takes no worker and runs none of the guest's code.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/actors/{id}/reboot:
     post:
       summary: End an actor's processes, and start its command afresh on the same files

@@ -14,7 +14,7 @@ import (
 func init() {
 	register("", group("actor", "Manage and call actors"))
 	register("actor", actorCreateCommand, actorListCommand, actorShowCommand, actorCallCommand,
-		actorPauseCommand, actorResumeCommand, actorDeleteCommand)
+		actorPauseCommand, actorResumeCommand, actorPrefetchCommand, actorDeleteCommand)
 }
 
 func actorCreateCommand() *cobra.Command {
@@ -124,6 +124,14 @@ func actorResumeCommand() *cobra.Command {
 		}
 		a, err := c.Actor(cmd.Context(), args[0])
 		return result{a, func(w io.Writer) { writeActors(w, a) }}, err
+	})
+}
+
+func actorPrefetchCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "prefetch ID", Short: "Bring an actor into RAM for a request that is coming", Args: takes(1)}
+	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
+		err := c.Prefetch(cmd.Context(), args[0])
+		return says(map[string]string{"id": args[0]}, "Asked for %s to be brought into RAM", args[0]), err
 	})
 }
 

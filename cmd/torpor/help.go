@@ -49,6 +49,7 @@ var examples = map[string][]string{
 	"actor call":       {"ada /notes", "ada /notes --data @note.json --durable --id note-17", "work / --port 3000"},
 	"actor shell":      {"work", "work --user root"},
 	"actor pause":      {"work", "work --drop"},
+	"actor prefetch":   {"work"},
 	"actor resume":     {"work --node node-2"},
 	"actor reboot":     {"work", "work --rescue"},
 	"actor limit":      {"work --memory 4GiB", "work --allow-egress pypi.org:443 --allow-egress files.pythonhosted.org:443"},

@@ -73,6 +73,7 @@ func New(cfg Config) http.Handler {
 	s.handle("GET /v1/actors/{id}/logs", owners, s.getLogs)
 	s.handle("POST /v1/actors/{id}/pause", owners, s.pause)
 	s.handle("POST /v1/actors/{id}/resume", owners, s.resume)
+	s.handle("POST /v1/actors/{id}/prefetch", owners, s.bounded(s.prefetch))
 	s.handle("POST /v1/actors/{id}/reboot", owners, s.reboot)
 	s.handle("POST /v1/actors/{id}/fork", owners, s.fork)
 	s.handle("POST /v1/actors/{id}/snapshot", owners, s.snapshot)

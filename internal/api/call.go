@@ -86,6 +86,18 @@ func (s *server) resume(w http.ResponseWriter, r *http.Request) error {
 	return s.route(w, r, req)
 }
 
+func (s *server) prefetch(w http.ResponseWriter, r *http.Request) error {
+	id, err := checkID(r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	if err := s.Router.Prefetch(r.Context(), id); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusAccepted)
+	return nil
+}
+
 // call is the main job.
 func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string) error {
 	if err := mayUse(r, actor.ID(id)); err != nil {

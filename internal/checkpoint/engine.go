@@ -155,6 +155,9 @@ func (e *Engine) KeepRoom(ctx context.Context) {
 	}
 }
 
+// LendCache says how many bytes of the disk cache's bound something else is using. KeepRoom shrinks the cache by that much.
+func (e *Engine) LendCache(bytes int64) { e.reader.Disk.Lend(bytes) }
+
 // Stats describes an engine's work since the node started, and what it holds now.
 type Stats struct {
 	Fetched      int64 // bytes read from the store

@@ -43,6 +43,7 @@ type Facts struct {
 	Alarm time.Time
 
 	Order   schedule.Order
+	Move    schedule.Move
 	Workers int  // of the node
 	Overdue bool // it has had its worker for long, and others wait
 	Closing bool // the node is stopping or draining, and the actor is to go
@@ -64,8 +65,10 @@ type Facts struct {
 
 	// Fetched is when its working set came, if that was before it had a worker.
 	Fetched time.Time
-	// Refetch is how long another node would take to get the bytes that this one has. See schedule.Table.Patience.
+	// Refetch is how long another node would take to get the bytes that this one has. See schedule.Table.Patience, and Patience.
 	Refetch time.Duration
+
+	Rise Rise
 
 	Head *Letter      // nil if its mailbox is empty
 	Inc  *Incarnation // nil if this node does not hold it
@@ -217,7 +220,7 @@ func (f *Facts) WantsCut() bool {
 	if f.Leaving() && f.Frozen || inc.Awaited >= inc.Epoch || inc.Failed && inc.Uploading.IsZero() || f.due() {
 		return true
 	}
-	return f.Frozen && (f.Order == schedule.Evict || f.Order == schedule.Displace || f.Impatient())
+	return f.Frozen && (f.Order == schedule.Evict || f.Order == schedule.Displace || f.Move.Lowers() || f.Impatient())
 }
 
 // ShouldCut reports whether a checkpoint begins now. It ends the epoch, so every request of that epoch must have begun its response.

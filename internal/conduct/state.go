@@ -13,6 +13,7 @@ const grownAfter = 10 * time.Second
 // State returns what to report to the scheduler, but for sizes.
 func (f *Facts) State() schedule.State {
 	s := schedule.State{Wants: f.Running() || f.WantsWorker(), Since: f.Yielded}
+	s.Reason = f.ReasonToFill()
 	s.Idle = f.Running() && f.Head == nil && !f.Busy()
 	if inc := f.Inc; inc != nil {
 		s.Pinned = inc.Failed

@@ -11,8 +11,8 @@ import (
 	"syscall"
 )
 
-// crashPoint lets a fault test kill the node at an exact step of a save.
-// TORPOR_CRASH_AT=STEP:N does so the Nth time that a save has passed STEP.
+// crashPoint lets a fault test kill the node at an exact step of a save, or of a move between rungs.
+// TORPOR_CRASH_AT=STEP:N does so the Nth time that the node has passed STEP.
 func crashPoint() (passed func(step string), err error) {
 	setting := os.Getenv("TORPOR_CRASH_AT")
 	if setting == "" {
@@ -20,8 +20,8 @@ func crashPoint() (passed func(step string), err error) {
 	}
 	at, count, _ := strings.Cut(setting, ":")
 	nth, err := strconv.ParseInt(cmp.Or(count, "1"), 10, 64)
-	if err != nil || !slices.Contains([]string{"cut", "packs", "commit", "fork"}, at) {
-		return nil, fmt.Errorf("TORPOR_CRASH_AT is %q: use cut, packs, commit or fork, and perhaps :N", setting)
+	if err != nil || !slices.Contains([]string{"cut", "packs", "commit", "fork", "lower", "prefetch", "fill"}, at) {
+		return nil, fmt.Errorf("TORPOR_CRASH_AT is %q: use cut, packs, commit, fork, lower, prefetch or fill, and perhaps :N", setting)
 	}
 	var seen atomic.Int64
 	return func(step string) {

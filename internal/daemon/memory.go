@@ -37,7 +37,10 @@ func (d *daemon) spares() int { return int(min(int64(d.Workers), 16, 1+d.Memory/
 // keepMemory gives the guests what the rest of the node leaves of its bound.
 func (d *daemon) keepMemory() {
 	var own atomic.Int64
+	lowered := mostLowered()
 	weigh := func() {
+		d.shareCache(lowered)
+
 		// The limit stays well above what is live, or the collector would run without end.
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 		metrics.Read(live)

@@ -25,6 +25,9 @@ type Metrics struct {
 	Rollbacks                         prometheus.Counter
 	SavingSeconds                     prometheus.Counter
 	Evictions, Fetches                prometheus.Counter
+	RungWakes, Fills, Prefetches      *prometheus.CounterVec
+	MoveSeconds                       *prometheus.HistogramVec
+	MoveFailures                      prometheus.Counter
 	Requests                          *prometheus.CounterVec
 	RequestSeconds, QueueSeconds      *prometheus.HistogramVec
 
@@ -71,7 +74,16 @@ func New() *Metrics {
 	m.Crashes = counter("torpor_crashes_total", "Incarnations on this node that failed.")
 	m.Rollbacks = counter("torpor_rollbacks_total", "Rollbacks that this node recorded, of its own actors or a dead node's.")
 	m.SavingSeconds = counter("torpor_worker_saving_seconds_total", "Workers' time spent on a cut, waiting for a save, or waiting for the RAM that a save will free.")
-	m.Evictions = counter("torpor_evictions_total", "Frozen actors dropped from RAM to make room.")
+	m.Evictions = counter("torpor_evictions_total", "Sleeping actors whose sandboxes were closed to make room.")
+	m.RungWakes = counters("torpor_rung_wakes_total", "Wakes of actors that still had a sandbox, by its rung.",
+		"rung", "frozen", "compressed", "parked")
+	m.Fills = counters("torpor_fills_total", "Actors brought wholly into RAM ahead of a request, by the reason.",
+		"reason", "hinted", "doubted", "expected", "costly")
+	m.Prefetches = counters("torpor_prefetches_total", "Hints that reached this node, by what it made of them.",
+		"outcome", "taken", "doubted", "refused")
+	m.MoveSeconds = seconds("torpor_move_seconds", "Time to lower a guest, to start a frozen one for a hint, or to fill one.",
+		"to", "compressed", "parked", "started", "frozen")
+	m.MoveFailures = counter("torpor_move_failures_total", "Such moves that failed. Their actors wake from packs.")
 	m.Fetches = counter("torpor_early_fetches_total", "Wakes that got their working set before their worker, because the link to the store was slow.")
 	m.Requests = counters("torpor_requests_total", "Requests to actors that this router received, by outcome.", "code", "ok", "not_delivered", "overloaded", "unconfirmed", "interrupted")
 	m.RequestSeconds = seconds("torpor_request_seconds", "Time from a request's arrival at this router to the start of its answer.", "kind", "call", "pause", "resume")

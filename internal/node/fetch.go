@@ -65,7 +65,7 @@ func (r *resident) stepFetch(v view) bool {
 		first := r.running() && (r.woke.unused || v.unbegun)
 		a.cold, a.fresh = a.cold && first, a.fresh && first
 		return false
-	case v.head == nil:
+	case v.head == nil || r.move.starts():
 		return false
 	case !a.known || a.root != v.head.Record.Head.Root:
 		*a = r.n.arrivalOf(v.head.Record)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/schedule"
 )
 
 // levels is what the residents add up to, at one moment.
@@ -30,8 +31,32 @@ func (n *Node) levels() (l levels) {
 	return l
 }
 
+// asleepOn returns how many sleeping guests are on a rung, and the RAM that they hold.
+func (n *Node) asleepOn(rung schedule.Rung) (guests, bytes int64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.table.Each(func(_ actor.UID, s schedule.State, hasWorker bool) {
+		if s.Bytes > 0 && s.Rung == rung && !hasWorker {
+			guests++
+			bytes += s.Bytes
+		}
+	})
+	return guests, bytes
+}
+
 func (n *Node) exportLevels() {
 	m := n.cfg.Metrics
+	for rung := range schedule.Closed {
+		m.LabelledGauge("torpor_rung_actors", "Sleeping actors that have a sandbox, by rung.", "rung", rung.String(), func() int64 {
+			guests, _ := n.asleepOn(rung)
+			return guests
+		})
+		m.LabelledGauge("torpor_rung_memory_bytes", "RAM that those actors hold.", "rung", rung.String(), func() int64 {
+			_, bytes := n.asleepOn(rung)
+			return bytes
+		})
+	}
+	m.Gauge("torpor_parked_bytes", "Bytes that parked actors hold on this node's disk.", n.ParkedBytes)
 	m.Gauge("torpor_workers", "This node's workers.", func() int64 { return int64(n.cfg.Workers) })
 	m.Gauge("torpor_mailbox_requests", "Requests that wait in this node's mailboxes.", func() int64 { return int64(n.levels().letters) })
 	m.Seconds("torpor_mailbox_oldest_seconds", "How long ago the oldest of them arrived.", func() time.Duration { return n.levels().oldestLetter })

@@ -150,8 +150,11 @@ func (r *resident) stepWake(v view) bool {
 	r.n.mu.Lock()
 	r.waking, r.waitingFor = true, "the actor was still being woken"
 	r.n.mu.Unlock()
+	if r.move.starts() { // A hint has begun the restore, and its end brings the resident back here.
+		return false
+	}
 	began := time.Now()
-	report := wakeReport{unused: true, from: "memory", began: began}
+	report := wakeReport{unused: true, began: began}
 	if v.head != nil {
 		r.n.cfg.Metrics.QueueSeconds.WithLabelValues("worker").Observe(began.Sub(later(v.head.queued, r.yielded)).Seconds())
 	}
@@ -161,6 +164,7 @@ func (r *resident) stepWake(v view) bool {
 	if r.inc == nil {
 		err = r.activate(v.head.Record, &report, span)
 	} else {
+		report.from = r.noteWakeFromGuest()
 		r.inc.rec = timeline.Thawed(r.inc.rec)
 	}
 	if err == nil && r.frozen {
@@ -176,6 +180,8 @@ func (r *resident) stepWake(v view) bool {
 	report.at = time.Now()
 	report.restore = report.at.Sub(began) - report.lease
 	r.woke = report
+	r.standing.restore = report.restore
+	r.dropped = false
 	r.n.cfg.Metrics.Wakes.WithLabelValues(report.from).Inc()
 	if stray := r.n.cfg.Stray; stray != nil && stray(r.inc.rec.Home()) {
 		r.n.cfg.Metrics.StrayWakes.WithLabelValues(report.from).Inc()
@@ -237,9 +243,7 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 	var startErr error
 	started := make(chan struct{})
 	if r.guest != nil {
-		if r.guest.Rung() == schedule.Parked {
-			report.from = "disk"
-		}
+		report.from = r.noteWakeFromGuest()
 		close(started)
 	} else {
 		report.from = r.tier(rec)
@@ -272,6 +276,10 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 	}
 	if guest != nil {
 		r.guest, r.frozen = guest, false
+		r.standing = standing{}
+		if rec.Head.Build != "" || rec.Head.Root.IsZero() && t.Build != "" { // It was restored, and not booted.
+			r.standing = standing{partial: true, wokeFrom: schedule.Closed}
+		}
 	} else {
 		if err := r.imposeLimits(); err != nil { // they may have changed while it slept
 			return err
@@ -350,6 +358,7 @@ func (r *resident) crashed() bool { return closed(r.guest.Done()) && r.guest.Err
 func (r *resident) fail(cause error) {
 	inc, n := r.inc, r.n
 	if inc == nil {
+		r.forgetHint() // or else it would start the guest again and again
 		r.discard()
 		return
 	}

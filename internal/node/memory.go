@@ -14,6 +14,20 @@ func (n *Node) SetMemory(bytes int64) {
 	n.planLocked()
 }
 
+// LimitLowered bounds the bytes that parked guests hold on the disk, and the number of guests that are compressed or parked.
+func (n *Node) LimitLowered(disk int64, guests int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.table.LimitLowered(disk, guests)
+}
+
+// ParkedBytes returns what parked guests hold on the disk, with the images that are being written.
+func (n *Node) ParkedBytes() int64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.table.DiskUsed()
+}
+
 // closeLater closes a guest in the background. Its RAM counts until then.
 func (n *Node) closeLater(g Guest) {
 	count := func(bytes int64) {

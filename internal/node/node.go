@@ -127,6 +127,12 @@ type Dropper interface {
 // Exiter is a Guest that can tell when it is on its way out.
 type Exiter interface{ Exiting() bool }
 
+// Meter is a Guest that can tell where its time goes.
+type Meter interface {
+	// Stalled returns how long it has waited for pages of its memory since it started.
+	Stalled() time.Duration
+}
+
 // Cut is a checkpoint on its way to the store.
 type Cut interface {
 	// Save returns once the store has synced it. After an error its changes are part of the next cut.
@@ -167,7 +173,8 @@ type Config struct {
 	// OutputKey is needed if guests are Printers.
 	OutputKey output.Key
 
-	// Passed is told of each step of a save: "cut", "packs" and "commit"; and of each "fork". Fault tests crash the node there.
+	// Passed is told of each step of a save: "cut", "packs" and "commit"; and of each "fork".
+	// It is also told of each move of a guest: "lower", "prefetch" and "fill". Fault tests crash the node there.
 	Passed  func(step string)
 	Metrics *metrics.Metrics
 	Log     *slog.Logger
@@ -190,6 +197,7 @@ type Node struct {
 	table     *schedule.Table[actor.UID]
 	predictor schedule.Predictor[actor.UID]
 	sizes     schedule.Sizes[actor.UID]
+	costs     schedule.Costs[actor.UID]
 	dying     int64 // RAM of guests that are closing, and no longer have a resident
 	planned   time.Time
 	closing   time.Time // when requests in progress will be cut short; zero until Close

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +26,7 @@ const (
 //
 //	guest    inc
 //	nil      nil    asleep, on disk or in the store
-//	frozen   nil    asleep in RAM, as a cache of the checkpoint at clean
+//	frozen   nil    asleep on some rung, as a cache of the checkpoint at clean
 //	frozen   set    off its worker, but not yet saved and released
 //	running  set    on a worker
 type resident struct {
@@ -47,6 +46,7 @@ type resident struct {
 	saveErr    error  // of the latest save that has ended. Unlike incarnation.failure, it outlasts the start of a pause
 	waking     bool   // it has been given a worker, and has not yet used it
 	drops      []drop
+	hint       hint
 	deleted    bool
 	endInc     context.CancelCauseFunc // ends the latest incarnation, if there has been one
 	ranAt      actor.Fence             // that incarnation's
@@ -71,6 +71,11 @@ type resident struct {
 	movable bool      // its last request was ready to try another node
 	revive  bool      // it should run although no letter asks for that
 	growth  conduct.Growth
+
+	move     *move // in progress
+	standing standing
+	dropped  bool          // a client has parked it, so it stays parked until a request or a hint comes
+	patience time.Duration // see conduct.Patience
 }
 
 func newResident(n *Node, rec actor.Record) *resident {
@@ -97,6 +102,7 @@ type view struct {
 	draining time.Time
 	deleted  bool
 	drops    []drop
+	hinted   actor.Record // the record that came with the hint
 	reboot   *reboot
 	limits   *letter
 	activity
@@ -120,6 +126,13 @@ func (r *resident) look() view {
 	v.CheckpointEvery = n.cfg.CheckpointEvery
 	if a := r.arrival; a.far && !a.cold {
 		v.Fetched, v.Refetch = a.fetchedAt, n.table.Patience()
+	}
+	v.Refetch = max(v.Refetch, r.patience)
+	v.Move = n.table.Move(r.uid)
+	v.hinted = r.hint.record
+	v.Rise = conduct.Rise{HintedUntil: r.hint.until, Doubted: r.hint.doubted, Costly: r.standing.costly}
+	if !r.dropped && len(r.drops) == 0 && r.standing.awake > 0 { // It has been lowered before.
+		v.Rise.DueAt = n.predictor.Due(r.uid)
 	}
 	if v.Closing {
 		turnBack(r.box.Drain(), peer.Busy, stopping)
@@ -157,7 +170,7 @@ func (r *resident) run() {
 		if !r.tell(v.State()) {
 			return
 		}
-		var crashed, ended, uploaded <-chan struct{}
+		var crashed, ended, uploaded, moved <-chan struct{}
 		if r.guest != nil {
 			crashed = r.guest.Done()
 		}
@@ -167,7 +180,10 @@ func (r *resident) run() {
 				uploaded = r.inc.save.done
 			}
 		}
-		if r.running() {
+		if r.move != nil {
+			moved = r.move.done
+		}
+		if r.running() || r.move != nil {
 			v.Reached(time.Now().Add(weighEvery))
 		}
 		if timer.Stop(); !v.Alarm.IsZero() {
@@ -179,6 +195,7 @@ func (r *resident) run() {
 		case <-crashed:
 		case <-ended:
 		case <-uploaded:
+		case <-moved:
 		case <-r.arrival.done:
 		}
 	}
@@ -187,7 +204,7 @@ func (r *resident) run() {
 // step does the most urgent thing, and reports whether there was one.
 func (r *resident) step(v view) bool {
 	return r.stepFail(v) || r.stepCommit(v) || r.stepReboot(v) || r.stepLimits(v) || r.stepFetch(v) || r.stepDrop(v) ||
-		r.stepStale(v) || r.stepFork(v) || r.stepPause(v) || r.stepDrain(v) ||
+		r.stepHint(v) || r.stepMove(v) || r.stepStale(v) || r.stepFork(v) || r.stepPause(v) || r.stepDrain(v) ||
 		r.stepFreeze(v) || r.stepRelease(v) || r.stepCut(v) || r.stepWake(v) || r.stepDeliver(v)
 }
 
@@ -197,17 +214,19 @@ func (r *resident) tell(s schedule.State) bool {
 	if s.Cold, s.Fresh = r.arrival.cold, r.arrival.fresh; r.guest != nil {
 		s.Bytes = max(1, r.guest.Resident())
 	}
+	r.weighLadder(&s)
 	n := r.n
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	defer n.planLocked()
-	asked := r.box.Len() > 0 || len(r.drops) > 0 || r.reboot != nil || len(r.limits) > 0
-	if !s.Wants && r.guest == nil && r.arrival.done == nil && !asked {
+	asked := r.box.Len() > 0 || len(r.drops) > 0 || r.reboot != nil || len(r.limits) > 0 || time.Now().Before(r.hint.until)
+	if !s.Wants && r.guest == nil && r.arrival.done == nil && r.move == nil && !asked {
 		n.table.Remove(r.uid)
 		delete(n.residents, r.uid)
 		return false
 	}
 	r.expectLocked(&s)
+	r.priceLadderLocked(&s)
 	n.table.Update(r.uid, s)
 	if r.running() && n.table.Pressed() {
 		r.guest.Trim()
@@ -265,6 +284,7 @@ func (r *resident) stepFreeze(v view) bool {
 	if !v.ShouldFreeze() {
 		return false
 	}
+	r.awaitLowering()
 	if err := r.killable(r.guest.Freeze); err != nil {
 		r.fail(err)
 		return true
@@ -275,37 +295,14 @@ func (r *resident) stepFreeze(v view) bool {
 	r.inc.dueAt = v.SaveAt(now.Add(r.n.predictor.Next(r.uid, now)))
 	r.n.mu.Unlock()
 	r.tell(schedule.State{})
-	return true
-}
-
-// stepDrop parks or closes a guest that is only a cache.
-func (r *resident) stepDrop(v view) bool {
-	evict := v.ShouldEvict()
-	if !evict && len(v.drops) == 0 {
-		return false
-	}
-	if evict {
-		r.n.cfg.Metrics.Evictions.Inc()
-	}
-	if r.guest != nil && r.inc == nil {
-		onlyPark := !evict && !slices.ContainsFunc(v.drops, func(d drop) bool { return !d.park })
-		if !onlyPark || !r.park() {
-			r.guest.Close()
-			r.guest = nil
-		}
-	}
-	r.n.mu.Lock()
-	defer r.n.mu.Unlock()
-	for _, d := range v.drops {
-		close(d.done)
-	}
-	r.drops = r.drops[len(v.drops):]
+	r.noteStay()
 	return true
 }
 
 // discard closes the guest without waiting for that.
 func (r *resident) discard() {
 	if r.guest != nil {
+		r.stopMove()
 		r.n.closeLater(r.guest)
 		r.guest = nil
 	}

@@ -150,6 +150,7 @@ func (n *Node) post(l *letter, ifHere bool) (*resident, error) {
 	}
 	if l.Kind == peer.Call {
 		n.predictor.Observe(uid, l.queued)
+		r.hint = hint{}
 	}
 	r.poke()
 	return r, nil

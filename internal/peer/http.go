@@ -60,6 +60,9 @@ func NewServer(n Node, cfg *tls.Config, lease time.Duration) *http.Server {
 	mux.Handle("POST /drop", handler(func(ctx context.Context, d *Drop, _ io.Reader, _ func(frame) error) error {
 		return n.Drop(ctx, *d)
 	}))
+	mux.Handle("POST /prefetch", handler(func(ctx context.Context, p *Prefetch, _ io.Reader, _ func(frame) error) error {
+		return n.Prefetch(ctx, *p)
+	}))
 	mux.Handle("POST /drain", handler(func(ctx context.Context, d *Drain, _ io.Reader, _ func(frame) error) error {
 		return n.Drain(ctx, *d)
 	}))
@@ -157,6 +160,10 @@ func (r remote) Serve(ctx context.Context, a *Attempt, emit func(Event) error) e
 
 func (r remote) Drop(ctx context.Context, d Drop) error {
 	return r.call(ctx, "drop", d, nil, func(frame) error { return nil })
+}
+
+func (r remote) Prefetch(ctx context.Context, p Prefetch) error {
+	return r.call(ctx, "prefetch", p, nil, func(frame) error { return nil })
 }
 
 func (r remote) Drain(ctx context.Context, d Drain) error {

@@ -21,6 +21,8 @@ type Node interface {
 	Serve(ctx context.Context, a *Attempt, emit func(Event) error) error
 	// Drop forgets what the node caches of an actor.
 	Drop(ctx context.Context, d Drop) error
+	// Prefetch passes on a hint that a request is coming, and does not wait for the actor.
+	Prefetch(ctx context.Context, p Prefetch) error
 	Load(ctx context.Context) (Load, error)
 	// Drain begins or ends a drain, and does not wait for it.
 	Drain(ctx context.Context, d Drain) error
@@ -163,6 +165,12 @@ type Drop struct {
 	Disk    bool // its disk cache too, and not only what is in RAM
 	Park    bool // keep its sandbox, with its memory on the node's disk, if that can be done
 	Deleted bool // a running incarnation too
+}
+
+// Prefetch is a hint that an actor will soon get a request.
+type Prefetch struct {
+	Record actor.Record
+	IfWarm bool // as in Attempt
 }
 
 // Load is what a node's workers are doing.

@@ -19,14 +19,24 @@ type census[K comparable] struct {
 	used                  int64 // by all, and what those with a worker will grow by
 	spare                 int64 // by the idle and the frozen
 	lasting               int64 // by those that have long been busy
+
+	rising         []*entry[K] // are being filled, or have a reason to be
+	lowered        int         // guests that are below the top rung, or on their way there
+	disk           int64       // held by their images
+	largestRise    int64       // the most RAM that one wake from the lowest rung would take
+	overdue        bool        // a waiter has lacked RAM for longer than patience
+	blockedBySaves int         // those of the blocked that wait for a save
 }
 
 func (e *entry[K]) inRAM() bool { return e.Bytes > 0 }
 
+// ready reports whether the actor can run without first taking much more RAM.
+func (e *entry[K]) ready() bool { return e.inRAM() && e.Rung == Frozen }
+
 // growth is the RAM that an actor is expected to take, beyond what it holds.
 func (e *entry[K]) growth() int64 { return max(e.Expect-e.Bytes, 0) }
 
-// Plan decides afresh, and returns the actors that have a new order.
+// Plan decides afresh, and returns the actors that have a new order or a new move.
 func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	// They stay nearly in order from one plan to the next, so this is cheap however many wait.
 	slices.SortStableFunc(t.entries, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
@@ -34,20 +44,9 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	t.admitBytes(&c, now)
 	unserved, wanted := t.admit(&c, now)
 
-	// Eviction starts short of the bound, so that wakes seldom wait for it.
-	excess := c.used + wanted - t.memory/8*7
-	if excess > 0 {
-		// A byte of RAM is worth least where it waits longest to save one wake.
-		t.rank(c.frozen, func(e *entry[K]) float64 { return t.policy.Next(e.key, now).Seconds() * float64(e.Bytes) })
-		for _, e := range c.frozen {
-			if excess > 0 && !e.Pinned { // to count on its RAM would spare others that can go
-				e.order, excess = Evict, excess-e.Bytes
-				if e.Saving && c.blocked > 0 {
-					c.blocked, c.saving = c.blocked-1, c.saving+1
-				}
-			}
-		}
-	}
+	d := demand{wakes: wanted}
+	t.admitFills(&c, &d, unserved, now)
+	excess := t.makeRoom(&c, d, now)
 	if unserved > 0 || excess > 0 {
 		t.rank(c.idle, func(e *entry[K]) float64 { return t.policy.Next(e.key, now).Seconds() })
 		for _, e := range c.idle {
@@ -57,10 +56,13 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 		}
 	}
 	t.starved, t.pressed, t.saving = unserved > 0, excess > 0, c.saving
+	t.diskUsed = c.disk
 
 	for _, e := range t.entries {
-		if e.order != e.told {
-			e.told, changed = e.order, append(changed, e.key)
+		if e.order != e.told || e.move != e.toldMove {
+			e.told = e.order
+			e.toldMove = e.move
+			changed = append(changed, e.key)
 		}
 	}
 	return changed
@@ -70,6 +72,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 func (t *Table[K]) count(now time.Time) (c census[K]) {
 	for _, e := range t.entries {
 		c.used += e.Bytes
+		c.countLadder(e)
 		if e.Cold && e.order == Fetch {
 			c.fetching++
 			continue
@@ -128,24 +131,25 @@ func (t *Table[K]) admitBytes(c *census[K], now time.Time) {
 
 // admit gives out workers. It returns how many waiters got none, and the RAM that would let more of them start.
 //
-// An actor that is not in RAM starts only if all that it will grow to fits. That is
+// An actor that is not on the top rung starts only if all that it will grow to fits. That is
 // also what bounds unsaved bytes when the store is slow.
 func (t *Table[K]) admit(c *census[K], now time.Time) (unserved int, wanted int64) {
 	lacking := 0 // waiters that RAM is being freed for
 	for i, e := range c.waiting {
 		switch {
 		case e.order == Displace:
-		case !e.inRAM() && c.lasting > 0 && c.lasting+e.Expect > t.memory:
+		case !e.ready() && c.lasting > 0 && c.lasting+e.Expect > t.memory:
 			// It may have long to wait, so smaller ones go past it.
-		case !e.inRAM() && (lacking > 0 || !t.fits(c, i)):
+		case !e.ready() && (lacking > 0 || !t.fits(c, i)):
 			if c.running+c.blocked < t.workers {
 				c.blocked++
 			}
 			overdue := now.Sub(e.Since) > patience
 			if lacking < c.blocked || overdue && 2*lacking < t.workers {
-				lacking, wanted = lacking+1, wanted+e.Expect
+				lacking, wanted = lacking+1, wanted+e.growth()
 				if overdue {
-					displace(c.waiting[i:], c.used-c.spare+wanted-t.memory)
+					c.overdue = true
+					displace(c.waiting[i+1:], c.used-c.spare+wanted-t.memory)
 				}
 			}
 		case c.running < t.workers:
@@ -164,8 +168,8 @@ func (t *Table[K]) admit(c *census[K], now time.Time) (unserved int, wanted int6
 
 // fits reports whether there is RAM for the ith waiter. One that is larger than all of it runs alone.
 func (t *Table[K]) fits(c *census[K], i int) bool {
-	return c.used+max(c.waiting[i].Expect, 1) <= t.memory ||
-		c.running == 0 && len(c.frozen) == 0 && !slices.ContainsFunc(c.waiting[i:], (*entry[K]).inRAM)
+	return c.used+max(c.waiting[i].growth(), 1) <= t.memory ||
+		c.running == 0 && len(c.frozen) == 0 && !slices.ContainsFunc(c.waiting[i+1:], (*entry[K]).inRAM)
 }
 
 // displace frees bytes of RAM by turning out the last in line.

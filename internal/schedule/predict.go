@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -17,6 +18,13 @@ const (
 	burst = 50 * time.Millisecond
 	// prior stands in for the gaps of an actor that has shown none. It is about a model's time to think.
 	prior = 10 * time.Second
+
+	// Hints that come closer together than this count as one.
+	sameHint = 5 * time.Second
+	// An actor's hints are doubted after so many in a row with no request. A model's last answer in a turn calls no tool, so one is usual.
+	idleHints = 3
+	// Requests have a rhythm once so many gaps in a row are alike.
+	rhythmGaps = 3
 )
 
 // Predictor is a Policy that learns from each actor's recent gaps between requests.
@@ -27,6 +35,10 @@ type history struct {
 	last time.Time
 	gaps [8]time.Duration // a ring; zero where unused
 	next int
+
+	onlyHints bool      // there has been no request, and last is the time of the first hint
+	hints     int       // since the last request
+	hintedAt  time.Time // when the latest of those began
 }
 
 // Observe notes a request.
@@ -34,11 +46,44 @@ func (p *Predictor[K]) Observe(k K, now time.Time) {
 	h := p.histories.get(k)
 	if h == nil {
 		h = new(history)
-	} else if gap := now.Sub(h.last); gap > burst {
+	} else if gap := now.Sub(h.last); gap > burst && !h.onlyHints {
 		h.gaps[h.next], h.next = gap, (h.next+1)%len(h.gaps)
 	}
 	h.last = now
+	h.onlyHints = false
+	h.hints = 0
 	p.histories.put(k, h)
+}
+
+// Hint notes a client's word that a request is coming, and reports whether to trust it.
+func (p *Predictor[K]) Hint(k K, now time.Time) (trusted bool) {
+	h := p.histories.get(k)
+	if h == nil {
+		h = &history{last: now, onlyHints: true}
+	}
+	if h.hints == 0 || now.Sub(h.hintedAt) > sameHint {
+		h.hints++
+		h.hintedAt = now
+	}
+	p.histories.put(k, h)
+	return h.hints <= idleHints
+}
+
+// Due returns when an actor's next request will come if its latest gaps were within an eighth of one another, or else zero.
+func (p *Predictor[K]) Due(k K) time.Time {
+	h := p.histories.get(k)
+	if h == nil {
+		return time.Time{}
+	}
+	var latest [rhythmGaps]time.Duration
+	for i := range latest {
+		latest[i] = h.gaps[(h.next+len(h.gaps)-1-i)%len(h.gaps)]
+	}
+	shortest, longest := slices.Min(latest[:]), slices.Max(latest[:])
+	if shortest == 0 || longest-shortest > shortest/8 {
+		return time.Time{}
+	}
+	return h.last.Add(shortest)
 }
 
 // Next supposes that the present gap will be like one of the actor's earlier gaps

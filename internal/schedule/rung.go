@@ -11,6 +11,71 @@ const (
 	Compressed
 	// Parked keeps the sandbox and the mount in RAM. The image of the memory is in a file on the node's disk.
 	Parked
+	// Closed is below the last rung that a guest can be on: the actor has no sandbox, and wakes from its packs.
+	Closed
 )
 
-func (r Rung) String() string { return [...]string{"frozen", "compressed", "parked"}[r] }
+func (r Rung) String() string { return [...]string{"frozen", "compressed", "parked", "closed"}[r] }
+
+// Move is a change of rung. It is made in the background, and needs no worker.
+type Move uint8
+
+// The moves.
+const (
+	Stay     Move = iota
+	Compress      // lower the guest to Compressed, once it is saved
+	Park          // lower the guest to Parked, once it is saved
+	Fill          // bring all that the guest is likely to need into RAM, and start a frozen guest if there is none
+)
+
+// Lowers reports whether the move goes down the ladder.
+func (m Move) Lowers() bool { return m == Compress || m == Park }
+
+// Target returns the rung on which the move ends.
+func (m Move) Target() Rung {
+	switch m {
+	case Compress:
+		return Compressed
+	case Park:
+		return Parked
+	}
+	return Frozen
+}
+
+// Reason is why an actor should be wholly in RAM. A higher one is stronger.
+type Reason uint8
+
+// The reasons.
+const (
+	NoReason Reason = iota
+	// Doubted is a hint for an actor whose latest hints were not followed by requests. It gets only RAM that is free.
+	Doubted
+	// Costly is for an actor that keeps coming back, and waits for pages from its packs when it does.
+	// Other guests may be lowered to make room for it, but none is closed.
+	Costly
+	// Expected is for an actor whose requests have a rhythm, and whose next one is due. It gets room as Costly does.
+	Expected
+	// Hinted is for an actor whose client has said that a request is coming. It gets room as a wake does, but after the wakes.
+	Hinted
+)
+
+func (r Reason) String() string {
+	return [...]string{"none", "doubted", "costly", "expected", "hinted"}[r]
+}
+
+// Ladder is the part of an actor's State that says where it is on the ladder, and what each rung would mean for it.
+// An actor that reports the zero value is never lowered or filled, and leaves RAM only by being closed.
+type Ladder struct {
+	Rung   Rung
+	Moving Move // the move that is in progress
+	// Footprint is the RAM that it would hold on each rung. For Frozen, that is after a fill.
+	Footprint [Closed]int64
+	// Cost is what a wake from each rung would add to its next request.
+	Cost WakeCosts
+	// Disk is the bytes that its image holds on the node's disk, and Image the bytes that a new image would take.
+	Disk, Image int64
+
+	Reason Reason
+	// Filled is set if a fill would bring nothing more.
+	Filled bool
+}

@@ -1,10 +1,11 @@
-// Package schedule shares one node's workers, RAM and link to the store among its actors.
+// Package schedule shares one node's workers, RAM, disk and link to the store among its actors.
 //
-// It only decides. Actors report their State, and Plan gives each an Order.
+// It only decides. Actors report their State, and Plan gives each an Order and a Move.
 // There is no clock, goroutine or I/O here, so a simulator can run the same code.
 package schedule
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -40,6 +41,8 @@ type State struct {
 
 	// Bytes is the RAM that it holds, and Expect what it is likely to hold once it has had a worker for a while.
 	Bytes, Expect int64
+
+	Ladder
 }
 
 // Order is what an actor should do.
@@ -50,7 +53,7 @@ const (
 	None     Order = iota
 	Run            // it has a worker
 	Yield          // it has a worker, and should give it up
-	Evict          // it should leave RAM, saving first if it has to
+	Evict          // its guest should be closed, saving first if it has to
 	Displace       // the same, although it waits for a worker
 	Fetch          // it should bring its working set to this node, and will get a worker only then
 )
@@ -61,6 +64,9 @@ type Table[K comparable] struct {
 	memory  int64
 	delay   time.Duration
 	policy  Policy[K]
+
+	disk, diskUsed int64 // for the images of parked guests
+	mostLowered    int
 
 	entries []*entry[K] // a slice, so that the same events give the same plan
 	byKey   map[K]*entry[K]
@@ -76,13 +82,18 @@ type entry[K comparable] struct {
 	order, told Order
 	granted     time.Time
 	score       float64
+
+	move, toldMove Move
+	step           Rung // where its cheapest step down leads
+	kept           bool // it is not to be lowered, because it is being filled or its request is near
 }
 
 func (e *entry[K]) hasWorker() bool { return e.order == Run || e.order == Yield }
 
 // New returns an empty table. memory is in bytes.
 func New[K comparable](workers int, memory int64, policy Policy[K]) *Table[K] {
-	return &Table[K]{workers: workers, memory: memory, policy: policy, byKey: map[K]*entry[K]{}}
+	return &Table[K]{workers: workers, memory: memory, policy: policy, byKey: map[K]*entry[K]{},
+		disk: math.MaxInt64, mostLowered: math.MaxInt}
 }
 
 // Memory returns the RAM that the actors share.
@@ -90,6 +101,19 @@ func (t *Table[K]) Memory() int64 { return t.memory }
 
 // SetMemory changes it.
 func (t *Table[K]) SetMemory(bytes int64) { t.memory = bytes }
+
+// LimitLowered bounds the bytes that images hold on the node's disk, and the number of guests below the top rung.
+// Such guests hold little RAM, but as many threads and descriptors as any other.
+func (t *Table[K]) LimitLowered(disk int64, guests int) {
+	t.disk = disk
+	t.mostLowered = guests
+}
+
+// DiskUsed returns the bytes of the images on the node's disk, with those that are being written.
+func (t *Table[K]) DiskUsed() int64 { return t.diskUsed }
+
+// HasRoomToPark reports whether so many more bytes of images fit on the disk.
+func (t *Table[K]) HasRoomToPark(bytes int64) bool { return t.diskUsed+bytes <= t.disk }
 
 // SetDelay says how long a cold wake now waits for its working set.
 func (t *Table[K]) SetDelay(d time.Duration) { t.delay = d }
@@ -139,6 +163,24 @@ func (t *Table[K]) Order(k K) Order {
 		return e.order
 	}
 	return None
+}
+
+// Move returns the move that the last Plan told an actor to begin. One that has begun goes on, whatever later plans say.
+func (t *Table[K]) Move(k K) Move {
+	if e := t.byKey[k]; e != nil {
+		return e.move
+	}
+	return Stay
+}
+
+// Unstarted returns how many of a node's actors, of which there are so many, have neither a guest nor a worker.
+func (t *Table[K]) Unstarted(actors int) int {
+	for _, e := range t.entries {
+		if e.inRAM() || e.hasWorker() {
+			actors--
+		}
+	}
+	return actors
 }
 
 // Overdue reports whether an actor should give up its worker between two requests, to be fair to others.

@@ -37,6 +37,7 @@ type Disk struct {
 	dir     string
 	most    int64
 	limit   atomic.Int64 // most, or less while the file system is short of room
+	lent    atomic.Int64 // see Lend
 	warm    *pagecache.Budget
 	log     *slog.Logger
 	waiting atomic.Int64 // bytes
@@ -277,13 +278,16 @@ func (d *Disk) Drop(owner actor.UID, test func(actor.PackID) bool) {
 // Yield gives n bytes back to the file system, for a use that matters more.
 func (d *Disk) Yield(n int64) { d.shrinkTo(max(d.Bytes()-n, 0)) }
 
+// Lend says how many bytes of the cache's bound something else is using. It takes effect at the next Fit.
+func (d *Disk) Lend(bytes int64) { d.lent.Store(bytes) }
+
 // Fit bounds the cache, until the next call, so that it leaves room for a store or a registry on the same file system.
 func (d *Disk) Fit() {
 	disk, err := diskroom.Of(filepath.Dir(d.dir))
 	if err != nil {
 		return
 	}
-	limit := max(0, min(d.most, d.Bytes()+disk.ForCache()))
+	limit := max(0, min(d.most-d.lent.Load(), d.Bytes()+disk.ForCache()))
 	d.limit.Store(limit)
 	d.shrinkTo(limit)
 }

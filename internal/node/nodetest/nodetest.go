@@ -3,6 +3,7 @@
 package nodetest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -25,6 +26,12 @@ type Runtime struct {
 	Full atomic.Bool
 	// Stall holds saves up for as long as it is locked.
 	Stall sync.RWMutex
+	// BeforeMove, if set, is called by each Lower and Fill with the rung that it leads to. They return its error.
+	BeforeMove func(context.Context, schedule.Rung) error
+	// Starts counts the guests that have been started.
+	Starts atomic.Int64
+	// Bytes is the RAM of a frozen guest. Zero stands for 1 MiB.
+	Bytes int64
 
 	saved  sync.Map // actor.Root to state
 	stored atomic.Int64
@@ -45,6 +52,7 @@ func (s state) clone() state {
 
 // Start implements node.Runtime.
 func (rt *Runtime) Start(_ context.Context, rec actor.Record, _ actor.Template, _ node.Gate) (node.Guest, error) {
+	rt.Starts.Add(1)
 	from, _ := rt.saved.Load(rec.Head.Root)
 	s, _ := from.(state)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -143,7 +151,7 @@ func (g *Guest) Thaw() error {
 func (g *Guest) Rung() schedule.Rung { return schedule.Rung(g.rung.Load()) }
 
 func (g *Guest) Lower(ctx context.Context, to schedule.Rung) error {
-	if err := ctx.Err(); err != nil {
+	if err := g.beforeMove(ctx, to); err != nil {
 		return err
 	}
 	if !g.frozen.Load() {
@@ -153,13 +161,20 @@ func (g *Guest) Lower(ctx context.Context, to schedule.Rung) error {
 	return nil
 }
 
-func (g *Guest) Fill(context.Context) error {
+func (g *Guest) Fill(ctx context.Context) error {
 	g.rung.Store(uint32(schedule.Frozen))
-	return nil
+	return g.beforeMove(ctx, schedule.Frozen)
 }
 
-// Footprint is 1 MiB for a frozen guest, a quarter of that for a compressed one, and a sixteenth for a parked one.
-func (g *Guest) Footprint(on schedule.Rung) int64 { return 1 << 20 >> (2 * on) }
+func (g *Guest) beforeMove(ctx context.Context, to schedule.Rung) error {
+	if g.rt.BeforeMove == nil {
+		return ctx.Err()
+	}
+	return cmp.Or(g.rt.BeforeMove(ctx, to), ctx.Err())
+}
+
+// Footprint is Runtime.Bytes for a frozen guest, a quarter of that for a compressed one, and a sixteenth for a parked one.
+func (g *Guest) Footprint(on schedule.Rung) int64 { return cmp.Or(g.rt.Bytes, 1<<20) >> (2 * on) }
 
 func (g *Guest) DiskBytes() int64 {
 	if g.Rung() != schedule.Parked {

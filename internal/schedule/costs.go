@@ -1,0 +1,70 @@
+package schedule
+
+import (
+	"cmp"
+	"time"
+)
+
+// WakeCosts is what a wake from each rung adds to a request.
+type WakeCosts [Closed + 1]time.Duration
+
+// guessPerMiB stands in for costs that have not been measured. In our early experiments, a workspace
+// of 500 MiB added 98 ms from a compressed image in RAM, 205 ms from that image on disk, and 1,019 ms from packs.
+var guessPerMiB = WakeCosts{Compressed: 200 * time.Microsecond, Parked: 400 * time.Microsecond, Closed: 2 * time.Millisecond}
+
+// Guess returns the likely cost of a wake from a rung for an actor that needs all of so many bytes.
+func Guess(from Rung, bytes int64) time.Duration { return guessPerMiB[from] * time.Duration(bytes>>20) }
+
+// shrinkLasts is how long one guest's compression speaks for the others of its kind.
+// After that another is tried, in case the first was unusual.
+const shrinkLasts = 5 * time.Minute
+
+// Costs remembers what wakes have cost, and how well memory has compressed, for each actor and for each kind of actor.
+// The zero value is ready. It is not safe for concurrent use.
+type Costs[K comparable] struct {
+	actors  recent[K, WakeCosts]
+	kinds   recent[string, WakeCosts]
+	shrinks recent[string, shrink]
+}
+
+type shrink struct {
+	share float64
+	at    time.Time
+}
+
+// ObserveWake notes what a wake from a rung has added to an actor's requests.
+func (c *Costs[K]) ObserveWake(k K, kind string, from Rung, cost time.Duration) {
+	ofActor, ofKind := c.actors.get(k), c.kinds.get(kind)
+	// Requests differ widely, so one wake moves an estimate only a quarter of the way.
+	blend := func(old time.Duration) time.Duration { return (3*cmp.Or(old, cost) + cost) / 4 }
+	ofActor[from] = blend(cmp.Or(ofActor[from], ofKind[from]))
+	ofKind[from] = blend(ofKind[from])
+	c.actors.put(k, ofActor)
+	c.kinds.put(kind, ofKind)
+}
+
+// Wake returns the likely costs for an actor that holds so many bytes when it is awake: its own, or else its kind's, or else a guess.
+func (c *Costs[K]) Wake(k K, kind string, bytes int64) WakeCosts {
+	ofActor, ofKind := c.actors.get(k), c.kinds.get(kind)
+	var costs WakeCosts
+	for rung := Compressed; rung <= Closed; rung++ {
+		costs[rung] = cmp.Or(ofActor[rung], ofKind[rung], Guess(rung, bytes))
+	}
+	// The same image cannot come faster from the disk than from RAM, whatever a few measurements say.
+	costs[Parked] = max(costs[Parked], costs[Compressed]*5/4)
+	return costs
+}
+
+// ObserveShrink notes the share of its RAM that a guest still held once it was compressed.
+func (c *Costs[K]) ObserveShrink(kind string, share float64, now time.Time) {
+	c.shrinks.put(kind, shrink{share, now})
+}
+
+// Shrink returns that share for the latest guest of a kind, or zero if none has been compressed lately.
+func (c *Costs[K]) Shrink(kind string, now time.Time) float64 {
+	s := c.shrinks.get(kind)
+	if now.Sub(s.at) > shrinkLasts {
+		return 0
+	}
+	return s.share
+}

@@ -1,0 +1,336 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// This file decides which sleeping guests move down the ladder to free RAM, and which move up ahead of a request.
+//
+// Every step down has a price: what it adds to the actor's next wake, times how often such a wake
+// comes, for each byte that the step frees. The cheapest steps are taken first. Lowering loses little but takes time,
+// so it starts well before RAM is short. Closing is quick and loses much, so it starts only near the bound.
+// journal/ladder.md says where the numbers in this file came from.
+
+const (
+	// A lowering takes about this much processor time: the sentry's collection, and then compression at 1 GiB a second.
+	loweringBase, loweringPerMiB = 50 * time.Millisecond, time.Millisecond
+	// leastLoss keeps a step that seems to lose nothing from having no price at all.
+	leastLoss = time.Millisecond
+)
+
+// closeMark is the RAM in use above which guests are closed. It is short of the bound, so that wakes seldom wait for that.
+func (t *Table[K]) closeMark() int64 { return t.memory / 8 * 7 }
+
+// lowerMark is the RAM in use above which guests are lowered. It leaves room for the two largest wakes
+// from a lower rung, so that a second one need not wait while room is made again after the first.
+func (t *Table[K]) lowerMark(c *census[K]) int64 {
+	return min(t.closeMark(), t.memory-min(2*c.largestRise, t.memory/3))
+}
+
+// movers is how many guests may be lowered at once. Each keeps about one core busy.
+func (t *Table[K]) movers() int { return max(2, t.workers/2) }
+
+// toFill returns the RAM that a fill would take, beyond what the actor holds.
+func (e *entry[K]) toFill() int64 { return max(e.Footprint[Frozen]-e.Bytes, 0) }
+
+// toPark returns the bytes of disk that parking would take. A guest keeps its image there after a wake, and adds only its changes.
+func (e *entry[K]) toPark() int64 { return max(e.Image-e.Disk, 0) }
+
+// countLadder adds an actor's place on the ladder to the census.
+func (c *census[K]) countLadder(e *entry[K]) {
+	e.move = Stay
+	e.kept = false
+	c.disk += e.Disk
+	if e.Rung != Frozen || e.Moving.Lowers() {
+		c.lowered++
+	}
+	if e.Footprint[Parked] > 0 {
+		c.largestRise = max(c.largestRise, e.Expect-e.Footprint[Parked])
+	}
+	switch e.Moving {
+	case Compress: // The image is made before the memory is given up.
+		c.used += e.Image
+	case Park:
+		c.disk += e.toPark()
+	case Fill:
+		if e.hasWorker() {
+			c.used += max(e.toFill()-e.growth(), 0)
+		} else {
+			c.used += e.toFill()
+		}
+	}
+	if e.Reason != NoReason || e.Moving == Fill {
+		c.rising = append(c.rising, e)
+	}
+}
+
+// demand is the RAM that is wanted and not yet free, by who wants it.
+type demand struct{ wakes, hints, fills int64 }
+
+// admitFills starts the fills that there is room for, and adds the RAM that the next ones need to d.
+// No fill starts while a wake waits for RAM, and only a hint's starts while a wake waits for a worker.
+func (t *Table[K]) admitFills(c *census[K], d *demand, unserved int, now time.Time) {
+	candidates, filling, held := t.keepAwaited(c)
+	if len(candidates) == 0 || c.blocked > 0 {
+		return
+	}
+	t.rank(candidates, func(e *entry[K]) float64 { return -t.policy.Next(e.key, now).Seconds() })
+	slices.SortStableFunc(candidates, func(a, b *entry[K]) int { return cmp.Compare(b.Reason, a.Reason) })
+	for _, e := range candidates {
+		most := max(1, t.workers/2)
+		if e.Reason == Hinted {
+			most = max(2, t.workers)
+		}
+		if filling >= most || e.Reason != Hinted && unserved > 0 {
+			return
+		}
+		if t.delay > slowLink && (e.Rung == Frozen || e.Reason == Costly) { // Its pages would come over the link.
+			continue
+		}
+		if e.Reason >= Expected && !t.withinShare(held, e) {
+			continue
+		}
+		if !t.findRoom(c, d, e) {
+			continue
+		}
+		filling++
+		if e.Reason >= Expected {
+			e.kept = true
+			held += e.Footprint[Frozen]
+		}
+	}
+}
+
+// keepAwaited marks the actors that are being filled, or that are filled and await a request, so that they are not lowered again.
+// It returns those that still need a fill, how many fills are in progress, and the RAM that is held for requests that have not come.
+func (t *Table[K]) keepAwaited(c *census[K]) (candidates []*entry[K], filling int, held int64) {
+	for _, e := range c.rising {
+		if e.Moving == Fill {
+			e.kept = true
+			filling++
+		}
+		switch {
+		case e.Moving != Fill && !e.Filled:
+			if e.Moving == Stay {
+				candidates = append(candidates, e)
+			}
+		case e.Reason >= Expected && !e.hasWorker() && t.withinShare(held, e):
+			e.kept = true
+			held += e.Footprint[Frozen]
+		}
+	}
+	return candidates, filling, held
+}
+
+// withinShare reports whether e may be kept in RAM for a request that has not come, if others hold so much for theirs.
+// Together they get half of the RAM, so that hints cannot push out all the actors that have real requests.
+func (t *Table[K]) withinShare(held int64, e *entry[K]) bool {
+	if held == 0 {
+		return e.Footprint[Frozen] <= t.closeMark()
+	}
+	return held+e.Footprint[Frozen] <= t.memory/2
+}
+
+// findRoom starts e's fill if that fits, and otherwise asks for room. It returns false if e's reason is too weak for either.
+func (t *Table[K]) findRoom(c *census[K], d *demand, e *entry[K]) bool {
+	need := e.toFill()
+	after := c.used + d.wakes + d.hints + d.fills + need
+	limit := t.closeMark()
+	switch e.Reason {
+	case Hinted:
+		limit = t.memory
+	case Doubted:
+		limit = t.lowerMark(c)
+	}
+	switch {
+	case after <= limit:
+		e.move = Fill
+		e.kept = true
+		c.used += need
+	case e.Reason == Hinted:
+		d.hints += need
+	case e.Reason != Doubted && after-t.lowerable(c, e) <= t.lowerMark(c):
+		d.fills += need
+	default:
+		return false
+	}
+	return true
+}
+
+// lowerable returns the RAM that lowering the sleeping guests, apart from one, could free.
+func (t *Table[K]) lowerable(c *census[K], except *entry[K]) (bytes int64) {
+	for _, e := range c.frozen {
+		if e == except || e.kept || e.Pinned {
+			continue
+		}
+		for _, to := range []Rung{Parked, Compressed} {
+			if t.mayLower(c, e, to) {
+				bytes += e.Bytes - e.Footprint[to]
+				break
+			}
+		}
+	}
+	return bytes
+}
+
+// mayLower reports whether lowering e to a rung is possible, and better than closing it.
+func (t *Table[K]) mayLower(c *census[K], e *entry[K], to Rung) bool {
+	switch {
+	case to <= e.Rung || e.Footprint[to] == 0 || c.overdue:
+		return false
+	case e.Footprint[to] > e.Bytes/3*2:
+		return false
+	case e.Rung == Frozen && c.lowered >= t.mostLowered:
+		return false
+	case to == Compressed && c.used+e.Image > t.memory:
+		return false
+	case to == Parked && c.disk+e.toPark() > t.disk:
+		return false
+	}
+	// The time that a lowering saves at the next wake must make up for its own. If a wake is waiting for it, all of that time counts.
+	takes := loweringBase + loweringPerMiB*time.Duration(e.Bytes>>20)
+	if c.blocked == 0 {
+		takes /= 2
+	}
+	return e.Cost[Closed]-e.Cost[to] > takes
+}
+
+// cheapestStep returns the rung to which e's step down has the lowest price, and the bytes that it frees for each second that it loses.
+func (t *Table[K]) cheapestStep(c *census[K], e *entry[K]) (to Rung, yield float64) {
+	yieldOf := func(to Rung, freed int64) float64 {
+		return float64(freed) / max(e.Cost[to]-e.Cost[e.Rung], leastLoss).Seconds()
+	}
+	to = Closed
+	yield = yieldOf(Closed, e.Bytes)
+	for _, rung := range []Rung{Parked, Compressed} {
+		if !t.mayLower(c, e, rung) {
+			continue
+		}
+		if y := yieldOf(rung, e.Bytes-e.Footprint[rung]); y > yield {
+			to, yield = rung, y
+		}
+	}
+	return to, yield
+}
+
+// makeRoom lowers and closes sleeping guests. It returns by how much the RAM in use will still be above closeMark when they can give no more.
+func (t *Table[K]) makeRoom(c *census[K], d demand, now time.Time) (excess int64) {
+	t.boundLowered(c, now)
+	used := c.used + d.wakes // It falls with each step, as if that were already complete.
+	var left int64           // what the guests that are being lowered could give up after that
+	var candidates, kept []*entry[K]
+	movers := 0
+	for _, e := range c.frozen {
+		switch {
+		case e.order == Evict:
+			used -= e.Bytes
+		case e.Pinned: // to count on its RAM would spare others that can go
+		case e.kept:
+			kept = append(kept, e)
+		case e.Moving.Lowers() && !c.overdue:
+			movers++
+			target := e.Footprint[e.Moving.Target()]
+			used -= max(e.Bytes-target, 0)
+			if e.Moving == Compress {
+				used -= e.Image
+			}
+			left += target
+		default:
+			candidates = append(candidates, e)
+		}
+	}
+	lowerAbove := t.lowerMark(c) - d.hints - d.fills
+	closeAbove := t.closeMark() - d.hints
+	if used <= lowerAbove {
+		return 0
+	}
+
+	t.rank(candidates, func(e *entry[K]) float64 {
+		var yield float64
+		e.step, yield = t.cheapestStep(c, e)
+		return t.policy.Next(e.key, now).Seconds() * yield
+	})
+	for _, e := range candidates {
+		if used <= lowerAbove {
+			break
+		}
+		busy := movers >= t.movers()
+		hurried := busy && c.blocked > 0 && used > t.memory
+		if e.step == Closed || hurried || !t.mayLower(c, e, e.step) {
+			if used > closeAbove {
+				c.evict(e)
+				used -= e.Bytes
+			}
+			continue
+		}
+		used -= e.Bytes - e.Footprint[e.step]
+		left += e.Footprint[e.step]
+		if !busy { // or else its turn comes in a later plan
+			c.lower(e)
+			if !e.Saving {
+				movers++
+			}
+		}
+	}
+	// A request that has come goes before one that may come.
+	for _, e := range kept {
+		if used-left > t.memory {
+			c.evict(e)
+			used -= e.Bytes
+			if e.Moving == Fill {
+				used -= e.toFill()
+			}
+		}
+	}
+	return used - left - t.closeMark()
+}
+
+// boundLowered closes lowered guests while there are nearly too many, or their images nearly fill their part of the disk.
+// The last eighth of each is kept free, so that a guest that will be back soon can always take the place of one that will not.
+func (t *Table[K]) boundLowered(c *census[K], now time.Time) {
+	disk := c.disk - (t.disk - t.disk/8)
+	count := c.lowered - (t.mostLowered - t.mostLowered/8)
+	if disk <= 0 && count <= 0 {
+		return
+	}
+	lowered := slices.DeleteFunc(slices.Clone(c.frozen), func(e *entry[K]) bool { return e.Rung == Frozen && e.Disk == 0 || e.Pinned })
+	t.rank(lowered, func(e *entry[K]) float64 { return t.policy.Next(e.key, now).Seconds() })
+	for _, e := range lowered {
+		counts := e.Rung != Frozen
+		if count > 0 && counts || disk > 0 && e.Disk > 0 {
+			c.evict(e)
+			disk -= e.Disk
+			if counts {
+				count--
+			}
+		}
+	}
+}
+
+func (c *census[K]) evict(e *entry[K]) {
+	e.order = Evict
+	e.move = Stay
+	c.awaitSave(e)
+}
+
+func (c *census[K]) lower(e *entry[K]) {
+	if e.Rung == Frozen {
+		c.lowered++
+	}
+	e.move = Compress
+	if e.step == Parked {
+		e.move = Park
+		c.disk += e.toPark()
+	}
+	c.awaitSave(e)
+}
+
+// awaitSave counts a worker as waiting for a save, if a wake lacks only the RAM that e will free once it is saved.
+func (c *census[K]) awaitSave(e *entry[K]) {
+	if e.Saving && c.blocked > c.blockedBySaves {
+		c.blockedBySaves++
+		c.saving++
+	}
+}
