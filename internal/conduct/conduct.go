@@ -69,6 +69,8 @@ type Facts struct {
 	Refetch time.Duration
 
 	Rise Rise
+	// ComputingUntil is from Computing.Until.
+	ComputingUntil time.Time
 
 	Head *Letter      // nil if its mailbox is empty
 	Inc  *Incarnation // nil if this node does not hold it
@@ -193,7 +195,7 @@ func (f *Facts) ShouldFreeze() bool {
 		return false
 	default:
 		since := later(inc.LastBusy, inc.HoldUntil)
-		return f.Reached(since.Add(idleFor)) || f.due() && f.Reached(since.Add(quietFor))
+		return f.restedFor(since, idleFor) || f.due() && f.restedFor(since, quietFor)
 	}
 }
 

@@ -15,6 +15,7 @@ func (f *Facts) State() schedule.State {
 	s := schedule.State{Wants: f.Running() || f.WantsWorker(), Since: f.Yielded}
 	s.Reason = f.ReasonToFill()
 	s.Idle = f.Running() && f.Head == nil && !f.Busy()
+	s.Computing = s.Idle && f.Now.Before(f.ComputingUntil)
 	if inc := f.Inc; inc != nil {
 		s.Pinned = inc.Failed
 		s.Saving = f.Frozen || f.Head != nil && !inc.Unbegun && !inc.Uploading.IsZero() && f.WantsCut()

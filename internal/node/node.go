@@ -131,6 +131,8 @@ type Exiter interface{ Exiting() bool }
 type Meter interface {
 	// Stalled returns how long it has waited for pages of its memory since it started.
 	Stalled() time.Duration
+	// CPUTime returns the processor time that its processes have used.
+	CPUTime() time.Duration
 }
 
 // Cut is a checkpoint on its way to the store.

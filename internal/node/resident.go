@@ -72,6 +72,10 @@ type resident struct {
 	revive  bool      // it should run although no letter asks for that
 	growth  conduct.Growth
 
+	// These are zero unless it is idle on a worker.
+	idleSince time.Time
+	computing conduct.Computing
+
 	move     *move // in progress
 	standing standing
 	dropped  bool          // a client has parked it, so it stays parked until a request or a hint comes
@@ -128,6 +132,7 @@ func (r *resident) look() view {
 		v.Fetched, v.Refetch = a.fetchedAt, n.table.Patience()
 	}
 	v.Refetch = max(v.Refetch, r.patience)
+	v.ComputingUntil = r.computing.Until()
 	v.Move = n.table.Move(r.uid)
 	v.hinted = r.hint.record
 	v.Rise = conduct.Rise{HintedUntil: r.hint.until, Doubted: r.hint.doubted, Costly: r.standing.costly}
@@ -215,6 +220,7 @@ func (r *resident) tell(s schedule.State) bool {
 		s.Bytes = max(1, r.guest.Resident())
 	}
 	r.weighLadder(&s)
+	r.watchComputing(s.Idle)
 	n := r.n
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -246,6 +252,22 @@ func (r *resident) tell(s schedule.State) bool {
 		r.waitingFor = noWorker
 	}
 	return true
+}
+
+// watchComputing samples the processor time of a guest that is idle on a worker.
+func (r *resident) watchComputing(idle bool) {
+	meter, ok := r.guest.(Meter)
+	if !ok || !idle {
+		r.idleSince = time.Time{}
+		r.computing = conduct.Computing{}
+		return
+	}
+	now := time.Now()
+	r.idleSince = cmp.Or(r.idleSince, now)
+	// Requests that follow one another closely do not wait for a sample.
+	if now.Sub(r.idleSince) >= conduct.SampleEvery && r.computing.Due(now) {
+		r.computing.Sample(meter.CPUTime(), now)
+	}
 }
 
 // stepStale turns back a letter that this node cannot deliver under its fence.

@@ -48,7 +48,12 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	t.admitFills(&c, &d, unserved, now)
 	excess := t.makeRoom(&c, d, now)
 	if unserved > 0 || excess > 0 {
-		t.rank(c.idle, func(e *entry[K]) float64 { return t.policy.Next(e.key, now).Seconds() })
+		t.rank(c.idle, func(e *entry[K]) float64 {
+			if e.Computing {
+				return 0
+			}
+			return t.policy.Next(e.key, now).Seconds()
+		})
 		for _, e := range c.idle {
 			if unserved > 0 || excess > 0 {
 				e.order, unserved, excess = Yield, unserved-1, excess-e.Bytes

@@ -28,6 +28,8 @@ type State struct {
 	Since time.Time
 	// Idle is set if it has a worker, and could give it up.
 	Idle bool
+	// Computing is set if it is idle and yet keeps a core busy, as in a garbage collection. Other idle actors yield before it.
+	Computing bool
 	// Saving is set while it is being cut, its requests wait for a save, or it is off its worker and unsaved.
 	Saving bool
 	// Pinned is set if it cannot leave RAM, because its last save failed.

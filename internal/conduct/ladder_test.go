@@ -1,0 +1,52 @@
+package conduct
+
+import (
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/schedule"
+)
+
+func TestAnIdleGuestMayFinishComputingOnAFreeWorker(t *testing.T) {
+	idleSince := time.Unix(1000, 0)
+	for _, c := range []struct {
+		name      string
+		idle, cpu time.Duration
+		order     schedule.Order
+		freeze    bool
+	}{
+		{"at rest", idleFor, SampleEvery / 10, schedule.Run, true},
+		{"computing", idleFor, SampleEvery, schedule.Run, false},
+		{"computing on a worker that is wanted", idleFor, SampleEvery, schedule.Yield, true},
+		{"computing without end", idleFor + collectFor, SampleEvery, schedule.Run, true},
+	} {
+		now := idleSince.Add(c.idle)
+		var computing Computing
+		computing.Sample(time.Hour, now.Add(-SampleEvery))
+		computing.Sample(time.Hour+c.cpu, now)
+		f := Facts{Now: now, Order: c.order, Guest: true, ComputingUntil: computing.Until(), Inc: &Incarnation{LastBusy: idleSince}}
+		if got := f.ShouldFreeze(); got != c.freeze {
+			t.Errorf("%s: ShouldFreeze is %v", c.name, got)
+		}
+	}
+}
+
+func TestOnlyARegularThatWaitedForPagesIsFilled(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct {
+		name         string
+		requests     uint64
+		stalled      time.Duration
+		holds, lacks int64
+		fill         bool
+	}{
+		{"a workspace", 50, time.Second, 200 * mib, 400 * mib, true},
+		{"a cold actor in a storm", 2, time.Second, 200 * mib, 400 * mib, false},
+		{"one whose working set was foreseen", 50, 5 * time.Millisecond, 200 * mib, 400 * mib, false},
+		{"one that uses little of its memory", 50, time.Second, 60 * mib, 400 * mib, false},
+	} {
+		if got := WorthFilling(c.requests, c.stalled, c.holds, c.lacks); got != c.fill {
+			t.Errorf("%s: WorthFilling is %v", c.name, got)
+		}
+	}
+}
