@@ -36,7 +36,7 @@ func TestToken(t *testing.T) {
 				for _, call := range []string{
 					"PUT /v1/actors/new", "GET /v1/actors", "GET /v1/actors/ID", "DELETE /v1/actors/ID", "POST /v1/actors/ID/http/x",
 					"POST /v1/actors/ID/pause", "POST /v1/actors/ID/resume", "GET /v1/templates", "PUT /v1/templates/new",
-					"DELETE /v1/templates/probe", "GET /v1/nodes", "GET /metrics",
+					"POST /v1/actors/ID/prefetch", "DELETE /v1/templates/probe", "GET /v1/nodes", "GET /metrics",
 				} {
 					method, path, _ := strings.Cut(strings.Replace(call, "ID", a.id, 1), " ")
 					api(t, c, method, path, "").refused(http.StatusUnauthorized, "unauthenticated")

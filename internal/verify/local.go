@@ -63,6 +63,7 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 
 	info := running.Info()
 	target := Target{Routers: info.Routers, Token: info.Token, Witness: net.JoinHostPort(info.Host, "0"), Skew: 250 * time.Millisecond}
+	cfg.ladder = scenario.Ladder
 	s, err := Open(ctx, cfg, target, history.Run{Name: scenario.Name, Calm: scenario.Calm(), Harmless: scenario.Harmless, Gentle: scenario.Gentle})
 	if err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/history"
+	"github.com/torpor-dev/torpor/internal/verify/chain"
 	"github.com/torpor-dev/torpor/internal/verify/record"
 	"github.com/torpor-dev/torpor/internal/verify/traffic"
 	"github.com/torpor-dev/torpor/internal/verify/witness"
@@ -26,6 +27,9 @@ import (
 
 // HistoryFile is the name of the history in Config.Dir.
 const HistoryFile = "history.jsonl"
+
+// ballast is the MiB that guests have in a scenario of the ladder. A node of a local cluster then has RAM for about two awake.
+const ballast = 128
 
 // Config describes a run.
 type Config struct {
@@ -45,6 +49,8 @@ type Config struct {
 	// These are the cluster's settings.
 	Lease, CheckpointEvery time.Duration
 	Log                    *slog.Logger
+
+	ladder bool // see faults.Scenario
 }
 
 // Target is a cluster that serves.
@@ -102,7 +108,7 @@ func Open(ctx context.Context, cfg Config, t Target, run history.Run) (_ *Sessio
 	s.listeners.Go(func() { s.Record.WatchLag(listening) })
 
 	c := &traffic.Client{Routers: t.Routers, Token: t.Token, Record: s.Record, Template: "v" + strconv.FormatInt(run.Start.UnixMilli(), 36)}
-	nodes, err := install(ctx, cfg.Bin, c, l.Addr().String(), run.Start)
+	nodes, err := install(ctx, cfg, c, l.Addr().String(), run.Start)
 	if err != nil {
 		return nil, err
 	}
@@ -119,8 +125,8 @@ func Open(ctx context.Context, cfg Config, t Target, run history.Run) (_ *Sessio
 }
 
 // install makes the guest's template, and returns the names of the nodes.
-func install(ctx context.Context, bin string, c *traffic.Client, witness string, start time.Time) (names []string, err error) {
-	guest, err := os.ReadFile(filepath.Join(bin, "verify-guest"))
+func install(ctx context.Context, cfg Config, c *traffic.Client, witness string, start time.Time) (names []string, err error) {
+	guest, err := os.ReadFile(filepath.Join(cfg.Bin, "verify-guest"))
 	if err != nil {
 		return nil, fmt.Errorf("%w: `make build` puts it beside torpor", err)
 	}
@@ -137,6 +143,10 @@ func install(ctx context.Context, bin string, c *traffic.Client, witness string,
 	defer cancel()
 	spec := client.Spec{Command: []string{"/guest", witness, fmt.Sprint(start.UnixNano())}, Env: []string{"GOMAXPROCS=2"},
 		Port: 8080, AllowEgress: []string{witness}, Memory: 256 << 20, Disk: 256 << 20}
+	if cfg.ladder {
+		spec.Env = append(spec.Env, fmt.Sprint(chain.BallastVariable, "=", ballast))
+		spec.Memory *= 2
+	}
 	if _, err := api.CreateTemplate(ctx, c.Template, spec, &rootfs); err != nil {
 		return nil, fmt.Errorf("create the guest's template: %w", err)
 	}
@@ -152,6 +162,9 @@ func (s *Session) Drive(ctx context.Context, during func(context.Context) error)
 	loading, stop := context.WithCancel(ctx)
 	var load sync.WaitGroup
 	load.Go(func() { s.Load.Run(loading, s.cfg.Rate, s.cfg.Seed) })
+	if s.cfg.ladder {
+		load.Go(func() { s.Load.Hint(loading, s.cfg.Seed) })
+	}
 	enough := time.After(s.cfg.length())
 	err := during(ctx)
 	if err == nil {

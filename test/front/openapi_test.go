@@ -145,6 +145,7 @@ func TestAnswersAreAsTheSpecSays(t *testing.T) {
 		{"200", "GET " + at, ""},
 		{"200", "GET /v1/actors?limit=1", ""},
 		{"200", "POST " + at + "/pause", ""},
+		{"202", "POST " + at + "/prefetch", ""},
 		{"200", "POST " + at + "/resume", ""},
 		{"200", "POST " + at + "/reboot", ""},
 		{"200", "PATCH " + at, `{"memory": 536870912, "allow_egress": []}`},

@@ -45,6 +45,7 @@ func TestALimitedTokenHasItsActors(t *testing.T) {
 				t.Errorf("the guest saw the token: %s", seen)
 			}
 			expect(t, "200", c, "POST "+at+"/pause", "")
+			expect(t, "202", c, "POST "+at+"/prefetch", "")
 			expect(t, "200", c, "POST "+at+"/resume", "")
 			expect(t, "200", c, "GET "+at, "")
 			expect(t, "204", c, "DELETE "+at, "")
@@ -88,7 +89,7 @@ func TestALimitedTokenHasNothingElse(t *testing.T) {
 	for _, trick := range []string{"MINE/../VICTIM", "MINE/%2e%2e/VICTIM", "MINE%2f..%2fVICTIM", "MINE/http/../../VICTIM", "MINE/http/..%2f..%2fVICTIM",
 		"/VICTIM", "./VICTIM", "MINE%78", "MINE?/../VICTIM", "MINE;/../VICTIM", "MINE%00/../VICTIM", "MINE/pause/../../VICTIM", "MINE/http//v1/actors/VICTIM"} {
 		at := "/v1/actors/" + strings.NewReplacer("MINE", mine, "VICTIM", victim).Replace(trick)
-		for _, call := range []string{"POST " + at + "/http/stolen", "POST " + at + "/resume", "GET " + at} {
+		for _, call := range []string{"POST " + at + "/http/stolen", "POST " + at + "/resume", "POST " + at + "/prefetch", "GET " + at} {
 			if resp := send(t, c, call, ""); resp.Status < 400 && strings.Contains(string(resp.Body), `"id":"`+victim) {
 				t.Errorf("%s got %s", call, resp.Body)
 			}

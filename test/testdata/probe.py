@@ -119,7 +119,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
             threading.Thread(target=exit_on_waking, daemon=True).start()
             await_note("watching")
         while len(kept) < int(self.arg("keep", 0)):
-            data = os.urandom(1 << 20)
+            data = os.urandom(1 << 8) * (1 << 12) if self.arg("text") else os.urandom(1 << 20)
             kept.append((data, zlib.crc32(data)))
         assert all(zlib.crc32(data) == crc for data, crc in kept)
         hoard = []

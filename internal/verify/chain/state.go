@@ -33,6 +33,8 @@ type state struct {
 	seeds  [blocks][32]byte // each block's content follows from its seed
 	memory []byte
 
+	ballast ballast
+
 	dir       string
 	log, data *os.File
 	damage    []string // for good, so that no lost report can hide it
@@ -48,6 +50,8 @@ func (s *state) note(err error) {
 func (s *state) create() {
 	var err error
 	s.height, s.memory = map[string]int{}, make([]byte, blocks*blockSize)
+	mib, _ := strconv.Atoi(os.Getenv(BallastVariable))
+	s.ballast = newBallast(mib)
 	s.note(os.Mkdir(s.dir, 0o700))
 	s.log, err = os.Create(filepath.Join(s.dir, "log"))
 	s.note(err)
@@ -74,6 +78,7 @@ func (s *state) add(link history.Link) {
 	for range samples {
 		s.checkBlock(mathrand.IntN(blocks))
 	}
+	s.ballast.stir(s.note)
 	link.Parent, link.Nonce = s.tip(), rand.Text()[:16]
 	link.Hash = hashOf(link)
 	_, err := s.log.WriteAt([]byte(link.Hash+"\n"), int64(len(s.links))*lineSize)
@@ -117,6 +122,9 @@ func (s *state) audit() {
 	s.checkLog(0)
 	for i := range blocks {
 		s.checkBlock(i)
+	}
+	for i := range s.ballast.seeds {
+		s.note(s.ballast.check(i))
 	}
 }
 

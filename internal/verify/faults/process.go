@@ -48,7 +48,7 @@ func restart(_ context.Context, in *Injector, p cluster.Process) error {
 	return in.Cluster.Restart(p.Name)
 }
 
-// crashAt has a node kill itself at a step of a save.
+// crashAt has a node kill itself at a step of a save, or of a move between rungs.
 func crashAt(step string) harm {
 	return harm{"crash-at-" + step, func(ctx context.Context, in *Injector, p cluster.Process) error {
 		if err := in.Cluster.Restart(p.Name, fmt.Sprintf("TORPOR_CRASH_AT=%s:%d", step, 2+in.Rand.IntN(3))); err != nil {

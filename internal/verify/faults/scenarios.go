@@ -20,6 +20,8 @@ type Scenario struct {
 	Harmless bool
 	// Gentle is set if no request may fail either, but in a way that can be retried.
 	Gentle bool
+	// Ladder is set if the guests are so large that nodes compress and park them, and clients send prefetches.
+	Ladder bool
 
 	rounds     []round
 	draws      int // so many more rounds are drawn at random
@@ -55,6 +57,10 @@ var Scenarios = []Scenario{
 	{Name: "mix", About: "random faults of random lengths, many of them near the lease time", draws: 4},
 	{Name: "crash-in-save", About: "a node dies after a cut, after its packs are synced, and after a commit", rounds: []round{
 		hit(0, crashAt("cut"), busyNode), hit(0, crashAt("packs"), busyNode), hit(0, crashAt("commit"), busyNode)}},
+	{Name: "crash-in-move", About: "a node dies after it has lowered a guest, started one for a prefetch, and filled one", Ladder: true,
+		rounds: []round{hit(0, crashAt("lower"), busyNode), hit(0, crashAt("prefetch"), busyNode), hit(0, crashAt("fill"), busyNode)}},
+	{Name: "ladder", About: "guests sleep on every rung and are prefetched, while images on disk are damaged and lost", Ladder: true,
+		Harmless: true, rounds: []round{hit(brief, rotImages, busyNode), hit(brief, loseImages, busyNode)}, after: everyRungWoke},
 	{Name: "outage", About: "the registry has no quorum; then there are too few store servers", Harmless: true, rounds: []round{
 		hit(12*time.Second, kill, allBut(1, cluster.RoleRegistry)).asOutage(),
 		hit(12*time.Second, kill, allBut(2, cluster.RoleStore)).withoutSaves()}},
