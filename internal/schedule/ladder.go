@@ -215,7 +215,7 @@ func (t *Table[K]) cheapestStep(c *census[K], e *entry[K]) (to Rung, yield float
 	return to, yield
 }
 
-// makeRoom lowers and closes sleeping guests. It returns by how much the RAM in use will still be above closeMark when they can give no more.
+// makeRoom lowers and closes sleeping guests. It returns by how much the RAM in use would be above closeMark even without them.
 func (t *Table[K]) makeRoom(c *census[K], d demand, now time.Time) (excess int64) {
 	t.boundLowered(c, now)
 	used := c.used + d.wakes // It falls with each step, as if that were already complete.
@@ -275,16 +275,20 @@ func (t *Table[K]) makeRoom(c *census[K], d demand, now time.Time) (excess int64
 		}
 	}
 	// A request that has come goes before one that may come.
+	var spared int64
 	for _, e := range kept {
+		holds := e.Bytes
+		if e.Moving == Fill || e.move == Fill {
+			holds += e.toFill()
+		}
 		if used-left > t.memory {
 			c.evict(e)
-			used -= e.Bytes
-			if e.Moving == Fill {
-				used -= e.toFill()
-			}
+			used -= holds
+		} else {
+			spared += holds
 		}
 	}
-	return used - left - t.closeMark()
+	return used - left - spared - t.closeMark()
 }
 
 // boundLowered closes lowered guests while there are nearly too many, or their images nearly fill their part of the disk.
