@@ -373,9 +373,11 @@ func (r *resident) priceLadderLocked(s *schedule.State) {
 		awake = n.sizes.Expect(r.uid, r.template)
 		s.Footprint[schedule.Frozen] = awake
 	}
-	if s.Rung != schedule.Frozen {
+	s.Imaged = r.guest != nil && !s.Filled && s.Moving != schedule.Fill && s.Bytes < r.standing.awake/4*3
+	if s.Expect > 0 && (s.Imaged || s.Rung != schedule.Frozen) {
 		s.Expect = max(s.Expect, awake)
-	} else if s.Footprint[schedule.Compressed] > 0 {
+	}
+	if s.Rung == schedule.Frozen && s.Footprint[schedule.Compressed] > 0 {
 		likely := int64(n.costs.Shrink(r.template, time.Now()) * float64(s.Bytes))
 		s.Footprint[schedule.Compressed] = max(s.Footprint[schedule.Compressed], likely)
 	}

@@ -31,7 +31,7 @@ type census[K comparable] struct {
 func (e *entry[K]) inRAM() bool { return e.Bytes > 0 }
 
 // ready reports whether the actor can run without first taking much more RAM.
-func (e *entry[K]) ready() bool { return e.inRAM() && e.Rung == Frozen }
+func (e *entry[K]) ready() bool { return e.inRAM() && e.Rung == Frozen && !e.Imaged }
 
 // growth is the RAM that an actor is expected to take, beyond what it holds.
 func (e *entry[K]) growth() int64 { return max(e.Expect-e.Bytes, 0) }

@@ -68,6 +68,8 @@ func (r Reason) String() string {
 type Ladder struct {
 	Rung   Rung
 	Moving Move // the move that is in progress
+	// Imaged is set if much of its memory is still in its image. That can be so on any rung, since a wake loads only what it touches.
+	Imaged bool
 	// Footprint is the RAM that it would hold on each rung. For Frozen, that is after a fill.
 	Footprint [Closed]int64
 	// Cost is what a wake from each rung would add to its next request.
