@@ -15,6 +15,9 @@ import (
 
 var writeGolden = flag.Bool("write-golden", false, "save a checkpoint in today's format. Add a file for a new version; never replace one")
 
+// oldestVersion is the first format that a release may have stored.
+const oldestVersion = 3
+
 type golden struct {
 	Root  actor.Root
 	Packs map[actor.PackID][]byte
@@ -22,7 +25,7 @@ type golden struct {
 
 // Actors sleep through upgrades, so what an earlier release stored must always be readable.
 func TestReadsACheckpointOfEveryVersion(t *testing.T) {
-	for version := 1; version <= pack.Version; version++ {
+	for version := oldestVersion; version <= pack.Version; version++ {
 		t.Run(fmt.Sprint(version), func(t *testing.T) { testVersion(t, version) })
 	}
 }

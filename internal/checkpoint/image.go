@@ -88,7 +88,9 @@ func newImage(life context.Context, e *Engine, parent *snapshot) *Image {
 	im.life, im.end = context.WithCancelCause(life)
 	space := func(id index.Space) *Space {
 		h := parent.used[id]
-		return &Space{im: im, id: id, tracker: workset.NewTracker(h), working: sync.OnceValue(h.Predict)}
+		tracker := workset.NewTracker(h)
+		tracker.Grain = grains[id]
+		return &Space{im: im, id: id, tracker: tracker, working: sync.OnceValue(h.Predict)}
 	}
 	im.Memory, im.Disk, im.Ledger = space(index.Memory), space(index.Disk), &Ledger{im}
 	go func() {

@@ -54,7 +54,7 @@ func decodeManifest(data []byte) (m manifest, err error) {
 	if version > pack.Version {
 		return m, fmt.Errorf("format %d: %w", version, ErrVersion)
 	}
-	in.Require(version > 0)
+	in.Require(version == pack.Version) // no earlier version was released
 	m.build = string(in.Bytes(in.Len()))
 	m.kernelSize = int(in.Uint(maxKernel))
 	m.ledgerSalt = in.Fixed()
@@ -63,7 +63,7 @@ func decodeManifest(data []byte) (m manifest, err error) {
 	for s := range m.used {
 		m.used[s] = workset.Decode(in)
 	}
-	m.index = index.Decode(in, version)
+	m.index = index.Decode(in)
 	in.Require(len(m.index.Packs) > 0)
 	return m, in.End("manifest")
 }

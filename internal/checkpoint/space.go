@@ -21,6 +21,9 @@ type Space struct {
 	id      index.Space
 	tracker *workset.Tracker
 	working func() []uint32
+
+	matching sync.Mutex       // taken before im.mu
+	matcher  *workset.Matcher // guarded by matching; nil until the stay's first miss
 }
 
 // runPages is the most pages that Load passes in one call.
@@ -42,14 +45,14 @@ func (s *Space) check(off, n int64) (uint32, error) {
 	return uint32(off / pageSize), nil
 }
 
-// ReadAt fills p. It also counts the pages as used.
+// ReadAt fills p. It also counts the pages as used, unless Guess has announced the read.
 func (s *Space) ReadAt(p []byte, off int64) error {
 	first, err := s.check(off, int64(len(p)))
 	if err != nil {
 		return err
 	}
 	pages := pageRange(first, len(p)/pageSize)
-	s.tracker.Mark(pages)
+	s.tracker.MarkRead(slices.Clone(pages))
 	clear(p)
 	return s.load(s.im.life, pages, func(batch []page) error {
 		for _, got := range batch {
@@ -273,7 +276,10 @@ func (s *Space) NextStay() {
 	s.im.mu.RLock()
 	history := s.im.parent.used[s.id]
 	s.im.mu.RUnlock()
+	s.matching.Lock()
+	defer s.matching.Unlock()
 	s.tracker.Restart(history)
+	s.matcher = nil
 }
 
 // WorkingSet returns, sorted, the stored pages that this wake is likely to touch. It does no I/O.

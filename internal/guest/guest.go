@@ -23,7 +23,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox"
 	"github.com/torpor-dev/torpor/internal/sandbox/pager"
 	"github.com/torpor-dev/torpor/internal/volume"
-	"github.com/torpor-dev/torpor/internal/volume/ahead"
 	"github.com/torpor-dev/torpor/internal/volume/share"
 	"github.com/torpor-dev/torpor/internal/volume/unpack"
 	"github.com/torpor-dev/torpor/internal/wire"
@@ -127,9 +126,7 @@ type guest struct {
 	policy    *wire.Policy
 	limits    actor.Limits // in force
 	printed   *output.Buffer
-	// readAhead is bytes of the page cache, which the kernel charges to the node.
-	readAhead atomic.Int64
-	diskSize  int64 // as it was mounted
+	files     *fileReader
 
 	rungs rungs
 
@@ -151,7 +148,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	stop := context.AfterFunc(ctx, g.endReads)
 	reads := new(progress)
 	mount := sync.OnceValue(func() (err error) {
-		disk := timedDisk{image.Disk, rt.Metrics, reads}
+		disk := timedDisk{predictedDisk{image.Disk, g.files}, rt.Metrics, reads}
 		if err := rt.growDisk(ctx, disk, spec.Disk, printed); err != nil {
 			return err
 		}
@@ -161,9 +158,12 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		}
 		return err
 	})
+	g.files = newFileReader(ctx, image.Disk, spec.Disk, func() (*volume.Volume, error) {
+		err := mount()
+		return g.volume, err
+	})
+	g.files.startUsual()
 	go mount()
-	g.diskSize = spec.Disk
-	g.startReadAhead(ctx, mount)
 	defer func() {
 		if !stop() {
 			err = ctx.Err()
@@ -211,18 +211,6 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	g.frozen.Store(how.frozen)
 	g.SetGate(how.gate)
 	return g, nil
-}
-
-// startReadAhead has the host cache the blocks that recent stays have read, once mounted has returned nil.
-func (g *guest) startReadAhead(ctx context.Context, mounted func() error) {
-	blocks := ahead.Blocks{Constant: g.image.Disk.Constant(), Latest: g.image.Disk.Latest()}
-	g.readAhead.Store(blocks.Size())
-	go func() { // outlives the call, and ends with the image. A real read will meet its error again
-		plan, err := ahead.NewPlan(priority.With(context.WithoutCancel(ctx), priority.Prefetch), g.image.Disk, g.diskSize, blocks)
-		if err == nil && mounted() == nil {
-			_ = g.volume.ReadAhead(plan)
-		}
-	}()
 }
 
 func (rt *Runtime) prepareBoot(ctx context.Context, v *volume.Volume, rescue bool) error {
@@ -281,7 +269,7 @@ func (g *guest) Done() <-chan struct{} {
 }
 
 func (g *guest) Resident() int64 {
-	return g.ownResident() + g.volume.FoldersAhead() + g.image.Resident() + g.readAhead.Load() + g.printed.Size()
+	return g.ownResident() + g.volume.FoldersAhead() + g.image.Resident() + g.files.resident() + g.printed.Size()
 }
 
 // Output implements node.Printer.
@@ -319,8 +307,9 @@ func (g *guest) Trim() {
 	}
 	go func() {
 		defer g.trimming.Store(false)
-		if g.ownFileCache() > smallCache && g.volume.Flush() == nil {
+		if g.ownFileCache()+g.files.resident() > smallCache && g.volume.Flush() == nil {
 			g.dropFileCache()
+			g.files.drop()
 		}
 		g.templates.Shrink(smallCache)
 	}()

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/torpor-dev/torpor/internal/schedule"
 )
 
@@ -78,11 +80,12 @@ func (g *guest) Lower(ctx context.Context, to schedule.Rung) error {
 
 // parkFiles drops the cache of the guest's files. It leaves a small one alone, as Trim does: that is mostly metadata.
 func (g *guest) parkFiles() {
-	cached := g.ownFileCache()
+	cached := g.ownFileCache() + g.files.resident()
 	if cached <= smallCache {
 		return
 	}
 	g.dropFileCache()
+	g.files.drop()
 	g.image.Disk.NextStay()
 	g.rungs.mu.Lock()
 	defer g.rungs.mu.Unlock()
@@ -97,7 +100,7 @@ func (g *guest) raise() {
 	g.rungs.raises++
 	if g.rungs.dropped > 0 {
 		g.rungs.dropped = 0
-		g.startReadAhead(context.Background(), func() error { return nil })
+		g.files.startUsual()
 	}
 }
 
@@ -112,7 +115,15 @@ func (g *guest) Thaw() error {
 // Fill implements node.Guest.
 func (g *guest) Fill(ctx context.Context) error {
 	g.raise()
-	return g.sandbox.Raise(ctx)
+	var parts errgroup.Group
+	parts.Go(func() error { return g.files.fill(ctx) })
+	parts.Go(func() error {
+		if err := g.sandbox.Raise(ctx); err != nil {
+			return err
+		}
+		return g.sandbox.Fill(ctx)
+	})
+	return parts.Wait()
 }
 
 // overhead returns what the sandbox holds now, apart from the guest's memory, its image and its cached files.
@@ -132,7 +143,7 @@ func (g *guest) Footprint(on schedule.Rung) int64 {
 	resident := g.Resident()
 	usage := g.sandbox.Usage()
 	if on == schedule.Frozen {
-		return resident - usage.ImageInRAM + usage.Lowered + usage.Stored + dropped
+		return resident - usage.ImageInRAM + usage.Lowered + usage.Stored + max(dropped, g.files.unfilled())
 	}
 	if on == rung {
 		return resident
@@ -142,8 +153,9 @@ func (g *guest) Footprint(on schedule.Rung) int64 {
 		overhead = usualOverhead
 	}
 	// This is what the node holds for the guest outside its sandbox, and the sandbox itself.
-	bytes := max(0, resident-g.ownResident()) + min(overhead, g.overhead())
-	files := g.ownFileCache()
+	readAhead := g.files.resident()
+	bytes := max(0, resident-g.ownResident()-readAhead) + min(overhead, g.overhead())
+	files := g.ownFileCache() + readAhead
 	if on == schedule.Compressed {
 		return bytes + files + dropped + int64(shrink*float64(usage.Present+usage.Lowered))
 	}

@@ -95,6 +95,14 @@ func (s *Sandbox) Raise(ctx context.Context) error {
 	return s.Err()
 }
 
+// Fill loads the guest's pages that only its Memory has, at the priority of ctx. The guest may be running, and an error does it no harm.
+func (s *Sandbox) Fill(ctx context.Context) error {
+	if err := s.pager.Fill(ctx); err != nil && s.Err() == nil {
+		return err
+	}
+	return s.Err()
+}
+
 // Usage says where a guest's memory is, in bytes.
 type Usage struct {
 	Present int64 // is in the memory file

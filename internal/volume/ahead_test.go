@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/volume/ahead"
 	"github.com/torpor-dev/torpor/internal/volume/volumetest"
@@ -197,4 +198,46 @@ func TestAWrongReadAheadChangesNothing(t *testing.T) {
 	disk := cut(t, v, w.Disk)
 	disk.Fsck(t, testSize)
 	h.check(t, attach(t, h.host, disk, testSize))
+}
+
+func TestALayoutReadsEveryBlockAndDropsItAgain(t *testing.T) {
+	h := newHabit(t)
+	w := watch(h.disk)
+	v := attach(t, h.host, w, testSize)
+	mounted := w.counts()
+	layout, err := ahead.NewLayout(t.Context(), w, testSize, h.blocks)
+	must(t, err)
+	var plans []*ahead.Plan
+	for batch := range slices.Chunk(h.blocks, 500) {
+		plan, err := layout.Plan(t.Context(), batch)
+		must(t, err)
+		must(t, v.ReadAhead(plan))
+		plans = append(plans, plan)
+	}
+	// The kernel reads in the background, so the only sign that it has finished is that every block has been asked for.
+	for deadline := time.Now().Add(time.Minute); len(w.counts()) < len(h.blocks); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("only %d of %d blocks were read ahead", len(w.counts()), len(h.blocks))
+		}
+	}
+	h.check(t, v)
+	for block, n := range w.counts() {
+		if n > max(mounted[block], 1) {
+			t.Fatalf("block %d was read %d times", block, n)
+		}
+	}
+
+	for _, plan := range plans {
+		must(t, v.DropReadAhead(plan))
+	}
+	h.check(t, v)
+	again := 0
+	for _, n := range w.counts() {
+		if n > 1 {
+			again++
+		}
+	}
+	if again < len(h.blocks)*3/4 {
+		t.Errorf("only %d of %d blocks had been dropped", again, len(h.blocks))
+	}
 }

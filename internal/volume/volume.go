@@ -153,6 +153,9 @@ func (v *Volume) openFolder(name string) (*os.File, error) {
 // The volume may be used, or closed, meanwhile. An error does it no harm.
 func (v *Volume) ReadAhead(plan *ahead.Plan) error { return plan.Read(v.loop, v.Root) }
 
+// DropReadAhead evicts from the host's page cache what ReadAhead brought there for a plan.
+func (v *Volume) DropReadAhead(plan *ahead.Plan) error { return plan.Drop(v.loop, v.Root) }
+
 // Settle writes everything to the device, and discards free space. What is
 // written to the volume meanwhile may be left out. It fails if any I/O of this
 // volume has ever failed. It must not be called during a Hold.

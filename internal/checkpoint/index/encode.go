@@ -2,7 +2,6 @@ package index
 
 import (
 	"math"
-	"sort"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/checkpoint/pageset"
@@ -15,7 +14,6 @@ var allPages = pageset.Range(0, pageset.Group)
 
 // Encode appends the index to a manifest, as docs/format.md lays out.
 func (x *Index) Encode(w *varint.Writer) {
-	w.Len(sort.Search(len(x.Packs), func(i int) bool { return !x.Packs[i].Plain }))
 	w.Uint32(x.nextSerial)
 	w.Len(len(x.Packs))
 	var last Pack
@@ -74,11 +72,7 @@ func encodeBranches(w *varint.Writer, branches []*Branch) {
 }
 
 // Decode reads what Encode wrote. The result is of no use if in fails.
-func Decode(in *varint.Reader, version uint32) *Index {
-	plain := math.MaxInt
-	if version > 1 {
-		plain = in.Len()
-	}
+func Decode(in *varint.Reader) *Index {
 	x := &Index{nextSerial: in.Uint32()}
 	var p Pack
 	for i := range in.Len() {
@@ -86,7 +80,7 @@ func Decode(in *varint.Reader, version uint32) *Index {
 		if !in.Require((i == 0 || serial > p.Serial) && serial < x.nextSerial) {
 			break
 		}
-		p.Serial, p.Plain = serial, i < plain
+		p.Serial = serial
 		change := in.Uint(newOwner)
 		if change == newOwner {
 			copy(p.ID.Owner[:], in.Bytes(len(p.ID.Owner)))

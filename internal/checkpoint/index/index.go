@@ -43,7 +43,6 @@ type Pack struct {
 	Serial uint32 // what leaves call it; never used again by this checkpoint's descendants
 	ID     actor.PackID
 	Salt   uint64
-	Plain  bool // it is of version 1, and so are the rows before it
 	Size   int64
 	Live   int64 // the weights of the pages in it, plus the lengths of the leaves
 }
@@ -149,7 +148,7 @@ func (x *Index) Ref(p Place) (pack.Ref, error) {
 	if row == nil {
 		return pack.Ref{}, fmt.Errorf("the index refers to pack %d, which the manifest lacks: %w", p.Serial, actor.ErrDamaged)
 	}
-	return pack.Ref{Pack: row.ID, Salt: row.Salt, Offset: p.Offset, Length: p.Length, Plain: row.Plain}, nil
+	return pack.Ref{Pack: row.ID, Salt: row.Salt, Offset: p.Offset, Length: p.Length}, nil
 }
 
 func find(packs []Pack, serial uint32) *Pack {

@@ -38,7 +38,6 @@ type Ref struct {
 	Pack           actor.PackID
 	Salt           uint64
 	Offset, Length uint32
-	Plain          bool // the pack is of version 1
 }
 
 // End is the offset just past the frame.
@@ -46,9 +45,6 @@ func (r Ref) End() int { return int(r.Offset) + int(r.Length) }
 
 // Body returns the codec and payload of a frame that has been opened.
 func (r Ref) Body(frame []byte) []byte {
-	if r.Plain {
-		return frame[:len(frame)-plainTagSize]
-	}
 	return frame[:len(frame)-tagSize]
 }
 

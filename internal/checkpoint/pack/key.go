@@ -62,9 +62,6 @@ func (c *Cipher) seal(data []byte, nonce []byte, body Body) []byte {
 func (c *Cipher) Open(r Ref, frame []byte) bool { return c.open(r, frame, ofPages) }
 
 func (c *Cipher) open(r Ref, frame []byte, of uint32) bool {
-	if r.Plain {
-		return r.matchesPlain(frame)
-	}
 	if len(frame) != int(r.Length) || len(frame) < frameOverhead {
 		return false
 	}
@@ -76,7 +73,7 @@ func (c *Cipher) open(r Ref, frame []byte, of uint32) bool {
 func (k *Key) OpenManifest(root actor.Root, frame []byte) []byte {
 	salt, sealed := bytes.CutPrefix(root.Sum[:], []byte(sealedRoot))
 	if !sealed {
-		return plainManifest(root, frame)
+		return nil
 	}
 	r, frame := Ref{Pack: root.Pack, Salt: le.Uint64(salt), Offset: root.Offset, Length: root.Length}, bytes.Clone(frame)
 	if !k.Cipher(r.Pack, r.Salt).open(r, frame, ofManifest) {

@@ -2,7 +2,7 @@
 //
 //	offset  size  field (numbers are little-endian)
 //	     0     8  "TORPORPK"
-//	     8     2  format version: 2
+//	     8     2  format version: 3
 //	    10     2  cipher: 1, AES-256-GCM
 //	    12     4  the pack's number
 //	    16    16  its owner
@@ -28,14 +28,14 @@ const (
 	// Size is how large a pack is meant to get. Only a manifest takes one past it.
 	Size = 4 << 20
 	// Version is the format of packs and of all that is in them.
-	Version = 2
+	Version = 3
 
 	magic       = "TORPORPK"
 	headerSize  = 64
 	trailerSize = 16
 	cipherNone  = 0 // see Wrap
 	cipherGCM   = 1
-	// sealedRoot and a salt stand where a root of version 1 has a checksum.
+	// A root ends with sealedRoot and a salt.
 	sealedRoot = "TORPORv2"
 )
 

@@ -90,7 +90,7 @@ func TestAFrameOpensOnlyWhereItWasSealed(t *testing.T) {
 	}
 	for what, change := range map[string]func(*Ref){
 		"owner": func(r *Ref) { r.Pack.Owner[15]++ }, "fence": func(r *Ref) { r.Pack.Fence++ }, "number": func(r *Ref) { r.Pack.N++ },
-		"salt": func(r *Ref) { r.Salt++ }, "offset": func(r *Ref) { r.Offset = twin.Offset }, "version": func(r *Ref) { r.Plain = true },
+		"salt": func(r *Ref) { r.Salt++ }, "offset": func(r *Ref) { r.Offset = twin.Offset },
 	} {
 		other := ref
 		if change(&other); opens(key, other, frame) {

@@ -117,6 +117,16 @@ func (s *Set) Add(page uint32) bool {
 	return true
 }
 
+// Remove takes page out of the set, and reports whether it was there.
+func (s *Set) Remove(page uint32) bool {
+	if !s.Has(page) {
+		return false
+	}
+	s.groups[page/Group].Remove(page % Group)
+	s.n--
+	return true
+}
+
 // Has reports whether page is in the set.
 func (s *Set) Has(page uint32) bool {
 	b := s.groups[page/Group]

@@ -1,5 +1,8 @@
 // Package workset learns which pages a wake will touch, from those that earlier stays touched.
 // journal/working-sets.md compares its rule with others.
+//
+// That prediction is made before the request is known. A Matcher adds to it once the guest's
+// first misses show which earlier stay this one is like: see journal/matched-working-sets.md.
 package workset
 
 import (
@@ -26,6 +29,8 @@ type History struct {
 	sweeps, shorts int
 	// First is the pages that the latest stay began with, sorted. For a disk, they are what the mount reads.
 	First []uint32
+
+	recall recall
 }
 
 // Stay is what one stay has touched so far. Each list is sorted.
@@ -33,6 +38,9 @@ type Stay struct {
 	All   []uint32
 	Early []uint32 // what it had touched before it became a sweep, if it is one
 	First []uint32
+
+	matched slotSet // the earlier stays that it was found to be like
+	grain   uint32  // see Tracker.Grain
 }
 
 // typical is the lower median of the stays' sizes.
@@ -57,6 +65,9 @@ func (h History) IsSweep(n, stored int) bool {
 func (h History) Add(s Stay, stored int) History {
 	if len(s.First) > 0 {
 		h.First = s.First
+	}
+	if len(s.All) > 0 {
+		h.recall = h.recall.add(roundOut(s.All, s.grain), s.matched)
 	}
 	used, odd := s.All, 0
 	switch {
@@ -163,6 +174,9 @@ func (h History) Latest() (pages []uint32) {
 	return pages
 }
 
+// Recalled counts the pages of the stays that are kept apart.
+func (h History) Recalled() int { return len(h.recall.pages) }
+
 func (h History) best(test func(stays uint8) bool) (pages []uint32) {
 	room := len(h.pages)
 	if len(h.sizes) > 0 {
@@ -190,7 +204,7 @@ func (h History) best(test func(stays uint8) bool) (pages []uint32) {
 }
 
 // Resident returns the bytes of RAM that the history holds.
-func (h History) Resident() int64 { return int64(5 * cap(h.pages)) }
+func (h History) Resident() int64 { return int64(5*cap(h.pages) + 6*cap(h.recall.pages)) }
 
 // Encode appends the history to a manifest.
 func (h History) Encode(w *varint.Writer) {
@@ -202,6 +216,7 @@ func (h History) Encode(w *varint.Writer) {
 	}
 	encodeRuns(w, h.pages, h.stays)
 	encodeRuns(w, h.First, make([]uint8, len(h.First)))
+	h.recall.encode(w)
 }
 
 // Decode reads what Encode wrote.
@@ -212,6 +227,7 @@ func Decode(in *varint.Reader) (h History) {
 	}
 	h.pages, h.stays = decodeRuns(in)
 	h.First, _ = decodeRuns(in)
+	h.recall = decodeRecall(in)
 	return h
 }
 

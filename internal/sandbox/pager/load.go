@@ -109,6 +109,7 @@ func (p *Pager) fault(s, within span) error {
 		p.faultTime.Add(int64(time.Since(began)))
 	}()
 	for pages := p.missing(s, within); len(pages) > 0; pages = p.missing(s, within) {
+		p.noteMiss(s.start, len(pages))
 		asked := time.Now()
 		if err := p.load(p.ctx, pages, &p.faulted); err != nil {
 			p.giveUp(pages)
@@ -173,29 +174,7 @@ func (p *Pager) fillIfLost(now time.Time) {
 	p.lastFault, p.burst = now, p.burst+1
 	if !p.filling && p.slow < nearShare && p.burst >= max(lostAfter, p.absent.Load()/faultPages) {
 		p.filling = true
-		p.tasks.Go(p.fill)
-	}
-}
-
-func (p *Pager) fill() {
-	for next := uint32(0); next < maxPages; {
-		var pages []uint32
-		from := next
-		next = maxPages
-		p.mu.Lock()
-		for n, b := range p.blocks.within(from, maxPages) {
-			if len(pages) >= prefetchBatch/4 {
-				next = n * blockPages
-				break
-			}
-			pages = appendPages(pages, n, b.absent&^b.coming)
-			b.coming |= b.absent
-			p.shared.likely[n].Or(b.restored)
-		}
-		p.mu.Unlock()
-		if !p.fetchAhead(pages) {
-			return
-		}
+		p.tasks.Go(func() { _ = p.Fill(priority.With(p.ctx, priority.Prefetch)) }) // a fault will meet any error again
 	}
 }
 

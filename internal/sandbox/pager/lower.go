@@ -22,7 +22,7 @@ import (
 // frees them. Three rules keep that safe.
 //
 //   - Only a page that equals what Memory holds is taken, so the image is never the only copy. Any other page stays.
-//   - A page that is coming stays too. Its load may have fetched it before it last changed, and must not find it absent.
+//   - A page that is coming or streaming stays too. Its load may have fetched it before it last changed, and must not find it absent.
 //   - It happens inside a call of the sentry's, which uses no page meanwhile. The sentry then removes every
 //     mapping of the guest's, since one that nobody watches would read an absent page as zeros.
 //
@@ -320,7 +320,7 @@ func (p *Pager) take(ctx context.Context, work []lowering, imageBytes int64) (to
 	defer p.mu.Unlock()
 	p.recordStayLocked(imageBytes)
 	for _, b := range p.blocks.all() {
-		b.restored &= b.stored | b.coming // or prune would keep every block that has ever been lowered
+		b.restored &= b.stored | b.coming | b.streaming // or prune would keep every block that has ever been lowered
 	}
 	for i := range work {
 		b := work[i].b
@@ -333,7 +333,7 @@ func (p *Pager) take(ctx context.Context, work []lowering, imageBytes int64) (to
 		var holes []span
 		for i := range batch {
 			w := &batch[i]
-			gone := w.imaged & w.present &^ w.b.coming
+			gone := w.imaged & w.present &^ (w.b.coming | w.b.streaming)
 			holes = appendSpans(holes, w.n, gone|w.zeros)
 			p.makeAbsentLocked(w.n, w.b, gone)
 			took = took || gone != 0

@@ -179,7 +179,9 @@ func (p *Pager) Restored() int64 { return p.restored }
 
 // Close ends all loads and waits for them. Memory is not used after it.
 func (p *Pager) Close() {
-	p.cancel()
+	p.mu.Lock()
+	p.cancel() // under the lock, so that beginTask adds no task from now on
+	p.mu.Unlock()
 	for _, lane := range p.lanes {
 		lane.Close()
 	}

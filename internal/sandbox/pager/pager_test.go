@@ -84,7 +84,7 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func newSentry(t *testing.T, memory *ram, pageMap []byte) *sentry {
+func newSentry(t *testing.T, memory Memory, pageMap []byte) *sentry {
 	p, theirs, err := New()
 	check(t, err)
 	fd, err := unix.MemfdCreate("memory", unix.MFD_CLOEXEC)
