@@ -190,6 +190,8 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		},
 		Kernel: func() ([]byte, error) {
 			state, _, err := image.Kernel(ctx)
+			hint, state := splitHint(state)
+			g.share.ReadAhead(hint)
 			names, state = splitNames(state)
 			return state, err
 		},
@@ -338,7 +340,8 @@ func (g *guest) Cut() (node.Cut, error) {
 	}
 	g.countFaults()
 	g.image.AddOutput(g.Output().Take())
-	g.image.SetKernel(joinNames(g.policy.Save(), kernel), g.sandbox.Build())
+	state := joinHint(g.share.Hint(), joinNames(g.policy.Save(), kernel))
+	g.image.SetKernel(state, g.sandbox.Build())
 	return cut{g.image.Cut(), g.sandbox.Build()}, nil
 }
 

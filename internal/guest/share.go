@@ -1,9 +1,12 @@
 package guest
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,6 +44,30 @@ type templateImage struct {
 
 func (t templateImage) ReadAt(p []byte, off int64) error { return t.timed.ReadAt(p, off) }
 func (t templateImage) Close()                           { t.image.Close() }
+
+// If a guest shares its template's files, the kernel state of its checkpoint begins with a hint for the next mount of that template:
+//
+//	"TSH1"
+//	the hint's length, in 4 bytes, little-endian
+//	what share.Share.Hint returned
+//	the rest, as names.go describes
+const hintMagic = "TSH1"
+
+func joinHint(hint, rest []byte) []byte {
+	if len(hint) == 0 {
+		return rest
+	}
+	return slices.Concat(binary.LittleEndian.AppendUint32([]byte(hintMagic), uint32(len(hint))), hint, rest)
+}
+
+func splitHint(state []byte) (hint, rest []byte) {
+	rest, ok := bytes.CutPrefix(state, []byte(hintMagic))
+	if !ok || len(rest) < 4 {
+		return nil, state
+	}
+	size := min(int(binary.LittleEndian.Uint32(rest)), len(rest)-4)
+	return rest[4:][:size], rest[4+size:]
+}
 
 // templateRoot is for sandbox.Options.
 func (g *guest) templateRoot(ctx context.Context) *os.File {

@@ -31,20 +31,22 @@ func (v *Volume) FoldersAhead() int64 {
 	return 0
 }
 
-// CachedBlocks returns, sorted, the blocks that Cached counts.
-func (v *Volume) CachedBlocks() []uint32 { return v.recorder.cached.sorted() }
-
 func (v *Volume) pageCache(src ahead.Source) ahead.PageCache {
 	return ahead.PageCache{Source: src, Size: v.guard.size, Device: v.loop, Folder: v.Root}
 }
 
-// FillCache starts to read those of the sorted blocks that the page cache lacks. The kernel charges them to this process.
+// ReadInOrder starts to read blocks of the volume. The kernel charges them to this process.
 // src has the volume's own image. The volume may be used, or closed, meanwhile.
-func (v *Volume) FillCache(ctx context.Context, src ahead.Source, blocks []uint32) error {
-	return v.pageCache(src).Fill(ctx, v.recorder.ever.sorted(), blocks)
+func (v *Volume) ReadInOrder(ctx context.Context, src ahead.Source, blocks ahead.Order) error {
+	return blocks.Read(ctx, v.pageCache(src))
 }
 
-// EvictCache has the kernel evict the pages of a read-only volume, except those that are mapped. src is as for FillCache.
+// RefillCache is like ReadInOrder, for the blocks that Cached counts and the kernel has evicted.
+func (v *Volume) RefillCache(ctx context.Context, src ahead.Source) error {
+	return v.pageCache(src).Fill(ctx, v.recorder.ever.sorted(), v.recorder.cached.sorted())
+}
+
+// EvictCache has the kernel evict the pages of a read-only volume, except those that are mapped. src is as for ReadInOrder.
 func (v *Volume) EvictCache(ctx context.Context, src ahead.Source) error {
 	files, err := v.pageCache(src).Files(ctx, v.recorder.ever.sorted())
 	if err != nil {

@@ -35,9 +35,7 @@ func (c PageCache) Files(ctx context.Context, blocks []uint32) (Files, error) {
 
 // Fill starts the kernel reading the wanted blocks. Their inodes must be among them, or among the known ones. Both lists are sorted.
 func (c PageCache) Fill(ctx context.Context, known, wanted []uint32) error {
-	all := slices.Concat(known, wanted)
-	slices.Sort(all)
-	found, err := c.Files(ctx, slices.Compact(all))
+	found, err := c.Files(ctx, sortedSet(slices.Concat(known, wanted)))
 	if err != nil {
 		return err
 	}

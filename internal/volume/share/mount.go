@@ -3,7 +3,6 @@ package share
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,11 +10,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/priority"
 	"github.com/torpor-dev/torpor/internal/volume"
+	"github.com/torpor-dev/torpor/internal/volume/ahead"
 )
 
 const (
-	// maxGuess is how many blocks a new mount reads ahead: 64 MiB, which holds the parts of node, git and Python that a request uses.
-	maxGuess = 64 << 20 / actor.PageSize
+	// maxHint is how many blocks a new mount reads ahead. 64 MiB is over half of what the benchmark's Python workspace shares.
+	maxHint = 64 << 20 / actor.PageSize
 	// leastEviction is the least that is worth evicting. The guests would only read a smaller cache again.
 	leastEviction = 16 << 20
 )
@@ -34,9 +34,13 @@ type mount struct {
 
 	reads      atomic.Int64 // in progress
 	evacuation sync.Once
+	hinted     atomic.Bool // set by the first ReadAhead
 	filling    atomic.Bool
 	evicting   atomic.Bool
 	mapped     atomic.Int64 // the bytes that the last eviction had to leave
+
+	noting sync.Mutex
+	first  ahead.Order // guarded by noting: the first maxHint blocks that were read
 
 	shares map[*Share]bool // guarded by pool.mu
 	idle   *time.Timer     // guarded by pool.mu. It runs while there is no share.
@@ -46,13 +50,12 @@ func (p *Pool) startMountLocked(t actor.Template) *mount {
 	m := &mount{pool: p, template: t, ready: make(chan struct{}), closed: make(chan struct{}), shares: map[*Share]bool{}}
 	m.life, m.end = context.WithCancel(context.Background())
 	p.mounts[t.Root] = m
-	guess, _ := p.used.Get(t.Root)
-	go m.run(guess)
+	go m.run()
 	return m
 }
 
 // run mounts the image, and takes it apart again at the end of its life.
-func (m *mount) run(guess []uint32) {
+func (m *mount) run() {
 	defer close(m.closed)
 	ready := sync.OnceFunc(func() { close(m.ready) })
 	defer ready()
@@ -75,11 +78,6 @@ func (m *mount) run(guess []uint32) {
 	v.ReadFoldersAhead(priority.With(m.life, priority.Prefetch), image)
 	m.volume.Store(v)
 	ready()
-
-	if guess == nil {
-		guess = image.Latest()
-	}
-	m.fill(guess[:min(len(guess), maxGuess)]) // the inode tables come first
 	<-m.life.Done()
 }
 
@@ -92,11 +90,42 @@ type device struct {
 func (d device) ReadAt(p []byte, off int64) error {
 	d.mount.reads.Add(1)
 	defer d.mount.reads.Add(-1)
+	d.mount.noteRead(off, len(p))
 	err := d.Device.ReadAt(p, off)
 	if err != nil {
 		d.mount.evacuation.Do(func() { d.mount.evacuate(fmt.Errorf("read %d bytes of the template at %d: %w", len(p), off, err)) })
 	}
 	return err
+}
+
+func (m *mount) noteRead(off int64, size int) {
+	m.noting.Lock()
+	defer m.noting.Unlock()
+	for i := range min(size/actor.PageSize, maxHint-len(m.first)) {
+		m.first = append(m.first, uint32(off/actor.PageSize)+uint32(i))
+	}
+}
+
+// firstReads returns a list that is only ever appended to.
+func (m *mount) firstReads() ahead.Order {
+	m.noting.Lock()
+	defer m.noting.Unlock()
+	return m.first
+}
+
+// readAhead waits for the mount. It ignores errors: a real read will meet them again.
+func (m *mount) readAhead(blocks ahead.Order) {
+	<-m.ready
+	v := m.volume.Load()
+	if v == nil {
+		return
+	}
+	if len(blocks) == 0 {
+		blocks = m.image.Latest()
+	}
+	if len(blocks) > 0 {
+		_ = v.ReadInOrder(priority.With(m.life, priority.Prefetch), m.image, blocks[:min(len(blocks), maxHint)])
+	}
 }
 
 // evacuate returns when no guest uses the mount any more.
@@ -149,10 +178,6 @@ func (m *mount) currentLocked() bool { return m.pool.mounts[m.template.Root] == 
 func (m *mount) closeLocked() {
 	if m.currentLocked() {
 		delete(m.pool.mounts, m.template.Root)
-		if v := m.volume.Load(); v != nil {
-			blocks := v.CachedBlocks()
-			m.pool.used.Add(m.template.Root, slices.Clone(blocks[:min(len(blocks), maxGuess)]))
-		}
 	}
 	m.idle = nil
 	m.end()
@@ -175,14 +200,14 @@ func (m *mount) cached() int64 {
 	return 0
 }
 
-// fill starts to read the sorted blocks, unless an earlier call is still at work.
-func (m *mount) fill(blocks []uint32) {
-	if len(blocks) == 0 || !m.filling.CompareAndSwap(false, true) {
+// refill does nothing if an earlier call is still at work.
+func (m *mount) refill(v *volume.Volume) {
+	if !m.filling.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {
 		defer m.filling.Store(false)
-		_ = m.volume.Load().FillCache(priority.With(m.life, priority.Prefetch), m.image, blocks) // a real read will meet the error again
+		_ = v.RefillCache(priority.With(m.life, priority.Prefetch), m.image) // a real read will meet the error again
 	}()
 }
 

@@ -30,7 +30,7 @@ const (
 	defaultLinger = 30 * time.Second
 	// retryAfter is how long a template that has failed is not shared. It gives the store time for a repair.
 	retryAfter = 10 * time.Minute
-	// remembered is how many templates the pool keeps notes on, once they are unmounted.
+	// remembered is how many such templates the pool keeps a note of.
 	remembered = 64
 )
 
@@ -64,7 +64,6 @@ type Config struct {
 type Pool struct {
 	cfg    Config
 	failed *simplelru.LRU[actor.Root, time.Time] // guarded by mu: when each template last failed
-	used   *simplelru.LRU[actor.Root, []uint32]  // guarded by mu: what each template's last mount had cached
 
 	mu     sync.Mutex
 	mounts map[actor.Root]*mount // guarded by mu. Nil once closed.
@@ -76,7 +75,6 @@ func NewPool(cfg Config) *Pool {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	p := &Pool{cfg: cfg, mounts: map[actor.Root]*mount{}}
 	p.failed, _ = simplelru.NewLRU[actor.Root, time.Time](remembered, nil) // fails only for a size of zero
-	p.used, _ = simplelru.NewLRU[actor.Root, []uint32](remembered, nil)
 	return p
 }
 
@@ -202,7 +200,24 @@ func (s *Share) Reading() bool { return s != nil && s.mount.reads.Load() > 0 }
 // Refill starts to read again the pages that the kernel has evicted by itself. They are then charged to the node.
 func (s *Share) Refill() {
 	if v := s.inUse(); v != nil {
-		s.mount.fill(v.CachedBlocks())
+		s.mount.refill(v)
+	}
+}
+
+// Hint returns what to keep in the guest's checkpoint for ReadAhead: the blocks that the mount was first asked for.
+// The guest's own record of the blocks that it uses lacks those, since it does not read them from its own disk.
+func (s *Share) Hint() []byte {
+	if s.inUse() == nil {
+		return nil
+	}
+	return s.mount.firstReads().Encode()
+}
+
+// ReadAhead starts to read the blocks of an earlier Hint, unless another guest has done so for this mount.
+// With no hint, it reads those that a warm template read as it booted.
+func (s *Share) ReadAhead(hint []byte) {
+	if s != nil && s.mount.hinted.CompareAndSwap(false, true) {
+		go s.mount.readAhead(ahead.DecodeOrder(hint, maxHint))
 	}
 }
 

@@ -154,10 +154,11 @@ func TestAMountGoesAfterItsLastUserAndComesBackWarm(t *testing.T) {
 	if r.read.Load()/fileSize != 1 || r.filesCached() != 1 {
 		t.Errorf("two users of a file of %d bytes had %d read, and %d counted", fileSize, r.read.Load(), r.Cached())
 	}
+	hint := second.Hint()
 	second.Release()
 	await(t, "the image is closed", func() bool { return r.open.Load() == 0 && r.Cached() == 0 })
-	r.join(t)
-	await(t, "the file is read ahead", func() bool { return r.filesCached() == 1 })
+	r.join(t).ReadAhead(hint)
+	await(t, "most of the file is read ahead", func() bool { return r.Cached() > fileSize*3/4 })
 }
 
 func TestShrinkLeavesOnlyMappedPages(t *testing.T) {
