@@ -17,7 +17,9 @@ const (
 	// A lowering takes about this much processor time: the sentry's collection, and then compression at 1 GiB a second.
 	loweringBase, loweringPerMiB = 50 * time.Millisecond, time.Millisecond
 	// leastLoss keeps a step that seems to lose nothing from having no price at all.
-	leastLoss = time.Millisecond
+	leastLoss = 1e-6
+	// A lowered guest whose wake from packs would add more than this is not closed merely to keep RAM free. It is half of our aim for a wake.
+	dearWake = 250 * time.Millisecond
 )
 
 // closeMark is the RAM in use above which guests are closed. It is short of the bound, so that wakes seldom wait for that.
@@ -180,7 +182,7 @@ func (t *Table[K]) mayLower(c *census[K], e *entry[K], to Rung) bool {
 	switch {
 	case to <= e.Rung || e.Footprint[to] == 0 || c.overdue:
 		return false
-	case e.Footprint[to] > e.Bytes/3*2:
+	case e.Footprint[to] > e.Bytes/4*3:
 		return false
 	case e.Rung == Frozen && c.lowered >= t.mostLowered:
 		return false
@@ -197,11 +199,11 @@ func (t *Table[K]) mayLower(c *census[K], e *entry[K], to Rung) bool {
 	return e.Cost[Closed]-e.Cost[to] > takes
 }
 
-// cheapestStep returns the rung to which e's step down has the lowest price, and the bytes that it frees for each second that it loses.
+// cheapestStep returns the rung to which e's step down has the lowest price, and the bytes that it frees for what it loses.
+// A loss is the square of a wake's cost, because one wait of a second is worse for a user than ten of a tenth.
 func (t *Table[K]) cheapestStep(c *census[K], e *entry[K]) (to Rung, yield float64) {
-	yieldOf := func(to Rung, freed int64) float64 {
-		return float64(freed) / max(e.Cost[to]-e.Cost[e.Rung], leastLoss).Seconds()
-	}
+	loss := func(on Rung) float64 { return e.Cost[on].Seconds() * e.Cost[on].Seconds() }
+	yieldOf := func(to Rung, freed int64) float64 { return float64(freed) / max(loss(to)-loss(e.Rung), leastLoss) }
 	to = Closed
 	yield = yieldOf(Closed, e.Bytes)
 	for _, rung := range []Rung{Parked, Compressed} {
@@ -215,80 +217,119 @@ func (t *Table[K]) cheapestStep(c *census[K], e *entry[K]) (to Rung, yield float
 	return to, yield
 }
 
-// makeRoom lowers and closes sleeping guests. It returns by how much the RAM in use would be above closeMark even without them.
-func (t *Table[K]) makeRoom(c *census[K], d demand, now time.Time) (excess int64) {
-	t.boundLowered(c, now)
-	used := c.used + d.wakes // It falls with each step, as if that were already complete.
-	var left int64           // what the guests that are being lowered could give up after that
-	var candidates, kept []*entry[K]
-	movers := 0
-	for _, e := range c.frozen {
-		switch {
-		case e.order == Evict:
-			used -= e.Bytes
-		case e.Pinned: // to count on its RAM would spare others that can go
-		case e.kept:
-			kept = append(kept, e)
-		case e.Moving.Lowers() && !c.overdue:
-			movers++
-			target := e.Footprint[e.Moving.Target()]
-			used -= max(e.Bytes-target, 0)
-			if e.Moving == Compress {
-				used -= e.Image
-			}
-			left += target
-		default:
-			candidates = append(candidates, e)
-		}
-	}
-	lowerAbove := t.lowerMark(c) - d.hints - d.fills
-	closeAbove := t.closeMark() - d.hints
-	if used <= lowerAbove {
-		return 0
-	}
+// room is the account that makeRoom keeps.
+type room[K comparable] struct {
+	used    int64 // RAM in use or wanted by wakes, as if every step that has been chosen were complete
+	left    int64 // what the guests that are being lowered will still hold
+	further int64 // the part of that which a second lowering could free
+	movers  int   // lowerings that are running, or about to
 
-	t.rank(candidates, func(e *entry[K]) float64 {
+	candidates []*entry[K]
+	// These are closed only to keep the bound itself, and in this order.
+	dear, kept []*entry[K]
+}
+
+// expect counts on a lowering.
+func (r *room[K]) expect(e *entry[K], to Rung) {
+	r.used -= max(e.Bytes-e.Footprint[to], 0)
+	r.left += e.Footprint[to]
+	r.further += e.Footprint[to] - e.Footprint[Parked]
+}
+
+// makeRoom lowers and closes sleeping guests. It returns by how much the RAM in use is still above
+// closeMark, for idle actors to make up, and how much is held by the sleeping guests that it has spared.
+func (t *Table[K]) makeRoom(c *census[K], d demand, now time.Time) (excess, spared int64) {
+	t.boundLowered(c, now)
+	r := sortSleepers(c, d)
+	if r.used <= t.lowerMark(c)-d.hints-d.fills {
+		return 0, 0
+	}
+	t.rank(r.candidates, func(e *entry[K]) float64 {
 		var yield float64
 		e.step, yield = t.cheapestStep(c, e)
 		return t.policy.Next(e.key, now).Seconds() * yield
 	})
-	for _, e := range candidates {
-		if used <= lowerAbove {
-			break
-		}
-		busy := movers >= t.movers()
-		hurried := busy && c.blocked > 0 && used > t.memory
-		if e.step == Closed || hurried || !t.mayLower(c, e, e.step) {
-			if used > closeAbove {
-				c.evict(e)
-				used -= e.Bytes
-			}
-			continue
-		}
-		used -= e.Bytes - e.Footprint[e.step]
-		left += e.Footprint[e.step]
-		if !busy { // or else its turn comes in a later plan
-			c.lower(e)
-			if !e.Saving {
-				movers++
-			}
+	t.takeSteps(c, d, &r)
+
+	// Idle actors will give up their workers, and can then be lowered. That is worth a wait, but not a long one.
+	coming := r.further
+	if !c.overdue && c.used <= t.memory {
+		for _, e := range c.idle {
+			coming += e.Bytes
 		}
 	}
-	// A request that has come goes before one that may come.
-	var spared int64
-	for _, e := range kept {
+	for _, e := range slices.Concat(r.dear, r.kept) {
 		holds := e.Bytes
 		if e.Moving == Fill || e.move == Fill {
 			holds += e.toFill()
 		}
-		if used-left > t.memory {
+		if r.used-coming > t.memory {
 			c.evict(e)
-			used -= holds
+			r.used -= holds
 		} else {
 			spared += holds
 		}
 	}
-	return used - left - spared - t.closeMark()
+	return r.used - r.further - t.closeMark(), spared + r.left - r.further
+}
+
+// sortSleepers opens the account with the steps that are already under way.
+func sortSleepers[K comparable](c *census[K], d demand) room[K] {
+	r := room[K]{used: c.used + d.wakes}
+	for _, e := range c.frozen {
+		switch {
+		case e.order == Evict:
+			r.used -= e.Bytes
+		case e.Pinned: // to count on its RAM would spare others that can go
+		case e.kept:
+			r.kept = append(r.kept, e)
+		case e.Moving.Lowers() && !c.overdue:
+			r.movers++
+			r.expect(e, e.Moving.Target())
+			if e.Moving == Compress {
+				r.used -= e.Image
+			}
+		default:
+			r.candidates = append(r.candidates, e)
+		}
+	}
+	return r
+}
+
+// takeSteps goes through the candidates, cheapest first, until enough RAM will be free.
+func (t *Table[K]) takeSteps(c *census[K], d demand, r *room[K]) {
+	lastLowering := -1
+	for i, e := range r.candidates {
+		if e.step != Closed {
+			lastLowering = i
+		}
+	}
+	for i, e := range r.candidates {
+		if r.used <= t.lowerMark(c)-d.hints-d.fills {
+			return
+		}
+		busy := r.movers >= t.movers()
+		hurried := busy && c.blocked > 0 && r.used-r.further > t.memory
+		switch {
+		case e.step != Closed && !hurried && t.mayLower(c, e, e.step):
+			r.expect(e, e.step)
+			if !busy { // or else its turn comes in a later plan
+				c.lower(e)
+			}
+			if !busy && !e.Saving {
+				r.movers++
+			}
+		case e.step == Closed && i < lastLowering && r.used > t.lowerMark(c):
+			// Closing it loses less than the lowering that it spares.
+			c.evict(e)
+			r.used -= e.Bytes
+		case (e.Rung != Frozen || e.Imaged) && e.Cost[Closed] > dearWake:
+			r.dear = append(r.dear, e)
+		case r.used > t.closeMark()-d.hints:
+			c.evict(e)
+			r.used -= e.Bytes
+		}
+	}
 }
 
 // boundLowered closes lowered guests while there are nearly too many, or their images nearly fill their part of the disk.

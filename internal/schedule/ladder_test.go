@@ -62,6 +62,20 @@ func TestWhatIsCheapToGetBackGoesFirst(t *testing.T) {
 	wantOrders(t, table, map[string]Order{"dear": None, "cheap": Evict})
 }
 
+func TestAParkedGuestIsClosedOnlyIfItIsLongGoneOrTheBoundNeedsIt(t *testing.T) {
+	table := New(2, 900*mib, next{"hot": time.Second, "warm": time.Minute, "gone": 24 * time.Hour})
+	table.Update("hot", workspace(Frozen))
+	table.Update("warm", workspace(Parked))
+	table.Update("gone", workspace(Parked))
+	wantOrders(t, table, map[string]Order{"hot": None, "warm": None, "gone": Evict})
+
+	table.Remove("gone")
+	table.Update("hot", State{Wants: true, Bytes: 800 * mib})
+	wantOrders(t, table, map[string]Order{"warm": None})
+	table.Update("hot", State{Wants: true, Bytes: 850 * mib})
+	wantOrders(t, table, map[string]Order{"warm": Evict})
+}
+
 func TestOnlyAFewAreLoweredAtOnce(t *testing.T) {
 	table := New(2, 7000*mib, next{})
 	for i := range 10 {

@@ -46,7 +46,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 
 	d := demand{wakes: wanted}
 	t.admitFills(&c, &d, unserved, now)
-	excess := t.makeRoom(&c, d, now)
+	excess, spared := t.makeRoom(&c, d, now)
 	if unserved > 0 || excess > 0 {
 		t.rank(c.idle, func(e *entry[K]) float64 {
 			if e.Computing {
@@ -60,7 +60,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 			}
 		}
 	}
-	t.starved, t.pressed, t.saving = unserved > 0, excess > 0, c.saving
+	t.starved, t.pressed, t.saving = unserved > 0, excess > spared, c.saving
 	t.diskUsed = c.disk
 
 	for _, e := range t.entries {
