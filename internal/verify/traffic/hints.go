@@ -11,7 +11,7 @@ import (
 )
 
 // hinters is how many clients send hints at once.
-const hinters = 3
+const hinters = 6
 
 // Hint sends prefetches until ctx ends. Most follow a pause that parks or drops the actor, and most are followed by a
 // request, at any moment of the prefetch. A hint promises nothing, so the history has only the pauses and the requests.
@@ -33,7 +33,7 @@ func (l *Load) Hint(ctx context.Context, seed uint64) {
 func (v *visit) hint() {
 	if v.rng.IntN(4) > 0 {
 		op := v.op(history.Pause)
-		op.Query = pick(v.rng, []string{"?drop=memory", "?drop=memory", "?drop=true"})
+		op.Query = pick(v.rng, []string{"?drop=memory", "?drop=true"})
 		v.send(op)
 		nap(v.going, v.upTo(time.Second))
 	}
