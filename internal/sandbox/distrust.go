@@ -18,8 +18,13 @@ var errSilent = errors.New("the sandbox has stopped answering")
 // limitSilence kills the sandbox unless answered is called in time. Waiting for the store does not count, however long it takes.
 //
 // Preconditions: s.mu is held.
-func (s *Sandbox) limitSilence() (answered func()) {
-	done, tick, diskStalled := make(chan struct{}), s.tick, s.diskStalled
+func (s *Sandbox) limitSilence() (answered func()) { return s.limitSilenceTo(s.tick) }
+
+// limitSilenceTo is limitSilence with another tick.
+//
+// Preconditions: s.mu is held.
+func (s *Sandbox) limitSilenceTo(tick time.Duration) (answered func()) {
+	done, diskStalled := make(chan struct{}), s.diskStalled
 	first := time.AfterFunc(tick, func() {
 		for left := silentTicks; left > 0; {
 			select {

@@ -38,6 +38,8 @@ func (s *Sandbox) Lower(ctx context.Context, dir string) error {
 	if s.thawed != nil {
 		return errRunning
 	}
+	// A sentry that stalls here keeps RAM that others are waiting for. The guest is saved, so to kill it costs only time.
+	defer s.limitSilenceTo(s.tick / silentTicks)()
 	if err := s.pager.Lower(ctx, dir, func() error { return s.callLocked("Lower", nil) }); err != nil {
 		return err
 	}
@@ -58,7 +60,6 @@ const maxRepeats = 5000
 //
 // Preconditions: s.mu is held.
 func (s *Sandbox) repeatLocked(ctx context.Context, method string) error {
-	defer s.limitSilence()()
 	more := true
 	for calls := 0; more && calls < maxRepeats; calls++ {
 		if ctx.Err() != nil {

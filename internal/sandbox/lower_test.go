@@ -277,3 +277,29 @@ func TestAFullDiskLeavesTheGuestAsItWas(t *testing.T) {
 		t.Errorf("the image lost %d bytes", lost)
 	}
 }
+
+func TestASentryThatStallsALoweringIsKilled(t *testing.T) {
+	g := newRig(t).boot()
+	check(t, g.Freeze())
+	g.save()
+	g.tick = time.Second // a call of any other kind would have a minute
+	g.stopSentry()
+	if err := g.Lower(context.Background(), inRAM); !errors.Is(err, errSilent) {
+		t.Errorf("Lower returned %v", err)
+	}
+}
+
+func TestASentryThatOnlySaysItIsFrozenCannotHideItsMemory(t *testing.T) {
+	g := newRig(t).boot()
+	g.do("heap", 64, 1)
+	g.lower(inRAM)
+	_, err := g.sentry.call("Thaw", nil, nil, nil, 0) // behind the node's back
+	check(t, err)
+	g.do("verify", 1)
+	if held := g.Resident() - g.Usage().ImageInRAM; held < 64*mib {
+		t.Errorf("the guest has touched 64 MiB, and %d count as resident", held/mib)
+	}
+	if err := g.Lower(context.Background(), inRAM); err == nil {
+		t.Error("a guest that runs was lowered")
+	}
+}

@@ -60,6 +60,8 @@ func (p *Pager) Lower(ctx context.Context, dir string, ask func() error) error {
 func (p *Pager) serveLower() (reply byte, err error) {
 	select {
 	case lower := <-p.lowerings:
+		p.busy.Add(1)
+		defer p.busy.Add(-1)
 		if lower() {
 			return opLower, nil
 		}
