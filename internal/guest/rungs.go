@@ -16,6 +16,9 @@ const (
 	// their memory shrinks to a quarter, and the sandbox holds up to 70 MiB once its sentry has collected.
 	usualShrink   = 0.25
 	usualOverhead = 70 << 20
+
+	// parkedRAM is the most that a parked guest may hold and still keep cached files. We promise 100 MiB for a real workspace.
+	parkedRAM = 96 << 20
 )
 
 // rungs is what a guest knows of its place on the ladder.
@@ -78,10 +81,14 @@ func (g *guest) Lower(ctx context.Context, to schedule.Rung) error {
 	return nil
 }
 
-// parkFiles drops the cache of the guest's files. It leaves a small one alone, as Trim does: that is mostly metadata.
+// keepsFiles reports whether a parked guest keeps so many bytes of cached files, given all else that it holds.
+// A small cache is mostly metadata, which the guest would only read again.
+func keepsFiles(cached, rest int64) bool { return cached <= smallCache && cached+rest <= parkedRAM }
+
+// parkFiles drops the cache of the guest's files, unless that is small.
 func (g *guest) parkFiles() {
 	cached := g.ownFileCache() + g.files.resident()
-	if cached <= smallCache {
+	if keepsFiles(cached, g.Resident()-cached) {
 		return
 	}
 	g.dropFileCache()
@@ -159,7 +166,7 @@ func (g *guest) Footprint(on schedule.Rung) int64 {
 	if on == schedule.Compressed {
 		return bytes + files + dropped + int64(shrink*float64(usage.Present+usage.Lowered))
 	}
-	if files <= smallCache {
+	if keepsFiles(files, bytes) {
 		bytes += files
 	}
 	return bytes
