@@ -110,10 +110,18 @@ func (f *Filler) Fill(data []byte, off int64) error {
 }
 
 // Forget empties this process's page tables for the file, so that it is not counted twice.
+// That takes 40 ms for 512 MiB, and no page can be filled meanwhile, so it goes in steps.
 func (f *Filler) Forget() {
-	f.tables.Lock()
-	defer f.tables.Unlock()
-	_ = unix.Madvise(f.mapping, unix.MADV_DONTNEED)
+	const minStep, maxSteps = 16 << 20, 256 // the mapping may be up to 1 TiB, and nearly all holes
+	for start, more := 0, true; more; {
+		f.tables.Lock()
+		step := max(minStep, len(f.mapping)/maxSteps&^(minStep-1))
+		end := min(start+step, len(f.mapping))
+		_ = unix.Madvise(f.mapping[start:end], unix.MADV_DONTNEED)
+		more = end < len(f.mapping)
+		f.tables.Unlock()
+		start = end
+	}
 }
 
 // Close must follow all other calls.
