@@ -51,6 +51,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [memory-review](memory-review.md): an attack on the path of memory and files, and the two bugs that it found
 - [heaps](heaps.md): what Node really touches, faults by userfaultfd, and [the window](fault-windows)
 - [working-sets](working-sets.md): what to prefetch
+- [parking](parking.md): giving up a sleeping guest's memory while its sandbox stays, and how it comes back
 - [locality](locality.md): waking beside the packs, and reading them without a server
 - [serial-reads](serial-reads.md): reading files ahead, and the sentry's restore
 - [shared-files](shared-files.md): one cache of a template's files for a node, and reading folders ahead; and [watched-files](watched-files.md): restoring 10,000 of them
