@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
@@ -148,4 +149,47 @@ func TestAGuestThatCannotBeParkedWakesFromPacks(t *testing.T) {
 	g.runtime.BeforeMove = func(context.Context, schedule.Rung) error { return errors.New("the disk is full") }
 	g.sleepIn("a", peer.Drop{Park: true})
 	g.want(g.do(0, call("a", "b", "/")), "a b", peer.HeaderWokeFrom, "remote", peer.HeaderRollbacks, "0")
+}
+
+// lateRestore is a runtime whose frozen guest is ready just as a halted one is started.
+type lateRestore struct {
+	node.Runtime
+	began, halting chan struct{}
+}
+
+func (rt lateRestore) StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+	rt.began <- struct{}{}
+	<-rt.halting
+	return rt.Runtime.StartFrozen(ctx, rec, t)
+}
+
+func (rt lateRestore) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+	rt.halting <- struct{}{}
+	time.Sleep(100 * time.Millisecond) // If the restore takes longer than this to end, the test passes and shows nothing.
+	return rt.Runtime.StartHalted(ctx, rec, t)
+}
+
+func TestAPrefetchThatEndsDuringARebootLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	began := make(chan struct{}, 100)
+	var self actor.Holder
+	g := newRig(t, 1, 1, func(cfg *node.Config) {
+		self = cfg.Self
+		cfg.Runtime = lateRestore{cfg.Runtime, began, make(chan struct{}, 100)}
+	})
+	g.sleepIn("a", peer.Drop{Disk: true})
+	lateHint := peer.Prefetch{Record: g.record("a")}
+	g.want(g.do(0, call("a", "b", "/")), "a b")
+	drop := pause("a")
+	drop.Drop = &peer.Drop{Disk: true}
+	g.want(g.do(0, drop), "")
+
+	// The node takes the old record for the latest, once it has forgotten the actor.
+	router := g.routers[0]
+	g.await(func() bool {
+		g.check(router.sendHint(g.Context(), router.members.live(self).Node, lateHint))
+		return len(began) > 0
+	})
+	g.want(g.do(0, reboot("a", "r")), "", peer.HeaderRollbacks, "1")
+	g.want(g.do(0, call("a", "c", "/")), "a b c")
 }
