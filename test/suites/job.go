@@ -20,6 +20,9 @@ import (
 // patience is how long a request may wait to be delivered. It only ends a wake or a save that hangs.
 const patience = "2m"
 
+// prefetchTakes is about how long a job's prefetch takes. A wake comes at a random time within it.
+const prefetchTakes = 200 * time.Millisecond
+
 // result is what one run of a job came to.
 type result struct {
 	// Tests has the outcome of each test, such as "passed". The job as a whole counts as one, under its own name.
@@ -104,7 +107,7 @@ func (r *runner) follow(ctx context.Context, id, job string, sleeps bool, res *r
 	for wait := rand.N(*every); res.Tests == nil; wait = *every {
 		time.Sleep(wait)
 		if sleeps {
-			if err := r.dropAndMove(ctx, id, answer.Header.Get("Torpor-Node")); err != nil {
+			if err := r.sleep(ctx, id, answer.Header.Get("Torpor-Node")); err != nil {
 				return fmt.Errorf("sleep %d: %w", res.Sleeps+1, err)
 			}
 			res.Sleeps++
@@ -116,6 +119,28 @@ func (r *runner) follow(ctx context.Context, id, job string, sleeps bool, res *r
 			return err
 		}
 	}
+	return nil
+}
+
+// sleep puts an actor to sleep, which is running on the node from.
+func (r *runner) sleep(ctx context.Context, id, from string) error {
+	if !*park {
+		return r.dropAndMove(ctx, id, from)
+	}
+	drop := "memory"
+	if rand.N(4) == 0 {
+		drop = "true"
+	}
+	if _, err := r.request(ctx, http.MethodPost, id, "/pause?drop="+drop, ""); err != nil {
+		return fmt.Errorf("pause: %w", err)
+	}
+	if rand.N(2) == 0 {
+		return nil
+	}
+	if _, err := r.request(ctx, http.MethodPost, id, "/prefetch", ""); err != nil {
+		return fmt.Errorf("prefetch: %w", err)
+	}
+	time.Sleep(rand.N(prefetchTakes))
 	return nil
 }
 

@@ -37,6 +37,7 @@ var (
 	pattern  = flag.String("run", "", "run only the jobs that match this regular expression, such as cpython/test_os$ or ^stress-ng/")
 	command  = flag.String("command", "", "run this shell command in place of the suites, to narrow down a failure")
 	every    = flag.Duration("every", time.Second, "how long an actor runs between two sleeps")
+	park     = flag.Bool("park", false, "in three sleeps of four, park the actor and leave it on its node; prefetch it before some wakes")
 	parallel = flag.Int("parallel", 4, "how many jobs run at once")
 )
 
