@@ -139,8 +139,11 @@ const (
 	forCopy  use = false
 )
 
-// readPages calls fn, concurrently, with sorted batches of those of the sorted
-// pages that are not zeros. It gets as many as it can.
+// largeRead is more pages than any fault loads.
+const largeRead = 512
+
+// readPages calls fn, concurrently, with sorted batches of those of the sorted pages that are not
+// zeros. It gets as many as it can. The pages of a guest's memory are valid only during the call.
 func (s *snapshot) readPages(ctx context.Context, space index.Space, pages []uint32, why use, fn func([]page) error) error {
 	leafErr := s.readLeaves(ctx, s.index.Covering(space, pages))
 	wants, frames, err := s.locate(space, pages)
@@ -150,8 +153,12 @@ func (s *snapshot) readPages(ctx context.Context, space index.Space, pages []uin
 	for i, f := range frames {
 		// The sandbox keeps the memory that it is given, so a second copy is of
 		// use only to another actor, or for the other pages of the frame.
-		spent := space == index.Memory && wants[i].Pack.Owner == s.owner && len(f.pages) == int(f.loc.Pages)
-		wants[i].Keep, wants[i].Alone = why == forGuest && !spent, why == forCopy
+		// If a large read takes most of a frame, its other pages have usually been rewritten since.
+		taken := len(f.pages) == int(f.loc.Pages) || len(pages) >= largeRead && 2*len(f.pages) >= int(f.loc.Pages)
+		spent := space == index.Memory && wants[i].Pack.Owner == s.owner && taken
+		wants[i].Keep = why == forGuest && !spent
+		wants[i].Borrow = why == forGuest && spent
+		wants[i].Alone = why == forCopy
 	}
 	err = s.reader.Read(ctx, wants, func(wants []fetch.Want, data [][]byte) error {
 		batch := make([]page, 0, len(wants))

@@ -63,23 +63,42 @@ func (s *Space) ReadAt(p []byte, off int64) error {
 }
 
 // Load fetches sorted pages in parallel, and calls fn, concurrently, with runs of them
-// as they arrive, each page once. Pages of zeros are left out. data is valid only during the call.
+// as they arrive, each page once. Pages of zeros are left out. data is valid only during the call, and fn must not change it.
 func (s *Space) Load(ctx context.Context, pages []uint32, fn func(first uint32, data []byte) error) error {
 	return s.load(ctx, pages, func(batch []page) error {
 		buf, free := runBuffers.Get()
 		defer free()
 		for len(batch) > 0 {
-			n := 0
-			for ; n < min(len(batch), runPages) && batch[n].n == batch[0].n+uint32(n); n++ {
-				copy(buf[n*pageSize:], batch[n].data)
+			n := 1
+			for n < min(len(batch), runPages) && batch[n].n == batch[0].n+uint32(n) {
+				n++
 			}
-			if err := fn(batch[0].n, buf[:n*pageSize]); err != nil {
+			if err := fn(batch[0].n, joinPages(batch[:n], buf)); err != nil {
 				return err
 			}
 			batch = batch[n:]
 		}
 		return nil
 	})
+}
+
+// joinPages returns the bytes of some pages. It copies them to buf, unless they lie one after another already, as a frame's do.
+func joinPages(run []page, buf []byte) []byte {
+	size := len(run) * pageSize
+	if first := run[0].data; cap(first) >= size {
+		whole := first[:size]
+		inPlace := true
+		for i, p := range run {
+			inPlace = inPlace && &whole[i*pageSize] == &p.data[0]
+		}
+		if inPlace {
+			return whole
+		}
+	}
+	for i, p := range run {
+		copy(buf[i*pageSize:], p.data)
+	}
+	return buf[:size]
 }
 
 // load passes each of the pages that is not zeros to fn, once.

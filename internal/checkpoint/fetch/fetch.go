@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,9 @@ type Reader struct {
 	// These count bytes from the store, requests to it, and bytes from the disk cache.
 	Fetched, Requests, CacheRead atomic.Int64
 
+	// These have a token for each borrowed frame that is being decoded for a wake's prefetch, and for a fill in the background.
+	wakeTurns, fillTurns chan struct{}
+
 	mu      sync.Mutex // taken before the RAM cache's
 	flights map[pack.Ref]*flight
 	landing int        // fetches that have answered, and are still filling the disk cache
@@ -50,12 +54,18 @@ type Reader struct {
 type flight struct {
 	done  <-chan struct{}
 	hurry func() // for a fault that waits for it
-	data  []byte // set before done is closed; nil if the fetch failed
+	// One of these is set before done is closed, unless the fetch failed. A frame that is
+	// only borrowed stays encoded, though checked, and each reader decodes it for itself.
+	data, body []byte
 }
+
+func (f *flight) failed() bool { return f.data == nil && f.body == nil }
 
 // NewReader returns a reader of st through the two caches.
 func NewReader(st store.Store, key *pack.Key, ram *cache.RAM, disk *cache.Disk) *Reader {
 	r := &Reader{Store: st, Key: key, RAM: ram, Disk: disk, flights: map[pack.Ref]*flight{}}
+	r.wakeTurns = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
+	r.fillTurns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 	r.landed = sync.NewCond(&r.mu)
 	return r
 }
@@ -116,9 +126,9 @@ func (r *Reader) Read(ctx context.Context, wants []Want, fn Deliver) error {
 	return worst(errs...)
 }
 
-// inRAM does not look for a frame that a guest takes only once, of which a wake has thousands.
+// inRAM does not look for a single page that a guest takes only once, of which a wake has thousands.
 func (r *Reader) inRAM(w Want) []byte {
-	if !w.Keep && !w.Alone {
+	if !w.Keep && !w.Alone && w.Size <= actor.PageSize {
 		return nil
 	}
 	return r.RAM.Get(w.Ref)
@@ -162,7 +172,7 @@ func (r *Reader) readSpan(ctx context.Context, wants []Want, fn Deliver) (failur
 			failure = worst(failure, r.fly(ctx, mine, flights, done))
 		}
 		var again []Want
-		got, data := make([]Want, 0, len(wants)), make([][]byte, 0, len(wants))
+		got, landed := make([]Want, 0, len(wants)), make([]*flight, 0, len(wants))
 		for i, f := range flights {
 			if f.done != nil && f.done != done {
 				select {
@@ -171,17 +181,17 @@ func (r *Reader) readSpan(ctx context.Context, wants []Want, fn Deliver) (failur
 					return context.Cause(ctx)
 				}
 			}
-			if f.data != nil {
-				got, data = append(got, wants[i]), append(data, f.data)
+			if !f.failed() {
+				got, landed = append(got, wants[i]), append(landed, f)
 			} else if f.done != done {
 				again = append(again, wants[i]) // another's failure may be only that it gave up
 			}
 		}
-		if len(got) > 0 {
-			if err := fn(got, data); err != nil {
-				return err
-			}
+		damage, err := r.deliver(got, landed, priority.Of(ctx), fn)
+		if err != nil {
+			return err
 		}
+		failure = worst(failure, damage)
 		wants = again
 	}
 	return failure
@@ -232,7 +242,7 @@ func (r *Reader) fly(ctx context.Context, mine []Want, flights []*flight, done c
 			r.RAM.Put(w.Ref, f.data)
 		}
 	}
-	unlist(func(f *flight) bool { return f.data == nil || len(t.fills) == 0 })
+	unlist(func(f *flight) bool { return f.failed() || len(t.fills) == 0 })
 	close(done)
 	if len(t.fills) > 0 {
 		r.landLocked(t.fills, func() { unlist(func(*flight) bool { return true }) })
@@ -311,9 +321,13 @@ type trip struct {
 func cut(w Want, off int, data []byte) []byte { return data[int(w.Offset)-off : w.End()-off] }
 
 func (t *trip) accept(w Want, frame []byte) {
+	if w.Borrow {
+		t.flights[w.Tag].body = w.Body(frame)
+		return
+	}
 	data, err := pack.Decode(w.Body(frame), pack.FrameSize)
 	if err != nil {
-		t.err = worst(t.err, fmt.Errorf("read pack %v at %d: %w", w.Pack, w.Offset, err))
+		t.err = worst(t.err, decodeError(w, err))
 		return
 	}
 	if w.Keep && pack.Shares(frame) {

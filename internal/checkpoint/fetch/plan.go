@@ -27,7 +27,9 @@ type Want struct {
 	// Alone keeps it out of other readers' fetches, and them out of its. It is for
 	// a save, which must neither wait on a guest's stalled read nor slow one down.
 	Alone bool
-	Tag   int // for the caller's use
+	// Borrow says that the caller needs the data only during its Deliver, so that a buffer can be used again. It excludes Keep.
+	Borrow bool
+	Tag    int // for the caller's use
 
 	span int // which of a Read's spans it was planned in
 }

@@ -89,7 +89,14 @@ func LooksRandom(page []byte) bool {
 
 // Decode returns the data in what Ref.Body gave, if it is at most
 // limit bytes. The result may be a part of frame.
-func Decode(frame []byte, limit int) ([]byte, error) {
+func Decode(frame []byte, limit int) ([]byte, error) { return DecodeInto(nil, frame, limit) }
+
+// DecodeSlack is how far past the end of its data DecodeInto may write. With less room than this,
+// the zstd decoder takes a slower path. It needs 32 bytes today, and once needed 16.
+const DecodeSlack = 64
+
+// DecodeInto is Decode, but it puts decompressed data in the capacity of the empty slice into, if that has room for them and DecodeSlack.
+func DecodeInto(into, frame []byte, limit int) ([]byte, error) {
 	if len(frame) == 0 {
 		return nil, fmt.Errorf("frame is too short: %w", actor.ErrDamaged)
 	}
@@ -102,8 +109,11 @@ func Decode(frame []byte, limit int) ([]byte, error) {
 	case codecZstd:
 		var h zstd.Header
 		if h.Decode(payload) == nil && h.HasFCS && h.FrameContentSize <= uint64(limit) {
-			// The decoder takes a faster path if it may write a little past the end.
-			data, err := decoder().DecodeAll(payload, make([]byte, 0, h.FrameContentSize+16))
+			room := int(h.FrameContentSize) + DecodeSlack
+			if cap(into) < room {
+				into = make([]byte, 0, room)
+			}
+			data, err := decoder().DecodeAll(payload, into[:0])
 			if err == nil && uint64(len(data)) == h.FrameContentSize {
 				return data, nil
 			}
