@@ -91,12 +91,12 @@ func (m *Matcher) Miss(page uint32, count int) []uint32 {
 	if best < 0 {
 		return nil
 	}
-	like := m.like(best)
-	m.tracker.noteMatch(like)
-	return m.take(like)
+	m.tracker.noteMatch(1 << best)
+	return m.take(m.like(best))
 }
 
-// like returns a slot, and the slots whose stays are mostly the same. No two runs of a tool are alike, so those are fetched too.
+// like returns a slot, and the slots that have three quarters of their pages in common with it.
+// No two runs of a tool are alike, so those are fetched too.
 func (m *Matcher) like(best int) (like slotSet) {
 	var shared [slots]int
 	for _, stays := range m.left.stays {
@@ -105,7 +105,7 @@ func (m *Matcher) like(best int) (like slotSet) {
 		}
 	}
 	for slot, size := range m.sizes {
-		if size > 0 && 2*shared[slot] >= size {
+		if size > 0 && 4*shared[slot] >= 3*size {
 			like |= 1 << slot
 		}
 	}
