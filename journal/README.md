@@ -50,7 +50,8 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [pager](pager.md): faults, their windows, and giving up on prediction
 - [memory-review](memory-review.md): an attack on the path of memory and files, and the two bugs that it found
 - [heaps](heaps.md): what Node really touches, faults by userfaultfd, and [the window](fault-windows)
-- [working-sets](working-sets.md): what to prefetch
+- [working-sets](working-sets.md): what to prefetch; and [matched-working-sets](matched-working-sets.md): telling from its first misses which request a wake has, and what a fill reads
+- [streaming](streaming.md): why loading from packs stayed near 0.8 GB/s
 - [parking](parking.md): giving up a sleeping guest's memory while its sandbox stays, and how it comes back
 - [locality](locality.md): waking beside the packs, and reading them without a server
 - [serial-reads](serial-reads.md): reading files ahead, and the sentry's restore

@@ -1,0 +1,43 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/bench/model"
+	"github.com/torpor-dev/torpor/internal/cluster"
+)
+
+// The actor read all its files some stays ago. After a fill from packs, it can read them and all its memory without waiting.
+func TestAFillBringsAllMemoryAndTheFilesOfEarlierStays(t *testing.T) {
+	t.Parallel()
+	const memoryBytes, diskBytes = `torpor_loaded_bytes_total{for="memory"}`, `torpor_loaded_bytes_total{for="disk"}`
+	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 2})
+	shape := model.Full.Scaled(0.05)
+	files := float64(shape.Files) * float64(shape.FileBytes)
+	a := r.modelled(t, shape)
+	a.pause(client.DropAll)
+	a.audit()
+	for range 3 {
+		a.pause(client.DropAll)
+		a.work()
+	}
+	a.pause(client.DropAll)
+
+	fills := r.sumOfMetric(t, fillsDone)
+	read := r.sumOfMetric(t, diskBytes)
+	check(t, a.router().Prefetch(t.Context(), a.id))
+	r.awaitMetric(t, fillsDone, fills+1)
+	r.awaitMetric(t, diskBytes, read+files) // the kernel reads in the background
+
+	faulted := r.sumOfMetric(t, memoryBytes)
+	read = r.sumOfMetric(t, diskBytes)
+	equal(t, "Torpor-Woke-From", a.audit().wokeFrom(), "memory")
+	a.pause(client.DropNothing) // a save counts the faults
+	if more := r.sumOfMetric(t, memoryBytes) - faulted; more > float64(shape.Memory)/10 {
+		t.Errorf("faults loaded %.0f bytes of a memory of %d", more, shape.Memory)
+	}
+	if more := r.sumOfMetric(t, diskBytes) - read; more > files/4 {
+		t.Errorf("%.0f more bytes were read, and the files have %.0f", more, files)
+	}
+}
