@@ -21,7 +21,8 @@ const (
 	// That is far less, because a fill uses idle time, and because the next tool may touch all that the last ones did not.
 	stallPerMiB = 100 * time.Microsecond
 	// An actor is not filled unasked if it would grow by more than so many times what it holds. It does not use most of its memory.
-	mostGrowth = 4
+	// A workspace after its lightest tool would grow about 6 times, and an actor of the benchmark `packed` 13 times.
+	mostGrowth = 8
 	// A request waits at most this long for a worker here, to save a wake from packs elsewhere.
 	mostPatience = time.Second
 )
@@ -35,7 +36,7 @@ type Rise struct {
 }
 
 // WorthFilling reports whether a guest that woke from packs should get the rest of its memory in the background. Its actor has had
-// so many requests, and the guest has waited for pages for stalled, holds so many bytes, and lacks so many.
+// so many requests. The guest holds so many bytes and lacks so many, and it or others of its kind have waited for pages for stalled.
 func WorthFilling(requests uint64, stalled time.Duration, holds, lacks int64) bool {
 	return requests >= regularAfter && lacks <= mostGrowth*holds && stalled > stallPerMiB*time.Duration(lacks>>20)
 }

@@ -326,15 +326,24 @@ func (r *resident) noteWakeFromGuest() string {
 func (r *resident) noteStay() {
 	s, n := &r.standing, r.n
 	total := stalled(r.guest)
-	if s.partial && !s.filled {
-		holds := r.guest.Resident()
-		s.costly = conduct.WorthFilling(uint64(r.inc.rec.Seq), total, holds, r.guest.Footprint(schedule.Frozen)-holds)
+	var holds, lacks int64
+	unfilled := s.partial && !s.filled
+	if unfilled {
+		holds = r.guest.Resident()
+		lacks = r.guest.Footprint(schedule.Frozen) - holds
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if s.wokeFrom == schedule.Closed {
+		n.costs.ObserveStall(r.template, total)
 	}
 	// What a partial guest waits for after a wake from an image is mostly its packs, and says nothing of the image.
 	if s.wokeFrom == schedule.Closed || s.wokeFrom != schedule.Frozen && !s.partial {
-		n.mu.Lock()
-		defer n.mu.Unlock()
 		n.costs.ObserveWake(r.uid, r.template, s.wokeFrom, s.restore+total-s.stalledUntil)
+	}
+	if unfilled {
+		// Its own request may have been a light one, and its next need not be.
+		s.costly = conduct.WorthFilling(uint64(r.inc.rec.Seq), max(total, n.costs.Stall(r.template)), holds, lacks)
 	}
 }
 
@@ -390,7 +399,9 @@ func (r *resident) priceLadderLocked(s *schedule.State) {
 	r.patience = 0
 	if r.guest != nil && (!r.standing.partial || r.standing.costly) || s.Moving == schedule.Fill {
 		// Closing such a guest loses more than one wake from packs shows: each later tool would miss other pages.
-		s.Cost[schedule.Closed] = max(s.Cost[schedule.Closed], schedule.Guess(schedule.Closed, awake))
+		whole := max(awake, s.Footprint[schedule.Frozen])
+		s.Cost[schedule.Closed] = max(s.Cost[schedule.Closed], schedule.Guess(schedule.Closed, whole))
+		s.Whole = true
 		r.patience = conduct.Patience(s.Cost, s.Rung)
 	}
 }

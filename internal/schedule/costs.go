@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -24,6 +25,7 @@ const shrinkLasts = 5 * time.Minute
 type Costs[K comparable] struct {
 	actors  recent[K, WakeCosts]
 	kinds   recent[string, WakeCosts]
+	stalls  recent[string, time.Duration]
 	shrinks recent[string, shrink]
 }
 
@@ -35,8 +37,11 @@ type shrink struct {
 // ObserveWake notes what a wake from a rung has added to an actor's requests.
 func (c *Costs[K]) ObserveWake(k K, kind string, from Rung, cost time.Duration) {
 	ofActor, ofKind := c.actors.get(k), c.kinds.get(kind)
-	// Requests differ widely, so one wake moves an estimate only a quarter of the way.
-	blend := func(old time.Duration) time.Duration { return (3*cmp.Or(old, cost) + cost) / 4 }
+	// Requests differ widely, so one wake has only a quarter of the weight. The estimate is a root mean square, as a loss is a square.
+	blend := func(old time.Duration) time.Duration {
+		before, latest := float64(cmp.Or(old, cost)), float64(cost)
+		return time.Duration(math.Sqrt((3*before*before + latest*latest) / 4))
+	}
 	ofActor[from] = blend(cmp.Or(ofActor[from], ofKind[from]))
 	ofKind[from] = blend(ofKind[from])
 	c.actors.put(k, ofActor)
@@ -54,6 +59,14 @@ func (c *Costs[K]) Wake(k K, kind string, bytes int64) WakeCosts {
 	costs[Parked] = max(costs[Parked], costs[Compressed]*5/4)
 	return costs
 }
+
+// ObserveStall notes how long a guest has waited for pages in its first stay after a wake from packs.
+func (c *Costs[K]) ObserveStall(kind string, stall time.Duration) {
+	c.stalls.put(kind, max(stall, c.stalls.get(kind)/8*7))
+}
+
+// Stall returns about the longest of those waits among the latest guests of a kind.
+func (c *Costs[K]) Stall(kind string) time.Duration { return c.stalls.get(kind) }
 
 // ObserveShrink notes the share of its RAM that a guest still held once it was compressed.
 func (c *Costs[K]) ObserveShrink(kind string, share float64, now time.Time) {

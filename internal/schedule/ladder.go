@@ -18,7 +18,7 @@ const (
 	loweringBase, loweringPerMiB = 50 * time.Millisecond, time.Millisecond
 	// leastLoss keeps a step that seems to lose nothing from having no price at all.
 	leastLoss = 1e-6
-	// A lowered guest whose wake from packs would add more than this is not closed merely to keep RAM free. It is half of our aim for a wake.
+	// A whole guest whose wake from packs would add more than this is not closed merely to keep RAM free. It is half of our aim for a wake.
 	dearWake = 250 * time.Millisecond
 )
 
@@ -81,7 +81,7 @@ func (t *Table[K]) admitFills(c *census[K], d *demand, unserved int, now time.Ti
 	t.rank(candidates, func(e *entry[K]) float64 { return -t.policy.Next(e.key, now).Seconds() })
 	slices.SortStableFunc(candidates, func(a, b *entry[K]) int { return cmp.Compare(b.Reason, a.Reason) })
 	for _, e := range candidates {
-		most := max(1, t.workers/2)
+		most := max(1, t.workers/2, t.workers-c.running+len(c.idle)) // A fill may use the core of a worker that has nothing to do.
 		if e.Reason == Hinted {
 			most = max(2, t.workers)
 		}
@@ -323,7 +323,7 @@ func (t *Table[K]) takeSteps(c *census[K], d demand, r *room[K]) {
 			// Closing it loses less than the lowering that it spares.
 			c.evict(e)
 			r.used -= e.Bytes
-		case (e.Rung != Frozen || e.Imaged) && e.Cost[Closed] > dearWake:
+		case e.Whole && e.Cost[Closed] > dearWake:
 			r.dear = append(r.dear, e)
 		case r.used > t.closeMark()-d.hints:
 			c.evict(e)

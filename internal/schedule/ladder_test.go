@@ -10,7 +10,7 @@ const mib = 1 << 20
 
 // workspace is the state of a sleeping actor of 600 MiB, whose wake from packs is slow.
 func workspace(on Rung) State {
-	l := Ladder{Rung: on, Footprint: [Closed]int64{600 * mib, 200 * mib, 70 * mib}, Image: 130 * mib,
+	l := Ladder{Rung: on, Footprint: [Closed]int64{600 * mib, 200 * mib, 70 * mib}, Image: 130 * mib, Whole: true,
 		Cost: WakeCosts{0, 100 * time.Millisecond, 200 * time.Millisecond, 1500 * time.Millisecond}}
 	if on == Parked {
 		l.Disk = l.Image

@@ -77,6 +77,9 @@ type Ladder struct {
 	// Disk is the bytes that its image holds on the node's disk, and Image the bytes that a new image would take.
 	Disk, Image int64
 
+	// Whole is set if its guest has all of its memory, on whatever rung, or is worth a fill to get that.
+	Whole bool
+
 	Reason Reason
 	// Filled is set if a fill would bring nothing more.
 	Filled bool
