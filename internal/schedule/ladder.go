@@ -37,6 +37,9 @@ func (t *Table[K]) movers() int { return max(2, t.workers/2) }
 // toFill returns the RAM that a fill would take, beyond what the actor holds.
 func (e *entry[K]) toFill() int64 { return max(e.Footprint[Frozen]-e.Bytes, 0) }
 
+// dear reports whether closing the guest would lose much.
+func (e *entry[K]) dear() bool { return e.Whole && e.Cost[Closed] > dearWake }
+
 // toPark returns the bytes of disk that parking would take. A guest keeps its image there after a wake, and adds only its changes.
 func (e *entry[K]) toPark() int64 { return max(e.Image-e.Disk, 0) }
 
@@ -309,7 +312,7 @@ func (t *Table[K]) takeSteps(c *census[K], d demand, r *room[K]) {
 			return
 		}
 		busy := r.movers >= t.movers()
-		hurried := busy && c.blocked > 0 && r.used-r.further > t.memory
+		hurried := busy && !e.dear() && c.blocked > 0 && r.used-r.further > t.memory
 		switch {
 		case e.step != Closed && !hurried && t.mayLower(c, e, e.step):
 			r.expect(e, e.step)
@@ -323,7 +326,7 @@ func (t *Table[K]) takeSteps(c *census[K], d demand, r *room[K]) {
 			// Closing it loses less than the lowering that it spares.
 			c.evict(e)
 			r.used -= e.Bytes
-		case e.Whole && e.Cost[Closed] > dearWake:
+		case e.dear():
 			r.dear = append(r.dear, e)
 		case r.used > t.closeMark()-d.hints:
 			c.evict(e)

@@ -102,6 +102,18 @@ func TestAParkedGuestWakesOnlyWhenItFits(t *testing.T) {
 	wantOrders(t, table, map[string]Order{"frozen": None, "parked": Run})
 }
 
+func TestALongWaitForAWorkerClosesNothing(t *testing.T) {
+	table := New(1, 1400*mib, next{})
+	table.Update("busy", State{Wants: true, Bytes: 600 * mib})
+	table.Update("frozen", workspace(Frozen))
+	table.Plan(start)
+	table.Update("parked", waiting(workspace(Parked)))
+	table.Plan(start.Add(2 * patience))
+	if table.Order("frozen") != None || !table.Move("frozen").Lowers() {
+		t.Errorf("the sleeper has order %d and move %d, want it lowered", table.Order("frozen"), table.Move("frozen"))
+	}
+}
+
 func TestLoweredGuestsKeepToTheirDiskAndTheirNumber(t *testing.T) {
 	for _, limit := range []struct {
 		disk   int64

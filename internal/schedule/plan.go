@@ -24,7 +24,7 @@ type census[K comparable] struct {
 	lowered        int         // guests that are below the top rung, or on their way there
 	disk           int64       // held by their images
 	largestRise    int64       // the most RAM that one wake from the lowest rung would take
-	overdue        bool        // a waiter has lacked RAM for longer than patience
+	overdue        bool        // there is no time for lowering: a worker has long waited for RAM, or a long queue has
 	blockedBySaves int         // those of the blocked that wait for a save
 }
 
@@ -148,17 +148,20 @@ func (t *Table[K]) admit(c *census[K], now time.Time) (unserved int, wanted int6
 		case !e.ready() && (lacking > 0 || !t.fits(c, i)):
 			if c.running+c.blocked < t.workers {
 				c.blocked++
+				e.blockedAt = cmp.Or(e.blockedAt, now)
+				c.overdue = c.overdue || now.Sub(e.blockedAt) > patience
 			}
 			overdue := now.Sub(e.Since) > patience
 			if lacking < c.blocked || overdue && 2*lacking < t.workers {
 				lacking, wanted = lacking+1, wanted+e.growth()
 				if overdue {
-					c.overdue = true
+					c.overdue = c.overdue || len(c.waiting) > 2*t.workers
 					displace(c.waiting[i+1:], c.used-c.spare+wanted-t.memory)
 				}
 			}
 		case c.running < t.workers:
 			e.order, e.granted = Run, now
+			e.blockedAt = time.Time{}
 			t.grants = append(t.grants[max(0, len(t.grants)+1-sample):], now)
 			c.running, c.used = c.running+1, c.used+e.growth()
 			continue

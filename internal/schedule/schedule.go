@@ -83,6 +83,7 @@ type entry[K comparable] struct {
 	key         K
 	order, told Order
 	granted     time.Time
+	blockedAt   time.Time // since when it has lacked only RAM
 	score       float64
 
 	move, toldMove Move
@@ -150,6 +151,9 @@ func (t *Table[K]) Update(k K, s State) {
 	}
 	if e.State = s; !s.Wants && e.hasWorker() {
 		e.order, e.told = None, None
+	}
+	if !s.Wants {
+		e.blockedAt = time.Time{}
 	}
 }
 
