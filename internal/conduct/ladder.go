@@ -15,7 +15,7 @@ const (
 	riseAfter = 3 * time.Second
 	// An actor is filled unasked only once it has slept this long. A client that pauses it in order to drop it has done so by then.
 	fillAfter = time.Second
-	// An actor keeps coming back if it has had so many requests in its life. Those of a storm have had one or two.
+	// An actor counts as regular once it has had so many requests in its life. Those of a storm have had one or two.
 	regularAfter = 8
 	// A fill is worth its processor time, about 6 ms for each MiB, once requests have waited this long for each MiB that is missing.
 	// That is far less, because a fill uses idle time, and because the next tool may touch all that the last ones did not.
@@ -32,13 +32,16 @@ type Rise struct {
 	HintedUntil time.Time // zero if no hint awaits its request
 	Doubted     bool      // the hints before that one were not followed by requests
 	DueAt       time.Time // of its next request, if they have a rhythm
-	Costly      bool      // see WorthFilling
+	Costly      bool      // it is Regular, and WorthFilling
 }
 
-// WorthFilling reports whether a guest that woke from packs should get the rest of its memory in the background. Its actor has had
-// so many requests. The guest holds so many bytes and lacks so many, and it or others of its kind have waited for pages for stalled.
-func WorthFilling(requests uint64, stalled time.Duration, holds, lacks int64) bool {
-	return requests >= regularAfter && lacks <= mostGrowth*holds && stalled > stallPerMiB*time.Duration(lacks>>20)
+// Regular reports whether an actor keeps coming back. It has had so many requests, and may have been woken on this node before.
+func Regular(requests uint64, returned bool) bool { return returned || requests >= regularAfter }
+
+// WorthFilling reports whether a regular actor's guest, which woke from packs, should get the rest of its memory in the background.
+// The guest holds so many bytes and lacks so many, and it or others of its kind have waited for pages for stalled.
+func WorthFilling(stalled time.Duration, holds, lacks int64) bool {
+	return lacks <= mostGrowth*holds && stalled > stallPerMiB*time.Duration(lacks>>20)
 }
 
 // Patience returns how long a request should wait for a worker on the node that has its actor on a rung.

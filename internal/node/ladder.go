@@ -334,6 +334,7 @@ func (r *resident) noteStay() {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	regular := conduct.Regular(uint64(r.inc.rec.Seq), s.wokeFrom != schedule.Closed || n.costs.Knows(r.uid))
 	if s.wokeFrom == schedule.Closed {
 		n.costs.ObserveStall(r.template, total)
 	}
@@ -343,7 +344,7 @@ func (r *resident) noteStay() {
 	}
 	if unfilled {
 		// Its own request may have been a light one, and its next need not be.
-		s.costly = conduct.WorthFilling(uint64(r.inc.rec.Seq), max(total, n.costs.Stall(r.template)), holds, lacks)
+		s.costly = regular && conduct.WorthFilling(max(total, n.costs.Stall(r.template)), holds, lacks)
 	}
 }
 

@@ -48,6 +48,9 @@ func (c *Costs[K]) ObserveWake(k K, kind string, from Rung, cost time.Duration) 
 	c.kinds.put(kind, ofKind)
 }
 
+// Knows reports whether a wake of the actor has been observed.
+func (c *Costs[K]) Knows(k K) bool { return c.actors.get(k) != WakeCosts{} }
+
 // Wake returns the likely costs for an actor that holds so many bytes when it is awake: its own, or else its kind's, or else a guess.
 func (c *Costs[K]) Wake(k K, kind string, bytes int64) WakeCosts {
 	ofActor, ofKind := c.actors.get(k), c.kinds.get(kind)

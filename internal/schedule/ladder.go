@@ -10,7 +10,7 @@ import (
 //
 // Every step down has a price: what it adds to the actor's next wake, times how often such a wake
 // comes, for each byte that the step frees. The cheapest steps are taken first. Lowering loses little but takes time,
-// so it starts well before RAM is short. Closing is quick and loses much, so it starts only near the bound.
+// so it starts well before RAM is short. Closing is quick and loses much, so unless it is the cheaper step it starts only near the bound.
 // journal/ladder.md says where the numbers in this file came from.
 
 const (
@@ -18,8 +18,11 @@ const (
 	loweringBase, loweringPerMiB = 50 * time.Millisecond, time.Millisecond
 	// leastLoss keeps a step that seems to lose nothing from having no price at all.
 	leastLoss = 1e-6
-	// A whole guest whose wake from packs would add more than this is not closed merely to keep RAM free. It is half of our aim for a wake.
-	dearWake = 250 * time.Millisecond
+	// A guest that is not whole is lowered only if its wake from packs would miss our aim for a wake. Such guests
+	// are small and many, as in a storm, and most of those that were lowered were closed before they came back.
+	slowWake = 500 * time.Millisecond
+	// A whole guest whose wake from packs would add more than this is not closed merely to keep RAM free.
+	dearWake = slowWake / 2
 )
 
 // closeMark is the RAM in use above which guests are closed. It is short of the bound, so that wakes seldom wait for that.
@@ -184,6 +187,8 @@ func (t *Table[K]) lowerable(c *census[K], except *entry[K]) (bytes int64) {
 func (t *Table[K]) mayLower(c *census[K], e *entry[K], to Rung) bool {
 	switch {
 	case to <= e.Rung || e.Footprint[to] == 0 || c.overdue:
+		return false
+	case !e.Whole && e.Cost[Closed] < slowWake:
 		return false
 	case e.Footprint[to] > e.Bytes/4*3:
 		return false
