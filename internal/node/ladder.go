@@ -400,8 +400,9 @@ func (r *resident) priceLadderLocked(s *schedule.State) {
 	r.patience = 0
 	if r.guest != nil && (!r.standing.partial || r.standing.costly) || s.Moving == schedule.Fill {
 		// Closing such a guest loses more than one wake from packs shows: each later tool would miss other pages.
-		whole := max(awake, s.Footprint[schedule.Frozen])
-		s.Cost[schedule.Closed] = max(s.Cost[schedule.Closed], schedule.Guess(schedule.Closed, whole))
+		// And a disk that is slow for its image would be slower for its packs.
+		guess := schedule.Guess(schedule.Closed, max(awake, s.Footprint[schedule.Frozen]))
+		s.Cost[schedule.Closed] = max(s.Cost[schedule.Closed], guess, 3*s.Cost[schedule.Parked])
 		s.Whole = true
 		r.patience = conduct.Patience(s.Cost, s.Rung)
 	}

@@ -316,8 +316,8 @@ func (r *resident) stepFreeze(v view) bool {
 	r.n.mu.Lock()
 	r.inc.dueAt = v.SaveAt(now.Add(r.n.predictor.Next(r.uid, now)))
 	r.n.mu.Unlock()
+	r.noteStay() // before the scheduler can choose it
 	r.tell(schedule.State{})
-	r.noteStay()
 	return true
 }
 

@@ -21,8 +21,10 @@ const (
 	// A guest that is not whole is lowered only if its wake from packs would miss our aim for a wake. Such guests
 	// are small and many, as in a storm, and most of those that were lowered were closed before they came back.
 	slowWake = 500 * time.Millisecond
-	// A whole guest whose wake from packs would add more than this is not closed merely to keep RAM free.
+	// A whole guest whose wake from packs would add more than this is closed only if the bound itself needs its RAM.
 	dearWake = slowWake / 2
+	// That ends once its next request looks so far off, which is after about 20 minutes of silence. Nine in ten of a person's gaps are shorter.
+	longGone = 40 * time.Minute
 )
 
 // closeMark is the RAM in use above which guests are closed. It is short of the bound, so that wakes seldom wait for that.
@@ -257,7 +259,7 @@ func (t *Table[K]) makeRoom(c *census[K], d demand, now time.Time) (excess, spar
 		e.step, yield = t.cheapestStep(c, e)
 		return t.policy.Next(e.key, now).Seconds() * yield
 	})
-	t.takeSteps(c, d, &r)
+	t.takeSteps(c, d, &r, now)
 
 	// Idle actors will give up their workers, and can then be lowered. That is worth a wait, but not a long one.
 	coming := r.further
@@ -305,7 +307,7 @@ func sortSleepers[K comparable](c *census[K], d demand) room[K] {
 }
 
 // takeSteps goes through the candidates, cheapest first, until enough RAM will be free.
-func (t *Table[K]) takeSteps(c *census[K], d demand, r *room[K]) {
+func (t *Table[K]) takeSteps(c *census[K], d demand, r *room[K], now time.Time) {
 	lastLowering := -1
 	for i, e := range r.candidates {
 		if e.step != Closed {
@@ -327,12 +329,12 @@ func (t *Table[K]) takeSteps(c *census[K], d demand, r *room[K]) {
 			if !busy && !e.Saving {
 				r.movers++
 			}
+		case e.dear() && t.policy.Next(e.key, now) < longGone:
+			r.dear = append(r.dear, e)
 		case e.step == Closed && i < lastLowering && r.used > t.lowerMark(c):
 			// Closing it loses less than the lowering that it spares.
 			c.evict(e)
 			r.used -= e.Bytes
-		case e.dear():
-			r.dear = append(r.dear, e)
 		case r.used > t.closeMark()-d.hints:
 			c.evict(e)
 			r.used -= e.Bytes
