@@ -82,6 +82,9 @@ These three runs of the Python workspace were then made at the same time, at a l
 
 So an actor that is the only one of its template on a node still pays a little for sharing.
 
+In every Python run, the tool `edit` got an empty answer from its language server, and so did less work than it should. It did the same in a plain `chroot`, so that was a fault of the benchmark.
+No other answer was wrong. In a crowd of 12 workspaces of all three kinds, the node held 413 MiB of shared files for them all.
+
 It costs a node one loop device and one mount for each template in use, and a sandbox one descriptor. It writes nothing to the local disk.
 
 ## Fewer round trips for folders

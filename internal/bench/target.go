@@ -173,13 +173,20 @@ func (u usage) since(old usage) map[string]float64 {
 	return sum
 }
 
-// actorMemory is the one gauge that the benchmark reads: the RAM that a node holds for its actors.
-const actorMemory = "torpor_actors_memory_bytes"
+// The gauges that the benchmark reads: the RAM that a node holds for its actors, and for the files that they share.
+const (
+	actorMemory = "torpor_actors_memory_bytes"
+	sharedFiles = "torpor_shared_file_bytes"
+)
 
 // heldMemory returns the bytes of RAM that all nodes hold for actors.
-func (t *target) heldMemory(ctx context.Context) (bytes int64) {
+func (t *target) heldMemory(ctx context.Context) int64 { return t.sumOfGauge(ctx, actorMemory) }
+
+func (t *target) sharedMemory(ctx context.Context) int64 { return t.sumOfGauge(ctx, sharedFiles) }
+
+func (t *target) sumOfGauge(ctx context.Context, gauge string) (bytes int64) {
 	for _, c := range t.routers {
-		bytes += int64(scrape(ctx, c, func(name string) bool { return name == actorMemory })[actorMemory])
+		bytes += int64(scrape(ctx, c, func(name string) bool { return name == gauge })[gauge])
 	}
 	return bytes
 }

@@ -107,17 +107,17 @@ func (w Workspaces) run(ctx context.Context, r *run) error {
 }
 
 // startAll starts every workspace, and returns the bytes of RAM that they would hold if all were awake. It weighs
-// the first actor of each kind while that is alone in the cluster, so nothing that actors share makes it seem smaller.
+// the first actor of each kind while that is the only one awake, with the template's files that it is the first to read.
 func (w Workspaces) startAll(ctx context.Context, r *run) (awake int64, err error) {
 	r.progress.begin("starting workspaces", len(r.actors))
 	holds := map[string]int64{}
 	var sizes []string
 	for _, s := range r.actors[:len(w.Kinds)] {
-		before := r.heldMemory(ctx)
+		before := r.heldMemory(ctx) + r.sharedMemory(ctx)
 		if err := r.startWorkspace(ctx, s); err != nil {
 			return 0, err
 		}
-		holds[s.project.kind] = r.heldMemory(ctx) - before
+		holds[s.project.kind] = r.heldMemory(ctx) + r.sharedMemory(ctx) - before
 		sizes = append(sizes, fmt.Sprintf("%s holds %s", s.project.kind, mib(holds[s.project.kind])))
 		if err := r.pause(ctx, s, client.DropMemory); err != nil {
 			return 0, err
