@@ -51,7 +51,6 @@ Each row is one run of the small crowd: 12 workspaces, 2 workers, and under 2 Gi
 |---|---|
 | close at seven eighths, as before, whatever is lost. Fills from packs did nothing yet | 9 |
 | keep dear guests until the bound; square the loss. Fills are real, so guests are larger | 26 |
-RESULT
 - **A parked guest was closed to keep an eighth of the RAM free,** for 40 MiB, while an idle actor held hundreds. Now the idle actor yields first.
 - **A guest that had been parked for hours was never closed,** because lowering hotter ones always made enough room. Now the cheaper step is taken, of whichever kind.
   With a loss in plain seconds, that would close a workspace after about 150 s of silence. The square makes it about half an hour. Both figures are calculated.
@@ -59,7 +58,7 @@ RESULT
 - **A long wait for a worker counted as a long wait for RAM,** so the node closed guests that it had time to lower.
 - **Lowering small guests made `thrash` worse.** Thirteen were parked and none woke from there. At half load, the mean wait for a worker and RAM rose from 5 to 37 ms.
   Now a guest that lacks much of its memory is lowered only if its wake from packs has been slow.
-THRASH
+
 We rejected two designs without building them. To fill only when RAM is spare would fill nothing in a crowd, where RAM never is. A fill
 may therefore have others lowered, but none closed. To record a hint's node in the registry would cost a write for each answer of a model.
 

@@ -179,7 +179,7 @@ func (r *resident) endMove(m *move) {
 }
 
 func (r *resident) endStart(m *move) {
-	if r.inc != nil { // A reboot has begun meanwhile, with a guest of its own and perhaps from a later head.
+	if r.inc != nil || r.guest != nil { // A reboot has begun meanwhile, with a guest of its own and perhaps from a later head.
 		m.stop()
 	}
 	if m.err != nil || m.cancelled {
