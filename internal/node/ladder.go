@@ -343,8 +343,9 @@ func (r *resident) noteStay() {
 		n.costs.ObserveWake(r.uid, r.template, s.wokeFrom, s.restore+total-s.stalledUntil)
 	}
 	if unfilled {
+		fits := holds+lacks <= n.table.Memory()/2
 		// Its own request may have been a light one, and its next need not be.
-		s.costly = regular && conduct.WorthFilling(max(total, n.costs.Stall(r.template)), holds, lacks)
+		s.costly = regular && fits && conduct.WorthFilling(max(total, n.costs.Stall(r.template)), holds, lacks)
 	}
 }
 

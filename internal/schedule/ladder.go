@@ -23,7 +23,8 @@ const (
 	slowWake = 500 * time.Millisecond
 	// A whole guest whose wake from packs would add more than this is closed only if the bound itself needs its RAM.
 	dearWake = slowWake / 2
-	// That ends once its next request looks so far off, which is after about 20 minutes of silence. Nine in ten of a person's gaps are shorter.
+	// That ends once its next request looks so far off, which is after about 20 minutes of silence.
+	// Nine in ten of a person's gaps are shorter.
 	longGone = 40 * time.Minute
 )
 
@@ -42,9 +43,6 @@ func (t *Table[K]) movers() int { return max(2, t.workers/2) }
 // toFill returns the RAM that a fill would take, beyond what the actor holds.
 func (e *entry[K]) toFill() int64 { return max(e.Footprint[Frozen]-e.Bytes, 0) }
 
-// dear reports whether closing the guest would lose much.
-func (e *entry[K]) dear() bool { return e.Whole && e.Cost[Closed] > dearWake }
-
 // toPark returns the bytes of disk that parking would take. A guest keeps its image there after a wake, and adds only its changes.
 func (e *entry[K]) toPark() int64 { return max(e.Image-e.Disk, 0) }
 
@@ -57,6 +55,7 @@ func (c *census[K]) countLadder(e *entry[K]) {
 		c.lowered++
 	}
 	if e.Footprint[Parked] > 0 {
+		c.least += e.Footprint[Parked]
 		c.largestRise = max(c.largestRise, e.Expect-e.Footprint[Parked])
 	}
 	switch e.Moving {
@@ -227,6 +226,12 @@ func (t *Table[K]) cheapestStep(c *census[K], e *entry[K]) (to Rung, yield float
 	return to, yield
 }
 
+// dear reports whether a guest is worth keeping up to the bound itself. None is once the sleeping guests
+// would fill half of the RAM even if all were parked. Some must then be closed for each wake, and that is best done ahead of it.
+func (t *Table[K]) dear(c *census[K], e *entry[K]) bool {
+	return e.Whole && e.Cost[Closed] > dearWake && c.least <= t.memory/2
+}
+
 // room is the account that makeRoom keeps.
 type room[K comparable] struct {
 	used    int64 // RAM in use or wanted by wakes, as if every step that has been chosen were complete
@@ -319,7 +324,7 @@ func (t *Table[K]) takeSteps(c *census[K], d demand, r *room[K], now time.Time) 
 			return
 		}
 		busy := r.movers >= t.movers()
-		hurried := busy && !e.dear() && c.blocked > 0 && r.used-r.further > t.memory
+		hurried := busy && !t.dear(c, e) && c.blocked > 0 && r.used-r.further > t.memory
 		switch {
 		case e.step != Closed && !hurried && t.mayLower(c, e, e.step):
 			r.expect(e, e.step)
@@ -329,7 +334,7 @@ func (t *Table[K]) takeSteps(c *census[K], d demand, r *room[K], now time.Time) 
 			if !busy && !e.Saving {
 				r.movers++
 			}
-		case e.dear() && t.policy.Next(e.key, now) < longGone:
+		case t.dear(c, e) && t.policy.Next(e.key, now) < longGone:
 			r.dear = append(r.dear, e)
 		case e.step == Closed && i < lastLowering && r.used > t.lowerMark(c):
 			// Closing it loses less than the lowering that it spares.

@@ -76,6 +76,14 @@ func TestAParkedGuestIsClosedOnlyIfItIsLongGoneOrTheBoundNeedsIt(t *testing.T) {
 	wantOrders(t, table, map[string]Order{"warm": Evict})
 }
 
+func TestANodeFullOfParkedGuestsClosesThemAheadOfNeed(t *testing.T) {
+	table := New(2, 1000*mib, next{"0": time.Minute})
+	for i := range 13 {
+		table.Update(fmt.Sprint(i), workspace(Parked))
+	}
+	wantOrders(t, table, map[string]Order{"0": Evict, "1": None})
+}
+
 func TestOnlyAFewAreLoweredAtOnce(t *testing.T) {
 	table := New(2, 7000*mib, next{})
 	for i := range 10 {
