@@ -303,3 +303,42 @@ func TestASentryThatOnlySaysItIsFrozenCannotHideItsMemory(t *testing.T) {
 		t.Error("a guest that runs was lowered")
 	}
 }
+
+// The test guest's heap does not compress at all, while the node expects an image of a quarter of the size.
+func TestMemoryThatDoesNotCompressIsNotHeldTwice(t *testing.T) {
+	const heap = 384 * mib
+	g := newRig(t).boot()
+	g.do("heap", heap/mib, 1)
+	check(t, g.Freeze())
+	g.save()
+	checkPeak := func(what string, work func()) {
+		done := make(chan struct{})
+		peak := make(chan int64)
+		go func() {
+			var most int64
+			for {
+				u := g.Usage()
+				most = max(most, u.Present+u.ImageInRAM)
+				select {
+				case <-done:
+					peak <- most
+					return
+				case <-time.After(time.Millisecond):
+				}
+			}
+		}()
+		work()
+		close(done)
+		if most := <-peak; most > heap*3/2 {
+			t.Errorf("%s took %d MiB, for a heap of %d", what, most/mib, heap/mib)
+		}
+	}
+	checkPeak("the lowering", func() { check(t, g.Lower(context.Background(), inRAM)) })
+	checkPeak("the wake", func() {
+		g.thaw()
+		g.do("verify", 1)
+	})
+	if lost := g.Stats().ImageLost; lost > 0 {
+		t.Errorf("the image lost %d bytes", lost)
+	}
+}

@@ -21,6 +21,9 @@ const (
 	piecePages  = 16
 	pieceBytes  = piecePages * pageSize
 	blockPieces = blockPages / piecePages
+	// A piece stays in RAM after it has been loaded, so that the next lowering need not compress it again.
+	// One that is larger than this does not, or a guest whose memory does not compress would hold all of it twice.
+	largestKept = pieceBytes / 2
 )
 
 // image has its pieces in RAM, on disk, or in both places. Either file may be nil.
@@ -201,6 +204,9 @@ func (p *Pager) loadPieces(loads []pieceLoad, count *atomic.Int64) (err error) {
 		lost := l.b.imaged & l.pages
 		p.setImagedLocked(l.b, l.b.imaged&^lost)
 		l.b.coming &^= l.marked
+		if l.b.imaged&pieceMask(l.number) == 0 && !p.lowering {
+			p.image.ram.Load().RemoveIfLarger(l.number, largestKept)
+		}
 		p.imageLost.Add(int64(bits.OnesCount64(lost)) * pageSize)
 	}
 	p.arrived.Broadcast()

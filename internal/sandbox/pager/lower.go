@@ -32,6 +32,9 @@ const (
 	lowerThreads = 4
 	// One call frees at most maxPunch pages, so that a lowering that is cancelled stops within a few milliseconds.
 	maxPunch = 8 << 20 / pageSize
+	// maxTwice bounds the part of a new image in RAM whose pages have not been freed yet, since nobody
+	// knows beforehand how well they will compress. It is the margin that a node of 1 GiB keeps.
+	maxTwice = 64 << 20
 )
 
 // Lower moves the guest's pages to an image in RAM, or, if dir is not empty, to one on the disk that holds dir.
@@ -84,6 +87,8 @@ type lowering struct {
 }
 
 func (p *Pager) lower(ctx context.Context, dir string) (took bool, err error) {
+	p.setLowering(true)
+	defer p.setLowering(false)
 	target, err := p.imageFile(dir)
 	if err != nil {
 		return false, err
@@ -98,18 +103,56 @@ func (p *Pager) lower(ctx context.Context, dir string) (took bool, err error) {
 			return false, fmt.Errorf("map the guest's memory: %w", err)
 		}
 	}
-	if err := p.copyBlocks(ctx, work, target); err != nil {
-		if ctx.Err() == nil {
-			p.dropUnneededPieces(target) // the disk may be full, and others need it more
+	before := target.Bytes()
+	for left := work; len(left) > 0 && err == nil; {
+		var count int
+		count, err = p.copySome(ctx, left, target, dir == "")
+		if err != nil {
+			if ctx.Err() == nil {
+				p.dropUnneededPieces(target) // the disk may be full, and others need it more
+			}
+			return took, err
 		}
-		return false, err
+		part := left[:count]
+		left = left[count:]
+		if len(left) == 0 {
+			p.dropStalePieces(work)
+		}
+		expectedBytes := before + (target.Bytes()-before)*int64(len(work))/int64(len(work)-len(left))
+		var tookPart bool
+		tookPart, err = p.take(ctx, part, expectedBytes)
+		took = took || tookPart
 	}
-	p.dropStalePieces(work)
-	took, err = p.take(ctx, work, target.Bytes())
 	if dir != "" {
 		p.image.ram.Swap(nil).Close()
 	}
 	return took, err
+}
+
+// copySome brings target up to date for the first blocks of work, and returns how many. That is all
+// of them, unless target is in RAM and might grow by more than maxTwice before their pages are freed.
+func (p *Pager) copySome(ctx context.Context, work []lowering, target *pieces.File, inRAM bool) (count int, err error) {
+	if !inRAM {
+		return len(work), p.copyBlocks(ctx, work, target)
+	}
+	before := target.Bytes()
+	for part := range slices.Chunk(work, maxTwice/2/(blockPages*pageSize)) {
+		if err := p.copyBlocks(ctx, part, target); err != nil {
+			return 0, err
+		}
+		count += len(part)
+		if target.Bytes()-before >= maxTwice/2 {
+			break
+		}
+	}
+	return count, nil
+}
+
+// setLowering says whether a lowering is in progress.
+func (p *Pager) setLowering(lowering bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lowering = lowering
 }
 
 // imageFile returns the file in RAM or the one on disk, and makes it if need be.

@@ -123,6 +123,7 @@ type Pager struct {
 	lastFault time.Time
 	filling   bool
 	stays     stays
+	lowering  bool // a lowering is in progress, and counts on the pieces that the image has
 }
 
 // New returns a pager, and the files that the sentry needs. The caller closes those.

@@ -206,6 +206,19 @@ func (f *File) RemoveIf(unwanted func(number uint32, label Label) bool) {
 	f.free(removed)
 }
 
+// RemoveIfLarger removes a piece if it has more than size bytes.
+func (f *File) RemoveIfLarger(number uint32, size int32) {
+	if f == nil {
+		return
+	}
+	f.mu.Lock()
+	e := f.entries[number]
+	f.mu.Unlock()
+	if e.size > size {
+		f.remove(number, e)
+	}
+}
+
 // free gives back the space of entries that are no longer in the index.
 func (f *File) free(gone []entry) {
 	slices.SortFunc(gone, func(a, b entry) int { return cmp.Compare(a.offset, b.offset) })
@@ -269,7 +282,7 @@ func (f *File) Read(numbers []uint32, fn func(Piece)) {
 			if ok {
 				fn(Piece{Number: w.number, Label: w.Label, Data: data})
 			} else {
-				f.removeDamaged(w.number, w.entry)
+				f.remove(w.number, w.entry)
 			}
 		}
 		all = all[n:]
@@ -289,9 +302,10 @@ func (f *File) open(e entry, buf []byte, at int64) (data []byte, ok bool) {
 	return data, err == nil
 }
 
-func (f *File) removeDamaged(number uint32, e entry) {
+// remove does nothing if e is no longer the piece's entry.
+func (f *File) remove(number uint32, e entry) {
 	f.mu.Lock()
-	current := f.entries[number] == e // it may only have been replaced during the read
+	current := f.entries[number] == e
 	if current {
 		delete(f.entries, number)
 	}
