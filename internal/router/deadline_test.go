@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -122,7 +123,8 @@ func TestARequestThatIsBeingDeliveredIsNotRefused(t *testing.T) {
 		slow.Registry = cfg.Registry
 		cfg.Registry = slow
 	})
-	defer close(slow.proceed)
+	proceed := sync.OnceFunc(func() { close(slow.proceed) })
+	defer proceed()
 	a := g.create("a")
 	var res result
 	// On a slow machine the wait may end before the delivery begins. Such a refusal is right, and shows nothing.
@@ -133,4 +135,9 @@ func TestARequestThatIsBeingDeliveredIsNotRefused(t *testing.T) {
 		return len(slow.begun) > 0
 	})
 	g.wantError(res, actor.Unconfirmed)
+	proceed()
+	g.want(g.do(0, pause(a)), "")
+	if seq := g.record(a).Seq; seq != 1 {
+		t.Errorf("%d requests were delivered, want 1", seq)
+	}
 }

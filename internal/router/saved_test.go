@@ -67,12 +67,22 @@ type deafToDrops struct{ peer.Node }
 
 func (deafToDrops) Drop(context.Context, peer.Drop) error { return nil }
 
-// The hold keeps the actor from going to sleep, which would save it too.
-func TestABusyActorIsSavedWithoutBeingAsked(t *testing.T) {
-	g := newRig(t, 1, 1, func(cfg *node.Config) { cfg.CheckpointEvery = 10 * time.Millisecond })
+// The first request lasts a whole interval, so its checkpoint is due as soon as its response begins.
+func TestACheckpointThatIsDueComesBeforeTheNextRequest(t *testing.T) {
+	const every = time.Second
+	g := newRig(t, 1, 1, func(cfg *node.Config) { cfg.CheckpointEvery = every })
 	a := g.create("a")
-	g.want(g.do(0, call(a, "1", "/hold")), "1")
-	g.await(func() bool { return g.record(a).Settled == 1 })
+	first := g.start(0, call(a, "1", "/block"))
+	second := g.start(0, call(a, "2", "/"))
+	g.await(func() bool { return g.record(a).Seq == 1 })
+	time.Sleep(every)
+	close(g.proceed)
+	g.want(<-first, "1", peer.HeaderEpoch, "1")
+	res := <-second
+	g.want(res, "1 2")
+	if res.Get(peer.HeaderEpoch) == "1" {
+		t.Error("the second request ran in the epoch that was due to end")
+	}
 }
 
 // A checkpoint of an epoch stands for all the requests of that epoch, up to the start of their responses.

@@ -2,7 +2,7 @@
 # Measures each level of starvation with one build, such as bin/torpor. Run it from the top of the tree, as root.
 measure=$(mktemp)
 trap 'rm -f "$measure"' EXIT
-go build -o "$measure" journal/starvation/main.go || exit
+GOTOOLCHAIN=go1.27.3 go build -o "$measure" journal/starvation/main.go || exit
 while read -r level; do
 	printf '%s: ' "$level"
 	taskset -c 0-29 "$measure" -program "$1" $level </dev/null

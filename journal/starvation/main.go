@@ -44,7 +44,7 @@ var (
 	clients    = flag.Int("clients", 20, "requests that are held at once")
 	wait       = flag.Duration("wait", time.Second, "their Torpor-Wait")
 	length     = flag.Duration("for", 20*time.Second, "how long to measure")
-	profile    = flag.String("profile", "", "write the first node's processor profile to this file")
+	trace      = flag.String("trace", "", "write an execution trace of the first node to this file")
 )
 
 // bystander is the one guest that only answers requests. It shows what the servers' priority costs a guest.
@@ -109,10 +109,11 @@ func main() {
 	for i := range *neighbours {
 		defer startNeighbour(i)()
 	}
-	if *profile != "" {
+	defer must(cgroup.Prioritize(dir))() // or this program's own delays on a busy machine would count as lateness
+	if *trace != "" {
 		go func() {
-			path := fmt.Sprint("/debug/pprof/profile?seconds=", int(length.Seconds()/2))
-			check(os.WriteFile(*profile, must(api.Do(ctx, "GET", path, nil, nil)).Body, 0o600))
+			path := fmt.Sprint("/debug/pprof/trace?seconds=", int(length.Seconds()/2))
+			check(os.WriteFile(*trace, must(api.Do(ctx, "GET", path, nil, nil)).Body, 0o600))
 		}()
 	}
 
@@ -135,7 +136,7 @@ func main() {
 func callBystander(api *client.Client) (took []time.Duration) {
 	for end := time.Now().Add(*length); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		began := time.Now()
-		must(api.Call(context.Background(), bystander, "GET", "/idle", http.Header{"Torpor-Wait": {"2m"}}, nil))
+		must(api.Call(context.Background(), bystander, "GET", "/idle", http.Header{"Torpor-Wait": {length.String()}}, nil))
 		took = append(took, time.Since(began))
 	}
 	slices.Sort(took)
@@ -155,8 +156,8 @@ func measure(running *cluster.Running, actors []string) (lateness []time.Duratio
 			time.Sleep(rand.N(*wait))
 			for time.Now().Before(end) {
 				written := make(chan time.Time, 4)
-				trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { written <- time.Now() }}
-				ctx := httptrace.WithClientTrace(context.Background(), trace)
+				hooks := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { written <- time.Now() }}
+				ctx := httptrace.WithClientTrace(context.Background(), hooks)
 				resp, err := api.Open(ctx, "GET", client.ActorPath(id, "/"), http.Header{"Torpor-Wait": {wait.String()}}, nil)
 				mu.Lock()
 				if err != nil {

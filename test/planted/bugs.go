@@ -60,7 +60,7 @@ var bugs = []bug{
 	{
 		promise: 1, name: "no-checkpoint-falls-due",
 		step:   "cut: a request is saved within `--checkpoint-every`",
-		test:   "TestABusyActorIsSavedWithoutBeingAsked",
+		test:   "TestACheckpointThatIsDueComesBeforeTheNextRequest",
 		in:     "deliver",
 		sound:  `inc.dueAt = began.Add(r.n.cfg.CheckpointEvery)`,
 		broken: ``,
@@ -520,6 +520,14 @@ var bugs = []bug{
 		in:     "stepCommit",
 		sound:  `inc.lastSavedFrom = inc.unsavedAt`,
 		broken: ``,
+	},
+	{
+		promise: 1, name: "overdue-actor-is-released",
+		step:   "overdue save: the actor is not released, to take requests in a new incarnation",
+		test:   "TestARequestBehindAPauseIsToldOfTheOverdueCheckpoint",
+		in:     "MayRelease",
+		sound:  `if f.SaveOverdue() && !f.Closing {`,
+		broken: `if false {`,
 	},
 
 	// Promise 2: a completed pause holds all that was acknowledged before it.
