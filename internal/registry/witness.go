@@ -42,6 +42,7 @@ type witness struct {
 	point   seen.Point        // the furthest that any answer has shown
 	answers map[string]string // to each member's latest question, by its address
 	reading map[string]bool   // for which members the store is being read
+	closed  bool              // no more readings may start
 }
 
 func (w *witness) furthest() seen.Point {
@@ -81,7 +82,7 @@ func (w *witness) intercept(ctx context.Context, method string, req, reply any, 
 	switch {
 	case err == nil:
 		delete(w.answers, member)
-	case len(questions) > 0 && !w.reading[member] && w.life.Err() == nil:
+	case len(questions) > 0 && !w.reading[member] && !w.closed:
 		w.reading[member] = true
 		w.readers.Go(func() { w.answer(member, questions[0]) })
 	}
@@ -109,7 +110,8 @@ func (w *witness) answer(member, question string) {
 //
 // Preconditions: w.life has ended.
 func (w *witness) awaitReaders() {
-	w.mu.Lock() // so no call is about to start one
+	w.mu.Lock()
+	w.closed = true
 	w.mu.Unlock()
 	w.readers.Wait()
 }
