@@ -428,3 +428,45 @@ func TestARebuildFindsStoreServersThatHaveMoved(t *testing.T) {
 		})
 	}
 }
+
+// A node checks the registry when it starts. These nodes have started already, and the copy is only one write old.
+func TestRunningNodesRefuseMembersThatWerePutBack(t *testing.T) {
+	t.Parallel()
+	for name, frozen := range map[string]bool{"all have run": false, "one was frozen since before the copy": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := ownRig(t, cluster.Options{Nodes: 3, Workers: 1, Args: scrubbingHard})
+			members, nodes := r.Info().Role(cluster.RoleRegistry), r.Info().Role(cluster.RoleNode)
+			a := r.actor(t, probe)
+			a.call("/one", "Torpor-Durable: true").ok()
+			a.pause(client.DropNothing)
+			if frozen {
+				r.signal(t, syscall.SIGSTOP, nodes[2:])
+			}
+			putBack := copiedWhileRunning(t, r, members)
+			durable := http.Header{"Torpor-Durable": {"true"}, "Torpor-Wait": {"1m"}}
+			resp, err := r.Client(0).Do(t.Context(), http.MethodPost, "/v1/actors/"+a.id+"/http/two", durable, nil)
+			check(t, err)
+			check(t, resp.Err())
+			r.kill(t, members...)
+			putBack()
+			r.startAll(t, members...)
+			if frozen {
+				r.signal(t, syscall.SIGCONT, nodes[2:])
+			}
+
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			for _, p := range nodes {
+				if err := p.Wait(ctx); err != nil {
+					t.Fatalf("%s goes on with a registry that has forgotten a durable write: %v", p.Name, err)
+				}
+			}
+			_, err = torpor(t, nil, "registry", "rebuild", "--dir", r.Dir())
+			check(t, err)
+			r.startAll(t, nodes...)
+			a.connect()
+			a.noted("one two")
+		})
+	}
+}

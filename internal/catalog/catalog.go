@@ -57,6 +57,8 @@ type End struct {
 	Cluster  string
 	Revision int64
 	Point    seen.Point // of the registry's log, committed, and no earlier than Revision
+	// Claim is the ID of the claim that was made at Revision. It is empty if that was in an earlier generation.
+	Claim string
 }
 
 // FindEnd reads the end of the catalog from the store alone. The error is ErrForeign if it is encrypted under another key.
@@ -79,6 +81,9 @@ func FindEnd(ctx context.Context, st store.ObjectStore, key *pack.Key) (End, err
 		end.Cluster = found.Cluster
 		end.Revision = found.To
 		end.Point = found.Point
+		if generationOf(o) == end.Generation {
+			end.Claim = found.Claim
+		}
 		return end, err
 	}
 	return end, nil
@@ -90,7 +95,6 @@ func lost(err error) bool {
 }
 
 // Check returns ErrBehind or ErrForeign unless the registry may be used with this store. Any other error may pass.
-// A client must not make a claim before it has passed this check, or an old registry's counter could catch up.
 func (c Catalog) Check(ctx context.Context, reg *registry.Registry) error {
 	// The store is read first. A registry that is in use can only have made more claims by the time that it is read.
 	end, err := FindEnd(ctx, c.Store, c.Key)
@@ -116,5 +120,23 @@ func (c Catalog) Check(ctx context.Context, reg *registry.Registry) error {
 		return fmt.Errorf("%w: the store has claim %d of generation %d, and the registry ends at claim %d of generation %d",
 			ErrBehind, end.Number, end.Generation, state.Claims, state.Generation)
 	}
-	return nil
+	return checkHistory(ctx, reg, end, state)
+}
+
+// checkHistory looks for the catalog's last claim in the registry's history. That is for a registry that was put back
+// under running nodes, whose claims may have let its counter catch up. No writer raises the mark of such a registry.
+func checkHistory(ctx context.Context, reg *registry.Registry, end End, state registry.CatalogState) error {
+	if end.Claim == "" || end.Generation != state.Generation || end.Revision < state.Reached {
+		return nil
+	}
+	if end.Revision <= state.Revision {
+		id, err := reg.ClaimAt(ctx, end.Revision)
+		if errors.Is(err, registry.ErrCompacted) || err == nil && id == end.Claim {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: it never made the claim that the store has for revision %d", ErrBehind, end.Revision)
 }

@@ -72,6 +72,8 @@ type header struct {
 	From  int64      `json:",omitzero"`
 	To    int64      `json:",omitzero"`
 	Point seen.Point `json:",omitzero"`
+	// Claim is the ID of the claim that was made at revision To.
+	Claim string `json:",omitzero"`
 	// Parts has the numbers of the objects that hold its earlier changes, in order. A later change to a key replaces an earlier one.
 	Parts []uint64 `json:",omitzero"`
 	// Pages counts the first Parts that hold no deletion and no key twice. A reader need not keep those in memory.

@@ -54,15 +54,16 @@ func (o *output) addAll(ctx context.Context, changes changeSet) error {
 	return nil
 }
 
-// finish puts the segment or the snapshot itself, which covers the revisions after from, up to and including to.
-func (o *output) finish(ctx context.Context, kind store.Kind, claim uint64, from, to int64) error {
-	point, err := o.reg.PointAfter(ctx, to)
+// finish puts the segment or the snapshot itself, which covers the revisions after from, up to the claim to.
+func (o *output) finish(ctx context.Context, kind store.Kind, claim uint64, from int64, to registry.Claim) error {
+	point, err := o.reg.PointAfter(ctx, to.Revision)
 	if err != nil {
 		return err
 	}
 	o.header.Cluster = o.reg.Identity()
 	o.header.From = from
-	o.header.To = to
+	o.header.To = to.Revision
+	o.header.Claim = to.ID
 	o.header.Point = point
 	return o.flush(ctx, store.Object{Kind: kind, Number: numberOf(o.generation, claim)}, o.header)
 }

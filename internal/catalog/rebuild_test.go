@@ -205,3 +205,32 @@ func TestARebuildRefusesWhatItsStoreServersHadHidden(t *testing.T) {
 		t.Errorf("there are %d actors", n)
 	}
 }
+
+// Nodes that were running while the registry was put back have passed Check long ago, and their callers make claims.
+func TestCheckTellsAnOldRegistryByItsHistoryOnceItsClaimsHaveCaughtUp(t *testing.T) {
+	r := newRig(t)
+	r.fill(1)
+	putSegment := func(c registry.Claim) {
+		segment := store.Object{Kind: kindSegment, Number: numberOf(1, c.Number)}
+		_, err := r.put(r.ctx, segment, header{Cluster: r.reg.Identity(), To: c.Revision, Claim: c.ID}, nil)
+		Must(t, err)
+	}
+	claim := func() registry.Claim {
+		c, err := r.reg.ClaimNumber(r.ctx)
+		Must(t, err)
+		return c
+	}
+	own := claim()
+	putSegment(own)
+	claim()
+	Must(t, r.Check(r.ctx, r.reg)) // Its writer died before it raised the mark.
+
+	// The registry comes to give out the very same number at the very same revision.
+	putSegment(registry.Claim{Number: own.Number + 2, Revision: own.Revision + 2, ID: "of another history"})
+	for range 3 {
+		wantError(t, "an old registry", r.Check(r.ctx, r.reg), ErrBehind)
+		claim()
+	}
+	r.compact(r.ctx)
+	Must(t, r.Check(r.ctx, r.reg)) // The history is gone, so only the counter can tell.
+}

@@ -54,7 +54,7 @@ func (o *output) writeSnapshot(ctx context.Context) (snapshot, error) {
 	}
 	// It is named for its first claim, so that of two snapshots that are written at once, the
 	// one with the higher number has lost none of its parts to the other's call of prune.
-	if err := o.finish(ctx, kindSnapshot, first.Number, 0, last.Revision); err != nil {
+	if err := o.finish(ctx, kindSnapshot, first.Number, 0, last); err != nil {
 		return snapshot{}, err
 	}
 	if len(o.header.Parts) > 0 { // small ones are too frequent to log

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/store"
 )
 
 // These are chosen, not measured, as are those in writer.go.
@@ -24,6 +25,8 @@ const (
 	slowPut    = time.Second
 	// retryEvery is the pause after the store has refused.
 	retryEvery = 250 * time.Millisecond
+	// checkPatience is how long a new writer tries to check the registry. It outlasts the wait for a silent store server.
+	checkPatience = 5 * time.Second
 )
 
 // maxBacklog is the most revisions that a new writer catches up on. Beyond that it puts a snapshot. For each thousand
@@ -44,6 +47,9 @@ type term struct {
 
 // run writes until another takes over, or the watch on the registry breaks. state shows this term as the writer.
 func (t *term) run(ctx context.Context, state registry.CatalogState) error {
+	if err := t.checkAgain(ctx); err != nil {
+		return err
+	}
 	t.mark = state.Mark
 	backlog := state.Revision - t.mark.Reached
 	if t.mark.Reached != 0 && backlog <= cmp.Or(t.maxBacklog, maxBacklog) {
@@ -71,6 +77,26 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 		return errReplacedAsWriter
 	}
 	return t.writeSegments(ctx, state.Revision)
+}
+
+// checkAgain returns ErrBehind if the registry has been put back since this node started. A node that has seen a later mark
+// finds that out by itself, but this one may have seen none. If the store cannot be read, the puts will report that.
+func (t *term) checkAgain(ctx context.Context) error {
+	checking, cancel := context.WithTimeout(ctx, checkPatience)
+	defer cancel()
+	defer t.showAlive(checking, 0)()
+	// A store server may have died with the last writer, and callers are waiting.
+	err := t.Check(store.Hurried(checking), t.Registry)
+	if err != nil && !errors.Is(err, ErrBehind) {
+		err = t.Check(checking, t.Registry)
+	}
+	if errors.Is(err, ErrBehind) {
+		return fmt.Errorf("%w: run `torpor registry rebuild`, and start this node again", err)
+	}
+	if err != nil && ctx.Err() == nil {
+		t.Log.Warn("this node takes over the store's catalog without having read its end", "error", err)
+	}
+	return ctx.Err()
 }
 
 // writeFirstSnapshot tries until the snapshot is in the store, or another writer has taken over. The term began at revision.
@@ -164,7 +190,7 @@ func (t *term) putSegment(ctx context.Context, claim registry.Claim) error {
 		out.discardParts(ctx)
 		return err
 	}
-	if err := out.finish(ctx, kindSegment, claim.Number, t.mark.Logged, claim.Revision); err != nil {
+	if err := out.finish(ctx, kindSegment, claim.Number, t.mark.Logged, claim); err != nil {
 		return err
 	}
 	t.Stats.Segments.Add(1)

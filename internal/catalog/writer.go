@@ -70,13 +70,13 @@ func (w *Writer) Begin(ctx context.Context) error {
 	return err
 }
 
-// Run works until ctx ends, and then records the last changes and hands over. It returns early only with ErrSuperseded.
+// Run works until ctx ends, and then records the last changes and hands over. It returns early only with ErrSuperseded or ErrBehind.
 //
 // Preconditions: Begin has succeeded.
 func (w *Writer) Run(ctx context.Context) error {
 	life, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	var work sync.WaitGroup
-	work.Go(func() { w.standBy(life, &work) })
+	work.Go(func() { w.standBy(life, &work, stop) })
 	work.Go(func() { stop(w.keepUp(life)) })
 	work.Go(func() { stop(w.answerInquiries(life)) })
 	select {
@@ -116,7 +116,8 @@ func (w *Writer) isOurs(name string) bool { return strings.HasPrefix(name, w.Nod
 
 // standBy takes the post of writer whenever it is vacant, or its holder makes no progress.
 // It does so even if this node holds the post, since its watch may be behind a frozen member.
-func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup) {
+// It calls fail if a term finds the registry to be old.
+func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(error)) {
 	var (
 		last       registry.CatalogState
 		lastRead   time.Time
@@ -163,7 +164,9 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup) {
 			defer w.Stats.Writing.Add(-1)
 			t := &term{Writer: w, name: name, changes: changeSet{}}
 			err := t.run(ctx, state)
-			if ctx.Err() == nil && !errors.Is(err, errReplacedAsWriter) {
+			if errors.Is(err, ErrBehind) {
+				fail(err)
+			} else if ctx.Err() == nil && !errors.Is(err, errReplacedAsWriter) {
 				w.Log.Warn("this node has stopped writing the store's catalog", "error", err)
 			}
 		})

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
 	"github.com/torpor-dev/torpor/internal/registry/seen"
@@ -17,7 +19,7 @@ import (
 // This file has the calls with which package catalog copies the registry into the store.
 // That package explains claims, the mark and generations. mark.go has the calls that wait for the copy.
 
-// ErrCompacted means that the registry no longer has the history that FollowChanges was asked for.
+// ErrCompacted means that the registry no longer has the history that it was asked for.
 var ErrCompacted = errors.New("the registry has compacted its history past the catalog's mark")
 
 // CatalogState is what the registry knows of the catalog, at one revision.
@@ -106,13 +108,32 @@ func (r *Registry) BeginCatalog(ctx context.Context) (CatalogState, error) {
 type Claim struct {
 	Number   uint64
 	Revision int64
+	// ID is random. A registry that has been put back may give out the same number at the same revision, but not the same ID.
+	ID string
 }
 
 // ClaimNumber makes a claim. The counter is the version that etcd keeps for the key, so no two claims
 // conflict. A late copy of the transaction only makes one more claim.
 func (r *Registry) ClaimNumber(ctx context.Context) (Claim, error) {
-	s, err := r.changeCatalogState(ctx, nil, put(claimKey, nil))
-	return Claim{Number: s.Claims, Revision: s.Revision}, err
+	id := rand.Text()
+	s, err := r.changeCatalogState(ctx, nil, put(claimKey, []byte(id)))
+	return Claim{Number: s.Claims, Revision: s.Revision, ID: id}, err
+}
+
+// ClaimAt returns the ID of the claim that was the latest at a revision. The error may be ErrCompacted.
+//
+// Preconditions: the registry has reached that revision.
+func (r *Registry) ClaimAt(ctx context.Context, revision int64) (id string, err error) {
+	then := get(claimKey)
+	then.GetRequestRange().Revision = revision
+	resp, err := r.run(ctx, then) // It stays out of the batches, because its error would be everyone's.
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		return "", ErrCompacted
+	}
+	if err != nil {
+		return "", err
+	}
+	return string(one(resp, 0).GetValue()), nil
 }
 
 // TakeCatalog makes writer the catalog's writer, unless there has been progress since last. The returned state says who is the writer.
@@ -150,6 +171,13 @@ func (r *Registry) ReportTrouble(ctx context.Context, revision int64, cause erro
 func markBelow(revision int64) *pb.Compare {
 	c := valueIs(markKey, be64(uint64(revision)))
 	c.Result = pb.Compare_LESS
+	return c
+}
+
+// markReaches holds for an equal mark too, because the mark's value has more bytes after Reached.
+func markReaches(revision int64) *pb.Compare {
+	c := valueIs(markKey, be64(uint64(revision)))
+	c.Result = pb.Compare_GREATER
 	return c
 }
 
@@ -234,7 +262,7 @@ func (r *Registry) FollowChanges(ctx context.Context, after int64, f Follower) e
 		for _, e := range events {
 			switch key := string(e.Kv.Key); {
 			case key == claimKey:
-				f.Claimed(Claim{Number: uint64(e.Kv.Version), Revision: e.Kv.ModRevision})
+				f.Claimed(Claim{Number: uint64(e.Kv.Version), Revision: e.Kv.ModRevision, ID: string(e.Kv.Value)})
 			case key == writerKey:
 				f.WriterIs(string(e.Kv.Value), e.Kv.ModRevision)
 			case key == "ck":

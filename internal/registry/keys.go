@@ -54,7 +54,7 @@ const (
 // These say how far the store's catalog has come. See catalog.go.
 const (
 	catalogPrefix = "m/"
-	claimKey      = "m/claim"      // → nothing; its version counts the claims
+	claimKey      = "m/claim"      // → the latest claim's ID; its version counts the claims
 	generationKey = "m/generation" // → a number
 	markKey       = seen.MarkKey   // → Mark
 	troubleKey    = "m/trouble"    // → why the store refuses the catalog

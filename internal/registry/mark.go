@@ -91,6 +91,13 @@ func (t *markTracker) latestRevision() int64 {
 	return t.revision
 }
 
+// highest returns the highest mark that has been seen, or zero.
+func (t *markTracker) highest() int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.reached
+}
+
 // CatalogMark returns the highest revision that this client has seen the store's catalog reach. It makes no call.
 // Get, Confirm and Apply keep it fresh: each reads the mark at its own revision.
 //

@@ -278,7 +278,7 @@ func call[T any](ctx context.Context, p *pool, fn func(context.Context, *grpc.Cl
 			case <-ctx.Done():
 				return none, fmt.Errorf("%w (registry: %v)", ctx.Err(), last)
 			case a := <-answers:
-				if a.err == ErrWentBack {
+				if a.err == ErrWentBack || errors.Is(a.err, rpctypes.ErrGRPCCompacted) {
 					return none, a.err
 				}
 				switch status.Code(a.err) {

@@ -133,3 +133,17 @@ func TestTheNotesOfTwoGenerationsNeverShareAKey(t *testing.T) {
 	equal(t, "the notes", len(first(r.Notes(ctx, 0, 1, "", 10))), 3)
 	equal(t, "whether the deletion's note is found by its key", must(r.Deleting(ctx, rec.UID)), true)
 }
+
+// The log of a registry that is put back soon grows past what a client has seen of it, but its mark stands still.
+func TestAClientRefusesAMarkThatHasFallen(t *testing.T) {
+	r, ctx := start(t)
+	other := dial(t, r.pool.seeds[0])
+	must(r.BeginCatalog(ctx))
+	check(r.RaiseMark(ctx, Mark{Reached: 2}))
+	must(r.CatalogState(ctx))
+
+	must(other.run(ctx, put(markKey, Mark{Reached: 1}.encode())))
+	_, err := r.ClaimNumber(ctx)
+	equal(t, "the error", err, ErrReplaced)
+	equal(t, "the claims", must(other.CatalogState(ctx)).Claims, uint64(0))
+}

@@ -129,7 +129,12 @@ func (r *Registry) Replaced() <-chan struct{} { return r.replaced.Done() }
 // run runs ops as one transaction, unless the registry has been replaced. Revisions
 // start again in a new registry, so an old one could match by chance.
 func (r *Registry) run(ctx context.Context, ops ...*pb.RequestOp) (*pb.TxnResponse, error) {
-	resp, err := r.pool.txn(ctx, &pb.TxnRequest{Compare: when(valueIs(identityKey, r.identity)), Success: ops})
+	same := when(valueIs(identityKey, r.identity))
+	// The catalog's mark never falls, except in a rebuild. So a lower one shows that the members' disks have been put back.
+	if reached := r.mark.highest(); reached != 0 && !r.HalfRebuilt() {
+		same = append(same, markReaches(reached))
+	}
+	resp, err := r.pool.txn(ctx, &pb.TxnRequest{Compare: same, Success: ops})
 	if err != nil && err != ErrWentBack {
 		return nil, err
 	}

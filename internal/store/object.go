@@ -71,6 +71,16 @@ type ObjectStore interface {
 	Objects(ctx context.Context) ([]Object, error)
 }
 
+type hurriedKey struct{}
+
+// Hurried marks a listing that goes round a silent server as soon as a put would. It still fails if it could have missed an object.
+func Hurried(ctx context.Context) context.Context {
+	return context.WithValue(ctx, hurriedKey{}, true)
+}
+
+// IsHurried reports whether ctx comes from Hurried.
+func IsHurried(ctx context.Context) bool { return ctx.Value(hurriedKey{}) != nil }
+
 // SortObjects puts objects in the order that ObjectStore promises, and drops repeats.
 func SortObjects(objects []Object) []Object {
 	slices.SortFunc(objects, func(a, b Object) int {

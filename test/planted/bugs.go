@@ -394,6 +394,22 @@ var bugs = []bug{
 		broken: `if false {`,
 	},
 	{
+		promise: 1, name: "old-registry-hides-behind-new-claims",
+		step:   "catalog: an old registry is found out though its claims have caught up",
+		test:   "TestCheckTellsAnOldRegistryByItsHistoryOnceItsClaimsHaveCaughtUp",
+		in:     "Check",
+		sound:  `return checkHistory(ctx, reg, end, state)`,
+		broken: `return nil`,
+	},
+	{
+		promise: 1, name: "client-accepts-a-lower-mark",
+		step:   "catalog: a running node refuses a registry whose mark has fallen",
+		test:   "TestAClientRefusesAMarkThatHasFallen",
+		in:     "run",
+		sound:  `same = append(same, markReaches(reached))`,
+		broken: ``,
+	},
+	{
 		promise: 1, name: "mark-rises-without-a-segment",
 		step:   "catalog: the mark rises only once the store has the changes",
 		test:   "TestTheMarkStandsStillWhileTheStoreRefuses",

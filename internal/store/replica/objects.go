@@ -81,10 +81,14 @@ func listObjects(ctx context.Context, servers Servers) ([]store.Object, map[*Ser
 		asking  errgroup.Group
 	)
 	asking.SetLimit(listers)
+	patience := giveUpAfter
+	if store.IsHurried(ctx) {
+		patience = silentAfter
+	}
 	for _, server := range servers {
 		asking.Go(func() error {
 			var keys map[seaweed.Key]bool
-			err := server.patient(ctx, giveUpAfter, func(ctx context.Context) (err error) {
+			err := server.patient(ctx, patience, func(ctx context.Context) (err error) {
 				keys, err = server.List(ctx, seaweed.CatalogVolume)
 				return err
 			})
