@@ -32,7 +32,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [routing](routing.md): where the mailbox lives, and how order is kept
 - [registry-client](registry-client.md): why leases are not etcd's; and [lapsed-leases](lapsed-leases.md)
 - [member-rejoin](member-rejoin.md): a registry member with an empty or old disk
-- [catalog](catalog.md): a copy of the registry in the store, and why not a backup, a marker for each actor or a log for each node
+- [catalog](catalog.md): a copy of the registry in the store, and why not a backup, a marker for each actor or a log for each node; and [catalog-review](catalog-review.md): what a second reader found in it
 - [crashing-guests](crashing-guests.md): half an answer, and a guest that exits at every wake
 - [timers](timers.md): keeping them in step with a guest that may roll back
 - [door](door.md): when a request arrived, and why the router was late; and [starvation](starvation.md): refusing in time on a swamped machine
