@@ -58,6 +58,8 @@ The new secret is now made once the servers run.
 - If a change of secret fails after it has begun, and a store server then loses its folder, `DIR/secret.new` must be dealt with by hand.
 - A store server that has moved cannot enrol while a rebuild is half done.
 - After an outage of some minutes, a dead writer is replaced only after up to 30 s.
+- `TestAClusterIsRebuiltByOneCommand` failed once, after its rebuild had worked: `torpor store check` could not connect to the registry in 15 s. The machine's load was 140,
+  and the tests beside it took 13 to 26 s longer than usual, so I suspect a stall of the shared disk. To connect is a write, which gets 2 s at each try. I did not prove that.
 
 ## The tests that others changed
 
