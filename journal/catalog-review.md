@@ -48,6 +48,8 @@ The new secret is now made once the servers run.
 - I killed or froze the writer's node, a member and a store server at once, twelve times, and restarted each by its `argv`. Every PUT, durable answer, pause and DELETE succeeded.
   The first call took 0.4 to 1.9 s before these mends, and 0.9 to 1.8 s in twelve more rounds with them. There was no other load on the cluster.
 - `torpor up` came back from `kill -9` of everything, eight times, with no rollback.
+- With two of four store servers dead or frozen, nodes started in under 6 s, a DELETE was answered at once, and a durable answer came 0.3 s after the servers returned.
+- With the mends, `torpor verify outage old-member lost-registry cut-each full-cluster` passed, each at its one run.
 - By reading: overlapping segments, two snapshots at once, deleted objects that come back, the collector's waits, replays of durable answers,
   the retry of a cut timer, the service clock, and repair's sync before a trim.
 
