@@ -34,7 +34,8 @@ type confirmed struct {
 	old, deleted, neverRan, late, fork, ofSnapshot *actor
 	kept, revoked                                  client.Token
 	snapshot                                       string
-	saved, unsaved, last                           reply
+	sleptAt                                        uint64 // the checkpoint of ofSnapshot
+	unsaved, last                                  reply
 }
 
 // beforeTheCopy does what an old disk will remember.
@@ -78,7 +79,8 @@ func (c *confirmed) afterTheCopy() {
 	_, err := r.Client(0).Snapshot(t.Context(), c.late.id, c.snapshot)
 	check(t, err)
 	c.ofSnapshot = r.actorOf(t, c.snapshot)
-	c.saved = c.ofSnapshot.call("/own", "Torpor-Durable: true").ok()
+	c.ofSnapshot.call("/own", "Torpor-Durable: true").ok()
+	c.sleptAt = c.ofSnapshot.pause(client.DropNothing) // left running, it could rightly be saved again
 
 	c.unsaved = c.late.call("/unsaved", "Idempotency-Key: unsaved").ok()
 	c.last = c.old.call("/two", "Torpor-Durable: true", "Idempotency-Key: two").ok()
@@ -101,7 +103,7 @@ func (c *confirmed) holds() {
 		t.Errorf("lost is %v, and the last saved request is %d", lost, c.last.seq())
 	}
 
-	equal(t, "the checkpoint of an actor that slept through it", c.ofSnapshot.pause(client.DropNothing), c.saved.checkpoint())
+	equal(t, "the checkpoint of an actor that slept through it", c.ofSnapshot.pause(client.DropNothing), c.sleptAt)
 
 	// It was delivered before a durable answer was given, so the catalog has its id.
 	c.late.call("/unsaved", "Idempotency-Key: unsaved").refused(http.StatusGone, "rolled_back")
