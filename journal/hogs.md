@@ -38,6 +38,8 @@ We could take the node's time out of the quota, or pace the pager. Both slow an 
 
 ## cgroup v2, and a second kernel
 
+This was the first try. All the attacks have since passed there: see [cgroup2](cgroup2.md). A hog now loses a process rather than its guest: see [out-of-memory](out-of-memory.md).
+
 Our machines bind the controllers to v1. `make test-cgroup2` boots Debian's 6.1 in QEMU, with this machine's files read-only and only v2, and runs the attacks
 as a systemd service with `Delegate=yes`. The code for v2 needed no change: delegation, limits, kills, sleeps and wakes all worked the first time.
 

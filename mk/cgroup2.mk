@@ -11,7 +11,7 @@ test-cgroup2: cgroup2-demo cgroup2-hogs cgroup2-other-attacks cgroup2-faults
 cgroup2-demo: build rootfs vm-tools build/vm/vmlinuz
 	$(VM) examples/demo.sh
 
-# An emulated save can take half a minute. By the true clock the next is due a second later, and the attack would never end.
+# The attacks' nodes save each guest every second. An emulated save takes longer, so by the true clock a long attack hardly gets to run.
 ATTACK = cd test/attack && SLOW_CLOCK=10 $(VM) $(CURDIR)/build/vm/attack.test -guest $(CURDIR)/build/vm/guest \
 	-test.v -test.timeout=100m -test.parallel=1
 
