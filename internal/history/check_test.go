@@ -304,3 +304,16 @@ func TestASavedHistoryReadsBack(t *testing.T) {
 		t.Errorf("got %+v, %v; want %+v", got, err, h)
 	}
 }
+
+// Or a run whose real faults struck nothing could pass for one that was strong enough.
+func TestAWindowWithoutSavesIsNotCountedAsAFault(t *testing.T) {
+	s := newStory()
+	start := s.call().Ended + ms
+	end := s.call().Ended
+	h := s.end()
+	want := Summarize(h)
+	h.Faults = append(h.Faults, Fault{Span: Span{start, end}, Kind: FaultNoSaves})
+	if got := Summarize(h); got.Faults != want.Faults || got.Struck != want.Struck {
+		t.Errorf("%d of %d faults struck, want %d of %d", got.Struck, got.Faults, want.Struck, want.Faults)
+	}
+}

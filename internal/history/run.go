@@ -62,7 +62,8 @@ type Failover struct {
 func Summarize(h *History) Summary { return summarize(h, index(h, new([]error))) }
 
 func summarize(h *History, lives []*life) Summary {
-	s := Summary{Ops: len(h.Ops), Faults: len(h.Faults), Outcomes: map[string]int{}, WokeFrom: map[string]int{}}
+	faults := slices.DeleteFunc(slices.Clone(h.Faults), func(f Fault) bool { return f.Kind == FaultNoSaves }) // it only marks others
+	s := Summary{Ops: len(h.Ops), Faults: len(faults), Outcomes: map[string]int{}, WokeFrom: map[string]int{}}
 	for _, op := range h.Ops {
 		switch {
 		case op.Code != "":
@@ -84,7 +85,7 @@ func summarize(h *History, lives []*life) Summary {
 		}
 		s.Rollbacks += l.rollbacks()
 	}
-	for _, f := range h.Faults {
+	for _, f := range faults {
 		if slices.ContainsFunc(lives, func(l *life) bool { return l.struckBy(f) }) {
 			s.Struck++
 		}
