@@ -30,7 +30,7 @@ and a sentry that has hung does not freeze at all. So the guest is killed first,
 
 That rests on the sentry keeping no file data of its own. `TestARebootKeepsWhatOpenFilesHeld` leaves files open after an append, a write beside a
 reader, a store through a shared mapping, `fchmod` and `utime`, with no sync. All were on the volume. SQLite in WAL mode, rebooted while it
-committed a few hundred times a second, passed `integrity_check` afterwards. FIFOs and sockets are the exception, since they live in the sentry.
+committed a few hundred times a second, passed `integrity_check` afterwards. We thought that FIFOs and sockets were an exception, but their names are on the volume too.
 
 Dropping the memory from the index has a trap. The manifest counts each pack's live bytes, and only the leaves say which pack a page is in.
 So a damaged leaf of the *memory* would have failed the save. If one is damaged, the save counts the leaves that stay instead.

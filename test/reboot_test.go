@@ -158,6 +158,24 @@ func TestARebootKeepsWhatOpenFilesHeld(t *testing.T) {
 	equal(t, "deleting an open file again", a.run("exec 3</work/twin; rm /work/twin; wc -c <&3"), fmt.Sprint(64<<20))
 }
 
+func TestARebootKeepsFIFOsAndSockets(t *testing.T) {
+	t.Parallel()
+	a := one.get(t).actor(t, probe)
+	a.run(`mkfifo -m 640 /fifo; python3 -c 'import socket; socket.socket(socket.AF_UNIX).bind("/socket")'`)
+	a.reboot()
+	a.pause(client.DropAll)
+	equal(t, "the files", a.run("stat -c '%F %a' /fifo; stat -c %F /socket"), "fifo 640\nsocket")
+	equal(t, "what goes through the FIFO", a.run("echo word >/fifo & cat /fifo"), "word")
+	equal(t, "what a connection to the socket gets", a.run(`python3 -c '
+import errno, os, socket
+print(errno.errorcode[socket.socket(socket.AF_UNIX).connect_ex("/socket")])
+os.unlink("/socket")
+server = socket.socket(socket.AF_UNIX)
+server.bind("/socket")
+server.listen()
+print(socket.socket(socket.AF_UNIX).connect_ex("/socket"))'`), "ECONNREFUSED\n0")
+}
+
 func TestARebootLeavesForksAndTimersAlone(t *testing.T) {
 	t.Parallel()
 	a := one.get(t).actor(t, probe)
