@@ -47,6 +47,21 @@ func TestAnActorsOwnMemoryTakesEffectInEveryTier(t *testing.T) {
 	equal(t, "rollbacks", a.status().Rollbacks, 0)
 }
 
+func TestALimitBelowPid1IsRefusedEarlyAndCanBeTakenBack(t *testing.T) {
+	t.Parallel()
+	a := one.get(t).actor(t, probe)
+	a.call("/grown?keep=100").ok()
+	a.pause(client.DropAll)
+	a.patch(fmt.Sprintf(`{"memory": %d}`, 64<<20)).ok()
+	refusal := a.call("/refused").refused(http.StatusServiceUnavailable, "not_delivered")
+	mentions(t, refusal.Err(), "raise its memory", "reboot")
+	equal(t, "whether it was refused before its deadline", strings.Contains(string(refusal.Body), "needs_reboot"), true)
+
+	a.patch(fmt.Sprintf(`{"memory": %d}`, 256<<20)).ok()
+	a.noted("grown")
+	equal(t, "rollbacks", a.status().Rollbacks, 0)
+}
+
 func TestLimitsAreGivenAtCreationAndInherited(t *testing.T) {
 	t.Parallel()
 	r := one.get(t)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/store"
 )
 
 // checkBuild comes before a wake takes the lease. It returns a *peer.TurnedBack if the sandbox
@@ -29,6 +30,16 @@ func (r *resident) checkBuild(ctx context.Context, build string) error {
 		return &peer.TurnedBack{Reason: peer.NoBuild, Detail: detail}
 	}
 	return nil
+}
+
+// reportDamage turns back the waiting letters, if damage has ended a restore before anything was delivered.
+// A pack that is missing does not count, because its disk may only be unmounted.
+func (r *resident) reportDamage(cause error) {
+	inc := r.inc
+	damaged := errors.Is(cause, actor.ErrDamaged) && !errors.Is(cause, store.ErrNotFound)
+	if damaged && inc.rec.Head.Build != "" && inc.rec.Seq == inc.lease.Seq {
+		r.turnBackAll(peer.Damaged, fmt.Sprintf("checkpoint %d does not wake: %v", inc.rec.Head.Epoch, cause))
+	}
 }
 
 // withAdvice names the way out, in the message of an error that may come from the actor's memory alone.

@@ -366,10 +366,10 @@ func (r *resident) fail(cause error) {
 	} else {
 		n.cfg.Metrics.Crashes.Inc()
 		step, end := lease.Abandon(inc.rec), timeline.Failed
-		if errors.Is(cause, actor.ErrExited) || errors.Is(cause, actor.ErrOutOfMemory) {
-			step, end = lease.Exit(inc.rec, inc.rec.Seq > inc.lease.Seq, fmt.Sprintf("%.200s", cause), time.Now()), timeline.Crashed
-		} else if errors.Is(cause, actor.ErrUnrestorable) {
+		if errors.Is(cause, actor.ErrUnrestorable) {
 			step = lease.FailRestore(inc.rec, fmt.Sprintf("%.200s", cause), time.Now())
+		} else if errors.Is(cause, actor.ErrExited) || errors.Is(cause, actor.ErrOutOfMemory) {
+			step, end = lease.Exit(inc.rec, inc.rec.Seq > inc.lease.Seq, fmt.Sprintf("%.200s", cause), time.Now()), timeline.Crashed
 		}
 		step = timeline.Abandoned(inc.rec, step, end, fmt.Sprint(cause), time.Now())
 		step.LastWords = inc.lastWords()
@@ -380,6 +380,7 @@ func (r *resident) fail(cause error) {
 	}
 	r.endPause(&peer.TurnedBack{Reason: peer.Stale, Detail: "the actor crashed"})
 	r.endFork(&peer.TurnedBack{Reason: peer.Stale, Detail: "the actor crashed"})
+	r.reportDamage(cause)
 	r.ended()
 }
 

@@ -106,6 +106,9 @@ func (r *resident) awaitPause(p *pause) error {
 	defer tick.Stop()
 	stored := int64(-1)
 	for {
+		if err := r.stuckReboot(p); err != nil {
+			return err
+		}
 		excused := r.cutting.Load() || p.overran.Load() && time.Since(p.deadline) < overtime
 		if now := r.n.cfg.Runtime.Stored(); now != stored || excused {
 			stored = now

@@ -42,6 +42,17 @@ func (n *Node) serveReboot(l *letter) error {
 	return r.awaitPause(&rb.pause)
 }
 
+// stuckReboot returns the answer for a reboot whose wait is over while the store refuses its saves. Otherwise it returns nil.
+func (r *resident) stuckReboot(p *pause) error {
+	r.n.mu.Lock()
+	defer r.n.mu.Unlock()
+	if p.Kind != peer.Reboot || r.n.refused[r.uid] == nil || time.Now().Before(p.deadline) {
+		return nil
+	}
+	return actor.Errorf(actor.Unconfirmed,
+		"the reboot has begun, and ends once the actor's files can be saved (%v): send it again with the same id to find out", r.saveErr)
+}
+
 func (n *Node) acceptReboot(rb *reboot) (*resident, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -56,7 +67,7 @@ func (n *Node) acceptReboot(rb *reboot) (*resident, error) {
 	case r == nil:
 		r = n.addResidentLocked(rb.Record)
 	case r.reboot != nil:
-		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: "an earlier reboot was still being saved"}
+		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: r.withSaveErrLocked("an earlier reboot was still being saved")}
 	}
 	r.reboot = rb
 	if r.starting.fence == rb.Fence() {

@@ -95,10 +95,15 @@ func (r *resident) whyHeldLocked(now time.Time) string {
 	if r.waitingFor == noWorker {
 		return r.n.explainLocked(noWorker)
 	}
+	return r.withSaveErrLocked(r.waitingFor)
+}
+
+// withSaveErrLocked adds the error of the actor's last save, if that failed, to the reason why something waits.
+func (r *resident) withSaveErrLocked(reason string) string {
 	if r.saveErr != nil {
-		return fmt.Sprintf("%s, and its last save failed: %v", r.waitingFor, r.saveErr)
+		return fmt.Sprintf("%s, and its last save failed: %v", reason, r.saveErr)
 	}
-	return r.waitingFor
+	return reason
 }
 
 // countRefused returns how many actors' latest saves the store has refused for a cause.

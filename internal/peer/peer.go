@@ -143,10 +143,11 @@ const (
 	Failed                    // it tried to
 	NoBuild                   // it lacks the sandbox build that the actor's memory needs
 	Retired                   // that build is retired, so no node may use it
+	Damaged                   // the wake needed some of the checkpoint, and every copy of that is damaged
 )
 
 func (r Reason) String() string {
-	return [...]string{"", "stale", "busy", "swamped", "failed", "no_build", "retired"}[r%7]
+	return [...]string{"", "stale", "busy", "swamped", "failed", "no_build", "retired", "damaged"}[r%8]
 }
 
 // TurnedBack means that an attempt was not delivered and never will be. The router may make another.

@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/store"
 )
 
 func reboot(id actor.ID, key string) *Request {
@@ -58,6 +59,77 @@ func TestMemoryThatCannotBeRestoredIsRefusedEarly(t *testing.T) {
 	}
 	g.want(g.do(1, reboot("a", "r")), "", peer.HeaderRollbacks, "1")
 	g.want(g.do(0, call("a", "2", "/")), "1 2")
+}
+
+// The request would wait for an hour, so only an early refusal ends it.
+func TestARestoreThatMeetsDamageIsRefusedEarly(t *testing.T) {
+	g := asleepWithBadRestore(t, func(context.Context) error { return fmt.Errorf("restore: %w", actor.ErrDamaged) })
+	req := call("a", "2", "/")
+	req.Wait = time.Hour
+	g.wantNeedsReboot(g.do(0, req))
+	g.want(g.do(1, reboot("a", "r")), "", peer.HeaderRollbacks, "1")
+	g.want(g.do(0, call("a", "2", "/")), "1 2")
+}
+
+func TestARestoreWaitsForAPackThatIsMissing(t *testing.T) {
+	g := asleepWithBadRestore(t, func(context.Context) error { return fmt.Errorf("%w: %w", actor.ErrDamaged, store.ErrNotFound) })
+	req := call("a", "2", "/")
+	req.Wait = 2 * time.Second
+	if e, _ := errors.AsType[*actor.Error](g.do(0, req).err); e == nil || e.Code != actor.NotDelivered || e.NeedsReboot {
+		t.Errorf("got %+v, want it held to its deadline", e)
+	}
+}
+
+// damagedLater is a guest whose restore seems to work. It meets a damaged page before it can be given a request.
+type damagedLater struct {
+	node.Guest
+	dead chan struct{}
+}
+
+func (g damagedLater) Done() <-chan struct{} { return g.dead }
+func (g damagedLater) Err() error            { return fmt.Errorf("load memory: %w", actor.ErrDamaged) }
+
+func TestDamageIsRefusedEarlyAndOnlyUntilItIsMended(t *testing.T) {
+	var damaged atomic.Bool
+	dead := make(chan struct{})
+	close(dead)
+	g := newRig(t, 2, 1, func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(g node.Guest) (node.Guest, error) {
+			if damaged.Load() {
+				return damagedLater{g, dead}, nil
+			}
+			return g, nil
+		}}
+	})
+	g.want(g.do(0, call(g.create("a"), "1", "/")), "1")
+	drop := pause("a")
+	drop.Drop = &peer.Drop{Disk: true}
+	g.want(g.do(0, drop), "")
+
+	damaged.Store(true)
+	for range 4 {
+		req := call("a", "2", "/")
+		req.Wait = time.Hour
+		g.wantNeedsReboot(g.do(0, req))
+	}
+	damaged.Store(false)
+	g.want(g.do(0, call("a", "2", "/")), "1 2", peer.HeaderRollbacks, "0")
+}
+
+func TestARebootThatCannotBeSavedNamesTheCause(t *testing.T) {
+	g := newRig(t, 1, 1)
+	g.want(g.do(0, call(g.create("a"), "1", "/")), "1")
+	g.runtime.Full.Store(true)
+	defer g.runtime.Full.Store(false)
+	for _, code := range []actor.Code{actor.Unconfirmed, actor.NotDelivered} { // the second finds the first in progress
+		brief := reboot("a", "r")
+		brief.Wait = 2 * time.Second
+		res := g.do(0, brief)
+		g.wantError(res, code)
+		if !strings.Contains(res.err.Error(), "full") {
+			t.Errorf("the error does not name the cause: %v", res.err)
+		}
+	}
 }
 
 func TestAnOutageOfTheStoreIsNoReasonToReboot(t *testing.T) {

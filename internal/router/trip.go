@@ -77,6 +77,7 @@ type trip struct {
 	uncertain bool                  // an attempt's fate is unknown
 	unborn    bool                  // a fork has found something to make
 	lackBuild map[actor.Holder]bool // the nodes that lack the actor's sandbox build
+	metDamage bool                  // a wake has failed on damaged data
 	delivered bool
 	saving    bool // a node has taken up a pause, a fork or a reboot
 	answering bool
@@ -226,6 +227,12 @@ func (t *trip) run(ctx context.Context) error {
 			t.r.noteObstacle(t.lane, back.Detail)
 		case back.Reason == peer.Retired:
 			return actor.NeedsReboot(t.ID, back.Detail)
+		case back.Reason == peer.Damaged:
+			if t.metDamage { // the first may have been in that node's own unsaved pages
+				return actor.NeedsReboot(t.ID, back.Detail)
+			}
+			t.metDamage = true
+			t.failure, wait = back.Detail+". "+actor.RebootAdvice(t.ID), t.search.Failed()
 		case back.Reason == peer.NoBuild:
 			news, nobodyHasIt := t.noteLackOfBuild(rt)
 			if nobodyHasIt {

@@ -74,11 +74,12 @@ func (s *sentry) activity() (awake bool, used time.Duration) {
 	return awake, used
 }
 
-// blameRestore wraps actor.ErrUnrestorable around the error of a restore, if the sentry itself gave up.
-// If the node, the store or the machine ended it, another try may well work.
+// blameRestore wraps actor.ErrUnrestorable around the error of a restore, if the sentry itself gave up, or pid 1 is over
+// the guest's limit. If the node, the store or the machine ended it, another try may well work.
 func (s *Sandbox) blameRestore(err error) error {
 	_, refused := err.(refusal)
-	if refused && s.Err() == nil || errors.Is(s.Err(), errSentryFailed) {
+	overLimit := errors.Is(s.Err(), ErrOutOfMemory) && !errors.Is(s.Err(), errMachineFull)
+	if refused && s.Err() == nil || errors.Is(s.Err(), errSentryFailed) || overLimit {
 		return fmt.Errorf("%w: %w", actor.ErrUnrestorable, err)
 	}
 	if errors.Is(err, actor.ErrUnrestorable) {
