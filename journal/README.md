@@ -16,7 +16,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [out-of-memory](out-of-memory.md): killing the largest process before a leak reaches the cgroup; and [cgroup2](cgroup2.md): testing in an emulated machine
 - [e2b](e2b.md): serving a client that has no request ids, and when its sandbox may sleep; and [e2b-speed](e2b-speed.md): twenty creates at once
 - [service-clock](service-clock.md): why neither a wrong clock nor an outage deletes a sandbox
-- [reboot](reboot.md): keeping the files and giving up the memory, old sandbox builds, and an actor's own limits
+- [reboot](reboot.md): keeping the files and giving up the memory, old sandbox builds, and an actor's own limits; and [reboot-review](reboot-review.md): what a second reader found in it
 - [intact](intact.md): real programs through hundreds of sleeps; and [suites](suites.md): CPython's tests and stress-ng through thousands
 - [network-namespaces](network-namespaces.md): restoring the stacks that a guest makes for itself
 - [processor-models](processor-models.md): waking on another make of processor
