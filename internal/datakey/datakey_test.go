@@ -32,9 +32,8 @@ func newFolder(t *testing.T) Store {
 	return st
 }
 
-// onEachStore runs a test on an empty store of each kind.
+// onEachStore runs a test on an empty store of each kind. The test cannot be parallel, because the bucket sets the environment.
 func onEachStore(t *testing.T, test func(*testing.T, Store)) {
-	t.Parallel()
 	t.Run("folder", func(t *testing.T) { test(t, newFolder(t)) })
 	t.Run("bucket", func(t *testing.T) {
 		st, err := store.NewS3(t.Context(), storetest.S3(t))
