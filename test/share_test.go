@@ -78,6 +78,14 @@ func TestActorsShareTheirTemplatesPages(t *testing.T) {
 
 func TestADamagedPageOfATemplateEndsOnlyItsReader(t *testing.T) {
 	t.Parallel()
+	t.Run("by read", func(t *testing.T) { readDamagedTemplate(t, "md5sum /data") })
+	t.Run("by a mapping", func(t *testing.T) {
+		readDamagedTemplate(t, `python3 -c 'import hashlib, mmap, os; hashlib.md5(mmap.mmap(os.open("/data", 0), 0, prot=mmap.PROT_READ))'`)
+	})
+}
+
+func readDamagedTemplate(t *testing.T, readData string) {
+	t.Parallel()
 	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 3, Args: withMemory("1GiB")})
 	template, packs := snapshotWithData(t, r)
 	pack, err := os.OpenFile(packs[len(packs)/2], os.O_WRONLY, 0)
@@ -90,12 +98,37 @@ func TestADamagedPageOfATemplateEndsOnlyItsReader(t *testing.T) {
 	bystander.call("/unsaved").ok()
 	start := bystander.shell("head -c 1M /data | md5sum").Output
 	reader.call("/lost").ok()
-	// The guest must not see the error, so it never answers.
-	reader.do(http.MethodPost, "/http/sh", []byte("md5sum /data")).refused(http.StatusBadGateway, "interrupted")
+	// A guest must not see the error, so it never answers.
+	reader.do(http.MethodPost, "/http/sh", []byte(readData)).refused(http.StatusBadGateway, "interrupted")
 	reader.awaitRollbacks(1)
 
 	equal(t, "the bystander's file", bystander.shell("head -c 1M /data | md5sum").Output, start)
 	equal(t, "the bystander's new program", bystander.shell("node -p 1+1").Output, "2\n")
 	equal(t, "the bystander's rollbacks", bystander.status().Rollbacks, 0)
 	equal(t, "the file in the reader, once it has woken again", reader.shell("head -c 1M /data | md5sum").Output, start)
+}
+
+func TestSharedPagesKeepToTheNodesBound(t *testing.T) {
+	t.Parallel()
+	const memory = 768 << 20
+	r, group := cagedRig(t, cluster.Options{Nodes: 1, Workers: 2, Args: withMemory(fmt.Sprint(memory))})
+	source := r.actor(t, probe)
+	equal(t, "the exit status", source.shell("head -c 900M /dev/zero >/data").Exit, 0)
+	template := newName("snapshot")
+	_, err := source.router().Snapshot(t.Context(), source.id, template)
+	check(t, err)
+	source.pause(client.DropAll)
+
+	// The sandbox that the kernel charges for the pages goes, and another actor keeps the mount.
+	reader, keeper := r.actorOf(t, template), r.actorOf(t, template)
+	keeper.call("/hold?header=Torpor-Keep-Awake:1h").ok()
+	equal(t, "the exit status", reader.shell("cat /data >/dev/null").Exit, 0)
+	reader.pause(client.DropAll)
+	eventually(t, func() error {
+		if n := group.MemoryUsed(); n > memory {
+			return fmt.Errorf("the node holds %d MiB", n>>20)
+		}
+		return nil
+	})
+	equal(t, "the keeper's state", keeper.status().State, "running")
 }
