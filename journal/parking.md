@@ -73,7 +73,7 @@ A fault takes 0.3 to 0.5 ms on a quiet disk, and 1 to 4 ms during a stream on a 
 | Count only unpredicted faults; first stream what the last eight stays used, and the rest only if faults fall outside that | In use. Light stays load 35 to 300 MiB |
 | Predict what two of the last four stays used | `full` had 260 faults in each stay, since a run that it had begun to use was not predicted until its third use |
 | Also predict what the last stay used, and load the next piece beside each fault | 120 faults, but 1,100 pieces were loaded. A workspace loaded 2,000 to 3,500 after each run of its language server |
-| Learn, for each pattern of the last four stays, how often such a piece is used next | In use. `full` loads 880 pieces, with 110 faults. A workspace mostly loads 600 to 1,400 |
+| Learn, for each pattern of the last four stays, how often such a piece is used next | In use. `full` loads 880 pieces, with 110 faults. A workspace loaded 600 to 1,400 in five stays of eight, and about 2,800 in the others |
 
 `full` touches 24 MiB and loads 62. Its runs of 64 KiB do not begin where pieces do, so each takes two.
 
@@ -104,11 +104,11 @@ Frozen in RAM, in the first of these runs, the same workspace added 69 ms at the
 | RAM when parked | 84 MiB: 39 of sentry, 25 of the host's kernel, and 13 of cached metadata | 13 MiB, and up to 32 of cached files |
 | image | 156 MiB, for 560 | 428 MiB, for 400 |
 | written at the first parking | all of it | all of it |
-| written at each later one | 2 to 45 MiB, and about 12 on average | 9 MiB |
+| written at each later one | 2 to 45 MiB, and about 14 on average | 9 MiB |
 | a lowering, after a light stay; after a whole stream | 60 to 150 ms; 300 to 900 | 60 ms |
 | descriptors; threads | 4,800; 110 | not counted |
 
-A workspace that is parked after each of 2,000 requests in a day writes about 24 GB. A save after a whole stream reads all of memory, as it does for a guest that never slept.
+A workspace that is parked after each of 2,000 requests in a day writes about 29 GB. A save after a whole stream reads all of memory, as it does for a guest that never slept.
 
 In our early experiments a parked sentry held 189 MiB. It holds 46 after one collection, and 39 after a second, which empties its pools. The two take 20 ms.
 We left its descriptors and threads alone. To close them would bring back the cost of a restore.
