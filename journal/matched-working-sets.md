@@ -47,6 +47,21 @@ We logged every match while the benchmarks ran.
 | 128 blocks for each hit | nearly every wake read 8 MiB of folders and inodes | 32 |
 | memory remembered page by page | 29,500 runs in each manifest, and the bound is 32,768 | in groups of four pages: 11,300 runs |
 
+## Before and after
+One actor woke from the store, with the old and the new code running at the same time, on 32 cores with a load of 40 to 180. Trust the counts, and not the times.
+The workspace had 35 wakes, and the two runs drew their tools separately. The others had 30. Counts are means for one wake, and CPU time includes the tool's own.
+
+| workload | code | p50, p90 (ms) | memory faults | MiB of memory loaded | CPU ms |
+|---|---|---|---|---|---|
+| `workspace`, TypeScript, added time | before | 382, 3,049 | 1,802 | 234 | 4,430 |
+| `workspace`, TypeScript, added time | after | 298, 1,155 | 442 | 157 | 3,315 |
+| `full` | before | 451, 965 | 102 | | 653 |
+| `full` | after | 497, 962 | 110 | | 662 |
+| `full --scatter` | before | 546, 701 | 1,214 | | 923 |
+| `full --scatter` | after | 540, 738 | 1,213 | | 942 |
+
+`full` and its variants repeat one kind of request, so they gain nothing. The scattered guest waits 350 ms of each wake for its faults, one after another, at 0.29 ms each.
+
 ## What it costs
 - Each manifest grows by up to 32,768 runs for each space, at about four bytes each before compression.
 - An open image holds 6 bytes for each remembered page, up to three times over: 2.5 MiB for a workspace.
