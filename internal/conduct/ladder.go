@@ -20,9 +20,9 @@ const (
 	// A fill is worth its processor time, about 6 ms for each MiB, once requests have waited this long for each MiB that is missing.
 	// That is far less, because a fill uses idle time, and because the next tool may touch all that the last ones did not.
 	stallPerMiB = 100 * time.Microsecond
-	// An actor is not filled unasked if it would grow by more than so many times what it holds. It does not use most of its memory.
-	// A workspace after its lightest tool would grow about 6 times, and an actor of the benchmark `packed` 13 times.
-	mostGrowth = 8
+	// An actor is not filled unasked if it lacks more than so many times what its kind has been seen to use.
+	// A workspace's language server uses most of its memory, and an actor of the benchmark `packed` about a tenth.
+	mostGrowth = 6
 	// A request waits at most this long for a worker here, to save a wake from packs elsewhere.
 	mostPatience = time.Second
 )
@@ -39,9 +39,12 @@ type Rise struct {
 func Regular(requests uint64, returned bool) bool { return returned || requests >= regularAfter }
 
 // WorthFilling reports whether a regular actor's guest, which woke from packs, should get the rest of its memory in the background.
-// The guest holds so many bytes and lacks so many, and it or others of its kind have waited for pages for stalled.
-func WorthFilling(stalled time.Duration, holds, lacks int64) bool {
-	return lacks <= mostGrowth*holds && stalled > stallPerMiB*time.Duration(lacks>>20)
+// The guest lacks so many bytes. Its own requests may have been light ones, and its next need not be,
+// so the heaviest of its kind counts too.
+func WorthFilling(own, heaviest schedule.Use, lacks int64) bool {
+	uses := max(own.Holds, heaviest.Holds)
+	stalled := max(own.Stalled, heaviest.Stalled)
+	return lacks <= mostGrowth*uses && stalled > stallPerMiB*time.Duration(lacks>>20)
 }
 
 // Patience returns how long a request should wait for a worker on the node that has its actor on a rung.

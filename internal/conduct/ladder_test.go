@@ -45,7 +45,8 @@ func TestOnlyARegularThatWaitedForPagesIsFilled(t *testing.T) {
 		{"one whose working set was foreseen", 50, 5 * time.Millisecond, 200 * mib, 400 * mib, false},
 		{"one that uses little of its memory", 50, time.Second, 30 * mib, 400 * mib, false},
 	} {
-		if got := Regular(c.requests, false) && WorthFilling(c.stalled, c.holds, c.lacks); got != c.fill {
+		heaviest := schedule.Use{Stalled: c.stalled, Holds: c.holds}
+		if got := Regular(c.requests, false) && WorthFilling(schedule.Use{Holds: 10 * mib}, heaviest, c.lacks); got != c.fill {
 			t.Errorf("%s: WorthFilling is %v", c.name, got)
 		}
 	}

@@ -336,7 +336,7 @@ func (r *resident) noteStay() {
 	defer n.mu.Unlock()
 	regular := conduct.Regular(uint64(r.inc.rec.Seq), s.wokeFrom != schedule.Closed || n.costs.Knows(r.uid))
 	if s.wokeFrom == schedule.Closed {
-		n.costs.ObserveStall(r.template, total)
+		n.costs.ObserveUse(r.template, schedule.Use{Stalled: total, Holds: holds})
 	}
 	// What a partial guest waits for after a wake from an image is mostly its packs, and says nothing of the image.
 	if s.wokeFrom == schedule.Closed || s.wokeFrom != schedule.Frozen && !s.partial {
@@ -344,8 +344,8 @@ func (r *resident) noteStay() {
 	}
 	if unfilled {
 		fits := holds+lacks <= n.table.Memory()/2
-		// Its own request may have been a light one, and its next need not be.
-		s.costly = regular && fits && conduct.WorthFilling(max(total, n.costs.Stall(r.template)), holds, lacks)
+		own := schedule.Use{Stalled: total, Holds: holds}
+		s.costly = regular && fits && conduct.WorthFilling(own, n.costs.Heaviest(r.template), lacks)
 	}
 }
 

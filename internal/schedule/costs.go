@@ -25,7 +25,7 @@ const shrinkLasts = 5 * time.Minute
 type Costs[K comparable] struct {
 	actors  recent[K, WakeCosts]
 	kinds   recent[string, WakeCosts]
-	stalls  recent[string, time.Duration]
+	uses    recent[string, Use]
 	shrinks recent[string, shrink]
 }
 
@@ -63,13 +63,20 @@ func (c *Costs[K]) Wake(k K, kind string, bytes int64) WakeCosts {
 	return costs
 }
 
-// ObserveStall notes how long a guest has waited for pages in its first stay after a wake from packs.
-func (c *Costs[K]) ObserveStall(kind string, stall time.Duration) {
-	c.stalls.put(kind, max(stall, c.stalls.get(kind)/8*7))
+// Use is what a guest has done in its first stay on a worker after a wake from packs.
+type Use struct {
+	Stalled time.Duration // for so long it waited for pages
+	Holds   int64         // the RAM that it held at the end
 }
 
-// Stall returns about the longest of those waits among the latest guests of a kind.
-func (c *Costs[K]) Stall(kind string) time.Duration { return c.stalls.get(kind) }
+// ObserveUse notes such a stay.
+func (c *Costs[K]) ObserveUse(kind string, s Use) {
+	old := c.uses.get(kind)
+	c.uses.put(kind, Use{Stalled: max(s.Stalled, old.Stalled/8*7), Holds: max(s.Holds, old.Holds/8*7)})
+}
+
+// Heaviest returns about the heaviest of those stays among the latest guests of a kind.
+func (c *Costs[K]) Heaviest(kind string) Use { return c.uses.get(kind) }
 
 // ObserveShrink notes the share of its RAM that a guest still held once it was compressed.
 func (c *Costs[K]) ObserveShrink(kind string, share float64, now time.Time) {
