@@ -57,6 +57,8 @@ type standing struct {
 	comingFrom string
 	// awake is the most RAM that the guest has held just before a lowering. It is zero until the first.
 	awake int64
+	// image is the RAM that its compressed image holds. A wake gives that back only once it has loaded all the pages.
+	image int64
 
 	// These describe its latest wake.
 	wokeFrom     schedule.Rung
@@ -212,6 +214,7 @@ func (r *resident) endFill(m *move) {
 		return
 	}
 	r.standing.partial = false
+	r.standing.image = 0
 	r.standing.comingFrom = ""
 	r.n.cfg.Passed("fill")
 }
@@ -225,7 +228,9 @@ func (r *resident) endLowering(m *move) {
 	if m.err != nil || r.guest.Rung() != m.kind.Target() {
 		return
 	}
+	r.standing.image = 0
 	if m.kind == schedule.Compress {
+		r.standing.image = imageSize(r.guest.Resident(), r.guest.Footprint(schedule.Parked))
 		share := float64(r.guest.Resident()) / float64(max(m.before, 1))
 		r.n.mu.Lock()
 		r.n.costs.ObserveShrink(r.template, share, time.Now())
@@ -371,7 +376,7 @@ func (r *resident) weighLadder(s *schedule.State) {
 	s.Disk = r.guest.DiskBytes()
 	s.Filled = r.standing.filled
 	if s.Moving == schedule.Fill || s.Reason != schedule.NoReason || !s.Wants {
-		s.Footprint[schedule.Frozen] = r.guest.Footprint(schedule.Frozen)
+		s.Footprint[schedule.Frozen] = r.guest.Footprint(schedule.Frozen) + r.standing.image // at the height of a fill
 	}
 	if !s.Wants {
 		s.Footprint[schedule.Compressed] = r.guest.Footprint(schedule.Compressed)
@@ -389,7 +394,7 @@ func (r *resident) priceLadderLocked(s *schedule.State) {
 	}
 	s.Imaged = r.guest != nil && !s.Filled && s.Moving != schedule.Fill && s.Bytes < r.standing.awake/4*3
 	if s.Expect > 0 && (s.Imaged || s.Rung != schedule.Frozen) {
-		s.Expect = max(s.Expect, awake)
+		s.Expect = max(s.Expect, awake+r.standing.image)
 	}
 	if s.Rung == schedule.Frozen && s.Footprint[schedule.Compressed] > 0 {
 		likely := int64(n.costs.Shrink(r.template, time.Now()) * float64(s.Bytes))
