@@ -109,13 +109,19 @@ func TestNothingIsLeftForTheNextActor(t *testing.T) {
 			if places := a.placesOf(word); places != nil {
 				t.Errorf("%s has another actor's bytes in %q", a.id, places)
 			}
-			a.pause(client.DropMemory)
-			if places := a.placesOf(word); places != nil {
-				t.Errorf("after a sleep, %s has another actor's bytes in %q", a.id, places)
+			for _, drop := range []client.Drop{client.DropMemory, client.DropAll} {
+				a.pause(drop)
+				if places := a.placesOf(word); places != nil {
+					t.Errorf("after a sleep with drop=%s, %s has another actor's bytes in %q", drop, a.id, places)
+				}
 			}
 			check(t, a.DeleteActor(t.Context(), a.id))
 		}
 		search(r.newActor(t, "next", "guest"))
+
+		// A parked actor keeps its sandbox and its loop device. This gives them up.
+		first.pause(client.DropAll)
+		search(r.newActor(t, "later", "guest"))
 
 		// This leaves the deleted actor both frozen in RAM, and in the disk cache.
 		first.resume("node-1")
