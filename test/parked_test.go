@@ -87,3 +87,15 @@ func TestAParkedActorOutlivesItsImage(t *testing.T) {
 	equal(t, "Torpor-Rollbacks", a.work().rollbacks(), 0)
 	a.audit()
 }
+
+// The node expects an image of 40 MiB, and has room for 32. The actor's packs are far smaller than that.
+func TestAGuestWithNoRoomToParkWakesFromTheNodesPacks(t *testing.T) {
+	t.Parallel()
+	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 1, Args: append([]string{"--node-cache", "64MiB"}, withMemory("2GiB")...)})
+	a := r.actor(t, probe)
+	a.call("/first?keep=160&text=1").ok()
+	a.pause(client.DropMemory)
+	equal(t, "Torpor-Woke-From", a.call("/second").ok().wokeFrom(), "disk")
+	equal(t, "wakes of parked guests", r.sumOfMetric(t, `torpor_rung_wakes_total{rung="parked"}`), 0)
+	a.noted("first second")
+}
