@@ -58,7 +58,7 @@ Start with [baseline](baseline.md): every bar that we set, and whether it is met
 - [shared-files](shared-files.md): one cache of a template's files for a node, and reading folders ahead; and [watched-files](watched-files.md): restoring 10,000 of them
 - [small-wakes](small-wakes.md): where the CPU time of one small wake goes
 - [one-wake](one-wake.md): a timeline of a wake from the store, and what halved it
-- [ladder](ladder.md): which guest is compressed, parked, closed or filled, and the `prefetch` call
+- [ladder](ladder.md): which guest is compressed, parked, closed or filled, and the `prefetch` call; and [ladder-review](ladder-review.md): what a second reader found in it, and in parking and shared files
 - [eviction](eviction.md): which actor leaves RAM; and [memory-bound](memory-bound.md): how much there is
 - [priorities](priorities.md): who goes first on the link to the store; and [admission](admission.md): a storm when that link is full
 - [dashboard](dashboard.md): where an actor's timeline lives, and counting 2,000,000 actors without stopping the registry
