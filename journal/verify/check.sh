@@ -3,7 +3,7 @@
 #
 #     journal/verify/check.sh [FOLDER [SEED]]
 #
-# Six clusters run at once, so it wants 32 cores and 8 GB of disk, or more on a swamped machine. Records and logs stay in FOLDER.
+# Seven clusters run at once, so it wants 32 cores and 10 GB of disk, or more on a swamped machine. Records and logs stay in FOLDER.
 set -u
 here=$(cd "$(dirname "$0")" && pwd) && repo=${here%/journal/verify}
 out=$(realpath "${1:-$(mktemp -u /tmp/torpor-check-XXXX)}") seed=${2:-900}
@@ -44,8 +44,16 @@ features() {
 	wait
 }
 
-features harsh gentle &
-probe crashes one &
+recovery() {
+	for mode; do
+		part "record-$mode" "$here/recovery/run.py" "$out/$mode" "$mode"
+		part "judge-$mode" "$here/recovery/judge.py" "$out/$mode"
+	done
+}
+
+{ features harsh gentle; verify; } &
+{ recovery cluster full lone; verify; } &
+{ probe crashes one; verify; } &
 probe four three disks &
 { probe store; verify; } &
 verify &
@@ -59,7 +67,7 @@ for name in $failed; do
 	echo "--- $out/$name.log"
 	grep -A2 -m5 '^FAIL' "$out/$name.log" | cut -c1-300 | grep -v '^ok' || tail -n5 "$out/$name.log"
 done
-parts=$(wc -l <"$out/parts") want=$(($(wc -w <<<"$scenarios") + 10))
+parts=$(wc -l <"$out/parts") want=$(($(wc -w <<<"$scenarios") + 16))
 if [ -z "$failed" ] && [ "$parts" = $want ] && [ $want -gt 30 ]; then
 	echo "VERDICT: passed, all $parts parts, in $SECONDS s"
 else

@@ -573,27 +573,58 @@ def old_registry_disk(c):
     claim("with the third back, nothing is lost", r.status == 200 and r.json()["notes"][1:-1] == [f"k{i}" for i in range(5)] and r.h["rollbacks"] == 0, r)
 
 
-def restore(c):
-    a, backup = c.actor("plain"), c.dir + ".backup"
+def lose_the_registry(c, bring_back):
+    a = c.actor("plain")
     a.call(Idempotency_Key="before", Torpor_Durable="true")
-    claim("the registry is backed up", (r := c.cli("registry", "backup", backup, "--dir", c.dir)).returncode == 0, r)
-    after, young = a.call(Idempotency_Key="after"), c.actor("plain")
+    members = [p for p in c.processes() if p["role"] == "registry"]
+    c.stop()
+    for p in members:
+        sh("cp", "-a", p["dir"], p["dir"] + ".old").check_returncode()
+    c.up()
+    after = a.call(Idempotency_Key="after")
+    young = c.actor("plain")
     young.call(Idempotency_Key="young")
-    c.stop()
-    for folder in glob.glob(c.dir + "/registry-*"):
-        shutil.rmtree(folder)
-    c.up()
-    claim("and restored", (r := c.cli("registry", "restore", backup, "--dir", c.dir)).returncode == 0, r)
-    found = re.findall("found-[0-9a-f]{20}", r.stdout + r.stderr)
-    c.stop()
-    c.up()
-    claim("a restore is not silent", (r := a.call(Torpor_Expect_Rollbacks=after.h["rollbacks"])).error == "state_lost", r)
-    claim("a request made since the backup is replayed", (r := a.call(Idempotency_Key="after")).h.get("replayed") == "true" and r.body == after.body, r)
+    bring_back(members)
+    claim("a rebuild is not silent", (r := a.call(Torpor_Expect_Rollbacks=after.h["rollbacks"])).error == "state_lost", r)
+    r = a.call(Idempotency_Key="after")
+    claim("a request made since the copy is replayed", r.h.get("replayed") == "true" and r.body == after.body, r)
     r = a.call("/notes")
-    claim("the actor is at its newest checkpoint, and no number is used again",
-          r.json()["notes"][:-1] == ["before", "after"] and r.h["epoch"] > after.h["epoch"] and r.h["seq"] > after.h["seq"] and not listed(a.get(), after.h["seq"]), r)
-    claim("an actor made since is found", any(c.do("POST", f"/v1/actors/{id}/http/notes").json()["notes"][0] == "young" for id in found), found)
+    claim("the actor is at its newest checkpoint", r.json()["notes"][:-1] == ["before", "after"] and not listed(a.get(), after.h["seq"]), r)
+    claim("no number is used again", r.h["epoch"] > after.h["epoch"] and r.h["seq"] > after.h["seq"], r)
+    claim("an actor made since is found, under its own name", (r := young.call("/notes")).json()["notes"][0] == "young", r)
     claim("the store's check passes", (r := c.cli("store", "check", "--dir", c.dir)).returncode == 0, r)
+
+
+def rebuild_by_command(c):
+    def bring_back(members):
+        nodes = [p for p in c.processes() if p["role"] == "node"]
+        for p in nodes:
+            os.kill(p["pid"], signal.SIGTERM)
+        until(lambda: not any(alive(p["pid"]) for p in nodes))
+        for p in members:
+            c.kill(p["name"])
+        for p in members:
+            shutil.rmtree(p["dir"])
+            shutil.rmtree(p["dir"] + ".old")
+            c.restart(p["name"])
+        claim("one command rebuilds an empty registry", (r := c.cli("registry", "rebuild", "--dir", c.dir)).returncode == 0, r)
+        for p in nodes:
+            c.restart(p["name"])
+        c.stop()
+        c.up()
+
+    lose_the_registry(c, bring_back)
+
+
+def rebuild_at_start(c):
+    def bring_back(members):
+        c.stop()
+        for p in members:
+            shutil.rmtree(p["dir"])
+            os.rename(p["dir"] + ".old", p["dir"])
+        c.up()
+
+    lose_the_registry(c, bring_back)
 
 
 def long_outage(c):
@@ -646,7 +677,7 @@ PARTS = {
     "three": (["--nodes", "3", "--workers", "3"], [slow_clients, outages, stop_with_a_frozen_node]),
     "four": (["--nodes", "4", "--workers", "2", "--netns"], [edges, egress, egress_after_a_cut, streams_across_a_kill, cut_off, warm_under_faults, stop_and_return]),
     "crashes": ([], [many_crashes]),
-    "disks": (["--nodes", "3", "--workers", "2"], [frozen_router, old_registry_disk, restore, bulk]),
+    "disks": (["--nodes", "3", "--workers", "2"], [frozen_router, old_registry_disk, rebuild_by_command, rebuild_at_start, bulk]),
     "store": (["--nodes", "4", "--workers", "2", "--netns", "--direct-reads=false"], [long_outage, capped_storm]),
 }
 for name in sys.argv[2:] or PARTS:
