@@ -126,6 +126,10 @@ func (l layout) makeNetwork(dir string) error {
 	if err != nil {
 		return err
 	}
+	// The bridge must answer ARP for all of the machine's addresses, and with arp_ignore at 1 or 2 it would not.
+	// Linux takes the higher of the machine's setting and the bridge's, and 3 means every address but the host-only ones.
+	// Where /proc/sys is read-only, the machine's setting stands, and the cluster itself still works.
+	os.WriteFile("/proc/sys/net/ipv4/conf/"+s.bridge()+"/arp_ignore", []byte("3"), 0)
 	for _, m := range l.members() {
 		err := batch("",
 			"netns add "+s.namespace(m),
