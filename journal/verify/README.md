@@ -2,8 +2,9 @@
 
     sudo journal/verify/check.sh
 
-That runs every scenario of `torpor verify`, [the probe](probe.py) and [the check of features](features), side by side, and prints a verdict.
-[verify.md](../verify.md) has the results. A record can be judged again with `features/judge.py FOLDER`.
+That runs every scenario of `torpor verify`, [the probe](probe.py), [the check of features](features) and [the check of recovery](#the-check-of-recovery),
+side by side, and prints a verdict.
+[verify.md](../verify.md) has the results. A record can be judged again with `features/judge.py FOLDER` or `recovery/judge.py FOLDER`.
 
 ## What the documents promise
 
@@ -41,7 +42,7 @@ This list was made from the contract and `docs/`, by someone who had not read th
 | L3 | The timeline keeps the latest rollback, and agrees with `lost` | dashboard.md |
 | X1 | All of that works over TLS, and a renewed certificate is served at once. No guest's bytes are in the clear on any disk | api.md, SECURITY.md |
 
-**Promised, and not checked here:** the front door's limits; the minute after which a cut-off router ends streams; a restore ending tokens; that a fork's storage is freed;
+**Promised, and not checked here:** the front door's limits; the minute after which a cut-off router ends streams; that a fork's storage is freed;
 a timer's 250 ms, which is only printed; a hold that a drain carries over; the agent's files and watches, and its 60 s for a stream with no reader; the SDK's own `fork`, `pause` and links; upgrades; and the hostile guest.
 
 ## How
@@ -59,3 +60,49 @@ Each fault begins while a guest on that node is streaming, printing, and in a re
 
 **Late is not wrong.** Safety is judged by when a request was *sent*, or by the guest's own clock, so no starvation can convict. Only "a refusal is on time" and A4 put a limit on
 a delay. They allow for time in which the recorder itself did not run, and a late refusal is printed as LATE, with the machine's load. It still fails the run.
+
+## The check of recovery
+
+These promises came later. They too were listed from the contract and `docs/`, by someone who had not read the code.
+[recovery/judge.py](recovery/judge.py) applies them, and P1 to P5, to every call.
+
+| rule | promise | from |
+|---|---|---|
+| B1 | A reboot ends every process, raises `Torpor-Rollbacks`, and answers with a higher checkpoint | reboot.md |
+| B2 | It keeps the files, with all that was acknowledged. `lost` does not grow (P1), and spent ids stay spent (P4) | reboot.md |
+| B3 | Memory is given up only when someone asks, and once for each reboot's id, however often that is repeated | reboot.md |
+| B4 | Only a crash or a reboot raises the count. A leak, a PATCH, an orderly restart, a full or absent store and a damaged cache do not | sandbox.md, full-store.md |
+| M1 | A PATCH that was answered is what `GET` shows, also after a reboot, a crash or a rebuild | api.md |
+| M2, M4 | A child that leaks is killed, its parent answers, and the actor's output says so | sandbox.md |
+| M3 | When a PATCH answers, its limit on memory is in force in the guest | api.md |
+| N1 | A listener and a connection with unread data inside `unshare -rn` outlive every sleep, move and crash | sandbox.md |
+| G1 | After a rebuild, every actor is there under its own name and template, at its newest reported checkpoint (P1) | registry.md |
+| G2 | So is every fork and snapshot, with its source's durable request | registry.md |
+| G3, G4 | Deletions and revocations stand, and other tokens still work | registry.md |
+| G5 | A rebuild raises every actor's count. No epoch or seq is used again (P1, P4), and `lost` is exact | registry.md |
+| P4 | A rebuild forgets an id only if its request was lost, and no durable request was sent and answered after it | registry.md |
+| P1 | A lone node whose folder is old or empty, and an old member beside one that lagged, lose nothing that was reported as saved | registry.md |
+| H1 | No request is delivered once an answer has been unsaved for three times `--checkpoint-every` | full-store.md |
+| H2 | The refusal names the cause, and `torpor ready` fails (R1) | full-store.md |
+| H3 | A pause, a reboot and a DELETE are still accepted, the last two even behind a held request | full-store.md |
+| H4 | Saves, and a reboot that was waiting, are complete within two minutes of the deletions or of the servers' return | full-store.md |
+| T6 | A repeating timer outlives every fault, and an orderly stop that cuts its call | api.md |
+| I1 | Memory and files agree in every tier, also when files in the node's folder are overwritten, cut short or deleted | sandbox.md |
+| F1 | A write to one of the template's files shows in that actor's reads and old mappings (I1), and in no other actor | files.md |
+| C1 | Wall time and the boot clock move on in a sleep. The monotonic clock stands still, whatever the pause, and through a prefetch | sandbox.md |
+| C2 | A prefetch gets 202 | api.md |
+
+C2 and the monotonic half of C1 apply only to a build that has `prefetch`. The verdict says which kind it was.
+
+**Promised, and not checked here:** rescues, retired builds, and memory that cannot be restored; E2B's ways to reboot, and its timeouts under a wrong clock;
+a PATCH of `allow_egress`, and the effect in the guest of `cpus` and `disk`; who may raise a limit; members that are put back under running nodes; `--accept-loss`;
+a change of the secret; alerts and metrics; a full disk under a node or a member, which `torpor verify` has; that a prefetch makes a wake faster; and that a node stays within `--node-memory`.
+
+| file | does |
+|---|---|
+| `guest.py` | It appends each request to a log in a file, which outlives a reboot. The log at the end shows which requests lasted |
+| `load.py` | It has about 20 clients, which only act and record |
+| `run.py` | It makes the faults of `lone`, `cluster` and `full`. `outside` drives real machines |
+| `judge.py`, `plant.py` | They judge the record, and then spoil it in about 30 ways, one at a time. A run fails if the judge misses one, or if it did too little (R2) |
+
+Just before a registry is lost, the clients make a durable request, a fork, a snapshot, a creation, a deletion and a revocation, all at once. The `kill -9` follows the last answer.

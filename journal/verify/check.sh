@@ -3,7 +3,7 @@
 #
 #     journal/verify/check.sh [FOLDER [SEED]]
 #
-# Seven clusters run at once, so it wants 32 cores and 10 GB of disk, or more on a swamped machine. Records and logs stay in FOLDER.
+# Up to seven clusters run at once, so it wants 32 cores and 10 GB of disk, or more on a swamped machine. Records and logs stay in FOLDER.
 set -u
 here=$(cd "$(dirname "$0")" && pwd) && repo=${here%/journal/verify}
 out=$(realpath "${1:-$(mktemp -u /tmp/torpor-check-XXXX)}") seed=${2:-900}
@@ -21,54 +21,74 @@ part() {
 	printf '%-4s %-28s %3d s, load %s\n' $result "$name" $((SECONDS - start)) "$(cut -d' ' -f1 /proc/loadavg)" | tee -a "$out/parts"
 }
 
-# Each lane takes the next scenario that no other has.
-scenarios=$("$TORPOR" verify --help | sed -n '/^Scenarios:/,/^$/s/^  \([a-z-]*\) .*/\1/p')
-verify() {
-	for s in $scenarios; do
-		mkdir "$out/verify-$s" 2>/dev/null && part "verify-$s" "$TORPOR" verify "$s" --seed "$seed" --dir "$out/verify-$s"
+used_mib() {
+	du -smx "$out" 2>/dev/null | cut -f1
+}
+
+# A job grows to about 2 GiB, so the next waits while 7 are in use. It gives up after a minute, since a job that fails keeps its data.
+await_room() {
+	local deadline=$((SECONDS + 60))
+	while [ "$(used_mib)" -gt 7168 ] && [ $SECONDS -lt $deadline ]; do
+		sleep $((2 + RANDOM % 4))
 	done
 }
 
-probe() {
-	for p; do
-		part "probe-$p" python3 "$here/probe.py" "$out/probe-$p" "$p"
-		rm -rf --one-file-system "$out/probe-$p"/*/
-	done
+run_job() {
+	local kind=${1%%:*} name=${1#*:}
+	case $kind in
+	verify)
+		mkdir "$out/verify-$name"
+		part "verify-$name" "$TORPOR" verify "$name" --seed "$seed" --dir "$out/verify-$name"
+		;;
+	probe)
+		part "probe-$name" python3 "$here/probe.py" "$out/probe-$name" "$name"
+		rm -rf --one-file-system "$out/probe-$name"/*/
+		;;
+	features | recovery)
+		part "record-$name" "$here/$kind/run.py" "$out/$name" "$name"
+		part "judge-$name" "$here/$kind/judge.py" "$out/$name" &
+		;;
+	esac
 }
 
-features() {
-	for mode; do
-		part "record-$mode" "$here/features/run.py" "$out/$mode" "$mode"
-		part "judge-$mode" "$here/features/judge.py" "$out/$mode" &
+# Each lane takes the next job that no other has.
+lane() {
+	for job in $all_jobs; do
+		mkdir "$out/taken/$job" 2>/dev/null || continue
+		await_room
+		run_job "$job"
 	done
 	wait
 }
 
-recovery() {
-	for mode; do
-		part "record-$mode" "$here/recovery/run.py" "$out/$mode" "$mode"
-		part "judge-$mode" "$here/recovery/judge.py" "$out/$mode"
-	done
-}
-
-{ features harsh gentle; verify; } &
-{ recovery cluster full lone; verify; } &
-{ probe crashes one; verify; } &
-probe four three disks &
-{ probe store; verify; } &
-verify &
-verify &
+# Long jobs come first. `harsh` needs the most disk, so those beside it are the ones that need the least.
+scenarios=$("$TORPOR" verify --help | sed -n '/^Scenarios:/,/^$/s/^  \([a-z-]*\) .*/verify:\1/p')
+all_jobs="features:harsh probe:crashes recovery:full recovery:lone probe:one probe:three probe:disks probe:store probe:four
+	recovery:cluster features:gentle $scenarios"
+mkdir "$out/taken"
+while [ -d "$out/taken" ]; do
+	used_mib
+	sleep 5
+done >"$out/disk" &
+lanes=()
+for _ in 1 2 3 4 5 6 7; do
+	lane &
+	lanes+=($!)
+done
+wait "${lanes[@]}"
+rm -r "$out/taken"
 wait
 rm -rf "$out/bin"
 
-tail -qn1 "$out"/judge-*.log
+grep -hE '^(passed|FAILED): |violations\. Of' "$out"/judge-*.log
+echo "It used at most $(sort -n "$out/disk" | tail -n1) MiB of disk."
 failed=$(awk '$1 == "FAIL" { print $2 }' "$out/parts")
 for name in $failed; do
 	echo "--- $out/$name.log"
 	grep -A2 -m5 '^FAIL' "$out/$name.log" | cut -c1-300 | grep -v '^ok' || tail -n5 "$out/$name.log"
 done
 parts=$(wc -l <"$out/parts") want=$(($(wc -w <<<"$scenarios") + 16))
-if [ -z "$failed" ] && [ "$parts" = $want ] && [ $want -gt 30 ]; then
+if [ -z "$failed" ] && [ "$parts" = $want ] && [ $want -gt 40 ]; then
 	echo "VERDICT: passed, all $parts parts, in $SECONDS s"
 else
 	echo "VERDICT: FAILED, in $SECONDS s, with $parts parts of $want run:" $failed

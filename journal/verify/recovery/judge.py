@@ -5,7 +5,9 @@
 
 For a run on real machines, put each fault in FOLDER/faults.jsonl, with `end` the time when service was back:
 
-    {"kind": "fault", "what": "power", "start": 1.5, "end": 9.5, "routers": ["http://a:7420"], "crashes": true, "rebuilds": false}
+    {"kind": "fault", "what": "power", "start": 1.5, "end": 9.5, "routers": ["http://a:7420"], "crashes": true}
+
+If the registry had to be rebuilt, add `registry_lost`: a time at which every node was down.
 """
 import collections
 import hashlib
@@ -21,7 +23,7 @@ MADE = 200, 201
 # These are the least numbers of times that rules must have applied. They are a fraction of what a swamped machine gives.
 FLOORS = {"P1 durable": 30, "P2": 30, "P4 order": 500, "P4 repeat": 30, "B1": 8, "B2": 8, "M1": 15, "M2": 3, "N1": 100, "F1": 500,
           "C1": 3, "G1": 3, "G2": 3, "G3": 3, "G4": 3, "T6": 1}
-FLOORS_OF_MODES = {"full": {"H2": 2, "H3": 6, "H4": 2}, "lone": {"G5": 10, "P1 lost": 1}, "cluster": {"G5": 10, "P1 lost": 1}}
+FLOORS_OF_MODES = {"full": {"H2": 2, "H3": 6, "H4": 4}, "lone": {"G5": 10, "P1 lost": 1}, "cluster": {"G5": 10, "P1 lost": 1}}
 
 
 def is_first_answer(e):
@@ -97,7 +99,7 @@ class Judge:
             if not struck:
                 self.require("P5 dropped", e["status"], "a sound router dropped a call", e)
             may_be_late = e["op"] != "call" or e["status"] == 504 and e["asked"]["Torpor-Durable"] == "true"
-            if e["status"] in (429, 503, 504) and not struck and not may_be_late:
+            if e["status"] in (429, 503, 504) and not struck and not may_be_late and not self.was_cut_off_after_delivery(e):
                 held = e["end"] - e["wrote"] - self.stalled(e)
                 self.require("P5 late", held <= e["wait"] + 1, f"a refusal came after {held:.2f} s", e)
             if e["op"] == "prefetch" and not self.faults_in(e["sent"], e["end"]):
@@ -105,6 +107,12 @@ class Judge:
             if e["op"] in ("call", "pause", "reboot", "patch") and e["status"]:
                 expected = e["status"] in (200, 409, 410, 429, 502, 503, 504)
                 self.require("P5 errors", expected, "a good call got a wrong error", e)
+
+    def was_cut_off_after_delivery(self, e):
+        """Promise 5 is kept by a delivery. If a fault then takes the node away, the 504 may come when the router gives it up."""
+        if e["status"] != 504 or not e["body"]["detail"].startswith("the request was delivered"):
+            return False
+        return any(f["crashes"] for f in self.faults_in(e["sent"], e["wrote"] + e["wait"] + 1))
 
     def judge_names(self):
         made = {e["actor"]: e["template"] for e in self.ops["create"] if e["status"] in MADE}
@@ -164,7 +172,7 @@ class Judge:
                 # A pause cannot end before its save does. A reboot that was accepted says `unconfirmed`, and ends later.
                 accepted = (200, 503, 504) if e["op"] == "pause" else (200, 504)
                 self.require("H3", e["status"] in accepted, "a call was not accepted while saves were overdue", e)
-        for last in {e["key"]: e for e in self.ops["recovered"]}.values():
+        for last in {e["key"]: e for e in self.calls if "mended" in e}.values():
             self.require("H4", last["status"] == 200 and last["end"] - last["mended"] < 120, "saves did not resume in two minutes", last)
 
     def judge_run(self):
@@ -231,7 +239,7 @@ class History:
             if not any(f["crashes"] for f in faults):
                 asked = sum(self.may_fall_between(tries, a["sent"], b["end"]) for tries in self.reboots.values())
                 self.require("B4", count(b) - count(a) <= asked, "a rollback has no crash or reboot behind it", a, b)
-            if any(f["rebuilds"] and a["end"] < f["start"] < b["sent"] for f in faults):
+            if any(a["sent"] < f.get("registry_lost", 0) < b["sent"] for f in faults):
                 self.require("G5", count(b) > count(a), "a rebuild was silent", a, b)
         for e in self.answers:
             same = all(e["body"][name] == e["h"][name] for name in ("seq", "epoch")) and e["body"]["attempt"] == e["attempt"]
@@ -259,7 +267,7 @@ class History:
             return False
         for f in self.j.faults_in(first["sent"], again["end"]):
             later = [e for e in self.j.durables if e["sent"] > first["end"] and e["end"] < f["start"]]
-            if f["rebuilds"] and not later:
+            if "registry_lost" in f and not later:
                 self.j.applied["(ids that a rebuild may forget, and did)"] += 1
                 return True
         return False
@@ -278,7 +286,8 @@ class History:
             elif len(firsts[e["key"]]) == 1:
                 first = firsts[e["key"]][0]
                 if replayed and first["end"] < e["sent"] and e["body"]["attempt"] == first["attempt"]:
-                    self.require("P4 repeat", e["body"] == first["body"] and e["h"]["seq"] == first["h"]["seq"], "a replay differs", first, e)
+                    same = e["body"] == first["body"] and e["h"]["seq"] == first["h"]["seq"]
+                    self.require("P4 repeat", same, "a replay differs", first, e)
                 undone = any(o["h"]["seq"] > first["h"]["seq"] and o["body"]["n"] <= first["body"]["n"] and o["end"] < e["sent"]
                              for o in self.answers)
                 hides = undone and (not replayed or e["body"]["attempt"] == first["attempt"])
@@ -303,13 +312,13 @@ class History:
         for e in self.events:
             if e["status"] == 502 and not self.j.faults_in(e["sent"], e["end"]):
                 rebooted = any(self.may_fall_between(tries, e["sent"], e["end"]) for tries in self.reboots.values())
-                resized = any(o["op"] == "patch" and "disk" in o["limits"] and o["sent"] < e["end"] and e["sent"] < o["end"] for o in self.events)
+                resized = any("disk" in o.get("limits", {}) and o["sent"] < e["end"] and e["sent"] < o["end"] for o in self.events)
                 self.require("B4", rebooted or resized, "a request was interrupted for no reason", e)
 
     def has_doubtful_patch(self, now):
         """A PATCH that got no answer may yet take effect. This allows it 10 s."""
-        return any(e["op"] == "patch" and e["status"] in (0, 504) and e["sent"] < now < e["end"] + 10 and e.get("failure") != "ConnectionRefusedError"
-                   for e in self.events)
+        unanswered = [e for e in self.events if e["op"] == "patch" and e["status"] in (0, 504) and "wrote" in e]
+        return any(e["sent"] < now < e["end"] + 10 for e in unanswered)
 
     def judge_reboots(self):
         for tries in self.reboots.values():

@@ -34,7 +34,8 @@ class Load:
         sleeper = self.create("sleeper")
         steps += [(lambda: self.leak(leaker), 2), (lambda: self.sleep(sleeper), 0.1)]
         if self.has_prefetch:
-            steps += [(self.prefetch, 0.1)]
+            hinted = self.create("hinted")
+            steps += [(self.prefetch, 0.1), (lambda: self.race_a_prefetch(hinted), 0.2)]
         self.threads = [client.spawn(self.loop, step, rest) for step, rest in steps]
 
     def loop(self, step, rest):
@@ -74,6 +75,18 @@ class Load:
 
     def prefetch(self):
         self.c.do("prefetch", random.choice(self.busy), suffix="/prefetch", send=self.c.once)
+
+    def race_a_prefetch(self, actor):
+        """Sends a hint just before or after a call that makes the saved memory out of date."""
+        self.c.call(actor, durable=True)
+        self.c.do("pause", actor, suffix=random.choice(PAUSES), send=self.c.once)
+        call = random.choice([self.reboot, self.reboot, self.c.call])
+        steps = [lambda: call(actor), lambda: self.c.do("prefetch", actor, suffix="/prefetch", send=self.c.once)]
+        random.shuffle(steps)
+        first = self.c.spawn(steps[0])
+        time.sleep(random.uniform(0, random.choice([0.01, 0.1])))
+        steps[1]()
+        first.join()
 
     def reboot(self, actor, key=None, **options):
         key = key or fresh()

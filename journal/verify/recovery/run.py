@@ -16,6 +16,7 @@ import shutil
 import signal
 import sys
 import tarfile
+import threading
 import time
 
 HERE = os.path.dirname(os.path.abspath(__file__))
@@ -68,11 +69,11 @@ def await_service():
 
 
 @contextlib.contextmanager
-def fault(what, names, crashes=True, rebuilds=False):
-    """Notes a fault. `crashes` says that it may roll actors back. `rebuilds` says that the registry must be rebuilt after it."""
+def fault(what, names, crashes=True):
+    """Notes a fault. `crashes` says that it may roll actors back. One that loses the registry sets `registry_lost` to when all was dead."""
     print(time.strftime("%T"), what, *names, flush=True)
     routers = [c.nodes[name] for name in names if name in c.nodes]
-    event = dict(what=what, names=names, routers=routers, crashes=crashes, rebuilds=rebuilds, start=time.time())
+    event = dict(what=what, names=names, routers=routers, crashes=crashes, start=time.time())
     c.avoid = set(routers)
     try:
         yield event
@@ -137,29 +138,32 @@ def files_of(name):
     return [path for path, target in paths.items() if not target.startswith((root + "/registry", root + "/log"))]
 
 
-def damage(names):
-    with fault("damage", names) as event:
-        event["routers"] = []
-        event["files"] = 0
-        c.avoid = set()
+def damage(load, names):
+    """Spoils nodes' files. That may roll an actor back only if it hits spilled pages, which have no other copy."""
+    actors = start_actors(load, 4)
+    with fault("damage", [], crashes=False) as event:
         for _ in range(4):
+            for actor in actors:
+                c.do("pause", actor, suffix="/pause?drop=memory")
             for name in names:
                 for path in files_of(name):
                     with contextlib.suppress(OSError):
-                        event["files"] += damage_file(path)
-            time.sleep(2)
+                        event["crashes"] |= "spill" in damage_file(path)
+            for actor in actors:
+                c.call(actor, "/audit")
+            time.sleep(1)
 
 
 def damage_file(path):
-    # The file is opened once, since a descriptor's number in /proc may soon name another file.
+    """Perhaps spoils a file, and returns its name if so. It opens the file once, since a path in /proc may soon name another."""
     if not os.path.isfile(path) or random.random() < 0.5:
-        return 0
+        return ""
     with open(path, "r+b") as file:
         status = os.fstat(file.fileno())
         target = os.readlink(f"/proc/self/fd/{file.fileno()}")
         is_ours = target.startswith(cluster.dir + "/node") and "/registry" not in target and not target.endswith("/log")
         if not is_ours or status.st_dev != os.stat(cluster.dir).st_dev or not status.st_size:
-            return 0
+            return ""
         how = random.choice(["overwrite", "overwrite", "truncate", "delete"])
         if how == "overwrite":
             for _ in range(20):
@@ -169,7 +173,7 @@ def damage_file(path):
         if how == "delete":
             os.remove(path)
     c.log("damaged", at=time.time(), path=target, how=how)
-    return 1
+    return target
 
 
 def lone(load):
@@ -179,11 +183,12 @@ def lone(load):
     copy_folders(node)
     for lose in put_back, empty:
         load.last_words()
-        with fault(lose.__name__, node, rebuilds=True):
+        with fault(lose.__name__, node) as event:
             end(node)
+            event["registry_lost"] = time.time()
             lose(node[0])
             start(node)
-    damage(node)
+    damage(load, node)
     kill(node, 0)
 
 
@@ -204,15 +209,17 @@ def old_member(load):
 
 def lose_members(load, lose):
     load.last_words()
-    with fault(lose.__name__ + " every member", named("registry") + named("node"), rebuilds=True):
+    with fault(lose.__name__ + " every member", named("registry") + named("node")) as event:
         end(named("registry") + named("node"))
+        event["registry_lost"] = time.time()
         for name in named("registry"):
             lose(name)
         start(named("registry"))
         argv = cluster.process("node-1")["argv"]
         join = re.search(r"--join[= ](\S+)", " ".join(argv))[1]
         node_folder = cluster.process("node-1")["dir"]
-        result = sh(c.torpor, "registry", "rebuild", "--join", join, "--secret-file", cluster.dir + "/secret", "--servers-from", node_folder)
+        flags = ["--join", join, "--secret-file", cluster.dir + "/secret", "--servers-from", node_folder]
+        result = sh(c.torpor, "registry", "rebuild", *flags)
         c.log("claim", what="one command rebuilds the registry", ok=result.returncode == 0, seen=result.stdout + result.stderr)
         start(named("node"))
 
@@ -227,7 +234,7 @@ def whole_cluster(load):
         cluster.cut("node-3", cluster.names)
         time.sleep(9)
         cluster.cut("node-3", cluster.names, mend=True)
-    damage(named("node"))
+    damage(load, named("node"))
     with fault("empty", ["node-1", "store-1"]):
         end(["node-1", "store-1"])
         empty("node-1")
@@ -254,17 +261,17 @@ def while_overdue(load, actors, cause):
     key = fresh()
     load.reboot(rebooted, key, send=c.once, overdue=True)
     load.delete(deleted, send=c.once, overdue=True)
-    return lambda: load.reboot(rebooted, key)
+    return lambda mended: load.reboot(rebooted, key, mended=mended)
 
 
 def await_saves(actor, finish_reboot):
     mended = time.time()
     c.call(actor, op="recovered", durable=True, mended=mended)
-    finish_reboot()
+    finish_reboot(mended)
 
 
 def start_actors(load, count):
-    actors = [load.create("unsaved") for _ in range(count)]
+    actors = [load.create("extra") for _ in range(count)]
     for actor in actors:
         c.call(actor, durable=True, wait=30)
     return actors
@@ -283,32 +290,52 @@ def full(load):
         start(down)
         await_saves(actors[0], finish_reboot)
 
-    # The hogs get the last 400 MiB of each disk, and nothing but their deletion gives any room back.
+    # The hogs take the last 800 MiB of each disk, and save all of it. So their deletion frees several times what the others then need.
     hogs = start_actors(load, 3)
     actors = start_actors(load, 3)
     for name in named("store"):
         path = cluster.process(name)["dir"]
-        sh("fallocate", "-l", str(shutil.disk_usage(path).free - 400 * MIB), path + "/filler").check_returncode()
+        sh("fallocate", "-l", str(shutil.disk_usage(path).free - 800 * MIB), path + "/filler").check_returncode()
     with fault("full store", named("store"), crashes=False) as event:
-        for thread in [c.spawn(grow_until_refused, hog) for hog in hogs]:
-            thread.join()
+        is_full = threading.Event()
+        is_over = threading.Event()
+        threads = [c.spawn(fill_store, hog, is_full, is_over) for hog in hogs]
+        assert is_full.wait(200), "the store never filled"
         event["refusing"] = [time.time()]
         for thread in [c.spawn(grow_until_refused, actor) for actor in actors]:
             thread.join()
         finish_reboot = while_overdue(load, actors, "full")
+        is_over.set()
+        for thread in threads:
+            thread.join()
         event["refusing"].append(time.time())
         for hog in hogs:
             load.delete(hog)
         await_saves(actors[0], finish_reboot)
-    for name in named("store"):
-        os.remove(cluster.process(name)["dir"] + "/filler")
+    remove_fillers()
+
+
+def remove_fillers():
+    for path in glob.glob(cluster.dir + "/store-*/filler"):
+        os.remove(path)
+
+
+def fill_store(hog, is_full, is_over):
+    """Saves 16 MiB at a time, and goes on taking whatever room comes free."""
+    while not is_over.is_set():
+        c.call(hog, "/grow", send=c.once)
+        while not is_over.is_set() and (paused := c.do("pause", hog, suffix="/pause", send=c.once))["status"] != 200:
+            if "full" in str(paused["body"]):
+                is_full.set()
 
 
 def grow_until_refused(actor):
-    for _ in range(60):
-        if c.call(actor, "/grow", send=c.once, wait=15)["status"] != 200:
+    for _ in range(5):
+        for _ in range(4):
+            c.call(actor, "/grow", send=c.once)
+        time.sleep(3 * CHECKPOINT_EVERY + 1)
+        if c.call(actor, send=c.once)["status"] != 200:
             return
-        time.sleep(0.5)
     raise AssertionError(actor + " was never refused")
 
 
@@ -347,7 +374,7 @@ def small_store_disks():
     paths = [f"{folder}/cluster/store-{i}" for i in range(1, 5)] if mode == "full" else []
     for path in paths:
         os.makedirs(path, 0o700)
-        sh("mount", "-t", "tmpfs", "-o", "size=1500m,mode=700", "store", path).check_returncode()
+        sh("mount", "-t", "tmpfs", "-o", "size=2g,mode=700", "store", path).check_returncode()
     try:
         yield
     finally:
@@ -362,7 +389,7 @@ if mode == "outside":
 else:
     faults, flags = {
         "lone": (lone, f"--workers 8 --node-memory 1GiB --store {folder}/cluster/store"),
-        "cluster": (whole_cluster, "--nodes 3 --workers 4 --node-memory 768MiB --netns"),
+        "cluster": (whole_cluster, "--nodes 3 --workers 4 --node-memory 768MiB --netns --hurry"),
         "full": (full, "--nodes 3 --workers 5 --node-memory 2GiB"),
     }[mode]
     with small_store_disks():
@@ -372,6 +399,8 @@ else:
             check = sh(c.torpor, "store", "check", "--dir", cluster.dir)
             c.log("claim", what="the store's check passes", ok=check.returncode == 0, seen=check.stdout + check.stderr)
         finally:
+            # A node does not stop until it has saved its actors.
+            remove_fillers()
             c.log("claim", what="the cluster stops cleanly", ok=cluster.stop() == 0)
             for name in cluster.names:
                 with open(f"{folder}/{name}.log", "a") as kept:
