@@ -74,6 +74,7 @@ lanes=()
 for _ in 1 2 3 4 5 6 7; do
 	lane &
 	lanes+=($!)
+	sleep 8 # so that the next lane sees what this one's job takes of the disk
 done
 wait "${lanes[@]}"
 rm -r "$out/taken"
