@@ -4,7 +4,7 @@
 
 A node lowers sleeping guests in the background, and closes them last. Each step is priced by the square of what it adds to the next wake, for each byte that it frees.
 A hint, a rhythm or a costly wake from packs brings a guest back up, with no worker.
-All the timings here come from a machine whose load was 50 to 140 on 32 cores, so only the counts can be trusted.
+All the timings here come from a machine whose load was 40 to 140 on 32 cores, so only the counts can be trusted.
 
     go test ./internal/schedule ./internal/conduct
     go test ./test -run 'TestPrefetch|DownTheLadder'
@@ -40,24 +40,32 @@ and other idle actors give up their workers before it does. We did not measure w
 | guesses of 0.2, 0.4 and 2 ms for each MiB | the three early figures above, for a workspace of 500 MiB |
 | a lowering takes 50 ms and 1 ms for each MiB | s2's speed. In the crowd, a compression took 180 to 340 ms on average, and a parking 130 to 690 |
 | a hint holds for 30 s | nine in ten answers of a model take under 22 s, in published traces of coding agents |
-| a fill may grow a guest 8 times | it lies between a workspace after `echo` and an actor of `packed`, which never touches most of its template |
+| a filled guest may lack 6 times what its kind uses | a workspace's language server uses most of its memory, and an actor of `packed` about a tenth |
 | half of the RAM for hints; three idle hints; eight requests; a step must free a quarter | judgement. We tried no others |
 
 ## What we tried
 
 Each row is one run of the small crowd: 12 workspaces, 2 workers, and under 2 GiB for guests. Two heavy tools at once can fill that alone.
 
-| version | sandboxes closed in about a minute |
-|---|---|
-| close at seven eighths, as before, whatever is lost. Fills from packs did nothing yet | 9 |
-| keep dear guests until the bound; square the loss. Fills are real, so guests are larger | 26 |
+| version | sandboxes closed | added p50 / p90 / worst, ms |
+|---|---|---|
+| close at seven eighths, whatever is lost. A fill from packs did nothing yet | 9 | 125 / 2,244 / 3,545 |
+| keep dear guests longer, and square the loss. Fills are real, so guests are larger | 26 | 479 / 2,309 / 3,819 |
+| judge a guest by its kind. The machine's load was 130, and its disk was slow | 35 | 601 / 3,318 / 9,169 |
+| keep dear guests until the bound, however slow the disk is. **With hints 1 s ahead** | 4 | 1 / 288 / 1,950 |
+
+The last version has not been run without hints, and none has been run at full size. In the last run, the worst request waited 2.1 s
+in the queue, and the next worst spent its extra time inside a test run. Each run has fewer than 50 requests.
+
 - **A parked guest was closed to keep an eighth of the RAM free,** for 40 MiB, while an idle actor held hundreds. Now the idle actor yields first.
 - **A guest that had been parked for hours was never closed,** because lowering hotter ones always made enough room. Now the cheaper step is taken, of whichever kind.
-  With a loss in plain seconds, that would close a workspace after about 150 s of silence. The square makes it about half an hour. Both figures are calculated.
+  By price alone, a slow disk then had active workspaces closed within seconds. So one that is dear to wake is kept for about 20 minutes of silence.
 - **A light first request made a workspace look cheap,** so it was closed or left unfilled. Now its template's recent wakes count too.
 - **A long wait for a worker counted as a long wait for RAM,** so the node closed guests that it had time to lower.
 - **Lowering small guests made `thrash` worse.** Thirteen were parked and none woke from there. At half load, the mean wait for a worker and RAM rose from 5 to 37 ms.
-  Now a guest that lacks much of its memory is lowered only if its wake from packs has been slow.
+  Now a guest that lacks much of its memory is lowered only if its wake from packs has been slow, or it is worth a fill that would fit.
+  After that, `thrash` on 2 workers ran beside a copy with lowering and filling turned off. Neither parked a guest, and they
+  served the same 1.0, 1.9, 2.9, 3.2, 3.1 and 3.1 requests a second. `packed` on 4 workers, with the first version, had a p50 of 129 ms either way.
 
 We rejected two designs without building them. To fill only when RAM is spare would fill nothing in a crowd, where RAM never is. A fill
 may therefore have others lowered, but none closed. To record a hint's node in the registry would cost a write for each answer of a model.
@@ -73,4 +81,5 @@ may therefore have others lowered, but none closed. To record a hint's node in t
 - The node does not know when its disk is busy. It holds fills back only for a slow link, and for wakes that wait.
 - A wake's measured cost leaves out the time that the guest waited for files, since the node cannot tell those reads from reads ahead.
 - A rhythm raises only an actor that still has a sandbox.
+- `storm` has not been compared.
 - The simulator runs this scheduler, but its guests report no rungs and its clients send no hints.
