@@ -16,12 +16,14 @@ import (
 const (
 	// A lowering takes about this much processor time: the sentry's collection, and then compression at 1 GiB a second.
 	loweringBase, loweringPerMiB = 50 * time.Millisecond, time.Millisecond
+	// loweringBytes is a guess at what a lowering holds for its buffers, and for the sentry's collection.
+	loweringBytes = 16 << 20
 	// leastLoss keeps a step that seems to lose nothing from having no price at all.
 	leastLoss = 1e-6
 	// A guest that is not whole is lowered only if its wake from packs would miss our aim for a wake. Such guests
 	// are small and many, as in a storm, and most of those that were lowered were closed before they came back.
 	slowWake = 500 * time.Millisecond
-	// A whole guest whose wake from packs would add more than this is closed only if the bound itself needs its RAM.
+	// A whole guest whose wake from packs would add more than this is closed only above fullMark.
 	dearWake = slowWake / 2
 	// That ends once its next request looks so far off, which is after about 20 minutes of silence.
 	// Nine in ten of a person's gaps are shorter.
@@ -30,6 +32,9 @@ const (
 
 // closeMark is the RAM in use above which guests are closed. It is short of the bound, so that wakes seldom wait for that.
 func (t *Table[K]) closeMark() int64 { return t.memory / 8 * 7 }
+
+// fullMark is the most RAM that is planned for anything but a wake. The rest is for guests that outgrow their estimates meanwhile.
+func (t *Table[K]) fullMark() int64 { return t.memory / 16 * 15 }
 
 // lowerMark is the RAM in use above which guests are lowered. It leaves room for the two largest wakes
 // from a lower rung, so that a second one need not wait while room is made again after the first.
@@ -57,6 +62,9 @@ func (c *census[K]) countLadder(e *entry[K]) {
 	if e.Footprint[Parked] > 0 {
 		c.least += e.Footprint[Parked]
 		c.largestRise = max(c.largestRise, e.Expect-e.Footprint[Parked])
+	}
+	if e.Moving.Lowers() {
+		c.used += loweringBytes
 	}
 	switch e.Moving {
 	case Compress: // The image is made before the memory is given up.
@@ -149,7 +157,7 @@ func (t *Table[K]) findRoom(c *census[K], d *demand, e *entry[K]) bool {
 	limit := t.closeMark()
 	switch e.Reason {
 	case Hinted:
-		limit = t.memory
+		limit = t.fullMark()
 	case Doubted:
 		limit = t.lowerMark(c)
 	}
@@ -195,7 +203,7 @@ func (t *Table[K]) mayLower(c *census[K], e *entry[K], to Rung) bool {
 		return false
 	case e.Rung == Frozen && c.lowered >= t.mostLowered:
 		return false
-	case to == Compressed && c.used+e.Image > t.memory:
+	case to == Compressed && c.used+e.Image > t.fullMark():
 		return false
 	case to == Parked && c.disk+e.toPark() > t.disk:
 		return false
@@ -226,7 +234,7 @@ func (t *Table[K]) cheapestStep(c *census[K], e *entry[K]) (to Rung, yield float
 	return to, yield
 }
 
-// dear reports whether a guest is worth keeping up to the bound itself. None is once the sleeping guests
+// dear reports whether a guest is worth keeping up to fullMark. None is once the sleeping guests
 // would fill half of the RAM even if all were parked. Some must then be closed for each wake, and that is best done ahead of it.
 func (t *Table[K]) dear(c *census[K], e *entry[K]) bool {
 	return e.Whole && e.Cost[Closed] > dearWake && c.least <= t.memory/2
@@ -240,7 +248,7 @@ type room[K comparable] struct {
 	movers  int   // lowerings that are running, or about to
 
 	candidates []*entry[K]
-	// These are closed only to keep the bound itself, and in this order.
+	// These are closed only above fullMark, and in this order.
 	dear, kept []*entry[K]
 }
 
@@ -268,7 +276,7 @@ func (t *Table[K]) makeRoom(c *census[K], d demand, now time.Time) (excess, spar
 
 	// Idle actors will give up their workers, and can then be lowered. That is worth a wait, but not a long one.
 	coming := r.further
-	if !c.overdue && c.used <= t.memory {
+	if !c.overdue && c.used <= t.fullMark() {
 		for _, e := range c.idle {
 			coming += e.Bytes
 		}
@@ -278,7 +286,7 @@ func (t *Table[K]) makeRoom(c *census[K], d demand, now time.Time) (excess, spar
 		if e.Moving == Fill || e.move == Fill {
 			holds += e.toFill()
 		}
-		if r.used-coming > t.memory {
+		if r.used-coming > t.fullMark() {
 			c.evict(e)
 			r.used -= holds
 		} else {
@@ -300,6 +308,7 @@ func sortSleepers[K comparable](c *census[K], d demand) room[K] {
 			r.kept = append(r.kept, e)
 		case e.Moving.Lowers() && !c.overdue:
 			r.movers++
+			r.used -= loweringBytes
 			r.expect(e, e.Moving.Target())
 			if e.Moving == Compress {
 				r.used -= e.Image

@@ -70,9 +70,9 @@ func TestAParkedGuestIsClosedOnlyIfItIsLongGoneOrTheBoundNeedsIt(t *testing.T) {
 	wantOrders(t, table, map[string]Order{"hot": None, "warm": None, "gone": Evict})
 
 	table.Remove("gone")
-	table.Update("hot", State{Wants: true, Bytes: 800 * mib})
+	table.Update("hot", State{Wants: true, Bytes: 760 * mib})
 	wantOrders(t, table, map[string]Order{"warm": None})
-	table.Update("hot", State{Wants: true, Bytes: 850 * mib})
+	table.Update("hot", State{Wants: true, Bytes: 800 * mib})
 	wantOrders(t, table, map[string]Order{"warm": Evict})
 }
 
