@@ -47,7 +47,7 @@ func (r *repairer) mendKey(ctx context.Context, pace pace, volume int, key seawe
 }
 
 // mend gives a live pack verified copies on the first three servers that will have them, and then
-// removes one spare. It deletes a dead pack. It reports whether nothing is left to do.
+// removes the spares. It deletes a dead pack. It reports whether nothing is left to do.
 // holders need only be likely to have a copy.
 func (r *repairer) mend(ctx context.Context, pace pace, view *view, id actor.PackID, holders replica.Servers) bool {
 	j := &job{repairer: r, pace: pace, id: id, place: seaweed.PlaceOf(id), verdicts: make(map[string]error), synced: make(map[string]bool)}
@@ -107,7 +107,7 @@ type job struct {
 	place    seaweed.Place
 	data     []byte           // of a good copy
 	verdicts map[string]error // on each server's copy
-	synced   map[string]bool  // the servers that have acknowledged this job's put
+	synced   map[string]bool  // the servers that have acknowledged this job's put, since it last tried to remove a spare
 	wrote    bool             // this job has sent a put, whatever came of it
 }
 
@@ -202,40 +202,39 @@ func (j *job) copyTo(ctx context.Context, server *replica.Server) bool {
 	return true
 }
 
-// trim removes one spare copy, and reports whether that was all. Only one, so that a node
-// that stalls here, and wakes to a different list of servers, cannot take a pack's last copy.
+// trim removes the spare copies, and reports whether none is left.
+//
+// Before each removal it puts the kept copies again, and checks that the list of servers is current. So a node
+// that stalls here, and wakes to a different list, removes one copy at most on the strength of what it knew before.
 func (j *job) trim(ctx context.Context, view *view, holders, kept replica.Servers) bool {
 	order := view.servers.Order(seaweed.GroupOfPack(j.id))
 	last := slices.Index(order, kept[len(kept)-1])
-	var spares replica.Servers
+	done := true
 	for i, server := range order {
 		spare := holds(holders, server) && (i > last || errors.Is(j.verdicts[server.Name], actor.ErrDamaged))
 		if !spare {
 			continue
 		}
 		// The holders may be a guess, and a spare that does not exist is not worth the puts below.
-		if _, err := identify(ctx, server, j.place.Volume, j.place.Key); !errors.Is(err, store.ErrNotFound) {
-			spares = append(spares, server)
+		if _, err := identify(ctx, server, j.place.Volume, j.place.Key); errors.Is(err, store.ErrNotFound) {
+			continue
 		}
-	}
-	if len(spares) == 0 {
-		return true
-	}
-	for _, server := range kept {
-		if !j.sync(ctx, server) {
+		for _, keeper := range kept {
+			if !j.sync(ctx, keeper) {
+				return false
+			}
+		}
+		if current, _ := j.store.Current(ctx, view.servers); !current {
 			return false
 		}
-	}
-	if current, _ := j.store.Current(ctx, view.servers); !current {
-		return false
-	}
-	for i, server := range spares {
 		if j.remove(ctx, server) {
 			j.Stats.Trimmed.Add(1)
-			return i == len(spares)-1
+		} else {
+			done = false
 		}
+		clear(j.synced)
 	}
-	return false
+	return done
 }
 
 // bury deletes a dead pack.

@@ -13,17 +13,20 @@ import (
 // If the server is up, those are the packs on it. If it is down, they are the packs that have
 // fewer than three copies on the others. It is an error if that cannot be known.
 func Remaining(ctx context.Context, st *replica.Store, name string) (packs int, err error) {
-	view := survey(ctx, st.Servers())
-	state, ok := view.states[name]
-	if !ok {
+	servers := st.Servers()
+	i := slices.IndexFunc(servers, func(s *replica.Server) bool { return s.Name == name })
+	if i < 0 {
 		return 0, fmt.Errorf("there is no store server named %s", name)
 	}
+	// This is called over and over, so the other servers are asked only if this one cannot say.
+	state := survey(ctx, servers[i:i+1]).states[name]
 	if state.up() && !slices.ContainsFunc(state.Volumes, func(v seaweed.Volume) bool { return !v.Open() }) {
 		for _, v := range state.Volumes {
 			packs += v.Puts - v.Deletes
 		}
 		return packs, nil
 	}
+	view := survey(ctx, servers)
 	for other, state := range view.states {
 		if other != name && !state.up() {
 			return 0, fmt.Errorf("both %s and %s are down", name, other)

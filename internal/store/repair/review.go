@@ -50,8 +50,9 @@ func (r *repairer) keepReviewing(ctx context.Context) {
 			group.Go(func() error {
 				view := r.view.Load()
 				if marks := view.marks(volume); !slices.Equal(marks, settledAt[volume]) {
-					left, complete := r.review(ctx, view, volume, moves)
-					if unsettled.Add(int64(left)); left == 0 && complete {
+					left, inOrder := r.review(ctx, view, volume, moves)
+					unsettled.Add(int64(left))
+					if inOrder {
 						settledAt[volume] = marks
 					}
 				}
@@ -64,7 +65,10 @@ func (r *repairer) keepReviewing(ctx context.Context) {
 }
 
 // review mends the packs of a volume that are out of place, and returns how many it could not.
-func (r *repairer) review(ctx context.Context, view *view, volume int, moves *allowance) (left int, complete bool) {
+//
+// The volume is in order only if there was nothing to mend. A mend goes by the newest view, so it may have
+// done nothing because a server was down or full for a moment, which the marks of this view do not show.
+func (r *repairer) review(ctx context.Context, view *view, volume int, moves *allowance) (left int, inOrder bool) {
 	holders, complete := view.list(ctx, volume)
 	if !complete {
 		view = view.withoutSilent()
@@ -86,7 +90,7 @@ func (r *repairer) review(ctx context.Context, view *view, volume int, moves *al
 			left++
 		}
 	}
-	return left, complete
+	return left, complete && len(keys) == 0
 }
 
 // keepScrubbing reads every copy of every pack in our volumes, over and over.

@@ -11,7 +11,8 @@ import (
 func TestABusyServerHoldsLittleGarbage(t *testing.T) {
 	const pack, packs, cycles = 4 << 20, 600, 20_000
 	random := rand.New(rand.NewPCG(1, 2))
-	status := seaweed.Status{Volumes: make([]seaweed.Volume, seaweed.Volumes), Disks: []struct{ All, Free int64 }{{1 << 40, 1 << 40}}}
+	disks := []seaweed.DiskStatus{{All: 1 << 40, Free: 1 << 40}}
+	status := seaweed.Status{Volumes: make([]seaweed.Volume, seaweed.Volumes), Disks: disks}
 	for i := range status.Volumes {
 		status.Volumes[i].ID = i
 	}

@@ -3,7 +3,8 @@ package seaweed
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
+	"encoding/json/jsontext"
+	"encoding/json/v2"
 	"errors"
 	"fmt"
 	"io"
@@ -184,10 +185,16 @@ func (c *Client) Ping(ctx context.Context) error {
 
 // Status is a server's account of itself.
 type Status struct {
-	Disks   []struct{ All, Free int64 } `json:"DiskStatuses"`
+	Disks   []DiskStatus `json:"DiskStatuses"`
 	Volumes []Volume
 	// Ballast lists the volumes that only hold space.
 	Ballast []int `json:"-"`
+}
+
+// DiskStatus is the size of a server's file system and the space that is free on it, in bytes.
+type DiskStatus struct {
+	All  int64 `json:"all"`
+	Free int64 `json:"free"`
 }
 
 // Volume counts what has happened in a volume since its last vacuum.
@@ -231,7 +238,8 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		return Status{}, err
 	}
 	var s Status
-	if err := json.Unmarshal(body, &s); err != nil {
+	// Repair asks for this often, and it lists every volume. So we read it in one pass, and do not check for repeated names.
+	if err := json.Unmarshal(body, &s, jsontext.AllowDuplicateNames(true)); err != nil {
 		return Status{}, err
 	}
 	volumes := make([]Volume, Volumes)
