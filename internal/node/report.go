@@ -23,6 +23,8 @@ func (n *Node) Report(sample overview.Sample) overview.Report {
 		case hasWorker:
 			out.Running = append(out.Running, actor.Worker{ID: r.id, Idle: s.Idle})
 			kept.Fence, kept.Place = ^actor.Fence(0), overview.OnWorker // it may not have its fence yet
+		case s.Rung == schedule.Parked:
+			kept.Place = overview.OnDisk
 		case s.Bytes > 0:
 			out.Frozen++
 		}
