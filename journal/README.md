@@ -1,72 +1,134 @@
 # Journal
 
-One file for each key decision: the problem and how it showed, the options and their numbers, and what we got wrong.
-Most figures were taken on a busy shared machine while the decision was being made, and say so. Where a folder has
-an entry's name, it holds the experiment, or the design that lost.
+The journal has one entry for each key decision. An entry says what the problem was, which options we tried and with what results, and what we got wrong.
+Most figures were taken on a busy shared machine while the decision was being made, and the entry says so.
 
-Start with [baseline](baseline.md): every bar that we set, and whether it is met.
+Read [docs/architecture.md](../docs/architecture.md) first, and keep [the glossary](../docs/glossary.md) at hand. Then start here:
 
-**What an actor is**
-- [sandbox](sandbox.md): gVisor, and why not CRIU ([the prototype](criu))
-- [file-tree](file-tree.md): an ext4 image, and why not overlayfs or FUSE
-- [guest-network](guest-network.md): a TCP/IP stack in the node, and why not a TAP device
-- [distrust](distrust.md): attacking it as a sentry that is taken over, a hostile image and a stranger
-- [agent](agent.md): streams that outlast a move; and [base](base.md): when the ready template is made, first commands, and tools against native
-- [egress](egress.md): wildcards, the cluster's own addresses and CDNs; and [hogs](hogs.md): what gave way under attack
-- [out-of-memory](out-of-memory.md): killing the largest process before a leak reaches the cgroup; and [cgroup2](cgroup2.md): testing in an emulated machine
-- [e2b](e2b.md): serving a client that has no request ids, and when its sandbox may sleep; and [e2b-speed](e2b-speed.md): twenty creates at once
-- [service-clock](service-clock.md): why neither a wrong clock nor an outage deletes a sandbox
-- [reboot](reboot.md): keeping the files and giving up the memory, old sandbox builds, and an actor's own limits; and [reboot-review](reboot-review.md): what a second reader found in it
-- [intact](intact.md): real programs through hundreds of sleeps; and [suites](suites.md): CPython's tests and stress-ng through thousands
-- [suspend](suspend.md): which of the guest's clocks stand still in a sleep
-- [network-namespaces](network-namespaces.md): restoring the stacks that a guest makes for itself
-- [processor-models](processor-models.md): waking on another make of processor
+- [targets](targets.md): every figure that Torpor should reach, in one place.
+- [baseline](baseline.md): which targets for speed were met and which were missed, and why.
+- [early-experiments](early-experiments.md): the prototypes and measurements that came before the first design.
 
-**Checkpoints**
-- [format-and-index](format-and-index.md), [codec](codec.md), [compaction](compaction.md), [collection](collection.md)
-- [forks](forks.md): sharing packs between actors, and freeing them
-- [full-store](full-store.md): holding requests when saves are overdue, keeping room to delete, and copies whose puts failed
-- [store](store.md): three copies, with no master; [repair](repair.md); and [store-at-size](store-at-size.md): up to a thousand servers
-- [encryption](encryption.md): sealing each frame, where keys come from, and the cost; and [data-key](data-key.md): changing the join secret
+## How an entry is laid out
 
-**The promises**
-- [routing](routing.md): where the mailbox lives, and how order is kept
-- [registry-client](registry-client.md): why leases are not etcd's; and [lapsed-leases](lapsed-leases.md)
-- [member-rejoin](member-rejoin.md): a registry member with an empty or old disk
-- [catalog](catalog.md): a copy of the registry in the store, and why not a backup, a marker for each actor or a log for each node; and [catalog-review](catalog-review.md): what a second reader found in it
-- [crashing-guests](crashing-guests.md): half an answer, and a guest that exits at every wake
-- [timers](timers.md): keeping them in step with a guest that may roll back
-- [door](door.md): when a request arrived, and why the router was late; and [starvation](starvation.md): refusing in time on a swamped machine
-- [tokens](tokens.md): signed tokens, and how soon a revocation holds; [front-door](front-door.md): TLS, hostile clients, and a client that retries
-- [steady-tests](steady-tests.md): hunting for tests that fail by chance; and [planted-bugs](planted-bugs.md): hunting for tests that pass by chance
-- [model](model.md), [verify](verify.md), [one-machine-cluster](one-machine-cluster.md): how they are checked
+Every entry begins with the same four parts, and a test in `internal/lint` checks them:
 
-**Operation**
-- [drain](drain.md): streams, holds and a closing port in a rolling restart; and failover when the leader dies too
-- [security-review](security-review.md): what a tenant, a guest and a stranger could still do
-- [deploying](deploying.md): the guide, followed under systemd on five machines
+1. A title.
+2. A line with the date on which the entry was added, and its status today. The status says whether the design is in use, replaced or never built, or that the entry is a record.
+3. A summary of about three lines: the problem, the choice, and the result or the cost.
+4. An indented command that reruns the experiment, from the top of the repository. If it cannot be rerun, the entry says so and gives the nearest command.
+   Most commands need root, and `make build` first.
 
-**Speed**
-- [pager](pager.md): faults, their windows, and giving up on prediction
-- [memory-review](memory-review.md): an attack on the path of memory and files, and the two bugs that it found
-- [heaps](heaps.md): what Node really touches, faults by userfaultfd, and [the window](fault-windows)
-- [working-sets](working-sets.md): what to prefetch; and [matched-working-sets](matched-working-sets.md): telling from its first misses which request a wake has, and what a fill reads
-- [streaming](streaming.md): why loading from packs stayed near 0.8 GB/s
-- [parking](parking.md): giving up a sleeping guest's memory while its sandbox stays, and how it comes back
-- [locality](locality.md): waking beside the packs, and reading them without a server
-- [serial-reads](serial-reads.md): reading files ahead, and the sentry's restore
-- [shared-files](shared-files.md): one cache of a template's files for a node, and reading folders ahead; and [watched-files](watched-files.md): restoring 10,000 of them
-- [small-wakes](small-wakes.md): where the CPU time of one small wake goes
-- [one-wake](one-wake.md): a timeline of a wake from the store, and what halved it
-- [ladder](ladder.md): which guest is compressed, parked, closed or filled, and the `prefetch` call; and [ladder-review](ladder-review.md): what a second reader found in it, and in parking and shared files
-- [eviction](eviction.md): which actor leaves RAM; and [memory-bound](memory-bound.md): how much there is
-- [priorities](priorities.md): who goes first on the link to the store; and [admission](admission.md): a storm when that link is full
-- [dashboard](dashboard.md): where an actor's timeline lives, and counting 2,000,000 actors without stopping the registry
-- [command-line](command-line.md): how long to retry, a rollback between two commands, and completing one of 2,000,000 ids
-- [guest-output](guest-output.md): keeping stdout through sleeps and crashes; [monitoring](monitoring.md): tracing page faults, and the cost
-- [fleet](fleet.md): 1,000 nodes and 2,000,000 actors on one machine; and [ten-times](ten-times.md): what breaks beyond that
-- [measuring](measuring.md), [peer-and-floor](peer-and-floor.md): the benchmark, and what it compares with
+The body describes the code as it was on that date. It keeps every figure, every missed target and every wrong guess, even after the code has changed.
+A *load* is the machine's load average. Several figures in one cell are usually several runs.
+A folder with an entry's name holds its experiment, or the design that lost. List each new entry below.
 
-**Scale**
-- [simulator](simulator.md): the target on virtual time, what broke there, and how near it is to a real run
-- [machines](machines.md): 4, 16 and 50 real machines, a storm and a lost machine, and why growth misses its bar
+## What an actor is
+
+- [sandbox](sandbox.md): why actors run in gVisor, and not under CRIU. [criu/](criu) has the prototype.
+- [file-tree](file-tree.md): why an actor's files are an ext4 image, and not overlayfs or FUSE.
+- [guest-network](guest-network.md): why each guest's network ends in a TCP/IP stack in the node, and not in a TAP device.
+- [network-namespaces](network-namespaces.md): restoring the network stacks that a guest makes for itself.
+- [suspend](suspend.md): which of a guest's clocks stand still while it sleeps.
+- [processor-models](processor-models.md): waking an actor on another make of processor.
+- [out-of-memory](out-of-memory.md): killing a guest's largest process, and not the whole guest, when it runs out of memory.
+- [reboot](reboot.md): keeping an actor's files while giving up its memory, moving to a new sandbox build, and changing its limits.
+- [reboot-review](reboot-review.md): what a reviewer found in reboots, the handling of a full store, and the killing of processes.
+- [intact](intact.md): running real programs through hundreds of sleeps.
+- [suites](suites.md): running CPython's tests and stress-ng through thousands of sleeps.
+
+## Running commands in an actor
+
+- [agent](agent.md): the server inside an actor, and how a command's streams outlast a move.
+- [base](base.md): when the ready-made template is built, what a first command costs, and how tools compare with the host.
+- [e2b](e2b.md): serving E2B's SDK, which sends no request ids, and when an E2B sandbox may sleep.
+- [e2b-speed](e2b-speed.md): the time to create twenty E2B sandboxes at once.
+- [service-clock](service-clock.md): why neither a wrong clock nor an outage deletes an E2B sandbox.
+
+## Checkpoints and the store
+
+- [format-and-index](format-and-index.md): how a checkpoint is stored, and how a page is found in it.
+- [codec](codec.md): which compression packs use.
+- [compaction](compaction.md): keeping an old actor's packs few and small, as a part of each save.
+- [collection](collection.md): deleting the packs that no checkpoint uses.
+- [forks](forks.md): sharing packs between actors, and freeing them.
+- [store](store.md): keeping three copies of each pack, with no master server.
+- [repair](repair.md): replacing lost and damaged copies, with no coordinator.
+- [store-at-size](store-at-size.md): the store's costs with up to a thousand servers.
+- [full-store](full-store.md): holding requests when saves are overdue, and recovering when the store's disks are full.
+
+## Keeping the promises
+
+- [routing](routing.md): where an actor's queue of requests lives, and how their order is kept.
+- [door](door.md): how the listener knows when a request arrived, and why refusals came late.
+- [starvation](starvation.md): refusing requests in time on a machine that is short of CPU time.
+- [registry-client](registry-client.md): why we wrote our own client for etcd, and do not use etcd's leases.
+- [lapsed-leases](lapsed-leases.md): why a node whose lease ran out can carry on with its actors.
+- [member-rejoin](member-rejoin.md): detecting a registry member that has an empty or old disk.
+- [catalog](catalog.md): keeping a copy of the registry in the store, which replaced backups.
+- [catalog-review](catalog-review.md): what a reviewer found in the catalog.
+- [crashing-guests](crashing-guests.md): a guest that dies in the middle of an answer, or at every wake.
+- [timers](timers.md): keeping timers in step with a guest that may be rolled back.
+
+## Checking the promises
+
+- [verify](verify.md): recording what clients see under faults, and the result of every such check.
+- [model](model.md): checking every order of events in a small model of the protocol.
+- [planted-bugs](planted-bugs.md): planting bugs to find tests that pass when they should fail.
+- [steady-tests](steady-tests.md): finding the causes of tests that failed by chance.
+- [memory-review](memory-review.md): trying to make a guest see a wrong byte, and the two other bugs that this found.
+- [one-machine-cluster](one-machine-cluster.md): how `torpor up` keeps track of its processes and ports.
+- [cgroup2](cgroup2.md): testing on cgroup v2, in an emulated machine.
+
+## Security
+
+- [distrust](distrust.md): attacking Torpor from a sandbox that has been taken over, from a hostile image, and from the network.
+- [hogs](hogs.md): guests that try to use up a node's resources.
+- [egress](egress.md): the rules for which hosts a guest may reach.
+- [encryption](encryption.md): how packs are encrypted, where the keys come from, and what it costs.
+- [data-key](data-key.md): changing the join secret without losing the stored data.
+- [tokens](tokens.md): signed tokens, and how soon a revocation holds.
+- [front-door](front-door.md): TLS, limits on hostile clients, and a client that retries.
+- [security-review](security-review.md): what a tenant, a guest and a stranger could still do.
+
+## Operating a cluster
+
+- [deploying](deploying.md): following the deployment guide under systemd, on five machines.
+- [drain](drain.md): restarting nodes in turn with no loss, and failover when the registry's leader dies too.
+- [monitoring](monitoring.md): tracing page faults, what tracing costs, and metrics for the registry and the store.
+- [guest-output](guest-output.md): keeping a guest's stdout and stderr through sleeps and crashes.
+- [dashboard](dashboard.md): where an actor's timeline is kept, and counting 2,000,000 actors without stopping the registry.
+- [command-line](command-line.md): how long commands retry, how they report a rollback, and completing one of 2,000,000 ids.
+
+## The speed of a wake
+
+- [pager](pager.md): loading a guest's memory by the page, and saving only what changed.
+- [heaps](heaps.md): what Node.js really touches, and serving page faults by userfaultfd. [fault-windows/](fault-windows) has the experiment.
+- [working-sets](working-sets.md): which pages to prefetch before the request is known.
+- [matched-working-sets](matched-working-sets.md): recognizing a request from its first misses, and prefetching the rest.
+- [streaming](streaming.md): why loading memory in bulk stayed near 0.8 GB/s.
+- [serial-reads](serial-reads.md): reading an actor's files ahead, and shortening gVisor's restore.
+- [shared-files](shared-files.md): one cache of a template's files for each node, and reading folders ahead.
+- [watched-files](watched-files.md): restoring a guest that watches 10,000 files.
+- [locality](locality.md): waking an actor on a machine that holds its packs, and reading them without a server.
+- [one-wake](one-wake.md): a timeline of one wake from the store, and the changes that halved it.
+- [small-wakes](small-wakes.md): where the CPU time of one small wake goes.
+
+## Sharing RAM and the network
+
+- [parking](parking.md): giving up a sleeping guest's memory while its sandbox stays, and how that memory comes back.
+- [ladder](ladder.md): which guest is compressed, parked, closed or brought back, and the `prefetch` call.
+- [ladder-review](ladder-review.md): what a reviewer found in the ladder, in parking and in shared files.
+- [eviction](eviction.md): which actor leaves RAM first.
+- [memory-bound](memory-bound.md): keeping a node within `--node-memory`.
+- [priorities](priorities.md): which transfer goes first on the link to the store.
+- [admission](admission.md): which wakes may begin when the link to the store is full.
+
+## Measuring, and scale
+
+- [measuring](measuring.md): how the benchmark knows that each answer is right.
+- [peer-and-floor](peer-and-floor.md): comparing a wake with unpatched gVisor, and with the least time possible.
+- [machines](machines.md): 4, 16 and 50 real machines, and why growth misses its target.
+- [fleet](fleet.md): 1,000 nodes and 2,000,000 actors on one machine, with a stand-in for the sandboxes.
+- [simulator](simulator.md): the target size on virtual time, and how near the simulator is to a real run.
+- [ten-times](ten-times.md): what would break at ten times the target size.

@@ -1,17 +1,18 @@
 # Network namespaces through a sleep
 
-5 January 2027. Status: done.
+2027-01-05. Status: in use, as patches 0060 to 0063.
 
 gVisor restored only the root namespace's network stack, so one connection inside `unshare -rn` made every later wake hang.
 We now save and restore every stack whole: interfaces, addresses, routes, iptables and sockets.
 On the way we found more defects in the restore of a stack, two of which the root namespace had too.
 
-Rerun: `go test ./test -run 'KernelStories|SourcesNetworkNamespaces'` and `go test ./internal/sandbox -run NamespacesComeAndGo`.
+    go test ./test -run 'KernelStories|SourcesNetworkNamespaces'
+    go test ./internal/sandbox -run NamespacesComeAndGo
 
 ## The problem
 
-Coding agents run their commands in `bwrap --unshare-net` or `unshare -rn`. A pause succeeded. After it, a listener in such a namespace was deaf,
-and if there had been a connection, the wake hung for 30 s and failed, for ever, and for forks too.
+Coding agents run their commands in `bwrap --unshare-net` or `unshare -rn`. A pause of such an actor succeeded. After the next wake, a listener in that namespace accepted no connections.
+If there had been a connection in it, the wake hung for 30 s and failed. So did every later wake, and those of the actor's forks.
 
 gVisor did save those stacks. But at a restore it gave each namespace a new, empty one, while the sockets still pointed to the saved one, which nobody started.
 TCP's restore has counters for the whole process: listeners wait until every connection that was loaded has been restored. So the root namespace's
@@ -19,14 +20,14 @@ listener, which is the actor's server, waited for a connection in a stack that n
 
 ## The options
 
-We built only the last. The others fell on paper.
+We built only the last option, and rejected the others by reasoning.
 
-| option | why not |
+| option | verdict |
 |---|---|
 | Refuse `CLONE_NEWNET` | It breaks the programs that we are here to run. |
 | Reset the connections of other namespaces at a restore | The wake works, but the actor is not intact. |
 | Make the interfaces again from a description, as is done for the root | The guest can change them, so we would have to describe addresses, routes, veth pairs and bridges ourselves. |
-| **Save the interfaces** | gVisor already does so for tun devices. An inner stack has no link to the host, so all of its interfaces can go that way. |
+| **Save the interfaces** | Chosen. gVisor already does so for tun devices. An inner stack has no link to the host, so all of its interfaces can go that way. |
 
 The stacks are found through a list of their own, and not by walking tasks. A namespace can be kept alive by only a socket, a descriptor,
 a bind mount, or a descriptor in flight on a unix socket, and a walk would have to know each of those.
@@ -40,25 +41,27 @@ Three details took most of the thought.
 
 ## What else we found
 
+A *story* is one case of `TestKernelStories`, in which a guest sets something up, sleeps, and checks it after the wake.
+
 | defect | how it showed | patch |
 |---|---|---|
 | A restore cleared the segment size for segmentation offload, which veth uses | The sentry divided by zero at the first send | 0060 |
-| A bridge's table of addresses could not be saved, and a veth pair's queue was not made again | By reading | 0060 |
-| TCP's timers for retransmissions, window probes and keepalives did not start after a restore, in any namespace | By reading. The story `retransmission` then hung | 0061 |
-| The timer for IP fragments had no function after a restore, in any namespace | By reading. The story `ip_fragments` then crashed the sentry after 30 s | 0062 |
-| iptables rules were forgotten | By reading. In the story `firewall`, a dropped packet got through | 0063 |
+| A bridge's table of addresses could not be saved, and a veth pair's queue was not made again | We found it by reading | 0060 |
+| TCP's timers for retransmissions, window probes and keepalives did not start after a restore, in any namespace | We found it by reading. The story `retransmission` then hung | 0061 |
+| The timer for IP fragments had no function after a restore, in any namespace | We found it by reading. The story `ip_fragments` then crashed the sentry after 30 s | 0062 |
+| iptables rules were forgotten | We found it by reading. In the story `firewall`, a dropped packet got through | 0063 |
 
-Ten kinds of match and two kinds of target cannot be saved, so 0063 keeps the last `setsockopt` for each table and makes it again. Tracked connections are not kept.
+Ten kinds of iptables match and two kinds of iptables target cannot be saved, so patch 0063 keeps the last `setsockopt` for each table and makes it again. Tracked connections are not kept.
 
 ## With real programs
 
-Each ran in an actor that was dropped and moved all the while, with `make suites SUITES_FLAGS='-every 100ms -command "..."'`. All gave the right answers.
+Each of these ran in an actor that was dropped and moved all the while, with `make suites SUITES_FLAGS='-every 100ms -command "..."'`. All gave the right answers.
 
 | program | sleeps |
 |---|---|
 | 20 MiB over 127.0.0.1 and ::1 in `bwrap --unshare-all`, three times, and then bubblewrap under `strace -f --seccomp-bpf` | 29 |
 | `ip netns` and `ip link add type veth`, with 136 connections of up to 1.8 MB, each checked by its hash | 50 |
-| The same with `iptables-legacy` rules for conntrack, owner, REJECT and REDIRECT, which were listed again at the end | 18 |
+| `ip netns` and a veth pair, with `iptables-legacy` rules for conntrack, owner, REJECT and REDIRECT, which were listed again at the end | 18 |
 
 Namespaces that have ended cost later checkpoints nothing: the kernel's state was 79 KB after 20 of them, and 81 KB after 80, with 200 restores between.
 

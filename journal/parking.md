@@ -3,7 +3,7 @@
 2027-01-05. Status: in use.
 
 A sleeping guest keeps its sandbox and its mount, and gives up its memory to a compressed image, in RAM or on the node's disk.
-It runs as soon as it is thawed. Its pages come back by prediction, by faults, or in a stream, and its own record says which.
+It runs as soon as it is thawed. Its pages come back by prediction, by faults, or in a stream, and the history of its earlier wakes decides which.
 A parked TypeScript workspace holds 84 MiB in place of 750. On a busy machine, a wake from there added 6 to 285 ms at the median.
 
     go test ./internal/sandbox/... -run 'Lower|Rungs|Steady|Image|FullDisk|Late'
@@ -15,15 +15,18 @@ So the counts mean more than the times. [docs/benchmarks.md](../docs/benchmarks.
 
 ## The problem
 
-The tier `disk` was packs in the node's cache, and was no faster than the store. Each wake restored a sentry, mounted a volume,
-and decoded packs at 6 ms of CPU time for each MiB. Our early experiments gave a real workspace these added times, in ms:
+To *lower* a guest is to take its memory away into such an image. A guest is *compressed* if the image is in RAM, and *parked* if it is on disk.
+An *awake period* is the time from one wake to the next sleep.
+
+The tier `disk` was packs in the node's cache, and was no faster than the store. Each wake restored a sentry (gVisor's kernel), mounted a volume,
+and decoded packs at 6 ms of CPU time for each MiB. [Our early experiments](early-experiments.md) gave a real workspace these added times, in ms:
 
 | design | added, p50 (worst) | RAM kept, MiB |
 |---|---|---|
 | from packs on the node's disk | 1,019 (4,321) | 0 |
 | the sentry and the mount stay, and all memory and used files are read back before the guest runs | 379 (754) | 75 |
-| the same, but the file cache stays, and memory is in s2 on disk | 205 (695) | 265 |
-| the same, with that copy in RAM | 98 (203) | 400 |
+| the sentry, the mount and the file cache stay, and memory is compressed with s2 on disk | 205 (695) | 265 |
+| the sentry, the mount and the file cache stay, and memory is compressed with s2 in RAM | 98 (203) | 400 |
 | frozen in RAM | 19 (1,450) | 700 |
 
 Those designs were eager: `echo` waited for all 600 MiB, as the language server did. They also needed huge pages on a private tmpfs.
@@ -45,9 +48,9 @@ with a faster source for the pages. `internal/sandbox/pager/lower.go` has the th
 - **The image is a log of pieces with holes.** A piece that changes is appended, and its old place is punched out. Pieces that change together then lie together,
   one read fetches up to eight, and the offset can be the nonce. We chose 64 KiB by estimate, and tried no other size:
   a fault then reads about 15 KiB of a real heap, and rounding each piece up to 4 KiB wastes about an eighth of the image.
-- **The image in RAM is the same file, as a memfd with no encryption.** On Go's heap it would have counted towards the collector's limit.
+- **The image in RAM is the same file, as a memfd with no encryption.** On Go's heap it would have counted towards the garbage collector's limit.
 
-## Huge pages lost
+## Why we do not use huge pages
 
 A huge page cannot be filled while a guest may touch it, so it would have needed the eager design. We timed the ways to fill 512 MiB of a memfd from eight threads
 ([parking/fill.c.txt](parking/fill.c.txt); six runs each, in ms):
@@ -55,10 +58,10 @@ A huge page cannot be filled while a guest may touch it, so it would have needed
 | way | wall time | CPU time | CPU time to touch every page afterwards | to free it |
 |---|---|---|---|---|
 | `UFFDIO_COPY`, 64 KiB at a time | 67 to 75 | 460 to 560 | 40 to 50, or 135 to 190 if watched | 45 to 75 |
-| `pwrite` | 260 to 505 | 290 to 1,680 | the same | the same |
+| `pwrite` | 260 to 505 | 290 to 1,680 | as for `UFFDIO_COPY` | as for `UFFDIO_COPY` |
 | `MADV_COLLAPSE`, and a copy into the huge page | 175 to 640 | 1,035 to 1,485 | 2 to 14 | 2 |
 
-Our early experiments filled 464 MiB of huge pages in 23 ms, but with free memory that had just been touched. These machines give free huge pages back to their host,
+[Our early experiments](early-experiments.md) filled 464 MiB of huge pages in 23 ms, but with free memory that had just been touched. These machines give free huge pages back to their host,
 which is our guess at why they were slow here. Small pages were equally fast after a pause of 4 s. We did not time a private tmpfs again.
 
 ## What to load, and when
@@ -66,14 +69,16 @@ which is our guess at why they were slow here. Small pages were equally fast aft
 A whole stream of a workspace's 10,900 pieces (560 MiB, 156 on disk) takes 200 to 260 ms, and more when the disk is busy. Sixteen threads were no faster than eight.
 A fault takes 0.3 to 0.5 ms on a quiet disk, and 1 to 4 ms during a stream on a busy one.
 
+A light awake period is one that touches little memory, and a heavy one touches much. We tried three rules for when to stream, and then three for what to predict:
+
 | rule | what happened |
 |---|---|
-| Stream from the start, if two of the last four stays were badly predicted | A workspace was streamed at most wakes. Stays that needed 16 unpredicted pieces loaded all 10,900, and their faults queued behind the stream |
-| Stream everything after 64 faults, for a guest that lately had a heavy stay | Light stays still set it off, because faults on pieces that were already on their way counted |
-| Count only unpredicted faults; first stream what the last eight stays used, and the rest only if faults fall outside that | In use. Light stays load 35 to 300 MiB |
-| Predict what two of the last four stays used | `full` had 260 faults in each stay, since a run that it had begun to use was not predicted until its third use |
-| Also predict what the last stay used, and load the next piece beside each fault | 120 faults, but 1,100 pieces were loaded. A workspace loaded 2,000 to 3,500 after each run of its language server |
-| Learn, for each pattern of the last four stays, how often such a piece is used next | In use. `full` loads 880 pieces, with 110 faults. A workspace loaded 600 to 1,400 in five stays of eight, and about 2,800 in the others |
+| Stream from the start, if two of the last four awake periods were badly predicted | A workspace was streamed at most wakes. Awake periods that needed 16 unpredicted pieces loaded all 10,900, and their faults queued behind the stream |
+| Stream everything after 64 faults, for a guest that lately had a heavy awake period | Light awake periods still set it off, because faults on pieces that were already on their way counted |
+| Count only unpredicted faults; first stream what the last eight awake periods used, and the rest only if faults fall outside that | In use. Light awake periods load 35 to 300 MiB |
+| Predict what two of the last four awake periods used | `full` had 260 faults in each awake period, since a run that it had begun to use was not predicted until its third use |
+| Also predict what the last awake period used, and load the next piece beside each fault | 120 faults, but 1,100 pieces were loaded. A workspace loaded 2,000 to 3,500 after each run of its language server |
+| Learn, for each pattern of the last four awake periods, how often such a piece is used next | In use. `full` loads 880 pieces, with 110 faults. A workspace loaded 600 to 1,400 in five awake periods of eight, and about 2,800 in the others |
 
 `full` touches 24 MiB and loads 62. Its runs of 64 KiB do not begin where pieces do, so each takes two.
 
@@ -83,12 +88,12 @@ The TypeScript workspace from `disk`, with the time added to each tool's warm ti
 
 | code | load | wakes | p50 | p90 | worst | RAM kept, MiB | CPU time for a cycle, with the tool's own |
 |---|---|---|---|---|---|---|---|
-| first rule; the template's files not yet shared | 110 | 16 | 337 | 668 | 1,094 | 98 | 4,377 |
-| second rule; files shared | 75 to 120 | 24 | 6 | 103 | 159 | 114 | 3,402 |
-| third rule | 50 to 75 | 40 | 66 | 287 | 2,282 | 114 | 2,744 |
-| last rule, with 16 threads | 85 | 40 | 15 | 216 | 4,066 | 117 | 3,693 |
-| last rule; the disk was saturated, and pauses took up to 5.7 s | 50 to 80 | 40 | 285 | 781 | 5,067 | 84 | 2,993 |
-| the same, at the same time, with the image in RAM | 50 to 80 | 40 | 237 | 558 | 1,188 | 274 | 2,617 |
+| streaming from the start; the template's files not yet shared | 110 | 16 | 337 | 668 | 1,094 | 98 | 4,377 |
+| streaming everything after 64 faults; files shared | 75 to 120 | 24 | 6 | 103 | 159 | 114 | 3,402 |
+| counting only unpredicted faults | 50 to 75 | 40 | 66 | 287 | 2,282 | 114 | 2,744 |
+| the rules in use, with 16 threads | 85 | 40 | 15 | 216 | 4,066 | 117 | 3,693 |
+| the rules in use; the disk was saturated, and pauses took up to 5.7 s | 50 to 80 | 40 | 285 | 781 | 5,067 | 84 | 2,993 |
+| the rules in use, with the image in RAM, at the same time as the run on a saturated disk | 50 to 80 | 40 | 237 | 558 | 1,188 | 274 | 2,617 |
 
 The warm times moved with the load too, which is why a median can be near zero. Each worst time over 2 s was the test run, which takes 3 to 8 s by itself.
 Frozen in RAM, in the first of these runs, the same workspace added 69 ms at the median and 1,702 at worst, so that is the size of the noise.
@@ -104,8 +109,8 @@ Frozen in RAM, in the first of these runs, the same workspace added 69 ms at the
 | RAM when parked | 84 MiB: 39 of sentry, 25 of the host's kernel, and 13 of cached metadata | 13 MiB, and up to 32 of cached files |
 | image | 156 MiB, for 560 | 428 MiB, for 400 |
 | written at the first parking | all of it | all of it |
-| written at each later one | 2 to 45 MiB, and about 14 on average | 9 MiB |
-| a lowering, after a light stay; after a whole stream | 60 to 150 ms; 300 to 900 | 60 ms |
+| written at each later parking | 2 to 45 MiB, and about 14 on average | 9 MiB |
+| a lowering, after a light awake period; after a whole stream | 60 to 150 ms; 300 to 900 | 60 ms |
 | descriptors; threads | 4,800; 110 | not counted |
 
 A workspace that is parked after each of 2,000 requests in a day writes about 29 GB. A save after a whole stream reads all of memory, as it does for a guest that never slept.
@@ -120,4 +125,4 @@ We left its descriptors and threads alone. To close them would bring back the co
   so the record mostly decides how many faults to wait for.
 - The pager's mark for a page that is on its way was never cleared, since a page could not become absent again. A slow load from the store could then
   have put old contents into a page that had been freed, reused, saved and lowered meanwhile. `TestALateLoadDoesNotFindItsPageAbsentAgain` holds that rule.
-- A working set counted one sandbox's whole life as one stay. With parking that life is long, so each lowering now begins a new stay.
+- The working set used to count one sandbox's whole life as one awake period. With parking that life is long, so each lowering now begins a new awake period.

@@ -1,14 +1,23 @@
 # What we measure ourselves against
 
-A latency alone does not say whether the design earns its complexity. So `torpor bench full` has a rival, stock gVisor with
-whole images, and a bound, the floor. Every figure here is from one run of a few wakes, on 32 cores with a load
+2027-01-04. Status: in use. Its figures are from before any work on speed, and [baseline](baseline.md) has later ones.
+
+A latency alone does not say whether loading by the page is worth its complexity.
+So the benchmark also times unpatched gVisor with whole images (the *peer*), and the least time that a wake could take (the *floor*).
+At full size we were then 3.3 times faster than unpatched gVisor, against a target of 5, and took 8.2 times the floor.
+
+    sudo bin/torpor bench full --tiers store --peer
+    sudo bin/torpor bench storm --store-rate 10
+
+The floor is the time to fetch only the bytes that a request touches, plus the time of that request when no wake is needed (its *warm time*).
+Every figure here is from one run of a few wakes, on 32 cores with a load
 average above 100. They show where to look, and are not results.
 
-## A fair peer
+## A fair comparison with unpatched gVisor
 
-Agent Substrate runs `runsc checkpoint`, ships the image's folder through an object store, and runs `runsc create` and
-`runsc restore -background`. Our early experiments had warned us not to scorn that: with a 400 MiB image already in local RAM,
-stock gVisor woke in 105 ms, and our pager in 126 ms. All that we can win is the transfer.
+Agent Substrate, another runtime for actors, runs `runsc checkpoint`, ships the image's folder through an object store, and runs `runsc create` and
+`runsc restore -background`. [Our early experiments](early-experiments.md) had shown that this can be fast. With a 400 MiB image already in local RAM,
+stock gVisor woke in 105 ms, and our pager in 126 ms. All that we can gain is the time of the transfer. So we made each choice in unpatched gVisor's favour:
 
 | choice | we took | and not | because |
 |---|---|---|---|
@@ -19,26 +28,26 @@ stock gVisor woke in 105 ms, and our pager in 126 ms. All that we can win is the
 | compression, checksums | none | | the data cannot be compressed; checks would only slow it |
 | the store | the cluster's, through our own client | one of its own | the same disks, copies and syncs |
 
-These were chosen by reasoning; we timed only the column that we took. Its objects have an owner that the registry
-does not know, so the collector spares them. The owner is drawn until one copy is on the benchmark's machine, as a Torpor wake usually finds.
+These were chosen by reasoning; we timed only the column that we took. The images' objects have an owner that the registry
+does not know, so the collector does not delete them. The benchmark draws owners at random until one copy falls on its own machine, since a Torpor wake usually has a local copy too.
 
-| actor | store | wake p50, ours / peer (ms) | pause p50 (ms) | stored (MiB) |
+| actor | store | wake p50, ours / unpatched (ms) | pause p50, ours / unpatched (ms) | stored, ours / unpatched (MiB) |
 |---|---|---|---|---|
 | 142 MiB | 4 servers | 608 / 392 | 152 / 663 | 9.4 / 159 |
 | 214 MiB | a folder | 526 / 326 | 99 / 402 | 9.0 / 234 |
 | 1,424 MiB | a folder | 530 / 1,751 | 93 / 3,520 | 8.0 / 1,507 |
 
-**The peer wakes a small actor faster than we do,** when the store gives 1 GB/s. At full size we were 3.3 times faster, short
-of the 5 that we aim for, and stored 189 times less. Our time hardly depends on size. Of the 530 ms, 400 were in the guest, against 40 warm.
+**Unpatched gVisor wakes a small actor faster than we do,** when the store gives 1 GB/s. At full size we were 3.3 times faster, short
+of the 5 that we aim for, and stored 189 times less. Our time hardly depends on size. Of the 530 ms, 400 ms were in the guest, against a warm time of 40 ms.
 
-## Tiers that were not what they said
+## Phases that did not measure the tier that they named
 
 A fifth of each request's memory, and nearly all of its files, are new to it. After the `store` phase had dropped the caches, the
 `disk`, `memory` and even `running` phases went on fetching from the store, so the "warm time" was not warm.
-More warm-up requests would not do: at 50 files a request, 20,000 take thousands. So each actor now reads all of its data first, and those phases fetch
+More warm-up requests would not do: at 50 files a request, it takes thousands of requests to read 20,000 files. So each actor now reads all of its data first, and those phases fetch
 0.0 MiB. The `disk` phase also read the node's cache out of the page cache, so we evict that too.
 
-That showed something. At full size the floor was 65 ms (26.7 MiB at 1.1 GB/s, and 40 ms warm), and we were 8.2 times above it.
+With that corrected, we could compare the tiers. At full size the floor was 65 ms (26.7 MiB at 1.1 GB/s, and 40 ms warm), and we were 8.2 times above it.
 A wake from `disk` still took 433 ms against the store's 530, and took 380 ms for a small actor with a warm page cache.
 So on one machine, most of a wake is not spent on getting bytes from the store.
 
@@ -46,12 +55,12 @@ So on one machine, most of a wake is not spent on getting bytes from the store.
 
 | way to cap it | verdict |
 |---|---|
-| a limiter in our own store client | a knob in the product for a benchmark's sake, and the system would see no real queue |
+| a limiter in our own store client | a setting in the product only for a benchmark's sake, and the system would see no real queue |
 | a cgroup's `io.max` | it misses reads from the page cache |
 | **`tc tbf` on each server's interface, in the run's own namespaces** | chosen: the queue is in the network, and goes when the namespaces do |
 
-We first took "what the cap allows" to be the cap over what an uncapped cold wake fetches. In two runs of one storm that was
-6.2 and then 18.8 MiB, for 3.8 MiB touched, and the more wasteful run scored better. So the report also counts by the bytes touched.
+*Goodput* here is the rate of answers, as a share of the rate that the cap allows. We first took that allowed rate to be the cap divided by the bytes that a cold wake fetches with no cap.
+In two runs of one storm those bytes were 6.2 and then 18.8 MiB, for 3.8 MiB touched, and the more wasteful run scored better. So the report also counts by the bytes touched.
 
 | 3 nodes of 1 worker, 30 cold actors in 10 s, 6 MB/s | link busy | goodput, by bytes fetched | by bytes touched | refusals, and how many were late |
 |---|---|---|---|---|
@@ -59,4 +68,4 @@ We first took "what the cap allows" to be the cap over what an uncapped cold wak
 | second run | 90% | 32% | 6% | 192, 0 |
 
 The link is full and little of it becomes answers. In the second run's first 20 s there were 75 hedges for 104 reads: when every
-server is slow, a hedge only takes bandwidth from another read. A cold wake held its worker for 12 to 37 s, so bystanders were refused too.
+server is slow, a hedge (a second copy of a slow read, sent to another server) only takes bandwidth from another read. A cold wake held its worker for 12 to 37 s, so requests for other actors were refused too. [admission](admission.md) tells what we did about that.

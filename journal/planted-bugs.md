@@ -1,6 +1,6 @@
 # Planted bugs
 
-2027-01-05. Status: built.
+2027-01-05. Status: in use.
 
 A review planted bugs in the node and the store, and the tests let three through.
 Now each step that a promise rests on has a bug of its own in [test/planted](../test/planted/README.md), and a test that catches it.
@@ -10,14 +10,18 @@ Now each step that a promise rests on has a bug of its own in [test/planted](../
 
 ## The problem
 
-The three were: later chunks of a stream pass a failed confirm; a replay skips the confirm; the folder store never syncs a pack.
+Before a node lets any output leave, it *confirms* with the registry that it still owns the actor. These three bugs got through:
 
-**The first two hid behind other defences.** A node usually hears of its fence in several ways at once, and the router also drops the answers of
-an incarnation that it knows to be over. So the fault scenarios meet the one moment at which only the confirm stands in the way by luck, or never.
+1. Later chunks of a stream leave after a confirm has failed.
+2. The replay of a kept answer skips the confirm.
+3. The store in a folder never syncs a pack.
+
+**The first two hid behind other defences.** A node usually learns in several ways at once that it has lost an actor, and the router also drops the answers of
+an incarnation that it knows to be over. So the fault scenarios rarely or never reach a moment at which only the confirm stops an answer.
 `TestNothingOfAFencedIncarnationGetsOut` makes that moment: it moves the fence in the registry, and tells no node and no router.
 
 **The third hid behind ext4.** `TestFolderSurvivesPowerCut` really cuts a disk's power. But the store writes a pack out in any case, to drop it from the page cache,
-and the sync of the pack's folder then commits all of ext4's journal. So on ext4 the missing sync loses nothing, and POSIX promises no such thing.
+and the sync of the pack's folder then commits all of ext4's journal. So on ext4 the missing sync loses nothing, though POSIX does not promise that.
 `TestFolderSyncsAPackAndThenItsName` puts the store on a FUSE file system that notes each write, sync and rename.
 
 ## The form of a bug
@@ -29,9 +33,9 @@ and the sync of the pack's folder then commits all of ext4's journal. So on ext4
 | A tool that mutates every line | Not tried. Most mutants touch no promise, and each costs a run of the tests |
 | **A piece of code and what replaces it, found token by token anywhere in the tree** | Chosen. It names no file or package |
 
-To follow renames, a bug's code may also match with other names. At first that was allowed anywhere, if two thirds of the names stayed.
-Within the hour, repair's `len(kept) < replica.Copies` was rewritten, and its bug silently moved to another comparison of the same shape. The cheap check passed, and
-only the full run showed it. So renamed code is now sought only in the function that the bug names.
+To follow renames, a bug's code may also match with other names. At first such a match was allowed anywhere in the tree, if two thirds of the names stayed.
+Within the hour, repair's `len(kept) < replica.Copies` was rewritten, and its bug silently moved to another comparison of the same shape. The check that each bug still applies passed, and
+only `make test-planted` showed the mistake. So renamed code is now sought only in the function that the bug names.
 
 ## What else got through
 
@@ -44,10 +48,10 @@ We named for each bug the existing test that seemed likeliest to catch it, or wr
 | Repair does not check a copy | The server's own checksum finds the rot that the test made | `TestRepairReplacesACopyThatItsServerTakesForSound` |
 | A mailbox takes a request without the one before it | Its test had no such case | `TestALetterNeedsTheOneThatItFollows` |
 | A deletion does not wait for the catalog | The catalog was quicker than the answer | `TestADeletionWaitsForTheCatalog` |
-| An outbound write skips the confirm | The test hung, which in `make test` hides every later result of its package | the same test, with a deadline |
+| An outbound write skips the confirm | The test hung, which in `make test` hides every later result of its package | the test that hung, which now has a deadline |
 
 Two of our own new tests could not fail, and their bugs showed it. The FUSE watcher saw no write, because the library calls `Writev` and not `Write`.
-And a late attempt was stopped by its router's order before the fence had a say.
+In the other test, the check of the router's order stopped a late attempt before the fence was ever checked.
 
 ## Limits
 

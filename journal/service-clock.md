@@ -1,30 +1,31 @@
 # A clock for timeouts that delete
 
-2027-01-05. Status: built.
+2027-01-05. Status: in use.
 
 An E2B sandbox was deleted when one node's wall clock passed a time that another node's wall clock had set.
 Now the deletion also waits for a service clock: a counter in the registry that two nodes must advance, and that stops in an outage.
 It costs up to 12 small writes a second, and only while a sandbox exists.
 
-To rerun: `go test ./internal/timer && go test ./test -run TestAnOutageDoesNotCountTowardsASandboxsTimeout`.
+    go test ./internal/timer
+    go test ./test -run TestAnOutageDoesNotCountTowardsASandboxsTimeout
 
 ## The problem
 
-We found it by reading. A node whose clock is an hour fast deletes every sandbox of its share that has less than an hour left. A node whose
+In this entry a *sandbox* is an E2B sandbox, which is an actor that is deleted when its timeout passes. We found the problem by reading. A node whose clock is an hour fast deletes every sandbox whose timer it looks after, and that has less than an hour left. A node whose
 clock is an hour slow sets deadlines that have passed already. And after an outage longer than the timeout, every sandbox is deleted before its client
 can extend it. The test of that last case showed a sandbox with a timeout of 12 s gone after the cluster had been up for 0.4 s in all.
 
 ## The options
 
-They were weighed, and only the last was built.
+We weighed these options by reasoning, and built only the last.
 
-| option | |
+| option | verdict |
 |---|---|
 | two nodes' wall clocks must agree | It does nothing for a slow clock at the node that set the deadline, or for an outage. |
 | at the timeout, hide the sandbox, and delete it a day later | The client still loses its sandbox, and needs an operator to get it back. Every timeout keeps its storage for a day. |
 | after a start, wait some minutes before any deletion | A wrong clock still deletes. A client with a timeout of an hour may extend it only every half hour. |
 | an etcd lease for each sandbox | It rests on the leader's clock. Every election starts all of them afresh, and [a frozen leader revokes them all](registry-client.md). |
-| **count the time served, in the registry** | A deadline is a number on that counter. No wall clock has a part in it, and it stands still when nobody could extend a timeout. |
+| **count the time served, in the registry** | Chosen. A deadline is a number on that counter. No wall clock has a part in it, and it stands still when nobody could extend a timeout. |
 
 ## How it counts
 
@@ -46,11 +47,11 @@ Then 300 clients each kept a sandbox with a timeout of 15 s, and extended it eve
 | all three nodes | 0 |
 | two of the three nodes | 148 |
 
-In a second run of the last row we traced seven of the lost ones. Each client had sat in one call to a frozen router until the thaw, though it had asked the SDK for a
+In a second run with two nodes frozen, we traced seven of the lost sandboxes. Each client had sat in one call to a frozen router until the thaw, though it had asked the SDK for a
 `requestTimeoutMs` of 3 s. The third node served all along, so that time counted. We did not stop the clock for a missing node, since one that never came back would then keep every sandbox for ever.
 When the clients stopped, and a node was killed, all the rest were gone within 15 s.
 
-Reading that trace showed a fault of ours. A router read the clocks once, before its transaction. If it stalled in between, it could replace a later timeout
+Reading that trace showed a bug of ours. A router read the clocks once, before its transaction. If it stalled in between, it could replace a later timeout
 with one that had run out. It now reads them at each try.
 
 ## What is left
@@ -58,4 +59,4 @@ with one that had run out. It now reads them at each try.
 - With one live node there is only one machine's monotonic clock. Its wall clock still cannot delete anything early.
 - A wrong wall clock can make a deletion late, by as much as it is wrong.
 - After a rebuild of the registry, a timeout only pauses its sandbox, because an extension may have been lost. That sandbox stays until it is killed or given a new timeout.
-- The clock cannot see that a client has no way to a node that serves.
+- The clock cannot see that a client cannot reach any node that serves.

@@ -1,10 +1,20 @@
 # Tests that fail by chance
 
+2027-01-04. Status: a record of an investigation. Its fixes are in use, and one stall is still unexplained.
+
+The test suite passed for us and failed on another machine, and it has to pass at its first try on any machine.
+We ran the tests over and over on small and overloaded machines, and looked for the cause of each failure.
+Eight causes were bugs in Torpor, one of which lost a write, and nine were mistakes in tests. The entry also lists what still fails.
+
+    taskset -c 0,1 make test
+
+That runs the suite once on 2 cores. The machines and the programs that overloaded them were set up by hand.
+
 ## The problem
 
 The suite passed for us, and then failed on another machine: one test counted bytes that depended on timing. It must pass
 at its first try, on 2 cores or on a swamped 32. So we read the tests for waits, counts, ports and random data,
-and ran them over and over on VMs of 2 and 8 cores, with up to 16 threads waiting for each core, some beside hogs of CPU and disk.
+and ran them over and over on VMs of 2 and 8 cores, with up to 16 threads waiting for each core, some beside programs that kept the CPU and the disk busy (*hogs*).
 
 Reading found suspects, and few of them ever failed. Running found the real ones, and most of those were bugs in Torpor.
 
@@ -12,14 +22,14 @@ Reading found suspects, and few of them ever failed. Running found the real ones
 
 | test that failed | cause | cure |
 |---|---|---|
-| none: found while looking for the crash below | A guest can write to a page as soon as the pager has put it in. If the pager's thread then stalled until a save, the page still counted as absent, and **the write was lost**. A unit test shows it | A save waits for installs |
-| `TestNodeKeepsItsBounds`, 5 times in 7: 550 to 560 MiB of 512 | Two guests were let in where one fits. A slow one lost its claim to RAM after 2 s without growth, and a slow boot lost its worker after 5 s and came back with no check | The claim lasts 10 s, and a boot keeps its worker while it grows. Then 435 to 453 MiB |
+| none: found while looking for the crash below | A guest can write to a page as soon as the pager has put it in. If the pager's thread then stalled until a save, the page still counted as absent, and **the write was lost**. A unit test shows it | A save waits for pages that are being installed |
+| `TestNodeKeepsItsBounds`, 5 times in 7: 550 to 560 MiB of 512 | Two guests were let in where one fits. A slow one lost its claim to RAM after 2 s without growth, and a slow boot lost its worker after 5 s and came back with no check | The claim lasts 10 s, and a boot keeps its worker while it grows. The peak was then 435 to 453 MiB |
 | `TestAFullDiskOnlyPausesTheMember`: etcd panicked | We ask for a snapshot when there is room, but etcd writes it at its next entry, and the disk had filled by then | The member catches that panic, stops purging its log, and restarts |
-| `TestAwkwardGuestCrashesAfterLiveCheckpoints`, once | A dying sandbox took over the second that a node waits for it, so the next request was spent on it too | The node asks the sandbox whether it is exiting, and then waits |
-| `TestVacuumGivesSpaceBack` | A delete gave up on servers that were silent for 0.3 s | It waits 3 s, as other calls do |
+| `TestAwkwardGuestCrashesAfterLiveCheckpoints`, once | A dying sandbox took longer than the second that a node waits for it, so the next request was spent on it too | The node asks the sandbox whether it is exiting, and then waits |
+| `TestVacuumGivesSpaceBack` | A delete gave up on servers that were silent for 0.3 s | A delete waits 3 s, as other calls do |
 | `TestBenchReachesEachTier`, once: a wake missed the disk cache | Probably a node took over 400 ms to queue a request, and was rightly passed over | That time grows with the lease, and this test has a long one |
-| `TestTemplateThatCannotServe`, once | The error quoted the guest's output before all of it was read | It is read first |
-| none, found by reading | A pause with `drop` gave the actor's node 2 s, and then answered as if it had dropped | That node has until the deadline |
+| `TestTemplateThatCannotServe`, once | The error quoted the guest's output before all of it was read | The output is read first |
+| none, found by reading | A pause with `drop` gave the actor's node 2 s, and then answered as if it had dropped | The actor's node has until the deadline |
 
 Late refusals and a broken order have [their own page](door.md).
 
@@ -27,10 +37,10 @@ Late refusals and a broken order have [their own page](door.md).
 
 | test | what was wrong | now |
 |---|---|---|
-| `TestTheCacheGivesWayToTheStore` | A slow ballast also took the room that the cache gave up. Our first cure blamed something else, and did nothing | Its size is settled first |
-| `TestScrubberMendsRotAndDeletesOrphans` | It rotted a copy on a server that a put had gone round | It rots as many, where they are |
-| the shared clusters | The nodes' caches filled a VM of 8 GiB, and the kernel killed one, twice. It began when we gave one test a cluster of its own | They have 1 to 4 GiB each. Since then only parts of the package have been run to the end on 2 cores |
-| the shared clusters | One test took every worker, which sends others' actors to colder tiers. A stall of 5 s would end a lease | It has its own. They have 8 workers and a lease of a minute |
+| `TestTheCacheGivesWayToTheStore` | The file with which the test fills the disk (its ballast) was written slowly, and so also took the room that the cache gave up. Our first cure blamed something else, and did nothing | The ballast's size is settled first |
+| `TestScrubberMendsRotAndDeletesOrphans` | It damaged a copy on a server that a put had skipped | It damages as many copies, on the servers that really have them |
+| the shared clusters | The nodes' caches filled a VM of 8 GiB, and the kernel killed one, twice. It began when we gave one test a cluster of its own | The nodes have 1 to 4 GiB each. Since then only parts of the package have been run to the end on 2 cores |
+| the shared clusters | One test took every worker, which sends others' actors to colder tiers. A stall of 5 s would end a lease | That test has its own cluster. The shared clusters have 8 workers and a lease of a minute |
 | `TestFullDisk` | Its two disks of 1,500 MiB are in RAM, and a VM of 8 GiB once had only 65 MiB left | 800 MiB each, filled as before |
 | `TestStories` | Its guest took a step for each connection, and so for one that `Dial` had given up as slow. It failed once so | It steps when it is sent a byte, and every step now follows such a connection |
 | `TestOrder` | It slept, and hoped that a goroutine had sent its request | It writes to the socket itself |
@@ -40,34 +50,34 @@ Late refusals and a broken order have [their own page](door.md).
 ## What still fails
 
 **The Node guest of `TestBenchReachesEachTier` died of SIGSEGV twice in about 30 runs.** We blamed the lost write above, but the second crash came after that cure.
-Both came after the tier `memory`, and both before the change to the trampolines that [heaps](heaps.md) describes, which may be the cure. 60 runs of a like
-workload on one node did not bring it back: 33 with the userfaultfd, and 27 without. Later its own command crashed once in 187 runs without that change, in a trampoline, and never in 194 with it.
+Both crashes came after the benchmark's tier `memory`, and both before the change to the trampolines that [heaps](heaps.md) describes, which may be the cure. 60 runs of a similar
+workload on one node did not bring it back: 33 with the userfaultfd, and 27 without. Later the test's own command crashed once in 187 runs without that change, in a trampoline, and never in 194 with it.
 
 On 2 cores with 6 CPU hogs and a disk hog, the race tests of `repair` and `member` miss their limits: leases lapse, and one request took 42 s.
 Those tests check deadlines, so we left the limits alone. `TestReplaceEveryServerUnderLoad` takes 20 s of its 120 on 32 busy cores,
 and twice ran out of time on 8 cores with a load of 50 or more.
 
 **Promise 5 was broken once more.** Of the fault scenarios, 295 of 295 passed on 8 cores, and 48 of 49 on 2. In `wiped-disk`, at a load near 30 on 2 cores,
-`unconfirmed` came 1.24 s after a wait, while the store was being repaired. That run had the door. We deleted its history by mistake, so the cause
+`unconfirmed` came 1.24 s after a wait, while the store was being repaired. That run already had [the fixes to the listener](door.md). We deleted its history by mistake, so the cause
 is not established. Eleven servers shared those cores; giving the nodes a higher priority than the others is the next thing to try.
-(They now go ahead of guests and other programs: see [starvation](starvation.md).)
+(Torpor's servers now go ahead of guests and other programs: see [starvation](starvation.md).)
 
 ## The stall of two first boots
 
 [verify](verify.md) once saw two boots hold both workers for 61 s during heavy disk I/O. With a disk capped at 100 MiB/s and six writers, we
-got stalls of 90 s: both workers waited for the registry, whose syncs took 35 s each. A node of one shares its disk with its registry, and
+got stalls of 90 s: both workers waited for the registry, whose syncs took 35 s each. A node that runs alone shares its disk with its registry, and
 nothing may be delivered before it is recorded. With the registry in RAM there was no stall, also if the guests wrote files.
 
-**That is not quite the stall that was seen.** There the two boots were frozen afterwards, not served, so they more likely waited for a read, and the freeze
-for them. It remains unexplained. A node now logs a guest that takes over 20 s to stop.
+**That is not quite the stall that was seen.** In that stall the two boots were frozen afterwards, and not served. So they more likely waited for a read, and the freeze
+waited for them. It remains unexplained. A node now logs a guest that takes over 20 s to stop.
 
 ## A fenced answer that was not counted
 
 `double-activation` failed once on a fresh, busy machine with "node-1 counted no fenced answer", and no broken promise. We guessed that the fault had come
 too late, after the guest's 3 s of work. But the node's log showed a race after the thaw. By then the answer's router has long given up, and a node reads an answer
-whose client has gone for only 1 s. That second also cut short the wait for the registry, so the answer was dropped before the node knew of its fence, and was not counted.
+whose client has gone for only 1 s. That second also cut short the wait for the registry, so the answer was dropped before the node knew that it had lost the actor, and was not counted.
 The registry took 0.11 s on two swamped cores.
 
 We do not have that run's logs. But with the registry's members stopped for 1.5 s at the thaw, the scenario failed with just that message. The node now
-finds out whether it is fenced in any case, and the same experiment passes. The scenario is unchanged, and `TestAFencedAnswerIsCountedThoughItsClientHasGone` holds the race still.
+finds out whether it is fenced in any case, and the same experiment passes. The scenario is unchanged, and `TestAFencedAnswerIsCountedThoughItsClientHasGone` makes the race happen every time.
 A fault that really came too late would fail the test with a second message too: "no call was at work when the node stopped".

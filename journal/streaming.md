@@ -2,7 +2,7 @@
 
 2027-01-05. Status: in use.
 
-A stream stayed near 0.8 GB/s because one goroutine decoded all that one request brought, so a batch kept only four processors busy.
+Loading a guest's memory in bulk (a *stream*) stayed near 0.8 GB/s. One goroutine decoded all that one read of the store brought, so a batch kept only four processors busy.
 It now runs 2.5 times as fast on the same busy machine. Its CPU time fell only a little, from 3.2 to 3.1 ms for each MiB.
 Half of that is zstd. We kept it, because a faster codec stores and sends 1.7 times the bytes.
 
@@ -10,8 +10,8 @@ Half of that is zstd. We kept it, because a faster codec stores and sends 1.7 ti
     go run ./journal/streaming -every 8 node-heap
 
 ## The problem
-In our early experiments, loading from packs cost 6 ms of CPU time for each MiB (zstd 2.5, `UFFDIO_COPY` 1.2), and
-streaming stayed near 0.8 GB/s for a reason that we did not find. A language server needs 200 MiB at a wake, and a fill needs all of memory.
+In [our early experiments](early-experiments.md), loading from packs cost 6 ms of CPU time for each MiB (zstd 2.5, `UFFDIO_COPY` 1.2), and
+streaming stayed near 0.8 GB/s for a reason that we did not find. A language server needs 200 MiB at a wake, and a *fill*, which brings an actor into RAM before its request, needs all of memory.
 
 ## What we found
 `streaming/main.go` stores 400 MiB of a Node.js heap, rewrites one page in eight, and has a real pager load it all.
@@ -22,10 +22,10 @@ Each row is ten loads, made in turn with the other rows.
 |---|---|---|
 | before: one batch of 16 MiB at a time | 0.68 (0.86) | 3.2 |
 | three batches in flight | 1.07 (1.80) | 3.4 |
-| and buffers that are used again, the decoder's fast path, and no copy of a frame's pages | 0.82 (1.65) | 2.9 |
-| and a goroutine for each 16 frames (in use) | 1.67 (2.44) | 3.1 |
+| three batches in flight, buffers that are used again, the decoder's fast path, and no copy of a frame's pages | 0.82 (1.65) | 2.9 |
+| three batches, those three savings, and a goroutine for each 16 frames (in use) | 1.67 (2.44) | 3.1 |
 
-1. **A request was decoded by one goroutine.** A request holds up to 4 MiB of pages, so a batch of 16 MiB had four, and then waited
+1. **A request was decoded by one goroutine.** A request to the store holds up to 4 MiB of pages, so a batch of 16 MiB had four, and then waited
    for the slowest. Four processors at 3.2 ms for each MiB give 1.3 GB/s, less that wait. Data that does not compress was not affected, since its requests
    are at most 1 MiB. Smaller requests would also have helped, but each costs a store server some work. So the frames of one request are now split
    among goroutines after they have arrived.
@@ -47,7 +47,7 @@ What is left, as shares of a profile: zstd 45%, system calls 25% (mostly `UFFDIO
   It mixes each block less, and a collision would lose a write.
 
 ## Wrong guesses
-- We suspected a lock in the kernel's `UFFDIO_COPY`, and then Go's collector. Neither is more than a few percent of a profile.
+- We suspected a lock in the kernel's `UFFDIO_COPY`, and then Go's garbage collector. Neither is more than a few percent of a profile.
 
 ## Not measured
 We have no figure from a quiet machine, so the rate at which the next limit lies is not known.

@@ -1,12 +1,13 @@
 # Other people's test suites, through a sleep every second
 
-5 January 2027. Status: done.
+2027-01-05. Status: a record of measurements. Its fixes are in use, as patches 0080 to 0084.
 
-Our own tests only hold what we thought of, so we ran CPython's and stress-ng in actors that are dropped and moved every second.
+Our own tests only cover what we thought of, so we ran CPython's and stress-ng in actors that are dropped and moved every second.
 They and our probes by hand found five defects in gVisor: saves that hung, failed or took minutes, writes that were cut short, and FUSE calls made twice.
 Patches 0080 to 0084 fix those. In the last run, all 40,334 tests that pass with no sleeps also passed through 4,386 sleeps.
 
-Rerun: `make suites`, which takes about an hour. The small regression tests are `go test ./test -run KernelStories`.
+    make suites                         # takes about an hour
+    go test ./test -run KernelStories   # the small regression tests
 
 ## The tool
 
@@ -18,7 +19,7 @@ All of this ran on a shared 32-core machine with a load of 30 to 230, so the tim
 
 ## The runs
 
-| run | jobs | sleeps | tests that pass awake | of those, not with sleeps | actors lost awake | actors lost with sleeps |
+| run | jobs | sleeps | tests that pass awake | tests that pass awake and not with sleeps | actors lost awake | actors lost with sleeps |
 |---|---|---|---|---|---|---|
 | CPython, before any fix | 431 | 2,294 | 36,564 | 1 | 2 | 0 |
 | stress-ng, before any fix | 303 | 1,290 | 263 | 0 | 2 | 3 |
@@ -36,19 +37,19 @@ most of their results with no sleeps from the earlier runs, and so from older bu
 | `stress-ng --ipsec-mb` | A pause never ended | An interrupt was lost during `CPUID` | fixed, 0080 |
 | CPython's `test_interrupted_write_unbuffered` | A write returned before its signal came | A save cut the write short | fixed, 0082 |
 | `stress-ng --msyncmany` | Saves took over 20 s, and at a sleep each 300 ms the job timed out | Each mapping of a file invalidated all the others | fixed, 0083 |
-| `stress-ng --sockpair` | The guest crashed in a save | Its sockets are in the sentry's heap, and saving them ran the sandbox out of memory | not seen since; see below |
+| `stress-ng --sockpair` | The guest crashed in a save | Its sockets are in the heap of the sentry (gVisor's kernel), and saving them ran the sandbox out of memory | not seen since; see below |
 
 Four jobs lost their actors with no sleeps, all by running out of memory, before guests had an OOM killer. `stress-ng --dev-shm` did so with sleeps too, and now passes.
 `test_multiprocessing_fork` and `test_multiprocessing_forkserver` now lose only their main process: `test_many_processes` starts 100 children, and each took about 20 MiB.
 Oddly, both passed with sleeps. We have not found out why.
 
 `stress-ng --sockpair` crashed in a save in both of the earlier runs, the second with the first version of [the OOM killer](out-of-memory.md). `--resources` ran out of memory with no sleeps in both.
-None of patches 0080 to 0084 is meant to mend either. With the later OOM killer, `--sockpair` passed five runs of five with sleeps. `--resources` passed five of five with no sleeps
+None of patches 0080 to 0084 is meant to fix either. With the later OOM killer, `--sockpair` passed five runs of five with sleeps. `--resources` passed five of five with no sleeps
 and four with them, and we cut a fifth short. Both are slow to save: in `--sockpair`, each sleep took 3 to 5 s. Watch them first if a crash comes back.
 
 ## By hand
 
-We wrote a story for each thing that a coding agent's sandbox might hold, and checked on Linux that each story is true. They are in `test/testdata/kernel.py`.
+A *story* is a small test that sets something up in a guest, and checks it after a sleep. We wrote a story for each thing that a coding agent's sandbox might hold, and checked on Linux that each story is true. They are in `test/testdata/kernel.py`.
 These needed no fix: user, mount, pid, IPC and UTS namespaces; `pivot_root`; overlays on tmpfs and on the volume; detached mounts, and mounts whose sources are gone;
 seccomp filters; pidfds, memfds, timerfds, eventfds and signalfds; System V IPC; descriptors in flight; raw, packet and netlink sockets; tun devices;
 and every file of `/proc`, `/sys` and `/dev` held open. A POSIX message queue survives, but the story sends nothing through it.
@@ -84,5 +85,5 @@ Calls whose callers must already expect a partial result, such as `sendfile`, ar
 **Many mappings (0083).** This one is not only a stressor's problem, since each process maps the C library five times. A durable request to a guest with
 400 sleeping processes took 0.80 s, and now takes 0.13 s (medians of 7). With one file mapped 60,000 times, we gave up on the save after 6 minutes, and now the whole story takes 9 s.
 
-**FUSE (0084).** The server is a task of the guest too, so the call cannot end once all are stopped, and its half-done state is on a goroutine's stack, which cannot be saved.
+**FUSE (0084).** A FUSE server is a task of the guest too, so the call cannot end once all are stopped, and its half-done state is on a goroutine's stack, which cannot be saved.
 So a freeze now first holds back new FUSE calls, and waits up to 5 s for those in progress. A guest that uses no FUSE waits for nothing.

@@ -1,32 +1,41 @@
 # Checking the promises from outside
 
-`torpor verify` and its checker were written from the public contract by someone who wrote none of the
-system. [docs/promises.md](../docs/promises.md) lists the checks. This page says why they look as they
-do, and what they found. Every run here shared 32 cores with other builds and tests, at a load of 100 to 190.
+2027-01-04. Status: in use. The entry is also the record of each check, in order, and each section describes the code of its commit.
+
+A runtime that loses work can also report wrongly about it, so its promises cannot be checked from its own headers.
+`torpor verify` has each guest keep a hash chain, records what clients see while faults strike, and judges that record afterwards.
+People who did not write the system have repeated the check after each round of fixes. Every violation, miss and changed test is listed here.
+
+    sudo bin/torpor verify           # every scenario
+    sudo journal/verify/check.sh     # those, the probe, and the checks of features and of recovery
+
+`torpor verify` and its checker were written by someone who wrote none of the system, from a statement of the promises and the API, and not from the code.
+Those are now in [docs/architecture.md](../docs/architecture.md#what-is-promised) and [docs/api.md](../docs/api.md).
+[docs/promises.md](../docs/promises.md) lists the checks. This page says why they look as they do, and what they found.
+Unless a section says otherwise, each run shared 32 cores with other builds and tests, at a load of 100 to 190.
 
 ## The problem
 
 A client sees headers, and a runtime that loses work can get its headers wrong too. The checker needs
-its own way to know what was lost, delivered twice, or said by a fenced copy.
+its own way to know what was lost, delivered twice, or said by a *fenced* copy of an actor, which is one that has been replaced.
 
 | option | verdict |
 |---|---|
 | A counter in the guest, and a linearizability checker | Not built. A rollback is legal, so the model must allow any jump back, and two histories reach the same count. The search also grows with each unanswered request |
-| Send the guest's whole log with each answer | Not built: the record grows with the square of the run |
+| Send the guest's whole log with each answer | Not built. The record grows with the square of the run |
 | **A hash chain with kernel randomness in each link** | Chosen. A state names its whole past, so the links form a tree and no search is needed |
 
 Three details did most of the work:
 
 - Each **attempt** carries its number in a header, and the link records it. So "this 503 was never
   delivered" is checked for that attempt, even though a retry with the same id did run.
-- A client tells the guest a few links that it knows, and gets only the newer ones. The tree has no gaps.
+- A client tells the guest a few links that it knows, and gets only the newer ones. So the tree has no gaps.
 - Late output is legal, and output *made* after the fence is not. Only the guest's clock can tell them
-  apart. A restored guest may also rightly go on with old work, so a tick is condemned only by a request
-  that is kept for good.
+  apart. A restored guest may also rightly go on with old work, so a tick of background work counts as a violation only if a request that is kept for good proves it to be one.
 
 ## Does it catch anything?
 
-The checker's test plants violations in made-up histories. We also planted bugs in the real node, one at a time:
+The checker's test plants violations in made-up histories. We also planted bugs in the real node, one at a time. The *gate* is the step at which a node confirms that it still owns an actor, before any output leaves.
 
 | bug | scenario | caught as |
 |---|---|---|
@@ -37,11 +46,11 @@ The checker's test plants violations in made-up histories. We also planted bugs 
 | the ledger forgets ids of older epochs | `restart` | promise 4 |
 | `Torpor-Expect-Rollbacks` is ignored | `restart` | the headers' rules |
 
-**The first of these got past promise 3 at first.** The guest opened a new connection every 16 reports.
+**At first the check of promise 3 did not see outbound traffic skip the gate.** The guest opened a new connection every 16 reports.
 Under a frozen node the dial hung, so what it said after the fence never reached a socket, and only the
 node's own counter gave the bug away. Now ticks stay on one connection.
 
-Four more ways in which the test was weaker than it looked, or wrong:
+The test was weaker than it looked, or wrong, in four more ways:
 
 - In `cut-each`, the client asked through the router that was cut off, and the fault ended after 8 s
   whether or not anyone had taken over. In two rounds of three no one had. Now the client avoids that
@@ -50,7 +59,7 @@ Four more ways in which the test was weaker than it looked, or wrong:
   delivered seconds later, and the test wrongly said that no call was at work. It now uses the time of delivery.
 - The checker took `queue`, `lease` and `restore` in `Server-Timing` for the time that a request was held.
   A request that joins a wake is told of all of it: one showed 3.0 s, and reached the guest in 0.7 s.
-  The header now convicts unless the guest's clock shows that the delivery was in time.
+  The header now counts as a violation unless the guest's clock shows that the delivery was in time.
 - The report of failover left out any that outlasted one request's wait, which are the worst. The test
   that wants a failover measured found that.
 
@@ -65,34 +74,34 @@ A seed fixes what is asked, not the timing, so a command only makes its bug like
 
 ## Longer runs
 
-Four nodes of two workers, with a lease of 5 s and a checkpoint every 2 s unless it says otherwise.
+These runs had four nodes of two workers, with a lease of 5 s and a checkpoint every 2 s, unless the row says otherwise.
 Rollbacks include those of guests that were asked to crash.
 
 | scenario | load | requests | faults | rollbacks | violations |
 |---|---|---|---|---|---|
 | `mix`, 4 min | 20 actors, 50/s | 10,671 | 49 | 63 | 0 |
 | `mix`, 4 min, lease 2 s, checkpoints every 0.3 s | 20 actors, 50/s | 8,576 | 45 | 69 | 0 |
-| `all-at-once`, the same settings | 20 actors, 50/s | 13,145 | 144 | 146 | 0 |
+| `all-at-once`, 4 min, lease 2 s, checkpoints every 0.3 s | 20 actors, 50/s | 13,145 | 144 | 146 | 0 |
 | `mix`, 150 s, lease 2 s, checkpoints every 1 s | 4 actors, 40/s | 5,890 | 45 | 52 | **1** |
 | `kill`, 4 min | 16 actors, 20/s | 8,039 | 42 | 72 | 0 |
 | `full-disk`, 100 s, checkpoints every 0.5 s | 10 actors, 20/s | 3,262 | 10 | 9 | 0 |
-| `outage`, the same settings | 10 actors, 20/s | 2,420 | 16 | 13 | 0 |
+| `outage`, 100 s, checkpoints every 0.5 s | 10 actors, 20/s | 2,420 | 16 | 13 | 0 |
 | `wiped-disk`, 100 s | 24 actors, 20/s | 3,071 | 12 | 32 | 0 |
 | `crash-in-save`, 100 s | 24 actors, 20/s | 3,332 | 18 | 79 | 0 |
 | `rot`, 130 s, 9,724 bits flipped | 16 actors, 12/s | 3,546 | 6 | 9 | 0 |
 
 After bits were flipped on a store server, every checkpoint had three good copies again 27 to 36 s after the last round.
-A run writes much: three clusters at 50 visits a second held 14 GB after 100 s.
+A run writes a lot. Three clusters at 50 visits a second held 14 GB after 100 s.
 
-**Failover**, in the `kill` run, from a node's death to the answer of the last waiting actor with unsaved
-work. The bar is 6.5 s.
+**Failover** is the time, in the `kill` run, from a node's death to the answer of the last waiting actor with unsaved
+work. The target is 6.5 s.
 
 | what died | 7 deaths each |
 |---|---|
 | a node alone | 4.98 to 5.86 s |
 | a node, the registry's leader and a store server | 6.40 to 6.87 s |
 
-An overloaded machine misses the bar: 7.5 s on two shared cores, 11.5 s at a load of 440, and once 17.7 s at
+An overloaded machine misses the target: 7.5 s on two shared cores, 11.5 s at a load of 440, and once 17.7 s at
 a load of 200. That time the registry's reads were timing out, and it took 14.7 s to give the node up.
 
 ## A second check, of commit 2720b87
@@ -103,22 +112,22 @@ of 25 to 340. **No promise was broken.** Two checks failed, and both were themse
 | `torpor verify ...` | runs | operations | answers | faults | rollbacks | result |
 |---|---|---|---|---|---|---|
 | each scenario, `--seed 100` | 20 | 17,456 | 8,429 | 80 | 135 | 19 passed; `restart` was too weak to count |
-| `restart --seed 100`, with that mended | 1 | 730 | 341 | 1 | 3 | passed |
-| the storage ones, `--hurry --seed 200` | 8 | 7,154 | 3,518 | 25 | 56 | passed |
-| those and `kill`, `--hurry --direct-reads=false --seed 300` | 9 | 8,606 | 4,208 | 31 | 43 | passed |
+| `restart --seed 100`, with a longer load | 1 | 730 | 341 | 1 | 3 | passed |
+| the storage scenarios, `--hurry --seed 200` | 8 | 7,154 | 3,518 | 25 | 56 | passed |
+| the storage scenarios and `kill`, `--hurry --direct-reads=false --seed 300` | 9 | 8,606 | 4,208 | 31 | 43 | passed |
 | `mix --hurry --for 4m --seed 400` | 1 | 5,888 | 2,774 | 44 | 31 | passed |
 
-The storage ones are `rot`, `wiped-disk`, `old-disk`, `full-disk`, `cut-store`, `crash-in-save`, `outage` and `freeze-others`.
+The storage scenarios are `rot`, `wiped-disk`, `old-disk`, `full-disk`, `cut-store`, `crash-in-save`, `outage` and `freeze-others`.
 A node that died alone was failed over in 5.14, 5.24 and 6.12 s. With other faults it took up to 7.24 s.
 
 **Upkeep really ran during the long `mix`.** By the nodes' metrics, read each second: 1,906 checkpoints, 2,129 packs collected,
-2,516 vacuums, 808 copies made by repair, 552 spares trimmed, and 6.6 GB scrubbed. Compaction had no metric then. The nodes'
+2,516 vacuums, 808 copies made by repair, 552 spare copies removed, and 6.6 GB scrubbed. Compaction had no metric then. The nodes'
 allocation profiles show it copying pages, but not how many.
 
 **[The probe](verify/probe.py)** is a Python client with a Node guest, for what the checker leaves out: a copy of `bin/`, restarts
 by `argv` with no environment, links taken down, WebSockets and SSE across a kill, egress, outages, Ctrl-C, leftovers and the README.
-Its 180 claims hold. In one, 97 `--warm` clones took 5,560 requests while one process of each kind was killed or cut off,
-and held just what their answers said. On earlier commits it found two things, both since mended:
+It checks 180 claims, and all hold. In one of them, 97 `--warm` clones took 5,560 requests while one process of each kind was killed or cut off,
+and held just what their answers said. On earlier commits it found two things, both since fixed:
 
 - A guest that listened only on 127.0.0.1, as many servers do by default, could not be reached.
 - With every store server frozen, a dropped actor still woke, from their files. It was intact, but now it waits.
@@ -127,21 +136,21 @@ and held just what their answers said. On earlier commits it found two things, b
 
 | test | was the old one wrong? | verdict on the new one |
 |---|---|---|
-| the floor on answers | Yes. It assumes 20 s of load, and on a quiet machine `restart` was over in 5 s: 87 answers of 112 | The load now lasts 20 s. The floor is the same |
+| the least number of answers that a run needs (its floor) | Yes. It assumes 20 s of load, and on a quiet machine `restart` was over in 5 s: 87 answers of 112 | The load now lasts 20 s. The floor is the same |
 | the probe's search for leftovers | Yes. It took a pid that had been used again for a leftover, as we then reproduced | It compares start times too, and still allows no delay |
 | `checkRecovery` | Yes: a checkpoint's number says nothing across a rollback | **Too loose:** it excused any checkpoint above the epochs seen. Now only after a `state_lost`. 100 kills passed, with 259 rollbacks |
 | `revoke` | Yes: leases are no longer etcd's | **Too loose:** it let work be lost. `all-leases` allows none, and wants every lease to have ended. With the routers' grace set to 0 it fails for 7 actors |
-| an idle wire's budget | Only under the race detector: 69 to 79 KiB, against 48 to 56 | **Too loose.** It is 64 KiB again, and 96 under the detector |
+| the memory budget of an idle guest's network | Only under the race detector: 69 to 79 KiB, against 48 to 56 | **Too loose.** It is 64 KiB again, and 96 under the detector |
 | `TestMissingPrivilege` | not known* | **Too loose:** any message with "root" passed. It now wants the advice |
 | `TestGuestCrash`, `crashAfterLiveCheckpoints` | Yes*: nothing promises exactly one checkpoint | Sound. The guest's own state shows where it resumed |
 | the awkward guest | Yes: gVisor has no `MADV_REMOVE`, and the package* changed a folder that the guest watched | As strict. Truncation frees shared pages too, and the gap is documented |
 | the leader lookup | Yes: it could not find the leader | The same question, asked another way |
 | double activation, timed from delivery | Yes | As strict |
-| the guest's clock over `Server-Timing` | Yes | Sound. The clock acquits only with the skew counted against it, and is itself checked |
+| the guest's clock over `Server-Timing` | Yes | Sound. The clock excuses a request only if it was in time even with the worst skew, and is itself checked |
 | the report of failover | Yes | Stricter |
 | `lost` need hold only 1,024 ranges | It asked more than the API's document gives | Looser, by that documented limit |
-| the wire's source port | Yes*: it expected a move that TCP does not need | The two new tests cover both cases |
-| the wire's clean-up | Yes: the test's own stack deadlocked | No assertion changed |
+| the source port in the guest's network | Yes*: it expected a move that TCP does not need | The two new tests cover both cases |
+| the clean-up of the guest's network | Yes: the test's own stack deadlocked | No assertion changed |
 | `fifos_and_sockets`, `locks_and_watches` | Yes: they did not wait for the child to block | Stricter |
 | `TestPredictions` | It followed the code from 5/4 to 9/8 | As exact as before |
 | `TestDirectReadsDuringVacuumAndRot` | Yes*: its set-up could leave no garbage | Sound, and it now checks that there is some |
@@ -150,8 +159,7 @@ and held just what their answers said. On earlier commits it found two things, b
 
 ## On two cores
 
-The tests with real sandboxes or servers were split among machines of 2 cores and 8 GiB, at 2720b87. One failed: in `double-activation`, the
-canary was resumed on the thawed node, and its next request, sent at once, was answered by another node. No promise was broken, but
+The tests with real sandboxes or servers were split among machines of 2 cores and 8 GiB, at 2720b87. One failed: in `double-activation`, the canary (the actor that the scenario watches) was resumed on the thawed node, and its next request, sent at once, was answered by another node. No promise was broken, but
 the test was right. A resumed actor counted as idle, so a busy node took its worker back at once, and the request went elsewhere rather than wait.
 Our first cure, in db297e7, let it keep its worker for half a second. That was wrong: it still raced, and resumes
 could starve other actors (see the third check). Now it gives up its worker as before, but that request waits up to 5 s for one
@@ -164,25 +172,30 @@ same router 1.6 s earlier. The checker allows a router 1 s to notice a request. 
 numbered before one already delivered. So the order was lost before the router numbered them. The first one's `Server-Timing` suggests that its handler
 began 1.9 s after it was written, which points to a starved thread of the client or of the router. A reviewer could not exclude a stall
 early in the handler. **This is open:** we changed neither the checker nor the system. A router that logged when it accepted and numbered each request would settle it.
-(Both have since been changed: see [door](door.md), which also takes up the late refusals below. [steady-tests](steady-tests.md) has the stall.)
+(Both have since been changed: see [the entry on the listener](door.md), which also takes up the late refusals below. [steady-tests](steady-tests.md) has the stall.)
 
 ## A third check, of commit db297e7
 
-An outsider ran the 20 scenarios with `--seed 500` (18,759 operations, 81 faults, 137 rollbacks), `mix --hurry --for 2m` (3,435, 37 and 31) and the
+An outsider ran the 20 scenarios with `--seed 500` (18,759 operations, 81 faults, 137 rollbacks), `mix --hurry --for 2m` (3,435 operations, 37 faults and 31 rollbacks) and the
 probe (180 claims). On 32 cores all passed. The 20 s load is as strict as before: the floor and the checker are unchanged, and judge more.
+
 **`double-activation --seed 500` failed in its one run under `taskset -c 30,31`**, on cores shared with other work at a load of about 300. The canary's
 request, sent 30 ms after its resume, was again answered by another node. And a 503 came 1.03 s after its wait, against promise 5.
-**Resumes that no request follows now hold up other actors.** On 2 workers, a request behind 10, 30 and 60 of them took 3.3 s, took 7.5 s, and
-was refused at 10 s, as were 24 of the 60. On the commit before, it took at most 0.4 s. A pause, a durable request or a deletion just after a resume took
+
+**Resumes that no request follows now hold up other actors.** On 2 workers, a request behind 10 such resumes took 3.3 s, and one behind 30 took 7.5 s.
+One behind 60 was refused at 10 s, as were 24 of the 60. On the commit before, it took at most 0.4 s. A pause, a durable request or a deletion just after a resume took
 at most 0.2 s. SIGTERM among 20 resumes took 1.4 s and lost nothing; the 18 still queued got `unconfirmed`.
+
 **One stall is unexplained.** With 61 first boots queued and no resume, two of them held both workers for 61 s, got no request, and logged nothing.
 29 requests were refused, on time, after their 80 s. It did not recur in 24 runs of 24 boots.
 
 ## A fourth check, of commit 8a1ae00
 
 An outsider ran the 20 scenarios with `--seed 500` (18,675 operations, 81 faults, 144 rollbacks) and the probe (180 claims). On 32 cores all passed.
+
 **Resumes no longer hold up other actors.** In three runs on 2 workers, a request behind 10, 30 and 60 resumes took at most 0.06, 0.17 and 0.63 s, and none was refused.
-SIGTERM among 20 resumes lost nothing. The stall did not recur, and is still unexplained: 61 first boots took 32 to 33 s, with at most 1.2 s between answers.
+SIGTERM among 20 resumes lost nothing. The stall of first boots did not recur, and is still unexplained: 61 first boots took 32 to 33 s, with at most 1.2 s between answers.
+
 **`double-activation --seed 500` failed again in its one run under `taskset -c 30,31`**, on cores shared with other work at a load of 100 to 210. Its one violation
 was of promise 5: a request with a wait of 10 s got `unconfirmed` after 11.07 s, where 11 s is allowed. Its node, which no fault had struck, did not answer,
 and the router, which should give up 450 ms after the wait, was 0.6 s late; the cause is not established. The canary's race did not show, but one run does not prove it cured.
@@ -197,17 +210,17 @@ Someone who wrote none of them read each change to an existing test, at 714203f.
 | `TestMoreActorsThanWorkers` | **Too loose:** on one node, its own cluster cut it from 25 actors to 9. It has 25 again, now on 4 workers and not 12 |
 | `storetest.Eventually` | **Slightly loose:** it allowed one more poll after its limit. No longer. The rests between polls are sound |
 | a lease of a minute, 8 workers and less memory | Sound. No node is harmed in those tests, and no assertion changed. But a lease that lapses for no reason is now left to `test/faults` to find |
-| verify's time of writing | Sound. The old time came before the bytes had left, so it could convict wrongly. The new one is late only if the client's thread is |
+| the time at which `torpor verify` says that a request was written | Sound. The old time came before the bytes had left, so it could report a violation wrongly. The new one is late only if the client's thread is |
 | `TestFullDisk` | As strict. It takes the cache's room too, and wants the same refusals |
 | `TestOrder` | As strict. The client that leaves now only closes its half, to see that the router has noticed |
 | creating a test's actor | A longer wait, but only in the set-up |
 | `TestScrubberMendsRotAndDeletesOrphans` | As strict: it rots as many copies |
 | the checker's `lost`, the restored registry, and the pager's tests run both ways | Stricter |
 
-The same review attacked [the door](door.md#what-a-review-found), and the registry's witnesses. On a busy machine, with four clients creating actors:
+The same review attacked [the listener](door.md#what-a-review-found), and [the registry's detection of old disks](member-rejoin.md). On a busy machine, with four clients creating actors, it made
 157 kills of a lone node; 20 of a whole cluster, 9 of them with a member left dead; 25 of two members; and 12 wiped or old disks.
-Each time every router served again, within 6.2 s, and no node took the registry for put back. No read missed one of the 58,260 creations, and
-the fifth of them that were checked at the end were all there. Power was not cut. By reading, one rotten bit in `registry-seen` could have stopped a node for good, so it has a checksum.
+Each time every router served again, within 6.2 s, and no node wrongly took the registry for an old copy. No read missed one of the 58,260 creations, and
+the fifth of them that were checked at the end were all there. Power was not cut. By reading, one rotten bit in `registry-seen` could have stopped a node for good, so that file got a checksum. It has since been removed.
 
 ## A fifth check, of commit 5f47c40
 
@@ -222,7 +235,7 @@ An outsider ran each of these once, after the last fix. **No promise was broken,
 On the four machines, power was lost on one at a time, three times, and once on all together. One was paused for 20 s, one was cut off, and one was cut off one way.
 Every fault struck live work. Afterwards `torpor store check` found three good copies of everything.
 
-**Failover missed its bar of 6.5 s twice.** The three machines that lost power alone took 5.08, 5.68 and 6.94 s. The slowest also held a registry member and a store server, as did
+**Failover missed its target of 6.5 s twice.** The three machines that lost power alone took 5.08, 5.68 and 6.94 s. The slowest also held a registry member and a store server, as did
 the second; we do not know which member led. In `kill`, a node alone took 5.09 s, and one with the leader and a store server 6.73 s.
 
 The probe has new claims:
@@ -235,7 +248,7 @@ The probe has new claims:
 | a server on `::1`; bulk creation | 1,000 ids in one call, twice. A refused call makes none |
 | order through a frozen router | 8 requests 250 ms apart, through the holder and through another |
 | a registry member with an old disk | with the only member that has the writes down, the other two serve nothing. Once it is back, nothing is lost |
-| a restore | is not silent, replays an answer given since the backup, and finds an actor made since |
+| a restore from a backup, which `torpor registry rebuild` has since replaced | is not silent, replays an answer given since the backup, and finds an actor made since |
 | a store that is away for 40 s | reads of memory and of a mapped file wait, and are right. No process is killed |
 | a storm on a capped store | 300 requests in 15 s for 30 cold actors, at 2 MB/s a server, with a wait of 3 s. 19 were answered and 281 refused. The latest refusal took 3.01 s, and the latest delivery 3.12 s |
 
@@ -257,7 +270,7 @@ The 20 scenarios, with `--seed 700`, made 17,696 operations, 8,784 answers, 83 f
 **No promise was broken, and no check failed.** In `kill`, failover took 5.16 s, and 6.28 s with the leader and a store server. Separate machines were not tried again.
 
 We also reviewed single packs on five real servers, with no time allowed for moves. A pack of a lost server was copied at once, and a retiring server was emptied at once.
-**But two kinds of pack are taken for safe, and now wait their turn while the node serves.** Without the limit, one review made each safe.
+**But two kinds of pack are wrongly taken for safe, and now wait for the slow moves while the node serves.** Without the limit on moves, one review made each safe.
 
 - **Three copies on one machine,** though other machines have servers. `safe` counts servers, not machines. This needs several servers on a machine,
   as when a cluster grows from one or two machines. Until the pack moves, that machine's loss would lose it.
@@ -273,7 +286,7 @@ By reading, spare copies are removed at the same gentle pace, so a new server is
 ## A seventh check, of commit 1e94cc6
 
 Repair now counts machines. A third outsider ran everything once, at a load of 30 to 375: the 20 scenarios with `--seed 831` (19,043 operations, 9,251 answers, 81 faults, 104 rollbacks)
-and the probe (239 claims, 10,307 operations). **No promise was broken, and no check failed. But failover in `kill` took 7.97 s, and missed its bar of 6.5 s,** at a load above 300. We did not run it again, or trace the cause.
+and the probe (239 claims, 10,307 operations). **No promise was broken, and no check failed. But failover in `kill` took 7.97 s, and missed its target of 6.5 s,** at a load above 300. We did not run it again, or trace the cause.
 With no time allowed for moves, one review now spreads three copies on one machine over three machines. A rotten copy out of place still waits. Separate machines were not tried again.
 
 ## The tests that changed with forks, timers, encryption and drains
@@ -282,18 +295,18 @@ An outsider read each change to an existing test since commit 1d2e910.
 
 | test that was changed | verdict |
 |---|---|
-| `api`, `audit`, `checkpoint`, `pack`, `collect`, `salvage`, `router`, `sandbox`, `wire` and the fleet pass a key, a token, a policy or a port | As strict |
+| the tests of the API, `store check`, checkpoints, packs, the collector, the recovery of a backup, the router, the sandbox, the guest's network and the fleet pass a key, a token, a policy or a port | As strict |
 | the golden checkpoint, `TestCopiesOfTransactionsDoNoHarm`, `FuzzDecoders`, the model | Stricter: they only gain cases |
-| the checkpoint's twin forgets its source's ids, and templates are saved under their own fence | Rightly changed: a fork must not have them, and the twin checks that it does not |
+| the simple reference implementation of checkpoints (the twin) forgets its source's ids, and templates are saved under their own fence | Rightly changed: a fork must not have them, and the twin checks that it does not |
 | `TestALargeActorStaysWellUnderTwiceItsSize` calls `overLimit` | As strict. That is the half of the old function which it reached |
-| the door's rig has an hour's patience | As strict: the door had no limit before. The new one has a test of its own |
+| the listener's tests set its timeout to an hour | As strict: the listener had no limit before. The new one has a test of its own |
 | the pager's rig holds 64 failures, not 2 | Stricter, since a test wants exactly two |
 | `TestANameCannotRebindInwards` refuses private addresses; `TestCheckAllow` accepts wildcards and ranges | Rightly changed. The first can cut an old template off from a private host, which the guide now says |
-| the layering lets the client use the agent's protocol and trees | Rightly changed. A new rule keeps the agent from the server |
+| the layering lets the client use the guest agent's protocol and trees | Rightly changed. A new rule keeps the guest agent from importing the server |
 | the injector rests 2 s in `Play`, not in `play`; the checker has two more checks | The same for every old scenario |
-| `TestALimitedTokenHasNothingElse` skips what the spec calls public, and lets a reader get a timeline | **The first was weaker,** since a route could excuse itself in the spec. It now names `/healthz` and `/readyz`. The second is documented |
+| `TestALimitedTokenHasNothingElse` skips what the spec calls public, and lets a reader get a timeline | **The skip was weaker,** since a route could excuse itself in the spec. It now names `/healthz` and `/readyz`. A reader's access to a timeline is documented |
 | new, and then changed: the slow stream has 7 ticks a second apart, not 70 | As long, and judged the same. It has fewer bytes in flight. 70 ticks of work could outlast a drain's 30 s on a swamped machine, and be cut rightly |
-| new, and then changed: `TestEachRoleSaysWhenItIsReady` asks again after `not_delivered`; the E2B drain cuts its stream after 1 s | As strict: a `ready` that passes still fails the first, and the second must still lose no output |
+| new, and then changed: `TestEachRoleSaysWhenItIsReady` asks again after `not_delivered`; the E2B drain cuts its stream after 1 s | As strict: a `ready` that passes still fails `TestEachRoleSaysWhenItIsReady`, and the drain must still lose no output |
 
 Another outsider read two later changes.
 
@@ -305,18 +318,19 @@ Another outsider read two later changes.
 ## An eighth check: tokens, timers, forks, streams and drains
 
 An outsider listed [what the documents now promise](verify/README.md), and wrote clients and a judge for it without reading the code.
+`harsh` kills, stalls and cuts off nodes. `gentle` drains and restarts them. `outside` drives real machines.
 `journal/verify/check.sh` runs those, all 22 scenarios and the probe, which needed no change. **No record broke a promise as the documents state it.**
 
 | what | commit | where | calls | commands | faults | rollbacks |
 |---|---|---|---|---|---|---|
 | the scenarios, `--seed 900`, and the probe's 239 claims | 4ee98ff | 32 cores, at a load of up to 490 | 21,882 | | 96 | 126 |
-| `harsh` | 4ee98ff | beside them: 584 s in all | 22,287 | 419 | 11 | 155 |
-| `gentle` | 4ee98ff | the same | 11,950 | 165 | 15 | 0 |
+| `harsh` | 4ee98ff | 32 cores, beside the scenarios: 584 s in all | 22,287 | 419 | 11 | 155 |
+| `gentle` | 4ee98ff | 32 cores, beside the scenarios | 11,950 | 165 | 15 | 0 |
 | `harsh` and `gentle` | aa86aab | a load of about 200 | 37,325 | 666 | 26 | 166 |
 | `harsh` | 9dcab08 | a load of up to 580 | 19,831 | 188 | 11 | 81 |
 | `outside` | 5d734db | four machines of 8 cores, and a client | 18,004 | 281 | 6 | 158 |
-| `outside` | 4ee98ff | the same | 26,064 | 444 | 8 | 203 |
-| `verify load`, beside it | 4ee98ff | the same | 7,750 | | 8 | 57 |
+| `outside` | 4ee98ff | four machines of 8 cores, and a client | 26,064 | 444 | 8 | 203 |
+| `verify load`, beside `outside` | 4ee98ff | four machines of 8 cores, and a client | 7,750 | | 8 | 57 |
 
 Most rollbacks are guests that were told to exit. On the machines, power was lost four times on one and three times on all, two were paused, and there were
 five partitions: one way, two against two, and with a loss of power behind one. Afterwards the store had three good copies of everything.
@@ -325,17 +339,17 @@ A revoked token was last taken 4.2 s after its revocation, against the 5 s promi
 What a user should know:
 
 - **An orderly stop can lose a timer that the guest remembers.** Send a request that takes 12 s and then sets one, stop the cluster, and start it again. The client gets
-  `interrupted`, the guest finishes after its wake, no rollback is counted, and the timer never fires. api.md says so. The load has no such request: we tried it by hand.
+  `interrupted`, the guest finishes after its wake, no rollback is counted, and the timer never fires. api.md says so. The load has no such request, so we tried it by hand.
 - **Timers can be minutes late.** The median was 0.2 s. One whose call had failed seven times, most likely by crashing its guest, came 221 s late. At a load of 580 the median was 5.7 s,
   and timers that crashed nothing were up to 126 s late, on actors whose other timers did.
 - **A registry member is slow to come back from a partition.** After a cut of 13 to 20 s, `torpor ready` took a further 14 to 35 s. The other two served meanwhile.
 
-Our own mistakes, and what was changed for them:
+These were the check's own mistakes, and what was changed for them:
 
 | mistake | change |
 |---|---|
 | The guest exited just *after* answering a timer. That answer is durable, so the checkpoint held the decision, and it was the documented crash loop | It exits before the answer, and a client crashes it at about the time of others. That run was abandoned |
-| At a load of 380, one `gentle` run judged 489 writes under K1, and the floor is 500 | The floor is the same. The load now goes on until it has made 60 forks |
+| At a load of 380, one `gentle` run judged 489 writes under [rule K1](verify/README.md), and a run needs at least 500 (its floor) | The floor is the same. The load now goes on until it has made 60 forks |
 | Two planted faults chose a request that the rule does not apply to, so they failed two runs | They choose one that it does. No rule changed |
 | The audit waits 150 s for timers, but repeated crashes may put one off for longer | No run failed. A timer's call now crashes the guest only in its first 20 s |
 
@@ -344,7 +358,7 @@ One run of `check.sh` was stopped at a load of 580, because the disk was filling
 ## A ninth check, of commit df1809c
 
 After the last fix, another outsider ran `check.sh` once, with seed 1117. It took 611 s on 32 cores, beside a whole `make test`, at a load of 40 to 370.
-**All 32 parts passed, and no record broke a promise.** Separate machines were not tried again. The timer that an orderly stop can lose, above, is not mended.
+**All 32 parts passed, and no record broke a promise.** Separate machines were not tried again. The timer that an orderly stop can lose, above, is not fixed.
 
 | what | calls | commands | faults | rollbacks | planted faults found |
 |---|---|---|---|---|---|
@@ -353,29 +367,30 @@ After the last fix, another outsider ran `check.sh` once, with seed 1117. It too
 | `gentle` | 14,622 | 264 | 15 | 0 | 24 of 24 |
 
 The probe's 239 claims hold. In `kill`, which ran first, at a load of about 40, failover took 5.14 s, and 5.39 s with a registry member and a store server.
-The bar is 6.5 s. In `all-at-once` it took 2.6 to 5.0 s. A revoked token was last taken after 4.0 s. In `harsh`, timers were 0.26 s late at the median, and 36 s at worst.
+The target is 6.5 s. In `all-at-once` it took 2.6 to 5.0 s. A revoked token was last taken after 4.0 s. In `harsh`, timers were 0.26 s late at the median, and 36 s at worst.
 
 | test that was changed | verdict |
 |---|---|
 | `testDamage` finds the encrypted pages | As strict. It flips the same bit in as many copies. With a page's failed tag ignored, both cases fail: "the guest answered" |
 | "streams go on" waits for `Epoch + 2` | The old one was wrong. A GET gives the registry's epoch, so the next checkpoint may have been cut before the last word. This is the first that must hold it, and the assertion is the same |
-| two of E2B's cases want the next call's `data_loss` | Stricter. The first also shows that the refused call did not run. The second excuses it only if the start itself was told |
+| two of E2B's cases want the next call's `data_loss` | Stricter. One case also shows that the refused call did not run. The other excuses the error only if the start itself was told |
 | a link's target is absolute | As strict: still one exact value. It is a dangling link, and the SDK's test adds a live one |
 | `TestANameCannotRebindInwards` | Stricter. Two addresses go from allowed to refused, eight more are refused, and three public ones must pass |
 | `TestCheckAllow` | As strict. Two refusals became features, and five malformed neighbours take their place |
 | the search for secrets | Stricter: it only gains secrets and places. Its key of an actor's packs matches `pack` today, but nothing would tell if they drifted apart |
 | the load goes on until 60 forks | The floor and the rules are the same. The added forks come after the last fault, so they could pad a weak run. Here none were needed: 230 and 154 forks and snapshots came before it ended |
-| two planted faults pick another request | As strict. No rule changed, and a plant with nothing to spoil still fails the run. Only one of the two changes is in the history: we read the other as it stands |
+| two planted faults pick another request | As strict. No rule changed, and a planted fault with nothing to spoil still fails the run. Only one of the two changes is in the history: we read the other as it stands |
 | a timer's call crashes its guest only in the first 20 s | **A lighter load,** though no rule changed and no failure prompted it. A call that keeps crashing until its tries are minutes apart is no longer tried. Here 6 of 603 timers fired later than that |
 
-**The last fix, to the door.** Its test failed three times of three without it, and passed three times with it. Regulars and newcomers are still bounded by the room.
-Strangers whose bytes the server has yet to read were outside that bound before, and still are. Now the two add up, so the peak can be higher by 7/8 of the room.
-With room for 16 connections, 40 regulars and 40 such strangers, the door held 50, where it had held 40. At the first look after their bytes were read, it held 15.
+**The last fix was to the listener.** Its test failed three times of three without it, and passed three times with it.
+Authenticated connections, and anonymous ones that have just arrived, are still bounded by the listener's limit on connections.
+Anonymous connections whose bytes the server has yet to read were outside that bound before, and still are. Now the two add up, so the peak can be higher by 7/8 of the limit.
+With a limit of 16 connections, 40 authenticated ones and 40 such anonymous ones, the listener held 50, where it had held 40. At its first check after their bytes were read, it held 15.
 
 ## A tenth check: reboots, limits, rebuilds and a full store
 
 An outsider listed [the new promises](verify/README.md#the-check-of-recovery), and wrote clients and a judge for them without reading the code.
-**No record broke one of the five promises, or a new one. The probe found one broken promise of `--netns`, which is mended.**
+**No record broke one of the five promises, or a new one. The probe found one broken promise of `--netns`, which is fixed.**
 Commit 85cdb48 has no `prefetch`. Commits 4e0c257 and 947d099 have it, and the compressed and parked tiers. The machines had 8 cores each, unless it says otherwise.
 
 | run | commit | calls | faults | reboots | answers lost | verdict |
@@ -384,7 +399,7 @@ Commit 85cdb48 has no `prefetch`. Commits 4e0c257 and 947d099 have it, and the c
 | `cluster`, three times | 85cdb48 | 19,676 | 33 | 196 | 202 | passed |
 | `full`, as first written | 85cdb48 | 5,173 | 2 | 92 | 0 | passed. **A second run failed:** see below |
 | `full`, as it is now | 85cdb48 | 4,961 | 2 | 70 | 0 | passed |
-| `outside`, on four machines and a client | 85cdb48 | 12,170 | 7 | 143 | 87 | passed, **after two rules were mended:** see below |
+| `outside`, on four machines and a client | 85cdb48 | 12,170 | 7 | 143 | 87 | passed, **after two rules were fixed:** see below |
 | `lone`, three times, once on 4 cores | 4e0c257 | 13,528 | 21 | 152 | 80 | passed |
 | `cluster`, twice | 4e0c257 | 16,489 | 22 | 147 | 151 | passed |
 | `full` | 4e0c257 | 6,776 | 2 | 82 | 0 | passed |
@@ -421,10 +436,10 @@ Afterwards the store had three good copies of everything.
 |---|---|---|
 | the probe's `restore` | Its commands are gone | It has the same claims for a rebuild, both by the command from empty folders and by `torpor up` from old ones. An actor made since must have its own name |
 | `full` | In its second run, saves resumed 3.6 s after the deletions, but a waiting reboot did not end in 150 s, and the store was full again. By our estimate the load was at fault: the disks had about 290 MiB each, two unsaved actors needed about 270, and snapshots kept coming. The disks were gone before we could measure their garbage, so **that is not proved** | The deleted actors hold about 700 MiB of each disk, and each of the others has about 64 MiB unsaved. The two minutes now apply to the reboot too |
-| G5 | It took an answer for one after the rebuild, though it came in the 0.7 s that cutting the power took | It goes by a time at which every node was down. In that record it applies to 15 pairs of answers, and not 12 |
+| rule G5, on what a rebuild must raise | It took an answer for one after the rebuild, though it came in the 0.7 s that cutting the power took | It goes by a time at which every node was down. In that record it applies to 15 pairs of answers, and not 12 |
 | P5, "a refusal is late" | It objected to a 504 that came 12 s after a request had been delivered, when the node was cut off. A delivery keeps promise 5 | It excuses a 504 only if that says that the request was delivered, and a fault that can take a node away was under way before the deadline |
 
-**The whole of `check.sh` has not been run since it changed.** Its parts were, one at a time, and they add up to about 3,500 s for its seven lanes. It prints its time and its peak use of the disk.
+**The whole of `check.sh` has not been run since it changed.** Its parts were, one at a time, and they add up to about 3,500 s for the seven clusters that it runs at once. It prints its time and its peak use of the disk.
 A review found a race between a prefetch and a reboot in 4e0c257. We then added a client that provokes such races, but its one run on that commit did not hit the bug.
 
 ## Not covered

@@ -1,17 +1,17 @@
 # Restoring a guest that watches thousands of files
 
-2027-01-05. Status: built, as patches 0110 and 0112.
+2027-01-05. Status: in use, as patches 0110 and 0112.
 
 A language server watches every file of its project, and each watched file added 0.1 ms to a restore.
-Now the sentry opens such a file only at its next use, and saves it as one flat record.
+Now the sentry (gVisor's kernel) opens such a file only at its next use, and saves it as one flat record.
 A restore with 10,000 watched files takes about 70 ms on a busy machine, and 20 ms of that is not due to files.
 
     go test ./test/files -run 'Stories/(watched_files|many_watches)' -bench RestoreWithWatches -benchtime 15x
 
 ## The problem
 
-Our early experiments restored a guest in 41 ms with no watched file, 254 ms with 2,000 and 635 ms with 10,000. The benchmark's TypeScript
-and Python workspaces spent 225 to 260 ms there at every wake from packs. gVisor keeps a dentry for each watched file, and at a restore it opened them one after another,
+[Our early experiments](early-experiments.md) restored a guest in 41 ms with no watched file, 254 ms with 2,000 and 635 ms with 10,000. The benchmark's TypeScript
+and Python workspaces spent 225 to 260 ms in the restore at every wake from packs. gVisor keeps a dentry (a cached directory entry) for each watched file, and at a restore it opened those files one after another,
 on a mount whose folders and inodes were not yet cached.
 
 ## What we tried
@@ -23,7 +23,7 @@ so trust the best times more.
 |---|---|---|---|
 | each is opened at the restore | 18, 17 | 258, 234 | not measured |
 | each is opened at its next use (0110) | 36, 18 | 68, 52 | 187, 124 |
-| and is saved as a flat record (0112) | 22, 17 | 35, 23 | 72, 58 |
+| each is opened at its next use, and saved as a flat record (0112) | 22, 17 | 35, 23 | 72, 58 |
 
 In the TypeScript workspace, the mean restore from the store went from 260 ms to 77.
 

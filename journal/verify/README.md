@@ -8,7 +8,7 @@ side by side, and prints a verdict.
 
 ## What the documents promise
 
-This list was made from the contract and `docs/`, by someone who had not read the code. The judge prints each rule's letter, and how often it applied.
+This list was made from the promises and the API, as `docs/` states them, by someone who had not read the code. The judge prints each rule's letter, and how often it applied.
 [promises.md](../../docs/promises.md) has the five promises in full. Here they are P1 to P5, and are applied to every call below.
 
 | rule | promise | from |
@@ -63,7 +63,7 @@ a delay. They allow for time in which the recorder itself did not run, and a lat
 
 ## The check of recovery
 
-These promises came later. They too were listed from the contract and `docs/`, by someone who had not read the code.
+These promises came later. They too were listed from the promises and the API, as `docs/` states them, by someone who had not read the code.
 [recovery/judge.py](recovery/judge.py) applies them, and P1 to P5, to every call.
 
 | rule | promise | from |
