@@ -1,25 +1,28 @@
 # A second reading of the catalog
 
-2027-01-05. Status: done; the mends are in use.
+2027-01-05. Status: a record of a review. Its fixes are in use.
 
-Someone who wrote none of it read the catalog, the rebuild, the members' witness, the data key and the service clock, and looked for ways to break them.
-Five suspicions were proved with a test, and mended. The worst lost a durable write in silence, when members were put back under running nodes.
-The rest wedged the catalog or locked an operator out. All times here are from an overloaded machine.
+Someone who wrote none of it looked for ways to break [the catalog](catalog.md), the rebuild, [the check for old registry members](member-rejoin.md), the data key and the service clock.
+Five suspicions were proved with a test, and mended. The worst lost a durable write in silence, when the registry's members were put back to old disks under running nodes.
+The rest stopped the catalog or locked an operator out. All times here are from an overloaded machine.
 
     go test ./internal/catalog ./internal/registry -run 'GivesWay|LongBacklog|ByItsHistory|MarkThatHasFallen'
     go test ./test -run 'RunningNodesRefuse|HaveMoved|CannotBegin'
 
+The catalog is the store's copy of the registry, and one node at a time is its *writer*. The *mark* is the registry's revision up to which the catalog has every change.
+A *claim* is the number that the registry gives out for the catalog's next object. "I" is the reviewer.
+
 ## What was proved
 
-**1. Members that were put back under running nodes lost a durable write, with `Torpor-Rollbacks: 0`.** A node compared the registry with the store only when it started.
+**1. Members that were put back to old copies of their disks, under running nodes, lost a durable write, with `Torpor-Rollbacks: 0`.** A node compared the registry with the store only when it started.
 Afterwards it relied on seeing the raft index fall. One durable write adds about as many entries as a restart of the members does, so the index did not fall.
 All three nodes carried on, the one that had confirmed the write among them. Every test so far had killed the nodes, or had made 300 writes first.
 
-- Each transaction now requires the mark to be as high as its client has seen it. That stops every node that has heard from the registry since the copy.
-- A node that has not may take over as the writer, so each new writer checks the registry again. Its listing goes round a silent server as soon as a put would.
-- That node's callers make claims, so the counter alone is no proof. Each claim has a random id, and the check looks for the last segment's in the registry's history.
+- Each transaction now requires the mark to be as high as its client has seen it. That stops every node that has heard from the registry since the disks were copied.
+- A node that has heard nothing since then may take over as the writer, so each new writer checks the registry against the store again. Its listing of the store skips a silent server as soon as a put would.
+- The calls that such a node serves make claims, so the counter of claims alone proves nothing. Each claim has a random id, and the check looks for the last segment's id in the registry's history.
 
-My first mend gave the second check 0.3 s, and compared only a claim's number and revision. Two nodes got past it in the first run. Either the check ran out of time, or the two
+My first fix gave the new writer's check 0.3 s, and compared only a claim's number and revision. Two nodes got past it in the first run. Either the check ran out of time, or the two
 histories had given out the same number at the same revision. I did not find out which, and closed both.
 
 I considered having the node that notices also change the registry's identity, to stop the others at once. A false alarm would then cost a rebuild, so I left it.
@@ -30,15 +33,15 @@ all the rest of its history, and takes no write meanwhile. The writer changes ab
 
 | revisions behind | before | now |
 |---|---|---|
-| 20,000 | 2.6 s | the same |
+| 20,000 | 2.6 s | unchanged |
 | 300,000 | not done after 160 s | 0.13 s, by a snapshot of a small registry |
 
-**3. A writer that was cut off from the store kept its post for good.** A put to silent servers fails after 0.3 s, and the writer showed itself alive at each try.
-If it did lose the post, it was the first to take it back, since its own callers were waiting. Now a writer shows nothing after a failure, and a refused node lets the others go first.
+**3. A writer that was cut off from the store stayed the writer for good.** A put to silent servers fails after 0.3 s, and the writer showed itself alive at each try.
+If it did lose the role, it was the first to take it back, since its own callers were waiting. Now a writer does not show itself alive after a failure, and a node whose put was refused lets the others go first.
 
-**4. A rebuild was impossible if the store's servers had moved.** Beside an empty registry, a server at a new address refused to start, and told the operator to empty its folder.
-Beside an old one it started, and the rebuild replaced its address with the catalog's, and stopped half done. Now a server enrols in a registry
-on which no node has started, and a rebuild keeps what has enrolled since the last claim.
+**4. A rebuild was impossible if the store's servers had moved.** With an empty registry, a server at a new address refused to start, and told the operator to empty its folder.
+With an old registry the server started, but the rebuild replaced its address with the one in the catalog, and stopped half done. Now a server may enrol in a registry
+on which no node has started, and a rebuild keeps the servers that have enrolled since the last claim.
 
 **5. A change of secret that could not start a store server left a cluster that refused to start.** Only a start gives a server a new port, or enrols an empty one.
 The new secret is now made once the servers run.
@@ -46,12 +49,12 @@ The new secret is now made once the servers run.
 ## What held
 
 - I killed or froze the writer's node, a member and a store server at once, twelve times, and restarted each by its `argv`. Every PUT, durable answer, pause and DELETE succeeded.
-  The first call took 0.4 to 1.9 s before these mends, and 0.9 to 1.8 s in twelve more rounds with them. There was no other load on the cluster.
+  The first call took 0.4 to 1.9 s before these fixes, and 0.9 to 1.8 s in twelve more rounds with them. There was no other load on the cluster.
 - `torpor up` came back from `kill -9` of everything, eight times, with no rollback.
 - With two of four store servers dead or frozen, nodes started in under 6 s, a DELETE was answered at once, and a durable answer came 0.3 s after the servers returned.
-- With the mends, `torpor verify outage old-member lost-registry cut-each full-cluster` passed, each at its one run.
-- By reading: overlapping segments, two snapshots at once, deleted objects that come back, the collector's waits, replays of durable answers,
-  the retry of a cut timer, the service clock, and repair's sync before a trim.
+- With the fixes, each scenario of `torpor verify outage old-member lost-registry cut-each full-cluster` passed, in one run each.
+- I only read these, and found nothing: overlapping segments, two snapshots at once, deleted objects that come back, the collector's waits, replays of durable answers,
+  the retry of a timer's interrupted call, the service clock, and repair's sync before it deletes a surplus copy.
 
 ## What I suspect, and did not prove or mend
 

@@ -6,13 +6,13 @@ The store keeps a copy of the registry, as a snapshot and a log of segments, and
 An old or lost registry is rebuilt from it with no backup, and without reading a pack: 73 s for 2,000,000 actors, on an overloaded machine.
 It adds 7 to 8 ms to a pause or a durable answer on one node, and 20 to 30 ms on three, on that same machine.
 
-    go test ./internal/catalog                    # -seeds 50 -steps 2000 for a longer run against the naive twin
+    go test ./internal/catalog                    # add -seeds 50 -steps 2000 for a longer run against the simple model
     go test ./test -run 'Rebuil|CatchesUp|Catalog|SecondNode'
     journal/catalog/measure.py                    # see its first lines
 
 ## The problem
 
-Only the registry knew what the store holds. That showed in three ways.
+Before this change, only the registry knew what the store holds, and a lost registry was restored from a backup. That showed in three ways.
 
 - One node with `--store`, whose own folder came back from a snapshot, rolled a durable write back in silence. In `test/rebuild_test.go`, the old
   program answers `one three` for an actor that had been told `one two`, with no rise in `Torpor-Rollbacks`. With its folder emptied, it answers 404.
@@ -25,12 +25,15 @@ Only the registry knew what the store holds. That showed in three ways.
 We built only the last. The others lost by reasoning, so they have no numbers.
 
 1. **Search the packs,** as before. It reads everything, and packs have no names, tokens or deletions.
-2. **A marker for each actor, written before the commit.** It adds no latency. But it cannot tell a fenced incarnation's checkpoint from a committed one.
-3. **A marker for each actor, written after the commit.** There is no cheap way to ask how far the log had come. And the markers disagree with one another:
-   a fork's may be there without its source's pin.
-4. **A log for each node.** A thousand nodes would batch nothing, and their logs have no consistent cut. A node that is killed between its commit and its write leaves a hole.
-5. **One log of the registry's own history.** Chosen. A rebuild gets the registry as it was at one revision, so forks, pins, timers, tokens and notes for the
-   collector agree with no special cases. A new key comes along by default.
+2. **A marker in the store for each actor, written before the commit.** It adds no latency. But it cannot tell a fenced incarnation's checkpoint from a committed one.
+3. **A marker in the store for each actor, written after the commit.** There is no cheap way to ask how far the registry's log had come. And the markers can disagree with one another:
+   a fork's marker may be there without its source's pin.
+4. **A log for each node.** With a thousand nodes, each would have too little to batch, and their logs have no common point in time. A node that is killed between its commit and its write leaves a hole.
+5. **One log of the registry's own history.** We chose this. A rebuild gets the registry as it was at one revision, so forks, pins, timers, tokens and notes for the
+   collector agree with no special cases. A new kind of key is included with no further work.
+
+The catalog is a snapshot of the registry's keys, and a log of *segments*. One node at a time is its *writer*. A *claim* is the number that the registry gives out
+for the catalog's next object. The *mark* is the registry's revision up to which the catalog has every change.
 
 ## Details that mattered
 
@@ -39,21 +42,21 @@ So each object's number is first committed in the registry, and no client makes 
 
 **Whoever waits makes the claim.** Our first design had the writer sort changes into urgent ones and others, which meant decoding records, and guessing who waits.
 A claim is now one unconditional put, and the counter is etcd's own version of that key, so claims never conflict. A segment ends at its claim's revision.
-That also settles "wait for everything so far": the mark's own writes come after the claim, so nobody chases them.
+That also lets a caller wait for everything so far. The writes that raise the mark come after the claim, so nobody has to wait for those in turn.
 
 **A name is never put twice.** The copies of one name on three servers have no order. So a failed put is not repeated: its changes wait for the next claim.
-And each claim belongs to the one writer that held the post at its revision, which every writer learns from the same watch.
+And each claim belongs to the one node that was the writer at its revision. Every writer learns who that was from the same watch.
 
 **Waiters poll.** A watch on the mark would send each of up to 100 marks a second to 1,000 nodes. Every batch that a client sends reads the mark anyway.
 
 **A snapshot is read in pages, and ends with what changed meanwhile.** One read at a fixed revision would stop etcd's compaction for as long as it took.
 
-**Counters leap by generation, and not by the clock.** A restore used the time in microseconds, because nothing survived to count restores. Now the store does.
+**A rebuild raises the actors' counters by its generation, and not by the clock.** The old restore used the time in microseconds, because nothing survived that could count restores. Now the store counts them.
 
-**Tokens survive.** A restore ended every token, since a backup cannot know the latest revocations. The catalog does know them.
+**Tokens survive.** The old restore ended every token, since a backup cannot know the latest revocations. The catalog does know them.
 
 **A second node on the same store looks just like the first with an emptied folder.** We considered a heartbeat in the store, but an idle node would then pay for
-43,000 puts a day. Instead the newcomer leaves an inquiry, and a live writer, which reads that one name each second, answers with a segment. Every rebuild waits 3 s for that.
+43,000 puts a day. Instead the new node leaves an inquiry in the store. A live writer reads that one name each second, and answers with a segment. Every rebuild waits 3 s for that answer.
 
 ## Results
 
@@ -68,8 +71,8 @@ For the first table, the two programs ran side by side and were called in turn, 
 | wake from memory | 23 (41) | 22 (38) | 27 (55) | 36 (73) |
 | ordinary answer | 14 (21) | 14 (19) | 16 (29) | 19 (41) |
 
-A wake waits for nothing, yet on three nodes it was 9 ms slower. We guessed that its own segment was competing with it for the disk, and tried putting that off by 50 ms.
-That gave 36 ms against 40 on three nodes, and no change on one. We kept the segment prompt, since it is what exposes an old disk. The rest is unexplained, and needs a quiet machine.
+A wake does not wait for the catalog, yet on three nodes it was 9 ms slower. We guessed that its own segment was competing with it for the disk, and tried putting the segment off by 50 ms.
+That gave 36 ms against 40 on three nodes, and no change on one. We still write the segment at once, since it is what exposes an old disk. The rest is unexplained, and needs a quiet machine.
 
 | at 600 wakes a second (`fleet -nice 0 nodes=4 actors=100000 bare rest=15s load=600,40s`) | before | after |
 |---|---|---|
@@ -77,7 +80,7 @@ That gave 36 ms against 40 on three nodes, and no change on one. We kept the seg
 | CPU of the registry | 2.54 cores | 2.56 cores |
 | writes to the registry | 3,178 a second | 3,269 a second |
 | puts to the catalog | | 7.6 segments and 144 kB a second, or 240 bytes a wake |
-| the same with 1,000 leases and no wakes | | none |
+| puts to the catalog, with 1,000 leases and no wakes | | none |
 | a wake, p50 and p99 | 100 and 1,561 ms | 269 and 2,696 ms |
 
 The last row is one run of each on a starved machine, and we do not know how much of it is the catalog's. None of those wakes asked for a durable answer.
@@ -96,14 +99,14 @@ With the writer frozen, a creation on another node took 0.35 to 0.86 s, and 0.48
 ## What went wrong
 
 - **A hole after the first snapshot.** A writer that had been replaced could start a snapshot after its successor had, and finish first. Readers take the higher number,
-  and the successor's log began only where its own snapshot ended. We found that by reading, and the test against the twin had not. The log now goes on from where a first snapshot began.
-- **We first took a writer's silence for its death.** On paper, a slow put or a long snapshot would then be taken over for ever. So a writer at work touches its key
-  every 0.1 s, a replaced writer still finishes its put, and patience grows while the mark stands still.
-- **The store's ballast had the same file name as a test's.** A segment on a full disk made the folder delete "its" ballast, and the disk was no longer full.
+  and the successor's log began only where its own snapshot ended. We found that by reading. The test that compares the catalog with a simple model had not found it. The log now goes on from where a first snapshot began.
+- **We first took a writer's silence for its death.** On paper, a writer with a slow put or a long snapshot would then be replaced again and again. So a writer at work touches its key
+  every 0.1 s, and a replaced writer still finishes its put. The other nodes also wait longer before each takeover, while the mark stands still.
+- **The store's [ballast file](full-store.md#keeping-room-to-delete) had the same name as the file with which a test fills the disk.** A segment on a full disk made the store delete the test's file, and the disk was no longer full.
 
-The test against the twin catches a mark that is raised after a failed put, and changes that are dropped by one. Other tests in the package catch a snapshot
-without its last changes, a reader that steps over a hole, and a registry that compacts past the mark. We planted each of those once.
+The test against the simple model catches a mark that is raised after a failed put, and changes that a failed put drops. Other tests in the package catch a snapshot
+without its last changes, a reader that steps over a hole, and a registry that compacts past the mark. We planted each of those bugs once.
 
 ## Not tried
 
-Amazon's own S3, where each put adds tens of milliseconds to every durable answer; a thousand real nodes with the catalog; and records that are larger, as those of actors that have run are.
+We have not tried Amazon's own S3, where each put adds tens of milliseconds to every durable answer. Nor have we tried a thousand real nodes with the catalog, or the larger records of actors that have run.

@@ -1,28 +1,39 @@
 # Forks
 
+2027-01-04. Status: in use. The section on restoring from a backup was replaced by [the catalog](catalog.md).
+
+A fork shares its source's packs, so the collector must know when no descendant needs a pack any more.
+Each fork or snapshot therefore has a *pin* in the registry, which lists the packs that it borrowed, and is indexed by their owners.
+A fork of a sleeping actor of 1,424 MiB takes 10 ms and stores nothing. Actors that never fork pay nothing.
+
+    go test ./internal/collect -run Fork
+    go test ./test -run TestForksWhileNodesDie
+
+The first lines of [fork_cost_test.go](forks/fork_cost_test.go) and [pin_cost_test.go](forks/pin_cost_test.go) say how to repeat the tables.
+
 ## The problem
 
-A fork's first head can simply be its source's: a checkpoint names its packs, and has no chain to replay. The hard part is
-[collection](collection.md). That rested on one fact, that only a pack's owner and its template's clones can name it. Now any descendant may, after
+A fork's first checkpoint can simply be its source's, because a checkpoint names its packs, and has no chain to replay. The hard part is
+[collecting garbage](collection.md). That rested on one fact, that only a pack's owner and its template's clones can name the pack. Now any descendant may, even after
 the owner has dropped it or is gone. We wanted no cost for actors that never fork, no scan of all actors, and no leak.
 
-Agents fork in three shapes: a fan from one checkpoint, a fork at each of many checkpoints, and a line in which each fork replaces its parent.
+Coding agents fork in three shapes: many forks from one checkpoint, a fork at each of many checkpoints, and a line in which each fork replaces its parent.
 
 ## The options
 
-We built the last, and weighed the others on paper.
+We built the last option, and weighed the others on paper.
 
-| option | why not |
+| option | drawback |
 |---|---|
-| copy the packs | grows with the size |
-| count references to each pack | 380 registry writes for each fork of a 1.4 GiB actor |
-| make a hidden template of each checkpoint, which holds its own parent | a line of 1,000 forks keeps 1,000 checkpoints, and the last deletion has to walk them all |
-| compare a pack's birth and death with the forks' times, as ZFS does | exact for one generation. ZFS then forbids deleting an origin, which we must allow |
-| mark and sweep each family | one popular snapshot makes a family of 100,000, and each deletion reads all their manifests |
-| pins that point at a manifest, found by a path of ancestors | the path grows with the line, a deleted owner's path must be kept somewhere, and a damaged manifest stops the collector |
-| **pins that list their packs, indexed by each pack's owner** | a fork keeps what it has overwritten of its first checkpoint, as a clone does of its template |
+| copy the packs | The cost grows with the actor's size |
+| count references to each pack | It takes 380 registry writes for each fork of a 1.4 GiB actor |
+| make a hidden template of each checkpoint, which holds its own parent | A line of 1,000 forks keeps 1,000 checkpoints, and the last deletion has to walk them all |
+| compare a pack's birth and death with the forks' times, as ZFS does | It is exact for only one generation. ZFS then forbids deleting an origin, which we must allow |
+| mark and sweep each family of forks | One popular snapshot makes a family of 100,000, and each deletion reads all their manifests |
+| pins that point at a manifest, found by a path of ancestors | The path grows with the line, a deleted owner's path must be kept somewhere, and a damaged manifest stops the collector |
+| **pins that list their packs, indexed by each pack's owner** | A fork keeps even what it has overwritten of its first checkpoint, as a clone does of its template |
 
-A pin refers to no other pin, so a line keeps only its last. And "does anyone need this pack?" is one range read under its owner, with no manifest.
+A pin refers to no other pin, so a line of forks keeps only its last pin. And to learn whether anyone needs a pack takes one range read under the pack's owner, with no manifest.
 We expected the lists to be too large for the registry. But a save's packs have consecutive numbers, so they are a few runs.
 
 We also expected etcd's 128 operations to limit a pin to about a hundred owners. The limit is on each path through a transaction, so nested ones hold 2,000.
@@ -32,49 +43,51 @@ We also expected etcd's 128 operations to limit a pin to about a hundred owners.
 A router could read the head, and write the fork if the record is unchanged. But a busy source rewrites its record at each request, so that might never win.
 And the collector would have to look for pins at every note, of every actor.
 
-So the holder takes the step, between two requests, and the record notes the last pack that was lent. Each note carries that mark, and
-packs past it are deleted as before. A source that no node holds needs no node: the router takes the step.
+So the node that holds the source takes the step, between two requests, and the source's record notes the last pack that was lent. Each note of garbage carries that pack's number, and
+later packs are deleted as before. If no node holds the source, the router takes the step.
 
-- **The step happens even if a name is taken,** and only the part nested in it fails. Otherwise a late copy could succeed once the name was free,
-  and move the record under its holder.
+- **The step happens even if the fork's name is taken,** and only the part nested in it fails. Otherwise a late copy of the transaction could succeed once the name was free,
+  and change the record without its holder knowing.
 - **Limits are checked before the step,** since a step that fails ends the incarnation.
-- **The price:** a fork of a sleeper moves its record, so a wake that was waiting for a worker starts again.
+- **The price** is that a fork of a sleeping actor changes its record, so a wake that was waiting for a worker starts again.
 
 ## Order matters four times
 
-[The model](../test/model/pins.pml) has 1.5 million states, and breaks without each of these.
+[The model](../test/model/pins.pml) has 1.5 million states, and fails without each of these rules.
 
 1. The fork is conditional on the source's record, or its packs may have been dropped since the manifest was read.
 2. The collector reads the owner's head before the pins. The other way round, a fork and then a drop fit between the two.
-3. It reads the pins at one revision. Between two pages, a pack can pass from a later pin to an earlier.
-4. A pin goes before its packs are judged. Otherwise two pins each spare a pack for the other, and it leaks.
+3. The collector reads the pins at one revision. Otherwise a pack can pass from a later pin to an earlier one, between two pages of the read.
+4. A pin is deleted before its packs are judged. Otherwise two pins each spare a pack for the other, and the pack leaks.
 
-One more leak is outside the model. A deleted actor's manifest is the only list of its packs, and the last pin to go might take that pack first. So such a note waits for the deletion's.
+One more leak is outside the model. A deleted actor's manifest is the only list of its packs, and the removal of the last pin might delete the manifest's own pack first. So the note of a removed pin waits for the note of the deletion.
 
-## Restore
+## Restoring from a backup (replaced)
 
-A backup is not one moment. Pins are read after records and templates, so a holder whose pin is missing was deleted, and is left out. A source's mark may
-be older than its pin, so a restore raises it. Two cases come from the search of the store:
+This code is gone. [A rebuild from the catalog](catalog.md) gets the registry as it was at one revision, and needs none of these cases.
 
-- A fork that was made since the backup has no pin. It gets one of what its newest checkpoint borrows.
-- A deleted source's lent checkpoint looks just like an actor that was made since. An owner that a pin names, and that has no record, stays deleted.
+A backup was not one moment. Pins were read after records and templates, so an owner whose pin was missing had been deleted, and was left out. A source's note of its last lent pack could
+be older than its pin, so a restore raised it. Two cases came from the restore's search of the store:
+
+- A fork that was made since the backup had no pin. It got a pin of what its newest checkpoint borrowed.
+- A deleted source's lent checkpoint looked just like an actor that was made since. So an owner that a pin named, and that had no record, stayed deleted.
 
 ## Compaction
 
-It used to leave all packs of other owners alone. A line of forks would then gather a small pack from every generation. Now it may spend its credit on inherited packs, as
-the source would have. It does not clean them at any cost, since the pin keeps them and nothing would be freed. A built template's packs are still never copied.
+Compaction used to leave all packs of other owners alone. A line of forks would then gather a small pack from every generation. Now a fork may spend [its credit](compaction.md) on inherited packs, as
+the source would have. It never goes beyond its credit for them, since the pin keeps them and nothing would be freed. A built template's packs are still never copied.
 
 ## Where it wakes
 
-Until its first save, a fork prefers its source's last node and group. Its own packs go to a group of its own. The source's group would keep every later wake local,
+An actor's *group* is the machines that hold its packs. Until its first save, a fork prefers its source's last node and group. Its own packs go to a group of its own. Using the source's group would keep every later wake local,
 but would put a thousand forks on three machines. We have not measured those later wakes over a real network.
 
 ## Results
 
-One node with a folder as its store, on a shared machine of 32 cores at a load of 40 to 60. So trust the bytes more than the times. Each is the median and the worst of 20, in ms,
+We used one node with a folder as its store, on a shared machine of 32 cores at a load of 40 to 60. So trust the bytes more than the times. Each time is the median and the worst of 20, in ms,
 from [fork_cost_test.go](forks/fork_cost_test.go). The large guest has 400 MiB of memory and 1 GiB of files, and a request rewrites 4 MiB.
 
-| | 1 MiB of data | stored, KiB | 1,424 MiB | stored, KiB |
+| | a guest with 1 MiB of data: ms | stored, KiB | a guest with 1,424 MiB: ms | stored, KiB |
 |---|---|---|---|---|
 | a fork of a sleeping source | 7, 10 | 0 | 10, 21 | 0 |
 | 100 forks in one call | 16, 20 | 0 | 20, 32 | 0 |
@@ -82,32 +95,32 @@ from [fork_cost_test.go](forks/fork_cost_test.go). The large guest has 400 MiB o
 | a fork of a running source, after a request | 42, 57 | 383 | 102, 148 | 5,119 |
 | a pause, for comparison | 35, 71 | 472 | 91, 105 | 5,673 |
 | a fork's first request, from the store | 84, 140 | | 372, 416 | |
-| its source's, for comparison | 77, 111 | | 352, 607 | |
+| the source's request from the store, for comparison | 77, 111 | | 352, 607 | |
 | a fork's first save | 44, 79 | 433 | 72, 82 | 5,175 |
 
 The manifest is read to list the packs, so the time does grow a little. A running source pays for one save, of what it changed.
 
-1,000 forks of a source of 100 MiB, with the real registry and engine and no sandbox, once each on the same machine ([pin_cost_test.go](forks/pin_cost_test.go)):
+We also made 1,000 forks of a source of 100 MiB, with the real registry and checkpoint engine and no sandbox. Each shape ran once, on the same machine ([pin_cost_test.go](forks/pin_cost_test.go)):
 
-| shape | registry, bytes a fork, without its indexes | packs held (the last head names) | to prove a pack free | to free all |
+| shape | bytes in the registry for each fork, without its indexes | packs held (and packs that the last checkpoint names) | time to prove a pack free | time to free all |
 |---|---|---|---|---|
-| one checkpoint | 126 | 26 (25) | 1 ms | 0.3 s |
-| 1,000 checkpoints | 189 | 1,026 (30) | 7 ms | 1.8 s |
-| a line | only the last is left | 28 (27) | 1 ms | 0.1 s |
+| all forks from one checkpoint | 126 | 26 (25) | 1 ms | 0.3 s |
+| a fork at each of 1,000 checkpoints | 189 | 1,026 (30) | 7 ms | 1.8 s |
+| a line, in which each fork replaces its parent | only the last pin is left | 28 (27) | 1 ms | 0.1 s |
 
 ## How it is tested
 
-`internal/collect` plays random histories over the real registry, engine, collector and judge, beside a naive twin. One kind compares the store with the exact set of
-packs that should be there. Others race three collectors and the scrubber, or restore a backup. 80 histories of 300 steps passed (`-fork-seeds 20 -fork-steps 300`).
+The tests of `internal/collect` play random histories over the real registry, checkpoint engine and collector, beside a simple model. One kind compares the store with the exact set of
+packs that should be there. Others race three collectors and the scrubber, or restored a backup (they now rebuild the registry). 80 histories of 300 steps passed (`-fork-seeds 20 -fork-steps 300`).
 
 We then took out 21 guards of the code, one at a time. The random histories missed both that protect a built template from its snapshots, since some snapshot
-always happened to pin it, so those have a test of their own. One is redundant. The tests catch the other 20.
+always happened to pin the template, so those two have a test of their own. One guard is redundant. The tests catch the other 20.
 
 `TestForksWhileNodesDie` forks real sandboxes while nodes are killed, at random and at each step. With `-fork-kills 16 -fork-servers` it made 545 forks and snapshots,
 10 of them by a call that got no answer, and each held what it should.
 
-An outsider then read the pins, the collector, the judge and the restore against races of fork, commit, delete and unpin, late copies and ids used again, and found no fault.
-That was by reading, but for [forks of checkpoints of format 1](encryption.md#a-review).
+An outsider then read the pins, the collector and the restore. They looked for races of fork, commit, delete and unpin, for late copies of transactions and for ids used again, and found no fault.
+They only read the code, except that they ran [forks of checkpoints of format 1](encryption.md#a-review).
 
 ## Left undone
 

@@ -1,9 +1,9 @@
 # A full or absent store
 
-2027-01-05. Status: built.
+2027-01-05. Status: in use.
 
 A cluster whose store was full went on acknowledging requests, blamed its workers, and could not be freed by deletions.
-Now an overdue actor takes no requests, each writer of a disk stops at its own level, and each store holds ballast.
+Now an actor whose save is overdue takes no requests, each writer of a disk leaves its own reserve free, and each store holds *ballast*: space that it can give up in order to delete.
 With everything on one small disk, saves went on 2 to 12 s after the deletions, and within 24 s when ten large saves had to share little room.
 
     go test ./test -run 'TestActorsFillTheOnlyDisk|TestTwoOfFourStoreServersAreDown'
@@ -25,9 +25,9 @@ Tests on the old code showed three separate causes:
 
 ## When to stop delivering
 
-`conduct` holds requests once the oldest unsaved answer is three intervals old, whatever the reason. We considered holding only after a save has failed.
-That would spare a healthy actor with a large save, but a store that hangs fails nothing for a minute, and the promise is about time. So the rule is by time, and only the
-*blame* depends on a failure: `ready`, the alert and the words of the refusal come from the store's own error.
+A node holds an actor's requests once its oldest unsaved answer is three checkpoint intervals old, whatever the reason. We considered holding only after a save has failed.
+That would spare a healthy actor with a large save. But a store that hangs fails nothing for a minute, and the promise is about time. So the rule is by time, and only the
+*blame* depends on a failure: `torpor ready`, the alert and the words of the refusal come from the store's own error.
 
 Three things followed that we had not foreseen:
 
@@ -36,7 +36,7 @@ Three things followed that we had not foreseen:
 - A checkpoint is reported only once the catalog has it. A request that was released at the commit would have shown its predecessor as unsaved. So an overdue actor waits for the catalog too.
 
 For the same reason the checker cannot take `Torpor-Checkpoint` as proof that an answer is unsaved: a fault can hold the catalog up just after a commit. It
-judges pairs of answers in one epoch, and all pairs within a fault that is known to stop saves. With the hold taken out of `conduct`, both `outage` and `full-cluster` fail that check.
+judges pairs of answers in one epoch, and all pairs within a fault that is known to stop saves. When we took out the holding of requests, the scenarios `outage` and `full-cluster` both failed that check.
 
 ## Keeping room to delete
 
@@ -46,7 +46,7 @@ judges pairs of answers in one epoch, and all pairs within a fault that is known
 | A patch to SeaweedFS that refuses puts at the reserve | It would be exact. But we have no patches to it, and it would not stop other programs. Not built. |
 | Measure before every put | It adds a status call of 129 volumes to each save. Not built. |
 | Spend a sixteenth of the measured room, and then measure again | Chosen. It costs nothing on a roomy disk, and becomes a measurement for each put on a nearly full one. |
-| A ballast file, which a process of ours removes | `torpor store` becomes SeaweedFS, so no process of ours is there, and a node may be on another machine. Not built. |
+| A ballast file, which a process of ours removes | `torpor store` replaces itself with SeaweedFS, so no process of ours stays with the server, and a node may be on another machine. Not built. |
 | An empty volume with preallocated space, as ballast | Chosen, as well. Any node can delete it and create it again through the server's own calls. |
 
 A ballast of a fixed hundredth of the disk would take gigabytes from every test cluster on a developer's machine. So it follows what the server stores, in powers of two from 8 MiB.
@@ -56,18 +56,18 @@ A ballast of a fixed hundredth of the disk would take gigabytes from every test 
 [tight_test.go](full-store/tight_test.go) has ten actors each rewrite 25 MiB on a full store, and then deletes one or two actors of 40 MiB. Each save needs 78 MiB
 with its copies, and then frees most of that. The table has every run that we made.
 
-| build | actors deleted | actors saved, of ten |
+| design | actors deleted | actors saved, of ten |
 |---|---|---|
 | retries take turns | 1 | 6 within 130 s; 3 within 60 s; 1 within 40 s. In the two runs that we watched, the room went to nothing and stayed there |
 | retries take turns, and a failed save's packs are deleted again (as built) | 1 | 10 within 35 s; 6 within 120 s, twice |
-| the same | 2 | 10, within 22, 24 and 22 s |
+| retries take turns, and a failed save's packs are deleted again (as built) | 2 | 10, within 22, 24 and 22 s |
 | packs are deleted again, but retries do not take turns | 1 | 1 and 2, within 120 s |
-| the same | 2 | 4 and 6, within 120 s |
+| packs are deleted again, but retries do not take turns | 2 | 4 and 6, within 120 s |
 
 One deletion is barely enough. In the two runs that stopped at six, the room came back to about 45 MiB after each try, which is less than a save needs. Without turns,
 the saves shared whatever room there was and all failed, and they also overran the reserve of 96 MiB by up to 90 MiB.
 
-**We had guessed that taking turns would be enough.** It was not, and the counters showed why: repair had made 18 copies and trimmed one. When one put of a save
+**We had guessed that taking turns would be enough.** It was not, and the counters showed why: repair had made 18 copies and removed one. When one put of a save
 fails, the others are cancelled, and their packs are deleted. But a server may finish a cancelled put after that deletion. The pack's incarnation
 still lives, so repair took it for a live pack with one copy, and made two more. Each retry could leak 12 MiB in that way, until the next commit, which never came.
 
@@ -76,9 +76,9 @@ still lives, so repair took it for a live pack with one copy, and made two more.
 Repair counted any copy that read back. But SeaweedFS adds a pack to its index in RAM before it writes and syncs the row on disk. If either fails, the put fails and the copy
 is served until the next restart. `TestACopyWhosePutFailedIsNotCounted` makes the index file immutable. On the old code it ended with two synced copies in each of its three cases.
 
-- **Believing our own put's error** mends only one case. The put may have been a node's, or that of a repairer that has died.
+- **Believing our own put's error** mends only one case. The failed put may have been that of a node's save, or of a repairing node that has died.
 - **Listing the volume,** which syncs it, is cheap. But SeaweedFS ignores an error of that sync.
-- **Putting the same bytes again** before a trim was chosen. The server stores nothing new, syncs both files, and refuses if the volume has had an error.
+- **Putting the same bytes again,** before repair deletes a surplus copy, is what we chose. The server stores nothing new, syncs both files, and refuses if the volume has had an error.
   Moving a pack now costs seven transfers, where it cost five. Scrubbing a pack that is in place costs no more than before.
 
 Our first test passed on the old code. The repairer had also reopened the broken volume, which dropped the unsynced copy, and had then made the third copy again. The test now gives that job to a node that does not get to it.
