@@ -2,7 +2,7 @@
 
 2027-01-04. Status: a record of measurements, taken before the catalog and the ladder of rungs were built.
 
-This entry lists our targets for speed, and says whether each was met or missed, on real machines.
+This entry says whether each of [our targets for speed](targets.md) was met or missed, on real machines.
 A wake from the store became 2.6 times faster than at the baseline, commit d3ad3e5, and met its target of 500 ms on one machine.
 Many targets were missed, among them those for scattered pages, Node.js, wakes from disk or RAM, and most of those over capped links.
 
@@ -146,7 +146,7 @@ On one quiet machine of 32 cores, c44d023 gave `packed --scale 0.1` a p99 of 221
 - **Scattered pages.** A fifth of a request's pages are new, which is 1,200 faults in a row. **Node.js** has 540 faults, and 110 to 160 ms of work of its own. V8 touches 61 MiB and
   changes 22, so no pager can meet the targets for bytes. See [heaps](heaps.md), which also explains a crash of Node.js that is now mended.
 - **A wake outside the group** brings 44 MiB over the link, where the floor counts 26.7. Nor does the floor count the 140 round trips, which wait behind the prefetch and other actors' bytes.
-  One actor alone took [2.5 to 2.8 times the floor](one-wake.md#the-other-bars).
+  One actor alone took [2.5 to 2.8 times the floor](one-wake.md#the-other-targets).
 - **A pause** sends two copies of 6.4 MiB over the capped link, which takes 180 ms at 75 MB/s, and other wakes' round trips wait behind it.
   The first of `full`'s phases also met repair. **`thrash`** sends two copies of 6 MiB for each answer, and the links were nearly full.
 - **Wakes for each core.** A small wake costs 350 ms of CPU time, and more as the machine fills. There is no one large item: see [small-wakes](small-wakes.md).
