@@ -10,9 +10,10 @@ Its peak in the same test is 450 MiB. The price is that so small a node spends o
 
 ## The problem
 
-The scheduler summed what the guests held, and an eighth of the bound went to the checkpoint engine. We started a node in a
-cgroup that counts memory and sets no limit, with `--node-memory 512MiB` and 6 workers, and called 20 actors of 100 MiB at once, twice
-(`TestNodeKeepsItsBounds`). In the table, "processes" is the private memory and the memory files of the node and its sandboxes. All figures are from a very busy machine.
+The scheduler summed what the guests held, and an eighth of the bound went to the checkpoint engine. We started a node in a cgroup that
+counts memory and sets no limit, with `--node-memory 512MiB` and 6 workers, and called 20 actors of 100 MiB at once, twice
+(`TestNodeKeepsItsBounds`). In the table, "processes" is the private memory and the memory files of the node and its sandboxes. All figures
+are from a very busy machine.
 
 | peak, in MiB | cgroup | processes |
 |---|---|---|
@@ -33,13 +34,17 @@ The disk cache already kept its bound: 599 of 600 MiB.
 
 ## The parts
 
-- **Page cache** was 3.5 GiB of the 4.5 GiB. It held the disk cache, the files that unsaved pages spill to, and the store's folder. The disk cache and the spill files now
-  share a sixteenth of the bound, by LRU (`internal/pagecache`). `fadvise` passes over dirty pages, so they are
-  written out first, and a writer that is ahead of the disk does that for its own file. A store in a folder keeps nothing in the page cache.
-- **The heap.** A fixed Go memory limit makes the collector run without end once more than that is live. So our limit follows the size of the live heap.
-- **Growth.** A waking actor holds nothing yet, so six were let in at once. Now it reserves what it held last time, or else what
-  its template's actors held. A reservation lapses after 10 s without growth ([at first 2 s](steady-tests.md)), or one large actor would make all the small actors of its template look large for as long as they were busy.
-- **A running guest's file cache** is dropped with `memory.force_empty` or `memory.reclaim`. Lowering the guest's limit would do that too, but can kill the guest.
+- **Page cache** was 3.5 GiB of the 4.5 GiB. It held the disk cache, the files that unsaved pages spill to, and the store's folder. The disk
+  cache and the spill files now share a sixteenth of the bound, by LRU (`internal/pagecache`). `fadvise` passes over dirty pages, so they
+  are written out first, and a writer that is ahead of the disk does that for its own file. A store in a folder keeps nothing in the page
+  cache.
+- **The heap.** A fixed Go memory limit makes the collector run without end once more than that is live. So our limit follows the size of
+  the live heap.
+- **Growth.** A waking actor holds nothing yet, so six were let in at once. Now it reserves what it held last time, or else what its
+  template's actors held. A reservation lapses after 10 s without growth ([at first 2 s](steady-tests.md)), or one large actor would make
+  all the small actors of its template look large for as long as they were busy.
+- **A running guest's file cache** is dropped with `memory.force_empty` or `memory.reclaim`. Lowering the guest's limit would do that too,
+  but can kill the guest.
 
 ## Wrong guesses
 
@@ -47,18 +52,19 @@ The disk cache already kept its bound: 599 of 600 MiB.
   actors had been let in. So the heap's room is set aside whether it is used or not, and a small node uploads 2 packs at a time, not 6.
   The price is that a node of 512 MiB spends over half of it on itself, and runs actors of 100 MiB one at a time.
 - **That the spare sandboxes mattered.** Each is 4 MiB. The volume server is 30 to 80 MiB.
-- **That actors in RAM may always go first.** In the benchmark `thrash`, at twice the capacity every actor has a request waiting, so none was ever
-  idle, and none could be evicted. Of 97 requests, only 11 were wakes from disk. Even those ran only because we let one actor past the bound every 2 s,
-  so that the node's memory could grow without limit. Now an actor that has waited 2 s for room displaces the actor in RAM that is last in line for a worker, and 78 requests were wakes from disk.
-  That is fair and bounded, but it has a cost: 3.8 answers a second against 4.8, though the machine was busier too.
-- **That it is enough to displace an actor when a worker is free.** The scheduler gave that worker to an actor in RAM in the same plan, and its next
-  plan cancelled the eviction. The unit test passed, but in the benchmark still only 14 of 97 requests were wakes from disk.
+- **That actors in RAM may always go first.** In the benchmark `thrash`, at twice the capacity every actor has a request waiting, so none
+  was ever idle, and none could be evicted. Of 97 requests, only 11 were wakes from disk. Even those ran only because we let one actor past
+  the bound every 2 s, so that the node's memory could grow without limit. Now an actor that has waited 2 s for room displaces the actor in
+  RAM that is last in line for a worker, and 78 requests were wakes from disk. That is fair and bounded, but it has a cost: 3.8 answers a
+  second against 4.8, though the machine was busier too.
+- **That it is enough to displace an actor when a worker is free.** The scheduler gave that worker to an actor in RAM in the same plan, and
+  its next plan cancelled the eviction. The unit test passed, but in the benchmark still only 14 of 97 requests were wakes from disk.
 
 ## In doubt
 
-One later run of `thrash` fell to 22% of its peak goodput, while the machine's load rose from 17 to 500 and its disk was
-saturated. We do not know how much of that was Torpor's fault, and how much the machine's. We have one suspect in Torpor: when the node falls behind in writing out and dropping its page cache, a
-wake that reads a cached pack can wait for that pack's writeback.
+One later run of `thrash` fell to 22% of its peak goodput, while the machine's load rose from 17 to 500 and its disk was saturated. We do
+not know how much of that was Torpor's fault, and how much the machine's. We have one suspect in Torpor: when the node falls behind in
+writing out and dropping its page cache, a wake that reads a cached pack can wait for that pack's writeback.
 
 ## What is not bounded
 

@@ -20,21 +20,26 @@ transaction that arrives after its sender has given up. `test/model` has Spin tr
 | `lease.pml`, with no lease ever checked | 2 incarnations, 3 deliveries, 3 saves | 734,115 | 1 |
 | `order.pml` | 4 requests, 3 incarnations | 910,738 | 2 |
 
-A *guard* is one check that the protocol makes. The test takes out each of 20 guards in turn, and requires the promise that it protects to break.
-`go test ./test/model -size 'LIVES=3 DELIVERIES=3 SAVES=3'` searches further.
+A *guard* is one check that the protocol makes. The test takes out each of 20 guards in turn, and requires the promise that it protects to
+break. `go test ./test/model -size 'LIVES=3 DELIVERIES=3 SAVES=3'` searches further.
 
 ## Making it small enough
 
-Our first model did not finish in 100 s, even with 2 incarnations. Three changes together brought that to 2 s, and none of them hides a dangerous case:
+Our first model did not finish in 100 s, even with 2 incarnations. Three changes together brought that to 2 s, and none of them hides a
+dangerous case:
 
-- The scrubber, which deletes unused packs, could run at any time. Now it runs after every step, and a pack that it marks for deletion counts as deleted at once. That is the worst case.
-- The network kept a spare copy of a transaction. Now it keeps none. A copy can only matter while the revision is unchanged, and then the original is still there to arrive.
-- Each node could take an actor away from a dead holder, in several steps. That succeeds only if nothing has changed since its read, so it is now one step.
+- The scrubber, which deletes unused packs, could run at any time. Now it runs after every step, and a pack that it marks for deletion
+  counts as deleted at once. That is the worst case.
+- The network kept a spare copy of a transaction. Now it keeps none. A copy can only matter while the revision is unchanged, and then the
+  original is still there to arrive.
+- Each node could take an actor away from a dead holder, in several steps. That succeeds only if nothing has changed since its read, so it
+  is now one step.
 
 ## What we learnt
 
-- **No promise needs the leases.** With every check of a lease taken out, all of them still hold. That is why a node may take a
-  new lease and [carry on](lapsed-leases.md). Checking the lease and not the fence, on the other hand, lets out an answer from an incarnation that has been replaced.
+- **No promise needs the leases.** With every check of a lease taken out, all of them still hold. That is why a node may take a new lease
+  and [carry on](lapsed-leases.md). Checking the lease and not the fence, on the other hand, lets out an answer from an incarnation that has
+  been replaced.
 - **Order needs no counters in the record.** It needs three things: each attempt names one fence, an incarnation refuses a lower counter,
   and a request that was sent behind another waits for it.
 - **We were wrong that order needs a fourth rule.** We thought that a router must never go back to a lower fence, and the test that
@@ -45,5 +50,6 @@ The model found no bug in the protocol.
 
 ## What it leaves out
 
-It is a model of the design, written by hand, and nothing ties it to the Go code. It checks that nothing bad happens, and not that anything good ever does.
-It has no holds or streams, no deletion, no failed saves, no ranges of lost requests and no recovery of a lost registry. It takes etcd and the store to be correct.
+It is a model of the design, written by hand, and nothing ties it to the Go code. It checks that nothing bad happens, and not that anything
+good ever does. It has no holds or streams, no deletion, no failed saves, no ranges of lost requests and no recovery of a lost registry. It
+takes etcd and the store to be correct.

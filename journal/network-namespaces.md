@@ -11,12 +11,13 @@ On the way we found more defects in the restore of a stack, two of which the roo
 
 ## The problem
 
-Coding agents run their commands in `bwrap --unshare-net` or `unshare -rn`. A pause of such an actor succeeded. After the next wake, a listener in that namespace accepted no connections.
-If there had been a connection in it, the wake hung for 30 s and failed. So did every later wake, and those of the actor's forks.
+Coding agents run their commands in `bwrap --unshare-net` or `unshare -rn`. A pause of such an actor succeeded. After the next wake, a
+listener in that namespace accepted no connections. If there had been a connection in it, the wake hung for 30 s and failed. So did every
+later wake, and those of the actor's forks.
 
-gVisor did save those stacks. But at a restore it gave each namespace a new, empty one, while the sockets still pointed to the saved one, which nobody started.
-TCP's restore has counters for the whole process: listeners wait until every connection that was loaded has been restored. So the root namespace's
-listener, which is the actor's server, waited for a connection in a stack that nobody would restore.
+gVisor did save those stacks. But at a restore it gave each namespace a new, empty one, while the sockets still pointed to the saved one,
+which nobody started. TCP's restore has counters for the whole process: listeners wait until every connection that was loaded has been
+restored. So the root namespace's listener, which is the actor's server, waited for a connection in a stack that nobody would restore.
 
 ## The options
 
@@ -35,9 +36,11 @@ a bind mount, or a descriptor in flight on a unix socket, and a walk would have 
 Three details took most of the thought.
 
 - **A restore has phases across stacks.** It restores the sockets of all of them, then waits once, and only then starts their workers.
-- **A dead namespace can still be in a checkpoint,** for instance through an open file of `/proc/net`. Its sockets count towards the wait too, so it is restored, but never started.
-  gVisor destroyed a stack on a goroutine of its own. That could remove one end of a veth pair from a live stack while a save was writing it, so it is now done at once, under the lock that a save holds.
-- **Packets inside a veth pair are not saved.** A save first lets them reach their sockets. It gives up after a second, since bridges in a loop would never drain.
+- **A dead namespace can still be in a checkpoint,** for instance through an open file of `/proc/net`. Its sockets count towards the wait
+  too, so it is restored, but never started. gVisor destroyed a stack on a goroutine of its own. That could remove one end of a veth pair
+  from a live stack while a save was writing it, so it is now done at once, under the lock that a save holds.
+- **Packets inside a veth pair are not saved.** A save first lets them reach their sockets. It gives up after a second, since bridges in a
+  loop would never drain.
 
 ## What else we found
 
@@ -51,11 +54,13 @@ A *story* is one case of `TestKernelStories`, in which a guest sets something up
 | The timer for IP fragments had no function after a restore, in any namespace | We found it by reading. The story `ip_fragments` then crashed the sentry after 30 s | 0062 |
 | iptables rules were forgotten | We found it by reading. In the story `firewall`, a dropped packet got through | 0063 |
 
-Ten kinds of iptables match and two kinds of iptables target cannot be saved, so patch 0063 keeps the last `setsockopt` for each table and makes it again. Tracked connections are not kept.
+Ten kinds of iptables match and two kinds of iptables target cannot be saved, so patch 0063 keeps the last `setsockopt` for each table and
+makes it again. Tracked connections are not kept.
 
 ## With real programs
 
-Each of these ran in an actor that was dropped and moved all the while, with `make suites SUITES_FLAGS='-every 100ms -command "..."'`. All gave the right answers.
+Each of these ran in an actor that was dropped and moved all the while, with `make suites SUITES_FLAGS='-every 100ms -command "..."'`. All
+gave the right answers.
 
 | program | sleeps |
 |---|---|
@@ -63,9 +68,11 @@ Each of these ran in an actor that was dropped and moved all the while, with `ma
 | `ip netns` and `ip link add type veth`, with 136 connections of up to 1.8 MB, each checked by its hash | 50 |
 | `ip netns` and a veth pair, with `iptables-legacy` rules for conntrack, owner, REJECT and REDIRECT, which were listed again at the end | 18 |
 
-Namespaces that have ended cost later checkpoints nothing: the kernel's state was 79 KB after 20 of them, and 81 KB after 80, with 200 restores between.
+Namespaces that have ended cost later checkpoints nothing: the kernel's state was 79 KB after 20 of them, and 81 KB after 80, with 200
+restores between.
 
 ## A wrong guess
 
-We expected that patch 0012, which resets outside connections at a restore, would also cut those across a veth pair or a tun device. An inner stack is
-simply exempt from it. Patches 0015 to 0017 go by the node's address, 169.254.7.1, and needed no change: an inner namespace has no way to the node or to the root namespace.
+We expected that patch 0012, which resets outside connections at a restore, would also cut those across a veth pair or a tun device. An
+inner stack is simply exempt from it. Patches 0015 to 0017 go by the node's address, 169.254.7.1, and needed no change: an inner namespace
+has no way to the node or to the root namespace.

@@ -18,9 +18,10 @@ again from outside, and dozens of clusters run at once. It must still stop exact
 - **The pid in `cluster.json`.** Pids are reused quickly on a machine that starts sandboxes all day, so a pid alone is not safe.
 - **The pid and its start time.** A test that restarts a process would have to record both.
 - **The pid and its command line.** A store server becomes SeaweedFS by `exec`, and its command line changes.
-- **A POSIX lock in the process's folder.** Chosen. Each role needs a lock anyway, and `F_GETLK` names the holder. Unlike `flock`,
-  it is not inherited, so a sandbox that outlives its node does not hold it. It does survive `exec`. To stop a process we open a pidfd for the holder, ask
-  again who holds the lock, and then send the signal. We go by the command line only in the moment before a new process has taken its lock.
+- **A POSIX lock in the process's folder.** Chosen. Each role needs a lock anyway, and `F_GETLK` names the holder. Unlike `flock`, it is not
+  inherited, so a sandbox that outlives its node does not hold it. It does survive `exec`. To stop a process we open a pidfd for the holder,
+  ask again who holds the lock, and then send the signal. We go by the command line only in the moment before a new process has taken its
+  lock.
 
 The lock has a trap: a process loses it by closing *any* descriptor of that file. Nothing else may open `DIR/lock`.
 
@@ -30,8 +31,8 @@ Binding port 0 and closing it gives a port in the range of outgoing connections,
 process down. So ports are picked outside that range. Two clusters could still pick the same one before either binds it,
 so `torpor up` claims each with an abstract Unix socket. Unlike a lock file, that leaves nothing behind after SIGKILL.
 
-A stopped cluster has no claims. If another program has taken a port when the cluster starts again, a node or store server moves to a new port, and records that in the registry.
-A registry member cannot move, and the start fails with a message.
+A stopped cluster has no claims. If another program has taken a port when the cluster starts again, a node or store server moves to a new
+port, and records that in the registry. A registry member cannot move, and the start fails with a message.
 
 ## Stopping with the servers dead
 
@@ -42,7 +43,7 @@ wait two minutes and then lose work. So there is one exception: when it is told 
 
 Each row is one run on a busy 32-core machine, with no actors.
 
-| | until it serves | to stop |
+| cluster | until it serves | to stop |
 |---|---|---|
 | one node | 0.3 s | 0.07 s |
 | four nodes | 3.2 s | 0.5 s |

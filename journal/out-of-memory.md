@@ -13,9 +13,9 @@ All figures are from a shared 32-core machine with a load of 40 to 120, so its t
 
 ## The problem
 
-The node measured a running guest every 50 ms, and ended the whole sandbox when it was over its limit. So a compiler or a test that leaked took the
-shell, the guest agent and all unsaved work with it. The last checkpoint usually held the same process just under the limit, so the actor crashed again at every wake.
-A file that grew in `/dev/shm` did the same, because gVisor sized that by the host's RAM.
+The node measured a running guest every 50 ms, and ended the whole sandbox when it was over its limit. So a compiler or a test that leaked
+took the shell, the guest agent and all unsaved work with it. The last checkpoint usually held the same process just under the limit, so the
+actor crashed again at every wake. A file that grew in `/dev/shm` did the same, because gVisor sized that by the host's RAM.
 
 ## Who should notice, and who should kill
 
@@ -27,9 +27,9 @@ A file that grew in `/dev/shm` did the same, because gVisor sized that by the ho
 | Fail allocations with `ENOMEM` | Rejected. gVisor allocates 2 MiB around each touched page, so allocated is far more than used, and a page fault has no way to fail but `SIGSEGV`. |
 | **The sentry measures as it allocates, and holds the guest's code until a victim has gone** | Chosen. |
 
-A guest's use is the size of its memory file, which is one `fstat`, plus the pages that the pager has yet to load. The sentry measures after each 16 MiB
-that it allocates, or sooner near the limit. It also measures at each 10 ms tick of its CPU clock, which stops when the guest is idle.
-Before it kills, it waits for exiting processes and for freed pages to leave the file.
+A guest's use is the size of its memory file, which is one `fstat`, plus the pages that the pager has yet to load. The sentry measures after
+each 16 MiB that it allocates, or sooner near the limit. It also measures at each 10 ms tick of its CPU clock, which stops when the guest is
+idle. Before it kills, it waits for exiting processes and for freed pages to leave the file.
 
 gVisor's own figure for a process's size counts mapped files and those 2 MiB windows. A process that had touched 2 MiB looked like 1,000.
 So the killer asks the host with `mincore`, and adds the pages that the pager has yet to load.
@@ -56,37 +56,41 @@ This is the most that a guest got past its limit, in three runs of each, with ei
 | eight threads that fill pages mapped earlier | 40 MiB | 67 MiB |
 | *how long the guest stayed over its limit* | 5 to 29 ms | 100 to 212 ms |
 
-**The timer lost a race, in 4 runs of 20.** Six processes leaked at once, at a load of 90. The timer only woke the killer, which had to be scheduled before it could stop the guest.
-The guest got 190 MiB past its limit, and the host killed the sandbox. Now the timer stops the guest's code itself. In 25 runs at a load of 120 the worst was 62 MiB.
-The cgroup also has 64 MiB more for each processor. This is still a race. If a machine starves the sentry for long enough, the whole guest crashes, where it should have lost one process.
-A hard bound would need such pages to be mapped one at a time, or to be served by a userfaultfd, and either would slow honest guests with sparse heaps.
+**The timer lost a race, in 4 runs of 20.** Six processes leaked at once, at a load of 90. The timer only woke the killer, which had to be
+scheduled before it could stop the guest. The guest got 190 MiB past its limit, and the host killed the sandbox. Now the timer stops the
+guest's code itself. In 25 runs at a load of 120 the worst was 62 MiB. The cgroup also has 64 MiB more for each processor. This is still a
+race. If a machine starves the sentry for long enough, the whole guest crashes, where it should have lost one process. A hard bound would
+need such pages to be mapped one at a time, or to be served by a userfaultfd, and either would slow honest guests with sparse heaps.
 
 ## Memory that no process owns
 
-**tmpfs** gets half of the limit, as on Linux, but for all mounts together, since a guest has two and can make more. We first allowed Linux's number of inodes too.
-12,288 long symlinks then took 50 MiB of the sentry's heap, and the next save was killed. tmpfs now allows a quarter as many inodes.
+**tmpfs** gets half of the limit, as on Linux, but for all mounts together, since a guest has two and can make more. We first allowed
+Linux's number of inodes too. 12,288 long symlinks then took 50 MiB of the sentry's heap, and the next save was killed. tmpfs now allows a
+quarter as many inodes.
 
-**Pipes and sockets** keep their buffers in the sentry's heap. We meant to leave those to the host's cgroup, until we measured what a save costs:
+**Pipes and sockets** keep their buffers in the sentry's heap. We meant to leave those to the host's cgroup, until we measured what a save
+costs:
 
 | unread data in pipes | 8 MiB | 16 MiB | 24 MiB | 32 MiB | 48 MiB | 56 MiB |
 |---|---|---|---|---|---|---|
 | growth of the cgroup at a save, before | 68 MiB | 127 MiB | 190 MiB | killed | | |
 | the guest, now | saved | saved | saved | saved | saved | loses the process |
 
-That guest had a limit of 128 MiB, and used 70. The documents said that a save needs the heap a second time, and it needed it 8.5 times, mostly as garbage.
-Such a save now runs under Go's soft memory limit, and a process is killed before five times the heap stops fitting. Nothing records which process the heap belongs to, so we divide it among the processes by their open files.
-A wrong guess there kills an innocent process, where the whole guest used to crash.
+That guest had a limit of 128 MiB, and used 70. The documents said that a save needs the heap a second time, and it needed it 8.5 times,
+mostly as garbage. Such a save now runs under Go's soft memory limit, and a process is killed before five times the heap stops fitting.
+Nothing records which process the heap belongs to, so we divide it among the processes by their open files. A wrong guess there kills an
+innocent process, where the whole guest used to crash.
 
 ## A full machine
 
-The node used to end its largest guest. It now asks that guest's sentry to kill one process, and ends the guest only if that is pid 1, or the sentry has not obeyed in 10 s.
-A frozen guest is still ended whole: it may be only a cache of its checkpoint, and must not change.
+The node used to end its largest guest. It now asks that guest's sentry to kill one process, and ends the guest only if that is pid 1, or
+the sentry has not obeyed in 10 s. A frozen guest is still ended whole: it may be only a cache of its checkpoint, and must not change.
 
 ## The cost
 
 The table gives medians, from three runs of each build in turn. The guest had 400 MiB, and its store was in RAM.
 
-| | without the patches | with them |
+| operation | without the patches | with the patches |
 |---|---|---|
 | a wake and one request | 15.9, 16.3, 15.6 ms | 18.6, 14.8, 14.0 ms |
 | 1,000 faults that the sentry serves | 54, 63, 53 ms | 86, 63, 52 ms |
@@ -97,12 +101,18 @@ The first pair of runs differs, and the other two pairs do not. We take that for
 
 ## Wrong guesses
 
-- *"Interrupt every running task, as a pause does."* An interrupt with no signal gives a bystander `EINTR`, or cuts its write short. The killer now interrupts only the platform, which a system call does not notice.
-- *"One `SIGKILL` is enough."* We repeat the signal, because a traced process stops once more as it exits, and its tracer is being held like all the rest.
-- *"Honour `oom_score_adj` just as Linux does."* stress-ng sets -1000 for itself, which gVisor allows to anyone. That left only the guest agent to kill, so a score may no longer choose pid 1.
-- *"The guest agent is too small to be chosen."* Beside a hundred processes of 1 MiB it was the largest, and the actor crashed. It now exempts itself.
-- *"A system call can wait for memory."* `process_vm_readv` cannot, because it keeps the victim's memory from being freed. Every other process was killed meanwhile. It now returns what it has copied.
+- *"Interrupt every running task, as a pause does."* An interrupt with no signal gives a bystander `EINTR`, or cuts its write short. The
+  killer now interrupts only the platform, which a system call does not notice.
+- *"One `SIGKILL` is enough."* We repeat the signal, because a traced process stops once more as it exits, and its tracer is being held like
+  all the rest.
+- *"Honour `oom_score_adj` just as Linux does."* stress-ng sets -1000 for itself, which gVisor allows to anyone. That left only the guest
+  agent to kill, so a score may no longer choose pid 1.
+- *"The guest agent is too small to be chosen."* Beside a hundred processes of 1 MiB it was the largest, and the actor crashed. It now
+  exempts itself.
+- *"A system call can wait for memory."* `process_vm_readv` cannot, because it keeps the victim's memory from being freed. Every other
+  process was killed meanwhile. It now returns what it has copied.
 - *"To raise a cgroup's limit, write it."* On v1 that fails until the limit with swap has been raised.
 
-Python, Node, `tail /dev/zero`, a Python under `strace`, and stress-ng's `vm`, `bigheap`, `brk`, `malloc`, `memfd`, `mmap` and `shm` lost processes, and their actor did not crash.
-One actor of 256 MiB lost 295 processes that way in a minute. `shm-sysv` with segments as large as the limit does crash it: they outlive their processes, as they would on Linux.
+Python, Node, `tail /dev/zero`, a Python under `strace`, and stress-ng's `vm`, `bigheap`, `brk`, `malloc`, `memfd`, `mmap` and `shm` lost
+processes, and their actor did not crash. One actor of 256 MiB lost 295 processes that way in a minute. `shm-sysv` with segments as large as
+the limit does crash it: they outlive their processes, as they would on Linux.

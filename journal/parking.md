@@ -115,7 +115,7 @@ Frozen in RAM, in the first of these runs, the same workspace added 69 ms at the
 
 A workspace that is parked after each of 2,000 requests in a day writes about 29 GB. A save after a whole stream reads all of memory, as it does for a guest that never slept.
 
-In our early experiments a parked sentry held 189 MiB. It holds 46 after one collection, and 39 after a second, which empties its pools. The two take 20 ms.
+In [our early experiments](early-experiments.md) a parked sentry held 189 MiB. It holds 46 after one collection, and 39 after a second, which empties its pools. The two take 20 ms.
 We left its descriptors and threads alone. To close them would bring back the cost of a restore.
 
 ## Wrong guesses

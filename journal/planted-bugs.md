@@ -16,13 +16,15 @@ Before a node lets any output leave, it *confirms* with the registry that it sti
 2. The replay of a kept answer skips the confirm.
 3. The store in a folder never syncs a pack.
 
-**The first two hid behind other defences.** A node usually learns in several ways at once that it has lost an actor, and the router also drops the answers of
-an incarnation that it knows to be over. So the fault scenarios rarely or never reach a moment at which only the confirm stops an answer.
-`TestNothingOfAFencedIncarnationGetsOut` makes that moment: it moves the fence in the registry, and tells no node and no router.
+**The first two hid behind other defences.** A node usually learns in several ways at once that it has lost an actor, and the router also
+drops the answers of an incarnation that it knows to be over. So the fault scenarios rarely or never reach a moment at which only the
+confirm stops an answer. `TestNothingOfAFencedIncarnationGetsOut` makes that moment: it moves the fence in the registry, and tells no node
+and no router.
 
-**The third hid behind ext4.** `TestFolderSurvivesPowerCut` really cuts a disk's power. But the store writes a pack out in any case, to drop it from the page cache,
-and the sync of the pack's folder then commits all of ext4's journal. So on ext4 the missing sync loses nothing, though POSIX does not promise that.
-`TestFolderSyncsAPackAndThenItsName` puts the store on a FUSE file system that notes each write, sync and rename.
+**The third hid behind ext4.** `TestFolderSurvivesPowerCut` really cuts a disk's power. But the store writes a pack out in any case, to drop
+it from the page cache, and the sync of the pack's folder then commits all of ext4's journal. So on ext4 the missing sync loses nothing,
+though POSIX does not promise that. `TestFolderSyncsAPackAndThenItsName` puts the store on a FUSE file system that notes each write, sync
+and rename.
 
 ## The form of a bug
 
@@ -33,9 +35,10 @@ and the sync of the pack's folder then commits all of ext4's journal. So on ext4
 | A tool that mutates every line | Not tried. Most mutants touch no promise, and each costs a run of the tests |
 | **A piece of code and what replaces it, found token by token anywhere in the tree** | Chosen. It names no file or package |
 
-To follow renames, a bug's code may also match with other names. At first such a match was allowed anywhere in the tree, if two thirds of the names stayed.
-Within the hour, repair's `len(kept) < replica.Copies` was rewritten, and its bug silently moved to another comparison of the same shape. The check that each bug still applies passed, and
-only `make test-planted` showed the mistake. So renamed code is now sought only in the function that the bug names.
+To follow renames, a bug's code may also match with other names. At first such a match was allowed anywhere in the tree, if two thirds of
+the names stayed. Within the hour, repair's `len(kept) < replica.Copies` was rewritten, and its bug silently moved to another comparison of
+the same shape. The check that each bug still applies passed, and only `make test-planted` showed the mistake. So renamed code is now sought
+only in the function that the bug names.
 
 ## What else got through
 
@@ -50,11 +53,12 @@ We named for each bug the existing test that seemed likeliest to catch it, or wr
 | A deletion does not wait for the catalog | The catalog was quicker than the answer | `TestADeletionWaitsForTheCatalog` |
 | An outbound write skips the confirm | The test hung, which in `make test` hides every later result of its package | the test that hung, which now has a deadline |
 
-Two of our own new tests could not fail, and their bugs showed it. The FUSE watcher saw no write, because the library calls `Writev` and not `Write`.
-In the other test, the check of the router's order stopped a late attempt before the fence was ever checked.
+Two of our own new tests could not fail, and their bugs showed it. The FUSE watcher saw no write, because the library calls `Writev` and not
+`Write`. In the other test, the check of the router's order stopped a late attempt before the fence was ever checked.
 
 ## Limits
 
 - A bug shows that one mistake in a step is caught, and not that all are.
 - Nothing is planted in gVisor, etcd or SeaweedFS. Each patch to gVisor [names its own test](../third_party/gvisor/README.md).
-- A test that something does *not* happen waits half a second for it. On a very slow machine such a test can miss its bug, but it cannot fail wrongly.
+- A test that something does *not* happen waits half a second for it. On a very slow machine such a test can miss its bug, but it cannot
+  fail wrongly.

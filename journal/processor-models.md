@@ -8,16 +8,17 @@ One actor went from Intel to AMD and back intact. The price is that no guest get
 
     go test ./internal/sandbox -run TestCPUFeatures
 
-The move between makes needs two machines, and was done by hand. The command checks only that a guest sees no other features than the chosen ones.
+The move between makes needs two machines, and was done by hand. The command checks only that a guest sees no other features than the chosen
+ones.
 
 ## The problem
 
-A program asks once what its processor can do, and remembers. [Our early experiments](early-experiments.md) moved guests between Intel and AMD
-with every feature that both listed, and the AVX-512 registers came back silently wrong.
+A program asks once what its processor can do, and remembers. [Our early experiments](early-experiments.md) moved guests between Intel and
+AMD with every feature that both listed, and the AVX-512 registers came back silently wrong.
 
 ## The options
 
-| | what goes wrong |
+| the features that a guest gets | what goes wrong |
 |---|---|
 | the features that all live nodes share | lets AVX-512 through, and changes under sleeping actors when a node joins |
 | record the features in each checkpoint, and place by them | splits the pool of workers, and strands actors when a model is retired |

@@ -21,8 +21,8 @@ Each test below failed before its fix, except for the last one, where only the d
 | On a full store, or with two of four servers down, a reboot ended with "it did not answer" | The reboot reports the store's refusal, and so does a repeat of it | `TestARebootThatCannotBeSavedNamesTheCause` |
 | `docs/reboot.md` said that a reboot loses FIFOs and sockets | They stay and work, so the document says that | `TestARebootKeepsFIFOsAndSockets` |
 
-Other failed restores are written in the actor's record, but damage is not. A failure in the record delays the next wake by up to 30 s, and an actor
-whose data has been put back should wake at once. A pack that is missing is still waited for, since its disk may only be unmounted.
+Other failed restores are written in the actor's record, but damage is not. A failure in the record delays the next wake by up to 30 s, and
+an actor whose data has been put back should wake at once. A pack that is missing is still waited for, since its disk may only be unmounted.
 
 ## What held
 
@@ -47,15 +47,20 @@ Of 0071 only the limits were read. 0072 was tested only from outside.
 
 ## Wrong guesses
 
-- *"`Split` counts no live bytes if a leaf has left RAM, and so drops packs that hold files."* In fact a leaf of the index stays in RAM once it has been read.
-- *"A forced halt in the middle of a checkpoint commits half of the memory."* In fact `Save` looks at the sandbox's error last, and so fails.
+- *"`Split` counts no live bytes if a leaf has left RAM, and so drops packs that hold files."* In fact a leaf of the index stays in RAM once
+  it has been read.
+- *"A forced halt in the middle of a checkpoint commits half of the memory."* In fact `Save` looks at the sandbox's error last, and so
+  fails.
 - *"A `PATCH` crashes a halted guest, and loses its unsaved files."* In fact the code that runs the guest hides those errors.
 
 ## Left as it is
 
-- A damaged page that is met only after the delivery costs that request its id, and counts a rollback. The error is quick and names the reboot. To avoid that, a wake would have to read all the memory first.
-- Each tmpfs mount has its own limit on inodes. A child that makes many mounts in a user namespace, and fills them, crashed its own guest. It is the guest's limit that stops it.
-- We saw by reading that a server that is started by its `argv` in another cpu cgroup than that of `torpor up` makes its own group there, and nobody removes that empty group.
+- A damaged page that is met only after the delivery costs that request its id, and counts a rollback. The error is quick and names the
+  reboot. To avoid that, a wake would have to read all the memory first.
+- Each tmpfs mount has its own limit on inodes. A child that makes many mounts in a user namespace, and fills them, crashed its own guest.
+  It is the guest's limit that stops it.
+- We saw by reading that a server that is started by its `argv` in another cpu cgroup than that of `torpor up` makes its own group there,
+  and nobody removes that empty group.
 
 ## The tests that were changed
 

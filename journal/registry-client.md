@@ -21,10 +21,10 @@ compare-and-swaps a second, or 45,000 in batches of 16. They also showed that it
 
 ## Avoiding a member that does not answer
 
-We use etcd's gRPC stubs, with one connection to each member. A call starts at the member that last answered,
-and every 150 ms tries the next, without giving up on the earlier ones. The call must come back to members that it has
-tried, because a follower forwards a write to the frozen leader, where it is lost. Elections begin after 0.7 s, not etcd's 1 s.
-With a thousand clients, those repeated calls overloaded the registry. [The fleet](fleet.md) changed this rule, and also the watch's probe and the reads that are described below.
+We use etcd's gRPC stubs, with one connection to each member. A call starts at the member that last answered, and every 150 ms tries the
+next, without giving up on the earlier ones. The call must come back to members that it has tried, because a follower forwards a write to
+the frozen leader, where it is lost. Elections begin after 0.7 s, not etcd's 1 s. With a thousand clients, those repeated calls overloaded
+the registry. [The fleet](fleet.md) changed this rule, and also the watch's probe and the reads that are described below.
 
 These are the slowest write and read of six busy clients, in two runs on a busy machine:
 
@@ -33,7 +33,8 @@ These are the slowest write and read of six busy clients, in two runs on a busy 
 | frozen or cut-off follower | 154 to 159 |
 | frozen, killed or cut-off leader | 831 to 1,168 |
 
-A watch on a frozen member simply hears nothing. So the client makes a linearizable read on that member twice a second, and moves the watch if that fails.
+A watch on a frozen member simply hears nothing. So the client makes a linearizable read on that member twice a second, and moves the watch
+if that fails.
 
 ## Leases: our wrong guess
 
@@ -49,32 +50,39 @@ on thawing that loop ticks at once. The revocations are unconditional, and the n
 | patch etcd | one more fork to carry |
 | **a heartbeat key, ended by compare-and-swap** | Chosen. An out-of-date decision to end a lease fails the comparison. It is 90 lines |
 
-A node rewrites its heartbeat six times in the length of a lease. The leader scans the heartbeats ten times a second, and counts only
-time in which it could itself reach a quorum. So a stall of the whole registry expires nothing either, and a dead node is
-noticed within 0.1 s of its time, not 0.5 s. The cost is 1.2 writes a second for each node, and that the registry must be our own build of etcd.
+A node rewrites its heartbeat six times in the length of a lease. The leader scans the heartbeats ten times a second, and counts only time
+in which it could itself reach a quorum. So a stall of the whole registry expires nothing either, and a dead node is noticed within 0.1 s of
+its time, not 0.5 s. The cost is 1.2 writes a second for each node, and that the registry must be our own build of etcd.
 
 ## Copies of transactions
 
-Because the client repeats a slow call on other members, any transaction may run twice, or late. A compare-and-swap on the record is not always enough:
+Because the client repeats a slow call on other members, any transaction may run twice, or late. A compare-and-swap on the record is not
+always enough:
 
-- Two deliveries of different ids write equal records, so a caller could not tell whose had won. Each record carries a hash of the step that wrote it.
-- A late copy of a create, after a delete, would bring an actor's uid back at fence 0, so that the names of its packs would be used again. A delete
-  writes one of 1,024 shared tombstones, and a create succeeds only if the tombstone for its actor is unchanged. Creates never contend with each other.
-- A late copy of a template's deletion could succeed after the deletion had been refused. So the refusal rewrites the template, which makes the copy's comparison fail.
+- Two deliveries of different ids write equal records, so a caller could not tell whose had won. Each record carries a hash of the step that
+  wrote it.
+- A late copy of a create, after a delete, would bring an actor's uid back at fence 0, so that the names of its packs would be used again. A
+  delete writes one of 1,024 shared tombstones, and a create succeeds only if the tombstone for its actor is unchanged. Creates never
+  contend with each other.
+- A late copy of a template's deletion could succeed after the deletion had been refused. So the refusal rewrites the template, which makes
+  the copy's comparison fail.
 
 One test loses the first answer to every transaction, and then replays them all after each call. It found that
 `PutStore` never recognised its own write, and so looped for ever.
 
 ## One index
 
-The collector must find an actor by its uid, and deleting a template must find its users. A counter on the template would
-make creates contend, and two indexes would mean three keys for each actor. So an actor's uid ends with six bytes of its template's uid, and one index, sorted by those, serves both. The same bytes tell the scrubber whether a pack is this registry's.
+The collector must find an actor by its uid, and deleting a template must find its users. A counter on the template would make creates
+contend, and two indexes would mean three keys for each actor. So an actor's uid ends with six bytes of its template's uid, and one index,
+sorted by those, serves both. The same bytes tell the scrubber whether a pack is this registry's.
 
 ## Batches and size
 
-Four writes and four reads may be in flight. Whatever waits for them goes as one transaction, of up to 64 branches, so an idle client adds no delay.
+Four writes and four reads may be in flight. Whatever waits for them goes as one transaction, of up to 64 branches, so an idle client adds
+no delay.
 
-We ran three members and one client on one very busy machine (a load of 110 on 32 cores), twice for each row. A delivery is a write, and a confirm is a read. Compare only within the table.
+We ran three members and one client on one very busy machine (a load of 110 on 32 cores), twice for each row. A delivery is a write, and a
+confirm is a read. Compare only within the table.
 
 | 256 callers at once | deliveries/s | p99, ms | confirms/s | p99, ms |
 |---|---|---|---|---|
@@ -87,7 +95,8 @@ On the same machine, 2,000,000 actors were created at 7,125 a second, and took 3
 Deliveries then ran at 15,756 a second, a page of 100 actors took 2.4 ms, an empty member caught up in 18 s, and
 an election and a backup together took 9 s. `go test ./internal/registry/member -run Many -v -actors 2000000` repeats this.
 
-A range with a limit counts every key in it, under the lock that writers need. We list through etcd's streaming range instead, and close the stream when we have enough.
+A range with a limit counts every key in it, under the lock that writers need. We list through etcd's streaming range instead, and close the
+stream when we have enough.
 
 ## A full disk
 
@@ -101,6 +110,7 @@ A registry of one member serves 50 to 170 ms after it is started.
 
 ## A lease that never ended
 
-At first the leader's scan of the heartbeats had one second to finish, and a scan that failed counted for nothing. With three test
-suites sharing one disk, syncs took one to five seconds and every scan failed. Five fault scenarios then found a dead node's actors
-unserved for 90 s or more, although the registry was slow and not down. A scan now has 20 s, and still counts as at most half a second of a node's silence.
+At first the leader's scan of the heartbeats had one second to finish, and a scan that failed counted for nothing. With three test suites
+sharing one disk, syncs took one to five seconds and every scan failed. Five fault scenarios then found a dead node's actors unserved for
+90 s or more, although the registry was slow and not down. A scan now has 20 s, and still counts as at most half a second of a node's
+silence.

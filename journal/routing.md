@@ -18,10 +18,12 @@ and then the node wakes up and finds the first one.
 
 ## The options
 
-**A home router** was the starting design. Rendezvous hashing gives each actor a home router, which keeps the
-mailbox. The router at which a request enters numbers it with a counter. Each `deliver` step records, in the registry, the highest counter of each entry router, and refuses lower ones.
+**A home router** was the starting design. Rendezvous hashing gives each actor a home router, which keeps the mailbox. The router at which a
+request enters numbers it with a counter. Each `deliver` step records, in the registry, the highest counter of each entry router, and
+refuses lower ones.
 
-**The mailbox at the node** is the other design. The mailbox is at the node that holds the actor, or is about to. The entry router goes straight there.
+**The mailbox at the node** is the other design. The mailbox is at the node that holds the actor, or is about to. The entry router goes
+straight there.
 
 We did not build the home router. These are counts, not measurements:
 
@@ -38,7 +40,8 @@ found no way to prune one that did not rest on a clock.
 
 ## How order is kept without counters in the record
 
-A *fence* is the number in an actor's record that rises whenever the actor changes owner. An *incarnation* is the actor while it runs under one fence.
+A *fence* is the number in an actor's record that rises whenever the actor changes owner. An *incarnation* is the actor while it runs under
+one fence.
 
 - An attempt carries the record that its router read, and may be delivered only under that record's
   fence (or the next, if it had no holder). A router never goes back to an older record. So a late
@@ -55,8 +58,8 @@ Carrying the record also saves the node a read: it starts the restore and the ac
 - The first sketch sent a request only when the one before it had been *delivered*. That is simpler,
   and keeps a router's order, but requests then wait at their routers and not in the mailbox: A and B
   at one router and then C at another would be delivered A, C, B.
-- The second sketch let a mailbox drop one request when its connection broke. The router sends that request
-  again, perhaps after a release, by when the request after it has been delivered. That is why a mailbox turns back all the requests that followed a lost one.
+- The second sketch let a mailbox drop one request when its connection broke. The router sends that request again, perhaps after a release,
+  by when the request after it has been delivered. That is why a mailbox turns back all the requests that followed a lost one.
 
 `TestOrderSurvivesABadNetwork` loses, cuts and delays a tenth of all attempts while actors are paused
 and moved, and `test/model` checks that order breaks without this rule.

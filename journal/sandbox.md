@@ -8,7 +8,8 @@ The price is a set of patches to keep, slower system calls, and checkpoints that
 
     go run journal/pager/wake.go -dir DIR    # its first lines say what DIR must hold
 
-That times gVisor with today's pager. [criu/](criu) has the CRIU prototype. The comparison as a whole was an early experiment, and no one command repeats it.
+That times gVisor with today's pager. [criu/](criu) has the CRIU prototype. The comparison as a whole was an early experiment, and no one
+command repeats it.
 
 ## The problem
 
@@ -17,9 +18,9 @@ An actor runs code that we cannot trust, and must be saved and restored whole in
 
 ## gVisor or CRIU
 
-These figures are from [our early experiments](early-experiments.md), on shared and noisy machines. The guest is Python with a 400 MiB random heap; a request
-reads 20 MiB and rewrites 4. Images are in local RAM, with no file tree, fsync, checksums or compression.
-Times are median (worst) in ms.
+These figures are from [our early experiments](early-experiments.md), on shared and noisy machines. The guest is Python with a 400 MiB
+random heap; a request reads 20 MiB and rewrites 4. Images are in local RAM, with no file tree, fsync, checksums or compression. Times are
+median (worst) in ms.
 
 | option | wake to answer | save | CPU per cycle | MiB written |
 |---|---|---|---|---|
@@ -30,7 +31,8 @@ Times are median (worst) in ms.
 | stock CRIU | 288 (394) | 355 (790) | 740 | 409 |
 | CRIU and our pager ([criu/](criu)) | 75 (90) | 35 (40) | 125 | 7 |
 
-Both stock tools move the whole heap each time, so either needs a pager. With a pager, CRIU is the faster. We rejected it anyway, for these reasons:
+Both stock tools move the whole heap each time, so either needs a pager. With a pager, CRIU is the faster. We rejected it anyway, for these
+reasons:
 
 - The guest calls the host's kernel directly, and loading pages lazily rules out even a user namespace.
 - A guest can make itself impossible to save, with an open pidfd or a traced process.
@@ -45,10 +47,10 @@ so guests get a fixed list of features. And clones of one image repeat `crypto.r
 
 ## No runsc and no gofer
 
-Stock gVisor has three parts: `runsc` is its command, the *sentry* is its kernel, and the *gofer* is a process that serves files to the sentry.
-The prototype ran `runsc create`, then called the sentry's control socket. That took 65 ms, and left a gofer that served
-an empty folder, state files, a socket whose path had to be short, a mount, and a sentry that was not our child. To kill
-it safely after a crash, we would have had to trust a pid in a file.
+Stock gVisor has three parts: `runsc` is its command, the *sentry* is its kernel, and the *gofer* is a process that serves files to the
+sentry. The prototype ran `runsc create`, then called the sentry's control socket. That took 65 ms, and left a gofer that served an empty
+folder, state files, a socket whose path had to be short, a mount, and a sentry that was not our child. To kill it safely after a crash, we
+would have had to trust a pid in a file.
 
 Now a small launcher starts the sentry as the node's own child, with one connected socket.
 

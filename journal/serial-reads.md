@@ -9,7 +9,8 @@ The reads fell to 267, and two steps of the sandbox's restore became almost free
     go test ./internal/volume -run ReadAhead
     sudo bin/torpor bench full --tiers store
 
-These reads were measured from packs on the node's disk. The tier `disk` now usually means [a parked guest](parking.md), so the nearest benchmark is a wake from the store.
+These reads were measured from packs on the node's disk. The tier `disk` now usually means [a parked guest](parking.md), so the nearest
+benchmark is a wake from the store.
 
 ## The problem
 
@@ -31,7 +32,8 @@ We logged each read of one wake, for an actor of a quarter of the usual size (5,
 | the data of the 50 files | 50 | no |
 
 ## What we do
-After the mount, and while the sentry restores its kernel, we ask the host's kernel to read the blocks that the actor used after each of its last three wakes (`internal/volume/ahead`). It reads them all at once, in pieces of up to 512 KiB, and 32 MiB at most.
+After the mount, and while the sentry restores its kernel, we ask the host's kernel to read the blocks that the actor used after each of its
+last three wakes (`internal/volume/ahead`). It reads them all at once, in pieces of up to 512 KiB, and 32 MiB at most.
 
 The working set lists blocks, but the kernel caches a file's data under the file. We saw three ways to get from a block to its file:
 
@@ -45,11 +47,13 @@ Files are opened by handle, and the remaining blocks go to the loop device's own
 
 Since then, folders and inodes need to have been used after only one wake: see [one-wake](one-wake.md).
 
-**The set that is read ahead must not grow for ever.** What is read ahead looks used, and we cannot see hits in the page cache. So each wake leaves out one
-64 KiB chunk in 16, at random. If the guest wants that chunk, it costs one read. If not, the chunk has no longer been used three times in a row, and is no longer read ahead. With two wakes
-instead of three, we estimate that a guest that reads a random tenth of its files would have 14% of them read ahead, and not 2%.
+**The set that is read ahead must not grow for ever.** What is read ahead looks used, and we cannot see hits in the page cache. So each wake
+leaves out one 64 KiB chunk in 16, at random. If the guest wants that chunk, it costs one read. If not, the chunk has no longer been used
+three times in a row, and is no longer read ahead. With two wakes instead of three, we estimate that a guest that reads a random tenth of
+its files would have 14% of them read ahead, and not 2%.
 
-**Reading ahead must not end the guest.** A failed read ends the guest, so the engine loads the blocks first, and the kernel is asked only if that worked.
+**Reading ahead must not end the guest.** A failed read ends the guest, so the engine loads the blocks first, and the kernel is asked only
+if that worked.
 
 | for each wake from disk | before | after |
 |---|---|---|
@@ -60,12 +64,13 @@ instead of three, we estimate that a guest that reads a random tenth of its file
 | reads, full size | 354 | 267 |
 | MiB read, full size | 12.7 | 12.7 |
 
-`torpor_faults_total{of="disk"}` also counts the 60 or so reads that are made ahead. Those overlap, so their seconds are no longer time that the guest waits.
-The full-size pair also differs by other changes of that day, and by load. Its median went from 344 ms to 273, and its CPU time did not move.
-What is left is mostly a file's data, its folder and its inode, which nothing predicts when files are chosen at random.
+`torpor_faults_total{of="disk"}` also counts the 60 or so reads that are made ahead. Those overlap, so their seconds are no longer time that
+the guest waits. The full-size pair also differs by other changes of that day, and by load. Its median went from 344 ms to 273, and its CPU
+time did not move. What is left is mostly a file's data, its folder and its inode, which nothing predicts when files are chosen at random.
 
 ## The sentry's restore
-These times are from gVisor's own timeline, in ms. Each is a difference between best times. "Before" is from about 40 small wakes of `full`, and "after" from about 25 wakes of `packed`.
+These times are from gVisor's own timeline, in ms. Each is a difference between best times. "Before" is from about 40 small wakes of `full`,
+and "after" from about 25 wakes of `packed`.
 
 | step | before | after | |
 |---|---|---|---|
@@ -74,14 +79,16 @@ These times are from gVisor's own timeline, in ms. Each is a difference between 
 | the kernel's objects | 3.5 | 3.7 | |
 | clocks and network | 11.4 | 0.3 | See below. |
 
-We first blamed the network for the slowest step, but the cause was the clocks. The sentry writes to the VDSO's page, which was in the bulk prefetch, so the
-restore waited for much of that. The page is about to be overwritten, so it is no longer loaded (patch 0040). The mean `restore` of `full` went from
-63 ms to 31, but much of that wait has only moved into the request, which needs the same prefetch. The real gain is that the rest of the restore overlaps it.
+We first blamed the network for the slowest step, but the cause was the clocks. The sentry writes to the VDSO's page, which was in the bulk
+prefetch, so the restore waited for much of that. The page is about to be overwritten, so it is no longer loaded (patch 0040). The mean
+`restore` of `full` went from 63 ms to 31, but much of that wait has only moved into the request, which needs the same prefetch. The real
+gain is that the rest of the restore overlaps it.
 
 ## What we did not keep, or did not try
-- **Slowing Go's `sysmon` thread.** A profile gave it half of the relay's CPU time. By the scheduler's own count it was 40 µs of the relay's 175 µs for
-  each read. With 1 ms of timer slack that fell to 22, and a read of 56 KiB took as long: 364 to 407 µs, against 370 to 427.
-- **Restoring the kernel before the mount is done.** It would overlap at most the 4 ms of the kernel's objects, and the sentry wants its root before its seccomp filter.
+- **Slowing Go's `sysmon` thread.** A profile gave it half of the relay's CPU time. By the scheduler's own count it was 40 µs of the relay's
+  175 µs for each read. With 1 ms of timer slack that fell to 22, and a read of 56 KiB took as long: 364 to 407 µs, against 370 to 427.
+- **Restoring the kernel before the mount is done.** It would overlap at most the 4 ms of the kernel's objects, and the sentry wants its
+  root before its seccomp filter.
 - **Reading the mount's own blocks ahead.** It would save five trips.
 - **Less read-ahead of inodes.** Each miss is three requests, but they go together, and `git status` needs them.
 - **Holding the prefetch back for the restore.** The request waits for the prefetch anyway.

@@ -17,11 +17,12 @@ At that size a wake's p99 was about 425 ms, and no promise was broken. It predic
 | option | verdict |
 |---|---|
 | all of `node` and `router` under `testing/synctest` | Nothing is written twice. But Go picks among ready goroutines and `select` cases at random, so a seed replays nothing. Not built |
-| rewrite both as state machines | There would be one copy of the code, but it is a rewrite of the part that has been tested hardest. Not built |
+| rewrite the node and the router as state machines | There would be one copy of the code, but it is a rewrite of the part that has been tested hardest. Not built |
 | **move the decisions out, and write the loops twice** | Chosen. The decisions about an actor's next step, the order of its requests (`mailbox.Lane`) and its node (`placement.Search`) came out of the goroutines |
 
-The price is that the two sets of loops can drift apart. In the simulator's first hour the daemon gained four facts that the simulator's loops had to be told of, and nothing but a reader notices a missing one.
-The loops are coroutines (`iter.Pull`) on one queue of events, so they read like the daemon's.
+The price is that the two sets of loops can drift apart. In the simulator's first hour the daemon gained four facts that the simulator's
+loops had to be told of, and nothing but a reader notices a missing one. The loops are coroutines (`iter.Pull`) on one queue of events, so
+they read like the daemon's.
 
 ## The costs in the model
 
@@ -36,8 +37,9 @@ The loops are coroutines (`iter.Pull`) on one queue of events, so they read like
 
 ## Against the real benchmark
 
-`torpor bench packed --scale 0.25` ran four times on each of two VMs of 8 cores, with 4 nodes and about 110 actors. Costs were fitted to the run with 4 workers
-a node, never to a p99, and the other three were replayed request for request. The model was fixed before any of them ran. The target is a prediction within 25%.
+`torpor bench packed --scale 0.25` ran four times on each of two VMs of 8 cores, with 4 nodes and about 110 actors. Costs were fitted to the
+run with 4 workers a node, never to a p99, and the other three were replayed request for request. The model was fixed before any of them
+ran. The target is a prediction within 25%.
 
 | VM | workers a node | p50 real, simulated | p99 real, simulated | verdict | real p50 of a running actor in this run, and in the fitted run |
 |---|---|---|---|---|---|
@@ -48,19 +50,22 @@ a node, never to a p99, and the other three were replayed request for request. T
 | B | 1 | 117, 71 (−39%) | 455, 277 (−39%) | **missed** | 79, 56 |
 | B | 3 | 132, 73 (−45%) | 426, 217 (−49%) | **missed** | 111, 56 |
 
-We put the misses down to the VMs, whose own speed moved as much (the last column). B's host took a fifth of its CPU time in its last two runs, and 1% before.
-With costs fitted to the first of those two runs, the second is predicted within 3%. Fitting again in the same way on A made its prediction worse, +39% and +51%, so the model may be at fault too.
-Single tiers are further off than the whole, by up to 110% at a p99 of 40 requests. [simulator/](simulator) has the first row's runs, and a test replays them.
+We put the misses down to the VMs, whose own speed moved as much (the last column). B's host took a fifth of its CPU time in its last two
+runs, and 1% before. With costs fitted to the first of those two runs, the second is predicted within 3%. Fitting again in the same way on A
+made its prediction worse, +39% and +51%, so the model may be at fault too. Single tiers are further off than the whole, by up to 110% at a
+p99 of 40 requests. [simulator/](simulator) has the first row's runs, and a test replays them.
 
-Nothing real checks the model beyond four nodes. A wake on a machine that has none of its bytes, over a link of 75 MB/s and 3 ms, takes 853 against a real 793.
-But that is no independent check, because we knew the real figure when we changed the model to let faults overlap the prefetch.
+Nothing real checks the model beyond four nodes. A wake on a machine that has none of its bytes, over a link of 75 MB/s and 3 ms, takes 853
+against a real 793. But that is no independent check, because we knew the real figure when we changed the model to let faults overlap the
+prefetch.
 
 ## At the target size
 
-These runs are of commit 0b260ac. Each simulates ten minutes of 603 wakes a second, and a storm comes on top of that. No run broke a promise. Several figures in a cell are seeds 1 to 3.
-`remote` is a wake from the store. The bystanders are the actors that are not part of the storm or the stall. The last column is the simulator's naive policy, for comparison.
+These runs are of commit 0b260ac. Each simulates ten minutes of 603 wakes a second, and a storm comes on top of that. No run broke a
+promise. Several figures in a cell are seeds 1 to 3. `remote` is a wake from the store. The bystanders are the actors that are not part of
+the storm or the stall. The last column is the simulator's naive policy, for comparison.
 
-| | nodes | wake p50 | wake p99 | `remote` p99 | bystanders' p99 | refused | naive: p50, p99 |
+| scenario | nodes | wake p50 | wake p99 | `remote` p99 | bystanders' p99 | refused | naive: p50, p99 |
 |---|---|---|---|---|---|---|---|
 | steady | 200 | 101 | 385, 386, 385 | 410, 412, 409 |  | 0 | 247, 686 |
 | steady | 1,000 | 246 | 424, 423, 425 | 467, 469, 468 |  | 0 | 437, 1,192 |
@@ -73,12 +78,19 @@ These runs are of commit 0b260ac. Each simulates ten minutes of 603 wakes a seco
 | stall | 200 | 105 | 407 | 857 | 15,562 | 71 | 251, 734 |
 | stall | 1,000 | 246 | 430 | 475 | 479 | 3 | 437, 1,221 |
 
-- **On 200 nodes of 8 cores `remote` misses 500.** We began with 8 cores, and made the default 16 on seeing that miss, since each of 200 nodes has 7 or 8 workers. The spread went from a guessed 0.2 to the measured 0.15 at the same time.
+- **On 200 nodes of 8 cores `remote` misses 500.** We began with 8 cores, and made the default 16 on seeing that miss, since each of 200
+  nodes has 7 or 8 workers. The spread went from a guessed 0.2 to the measured 0.15 at the same time.
 - **The storm fetched 692 GB,** where whole images would be 6.3 TB.
-- **With `--read-all`** it fetched the 6.3 TB. On 200 nodes the workers were full, and reads peaked at 130 GB/s of the disks' 200. Every request was served, and no refusal was late. But the bystanders wait as long as the storm does. (The naive policy shares the code that decides an actor's next step. A late change to that code took its p99 on 200 nodes from 11,933 to the 21,940 in the table.)
-- **The stall** rolled back 595 actors on 200 nodes and 122 on 1,000, and interrupted the requests in progress on the stalled machines. With a quarter of 200 machines stopped, one actor in 64 has all three copies on them, and waits out the 20 s on a worker. Nothing spreads copies over racks.
-- At most 6,175 of the 40,000 actors were in RAM. The registry saw 3,200 to 3,400 transactions a second, so ten times the target size would bring its writes near their ceiling.
-- Ten simulated minutes, of both policies at once, took 168 to 239 real seconds and under 5 GiB, with four runs sharing a VM of 8 cores. Thrash is slower than real time: 196 to 200 s and under 7 GiB for its one minute.
+- **With `--read-all`** it fetched the 6.3 TB. On 200 nodes the workers were full, and reads peaked at 130 GB/s of the disks' 200. Every
+  request was served, and no refusal was late. But the bystanders wait as long as the storm does. (The naive policy shares the code that
+  decides an actor's next step. A late change to that code took its p99 on 200 nodes from 11,933 to the 21,940 in the table.)
+- **The stall** rolled back 595 actors on 200 nodes and 122 on 1,000, and interrupted the requests in progress on the stalled machines. With
+  a quarter of 200 machines stopped, one actor in 64 has all three copies on them, and waits out the 20 s on a worker. Nothing spreads
+  copies over racks.
+- At most 6,175 of the 40,000 actors were in RAM. The registry saw 3,200 to 3,400 transactions a second, so ten times the target size would
+  bring its writes near their ceiling.
+- Ten simulated minutes, of both policies at once, took 168 to 239 real seconds and under 5 GiB, with four runs sharing a VM of 8 cores.
+  Thrash is slower than real time: 196 to 200 s and under 7 GiB for its one minute.
 
 | thrash: answers a second at a load of | 25% | 50% | 75% | 100% | 150% | 200% |
 |---|---|---|---|---|---|---|
@@ -89,33 +101,35 @@ These runs are of commit 0b260ac. Each simulates ten minutes of 603 wakes a seco
 
 In these runs, of three minutes each, the target of 500 ms does not hold:
 
-| | wake p99 | |
+| scenario | wake p99 | remark |
 |---|---|---|
 | `steady` on 100 nodes, and on 50 | 460, **674** | short of cores |
-| `steady` on 1,000, with wakes a third slower, as on one of our VMs | **522** | there is little slack |
-| `storm` on 1,000, with links of 75 MB/s and 3 ms | **1,203** | nothing refused. The naive policy never serves 8,753 |
-| `storm --read-all --disk 400` on 200 | **never** | The disks stay full, at up to 70 GB/s of reads, and refusals are on time. But 5,404 clients give up after their minute |
+| `steady` on 1,000 nodes, with wakes a third slower, as on one of our VMs | **522** | there is little slack |
+| `storm` on 1,000 nodes, with links of 75 MB/s and 3 ms | **1,203** | nothing refused. The naive policy never serves 8,753 |
+| `storm --read-all --disk 400` on 200 nodes | **never** | The disks stay full, at up to 70 GB/s of reads, and refusals are on time. But 5,404 clients give up after their minute |
 
-With slow disks, [admission by bytes](admission.md) does nothing, because it watches the link, and these bytes come from the node's own disk, after the wake has its worker.
+With slow disks, [admission by bytes](admission.md) does nothing, because it watches the link, and these bytes come from the node's own
+disk, after the wake has its worker.
 
 ## What it found
 
-**Overload swamped the registry.** A request with no worker went round five nodes again and again, and read its record before each. In an early model,
-with one queue of 15,000 transactions a second, a tenth of the target size was enough: goodput fell from 165 a second to 32, as workers waited for their leases.
-That model was too harsh, since etcd reads faster than it writes. With the present one, on 200 nodes:
+**Overload swamped the registry.** A request with no worker went round five nodes again and again, and read its record before each. In an
+early model, with one queue of 15,000 transactions a second, a tenth of the target size was enough: goodput fell from 165 a second to 32, as
+workers waited for their leases. That model was too harsh, since etcd reads faster than it writes. With the present one, on 200 nodes:
 
 | thrash | attempts for a request | transactions a second, over the whole run | answers a second at 200% |
 |---|---|---|---|
 | before | 11 | 40,576 | 1,507, and falling |
 | **with `placement.Budget`** | 2.75 | 14,217 | 1,882 |
 
-A router now has a budget. Each try that will not wait long for a worker spends from it, and each delivery adds to it. When the budget is empty, a request waits at its first choice of node. The cost is that it may wait there
-for 10 s while another node has a worker, and is refused at its deadline, not early. A router in a cluster of four has 500 tries a second, so small clusters seldom notice.
+A router now has a budget. Each try that will not wait long for a worker spends from it, and each delivery adds to it. When the budget is
+empty, a request waits at its first choice of node. The cost is that it may wait there for 10 s while another node has a worker, and is
+refused at its deadline, not early. A router in a cluster of four has 500 tries a second, so small clusters seldom notice.
 
-**Nodes of one or two workers missed the target.** 1,500 workers on 1,000 nodes are often all busy on a given node. A request waited 150 ms there, then for a save, and
-only then woke elsewhere. These runs are at a quarter of the size, with one seed each:
+**Nodes of one or two workers missed the target.** 1,500 workers on 1,000 nodes are often all busy on a given node. A request waited 150 ms
+there, then for a save, and only then woke elsewhere. These runs are at a quarter of the size, with one seed each:
 
-| | wake p99 | `remote` p99 |
+| rule | wake p99 | `remote` p99 |
 |---|---|---|
 | before (with a spread of 0.2, and 8 cores) | 603 | 666 |
 | wait 40 for a worker, not 150 and 60 (with a spread of 0.2, and 8 cores) | 507 | 551 |
@@ -124,8 +138,9 @@ only then woke elsewhere. These runs are at a quarter of the size, with one seed
 | **wait 10 for each worker and 10 more, and save at once on a node of one or two workers** | 422 | 459 |
 | wait 10 for each worker and 10 more, and wait 3 at other nodes, not 10 | 436 | 468 |
 
-The shorter wait at other nodes lost because a real idle actor may need that long to give up its worker. Saving at once costs no bytes in the model, which adds up each request's changes.
-In truth two requests rewrite some of the same pages, so it does cost some, and we have not measured it.
+The shorter wait at other nodes lost because a real idle actor may need that long to give up its worker. Saving at once costs no bytes in
+the model, which adds up each request's changes. In truth two requests rewrite some of the same pages, so it does cost some, and we have not
+measured it.
 
 **Choosing a node sorted all of the nodes.** That took a real 139 to 174 µs among 1,000, on a busy machine. It now takes 19 µs.
 
@@ -147,6 +162,8 @@ Other checks cover for those in the last row. We have shown that only for the ma
 
 ## Wrong guesses
 
-- **That work slows only once the cores are full.** Fitted that way, one real run predicted another's p99 30% too low. A wake slows with every other that shares the machine; those two runs were then set aside.
+- **That work slows only once the cores are full.** Fitted that way, one real run predicted another's p99 30% too low. A wake slows with
+  every other that shares the machine; those two runs were then set aside.
 - **That an actor's first wake needs a cost of its own.** In `packed` it is no slower than later ones.
-- **That the naive policy's thrash was just slow to simulate.** It was our own livelock: an actor told to leave RAM asked for a worker, which cancelled that decision.
+- **That the naive policy's thrash was just slow to simulate.** It was our own livelock: an actor told to leave RAM asked for a worker,
+  which cancelled that decision.

@@ -8,13 +8,13 @@ Eight causes were bugs in Torpor, one of which lost a write, and nine were mista
 
     taskset -c 0,1 make test
 
-That runs the suite once on 2 cores. The machines and the programs that overloaded them were set up by hand.
+That runs the suite once on 2 cores. No script in the repository sets up the overloaded machines.
 
 ## The problem
 
-The suite passed for us, and then failed on another machine: one test counted bytes that depended on timing. It must pass
-at its first try, on 2 cores or on a swamped 32. So we read the tests for waits, counts, ports and random data,
-and ran them over and over on VMs of 2 and 8 cores, with up to 16 threads waiting for each core, some beside programs that kept the CPU and the disk busy (*hogs*).
+The suite passed for us, and then failed on another machine: one test counted bytes that depended on timing. It must pass at its first try,
+on 2 cores or on a swamped 32. So we read the tests for waits, counts, ports and random data, and ran them over and over on VMs of 2 and 8
+cores, with up to 16 threads waiting for each core, some beside programs that kept the CPU and the disk busy (*hogs*).
 
 Reading found suspects, and few of them ever failed. Running found the real ones, and most of those were bugs in Torpor.
 
@@ -44,40 +44,44 @@ Late refusals and a broken order have [their own page](door.md).
 | `TestFullDisk` | Its two disks of 1,500 MiB are in RAM, and a VM of 8 GiB once had only 65 MiB left | 800 MiB each, filled as before |
 | `TestStories` | Its guest took a step for each connection, and so for one that `Dial` had given up as slow. It failed once so | It steps when it is sent a byte, and every step now follows such a connection |
 | `TestOrder` | It slept, and hoped that a goroutine had sent its request | It writes to the socket itself |
-| creating a test's actor | It had the default 10 s, and once a registry stalled for longer | The same 4 minutes as other calls |
+| creating a test's actor | It had the default 10 s, and once a registry stalled for longer | It has 4 minutes, as other calls do |
 | `storetest.Eventually` | Its polling took the CPU time from the repair that it waited for | It rests between polls. Its limit is the same |
 
 ## What still fails
 
-**The Node guest of `TestBenchReachesEachTier` died of SIGSEGV twice in about 30 runs.** We blamed the lost write above, but the second crash came after that cure.
-Both crashes came after the benchmark's tier `memory`, and both before the change to the trampolines that [heaps](heaps.md) describes, which may be the cure. 60 runs of a similar
-workload on one node did not bring it back: 33 with the userfaultfd, and 27 without. Later the test's own command crashed once in 187 runs without that change, in a trampoline, and never in 194 with it.
+**The Node guest of `TestBenchReachesEachTier` died of SIGSEGV twice in about 30 runs.** We blamed the lost write above, but the second
+crash came after that cure. Both crashes came after the benchmark's tier `memory`, and both before the change to the trampolines that
+[heaps](heaps.md) describes, which may be the cure. 60 runs of a similar workload on one node did not bring it back: 33 with the
+userfaultfd, and 27 without. Later the test's own command crashed once in 187 runs without that change, in a trampoline, and never in 194
+with it.
 
-On 2 cores with 6 CPU hogs and a disk hog, the race tests of `repair` and `member` miss their limits: leases lapse, and one request took 42 s.
-Those tests check deadlines, so we left the limits alone. `TestReplaceEveryServerUnderLoad` takes 20 s of its 120 on 32 busy cores,
+On 2 cores with 6 CPU hogs and a disk hog, the race tests of `repair` and `member` miss their limits: leases lapse, and one request took
+42 s. Those tests check deadlines, so we left the limits alone. `TestReplaceEveryServerUnderLoad` takes 20 s of its 120 on 32 busy cores,
 and twice ran out of time on 8 cores with a load of 50 or more.
 
-**Promise 5 was broken once more.** Of the fault scenarios, 295 of 295 passed on 8 cores, and 48 of 49 on 2. In `wiped-disk`, at a load near 30 on 2 cores,
-`unconfirmed` came 1.24 s after a wait, while the store was being repaired. That run already had [the fixes to the listener](door.md). We deleted its history by mistake, so the cause
-is not established. Eleven servers shared those cores; giving the nodes a higher priority than the others is the next thing to try.
-(Torpor's servers now go ahead of guests and other programs: see [starvation](starvation.md).)
+**Promise 5 was broken once more.** Of the fault scenarios, 295 of 295 passed on 8 cores, and 48 of 49 on 2. In `wiped-disk`, at a load near
+30 on 2 cores, `unconfirmed` came 1.24 s after a wait, while the store was being repaired. That run already had
+[the fixes to the listener](door.md). We deleted its history by mistake, so the cause is not established. Eleven servers shared those cores;
+giving the nodes a higher priority than the others is the next thing to try. (Torpor's servers now go ahead of guests and other programs:
+see [starvation](starvation.md).)
 
 ## The stall of two first boots
 
 [verify](verify.md) once saw two boots hold both workers for 61 s during heavy disk I/O. With a disk capped at 100 MiB/s and six writers, we
-got stalls of 90 s: both workers waited for the registry, whose syncs took 35 s each. A node that runs alone shares its disk with its registry, and
-nothing may be delivered before it is recorded. With the registry in RAM there was no stall, also if the guests wrote files.
+got stalls of 90 s: both workers waited for the registry, whose syncs took 35 s each. A node that runs alone shares its disk with its
+registry, and nothing may be delivered before it is recorded. With the registry in RAM there was no stall, also if the guests wrote files.
 
-**That is not quite the stall that was seen.** In that stall the two boots were frozen afterwards, and not served. So they more likely waited for a read, and the freeze
-waited for them. It remains unexplained. A node now logs a guest that takes over 20 s to stop.
+**That is not quite the stall that was seen.** In that stall the two boots were frozen afterwards, and not served. So they more likely
+waited for a read, and the freeze waited for them. It remains unexplained. A node now logs a guest that takes over 20 s to stop.
 
 ## A fenced answer that was not counted
 
-`double-activation` failed once on a fresh, busy machine with "node-1 counted no fenced answer", and no broken promise. We guessed that the fault had come
-too late, after the guest's 3 s of work. But the node's log showed a race after the thaw. By then the answer's router has long given up, and a node reads an answer
-whose client has gone for only 1 s. That second also cut short the wait for the registry, so the answer was dropped before the node knew that it had lost the actor, and was not counted.
-The registry took 0.11 s on two swamped cores.
+`double-activation` failed once on a fresh, busy machine with "node-1 counted no fenced answer", and no broken promise. We guessed that the
+fault had come too late, after the guest's 3 s of work. But the node's log showed a race after the thaw. By then the answer's router has
+long given up, and a node reads an answer whose client has gone for only 1 s. That second also cut short the wait for the registry, so the
+answer was dropped before the node knew that it had lost the actor, and was not counted. The registry took 0.11 s on two swamped cores.
 
-We do not have that run's logs. But with the registry's members stopped for 1.5 s at the thaw, the scenario failed with just that message. The node now
-finds out whether it is fenced in any case, and the same experiment passes. The scenario is unchanged, and `TestAFencedAnswerIsCountedThoughItsClientHasGone` makes the race happen every time.
-A fault that really came too late would fail the test with a second message too: "no call was at work when the node stopped".
+We do not have that run's logs. But with the registry's members stopped for 1.5 s at the thaw, the scenario failed with just that message.
+The node now finds out whether it is fenced in any case, and the same experiment passes. The scenario is unchanged, and
+`TestAFencedAnswerIsCountedThoughItsClientHasGone` makes the race happen every time. A fault that really came too late would fail the test
+with a second message too: "no call was at work when the node stopped".

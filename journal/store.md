@@ -10,8 +10,8 @@ A frozen server delays the first put by 357 ms and the first read by 28 ms. In r
 
 ## The problem
 
-A checkpoint is complete when three servers have synced it, and a wake reads it back in 64 KiB pieces, one fault
-after another. A frozen server must stall neither. [Our early experiments](early-experiments.md) compared four stores, with 3 copies of 4 MiB packs on 4 servers:
+A checkpoint is complete when three servers have synced it, and a wake reads it back in 64 KiB pieces, one fault after another. A frozen
+server must stall neither. [Our early experiments](early-experiments.md) compared four stores, with 3 copies of 4 MiB packs on 4 servers:
 
 | | bare Go server | SeaweedFS volumes | SeaweedFS S3 | Ceph 16 |
 |---|---|---|---|---|
@@ -30,7 +30,8 @@ listed for 78 s, nothing was synced unless asked, and nothing repaired itself.
    would have to be stored in the index that names it. Not built.
 2. **Shared masters, bypassed:** the client caches their volume list and writes each copy itself. The early experiment did
    this. Freezing all masters then had no effect, which suggested that they were not needed.
-3. **Nobody.** Chosen. A hash of the pack's owner, which is its actor, orders the servers. A hash of the pack's name gives the volume and the key.
+3. **Nobody.** Chosen. A hash of the pack's owner, which is its actor, orders the servers. A hash of the pack's name gives the volume and
+   the key.
 
 Each server still has a master, of one member, inside its process. The volume server will not start without one, and
 it turned out to be the only safe way to vacuum ([repair.md](repair.md)).
@@ -48,8 +49,9 @@ At first we did not spread a template over more than three servers, since each n
 
 ## How big a needle
 
-SeaweedFS reads and checks a whole needle on the first ranged read of it, and remembers that until the next vacuum.
-We ran `BenchmarkPacks` over TLS, from the page cache, on a 32-core machine at a load of 150. Each cell is the p50 in ms, and in brackets the CPU time of all processes in ms:
+SeaweedFS reads and checks a whole needle on the first ranged read of it, and remembers that until the next vacuum. We ran `BenchmarkPacks`
+over TLS, from the page cache, on a 32-core machine at a load of 150. Each cell is the p50 in ms, and in brackets the CPU time of all
+processes in ms:
 
 | needle | put, 3 copies | first 64 KiB | next 64 KiB | whole |
 |---|---|---|---|---|
@@ -62,16 +64,17 @@ needles would save 1.5 ms on a first touch, but a wake that reads across a pack 
 It would also make a pack something that can be half there. So one pack is one needle. We have not measured a cold disk,
 where the first touch costs a 4 MiB read; that is the case that could change our mind.
 
-`GOGC=400` in the server cut a 4 MiB put's CPU time from between 74 and 90 ms to between 57 and 63 ms. A server then held 130 to 450 MB after a burst.
-Limiting `GOMAXPROCS` to 8 did not help. We chose mutual TLS over SeaweedFS's tokens without measuring it alone: tokens would have left actors' memory unencrypted on the network. ([Packs are now encrypted](encryption.md) too.)
+`GOGC=400` in the server cut a 4 MiB put's CPU time from between 74 and 90 ms to between 57 and 63 ms. A server then held 130 to 450 MB
+after a burst. Limiting `GOMAXPROCS` to 8 did not help. We chose mutual TLS over SeaweedFS's tokens without measuring it alone: tokens would
+have left actors' memory unencrypted on the network. ([Packs are now encrypted](encryption.md) too.)
 
 ## Frozen, or only slow?
 
 The early client changed servers after 300 ms. On a loaded disk that is a normal put, and moving on adds load just when there is too much.
-So time alone decides nothing. A server that owes an answer and has given none for 75 ms gets a ping, which touches no disk.
-The server counts as silent if 300 ms pass with no answer to anything. The write to it is not cancelled, so a wrong guess costs only a spare copy.
+So time alone decides nothing. A server that owes an answer and has given none for 75 ms gets a ping, which touches no disk. The server
+counts as silent if 300 ms pass with no answer to anything. The write to it is not cancelled, so a wrong guess costs only a spare copy.
 
-| | measured, at a load of 150 |
+| case | measured, at a load of 150 |
 |---|---|
 | first put that meets a frozen server | 357 ms; the next ones 13 ms |
 | first read that meets a frozen server | 28 ms; the next ones 0.6 ms |

@@ -11,9 +11,10 @@ Patches 0080 to 0084 fix those. In the last run, all 40,334 tests that pass with
 
 ## The tool
 
-A job is one module of CPython's tests, or one stressor for 4 s with `--verify`. Some also run inside bubblewrap. Each job runs in two new actors, with 1 GiB and 2 CPUs,
-on three nodes. One actor never sleeps. The other gets `pause?drop=true` and then `resume` on another node, after each second of running.
-Each job has an actor of its own so that a crash names its cause, and does not end the run. The run with no sleeps still has a checkpoint every 10 s.
+A job is one module of CPython's tests, or one stressor for 4 s with `--verify`. Some also run inside bubblewrap. Each job runs in two new
+actors, with 1 GiB and 2 CPUs, on three nodes. One actor never sleeps. The other gets `pause?drop=true` and then `resume` on another node,
+after each second of running. Each job has an actor of its own so that a crash names its cause, and does not end the run. The run with no
+sleeps still has a checkpoint every 10 s.
 
 All of this ran on a shared 32-core machine with a load of 30 to 230, so the times say little.
 
@@ -39,21 +40,25 @@ most of their results with no sleeps from the earlier runs, and so from older bu
 | `stress-ng --msyncmany` | Saves took over 20 s, and at a sleep each 300 ms the job timed out | Each mapping of a file invalidated all the others | fixed, 0083 |
 | `stress-ng --sockpair` | The guest crashed in a save | Its sockets are in the heap of the sentry (gVisor's kernel), and saving them ran the sandbox out of memory | not seen since; see below |
 
-Four jobs lost their actors with no sleeps, all by running out of memory, before guests had an OOM killer. `stress-ng --dev-shm` did so with sleeps too, and now passes.
-`test_multiprocessing_fork` and `test_multiprocessing_forkserver` now lose only their main process: `test_many_processes` starts 100 children, and each took about 20 MiB.
-Oddly, both passed with sleeps. We have not found out why.
+Four jobs lost their actors with no sleeps, all by running out of memory, before guests had an OOM killer. `stress-ng --dev-shm` did so with
+sleeps too, and now passes. `test_multiprocessing_fork` and `test_multiprocessing_forkserver` now lose only their main process:
+`test_many_processes` starts 100 children, and each took about 20 MiB. Oddly, both passed with sleeps. We have not found out why.
 
-`stress-ng --sockpair` crashed in a save in both of the earlier runs, the second with the first version of [the OOM killer](out-of-memory.md). `--resources` ran out of memory with no sleeps in both.
-None of patches 0080 to 0084 is meant to fix either. With the later OOM killer, `--sockpair` passed five runs of five with sleeps. `--resources` passed five of five with no sleeps
-and four with them, and we cut a fifth short. Both are slow to save: in `--sockpair`, each sleep took 3 to 5 s. Watch them first if a crash comes back.
+`stress-ng --sockpair` crashed in a save in both of the earlier runs, the second with the first version of
+[the OOM killer](out-of-memory.md). `--resources` ran out of memory with no sleeps in both. None of patches 0080 to 0084 is meant to fix
+either. With the later OOM killer, `--sockpair` passed five runs of five with sleeps. `--resources` passed five of five with no sleeps and
+four with them, and we cut a fifth short. Both are slow to save: in `--sockpair`, each sleep took 3 to 5 s. Watch them first if a crash
+comes back.
 
 ## By hand
 
-A *story* is a small test that sets something up in a guest, and checks it after a sleep. We wrote a story for each thing that a coding agent's sandbox might hold, and checked on Linux that each story is true. They are in `test/testdata/kernel.py`.
-These needed no fix: user, mount, pid, IPC and UTS namespaces; `pivot_root`; overlays on tmpfs and on the volume; detached mounts, and mounts whose sources are gone;
-seccomp filters; pidfds, memfds, timerfds, eventfds and signalfds; System V IPC; descriptors in flight; raw, packet and netlink sockets; tun devices;
-and every file of `/proc`, `/sys` and `/dev` held open. A POSIX message queue survives, but the story sends nothing through it.
-Probes that we did not keep also passed: POSIX timers on five clocks, inotify, an AIO context, multicast, error queues, and TCP connections that were half closed or reset.
+A *story* is a small test that sets something up in a guest, and checks it after a sleep. We wrote a story for each thing that a coding
+agent's sandbox might hold, and checked on Linux that each story is true. They are in `test/testdata/kernel.py`. These needed no fix: user,
+mount, pid, IPC and UTS namespaces; `pivot_root`; overlays on tmpfs and on the volume; detached mounts, and mounts whose sources are gone;
+seccomp filters; pidfds, memfds, timerfds, eventfds and signalfds; System V IPC; descriptors in flight; raw, packet and netlink sockets; tun
+devices; and every file of `/proc`, `/sys` and `/dev` held open. A POSIX message queue survives, but the story sends nothing through it.
+Probes that we did not keep also passed: POSIX timers on five clocks, inotify, an AIO context, multicast, error queues, and TCP connections
+that were half closed or reset.
 
 | story | what happened | now |
 |---|---|---|
@@ -63,16 +68,17 @@ Probes that we did not keep also passed: POSIX timers on five clocks, inotify, a
 | `socket_timeout` | `SO_RCVTIMEO` began afresh at each save, so one longer than the time between saves never ended | fixed, 0082 |
 | `fuse` | Under Debian's bindfs, 743 of 2,587 `mkdir` calls failed with `EEXIST` over 29 sleeps. Now none of 2,823 does, over 52 | fixed, 0084 |
 
-We also listed, with `go/types`, every type that a saved field of the sentry can hold but that cannot be saved. That is what pointed to the ptrace stop.
+We also listed, with `go/types`, every type that a saved field of the sentry can hold but that cannot be saved. That is what pointed to the
+ptrace stop.
 
 ## The fixes
 
-**The lost interrupt (0080).** A dump of the sentry's goroutines showed one task still running the guest's code, and a signal sent by hand to its host thread freed it.
-After emulating `CPUID`, the platform went straight back to the guest, and forgot an interrupt that had come meanwhile. We had first suspected a page fault that
-waited for the store, which is what the node's log suggests.
+**The lost interrupt (0080).** A dump of the sentry's goroutines showed one task still running the guest's code, and a signal sent by hand
+to its host thread freed it. After emulating `CPUID`, the platform went straight back to the guest, and forgot an interrupt that had come
+meanwhile. We had first suspected a page fault that waited for the store, which is what the node's log suggests.
 
-**Calls that wait (0082).** gVisor stops a task by interrupting it as a signal does. Linux does the same when a laptop is suspended, and has the same `EINTR` and short writes.
-But a laptop is suspended a few times a day, and a busy actor is saved every 10 s.
+**Calls that wait (0082).** gVisor stops a task by interrupting it as a signal does. Linux does the same when a laptop is suspended, and has
+the same `EINTR` and short writes. But a laptop is suspended a few times a day, and a busy actor is saved every 10 s.
 
 | option | verdict |
 |---|---|
@@ -80,10 +86,13 @@ But a laptop is suspended a few times a day, and a busy actor is saved every 10 
 | Turn `EINTR` into a restart | It does nothing for short writes, and `epoll_wait` would start its timeout afresh, as sockets did |
 | **Keep the task in the call, and invoke it again after the stop** | One small saved record has the bytes moved and the deadline. If a real signal has come, the call returns as it would have |
 
-Calls whose callers must already expect a partial result, such as `sendfile`, are left alone. [docs/sandbox.md](../docs/sandbox.md#what-a-sleep-changes) lists them.
+Calls whose callers must already expect a partial result, such as `sendfile`, are left alone.
+[docs/sandbox.md](../docs/sandbox.md#what-a-sleep-changes) lists them.
 
-**Many mappings (0083).** This one is not only a stressor's problem, since each process maps the C library five times. A durable request to a guest with
-400 sleeping processes took 0.80 s, and now takes 0.13 s (medians of 7). With one file mapped 60,000 times, we gave up on the save after 6 minutes, and now the whole story takes 9 s.
+**Many mappings (0083).** This one is not only a stressor's problem, since each process maps the C library five times. A durable request to
+a guest with 400 sleeping processes took 0.80 s, and now takes 0.13 s (medians of 7). With one file mapped 60,000 times, we gave up on the
+save after 6 minutes, and now the whole story takes 9 s.
 
-**FUSE (0084).** A FUSE server is a task of the guest too, so the call cannot end once all are stopped, and its half-done state is on a goroutine's stack, which cannot be saved.
-So a freeze now first holds back new FUSE calls, and waits up to 5 s for those in progress. A guest that uses no FUSE waits for nothing.
+**FUSE (0084).** A FUSE server is a task of the guest too, so the call cannot end once all are stopped, and its half-done state is on a
+goroutine's stack, which cannot be saved. So a freeze now first holds back new FUSE calls, and waits up to 5 s for those in progress. A
+guest that uses no FUSE waits for nothing.

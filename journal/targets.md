@@ -8,8 +8,9 @@ It gives no results. [baseline](baseline.md) says which targets for speed were m
 
     sudo bin/torpor bench full    # and `packed`, `storm`, `thrash` or `workspace`
 
-A *target* is a figure that Torpor should reach, and an entry reports a miss when it does not. A *goal* is a harder figure that we only aim for.
-Neither is a promise. The five promises are in [docs/architecture.md](../docs/architecture.md#what-is-promised), and breaking one is a bug.
+A *target* is a figure that Torpor should reach, and an entry reports a miss when it does not. A *goal* is a harder figure that we only aim
+for. Neither is a promise. The five promises are in [docs/architecture.md](../docs/architecture.md#what-is-promised), and breaking one is a
+bug.
 
 [docs/benchmarks.md](../docs/benchmarks.md) describes the benchmarks that the tables name. These words are used below:
 
@@ -20,12 +21,14 @@ Neither is a promise. The five promises are in [docs/architecture.md](../docs/ar
 
 ## The target size
 
-Torpor is designed for 2,000,000 registered actors, of which 40,000 are active. They share 1,500 workers on up to 1,000 nodes, and wake 600 times a second.
-That is 0.4 requests a second for each worker. No test bed of ours is that large. See [machines](machines.md), [fleet](fleet.md) and [simulator](simulator.md).
+Torpor is designed for 2,000,000 registered actors, of which 40,000 are active. They share 1,500 workers on up to 1,000 nodes, and wake 600
+times a second. That is 0.4 requests a second for each worker. No test bed of ours is that large. See [machines](machines.md),
+[fleet](fleet.md) and [simulator](simulator.md).
 
 ## One large actor
 
-The actor of `torpor bench full` has 400 MiB of memory and 1 GiB of files. [baseline](baseline.md) has the results, unless a row links elsewhere.
+The actor of `torpor bench full` has 400 MiB of memory and 1 GiB of files. [baseline](baseline.md) has the results, unless a row links
+elsewhere.
 
 | what is measured | target |
 |---|---|

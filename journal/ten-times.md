@@ -10,12 +10,12 @@ Cells need no change to the protocol. Sharding the registry is needed only if an
 
 There is no experiment at this size to rerun. The command repeats the measurements that the arithmetic starts from.
 
-Ten times the target is 20,000,000 actors, 6,000 wakes a second, and perhaps 10,000 nodes. **Nothing here was run at that size.** It is arithmetic on the
-figures of [the fleet](fleet.md), which ran real nodes with a stand-in for their sandboxes.
+Ten times the target is 20,000,000 actors, 6,000 wakes a second, and perhaps 10,000 nodes. **Nothing here was run at that size.** It is
+arithmetic on the figures of [the fleet](fleet.md), which ran real nodes with a stand-in for their sandboxes.
 
 ## What breaks, in order
 
-| | measured at the target | at ten times | breaks at about |
+| what grows | measured at the target size | at ten times | breaks at about |
 |---|---|---|---|
 | 1. Writes to the registry | A wake makes 3.2, and a node makes 1.2 a second. The registry keeps up with 6,000 to 8,000 a second. | 19,000 a second for wakes, and 12,000 for heartbeats | **2 times,** or 3 with no more nodes |
 | 2. A registry member's return | It takes 105 s under load, in which the registry must not lose another member | 20 minutes at least; it may never catch up | 3 times |
@@ -33,25 +33,27 @@ A larger machine for the registry would not help. Each member applies every writ
 
 ## The design
 
-**1. Shard the registry by actor id.** There would be sixteen registries of three members, so that each has 1,250,000 actors and 375 wakes a second, well within what we measured.
-A fixed table maps the 1,024 buckets that already name tombstones and batches to shards. Every step of a lease touches one actor's keys and one node's
-lease, so only the lease is a difficulty. Ids, notes of garbage and the index by uid go with their actor, so a uid must carry its bucket.
-A listing merges the sixteen shards. To move a bucket, mark it closed in a key that every step of its actors compares, copy it, and change the table.
+**1. Shard the registry by actor id.** There would be sixteen registries of three members, so that each has 1,250,000 actors and 375 wakes a
+second, well within what we measured. A fixed table maps the 1,024 buckets that already name tombstones and batches to shards. Every step of
+a lease touches one actor's keys and one node's lease, so only the lease is a difficulty. Ids, notes of garbage and the index by uid go with
+their actor, so a uid must carry its bucket. A listing merges the sixteen shards. To move a bucket, mark it closed in a key that every step
+of its actors compares, copy it, and change the table.
 
-**2. Take heartbeats out of the shards.** A lease in each shard would multiply the heartbeats by sixteen. But safety never rested on the lease:
-`abandon` moves the fence, and every step and every confirm compares the fence ([lapsed-leases](lapsed-leases.md)). So leases can live in one
-small registry of nodes, and a router can read there that a holder is gone, and then abandon in the actor's shard with no condition on the lease.
-The price is that a node which has just come back can lose an actor that today it would keep. That is a counted rollback, not a wrong answer.
-Promise 3 would then speak of the fence alone, and the Spin model must be changed first. Heartbeats go to a registry member's memory, and the member writes
-one record a second for all that it has heard: 3 writes in place of 12,000.
+**2. Take heartbeats out of the shards.** A lease in each shard would multiply the heartbeats by sixteen. But safety never rested on the
+lease: `abandon` moves the fence, and every step and every confirm compares the fence ([lapsed-leases](lapsed-leases.md)). So leases can
+live in one small registry of nodes, and a router can read there that a holder is gone, and then abandon in the actor's shard with no
+condition on the lease. The price is that a node which has just come back can lose an actor that today it would keep. That is a counted
+rollback, not a wrong answer. Promise 3 would then speak of the fence alone, and the Spin model must be changed first. Heartbeats go to a
+registry member's memory, and the member writes one record a second for all that it has heard: 3 writes in place of 12,000.
 
-**3. Cells of about 1,000 nodes.** A shard's actors wake only in one cell, and keep their packs there. A node then knows its own cell, and two
-or three registries, as it does today. A router sends a request for another cell to any of a few of its nodes. Joins, `drop`, repair and the loss of
-a registry all stop at the cell's edge, and `GET /v1/nodes` is paged by cell. Templates are the only thing shared. They are copied to each
-cell, and deleting one first closes it to new actors in each, and then looks for users.
+**3. Cells of about 1,000 nodes.** A shard's actors wake only in one cell, and keep their packs there. A node then knows its own cell, and
+two or three registries, as it does today. A router sends a request for another cell to any of a few of its nodes. Joins, `drop`, repair and
+the loss of a registry all stop at the cell's edge, and `GET /v1/nodes` is paged by cell. Templates are the only thing shared. They are
+copied to each cell, and deleting one first closes it to new actors in each, and then looks for users.
 
-Ten cells, each with a registry of its own, are enough without steps 1 and 2, since each cell is just today's target size. **So build cells first.** They need a common entry point and
-a table of buckets, and no change to the protocol. Steps 1 and 2 are for a single pool, where any worker must take any actor.
+Ten cells, each with a registry of its own, are enough without steps 1 and 2, since each cell is just today's target size. **So build cells
+first.** They need a common entry point and a table of buckets, and no change to the protocol. Steps 1 and 2 are for a single pool, where
+any worker must take any actor.
 
 ## Cheaper steps, before any of that
 

@@ -10,10 +10,10 @@ On five made-up patterns, this was the only one of three rules that always fetch
 
 ## The problem
 
-In [our early experiments](early-experiments.md), at a 3 ms round trip, a guest that read 20 MiB woke in 674 ms when nine
-tenths of it was prefetched and in 1,578 ms when none was. Even a tiny guest took 441 ms, at a round trip of 0.8 ms, before anything had
-been learnt. So we must learn from a single *awake period*, which is the time from one wake to the next sleep. But we may fetch only twice what is touched, and a guest's
-first awake period, or a backup that it runs, touches everything.
+In [our early experiments](early-experiments.md), at a 3 ms round trip, a guest that read 20 MiB woke in 674 ms when nine tenths of it was
+prefetched and in 1,578 ms when none was. Even a tiny guest took 441 ms, at a round trip of 0.8 ms, before anything had been learnt. So we
+must learn from a single *awake period*, which is the time from one wake to the next sleep. But we may fetch only twice what is touched, and
+a guest's first awake period, or a backup that it runs, touches everything.
 
 ## The rule
 
@@ -22,18 +22,21 @@ Each page has a byte, with a bit for each of the last eight awake periods. An aw
 
 - Pages are ranked by how many awake periods touched them, and how lately. A wake fetches the best pages, up to 1.125 times
   what the median period or the last period touched, whichever is larger.
-- A page that only the last awake period touched is fetched in three cases: if such pages were used again last time (one in five is enough), if
-  there are suddenly twice as many of them, or if the guest has had under three awake periods.
-- A **sweep** is an awake period that touches most of the space and twice the usual amount, or else four times the usual amount and over 64 MiB.
-  A first awake period is a sweep if it touches most of the space and over 16 MiB, or over 128 MiB. Only the beginning of a sweep is remembered.
-- A **short** awake period, which touches under a quarter of the usual amount, is merged into the period before it, and does not make older ones count for less.
+- A page that only the last awake period touched is fetched in three cases: if such pages were used again last time (one in five is enough),
+  if there are suddenly twice as many of them, or if the guest has had under three awake periods.
+- A **sweep** is an awake period that touches most of the space and twice the usual amount, or else four times the usual amount and over
+  64 MiB. A first awake period is a sweep if it touches most of the space and over 16 MiB, or over 128 MiB. Only the beginning of a sweep is
+  remembered.
+- A **short** awake period, which touches under a quarter of the usual amount, is merged into the period before it, and does not make older
+  ones count for less.
 - The third sweep or short awake period in a row is taken as the guest's new habit.
 
 The history is in the manifest, so it costs no round trip, and a warm template's clones start with the template's.
 
 ## Against simpler rules
-Each cell gives the bytes fetched over the bytes touched, and then the share of touched pages that were left to faults. The patterns are made up, and are not traces of real guests.
-Each has 64 awake periods over 400 MiB. `go test -v -run SimplerRules ./internal/checkpoint/workset` prints the table.
+Each cell gives the bytes fetched over the bytes touched, and then the share of touched pages that were left to faults. The patterns are
+made up, and are not traces of real guests. Each has 64 awake periods over 400 MiB.
+`go test -v -run SimplerRules ./internal/checkpoint/workset` prints the table.
 
 | pattern | the last awake period | the union of the last four | ours |
 |---|---|---|---|
@@ -52,7 +55,7 @@ Python guest then fetched 48 MiB for a request that touches 27, too near the 50 
   that, with a stricter rule for what is laid out together, took a wake from 221 requests and 30.6 MiB to 100 and 22.9 MiB.
 - Ranking by frequency alone lost to "the last awake period" on the drifting window (19% missed), since old pages crowded
   out new ones. While new pages do return, the last awake period now outranks all the others.
-- When a guest first filled 25 MiB, we took that for its usual size, and real awake periods then counted as short beside it. Over 30 cycles that guest
-  fetched 3.3 times what it touched. A lone awake period that covers most of the space no longer sets the usual size.
+- When a guest first filled 25 MiB, we took that for its usual size, and real awake periods then counted as short beside it. Over 30 cycles
+  that guest fetched 3.3 times what it touched. A lone awake period that covers most of the space no longer sets the usual size.
 
 A guest that fills over 16 MiB at boot, in no known order, gets no prefetch of memory at its first wake.
