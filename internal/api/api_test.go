@@ -20,7 +20,7 @@ func newServer(t testing.TB) (*server, string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return New(Config{Tokens: token.New(keys, new(registry.Registry)), Metrics: metrics.New()}).(*server), keys.Token()
+	return New(Config{Tokens: token.New(keys, new(registry.Registry).Tokens()), Metrics: metrics.New()}).(*server), keys.Token()
 }
 
 func TestASlowCreationHoldsUpNoRequest(t *testing.T) {

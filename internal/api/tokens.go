@@ -91,7 +91,7 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 	if t.Grant, err = grantOf(r).Child(scope, name, expires); err != nil {
 		return err
 	}
-	if err := s.Registry.PutToken(r.Context(), t); err != nil {
+	if err := s.Registry.Tokens().Put(r.Context(), t); err != nil {
 		return err
 	}
 	s.Log.Info("issued a token", "token_id", t.Grant.ID(), "scope", scope, "name", name)
@@ -106,7 +106,7 @@ func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	page, more, err := s.Registry.Tokens(r.Context(), r.URL.Query().Get("after"), limit)
+	page, more, err := s.Registry.Tokens().List(r.Context(), r.URL.Query().Get("after"), limit)
 	if err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func (s *server) revokeToken(w http.ResponseWriter, r *http.Request) error {
 	if len(id) > 64 {
 		return actor.Errorf(actor.BadRequest, "that is too long for a token's id: see torpor token list")
 	}
-	if err := s.Registry.RevokeToken(r.Context(), id); err != nil {
+	if err := s.Registry.Tokens().Revoke(r.Context(), id); err != nil {
 		return err
 	}
 	s.Tokens.Revoke(id)

@@ -101,7 +101,7 @@ func (c Catalog) Check(ctx context.Context, reg *registry.Registry) error {
 	if err != nil {
 		return err
 	}
-	state, err := reg.CatalogState(ctx)
+	state, err := reg.Catalog().State(ctx)
 	if err != nil {
 		return err
 	}
@@ -130,7 +130,7 @@ func checkHistory(ctx context.Context, reg *registry.Registry, end End, state re
 		return nil
 	}
 	if end.Revision <= state.Revision {
-		id, err := reg.ClaimAt(ctx, end.Revision)
+		id, err := reg.Catalog().ClaimAt(ctx, end.Revision)
 		if errors.Is(err, registry.ErrCompacted) || err == nil && id == end.Claim {
 			return nil
 		}

@@ -39,7 +39,7 @@ type feed struct {
 func follow(ctx context.Context, reg *registry.Registry, after int64, writer string, since int64) *feed {
 	f := &feed{news: make(chan struct{}, 1), writer: writer, since: since, claimed: changeSet{}, unclaimed: changeSet{}}
 	go func() {
-		err := reg.FollowChanges(ctx, after, f)
+		err := reg.Catalog().FollowChanges(ctx, after, f)
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.endLocked(err)

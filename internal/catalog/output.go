@@ -36,7 +36,7 @@ func (o *output) add(ctx context.Context, c registry.Change) error {
 	if len(o.changes) < o.partBytes {
 		return nil
 	}
-	claim, err := o.reg.ClaimNumber(ctx)
+	claim, err := o.reg.Catalog().ClaimNumber(ctx)
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (o *output) addAll(ctx context.Context, changes changeSet) error {
 
 // finish puts the segment or the snapshot itself, which covers the revisions after from, up to the claim to.
 func (o *output) finish(ctx context.Context, kind store.Kind, claim uint64, from int64, to registry.Claim) error {
-	point, err := o.reg.PointAfter(ctx, to.Revision)
+	point, err := o.reg.Catalog().PointAfter(ctx, to.Revision)
 	if err != nil {
 		return err
 	}

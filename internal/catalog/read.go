@@ -43,7 +43,7 @@ func (c Catalog) Read(ctx context.Context) (*Copy, error) { return c.readAll(ctx
 // memory, so the Copy is only a description. That is nil if the registry has yet to write its first snapshot.
 // The error may be ErrBroken, ErrForeign or ErrSuperseded.
 func (c Catalog) Verify(ctx context.Context, reg *registry.Registry) (*Copy, error) {
-	state, err := reg.CatalogState(ctx)
+	state, err := reg.Catalog().State(ctx)
 	if err != nil || state.Reached == 0 {
 		return nil, err
 	}

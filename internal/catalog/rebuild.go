@@ -93,7 +93,7 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 	}
 
 	// An earlier rebuild may have left objects, so its generation is not used again.
-	state, err := b.Registry.CatalogState(ctx)
+	state, err := b.Registry.Catalog().State(ctx)
 	if err != nil {
 		return Report{}, err
 	}

@@ -216,7 +216,7 @@ func TestCheckTellsAnOldRegistryByItsHistoryOnceItsClaimsHaveCaughtUp(t *testing
 		Must(t, err)
 	}
 	claim := func() registry.Claim {
-		c, err := r.reg.ClaimNumber(r.ctx)
+		c, err := r.reg.Catalog().ClaimNumber(r.ctx)
 		Must(t, err)
 		return c
 	}

@@ -110,7 +110,7 @@ func (r *rig) await() {
 
 func (r *rig) state() registry.CatalogState {
 	r.Helper()
-	s, err := r.reg.CatalogState(r.ctx)
+	s, err := r.reg.Catalog().State(r.ctx)
 	Must(r, err)
 	return s
 }
@@ -173,7 +173,7 @@ func collect(ctx context.Context, each func(context.Context, func(registry.Chang
 
 func (r *rig) dump() keys {
 	r.Helper()
-	all, err := collect(r.ctx, r.reg.LastingKeys)
+	all, err := collect(r.ctx, r.reg.Catalog().LastingKeys)
 	Must(r, err)
 	return all
 }

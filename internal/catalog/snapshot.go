@@ -30,18 +30,18 @@ func (o *output) writeSnapshot(ctx context.Context) (snapshot, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	started := time.Now()
-	first, err := o.reg.ClaimNumber(ctx)
+	first, err := o.reg.Catalog().ClaimNumber(ctx)
 	if err != nil {
 		return snapshot{}, err
 	}
 	meanwhile := follow(ctx, o.reg, first.Revision, "", 0)
-	if err := o.reg.LastingKeys(ctx, func(c registry.Change) error { return o.add(ctx, c) }); err != nil {
+	if err := o.reg.Catalog().LastingKeys(ctx, func(c registry.Change) error { return o.add(ctx, c) }); err != nil {
 		o.discardParts(ctx)
 		return snapshot{}, err
 	}
 	o.header.Pages = len(o.header.Parts)
 
-	last, err := o.reg.ClaimNumber(ctx)
+	last, err := o.reg.Catalog().ClaimNumber(ctx)
 	if err != nil {
 		return snapshot{}, err
 	}

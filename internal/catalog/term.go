@@ -69,7 +69,7 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 	t.mark = registry.Mark{Reached: s.began, Logged: s.began}
 	t.changes = changeSet{}
 	t.unlogged = true
-	state, err = t.Registry.CatalogState(ctx)
+	state, err = t.Registry.Catalog().State(ctx)
 	if err != nil {
 		return err
 	}
@@ -110,7 +110,7 @@ func (t *term) writeFirstSnapshot(ctx context.Context, revision int64) (snapshot
 			return s, nil
 		}
 		t.reportTrouble(ctx, revision, err)
-		state, err := t.Registry.CatalogState(ctx)
+		state, err := t.Registry.Catalog().State(ctx)
 		if err != nil {
 			return snapshot{}, err
 		}
@@ -154,7 +154,7 @@ func (t *term) writeSegments(ctx context.Context, since int64) error {
 			}
 			continue
 		}
-		if _, err := t.Registry.ClaimNumber(ctx); err != nil {
+		if _, err := t.Registry.Catalog().ClaimNumber(ctx); err != nil {
 			return err
 		}
 		lastClaim = time.Now()
@@ -180,7 +180,7 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 		t.failing = false
 	}
 	t.mark.Reached = claim.Revision
-	return t.Registry.RaiseMark(ctx, t.mark)
+	return t.Registry.Catalog().RaiseMark(ctx, t.mark)
 }
 
 func (t *term) putSegment(ctx context.Context, claim registry.Claim) error {
@@ -211,10 +211,10 @@ func (t *term) showAlive(ctx context.Context, revision int64) (stop func()) {
 	go func() {
 		for sleep(ctx, aliveEvery) {
 			if revision != 0 && time.Since(began) >= slowPut {
-				_ = t.Registry.ReportTrouble(ctx, revision, fmt.Errorf("%s has waited over %v for the store", t.Node, slowPut))
+				_ = t.Registry.Catalog().ReportTrouble(ctx, revision, fmt.Errorf("%s has waited over %v for the store", t.Node, slowPut))
 				return
 			}
-			_ = t.Registry.KeepCatalog(ctx, t.name) // at worst, another node takes over
+			_ = t.Registry.Catalog().KeepAlive(ctx, t.name) // at worst, another node takes over
 		}
 	}()
 	return stop
@@ -230,6 +230,6 @@ func (t *term) reportTrouble(ctx context.Context, revision int64, cause error) {
 	}
 	t.failing = true
 	t.refused.Store(true)
-	_ = t.Registry.ReportTrouble(ctx, revision, cause) // the next failure tries again
+	_ = t.Registry.Catalog().ReportTrouble(ctx, revision, cause) // the next failure tries again
 	sleep(ctx, retryEvery)
 }

@@ -53,7 +53,7 @@ func (w *twin) change() {
 	case choice == 0:
 		_, err = w.reg.Delete(w.ctx, id)
 	case choice == 1:
-		err = w.reg.SetTimer(w.ctx, rec, actor.Timer{Name: "t", At: time.Unix(int64(w.pick(1000)), 0)})
+		err = w.reg.Timers().Set(w.ctx, rec, actor.Timer{Name: "t", At: time.Unix(int64(w.pick(1000)), 0)})
 	case !rec.Held():
 		_, _, err = w.reg.Apply(w.ctx, lease.Activate(rec, ann))
 	case choice == 2:
@@ -141,7 +141,7 @@ func TestTheCatalogEqualsAFullDump(t *testing.T) {
 					start()
 				case n < 45:
 					// A second writer appears while the first is still at work.
-					_, err := w.reg.TakeCatalog(w.ctx, "", w.state())
+					_, err := w.reg.Catalog().TakeOver(w.ctx, "", w.state())
 					Must(t, err)
 				}
 			}

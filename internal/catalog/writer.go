@@ -65,7 +65,7 @@ func (w *Writer) Begin(ctx context.Context) error {
 	if err := w.Check(ctx, w.Registry); err != nil {
 		return err
 	}
-	state, err := w.Registry.BeginCatalog(ctx)
+	state, err := w.Registry.Catalog().Begin(ctx)
 	w.generation = state.Generation
 	return err
 }
@@ -101,11 +101,11 @@ func (w *Writer) Run(ctx context.Context) error {
 }
 
 func (w *Writer) release(ctx context.Context) error {
-	state, err := w.Registry.CatalogState(ctx)
+	state, err := w.Registry.Catalog().State(ctx)
 	if err != nil || !w.isOurs(state.Writer) {
 		return err
 	}
-	return w.Registry.ReleaseCatalog(ctx, state.Writer)
+	return w.Registry.Catalog().Release(ctx, state.Writer)
 }
 
 // newName returns the name of a term as writer. No two terms have the same.
@@ -124,12 +124,12 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(e
 		progressAt time.Time // when last.Progress was first seen
 	)
 	for ; ctx.Err() == nil; sleep(ctx, standbyTick) {
-		awaited := w.Registry.CatalogAwaitedFor()
+		awaited := w.Registry.Catalog().AwaitedFor()
 		if awaited < standbyTick && time.Since(lastRead) < standbyRead {
 			continue
 		}
 		lastRead = time.Now()
-		state, err := w.Registry.CatalogState(ctx)
+		state, err := w.Registry.Catalog().State(ctx)
 		if err != nil {
 			continue
 		}
@@ -144,7 +144,7 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(e
 		// The time that the read took is the registry's doing, and the writer has suffered from it too.
 		still := lastRead.Sub(progressAt) - time.Since(lastRead)
 		// If one writer after another fails, the fault is not theirs, and each gets longer.
-		patience := min(max(busyPatience, w.Registry.CatalogAge()/8), mostPatience)
+		patience := min(max(busyPatience, w.Registry.Catalog().MarkAge()/8), mostPatience)
 		overdue := min(still, awaited) >= patience || still >= max(patience, idlePatience)
 		if w.refused.Load() {
 			overdue = still >= max(patience, idlePatience)+refusedDelay
@@ -154,7 +154,7 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(e
 			continue
 		}
 		name := w.newName()
-		state, err = w.Registry.TakeCatalog(ctx, name, state)
+		state, err = w.Registry.Catalog().TakeOver(ctx, name, state)
 		if err != nil || state.Writer != name {
 			continue
 		}

@@ -59,7 +59,7 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 	})
 
 	m, stats := d.metrics, &w.Stats
-	m.Seconds("torpor_catalog_age_seconds", "Time since this node saw the store's catalog advance.", d.registry.CatalogAge)
+	m.Seconds("torpor_catalog_age_seconds", "Time since this node saw the store's catalog advance.", d.registry.Catalog().MarkAge)
 	m.Gauge("torpor_catalog_writer", "1 while this node writes the store's catalog.", func() int64 { return min(stats.Writing.Load(), 1) })
 	m.Gauge("torpor_catalog_broken", "1 while this node knows a part of the catalog to be missing or damaged.",
 		func() int64 { return one(stats.Broken.Load()) })

@@ -351,7 +351,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 }
 
 func (d *daemon) startAPI(ctx context.Context) error {
-	tokens := token.New(d.Keys, d.registry)
+	tokens := token.New(d.Keys, d.registry.Tokens())
 	d.background(tokens.Run)
 	s := &http.Server{
 		Handler: api.New(api.Config{EnvKey: d.packKey.Derive("environment variables"),

@@ -117,7 +117,7 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 			return err
 		}
 		ws = born(ws, actor.ID(id), g, now)
-		return s.Registry.CreateWorkspace(ctx, &ws, func(t actor.Template) error {
+		return s.Registry.Workspaces().Create(ctx, &ws, func(t actor.Template) error {
 			if t.Snapshot && !g.Allows(actor.ID(t.Name)) {
 				return foreignSnapshot(g, t.Name)
 			}

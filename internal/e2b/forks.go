@@ -76,7 +76,7 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 				err = briefly(ctx, actor.Unconfirmed, func(ctx context.Context) error {
 					rec, _, err := s.Registry.Get(ctx, id)
 					if ws.UID = rec.UID; err == nil {
-						err = s.Registry.AddWorkspace(ctx, ws)
+						err = s.Registry.Workspaces().Add(ctx, ws)
 					}
 					return err
 				})

@@ -112,7 +112,7 @@ func (v *visit) regain(ctx context.Context, node string) error {
 	defer cancel()
 	var fence actor.Fence
 	for free := time.Duration(0); free < moveGrace; {
-		ws, rec, err := v.Registry.Workspace(waiting, v.ws.ID)
+		ws, rec, err := v.Registry.Workspaces().Get(waiting, v.ws.ID)
 		if err != nil || isPaused(ws) || rec.Rollbacks != v.ws.Told {
 			break
 		}

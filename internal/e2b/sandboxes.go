@@ -46,7 +46,7 @@ func (s *Server) load(ctx context.Context, id actor.ID) (ws registry.Workspace, 
 		return ws, rec, actor.Errorf(actor.NotFound, "there is no sandbox %.80q", id)
 	}
 	err = briefly(ctx, actor.NotDelivered, func(ctx context.Context) error {
-		ws, rec, err = s.Registry.Workspace(ctx, id)
+		ws, rec, err = s.Registry.Workspaces().Get(ctx, id)
 		return err
 	})
 	return ws, rec, err
@@ -69,7 +69,7 @@ func (s *Server) owned(r *http.Request, g token.Grant) (registry.Workspace, erro
 // now reads the clocks that a timeout is set by.
 func (s *Server) now(ctx context.Context) (now registry.Moment, err error) {
 	err = briefly(ctx, actor.NotDelivered, func(ctx context.Context) error {
-		now.Service, err = s.Registry.ServiceTime(ctx)
+		now.Service, err = s.Registry.ServiceClock().Now(ctx)
 		return err
 	})
 	now.Wall = time.Now().UTC()
@@ -78,7 +78,7 @@ func (s *Server) now(ctx context.Context) (now registry.Moment, err error) {
 
 func (s *Server) change(ctx context.Context, ws registry.Workspace, change func(*registry.Workspace) error) (now registry.Workspace, err error) {
 	err = briefly(ctx, actor.Unconfirmed, func(ctx context.Context) error {
-		now, err = s.Registry.ChangeWorkspace(ctx, ws, change)
+		now, err = s.Registry.Workspaces().Change(ctx, ws, change)
 		return err
 	})
 	return now, err
@@ -347,7 +347,7 @@ func (s *Server) list(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	var found []registry.Workspace
 	var next string
 	if err := briefly(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
-		found, next, err = s.Registry.Workspaces(ctx, q, limit)
+		found, next, err = s.Registry.Workspaces().List(ctx, q, limit)
 		return err
 	}); err != nil {
 		return err

@@ -143,7 +143,7 @@ func (s *Server) search(ctx context.Context, sig signature) (string, error) {
 	if known.searched.Before(arrived) {
 		_ = sleep(ctx, searchRest-time.Since(known.searched)) // the search fails too
 		began := time.Now()
-		newest, _, err := s.Registry.Workspaces(ctx, registry.WorkspaceQuery{}, newestSigners)
+		newest, _, err := s.Registry.Workspaces().List(ctx, registry.WorkspaceQuery{}, newestSigners)
 		if err != nil {
 			return "", err
 		}

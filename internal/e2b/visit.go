@@ -250,7 +250,7 @@ func (s *Server) explain(ctx context.Context, ws registry.Workspace, err error) 
 			err = s.restoreEnv(ctx, ws, rec)
 		}
 		if err == nil {
-			_, err = s.Registry.ChangeWorkspace(ctx, ws, func(ws *registry.Workspace) error {
+			_, err = s.Registry.Workspaces().Change(ctx, ws, func(ws *registry.Workspace) error {
 				ws.Told = max(ws.Told, rec.Rollbacks)
 				return nil
 			})

@@ -81,7 +81,7 @@ func checkUnlisted(ctx context.Context, reg *registry.Registry, name, lastName s
 	if name != lastName {
 		return fmt.Errorf("this folder belongs to the server %s: give that --name, or empty the folder to join afresh", lastName)
 	}
-	state, err := reg.CatalogState(ctx)
+	state, err := reg.Catalog().State(ctx)
 	if err != nil || state.Generation == 0 { // No node has ever started on this registry.
 		return err
 	}

@@ -209,8 +209,8 @@ func (r *Registry) deleteIf(ctx context.Context, id actor.ID, check func(agenda)
 	}
 }
 
-// LastWords returns the latest lease.Step.LastWords of an actor, or nil. Another's may have taken their slot.
-func (r *Registry) LastWords(ctx context.Context, rec actor.Record) ([]byte, error) {
+// CrashOutput returns the latest lease.Step.LastWords of an actor, or nil. Another's may have taken their slot.
+func (r *Registry) CrashOutput(ctx context.Context, rec actor.Record) ([]byte, error) {
 	resp, err := r.read(ctx, get(wordsKey(rec)))
 	if err != nil {
 		return nil, err

@@ -16,8 +16,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry/seen"
 )
 
-// This file has the calls with which package catalog copies the registry into the store.
+// Catalog has the calls with which package catalog copies the registry into the store.
 // That package explains claims, the mark and generations. mark.go has the calls that wait for the copy.
+type Catalog struct{ r *Registry }
+
+// Catalog returns the calls for the catalog's writers and readers.
+func (r *Registry) Catalog() Catalog { return Catalog{r} }
 
 // ErrCompacted means that the registry no longer has the history that it was asked for.
 var ErrCompacted = errors.New("the registry has compacted its history past the catalog's mark")
@@ -58,8 +62,8 @@ func decodeMark(value []byte) Mark {
 
 func getCatalogState() *pb.RequestOp { return getSpan(prefixed(catalogPrefix)) }
 
-// catalogStateIn decodes the answer to a transaction whose last operation was getCatalogState, and tells the waiters.
-func (r *Registry) catalogStateIn(resp *pb.TxnResponse) CatalogState {
+// stateIn decodes the answer to a transaction whose last operation was getCatalogState, and tells the waiters.
+func (c Catalog) stateIn(resp *pb.TxnResponse) CatalogState {
 	s := CatalogState{Revision: resp.Header.Revision}
 	for _, kv := range all(resp, len(resp.Responses)-1) {
 		switch string(kv.Key) {
@@ -77,31 +81,31 @@ func (r *Registry) catalogStateIn(resp *pb.TxnResponse) CatalogState {
 			s.Trouble = string(kv.Value)
 		}
 	}
-	r.mark.noteState(s)
+	c.r.mark.noteState(s)
 	return s
 }
 
-// changeCatalogState applies ops if the conditions hold, and returns the state that follows in either case.
-func (r *Registry) changeCatalogState(ctx context.Context, conditions []*pb.Compare, ops ...*pb.RequestOp) (CatalogState, error) {
-	resp, err := r.txn(ctx, &pb.TxnRequest{Compare: conditions, Success: append(ops, getCatalogState()), Failure: do(getCatalogState())})
+// changeState applies ops if the conditions hold, and returns the state that follows in either case.
+func (c Catalog) changeState(ctx context.Context, conditions []*pb.Compare, ops ...*pb.RequestOp) (CatalogState, error) {
+	resp, err := c.r.txn(ctx, &pb.TxnRequest{Compare: conditions, Success: append(ops, getCatalogState()), Failure: do(getCatalogState())})
 	if err != nil {
 		return CatalogState{}, err
 	}
-	return r.catalogStateIn(resp), nil
+	return c.stateIn(resp), nil
 }
 
-// CatalogState reads the state now.
-func (r *Registry) CatalogState(ctx context.Context) (CatalogState, error) {
-	resp, err := r.read(ctx, getCatalogState())
+// State reads the state now.
+func (c Catalog) State(ctx context.Context) (CatalogState, error) {
+	resp, err := c.r.read(ctx, getCatalogState())
 	if err != nil {
 		return CatalogState{}, err
 	}
-	return r.catalogStateIn(resp), nil
+	return c.stateIn(resp), nil
 }
 
-// BeginCatalog gives a registry that has never had a catalog its first generation, and a mark of zero.
-func (r *Registry) BeginCatalog(ctx context.Context) (CatalogState, error) {
-	return r.changeCatalogState(ctx, when(absent(generationKey)), put(generationKey, []byte(be64(1))), put(markKey, Mark{}.encode()))
+// Begin gives a registry that has never had a catalog its first generation, and a mark of zero.
+func (c Catalog) Begin(ctx context.Context) (CatalogState, error) {
+	return c.changeState(ctx, when(absent(generationKey)), put(generationKey, []byte(be64(1))), put(markKey, Mark{}.encode()))
 }
 
 // Claim is a number that no other claim of its generation has, and the revision at which the registry gave it out.
@@ -114,19 +118,19 @@ type Claim struct {
 
 // ClaimNumber makes a claim. The counter is the version that etcd keeps for the key, so no two claims
 // conflict. A late copy of the transaction only makes one more claim.
-func (r *Registry) ClaimNumber(ctx context.Context) (Claim, error) {
+func (c Catalog) ClaimNumber(ctx context.Context) (Claim, error) {
 	id := rand.Text()
-	s, err := r.changeCatalogState(ctx, nil, put(claimKey, []byte(id)))
+	s, err := c.changeState(ctx, nil, put(claimKey, []byte(id)))
 	return Claim{Number: s.Claims, Revision: s.Revision, ID: id}, err
 }
 
 // ClaimAt returns the ID of the claim that was the latest at a revision. The error may be ErrCompacted.
 //
 // Preconditions: the registry has reached that revision.
-func (r *Registry) ClaimAt(ctx context.Context, revision int64) (id string, err error) {
+func (c Catalog) ClaimAt(ctx context.Context, revision int64) (id string, err error) {
 	then := get(claimKey)
 	then.GetRequestRange().Revision = revision
-	resp, err := r.run(ctx, then) // It stays out of the batches, because its error would be everyone's.
+	resp, err := c.r.run(ctx, then) // It stays out of the batches, because its error would be everyone's.
 	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		return "", ErrCompacted
 	}
@@ -136,35 +140,35 @@ func (r *Registry) ClaimAt(ctx context.Context, revision int64) (id string, err 
 	return string(one(resp, 0).GetValue()), nil
 }
 
-// TakeCatalog makes writer the catalog's writer, unless there has been progress since last. The returned state says who is the writer.
-func (r *Registry) TakeCatalog(ctx context.Context, writer string, last CatalogState) (CatalogState, error) {
+// TakeOver makes writer the catalog's writer, unless there has been progress since last. The returned state says who is the writer.
+func (c Catalog) TakeOver(ctx context.Context, writer string, last CatalogState) (CatalogState, error) {
 	noProgress := when(modified(markKey, pb.Compare_LESS, last.Progress+1), modified(writerKey, pb.Compare_LESS, last.Progress+1))
-	return r.changeCatalogState(ctx, noProgress, put(writerKey, []byte(writer)))
+	return c.changeState(ctx, noProgress, put(writerKey, []byte(writer)))
 }
 
-// KeepCatalog shows that writer is alive and at work, if it is still the writer.
-func (r *Registry) KeepCatalog(ctx context.Context, writer string) error {
-	_, err := r.changeCatalogState(ctx, when(valueIs(writerKey, writer)), touch(writerKey))
+// KeepAlive shows that writer is alive and at work, if it is still the writer.
+func (c Catalog) KeepAlive(ctx context.Context, writer string) error {
+	_, err := c.changeState(ctx, when(valueIs(writerKey, writer)), touch(writerKey))
 	return err
 }
 
-// ReleaseCatalog lets another node take over from writer without waiting.
-func (r *Registry) ReleaseCatalog(ctx context.Context, writer string) error {
-	_, err := r.changeCatalogState(ctx, when(valueIs(writerKey, writer)), put(writerKey, nil))
+// Release lets another node take over from writer without waiting.
+func (c Catalog) Release(ctx context.Context, writer string) error {
+	_, err := c.changeState(ctx, when(valueIs(writerKey, writer)), put(writerKey, nil))
 	return err
 }
 
 // RaiseMark sets the mark, unless it is that high already.
 //
 // Preconditions: the store has every lasting change up to m.Reached.
-func (r *Registry) RaiseMark(ctx context.Context, m Mark) error {
-	_, err := r.changeCatalogState(ctx, when(markBelow(m.Reached)), put(markKey, m.encode()), del(troubleKey))
+func (c Catalog) RaiseMark(ctx context.Context, m Mark) error {
+	_, err := c.changeState(ctx, when(markBelow(m.Reached)), put(markKey, m.encode()), del(troubleKey))
 	return err
 }
 
 // ReportTrouble tells those who wait why the store has not taken the changes up to revision, unless it has by now.
-func (r *Registry) ReportTrouble(ctx context.Context, revision int64, cause error) error {
-	_, err := r.changeCatalogState(ctx, when(markBelow(revision)), put(troubleKey, []byte(cause.Error())))
+func (c Catalog) ReportTrouble(ctx context.Context, revision int64, cause error) error {
+	_, err := c.changeState(ctx, when(markBelow(revision)), put(troubleKey, []byte(cause.Error())))
 	return err
 }
 
@@ -182,13 +186,13 @@ func markReaches(revision int64) *pb.Compare {
 }
 
 // PointAfter returns a committed place in the raft log that is no earlier than revision.
-func (r *Registry) PointAfter(ctx context.Context, revision int64) (seen.Point, error) {
-	if r.mark.latestRevision() < revision {
-		if _, err := r.CatalogState(ctx); err != nil {
+func (c Catalog) PointAfter(ctx context.Context, revision int64) (seen.Point, error) {
+	if c.r.mark.latestRevision() < revision {
+		if _, err := c.State(ctx); err != nil {
 			return seen.Point{}, err
 		}
 	}
-	return r.pool.witness.furthest(), nil
+	return c.r.pool.witness.furthest(), nil
 }
 
 // Change is a lasting key's new value, or its deletion.
@@ -215,10 +219,10 @@ var everyKey = span{"\x00", "\xff"}
 const keysPerPage = 5000
 
 // LastingKeys calls fn with each lasting key, in order, as it was at some moment during the call. It stops at fn's first error.
-func (r *Registry) LastingKeys(ctx context.Context, fn func(Change) error) error {
+func (c Catalog) LastingKeys(ctx context.Context, fn func(Change) error) error {
 	rest := everyKey
 	for {
-		kvs, more, err := r.page(ctx, rest, keysPerPage)
+		kvs, more, err := c.r.page(ctx, rest, keysPerPage)
 		if err != nil {
 			return err
 		}
@@ -248,17 +252,17 @@ type Follower interface {
 
 // FollowChanges tells f of everything after a revision, until ctx ends, the history is gone (ErrCompacted)
 // or the member that it follows loses touch with the others. It always returns an error.
-func (r *Registry) FollowChanges(ctx context.Context, after int64, f Follower) error {
-	start, err := r.list(ctx, span{from: identityKey})
+func (c Catalog) FollowChanges(ctx context.Context, after int64, f Follower) error {
+	start, err := c.r.list(ctx, span{from: identityKey})
 	if err != nil {
 		return err
 	}
-	if len(start.kvs) == 0 || string(start.kvs[0].Value) != r.identity {
-		r.replace()
+	if len(start.kvs) == 0 || string(start.kvs[0].Value) != c.r.identity {
+		c.r.replace()
 		return ErrReplaced
 	}
 	start.revision = after
-	err = r.follow(ctx, everyKey, start, func(events []*mvccpb.Event) {
+	err = c.r.follow(ctx, everyKey, start, func(events []*mvccpb.Event) {
 		for _, e := range events {
 			switch key := string(e.Kv.Key); {
 			case key == claimKey:

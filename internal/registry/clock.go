@@ -19,6 +19,12 @@ type Clock struct {
 	ProposedBy string
 }
 
+// ServiceClock has the calls that read and advance the cluster's Clock.
+type ServiceClock struct{ r *Registry }
+
+// ServiceClock returns the calls for the service clock.
+func (r *Registry) ServiceClock() ServiceClock { return ServiceClock{r} }
+
 func decodeClock(kv *mvccpb.KeyValue) (Clock, error) {
 	if kv == nil {
 		return Clock{}, nil
@@ -26,9 +32,9 @@ func decodeClock(kv *mvccpb.KeyValue) (Clock, error) {
 	return decodeJSON[Clock](kv)
 }
 
-// ServiceTime reads the service clock.
-func (r *Registry) ServiceTime(ctx context.Context) (time.Duration, error) {
-	resp, err := r.read(ctx, get(clockKey))
+// Now reads the service clock.
+func (c ServiceClock) Now(ctx context.Context) (time.Duration, error) {
+	resp, err := c.r.read(ctx, get(clockKey))
 	if err != nil {
 		return 0, err
 	}
@@ -36,10 +42,10 @@ func (r *Registry) ServiceTime(ctx context.Context) (time.Duration, error) {
 	return clock.Now, err
 }
 
-// AdvanceClock stores what advance makes of the service clock. advance may be called several times, and may meet its own work.
-func (r *Registry) AdvanceClock(ctx context.Context, advance func(Clock) Clock) error {
+// Advance stores what advance makes of the service clock. advance may be called several times, and may meet its own work.
+func (c ServiceClock) Advance(ctx context.Context, advance func(Clock) Clock) error {
 	look := do(get(clockKey))
-	resp, err := r.read(ctx, look...)
+	resp, err := c.r.read(ctx, look...)
 	if err != nil {
 		return err
 	}
@@ -53,7 +59,7 @@ func (r *Registry) AdvanceClock(ctx context.Context, advance func(Clock) Clock) 
 		if bytes.Equal(value, stored.GetValue()) {
 			return nil
 		}
-		resp, err = r.write(ctx, clockKey, &pb.TxnRequest{
+		resp, err = c.r.write(ctx, clockKey, &pb.TxnRequest{
 			Compare: when(unchanged(clockKey, stored.GetModRevision())),
 			Success: do(put(clockKey, value)),
 			Failure: look,
@@ -64,8 +70,8 @@ func (r *Registry) AdvanceClock(ctx context.Context, advance func(Clock) Clock) 
 	}
 }
 
-// HasWorkspaces reports whether there is a workspace. Only their timeouts need the service clock.
-func (r *Registry) HasWorkspaces(ctx context.Context) (bool, error) {
-	kvs, _, err := r.page(ctx, prefixed(workspacePrefix), 1)
+// Any reports whether there is a workspace. Only their timeouts need the service clock.
+func (ws Workspaces) Any(ctx context.Context) (bool, error) {
+	kvs, _, err := ws.r.page(ctx, prefixed(workspacePrefix), 1)
 	return len(kvs) > 0, err
 }

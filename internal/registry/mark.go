@@ -123,9 +123,9 @@ func (r *Registry) CatalogTrouble() error {
 	return fmt.Errorf("%w: %s", ErrCatalogStuck, t.trouble)
 }
 
-// CatalogAge returns how long ago this client last saw the mark rise, or zero if it never has. A healthy writer raises it every second.
-func (r *Registry) CatalogAge() time.Duration {
-	t := r.mark
+// MarkAge returns how long ago this client last saw the mark rise, or zero if it never has. A healthy writer raises it every second.
+func (c Catalog) MarkAge() time.Duration {
+	t := c.r.mark
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.roseAt.IsZero() {
@@ -134,9 +134,9 @@ func (r *Registry) CatalogAge() time.Duration {
 	return time.Since(t.roseAt)
 }
 
-// CatalogAwaitedFor returns for how long, without a break, some caller has been in AwaitCatalog.
-func (r *Registry) CatalogAwaitedFor() time.Duration {
-	t := r.mark
+// AwaitedFor returns for how long, without a break, some caller has been in AwaitCatalog.
+func (c Catalog) AwaitedFor() time.Duration {
+	t := c.r.mark
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.waiters == 0 {
@@ -150,7 +150,7 @@ func (r *Registry) CatalogAwaitedFor() time.Duration {
 // With giveUp it then returns ErrCatalogStuck, with the cause. A registry that has no catalog has nothing to wait for.
 func (r *Registry) AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error {
 	if revision == 0 || r.mark.latestRevision() < revision {
-		s, err := r.CatalogState(ctx)
+		s, err := r.Catalog().State(ctx)
 		if err != nil {
 			return err
 		}
@@ -227,7 +227,7 @@ func (r *Registry) pursueMark(ctx context.Context) {
 	for ctx.Err() == nil {
 		wanted, poll := r.mark.unmet()
 		if wanted > claimed {
-			claim, err := r.ClaimNumber(ctx)
+			claim, err := r.Catalog().ClaimNumber(ctx)
 			if err != nil {
 				sleep(ctx, retryAfter)
 			}
@@ -242,7 +242,7 @@ func (r *Registry) pursueMark(ctx context.Context) {
 		case <-ctx.Done():
 		case <-r.mark.demand:
 		case <-due:
-			_, _ = r.CatalogState(ctx)
+			_, _ = r.Catalog().State(ctx)
 		}
 	}
 }

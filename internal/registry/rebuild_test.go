@@ -15,7 +15,7 @@ import (
 // sourceOf stands in for the store's catalog, with the keys that r has now.
 func sourceOf(ctx context.Context, r *Registry, generation uint64) Source {
 	var copied []Change
-	check(r.LastingKeys(ctx, func(c Change) error {
+	check(r.Catalog().LastingKeys(ctx, func(c Change) error {
 		copied = append(copied, c)
 		return nil
 	}))
@@ -138,12 +138,12 @@ func TestTheNotesOfTwoGenerationsNeverShareAKey(t *testing.T) {
 func TestAClientRefusesAMarkThatHasFallen(t *testing.T) {
 	r, ctx := start(t)
 	other := dial(t, r.pool.seeds[0])
-	must(r.BeginCatalog(ctx))
-	check(r.RaiseMark(ctx, Mark{Reached: 2}))
-	must(r.CatalogState(ctx))
+	must(r.Catalog().Begin(ctx))
+	check(r.Catalog().RaiseMark(ctx, Mark{Reached: 2}))
+	must(r.Catalog().State(ctx))
 
 	must(other.run(ctx, put(markKey, Mark{Reached: 1}.encode())))
-	_, err := r.ClaimNumber(ctx)
+	_, err := r.Catalog().ClaimNumber(ctx)
 	equal(t, "the error", err, ErrReplaced)
-	equal(t, "the claims", must(other.CatalogState(ctx)).Claims, uint64(0))
+	equal(t, "the claims", must(other.Catalog().State(ctx)).Claims, uint64(0))
 }

@@ -422,7 +422,7 @@ func TestLastWordsShareAFixedNumberOfSlots(t *testing.T) {
 		if latest[wordsSlot(rec)] == rec.ID {
 			want = string(rec.ID)
 		}
-		equal(t, "the last words", string(must(r.LastWords(ctx, rec))), want)
+		equal(t, "the last words", string(must(r.CrashOutput(ctx, rec))), want)
 		must(r.Delete(ctx, rec.ID))
 	}
 	equal(t, "the words left", len(first(r.page(ctx, prefixed(wordsPrefix), 1))), 0)

@@ -24,6 +24,12 @@ const (
 // ErrNotDue means that a timer has been fired, claimed or changed by someone else.
 var ErrNotDue = errors.New("the timer is no longer due")
 
+// Timers has the calls that list, set and fire actors' timers. guest_timers.go has those that a node makes for a guest.
+type Timers struct{ r *Registry }
+
+// Timers returns the calls for timers.
+func (r *Registry) Timers() Timers { return Timers{r} }
+
 // agenda is all of an actor's timers. An actor that has none has no agenda.
 type agenda struct {
 	ID     actor.ID
@@ -121,9 +127,9 @@ func (a agenda) writes(uid actor.UID, was string) []*pb.RequestOp {
 	return ops
 }
 
-// Timers returns an actor's timers, the earliest first.
-func (r *Registry) Timers(ctx context.Context, rec actor.Record) ([]actor.Timer, error) {
-	a, _, err := r.agenda(ctx, rec.UID)
+// List returns an actor's timers, the earliest first.
+func (ts Timers) List(ctx context.Context, rec actor.Record) ([]actor.Timer, error) {
+	a, _, err := ts.r.agenda(ctx, rec.UID)
 	slices.SortStableFunc(a.Timers, func(a, b actor.Timer) int { return a.At.Compare(b.At) })
 	return a.Timers, err
 }
@@ -137,20 +143,20 @@ func (r *Registry) agenda(ctx context.Context, uid actor.UID) (a agenda, revisio
 	return a, revision, err
 }
 
-// SetTimer sets one of the runtime's own timers, in place of any of that name. Once it has
+// Set sets one of the runtime's own timers, in place of any of that name. Once it has
 // returned, the old one deletes nothing; a pause or a call that has set out may still arrive.
-func (r *Registry) SetTimer(ctx context.Context, rec actor.Record, t actor.Timer) error {
+func (ts Timers) Set(ctx context.Context, rec actor.Record, t actor.Timer) error {
 	t.Seq, t.Nonce = 0, rand.Text()
-	return r.changeAgenda(ctx, rec, false, func(a *agenda) error {
+	return ts.r.changeAgenda(ctx, rec, false, func(a *agenda) error {
 		a.remove(runtimes(t.Name))
 		a.add(t)
 		return nil
 	})
 }
 
-// CancelTimer removes the runtime's own timer of that name, if there is one.
-func (r *Registry) CancelTimer(ctx context.Context, rec actor.Record, name string) error {
-	return r.removeTimers(ctx, rec, runtimes(name))
+// Cancel removes the runtime's own timer of that name, if there is one.
+func (ts Timers) Cancel(ctx context.Context, rec actor.Record, name string) error {
+	return ts.r.removeTimers(ctx, rec, runtimes(name))
 }
 
 // AddGuestTimers adds timers beside any of their names, while rec's incarnation lasts.
@@ -219,13 +225,13 @@ type Due struct {
 
 func (d Due) record() actor.Record { return actor.Record{ID: d.ID, UID: d.UID} }
 
-// DueTimers returns, for each of some shares, up to limit actors whose timers are due and unclaimed.
-func (r *Registry) DueTimers(ctx context.Context, shares []int, now time.Time, limit int) ([]Due, error) {
+// Due returns, for each of some shares, up to limit actors whose timers are due and unclaimed.
+func (ts Timers) Due(ctx context.Context, shares []int, now time.Time, limit int) ([]Due, error) {
 	due := make([][]Due, len(shares))
 	var looking errgroup.Group
 	for i, share := range shares {
 		looking.Go(func() error {
-			kvs, _, err := r.page(ctx, span{dueAt(share, time.Time{}), dueAt(share, now)}, limit)
+			kvs, _, err := ts.r.page(ctx, span{dueAt(share, time.Time{}), dueAt(share, now)}, limit)
 			for _, kv := range kvs {
 				due[i] = append(due[i], Due{actor.ID(kv.Value), actor.UID(kv.Key[len(kv.Key)-len(actor.UID{}):]), string(kv.Key)})
 			}
@@ -236,10 +242,10 @@ func (r *Registry) DueTimers(ctx context.Context, shares []int, now time.Time, l
 	return slices.Concat(due...), err
 }
 
-// ClaimTimer returns the timer to fire, and keeps others from the actor's timers until then.
+// Claim returns the timer to fire, and keeps others from the actor's timers until then.
 // The runtime's own go first, so that a guest cannot put them off with its own. The error may be ErrNotDue.
-func (r *Registry) ClaimTimer(ctx context.Context, d Due, now, until time.Time) (claimed actor.Timer, err error) {
-	err = r.changeAgenda(ctx, d.record(), false, func(a *agenda) error {
+func (ts Timers) Claim(ctx context.Context, d Due, now, until time.Time) (claimed actor.Timer, err error) {
+	err = ts.r.changeAgenda(ctx, d.record(), false, func(a *agenda) error {
 		if a.dueKey(d.UID) != d.key && !a.Claimed.Equal(until) {
 			return ErrNotDue
 		}
@@ -257,23 +263,23 @@ func (r *Registry) ClaimTimer(ctx context.Context, d Due, now, until time.Time) 
 	return claimed, err
 }
 
-// TimerFired removes a timer, and ends the claim.
-func (r *Registry) TimerFired(ctx context.Context, d Due, t actor.Timer) error {
-	return r.changeAgenda(ctx, d.record(), false, func(a *agenda) error {
+// Fired removes a timer, and ends the claim.
+func (ts Timers) Fired(ctx context.Context, d Due, t actor.Timer) error {
+	return ts.r.changeAgenda(ctx, d.record(), false, func(a *agenda) error {
 		a.remove(same(t))
 		a.Claimed = time.Time{}
 		return nil
 	})
 }
 
-// TimerFailed puts t off until next, and ends the claim. undone says that its call's id is spent.
-func (r *Registry) TimerFailed(ctx context.Context, d Due, t actor.Timer, undone bool, next time.Time) error {
+// Failed puts t off until next, and ends the claim. undone says that its call's id is spent.
+func (ts Timers) Failed(ctx context.Context, d Due, t actor.Timer, undone bool, next time.Time) error {
 	again := t
 	again.At, again.Failed = next, t.Failed+1
 	if undone {
 		again.Undone++
 	}
-	return r.changeAgenda(ctx, d.record(), false, func(a *agenda) error {
+	return ts.r.changeAgenda(ctx, d.record(), false, func(a *agenda) error {
 		if i := slices.IndexFunc(a.Timers, same(t)); i >= 0 && a.Timers[i].Failed == t.Failed {
 			a.Timers[i], a.Claimed = again, time.Time{}
 		}
@@ -281,9 +287,9 @@ func (r *Registry) TimerFailed(ctx context.Context, d Due, t actor.Timer, undone
 	})
 }
 
-// PostponeTimer makes t due at next, and ends the claim.
-func (r *Registry) PostponeTimer(ctx context.Context, d Due, t actor.Timer, next time.Time) error {
-	return r.changeAgenda(ctx, d.record(), false, func(a *agenda) error {
+// Postpone makes t due at next, and ends the claim.
+func (ts Timers) Postpone(ctx context.Context, d Due, t actor.Timer, next time.Time) error {
+	return ts.r.changeAgenda(ctx, d.record(), false, func(a *agenda) error {
 		if i := slices.IndexFunc(a.Timers, same(t)); i >= 0 {
 			a.Timers[i].At = next
 		}
@@ -292,9 +298,9 @@ func (r *Registry) PostponeTimer(ctx context.Context, d Due, t actor.Timer, next
 	})
 }
 
-// DeleteByTimer is Delete, in one step with a check that the actor still has t. The error may be ErrNotDue.
-func (r *Registry) DeleteByTimer(ctx context.Context, d Due, t actor.Timer) (actor.Record, error) {
-	return r.deleteIf(ctx, d.ID, func(a agenda) error {
+// DeleteActor is Delete, in one step with a check that the actor still has t. The error may be ErrNotDue.
+func (ts Timers) DeleteActor(ctx context.Context, d Due, t actor.Timer) (actor.Record, error) {
+	return ts.r.deleteIf(ctx, d.ID, func(a agenda) error {
 		if !slices.ContainsFunc(a.Timers, same(t)) {
 			return ErrNotDue
 		}

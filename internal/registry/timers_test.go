@@ -22,7 +22,7 @@ func due(t *testing.T, r *Registry, now time.Time) []Due {
 	for i := range shares {
 		shares[i] = i
 	}
-	return must(r.DueTimers(t.Context(), shares, now, 100))
+	return must(r.Timers().Due(t.Context(), shares, now, 100))
 }
 
 // claim takes the one timer that is due, for a minute.
@@ -30,7 +30,7 @@ func claim(t *testing.T, r *Registry, now time.Time) (Due, actor.Timer) {
 	t.Helper()
 	all := due(t, r, now)
 	equal(t, "the number of actors that are due", len(all), 1)
-	return all[0], must(r.ClaimTimer(t.Context(), all[0], now, now.Add(time.Minute)))
+	return all[0], must(r.Timers().Claim(t.Context(), all[0], now, now.Add(time.Minute)))
 }
 
 func TestATimerIsClaimedByOneNodeAtATime(t *testing.T) {
@@ -43,18 +43,18 @@ func TestATimerIsClaimedByOneNodeAtATime(t *testing.T) {
 	now := noon.Add(time.Second)
 	d, timer := claim(t, r, now)
 	equal(t, "the timer", timer.Name, "soon")
-	_, err := r.ClaimTimer(ctx, d, now, now.Add(time.Hour))
+	_, err := r.Timers().Claim(ctx, d, now, now.Add(time.Hour))
 	equal(t, "a second claim", err, ErrNotDue)
 
 	// Its node dies, and the next has the same timer to fire.
 	d, again := claim(t, r, now.Add(2*time.Minute))
 	equal(t, "the timer after a lapsed claim", again, timer)
 	for range 2 { // both nodes may learn of one crash
-		check(r.TimerFailed(ctx, d, timer, true, now))
+		check(r.Timers().Failed(ctx, d, timer, true, now))
 	}
 	d, again = claim(t, r, now.Add(time.Second))
 	equal(t, "its undone calls", again.Undone, 1)
-	check(r.TimerFired(ctx, d, again))
+	check(r.Timers().Fired(ctx, d, again))
 	_, timer = claim(t, r, noon.Add(2*time.Hour))
 	equal(t, "the next timer", timer.Name, "late")
 }
@@ -63,11 +63,11 @@ func TestAGuestHasOnlyItsOwnTimers(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)
 	rec := activate(t, r, "a", ann)
-	check(r.SetTimer(ctx, rec, actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
+	check(r.Timers().Set(ctx, rec, actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
 	check(r.AddGuestTimers(ctx, rec, []actor.Timer{{Name: "end", At: noon.Add(-time.Hour), Seq: 1}}))
 	check(r.AddGuestTimers(ctx, rec, []actor.Timer{{Name: "end", At: noon.Add(-time.Minute), Seq: 3}}))
 	check(r.DropGuestTimers(ctx, rec, []string{"end"}, 2)) // request 3 has overtaken it
-	timers := must(r.Timers(ctx, rec))
+	timers := must(r.Timers().List(ctx, rec))
 	equal(t, "what is left", []any{len(timers), timers[0].Seq}, []any{2, actor.Seq(3)})
 	_, timer := claim(t, r, noon.Add(time.Second))
 	equal(t, "what goes first", timer.Do, actor.DoDelete)
@@ -79,7 +79,7 @@ func TestAGuestHasOnlyItsOwnTimers(t *testing.T) {
 	equal(t, "too many", actor.CodeOf(r.AddGuestTimers(ctx, rec, many)), actor.TooLarge)
 	first(r.Apply(ctx, lease.Abandon(rec)))
 	equal(t, "a fenced guest's", r.AddGuestTimers(ctx, rec, many[:1]), actor.ErrFenced)
-	equal(t, "the timers after both", len(must(r.Timers(ctx, rec))), 2)
+	equal(t, "the timers after both", len(must(r.Timers().List(ctx, rec))), 2)
 }
 
 // A timer that repeats is set again in the answer to its own call, where nobody would see a refusal.
@@ -87,7 +87,7 @@ func TestAGuestWithAllItsTimersCanMoveThem(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)
 	rec := activate(t, r, "a", ann)
-	check(r.SetTimer(ctx, rec, actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
+	check(r.Timers().Set(ctx, rec, actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
 	all := make([]actor.Timer, maxTimers)
 	for i := range all {
 		all[i] = actor.Timer{Name: fmt.Sprint(i), At: noon, Seq: 1}
@@ -118,33 +118,33 @@ func TestALookForTimersCountsNothing(t *testing.T) {
 	r.pool.mu.Lock()
 	r.pool.conns = []*grpc.ClientConn{watched}
 	r.pool.mu.Unlock()
-	equal(t, "how many it found", len(must(r.DueTimers(ctx, []int{2, 3}, noon.Add(time.Second), 7))), 7)
+	equal(t, "how many it found", len(must(r.Timers().Due(ctx, []int{2, 3}, noon.Add(time.Second), 7))), 7)
 }
 
 func TestATimerThatWasPutOffDeletesNothing(t *testing.T) {
 	r, ctx := start(t)
 	rec := first(r.Create(ctx, "a", "box"))
-	check(r.SetTimer(ctx, rec, actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
+	check(r.Timers().Set(ctx, rec, actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
 	d, timer := claim(t, r, noon.Add(time.Second))
-	check(r.SetTimer(ctx, rec, actor.Timer{Name: "end", At: noon.Add(time.Hour), Do: actor.DoDelete}))
-	_, err := r.DeleteByTimer(ctx, d, timer)
+	check(r.Timers().Set(ctx, rec, actor.Timer{Name: "end", At: noon.Add(time.Hour), Do: actor.DoDelete}))
+	_, err := r.Timers().DeleteActor(ctx, d, timer)
 	equal(t, "the old timer", err, ErrNotDue)
 
 	d, timer = claim(t, r, noon.Add(2*time.Hour))
-	must(r.DeleteByTimer(ctx, d, timer))
+	must(r.Timers().DeleteActor(ctx, d, timer))
 	for _, line := range dump(t, r) {
 		if strings.Contains(line, string(rec.UID[:])) && !strings.HasPrefix(line, deletionPrefix) {
 			t.Errorf("%q has outlived its actor", line)
 		}
 	}
 	first(r.Create(ctx, "a", "box"))
-	_, err = r.DeleteByTimer(ctx, d, timer)
+	_, err = r.Timers().DeleteActor(ctx, d, timer)
 	equal(t, "a timer of an earlier actor of that id", err, ErrNotDue)
 }
 
 func TestARebuiltTimerFiresAndDeletesNothing(t *testing.T) {
 	r, ctx := start(t)
-	check(r.SetTimer(ctx, first(r.Create(ctx, "a", "box")), actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
+	check(r.Timers().Set(ctx, first(r.Create(ctx, "a", "box")), actor.Timer{Name: "end", At: noon, Do: actor.DoDelete}))
 	_, timer := claim(t, rebuilt(ctx, t, r), noon.Add(time.Second))
 	equal(t, "what it does", timer.Do, actor.DoPause)
 }

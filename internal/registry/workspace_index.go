@@ -91,11 +91,11 @@ func (q WorkspaceQuery) matches(w Workspace) bool {
 	return q.Keep == nil || q.Keep(w)
 }
 
-// Workspaces returns up to limit of those that q chooses, by their start, and the After of the
+// List returns up to limit of those that q chooses, by their start, and the After of the
 // next call, or "" at the end. Its work is bounded, so it may return few or none before the end.
-func (r *Registry) Workspaces(ctx context.Context, q WorkspaceQuery, limit int) (found []Workspace, after string, err error) {
+func (ws Workspaces) List(ctx context.Context, q WorkspaceQuery, limit int) (found []Workspace, after string, err error) {
 	if q.Only != "" {
-		w, _, err := r.Workspace(ctx, q.Only)
+		w, _, err := ws.Get(ctx, q.Only)
 		if err == nil && q.matches(w) && !w.Started.Before(q.Since) {
 			found = append(found, w)
 		} else if actor.CodeOf(err) == actor.NotFound {
@@ -114,21 +114,21 @@ func (r *Registry) Workspaces(ctx context.Context, q WorkspaceQuery, limit int) 
 		more := false
 		switch {
 		case q.OldestFirst && len(cursor) > 0:
-			kvs, more, err = r.lastPage(ctx, span{s.from, min(s.to, label+string(cursor))})
+			kvs, more, err = ws.r.lastPage(ctx, span{s.from, min(s.to, label+string(cursor))})
 		case q.OldestFirst:
-			kvs, more, err = r.lastPage(ctx, s)
+			kvs, more, err = ws.r.lastPage(ctx, s)
 		default:
-			kvs, more, err = r.page(ctx, s.beyond(label+string(cursor)), entriesPerPage)
+			kvs, more, err = ws.r.page(ctx, s.beyond(label+string(cursor)), entriesPerPage)
 		}
 		if err != nil {
 			return nil, "", err
 		}
 		for batch := range slices.Chunk(kvs, maxBatch/2) {
-			ws, err := r.listed(ctx, batch, q.Prefix)
+			workspaces, err := ws.readListed(ctx, batch, q.Prefix)
 			if err != nil {
 				return nil, "", err
 			}
-			for _, w := range ws {
+			for _, w := range workspaces {
 				if !q.matches(w) {
 					continue
 				}
@@ -138,7 +138,7 @@ func (r *Registry) Workspaces(ctx context.Context, q WorkspaceQuery, limit int) 
 				}
 				found = append(found, w)
 			}
-			reads, cursor = reads+len(ws), batch[len(batch)-1].Key[len(label):]
+			reads, cursor = reads+len(workspaces), batch[len(batch)-1].Key[len(label):]
 		}
 		if !more {
 			return found, "", nil
@@ -162,8 +162,8 @@ func hideOthers(cursor []byte, prefix string) []byte {
 // ageAt is where a key of the index has its age, and then its id.
 var ageAt = len(labelKey(""))
 
-// listed reads the workspaces that some entries of the index name, if their ids have the prefix.
-func (r *Registry) listed(ctx context.Context, entries []*mvccpb.KeyValue, prefix string) ([]Workspace, error) {
+// readListed reads the workspaces that some entries of the index name, if their ids have the prefix.
+func (ws Workspaces) readListed(ctx context.Context, entries []*mvccpb.KeyValue, prefix string) ([]Workspace, error) {
 	var gets []*pb.RequestOp
 	for _, kv := range entries {
 		if id := string(kv.Key[ageAt+8:]); strings.HasPrefix(id, prefix) {
@@ -173,7 +173,7 @@ func (r *Registry) listed(ctx context.Context, entries []*mvccpb.KeyValue, prefi
 	if len(gets) == 0 {
 		return nil, nil
 	}
-	resp, err := r.read(ctx, gets...)
+	resp, err := ws.r.read(ctx, gets...)
 	if err != nil {
 		return nil, err
 	}

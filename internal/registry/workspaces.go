@@ -16,6 +16,12 @@ import (
 // timeoutTimer names the timer that ends a workspace.
 const timeoutTimer = "timeout"
 
+// Workspaces has the calls with which E2B's API keeps its workspaces.
+type Workspaces struct{ r *Registry }
+
+// Workspaces returns the calls for workspaces.
+func (r *Registry) Workspaces() Workspaces { return Workspaces{r} }
+
 // Workspace is what E2B's API knows of an actor that it made. It is kept apart from the record, which every request rewrites.
 type Workspace struct {
 	// These never change.
@@ -77,9 +83,9 @@ func noWorkspace(id actor.ID) error {
 	return actor.Errorf(actor.NotFound, "there is no sandbox %.80q: it was killed, or its timeout ran out", id)
 }
 
-// Workspace returns one, and its actor's record. The holder that the record names may be dead.
-func (r *Registry) Workspace(ctx context.Context, id actor.ID) (w Workspace, rec actor.Record, err error) {
-	resp, err := r.read(ctx, get(workspaceKey(id)), get(recordKey(id)))
+// Get returns one, and its actor's record. The holder that the record names may be dead.
+func (ws Workspaces) Get(ctx context.Context, id actor.ID) (w Workspace, rec actor.Record, err error) {
+	resp, err := ws.r.read(ctx, get(workspaceKey(id)), get(recordKey(id)))
 	if err != nil {
 		return w, rec, err
 	}
@@ -92,9 +98,9 @@ func (r *Registry) Workspace(ctx context.Context, id actor.ID) (w Workspace, rec
 	return w, rec, err
 }
 
-// CreateWorkspace makes an actor, its workspace and its timer in one step, unless accept objects to the template. It sets w.UID.
-func (r *Registry) CreateWorkspace(ctx context.Context, w *Workspace, accept func(actor.Template) error) error {
-	_, created, err := r.create(ctx, w.ID, w.Template, func(t actor.Template, rec *actor.Record) ([]*pb.RequestOp, error) {
+// Create makes an actor, its workspace and its timer in one step, unless accept objects to the template. It sets w.UID.
+func (ws Workspaces) Create(ctx context.Context, w *Workspace, accept func(actor.Template) error) error {
+	_, created, err := ws.r.create(ctx, w.ID, w.Template, func(t actor.Template, rec *actor.Record) ([]*pb.RequestOp, error) {
 		w.UID = rec.UID
 		return append(w.puts(), agenda{ID: w.ID, Timers: []actor.Timer{w.timeout()}}.writes(w.UID, "")...), accept(t)
 	})
@@ -104,24 +110,24 @@ func (r *Registry) CreateWorkspace(ctx context.Context, w *Workspace, accept fun
 	return err
 }
 
-// AddWorkspace makes the actor of w.UID a workspace, unless it is one.
-func (r *Registry) AddWorkspace(ctx context.Context, w Workspace) error {
-	if _, err := r.changeWorkspace(ctx, w, true, func(*Workspace) error { return nil }); err != nil {
+// Add makes the actor of w.UID a workspace, unless it is one.
+func (ws Workspaces) Add(ctx context.Context, w Workspace) error {
+	if _, err := ws.update(ctx, w, true, func(*Workspace) error { return nil }); err != nil {
 		return err
 	}
-	return r.AwaitRecorded(ctx, 0)
+	return ws.r.AwaitRecorded(ctx, 0)
 }
 
-// ChangeWorkspace stores what change makes of the newest version of w, in one step with its timer. So a timeout
+// Change stores what change makes of the newest version of w, in one step with its timer. So a timeout
 // that it puts off deletes nothing, and one that has fired is NotFound. change may be called several times.
-func (r *Registry) ChangeWorkspace(ctx context.Context, w Workspace, change func(*Workspace) error) (Workspace, error) {
-	return r.changeWorkspace(ctx, w, false, change)
+func (ws Workspaces) Change(ctx context.Context, w Workspace, change func(*Workspace) error) (Workspace, error) {
+	return ws.update(ctx, w, false, change)
 }
 
-func (r *Registry) changeWorkspace(ctx context.Context, first Workspace, add bool, change func(*Workspace) error) (w Workspace, err error) {
+func (ws Workspaces) update(ctx context.Context, first Workspace, add bool, change func(*Workspace) error) (w Workspace, err error) {
 	id, uid := first.ID, first.UID
 	look := do(get(workspaceKey(id)), get(agendaKey(uid)), get(userKey(uid)))
-	resp, err := r.read(ctx, look...)
+	resp, err := ws.r.read(ctx, look...)
 	for sent := []byte(nil); err == nil; {
 		stored, timers := one(resp, 0), one(resp, 1)
 		if one(resp, 2) == nil || stored == nil && !add {
@@ -157,7 +163,7 @@ func (r *Registry) changeWorkspace(ctx context.Context, first Workspace, add boo
 			}
 			ops = append(ops, a.writes(uid, due)...)
 		}
-		resp, err = r.write(ctx, deletionKey(id), &pb.TxnRequest{Success: ops, Failure: look, Compare: when(
+		resp, err = ws.r.write(ctx, deletionKey(id), &pb.TxnRequest{Success: ops, Failure: look, Compare: when(
 			unchanged(workspaceKey(id), stored.GetModRevision()), unchanged(agendaKey(uid), timers.GetModRevision()), present(userKey(uid)))})
 		if err == nil && resp.Succeeded {
 			break

@@ -19,7 +19,7 @@ import (
 
 func addWorkspace(ctx context.Context, r *Registry, w Workspace) Workspace {
 	w.Template = "box"
-	check(r.CreateWorkspace(ctx, &w, func(actor.Template) error { return nil }))
+	check(r.Workspaces().Create(ctx, &w, func(actor.Template) error { return nil }))
 	return w
 }
 
@@ -37,13 +37,13 @@ func TestAWorkspacesTimeoutIsPutOffOrFiresButNotBoth(t *testing.T) {
 		d, timer := claim(t, r, noon.Add(time.Second))
 		var fired, extended error
 		var both sync.WaitGroup
-		both.Go(func() { _, fired = r.DeleteByTimer(ctx, d, timer) })
+		both.Go(func() { _, fired = r.Timers().DeleteActor(ctx, d, timer) })
 		both.Go(func() {
 			time.Sleep(time.Duration(i) * 50 * time.Microsecond)
-			_, extended = r.ChangeWorkspace(ctx, w, endingAt(noon.Add(time.Hour)))
+			_, extended = r.Workspaces().Change(ctx, w, endingAt(noon.Add(time.Hour)))
 		})
 		both.Wait()
-		_, _, found := r.Workspace(ctx, w.ID)
+		_, _, found := r.Workspaces().Get(ctx, w.ID)
 		if extended == nil {
 			equal(t, "the old timer, and the workspace", []error{fired, found}, []error{ErrNotDue, nil})
 		} else {
@@ -55,14 +55,14 @@ func TestAWorkspacesTimeoutIsPutOffOrFiresButNotBoth(t *testing.T) {
 func TestAPausedWorkspaceHasNoTimerAndADeletedOneLeavesNothing(t *testing.T) {
 	r, ctx := start(t)
 	w := addWorkspace(ctx, r, Workspace{ID: "a-b-c", Ends: noon, Metadata: map[string]string{"user": "ann", "app": "shop"}})
-	must(r.ChangeWorkspace(ctx, w, func(w *Workspace) error {
+	must(r.Workspaces().Change(ctx, w, func(w *Workspace) error {
 		w.Paused = true
 		return nil
 	}))
 	equal(t, "timers while it is paused", len(due(t, r, noon.Add(time.Hour))), 0)
 	must(r.Delete(ctx, w.ID))
 	equal(t, "keys left", len(first(r.page(ctx, prefixed(labelPrefix), 100)))+len(first(r.page(ctx, prefixed(workspacePrefix), 100))), 0)
-	equal(t, "adding it late", actor.CodeOf(r.AddWorkspace(ctx, w)), actor.NotFound)
+	equal(t, "adding it late", actor.CodeOf(r.Workspaces().Add(ctx, w)), actor.NotFound)
 }
 
 func TestWorkspacesAreListedAsAFullScanWould(t *testing.T) {
@@ -98,7 +98,7 @@ func TestWorkspacesAreListedAsAFullScanWould(t *testing.T) {
 		for _, q.OldestFirst = range []bool{false, true} {
 			var got []actor.ID
 			for q.After = ""; ; {
-				page, after, err := r.Workspaces(ctx, q, 230)
+				page, after, err := r.Workspaces().List(ctx, q, 230)
 				check(err)
 				for _, w := range page {
 					got = append(got, w.ID)
@@ -116,7 +116,7 @@ func TestWorkspacesAreListedAsAFullScanWould(t *testing.T) {
 func TestAWorkspaceOutlivesARebuild(t *testing.T) {
 	r, ctx := start(t)
 	w := addWorkspace(ctx, r, Workspace{ID: "a-b-c", Started: noon, Ends: noon, Metadata: map[string]string{"user": "ann", "app": "shop"}})
-	found := first(rebuilt(ctx, t, r).Workspaces(ctx, WorkspaceQuery{Metadata: map[string]string{"user": "ann"}}, 10))
+	found := first(rebuilt(ctx, t, r).Workspaces().List(ctx, WorkspaceQuery{Metadata: map[string]string{"user": "ann"}}, 10))
 	equal(t, "what is listed", found, []Workspace{w})
 }
 
@@ -141,7 +141,7 @@ func TestAPageThatEndsAmongOthersNamesNoneOfThem(t *testing.T) {
 	for _, q.OldestFirst = range []bool{false, true} {
 		var got []actor.ID
 		for q.After = ""; ; {
-			page, after, err := r.Workspaces(ctx, q, 1000)
+			page, after, err := r.Workspaces().List(ctx, q, 1000)
 			check(err)
 			for _, w := range page {
 				got = append(got, w.ID)

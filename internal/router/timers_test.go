@@ -24,7 +24,7 @@ func newTimerRig(t *testing.T, tweaks ...func(*node.Config)) (*rig, actor.ID) {
 }
 
 func (g *rig) timers(id actor.ID) []actor.Timer {
-	timers, err := g.registry.Timers(g.Context(), g.record(id))
+	timers, err := g.registry.Timers().List(g.Context(), g.record(id))
 	g.check(err)
 	return timers
 }

@@ -63,10 +63,10 @@ func (c Config) keepClock(ctx context.Context) {
 		if !c.Serving() || !slices.Contains(nodes[:min(counters, len(nodes))], c.Self) {
 			continue
 		}
-		needed, err := c.Registry.HasWorkspaces(ctx)
+		needed, err := c.Registry.Workspaces().Any(ctx)
 		if err == nil && needed {
 			own.count += step
-			err = c.Registry.AdvanceClock(ctx, func(clock registry.Clock) registry.Clock { return own.advance(clock, len(nodes) == 1) })
+			err = c.Registry.ServiceClock().Advance(ctx, func(clock registry.Clock) registry.Clock { return own.advance(clock, len(nodes) == 1) })
 		}
 		if err != nil && ctx.Err() == nil {
 			c.Log.Warn("cannot advance the service clock", "error", err)

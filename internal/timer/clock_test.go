@@ -69,7 +69,7 @@ func TestAWrongWallClockDeletesNoWorkspaceEarly(t *testing.T) {
 	created := time.Now()
 	w := registry.Workspace{ID: "w", Template: "box"}
 	w.SetTimeout(registry.Moment{Wall: created.Add(-time.Hour)}, timeout)
-	check(reg.CreateWorkspace(ctx, &w, func(actor.Template) error { return nil }))
+	check(reg.Workspaces().Create(ctx, &w, func(actor.Template) error { return nil }))
 
 	running, stop := context.WithCancel(ctx)
 	Run(running, Config{Registry: reg, Router: forgetful{}, Self: "a", Nodes: func() []string { return []string{"a"} },
@@ -77,7 +77,7 @@ func TestAWrongWallClockDeletesNoWorkspaceEarly(t *testing.T) {
 	if lived := time.Since(created); lived < timeout {
 		t.Errorf("the workspace was deleted after %v, with a timeout of %v", lived, timeout)
 	}
-	if _, _, err := reg.Workspace(ctx, w.ID); actor.CodeOf(err) != actor.NotFound {
+	if _, _, err := reg.Workspaces().Get(ctx, w.ID); actor.CodeOf(err) != actor.NotFound {
 		t.Errorf("the workspace was not deleted: %v", err)
 	}
 }

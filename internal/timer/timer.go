@@ -72,7 +72,7 @@ func Run(ctx context.Context, c Config) {
 		if len(shares) == 0 {
 			continue
 		}
-		due, err := c.Registry.DueTimers(ctx, shares, time.Now(), atOnce/len(shares))
+		due, err := c.Registry.Timers().Due(ctx, shares, time.Now(), atOnce/len(shares))
 		if err != nil && ctx.Err() == nil {
 			c.Log.Warn("cannot look for timers", "error", err)
 		}
@@ -103,7 +103,7 @@ func (c Config) fire(ctx context.Context, d registry.Due) error {
 	until := now.Add(claimFor)
 	ctx, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
-	t, err := c.Registry.ClaimTimer(ctx, d, now, until)
+	t, err := c.Registry.Timers().Claim(ctx, d, now, until)
 	if err != nil {
 		return err
 	}
@@ -121,21 +121,21 @@ func (c Config) fire(ctx context.Context, d registry.Due) error {
 	code := actor.CodeOf(err)
 	if answered || code == actor.AlreadyRan {
 		c.Fired(t)
-		return c.Registry.TimerFired(ctx, d, t)
+		return c.Registry.Timers().Fired(ctx, d, t)
 	}
-	return errors.Join(err, c.Registry.TimerFailed(ctx, d, t, code == actor.RolledBack, time.Now().Add(t.RetryDelay())))
+	return errors.Join(err, c.Registry.Timers().Failed(ctx, d, t, code == actor.RolledBack, time.Now().Add(t.RetryDelay())))
 }
 
 // delete deletes the actor if the service clock agrees that t is due. Otherwise it postpones t by the time that is left.
 func (c Config) delete(ctx context.Context, d registry.Due, t actor.Timer) error {
-	served, err := c.Registry.ServiceTime(ctx)
+	served, err := c.Registry.ServiceClock().Now(ctx)
 	if err != nil {
 		return err
 	}
 	if left := t.NotBefore - served; left > 0 {
-		return c.Registry.PostponeTimer(ctx, d, t, time.Now().Add(left))
+		return c.Registry.Timers().Postpone(ctx, d, t, time.Now().Add(left))
 	}
-	rec, err := c.Registry.DeleteByTimer(ctx, d, t)
+	rec, err := c.Registry.Timers().DeleteActor(ctx, d, t)
 	if err != nil {
 		return err
 	}

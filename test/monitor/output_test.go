@@ -109,7 +109,7 @@ func TestOutputLastsAsLongAsItsActor(t *testing.T) {
 	rec, _, err := reg.Get(t.Context(), actor.ID(id))
 	check(t, err)
 	check(t, c.DeleteActor(t.Context(), id))
-	if words, err := reg.LastWords(t.Context(), rec); words != nil || err != nil {
+	if words, err := reg.CrashOutput(t.Context(), rec); words != nil || err != nil {
 		t.Errorf("%d bytes of its last words outlived it (%v)", len(words), err)
 	}
 	send(t, 404, c, "GET /v1/actors/"+id+"/logs")

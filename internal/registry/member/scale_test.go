@@ -71,7 +71,7 @@ func TestManyActors(t *testing.T) {
 	members[0].kill()
 	began = time.Now()
 	got := 0
-	check(dial(t, victim.cfg.Listen).LastingKeys(ctx, func(c registry.Change) error {
+	check(dial(t, victim.cfg.Listen).Catalog().LastingKeys(ctx, func(c registry.Change) error {
 		if strings.HasPrefix(c.Key, "a/") {
 			got++
 		}

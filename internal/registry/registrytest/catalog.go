@@ -19,7 +19,7 @@ type Catalog struct {
 func (s Server) StartCatalog(t testing.TB) *Catalog {
 	t.Helper()
 	reg, c := s.Connect(t), new(Catalog)
-	if _, err := reg.BeginCatalog(t.Context()); err != nil {
+	if _, err := reg.Catalog().Begin(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	var running sync.WaitGroup
@@ -39,16 +39,16 @@ func (s Server) StartCatalog(t testing.TB) *Catalog {
 func (c *Catalog) serve(t testing.TB, reg *registry.Registry, served uint64) uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	state, err := reg.CatalogState(t.Context())
+	state, err := reg.Catalog().State(t.Context())
 	if err != nil || state.Claims == served {
 		return served
 	}
 	if !c.stalled {
-		_ = reg.RaiseMark(t.Context(), registry.Mark{Reached: state.Revision})
+		_ = reg.Catalog().RaiseMark(t.Context(), registry.Mark{Reached: state.Revision})
 		return state.Claims
 	}
 	if state.Trouble == "" {
-		_ = reg.ReportTrouble(t.Context(), state.Revision, errors.New("the test has stalled it"))
+		_ = reg.Catalog().ReportTrouble(t.Context(), state.Revision, errors.New("the test has stalled it"))
 	}
 	return served
 }

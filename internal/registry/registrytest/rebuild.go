@@ -17,12 +17,12 @@ type Dump struct {
 // DumpOf copies a registry that nothing is changing.
 func DumpOf(t testing.TB, reg *registry.Registry) Dump {
 	t.Helper()
-	state, err := reg.CatalogState(t.Context())
+	state, err := reg.Catalog().State(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
 	d := Dump{cluster: reg.Identity(), generation: max(state.Generation, 1)}
-	err = reg.LastingKeys(t.Context(), func(c registry.Change) error {
+	err = reg.Catalog().LastingKeys(t.Context(), func(c registry.Change) error {
 		d.keys = append(d.keys, c)
 		return nil
 	})
