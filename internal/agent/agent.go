@@ -33,7 +33,8 @@ type Agent struct {
 func New(user, workdir string) *Agent {
 	mux := http.NewServeMux()
 	a := &Agent{mux: mux, templateUser: user, defaults: protocol.Init{Workdir: workdir, Envs: map[string]string{}}}
-	a.streams.idleness.processes, a.cpu.at = a.running, time.Now()
+	a.streams.idleness.processes = a.running
+	a.cpu.at = time.Now()
 	for pattern, h := range map[string]http.HandlerFunc{
 		"POST /process.Process/Start":       streaming(a.start),
 		"POST /process.Process/Connect":     streaming(a.connect),

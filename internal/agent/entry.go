@@ -40,7 +40,8 @@ func (d describer) describe(path string) (*protocol.Entry, error) {
 		e.Type = protocol.TypeFolder
 	case fs.ModeSymlink:
 		e.Type = protocol.TypeSymlink
-		if e.SymlinkTarget, err = os.Readlink(path); !filepath.IsAbs(e.SymlinkTarget) {
+		e.SymlinkTarget, err = os.Readlink(path)
+		if !filepath.IsAbs(e.SymlinkTarget) {
 			e.SymlinkTarget = targetOf(path, e.SymlinkTarget)
 		}
 	}

@@ -98,7 +98,8 @@ func (a *Agent) listDir(c *call, req protocol.Files) (any, error) {
 				continue
 			}
 			_, err = io.WriteString(c.w, comma+string(encode(e)))
-			if comma = ","; err == nil && depth > 1 && e.Type == protocol.TypeFolder {
+			comma = ","
+			if err == nil && depth > 1 && e.Type == protocol.TypeFolder {
 				err = list(e.Path, depth-1)
 			}
 		}

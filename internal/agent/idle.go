@@ -60,7 +60,9 @@ func (i *idleness) judge() bool {
 		messages, idle = messages+count, idle && p.waits(session)
 	}
 	i.idle = idle && messages == i.messages && ticks-i.ticks <= busyTicks
-	i.at, i.ticks, i.messages = time.Now(), ticks, messages
+	i.at = time.Now()
+	i.ticks = ticks
+	i.messages = messages
 	return i.idle
 }
 
@@ -69,7 +71,8 @@ func (p *process) progress() (messages uint64, followed bool) {
 	for _, s := range p.readers() {
 		s.mu.Lock()
 		if s.reader != nil {
-			messages, followed = messages+s.forgotten+uint64(len(s.messages)), true
+			messages = messages + s.forgotten + uint64(len(s.messages))
+			followed = true
 		}
 		s.mu.Unlock()
 	}
@@ -108,7 +111,8 @@ func tasks() (all []task) {
 	dirs, _ := filepath.Glob("/proc/[0-9]*") // the pattern is good
 	for _, dir := range dirs {
 		stat, _ := os.ReadFile(dir + "/stat") // it may have ended
-		open, shut := bytes.IndexByte(stat, '('), bytes.LastIndexByte(stat, ')')
+		open := bytes.IndexByte(stat, '(')
+		shut := bytes.LastIndexByte(stat, ')')
 		fields := strings.Fields(string(stat[shut+1:]))
 		if open < 0 || shut < open || len(fields) < 15 || fields[0] == "Z" {
 			continue

@@ -52,7 +52,8 @@ func (in *input) write(data []byte) (<-chan struct{}, error) {
 		_, err := in.file.Write(data)
 		in.mu.Lock()
 		defer in.mu.Unlock()
-		in.queued, in.closed = in.queued-cost, in.closed || err != nil
+		in.queued -= cost
+		in.closed = in.closed || err != nil
 	}), nil
 }
 

@@ -25,7 +25,8 @@ func (m *cpuMeter) percent() float64 {
 	defer m.mu.Unlock()
 	now, used := time.Now(), cpuTime()
 	share := float64(used-m.used) / float64(max(now.Sub(m.at), 1)) / float64(runtime.NumCPU())
-	m.at, m.used = now, used
+	m.at = now
+	m.used = used
 	return 100 * min(max(share, 0), 1)
 }
 

@@ -52,7 +52,8 @@ func (a *Agent) start(c *call, req protocol.Start) error {
 func (p *process) spawn(acc account, req protocol.Start, defaults map[string]string) (outputs []output, err error) {
 	var ours, theirs []*os.File
 	defer func() {
-		if closeAll(theirs); err != nil {
+		closeAll(theirs)
+		if err != nil {
 			closeAll(ours)
 		}
 	}()
@@ -62,7 +63,8 @@ func (p *process) spawn(acc account, req protocol.Start, defaults map[string]str
 			return nil, err
 		}
 		ours, theirs = []*os.File{master}, []*os.File{slave, slave, slave}
-		p.terminal, p.input = master, &input{file: master}
+		p.terminal = master
+		p.input = &input{file: master}
 		outputs = []output{{master, func(b []byte) *protocol.Data { return &protocol.Data{PTY: b} }}}
 	} else {
 		for fd := range 3 {

@@ -108,7 +108,8 @@ func environment() map[string]string {
 
 // RunCommand runs a template's own command as user, which is UID:GID or empty, and returns a status to exit with.
 func RunCommand(user string, argv []string) (int, error) {
-	acc, env := newAccount(userOf(cmp.Or(user, "0:0"))), environment()
+	acc := newAccount(userOf(cmp.Or(user, "0:0")))
+	env := environment()
 	if env["HOME"] == userOf("0:0").HomeDir { // the sandbox set it, for us
 		env["HOME"] = acc.user.HomeDir
 	}

@@ -87,7 +87,8 @@ func (s *stream) addLocked(message []byte) bool {
 	if s.last != nil {
 		return false
 	}
-	s.messages, s.size = append(s.messages, message), s.size+len(message)+overhead
+	s.messages = append(s.messages, message)
+	s.size = s.size + len(message) + overhead
 	s.changeLocked()
 	return true
 }
@@ -143,7 +144,8 @@ func (s *stream) forgetLocked(count int) {
 		s.size -= len(m) + overhead
 	}
 	clear(s.messages[:count])
-	s.messages, s.forgotten = s.messages[count:], s.forgotten+uint64(count)
+	s.messages = s.messages[count:]
+	s.forgotten += uint64(count)
 	s.changeLocked()
 }
 
@@ -163,7 +165,8 @@ func (s *stream) detach(c *call) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.reader == c {
-		s.reader, s.leftAt = nil, time.Now()
+		s.reader = nil
+		s.leftAt = time.Now()
 		s.changeLocked()
 	}
 }
@@ -197,7 +200,8 @@ func (s *stream) serve(c *call, after uint64, keepalive string) error {
 			return nil
 		}
 		wrote := len(r.frames) > 0
-		if r.frames = r.frames[:0]; wrote {
+		r.frames = r.frames[:0]
+		if wrote {
 			continue
 		}
 		c.begin()
@@ -232,7 +236,8 @@ func (r *response) fillLocked(s *stream) (ended bool) {
 	}
 	unsent := s.messages[r.after-s.forgotten:]
 	for ; len(unsent) > 0 && len(r.frames) < batch; unsent = unsent[1:] {
-		r.after, r.size = r.after+1, r.size+len(unsent[0])+overhead
+		r.after++
+		r.size = r.size + len(unsent[0]) + overhead
 		if s.named {
 			r.frames = protocol.AppendFrame(r.frames, 0, fmt.Appendf(nil, `{"seq":%d,`, r.after), unsent[0][1:])
 		} else {
@@ -241,10 +246,12 @@ func (r *response) fillLocked(s *stream) (ended bool) {
 	}
 	switch {
 	case len(unsent) == 0 && s.last != nil:
-		r.frames, s.sentWhole = appendLast(r.frames, *s.last), true
+		r.frames = appendLast(r.frames, *s.last)
+		s.sentWhole = true
 		return true
 	case s.named && r.size >= window:
-		r.frames, r.stopped = appendLast(r.frames, protocol.Last{More: true}), true
+		r.frames = appendLast(r.frames, protocol.Last{More: true})
+		r.stopped = true
 	case !s.named && r.after > s.forgotten:
 		s.forgetLocked(int(r.after - s.forgotten))
 	}
@@ -262,7 +269,8 @@ func (s *stream) take(size int) (messages [][]byte, err error) {
 	if count == 0 && s.last != nil && s.last.Error != nil {
 		return nil, s.last.Error
 	}
-	messages, s.leftAt = slices.Clone(s.messages[:count]), time.Now()
+	messages = slices.Clone(s.messages[:count])
+	s.leftAt = time.Now()
 	s.forgetLocked(count)
 	return messages, nil
 }

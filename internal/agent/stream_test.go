@@ -77,7 +77,8 @@ func TestAStreamMayBeCutAtAnyByte(t *testing.T) {
 	for seed := range uint64(4) {
 		synctest.Test(t, func(t *testing.T) {
 			const count = 1000
-			random, s := rand.New(rand.NewPCG(seed, 0)), open(t, new(streams), "s")
+			random := rand.New(rand.NewPCG(seed, 0))
+			s := open(t, new(streams), "s")
 			feed(s, count, 5000)
 			var after uint64
 			for {
@@ -89,7 +90,8 @@ func TestAStreamMayBeCutAtAnyByte(t *testing.T) {
 				body := r.Body.Bytes()
 				messages, last := frames(t, body[:min(len(body), random.IntN(len(body)*3/2))])
 				for _, m := range messages {
-					if after++; m.Seq != after || m.Filesystem.Name != fmt.Sprint(after) {
+					after++
+					if m.Seq != after || m.Filesystem.Name != fmt.Sprint(after) {
 						t.Fatalf("seed %d: got message %s as %d, want %d", seed, m.Filesystem.Name, m.Seq, after)
 					}
 				}
@@ -170,7 +172,8 @@ func TestOldStreamsAreForgottenAndUnreadOnesLast(t *testing.T) {
 			for i := range count {
 				s := open(t, table, fmt.Sprint(prefix, i))
 				feed(s, 1, size)
-				if synctest.Wait(); sent {
+				synctest.Wait()
+				if sent {
 					read(s, 0)
 				}
 			}

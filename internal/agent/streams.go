@@ -101,12 +101,14 @@ func (t *streams) sweepLocked(now time.Time) {
 func (t *streams) trimLocked(count, bytes int, picked func(*stream) bool) {
 	for i, s := range slices.Backward(t.named) {
 		s.mu.Lock()
-		counts, size := s.reader == nil && picked(s.stream), s.size
+		counts := s.reader == nil && picked(s.stream)
+		size := s.size
 		s.mu.Unlock()
 		if !counts {
 			continue
 		}
-		if count, bytes = count-1, bytes-size; count < 0 || bytes < 0 {
+		count, bytes = count-1, bytes-size
+		if count < 0 || bytes < 0 {
 			s.discard()
 			t.named[i].stream = nil
 		}

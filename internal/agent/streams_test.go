@@ -25,10 +25,12 @@ func TestAForkDoesNotWaitForItsSourcesClients(t *testing.T) {
 			for s.push(make([]byte, batch)) {
 			}
 		}()
-		if callAs("source"); s.finished() {
+		callAs("source")
+		if s.finished() {
 			t.Error("the source lost its stream")
 		}
-		if callAs("fork"); !s.finished() || watcher.finished() {
+		callAs("fork")
+		if !s.finished() || watcher.finished() {
 			t.Errorf("in the fork, the command's stream has ended: %v; the watcher: %v", s.finished(), watcher.finished())
 		}
 		<-free

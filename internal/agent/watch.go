@@ -193,7 +193,8 @@ func (w *watch) handle(wd int, mask uint32, name string) error {
 		w.report(name, protocol.Removed)
 	case has(unix.IN_MOVED_FROM | unix.IN_MOVE_SELF):
 		delete(w.found, name)
-		if w.report(name, protocol.Renamed); has(unix.IN_ISDIR) && name != "." {
+		w.report(name, protocol.Renamed)
+		if has(unix.IN_ISDIR) && name != "." {
 			w.drop(name)
 		}
 	}

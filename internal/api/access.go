@@ -65,7 +65,8 @@ func (s *server) admit(r *http.Request, g token.Grant) (_ *http.Request, stop fu
 	if err := share.take(share.cost(r)); err != nil {
 		return nil, nil, err
 	}
-	if door.Of(r).Admit(); !g.Admin() {
+	door.Of(r).Admit()
+	if !g.Admin() {
 		door.Of(r).SetToll(s.budget.backlog(g))
 	}
 	ctx, end := s.Tokens.While(tracing.WithParent(r.Context(), r.Header), g)

@@ -254,7 +254,8 @@ func (s *server) report(w http.ResponseWriter, err error) {
 	}
 	code := actor.CodeOf(err)
 	if code == "" { // the one code that promises nothing
-		if code = actor.Unconfirmed; !errors.Is(err, context.Canceled) {
+		code = actor.Unconfirmed
+		if !errors.Is(err, context.Canceled) {
 			s.Log.Error("request failed", "error", err)
 		}
 	}

@@ -84,10 +84,12 @@ func (s *share) end() {
 	b := s.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.held[s.caller], b.total = b.held[s.caller]-s.bytes, b.total-s.bytes; b.held[s.caller] == 0 {
+	b.held[s.caller], b.total = b.held[s.caller]-s.bytes, b.total-s.bytes
+	if b.held[s.caller] == 0 {
 		delete(b.held, s.caller)
 	}
-	s.bytes, s.ended = 0, true
+	s.bytes = 0
+	s.ended = true
 }
 
 // backlog is a limited token's toll. An admin pays none, since to break off an answer is worse than a 429.

@@ -65,7 +65,8 @@ func (s *server) listBuilds(w http.ResponseWriter, r *http.Request) error {
 
 // retireBuild retires a sandbox build, or undoes that.
 func (s *server) retireBuild(w http.ResponseWriter, r *http.Request) error {
-	build, retire := r.PathValue("build"), r.Method == http.MethodPost
+	build := r.PathValue("build")
+	retire := r.Method == http.MethodPost
 	if err := actor.CheckName("sandbox build", build); err != nil {
 		return err
 	}

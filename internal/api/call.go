@@ -237,7 +237,8 @@ func (a *answer) begin(e peer.Event) error {
 	if err != nil {
 		return err
 	}
-	a.conn, a.upstream = conn, buffered
+	a.conn = conn
+	a.upstream = buffered
 	fmt.Fprintf(buffered, "HTTP/1.1 %d %s\r\n", e.Status, http.StatusText(e.Status))
 	_ = e.Header.Write(buffered) // Flush has the error
 	_, _ = buffered.WriteString("\r\n")

@@ -71,7 +71,8 @@ func (s *server) makeOffspring(w http.ResponseWriter, r *http.Request, want acto
 		return err
 	}
 	peer.SetNumber(w.Header(), peer.HeaderRollbacks, forked.Rollbacks)
-	if answer["checkpoint"] = forked.Checkpoint; forked.Created {
+	answer["checkpoint"] = forked.Checkpoint
+	if forked.Created {
 		return reply(w, http.StatusCreated, answer)
 	}
 	return reply(w, http.StatusOK, answer)

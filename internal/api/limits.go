@@ -38,7 +38,8 @@ func (j limitsJSON) limits() (l actor.Limits, err error) {
 		l.CPUs = *j.CPUs
 	}
 	if j.AllowEgress != nil {
-		l.AllowEgress, l.SetsEgress = *j.AllowEgress, true
+		l.AllowEgress = *j.AllowEgress
+		l.SetsEgress = true
 	}
 	err = guest.CheckLimits(l)
 	l.Disk -= l.Disk % actor.PageSize // as for a template

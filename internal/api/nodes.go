@@ -49,7 +49,8 @@ func (s *server) getNode(w http.ResponseWriter, r *http.Request) error {
 
 // drainNode begins a drain, or undoes one.
 func (s *server) drainNode(w http.ResponseWriter, r *http.Request) error {
-	text, force := cmp.Or(r.URL.Query().Get("streams"), "30s"), cmp.Or(r.URL.Query().Get("force"), "false")
+	text := cmp.Or(r.URL.Query().Get("streams"), "30s")
+	force := cmp.Or(r.URL.Query().Get("force"), "false")
 	streams, err := time.ParseDuration(text)
 	if err != nil || streams < 0 {
 		return actor.Errorf(actor.BadRequest, "streams must be a duration, such as 30s, not %.40q", text)

@@ -32,7 +32,8 @@ func TestTheSpecHasEveryCallAndNoOther(t *testing.T) {
 			if !served[call] {
 				t.Errorf("docs/openapi.yaml has %s %s, which the server does not", method, path)
 			}
-			if delete(served, call); op.Responses.Default() == nil && op.Security == nil {
+			delete(served, call)
+			if op.Responses.Default() == nil && op.Security == nil {
 				t.Errorf(`%s %s needs the response default: {$ref: "#/components/responses/Problem"}`, method, path)
 			}
 		}

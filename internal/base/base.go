@@ -49,7 +49,8 @@ func Agent(bin string) (string, error) {
 
 // UnderAgent makes the agent the first process. It runs as root, and starts spec's own command, if there is one, as spec's user.
 func UnderAgent(spec actor.Spec) actor.Spec {
-	spec.Command, spec.User = append([]string{protocol.Program, "serve", spec.User}, spec.Command...), ""
+	spec.Command = append([]string{protocol.Program, "serve", spec.User}, spec.Command...)
+	spec.User = ""
 	return spec
 }
 

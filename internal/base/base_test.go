@@ -33,7 +33,8 @@ func TestItIsMadeOnlyOnDemandAndOnceForAllWhoWait(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), wait)
 			defer cancel()
 			err := m.Make(ctx)
-			if synctest.Wait(); actor.CodeOf(err) != code || (err == nil) != (code == "") || builds != total {
+			synctest.Wait()
+			if actor.CodeOf(err) != code || (err == nil) != (code == "") || builds != total {
 				t.Errorf("got %v after %d builds, want %q after %d", err, builds, code, total)
 			}
 		}

@@ -36,7 +36,8 @@ func pace(r *http.Request) *http.Request {
 // Indulge gives the request's body three times the usual slack.
 func (c *Conn) Indulge() {
 	if b := c.body; b != nil {
-		b.slack, b.left = 3*b.slack, 3*b.left
+		b.slack = 3 * b.slack
+		b.left = 3 * b.left
 	}
 }
 

@@ -58,13 +58,15 @@ func (c *Conn) Arrived() time.Time {
 
 // Await returns once all the requests that arrived a Gap before this one have passed. The error is ErrOvertaken, or ctx's.
 func (c *Conn) Await(ctx context.Context) error {
-	if c.fate.CompareAndSwap(undecided, awaiting); c.fate.Load() == overtaken {
+	c.fate.CompareAndSwap(undecided, awaiting)
+	if c.fate.Load() == overtaken {
 		return ErrOvertaken
 	}
 	arrived, _ := c.arrival()
 	behind := func() bool { return c.door.placed.Load() < arrived-moment(Gap-2*tick) }
 	for behind() && ctx.Err() == nil {
-		if c.door.sweep(); behind() {
+		c.door.sweep()
+		if behind() {
 			time.Sleep(sweepEvery)
 		}
 	}
@@ -84,7 +86,8 @@ func (c *Conn) SetToll(t Toll) { c.toll.Store(&t) }
 
 // idle follows an answer.
 func (c *Conn) idle() {
-	if c.head = c.head[:0]; cap(c.head) > 4<<10 {
+	c.head = c.head[:0]
+	if cap(c.head) > 4<<10 {
 		c.head = nil
 	}
 	c.body = nil
@@ -102,7 +105,8 @@ func (c *Conn) Read(p []byte) (int, error) {
 	c.socket.asking.Store(asking)
 	n, err := c.Conn.Read(p)
 	if asking && !c.handled.Load() {
-		if c.head = append(c.head, p[:n]...); errors.Is(err, os.ErrDeadlineExceeded) && len(c.head) > 0 {
+		c.head = append(c.head, p[:n]...)
+		if errors.Is(err, os.ErrDeadlineExceeded) && len(c.head) > 0 {
 			c.refuse(errSlowHead)
 		}
 	}
@@ -128,7 +132,8 @@ func (c *Conn) Write(p []byte) (int, error) {
 }
 
 func (c *Conn) write(p []byte) (int, error) {
-	if c.Pass(); !c.deadline.Load() {
+	c.Pass()
+	if !c.deadline.Load() {
 		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.door.Stall)) // or Write fails too
 	}
 	return c.Conn.Write(p)

@@ -66,9 +66,19 @@ func (c *Conn) change(edit func(*tab)) {
 }
 
 // Admit says that the request has shown a token. Until it is answered, its memory is the caller's to count.
-func (c *Conn) Admit() { c.change(func(t *tab) { t.bytes, t.known = 0, true }) }
+func (c *Conn) Admit() {
+	c.change(func(t *tab) {
+		t.bytes = 0
+		t.known = true
+	})
+}
 
-func (c *Conn) leave() { c.change(func(t *tab) { t.bytes, t.gone = 0, true }) }
+func (c *Conn) leave() {
+	c.change(func(t *tab) {
+		t.bytes = 0
+		t.gone = true
+	})
+}
 
 func (c *Conn) loiter() {
 	c.change(func(t *tab) { t.bytes, t.read, t.since = c.door.connCost(), 0, now() })
@@ -123,7 +133,8 @@ func (d *Door) thin() {
 	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(a.since, b.since) })
 	for i, room := len(all)-1, d.Memory/4; i >= 0 && room > 0; i-- {
 		if all[i].rank == stranger {
-			all[i].rank, room = newcomer, room-all[i].bytes
+			all[i].rank = newcomer
+			room -= all[i].bytes
 		}
 	}
 	slices.SortStableFunc(all, func(a, b candidate) int { return a.rank - b.rank })
@@ -143,7 +154,8 @@ func (d *Door) thin() {
 		c.change(func(t *tab) {
 			closing = t.bytes > 0 && t.since == c.since && (!unseen || c.passed.Load() || t.large())
 			if closing {
-				t.bytes, t.gone = 0, true
+				t.bytes = 0
+				t.gone = true
 			}
 		})
 		if !closing {
@@ -152,7 +164,8 @@ func (d *Door) thin() {
 		if c.rank != stranger {
 			others -= c.bytes
 		}
-		if d.crowd.closed.Add(1); c.passed.Load() { // the kernel may hold an answer that it will not take
+		d.crowd.closed.Add(1)
+		if c.passed.Load() { // the kernel may hold an answer that it will not take
 			c.Reset()
 		} else {
 			c.Close()

@@ -91,7 +91,9 @@ func Open(ctx context.Context, addr string, s *http.Server) (*Door, error) {
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
-	s.Handler, s.MaxHeaderBytes, s.DisableGeneralOptionsHandler = guard(s.Handler), maxHead, true
+	s.Handler = guard(s.Handler)
+	s.MaxHeaderBytes = maxHead
+	s.DisableGeneralOptionsHandler = true
 	s.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		return context.WithValue(ctx, connKey{}, inner(c))
 	}
@@ -112,7 +114,8 @@ func (d *Door) Accept() (net.Conn, error) {
 		} else if c == nil {
 			continue
 		}
-		if c.loiter(); d.TLS != nil {
+		c.loiter()
+		if d.TLS != nil {
 			return secure{c}, nil
 		}
 		return c, nil
@@ -127,12 +130,14 @@ func (d *Door) take() (*Conn, error) {
 	d.taking.Store(true)
 	defer d.taking.Store(false)
 	tcp, err := d.AcceptTCP()
-	if d.failing.Store(err != nil); err != nil {
+	d.failing.Store(err != nil)
+	if err != nil {
 		return nil, err
 	}
 	s := &socket{TCPConn: tcp}
 	c := &Conn{Conn: s, socket: s, door: d}
-	if s.conn = c; d.TLS != nil {
+	s.conn = c
+	if d.TLS != nil {
 		c.Conn = tls.Server(s, d.TLS)
 	}
 	s.asking.Store(true)         // for the handshake

@@ -100,7 +100,8 @@ func TestALateGoroutineIsNotOvertaken(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := newRig(t)
 			go g.server.Serve(g.door)
-			first, second := g.send(g.dial(), late), g.send(g.dial(), get("/"))
+			first := g.send(g.dial(), late)
+			second := g.send(g.dial(), get("/"))
 			close(g.proceed)
 			g.want(first, 1)
 			g.want(second, 2)

@@ -93,7 +93,8 @@ func TestNoHandshakeCanHoldUpAnother(t *testing.T) {
 
 func TestOneThatHoldsUpTheOthersTooLongIsRefused(t *testing.T) {
 	t.Parallel()
-	proceed, stuck := make(chan struct{}), make(chan struct{})
+	proceed := make(chan struct{})
+	stuck := make(chan struct{})
 	g := &rig{T: t, server: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/stuck" {
 			close(stuck)
@@ -182,7 +183,8 @@ func TestIdleRegularsShutOutNoNewcomer(t *testing.T) {
 func TestTheServersOwnDelayIsNotTheClients(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
-	g.server.ReadHeaderTimeout, g.door.Stall = time.Nanosecond, time.Hour
+	g.server.ReadHeaderTimeout = time.Nanosecond
+	g.door.Stall = time.Hour
 	c := g.send(g.dial(), get("/"))
 	go g.server.Serve(g.door)
 	g.want(c, 1)

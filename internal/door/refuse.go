@@ -45,7 +45,8 @@ func (c *Conn) refuse(err *actor.Error) {
 
 // problem is as the API's errors are.
 func problem(err *actor.Error) (status int, header http.Header, body []byte) {
-	if status = http.StatusBadRequest; err.Code == actor.TooLarge {
+	status = http.StatusBadRequest
+	if err.Code == actor.TooLarge {
 		status = http.StatusRequestEntityTooLarge
 	}
 	body, _ = json.Marshal(map[string]any{"type": "urn:torpor:error:" + err.Code, "title": http.StatusText(status),

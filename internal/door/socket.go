@@ -104,7 +104,8 @@ func (s *socket) writeAll(p []byte) (sent int, _ error) {
 	}
 	for {
 		n, err := s.TCPConn.Write(p[sent:])
-		if sent += n; !errors.Is(err, os.ErrDeadlineExceeded) || s.conn.deadline.Load() {
+		sent += n
+		if !errors.Is(err, os.ErrDeadlineExceeded) || s.conn.deadline.Load() {
 			return sent, err
 		}
 		info, _ := s.info()

@@ -30,7 +30,8 @@ func (s *Server) beget(ctx context.Context, ws registry.Workspace, want actor.Of
 	for try := range tries {
 		forked, failed := s.Router.Fork(ctx, requestFor(ctx, ws, peer.Request{Offspring: want}))
 		created, err = forked.Created || try > 0, failed
-		if s.Count(err, false); actor.CodeOf(err) != actor.Unconfirmed {
+		s.Count(err, false)
+		if actor.CodeOf(err) != actor.Unconfirmed {
 			break
 		}
 	}
@@ -59,7 +60,8 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	ids := make([]actor.ID, body.Count)
 	for i := range ids {
 		name, err := newName(g)
-		if ids[i] = actor.ID(name); err != nil {
+		ids[i] = actor.ID(name)
+		if err != nil {
 			return err
 		}
 	}
@@ -71,7 +73,8 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	var each errgroup.Group
 	for i, id := range ids {
 		each.Go(func() error {
-			ws, err := born(source, id, g, now), cmp.Or(unborn, unread)
+			ws := born(source, id, g, now)
+			err := cmp.Or(unborn, unread)
 			if err == nil {
 				err = briefly(ctx, actor.Unconfirmed, func(ctx context.Context) error {
 					rec, _, err := s.Registry.Get(ctx, id)
@@ -140,7 +143,9 @@ func (s *Server) listSnapshots(w http.ResponseWriter, r *http.Request, g token.G
 	}); err != nil {
 		return err
 	}
-	name, source, after := templateName(q.Get("name")), actor.ID(q.Get("sandboxID")), q.Get("nextToken")
+	name := templateName(q.Get("name"))
+	source := actor.ID(q.Get("sandboxID"))
+	after := q.Get("nextToken")
 	page := []any{}
 	for _, t := range all {
 		if !t.Snapshot || !g.Sees(actor.ID(t.Name)) || t.Name <= after || name != "" && t.Name != name || source != "" && t.Of != source {
@@ -149,7 +154,8 @@ func (s *Server) listSnapshots(w http.ResponseWriter, r *http.Request, g token.G
 		if len(page) == limit {
 			return replyPage(w, page, after)
 		}
-		page, after = append(page, describeSnapshot(t.Name)), t.Name
+		page = append(page, describeSnapshot(t.Name))
+		after = t.Name
 	}
 	return replyPage(w, page, "")
 }

@@ -35,11 +35,14 @@ func addressOf(r *http.Request) (to address, ok bool) {
 	port := strconv.Itoa(protocol.Port)
 	if host := r.Host; len(host) > idLength && host[0] <= '9' {
 		if m := hostPattern.FindStringSubmatch(host); m != nil {
-			to, port, ok = address{id: actor.ID(m[2]), own: true, secret: m[3]}, m[1], true
+			to = address{id: actor.ID(m[2]), own: true, secret: m[3]}
+			port = m[1]
+			ok = true
 		}
 	}
 	if ids := r.Header[headerID]; !ok && ids != nil {
-		to.id, ok = actor.ID(ids[0]), true
+		to.id = actor.ID(ids[0])
+		ok = true
 		if text := r.Header.Get(headerPort); text != "" {
 			port = text
 		}

@@ -79,7 +79,8 @@ func (s *stream) mayRest(ctx context.Context, idle bool) error {
 	s.lookedAt = time.Now()
 	_, rec, err := s.load(ctx, s.ws.ID)
 	if err != nil || !was || rec.Seq != s.requests {
-		s.quietFrom, s.requests = time.Now(), rec.Seq
+		s.quietFrom = time.Now()
+		s.requests = rec.Seq
 	} else if time.Since(s.quietFrom) >= quietFor {
 		return errIdle
 	}

@@ -9,7 +9,8 @@ import (
 // A guest that says in turn that it is idle and that it is not is never parked. Each "idle" is a read of the registry.
 func TestAGuestsKeepalivesDoNotFloodTheRegistry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, began := &stream{visit: &visit{Server: &Server{}}}, time.Now()
+		s := &stream{visit: &visit{Server: &Server{}}}
+		began := time.Now()
 		for i := range 200 {
 			if err := s.mayRest(t.Context(), i%2 == 0); err != nil {
 				t.Fatal(err)

@@ -211,7 +211,8 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 		}
 	}
 	if ws, err = s.change(ctx, ws, func(ws *registry.Workspace) error {
-		already, ws.Paused = isPaused(*ws), true
+		already = isPaused(*ws)
+		ws.Paused = true
 		return nil
 	}); err != nil {
 		return err
@@ -236,7 +237,8 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 func (s *Server) save(ctx context.Context, ws registry.Workspace) (err error) {
 	for _, patience := range []time.Duration{pauseWait, waitIn(ctx)} {
 		req := requestFor(ctx, ws, peer.Request{})
-		req.Kind, req.Wait = peer.Pause, patience
+		req.Kind = peer.Pause
+		req.Wait = patience
 		err = s.Router.Do(ctx, req, func(peer.Event) error { return nil })
 		s.Count(err, false)
 		if actor.CodeOf(err) != actor.NotDelivered {
@@ -248,7 +250,8 @@ func (s *Server) save(ctx context.Context, ws registry.Workspace) (err error) {
 
 // requestFor returns a request that goes only to the actor that ws knows, and only if no crash has gone untold.
 func requestFor(ctx context.Context, ws registry.Workspace, req peer.Request) *router.Request {
-	req.Expects, req.Rollbacks = true, ws.Told
+	req.Expects = true
+	req.Rollbacks = ws.Told
 	return &router.Request{ID: ws.ID, UID: ws.UID, Request: req, Arrived: time.Now(), Wait: waitIn(ctx)}
 }
 
@@ -325,7 +328,8 @@ func queryOf(params url.Values, g token.Grant) (q registry.WorkspaceQuery, err e
 	if err != nil {
 		return q, actor.Errorf(actor.BadRequest, "metadata must be escaped pairs, such as user=ann&app=shop")
 	}
-	states, template := strings.Join(params["state"], ","), templateName(params.Get("template"))
+	states := strings.Join(params["state"], ",")
+	template := templateName(params.Get("template"))
 	q.Keep = func(ws registry.Workspace) bool {
 		return g.Sees(ws.ID) && (states == "" || strings.Contains(states, stateOf(ws))) && (template == "" || template == ws.Template)
 	}

@@ -42,7 +42,8 @@ func (s *signers) note(ws registry.Workspace) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.young == nil || len(s.young) >= recentSigners {
-		s.old, s.young = s.young, map[actor.ID][]token.Grant{}
+		s.old = s.young
+		s.young = map[actor.ID][]token.Grant{}
 	}
 	s.young[ws.ID] = ws.Grants
 }
@@ -147,7 +148,8 @@ func (s *Server) search(ctx context.Context, sig signature) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		known.newest, known.searched = nil, began
+		known.newest = nil
+		known.searched = began
 		for _, ws := range newest {
 			known.newest = append(known.newest, ws.Grants...)
 		}

@@ -75,7 +75,8 @@ func (v *visit) stream(ctx context.Context, out *frames, first peer.Request) err
 		s.release(ctx) // before the end, or it could come after the client's pause, and wake the sandbox
 	}
 	cancel(nil)
-	if pinging.Wait(); s.last != nil {
+	pinging.Wait()
+	if s.last != nil {
 		_ = out.send(s.last) // nobody is left to tell
 		return nil
 	}
@@ -154,7 +155,8 @@ func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, e
 		var batch []byte
 		for {
 			frame, err := cutFrame(pending)
-			if pending = pending[len(frame):]; frame != nil {
+			pending = pending[len(frame):]
+			if frame != nil {
 				batch, err = s.take(ctx, batch, frame)
 			}
 			if frame == nil || err != nil {
@@ -190,7 +192,10 @@ func (s *stream) take(ctx context.Context, batch, frame []byte) ([]byte, error) 
 	case m.Seq != s.seq+1:
 		return batch, protocol.Errorf(protocol.DataLoss, "the guest agent sent message %d after %d", m.Seq, s.seq)
 	}
-	s.seq, s.size, s.idle, s.outputAt = m.Seq, s.size+len(frame), false, time.Now()
+	s.seq = m.Seq
+	s.size += len(frame)
+	s.idle = false
+	s.outputAt = time.Now()
 	return append(batch, frame...), nil
 }
 
@@ -239,7 +244,8 @@ func (s *streams) add(st *stream) (remove func()) {
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if delete(s.open[uid], st); len(s.open[uid]) == 0 {
+		delete(s.open[uid], st)
+		if len(s.open[uid]) == 0 {
 			delete(s.open, uid)
 		}
 		close(st.done)

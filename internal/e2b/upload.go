@@ -113,7 +113,8 @@ func (u *upload) add(ctx context.Context, disposition string, content []byte) er
 	}
 	w, _ := u.batch.form.CreatePart(textproto.MIMEHeader{"Content-Disposition": {disposition}}) // a buffer takes all
 	_, _ = w.Write(content)
-	if u.batch.files++; u.batch.files < batchFiles && u.batch.body.Len() < partSize/2 {
+	u.batch.files++
+	if u.batch.files < batchFiles && u.batch.body.Len() < partSize/2 {
 		return nil
 	}
 	return u.flush(ctx)
@@ -121,7 +122,8 @@ func (u *upload) add(ctx context.Context, disposition string, content []byte) er
 
 func (u *upload) flush(ctx context.Context) error {
 	b := u.batch
-	if u.batch = nil; b == nil {
+	u.batch = nil
+	if b == nil {
 		return nil
 	}
 	_ = b.form.Close()
@@ -165,11 +167,14 @@ func (u *upload) post(ctx context.Context, params url.Values, contentType string
 		return err
 	}
 	var entries []json.RawMessage
-	if a.Body = append(large, a.Body...); a.Status != http.StatusOK || json.Unmarshal(a.Body, &entries) != nil {
+	a.Body = append(large, a.Body...)
+	if a.Status != http.StatusOK || json.Unmarshal(a.Body, &entries) != nil {
 		return cmp.Or(u.out.pass(a), errRefused)
 	}
-	if u.begun = true; complete {
-		u.written, u.listing = append(u.written, entries...), u.listing+len(a.Body)
+	u.begun = true
+	if complete {
+		u.written = append(u.written, entries...)
+		u.listing += len(a.Body)
 	}
 	if u.listing > maxListing {
 		return tooMany

@@ -140,9 +140,11 @@ func headerFor(r *http.Request) http.Header {
 func (v *visit) send(ctx context.Context, req peer.Request, emit func(peer.Event) error) error {
 	h := http.Header{"Host": {"localhost"}}
 	maps.Copy(h, req.Header)
-	req.Header, req.Port = h, protocol.Port
+	req.Header = h
+	req.Port = protocol.Port
 	trip, begun := requestFor(ctx, v.ws, req), false
-	trip.Door, v.door = v.door, nil
+	trip.Door = v.door
+	v.door = nil
 	var enough error
 	err := v.Router.Do(ctx, trip, func(e peer.Event) error {
 		begun, enough = true, emit(e)
@@ -194,7 +196,9 @@ func (v *visit) insist(ctx context.Context, req peer.Request, spill func(peer.Ev
 			} else if spill == nil {
 				return actor.Errorf(actor.TooLarge, "the guest agent's answer is too large")
 			}
-			e, a.Body, spilt = a, nil, true
+			e = a
+			a.Body = nil
+			spilt = true
 			return spill(e)
 		})
 		if actor.CodeOf(err) == actor.AlreadyRan && mayRunTwice(req) {
@@ -202,12 +206,15 @@ func (v *visit) insist(ctx context.Context, req peer.Request, spill func(peer.Ev
 			continue
 		}
 		if actor.CodeOf(err) == actor.AlreadyRan && a.Status == http.StatusOK && path.Base(req.Target) == "SendInput" {
-			a.Body, err = []byte("{}"), nil // its answer begins once the input is queued
+			// its answer begins once the input is queued
+			a.Body = []byte("{}")
+			err = nil
 		}
 		if spilt || !lostOnTheWay(ctx, err) {
 			break
 		}
-		if doubt, err = true, cmp.Or(v.regain(ctx, a.Header.Get(peer.HeaderNode)), err); !lostOnTheWay(ctx, err) {
+		doubt, err = true, cmp.Or(v.regain(ctx, a.Header.Get(peer.HeaderNode)), err)
+		if !lostOnTheWay(ctx, err) {
 			break
 		}
 	}

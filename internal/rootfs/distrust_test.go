@@ -50,7 +50,8 @@ func TestNamesAreBounded(t *testing.T) {
 	}
 
 	// Each of these costs an image a few bytes, and us 2,000 folders.
-	files, out := newLayers(), &output{tar: tar.NewWriter(io.Discard), folders: map[string]bool{"/": true}, memory: 16 << 20}
+	files := newLayers()
+	out := &output{tar: tar.NewWriter(io.Discard), folders: map[string]bool{"/": true}, memory: 16 << 20}
 	files.memory = out.memory
 	for name, add := range map[string]func(*tar.Header) error{
 		"image": func(h *tar.Header) error { return files.apply(position{}, h) },

@@ -53,7 +53,8 @@ func (c copyRule) writeTo(out *output) error {
 		dst = path.Join(dst, filepath.Base(c.src))
 	}
 	return addTree(out, c.src, dst, func(h *tar.Header) {
-		h.Uid, h.Gid = 0, 0
+		h.Uid = 0
+		h.Gid = 0
 		if h.Typeflag == tar.TypeDir { // or a copy to /bin would replace that symlink
 			h.Name = tarstream.IfMissing(h.Name)
 		}
@@ -93,7 +94,8 @@ func addTree(out *output, src, dst string, edit func(*tar.Header)) error {
 		h.Name = path.Join(".", tarstream.Clean(dst), rel)
 		if st := info.Sys().(*syscall.Stat_t); st.Nlink > 1 && !info.IsDir() {
 			if first, ok := firstName[inode{st.Dev, st.Ino}]; ok {
-				h.Typeflag, h.Linkname = tar.TypeLink, first
+				h.Typeflag = tar.TypeLink
+				h.Linkname = first
 			} else {
 				firstName[inode{st.Dev, st.Ino}] = h.Name
 			}
@@ -121,7 +123,9 @@ func header(file string, info fs.FileInfo) (h *tar.Header, err error) {
 	if h, err = tar.FileInfoHeader(info, target); err != nil {
 		return nil, err
 	}
-	h.Uname, h.Gname = "", "" // this machine's names mean nothing in the guest
+	// this machine's names mean nothing in the guest
+	h.Uname = ""
+	h.Gname = ""
 	h.PAXRecords, err = xattrs(file)
 	return h, err
 }

@@ -45,7 +45,8 @@ type Budget int
 // Spend takes the cost of one entry, which has so many bytes of text.
 func (b *Budget) Spend(text int) error {
 	const overhead = 192
-	if *b -= Budget(overhead + text); *b < 0 {
+	*b -= Budget(overhead + text)
+	if *b < 0 {
 		return actor.Errorf(actor.BadRequest, "the root file system has too many names, or too long ones: leave some of its folders out")
 	}
 	return nil

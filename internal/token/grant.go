@@ -60,7 +60,8 @@ func (g Grant) For(id actor.ID) Grant {
 	if !g.Allows(id) {
 		return Grant{}
 	}
-	g.Scope, g.Name = ScopeActor, string(id)
+	g.Scope = ScopeActor
+	g.Name = string(id)
 	return g
 }
 

@@ -67,7 +67,8 @@ func (r *revocations) refusalLocked(g Grant, now time.Time) error {
 func (r *revocations) await(ctx context.Context) error {
 	for began := time.Now(); ; {
 		r.mu.Lock()
-		fresh, refreshed := began.Sub(r.asOf) < freshFor, r.refreshed
+		fresh := began.Sub(r.asOf) < freshFor
+		refreshed := r.refreshed
 		r.used = time.Now()
 		r.mu.Unlock()
 		if fresh {
@@ -111,7 +112,8 @@ func (r *revocations) run(ctx context.Context) {
 	var refreshing sync.WaitGroup
 	defer refreshing.Wait()
 	refreshing.Go(func() { r.keepFresh(ctx) }) // apart, so that tokens expire while the registry is silent
-	review, forget := time.Tick(refreshEvery), time.Tick(forgetEvery)
+	review := time.Tick(refreshEvery)
+	forget := time.Tick(forgetEvery)
 	for {
 		select {
 		case <-ctx.Done():
@@ -134,7 +136,8 @@ func (r *revocations) review(now time.Time) {
 	for u := range r.users {
 		err := r.refusalLocked(u.Grant, now)
 		if len(u.Line) > 0 {
-			if r.used = now; err == nil && now.Sub(r.asOf) > graceFor {
+			r.used = now
+			if err == nil && now.Sub(r.asOf) > graceFor {
 				err = errStale
 			}
 		}
@@ -168,7 +171,8 @@ func (r *revocations) keepFresh(ctx context.Context) {
 		r.add(ids)
 		r.mu.Lock()
 		close(r.refreshed)
-		r.asOf, r.refreshed = asked, make(chan struct{})
+		r.asOf = asked
+		r.refreshed = make(chan struct{})
 		r.mu.Unlock()
 	}
 }

@@ -26,7 +26,8 @@ func (l *ledger) Identity() string { return l.identity }
 func (l *ledger) Revoked(_ context.Context, after int64) ([]string, int64, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.reads++; l.down {
+	l.reads++
+	if l.down {
 		return nil, 0, context.DeadlineExceeded
 	}
 	return l.ids[after:], int64(len(l.ids)), nil
@@ -67,7 +68,8 @@ func story(t *testing.T, tell func(t *testing.T, a *Authority, l *ledger, want f
 
 func TestAMintedTokenEndsWithItsParent(t *testing.T) {
 	story(t, func(t *testing.T, a *Authority, l *ledger, want func(Grant, actor.Code)) {
-		revoked, brief := issue(t, "a-", time.Time{}), issue(t, "a-", time.Now().Add(time.Hour))
+		revoked := issue(t, "a-", time.Time{})
+		brief := issue(t, "a-", time.Now().Add(time.Hour))
 		if g := revoked.For("b-1"); g.Allows("b-1") || g.Sees("b-1") || revoked.For("a-1").Allows("a-2") {
 			t.Error("minting has widened a grant")
 		}
@@ -79,11 +81,13 @@ func TestAMintedTokenEndsWithItsParent(t *testing.T) {
 			want(children[i], "")
 			stream, stop := a.While(t.Context(), children[i])
 			defer stop()
-			if time.Sleep(20 * time.Minute); stream.Err() != nil {
+			time.Sleep(20 * time.Minute)
+			if stream.Err() != nil {
 				t.Error("a stream was cut early")
 			}
 			end()
-			if time.Sleep(2*refreshEvery + time.Millisecond); actor.CodeOf(context.Cause(stream)) != actor.Unauthenticated {
+			time.Sleep(2*refreshEvery + time.Millisecond)
+			if actor.CodeOf(context.Cause(stream)) != actor.Unauthenticated {
 				t.Errorf("the stream has %v", context.Cause(stream))
 			}
 			want(children[i], actor.Unauthenticated)
@@ -107,10 +111,12 @@ func TestARouterThatIsCutOff(t *testing.T) {
 		want(g, "")
 		time.Sleep(freshFor / 2)
 		want(g, actor.NotDelivered)
-		if want(Grant{Scope: ScopeAdmin}.For("a"), ""); stream.Err() != nil {
+		want(Grant{Scope: ScopeAdmin}.For("a"), "")
+		if stream.Err() != nil {
 			t.Error("the stream was cut early")
 		}
-		if time.Sleep(graceFor); stream.Err() == nil {
+		time.Sleep(graceFor)
+		if stream.Err() == nil {
 			t.Error("the stream goes on")
 		}
 	})

@@ -42,7 +42,8 @@ func New(secret string) (*Keys, error) {
 	k := &Keys{secret: []byte(secret)}
 	caKey := ed25519.NewKeyFromSeed(k.Derive("certificate authority"))
 	ca := template("torpor cluster")
-	ca.IsCA, ca.KeyUsage = true, x509.KeyUsageCertSign
+	ca.IsCA = true
+	ca.KeyUsage = x509.KeyUsageCertSign
 	der, err := x509.CreateCertificate(rand.Reader, ca, ca, caKey.Public(), caKey)
 	if err != nil {
 		return nil, err
@@ -56,7 +57,8 @@ func New(secret string) (*Keys, error) {
 		return nil, err
 	}
 	member := template(ServerName)
-	member.DNSNames, member.KeyUsage = []string{ServerName}, x509.KeyUsageDigitalSignature
+	member.DNSNames = []string{ServerName}
+	member.KeyUsage = x509.KeyUsageDigitalSignature
 	member.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	if der, err = x509.CreateCertificate(rand.Reader, member, k.ca, public, caKey); err != nil {
 		return nil, err
