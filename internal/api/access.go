@@ -49,7 +49,7 @@ func (s *server) authenticate(r *http.Request) (_ *http.Request, stop func(), er
 	g, err := s.Tokens.Check(expired, text)
 	if actor.CodeOf(err) == actor.NotDelivered { // it is held, as for anything else
 		wait, _ := waitOf(r)
-		holding, cancel := context.WithDeadline(r.Context(), door.Of(r).Arrived().Add(max(wait, minWait)))
+		holding, cancel := context.WithDeadline(r.Context(), door.ConnOf(r).Arrived().Add(max(wait, minWait)))
 		defer cancel()
 		g, err = s.Tokens.Check(holding, text)
 	}
@@ -65,9 +65,9 @@ func (s *server) admit(r *http.Request, g token.Grant) (_ *http.Request, stop fu
 	if err := share.take(share.cost(r)); err != nil {
 		return nil, nil, err
 	}
-	door.Of(r).Admit()
+	door.ConnOf(r).MarkAuthenticated()
 	if !g.Admin() {
-		door.Of(r).SetToll(s.budget.backlog(g))
+		door.ConnOf(r).SetWriteCharge(s.budget.backlog(g))
 	}
 	ctx, end := s.Tokens.While(tracing.WithParent(r.Context(), r.Header), g)
 	if r = r.WithContext(context.WithValue(ctx, grantKey{}, g)); r.ContentLength != 0 {

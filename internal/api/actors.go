@@ -209,7 +209,7 @@ func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
 	}
 	// One more than is shown, because even whether there are more may not depend on the actors of others.
 	g := grantOf(r)
-	page, _, err := s.Registry.List(r.Context(), max(actor.ID(r.URL.Query().Get("after")), g.Before()), limit+1)
+	page, _, err := s.Registry.List(r.Context(), max(actor.ID(r.URL.Query().Get("after")), g.ListStart()), limit+1)
 	if err != nil {
 		return err
 	}

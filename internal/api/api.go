@@ -58,7 +58,7 @@ type server struct {
 	e2b      *e2b.Server
 }
 
-// New returns the API's handler. Its server must serve a door.Door.
+// New returns the API's handler. Its server must serve a door.Listener.
 func New(cfg Config) http.Handler {
 	s := &server{Config: cfg, mux: http.NewServeMux(), budget: newBudget(cfg.Memory)}
 	cfg.Metrics.Gauge("torpor_request_bytes", "Memory that is held for the requests in progress.", s.budget.used)
@@ -136,14 +136,14 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 	if cause := context.Cause(r.Context()); errors.Is(err, context.Canceled) && actor.CodeOf(cause) != "" {
 		err = actor.Errorf(actor.Unconfirmed, "the request was given up half way: %v", cause) // its token has ended
 	}
-	if door.Of(r).Unread() { // or net/http would wait for the rest before it answered
+	if door.ConnOf(r).HasUnreadBody() { // or net/http would wait for the rest before it answered
 		w.Header().Set("Connection", "close")
 	}
 	s.report(w, cmp.Or(bodyError(r), err))
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if e2b.Claims(r) { // first, since any path may be a guest's
+	if e2b.Handles(r) { // first, since any path may be a guest's
 		s.e2b.ServeHTTP(w, r)
 		return
 	}
@@ -155,8 +155,8 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.report(w, s.ready(w))
 		return
 	}
-	if dashboard.Wanted(r) {
-		door.Of(r).Pass() // or a client that does not read could hold up the others
+	if dashboard.Handles(r) {
+		door.ConnOf(r).Pass() // or a client that does not read could hold up the others
 		dashboard.Serve(w, r)
 		return
 	}
@@ -178,7 +178,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if verb := path.Base(r.URL.Path); r.Method != http.MethodPost || !slices.Contains(queued, verb) {
-		door.Of(r).Pass()
+		door.ConnOf(r).Pass()
 	}
 	s.mux.ServeHTTP(w, r)
 }

@@ -29,14 +29,14 @@ func TestASlowCreationHoldsUpNoRequest(t *testing.T) {
 	defer stall.Close()
 	s := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet {
-			door.Of(r).Await(r.Context())
+			door.ConnOf(r).Await(r.Context())
 			return
 		}
 		r.Body = body
 		r.Header.Set("Authorization", "Bearer "+admin)
 		api.ServeHTTP(w, r)
 	})}
-	front, err := door.Open(t.Context(), "127.0.0.1:0", s)
+	front, err := door.Listen(t.Context(), "127.0.0.1:0", s)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,7 +48,7 @@ func TestASlowCreationHoldsUpNoRequest(t *testing.T) {
 	if _, err := io.WriteString(stall, "{"); err != nil { // returns once the handler is at work
 		t.Fatal(err)
 	}
-	time.Sleep(3 * door.Gap)
+	time.Sleep(3 * door.OrderGap)
 	resp, err := client.Get(url)
 	if err != nil {
 		t.Fatal(err)

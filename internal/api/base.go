@@ -20,7 +20,7 @@ func (s *server) withTemplate(r *http.Request, template string, create func(*htt
 		return create(r)
 	}
 	err := try()
-	if !s.Base.Mends(template, err) {
+	if !s.Base.IsMissing(template, err) {
 		return err
 	}
 	if r.Header.Get(peer.HeaderWait) == "" {
@@ -28,7 +28,7 @@ func (s *server) withTemplate(r *http.Request, template string, create func(*htt
 		defer cancel()
 		r = r.WithContext(ctx)
 	}
-	for s.Base.Mends(template, err) {
+	for s.Base.IsMissing(template, err) {
 		if err := s.Base.Make(r.Context()); err != nil {
 			return err
 		}

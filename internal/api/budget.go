@@ -64,7 +64,7 @@ func (b *budget) open(g token.Grant) *share {
 func (s *share) cost(r *http.Request) int64 {
 	cost := requestCost + 3*int64(headSize(r))
 	if s.weight == 1 {
-		return max(cost, s.budget.size/door.Descriptors())
+		return max(cost, s.budget.size/door.DescriptorBudget())
 	}
 	return cost
 }
@@ -93,7 +93,7 @@ func (s *share) end() {
 }
 
 // backlog is a limited token's toll. An admin pays none, since to break off an answer is worse than a 429.
-func (b *budget) backlog(g token.Grant) door.Toll {
+func (b *budget) backlog(g token.Grant) door.WriteCharge {
 	return func() (func(), error) {
 		s := b.open(g)
 		return s.end, s.take(backlogCost)

@@ -10,7 +10,7 @@ func TestANewcomerAlwaysFindsRoom(t *testing.T) {
 	b := newBudget(0)
 	var shares []*share
 	for i := range 100 {
-		g := token.Grant{Scope: token.ScopePrefix, Name: "a", Line: []string{string(rune(i))}}
+		g := token.Grant{Scope: token.ScopePrefix, Name: "a", Lineage: []string{string(rune(i))}}
 		shares = append(shares, b.open(g))
 	}
 	for taking := true; taking; { // a hundred hogs at once
@@ -19,7 +19,7 @@ func TestANewcomerAlwaysFindsRoom(t *testing.T) {
 			taking = s.take(requestCost) == nil || taking
 		}
 	}
-	if b.open(token.Grant{Scope: token.ScopePrefix, Name: "a", Line: []string{"\x00"}}.For("a1")).take(requestCost) == nil {
+	if b.open(token.Grant{Scope: token.ScopePrefix, Name: "a", Lineage: []string{"\x00"}}.For("a1")).take(requestCost) == nil {
 		t.Error("a minted token got more than its parent could")
 	}
 	shares = append(shares, b.open(token.Grant{Scope: token.ScopeActor, Name: "b"}))

@@ -41,7 +41,7 @@ func waitOf(r *http.Request) (time.Duration, error) {
 
 // parse reads the headers that calls, pauses and resumes share.
 func parse(r *http.Request, kind peer.Kind, id string) (req *router.Request, err error) {
-	req = &router.Request{Kind: kind, Arrived: door.Of(r).Arrived()}
+	req = &router.Request{Kind: kind, Arrived: door.ConnOf(r).Arrived()}
 	if req.ID, err = checkID(id); err != nil {
 		return nil, err
 	}
@@ -122,7 +122,7 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string)
 	if req.Body, err = readBody(r); err != nil {
 		return err
 	}
-	if whole := door.Of(r).Arrived(); whole.Sub(req.Arrived) > req.Wait/2 { // a slow upload was not being held
+	if whole := door.ConnOf(r).Arrived(); whole.Sub(req.Arrived) > req.Wait/2 { // a slow upload was not being held
 		req.Arrived = whole
 	}
 	req.Method, req.Target, req.Header = r.Method, target, r.Header.Clone()
@@ -165,7 +165,7 @@ func (s *server) route(w http.ResponseWriter, r *http.Request, req *router.Reque
 	if req.Header.Get("Upgrade") != "" {
 		req.Upstream = a
 	}
-	req.Door = door.Of(r)
+	req.Door = door.ConnOf(r)
 	err := s.Router.Do(ctx, req, func(e peer.Event) error {
 		if e.Stage == peer.Begun {
 			s.Metrics.RequestSeconds.WithLabelValues(req.Kind.String()).Observe(time.Since(req.Arrived).Seconds())
@@ -179,7 +179,7 @@ func (s *server) route(w http.ResponseWriter, r *http.Request, req *router.Reque
 		return nil
 	case a.begun && err != nil:
 		if !r.ProtoAtLeast(1, 1) { // it gets no chunks, and would take a clean close for the end
-			door.Of(r).Reset()
+			door.ConnOf(r).Reset()
 		}
 		panic(http.ErrAbortHandler) // so that the client cannot take part of an answer for the whole
 	}

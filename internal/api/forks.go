@@ -53,7 +53,7 @@ func (s *server) snapshot(w http.ResponseWriter, r *http.Request) error {
 	if err := mayUseSnapshot(r, body.Name); err != nil {
 		return err
 	}
-	if err := base.MayTake(grantOf(r), body.Name); err != nil {
+	if err := base.CheckSnapshotName(grantOf(r), body.Name); err != nil {
 		return err
 	}
 	return s.makeOffspring(w, r, actor.Offspring{Snapshot: body.Name}, map[string]any{"name": body.Name})
@@ -64,7 +64,7 @@ func (s *server) makeOffspring(w http.ResponseWriter, r *http.Request, want acto
 	if err != nil {
 		return err
 	}
-	req.Offspring, req.Door = want, door.Of(r)
+	req.Offspring, req.Door = want, door.ConnOf(r)
 	forked, err := s.Router.Fork(r.Context(), req)
 	s.Metrics.Requests.WithLabelValues(outcome(err, false)).Inc()
 	if err != nil {

@@ -18,7 +18,7 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	streamed(r)
-	door.Of(r).Indulge() // the client may be fetching an image as it goes
+	door.ConnOf(r).AllowSlowBody() // the client may be fetching an image as it goes
 	body := bufio.NewReaderSize(r.Body, maxJSON)
 	var spec actor.Spec
 	line, err := body.ReadSlice('\n')

@@ -51,8 +51,8 @@ func (j scopeJSON) parse() (_ token.Scope, name string) {
 func showToken(t registry.Token) tokenJSON {
 	g := t.Grant
 	j := tokenJSON{ID: g.ID(), scopeJSON: showScope(g.Scope, g.Name), Note: t.Note, Created: t.Created, Expires: g.Expires}
-	if len(g.Line) > 1 {
-		j.Parent = g.Line[len(g.Line)-2]
+	if len(g.Lineage) > 1 {
+		j.Parent = g.Lineage[len(g.Lineage)-2]
 	}
 	return j
 }

@@ -21,8 +21,8 @@ import (
 // Name is the ready template's.
 const Name = "base"
 
-// MayTake refuses the ready template's name to a snapshot that is not an admin's, since it would be everybody's default.
-func MayTake(g token.Grant, name string) error {
+// CheckSnapshotName refuses the ready template's name to a snapshot that is not an admin's, since it would be everybody's default.
+func CheckSnapshotName(g token.Grant, name string) error {
 	if name == Name && !g.Admin() {
 		return actor.Errorf(actor.Forbidden, "only an admin may make the template %s: pick another name", Name)
 	}
@@ -33,7 +33,8 @@ func MayTake(g token.Grant, name string) error {
 func Files(bin string) (string, error) {
 	path := filepath.Join(bin, "base.tar.zst")
 	if _, err := os.Stat(path); err != nil {
-		return "", actor.Errorf(actor.NotFound, "this install has no files for the template %s: run `make base` as root, and copy bin/base.tar.zst to it", Name)
+		return "", actor.Errorf(actor.NotFound,
+			"this install has no files for the template %s: run `make base` as root, and copy bin/base.tar.zst to it", Name)
 	}
 	return path, nil
 }
@@ -57,7 +58,13 @@ func UnderAgent(spec actor.Spec) actor.Spec {
 // Spec returns the ready template's. It may reach the public internet, since a workspace has to clone and install.
 // It is warm, which is safe only because its one process is the agent, and that draws no random numbers.
 func Spec() actor.Spec {
-	return UnderAgent(actor.Spec{Port: protocol.Port, Warm: true, Memory: 2 << 30, Disk: 16 << 30, AllowEgress: []string{"*"}})
+	return UnderAgent(actor.Spec{
+		Port:        protocol.Port,
+		Warm:        true,
+		Memory:      2 << 30,
+		Disk:        16 << 30,
+		AllowEgress: []string{"*"},
+	})
 }
 
 // Maker makes the ready template when an actor first asks for it. A nil Maker has none.
@@ -150,8 +157,8 @@ func (m *Maker) Available() bool {
 	return err == nil
 }
 
-// Mends reports whether Make would mend err, which came from creating an actor of template.
-func (m *Maker) Mends(template string, err error) bool {
+// IsMissing reports whether Make would mend err, which came from creating an actor of template.
+func (m *Maker) IsMissing(template string, err error) bool {
 	return m != nil && template == Name && actor.CodeOf(err) == actor.NotFound
 }
 
@@ -166,7 +173,8 @@ func (m *Maker) Make(ctx context.Context) error {
 	select {
 	case <-b.done:
 	case <-ctx.Done():
-		return actor.Errorf(actor.NotDelivered, "the template %s is being made, which happens once, and has %d MiB so far: try again", Name, b.read.Load()>>20)
+		return actor.Errorf(actor.NotDelivered,
+			"the template %s is being made, which happens once, and has %d MiB so far: try again", Name, b.read.Load()>>20)
 	}
 	if e, ok := errors.AsType[*actor.Error](b.err); ok && e.Code == actor.NotFound || b.err == nil {
 		return b.err

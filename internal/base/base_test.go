@@ -21,12 +21,16 @@ func TestItIsMadeOnlyOnDemandAndOnceForAllWhoWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var builds int
 		var outcome error
-		m := &Maker{Bin: bin, Log: slog.New(slog.DiscardHandler), Build: func(_ context.Context, _ string, _ actor.Spec, tar io.Reader) (actor.Template, error) {
-			builds++
-			_, err := io.Copy(io.Discard, tar)
-			time.Sleep(time.Minute)
-			return actor.Template{}, errors.Join(err, outcome)
-		}}
+		m := &Maker{
+			Bin: bin,
+			Log: slog.New(slog.DiscardHandler),
+			Build: func(_ context.Context, _ string, _ actor.Spec, tar io.Reader) (actor.Template, error) {
+				builds++
+				_, err := io.Copy(io.Discard, tar)
+				time.Sleep(time.Minute)
+				return actor.Template{}, errors.Join(err, outcome)
+			},
+		}
 		go m.Run(t.Context())
 		ask := func(wait time.Duration, code actor.Code, total int) {
 			t.Helper()

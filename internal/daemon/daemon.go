@@ -57,7 +57,7 @@ type Config struct {
 
 	Listen          string        // HOST:PORT of the front door
 	TLSCert, TLSKey string        // PEM files, if it speaks TLS
-	Stall           time.Duration // see door.Door; zero for the default
+	Stall           time.Duration // see door.Listener; zero for the default
 	PeerListen      string        // HOST:PORT for other nodes
 	PeerAddr        string        // the same, as they should dial it
 
@@ -121,7 +121,7 @@ type daemon struct {
 	base     *base.Maker
 	live     atomic.Pointer[[]string]       // the nodes' names
 	board    atomic.Pointer[overview.Board] // set once there is a router
-	front    *door.Door
+	front    *door.Listener
 	server   *http.Server // of the front door
 	drain
 }

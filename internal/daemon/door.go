@@ -10,8 +10,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/door"
 )
 
-func (d *daemon) openDoor(ctx context.Context, s *http.Server) (*door.Door, error) {
-	front, err := door.Open(ctx, d.Listen, s)
+func (d *daemon) openDoor(ctx context.Context, s *http.Server) (*door.Listener, error) {
+	front, err := door.Listen(ctx, d.Listen, s)
 	if err != nil {
 		return nil, cannotListen(err)
 	}
@@ -20,9 +20,9 @@ func (d *daemon) openDoor(ctx context.Context, s *http.Server) (*door.Door, erro
 			return nil, errors.Join(err, front.Close())
 		}
 	}
-	front.Memory, front.Stall = d.crowdMemory(), cmp.Or(d.Stall, front.Stall)
-	s.ReadHeaderTimeout, s.IdleTimeout = front.Stall/2, 5*time.Minute
-	d.metrics.Gauge("torpor_crowd_bytes", "Memory that is held for connections which are idle, or have yet to show a token.", front.Held)
-	d.metrics.Counter("torpor_crowd_closed_total", "Such connections that were closed to make room.", front.Closed)
+	front.IdleMemory, front.StallTimeout = d.crowdMemory(), cmp.Or(d.Stall, front.StallTimeout)
+	s.ReadHeaderTimeout, s.IdleTimeout = front.StallTimeout/2, 5*time.Minute
+	d.metrics.Gauge("torpor_crowd_bytes", "Memory that is held for connections which are idle, or have yet to show a token.", front.IdleBytes)
+	d.metrics.Counter("torpor_crowd_closed_total", "Such connections that were closed to make room.", front.ShedCount)
 	return front, nil
 }

@@ -132,7 +132,7 @@ func (d *daemon) stop(gently bool) error {
 		return false
 	}
 	if gently && await(notice, func() bool { return false }) {
-		d.front.Shut()
+		d.front.CloseGracefully()
 		d.server.SetKeepAlivesEnabled(false) // closes those that have stayed idle
 		await(drainGrace, func() bool {
 			load, _ := d.node.Load(d.life)

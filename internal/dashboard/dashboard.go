@@ -32,8 +32,8 @@ var headers = map[string]string{
 	"Cache-Control":              "no-cache",
 }
 
-// Wanted reports whether r asks for the page, or is a browser's visit to the router's root.
-func Wanted(r *http.Request) bool {
+// Handles reports whether r asks for the page, or is a browser's visit to the router's root.
+func Handles(r *http.Request) bool {
 	path := r.URL.Path
 	return (r.Method == http.MethodGet || r.Method == http.MethodHead) &&
 		(strings.HasPrefix(path, Path) || path == Path[:len(Path)-1] || path == "/" && strings.HasPrefix(r.Header.Get("Accept"), "text/html"))

@@ -25,24 +25,24 @@ type body struct {
 }
 
 func pace(r *http.Request) *http.Request {
-	c := Of(r)
-	c.body = &body{ReadCloser: r.Body, conn: c, slack: c.door.Stall, left: c.door.Stall}
-	_ = c.SetReadDeadline(time.Now().Add(c.door.Stall)) // net/http may read it too, to be rid of it
+	c := ConnOf(r)
+	c.body = &body{ReadCloser: r.Body, conn: c, slack: c.door.StallTimeout, left: c.door.StallTimeout}
+	_ = c.SetReadDeadline(time.Now().Add(c.door.StallTimeout)) // net/http may read it too, to be rid of it
 	paced := *r
 	paced.Body = c.body
 	return &paced
 }
 
-// Indulge gives the request's body three times the usual slack.
-func (c *Conn) Indulge() {
+// AllowSlowBody gives the request's body three times the usual slack.
+func (c *Conn) AllowSlowBody() {
 	if b := c.body; b != nil {
 		b.slack = 3 * b.slack
 		b.left = 3 * b.left
 	}
 }
 
-// Unread reports whether some of the request's body may be still to come.
-func (c *Conn) Unread() bool { return c.body != nil && c.body.err != io.EOF }
+// HasUnreadBody reports whether some of the request's body may be still to come.
+func (c *Conn) HasUnreadBody() bool { return c.body != nil && c.body.err != io.EOF }
 
 // Read returns io.EOF or an *actor.Error.
 func (b *body) Read(p []byte) (n int, _ error) {

@@ -19,7 +19,7 @@ var ErrOvertaken = errors.New("later requests have gone ahead")
 type Conn struct {
 	net.Conn // the socket, or TLS over it
 	socket   *socket
-	door     *Door
+	door     *Listener
 
 	passed atomic.Bool  // the request in hand has its place, or needs none
 	fate   atomic.Int32 // of that request
@@ -29,7 +29,7 @@ type Conn struct {
 
 	bufferEnd atomic.Pointer[byte] // of the server's latest buffer
 	deadline  atomic.Bool          // a handler has set its own for writes
-	toll      atomic.Pointer[Toll]
+	toll      atomic.Pointer[WriteCharge]
 
 	// Only the server's goroutine changes these.
 	handled atomic.Bool // the request in hand has got as far as the handler
@@ -47,8 +47,8 @@ const (
 
 type connKey struct{}
 
-// Of returns the connection of a request, whose server must serve a Door.
-func Of(r *http.Request) *Conn { return r.Context().Value(connKey{}).(*Conn) }
+// ConnOf returns the connection of a request, whose server must serve a Door.
+func ConnOf(r *http.Request) *Conn { return r.Context().Value(connKey{}).(*Conn) }
 
 // Arrived returns when the newest bytes of the request reached this machine, or a little later.
 func (c *Conn) Arrived() time.Time {
@@ -63,7 +63,7 @@ func (c *Conn) Await(ctx context.Context) error {
 		return ErrOvertaken
 	}
 	arrived, _ := c.arrival()
-	behind := func() bool { return c.door.placed.Load() < arrived-moment(Gap-2*tick) }
+	behind := func() bool { return c.door.placed.Load() < arrived-moment(OrderGap-2*tick) }
 	for behind() && ctx.Err() == nil {
 		c.door.sweep()
 		if behind() {
@@ -77,12 +77,12 @@ func (c *Conn) Await(ctx context.Context) error {
 func (c *Conn) Pass() { c.passed.Store(true) }
 
 // A Toll is paid while a write waits for the client. If it cannot be, the write waits only for unpaid.
-type Toll func() (refund func(), _ error)
+type WriteCharge func() (refund func(), _ error)
 
 const unpaid = time.Second
 
-// SetToll holds until the end of the answer.
-func (c *Conn) SetToll(t Toll) { c.toll.Store(&t) }
+// SetWriteCharge holds until the end of the answer.
+func (c *Conn) SetWriteCharge(t WriteCharge) { c.toll.Store(&t) }
 
 // idle follows an answer.
 func (c *Conn) idle() {
@@ -134,7 +134,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 func (c *Conn) write(p []byte) (int, error) {
 	c.Pass()
 	if !c.deadline.Load() {
-		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.door.Stall)) // or Write fails too
+		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.door.StallTimeout)) // or Write fails too
 	}
 	return c.Conn.Write(p)
 }

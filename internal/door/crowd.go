@@ -34,24 +34,24 @@ type tab struct {
 	gone  bool
 }
 
-// Held returns the bytes that are held for connections which are not at work for a token.
-func (d *Door) Held() int64 { return d.crowd.held.Load() }
+// IdleBytes returns the bytes that are held for connections which are not at work for a token.
+func (d *Listener) IdleBytes() int64 { return d.crowd.held.Load() }
 
-// Closed counts those of them that were closed to make room.
-func (d *Door) Closed() int64 { return d.crowd.closed.Load() }
+// ShedCount counts those of them that were closed to make room.
+func (d *Listener) ShedCount() int64 { return d.crowd.closed.Load() }
 
-// Descriptors returns half of those that the process may have. The crowd gets no more.
-var Descriptors = sync.OnceValue(func() int64 {
+// DescriptorBudget returns half of those that the process may have. The crowd gets no more.
+var DescriptorBudget = sync.OnceValue(func() int64 {
 	limit := unix.Rlimit{Cur: 1024}
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
 	return int64(min(limit.Cur, 1<<30) / 2)
 })
 
-func (d *Door) connCost() int64 {
+func (d *Listener) connCost() int64 {
 	if d.TLS != nil {
-		return max(tlsCost, d.Memory/Descriptors())
+		return max(tlsCost, d.IdleMemory/DescriptorBudget())
 	}
-	return max(plainCost, d.Memory/Descriptors())
+	return max(plainCost, d.IdleMemory/DescriptorBudget())
 }
 
 // change edits the tab, and keeps the crowd's sum in step.
@@ -65,8 +65,8 @@ func (c *Conn) change(edit func(*tab)) {
 	}
 }
 
-// Admit says that the request has shown a token. Until it is answered, its memory is the caller's to count.
-func (c *Conn) Admit() {
+// MarkAuthenticated says that the request has shown a token. Until it is answered, its memory is the caller's to count.
+func (c *Conn) MarkAuthenticated() {
 	c.change(func(t *tab) {
 		t.bytes = 0
 		t.known = true
@@ -106,13 +106,13 @@ const (
 
 // thin makes room, if there is none.
 // It spares any whose request the server has yet to look at, since that delay is not the client's fault.
-func (d *Door) thin() {
-	if d.Held() <= d.Memory {
+func (d *Listener) thin() {
+	if d.IdleBytes() <= d.IdleMemory {
 		return
 	}
 	d.crowd.thinning.Lock() // others wait here, and so read no more meanwhile
 	defer d.crowd.thinning.Unlock()
-	if d.Held() <= d.Memory || now() < d.crowd.thinAt {
+	if d.IdleBytes() <= d.IdleMemory || now() < d.crowd.thinAt {
 		return
 	}
 	type candidate struct {
@@ -131,7 +131,7 @@ func (d *Door) thin() {
 		})
 	}
 	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(a.since, b.since) })
-	for i, room := len(all)-1, d.Memory/4; i >= 0 && room > 0; i-- {
+	for i, room := len(all)-1, d.IdleMemory/4; i >= 0 && room > 0; i-- {
 		if all[i].rank == stranger {
 			all[i].rank = newcomer
 			room -= all[i].bytes
@@ -146,7 +146,7 @@ func (d *Door) thin() {
 		}
 	}
 	for _, c := range all {
-		if enough := d.Memory - d.Memory/8; d.Held() <= enough || c.rank != stranger && others <= enough {
+		if enough := d.IdleMemory - d.IdleMemory/8; d.IdleBytes() <= enough || c.rank != stranger && others <= enough {
 			break
 		}
 		_, unseen := c.arrival()
@@ -171,7 +171,7 @@ func (d *Door) thin() {
 			c.Close()
 		}
 	}
-	if d.Held() > d.Memory { // the server needs time more than another look
+	if d.IdleBytes() > d.IdleMemory { // the server needs time more than another look
 		d.crowd.thinAt = now() + moment(tick)
 	}
 }

@@ -24,9 +24,9 @@ import (
 )
 
 const (
-	// Gap is how far apart requests on two connections must arrive to be sure of their order.
+	// OrderGap is how far apart requests on two connections must arrive to be sure of their order.
 	// The connections are swept once in this time, so a router that keeps up holds no request.
-	Gap = 100 * time.Millisecond
+	OrderGap = 100 * time.Millisecond
 	// tick is the most by which the kernel's times are off.
 	tick = 20 * time.Millisecond
 	// sweepEvery is the time between sweeps while requests are held.
@@ -42,16 +42,16 @@ var start = time.Now()
 
 func now() moment { return moment(time.Since(start)) }
 
-// Door is a listener for one http.Server.
-type Door struct {
+// Listener is a listener for one http.Server.
+type Listener struct {
 	*net.TCPListener
 
 	// These may be changed until the server serves.
 	TLS *tls.Config
-	// Memory bounds the bytes that are held for connections which are not at work for a token.
-	Memory int64
-	// Stall is how long a client may send nothing of a body, or take nothing of an answer.
-	Stall time.Duration
+	// IdleMemory bounds the bytes that are held for connections which are not at work for a token.
+	IdleMemory int64
+	// StallTimeout is how long a client may send nothing of a body, or take nothing of an answer.
+	StallTimeout time.Duration
 
 	patience time.Duration
 	unread   *unread
@@ -67,8 +67,8 @@ type Door struct {
 	sweepAt atomic.Int64
 }
 
-// Open listens on addr, and sets the hooks of s, which must then serve the Door.
-func Open(ctx context.Context, addr string, s *http.Server) (*Door, error) {
+// Listen listens on addr, and sets the hooks of s, which must then serve the Door.
+func Listen(ctx context.Context, addr string, s *http.Server) (*Listener, error) {
 	var plain net.ListenConfig
 	plain.SetMultipathTCP(false) // Go's default where the kernel allows it. Such a socket refuses SO_OOBINLINE
 	socket, err := plain.Listen(ctx, "tcp", addr)
@@ -84,7 +84,14 @@ func Open(ctx context.Context, addr string, s *http.Server) (*Door, error) {
 	if err != nil {
 		return nil, errors.Join(err, twin.Close(), l.Close())
 	}
-	d := &Door{TCPListener: l, Memory: 256 << 20, Stall: time.Minute, patience: patience, unread: unread, twin: twin}
+	d := &Listener{
+		TCPListener:  l,
+		IdleMemory:   256 << 20,
+		StallTimeout: time.Minute,
+		patience:     patience,
+		unread:       unread,
+		twin:         twin,
+	}
 	d.queue, _ = twin.SyscallConn() // fails only for nil
 	// Or a client could send a byte that is counted and never read, and so hold up all the others.
 	_ = d.queue.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_OOBINLINE, 1) })
@@ -106,7 +113,7 @@ func Open(ctx context.Context, addr string, s *http.Server) (*Door, error) {
 }
 
 // Accept implements net.Listener.
-func (d *Door) Accept() (net.Conn, error) {
+func (d *Listener) Accept() (net.Conn, error) {
 	for {
 		c, err := d.take()
 		if err != nil {
@@ -123,7 +130,7 @@ func (d *Door) Accept() (net.Conn, error) {
 }
 
 // take returns nil for a connection that it had to close.
-func (d *Door) take() (*Conn, error) {
+func (d *Listener) take() (*Conn, error) {
 	if err := d.queue.Read(func(fd uintptr) bool { return queued(fd) }); err != nil {
 		return nil, err
 	}
@@ -154,7 +161,7 @@ func (d *Door) take() (*Conn, error) {
 }
 
 // Close implements net.Listener.
-func (d *Door) Close() error {
+func (d *Listener) Close() error {
 	return errors.Join(d.unread.epoll.Close(), d.twin.Close(), d.TCPListener.Close())
 }
 

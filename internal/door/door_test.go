@@ -18,7 +18,7 @@ import (
 // rig is a server that numbers requests, and answers with the number.
 type rig struct {
 	*testing.T
-	door   *Door
+	door   *Listener
 	server *http.Server
 	// A request for /late is kept from its place until proceed is closed.
 	proceed chan struct{}
@@ -32,7 +32,7 @@ func newRig(t *testing.T) *rig {
 	g := &rig{T: t, proceed: make(chan struct{})}
 	g.server = &http.Server{Handler: g}
 	var err error
-	g.door, err = Open(t.Context(), "127.0.0.1:0", g.server)
+	g.door, err = Listen(t.Context(), "127.0.0.1:0", g.server)
 	g.check(err)
 	g.door.patience = time.Hour
 	t.Cleanup(func() { g.server.Close() })
@@ -40,7 +40,7 @@ func newRig(t *testing.T) *rig {
 }
 
 func (g *rig) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	c := Of(r)
+	c := ConnOf(r)
 	g.arrived.Store(r.URL.Path, c.Arrived())
 	io.Copy(io.Discard, r.Body)
 	if r.URL.Path == "/late" {
@@ -77,7 +77,7 @@ func (g *rig) dial() *net.TCPConn {
 func (g *rig) send(c *net.TCPConn, text string) *net.TCPConn {
 	_, err := io.WriteString(c, text)
 	g.check(err)
-	time.Sleep(3 * Gap)
+	time.Sleep(3 * OrderGap)
 	return c
 }
 
@@ -96,7 +96,10 @@ func (g *rig) want(c net.Conn, number int) {
 
 func TestALateGoroutineIsNotOvertaken(t *testing.T) {
 	t.Parallel()
-	for name, late := range map[string]string{"no body": get("/late"), "a body": "POST /late HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\nhi"} {
+	for name, late := range map[string]string{
+		"no body": get("/late"),
+		"a body":  "POST /late HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\nhi",
+	} {
 		t.Run(name, func(t *testing.T) {
 			g := newRig(t)
 			go g.server.Serve(g.door)
@@ -111,13 +114,13 @@ func TestALateGoroutineIsNotOvertaken(t *testing.T) {
 
 // oneByOne takes a connection for each token.
 type oneByOne struct {
-	*Door
+	*Listener
 	tokens chan struct{}
 }
 
 func (l oneByOne) Accept() (net.Conn, error) {
 	<-l.tokens
-	return l.Door.Accept()
+	return l.Listener.Accept()
 }
 
 func TestAConnectionInTheKernelsQueueIsNotOvertaken(t *testing.T) {

@@ -36,7 +36,7 @@ func (g *rig) say(c net.Conn, records ...string) net.Conn {
 		_, err := io.WriteString(c, text)
 		g.check(err)
 	}
-	time.Sleep(3 * Gap)
+	time.Sleep(3 * OrderGap)
 	return c
 }
 
@@ -95,22 +95,25 @@ func TestOneThatHoldsUpTheOthersTooLongIsRefused(t *testing.T) {
 	t.Parallel()
 	proceed := make(chan struct{})
 	stuck := make(chan struct{})
-	g := &rig{T: t, server: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/stuck" {
-			close(stuck)
-			<-proceed
-		}
-		if Of(r).Await(r.Context()) == ErrOvertaken {
-			fmt.Fprint(w, -1)
-		} else {
-			fmt.Fprint(w, 1)
-		}
-	})}}
+	g := &rig{
+		T: t,
+		server: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/stuck" {
+				close(stuck)
+				<-proceed
+			}
+			if ConnOf(r).Await(r.Context()) == ErrOvertaken {
+				fmt.Fprint(w, -1)
+			} else {
+				fmt.Fprint(w, 1)
+			}
+		})},
+	}
 	var err error
-	g.door, err = Open(t.Context(), "127.0.0.1:0", g.server)
+	g.door, err = Listen(t.Context(), "127.0.0.1:0", g.server)
 	g.check(err)
 	defer g.server.Close()
-	g.door.patience = Gap
+	g.door.patience = OrderGap
 	go g.server.Serve(g.door)
 
 	first := g.send(g.dial(), get("/stuck"))
@@ -124,7 +127,7 @@ func TestOneThatHoldsUpTheOthersTooLongIsRefused(t *testing.T) {
 func TestAFrozenServerClosesNobodyWhoHasAsked(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
-	g.door.Memory = 1
+	g.door.IdleMemory = 1
 	var conns []net.Conn
 	for range 20 {
 		c := g.dial()
@@ -137,7 +140,7 @@ func TestAFrozenServerClosesNobodyWhoHasAsked(t *testing.T) {
 		defer c.Close()
 		time.Sleep(2 * tick)
 	}
-	if closed := g.door.Closed(); closed > 0 {
+	if closed := g.door.ShedCount(); closed > 0 {
 		t.Errorf("%d were closed", closed)
 	}
 }
@@ -145,7 +148,7 @@ func TestAFrozenServerClosesNobodyWhoHasAsked(t *testing.T) {
 func TestStrangersWhoAreSparedPushOutNoRegular(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
-	g.door.Memory = 16 * plainCost
+	g.door.IdleMemory = 16 * plainCost
 	_, known := g.answering()
 	known.idle()
 	for range 40 { // the server is too busy to read what they have sent
@@ -163,7 +166,7 @@ func TestStrangersWhoAreSparedPushOutNoRegular(t *testing.T) {
 func TestIdleRegularsShutOutNoNewcomer(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
-	g.door.Memory = 16 * plainCost
+	g.door.IdleMemory = 16 * plainCost
 	for i := range 40 {
 		g.dial()
 		c, err := g.door.Accept()
@@ -172,10 +175,10 @@ func TestIdleRegularsShutOutNoNewcomer(t *testing.T) {
 		if _, open := g.door.conns.Load(c); !open {
 			t.Fatalf("connection %d was closed before it could ask", i)
 		}
-		c.(*Conn).Admit()
+		c.(*Conn).MarkAuthenticated()
 		c.(*Conn).idle()
 	}
-	if g.door.Closed() == 0 {
+	if g.door.ShedCount() == 0 {
 		t.Error("there was room for all")
 	}
 }
@@ -184,7 +187,7 @@ func TestTheServersOwnDelayIsNotTheClients(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
 	g.server.ReadHeaderTimeout = time.Nanosecond
-	g.door.Stall = time.Hour
+	g.door.StallTimeout = time.Hour
 	c := g.send(g.dial(), get("/"))
 	go g.server.Serve(g.door)
 	g.want(c, 1)
@@ -192,10 +195,17 @@ func TestTheServersOwnDelayIsNotTheClients(t *testing.T) {
 
 // Whatever is sent, each answer is the handler's or an error of the API's form, and nothing stays behind.
 func FuzzRequests(f *testing.F) {
-	for _, seed := range []string{get("/"), get("/") + get("/"), "hello\r\n\r\n", "GET / HTTP/9.9\r\n\r\n", "GET / HTTP/1.1\r\nHost: x\r\nExpect: x\r\n\r\n",
+	for _, seed := range []string{
+		get("/"),
+		get("/") + get("/"),
+		"hello\r\n\r\n",
+		"GET / HTTP/9.9\r\n\r\n",
+		"GET / HTTP/1.1\r\nHost: x\r\nExpect: x\r\n\r\n",
 		"POST / HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n" + get("/"),
 		"POST / HTTP/1.1\nHost: x\nContent-Length: 3\nTransfer-Encoding: chunked\n\n0\r\n\r\n" + get("/"),
-		"POST / HTTP/1.0\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n", "OPTIONS * HTTP/1.1\r\nHost: x\r\n\r\n"} {
+		"POST / HTTP/1.0\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n",
+		"OPTIONS * HTTP/1.1\r\nHost: x\r\n\r\n",
+	} {
 		f.Add([]byte(seed))
 	}
 	var served atomic.Int64
@@ -204,7 +214,7 @@ func FuzzRequests(f *testing.F) {
 		io.Copy(io.Discard, r.Body)
 		w.WriteHeader(http.StatusNoContent)
 	})}
-	d, err := Open(f.Context(), "127.0.0.1:0", s)
+	d, err := Listen(f.Context(), "127.0.0.1:0", s)
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -230,7 +240,7 @@ func FuzzRequests(f *testing.F) {
 		}
 		// Both ways of ending a body, in the first head, may not let a second request in.
 		head, _, _ := bytes.Cut(bytes.ToLower(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n"))), []byte("\n\n"))
-		for c.Close(); !d.Empty() || d.Held() != 0; { // or the test times out
+		for c.Close(); !d.Empty() || d.IdleBytes() != 0; { // or the test times out
 			time.Sleep(50 * time.Microsecond)
 		}
 		if n := served.Load() - before; n > 0 && bytes.Contains(head, []byte("\ncontent-length:")) && bytes.Contains(head, []byte("\ntransfer-encoding:")) {
@@ -242,12 +252,12 @@ func FuzzRequests(f *testing.F) {
 var idle = flag.Int("idle", 5000, "connections for BenchmarkSweep")
 
 func BenchmarkSweep(b *testing.B) {
-	d, err := Open(b.Context(), "127.0.0.1:0", &http.Server{})
+	d, err := Listen(b.Context(), "127.0.0.1:0", &http.Server{})
 	if err != nil {
 		b.Fatal(err)
 	}
 	defer d.Close()
-	d.Memory = 1 << 40
+	d.IdleMemory = 1 << 40
 	for range *idle {
 		c, err := net.Dial("tcp", d.Addr().String())
 		if err != nil {
@@ -273,7 +283,7 @@ func (g *rig) answering() (client *net.TCPConn, server *Conn) {
 	g.Cleanup(func() { c.Close() })
 	server = c.(*Conn)
 	server.handled.Store(true)
-	server.Admit()
+	server.MarkAuthenticated()
 	return client, server
 }
 
@@ -283,7 +293,7 @@ func TestMakingRoomLosesNoAnswer(t *testing.T) {
 	client, server := g.answering()
 	_, err := io.WriteString(server, "answer")
 	g.check(err)
-	g.door.Memory = 1
+	g.door.IdleMemory = 1
 	server.idle()
 	if got, err := io.ReadAll(client); string(got) != "answer" || err != nil { // a reset drops what is yet to be sent
 		t.Errorf("got %q, %v", got, err)
@@ -293,7 +303,7 @@ func TestMakingRoomLosesNoAnswer(t *testing.T) {
 func TestAReaderThatGoesOnIsNotCutOff(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
-	g.door.Stall = time.Hour
+	g.door.StallTimeout = time.Hour
 	client, server := g.answering()
 	const size = 64 << 20
 	go func() {

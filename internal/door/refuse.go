@@ -17,8 +17,9 @@ const maxHead = 128 << 10
 var (
 	errSlowHead  = actor.Errorf(actor.BadRequest, "the request's headers took too long to arrive: send them at once")
 	errLargeHead = actor.Errorf(actor.TooLarge, "the path and headers are too large or too many: send that data in the body")
-	errFraming   = actor.Errorf(actor.BadRequest, "it is not clear where the body ends: send either Content-Length or, with HTTP/1.1, Transfer-Encoding: chunked")
-	errPlain     = actor.Errorf(actor.BadRequest, "this port speaks TLS: use https://")
+	errFraming   = actor.Errorf(actor.BadRequest,
+		"it is not clear where the body ends: send either Content-Length or, with HTTP/1.1, Transfer-Encoding: chunked")
+	errPlain = actor.Errorf(actor.BadRequest, "this port speaks TLS: use https://")
 )
 
 // ownWords turns an answer that net/http has made into an error of ours.
@@ -31,7 +32,8 @@ func ownWords(answer []byte) *actor.Error {
 	case "501":
 		return errFraming
 	default:
-		return actor.Errorf(actor.BadRequest, "this is not a request that an HTTP/1.1 server can take (%s): check its first line and its headers", reason)
+		return actor.Errorf(actor.BadRequest,
+			"this is not a request that an HTTP/1.1 server can take (%s): check its first line and its headers", reason)
 	}
 }
 
@@ -49,9 +51,18 @@ func problem(err *actor.Error) (status int, header http.Header, body []byte) {
 	if err.Code == actor.TooLarge {
 		status = http.StatusRequestEntityTooLarge
 	}
-	body, _ = json.Marshal(map[string]any{"type": "urn:torpor:error:" + err.Code, "title": http.StatusText(status),
-		"status": status, "code": err.Code, "detail": err.Detail})
-	return status, http.Header{"Content-Type": {"application/problem+json"}, "Torpor-Error": {string(err.Code)}, "Connection": {"close"}}, append(body, '\n')
+	body, _ = json.Marshal(map[string]any{
+		"type":   "urn:torpor:error:" + err.Code,
+		"title":  http.StatusText(status),
+		"status": status,
+		"code":   err.Code,
+		"detail": err.Detail,
+	})
+	return status, http.Header{
+		"Content-Type": {"application/problem+json"},
+		"Torpor-Error": {string(err.Code)},
+		"Connection":   {"close"},
+	}, append(body, '\n')
 }
 
 func wholeAnswer(err *actor.Error) []byte {
@@ -89,7 +100,7 @@ func framing(r *http.Request, head []byte) (ambiguous, sure bool) {
 // guard is the handler in front of the server's own.
 func guard(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		c := Of(r)
+		c := ConnOf(r)
 		if c.refused { // its head was cut short, and made sense even so
 			panic(http.ErrAbortHandler)
 		}

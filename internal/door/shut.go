@@ -18,12 +18,15 @@ var dropSYN = []unix.SockFilter{
 	{Code: unix.BPF_RET | unix.BPF_K, K: 1<<32 - 1},
 }
 
-// Shut closes the door, and resets no connection. A plain close would reset those in the kernel's queue, whose
+// CloseGracefully closes the door, and resets no connection. A plain close would reset those in the kernel's queue, whose
 // clients could not tell whether their requests had been read. So the queue is first kept from growing, and
 // served. A client that comes meanwhile hears nothing, tries again as TCP does, and is then refused.
-func (d *Door) Shut() {
+func (d *Listener) CloseGracefully() {
 	_ = d.queue.Control(func(fd uintptr) { // without the filter, it is only likelier to reset one
-		_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(dropSYN)), Filter: &dropSYN[0]})
+		_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{
+			Len:    uint16(len(dropSYN)),
+			Filter: &dropSYN[0],
+		})
 	})
 	time.Sleep(handshake)
 	for waiting, by := true, time.Now().Add(10*time.Second); waiting && time.Now().Before(by); time.Sleep(sweepEvery) {
@@ -34,7 +37,7 @@ func (d *Door) Shut() {
 }
 
 // Empty reports whether every connection has been closed, those that were taken over too.
-func (d *Door) Empty() bool {
+func (d *Listener) Empty() bool {
 	for range d.conns.Range {
 		return false
 	}

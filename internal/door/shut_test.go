@@ -14,7 +14,7 @@ import (
 
 func TestAShutDoorAnswersAllWhoGotIn(t *testing.T) {
 	server := &http.Server{Handler: http.NotFoundHandler()}
-	door, err := Open(t.Context(), "127.0.0.77:0", server) // where no other test will take the port once it is free
+	door, err := Listen(t.Context(), "127.0.0.77:0", server) // where no other test will take the port once it is free
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -42,7 +42,7 @@ func TestAShutDoorAnswersAllWhoGotIn(t *testing.T) {
 	for answered.Load() < 100 && !t.Failed() {
 		time.Sleep(time.Millisecond)
 	}
-	door.Shut()
+	door.CloseGracefully()
 	clients.Wait()
 	for !door.Empty() { // or the test times out
 		time.Sleep(time.Millisecond)

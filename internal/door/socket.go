@@ -109,7 +109,7 @@ func (s *socket) writeAll(p []byte) (sent int, _ error) {
 			return sent, err
 		}
 		info, _ := s.info()
-		left := s.conn.door.Stall - time.Duration(info.Last_data_sent)*time.Millisecond
+		left := s.conn.door.StallTimeout - time.Duration(info.Last_data_sent)*time.Millisecond
 		if left <= 0 || s.SetWriteDeadline(time.Now().Add(left)) != nil {
 			return sent, err
 		}

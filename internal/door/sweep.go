@@ -10,7 +10,7 @@ import (
 
 // sweep moves d.placed up to the oldest request that has no place. It looks
 // where a request can be in the order in which it gets there, and so misses none.
-func (d *Door) sweep() {
+func (d *Listener) sweep() {
 	began, due := now(), d.sweepAt.Load()
 	if began < due || !d.sweepAt.CompareAndSwap(due, math.MaxInt64) {
 		return

@@ -53,7 +53,8 @@ func (c createJSON) check(t actor.Template) error {
 	sameHosts := slices.Equal(slices.Sorted(slices.Values(c.Network.AllowOut)), slices.Sorted(slices.Values(t.AllowEgress)))
 	switch {
 	case len(c.Metadata) > registry.MaxMetadata || size > maxMetadata:
-		return actor.Errorf(actor.BadRequest, "metadata may have %d pairs and %d KiB: put the rest in a file", registry.MaxMetadata, maxMetadata>>10)
+		return actor.Errorf(actor.BadRequest,
+			"metadata may have %d pairs and %d KiB: put the rest in a file", registry.MaxMetadata, maxMetadata>>10)
 	case isFalse(c.AutoPauseMemory) && c.AutoResume.Enabled:
 		return actor.Errorf(actor.BadRequest, "a sandbox that keeps no memory cannot resume by itself: leave autoResume out")
 	case len(c.VolumeMounts) > 0:
@@ -61,7 +62,10 @@ func (c createJSON) check(t actor.Template) error {
 	case slices.ContainsFunc(c.Network.DenyOut, func(to string) bool { return to != everything }) && len(t.AllowEgress) > 0,
 		(closed || len(c.Network.AllowOut) > 0) && !sameHosts,
 		c.Internet != nil && *c.Internet && !closed && !slices.Contains(t.AllowEgress, internet):
-		return actor.Errorf(unsupported, "a sandbox reaches just what its template allows, and %q allows %q: leave the network's options out, or make a template with another --allow-egress", t.Name, t.AllowEgress)
+		return actor.Errorf(unsupported,
+			"a sandbox reaches just what its template allows, and %q allows %q: leave the network's options "+
+				"out, or make a template with another --allow-egress",
+			t.Name, t.AllowEgress)
 	}
 	return nil
 }
@@ -104,9 +108,15 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 		return err
 	}
 	ctx := r.Context()
-	ws := registry.Workspace{Template: templateName(body.TemplateID), Metadata: body.Metadata, Life: life,
-		AutoPause: body.AutoPause, FilesOnly: isFalse(body.AutoPauseMemory), AutoResume: body.AutoResume.Enabled,
-		Public: body.Network.AllowPublicTraffic}
+	ws := registry.Workspace{
+		Template:   templateName(body.TemplateID),
+		Metadata:   body.Metadata,
+		Life:       life,
+		AutoPause:  body.AutoPause,
+		FilesOnly:  isFalse(body.AutoPauseMemory),
+		AutoResume: body.AutoResume.Enabled,
+		Public:     body.Network.AllowPublicTraffic,
+	}
 	env := encode(map[string]any{"envVars": body.EnvVars})
 	if len(body.EnvVars) > 0 && len(env) <= maxSealed {
 		ws.Env = s.sealer().Seal(nil, nil, env, nil)
@@ -124,7 +134,7 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 			return body.check(t)
 		})
 	}
-	for err = briefly(ctx, actor.Unconfirmed, register); s.Base.Mends(ws.Template, err); err = briefly(ctx, actor.Unconfirmed, register) {
+	for err = briefly(ctx, actor.Unconfirmed, register); s.Base.IsMissing(ws.Template, err); err = briefly(ctx, actor.Unconfirmed, register) {
 		if err := s.Base.Make(ctx); err != nil {
 			return err
 		}

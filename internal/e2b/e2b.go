@@ -66,7 +66,7 @@ type Config struct {
 	Log   *slog.Logger
 }
 
-// Server is an http.Handler for the requests that it Claims. Its http.Server must serve a door.Door.
+// Server is an http.Handler for the requests that it Claims. Its http.Server must serve a door.Listener.
 type Server struct {
 	Config
 	mux     *http.ServeMux
@@ -98,8 +98,8 @@ func New(cfg Config) *Server {
 	return s
 }
 
-// Claims reports whether a request is for this server, and not for Torpor's own API.
-func Claims(r *http.Request) bool {
+// Handles reports whether a request is for this server, and not for Torpor's own API.
+func Handles(r *http.Request) bool {
 	if _, ok := addressOf(r); ok {
 		return true
 	}
@@ -119,7 +119,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case ok || r.URL.Path == filesPath:
 		s.serveAgent(w, r, to.id)
 	default:
-		door.Of(r).Pass()
+		door.ConnOf(r).Pass()
 		s.mux.ServeHTTP(w, r)
 	}
 }
@@ -137,7 +137,8 @@ func bounded(ctx context.Context) (context.Context, context.CancelFunc) {
 // handle adds a call that takes an API key. h returns an error only if it has written nothing.
 func (s *Server) handle(pattern string, h func(http.ResponseWriter, *http.Request, token.Grant) error) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		g, err := s.check(r.Context(), r.Header.Get(headerAPIKey), "set E2B_API_KEY to the token from cluster.json, or to one from torpor token create")
+		g, err := s.check(r.Context(), r.Header.Get(headerAPIKey),
+			"set E2B_API_KEY to the token from cluster.json, or to one from torpor token create")
 		if err == nil {
 			err = s.as(r, g, func(r *http.Request) error { return h(w, r, g) })
 		}
@@ -216,7 +217,7 @@ func (s *Server) report(w http.ResponseWriter, r *http.Request, err error) {
 	if err == nil {
 		return
 	}
-	if door.Of(r).Unread() { // or net/http would wait for the rest before it answered
+	if door.ConnOf(r).HasUnreadBody() { // or net/http would wait for the rest before it answered
 		w.Header().Set("Connection", "close")
 	}
 	e := s.describeError(err)

@@ -25,7 +25,12 @@ func (s *Server) sealer() cipher.AEAD {
 // setEnv gives the agent the body of an /init.
 func (s *Server) setEnv(ctx context.Context, ws registry.Workspace, env []byte) error {
 	v := &visit{Server: s, ws: ws}
-	a, err := v.insist(ctx, peer.Request{Method: http.MethodPost, Target: "/init", Body: env, Durable: ws.Env == nil}, nil)
+	a, err := v.insist(ctx, peer.Request{
+		Method:  http.MethodPost,
+		Target:  "/init",
+		Body:    env,
+		Durable: ws.Env == nil,
+	}, nil)
 	if err == nil && a.Status >= http.StatusMultipleChoices {
 		err = actor.Errorf(actor.BadRequest, "the guest agent would not take the environment variables (%d)", a.Status)
 	}

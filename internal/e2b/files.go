@@ -36,7 +36,7 @@ func (v *visit) files(out *frames, r *http.Request, req peer.Request) error {
 		}
 		return v.relay(ctx, out, req)
 	}
-	door.Of(r).Pass()
+	door.ConnOf(r).Pass()
 	if err := v.Streamed(r, 2*partSize); err != nil {
 		return err
 	}

@@ -118,7 +118,7 @@ func (s *Server) snapshot(w http.ResponseWriter, r *http.Request, g token.Grant)
 	} else if err = actor.CheckName("snapshot name", name); err == nil && !g.Allows(actor.ID(name)) {
 		err = foreignSnapshot(g, name)
 	}
-	if err = cmp.Or(err, base.MayTake(g, name)); err != nil {
+	if err = cmp.Or(err, base.CheckSnapshotName(g, name)); err != nil {
 		return err
 	}
 	created, err := s.beget(r.Context(), ws, actor.Offspring{Snapshot: name})

@@ -120,8 +120,15 @@ func (s *Server) checkInside(ctx context.Context, text, advice string) (token.Gr
 func (s *Server) access(r *http.Request, g token.Grant, ws registry.Workspace) map[string]any {
 	s.signers.note(ws)
 	text := s.Tokens.Mint(inside(g, ws.ID))
-	return map[string]any{"sandboxID": ws.ID, "templateID": ws.Template, "clientID": "torpor", "envdVersion": agentVersion,
-		"envdAccessToken": text, "trafficAccessToken": trafficToken(ws, text), "domain": domainOf(r, ws, text)}
+	return map[string]any{
+		"sandboxID":          ws.ID,
+		"templateID":         ws.Template,
+		"clientID":           "torpor",
+		"envdVersion":        agentVersion,
+		"envdAccessToken":    text,
+		"trafficAccessToken": trafficToken(ws, text),
+		"domain":             domainOf(r, ws, text),
+	}
 }
 
 // resume ends a pause, and sees that ws has at least life left.
@@ -298,10 +305,23 @@ func (s *Server) describe(ctx context.Context, ws registry.Workspace, own actor.
 	if ws.Public != nil {
 		network["allowPublicTraffic"] = *ws.Public
 	}
-	return map[string]any{"sandboxID": ws.ID, "templateID": ws.Template, "alias": ws.Template, "clientID": "torpor",
-		"startedAt": ws.Started, "endAt": ws.Ends, "state": stateOf(ws), "metadata": ws.Metadata, "lifecycle": lifecycle,
-		"cpuCount": int(math.Ceil(t.CPUs)), "memoryMB": t.Memory >> 20, "diskSizeMB": t.Disk >> 20, "envdVersion": agentVersion,
-		"network": network, "allowInternetAccess": slices.Contains(t.AllowEgress, internet)}, err
+	return map[string]any{
+		"sandboxID":           ws.ID,
+		"templateID":          ws.Template,
+		"alias":               ws.Template,
+		"clientID":            "torpor",
+		"startedAt":           ws.Started,
+		"endAt":               ws.Ends,
+		"state":               stateOf(ws),
+		"metadata":            ws.Metadata,
+		"lifecycle":           lifecycle,
+		"cpuCount":            int(math.Ceil(t.CPUs)),
+		"memoryMB":            t.Memory >> 20,
+		"diskSizeMB":          t.Disk >> 20,
+		"envdVersion":         agentVersion,
+		"network":             network,
+		"allowInternetAccess": slices.Contains(t.AllowEgress, internet),
+	}, err
 }
 
 func limitOf(q url.Values) (int, error) {
@@ -313,7 +333,12 @@ func limitOf(q url.Values) (int, error) {
 }
 
 func queryOf(params url.Values, g token.Grant) (q registry.WorkspaceQuery, err error) {
-	q = registry.WorkspaceQuery{Prefix: g.Name, Metadata: map[string]string{}, OldestFirst: params.Get("order") == "asc", After: params.Get("nextToken")}
+	q = registry.WorkspaceQuery{
+		Prefix:      g.Name,
+		Metadata:    map[string]string{},
+		OldestFirst: params.Get("order") == "asc",
+		After:       params.Get("nextToken"),
+	}
 	if text := params.Get("startedAfter"); text != "" {
 		if q.Since, err = time.Parse(time.RFC3339, text); err != nil {
 			return q, actor.Errorf(actor.BadRequest, "startedAfter must be a time such as 2030-01-02T15:04:05Z")

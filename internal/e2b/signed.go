@@ -59,7 +59,8 @@ func (s *signers) grants() (all []token.Grant) {
 	return all
 }
 
-var errBadSignature = actor.Errorf(actor.Unauthenticated, "the URL's signature fits no sandbox that has been used lately: if it is an older one's, add &sandbox=ID")
+var errBadSignature = actor.Errorf(actor.Unauthenticated,
+	"the URL's signature fits no sandbox that has been used lately: if it is an older one's, add &sandbox=ID")
 
 // signature is a URL's.
 type signature struct {

@@ -111,7 +111,8 @@ func (s *stream) run(ctx context.Context, req peer.Request) error {
 		case refusedHere && s.opened && time.Since(heard) < resumePatience:
 			err = sleep(ctx, pollEvery)
 		case refusedHere && s.opened, lostOnTheWay(ctx, err) && time.Since(heard) >= resumePatience:
-			return actor.Errorf(actor.Unconfirmed, "the stream was cut, and could not be resumed (%v). Its process may still be there: connect to it", err)
+			return actor.Errorf(actor.Unconfirmed,
+				"the stream was cut, and could not be resumed (%v). Its process may still be there: connect to it", err)
 		case fruitless > tries:
 			return actor.Errorf(actor.Unconfirmed, "the guest agent keeps breaking the stream off: %v", err)
 		case err == errIdle:
@@ -129,8 +130,13 @@ func (s *stream) run(ctx context.Context, req peer.Request) error {
 			return s.explain(ctx, s.ws, err)
 		}
 		if answered { // or else the same id finds out whether it was delivered
-			req = peer.Request{Key: rand.Text(), Method: http.MethodPost, Target: "/agent.Stream/Resume", Header: http.Header{"Content-Type": {protocol.StreamType}},
-				Body: protocol.AppendFrame(nil, 0, encode(protocol.Resume{Stream: s.name, After: s.seq}))}
+			req = peer.Request{
+				Key:    rand.Text(),
+				Method: http.MethodPost,
+				Target: "/agent.Stream/Resume",
+				Header: http.Header{"Content-Type": {protocol.StreamType}},
+				Body:   protocol.AppendFrame(nil, 0, encode(protocol.Resume{Stream: s.name, After: s.seq})),
+			}
 		}
 	}
 }
@@ -222,8 +228,13 @@ func (s *stream) release(ctx context.Context) {
 	if ws, _, err := s.load(ctx, s.ws.ID); !s.opened || err != nil || isPaused(ws) && !own {
 		return
 	}
-	req := peer.Request{Key: rand.Text(), Method: http.MethodPost, Target: "/agent.Stream/Release",
-		Header: http.Header{"Content-Type": {"application/json"}}, Body: encode(protocol.Resume{Stream: s.name})}
+	req := peer.Request{
+		Key:    rand.Text(),
+		Method: http.MethodPost,
+		Target: "/agent.Stream/Release",
+		Header: http.Header{"Content-Type": {"application/json"}},
+		Body:   encode(protocol.Resume{Stream: s.name}),
+	}
 	_ = s.send(ctx, req, func(peer.Event) error { return nil }) // the agent gives up on it in the end
 }
 

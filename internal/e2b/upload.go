@@ -155,7 +155,12 @@ func (u *upload) post(ctx context.Context, params url.Values, contentType string
 	tooMany := actor.Errorf(actor.TooLarge, "the upload has too many files: send fewer at a time")
 	var large []byte
 	u.header.Set("Content-Type", contentType)
-	a, err := u.ask(ctx, peer.Request{Method: http.MethodPost, Target: filesPath + "?" + params.Encode(), Header: u.header, Body: body}, func(e peer.Event) error {
+	a, err := u.ask(ctx, peer.Request{
+		Method: http.MethodPost,
+		Target: filesPath + "?" + params.Encode(),
+		Header: u.header,
+		Body:   body,
+	}, func(e peer.Event) error {
 		if large = append(large, e.Body...); len(large) > partSize {
 			return tooMany
 		}

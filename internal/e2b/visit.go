@@ -74,7 +74,7 @@ func isStream(r *http.Request) bool {
 func (s *Server) agentGrant(r *http.Request, id actor.ID) (_ actor.ID, g token.Grant, err error) {
 	text := r.Header.Get(headerAccess)
 	if text == "" && r.URL.Path == filesPath {
-		door.Of(r).Pass()
+		door.ConnOf(r).Pass()
 		if text, err = s.signedBy(r, id); err != nil {
 			return "", g, err
 		}
@@ -107,7 +107,7 @@ func (s *Server) enter(out *frames, r *http.Request, id actor.ID) error {
 		return err
 	}
 	s.signers.note(ws)
-	v := &visit{Server: s, ws: ws, door: door.Of(r)}
+	v := &visit{Server: s, ws: ws, door: door.ConnOf(r)}
 	req := peer.Request{Method: r.Method, Target: r.URL.EscapedPath(), Header: headerFor(r)}
 	if r.URL.Path == filesPath {
 		return v.files(out, r, req)
@@ -167,7 +167,15 @@ func lostOnTheWay(ctx context.Context, err error) bool {
 // mayRunTwice reports whether a call does no harm if it is run again.
 func mayRunTwice(req peer.Request) bool {
 	target, _, _ := strings.Cut(req.Target, "?")
-	return req.Method != http.MethodPost || slices.Contains([]string{"files", "init", "List", "Update", "Stat", "ListDir", "Remove"}, path.Base(target))
+	return req.Method != http.MethodPost || slices.Contains([]string{
+		"files",
+		"init",
+		"List",
+		"Update",
+		"Stat",
+		"ListDir",
+		"Remove",
+	}, path.Base(target))
 }
 
 // ask returns the agent's answer to a call, which runs once, or at most once if there is an error.

@@ -33,7 +33,7 @@ func (ts Tokens) Identity() string { return ts.r.Identity() }
 
 // forgetExpired rides on each change to the tokens, so that neither list grows with the cluster's age.
 func forgetExpired(prefix string) *pb.RequestOp {
-	return delSpan(span{prefix, prefix + token.Horizon(time.Now())})
+	return delSpan(span{prefix, prefix + token.ForgetHorizon(time.Now())})
 }
 
 // Put notes a token, so that it can be listed and revoked.

@@ -69,10 +69,12 @@ func (a *Authority) Check(ctx context.Context, text string) (Grant, error) {
 	}
 	g, ok := a.open(text)
 	if !ok {
-		return Grant{}, actor.Errorf(actor.Unauthenticated, `send the header "Authorization: Bearer TOKEN", with the token from cluster.json, or one that torpor token create has made for this cluster`)
+		return Grant{}, actor.Errorf(actor.Unauthenticated,
+			`send the header "Authorization: Bearer TOKEN", with the token from cluster.json, or one that `+
+				`torpor token create has made for this cluster`)
 	}
 	err := a.revoked.refusal(g, time.Now())
-	if err == nil && len(g.Line) > 0 {
+	if err == nil && len(g.Lineage) > 0 {
 		if err = a.revoked.await(ctx); err == nil {
 			err = a.revoked.refusal(g, time.Now())
 		}
@@ -96,7 +98,7 @@ func (a *Authority) open(text string) (g Grant, ok bool) {
 // While returns a context that ends, with an *actor.Error as its cause, once g has expired or
 // been revoked. It is for whatever outlasts its Check, such as a stream. Call stop when that ends.
 func (a *Authority) While(ctx context.Context, g Grant) (_ context.Context, stop func()) {
-	if len(g.Line) == 0 && g.Expires.IsZero() {
+	if len(g.Lineage) == 0 && g.Expires.IsZero() {
 		return ctx, func() {}
 	}
 	return a.revoked.while(ctx, g)

@@ -28,9 +28,9 @@ type Grant struct {
 	Scope   Scope     `json:"s"`
 	Name    string    `json:"n,omitempty"`
 	Expires time.Time `json:"e,omitzero"` // zero for never
-	// Line has the ids of the issued tokens that this one descends from, and then its own if it was issued.
+	// Lineage has the ids of the issued tokens that this one descends from, and then its own if it was issued.
 	// To revoke any of them revokes it.
-	Line []string `json:"l,omitempty"`
+	Lineage []string `json:"l,omitempty"`
 	// Payer names the share of a router's memory that it uses, if it has none of its own. It is in no token.
 	Payer string `json:"-"`
 }
@@ -73,9 +73,9 @@ func (g Grant) Until(t time.Time) Grant {
 	return g
 }
 
-// Before returns where a listing by id begins: after the result, and with the first id that g can see.
+// ListStart returns where a listing by id begins: after the result, and with the first id that g can see.
 // Those that it sees are all in one run.
-func (g Grant) Before() actor.ID {
+func (g Grant) ListStart() actor.ID {
 	if g.Name == "" {
 		return ""
 	}
@@ -100,16 +100,16 @@ func (g Grant) String() string {
 	return "for nothing"
 }
 
-// maxLine keeps tokens short.
-const maxLine = 8
+// maxLineage keeps tokens short.
+const maxLineage = 8
 
 // Child returns a grant with an id of its own, which ends no later than g, and is revoked with it.
 //
 // Preconditions: g.Admin().
 func (g Grant) Child(scope Scope, name string, expires time.Time) (Grant, error) {
 	switch {
-	case len(g.Line) >= maxLine:
-		return Grant{}, actor.Errorf(actor.Forbidden, "this token is the last of %d that each made the next: use an earlier one", maxLine)
+	case len(g.Lineage) >= maxLineage:
+		return Grant{}, actor.Errorf(actor.Forbidden, "this token is the last of %d that each made the next: use an earlier one", maxLineage)
 	case scope == ScopeActor || scope == ScopePrefix:
 		if err := actor.CheckName("actor id or prefix", name); err != nil {
 			return Grant{}, err
@@ -120,16 +120,16 @@ func (g Grant) Child(scope Scope, name string, expires time.Time) (Grant, error)
 	child := Grant{Scope: scope, Name: name, Expires: g.Expires}.Until(expires)
 	var unique [8]byte
 	rand.Read(unique[:])
-	child.Line = append(slices.Clone(g.Line), fmt.Sprintf("%s%x", idAt(child.Expires), unique))
+	child.Lineage = append(slices.Clone(g.Lineage), fmt.Sprintf("%s%x", idAt(child.Expires), unique))
 	return child, nil
 }
 
 // ID returns the id of the latest issued token in its line, or "" if there is none.
 func (g Grant) ID() string {
-	if len(g.Line) == 0 {
+	if len(g.Lineage) == 0 {
 		return ""
 	}
-	return g.Line[len(g.Line)-1]
+	return g.Lineage[len(g.Lineage)-1]
 }
 
 // idAt begins the id of a token that expires at t. Ids sort by that time, so the expired are one range.
@@ -140,6 +140,6 @@ func idAt(t time.Time) string {
 	return fmt.Sprintf("%09x", t.Unix())
 }
 
-// Horizon returns the id below which tokens may be forgotten, revoked or not. They
+// ForgetHorizon returns the id below which tokens may be forgotten, revoked or not. They
 // expired a day ago, so a router whose clock is slow by less does not take them.
-func Horizon(now time.Time) string { return idAt(now.Add(-24 * time.Hour)) }
+func ForgetHorizon(now time.Time) string { return idAt(now.Add(-24 * time.Hour)) }

@@ -21,7 +21,8 @@ const (
 	forgetEvery = time.Hour
 )
 
-var errStale = actor.Errorf(actor.NotDelivered, "this router cannot reach the registry, to see if the token has been revoked: try again, or use another")
+var errStale = actor.Errorf(actor.NotDelivered,
+	"this router cannot reach the registry, to see if the token has been revoked: try again, or use another")
 
 // revocations is a router's copy of the revoked ids.
 type revocations struct {
@@ -43,7 +44,13 @@ type user struct {
 }
 
 func newRevocations(r Registry) *revocations {
-	return &revocations{registry: r, wanted: make(chan struct{}, 1), ids: map[string]bool{}, refreshed: make(chan struct{}), users: map[*user]bool{}}
+	return &revocations{
+		registry:  r,
+		wanted:    make(chan struct{}, 1),
+		ids:       map[string]bool{},
+		refreshed: make(chan struct{}),
+		users:     map[*user]bool{},
+	}
 }
 
 // refusal says why g no longer holds, as far as this copy knows.
@@ -57,7 +64,7 @@ func (r *revocations) refusalLocked(g Grant, now time.Time) error {
 	switch {
 	case !g.Expires.IsZero() && !now.Before(g.Expires):
 		return actor.Errorf(actor.Unauthenticated, "this token expired at %s: get a new one", g.Expires.Format(time.RFC3339))
-	case slices.ContainsFunc(g.Line, func(id string) bool { return r.ids[id] }):
+	case slices.ContainsFunc(g.Lineage, func(id string) bool { return r.ids[id] }):
 		return actor.Errorf(actor.Unauthenticated, "this token has been revoked: get a new one")
 	}
 	return nil
@@ -121,7 +128,7 @@ func (r *revocations) run(ctx context.Context) {
 		case <-review:
 			r.review(time.Now())
 		case <-forget:
-			horizon := Horizon(time.Now())
+			horizon := ForgetHorizon(time.Now())
 			r.mu.Lock()
 			maps.DeleteFunc(r.ids, func(id string, _ bool) bool { return id < horizon })
 			r.mu.Unlock()
@@ -135,7 +142,7 @@ func (r *revocations) review(now time.Time) {
 	defer r.mu.Unlock()
 	for u := range r.users {
 		err := r.refusalLocked(u.Grant, now)
-		if len(u.Line) > 0 {
+		if len(u.Lineage) > 0 {
 			r.used = now
 			if err == nil && now.Sub(r.asOf) > graceFor {
 				err = errStale

@@ -162,7 +162,14 @@ func TestRevocationsGoOnlyAfterTheirTokens(t *testing.T) {
 func FuzzCheck(f *testing.F) {
 	a := New(keys, new(ledger))
 	real := a.Mint(Grant{Scope: ScopeActor, Name: "a"})
-	for _, seed := range []string{real, real + "=", real + "\n", ".", prefix, New(keys, &ledger{identity: "restored"}).Mint(Grant{Scope: ScopeAdmin})} {
+	for _, seed := range []string{
+		real,
+		real + "=",
+		real + "\n",
+		".",
+		prefix,
+		New(keys, &ledger{identity: "restored"}).Mint(Grant{Scope: ScopeAdmin}),
+	} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {

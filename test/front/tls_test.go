@@ -133,7 +133,7 @@ func TestRenewalAndOrderOverTLS(t *testing.T) {
 		for _, i := range []int{9, 3, 7, 0, 5, 8, 1, 6, 2, 4} {
 			want = append(want, fmt.Sprint(i))
 			wires[i].write(head("POST "+client.ActorPath(id, fmt.Sprint(i)), token) + "Content-Length: 1\r\n\r\n").write("x") // in two records
-			time.Sleep(2 * door.Gap)
+			time.Sleep(2 * door.OrderGap)
 		}
 		check(t, r.Signal("node-1", syscall.SIGCONT))
 		for _, w := range wires {
