@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"hash/maphash"
 	"iter"
 	"math/bits"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager/pagesum"
 )
 
 const (
@@ -18,15 +18,10 @@ const (
 	leafBlocks = 64
 )
 
-// A digest tells whether a page has changed, without keeping a copy. The seeds
-// are secret, so a guest's input cannot be chosen to collide. The zero digest matches nothing.
+// A digest tells whether a page has changed, without keeping a copy. The zero digest matches nothing.
 type digest [2]uint64
 
-var seeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
-
-func sum(page []byte) digest {
-	return digest{maphash.Bytes(seeds[0], page), maphash.Bytes(seeds[1], page)}
-}
+func sum(page []byte) digest { return pagesum.Of(page) }
 
 // block is what the pager knows of 64 pages. Each word has a bit for each.
 type block struct {
