@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -12,8 +13,7 @@ import (
 
 // A guest that has been lowered runs at once, and each fault loads a piece of the image. Meanwhile the pager loads the
 // pieces that recent stays have used. A stay lasts from one lowering to the next. If a stay needs many pieces that were
-// not predicted, the pager streams all that any remembered stay has used. If it needs many others, the pager streams the whole image.
-// The guest's own record says how many that takes. journal/parking.md has the measurements.
+// not predicted, the pager streams the earlier stays that are most like it, and in the end the whole image. stays.go has the rules.
 const (
 	// streamThreads keep a disk busy, and fill the memory file about as fast as the host's kernel allows.
 	streamThreads = 8
@@ -39,10 +39,8 @@ func (p *Pager) noteFaultLocked(loads []pieceLoad) {
 		return
 	}
 	for _, l := range loads {
-		needed := s.reachOf(l.number)
-		s.faults[needed]++
-		if s.faults[needed] == s.limit {
-			p.streamLocked(needed)
+		if to, more := s.fault(l.number); more {
+			p.streamLocked(to)
 		}
 	}
 	// What a guest uses together seldom ends where a piece does, so the next one is loaded alongside.
@@ -56,7 +54,7 @@ func (p *Pager) noteFaultLocked(loads []pieceLoad) {
 func (p *Pager) Raise() (await func(context.Context) error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := p.streamLocked(reachAll)
+	s := p.streamLocked(reach{all: true})
 	return func(ctx context.Context) error {
 		select {
 		case <-s.done:
@@ -80,8 +78,11 @@ type stream struct {
 // Preconditions: p.mu is held.
 func (p *Pager) streamLocked(to reach) *stream {
 	last := p.stays.stream
-	if last != nil && last.reach >= to && last.ctx.Err() == nil {
-		return last
+	if last != nil && last.ctx.Err() == nil {
+		to = to.with(last.reach)
+		if last.reach.all || last.reach == to {
+			return last
+		}
 	}
 	s := &stream{done: make(chan struct{}), reach: to}
 	s.ctx, s.cancel = context.WithCancel(p.ctx)
@@ -106,7 +107,7 @@ func (p *Pager) stopStream() {
 	p.mu.Lock()
 	s := p.stays.stream
 	p.stays.stream = nil
-	clear(p.stays.faults[:]) // so that faults can start another
+	p.stays.match = nil // so that faults can start another
 	p.mu.Unlock()
 	if s != nil {
 		s.cancel()
@@ -116,20 +117,27 @@ func (p *Pager) stopStream() {
 
 // streamOrder returns the pieces to load, with the likeliest first.
 func (p *Pager) streamOrder(to reach) []uint32 {
-	var byHistory [256][]uint32
+	type piece struct {
+		number  uint32
+		history history
+	}
+	var wanted []piece
 	p.mu.Lock()
-	defer p.mu.Unlock()
+	record := stays{odds: p.stays.odds} // a copy, so that faults need not wait for the sorting
 	for n, b := range p.blocks.all() {
 		for number := range piecesOf(n, b.imaged) {
-			if p.stays.reachOf(number) <= to {
-				history := p.stays.used[number]
-				byHistory[history] = append(byHistory[history], number)
+			if h := p.stays.used[number]; record.covers(to, h) {
+				wanted = append(wanted, piece{number, h})
 			}
 		}
 	}
-	var order []uint32
-	for _, history := range p.stays.ranking() {
-		order = append(order, byHistory[history]...)
+	p.mu.Unlock()
+	slices.SortFunc(wanted, func(a, b piece) int {
+		return cmp.Or(record.likelierFirst(a.history, b.history), cmp.Compare(a.number, b.number))
+	})
+	order := make([]uint32, len(wanted))
+	for i, w := range wanted {
+		order[i] = w.number
 	}
 	return order
 }
@@ -162,7 +170,7 @@ func (p *Pager) runStream(s *stream) {
 	}
 	wg.Wait()
 	p.tidy()
-	if s.reach == reachAll && s.ctx.Err() == nil {
+	if s.reach.all && s.ctx.Err() == nil {
 		p.dropImageInRAM()
 	}
 }

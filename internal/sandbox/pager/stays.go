@@ -7,44 +7,72 @@ import (
 )
 
 // A guest's own record says which pieces of its image to load before it asks for them. For each piece, the record
-// has which of the last eight stays used it. For each pattern that the last four can make, it has the share of
-// such pieces that the next stay went on to use. So a guest that returns to what it touched last is told from one
-// that runs another program each time. journal/parking.md has the measurements.
+// has which of the last 32 stays used it. It is used in two ways.
+//
+//   - Before the guest runs. For each pattern that the last four stays can make, the record has the share of such pieces that
+//     the next stay went on to use. So a guest that returns to what it touched last is told from one that runs another program each time.
+//   - While it runs. Its faults show which earlier stay this one is like, and the rest of that stay is loaded.
+//
+// journal/parking.md and journal/cycle-cpu.md have the measurements.
 const (
+	rememberedStays = 32
 	// recentStays picks the last four from a history.
 	recentStays = 0b1111
-	// A piece is predicted if its odds are at least predictAt. A needless load takes about half the processor time of a fault.
-	predictAt = 0.4
+	// A piece is predicted if its odds are at least predictAt. If that leaves out too much, a few faults bring the rest.
+	predictAt = 0.5
 	// Each stay moves the odds so much of the way to what it showed.
 	learningRate = 0.25
 
-	// A fault takes about as long as streaming faultPieces does, or as reading faultBytes from a disk.
-	// A stay is heavy if faults for the pieces that were not predicted would take longer than a stream of the whole image.
+	// After every matchFaults faults, the pager looks for an earlier stay that used at least half of those pieces.
+	matchFaults = 8
+	// It loads that stay only if it has at most piecesPerFault pieces left for each fault so far.
+	piecesPerFault = 32
+
+	// A fault takes about as long as streaming faultPieces does, or as reading faultBytes from a disk. Once a stay's
+	// faults have taken as long as a stream of the whole image would, and are at least fewFaults, that stream begins.
 	faultPieces, faultBytes = 24, 300 << 10
-	// A guest that had a heavy stay lately is streamed after so many faults. Light commands in a real workspace need fewer.
-	fewFaults = 64
+	fewFaults               = 64
 )
 
-// A reach is how much of the image a stream loads. Each includes the one before.
-type reach int
+// A history has a bit for each of the remembered stays, with the latest as bit 0.
+type history uint32
 
-const (
-	reachPredicted  reach = iota
-	reachRemembered       // the pieces that any of the last eight stays used
-	reachAll
-)
+// stayCounts has a number for each of the remembered stays.
+type stayCounts [rememberedStays]int
 
-// stays is the record. Each history has a bit for each of the last eight stays, with the latest as bit 0.
-// It is guarded by Pager.mu.
+// add adds n to the count of each stay in h.
+func (c *stayCounts) add(h history, n int) {
+	for ; h != 0; h &= h - 1 {
+		c[bits.TrailingZeros32(uint32(h))] += n
+	}
+}
+
+// A reach is how much of the image a stream loads. Every reach includes the predicted pieces.
+type reach struct {
+	stays history // the pieces that these stays used
+	all   bool
+}
+
+func (r reach) with(other reach) reach { return reach{r.stays | other.stays, r.all || other.all} }
+
+// stays is the record. It is guarded by Pager.mu.
 type stays struct {
-	used  map[uint32]uint8         // by piece: the stay used it. It is nil until the first lowering
+	used  map[uint32]history       // by piece: the stays that used it. It is nil until the first lowering
 	odds  [recentStays + 1]float64 // by the recent part of a piece's history
-	heavy uint8                    // the stay was heavy
+	heavy history                  // the stays that would have had limit faults, whichever earlier stay had been loaded
+	limit int                      // so many faults start a stream of the whole image
 
-	asleep bool              // the guest has not run since it was lowered
-	faults [reachAll + 1]int // the pieces that this stay's faults have loaded, by the least reach that covers them
-	limit  int               // so many faults start a stream of their reach
+	asleep bool   // the guest has not run since it was lowered
+	match  *match // is nil until the stay's first fault
 	stream *stream
+}
+
+// A match is what the faults of the stay in progress have shown. It leaves out the faults on pieces that were on their way.
+type match struct {
+	reach  reach // has been asked for
+	faults int
+	hits   stayCounts // the faults on each stay's pieces, since the last look for a match
+	left   stayCounts // each stay's pieces that are outside reach, and have not had a fault
 }
 
 // firstOdds guess that a guest uses again what it used last time, or nearly always.
@@ -58,61 +86,96 @@ func firstOdds() (odds [recentStays + 1]float64) {
 	return odds
 }
 
-// reachOf returns the least reach that covers a piece.
-func (s *stays) reachOf(number uint32) reach {
-	switch history := s.used[number]; {
-	case history == 0:
-		return reachAll
-	case s.odds[history&recentStays] >= predictAt:
-		return reachPredicted
-	}
-	return reachRemembered
+// covers reports whether a reach includes the pieces that have a history.
+func (s *stays) covers(r reach, h history) bool {
+	predicted := h != 0 && s.odds[h&recentStays] >= predictAt
+	return predicted || r.all || h&r.stays != 0
 }
 
 // firstReach returns what to load as soon as the guest wakes. That is everything if three of the last four stays were heavy.
 func (s *stays) firstReach() reach {
-	if bits.OnesCount8(s.heavy&recentStays) >= 3 {
-		return reachAll
-	}
-	return reachPredicted
+	return reach{all: bits.OnesCount32(uint32(s.heavy&recentStays)) >= 3}
 }
 
-// ranking returns all histories, beginning with those whose pieces are the likeliest to be used.
-func (s *stays) ranking() []uint8 {
-	histories := make([]uint8, 256)
-	for i := range histories {
-		histories[i] = uint8(i)
+// likelierFirst orders histories by how likely their pieces are to be used.
+func (s *stays) likelierFirst(a, b history) int {
+	byOdds := cmp.Compare(s.odds[b&recentStays], s.odds[a&recentStays])
+	return cmp.Or(byOdds, bits.OnesCount32(uint32(b))-bits.OnesCount32(uint32(a)))
+}
+
+// fault is told of a fault on a piece. If more is set, a wider reach has become worth streaming.
+func (s *stays) fault(number uint32) (to reach, more bool) {
+	if s.match == nil {
+		s.match = new(match)
+		s.widen(s.firstReach())
 	}
-	slices.SortFunc(histories, func(a, b uint8) int {
-		byOdds := cmp.Compare(s.odds[b&recentStays], s.odds[a&recentStays])
-		return cmp.Or(byOdds, bits.OnesCount8(b)-bits.OnesCount8(a))
-	})
-	return histories
+	m := s.match
+	h := s.used[number]
+	if s.covers(m.reach, h) {
+		return m.reach, false
+	}
+	m.faults++
+	m.hits.add(h, 1)
+	m.left.add(h, -1)
+	if m.faults >= s.limit {
+		s.widen(reach{all: true})
+		return m.reach, true
+	}
+	if m.faults%matchFaults != 0 {
+		return m.reach, false
+	}
+	// A stay that touched most of memory explains any faults, so the smallest that explains them is the best guess.
+	best := -1
+	for stay, hits := range m.hits {
+		if 2*hits >= matchFaults && (best < 0 || m.left[stay] < m.left[best]) {
+			best = stay
+		}
+	}
+	m.hits = stayCounts{}
+	if best < 0 || m.left[best] > piecesPerFault*m.faults {
+		return m.reach, false
+	}
+	s.widen(reach{stays: 1 << best})
+	return m.reach, true
+}
+
+// widen adds to the match's reach, and counts what is then left of each stay.
+func (s *stays) widen(by reach) {
+	m := s.match
+	m.reach = m.reach.with(by)
+	m.left = stayCounts{}
+	for _, h := range s.used {
+		if !s.covers(m.reach, h) {
+			m.left.add(h, 1)
+		}
+	}
 }
 
 // record adds a stay. touched has every piece that the guest has, and says whether the stay used it.
 func (s *stays) record(touched map[uint32]bool, imageBytes int64) {
 	var seen, usedAgain [recentStays + 1]float64
 	unpredicted := 0
-	used := make(map[uint32]uint8, len(s.used))
+	var explained stayCounts // the unpredicted pieces that each earlier stay used
+	used := make(map[uint32]history, len(s.used))
 	for number, wasUsed := range touched {
 		before := s.used[number]
 		seen[before&recentStays]++
-		history := before << 1
+		after := before << 1
 		if wasUsed {
-			history |= 1
+			after |= 1
 			usedAgain[before&recentStays]++
-			if s.reachOf(number) != reachPredicted {
+			if !s.covers(reach{}, before) {
 				unpredicted++
+				explained.add(before, 1)
 			}
 		}
-		if history != 0 {
-			used[number] = history
+		if after != 0 {
+			used[number] = after
 		}
 	}
 	s.limit = max(fewFaults, len(touched)/faultPieces, int(imageBytes/faultBytes))
-	heavy := unpredicted >= s.limit
-	clear(s.faults[:])
+	heavy := unpredicted-slices.Max(explained[:]) >= s.limit
+	s.match = nil
 	s.asleep = true
 
 	if s.used == nil {
@@ -133,9 +196,6 @@ func (s *stays) record(touched map[uint32]bool, imageBytes int64) {
 	s.heavy <<= 1
 	if heavy {
 		s.heavy |= 1
-	}
-	if s.heavy != 0 {
-		s.limit = fewFaults
 	}
 }
 

@@ -21,20 +21,33 @@ func (s *stays) stay(ranges ...[2]uint32) {
 	s.record(touched, 0)
 }
 
-func (s *stays) predicted() (count int) {
+func (s *stays) covered(r reach) (count int) {
 	for number := range uint32(recordedPieces) {
-		if s.reachOf(number) == reachPredicted {
+		if s.covers(r, s.used[number]) {
 			count++
 		}
 	}
 	return count
 }
 
+func (s *stays) predicted() int { return s.covered(reach{}) }
+
+// touch has a guest fault on the pieces from start to end, until a stream covers them. It returns the faults and the last reach.
+func (s *stays) touch(start, end uint32) (faults int, r reach) {
+	for number := start; number < end; number++ {
+		if !s.covers(r, s.used[number]) {
+			faults++
+			r, _ = s.fault(number)
+		}
+	}
+	return faults, r
+}
+
 func TestABootPredictsNothing(t *testing.T) {
 	var s stays
 	s.stay([2]uint32{0, recordedPieces})
-	if s.predicted() > 0 || s.firstReach() != reachPredicted {
-		t.Errorf("%d pieces are predicted, and the reach is %d", s.predicted(), s.firstReach())
+	if s.predicted() > 0 || s.firstReach().all {
+		t.Errorf("%d pieces are predicted, and the reach is %v", s.predicted(), s.firstReach())
 	}
 }
 
@@ -43,8 +56,8 @@ func TestAGuestThatDriftsGetsWhatItUsedLast(t *testing.T) {
 	for start := uint32(0); start <= 2000; start += 100 {
 		s.stay([2]uint32{start, start + 500})
 	}
-	if got := s.predicted(); got < 400 || got > 500 || s.reachOf(2499) != reachPredicted || s.limit == fewFaults {
-		t.Errorf("%d pieces are predicted, and a stream takes %d faults", got, s.limit)
+	if got := s.predicted(); got < 400 || got > 500 || !s.covers(reach{}, s.used[2499]) || s.firstReach().all {
+		t.Errorf("%d pieces are predicted, and the reach is %v", got, s.firstReach())
 	}
 }
 
@@ -56,10 +69,39 @@ func TestAGuestWithManyProgramsGetsWhatTheyShare(t *testing.T) {
 		program = (program + 1 + random.Uint32N(5)) % 6 // never the same twice in a row
 		s.stay([2]uint32{0, 100}, [2]uint32{1000 + 1000*program, 2000 + 1000*program})
 	}
-	if s.reachOf(0) != reachPredicted || s.reachOf(1000+1000*program) != reachRemembered || s.reachOf(9000) != reachAll {
-		t.Errorf("the odds are %.2f", s.odds)
+	if !s.covers(reach{}, s.used[0]) || s.covers(reach{}, s.used[1000+1000*program]) || s.firstReach().all {
+		t.Errorf("%d pieces are predicted, the reach is %v, and the odds are %.2f", s.predicted(), s.firstReach(), s.odds)
 	}
-	if s.firstReach() != reachAll || s.limit != fewFaults {
-		t.Errorf("every stay was heavy, and yet the reach is %d, and a stream takes %d faults", s.firstReach(), s.limit)
+	// It gets the rest of one program as soon as it has shown which, and nothing of the others.
+	faults, r := s.touch(1000+1000*program, 2000+1000*program)
+	if faults > 1000/piecesPerFault+matchFaults || s.covered(r) != s.predicted()+1000 {
+		t.Errorf("a program of 1,000 pieces had %d faults, and %d pieces were loaded", faults, s.covered(r))
+	}
+}
+
+func TestASmallProgramIsNotTakenForASweepOfMemory(t *testing.T) {
+	var s stays
+	s.stay()
+	s.stay([2]uint32{500, 700})
+	s.stay([2]uint32{0, 8000})
+	for range 4 {
+		s.stay()
+	}
+	if faults, r := s.touch(500, 700); faults > matchFaults || s.covered(r) != 200 {
+		t.Errorf("a program of 200 pieces had %d faults, and %d pieces were loaded", faults, s.covered(r))
+	}
+}
+
+func TestAGuestThatIsLikeNoEarlierStayGetsEverything(t *testing.T) {
+	var s stays
+	s.stay()
+	if faults, r := s.touch(0, 2000); faults != s.limit || !r.all {
+		t.Errorf("after %d faults the reach is %v, and the limit is %d", faults, r, s.limit)
+	}
+	for start := uint32(0); start < 6000; start += 2000 {
+		s.stay([2]uint32{start, start + 2000})
+	}
+	if !s.firstReach().all {
+		t.Error("three stays were like no other, and yet the next does not begin with a whole stream")
 	}
 }
