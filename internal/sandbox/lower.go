@@ -40,14 +40,15 @@ func (s *Sandbox) Lower(ctx context.Context, dir string) error {
 	}
 	// A sentry that stalls here keeps RAM that others are waiting for. The guest is saved, so to kill it costs only time.
 	defer s.limitSilenceTo(s.tick / silentTicks)()
+	// The sentry collects its garbage while the pager works.
+	if err := s.callLocked("BeginShrink", nil); err != nil {
+		return err
+	}
 	if err := s.pager.Lower(ctx, dir, func() error { return s.callLocked("Lower", nil) }); err != nil {
 		return err
 	}
 	// The rest only saves RAM, and time at the next wake.
 	if err := s.repeatLocked(ctx, "MapSome"); err != nil {
-		return err
-	}
-	if err := s.callLocked("BeginShrink", nil); err != nil {
 		return err
 	}
 	return s.repeatLocked(ctx, "AwaitShrink")

@@ -9,9 +9,8 @@ import (
 	"math/bits"
 	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/buffer"
@@ -202,62 +201,59 @@ func (p *Pager) planLowering() (work []lowering, err error) {
 
 // copyBlocks brings target up to date.
 func (p *Pager) copyBlocks(ctx context.Context, work []lowering, target *pieces.File) error {
-	const step = pieces.MaxBatch / blockPieces
-	var next atomic.Int64
-	var failed atomic.Bool
-	var wg sync.WaitGroup
-	errs := make([]error, min(runtime.GOMAXPROCS(0), lowerThreads))
-	for thread := range errs {
-		wg.Go(func() {
-			for !failed.Load() {
-				start := int(next.Add(step) - step)
-				if start >= len(work) {
-					return
-				}
-				err := cmp.Or(context.Cause(ctx), p.ctx.Err())
-				if err == nil {
-					err = p.copyBatch(work[start:min(start+step, len(work))], target)
-				}
-				if err != nil {
-					errs[thread] = err
-					failed.Store(true)
+	defer target.FreeReplaced()
+	// Each thread takes several blocks at a time, so that neighbouring pieces lie together in target.
+	const step = 8
+	parts := make(chan []lowering, len(work)/step+1)
+	for part := range slices.Chunk(work, step) {
+		parts <- part
+	}
+	close(parts)
+	threads, ctx := errgroup.WithContext(ctx)
+	for range min(runtime.GOMAXPROCS(0), lowerThreads) {
+		threads.Go(func() error {
+			out := target.NewWriter()
+			defer out.Close()
+			for part := range parts {
+				for i := range part {
+					if err := cmp.Or(context.Cause(ctx), p.ctx.Err()); err != nil {
+						return err
+					}
+					if err := p.copyBlock(&part[i], target, out); err != nil {
+						return err
+					}
 				}
 			}
+			return out.Flush()
 		})
 	}
-	wg.Wait()
-	return cmp.Or(errs...)
+	return threads.Wait()
 }
 
-// copyBatch writes the pieces of a few blocks that target lacks.
-func (p *Pager) copyBatch(work []lowering, target *pieces.File) error {
-	plain, free := buffer.Get(blockPages * pageSize)
-	defer free()
-	var batch []pieces.Piece
-	for i := range work {
-		w := &work[i]
-		sums, err := p.compareBlock(w, plain)
-		if err != nil {
-			return err
-		}
-		for number := range piecesOf(w.n, w.imaged) {
-			index := number % blockPieces
-			pieceSums := (*[piecePages]digest)(sums[index*piecePages:])
-			w.labels[index] = labelFor(ofPiece(number, w.imaged), pieceSums)
-			if target.Label(number) == w.labels[index] {
-				continue
-			}
-			into, free := pieceBuffers.Get()
-			defer free()
-			if piece := p.makePiece(w, number, pieceSums, plain[index*pieceBytes:][:pieceBytes], into); piece.Pages != 0 {
-				batch = append(batch, piece)
-			}
-		}
-	}
-	if err := target.Put(batch); err != nil {
+// copyBlock gives out the pieces of a block that target lacks.
+func (p *Pager) copyBlock(w *lowering, target *pieces.File, out *pieces.Writer) error {
+	plain, freePlain := buffer.Get(blockPages * pageSize)
+	defer freePlain()
+	into, freeInto := pieceBuffers.Get()
+	defer freeInto()
+	sums, err := p.compareBlock(w, plain)
+	if err != nil {
 		return err
 	}
-	for _, piece := range batch {
+	for number := range piecesOf(w.n, w.imaged) {
+		index := number % blockPieces
+		pieceSums := (*[piecePages]digest)(sums[index*piecePages:])
+		w.labels[index] = labelFor(ofPiece(number, w.imaged), pieceSums)
+		if target.Label(number) == w.labels[index] {
+			continue
+		}
+		piece := p.makePiece(w, number, pieceSums, plain[index*pieceBytes:][:pieceBytes], into)
+		if piece.Pages == 0 {
+			continue
+		}
+		if err := out.Add(piece); err != nil {
+			return err
+		}
 		p.toImage.Add(int64(len(piece.Data)))
 	}
 	return nil

@@ -31,7 +31,7 @@ const (
 	alignment = 4096
 	// MaxData is the most that a piece can hold: 64 KiB that did not shrink, and a little more.
 	MaxData = 64<<10 + 1024
-	// MaxBatch is how many pieces one Put takes.
+	// MaxBatch is how many pieces of any size one read can fetch.
 	MaxBatch = 8
 	// maxIO is the largest read or write.
 	maxIO = MaxBatch * (64<<10 + alignment)
@@ -71,10 +71,11 @@ type File struct {
 	file *os.File
 	aead cipher.AEAD // nil in RAM
 
-	mu      sync.Mutex
-	entries map[uint32]entry
-	end     int64 // where the next piece goes
-	bytes   int64 // the space of all entries
+	mu       sync.Mutex
+	entries  map[uint32]entry
+	replaced []entry // take space until FreeReplaced
+	end      int64   // where the next piece goes
+	bytes    int64   // the space of all entries, and of the replaced ones
 }
 
 // InRAM returns an empty file in RAM. It is outside Go's heap, so it costs the collector nothing.
@@ -136,59 +137,6 @@ func nonceFor(offset int64) []byte {
 	return binary.LittleEndian.AppendUint64(make([]byte, 4, 12), uint64(offset))
 }
 
-// Put adds up to MaxBatch pieces in one write, in place of any that have the same numbers. After an error the file is as it was.
-func (f *File) Put(batch []Piece) error {
-	if len(batch) == 0 {
-		return nil
-	}
-	overhead := 0
-	if f.aead != nil {
-		overhead = f.aead.Overhead()
-	}
-	var size int64
-	for _, p := range batch {
-		size += roundUp(int64(len(p.Data) + overhead))
-	}
-	f.mu.Lock()
-	start := f.end
-	f.end += size
-	f.mu.Unlock()
-
-	buf, free := ioBuffers.Get()
-	defer free()
-	added := make([]entry, len(batch))
-	offset := start
-	for i, p := range batch {
-		e := entry{Label: p.Label, size: int32(len(p.Data) + overhead), offset: offset}
-		place := buf[offset-start:][:e.space()]
-		if f.aead != nil {
-			f.aead.Seal(place[:0], nonceFor(offset), p.Data, nil)
-		} else {
-			copy(place, p.Data)
-		}
-		clear(place[e.size:]) // the buffer may have held another guest's plain text
-		added[i] = e
-		offset = e.end()
-	}
-	if _, err := f.file.WriteAt(buf[:size], start); err != nil {
-		f.punch(start, start+size)
-		return fmt.Errorf("write to the image: %w", err)
-	}
-
-	var replaced []entry
-	f.mu.Lock()
-	for i, p := range batch {
-		if old, ok := f.entries[p.Number]; ok {
-			replaced = append(replaced, old)
-		}
-		f.entries[p.Number] = added[i]
-	}
-	f.bytes += size
-	f.mu.Unlock()
-	f.free(replaced)
-	return nil
-}
-
 // RemoveIf removes the pieces that unwanted picks. unwanted must not call f.
 func (f *File) RemoveIf(unwanted func(number uint32, label Label) bool) {
 	if f == nil {
@@ -246,7 +194,7 @@ func (f *File) punch(start, end int64) (err error) {
 }
 
 // Read calls fn with each of the numbered pieces that it can read, in any order. The data is valid only during the call.
-// A piece that proves damaged is removed, so that the next Put writes it again.
+// A piece that proves damaged is removed, so that the next lowering writes it again.
 func (f *File) Read(numbers []uint32, fn func(Piece)) {
 	if f == nil {
 		return
