@@ -17,28 +17,35 @@ var ErrOvertaken = errors.New("later requests have gone ahead")
 // Conn is a client's connection, above any TLS. It holds up later requests from when bytes arrive, until
 // the server asks it for more, writes to it, or calls Pass. So a slow client holds up nobody.
 type Conn struct {
-	net.Conn // the socket, or TLS over it
+	net.Conn // It is the socket, or TLS over the socket.
 	socket   *socket
-	door     *Listener
+	listener *Listener
 
-	passed atomic.Bool  // the request in hand has its place, or needs none
-	fate   atomic.Int32 // of that request
-	idled  atomic.Int64 // when the last answer ended. A request that was sent before then arrives then
-	stuck  stuck
-	tab    tab
+	// passed is set once the current request has its place in the order, or needs none.
+	passed atomic.Bool
+	// order is undecided, awaiting or overtaken, for the current request.
+	order atomic.Int32
+	// lastAnswerEnd is the moment at which the last answer ended. A request that was sent earlier counts as arriving then.
+	lastAnswerEnd atomic.Int64
+	blocked       blockedTime
+	charge        connCharge
 
-	bufferEnd atomic.Pointer[byte] // of the server's latest buffer
-	deadline  atomic.Bool          // a handler has set its own for writes
-	toll      atomic.Pointer[WriteCharge]
+	// bufferEnd is the last byte of the server's latest read buffer. See asksForMore.
+	bufferEnd atomic.Pointer[byte]
+	// handlerDeadline is set while a handler has set its own deadline for writes.
+	handlerDeadline atomic.Bool
+	writeCharge     atomic.Pointer[WriteCharge]
 
-	// Only the server's goroutine changes these.
-	handled atomic.Bool // the request in hand has got as far as the handler
-	head    []byte      // what was read until then
-	body    *body
-	refused bool
+	// Only the server's goroutine changes the fields below.
+
+	handled atomic.Bool // The current request has got as far as the handler.
+	head    []byte      // It holds what was read before the request got to the handler.
+	body    *body       // It is nil if the request has none.
+	refused bool        // The listener has answered the request itself.
 }
 
-// Await and a sweep race to settle a request's fate.
+// These are the values of Conn.order. Await and a sweep race to change it from undecided. Once Await has won, the
+// request cannot be overtaken.
 const (
 	undecided int32 = iota
 	awaiting
@@ -47,25 +54,28 @@ const (
 
 type connKey struct{}
 
-// ConnOf returns the connection of a request, whose server must serve a Door.
+// ConnOf returns the connection of a request, whose server must serve a Listener.
 func ConnOf(r *http.Request) *Conn { return r.Context().Value(connKey{}).(*Conn) }
 
 // Arrived returns when the newest bytes of the request reached this machine, or a little later.
 func (c *Conn) Arrived() time.Time {
 	arrived, _ := c.arrival()
-	return start.Add(time.Duration(min(arrived+moment(tick), now())))
+	return processStart.Add(time.Duration(min(arrived+moment(kernelTick), now())))
 }
 
-// Await returns once all the requests that arrived a Gap before this one have passed. The error is ErrOvertaken, or ctx's.
+// Await returns once all the requests that arrived an OrderGap before this one have their places. The caller then gives
+// this one its place, and calls Pass. The error is ErrOvertaken, or that of ctx.
 func (c *Conn) Await(ctx context.Context) error {
-	c.fate.CompareAndSwap(undecided, awaiting)
-	if c.fate.Load() == overtaken {
+	c.order.CompareAndSwap(undecided, awaiting)
+	if c.order.Load() == overtaken {
 		return ErrOvertaken
 	}
 	arrived, _ := c.arrival()
-	behind := func() bool { return c.door.placed.Load() < arrived-moment(OrderGap-2*tick) }
+	// Both of the times that are compared may be off by a tick.
+	mustBeOrdered := arrived - moment(OrderGap-2*kernelTick)
+	behind := func() bool { return c.listener.orderedUntil.Load() < mustBeOrdered }
 	for behind() && ctx.Err() == nil {
-		c.door.sweep()
+		c.listener.sweep()
 		if behind() {
 			time.Sleep(sweepEvery)
 		}
@@ -73,38 +83,40 @@ func (c *Conn) Await(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// Pass says that the request has its place, or needs none.
+// Pass says that the request has its place in the order, or needs none. It then holds up no other request.
 func (c *Conn) Pass() { c.passed.Store(true) }
 
-// A Toll is paid while a write waits for the client. If it cannot be, the write waits only for unpaid.
+// WriteCharge reserves memory for the time in which a write waits for a slow client. If it returns an error, the write
+// waits only for unchargedWriteTimeout, and then fails.
 type WriteCharge func() (refund func(), _ error)
 
-const unpaid = time.Second
+const unchargedWriteTimeout = time.Second
 
-// SetWriteCharge holds until the end of the answer.
-func (c *Conn) SetWriteCharge(t WriteCharge) { c.toll.Store(&t) }
+// SetWriteCharge sets the charge for the writes of the current answer.
+func (c *Conn) SetWriteCharge(t WriteCharge) { c.writeCharge.Store(&t) }
 
-// idle follows an answer.
-func (c *Conn) idle() {
+// resetAfterAnswer readies the connection for its next request.
+func (c *Conn) resetAfterAnswer() {
 	c.head = c.head[:0]
 	if cap(c.head) > 4<<10 {
 		c.head = nil
 	}
 	c.body = nil
 	c.handled.Store(false)
-	c.deadline.Store(false)
-	c.toll.Store(nil)
-	c.idled.Store(now())
-	c.fate.Store(undecided)
+	c.handlerDeadline.Store(false)
+	c.writeCharge.Store(nil)
+	c.lastAnswerEnd.Store(now())
+	c.order.Store(undecided)
 	c.passed.Store(false)
-	c.loiter() // last, or to make room could reset it, with its answer unsent
+	c.markIdle() // This comes last. Otherwise shedding could reset the connection with its answer unsent.
 }
 
+// Read implements net.Conn. It keeps a copy of a request's head, for checkFraming.
 func (c *Conn) Read(p []byte) (int, error) {
-	asking := c.asksForMore(p)
-	c.socket.asking.Store(asking)
+	serverWaiting := c.asksForMore(p)
+	c.socket.serverWaiting.Store(serverWaiting)
 	n, err := c.Conn.Read(p)
-	if asking && !c.handled.Load() {
+	if serverWaiting && !c.handled.Load() {
 		c.head = append(c.head, p[:n]...)
 		if errors.Is(err, os.ErrDeadlineExceeded) && len(c.head) > 0 {
 			c.refuse(errSlowHead)
@@ -113,8 +125,11 @@ func (c *Conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// asksForMore tells a read that the server waits for from one with which net/http only watches for the client
-// to leave. That one has a byte of its own. The last byte of a buffer that is nearly full must not pass for it.
+// asksForMore tells a read that the server waits for from one with which net/http only watches for the client to leave.
+// The watch reads into a one-byte buffer of its own. But a read into the last free byte of the server's main buffer has
+// that size too, so the two are told apart by their addresses.
+//
+// This depends on how net/http happens to read. TestNoClientCanHoldUpAnother checks it.
 func (c *Conn) asksForMore(p []byte) bool {
 	p = p[:cap(p)]
 	if len(p) > 1 {
@@ -123,9 +138,11 @@ func (c *Conn) asksForMore(p []byte) bool {
 	return len(p) > 0 && &p[len(p)-1] == c.bufferEnd.Load()
 }
 
+// Write implements net.Conn. It replaces an answer that net/http makes by itself with an error in the API's form.
 func (c *Conn) Write(p []byte) (int, error) {
-	if !c.handled.Load() { // net/http is answering by itself
-		c.refuse(ownWords(p))
+	if !c.handled.Load() {
+		// No handler has run, so net/http is answering by itself.
+		c.refuse(translateRefusal(p))
 		return len(p), nil
 	}
 	return c.write(p)
@@ -133,15 +150,16 @@ func (c *Conn) Write(p []byte) (int, error) {
 
 func (c *Conn) write(p []byte) (int, error) {
 	c.Pass()
-	if !c.deadline.Load() {
-		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.door.StallTimeout)) // or Write fails too
+	if !c.handlerDeadline.Load() {
+		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.listener.StallTimeout)) // If this fails, so does Write.
 	}
 	return c.Conn.Write(p)
 }
 
-// SetWriteDeadline implements net.Conn. With no deadline, a write fails once the client has taken nothing for the door's Stall.
+// SetWriteDeadline implements net.Conn. With no deadline, a write fails once the client has taken nothing for
+// StallTimeout.
 func (c *Conn) SetWriteDeadline(t time.Time) error {
-	c.deadline.Store(!t.IsZero())
+	c.handlerDeadline.Store(!t.IsZero())
 	return c.Conn.SetWriteDeadline(t)
 }
 
@@ -149,15 +167,15 @@ func (c *Conn) SetWriteDeadline(t time.Time) error {
 func (c *Conn) CloseWrite() error {
 	if secure, ok := c.Conn.(*tls.Conn); ok {
 		c.socket.closing.Store(true)
-		_ = secure.CloseWrite() // the client learns of it below in any case
+		_ = secure.CloseWrite() // The client learns of the close below in any case.
 	}
 	return c.socket.CloseWrite()
 }
 
 // Close implements net.Conn.
 func (c *Conn) Close() error {
-	c.door.conns.Delete(c)
-	c.leave()
+	c.listener.conns.Delete(c)
+	c.endCharge()
 	c.socket.closing.Store(true)
 	return c.Conn.Close()
 }
@@ -165,7 +183,7 @@ func (c *Conn) Close() error {
 // Reset closes the connection in a way that the client cannot take for the end of an answer.
 func (c *Conn) Reset() {
 	_ = c.socket.SetLinger(0)
-	c.socket.Close() // before TLS can say goodbye
+	c.socket.Close() // This comes first, so that TLS cannot announce a clean close.
 	c.Close()
 }
 
@@ -173,5 +191,5 @@ func (c *Conn) Reset() {
 func (c *Conn) arrival() (arrived moment, unseen bool) {
 	seen := c.socket.seen.Load()
 	info, at := c.socket.info()
-	return max(before(at, info.Last_data_recv), c.idled.Load()), info.Bytes_received > seen
+	return max(momentBefore(at, info.Last_data_recv), c.lastAnswerEnd.Load()), info.Bytes_received > seen
 }

@@ -16,11 +16,11 @@ import (
 	"time"
 )
 
-// secure has the door speak TLS. Its certificate is for nobody in particular.
+// secure has the listener speak TLS. Its certificate is for nobody in particular.
 func (g *rig) secure() *rig {
 	s := httptest.NewTLSServer(nil)
 	defer s.Close()
-	g.door.TLS = &tls.Config{Certificates: s.TLS.Certificates}
+	g.listener.TLS = &tls.Config{Certificates: s.TLS.Certificates}
 	return g
 }
 
@@ -46,7 +46,7 @@ func TestALateGoroutineIsNotOvertakenOverTLS(t *testing.T) {
 		t.Run(tls.VersionName(version), func(t *testing.T) {
 			t.Parallel()
 			g := newRig(t).secure()
-			go g.server.Serve(g.door)
+			go g.server.Serve(g.listener)
 			first := g.say(g.shake(g.dial(), version), "POST /late HTTP/1.1\r\nHost: x\r\n", "Content-Length: 2\r\n\r\n", "h", "i")
 			second := g.say(g.shake(g.dial(), version), get("/"))
 			close(g.proceed)
@@ -73,7 +73,7 @@ func (c *clipped) Write(p []byte) (int, error) {
 func TestNoHandshakeCanHoldUpAnother(t *testing.T) {
 	t.Parallel()
 	g := newRig(t).secure()
-	go g.server.Serve(g.door)
+	go g.server.Serve(g.listener)
 	g.dial()
 	g.send(g.dial(), "\x16\x03")
 	g.send(g.dial(), "\x16\x03\x01\x02\x00\x01")
@@ -110,11 +110,11 @@ func TestOneThatHoldsUpTheOthersTooLongIsRefused(t *testing.T) {
 		})},
 	}
 	var err error
-	g.door, err = Listen(t.Context(), "127.0.0.1:0", g.server)
+	g.listener, err = Listen(t.Context(), "127.0.0.1:0", g.server)
 	g.check(err)
 	defer g.server.Close()
-	g.door.patience = OrderGap
-	go g.server.Serve(g.door)
+	g.listener.maxBlocking = OrderGap
+	go g.server.Serve(g.listener)
 
 	first := g.send(g.dial(), get("/stuck"))
 	<-stuck
@@ -127,7 +127,7 @@ func TestOneThatHoldsUpTheOthersTooLongIsRefused(t *testing.T) {
 func TestAFrozenServerClosesNobodyWhoHasAsked(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
-	g.door.IdleMemory = 1
+	g.listener.IdleMemory = 1
 	var conns []net.Conn
 	for range 20 {
 		c := g.dial()
@@ -135,50 +135,50 @@ func TestAFrozenServerClosesNobodyWhoHasAsked(t *testing.T) {
 		conns = append(conns, c)
 	}
 	for range conns {
-		c, err := g.door.Accept()
+		c, err := g.listener.Accept()
 		g.check(err)
 		defer c.Close()
-		time.Sleep(2 * tick)
+		time.Sleep(2 * kernelTick)
 	}
-	if closed := g.door.ShedCount(); closed > 0 {
+	if closed := g.listener.ShedCount(); closed > 0 {
 		t.Errorf("%d were closed", closed)
 	}
 }
 
-func TestStrangersWhoAreSparedPushOutNoRegular(t *testing.T) {
+func TestSparedAnonymousConnsPushOutNoAuthenticatedOne(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
-	g.door.IdleMemory = 16 * plainCost
+	g.listener.IdleMemory = 16 * plainCost
 	_, known := g.answering()
-	known.idle()
+	known.resetAfterAnswer()
 	for range 40 { // the server is too busy to read what they have sent
 		io.WriteString(g.dial(), "GET")
-		time.Sleep(2 * tick)
-		c, err := g.door.Accept()
+		time.Sleep(2 * kernelTick)
+		c, err := g.listener.Accept()
 		g.check(err)
 		defer c.Close()
 	}
-	if _, open := g.door.conns.Load(known); !open {
-		t.Error("the regular was closed")
+	if _, open := g.listener.conns.Load(known); !open {
+		t.Error("the authenticated connection was closed")
 	}
 }
 
-func TestIdleRegularsShutOutNoNewcomer(t *testing.T) {
+func TestIdleAuthenticatedConnsShutOutNoNewClient(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
-	g.door.IdleMemory = 16 * plainCost
+	g.listener.IdleMemory = 16 * plainCost
 	for i := range 40 {
 		g.dial()
-		c, err := g.door.Accept()
+		c, err := g.listener.Accept()
 		g.check(err)
 		defer c.Close()
-		if _, open := g.door.conns.Load(c); !open {
+		if _, open := g.listener.conns.Load(c); !open {
 			t.Fatalf("connection %d was closed before it could ask", i)
 		}
 		c.(*Conn).MarkAuthenticated()
-		c.(*Conn).idle()
+		c.(*Conn).resetAfterAnswer()
 	}
-	if g.door.ShedCount() == 0 {
+	if g.listener.ShedCount() == 0 {
 		t.Error("there was room for all")
 	}
 }
@@ -187,9 +187,9 @@ func TestTheServersOwnDelayIsNotTheClients(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
 	g.server.ReadHeaderTimeout = time.Nanosecond
-	g.door.StallTimeout = time.Hour
+	g.listener.StallTimeout = time.Hour
 	c := g.send(g.dial(), get("/"))
-	go g.server.Serve(g.door)
+	go g.server.Serve(g.listener)
 	g.want(c, 1)
 }
 
@@ -221,7 +221,7 @@ func FuzzRequests(f *testing.F) {
 	go s.Serve(d)
 	defer s.Close()
 	f.Fuzz(func(t *testing.T, data []byte) {
-		g, before := &rig{T: t, door: d}, served.Load()
+		g, before := &rig{T: t, listener: d}, served.Load()
 		c := g.dial()
 		c.SetLinger(0) // or the ports would run out
 		c.Write(data)
@@ -270,7 +270,7 @@ func BenchmarkSweep(b *testing.B) {
 		defer c.Close()
 	}
 	for b.Loop() {
-		d.sweepAt.Store(0)
+		d.nextSweep.Store(0)
 		d.sweep()
 	}
 }
@@ -278,7 +278,7 @@ func BenchmarkSweep(b *testing.B) {
 // answering returns both ends of a connection whose request has been let in.
 func (g *rig) answering() (client *net.TCPConn, server *Conn) {
 	client = g.dial()
-	c, err := g.door.Accept()
+	c, err := g.listener.Accept()
 	g.check(err)
 	g.Cleanup(func() { c.Close() })
 	server = c.(*Conn)
@@ -293,8 +293,8 @@ func TestMakingRoomLosesNoAnswer(t *testing.T) {
 	client, server := g.answering()
 	_, err := io.WriteString(server, "answer")
 	g.check(err)
-	g.door.IdleMemory = 1
-	server.idle()
+	g.listener.IdleMemory = 1
+	server.resetAfterAnswer()
 	if got, err := io.ReadAll(client); string(got) != "answer" || err != nil { // a reset drops what is yet to be sent
 		t.Errorf("got %q, %v", got, err)
 	}
@@ -303,7 +303,7 @@ func TestMakingRoomLosesNoAnswer(t *testing.T) {
 func TestAReaderThatGoesOnIsNotCutOff(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
-	g.door.StallTimeout = time.Hour
+	g.listener.StallTimeout = time.Hour
 	client, server := g.answering()
 	const size = 64 << 20
 	go func() {

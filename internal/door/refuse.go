@@ -11,7 +11,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// maxHead is where reading stops. It is above the API's own limit, so that most who pass that keep their connection.
+// maxHead is where reading a request's head stops. It is above the API's own limit, so that most clients who exceed
+// that limit keep their connection.
 const maxHead = 128 << 10
 
 var (
@@ -22,8 +23,8 @@ var (
 	errPlain = actor.Errorf(actor.BadRequest, "this port speaks TLS: use https://")
 )
 
-// ownWords turns an answer that net/http has made into an error of ours.
-func ownWords(answer []byte) *actor.Error {
+// translateRefusal turns an answer that net/http has made into an error of ours.
+func translateRefusal(answer []byte) *actor.Error {
 	line, _, _ := strings.Cut(string(answer), "\r\n")
 	_, status, _ := strings.Cut(line, " ")
 	switch code, reason, _ := strings.Cut(status, " "); code {
@@ -37,19 +38,24 @@ func ownWords(answer []byte) *actor.Error {
 	}
 }
 
-// refuse answers a request that will get to no handler. The server then closes the connection.
+// refuse answers a request that will reach no handler. The server then closes the connection.
 func (c *Conn) refuse(err *actor.Error) {
 	if !c.refused {
 		c.refused = true
-		_, _ = c.write(wholeAnswer(err)) // nobody is left to tell
+		_, _ = c.write(rawResponse(err)) // If this fails, the client has gone.
 	}
 }
 
-// problem is as the API's errors are.
+// problem returns the parts of an error response, in the same form as the API's.
 func problem(err *actor.Error) (status int, header http.Header, body []byte) {
 	status = http.StatusBadRequest
 	if err.Code == actor.TooLarge {
 		status = http.StatusRequestEntityTooLarge
+	}
+	header = http.Header{
+		"Content-Type": {"application/problem+json"},
+		"Torpor-Error": {string(err.Code)},
+		"Connection":   {"close"},
 	}
 	body, _ = json.Marshal(map[string]any{
 		"type":   "urn:torpor:error:" + err.Code,
@@ -58,14 +64,11 @@ func problem(err *actor.Error) (status int, header http.Header, body []byte) {
 		"code":   err.Code,
 		"detail": err.Detail,
 	})
-	return status, http.Header{
-		"Content-Type": {"application/problem+json"},
-		"Torpor-Error": {string(err.Code)},
-		"Connection":   {"close"},
-	}, append(body, '\n')
+	return status, header, append(body, '\n')
 }
 
-func wholeAnswer(err *actor.Error) []byte {
+// rawResponse returns the bytes of a whole HTTP response that reports err.
+func rawResponse(err *actor.Error) []byte {
 	status, header, body := problem(err)
 	var b bytes.Buffer
 	fmt.Fprintf(&b, "HTTP/1.1 %d %s\r\nContent-Length: %d\r\n", status, http.StatusText(status), len(body))
@@ -74,40 +77,43 @@ func wholeAnswer(err *actor.Error) []byte {
 	return b.Bytes()
 }
 
-// framing looks for a request that a proxy in front of us might end elsewhere than we do, and so smuggle another in.
-// net/http picks one meaning, and drops the other header. If the head was read along with an earlier request, we cannot be sure.
-func framing(r *http.Request, head []byte) (ambiguous, sure bool) {
+// checkFraming looks for a request that a proxy in front of us might end elsewhere than we do, and so smuggle another
+// request in. net/http picks one meaning and drops the other header, so this reads the raw head. If the head was read
+// along with an earlier request, it is not in head, and sure is false.
+func checkFraming(r *http.Request, head []byte) (ambiguous, sure bool) {
 	if r.ProtoAtLeast(1, 1) && len(r.TransferEncoding) == 0 {
 		return false, true
 	}
 	first, rest, _ := bytes.Cut(bytes.TrimLeft(head, "\r\n"), []byte("\n"))
-	// The watch for a leaving client may have taken the first byte.
-	if want := r.Method + " " + r.RequestURI + " " + r.Proto; !strings.HasSuffix(string(bytes.TrimRight(first, "\r")), want[1:]) {
+	// net/http's watch for a client that leaves may have taken the first byte.
+	requestLine := r.Method + " " + r.RequestURI + " " + r.Proto
+	if !strings.HasSuffix(string(bytes.TrimRight(first, "\r")), requestLine[1:]) {
 		return false, false
 	}
-	var length, encoding bool
+	var hasLength, hasEncoding bool
 	for line := range bytes.Lines(rest) {
 		if len(bytes.TrimRight(line, "\r\n")) == 0 && len(line) <= 2 {
 			break
 		}
 		name, _, _ := bytes.Cut(line, []byte(":"))
-		length = length || bytes.EqualFold(name, []byte("Content-Length"))
-		encoding = encoding || bytes.EqualFold(name, []byte("Transfer-Encoding"))
+		hasLength = hasLength || bytes.EqualFold(name, []byte("Content-Length"))
+		hasEncoding = hasEncoding || bytes.EqualFold(name, []byte("Transfer-Encoding"))
 	}
-	return encoding && (length || !r.ProtoAtLeast(1, 1)), true
+	return hasEncoding && (hasLength || !r.ProtoAtLeast(1, 1)), true
 }
 
-// guard is the handler in front of the server's own.
-func guard(next http.Handler) http.HandlerFunc {
+// withChecks wraps the server's own handler. It refuses ambiguous framing, and paces the body.
+func withChecks(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		c := ConnOf(r)
-		if c.refused { // its head was cut short, and made sense even so
+		if c.refused {
+			// The head timed out and was refused, but net/http could parse the part that had come.
 			panic(http.ErrAbortHandler)
 		}
-		ambiguous, sure := framing(r, c.head)
+		ambiguous, sure := checkFraming(r, c.head)
 		c.handled.Store(true)
 		if r.ContentLength != 0 {
-			r = pace(r)
+			r = paceBody(r)
 		}
 		if ambiguous {
 			status, header, body := problem(errFraming)

@@ -19,18 +19,24 @@ type socket struct {
 	raw  syscall.RawConn
 	fd   int32
 
-	asking  atomic.Bool   // the server waits for the read in progress
-	taking  atomic.Bool   // bytes may have left the kernel, and not yet be in read
-	read    atomic.Uint64 // bytes
-	seen    atomic.Uint64 // how many had been read when the server last needed more. TLS needs none while it holds a record
+	// serverWaiting is set if the server waits for the read in progress. See Conn.asksForMore.
+	serverWaiting atomic.Bool
+	// taking is set while bytes may have left the kernel, and not yet be counted in read.
+	taking atomic.Bool
+	// read counts the bytes that have been read.
+	read atomic.Uint64
+	// seen is what read was when the server last needed more, so the server has dealt with that many bytes.
+	// TLS asks for no more while it holds a whole record.
+	seen    atomic.Uint64
 	closing atomic.Bool
 }
 
+// Read makes the system call itself, so that a sweep never finds bytes that are neither in the kernel nor counted.
 func (s *socket) Read(p []byte) (n int, err error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
-	if s.asking.Load() {
+	if s.serverWaiting.Load() {
 		s.seen.Store(s.read.Load())
 	}
 	take := func(fd uintptr) bool {
@@ -44,7 +50,8 @@ func (s *socket) Read(p []byte) (n int, err error) {
 		return err != unix.EAGAIN
 	}
 	failed := s.raw.Read(take)
-	if errors.Is(failed, os.ErrDeadlineExceeded) && s.asking.Load() { // if bytes are there, it was this process that was slow
+	if errors.Is(failed, os.ErrDeadlineExceeded) && s.serverWaiting.Load() {
+		// If bytes are waiting, it was this process that was slow, and not the client.
 		_ = s.raw.Control(func(fd uintptr) {
 			if take(fd) {
 				failed = nil
@@ -53,18 +60,19 @@ func (s *socket) Read(p []byte) (n int, err error) {
 	}
 	switch {
 	case failed != nil:
-		failed.(*net.OpError).Op = "read" // by which net/http knows not to answer
+		failed.(*net.OpError).Op = "read" // By this name net/http knows not to answer.
 		return 0, failed
 	case err != nil:
 		return 0, &net.OpError{Op: "read", Net: "tcp", Err: os.NewSyscallError("read", err)}
 	case n == 0:
 		return 0, io.EOF
 	}
-	s.conn.owe(n)
+	s.conn.chargeRead(n)
 	return n, nil
 }
 
-// Write is also called by TLS in the middle of a read or a close. A client that does not take those bytes may hold up nobody.
+// Write waits for the client only in an answer. TLS also calls it in the middle of a read or a close, and a client that
+// does not take those bytes must hold up nobody. So if they do not fit at once, the connection is closed.
 func (s *socket) Write(p []byte) (int, error) {
 	if s.conn.passed.Load() && !s.closing.Load() {
 		return s.writeAll(p)
@@ -84,19 +92,19 @@ func (s *socket) writeNow(p []byte) (n int) {
 	return max(n, 0)
 }
 
-// writeAll goes on past the door's deadline while the client takes anything. The kernel
-// lets a writer go on only when a third of its buffer is free, which takes a slow reader minutes.
+// writeAll goes on past the listener's deadline as long as the client takes anything. The kernel lets a writer go on
+// only when a third of its buffer is free, which takes a slow reader minutes.
 func (s *socket) writeAll(p []byte) (sent int, _ error) {
-	if toll := s.conn.toll.Load(); toll != nil {
+	if charge := s.conn.writeCharge.Load(); charge != nil {
 		if sent = s.writeNow(p); sent == len(p) {
 			return sent, nil
 		}
-		refund, err := (*toll)()
+		refund, err := (*charge)()
 		if err != nil {
-			_ = s.SetWriteDeadline(time.Now().Add(unpaid))
+			_ = s.SetWriteDeadline(time.Now().Add(unchargedWriteTimeout))
 			n, err := s.TCPConn.Write(p[sent:])
 			if err != nil {
-				_ = s.SetLinger(0) // or the kernel would go on holding its part
+				_ = s.SetLinger(0) // The close will be a reset. Otherwise the kernel would go on holding the unsent bytes.
 			}
 			return sent + n, err
 		}
@@ -105,18 +113,18 @@ func (s *socket) writeAll(p []byte) (sent int, _ error) {
 	for {
 		n, err := s.TCPConn.Write(p[sent:])
 		sent += n
-		if !errors.Is(err, os.ErrDeadlineExceeded) || s.conn.deadline.Load() {
+		if !errors.Is(err, os.ErrDeadlineExceeded) || s.conn.handlerDeadline.Load() {
 			return sent, err
 		}
 		info, _ := s.info()
-		left := s.conn.door.StallTimeout - time.Duration(info.Last_data_sent)*time.Millisecond
+		left := s.conn.listener.StallTimeout - time.Duration(info.Last_data_sent)*time.Millisecond
 		if left <= 0 || s.SetWriteDeadline(time.Now().Add(left)) != nil {
 			return sent, err
 		}
 	}
 }
 
-// info returns what the kernel knew at some moment. A closed connection has nothing to tell.
+// info returns the kernel's TCP_INFO, and the moment at which it was read. It is all zeros for a closed connection.
 func (s *socket) info() (info unix.TCPInfo, at moment) {
 	for {
 		at = now()
@@ -125,7 +133,8 @@ func (s *socket) info() (info unix.TCPInfo, at moment) {
 				info = *got
 			}
 		})
-		if now()-at < moment(tick/4) { // or this thread was kept waiting, and the ages count from who knows when
+		// If this thread was kept waiting, the ages in info count from an unknown moment, so it asks again.
+		if now()-at < moment(kernelTick/4) {
 			return info, at
 		}
 	}

@@ -8,88 +8,109 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sweep moves d.placed up to the oldest request that has no place. It looks
-// where a request can be in the order in which it gets there, and so misses none.
-func (d *Listener) sweep() {
-	began, due := now(), d.sweepAt.Load()
-	if began < due || !d.sweepAt.CompareAndSwap(due, math.MaxInt64) {
+// sweep moves l.orderedUntil up to the arrival of the oldest request that has no place yet.
+//
+// A request is first in the kernel's queue of connections, then in a socket's buffer, and then in the server's hands.
+// sweep looks in that same order, and so misses none that moves on meanwhile.
+func (l *Listener) sweep() {
+	began := now()
+	due := l.nextSweep.Load()
+	// Only one sweep runs at a time. Otherwise each waiting request would start its own.
+	if began < due || !l.nextSweep.CompareAndSwap(due, math.MaxInt64) {
 		return
 	}
-	// One at a time, or each waiter would start its own.
-	defer func() { d.sweepAt.Store(now() + moment(sweepEvery)) }()
-	oldest, joined, waiting := began, d.joined.Load(), false
-	_ = d.queue.Control(func(fd uintptr) { waiting = queued(fd) }) // a closed door has no queue
-	if (waiting || d.taking.Load()) && !d.failing.Load() {
-		oldest = min(oldest, joined)
+	defer func() { l.nextSweep.Store(now() + moment(sweepEvery)) }()
+
+	oldest := began
+	lastConnected := l.lastConnected.Load()
+	queued := false
+	_ = l.acceptQueue.Control(func(fd uintptr) { queued = hasQueuedConns(fd) }) // A closed listener has no queue.
+	if (queued || l.accepting.Load()) && !l.acceptFailing.Load() {
+		oldest = min(oldest, lastConnected)
 	}
-	// Time in which this process did not run is not held against a request.
-	ran := min(time.Duration(began-due)+sweepEvery, 5*sweepEvery)
-	readable := d.unread.sockets()
-	for key := range d.conns.Range {
+
+	// The time since the last sweep is capped, so that time in which this process did not run is not held against a request.
+	elapsed := min(time.Duration(began-due)+sweepEvery, 5*sweepEvery)
+	readable := l.unread.sockets()
+	for key := range l.conns.Range {
 		c := key.(*Conn)
-		if s := c.socket; c.passed.Load() || c.fate.Load() == overtaken || !readable(s.fd) && !s.taking.Load() && s.read.Load() == s.seen.Load() {
+		if c.passed.Load() || c.order.Load() == overtaken {
+			continue
+		}
+		s := c.socket
+		hasNewBytes := readable(s.fd) || s.taking.Load() || s.read.Load() != s.seen.Load()
+		if !hasNewBytes {
 			continue
 		}
 		arrived, unseen := c.arrival()
-		if unseen && (c.stuck.add(arrived, ran) < d.patience || !c.fate.CompareAndSwap(undecided, overtaken)) {
-			oldest = min(oldest, arrived)
+		if !unseen {
+			continue
 		}
+		blockedTooLong := c.blocked.add(arrived, elapsed) >= l.maxBlocking
+		if blockedTooLong && c.order.CompareAndSwap(undecided, overtaken) {
+			continue
+		}
+		oldest = min(oldest, arrived)
 	}
-	d.placed.Store(max(d.placed.Load(), oldest))
+	l.orderedUntil.Store(max(l.orderedUntil.Load(), oldest))
 }
 
-// stuck is how long sweeps have seen a request hold up others. Only they touch it.
-type stuck struct {
+// blockedTime is how long sweeps have seen one request hold up the others. Only sweeps touch it.
+type blockedTime struct {
 	arrived moment
 	time    time.Duration
 }
 
-func (s *stuck) add(arrived moment, d time.Duration) time.Duration {
-	if arrived > s.arrived+moment(2*tick) {
-		*s = stuck{arrived: arrived}
+// add adds d to the time of the request that arrived then, and returns the total. A later arrival starts afresh.
+func (s *blockedTime) add(arrived moment, d time.Duration) time.Duration {
+	if arrived > s.arrived+moment(2*kernelTick) {
+		*s = blockedTime{arrived: arrived}
 	}
 	s.time += d
 	return s.time
 }
 
-// unread finds the sockets in which the kernel holds bytes, in one system call however many are idle.
-type unread struct {
+// unreadSockets finds the sockets in which the kernel holds bytes, in one system call however many are idle.
+type unreadSockets struct {
 	epoll  *os.File
 	events []unix.EpollEvent
 }
 
-func newUnread() (*unread, error) {
+func newUnreadSockets() (*unreadSockets, error) {
 	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	return &unread{os.NewFile(uintptr(fd), "epoll"), make([]unix.EpollEvent, 64)}, nil
+	return &unreadSockets{os.NewFile(uintptr(fd), "epoll"), make([]unix.EpollEvent, 64)}, nil
 }
 
 // with calls f unless the epoll is closed.
-func (u *unread) with(f func(epoll int) error) (err error) {
-	raw, _ := u.epoll.SyscallConn() // fails only for nil
+func (u *unreadSockets) with(f func(epoll int) error) (err error) {
+	raw, _ := u.epoll.SyscallConn() // It fails only for a nil receiver.
 	if closed := raw.Control(func(fd uintptr) { err = f(int(fd)) }); closed != nil {
 		return closed
 	}
 	return err
 }
 
-// watch lasts until the socket is closed.
-func (u *unread) watch(fd int32) error {
+// watch adds a socket to the epoll, where it stays until it is closed.
+func (u *unreadSockets) watch(fd int32) error {
 	return u.with(func(epoll int) error {
 		return unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, int(fd), &unix.EpollEvent{Events: unix.EPOLLIN, Fd: fd})
 	})
 }
 
 // sockets returns a test of whether a socket may have had bytes at some moment during the call.
-func (u *unread) sockets() func(fd int32) bool {
+func (u *unreadSockets) sockets() func(fd int32) bool {
 	var n int
 	err := u.with(func(epoll int) (err error) {
-		for n, err = unix.EpollWait(epoll, u.events, 0); n == len(u.events); n, err = unix.EpollWait(epoll, u.events, 0) {
-			u.events = make([]unix.EpollEvent, 2*n)
+		for {
+			n, err = unix.EpollWait(epoll, u.events, 0)
+			if n < len(u.events) {
+				return err
+			}
+			u.events = make([]unix.EpollEvent, 2*n) // There may be more than fitted.
 		}
-		return err
 	})
 	found := make(map[int32]bool, max(n, 0))
 	for _, e := range u.events[:max(n, 0)] {

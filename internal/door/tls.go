@@ -12,25 +12,28 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// secure is a Conn that net/http knows to speak TLS.
-type secure struct{ *Conn }
+// tlsConn is a Conn that net/http knows to speak TLS.
+type tlsConn struct{ *Conn }
 
-func inner(c net.Conn) *Conn {
-	if s, ok := c.(secure); ok {
+// unwrap returns the Conn behind what Accept returned.
+func unwrap(c net.Conn) *Conn {
+	if s, ok := c.(tlsConn); ok {
 		return s.Conn
 	}
 	return c.(*Conn)
 }
 
-func (s secure) ConnectionState() tls.ConnectionState {
+// ConnectionState is the method by which net/http recognises TLS.
+func (s tlsConn) ConnectionState() tls.ConnectionState {
 	return s.Conn.Conn.(*tls.Conn).ConnectionState()
 }
 
-// HandshakeContext leaves a failure for the first read to find, because net/http would write each to the log.
-func (s secure) HandshakeContext(ctx context.Context) error {
+// HandshakeContext closes the connection after a failure, and leaves that for the first read to find, because net/http
+// would write each failure to the log. A client that spoke plain HTTP is told to use TLS.
+func (s tlsConn) HandshakeContext(ctx context.Context) error {
 	err := s.Conn.Conn.(*tls.Conn).HandshakeContext(ctx)
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
-		_, _ = s.socket.Write(wholeAnswer(errPlain))
+		_, _ = s.socket.Write(rawResponse(errPlain))
 	}
 	if err != nil {
 		s.Close()
@@ -43,40 +46,46 @@ type certificate struct {
 	cert, key string
 	log       *slog.Logger
 
-	mu     sync.Mutex
-	tried  [2]version
-	latest *tls.Certificate // that was sound
+	mu sync.Mutex
+	// tried holds the versions of the two files at the last attempt to load them.
+	tried [2]version
+	// latest is the last pair that could be loaded.
+	latest *tls.Certificate
 }
 
+// version tells whether a file has changed.
 type version struct {
 	inode   uint64
 	size    int64
 	changed unix.Timespec
 }
 
-func versionOf(path string) version {
+func fileVersionOf(path string) version {
 	var stat unix.Stat_t
-	_ = unix.Stat(path, &stat) // reading it will say what is wrong
+	_ = unix.Stat(path, &stat) // If this fails, reading the file will say what is wrong.
 	return version{stat.Ino, stat.Size, stat.Ctim}
 }
 
-// LoadTLS returns a Door's TLS. Each handshake gets the certificate that the files then
-// hold. While they do not fit together, as in the middle of a renewal, it gets the last that did.
+// LoadTLS returns a configuration for Listener.TLS. Each handshake gets the certificate that the files then hold. While
+// they do not fit together, as in the middle of a renewal, it gets the last pair that did.
 func LoadTLS(certFile, keyFile string, log *slog.Logger) (*tls.Config, error) {
 	c := &certificate{cert: certFile, key: keyFile, log: log}
 	if err := c.loadLocked(); err != nil {
 		return nil, err
 	}
-	// Not HTTP/2: the kernel can tell of a connection's bytes, but not of one stream's.
+	// HTTP/2 is not offered, because the kernel can tell when a connection's bytes arrived, but not one stream's.
 	return &tls.Config{GetCertificate: c.get, NextProtos: []string{"http/1.1"}, MinVersion: tls.VersionTLS12}, nil
 }
 
-func (c *certificate) versions() [2]version { return [2]version{versionOf(c.cert), versionOf(c.key)} }
+func (c *certificate) versions() [2]version {
+	return [2]version{fileVersionOf(c.cert), fileVersionOf(c.key)}
+}
 
 func (c *certificate) loadLocked() error {
 	c.tried = c.versions()
 	pair, err := tls.LoadX509KeyPair(c.cert, c.key)
-	if errors.Is(err, unix.EMFILE) { // no fault of the files
+	if errors.Is(err, unix.EMFILE) {
+		// The files are not at fault, so the next handshake tries again.
 		c.tried = [2]version{}
 	}
 	if err != nil {

@@ -12,21 +12,21 @@ import (
 	"time"
 )
 
-func TestAShutDoorAnswersAllWhoGotIn(t *testing.T) {
+func TestAGracefulCloseAnswersAllWhoGotIn(t *testing.T) {
 	server := &http.Server{Handler: http.NotFoundHandler()}
-	door, err := Listen(t.Context(), "127.0.0.77:0", server) // where no other test will take the port once it is free
+	front, err := Listen(t.Context(), "127.0.0.77:0", server) // where no other test will take the port once it is free
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer server.Close()
-	go server.Serve(door)
+	go server.Serve(front)
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	var answered atomic.Int64
 	var clients sync.WaitGroup
 	for range 32 {
 		clients.Go(func() {
 			for {
-				resp, err := client.Post("http://"+door.Addr().String(), "", nil)
+				resp, err := client.Post("http://"+front.Addr().String(), "", nil)
 				if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" && errors.Is(err, syscall.ECONNREFUSED) {
 					return
 				} else if err != nil {
@@ -42,9 +42,9 @@ func TestAShutDoorAnswersAllWhoGotIn(t *testing.T) {
 	for answered.Load() < 100 && !t.Failed() {
 		time.Sleep(time.Millisecond)
 	}
-	door.CloseGracefully()
+	front.CloseGracefully()
 	clients.Wait()
-	for !door.Empty() { // or the test times out
+	for !front.Empty() { // or the test times out
 		time.Sleep(time.Millisecond)
 	}
 }

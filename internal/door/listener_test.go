@@ -18,8 +18,8 @@ import (
 // rig is a server that numbers requests, and answers with the number.
 type rig struct {
 	*testing.T
-	door   *Listener
-	server *http.Server
+	listener *Listener
+	server   *http.Server
 	// A request for /late is kept from its place until proceed is closed.
 	proceed chan struct{}
 	arrived sync.Map // by path
@@ -32,9 +32,9 @@ func newRig(t *testing.T) *rig {
 	g := &rig{T: t, proceed: make(chan struct{})}
 	g.server = &http.Server{Handler: g}
 	var err error
-	g.door, err = Listen(t.Context(), "127.0.0.1:0", g.server)
+	g.listener, err = Listen(t.Context(), "127.0.0.1:0", g.server)
 	g.check(err)
-	g.door.patience = time.Hour
+	g.listener.maxBlocking = time.Hour
 	t.Cleanup(func() { g.server.Close() })
 	return g
 }
@@ -66,7 +66,7 @@ func (g *rig) check(err error) {
 }
 
 func (g *rig) dial() *net.TCPConn {
-	c, err := net.DialTCP("tcp", nil, g.door.Addr().(*net.TCPAddr))
+	c, err := net.DialTCP("tcp", nil, g.listener.Addr().(*net.TCPAddr))
 	g.check(err)
 	g.check(c.SetDeadline(time.Now().Add(5 * time.Minute)))
 	g.Cleanup(func() { c.Close() })
@@ -102,7 +102,7 @@ func TestALateGoroutineIsNotOvertaken(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newRig(t)
-			go g.server.Serve(g.door)
+			go g.server.Serve(g.listener)
 			first := g.send(g.dial(), late)
 			second := g.send(g.dial(), get("/"))
 			close(g.proceed)
@@ -126,7 +126,7 @@ func (l oneByOne) Accept() (net.Conn, error) {
 func TestAConnectionInTheKernelsQueueIsNotOvertaken(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
-	l := oneByOne{g.door, make(chan struct{}, 1)}
+	l := oneByOne{g.listener, make(chan struct{}, 1)}
 	go g.server.Serve(l)
 	l.tokens <- struct{}{}
 	old := g.dial()
@@ -146,7 +146,7 @@ func TestAFrozenServerKeepsOrderAndTime(t *testing.T) {
 		g.send(conns[i], get(fmt.Sprint("/", i)))
 	}
 	thawed := time.Now()
-	go g.server.Serve(g.door)
+	go g.server.Serve(g.listener)
 	for n, i := range order {
 		g.want(conns[i], n+1)
 		if at, _ := g.arrived.Load(fmt.Sprint("/", i)); !at.(time.Time).Before(thawed) {
@@ -158,7 +158,7 @@ func TestAFrozenServerKeepsOrderAndTime(t *testing.T) {
 func TestNoClientCanHoldUpAnother(t *testing.T) {
 	t.Parallel()
 	g := newRig(t)
-	go g.server.Serve(g.door)
+	go g.server.Serve(g.listener)
 	g.dial()
 	g.send(g.dial(), "GET / HTTP/1.1\r\nHo")
 	g.send(g.dial(), "POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\nh")
