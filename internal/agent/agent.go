@@ -1,7 +1,11 @@
-// Package agent is the server inside a guest that runs commands and handles files. docs/agent.md has its protocol.
+// Package agent is the guest agent: the server inside an actor that runs commands and handles files.
+// docs/agent.md has its protocol.
 //
-// It is in every checkpoint of its actor, so it keeps its heap small and has no timer while idle.
-// It draws no random numbers, so clones of it are safe.
+// It is in every checkpoint of its actor, so it keeps its heap small and has no timer while idle. It draws no random
+// numbers, so clones of it are safe.
+//
+// An actor gets its next request only once the last has begun its response. So a call that may take long begins its
+// response early (call.begin), and "holding up the mailbox" in these comments means failing to do that.
 package agent
 
 import (
@@ -17,23 +21,28 @@ import (
 
 // Agent is an http.Handler.
 type Agent struct {
-	mux          *http.ServeMux
-	templateUser string // UID:GID, or empty
-	defaultsFile string // see KeepDefaults
+	mux *http.ServeMux
+	// templateUser is the UID:GID that the template runs as, or empty.
+	templateUser string
+	// defaultsFile is where /init's defaults are kept, or empty. See KeepDefaults.
+	defaultsFile string
 	streams      streams
 	cpu          cpuMeter
 
-	mu        sync.Mutex // taken before a process's
-	defaults  protocol.Init
-	processes []*process // oldest first
-	watchers  int        // ever made
+	// mu is taken before any process's mu.
+	mu       sync.Mutex
+	defaults protocol.Init
+	// processes lists the running processes, oldest first.
+	processes []*process
+	// watchers counts the watchers that were ever made, to number them.
+	watchers int
 }
 
-// New returns an agent. user, as UID:GID, and workdir are the template's, and may be empty.
+// New returns an Agent. user, as UID:GID, and workdir are the template's, and may be empty.
 func New(user, workdir string) *Agent {
 	mux := http.NewServeMux()
 	a := &Agent{mux: mux, templateUser: user, defaults: protocol.Init{Workdir: workdir, Envs: map[string]string{}}}
-	a.streams.idleness.processes = a.running
+	a.streams.idle.processes = a.running
 	a.cpu.at = time.Now()
 	for pattern, h := range map[string]http.HandlerFunc{
 		"POST /process.Process/Start":       streaming(a.start),
@@ -58,11 +67,11 @@ func New(user, workdir string) *Agent {
 		"POST /agent.Stream/Resume":  streaming(a.resume),
 		"POST /agent.Stream/Release": plain(a.release),
 
-		"GET /files":   rest(a.download),
-		"POST /files":  rest(a.upload),
-		"POST /init":   rest(a.init),
-		"GET /envs":    rest(a.envs),
-		"GET /metrics": rest(a.metrics),
+		"GET /files":   restCall(a.download),
+		"POST /files":  restCall(a.upload),
+		"POST /init":   restCall(a.init),
+		"GET /envs":    restCall(a.envs),
+		"GET /metrics": restCall(a.metrics),
 		"GET /health":  func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) },
 	} {
 		mux.HandleFunc(pattern, h)
@@ -71,10 +80,11 @@ func New(user, workdir string) *Agent {
 }
 
 func (a *Agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	a.streams.belongTo(r.Header.Get("Torpor-Actor"))
+	a.streams.noteActor(r.Header.Get("Torpor-Actor"))
 	a.mux.ServeHTTP(w, r)
 }
 
+// init adds to the user, working folder and environment variables that later calls get by default.
 func (a *Agent) init(c *call) error {
 	var req protocol.Init
 	if err := json.NewDecoder(c.r.Body).Decode(&req); err != nil {
@@ -96,7 +106,7 @@ func (a *Agent) addDefaultsLocked(more protocol.Init) {
 	maps.Copy(d.Envs, more.Envs)
 }
 
-// currentDefaults returns a map that is never written again.
+// currentDefaults returns the defaults. Their map is never written again, so the caller needs no lock.
 func (a *Agent) currentDefaults() protocol.Init {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	maxMessage = 64 << 20 // as at the front door
-	// quickly is how long a call may keep the mailbox waiting, in the hope of answering with the right status.
-	quickly = 100 * time.Millisecond
+	// maxMessage is the size of the largest message. It is the same as the largest body that the API takes.
+	maxMessage = 64 << 20
+	// quickAnswerTime is how long a call may hold up the mailbox, in the hope of answering with the right status. It is a
+	// judgement.
+	quickAnswerTime = 100 * time.Millisecond
 )
 
 // call is a request and its response.
@@ -30,17 +32,17 @@ type call struct {
 // begin sends the status 200 and what has been written, which lets the mailbox deliver the next request.
 func (c *call) begin() {
 	c.begun = true
-	_ = http.NewResponseController(c.w).Flush() // the next write has the error
+	_ = http.NewResponseController(c.w).Flush() // The next write returns any error.
 }
 
-// slowly begins the response if work takes long.
-func (c *call) slowly(work func() error) error {
+// runMaybeSlow runs work, and begins the response if that takes longer than quickAnswerTime.
+func (c *call) runMaybeSlow(work func() error) error {
 	done := make(chan error, 1)
 	go func() { done <- work() }()
 	select {
 	case err := <-done:
 		return err
-	case <-time.After(quickly):
+	case <-time.After(quickAnswerTime):
 		c.begin()
 		return <-done
 	}
@@ -51,12 +53,12 @@ func (c *call) reply(status int, body any) {
 		c.w.Header().Set("Content-Type", "application/json")
 		c.w.WriteHeader(status)
 	}
-	_, _ = c.w.Write(encode(body)) // nobody is left to tell
+	_, _ = c.w.Write(encode(body)) // If this fails, the client has gone.
 }
 
 // duration reads a header that counts units. It is zero if absent.
 func (c *call) duration(header string, unit time.Duration) time.Duration {
-	n, _ := strconv.ParseUint(c.r.Header.Get(header), 10, 32) // too much gives the most
+	n, _ := strconv.ParseUint(c.r.Header.Get(header), 10, 32) // A number that is too large gives the largest.
 	return time.Duration(n) * unit
 }
 
@@ -86,8 +88,8 @@ func malformed(err error) error {
 	return protocol.Errorf(protocol.InvalidArgument, "the request cannot be read: %v", err)
 }
 
-// nothing is an answer with no fields.
-var nothing = struct{}{}
+// emptyAnswer is an answer with no fields.
+var emptyAnswer = struct{}{}
 
 // plain serves a call of one request and one answer. If fn returns neither an answer nor an error, it has written its own.
 func plain[Request any](fn func(*call, Request) (any, error)) http.HandlerFunc {
@@ -100,9 +102,9 @@ func plain[Request any](fn func(*call, Request) (any, error)) http.HandlerFunc {
 		if err == nil {
 			answer, err = fn(c, req)
 		}
-		switch e := explain(err); {
+		switch e := protocolError(err); {
 		case e != nil && c.begun:
-			panic(http.ErrAbortHandler) // so that it cannot be taken for a success
+			panic(http.ErrAbortHandler) // The status 200 has been sent, so only an abort keeps this from being taken for a success.
 		case e != nil:
 			c.reply(e.Code.Status(), e)
 		case answer != nil:
@@ -122,7 +124,7 @@ func streaming[Request any](fn func(*call, Request) error) http.HandlerFunc {
 			err = fn(c, req)
 		}
 		if err != nil {
-			_, _ = w.Write(appendLast(nil, protocol.Last{Error: explain(err)}))
+			_, _ = w.Write(appendLast(nil, protocol.Last{Error: protocolError(err)}))
 		}
 	}
 }
@@ -131,23 +133,23 @@ func appendLast(b []byte, last protocol.Last) []byte {
 	return protocol.AppendFrame(b, protocol.FlagLast, encode(last))
 }
 
-// rest serves a call that is not Connect's, and whose errors have a status for a code.
-func rest(fn func(*call) error) http.HandlerFunc {
+// restCall serves a call that does not use Connect. The code in its errors is an HTTP status.
+func restCall(fn func(*call) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		c := &call{w: w, r: r}
-		if e := explain(fn(c)); e != nil {
+		if e := protocolError(fn(c)); e != nil {
 			status := e.Code.Status()
 			if e.Code == protocol.ResourceExhausted {
 				status = http.StatusInsufficientStorage
 			}
-			_, _ = io.Copy(io.Discard, r.Body) // or closing would reset the connection, answer and all
+			_, _ = io.Copy(io.Discard, r.Body) // Otherwise closing would reset the connection, and the answer could be lost.
 			c.reply(status, map[string]any{"code": status, "message": e.Message})
 		}
 	}
 }
 
-// explain is the one place where an error gets its code.
-func explain(err error) *protocol.Error {
+// protocolError is the one place where an error gets its code.
+func protocolError(err error) *protocol.Error {
 	if e, ok := errors.AsType[*protocol.Error](err); ok || err == nil {
 		return e
 	}
@@ -168,6 +170,6 @@ func explain(err error) *protocol.Error {
 }
 
 func encode(v any) []byte {
-	b, _ := json.Marshal(v) // none of our types can fail
+	b, _ := json.Marshal(v) // None of our types can fail.
 	return b
 }

@@ -15,7 +15,8 @@ import (
 func (a *Agent) KeepDefaults(path string) {
 	a.defaultsFile = path
 	text, err := os.ReadFile(path)
-	if err != nil { // there has been no /init
+	if err != nil {
+		// There has been no /init.
 		return
 	}
 	var kept protocol.Init
@@ -26,14 +27,14 @@ func (a *Agent) KeepDefaults(path string) {
 	a.addDefaultsLocked(kept)
 }
 
-// saveDefaultsLocked only logs a failure, since a sandbox with a full disk must still get its variables.
+// saveDefaultsLocked only logs a failure, since an actor with a full disk must still get its variables.
 //
 // Preconditions: a.mu is held.
 func (a *Agent) saveDefaultsLocked() {
 	if a.defaultsFile == "" {
 		return
 	}
-	text, _ := json.Marshal(a.defaults) // strings always can be
+	text, _ := json.Marshal(a.defaults) // Strings can always be encoded.
 	fresh := a.defaultsFile + ".new"
 	err := os.WriteFile(fresh, text, 0o600)
 	if err == nil {

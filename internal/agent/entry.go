@@ -17,25 +17,34 @@ import (
 // metadataPrefix begins the extended attributes that hold a file's metadata. E2B's users may read them by this name.
 const metadataPrefix = "user.e2b."
 
-// describer makes entries. It remembers the names of owners, so it should serve one call.
-type describer struct{ users, groups map[uint32]string }
+// entryMaker describes files. It caches the names of owners, so each should serve only one call.
+type entryMaker struct{ users, groups map[uint32]string }
 
-func newDescriber() describer { return describer{map[uint32]string{}, map[uint32]string{}} }
+func newEntryMaker() entryMaker { return entryMaker{map[uint32]string{}, map[uint32]string{}} }
 
-func (d describer) describe(path string) (*protocol.Entry, error) {
+func (d entryMaker) describe(path string) (*protocol.Entry, error) {
 	info, err := os.Lstat(path)
 	if err != nil {
 		return nil, err
 	}
 	stat := info.Sys().(*syscall.Stat_t)
-	e := &protocol.Entry{Name: filepath.Base(path), Path: path, Size: info.Size(), Mode: uint32(info.Mode().Perm()),
-		Permissions: info.Mode().String(), Owner: d.user(stat.Uid), Group: d.group(stat.Gid)}
-	if t := info.ModTime().UTC(); t.Year() > 0 && t.Year() < 10000 { // JSON has no others
+	e := &protocol.Entry{
+		Name:        filepath.Base(path),
+		Path:        path,
+		Size:        info.Size(),
+		Mode:        uint32(info.Mode().Perm()),
+		Permissions: info.Mode().String(),
+		Owner:       d.user(stat.Uid),
+		Group:       d.group(stat.Gid),
+	}
+	if t := info.ModTime().UTC(); t.Year() > 0 && t.Year() < 10000 {
+		// JSON cannot hold any other year.
 		e.Modified = t
 	}
 	switch info.Mode().Type() {
 	case 0:
-		e.Type, e.Metadata = protocol.TypeFile, metadataOf(path)
+		e.Type = protocol.TypeFile
+		e.Metadata = metadataOf(path)
 	case fs.ModeDir:
 		e.Type = protocol.TypeFolder
 	case fs.ModeSymlink:
@@ -48,7 +57,8 @@ func (d describer) describe(path string) (*protocol.Entry, error) {
 	return e, err
 }
 
-// targetOf makes a link's relative target absolute, as E2B does. A client would otherwise take it from its home.
+// targetOf makes a link's relative target absolute, as E2B does. A client would otherwise resolve it from its home
+// folder.
 func targetOf(link, target string) string {
 	if resolved, err := filepath.EvalSymlinks(link); err == nil {
 		return resolved
@@ -56,7 +66,7 @@ func targetOf(link, target string) string {
 	return filepath.Join(filepath.Dir(link), target)
 }
 
-func (d describer) user(id uint32) string {
+func (d entryMaker) user(id uint32) string {
 	if d.users[id] == "" {
 		d.users[id] = strconv.Itoa(int(id))
 		if u, err := user.LookupId(d.users[id]); err == nil {
@@ -66,7 +76,7 @@ func (d describer) user(id uint32) string {
 	return d.users[id]
 }
 
-func (d describer) group(id uint32) string {
+func (d entryMaker) group(id uint32) string {
 	if d.groups[id] == "" {
 		d.groups[id] = strconv.Itoa(int(id))
 		if g, err := user.LookupGroupId(d.groups[id]); err == nil {
@@ -76,13 +86,13 @@ func (d describer) group(id uint32) string {
 	return d.groups[id]
 }
 
-// metadataOf leaves out what it cannot read.
+// metadataOf returns a file's metadata, without any that it cannot read.
 func metadataOf(path string) (metadata map[string]string) {
 	if size, _ := unix.Listxattr(path, nil); size <= 0 {
 		return nil
 	}
-	chunk := chunks.Get().(*[32 << 10]byte)
-	defer chunks.Put(chunk)
+	chunk := bufferPool.Get().(*[32 << 10]byte)
+	defer bufferPool.Put(chunk)
 	size, _ := unix.Listxattr(path, chunk[:])
 	metadata = map[string]string{}
 	for name := range strings.SplitSeq(string(chunk[:max(size, 0)]), "\x00") {
@@ -95,7 +105,7 @@ func metadataOf(path string) (metadata map[string]string) {
 	return metadata
 }
 
-// setMetadata replaces all that the file had.
+// setMetadata replaces all of a file's metadata.
 func setMetadata(path string, metadata map[string]string) error {
 	for key := range metadataOf(path) {
 		if err := unix.Removexattr(path, metadataPrefix+key); err != nil {

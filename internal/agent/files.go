@@ -24,7 +24,8 @@ func openFile(path string, flags int) (*os.File, fs.FileInfo, error) {
 	f, err := os.OpenFile(path, flags|syscall.O_NONBLOCK|syscall.O_NOCTTY, 0o644)
 	if errors.Is(err, syscall.ENXIO) {
 		return nil, nil, notAFile(path)
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	info, err := f.Stat()
@@ -56,9 +57,11 @@ func (a *Agent) download(c *call) error {
 	h.Set("Content-Type", "application/octet-stream")
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": info.Name()}))
 	switch ranged := c.r.Header.Get("Range") != ""; {
-	case info.Size() == 0 && !ranged: // as the files of /proc claim
+	case info.Size() == 0 && !ranged:
+		// The files of /proc claim to be empty, so this one is read to its end.
 		_, err = io.Copy(struct{ io.Writer }{c.w}, f)
-	case c.r.Header.Get("Accept-Encoding") == "gzip" && !ranged: // and not the list that clients send unasked
+	case c.r.Header.Get("Accept-Encoding") == "gzip" && !ranged:
+		// Only exactly "gzip" counts, and not the list of encodings that clients send unasked.
 		h.Set("Content-Encoding", "gzip")
 		c.begin()
 		z, _ := gzip.NewWriterLevel(c.w, gzip.BestSpeed)
@@ -86,13 +89,15 @@ type written struct {
 // upload is what the files of one request share.
 type upload struct {
 	account
+	// offset is where in the file the bytes go. It is above zero for the later parts of a large file.
 	offset   int64
 	metadata map[string]string
 	written  []written
 }
 
 func (a *Agent) upload(c *call) (err error) {
-	u, query := upload{metadata: map[string]string{}, written: []written{}}, c.r.URL.Query()
+	u := upload{metadata: map[string]string{}, written: []written{}}
+	query := c.r.URL.Query()
 	if u.account, err = a.accountOf(c); err != nil {
 		return err
 	}
@@ -125,12 +130,14 @@ func (a *Agent) upload(c *call) (err error) {
 	return err
 }
 
+// saveParts writes the files of a multipart form. If path is set, the form may have only one, which goes there.
 func (u *upload) saveParts(path string, parts *multipart.Reader) error {
 	for {
 		part, err := parts.NextRawPart()
 		if err == io.EOF {
 			return nil
-		} else if err != nil {
+		}
+		if err != nil {
 			return malformed(err)
 		}
 		name, isFile, err := protocol.FileOf(part.Header.Get("Content-Disposition"))
@@ -148,14 +155,14 @@ func (u *upload) saveParts(path string, parts *multipart.Reader) error {
 	}
 }
 
-// save writes in place, so that a file keeps its owner, its mode and its links.
+// save writes a file in place, so that it keeps its owner, its mode and its links.
 func (u *upload) save(name string, body io.Reader) error {
 	if name == "" {
 		return errNoPath
 	}
 	path := u.resolve(name)
 	f, info, err := openFile(path, os.O_WRONLY)
-	if vanished(err) && u.offset == 0 {
+	if isNotFound(err) && u.offset == 0 {
 		f, info, err = u.create(path)
 	}
 	if err != nil {
@@ -164,13 +171,14 @@ func (u *upload) save(name string, body io.Reader) error {
 	defer f.Close()
 	if u.offset > info.Size() {
 		return protocol.Errorf(protocol.FailedPrecondition, "%s has %d bytes, so a part cannot begin at %d", path, info.Size(), u.offset)
-	} else if u.offset < info.Size() {
+	}
+	if u.offset < info.Size() {
 		if err := f.Truncate(u.offset); err != nil {
 			return err
 		}
 	}
-	chunk := chunks.Get().(*[32 << 10]byte)
-	defer chunks.Put(chunk)
+	chunk := bufferPool.Get().(*[32 << 10]byte)
+	defer bufferPool.Put(chunk)
 	if _, err := io.CopyBuffer(io.NewOffsetWriter(f, u.offset), body, chunk[:]); err != nil {
 		return err
 	}

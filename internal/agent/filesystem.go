@@ -9,7 +9,7 @@ import (
 )
 
 func entryAnswer(path string) (any, error) {
-	e, err := newDescriber().describe(path)
+	e, err := newEntryMaker().describe(path)
 	return map[string]any{"entry": e}, err
 }
 
@@ -41,7 +41,8 @@ func (a *Agent) move(c *call, req protocol.Files) (any, error) {
 	acc, from, err := a.locate(c, req.Source)
 	if err != nil {
 		return nil, err
-	} else if req.Source == "" || req.Destination == "" {
+	}
+	if req.Source == "" || req.Destination == "" {
 		return nil, errNoPath
 	}
 	to := acc.resolve(req.Destination)
@@ -61,13 +62,15 @@ func (a *Agent) remove(c *call, req protocol.Files) (any, error) {
 	_, path, err := a.locate(c, req.Path)
 	if err != nil {
 		return nil, err
-	} else if req.Path == "" { // which would mean the home folder
+	}
+	if req.Path == "" {
+		// An empty path would mean the whole working folder.
 		return nil, errNoPath
 	}
-	return nothing, c.slowly(func() error { return os.RemoveAll(path) })
+	return emptyAnswer, c.runMaybeSlow(func() error { return os.RemoveAll(path) })
 }
 
-// locateFolder follows a symlink to see, but leaves it in the path.
+// locateFolder is locate for a path that must be a folder. A symlink to a folder counts, and stays in the path.
 func (a *Agent) locateFolder(c *call, path string) (string, error) {
 	_, path, err := a.locate(c, path)
 	if err != nil {
@@ -80,7 +83,7 @@ func (a *Agent) locateFolder(c *call, path string) (string, error) {
 	return path, err
 }
 
-// listDir writes entries as it finds them, so that a large tree takes neither the heap nor the mailbox.
+// listDir writes entries as it finds them, so that a large tree neither fills the heap nor holds up the mailbox.
 func (a *Agent) listDir(c *call, req protocol.Files) (any, error) {
 	path, err := a.locateFolder(c, req.Path)
 	if err != nil {
@@ -88,11 +91,12 @@ func (a *Agent) listDir(c *call, req protocol.Files) (any, error) {
 	}
 	_, _ = io.WriteString(c.w, `{"entries":[`)
 	c.begin()
-	d, comma := newDescriber(), ""
+	d := newEntryMaker()
+	comma := ""
 	var list func(folder string, depth int) error
 	list = func(folder string, depth int) error {
 		files, err := os.ReadDir(folder)
-		for i := 0; i < len(files) && (err == nil || vanished(err)); i++ {
+		for i := 0; i < len(files) && (err == nil || isNotFound(err)); i++ {
 			var e *protocol.Entry
 			if e, err = d.describe(filepath.Join(folder, files[i].Name())); err != nil {
 				continue
@@ -103,7 +107,7 @@ func (a *Agent) listDir(c *call, req protocol.Files) (any, error) {
 				err = list(e.Path, depth-1)
 			}
 		}
-		if vanished(err) {
+		if isNotFound(err) {
 			return nil
 		}
 		return err
@@ -115,5 +119,5 @@ func (a *Agent) listDir(c *call, req protocol.Files) (any, error) {
 	return nil, err
 }
 
-// vanished reports whether err says that a file went while we were looking.
-func vanished(err error) bool { return err != nil && explain(err).Code == protocol.NotFound }
+// isNotFound reports whether err says that a file does not exist. It may have gone while we were looking.
+func isNotFound(err error) bool { return err != nil && protocolError(err).Code == protocol.NotFound }

@@ -14,21 +14,24 @@ import (
 )
 
 const (
-	// verdictLife is how long one judgement serves all keepalives. It reads all of /proc, so one for each stream would cost their square.
-	verdictLife = 1500 * time.Millisecond
-	// busyTicks is how much processor time, in hundredths of a second, idle processes may use between two judgements.
+	// idleCheckLife is how long the result of one check serves all keepalives. A check reads all of /proc, so with one for
+	// each stream the cost would grow with the square of the processes.
+	idleCheckLife = 1500 * time.Millisecond
+	// busyTicks is how much processor time, in hundredths of a second, idle processes may use between two checks.
 	busyTicks = 5
 )
 
-// idleness judges, for keepalives, whether all the processes that somebody follows are only waiting for
-// a request or for input. If so, their clients may hang up, let the actor sleep, and resume later. In doubt it says no.
-type idleness struct {
+// idleDetector decides, for keepalives, whether all the processes that somebody follows are only waiting for a request
+// or for input. If so, their clients may hang up, let the actor sleep, and resume later. In doubt it says no.
+type idleDetector struct {
 	processes func() []*process
 
-	mu              sync.Mutex // taken before all others
-	at              time.Time  // of the last judgement
-	idle            bool
-	ticks, messages uint64 // in all
+	// mu is taken before all other locks. The fields below describe the last check.
+	mu       sync.Mutex
+	at       time.Time
+	idle     bool
+	ticks    uint64 // The processes had used this much processor time in all.
+	messages uint64 // Their streams had this many messages in all.
 }
 
 func (a *Agent) running() []*process {
@@ -37,14 +40,17 @@ func (a *Agent) running() []*process {
 	return slices.Clone(a.processes)
 }
 
-func (i *idleness) judge() bool {
+// check reports whether the processes wait for a client, and have had no output and little processor time since the
+// last check.
+func (i *idleDetector) check() bool {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	if time.Since(i.at) < verdictLife {
+	if time.Since(i.at) < idleCheckLife {
 		return i.idle
 	}
 	var ticks, messages uint64
-	idle, sessions := true, map[int][]task{}
+	idle := true
+	sessions := map[int][]task{}
 	for _, t := range tasks() {
 		sessions[t.session] = append(sessions[t.session], t)
 	}
@@ -57,7 +63,8 @@ func (i *idleness) judge() bool {
 		for _, t := range session {
 			ticks += t.ticks
 		}
-		messages, idle = messages+count, idle && p.waits(session)
+		messages += count
+		idle = idle && p.waitsForClient(session)
 	}
 	i.idle = idle && messages == i.messages && ticks-i.ticks <= busyTicks
 	i.at = time.Now()
@@ -71,7 +78,7 @@ func (p *process) progress() (messages uint64, followed bool) {
 	for _, s := range p.readers() {
 		s.mu.Lock()
 		if s.reader != nil {
-			messages = messages + s.forgotten + uint64(len(s.messages))
+			messages += s.forgotten + uint64(len(s.messages))
 			followed = true
 		}
 		s.mu.Unlock()
@@ -79,15 +86,16 @@ func (p *process) progress() (messages uint64, followed bool) {
 	return messages, followed
 }
 
-// waits reports whether a process's session could be waiting for a client, and is not plainly waiting for anything else.
-func (p *process) waits(session []task) bool {
-	listens, calls := socketsOf(session)
+// waitsForClient reports whether a process's session could be waiting for a client, and is not plainly waiting for anything else.
+func (p *process) waitsForClient(session []task) bool {
+	listening, connected := socketsOf(session)
 	switch {
-	case calls || slices.ContainsFunc(session, func(t task) bool { return t.name == "sleep" }):
+	case connected || slices.ContainsFunc(session, func(t task) bool { return t.name == "sleep" }):
 		return false
-	case listens:
+	case listening:
 		return true
-	case p.terminal != nil: // a prompt or an editor reads key by key, and a shell turns that off to run a command
+	case p.terminal != nil:
+		// A prompt or an editor reads key by key, and a shell turns that off to run a command.
 		var keys bool
 		_ = control(p.terminal, func(fd int) error {
 			modes, err := unix.IoctlGetTermios(fd, unix.TCGETS)
@@ -96,7 +104,8 @@ func (p *process) waits(session []task) bool {
 		})
 		return keys
 	}
-	return p.input != nil && control(p.input.file, func(int) error { return nil }) == nil // it is still open
+	// The call succeeds as long as stdin is open.
+	return p.input != nil && control(p.input.file, func(int) error { return nil }) == nil
 }
 
 // task is any process of the guest.
@@ -104,20 +113,23 @@ type task struct {
 	dir     string
 	name    string
 	session int
-	ticks   uint64 // its children's too
+	// ticks is the processor time of the task and of the children that it has waited for, in hundredths of a second.
+	ticks uint64
 }
 
+// tasks lists the guest's processes, without the zombies.
 func tasks() (all []task) {
-	dirs, _ := filepath.Glob("/proc/[0-9]*") // the pattern is good
+	dirs, _ := filepath.Glob("/proc/[0-9]*") // Glob fails only for a bad pattern.
 	for _, dir := range dirs {
-		stat, _ := os.ReadFile(dir + "/stat") // it may have ended
-		open := bytes.IndexByte(stat, '(')
-		shut := bytes.LastIndexByte(stat, ')')
-		fields := strings.Fields(string(stat[shut+1:]))
-		if open < 0 || shut < open || len(fields) < 15 || fields[0] == "Z" {
+		stat, _ := os.ReadFile(dir + "/stat") // The process may have ended.
+		openParen := bytes.IndexByte(stat, '(')
+		closeParen := bytes.LastIndexByte(stat, ')')
+		// After the name, field 0 is the state, 3 is the session, and 11 to 14 are processor times.
+		fields := strings.Fields(string(stat[closeParen+1:]))
+		if openParen < 0 || closeParen < openParen || len(fields) < 15 || fields[0] == "Z" {
 			continue
 		}
-		t := task{dir: dir, name: string(stat[open+1 : shut])}
+		t := task{dir: dir, name: string(stat[openParen+1 : closeParen])}
 		t.session, _ = strconv.Atoi(fields[3])
 		for _, field := range fields[11:15] {
 			n, _ := strconv.ParseUint(field, 10, 64)
@@ -129,8 +141,8 @@ func tasks() (all []task) {
 }
 
 // socketsOf reports whether some tasks listen on TCP, and whether they have a connection to the outside, which sleep would reset.
-func socketsOf(session []task) (listens, calls bool) {
-	const established, connecting, listening = "01", "02", "0A"
+func socketsOf(session []task) (listening, connected bool) {
+	const stateEstablished, stateConnecting, stateListening = "01", "02", "0A"
 	theirs := map[string]bool{}
 	for _, t := range session {
 		fds, _ := filepath.Glob(t.dir + "/fd/*")
@@ -142,14 +154,15 @@ func socketsOf(session []task) (listens, calls bool) {
 	for _, table := range []string{"/proc/net/tcp", "/proc/net/tcp6"} {
 		text, _ := os.ReadFile(table)
 		for line := range strings.Lines(string(text)) {
+			// Field 2 is the remote address, 3 is the state, and 9 is the inode.
 			f := strings.Fields(line)
 			if len(f) < 10 || !theirs["socket:["+f[9]+"]"] {
 				continue
 			}
 			loopback := strings.Contains(f[2], "7F:") || strings.HasPrefix(f[2], strings.Repeat("0", 24)+"01000000:")
-			listens = listens || f[3] == listening
-			calls = calls || (f[3] == established || f[3] == connecting) && !loopback
+			listening = listening || f[3] == stateListening
+			connected = connected || (f[3] == stateEstablished || f[3] == stateConnecting) && !loopback
 		}
 	}
-	return listens, calls
+	return listening, connected
 }

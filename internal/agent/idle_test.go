@@ -9,13 +9,13 @@ import (
 func TestManyStreamsShareOneJudgement(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table, judgements := new(streams), 0
-		table.idleness.processes = func() []*process {
+		table.idle.processes = func() []*process {
 			judgements++
 			return nil
 		}
 		for range 3 {
 			for range 100 {
-				open(t, table, "").idleness.judge()
+				open(t, table, "").idle.check()
 			}
 			time.Sleep(2 * time.Second)
 		}

@@ -17,13 +17,15 @@ const maxQueued = 8 << 20
 type input struct {
 	file *os.File
 
-	mu     sync.Mutex
-	last   chan struct{} // closed when all that is queued has been done; nil at first
+	mu sync.Mutex
+	// last is closed when all that is queued has been done. It is nil at first.
+	last chan struct{}
+	// queued is the memory that the waiting writes hold, in bytes.
 	queued int
 	closed bool
 }
 
-// queueLocked runs do after all that was queued before. The channel is then closed.
+// queueLocked runs do after all that was queued before. The channel that it returns is closed after that.
 func (in *input) queueLocked(do func()) <-chan struct{} {
 	before, done := in.last, make(chan struct{})
 	in.last = done
@@ -46,7 +48,7 @@ func (in *input) write(data []byte) (<-chan struct{}, error) {
 	case in.queued >= maxQueued:
 		return nil, protocol.Errorf(protocol.ResourceExhausted, "the process has not read the %d MiB that it was sent before", in.queued>>20)
 	}
-	cost := len(data) + 4096 // for the goroutine
+	cost := len(data) + 4096 // The extra bytes are for the goroutine.
 	in.queued += cost
 	return in.queueLocked(func() {
 		_, err := in.file.Write(data)
@@ -68,7 +70,8 @@ func (a *Agent) write(sel protocol.Selector, data protocol.Data) (written <-chan
 	p, err := a.find(sel)
 	if err != nil {
 		return nil, err
-	} else if p.input == nil {
+	}
+	if p.input == nil {
 		return nil, protocol.Errorf(protocol.FailedPrecondition, "process %d was started without stdin", p.PID)
 	}
 	return p.input.write(append(data.Stdin, data.PTY...))
@@ -84,7 +87,7 @@ func (a *Agent) sendInput(c *call, req protocol.Control) (any, error) {
 	case <-written:
 	case <-c.r.Context().Done():
 	}
-	return nothing, nil
+	return emptyAnswer, nil
 }
 
 func (a *Agent) closeStdin(_ *call, req protocol.Control) (any, error) {
@@ -97,19 +100,20 @@ func (a *Agent) closeStdin(_ *call, req protocol.Control) (any, error) {
 	case p.input != nil:
 		p.input.close()
 	}
-	return nothing, nil
+	return emptyAnswer, nil
 }
 
-// streamInput only queues, since the front door has already gathered the whole of its request.
+// streamInput queues all the input in its request, and does not wait for the process to read it. The router has already
+// gathered the whole of that request.
 func (a *Agent) streamInput(w http.ResponseWriter, r *http.Request) {
 	var frames []byte
 	err := a.queueFrames(r.Body)
 	if err == nil {
-		frames = protocol.AppendFrame(nil, 0, encode(nothing))
+		frames = protocol.AppendFrame(nil, 0, encode(emptyAnswer))
 	}
 	_, _ = io.Copy(io.Discard, r.Body)
 	w.Header().Set("Content-Type", protocol.StreamType)
-	_, _ = w.Write(appendLast(frames, protocol.Last{Error: explain(err)}))
+	_, _ = w.Write(appendLast(frames, protocol.Last{Error: protocolError(err)}))
 }
 
 func (a *Agent) queueFrames(r io.Reader) error {
@@ -119,7 +123,8 @@ func (a *Agent) queueFrames(r io.Reader) error {
 		_, message, err := protocol.ReadFrame(r, maxMessage)
 		if err == io.EOF {
 			return nil
-		} else if err == nil {
+		}
+		if err == nil {
 			err = json.Unmarshal(message, &m)
 		}
 		switch {

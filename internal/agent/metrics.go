@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"os"
@@ -37,12 +38,16 @@ func cpuTime() (used time.Duration) {
 		if name := f.Name(); name[0] < '0' || name[0] > '9' {
 			continue
 		}
-		stat, _ := os.ReadFile("/proc/" + f.Name() + "/stat") // it may have ended
-		if fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:])); len(fields) > 14 {
-			for _, ticks := range fields[11:15] {
-				d, _ := time.ParseDuration(ticks + "0ms")
-				used += d
-			}
+		stat, _ := os.ReadFile("/proc/" + f.Name() + "/stat") // The process may have ended.
+		afterName := stat[bytes.LastIndexByte(stat, ')')+1:]
+		fields := strings.Fields(string(afterName))
+		if len(fields) < 15 {
+			continue
+		}
+		// These are utime, stime, cutime and cstime, in ticks of 10 ms.
+		for _, ticks := range fields[11:15] {
+			d, _ := time.ParseDuration(ticks + "0ms")
+			used += d
 		}
 	}
 	return used
@@ -65,9 +70,14 @@ func (a *Agent) metrics(c *call) error {
 		memory[name] = kib << 10
 	}
 	c.reply(http.StatusOK, map[string]any{
-		"ts": time.Now().Unix(), "cpu_count": runtime.NumCPU(), "cpu_used_pct": a.cpu.percent(),
-		"mem_total": memory["MemTotal:"], "mem_used": memory["MemTotal:"] - memory["MemAvailable:"], "mem_cache": memory["Cached:"],
-		"disk_total": disk.Blocks * uint64(disk.Bsize), "disk_used": (disk.Blocks - disk.Bfree) * uint64(disk.Bsize),
+		"ts":           time.Now().Unix(),
+		"cpu_count":    runtime.NumCPU(),
+		"cpu_used_pct": a.cpu.percent(),
+		"mem_total":    memory["MemTotal:"],
+		"mem_used":     memory["MemTotal:"] - memory["MemAvailable:"],
+		"mem_cache":    memory["Cached:"],
+		"disk_total":   disk.Blocks * uint64(disk.Bsize),
+		"disk_used":    (disk.Blocks - disk.Bfree) * uint64(disk.Bsize),
 	})
 	return nil
 }

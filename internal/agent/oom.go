@@ -5,11 +5,12 @@ import (
 	"sync"
 )
 
-// The actor crashes if the agent is killed for want of memory, and among many small processes the agent is the largest.
-// So it exempts itself with oom_score_adj. A child would inherit that, so the exemption is lifted while one is started.
+// exemption keeps the guest agent from being killed for want of memory. That would crash the actor, and among many
+// small processes the agent is the largest. So the agent exempts itself with oom_score_adj. A child would inherit that,
+// so the exemption is lifted while one is started.
 var exemption struct {
 	mu       sync.Mutex
-	starting int // how many children are being started
+	starting int // It counts the children that are being started.
 }
 
 // liftExemption must come before a fork, and restore after it.
@@ -29,5 +30,6 @@ func countStarting(change int) {
 	if exemption.starting > 0 {
 		score = "0"
 	}
-	_ = os.WriteFile("/proc/self/oom_score_adj", []byte(score), 0) // without /proc, the agent is only less safe
+	// Without /proc this fails, and the agent only lacks the protection.
+	_ = os.WriteFile("/proc/self/oom_score_adj", []byte(score), 0)
 }

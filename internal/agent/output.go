@@ -12,19 +12,20 @@ import (
 )
 
 const (
-	// stragglers is how long the children of a process that has ended may add to its output.
-	// They may be servers, which never close it.
-	stragglers = 250 * time.Millisecond
+	// outputGrace is how long the children of a process that has ended may add to its output. They may be servers, which
+	// never close it. The value is a judgement.
+	outputGrace = 250 * time.Millisecond
 	// maxPipe is the most that a pipe can hold.
 	maxPipe = 1 << 20
 )
 
-// chunks lends buffers, so that a quiet process holds none.
-var chunks = sync.Pool{New: func() any { return new([32 << 10]byte) }}
+// bufferPool lends buffers, so that a quiet process holds none.
+var bufferPool = sync.Pool{New: func() any { return new([32 << 10]byte) }}
 
 // output is our end of a pipe or a terminal that a process writes to.
 type output struct {
 	file *os.File
+	// wrap puts bytes in the field of a message that belongs to this file.
 	wrap func([]byte) *protocol.Data
 }
 
@@ -42,13 +43,15 @@ func (o output) copy(p *process, drained func()) {
 		}
 	}
 	drained()
-	if o.file != p.terminal { // which is closed with the input
-		_, _ = io.Copy(io.Discard, o.file) // or a server that it left behind would die of SIGPIPE
+	if o.file != p.terminal {
+		// A terminal is closed with the input. A pipe is read to its end, or a server that the process left behind would die of
+		// SIGPIPE.
+		_, _ = io.Copy(io.Discard, o.file)
 		o.file.Close()
 	}
 }
 
-// pass reads once, and gives that to the process's streams.
+// pass reads once, and gives the bytes to the process's streams. If wait is false, it does not wait for any.
 func (o output) pass(p *process, wait bool) (n int, err error) {
 	raw, err := o.file.SyscallConn()
 	if err != nil {
@@ -57,10 +60,13 @@ func (o output) pass(p *process, wait bool) (n int, err error) {
 	var streams []*stream
 	var message []byte
 	failed := raw.Read(func(fd uintptr) bool {
-		chunk := chunks.Get().(*[32 << 10]byte)
-		defer chunks.Put(chunk)
-		for n, err = 0, syscall.EINTR; err == syscall.EINTR; {
+		chunk := bufferPool.Get().(*[32 << 10]byte)
+		defer bufferPool.Put(chunk)
+		for {
 			n, err = syscall.Read(int(fd), chunk[:])
+			if err != syscall.EINTR {
+				break
+			}
 		}
 		if streams = p.readers(); n > 0 && len(streams) > 0 {
 			message = encode(protocol.Message{Event: protocol.Event{Data: o.wrap(chunk[:n])}})

@@ -21,12 +21,15 @@ const processKeepalive = `{"event":{"keepalive":{}}}`
 // process is a command that a client started. It outlives its streams.
 type process struct {
 	protocol.Process
-	child    *child
-	terminal *os.File // our end, if it has one
-	input    *input   // nil if it takes none
+	child *child
+	// terminal is our end of the process's terminal, or nil.
+	terminal *os.File
+	// input is nil if the process takes none.
+	input *input
 
-	mu      sync.Mutex
-	streams []*stream // replaced, and never written
+	mu sync.Mutex
+	// streams get the process's output. The slice is replaced and never written, so it can be read without mu.
+	streams []*stream
 }
 
 func (a *Agent) start(c *call, req protocol.Start) error {
@@ -44,68 +47,97 @@ func (a *Agent) start(c *call, req protocol.Start) error {
 		a.processes = append(a.processes, p)
 		a.mu.Unlock()
 		p.attach(s)
-		go a.follow(p, outputs, s, c.duration(protocol.HeaderTimeout, time.Millisecond))
+		go a.supervise(p, outputs, s, c.duration(protocol.HeaderTimeout, time.Millisecond))
 		return nil
 	})
 }
 
-func (p *process) spawn(acc account, req protocol.Start, defaults map[string]string) (outputs []output, err error) {
-	var ours, theirs []*os.File
+// stdio is the files of a process that is about to start.
+type stdio struct {
+	ours    []*os.File
+	theirs  []*os.File // These become its stdin, stdout and stderr.
+	outputs []output
+}
+
+// spawn starts the process, and returns what the caller must read its output from.
+func (p *process) spawn(acc account, req protocol.Start, defaults map[string]string) (_ []output, err error) {
+	var files stdio
 	defer func() {
-		closeAll(theirs)
+		closeAll(files.theirs)
 		if err != nil {
-			closeAll(ours)
+			closeAll(files.ours)
 		}
 	}()
 	if req.PTY != nil {
-		master, slave, err := openTerminal(req.PTY.Size)
-		if err != nil {
-			return nil, err
-		}
-		ours, theirs = []*os.File{master}, []*os.File{slave, slave, slave}
-		p.terminal = master
-		p.input = &input{file: master}
-		outputs = []output{{master, func(b []byte) *protocol.Data { return &protocol.Data{PTY: b} }}}
+		err = p.useTerminal(&files, req.PTY.Size)
 	} else {
-		for fd := range 3 {
-			r, w, err := os.Pipe()
-			if err != nil {
-				return nil, err
-			} else if fd == 0 {
-				r, w = w, r
-			}
-			ours, theirs = append(ours, r), append(theirs, w)
-		}
-		if req.Stdin == nil || *req.Stdin {
-			p.input = &input{file: ours[0]}
-		} else {
-			ours[0].Close()
-			theirs[0].Close()
-			if theirs[0], err = os.Open(os.DevNull); err != nil { // some programs would search an empty pipe, and not the folder
-				return nil, err
-			}
-		}
-		outputs = []output{
-			{ours[1], func(b []byte) *protocol.Data { return &protocol.Data{Stdout: b} }},
-			{ours[2], func(b []byte) *protocol.Data { return &protocol.Data{Stderr: b} }},
-		}
+		err = p.usePipes(&files, req.Stdin == nil || *req.Stdin)
 	}
-	for fd, f := range theirs {
-		if fd > 0 || p.input != nil {
-			_ = f.Chown(acc.uid, acc.gid) // only so that it can open /dev/stdout and the like
+	if err != nil {
+		return nil, err
+	}
+	for fd, f := range files.theirs {
+		if fd > 0 || p.input != nil { // Otherwise the file is /dev/null.
+			_ = f.Chown(acc.uid, acc.gid) // This only lets the process open /dev/stdout and the like.
 		}
 	}
 
 	env := environment()
-	env["HOME"], env["USER"], env["LOGNAME"] = acc.user.HomeDir, acc.user.Username, acc.user.Username
+	env["HOME"] = acc.user.HomeDir
+	env["USER"] = acc.user.Username
+	env["LOGNAME"] = acc.user.Username
 	maps.Copy(env, defaults)
 	maps.Copy(env, p.Config.Envs)
 	argv := append([]string{p.Config.Cmd}, p.Config.Args...)
-	if p.child, err = spawn(acc, argv, env, acc.resolve(p.Config.Cwd), theirs, req.PTY != nil); err != nil {
+	if p.child, err = spawn(acc, argv, env, acc.resolve(p.Config.Cwd), files.theirs, req.PTY != nil); err != nil {
 		return nil, err
 	}
 	p.PID = p.child.pid
-	return outputs, nil
+	return files.outputs, nil
+}
+
+// useTerminal fills files with the two ends of a new terminal.
+func (p *process) useTerminal(files *stdio, size protocol.Size) error {
+	ours, theirs, err := openTerminal(size)
+	if err != nil {
+		return err
+	}
+	p.terminal = ours
+	p.input = &input{file: ours}
+	files.ours = []*os.File{ours}
+	files.theirs = []*os.File{theirs, theirs, theirs}
+	files.outputs = []output{{ours, func(b []byte) *protocol.Data { return &protocol.Data{PTY: b} }}}
+	return nil
+}
+
+// usePipes fills files with three pipes. After an error, files holds those that the caller must close.
+func (p *process) usePipes(files *stdio, withStdin bool) (err error) {
+	for fd := range 3 {
+		ours, theirs, err := os.Pipe()
+		if err != nil {
+			return err
+		}
+		if fd == 0 { // We write to stdin, and read the other two.
+			ours, theirs = theirs, ours
+		}
+		files.ours = append(files.ours, ours)
+		files.theirs = append(files.theirs, theirs)
+	}
+	if withStdin {
+		p.input = &input{file: files.ours[0]}
+	} else {
+		// Some programs would search an empty pipe, and not the folder, so stdin is /dev/null.
+		files.ours[0].Close()
+		files.theirs[0].Close()
+		if files.theirs[0], err = os.Open(os.DevNull); err != nil {
+			return err
+		}
+	}
+	files.outputs = []output{
+		{files.ours[1], func(b []byte) *protocol.Data { return &protocol.Data{Stdout: b} }},
+		{files.ours[2], func(b []byte) *protocol.Data { return &protocol.Data{Stderr: b} }},
+	}
+	return nil
 }
 
 func closeAll(files []*os.File) {
@@ -114,8 +146,8 @@ func closeAll(files []*os.File) {
 	}
 }
 
-// follow sees a process to its end. first is the stream that started it.
-func (a *Agent) follow(p *process, outputs []output, first *stream, timeout time.Duration) {
+// supervise copies a process's output until it ends, and then tells its streams. first is the stream that started it.
+func (a *Agent) supervise(p *process, outputs []output, first *stream, timeout time.Duration) {
 	var drained sync.WaitGroup
 	for _, o := range outputs {
 		drained.Add(1)
@@ -125,13 +157,13 @@ func (a *Agent) follow(p *process, outputs []output, first *stream, timeout time
 	if timeout > 0 {
 		stop = time.AfterFunc(timeout, func() {
 			first.finish(timedOut(timeout))
-			_ = p.child.signal(syscall.SIGKILL) // it may just have ended
+			_ = p.child.signal(syscall.SIGKILL) // The process may just have ended.
 		}).Stop
 	}
 	status := p.child.wait()
 	stop()
 	for _, o := range outputs {
-		_ = o.file.SetReadDeadline(time.Now().Add(stragglers)) // it may have been closed
+		_ = o.file.SetReadDeadline(time.Now().Add(outputGrace)) // The file may have been closed.
 	}
 	drained.Wait()
 	if p.input != nil {
@@ -150,7 +182,8 @@ func (a *Agent) follow(p *process, outputs []output, first *stream, timeout time
 func endOf(status syscall.WaitStatus) *protocol.End {
 	end := &protocol.End{ExitCode: status.ExitStatus(), Exited: status.Exited(), Status: fmt.Sprint("exit status ", status.ExitStatus())}
 	if status.Signaled() {
-		end.Signal, end.Status = int(status.Signal()), "signal: "+status.Signal().String()
+		end.Signal = int(status.Signal())
+		end.Status = "signal: " + status.Signal().String()
 	}
 	if end.ExitCode != 0 {
 		end.Error = end.Status
@@ -165,6 +198,7 @@ func (p *process) attach(s *stream) {
 	p.streams = append(slices.DeleteFunc(slices.Clone(p.streams), (*stream).finished), s)
 }
 
+// readers returns the process's streams that have not finished.
 func (p *process) readers() []*stream {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -195,7 +229,7 @@ func (a *Agent) findLocked(sel protocol.Selector) (*process, error) {
 
 func (a *Agent) connect(c *call, req protocol.Control) error {
 	return a.streams.answer(c, processKeepalive, func(s *stream) error {
-		a.mu.Lock() // so that it cannot miss the end
+		a.mu.Lock() // The lock is held, so that the stream cannot miss the process's end.
 		defer a.mu.Unlock()
 		p, err := a.findLocked(req.Process)
 		if err == nil {
@@ -231,19 +265,19 @@ func (a *Agent) sendSignal(_ *call, req protocol.Control) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nothing, p.child.signal(sig)
+	return emptyAnswer, p.child.signal(sig)
 }
 
 func (a *Agent) resize(_ *call, req protocol.Control) (any, error) {
 	p, err := a.find(req.Process)
 	switch {
 	case err != nil || req.PTY == nil:
-		return nothing, err
+		return emptyAnswer, err
 	case p.terminal == nil:
 		return nil, protocol.Errorf(protocol.FailedPrecondition, "process %d has no terminal", p.PID)
 	}
 	if err = setSize(p.terminal, req.PTY.Size); errors.Is(err, os.ErrClosed) {
 		err = protocol.Errorf(protocol.NotFound, "process %d has ended", p.PID)
 	}
-	return nothing, err
+	return emptyAnswer, err
 }

@@ -19,12 +19,13 @@ import (
 
 const defaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 
-// child is a process of ours that leads a session. Orphans are not our business: the sandbox reaps them.
+// child is a process of ours that leads a session. The agent does not wait for orphans, since gVisor reaps them.
 type child struct {
 	pid int
 
-	mu     sync.Mutex
-	reaped bool // so pid may be another's
+	mu sync.Mutex
+	// reaped is set once the process has been waited for. Its pid may then be another's.
+	reaped bool
 }
 
 // spawn starts a program on three files. If terminal is set, they are its controlling terminal.
@@ -41,14 +42,15 @@ func spawn(acc account, argv []string, env map[string]string, dir string, files 
 		attr.Env = append(attr.Env, key+"="+env[key])
 	}
 	for _, f := range files {
-		attr.Files = append(attr.Files, f.Fd()) // which also makes it blocking
+		attr.Files = append(attr.Files, f.Fd()) // Fd also makes the file blocking, as a child expects.
 	}
 	restore := liftExemption()
 	pid, err := syscall.ForkExec(program, argv, attr)
 	restore()
 	if err == syscall.EAGAIN {
 		return nil, protocol.Errorf(protocol.ResourceExhausted, "start %s: the actor has all the processes that its template allows", argv[0])
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, fmt.Errorf("start %s in %s as %s: %w", argv[0], dir, acc.user.Username, err)
 	}
 	return &child{pid: pid}, nil
@@ -71,14 +73,16 @@ func lookPath(name, path, dir string) (string, error) {
 	return "", protocol.Errorf(protocol.NotFound, "%.200q: command not found", name)
 }
 
-// wait holds no thread, as os.Process.Wait would. Each thread slows every wake.
+// wait returns when the process has ended. It uses SIGCHLD, because os.Process.Wait would hold a thread, and each
+// thread slows every wake.
 func (c *child) wait() (status syscall.WaitStatus) {
 	exits := make(chan os.Signal, 1)
 	signal.Notify(exits, syscall.SIGCHLD)
 	defer signal.Stop(exits)
 	for ; ; <-exits {
 		c.mu.Lock()
-		pid, _ := syscall.Wait4(c.pid, &status, syscall.WNOHANG, nil) // it is ours, and this does not block
+		// This cannot fail, since the child is ours and the call does not block.
+		pid, _ := syscall.Wait4(c.pid, &status, syscall.WNOHANG, nil)
 		c.reaped = pid == c.pid
 		c.mu.Unlock()
 		if pid == c.pid {
@@ -87,7 +91,7 @@ func (c *child) wait() (status syscall.WaitStatus) {
 	}
 }
 
-// signal goes to the whole group, as a terminal's does, so that a shell's children get it too.
+// signal signals the whole process group, as a terminal does, so that a shell's children get the signal too.
 func (c *child) signal(sig syscall.Signal) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -110,7 +114,8 @@ func environment() map[string]string {
 func RunCommand(user string, argv []string) (int, error) {
 	acc := newAccount(userOf(cmp.Or(user, "0:0")))
 	env := environment()
-	if env["HOME"] == userOf("0:0").HomeDir { // the sandbox set it, for us
+	if env["HOME"] == userOf("0:0").HomeDir {
+		// The runtime set HOME for the agent, which runs as root.
 		env["HOME"] = acc.user.HomeDir
 	}
 	c, err := spawn(acc, argv, env, ".", []*os.File{os.Stdin, os.Stdout, os.Stderr}, false)
@@ -124,7 +129,7 @@ func RunCommand(user string, argv []string) (int, error) {
 	return status.ExitStatus(), nil
 }
 
-// openTerminal returns both ends of a new one. Reads of ours can be given a deadline.
+// openTerminal returns both ends of a new pseudo-terminal. Our end is non-blocking, so its reads can have a deadline.
 func openTerminal(size protocol.Size) (ours, theirs *os.File, err error) {
 	if ours, err = os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY|unix.O_NONBLOCK, 0); err != nil {
 		return nil, nil, err

@@ -14,33 +14,41 @@ import (
 // client resumes after it. To make clients do that, each response stops after one window.
 const (
 	window   = 1 << 20
-	capacity = 2 * window // so that the process runs on while its client resumes
+	capacity = 2 * window // It is larger than a window, so that the process runs on while its client resumes.
 	// overhead is what a message costs besides its bytes.
 	overhead = 48
-	// batch is the most that is written at a time.
+	// batch is the most bytes that are written at a time.
 	batch = 64 << 10
 
-	// patience is how long a full stream with no response holds up what feeds it. It is counted in
-	// steps, because the clock runs on while the guest is frozen, and that must cost one step only.
-	patience      = time.Minute
-	patienceSteps = 60
+	// fullTimeout is how long a full stream with no response blocks what feeds it. It is counted in steps, because the
+	// clock runs on while the guest is frozen, and that must cost one step only.
+	fullTimeout      = time.Minute
+	fullTimeoutSteps = 60
 )
 
 // stream is the messages on their way to one client.
 type stream struct {
-	named    bool
-	idleness *idleness     // the agent's
-	done     chan struct{} // closed once no message will be added
-	pushing  sync.Mutex    // taken before mu
+	named   bool          // The stream has a name, and so can be resumed.
+	idle    *idleDetector // All the agent's streams share one.
+	done    chan struct{} // It is closed once no message will be added.
+	pushing sync.Mutex    // It keeps waiting messages in order, and is taken before mu.
 
-	mu        sync.Mutex
-	changed   chan struct{} // closed and replaced at each change
-	messages  [][]byte      // never written, since other streams share them
-	forgotten uint64        // the seq before that of messages[0]
-	size      int
-	last      *protocol.Last // set as done is closed
-	reader    *call          // the open response, if there is one
-	leftAt    time.Time      // of the last response
+	mu sync.Mutex
+	// changed is closed and replaced at each change.
+	changed chan struct{}
+	// messages holds those that are not yet forgotten. Their bytes are never written, since other streams share them.
+	messages [][]byte
+	// forgotten counts the messages before messages[0].
+	forgotten uint64
+	// size is the memory that messages holds, in bytes.
+	size int
+	// last is set when done is closed.
+	last *protocol.Last
+	// reader is the call whose response is open, or nil.
+	reader *call
+	// lastReadAt is when the last response or poll ended.
+	lastReadAt time.Time
+	// sentWhole is set once a response has been given the stream's end.
 	sentWhole bool
 }
 
@@ -53,15 +61,16 @@ func (s *stream) changeLocked() {
 func (s *stream) push(message []byte) bool {
 	s.pushing.Lock()
 	defer s.pushing.Unlock()
-	for steps := 0; steps < patienceSteps; {
+	for steps := 0; steps < fullTimeoutSteps; {
 		s.mu.Lock()
 		if s.last != nil || s.size < capacity {
 			defer s.mu.Unlock()
 			return s.addLocked(message)
 		}
-		changed, step := s.changed, (<-chan time.Time)(nil)
+		changed := s.changed
+		var step <-chan time.Time
 		if s.reader == nil {
-			step = time.After(patience / patienceSteps)
+			step = time.After(fullTimeout / fullTimeoutSteps)
 		} else {
 			steps = 0
 		}
@@ -72,11 +81,11 @@ func (s *stream) push(message []byte) bool {
 			steps++
 		}
 	}
-	s.finish(protocol.Errorf(protocol.DataLoss, "nobody read the stream for %v while it was full, so the rest was not kept", patience))
+	s.finish(protocol.Errorf(protocol.DataLoss, "nobody read the stream for %v while it was full, so the rest was not kept", fullTimeout))
 	return false
 }
 
-// add is push for the first and the last message, which do not wait.
+// add is push for the first and the last message, which do not wait for room.
 func (s *stream) add(m protocol.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -88,7 +97,7 @@ func (s *stream) addLocked(message []byte) bool {
 		return false
 	}
 	s.messages = append(s.messages, message)
-	s.size = s.size + len(message) + overhead
+	s.size += len(message) + overhead
 	s.changeLocked()
 	return true
 }
@@ -98,7 +107,7 @@ func (s *stream) finish(err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.last == nil {
-		s.last = &protocol.Last{Error: explain(err)}
+		s.last = &protocol.Last{Error: protocolError(err)}
 		close(s.done)
 		s.changeLocked()
 	}
@@ -149,7 +158,7 @@ func (s *stream) forgetLocked(count int) {
 	s.changeLocked()
 }
 
-// attach makes c the stream's only response.
+// attach makes c the stream's only response, and forgets the messages up to after, which its client has.
 func (s *stream) attach(c *call, after uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -166,12 +175,13 @@ func (s *stream) detach(c *call) {
 	defer s.mu.Unlock()
 	if s.reader == c {
 		s.reader = nil
-		s.leftAt = time.Now()
+		s.lastReadAt = time.Now()
 		s.changeLocked()
 	}
 }
 
-// serve answers c with the messages after one, until the stream ends, c's client goes or another call takes over.
+// serve answers c with the messages that follow the one numbered after. It goes on until the stream ends, c's client
+// goes, or another call takes over.
 func (s *stream) serve(c *call, after uint64, keepalive string) error {
 	if !s.named {
 		defer s.finish(nil)
@@ -186,7 +196,8 @@ func (s *stream) serve(c *call, after uint64, keepalive string) error {
 		defer ticker.Stop()
 		ping = ticker.C
 	}
-	for r := (response{after: after}); ; {
+	r := response{after: after}
+	for {
 		s.mu.Lock()
 		if s.reader != c {
 			s.mu.Unlock()
@@ -208,10 +219,8 @@ func (s *stream) serve(c *call, after uint64, keepalive string) error {
 		select {
 		case <-changed:
 		case <-ping:
-			if !r.stopped && c.r.Header.Get(protocol.HeaderIdle) != "" && s.idleness.judge() {
-				r.frames = protocol.AppendFrame(r.frames, 0, []byte(`{"idle":true,`+keepalive[1:]))
-			} else if !r.stopped {
-				r.frames = protocol.AppendFrame(r.frames, 0, []byte(keepalive))
+			if !r.stopped {
+				r.frames = protocol.AppendFrame(r.frames, 0, s.keepaliveFor(c, keepalive))
 			}
 		case <-c.r.Context().Done():
 			return nil
@@ -219,12 +228,23 @@ func (s *stream) serve(c *call, after uint64, keepalive string) error {
 	}
 }
 
+// keepaliveFor returns a keepalive, which also says if the processes are idle, for a client that has asked to know.
+func (s *stream) keepaliveFor(c *call, keepalive string) []byte {
+	if c.r.Header.Get(protocol.HeaderIdle) != "" && s.idle.check() {
+		return []byte(`{"idle":true,` + keepalive[1:])
+	}
+	return []byte(keepalive)
+}
+
 // response is how far one call has got in a stream.
 type response struct {
-	frames  []byte // to be written
-	after   uint64
-	size    int
-	stopped bool // it has had its window
+	// frames are waiting to be written.
+	frames []byte
+	// after is the number of the last message that has been put in frames.
+	after uint64
+	size  int
+	// stopped is set once the response has had its window.
+	stopped bool
 }
 
 // fillLocked adds the next frames, and reports whether they end the stream.
@@ -237,7 +257,7 @@ func (r *response) fillLocked(s *stream) (ended bool) {
 	unsent := s.messages[r.after-s.forgotten:]
 	for ; len(unsent) > 0 && len(r.frames) < batch; unsent = unsent[1:] {
 		r.after++
-		r.size = r.size + len(unsent[0]) + overhead
+		r.size += len(unsent[0]) + overhead
 		if s.named {
 			r.frames = protocol.AppendFrame(r.frames, 0, fmt.Appendf(nil, `{"seq":%d,`, r.after), unsent[0][1:])
 		} else {
@@ -258,7 +278,8 @@ func (r *response) fillLocked(s *stream) (ended bool) {
 	return false
 }
 
-// take is for a client that polls. It returns about size bytes of messages, and after those the stream's error.
+// take serves a client that polls. It returns about size bytes of messages. Once none are left, it returns the stream's
+// error.
 func (s *stream) take(size int) (messages [][]byte, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -270,7 +291,7 @@ func (s *stream) take(size int) (messages [][]byte, err error) {
 		return nil, s.last.Error
 	}
 	messages = slices.Clone(s.messages[:count])
-	s.leftAt = time.Now()
+	s.lastReadAt = time.Now()
 	s.forgetLocked(count)
 	return messages, nil
 }

@@ -111,7 +111,7 @@ func TestAFullStreamWaitsForAReaderButNotForEver(t *testing.T) {
 		const count = 100
 		s := open(t, new(streams), "s")
 		pushed := feed(s, count, 100<<10)
-		waits := func(when string, want bool) {
+		waitsForClient := func(when string, want bool) {
 			t.Helper()
 			synctest.Wait()
 			if got := pushed.Load() < count; got != want {
@@ -121,13 +121,13 @@ func TestAFullStreamWaitsForAReaderButNotForEver(t *testing.T) {
 		for range 3 {
 			r := read(s, 0)
 			time.Sleep(24 * time.Hour)
-			waits("with a response open", true)
+			waitsForClient("with a response open", true)
 			r.hangUp()
-			time.Sleep(patience - 2*time.Second)
-			waits("soon after a cut", true)
+			time.Sleep(fullTimeout - 2*time.Second)
+			waitsForClient("soon after a cut", true)
 		}
 		time.Sleep(3 * time.Second)
-		waits("long after a cut", false)
+		waitsForClient("long after a cut", false)
 
 		// What was kept still arrives, and then the loss is owned up to.
 		var after uint64
@@ -188,8 +188,8 @@ func TestOldStreamsAreForgottenAndUnreadOnesLast(t *testing.T) {
 		defer attached.hangUp()
 		run("unread", 1, 1, false)
 		run("small", 2*fewStreams, 1, true)
-		known("small0", true) // its end may be on its way
-		time.Sleep(2 * arrival)
+		known("small0", true) // Its end may still be on its way to the client.
+		time.Sleep(2 * deliveryGrace)
 		run("large", 80, window/2, true)
 		known("small0", false)
 		known("large0", false)

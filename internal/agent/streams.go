@@ -8,37 +8,52 @@ import (
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
 
-// Clients need not release their streams, so old ones are forgotten. Those that were sent whole go
-// first, once their last bytes have had time to arrive. Others go only to keep the heap bounded.
+// Clients need not release their streams, so old ones are forgotten. Those that were sent whole go first, once their
+// last bytes have had time to arrive. Others go only to keep the heap bounded. The figures are judgements.
 const (
-	arrival                = 30 * time.Second
-	fewStreams, fewBytes   = 64, 8 << 20
-	mostStreams, mostBytes = 4096, 64 << 20
+	// deliveryGrace is how long the last bytes of a stream may take to reach its client.
+	deliveryGrace = 30 * time.Second
+	// fewStreams and fewBytes bound the streams that were sent whole longer ago than that.
+	fewStreams = 64
+	fewBytes   = 8 << 20
+	// mostStreams and mostBytes bound all the streams that have no open response. Those that were sent whole get half.
+	mostStreams = 4096
+	mostBytes   = 64 << 20
 
 	maxStreamName = 128
 )
 
 // streams finds streams by name.
 type streams struct {
-	idleness idleness
+	idle idleDetector
 
-	mu    sync.Mutex // taken before a stream's
+	// mu is taken before any stream's mu.
+	mu    sync.Mutex
 	named []namedStream
-	actor string // of the last call
+	// actor is the id of the actor that the last call was for. It changes in a fork or a clone.
+	actor string
 }
 
 type namedStream struct {
-	name      string
+	name string
+	// keepalive is the message that shows that the stream is alive. It is empty for a watcher that is polled.
 	keepalive string
 	*stream
 }
 
 // open makes a stream, which is not remembered if name is empty.
 func (t *streams) open(name, keepalive string) (*stream, error) {
-	s := &stream{named: name != "", idleness: &t.idleness, done: make(chan struct{}), changed: make(chan struct{}), leftAt: time.Now()}
+	s := &stream{
+		named:      name != "",
+		idle:       &t.idle,
+		done:       make(chan struct{}),
+		changed:    make(chan struct{}),
+		lastReadAt: time.Now(),
+	}
 	if name == "" {
 		return s, nil
-	} else if len(name) > maxStreamName {
+	}
+	if len(name) > maxStreamName {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "a stream's name may have %d bytes", maxStreamName)
 	}
 	t.mu.Lock()
@@ -73,9 +88,10 @@ func (t *streams) forget(name string) {
 	}
 }
 
-// belongTo forgets the streams that a fork or a clone has from its source. Their clients stayed
-// there, so they would only hold their processes up. A watcher that is polled holds up none.
-func (t *streams) belongTo(actor string) {
+// noteActor notices that the agent is now in a fork or a clone, and forgets the streams that it has from its source.
+// Their clients stayed there, so they would only block their processes. A watcher that is polled blocks none, and is
+// kept.
+func (t *streams) noteActor(actor string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if actor == t.actor || actor == "" {
@@ -91,13 +107,15 @@ func (t *streams) belongTo(actor string) {
 	})
 }
 
+// sweepLocked forgets old streams, as the constants above describe.
 func (t *streams) sweepLocked(now time.Time) {
-	t.trimLocked(fewStreams, fewBytes, func(s *stream) bool { return s.sentWhole && now.Sub(s.leftAt) > arrival })
+	t.trimLocked(fewStreams, fewBytes, func(s *stream) bool { return s.sentWhole && now.Sub(s.lastReadAt) > deliveryGrace })
 	t.trimLocked(mostStreams/2, mostBytes/2, func(s *stream) bool { return s.sentWhole })
 	t.trimLocked(mostStreams, mostBytes, func(*stream) bool { return true })
 }
 
-// trimLocked keeps the newest of the streams that are picked and have no response.
+// trimLocked looks at the streams that picked chooses, and that have no open response. It keeps the newest, up to count
+// and bytes, and forgets the rest.
 func (t *streams) trimLocked(count, bytes int, picked func(*stream) bool) {
 	for i, s := range slices.Backward(t.named) {
 		s.mu.Lock()
@@ -107,7 +125,8 @@ func (t *streams) trimLocked(count, bytes int, picked func(*stream) bool) {
 		if !counts {
 			continue
 		}
-		count, bytes = count-1, bytes-size
+		count--
+		bytes -= size
 		if count < 0 || bytes < 0 {
 			s.discard()
 			t.named[i].stream = nil
@@ -139,5 +158,5 @@ func (a *Agent) resume(c *call, req protocol.Resume) error {
 
 func (a *Agent) release(_ *call, req protocol.Resume) (any, error) {
 	a.streams.forget(req.Stream)
-	return nothing, nil
+	return emptyAnswer, nil
 }

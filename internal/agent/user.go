@@ -18,22 +18,22 @@ import (
 type account struct {
 	user     *user.User
 	uid, gid int
-	workdir  string // where relative paths start
+	// workdir is where relative paths start.
+	workdir string
 }
 
-// accountOf reads /etc/passwd each time, since commands add users.
+// accountOf returns the user that a call is for. If neither the call nor /init names one, that is the template's user,
+// or else the one called "user", or else root. It reads /etc/passwd each time, since commands add users.
 func (a *Agent) accountOf(c *call) (account, error) {
 	defaults := a.currentDefaults()
 	basic, _, _ := c.r.BasicAuth()
 	name := cmp.Or(c.r.Header.Get(protocol.HeaderUser), basic, c.r.URL.Query().Get("username"), defaults.User)
 	u, err := user.Lookup(cmp.Or(name, "user"))
 	switch {
-	case name == "" && (err != nil || a.templateUser != ""), name == "root" && err != nil:
-		ids := "0:0"
-		if name == "" {
-			ids = cmp.Or(a.templateUser, ids)
-		}
-		u = userOf(ids)
+	case name == "" && a.templateUser != "":
+		u = userOf(a.templateUser)
+	case err != nil && (name == "" || name == "root"):
+		u = userOf("0:0")
 	case err != nil:
 		return account{}, protocol.Errorf(protocol.Unauthenticated, "the guest has no user %.60q", name)
 	}
@@ -44,14 +44,14 @@ func (a *Agent) accountOf(c *call) (account, error) {
 	return acc, nil
 }
 
-// userOf takes UID:GID, which /etc/passwd need not know.
+// userOf returns the user for a UID:GID, which /etc/passwd need not know.
 func userOf(ids string) *user.User {
 	uid, gid, _ := strings.Cut(ids, ":")
 	u, err := user.LookupId(uid)
 	if err != nil {
 		return &user.User{Uid: uid, Gid: gid, Username: uid, HomeDir: "/"}
 	}
-	own := *u // the current user is shared
+	own := *u // It is copied, because package user may share what it returns.
 	own.Gid = gid
 	return &own
 }
@@ -68,7 +68,7 @@ func newAccount(u *user.User) account {
 
 func (acc account) credential() *syscall.Credential {
 	cred := &syscall.Credential{Uid: uint32(acc.uid), Gid: uint32(acc.gid), NoSetGroups: os.Getuid() != 0}
-	groups, _ := acc.user.GroupIds() // without /etc/group there are none
+	groups, _ := acc.user.GroupIds() // Without /etc/group there are none.
 	for _, group := range groups {
 		if gid, err := strconv.ParseUint(group, 10, 32); err == nil {
 			cred.Groups = append(cred.Groups, uint32(gid))
@@ -77,6 +77,7 @@ func (acc account) credential() *syscall.Credential {
 	return cred
 }
 
+// resolve makes a path absolute, and expands a leading ~.
 func (acc account) resolve(path string) string {
 	switch {
 	case path == "~" || strings.HasPrefix(path, "~/"):
@@ -101,14 +102,15 @@ func (acc account) makeFolders(path string) error {
 	info, err := os.Stat(path)
 	if err == nil && !info.IsDir() {
 		return protocol.Errorf(protocol.InvalidArgument, "%s is not a folder", path)
-	} else if err == nil || path == "/" {
+	}
+	if err == nil || path == "/" {
 		return err
 	}
 	if err := acc.makeFolders(filepath.Dir(path)); err != nil {
 		return err
 	}
 	if err := os.Mkdir(path, 0o755); errors.Is(err, fs.ErrExist) {
-		_, err = os.Stat(path) // another has just made it, or it is a link to nothing
+		_, err = os.Stat(path) // Another call has just made it, or it is a link to nothing.
 		return err
 	} else if err != nil {
 		return err

@@ -20,17 +20,19 @@ const (
 	// pollSize keeps an answer small enough for the node to hold it for a repeat.
 	pollSize = 48 << 10
 
-	watched = unix.IN_CREATE | unix.IN_MODIFY | unix.IN_ATTRIB | unix.IN_DELETE | unix.IN_MOVED_FROM | unix.IN_MOVED_TO |
+	watchMask = unix.IN_CREATE | unix.IN_MODIFY | unix.IN_ATTRIB | unix.IN_DELETE | unix.IN_MOVED_FROM | unix.IN_MOVED_TO |
 		unix.IN_DELETE_SELF | unix.IN_MOVE_SELF | unix.IN_ONLYDIR | unix.IN_EXCL_UNLINK
 )
 
 // watch feeds a stream with the changes in a folder, until either ends.
 type watch struct {
-	protocol.Files // with Path resolved
+	protocol.Files // Its Path has been resolved.
 	stream         *stream
-	wrap           func(*protocol.Change) any
-	inotify        *os.File
-	folders        map[int]string // relative to Path, by watch descriptor
+	// wrap turns a change into the message that this kind of watch sends.
+	wrap    func(*protocol.Change) any
+	inotify *os.File
+	// folders has the watched folders, relative to Path, by their inotify descriptors.
+	folders map[int]string
 
 	// A new folder may be filled before we watch it. What we then find in it is reported as created,
 	// and noted here with the number of the read, so that it is not reported twice.
@@ -42,7 +44,7 @@ func (a *Agent) watchDir(c *call, req protocol.Files) error {
 	return a.streams.answer(c, watchKeepalive, func(s *stream) error {
 		w, err := a.newWatch(c, req, s, func(change *protocol.Change) any { return protocol.Message{Filesystem: change} })
 		if err == nil {
-			s.add(protocol.Message{Start: &nothing})
+			s.add(protocol.Message{Start: &emptyAnswer})
 			s.limit(c)
 			go w.run()
 		}
@@ -80,7 +82,7 @@ func (a *Agent) watcherEvents(_ *call, req protocol.Files) (any, error) {
 func (a *Agent) removeWatcher(_ *call, req protocol.Files) (any, error) {
 	_, err := a.streams.find(req.WatcherID)
 	a.streams.forget(req.WatcherID)
-	return nothing, err
+	return emptyAnswer, err
 }
 
 func (a *Agent) newWatch(c *call, req protocol.Files, s *stream, wrap func(*protocol.Change) any) (_ *watch, err error) {
@@ -91,19 +93,27 @@ func (a *Agent) newWatch(c *call, req protocol.Files, s *stream, wrap func(*prot
 	if err != nil {
 		return nil, fmt.Errorf("watch %s: %w", req.Path, err)
 	}
-	w := &watch{Files: req, stream: s, wrap: wrap, inotify: os.NewFile(uintptr(fd), "inotify"), folders: map[int]string{}, found: map[string]int{}}
+	w := &watch{
+		Files:   req,
+		stream:  s,
+		wrap:    wrap,
+		inotify: os.NewFile(uintptr(fd), "inotify"),
+		folders: map[int]string{},
+		found:   map[string]int{},
+	}
 	go func() {
 		<-s.done
 		w.inotify.Close()
 	}()
-	return w, c.slowly(func() error { return w.add(".", false) })
+	return w, c.runMaybeSlow(func() error { return w.add(".", false) })
 }
 
-// add watches a folder, and those below it if the watch is recursive. If it is fresh, what it holds is reported.
+// add watches a folder, and those below it if the watch is recursive. If the folder is fresh, which means that it was
+// created during the watch, what it holds is reported as created.
 func (w *watch) add(folder string, fresh bool) error {
 	path := filepath.Join(w.Path, folder)
 	err := control(w.inotify, func(fd int) error {
-		wd, err := unix.InotifyAddWatch(fd, path, watched)
+		wd, err := unix.InotifyAddWatch(fd, path, watchMask)
 		if err != nil {
 			return fmt.Errorf("watch %s: %w", path, err)
 		}
@@ -121,7 +131,7 @@ func (w *watch) add(folder string, fresh bool) error {
 			w.report(name, protocol.Created)
 		}
 		if f.IsDir() {
-			if err := w.add(name, fresh); err != nil && !vanished(err) {
+			if err := w.add(name, fresh); err != nil && !isNotFound(err) {
 				return err
 			}
 		}
@@ -134,7 +144,8 @@ func (w *watch) drop(folder string) {
 	for wd, name := range w.folders {
 		if strings.HasPrefix(name+"/", folder+"/") {
 			delete(w.folders, wd)
-			_ = control(w.inotify, func(fd int) error { // it may be gone already
+			_ = control(w.inotify, func(fd int) error {
+				// The kernel may have removed the watch already.
 				_, err := unix.InotifyRmWatch(fd, uint32(wd))
 				return err
 			})
@@ -151,13 +162,14 @@ func (w *watch) run() {
 		n, err = w.inotify.Read(buf)
 		w.reads++
 		for events := buf[:n]; len(events) > 0 && err == nil; {
-			// Each is a descriptor, a mask, a cookie and a length, of 4 bytes each, and then a padded name.
+			// Each event is a descriptor, a mask, a cookie and a length, of 4 bytes each, and then a padded name.
 			word := func(i int) uint32 { return binary.NativeEndian.Uint32(events[4*i:]) }
 			end := unix.SizeofInotifyEvent + word(3)
 			err = w.handle(int(int32(word(0))), word(1), unix.ByteSliceToString(events[unix.SizeofInotifyEvent:end]))
 			events = events[end:]
 		}
-		if n < len(buf)-longest { // the queue was empty, so nothing found earlier can turn up again
+		if n < len(buf)-longest {
+			// The read emptied the queue, so no event can still come for a name that was found earlier.
 			maps.DeleteFunc(w.found, func(_ string, read int) bool { return read < w.reads })
 		}
 	}
@@ -173,7 +185,8 @@ func (w *watch) handle(wd int, mask uint32, name string) error {
 	case has(unix.IN_IGNORED):
 		delete(w.folders, wd)
 		return nil
-	case !known || name == "" && folder != ".": // its parent says the same
+	case !known || name == "" && folder != ".":
+		// A folder's event about itself is dropped, since its parent has the same event.
 		return nil
 	}
 	name = filepath.Join(folder, name)
@@ -183,7 +196,7 @@ func (w *watch) handle(wd int, mask uint32, name string) error {
 			delete(w.found, name)
 			return nil
 		}
-		return w.arrived(name, has(unix.IN_ISDIR), has(unix.IN_CREATE))
+		return w.handleNewName(name, has(unix.IN_ISDIR), has(unix.IN_CREATE))
 	case has(unix.IN_MODIFY):
 		w.report(name, protocol.Written)
 	case has(unix.IN_ATTRIB):
@@ -201,15 +214,16 @@ func (w *watch) handle(wd int, mask uint32, name string) error {
 	return nil
 }
 
-// arrived reports a fresh folder before what it holds, and a moved one once changes in it will be seen.
-func (w *watch) arrived(name string, folder, fresh bool) (err error) {
+// handleNewName reports a name that was created or moved here. It reports a fresh folder before what that holds, and a
+// moved folder only once changes in it will be seen.
+func (w *watch) handleNewName(name string, folder, fresh bool) (err error) {
 	if fresh {
 		w.report(name, protocol.Created)
 	} else {
 		defer w.report(name, protocol.Created)
 	}
 	if folder && w.Recursive {
-		if err = w.add(name, fresh); vanished(err) {
+		if err = w.add(name, fresh); isNotFound(err) {
 			return nil
 		}
 	}
@@ -219,7 +233,7 @@ func (w *watch) arrived(name string, folder, fresh bool) (err error) {
 func (w *watch) report(name, kind string) {
 	change := &protocol.Change{Name: name, Type: kind}
 	if w.IncludeEntry && kind != protocol.Removed && kind != protocol.Renamed {
-		change.Entry, _ = newDescriber().describe(filepath.Join(w.Path, name)) // it may be gone by now
+		change.Entry, _ = newEntryMaker().describe(filepath.Join(w.Path, name)) // The file may be gone by now.
 	}
 	w.stream.push(encode(w.wrap(change)))
 }

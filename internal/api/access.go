@@ -14,6 +14,7 @@ import (
 // A rule says which grants may make a call.
 type rule func(token.Grant, *http.Request) bool
 
+// admins may do anything, and observers may see the status of the whole cluster.
 func admins(g token.Grant, _ *http.Request) bool    { return g.Admin() }
 func observers(g token.Grant, _ *http.Request) bool { return g.Observer() }
 
@@ -21,7 +22,7 @@ func observers(g token.Grant, _ *http.Request) bool { return g.Observer() }
 func owners(g token.Grant, r *http.Request) bool  { return g.Allows(actor.ID(r.PathValue("id"))) }
 func viewers(g token.Grant, r *http.Request) bool { return g.Sees(actor.ID(r.PathValue("id"))) }
 
-// anyToken leaves it to the handler, which must consult grantOf.
+// anyToken leaves the decision to the handler, which must consult grantOf.
 func anyToken(token.Grant, *http.Request) bool { return true }
 
 type grantKey struct{}
@@ -32,7 +33,7 @@ func grantOf(r *http.Request) token.Grant {
 	return g
 }
 
-// mayUse is for an actor that a call names elsewhere than in the path's {id}.
+// mayUse checks the token for an actor that a call names elsewhere than in the path's {id}.
 func mayUse(r *http.Request, id actor.ID) error {
 	if g := grantOf(r); !g.Allows(id) {
 		return actor.Errorf(actor.Forbidden, "this token is %v: use one that allows actor %.80q", g, id)
@@ -40,16 +41,17 @@ func mayUse(r *http.Request, id actor.ID) error {
 	return nil
 }
 
-// authenticate returns a request that has its grant, and whose context ends with that. Call stop at the request's end.
+// authenticate checks a request's token, and returns the request as admit does.
 func (s *server) authenticate(r *http.Request) (_ *http.Request, stop func(), err error) {
 	scheme, text, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		text = ""
 	}
-	g, err := s.Tokens.Check(expired, text)
-	if actor.CodeOf(err) == actor.NotDelivered { // it is held, as for anything else
+	g, err := s.Tokens.Check(cancelledContext, text)
+	if actor.CodeOf(err) == actor.NotDelivered {
+		// This router's list of revoked tokens is stale. The request is held for a fresh one, up to its Torpor-Wait.
 		wait, _ := waitOf(r)
-		holding, cancel := context.WithDeadline(r.Context(), door.ConnOf(r).Arrived().Add(max(wait, minWait)))
+		holding, cancel := context.WithDeadline(r.Context(), door.ConnOf(r).Arrived().Add(max(wait, minRegistryWait)))
 		defer cancel()
 		g, err = s.Tokens.Check(holding, text)
 	}
@@ -59,7 +61,8 @@ func (s *server) authenticate(r *http.Request) (_ *http.Request, stop func(), er
 	return s.admit(r, g)
 }
 
-// admit is the rest of authenticate. It gives the request its share of the router's memory.
+// admit gives a request its share of the router's memory. It returns a copy of the request that carries the grant, and
+// whose context ends if the grant does. The caller must call stop when the request ends.
 func (s *server) admit(r *http.Request, g token.Grant) (_ *http.Request, stop func(), err error) {
 	share := s.budget.open(g)
 	if err := share.take(share.cost(r)); err != nil {
@@ -67,17 +70,23 @@ func (s *server) admit(r *http.Request, g token.Grant) (_ *http.Request, stop fu
 	}
 	door.ConnOf(r).MarkAuthenticated()
 	if !g.Admin() {
-		door.ConnOf(r).SetWriteCharge(s.budget.backlog(g))
+		door.ConnOf(r).SetWriteCharge(s.budget.backlogCharge(g))
 	}
 	ctx, end := s.Tokens.While(tracing.WithParent(r.Context(), r.Header), g)
-	if r = r.WithContext(context.WithValue(ctx, grantKey{}, g)); r.ContentLength != 0 {
-		r.Body = &counted{ReadCloser: r.Body, share: share, unpaid: maxBody}
+	r = r.WithContext(context.WithValue(ctx, grantKey{}, g))
+	if r.ContentLength != 0 {
+		r.Body = &chargedBody{ReadCloser: r.Body, share: share, chargeable: maxBody}
 	}
-	return r, func() { end(); share.end() }, nil
+	stop = func() {
+		end()
+		share.end()
+	}
+	return r, stop, nil
 }
 
-// expired spares the usual check, which does not wait, a timer and a system call.
-var expired = func() context.Context {
+// cancelledContext is for the first check of a token. That check nearly always succeeds without waiting, so this spares
+// it a timer and a system call.
+var cancelledContext = func() context.Context {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
 	return ctx

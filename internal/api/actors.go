@@ -3,23 +3,25 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"io"
 	"net/http"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/httpx"
 	"github.com/torpor-dev/torpor/internal/lease"
 )
 
 const (
-	defaultPage, maxPage = 100, 1000
-	maxJSON              = 1 << 20
+	// defaultPage and maxPage are the default and the largest number of items in one page of a list.
+	defaultPage = 100
+	maxPage     = 1000
 	// catalogWait is long enough for another node to take over the writing of the catalog.
 	catalogWait = 500 * time.Millisecond
 )
 
+// actorJSON is an actor's status, as GET /v1/actors/ID shows it.
 type actorJSON struct {
 	ID         actor.ID         `json:"id"`
 	Template   string           `json:"template"`
@@ -35,13 +37,15 @@ type actorJSON struct {
 	limitsJSON
 }
 
+// crashLoopJSON describes an actor whose next wake is delayed, because its guest keeps exiting.
 type crashLoopJSON struct {
 	Crashes  uint64    `json:"crashes"`
 	Cause    string    `json:"cause"`
 	NextWake time.Time `json:"next_wake"`
 }
 
-// describe asks the holders which of their actors have a worker. The registry is not told of each freeze.
+// describe returns the status of each record's actor. It asks the nodes that hold them which ones have a worker,
+// because the registry is not told of each freeze.
 func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON {
 	frozen := map[actor.UID]bool{}
 	holders := map[actor.Holder][]actor.UID{}
@@ -58,17 +62,28 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 	mark := s.catalogMarkFor(ctx, recs)
 	out := make([]actorJSON, len(recs))
 	for i, rec := range recs {
-		out[i] = actorJSON{ID: rec.ID, Template: rec.Template, State: "asleep", Node: rec.Holder.Node, Epoch: rec.Epoch,
-			Checkpoint: rec.Complete(mark), Rollbacks: rec.Rollbacks, Lost: append([]actor.SeqRange{}, rec.Lost...), Group: s.Router.Group(rec.Home())}
-		if t, err := s.Registry.TemplateOf(ctx, rec); err == nil { // it is nearly always cached, and the rest is still worth telling
+		out[i] = actorJSON{
+			ID:         rec.ID,
+			Template:   rec.Template,
+			State:      "asleep",
+			Node:       rec.Holder.Node,
+			Epoch:      rec.Epoch,
+			Checkpoint: rec.Complete(mark),
+			Rollbacks:  rec.Rollbacks,
+			Lost:       append([]actor.SeqRange{}, rec.Lost...),
+			Group:      s.Router.Group(rec.Home()),
+		}
+		// The template is nearly always cached. If it cannot be read, the rest is still worth showing.
+		if t, err := s.Registry.TemplateOf(ctx, rec); err == nil {
 			out[i].Build = rec.Build(t)
 			out[i].limitsJSON = describeLimits(rec.Spec(t).Limits())
 		}
 		if rec.Held() && !frozen[rec.UID] {
 			out[i].State = "running"
 		}
-		if now := time.Now().UTC(); lease.Looping(rec) {
-			out[i].CrashLoop = &crashLoopJSON{rec.Exits.Count, rec.Exits.Cause, now.Add(lease.Rest(rec, now))}
+		if lease.Looping(rec) {
+			now := time.Now().UTC()
+			out[i].CrashLoop = &crashLoopJSON{Crashes: rec.Exits.Count, Cause: rec.Exits.Cause, NextWake: now.Add(lease.Rest(rec, now))}
 		}
 	}
 	return out
@@ -91,13 +106,14 @@ func (s *server) catalogMarkFor(ctx context.Context, recs []actor.Record) int64 
 
 func checkID(id string) (actor.ID, error) { return actor.ID(id), actor.CheckName("actor id", id) }
 
+// createActor registers one actor. It is safe to repeat: if the actor exists as it was asked for, the answer is 200.
 func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 	id, err := checkID(r.PathValue("id"))
 	if err != nil {
 		return err
 	}
-	text, err := io.ReadAll(io.LimitReader(r.Body, maxJSON+1))
-	if len(text) > maxJSON {
+	text, tooLarge, err := httpx.ReadAtMost(r.Body, httpx.MaxJSON)
+	if tooLarge {
 		return actor.Errorf(actor.TooLarge, `the body is too large: send {"template": "NAME"}`)
 	}
 	var body struct {
@@ -122,7 +138,7 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		if created {
-			return reply(w, http.StatusCreated, s.describe(r.Context(), rec)[0])
+			return httpx.Reply(w, http.StatusCreated, s.describe(r.Context(), rec)[0])
 		}
 		t, err := s.Registry.TemplateOf(r.Context(), rec)
 		if err != nil {
@@ -135,16 +151,17 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 	})
 }
 
+// createActors registers many actors of one template.
 func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
 	const shape = `{"template": "NAME", "ids": ["ID", ...]}`
-	text, err := io.ReadAll(io.LimitReader(r.Body, maxJSON+1))
+	text, tooLarge, err := httpx.ReadAtMost(r.Body, httpx.MaxJSON)
 	var body struct {
 		Template string
 		IDs      []actor.ID
 		limitsJSON
 	}
 	broken := err != nil || json.Unmarshal(text, &body) != nil
-	if len(text) > maxJSON || len(body.IDs) > maxPage {
+	if tooLarge || len(body.IDs) > maxPage {
 		return actor.Errorf(actor.TooLarge, "send at most %d ids at a time", maxPage)
 	}
 	if broken || body.Template == "" || len(body.IDs) == 0 {
@@ -162,14 +179,10 @@ func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	create := func(r *http.Request) error { return s.Registry.CreateAll(r.Context(), body.IDs, body.Template) }
-	if err := s.withTemplate(r, body.Template, create); err != nil {
-		return err
-	}
-	w.WriteHeader(http.StatusNoContent)
-	return nil
+	return httpx.NoContent(w, s.withTemplate(r, body.Template, create))
 }
 
-// record returns that of the actor in the path.
+// record returns the record of the actor that the path names.
 func (s *server) record(r *http.Request) (actor.Record, error) {
 	id, err := checkID(r.PathValue("id"))
 	if err != nil {
@@ -186,11 +199,11 @@ func (s *server) getActor(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return reply(w, http.StatusOK, s.describe(r.Context(), rec)[0])
+	return httpx.Reply(w, http.StatusOK, s.describe(r.Context(), rec)[0])
 }
 
-// limitOf returns the size of a page.
-func limitOf(r *http.Request) (int, error) {
+// pageSizeOf returns how many items a list may have, from the parameter limit.
+func pageSizeOf(r *http.Request) (int, error) {
 	text := r.URL.Query().Get("limit")
 	if text == "" {
 		return defaultPage, nil
@@ -203,28 +216,32 @@ func limitOf(r *http.Request) (int, error) {
 }
 
 func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
-	limit, err := limitOf(r)
+	limit, err := pageSizeOf(r)
 	if err != nil {
 		return err
 	}
-	// One more than is shown, because even whether there are more may not depend on the actors of others.
+	// One more record is read than is shown. The registry's own word on whether there are more would reveal actors that
+	// this token may not see.
 	g := grantOf(r)
-	page, _, err := s.Registry.List(r.Context(), max(actor.ID(r.URL.Query().Get("after")), g.ListStart()), limit+1)
+	after := max(actor.ID(r.URL.Query().Get("after")), g.ListStart())
+	page, _, err := s.Registry.List(r.Context(), after, limit+1)
 	if err != nil {
 		return err
 	}
 	page = slices.DeleteFunc(page, func(rec actor.Record) bool { return !g.Sees(rec.ID) })
 	var next actor.ID
 	if len(page) > limit {
-		page, next = page[:limit], page[limit-1].ID
+		page = page[:limit]
+		next = page[limit-1].ID
 	}
-	if page, err = s.onBuild(r.Context(), page, r.URL.Query().Get("build")); err != nil {
+	if page, err = s.filterByBuild(r.Context(), page, r.URL.Query().Get("build")); err != nil {
 		return err
 	}
 	var recs []actor.Record
 	for _, rec := range page {
 		var err error
-		if rec.Held() { // its holder may be dead
+		if rec.Held() {
+			// Its holder may be dead, which Lookup finds out.
 			rec, err = s.Router.Lookup(r.Context(), rec.ID)
 		}
 		if err == nil {
@@ -232,12 +249,13 @@ func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
 		}
 		if actor.CodeOf(err) == actor.NotFound {
 			continue
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
 		}
 		recs = append(recs, rec)
 	}
-	return reply(w, http.StatusOK, map[string]any{"actors": s.describe(r.Context(), recs...), "next": next})
+	return httpx.Reply(w, http.StatusOK, map[string]any{"actors": s.describe(r.Context(), recs...), "next": next})
 }
 
 func (s *server) deleteActor(w http.ResponseWriter, r *http.Request) error {
@@ -245,9 +263,5 @@ func (s *server) deleteActor(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.Router.Delete(r.Context(), id); err != nil {
-		return err
-	}
-	w.WriteHeader(http.StatusNoContent)
-	return nil
+	return httpx.NoContent(w, s.Router.Delete(r.Context(), id))
 }

@@ -1,4 +1,8 @@
-// Package api is the front door: Torpor's HTTP API, as docs/api.md describes it.
+// Package api serves Torpor's HTTP API, as docs/api.md describes it.
+//
+// server.ServeHTTP is where every request begins. It hands E2B's calls to package e2b, checks the token (access.go),
+// and reserves memory for the request (budget.go). A request for an actor then goes to the router (call.go). Any other
+// goes to a handler in the table in New.
 package api
 
 import (
@@ -21,6 +25,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/dashboard"
 	"github.com/torpor-dev/torpor/internal/door"
 	"github.com/torpor-dev/torpor/internal/e2b"
+	"github.com/torpor-dev/torpor/internal/httpx"
 	"github.com/torpor-dev/torpor/internal/logs"
 	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/peer"
@@ -29,19 +34,21 @@ import (
 	"github.com/torpor-dev/torpor/internal/token"
 )
 
-// Config is what the API stands on.
+// Config holds the parts of the node that the API uses.
 type Config struct {
 	Tokens   *token.Authority
 	Registry *registry.Registry
 	Router   *router.Router
-	EnvKey   [32]byte // see e2b.Config
+	// EnvKey encrypts the environment variables of E2B sandboxes. All routers have the same key.
+	EnvKey   [32]byte
 	Overview func() actor.Overview
 	Logs     logs.Sources
 	// Memory bounds the bytes of the requests in progress.
 	Memory int64
 	// Build makes and publishes a template from a tar stream.
 	Build func(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error)
-	Base  *base.Maker // may be nil
+	// Base makes the ready-made template. It may be nil.
+	Base *base.Maker
 	// Members examines every process of the cluster.
 	Members func(ctx context.Context) ([]actor.Member, error)
 	// Draining reports whether this node is on its way out.
@@ -52,8 +59,9 @@ type Config struct {
 
 type server struct {
 	Config
-	mux      *http.ServeMux
-	patterns []string // of the mux
+	mux *http.ServeMux
+	// patterns lists the calls in mux, so that tests can compare them with docs/openapi.yaml.
+	patterns []string
 	budget   *budget
 	e2b      *e2b.Server
 }
@@ -63,53 +71,53 @@ func New(cfg Config) http.Handler {
 	s := &server{Config: cfg, mux: http.NewServeMux(), budget: newBudget(cfg.Memory)}
 	cfg.Metrics.Gauge("torpor_request_bytes", "Memory that is held for the requests in progress.", s.budget.used)
 	s.e2b = s.newE2B()
-	s.handle("PUT /v1/actors/{id}", owners, s.bounded(s.createActor))
-	s.handle("GET /v1/actors/{id}", viewers, s.bounded(s.getActor))
+	s.handle("PUT /v1/actors/{id}", owners, s.withRegistryTimeout(s.createActor))
+	s.handle("GET /v1/actors/{id}", viewers, s.withRegistryTimeout(s.getActor))
 	s.handle("PATCH /v1/actors/{id}", owners, s.patchActor)
-	s.handle("DELETE /v1/actors/{id}", owners, s.bounded(s.deleteActor))
-	s.handle("POST /v1/actors", anyToken, s.bounded(s.createActors))
-	s.handle("GET /v1/actors", anyToken, s.bounded(s.listActors))
-	s.handle("GET /v1/actors/{id}/timeline", viewers, s.bounded(s.getTimeline))
+	s.handle("DELETE /v1/actors/{id}", owners, s.withRegistryTimeout(s.deleteActor))
+	s.handle("POST /v1/actors", anyToken, s.withRegistryTimeout(s.createActors))
+	s.handle("GET /v1/actors", anyToken, s.withRegistryTimeout(s.listActors))
+	s.handle("GET /v1/actors/{id}/timeline", viewers, s.withRegistryTimeout(s.getTimeline))
 	s.handle("GET /v1/actors/{id}/logs", owners, s.getLogs)
 	s.handle("POST /v1/actors/{id}/pause", owners, s.pause)
 	s.handle("POST /v1/actors/{id}/resume", owners, s.resume)
-	s.handle("POST /v1/actors/{id}/prefetch", owners, s.bounded(s.prefetch))
+	s.handle("POST /v1/actors/{id}/prefetch", owners, s.withRegistryTimeout(s.prefetch))
 	s.handle("POST /v1/actors/{id}/reboot", owners, s.reboot)
 	s.handle("POST /v1/actors/{id}/fork", owners, s.fork)
 	s.handle("POST /v1/actors/{id}/snapshot", owners, s.snapshot)
-	s.handle("GET /v1/actors/{id}/timers", owners, s.bounded(s.listTimers))
-	s.handle("DELETE /v1/actors/{id}/timers/{name}", owners, s.bounded(s.deleteTimer))
+	s.handle("GET /v1/actors/{id}/timers", owners, s.withRegistryTimeout(s.listTimers))
+	s.handle("DELETE /v1/actors/{id}/timers/{name}", owners, s.withRegistryTimeout(s.deleteTimer))
 
 	s.handle("PUT /v1/templates/{name}", admins, s.createTemplate)
-	s.handle("GET /v1/templates", observers, s.bounded(s.listTemplates))
-	s.handle("DELETE /v1/templates/{name}", anyToken, s.bounded(s.deleteTemplate))
+	s.handle("GET /v1/templates", observers, s.withRegistryTimeout(s.listTemplates))
+	s.handle("DELETE /v1/templates/{name}", anyToken, s.withRegistryTimeout(s.deleteTemplate))
 
-	s.handle("GET /v1/builds", observers, s.bounded(s.listBuilds))
-	s.handle("POST /v1/builds/{build}/retire", admins, s.bounded(s.retireBuild))
-	s.handle("DELETE /v1/builds/{build}/retire", admins, s.bounded(s.retireBuild))
+	s.handle("GET /v1/builds", observers, s.withRegistryTimeout(s.listBuilds))
+	s.handle("POST /v1/builds/{build}/retire", admins, s.withRegistryTimeout(s.retireBuild))
+	s.handle("DELETE /v1/builds/{build}/retire", admins, s.withRegistryTimeout(s.retireBuild))
 
-	s.handle("POST /v1/tokens", admins, s.bounded(s.createToken))
-	s.handle("GET /v1/tokens", admins, s.bounded(s.listTokens))
-	s.handle("DELETE /v1/tokens/{token}", admins, s.bounded(s.revokeToken))
+	s.handle("POST /v1/tokens", admins, s.withRegistryTimeout(s.createToken))
+	s.handle("GET /v1/tokens", admins, s.withRegistryTimeout(s.listTokens))
+	s.handle("DELETE /v1/tokens/{token}", admins, s.withRegistryTimeout(s.revokeToken))
 
 	s.handle("GET /v1/nodes", observers, s.listNodes)
 	s.handle("GET /v1/nodes/{name}", observers, s.getNode)
 	s.handle("POST /v1/nodes/{name}/drain", admins, s.drainNode)
 	s.handle("DELETE /v1/nodes/{name}/drain", admins, s.drainNode)
-	s.handle("GET /v1/members", observers, s.bounded(s.listMembers))
+	s.handle("GET /v1/members", observers, s.withRegistryTimeout(s.listMembers))
 	s.handle("GET /v1/overview", observers, s.getOverview)
-	s.handle("GET /metrics", observers, plain(cfg.Metrics.Handler().ServeHTTP))
-	s.handle("GET /debug/pprof/", admins, plain(pprof.Index))
-	s.handle("GET /debug/pprof/profile", admins, plain(pprof.Profile))
-	s.handle("GET /debug/pprof/trace", admins, plain(pprof.Trace))
+	s.handle("GET /metrics", observers, infallible(cfg.Metrics.Handler().ServeHTTP))
+	s.handle("GET /debug/pprof/", admins, infallible(pprof.Index))
+	s.handle("GET /debug/pprof/profile", admins, infallible(pprof.Profile))
+	s.handle("GET /debug/pprof/trace", admins, infallible(pprof.Trace))
 	s.handle("/", anyToken, noSuchCall)
 	return s
 }
 
-// A handler returns an error only if it has written nothing.
+// handler serves one call. It returns an error only if it has written nothing.
 type handler = func(http.ResponseWriter, *http.Request) error
 
-// handle adds a call, which only those may make whom the rule allows. docs/openapi.yaml must have it too.
+// handle adds a call, and the rule that says which tokens may make it. docs/openapi.yaml must have the call too.
 func (s *server) handle(pattern string, allows rule, h handler) {
 	s.patterns = append(s.patterns, pattern)
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
@@ -121,29 +129,31 @@ func (s *server) handle(pattern string, allows rule, h handler) {
 	})
 }
 
-func plain(h http.HandlerFunc) handler {
+// infallible adapts a handler that writes its own errors.
+func infallible(h http.HandlerFunc) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		h(w, r)
 		return nil
 	}
 }
 
-// fail reports a handler's error, or what lies behind it.
+// fail reports a handler's error, if there is one. If the cause was that the token ended, or that the body could not be
+// read, it reports that instead.
 func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 	if err == nil {
 		return
 	}
 	if cause := context.Cause(r.Context()); errors.Is(err, context.Canceled) && actor.CodeOf(cause) != "" {
-		err = actor.Errorf(actor.Unconfirmed, "the request was given up half way: %v", cause) // its token has ended
+		// The token expired or was revoked while the request ran.
+		err = actor.Errorf(actor.Unconfirmed, "the request was given up half way: %v", cause)
 	}
-	if door.ConnOf(r).HasUnreadBody() { // or net/http would wait for the rest before it answered
-		w.Header().Set("Connection", "close")
-	}
+	httpx.CloseIfBodyUnread(w, r)
 	s.report(w, cmp.Or(bodyError(r), err))
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if e2b.Handles(r) { // first, since any path may be a guest's
+	if e2b.Handles(r) {
+		// This comes first, since any path may be a guest's.
 		s.e2b.ServeHTTP(w, r)
 		return
 	}
@@ -156,7 +166,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if dashboard.Handles(r) {
-		door.ConnOf(r).Pass() // or a client that does not read could hold up the others
+		door.ConnOf(r).Pass() // Otherwise a client that does not read could hold up the others.
 		dashboard.Serve(w, r)
 		return
 	}
@@ -167,24 +177,25 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer stop()
 	r = admitted
-	// The guest's path is none of our business, so it goes round the mux, which would clean it.
+	// A request for an actor bypasses the mux, which would clean the guest's path.
 	if id, target, ok := splitCall(r); ok {
-		r.Header.Del("Authorization") // the guest never sees the token
-		s.fail(w, r, s.call(confined{w, r.URL, id}, r, id, target))
+		r.Header.Del("Authorization") // The guest never sees the token.
+		s.fail(w, r, s.call(redirectFilter{w, r.URL, id}, r, id, target))
 		return
 	}
 	if at := r.URL.EscapedPath(); path.Clean("/"+at) != strings.TrimSuffix(at, "/") {
-		s.fail(w, r, noSuchCall(w, r)) // the mux would redirect, or answer in its own words
+		s.fail(w, r, noSuchCall(w, r)) // The path is not clean, so the mux would redirect, or answer in its own words.
 		return
 	}
-	if verb := path.Base(r.URL.Path); r.Method != http.MethodPost || !slices.Contains(queued, verb) {
+	ordered := r.Method == http.MethodPost && slices.Contains(orderedCalls, path.Base(r.URL.Path))
+	if !ordered {
 		door.ConnOf(r).Pass()
 	}
 	s.mux.ServeHTTP(w, r)
 }
 
-// queued has the calls that take a place in an actor's order. Any other must not hold up those that do.
-var queued = []string{"pause", "resume", "fork", "snapshot"}
+// orderedCalls lists the calls that take a place in an actor's order. Any other call must not hold up those that do.
+var orderedCalls = []string{"pause", "resume", "fork", "snapshot"}
 
 // splitCall takes /v1/actors/ID/http/PATH?QUERY apart, and leaves PATH as it was sent.
 func splitCall(r *http.Request) (id, target string, ok bool) {
@@ -210,25 +221,25 @@ func noSuchCall(_ http.ResponseWriter, r *http.Request) error {
 	return actor.Errorf(actor.NotFound, "there is no call %s %.200s: to reach an actor, use /v1/actors/ID/http/PATH", r.Method, r.URL.Path)
 }
 
-// bounded gives a call that only needs the registry its Torpor-Wait to reach it.
-func (s *server) bounded(h handler) handler {
+// withRegistryTimeout wraps a call that only needs the registry, and gives it the request's Torpor-Wait to finish.
+func (s *server) withRegistryTimeout(h handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		wait, err := waitOf(r)
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), max(wait, minWait))
-		defer cancel()
-		if err = h(w, r.WithContext(ctx)); err == nil || actor.CodeOf(err) != "" {
-			return err
+		serve := func(ctx context.Context) error { return h(w, r.WithContext(ctx)) }
+		unanswered := func(err error) error {
+			if r.Method == http.MethodGet {
+				return actor.Errorf(actor.NotDelivered, "the registry could not be reached (%v): try again", err)
+			}
+			return actor.Errorf(actor.Unconfirmed, "the registry did not answer (%v): it is safe to make the same call again", err)
 		}
-		if r.Method == http.MethodGet {
-			return actor.Errorf(actor.NotDelivered, "the registry could not be reached (%v): try again", err)
-		}
-		return actor.Errorf(actor.Unconfirmed, "the registry did not answer (%v): it is safe to make the same call again", err)
+		return httpx.CallRegistry(r.Context(), max(wait, minRegistryWait), serve, unanswered)
 	}
 }
 
+// statuses gives the HTTP status of each error code.
 var statuses = map[actor.Code]int{
 	actor.NotDelivered:    http.StatusServiceUnavailable,
 	actor.Overloaded:      http.StatusTooManyRequests,
@@ -253,14 +264,15 @@ func (s *server) report(w http.ResponseWriter, err error) {
 		return
 	}
 	code := actor.CodeOf(err)
-	if code == "" { // the one code that promises nothing
+	if code == "" {
+		// Unconfirmed is the one code that promises nothing.
 		code = actor.Unconfirmed
 		if !errors.Is(err, context.Canceled) {
 			s.Log.Error("request failed", "error", err)
 		}
 	}
 	if code == actor.NotDelivered || code == actor.Overloaded || code == actor.Unconfirmed {
-		// Spread out, so that those refused together do not all come back together.
+		// The delay is random, so that clients who were refused together do not all come back together.
 		w.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(2)))
 	}
 	if code == actor.Unauthenticated {
@@ -270,17 +282,15 @@ func (s *server) report(w http.ResponseWriter, err error) {
 	w.Header().Set(peer.HeaderError, string(code))
 	w.Header().Set("Content-Type", "application/problem+json")
 	w.WriteHeader(status)
-	problem := map[string]any{"type": "urn:torpor:error:" + code, "title": http.StatusText(status),
-		"status": status, "code": code, "detail": err.Error()}
+	problem := map[string]any{
+		"type":   "urn:torpor:error:" + code,
+		"title":  http.StatusText(status),
+		"status": status,
+		"code":   code,
+		"detail": err.Error(),
+	}
 	if e, ok := errors.AsType[*actor.Error](err); ok && e.NeedsReboot {
 		problem["needs_reboot"] = true
 	}
 	_ = json.NewEncoder(w).Encode(problem)
-}
-
-func reply(w http.ResponseWriter, status int, body any) error {
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(body) // nobody is left to tell
-	return nil
 }

@@ -25,7 +25,7 @@ func newServer(t testing.TB) (*server, string) {
 
 func TestASlowCreationHoldsUpNoRequest(t *testing.T) {
 	api, admin := newServer(t)
-	body, stall := io.Pipe() // stands for a registry that does not answer
+	body, stall := io.Pipe() // The stalled body stands for a registry that does not answer.
 	defer stall.Close()
 	s := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet {
@@ -45,7 +45,8 @@ func TestASlowCreationHoldsUpNoRequest(t *testing.T) {
 
 	client, url := http.Client{Timeout: 5 * time.Minute}, "http://"+front.Addr().String()
 	go http.Post(url+"/v1/actors", "", strings.NewReader("{}"))
-	if _, err := io.WriteString(stall, "{"); err != nil { // returns once the handler is at work
+	// This write returns only once the handler is at work.
+	if _, err := io.WriteString(stall, "{"); err != nil {
 		t.Fatal(err)
 	}
 	time.Sleep(3 * door.OrderGap)

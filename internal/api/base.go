@@ -8,10 +8,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/peer"
 )
 
-// baseWait is how long the first actor of the ready template waits for it, unless its client has said how long.
+// baseWait is how long the first actor of the ready-made template waits for it to be made, unless the client has sent a
+// Torpor-Wait. It is a judgement.
 const baseWait = 3 * time.Minute
 
-// withTemplate runs create if the caller may use the template, and makes that first if it is the ready one.
+// withTemplate runs create if the caller may use the template. If that is the ready-made template, and does not exist
+// yet, withTemplate has it made and tries again.
 func (s *server) withTemplate(r *http.Request, template string, create func(*http.Request) error) error {
 	try := func() error {
 		if err := s.mayClone(r, template); err != nil {

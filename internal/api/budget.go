@@ -14,26 +14,28 @@ import (
 const (
 	// requestCost is for a request's goroutines and buffers, and its connection's.
 	requestCost = 32 << 10
-	// backlogCost is for what piles up, here and on the actor's node, behind a client that does not take its answer.
+	// backlogCost is for what piles up, here and on the actor's node, behind a client that does not take its answer. It is
+	// 2.5 MiB.
 	backlogCost = 5 << 19
-	// leastBudget lets a limited token send the largest body.
-	leastBudget = 2*maxBody + 32<<20
-	// adminWeight is how many times what is free an admin may hold.
+	// minBudget is large enough to let a token that is not an admin's send the largest body.
+	minBudget = 2*maxBody + 32<<20
+	// adminWeight is the weight of an admin's share. Any other has the weight 1.
 	adminWeight = 15
 )
 
-// budget bounds the memory of the requests in progress. A caller may hold only as much as is left
-// for the others: so one alone gets half, two get a third each, and a newcomer always finds room.
+// budget bounds the memory of the requests in progress. A caller may hold only as much as is left for the others: so
+// one alone gets half, two get a third each, and a new caller always finds room.
 type budget struct {
 	size int64
 
 	mu    sync.Mutex
 	total int64
-	held  map[string]int64 // by caller
+	// held has the bytes that each caller holds, and total has their sum. Both are guarded by mu.
+	held map[string]int64
 }
 
 func newBudget(size int64) *budget {
-	return &budget{size: max(size, leastBudget), held: map[string]int64{}}
+	return &budget{size: max(size, minBudget), held: map[string]int64{}}
 }
 
 func (b *budget) used() int64 {
@@ -45,13 +47,16 @@ func (b *budget) used() int64 {
 // share is one request's part of the budget.
 type share struct {
 	budget *budget
+	// caller names the account that pays. All the requests of one token use the same.
 	caller string
+	// weight is how many times the free memory the caller may hold.
 	weight int64
-	bytes  int64 // guarded by budget.mu
-	ended  bool  // guarded by budget.mu
+	bytes  int64 // It is guarded by budget.mu.
+	ended  bool  // It is guarded by budget.mu.
 }
 
-// open returns an empty share. Tokens that were minted from an issued one count as that one, or minting would be a way to more.
+// open returns an empty share. Tokens that were minted from an issued one count as that one. Otherwise a caller could
+// get more memory by minting tokens.
 func (b *budget) open(g token.Grant) *share {
 	s := &share{budget: b, caller: cmp.Or(g.Payer, g.ID(), "/"+g.Name), weight: 1}
 	if g.Admin() {
@@ -60,7 +65,8 @@ func (b *budget) open(g token.Grant) *share {
 	return s
 }
 
-// cost is what a request takes before its body. A limited token must run out of its share before the node runs out of descriptors.
+// cost is what a request takes before its body. For a token that is not an admin's it is raised if need be, so that the
+// token runs out of its share before the node runs out of file descriptors.
 func (s *share) cost(r *http.Request) int64 {
 	cost := requestCost + 3*int64(headSize(r))
 	if s.weight == 1 {
@@ -69,22 +75,29 @@ func (s *share) cost(r *http.Request) int64 {
 	return cost
 }
 
+// take adds n bytes to the share, or returns actor.Overloaded.
 func (s *share) take(n int64) error {
 	b := s.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if s.ended || b.held[s.caller]+n > s.weight*(b.size-b.total-n) {
-		return actor.Errorf(actor.Overloaded, "this router holds too many requests, or too large ones, for this token: try again, or use another router")
+	freeAfter := b.size - b.total - n
+	if s.ended || b.held[s.caller]+n > s.weight*freeAfter {
+		return actor.Errorf(actor.Overloaded,
+			"this router holds too many requests, or too large ones, for this token: try again, or use another router")
 	}
-	s.bytes, b.held[s.caller], b.total = s.bytes+n, b.held[s.caller]+n, b.total+n
+	s.bytes += n
+	b.held[s.caller] += n
+	b.total += n
 	return nil
 }
 
+// end gives back all that the share holds.
 func (s *share) end() {
 	b := s.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.held[s.caller], b.total = b.held[s.caller]-s.bytes, b.total-s.bytes
+	b.held[s.caller] -= s.bytes
+	b.total -= s.bytes
 	if b.held[s.caller] == 0 {
 		delete(b.held, s.caller)
 	}
@@ -92,29 +105,32 @@ func (s *share) end() {
 	s.ended = true
 }
 
-// backlog is a limited token's toll. An admin pays none, since to break off an answer is worse than a 429.
-func (b *budget) backlog(g token.Grant) door.WriteCharge {
+// backlogCharge charges a token for each write that waits for its client. An admin is not charged, since to break off
+// an answer is worse than a 429.
+func (b *budget) backlogCharge(g token.Grant) door.WriteCharge {
 	return func() (func(), error) {
 		s := b.open(g)
 		return s.end, s.take(backlogCost)
 	}
 }
 
-// counted is a body whose bytes are paid for as they are read. No handler keeps more than maxBody of one.
-type counted struct {
+// chargedBody is a body whose bytes are charged to a share as they are read.
+type chargedBody struct {
 	io.ReadCloser
-	share  *share
-	unpaid int64 // how many more may have to be paid for
-	err    error // other than io.EOF
+	share *share
+	// chargeable is how many more bytes may be charged. It starts at maxBody, since no handler keeps more.
+	chargeable int64
+	// err is the first error other than io.EOF.
+	err error
 }
 
-func (c *counted) Read(p []byte) (int, error) {
+func (c *chargedBody) Read(p []byte) (int, error) {
 	if c.err != nil {
 		return 0, c.err
 	}
 	n, err := c.ReadCloser.Read(p)
-	if due := min(int64(n), c.unpaid); due > 0 {
-		c.unpaid -= due
+	if due := min(int64(n), c.chargeable); due > 0 {
+		c.chargeable -= due
 		err = cmp.Or(c.share.take(due), err)
 	}
 	if err != io.EOF {
@@ -123,16 +139,16 @@ func (c *counted) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// streamed says that the handler keeps none of the body.
-func streamed(r *http.Request) {
-	if c, ok := r.Body.(*counted); ok {
-		c.unpaid = 0
+// markStreamed says that the handler keeps none of the body, so that none is charged.
+func markStreamed(r *http.Request) {
+	if c, ok := r.Body.(*chargedBody); ok {
+		c.chargeable = 0
 	}
 }
 
 // bodyError returns why the body could not be read, if it could not.
 func bodyError(r *http.Request) error {
-	if c, ok := r.Body.(*counted); ok && actor.CodeOf(c.err) != "" {
+	if c, ok := r.Body.(*chargedBody); ok && actor.CodeOf(c.err) != "" {
 		return c.err
 	}
 	return nil

@@ -6,14 +6,15 @@ import (
 	"github.com/torpor-dev/torpor/internal/token"
 )
 
-func TestANewcomerAlwaysFindsRoom(t *testing.T) {
+func TestANewCallerAlwaysFindsRoom(t *testing.T) {
 	b := newBudget(0)
 	var shares []*share
 	for i := range 100 {
 		g := token.Grant{Scope: token.ScopePrefix, Name: "a", Lineage: []string{string(rune(i))}}
 		shares = append(shares, b.open(g))
 	}
-	for taking := true; taking; { // a hundred hogs at once
+	for taking := true; taking; {
+		// A hundred callers take all that they can, in turn.
 		taking = false
 		for _, s := range shares {
 			taking = s.take(requestCost) == nil || taking

@@ -8,11 +8,13 @@ import (
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/httpx"
 )
 
-// oldBuilds stands for every sandbox build that is no live node's newest.
+// oldBuilds is the name that stands for every sandbox build that is no live node's newest.
 const oldBuilds = "old"
 
+// buildJSON describes one build of gVisor.
 type buildJSON struct {
 	ID        string   `json:"id"`
 	NewestOn  []string `json:"newest_on"`
@@ -58,9 +60,9 @@ func (s *server) listBuilds(w http.ResponseWriter, r *http.Request) error {
 		b := entry(t.Build)
 		b.Templates = append(b.Templates, t.Name)
 	}
-	delete(builds, "") // that of the templates which hold only files
+	delete(builds, "") // Templates that hold only files need no build.
 	list := slices.SortedFunc(maps.Values(builds), func(a, b *buildJSON) int { return cmp.Compare(a.ID, b.ID) })
-	return reply(w, http.StatusOK, map[string]any{"builds": append([]*buildJSON{}, list...)})
+	return httpx.Reply(w, http.StatusOK, map[string]any{"builds": append([]*buildJSON{}, list...)})
 }
 
 // retireBuild retires a sandbox build, or undoes that.
@@ -83,8 +85,8 @@ func (s *server) retireBuild(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// onBuild returns those of recs whose next wake needs a build. If build is empty, it returns them all.
-func (s *server) onBuild(ctx context.Context, recs []actor.Record, build string) (found []actor.Record, _ error) {
+// filterByBuild returns those of recs whose next wake needs a build. If build is empty, it returns them all.
+func (s *server) filterByBuild(ctx context.Context, recs []actor.Record, build string) (found []actor.Record, _ error) {
 	if build == "" {
 		return recs, nil
 	}
@@ -94,13 +96,15 @@ func (s *server) onBuild(ctx context.Context, recs []actor.Record, build string)
 	}
 	for _, rec := range recs {
 		t, err := s.Registry.TemplateOf(ctx, rec)
-		if actor.CodeOf(err) == actor.NotFound { // the actor has just been deleted
+		if actor.CodeOf(err) == actor.NotFound { // The actor has just been deleted.
 			continue
-		} else if err != nil {
+		}
+		if err != nil {
 			return nil, err
 		}
 		needs := rec.Build(t)
-		if needs == build || build == oldBuilds && needs != "" && !newest[needs] {
+		isOld := needs != "" && !newest[needs]
+		if needs == build || build == oldBuilds && isOld {
 			found = append(found, rec)
 		}
 	}

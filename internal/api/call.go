@@ -13,20 +13,27 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/door"
+	"github.com/torpor-dev/torpor/internal/httpx"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/router"
 )
 
 const (
-	defaultWait, maxWait = 10 * time.Second, 5 * time.Minute
-	minWait              = 500 * time.Millisecond // for the registry
-	maxKey               = 128
-	maxHead              = 64 << 10
+	// defaultWait and maxWait are the default and the limit of Torpor-Wait.
+	defaultWait = 10 * time.Second
+	maxWait     = 5 * time.Minute
+	// minRegistryWait is the least time that the registry gets, whatever Torpor-Wait says. It is a judgement.
+	minRegistryWait = 500 * time.Millisecond
 
-	// A body is held in RAM until it is delivered, because it may have to be sent twice.
+	// maxKey is the size of the longest Idempotency-Key, in bytes.
+	maxKey = 128
+	// maxHead bounds the path and headers of a request for an actor.
+	maxHead = 64 << 10
+	// maxBody bounds its body. A body is held in RAM until it is delivered, because it may have to be sent twice.
 	maxBody = 64 << 20
 )
 
+// waitOf returns the request's Torpor-Wait.
 func waitOf(r *http.Request) (time.Duration, error) {
 	text := r.Header.Get(peer.HeaderWait)
 	if text == "" {
@@ -39,7 +46,7 @@ func waitOf(r *http.Request) (time.Duration, error) {
 	return wait, nil
 }
 
-// parse reads the headers that calls, pauses and resumes share.
+// parse begins a request for the router, from the headers that calls, pauses, resumes and the like share.
 func parse(r *http.Request, kind peer.Kind, id string) (req *router.Request, err error) {
 	req = &router.Request{Kind: kind, Arrived: door.ConnOf(r).Arrived()}
 	if req.ID, err = checkID(id); err != nil {
@@ -56,7 +63,8 @@ func parse(r *http.Request, kind peer.Kind, id string) (req *router.Request, err
 	if text := r.Header.Get(peer.HeaderExpectRollbacks); text != "" {
 		req.Expects = true
 		if req.Rollbacks, err = strconv.ParseUint(text, 10, 64); err != nil {
-			return nil, actor.Errorf(actor.BadRequest, "%s must be a count, as in the last %s, not %.40q", peer.HeaderExpectRollbacks, peer.HeaderRollbacks, text)
+			return nil, actor.Errorf(actor.BadRequest,
+				"%s must be a count, as in the last %s, not %.40q", peer.HeaderExpectRollbacks, peer.HeaderRollbacks, text)
 		}
 	}
 	return req, nil
@@ -98,7 +106,7 @@ func (s *server) prefetch(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// call is the main job.
+// call is the API's main job: it hands a request to an actor as target, and writes the actor's answer.
 func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string) error {
 	if err := mayUse(r, actor.ID(id)); err != nil {
 		return err
@@ -119,13 +127,16 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string)
 		return actor.Errorf(actor.TooLarge, "the path and headers are larger than %d KiB: send that data in the body", maxHead>>10)
 	}
 
-	if req.Body, err = readBody(r); err != nil {
+	if req.Body, err = httpx.ReadBody(r, maxBody, "send it in parts"); err != nil {
 		return err
 	}
-	if whole := door.ConnOf(r).Arrived(); whole.Sub(req.Arrived) > req.Wait/2 { // a slow upload was not being held
-		req.Arrived = whole
+	// The time of a slow upload is the client's own, so the wait of such a request counts from its last byte.
+	if lastByte := door.ConnOf(r).Arrived(); lastByte.Sub(req.Arrived) > req.Wait/2 {
+		req.Arrived = lastByte
 	}
-	req.Method, req.Target, req.Header = r.Method, target, r.Header.Clone()
+	req.Method = r.Method
+	req.Target = target
+	req.Header = r.Header.Clone()
 	peer.Scrub(req.Header)
 	req.Header.Del("Expect")
 	req.Header.Set("Host", cmp.Or(r.Host, "localhost"))
@@ -143,18 +154,6 @@ func headSize(r *http.Request) int {
 		}
 	}
 	return size
-}
-
-func readBody(r *http.Request) (body []byte, err error) {
-	if r.ContentLength == 0 {
-		return nil, nil
-	} else if r.ContentLength <= maxBody {
-		body, err = io.ReadAll(io.LimitReader(r.Body, maxBody+1))
-	}
-	if r.ContentLength > maxBody || len(body) > maxBody {
-		return nil, actor.Errorf(actor.TooLarge, "the body is larger than %d MiB: send it in parts", maxBody>>20)
-	}
-	return body, err
 }
 
 // route takes a request to its actor, and writes the answer.
@@ -178,14 +177,16 @@ func (s *server) route(w http.ResponseWriter, r *http.Request, req *router.Reque
 		a.conn.Close()
 		return nil
 	case a.begun && err != nil:
-		if !r.ProtoAtLeast(1, 1) { // it gets no chunks, and would take a clean close for the end
+		if !r.ProtoAtLeast(1, 1) {
+			// An HTTP/1.0 client gets no chunks, and would take a clean close for the end.
 			door.ConnOf(r).Reset()
 		}
-		panic(http.ErrAbortHandler) // so that the client cannot take part of an answer for the whole
+		panic(http.ErrAbortHandler) // The connection is aborted, so that the client cannot take part of an answer for the whole.
 	}
 	return err
 }
 
+// outcome returns the label under which the metrics count a request.
 func outcome(err error, begun bool) string {
 	switch {
 	case err == nil:
@@ -200,10 +201,13 @@ func outcome(err error, begun bool) string {
 type answer struct {
 	w       http.ResponseWriter
 	control *http.ResponseController
-	gone    func()
-	begun   bool
+	// gone tells the router that the client has gone.
+	gone func()
+	// begun is set once the guest's status and headers have come.
+	begun bool
 
-	conn     net.Conn // after an upgrade
+	// conn and upstream are set after an upgrade. They write to the client and read from it.
+	conn     net.Conn
 	upstream io.Reader
 }
 
@@ -228,7 +232,7 @@ func (a *answer) write(e peer.Event) error {
 
 func (a *answer) begin(e peer.Event) error {
 	if e.Status != http.StatusSwitchingProtocols {
-		a.w.Header()["Content-Type"] = nil // or net/http would guess one
+		a.w.Header()["Content-Type"] = nil // Otherwise net/http would guess one.
 		maps.Copy(a.w.Header(), e.Header)
 		a.w.WriteHeader(e.Status)
 		return nil
@@ -240,19 +244,20 @@ func (a *answer) begin(e peer.Event) error {
 	a.conn = conn
 	a.upstream = buffered
 	fmt.Fprintf(buffered, "HTTP/1.1 %d %s\r\n", e.Status, http.StatusText(e.Status))
-	_ = e.Header.Write(buffered) // Flush has the error
+	_ = e.Header.Write(buffered) // Flush returns any error.
 	_, _ = buffered.WriteString("\r\n")
 	return buffered.Flush()
 }
 
 // Read returns what the client sends after an upgrade.
 func (a *answer) Read(p []byte) (int, error) {
-	if a.upstream == nil { // the guest declined it
+	if a.upstream == nil {
+		// The guest declined the upgrade.
 		return 0, io.EOF
 	}
 	n, err := a.upstream.Read(p)
 	if err != nil {
-		// Long enough for the guest's last words, such as a WebSocket's close frame.
+		// The delay lets the guest send its last bytes, such as a WebSocket's close frame.
 		time.AfterFunc(time.Second, a.gone)
 	}
 	return n, err

@@ -2,23 +2,24 @@ package api
 
 import (
 	"encoding/json"
-	"io"
 	"net/http"
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/base"
 	"github.com/torpor-dev/torpor/internal/door"
+	"github.com/torpor-dev/torpor/internal/httpx"
 	"github.com/torpor-dev/torpor/internal/peer"
 )
 
+// fork makes new actors that begin as copies of this one.
 func (s *server) fork(w http.ResponseWriter, r *http.Request) error {
 	const shape = `{"id": "NEW"} or {"ids": ["NEW", ...]}`
 	var body struct {
 		ID  actor.ID
 		IDs []actor.ID
 	}
-	if err := decodeSmall(r, &body, shape); err != nil {
+	if err := decodeJSON(r, &body, shape); err != nil {
 		return err
 	}
 	if (body.ID == "") == (len(body.IDs) == 0) {
@@ -39,12 +40,13 @@ func (s *server) fork(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	ids := slices.Compact(slices.Sorted(slices.Values(body.IDs)))
-	return s.makeOffspring(w, r, actor.Offspring{Forks: ids}, map[string]any{"ids": ids})
+	return s.createForks(w, r, actor.Offspring{Forks: ids}, map[string]any{"ids": ids})
 }
 
+// snapshot makes a template whose actors begin as copies of this one.
 func (s *server) snapshot(w http.ResponseWriter, r *http.Request) error {
 	var body struct{ Name string }
-	if err := decodeSmall(r, &body, `{"name": "TEMPLATE"}`); err != nil {
+	if err := decodeJSON(r, &body, `{"name": "TEMPLATE"}`); err != nil {
 		return err
 	}
 	if err := actor.CheckName("template name", body.Name); err != nil {
@@ -56,15 +58,18 @@ func (s *server) snapshot(w http.ResponseWriter, r *http.Request) error {
 	if err := base.CheckSnapshotName(grantOf(r), body.Name); err != nil {
 		return err
 	}
-	return s.makeOffspring(w, r, actor.Offspring{Snapshot: body.Name}, map[string]any{"name": body.Name})
+	return s.createForks(w, r, actor.Offspring{Snapshot: body.Name}, map[string]any{"name": body.Name})
 }
 
-func (s *server) makeOffspring(w http.ResponseWriter, r *http.Request, want actor.Offspring, answer map[string]any) error {
+// createForks has the actor's node make the forks or the snapshot. It replies with answer, and adds the checkpoint to
+// it.
+func (s *server) createForks(w http.ResponseWriter, r *http.Request, want actor.Offspring, answer map[string]any) error {
 	req, err := parse(r, peer.Fork, r.PathValue("id"))
 	if err != nil {
 		return err
 	}
-	req.Offspring, req.Door = want, door.ConnOf(r)
+	req.Offspring = want
+	req.Door = door.ConnOf(r)
 	forked, err := s.Router.Fork(r.Context(), req)
 	s.Metrics.Requests.WithLabelValues(outcome(err, false)).Inc()
 	if err != nil {
@@ -73,14 +78,15 @@ func (s *server) makeOffspring(w http.ResponseWriter, r *http.Request, want acto
 	peer.SetNumber(w.Header(), peer.HeaderRollbacks, forked.Rollbacks)
 	answer["checkpoint"] = forked.Checkpoint
 	if forked.Created {
-		return reply(w, http.StatusCreated, answer)
+		return httpx.Reply(w, http.StatusCreated, answer)
 	}
-	return reply(w, http.StatusOK, answer)
+	return httpx.Reply(w, http.StatusOK, answer)
 }
 
-func decodeSmall(r *http.Request, into any, shape string) error {
-	text, err := io.ReadAll(io.LimitReader(r.Body, maxJSON+1))
-	if len(text) > maxJSON {
+// decodeJSON reads a request's body into a value. shape shows the client what to send, in any error.
+func decodeJSON(r *http.Request, into any, shape string) error {
+	text, tooLarge, err := httpx.ReadAtMost(r.Body, httpx.MaxJSON)
+	if tooLarge {
 		return actor.Errorf(actor.TooLarge, "the body is too large: send %s", shape)
 	}
 	if err != nil || json.Unmarshal(text, into) != nil {
@@ -97,7 +103,7 @@ func mayUseSnapshot(r *http.Request, name string) error {
 	return nil
 }
 
-// mayClone refuses a template that is another's snapshot.
+// mayClone refuses a template that is a snapshot which the token does not allow.
 func (s *server) mayClone(r *http.Request, name string) error {
 	refusal := mayUseSnapshot(r, name)
 	if refusal == nil {
@@ -110,7 +116,7 @@ func (s *server) mayClone(r *http.Request, name string) error {
 	return err
 }
 
-// mayDeleteTemplate leaves all but snapshots to the admins.
+// mayDeleteTemplate lets an admin delete any template, and other tokens only the snapshots that they allow.
 func (s *server) mayDeleteTemplate(r *http.Request, name string) error {
 	if grantOf(r).Admin() {
 		return nil

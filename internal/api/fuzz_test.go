@@ -9,8 +9,17 @@ import (
 
 // Whatever the path, a call goes only to the actor that a proxy or a log would read in it.
 func FuzzSplitCall(f *testing.F) {
-	for _, seed := range []string{"/v1/actors/a/http/x?y", "/v1/actors/a/http", "/v1/actors/a/http?x", "/v1/actors/a/httpx", "/v1/actors/a?/http/",
-		"/v1/actors/a/../b/http/", "http://h/v1/actors/a/http//b", "/v1/actors/a%2fb/http/", "*"} {
+	for _, seed := range []string{
+		"/v1/actors/a/http/x?y",
+		"/v1/actors/a/http",
+		"/v1/actors/a/http?x",
+		"/v1/actors/a/httpx",
+		"/v1/actors/a?/http/",
+		"/v1/actors/a/../b/http/",
+		"http://h/v1/actors/a/http//b",
+		"/v1/actors/a%2fb/http/",
+		"*",
+	} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, uri string) {

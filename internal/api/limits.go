@@ -20,10 +20,15 @@ type limitsJSON struct {
 }
 
 func describeLimits(l actor.Limits) limitsJSON {
-	return limitsJSON{Memory: &l.Memory, Disk: &l.Disk, CPUs: &l.CPUs, AllowEgress: new(append([]string{}, l.AllowEgress...))}
+	return limitsJSON{
+		Memory:      &l.Memory,
+		Disk:        &l.Disk,
+		CPUs:        &l.CPUs,
+		AllowEgress: new(append([]string{}, l.AllowEgress...)),
+	}
 }
 
-// limits returns those that a request sets, if they can work.
+// limits returns the limits that a request sets, or an error if they cannot work.
 func (j limitsJSON) limits() (l actor.Limits, err error) {
 	if j.Memory != nil && *j.Memory == 0 || j.Disk != nil && *j.Disk == 0 || j.CPUs != nil && *j.CPUs == 0 {
 		return l, actor.Errorf(actor.BadRequest, "a limit must be above zero: leave out those that are to stay as they are")
@@ -42,11 +47,11 @@ func (j limitsJSON) limits() (l actor.Limits, err error) {
 		l.SetsEgress = true
 	}
 	err = guest.CheckLimits(l)
-	l.Disk -= l.Disk % actor.PageSize // as for a template
+	l.Disk -= l.Disk % actor.PageSize // A template's disk is rounded in the same way.
 	return l, err
 }
 
-// limitChange returns a change that the caller's token may make, of an actor of t.
+// limitChange describes a change to an actor of t. Only an admin's token may raise a limit.
 func limitChange(r *http.Request, t actor.Template, to actor.Limits) actor.LimitChange {
 	return actor.LimitChange{To: to, Template: t.Limits(), OnlyLower: !grantOf(r).Admin()}
 }
@@ -59,12 +64,12 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var text json.RawMessage
-	if err := decodeSmall(r, &text, shape); err != nil {
+	if err := decodeJSON(r, &text, shape); err != nil {
 		return err
 	}
 	var body limitsJSON
 	strict := json.NewDecoder(bytes.NewReader(text))
-	strict.DisallowUnknownFields() // a limit that is misspelt must not seem to have been set
+	strict.DisallowUnknownFields() // A limit that is misspelt must not seem to have been set.
 	if err := strict.Decode(&body); err != nil || body == (limitsJSON{}) {
 		return actor.Errorf(actor.BadRequest, "the body must be JSON: %s", shape)
 	}
@@ -73,13 +78,14 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var growsDisk bool
-	err = s.bounded(func(_ http.ResponseWriter, r *http.Request) error {
+	err = s.withRegistryTimeout(func(_ http.ResponseWriter, r *http.Request) error {
 		rec, err := s.record(r)
 		if err != nil {
 			return err
 		}
 		t, err := s.Registry.TemplateOf(r.Context(), rec)
-		req.UID, req.Limits = rec.UID, limitChange(r, t, to)
+		req.UID = rec.UID
+		req.Limits = limitChange(r, t, to)
 		growsDisk = to.Disk > rec.Spec(t).Disk
 		return err
 	})(w, r)
@@ -89,13 +95,14 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 	if err := s.Router.Do(r.Context(), req, func(peer.Event) error { return nil }); err != nil {
 		return err
 	}
-	if growsDisk { // it grows at the next wake
+	if growsDisk {
+		// A disk grows only at the next wake, so the actor is put to sleep.
 		pause := &router.Request{ID: req.ID, UID: req.UID, Kind: peer.Pause, Arrived: req.Arrived, Wait: req.Wait}
 		if err := s.Router.Do(r.Context(), pause, func(peer.Event) error { return nil }); err != nil {
 			return actor.Errorf(actor.Unconfirmed, "the limits are set, but the disk grows only after a sleep (%v): pause the actor", err)
 		}
 	}
-	return s.bounded(func(w http.ResponseWriter, r *http.Request) error {
+	return s.withRegistryTimeout(func(w http.ResponseWriter, r *http.Request) error {
 		if err := s.Registry.AwaitRecorded(r.Context(), 0); err != nil {
 			return err
 		}

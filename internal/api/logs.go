@@ -11,20 +11,23 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/logs"
 	"github.com/torpor-dev/torpor/internal/output"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 const (
+	// followEvery is how often a client that follows a log gets what is new.
 	followEvery = 250 * time.Millisecond
-	// logsCost is what a reader may hold: the live output, the saved, and the two joined.
+	// logsCost is the memory that one reader may hold: the live output, the saved output, and the two joined.
 	logsCost = 4 * output.Max
 )
 
+// getLogs writes an actor's stdout and stderr, without waking it.
 func (s *server) getLogs(w http.ResponseWriter, r *http.Request) error {
 	id, err := checkID(r.PathValue("id"))
 	if err != nil {
 		return err
 	}
-	wait, err := waitOf(r)
+	timeout, err := waitOf(r)
 	if err != nil {
 		return err
 	}
@@ -44,7 +47,7 @@ func (s *server) getLogs(w http.ResponseWriter, r *http.Request) error {
 	defer share.end()
 
 	reader := &logs.Reader{Sources: s.Logs, ID: id}
-	first, cancel := context.WithTimeout(r.Context(), max(wait, minWait))
+	first, cancel := context.WithTimeout(r.Context(), max(timeout, minRegistryWait))
 	defer cancel()
 	text, err := reader.Next(first)
 	if err != nil {
@@ -55,17 +58,18 @@ func (s *server) getLogs(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Cache-Control", "no-store")
 	text = output.LastLines(lines, text)
 	for {
-		if _, err := w.Write(text); err != nil || !follow || http.NewResponseController(w).Flush() != nil {
+		if _, err := w.Write(text); err != nil || !follow {
 			return nil
 		}
-		select {
-		case <-r.Context().Done():
-		case <-time.After(followEvery):
+		if err := http.NewResponseController(w).Flush(); err != nil {
+			return nil
 		}
+		_ = wait.Sleep(r.Context(), followEvery) // The end of the context is noticed below.
 		if text, err = reader.Next(r.Context()); actor.CodeOf(err) == actor.NotFound {
 			return nil
-		} else if err != nil || r.Context().Err() != nil {
-			panic(http.ErrAbortHandler) // only the actor's deletion is a clean end
+		}
+		if err != nil || r.Context().Err() != nil {
+			panic(http.ErrAbortHandler) // Only the actor's deletion is a clean end.
 		}
 	}
 }

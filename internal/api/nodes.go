@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/httpx"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/router"
 )
 
+// nodeJSON describes a node. ActorsLeft is set only while it drains.
 type nodeJSON struct {
 	Name        string `json:"name"`
 	Workers     int    `json:"workers"`
@@ -36,7 +38,7 @@ func (s *server) listNodes(w http.ResponseWriter, r *http.Request) error {
 	for _, load := range s.Router.Loads(r.Context(), func(actor.Holder) bool { return true }) {
 		nodes = append(nodes, describeNode(load))
 	}
-	return reply(w, http.StatusOK, map[string]any{"nodes": nodes})
+	return httpx.Reply(w, http.StatusOK, map[string]any{"nodes": nodes})
 }
 
 func (s *server) getNode(w http.ResponseWriter, r *http.Request) error {
@@ -44,7 +46,7 @@ func (s *server) getNode(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return reply(w, http.StatusOK, describeNode(load))
+	return httpx.Reply(w, http.StatusOK, describeNode(load))
 }
 
 // drainNode begins a drain, or undoes one.
@@ -67,13 +69,14 @@ func (s *server) drainNode(w http.ResponseWriter, r *http.Request) error {
 	return s.getNode(w, r)
 }
 
+// listMembers lists every process of the cluster: nodes, registry members and store servers.
 func (s *server) listMembers(w http.ResponseWriter, r *http.Request) error {
 	members, err := s.Members(r.Context())
 	if err != nil {
 		return err
 	}
 	unsettled := slices.ContainsFunc(members, func(m actor.Member) bool { return m.Problem != "" })
-	return reply(w, http.StatusOK, map[string]any{"ready": !unsettled, "members": members})
+	return httpx.Reply(w, http.StatusOK, map[string]any{"ready": !unsettled, "members": members})
 }
 
 // ready tells a load balancer whether to send requests here.

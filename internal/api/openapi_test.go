@@ -18,7 +18,8 @@ func TestTheSpecHasEveryCallAndNoOther(t *testing.T) {
 		t.Fatal(err)
 	}
 	wildcard := regexp.MustCompile(`\{[^}]*\}`)
-	served := map[string]bool{"GET /healthz": true, "GET /readyz": true, "POST /v1/actors/{}/http/{}": true} // these go round the mux
+	// These calls bypass the mux.
+	served := map[string]bool{"GET /healthz": true, "GET /readyz": true, "POST /v1/actors/{}/http/{}": true}
 	s, _ := newServer(t)
 	for _, pattern := range s.patterns {
 		// What lies elsewhere is not our own API, but Go's profiles, pages, or the protocols of others.

@@ -4,11 +4,12 @@ import (
 	"net/http"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/httpx"
 	"github.com/torpor-dev/torpor/internal/timeline"
 )
 
 func (s *server) getOverview(w http.ResponseWriter, _ *http.Request) error {
-	return reply(w, http.StatusOK, s.Overview())
+	return httpx.Reply(w, http.StatusOK, s.Overview())
 }
 
 func (s *server) getTimeline(w http.ResponseWriter, r *http.Request) error {
@@ -19,7 +20,7 @@ func (s *server) getTimeline(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return reply(w, http.StatusOK, struct {
+	return httpx.Reply(w, http.StatusOK, struct {
 		Actor actorJSON    `json:"actor"`
 		Stays []actor.Stay `json:"stays"`
 	}{s.describe(r.Context(), rec)[0], timeline.Stays(rec)})

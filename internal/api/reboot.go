@@ -11,10 +11,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/base"
+	"github.com/torpor-dev/torpor/internal/httpx"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/router"
 )
 
+// rebootedJSON is the answer to a reboot. Problem says why the guest did not start, if it did not.
 type rebootedJSON struct {
 	Checkpoint uint64 `json:"checkpoint"`
 	Started    bool   `json:"started"`
@@ -39,7 +41,7 @@ func (s *server) reboot(w http.ResponseWriter, r *http.Request) error {
 	}
 	port := 0
 	if rescue {
-		if err := s.bounded(s.mayRescue)(w, r); err != nil {
+		if err := s.withRegistryTimeout(s.mayRescue)(w, r); err != nil {
 			return err
 		}
 		req.Reboot.Command = base.UnderAgent(actor.Spec{}).Command
@@ -52,7 +54,7 @@ func (s *server) reboot(w http.ResponseWriter, r *http.Request) error {
 		for _, name := range []string{peer.HeaderEpoch, peer.HeaderCheckpoint, peer.HeaderRollbacks, peer.HeaderNode} {
 			w.Header().Set(name, e.Header.Get(name))
 		}
-		answer.Checkpoint, _ = strconv.ParseUint(e.Header.Get(peer.HeaderCheckpoint), 10, 64) // the node wrote it
+		answer.Checkpoint, _ = strconv.ParseUint(e.Header.Get(peer.HeaderCheckpoint), 10, 64) // The node wrote this number.
 		return nil
 	})
 	s.Metrics.Requests.WithLabelValues(outcome(err, false)).Inc()
@@ -64,19 +66,25 @@ func (s *server) reboot(w http.ResponseWriter, r *http.Request) error {
 	} else {
 		answer.Started = true
 	}
-	return reply(w, http.StatusOK, answer)
+	return httpx.Reply(w, http.StatusOK, answer)
 }
 
 // boot wakes an actor that has been rebooted, and waits for a port to accept. It gets what is left of the reboot's
 // wait, but no more than the default: a client that allowed minutes for the save need not wait those for a broken command.
 func (s *server) boot(ctx context.Context, reboot *router.Request, port int) error {
 	wait := min(time.Until(reboot.Arrived.Add(reboot.Wait)), defaultWait)
-	req := &router.Request{ID: reboot.ID, Kind: peer.Resume, Arrived: time.Now(), Wait: max(0, wait.Round(time.Millisecond))}
+	req := &router.Request{
+		ID:      reboot.ID,
+		Kind:    peer.Resume,
+		Arrived: time.Now(),
+		Wait:    max(0, wait.Round(time.Millisecond)),
+	}
 	req.Port = port
 	return s.Router.Do(ctx, req, func(peer.Event) error { return nil })
 }
 
-// mayRescue keeps a rescue from giving a token more than it has. The agent runs any command, and reads any file.
+// mayRescue keeps a rescue from giving a token more than it has. A rescue starts the guest agent, which runs any
+// command and reads any file.
 func (s *server) mayRescue(_ http.ResponseWriter, r *http.Request) error {
 	if grantOf(r).Admin() {
 		return nil

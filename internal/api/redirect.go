@@ -9,17 +9,19 @@ import (
 	"strings"
 )
 
-// confined keeps a guest from redirecting its caller to the API. Most HTTP libraries would
-// follow, with the same method, body and token, and so delete or command another actor.
-type confined struct {
+// redirectFilter keeps a guest from redirecting its caller to the API, by dropping such a Location header. Most HTTP
+// libraries would follow it with the same method, body and token, and so delete or command another actor.
+type redirectFilter struct {
 	http.ResponseWriter
+	// from is the URL of the request, against which a relative location is resolved.
 	from *url.URL
-	id   string
+	// id is the actor that answers. It may redirect to its own paths.
+	id string
 }
 
-func (c confined) Unwrap() http.ResponseWriter { return c.ResponseWriter }
+func (c redirectFilter) Unwrap() http.ResponseWriter { return c.ResponseWriter }
 
-func (c confined) WriteHeader(status int) {
+func (c redirectFilter) WriteHeader(status int) {
 	if h := c.Header(); status/100 == 3 && slices.ContainsFunc(h["Location"], c.leadsToAPI) {
 		h.Del("Location")
 	}
@@ -27,21 +29,27 @@ func (c confined) WriteHeader(status int) {
 }
 
 var (
-	// apiPath goes by no host, since a router has many names. Browsers read ///host/v1 as a host and a path.
+	// apiPath matches the API's paths on any host, since a router has many names. It is not anchored at /v1, because
+	// browsers read ///host/v1 as a host and a path.
 	apiPath = regexp.MustCompile(`/v1/(actors|templates|builds|tokens|nodes|members|overview)(/|$)|^/metrics$|/debug/pprof`)
-	// asBrowsersDo is how they, and fetch, read a URL.
-	asBrowsersDo = strings.NewReplacer(`\`, "/", "\t", "")
+	// browserSpelling changes a URL as browsers and fetch do before they parse it.
+	browserSpelling = strings.NewReplacer(`\`, "/", "\t", "")
 )
 
-// leadsToAPI says yes if clients might differ.
-func (c confined) leadsToAPI(location string) bool {
+// leadsToAPI reports whether a client could take location for a call of the API. If clients might differ, it says yes.
+func (c redirectFilter) leadsToAPI(location string) bool {
 	location, _, _ = strings.Cut(location, "#")
-	for _, text := range []string{location, asBrowsersDo.Replace(location)} {
+	for _, text := range []string{location, browserSpelling.Replace(location)} {
 		to, err := c.from.Parse(text)
-		if err != nil || strings.HasPrefix(to.Scheme, "http") && to.Host == "" || strings.Contains(to.Path, "/..") {
+		if err != nil {
 			return true
 		}
-		if !strings.HasPrefix(to.EscapedPath(), "/v1/actors/"+c.id+"/http/") && apiPath.MatchString(path.Clean(to.Path)) {
+		schemeWithoutHost := strings.HasPrefix(to.Scheme, "http") && to.Host == ""
+		if schemeWithoutHost || strings.Contains(to.Path, "/..") {
+			return true
+		}
+		ownPath := strings.HasPrefix(to.EscapedPath(), "/v1/actors/"+c.id+"/http/")
+		if !ownPath && apiPath.MatchString(path.Clean(to.Path)) {
 			return true
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/base"
 	"github.com/torpor-dev/torpor/internal/door"
+	"github.com/torpor-dev/torpor/internal/httpx"
 )
 
 // createTemplate takes one line of JSON, and then a tar stream.
@@ -17,9 +18,9 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 	if err := actor.CheckName("template name", name); err != nil {
 		return err
 	}
-	streamed(r)
-	door.ConnOf(r).AllowSlowBody() // the client may be fetching an image as it goes
-	body := bufio.NewReaderSize(r.Body, maxJSON)
+	markStreamed(r)
+	door.ConnOf(r).AllowSlowBody() // The client may be fetching an image as it sends.
+	body := bufio.NewReaderSize(r.Body, httpx.MaxJSON)
 	var spec actor.Spec
 	line, err := body.ReadSlice('\n')
 	if err == nil {
@@ -31,12 +32,14 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 	t, err := s.Build(r.Context(), name, spec, body)
 	if err != nil && actor.CodeOf(err) == "" {
 		return actor.Errorf(actor.Unconfirmed, "the template could not be built: %v", err)
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
-	return reply(w, http.StatusCreated, t)
+	return httpx.Reply(w, http.StatusCreated, t)
 }
 
+// listTemplates also names, as offered, the ready-made template if it can be made and does not exist yet.
 func (s *server) listTemplates(w http.ResponseWriter, r *http.Request) error {
 	all, err := s.Registry.Templates(r.Context())
 	if err != nil {
@@ -46,7 +49,7 @@ func (s *server) listTemplates(w http.ResponseWriter, r *http.Request) error {
 	if s.Base.Available() && !slices.ContainsFunc(all, func(t actor.Template) bool { return t.Name == base.Name }) {
 		offered = append(offered, base.Name)
 	}
-	return reply(w, http.StatusOK, map[string]any{"templates": append([]actor.Template{}, all...), "offered": offered})
+	return httpx.Reply(w, http.StatusOK, map[string]any{"templates": append([]actor.Template{}, all...), "offered": offered})
 }
 
 func (s *server) deleteTemplate(w http.ResponseWriter, r *http.Request) error {
@@ -57,9 +60,5 @@ func (s *server) deleteTemplate(w http.ResponseWriter, r *http.Request) error {
 	if err := s.mayDeleteTemplate(r, name); err != nil {
 		return err
 	}
-	if err := s.Registry.DeleteTemplate(r.Context(), name); err != nil {
-		return err
-	}
-	w.WriteHeader(http.StatusNoContent)
-	return nil
+	return httpx.NoContent(w, s.Registry.DeleteTemplate(r.Context(), name))
 }

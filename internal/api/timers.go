@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/httpx"
 )
 
 func (s *server) listTimers(w http.ResponseWriter, r *http.Request) error {
@@ -25,18 +26,16 @@ func (s *server) listTimers(w http.ResponseWriter, r *http.Request) error {
 	}
 	out := make([]timerJSON, len(timers))
 	for i, t := range timers {
-		out[i] = timerJSON{t.Name, t.At.UTC(), t.Do, t.Failed}
+		out[i] = timerJSON{Name: t.Name, At: t.At.UTC(), Do: t.Do, Failed: t.Failed}
 	}
-	return reply(w, http.StatusOK, map[string]any{"timers": out})
+	return httpx.Reply(w, http.StatusOK, map[string]any{"timers": out})
 }
 
 func (s *server) deleteTimer(w http.ResponseWriter, r *http.Request) error {
 	rec, err := s.record(r)
-	if err == nil {
-		err = s.Registry.DropGuestTimers(r.Context(), rec, []string{r.PathValue("name")}, math.MaxUint64)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		w.WriteHeader(http.StatusNoContent)
-	}
-	return err
+	names := []string{r.PathValue("name")}
+	return httpx.NoContent(w, s.Registry.DropGuestTimers(r.Context(), rec, names, math.MaxUint64))
 }

@@ -3,18 +3,19 @@ package api
 import (
 	"bytes"
 	"encoding/json"
-	"io"
 	"net/http"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/httpx"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/token"
 )
 
+// maxNote is the size of the longest note on a token, in bytes.
 const maxNote = 200
 
-// scopeJSON has exactly one field set.
+// scopeJSON says what a token is for. Exactly one field is set.
 type scopeJSON struct {
 	Actor  string `json:"actor,omitempty"`
 	Prefix string `json:"prefix,omitempty"`
@@ -22,6 +23,7 @@ type scopeJSON struct {
 	Admin  bool   `json:"admin,omitempty"`
 }
 
+// tokenJSON describes an issued token. Token is set only in the answer that creates it.
 type tokenJSON struct {
 	ID    string `json:"id"`
 	Token string `json:"token,omitempty"`
@@ -32,25 +34,40 @@ type tokenJSON struct {
 	Expires time.Time `json:"expires,omitzero"`
 }
 
-func showScope(scope token.Scope, name string) scopeJSON {
-	return map[token.Scope]scopeJSON{token.ScopeActor: {Actor: name}, token.ScopePrefix: {Prefix: name},
-		token.ScopeRead: {Read: true}, token.ScopeAdmin: {Admin: true}}[scope]
+func describeScope(scope token.Scope, name string) scopeJSON {
+	switch scope {
+	case token.ScopeActor:
+		return scopeJSON{Actor: name}
+	case token.ScopePrefix:
+		return scopeJSON{Prefix: name}
+	case token.ScopeRead:
+		return scopeJSON{Read: true}
+	case token.ScopeAdmin:
+		return scopeJSON{Admin: true}
+	}
+	return scopeJSON{}
 }
 
-// parse returns no scope unless exactly one is asked for.
+// parse returns the scope that j asks for. That is empty unless j asks for exactly one.
 func (j scopeJSON) parse() (_ token.Scope, name string) {
 	name = j.Actor + j.Prefix
 	for _, scope := range []token.Scope{token.ScopeActor, token.ScopePrefix, token.ScopeRead, token.ScopeAdmin} {
-		if j != (scopeJSON{}) && j == showScope(scope, name) {
+		if j != (scopeJSON{}) && j == describeScope(scope, name) {
 			return scope, name
 		}
 	}
 	return "", ""
 }
 
-func showToken(t registry.Token) tokenJSON {
+func describeToken(t registry.Token) tokenJSON {
 	g := t.Grant
-	j := tokenJSON{ID: g.ID(), scopeJSON: showScope(g.Scope, g.Name), Note: t.Note, Created: t.Created, Expires: g.Expires}
+	j := tokenJSON{
+		ID:        g.ID(),
+		scopeJSON: describeScope(g.Scope, g.Name),
+		Note:      t.Note,
+		Created:   t.Created,
+		Expires:   g.Expires,
+	}
 	if len(g.Lineage) > 1 {
 		j.Parent = g.Lineage[len(g.Lineage)-2]
 	}
@@ -63,12 +80,12 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 		scopeJSON
 		TTL, Note string
 	}
-	text, err := io.ReadAll(io.LimitReader(r.Body, maxJSON+1))
-	if len(text) > maxJSON {
+	text, tooLarge, err := httpx.ReadAtMost(r.Body, httpx.MaxJSON)
+	if tooLarge {
 		return actor.Errorf(actor.TooLarge, "the body is too large: send %s", shape)
 	}
 	strict := json.NewDecoder(bytes.NewReader(text))
-	strict.DisallowUnknownFields() // or a misspelt limit would make a token without it
+	strict.DisallowUnknownFields() // Otherwise a misspelt limit would make a token without that limit.
 	if err != nil || !json.Valid(text) || strict.Decode(&body) != nil {
 		return actor.Errorf(actor.BadRequest, "the body must be %s", shape)
 	}
@@ -95,14 +112,15 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	s.Log.Info("issued a token", "token_id", t.Grant.ID(), "scope", scope, "name", name)
-	shown := showToken(t)
+	shown := describeToken(t)
 	shown.Token = s.Tokens.Mint(t.Grant)
 	w.Header().Set("Cache-Control", "no-store")
-	return reply(w, http.StatusCreated, shown)
+	return httpx.Reply(w, http.StatusCreated, shown)
 }
 
+// listTokens leaves out the tokens that have expired or been revoked.
 func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {
-	limit, err := limitOf(r)
+	limit, err := pageSizeOf(r)
 	if err != nil {
 		return err
 	}
@@ -113,7 +131,7 @@ func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {
 	live, next := []tokenJSON{}, ""
 	for _, t := range page {
 		if _, err := s.Tokens.Check(r.Context(), s.Tokens.Mint(t.Grant)); err == nil {
-			live = append(live, showToken(t))
+			live = append(live, describeToken(t))
 		} else if actor.CodeOf(err) != actor.Unauthenticated {
 			return err
 		}
@@ -121,7 +139,7 @@ func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {
 			next = t.Grant.ID()
 		}
 	}
-	return reply(w, http.StatusOK, map[string]any{"tokens": live, "next": next})
+	return httpx.Reply(w, http.StatusOK, map[string]any{"tokens": live, "next": next})
 }
 
 func (s *server) revokeToken(w http.ResponseWriter, r *http.Request) error {

@@ -42,7 +42,7 @@ func TestItIsMadeOnlyOnDemandAndOnceForAllWhoWait(t *testing.T) {
 				t.Errorf("got %v after %d builds, want %q after %d", err, builds, code, total)
 			}
 		}
-		ask(time.Hour, actor.NotFound, 0) // this install has no files
+		ask(time.Hour, actor.NotFound, 0) // This install has no files.
 
 		var files bytes.Buffer
 		w := tar.NewWriter(&files)

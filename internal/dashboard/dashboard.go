@@ -1,5 +1,5 @@
-// Package dashboard serves the dashboard's page. That holds no data and needs no token:
-// it asks for one, and then calls the API like any other client.
+// Package dashboard serves the dashboard's web page. The page holds no data and needs no token: it asks the user for one, and
+// then calls the API like any other client.
 package dashboard
 
 import (
@@ -9,18 +9,19 @@ import (
 	"strings"
 )
 
-// Path is where every router serves it.
+// Path is where every router serves the page.
 const Path = "/dashboard/"
 
 //go:embed page
 var embedded embed.FS
 
 var files = func() http.Handler {
-	page, _ := fs.Sub(embedded, "page") // only an invalid name is an error
+	page, _ := fs.Sub(embedded, "page") // Only an invalid name is an error.
 	return http.StripPrefix(Path, http.FileServerFS(page))
 }()
 
-// Guests' answers come from the same origin, and some of what the page shows is their text.
+// headers go with every file of the page. They are strict, because guests' answers come from the same origin, and some
+// of what the page shows is their text.
 var headers = map[string]string{
 	// Only our own files run, no string can become markup, and nothing can be sent elsewhere.
 	"Content-Security-Policy": "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
@@ -34,12 +35,17 @@ var headers = map[string]string{
 
 // Handles reports whether r asks for the page, or is a browser's visit to the router's root.
 func Handles(r *http.Request) bool {
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		return false
+	}
 	path := r.URL.Path
-	return (r.Method == http.MethodGet || r.Method == http.MethodHead) &&
-		(strings.HasPrefix(path, Path) || path == Path[:len(Path)-1] || path == "/" && strings.HasPrefix(r.Header.Get("Accept"), "text/html"))
+	if path == "/" {
+		return strings.HasPrefix(r.Header.Get("Accept"), "text/html")
+	}
+	return strings.HasPrefix(path, Path) || path == strings.TrimSuffix(Path, "/")
 }
 
-// Serve answers a request that is Wanted.
+// Serve answers a request that Handles has picked.
 func Serve(w http.ResponseWriter, r *http.Request) {
 	if !strings.HasPrefix(r.URL.Path, Path) {
 		http.Redirect(w, r, Path, http.StatusFound)

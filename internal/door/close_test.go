@@ -14,7 +14,8 @@ import (
 
 func TestAGracefulCloseAnswersAllWhoGotIn(t *testing.T) {
 	server := &http.Server{Handler: http.NotFoundHandler()}
-	front, err := Listen(t.Context(), "127.0.0.77:0", server) // where no other test will take the port once it is free
+	// On this address no other test will take the port once it is free.
+	front, err := Listen(t.Context(), "127.0.0.77:0", server)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +45,7 @@ func TestAGracefulCloseAnswersAllWhoGotIn(t *testing.T) {
 	}
 	front.CloseGracefully()
 	clients.Wait()
-	for !front.Empty() { // or the test times out
+	for !front.Empty() { // If a connection stays open, the test times out.
 		time.Sleep(time.Millisecond)
 	}
 }

@@ -151,7 +151,8 @@ func TestSparedAnonymousConnsPushOutNoAuthenticatedOne(t *testing.T) {
 	g.listener.IdleMemory = 16 * plainCost
 	_, known := g.answering()
 	known.resetAfterAnswer()
-	for range 40 { // the server is too busy to read what they have sent
+	for range 40 {
+		// The server is too busy to read what these clients have sent.
 		io.WriteString(g.dial(), "GET")
 		time.Sleep(2 * kernelTick)
 		c, err := g.listener.Accept()
@@ -223,7 +224,7 @@ func FuzzRequests(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		g, before := &rig{T: t, listener: d}, served.Load()
 		c := g.dial()
-		c.SetLinger(0) // or the ports would run out
+		c.SetLinger(0) // Otherwise the ports would run out.
 		c.Write(data)
 		c.CloseWrite()
 		for in := bufio.NewReader(c); ; {
@@ -240,10 +241,12 @@ func FuzzRequests(f *testing.F) {
 		}
 		// Both ways of ending a body, in the first head, may not let a second request in.
 		head, _, _ := bytes.Cut(bytes.ToLower(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n"))), []byte("\n\n"))
-		for c.Close(); !d.Empty() || d.IdleBytes() != 0; { // or the test times out
+		c.Close()
+		for !d.Empty() || d.IdleBytes() != 0 { // If anything stays behind, the test times out.
 			time.Sleep(50 * time.Microsecond)
 		}
-		if n := served.Load() - before; n > 0 && bytes.Contains(head, []byte("\ncontent-length:")) && bytes.Contains(head, []byte("\ntransfer-encoding:")) {
+		ambiguous := bytes.Contains(head, []byte("\ncontent-length:")) && bytes.Contains(head, []byte("\ntransfer-encoding:"))
+		if n := served.Load() - before; n > 0 && ambiguous {
 			t.Errorf("%d requests were served", n)
 		}
 	})
@@ -295,7 +298,8 @@ func TestMakingRoomLosesNoAnswer(t *testing.T) {
 	g.check(err)
 	g.listener.IdleMemory = 1
 	server.resetAfterAnswer()
-	if got, err := io.ReadAll(client); string(got) != "answer" || err != nil { // a reset drops what is yet to be sent
+	if got, err := io.ReadAll(client); string(got) != "answer" || err != nil {
+		// A reset would have dropped what was yet to be sent.
 		t.Errorf("got %q, %v", got, err)
 	}
 }
@@ -312,7 +316,7 @@ func TestAReaderThatGoesOnIsNotCutOff(t *testing.T) {
 	}()
 	first, err := io.CopyN(io.Discard, client, 1<<20)
 	g.check(err)
-	g.check(server.socket.SetWriteDeadline(time.Now())) // as if the write had begun an hour ago
+	g.check(server.socket.SetWriteDeadline(time.Now())) // It is as if the write had begun an hour ago.
 	if rest, err := io.Copy(io.Discard, client); first+rest != size {
 		t.Errorf("got %d bytes of %d: %v", first+rest, size, err)
 	}

@@ -1,5 +1,5 @@
-// Package door is where a client's connection comes in. It says when a request really arrived, and keeps later requests from
-// overtaking it.
+// Package door is where a client's connection comes in. It says when a request really arrived,
+// and keeps later requests from overtaking it.
 //
 // Each connection has a goroutine, and on a busy or frozen machine those run late and in any order. The kernel knows
 // better: it says how many bytes a connection has received, and when. So a request's wait is counted from that time,

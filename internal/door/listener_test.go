@@ -22,7 +22,7 @@ type rig struct {
 	server   *http.Server
 	// A request for /late is kept from its place until proceed is closed.
 	proceed chan struct{}
-	arrived sync.Map // by path
+	arrived sync.Map // It has each request's time of arrival, by path.
 
 	mu    sync.Mutex
 	count int

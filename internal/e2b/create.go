@@ -10,19 +10,22 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/httpx"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/token"
 )
 
 const (
-	defaultLife = 5 * time.Minute
-	maxMetadata = 16 << 10 // bytes
-	// An id ends in so many random letters and digits, and so is never used twice.
+	defaultTimeout = 5 * time.Minute
+	// maxMetadata bounds the bytes of an E2B sandbox's metadata.
+	maxMetadata = 16 << 10
+	// idLength is how many random letters and digits end an id, so that none is ever used twice.
 	idLength = 20
-	// internet is how a template allows all of it.
+	// internet is the entry of a template's AllowEgress that allows the whole public internet.
 	internet = "*"
 )
 
+// createJSON is the body of a call that creates an E2B sandbox.
 type createJSON struct {
 	TemplateID string
 	Timeout    *int32
@@ -30,7 +33,7 @@ type createJSON struct {
 	EnvVars    map[string]string
 	AutoPause  bool
 	AutoResume struct{ Enabled bool }
-	Secure     bool // every sandbox is
+	Secure     bool // It is ignored, since every E2B sandbox needs a token.
 
 	AutoPauseMemory *bool
 	Internet        *bool `json:"allow_internet_access"`
@@ -42,15 +45,12 @@ type createJSON struct {
 	VolumeMounts []json.RawMessage
 }
 
-// check refuses whatever would not be as it was asked for. A guest's network is its template's.
+// check refuses any option that Torpor cannot honour. An E2B sandbox's network is always its template's.
 func (c createJSON) check(t actor.Template) error {
-	const everything = "0.0.0.0/0"
 	size := 0
 	for key, value := range c.Metadata {
 		size += len(key) + len(value)
 	}
-	closed := c.Internet != nil && !*c.Internet || len(c.Network.DenyOut) > 0
-	sameHosts := slices.Equal(slices.Sorted(slices.Values(c.Network.AllowOut)), slices.Sorted(slices.Values(t.AllowEgress)))
 	switch {
 	case len(c.Metadata) > registry.MaxMetadata || size > maxMetadata:
 		return actor.Errorf(actor.BadRequest,
@@ -59,9 +59,7 @@ func (c createJSON) check(t actor.Template) error {
 		return actor.Errorf(actor.BadRequest, "a sandbox that keeps no memory cannot resume by itself: leave autoResume out")
 	case len(c.VolumeMounts) > 0:
 		return actor.Errorf(unsupported, "Torpor does not support volumes: a sandbox's own files last as long as it does")
-	case slices.ContainsFunc(c.Network.DenyOut, func(to string) bool { return to != everything }) && len(t.AllowEgress) > 0,
-		(closed || len(c.Network.AllowOut) > 0) && !sameHosts,
-		c.Internet != nil && *c.Internet && !closed && !slices.Contains(t.AllowEgress, internet):
+	case !c.networkMatches(t):
 		return actor.Errorf(unsupported,
 			"a sandbox reaches just what its template allows, and %q allows %q: leave the network's options "+
 				"out, or make a template with another --allow-egress",
@@ -70,10 +68,28 @@ func (c createJSON) check(t actor.Template) error {
 	return nil
 }
 
-func lifeOf(seconds *int32) (time.Duration, error) {
+// networkMatches reports whether the template's network is the one that the options ask for.
+func (c createJSON) networkMatches(t actor.Template) bool {
+	const everything = "0.0.0.0/0"
+	deniesSome := slices.ContainsFunc(c.Network.DenyOut, func(to string) bool { return to != everything })
+	if deniesSome && len(t.AllowEgress) > 0 {
+		return false
+	}
+	restricted := c.Internet != nil && !*c.Internet || len(c.Network.DenyOut) > 0
+	sameHosts := slices.Equal(slices.Sorted(slices.Values(c.Network.AllowOut)), slices.Sorted(slices.Values(t.AllowEgress)))
+	if (restricted || len(c.Network.AllowOut) > 0) && !sameHosts {
+		return false
+	}
+	wantsInternet := c.Internet != nil && *c.Internet && !restricted
+	return !wantsInternet || slices.Contains(t.AllowEgress, internet)
+}
+
+// timeoutOf reads an E2B sandbox's timeout, which a client may leave out.
+func timeoutOf(seconds *int32) (time.Duration, error) {
 	if seconds == nil {
-		return defaultLife, nil
-	} else if *seconds < 0 {
+		return defaultTimeout, nil
+	}
+	if *seconds < 0 {
 		return 0, actor.Errorf(actor.BadRequest, "a timeout cannot be negative")
 	}
 	return time.Duration(*seconds) * time.Second, nil
@@ -99,7 +115,7 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 	if err := decode(r, &body); err != nil {
 		return err
 	}
-	life, err := lifeOf(body.Timeout)
+	life, err := timeoutOf(body.Timeout)
 	if err != nil {
 		return err
 	}
@@ -118,45 +134,49 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 		Public:     body.Network.AllowPublicTraffic,
 	}
 	env := encode(map[string]any{"envVars": body.EnvVars})
-	if len(body.EnvVars) > 0 && len(env) <= maxSealed {
-		ws.Env = s.sealer().Seal(nil, nil, env, nil)
+	if len(body.EnvVars) > 0 && len(env) <= maxStoredEnv {
+		ws.Env = s.envCipher().Seal(nil, nil, env, nil)
 	}
 	register := func(ctx context.Context) error {
 		now, err := s.now(ctx)
 		if err != nil {
 			return err
 		}
-		ws = born(ws, actor.ID(id), g, now)
+		ws = startWorkspace(ws, actor.ID(id), g, now)
 		return s.Registry.Workspaces().Create(ctx, &ws, func(t actor.Template) error {
 			if t.Snapshot && !g.Allows(actor.ID(t.Name)) {
-				return foreignSnapshot(g, t.Name)
+				return forbiddenSnapshot(g, t.Name)
 			}
 			return body.check(t)
 		})
 	}
-	for err = briefly(ctx, actor.Unconfirmed, register); s.Base.IsMissing(ws.Template, err); err = briefly(ctx, actor.Unconfirmed, register) {
+	err = callRegistry(ctx, actor.Unconfirmed, register)
+	for s.Base.IsMissing(ws.Template, err) {
 		if err := s.Base.Make(ctx); err != nil {
 			return err
 		}
+		err = callRegistry(ctx, actor.Unconfirmed, register)
 	}
 	if err != nil {
 		return err
 	}
 	if len(body.EnvVars) > 0 {
-		if err := s.explain(ctx, ws, s.setEnv(ctx, ws, env)); err != nil {
+		if err := s.translateError(ctx, ws, s.setEnv(ctx, ws, env)); err != nil {
 			s.discard(ctx, ws.ID)
 			return err
 		}
 	}
-	return reply(w, http.StatusCreated, s.access(r, g, ws))
+	return httpx.Reply(w, http.StatusCreated, s.access(r, g, ws))
 }
 
-// born returns a workspace like ws, whose life begins now.
-func born(ws registry.Workspace, id actor.ID, g token.Grant, now registry.Moment) registry.Workspace {
+// startWorkspace returns a copy of ws for the actor id, whose timeout starts now.
+func startWorkspace(ws registry.Workspace, id actor.ID, g token.Grant, now registry.Moment) registry.Workspace {
 	ws.ID = id
 	ws.Started = now.Wall
 	ws.SetTimeout(now, ws.Life)
-	ws.Paused, ws.Told, ws.Grants = false, 0, []token.Grant{inside(g, id)}
+	ws.Paused = false
+	ws.Told = 0
+	ws.Grants = []token.Grant{accessGrant(g, id)}
 	return ws
 }
 

@@ -1,8 +1,10 @@
-// Package e2b serves the API that E2B's SDKs speak, as docs/e2b.md describes it.
+// Package e2b serves the API that E2B's SDKs speak, as docs/e2b.md describes it. In this package "sandbox" always means an
+// E2B sandbox, and never gVisor.
 //
-// What E2B calls a sandbox is an actor with a registry.Workspace. Calls about it come with an API key, which is
-// any token. Calls into it come with its access token, and are ordinary requests to the guest agent. The SDK
-// sends no request ids and never tries again, so this package does for it what a careful client would.
+// An E2B sandbox is an actor with a registry.Workspace. Calls about it, such as create and pause, come with an API key,
+// which is any token (sandboxes.go). Calls into it, such as a command or a file, come with its access token, and become
+// ordinary requests to the guest agent (agentcall.go). The SDK sends no request ids and never tries again, so this
+// package does for it what a careful client would.
 package e2b
 
 import (
@@ -21,6 +23,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/base"
 	"github.com/torpor-dev/torpor/internal/door"
+	"github.com/torpor-dev/torpor/internal/httpx"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/token"
@@ -33,40 +36,40 @@ const (
 	headerID      = "E2b-Sandbox-Id"
 	headerPort    = "E2b-Sandbox-Port"
 
-	// leastWait is the least time that the registry gets, whatever Torpor-Wait says.
-	leastWait = 10 * time.Second
-	maxJSON   = 1 << 20
+	// minStepTimeout is the least time that the registry gets, whatever Torpor-Wait says.
+	minStepTimeout = 10 * time.Second
 )
 
-// These are beside the codes of package actor.
+// These error codes add to those of package actor.
 const (
 	unsupported actor.Code = "unsupported"
 	paused      actor.Code = "paused"
 )
 
-// Config is what the server stands on.
+// Config holds the parts of the node that the server uses.
 type Config struct {
 	Tokens   *token.Authority
 	Registry *registry.Registry
 	Router   *router.Router
-	// EnvKey seals sandboxes' environment variables. All routers have the same.
+	// EnvKey encrypts the environment variables of E2B sandboxes. All routers have the same key.
 	EnvKey [32]byte
-	// Admit gives a request its share of the router's memory, and a context that ends with its grant. Call stop at its end.
+	// Admit gives a request its share of the router's memory, and a context that ends with its grant. The caller must call
+	// stop when the request ends.
 	Admit func(*http.Request, token.Grant) (_ *http.Request, stop func(), _ error)
 	// Wait returns how long a request may be held.
 	Wait func(*http.Request) (time.Duration, error)
-	// Streamed says that no more than so much of an admitted request's body is kept at a time.
+	// Streamed says that the handler holds at most keeps bytes of an admitted request's body at a time.
 	Streamed func(r *http.Request, keeps int64) error
-	// Base makes the ready template when it is first wanted.
+	// Base makes the ready-made template when it is first wanted.
 	Base *base.Maker
-	// Forward is the ordinary API's call to a guest, for a request that has been let in.
+	// Forward hands an admitted request to a guest, as Torpor's own API does.
 	Forward func(w http.ResponseWriter, r *http.Request, id actor.ID, target string)
 	// Count is told how each request to an actor ended, and whether its answer had begun.
 	Count func(err error, begun bool)
 	Log   *slog.Logger
 }
 
-// Server is an http.Handler for the requests that it Claims. Its http.Server must serve a door.Listener.
+// Server is an http.Handler for the requests that Handles picks. Its http.Server must serve a door.Listener.
 type Server struct {
 	Config
 	mux     *http.ServeMux
@@ -77,7 +80,8 @@ type Server struct {
 // New returns a Server.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux()}
-	s.signers.turn, s.streams.open = make(chan struct{}, 1), map[actor.UID]map[*stream]bool{}
+	s.signers.turn = make(chan struct{}, 1)
+	s.streams.open = map[actor.UID]map[*stream]bool{}
 	s.handle("POST /sandboxes", s.create)
 	s.handle("POST /v2/sandboxes", s.create)
 	s.handle("GET /v2/sandboxes", s.list)
@@ -92,7 +96,7 @@ func New(cfg Config) *Server {
 	s.handle("GET /snapshots", s.listSnapshots)
 	s.handle("DELETE /templates/{name}", s.deleteSnapshot)
 	s.handle("/", func(_ http.ResponseWriter, r *http.Request, _ token.Grant) error {
-		// Not 404, which the SDK would take for a thing that does not exist.
+		// This is not a 404, which the SDK would take for a thing that does not exist.
 		return actor.Errorf(unsupported, "Torpor does not support %s %.200s: see docs/e2b.md", r.Method, r.URL.Path)
 	})
 	return s
@@ -104,8 +108,11 @@ func Handles(r *http.Request) bool {
 		return true
 	}
 	path := r.URL.Path
-	return !strings.HasPrefix(path, "/v1/") && (r.Header[headerAPIKey] != nil || path == filesPath ||
-		strings.HasPrefix(strings.TrimPrefix(path, "/v2"), "/sandboxes"))
+	if strings.HasPrefix(path, "/v1/") {
+		return false
+	}
+	aboutSandboxes := strings.HasPrefix(strings.TrimPrefix(path, "/v2"), "/sandboxes")
+	return r.Header[headerAPIKey] != nil || path == filesPath || aboutSandboxes
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -126,13 +133,15 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 type waitKey struct{}
 
-// waitIn returns the Torpor-Wait of the call that ctx comes from.
-func waitIn(ctx context.Context) time.Duration { return ctx.Value(waitKey{}).(time.Duration) }
+// waitFrom returns the Torpor-Wait of the call that ctx comes from.
+func waitFrom(ctx context.Context) time.Duration { return ctx.Value(waitKey{}).(time.Duration) }
 
-// bounded is for a step that should not take long.
-func bounded(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, max(waitIn(ctx), leastWait))
+// withStepTimeout returns the context for a step that should not take long.
+func withStepTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, stepTimeout(ctx))
 }
+
+func stepTimeout(ctx context.Context) time.Duration { return max(waitFrom(ctx), minStepTimeout) }
 
 // handle adds a call that takes an API key. h returns an error only if it has written nothing.
 func (s *Server) handle(pattern string, h func(http.ResponseWriter, *http.Request, token.Grant) error) {
@@ -140,28 +149,28 @@ func (s *Server) handle(pattern string, h func(http.ResponseWriter, *http.Reques
 		g, err := s.check(r.Context(), r.Header.Get(headerAPIKey),
 			"set E2B_API_KEY to the token from cluster.json, or to one from torpor token create")
 		if err == nil {
-			err = s.as(r, g, func(r *http.Request) error { return h(w, r, g) })
+			err = s.serveWithGrant(r, g, func(r *http.Request) error { return h(w, r, g) })
 		}
 		s.report(w, r, err)
 	})
 }
 
-// as serves a request under a grant.
-func (s *Server) as(r *http.Request, g token.Grant, serve func(*http.Request) error) error {
+// serveWithGrant admits a request under a grant, and then calls serve.
+func (s *Server) serveWithGrant(r *http.Request, g token.Grant, serve func(*http.Request) error) error {
 	r, stop, err := s.Admit(r, g)
 	if err != nil {
 		return err
 	}
 	defer stop()
 	if err = serve(r); errors.Is(err, context.Canceled) {
-		err = cmp.Or(context.Cause(r.Context()), err) // the grant may have ended
+		err = cmp.Or(context.Cause(r.Context()), err) // The cause may be that the token has expired or been revoked.
 	}
 	return err
 }
 
-// check returns a token's grant. advice is for one that is no good.
+// check returns a token's grant. If the token is no good, the error ends in advice.
 func (s *Server) check(ctx context.Context, text, advice string) (token.Grant, error) {
-	ctx, cancel := bounded(ctx)
+	ctx, cancel := withStepTimeout(ctx)
 	defer cancel()
 	g, err := s.Tokens.Check(ctx, text)
 	if actor.CodeOf(err) == actor.Unauthenticated {
@@ -170,17 +179,17 @@ func (s *Server) check(ctx context.Context, text, advice string) (token.Grant, e
 	return g, err
 }
 
-// briefly gives a step that only needs the registry its time to reach it. An error that has no code gets the one given.
-func briefly(ctx context.Context, code actor.Code, step func(context.Context) error) error {
-	limited, cancel := bounded(ctx)
-	defer cancel()
-	err := step(limited)
-	if err != nil && actor.CodeOf(err) == "" && ctx.Err() == nil {
+// callRegistry runs a step that only needs the registry. If the registry does not answer in time, the error has the given code.
+func callRegistry(ctx context.Context, code actor.Code, step func(context.Context) error) error {
+	return httpx.CallRegistry(ctx, stepTimeout(ctx), step, func(err error) error {
+		if ctx.Err() != nil {
+			return err // The call itself has ended, so the registry is not to blame.
+		}
 		return actor.Errorf(code, "the registry did not answer (%v): try again", err)
-	}
-	return err
+	})
 }
 
+// statuses gives the HTTP status of each error code, as the SDK expects it.
 var statuses = map[actor.Code]int{
 	actor.BadRequest:      http.StatusBadRequest,
 	actor.Unauthenticated: http.StatusUnauthorized,
@@ -189,7 +198,7 @@ var statuses = map[actor.Code]int{
 	actor.Conflict:        http.StatusConflict,
 	actor.StateLost:       http.StatusGone,
 	actor.TooLarge:        http.StatusRequestEntityTooLarge,
-	// The SDK waits and tries again after this one alone, and both promise that nothing was done.
+	// 429 is the only status after which the SDK tries again, and both these codes promise that nothing was done.
 	actor.NotDelivered: http.StatusTooManyRequests,
 	actor.Overloaded:   http.StatusTooManyRequests,
 	actor.Unconfirmed:  http.StatusGatewayTimeout,
@@ -213,37 +222,23 @@ func (s *Server) describeError(err error) errorJSON {
 	return errorJSON{status, err.Error()}
 }
 
+// report writes err as the response, unless it is nil.
 func (s *Server) report(w http.ResponseWriter, r *http.Request, err error) {
 	if err == nil {
 		return
 	}
-	if door.ConnOf(r).HasUnreadBody() { // or net/http would wait for the rest before it answered
-		w.Header().Set("Connection", "close")
-	}
+	httpx.CloseIfBodyUnread(w, r)
 	e := s.describeError(err)
 	if e.Code == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", "1")
 	}
-	_ = reply(w, e.Code, e)
+	_ = httpx.Reply(w, e.Code, e)
 }
 
-func reply(w http.ResponseWriter, status int, body any) error {
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(body) // nobody is left to tell
-	return nil
-}
-
-func noContent(w http.ResponseWriter, err error) error {
-	if err == nil {
-		w.WriteHeader(http.StatusNoContent)
-	}
-	return err
-}
-
-// decode refuses a field that it does not know, since that may be an option that somebody relies on. The body may be empty.
+// decode reads a JSON body, which may be empty. It refuses a field that it does not know, since that may be an option
+// that somebody relies on.
 func decode(r *http.Request, into any) error {
-	body, err := readBody(r, maxJSON)
+	body, err := readBody(r, httpx.MaxJSON)
 	if err != nil {
 		return err
 	}
@@ -258,12 +253,6 @@ func decode(r *http.Request, into any) error {
 	return actor.Errorf(actor.BadRequest, "the body is not what this call takes: %.200v", err)
 }
 
-func readBody(r *http.Request, limit int64) (body []byte, err error) {
-	if r.ContentLength <= limit {
-		body, err = io.ReadAll(io.LimitReader(r.Body, limit+1))
-	}
-	if max(r.ContentLength, int64(len(body))) > limit {
-		return nil, actor.Errorf(actor.TooLarge, "the body is larger than %d MiB: send less at a time", limit>>20)
-	}
-	return body, err
+func readBody(r *http.Request, limit int64) ([]byte, error) {
+	return httpx.ReadBody(r, limit, "send less at a time")
 }

@@ -11,21 +11,24 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry"
 )
 
-// A sandbox's variables live in its guest agent, so a crash before its first checkpoint loses them. To wait for that
-// checkpoint would slow each create. Instead the workspace has a sealed copy, which is sent again after a
-// rollback, before any call gets through. Every call reads the workspace, so a larger set does wait.
-const maxSealed = 8 << 10
+// maxStoredEnv is the size of the largest set of environment variables that a workspace holds.
+//
+// The variables live in the guest agent, so a crash before the actor's first checkpoint loses them. To wait for that
+// checkpoint would slow each create. Instead the workspace has an encrypted copy, which is sent again after a rollback,
+// before any call gets through. Every call reads the workspace, so a larger set is not kept there, and its create does
+// wait for the checkpoint.
+const maxStoredEnv = 8 << 10
 
-func (s *Server) sealer() cipher.AEAD {
-	block, _ := aes.NewCipher(s.EnvKey[:]) // these fail only for other sizes
+func (s *Server) envCipher() cipher.AEAD {
+	block, _ := aes.NewCipher(s.EnvKey[:]) // These two calls fail only for a key of another size.
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
 	return aead
 }
 
-// setEnv gives the agent the body of an /init.
+// setEnv sends the guest agent an /init with env as its body. If ws has no copy of env, it waits for a checkpoint.
 func (s *Server) setEnv(ctx context.Context, ws registry.Workspace, env []byte) error {
-	v := &visit{Server: s, ws: ws}
-	a, err := v.insist(ctx, peer.Request{
+	c := &agentCall{Server: s, ws: ws}
+	a, err := c.askWithRetries(ctx, peer.Request{
 		Method:  http.MethodPost,
 		Target:  "/init",
 		Body:    env,
@@ -37,12 +40,12 @@ func (s *Server) setEnv(ctx context.Context, ws registry.Workspace, env []byte) 
 	return err
 }
 
-// restoreEnv follows a rollback.
+// restoreEnv sends the variables again, if there has been a rollback that the client has not been told of.
 func (s *Server) restoreEnv(ctx context.Context, ws registry.Workspace, rec actor.Record) error {
 	if ws.Env == nil || ws.Told >= rec.Rollbacks {
 		return nil
 	}
-	env, err := s.sealer().Open(nil, nil, ws.Env, nil)
+	env, err := s.envCipher().Open(nil, nil, ws.Env, nil)
 	if err != nil {
 		return err
 	}

@@ -10,11 +10,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/door"
+	"github.com/torpor-dev/torpor/internal/httpx"
 	"github.com/torpor-dev/torpor/internal/peer"
 )
 
-// files passes on only the parameters that a signature covers.
-func (v *visit) files(out *frames, r *http.Request, req peer.Request) error {
+// files serves a download or an upload. It passes on only the parameters that a signature covers.
+func (c *agentCall) files(out *clientResponse, r *http.Request, req peer.Request) error {
 	params := url.Values{}
 	for _, name := range []string{"path", "username"} {
 		if value := r.URL.Query().Get(name); value != "" {
@@ -26,7 +27,7 @@ func (v *visit) files(out *frames, r *http.Request, req peer.Request) error {
 	ctx := r.Context()
 	switch {
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
-		return v.download(ctx, out, req)
+		return c.download(ctx, out, req)
 	case r.Method != http.MethodPost:
 		return actor.Errorf(actor.BadRequest, "a file is read with GET, and written with POST")
 	case r.ContentLength >= 0 && r.ContentLength <= partSize:
@@ -34,24 +35,25 @@ func (v *visit) files(out *frames, r *http.Request, req peer.Request) error {
 		if req.Body, err = readBody(r, partSize); err != nil {
 			return err
 		}
-		return v.relay(ctx, out, req)
+		return c.relay(ctx, out, req)
 	}
 	door.ConnOf(r).Pass()
-	if err := v.Streamed(r, 2*partSize); err != nil {
+	if err := c.Streamed(r, 2*partSize); err != nil {
 		return err
 	}
-	u := &upload{visit: v, out: out, header: req.Header, params: params}
+	u := &upload{agentCall: c, out: out, header: req.Header, params: params}
 	if err := u.run(ctx, r.Body); err != nil || out.begun {
 		return err
 	}
-	return reply(out.w, http.StatusOK, u.written)
+	return httpx.Reply(out.w, http.StatusOK, u.written)
 }
 
-// download asks for the rest if the answer is cut, as long as the file stays the same. It is never compressed, so there is a rest to ask for.
-func (v *visit) download(ctx context.Context, out *frames, req peer.Request) error {
+// download asks for the rest of a file if the answer is broken off, as long as the file stays the same. The answer is
+// never compressed, so a range of bytes can be asked for.
+func (c *agentCall) download(ctx context.Context, out *clientResponse, req peer.Request) error {
 	var first peer.Event
 	var sent int64
-	spill := func(e peer.Event) error {
+	onLarge := func(e peer.Event) error {
 		if e.Stage == peer.Begun && !out.begun {
 			first = e
 		} else if e.Stage == peer.Begun && e.Status != http.StatusPartialContent {
@@ -62,9 +64,9 @@ func (v *visit) download(ctx context.Context, out *frames, req peer.Request) err
 	}
 	for {
 		before := sent
-		a, err := v.ask(ctx, req, spill)
+		a, err := c.ask(ctx, req, onLarge)
 		if err == nil && sent == before {
-			return spill(a)
+			return onLarge(a)
 		}
 		from, to := int64(0), int64(0)
 		if first.Status == http.StatusOK {
@@ -73,10 +75,11 @@ func (v *visit) download(ctx context.Context, out *frames, req peer.Request) err
 		} else if _, bad := fmt.Sscanf(first.Header.Get("Content-Range"), "bytes %d-%d", &from, &to); bad != nil {
 			return err
 		}
-		if !lostOnTheWay(ctx, err) || sent == before || from+sent > to || first.Header.Get("Etag") == "" {
+		resumable := sent > before && from+sent <= to && first.Header.Get("Etag") != ""
+		if !answerWasLost(ctx, err) || !resumable {
 			return err
 		}
-		if err := v.regain(ctx, a.Header.Get(peer.HeaderNode)); err != nil {
+		if err := c.awaitNextNode(ctx, a.Header.Get(peer.HeaderNode)); err != nil {
 			return err
 		}
 		req.Header.Set("If-Range", first.Header.Get("Etag"))

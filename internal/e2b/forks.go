@@ -10,6 +10,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/base"
+	"github.com/torpor-dev/torpor/internal/httpx"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/token"
@@ -20,22 +21,24 @@ func templateName(id string) string {
 	return strings.TrimSuffix(strings.TrimSuffix(id, ":default"), ":latest")
 }
 
-// foreignSnapshot refuses one. A snapshot's name counts as an actor's id, since it holds all that an actor knew.
-func foreignSnapshot(g token.Grant, name string) error {
+// forbiddenSnapshot returns the error for a snapshot that g does not allow. A snapshot's name counts as an actor's id,
+// since it holds all that an actor knew.
+func forbiddenSnapshot(g token.Grant, name string) error {
 	return actor.Errorf(actor.Forbidden, "this token is %v: a snapshot needs one that would allow an actor called %.80q", g, name)
 }
 
-// beget makes forks or a snapshot, and reports whether this call made them. They are safe to ask for twice.
-func (s *Server) beget(ctx context.Context, ws registry.Workspace, want actor.Offspring) (created bool, err error) {
-	for try := range tries {
+// createForks makes forks or a snapshot, and reports whether this call made them. They are safe to ask for twice.
+func (s *Server) createForks(ctx context.Context, ws registry.Workspace, want actor.Offspring) (created bool, err error) {
+	for try := range maxAttempts {
 		forked, failed := s.Router.Fork(ctx, requestFor(ctx, ws, peer.Request{Offspring: want}))
-		created, err = forked.Created || try > 0, failed
+		created = forked.Created || try > 0 // An earlier try may have made them.
+		err = failed
 		s.Count(err, false)
 		if actor.CodeOf(err) != actor.Unconfirmed {
 			break
 		}
 	}
-	return created, s.explain(ctx, ws, err)
+	return created, s.translateError(ctx, ws, err)
 }
 
 func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) error {
@@ -49,14 +52,14 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	if body.Count < 1 || body.Count > actor.MaxForks {
 		return actor.Errorf(actor.BadRequest, "count must be from 1 to %d: for more, make a snapshot", actor.MaxForks)
 	}
-	source, err := s.owned(r, g)
+	source, err := s.ownedWorkspace(r, g)
 	if err != nil {
 		return err
 	}
-	if source.Life, err = lifeOf(body.Timeout); err != nil {
+	if source.Life, err = timeoutOf(body.Timeout); err != nil {
 		return err
 	}
-	source.Env = nil // a fork begins with a checkpoint that has them
+	source.Env = nil // A fork begins with a checkpoint that has the variables.
 	ids := make([]actor.ID, body.Count)
 	for i := range ids {
 		name, err := newName(g)
@@ -65,20 +68,21 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 			return err
 		}
 	}
-	// It goes on without its client, or it could leave forks that have no timeout.
+	// The work goes on if the client leaves. Otherwise it could leave forks that have no timeout.
 	ctx := context.WithoutCancel(r.Context())
-	_, unborn := s.beget(ctx, source, actor.Offspring{Forks: ids})
-	now, unread := s.now(ctx)
+	_, forkErr := s.createForks(ctx, source, actor.Offspring{Forks: ids})
+	now, clockErr := s.now(ctx)
 	results := make([]map[string]any, len(ids))
 	var each errgroup.Group
 	for i, id := range ids {
 		each.Go(func() error {
-			ws := born(source, id, g, now)
-			err := cmp.Or(unborn, unread)
+			ws := startWorkspace(source, id, g, now)
+			err := cmp.Or(forkErr, clockErr)
 			if err == nil {
-				err = briefly(ctx, actor.Unconfirmed, func(ctx context.Context) error {
+				err = callRegistry(ctx, actor.Unconfirmed, func(ctx context.Context) error {
 					rec, _, err := s.Registry.Get(ctx, id)
-					if ws.UID = rec.UID; err == nil {
+					ws.UID = rec.UID
+					if err == nil {
 						err = s.Registry.Workspaces().Add(ctx, ws)
 					}
 					return err
@@ -90,13 +94,13 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 			} else {
 				results[i] = map[string]any{"sandbox": s.access(r, g, ws)}
 			}
-			return unborn
+			return forkErr
 		})
 	}
 	if err := each.Wait(); err != nil {
 		return err
 	}
-	return reply(w, http.StatusCreated, results)
+	return httpx.Reply(w, http.StatusCreated, results)
 }
 
 func describeSnapshot(name string) any {
@@ -108,7 +112,7 @@ func (s *Server) snapshot(w http.ResponseWriter, r *http.Request, g token.Grant)
 	if err := decode(r, &body); err != nil {
 		return err
 	}
-	ws, err := s.owned(r, g)
+	ws, err := s.ownedWorkspace(r, g)
 	if err != nil {
 		return err
 	}
@@ -116,28 +120,30 @@ func (s *Server) snapshot(w http.ResponseWriter, r *http.Request, g token.Grant)
 	if name == "" {
 		name, err = newName(g)
 	} else if err = actor.CheckName("snapshot name", name); err == nil && !g.Allows(actor.ID(name)) {
-		err = foreignSnapshot(g, name)
+		err = forbiddenSnapshot(g, name)
 	}
 	if err = cmp.Or(err, base.CheckSnapshotName(g, name)); err != nil {
 		return err
 	}
-	created, err := s.beget(r.Context(), ws, actor.Offspring{Snapshot: name})
+	created, err := s.createForks(r.Context(), ws, actor.Offspring{Snapshot: name})
 	if err != nil {
 		return err
-	} else if !created { // E2B would replace it, so the caller must not take the old one for the new
+	}
+	if !created {
+		// E2B would replace the snapshot, so the caller must not take the old one for the new.
 		return actor.Errorf(actor.Conflict, "snapshot %q exists, and cannot be replaced: delete it first, or use another name", name)
 	}
-	return reply(w, http.StatusCreated, describeSnapshot(name))
+	return httpx.Reply(w, http.StatusCreated, describeSnapshot(name))
 }
 
 func (s *Server) listSnapshots(w http.ResponseWriter, r *http.Request, g token.Grant) error {
 	q := r.URL.Query()
-	limit, err := limitOf(q)
+	limit, err := pageSizeOf(q)
 	if err != nil {
 		return err
 	}
 	var all []actor.Template
-	if err := briefly(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
+	if err := callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
 		all, err = s.Registry.Templates(ctx)
 		return err
 	}); err != nil {
@@ -148,7 +154,9 @@ func (s *Server) listSnapshots(w http.ResponseWriter, r *http.Request, g token.G
 	after := q.Get("nextToken")
 	page := []any{}
 	for _, t := range all {
-		if !t.Snapshot || !g.Sees(actor.ID(t.Name)) || t.Name <= after || name != "" && t.Name != name || source != "" && t.Of != source {
+		visible := t.Snapshot && g.Sees(actor.ID(t.Name))
+		wanted := (name == "" || t.Name == name) && (source == "" || t.Of == source)
+		if !visible || !wanted || t.Name <= after {
 			continue
 		}
 		if len(page) == limit {
@@ -163,13 +171,14 @@ func (s *Server) listSnapshots(w http.ResponseWriter, r *http.Request, g token.G
 func (s *Server) deleteSnapshot(w http.ResponseWriter, r *http.Request, g token.Grant) error {
 	name := templateName(r.PathValue("name"))
 	if !g.Allows(actor.ID(name)) {
-		return foreignSnapshot(g, name)
+		return forbiddenSnapshot(g, name)
 	}
-	return noContent(w, briefly(r.Context(), actor.Unconfirmed, func(ctx context.Context) error {
+	return httpx.NoContent(w, callRegistry(r.Context(), actor.Unconfirmed, func(ctx context.Context) error {
 		t, err := s.Registry.Template(ctx, name)
 		if err != nil {
 			return err
-		} else if !t.Snapshot {
+		}
+		if !t.Snapshot {
 			return actor.Errorf(actor.Forbidden, "template %q is no snapshot: use torpor template delete", name)
 		}
 		return s.Registry.DeleteTemplate(ctx, name)

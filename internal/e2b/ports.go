@@ -19,18 +19,22 @@ import (
 	"github.com/torpor-dev/torpor/internal/token"
 )
 
-// address is the port of a sandbox that a request is for.
+// address is the port of an E2B sandbox that a request is for.
 type address struct {
-	id   actor.ID
-	port int // zero if it makes no sense
-	// own says that the request's host is the sandbox's own. secret is the label that follows its id there.
-	own    bool
+	id actor.ID
+	// port is zero if the request names one that is not valid.
+	port int
+	// own says that the request's host name is the E2B sandbox's own.
+	own bool
+	// secret is the label that follows the id in that host name. It may be a traffic token.
 	secret string
 }
 
-// hostPattern is what the SDK's getHost makes. It asks for a whole id, so that no router's own name will pass.
+// hostPattern matches what the SDK's getHost makes: PORT-ID.LABEL. It asks for a whole id, so that no router's own name
+// will match.
 var hostPattern = regexp.MustCompile(`^([0-9]{1,5})-((?:[a-z0-9-]+-)?[a-z2-7]{` + strconv.Itoa(idLength) + `})\.([0-9a-f]*)`)
 
+// addressOf finds the address in a request's host name, or else in its headers. The default port is the guest agent's.
 func addressOf(r *http.Request) (to address, ok bool) {
 	port := strconv.Itoa(protocol.Port)
 	if host := r.Host; len(host) > idLength && host[0] <= '9' {
@@ -53,22 +57,25 @@ func addressOf(r *http.Request) (to address, ok bool) {
 	return to, ok
 }
 
-// trafficToken opens a sandbox's other ports, for as long as the access token that it comes from is good. It fits in a host name.
+// trafficToken returns the token that opens an E2B sandbox's other ports, for as long as the access token that it comes
+// from is good. It fits in a host name.
 func trafficToken(ws registry.Workspace, access string) string {
 	mac := hmac.New(sha256.New, []byte(access))
 	mac.Write(ws.UID[:])
 	return hex.EncodeToString(mac.Sum(nil)[:16])
 }
 
-// domainOf returns what getHost puts after a port and an id. E2B lets anybody in by default, and programs pass such a host to a
-// browser. An id is no secret here, so unless the user has chosen, the host name itself holds the traffic token.
+// domainOf returns what getHost puts after a port and an id. E2B lets anybody in by default, and programs pass such a
+// host to a browser. An id is no secret here, so unless the user has chosen public or private, the host name itself
+// holds the traffic token.
 func domainOf(r *http.Request, ws registry.Workspace, access string) string {
 	domain := r.Host
 	host, port, err := net.SplitHostPort(domain)
 	if err != nil {
 		host = strings.Trim(domain, "[]")
 	}
-	if net.ParseIP(host) != nil { // an address has no subdomains, and browsers know all of this one's
+	if net.ParseIP(host) != nil {
+		// An IP address has no subdomains, and browsers resolve all those of localhost.
 		domain = strings.TrimSuffix("localhost:"+port, ":")
 	}
 	if ws.Public == nil {
@@ -87,11 +94,12 @@ func (s *Server) servePort(w http.ResponseWriter, r *http.Request, to address) e
 		return err
 	}
 	g, refusal := s.portGrant(r, to, ws)
-	if refusal != nil { // before anything that says whether it exists
+	if refusal != nil {
+		// The refusal comes first, so that a caller without a token cannot learn whether the E2B sandbox exists.
 		return refusal
 	}
 	if err == nil {
-		_, err = s.running(r.Context(), ws)
+		_, err = s.ensureRunning(r.Context(), ws)
 	}
 	if err != nil {
 		return err
@@ -100,20 +108,21 @@ func (s *Server) servePort(w http.ResponseWriter, r *http.Request, to address) e
 		r.Header.Del(name)
 	}
 	if !to.own {
-		r.Header.Del("Cookie") // they are the router's
+		r.Header.Del("Cookie") // On the router's own host name, the cookies are not the guest's.
 	}
 	r.Header.Set(peer.HeaderPort, strconv.Itoa(to.port))
 	target := r.RequestURI
 	if !strings.HasPrefix(target, "/") {
 		target = r.URL.RequestURI()
 	}
-	return s.as(r, g, func(r *http.Request) error {
-		s.Forward(guarded{w, to.own}, r, ws.ID, target)
+	return s.serveWithGrant(r, g, func(r *http.Request) error {
+		s.Forward(browserGuard{w, to.own}, r, ws.ID, target)
 		return nil
 	})
 }
 
-// portGrant returns the grant that lets a request through to a port. Authorization is the guest's business, unless it holds a token of ours.
+// portGrant returns the grant that lets a request through to a port. The Authorization header is left for the guest,
+// unless it holds a token of ours.
 func (s *Server) portGrant(r *http.Request, to address, ws registry.Workspace) (token.Grant, error) {
 	const advice = "use the host that getHost returns, or send the sandbox's trafficAccessToken in " + headerTraffic
 	texts := []string{r.Header.Get(headerAccess), r.Header.Get(headerAPIKey)}
@@ -124,22 +133,27 @@ func (s *Server) portGrant(r *http.Request, to address, ws registry.Workspace) (
 		}
 	}
 	if ws.Public != nil && *ws.Public {
-		// One share for all of a prefix, or to make sandboxes would be a way to more.
-		return token.Grant{Scope: token.ScopeActor, Name: string(ws.ID), Payer: "public " + string(ws.ID[:len(ws.ID)-idLength])}, nil
+		// All the public E2B sandboxes of one prefix have one share of the router's memory. Otherwise a caller could get more
+		// by making more of them.
+		prefix := string(ws.ID[:len(ws.ID)-idLength])
+		return token.Grant{Scope: token.ScopeActor, Name: string(ws.ID), Payer: "public " + prefix}, nil
 	}
 	for _, g := range ws.Grants {
 		access := s.Tokens.Mint(g)
 		want := []byte(trafficToken(ws, access))
-		if hmac.Equal(want, []byte(r.Header.Get(headerTraffic))) || ws.Public == nil && hmac.Equal(want, []byte(to.secret)) {
+		inHeader := hmac.Equal(want, []byte(r.Header.Get(headerTraffic)))
+		inHostName := ws.Public == nil && hmac.Equal(want, []byte(to.secret))
+		if inHeader || inHostName {
 			texts = append(texts, access)
 		}
 	}
 	refusal := error(actor.Errorf(actor.Forbidden, "this port needs credentials: %s", advice))
 	for _, text := range texts {
-		g, err := s.checkInside(r.Context(), text, advice)
+		g, err := s.checkAccessToken(r.Context(), text, advice)
 		if err == nil && g.Allows(to.id) {
 			return g, nil
-		} else if actor.CodeOf(err) == actor.NotDelivered {
+		}
+		if actor.CodeOf(err) == actor.NotDelivered {
 			refusal = err
 		}
 	}
@@ -150,8 +164,9 @@ func pausedError(ws registry.Workspace) error {
 	return actor.Errorf(paused, "sandbox %s is paused: connect to it first", ws.ID)
 }
 
-// running returns a workspace that is not paused, or no longer is.
-func (s *Server) running(ctx context.Context, ws registry.Workspace) (registry.Workspace, error) {
+// ensureRunning returns a workspace that is not paused. It resumes one that has AutoResume, and refuses any other that
+// is.
+func (s *Server) ensureRunning(ctx context.Context, ws registry.Workspace) (registry.Workspace, error) {
 	switch {
 	case !isPaused(ws):
 		return ws, nil
@@ -160,34 +175,36 @@ func (s *Server) running(ctx context.Context, ws registry.Workspace) (registry.W
 	}
 	return s.changeTimeout(ctx, ws, func(ws *registry.Workspace, now registry.Moment) error {
 		if isPaused(*ws) {
-			resume(ws, now, max(ws.Life, defaultLife))
+			resume(ws, now, max(ws.Life, defaultTimeout))
 		}
 		return nil
 	})
 }
 
-// guarded keeps a guest's answer from doing anything, in a browser, to the router's origin or to another sandbox's.
-type guarded struct {
+// browserGuard keeps a guest's answer from doing anything, in a browser, to the router's origin or to another E2B
+// sandbox's.
+type browserGuard struct {
 	http.ResponseWriter
-	own bool // the origin is the sandbox's own
+	// own says that the origin is the E2B sandbox's own.
+	own bool
 }
 
-func (g guarded) Unwrap() http.ResponseWriter { return g.ResponseWriter }
+func (g browserGuard) Unwrap() http.ResponseWriter { return g.ResponseWriter }
 
-func (g guarded) WriteHeader(status int) {
+func (g browserGuard) WriteHeader(status int) {
 	h := g.Header()
 	h["Set-Cookie"] = slices.DeleteFunc(h["Set-Cookie"], func(line string) bool {
 		_, attributes, _ := strings.Cut(strings.ToLower(line), ";")
 		return !g.own || strings.Contains(attributes, "domain")
 	})
-	h.Del("Clear-Site-Data") // it clears the cookies of the whole site
+	h.Del("Clear-Site-Data") // This header would clear the cookies of the whole site.
 	if !g.own {
 		for _, name := range []string{"Strict-Transport-Security", "Alt-Svc", "Service-Worker-Allowed", "Nel", "Report-To"} {
 			h.Del(name)
 		}
 		h.Add("Content-Security-Policy", "sandbox")
 		h.Set("X-Content-Type-Options", "nosniff")
-		h.Set("Cache-Control", "no-store") // or it could stand in for the router's own page at that path
+		h.Set("Cache-Control", "no-store") // Otherwise the answer could stand in for the router's own page at that path.
 	}
 	g.ResponseWriter.WriteHeader(status)
 }

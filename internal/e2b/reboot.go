@@ -13,9 +13,9 @@ import (
 // isFalse reports whether a client has said no, as opposed to yes or nothing.
 func isFalse(choice *bool) bool { return choice != nil && !*choice }
 
-// owesReboot reports whether a timeout has paused a sandbox that was to keep only its files then.
+// needsReboot reports whether a timeout has paused a sandbox that was to keep only its files then.
 // The timer itself only pauses it. Its memory is given up before anything can run in it again.
-func owesReboot(ws registry.Workspace) bool { return ws.FilesOnly && isPaused(ws) && !ws.Paused }
+func needsReboot(ws registry.Workspace) bool { return ws.FilesOnly && isPaused(ws) && !ws.Paused }
 
 // reboot gives up a sandbox's memory. Its next call boots it.
 //
@@ -24,7 +24,7 @@ func owesReboot(ws registry.Workspace) bool { return ws.FilesOnly && isPaused(ws
 func (s *Server) reboot(ctx context.Context, ws registry.Workspace) error {
 	req := requestFor(ctx, ws, peer.Request{})
 	req.Kind = peer.Reboot
-	req.Expects = false // a sandbox that keeps crashing needs a reboot most
+	req.Expects = false // An E2B sandbox that keeps crashing needs a reboot most.
 	req.Reboot.Key = actor.RebootKey(fmt.Sprint("e2b ", ws.Told))
 	var rollbacks uint64
 	err := s.Router.Do(ctx, req, func(e peer.Event) (err error) {

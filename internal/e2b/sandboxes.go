@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/httpx"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/router"
@@ -21,15 +22,17 @@ import (
 const (
 	// agentVersion tells the SDK what it may ask of the guest agent.
 	agentVersion = "0.6.4"
-	// maxGrants is how many API keys' links to one sandbox work at a time.
+	// maxGrants is how many API keys can have a working access token for one E2B sandbox's ports and signed URLs at a time.
 	maxGrants = 8
 	// pauseWait is how long a pause first waits for calls in progress.
 	pauseWait = time.Second
 
-	defaultPage, maxPage = 100, 1000
+	// defaultPage and maxPage are the default and the largest number of items in one page of a list.
+	defaultPage = 100
+	maxPage     = 1000
 )
 
-// isPaused is E2B's state, which Torpor's own sleep does not touch.
+// isPaused reports whether an E2B sandbox is paused in E2B's sense. Torpor's own sleep does not change that.
 func isPaused(ws registry.Workspace) bool {
 	return ws.Paused || ws.AutoPause && !time.Now().Before(ws.Ends)
 }
@@ -41,11 +44,12 @@ func stateOf(ws registry.Workspace) string {
 	return "running"
 }
 
+// load reads an E2B sandbox's workspace, and its actor's record.
 func (s *Server) load(ctx context.Context, id actor.ID) (ws registry.Workspace, rec actor.Record, err error) {
 	if actor.CheckName("", string(id)) != nil {
 		return ws, rec, actor.Errorf(actor.NotFound, "there is no sandbox %.80q", id)
 	}
-	err = briefly(ctx, actor.NotDelivered, func(ctx context.Context) error {
+	err = callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) error {
 		ws, rec, err = s.Registry.Workspaces().Get(ctx, id)
 		return err
 	})
@@ -56,8 +60,8 @@ func forbidden(g token.Grant, id actor.ID) error {
 	return actor.Errorf(actor.Forbidden, "this token is %v: use one that allows sandbox %.80q", g, id)
 }
 
-// owned returns the workspace that a call's path names.
-func (s *Server) owned(r *http.Request, g token.Grant) (registry.Workspace, error) {
+// ownedWorkspace returns the workspace that a call's path names, if g allows it.
+func (s *Server) ownedWorkspace(r *http.Request, g token.Grant) (registry.Workspace, error) {
 	id := actor.ID(r.PathValue("id"))
 	if !g.Allows(id) {
 		return registry.Workspace{}, forbidden(g, id)
@@ -68,7 +72,7 @@ func (s *Server) owned(r *http.Request, g token.Grant) (registry.Workspace, erro
 
 // now reads the clocks that a timeout is set by.
 func (s *Server) now(ctx context.Context) (now registry.Moment, err error) {
-	err = briefly(ctx, actor.NotDelivered, func(ctx context.Context) error {
+	err = callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) error {
 		now.Service, err = s.Registry.ServiceClock().Now(ctx)
 		return err
 	})
@@ -76,8 +80,11 @@ func (s *Server) now(ctx context.Context) (now registry.Moment, err error) {
 	return now, err
 }
 
-func (s *Server) change(ctx context.Context, ws registry.Workspace, change func(*registry.Workspace) error) (now registry.Workspace, err error) {
-	err = briefly(ctx, actor.Unconfirmed, func(ctx context.Context) error {
+// change edits a workspace in the registry, and returns the new version.
+func (s *Server) change(
+	ctx context.Context, ws registry.Workspace, change func(*registry.Workspace) error,
+) (now registry.Workspace, err error) {
+	err = callRegistry(ctx, actor.Unconfirmed, func(ctx context.Context) error {
 		now, err = s.Registry.Workspaces().Change(ctx, ws, change)
 		return err
 	})
@@ -98,17 +105,19 @@ func (s *Server) changeTimeout(
 	})
 }
 
-// inside returns the grant of an access token. That gets handed on, and may never expire. As a token for the
-// actor, it could put off the timeout, and once the sandbox was gone, make a new actor of any template.
-func inside(g token.Grant, id actor.ID) token.Grant {
+// accessGrant returns the grant of an access token. Such a token gets handed on, and may never expire, so it has a
+// scope of its own. As a token for the actor, it could put off the timeout, and once the E2B sandbox was gone, make a
+// new actor of any template.
+func accessGrant(g token.Grant, id actor.ID) token.Grant {
 	if g = g.For(id); g.Scope == token.ScopeActor {
 		g.Scope = token.ScopeInside
 	}
 	return g
 }
 
-// checkInside is check, for a call into a sandbox.
-func (s *Server) checkInside(ctx context.Context, text, advice string) (token.Grant, error) {
+// checkAccessToken is check, for a call into an E2B sandbox. It is the only place where token.ScopeInside allows
+// anything.
+func (s *Server) checkAccessToken(ctx context.Context, text, advice string) (token.Grant, error) {
 	g, err := s.check(ctx, text, advice)
 	if g.Scope == token.ScopeInside {
 		g.Scope = token.ScopeActor
@@ -116,10 +125,10 @@ func (s *Server) checkInside(ctx context.Context, text, advice string) (token.Gr
 	return g, err
 }
 
-// access is the answer that lets a client into a sandbox. Its tokens end when the API key does.
+// access returns the answer that lets a client into an E2B sandbox. Its tokens end when the API key does.
 func (s *Server) access(r *http.Request, g token.Grant, ws registry.Workspace) map[string]any {
-	s.signers.note(ws)
-	text := s.Tokens.Mint(inside(g, ws.ID))
+	s.signers.remember(ws)
+	text := s.Tokens.Mint(accessGrant(g, ws.ID))
 	return map[string]any{
 		"sandboxID":          ws.ID,
 		"templateID":         ws.Template,
@@ -131,7 +140,7 @@ func (s *Server) access(r *http.Request, g token.Grant, ws registry.Workspace) m
 	}
 }
 
-// resume ends a pause, and sees that ws has at least life left.
+// resume ends any pause, and sees that at least life is left before the timeout.
 func resume(ws *registry.Workspace, now registry.Moment, life time.Duration) {
 	if isPaused(*ws) {
 		ws.Paused = false
@@ -141,7 +150,7 @@ func resume(ws *registry.Workspace, now registry.Moment, life time.Duration) {
 	}
 }
 
-// connect wakes nothing: the next call will.
+// connect ends a pause, and gives the client an access token. It does not wake the actor: the next call will.
 func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) error {
 	var body struct {
 		Timeout *int32
@@ -150,33 +159,35 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request, g token.Grant) 
 	if err := decode(r, &body); err != nil {
 		return err
 	}
-	life, err := lifeOf(body.Timeout)
+	life, err := timeoutOf(body.Timeout)
 	if err != nil {
 		return err
 	}
-	ws, err := s.owned(r, g)
+	ws, err := s.ownedWorkspace(r, g)
 	if err != nil {
 		return err
 	}
-	if isPaused(ws) && isFalse(body.Memory) || owesReboot(ws) {
+	if isPaused(ws) && isFalse(body.Memory) || needsReboot(ws) {
 		if err := s.reboot(r.Context(), ws); err != nil {
 			return err
 		}
 	}
-	status, ours := http.StatusOK, s.Tokens.Mint(inside(g, ws.ID))
+	status := http.StatusOK
+	ours := s.Tokens.Mint(accessGrant(g, ws.ID))
 	ws, err = s.changeTimeout(r.Context(), ws, func(ws *registry.Workspace, now registry.Moment) error {
 		if isPaused(*ws) {
 			status = http.StatusCreated
 		}
 		resume(ws, now, life)
 		others := slices.DeleteFunc(ws.Grants, func(old token.Grant) bool { return s.Tokens.Mint(old) == ours })
-		ws.Grants = append(others[max(0, len(others)-maxGrants+1):], inside(g, ws.ID))
+		newest := others[max(0, len(others)-maxGrants+1):]
+		ws.Grants = append(newest, accessGrant(g, ws.ID))
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return reply(w, status, s.access(r, g, ws))
+	return httpx.Reply(w, status, s.access(r, g, ws))
 }
 
 func (s *Server) setTimeout(w http.ResponseWriter, r *http.Request, g token.Grant) error {
@@ -184,11 +195,11 @@ func (s *Server) setTimeout(w http.ResponseWriter, r *http.Request, g token.Gran
 	if err := decode(r, &body); err != nil {
 		return err
 	}
-	life, err := lifeOf(body.Timeout)
+	life, err := timeoutOf(body.Timeout)
 	if err != nil {
 		return err
 	}
-	ws, err := s.owned(r, g)
+	ws, err := s.ownedWorkspace(r, g)
 	if err != nil {
 		return err
 	}
@@ -199,7 +210,7 @@ func (s *Server) setTimeout(w http.ResponseWriter, r *http.Request, g token.Gran
 		ws.SetTimeout(now, life)
 		return nil
 	})
-	return noContent(w, err)
+	return httpx.NoContent(w, err)
 }
 
 func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) error {
@@ -207,45 +218,49 @@ func (s *Server) pause(w http.ResponseWriter, r *http.Request, g token.Grant) er
 	if err := decode(r, &body); err != nil {
 		return err
 	}
-	ws, err := s.owned(r, g)
+	ws, err := s.ownedWorkspace(r, g)
 	if err != nil {
 		return err
 	}
-	ctx, already := r.Context(), false
-	if owesReboot(ws) { // before the change below, after which nothing would show that it was owed
+	ctx := r.Context()
+	already := false
+	if needsReboot(ws) {
+		// This must come before the change below, after which nothing would show that a reboot was due.
 		if err := s.reboot(ctx, ws); err != nil {
 			return err
 		}
 	}
-	if ws, err = s.change(ctx, ws, func(ws *registry.Workspace) error {
+	ws, err = s.change(ctx, ws, func(ws *registry.Workspace) error {
 		already = isPaused(*ws)
 		ws.Paused = true
 		return nil
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	s.streams.end(ctx, ws.UID, pausedError(ws))
-	// Also if it was paused already, since that pause may not have got as far as a checkpoint.
+	// It is saved even if it was paused already, since that pause may not have got as far as a checkpoint.
 	if isFalse(body.Memory) {
 		err = s.reboot(ctx, ws)
 	} else {
 		err = s.save(ctx, ws)
 	}
-	switch code := actor.CodeOf(err); {
-	case code == actor.NotDelivered || code == actor.Overloaded:
+	switch {
+	case wasRefused(err):
 		return actor.Errorf(actor.Unconfirmed, "the sandbox is paused, but may not be saved yet (%v): pause it again to be sure", err)
 	case err == nil && already:
 		return actor.Errorf(actor.Conflict, "the sandbox was paused already")
 	}
-	return noContent(w, s.explain(ctx, ws, err))
+	return httpx.NoContent(w, s.translateError(ctx, ws, err))
 }
 
-// save puts a sandbox to sleep, with its memory.
+// save puts an E2B sandbox's actor to sleep, with its memory. The first try has a short wait, so that calls which are
+// still open are soon broken off. If that is too short to deliver the pause, the second has the client's whole wait.
 func (s *Server) save(ctx context.Context, ws registry.Workspace) (err error) {
-	for _, patience := range []time.Duration{pauseWait, waitIn(ctx)} {
+	for _, timeout := range []time.Duration{pauseWait, waitFrom(ctx)} {
 		req := requestFor(ctx, ws, peer.Request{})
 		req.Kind = peer.Pause
-		req.Wait = patience
+		req.Wait = timeout
 		err = s.Router.Do(ctx, req, func(peer.Event) error { return nil })
 		s.Count(err, false)
 		if actor.CodeOf(err) != actor.NotDelivered {
@@ -255,23 +270,24 @@ func (s *Server) save(ctx context.Context, ws registry.Workspace) (err error) {
 	return err
 }
 
-// requestFor returns a request that goes only to the actor that ws knows, and only if no crash has gone untold.
+// requestFor returns a request that goes only to the actor that ws knows, and only if the client has been told of every
+// crash.
 func requestFor(ctx context.Context, ws registry.Workspace, req peer.Request) *router.Request {
 	req.Expects = true
 	req.Rollbacks = ws.Told
-	return &router.Request{ID: ws.ID, UID: ws.UID, Request: req, Arrived: time.Now(), Wait: waitIn(ctx)}
+	return &router.Request{ID: ws.ID, UID: ws.UID, Request: req, Arrived: time.Now(), Wait: waitFrom(ctx)}
 }
 
 func (s *Server) kill(w http.ResponseWriter, r *http.Request, g token.Grant) error {
-	ws, err := s.owned(r, g)
+	ws, err := s.ownedWorkspace(r, g)
 	if err != nil {
 		return err
 	}
-	return noContent(w, s.delete(r.Context(), ws.ID))
+	return httpx.NoContent(w, s.delete(r.Context(), ws.ID))
 }
 
 func (s *Server) delete(ctx context.Context, id actor.ID) error {
-	return briefly(ctx, actor.Unconfirmed, func(ctx context.Context) error { return s.Router.Delete(ctx, id) })
+	return callRegistry(ctx, actor.Unconfirmed, func(ctx context.Context) error { return s.Router.Delete(ctx, id) })
 }
 
 func (s *Server) info(w http.ResponseWriter, r *http.Request, g token.Grant) error {
@@ -287,12 +303,13 @@ func (s *Server) info(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	if err != nil {
 		return err
 	}
-	return reply(w, http.StatusOK, info)
+	return httpx.Reply(w, http.StatusOK, info)
 }
 
+// describe returns an E2B sandbox's status. own holds the limits that its actor has in place of the template's.
 func (s *Server) describe(ctx context.Context, ws registry.Workspace, own actor.Limits) (map[string]any, error) {
 	var t actor.Template
-	err := briefly(ctx, actor.NotDelivered, func(ctx context.Context) (err error) {
+	err := callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) (err error) {
 		t, err = s.Registry.TemplateOf(ctx, actor.Record{ID: ws.ID, UID: ws.UID, Template: ws.Template})
 		return err
 	})
@@ -324,7 +341,7 @@ func (s *Server) describe(ctx context.Context, ws registry.Workspace, own actor.
 	}, err
 }
 
-func limitOf(q url.Values) (int, error) {
+func pageSizeOf(q url.Values) (int, error) {
 	n, err := strconv.Atoi(cmp.Or(q.Get("limit"), strconv.Itoa(defaultPage)))
 	if err != nil || n < 1 {
 		return 0, actor.Errorf(actor.BadRequest, "limit must be a number from 1 to %d", maxPage)
@@ -332,6 +349,7 @@ func limitOf(q url.Values) (int, error) {
 	return min(n, maxPage), nil
 }
 
+// queryOf turns the parameters of a list into a query that finds only what g may see.
 func queryOf(params url.Values, g token.Grant) (q registry.WorkspaceQuery, err error) {
 	q = registry.WorkspaceQuery{
 		Prefix:      g.Name,
@@ -345,10 +363,12 @@ func queryOf(params url.Values, g token.Grant) (q registry.WorkspaceQuery, err e
 		}
 	}
 	pairs, err := url.ParseQuery(params.Get("metadata"))
-	for name := range pairs { // the SDK escapes each once more
+	for name := range pairs {
+		// The SDK escapes each key and value a second time.
 		key, badKey := url.PathUnescape(name)
 		value, badValue := url.PathUnescape(pairs.Get(name))
-		q.Metadata[key], err = value, cmp.Or(err, badKey, badValue)
+		q.Metadata[key] = value
+		err = cmp.Or(err, badKey, badValue)
 	}
 	if err != nil {
 		return q, actor.Errorf(actor.BadRequest, "metadata must be escaped pairs, such as user=ann&app=shop")
@@ -356,7 +376,9 @@ func queryOf(params url.Values, g token.Grant) (q registry.WorkspaceQuery, err e
 	states := strings.Join(params["state"], ",")
 	template := templateName(params.Get("template"))
 	q.Keep = func(ws registry.Workspace) bool {
-		return g.Sees(ws.ID) && (states == "" || strings.Contains(states, stateOf(ws))) && (template == "" || template == ws.Template)
+		stateMatches := states == "" || strings.Contains(states, stateOf(ws))
+		templateMatches := template == "" || template == ws.Template
+		return g.Sees(ws.ID) && stateMatches && templateMatches
 	}
 	if g.Scope == token.ScopeActor {
 		q.Only = actor.ID(g.Name)
@@ -369,13 +391,13 @@ func (s *Server) list(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	if err != nil {
 		return err
 	}
-	limit, err := limitOf(r.URL.Query())
+	limit, err := pageSizeOf(r.URL.Query())
 	if err != nil {
 		return err
 	}
 	var found []registry.Workspace
 	var next string
-	if err := briefly(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
+	if err := callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
 		found, next, err = s.Registry.Workspaces().List(ctx, q, limit)
 		return err
 	}); err != nil {
@@ -397,5 +419,5 @@ func replyPage(w http.ResponseWriter, page []any, next string) error {
 	if next != "" {
 		w.Header().Set("X-Next-Token", next)
 	}
-	return reply(w, http.StatusOK, page)
+	return httpx.Reply(w, http.StatusOK, page)
 }

@@ -16,29 +16,34 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/token"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 // The SDK signs a URL with a hash of the file's path and the access token. E2B learns the sandbox from the host name, but
 // under E2B_SANDBOX_URL nothing in the URL names it. So a router tries the tokens of the sandboxes that it has
 // served lately, and then those of the newest. Anybody can ask for that, so it is bounded, and done for one at a time.
 const (
-	recentSigners, newestSigners = 5000, 2000
-	// searchRest is the least time between two searches of the registry.
-	searchRest = 100 * time.Millisecond
+	// recentSigners and newestSigners are how many E2B sandboxes of each kind are tried. They are judgements.
+	recentSigners = 5000
+	newestSigners = 2000
+	// searchInterval is the least time between two searches of the registry.
+	searchInterval = 100 * time.Millisecond
 )
 
-// signers remembers between one and two times recentSigners sandboxes.
+// signers remembers the grants of the E2B sandboxes that may have signed a URL.
 type signers struct {
+	// turn is a lock that a context can give up on. It is held by the one search in progress.
 	turn chan struct{}
 	// These are guarded by turn. One search of the registry serves all who were waiting when it began.
 	newest   []token.Grant
 	searched time.Time
 
-	mu         sync.Mutex
+	mu sync.Mutex
+	// young and old hold the E2B sandboxes that were served lately. When young has recentSigners, it replaces old.
 	young, old map[actor.ID][]token.Grant
 }
 
-func (s *signers) note(ws registry.Workspace) {
+func (s *signers) remember(ws registry.Workspace) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.young == nil || len(s.young) >= recentSigners {
@@ -62,15 +67,17 @@ func (s *signers) grants() (all []token.Grant) {
 var errBadSignature = actor.Errorf(actor.Unauthenticated,
 	"the URL's signature fits no sandbox that has been used lately: if it is an older one's, add &sandbox=ID")
 
-// signature is a URL's.
+// signature is the signature of a URL, with the text around the token in what was hashed.
 type signature struct {
-	sum    []byte
-	before hash.Cloner // has had what precedes the token
+	sum []byte
+	// before has been fed the text that precedes the token.
+	before hash.Cloner
 	after  string
 }
 
 func signatureOf(r *http.Request) (signature, error) {
-	q, operation := r.URL.Query(), "write"
+	q := r.URL.Query()
+	operation := "write"
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		operation = "read"
 	}
@@ -94,7 +101,7 @@ func signatureOf(r *http.Request) (signature, error) {
 func (s *Server) signer(sig signature, grants []token.Grant) string {
 	for _, g := range grants {
 		text := s.Tokens.Mint(g)
-		h, _ := sig.before.Clone() // SHA-256 always can
+		h, _ := sig.before.Clone() // SHA-256 can always be cloned.
 		_, _ = io.WriteString(h, text+sig.after)
 		if subtle.ConstantTimeCompare(h.Sum(nil), sig.sum) == 1 {
 			return text
@@ -120,7 +127,7 @@ func (s *Server) signedBy(r *http.Request, id actor.ID) (string, error) {
 		}
 		text = s.signer(sig, ws.Grants)
 	} else {
-		err = briefly(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
+		err = callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
 			text, err = s.search(ctx, sig)
 			return err
 		})
@@ -131,8 +138,10 @@ func (s *Server) signedBy(r *http.Request, id actor.ID) (string, error) {
 	return text, err
 }
 
+// search returns the access token that made sig, or "", when nothing names the E2B sandbox.
 func (s *Server) search(ctx context.Context, sig signature) (string, error) {
-	arrived, known := time.Now(), &s.signers
+	arrived := time.Now()
+	known := &s.signers
 	select {
 	case known.turn <- struct{}{}:
 	case <-ctx.Done():
@@ -143,7 +152,7 @@ func (s *Server) search(ctx context.Context, sig signature) (string, error) {
 		return text, nil
 	}
 	if known.searched.Before(arrived) {
-		_ = sleep(ctx, searchRest-time.Since(known.searched)) // the search fails too
+		_ = wait.Sleep(ctx, searchInterval-time.Since(known.searched)) // If ctx ends, the read below fails too.
 		began := time.Now()
 		newest, _, err := s.Registry.Workspaces().List(ctx, registry.WorkspaceQuery{}, newestSigners)
 		if err != nil {

@@ -15,49 +15,53 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 const (
-	// A client hears from its stream this often, or it would hang up.
+	// keepaliveEvery is how often a client hears from its stream. Without that it would hang up.
 	keepaliveEvery = 20 * time.Second
-	// A stream that has begun waits this long for a worker, since its process is waiting too.
-	resumePatience = 5 * time.Minute
-	// The agent keeps a stream's output for a while. If there was this much, it is told not to.
+	// resumeTimeout is how long a stream that has begun waits for a worker. It is long, since its process is waiting too.
+	resumeTimeout = 5 * time.Minute
+	// releaseAfter is the amount of output above which the guest agent is told to drop a stream that has ended. It keeps a
+	// smaller one for a while, which saves a request.
 	releaseAfter = 256 << 10
 )
 
-// These end one response of the agent's, and not the stream.
+// These errors end one response of the guest agent's. Only errLast ends the stream.
 var (
 	errMore = errors.New("the agent asks to be resumed")
 	errIdle = errors.New("the stream is idle")
 	errLast = errors.New("the stream is over")
-	// errEndedEarly is the agent's own doing. A response that the runtime cuts ends with an error that has a code.
+	// errEndedEarly is the guest agent's own doing. A response that the runtime breaks off ends with an error that has a
+	// code.
 	errEndedEarly = errors.New("its response ended early")
 )
 
-// stream is a command, a terminal or a watch. The client has one response, however many the agent gives.
-// The agent numbers the messages, so each response goes on where the last was cut.
+// stream is a command, a terminal or a watch. The client has one response, however many the guest agent gives.
+// The guest agent numbers the messages, so each response goes on where the last was broken off.
 type stream struct {
-	*visit
-	out    *frames
-	name   string
+	*agentCall
+	out    *clientResponse
+	name   string // The guest agent knows the stream by this name.
 	cancel context.CancelCauseFunc
-	done   chan struct{} // closed at its end
+	done   chan struct{} // It is closed when the stream ends.
 
-	seq    uint64 // of the last message that the client has
-	size   int
-	last   []byte // the agent's last frame, once it has come
-	opened bool   // the agent may know of the stream
-	node   string // that last ran it
-	rest
+	seq    uint64 // This is the number of the last message that the client has.
+	size   int    // The client has been sent this many bytes.
+	last   []byte // This is the guest agent's last frame, once it has come.
+	opened bool   // The guest agent may know of the stream.
+	node   string // This node gave the latest response.
+	parkingState
 }
 
-func (v *visit) stream(ctx context.Context, out *frames, first peer.Request) error {
+// stream serves a call whose answer is a stream. first is the request that begins it.
+func (c *agentCall) stream(ctx context.Context, out *clientResponse, first peer.Request) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	s := &stream{visit: v, out: out, name: rand.Text(), cancel: cancel, done: make(chan struct{})}
+	s := &stream{agentCall: c, out: out, name: rand.Text(), cancel: cancel, done: make(chan struct{})}
 	s.command = isCommand(first)
-	defer v.streams.add(s)()
+	defer c.streams.add(s)()
 	if ms, err := strconv.ParseInt(first.Header.Get(protocol.HeaderTimeout), 10, 40); err == nil && ms > 0 {
 		s.timed = true
 		defer time.AfterFunc(time.Duration(ms)*time.Millisecond, func() {
@@ -72,78 +76,89 @@ func (v *visit) stream(ctx context.Context, out *frames, first peer.Request) err
 		err = context.Cause(ctx)
 		s.release(ctx)
 	} else if s.size > releaseAfter && s.last != nil {
-		s.release(ctx) // before the end, or it could come after the client's pause, and wake the sandbox
+		// This comes before the client sees the end. Otherwise it could follow the client's pause, and wake the actor.
+		s.release(ctx)
 	}
 	cancel(nil)
 	pinging.Wait()
 	if s.last != nil {
-		_ = out.send(s.last) // nobody is left to tell
+		_ = out.send(s.last) // If this fails, the client has gone.
 		return nil
 	}
 	return err
 }
 
-// run returns nil only with s.last. The runtime may cut the stream any number of times, and each time it is resumed.
-// run gives up only if the agent itself keeps ending its responses for nothing, or has not answered for resumePatience.
+// run follows the stream to its end, and returns nil only when s.last is set. The runtime may break a response off any
+// number of times, and each time run resumes it. It gives up only if the guest agent itself keeps ending its responses
+// with no message, or has not answered for resumeTimeout.
 func (s *stream) run(ctx context.Context, req peer.Request) error {
 	req.Key = rand.Text()
 	req.Header.Set(protocol.HeaderStream, s.name)
-	heard := time.Now()
-	fruitless := 0 // responses in a row that the agent ended with no message
+	lastAnswer := time.Now()
+	emptyResponses := 0 // It counts the responses in a row that the guest agent ended with no message.
 	for {
 		seq := s.seq
 		answered, err := s.attach(ctx, req)
 		if answered {
-			heard = time.Now()
+			lastAnswer = time.Now()
 		}
 		if s.seq > seq || err == errIdle {
-			fruitless = 0
+			emptyResponses = 0
 		} else if err == errEndedEarly || err == errMore {
-			fruitless++
+			emptyResponses++
 		}
 		code := actor.CodeOf(err)
-		_, refused := errors.AsType[*protocol.Error](err)
-		switch refusedHere := code == actor.NotDelivered || code == actor.Overloaded; {
+		_, agentRefused := errors.AsType[*protocol.Error](err)
+		switch {
 		case err == errLast:
 			return nil
-		case ctx.Err() != nil || refused:
+		case ctx.Err() != nil || agentRefused:
 			return err
-		case refusedHere && s.opened && time.Since(heard) < resumePatience:
-			err = sleep(ctx, pollEvery)
-		case refusedHere && s.opened, lostOnTheWay(ctx, err) && time.Since(heard) >= resumePatience:
+		case wasRefused(err) && s.opened && time.Since(lastAnswer) < resumeTimeout:
+			err = wait.Sleep(ctx, pollEvery)
+		case wasRefused(err) && s.opened, answerWasLost(ctx, err) && time.Since(lastAnswer) >= resumeTimeout:
 			return actor.Errorf(actor.Unconfirmed,
 				"the stream was cut, and could not be resumed (%v). Its process may still be there: connect to it", err)
-		case fruitless > tries:
+		case emptyResponses > maxAttempts:
 			return actor.Errorf(actor.Unconfirmed, "the guest agent keeps breaking the stream off: %v", err)
 		case err == errIdle:
 			err = s.park(ctx)
 		case err == errMore, code == actor.AlreadyRan:
-			err, answered = nil, true
-		case lostOnTheWay(ctx, err):
+			err = nil
+			answered = true
+		case answerWasLost(ctx, err):
 			s.opened = true
-			_ = sleep(ctx, pollEvery) // regain may return at once. It also reports the end of ctx.
-			err = s.regain(ctx, s.node)
+			_ = wait.Sleep(ctx, pollEvery) // awaitNextNode may return at once. It also reports the end of ctx.
+			err = s.awaitNextNode(ctx, s.node)
 		}
 		if code := actor.CodeOf(err); (code == actor.StateLost || code == actor.RolledBack) && s.seq > 0 {
-			return errCrashed // the SDK keeps quiet about a handle that nobody waits for, so the next call is told too
+			// The crash is not recorded as told. The SDK says nothing of a handle that nobody waits for, so the next call must
+			// report it too.
+			return errCrashed
 		} else if err != nil {
-			return s.explain(ctx, s.ws, err)
+			return s.translateError(ctx, s.ws, err)
 		}
-		if answered { // or else the same id finds out whether it was delivered
-			req = peer.Request{
-				Key:    rand.Text(),
-				Method: http.MethodPost,
-				Target: "/agent.Stream/Resume",
-				Header: http.Header{"Content-Type": {protocol.StreamType}},
-				Body:   protocol.AppendFrame(nil, 0, encode(protocol.Resume{Stream: s.name, After: s.seq})),
-			}
+		// If there was no answer, the same request is sent again, and its id finds out whether it was delivered.
+		if answered {
+			req = s.resumeRequest()
 		}
+	}
+}
+
+// resumeRequest asks the guest agent for the messages after the last that the client has.
+func (s *stream) resumeRequest() peer.Request {
+	return peer.Request{
+		Key:    rand.Text(),
+		Method: http.MethodPost,
+		Target: "/agent.Stream/Resume",
+		Header: http.Header{"Content-Type": {protocol.StreamType}},
+		Body:   protocol.AppendFrame(nil, 0, encode(protocol.Resume{Stream: s.name, After: s.seq})),
 	}
 }
 
 // attach passes on the messages of one response. It always returns an error, which says how that ended.
 func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, err error) {
-	req.Header.Set("Keepalive-Ping-Interval", strconv.Itoa(int(askEvery/time.Second)))
+	req.Header.Set("Keepalive-Ping-Interval", strconv.Itoa(int(agentKeepaliveEvery/time.Second)))
 	req.Header.Set(protocol.HeaderIdle, "true")
 	opened := s.opened
 	s.opened = true
@@ -160,7 +175,7 @@ func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, e
 		pending = append(pending, e.Body...)
 		var batch []byte
 		for {
-			frame, err := cutFrame(pending)
+			frame, err := firstFrame(pending)
 			pending = pending[len(frame):]
 			if frame != nil {
 				batch, err = s.take(ctx, batch, frame)
@@ -170,7 +185,7 @@ func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, e
 			}
 		}
 	})
-	if code := actor.CodeOf(err); code == actor.NotDelivered || code == actor.Overloaded {
+	if wasRefused(err) {
 		s.opened = opened
 	}
 	if err == nil {
@@ -185,7 +200,7 @@ func (s *stream) take(ctx context.Context, batch, frame []byte) ([]byte, error) 
 		Seq        uint64
 		More, Idle bool
 	}
-	switch err := json.Unmarshal(frame[frameHead:], &m); {
+	switch err := json.Unmarshal(frame[frameHeaderSize:], &m); {
 	case err != nil:
 		return batch, protocol.Errorf(protocol.Internal, "the guest agent sent a message that is not JSON")
 	case frame[0] == protocol.FlagLast && m.More:
@@ -193,8 +208,9 @@ func (s *stream) take(ctx context.Context, batch, frame []byte) ([]byte, error) 
 	case frame[0] == protocol.FlagLast:
 		s.last = frame
 		return batch, errLast
-	case m.Seq == 0: // a keepalive
-		return batch, s.mayRest(ctx, m.Idle)
+	case m.Seq == 0:
+		// Only a keepalive has no number.
+		return batch, s.handleKeepalive(ctx, m.Idle)
 	case m.Seq != s.seq+1:
 		return batch, protocol.Errorf(protocol.DataLoss, "the guest agent sent message %d after %d", m.Seq, s.seq)
 	}
@@ -205,27 +221,30 @@ func (s *stream) take(ctx context.Context, batch, frame []byte) ([]byte, error) 
 	return append(batch, frame...), nil
 }
 
+// keepAlive sends the client keepalives until ctx ends.
 func (s *stream) keepAlive(ctx context.Context, watch bool) {
 	message := `{"event":{"keepalive":{}}}`
 	if watch {
 		message = `{"keepalive":{}}`
 	}
-	for sleep(ctx, keepaliveEvery) == nil {
+	for wait.Sleep(ctx, keepaliveEvery) == nil {
 		s.out.mu.Lock()
-		begun := s.out.begun // the SDK wants the start first
+		begun := s.out.begun // The SDK wants the start message before any keepalive.
 		s.out.mu.Unlock()
 		if begun {
-			_ = s.out.write(0, []byte(message)) // ctx ends too
+			_ = s.out.write(0, []byte(message)) // If the client has gone, ctx ends too.
 		}
 	}
 }
 
-// release has the agent drop the stream. Otherwise its process would be held up for a while, once it had filled that.
+// release has the guest agent drop the stream. Otherwise the process would block for a while, once its output had
+// filled the stream's buffer.
 func (s *stream) release(ctx context.Context) {
-	own := actor.CodeOf(context.Cause(ctx)) == paused // the pause waits for this
-	ctx, cancel := bounded(context.WithoutCancel(ctx))
+	// A paused E2B sandbox must not be woken. But a pause on this router waits for the release before it saves.
+	pauseWaits := actor.CodeOf(context.Cause(ctx)) == paused
+	ctx, cancel := withStepTimeout(context.WithoutCancel(ctx))
 	defer cancel()
-	if ws, _, err := s.load(ctx, s.ws.ID); !s.opened || err != nil || isPaused(ws) && !own {
+	if ws, _, err := s.load(ctx, s.ws.ID); !s.opened || err != nil || isPaused(ws) && !pauseWaits {
 		return
 	}
 	req := peer.Request{
@@ -235,10 +254,11 @@ func (s *stream) release(ctx context.Context) {
 		Header: http.Header{"Content-Type": {"application/json"}},
 		Body:   encode(protocol.Resume{Stream: s.name}),
 	}
-	_ = s.send(ctx, req, func(peer.Event) error { return nil }) // the agent gives up on it in the end
+	// If this fails, the guest agent drops the stream by itself in the end.
+	_ = s.send(ctx, req, func(peer.Event) error { return nil })
 }
 
-// streams is this router's open streams, by sandbox.
+// streams holds this router's open streams, by actor.
 type streams struct {
 	mu   sync.Mutex
 	open map[actor.UID]map[*stream]bool
@@ -272,7 +292,7 @@ func (s *streams) end(ctx context.Context, uid actor.UID, why error) {
 		ending = append(ending, st.done)
 	}
 	s.mu.Unlock()
-	ctx, cancel := bounded(ctx)
+	ctx, cancel := withStepTimeout(ctx)
 	defer cancel()
 	for _, done := range ending {
 		select {

@@ -25,7 +25,8 @@ const (
 	// partSize is how much of an upload a router holds at a time. Each part is a request.
 	partSize = 4 << 20
 	// Files below smallFile share a request, until it has batchFiles of them or half of partSize.
-	smallFile, batchFiles = partSize / 8, 200
+	smallFile  = partSize / 8
+	batchFiles = 200
 	// maxListing bounds the answer to an upload of many files.
 	maxListing = 16 << 20
 )
@@ -33,20 +34,23 @@ const (
 // errRefused ends an upload whose client has been given the agent's refusal.
 var errRefused = errors.New("the agent refused the upload")
 
-// upload is one that is too large for a request, or of unknown size, as all the SDK's are.
+// upload passes on an upload that is too large for one request, or of unknown size, as all the SDK's are.
 type upload struct {
-	*visit
-	out    *frames
+	*agentCall
+	out    *clientResponse
 	header http.Header
 	params url.Values
 
-	batch   *batch // nil if no file is waiting
-	begun   bool   // something has been written
+	// batch is nil if no small file is waiting to be sent.
+	batch *batch
+	// begun is set once the guest agent has written something.
+	begun bool
+	// written describes the files that are complete, and listing counts its bytes.
 	written []json.RawMessage
-	listing int // bytes in written
+	listing int
 }
 
-// batch is a form of small files.
+// batch is a multipart form that collects small files for one request.
 type batch struct {
 	body  bytes.Buffer
 	form  *multipart.Writer
@@ -66,7 +70,8 @@ func (u *upload) run(ctx context.Context, body io.Reader) (err error) {
 	u.header.Del("Content-Encoding")
 	if kind, options, _ := mime.ParseMediaType(u.header.Get("Content-Type")); kind == "multipart/form-data" {
 		err = u.form(ctx, multipart.NewReader(body, options["boundary"]))
-	} else { // anything else is the file itself
+	} else {
+		// Any other body is the file itself.
 		err = u.file(ctx, u.params.Get("path"), body)
 	}
 	if err == errRefused {
@@ -81,14 +86,16 @@ func (u *upload) form(ctx context.Context, form *multipart.Reader) error {
 		part, err := form.NextRawPart()
 		if err == io.EOF {
 			return u.flush(ctx)
-		} else if err != nil {
+		}
+		if err != nil {
 			return unreadable(err)
 		}
 		disposition := part.Header.Get("Content-Disposition")
 		path, isFile, err := protocol.FileOf(disposition)
 		if err != nil {
 			return unreadable(err)
-		} else if !isFile {
+		}
+		if !isFile {
 			continue
 		}
 		head, err := io.ReadAll(io.LimitReader(part, smallFile))
@@ -106,12 +113,14 @@ func (u *upload) form(ctx context.Context, form *multipart.Reader) error {
 	}
 }
 
+// add puts a small file in the batch, and sends the batch if it is full.
 func (u *upload) add(ctx context.Context, disposition string, content []byte) error {
 	if u.batch == nil {
 		u.batch = new(batch)
 		u.batch.form = multipart.NewWriter(&u.batch.body)
 	}
-	w, _ := u.batch.form.CreatePart(textproto.MIMEHeader{"Content-Disposition": {disposition}}) // a buffer takes all
+	// A write to a buffer cannot fail.
+	w, _ := u.batch.form.CreatePart(textproto.MIMEHeader{"Content-Disposition": {disposition}})
 	_, _ = w.Write(content)
 	u.batch.files++
 	if u.batch.files < batchFiles && u.batch.body.Len() < partSize/2 {
@@ -135,7 +144,7 @@ func (u *upload) file(ctx context.Context, path string, content io.Reader) error
 	params := maps.Clone(u.params)
 	params.Set("path", path)
 	for offset := 0; ; offset += partSize {
-		var part bytes.Buffer // a new one, since a request that has been given up may still be reading the last
+		var part bytes.Buffer // Each part has a new buffer, since a request that was given up may still be reading the last.
 		if _, err := part.ReadFrom(io.LimitReader(content, partSize)); err != nil {
 			return unreadable(err)
 		}
@@ -155,20 +164,23 @@ func (u *upload) post(ctx context.Context, params url.Values, contentType string
 	tooMany := actor.Errorf(actor.TooLarge, "the upload has too many files: send fewer at a time")
 	var large []byte
 	u.header.Set("Content-Type", contentType)
-	a, err := u.ask(ctx, peer.Request{
+	req := peer.Request{
 		Method: http.MethodPost,
 		Target: filesPath + "?" + params.Encode(),
 		Header: u.header,
 		Body:   body,
-	}, func(e peer.Event) error {
-		if large = append(large, e.Body...); len(large) > partSize {
+	}
+	a, err := u.ask(ctx, req, func(e peer.Event) error {
+		large = append(large, e.Body...)
+		if len(large) > partSize {
 			return tooMany
 		}
 		return nil
 	})
-	if code := actor.CodeOf(err); u.begun && (code == actor.NotDelivered || code == actor.Overloaded) {
+	if u.begun && wasRefused(err) {
 		return actor.Errorf(actor.Unconfirmed, "only part of the upload was written (%v): send it again", err)
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	var entries []json.RawMessage

@@ -20,8 +20,9 @@ import (
 // archive is a tar file.
 type archive struct {
 	*os.File
-	tar   *tarstream.Reader
-	first *tar.Header // read early, so that Open refuses what is no tar
+	tar *tarstream.Reader
+	// first is the first entry. It is read early, so that Open refuses a file that is no tar.
+	first *tar.Header
 }
 
 func openArchive(name string) (_ *archive, err error) {
@@ -53,21 +54,23 @@ func (a *archive) writeTo(out *output) error {
 		}
 		if err == io.EOF {
 			return nil
-		} else if err != nil {
+		}
+		if err != nil {
 			return fmt.Errorf("%s: %w", a.Name(), err)
 		}
 	}
 }
 
-// decompress goes by the first bytes, and passes on what it does not know.
+// decompress recognises a compression by its first bytes. It passes anything else on as it is.
 func decompress(r io.Reader) (io.Reader, error) {
 	buf := bufio.NewReaderSize(r, 256<<10)
-	head, _ := buf.Peek(10) // the next read repeats any error
+	head, _ := buf.Peek(10) // The next read repeats any error.
 	switch {
 	case bytes.HasPrefix(head, []byte("\x1f\x8b")):
 		return gzip.NewReader(buf)
 	case bytes.HasPrefix(head, []byte("\x28\xb5\x2f\xfd")):
-		return zstd.NewReader(buf, zstd.WithDecoderConcurrency(1)) // starts no goroutine, so needs no Close
+		// With a concurrency of 1 the reader starts no goroutine, so it needs no Close.
+		return zstd.NewReader(buf, zstd.WithDecoderConcurrency(1))
 	case bytes.HasPrefix(head, []byte("\xfd7zXZ\x00")):
 		return xz.NewReader(buf)
 	case bytes.HasPrefix(head, []byte("BZh")) && bytes.HasSuffix(head, []byte("1AY&SY")):

@@ -15,7 +15,7 @@ import (
 
 func TestAFolderThatChangesLeadsNowhereElse(t *testing.T) {
 	outside := filepath.Dir(writeFile(t, "b", []byte("the host's own")))
-	sub := filepath.Dir(writeFile(t, "sub/a", make([]byte, 2<<20))) // more than Open buffers
+	sub := filepath.Dir(writeFile(t, "sub/a", make([]byte, 2<<20))) // The file is larger than what Open buffers.
 	must(t, os.WriteFile(filepath.Join(sub, "b"), nil, 0o644))
 	stream, _, err := Open(t.Context(), Source{Path: filepath.Dir(sub)})
 	must(t, err)
@@ -31,7 +31,11 @@ func TestAFolderThatChangesLeadsNowhereElse(t *testing.T) {
 
 func TestAnImageReadsNoFileOfTheHost(t *testing.T) {
 	passwd := writeFile(t, "passwd", []byte("app:x:7:7::/:"))
-	for _, link := range []string{"etc/passwd->" + passwd, "etc->" + strings.Repeat("../", 20) + filepath.Dir(passwd), "etc/passwd=>" + passwd} {
+	for _, link := range []string{
+		"etc/passwd->" + passwd,
+		"etc->" + strings.Repeat("../", 20) + filepath.Dir(passwd),
+		"etc/passwd=>" + passwd,
+	} {
 		if l, err := list(t, Source{Image: push(t, v1.Config{User: "app"}, tarOf(link))}); err == nil {
 			t.Errorf("with %s, the image runs as %q", link, l.spec.User)
 		}

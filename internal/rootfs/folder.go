@@ -55,7 +55,8 @@ func (c copyRule) writeTo(out *output) error {
 	return addTree(out, c.src, dst, func(h *tar.Header) {
 		h.Uid = 0
 		h.Gid = 0
-		if h.Typeflag == tar.TypeDir { // or a copy to /bin would replace that symlink
+		if h.Typeflag == tar.TypeDir {
+			// Otherwise a copy to /bin would replace that symlink.
 			h.Name = tarstream.IfMissing(h.Name)
 		}
 	})
@@ -80,7 +81,8 @@ func addTree(out *output, src, dst string, edit func(*tar.Header)) error {
 	type inode struct{ dev, ino uint64 }
 	firstName := map[inode]string{}
 	return filepath.Walk(src, func(file string, info fs.FileInfo, err error) error {
-		if err != nil || info.Mode()&fs.ModeSocket != 0 { // a tar cannot hold a socket
+		if err != nil || info.Mode()&fs.ModeSocket != 0 {
+			// A socket is left out, since a tar cannot hold one.
 			return err
 		}
 		rel, err := filepath.Rel(src, file)
@@ -123,7 +125,7 @@ func header(file string, info fs.FileInfo) (h *tar.Header, err error) {
 	if h, err = tar.FileInfoHeader(info, target); err != nil {
 		return nil, err
 	}
-	// this machine's names mean nothing in the guest
+	// This machine's user and group names mean nothing in the guest.
 	h.Uname = ""
 	h.Gname = ""
 	h.PAXRecords, err = xattrs(file)
@@ -136,13 +138,14 @@ func xattrs(file string) (map[string]string, error) {
 	if err == unix.ENOTSUP || err == nil && size == 0 {
 		return nil, nil
 	}
-	buf := make([]byte, 64<<10) // the kernel's limit, for the list and for a value
+	buf := make([]byte, 64<<10) // This is the kernel's limit, for the list and for a value.
 	if size, err = unix.Llistxattr(file, buf); err != nil {
 		return nil, err
 	}
 	records := map[string]string{}
 	for name := range strings.SplitSeq(string(buf[:size]), "\x00") {
-		if name == "" || name == "security.selinux" { // a label of this machine's
+		if name == "" || name == "security.selinux" {
+			// An SELinux label means something only on this machine.
 			continue
 		}
 		n, err := unix.Lgetxattr(file, name, buf)

@@ -20,13 +20,15 @@ import (
 func openImage(ctx context.Context, reference string) (*layers, actor.Spec, error) {
 	ref, err := name.ParseReference(reference)
 	if err != nil {
-		return nil, actor.Spec{}, actor.Errorf(actor.BadRequest, "--image %q is no image reference: give one such as python:3.13-slim or HOST/NAME:TAG", reference)
+		return nil, actor.Spec{}, actor.Errorf(actor.BadRequest,
+			"--image %q is no image reference: give one such as python:3.13-slim or HOST/NAME:TAG", reference)
 	}
 	files := newLayers()
 	config, err := pull(ctx, ref, files)
 	if err != nil {
 		files.Close()
-		return nil, actor.Spec{}, actor.Errorf(actor.BadRequest, "cannot pull %s (%v): check the name and tag, and run `docker login` if it is private", ref, err)
+		return nil, actor.Spec{}, actor.Errorf(actor.BadRequest,
+			"cannot pull %s (%v): check the name and tag, and run `docker login` if it is private", ref, err)
 	}
 	spec, err := specOf(config, files)
 	if err != nil {
@@ -77,6 +79,7 @@ func download(layer v1.Layer) (*os.File, error) {
 	return f, nil
 }
 
+// specOf returns the command, environment, working folder and user that an image asks for.
 func specOf(file *v1.ConfigFile, files *layers) (actor.Spec, error) {
 	if file.Architecture != "" && file.Architecture != runtime.GOARCH {
 		return actor.Spec{}, actor.Errorf(actor.BadRequest, "the image is for %s: use one built for linux/%s", file.Architecture, runtime.GOARCH)

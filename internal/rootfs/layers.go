@@ -30,15 +30,18 @@ type layers struct {
 	memory tarstream.Budget
 }
 
-// position says which entry of which layer.
+// position names one entry of one layer. Both count from zero.
 type position struct{ layer, entry int }
 
 // node is a name in the tree. Hard links share a source.
 type node struct {
-	source   *position // nil for a folder that has no entry of its own
-	symlink  string
-	layer    int              // the highest that has touched it, or anything below it
-	children map[string]*node // nil unless it is a folder
+	// source is the entry that the name's contents come from. It is nil for a folder that has no entry of its own.
+	source  *position
+	symlink string
+	// layer is the highest layer that has touched this name, or anything below it.
+	layer int
+	// children is nil unless the node is a folder.
+	children map[string]*node
 }
 
 func newLayers() *layers { return &layers{root: newFolder(), memory: nameMemory} }
@@ -57,18 +60,20 @@ func (l *layers) push(blob *os.File) error {
 	return l.scan(len(l.blobs)-1, func(at position, h *tar.Header, _ io.Reader) error { return l.apply(at, h) })
 }
 
+// scan calls fn for each entry of a layer.
 func (l *layers) scan(layer int, fn func(position, *tar.Header, io.Reader) error) error {
 	plain, err := decompress(io.NewSectionReader(l.blobs[layer], 0, math.MaxInt64))
 	if err != nil {
 		return err
 	}
-	// Not tarstream: the digest has shown that the layer is whole, and some builders leave out the end mark.
+	// This does not use tarstream: the digest has shown that the layer is whole, and some builders leave out the end mark.
 	r := tar.NewReader(plain)
 	for entry := 0; ; entry++ {
 		h, err := r.Next()
 		if err == io.EOF {
 			return nil
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
 		}
 		if tarstream.Simplify(h) {
@@ -79,8 +84,9 @@ func (l *layers) scan(layer int, fn func(position, *tar.Header, io.Reader) error
 	}
 }
 
+// apply changes the tree of names as one entry says.
 func (l *layers) apply(at position, h *tar.Header) error {
-	if err := admit(h, &l.memory); err != nil {
+	if err := checkEntry(h, &l.memory); err != nil {
 		return err
 	}
 	dir, name := path.Split(tarstream.Clean(h.Name))
@@ -93,10 +99,10 @@ func (l *layers) apply(at position, h *tar.Header) error {
 		l.root.source = &at
 	case name == opaqueWhiteout:
 		for child := range parent.children {
-			parent.hideLower(child, at.layer)
+			parent.applyWhiteout(child, at.layer)
 		}
 	case strings.HasPrefix(name, whiteoutPrefix):
-		parent.hideLower(name[len(whiteoutPrefix):], at.layer)
+		parent.applyWhiteout(name[len(whiteoutPrefix):], at.layer)
 	case h.Typeflag == tar.TypeDir:
 		l.makeFolder(path.Join(dir, name), at.layer).source = &at
 	case h.Typeflag == tar.TypeLink:
@@ -114,24 +120,25 @@ func (l *layers) apply(at position, h *tar.Header) error {
 	return nil
 }
 
-// hideLower applies a whiteout, which spares what its own layer has added.
-func (n *node) hideLower(name string, layer int) {
+// applyWhiteout deletes what lower layers have at name. It spares what its own layer has added.
+func (n *node) applyWhiteout(name string, layer int) {
 	child := n.children[name]
 	if child == nil || child.layer < layer {
 		delete(n.children, name)
 		return
 	}
 	for name := range child.children {
-		child.hideLower(name, layer)
+		child.applyWhiteout(name, layer)
 	}
 }
 
+// makeFolder returns the folder with that name, and makes it and its parents if need be.
 func (l *layers) makeFolder(name string, layer int) *node {
 	n := l.root
 	for part := range strings.FieldsFuncSeq(name, isSlash) {
 		if child := n.children[part]; child == nil || child.children == nil {
 			n.children[strings.Clone(part)] = newFolder()
-			_ = l.memory.Spend(len(name)) // the next entry is refused
+			_ = l.memory.Spend(len(name)) // If the budget is used up, the next entry is refused.
 		}
 		n = n.children[part]
 		n.layer = layer

@@ -19,14 +19,16 @@ import (
 const (
 	// maxPath is the longest path that Linux takes.
 	maxPath = 4096
-	// nameMemory bounds what is remembered of names. It is enough for three million.
+	// nameMemory bounds the bytes that are spent on remembering names. It is enough for three million of them.
 	nameMemory = 1 << 30
 )
 
 // Source says where a template's files come from. It has a Path or an Image.
 type Source struct {
-	Path  string // a folder, or a tar that is plain or compressed with gzip, zstd, bzip2 or xz
-	Image string // an OCI reference
+	// Path is a folder, or a tar that is plain or compressed with gzip, zstd, bzip2 or xz.
+	Path string
+	// Image is an OCI reference.
+	Image string
 	// Copies are SRC:DST pairs, added in order and owned by root. A folder's
 	// contents are merged into DST. A file becomes DST, or goes into it if DST
 	// is a folder or ends in a slash.
@@ -41,7 +43,7 @@ func Open(ctx context.Context, src Source) (io.ReadCloser, actor.Spec, error) {
 	if err != nil {
 		return nil, actor.Spec{}, err
 	}
-	var files base
+	var files sourceTree
 	var spec actor.Spec
 	switch {
 	case (src.Path == "") == (src.Image == ""):
@@ -64,13 +66,13 @@ func Open(ctx context.Context, src Source) (io.ReadCloser, actor.Spec, error) {
 	return r, spec, nil
 }
 
-// base is the tree that the copies are added to.
-type base interface {
+// sourceTree is a folder, an archive or an image: the files that the copies are added to.
+type sourceTree interface {
 	writeTo(*output) error
 	io.Closer
 }
 
-func openPath(name string) (base, error) {
+func openPath(name string) (sourceTree, error) {
 	info, err := os.Stat(name)
 	if err != nil {
 		return nil, actor.Errorf(actor.BadRequest, "--rootfs needs a folder or a tar: %v", err)
@@ -81,9 +83,15 @@ func openPath(name string) (base, error) {
 	return openArchive(name)
 }
 
-func write(w io.Writer, files base, workdir string, copies []copyRule) error {
+// write writes the whole tar: the files, then the working folder, and then the copies.
+func write(w io.Writer, files sourceTree, workdir string, copies []copyRule) error {
 	buf := bufio.NewWriterSize(w, 256<<10)
-	out := &output{tar: tar.NewWriter(buf), folders: map[string]bool{"/": true}, symlinks: map[string]string{}, memory: nameMemory}
+	out := &output{
+		tar:      tar.NewWriter(buf),
+		folders:  map[string]bool{"/": true},
+		symlinks: map[string]string{},
+		memory:   nameMemory,
+	}
 	if err := files.writeTo(out); err != nil {
 		return err
 	}
@@ -105,14 +113,16 @@ func write(w io.Writer, files base, workdir string, copies []copyRule) error {
 
 // output is the flat tar. It remembers enough to tell whether a copy's DST is a folder.
 type output struct {
-	tar      *tar.Writer
+	tar *tar.Writer
+	// folders says of each name so far whether it is a folder, and symlinks has the targets of the links.
 	folders  map[string]bool
 	symlinks map[string]string
 	memory   tarstream.Budget
 }
 
+// add writes one entry. data is read only for a regular file.
 func (o *output) add(h *tar.Header, data io.Reader) error {
-	if err := admit(h, &o.memory); err != nil {
+	if err := checkEntry(h, &o.memory); err != nil {
 		return err
 	}
 	name := tarstream.Clean(h.Name)
@@ -124,12 +134,12 @@ func (o *output) add(h *tar.Header, data io.Reader) error {
 	}
 	o.folders[name] = h.Typeflag == tar.TypeDir || name == "/"
 	if h.Typeflag == tar.TypeSymlink {
-		o.symlinks[name] = strings.Clone(h.Linkname) // or it keeps the whole header
+		o.symlinks[name] = strings.Clone(h.Linkname) // Without a copy, the string would keep the whole header in memory.
 	} else if !tarstream.IsIfMissing(h.Name) {
 		delete(o.symlinks, name)
 	}
 
-	h.Format = tar.FormatPAX // the only one that holds nanoseconds and xattrs
+	h.Format = tar.FormatPAX // PAX is the only format that holds nanoseconds and extended attributes.
 	if h.Typeflag != tar.TypeReg {
 		h.Size = 0
 	}
@@ -144,8 +154,8 @@ func (o *output) add(h *tar.Header, data io.Reader) error {
 	return nil
 }
 
-// admit refuses an entry that could not be unpacked, or remembered.
-func admit(h *tar.Header, memory *tarstream.Budget) error {
+// checkEntry refuses an entry that could not be unpacked, or remembered.
+func checkEntry(h *tar.Header, memory *tarstream.Budget) error {
 	if max(len(h.Name), len(h.Linkname)) > maxPath {
 		return tooLong(h)
 	}
@@ -160,8 +170,8 @@ func (o *output) isFolder(name string) bool {
 	return o.folders[resolve(name, func(name string) string { return o.symlinks[name] })]
 }
 
-// resolve follows the symlinks in a path. readlink returns "" for anything else.
-// It gives up at a path that is longer than maxPath, and returns that.
+// resolve follows the symlinks in a path. readlink must return "" for a name that is no symlink. resolve gives up at a
+// path that is longer than maxPath, and returns that path.
 func resolve(name string, readlink func(string) string) string {
 	const maxLinks = 40
 	at, rest := "/", strings.Split(name, "/")

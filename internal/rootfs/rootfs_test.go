@@ -82,7 +82,10 @@ func list(t *testing.T, src Source) (listing, error) {
 		}
 		l.headers[h.Name] = h
 		l.entries = append(l.entries, strings.TrimSuffix(h.Name, "/")+map[byte]string{
-			tar.TypeDir: "/", tar.TypeReg: "=" + string(data), tar.TypeSymlink: "->" + h.Linkname, tar.TypeLink: "=>" + h.Linkname,
+			tar.TypeDir:     "/",
+			tar.TypeReg:     "=" + string(data),
+			tar.TypeSymlink: "->" + h.Linkname,
+			tar.TypeLink:    "=>" + h.Linkname,
 		}[h.Typeflag])
 	}
 }
@@ -117,7 +120,8 @@ func TestFolder(t *testing.T) {
 	must(t, err)
 
 	h := want(t, Source{Path: dir + "/../alias"}, "./", "link->/etc", "sub/", "sub/a=data", "z=>sub/a").headers["sub/a"]
-	if h.Uid != 1000 || h.Gid != 2000 || h.Mode != 0o4750 || !h.ModTime.Equal(info.ModTime()) || h.PAXRecords[tarstream.XattrPrefix+"trusted.k"] != "v" {
+	if h.Uid != 1000 || h.Gid != 2000 || h.Mode != 0o4750 || !h.ModTime.Equal(info.ModTime()) ||
+		h.PAXRecords[tarstream.XattrPrefix+"trusted.k"] != "v" {
 		t.Errorf("%+v", h)
 	}
 }
@@ -141,12 +145,15 @@ func TestArchives(t *testing.T) {
 }
 
 func TestCopies(t *testing.T) {
-	base := []string{"usr/bin/sh=", "bin->usr/bin", "etc/motd=old"}
+	sourceTree := []string{"usr/bin/sh=", "bin->usr/bin", "etc/motd=old"}
 	file := writeFile(t, "app/main.py", []byte("x"))
 	must(t, os.Chown(file, 1000, 1000))
-	l := want(t, Source{Path: writeFile(t, "base", tarOf(base...)), Copies: []string{
-		file + ":/etc/motd", file + ":/new/", file + ":/bin", filepath.Dir(file) + ":/srv/app", filepath.Dir(file) + ":/",
-	}}, append(base, "etc/motd=x", "new/main.py=x", "bin/main.py=x", "srv/app/./", "srv/app/main.py=x", "././", "main.py=x")...)
+	l := want(t, Source{
+		Path: writeFile(t, "base", tarOf(sourceTree...)),
+		Copies: []string{
+			file + ":/etc/motd", file + ":/new/", file + ":/bin", filepath.Dir(file) + ":/srv/app", filepath.Dir(file) + ":/",
+		},
+	}, append(sourceTree, "etc/motd=x", "new/main.py=x", "bin/main.py=x", "srv/app/./", "srv/app/main.py=x", "././", "main.py=x")...)
 	if uid := l.headers["main.py"].Uid; uid != 0 {
 		t.Errorf("a copy belongs to %d", uid)
 	}
@@ -171,21 +178,40 @@ func push(t *testing.T, config v1.Config, layers ...[]byte) string {
 }
 
 func TestImage(t *testing.T) {
-	ref := push(t, v1.Config{Entrypoint: []string{"sh"}, Cmd: []string{"-c", "x"}, Env: []string{"A=1"}, WorkingDir: "/srv", User: "app"},
+	ref := push(t, v1.Config{
+		Entrypoint: []string{"sh"},
+		Cmd:        []string{"-c", "x"},
+		Env:        []string{"A=1"},
+		WorkingDir: "/srv",
+		User:       "app",
+	},
 		tarOf("etc/passwd=app:x:1:1::/:", "gone/", "gone/a=1", "opaque/old=1", "opaque/sub/old=1", "first=shared", "second=>first",
 			"swapped/x=1", "usr/bin/", "bin->usr/bin", "kept=1"),
-		tarOf("etc/passwd=app:x:1000:1001::/:", ".wh.gone=", "opaque/sub/new=2", "opaque/.wh..wh..opq=", "third=>first", "swapped=2", "bin/tool=2"),
+		tarOf("etc/passwd=app:x:1000:1001::/:", ".wh.gone=", "opaque/sub/new=2", "opaque/.wh..wh..opq=",
+			"third=>first", "swapped=2", "bin/tool=2"),
 		tarOf(".wh.first=", "gone/b=3"))
 	l := want(t, Source{Image: ref}, "second=shared", "third=>second", "usr/bin/", "bin->usr/bin", "kept=1",
 		"etc/passwd=app:x:1000:1001::/:", "opaque/sub/new=2", "swapped=2", "usr/bin/tool=2", "gone/b=3", "srv/./")
-	if spec := (actor.Spec{Command: []string{"sh", "-c", "x"}, Env: []string{"A=1"}, Workdir: "/srv", User: "1000:1001"}); !reflect.DeepEqual(l.spec, spec) {
+	if spec := (actor.Spec{
+		Command: []string{"sh", "-c", "x"},
+		Env:     []string{"A=1"},
+		Workdir: "/srv",
+		User:    "1000:1001",
+	}); !reflect.DeepEqual(l.spec, spec) {
 		t.Errorf("got %+v, want %+v", l.spec, spec)
 	}
 }
 
 func TestNumericUser(t *testing.T) {
 	for user, want := range map[string]string{
-		"app": "10:20", "10": "10:20", "app:staff": "10:50", "app:7": "10:7", "99": "99:0", "99:98": "99:98", "nobody": "", "app:none": "",
+		"app":       "10:20",
+		"10":        "10:20",
+		"app:staff": "10:50",
+		"app:7":     "10:7",
+		"99":        "99:0",
+		"99:98":     "99:98",
+		"nobody":    "",
+		"app:none":  "",
 	} {
 		if got, err := numericUser(user, "root:x:0:0::/:\napp:x:10:20::/:\n", "staff:x:50:\n"); got != want || (err != nil) != (want == "") {
 			t.Errorf("%s: got %q, %v; want %q", user, got, err, want)

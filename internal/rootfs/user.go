@@ -20,7 +20,8 @@ func numericUser(user, passwd, groups string) (string, error) {
 		gid = group
 	}
 	if !isID(uid) || !isID(gid) {
-		return "", actor.Errorf(actor.BadRequest, "the image runs as %q, whom its /etc/passwd and /etc/group do not name: build it with a numeric USER", user)
+		return "", actor.Errorf(actor.BadRequest,
+			"the image runs as %q, whom its /etc/passwd and /etc/group do not name: build it with a numeric USER", user)
 	}
 	return uid + ":" + gid, nil
 }
@@ -28,7 +29,8 @@ func numericUser(user, passwd, groups string) (string, error) {
 // findRow looks in /etc/passwd or /etc/group for a name or a number.
 func findRow(table, key string) []string {
 	for line := range strings.Lines(table) {
-		if row := strings.Split(strings.TrimSpace(line), ":"); len(row) >= 4 && key != "" && (row[0] == key || row[2] == key) {
+		row := strings.Split(strings.TrimSpace(line), ":")
+		if len(row) >= 4 && key != "" && (row[0] == key || row[2] == key) {
 			return row
 		}
 	}

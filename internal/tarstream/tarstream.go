@@ -1,6 +1,5 @@
-// Package tarstream reads a tar that a user gave us. Unlike archive/tar, it
-// does not take a stream that stops between two entries for a whole one, and
-// its errors tell the user what to do.
+// Package tarstream reads a tar that a user gave us. Unlike archive/tar, it does not mistake a stream that stops between two
+// entries for a whole one, and its errors tell the user what to do.
 package tarstream
 
 import (
@@ -42,7 +41,7 @@ func IsIfMissing(name string) bool { return strings.HasSuffix(name, "/.") }
 // Without one, a few kilobytes of compressed names could fill a machine.
 type Budget int
 
-// Spend takes the cost of one entry, which has so many bytes of text.
+// Spend charges for one entry, whose names have text bytes. It fails once the budget is used up.
 func (b *Budget) Spend(text int) error {
 	const overhead = 192
 	*b -= Budget(overhead + text)
@@ -54,14 +53,14 @@ func (b *Budget) Spend(text int) error {
 
 // Reader is like tar.Reader. Its errors, but for io.EOF, are actor.BadRequest.
 type Reader struct {
-	src     *tail
+	src     *zeroCounter
 	tar     *tar.Reader
 	entries int
 }
 
 // NewReader reads an uncompressed tar from r.
 func NewReader(r io.Reader) *Reader {
-	src := &tail{r: r}
+	src := &zeroCounter{r: r}
 	return &Reader{src: src, tar: tar.NewReader(src)}
 }
 
@@ -94,6 +93,7 @@ func (r *Reader) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// finish follows the last entry. It returns io.EOF only if the tar was whole.
 func (r *Reader) finish() error {
 	if r.entries == 0 || r.src.zeros < 2*blockSize {
 		return r.explain(io.ErrUnexpectedEOF)
@@ -109,20 +109,21 @@ func (r *Reader) explain(err error) error {
 	short := errors.Is(err, io.ErrUnexpectedEOF)
 	switch {
 	case r.entries == 0 && (short || errors.Is(err, tar.ErrHeader)):
-		return actor.Errorf(actor.BadRequest, "the root file system is not a tar, or is an empty one: give a folder, or a file made by `tar -C FOLDER -cf FILE .`")
+		return actor.Errorf(actor.BadRequest,
+			"the root file system is not a tar, or is an empty one: give a folder, or a file made by `tar -C FOLDER -cf FILE .`")
 	case short:
 		return actor.Errorf(actor.BadRequest, "the tar is truncated after %d entries: make or download it again", r.entries)
 	}
 	return actor.Errorf(actor.BadRequest, "the tar cannot be read after %d entries (%v): make or download it again", r.entries, err)
 }
 
-// tail counts the zero bytes that end what has been read. A whole tar ends in two blocks of them.
-type tail struct {
+// zeroCounter counts the zero bytes at the end of what has been read. A whole tar ends in two blocks of them.
+type zeroCounter struct {
 	r     io.Reader
 	zeros int
 }
 
-func (t *tail) Read(p []byte) (int, error) {
+func (t *zeroCounter) Read(p []byte) (int, error) {
 	n, err := t.r.Read(p)
 	last := p[max(0, n-2*blockSize):n]
 	rest := len(bytes.TrimRight(last, "\x00"))

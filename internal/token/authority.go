@@ -18,11 +18,11 @@ import (
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
-// A token is the prefix, its Grant as JSON, a dot, and an HMAC-SHA256 of all before the dot.
-// The prefix lets a scanner for leaked secrets know it.
+// A token is tokenPrefix, its Grant as JSON in base64, a dot, and an HMAC-SHA256 of all before the dot. The prefix lets
+// a scanner for leaked secrets recognise it.
 const (
-	prefix  = "torpor_"
-	maxText = 2 << 10
+	tokenPrefix  = "torpor_"
+	maxTokenSize = 2 << 10
 )
 
 var encoding = base64.RawURLEncoding
@@ -35,23 +35,26 @@ type Registry interface {
 	Revoked(ctx context.Context, after int64) (ids []string, upTo int64, err error)
 }
 
-// Authority is safe for concurrent use.
+// Authority mints and checks tokens. It is safe for concurrent use.
 type Authority struct {
-	root    []byte // the admin's own token
+	// root is the admin's own token, from cluster.json. It cannot be revoked.
+	root []byte
+	// key signs all other tokens.
 	key     []byte
 	revoked *revocations
 }
 
-// New returns an Authority. It lets in no token that can be revoked unless Run is running.
+// New returns an Authority. It accepts a token that can be revoked only while Run is running.
 func New(keys *trust.Keys, r Registry) *Authority {
-	// A registry that starts afresh knows no revocation, so no token may outlive its cluster. A rebuilt one keeps the identity.
+	// The key depends on the registry's identity. A registry that starts afresh knows of no revocation, so no token may
+	// outlive it. A registry that is rebuilt keeps its identity.
 	return &Authority{root: []byte(keys.Token()), key: keys.Derive("tokens of " + r.Identity()), revoked: newRevocations(r)}
 }
 
 // Mint returns the token of a grant, and writes nothing anywhere. To mint one from another, see Grant.For.
 func (a *Authority) Mint(g Grant) string {
-	text, _ := json.Marshal(g) // fails only after the year 9999
-	signed := prefix + encoding.EncodeToString(text)
+	text, _ := json.Marshal(g) // This fails only for a time after the year 9999.
+	signed := tokenPrefix + encoding.EncodeToString(text)
 	return signed + "." + a.sign(signed)
 }
 
@@ -67,31 +70,35 @@ func (a *Authority) Check(ctx context.Context, text string) (Grant, error) {
 	if subtle.ConstantTimeCompare([]byte(text), a.root) == 1 {
 		return Grant{Scope: ScopeAdmin}, nil
 	}
-	g, ok := a.open(text)
+	g, ok := a.verify(text)
 	if !ok {
 		return Grant{}, actor.Errorf(actor.Unauthenticated,
 			`send the header "Authorization: Bearer TOKEN", with the token from cluster.json, or one that `+
 				`torpor token create has made for this cluster`)
 	}
-	err := a.revoked.refusal(g, time.Now())
-	if err == nil && len(g.Lineage) > 0 {
-		if err = a.revoked.await(ctx); err == nil {
-			err = a.revoked.refusal(g, time.Now())
-		}
+	if err := a.revoked.checkGrant(g, time.Now()); err != nil {
+		return Grant{}, err
 	}
-	if err != nil {
+	if len(g.Lineage) == 0 { // It descends from no issued token, so it cannot be revoked.
+		return g, nil
+	}
+	if err := a.revoked.awaitFresh(ctx); err != nil {
+		return Grant{}, err
+	}
+	if err := a.revoked.checkGrant(g, time.Now()); err != nil {
 		return Grant{}, err
 	}
 	return g, nil
 }
 
-// open parses nothing that it did not sign.
-func (a *Authority) open(text string) (g Grant, ok bool) {
+// verify returns the grant in a token. It checks the signature first, so it parses nothing that this cluster did not
+// sign.
+func (a *Authority) verify(text string) (g Grant, ok bool) {
 	signed, signature, _ := strings.Cut(text, ".")
-	if len(text) > maxText || !hmac.Equal([]byte(signature), []byte(a.sign(signed))) {
+	if len(text) > maxTokenSize || !hmac.Equal([]byte(signature), []byte(a.sign(signed))) {
 		return Grant{}, false
 	}
-	data, err := encoding.DecodeString(strings.TrimPrefix(signed, prefix))
+	data, err := encoding.DecodeString(strings.TrimPrefix(signed, tokenPrefix))
 	return g, err == nil && json.Unmarshal(data, &g) == nil
 }
 
@@ -101,10 +108,11 @@ func (a *Authority) While(ctx context.Context, g Grant) (_ context.Context, stop
 	if len(g.Lineage) == 0 && g.Expires.IsZero() {
 		return ctx, func() {}
 	}
-	return a.revoked.while(ctx, g)
+	return a.revoked.watch(ctx, g)
 }
 
-// Revoke tells this router of a revocation that the registry has taken, ahead of the others.
+// Revoke tells this router at once of a revocation that the registry has stored. Other routers learn of it at their
+// next refresh.
 func (a *Authority) Revoke(id string) { a.revoked.add([]string{id}) }
 
 // Run keeps the copy of the revocations fresh, and ends the contexts of While, until ctx ends.

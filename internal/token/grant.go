@@ -13,35 +13,37 @@ import (
 // Scope is a kind of grant.
 type Scope string
 
-// docs/tokens.md lists the calls that each may make.
+// These are the scopes. docs/tokens.md lists the calls that each may make.
 const (
-	ScopeAdmin  Scope = "admin"  // everything
-	ScopeRead   Scope = "read"   // the status of every actor, node and template, but nothing inside an actor
-	ScopePrefix Scope = "prefix" // anything to the actors whose ids begin with Name
-	ScopeActor  Scope = "actor"  // anything to the actor whose id is Name
-	// ScopeInside is for the access token of the sandbox Name. Only E2B's calls into that sandbox take it.
+	ScopeAdmin  Scope = "admin"  // ScopeAdmin allows everything.
+	ScopeRead   Scope = "read"   // ScopeRead allows the status of every actor, node and template, but nothing inside an actor.
+	ScopePrefix Scope = "prefix" // ScopePrefix allows anything on the actors whose ids begin with Grant.Name.
+	ScopeActor  Scope = "actor"  // ScopeActor allows anything on the actor whose id is Grant.Name.
+	// ScopeInside is for the access token of the E2B sandbox Grant.Name. Only E2B's calls into that E2B sandbox accept it.
 	ScopeInside Scope = "inside"
 )
 
 // Grant is what a token allows. The zero Grant allows nothing.
 type Grant struct {
-	Scope   Scope     `json:"s"`
-	Name    string    `json:"n,omitempty"`
-	Expires time.Time `json:"e,omitzero"` // zero for never
-	// Lineage has the ids of the issued tokens that this one descends from, and then its own if it was issued.
-	// To revoke any of them revokes it.
+	Scope Scope  `json:"s"`
+	Name  string `json:"n,omitempty"`
+	// Expires is zero for a grant that never does.
+	Expires time.Time `json:"e,omitzero"`
+	// Lineage has the ids of the issued tokens that this one descends from, and then its own if it was issued. To revoke
+	// any of them revokes this one.
 	Lineage []string `json:"l,omitempty"`
-	// Payer names the share of a router's memory that it uses, if it has none of its own. It is in no token.
+	// Payer names the share of a router's memory that the grant uses, if it has none of its own. It is never part of a
+	// token.
 	Payer string `json:"-"`
 }
 
-// Admin reports whether it allows everything.
+// Admin reports whether g allows everything.
 func (g Grant) Admin() bool { return g.Scope == ScopeAdmin }
 
-// Observer reports whether it may see the status of the whole cluster.
+// Observer reports whether g may see the status of the whole cluster.
 func (g Grant) Observer() bool { return g.Admin() || g.Scope == ScopeRead }
 
-// Allows reports whether it may do anything to an actor.
+// Allows reports whether g may do anything to an actor.
 func (g Grant) Allows(id actor.ID) bool {
 	switch g.Scope {
 	case ScopeActor:
@@ -52,7 +54,7 @@ func (g Grant) Allows(id actor.ID) bool {
 	return g.Admin()
 }
 
-// Sees reports whether it may know of an actor, and its status.
+// Sees reports whether g may know of an actor, and its status.
 func (g Grant) Sees(id actor.ID) bool { return g.Observer() || g.Allows(id) }
 
 // For returns a grant for one actor, which expires and is revoked with g. It allows nothing if g does not allow that actor.
@@ -73,8 +75,8 @@ func (g Grant) Until(t time.Time) Grant {
 	return g
 }
 
-// ListStart returns where a listing by id begins: after the result, and with the first id that g can see.
-// Those that it sees are all in one run.
+// ListStart returns the id after which a list of actors begins, so that its first item is the first that g can see. The
+// ids that g sees are all in one range.
 func (g Grant) ListStart() actor.ID {
 	if g.Name == "" {
 		return ""
@@ -100,7 +102,7 @@ func (g Grant) String() string {
 	return "for nothing"
 }
 
-// maxLineage keeps tokens short.
+// maxLineage is how many tokens may each have made the next. It keeps tokens short.
 const maxLineage = 8
 
 // Child returns a grant with an id of its own, which ends no later than g, and is revoked with it.
@@ -124,7 +126,7 @@ func (g Grant) Child(scope Scope, name string, expires time.Time) (Grant, error)
 	return child, nil
 }
 
-// ID returns the id of the latest issued token in its line, or "" if there is none.
+// ID returns the id of the latest issued token in g's lineage, or "" if there is none.
 func (g Grant) ID() string {
 	if len(g.Lineage) == 0 {
 		return ""
@@ -132,7 +134,7 @@ func (g Grant) ID() string {
 	return g.Lineage[len(g.Lineage)-1]
 }
 
-// idAt begins the id of a token that expires at t. Ids sort by that time, so the expired are one range.
+// idAt returns the start of the id of a token that expires at t. Ids sort by that time, so the expired are one range.
 func idAt(t time.Time) string {
 	if t.IsZero() {
 		return "fffffffff"
@@ -140,6 +142,6 @@ func idAt(t time.Time) string {
 	return fmt.Sprintf("%09x", t.Unix())
 }
 
-// ForgetHorizon returns the id below which tokens may be forgotten, revoked or not. They
-// expired a day ago, so a router whose clock is slow by less does not take them.
+// ForgetHorizon returns the id below which tokens may be forgotten, revoked or not. They expired a day ago, so even a
+// router whose clock is slow by less than that does not accept them.
 func ForgetHorizon(now time.Time) string { return idAt(now.Add(-24 * time.Hour)) }

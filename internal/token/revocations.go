@@ -10,14 +10,17 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
+// These times are judgements.
 const (
-	// While tokens that can be revoked are in use, the registry is asked this often.
+	// refreshEvery is how often the registry is asked, while tokens that can be revoked are in use.
 	refreshEvery = time.Second
-	// They are in use for this long after the last one was seen. A cluster without them pays nothing.
+	// inUseFor is how long such tokens count as in use after the last was seen. A cluster without them asks nothing.
 	inUseFor = 10 * time.Minute
-	// A copy lets requests in for freshFor after it was asked for, and lets those that are in go on for graceFor.
-	freshFor, graceFor = 5 * time.Second, time.Minute
-	// forgetEvery is the time between looks for revocations that have outlived their tokens.
+	// freshFor is how long a copy of the revocations admits new requests, from when it was asked for.
+	freshFor = 5 * time.Second
+	// graceFor is how long it lets the requests in progress go on.
+	graceFor = time.Minute
+	// forgetEvery is the time between searches for revocations that have outlived their tokens.
 	forgetEvery = time.Hour
 )
 
@@ -27,40 +30,44 @@ var errStale = actor.Errorf(actor.NotDelivered,
 // revocations is a router's copy of the revoked ids.
 type revocations struct {
 	registry Registry
-	wanted   chan struct{} // has a value when a request waits for a fresh copy
+	// refreshWanted has a value when a request waits for a fresh copy.
+	refreshWanted chan struct{}
 
-	mu        sync.Mutex
-	ids       map[string]bool
-	asOf      time.Time     // ids has all that were revoked before this
-	refreshed chan struct{} // closed and replaced when asOf moves
-	used      time.Time
-	users     map[*user]bool
+	mu  sync.Mutex
+	ids map[string]bool
+	// freshAsOf is a time before which every revocation is in ids.
+	freshAsOf time.Time
+	// refreshed is closed and replaced when freshAsOf moves.
+	refreshed chan struct{}
+	// lastUsed is when a token that can be revoked was last in use.
+	lastUsed time.Time
+	watched  map[*watchedGrant]bool
 }
 
-// user is something that goes on only while its grant holds.
-type user struct {
+// watchedGrant is the grant of a request in progress, which must end if the grant does.
+type watchedGrant struct {
 	Grant
 	end context.CancelCauseFunc
 }
 
 func newRevocations(r Registry) *revocations {
 	return &revocations{
-		registry:  r,
-		wanted:    make(chan struct{}, 1),
-		ids:       map[string]bool{},
-		refreshed: make(chan struct{}),
-		users:     map[*user]bool{},
+		registry:      r,
+		refreshWanted: make(chan struct{}, 1),
+		ids:           map[string]bool{},
+		refreshed:     make(chan struct{}),
+		watched:       map[*watchedGrant]bool{},
 	}
 }
 
-// refusal says why g no longer holds, as far as this copy knows.
-func (r *revocations) refusal(g Grant, now time.Time) error {
+// checkGrant returns an error if g has expired or, as far as this copy knows, been revoked.
+func (r *revocations) checkGrant(g Grant, now time.Time) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.refusalLocked(g, now)
+	return r.checkGrantLocked(g, now)
 }
 
-func (r *revocations) refusalLocked(g Grant, now time.Time) error {
+func (r *revocations) checkGrantLocked(g Grant, now time.Time) error {
 	switch {
 	case !g.Expires.IsZero() && !now.Before(g.Expires):
 		return actor.Errorf(actor.Unauthenticated, "this token expired at %s: get a new one", g.Expires.Format(time.RFC3339))
@@ -70,19 +77,20 @@ func (r *revocations) refusalLocked(g Grant, now time.Time) error {
 	return nil
 }
 
-// await returns once the copy is fresh.
-func (r *revocations) await(ctx context.Context) error {
-	for began := time.Now(); ; {
+// awaitFresh returns once the copy is fresh.
+func (r *revocations) awaitFresh(ctx context.Context) error {
+	began := time.Now()
+	for {
 		r.mu.Lock()
-		fresh := began.Sub(r.asOf) < freshFor
+		fresh := began.Sub(r.freshAsOf) < freshFor
 		refreshed := r.refreshed
-		r.used = time.Now()
+		r.lastUsed = time.Now()
 		r.mu.Unlock()
 		if fresh {
 			return nil
 		}
 		select {
-		case r.wanted <- struct{}{}:
+		case r.refreshWanted <- struct{}{}:
 		default:
 		}
 		select {
@@ -93,17 +101,17 @@ func (r *revocations) await(ctx context.Context) error {
 	}
 }
 
-func (r *revocations) while(ctx context.Context, g Grant) (context.Context, func()) {
+func (r *revocations) watch(ctx context.Context, g Grant) (context.Context, func()) {
 	ctx, end := context.WithCancelCause(ctx)
-	u := &user{g, end}
+	u := &watchedGrant{g, end}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.users[u] = true
+	r.watched[u] = true
 	return ctx, func() {
 		end(nil)
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		delete(r.users, u)
+		delete(r.watched, u)
 	}
 }
 
@@ -118,15 +126,16 @@ func (r *revocations) add(ids []string) {
 func (r *revocations) run(ctx context.Context) {
 	var refreshing sync.WaitGroup
 	defer refreshing.Wait()
-	refreshing.Go(func() { r.keepFresh(ctx) }) // apart, so that tokens expire while the registry is silent
-	review := time.Tick(refreshEvery)
+	// It has its own goroutine, so that tokens still expire while the registry does not answer.
+	refreshing.Go(func() { r.keepFresh(ctx) })
+	endInvalid := time.Tick(refreshEvery)
 	forget := time.Tick(forgetEvery)
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-review:
-			r.review(time.Now())
+		case <-endInvalid:
+			r.endInvalid(time.Now())
 		case <-forget:
 			horizon := ForgetHorizon(time.Now())
 			r.mu.Lock()
@@ -136,15 +145,15 @@ func (r *revocations) run(ctx context.Context) {
 	}
 }
 
-// review ends the users whose grants no longer hold.
-func (r *revocations) review(now time.Time) {
+// endInvalid ends the requests whose grants no longer hold.
+func (r *revocations) endInvalid(now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for u := range r.users {
-		err := r.refusalLocked(u.Grant, now)
+	for u := range r.watched {
+		err := r.checkGrantLocked(u.Grant, now)
 		if len(u.Lineage) > 0 {
-			r.used = now
-			if err == nil && now.Sub(r.asOf) > graceFor {
+			r.lastUsed = now
+			if err == nil && now.Sub(r.freshAsOf) > graceFor {
 				err = errStale
 			}
 		}
@@ -156,14 +165,15 @@ func (r *revocations) review(now time.Time) {
 
 func (r *revocations) keepFresh(ctx context.Context) {
 	var revision int64
-	for tick := time.Tick(refreshEvery); ; {
+	tick := time.Tick(refreshEvery)
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-r.wanted:
+		case <-r.refreshWanted:
 		case <-tick:
 			r.mu.Lock()
-			idle := time.Since(r.used) > inUseFor
+			idle := time.Since(r.lastUsed) > inUseFor
 			r.mu.Unlock()
 			if idle {
 				continue
@@ -178,7 +188,7 @@ func (r *revocations) keepFresh(ctx context.Context) {
 		r.add(ids)
 		r.mu.Lock()
 		close(r.refreshed)
-		r.asOf = asked
+		r.freshAsOf = asked
 		r.refreshed = make(chan struct{})
 		r.mu.Unlock()
 	}

@@ -41,8 +41,8 @@ func (l *ledger) change(f func()) {
 
 var keys, _ = trust.New(trust.NewSecret())
 
-func issue(t testing.TB, prefix string, expires time.Time) Grant {
-	g, err := Grant{Scope: ScopeAdmin}.Child(ScopePrefix, prefix, expires)
+func issue(t testing.TB, tokenPrefix string, expires time.Time) Grant {
+	g, err := Grant{Scope: ScopeAdmin}.Child(ScopePrefix, tokenPrefix, expires)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -99,7 +99,7 @@ func TestARouterThatIsCutOff(t *testing.T) {
 	story(t, func(t *testing.T, a *Authority, l *ledger, want func(Grant, actor.Code)) {
 		g := issue(t, "a", time.Time{})
 		l.change(func() { l.down = true })
-		want(g, actor.NotDelivered) // it has just started
+		want(g, actor.NotDelivered) // The router has just started.
 		l.change(func() { l.down = false })
 		time.Sleep(2 * refreshEvery)
 		want(g, "")
@@ -167,7 +167,7 @@ func FuzzCheck(f *testing.F) {
 		real + "=",
 		real + "\n",
 		".",
-		prefix,
+		tokenPrefix,
 		New(keys, &ledger{identity: "restored"}).Mint(Grant{Scope: ScopeAdmin}),
 	} {
 		f.Add(seed)

@@ -18,17 +18,19 @@ import (
 	"time"
 )
 
-// ServerName is the name in every member's certificate. Members are alike in
-// rank, so a certificate proves knowledge of the secret and nothing more.
+// ServerName is the name in the certificate of every process of a cluster. They all have the same rights, so a
+// certificate proves knowledge of the secret and nothing more.
 const ServerName = "torpor"
 
+// minSecret is the length of the shortest join secret.
 const minSecret = 16
 
-// Keys are the credentials of one member.
+// Keys are the credentials of one process.
 type Keys struct {
 	secret []byte
 	ca     *x509.Certificate
-	member tls.Certificate
+	// own is this process's certificate, with its private key.
+	own tls.Certificate
 }
 
 // NewSecret returns the join secret for a new cluster.
@@ -41,7 +43,7 @@ func New(secret string) (*Keys, error) {
 	}
 	k := &Keys{secret: []byte(secret)}
 	caKey := ed25519.NewKeyFromSeed(k.Derive("certificate authority"))
-	ca := template("torpor cluster")
+	ca := certificateTemplate("torpor cluster")
 	ca.IsCA = true
 	ca.KeyUsage = x509.KeyUsageCertSign
 	der, err := x509.CreateCertificate(rand.Reader, ca, ca, caKey.Public(), caKey)
@@ -56,35 +58,38 @@ func New(secret string) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	member := template(ServerName)
-	member.DNSNames = []string{ServerName}
-	member.KeyUsage = x509.KeyUsageDigitalSignature
-	member.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	if der, err = x509.CreateCertificate(rand.Reader, member, k.ca, public, caKey); err != nil {
+	own := certificateTemplate(ServerName)
+	own.DNSNames = []string{ServerName}
+	own.KeyUsage = x509.KeyUsageDigitalSignature
+	own.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+	if der, err = x509.CreateCertificate(rand.Reader, own, k.ca, public, caKey); err != nil {
 		return nil, err
 	}
-	k.member = tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}
+	k.own = tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}
 	return k, nil
 }
 
-// template is valid at all times, so that a wrong clock cannot lock a member out.
-func template(name string) *x509.Certificate {
+// certificateTemplate returns one that is valid at all times, so that a wrong clock cannot lock a process out.
+func certificateTemplate(name string) *x509.Certificate {
 	return &x509.Certificate{
-		SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: name}, BasicConstraintsValid: true,
-		NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC),
+		SerialNumber:          big.NewInt(1),
+		Subject:               pkix.Name{CommonName: name},
+		BasicConstraintsValid: true,
+		NotBefore:             time.Unix(0, 0),
+		NotAfter:              time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC),
 	}
 }
 
-// Derive returns 32 secret bytes that all members share, different for each purpose.
+// Derive returns 32 secret bytes that all the processes of a cluster share, different for each purpose.
 func (k *Keys) Derive(purpose string) []byte {
 	key, err := hkdf.Key(sha256.New, k.secret, nil, purpose, 32)
 	if err != nil {
-		panic(err) // only for a length that SHA-256 cannot give
+		panic(err) // It fails only for a length that SHA-256 cannot give.
 	}
 	return key
 }
 
-// Token returns the bearer token of the HTTP API. It does not reveal the secret.
+// Token returns the admin's bearer token for the HTTP API. It does not reveal the secret.
 func (k *Keys) Token() string { return base64.RawURLEncoding.EncodeToString(k.Derive("api token")) }
 
 // TLS returns a configuration for mutual TLS, for clients and servers alike.
@@ -92,13 +97,17 @@ func (k *Keys) TLS() *tls.Config {
 	pool := x509.NewCertPool()
 	pool.AddCert(k.ca)
 	return &tls.Config{
-		Certificates: []tls.Certificate{k.member}, RootCAs: pool, ClientCAs: pool,
-		ClientAuth: tls.RequireAndVerifyClientCert, ServerName: ServerName, MinVersion: tls.VersionTLS13,
+		Certificates: []tls.Certificate{k.own},
+		RootCAs:      pool,
+		ClientCAs:    pool,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		ServerName:   ServerName,
+		MinVersion:   tls.VersionTLS13,
 	}
 }
 
-// ResumingTLS is TLS for those who make many short connections. A session with any
-// member can be resumed with any other, which spares both the signatures.
+// ResumingTLS is TLS for a process that makes many short connections. A session with any process can be resumed with
+// any other, which spares both sides the signatures.
 func (k *Keys) ResumingTLS() *tls.Config {
 	cfg := k.TLS()
 	cfg.ClientSessionCache = tls.NewLRUClientSessionCache(1)
@@ -109,9 +118,9 @@ func (k *Keys) ResumingTLS() *tls.Config {
 // Files are the paths of PEM files, for servers that read their credentials from disk.
 type Files struct{ CA, Cert, Key string }
 
-// WriteFiles writes the member's credentials into dir.
+// WriteFiles writes this process's credentials into dir.
 func (k *Keys) WriteFiles(dir string) (Files, error) {
-	key, err := x509.MarshalPKCS8PrivateKey(k.member.PrivateKey)
+	key, err := x509.MarshalPKCS8PrivateKey(k.own.PrivateKey)
 	if err != nil {
 		return Files{}, err
 	}
@@ -120,5 +129,5 @@ func (k *Keys) WriteFiles(dir string) (Files, error) {
 	}
 	f := Files{filepath.Join(dir, "ca.pem"), filepath.Join(dir, "cert.pem"), filepath.Join(dir, "key.pem")}
 	return f, errors.Join(os.MkdirAll(dir, 0o700), write(f.CA, "CERTIFICATE", k.ca.Raw),
-		write(f.Cert, "CERTIFICATE", k.member.Certificate[0]), write(f.Key, "PRIVATE KEY", key))
+		write(f.Cert, "CERTIFICATE", k.own.Certificate[0]), write(f.Key, "PRIVATE KEY", key))
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// resumed connects client to a new member that has the secret.
+// resumed connects client to a new server that has the secret.
 func resumed(t *testing.T, client *tls.Config, secret string) (bool, error) {
 	keys, err := New(secret)
 	if err != nil {
@@ -20,7 +20,7 @@ func resumed(t *testing.T, client *tls.Config, secret string) (bool, error) {
 	defer l.Close()
 	go func() {
 		if conn, err := l.Accept(); err == nil {
-			_, _ = io.WriteString(conn, "hello") // the client will know
+			_, _ = io.WriteString(conn, "hello") // The client sees any failure.
 			conn.Close()
 		}
 	}()

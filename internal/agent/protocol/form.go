@@ -11,7 +11,8 @@ var (
 	backslashes = strings.NewReplacer(`\\`, `\`)
 )
 
-// FileOf reads the Content-Disposition of an upload's part. Part.FileName would drop the folders, and some backslashes.
+// FileOf returns the path that the Content-Disposition of an upload's part names. multipart.Part.FileName would drop
+// the folders, and some backslashes.
 func FileOf(disposition string) (path string, isFile bool, err error) {
 	rest, usual := strings.CutPrefix(disposition, `form-data; name="file"; filename="`)
 	if path, closed := strings.CutSuffix(rest, `"`); usual && closed && !strings.Contains(path, `"`) {

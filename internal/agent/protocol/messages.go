@@ -10,7 +10,7 @@ type Config struct {
 	Cwd  string            `json:"cwd,omitempty"`
 }
 
-// Size is a terminal's, in characters.
+// Size is the size of a terminal, in characters.
 type Size struct {
 	Cols uint16 `json:"cols"`
 	Rows uint16 `json:"rows"`
@@ -26,7 +26,8 @@ type Start struct {
 	Process Config `json:"process"`
 	PTY     *PTY   `json:"pty,omitempty"`
 	Tag     string `json:"tag,omitempty"`
-	Stdin   *bool  `json:"stdin,omitempty"` // true if absent
+	// Stdin says whether the process takes input. It does if the field is absent.
+	Stdin *bool `json:"stdin,omitempty"`
 }
 
 // Selector picks a process by either field.
@@ -39,8 +40,9 @@ type Selector struct {
 type Control struct {
 	Process Selector `json:"process"`
 	Input   Data     `json:"input,omitzero"`
-	Signal  any      `json:"signal,omitempty"` // a number, or a name such as SIGNAL_SIGTERM
-	PTY     *PTY     `json:"pty,omitempty"`
+	// Signal is a number, or a name such as SIGNAL_SIGTERM.
+	Signal any  `json:"signal,omitempty"`
+	PTY    *PTY `json:"pty,omitempty"`
 }
 
 // Data is input or output. One field is set.
@@ -51,7 +53,7 @@ type Data struct {
 	PTY    []byte `json:"pty,omitempty"`
 }
 
-// Process is one that runs.
+// Process describes a process that is running.
 type Process struct {
 	PID    int    `json:"pid"`
 	Tag    string `json:"tag,omitempty"`
@@ -60,7 +62,8 @@ type Process struct {
 
 // End says how a process ended.
 type End struct {
-	ExitCode int    `json:"exitCode"` // -1 after a signal
+	// ExitCode is -1 after a signal.
+	ExitCode int    `json:"exitCode"`
 	Exited   bool   `json:"exited"`
 	Signal   int    `json:"signal,omitempty"`
 	Status   string `json:"status"`
@@ -74,11 +77,12 @@ type Event struct {
 	End   *End      `json:"end,omitempty"`
 }
 
-// Message is one of a stream's.
+// Message is one message of a stream. Seq numbers it, from 1, if the stream has a name.
 type Message struct {
-	Seq        uint64    `json:"seq,omitempty"`
-	Event      Event     `json:"event,omitzero"`
-	Start      *struct{} `json:"start,omitempty"` // of a watch
+	Seq   uint64 `json:"seq,omitempty"`
+	Event Event  `json:"event,omitzero"`
+	// Start is set in the first message of a watch.
+	Start      *struct{} `json:"start,omitempty"`
 	Filesystem *Change   `json:"filesystem,omitempty"`
 }
 
@@ -132,7 +136,8 @@ const (
 
 // Change is something that a watch saw.
 type Change struct {
-	Name  string `json:"name"` // relative to the watched folder
+	// Name is relative to the watched folder.
+	Name  string `json:"name"`
 	Type  string `json:"type"`
 	Entry *Entry `json:"entry,omitempty"`
 }

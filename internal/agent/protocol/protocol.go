@@ -62,7 +62,7 @@ func (c Code) Status() int {
 	return http.StatusInternalServerError
 }
 
-// CodeOf is the other way, for the calls that are not Connect's.
+// CodeOf returns the code that goes with an HTTP status, for the calls that do not use Connect.
 func CodeOf(status int) Code {
 	for _, c := range []Code{InvalidArgument, NotFound, AlreadyExists, PermissionDenied, Unauthenticated} {
 		if c.Status() == status {

@@ -21,7 +21,8 @@ func Pack(w io.Writer, src string) error {
 	info, err := os.Stat(src)
 	if err != nil {
 		return err
-	} else if !info.IsDir() && !info.Mode().IsRegular() {
+	}
+	if !info.IsDir() && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is neither a file nor a folder", src)
 	}
 	out := tar.NewWriter(w)
@@ -31,16 +32,18 @@ func Pack(w io.Writer, src string) error {
 	return out.Close()
 }
 
+// pack writes the file at path as the entry name, and then anything that it holds.
 func pack(out *tar.Writer, path, name string, info fs.FileInfo) (err error) {
 	h := &tar.Header{Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime().Truncate(time.Second)}
 	switch info.Mode().Type() {
-	case 0:
+	case 0: // A regular file has no type bits.
 		f, err := os.Open(path)
 		if err != nil {
 			return err
 		}
 		defer f.Close()
-		h.Typeflag, h.Size = tar.TypeReg, info.Size()
+		h.Typeflag = tar.TypeReg
+		h.Size = info.Size()
 		if err := out.WriteHeader(h); err != nil {
 			return err
 		}
@@ -57,15 +60,21 @@ func pack(out *tar.Writer, path, name string, info fs.FileInfo) (err error) {
 	case fs.ModeDir:
 		h.Typeflag = tar.TypeDir
 		files, err := os.ReadDir(path)
-		if err == nil {
-			err = out.WriteHeader(h)
+		if err != nil {
+			return err
 		}
-		for i := 0; err == nil && i < len(files); i++ {
-			if info, err = files[i].Info(); err == nil {
-				err = pack(out, path+"/"+info.Name(), filepath.Join(name, info.Name()), info)
+		if err := out.WriteHeader(h); err != nil {
+			return err
+		}
+		for _, file := range files {
+			info, err := file.Info()
+			if err != nil {
+				return err
+			}
+			if err := pack(out, path+"/"+info.Name(), filepath.Join(name, info.Name()), info); err != nil {
+				return err
 			}
 		}
-		return err
 	}
 	return nil
 }
@@ -103,10 +112,11 @@ func Unpack(r io.Reader, src, dst string) error {
 }
 
 func unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
-	made := map[string]*tar.Header{} // folders that were there keep their modes
+	made := map[string]*tar.Header{} // It holds only the new folders, since those that existed keep their modes.
 	if err := os.Mkdir(dst, 0o700); err == nil {
 		made["."] = top
-	} else if info, _ := os.Lstat(dst); info == nil || !info.IsDir() { // a symlink may be from an earlier copy
+	} else if info, _ := os.Lstat(dst); info == nil || !info.IsDir() {
+		// A symlink is not followed, since an earlier copy may have planted it.
 		return err
 	}
 	root, err := os.OpenRoot(dst)
@@ -128,7 +138,8 @@ func unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
 			err = unpack(root, h.Name, h, in)
 		default:
 			if err = root.Mkdir(h.Name, 0o700); err == nil {
-				order, made[h.Name] = append(order, h.Name), h
+				order = append(order, h.Name)
+				made[h.Name] = h
 			} else if info, _ := root.Stat(h.Name); info != nil && info.IsDir() {
 				err = nil
 			}
@@ -139,7 +150,8 @@ func unpackFolder(in *tar.Reader, top *tar.Header, dst string) error {
 	}
 }
 
-// finishFolders comes last, and goes from the inside out, because a folder may be read-only.
+// finishFolders sets the modes and times of the new folders. It comes last, and goes from the inside out, because a
+// folder may be read-only.
 func finishFolders(root *os.Root, order []string, made map[string]*tar.Header) error {
 	for _, name := range slices.Backward(order) {
 		if h := made[name]; h != nil {
@@ -151,7 +163,7 @@ func finishFolders(root *os.Root, order []string, made map[string]*tar.Header) e
 	return nil
 }
 
-// modeOf lets no other user of this machine write.
+// modeOf returns an entry's mode, without the bit that would let every user of this machine write.
 func modeOf(h *tar.Header) fs.FileMode { return fs.FileMode(h.Mode) & 0o775 }
 
 // unpack replaces a file only once the new one is whole, and never writes through a link.
@@ -173,7 +185,8 @@ func unpack(root *os.Root, name string, h *tar.Header, data io.Reader) error {
 func create(root *os.Root, name string, h *tar.Header, data io.Reader) error {
 	if h.Typeflag == tar.TypeSymlink {
 		return root.Symlink(h.Linkname, name)
-	} else if h.Typeflag != tar.TypeReg {
+	}
+	if h.Typeflag != tar.TypeReg {
 		return fmt.Errorf("the copy has %q, which is not a file, a folder or a symlink", h.Name)
 	}
 	f, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, modeOf(h))

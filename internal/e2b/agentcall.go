@@ -15,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/door"
+	"github.com/torpor-dev/torpor/internal/httpx"
 	"github.com/torpor-dev/torpor/internal/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/router"
@@ -23,54 +24,61 @@ import (
 
 const (
 	filesPath = "/files"
-	// tries bounds how often a call is sent while its fate is unknown.
-	tries = 4
+	// maxAttempts bounds how often a call is sent while its outcome is unknown. It is a judgement.
+	maxAttempts = 4
 	// maxMessage bounds a call's body, such as a command's input.
 	maxMessage = 32 << 20
-	// An answer is held back until it is whole or this large, so that the client never sees one that is cut.
-	maxHeld = 256 << 10
+	// maxBuffered is how much of an answer is held back. The client never sees part of an answer that is smaller.
+	maxBuffered = 256 << 10
 )
 
-// visit is one call of a client into a sandbox. It may take any number of requests to the guest agent.
-type visit struct {
+// agentCall is one call of a client into a sandbox. It may take any number of requests to the guest agent.
+type agentCall struct {
 	*Server
-	ws   registry.Workspace
-	door router.Door // until the first request has its place
+	ws registry.Workspace
+	// conn is handed to the call's first request, which takes the call's place in the order. Then it is nil.
+	conn router.Door
 }
 
+// serveAgent serves a call into an E2B sandbox, and reports any error in the form that the call's protocol has.
 func (s *Server) serveAgent(w http.ResponseWriter, r *http.Request, id actor.ID) {
-	out := &frames{w: guarded{ResponseWriter: w}}
+	out := &clientResponse{w: browserGuard{ResponseWriter: w}}
 	id, g, err := s.agentGrant(r, id)
 	if err == nil {
-		err = s.as(r, g, func(r *http.Request) error { return s.enter(out, r, id) })
+		err = s.serveWithGrant(r, g, func(r *http.Request) error { return s.serveAgentCall(out, r, id) })
 	}
-	if errors.Is(err, context.Canceled) { // or else nobody is listening
+	if errors.Is(err, context.Canceled) {
+		// Either the router is stopping, or the client has gone and will not see this.
 		err = actor.Errorf(actor.Unconfirmed, "the router is stopping. The call may have run, and its process may still be there")
 	}
 	switch {
 	case isStream(r):
 		if err != nil {
-			_ = out.write(protocol.FlagLast, encode(protocol.Last{Error: connectError(err)})) // nobody is left to tell
+			_ = out.write(protocol.FlagLast, encode(protocol.Last{Error: connectError(err)})) // If this fails, the client has gone.
 		}
 	case err == nil:
 	case out.begun:
-		panic(http.ErrAbortHandler) // so that the client cannot take part of an answer for the whole
+		panic(http.ErrAbortHandler) // The connection is aborted, so that the client cannot take part of an answer for the whole.
 	case isConnect(r):
 		e := connectError(err)
-		_ = reply(w, connectStatus(e.Code), e)
-	case actor.CodeOf(err) == actor.NotFound: // 404 would mean the file
+		_ = httpx.Reply(w, connectStatus(e.Code), e)
+	case actor.CodeOf(err) == actor.NotFound:
+		// The SDK would take a 404 to mean that the file does not exist.
 		s.report(w, r, actor.Errorf(paused, "%v", err))
 	default:
 		s.report(w, r, err)
 	}
 }
 
+// isConnect reports whether a call uses the Connect protocol, whose paths are /package.Service/Method.
 func isConnect(r *http.Request) bool { return strings.Contains(path.Dir(r.URL.Path), ".") }
+
+// isStream reports whether a Connect call is made of frames.
 func isStream(r *http.Request) bool {
 	return strings.HasPrefix(r.Header.Get("Content-Type"), "application/connect+") && isConnect(r)
 }
 
-// agentGrant returns the sandbox that a call is for, and what lets it in.
+// agentGrant returns the E2B sandbox that a call is for, and the grant that lets it in. id may be empty.
 func (s *Server) agentGrant(r *http.Request, id actor.ID) (_ actor.ID, g token.Grant, err error) {
 	text := r.Header.Get(headerAccess)
 	if text == "" && r.URL.Path == filesPath {
@@ -79,7 +87,7 @@ func (s *Server) agentGrant(r *http.Request, id actor.ID) (_ actor.ID, g token.G
 			return "", g, err
 		}
 	}
-	if g, err = s.checkInside(r.Context(), text, "connect to the sandbox again, for a new "+headerAccess); err != nil {
+	if g, err = s.checkAccessToken(r.Context(), text, "connect to the sandbox again, for a new "+headerAccess); err != nil {
 		return "", g, err
 	}
 	if id == "" && g.Scope == token.ScopeActor {
@@ -91,37 +99,39 @@ func (s *Server) agentGrant(r *http.Request, id actor.ID) (_ actor.ID, g token.G
 	return id, g, nil
 }
 
-func (s *Server) enter(out *frames, r *http.Request, id actor.ID) error {
+// serveAgentCall serves a call that has been admitted.
+func (s *Server) serveAgentCall(out *clientResponse, r *http.Request, id actor.ID) error {
 	ctx := r.Context()
 	ws, _, err := s.load(ctx, id)
 	if err != nil {
 		return err
 	}
-	if r.URL.Path == "/health" { // it wakes nothing
+	if r.URL.Path == "/health" {
+		// A health check does not wake the actor.
 		if isPaused(ws) {
 			return pausedError(ws)
 		}
-		return noContent(out.w, nil)
+		return httpx.NoContent(out.w, nil)
 	}
-	if ws, err = s.running(ctx, ws); err != nil {
+	if ws, err = s.ensureRunning(ctx, ws); err != nil {
 		return err
 	}
-	s.signers.note(ws)
-	v := &visit{Server: s, ws: ws, door: door.ConnOf(r)}
+	s.signers.remember(ws)
+	c := &agentCall{Server: s, ws: ws, conn: door.ConnOf(r)}
 	req := peer.Request{Method: r.Method, Target: r.URL.EscapedPath(), Header: headerFor(r)}
 	if r.URL.Path == filesPath {
-		return v.files(out, r, req)
+		return c.files(out, r, req)
 	}
 	if req.Body, err = readBody(r, maxMessage); err != nil {
 		return err
 	}
 	if isStream(r) && path.Base(r.URL.Path) != "StreamInput" {
-		return v.stream(ctx, out, req)
+		return c.stream(ctx, out, req)
 	}
-	return v.relay(ctx, out, req)
+	return c.relay(ctx, out, req)
 }
 
-// headerFor returns what the agent is told of a client's headers. No credentials are among it.
+// headerFor returns those of a client's headers that the guest agent gets. No credentials are among them.
 func headerFor(r *http.Request) http.Header {
 	h := http.Header{}
 	for name, values := range r.Header {
@@ -136,117 +146,122 @@ func headerFor(r *http.Request) http.Header {
 	return h
 }
 
-// send makes one request of the agent.
-func (v *visit) send(ctx context.Context, req peer.Request, emit func(peer.Event) error) error {
+// send makes one request of the guest agent. If emit returns an error, send stops and returns that.
+func (c *agentCall) send(ctx context.Context, req peer.Request, emit func(peer.Event) error) error {
 	h := http.Header{"Host": {"localhost"}}
 	maps.Copy(h, req.Header)
 	req.Header = h
 	req.Port = protocol.Port
-	trip, begun := requestFor(ctx, v.ws, req), false
-	trip.Door = v.door
-	v.door = nil
-	var enough error
-	err := v.Router.Do(ctx, trip, func(e peer.Event) error {
-		begun, enough = true, emit(e)
-		return enough
+	routed := requestFor(ctx, c.ws, req)
+	begun := false
+	routed.Door = c.conn
+	c.conn = nil
+	var emitErr error
+	err := c.Router.Do(ctx, routed, func(e peer.Event) error {
+		begun = true
+		emitErr = emit(e)
+		return emitErr
 	})
-	if enough != nil {
-		v.Count(nil, begun)
-		return enough
+	if emitErr != nil {
+		c.Count(nil, begun)
+		return emitErr
 	}
-	v.Count(err, begun)
+	c.Count(err, begun)
 	return err
 }
 
-// lostOnTheWay reports whether a request may have been delivered, and its answer lost. A repeat of its id finds out.
-func lostOnTheWay(ctx context.Context, err error) bool {
+// answerWasLost reports whether a request may have been delivered, and its answer lost. A repeat of its id finds out.
+func answerWasLost(ctx context.Context, err error) bool {
 	code := actor.CodeOf(err)
 	return err != nil && ctx.Err() == nil && (code == "" || code == actor.Unconfirmed || code == actor.Interrupted)
+}
+
+// wasRefused reports whether an error promises that the request was not delivered, and may be sent again.
+func wasRefused(err error) bool {
+	code := actor.CodeOf(err)
+	return code == actor.NotDelivered || code == actor.Overloaded
 }
 
 // mayRunTwice reports whether a call does no harm if it is run again.
 func mayRunTwice(req peer.Request) bool {
 	target, _, _ := strings.Cut(req.Target, "?")
-	return req.Method != http.MethodPost || slices.Contains([]string{
-		"files",
-		"init",
-		"List",
-		"Update",
-		"Stat",
-		"ListDir",
-		"Remove",
-	}, path.Base(target))
+	repeatable := []string{"files", "init", "List", "Update", "Stat", "ListDir", "Remove"}
+	return req.Method != http.MethodPost || slices.Contains(repeatable, path.Base(target))
 }
 
-// ask returns the agent's answer to a call, which runs once, or at most once if there is an error.
-// If the answer is large and spill is set, spill gets all of it, and ask returns only the header.
-func (v *visit) ask(ctx context.Context, req peer.Request, spill func(peer.Event) error) (peer.Event, error) {
-	a, err := v.insist(ctx, req, spill)
-	return a, v.explain(ctx, v.ws, err)
+// ask returns the guest agent's answer to a call, which runs once, or at most once if there is an error. If the answer
+// is larger than maxBuffered and onLarge is set, onLarge gets all of it, and ask returns only the header.
+func (c *agentCall) ask(ctx context.Context, req peer.Request, onLarge func(peer.Event) error) (peer.Event, error) {
+	a, err := c.askWithRetries(ctx, req, onLarge)
+	return a, c.translateError(ctx, c.ws, err)
 }
 
-// insist is ask, with the router's own errors.
-func (v *visit) insist(ctx context.Context, req peer.Request, spill func(peer.Event) error) (a peer.Event, err error) {
+// askWithRetries does the work of ask, and returns the router's errors as they are. If an answer is lost, it repeats
+// the request with the same id, to which the node replays the first answer.
+func (c *agentCall) askWithRetries(ctx context.Context, req peer.Request, onLarge func(peer.Event) error) (a peer.Event, err error) {
 	req.Key = rand.Text()
-	spilt, doubt := false, false
-	for range tries {
-		err = v.send(ctx, req, func(e peer.Event) error {
+	streaming := false  // Part of the answer has gone to onLarge, so the request cannot be repeated.
+	mayHaveRun := false // An earlier attempt may have been delivered.
+	for range maxAttempts {
+		err = c.send(ctx, req, func(e peer.Event) error {
 			switch {
-			case spilt:
-				return spill(e)
+			case streaming:
+				return onLarge(e)
 			case e.Stage == peer.Begun:
 				a = e
 			default:
 				a.Body = append(a.Body, e.Body...)
 			}
-			if len(a.Body) <= maxHeld {
+			if len(a.Body) <= maxBuffered {
 				return nil
-			} else if spill == nil {
+			}
+			if onLarge == nil {
 				return actor.Errorf(actor.TooLarge, "the guest agent's answer is too large")
 			}
 			e = a
 			a.Body = nil
-			spilt = true
-			return spill(e)
+			streaming = true
+			return onLarge(e)
 		})
 		if actor.CodeOf(err) == actor.AlreadyRan && mayRunTwice(req) {
 			req.Key = rand.Text()
 			continue
 		}
 		if actor.CodeOf(err) == actor.AlreadyRan && a.Status == http.StatusOK && path.Base(req.Target) == "SendInput" {
-			// its answer begins once the input is queued
+			// This answer begins only once the input is queued, so the call succeeded.
 			a.Body = []byte("{}")
 			err = nil
 		}
-		if spilt || !lostOnTheWay(ctx, err) {
+		if streaming || !answerWasLost(ctx, err) {
 			break
 		}
-		doubt, err = true, cmp.Or(v.regain(ctx, a.Header.Get(peer.HeaderNode)), err)
-		if !lostOnTheWay(ctx, err) {
+		mayHaveRun = true
+		err = cmp.Or(c.awaitNextNode(ctx, a.Header.Get(peer.HeaderNode)), err)
+		if !answerWasLost(ctx, err) {
 			break
 		}
 	}
-	if code := actor.CodeOf(err); doubt && (code == actor.NotDelivered || code == actor.Overloaded) {
+	if mayHaveRun && wasRefused(err) {
 		err = actor.Errorf(actor.Unconfirmed, "%v", err)
 	}
 	return a, err
 }
 
 // relay passes a plain call on, and its answer back.
-func (v *visit) relay(ctx context.Context, out *frames, req peer.Request) error {
-	a, err := v.ask(ctx, req, out.pass)
+func (c *agentCall) relay(ctx context.Context, out *clientResponse, req peer.Request) error {
+	a, err := c.ask(ctx, req, out.pass)
 	if err != nil || out.begun {
 		return err
 	}
 	if a.Status == http.StatusTooManyRequests || a.Status == http.StatusServiceUnavailable {
-		a.Status = http.StatusInternalServerError // see connectStatus
+		a.Status = http.StatusInternalServerError // connectStatus says why.
 	}
 	return out.pass(a)
 }
 
-// explain turns the error of a request into one for a client that knows nothing of ids or rollbacks.
-// It notes a crash as told, so that the next call goes through.
-func (s *Server) explain(ctx context.Context, ws registry.Workspace, err error) error {
+// translateError turns the error of a request into one for a client that knows nothing of ids or rollbacks. After a
+// crash, it records in Workspace.Told that the client has been told, so that the next call goes through.
+func (s *Server) translateError(ctx context.Context, ws registry.Workspace, err error) error {
 	switch actor.CodeOf(err) {
 	case actor.StateLost, actor.RolledBack:
 	case actor.AlreadyRan:
@@ -259,7 +274,7 @@ func (s *Server) explain(ctx context.Context, ws registry.Workspace, err error) 
 		return err
 	}
 	// If this fails, the next call is told again.
-	_ = briefly(ctx, actor.NotDelivered, func(ctx context.Context) error {
+	_ = callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) error {
 		rec, err := s.Router.Lookup(ctx, ws.ID)
 		if err == nil {
 			err = s.restoreEnv(ctx, ws, rec)
@@ -279,7 +294,8 @@ var errCrashed = actor.Errorf(actor.StateLost, "the sandbox crashed, and was rol
 	"what it did in its last seconds is undone, so check its files and processes before you go on. "+
 	"If it was rebooted instead, it has all its files and none of its processes")
 
-// The SDK takes unavailable for "the sandbox is gone", and not_found for a file or a process.
+// connectCodes gives the Connect code of each error code. The SDK takes "unavailable" to mean that the E2B sandbox is
+// gone, and "not_found" to be about a file or a process.
 var connectCodes = map[actor.Code]protocol.Code{
 	actor.NotFound:        "unavailable",
 	paused:                "unavailable",
@@ -300,7 +316,8 @@ func connectError(err error) *protocol.Error {
 	return &protocol.Error{Code: cmp.Or(connectCodes[actor.CodeOf(err)], protocol.Internal), Message: err.Error()}
 }
 
-// connectStatus is never 429 or 503. A client that goes by the status alone takes those, like 502 and 504, for a sandbox that is gone.
+// connectStatus returns the HTTP status of a Connect code. It is never 429 or 503: a client that goes by the status
+// alone takes those, like 502 and 504, to mean that the E2B sandbox is gone.
 func connectStatus(code protocol.Code) int {
 	switch code {
 	case "unavailable":
@@ -312,6 +329,6 @@ func connectStatus(code protocol.Code) int {
 }
 
 func encode(v any) []byte {
-	text, _ := json.Marshal(v) // ours always can be
+	text, _ := json.Marshal(v) // None of our types can fail.
 	return text
 }
