@@ -30,7 +30,11 @@ func benchWorkspaceCommand() *cobra.Command {
 	f.BoolVar(&w.Crowd, "crowd", false, "in place of the tiers, give many actors the traffic of coding agents, with RAM for half of them")
 	f.IntVar(&w.PerWorker, "per-worker", 27, "actors in the crowd for each worker")
 	f.Float64Var(&w.Rate, "rate", 0.4, "the crowd's requests a second for each worker")
-	f.DurationVar(&w.Length, "duration", 5*time.Minute, "how long the crowd is measured")
-	f.DurationVar(&w.Prefetch, "prefetch", 0, "send a prefetch this long before each request of the crowd")
+	f.DurationVar(&w.Length, "duration", 5*time.Minute, "how long each phase of the crowd is measured; 0 only starts a crowd for --keep")
+	f.DurationSliceVar(&w.Prefetch, "prefetch", []time.Duration{0},
+		"send a prefetch this long before each request of the crowd, or none at 0; each of several `times` has a phase")
+	f.Lookup("prefetch").DefValue = "0"
+	f.IntVar(&w.Actors, "actors", 0, "the size of the crowd, in place of --per-worker")
+	f.StringVar(&w.Keep, "keep", "", "keep the crowd, and describe it in this `file`; if the file exists, use the crowd that it describes")
 	return cmd
 }

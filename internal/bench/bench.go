@@ -61,6 +61,8 @@ type run struct {
 	report   *Report
 	actors   []*subject
 	store    store.Store // nil if it is out of reach
+	// kept is set if the actors and their template are to stay after the run.
+	kept bool
 }
 
 // Run measures a workload. If an answer was wrong, it returns the report as well as an error.
@@ -110,6 +112,9 @@ func Run(ctx context.Context, cfg Config, w Workload) (_ *Report, err error) {
 
 func (r *run) cleanUp() error {
 	r.progress.begin("cleaning up", 0)
+	if r.kept {
+		return r.close()
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	defer cancel()
 	gone := func(err error) error {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,13 +40,17 @@ type Workspaces struct {
 	PerWorker int
 	Rate      float64 // requests a second for each worker
 	Length    time.Duration
-	// Prefetch, if not zero, is how long before each request of the crowd its hint is sent.
-	Prefetch time.Duration
+	// Actors, if not zero, is the size of the crowd, however many workers there are while it is started.
+	Actors int
+	// The crowd has one phase for each of Prefetch, which is how long before each request its hint is sent. Zero sends none.
+	Prefetch []time.Duration
+	// Keep, if not empty, names a file that describes the crowd from one run to the next. See keptCrowd.
+	Keep string
 }
 
 func (w Workspaces) actors(workers int) int {
 	if w.Crowd {
-		return w.PerWorker * workers
+		return cmp.Or(w.Actors, w.PerWorker*workers)
 	}
 	return len(w.Kinds)
 }
@@ -54,10 +59,13 @@ func (w Workspaces) actors(workers int) int {
 func (w Workspaces) needs(cfg Config) (int64, []string) {
 	workers := max(cfg.Workers, runtime.NumCPU()/2/cfg.Nodes)
 	args := []string{"--workers", fmt.Sprint(workers), "--node-memory", fmt.Sprint(2*workers+2, "GiB")}
+	if w.isKept() {
+		return 0, args
+	}
 	return templateBytes + workspaceBytes*int64(w.actors(cfg.Nodes*cfg.Workers)), args
 }
 
-func (w Workspaces) check(Config) error {
+func (w Workspaces) check(cfg Config) error {
 	for _, kind := range w.Kinds {
 		if !slices.Contains(workspace.Kinds, kind) {
 			return fmt.Errorf("%q is not a kind of workspace: choose from %s", kind, strings.Join(workspace.Kinds, ", "))
@@ -68,42 +76,67 @@ func (w Workspaces) check(Config) error {
 			return fmt.Errorf("%q is not a tier: choose from running, memory, disk and store", tier)
 		}
 	}
-	if len(w.Kinds) == 0 || w.Wakes < 1 || w.PerWorker < 1 || w.Rate <= 0 || w.Length <= 0 {
-		return errors.New("give a kind of workspace, and keep --wakes, --per-worker, --rate and --duration above zero")
-	}
-	if w.Prefetch < 0 || w.Prefetch > 0 && !w.Crowd {
-		return errors.New("--prefetch must be above zero, and needs --crowd")
+	switch {
+	case len(w.Kinds) == 0 || w.Wakes < 1 || w.PerWorker < 1 || w.Actors < 0 || w.Rate <= 0:
+		return errors.New("give a kind of workspace, and keep --wakes, --per-worker, --actors and --rate above zero")
+	case w.Length < 0 || w.Length == 0 && w.Keep == "":
+		return errors.New("--duration must be above zero, or zero with --keep")
+	case len(w.Prefetch) == 0 || slices.Min(w.Prefetch) < 0:
+		return errors.New("--prefetch needs one or more times, none of them below zero")
+	case !w.Crowd && (slices.Max(w.Prefetch) > 0 || w.Keep != "" || w.Actors > 0):
+		return errors.New("--prefetch, --keep and --actors need --crowd")
+	case w.Keep != "" && len(cfg.Routers) == 0 && cfg.Dir == "":
+		return errors.New("--keep needs a running cluster, or --dir")
 	}
 	return nil
 }
 
-func (w Workspaces) run(ctx context.Context, r *run) error {
+func (w Workspaces) run(ctx context.Context, r *run) (err error) {
 	r.report.Workload = "workspace"
-	r.progress.begin("creating the template", 0)
-	spec := client.Spec{Command: []string{"python3", "/guest.py"}, Port: 8080, Memory: 3 << 30, Disk: 6 << 30}
-	if err := r.uploadTemplate(ctx, spec, model.TarEntry("guest.py", workspace.Guest)); err != nil {
-		return err
+	var awake int64
+	if w.isKept() {
+		awake, err = r.loadCrowd(w.Keep)
+	} else {
+		awake, err = w.create(ctx, r)
 	}
-	workers := r.workers
-	if r.own != nil {
-		workers = r.config.Nodes * r.config.Workers
-	}
-	for i := range max(w.actors(workers), len(w.Kinds)) {
-		r.actors = append(r.actors, &subject{id: fmt.Sprint(r.name, "-", i), router: i, project: newProject(w.Kinds[i%len(w.Kinds)], r.rand)})
-	}
-	r.report.Actors = len(r.actors)
-
-	awake, err := w.startAll(ctx, r)
 	if err != nil {
 		return err
 	}
+	r.report.Actors = len(r.actors)
 	if w.Crowd {
 		err = w.crowd(ctx, r, awake)
 	} else {
 		err = w.byTier(ctx, r)
 	}
 	r.report.Tools = toolTimes(r.actors, r.report.Phases)
+	if w.Keep != "" {
+		err = errors.Join(err, r.keepCrowd(w.Keep, awake))
+	}
 	return err
+}
+
+// create makes the template and the workspaces, and returns what startAll does.
+func (w Workspaces) create(ctx context.Context, r *run) (awake int64, err error) {
+	r.progress.begin("creating the template", 0)
+	spec := client.Spec{Command: []string{"python3", "/guest.py"}, Port: 8080, Memory: 3 << 30, Disk: 6 << 30}
+	if err := r.uploadTemplate(ctx, spec, model.TarEntry("guest.py", workspace.Guest)); err != nil {
+		return 0, err
+	}
+	workers := r.workers
+	if r.own != nil {
+		workers = r.config.Nodes * r.config.Workers
+	}
+	for i := range max(w.actors(workers), len(w.Kinds)) {
+		r.addWorkspace(w.Kinds[i%len(w.Kinds)])
+	}
+	return w.startAll(ctx, r)
+}
+
+func (r *run) addWorkspace(kind string) *subject {
+	number := len(r.actors)
+	s := &subject{id: fmt.Sprint(r.name, "-", number), router: number, project: newProject(kind, r.rand)}
+	r.actors = append(r.actors, s)
+	return s
 }
 
 // startAll starts every workspace, and returns the bytes of RAM that they would hold if all were awake. It weighs
@@ -198,15 +231,18 @@ func withoutGroups(rows []Row) []Row {
 
 func (w Workspaces) crowd(ctx context.Context, r *run, awake int64) error {
 	half := awake / 2 / int64(len(r.nodes))
+	r.report.Notes = append(r.report.Notes, fmt.Sprintf("RAM for half of the actors is a --node-memory of %dMiB.", half>>20))
+	if w.Length == 0 {
+		return nil
+	}
 	if r.own == nil {
-		r.report.Notes = append(r.report.Notes, fmt.Sprintf("The cluster was already running. RAM for half of the actors is a --node-memory of %s.", mib(half)))
+		r.report.Notes = append(r.report.Notes, "The cluster was already running, so the benchmark did not set that.")
 	} else {
 		r.progress.begin("restarting", 0)
 		if err := r.restart(ctx, []string{"--node-memory", fmt.Sprint(half)}); err != nil {
 			return err
 		}
 		r.report.Workers = r.workers
-		r.report.Notes = append(r.report.Notes, fmt.Sprintf("RAM for half of the actors is a --node-memory of %s.", mib(half)))
 	}
 
 	// Every actor of the crowd is active, so each has had a request. The most popular come last, and so begin in RAM.
@@ -223,21 +259,37 @@ func (w Workspaces) crowd(ctx context.Context, r *run, awake int64) error {
 	if err != nil {
 		return err
 	}
+	for _, lead := range w.Prefetch {
+		if err := w.measureCrowd(ctx, r, lead); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
+// measureCrowd plays one phase. If lead is not zero, each request has a hint so long before it.
+func (w Workspaces) measureCrowd(ctx context.Context, r *run, lead time.Duration) error {
+	name := "no hints"
+	if lead > 0 {
+		name = fmt.Sprint("prefetch ", lead)
+	}
 	send := func(ctx context.Context, s *subject, due time.Time, a traffic.Arrival) Sample {
-		if w.Prefetch > 0 {
-			due = due.Add(w.Prefetch)
+		if lead > 0 {
+			due = due.Add(lead)
 			go r.hint(ctx, s)
 			_ = sleepUntil(ctx, due) // The request then fails too.
 		}
 		return r.useTool(ctx, s, a.Group, due)
 	}
-	phases, err := r.playWith(ctx, send, w.drawCrowd(r), w.Length, []string{"crowd"})
+	phases, err := r.playWith(ctx, send, w.drawCrowd(r), w.Length, []string{name})
 	if err != nil {
 		return err
 	}
-	phases[0].Rows = withoutGroups(phases[0].Rows)
-	r.report.Phases = phases
+	phase := phases[0]
+	phase.Rows = withoutGroups(phase.Rows)
+	r.report.Phases = append(r.report.Phases, phase)
+	note := fmt.Sprintf("At the end of %q, the nodes held %s for actors.", name, mib(r.heldMemory(ctx)))
+	r.report.Notes = append(r.report.Notes, note)
 	return nil
 }
 

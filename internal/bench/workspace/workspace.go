@@ -64,9 +64,9 @@ var wordPattern = regexp.MustCompile(`note_[0-9a-f]{13}`)
 
 // Model knows what one actor's tools must print. The zero Model is that of an actor that has just started.
 type Model struct {
-	notes []string
-	page  []string // the word that the dev server's page has, if any
-	found string   // the lines that Search found in the project's own files, the first time
+	Notes []string
+	Page  []string // the word that the dev server's page has, if any
+	Found string   // the lines that Search found in the project's own files, the first time
 }
 
 // Check takes the actor's next request, and returns an error if its answer is wrong.
@@ -78,13 +78,13 @@ func (m *Model) Check(request Request, answer Answer) error {
 	case Echo:
 		want = []string{request.Word}
 	case Edit:
-		m.notes = append(m.notes, request.Word)
-		want = m.notes
+		m.Notes = append(m.Notes, request.Word)
+		want = m.Notes
 	case Serve:
-		want = append(m.page, request.Word)
-		m.page = []string{request.Word}
+		want = append(m.Page, request.Word)
+		m.Page = []string{request.Word}
 	default:
-		want = m.notes
+		want = m.Notes
 	}
 	if answer.Error != "" {
 		return fmt.Errorf("%s failed: %s", request.Tool, answer.Error)
@@ -103,11 +103,11 @@ func (m *Model) Check(request Request, answer Answer) error {
 func (m *Model) checkSearch(output string) error {
 	lines := slices.DeleteFunc(strings.Split(output, "\n"), wordPattern.MatchString)
 	found := strings.TrimSpace(strings.Join(lines, "\n"))
-	if m.found == "" {
-		m.found = found
+	if m.Found == "" {
+		m.Found = found
 	}
-	if found == "" || found != m.found {
-		return fmt.Errorf("%s found %.200q in the project, and at first it found %.200q", Search, found, m.found)
+	if found == "" || found != m.Found {
+		return fmt.Errorf("%s found %.200q in the project, and at first it found %.200q", Search, found, m.Found)
 	}
 	return nil
 }
