@@ -29,6 +29,9 @@ type Sample struct {
 	Node    string `json:"node,omitempty"`
 	// Timing is the answer's Server-Timing, with Hold taken off "actor".
 	Timing map[string]Millis `json:"timing_ms,omitempty"`
+	// Behind is the part of its time in the queue in which other requests had all its node's workers, or its own actor.
+	// It is known only in a crowd of workspaces.
+	Behind Millis `json:"behind_ms,omitempty"`
 	// Pause is how long the pause that followed took.
 	Pause Millis `json:"pause_ms,omitempty"`
 	// Retries has the error code of each attempt that was tried again.

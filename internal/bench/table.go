@@ -73,7 +73,8 @@ func (r *Report) tables() []table {
 			age.add(p.Name+", "+t.Name, t.Latency.P50, t.Latency.P99, p50, fmt.Sprintf("%.0f", t.Cost.Reads), mib(t.Cost.Fetched), mib(t.Cost.Stored))
 		}
 	}
-	return slices.DeleteFunc([]table{latency, r.toolTable(), cost, r.floorTable(), r.peerTable(), load, age}, func(t table) bool { return len(t.Rows) == 1 })
+	all := []table{latency, r.slowestTable(), r.toolTable(), cost, r.floorTable(), r.peerTable(), load, age}
+	return slices.DeleteFunc(all, func(t table) bool { return len(t.Rows) == 1 })
 }
 
 func pauseCells(s *Spread) (p50, p99 string) {

@@ -286,7 +286,8 @@ func (w Workspaces) measureCrowd(ctx context.Context, r *run, lead time.Duration
 		return err
 	}
 	phase := phases[0]
-	phase.Rows = withoutGroups(phase.Rows)
+	markWaitsBehindOthers(phase.Samples, r.workers/len(r.nodes))
+	phase.Rows = append(withoutGroups(phase.Rows), behindRows(phase.Samples)...)
 	r.report.Phases = append(r.report.Phases, phase)
 	note := fmt.Sprintf("At the end of %q, the nodes held %s for actors.", name, mib(r.heldMemory(ctx)))
 	r.report.Notes = append(r.report.Notes, note)
