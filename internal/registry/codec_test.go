@@ -1,0 +1,105 @@
+package registry
+
+import (
+	"encoding/hex"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lease"
+)
+
+// The bytes in this file are what registries and catalogs hold. If one of these tests fails, the stored format has changed.
+
+var (
+	ownUID   = actor.UID{1, 2, 3, 15: 4}
+	otherUID = actor.UID{5, 6, 7, 15: 8}
+	ownPack  = actor.PackID{Owner: ownUID, Fence: 300, N: 70000}
+	lentPack = actor.PackID{Owner: otherUID, Fence: 1 << 40, N: 1<<32 - 1}
+	ownRoot  = actor.Root{Pack: ownPack, Offset: 129, Length: 5000, Sum: [16]byte{9, 15: 10}}
+)
+
+// fullRecord has every optional part.
+func fullRecord() actor.Record {
+	return actor.Record{
+		ID:                 "a",
+		UID:                ownUID,
+		Template:           "box",
+		Fence:              301,
+		Holder:             actor.Holder{Node: "ann", Boot: 1<<64 - 1},
+		LastNode:           "bob",
+		Epoch:              12,
+		Seq:                1000,
+		Head:               actor.Head{Epoch: 11, Root: ownRoot, Build: "b1"},
+		Unsaved:            true,
+		Settled:            900,
+		Rollbacks:          2,
+		Lost:               []actor.SeqRange{{First: 3, Last: 4}, {First: 800, Last: 900}},
+		LostPages:          1,
+		Exits:              actor.Exits{Count: 3, Unasked: 2, At: -5, Cause: "exit 1", Unrestorable: true},
+		Timeline:           "\x00\xff",
+		Origin:             actor.Origin{Source: otherUID, Checkpoint: 7, Rollbacks: 1, Pin: lentPack},
+		Lent:               ownPack,
+		CommitRevision:     4000,
+		PreviousCheckpoint: 10,
+		LastReboot:         6,
+		Command:            []string{"sh", ""},
+		Limits:             actor.Limits{Memory: 1 << 30, Disk: 1 << 33, CPUs: 1.5, SetsEgress: true, AllowEgress: []string{"a.test:443"}},
+	}
+}
+
+// checkStoredForm checks that value is encoded as golden, that golden is decoded as value, and that a byte more is refused.
+func checkStoredForm[T any](t *testing.T, value T, encode func(T) []byte, decode func(*mvccpb.KeyValue) (T, error), golden string) {
+	t.Helper()
+	if got := hex.EncodeToString(encode(value)); got != golden {
+		t.Errorf("the stored form is %s, want %s", got, golden)
+		return
+	}
+	kv := &mvccpb.KeyValue{Key: []byte(recordKey("a")), Value: must(hex.DecodeString(golden))}
+	equal(t, "the decoded value", must(decode(kv)), value)
+	kv.Value = append(kv.Value, 0xff)
+	if _, err := decode(kv); err == nil {
+		t.Error("a value with a stray byte was accepted")
+	}
+}
+
+func TestTheStoredFormOfRecords(t *testing.T) {
+	encode := func(r actor.Record) []byte { return encodeRecord(r, stamp{1, 7: 2}) }
+	checkStoredForm(t, actor.Record{ID: "a", UID: ownUID, Template: "box"}, encode, decodeRecord,
+		"0101000000000000020102030000000000000000000000000403626f78000000000000000000000000")
+	checkStoredForm(t, fullRecord(), encode, decodeRecord,
+		"0101000000000000020102030000000000000000000000000403626f78ad0203616e6effffffffffffffffff0103626f620ce8070b0100ac02f0a204"+
+			"810188270900000000000000000000000000000a01840702020304a006840701010302fbffffffffffffffff010665786974203101020200ff030506"+
+			"0700000000000000000000000008070100808080808020ffffffff0f0100ac02f0a20407a01f0a040262310506020273680006808080800480808080"+
+			"2080808080808080fc3f01010a612e746573743a343433")
+}
+
+func TestTheStoredFormOfRequestIDsAndLostRanges(t *testing.T) {
+	entry := actor.Entry{Key: [16]byte{1, 15: 2}, Print: 1 << 63, Origin: 77, Seq: 1000, Epoch: 12, Undone: true}
+	checkStoredForm(t, entry, encodeEntry, decodeEntry,
+		"0101000000000000000000000000000002808080808080808080014de8070c01")
+	checkStoredForm(t, fullRecord().Lost, encodeLost, decodeLost,
+		"01020304a0068407")
+}
+
+func TestTheStoredFormOfGarbageAndPins(t *testing.T) {
+	g := actor.Garbage{Owner: ownUID, Packs: []actor.PackID{ownPack, lentPack}, Deleted: ownRoot}
+	checkStoredForm(t, g, encodeGarbage, decodeGarbage,
+		"01010203000000000000000000000000040200ac02f0a2040105060700000000000000000000000008808080808020ffffffff0f0100000000000000"+
+			"00000000000000000000000100ac02f0a204810188270900000000000000000000000000000a")
+	g = actor.Garbage{Owner: ownUID, Orphans: ownPack, Lent: ownPack, Unpin: lentPack}
+	checkStoredForm(t, g, encodeGarbage, decodeGarbage,
+		"01010203000000000000000000000000040000ac02f0a2040000ac02f0a2040105060700000000000000000000000008808080808020ffffffff0f")
+
+	next := ownPack
+	next.N++
+	checkStoredForm(t, []actor.PackID{ownPack, next, lentPack}, encodePacks, decodePacks,
+		"01020101020300000000000000000000000004ac02f0a204020105060700000000000000000000000008808080808020ffffffff0f01")
+}
+
+func TestTheStampOfAStep(t *testing.T) {
+	step := lease.Step{Record: fullRecord(), Clear: 5, Alive: ann, Gone: bob, Add: &actor.Entry{Seq: 9}, Garbage: &actor.Garbage{Owner: ownUID}}
+	got := stampOf(step)
+	equal(t, "the stamp", hex.EncodeToString(got[:]), "72d0b20755e92943")
+}
