@@ -16,7 +16,7 @@
 // store has a number above its counter, however far its revision has moved since. Check finds that out.
 //
 // One node at a time is the writer, but safety does not rest on that. The registry has one history, so the segments of two
-// writers agree wherever they overlap, and each claim belongs to the one writer that held the post at its revision.
+// writers agree wherever they overlap, and each claim belongs to the one node that was the writer at its revision.
 //
 // A rebuild begins a new generation, whose revisions and claims start again. docs/registry.md says what a rebuild promises.
 package catalog
@@ -46,7 +46,7 @@ var (
 // Catalog is the catalog in one store.
 type Catalog struct {
 	Store store.ObjectStore
-	Key   *pack.Key // the cluster's data key
+	Key   *pack.Key // Key is the cluster's data key.
 }
 
 // End says how far the catalog has come. It is zero if the store has no catalog.
@@ -56,7 +56,7 @@ type End struct {
 	// The rest comes from the newest segment or snapshot that can be read. It is zero if all are damaged.
 	Cluster  string
 	Revision int64
-	Point    seen.Point // of the registry's log, committed, and no earlier than Revision
+	Point    seen.Point // Point is a committed place in the registry's log, no earlier than Revision.
 	// Claim is the ID of the claim that was made at Revision. It is empty if that was in an earlier generation.
 	Claim string
 }
@@ -75,7 +75,7 @@ func FindEnd(ctx context.Context, st store.ObjectStore, key *pack.Key) (End, err
 			continue
 		}
 		found, err := c.read(ctx, o)
-		if lost(err) {
+		if isLost(err) {
 			continue
 		}
 		end.Cluster = found.Cluster
@@ -89,12 +89,12 @@ func FindEnd(ctx context.Context, st store.ObjectStore, key *pack.Key) (End, err
 	return end, nil
 }
 
-// lost reports whether a read failed because the store has no good copy, so that trying again is of no use.
-func lost(err error) bool {
+// isLost reports whether a read failed because the store has no good copy, so that trying again is of no use.
+func isLost(err error) bool {
 	return errors.Is(err, store.ErrNotFound) || errors.Is(err, actor.ErrDamaged)
 }
 
-// Check returns ErrBehind or ErrForeign unless the registry may be used with this store. Any other error may pass.
+// Check returns ErrBehind or ErrForeign unless the registry may be used with this store. Any other error may be temporary.
 func (c Catalog) Check(ctx context.Context, reg *registry.Registry) error {
 	// The store is read first. A registry that is in use can only have made more claims by the time that it is read.
 	end, err := FindEnd(ctx, c.Store, c.Key)
@@ -126,7 +126,8 @@ func (c Catalog) Check(ctx context.Context, reg *registry.Registry) error {
 // checkHistory looks for the catalog's last claim in the registry's history. That is for a registry that was put back
 // under running nodes, whose claims may have let its counter catch up. No writer raises the mark of such a registry.
 func checkHistory(ctx context.Context, reg *registry.Registry, end End, state registry.CatalogState) error {
-	if end.Claim == "" || end.Generation != state.Generation || end.Revision < state.Reached {
+	sameGeneration := end.Claim != "" && end.Generation == state.Generation
+	if !sameGeneration || end.Revision < state.Reached {
 		return nil
 	}
 	if end.Revision <= state.Revision {

@@ -20,7 +20,7 @@ func (s changeSet) sorted() []registry.Change {
 
 var errReplacedAsWriter = errors.New("another writer has taken over")
 
-// feed follows the registry, and cuts its changes at each claim.
+// feed follows the registry, and divides its changes at each claim.
 type feed struct {
 	// news has a token when there is something that take has not returned.
 	news chan struct{}
@@ -29,15 +29,21 @@ type feed struct {
 	since  int64
 
 	mu        sync.Mutex
-	claim     registry.Claim // the latest, or zero if take has returned it
-	claimed   changeSet      // the changes before claim
-	unclaimed changeSet      // the changes after it
-	err       error          // why the feed has ended
+	claim     registry.Claim // claim is the latest, or zero if take has returned it.
+	claimed   changeSet      // claimed has the changes before claim.
+	unclaimed changeSet      // unclaimed has the changes after it.
+	err       error          // err is why the feed has ended.
 }
 
 // follow starts a feed of the changes after a revision. It lasts until ctx ends.
 func follow(ctx context.Context, reg *registry.Registry, after int64, writer string, since int64) *feed {
-	f := &feed{news: make(chan struct{}, 1), writer: writer, since: since, claimed: changeSet{}, unclaimed: changeSet{}}
+	f := &feed{
+		news:      make(chan struct{}, 1),
+		writer:    writer,
+		since:     since,
+		claimed:   changeSet{},
+		unclaimed: changeSet{},
+	}
 	go func() {
 		err := reg.Catalog().FollowChanges(ctx, after, f)
 		f.mu.Lock()

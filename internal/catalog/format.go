@@ -68,9 +68,10 @@ func describe(o store.Object) string {
 // header describes a segment or a snapshot. That of a part is empty.
 type header struct {
 	Cluster string `json:",omitzero"`
-	// It has each key that changed after revision From, as it was at revision To. A snapshot's From is zero.
-	From  int64      `json:",omitzero"`
-	To    int64      `json:",omitzero"`
+	// The object has each key that changed after revision From, as it was at revision To. A snapshot's From is zero.
+	From int64 `json:",omitzero"`
+	To   int64 `json:",omitzero"`
+	// Point is a committed place in the registry's log, no earlier than To.
 	Point seen.Point `json:",omitzero"`
 	// Claim is the ID of the claim that was made at revision To.
 	Claim string `json:",omitzero"`
@@ -84,7 +85,7 @@ type header struct {
 type contents struct {
 	header
 	changes []registry.Change
-	size    int // in the store
+	size    int // size is the object's size in the store.
 }
 
 func appendChange(body []byte, c registry.Change) []byte {
@@ -99,7 +100,8 @@ func appendChange(body []byte, c registry.Change) []byte {
 
 var errMalformed = fmt.Errorf("it is malformed, or is from a newer Torpor: %w", actor.ErrDamaged)
 
-// cutField splits off a length, and that many bytes less bias. It reports whether the length was at least bias.
+// cutField splits a field off the front of body. The field's length is stored with bias added to it.
+// With a bias of 1, a stored 0 means that the field is not present.
 func cutField(body []byte, bias uint64) (field, rest []byte, present bool, err error) {
 	length, n := binary.Uvarint(body)
 	if n <= 0 {
@@ -140,14 +142,18 @@ func decodeBody(body []byte) (contents, error) {
 var (
 	// A short window keeps the encoder near 1 MB of a heap that may be small. Neighbouring keys are the most alike.
 	compressor = sync.OnceValue(func() *zstd.Encoder {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(128<<10), zstd.WithEncoderConcurrency(2)))
+		return must(zstd.NewWriter(nil,
+			zstd.WithEncoderLevel(zstd.SpeedFastest),
+			zstd.WithWindowSize(128<<10),
+			zstd.WithEncoderConcurrency(2),
+		))
 	})
 	decompressor = sync.OnceValue(func() *zstd.Decoder { return must(zstd.NewReader(nil)) })
 )
 
 func must[T any](v T, err error) T {
 	if err != nil {
-		panic(err) // the options, the lengths of keys and the types for JSON are constants
+		panic(err) // This cannot happen: the options, the lengths of keys and the types for JSON are constants.
 	}
 	return v
 }
@@ -169,7 +175,9 @@ func (c Catalog) put(ctx context.Context, o store.Object, h header, changes []by
 	body := slices.Concat(binary.AppendUvarint(nil, uint64(len(text))), text, changes)
 	salt := make([]byte, saltSize)
 	rand.Read(salt)
-	sealed := c.cipher(salt).Seal(append([]byte(magic), salt...), zeroNonce, compressor().EncodeAll(body, nil), associatedData(o))
+	prefix := append([]byte(magic), salt...)
+	compressed := compressor().EncodeAll(body, nil)
+	sealed := c.cipher(salt).Seal(prefix, zeroNonce, compressed, associatedData(o))
 	if err := store.PutObject(ctx, c.Store, o, sealed); err != nil {
 		return 0, fmt.Errorf("put %s: %w", describe(o), err)
 	}
@@ -190,6 +198,7 @@ func (c Catalog) read(ctx context.Context, o store.Object) (contents, error) {
 	return found, nil
 }
 
+// open decrypts, decompresses and decodes an object.
 func (c Catalog) open(o store.Object, sealed []byte) (contents, error) {
 	rest, ok := bytes.CutPrefix(sealed, []byte(magic))
 	if !ok || len(rest) < saltSize {

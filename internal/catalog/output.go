@@ -27,10 +27,11 @@ type output struct {
 	partBytes  int
 
 	header  header
-	changes []byte // that no part holds
-	stored  int    // bytes
+	changes []byte // changes has the encoded changes that no part holds yet.
+	stored  int    // stored counts the bytes that have been put in the store.
 }
 
+// add adds a change, and puts a part if there are enough for one.
 func (o *output) add(ctx context.Context, c registry.Change) error {
 	o.changes = appendChange(o.changes, c)
 	if len(o.changes) < o.partBytes {
@@ -68,6 +69,7 @@ func (o *output) finish(ctx context.Context, kind store.Kind, claim uint64, from
 	return o.flush(ctx, store.Object{Kind: kind, Number: numberOf(o.generation, claim)}, o.header)
 }
 
+// flush puts the changes that no part holds in the store, as one object.
 func (o *output) flush(ctx context.Context, object store.Object, h header) error {
 	ctx, cancel := context.WithTimeout(ctx, putTimeout)
 	defer cancel()

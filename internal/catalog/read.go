@@ -28,8 +28,8 @@ type Copy struct {
 	Objects []store.Object
 
 	catalog      Catalog
-	pages        []uint64  // the numbers of the snapshot's pages, which stay in the store
-	newer        changeSet // everything else; nil if it came from Verify
+	pages        []uint64  // pages has the numbers of the snapshot's pages, which stay in the store.
+	newer        changeSet // newer has all the other changes. It is nil if the Copy came from Verify.
 	snapshot     snapshot
 	segments     int
 	segmentBytes int
@@ -61,6 +61,7 @@ func (c Catalog) Verify(ctx context.Context, reg *registry.Registry) (*Copy, err
 	return found, nil
 }
 
+// readAll lists the catalog and reads it. It keeps the changes in memory only if keep is set.
 func (c Catalog) readAll(ctx context.Context, keep bool) (*Copy, error) {
 	objects, err := c.list(ctx)
 	if err != nil {
@@ -92,6 +93,7 @@ func newestSnapshot(objects []store.Object) store.Object {
 	return store.Object{}
 }
 
+// readListed reads, from the newest generation among objects, the newest snapshot that is sound and the segments after it.
 func (c Catalog) readListed(ctx context.Context, objects []store.Object, keep bool) (*Copy, error) {
 	// Parts alone count for nothing: they are what is left of a snapshot that was never finished.
 	objects = slices.DeleteFunc(slices.Clone(objects), func(o store.Object) bool { return o.Kind == kindPart })
@@ -112,7 +114,7 @@ func (c Catalog) readListed(ctx context.Context, objects []store.Object, keep bo
 			found.newer = changeSet{}
 		}
 		err := found.readSnapshot(ctx, o)
-		if lost(err) {
+		if isLost(err) {
 			problem = err
 			continue
 		}
@@ -177,7 +179,8 @@ func (c *Copy) add(ctx context.Context, o store.Object, head contents) (size int
 		}
 	}
 	c.Revision = head.To
-	c.Objects = append(append(c.Objects, parts...), o)
+	c.Objects = append(c.Objects, parts...)
+	c.Objects = append(c.Objects, o)
 	return size + head.size, nil
 }
 
@@ -195,7 +198,7 @@ func (c *Copy) readSnapshot(ctx context.Context, o store.Object) error {
 
 // readSegments follows the chain of revisions. A segment that cannot be read does no harm if a later one covers it.
 func (c *Copy) readSegments(ctx context.Context, segments []store.Object) error {
-	var gap error // why the chain may not go on from c.Revision
+	var gap error // gap is why the chain may not go on from c.Revision.
 	err := c.catalog.readEach(ctx, segments, objectsAtOnce, func(o store.Object, segment contents, err error) error {
 		c.segments++
 		if err == nil && segment.From > c.Revision {
@@ -208,7 +211,7 @@ func (c *Copy) readSegments(ctx context.Context, segments []store.Object) error 
 			size, err = c.add(ctx, o, segment)
 			c.segmentBytes += size
 		}
-		if lost(err) {
+		if isLost(err) {
 			gap = cmp.Or(gap, err)
 			return nil
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 // ErrInUse means that the catalog has a live writer, which belongs to another registry.
@@ -34,6 +35,7 @@ type Rebuild struct {
 // Report says what a rebuild has done.
 type Report struct {
 	registry.Contents
+	// Generation is the one that the rebuild has begun.
 	Generation uint64 `json:"generation"`
 	// Broken, if set, is the damage for which AcceptLoss gave up the end of the catalog.
 	Broken string `json:"broken,omitempty"`
@@ -51,7 +53,7 @@ func (b Rebuild) Needed(ctx context.Context) (why string, err error) {
 	return "", err
 }
 
-// RunIfNeeded is what a process does by itself that owns all of the registry's members.
+// RunIfNeeded calls Run if Needed gives a reason. A process that owns all of the registry's members calls it at its start.
 func (b Rebuild) RunIfNeeded(ctx context.Context) error {
 	why, err := b.Needed(ctx)
 	if err != nil || why == "" {
@@ -87,8 +89,8 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 	if err := b.inquire(ctx, found.Generation); err != nil {
 		return Report{}, err
 	}
-	sleep(ctx, cmp.Or(b.inquiryWait, inquiryWait))
-	if err := b.checkStill(ctx, end, ErrInUse); err != nil {
+	wait.Sleep(ctx, cmp.Or(b.inquiryWait, inquiryWait))
+	if err := b.checkUnchanged(ctx, end, ErrInUse); err != nil {
 		return Report{}, err
 	}
 
@@ -132,8 +134,8 @@ func (b Rebuild) inquire(ctx context.Context, generation uint64) error {
 	return nil
 }
 
-// checkStill returns moved if the catalog no longer ends where it did.
-func (b Rebuild) checkStill(ctx context.Context, end End, moved error) error {
+// checkUnchanged returns the error moved if the catalog no longer ends where it did.
+func (b Rebuild) checkUnchanged(ctx context.Context, end End, moved error) error {
 	now, err := FindEnd(ctx, b.Store, b.Key)
 	if err == nil && now != end {
 		return moved
@@ -149,9 +151,15 @@ func (b Rebuild) save(ctx context.Context, end End, generation uint64) (snapshot
 		}
 	}
 	moved := errors.New("the store has more of the catalog than was read: stop any node that still runs, and run the rebuild again")
-	if err := b.checkStill(ctx, end, moved); err != nil {
+	if err := b.checkUnchanged(ctx, end, moved); err != nil {
 		return snapshot{}, err
 	}
-	out := &output{Catalog: b.Catalog, reg: b.Registry, log: b.Log, generation: generation, partBytes: cmp.Or(b.partBytes, partBytes)}
+	out := &output{
+		Catalog:    b.Catalog,
+		reg:        b.Registry,
+		log:        b.Log,
+		generation: generation,
+		partBytes:  cmp.Or(b.partBytes, partBytes),
+	}
 	return out.writeSnapshot(ctx)
 }

@@ -132,7 +132,7 @@ func (r *rig) startWith(name string, fault func(o store.Object, done bool) error
 	n := &node{store: &faultyStore{Scanner: r.Store.(store.Scanner)}, done: make(chan struct{})}
 	n.store.setFault(fault)
 	n.Writer = &Writer{Catalog: Catalog{Store: n.store, Key: r.Key}, Registry: r.server.Connect(r), Node: name,
-		Log: quiet, partBytes: 700, leastLogBytes: 40 * segmentCost, maxBacklog: r.maxBacklog}
+		Log: quiet, partBytes: 700, minLogBytes: 40 * segmentCost, maxBacklog: r.maxBacklog}
 	Must(r, n.Begin(r.ctx))
 	ctx, cancel := context.WithCancel(r.ctx)
 	var err error

@@ -14,12 +14,12 @@ import (
 // objectsAtOnce bounds the reads or deletions in flight. It hides the round trips to a bucket, and is little for a store server.
 const objectsAtOnce = 16
 
-// snapshot describes one that is in the store.
+// snapshot describes a snapshot that is in the store.
 type snapshot struct {
-	number   uint64 // of its object. It needs no object of a lower number
-	began    int64  // the revision of that number's claim; set only by writeSnapshot
-	revision int64
-	size     int // with its parts
+	number   uint64 // number is that of its object. It needs no object of a lower number.
+	began    int64  // began is the revision of that number's claim. Only writeSnapshot sets it.
+	revision int64  // revision is the one at which it shows the registry.
+	size     int    // size is its size in the store, with its parts.
 }
 
 // writeSnapshot copies all the lasting keys, as they are at one revision during the call.
@@ -57,13 +57,19 @@ func (o *output) writeSnapshot(ctx context.Context) (snapshot, error) {
 	if err := o.finish(ctx, kindSnapshot, first.Number, 0, last); err != nil {
 		return snapshot{}, err
 	}
-	if len(o.header.Parts) > 0 { // small ones are too frequent to log
+	if len(o.header.Parts) > 0 { // Small snapshots are too frequent to log.
 		o.log.Info("put a snapshot of the registry in the store", "bytes", o.stored, "seconds", time.Since(started).Seconds())
 	}
-	return snapshot{number: numberOf(o.generation, first.Number), began: first.Revision, revision: last.Revision, size: o.stored}, nil
+	return snapshot{
+		number:   numberOf(o.generation, first.Number),
+		began:    first.Revision,
+		revision: last.Revision,
+		size:     o.stored,
+	}, nil
 }
 
-// discardParts gives back the room of a snapshot that has failed, perhaps for lack of room. prune deletes any part that this misses.
+// discardParts gives back the room of a segment or snapshot that has failed, perhaps for lack of room.
+// prune deletes any part that this misses.
 func (o *output) discardParts(ctx context.Context) {
 	for _, number := range o.header.Parts {
 		if store.DeleteObject(ctx, o.Store, store.Object{Kind: kindPart, Number: number}) != nil {

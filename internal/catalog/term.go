@@ -9,9 +9,10 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
-// These are chosen, not measured, as are those in writer.go.
+// These are judgements, and were not measured.
 const (
 	// lazyEvery is the least time between a segment and the next that nobody waits for.
 	// It is also about how much of the latest deliveries a rebuild can forget.
@@ -25,8 +26,8 @@ const (
 	slowPut    = time.Second
 	// retryEvery is the pause after the store has refused.
 	retryEvery = 250 * time.Millisecond
-	// checkPatience is how long a new writer tries to check the registry. It outlasts the wait for a silent store server.
-	checkPatience = 5 * time.Second
+	// checkTimeout is how long a new writer tries to check the registry. It outlasts the wait for a silent store server.
+	checkTimeout = 5 * time.Second
 )
 
 // maxBacklog is the most revisions that a new writer catches up on. Beyond that it puts a snapshot. For each thousand
@@ -37,12 +38,12 @@ const maxBacklog = 20_000
 // term is one stretch of time for which a node is the writer.
 type term struct {
 	*Writer
-	name string
+	name string // name is what the registry shows as the writer during this term.
 
 	mark     registry.Mark
-	changes  changeSet // since mark.Logged, up to the latest claim
-	unlogged bool      // no segment has followed this term's snapshot yet
-	failing  bool      // the last put failed
+	changes  changeSet // changes has those after mark.Logged, up to the latest claim.
+	unlogged bool      // unlogged is set while no segment has followed this term's snapshot.
+	failing  bool      // failing is set if the last put failed.
 }
 
 // run writes until another takes over, or the watch on the registry breaks. state shows this term as the writer.
@@ -82,10 +83,11 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 // checkAgain returns ErrBehind if the registry has been put back since this node started. A node that has seen a later mark
 // finds that out by itself, but this one may have seen none. If the store cannot be read, the puts will report that.
 func (t *term) checkAgain(ctx context.Context) error {
-	checking, cancel := context.WithTimeout(ctx, checkPatience)
+	checking, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	defer t.showAlive(checking, 0)()
-	// A store server may have died with the last writer, and callers are waiting.
+	stop := t.showAlive(checking, 0)
+	defer stop()
+	// A store server may have died with the last writer, and callers are waiting. So the first try does not wait for a silent server.
 	err := t.Check(store.Hurried(checking), t.Registry)
 	if err != nil && !errors.Is(err, ErrBehind) {
 		err = t.Check(checking, t.Registry)
@@ -125,7 +127,7 @@ func (t *term) writeSegments(ctx context.Context, since int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	feed := follow(ctx, t.Registry, t.mark.Reached, t.name, since)
-	var lastClaim, lastBusy time.Time // lastBusy is when a segment was last claimed or written
+	var lastClaim, lastBusy time.Time // lastBusy is when a segment was last claimed or written.
 	for {
 		claim, err := feed.take(t.changes)
 		if err != nil {
@@ -149,7 +151,7 @@ func (t *term) writeSegments(ctx context.Context, since int64) error {
 		}
 		if time.Now().Before(due) {
 			select {
-			case <-feed.news: // it also comes when ctx ends
+			case <-feed.news: // There is news when ctx ends, too.
 			case <-time.After(time.Until(due)):
 			}
 			continue
@@ -184,7 +186,8 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 }
 
 func (t *term) putSegment(ctx context.Context, claim registry.Claim) error {
-	defer t.showAlive(ctx, claim.Revision)()
+	stop := t.showAlive(ctx, claim.Revision)
+	defer stop()
 	out := t.newOutput()
 	if err := out.addAll(ctx, t.changes); err != nil {
 		out.discardParts(ctx)
@@ -201,7 +204,7 @@ func (t *term) putSegment(ctx context.Context, claim registry.Claim) error {
 
 // showAlive keeps others from taking over until stop is called. For the segment that
 // ends at a revision, it does so only until that is slow. For a snapshot, revision is 0.
-// It does nothing while the store refuses, or a writer that tried again and again would never lose its post.
+// It does nothing while the store refuses, or a writer that tried again and again would never be replaced.
 func (t *term) showAlive(ctx context.Context, revision int64) (stop func()) {
 	if t.failing {
 		return func() {}
@@ -209,12 +212,13 @@ func (t *term) showAlive(ctx context.Context, revision int64) (stop func()) {
 	ctx, stop = context.WithCancel(ctx)
 	began := time.Now()
 	go func() {
-		for sleep(ctx, aliveEvery) {
+		for wait.Sleep(ctx, aliveEvery) == nil {
 			if revision != 0 && time.Since(began) >= slowPut {
-				_ = t.Registry.Catalog().ReportTrouble(ctx, revision, fmt.Errorf("%s has waited over %v for the store", t.Node, slowPut))
+				cause := fmt.Errorf("%s has waited over %v for the store", t.Node, slowPut)
+				_ = t.Registry.Catalog().ReportTrouble(ctx, revision, cause)
 				return
 			}
-			_ = t.Registry.Catalog().KeepAlive(ctx, t.name) // at worst, another node takes over
+			_ = t.Registry.Catalog().KeepAlive(ctx, t.name) // If this fails, at worst another node takes over.
 		}
 	}()
 	return stop
@@ -230,6 +234,6 @@ func (t *term) reportTrouble(ctx context.Context, revision int64, cause error) {
 	}
 	t.failing = true
 	t.refused.Store(true)
-	_ = t.Registry.Catalog().ReportTrouble(ctx, revision, cause) // the next failure tries again
-	sleep(ctx, retryEvery)
+	_ = t.Registry.Catalog().ReportTrouble(ctx, revision, cause) // The next failure tries again.
+	wait.Sleep(ctx, retryEvery)
 }

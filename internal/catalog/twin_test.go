@@ -96,7 +96,7 @@ func (w *twin) flaky(store.Object, bool) error {
 	case n < 8:
 		return errRefused
 	case n == 8:
-		time.Sleep(slowPut + 2*busyPatience)
+		time.Sleep(slowPut + 2*busyTakeover)
 	}
 	return nil
 }

@@ -13,16 +13,17 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
-// These are chosen, not measured. journal/catalog.md has what they cost.
+// These are judgements, and were not measured. journal/catalog.md has what they cost.
 const (
-	// A node takes over once the writer has made no progress for busyPatience while one of its callers waits,
-	// or for idlePatience while none does. A writer at work shows that it is alive several times in busyPatience.
-	busyPatience = 300 * time.Millisecond
-	idlePatience = 3 * time.Second
-	// Both grow, up to mostPatience, while the mark stands still.
-	mostPatience = 30 * time.Second
+	// A node takes over once the writer has made no progress for busyTakeover while one of its callers waits,
+	// or for idleTakeover while none does. A writer at work shows that it is alive several times in busyTakeover.
+	busyTakeover = 300 * time.Millisecond
+	idleTakeover = 3 * time.Second
+	// Both grow, up to maxTakeover, while the mark stands still.
+	maxTakeover = 30 * time.Second
 	// Every node considers that at each standbyTick, and reads the registry for it at least every standbyRead.
 	standbyTick = 50 * time.Millisecond
 	standbyRead = time.Second
@@ -32,7 +33,7 @@ const (
 	handOverTimeout = 3 * time.Second
 )
 
-// Writer is one node's part in keeping the catalog. It writes when it holds the post, and otherwise stands by.
+// Writer is one node's part in keeping the catalog. One node at a time writes, and the others stand by to take over.
 type Writer struct {
 	Catalog
 	Registry *registry.Registry
@@ -41,17 +42,20 @@ type Writer struct {
 	Stats    Stats
 
 	// Tests lower these. Zero means the constant of the same name.
-	partBytes, leastLogBytes int
-	maxBacklog               int64
+	partBytes, minLogBytes int
+	maxBacklog             int64
 
 	generation uint64
-	mustWrite  atomic.Bool // the next claim gets a segment, even an empty one
-	refused    atomic.Bool // the store has refused this node since the mark last rose
+	mustWrite  atomic.Bool // mustWrite has the next claim get a segment, even an empty one.
+	refused    atomic.Bool // refused is set if the store has refused this node since the mark last rose.
 }
 
 // Stats counts what one node has done for the catalog.
 type Stats struct {
-	Segments, Snapshots, Bytes, Failures, Takeovers atomic.Int64
+	// Segments, Snapshots and Bytes count what it has put in the store, and Failures the segments and snapshots that it could not.
+	Segments, Snapshots, Bytes, Failures atomic.Int64
+	// Takeovers counts the times that it has become the writer.
+	Takeovers atomic.Int64
 	// Writing is the number of this node's terms as writer that have not ended.
 	Writing atomic.Int64
 	// Broken is set from when this node finds a part of the catalog missing or damaged until it has put a snapshot.
@@ -77,7 +81,7 @@ func (w *Writer) Run(ctx context.Context) error {
 	life, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	var work sync.WaitGroup
 	work.Go(func() { w.standBy(life, &work, stop) })
-	work.Go(func() { stop(w.keepUp(life)) })
+	work.Go(func() { stop(w.maintain(life)) })
 	work.Go(func() { stop(w.answerInquiries(life)) })
 	select {
 	case <-life.Done():
@@ -100,6 +104,7 @@ func (w *Writer) Run(ctx context.Context) error {
 	return nil
 }
 
+// release lets another node take over at once, if this one is the writer.
 func (w *Writer) release(ctx context.Context) error {
 	state, err := w.Registry.Catalog().State(ctx)
 	if err != nil || !w.isOurs(state.Writer) {
@@ -114,16 +119,16 @@ func (w *Writer) newName() string { return w.Node + " " + rand.Text() }
 // isOurs reports whether this node, in this process or an earlier one, has that name as writer.
 func (w *Writer) isOurs(name string) bool { return strings.HasPrefix(name, w.Node+" ") }
 
-// standBy takes the post of writer whenever it is vacant, or its holder makes no progress.
-// It does so even if this node holds the post, since its watch may be behind a frozen member.
+// standBy makes this node the writer whenever there is none, or the writer makes no progress.
+// It does so even if this node is that writer, since its watch may be behind a frozen member.
 // It calls fail if a term finds the registry to be old.
 func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(error)) {
 	var (
 		last       registry.CatalogState
 		lastRead   time.Time
-		progressAt time.Time // when last.Progress was first seen
+		progressAt time.Time // progressAt is when last.Progress was first seen.
 	)
-	for ; ctx.Err() == nil; sleep(ctx, standbyTick) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, standbyTick) {
 		awaited := w.Registry.Catalog().AwaitedFor()
 		if awaited < standbyTick && time.Since(lastRead) < standbyRead {
 			continue
@@ -141,40 +146,56 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(e
 		}
 		last = state
 
-		// The time that the read took is the registry's doing, and the writer has suffered from it too.
-		still := lastRead.Sub(progressAt) - time.Since(lastRead)
-		// If one writer after another fails, the fault is not theirs, and each gets longer.
-		patience := min(max(busyPatience, w.Registry.Catalog().MarkAge()/8), mostPatience)
-		overdue := min(still, awaited) >= patience || still >= max(patience, idlePatience)
-		if w.refused.Load() {
-			overdue = still >= max(patience, idlePatience)+refusedDelay
+		// The time that the read took does not count: it is the registry's doing, and has slowed the writer too.
+		stalled := lastRead.Sub(progressAt) - time.Since(lastRead)
+		ownTermEnded := w.isOurs(state.Writer) && w.Stats.Writing.Load() == 0
+		if state.Writer == "" || ownTermEnded || w.writerIsOverdue(stalled, awaited) {
+			w.takeOver(ctx, state, terms, fail)
 		}
-		vacant := state.Writer == "" || w.isOurs(state.Writer) && w.Stats.Writing.Load() == 0
-		if !vacant && !overdue {
-			continue
-		}
-		name := w.newName()
-		state, err = w.Registry.Catalog().TakeOver(ctx, name, state)
-		if err != nil || state.Writer != name {
-			continue
-		}
-		w.Stats.Takeovers.Add(1)
-		w.Stats.Writing.Add(1)
-		terms.Go(func() {
-			defer w.Stats.Writing.Add(-1)
-			t := &term{Writer: w, name: name, changes: changeSet{}}
-			err := t.run(ctx, state)
-			if errors.Is(err, ErrBehind) {
-				fail(err)
-			} else if ctx.Err() == nil && !errors.Is(err, errReplacedAsWriter) {
-				w.Log.Warn("this node has stopped writing the store's catalog", "error", err)
-			}
-		})
 	}
 }
 
+// writerIsOverdue reports whether this node should take over. The writer has made no
+// progress for the time stalled, and this node's callers have waited for the time awaited.
+func (w *Writer) writerIsOverdue(stalled, awaited time.Duration) bool {
+	// If one writer after another fails, the fault is not theirs, so each gets longer.
+	busyLimit := min(max(busyTakeover, w.Registry.Catalog().MarkAge()/8), maxTakeover)
+	idleLimit := max(busyLimit, idleTakeover)
+	if w.refused.Load() {
+		return stalled >= idleLimit+refusedDelay
+	}
+	return min(stalled, awaited) >= busyLimit || stalled >= idleLimit
+}
+
+// takeOver starts a term as the writer, unless there has been progress since last.
+func (w *Writer) takeOver(ctx context.Context, last registry.CatalogState, terms *sync.WaitGroup, fail func(error)) {
+	name := w.newName()
+	state, err := w.Registry.Catalog().TakeOver(ctx, name, last)
+	if err != nil || state.Writer != name {
+		return
+	}
+	w.Stats.Takeovers.Add(1)
+	w.Stats.Writing.Add(1)
+	terms.Go(func() {
+		defer w.Stats.Writing.Add(-1)
+		t := &term{Writer: w, name: name, changes: changeSet{}}
+		err := t.run(ctx, state)
+		if errors.Is(err, ErrBehind) {
+			fail(err)
+		} else if ctx.Err() == nil && !errors.Is(err, errReplacedAsWriter) {
+			w.Log.Warn("this node has stopped writing the store's catalog", "error", err)
+		}
+	})
+}
+
 func (w *Writer) newOutput() *output {
-	return &output{Catalog: w.Catalog, reg: w.Registry, log: w.Log, generation: w.generation, partBytes: cmp.Or(w.partBytes, partBytes)}
+	return &output{
+		Catalog:    w.Catalog,
+		reg:        w.Registry,
+		log:        w.Log,
+		generation: w.generation,
+		partBytes:  cmp.Or(w.partBytes, partBytes),
+	}
 }
 
 func (w *Writer) writeSnapshot(ctx context.Context) (snapshot, error) {
@@ -187,14 +208,4 @@ func (w *Writer) writeSnapshot(ctx context.Context) (snapshot, error) {
 	}
 	w.Stats.Snapshots.Add(1)
 	return s, nil
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -10,7 +10,8 @@ import (
 func TestNothingGoesBeforeTheCatalogKnowsWhy(t *testing.T) {
 	w := newWorld(t)
 	catalog := w.etcd.StartCatalog(t)
-	kept, deleted := w.wake("kept"), w.wake("deleted")
+	kept := w.wake("kept")
+	deleted := w.wake("deleted")
 	kept.upload(1100)()
 	deleted.upload(1100)()
 	check(w.reg.AwaitCatalog(w.ctx, 0, false))
@@ -20,7 +21,7 @@ func TestNothingGoesBeforeTheCatalogKnowsWhy(t *testing.T) {
 	must(w.reg.Delete(w.ctx, deleted.rec.ID))
 	before := w.stored()
 	w.collectors(w.store)
-	judge := NewJudge(w.reg, w.store, testKey)
+	judge := NewDetector(w.reg, w.store, testKey)
 	for id := range before {
 		if dead, _ := judge.Dead(w.ctx, id); dead {
 			t.Errorf("the scrubber would delete %v", id)

@@ -1,9 +1,9 @@
-// Package collect deletes the packs that no checkpoint will name again.
+// Package collect is the garbage collector. It deletes the packs that no checkpoint will name again.
 //
 // Each step that makes garbage leaves a note in the registry, in the same transaction,
 // so the work follows the garbage and not the number of actors. The nodes share the
 // notes out. A dead pack is dead for good, so it does no harm if two nodes take one
-// note, or if one stalls halfway. What the notes miss, the scrubber finds with a Judge.
+// note, or if one stalls halfway. What the notes miss, the scrubber finds with a Detector.
 //
 // A pack is deleted only once the store's catalog has the step that made it dead. Otherwise a registry
 // that is rebuilt from the catalog could have a head that names it.
@@ -27,12 +27,15 @@ import (
 	"github.com/torpor-dev/torpor/internal/checkpoint"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 const (
-	// A large cluster looks less often, so that all its nodes together make this many looks in Config.Every.
-	looksAtMost = 100
+	// The nodes of a large cluster scan the notes less often, so that together they make at most maxScans in Config.Every.
+	maxScans = 100
 
+	// A scan reads notesPerPage notes in one call, and removes about notesPerWrite in one. It works on
+	// notesAtOnce notes at a time, and deletes packsAtOnce packs of each at a time. These are judgements.
 	notesPerPage  = 512
 	notesPerWrite = 64
 	notesAtOnce   = 16
@@ -42,7 +45,8 @@ const (
 	absentRun = 16
 
 	// A note that fails waits twice as long each time, up to maxRetry.
-	maxRetry    = time.Minute
+	maxRetry = time.Minute
+	// noteTimeout bounds one attempt at one note.
 	noteTimeout = 5 * time.Minute
 )
 
@@ -54,19 +58,20 @@ type Config struct {
 	// Self is this node's name, and Nodes returns those of the live nodes, sorted.
 	Self  string
 	Nodes func() []string
-	Stats *Stats // may be nil
+	Stats *Stats // Stats may be nil.
 	Log   *slog.Logger
 
-	// The rest may be zero.
-
-	Every  time.Duration // between looks at the notes
-	Linger time.Duration // until the second search for orphans, which a stalled node may still be writing
+	// Every is the time between scans of the notes. Zero means a second.
+	Every time.Duration
+	// Linger is the time before the second search for orphans, which a stalled node may still be writing. Orphans are
+	// the packs of a save that was never committed. It is also how long a template's builder may lack a lease. Zero means 30 s.
+	Linger time.Duration
 }
 
 // Stats counts this node's work.
 type Stats struct {
-	Packs   atomic.Int64 // deleted
-	Waiting atomic.Int64 // notes that the last look left; it falls too
+	Packs   atomic.Int64 // Packs counts the packs that it has deleted.
+	Waiting atomic.Int64 // Waiting is the number of notes that the last scan left unfinished.
 }
 
 type collector struct {
@@ -77,10 +82,11 @@ type collector struct {
 	stranded map[actor.UID]time.Time
 }
 
+// progress is how far this node has come with one note.
 type progress struct {
-	due      time.Time
-	retry    time.Duration
-	searched uint32 // the first search for orphans got this far; 0 until it has ended
+	due      time.Time     // due is when the next attempt may be made.
+	retry    time.Duration // retry is the pause after the last failure.
+	searched uint32        // searched is the pack number at which the first search for orphans ended, or 0 until it has.
 }
 
 // Run works until ctx ends.
@@ -90,17 +96,16 @@ func Run(ctx context.Context, cfg Config) {
 	cfg.Stats = cmp.Or(cfg.Stats, new(Stats))
 	c := &collector{Config: cfg}
 	for {
-		select {
-		case <-ctx.Done():
+		pause := c.Every * time.Duration(max(len(c.Nodes()), maxScans)) / maxScans
+		if wait.Sleep(ctx, pause) != nil {
 			return
-		case <-time.After(c.Every * time.Duration(max(len(c.Nodes()), looksAtMost)) / looksAtMost):
 		}
 		nodes := c.Nodes()
 		share := slices.Index(nodes, c.Self)
 		if share < 0 {
 			continue
 		}
-		err := c.look(ctx, share, len(nodes))
+		err := c.scan(ctx, share, len(nodes))
 		if share == 0 && err == nil {
 			err = c.reapBuilds(ctx)
 		}
@@ -110,14 +115,15 @@ func Run(ctx context.Context, cfg Config) {
 	}
 }
 
-// look goes once through one share of the notes.
-func (c *collector) look(ctx context.Context, share, shares int) error {
+// scan goes once through one share of the notes.
+func (c *collector) scan(ctx context.Context, share, shares int) error {
 	var work errgroup.Group
 	work.SetLimit(notesAtOnce)
 	var mu sync.Mutex
 	left := map[string]*progress{}
 	var done []registry.Note
-	// One write removes many notes. One that stays is only done again.
+	// remove takes the finished notes out of the registry, in one write, if there are at least so many.
+	// If that fails, they are only done again.
 	remove := func(least int) error {
 		mu.Lock()
 		if len(done) < least {
@@ -180,9 +186,11 @@ func (c *collector) attempt(ctx context.Context, note registry.Note, p *progress
 			return false, err
 		}
 	}
-	if err := c.deleteUnneeded(ctx, note.Garbage, note.Packs); err == errNotYet {
+	err = c.deleteUnneeded(ctx, note.Garbage, note.Packs)
+	if err == errNotYet {
 		return false, nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return false, err
 	}
 	if err := c.deleteCheckpoint(ctx, note.Garbage); err != nil {
@@ -194,14 +202,15 @@ func (c *collector) attempt(ctx context.Context, note registry.Note, p *progress
 			return false, err
 		}
 		if p.searched == 0 {
-			p.searched, p.due = end, time.Now().Add(c.Linger)
+			p.searched = end
+			p.due = time.Now().Add(c.Linger)
 			return false, nil
 		}
 	}
 	return true, nil
 }
 
-// delete reports whether any of the packs existed. It spares those of other owners.
+// delete deletes those of packs that are owner's, and reports whether any of them existed.
 func (c *collector) delete(ctx context.Context, owner actor.UID, packs []actor.PackID) (bool, error) {
 	var found atomic.Int64
 	work, ctx := errgroup.WithContext(ctx)
@@ -223,7 +232,7 @@ func (c *collector) delete(ctx context.Context, owner actor.UID, packs []actor.P
 	return found.Load() > 0, err
 }
 
-// deleteCheckpoint deletes the manifest's pack last, since it is the only list of the others.
+// deleteCheckpoint deletes the last checkpoint of a deleted owner. The manifest's pack goes last, since it is the only list of the others.
 func (c *collector) deleteCheckpoint(ctx context.Context, g actor.Garbage) error {
 	root := g.Deleted
 	if root.IsZero() || root.Pack.Owner != g.Owner {
@@ -238,14 +247,15 @@ func (c *collector) deleteCheckpoint(ctx context.Context, g actor.Garbage) error
 	case err != nil:
 		return err
 	}
-	if err := c.deleteUnneeded(ctx, g, slices.DeleteFunc(packs, func(id actor.PackID) bool { return id == root.Pack })); err != nil {
+	others := slices.DeleteFunc(packs, func(id actor.PackID) bool { return id == root.Pack })
+	if err := c.deleteUnneeded(ctx, g, others); err != nil {
 		return err
 	}
 	return c.deleteUnneeded(ctx, g, []actor.PackID{root.Pack})
 }
 
-// deleteOrphans deletes upward from next until a run is absent, and returns where it
-// stopped. It goes at least to atLeast, since an earlier search has left no trail.
+// deleteOrphans deletes packs upward from next until absentRun in a row are absent, and returns the number
+// at which it stopped. It goes at least to atLeast, because an earlier search has left all before that absent.
 func (c *collector) deleteOrphans(ctx context.Context, owner actor.UID, next actor.PackID, atLeast uint32) (uint32, error) {
 	for {
 		run := make([]actor.PackID, absentRun)
@@ -253,7 +263,9 @@ func (c *collector) deleteOrphans(ctx context.Context, owner actor.UID, next act
 			run[i] = next
 			next.N++
 		}
-		if found, err := c.delete(ctx, owner, run); err != nil || !found && next.N >= atLeast {
+		found, err := c.delete(ctx, owner, run)
+		finished := !found && next.N >= atLeast
+		if err != nil || finished {
 			return next.N, err
 		}
 	}
@@ -268,7 +280,8 @@ func (c *collector) reapBuilds(ctx context.Context) error {
 	}
 	stranded := map[actor.UID]time.Time{}
 	for uid, by := range builds {
-		if stranded[uid] = cmp.Or(c.stranded[uid], time.Now()); time.Since(stranded[uid]) >= c.Linger {
+		stranded[uid] = cmp.Or(c.stranded[uid], time.Now())
+		if time.Since(stranded[uid]) >= c.Linger {
 			err = errors.Join(err, c.Registry.ReapBuild(ctx, uid, by))
 		}
 	}

@@ -53,7 +53,8 @@ func newWorld(t *testing.T) *world {
 	t.Parallel()
 	etcd := registrytest.Start(t)
 	w := &world{T: t, ctx: t.Context(), etcd: etcd, reg: etcd.Connect(t), store: must(store.Open(t.Context(), t.TempDir()))}
-	w.engine = must(checkpoint.NewEngine(checkpoint.Config{Store: w.store, Key: testKey, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}))
+	cfg := checkpoint.Config{Store: w.store, Key: testKey, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
+	w.engine = must(checkpoint.NewEngine(cfg))
 	t.Cleanup(func() { w.engine.Close() })
 	must(w.reg.Join(w.ctx, actor.Node{Holder: ann}, time.Minute))
 	w.box = w.build("box", ann)
@@ -213,17 +214,17 @@ func TestOrphansAreFoundPastGapsAndAfterAStall(t *testing.T) {
 	write(3, 15, 27, 39)
 	in.apply(lease.Abandon(in.rec))
 	c := &collector{Config: Config{Registry: w.reg, Store: w.store, Stats: new(Stats)}}
-	check(c.look(w.ctx, 0, 1))
+	check(c.scan(w.ctx, 0, 1))
 	if !maps.Equal(w.stored(), w.named(w.box.Root)) {
 		t.Fatal("the first search left", w.stored())
 	}
 	write(40, 41)
-	check(c.look(w.ctx, 0, 1))
+	check(c.scan(w.ctx, 0, 1))
 	w.settles(w.box.Root)
 }
 
 func (w *world) dead(reg *registry.Registry) (dead []actor.PackID) {
-	judge := NewJudge(reg, w.store, testKey)
+	judge := NewDetector(reg, w.store, testKey)
 	for id := range w.stored() {
 		if must(judge.Dead(w.ctx, id)) {
 			dead = append(dead, id)
@@ -232,9 +233,11 @@ func (w *world) dead(reg *registry.Registry) (dead []actor.PackID) {
 	return dead
 }
 
-func TestTheJudgeCondemnsOnlyTheDead(t *testing.T) {
+func TestTheDetectorFindsOnlyTheDead(t *testing.T) {
 	w := newWorld(t)
-	deleted, crashed, saving := w.wake("deleted"), w.wake("crashed"), w.wake("saving")
+	deleted := w.wake("deleted")
+	crashed := w.wake("crashed")
+	saving := w.wake("saving")
 	for _, in := range []*incarnation{deleted, crashed, saving} {
 		in.upload(1100)()
 		in.upload(1100)()
@@ -253,12 +256,14 @@ func TestTheJudgeCondemnsOnlyTheDead(t *testing.T) {
 		must(w.store.Delete(w.ctx, id))
 	}
 	commit()
-	if got, want := w.stored(), w.named(w.box.Root, underWay.Root, crashed.rec.Head.Root, before, saving.rec.Head.Root); !maps.Equal(got, want) {
+	got := w.stored()
+	want := w.named(w.box.Root, underWay.Root, crashed.rec.Head.Root, before, saving.rec.Head.Root)
+	if !maps.Equal(got, want) {
 		t.Fatalf("the store holds %v, want %v", got, want)
 	}
 
 	must(w.store.Delete(w.ctx, saving.rec.Head.Root.Pack))
-	if dead, _ := NewJudge(w.reg, w.store, testKey).Dead(w.ctx, before.Pack); dead {
+	if dead, _ := NewDetector(w.reg, w.store, testKey).Dead(w.ctx, before.Pack); dead {
 		t.Fatal("a pack was condemned although its owner's head cannot be read")
 	}
 }
@@ -290,7 +295,7 @@ func TestNoHeadSuffersWhileEverythingRunsAtOnce(t *testing.T) {
 	w := newWorld(t)
 	w.collectors(w.store)
 	w.background(func() {
-		judge := NewJudge(w.reg, w.store, testKey)
+		judge := NewDetector(w.reg, w.store, testKey)
 		_ = w.store.Scan(w.ctx, func(id actor.PackID) (err error) { // it fails only as the test ends
 			if dead, _ := judge.Dead(w.ctx, id); dead {
 				_, err = w.store.Delete(w.ctx, id)
@@ -301,7 +306,8 @@ func TestNoHeadSuffersWhileEverythingRunsAtOnce(t *testing.T) {
 	var wg sync.WaitGroup
 	for i := range 4 {
 		wg.Go(func() {
-			id, random := actor.ID(fmt.Sprint("a", i)), mathrand.New(mathrand.NewPCG(uint64(i), 0))
+			id := actor.ID(fmt.Sprint("a", i))
+			random := mathrand.New(mathrand.NewPCG(uint64(i), 0))
 			for range 15 {
 				in := w.wake(id)
 				for range random.IntN(4) {
@@ -311,7 +317,8 @@ func TestNoHeadSuffersWhileEverythingRunsAtOnce(t *testing.T) {
 					}
 				}
 				in.upload(20)
-				if in.apply(lease.Abandon(in.rec)); random.IntN(5) == 0 {
+				in.apply(lease.Abandon(in.rec))
+				if random.IntN(5) == 0 {
 					must(w.reg.Delete(w.ctx, id))
 				}
 				in.image.Close()

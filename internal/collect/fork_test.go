@@ -203,9 +203,11 @@ func (c *clan) step() {
 
 // verify reads an actor's head from the store alone.
 func (c *clan) verify(id actor.ID) error {
-	rec, want := first(c.reg.Get(c.ctx, id)), c.actors[id]
+	rec := first(c.reg.Get(c.ctx, id))
+	want := c.actors[id]
 	cold := *c
-	cold.world = &world{ctx: c.ctx, reg: c.reg, engine: must(checkpoint.NewEngine(checkpoint.Config{Store: c.store, Key: testKey, Dir: c.TempDir(), Log: slog.New(slog.DiscardHandler)}))}
+	cfg := checkpoint.Config{Store: c.store, Key: testKey, Dir: c.TempDir(), Log: slog.New(slog.DiscardHandler)}
+	cold.world = &world{ctx: c.ctx, reg: c.reg, engine: must(checkpoint.NewEngine(cfg))}
 	defer cold.engine.Close()
 	root := rec.Head.Root
 	if root.IsZero() {
@@ -252,14 +254,14 @@ func (w *world) drain() {
 	c := &collector{Config: Config{Registry: w.reg, Store: w.store, Key: testKey, Stats: new(Stats), Log: slog.New(slog.DiscardHandler)}}
 	w.eventually("no note is left", func() bool {
 		for range 3 {
-			check(c.look(w.ctx, 0, 1))
+			check(c.scan(w.ctx, 0, 1))
 		}
 		return len(first(w.reg.Notes(w.ctx, 0, 1, "", 1))) == 0
 	})
 }
 
 func (w *world) scrub() {
-	judge := NewJudge(w.reg, w.store, testKey)
+	judge := NewDetector(w.reg, w.store, testKey)
 	_ = w.store.Scan(w.ctx, func(id actor.PackID) (err error) { // it fails only as the test ends
 		if dead, _ := judge.Dead(w.ctx, id); dead {
 			_, err = w.store.Delete(w.ctx, id)
@@ -301,7 +303,8 @@ func TestForksKeepExactlyWhatTheyNeed(t *testing.T) {
 	for seed := range *forkSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := newForkWorld(t)
-			c, began := w.clan(seed), map[actor.UID]actor.Root{}
+			c := w.clan(seed)
+			began := map[actor.UID]actor.Root{}
 			for i := range *forkSteps {
 				c.step()
 				var roots []actor.Root
@@ -356,7 +359,8 @@ func TestNoForkSuffersWhileEverythingRunsAtOnce(t *testing.T) {
 					wg.Go(func() {
 						c := w.clan(1000 + 3*seed + i)
 						for range *forkSteps {
-							if c.step(); len(c.actors) == 0 || c.random.IntN(4) > 0 {
+							c.step()
+							if len(c.actors) == 0 || c.random.IntN(4) > 0 {
 								continue
 							}
 							if err := c.verify(pick(c.random, c.actors)); err != nil {
@@ -367,7 +371,8 @@ func TestNoForkSuffersWhileEverythingRunsAtOnce(t *testing.T) {
 						c.deleteAll()
 					})
 				}
-				if wg.Wait(); !t.Failed() {
+				wg.Wait()
+				if !t.Failed() {
 					w.endsEmpty()
 				}
 			})
@@ -435,7 +440,11 @@ func TestTheLastManifestOutlivesTheNoteThatNeedsIt(t *testing.T) {
 	pinned := first(w.reg.Get(w.ctx, source)).Head.Root.Pack
 	// The grandchild's pin is made by hand, so that it has the source's manifest and none of its other packs.
 	rec := first(w.reg.Get(w.ctx, child))
-	step := lease.Fork(rec, lease.Birth{Offspring: actor.Offspring{Forks: []actor.ID{"last"}}, Root: rec.Head.Root, Packs: []actor.PackID{pinned, rec.Head.Root.Pack}})
+	step := lease.Fork(rec, lease.Birth{
+		Offspring: actor.Offspring{Forks: []actor.ID{"last"}},
+		Root:      rec.Head.Root,
+		Packs:     []actor.PackID{pinned, rec.Head.Root.Pack},
+	})
 	first(w.reg.Apply(w.ctx, step))
 	c.delete(child)
 	w.drain()

@@ -23,7 +23,7 @@ func (c *collector) unneeded(ctx context.Context, g actor.Garbage, packs []actor
 	var dead, lent []actor.PackID
 	for _, id := range packs {
 		switch {
-		case id.Owner != g.Owner:
+		case id.Owner != g.Owner: // Another owner's pack is that owner's to delete.
 		case g.MayBePinned(id):
 			lent = append(lent, id)
 		default:
@@ -38,10 +38,10 @@ func (c *collector) unneeded(ctx context.Context, g actor.Garbage, packs []actor
 		return nil, err
 	}
 	if o.Template != nil {
-		return dead, nil // it keeps all that it ever lent
+		return dead, nil // A template keeps every pack that it has ever lent.
 	}
 	if o.Actor == nil && g.Deleted.IsZero() {
-		// One of these may hold the manifest that the note of its deletion needs.
+		// The owner has been deleted, and one of these packs may hold the manifest that the note of its deletion needs.
 		if deleting, err := c.Registry.Deleting(ctx, g.Owner); err != nil || deleting {
 			return nil, cmp.Or(err, errNotYet)
 		}

@@ -16,7 +16,7 @@ func (d *daemon) startRepair(context.Context) error {
 	collected, stats := new(collect.Stats), new(repair.Stats)
 	collecting := collect.Config{Registry: d.registry, Store: d.store, Key: d.packKey, Self: d.Name, Nodes: nodes, Stats: collected, Log: d.Log}
 	repairing := repair.Config{Store: d.store, Link: &d.link, Self: d.Name, Nodes: nodes,
-		Check: checkpoint.CheckPack, Dead: collect.NewJudge(d.registry, d.store, d.packKey).Dead, Stats: stats, Log: d.Log}
+		Check: checkpoint.CheckPack, Dead: collect.NewDetector(d.registry, d.store, d.packKey).Dead, Stats: stats, Log: d.Log}
 	if d.Hurry {
 		collecting.Every, collecting.Linger = 20*time.Millisecond, 2*time.Second
 		repairing.Every, repairing.Grace = 500*time.Millisecond, time.Second

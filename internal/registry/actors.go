@@ -2,7 +2,7 @@ package registry
 
 import (
 	"bytes"
-	"cmp"
+
 	"context"
 	"crypto/rand"
 	"slices"
@@ -34,7 +34,7 @@ func (r *Registry) CreateWithLimits(ctx context.Context, id actor.ID, template s
 // An addition returns what else is written with a new actor. It may also add to the actor's record.
 type addition func(actor.Template, *actor.Record) ([]*pb.RequestOp, error)
 
-// create also writes, in the same step, what with returns for the new actor.
+// create is Create, but it also writes, in the same step, what with returns for the new actor.
 func (r *Registry) create(ctx context.Context, id actor.ID, template string, with addition) (rec actor.Record, created bool, err error) {
 	rec, created, err = r.register(ctx, id, template, with)
 	if err != nil {
@@ -48,45 +48,60 @@ func (r *Registry) register(ctx context.Context, id actor.ID, template string, w
 	if err := actor.CheckName("actor id", string(id)); err != nil {
 		return actor.Record{}, false, err
 	}
-	key, templateKey, tombstone := recordKey(id), templatePrefix+template, deletionKey(id)
-	look := do(get(key), get(templateKey), get(tombstone))
-	resp, err := r.read(ctx, look...)
-	for err == nil {
-		existing, stored, deletion := one(resp, 0), one(resp, 1), one(resp, 2)
+	key := recordKey(id)
+	templateKey := templatePrefix + template
+	tombstone := deletionKey(id)
+	reads := do(get(key), get(templateKey), get(tombstone))
+	resp, err := r.read(ctx, reads...)
+	if err != nil {
+		return actor.Record{}, false, err
+	}
+	// In this loop, rec is the record that the last attempt tried to store, if there was one.
+	for {
+		existing := one(resp, 0)
+		storedTemplate := one(resp, 1)
+		deletion := one(resp, 2)
 		if rec.ID != "" && bytes.HasPrefix(deletion.GetValue(), rec.UID[:]) {
-			return rec, true, nil // a copy of our write made it, and it has been deleted already
+			return rec, true, nil // A copy of our write made the actor, and it has been deleted already.
 		}
 		if existing != nil {
 			found, err := decodeRecord(existing)
 			if err == nil && found.Template != template {
 				err = actor.Errorf(actor.Conflict, "actor %q exists, with template %q: delete it first, or use another id", id, found.Template)
 			}
-			return found, err == nil && found.UID == rec.UID, err
+			madeByOurWrite := err == nil && found.UID == rec.UID
+			return found, madeByOurWrite, err
 		}
-		if stored == nil {
+		if storedTemplate == nil {
 			return actor.Record{}, false, noTemplate(template)
 		}
-		var t actor.Template
-		if t, err = decodeTemplate(stored); err != nil {
-			break
+		t, err := decodeTemplate(storedTemplate)
+		if err != nil {
+			return actor.Record{}, false, err
 		}
 		rec = actor.Record{ID: id, UID: newActorUID(t.UID), Template: template}
-		var more []*pb.RequestOp
-		if more, err = with(t, &rec); err != nil {
-			break
+		ops, err := with(t, &rec)
+		if err != nil {
+			return actor.Record{}, false, err
 		}
 		resp, err = r.write(ctx, tombstone, &pb.TxnRequest{
-			// But for the tombstone, a late copy of this could bring a deleted uid back at fence 0.
-			Compare: when(absent(key), unchanged(templateKey, stored.ModRevision), unchanged(tombstone, deletion.GetModRevision())),
-			Success: append(more, put(key, encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id))),
-			Failure: look,
+			Compare: when(
+				absent(key),
+				unchanged(templateKey, storedTemplate.ModRevision),
+				// Without the tombstone, a late copy could bring a deleted uid back at fence 0.
+				unchanged(tombstone, deletion.GetModRevision()),
+			),
+			Success: append(ops, put(key, encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id))),
+			Failure: reads,
 		})
-		if err == nil && resp.Succeeded {
+		if err != nil {
+			return actor.Record{}, false, err
+		}
+		if resp.Succeeded {
 			rec.Revision = resp.Header.Revision
 			return rec, true, nil
 		}
 	}
-	return actor.Record{}, false, err
 }
 
 // Get returns a record, and whether its holder has a lease, at one revision. If this
@@ -95,8 +110,10 @@ func (r *Registry) Get(ctx context.Context, id actor.ID) (rec actor.Record, aliv
 	var own, guess actor.Holder
 	s := r.session.Load()
 	if s != nil {
-		own, guess = s.node.Holder, s.node.Holder
+		own = s.node.Holder
+		guess = own
 	}
+	// The holder's key must be read at the same revision as the record that names it. So guess the holder, and read again if it is another.
 	for {
 		resp, err := r.read(ctx, get(recordKey(id)), get(nodeKey(guess)), get(nodeKey(own)))
 		if err != nil {
@@ -127,7 +144,7 @@ func (r *Registry) Lost(ctx context.Context, rec actor.Record) ([]actor.SeqRange
 	if err != nil {
 		return nil, err
 	}
-	if uint64(len(all(resp, 0))) != rec.LostPages { // they go only with the actor
+	if uint64(len(all(resp, 0))) != rec.LostPages { // The pages are deleted only with the actor.
 		return nil, noActor(rec.ID)
 	}
 	pages, err := decodeAll(all(resp, 0), decodeLost)
@@ -147,13 +164,12 @@ func (r *Registry) List(ctx context.Context, after actor.ID, limit int) (recs []
 // Delete removes an actor and its ids, leaves its Garbage, and returns its last record.
 // The caller must call AwaitRecorded before it tells a client.
 func (r *Registry) Delete(ctx context.Context, id actor.ID) (actor.Record, error) {
-	return r.deleteIf(ctx, id, func(agenda) error { return nil })
+	return r.deleteIf(ctx, id, func(timerSet) error { return nil })
 }
 
 // deleteIf deletes nothing if check objects to the actor's timers.
-func (r *Registry) deleteIf(ctx context.Context, id actor.ID, check func(agenda) error) (actor.Record, error) {
-	key, tombstone := recordKey(id), deletionKey(id)
-	resp, err := r.read(ctx, get(key))
+func (r *Registry) deleteIf(ctx context.Context, id actor.ID, check func(timerSet) error) (actor.Record, error) {
+	resp, err := r.read(ctx, get(recordKey(id)))
 	if err != nil {
 		return actor.Record{}, err
 	}
@@ -164,54 +180,87 @@ func (r *Registry) deleteIf(ctx context.Context, id actor.ID, check func(agenda)
 	if err != nil {
 		return actor.Record{}, err
 	}
+	// The tombstone's value says which uid was deleted, and by which call.
 	ours := append(bytes.Clone(rec.UID[:]), rand.Text()...)
 	for {
-		timers, revision, err := r.agenda(ctx, rec.UID)
-		if err = cmp.Or(err, check(timers)); err != nil {
-			return actor.Record{}, err
-		}
-		ops := do(del(key), del(userKey(rec.UID)), delSpan(entriesOf(rec.UID)), delSpan(lostOf(rec.UID)), del(wordsKey(rec)), put(tombstone, ours))
-		sameWorkspace, drops, err := r.dropWorkspace(ctx, id)
+		txn, err := r.deletionTxn(ctx, rec, ours, check)
 		if err != nil {
 			return actor.Record{}, err
 		}
-		if ops = append(ops, drops...); revision != 0 {
-			ops = append(ops, del(agendaKey(rec.UID)), del(timers.dueKey(rec.UID)))
-		}
-		if rec.Held() || !rec.Head.Root.IsZero() {
-			g := actor.Garbage{Owner: rec.UID, Deleted: rec.Head.Root, Lent: rec.Lent, Unpin: rec.Origin.Pin}
-			if rec.Held() {
-				g.Orphans = lease.FirstOrphan(rec)
-			}
-			ops = append(append(ops, putGarbage(g, rec.Revision)), letGo(rec.Origin, rec.UID)...)
-		}
-		resp, err := r.write(ctx, tombstone, &pb.TxnRequest{
-			Compare: when(unchanged(key, rec.Revision), unchanged(agendaKey(rec.UID), revision), sameWorkspace), Success: ops, Failure: do(get(key), get(tombstone)),
-		})
+		resp, err := r.write(ctx, deletionKey(id), txn)
 		if err != nil || resp.Succeeded {
 			return rec, err
 		}
 		if kv := one(resp, 0); kv != nil {
-			now, err := decodeRecord(kv)
+			current, err := decodeRecord(kv)
 			if err != nil {
 				return actor.Record{}, err
 			}
-			if now.UID == rec.UID {
-				rec = now
+			if current.UID == rec.UID {
+				rec = current
 				continue
 			}
 		}
-		// It is gone, and whatever has its id now is not ours to delete.
-		if deletion := one(resp, 1).GetValue(); bytes.HasPrefix(deletion, rec.UID[:]) && !bytes.Equal(deletion, ours) {
+		// The actor is gone, and whatever has its id now is not ours to delete.
+		deletion := one(resp, 1).GetValue()
+		deletedByAnother := bytes.HasPrefix(deletion, rec.UID[:]) && !bytes.Equal(deletion, ours)
+		if deletedByAnother {
 			return actor.Record{}, noActor(id)
 		}
 		return rec, nil
 	}
 }
 
-// CrashOutput returns the latest lease.Step.LastWords of an actor, or nil. Another's may have taken their slot.
+// deletionTxn returns the transaction that deletes all of an actor's keys, unless check objects
+// to its timers. If the transaction fails, it reads the actor's record and its tombstone.
+func (r *Registry) deletionTxn(ctx context.Context, rec actor.Record, tombstoneValue []byte,
+	check func(timerSet) error) (*pb.TxnRequest, error) {
+	timers, timersRevision, err := r.readTimers(ctx, rec.UID)
+	if err != nil {
+		return nil, err
+	}
+	if err := check(timers); err != nil {
+		return nil, err
+	}
+	sameWorkspace, workspaceOps, err := r.dropWorkspace(ctx, rec.ID)
+	if err != nil {
+		return nil, err
+	}
+
+	key := recordKey(rec.ID)
+	tombstone := deletionKey(rec.ID)
+	ops := do(
+		del(key),
+		del(userKey(rec.UID)),
+		delSpan(entriesOf(rec.UID)),
+		delSpan(lostOf(rec.UID)),
+		del(crashOutputKey(rec)),
+		put(tombstone, tombstoneValue),
+	)
+	ops = append(ops, workspaceOps...)
+	if timersRevision != 0 {
+		ops = append(ops, del(timersKey(rec.UID)), del(timers.dueKey(rec.UID)))
+	}
+	mayHavePacks := rec.Held() || !rec.Head.Root.IsZero()
+	if mayHavePacks {
+		g := actor.Garbage{Owner: rec.UID, Deleted: rec.Head.Root, Lent: rec.Lent, Unpin: rec.Origin.Pin}
+		if rec.Held() {
+			g.Orphans = lease.FirstOrphan(rec)
+		}
+		ops = append(ops, putGarbage(g, rec.Revision))
+		ops = append(ops, releasePin(rec.Origin, rec.UID)...)
+	}
+	return &pb.TxnRequest{
+		Compare: when(unchanged(key, rec.Revision), unchanged(timersKey(rec.UID), timersRevision), sameWorkspace),
+		Success: ops,
+		Failure: do(get(key), get(tombstone)),
+	}, nil
+}
+
+// CrashOutput returns the end of the output of the actor's last guest that crashed, encrypted.
+// It returns nil if there is none, or if another actor's has taken its slot.
 func (r *Registry) CrashOutput(ctx context.Context, rec actor.Record) ([]byte, error) {
-	resp, err := r.read(ctx, get(wordsKey(rec)))
+	resp, err := r.read(ctx, get(crashOutputKey(rec)))
 	if err != nil {
 		return nil, err
 	}

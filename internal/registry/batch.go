@@ -13,42 +13,53 @@ import (
 )
 
 const (
-	maxLanes      = 4  // batches in flight
-	maxBatch      = 64 // operations, before the last job. etcd allows 128 along any path of a transaction
+	// maxSenders is how many batches may be in flight. It is a judgement.
+	maxSenders = 4
+	// A batch takes no more jobs once it has maxBatch operations, or maxBatchBytes. That
+	// leaves room for its last job, since etcd allows 128 along any path of a transaction.
+	maxBatch      = 64
 	maxBatchBytes = 256 << 10
 )
 
-// batcher sends the operations that wait for a lane as one transaction. An
-// idle batcher adds no delay, and a busy one bounds what hedging can multiply. While
-// the registry is slow it keeps to one lane, so that it gets fewer and larger batches.
+// batcher combines concurrent calls in one transaction. A call waits only while all the senders are busy.
+// So an idle batcher adds no delay, and a busy one bounds the number of calls that hedging can multiply.
+// While the registry is slow only one sender works, so that the registry gets fewer and larger batches.
 type batcher struct {
 	r *Registry
 
-	mu    sync.Mutex
-	queue []*job
-	lanes int
-	sent  []time.Time // of the batches in flight, oldest first
+	mu      sync.Mutex
+	queue   []*job
+	senders int         // senders counts the goroutines that take batches from the queue.
+	sent    []time.Time // sent has the start of each batch in flight, oldest first.
 }
 
+// job is one caller's part of a batch.
 type job struct {
 	ctx context.Context
-	// etcd judges all of a batch's conditions before any of its writes,
-	// so jobs that write the same thing have one key, and travel apart.
+	// key keeps jobs that write the same thing in different batches, because etcd
+	// checks all of a batch's conditions before any of its writes. It is empty for a read.
 	key  string
 	ops  []*pb.RequestOp
 	size int
 
-	done chan struct{}
+	done chan struct{} // done is closed once resp and err are set.
 	resp *pb.TxnResponse
 	err  error
 }
 
+// do runs ops in some batch, and returns their part of its answer.
 func (b *batcher) do(ctx context.Context, key string, ops ...*pb.RequestOp) (*pb.TxnResponse, error) {
-	j := &job{ctx: ctx, key: key, ops: ops, size: proto.Size(&pb.TxnRequest{Success: ops}), done: make(chan struct{})}
+	j := &job{
+		ctx:  ctx,
+		key:  key,
+		ops:  ops,
+		size: proto.Size(&pb.TxnRequest{Success: ops}),
+		done: make(chan struct{}),
+	}
 	b.mu.Lock()
 	b.queue = append(b.queue, j)
-	if b.lanes < maxLanes && !b.lateLocked() {
-		b.lanes++
+	if b.senders < maxSenders && !b.lateLocked() {
+		b.senders++
 		go func() {
 			for jobs := b.take(); len(jobs) > 0; jobs = b.take() {
 				b.send(jobs)
@@ -64,39 +75,45 @@ func (b *batcher) do(ctx context.Context, key string, ops ...*pb.RequestOp) (*pb
 	}
 }
 
-// take returns the next batch. If there is none, it gives up the lane.
+// take returns the next batch. If it returns none, the calling sender no longer counts, and must end.
 func (b *batcher) take() []*job {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var jobs, later []*job
-	keys, ops, size := map[string]bool{}, 0, 0
-	for late := b.lateLocked(); !late && len(b.queue) > 0 && ops < maxBatch && size < maxBatchBytes; {
+	keys := map[string]bool{}
+	ops := 0
+	size := 0
+	late := b.lateLocked()
+	for !late && len(b.queue) > 0 && ops < maxBatch && size < maxBatchBytes {
 		j := b.queue[0]
 		b.queue = b.queue[1:]
 		switch {
-		case j.ctx.Err() != nil:
+		case j.ctx.Err() != nil: // The caller has given up.
 		case j.key != "" && keys[j.key]:
 			later = append(later, j)
 		default:
-			jobs, keys[j.key], ops, size = append(jobs, j), true, ops+len(j.ops), size+j.size
+			jobs = append(jobs, j)
+			keys[j.key] = true
+			ops += len(j.ops)
+			size += j.size
 		}
 	}
-	if len(later) > 0 || len(b.queue) == 0 {
+	if len(later) > 0 || len(b.queue) == 0 { // An empty queue is replaced too, which frees its array.
 		b.queue = append(later, b.queue...)
 	}
 	if len(jobs) == 0 {
-		b.lanes--
+		b.senders--
 	}
 	return jobs
 }
 
-// lateLocked reports whether a batch in flight has taken long. Its lane will take up the queue.
+// lateLocked reports whether a batch in flight has taken long. Its sender will go on with the queue.
 func (b *batcher) lateLocked() bool {
 	return len(b.sent) > 0 && time.Since(b.sent[0]) > hedgeAfter
 }
 
-// inFlight notes a batch until landed is called.
-func (b *batcher) inFlight() (landed func()) {
+// inFlight counts a batch as in flight until finished is called.
+func (b *batcher) inFlight() (finished func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := time.Now()
@@ -109,7 +126,7 @@ func (b *batcher) inFlight() (landed func()) {
 	}
 }
 
-// send keeps trying for as long as any of the jobs is wanted.
+// send runs one batch, and keeps trying for as long as any of its callers waits. It also reads the catalog's mark.
 func (b *batcher) send(jobs []*job) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
@@ -117,23 +134,25 @@ func (b *batcher) send(jobs []*job) {
 	var batch []*pb.RequestOp
 	for _, j := range jobs {
 		batch = append(batch, j.ops...)
-		defer context.AfterFunc(j.ctx, func() {
+		stop := context.AfterFunc(j.ctx, func() {
 			if unwanted.Add(1) == int64(len(jobs)) {
 				cancel()
 			}
-		})()
+		})
+		defer stop()
 	}
-	landed := b.inFlight()
+	finished := b.inFlight()
 	resp, err := b.r.run(ctx, append(batch, get(markKey))...)
-	landed()
+	finished()
 	if err == nil {
 		b.r.mark.noteKey(one(resp, len(batch)), resp.Header.Revision)
 	}
 	if err != nil && ctx.Err() != nil {
-		return // each caller returns its own context's error
+		return // Each caller returns its own context's error.
 	}
 	for _, j := range jobs {
-		if j.err = err; err == nil {
+		j.err = err
+		if err == nil {
 			j.resp = &pb.TxnResponse{Header: resp.Header, Responses: resp.Responses[:len(j.ops)]}
 			resp.Responses = resp.Responses[len(j.ops):]
 		}

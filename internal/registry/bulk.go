@@ -13,10 +13,11 @@ import (
 const (
 	// Each actor takes two of the 128 operations that etcd allows a transaction.
 	createsPerTxn = 60
-	createsAtOnce = 8 // transactions
+	// createsAtOnce is how many of those transactions are in flight. It is a judgement.
+	createsAtOnce = 8
 )
 
-// CreateAll registers actors, several times as fast as Create does. After an error, some may have been.
+// CreateAll registers actors, several times as fast as Create does. After an error, some may have been registered.
 // It is like calling Create for each once or more: an actor that is deleted meanwhile may be made again.
 func (r *Registry) CreateAll(ctx context.Context, ids []actor.ID, template string) error {
 	for _, id := range ids {
@@ -26,8 +27,9 @@ func (r *Registry) CreateAll(ctx context.Context, ids []actor.ID, template strin
 	}
 	work, working := errgroup.WithContext(ctx)
 	work.SetLimit(createsAtOnce)
-	// Neighbours share the database's pages.
-	for some := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(ids))), createsPerTxn) {
+	// Sorted ids share the database's pages, so each transaction writes fewer of those.
+	sorted := slices.Compact(slices.Sorted(slices.Values(ids)))
+	for some := range slices.Chunk(sorted, createsPerTxn) {
 		work.Go(func() error { return r.createSome(working, some, template) })
 	}
 	if err := work.Wait(); err != nil {
@@ -53,7 +55,7 @@ func (r *Registry) createSome(ctx context.Context, ids []actor.ID, template stri
 	txn := &pb.TxnRequest{Compare: when(unchanged(templatePrefix+template, stored.ModRevision))}
 	for _, id := range ids {
 		rec := actor.Record{ID: id, UID: newActorUID(t.UID), Template: template}
-		// As in Create, the tombstone disarms a late copy.
+		// As in Create, the condition on the tombstone keeps a late copy from undoing a deletion.
 		txn.Compare = append(txn.Compare, absent(recordKey(id)), modified(deletionKey(id), pb.Compare_LESS, resp.Header.Revision+1))
 		txn.Success = append(txn.Success, put(recordKey(id), encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id)))
 	}

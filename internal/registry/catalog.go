@@ -50,7 +50,7 @@ type Mark struct {
 	Logged int64
 }
 
-// encode puts Reached first, so that etcd's comparison of two values compares the marks.
+// encode writes Reached first, so that etcd's comparison of two values compares the marks.
 func (m Mark) encode() []byte { return []byte(be64(uint64(m.Reached)) + be64(uint64(m.Logged))) }
 
 func decodeMark(value []byte) Mark {
@@ -87,7 +87,11 @@ func (c Catalog) stateIn(resp *pb.TxnResponse) CatalogState {
 
 // changeState applies ops if the conditions hold, and returns the state that follows in either case.
 func (c Catalog) changeState(ctx context.Context, conditions []*pb.Compare, ops ...*pb.RequestOp) (CatalogState, error) {
-	resp, err := c.r.txn(ctx, &pb.TxnRequest{Compare: conditions, Success: append(ops, getCatalogState()), Failure: do(getCatalogState())})
+	resp, err := c.r.txn(ctx, &pb.TxnRequest{
+		Compare: conditions,
+		Success: append(ops, getCatalogState()),
+		Failure: do(getCatalogState()),
+	})
 	if err != nil {
 		return CatalogState{}, err
 	}
@@ -130,7 +134,7 @@ func (c Catalog) ClaimNumber(ctx context.Context) (Claim, error) {
 func (c Catalog) ClaimAt(ctx context.Context, revision int64) (id string, err error) {
 	then := get(claimKey)
 	then.GetRequestRange().Revision = revision
-	resp, err := c.r.run(ctx, then) // It stays out of the batches, because its error would be everyone's.
+	resp, err := c.r.run(ctx, then) // The read stays out of the batches, because its error would fail the whole batch.
 	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		return "", ErrCompacted
 	}
@@ -244,9 +248,11 @@ func (c Catalog) LastingKeys(ctx context.Context, fn func(Change) error) error {
 
 // Follower is told of the registry's history, in order.
 type Follower interface {
+	// Changed is called for each change to a lasting key.
 	Changed(Change)
+	// Claimed is called for each claim.
 	Claimed(Claim)
-	// WriterIs may repeat the name that it gave last.
+	// WriterIs is called when a writer takes over, shows that it is alive, or leaves. The name is empty in the last case.
 	WriterIs(writer string, revision int64)
 }
 
@@ -269,8 +275,8 @@ func (c Catalog) FollowChanges(ctx context.Context, after int64, f Follower) err
 				f.Claimed(Claim{Number: uint64(e.Kv.Version), Revision: e.Kv.ModRevision, ID: string(e.Kv.Value)})
 			case key == writerKey:
 				f.WriterIs(string(e.Kv.Value), e.Kv.ModRevision)
-			case key == "ck":
-				// It is written four times a second, and an old value does no harm, so only snapshots have it.
+			case key == clockKey:
+				// The clock is written four times a second, and an old value does no harm, so only snapshots have it.
 			case lasting(key):
 				f.Changed(Change{Key: key, Value: e.Kv.Value, Deleted: e.Type == mvccpb.Event_DELETE})
 			}

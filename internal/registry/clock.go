@@ -42,10 +42,10 @@ func (c ServiceClock) Now(ctx context.Context) (time.Duration, error) {
 	return clock.Now, err
 }
 
-// Advance stores what advance makes of the service clock. advance may be called several times, and may meet its own work.
+// Advance stores what advance makes of the service clock. advance may be called several times, and may be given its own result.
 func (c ServiceClock) Advance(ctx context.Context, advance func(Clock) Clock) error {
-	look := do(get(clockKey))
-	resp, err := c.r.read(ctx, look...)
+	reads := do(get(clockKey))
+	resp, err := c.r.read(ctx, reads...)
 	if err != nil {
 		return err
 	}
@@ -62,16 +62,10 @@ func (c ServiceClock) Advance(ctx context.Context, advance func(Clock) Clock) er
 		resp, err = c.r.write(ctx, clockKey, &pb.TxnRequest{
 			Compare: when(unchanged(clockKey, stored.GetModRevision())),
 			Success: do(put(clockKey, value)),
-			Failure: look,
+			Failure: reads,
 		})
 		if err != nil || resp.Succeeded {
 			return err
 		}
 	}
-}
-
-// Any reports whether there is a workspace. Only their timeouts need the service clock.
-func (ws Workspaces) Any(ctx context.Context) (bool, error) {
-	kvs, _, err := ws.r.page(ctx, prefixed(workspacePrefix), 1)
-	return len(kvs) > 0, err
 }

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -9,17 +8,21 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint/varint"
 )
 
-// There are millions of records, entries and notes, so they are packed. Numbers are uvarints, and a
-// text is its length and its bytes. The other values are few, and are JSON.
+// format is the first byte of every packed value.
 //
-//	record:  format stamp[8] uid[16] template fence holder boot lastNode epoch seq
+// There are millions of records, entries and garbage notes, so they are packed. The other values are few, and are JSON.
+// Below, a field is an unsigned varint unless it has a size in bytes, or a type in parentheses. A text is its length and its bytes.
+//
+//	record:  format stamp[8] uid[16] template(text) fence holder(text) boot lastNode(text) epoch seq
 //	         headEpoch root unsaved settled rollbacks ranges, and then each of these parts that is not zero, after its tag:
-//	  1      lostPages exits unasked at cause unrestorable
-//	  2      timeline
+//	  1      lostPages exits unasked at cause(text) unrestorable
+//	  2      timeline(text)
 //	  3      origin (0, or 1 lent(pack))
-//	  4      headBuild
+//	  7      commitRevision previousCheckpoint
+//	  4      headBuild(text)
 //	  5      lastReboot command(texts)
 //	  6      memory disk cpus(IEEE 754 bits) (0, or 1 allowEgress(texts))
 //	texts:   count text...
@@ -27,10 +30,10 @@ import (
 //	lost:    format ranges
 //	ranges:  count (first last)...
 //	entry:   format key[16] print origin seq epoch undone
-//	garbage: format owner[16] count pack... orphans(pack) deleted(root) [lent(pack) unpin(pack)]
-//	packs:   format count (first(pack) length)..., where a run's own owner is that of the run before
+//	garbage: format owner[16] count pack... orphans(pack) deleted(root), and then lent(pack) unpin(pack) unless both are zero
+//	packs:   format count (first(pack) length)..., where a run's implied owner is that of the run before
 //	root:    0, or 1 pack offset length sum[16]
-//	pack:    0 for the owner's own or 1 owner[16], then fence n
+//	pack:    0 for the implied owner or 1 owner[16], then fence n
 const format = 1
 
 // These are the tags of a record's optional parts.
@@ -47,210 +50,222 @@ const (
 // stamp identifies the step that wrote a record.
 type stamp [8]byte
 
-type encoder []byte
+// encoder adds the registry's kinds of field to a varint.Writer.
+type encoder struct{ varint.Writer }
 
-func (e *encoder) bytes(b []byte) { *e = append(*e, b...) }
-
-func (e *encoder) numbers(ns ...uint64) {
-	for _, n := range ns {
-		*e = binary.AppendUvarint(*e, n)
-	}
-}
+func newEncoder() encoder { return encoder{varint.Writer{format}} }
 
 func (e *encoder) text(s string) {
-	e.numbers(uint64(len(s)))
-	*e = append(*e, s...)
+	e.Len(len(s))
+	e.Bytes([]byte(s))
 }
 
 func (e *encoder) texts(list []string) {
-	e.numbers(uint64(len(list)))
+	e.Len(len(list))
 	for _, s := range list {
 		e.text(s)
 	}
 }
 
-func (e *encoder) flag(set bool) bool {
+func (e *encoder) flag(set bool) {
 	if set {
-		e.numbers(1)
+		e.Uint(1)
 	} else {
-		e.numbers(0)
-	}
-	return set
-}
-
-func (e *encoder) pack(owner actor.UID, p actor.PackID) {
-	if e.flag(p.Owner != owner) {
-		e.bytes(p.Owner[:])
-	}
-	e.numbers(uint64(p.Fence), uint64(p.N))
-}
-
-func (e *encoder) root(owner actor.UID, r actor.Root) {
-	if e.flag(!r.IsZero()) {
-		e.pack(owner, r.Pack)
-		e.numbers(uint64(r.Offset), uint64(r.Length))
-		e.bytes(r.Sum[:])
+		e.Uint(0)
 	}
 }
 
-func (e *encoder) ranges(rs []actor.SeqRange) {
-	e.numbers(uint64(len(rs)))
-	for _, r := range rs {
-		e.numbers(uint64(r.First), uint64(r.Last))
+// pack leaves out the pack's owner if that is the implied one.
+func (e *encoder) pack(implied actor.UID, p actor.PackID) {
+	e.flag(p.Owner != implied)
+	if p.Owner != implied {
+		e.Bytes(p.Owner[:])
+	}
+	e.Uint(uint64(p.Fence))
+	e.Uint32(p.N)
+}
+
+func (e *encoder) root(implied actor.UID, r actor.Root) {
+	e.flag(!r.IsZero())
+	if r.IsZero() {
+		return
+	}
+	e.pack(implied, r.Pack)
+	e.Uint32(r.Offset)
+	e.Uint32(r.Length)
+	e.Bytes(r.Sum[:])
+}
+
+func (e *encoder) ranges(ranges []actor.SeqRange) {
+	e.Len(len(ranges))
+	for _, r := range ranges {
+		e.Uint(uint64(r.First))
+		e.Uint(uint64(r.Last))
 	}
 }
 
-// decoder gives zeros once it is broken.
-type decoder struct {
-	rest   []byte
-	broken bool
-}
+// decoder reads what encoder wrote. After its first failure it returns zeros, so a caller need only check finish.
+type decoder struct{ varint.Reader }
 
 func newDecoder(kv *mvccpb.KeyValue) *decoder {
-	d := &decoder{rest: kv.Value}
-	if d.number() != format {
-		d.fail()
-	}
+	d := &decoder{*varint.NewReader(kv.Value)}
+	d.Require(d.number() == format)
 	return d
 }
 
-func (d *decoder) fail() { d.rest, d.broken = nil, true }
-
+// finish returns an error unless all of the data was read without a failure.
 func (d *decoder) finish(kv *mvccpb.KeyValue) error {
-	if d.broken || len(d.rest) > 0 {
+	// The reader's own error is actor.ErrDamaged, which would tell the caller that a checkpoint is damaged.
+	if d.End("value") != nil {
 		return fmt.Errorf("the registry's key %q is damaged, or is from a newer Torpor", kv.Key)
 	}
 	return nil
 }
 
-func (d *decoder) bytes(into []byte) {
-	if len(d.rest) < len(into) {
-		d.fail()
-	}
-	d.rest = d.rest[copy(into, d.rest):]
+// more reports whether any data is left. It looks ahead with a copy of the reader.
+func (d *decoder) more() bool {
+	ahead := d.Reader
+	return ahead.Bytes(1) != nil
 }
 
-func (d *decoder) number() uint64 {
-	n, size := binary.Uvarint(d.rest)
-	if size <= 0 {
-		d.fail()
-		return 0
-	}
-	d.rest = d.rest[size:]
-	return n
-}
+func (d *decoder) fill(array []byte) { copy(array, d.Bytes(len(array))) }
+func (d *decoder) number() uint64    { return d.Uint(math.MaxUint64) }
+func (d *decoder) flag() bool        { return d.number() != 0 }
+func (d *decoder) text() string      { return string(d.Bytes(d.Len())) }
 
-// count reads the number of things that follow, of a byte or more each.
-func (d *decoder) count() int {
-	if n := d.number(); n <= uint64(len(d.rest)) {
-		return int(n)
-	}
-	d.fail()
-	return 0
-}
-
-func (d *decoder) text() string {
-	b := make([]byte, d.count())
-	d.bytes(b)
-	return string(b)
-}
-
-func (d *decoder) texts() (list []string) {
-	for range d.count() {
+func (d *decoder) texts() []string {
+	var list []string
+	for range d.Len() {
 		list = append(list, d.text())
 	}
 	return list
 }
 
-func (d *decoder) flag() bool { return d.number() != 0 }
-
-func (d *decoder) pack(owner actor.UID) actor.PackID {
+func (d *decoder) pack(implied actor.UID) actor.PackID {
+	p := actor.PackID{Owner: implied}
 	if d.flag() {
-		d.bytes(owner[:])
+		d.fill(p.Owner[:])
 	}
-	return actor.PackID{Owner: owner, Fence: actor.Fence(d.number()), N: uint32(d.number())}
+	p.Fence = actor.Fence(d.number())
+	p.N = d.Uint32()
+	return p
 }
 
-func (d *decoder) root(owner actor.UID) (r actor.Root) {
+func (d *decoder) root(implied actor.UID) actor.Root {
+	var r actor.Root
 	if d.flag() {
-		r = actor.Root{Pack: d.pack(owner), Offset: uint32(d.number()), Length: uint32(d.number())}
-		d.bytes(r.Sum[:])
+		r.Pack = d.pack(implied)
+		r.Offset = d.Uint32()
+		r.Length = d.Uint32()
+		d.fill(r.Sum[:])
 	}
 	return r
 }
 
-func (d *decoder) ranges() (rs []actor.SeqRange) {
-	for range d.count() {
-		rs = append(rs, actor.SeqRange{First: actor.Seq(d.number()), Last: actor.Seq(d.number())})
+func (d *decoder) ranges() []actor.SeqRange {
+	var ranges []actor.SeqRange
+	for range d.Len() {
+		first := actor.Seq(d.number())
+		last := actor.Seq(d.number())
+		ranges = append(ranges, actor.SeqRange{First: first, Last: last})
 	}
-	return rs
+	return ranges
 }
 
 func encodeRecord(r actor.Record, s stamp) []byte {
-	e := encoder{format}
-	e.bytes(s[:])
-	e.bytes(r.UID[:])
+	e := newEncoder()
+	e.Bytes(s[:])
+	e.Bytes(r.UID[:])
 	e.text(r.Template)
-	e.numbers(uint64(r.Fence))
+	e.Uint(uint64(r.Fence))
 	e.text(r.Holder.Node)
-	e.numbers(r.Holder.Boot)
+	e.Uint(r.Holder.Boot)
 	e.text(r.LastNode)
-	e.numbers(uint64(r.Epoch), uint64(r.Seq), uint64(r.Head.Epoch))
+	e.Uint(uint64(r.Epoch))
+	e.Uint(uint64(r.Seq))
+	e.Uint(uint64(r.Head.Epoch))
 	e.root(r.UID, r.Head.Root)
 	e.flag(r.Unsaved)
-	e.numbers(uint64(r.Settled), r.Rollbacks)
+	e.Uint(uint64(r.Settled))
+	e.Uint(r.Rollbacks)
 	e.ranges(r.Lost)
+	e.optionalParts(&r)
+	return e.Writer
+}
+
+// optionalParts writes those of a record's optional parts that are not zero.
+func (e *encoder) optionalParts(r *actor.Record) {
 	if r.LostPages > 0 || r.Exits != (actor.Exits{}) {
-		e.numbers(tagExits, r.LostPages, r.Exits.Count, r.Exits.Unasked, uint64(r.Exits.At))
+		e.Uint(tagExits)
+		e.Uint(r.LostPages)
+		e.Uint(r.Exits.Count)
+		e.Uint(r.Exits.Unasked)
+		e.Uint(uint64(r.Exits.At))
 		e.text(r.Exits.Cause)
 		e.flag(r.Exits.Unrestorable)
 	}
 	if r.Timeline != "" {
-		e.numbers(tagTimeline)
+		e.Uint(tagTimeline)
 		e.text(r.Timeline)
 	}
-	if r.Origin != (actor.Origin{}) || r.Lent != (actor.PackID{}) {
-		e.numbers(tagOrigin)
-		e.bytes(r.Origin.Source[:])
-		e.numbers(uint64(r.Origin.Checkpoint), r.Origin.Rollbacks)
+	hasLent := r.Lent != actor.PackID{}
+	if r.Origin != (actor.Origin{}) || hasLent {
+		e.Uint(tagOrigin)
+		e.Bytes(r.Origin.Source[:])
+		e.Uint(uint64(r.Origin.Checkpoint))
+		e.Uint(r.Origin.Rollbacks)
 		e.pack(r.Origin.Source, r.Origin.Pin)
-		if e.flag(r.Lent != actor.PackID{}) {
+		e.flag(hasLent)
+		if hasLent {
 			e.pack(r.UID, r.Lent)
 		}
 	}
 	if r.CommitRevision != 0 || r.PreviousCheckpoint != 0 {
-		e.numbers(tagCommit, uint64(r.CommitRevision), uint64(r.PreviousCheckpoint))
+		e.Uint(tagCommit)
+		e.Uint(uint64(r.CommitRevision))
+		e.Uint(uint64(r.PreviousCheckpoint))
 	}
 	if r.Head.Build != "" {
-		e.numbers(tagBuild)
+		e.Uint(tagBuild)
 		e.text(r.Head.Build)
 	}
 	if r.LastReboot != 0 || len(r.Command) > 0 {
-		e.numbers(tagReboot, r.LastReboot)
+		e.Uint(tagReboot)
+		e.Uint(r.LastReboot)
 		e.texts(r.Command)
 	}
 	if !r.Limits.IsZero() {
-		e.numbers(tagLimits, uint64(r.Limits.Memory), uint64(r.Limits.Disk), math.Float64bits(r.Limits.CPUs))
-		if e.flag(r.Limits.SetsEgress) {
+		e.Uint(tagLimits)
+		e.Uint(uint64(r.Limits.Memory))
+		e.Uint(uint64(r.Limits.Disk))
+		e.Uint(math.Float64bits(r.Limits.CPUs))
+		e.flag(r.Limits.SetsEgress)
+		if r.Limits.SetsEgress {
 			e.texts(r.Limits.AllowEgress)
 		}
 	}
-	return e
 }
 
 func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
 	r := actor.Record{ID: actor.ID(kv.Key[len(recordPrefix):])}
 	d := newDecoder(kv)
-	d.bytes(new(stamp)[:])
-	d.bytes(r.UID[:])
-	r.Template, r.Fence = d.text(), actor.Fence(d.number())
-	r.Holder, r.LastNode = actor.Holder{Node: d.text(), Boot: d.number()}, d.text()
-	r.Epoch, r.Seq = actor.Epoch(d.number()), actor.Seq(d.number())
-	r.Head = actor.Head{Epoch: actor.Epoch(d.number()), Root: d.root(r.UID)}
-	r.Unsaved, r.Settled, r.Rollbacks = d.flag(), actor.Seq(d.number()), d.number()
+	d.Bytes(len(stamp{})) // Only Apply needs the stamp, and it compares whole values.
+	d.fill(r.UID[:])
+	r.Template = d.text()
+	r.Fence = actor.Fence(d.number())
+	r.Holder.Node = d.text()
+	r.Holder.Boot = d.number()
+	r.LastNode = d.text()
+	r.Epoch = actor.Epoch(d.number())
+	r.Seq = actor.Seq(d.number())
+	r.Head.Epoch = actor.Epoch(d.number())
+	r.Head.Root = d.root(r.UID)
+	r.Unsaved = d.flag()
+	r.Settled = actor.Seq(d.number())
+	r.Rollbacks = d.number()
 	r.Lost = d.ranges()
-	for len(d.rest) > 0 {
-		d.recordPart(&r)
+	for d.more() {
+		d.optionalPart(&r)
 	}
 	return storedAt(r, kv.ModRevision), d.finish(kv)
 }
@@ -258,22 +273,27 @@ func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
 // storedAt fills in the fields that a record gets from the revision of the write that stored it.
 func storedAt(r actor.Record, revision int64) actor.Record {
 	r.Revision = revision
+	// A commit cannot know its own revision, so it stores zero. Later steps store the revision that is filled in here.
 	if r.CommitRevision == 0 && r.Head.Epoch != 0 {
 		r.CommitRevision = revision
 	}
 	return r
 }
 
-// recordPart reads one of a record's optional parts.
-func (d *decoder) recordPart(r *actor.Record) {
+// optionalPart reads one of a record's optional parts.
+func (d *decoder) optionalPart(r *actor.Record) {
 	switch d.number() {
 	case tagExits:
 		r.LostPages = d.number()
-		r.Exits = actor.Exits{Count: d.number(), Unasked: d.number(), At: int64(d.number()), Cause: d.text(), Unrestorable: d.flag()}
+		r.Exits.Count = d.number()
+		r.Exits.Unasked = d.number()
+		r.Exits.At = int64(d.number())
+		r.Exits.Cause = d.text()
+		r.Exits.Unrestorable = d.flag()
 	case tagTimeline:
 		r.Timeline = d.text()
 	case tagOrigin:
-		d.bytes(r.Origin.Source[:])
+		d.fill(r.Origin.Source[:])
 		r.Origin.Checkpoint = actor.Epoch(d.number())
 		r.Origin.Rollbacks = d.number()
 		r.Origin.Pin = d.pack(r.Origin.Source)
@@ -289,19 +309,22 @@ func (d *decoder) recordPart(r *actor.Record) {
 		r.LastReboot = d.number()
 		r.Command = d.texts()
 	case tagLimits:
-		r.Limits = actor.Limits{Memory: int64(d.number()), Disk: int64(d.number()), CPUs: math.Float64frombits(d.number())}
-		if d.flag() {
-			r.Limits.AllowEgress, r.Limits.SetsEgress = d.texts(), true
+		r.Limits.Memory = int64(d.number())
+		r.Limits.Disk = int64(d.number())
+		r.Limits.CPUs = math.Float64frombits(d.number())
+		r.Limits.SetsEgress = d.flag()
+		if r.Limits.SetsEgress {
+			r.Limits.AllowEgress = d.texts()
 		}
 	default:
-		d.fail()
+		d.Require(false)
 	}
 }
 
 func encodeLost(page []actor.SeqRange) []byte {
-	e := encoder{format}
+	e := newEncoder()
 	e.ranges(page)
-	return e
+	return e.Writer
 }
 
 func decodeLost(kv *mvccpb.KeyValue) ([]actor.SeqRange, error) {
@@ -311,24 +334,32 @@ func decodeLost(kv *mvccpb.KeyValue) ([]actor.SeqRange, error) {
 }
 
 func encodeEntry(entry actor.Entry) []byte {
-	e := encoder{format}
-	e.bytes(entry.Key[:])
-	e.numbers(entry.Print, entry.Origin, uint64(entry.Seq), uint64(entry.Epoch))
+	e := newEncoder()
+	e.Bytes(entry.Key[:])
+	e.Uint(entry.Print)
+	e.Uint(entry.Origin)
+	e.Uint(uint64(entry.Seq))
+	e.Uint(uint64(entry.Epoch))
 	e.flag(entry.Undone)
-	return e
+	return e.Writer
 }
 
-func decodeEntry(kv *mvccpb.KeyValue) (e actor.Entry, err error) {
+func decodeEntry(kv *mvccpb.KeyValue) (actor.Entry, error) {
+	var entry actor.Entry
 	d := newDecoder(kv)
-	d.bytes(e.Key[:])
-	e.Print, e.Origin, e.Seq, e.Epoch, e.Undone = d.number(), d.number(), actor.Seq(d.number()), actor.Epoch(d.number()), d.flag()
-	return e, d.finish(kv)
+	d.fill(entry.Key[:])
+	entry.Print = d.number()
+	entry.Origin = d.number()
+	entry.Seq = actor.Seq(d.number())
+	entry.Epoch = actor.Epoch(d.number())
+	entry.Undone = d.flag()
+	return entry, d.finish(kv)
 }
 
 func encodeGarbage(g actor.Garbage) []byte {
-	e := encoder{format}
-	e.bytes(g.Owner[:])
-	e.numbers(uint64(len(g.Packs)))
+	e := newEncoder()
+	e.Bytes(g.Owner[:])
+	e.Len(len(g.Packs))
 	for _, p := range g.Packs {
 		e.pack(g.Owner, p)
 	}
@@ -338,51 +369,65 @@ func encodeGarbage(g actor.Garbage) []byte {
 		e.pack(g.Owner, g.Lent)
 		e.pack(g.Owner, g.Unpin)
 	}
-	return e
+	return e.Writer
 }
 
-func decodeGarbage(kv *mvccpb.KeyValue) (g actor.Garbage, err error) {
+func decodeGarbage(kv *mvccpb.KeyValue) (actor.Garbage, error) {
+	var g actor.Garbage
 	d := newDecoder(kv)
-	d.bytes(g.Owner[:])
-	for range d.count() {
+	d.fill(g.Owner[:])
+	for range d.Len() {
 		g.Packs = append(g.Packs, d.pack(g.Owner))
 	}
-	g.Orphans, g.Deleted = d.pack(g.Owner), d.root(g.Owner)
-	if len(d.rest) > 0 {
-		g.Lent, g.Unpin = d.pack(g.Owner), d.pack(g.Owner)
+	g.Orphans = d.pack(g.Owner)
+	g.Deleted = d.root(g.Owner)
+	if d.more() {
+		g.Lent = d.pack(g.Owner)
+		g.Unpin = d.pack(g.Owner)
 	}
 	return g, d.finish(kv)
 }
 
-func encodePacks(sorted []actor.PackID) []byte {
-	var starts []int
-	for i, p := range sorted {
-		if p.N--; i == 0 || sorted[i-1] != p {
-			starts = append(starts, i)
-		}
-	}
-	e := encoder{format}
-	e.numbers(uint64(len(starts)))
-	var owner actor.UID
-	for i, end := range append(starts, len(sorted))[1:] {
-		first := sorted[starts[i]]
-		e.pack(owner, first)
-		e.numbers(uint64(end - starts[i]))
-		owner = first.Owner
-	}
-	return e
+// packRun is a run of packs of one owner and one fence, whose numbers follow one another.
+type packRun struct {
+	first  actor.PackID
+	length int
 }
 
-func decodePacks(kv *mvccpb.KeyValue) (packs []actor.PackID, err error) {
-	d := newDecoder(kv)
-	var p actor.PackID
-	for range d.count() {
-		p = d.pack(p.Owner)
-		length := d.number()
-		if length > uint64(maxPinned-len(packs)) {
-			d.fail()
-			break
+func runsOf(sorted []actor.PackID) []packRun {
+	var runs []packRun
+	var next actor.PackID // next is the pack that would continue the last run.
+	for _, p := range sorted {
+		if len(runs) == 0 || p != next {
+			runs = append(runs, packRun{first: p})
 		}
+		runs[len(runs)-1].length++
+		next = p
+		next.N++
+	}
+	return runs
+}
+
+func encodePacks(sorted []actor.PackID) []byte {
+	runs := runsOf(sorted)
+	e := newEncoder()
+	e.Len(len(runs))
+	var owner actor.UID
+	for _, run := range runs {
+		e.pack(owner, run.first)
+		e.Len(run.length)
+		owner = run.first.Owner
+	}
+	return e.Writer
+}
+
+func decodePacks(kv *mvccpb.KeyValue) ([]actor.PackID, error) {
+	var packs []actor.PackID
+	var p actor.PackID
+	d := newDecoder(kv)
+	for range d.Len() {
+		p = d.pack(p.Owner)
+		length := d.Uint(uint64(maxPinned - len(packs)))
 		for range length {
 			packs = append(packs, p)
 			p.N++
@@ -394,7 +439,7 @@ func decodePacks(kv *mvccpb.KeyValue) (packs []actor.PackID, err error) {
 func encodeJSON(v any) []byte {
 	b, err := json.Marshal(v)
 	if err != nil {
-		panic(err) // only for a type that JSON cannot hold
+		panic(err) // Marshal fails only for a type that JSON cannot hold.
 	}
 	return b
 }

@@ -99,7 +99,9 @@ func TestTheStoredFormOfGarbageAndPins(t *testing.T) {
 }
 
 func TestTheStampOfAStep(t *testing.T) {
-	step := lease.Step{Record: fullRecord(), Clear: 5, Alive: ann, Gone: bob, Add: &actor.Entry{Seq: 9}, Garbage: &actor.Garbage{Owner: ownUID}}
+	step := lease.Step{Record: fullRecord(), Clear: 5, Alive: ann, Gone: bob}
+	step.Add = &actor.Entry{Seq: 9}
+	step.Garbage = &actor.Garbage{Owner: ownUID}
 	got := stampOf(step)
 	equal(t, "the stamp", hex.EncodeToString(got[:]), "72d0b20755e92943")
 }

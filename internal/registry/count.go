@@ -11,16 +11,16 @@ import (
 )
 
 const (
-	// The first two bytes of a uid put its actor in one of so many lots.
-	lots = 1 << 16
-	// The first firstLots of them say how many more can be afforded.
-	firstLots = lots >> 10
-	// No write waits for a count of much more than keysAtOnce.
+	// The first two bytes of a uid, which are random, put its actor in one of this many buckets.
+	uidBuckets = 1 << 16
+	// pilotBuckets are counted first. Their count says how many more can be afforded.
+	pilotBuckets = uidBuckets >> 10
+	// keysAtOnce is about the most that one transaction counts, since writes wait for it.
 	keysAtOnce = 2048
 )
 
-// Count returns how many actors there are, and counts about most of them at most. If there are
-// more, it is an estimate: uids are random, so those in the first lots are a fair sample.
+// Count returns how many actors there are. If there are more than about most, it counts
+// a sample of that size, and returns an estimate. Uids are random, so the first buckets are a fair sample.
 // To count them all, etcd would walk millions of keys under the lock that every write needs.
 func (r *Registry) Count(ctx context.Context, most int64) (n int64, exact bool, err error) {
 	owners := getSpan(prefixed(ownerPrefix))
@@ -33,43 +33,45 @@ func (r *Registry) Count(ctx context.Context, most int64) (n int64, exact bool, 
 	for i, kv := range all(resp, 0) {
 		copy(templates[i][:], kv.Key[len(ownerPrefix):])
 	}
-	first, err := r.countLots(ctx, templates, 0, firstLots)
+	pilot, err := r.countBuckets(ctx, templates, 0, pilotBuckets)
 	if err != nil {
 		return 0, false, err
 	}
-	fit := func(keys int64) int { // so many lots hold no more than keys
-		some := lots
-		for some > firstLots && first*int64(some/firstLots) > keys {
-			some /= 2
+	// bucketsHolding estimates how many buckets hold no more than a number of keys.
+	bucketsHolding := func(keys int64) int {
+		buckets := uidBuckets
+		for buckets > pilotBuckets && pilot*int64(buckets/pilotBuckets) > keys {
+			buckets /= 2
 		}
-		return some
+		return buckets
 	}
-	sample := fit(most)
-	for from, step := 0, min(sample, fit(keysAtOnce)); from < sample; from += step {
-		counted, err := r.countLots(ctx, templates, from, from+step)
+	sample := bucketsHolding(most)
+	step := min(sample, bucketsHolding(keysAtOnce))
+	for from := 0; from < sample; from += step {
+		counted, err := r.countBuckets(ctx, templates, from, from+step)
 		if err != nil {
 			return 0, false, err
 		}
 		n += counted
 	}
-	return n * int64(lots/sample), sample == lots, nil
+	return n * int64(uidBuckets/sample), sample == uidBuckets, nil
 }
 
-// countLots counts the users of templates in the lots from from up to, but not including, to.
-func (r *Registry) countLots(ctx context.Context, templates []actor.UID, from, to int) (n int64, err error) {
-	lot := func(n int) string { return string(binary.BigEndian.AppendUint16(nil, uint16(n))) }
+// countBuckets counts the users of templates in the buckets from from up to, but not including, to.
+func (r *Registry) countBuckets(ctx context.Context, templates []actor.UID, from, to int) (n int64, err error) {
+	bucketKey := func(n int) string { return string(binary.BigEndian.AppendUint16(nil, uint16(n))) }
 	for some := range slices.Chunk(templates, maxBatch) {
 		ops := make([]*pb.RequestOp, len(some))
 		for i, uid := range some {
 			s := usersOf(uid)
-			if to < lots {
-				s.to = s.from + lot(to)
+			if to < uidBuckets {
+				s.to = s.from + bucketKey(to)
 			}
-			s.from += lot(from)
+			s.from += bucketKey(from)
 			ops[i] = getSpan(s)
 			ops[i].GetRequestRange().CountOnly = true
 		}
-		resp, err := r.run(ctx, ops...) // not in a batch, where a wake's read would wait for it
+		resp, err := r.run(ctx, ops...) // In a batch, a wake's read would have to wait for this.
 		if err != nil {
 			return 0, err
 		}

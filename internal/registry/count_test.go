@@ -28,20 +28,20 @@ func TestCountIsExactOrASample(t *testing.T) {
 
 	// The uids are random, so a sample is checked against them, and not against chance.
 	recs := first(r.List(ctx, "", 5000))
-	below := func(lot int) (n int64) {
+	below := func(bucketKey int) (n int64) {
 		for _, rec := range recs {
-			if int(rec.UID[0])<<8|int(rec.UID[1]) < lot {
+			if int(rec.UID[0])<<8|int(rec.UID[1]) < bucketKey {
 				n++
 			}
 		}
 		return n
 	}
-	seen := below(firstLots)
-	for _, share := range []int64{2, 16, lots / firstLots} {
-		want := fmt.Sprint(below(lots/int(share))*share, false)
+	seen := below(pilotBuckets)
+	for _, share := range []int64{2, 16, uidBuckets / pilotBuckets} {
+		want := fmt.Sprint(below(uidBuckets/int(share))*share, false)
 		if seen == 0 { // there seem to be few enough
 			want = "2999 true"
 		}
-		equal(t, fmt.Sprint("an estimate from one in ", share), fmt.Sprint(count(seen*lots/firstLots/share)), want)
+		equal(t, fmt.Sprint("an estimate from one in ", share), fmt.Sprint(count(seen*uidBuckets/pilotBuckets/share)), want)
 	}
 }

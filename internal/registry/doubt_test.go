@@ -104,13 +104,15 @@ func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
 
 func FuzzDecoders(f *testing.F) {
 	uid := actor.UID{1}
-	f.Add(encodeRecord(actor.Record{UID: uid, Holder: ann, Head: actor.Head{Root: rootAt(actor.UID{2}, 1, 2)}, Lost: []actor.SeqRange{{First: 1, Last: 2}}}, stamp{}))
+	head := actor.Head{Root: rootAt(actor.UID{2}, 1, 2)}
+	f.Add(encodeRecord(actor.Record{UID: uid, Holder: ann, Head: head, Lost: []actor.SeqRange{{First: 1, Last: 2}}}, stamp{}))
 	f.Add(encodeEntry(actor.Entry{Print: 1, Origin: 2, Seq: 3, Epoch: 4, Undone: true}))
 	f.Add(encodeGarbage(actor.Garbage{Owner: uid, Packs: []actor.PackID{{Owner: uid, N: 3}}, Deleted: rootAt(uid, 1, 2)}))
 	limits := actor.Limits{Memory: 1 << 30, CPUs: 0.5, AllowEgress: []string{"example.com"}, SetsEgress: true}
 	f.Add(encodeRecord(actor.Record{UID: uid, Head: actor.Head{Build: "b"},
 		LastReboot: 7, Command: []string{"sh"}, Limits: limits}, stamp{}))
-	f.Add(encodeRecord(actor.Record{UID: uid, Origin: actor.Origin{Source: actor.UID{2}, Checkpoint: 3, Rollbacks: 4, Pin: packs(actor.UID{2}, 1)[0]}, Lent: packs(uid, 1)[0]}, stamp{}))
+	origin := actor.Origin{Source: actor.UID{2}, Checkpoint: 3, Rollbacks: 4, Pin: packs(actor.UID{2}, 1)[0]}
+	f.Add(encodeRecord(actor.Record{UID: uid, Origin: origin, Lent: packs(uid, 1)[0]}, stamp{}))
 	f.Add(encodeGarbage(actor.Garbage{Owner: uid, Lent: packs(uid, 1)[0], Unpin: packs(actor.UID{2}, 1)[0]}))
 	f.Add(encodePacks(slices.Concat(packs(uid, 3), packs(actor.UID{2}, 2))))
 	f.Fuzz(func(t *testing.T, value []byte) {
@@ -135,13 +137,14 @@ func FuzzDecoders(f *testing.F) {
 func TestAStaleStepAndACollectedNoteSpoilNoBatch(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)
-	stale, bystander := activate(t, r, "a", ann), activate(t, r, "b", ann)
+	stale := activate(t, r, "a", ann)
+	bystander := activate(t, r, "b", ann)
 	next := first(r.Apply(ctx, lease.Abandon(stale)))
 	first(r.Apply(ctx, lease.Activate(next, ann)))
 	note := first(r.Notes(ctx, 0, 1, "", 1))[0]
 
 	// With every lane taken, whatever is queued travels together.
-	r.writes = &batcher{r: r, lanes: maxLanes}
+	r.writes = &batcher{r: r, senders: maxSenders}
 	var errs [3]error
 	var calls sync.WaitGroup
 	var collected atomic.Int64

@@ -94,9 +94,9 @@ func TestAPackIsFreeOnlyWhenNoneOfManyPinsKeepsIt(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)
 	rec := activate(t, r, "a", ann)
-	all := packs(rec.UID, 3*glance+1)
-	for i := range 3 * glance {
+	all := packs(rec.UID, 3*firstLoans+1)
+	for i := range 3 * firstLoans {
 		rec = must(bear(ctx, r, rec, actor.Offspring{Forks: []actor.ID{actor.ID(fmt.Sprint("f", i))}}, all[i:i+1]))
 	}
-	equal(t, "the free packs", must(r.Unpinned(ctx, rec.UID, all)), all[3*glance:])
+	equal(t, "the free packs", must(r.Unpinned(ctx, rec.UID, all)), all[3*firstLoans:])
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
+// putGarbage returns the operation that leaves a note for the collector. The note of the
+// deletion of an owner that has lent packs gets a fixed key, so that Deleting can find it.
 func putGarbage(g actor.Garbage, revision int64) *pb.RequestOp {
 	if !g.Deleted.IsZero() && g.Lent != (actor.PackID{}) {
 		return put(deletedKey(g.Owner), encodeGarbage(g))
@@ -22,8 +24,8 @@ func putGarbage(g actor.Garbage, revision int64) *pb.RequestOp {
 // Note is Garbage that waits for the collector.
 type Note struct {
 	actor.Garbage
-	Key      string // unique, and orders the notes
-	Revision int64  // of the step that left it
+	Key      string // Key is unique, and orders the notes.
+	Revision int64  // Revision is that of the step that left the note.
 }
 
 // Notes divides all notes into n shares by owner, and returns up to limit of share i whose keys follow after.
@@ -95,6 +97,7 @@ func (r *Registry) ReapBuild(ctx context.Context, uid actor.UID, by actor.Holder
 type Owner struct {
 	Actor    *actor.Record
 	Template *actor.Template
+	// Building means that the uid is that of a template which has not been published yet.
 	Building bool
 	// Gone means that this registry made the owner, and that it has been deleted.
 	// One that is merely unknown may be another registry's, or have been lost in a rebuild.
@@ -105,41 +108,61 @@ type Owner struct {
 
 // Owner looks up the owner of some packs.
 func (r *Registry) Owner(ctx context.Context, uid actor.UID) (Owner, error) {
+	// These number the reads.
+	const (
+		actorID = iota
+		templateName
+		building
+		familyKnown
+		rebuildFloor
+		named // named is the record or the template that actorID or templateName names.
+	)
 	index := do(get(userKey(uid)), get(ownerKey(uid)), get(buildKey(uid)), get(familyKey(uid)), get(floorKey))
 	resp, err := r.read(ctx, index...)
 	if err != nil {
 		return Owner{}, err
 	}
-	// A uid keeps its name, bar a template that is replaced. So a second read can have the index and what it names at one revision.
-	if kv := one(resp, 0); kv != nil {
+	// A uid keeps its name, unless it is that of a template that is replaced.
+	// So a second read can have both the index and what it names, at one revision.
+	if kv := one(resp, actorID); kv != nil {
 		resp, err = r.read(ctx, append(index, get(recordKey(actor.ID(kv.Value))))...)
-	} else if kv := one(resp, 1); kv != nil {
+	} else if kv := one(resp, templateName); kv != nil {
 		resp, err = r.read(ctx, append(index, get(templatePrefix+string(kv.Value)))...)
 	}
 	if err != nil {
 		return Owner{}, err
 	}
 
+	isActor := one(resp, actorID) != nil
+	isTemplate := one(resp, templateName) != nil
 	var o Owner
-	switch isActor, isTemplate := one(resp, 0) != nil, one(resp, 1) != nil; {
+	switch {
 	case !isActor && !isTemplate:
-		o.Building = one(resp, 2) != nil
-		o.Gone = one(resp, 3) != nil && !o.Building
-	case len(resp.Responses) == len(index) || one(resp, len(index)) == nil:
+		o.Building = one(resp, building) != nil
+		o.Gone = one(resp, familyKnown) != nil && !o.Building
+	case len(resp.Responses) == len(index) || one(resp, named) == nil:
 		err = fmt.Errorf("the registry's index has %s, but not what it names", uid)
 	case isActor:
 		o.Actor = new(actor.Record)
-		*o.Actor, err = decodeRecord(one(resp, len(index)))
-		// An actor that was created since the rebuild has a small fence.
-		if floor := one(resp, 4).GetValue(); len(floor) == 8 && uint64(o.Actor.Fence) >= binary.BigEndian.Uint64(floor) {
-			o.Floor = actor.Fence(binary.BigEndian.Uint64(floor))
+		*o.Actor, err = decodeRecord(one(resp, named))
+		// An actor that was created since the rebuild has a fence below the floor.
+		if floor := decodeFloor(one(resp, rebuildFloor)); o.Actor.Fence >= floor {
+			o.Floor = floor
 		}
 	default:
 		o.Template = new(actor.Template)
-		*o.Template, err = decodeTemplate(one(resp, len(index)))
-		if err == nil && o.Template.UID != uid { // it was replaced between the two reads
+		*o.Template, err = decodeTemplate(one(resp, named))
+		if err == nil && o.Template.UID != uid { // The template was replaced between the two reads.
 			return r.Owner(ctx, uid)
 		}
 	}
 	return o, err
+}
+
+// decodeFloor returns 0 if the registry has never been rebuilt.
+func decodeFloor(kv *mvccpb.KeyValue) actor.Fence {
+	if len(kv.GetValue()) != 8 {
+		return 0
+	}
+	return actor.Fence(binary.BigEndian.Uint64(kv.Value))
 }

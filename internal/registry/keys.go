@@ -9,35 +9,37 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry/seen"
 )
 
-// Numbers and uids in keys are big-endian bytes. Package heartbeat has "h/".
+// Each line gives the rest of the key, and then the value. Numbers and uids in keys are big-endian bytes.
+// Package heartbeat has the prefix "h/".
 const (
-	recordPrefix      = "a/"  // ID → record
+	recordPrefix      = "a/"  // ID → an actor's record
 	buildPrefix       = "b/"  // UID → a template that is being built
-	agreedPrefix      = "c/"  // KEY → what Agree settled on
-	deletionPrefix    = "d/"  // a hash of ID → the latest deletion of such an id
-	entryPrefix       = "e/"  // UID SEQ → entry
-	familyPrefix      = "f/"  // FAMILY → nothing; it began in this registry, and since any rebuild
-	garbagePrefix     = "g/"  // UID REVISION → garbage
-	joinedPrefix      = "j/"  // NAME → nothing; written when such a node joins or leaves
-	lostPrefix        = "l/"  // UID NUMBER → a page of lost ranges
-	nodePrefix        = "n/"  // NAME 0 BOOT → node, while it has a lease
+	agreedPrefix      = "c/"  // KEY → the value that Agree settled on
+	deletionPrefix    = "d/"  // a hash of ID → the uid of the latest actor with such an id to be deleted, and a nonce
+	entryPrefix       = "e/"  // UID SEQ → a delivered request that no checkpoint holds yet
+	familyPrefix      = "f/"  // FAMILY → nothing; the family began in this registry, and since any rebuild
+	garbagePrefix     = "g/"  // UID REVISION → a note of garbage
+	joinedPrefix      = "j/"  // NAME → nothing; written when a node of that name joins or leaves
+	lostPrefix        = "l/"  // UID NUMBER → a page of the ranges of requests that crashes have undone
+	nodePrefix        = "n/"  // NAME 0 BOOT → a node, while it has a lease
 	floorKey          = "r"   // → the first fence since the latest rebuild
-	storePrefix       = "s/"  // NAME → store server
-	storesChangedKey  = "sc"  // → random; written with each change to a store server
-	templatePrefix    = "t/"  // NAME → template
-	userPrefix        = "u/"  // FAMILY, the rest of the UID → ID
+	storePrefix       = "s/"  // NAME → a store server
+	storesChangedKey  = "sc"  // → a nonce; written with each change to a store server
+	templatePrefix    = "t/"  // NAME → a template
+	userPrefix        = "u/"  // FAMILY, the rest of the UID → the ID of an actor that uses that family's template
 	ownerPrefix       = "v/"  // UID → a template's name
-	agendaPrefix      = "w/"  // UID → an actor's timers
-	duePrefix         = "x/"  // SHARE TIME UID → ID; when an agenda is next due
-	agendaEndPrefix   = "y/"  // a hash of ID → nothing; written when such an actor's last timer goes
-	wordsPrefix       = "z/"  // SLOT UID → the end of the output of its last guest that crashed, encrypted
+	timersPrefix      = "w/"  // UID → an actor's timers
+	duePrefix         = "x/"  // SHARE TIME UID → the ID of an actor whose next timer is due at that time
+	lastTimerPrefix   = "y/"  // a hash of ID → nothing; written when such an actor's last timer is removed
+	crashOutputPrefix = "z/"  // SLOT UID → the end of the output of the actor's last guest that crashed, encrypted
 	tokenPrefix       = "tk/" // ID → a token that was issued
 	revokedPrefix     = "tr/" // ID → nothing; that token is revoked
 	retiredPrefix     = "br/" // BUILD → nothing; that sandbox build is retired
 	revokedChangedKey = "trc" // → nothing; written with each revocation
 )
 
-// These keep the packs that forks and snapshots share. PIN is the name of a pack.
+// These keep the packs that forks and snapshots share. PIN is the name of the pack that holds the pinned checkpoint's root.
+// A loan is the part of a pin that belongs to one owner.
 const (
 	loanPrefix   = "o/" // UID, whether the pin is of another's checkpoint, PIN → the packs of that owner which the pin keeps
 	pinPrefix    = "p/" // PIN → all the packs that it keeps
@@ -54,7 +56,7 @@ const (
 // These say how far the store's catalog has come. See catalog.go.
 const (
 	catalogPrefix = "m/"
-	claimKey      = "m/claim"      // → the latest claim's ID; its version counts the claims
+	claimKey      = "m/claim"      // → the latest claim's ID; the key's version counts the claims
 	generationKey = "m/generation" // → a number
 	markKey       = seen.MarkKey   // → Mark
 	troubleKey    = "m/trouble"    // → why the store refuses the catalog
@@ -63,6 +65,7 @@ const (
 
 func workspaceKey(id actor.ID) string { return workspacePrefix + string(id) }
 
+// identityKey has a random value, which a rebuild replaces.
 const identityKey = seen.IdentityKey
 
 // clusterKey has a random value that, unlike the identity, a rebuild keeps.
@@ -76,6 +79,7 @@ const rebuilding = "rebuilding "
 // name says which registry it belongs to.
 type family [6]byte
 
+// ownBytes is the length of the part of a uid that comes before its family.
 const ownBytes = len(actor.UID{}) - len(family{})
 
 func familyOf(uid actor.UID) family { return family(uid[ownBytes:]) }
@@ -85,17 +89,20 @@ func newTemplateUID() (uid actor.UID) {
 	return uid
 }
 
-func newActorUID(template actor.UID) actor.UID {
-	rand.Read(template[:ownBytes])
-	return template
+// newActorUID returns a random uid in the same family as relative.
+func newActorUID(relative actor.UID) actor.UID {
+	uid := relative
+	rand.Read(uid[:ownBytes])
+	return uid
 }
 
+// be64 returns n as eight big-endian bytes, so that keys sort by it.
 func be64(n uint64) string { return string(binary.BigEndian.AppendUint64(nil, n)) }
 
 func recordKey(id actor.ID) string   { return recordPrefix + string(id) }
 func buildKey(uid actor.UID) string  { return buildPrefix + string(uid[:]) }
 func ownerKey(uid actor.UID) string  { return ownerPrefix + string(uid[:]) }
-func agendaKey(uid actor.UID) string { return agendaPrefix + string(uid[:]) }
+func timersKey(uid actor.UID) string { return timersPrefix + string(uid[:]) }
 func familyKey(uid actor.UID) string { return familyPrefix + string(uid[ownBytes:]) }
 func usersOf(uid actor.UID) span     { return prefixed(userPrefix + string(uid[ownBytes:])) }
 func userKey(uid actor.UID) string   { return usersOf(uid).from + string(uid[:ownBytes]) }
@@ -135,21 +142,22 @@ func loanKey(owner actor.UID, pin actor.PackID) string {
 	return loansOf(owner).from + "1" + packKey(pin)
 }
 
-// deletionKey is a tombstone that many ids share, so that tombstones never need collecting.
-// It is also the batch key of every write to those ids.
+// deletionKey is the key of a tombstone. A creation is conditional on it, so that a late copy cannot undo a deletion.
+// Many ids share one, so that tombstones never need collecting. It is also the batch key of every write to those ids.
 func deletionKey(id actor.ID) string { return deletionPrefix + bucketOf(id) }
 
-// agendaEndKey is a tombstone of the same kind.
-func agendaEndKey(id actor.ID) string { return agendaEndPrefix + bucketOf(id) }
+// lastTimerKey is a tombstone of the same kind, which keeps a late copy from bringing back a timer.
+func lastTimerKey(id actor.ID) string { return lastTimerPrefix + bucketOf(id) }
 
+// bucketOf hashes an id into one of 1,024 buckets.
 func bucketOf(id actor.ID) string {
 	return string(binary.BigEndian.AppendUint16(nil, uint16(crc32.ChecksumIEEE([]byte(id))%1024)))
 }
 
-// wordsSlot holds the last words of one actor at a time, so that two million crashes cannot fill
-// the registry. There are 65,536, and the actors that share one also share their batch key.
-func wordsSlot(rec actor.Record) span {
-	return prefixed(wordsPrefix + bucketOf(rec.ID) + string([]byte{rec.UID[0] % 64}))
+// crashOutputSlot holds the crash output of one actor at a time, so that two million crashes cannot fill
+// the registry. There are 65,536 slots, and the actors that share one also share their batch key.
+func crashOutputSlot(rec actor.Record) span {
+	return prefixed(crashOutputPrefix + bucketOf(rec.ID) + string([]byte{rec.UID[0] % 64}))
 }
 
-func wordsKey(rec actor.Record) string { return wordsSlot(rec).from + string(rec.UID[:]) }
+func crashOutputKey(rec actor.Record) string { return crashOutputSlot(rec).from + string(rec.UID[:]) }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 // ErrCatalogStuck means that the store has been refusing the catalog's writes.
@@ -24,22 +26,22 @@ const (
 
 // markTracker is what one client has seen of the catalog's mark, and who waits for it.
 type markTracker struct {
-	// demand has a token when a waiter has come that pursueMark may not have seen.
+	// demand has a token when a waiter has come that pollMark may not have seen.
 	demand chan struct{}
 
 	mu       sync.Mutex
-	revision int64         // the highest at which the mark was read
-	exists   bool          // the registry has had a mark
-	reached  int64         // the highest mark
-	roseAt   time.Time     // when reached last rose
-	changed  chan struct{} // is closed and replaced when reached rises, and at each read during trouble
+	revision int64         // revision is the highest revision at which the mark was read.
+	exists   bool          // exists is set once the registry has had a mark.
+	reached  int64         // reached is the highest mark that was read.
+	roseAt   time.Time     // roseAt is when reached last rose.
+	changed  chan struct{} // changed is closed and replaced when reached rises, and at each read during trouble.
 
-	trouble      string
+	trouble      string // trouble is why the store refuses the catalog, or empty.
 	troubleSince time.Time
 
 	waiters      int
-	waitingSince time.Time // when waiters last left zero
-	wanted       int64     // the highest revision that anyone has waited for
+	waitingSince time.Time // waitingSince is when waiters last rose from zero.
+	wanted       int64     // wanted is the highest revision that anyone has waited for.
 }
 
 func newMarkTracker() *markTracker {
@@ -57,7 +59,7 @@ func (t *markTracker) noteState(s CatalogState) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.noteLocked(s.Generation != 0, s.Reached, s.Revision)
-	if s.Reached < t.reached { // an answer that was overtaken, whose trouble is over
+	if s.Reached < t.reached { // A later answer has overtaken this one, so its trouble is over.
 		return
 	}
 	if t.trouble == "" {
@@ -161,7 +163,8 @@ func (r *Registry) AwaitCatalog(ctx context.Context, revision int64, giveUp bool
 	if r.CatalogMark() >= revision {
 		return nil
 	}
-	defer r.mark.addWaiter(revision)()
+	removeWaiter := r.mark.addWaiter(revision)
+	defer removeWaiter()
 	for {
 		changed := r.mark.nextChange()
 		if r.CatalogMark() >= revision {
@@ -189,7 +192,7 @@ func (t *markTracker) nextChange() <-chan struct{} {
 	return t.changed
 }
 
-// addWaiter has pursueMark work towards revision until remove is called.
+// addWaiter has pollMark work towards revision until remove is called.
 func (t *markTracker) addWaiter(revision int64) (remove func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -220,16 +223,16 @@ func (t *markTracker) unmet() (revision int64, poll time.Duration) {
 	return t.wanted, min(max(still/4, leastMarkPoll), mostMarkPoll)
 }
 
-// pursueMark makes the calls of all who are in AwaitCatalog. A claim has the writer put a segment
+// pollMark makes the calls of all who are in AwaitCatalog. A claim has the writer put a segment
 // at once, and the reads that follow find out when it has. A call that fails is made again.
-func (r *Registry) pursueMark(ctx context.Context) {
-	var claimed int64 // the revision of this client's latest claim
+func (r *Registry) pollMark(ctx context.Context) {
+	var claimed int64 // claimed is the revision of this client's latest claim.
 	for ctx.Err() == nil {
 		wanted, poll := r.mark.unmet()
 		if wanted > claimed {
 			claim, err := r.Catalog().ClaimNumber(ctx)
 			if err != nil {
-				sleep(ctx, retryAfter)
+				wait.Sleep(ctx, retryAfter)
 			}
 			claimed = max(claimed, claim.Revision)
 			continue
@@ -242,7 +245,7 @@ func (r *Registry) pursueMark(ctx context.Context) {
 		case <-ctx.Done():
 		case <-r.mark.demand:
 		case <-due:
-			_, _ = r.Catalog().State(ctx)
+			_, _ = r.Catalog().State(ctx) // The read itself updates the tracker.
 		}
 	}
 }

@@ -16,10 +16,10 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// examineFor is how long a member has to show that it serves.
-const examineFor = 2 * time.Second
+// memberCheckTimeout is how long a member has to show that it serves.
+const memberCheckTimeout = 2 * time.Second
 
-// Members examines each member. One serves if it votes, and has all that is committed.
+// Members asks each member for its state. A member serves if it votes, and has all that is committed.
 func (r *Registry) Members(ctx context.Context) ([]actor.Member, error) {
 	list, err := call(ctx, r.pool, func(ctx context.Context, c *grpc.ClientConn) (*pb.MemberListResponse, error) {
 		return pb.NewClusterClient(c).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
@@ -30,26 +30,43 @@ func (r *Registry) Members(ctx context.Context) ([]actor.Member, error) {
 	members := make([]actor.Member, len(list.Members))
 	var asking sync.WaitGroup
 	for i, m := range list.Members {
-		members[i] = actor.Member{Role: "registry", Name: m.Name, Addr: strings.TrimPrefix(cmp.Or(m.ClientURLs...), "https://"), State: "serving"}
-		asking.Go(func() {
-			own, err := r.examine(ctx, m, members[i].Addr)
-			members[i].Size, members[i].Free = own.GetDbSizeQuota(), own.GetDbSizeQuota()-own.GetDbSizeInUse()
-			if err != nil {
-				members[i].State, members[i].Problem = "down", status.Convert(err).Message()
-			} else if own.Leader == m.ID {
-				members[i].State = "leading"
-			}
-		})
+		asking.Go(func() { members[i] = r.describeMember(ctx, m) })
 	}
 	asking.Wait()
 	slices.SortFunc(members, func(a, b actor.Member) int { return cmp.Compare(a.Name, b.Name) })
 	if len(members)%2 == 0 {
-		members = append(members, actor.Member{Role: "registry", State: "down", Problem: "a member has been removed, and has not yet joined again"})
+		// A registry has an odd number of members, so one is missing.
+		members = append(members, actor.Member{
+			Role:    "registry",
+			State:   "down",
+			Problem: "a member has been removed, and has not yet joined again",
+		})
 	}
 	return members, nil
 }
 
-func (r *Registry) examine(ctx context.Context, m *pb.Member, addr string) (*pb.StatusResponse, error) {
+func (r *Registry) describeMember(ctx context.Context, m *pb.Member) actor.Member {
+	addr := strings.TrimPrefix(cmp.Or(m.ClientURLs...), "https://")
+	own, err := r.memberStatus(ctx, m, addr)
+	member := actor.Member{
+		Role:  "registry",
+		Name:  m.Name,
+		Addr:  addr,
+		State: "serving",
+		Size:  own.GetDbSizeQuota(),
+		Free:  own.GetDbSizeQuota() - own.GetDbSizeInUse(),
+	}
+	if err != nil {
+		member.State = "down"
+		member.Problem = status.Convert(err).Message()
+	} else if own.Leader == m.ID {
+		member.State = "leading"
+	}
+	return member
+}
+
+// memberStatus returns a member's own status, once it has served a linearizable read.
+func (r *Registry) memberStatus(ctx context.Context, m *pb.Member, addr string) (*pb.StatusResponse, error) {
 	if m.IsLearner || addr == "" {
 		return nil, errors.New("it is catching up, and has no vote yet")
 	}
@@ -58,7 +75,7 @@ func (r *Registry) examine(ctx context.Context, m *pb.Member, addr string) (*pb.
 		return nil, err
 	}
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(ctx, examineFor)
+	ctx, cancel := context.WithTimeout(ctx, memberCheckTimeout)
 	defer cancel()
 	if _, err := pb.NewKVClient(c).Range(ctx, get(identityKey).GetRequestRange()); err != nil {
 		return nil, err

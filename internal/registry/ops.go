@@ -11,14 +11,18 @@ import (
 	"google.golang.org/grpc"
 )
 
-// This file is shorthand for etcd's messages.
+// This file is shorthand for etcd's messages. A transaction has conditions (when), and two lists of operations (do),
+// for success and for failure. Its answer has one response for each operation that ran, which one and all pick by number.
 
 // span is the keys from from up to, but not including, to.
 type span struct{ from, to string }
 
+// prefixed returns the span of the keys that begin with prefix.
+//
+// Preconditions: prefix has a byte other than 0xff.
 func prefixed(prefix string) span {
 	end := []byte(prefix)
-	for end[len(end)-1] == 0xff { // no prefix starts with it
+	for end[len(end)-1] == 0xff {
 		end = end[:len(end)-1]
 	}
 	end[len(end)-1]++
@@ -31,8 +35,14 @@ func (s span) beyond(key string) span { return span{key + "\x00", s.to} }
 func when(conditions ...*pb.Compare) []*pb.Compare { return conditions }
 func do(ops ...*pb.RequestOp) []*pb.RequestOp      { return ops }
 
+// modified compares the revision of a key's last change with revision. That of an absent key is 0.
 func modified(key string, result pb.Compare_CompareResult, revision int64) *pb.Compare {
-	return &pb.Compare{Key: []byte(key), Target: pb.Compare_MOD, Result: result, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}
+	return &pb.Compare{
+		Key:         []byte(key),
+		Target:      pb.Compare_MOD,
+		Result:      result,
+		TargetUnion: &pb.Compare_ModRevision{ModRevision: revision},
+	}
 }
 
 func unchanged(key string, revision int64) *pb.Compare {
@@ -55,11 +65,13 @@ func get(key string) *pb.RequestOp { return getSpan(span{from: key}) }
 func del(key string) *pb.RequestOp { return delSpan(span{from: key}) }
 
 func getSpan(s span) *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(s.from), RangeEnd: []byte(s.to)}}}
+	request := &pb.RangeRequest{Key: []byte(s.from), RangeEnd: []byte(s.to)}
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}}
 }
 
 func delSpan(s span) *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(s.from), RangeEnd: []byte(s.to)}}}
+	request := &pb.DeleteRangeRequest{Key: []byte(s.from), RangeEnd: []byte(s.to)}
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}}
 }
 
 func put(key string, value []byte) *pb.RequestOp {
@@ -77,7 +89,8 @@ func nested(t *pb.TxnRequest) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: t}}
 }
 
-// folded lets one transaction hold 2,000 writes beside 100 conditions, since etcd limits only each path through it.
+// folded groups ops in nested transactions. etcd limits only each path through
+// a transaction, so one can then hold 2,000 writes beside 100 conditions.
 func folded(ops []*pb.RequestOp) (outer []*pb.RequestOp) {
 	for some := range slices.Chunk(ops, 20) {
 		outer = append(outer, nested(&pb.TxnRequest{Success: some}))
@@ -92,7 +105,7 @@ func innerOf(resp *pb.TxnResponse) *pb.TxnResponse {
 	return inner
 }
 
-// setIfAbsent ends with a get of the key.
+// setIfAbsent returns a transaction that sets key unless it exists. Both of its branches end with a get of the key.
 func setIfAbsent(key, value string) *pb.TxnRequest {
 	return &pb.TxnRequest{Compare: when(absent(key)), Success: do(put(key, []byte(value)), get(key)), Failure: do(get(key))}
 }
@@ -110,8 +123,8 @@ func one(resp *pb.TxnResponse, i int) *mvccpb.KeyValue {
 	return nil
 }
 
-// page returns the first keys of s. It hangs up on a stream, because
-// a range with a limit counts all of s, and holds up writers meanwhile.
+// page returns the first keys of s, and whether there are more. It reads a stream and abandons it,
+// because for a range with a limit etcd counts all of s, and holds up writers meanwhile.
 func (r *Registry) page(ctx context.Context, s span, limit int) (kvs []*mvccpb.KeyValue, more bool, err error) {
 	kvs, err = call(ctx, r.pool, func(ctx context.Context, c *grpc.ClientConn) ([]*mvccpb.KeyValue, error) {
 		stream, err := pb.NewKVClient(c).RangeStream(ctx, &pb.RangeRequest{Key: []byte(s.from), RangeEnd: []byte(s.to)})

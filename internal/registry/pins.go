@@ -11,31 +11,35 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint/varint"
 )
 
 const (
-	// These keep a pin, and its removal, within one transaction. So many packs hold 256 GiB.
-	maxPinned, maxPinnedOwners = 1 << 16, 1000
-	// glance is how many of an owner's pins are tried before all are read.
-	glance = 32
+	// These limits keep a pin, and its removal, within one transaction. maxPinned packs hold 256 GiB.
+	maxPinned       = 1 << 16
+	maxPinnedOwners = 1000
+	// firstLoans is how many of an owner's loans Unpinned tries before it reads them all. It is a judgement.
+	firstLoans = 32
 )
 
 // A pin keeps every pack of one checkpoint, whoever owns it, while a fork or a snapshot that began there exists.
 // It refers to no other pin, so a fork of a fork keeps nothing of its ancestors that its own checkpoint does not name.
 type pin struct {
 	id    actor.PackID
-	packs []actor.PackID // sorted
+	packs []actor.PackID // packs is sorted.
 }
 
 func newPin(id actor.PackID, packs []actor.PackID) (pin, error) {
 	p := pin{id, slices.SortedFunc(slices.Values(packs), actor.PackID.Compare)}
-	if owners := len(maps.Collect(p.byOwner())); len(packs) > maxPinned || owners > maxPinnedOwners {
+	owners := len(maps.Collect(p.byOwner()))
+	if len(packs) > maxPinned || owners > maxPinnedOwners {
 		return p, actor.Errorf(actor.TooLarge, "the actor's checkpoint has %d packs, from %d actors: at most %d, from %d, can be shared",
 			len(packs), owners, maxPinned, maxPinnedOwners)
 	}
 	return p, nil
 }
 
+// byOwner yields each owner, with its part of the packs.
 func (p pin) byOwner() iter.Seq2[actor.UID, []actor.PackID] {
 	return func(yield func(actor.UID, []actor.PackID) bool) {
 		for start, end := 0, 1; start < len(p.packs); end++ {
@@ -50,6 +54,7 @@ func (p pin) byOwner() iter.Seq2[actor.UID, []actor.PackID] {
 	}
 }
 
+// puts returns the operations that store the pin, and a loan for each owner.
 func (p pin) puts() []*pb.RequestOp {
 	ops := do(put(pinKey(p.id), encodePacks(p.packs)))
 	for owner, packs := range p.byOwner() {
@@ -59,30 +64,31 @@ func (p pin) puts() []*pb.RequestOp {
 }
 
 func decodePin(kv *mvccpb.KeyValue) (p pin, err error) {
-	name := &decoder{rest: kv.Key[len(pinPrefix):]}
 	var fence [8]byte
 	var n [4]byte
-	name.bytes(p.id.Owner[:])
-	name.bytes(fence[:])
-	name.bytes(n[:])
-	p.id.Fence, p.id.N = actor.Fence(binary.BigEndian.Uint64(fence[:])), binary.BigEndian.Uint32(n[:])
+	name := &decoder{*varint.NewReader(kv.Key[len(pinPrefix):])}
+	name.fill(p.id.Owner[:])
+	name.fill(fence[:])
+	name.fill(n[:])
 	if err := name.finish(kv); err != nil {
 		return p, err
 	}
+	p.id.Fence = actor.Fence(binary.BigEndian.Uint64(fence[:]))
+	p.id.N = binary.BigEndian.Uint32(n[:])
 	p.packs, err = decodePacks(kv)
 	return p, err
 }
 
-// hold has a fork or a snapshot keep its pin.
-func hold(o actor.Origin, holder actor.UID) []*pb.RequestOp {
+// holdPin returns the operations that make a fork or a snapshot a holder of its origin's pin.
+func holdPin(o actor.Origin, holder actor.UID) []*pb.RequestOp {
 	if o.Pin == (actor.PackID{}) {
 		return nil
 	}
 	return do(put(holderKey(o.Pin, holder), nil))
 }
 
-// letGo undoes hold. The same transaction must leave Garbage that names the pin.
-func letGo(o actor.Origin, holder actor.UID) []*pb.RequestOp {
+// releasePin undoes holdPin. The same transaction must leave Garbage that names the pin.
+func releasePin(o actor.Origin, holder actor.UID) []*pb.RequestOp {
 	if o.Pin == (actor.PackID{}) {
 		return nil
 	}
@@ -105,7 +111,8 @@ func (r *Registry) Unpin(ctx context.Context, id actor.PackID) error {
 		if err != nil {
 			return err
 		}
-		revision, ops := one(resp, 0).ModRevision, do(del(pinKey(id)))
+		revision := one(resp, 0).ModRevision
+		ops := do(del(pinKey(id)))
 		for owner, packs := range p.byOwner() {
 			g := actor.Garbage{Owner: owner, Packs: packs, Lent: packs[len(packs)-1]}
 			ops = append(ops, del(loanKey(owner, id)), put(garbageKey(owner, revision)+packKey(id), encodeGarbage(g)))
@@ -140,7 +147,7 @@ func (r *Registry) Unpinned(ctx context.Context, owner actor.UID, packs []actor.
 		return nil, nil
 	}
 	// An owner may have a great many pins, and then the first few mostly keep all that is asked about.
-	loans, _, err := r.page(ctx, loansOf(owner), glance)
+	loans, _, err := r.page(ctx, loansOf(owner), firstLoans)
 	if err == nil {
 		err = spare(loans)
 	}

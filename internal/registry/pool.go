@@ -26,20 +26,22 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/registry/seen"
 	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 const (
-	// hedgeAfter is how long a call waits before it also tries the next member.
+	// hedgeAfter is how long a call waits before it also tries the next member. It is a judgement, as are the rest.
 	hedgeAfter = 150 * time.Millisecond
-	// When answers are slow, it waits twice as long as they take, up to this. Or else
-	// each call would be sent many times, and a registry that had once fallen behind would stay so.
+	// When answers are slow, a call waits twice as long as they take, up to maxHedgeAfter. Otherwise
+	// each call would be sent many times, and a registry that had once fallen behind would stay behind.
 	maxHedgeAfter = 2 * time.Second
-	// A member that has a call is sent it again after this long. That is seldom needed: it
-	// fails the calls that it may have forwarded to a frozen leader, as soon as there is a new one.
+	// repeatAfter is how long a call waits before it is sent to the same member again. That is seldom needed, because
+	// as soon as there is a new leader, a member fails the calls that it may have forwarded to a frozen one.
 	repeatAfter = 2 * time.Second
-
+	// attemptTimeout bounds one attempt at one member.
 	attemptTimeout = 5 * time.Second
-	retryAfter     = 25 * time.Millisecond
+	// retryAfter is the pause after a failure.
+	retryAfter = 25 * time.Millisecond
 )
 
 var errClosed = errors.New("the registry client is closed")
@@ -47,17 +49,17 @@ var errClosed = errors.New("the registry client is closed")
 // pool has one connection to each member. etcd's own client shares calls out
 // evenly, and so keeps sending a third of them to a frozen member.
 type pool struct {
-	seeds []string
+	seeds []string // seeds are the addresses that the caller gave. They are never forgotten.
 	keys  *trust.Keys
-	file  string // remembers the members; may be empty
+	file  string // file is the path where the members' addresses are remembered, or empty.
 
 	witness *witness
 
 	mu sync.Mutex
-	// conns is replaced, never changed. Its first member gave the latest answer. It is empty once closed.
+	// conns is replaced, never changed in place. It begins with the member that gave the latest answer. It is empty after close.
 	conns []*grpc.ClientConn
-	heard map[*grpc.ClientConn]time.Time // when each last gave an answer, which takes a quorum
-	took  time.Duration                  // the slowest of the last few answers
+	heard map[*grpc.ClientConn]time.Time // heard is when each member last gave an answer that took a quorum.
+	took  time.Duration                  // took is about the time of the slowest of the last few answers.
 }
 
 func newPool(seeds []string, keys *trust.Keys, dir string, w *witness) (*pool, error) {
@@ -65,14 +67,15 @@ func newPool(seeds []string, keys *trust.Keys, dir string, w *witness) (*pool, e
 	var known []byte
 	if dir != "" {
 		p.file = filepath.Join(dir, "registry-members")
-		known, _ = os.ReadFile(p.file) // only a hint
+		known, _ = os.ReadFile(p.file) // The file is only a hint.
 	}
 	for _, addr := range seeds {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return nil, fmt.Errorf("give the registry as HOST:PORT: %w", err)
 		}
 	}
-	if p.setLocked(strings.Fields(string(known))); len(p.conns) == 0 {
+	p.setLocked(strings.Fields(string(known)))
+	if len(p.conns) == 0 {
 		return nil, errors.New("give the HOST:PORT of a registry member")
 	}
 	return p, nil
@@ -81,7 +84,7 @@ func newPool(seeds []string, keys *trust.Keys, dir string, w *witness) (*pool, e
 const scheme = "passthrough:///"
 
 func (p *pool) dial(addr string, more ...grpc.DialOption) (*grpc.ClientConn, error) {
-	// TCP backs off for as long as a partition has lasted. A new connection is quicker.
+	// After a partition, TCP backs off for as long as it lasted. A new connection is quicker, so a silent one is dropped after 2.5 s.
 	dialer := net.Dialer{
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second},
 		Control: func(_, _ string, c syscall.RawConn) error {
@@ -132,15 +135,16 @@ func (p *pool) setLocked(addrs []string) (added bool) {
 		}
 		if c, err := p.dial(addr); err == nil {
 			c.Connect()
-			conns, added = append(conns, c), true
+			conns = append(conns, c)
+			added = true
 		}
 	}
 	p.conns = conns
 	return added
 }
 
-// learn asks who the members are, and reports whether it now knows them all.
-func (p *pool) learn(ctx context.Context) bool {
+// discover asks who the members are, and reports whether the pool now knows them all.
+func (p *pool) discover(ctx context.Context) bool {
 	resp, err := call(ctx, p, func(ctx context.Context, c *grpc.ClientConn) (*pb.MemberListResponse, error) {
 		return pb.NewClusterClient(c).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 	})
@@ -157,21 +161,22 @@ func (p *pool) learn(ctx context.Context) bool {
 	added := len(p.conns) > 0 && p.setLocked(addrs)
 	p.mu.Unlock()
 	if added && p.file != "" && os.MkdirAll(filepath.Dir(p.file), 0o700) == nil {
-		_ = os.WriteFile(p.file, []byte(strings.Join(addrs, "\n")+"\n"), 0o600) // only a hint
+		_ = os.WriteFile(p.file, []byte(strings.Join(addrs, "\n")+"\n"), 0o600) // The file is only a hint.
 	}
 	return len(addrs) >= len(resp.Members)
 }
 
-func (p *pool) keepLearning(ctx context.Context, complete bool) {
+// keepDiscovering repeats discover until ctx ends, and does so often while the pool's list is not complete.
+func (p *pool) keepDiscovering(ctx context.Context, complete bool) {
 	for {
-		wait := 10 * time.Second
+		pause := 10 * time.Second
 		if !complete {
-			wait = 200 * time.Millisecond
+			pause = 200 * time.Millisecond
 		}
-		if !sleep(ctx, wait) {
+		if wait.Sleep(ctx, pause) != nil {
 			return
 		}
-		complete = p.learn(ctx)
+		complete = p.discover(ctx)
 	}
 }
 
@@ -181,7 +186,8 @@ func (p *pool) members() []*grpc.ClientConn {
 	return p.conns
 }
 
-func (p *pool) hear(c *grpc.ClientConn) {
+// noteAnswer notes that c has just answered.
+func (p *pool) noteAnswer(c *grpc.ClientConn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.heard[c] = time.Now()
@@ -201,11 +207,12 @@ func (p *pool) pace() time.Duration {
 	return max(hedgeAfter, 2*p.took)
 }
 
-// prefer notes that c was the first to answer a call.
+// prefer notes that c was the first to answer a call, so that the next call tries it first.
 func (p *pool) prefer(c *grpc.ClientConn, took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.heard[c], p.took = time.Now(), min(max(took, p.took/2), maxHedgeAfter/2)
+	p.heard[c] = time.Now()
+	p.took = min(max(took, p.took/2), maxHedgeAfter/2)
 	if i := slices.Index(p.conns, c); i > 0 {
 		p.conns = slices.Concat(p.conns[i:], p.conns[:i])
 	}
@@ -220,19 +227,26 @@ func (p *pool) close() {
 	p.conns = nil
 }
 
+// txn runs a transaction at some member. The error is ErrWentBack if the answer shows that the registry's log has become shorter.
 func (p *pool) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, error) {
 	return call(ctx, p, func(ctx context.Context, c *grpc.ClientConn) (*pb.TxnResponse, error) {
 		var trailer metadata.MD
 		before := p.witness.furthest()
 		resp, err := pb.NewKVClient(c).Txn(ctx, t, grpc.Trailer(&trailer))
-		if err == nil && len(t.Success) > 0 { // a member that is behind may answer an empty one by itself
+		if err == nil && len(t.Success) > 0 { // A member that is behind may answer an empty transaction by itself.
 			err = p.witness.hear(before, seen.In(trailer))
 		}
 		return resp, err
 	})
 }
 
-// call runs fn on one member after another, without waiting for slow ones, and returns the first answer.
+// isFinal reports whether it is of no use to try again after err.
+func isFinal(err error) bool {
+	return err == ErrWentBack || errors.Is(err, rpctypes.ErrGRPCCompacted) || status.Code(err) == codes.InvalidArgument
+}
+
+// call runs fn on one member after another, and returns the first answer. It goes on to the next member when
+// an attempt fails or is late, and leaves the late attempt running: that is hedging. It tries until ctx ends.
 func call[T any](ctx context.Context, p *pool, fn func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
 	type answer struct {
 		from  *grpc.ClientConn
@@ -258,44 +272,52 @@ func call[T any](ctx context.Context, p *pool, fn func(context.Context, *grpc.Cl
 		}
 	}
 
-	var conns []*grpc.ClientConn // still to try in this round
-	last := errors.New("no member has answered")
-	asked := map[*grpc.ClientConn]time.Time{} // of those that have not failed
-	for retry := retryAfter; ; conns = conns[1:] {
+	var conns []*grpc.ClientConn              // conns has the members that are still to be tried in this round.
+	asked := map[*grpc.ClientConn]time.Time{} // asked has the start of each member's attempt, unless that has failed.
+	lastErr := errors.New("no member has answered")
+	retry := retryAfter
+	for {
 		if len(conns) == 0 {
-			if conns = p.members(); len(conns) == 0 {
-				return none, errClosed
-			}
+			conns = p.members()
 		}
-		if c := conns[0]; time.Since(asked[c]) >= repeatAfter {
+		if len(conns) == 0 {
+			return none, errClosed
+		}
+		c := conns[0]
+		conns = conns[1:]
+		if time.Since(asked[c]) >= repeatAfter {
 			asked[c] = time.Now()
 			go attempt(c)
 		}
-		for next := time.After(p.pace()); next != nil; {
+
+		tryNext := time.After(p.pace())
+		for waiting := true; waiting; {
 			select {
-			case <-next:
-				next = nil
+			case <-tryNext:
+				waiting = false
 			case <-ctx.Done():
-				return none, fmt.Errorf("%w (registry: %v)", ctx.Err(), last)
+				return none, fmt.Errorf("%w (registry: %v)", ctx.Err(), lastErr)
 			case a := <-answers:
-				if a.err == ErrWentBack || errors.Is(a.err, rpctypes.ErrGRPCCompacted) {
-					return none, a.err
-				}
-				switch status.Code(a.err) {
-				case codes.OK:
+				code := status.Code(a.err)
+				if code == codes.OK {
 					p.prefer(a.from, a.took)
 					return a.value, nil
-				case codes.InvalidArgument:
+				}
+				if isFinal(a.err) {
 					return none, a.err
-				case codes.DeadlineExceeded, codes.Canceled:
-				default:
-					delete(asked, a.from)
-					last, next = a.err, time.After(retry)
-					if errors.Is(a.err, rpctypes.ErrGRPCLeaderChanged) { // it is in touch, so it is next
-						conns = slices.Concat(conns[:1], []*grpc.ClientConn{a.from}, conns[1:])
-					} else if status.Code(a.err) == codes.ResourceExhausted { // it is far behind
-						retry = min(2*retry, maxHedgeAfter)
-					}
+				}
+				if code == codes.DeadlineExceeded || code == codes.Canceled {
+					continue
+				}
+				delete(asked, a.from)
+				lastErr = a.err
+				tryNext = time.After(retry)
+				if errors.Is(a.err, rpctypes.ErrGRPCLeaderChanged) {
+					// That member is in touch with the new leader, so it is tried next.
+					conns = slices.Concat([]*grpc.ClientConn{a.from}, conns)
+				} else if code == codes.ResourceExhausted {
+					// That member is far behind with its work, so the call backs off.
+					retry = min(2*retry, maxHedgeAfter)
 				}
 			}
 		}

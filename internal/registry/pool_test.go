@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 // copies makes a call on fake time, and returns how many times it was sent.
@@ -28,7 +30,7 @@ func TestASlowRegistryIsNotBuriedInCopies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := &pool{witness: new(witness), conns: []*grpc.ClientConn{{}, {}, {}}, heard: map[*grpc.ClientConn]time.Time{}}
 		takes := func(d time.Duration) func(context.Context) error {
-			return func(ctx context.Context) error { sleep(ctx, d); return ctx.Err() }
+			return func(ctx context.Context) error { wait.Sleep(ctx, d); return ctx.Err() }
 		}
 		equal(t, "copies when it turns slow", copies(t, p, takes(1500*time.Millisecond)), int64(3))
 		equal(t, "copies while it stays slow", copies(t, p, takes(1500*time.Millisecond)), int64(1))

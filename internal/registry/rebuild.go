@@ -22,15 +22,16 @@ const (
 	// to the registry, so they last an actor 15 years at 2,000 a second. 9,000 generations stay exact in a JSON number.
 	GenerationSpan = 1_000_000_000_000
 
-	// A rebuild writes so many keys in one transaction, and has so many transactions in flight.
+	// A rebuild writes keysPerLoad keys in one transaction, and has loadsAtOnce transactions in flight.
 	keysPerLoad = 1000
 	loadsAtOnce = 4
 )
 
 // Source is what a registry is rebuilt from.
 type Source struct {
+	// Cluster is the cluster's name, which Identity returns.
 	Cluster string
-	// Generation is the new one. It must be above that of any registry which has ever served from this store.
+	// Generation is the new generation. It must be above that of any registry which has ever served from this store.
 	Generation uint64
 	// Each calls its function once with each lasting key that the registry had at one revision.
 	Each func(context.Context, func(Change) error) error
@@ -52,7 +53,7 @@ func ConnectToRebuild(ctx context.Context, addrs []string, keys *trust.Keys) (*R
 // HalfRebuilt reports whether a rebuild had begun, and not finished, when this client connected.
 func (r *Registry) HalfRebuilt() bool { return strings.HasPrefix(r.identity, rebuilding) }
 
-// Rebuild replaces all of the registry's contents. Every actor counts a rollback to its head, and its counters leap
+// Rebuild replaces all of the registry's contents. Every actor counts a rollback to its head, and its counters jump
 // past any that it can have reached since. Other clients get ErrReplaced, and no new one can connect until it has finished.
 // If it is interrupted, it can be run again.
 //
@@ -111,7 +112,7 @@ func (r *Registry) forgetOldStores(ctx context.Context, cluster string) ([]*pb.R
 	return folded(forget), nil
 }
 
-// become changes the registry's identity, which disarms every transaction made for the last one.
+// become changes the registry's identity and applies ops. Every transaction that was made for the last identity then fails.
 func (r *Registry) become(ctx context.Context, identity string, ops ...*pb.RequestOp) error {
 	resp, err := r.pool.txn(ctx, &pb.TxnRequest{
 		Compare: when(valueIs(identityKey, r.identity)),
@@ -131,7 +132,12 @@ func (r *Registry) become(ctx context.Context, identity string, ops ...*pb.Reque
 // deleteAll deletes every key but the identity and the store servers. It goes by pages, so that no transaction is long.
 func (r *Registry) deleteAll(ctx context.Context) error {
 	stores := prefixed(storePrefix)
-	for _, s := range []span{{everyKey.from, identityKey}, {identityKey + "\x00", stores.from}, {stores.to, everyKey.to}} {
+	spans := []span{
+		{everyKey.from, identityKey},
+		{identityKey + "\x00", stores.from},
+		{stores.to, everyKey.to},
+	}
+	for _, s := range spans {
 		for {
 			kvs, _, err := r.page(ctx, s, keysPerPage)
 			if err != nil {
@@ -187,7 +193,7 @@ func (r *Registry) load(ctx context.Context, from Source) (Contents, error) {
 // rebuildRules says what each key becomes in a new generation. A key that it does not know stays as it is.
 type rebuildRules struct {
 	Contents
-	floor uint64
+	floor uint64 // floor is where the new generation's fences, epochs and seqs begin.
 	now   time.Time
 }
 
@@ -197,7 +203,7 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 	is := func(prefix string) bool { return strings.HasPrefix(c.Key, prefix) }
 	switch {
 	case c.Key == clusterKey, c.Key == floorKey:
-		return nil, nil // the rebuild writes these itself
+		return nil, nil // The rebuild writes these itself.
 
 	case is(familyPrefix):
 		// The catalog may have missed a family's last actors, so the lack of a record no longer proves that one was deleted.
@@ -206,20 +212,21 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 	case is(recordPrefix):
 		rec, err := decodeRecord(kv)
 		p.Actors++
-		return put(c.Key, encodeRecord(timeline.Rebuilt(rec, lease.Rebuild(rec, p.floor), p.now), stamp{})), err
+		rebuilt := timeline.Rebuilt(rec, lease.Rebuild(rec, p.floor), p.now)
+		return put(c.Key, encodeRecord(rebuilt, stamp{})), err
 
 	case is(templatePrefix):
 		p.Templates++
 
-	case is(agendaPrefix):
+	case is(timersPrefix):
 		// A timer may have been put off since, and then it must not delete the actor.
-		a, err := decodeJSON[agenda](kv)
-		for i, t := range a.Timers {
+		set, err := decodeJSON[timerSet](kv)
+		for i, t := range set.Timers {
 			if t.Do == actor.DoDelete {
-				a.Timers[i].Do = actor.DoPause
+				set.Timers[i].Do = actor.DoPause
 			}
 		}
-		return put(c.Key, encodeJSON(a)), err
+		return put(c.Key, encodeJSON(set)), err
 
 	case is(garbagePrefix) && !strings.HasSuffix(c.Key, deletedSuffix):
 		// A note's key has a revision in it. Revisions may start again, and a new note must not take an old one's key.

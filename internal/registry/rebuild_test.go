@@ -87,7 +87,9 @@ func TestARebuildReusesNothingAndShowsItsRollback(t *testing.T) {
 
 func TestARebuildKeepsOnlyTheStoreServersThatMayExist(t *testing.T) {
 	r, ctx := start(t)
-	known, retired, added := actor.StoreServer{Name: "known"}, actor.StoreServer{Name: "retired"}, actor.StoreServer{Name: "added"}
+	known := actor.StoreServer{Name: "known"}
+	retired := actor.StoreServer{Name: "retired"}
+	added := actor.StoreServer{Name: "added"}
 	check(r.PutStore(ctx, known))
 	source := sourceOf(ctx, r, 2)
 
@@ -105,7 +107,8 @@ func TestARebuildKeepsOnlyTheStoreServersThatMayExist(t *testing.T) {
 func TestNoClientConnectsToAHalfRebuiltRegistry(t *testing.T) {
 	r, ctx := start(t)
 	first(r.Create(ctx, "a", "box"))
-	source, addrs := sourceOf(ctx, r, 2), r.pool.seeds
+	source := sourceOf(ctx, r, 2)
+	addrs := r.pool.seeds
 	interrupted := source
 	interrupted.Save = func(context.Context) (int64, error) { return 0, errors.New("killed") }
 	if _, err := r.Rebuild(ctx, interrupted); err == nil {

@@ -1,9 +1,12 @@
-// Package registry keeps actors' records, templates and the cluster's members in etcd.
+// Package registry is the client of the registry: the etcd cluster that keeps actors' records, templates, and the lists
+// of nodes and store servers. Package server runs one member of that cluster. keys.go lays out what is stored.
 //
-// Any transaction may be sent several times, to several members, and a copy may
-// arrive long after its caller has returned. So each one is conditional on
-// something that its own success destroys for good, and each caller can tell
-// its own write from another's. keys.go lays out what is stored.
+// Any transaction may be sent several times, to several members, and a copy may arrive long after its caller has
+// returned. The comments call that a late copy. So each transaction is conditional on something that its own success
+// destroys for good, and each caller can tell its own write from another's.
+//
+// Registry has the calls for actors, templates, nodes and garbage. Timers, Tokens, Workspaces, ServiceClock and Catalog
+// each have the calls for one further subject, and share the Registry's connections.
 package registry
 
 import (
@@ -31,23 +34,25 @@ var (
 	ErrReplaced = errors.New("the registry has been emptied, put back or rebuilt since this process connected: restart it")
 )
 
-// Registry is a client. Reads are linearizable unless they say otherwise. Each call goes round dead and
+// Registry is a client. Reads are linearizable unless they say otherwise. Each call avoids dead and
 // frozen members, and keeps trying until ctx ends. Errors that a user should see are *actor.Error.
 type Registry struct {
-	pool          *pool
-	identity      string // of the registry's contents; a rebuild changes it
-	cluster       string // a rebuild keeps it
-	reads, writes *batcher
-	mark          *markTracker
-	log           *slog.Logger
+	pool   *pool
+	reads  *batcher
+	writes *batcher
+	mark   *markTracker
+	log    *slog.Logger
 
-	session   atomic.Pointer[Session] // the latest
+	identity string // identity is a random name for the registry's contents. A rebuild changes it.
+	cluster  string // cluster is a random name for the cluster. A rebuild keeps it.
+
+	session   atomic.Pointer[Session] // session is the result of the latest Join, or nil.
 	templates *lru.Cache[family, actor.Template]
 
-	replaced context.Context // ends at the first ErrReplaced
+	replaced context.Context // replaced ends at the first ErrReplaced.
 	replace  context.CancelFunc
 
-	life context.Context // ends at Close
+	life context.Context // life ends at Close.
 	stop context.CancelFunc
 	wg   sync.WaitGroup
 }
@@ -58,7 +63,8 @@ func Connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 	return ConnectAsWitness(ctx, addrs, keys, dir, nil, log)
 }
 
-// ConnectAsWitness is Connect for a client that reads the store whenever a member needs its word in order to start.
+// ConnectAsWitness is Connect for a client that can read the store. A member that starts
+// may ask such a client how far the store says that the registry's log had come.
 func ConnectAsWitness(ctx context.Context, addrs []string, keys *trust.Keys, dir string, readStore StoreReader,
 	log *slog.Logger) (*Registry, error) {
 	r, err := connect(ctx, addrs, keys, dir, readStore, log)
@@ -69,7 +75,8 @@ func ConnectAsWitness(ctx context.Context, addrs []string, keys *trust.Keys, dir
 	return r, err
 }
 
-func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, readStore StoreReader, log *slog.Logger) (*Registry, error) {
+func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, readStore StoreReader,
+	log *slog.Logger) (*Registry, error) {
 	if log == nil {
 		log = slog.New(slog.DiscardHandler)
 	}
@@ -79,21 +86,23 @@ func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 		return nil, err
 	}
 	r := &Registry{pool: p, mark: newMarkTracker(), log: log}
-	r.templates, _ = lru.New[family, actor.Template](cachedTemplates) // only a size below 1 is an error
+	r.templates, _ = lru.New[family, actor.Template](cachedTemplates) // New fails only for a size below 1.
 	r.life, r.stop = context.WithCancel(context.Background())
 	r.replaced, r.replace = context.WithCancel(context.Background())
-	r.reads, r.writes = &batcher{r: r}, &batcher{r: r}
+	r.reads = &batcher{r: r}
+	r.writes = &batcher{r: r}
 	w.life = r.life
 	if err := r.identify(ctx); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("connect to the registry at %s: %w", strings.Join(addrs, ", "), err)
 	}
-	r.wg.Go(func() { r.pursueMark(r.life) })
-	complete := p.learn(ctx)
-	r.wg.Go(func() { p.keepLearning(r.life, complete) })
+	r.wg.Go(func() { r.pollMark(r.life) })
+	complete := p.discover(ctx)
+	r.wg.Go(func() { p.keepDiscovering(r.life, complete) })
 	return r, nil
 }
 
+// identify reads the registry's identity and the cluster's name, and chooses them if the registry is new.
 func (r *Registry) identify(ctx context.Context) error {
 	name := do(nested(setIfAbsent(identityKey, rand.Text())), nested(setIfAbsent(clusterKey, rand.Text())), get(identityKey), get(clusterKey))
 	for {
@@ -145,6 +154,7 @@ func (r *Registry) run(ctx context.Context, ops ...*pb.RequestOp) (*pb.TxnRespon
 	return resp, nil
 }
 
+// txn runs one transaction by itself, outside the batches.
 func (r *Registry) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, error) {
 	resp, err := r.run(ctx, nested(t))
 	if err != nil {
@@ -161,9 +171,9 @@ func (r *Registry) read(ctx context.Context, gets ...*pb.RequestOp) (*pb.TxnResp
 	return r.reads.do(ctx, "", gets...)
 }
 
-// write is txn in a batch. Those that write the same thing must have one key.
-func (r *Registry) write(ctx context.Context, key string, t *pb.TxnRequest) (*pb.TxnResponse, error) {
-	resp, err := r.writes.do(ctx, key, nested(t))
+// write is txn in a batch. Transactions that may write the same thing must be given the same batchKey.
+func (r *Registry) write(ctx context.Context, batchKey string, t *pb.TxnRequest) (*pb.TxnResponse, error) {
+	resp, err := r.writes.do(ctx, batchKey, nested(t))
 	if err != nil {
 		return nil, err
 	}
@@ -179,12 +189,5 @@ func (r *Registry) Agree(ctx context.Context, key, proposal string) (string, err
 	return string(one(resp, len(resp.Responses)-1).GetValue()), nil
 }
 
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
+// Identity names the cluster. A registry that is rebuilt from the store keeps it, and one that starts afresh has a new one.
+func (r *Registry) Identity() string { return r.cluster }

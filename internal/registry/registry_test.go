@@ -382,7 +382,8 @@ func TestEveryLostRangeIsKeptOutsideTheRecord(t *testing.T) {
 	for i := range 1100 {
 		// Only the crashes that fill a page, and the last, need to reach the registry.
 		s := lease.Abandon(deliver(lease.Activate(rec, ann).Record, 1).Record)
-		if rec = s.Record; s.LostPage != nil || i == 1099 {
+		rec = s.Record
+		if s.LostPage != nil || i == 1099 {
 			rec = first(r.Apply(ctx, s))
 		}
 		want = append(want, actor.SeqRange{First: rec.Seq, Last: rec.Seq})
@@ -400,7 +401,7 @@ func TestEveryLostRangeIsKeptOutsideTheRecord(t *testing.T) {
 	equal(t, "the pages of a deleted actor", len(first(r.page(ctx, prefixed(lostPrefix), 1))), 0)
 }
 
-func TestLastWordsShareAFixedNumberOfSlots(t *testing.T) {
+func TestCrashOutputsShareAFixedNumberOfSlots(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)
 	var ids []actor.ID
@@ -415,15 +416,15 @@ func TestLastWordsShareAFixedNumberOfSlots(t *testing.T) {
 		s := lease.Abandon(activate(t, r, id, ann))
 		s.LastWords = []byte(id)
 		recs = append(recs, first(r.Apply(ctx, s)))
-		latest[wordsSlot(s.Record)] = id
+		latest[crashOutputSlot(s.Record)] = id
 	}
 	for _, rec := range recs {
 		want := ""
-		if latest[wordsSlot(rec)] == rec.ID {
+		if latest[crashOutputSlot(rec)] == rec.ID {
 			want = string(rec.ID)
 		}
 		equal(t, "the last words", string(must(r.CrashOutput(ctx, rec))), want)
 		must(r.Delete(ctx, rec.ID))
 	}
-	equal(t, "the words left", len(first(r.page(ctx, prefixed(wordsPrefix), 1))), 0)
+	equal(t, "the words left", len(first(r.page(ctx, prefixed(crashOutputPrefix), 1))), 0)
 }

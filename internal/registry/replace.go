@@ -16,7 +16,7 @@ func formerName(name string, f family) string { return fmt.Sprintf("%s-%x", name
 // ReplaceTemplate is CommitTemplate for a template that takes the name of old, in the same step.
 // The actors of old keep it, under its former name. It is Conflict if old has gone meanwhile.
 //
-// Preconditions: old is no snapshot.
+// Preconditions: old is not a snapshot.
 func (r *Registry) ReplaceTemplate(ctx context.Context, old, t actor.Template, dropped []actor.PackID) error {
 	t.Name = old.Name
 	old.Name = formerName(old.Name, familyOf(old.UID))

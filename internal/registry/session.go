@@ -13,36 +13,44 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
+// beatsPerLease is how many heartbeats a node sends in the time of one lease, so that several may be lost. It is a judgement.
 const beatsPerLease = 6
 
 var errDisplaced = errors.New("another process has joined under this node's name: stop one of them")
 
 // Session is a node's lease. A node has a lease while its key exists.
 type Session struct {
-	// Lapses counts the times that it found its lease gone.
+	// Lapses counts the times that the session found its lease gone.
 	Lapses atomic.Int64
 
 	r    *Registry
-	node actor.Node // as announced. Once Join has returned, only keep changes it
+	node actor.Node // node is what was last announced. Once Join has returned, only keep changes it.
 	ttl  time.Duration
 
 	draining atomic.Bool
-	missing  chan struct{} // tells keep to take a new lease, or to announce a change, now
+	wake     chan struct{} // wake tells keep to take a new lease, or to announce a change, now.
 	stop     context.CancelFunc
-	done     chan struct{}
+	done     chan struct{} // done is closed when keep has returned.
 
 	mu      sync.Mutex
-	since   int64 // a revision at which the latest lease existed; 0 once it is known to be gone
-	lapsed  time.Time
+	since   int64     // since is a revision at which the latest lease existed, or 0 once that is known to be gone.
+	lapsed  time.Time // lapsed is the last moment at which the session may have had no lease.
 	renewed time.Time
 }
 
 // Join announces a node, displaces an earlier boot of the same name, and keeps its lease alive.
 // If the lease runs out, the same Holder takes a new one. ctx bounds only the call.
 func (r *Registry) Join(ctx context.Context, n actor.Node, ttl time.Duration) (*Session, error) {
-	s := &Session{r: r, node: n, ttl: max(ttl, 100*time.Millisecond), missing: make(chan struct{}, 1), done: make(chan struct{})}
+	s := &Session{
+		r:    r,
+		node: n,
+		ttl:  max(ttl, 100*time.Millisecond),
+		wake: make(chan struct{}, 1),
+		done: make(chan struct{}),
+	}
 	s.draining.Store(n.Draining)
 	if err := s.take(ctx, true); err != nil {
 		return nil, fmt.Errorf("join the cluster as %s: %w", n.Node, err)
@@ -53,23 +61,31 @@ func (r *Registry) Join(ctx context.Context, n actor.Node, ttl time.Duration) (*
 	return s, nil
 }
 
-// take puts the node's key. Only the first take may displace another
+// take takes a lease, by writing the node's key. Only the first take may displace another
 // boot, or a stalled process would push out its successor on waking.
 func (s *Session) take(ctx context.Context, displace bool) error {
-	key, boots, joined := nodeKey(s.node.Holder), bootsOf(s.node.Node), joinedPrefix+s.node.Node
-	look := do(get(key), getSpan(boots), get(joined))
-	resp, err := s.r.read(ctx, look...)
+	key := nodeKey(s.node.Holder)
+	boots := bootsOf(s.node.Node)
+	joined := joinedPrefix + s.node.Node
+	reads := do(get(key), getSpan(boots), get(joined))
+	resp, err := s.r.read(ctx, reads...)
 	for err == nil && one(resp, 0) == nil {
 		if !displace && len(all(resp, 1)) > 0 {
 			return errDisplaced
 		}
 		announce := &pb.TxnRequest{
 			Compare: when(unchanged(joined, one(resp, 2).GetModRevision())),
-			Success: do(put(joined, nil), put(key, encodeJSON(s.node)), heartbeat.Beat(key, s.ttl),
-				delSpan(span{boots.from, key}), delSpan(boots.beyond(key))),
+			Success: do(
+				put(joined, nil),
+				put(key, encodeJSON(s.node)),
+				heartbeat.Beat(key, s.ttl),
+				// These delete the keys of the node's other boots.
+				delSpan(span{boots.from, key}),
+				delSpan(boots.beyond(key)),
+			),
 		}
 		if _, err = s.r.txn(ctx, announce); err == nil {
-			resp, err = s.r.read(ctx, look...)
+			resp, err = s.r.read(ctx, reads...)
 		}
 	}
 	if err != nil {
@@ -78,12 +94,14 @@ func (s *Session) take(ctx context.Context, displace bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.renewed = time.Now()
-	if s.since = resp.Header.Revision; !s.lapsed.IsZero() {
+	s.since = resp.Header.Revision
+	if !s.lapsed.IsZero() {
 		s.lapsed = time.Now()
 	}
 	return nil
 }
 
+// keep sends heartbeats until ctx ends, and takes a new lease whenever the last one has run out.
 func (s *Session) keep(ctx context.Context) {
 	defer close(s.done)
 	key := nodeKey(s.node.Holder)
@@ -95,9 +113,9 @@ func (s *Session) keep(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
-		case <-s.missing:
+		case <-s.wake:
 		}
-		// Not in a batch, where it would queue behind the node's other work.
+		// The heartbeat is not sent in a batch, where it would queue behind the node's other work.
 		resp, err := s.r.txn(ctx, beat)
 		if err == nil && !resp.Succeeded {
 			s.missingAt(resp.Header.Revision)
@@ -114,7 +132,7 @@ func (s *Session) keep(ctx context.Context) {
 			s.r.log.Warn("this node's lease ran out, and it has taken a new one")
 		} else if ctx.Err() == nil {
 			s.r.log.Error("this node has no lease", "error", err)
-			sleep(ctx, s.ttl/2)
+			wait.Sleep(ctx, s.ttl/2)
 		}
 	}
 }
@@ -122,24 +140,34 @@ func (s *Session) keep(ctx context.Context) {
 // SetDraining has the routers told, soon, whether the node takes new actors.
 func (s *Session) SetDraining(on bool) {
 	s.draining.Store(on)
+	s.wakeKeep()
+}
+
+func (s *Session) wakeKeep() {
 	select {
-	case s.missing <- struct{}{}:
+	case s.wake <- struct{}{}:
 	default:
 	}
 }
 
 // announce rewrites the node's key if it is out of date, in such a way that a late copy cannot undo a later change.
 func (s *Session) announce(ctx context.Context) {
-	key, now := nodeKey(s.node.Holder), s.node
-	if now.Draining = s.draining.Load(); now == s.node {
+	key := nodeKey(s.node.Holder)
+	wanted := s.node
+	wanted.Draining = s.draining.Load()
+	if wanted == s.node {
 		return
 	}
+	// After an error, or if the lease is gone, the next heartbeat tries again.
 	resp, err := s.r.read(ctx, get(key))
-	for err == nil && one(resp, 0) != nil { // or else the next beat tries again
-		resp, err = s.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, one(resp, 0).ModRevision)),
-			Success: do(put(key, encodeJSON(now))), Failure: do(get(key))})
+	for err == nil && one(resp, 0) != nil {
+		resp, err = s.r.txn(ctx, &pb.TxnRequest{
+			Compare: when(unchanged(key, one(resp, 0).ModRevision)),
+			Success: do(put(key, encodeJSON(wanted))),
+			Failure: do(get(key)),
+		})
 		if resp.GetSucceeded() {
-			s.node.Draining = now.Draining
+			s.node.Draining = wanted.Draining
 			return
 		}
 	}
@@ -156,16 +184,15 @@ func (s *Session) missingAt(revision int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.since != 0 && revision >= s.since {
-		s.since, s.lapsed = 0, time.Now()
+		s.since = 0
+		s.lapsed = time.Now()
 		s.Lapses.Add(1)
-		select {
-		case s.missing <- struct{}{}:
-		default:
-		}
+		s.wakeKeep()
 	}
 }
 
-// Lapsed returns when the session last found its lease gone; now, if it has none yet; or the zero time.
+// Lapsed returns the last moment at which the session was without a lease. That is now if
+// it has yet to take a new one, and the zero time if it has never found its lease gone.
 func (s *Session) Lapsed() time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -189,7 +216,7 @@ func (r *Registry) ExpireLeases(ctx context.Context) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	// A copy of this must spare the leases that the nodes take next.
+	// A late copy of this must spare the leases that the nodes take next.
 	old := modified(nodes.from, pb.Compare_LESS, resp.Header.Revision+1)
 	old.RangeEnd = []byte(nodes.to)
 	_, err = r.txn(ctx, &pb.TxnRequest{Compare: when(old), Success: do(delSpan(nodes))})
@@ -201,6 +228,8 @@ func (s *Session) Leave(ctx context.Context) error {
 	s.stop()
 	<-s.done
 	s.missingAt(math.MaxInt64)
-	_, err := s.r.txn(ctx, &pb.TxnRequest{Success: append(heartbeat.End(nodeKey(s.node.Holder)), put(joinedPrefix+s.node.Node, nil))})
+	// Writing the node's joined key keeps a late copy of take from bringing the lease back.
+	ops := append(heartbeat.End(nodeKey(s.node.Holder)), put(joinedPrefix+s.node.Node, nil))
+	_, err := s.r.txn(ctx, &pb.TxnRequest{Success: ops})
 	return err
 }

@@ -10,9 +10,10 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
-// leasePoll is how often a step or a confirm looks for a lease that it waits for.
+// leasePoll is how often a step or a confirm looks for a lease that it waits for. It is a judgement.
 const leasePoll = 50 * time.Millisecond
 
 // Apply settles a step: it repeats it until it is known to have happened or never to happen, and waits
@@ -23,19 +24,20 @@ const leasePoll = 50 * time.Millisecond
 // come in order of seq, and are marked Undone if the record has settled them.
 func (r *Registry) Apply(ctx context.Context, s lease.Step) (actor.Record, []actor.Entry, error) {
 	rec := s.Record
-	if rec.Revision <= 0 { // it would match a record that is absent
+	if rec.Revision <= 0 { // The condition would match a record that is absent.
 		return actor.Record{}, nil, actor.ErrFenced
 	}
 	value := encodeRecord(rec, stampOf(s))
 	txn := stepTxn(s, value)
 	send := func() (*pb.TxnResponse, error) { return r.write(ctx, deletionKey(rec.ID), txn) }
 	if s.Birth != nil {
-		birth, err := birthTxn(rec, *s.Birth)
+		fork, err := forkTxn(rec, *s.Birth)
 		if err != nil {
 			return actor.Record{}, nil, err
 		}
-		txn.Success = append(txn.Success, nested(birth))
-		send = func() (*pb.TxnResponse, error) { return r.txn(ctx, txn) } // it writes more than one batch key covers
+		txn.Success = append(txn.Success, nested(fork))
+		// A fork writes other actors' keys, which its batch key does not cover, so it is sent alone.
+		send = func() (*pb.TxnResponse, error) { return r.txn(ctx, txn) }
 	}
 	for {
 		resp, err := send()
@@ -45,12 +47,14 @@ func (r *Registry) Apply(ctx context.Context, s lease.Step) (actor.Record, []act
 		if resp.Succeeded {
 			return withEntries(s, storedAt(rec, resp.Header.Revision), resp)
 		}
-		switch stored := one(resp, 0); {
-		case bytes.Equal(stored.GetValue(), value): // an earlier copy did it
+		stored := one(resp, 0)
+		goneHasLease := one(resp, 1) != nil
+		switch {
+		case bytes.Equal(stored.GetValue(), value): // An earlier copy of the transaction succeeded.
 			return withEntries(s, storedAt(rec, stored.ModRevision), resp)
 		case stored.GetModRevision() != rec.Revision:
 			return actor.Record{}, nil, actor.ErrFenced
-		case one(resp, 1) != nil:
+		case goneHasLease:
 			return actor.Record{}, nil, ErrAlive
 		}
 		if err := r.awaitLease(ctx, s.Alive, resp.Header.Revision); err != nil {
@@ -59,28 +63,33 @@ func (r *Registry) Apply(ctx context.Context, s lease.Step) (actor.Record, []act
 	}
 }
 
-// stampOf covers all of a step, since two that spend different ids can write equal records.
+// stampOf hashes all of a step, since two steps that spend different request ids can write equal records.
 func stampOf(s lease.Step) stamp {
-	e := encoder(encodeRecord(s.Record, stamp{}))
-	e.numbers(uint64(s.Record.Revision), uint64(s.Clear))
+	e := encoder{encodeRecord(s.Record, stamp{})}
+	e.Uint(uint64(s.Record.Revision))
+	e.Uint(uint64(s.Clear))
 	e.text(nodeKey(s.Alive))
 	e.text(nodeKey(s.Gone))
-	if e.flag(s.Add != nil) {
-		e.bytes(encodeEntry(*s.Add))
+	e.flag(s.Add != nil)
+	if s.Add != nil {
+		e.Bytes(encodeEntry(*s.Add))
 	}
-	if e.flag(s.Garbage != nil) {
-		e.bytes(encodeGarbage(*s.Garbage))
+	e.flag(s.Garbage != nil)
+	if s.Garbage != nil {
+		e.Bytes(encodeGarbage(*s.Garbage))
 	}
 	if s.Birth != nil {
-		e.bytes(encodeJSON(s.Birth.Offspring))
+		e.Bytes(encodeJSON(s.Birth.Offspring))
 	}
-	sum := sha256.Sum256(e)
+	sum := sha256.Sum256(e.Writer)
 	return stamp(sum[:])
 }
 
-// stepTxn reads the record and the Gone holder if it fails. Either branch ends with the entries, if they are wanted.
+// stepTxn returns the transaction for a step, whose record is encoded as value. If the transaction fails, it reads
+// the record and the key of the Gone holder. Both branches end by reading the entries, if the step wants them.
 func stepTxn(s lease.Step, value []byte) *pb.TxnRequest {
-	key, uid := recordKey(s.Record.ID), s.Record.UID
+	key := recordKey(s.Record.ID)
+	uid := s.Record.UID
 	txn := &pb.TxnRequest{
 		Compare: when(unchanged(key, s.Record.Revision)),
 		Success: do(put(key, value)),
@@ -105,7 +114,8 @@ func stepTxn(s lease.Step, value []byte) *pb.TxnRequest {
 		txn.Success = append(txn.Success, put(lostKey(uid, s.Record.LostPages-1), encodeLost(s.LostPage)))
 	}
 	if s.LastWords != nil {
-		slot, ours := wordsSlot(s.Record), wordsKey(s.Record)
+		slot := crashOutputSlot(s.Record)
+		ours := crashOutputKey(s.Record)
 		txn.Success = append(txn.Success, delSpan(span{slot.from, ours}), put(ours, s.LastWords), delSpan(slot.beyond(ours)))
 	}
 	if s.WantEntries {
@@ -115,6 +125,7 @@ func stepTxn(s lease.Step, value []byte) *pb.TxnRequest {
 	return txn
 }
 
+// withEntries returns Apply's results, from the answer to stepTxn.
 func withEntries(s lease.Step, rec actor.Record, resp *pb.TxnResponse) (actor.Record, []actor.Entry, error) {
 	if !s.WantEntries {
 		return rec, nil, nil
@@ -137,13 +148,15 @@ func (r *Registry) Confirm(ctx context.Context, rec actor.Record) error {
 		if one(resp, 0) == nil {
 			return actor.ErrFenced
 		}
-		now, err := decodeRecord(one(resp, 0))
-		switch {
-		case err != nil:
+		current, err := decodeRecord(one(resp, 0))
+		if err != nil {
 			return err
-		case now.UID != rec.UID || now.Fence != rec.Fence || !now.Held() || now.Holder != rec.Holder:
+		}
+		sameFence := current.UID == rec.UID && current.Fence == rec.Fence
+		if !sameFence || !current.Held() || current.Holder != rec.Holder {
 			return actor.ErrFenced
-		case one(resp, 1) != nil:
+		}
+		if holderHasLease := one(resp, 1) != nil; holderHasLease {
 			return nil
 		}
 		if err := r.awaitLease(ctx, rec.Holder, resp.Header.Revision); err != nil {
@@ -157,6 +170,6 @@ func (r *Registry) awaitLease(ctx context.Context, h actor.Holder, revision int6
 	if s := r.session.Load(); s != nil && s.node.Holder == h {
 		s.missingAt(revision)
 	}
-	sleep(ctx, leasePoll)
+	wait.Sleep(ctx, leasePoll)
 	return ctx.Err()
 }

@@ -14,7 +14,7 @@ import (
 // cachedTemplates bounds the cache, since snapshots come and go without end.
 const cachedTemplates = 16 << 10
 
-// storedTemplate has the fields that a template keeps from users.
+// storedTemplate is the stored form of an actor.Template, whose own JSON hides some fields from users.
 type storedTemplate struct {
 	Name string
 	Spec actor.Spec
@@ -27,12 +27,35 @@ type storedTemplate struct {
 	Of     actor.ID     `json:",omitzero"`
 }
 
-func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
-	t, err := decodeJSON[storedTemplate](kv)
-	return actor.Template{Name: t.Name, Spec: t.Spec, UID: t.UID, Root: t.Root, Build: t.Build, Ready: t.Ready,
-		Snapshot: t.Origin != actor.Origin{}, Of: t.Of, Origin: t.Origin}, err
+func encodeTemplate(t actor.Template) []byte {
+	return encodeJSON(storedTemplate{
+		Name:   t.Name,
+		Spec:   t.Spec,
+		UID:    t.UID,
+		Root:   t.Root,
+		Build:  t.Build,
+		Ready:  t.Ready,
+		Origin: t.Origin,
+		Of:     t.Of,
+	})
 }
 
+func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
+	t, err := decodeJSON[storedTemplate](kv)
+	return actor.Template{
+		Name:     t.Name,
+		Spec:     t.Spec,
+		UID:      t.UID,
+		Root:     t.Root,
+		Build:    t.Build,
+		Ready:    t.Ready,
+		Snapshot: t.Origin != actor.Origin{},
+		Of:       t.Of,
+		Origin:   t.Origin,
+	}, err
+}
+
+// build is the stored form of a template that a node is building.
 type build struct {
 	UID actor.UID
 	By  actor.Holder
@@ -62,7 +85,7 @@ func (r *Registry) BeginTemplate(ctx context.Context, name string, by actor.Hold
 		switch {
 		case err != nil:
 			return actor.UID{}, err
-		case resp.Succeeded || one(resp, 0) != nil:
+		case resp.Succeeded || one(resp, 0) != nil: // This copy of the transaction succeeded, or an earlier one did.
 			return uid, nil
 		case one(resp, 1) != nil:
 			return actor.UID{}, nameTaken(name)
@@ -70,7 +93,8 @@ func (r *Registry) BeginTemplate(ctx context.Context, name string, by actor.Hold
 	}
 }
 
-// CommitTemplate publishes it, and leaves dropped for the collector. It is Conflict if the name has been taken or the build given up.
+// CommitTemplate publishes a template that has been built, and leaves the dropped packs for the collector.
+// It is Conflict if the name has been taken, or the build has been given up.
 func (r *Registry) CommitTemplate(ctx context.Context, t actor.Template, dropped []actor.PackID) error {
 	key := templatePrefix + t.Name
 	ops := append(putTemplate(t), del(buildKey(t.UID)))
@@ -85,12 +109,13 @@ func (r *Registry) CommitTemplate(ctx context.Context, t actor.Template, dropped
 	switch {
 	case err != nil:
 		return err
-	case resp.Succeeded || one(resp, 0) != nil:
+	case resp.Succeeded || one(resp, 0) != nil: // This copy of the transaction succeeded, or an earlier one did.
 		return r.AwaitRecorded(ctx, resp.Header.Revision)
 	case one(resp, 1) == nil:
-		return actor.Errorf(actor.Conflict, "the build of template %q was given up, because its node lost touch with the registry: try again", t.Name)
+		return actor.Errorf(actor.Conflict,
+			"the build of template %q was given up, because its node lost touch with the registry: try again", t.Name)
 	}
-	// Or a late copy of the commit could succeed once the name is free.
+	// The name is taken. The build is aborted, or else a late copy of the commit could succeed once the name is free.
 	if err := r.AbortTemplate(ctx, t.UID); err != nil {
 		return err
 	}
@@ -152,7 +177,7 @@ func (r *Registry) template(ctx context.Context, name string) (t actor.Template,
 	return t, kv.ModRevision, err
 }
 
-// Templates returns them all, sorted by name.
+// Templates returns all the templates, sorted by name.
 func (r *Registry) Templates(ctx context.Context) ([]actor.Template, error) {
 	resp, err := r.read(ctx, getSpan(prefixed(templatePrefix)))
 	if err != nil {
@@ -177,9 +202,10 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	key, g := templatePrefix+name, actor.Garbage{Owner: t.UID, Deleted: t.Root, Unpin: t.Origin.Pin}
+	key := templatePrefix + name
+	g := actor.Garbage{Owner: t.UID, Deleted: t.Root, Unpin: t.Origin.Pin}
 	if t.Root.Pack.Owner == t.UID {
-		g.Lent = t.Root.Pack // snapshots outlive it
+		g.Lent = t.Root.Pack // Snapshots may have pinned its packs, and they outlive it.
 	}
 	for {
 		// The transaction checks this too, but would read every user to do so.
@@ -190,11 +216,12 @@ func (r *Registry) DeleteTemplate(ctx context.Context, name string) error {
 		if len(users) > 0 {
 			return actor.Errorf(actor.Conflict, "template %q is in use: delete its actors first, such as %q", name, users[0].Value)
 		}
+		// A failure gives the key a new revision. Otherwise a late copy could delete the template after the caller has got Conflict.
+		touchIfUnchanged := nested(&pb.TxnRequest{Compare: when(unchanged(key, revision)), Success: do(touch(key))})
 		resp, err := r.txn(ctx, &pb.TxnRequest{
 			Compare: when(unchanged(key, revision), empty(usersOf(t.UID))),
-			Success: append(do(del(key), del(ownerKey(t.UID)), putGarbage(g, revision)), letGo(t.Origin, t.UID)...),
-			// Writing it again disarms late copies of this, which could follow a Conflict.
-			Failure: do(nested(&pb.TxnRequest{Compare: when(unchanged(key, revision)), Success: do(touch(key))}), get(key), get(ownerKey(t.UID))),
+			Success: append(do(del(key), del(ownerKey(t.UID)), putGarbage(g, revision)), releasePin(t.Origin, t.UID)...),
+			Failure: do(touchIfUnchanged, get(key), get(ownerKey(t.UID))),
 		})
 		if err != nil {
 			return err

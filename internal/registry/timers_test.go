@@ -92,7 +92,7 @@ func TestAGuestWithAllItsTimersCanMoveThem(t *testing.T) {
 	for i := range all {
 		all[i] = actor.Timer{Name: fmt.Sprint(i), At: noon, Seq: 1}
 	}
-	for range maxUndropped / maxTimers {
+	for range maxTimerVersions / maxTimers {
 		check(r.AddGuestTimers(ctx, rec, all))
 	}
 	equal(t, "one more, with none dropped", actor.CodeOf(r.AddGuestTimers(ctx, rec, all[:1])), actor.TooLarge)
@@ -103,13 +103,14 @@ func TestALookForTimersCountsNothing(t *testing.T) {
 	r, ctx := start(t)
 	var ops []*pb.RequestOp
 	for i := range 100 {
-		ops = append(ops, put(agenda{Timers: []actor.Timer{{At: noon}}}.dueKey(actor.UID{3, byte(i)}), []byte("a")))
+		ops = append(ops, put(timerSet{Timers: []actor.Timer{{At: noon}}}.dueKey(actor.UID{3, byte(i)}), []byte("a")))
 	}
 	must(r.txn(ctx, &pb.TxnRequest{Success: ops}))
 	watched := must(r.pool.dial(r.pool.seeds[0], grpc.WithUnaryInterceptor(
 		func(ctx context.Context, method string, req, reply any, c *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
 			err := invoke(ctx, method, req, reply, c, opts...)
-			if resp, ok := reply.(*pb.TxnResponse); ok && slices.ContainsFunc(resp.Responses, func(op *pb.ResponseOp) bool { return op.GetResponseRange().GetMore() }) {
+			hasMore := func(op *pb.ResponseOp) bool { return op.GetResponseRange().GetMore() }
+			if resp, ok := reply.(*pb.TxnResponse); ok && slices.ContainsFunc(resp.Responses, hasMore) {
 				t.Error("it read a range with a limit")
 			}
 			return err

@@ -19,9 +19,6 @@ type Token struct {
 	Created time.Time
 }
 
-// Identity names the cluster. A registry that is rebuilt from the store keeps it, and one that starts afresh has a new one.
-func (r *Registry) Identity() string { return r.cluster }
-
 // Tokens has the calls that list and revoke bearer tokens. It implements token.Registry.
 type Tokens struct{ r *Registry }
 
@@ -31,7 +28,7 @@ func (r *Registry) Tokens() Tokens { return Tokens{r} }
 // Identity names the cluster whose tokens these are.
 func (ts Tokens) Identity() string { return ts.r.Identity() }
 
-// forgetExpired rides on each change to the tokens, so that neither list grows with the cluster's age.
+// forgetExpired deletes the expired ids under prefix. Each Put does that, so that neither list grows with the cluster's age.
 func forgetExpired(prefix string) *pb.RequestOp {
 	return delSpan(span{prefix, prefix + token.ForgetHorizon(time.Now())})
 }
@@ -49,7 +46,7 @@ func (ts Tokens) Put(ctx context.Context, t Token) error {
 	return ts.r.AwaitRecorded(ctx, resp.Header.Revision)
 }
 
-// List returns up to limit of them whose ids follow after. Some may have expired, or descend from one that is revoked.
+// List returns up to limit tokens whose ids follow after. Some may have expired, or descend from one that is revoked.
 func (ts Tokens) List(ctx context.Context, after string, limit int) (tokens []Token, more bool, err error) {
 	kvs, more, err := ts.r.page(ctx, prefixed(tokenPrefix).beyond(tokenPrefix+after), limit)
 	if err != nil {
@@ -59,7 +56,7 @@ func (ts Tokens) List(ctx context.Context, after string, limit int) (tokens []To
 	return tokens, more, err
 }
 
-// Revoke succeeds too if the token has been revoked before.
+// Revoke revokes a token. It succeeds too if the token has been revoked before.
 func (ts Tokens) Revoke(ctx context.Context, id string) error {
 	resp, err := ts.r.txn(ctx, &pb.TxnRequest{
 		Compare: when(present(tokenPrefix + id)),
@@ -75,35 +72,49 @@ func (ts Tokens) Revoke(ctx context.Context, id string) error {
 	return ts.r.AwaitRecorded(ctx, resp.Header.Revision)
 }
 
-// Revoked implements token.Registry. If there is no news, it reads one key.
+// Revoked returns the ids that were revoked after a revision, and a revision up to which that is all of them.
+// If there are none, it reads only one key.
 func (ts Tokens) Revoked(ctx context.Context, after int64) (ids []string, upTo int64, err error) {
 	resp, err := ts.r.read(ctx, get(revokedChangedKey))
 	if err != nil {
 		return nil, 0, err
 	}
-	if upTo = one(resp, 0).GetModRevision(); upTo <= after {
+	upTo = one(resp, 0).GetModRevision()
+	if upTo <= after {
 		return nil, after, nil
 	}
-	var kvs []*mvccpb.KeyValue
-	if after > 0 {
-		news := getSpan(prefixed(revokedPrefix))
-		news.GetRequestRange().MinModRevision = after + 1
-		if resp, err = ts.r.run(ctx, news); err != nil {
-			return nil, 0, err
-		}
-		kvs = all(resp, 0)
-	}
-	for s, more := prefixed(revokedPrefix), after == 0; more; {
-		var page []*mvccpb.KeyValue
-		if page, more, err = ts.r.page(ctx, s, 5000); err != nil {
-			return nil, 0, err
-		}
-		if kvs = append(kvs, page...); more {
-			s = s.beyond(string(page[len(page)-1].Key))
-		}
+	kvs, err := ts.revocationsAfter(ctx, after)
+	if err != nil {
+		return nil, 0, err
 	}
 	for _, kv := range kvs {
 		ids = append(ids, strings.TrimPrefix(string(kv.Key), revokedPrefix))
 	}
 	return ids, upTo, nil
+}
+
+// revocationsAfter reads the recent revocations in one call. It reads all of them, which may be many, by pages.
+func (ts Tokens) revocationsAfter(ctx context.Context, revision int64) ([]*mvccpb.KeyValue, error) {
+	rest := prefixed(revokedPrefix)
+	if revision > 0 {
+		recent := getSpan(rest)
+		recent.GetRequestRange().MinModRevision = revision + 1
+		resp, err := ts.r.run(ctx, recent)
+		if err != nil {
+			return nil, err
+		}
+		return all(resp, 0), nil
+	}
+	var kvs []*mvccpb.KeyValue
+	for {
+		page, more, err := ts.r.page(ctx, rest, keysPerPage)
+		if err != nil {
+			return nil, err
+		}
+		kvs = append(kvs, page...)
+		if !more {
+			return kvs, nil
+		}
+		rest = rest.beyond(string(page[len(page)-1].Key))
+	}
 }

@@ -15,15 +15,18 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 const (
 	// A watch checks that its member is in touch once it has answered nothing for quietFor.
 	// That is longer than between two beats of the usual lease, so a node seldom needs to.
-	quietFor, probeTimeout = 900 * time.Millisecond, 500 * time.Millisecond
-	// restPerKey is how long a watch gathers changes after showing one. Every node works through the whole
-	// list each time, so one by one a thousand joins would cost the cluster a billion steps.
-	restPerKey = 250 * time.Microsecond
+	quietFor = 900 * time.Millisecond
+	// probeTimeout is the least time that the member gets to answer that check.
+	probeTimeout = 500 * time.Millisecond
+	// pausePerKey, times the number of keys, is how long a watch gathers changes after showing one. Every node works
+	// through the whole list each time, so a thousand joins that were shown one by one would cost the cluster a billion steps.
+	pausePerKey = 250 * time.Microsecond
 )
 
 // WatchNodes calls fn with all live nodes, sorted by name: once before it returns, and then
@@ -83,16 +86,18 @@ type listing struct {
 // view is a span's values in the order of their keys. It decodes only those that change.
 type view[T any] struct {
 	log *slog.Logger
-	// changed has a token while fn has not seen the latest.
+	// changed has a token while there is a change that values has not returned.
 	changed chan struct{}
 
 	mu    sync.Mutex
 	items []item[T]
 }
 
+// item is one key of a view, with its value as it is stored (text) and as it is decoded.
 type item[T any] struct {
-	key, text string
-	value     T
+	key   string
+	text  string
+	value T
 }
 
 func (v *view[T]) findLocked(key []byte) (int, bool) {
@@ -103,14 +108,16 @@ func (v *view[T]) findLocked(key []byte) (int, bool) {
 func (v *view[T]) apply(events []*mvccpb.Event, whole bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	changed, named := false, map[string]bool{}
+	changed := false
+	named := map[string]bool{}
 	for _, e := range events {
 		named[string(e.Kv.Key)] = true
 		i, found := v.findLocked(e.Kv.Key)
-		if found && v.items[i].text == string(e.Kv.Value) { // a deletion has no value
+		if found && v.items[i].text == string(e.Kv.Value) { // A deletion has no value, so it never matches.
 			continue
 		}
-		if changed = true; found {
+		changed = true
+		if found {
 			v.items = slices.Delete(v.items, i, i+1)
 		}
 		if e.Type == mvccpb.Event_DELETE {
@@ -122,7 +129,8 @@ func (v *view[T]) apply(events []*mvccpb.Event, whole bool) {
 			v.log.Error("ignoring a member of the cluster", "error", err)
 		}
 	}
-	if had := len(v.items); whole {
+	if whole {
+		had := len(v.items)
 		v.items = slices.DeleteFunc(v.items, func(it item[T]) bool { return !named[it.key] })
 		changed = changed || len(v.items) < had
 	}
@@ -131,6 +139,7 @@ func (v *view[T]) apply(events []*mvccpb.Event, whole bool) {
 	}
 }
 
+// replace makes the view equal to a listing.
 func (v *view[T]) replace(l listing) {
 	puts := make([]*mvccpb.Event, len(l.kvs))
 	for i, kv := range l.kvs {
@@ -139,6 +148,7 @@ func (v *view[T]) replace(l listing) {
 	v.apply(puts, true)
 }
 
+// values returns a copy of the view's values, and takes the token from v.changed.
 func (v *view[T]) values() []T {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -153,6 +163,8 @@ func (v *view[T]) values() []T {
 	return values
 }
 
+// watch calls fn with the decoded values of a span, once before it returns, and then after changes until ctx ends.
+// One goroutine follows the registry and another calls fn, so that a slow fn does not hold up the stream of changes.
 func watch[T any](ctx context.Context, r *Registry, s span, fn func([]T)) error {
 	l, err := r.list(ctx, s)
 	if err != nil {
@@ -163,11 +175,15 @@ func watch[T any](ctx context.Context, r *Registry, s span, fn func([]T)) error 
 	fn(v.values())
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
-		defer cancel() // ctx has ended, or the client is closed
-		for ; err == nil; l, err = r.list(ctx, s) {
+		defer cancel()
+		for {
 			v.replace(l)
 			r.follow(ctx, s, l, func(events []*mvccpb.Event) { v.apply(events, false) })
-			sleep(ctx, retryAfter)
+			wait.Sleep(ctx, retryAfter)
+			l, err = r.list(ctx, s)
+			if err != nil { // ctx has ended, or the client is closed.
+				return
+			}
 		}
 	}()
 	go func() {
@@ -179,12 +195,13 @@ func watch[T any](ctx context.Context, r *Registry, s span, fn func([]T)) error 
 			}
 			values := v.values()
 			fn(values)
-			sleep(ctx, time.Duration(len(values))*restPerKey)
+			wait.Sleep(ctx, time.Duration(len(values))*pausePerKey)
 		}
 	}()
 	return nil
 }
 
+// list reads all of a span, and says which member answered, so that follow can go on from there.
 func (r *Registry) list(ctx context.Context, s span) (listing, error) {
 	return call(ctx, r.pool, func(ctx context.Context, c *grpc.ClientConn) (listing, error) {
 		resp, err := pb.NewKVClient(c).Range(ctx, getSpan(s).GetRequestRange())
@@ -206,7 +223,8 @@ func (r *Registry) follow(ctx context.Context, s span, l listing, apply func([]*
 		return err
 	}
 	create := &pb.WatchCreateRequest{Key: []byte(s.from), RangeEnd: []byte(s.to), StartRevision: l.revision + 1}
-	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}) // Recv fails too
+	// If Send fails, Recv does too.
+	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 	for {
 		resp, err := stream.Recv()
 		switch {
@@ -222,20 +240,24 @@ func (r *Registry) follow(ctx context.Context, s span, l listing, apply func([]*
 }
 
 // awaitSilence returns once c serves no linearizable read, and another member does. If all
-// are slow it stays, since every node would otherwise ask an overloaded registry for the whole list.
+// are slow it keeps waiting, since every node would otherwise ask an overloaded registry for the whole list.
 func (p *pool) awaitSilence(ctx context.Context, c *grpc.ClientConn) {
 	probe := func(ctx context.Context, c *grpc.ClientConn) (*pb.RangeResponse, error) {
 		return pb.NewKVClient(c).Range(ctx, get(identityKey).GetRequestRange())
 	}
-	for sleep(ctx, quietFor-p.silence(c)) {
+	for wait.Sleep(ctx, quietFor-p.silence(c)) == nil {
 		if p.silence(c) < quietFor {
 			continue
 		}
 		brief, cancel := context.WithTimeout(ctx, max(probeTimeout, 2*p.pace()))
 		_, err := probe(brief, c)
-		if cancel(); err == nil {
-			p.hear(c)
-		} else if _, err := call(ctx, p, probe); err != nil || p.silence(c) >= quietFor {
+		cancel()
+		if err == nil {
+			p.noteAnswer(c)
+			continue
+		}
+		_, err = call(ctx, p, probe)
+		if err != nil || p.silence(c) >= quietFor {
 			return
 		}
 	}

@@ -17,12 +17,14 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/registry/seen"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 // ErrWentBack means that the registry has forgotten what it once told this client.
-var ErrWentBack = errors.New("the registry has gone back in time, as if its members' disks had been put back: run `torpor registry rebuild`")
+var ErrWentBack = errors.New("the registry has gone back in time, as if its members' disks had been put back: " +
+	"run `torpor registry rebuild`")
 
-// forgotten is the index of a witness that has caught the registry out. No growth of the log can hide that again.
+// forgotten is the index that a witness keeps once it has seen the registry go back. No log can grow so far, so every later call fails.
 const forgotten = math.MaxUint64
 
 // readStoreFor bounds one reading of the store. The member asks again.
@@ -31,18 +33,18 @@ const readStoreFor = time.Minute
 // StoreReader returns how far the store's catalog says that the registry's log had come. It asks no registry.
 type StoreReader func(context.Context) (seen.Point, error)
 
-// witness tells members that are starting how far the registry's log had come. See package seen.
+// witness tells members that are starting how far the registry's log had come. See package logmark.
 type witness struct {
-	readStore StoreReader // nil if this client cannot
+	readStore StoreReader // readStore is nil if this client cannot read the store.
 	life      context.Context
 	readers   sync.WaitGroup
 	log       *slog.Logger
 
 	mu      sync.Mutex
-	point   seen.Point        // the furthest that any answer has shown
-	answers map[string]string // to each member's latest question, by its address
-	reading map[string]bool   // for which members the store is being read
-	closed  bool              // no more readings may start
+	point   seen.Point        // point is the furthest that any answer has shown.
+	answers map[string]string // answers has the answer to each member's latest question, by the member's address.
+	reading map[string]bool   // reading has the members for which the store is being read.
+	closed  bool              // closed is set once no more readings may start.
 }
 
 func (w *witness) furthest() seen.Point {
@@ -96,7 +98,7 @@ func (w *witness) answer(member, question string) {
 	p, err := w.readStore(ctx)
 	if err != nil && w.life.Err() == nil {
 		w.log.Warn("cannot read the store for a member of the registry, which waits for its word", "error", err)
-		sleep(ctx, time.Second) // or this would be logged ten times a second
+		wait.Sleep(ctx, time.Second) // Otherwise this would be logged ten times a second.
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -17,17 +17,19 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// A workspace is listed, newest first, under each of its labels: the prefixes of its id that end in
-// a hyphen, the empty one too, and each pair of its metadata. A query walks one label, and filters.
+// The index lists each workspace, newest first, under each of its labels. The labels are each pair of its metadata,
+// the empty prefix of its id, and the prefixes that end in a hyphen. A query walks one label, and filters what it finds.
+// A key of the index is the hash of a label, the workspace's age in 8 bytes, and its id. A cursor is the last two of those.
 const (
 	// MaxMetadata is how many pairs a workspace may have. They are all written in one transaction.
 	MaxMetadata = 32
-	// prefixLabels is how many hyphens of an id count.
+	// prefixLabels is how many of an id's hyphens give a label.
 	prefixLabels = 3
 
-	// One call looks at about so many pages of the index, and reads so many workspaces.
-	pagesPerCall, readsPerCall = 40, 4000
-	entriesPerPage             = 500
+	// One call of List stops once it has walked pagesPerCall pages of the index, or read readsPerCall workspaces. These are judgements.
+	pagesPerCall   = 40
+	readsPerCall   = 4000
+	entriesPerPage = 500
 )
 
 func labelKey(label string) string {
@@ -37,7 +39,7 @@ func labelKey(label string) string {
 
 func pairLabel(key, value string) string { return labelKey("=" + key + "=" + value) }
 
-// prefixLabelsOf returns the shortest first.
+// prefixLabelsOf returns the keys of the labels that come from an id, the shortest prefix first.
 func prefixLabelsOf(id string) []string {
 	labels := []string{labelKey("")}
 	for i := range id {
@@ -48,8 +50,11 @@ func prefixLabelsOf(id string) []string {
 	return labels
 }
 
-// age sorts the newest first.
+// age returns a number that is lower for a later time, so that the newest workspace sorts first.
 func age(t time.Time) uint64 { return math.MaxUint64 - uint64(max(t.UnixMicro(), 0)) }
+
+// cursor returns the workspace's place under any label.
+func (w Workspace) cursor() string { return be64(age(w.Started)) + string(w.ID) }
 
 func (w Workspace) indexKeys() []string {
 	keys := prefixLabelsOf(string(w.ID))
@@ -57,25 +62,27 @@ func (w Workspace) indexKeys() []string {
 		keys = append(keys, pairLabel(key, value))
 	}
 	for i := range keys {
-		keys[i] += be64(age(w.Started)) + string(w.ID)
+		keys[i] += w.cursor()
 	}
 	slices.Sort(keys)
-	return slices.Compact(keys) // a transaction may not name a key twice
+	return slices.Compact(keys) // A transaction may not write a key twice.
 }
 
-// WorkspaceQuery chooses workspaces. Its zero value chooses all.
+// WorkspaceQuery chooses workspaces. Its zero value chooses all, newest first.
 type WorkspaceQuery struct {
-	Prefix      string   // of their ids
-	Only        actor.ID // the one that it may be
-	Metadata    map[string]string
-	Since       time.Time
-	Keep        func(Workspace) bool
+	Prefix      string               // Prefix begins the id of each.
+	Only        actor.ID             // Only, if set, is the one workspace to consider. Prefix is then ignored.
+	Metadata    map[string]string    // Metadata has pairs that each must have.
+	Since       time.Time            // Since is the earliest start.
+	Keep        func(Workspace) bool // Keep, if set, is a further filter.
 	OldestFirst bool
-	After       string // where the last call stopped
+	After       string // After is the cursor that the last call returned.
 }
 
+// label returns the key of the label to walk: the first pair of the metadata if there is one, or else the longest prefix.
 func (q WorkspaceQuery) label() string {
-	for _, key := range slices.Sorted(maps.Keys(q.Metadata)) {
+	if len(q.Metadata) > 0 {
+		key := slices.Min(slices.Collect(maps.Keys(q.Metadata)))
 		return pairLabel(key, q.Metadata[key])
 	}
 	labels := prefixLabelsOf(q.Prefix)
@@ -91,16 +98,11 @@ func (q WorkspaceQuery) matches(w Workspace) bool {
 	return q.Keep == nil || q.Keep(w)
 }
 
-// List returns up to limit of those that q chooses, by their start, and the After of the
-// next call, or "" at the end. Its work is bounded, so it may return few or none before the end.
+// List returns up to limit of the workspaces that q chooses, in order of their start. It also returns the After
+// of the next call, or "" at the end. Its work is bounded, so it may return few or none before the end.
 func (ws Workspaces) List(ctx context.Context, q WorkspaceQuery, limit int) (found []Workspace, after string, err error) {
 	if q.Only != "" {
-		w, _, err := ws.Get(ctx, q.Only)
-		if err == nil && q.matches(w) && !w.Started.Before(q.Since) {
-			found = append(found, w)
-		} else if actor.CodeOf(err) == actor.NotFound {
-			err = nil
-		}
+		found, err = ws.listOnly(ctx, q)
 		return found, "", err
 	}
 	label := q.label()
@@ -108,22 +110,13 @@ func (ws Workspaces) List(ctx context.Context, q WorkspaceQuery, limit int) (fou
 	if err != nil {
 		return nil, "", actor.Errorf(actor.BadRequest, "nextToken must be one that an earlier page gave")
 	}
-	s := span{label, label + be64(age(q.Since)) + "\xff"}
-	for pages, reads := 0, 0; pages < pagesPerCall && reads < readsPerCall; pages++ {
-		var kvs []*mvccpb.KeyValue
-		more := false
-		switch {
-		case q.OldestFirst && len(cursor) > 0:
-			kvs, more, err = ws.r.lastPage(ctx, span{s.from, min(s.to, label+string(cursor))})
-		case q.OldestFirst:
-			kvs, more, err = ws.r.lastPage(ctx, s)
-		default:
-			kvs, more, err = ws.r.page(ctx, s.beyond(label+string(cursor)), entriesPerPage)
-		}
+	reads := 0
+	for pages := 0; pages < pagesPerCall && reads < readsPerCall; pages++ {
+		entries, more, err := ws.indexPage(ctx, q, string(cursor))
 		if err != nil {
 			return nil, "", err
 		}
-		for batch := range slices.Chunk(kvs, maxBatch/2) {
+		for batch := range slices.Chunk(entries, maxBatch/2) {
 			workspaces, err := ws.readListed(ctx, batch, q.Prefix)
 			if err != nil {
 				return nil, "", err
@@ -133,12 +126,12 @@ func (ws Workspaces) List(ctx context.Context, q WorkspaceQuery, limit int) (fou
 					continue
 				}
 				if len(found) == limit {
-					last := found[limit-1]
-					return found, hex.EncodeToString([]byte(be64(age(last.Started)) + string(last.ID))), nil
+					return found, hex.EncodeToString([]byte(found[limit-1].cursor())), nil
 				}
 				found = append(found, w)
 			}
-			reads, cursor = reads+len(workspaces), batch[len(batch)-1].Key[len(label):]
+			reads += len(workspaces)
+			cursor = batch[len(batch)-1].Key[len(label):]
 		}
 		if !more {
 			return found, "", nil
@@ -147,9 +140,36 @@ func (ws Workspaces) List(ctx context.Context, q WorkspaceQuery, limit int) (fou
 	return found, hex.EncodeToString(hideOthers(cursor, q.Prefix)), nil
 }
 
-// hideOthers returns a cursor that has the same place among the ids with a prefix, and names no other.
+// listOnly is List for a query that names one workspace.
+func (ws Workspaces) listOnly(ctx context.Context, q WorkspaceQuery) ([]Workspace, error) {
+	w, _, err := ws.Get(ctx, q.Only)
+	if actor.CodeOf(err) == actor.NotFound {
+		return nil, nil
+	}
+	if err != nil || !q.matches(w) || w.Started.Before(q.Since) {
+		return nil, err
+	}
+	return []Workspace{w}, nil
+}
+
+// indexPage returns the entries of the index that follow cursor, in the query's order.
+func (ws Workspaces) indexPage(ctx context.Context, q WorkspaceQuery, cursor string) (entries []*mvccpb.KeyValue, more bool, err error) {
+	label := q.label()
+	s := span{label, label + be64(age(q.Since)) + "\xff"}
+	if !q.OldestFirst {
+		return ws.r.page(ctx, s.beyond(label+cursor), entriesPerPage)
+	}
+	if cursor != "" {
+		s.to = min(s.to, label+cursor)
+	}
+	return ws.lastPage(ctx, s)
+}
+
+// hideOthers returns a cursor that has the same place among the ids with a prefix, but reveals no id without that prefix.
 func hideOthers(cursor []byte, prefix string) []byte {
-	switch age, id := cursor[:8:8], string(cursor[8:]); {
+	age := cursor[:8:8]
+	id := string(cursor[8:])
+	switch {
 	case strings.HasPrefix(id, prefix):
 		return cursor
 	case id < prefix:
@@ -159,7 +179,7 @@ func hideOthers(cursor []byte, prefix string) []byte {
 	}
 }
 
-// ageAt is where a key of the index has its age, and then its id.
+// ageAt is the offset of the age in a key of the index.
 var ageAt = len(labelKey(""))
 
 // readListed reads the workspaces that some entries of the index name, if their ids have the prefix.
@@ -184,28 +204,42 @@ func (ws Workspaces) readListed(ctx context.Context, entries []*mvccpb.KeyValue,
 	return decodeAll(kvs, decodeJSON[Workspace])
 }
 
-// lastPage returns some of the last keys of a label's span, backwards. etcd reads all
-// of a span to sort it, so this halves the time in it until a page holds the rest.
-func (r *Registry) lastPage(ctx context.Context, s span) (kvs []*mvccpb.KeyValue, more bool, err error) {
-	ageOf := func(key string) uint64 { return binary.BigEndian.Uint64([]byte((key + be64(0))[ageAt:])) }
-	kvs, more, err = r.page(ctx, s, entriesPerPage)
+// lastPage returns some of the last keys of a label's span, backwards. etcd would read all of
+// the span to sort it, so this searches forwards, and halves the range of ages until one page holds the rest.
+func (ws Workspaces) lastPage(ctx context.Context, s span) (kvs []*mvccpb.KeyValue, more bool, err error) {
+	kvs, more, err = ws.r.page(ctx, s, entriesPerPage)
 	if !more {
 		slices.Reverse(kvs)
 		return kvs, false, err
 	}
-	for end := ageOf(s.to); more && err == nil; {
-		seen := string(kvs[len(kvs)-1].Key)
-		rest := s.beyond(seen)
-		if middle := ageOf(seen) + (end-ageOf(seen))/2; middle > ageOf(seen) {
-			rest.from = seen[:ageAt] + be64(middle)
+	endAge := ageIn(s.to) // No entry has a greater age.
+	for more && err == nil {
+		lastKey := string(kvs[len(kvs)-1].Key)
+		rest := s.beyond(lastKey)
+		probe := rest
+		middle := ageIn(lastKey) + (endAge-ageIn(lastKey))/2
+		if middle > ageIn(lastKey) {
+			probe.from = lastKey[:ageAt] + be64(middle)
 		}
-		later, further, failed := r.page(ctx, rest, entriesPerPage)
-		if err = failed; len(later) > 0 {
-			kvs, more = later, further
-		} else if end = ageOf(rest.from); rest == s.beyond(seen) {
-			break
+		var page []*mvccpb.KeyValue
+		var moreAfterPage bool
+		page, moreAfterPage, err = ws.r.page(ctx, probe, entriesPerPage)
+		if len(page) > 0 {
+			kvs = page
+			more = moreAfterPage
+			continue
 		}
+		if probe == rest {
+			break // The later entries have been deleted meanwhile.
+		}
+		endAge = ageIn(probe.from)
 	}
 	slices.Reverse(kvs)
 	return kvs, true, err
+}
+
+// ageIn returns the age in a key of the index, or in a bound that is shorter than a key.
+func ageIn(key string) uint64 {
+	padded := key + be64(0)
+	return binary.BigEndian.Uint64([]byte(padded[ageAt:]))
 }

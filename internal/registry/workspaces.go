@@ -11,6 +11,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/token"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 // timeoutTimer names the timer that ends a workspace.
@@ -22,27 +23,29 @@ type Workspaces struct{ r *Registry }
 // Workspaces returns the calls for workspaces.
 func (r *Registry) Workspaces() Workspaces { return Workspaces{r} }
 
-// Workspace is what E2B's API knows of an actor that it made. It is kept apart from the record, which every request rewrites.
+// Workspace is what E2B's API knows of an actor that it made: E2B's SDK calls the two together a sandbox.
+// It is kept apart from the actor's record, which every request rewrites.
 type Workspace struct {
-	// These never change.
+	// The fields down to Public never change.
 	ID         actor.ID
 	UID        actor.UID
 	Template   string
 	Started    time.Time
 	Metadata   map[string]string `json:",omitempty"`
-	Env        []byte            `json:",omitempty"` // its variables, sealed
-	Life       time.Duration     // the timeout that it began with
-	AutoPause  bool              `json:",omitempty"` // at Ends it is paused, not deleted
-	FilesOnly  bool              `json:",omitempty"` // that pause keeps no memory
-	AutoResume bool              `json:",omitempty"`
-	Public     *bool             `json:",omitempty"` // whether its ports need no credentials, if the user said
+	Env        []byte            `json:",omitempty"` // Env has its environment variables, encrypted.
+	Life       time.Duration     // Life is the timeout that it began with.
+	AutoPause  bool              `json:",omitempty"` // AutoPause has it paused at Ends, and not deleted.
+	FilesOnly  bool              `json:",omitempty"` // FilesOnly has that pause keep no memory.
+	AutoResume bool              `json:",omitempty"` // AutoResume lets a request end a pause.
+	Public     *bool             `json:",omitempty"` // Public, if the user gave it, says whether its ports need no credentials.
 
 	// Ends is when its timeout runs out, by the wall clock of the node that set it, and ServiceEnds is
 	// the same on the service clock. It is deleted only when both have passed.
 	Ends        time.Time
 	ServiceEnds time.Duration `json:",omitempty"`
 
-	Paused bool `json:",omitempty"` // by its user, which stops its timeout
+	// Paused is set while its user has paused it, which stops its timeout.
+	Paused bool `json:",omitempty"`
 	// Told is the count of rollbacks that a client has been told of.
 	Told uint64 `json:",omitempty"`
 	// Grants are those of the latest access tokens. Without the cluster's secret they are of no use.
@@ -83,7 +86,7 @@ func noWorkspace(id actor.ID) error {
 	return actor.Errorf(actor.NotFound, "there is no sandbox %.80q: it was killed, or its timeout ran out", id)
 }
 
-// Get returns one, and its actor's record. The holder that the record names may be dead.
+// Get returns a workspace, and its actor's record. The holder that the record names may be dead.
 func (ws Workspaces) Get(ctx context.Context, id actor.ID) (w Workspace, rec actor.Record, err error) {
 	resp, err := ws.r.read(ctx, get(workspaceKey(id)), get(recordKey(id)))
 	if err != nil {
@@ -92,9 +95,11 @@ func (ws Workspaces) Get(ctx context.Context, id actor.ID) (w Workspace, rec act
 	if one(resp, 0) == nil || one(resp, 1) == nil {
 		return w, rec, noWorkspace(id)
 	}
-	if w, err = decodeJSON[Workspace](one(resp, 0)); err == nil {
-		rec, err = decodeRecord(one(resp, 1))
+	w, err = decodeJSON[Workspace](one(resp, 0))
+	if err != nil {
+		return w, rec, err
 	}
+	rec, err = decodeRecord(one(resp, 1))
 	return w, rec, err
 }
 
@@ -102,7 +107,9 @@ func (ws Workspaces) Get(ctx context.Context, id actor.ID) (w Workspace, rec act
 func (ws Workspaces) Create(ctx context.Context, w *Workspace, accept func(actor.Template) error) error {
 	_, created, err := ws.r.create(ctx, w.ID, w.Template, func(t actor.Template, rec *actor.Record) ([]*pb.RequestOp, error) {
 		w.UID = rec.UID
-		return append(w.puts(), agenda{ID: w.ID, Timers: []actor.Timer{w.timeout()}}.writes(w.UID, "")...), accept(t)
+		timers := timerSet{ID: w.ID, Timers: []actor.Timer{w.timeout()}}
+		ops := append(w.puts(), timers.writes(w.UID, "")...)
+		return ops, accept(t)
 	})
 	if err == nil && !created {
 		return actor.Errorf(actor.Conflict, "actor %q exists", w.ID)
@@ -118,61 +125,94 @@ func (ws Workspaces) Add(ctx context.Context, w Workspace) error {
 	return ws.r.AwaitRecorded(ctx, 0)
 }
 
-// Change stores what change makes of the newest version of w, in one step with its timer. So a timeout
-// that it puts off deletes nothing, and one that has fired is NotFound. change may be called several times.
+// Change stores what change makes of the newest version of w, in one step with its timer. So a timeout that it
+// puts off deletes nothing, and if the timeout has fired, the error is NotFound. change may be called several times.
 func (ws Workspaces) Change(ctx context.Context, w Workspace, change func(*Workspace) error) (Workspace, error) {
 	return ws.update(ctx, w, false, change)
 }
 
-func (ws Workspaces) update(ctx context.Context, first Workspace, add bool, change func(*Workspace) error) (w Workspace, err error) {
-	id, uid := first.ID, first.UID
-	look := do(get(workspaceKey(id)), get(agendaKey(uid)), get(userKey(uid)))
-	resp, err := ws.r.read(ctx, look...)
-	for sent := []byte(nil); err == nil; {
-		stored, timers := one(resp, 0), one(resp, 1)
-		if one(resp, 2) == nil || stored == nil && !add {
+// update applies change to the stored version of initial. If none is stored and mayAdd is set, it applies change to initial itself.
+func (ws Workspaces) update(ctx context.Context, initial Workspace, mayAdd bool, change func(*Workspace) error) (Workspace, error) {
+	id := initial.ID
+	uid := initial.UID
+	var w Workspace
+	var sent []byte // sent is the value that the last attempt tried to store.
+
+	reads := do(get(workspaceKey(id)), get(timersKey(uid)), get(userKey(uid)))
+	resp, err := ws.r.read(ctx, reads...)
+	if err != nil {
+		return w, err
+	}
+	for {
+		stored := one(resp, 0)
+		storedTimers := one(resp, 1)
+		actorExists := one(resp, 2) != nil
+		if !actorExists || stored == nil && !mayAdd {
 			return w, noWorkspace(id)
 		}
-		if sent != nil && bytes.Equal(stored.GetValue(), sent) { // another copy of our write got there first
+		if sent != nil && bytes.Equal(stored.GetValue(), sent) {
+			return w, nil // Another copy of our write got there first.
+		}
+
+		w = initial
+		if stored != nil {
+			if w, err = decodeJSON[Workspace](stored); err != nil {
+				return w, err
+			}
+		}
+		timers, err := decodeTimers(id, storedTimers)
+		if err != nil {
+			return w, err
+		}
+		before := w
+		if err := change(&w); err != nil {
+			return w, err
+		}
+		sent = encodeJSON(w)
+		if bytes.Equal(stored.GetValue(), sent) {
 			return w, nil
 		}
-		a := agenda{ID: id}
-		if w = first; stored != nil {
-			w, err = decodeJSON[Workspace](stored)
-		}
-		if err == nil && timers != nil {
-			a, err = decodeJSON[agenda](timers)
-		}
-		if err != nil {
-			break
-		}
-		before, due := w, a.dueKey(uid)
-		if err = change(&w); err != nil {
-			break
-		}
-		if sent = encodeJSON(w); bytes.Equal(stored.GetValue(), sent) {
-			break
-		}
+
 		ops := do(put(workspaceKey(id), sent))
 		if stored == nil {
 			ops = w.puts()
 		}
-		if stored == nil || w.Paused != before.Paused || w.timeout().Nonce != before.timeout().Nonce {
-			if a.remove(runtimes(timeoutTimer)); !w.Paused {
-				a.add(w.timeout())
-			}
-			ops = append(ops, a.writes(uid, due)...)
+		timeoutChanged := w.Paused != before.Paused || w.timeout().Nonce != before.timeout().Nonce
+		if stored == nil || timeoutChanged {
+			ops = append(ops, w.replaceTimeout(timers, uid)...)
 		}
-		resp, err = ws.r.write(ctx, deletionKey(id), &pb.TxnRequest{Success: ops, Failure: look, Compare: when(
-			unchanged(workspaceKey(id), stored.GetModRevision()), unchanged(agendaKey(uid), timers.GetModRevision()), present(userKey(uid)))})
-		if err == nil && resp.Succeeded {
-			break
+		resp, err = ws.r.write(ctx, deletionKey(id), &pb.TxnRequest{
+			Compare: when(
+				unchanged(workspaceKey(id), stored.GetModRevision()),
+				unchanged(timersKey(uid), storedTimers.GetModRevision()),
+				present(userKey(uid)),
+			),
+			Success: ops,
+			Failure: reads,
+		})
+		if err != nil || resp.Succeeded {
+			return w, err
 		}
 	}
-	return w, err
 }
 
-// puts stores a new workspace, and lists it.
+// replaceTimeout returns the operations that bring the timers of actor uid into line with w.
+func (w Workspace) replaceTimeout(timers timerSet, uid actor.UID) []*pb.RequestOp {
+	oldDueKey := timers.dueKey(uid)
+	timers.remove(runtimeTimerNamed(timeoutTimer))
+	if !w.Paused {
+		timers.add(w.timeout())
+	}
+	return timers.writes(uid, oldDueKey)
+}
+
+// Any reports whether there is a workspace.
+func (ws Workspaces) Any(ctx context.Context) (bool, error) {
+	kvs, _, err := ws.r.page(ctx, prefixed(workspacePrefix), 1)
+	return len(kvs) > 0, err
+}
+
+// puts returns the operations that store a new workspace, and enter it in the index.
 func (w Workspace) puts() []*pb.RequestOp {
 	ops := do(put(workspaceKey(w.ID), encodeJSON(w)))
 	for _, key := range w.indexKeys() {
@@ -200,21 +240,21 @@ func (r *Registry) dropWorkspace(ctx context.Context, id actor.ID) (*pb.Compare,
 func (r *Registry) AwaitRequest(ctx context.Context, id actor.ID, seq actor.Seq) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	same := func(kv *mvccpb.KeyValue) bool {
-		rec, err := decodeRecord(kv) // a deletion has no value
+	stillAtSeq := func(kv *mvccpb.KeyValue) bool {
+		rec, err := decodeRecord(kv) // A deletion has no value, and so gives an error.
 		return err == nil && rec.Seq == seq
 	}
 	key := span{from: recordKey(id)}
 	for {
 		l, err := r.list(ctx, key)
-		if err != nil || len(l.kvs) == 0 || !same(l.kvs[0]) {
+		if err != nil || len(l.kvs) == 0 || !stillAtSeq(l.kvs[0]) {
 			return
 		}
 		r.follow(ctx, key, l, func(events []*mvccpb.Event) {
-			if len(events) > 0 && !same(events[len(events)-1].Kv) {
+			if len(events) > 0 && !stillAtSeq(events[len(events)-1].Kv) {
 				cancel()
 			}
 		})
-		sleep(ctx, retryAfter)
+		wait.Sleep(ctx, retryAfter)
 	}
 }

@@ -47,7 +47,8 @@ func TestAWorkspacesTimeoutIsPutOffOrFiresButNotBoth(t *testing.T) {
 		if extended == nil {
 			equal(t, "the old timer, and the workspace", []error{fired, found}, []error{ErrNotDue, nil})
 		} else {
-			equal(t, "the extension, the timer, and the workspace", []any{actor.CodeOf(extended), fired, actor.CodeOf(found)}, []any{actor.NotFound, nil, actor.NotFound})
+			equal(t, "the extension, the timer, and the workspace",
+				[]any{actor.CodeOf(extended), fired, actor.CodeOf(found)}, []any{actor.NotFound, nil, actor.NotFound})
 		}
 	}
 }
@@ -103,7 +104,8 @@ func TestWorkspacesAreListedAsAFullScanWould(t *testing.T) {
 				for _, w := range page {
 					got = append(got, w.ID)
 				}
-				if q.After = after; after == "" {
+				q.After = after
+				if after == "" {
 					break
 				}
 			}
@@ -130,7 +132,8 @@ func TestAPageThatEndsAmongOthersNamesNoneOfThem(t *testing.T) {
 		for _, name := range []string{"a-secret", "b-secret", "y-secret", "z-secret"} {
 			puts = append(puts, put(labelKey("")+be64(age(started))+fmt.Sprint(name, i), nil))
 		}
-		if mine := (Workspace{ID: actor.ID(fmt.Sprint("mine", i)), Started: started, Ends: noon}); i < 50 || i > pagesPerCall*entriesPerPage/4-50 {
+		mine := Workspace{ID: actor.ID(fmt.Sprint("mine", i)), Started: started, Ends: noon}
+		if i < 50 || i > pagesPerCall*entriesPerPage/4-50 {
 			want = append(want, addWorkspace(ctx, r, mine).ID)
 		}
 	}
@@ -149,7 +152,8 @@ func TestAPageThatEndsAmongOthersNamesNoneOfThem(t *testing.T) {
 			if text := must(hex.DecodeString(after)); bytes.Contains(text, []byte("secret")) {
 				t.Errorf("the next token is %q", text)
 			}
-			if q.After = after; after == "" {
+			q.After = after
+			if after == "" {
 				break
 			}
 		}

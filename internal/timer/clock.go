@@ -15,7 +15,7 @@ import (
 // clocks. The service clock moves only as far as two of them have counted, unless the cluster has one live node.
 // So an outage stops it, a wall clock that is wrong or jumps has no effect, and one node that counts too fast cannot hurry it.
 const (
-	// countEvery is short so that a sandbox is gone within a second of its timeout, as E2B's own tests expect.
+	// countEvery is short so that an E2B sandbox is gone within a second of its timeout, as E2B's own tests expect.
 	countEvery = 250 * time.Millisecond
 	// maxStep is the most that one step counts, however long it took. It is what an outage costs a timeout.
 	maxStep = time.Second
@@ -31,7 +31,7 @@ type counter struct {
 	count time.Duration
 }
 
-// advance returns the service clock after this node's count has been put to it.
+// advance returns the service clock with this node's count taken into account. alone says that no other node is live.
 func (c *counter) advance(clock registry.Clock, alone bool) registry.Clock {
 	c.count = min(max(c.count, clock.Now), clock.Now+maxLead)
 	if alone {
@@ -60,13 +60,16 @@ func (c Config) keepClock(ctx context.Context) {
 		last = time.Now()
 
 		nodes := c.Nodes()
-		if !c.Serving() || !slices.Contains(nodes[:min(counters, len(nodes))], c.Self) {
+		counting := nodes[:min(counters, len(nodes))]
+		if !c.Serving() || !slices.Contains(counting, c.Self) {
 			continue
 		}
 		needed, err := c.Registry.Workspaces().Any(ctx)
 		if err == nil && needed {
 			own.count += step
-			err = c.Registry.ServiceClock().Advance(ctx, func(clock registry.Clock) registry.Clock { return own.advance(clock, len(nodes) == 1) })
+			err = c.Registry.ServiceClock().Advance(ctx, func(clock registry.Clock) registry.Clock {
+				return own.advance(clock, len(nodes) == 1)
+			})
 		}
 		if err != nil && ctx.Err() == nil {
 			c.Log.Warn("cannot advance the service clock", "error", err)

@@ -24,11 +24,14 @@ import (
 )
 
 const (
-	lookEvery = 250 * time.Millisecond
-	// A firing that has not ended after claimFor is tried again, by whichever node has its share then.
-	wait, claimFor = 10 * time.Second, 15 * time.Second
-	// atOnce bounds the storm when a million timers are set for midnight.
-	atOnce = 256
+	// pollEvery is how often a node looks for timers that are due. It is a judgement, as are the rest.
+	pollEvery = 250 * time.Millisecond
+	// requestWait is how long a timer's request may be held before it is delivered.
+	requestWait = 10 * time.Second
+	// claimFor is how long a firing may take. After that it is tried again, by whichever node has its share then.
+	claimFor = 15 * time.Second
+	// maxFiring is how many timers a node fires at once. It bounds the load when a million are set for midnight.
+	maxFiring = 256
 )
 
 // Router is the part of *router.Router that timers need.
@@ -58,9 +61,9 @@ func Run(ctx context.Context, c Config) {
 	defer counting.Wait()
 
 	var firing errgroup.Group
-	firing.SetLimit(atOnce)
+	firing.SetLimit(maxFiring)
 	defer firing.Wait()
-	tick := time.NewTicker(lookEvery)
+	tick := time.NewTicker(pollEvery)
 	defer tick.Stop()
 	for {
 		select {
@@ -72,14 +75,15 @@ func Run(ctx context.Context, c Config) {
 		if len(shares) == 0 {
 			continue
 		}
-		due, err := c.Registry.Timers().Due(ctx, shares, time.Now(), atOnce/len(shares))
+		due, err := c.Registry.Timers().Due(ctx, shares, time.Now(), maxFiring/len(shares))
 		if err != nil && ctx.Err() == nil {
 			c.Log.Warn("cannot look for timers", "error", err)
 		}
 		for _, d := range due {
 			firing.Go(func() error {
 				err := c.fire(ctx, d)
-				if err != nil && !errors.Is(err, registry.ErrNotDue) && actor.CodeOf(err) != actor.NotFound && ctx.Err() == nil {
+				nothingToFire := errors.Is(err, registry.ErrNotDue) || actor.CodeOf(err) == actor.NotFound
+				if err != nil && !nothingToFire && ctx.Err() == nil {
 					c.Log.Info("a timer will be fired again", "actor", d.ID, "error", err)
 				}
 				return nil
@@ -88,6 +92,7 @@ func Run(ctx context.Context, c Config) {
 	}
 }
 
+// sharesOf divides the shares of the timers evenly among nodes, and returns those of self.
 func sharesOf(self string, nodes []string) (shares []int) {
 	place := slices.Index(nodes, self)
 	for share := range registry.TimerShares {
@@ -98,6 +103,7 @@ func sharesOf(self string, nodes []string) (shares []int) {
 	return shares
 }
 
+// fire claims one of an actor's due timers, does what it asks, and records the outcome.
 func (c Config) fire(ctx context.Context, d registry.Due) error {
 	now := time.Now()
 	until := now.Add(claimFor)
@@ -112,10 +118,10 @@ func (c Config) fire(ctx context.Context, d registry.Due) error {
 	}
 
 	answered, err := c.send(ctx, d, t)
-	if actor.CodeOf(err) == actor.Interrupted { // a repeat learns whether it was undone
+	if actor.CodeOf(err) == actor.Interrupted { // A repeat of the request finds out whether it was undone.
 		answered, err = c.send(ctx, d, t)
 	}
-	// The answer may have used up the claim.
+	// The answer may have used up the claim's time, so recording it gets a deadline of its own.
 	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
 	code := actor.CodeOf(err)
@@ -123,7 +129,9 @@ func (c Config) fire(ctx context.Context, d registry.Due) error {
 		c.Fired(t)
 		return c.Registry.Timers().Fired(ctx, d, t)
 	}
-	return errors.Join(err, c.Registry.Timers().Failed(ctx, d, t, code == actor.RolledBack, time.Now().Add(t.RetryDelay())))
+	undone := code == actor.RolledBack
+	next := time.Now().Add(t.RetryDelay())
+	return errors.Join(err, c.Registry.Timers().Failed(ctx, d, t, undone, next))
 }
 
 // delete deletes the actor if the service clock agrees that t is due. Otherwise it postpones t by the time that is left.
@@ -144,13 +152,18 @@ func (c Config) delete(ctx context.Context, d registry.Due, t actor.Timer) error
 	return nil
 }
 
-// send reports whether an answer began, which it does only once the actor is saved.
+// send sends the timer's call or pause. It reports whether an answer began, which happens only once the actor is saved.
 func (c Config) send(ctx context.Context, d registry.Due, t actor.Timer) (answered bool, err error) {
-	req := &router.Request{ID: d.ID, UID: d.UID, Kind: peer.Pause, Arrived: time.Now(), Wait: wait}
+	req := &router.Request{ID: d.ID, UID: d.UID, Kind: peer.Pause, Arrived: time.Now(), Wait: requestWait}
 	if t.Do == actor.DoCall {
 		req.Kind = peer.Call
-		req.Request = peer.Request{Key: t.CallID(), Method: http.MethodPost, Target: "/timers/" + t.Name, Durable: true,
-			Header: http.Header{"Host": {"localhost"}, "Content-Length": {"0"}, peer.HeaderTimer: {t.Name}}}
+		req.Request = peer.Request{
+			Key:     t.CallID(),
+			Method:  http.MethodPost,
+			Target:  "/timers/" + t.Name,
+			Durable: true,
+			Header:  http.Header{"Host": {"localhost"}, "Content-Length": {"0"}, peer.HeaderTimer: {t.Name}},
+		}
 	}
 	err = c.Router.Do(ctx, req, func(peer.Event) error {
 		answered = true

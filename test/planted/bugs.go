@@ -276,7 +276,7 @@ var bugs = []bug{
 	{
 		promise: 1, name: "judge-condemns-what-the-head-names",
 		step:   "collector: a pack that the head names lives",
-		test:   "TestTheJudgeCondemnsOnlyTheDead",
+		test:   "TestTheDetectorFindsOnlyTheDead",
 		in:     "dropped",
 		sound:  `return !o.named[id], nil`,
 		broken: `return true, nil`,
@@ -284,7 +284,7 @@ var bugs = []bug{
 	{
 		promise: 1, name: "judge-condemns-a-save-in-progress",
 		step:   "collector: a pack that may yet be committed lives",
-		test:   "TestTheJudgeCondemnsOnlyTheDead",
+		test:   "TestTheDetectorFindsOnlyTheDead",
 		in:     "dropped",
 		sound:  `lease.IsDead(*o.Actor, id)`,
 		broken: `(lease.IsDead(*o.Actor, id) || true)`,
@@ -292,7 +292,7 @@ var bugs = []bug{
 	{
 		promise: 1, name: "judge-condemns-an-unknown-owner",
 		step:   "collector: a pack of an unknown owner lives",
-		test:   "TestTheJudgeCondemnsOnlyTheDead",
+		test:   "TestTheDetectorFindsOnlyTheDead",
 		in:     "dropped",
 		sound:  `return o.Gone, nil`,
 		broken: `return o.Actor == nil, nil`,
@@ -340,7 +340,7 @@ var bugs = []bug{
 	{
 		promise: 1, name: "member-votes-from-an-old-disk",
 		step:   "registry: a member with an old disk joins afresh",
-		test:   "TestASpoiltMemberJoinsAfresh",
+		test:   "TestAMemberWithAnOldDiskJoinsAfresh",
 		in:     "tell",
 		sound:  `t.highest = max(t.highest, said.Highest)`,
 		broken: ``,
@@ -494,7 +494,7 @@ var bugs = []bug{
 		step:   "collector: the scrubber waits for the catalog too",
 		test:   "TestNothingGoesBeforeTheCatalogKnowsWhy",
 		in:     "Dead",
-		sound:  `j.registry.AwaitCatalog(ctx, 0, true)`,
+		sound:  `d.registry.AwaitCatalog(ctx, 0, true)`,
 		broken: `error(nil)`,
 	},
 	{

@@ -14,7 +14,7 @@ import (
 type silent struct{ ended context.CancelFunc }
 
 func (silent) Range(context.Context, *pb.RangeRequest) (*pb.RangeResponse, error) {
-	return &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Key: []byte(prefix + "n"), Value: []byte("5000"), ModRevision: 7}}}, nil
+	return &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Key: []byte(Prefix + "n"), Value: []byte("5000"), ModRevision: 7}}}, nil
 }
 
 func (s silent) Txn(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error) {

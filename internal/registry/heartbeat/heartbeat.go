@@ -1,8 +1,8 @@
 // Package heartbeat gives an etcd key a lease: the key lives while its heartbeat is rewritten.
 //
-// etcd's own leases end by an unconditional revocation. A leader that has been
-// frozen finds them all overdue when it thaws, and its successor obeys. Here a
-// lease ends by a compare-and-swap on the heartbeat, which a stale verdict loses.
+// etcd's own leases end by an unconditional revocation. A leader that has been frozen finds them
+// all overdue when it thaws, and its successor carries out the revocations. Here a lease ends by a
+// compare-and-swap on the heartbeat, which fails if there has been a beat since the leader looked.
 package heartbeat
 
 import (
@@ -17,27 +17,29 @@ import (
 const Prefix = "h/"
 
 const (
-	prefix, prefixEnd = Prefix, "h0"
+	// prefixEnd is the first key after all that begin with Prefix.
+	prefixEnd = "h0"
 
+	// scanEvery is how often each member reads all the heartbeats. It is a judgement.
 	scanEvery = 100 * time.Millisecond
-	// maxStep is the most that one scan adds to a silence. Time in which the leader itself stood still is nobody's fault.
+	// maxStep is the most that one scan adds to a silence. Time in which the leader itself stood still counts against no node.
 	maxStep = 5 * scanEvery
-	// scanTimeout is long because a scan that fails counts for nothing. On a slow disk, no lease would ever end.
+	// scanTimeout is long because a scan that fails counts for nothing. With a short one, on a slow disk, no lease would ever end.
 	scanTimeout = 20 * time.Second
 )
 
-// Beat keeps key alive for ttl.
+// Beat returns the operation that keeps key alive for ttl.
 func Beat(key string, ttl time.Duration) *pb.RequestOp {
-	put := &pb.PutRequest{Key: []byte(prefix + key), Value: strconv.AppendInt(nil, ttl.Milliseconds(), 10)}
+	put := &pb.PutRequest{Key: []byte(Prefix + key), Value: strconv.AppendInt(nil, ttl.Milliseconds(), 10)}
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}}
 }
 
-// End deletes key and its heartbeat.
+// End returns the operations that delete key and its heartbeat.
 func End(key string) []*pb.RequestOp {
 	del := func(key string) *pb.RequestOp {
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(key)}}}
 	}
-	return []*pb.RequestOp{del(key), del(prefix + key)}
+	return []*pb.RequestOp{del(key), del(Prefix + key)}
 }
 
 // Server is a member of the registry.
@@ -46,9 +48,11 @@ type Server interface {
 	Txn(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error)
 }
 
+// silence is how long one key has gone without a beat.
 type silence struct {
-	revision    int64 // of the last beat
-	length, ttl time.Duration
+	revision int64 // revision is that of the last beat.
+	length   time.Duration
+	ttl      time.Duration
 }
 
 // inherited is how much of a silence counts with a member that has just been elected. A node may have died with the old leader,
@@ -61,48 +65,53 @@ func (s silence) inherited() time.Duration {
 	return min(s.length, s.ttl/5)
 }
 
-// Expire ends overdue leases while leads says so, until ctx ends. Otherwise it only listens.
+// Expire ends overdue leases while leads says that this member is the leader, until ctx ends. Otherwise it only measures silences.
 func Expire(ctx context.Context, s Server, leads func() bool) {
 	tick := time.NewTicker(scanEvery)
 	defer tick.Stop()
 	var silences map[string]silence
-	for last, led := time.Now(), false; ctx.Err() == nil; {
+	lastScan := time.Now()
+	wasLeading := false
+	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case <-tick.C:
 		}
-		step := min(time.Since(last), maxStep)
+		step := min(time.Since(lastScan), maxStep)
 		leading := leads()
-		if leading && !led {
+		if leading && !wasLeading {
 			for key, quiet := range silences {
 				quiet.length = quiet.inherited()
 				silences[key] = quiet
 			}
 		}
-		last, led = time.Now(), leading
+		lastScan = time.Now()
+		wasLeading = leading
 		silences = scan(ctx, s, silences, step, leading)
 	}
 }
 
+// scan adds step to the silence of each key that has had no beat since before. If leading is set, it ends the overdue leases.
 func scan(ctx context.Context, s Server, before map[string]silence, step time.Duration, leading bool) map[string]silence {
 	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 	defer cancel()
 	// The leader's read needs a quorum, as a beat does. Without one, silence means nothing.
-	beats, err := s.Range(ctx, &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(prefixEnd), Serializable: !leading})
+	beats, err := s.Range(ctx, &pb.RangeRequest{Key: []byte(Prefix), RangeEnd: []byte(prefixEnd), Serializable: !leading})
 	if err != nil {
 		return before
 	}
 	now := make(map[string]silence, len(beats.Kvs))
 	for _, beat := range beats.Kvs {
 		ms, _ := strconv.ParseInt(string(beat.Value), 10, 64)
-		key, quiet := string(beat.Key[len(prefix):]), silence{revision: beat.ModRevision, ttl: time.Duration(ms) * time.Millisecond}
+		key := string(beat.Key[len(Prefix):])
+		quiet := silence{revision: beat.ModRevision, ttl: time.Duration(ms) * time.Millisecond}
 		if was := before[key]; was.revision == beat.ModRevision {
 			quiet.length = was.length + step
 		}
 		now[key] = quiet
 		if leading && quiet.length >= quiet.ttl {
 			unchanged := &pb.Compare{Key: beat.Key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: beat.ModRevision}}
-			_, _ = s.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{unchanged}, Success: End(key)}) // or at the next scan
+			_, _ = s.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{unchanged}, Success: End(key)}) // The next scan tries again.
 		}
 	}
 	return now

@@ -23,7 +23,7 @@ func (slowDisk) wait(ctx context.Context) error {
 }
 
 func (s slowDisk) Range(ctx context.Context, _ *pb.RangeRequest) (*pb.RangeResponse, error) {
-	beat := &mvccpb.KeyValue{Key: []byte(prefix + "dead"), Value: []byte("5000"), ModRevision: 7}
+	beat := &mvccpb.KeyValue{Key: []byte(Prefix + "dead"), Value: []byte("5000"), ModRevision: 7}
 	return &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{beat}}, s.wait(ctx)
 }
 

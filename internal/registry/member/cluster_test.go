@@ -83,7 +83,7 @@ func TestMain(m *testing.M) {
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
 		member := <-started
 		started <- member
-		s := member.peers.etcd.Load()
+		s := member.group.etcd.Load()
 		for _, peer := range s.Cluster().Members() {
 			if in.Text() == "cut" {
 				s.CutPeer(peer.ID)

@@ -11,11 +11,11 @@ import (
 // failAtElections fails the calls in progress when a new leader is known. A write that was forwarded to the
 // old one is probably lost, and etcd would let it time out. Clients could then only keep sending copies.
 func failAtElections(ctx context.Context, s interface{ LeaderChangedNotify() <-chan struct{} }) grpc.UnaryServerInterceptor {
-	var reign atomic.Pointer[context.Context]
+	var term atomic.Pointer[context.Context] // term is a context that ends when the leader next changes.
 	begin := func() (changed <-chan struct{}, end func()) {
 		changed = s.LeaderChangedNotify()
 		next, end := context.WithCancel(context.Background())
-		reign.Store(&next)
+		term.Store(&next)
 		return changed, end
 	}
 	changed, end := begin()
@@ -34,9 +34,10 @@ func failAtElections(ctx context.Context, s interface{ LeaderChangedNotify() <-c
 	return func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		spare := context.AfterFunc(*reign.Load(), cancel)
+		stop := context.AfterFunc(*term.Load(), cancel)
 		resp, err := handle(ctx, req)
-		if !spare() && err != nil {
+		leaderChanged := !stop()
+		if leaderChanged && err != nil {
 			err = rpctypes.ErrGRPCLeaderChanged
 		}
 		return resp, err

@@ -12,7 +12,8 @@ type elections chan chan struct{}
 func (e elections) LeaderChangedNotify() <-chan struct{} { return <-e }
 
 func TestAnElectionFailsOnlyTheCallsInProgress(t *testing.T) {
-	s, elected := make(elections, 2), make(chan struct{})
+	s := make(elections, 2)
+	elected := make(chan struct{})
 	s <- elected
 	s <- nil // there is no other
 	intercept := failAtElections(t.Context(), s)
@@ -24,7 +25,8 @@ func TestAnElectionFailsOnlyTheCallsInProgress(t *testing.T) {
 	if err != rpctypes.ErrGRPCLeaderChanged {
 		t.Errorf("a lost write got %v", err)
 	}
-	if _, err := intercept(t.Context(), nil, nil, func(context.Context, any) (any, error) { return nil, rpctypes.ErrGRPCCompacted }); err != rpctypes.ErrGRPCCompacted {
+	compacted := func(context.Context, any) (any, error) { return nil, rpctypes.ErrGRPCCompacted }
+	if _, err := intercept(t.Context(), nil, nil, compacted); err != rpctypes.ErrGRPCCompacted {
 		t.Errorf("a later call got %v", err)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 const leaseTime = 5 * time.Second
@@ -36,7 +37,7 @@ func startWorker(t *testing.T, ctx context.Context, wg *sync.WaitGroup, name, ad
 	check(w.WatchNodes(ctx, func(nodes []actor.Node) { w.nodes.Store(nodes) }))
 	w.rec = first(w.Apply(ctx, lease.Activate(first(w.Create(ctx, actor.ID(name), "box")), self)))
 	wg.Go(func() {
-		for sleep(ctx, 10*time.Millisecond) {
+		for wait.Sleep(ctx, 10*time.Millisecond) == nil {
 			began := time.Now()
 			rec, _, err := w.Apply(t.Context(), lease.Deliver(w.rec, actor.Entry{Seq: w.rec.Seq + 1, Epoch: w.rec.Epoch}))
 			if err == nil {
@@ -184,13 +185,13 @@ var spoilers = map[string]func(*process) func(){
 	},
 	"copied while running": func(p *process) func() {
 		p.freeze()
-		defer time.Sleep(10 * markEvery)
+		defer time.Sleep(10 * announceEvery)
 		defer p.thaw()
 		return p.copyDisk()
 	},
 }
 
-func TestASpoiltMemberJoinsAfresh(t *testing.T) {
+func TestAMemberWithAnOldDiskJoinsAfresh(t *testing.T) {
 	for name, prepare := range spoilers {
 		t.Run(name, func(t *testing.T) {
 			members, _ := three(t)
@@ -237,11 +238,13 @@ func TestARejoinSurvivesBeingKilled(t *testing.T) {
 }
 
 // Plain etcd loses a write here: the spoilt member and the one that missed the write make a quorum.
-func TestASpoiltMemberCannotOutvoteAWrite(t *testing.T) {
+func TestAMemberWithAnOldDiskCannotOutvoteAWrite(t *testing.T) {
 	for name, prepare := range spoilers {
 		t.Run(name, func(t *testing.T) {
 			members, r := three(t)
-			keeper, victim, laggard := members[0], members[1], members[2]
+			keeper := members[0]
+			victim := members[1]
+			laggard := members[2]
 			underLoad(t, members, func([]*worker, func()) {
 				spoil := prepare(victim)
 				laggard.kill()
@@ -252,9 +255,10 @@ func TestASpoiltMemberCannotOutvoteAWrite(t *testing.T) {
 				victim.start()
 				laggard.start()
 
-				ctx, cancel := context.WithTimeout(t.Context(), patience+5*time.Second)
+				ctx, cancel := context.WithTimeout(t.Context(), waitForAll+5*time.Second)
 				defer cancel()
-				if _, _, err := r.Get(ctx, "precious"); ctx.Err() == nil {
+				_, _, err := r.Get(ctx, "precious")
+				if ctx.Err() == nil {
 					t.Errorf("the registry serves without the only good copy, and says: %v", err)
 				}
 				keeper.start()
@@ -278,7 +282,7 @@ func newUnseenSnapshot(t *testing.T) *unseenSnapshot {
 	members, r := three(t)
 	s := &unseenSnapshot{members: members, keeper: members[0], victim: members[1], laggard: members[2], client: r}
 	first(r.Create(t.Context(), "older", "box"))
-	time.Sleep(2 * tidyEvery) // for each to learn which registry it is
+	time.Sleep(2 * maintainEvery) // for each to learn which registry it is
 	s.laggard.kill()
 	s.victim.freeze()
 	s.putBack = s.victim.copyDisk()
@@ -295,9 +299,9 @@ func (s *unseenSnapshot) restartTwo() {
 	s.laggard.start()
 }
 
-func (s *unseenSnapshot) bothSay(t *testing.T, objection error) {
+func (s *unseenSnapshot) bothSay(t *testing.T, obstacle error) {
 	t.Helper()
-	eventually(t, "both say: "+objection.Error(), func() bool { return s.victim.log.has(objection) && s.laggard.log.has(objection) })
+	eventually(t, "both say: "+obstacle.Error(), func() bool { return s.victim.log.has(obstacle) && s.laggard.log.has(obstacle) })
 }
 
 // mustAgree checks that each member serves, and that all hold the same keys.
@@ -324,7 +328,7 @@ func TestARunningClientExposesADiskThatNoMemberCan(t *testing.T) {
 		_, _, err := s.client.Get(t.Context(), "precious")
 		answer <- err
 	}()
-	s.bothSay(t, errMissed)
+	s.bothSay(t, errLogsShort)
 	s.keeper.start()
 	check(<-answer)
 	s.mustKeepTheWrite(t)
@@ -355,26 +359,26 @@ func TestTheStoreExposesADiskThatNoMemberCan(t *testing.T) {
 			connect(nil)
 			connect(storeIn("nowhere"))
 			if reader == "a node" {
-				s.bothSay(t, errUnheard)
-				time.Sleep(2 * patience)
+				s.bothSay(t, errStoreNotRead)
+				time.Sleep(2 * waitForAll)
 				connect(storeIn(s.keeper.store()))
 			}
-			s.bothSay(t, errMissed)
+			s.bothSay(t, errLogsShort)
 			s.keeper.start()
 			s.mustKeepTheWrite(t)
 		})
 	}
 }
 
-// The keeper's port answers, so nobody is missing, but it is slow to vote. The disk is too young for the marks.
+// The keeper's port answers, so nobody is missing, but it is slow to vote. The disk is too recent for the counters.
 func TestShortLogsDoNotOutvoteAMemberThatIsSlowToStart(t *testing.T) {
 	s := newUnseenSnapshot(t)
 	first(s.client.Create(t.Context(), "later", "box")) // its entry carries the news that the last is committed
 	s.client.Close()
 	s.keeper.kill()
-	marks := must(openMarks(s.keeper.cfg.Dir))
-	check(marks.remove(marksBucket, s.victim.cfg.Name))
-	marks.close()
+	state := must(openState(s.keeper.cfg.Dir))
+	check(state.remove(countersBucket, s.victim.cfg.Name))
+	state.close()
 
 	cfg := s.keeper.cfg
 	cfg.Keys, cfg.Log = keys, slog.New(slog.DiscardHandler)
@@ -399,7 +403,7 @@ func TestAWriteThatOnlyAnAbsentMemberHasIsGivenUpAndReported(t *testing.T) {
 			must(s.client.Join(t.Context(), actor.Node{Holder: self}, leaseTime))
 			rec := first(s.client.Apply(t.Context(), lease.Activate(first(s.client.Get(t.Context(), "older")), self)))
 			first(s.client.Apply(t.Context(), lease.Deliver(rec, actor.Entry{Seq: 1, Epoch: rec.Epoch})))
-			time.Sleep(3 * markEvery) // so the keeper could accuse the victim
+			time.Sleep(3 * announceEvery) // so the keeper could accuse the victim
 			s.client.Close()
 			victim := s.victim.id()
 			absence.begin(s.keeper)
@@ -430,7 +434,7 @@ func TestAnAbsentMemberKeepsItsLogIfTheOthersCouldNotGoOn(t *testing.T) {
 	members, r := three(t)
 	s := &unseenSnapshot{members: members, keeper: members[0], victim: members[1], laggard: members[2]}
 	s.putBack = spoilers["copied while stopped"](s.victim)
-	time.Sleep(3 * markEvery) // for the laggard to hear the victim's new mark
+	time.Sleep(3 * announceEvery) // for the laggard to hear the victim's new counter
 	s.laggard.kill()
 	first(r.Create(t.Context(), "precious", "box"))
 	first(r.Create(t.Context(), "later", "box")) // its entry carries the news that the last is committed

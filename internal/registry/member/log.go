@@ -18,6 +18,7 @@ func newLogger(log *slog.Logger, logIsShort func()) *zap.Logger {
 	return zap.New(zapcore.NewSamplerWithOptions(core{log.With("in", "etcd"), logIsShort}, 10*time.Second, 1, 0))
 }
 
+// core is a zapcore.Core that writes to a slog.Logger.
 type core struct {
 	log        *slog.Logger
 	logIsShort func()
@@ -46,7 +47,7 @@ func (c core) Check(e zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.Che
 }
 
 func (c core) Write(e zapcore.Entry, fields []zapcore.Field) error {
-	level := slog.LevelDebug // etcd warns of much that is routine, such as each call that a hedge overtakes
+	level := slog.LevelDebug // etcd warns of much that is routine, such as each call that a client's other attempt overtakes.
 	switch {
 	case e.Level > zapcore.ErrorLevel:
 		level = slog.LevelError

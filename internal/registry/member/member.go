@@ -1,9 +1,9 @@
 // Package member runs one member of the registry: an embedded etcd server.
 //
-// A loop looks after the server. It starts it only once the disk has room
-// (space.go) and is known not to have gone back in time (witness.go, clients.go),
-// replaces a member whose disk has (rejoin.go) or whose log the others have left behind
-// (absence.go), and keeps its history short (tidy.go).
+// A loop, supervise, starts one etcd server after another. It starts one only once the disk has room (space.go), and is known
+// not to have gone back in time, as it would if it were restored from a backup (counters.go, startcheck.go). A member whose
+// disk has gone back joins afresh (rejoin.go). So does one whose log the others have left behind (absence.go).
+// While a server runs, maintenance.go keeps its history short.
 package member
 
 import (
@@ -23,19 +23,26 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/registry/seen"
 	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 // Config describes a member. Addresses are HOST:PORT.
 type Config struct {
+	// Name is the member's name among the others. The default is "registry".
 	Name string
-	Dir  string
+	// Dir is the folder for all of the member's files.
+	Dir string
 
-	Listen string // for clients. The port may be 0: the member then tries to keep the one that it last had
-	Addr   string // the same, as clients should dial it; by default, where it listens
+	// Listen is where it listens for clients. The port may be 0: the member then tries to keep the one that it last had.
+	Listen string
+	// Addr is where clients should dial it. The default is where it listens.
+	Addr string
 
-	PeerListen string // for other members; by default, PeerAddr. A registry of one needs none
-	PeerAddr   string // the same, as they should dial it; by default, Peers[Name]
-	// Peers has the PeerAddr of every founder, this one too, by name. It is empty in a registry of one.
+	// PeerListen is where it listens for other members, which etcd calls peers. The default is PeerAddr. A registry of one needs none.
+	PeerListen string
+	// PeerAddr is where other members should dial it. The default is Peers[Name].
+	PeerAddr string
+	// Peers has the PeerAddr of every founding member, this one too, by name. It is empty in a registry of one.
 	Peers map[string]string
 
 	// ReadStore, if not nil, returns how far the store's catalog says that the log had come. It asks no registry.
@@ -52,18 +59,18 @@ type Config struct {
 type Member struct {
 	cfg     Config
 	files   trust.Files
-	lock    *os.File
+	lock    *os.File // lock is the folder, which is locked against other processes.
 	clients *net.TCPListener
-	peers   *peers // nil in a registry of one
-	dbSize  int64  // when the last server stopped
+	group   *group // group is nil in a registry of one.
+	dbSize  int64  // dbSize is the size of the database when it was last checked.
 
-	tidy     atomic.Pointer[tidy] // of the latest server
-	identity atomic.Uint64        // see seen.Point
+	maintenance atomic.Pointer[maintenance] // maintenance is that of the latest server.
+	identity    atomic.Uint64               // identity is a hash of the registry's identity, or 0 until that is known.
 
-	serving chan struct{} // closed when it first serves
+	serving chan struct{} // serving is closed when the member first serves.
 	stop    context.CancelFunc
 	done    chan struct{}
-	err     error // set before done is closed
+	err     error // err is set before done is closed.
 }
 
 // Start returns once the member serves. That takes a quorum, and at the very
@@ -83,7 +90,8 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 	go func() {
 		defer close(m.done)
 		defer m.release()
-		if err := m.supervise(life); life.Err() == nil {
+		err := m.supervise(life)
+		if life.Err() == nil {
 			m.err = fmt.Errorf("run the registry in %s: %w", cfg.Dir, err)
 		}
 	}()
@@ -97,6 +105,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 	}
 }
 
+// open locks the folder, and opens the member's ports and its own files. release undoes that.
 func (m *Member) open() (err error) {
 	cfg := &m.cfg
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
@@ -124,13 +133,14 @@ func (m *Member) open() (err error) {
 	if m.files, err = cfg.Keys.WriteFiles(filepath.Join(cfg.Dir, "tls")); err != nil {
 		return err
 	}
-	if m.peers, err = openPeers(*cfg); err == nil {
-		m.peers.mux.Handle("POST "+logPath, handle(m.describeLog))
+	if m.group, err = openGroup(*cfg); err != nil {
+		return err
 	}
-	return err
+	m.group.mux.Handle("POST "+logPath, handle(m.describeLog))
+	return nil
 }
 
-// lock allows a process that has just been killed a moment to let go.
+// lock locks a folder. It waits for up to 2 s, since a process that has just been killed may still hold the lock.
 func lock(dir *os.File) error {
 	for range 100 {
 		if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != unix.EWOULDBLOCK {
@@ -141,6 +151,7 @@ func lock(dir *os.File) error {
 	return errors.New("another process is using the folder")
 }
 
+// listen opens the port for clients, sets cfg.Addr, and records that in the folder.
 func (m *Member) listen() error {
 	cfg := &m.cfg
 	host, port, err := net.SplitHostPort(cmp.Or(cfg.Listen, cfg.Addr, "127.0.0.1:0"))
@@ -150,7 +161,7 @@ func (m *Member) listen() error {
 	last, _ := AddrIn(cfg.Dir)
 	var l net.Listener
 	if _, lastPort, err := net.SplitHostPort(last); err == nil && port == "0" {
-		l, _ = net.Listen("tcp", net.JoinHostPort(host, lastPort))
+		l, _ = net.Listen("tcp", net.JoinHostPort(host, lastPort)) // If that port is taken, any other will do.
 	}
 	if l == nil {
 		if l, err = net.Listen("tcp", net.JoinHostPort(host, port)); err != nil {
@@ -179,8 +190,8 @@ func AddrIn(dir string) (string, error) {
 }
 
 func (m *Member) release() {
-	if m.peers != nil {
-		m.peers.close()
+	if m.group != nil {
+		m.group.close()
 	}
 	if m.clients != nil {
 		m.clients.Close()
@@ -194,12 +205,13 @@ func (m *Member) supervise(ctx context.Context) error {
 		if err := m.awaitSpace(ctx); err != nil {
 			return err
 		}
-		switch err := m.serve(ctx); {
+		err := m.serve(ctx)
+		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case errors.Is(err, errNoSpace), errors.Is(err, errRejoin), errors.Is(err, errAbsent):
 			m.cfg.Log.Warn("the registry member is starting again", "reason", err)
-			sleep(ctx, 200*time.Millisecond)
+			wait.Sleep(ctx, 200*time.Millisecond)
 		default:
 			return err
 		}
@@ -217,14 +229,4 @@ func (m *Member) Close() error {
 	m.stop()
 	<-m.done
 	return m.err
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -12,42 +12,51 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 const (
 	readmitPath    = "/torpor/readmit"
 	readmitTimeout = 3 * time.Second
-	// patience is how long a member waits for all the others before a majority will do.
-	patience = 1500 * time.Millisecond
+	// waitForAll is how long a member waits for all the others before a majority will do.
+	waitForAll = 1500 * time.Millisecond
 )
 
 var errRejoin = errors.New("it must join afresh")
 
-// settle decides whether this member carries on, founds the registry or joins it afresh, and sets cfg for that.
-func (m *Member) settle(ctx context.Context, cfg *config.ServerConfig) error {
-	p := m.peers
-	mark, err := p.marks.get(m.cfg.Name)
+// prepareStart decides whether this member carries on, founds the registry or joins it afresh, and sets cfg for that.
+func (m *Member) prepareStart(ctx context.Context, cfg *config.ServerConfig) error {
+	g := m.group
+	counter, err := g.state.get(m.cfg.Name)
 	if err != nil {
 		return err
 	}
 	hasLog := wal.Exist(cfg.WALDir())
-	t, err := m.inquire(ctx, mark, hasLog)
+	t, err := m.awaitStartCheck(ctx, counter, hasLog)
 	if err != nil {
 		return err
 	}
-	old, err := p.marks.get(condemned)
+	stale, err := g.state.get(staleKey)
 	if err != nil {
 		return err
 	}
-	if old == 0 && t.highest <= mark && (hasLog || mark == 0) {
+	neverStarted := counter == 0
+	if stale == 0 && t.highest <= counter && (hasLog || neverStarted) {
 		return nil
 	}
+	m.cfg.Log.Warn("this registry member's disk is empty or old, so it will join afresh", "mark", counter, "witnessed", t.highest)
+	return m.rejoin(ctx, cfg, t.highest)
+}
 
-	m.cfg.Log.Warn("this registry member's disk is empty or old, so it will join afresh", "mark", mark, "witnessed", t.highest)
-	if err := p.condemn(); err != nil {
+// rejoin has the others admit this member under a new id, deletes etcd's data, and sets cfg for joining.
+// witnessed is the highest counter that the witnesses have for it.
+func (m *Member) rejoin(ctx context.Context, cfg *config.ServerConfig, witnessed uint64) error {
+	g := m.group
+	if err := g.markStale(); err != nil {
 		return err
 	}
-	members, err := p.askToRejoin(ctx)
+	members, err := g.askToRejoin(ctx)
 	if err != nil {
 		return err
 	}
@@ -55,13 +64,16 @@ func (m *Member) settle(ctx context.Context, cfg *config.ServerConfig) error {
 	if err := os.RemoveAll(m.dataDir()); err != nil {
 		return err
 	}
-	if err := m.lock.Sync(); err != nil {
+	if err := m.lock.Sync(); err != nil { // This syncs the folder, and so the deletion.
 		return err
 	}
-	if _, err := p.marks.raise(m.cfg.Name, max(t.highest, p.tell(ctx, 0).highest, 1)); err != nil {
+	// The counter must catch up with every witness, or the new data would look old too.
+	witnessed = max(witnessed, g.tell(ctx, 0).highest, 1)
+	if _, err := g.state.raise(m.cfg.Name, witnessed); err != nil {
 		return err
 	}
-	cfg.NewCluster, cfg.InitialPeerURLsMap = false, types.URLsMap{}
+	cfg.NewCluster = false
+	cfg.InitialPeerURLsMap = types.URLsMap{}
 	for _, member := range members {
 		name := member.ID.String()
 		if slices.Equal(member.PeerURLs, cfg.PeerURLs.StringSlice()) {
@@ -71,75 +83,77 @@ func (m *Member) settle(ctx context.Context, cfg *config.ServerConfig) error {
 			return err
 		}
 	}
-	_, err = p.marks.change(condemned, func(uint64) uint64 { return 0 })
+	_, err = g.state.change(staleKey, func(uint64) uint64 { return 0 })
 	return err
 }
 
-// inquire returns once this disk is known to be old, or there is no objection to its member's start.
-func (m *Member) inquire(ctx context.Context, mark uint64, hasLog bool) (testimony, error) {
-	h, err := m.openHearing()
+// awaitStartCheck returns once this disk is known to be old, or nothing stands in the way of its member's start.
+func (m *Member) awaitStartCheck(ctx context.Context, counter uint64, hasLog bool) (replies, error) {
+	h, err := m.gatherEvidence()
 	if err != nil {
-		return testimony{}, err
+		return replies{}, err
 	}
 	defer h.close()
 	var next time.Time
 	var logged string
-	return m.peers.tellUntil(ctx, 0, func(t testimony) bool {
+	return m.group.tellUntil(ctx, 0, func(t replies) bool {
 		if time.Now().Before(next) {
 			return false
 		}
 		began := time.Now()
-		objection := m.weigh(ctx, h, t, mark, hasLog)
-		next = time.Now().Add(min(4*time.Since(began), logTimeout)) // reading a log takes a while
-		if objection != nil && objection != errTooFew && objection.Error() != logged {
-			logged = objection.Error()
-			m.cfg.Log.Warn("this registry member cannot start yet", "reason", objection)
+		obstacle := m.checkStart(ctx, h, t, counter, hasLog)
+		next = time.Now().Add(min(4*time.Since(began), logTimeout)) // Reading a log takes a while, so do it less often.
+		if obstacle != nil && obstacle != errTooFew && obstacle.Error() != logged {
+			logged = obstacle.Error()
+			m.cfg.Log.Warn("this registry member cannot start yet", "reason", obstacle)
 		}
-		return objection == nil
+		return obstacle == nil
 	})
 }
 
-// weigh returns why the inquiry must go on, or nil.
-func (m *Member) weigh(ctx context.Context, h *hearing, t testimony, mark uint64, hasLog bool) error {
-	p := m.peers
+// checkStart returns why this member must go on waiting. It returns nil if the member can start, or must join afresh.
+func (m *Member) checkStart(ctx context.Context, h *evidence, t replies, counter uint64, hasLog bool) error {
+	g := m.group
 	for _, a := range t.absences {
 		if err := m.compare(ctx, a); err != nil {
 			return err
 		}
 	}
-	old, err := p.marks.get(condemned)
+	stale, err := g.state.get(staleKey)
 	switch {
 	case err != nil:
 		return err
-	case len(t.absences) > 0: // the next round has them dropped
+	case len(t.absences) > 0: // The next round has them dropped.
 		return errTooFew
-	case t.highest > mark:
+	case t.highest > counter:
 		return nil
-	case !p.majority(t):
+	case !g.majority(t):
 		return errTooFew
-	case old != 0:
+	case stale != 0:
 		return nil
 	case hasLog:
-		return m.object(ctx, h, t)
-	case p.complete(t): // only all the others together can say that a member with no log has never had one
+		return m.checkLogs(ctx, h, t)
+	case g.complete(t): // Only all the others together can say that a member with no log has never had one.
 		return nil
 	}
 	return errTooFew
 }
 
-func (p *peers) askToRejoin(ctx context.Context) (members []*membership.Member, err error) {
-	for warned := time.Now(); sleep(ctx, 100*time.Millisecond); {
-		for name, addr := range p.cfg.Peers {
-			if name == p.cfg.Name {
+// askToRejoin asks each other member in turn to call readmit, until the leader does.
+func (g *group) askToRejoin(ctx context.Context) (members []*membership.Member, err error) {
+	warned := time.Now()
+	for wait.Sleep(ctx, 100*time.Millisecond) == nil {
+		for name, addr := range g.cfg.Peers {
+			if name == g.cfg.Name {
 				continue
 			}
-			if err = p.call(ctx, addr, readmitPath, readmitTimeout, p.cfg.PeerAddr, &members); err == nil {
+			if err = g.call(ctx, addr, readmitPath, readmitTimeout, g.cfg.PeerAddr, &members); err == nil {
 				return members, nil
 			}
 		}
 		if time.Since(warned) > 5*time.Second {
 			warned = time.Now()
-			p.cfg.Log.Warn("waiting for a quorum of the other members; if they are lost too, empty every member's folder, "+
+			g.cfg.Log.Warn("waiting for a quorum of the other members; if they are lost too, empty every member's folder, "+
 				"start them, and run `torpor registry rebuild`", "error", err)
 		}
 	}
@@ -147,8 +161,8 @@ func (p *peers) askToRejoin(ctx context.Context) (members []*membership.Member, 
 }
 
 // readmit removes the member at addr, and adds it with a new id and no vote. It returns all the members.
-func (p *peers) readmit(ctx context.Context, addr string) ([]*membership.Member, error) {
-	s := p.etcd.Load()
+func (g *group) readmit(ctx context.Context, addr string) ([]*membership.Member, error) {
+	s := g.etcd.Load()
 	if s == nil || s.Leader() != s.MemberID() {
 		return nil, errors.New("this member is not the leader")
 	}
@@ -163,23 +177,26 @@ func (p *peers) readmit(ctx context.Context, addr string) ([]*membership.Member,
 	return s.AddMember(ctx, *membership.NewMemberAsLearner("", urls(addr), now.Format(time.RFC3339Nano), &now))
 }
 
-// promote gets s its vote, which the leader gives once it has caught up.
+// promote gets s its vote, which the leader gives once s has caught up.
 func (m *Member) promote(ctx context.Context, s *etcdserver.EtcdServer) error {
-	for self := s.Cluster().Member(s.MemberID()); self == nil || self.IsLearner; self = s.Cluster().Member(s.MemberID()) {
+	for {
+		self := s.Cluster().Member(s.MemberID())
+		if self != nil && !self.IsLearner {
+			return nil
+		}
 		try, cancel := context.WithTimeout(ctx, readmitTimeout)
-		_, _ = s.PromoteMember(try, uint64(s.MemberID())) // the list of members says whether it worked
+		_, _ = s.PromoteMember(try, uint64(s.MemberID())) // The list of members says whether it worked.
 		cancel()
-		if !sleep(ctx, 50*time.Millisecond) {
-			return ctx.Err()
+		if err := wait.Sleep(ctx, 50*time.Millisecond); err != nil {
+			return err
 		}
 	}
-	return nil
 }
 
 // logIsShort is called just before raft ends the process. The disk has
-// gone back by less than the marks could show. The next start will rejoin.
+// gone back by less than the counters could show. The next start will rejoin.
 func (m *Member) logIsShort() {
-	if m.peers != nil && m.peers.condemn() == nil {
+	if m.group != nil && m.group.markStale() == nil {
 		m.cfg.Log.Error("this registry member's disk is old: start it again, and it will join afresh")
 	}
 }

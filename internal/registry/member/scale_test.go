@@ -22,7 +22,8 @@ var (
 
 // spread calls fn(0) to fn(n-1) from some goroutines, and describes how fast that went.
 func spread(n, goroutines int, fn func(i, goroutine int)) string {
-	began, took := time.Now(), make([]time.Duration, n)
+	began := time.Now()
+	took := make([]time.Duration, n)
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	for g := range goroutines {
@@ -43,7 +44,8 @@ func spread(n, goroutines int, fn func(i, goroutine int)) string {
 // TestManyActors also takes the log so far that a member which joins afresh needs a snapshot.
 func TestManyActors(t *testing.T) {
 	members, r := three(t)
-	ctx, self := t.Context(), actor.Holder{Node: "node-1", Boot: 1}
+	ctx := t.Context()
+	self := actor.Holder{Node: "node-1", Boot: 1}
 	session := must(r.Join(ctx, actor.Node{Holder: self}, leaseTime))
 	id := func(i int) actor.ID { return actor.ID(fmt.Sprintf("agent-%08d", i)) }
 	t.Log("create,", spread(*actors, 512, func(i, _ int) { first(r.Create(ctx, id(i), "box")) }))

@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 // etcd ends the process if a write fails, and a registry of one shares its
@@ -19,11 +21,14 @@ import (
 // all that etcd will write to. On a full disk it works on for a segment or two
 // of its log, then stops cleanly, and starts again when there is room.
 const (
+	// segmentBytes is the size of one file of etcd's log.
 	segmentBytes = 16 << 20
-	overrun      = 2 << 20  // etcd starts a new segment only after it has written past the end of the last
-	headroom     = 16 << 20 // allocated past the end of the database
-	minHeadroom  = 4 << 20
-	spaceEvery   = 100 * time.Millisecond
+	// overrun is allocated past the end of a segment, because etcd starts a new one only after it has written past that end.
+	overrun = 2 << 20
+	// headroom is allocated past the end of the database. The server stops if not even minHeadroom can be.
+	headroom    = 16 << 20
+	minHeadroom = 4 << 20
+	spaceEvery  = 100 * time.Millisecond
 )
 
 func init() { wal.SegmentSizeBytes = segmentBytes }
@@ -35,6 +40,7 @@ func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(er
 // spares are the names, used in turn, under which etcd prepares the next segment. It uses a file that it finds there.
 var spares = [...]string{"0.tmp", "1.tmp"}
 
+// awaitSpace repeats reserve for as long as the disk is full.
 func (m *Member) awaitSpace(ctx context.Context) error {
 	for warned := false; ; warned = true {
 		err := m.reserve()
@@ -44,7 +50,7 @@ func (m *Member) awaitSpace(ctx context.Context) error {
 		if !warned {
 			m.cfg.Log.Error("the registry's disk is full, and it is waiting for room", "dir", m.cfg.Dir)
 		}
-		if !sleep(ctx, 2*spaceEvery) {
+		if wait.Sleep(ctx, 2*spaceEvery) != nil {
 			return ctx.Err()
 		}
 	}
@@ -59,11 +65,13 @@ func (m *Member) reserve() error {
 		}
 		return nil
 	}
-	first, second := filepath.Join(dir, spares[0]), filepath.Join(dir, spares[1])
+	// etcd starts with the first spare, so a whole segment must be there, and none that is incomplete at the second.
+	first := filepath.Join(dir, spares[0])
+	second := filepath.Join(dir, spares[1])
 	if info, err := os.Stat(second); err == nil && info.Size() < segmentBytes {
 		os.Remove(second)
 	} else if info, err := os.Stat(first); err != nil || info.Size() < segmentBytes {
-		_ = os.Rename(second, first) // if there is one
+		_ = os.Rename(second, first) // The second may not exist.
 	}
 	if err := errors.Join(allocate(first, os.O_CREATE, 0, segmentBytes), pad(first), pad(m.lastSegment())); err != nil {
 		return err
@@ -71,15 +79,16 @@ func (m *Member) reserve() error {
 	db := datadir.ToBackendFileName(m.dataDir())
 	info, err := os.Stat(db)
 	if err != nil {
-		return nil // etcd has more to say about that
+		return nil // etcd will report a missing database itself.
 	}
 	return allocate(db, 0, unix.FALLOC_FL_KEEP_SIZE, max(info.Size(), m.dbSize+minHeadroom))
 }
 
 // keepSpace allocates ahead of s. It returns errNoSpace before s would fail.
 func (m *Member) keepSpace(ctx context.Context, s *etcdserver.EtcdServer) error {
-	dir, db := datadir.ToWALDir(m.dataDir()), datadir.ToBackendFileName(m.dataDir())
-	short := map[string]int{}
+	dir := datadir.ToWALDir(m.dataDir())
+	db := datadir.ToBackendFileName(m.dataDir())
+	short := map[string]int{} // short counts the checks in a row that have found a spare incomplete.
 	for {
 		size := s.Backend().Size()
 		m.dbSize = size
@@ -92,20 +101,23 @@ func (m *Member) keepSpace(ctx context.Context, s *etcdserver.EtcdServer) error 
 			return errNoSpace
 		}
 		for _, name := range spares {
-			switch info, err := os.Stat(filepath.Join(dir, name)); {
+			path := filepath.Join(dir, name)
+			info, err := os.Stat(path)
+			switch {
 			case err != nil:
-				m.addSpare(filepath.Join(dir, name))
+				m.addSpare(path)
 			case info.Size() >= segmentBytes:
 				short[name] = 0
-				_ = pad(filepath.Join(dir, name)) // it matters only once this is the last segment
+				_ = pad(path) // A failure matters only once this is the last segment.
 			default:
 				// etcd has failed to prepare a segment. It never tries again, and dies when it needs it.
-				if short[name]++; short[name] > 2 {
+				short[name]++
+				if short[name] > 2 {
 					return fmt.Errorf("%w, or was", errNoSpace)
 				}
 			}
 		}
-		if !sleep(ctx, spaceEvery) {
+		if wait.Sleep(ctx, spaceEvery) != nil {
 			return nil
 		}
 	}
@@ -135,10 +147,12 @@ func (m *Member) lastSegment() (path string) {
 	return path
 }
 
+// pad allocates a segment's overrun.
 func pad(segment string) error {
 	return allocate(segment, 0, unix.FALLOC_FL_KEEP_SIZE, segmentBytes+overrun)
 }
 
+// allocate calls fallocate on the first size bytes of a file. It does nothing on a file system that lacks that call.
 func allocate(path string, flag int, mode uint32, size int64) error {
 	f, err := os.OpenFile(path, os.O_WRONLY|flag, 0o600)
 	if err != nil {
@@ -159,6 +173,7 @@ func allocate(path string, flag int, mode uint32, size int64) error {
 	return err
 }
 
+// free returns how many bytes this process could still write to the member's disk, or 0 if that is unknown.
 func (m *Member) free() int64 {
 	var fs unix.Statfs_t
 	if err := unix.Statfs(m.cfg.Dir, &fs); err != nil {

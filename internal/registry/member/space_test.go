@@ -42,7 +42,9 @@ func smallDisk(t *testing.T) string {
 	dir := os.Getenv(dirVar)
 	if dir == "" {
 		cmd := exec.Command(must(os.Executable()), "-test.v", "-test.timeout=5m", "-test.run=^"+t.Name()+"$")
-		cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), dirVar+"="+t.TempDir()), t.Output(), t.Output()
+		cmd.Env = append(os.Environ(), dirVar+"="+t.TempDir())
+		cmd.Stdout = t.Output()
+		cmd.Stderr = t.Output()
 		cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
 		if err := cmd.Run(); err != nil {
 			t.Fatal(err)
@@ -64,7 +66,7 @@ func TestADiskThatFillsBeforeASnapshotLosesNothing(t *testing.T) {
 	}
 	m, r := one(t, filepath.Join(dir, "registry"))
 	rec := first(r.Create(t.Context(), "a", "box"))
-	eventually(t, "the spares exist", func() bool { return hasSpares(m) && m.tidy.Load() != nil })
+	eventually(t, "the spares exist", func() bool { return hasSpares(m) && m.maintenance.Load() != nil })
 	for segment := m.lastSegment(); m.lastSegment() == segment; {
 		rec = first(r.Apply(t.Context(), bulky(rec, 64<<10)))
 	}
@@ -73,9 +75,9 @@ func TestADiskThatFillsBeforeASnapshotLosesNothing(t *testing.T) {
 	for err := error(nil); err == nil; {
 		_, err = hog.Write(make([]byte, 64<<10))
 	}
-	m.tidy.Load().askForSnapshot()
+	m.maintenance.Load().askForSnapshot()
 	step := bulky(rec, 0)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*tidyEvery) // as long as a wrong purge would take
+	ctx, cancel := context.WithTimeout(t.Context(), 2*maintainEvery) // as long as a wrong purge would take
 	defer cancel()
 	_, _, _ = r.Apply(ctx, step)
 	<-ctx.Done()

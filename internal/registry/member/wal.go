@@ -32,21 +32,22 @@ const (
 // logState is what one member tells another that is in doubt whether to start.
 type logState struct {
 	Name      string
-	Running   bool // it votes, or is about to
-	Serving   bool // and has a quorum
-	Condemned bool // it will not vote until it has joined afresh
-	End       seen.Point
-	Committed uint64 // the index up to which its log is known to be committed
+	Running   bool       // Running means that the member votes, or is about to.
+	Serving   bool       // Serving means that it also has a quorum.
+	Stale     bool       `json:"Condemned"` // Stale means that it will not vote until it has joined afresh.
+	End       seen.Point // End is where its log ends. It is zero if the member serves, or was not asked for it.
+	Committed uint64     // Committed is the index up to which its log is known to be committed.
 }
 
-// describeLog reads the log's files if end is set. Raft does not say where its log ends, and may not be running.
+// describeLog returns this member's logState. If end is set, it finds the log's end by reading
+// the log's files, because raft does not say where its log ends, and may not be running.
 func (m *Member) describeLog(ctx context.Context, end bool) (log logState, err error) {
-	s := m.peers.etcd.Load()
-	old, err := m.peers.marks.get(condemned)
+	s := m.group.etcd.Load()
+	stale, err := m.group.state.get(staleKey)
 	if err != nil {
 		return log, err
 	}
-	log = logState{Name: m.cfg.Name, Running: m.peers.voting.Load(), Condemned: old != 0}
+	log = logState{Name: m.cfg.Name, Running: m.group.voting.Load(), Stale: stale != 0}
 	if s != nil && s.Leader() != 0 {
 		try, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
@@ -55,12 +56,12 @@ func (m *Member) describeLog(ctx context.Context, end bool) (log logState, err e
 	if log.Serving || !end {
 		return log, nil
 	}
-	if log.End.Registry, err = m.peers.marks.get(identity); err != nil {
+	if log.End.Registry, err = m.group.state.get(identityKey); err != nil {
 		return log, err
 	}
 	err = m.readLogEnd(func(rec *walpb.Record) {
 		switch rec.GetType() {
-		case wal.EntryType: // it replaces any earlier ones from its index on
+		case wal.EntryType: // An entry replaces any earlier ones from its index on.
 			entry := wal.MustUnmarshalEntry(rec.Data)
 			log.End.Term = entry.GetTerm()
 			log.End.Index = entry.GetIndex()
@@ -78,11 +79,11 @@ func (m *Member) describeLog(ctx context.Context, end bool) (log logState, err e
 }
 
 // otherLogs returns the state of the log of each other member that is wanted, and answers.
-func (p *peers) otherLogs(ctx context.Context, wanted func(name string) bool, ends bool) (logs []logState) {
+func (g *group) otherLogs(ctx context.Context, wanted func(name string) bool, ends bool) (logs []logState) {
 	var mu sync.Mutex
-	p.others(func(name, addr string) {
+	g.others(func(name, addr string) {
 		var log logState
-		if wanted(name) && p.call(ctx, addr, logPath, logTimeout, ends, &log) == nil {
+		if wanted(name) && g.call(ctx, addr, logPath, logTimeout, ends, &log) == nil {
 			mu.Lock()
 			defer mu.Unlock()
 			logs = append(logs, log)

@@ -12,7 +12,7 @@ import (
 // Catalog stands in for the writer of the store's catalog. It stores nothing, and only raises the mark.
 type Catalog struct {
 	mu      sync.Mutex
-	stalled bool // guarded by mu, which is held while the mark is raised
+	stalled bool // stalled is guarded by mu, which is held while the mark is raised
 }
 
 // StartCatalog gives the registry a mark, and raises that after each claim until the test ends.
@@ -34,7 +34,7 @@ func (s Server) StartCatalog(t testing.TB) *Catalog {
 	return c
 }
 
-// serve answers the claims that came after the first so many, and returns how many have been answered.
+// serve answers the claims that came after the first served, and returns how many have been answered in all.
 // Its calls fail only when the test is ending.
 func (c *Catalog) serve(t testing.TB, reg *registry.Registry, served uint64) uint64 {
 	c.mu.Lock()

@@ -4,7 +4,7 @@
 // it in each call. That takes no calls of its own, and since clients keep trying while there is
 // no quorum, it reaches a member just when that is deciding whether its disk can be trusted.
 //
-// Such a member also needs the word of the store, which outlasts a power cut. It turns a call away with a
+// Such a member also needs the point that the store has, which outlasts a power cut. It refuses a call with a
 // question, which is a random string. A node then reads the store, and sends the answer with its later calls.
 package seen
 
@@ -34,13 +34,17 @@ const MarkKey = "m/mark"
 
 // Point is a place in a raft log. The zero Point says nothing.
 type Point struct {
-	Registry    uint64 // a hash of its identity
+	Registry    uint64 // Registry is a hash of the identity of the registry that the log belongs to.
 	Term, Index uint64
 }
 
+// String returns the three numbers as 48 hexadecimal digits.
 func (p Point) String() string {
-	b := binary.BigEndian.AppendUint64(make([]byte, 0, 24), p.Registry)
-	return hex.EncodeToString(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, p.Term), p.Index))
+	b := make([]byte, 0, 24)
+	b = binary.BigEndian.AppendUint64(b, p.Registry)
+	b = binary.BigEndian.AppendUint64(b, p.Term)
+	b = binary.BigEndian.AppendUint64(b, p.Index)
+	return hex.EncodeToString(b)
 }
 
 // Parse is the reverse of String. It returns the zero Point for anything else.
@@ -49,7 +53,11 @@ func Parse(text string) Point {
 	if err != nil || len(b) != 24 {
 		return Point{}
 	}
-	return Point{binary.BigEndian.Uint64(b), binary.BigEndian.Uint64(b[8:]), binary.BigEndian.Uint64(b[16:])}
+	return Point{
+		Registry: binary.BigEndian.Uint64(b),
+		Term:     binary.BigEndian.Uint64(b[8:]),
+		Index:    binary.BigEndian.Uint64(b[16:]),
+	}
 }
 
 // In returns the Point in some metadata.
@@ -84,7 +92,8 @@ func (p Point) Compare(q Point) int {
 // Reaches reports whether a log that ends at p can hold the entry at q.
 func (p Point) Reaches(q Point) bool { return p.Term >= q.Term && p.Index >= q.Index }
 
-// Then returns what a witness of p knows once it has also seen q.
+// Then returns what a witness of p knows once it has also seen q. That is the further
+// of the two in one registry, and q if it is from another, since the registry has then been rebuilt.
 func (p Point) Then(q Point) Point {
 	if q.Registry == 0 || q.Registry == p.Registry && q.Index <= p.Index {
 		return p

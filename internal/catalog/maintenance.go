@@ -8,33 +8,34 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 const (
 	// A snapshot replaces the segments once they outweigh the last snapshot, so snapshots at most double what is written.
-	// Each segment counts for segmentCost more than its bytes, which is a block of a file system. Up to leastLogBytes
+	// Each segment counts for segmentCost more than its bytes, which is a block of a file system. Up to minLogBytes
 	// are always allowed, so a small cluster has a snapshot at every 250 segments or so.
-	segmentCost   = 4 << 10
-	leastLogBytes = 1 << 20
+	segmentCost = 4 << 10
+	minLogBytes = 1 << 20
 
-	upkeepTick = time.Second
-	// The writer reads the whole catalog when it takes the post, and again at each verifyEvery.
+	maintainEvery = time.Second
+	// The writer reads the whole catalog when it takes over, and again at each verifyEvery.
 	verifyEvery = 10 * time.Minute
-	// upkeepRetry keeps a large snapshot from being read again and again for a store that refuses it.
-	upkeepRetry = 10 * time.Second
+	// maintainRetry keeps a large snapshot from being read again and again for a store that refuses it.
+	maintainRetry = 10 * time.Second
 
 	// A process that is about to rebuild waits inquiryWait for a writer's answer. The writer looks at each inquiryEvery.
 	inquiryEvery = time.Second
 	inquiryWait  = 3 * inquiryEvery
 )
 
-// upkeep is what the writer knows of the catalog's size and health.
-type upkeep struct {
+// maintenance is what the writer knows of the catalog's size and health.
+type maintenance struct {
 	*Writer
-	verified time.Time // zero if another node may have written since
-	snapshot snapshot  // the newest
-	pruned   bool
-	// before is the value that w.written had when the segments since the snapshot weighed nothing.
+	verified time.Time // verified is when this node last read the whole catalog. It is zero if another may have written since.
+	snapshot snapshot  // snapshot is the newest.
+	pruned   bool      // pruned is set once the objects that snapshot replaces have been deleted.
+	// before is the value that written had when the segments since the snapshot weighed nothing.
 	before int64
 }
 
@@ -43,14 +44,14 @@ func (w *Writer) written() int64 {
 	return w.Stats.segmentBytes.Load() + segmentCost*w.Stats.Segments.Load()
 }
 
-// keepUp keeps the catalog small and whole while this node is the writer. It
+// maintain keeps the catalog small and whole while this node is the writer. It
 // finishes a snapshot even if another has taken over, or a long one might never end.
-func (w *Writer) keepUp(ctx context.Context) error {
-	u := &upkeep{Writer: w}
-	for sleep(ctx, upkeepTick) {
+func (w *Writer) maintain(ctx context.Context) error {
+	u := &maintenance{Writer: w}
+	for wait.Sleep(ctx, maintainEvery) == nil {
 		if w.Stats.Writing.Load() == 0 {
 			u.verified = time.Time{}
-			w.Stats.Broken.Store(false) // the next writer finds that out for itself
+			w.Stats.Broken.Store(false) // The next writer finds that out for itself.
 			continue
 		}
 		err := u.step(ctx)
@@ -59,20 +60,22 @@ func (w *Writer) keepUp(ctx context.Context) error {
 		}
 		if err != nil && ctx.Err() == nil {
 			w.Log.Warn("cannot look after the store's catalog", "error", err)
-			sleep(ctx, upkeepRetry)
+			wait.Sleep(ctx, maintainRetry)
 		}
 	}
 	return nil
 }
 
-func (u *upkeep) step(ctx context.Context) error {
+// step verifies the catalog, puts a snapshot and deletes what that replaces, as far as each is due.
+func (u *maintenance) step(ctx context.Context) error {
 	if time.Since(u.verified) >= verifyEvery {
 		if err := u.verify(ctx); err != nil {
 			return err
 		}
 	}
 	weight := u.written() - u.before
-	if u.Stats.Broken.Load() || weight > int64(max(u.snapshot.size, cmp.Or(u.leastLogBytes, leastLogBytes))) {
+	allowed := int64(max(u.snapshot.size, cmp.Or(u.minLogBytes, minLogBytes)))
+	if u.Stats.Broken.Load() || weight > allowed {
 		before := u.written()
 		s, err := u.writeSnapshot(ctx)
 		if err != nil {
@@ -92,7 +95,7 @@ func (u *upkeep) step(ctx context.Context) error {
 }
 
 // verify reads the whole catalog, and notes whether it needs a snapshot.
-func (u *upkeep) verify(ctx context.Context) error {
+func (u *maintenance) verify(ctx context.Context) error {
 	before := u.written()
 	found, err := u.Verify(ctx, u.Registry)
 	if errors.Is(err, ErrBroken) {
@@ -116,8 +119,8 @@ func inquiry(generation uint64) store.Object {
 	return store.Object{Kind: kindInquiry, Number: numberOf(generation, 0)}
 }
 
-// findsInquiries is false for store servers, where the search for a missing object asks every
-// server. There, a writer gives itself away only by the segments that it puts anyway.
+// findsInquiries reports whether a writer looks for inquiries in st. It does not on store servers, where the search
+// for a missing object asks every server. There, only the segments that a writer puts anyway show that it exists.
 func findsInquiries(st store.ObjectStore) bool {
 	_, single := st.(store.Scanner)
 	return single
@@ -129,7 +132,7 @@ func (w *Writer) answerInquiries(ctx context.Context) error {
 		<-ctx.Done()
 		return nil
 	}
-	for sleep(ctx, inquiryEvery) {
+	for wait.Sleep(ctx, inquiryEvery) == nil {
 		if w.Stats.Writing.Load() == 0 {
 			continue
 		}
@@ -140,13 +143,14 @@ func (w *Writer) answerInquiries(ctx context.Context) error {
 		if err != nil {
 			continue
 		}
-		if slices.ContainsFunc(objects, func(o store.Object) bool { return o.Kind != kindPart && generationOf(o) > w.generation }) {
+		ofLaterGeneration := func(o store.Object) bool { return o.Kind != kindPart && generationOf(o) > w.generation }
+		if slices.ContainsFunc(objects, ofLaterGeneration) {
 			return ErrSuperseded
 		}
 		w.Log.Warn("another process was about to rebuild a registry from this node's store, and is told that the store is in use")
 		w.mustWrite.Store(true)
 		if w.Registry.AwaitCatalog(ctx, 0, true) == nil {
-			_ = store.DeleteObject(ctx, w.Store, inquiry(w.generation)) // or else it is answered again
+			_ = store.DeleteObject(ctx, w.Store, inquiry(w.generation)) // If this fails, the inquiry is answered again.
 		}
 	}
 	return nil

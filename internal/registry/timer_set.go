@@ -1,0 +1,184 @@
+package registry
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// timerSet is all of one actor's timers, which are stored under one key. A second key,
+// in an index, says when the first of them is due. An actor that has no timers has neither key.
+type timerSet struct {
+	ID     actor.ID
+	Timers []actor.Timer
+	// Claimed is until when a node is firing one of the timers. If that node dies, another takes over then.
+	Claimed time.Time `json:",omitzero"`
+}
+
+// decodeTimers returns an empty set for the actor id if kv is nil.
+func decodeTimers(id actor.ID, kv *mvccpb.KeyValue) (timerSet, error) {
+	if kv == nil {
+		return timerSet{ID: id}, nil
+	}
+	return decodeJSON[timerSet](kv)
+}
+
+// dueKey returns the set's key in the index, or "" if the set is empty.
+func (s timerSet) dueKey(uid actor.UID) string {
+	if len(s.Timers) == 0 {
+		return ""
+	}
+	first := slices.MinFunc(s.Timers, byTime).At
+	if s.Claimed.After(first) {
+		first = s.Claimed
+	}
+	share := int(uid[0]) % TimerShares
+	return dueAt(share, first) + string(uid[:])
+}
+
+// dueAt returns the prefix of the index's keys for one share and one millisecond.
+func dueAt(share int, t time.Time) string {
+	return duePrefix + string([]byte{byte(share)}) + be64(uint64(max(t.UnixMilli(), 0)))
+}
+
+func (s *timerSet) add(t actor.Timer) {
+	if !slices.ContainsFunc(s.Timers, sameNonce(t)) {
+		s.Timers = append(s.Timers, t)
+	}
+}
+
+func (s *timerSet) remove(which func(actor.Timer) bool) {
+	s.Timers = slices.DeleteFunc(s.Timers, which)
+}
+
+// nextToFire chooses one of the timers that are due, or returns the zero Timer. The runtime's own
+// go first, so that a guest cannot put them off. Of the guest's timers, the earliest goes first.
+func (s timerSet) nextToFire(now time.Time) actor.Timer {
+	var chosen actor.Timer
+	for _, t := range s.Timers {
+		if t.At.After(now) {
+			continue
+		}
+		beatsChosen := !setByGuest(t) || setByGuest(chosen) && t.At.Before(chosen.At)
+		if chosen.Nonce == "" || beatsChosen {
+			chosen = t
+		}
+	}
+	return chosen
+}
+
+// writes returns the operations that store the set, and move it in the index from oldDueKey, which may be empty.
+func (s timerSet) writes(uid actor.UID, oldDueKey string) []*pb.RequestOp {
+	var ops []*pb.RequestOp
+	dueKey := s.dueKey(uid)
+	if dueKey == "" {
+		ops = do(del(timersKey(uid)), put(lastTimerKey(s.ID), nil))
+	} else {
+		ops = do(put(timersKey(uid), encodeJSON(s)), put(dueKey, []byte(s.ID)))
+	}
+	if oldDueKey != "" && oldDueKey != dueKey {
+		ops = append(ops, del(oldDueKey))
+	}
+	return ops
+}
+
+func byTime(a, b actor.Timer) int { return a.At.Compare(b.At) }
+
+// setByGuest tells a guest's timer, which has the seq of the request that asked for it, from one of the runtime's own.
+func setByGuest(t actor.Timer) bool { return t.Seq != 0 }
+
+func sameNonce(t actor.Timer) func(actor.Timer) bool {
+	return func(other actor.Timer) bool { return other.Nonce == t.Nonce }
+}
+
+func runtimeTimerNamed(name string) func(actor.Timer) bool {
+	return func(t actor.Timer) bool { return !setByGuest(t) && t.Name == name }
+}
+
+// readTimers returns an actor's timers, and the revision of their last change. That is 0 if the actor has none.
+func (r *Registry) readTimers(ctx context.Context, uid actor.UID) (set timerSet, revision int64, err error) {
+	resp, err := r.read(ctx, get(timersKey(uid)))
+	if err != nil || one(resp, 0) == nil {
+		return timerSet{}, 0, err
+	}
+	set, err = decodeJSON[timerSet](one(resp, 0))
+	return set, one(resp, 0).ModRevision, err
+}
+
+// fencing says whether a change of timers needs the caller's incarnation to be the actor's current one.
+type fencing bool
+
+const (
+	anyIncarnation  fencing = false
+	sameIncarnation fencing = true
+)
+
+// changeTimers calls change until its outcome is stored. An earlier copy of the write may
+// have been stored already, so change must not mind being given its own result.
+func (r *Registry) changeTimers(ctx context.Context, rec actor.Record, fenced fencing, change func(*timerSet) error) error {
+	key := timersKey(rec.UID)
+	tombstone := lastTimerKey(rec.ID)
+	reads := do(get(recordKey(rec.ID)), get(key), get(tombstone))
+	resp, err := r.read(ctx, reads...)
+	if err != nil {
+		return err
+	}
+	for {
+		var current actor.Record
+		if kv := one(resp, 0); kv != nil {
+			if current, err = decodeRecord(kv); err != nil {
+				return err
+			}
+		}
+		if fenced == sameIncarnation && (current.UID != rec.UID || current.Fence != rec.Fence) {
+			return actor.ErrFenced
+		}
+		if current.UID != rec.UID {
+			return noActor(rec.ID)
+		}
+
+		stored := one(resp, 1)
+		set, err := decodeTimers(rec.ID, stored)
+		if err != nil {
+			return err
+		}
+		oldDueKey := set.dueKey(rec.UID)
+		if err := change(&set); err != nil {
+			return err
+		}
+		stillEmpty := stored == nil && len(set.Timers) == 0
+		if stillEmpty || bytes.Equal(stored.GetValue(), encodeJSON(set)) {
+			return nil
+		}
+
+		txn := &pb.TxnRequest{
+			Compare: when(unchanged(key, stored.GetModRevision()), present(userKey(rec.UID))),
+			Success: set.writes(rec.UID, oldDueKey),
+			Failure: reads,
+		}
+		if fenced == sameIncarnation {
+			txn.Compare = append(txn.Compare, unchanged(recordKey(rec.ID), current.Revision))
+		}
+		if stored == nil {
+			// Without the tombstone, a late copy could bring back a timer that has been cancelled.
+			txn.Compare = append(txn.Compare, unchanged(tombstone, one(resp, 2).GetModRevision()))
+		}
+		resp, err = r.write(ctx, deletionKey(rec.ID), txn)
+		if err != nil || resp.Succeeded {
+			return err
+		}
+	}
+}
+
+func (r *Registry) removeTimers(ctx context.Context, rec actor.Record, which func(actor.Timer) bool) error {
+	return r.changeTimers(ctx, rec, anyIncarnation, func(set *timerSet) error {
+		set.remove(which)
+		return nil
+	})
+}
