@@ -69,10 +69,10 @@ func workspaceKey(id actor.ID) string { return workspacePrefix + string(id) }
 const identityKey = seen.IdentityKey
 
 // clusterKey has a random value that, unlike the identity, a rebuild keeps.
-const clusterKey = agreedPrefix + "cluster"
+const clusterKey = seen.ClusterKey
 
 // rebuilding begins the identity of a registry that is half rebuilt.
-const rebuilding = "rebuilding "
+const rebuilding = seen.Rebuilding
 
 // family is the tail of a template's uid, which its actors' uids share. So one index
 // finds both an actor by its uid and the users of a template, and a pack's

@@ -24,6 +24,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/seen"
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
@@ -104,15 +105,22 @@ func connect(ctx context.Context, addrs []string, keys *trust.Keys, dir string, 
 
 // identify reads the registry's identity and the cluster's name, and chooses them if the registry is new.
 func (r *Registry) identify(ctx context.Context) error {
-	name := do(nested(setIfAbsent(identityKey, rand.Text())), nested(setIfAbsent(clusterKey, rand.Text())), get(identityKey), get(clusterKey))
+	nameIfNew := nested(&pb.TxnRequest{
+		Compare: when(absent(identityKey)),
+		Success: do(put(identityKey, []byte(rand.Text())), put(clusterKey, []byte(rand.Text()))),
+	})
+	txn := &pb.TxnRequest{Success: do(nameIfNew, get(identityKey), get(clusterKey))}
 	for {
 		try, cancel := context.WithTimeout(ctx, 2*time.Second)
-		resp, err := r.pool.txn(try, &pb.TxnRequest{Success: name})
+		resp, err := r.pool.txn(try, txn)
 		cancel()
 		switch {
 		case err == nil:
-			r.identity = string(one(resp, 2).GetValue())
-			r.cluster = string(one(resp, 3).GetValue())
+			r.identity = string(one(resp, 1).GetValue())
+			r.cluster = string(one(resp, 2).GetValue())
+			if r.cluster == "" && !r.HalfRebuilt() {
+				return seen.ErrOldFormat
+			}
 			return nil
 		case strings.Contains(err.Error(), "x509:"):
 			return errors.New("it has another join secret")

@@ -117,6 +117,9 @@ func (m *Member) open() (err error) {
 	if err := lock(m.lock); err != nil {
 		return err
 	}
+	if err := m.checkFormat(); err != nil {
+		return err
+	}
 	if err := m.listen(); err != nil {
 		return err
 	}

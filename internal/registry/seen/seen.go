@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"strings"
 
 	"google.golang.org/grpc/metadata"
@@ -28,6 +29,17 @@ const (
 
 // IdentityKey is the registry's key whose value is random, and new after a rebuild.
 const IdentityKey = "i"
+
+// Rebuilding begins the value of IdentityKey while a rebuild has not finished.
+const Rebuilding = "rebuilding "
+
+// ClusterKey is the registry's key whose value is random, and stays the same through a rebuild. A new registry gets it
+// together with IdentityKey. So one that has only that key, and is not being rebuilt, is in an old format.
+const ClusterKey = "c/cluster"
+
+// ErrOldFormat means that an older Torpor wrote the registry.
+var ErrOldFormat = errors.New("an older Torpor wrote this registry, in a format that this one cannot read. Nothing has been changed: " +
+	"run that Torpor to reach its actors, or start a new cluster with new folders and a new store")
 
 // MarkKey is the registry's key whose value begins with the revision that the store's catalog has reached, in 8 big-endian bytes.
 const MarkKey = "m/mark"

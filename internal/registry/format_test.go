@@ -1,0 +1,43 @@
+package registry
+
+import (
+	"errors"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/registry/member"
+	"github.com/torpor-dev/torpor/internal/registry/seen"
+)
+
+// A member that still runs an older Torpor has a registry with no name for the cluster.
+func TestAClientRefusesARegistryInAnOldFormat(t *testing.T) {
+	r, ctx := start(t)
+	revision := must(r.run(ctx, del(clusterKey))).Header.Revision
+
+	if _, err := Connect(ctx, r.pool.seeds, keys, "", nil); !errors.Is(err, seen.ErrOldFormat) {
+		t.Errorf("Connect says %v", err)
+	}
+	if _, err := ConnectToRebuild(ctx, r.pool.seeds, keys); !errors.Is(err, seen.ErrOldFormat) {
+		t.Errorf("ConnectToRebuild says %v", err)
+	}
+	equal(t, "the registry's revision", must(r.read(ctx, get(identityKey))).Header.Revision, revision)
+}
+
+// For a while, a rebuild leaves the registry with no name for the cluster too.
+func TestAHalfRebuiltRegistryIsNotTakenForAnOldOne(t *testing.T) {
+	ctx := t.Context()
+	dir := t.TempDir()
+	m := must(member.Start(ctx, member.Config{Dir: dir, Keys: keys}))
+	r := dial(t, m.Addr())
+	check(r.become(ctx, rebuilding+"interrupted"))
+	check(r.deleteAll(ctx))
+	// A compaction removes the name from etcd's history too.
+	revision := must(r.run(ctx, put(floorKey, nil))).Header.Revision
+	must(pb.NewKVClient(r.pool.members()[0]).Compact(ctx, &pb.CompactionRequest{Revision: revision, Physical: true}))
+	check(m.Close())
+
+	again := must(ConnectToRebuild(ctx, []string{startMember(t, dir).Addr()}, keys))
+	defer again.Close()
+	equal(t, "half rebuilt", again.HalfRebuilt(), true)
+}
