@@ -154,7 +154,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		}
 		if g.volume, err = rt.Volumes.Attach(disk, spec.Disk); err == nil {
 			g.volume.OnFailure(g.FailIO)
-			g.volume.ReadFoldersAhead(priority.With(context.WithoutCancel(ctx), priority.Prefetch), image.Disk)
+			g.volume.ReadNeighbours(priority.With(context.WithoutCancel(ctx), priority.Prefetch), image.Disk)
 		}
 		return err
 	})
@@ -271,7 +271,7 @@ func (g *guest) Done() <-chan struct{} {
 }
 
 func (g *guest) Resident() int64 {
-	return g.ownResident() + g.volume.FoldersAhead() + g.image.Resident() + g.files.resident() + g.printed.Size()
+	return g.ownResident() + g.image.Resident() + g.files.resident() + g.printed.Size()
 }
 
 // Output implements node.Printer.

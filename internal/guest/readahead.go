@@ -167,9 +167,14 @@ func (r *fileReader) unasked(lists [][]uint32) (rest [][]uint32) {
 
 // resident returns about how many bytes of the page cache have been read ahead.
 func (r *fileReader) resident() int64 {
+	v, err := r.mount()
+	if err != nil {
+		return 0
+	}
+	neighbours := v.NeighboursCached()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.usual.Size() + (r.disk.Guessed()-r.dropped)*actor.PageSize
+	return neighbours + r.usual.Size() + (r.disk.Guessed()-r.dropped)*actor.PageSize
 }
 
 // unfilled returns about how many more bytes a fill would read.

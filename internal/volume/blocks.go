@@ -78,21 +78,24 @@ type recorder struct {
 	ever   blockSet // all that were read
 	cached blockSet // those read or written since the cache was last dropped, and not discarded
 
-	folders atomic.Pointer[ahead.Folders] // if set, it is told of each read
+	neighbours atomic.Pointer[ahead.Neighbours] // if set, it is told of each read and write
 }
 
 func (r *recorder) ReadAt(p []byte, off int64) error {
 	r.ever.set(off, int64(len(p)), true)
 	r.cached.set(off, int64(len(p)), true)
 	err := r.Device.ReadAt(p, off)
-	if folders := r.folders.Load(); folders != nil && err == nil {
-		folders.NoteRead(p, off)
+	if neighbours := r.neighbours.Load(); neighbours != nil && err == nil {
+		neighbours.NoteRead(p, off)
 	}
 	return err
 }
 
 func (r *recorder) WriteAt(p []byte, off int64) error {
 	r.cached.set(off, int64(len(p)), true)
+	if neighbours := r.neighbours.Load(); neighbours != nil {
+		neighbours.NoteWrite(p, off)
+	}
 	return r.Device.WriteAt(p, off)
 }
 

@@ -10,29 +10,30 @@ import (
 // It is too high if the kernel has evicted pages by itself.
 func (v *Volume) Cached() int64 { return v.recorder.cached.bytes() }
 
-// ForgetCached sets Cached to zero, and drops the folders that were read ahead. It comes before the caller drops the rest of the cache.
+// ForgetCached sets Cached to zero, and drops the neighbours that were read ahead. It comes before the caller drops the rest of the cache.
 func (v *Volume) ForgetCached() {
 	v.recorder.cached.clear()
-	if folders := v.recorder.folders.Load(); folders != nil {
-		folders.Drop()
+	if neighbours := v.recorder.neighbours.Load(); neighbours != nil {
+		neighbours.Drop()
 	}
 }
 
-// ReadFoldersAhead has the volume read folders ahead of a guest that walks a tree, from now on. src has the volume's own image.
-func (v *Volume) ReadFoldersAhead(ctx context.Context, src ahead.Source) {
-	v.recorder.folders.Store(ahead.NewFolders(ctx, src, v.loop))
+// ReadNeighbours has the volume read folders and small files ahead of a guest that goes through a tree, from now on.
+// src has the volume's own image.
+func (v *Volume) ReadNeighbours(ctx context.Context, src ahead.Source) {
+	v.recorder.neighbours.Store(ahead.NewNeighbours(ctx, v.pageCache(src), v.trimmer.head))
 }
 
-// FoldersAhead returns the bytes of the page cache that this has filled. The kernel charges them to this process.
-func (v *Volume) FoldersAhead() int64 {
-	if folders := v.recorder.folders.Load(); folders != nil {
-		return folders.Bytes()
+// NeighboursCached returns the bytes of the page cache that this has filled. The kernel charges them to this process.
+func (v *Volume) NeighboursCached() int64 {
+	if neighbours := v.recorder.neighbours.Load(); neighbours != nil {
+		return neighbours.Bytes()
 	}
 	return 0
 }
 
 func (v *Volume) pageCache(src ahead.Source) ahead.PageCache {
-	return ahead.PageCache{Source: src, Size: v.guard.size, Device: v.loop, Folder: v.Root}
+	return ahead.PageCache{Source: src, Size: v.guard.size, Device: v.loop, Folder: v.Root, Neighbours: v.recorder.neighbours.Load()}
 }
 
 // ReadInOrder starts to read blocks of the volume. The kernel charges them to this process.

@@ -32,6 +32,7 @@ var errNotAVolume = errors.New("the image holds no file system of ours")
 // run for being short.
 type trimmer struct {
 	Device
+	head    []byte          // the superblock and the groups' descriptors, as they were at the mount
 	groupOf map[int64]int64 // the group that each bitmap block describes
 
 	mu     sync.Mutex
@@ -58,7 +59,7 @@ func newTrimmer(dev Device, size int64) (*trimmer, error) {
 		le.Uint16(head[offDescriptorSize:]) != descriptorSize || blocks > size/blockSize {
 		return nil, errNotAVolume
 	}
-	t := &trimmer{Device: dev, groupOf: map[int64]int64{}, groups: map[int64]*group{}}
+	t := &trimmer{Device: dev, head: head, groupOf: map[int64]int64{}, groups: map[int64]*group{}}
 	for g := range ceilDiv(blocks, blocksPerGroup) {
 		t.groupOf[int64(le.Uint32(head[blockSize+g*descriptorSize:]))] = g
 	}

@@ -151,7 +151,7 @@ func (v *Volume) openFolder(name string) (*os.File, error) {
 
 // ReadAhead starts to bring a plan for the volume's own image into the host's page cache.
 // The volume may be used, or closed, meanwhile. An error does it no harm.
-func (v *Volume) ReadAhead(plan *ahead.Plan) error { return plan.Read(v.loop, v.Root) }
+func (v *Volume) ReadAhead(plan *ahead.Plan) error { return v.pageCache(nil).Read(plan) }
 
 // DropReadAhead evicts from the host's page cache what ReadAhead brought there for a plan.
 func (v *Volume) DropReadAhead(plan *ahead.Plan) error { return plan.Drop(v.loop, v.Root) }

@@ -50,6 +50,7 @@ func (b Blocks) Size() int64 {
 // A Plan is blocks that are worth reading, and that their source has at hand.
 type Plan struct {
 	metadata []uint32
+	data     []uint32 // the blocks that it reads of files
 	files    []*file
 }
 
@@ -73,6 +74,7 @@ func NewPlan(ctx context.Context, src Source, size int64, b Blocks) (*Plan, erro
 		return nil, err
 	}
 	metadata, data := divide(sample(blocks), constant, files)
+	metadata = bound(metadata, findInodeTables(head))
 
 	// A read that fails ends the guest, and one that stalls holds a place in the
 	// device's queue. So the kernel is asked only for what src has just produced.
@@ -81,11 +83,11 @@ func NewPlan(ctx context.Context, src Source, size int64, b Blocks) (*Plan, erro
 	if err := src.Load(ctx, all, func(uint32, []byte) error { return nil }); err != nil {
 		return nil, err
 	}
-	return &Plan{metadata, slices.DeleteFunc(files, func(f *file) bool { return len(f.wanted) == 0 })}, nil
+	return &Plan{metadata, data, slices.DeleteFunc(files, func(f *file) bool { return len(f.wanted) == 0 })}, nil
 }
 
-// Read starts the kernel reading, given the image's loop device and any open folder of its mount. They may be closed at any time.
-func (p *Plan) Read(device, folder *os.File) error {
+// read starts the kernel reading, given the image's loop device and any open folder of its mount. They may be closed at any time.
+func (p *Plan) read(device, folder *os.File) error {
 	if err := control(device, func(fd int) { advise(fd, p.metadata) }); err != nil {
 		return err
 	}
@@ -110,7 +112,6 @@ func sample(blocks []uint32) (kept []uint32) {
 }
 
 // divide gives each file its share of those of the sorted blocks that are constant. Metadata is what no file has.
-// If there is too much, the last is kept: that is folders, which save more trips for their size than inodes do.
 func divide(blocks, constant []uint32, files []*file) (metadata, data []uint32) {
 	owned := make([]bool, len(blocks))
 	for _, f := range files {
@@ -125,14 +126,29 @@ func divide(blocks, constant []uint32, files []*file) (metadata, data []uint32) 
 		}
 		slices.Sort(f.wanted)
 	}
-	for i, b := range slices.Backward(blocks) {
-		if !owned[i] && len(metadata) < maxMetadata {
+	for i, b := range blocks {
+		if !owned[i] {
 			metadata = append(metadata, b)
 		}
 	}
-	slices.Reverse(metadata)
 	slices.Sort(data)
 	return metadata, slices.Compact(data)
+}
+
+// bound returns at most maxMetadata of the sorted blocks. Inode tables and folders are each sure of half of that room.
+// If folders came first, one walk of a large tree would keep out the inodes that every later stay needs.
+func bound(metadata []uint32, tables inodeTables) []uint32 {
+	var inodes, folders []uint32
+	for _, block := range metadata {
+		if _, ok := tables.firstInode(block); ok {
+			inodes = append(inodes, block)
+		} else {
+			folders = append(folders, block)
+		}
+	}
+	inodes = inodes[:min(len(inodes), max(maxMetadata/2, maxMetadata-len(folders)))]
+	folders = folders[:min(len(folders), maxMetadata-len(inodes))]
+	return sortedSet(slices.Concat(inodes, folders))
 }
 
 // read does nothing if the guest has deleted the file.

@@ -17,12 +17,22 @@ func TestOnlyConstantDataIsReadButAllMetadata(t *testing.T) {
 	}
 }
 
-func TestMetadataIsBounded(t *testing.T) {
-	blocks := make([]uint32, maxMetadata+5)
-	for i := range blocks {
-		blocks[i] = uint32(i)
-	}
-	if metadata, _ := divide(blocks, nil, nil); !slices.Equal(metadata, blocks[5:]) {
-		t.Errorf("it kept %d blocks, from %d on", len(metadata), metadata[0])
+func TestMetadataIsBoundedAndNeitherKindKeepsTheOtherOut(t *testing.T) {
+	const half = maxMetadata / 2
+	for _, c := range []struct{ inodes, folders, keptInodes, keptFolders int }{
+		{5, 5, 5, 5},
+		{5, maxMetadata, 5, maxMetadata - 5},
+		{maxMetadata, 5, maxMetadata - 5, 5},
+		{maxMetadata, maxMetadata, half, half},
+	} {
+		blocks := make([]uint32, c.inodes+c.folders)
+		for i := range blocks {
+			blocks[i] = uint32(i)
+		}
+		kept := bound(blocks, inodeTables{{count: uint32(c.inodes)}})
+		inodes, _ := slices.BinarySearch(kept, uint32(c.inodes))
+		if inodes != c.keptInodes || len(kept)-inodes != c.keptFolders {
+			t.Errorf("of %d blocks of inodes and %d of folders, it kept %d and %d", c.inodes, c.folders, inodes, len(kept)-inodes)
+		}
 	}
 }

@@ -15,6 +15,8 @@ type PageCache struct {
 	Size   int64    // of the image
 	Device *os.File // its loop device
 	Folder *os.File // any open folder of its mount
+
+	Neighbours *Neighbours // nil if they are not read
 }
 
 // Files are the regular files of a PageCache that have some given blocks.
@@ -39,9 +41,17 @@ func (c PageCache) Fill(ctx context.Context, known, wanted []uint32) error {
 	if err != nil {
 		return err
 	}
-	metadata, _ := divide(wanted, wanted, found.files)
+	metadata, data := divide(wanted, wanted, found.files)
 	files := slices.DeleteFunc(found.files, func(f *file) bool { return len(f.wanted) == 0 })
-	return (&Plan{metadata: metadata, files: files}).Read(c.Device, c.Folder)
+	return c.Read(&Plan{metadata[:min(len(metadata), maxMetadata)], data, files})
+}
+
+// Read starts the kernel reading a plan. It needs no Source.
+func (c PageCache) Read(plan *Plan) error {
+	if c.Neighbours != nil {
+		c.Neighbours.expect(plan)
+	}
+	return plan.read(c.Device, c.Folder)
 }
 
 // Evict has the kernel evict the files' pages, and the image's metadata. It calls kept with each block of a file that stays.

@@ -1,6 +1,7 @@
 package ahead
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"maps"
@@ -13,6 +14,7 @@ import (
 // The parts of ext4's layout that we rely on. Package volume chooses them.
 const (
 	inodeSize      = 256
+	inodesPerBlock = blockSize / inodeSize
 	descriptorSize = 64
 	blocksPerGroup = 8 * blockSize
 
@@ -74,9 +76,9 @@ func readHead(ctx context.Context, src Source, size int64) ([]byte, error) {
 
 func findFiles(ctx context.Context, src Source, head []byte, blocks []uint32) ([]*file, error) {
 	fi := &finder{blocks: blocks, deeper: map[uint32]*file{}}
-	tables := inodeTables(head, blocks)
+	tables := findInodeTables(head).among(blocks)
 	err := visit(ctx, src, tables, func(first uint32, block []byte) {
-		for i := range uint32(blockSize / inodeSize) {
+		for i := range uint32(inodesPerBlock) {
 			fi.readInode(first+i, block[i*inodeSize:][:inodeSize])
 		}
 	})
@@ -88,18 +90,41 @@ func findFiles(ctx context.Context, src Source, head []byte, blocks []uint32) ([
 	return fi.files, err
 }
 
-// inodeTables returns those of the blocks that hold inodes, each with the number of its first.
-func inodeTables(head []byte, blocks []uint32) map[uint32]uint32 {
-	const perBlock = blockSize / inodeSize
-	tables := map[uint32]uint32{}
+// inodeTables has an extent for each group's table, sorted. An extent's offset is the number of its first inode.
+type inodeTables []extent
+
+func findInodeTables(head []byte) inodeTables {
+	var tables inodeTables
 	perGroup, descriptors := le.Uint32(head[offInodesPerGroup:]), head[blockSize:]
 	for group := range min(le.Uint32(head[offInodeCount:])/max(perGroup, 1), uint32(len(descriptors)/descriptorSize)) {
-		table := extent{first: le.Uint32(descriptors[group*descriptorSize+offInodeTable:]), count: perGroup / perBlock}
+		first := le.Uint32(descriptors[group*descriptorSize+offInodeTable:])
+		tables = append(tables, extent{first: first, count: perGroup / inodesPerBlock, offset: group*perGroup + 1})
+	}
+	slices.SortFunc(tables, func(a, b extent) int { return cmp.Compare(a.first, b.first) })
+	return tables
+}
+
+// firstInode returns the number of the first inode in a block, if that is part of a table.
+func (tables inodeTables) firstInode(block uint32) (uint32, bool) {
+	i, starts := slices.BinarySearchFunc(tables, block, func(e extent, block uint32) int { return cmp.Compare(e.first, block) })
+	if !starts {
+		i--
+	}
+	if i < 0 || block-tables[i].first >= tables[i].count {
+		return 0, false
+	}
+	return tables[i].offset + (block-tables[i].first)*inodesPerBlock, true
+}
+
+// among returns those of the sorted blocks that hold inodes, each with the number of its first.
+func (tables inodeTables) among(blocks []uint32) map[uint32]uint32 {
+	found := map[uint32]uint32{}
+	for _, table := range tables {
 		for i, end := table.among(blocks); i < end; i++ {
-			tables[blocks[i]] = group*perGroup + (blocks[i]-table.first)*perBlock + 1
+			found[blocks[i]] = table.offset + (blocks[i]-table.first)*inodesPerBlock
 		}
 	}
-	return tables
+	return found
 }
 
 // visit calls fn for one block at a time.
@@ -116,8 +141,28 @@ func visit[T any](ctx context.Context, src Source, blocks map[uint32]T, fn func(
 	})
 }
 
+func isRegular(inode []byte) bool {
+	return le.Uint16(inode)&unix.S_IFMT == unix.S_IFREG && le.Uint16(inode[offLinks:]) > 0
+}
+
+// leafExtent decodes an entry of a leaf of an extent tree.
+func leafExtent(entry []byte) extent {
+	return extent{offset: le.Uint32(entry), count: uint32(le.Uint16(entry[4:])), first: le.Uint32(entry[8:])}
+}
+
+// smallExtent returns the blocks of a regular file, if it is small and in one piece.
+func smallExtent(inode []byte) (extent, bool) {
+	root := inode[offTree:]
+	entries, leaf := le.Uint16(root[2:]), le.Uint16(root[6:]) == 0
+	if !isRegular(inode) || le.Uint16(root) != treeMagic || entries != 1 || !leaf {
+		return extent{}, false
+	}
+	e := leafExtent(root[entrySize:])
+	return e, e.count <= smallFile
+}
+
 func (fi *finder) readInode(n uint32, inode []byte) {
-	if n >= firstInode && le.Uint16(inode)&unix.S_IFMT == unix.S_IFREG && le.Uint16(inode[offLinks:]) > 0 {
+	if n >= firstInode && isRegular(inode) {
 		fi.readNode(&file{inode: n, generation: le.Uint32(inode[offGeneration:])}, inode[offTree:offGeneration])
 	}
 }
@@ -130,7 +175,7 @@ func (fi *finder) readNode(f *file, node []byte) {
 	for entry := range slices.Chunk(node[entrySize:][:entries*entrySize], entrySize) {
 		e := extent{first: le.Uint32(entry[4:]), count: 1}
 		if leaf {
-			e = extent{offset: le.Uint32(entry), count: uint32(le.Uint16(entry[4:])), first: le.Uint32(entry[8:])}
+			e = leafExtent(entry)
 		}
 		switch start, end := e.among(fi.blocks); {
 		case start == end || e.count > maxExtent:

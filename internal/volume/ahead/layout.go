@@ -55,6 +55,7 @@ func (l *Layout) Plan(ctx context.Context, blocks []uint32) (*Plan, error) {
 			plan.metadata = append(plan.metadata, block)
 			continue
 		}
+		plan.data = append(plan.data, block)
 		part := parts[e.owner]
 		if part == nil {
 			part = &file{inode: e.owner.inode, generation: e.owner.generation}
@@ -81,8 +82,8 @@ func (l *Layout) find(block uint32) (ownedExtent, bool) {
 	return l.extents[i], true
 }
 
-// Drop has the kernel evict the files that the plan reads, and the device's cache of metadata. Its arguments are those of Read.
-// The kernel keeps the pages that are dirty, mapped or in use.
+// Drop has the kernel evict the files that the plan reads, and the device's cache of metadata.
+// It takes the image's loop device and any open folder of its mount. The kernel keeps the pages that are dirty, mapped or in use.
 func (p *Plan) Drop(device, folder *os.File) error {
 	err := control(folder, func(folder int) {
 		for _, f := range p.files {

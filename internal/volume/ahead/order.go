@@ -66,7 +66,7 @@ func (o Order) Read(ctx context.Context, c PageCache) error {
 			if err != nil {
 				return err
 			}
-			return plan.Read(c.Device, c.Folder)
+			return c.Read(plan)
 		})
 	}
 	return batches.Wait()

@@ -75,7 +75,7 @@ func (m *mount) run() {
 	}
 	defer v.Close()
 	v.OnFailure(m.fail)
-	v.ReadFoldersAhead(priority.With(m.life, priority.Prefetch), image)
+	v.ReadNeighbours(priority.With(m.life, priority.Prefetch), image)
 	m.volume.Store(v)
 	ready()
 	<-m.life.Done()
