@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/pagecache"
+	"github.com/torpor-dev/torpor/internal/priority"
 	"github.com/torpor-dev/torpor/internal/store"
 )
 
@@ -69,7 +71,7 @@ func (f *Files) Read(ctx context.Context, id actor.PackID, ranges []store.Range)
 		return nil
 	}
 	place := PlaceOf(id)
-	data, err := f.read(place, ranges, false)
+	data, err := f.read(place, ranges, cacheOnly)
 	if err == errCold {
 		return f.readCold(ctx, place, ranges)
 	}
@@ -84,10 +86,17 @@ func (f *Files) readCold(ctx context.Context, place Place, ranges []store.Range)
 	case <-late.Done():
 		return nil
 	}
+	mode := throughCache
+	if priority.Of(ctx) == priority.Fault && len(ranges) == 1 {
+		mode = pastCache
+	}
 	result := make(chan []byte, 1)
 	go func() {
 		alarm := time.AfterFunc(diskPatience, func() { f.overdue.Add(1) })
-		data, _ := f.read(place, ranges, true)
+		data, err := f.read(place, ranges, mode)
+		if err != nil {
+			data = nil
+		}
 		if !alarm.Stop() {
 			f.overdue.Add(-1)
 		}
@@ -102,7 +111,19 @@ func (f *Files) readCold(ctx context.Context, place Place, ranges []store.Range)
 	}
 }
 
-func (f *Files) read(place Place, ranges []store.Range, wait bool) ([]byte, error) {
+// A readMode says how a read uses the page cache.
+type readMode int
+
+const (
+	cacheOnly readMode = iota // it returns errCold rather than wait for the disk
+	throughCache
+	// pastCache is for one range that a guest waits for. To fill the cache takes about as long as the disk does,
+	// and if the guest needs those pages at later wakes, they come by a prefetch. journal/local-blocks.md has the figures.
+	pastCache
+)
+
+func (f *Files) read(place Place, ranges []store.Range, mode readMode) ([]byte, error) {
+	wait := mode != cacheOnly
 	base := f.dir + "/" + strconv.Itoa(place.Volume)
 	r, err := f.find(base+".idx", place, wait)
 	if err != nil {
@@ -118,7 +139,10 @@ func (f *Files) read(place Place, ranges []store.Range, wait bool) ([]byte, erro
 	defer dat.close()
 	var header [needleHeaderSize + 4]byte // a needle's bytes begin with the length of its pack
 	start := r.offset + int64(len(header))
-	if wait { // let the disk work on the header and all the ranges at once
+	if mode == pastCache && dat.cold(r.offset, len(header)) {
+		mode = throughCache
+	}
+	if mode == throughCache { // let the disk work on the header and all the ranges at once
 		for _, part := range ranges {
 			_ = unix.Fadvise(dat.fd, start+int64(part.Off), int64(min(part.N, int(r.size))), unix.FADV_WILLNEED)
 		}
@@ -130,6 +154,13 @@ func (f *Files) read(place Place, ranges []store.Range, wait bool) ([]byte, erro
 	length, last := int(be.Uint32(header[needleHeaderSize:])), ranges[len(ranges)-1]
 	if be.Uint32(header[:]) != place.cookie || Key(be.Uint64(header[4:])) != place.Key || length > int(r.size) || last.N > length-last.Off {
 		return nil, errMiss
+	}
+	if mode == pastCache {
+		return pagecache.ReadPast(base+".dat", int(start)+last.Off, last.N)
+	}
+	// The header is usually cached when the rest is not. Asking now saves a buffer that the second attempt would make again.
+	if !wait && dat.cold(start+int64(ranges[0].Off), ranges[0].N) {
+		return nil, errCold
 	}
 	data := make([]byte, store.Total(ranges))
 	rest := data
@@ -214,14 +245,20 @@ func (f file) readAt(p []byte, off int64) error {
 		return nil
 	}
 	// RWF_NOWAIT alone would start to read what is missing, and can block on a full queue while it does.
-	const page = 4096
-	var cached unix.Cachestat_t
-	pages := (off+int64(len(p))-1)/page - off/page + 1
-	if unix.Cachestat(uint(f.fd), &unix.CachestatRange{Off: uint64(off), Len: uint64(len(p))}, &cached, 0) == nil && int64(cached.Cache) < pages {
+	if f.cold(off, len(p)) {
 		return errCold
 	}
 	if n, err := unix.Preadv2(f.fd, [][]byte{p}, off, unix.RWF_NOWAIT); err != nil || n < len(p) {
 		return errCold
 	}
 	return nil
+}
+
+// cold reports whether the page cache is known to lack some of n bytes at off.
+func (f file) cold(off int64, n int) bool {
+	const page = 4096
+	pages := (off+int64(n)-1)/page - off/page + 1
+	var cached unix.Cachestat_t
+	err := unix.Cachestat(uint(f.fd), &unix.CachestatRange{Off: uint64(off), Len: uint64(n)}, &cached, 0)
+	return err == nil && int64(cached.Cache) < pages
 }
