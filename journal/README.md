@@ -109,6 +109,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [streaming](streaming.md): why loading memory in bulk stayed near 0.8 GB/s.
 - [serial-reads](serial-reads.md): reading an actor's files ahead, and shortening gVisor's restore.
 - [shared-files](shared-files.md): one cache of a template's files for each node, and reading folders ahead.
+- [local-blocks](local-blocks.md): what a cold block costs, reading small files ahead, and why the relay stays.
 - [watched-files](watched-files.md): restoring a guest that watches 10,000 files.
 - [locality](locality.md): waking an actor on a machine that holds its packs, and reading them without a server.
 - [one-wake](one-wake.md): a timeline of one wake from the store, and the changes that halved it.
