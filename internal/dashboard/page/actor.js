@@ -1,7 +1,8 @@
-// The search's results, and one actor's timeline.
+// This file draws the results of a search, and one actor's timeline.
 
 import { $, actorHash, clock, duration, el, fill, plural, tierNames, whole } from "./dom.js";
 
+// ends describes each way in which a timeline entry can end badly.
 const ends = {
   crashed: "The guest crashed",
   failed: "Its node could not go on with it",
@@ -21,7 +22,9 @@ const requests = (range) => span("request", range.first_seq, range.last_seq);
 export function showFound(prefix, actors, more) {
   showing = "";
   fill($("#actor"));
-  const none = prefix ? `No actor’s id begins with “${prefix}”.` : ["There are no actors yet. Make one with ", el("code", "torpor actor create"), "."];
+  const none = prefix
+    ? `No actor’s id begins with “${prefix}”.`
+    : ["There are no actors yet. Make one with ", el("code", "torpor actor create"), "."];
   fill($("#found"),
     actors.map((a) => el("a.result", { href: actorHash(a.id) }, el("span.id", a.id),
       a.rollbacks > 0 && el("span.note.bad", plural(a.rollbacks, "rollback")), a.epoch === 0 ? el("span.note", "never run") : state(a))),
@@ -29,57 +32,84 @@ export function showFound(prefix, actors, more) {
     more && el("p.empty", "There are more. Type to narrow them down."));
 }
 
-// showNote says why there is nothing new. After a passing fault, an actor's last timeline stays in view.
-export function showNote(id, text, passing) {
-  const stays = passing && id === showing;
-  fill($("#found"), id && !stays && back(), el(passing ? "p.warning" : "p.empty", text, stays && " This may be out of date."));
-  if (!stays) {
+// showNote says why there is nothing new. If the fault is temporary, an actor's last timeline is kept in view.
+export function showNote(id, text, temporary) {
+  const keep = temporary && id === showing;
+  fill($("#found"), id && !keep && back(), el(temporary ? "p.warning" : "p.empty", text, keep && " This may be out of date."));
+  if (!keep) {
     showing = "";
     fill($("#actor"));
   }
 }
 
-export function showActor({ actor, stays }) {
+export function showActor({ actor, stays: entries }) {
   showing = actor.id;
   const facts = [["Epoch", actor.epoch], ["Checkpoint", actor.checkpoint], ["Rollbacks", actor.rollbacks]];
-  const shown = new Set(stays.map((s) => s.lost?.last_seq));
+  const shown = new Set(entries.map((entry) => entry.lost?.last_seq));
   const earlier = actor.lost.filter((range) => !shown.has(range.last_seq));
+  const loop = actor.crash_loop;
+  const noEntries = actor.epoch === 0 ? "It has never run. Its first request will wake it." : "Its timeline begins with its next wake.";
+  const earlierText = earlier.slice(-8).map(requests).join(", ") + (earlier.length > 8 ? ", and more" : "");
   fill($("#found"));
   fill($("#actor"), back(),
     el("div.title", el("h2.id", actor.id), state(actor)),
     el("p.note", "Template " + actor.template),
     el("dl", facts.map(([name, n]) => el("div", el("dt", name), el("dd", whole(n))))),
-    actor.crash_loop && el("p.warning", `It crashes at each wake, ${plural(actor.crash_loop.crashes, "time")} so far: `, el("code", actor.crash_loop.cause)),
-    stays.length === 0 ? el("p.empty", actor.epoch === 0 ? "It has never run. Its first request will wake it." : "Its timeline begins with its next wake.")
-      : el("ol", stays.flatMap((stay, i) => events(stay, stays[i - 1])).reverse()),
-    earlier.length > 0 && el("p.note", `Other crashes lost ${earlier.slice(-8).map(requests).join(", ")}${earlier.length > 8 ? ", and more" : ""}.`));
+    loop && el("p.warning", `It crashes at each wake, ${plural(loop.crashes, "time")} so far: `, el("code", loop.cause)),
+    entries.length === 0 ? el("p.empty", noEntries) : el("ol", entries.flatMap((entry, i) => events(entry, entries[i - 1])).reverse()),
+    earlier.length > 0 && el("p.note", `Other crashes lost ${earlierText}.`));
 }
 
 const event = (kind, time, title, ...details) =>
   el(`li.${kind}`, el("div.title", el("b", title), time && el("time", clock(time))), details);
 
-// events returns what happened in a stay, oldest first.
-function events(stay, previous) {
-  const out = [], tiers = Object.keys(tierNames).filter((tier) => stay.wakes[tier]).reverse();
-  if (tiers.length > 0) {
-    if (stay.first_epoch > (previous?.last_epoch ?? 0) + 1) out.push(el("li.gap", "Earlier stays are no longer kept"));
-    const wakes = tiers.map((tier) => tierNames[tier] + (stay.wakes[tier] > 1 ? ` ×${whole(stay.wakes[tier])}` : ""));
-    const saved = stay.checkpoints > 1 ? `${whole(stay.checkpoints)} checkpoints, to ${stay.checkpoint}` : stay.checkpoints === 1 && `checkpoint ${stay.checkpoint}`;
-    const lasted = stay.ended && duration((new Date(stay.ended) - new Date(stay.began)) / 1000);
-    const slept = stay.end === "slept" && (tiers.length === 1 && stay.wakes[tiers[0]] === 1 ? ` · slept after ${lasted}` : ` · over ${lasted}`);
-    out.push(event(tiers[0] + (stay.moved_from ? ".move" : ""), stay.began,
-      stay.moved_from ? `Moved from ${stay.moved_from} to ${stay.node}` : `Woke on ${stay.node}`,
-      el("p", "From " + new Intl.ListFormat("en").format(wakes), slept),
-      el("p", [span("Epoch", stay.first_epoch, stay.last_epoch), stay.requests && requests(stay.requests), saved].filter(Boolean).join(" · "))));
+// events returns what happened in one entry of the timeline, oldest first.
+function events(entry, previous) {
+  const out = [];
+  const tiers = Object.keys(tierNames).filter((tier) => entry.wakes[tier]).reverse();
+  const woke = tiers.length > 0;
+  if (woke) {
+    if (entry.first_epoch > (previous?.last_epoch ?? 0) + 1) out.push(el("li.gap", "Earlier stays are no longer kept"));
+    out.push(wakeEvent(entry, tiers));
   }
-  if (stay.end === "rebooted") {
-    out.push(event("ended", stay.ended, "Rebooted", el("p", `Its files are in checkpoint ${stay.checkpoint}, and its memory was given up.`)));
-  } else if (ends[stay.end]) {
-    const target = stay.checkpoint ? `checkpoint ${stay.checkpoint}` : "its template";
-    const lost = stay.lost ? `Lost ${requests(stay.lost)}` : !stay.rolled_back ? stay.end !== "unknown" && "Nothing was lost" : tiers.length > 0 && "Lost the work of a hold or a stream";
-    out.push(event(stay.rolled_back ? "rollback" : "ended", stay.ended, stay.rolled_back ? `Rolled back to ${target}` : ends[stay.end],
-      el("p", stay.rolled_back && ends[stay.end] + ". ", lost && el("span.lost", lost + ".")),
-      stay.cause && el("code", stay.cause)));
+  if (entry.end === "rebooted") {
+    const detail = `Its files are in checkpoint ${entry.checkpoint}, and its memory was given up.`;
+    out.push(event("ended", entry.ended, "Rebooted", el("p", detail)));
+  } else if (ends[entry.end]) {
+    out.push(failureEvent(entry, woke));
   }
   return out;
+}
+
+// wakeEvent describes an entry's wakes. tiers lists where they came from, slowest first.
+function wakeEvent(entry, tiers) {
+  const wakes = tiers.map((tier) => tierNames[tier] + (entry.wakes[tier] > 1 ? ` ×${whole(entry.wakes[tier])}` : ""));
+  const saved = entry.checkpoints > 1
+    ? `${whole(entry.checkpoints)} checkpoints, to ${entry.checkpoint}`
+    : entry.checkpoints === 1 && `checkpoint ${entry.checkpoint}`;
+  const lasted = entry.ended && duration((new Date(entry.ended) - new Date(entry.began)) / 1000);
+  const wokeOnce = tiers.length === 1 && entry.wakes[tiers[0]] === 1;
+  const slept = entry.end === "slept" && (wokeOnce ? ` · slept after ${lasted}` : ` · over ${lasted}`);
+  const title = entry.moved_from ? `Moved from ${entry.moved_from} to ${entry.node}` : `Woke on ${entry.node}`;
+  const facts = [span("Epoch", entry.first_epoch, entry.last_epoch), entry.requests && requests(entry.requests), saved];
+  return event(tiers[0] + (entry.moved_from ? ".move" : ""), entry.began, title,
+    el("p", "From " + new Intl.ListFormat("en").format(wakes), slept),
+    el("p", facts.filter(Boolean).join(" · ")));
+}
+
+// failureEvent describes an entry that ended in one of the ways in ends.
+function failureEvent(entry, woke) {
+  const target = entry.checkpoint ? `checkpoint ${entry.checkpoint}` : "its template";
+  const title = entry.rolled_back ? `Rolled back to ${target}` : ends[entry.end];
+  const lost = whatWasLost(entry, woke);
+  return event(entry.rolled_back ? "rollback" : "ended", entry.ended, title,
+    el("p", entry.rolled_back && ends[entry.end] + ". ", lost && el("span.lost", lost + ".")),
+    entry.cause && el("code", entry.cause));
+}
+
+// whatWasLost returns "" if that is not known.
+function whatWasLost(entry, woke) {
+  if (entry.lost) return `Lost ${requests(entry.lost)}`;
+  if (entry.rolled_back) return woke ? "Lost the work of a hold or a stream" : "";
+  return entry.end === "unknown" ? "" : "Nothing was lost";
 }

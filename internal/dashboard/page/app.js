@@ -1,15 +1,27 @@
-// Signing in, and keeping the page fresh.
+// This file signs the user in, and keeps the page fresh.
 
 import { $, actorHash, duration } from "./dom.js";
 import { showCluster } from "./cluster.js";
 import { showActor, showFound, showNote } from "./actor.js";
 
-const timeout = 5000, signInTimeout = 120_000, staleAfter = 3000, actorEvery = 1000, listEvery = 5000, listed = 15;
+// These times are in milliseconds.
+const timeout = 5000;
+const signInTimeout = 120_000;
+const staleAfter = 3000;
+const actorEvery = 1000;
+const listEvery = 5000;
+// listed is how many actors a search shows.
+const listed = 15;
 
 // Guests' answers share this origin, so the token is in no cookie and no storage: only here.
 let token = "";
-// heard is when the latest answer was made, pace how often one is due, and failure why the last call had none.
-let heard = 0, pace = actorEvery, failure = "", limited = false;
+// answeredAt is when the latest answer was made, and pace is how often one is due.
+let answeredAt = 0;
+let pace = actorEvery;
+// failure says why the last call had no answer.
+let failure = "";
+// limited is set for a token that may see only its own actors.
+let limited = false;
 
 class Refusal extends Error {
   constructor(status, detail) {
@@ -25,14 +37,14 @@ async function get(path, bearer = token) {
   });
   if (response.ok) return response.json();
   const problem = await response.json().catch(() => ({}));
-  if (response.status === 401 && token) leave();
+  if (response.status === 401 && token) signOut();
   throw new Refusal(response.status, problem.detail ?? `The router answered ${response.status}.`);
 }
 
 const explain = (err) => (err instanceof Refusal ? err.message : "The router does not answer.");
 
-// leave drops the token, and all that it has shown.
-function leave() {
+// signOut drops the token, and all that it has shown.
+function signOut() {
   token = "";
   location.reload();
 }
@@ -40,9 +52,11 @@ function leave() {
 // repeat runs step, which returns how long to wait, while the page is in view. It returns a function that runs it now.
 // An earlier run may still be waiting for its answer then, and must check current() before it shows that.
 function repeat(step) {
-  let timer, runs = 0;
+  let timer;
+  let runs = 0;
   async function run() {
-    const mine = ++runs, current = () => mine === runs;
+    const mine = ++runs;
+    const current = () => mine === runs;
     clearTimeout(timer);
     if (!token || document.hidden) return;
     const wait = await step(current);
@@ -52,18 +66,21 @@ function repeat(step) {
   return run;
 }
 
-function hear(age = 0) {
-  [heard, failure] = [performance.now() - age, ""];
+// noteAnswer records an answer that the router made age milliseconds ago.
+function noteAnswer(age = 0) {
+  answeredAt = performance.now() - age;
+  failure = "";
   showStatus();
 }
 
 function showStatus() {
-  const age = performance.now() - heard;
+  const age = performance.now() - answeredAt;
   const state = failure ? "Unreachable" : age > 2 * pace + staleAfter ? "Stale" : "Live";
   $("#status").textContent = state;
   $("#app").dataset.state = state.toLowerCase();
   $("#banner").hidden = state === "Live";
-  $("#banner").textContent = `${failure || "Waiting for the router."} What you see is ${duration(age / 1000)} old. Any other router shows the same cluster.`;
+  const cause = failure || "Waiting for the router.";
+  $("#banner").textContent = `${cause} What you see is ${duration(age / 1000)} old. Any other router shows the same cluster.`;
 }
 
 const watchCluster = repeat(async (current) => {
@@ -73,7 +90,7 @@ const watchCluster = repeat(async (current) => {
     if (current()) {
       pace = overview.every_ms;
       showCluster(overview);
-      hear(overview.age_ms);
+      noteAnswer(overview.age_ms);
     }
   } catch (err) {
     failure = explain(err);
@@ -88,7 +105,8 @@ const typed = () => $("#prefix").value.trim().toLowerCase();
 const chosen = () => location.hash.match(/^#\/actors\/([a-z0-9-]+)$/)?.[1];
 
 const watchActor = repeat(async (current) => {
-  const id = chosen(), prefix = typed();
+  const id = chosen();
+  const prefix = typed();
   try {
     if (id) {
       const timeline = await get(`actors/${id}/timeline`);
@@ -98,11 +116,11 @@ const watchActor = repeat(async (current) => {
       const actors = page.actors.filter((a) => a.id.startsWith(prefix));
       if (current()) showFound(prefix, actors, page.next !== "" && actors.length === page.actors.length);
     }
-    if (limited) hear();
+    if (limited) noteAnswer();
   } catch (err) {
     const reasons = { 403: "This token may not see that.", 404: `There is no actor “${id}”.` };
     if (current()) showNote(id, reasons[err.status] ?? explain(err), !reasons[err.status]);
-    if (limited && reasons[err.status]) hear();
+    if (limited && reasons[err.status]) noteAnswer();
     else if (limited) failure = explain(err);
   }
   return id ? actorEvery : listEvery;
@@ -114,25 +132,29 @@ $("#sign-in").addEventListener("submit", async (event) => {
   const button = $("#sign-in button");
   $("#refusal").textContent = "";
   try {
-    [button.disabled, button.textContent] = [true, "Signing in…"];
-    if (!/^[!-~]+$/.test(offered)) throw new Refusal(401); // it could not even be sent
+    button.disabled = true;
+    button.textContent = "Signing in…";
+    if (!/^[!-~]+$/.test(offered)) throw new Refusal(401); // Such a token cannot even be put in a header.
     await get("overview", offered);
   } catch (err) {
-    if (!(limited = err.status === 403)) {
+    limited = err.status === 403;
+    if (!limited) {
       $("#refusal").textContent = err.status === 401 ? "That token is wrong, has expired or has been revoked." : explain(err);
       return $("#token").select();
     }
   } finally {
-    [button.disabled, button.textContent] = [false, "Sign in"];
+    button.disabled = false;
+    button.textContent = "Sign in";
   }
-  [token, $("#token").value] = [offered, ""];
+  token = offered;
+  $("#token").value = "";
   if (limited) pace = listEvery;
   $("#sign-in").hidden = true;
   $("#app").hidden = false;
   $("#app").classList.toggle("limited", limited);
   $("#limited").hidden = !limited;
   $("#router").textContent = location.host;
-  hear();
+  noteAnswer();
   setInterval(showStatus, 1000);
   watchCluster();
   watchActor();
@@ -152,6 +174,6 @@ addEventListener("hashchange", () => {
   $("aside").scrollIntoView({ block: "nearest" });
   watchActor();
 });
-$("#sign-out").addEventListener("click", leave);
+$("#sign-out").addEventListener("click", signOut);
 $("#sign-in").hidden = false;
 $("#token").focus();

@@ -1,10 +1,13 @@
-// The summary, the tiers, the wakes and the queues.
+// This file draws the summary, the tiers, the wakes and the queues.
 
 import { $, actorHash, el, fill, millis, percent, plural, rounded, whole } from "./dom.js";
 import { showNodes } from "./nodes.js";
 
 // The routers keep no history, so the small charts show what this page has seen, of the last two minutes at most.
-const chartSpan = 120_000, shortestSpan = 20_000, chartGap = 15_000;
+const chartSpan = 120_000;
+const shortestSpan = 20_000;
+// After chartGap milliseconds with no sample, the charts start afresh.
+const chartGap = 15_000;
 let samples = [];
 
 export function showCluster(overview) {
@@ -29,10 +32,12 @@ function showFigures({ nodes, actors, wakes, queues }) {
   figure("#held", [whole(queues.held), ""], "held", 5);
 }
 
+// figure shows a number, and the chart of one field of the samples. The chart's scale goes up to at least leastTop.
 function figure(id, [number, unit], field, leastTop) {
   fill($(id + " p"), el("b", number), " ", unit);
   const top = Math.max(1, leastTop, ...samples.map((s) => s[field]));
-  const last = samples.at(-1).now, span = Math.max(shortestSpan, last - samples[0].now);
+  const last = samples.at(-1).now;
+  const span = Math.max(shortestSpan, last - samples[0].now);
   const x = (s) => (100 - (100 * (last - s.now)) / span).toFixed(2);
   const line = "M" + samples.map((s) => `${x(s)},${(29 - (27 * s[field]) / top).toFixed(2)}`).join("L");
   const svg = $(id + " svg");
@@ -62,7 +67,7 @@ function showTiers(census) {
 
 function showWakes(wakes) {
   const names = { memory: "Memory", disk: "Disk", remote: "Store", template: "Template" };
-  const along = (ms) => Math.min(1, Math.max(0, Math.log10(ms) / 4)); // 1 ms to 10 s
+  const along = (ms) => Math.min(1, Math.max(0, Math.log10(ms) / 4)); // The scale runs from 1 ms to 10 s.
   const ticks = [[10, "10 ms"], [1000, "1 s"]].map(([ms, text]) => el("span", text, { style: { left: percent(along(ms)) } }));
   fill($("#wakes"),
     el("tr", el("td"), el("td.axis", ticks), ["p50", "p99", "wakes"].map((name) => el("td.number", name))),

@@ -1,4 +1,4 @@
-// Making elements and wording numbers. Strings only ever become text.
+// This file makes elements, and formats numbers. A string only ever becomes text, and never markup.
 
 export const $ = (selector, within = document) => within.querySelector(selector);
 

@@ -1,19 +1,25 @@
-// The workers: a row for each node, or in a large cluster a tile for each and rows for a few.
+// This file draws the workers. Each node has a row. In a large cluster each has a tile, and only a few have rows.
 
 import { $, actorHash, bytes, el, fill, percent, plural, whole } from "./dom.js";
 
-const maxRows = 12, rowsUnderMap = 4, maxNamedSlots = 32;
+const maxRows = 12;
+const rowsUnderMap = 4;
+const maxNamedSlots = 32;
 const trouble = { pending: "Waiting for its answer", silent: "Not answering", gone: "Left, or lost its lease" };
 
 // Elements are kept by node's name, so that an actor stays in its slot, and colours can fade.
-const rows = new Map(), tiles = new Map();
-let picked = "", latest = [];
+const rows = new Map();
+const tiles = new Map();
+// picked names the node whose tile was clicked, and latest has the nodes as they were last shown.
+let picked = "";
+let latest = [];
 
 export function showNodes(nodes) {
   latest = nodes;
   const ailing = nodes.filter((n) => n.state === "silent" || n.state === "gone" || n.draining);
   const counts = Object.keys(trouble).map((state) => [nodes.filter((n) => n.state === state).length, state]);
-  fill($("#node-count"), plural(nodes.length, "node"), counts.map(([n, state]) => n > 0 && el(`span.${state}`, ` · ${whole(n)} ${state}`)));
+  fill($("#node-count"), plural(nodes.length, "node"),
+    counts.map(([n, state]) => n > 0 && el(`span.${state}`, ` · ${whole(n)} ${state}`)));
 
   const many = nodes.length > maxRows;
   $("#map").hidden = $("#map-note").hidden = !many;
@@ -24,6 +30,7 @@ export function showNodes(nodes) {
   keep($("#nodes"), rows, many ? [...few].slice(0, rowsUnderMap) : nodes, newRow, showRow);
 }
 
+// keep makes the children of parent match nodes. It reuses the elements in kept, and calls make for those that are missing.
 function keep(parent, kept, nodes, make, show) {
   const names = new Set(nodes.map((n) => n.name));
   for (const [name, e] of kept) {
@@ -58,7 +65,8 @@ function showTile(tile, node) {
   tile.classList.toggle("picked", node.name === picked);
 }
 
-const newRow = ({ name }) => el("div.node", el("div", el("div.title", el("b", name), el("span.waiting")), el("span.note")), el("div.slots"));
+const newRow = ({ name }) =>
+  el("div.node", el("div", el("div.title", el("b", name), el("span.waiting")), el("span.note")), el("div.slots"));
 
 function showRow(row, node) {
   fill($(".note", row), trouble[node.state] ?? `${whole(node.frozen)} frozen · ${bytes(node.memory_bytes)}`);
