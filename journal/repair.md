@@ -22,7 +22,7 @@ only one server cannot tell, by looking, whether it is in danger or half deleted
 2. **Walk every actor's newest checkpoint, from the registry.** The cost follows the number of actors, even when nothing is wrong, and it cannot see packs that no checkpoint uses. Not built.
 3. **Hints, left by a put that skips a silent server.** They say nothing of a wiped or old disk, so we would need one of the others as well. Not built.
 4. **Compare the servers' indexes.** Chosen. A pack is in the same volume under the same key everywhere, at 16 bytes a row.
-   A volume is listed only if its counters have changed, so an idle store costs one status call every 5 s for each node and server.
+   A volume is listed only if its counters have changed, or its last review found work, so an idle store costs one status call every 5 s for each node and server.
 
 A server that is lost, wiped, old, added or retiring is then always the same case: a key that is not on exactly its first three servers.
 
@@ -33,10 +33,26 @@ servers cannot do. Instead each step is safe alone. Copying is idempotent. A goo
 in the order have just been read, checked and [synced](full-store.md#a-copy-whose-put-failed), so with one list of servers the first three good copies are never removed.
 
 A node that stalls between checking and removing may act on an old list. So it confirms the list with the registry
-after checking, and removes one copy at most. Every test runs three repairers, one of which thinks that it is alone.
+after checking, and then removes one copy. Before each further removal it puts the three kept copies again, and confirms the list again.
+So a stall costs one copy at most, and the next put makes good any kept copy that another node has removed meanwhile.
+`TestAStalledTrimPutsItsKeptCopiesAgain` and `TestATrimStopsWhenTheListOfServersChanges` show both steps.
+Most tests run three repairers, one of which thinks that it is alone.
 
 Deleted packs do come back, on an old disk. We keep no tombstones: repair asks the collector whether a pack is dead before it
 copies, and again afterwards. If the collector cannot say, the pack is copied.
+
+## A retirement that did not end
+
+`TestReplaceEveryServerUnderLoad` once failed on a busy machine: after two minutes, two packs were still on a retiring server.
+There were two defects that could each explain that. We did not establish which one it was.
+
+- **A mend removed only one spare.** So three retiring servers took three reviews of the whole store. Now one mend removes them all.
+- **A review could wrongly call a volume in order.** It chooses packs by one view, and mends each by the newest. If a server was down only in the newer view,
+  the mend did nothing and reported no error. The volume's counters had not changed, so only the scrubber looked at it again.
+  Now a volume is in order only if its review found nothing to mend.
+
+The same change made the wait for a retirement cheaper. `Remaining` asks only the retiring server while that is up, and a status is decoded by `encoding/json/v2`.
+That package matches names by case, so each field of a status must be spelled exactly as SeaweedFS spells it.
 
 ## Vacuum
 

@@ -330,6 +330,22 @@ var bugs = []bug{
 		broken: `if len(kept) > 0 {`,
 	},
 	{
+		promise: 1, name: "repair-trims-by-an-old-sync",
+		step:   "repair: the kept copies are put again before each spare goes",
+		test:   "TestAStalledTrimPutsItsKeptCopiesAgain",
+		in:     "trim",
+		sound:  `clear(j.synced)`,
+		broken: `_ = j.synced`,
+	},
+	{
+		promise: 1, name: "repair-trims-by-an-old-list",
+		step:   "repair: the list of servers is checked before each spare goes",
+		test:   "TestATrimStopsWhenTheListOfServersChanges",
+		in:     "trim",
+		sound:  `if current, _ := j.store.Current(ctx, view.servers); !current {`,
+		broken: `if current, _ := j.store.Current(ctx, view.servers); !current && j.Stats.Trimmed.Load() == 0 {`,
+	},
+	{
 		promise: 1, name: "repair-stops-at-two",
 		step:   "repair: a lost copy is made again",
 		test:   "TestWipedServer",
