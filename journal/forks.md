@@ -108,6 +108,8 @@ We also made 1,000 forks of a source of 100 MiB, with the real registry and chec
 | a fork at each of 1,000 checkpoints | 189 | 1,026 (30) | 7 ms | 1.8 s |
 | a line, in which each fork replaces its parent | only the last pin is left | 28 (27) | 1 ms | 0.1 s |
 
+Those bytes were measured in a backup. The program now counts every key and value that the catalog keeps, which gave 186 bytes a fork for one checkpoint.
+
 ## How it is tested
 
 The tests of `internal/collect` play random histories over the real registry, checkpoint engine and collector, beside a simple model. One kind compares the store with the exact set of

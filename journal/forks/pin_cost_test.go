@@ -7,14 +7,12 @@ package collect
 //	go test ./internal/collect -run PinCost -v
 
 import (
-	"bytes"
-	"compress/gzip"
 	"fmt"
-	"io"
 	"testing"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry"
 )
 
 func TestPinCost(t *testing.T) {
@@ -22,11 +20,17 @@ func TestPinCost(t *testing.T) {
 		t.Run(shape, func(t *testing.T) {
 			w := newForkWorld(t)
 			c := w.clan(0)
-			backup := func() int64 { return must(io.Copy(io.Discard, must(gzip.NewReader(bytes.NewReader(c.backup()))))) }
+			lastingBytes := func() (n int) {
+				err := w.reg.LastingKeys(w.ctx, func(change registry.Change) error {
+					n += len(change.Key) + len(change.Value)
+					return nil
+				})
+				return must(n, err)
+			}
 			source := c.create("box")
 			scribble(c.wake(source).image.Disk, 25_000)
 			c.write(source, 48)()
-			before := backup()
+			before := lastingBytes()
 			for range 1000 {
 				if shape != "one checkpoint" {
 					c.write(source, 8)()
@@ -38,7 +42,8 @@ func TestPinCost(t *testing.T) {
 			}
 			w.drain()
 			head := first(w.reg.Get(w.ctx, source)).Head.Root
-			report := fmt.Sprintf("%d bytes of records and pins; %d packs, of which the last head names %d", backup()-before, len(w.stored()), len(w.named(head)))
+			report := fmt.Sprintf("%d bytes of records and pins; %d packs, of which the last head names %d",
+				lastingBytes()-before, len(w.stored()), len(w.named(head)))
 			began := time.Now()
 			must(w.reg.Unpinned(w.ctx, head.Pack.Owner, []actor.PackID{{Owner: head.Pack.Owner, Fence: 99}}))
 			report += fmt.Sprint("; to prove a pack free: ", time.Since(began))
