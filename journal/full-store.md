@@ -71,6 +71,26 @@ the saves shared whatever room there was and all failed, and they also overran t
 fails, the others are cancelled, and their packs are deleted. But a server may finish a cancelled put after that deletion. The pack's incarnation
 still lives, so repair took it for a live pack with one copy, and made two more. Each retry could leak 12 MiB in that way, until the next commit, which never came.
 
+## Room on the wrong server
+
+The outside check's mode `tight` (`journal/verify/recovery/run.py FOLDER tight`) leaves two actors with 130 to 180 MiB of new files each, and then frees little more than they need.
+In one run of four, the first was saved in 8 s, and the reboot of the second never ended. After the first save, the four servers had 266, 76, 92 and 92 MiB of room.
+That is 526 MiB, and the reboot needed 432. But each copy needs a server of its own, so only 130 MiB of its 144 could be stored. The rest of the load then used that up.
+At the end, the three full servers held 582 to 604 MiB of packs and at most 5 MiB of garbage, so the vacuum was not at fault.
+
+All of an actor's packs prefer the same three servers, and the first save had left the fourth alone.
+
+| option | verdict |
+|---|---|
+| Always put on the servers with the most room | Wakes would lose their local copies, and repair would move every pack back. Not built. |
+| Refuse small saves while a large one waits | One actor that cannot fit would then stop all the others. Not built. |
+| For two minutes after the store was full, go round a server if another has clearly more room | Built ([the patch](full-store/spread-by-room.patch)), and dropped. |
+
+The patch did even the room out, and `tight` passed five times with it. The sixth run failed all the same. There the reboot needed 528 MiB, and once the first actor was saved,
+all four servers together never had more than 515. So that workload can ask for more than the deletions free, and then no placement passes it.
+`full-machine`, whose servers share one disk, failed 5 times of 8 with the patch. It also fails without it ([verify.md](verify.md#a-review-of-the-tenth-checks-changed-tests)),
+but we could not show that the patch made it no worse. **The uneven use of room is therefore not mended.**
+
 ## A copy whose put failed
 
 Repair counted any copy that read back. But SeaweedFS adds a pack to its index in RAM before it writes and syncs the row on disk. If either fails, the put fails and the copy

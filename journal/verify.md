@@ -442,6 +442,44 @@ Afterwards the store had three good copies of everything.
 **The whole of `check.sh` has not been run since it changed.** Its parts were, one at a time, and they add up to about 3,500 s for the seven clusters that it runs at once. It prints its time and its peak use of the disk.
 A review found a race between a prefetch and a reboot in 4e0c257. We then added a client that provokes such races, but its one run on that commit did not hit the bug.
 
+## A review of the tenth check's changed tests
+
+Someone who wrote none of them reviewed those changes, at 1a560a8. The machine's load was 30 to 290.
+
+| change | was the old test wrong? | verdict on the new one |
+|---|---|---|
+| the workload of `full` | **Yes, but it also showed a weakness.** It can need more room than its deletions free. In another run, enough was free, but on the wrong servers ([full-store.md](full-store.md#room-on-the-wrong-server)) | It is stricter about the reboot, and lighter about room. The old workload is back, unchanged, as the mode `tight` |
+| rule G5 | Yes. An answer can come between the start of a fault and the last death | As strict. It drops only pairs whose second request was sent while a node still lived |
+| the excuse for a late 504 | Yes. A delivery keeps promise 5 | **Too loose:** it took the router's word for the delivery. Now the excuse fails if a retry ran, as in `torpor verify`. A planted fault shows the difference |
+| the probe's rebuild | Yes. Its commands are gone | Stricter. Every claim is kept, and is tried in two ways |
+| `cluster` gained `--hurry`, which the tenth check does not list | No failure is recorded | It meets more races, but repair has it easier. One run without it passed too, with 9,599 calls |
+
+**`tight` ran four times on the code as it is, and failed twice.** In every run a pause, a reboot and a DELETE were accepted, and saves went on within 9 s of the deletions.
+One failure was the reboot that found no room. In the other, our own client hung up on a durable request after 50 s, and the judge called that a dropped request.
+It had been delivered in 1.6 s, and its retry got the answer once there was room. The rule was wrong, since a durable answer must wait for its save.
+It now excuses a timeout only of a durable request, during a fault that stops saves, and if the guest's clock shows a delivery in time.
+Two planted faults test that, and the same record then passed. **The reviewer wrote this change and the one to the 504, so both still need a second reader.**
+
+**Two scenarios of `torpor verify` failed, with `--seed 900`. Neither has been changed or mended.**
+
+- `full-machine` failed in one run of 16: `torpor ready` still said that the store was full 90 s after the deletions. The others recovered in 2 to 11 s.
+  **The cause is not established.** One guess is room: the store holds about 1,000 MiB when its disk is filled, and the load would take it to 1,300. The deletions free about 290, and the reserve is 96.
+- `ladder` failed on 8 busy cores, where no guest of the chosen node met a spoiled image in two minutes. No promise was broken. It passed its one run on 32 busy cores.
+
+We also read the round's other changes to existing tests, which [three](catalog-review.md) [earlier](ladder-review.md) [reviews](reboot-review.md) had mostly covered. No limit, timing, workload or seed was loosened.
+
+| test | verdict |
+|---|---|
+| `rootOf` in `test/distrust` | As strict. It tells the two roots apart by their mounts, and fails if the one that it wants is missing |
+| the golden checkpoints, and `Plain` and `RootIn` in `pack_test.go` | Rightly narrower. The formats and the code that they tested are gone. A store from before version 3 cannot be read |
+| `TestAParkedGuestIsClosedOnlyIfItIsLongGoneOrTheBoundNeedsIt` | As strict. Both sizes followed the mark down to fifteen sixteenths, and still lie on each side of it. The system test that had failed is unchanged |
+| `TestAFenceStopsOpenConnections`, the fleet's stand-in, and the rigs | As strict. They gain a deadline or follow a signature |
+
+**The change to [repair](repair.md#a-retirement-that-did-not-end) is sound.** Two of its three new tests fail without it, and the third guards older behaviour.
+No test covered the steps between two removals, so two tests and two planted bugs were added. A real server's status decodes alike with both JSON packages.
+`TestReplaceEveryServerUnderLoad` passed 3 times of 5 on two cores, beside eight busy loops and other work. **It failed twice,** at a load of 250 to 290, with 123 and 174 packs left.
+It needs about 40 s of processor time, and then had about a third of a core. In a traced run on one such core, the count fell steadily from 477 to none.
+
 ## Not covered
 
 - A jump of the wall clock and a loss of power need real machines: see [baseline](baseline.md#faults-on-separate-machines). A time namespace shifts only the

@@ -23,7 +23,9 @@ MADE = 200, 201
 # These are the least numbers of times that rules must have applied. They are a fraction of what a swamped machine gives.
 FLOORS = {"P1 durable": 30, "P2": 30, "P4 order": 500, "P4 repeat": 30, "B1": 8, "B2": 8, "M1": 15, "M2": 3, "N1": 100, "F1": 500,
           "C1": 3, "G1": 3, "G2": 3, "G3": 3, "G4": 3, "T6": 1}
-FLOORS_OF_MODES = {"full": {"H2": 2, "H3": 6, "H4": 4}, "lone": {"G5": 10, "P1 lost": 1}, "cluster": {"G5": 10, "P1 lost": 1}}
+FLOORS_OF_OUTAGES = {"H2": 2, "H3": 6, "H4": 4}
+FLOORS_OF_REBUILDS = {"G5": 10, "P1 lost": 1}
+FLOORS_OF_MODES = {"full": FLOORS_OF_OUTAGES, "tight": FLOORS_OF_OUTAGES, "lone": FLOORS_OF_REBUILDS, "cluster": FLOORS_OF_REBUILDS}
 
 
 def is_first_answer(e):
@@ -96,7 +98,7 @@ class Judge:
             if e["op"] in ("nodes", "ask"):
                 continue
             struck = any(e["via"] in f["routers"] for f in self.faults_in(e["sent"], e["end"]))
-            if not struck:
+            if not struck and not self.gave_up_on_a_save(e):
                 self.require("P5 dropped", e["status"], "a sound router dropped a call", e)
             may_be_late = e["op"] != "call" or e["status"] == 504 and e["asked"]["Torpor-Durable"] == "true"
             if e["status"] in (429, 503, 504) and not struck and not may_be_late and not self.was_cut_off_after_delivery(e):
@@ -108,11 +110,30 @@ class Judge:
                 expected = e["status"] in (200, 409, 410, 429, 502, 503, 504)
                 self.require("P5 errors", expected, "a good call got a wrong error", e)
 
+    def gave_up_on_a_save(self, e):
+        """A durable answer waits while the store refuses saves, so our client may time out. It must have been delivered in time."""
+        if e.get("failure") != "TimeoutError" or e["asked"].get("Torpor-Durable") != "true":
+            return False
+        if not any("refusing" in f for f in self.faults_in(e["end"], e["end"])):
+            return False
+        replays = [o["body"] for o in self.of_actor[e["actor"]] if o["status"] == 200 and o["op"] == "call" and "replayed" in o["h"]]
+        deadline = e["wrote"] + e["wait"] + 1 + self.run["skew"]
+        return any(entry["attempt"] == e["attempt"] and entry["wall"] <= deadline for entry in self.logs.get(e["actor"], []) + replays)
+
     def was_cut_off_after_delivery(self, e):
         """Promise 5 is kept by a delivery. If a fault then takes the node away, the 504 may come when the router gives it up."""
         if e["status"] != 504 or not e["body"]["detail"].startswith("the request was delivered"):
             return False
+        if self.ran_later(e):
+            return False
         return any(f["crashes"] for f in self.faults_in(e["sent"], e["wrote"] + e["wait"] + 1))
+
+    def ran_later(self, e):
+        """A delivery spends the id. So if a later attempt ran, this one was not delivered, unless a rebuild has forgotten it."""
+        for later in self.of_actor[e["actor"]]:
+            if later.get("key") == e["key"] and later["sent"] > e["end"] and is_first_answer(later):
+                return not any("registry_lost" in f for f in self.faults_in(e["sent"], later["end"]))
+        return False
 
     def judge_names(self):
         made = {e["actor"]: e["template"] for e in self.ops["create"] if e["status"] in MADE}

@@ -110,9 +110,43 @@ def refuse_late(j):
     e.update(status=503, wrote=e["end"] - e["wait"] - 1.2 - j.stalled(e))
 
 
+@plant("P5 late")
+def excuse_a_late_refusal_with_a_false_delivery(j):
+    """Adds a late 504 under a fault, which says that the request was delivered. Its retry then runs."""
+    retry = lasting(j)[0]
+    end = retry["sent"] - 0.1
+    sent = end - retry["wait"] - 60
+    body = {"detail": "the request was delivered, but its answer was lost"}
+    refusal = dict(retry, attempt="planted", status=504, h={}, body=body, sent=sent, wrote=sent, end=end, asked={"Torpor-Durable": "false"})
+    j.calls.append(refusal)
+    j.faults.append(dict(what="planted", routers=[], crashes=True, start=sent, end=end))
+
+
 @plant("P5 dropped")
 def drop_a_request(j):
     lasting(j)[0]["status"] = 0
+
+
+def time_out(j, refusing):
+    """Has the client of a durable request time out, under a fault that may be one in which the store refuses saves."""
+    e = next(e for e in lasting(j) if e["asked"]["Torpor-Durable"] == "true" and not j.faults_in(e["sent"], e["end"]))
+    e.update(status=0, failure="TimeoutError")
+    fault = dict(what="planted", routers=[], crashes=False, start=e["sent"], end=e["end"])
+    if refusing:
+        fault["refusing"] = []
+    j.faults.append(fault)
+    return e
+
+
+@plant("P5 dropped")
+def time_out_while_the_store_is_well(j):
+    time_out(j, refusing=False)
+
+
+@plant("P5 dropped")
+def time_out_on_a_full_store_after_a_late_delivery(j):
+    e = time_out(j, refusing=True)
+    e["wrote"] = e["body"]["wall"] - e["wait"] - 1.5
 
 
 @plant("B1")

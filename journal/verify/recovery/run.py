@@ -4,6 +4,7 @@
     run.py FOLDER lone                   one node with --store, whose folder is put back, emptied and damaged
     run.py FOLDER cluster                kills, stalls, cuts, damage, an old member, and the loss of every member
     run.py FOLDER full                   two of four store servers down, and then a store that actors fill
+    run.py FOLDER tight                  the same with half the room, and with actors that grow until they are refused
     run.py FOLDER outside STOP URL...    a running cluster, with TORPOR_TOKEN set, until the file STOP exists. See judge.py for its faults
 """
 import contextlib
@@ -14,6 +15,7 @@ import re
 import select
 import shutil
 import signal
+import struct
 import sys
 import tarfile
 import threading
@@ -277,7 +279,7 @@ def start_actors(load, count):
     return actors
 
 
-def full(load):
+def two_servers_down(load):
     actors = start_actors(load, 3)
     down = ["store-1", "store-3"]
     with fault("two servers down", down, crashes=False) as event:
@@ -290,12 +292,13 @@ def full(load):
         start(down)
         await_saves(actors[0], finish_reboot)
 
+
+def full(load):
+    two_servers_down(load)
     # The hogs take the last 800 MiB of each disk, and save all of it. So their deletion frees several times what the others then need.
     hogs = start_actors(load, 3)
     actors = start_actors(load, 3)
-    for name in named("store"):
-        path = cluster.process(name)["dir"]
-        sh("fallocate", "-l", str(shutil.disk_usage(path).free - 800 * MIB), path + "/filler").check_returncode()
+    add_fillers(leave=800 * MIB)
     with fault("full store", named("store"), crashes=False) as event:
         is_full = threading.Event()
         is_over = threading.Event()
@@ -312,7 +315,52 @@ def full(load):
         for hog in hogs:
             load.delete(hog)
         await_saves(actors[0], finish_reboot)
+        note_disks()
     remove_fillers()
+
+
+def tight(load):
+    two_servers_down(load)
+    # The hogs get the last 400 MiB of each disk, and nothing but their deletion gives any room back.
+    hogs = start_actors(load, 3)
+    actors = start_actors(load, 3)
+    add_fillers(leave=400 * MIB)
+    with fault("full store", named("store"), crashes=False) as event:
+        for thread in [c.spawn(grow_without_rest, hog) for hog in hogs]:
+            thread.join()
+        event["refusing"] = [time.time()]
+        for thread in [c.spawn(grow_without_rest, actor) for actor in actors]:
+            thread.join()
+        finish_reboot = while_overdue(load, actors, "full")
+        event["refusing"].append(time.time())
+        for hog in hogs:
+            load.delete(hog)
+        await_saves(actors[0], finish_reboot)
+        note_disks()
+    remove_fillers()
+
+
+def add_fillers(leave):
+    for name in named("store"):
+        path = cluster.process(name)["dir"]
+        sh("fallocate", "-l", str(shutil.disk_usage(path).free - leave), path + "/filler").check_returncode()
+
+
+def note_disks():
+    """Records what each store server holds. After a failure, that tells whether there was any room for the system to free."""
+    for name in named("store"):
+        path = cluster.process(name)["dir"]
+        packs = 0
+        volumes = 0
+        for index in glob.glob(path + "/volumes/*.idx"):
+            # A vacuum may be replacing the volume's files.
+            with contextlib.suppress(OSError, struct.error), open(index, "rb") as file:
+                # A row has a key, an offset and a size. A later row replaces an earlier one, and a deletion's size is negative.
+                sizes = {key: size for key, _, size in struct.iter_unpack(">QIi", file.read())}
+                volumes += os.path.getsize(index.removesuffix(".idx") + ".dat")
+                packs += sum(size for size in sizes.values() if size > 0)
+        free = shutil.disk_usage(path).free
+        c.log("disk", at=time.time(), name=name, free_mib=free // MIB, packs_mib=packs // MIB, garbage_mib=(volumes - packs) // MIB)
 
 
 def remove_fillers():
@@ -336,6 +384,14 @@ def grow_until_refused(actor):
         time.sleep(3 * CHECKPOINT_EVERY + 1)
         if c.call(actor, send=c.once)["status"] != 200:
             return
+    raise AssertionError(actor + " was never refused")
+
+
+def grow_without_rest(actor):
+    for _ in range(60):
+        if c.call(actor, "/grow", send=c.once, wait=15)["status"] != 200:
+            return
+        time.sleep(0.5)
     raise AssertionError(actor + " was never refused")
 
 
@@ -371,10 +427,11 @@ def outside(load):
 
 @contextlib.contextmanager
 def small_store_disks():
-    paths = [f"{folder}/cluster/store-{i}" for i in range(1, 5)] if mode == "full" else []
+    size = {"full": "2g", "tight": "1500m"}.get(mode)
+    paths = [f"{folder}/cluster/store-{i}" for i in range(1, 5)] if size else []
     for path in paths:
         os.makedirs(path, 0o700)
-        sh("mount", "-t", "tmpfs", "-o", "size=2g,mode=700", "store", path).check_returncode()
+        sh("mount", "-t", "tmpfs", "-o", f"size={size},mode=700", "store", path).check_returncode()
     try:
         yield
     finally:
@@ -391,9 +448,11 @@ else:
         "lone": (lone, f"--workers 8 --node-memory 1GiB --store {folder}/cluster/store"),
         "cluster": (whole_cluster, "--nodes 3 --workers 4 --node-memory 768MiB --netns --hurry"),
         "full": (full, "--nodes 3 --workers 5 --node-memory 2GiB"),
+        "tight": (tight, "--nodes 3 --workers 5 --node-memory 2GiB"),
     }[mode]
     with small_store_disks():
-        cluster = Cluster(c, *f"{flags} --port 0 --node-cache 256MiB --checkpoint-every {CHECKPOINT_EVERY}s".split())
+        flags += f" --port 0 --deny-egress 0.0.0.0/0 --node-cache 256MiB --checkpoint-every {CHECKPOINT_EVERY}s"
+        cluster = Cluster(c, *flags.split())
         try:
             record(faults)
             check = sh(c.torpor, "store", "check", "--dir", cluster.dir)
