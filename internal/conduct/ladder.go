@@ -13,7 +13,7 @@ const (
 	riseBefore = 2 * time.Second
 	// It stays in RAM until this long after that.
 	riseAfter = 3 * time.Second
-	// An actor is filled unasked only once it has slept this long. A client that pauses it in order to drop it has done so by then.
+	// A frozen guest is filled unasked only once it has slept this long. A client that pauses it in order to drop it has done so by then.
 	fillAfter = time.Second
 	// An actor counts as regular once it has had so many requests in its life. Those of a storm have had one or two.
 	regularAfter = 8
@@ -38,7 +38,7 @@ type Rise struct {
 // Regular reports whether an actor keeps coming back. It has had so many requests, and may have been woken on this node before.
 func Regular(requests uint64, returned bool) bool { return returned || requests >= regularAfter }
 
-// WorthFilling reports whether a regular actor's guest, which woke from packs, should get the rest of its memory in the background.
+// WorthFilling reports whether a regular actor's guest, which woke from packs or an image, should get the rest of its memory in the background.
 // The guest lacks so many bytes. Its own requests may have been light ones, and its next need not be,
 // so the heaviest of its kind counts too.
 func WorthFilling(own, heaviest schedule.Use, lacks int64) bool {
@@ -75,6 +75,9 @@ func (f *Facts) ReasonToFill() schedule.Reason {
 		if f.Rise.Costly && f.Reached(f.Yielded.Add(fillAfter)) {
 			return schedule.Costly
 		}
+	}
+	if f.Running() && f.Rise.Costly && !f.Busy() {
+		return schedule.Costly
 	}
 	if hinted {
 		return schedule.Doubted

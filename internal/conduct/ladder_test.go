@@ -51,3 +51,26 @@ func TestOnlyARegularThatWaitedForPagesIsFilled(t *testing.T) {
 		}
 	}
 }
+
+func TestACostlyGuestIsFilledOnlyAtRest(t *testing.T) {
+	now := time.Unix(1000, 0)
+	for _, c := range []struct {
+		name  string
+		facts Facts
+		want  schedule.Reason
+	}{
+		{"idle on its worker", Facts{Inc: &Incarnation{}}, schedule.Costly},
+		{"serving a request", Facts{Inc: &Incarnation{Working: 1}}, schedule.NoReason},
+		{"being paused", Facts{Inc: &Incarnation{}, Pausing: true}, schedule.NoReason},
+		{"just frozen, so its client may yet drop it", Facts{Frozen: true, Yielded: now}, schedule.NoReason},
+		{"asleep", Facts{Frozen: true, Yielded: now.Add(-fillAfter)}, schedule.Costly},
+	} {
+		f := c.facts
+		f.Now = now
+		f.Guest = true
+		f.Rise.Costly = true
+		if got := f.ReasonToFill(); got != c.want {
+			t.Errorf("%s: the reason is %v, want %v", c.name, got, c.want)
+		}
+	}
+}

@@ -51,7 +51,7 @@ type standing struct {
 	partial bool
 	// filled is set from a fill until the guest is next lowered.
 	filled bool
-	// costly is set if the guest is partial, and conduct.WorthFilling.
+	// costly is set if the guest has run while some of its memory was missing, and is conduct.WorthFilling.
 	costly bool
 	// comingFrom names the tier that a fill has begun to bring the guest from, and has not finished.
 	comingFrom string
@@ -64,6 +64,7 @@ type standing struct {
 	wokeFrom     schedule.Rung
 	restore      time.Duration
 	stalledUntil time.Duration // Meter.Stalled at that moment
+	useObserved  bool          // the node's Costs know what the guest has used since
 }
 
 // A drop is a call of Node.Drop that waits for the resident.
@@ -139,6 +140,7 @@ func (r *resident) lower(kind schedule.Move) {
 		r.standing.awake = max(r.standing.awake, m.before)
 	}
 	r.standing.filled = false
+	r.standing.costly = r.standing.costly && r.standing.partial // A whole guest is not raised only to be lowered again.
 	r.launch(m, func(ctx context.Context) error { return m.guest.Lower(ctx, kind.Target()) })
 }
 
@@ -318,6 +320,7 @@ func (r *resident) noteWakeFromGuest() string {
 	}
 	s.wokeFrom = r.guest.Rung()
 	s.stalledUntil = stalled(r.guest)
+	s.useObserved = false
 	r.n.cfg.Metrics.RungWakes.WithLabelValues(s.wokeFrom.String()).Inc()
 	from := cmp.Or(s.comingFrom, "memory")
 	s.comingFrom = ""
@@ -327,31 +330,41 @@ func (r *resident) noteWakeFromGuest() string {
 	return from
 }
 
-// noteStay comes after a freeze. It records what the wake before has cost, and whether a fill would spare the next one that.
+// noteStay comes after a freeze. It records what the wake before has cost.
 func (r *resident) noteStay() {
+	r.judgeFill()
 	s, n := &r.standing, r.n
-	total := stalled(r.guest)
-	var holds, lacks int64
-	unfilled := s.partial && !s.filled
-	if unfilled {
-		holds = r.guest.Resident()
-		lacks = r.guest.Footprint(schedule.Frozen) - holds
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	regular := conduct.Regular(uint64(r.inc.rec.Seq), s.wokeFrom != schedule.Closed || n.costs.Knows(r.uid))
-	if s.wokeFrom == schedule.Closed {
-		n.costs.ObserveUse(r.template, schedule.Use{Stalled: total, Holds: holds})
-	}
 	// What a partial guest waits for after a wake from an image is mostly its packs, and says nothing of the image.
 	if s.wokeFrom == schedule.Closed || s.wokeFrom != schedule.Frozen && !s.partial {
-		n.costs.ObserveWake(r.uid, r.template, s.wokeFrom, s.restore+total-s.stalledUntil)
+		cost := s.restore + stalled(r.guest) - s.stalledUntil
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.costs.ObserveWake(r.uid, r.template, s.wokeFrom, cost)
 	}
-	if unfilled {
-		fits := holds+lacks <= n.table.Memory()/2
-		own := schedule.Use{Stalled: total, Holds: holds}
-		s.costly = regular && fits && conduct.WorthFilling(own, n.costs.Heaviest(r.template), lacks)
+}
+
+// judgeFill comes when the guest has answered and is at rest. It decides whether a fill would spare its next requests a wait.
+//
+// Preconditions: r.inc != nil.
+func (r *resident) judgeFill() {
+	s, n := &r.standing, r.n
+	if s.filled || !s.partial && s.awake == 0 { // Nothing is missing.
+		return
 	}
+	own := schedule.Use{Stalled: stalled(r.guest), Holds: r.guest.Resident()}
+	if !s.partial {
+		own.Stalled -= s.stalledUntil
+	}
+	lacks := r.guest.Footprint(schedule.Frozen) - own.Holds
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if s.wokeFrom != schedule.Frozen && !s.useObserved {
+		s.useObserved = true
+		n.costs.ObserveUse(r.template, own)
+	}
+	regular := conduct.Regular(uint64(r.inc.rec.Seq), s.wokeFrom != schedule.Closed || n.costs.Knows(r.uid))
+	fits := own.Holds+lacks <= n.table.Memory()/2
+	s.costly = regular && fits && conduct.WorthFilling(own, n.costs.Heaviest(r.template), lacks)
 }
 
 func stalled(g Guest) time.Duration {

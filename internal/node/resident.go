@@ -220,7 +220,7 @@ func (r *resident) tell(s schedule.State) bool {
 		s.Bytes = max(1, r.guest.Resident())
 	}
 	r.weighLadder(&s)
-	r.watchComputing(s.Idle)
+	r.watchIdle(s.Idle)
 	n := r.n
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -254,8 +254,8 @@ func (r *resident) tell(s schedule.State) bool {
 	return true
 }
 
-// watchComputing samples the processor time of a guest that is idle on a worker.
-func (r *resident) watchComputing(idle bool) {
+// watchIdle samples the processor time of a guest that is idle on a worker, and decides whether it should be filled meanwhile.
+func (r *resident) watchIdle(idle bool) {
 	meter, ok := r.guest.(Meter)
 	if !ok || !idle {
 		r.idleSince = time.Time{}
@@ -267,6 +267,9 @@ func (r *resident) watchComputing(idle bool) {
 	// Requests that follow one another closely do not wait for a sample.
 	if now.Sub(r.idleSince) >= conduct.SampleEvery && r.computing.Due(now) {
 		r.computing.Sample(meter.CPUTime(), now)
+		if r.move == nil && r.inc != nil {
+			r.judgeFill()
+		}
 	}
 }
 

@@ -63,7 +63,7 @@ func (c *Costs[K]) Wake(k K, kind string, bytes int64) WakeCosts {
 	return costs
 }
 
-// Use is what a guest has done in its first stay on a worker after a wake from packs.
+// Use is what a guest has done from a wake from packs or from an image, until it first came to rest.
 type Use struct {
 	Stalled time.Duration // for so long it waited for pages
 	Holds   int64         // the RAM that it held at the end

@@ -50,7 +50,7 @@ const (
 	NoReason Reason = iota
 	// Doubted is a hint for an actor whose latest hints were not followed by requests. It gets only RAM that is free.
 	Doubted
-	// Costly is for an actor that keeps coming back, and waits for pages from its packs when it does.
+	// Costly is for an actor that keeps coming back, and waits for pages from its packs or its image when it does.
 	// Other guests may be lowered to make room for it, but none is closed.
 	Costly
 	// Expected is for an actor whose requests have a rhythm, and whose next one is due. It gets room as Costly does.
