@@ -42,6 +42,15 @@ func (t *Table[K]) lowerMark(c *census[K]) int64 {
 	return min(t.closeMark(), t.memory-min(2*c.largestRise, t.memory/3))
 }
 
+// parkMark is the most that images may hold on the disk after another parking. Near the disk's bound, each parking has
+// a colder guest closed. That is worth it only once compression can no longer make room in RAM, with some left for the hottest guests.
+func (t *Table[K]) parkMark(c *census[K]) int64 {
+	if c.used-c.compressible <= t.memory/4*3 {
+		return t.disk / 4 * 3
+	}
+	return t.disk
+}
+
 // movers is how many guests may be lowered at once. Each keeps about one core busy.
 func (t *Table[K]) movers() int { return max(2, t.workers/2) }
 
@@ -50,6 +59,11 @@ func (e *entry[K]) toFill() int64 { return max(e.Footprint[Frozen]-e.Bytes, 0) }
 
 // toPark returns the bytes of disk that parking would take. A guest keeps its image there after a wake, and adds only its changes.
 func (e *entry[K]) toPark() int64 { return max(e.Image-e.Disk, 0) }
+
+// freesEnough reports whether the actor can go to a rung, and would free at least a quarter of its RAM there.
+func (e *entry[K]) freesEnough(on Rung) bool {
+	return e.Footprint[on] > 0 && e.Footprint[on] <= e.Bytes/4*3
+}
 
 // countLadder adds an actor's place on the ladder to the census.
 func (c *census[K]) countLadder(e *entry[K]) {
@@ -62,6 +76,10 @@ func (c *census[K]) countLadder(e *entry[K]) {
 	if e.Footprint[Parked] > 0 {
 		c.least += e.Footprint[Parked]
 		c.largestRise = max(c.largestRise, e.Expect-e.Footprint[Parked])
+	}
+	mayCompress := e.Rung == Frozen && e.Whole && e.Reason == NoReason && !e.Wants && !e.Pinned
+	if mayCompress && e.freesEnough(Compressed) {
+		c.compressible += e.Bytes - e.Footprint[Compressed]
 	}
 	if e.Moving.Lowers() {
 		c.used += loweringBytes
@@ -195,17 +213,15 @@ func (t *Table[K]) lowerable(c *census[K], except *entry[K]) (bytes int64) {
 // mayLower reports whether lowering e to a rung is possible, and better than closing it.
 func (t *Table[K]) mayLower(c *census[K], e *entry[K], to Rung) bool {
 	switch {
-	case to <= e.Rung || e.Footprint[to] == 0 || c.overdue:
+	case to <= e.Rung || !e.freesEnough(to) || c.overdue:
 		return false
 	case !e.Whole && e.Cost[Closed] < slowWake:
-		return false
-	case e.Footprint[to] > e.Bytes/4*3:
 		return false
 	case e.Rung == Frozen && c.lowered >= t.mostLowered:
 		return false
 	case to == Compressed && c.used+e.Image > t.fullMark():
 		return false
-	case to == Parked && c.disk+e.toPark() > t.disk:
+	case to == Parked && c.disk+e.toPark() > t.parkMark(c):
 		return false
 	}
 	// The time that a lowering saves at the next wake must make up for its own. If a wake is waiting for it, all of that time counts.

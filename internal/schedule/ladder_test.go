@@ -205,3 +205,23 @@ func TestOnlyARhythmIsDue(t *testing.T) {
 		t.Errorf("the erratic actor is due at %v", got)
 	}
 }
+
+func TestNoGuestIsParkedAtTheCostOfAnotherWhileCompressionMakesRoom(t *testing.T) {
+	newTable := func() *Table[string] {
+		table := New(2, 2400*mib, next{"cold": 10 * time.Minute, "colder": 15 * time.Minute, "a": time.Second, "b": 2 * time.Second})
+		table.LimitLowered(280*mib, 100) // A second image fits, but passes the mark at which the coldest is closed.
+		table.Update("colder", workspace(Parked))
+		table.Update("cold", workspace(Compressed))
+		return table
+	}
+	table := newTable()
+	table.Update("a", workspace(Frozen))
+	table.Update("b", workspace(Frozen))
+	table.Update("busy", State{Wants: true, Bytes: 300 * mib})
+	wantMoves(t, table, map[string]Move{"cold": Stay, "b": Compress})
+	wantOrders(t, table, map[string]Order{"cold": None, "colder": None})
+
+	table = newTable()
+	table.Update("busy", State{Wants: true, Bytes: 1600 * mib})
+	wantMoves(t, table, map[string]Move{"cold": Park})
+}

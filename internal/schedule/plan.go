@@ -24,6 +24,7 @@ type census[K comparable] struct {
 	lowered        int         // guests that are below the top rung, or on their way there
 	disk           int64       // held by their images
 	least          int64       // the RAM that the sleeping guests would hold if all were parked
+	compressible   int64       // the RAM that compressing the frozen guests would free
 	largestRise    int64       // the most RAM that one wake from the lowest rung would take
 	overdue        bool        // there is no time for lowering: a worker has long waited for RAM, or a long queue has
 	blockedBySaves int         // those of the blocked that wait for a save
