@@ -463,6 +463,7 @@ Two planted faults test that, and the same record then passed. **The reviewer wr
 **Two scenarios of `torpor verify` failed, with `--seed 900`. Neither has been changed or mended.**
 
 - `full-machine` failed in one run of 16: `torpor ready` still said that the store was full 90 s after the deletions. The others recovered in 2 to 11 s.
+  In the failed run most requests were served again for 50 s, without `ready` passing, and then refusals returned.
   **The cause is not established.** One guess is room: the store holds about 1,000 MiB when its disk is filled, and the load would take it to 1,300. The deletions free about 290, and the reserve is 96.
 - `ladder` failed on 8 busy cores, where no guest of the chosen node met a spoiled image in two minutes. No promise was broken. It passed its one run on 32 busy cores.
 
