@@ -9,10 +9,13 @@ import (
 
 // Build is a sandbox build. Memory can be restored only by the build that saved it.
 type Build struct {
-	ID        string   `json:"id"`
-	NewestOn  []string `json:"newest_on"` // the live nodes that boot guests on it. If there are none, it is old
-	Retired   bool     `json:"retired"`
-	Templates []string `json:"templates"` // the warm templates and snapshots whose memory it saved
+	ID string `json:"id"`
+	// NewestOn names the live nodes that boot guests on this build. If there are none, the build is old.
+	NewestOn []string `json:"newest_on"`
+	// Retired is set if nodes refuse to wake an actor on this build.
+	Retired bool `json:"retired"`
+	// Templates names the warm templates and snapshots whose memory this build saved.
+	Templates []string `json:"templates"`
 }
 
 // OldBuilds stands, in ActorsOnBuild, for every build that is no live node's newest.
@@ -21,7 +24,7 @@ const OldBuilds = "old"
 // Builds lists the sandbox builds that nodes boot on, that templates need, or that are retired.
 func (c *Client) Builds(ctx context.Context) ([]Build, error) {
 	var list struct{ Builds []Build }
-	_, err := c.manage(ctx, http.MethodGet, "/v1/builds", nil, &list)
+	_, err := c.callAPI(ctx, http.MethodGet, "/v1/builds", nil, &list)
 	return list.Builds, err
 }
 
@@ -34,7 +37,7 @@ func (c *Client) ActorsOnBuild(ctx context.Context, build string) iter.Seq2[Acto
 				Actors []Actor
 				Next   string
 			}
-			if _, err := c.manage(ctx, http.MethodGet, "/v1/actors?"+query.Encode(), nil, &page); err != nil {
+			if _, err := c.callAPI(ctx, http.MethodGet, "/v1/actors?"+query.Encode(), nil, &page); err != nil {
 				yield(Actor{}, err)
 				return
 			}
@@ -53,13 +56,13 @@ func (c *Client) ActorsOnBuild(ctx context.Context, build string) iter.Seq2[Acto
 
 // RetireBuild has every node refuse to wake an actor on a build. Such an actor keeps its memory until it is rebooted.
 func (c *Client) RetireBuild(ctx context.Context, build string) error {
-	_, err := c.manage(ctx, http.MethodPost, retirePath(build), nil, nil)
+	_, err := c.callAPI(ctx, http.MethodPost, retirePath(build), nil, nil)
 	return err
 }
 
 // UnretireBuild undoes RetireBuild.
 func (c *Client) UnretireBuild(ctx context.Context, build string) error {
-	_, err := c.manage(ctx, http.MethodDelete, retirePath(build), nil, nil)
+	_, err := c.callAPI(ctx, http.MethodDelete, retirePath(build), nil, nil)
 	return err
 }
 

@@ -27,23 +27,31 @@ import (
 
 // Client talks to one router, unless it is Retrying. It is safe for concurrent use.
 type Client struct {
-	URL   string
-	Token string
-	HTTP  *http.Client
+	URL   string       // URL is the router's, with no slash at its end.
+	Token string       // Token is sent with every request, as a bearer token.
+	HTTP  *http.Client // HTTP sends the requests.
 
 	// KeepTrying, if set, is asked before a Retrying client tries again. spent counts from the start of the call,
 	// or from when its effect first came into doubt. Unlike a deadline, it never cuts short an answer that is slow.
 	KeepTrying func(err error, tries int, spent time.Duration) bool
 
-	routers *routers // set if it retries
+	// routers is set only in a client that Retrying returned.
+	routers *routers
 }
 
 // New returns a client of the router at url, such as http://127.0.0.1:7420.
 func New(url, token string) *Client {
-	return &Client{URL: strings.TrimRight(url, "/"), Token: token, HTTP: &http.Client{
-		Transport:     &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true, IdleConnTimeout: 4 * time.Minute},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
+	transport := &http.Transport{
+		MaxIdleConnsPerHost: 256,
+		DisableCompression:  true,
+		IdleConnTimeout:     4 * time.Minute,
+	}
+	neverFollow := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &Client{
+		URL:   strings.TrimRight(url, "/"),
+		Token: token,
+		HTTP:  &http.Client{Transport: transport, CheckRedirect: neverFollow},
+	}
 }
 
 // Response is a whole answer.
@@ -65,10 +73,11 @@ func (r *Response) Err() error {
 	if r.Header.Get(headerError) == "" {
 		return nil
 	}
-	return r.problem()
+	return r.asError()
 }
 
-func (r *Response) problem() *Error {
+// asError reads the answer as an error. If the body is not Torpor's JSON, its beginning becomes the detail.
+func (r *Response) asError() *Error {
 	var body struct {
 		Detail      string
 		NeedsReboot bool `json:"needs_reboot"`
@@ -76,16 +85,22 @@ func (r *Response) problem() *Error {
 	if json.Unmarshal(r.Body, &body) != nil || body.Detail == "" {
 		body.Detail = fmt.Sprintf("%.200s", bytes.TrimSpace(r.Body))
 	}
-	return &Error{Status: r.Status, Code: r.Header.Get(headerError), Detail: body.Detail, Key: r.Header.Get(headerKey), Header: r.Header,
-		NeedsReboot: body.NeedsReboot}
+	return &Error{
+		Status:      r.Status,
+		Code:        r.Header.Get(headerError),
+		Detail:      body.Detail,
+		Key:         r.Header.Get(headerKey),
+		Header:      r.Header,
+		NeedsReboot: body.NeedsReboot,
+	}
 }
 
 // Error is a refusal by the runtime.
 type Error struct {
-	Status int
-	Code   string // such as "not_delivered"
-	Detail string
-	Key    string // the request's id, with which it can be sent again
+	Status int    // Status is the HTTP status.
+	Code   string // Code is one of the constants below, such as NotDelivered.
+	Detail string // Detail says what went wrong, for people.
+	Key    string // Key is the request's id, with which it can safely be sent again.
 	Header http.Header
 	// NeedsReboot is set if the actor's memory cannot be restored. A client that retries gives up at once.
 	NeedsReboot bool
@@ -100,7 +115,7 @@ func (e *Error) Error() string {
 // Unwrap returns why a client that retries gave up, such as its context's error.
 func (e *Error) Unwrap() error { return e.cause }
 
-// The codes of errors. docs/api.md says what each promises about delivery.
+// These are the values of Error.Code. docs/api.md says what each promises about delivery.
 const (
 	NotDelivered    = "not_delivered"
 	Overloaded      = "overloaded"
@@ -118,7 +133,10 @@ const (
 	TooLarge        = "too_large"
 )
 
-const headerError, headerKey = "Torpor-Error", "Idempotency-Key"
+const (
+	headerError = "Torpor-Error"
+	headerKey   = "Idempotency-Key"
+)
 
 // Code returns the code of the first *Error in err's chain, or "".
 func Code(err error) string {
@@ -142,12 +160,13 @@ func (c *Client) Open(ctx context.Context, method, path string, header http.Head
 		req.Header = header.Clone()
 	}
 	req.Header.Set("Authorization", "Bearer "+c.Token)
-	// On a reused connection that breaks, net/http silently sends a GET, or anything with an
-	// Idempotency-Key, again, unless it has a body that cannot be rewound.
+	// When a reused connection breaks, net/http silently sends a GET again, and also any request with an Idempotency-Key. It does
+	// not if the request has a body that cannot be rewound, so every request gets such a body.
 	req.GetBody = nil
 	if req.Body == nil || req.Body == http.NoBody {
 		req.Body = io.NopCloser(strings.NewReader(""))
 	}
+	// net/http would otherwise take the length of the empty body to be unknown, and send it in chunks.
 	if req.ContentLength == 0 && (body == nil || isEmpty(body)) {
 		req.TransferEncoding = []string{"identity"}
 	}

@@ -53,7 +53,8 @@ func TestAGuestsAnswerComesAsItIs(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if resp.Err() != nil || resp.Status != 302 || resp.Number("Torpor-Epoch") != 7 || string(resp.Body) != "Bearer token /v1/actors/a/http/x%2Fy?z=1" {
+	if resp.Err() != nil || resp.Status != 302 || resp.Number("Torpor-Epoch") != 7 ||
+		string(resp.Body) != "Bearer token /v1/actors/a/http/x%2Fy?z=1" {
 		t.Errorf("got %d %v %q", resp.Status, resp.Header, resp.Body)
 	}
 }

@@ -9,9 +9,12 @@ import (
 
 // Forked is the outcome of a fork or a snapshot.
 type Forked struct {
-	Checkpoint uint64 `json:"checkpoint"` // the source's that it came from
-	Rollbacks  uint64 `json:"rollbacks"`  // the source's count at the time
-	Created    bool   `json:"created"`    // or else an earlier call had made it
+	// Checkpoint is the checkpoint of the source that was copied.
+	Checkpoint uint64 `json:"checkpoint"`
+	// Rollbacks is the source's count at the time.
+	Rollbacks uint64 `json:"rollbacks"`
+	// Created is false if an earlier call had already made the copy.
+	Created bool `json:"created"`
 }
 
 // Fork makes up to 100 new actors, each with the memory, processes and files that id has once its earlier
@@ -29,10 +32,11 @@ func (c *Client) Snapshot(ctx context.Context, id, template string) (Forked, err
 
 func (c *Client) fork(ctx context.Context, path string, want map[string]any) (f Forked, err error) {
 	body, _ := json.Marshal(want)
-	resp, err := c.manage(ctx, http.MethodPost, path, bytes.NewReader(body), &f)
+	resp, err := c.callAPI(ctx, http.MethodPost, path, bytes.NewReader(body), &f)
 	if err != nil {
 		return Forked{}, err
 	}
-	f.Rollbacks, f.Created = resp.Number("Torpor-Rollbacks"), resp.Status == http.StatusCreated
+	f.Rollbacks = resp.Number("Torpor-Rollbacks")
+	f.Created = resp.Status == http.StatusCreated
 	return f, nil
 }

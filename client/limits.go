@@ -9,8 +9,8 @@ import (
 
 // Limits are an actor's own, in place of its template's. In a request, one that is zero or nil stays as it is.
 type Limits struct {
-	Memory int64   `json:"memory,omitzero"` // bytes
-	Disk   int64   `json:"disk,omitzero"`   // bytes
+	Memory int64   `json:"memory,omitzero"` // Memory is in bytes.
+	Disk   int64   `json:"disk,omitzero"`   // Disk is in bytes.
 	CPUs   float64 `json:"cpus,omitzero"`
 	// AllowEgress replaces the whole list. One that is empty, but not nil, allows nothing.
 	AllowEgress []string `json:"allow_egress,omitzero"`
@@ -25,7 +25,7 @@ func (c *Client) CreateActorWithLimits(ctx context.Context, id, template string,
 	if err != nil {
 		return err
 	}
-	_, err = c.manage(ctx, http.MethodPut, actorPath(id), bytes.NewReader(body), nil)
+	_, err = c.callAPI(ctx, http.MethodPut, actorPath(id), bytes.NewReader(body), nil)
 	return err
 }
 
@@ -35,6 +35,6 @@ func (c *Client) SetLimits(ctx context.Context, id string, limits Limits) (a Act
 	if err != nil {
 		return a, err
 	}
-	_, err = c.manage(ctx, http.MethodPatch, actorPath(id), bytes.NewReader(body), &a)
+	_, err = c.callAPI(ctx, http.MethodPatch, actorPath(id), bytes.NewReader(body), &a)
 	return a, err
 }

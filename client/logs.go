@@ -22,7 +22,5 @@ func (c *Client) Logs(ctx context.Context, id string, tail int, follow bool) (io
 	if resp.StatusCode == http.StatusOK {
 		return resp.Body, nil
 	}
-	defer resp.Body.Close()
-	body, _ := io.ReadAll(resp.Body) // the status says enough
-	return nil, (&Response{Status: resp.StatusCode, Header: resp.Header, Body: body}).problem()
+	return nil, readRefusal(resp)
 }

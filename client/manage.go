@@ -27,25 +27,33 @@ type (
 
 // Actor is an actor's status.
 type Actor struct {
-	ID         string     `json:"id"`
-	Template   string     `json:"template"`
-	State      string     `json:"state"` // "running" or "asleep"
-	Node       string     `json:"node"`
-	Epoch      uint64     `json:"epoch"`
-	Checkpoint uint64     `json:"checkpoint"`
-	Rollbacks  uint64     `json:"rollbacks"`
-	Lost       []SeqRange `json:"lost"`
-	Group      []string   `json:"group"`                // the nodes on whose machines its packs belong
-	CrashLoop  *CrashLoop `json:"crash_loop,omitempty"` // nil unless it crashes at each wake
-	Build      string     `json:"build,omitempty"`      // the sandbox build that its memory needs, if it has any
-	Limits                // in force: its own, or else its template's
+	ID       string `json:"id"`
+	Template string `json:"template"`
+	State    string `json:"state"` // State is "running" or "asleep".
+	Node     string `json:"node"`
+	// Epoch numbers a period of the actor's life that ends in the checkpoint of that number, or is lost in a crash.
+	Epoch uint64 `json:"epoch"`
+	// Checkpoint is the number of the newest complete checkpoint.
+	Checkpoint uint64 `json:"checkpoint"`
+	// Rollbacks counts the times that a crash has sent the actor back to a checkpoint.
+	Rollbacks uint64 `json:"rollbacks"`
+	// Lost has the requests that rollbacks have undone.
+	Lost []SeqRange `json:"lost"`
+	// Group names the nodes on whose machines the actor's packs belong.
+	Group []string `json:"group"`
+	// CrashLoop is nil unless the actor crashes at each wake.
+	CrashLoop *CrashLoop `json:"crash_loop,omitempty"`
+	// Build is the sandbox build that the actor's memory needs. It is empty if no memory is saved.
+	Build string `json:"build,omitempty"`
+	// Limits are those in force: the actor's own, or else its template's.
+	Limits
 }
 
 // CrashLoop describes an actor whose guest was about to exit when its checkpoint was cut.
 type CrashLoop struct {
-	Crashes  uint64    `json:"crashes"` // since that checkpoint
+	Crashes  uint64    `json:"crashes"` // Crashes counts from that checkpoint.
 	Cause    string    `json:"cause"`
-	NextWake time.Time `json:"next_wake"` // the earliest
+	NextWake time.Time `json:"next_wake"` // NextWake is the earliest time at which it will be woken again.
 }
 
 // Node is a live node.
@@ -53,8 +61,8 @@ type Node struct {
 	Name        string `json:"name"`
 	Workers     int    `json:"workers"`
 	FreeWorkers int    `json:"free_workers"`
-	State       string `json:"state"`                 // "serving", "draining", "drained" or "unreachable"
-	ActorsLeft  int    `json:"actors_left,omitempty"` // while it is draining
+	State       string `json:"state"`                 // State is "serving", "draining", "drained" or "unreachable"
+	ActorsLeft  int    `json:"actors_left,omitempty"` // ActorsLeft is set while the node is draining.
 }
 
 // Paused is the outcome of a pause.
@@ -66,24 +74,24 @@ type Paused struct {
 // Drop says which cached copies of an actor a pause drops.
 type Drop string
 
-// After a pause with each of these, the actor wakes from memory, disk or the store.
+// These are the values of Drop.
 const (
-	DropNothing Drop = ""
-	DropMemory  Drop = "memory"
-	DropAll     Drop = "true"
+	DropNothing Drop = ""       // The actor then wakes from memory.
+	DropMemory  Drop = "memory" // The actor then wakes from the node's disk.
+	DropAll     Drop = "true"   // The actor then wakes from the store.
 )
 
 func actorPath(id string) string      { return "/v1/actors/" + url.PathEscape(id) }
 func templatePath(name string) string { return "/v1/templates/" + url.PathEscape(name) }
 
-// manage makes a call whose failure is an *Error, and decodes its answer into out, if that is not nil.
-func (c *Client) manage(ctx context.Context, method, path string, body io.Reader, out any) (*Response, error) {
+// callAPI makes a call whose failure is an *Error, and decodes its answer into out, if that is not nil.
+func (c *Client) callAPI(ctx context.Context, method, path string, body io.Reader, out any) (*Response, error) {
 	resp, err := c.Do(ctx, method, path, nil, body)
 	if err != nil {
 		return nil, err
 	}
 	if resp.Status/100 != 2 {
-		return nil, resp.problem()
+		return nil, resp.asError()
 	}
 	if out != nil {
 		if err := json.Unmarshal(resp.Body, out); err != nil {
@@ -96,15 +104,15 @@ func (c *Client) manage(ctx context.Context, method, path string, body io.Reader
 // CreateActor registers an actor. It succeeds too if the actor exists with that template.
 func (c *Client) CreateActor(ctx context.Context, id, template string) error {
 	body, _ := json.Marshal(map[string]string{"template": template})
-	_, err := c.manage(ctx, http.MethodPut, actorPath(id), bytes.NewReader(body), nil)
+	_, err := c.callAPI(ctx, http.MethodPut, actorPath(id), bytes.NewReader(body), nil)
 	return err
 }
 
 // CreateActors registers any number of actors, much faster than CreateActor. After an error, some may have been.
 func (c *Client) CreateActors(ctx context.Context, ids []string, template string) error {
-	for some := range slices.Chunk(ids, 1000) {
-		body, _ := json.Marshal(map[string]any{"template": template, "ids": some})
-		if _, err := c.manage(ctx, http.MethodPost, "/v1/actors", bytes.NewReader(body), nil); err != nil {
+	for batch := range slices.Chunk(ids, 1000) {
+		body, _ := json.Marshal(map[string]any{"template": template, "ids": batch})
+		if _, err := c.callAPI(ctx, http.MethodPost, "/v1/actors", bytes.NewReader(body), nil); err != nil {
 			return err
 		}
 	}
@@ -113,7 +121,7 @@ func (c *Client) CreateActors(ctx context.Context, ids []string, template string
 
 // Actor returns an actor's status, without waking it.
 func (c *Client) Actor(ctx context.Context, id string) (a Actor, err error) {
-	_, err = c.manage(ctx, http.MethodGet, actorPath(id), nil, &a)
+	_, err = c.callAPI(ctx, http.MethodGet, actorPath(id), nil, &a)
 	return a, err
 }
 
@@ -124,14 +132,16 @@ func (c *Client) Actors(ctx context.Context, after string, limit int) (actors []
 		Next   string
 	}
 	query := url.Values{"after": {after}, "limit": {strconv.Itoa(limit)}}
-	_, err = c.manage(ctx, http.MethodGet, "/v1/actors?"+query.Encode(), nil, &page)
+	_, err = c.callAPI(ctx, http.MethodGet, "/v1/actors?"+query.Encode(), nil, &page)
 	return page.Actors, page.Next, err
 }
 
 // ActorsWithPrefix is Actors for the ids that begin with prefix. It costs the same however many others there are.
 func (c *Client) ActorsWithPrefix(ctx context.Context, prefix, after string, limit int) (actors []Actor, next string, err error) {
-	if n := len(prefix); n > 0 { // no id has a ~, so none lies between this and the prefix
-		after = max(after, prefix[:n-1]+string(rune(prefix[n-1]-1))+"~")
+	if n := len(prefix); n > 0 {
+		// Begin just before the prefix: for "bob", after "boa~". Every character of an id sorts before ~, so no id lies between them.
+		justBefore := prefix[:n-1] + string(rune(prefix[n-1]-1)) + "~"
+		after = max(after, justBefore)
 	}
 	actors, next, err = c.Actors(ctx, after, limit)
 	if !strings.HasPrefix(next, prefix) {
@@ -142,13 +152,13 @@ func (c *Client) ActorsWithPrefix(ctx context.Context, prefix, after string, lim
 
 // DeleteActor ends an actor and frees its storage.
 func (c *Client) DeleteActor(ctx context.Context, id string) error {
-	_, err := c.manage(ctx, http.MethodDelete, actorPath(id), nil, nil)
+	_, err := c.callAPI(ctx, http.MethodDelete, actorPath(id), nil, nil)
 	return err
 }
 
 // Pause returns once the actor is in a complete checkpoint and its worker is free.
 func (c *Client) Pause(ctx context.Context, id string, drop Drop) (p Paused, err error) {
-	resp, err := c.manage(ctx, http.MethodPost, actorPath(id)+"/pause"+optional("drop", string(drop)), nil, &p)
+	resp, err := c.callAPI(ctx, http.MethodPost, actorPath(id)+"/pause"+optionalQuery("drop", string(drop)), nil, &p)
 	if err != nil {
 		return Paused{}, err
 	}
@@ -158,18 +168,19 @@ func (c *Client) Pause(ctx context.Context, id string, drop Drop) (p Paused, err
 
 // Resume wakes an actor ahead of need, on node if that is not empty.
 func (c *Client) Resume(ctx context.Context, id, node string) error {
-	_, err := c.manage(ctx, http.MethodPost, actorPath(id)+"/resume"+optional("node", node), nil, nil)
+	_, err := c.callAPI(ctx, http.MethodPost, actorPath(id)+"/resume"+optionalQuery("node", node), nil, nil)
 	return err
 }
 
 // Prefetch hints that a request for an actor is coming. The cluster brings the actor into RAM, with no worker.
 // Prefetch does not wait for that. Call it when a model begins to answer.
 func (c *Client) Prefetch(ctx context.Context, id string) error {
-	_, err := c.manage(ctx, http.MethodPost, actorPath(id)+"/prefetch", nil, nil)
+	_, err := c.callAPI(ctx, http.MethodPost, actorPath(id)+"/prefetch", nil, nil)
 	return err
 }
 
-func optional(key, value string) string {
+// optionalQuery returns "?key=value", or nothing if value is empty.
+func optionalQuery(key, value string) string {
 	if value == "" {
 		return ""
 	}
@@ -183,14 +194,14 @@ func (c *Client) CreateTemplate(ctx context.Context, name string, spec Spec, tar
 		return t, err
 	}
 	body := io.MultiReader(bytes.NewReader(append(line, '\n')), tar)
-	_, err = c.manage(ctx, http.MethodPut, templatePath(name), body, &t)
+	_, err = c.callAPI(ctx, http.MethodPut, templatePath(name), body, &t)
 	return t, err
 }
 
 // Templates lists the templates.
 func (c *Client) Templates(ctx context.Context) ([]Template, error) {
 	var list struct{ Templates []Template }
-	_, err := c.manage(ctx, http.MethodGet, "/v1/templates", nil, &list)
+	_, err := c.callAPI(ctx, http.MethodGet, "/v1/templates", nil, &list)
 	return list.Templates, err
 }
 
@@ -199,7 +210,8 @@ func (c *Client) Template(ctx context.Context, name string) (Template, error) {
 	all, err := c.Templates(ctx)
 	if err != nil {
 		return Template{}, err
-	} else if i := slices.IndexFunc(all, func(t Template) bool { return t.Name == name }); i >= 0 {
+	}
+	if i := slices.IndexFunc(all, func(t Template) bool { return t.Name == name }); i >= 0 {
 		return all[i], nil
 	}
 	return Template{}, &Error{Status: http.StatusNotFound, Code: NotFound, Detail: fmt.Sprintf("there is no template %q", name)}
@@ -207,19 +219,19 @@ func (c *Client) Template(ctx context.Context, name string) (Template, error) {
 
 // DeleteTemplate deletes a template that no actor uses.
 func (c *Client) DeleteTemplate(ctx context.Context, name string) error {
-	_, err := c.manage(ctx, http.MethodDelete, templatePath(name), nil, nil)
+	_, err := c.callAPI(ctx, http.MethodDelete, templatePath(name), nil, nil)
 	return err
 }
 
 // Nodes lists the live nodes.
 func (c *Client) Nodes(ctx context.Context) ([]Node, error) {
 	var list struct{ Nodes []Node }
-	_, err := c.manage(ctx, http.MethodGet, "/v1/nodes", nil, &list)
+	_, err := c.callAPI(ctx, http.MethodGet, "/v1/nodes", nil, &list)
 	return list.Nodes, err
 }
 
 // Healthy returns nil if the router serves.
 func (c *Client) Healthy(ctx context.Context) error {
-	_, err := c.manage(ctx, http.MethodGet, "/healthz", nil, nil)
+	_, err := c.callAPI(ctx, http.MethodGet, "/healthz", nil, nil)
 	return err
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// Member is a process of the cluster.
+// Member is any process of the cluster: a node, a store server or a registry member.
 type Member = actor.Member
 
 // Members is the state of the whole cluster. If it is Ready, any one process may be restarted.
@@ -23,7 +23,7 @@ func nodePath(name string) string { return "/v1/nodes/" + url.PathEscape(name) }
 
 // Node describes one live node.
 func (c *Client) Node(ctx context.Context, name string) (n Node, err error) {
-	_, err = c.manage(ctx, http.MethodGet, nodePath(name), nil, &n)
+	_, err = c.callAPI(ctx, http.MethodGet, nodePath(name), nil, &n)
 	return n, err
 }
 
@@ -31,18 +31,18 @@ func (c *Client) Node(ctx context.Context, name string) (n Node, err error) {
 // Streams that are open may go on for the time given. The last node that serves is drained only with force.
 func (c *Client) Drain(ctx context.Context, name string, streams time.Duration, force bool) (n Node, err error) {
 	query := url.Values{"streams": {streams.String()}, "force": {strconv.FormatBool(force)}}
-	_, err = c.manage(ctx, http.MethodPost, nodePath(name)+"/drain?"+query.Encode(), nil, &n)
+	_, err = c.callAPI(ctx, http.MethodPost, nodePath(name)+"/drain?"+query.Encode(), nil, &n)
 	return n, err
 }
 
 // Undrain has a node take actors again.
 func (c *Client) Undrain(ctx context.Context, name string) (n Node, err error) {
-	_, err = c.manage(ctx, http.MethodDelete, nodePath(name)+"/drain", nil, &n)
+	_, err = c.callAPI(ctx, http.MethodDelete, nodePath(name)+"/drain", nil, &n)
 	return n, err
 }
 
 // Members examines every registry member, store server and live node.
 func (c *Client) Members(ctx context.Context) (m Members, err error) {
-	_, err = c.manage(ctx, http.MethodGet, "/v1/members", nil, &m)
+	_, err = c.callAPI(ctx, http.MethodGet, "/v1/members", nil, &m)
 	return m, err
 }

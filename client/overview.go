@@ -10,11 +10,11 @@ import (
 type (
 	// Overview is the whole cluster at one moment: its tiers, wakes, queues and nodes.
 	Overview = actor.Overview
-	// Stay is a stretch of an actor's life on one node.
+	// Stay is an entry of a timeline. It covers a period that the actor spent on one node.
 	Stay = actor.Stay
 )
 
-// Timeline is an actor's status, and its latest stays, oldest first.
+// Timeline is an actor's status, and its latest timeline entries, oldest first.
 type Timeline struct {
 	Actor Actor  `json:"actor"`
 	Stays []Stay `json:"stays"`
@@ -22,12 +22,12 @@ type Timeline struct {
 
 // Overview returns what the dashboard shows of the cluster. It needs an admin's token.
 func (c *Client) Overview(ctx context.Context) (o Overview, err error) {
-	_, err = c.manage(ctx, http.MethodGet, "/v1/overview", nil, &o)
+	_, err = c.callAPI(ctx, http.MethodGet, "/v1/overview", nil, &o)
 	return o, err
 }
 
 // Timeline returns an actor's latest wakes, checkpoints, moves and rollbacks, without waking it.
 func (c *Client) Timeline(ctx context.Context, id string) (t Timeline, err error) {
-	_, err = c.manage(ctx, http.MethodGet, actorPath(id)+"/timeline", nil, &t)
+	_, err = c.callAPI(ctx, http.MethodGet, actorPath(id)+"/timeline", nil, &t)
 	return t, err
 }

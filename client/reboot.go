@@ -10,7 +10,7 @@ import (
 
 // Rebooted is the outcome of a reboot.
 type Rebooted struct {
-	Checkpoint uint64 `json:"checkpoint"` // it holds the files, and no memory
+	Checkpoint uint64 `json:"checkpoint"` // This checkpoint holds the actor's files, and no memory.
 	Rollbacks  uint64 `json:"rollbacks"`
 	// Started says whether the new command was seen to listen. If it was not, Problem says why, and the next request tries again.
 	Started bool   `json:"started"`
@@ -35,7 +35,7 @@ func (c *Client) reboot(ctx context.Context, path string) (r Rebooted, err error
 		return r, err
 	}
 	if resp.Status != http.StatusOK {
-		return r, resp.problem()
+		return r, resp.asError()
 	}
 	if err := json.Unmarshal(resp.Body, &r); err != nil {
 		return r, fmt.Errorf("decode the answer to a reboot: %w", err)

@@ -17,21 +17,25 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 const (
-	// A connection that fails is tried again after a pause, which doubles from the one to the other.
-	firstPause, longestPause = 50 * time.Millisecond, 2 * time.Second
-	// While an answer is awaited, its router is asked this often if it lives, and has this long to say so.
+	// The pause between two attempts begins at firstPause, and doubles up to longestPause. These values are judgements.
+	firstPause   = 50 * time.Millisecond
+	longestPause = 2 * time.Second
+	// probeEvery is how often a router gets a health check while an answer is awaited. It is also the timeout of that check.
 	probeEvery = 2 * time.Second
 )
 
 var errSilentRouter = errors.New("the router has stopped answering")
 
-// routers is what a client that retries goes round. It keeps to one until that fails, since only one router keeps requests in order.
+// routers is the list that a retrying client goes round. The client keeps to one router
+// until that fails, because requests stay in order only if they go through the same router.
 type routers struct {
 	urls    []string
-	current atomic.Int64
+	current atomic.Int64 // current only grows. Modulo len(urls), it is the index of the router in use.
 }
 
 // Retrying returns a client that tries each call until it has an answer or its context ends, so give that a deadline.
@@ -49,88 +53,125 @@ func (c *Client) Retrying(otherURLs ...string) *Client {
 	return &retrying
 }
 
-// repeatable reports whether a call that may have had its effect can be made again.
-func repeatable(method, path string) (repeatable, toGuest bool) {
+// classify reports whether a call can be made again although it may have had its effect, and whether it is a request for a guest.
+func classify(method, path string, header http.Header) (repeatable, toGuest bool) {
 	path, _, _ = strings.Cut(path, "?")
-	parts := strings.Split(path, "/")
+	parts := strings.Split(path, "/") // The parts of an actor's path are "", "v1", "actors", its id, and a verb.
 	if len(parts) > 4 && parts[2] == "actors" && parts[4] == "http" {
 		return true, true
 	}
-	ofActors := strings.HasPrefix(path, "/v1/actors")
-	return method == http.MethodGet || method == http.MethodDelete || ofActors && len(parts) <= 4 ||
-		ofActors && len(parts) == 5 && slices.Contains([]string{"pause", "resume", "prefetch"}, parts[4]), false
+	switch {
+	case method == http.MethodGet || method == http.MethodDelete:
+		return true, false
+	case strings.HasSuffix(path, "/reboot") && header.Get(headerKey) != "":
+		return true, false // Its id keeps a reboot from happening twice.
+	case !strings.HasPrefix(path, "/v1/actors"):
+		return false, false
+	case len(parts) <= 4:
+		return true, false // It creates actors or sets their limits.
+	}
+	return len(parts) == 5 && slices.Contains([]string{"pause", "resume", "prefetch"}, parts[4]), false
 }
 
+// saysNothingOfEarlierAttempts lists the refusals that show only that this attempt did nothing.
+var saysNothingOfEarlierAttempts = []string{Unauthenticated, Forbidden, NotFound, StateLost}
+
 // retry is Open for a client that retries. If whole is set, an answer only counts once all of it has been read.
+//
+// A call is "in doubt" once some attempt may have had its effect: the connection broke after it was made, or the router
+// answered Unconfirmed. From then on the call is repeated only if that is harmless. If it is given up, the error is
+// Unconfirmed, whatever the last attempt said, so that the caller never takes it for a call that did nothing.
 func (c *Client) retry(ctx context.Context, method, path string, header http.Header, body io.Reader, whole bool) (*http.Response, error) {
-	again, toGuest := repeatable(method, path)
-	if header = header.Clone(); header == nil {
-		header = http.Header{}
-	}
+	header = cloneHeader(header)
+	repeatable, toGuest := classify(method, path, header)
 	if toGuest && header.Get(headerKey) == "" {
 		header.Set(headerKey, rand.Text())
 	}
-	if strings.HasSuffix(strings.Split(path, "?")[0], "/reboot") && header.Get(headerKey) != "" {
-		again = true // its id keeps it from happening twice
-	}
-	fresh, rewinds := copier(body)
-	doubt := false // an attempt may have had its effect
+	mayChangeState := toGuest || method != http.MethodGet
+	copyBody, canResend := bodyCopier(body)
+
+	inDoubt := false
 	giveUp := func(err error) error {
-		if !doubt {
-			return err
+		if inDoubt {
+			return unconfirmed(header.Get(headerKey), err)
 		}
-		return &Error{Status: http.StatusGatewayTimeout, Code: Unconfirmed, Key: header.Get(headerKey), Detail: fmt.Sprintf("it is not known whether the call had its effect: %v", err), cause: err}
+		return err
 	}
 	since := time.Now()
-	for tries, pause := 1, firstPause; ; tries, pause = tries+1, min(2*pause, longestPause) {
-		turn, sure := c.routers.current.Load(), !doubt
-		resp, sent, err := c.attempt(ctx, turn, method, path, header, fresh(), whole)
-		wait := pause/2 + mathrand.N(pause/2)
+	pause := firstPause
+	for tries := 1; ; tries++ {
+		wasInDoubt := inDoubt
+		delay := pause/2 + mathrand.N(pause/2)
+		pause = min(2*pause, longestPause)
+
+		router := c.routers.current.Load()
+		resp, sent, err := c.sendOnce(ctx, router, method, path, header, copyBody(), whole)
 		if err == nil {
-			switch code := resp.Header.Get(headerError); {
+			code := resp.Header.Get(headerError)
+			switch {
 			case code == NotDelivered || code == Overloaded || code == Unconfirmed:
-				doubt = doubt || code == Unconfirmed
+				inDoubt = inDoubt || code == Unconfirmed
 				if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {
-					wait = time.Duration(seconds) * time.Second
+					delay = time.Duration(seconds) * time.Second
 				}
-			case doubt && code == NotFound && method == http.MethodDelete && !toGuest: // by the earlier attempt
+			case inDoubt && code == NotFound && method == http.MethodDelete && !toGuest:
+				// An earlier attempt has deleted it, so the call has succeeded.
 				resp.Body.Close()
 				return &http.Response{StatusCode: http.StatusNoContent, Status: "204 No Content", Header: http.Header{}, Body: http.NoBody}, nil
-			case doubt && (toGuest || method != http.MethodGet) && slices.Contains([]string{Unauthenticated, Forbidden, NotFound, StateLost}, code):
-				return nil, giveUp(refusal(resp)) // these say only that this attempt did nothing
+			case inDoubt && mayChangeState && slices.Contains(saysNothingOfEarlierAttempts, code):
+				return nil, giveUp(readRefusal(resp))
 			default:
 				return resp, nil
 			}
-			refused := refusal(resp)
+			refused := readRefusal(resp)
 			if refused.NeedsReboot {
 				return nil, giveUp(refused)
 			}
 			err = refused
 		} else if sent {
-			doubt = true
-		} else if !passing(err) {
+			inDoubt = true
+		} else if !isTransient(err) {
 			return nil, giveUp(err)
 		}
-		if doubt && !again || !rewinds {
+
+		if !canResend || (inDoubt && !repeatable) {
 			return nil, giveUp(err)
 		}
-		c.routers.current.CompareAndSwap(turn, turn+1)
-		if sure && doubt {
+		c.routers.current.CompareAndSwap(router, router+1) // Another call may have moved on already.
+		if inDoubt && !wasInDoubt {
 			since = time.Now()
 		}
 		if c.KeepTrying != nil && ctx.Err() == nil && !c.KeepTrying(err, tries, time.Since(since)) {
 			return nil, giveUp(err)
 		}
-		select {
-		case <-ctx.Done():
-			return nil, giveUp(errors.Join(ctx.Err(), err))
-		case <-time.After(wait):
+		if ended := wait.Sleep(ctx, delay); ended != nil {
+			return nil, giveUp(errors.Join(ended, err))
 		}
 	}
 }
 
-// copier gives each attempt a reader of its own, if it can: net/http may still be reading the last one's.
-func copier(body io.Reader) (_ func() io.Reader, ok bool) {
+// cloneHeader returns a copy of header that can be written to, even if header is nil.
+func cloneHeader(header http.Header) http.Header {
+	if header == nil {
+		return http.Header{}
+	}
+	return header.Clone()
+}
+
+// unconfirmed returns the error of a call that was given up while it was in doubt. key is the request's id.
+func unconfirmed(key string, cause error) *Error {
+	return &Error{
+		Status: http.StatusGatewayTimeout,
+		Code:   Unconfirmed,
+		Key:    key,
+		Detail: fmt.Sprintf("it is not known whether the call had its effect: %v", cause),
+		cause:  cause,
+	}
+}
+
+// bodyCopier returns a function that gives each attempt a reader of its own, because net/http may still be reading the last attempt's.
+// ok is false if the body can be read only once.
+func bodyCopier(body io.Reader) (_ func() io.Reader, ok bool) {
 	switch b := body.(type) {
 	case nil:
 		return func() io.Reader { return nil }, true
@@ -144,73 +185,86 @@ func copier(body io.Reader) (_ func() io.Reader, ok bool) {
 	return func() io.Reader { return body }, false
 }
 
-// refusal reads an answer that is one, and closes it.
-func refusal(resp *http.Response) *Error {
+// readRefusal reads the error in an answer, and closes the answer's body.
+func readRefusal(resp *http.Response) *Error {
 	defer resp.Body.Close()
 	body, _ := io.ReadAll(resp.Body)
-	return (&Response{Status: resp.StatusCode, Header: resp.Header, Body: body}).problem()
+	return (&Response{Status: resp.StatusCode, Header: resp.Header, Body: body}).asError()
 }
 
-// passing reports whether a failure to connect may mend itself, as a bad certificate or header will not.
-func passing(err error) bool {
+// isTransient reports whether a failure to connect may go away by itself. A bad certificate or header will not.
+func isTransient(err error) bool {
 	_, network := errors.AsType[*net.OpError](err)
 	return network || errors.Is(err, io.EOF) || errors.Is(err, errSilentRouter) || os.IsTimeout(err)
 }
 
-// attempt gives up on a router that is frozen or cut off. Silence alone does not show that, since a guest may take an hour.
-func (c *Client) attempt(ctx context.Context, turn int64, method, path string, header http.Header, body io.Reader, whole bool) (_ *http.Response, sent bool, _ error) {
+// sendOnce sends a request once, to the router with the given number. sent reports whether the router may have received it.
+func (c *Client) sendOnce(
+	ctx context.Context, router int64, method, path string, header http.Header, body io.Reader, whole bool,
+) (_ *http.Response, sent bool, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
-	at := func(i int64) *Client {
-		return &Client{URL: c.routers.urls[int(turn+i)%len(c.routers.urls)], Token: c.Token, HTTP: c.HTTP}
-	}
-	go func() {
-		for other := int64(1); len(c.routers.urls) > 1; other = other%int64(len(c.routers.urls)-1) + 1 {
-			select {
-			case <-watching.Done():
-				return
-			case <-time.After(probeEvery):
-			}
-			if at(0).silent(watching) && !at(other).silent(watching) && watching.Err() == nil {
-				cancel(errSilentRouter)
-			}
-		}
-	}()
+	go c.watchRouter(watching, router, cancel)
+
 	var connected atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
-	resp, err := at(0).Open(httptrace.WithClientTrace(ctx, trace), method, path, header, body)
+	resp, err := c.plainClient(router).Open(httptrace.WithClientTrace(ctx, trace), method, path, header, body)
 	if err == nil && whole {
-		err = buffer(resp)
+		err = bufferBody(resp)
 	}
 	if err != nil {
 		cancel(nil)
 		return nil, connected.Load(), err
 	}
-	resp.Body = cancelling{resp.Body, cancel}
+	resp.Body = cancelOnClose{resp.Body, cancel}
 	return resp, true, nil
 }
 
-// silent is not true of a router that refuses connections: it may be stopping, and still answer those that it has.
-func (c *Client) silent(ctx context.Context) bool {
+// plainClient returns a client, which never retries, of the router with the given number.
+func (c *Client) plainClient(router int64) *Client {
+	urls := c.routers.urls
+	return &Client{URL: urls[int(router)%len(urls)], Token: c.Token, HTTP: c.HTTP}
+}
+
+// watchRouter calls giveUp if a router is frozen or out of reach. A late answer does not show that, since a guest may take an hour.
+// So it sends health checks, and gives up only if this router is silent while another is not. It tries the others in turn.
+func (c *Client) watchRouter(ctx context.Context, router int64, giveUp context.CancelCauseFunc) {
+	others := int64(len(c.routers.urls) - 1)
+	if others == 0 {
+		return
+	}
+	for round := int64(0); wait.Sleep(ctx, probeEvery) == nil; round++ {
+		other := router + 1 + round%others
+		if c.plainClient(router).isSilent(ctx) && !c.plainClient(other).isSilent(ctx) && ctx.Err() == nil {
+			giveUp(errSilentRouter)
+		}
+	}
+}
+
+// isSilent reports whether a health check times out. A router that refuses connections
+// is not silent: it may be stopping, and still answer the requests that it has.
+func (c *Client) isSilent(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeEvery)
 	defer cancel()
 	return c.Healthy(ctx) != nil && ctx.Err() != nil
 }
 
-func buffer(resp *http.Response) error {
+// bufferBody reads all of an answer's body, and replaces it with a copy in RAM.
+func bufferBody(resp *http.Response) error {
 	defer resp.Body.Close()
 	data, err := io.ReadAll(resp.Body)
 	resp.Body = io.NopCloser(bytes.NewReader(data))
 	return err
 }
 
-type cancelling struct {
+// cancelOnClose is an answer's body that ends its attempt's context when it is closed.
+type cancelOnClose struct {
 	io.ReadCloser
 	cancel context.CancelCauseFunc
 }
 
-func (c cancelling) Close() error {
+func (c cancelOnClose) Close() error {
 	defer c.cancel(nil)
 	return c.ReadCloser.Close()
 }

@@ -11,16 +11,16 @@ import (
 	"sync"
 )
 
-// Session is a conversation with one actor that does not go on past a crash unawares. Once a crash has undone
-// some of the actor's work, each call is a *RollbackError, and is not delivered, until Accept. It is safe for concurrent use.
+// Session is a series of calls to one actor that cannot overlook a crash. Once a crash has undone some of the actor's work, each
+// call fails with a *RollbackError, and is not delivered, until Accept is called. It is safe for concurrent use.
 type Session struct {
 	client *Client
 	id     string
 
-	mu        sync.Mutex
-	begun     bool
-	rollbacks uint64 // the count that it expects, once it has begun
-	since     uint64 // the seq up to which losses are old news
+	mu          sync.Mutex
+	begun       bool   // begun is set once the first call has read the actor's rollback count.
+	rollbacks   uint64 // rollbacks is the count that each call expects the actor to have.
+	acceptedSeq uint64 // acceptedSeq is the last lost request that the session has accepted, or that it began after.
 }
 
 // Session returns a session with an actor, which begins at its first call. It retries, even if c does not.
@@ -34,9 +34,10 @@ func (c *Client) Session(id string) *Session {
 // RollbackError says that an actor has gone back to a checkpoint.
 type RollbackError struct {
 	Actor     string
-	Rollbacks uint64     // the actor's count now
-	Lost      []SeqRange // compare each answer's Torpor-Seq. It is empty if only work in the background was lost
-	// Err is what became of the call that found it out. Its code is StateLost if that was not delivered.
+	Rollbacks uint64 // Rollbacks is the actor's count now.
+	// Lost has the requests that were undone, by their Torpor-Seq. It is empty if only work in the background was lost.
+	Lost []SeqRange
+	// Err is the error of the call that discovered the rollback. Its code is StateLost if that call was not delivered.
 	Err error
 }
 
@@ -44,6 +45,7 @@ func (e *RollbackError) Error() string {
 	return fmt.Sprintf("actor %s has been rolled back, and has lost the requests %v: %v", e.Actor, e.Lost, e.Err)
 }
 
+// Unwrap returns e.Err.
 func (e *RollbackError) Unwrap() error { return e.Err }
 
 // Undid reports whether the request that got this answer is among those lost.
@@ -56,10 +58,11 @@ func (e *RollbackError) Undid(answer *Response) bool {
 func (s *Session) Accept(e *RollbackError) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.rollbacks, s.since = e.Rollbacks, max(s.since, lastOf(e.Lost))
+	s.rollbacks = e.Rollbacks
+	s.acceptedSeq = max(s.acceptedSeq, lastLostSeq(e.Lost))
 }
 
-func lastOf(lost []SeqRange) (last uint64) {
+func lastLostSeq(lost []SeqRange) (last uint64) {
 	for _, r := range lost {
 		last = max(last, uint64(r.Last))
 	}
@@ -72,7 +75,8 @@ func (s *Session) Call(ctx context.Context, method, path string, header http.Hea
 	return s.do(ctx, header, func(h http.Header) (*Response, error) { return s.client.Call(ctx, s.id, method, path, h, body) })
 }
 
-// Pause returns once all that the session has been answered is in a complete checkpoint, whose number it gives.
+// Pause returns once every request that the session has had an answer to is in a complete checkpoint. It returns that checkpoint's
+// number.
 func (s *Session) Pause(ctx context.Context) (checkpoint uint64, err error) {
 	resp, err := s.do(ctx, nil, func(h http.Header) (*Response, error) {
 		return s.client.Do(ctx, http.MethodPost, actorPath(s.id)+"/pause", h, nil)
@@ -85,8 +89,9 @@ func (s *Session) Pause(ctx context.Context) (checkpoint uint64, err error) {
 	return p.Checkpoint, err
 }
 
-// expected asks for the count at first, so that a crash during the very first call is noticed too.
-func (s *Session) expected(ctx context.Context) (rollbacks, since uint64, err error) {
+// expectedRollbacks returns the rollback count that the next call must find. The first time, it asks the cluster, so that a crash during
+// the very first call is noticed too.
+func (s *Session) expectedRollbacks(ctx context.Context) (rollbacks, acceptedSeq uint64, err error) {
 	s.mu.Lock()
 	begun := s.begun
 	s.mu.Unlock()
@@ -99,33 +104,37 @@ func (s *Session) expected(ctx context.Context) (rollbacks, since uint64, err er
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.begun {
-		s.begun, s.rollbacks, s.since = true, a.Rollbacks, lastOf(a.Lost)
+		s.begun = true
+		s.rollbacks = a.Rollbacks
+		s.acceptedSeq = lastLostSeq(a.Lost)
 	}
-	return s.rollbacks, s.since, nil
+	return s.rollbacks, s.acceptedSeq, nil
 }
 
+// do makes a call that expects the session's rollback count. If the call fails and the count has risen, the error is a
+// *RollbackError.
 func (s *Session) do(ctx context.Context, header http.Header, call func(http.Header) (*Response, error)) (*Response, error) {
-	rollbacks, since, err := s.expected(ctx)
+	rollbacks, acceptedSeq, err := s.expectedRollbacks(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if header = header.Clone(); header == nil {
-		header = http.Header{}
-	}
+	header = cloneHeader(header)
 	header.Set("Torpor-Expect-Rollbacks", strconv.FormatUint(rollbacks, 10))
 	resp, err := call(header)
 	if err == nil {
-		if err = resp.Err(); err == nil {
-			return resp, nil
-		}
+		err = resp.Err()
 	}
-	if !slices.Contains([]string{StateLost, Interrupted, RolledBack, Unconfirmed}, Code(err)) || ctx.Err() != nil {
+	if err == nil {
+		return resp, nil
+	}
+	mayBeRollback := slices.Contains([]string{StateLost, Interrupted, RolledBack, Unconfirmed}, Code(err))
+	if !mayBeRollback || ctx.Err() != nil {
 		return nil, err
 	}
-	a, failed := s.client.Actor(ctx, s.id)
-	if failed != nil || a.Rollbacks == rollbacks {
-		return nil, errors.Join(err, failed)
+	a, statusErr := s.client.Actor(ctx, s.id)
+	if statusErr != nil || a.Rollbacks == rollbacks {
+		return nil, errors.Join(err, statusErr)
 	}
-	lost := slices.DeleteFunc(a.Lost, func(r SeqRange) bool { return uint64(r.Last) <= since })
+	lost := slices.DeleteFunc(a.Lost, func(r SeqRange) bool { return uint64(r.Last) <= acceptedSeq })
 	return nil, &RollbackError{Actor: s.id, Rollbacks: a.Rollbacks, Lost: lost, Err: err}
 }

@@ -11,19 +11,19 @@ import (
 type Timer struct {
 	Name   string    `json:"name"`
 	At     time.Time `json:"at"`
-	Do     string    `json:"do"`               // "call", "pause" or "delete"
-	Failed int       `json:"failed,omitempty"` // how often it has been fired in vain
+	Do     string    `json:"do"`               // Do is "call", "pause" or "delete"
+	Failed int       `json:"failed,omitempty"` // Failed counts the times that the timer fired and its action failed.
 }
 
 // Timers lists an actor's timers, the earliest first, without waking it.
 func (c *Client) Timers(ctx context.Context, id string) ([]Timer, error) {
 	var list struct{ Timers []Timer }
-	_, err := c.manage(ctx, http.MethodGet, actorPath(id)+"/timers", nil, &list)
+	_, err := c.callAPI(ctx, http.MethodGet, actorPath(id)+"/timers", nil, &list)
 	return list.Timers, err
 }
 
 // CancelTimer cancels a timer that the guest has set. The guest is not told.
 func (c *Client) CancelTimer(ctx context.Context, id, name string) error {
-	_, err := c.manage(ctx, http.MethodDelete, actorPath(id)+"/timers/"+url.PathEscape(name), nil, nil)
+	_, err := c.callAPI(ctx, http.MethodDelete, actorPath(id)+"/timers/"+url.PathEscape(name), nil, nil)
 	return err
 }

@@ -18,9 +18,10 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
-// The protocol's nouns. docs/agent.md describes them.
+// These types are those of the guest agent's protocol, which docs/agent.md describes.
 type (
 	Config      = protocol.Config
 	Size        = protocol.Size
@@ -41,30 +42,31 @@ var (
 )
 
 const (
-	// patience is how long one call is tried for.
-	patience = 5 * time.Minute
+	// retryLimit bounds the sum of the pauses between the tries of one call.
+	retryLimit = 5 * time.Minute
 	// maxAnswer bounds what a hostile guest can make us hold.
 	maxAnswer = 256 << 20
 )
 
 // Client reaches one actor's agent. It is safe for concurrent use.
 type Client struct {
-	API   *client.Client
-	Actor string
-	User  string // empty for the default
+	API   *client.Client // API reaches the cluster.
+	Actor string         // Actor is the actor's id.
+	User  string         // User is the guest's user to act as. It is empty for the default.
 
-	expects string // the rollback count, in a copy that serves one piece of work
+	// expectedRollbacks is the rollback count that every call expects. It is set only in a copy that untilRollback made.
+	expectedRollbacks string
 }
 
 // New returns a client of the actor with this id.
 func New(api *client.Client, id string) *Client { return &Client{API: api, Actor: id} }
 
-// pinned returns a client whose calls fail after the next rollback.
-func (c *Client) pinned(ctx context.Context) (*Client, error) {
+// untilRollback returns a client whose calls fail after the next rollback.
+func (c *Client) untilRollback(ctx context.Context) (*Client, error) {
 	status, err := c.API.Actor(ctx, c.Actor)
-	pinned := *c
-	pinned.expects = strconv.FormatUint(status.Rollbacks, 10)
-	return &pinned, err
+	bound := *c
+	bound.expectedRollbacks = strconv.FormatUint(status.Rollbacks, 10)
+	return &bound, err
 }
 
 // request is one call of the agent.
@@ -78,42 +80,46 @@ func post(path, contentType string, body []byte) request {
 	return request{http.MethodPost, path, http.Header{"Content-Type": {contentType}}, body}
 }
 
-// errAlreadyRan means that the agent has had a request, and its answer is lost.
-var errAlreadyRan = errors.New("the call was made, but its answer was lost")
+// errAnswerLost means that the agent has had a request, and its answer is lost.
+var errAnswerLost = errors.New("the call was made, but its answer was lost")
 
 // send delivers a request once, under one id however often it has to try, and returns when the agent's answer has begun.
 func (c *Client) send(ctx context.Context, req request) (*http.Response, error) {
 	h := req.header.Clone()
 	h.Set("Idempotency-Key", rand.Text())
 	h.Set("Torpor-Port", strconv.Itoa(protocol.Port))
-	for name, value := range map[string]string{protocol.HeaderUser: c.User, "Torpor-Expect-Rollbacks": c.expects} {
-		if value != "" {
-			h.Set(name, value)
-		}
+	if c.User != "" {
+		h.Set(protocol.HeaderUser, c.User)
+	}
+	if c.expectedRollbacks != "" {
+		h.Set("Torpor-Expect-Rollbacks", c.expectedRollbacks)
 	}
 	var b backoff
 	for {
 		resp, err := c.API.Open(ctx, req.method, client.ActorPath(c.Actor, req.path), h, bytes.NewReader(req.body))
 		if err == nil && resp.Header.Get("Torpor-Error") == "" {
 			return resp, nil
-		} else if err == nil {
-			body, _ := io.ReadAll(resp.Body) // the header has the code
+		}
+		if err == nil {
+			body, _ := io.ReadAll(resp.Body) // A failed read does no harm, because the header has the error's code.
 			resp.Body.Close()
 			err = (&client.Response{Status: resp.StatusCode, Header: resp.Header, Body: body}).Err()
 			switch resp.Header.Get("Torpor-Error") {
-			case "already_ran":
-				return nil, errAlreadyRan
-			case "rolled_back", "state_lost":
+			case client.AlreadyRan:
+				return nil, errAnswerLost
+			case client.RolledBack, client.StateLost:
 				return nil, ErrRolledBack
 			case "port_closed":
 				return nil, ErrNoAgent
-			case "not_delivered", "overloaded", "unconfirmed":
-			case "interrupted": // a repeat tells whether it was undone
+			case client.NotDelivered, client.Overloaded, client.Unconfirmed:
+			// Try again. The request's id keeps it from running twice.
+			case client.Interrupted:
+				// Try again, because the answer to a repeat tells whether the request was undone.
 			default:
 				return nil, err
 			}
 		}
-		if err := b.wait(ctx, err); err != nil {
+		if err := b.sleep(ctx, err); err != nil {
 			return nil, err
 		}
 	}
@@ -122,25 +128,20 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 // backoff spaces out the tries of something that fails.
 type backoff struct{ waited time.Duration }
 
-// wait returns cause when it is time to give up.
-func (b *backoff) wait(ctx context.Context, cause error) error {
-	if b.waited > patience {
+// sleep pauses before the next try. It returns cause when it is time to give up.
+func (b *backoff) sleep(ctx context.Context, cause error) error {
+	if b.waited > retryLimit {
 		return cause
 	}
 	pause := min(10*time.Millisecond+b.waited/2, 2*time.Second)
 	b.waited += pause
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(pause):
-		return nil
-	}
+	return wait.Sleep(ctx, pause)
 }
 
-// refusal reads an answer that is not a success.
-func refusal(resp *http.Response) error {
+// readRefusal reads an answer that is not a success.
+func readRefusal(resp *http.Response) error {
 	var body struct {
-		Code    any // a status, if the call is not Connect's
+		Code    any // Code is a name for a call of the Connect protocol, and an HTTP status for any other.
 		Message string
 	}
 	if json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(&body) != nil {
@@ -153,39 +154,44 @@ func refusal(resp *http.Response) error {
 	return &Error{Code: protocol.Code(code), Message: body.Message}
 }
 
-// once makes a call that must not be made twice. out may be nil.
-func (c *Client) once(ctx context.Context, req request, out any) error {
+// callOnce makes a call that must not be made twice. out may be nil.
+func (c *Client) callOnce(ctx context.Context, req request, out any) error {
 	resp, err := c.send(ctx, req)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode/100 != 2 {
-		return refusal(resp)
+		return readRefusal(resp)
 	}
 	body, err := io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
 	if err != nil {
-		return fmt.Errorf("%w: %w", errAlreadyRan, err)
-	} else if out == nil {
+		return fmt.Errorf("%w: %w", errAnswerLost, err)
+	}
+	if out == nil {
 		return nil
 	}
 	return json.Unmarshal(body, out)
 }
 
-// repeatable makes a call again if its answer is lost.
-func (c *Client) repeatable(ctx context.Context, req request, out any) error {
+// callRepeatable makes a call that is harmless to repeat, and makes it again if its answer is lost.
+// The tries are limited, because a slow call that always fails also looks like a lost answer.
+func (c *Client) callRepeatable(ctx context.Context, req request, out any) error {
+	const maxTries = 10
 	for tries := 1; ; tries++ {
-		// A slow call that fails looks the same, each time.
-		if err := c.once(ctx, req, out); !errors.Is(err, errAlreadyRan) || tries == 10 || ctx.Err() != nil {
+		err := c.callOnce(ctx, req, out)
+		if !errors.Is(err, errAnswerLost) || tries == maxTries || ctx.Err() != nil {
 			return err
 		}
 	}
 }
 
-func plain(path string, message any) request { return post(path, "application/json", encode(message)) }
+func jsonRequest(path string, message any) request {
+	return post(path, "application/json", encode(message))
+}
 
 func encode(message any) []byte {
-	b, _ := json.Marshal(message) // none of our types can fail
+	b, _ := json.Marshal(message) // None of the protocol's types can fail to encode.
 	return b
 }
 

@@ -21,10 +21,11 @@ func (c *Client) CopyIn(ctx context.Context, src, dst string, progress io.Writer
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() { w.CloseWithError(tree.Pack(io.MultiWriter(w, progress), src)) }()
-	return c.runOwn(ctx, r, io.Discard, "unpack", src, cmp.Or(dst, "."))
+	return c.runAgentProgram(ctx, r, io.Discard, "unpack", src, cmp.Or(dst, "."))
 }
 
-// CopyOut is CopyIn the other way. Whatever the guest sends, nothing outside the copy is written.
+// CopyOut copies a file or a folder out of the actor, as CopyIn copies one in. Whatever the guest sends, nothing outside the copy
+// is written.
 func (c *Client) CopyOut(ctx context.Context, src, dst string, progress io.Writer) error {
 	src = cmp.Or(src, ".")
 	r, w := io.Pipe()
@@ -32,26 +33,27 @@ func (c *Client) CopyOut(ctx context.Context, src, dst string, progress io.Write
 	go func() {
 		err := tree.Unpack(r, src, dst)
 		if err == nil {
-			_, err = io.Copy(io.Discard, io.LimitReader(r, 1<<20)) // the end of the tar
+			_, err = io.Copy(io.Discard, io.LimitReader(r, 1<<20)) // Read the padding at the end of the tar.
 		}
 		r.CloseWithError(err)
 		unpacked <- err
 	}()
-	err := c.runOwn(ctx, nil, io.MultiWriter(w, progress), "pack", src)
+	err := c.runAgentProgram(ctx, nil, io.MultiWriter(w, progress), "pack", src)
 	w.CloseWithError(err)
 	return cmp.Or(err, <-unpacked)
 }
 
-// runOwn runs the agent's own program, so that a copy is resumed as any command is, and needs no tar in the guest.
-func (c *Client) runOwn(ctx context.Context, stdin io.Reader, stdout io.Writer, args ...string) error {
-	var complaint firstBytes
-	end, err := c.Run(ctx, Config{Cmd: protocol.Program, Args: args}, stdin, stdout, &complaint)
+// runAgentProgram runs the agent's own program, so that a copy is resumed as any command is, and needs no tar in the guest.
+func (c *Client) runAgentProgram(ctx context.Context, stdin io.Reader, stdout io.Writer, args ...string) error {
+	var stderr firstBytes
+	end, err := c.Run(ctx, Config{Cmd: protocol.Program, Args: args}, stdin, stdout, &stderr)
 	if err != nil || end.ExitCode == 0 {
 		return err
 	}
-	return errors.New("in the actor: " + cmp.Or(strings.TrimSpace(string(complaint)), end.Status))
+	return errors.New("in the actor: " + cmp.Or(strings.TrimSpace(string(stderr)), end.Status))
 }
 
+// firstBytes is a writer that keeps the first 2,000 bytes, and drops the rest.
 type firstBytes []byte
 
 func (b *firstBytes) Write(p []byte) (int, error) {

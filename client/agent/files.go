@@ -12,30 +12,31 @@ import (
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
 
-// partSize is well below the most that the front door takes, since a router holds each part in RAM.
+// partSize is how much of a file goes in one request. It is well below the API's limit on a body, because a router holds each part
+// in RAM.
 const partSize = 8 << 20
 
-func files(method string, req protocol.Files) request {
-	return plain("filesystem.Filesystem/"+method, req)
+func filesRequest(method string, req protocol.Files) request {
+	return jsonRequest("filesystem.Filesystem/"+method, req)
 }
 
 // Stat describes a file, and does not follow a symlink.
 func (c *Client) Stat(ctx context.Context, path string) (Entry, error) {
 	var answer struct{ Entry Entry }
-	err := c.repeatable(ctx, files("Stat", protocol.Files{Path: path}), &answer)
+	err := c.callRepeatable(ctx, filesRequest("Stat", protocol.Files{Path: path}), &answer)
 	return answer.Entry, err
 }
 
 // List describes what a folder holds, down to depth.
 func (c *Client) List(ctx context.Context, path string, depth int) ([]Entry, error) {
 	var answer struct{ Entries []Entry }
-	err := c.repeatable(ctx, files("ListDir", protocol.Files{Path: path, Depth: depth}), &answer)
+	err := c.callRepeatable(ctx, filesRequest("ListDir", protocol.Files{Path: path, Depth: depth}), &answer)
 	return answer.Entries, err
 }
 
 // MakeDir makes a folder and its parents, unless it exists.
 func (c *Client) MakeDir(ctx context.Context, path string) error {
-	if err := c.repeatable(ctx, files("MakeDir", protocol.Files{Path: path}), nil); !hasCode(err, protocol.AlreadyExists) {
+	if err := c.callRepeatable(ctx, filesRequest("MakeDir", protocol.Files{Path: path}), nil); !hasCode(err, protocol.AlreadyExists) {
 		return err
 	}
 	return nil
@@ -43,56 +44,68 @@ func (c *Client) MakeDir(ctx context.Context, path string) error {
 
 // Move renames a file or a folder.
 func (c *Client) Move(ctx context.Context, from, to string) error {
-	return c.once(ctx, files("Move", protocol.Files{Source: from, Destination: to}), nil)
+	return c.callOnce(ctx, filesRequest("Move", protocol.Files{Source: from, Destination: to}), nil)
 }
 
 // Remove deletes a file, or a folder with all that it holds, if it exists.
 func (c *Client) Remove(ctx context.Context, path string) error {
-	return c.repeatable(ctx, files("Remove", protocol.Files{Path: path}), nil)
+	return c.callRepeatable(ctx, filesRequest("Remove", protocol.Files{Path: path}), nil)
 }
 
 // WriteFile replaces a file's contents with r's, which may be of any size. It makes the folders that are missing.
 func (c *Client) WriteFile(ctx context.Context, path string, r io.Reader) error {
-	c, err := c.pinned(ctx)
-	for offset, size := int64(0), int64(partSize); err == nil && size == partSize; offset += size {
+	c, err := c.untilRollback(ctx)
+	if err != nil {
+		return err
+	}
+	for offset := int64(0); ; offset += partSize {
 		var part bytes.Buffer
-		if size, err = part.ReadFrom(io.LimitReader(r, partSize)); err == nil {
-			target := fmt.Sprintf("files?path=%s&offset=%d", url.QueryEscape(path), offset)
-			err = c.repeatable(ctx, post(target, "application/octet-stream", part.Bytes()), nil)
+		size, err := part.ReadFrom(io.LimitReader(r, partSize))
+		if err != nil {
+			return err
+		}
+		target := fmt.Sprintf("files?path=%s&offset=%d", url.QueryEscape(path), offset)
+		if err := c.callRepeatable(ctx, post(target, "application/octet-stream", part.Bytes()), nil); err != nil {
+			return err
+		}
+		if size < partSize {
+			return nil
 		}
 	}
-	return err
 }
 
 // ReadFile copies a file to w. It fails if it has to resume, and the file has changed.
 func (c *Client) ReadFile(ctx context.Context, path string, w io.Writer) error {
-	c, err := c.pinned(ctx)
+	c, err := c.untilRollback(ctx)
 	if err != nil {
 		return err
 	}
 	d := download{request: request{http.MethodGet, "files?path=" + url.QueryEscape(path), http.Header{}, nil}, to: w}
-	for b := new(backoff); ; {
+	var b backoff
+	for {
 		before := d.size
-		if err = d.try(ctx, c); !errors.Is(err, errAlreadyRan) {
+		if err = d.try(ctx, c); !errors.Is(err, errAnswerLost) {
 			return err
-		} else if d.size > before {
-			b = new(backoff)
 		}
-		if err := b.wait(ctx, err); err != nil {
+		if d.size > before {
+			b = backoff{} // The download has made progress, so the limit on retries starts again.
+		}
+		if err := b.sleep(ctx, err); err != nil {
 			return err
 		}
 	}
 }
 
-// download is a file on its way, over any number of responses.
+// download is a file that is being read. It may take any number of responses.
 type download struct {
 	request
-	to     io.Writer
-	size   int64
-	tag    string
-	failed error // of to
+	to       io.Writer
+	size     int64  // size counts the bytes that have been written so far.
+	etag     string // etag names the version of the file that they came from.
+	writeErr error  // writeErr is the error of the last write.
 }
 
+// try asks for the rest of the file. It returns errAnswerLost if the response breaks off, and can then be called again.
 func (d *download) try(ctx context.Context, c *Client) error {
 	if d.size > 0 {
 		d.header.Set("Range", fmt.Sprintf("bytes=%d-", d.size))
@@ -102,30 +115,30 @@ func (d *download) try(ctx context.Context, c *Client) error {
 		return err
 	}
 	defer resp.Body.Close()
-	tag := resp.Header.Get("ETag")
+	etag := resp.Header.Get("ETag")
 	switch {
-	case d.size > 0 && (resp.StatusCode != http.StatusPartialContent || tag != d.tag):
+	case d.size > 0 && (resp.StatusCode != http.StatusPartialContent || etag != d.etag):
 		return errors.New("the file changed while it was being read")
 	case resp.StatusCode/100 != 2:
-		return refusal(resp)
+		return readRefusal(resp)
 	}
-	d.tag = tag
-	if _, err := io.Copy(d, resp.Body); err != nil && d.failed == nil {
-		return fmt.Errorf("%w: %w", errAlreadyRan, err)
+	d.etag = etag
+	if _, err := io.Copy(d, resp.Body); err != nil && d.writeErr == nil {
+		return fmt.Errorf("%w: %w", errAnswerLost, err)
 	}
-	return d.failed
+	return d.writeErr
 }
 
 func (d *download) Write(p []byte) (n int, _ error) {
-	n, d.failed = d.to.Write(p)
+	n, d.writeErr = d.to.Write(p)
 	d.size += int64(n)
-	return n, d.failed
+	return n, d.writeErr
 }
 
 // Watch reports changes to a folder. It holds the actor awake until it is closed.
 type Watch struct{ stream *stream }
 
-// Watch returns once changes are being noted.
+// Watch begins to watch a folder. It returns once no later change can be missed.
 func (c *Client) Watch(ctx context.Context, path string, recursive bool) (*Watch, error) {
 	s, _, err := c.open(ctx, "filesystem.Filesystem/WatchDir", protocol.Files{Path: path, Recursive: recursive}, 0)
 	if err != nil {
@@ -139,7 +152,8 @@ func (w *Watch) Next() (Change, error) {
 	m, err := w.stream.next()
 	if err != nil {
 		return Change{}, err
-	} else if m.Filesystem == nil {
+	}
+	if m.Filesystem == nil {
 		return Change{}, errors.New("the agent sent something other than a change")
 	}
 	return *m.Filesystem, nil

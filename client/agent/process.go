@@ -14,10 +14,10 @@ import (
 // Command says what to run.
 type Command struct {
 	Config
-	Stdin    bool          // or else it is empty
-	Terminal *Size         // nil for pipes
-	Tag      string        // by which Connect can find it
-	Timeout  time.Duration // after which it is killed; zero for none
+	Stdin    bool          // Stdin keeps the command's input open for Write. Without it, the input is empty.
+	Terminal *Size         // Terminal gives the command a terminal of this size. If it is nil, the command gets pipes.
+	Tag      string        // Tag is a name by which Connect can find the process.
+	Timeout  time.Duration // Timeout, unless it is zero, is how long the command may run before it is killed.
 }
 
 // Process is a command that runs. It holds the actor awake until Wait returns or it is detached.
@@ -47,46 +47,52 @@ func (c *Client) follow(ctx context.Context, path string, req any, timeout time.
 	s, first, err := c.open(ctx, path, req, timeout)
 	if err != nil {
 		return nil, err
-	} else if first.Event.Start == nil {
+	}
+	if first.Event.Start == nil {
 		s.stop()
 		return nil, errors.New("the agent did not say which process it is")
 	}
 	return &Process{PID: first.Event.Start.PID, ctx: ctx, stream: s}, nil
 }
 
-// Processes lists those that the agent has started, and that run.
+// Processes lists the processes that the agent has started, and that are still running.
 func (c *Client) Processes(ctx context.Context) ([]ProcessInfo, error) {
 	var list struct{ Processes []ProcessInfo }
-	err := c.repeatable(ctx, plain("process.Process/List", struct{}{}), &list)
+	err := c.callRepeatable(ctx, jsonRequest("process.Process/List", struct{}{}), &list)
 	return list.Processes, err
 }
 
 // Wait copies output until the process ends. A terminal's goes to stdout. After an error, the process may still run.
 func (p *Process) Wait(stdout, stderr io.Writer) (End, error) {
 	defer p.stream.stop()
-	for size := 0; ; {
+	const releaseAbove = 64 << 10 // Less output than this is not worth a call to free the agent's copy early.
+	size := 0
+	for {
 		m, err := p.stream.next()
-		switch data := m.Event.Data; {
+		data := m.Event.Data
+		switch {
 		case err == io.EOF:
 			return End{}, errors.New("the agent did not say how the process ended")
 		case err != nil:
 			return End{}, err
 		case m.Event.End != nil:
-			_, _ = p.stream.next() // to its end, so that the connection can be used again
-			if size > 64<<10 {
+			_, _ = p.stream.next() // Read the stream to its end, so that the connection can be used again.
+			if size > releaseAbove {
 				p.stream.release()
 			}
 			return *m.Event.End, nil
 		case data != nil:
-			w, bytes := stdout, append(data.Stdout, data.PTY...)
+			w := stdout
+			output := append(data.Stdout, data.PTY...)
 			if len(data.Stderr) > 0 {
-				w, bytes = stderr, data.Stderr
+				w = stderr
+				output = data.Stderr
 			}
-			if _, err := w.Write(bytes); err != nil {
+			if _, err := w.Write(output); err != nil {
 				p.Detach()
 				return End{}, err
 			}
-			size += len(bytes)
+			size += len(output)
 		}
 	}
 }
@@ -94,9 +100,10 @@ func (p *Process) Wait(stdout, stderr io.Writer) (End, error) {
 // Detach leaves the process to run in the background, and to sleep with its actor. Its output is thrown away.
 func (p *Process) Detach() { p.stream.release() }
 
+// control sends the process one call. A lost answer counts as a success, since the agent has had the call.
 func (p *Process) control(method string, req protocol.Control) error {
 	req.Process.PID = p.PID
-	if err := p.stream.c.once(p.ctx, plain("process.Process/"+method, req), nil); !errors.Is(err, errAlreadyRan) {
+	if err := p.stream.c.callOnce(p.ctx, jsonRequest("process.Process/"+method, req), nil); !errors.Is(err, errAnswerLost) {
 		return err
 	}
 	return p.ctx.Err()
@@ -105,18 +112,27 @@ func (p *Process) control(method string, req protocol.Control) error {
 // Write sends input, to a pipe or a terminal, and waits for the process to take it.
 func (p *Process) Write(data []byte) (n int, err error) {
 	for part := range slices.Chunk(data, 1<<20) {
-		err = p.control("SendInput", protocol.Control{Input: protocol.Data{Stdin: part}})
-		for b := new(backoff); hasCode(err, protocol.ResourceExhausted) && b.wait(p.ctx, err) == nil; {
-			err = p.control("SendInput", protocol.Control{Input: protocol.Data{Stdin: part}})
-		}
+		err = p.sendInput(part)
 		if hasCode(err, protocol.NotFound) || hasCode(err, protocol.FailedPrecondition) {
 			return n, io.ErrClosedPipe
-		} else if err != nil {
+		}
+		if err != nil {
 			return n, err
 		}
 		n += len(part)
 	}
 	return n, nil
+}
+
+// sendInput sends one part of the input, and tries again for as long as the agent has no room for it.
+func (p *Process) sendInput(part []byte) error {
+	var b backoff
+	for {
+		err := p.control("SendInput", protocol.Control{Input: protocol.Data{Stdin: part}})
+		if !hasCode(err, protocol.ResourceExhausted) || b.sleep(p.ctx, err) != nil {
+			return err
+		}
+	}
 }
 
 // CloseStdin ends the input of a process that has no terminal. It does nothing if the process has ended.
@@ -127,26 +143,28 @@ func (p *Process) CloseStdin() error {
 	return nil
 }
 
-// Signal goes to the process's group.
+// Signal sends a signal to the process's group.
 func (p *Process) Signal(sig syscall.Signal) error {
 	return p.control("SendSignal", protocol.Control{Signal: int(sig)})
 }
 
-// Resize changes the size of its terminal.
+// Resize changes the size of the process's terminal.
 func (p *Process) Resize(size Size) error {
 	return p.control("Update", protocol.Control{PTY: &protocol.PTY{Size: size}})
 }
 
-// Feed writes all of r to the process, or as much as it takes. Each request carries
-// what r gave during the last, so a key is sent at once and a file in large parts.
+// Feed writes all of r to the process, or as much as the process takes. Each request carries whatever was read from r while the
+// last one was under way. So a keystroke is sent at once, and a file is sent in large parts.
 func (p *Process) Feed(r io.Reader) error {
 	const partSize, partsAhead = 64 << 10, 16
-	parts, stop := make(chan []byte, partsAhead), make(chan struct{})
+	parts := make(chan []byte, partsAhead)
+	stop := make(chan struct{})
 	defer close(stop)
 	var readErr error
 	go func() {
 		defer close(parts)
-		for buf := make([]byte, partSize); readErr == nil; {
+		buf := make([]byte, partSize)
+		for readErr == nil {
 			var n int
 			n, readErr = r.Read(buf)
 			select {
@@ -186,7 +204,8 @@ func (c *Client) Run(ctx context.Context, cmd Config, stdin io.Reader, stdout, s
 			if err == nil {
 				err = p.CloseStdin()
 			}
-			if err != nil { // and stdin stays open, or the command would take part of it for the whole
+			// After an error the input stays open. If it were closed, the command would take a part of it for the whole.
+			if err != nil {
 				cancel(err)
 			}
 		}()

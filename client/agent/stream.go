@@ -14,35 +14,37 @@ import (
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
 
+// maxMessage bounds the size of one message, since the guest may be hostile.
 const maxMessage = 1 << 20
 
-// stream reads a named stream, and resumes it as often as it has to.
+// stream reads the messages of a call that streams its answer. The agent numbers them, and keeps them under the stream's name. So
+// when a response breaks off, as it does if the actor moves, the stream resumes after the last message that it has read.
 type stream struct {
 	c     *Client
 	ctx   context.Context
 	stop  context.CancelFunc
 	name  string
-	after uint64
-	body  io.ReadCloser // nil if it has to be resumed
+	after uint64        // after is the number of the last message that has been read.
+	body  io.ReadCloser // body is the current response. It is nil if the stream has to be resumed.
 }
 
-func framed(path string, message any) request {
+func streamRequest(path string, message any) request {
 	return post(path, protocol.StreamType, protocol.AppendFrame(nil, 0, encode(message)))
 }
 
 // open returns a stream that lasts until ctx ends, and its first message.
 func (c *Client) open(ctx context.Context, path string, message any, timeout time.Duration) (s *stream, first protocol.Message, err error) {
-	if c, err = c.pinned(ctx); err != nil {
+	if c, err = c.untilRollback(ctx); err != nil {
 		return nil, first, err
 	}
 	s = &stream{c: c, name: rand.Text()}
 	s.ctx, s.stop = context.WithCancel(ctx)
-	req := framed(path, message)
+	req := streamRequest(path, message)
 	req.header.Set(protocol.HeaderStream, s.name)
 	if timeout > 0 {
 		req.header.Set(protocol.HeaderTimeout, strconv.FormatInt(max(timeout.Milliseconds(), 1), 10))
 	}
-	if err = s.ask(req); err == nil {
+	if err = s.sendAndSwitch(req); err == nil {
 		first, err = s.next()
 	}
 	if err != nil {
@@ -52,24 +54,25 @@ func (c *Client) open(ctx context.Context, path string, message any, timeout tim
 	return s, first, nil
 }
 
-// ask hangs up on the last response only once the next has begun, so that the actor is never idle between them.
-func (s *stream) ask(req request) error {
+// sendAndSwitch sends a request, and goes on reading from its response. It closes the last response only once the next has begun, so that
+// the actor is never idle between them.
+func (s *stream) sendAndSwitch(req request) error {
 	resp, err := s.c.send(s.ctx, req)
-	s.hangUp()
+	s.closeBody()
 	switch {
-	case errors.Is(err, errAlreadyRan):
-		return nil
+	case errors.Is(err, errAnswerLost):
+		return nil // The stream has no body now, so next resumes it.
 	case err != nil:
 		return err
 	case resp.StatusCode != http.StatusOK:
 		defer resp.Body.Close()
-		return refusal(resp)
+		return readRefusal(resp)
 	}
 	s.body = resp.Body
 	return nil
 }
 
-func (s *stream) hangUp() {
+func (s *stream) closeBody() {
 	if s.body != nil {
 		s.body.Close()
 		s.body = nil
@@ -77,12 +80,13 @@ func (s *stream) hangUp() {
 }
 
 func (s *stream) resume() error {
-	return s.ask(framed("agent.Stream/Resume", protocol.Resume{Stream: s.name, After: s.after}))
+	return s.sendAndSwitch(streamRequest("agent.Stream/Resume", protocol.Resume{Stream: s.name, After: s.after}))
 }
 
-// next returns io.EOF at the stream's clean end.
+// next returns the next message, and resumes the stream if need be. It returns io.EOF at the stream's clean end.
 func (s *stream) next() (m protocol.Message, err error) {
-	for b := new(backoff); err == nil; {
+	var b backoff
+	for err == nil {
 		if s.body == nil {
 			err = s.resume()
 			continue
@@ -92,10 +96,10 @@ func (s *stream) next() (m protocol.Message, err error) {
 		case hasCode(broken, protocol.InvalidArgument):
 			err = broken
 		case broken != nil:
-			s.hangUp()
-			err = b.wait(s.ctx, broken)
+			s.closeBody()
+			err = b.sleep(s.ctx, broken)
 		case flags == protocol.FlagLast:
-			err = s.last(message)
+			err = s.handleLast(message)
 		default:
 			if err = json.Unmarshal(message, &m); err == nil && m.Seq != s.after+1 {
 				err = fmt.Errorf("the agent sent message %d after %d", m.Seq, s.after)
@@ -105,19 +109,21 @@ func (s *stream) next() (m protocol.Message, err error) {
 			}
 		}
 	}
-	s.hangUp()
+	s.closeBody()
 	return m, err
 }
 
-func (s *stream) last(message []byte) error {
-	var last protocol.Last
-	switch err := json.Unmarshal(message, &last); {
-	case err != nil:
+// handleLast acts on the frame that ends a response. It returns nil if the stream goes on in another response.
+func (s *stream) handleLast(message []byte) error {
+	var frame protocol.Last
+	if err := json.Unmarshal(message, &frame); err != nil {
 		return err
-	case last.More:
+	}
+	switch {
+	case frame.More:
 		return s.resume()
-	case last.Error != nil:
-		return last.Error
+	case frame.Error != nil:
+		return frame.Error
 	}
 	return io.EOF
 }
@@ -127,5 +133,5 @@ func (s *stream) release() {
 	s.stop()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), 5*time.Second)
 	defer cancel()
-	_ = s.c.once(ctx, plain("agent.Stream/Release", protocol.Resume{Stream: s.name}), nil)
+	_ = s.c.callOnce(ctx, jsonRequest("agent.Stream/Release", protocol.Resume{Stream: s.name}), nil)
 }

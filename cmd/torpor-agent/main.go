@@ -26,7 +26,8 @@ import (
 
 func main() {
 	err := errors.New("this program runs inside an actor: see `torpor template create --agent`")
-	switch args := os.Args[1:]; {
+	args := os.Args[1:]
+	switch {
 	case len(args) >= 2 && args[0] == "serve":
 		err = serve(args[1], args[2:])
 	case len(args) == 2 && args[0] == "pack":
@@ -44,10 +45,12 @@ func main() {
 }
 
 func serve(user string, command []string) error {
-	// Each page of the heap that garbage passes through has to be saved, and each thread restored.
+	// Every heap page that garbage has touched must be saved, and every thread restored. So keep the heap small and the threads
+	// few.
 	debug.SetGCPercent(50)
 	runtime.GOMAXPROCS(1)
-	// A careless `pkill` must not roll the actor back. Ignoring these would pass to our children.
+	// If this process ended, the actor would be rolled back, so a careless `pkill` must not end it. The signals are caught rather
+	// than ignored, because children would inherit the ignoring.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGCHLD)
 
 	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{Port: protocol.Port})
@@ -74,8 +77,12 @@ func serve(user string, command []string) error {
 	return <-failed
 }
 
-// fromNode turns the guest's own processes away, since the agent would make any of them root.
+// fromNode is a listener that accepts only the node's connections. The agent would run a command as root for anyone, so the
+// guest's own processes must not reach it.
 type fromNode struct{ *net.TCPListener }
+
+// nodeIP is the node's address on the guest's network. It repeats HostIP, whose package would bring in a whole TCP/IP stack.
+var nodeIP = net.IPv4(169, 254, 7, 1)
 
 func (l fromNode) Accept() (net.Conn, error) {
 	for {
@@ -83,7 +90,7 @@ func (l fromNode) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if conn.RemoteAddr().(*net.TCPAddr).IP.Equal(net.IPv4(169, 254, 7, 1)) { // wire.HostIP, without its TCP/IP stack
+		if conn.RemoteAddr().(*net.TCPAddr).IP.Equal(nodeIP) {
 			_ = conn.SetKeepAlive(false)
 			return conn, nil
 		}

@@ -18,7 +18,11 @@ func init() {
 }
 
 func actorCreateCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "create ID [--template NAME]", Short: "Register an actor. It costs nothing until its first request", Args: takes(1)}
+	cmd := &cobra.Command{
+		Use:   "create ID [--template NAME]",
+		Short: "Register an actor. It costs nothing until its first request",
+		Args:  takes(1),
+	}
 	template := cmd.Flags().String("template", base.Name, "the template that it starts from")
 	count := cmd.Flags().Uint("count", 0, "register `N` actors, called ID-0, ID-1 and so on")
 	readLimits := limitFlags(cmd)
@@ -38,14 +42,17 @@ func actorCreateCommand() *cobra.Command {
 	})
 }
 
-func createActors(cmd *cobra.Command, c *client.Client, stem string, count int, template string) (result, error) {
+// createActors registers count actors, called prefix-0, prefix-1 and so on. It sends a batch at a time, so that it can show
+// progress.
+func createActors(cmd *cobra.Command, c *client.Client, prefix string, count int, template string) (result, error) {
 	if count < 1 {
 		return result{}, usageError("--count must be 1 or more")
 	}
+	const batchSize = 1000 // This is the most that one call of the API takes.
 	for done := 0; done < count; {
-		ids := make([]string, min(1000, count-done))
+		ids := make([]string, min(batchSize, count-done))
 		for i := range ids {
-			ids[i] = fmt.Sprintf("%s-%d", stem, done+i)
+			ids[i] = fmt.Sprintf("%s-%d", prefix, done+i)
 		}
 		if err := c.CreateActors(cmd.Context(), ids, template); err != nil {
 			if done > 0 && !wantsJSON(cmd) {
@@ -56,7 +63,7 @@ func createActors(cmd *cobra.Command, c *client.Client, stem string, count int, 
 		done += len(ids)
 		progress(cmd).Say("Created %d of %d actors", done, count)
 	}
-	return says(map[string]any{"count": count, "template": template}, "Created actors %s-0 to %[1]s-%d from %s", stem, count-1, template), nil
+	return says(map[string]any{"count": count, "template": template}, "Created actors %s-0 to %[1]s-%d from %s", prefix, count-1, template), nil
 }
 
 func actorListCommand() *cobra.Command {
@@ -104,7 +111,8 @@ func actorPauseCommand() *cobra.Command {
 	drop := cmd.Flags().String("drop", "", "drop its cached copies too: all, or with --drop=memory only those in RAM")
 	cmd.Flags().Lookup("drop").NoOptDefVal = "all"
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
-		what, ok := map[string]client.Drop{"": client.DropNothing, "memory": client.DropMemory, "all": client.DropAll}[*drop]
+		drops := map[string]client.Drop{"": client.DropNothing, "memory": client.DropMemory, "all": client.DropAll}
+		what, ok := drops[*drop]
 		if !ok {
 			return result{}, usageError("write --drop or --drop=memory")
 		}
@@ -128,7 +136,11 @@ func actorResumeCommand() *cobra.Command {
 }
 
 func actorPrefetchCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "prefetch ID", Short: "Bring an actor into RAM for a request that is coming", Args: takes(1)}
+	cmd := &cobra.Command{
+		Use:   "prefetch ID",
+		Short: "Bring an actor into RAM for a request that is coming",
+		Args:  takes(1),
+	}
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		err := c.Prefetch(cmd.Context(), args[0])
 		return says(map[string]string{"id": args[0]}, "Asked for %s to be brought into RAM", args[0]), err
@@ -138,6 +150,7 @@ func actorPrefetchCommand() *cobra.Command {
 func actorDeleteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "delete ID", Short: "End an actor, and free its storage", Args: takes(1)}
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
-		return says(map[string]string{"deleted": args[0]}, "Deleted actor %s", args[0]), c.DeleteActor(cmd.Context(), args[0])
+		err := c.DeleteActor(cmd.Context(), args[0])
+		return says(map[string]string{"deleted": args[0]}, "Deleted actor %s", args[0]), err
 	})
 }

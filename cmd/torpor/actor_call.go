@@ -41,7 +41,8 @@ The command fails if the actor's status is 400 or more.`,
 		if err != nil {
 			return result{}, err
 		}
-		progress(cmd).Hide() // the body may be typed
+		// The user may be about to type the body, so the progress line must be out of the way.
+		progress(cmd).Hide()
 		body, err := readBody(cmd.Context(), *data)
 		if err != nil {
 			return result{}, err
@@ -57,14 +58,15 @@ The command fails if the actor's status is 400 or more.`,
 		defer resp.Body.Close()
 		answer := &client.Response{Status: resp.StatusCode, Header: resp.Header}
 		if answer.Err() != nil {
-			answer.Body, _ = io.ReadAll(resp.Body) // the header has the code
+			answer.Body, _ = io.ReadAll(resp.Body) // A failed read does no harm, because the header has the error's code.
 			return result{}, answer.Err()
 		}
 		if !wantsJSON(cmd) && !flags.Changed("expect-rollbacks") {
 			warnOfRollback(cmd, c, args[0], answer)
 		}
 		if err := printAnswer(cmd, resp, answer, *include); err != nil {
-			return result{}, exitError{statusUnknown, fmt.Errorf("the answer was broken off: %w\n`torpor actor timeline %s` shows whether a crash undid the request", err, args[0])}
+			advice := fmt.Sprintf("`torpor actor timeline %s` shows whether a crash undid the request", args[0])
+			return result{}, exitError{statusUnknown, fmt.Errorf("the answer was broken off: %w\n%s", err, advice)}
 		} else if answer.Status >= 400 {
 			return result{}, fmt.Errorf("the actor answered %s", resp.Status)
 		}
@@ -72,8 +74,10 @@ The command fails if the actor's status is 400 or more.`,
 	})
 }
 
+// callHeaders builds the request's headers from the values of --header and from the flags that stand for a header.
 func callHeaders(cmd *cobra.Command, lines []string) (http.Header, error) {
-	header, flags := http.Header{}, cmd.Flags()
+	header := http.Header{}
+	flags := cmd.Flags()
 	for _, line := range lines {
 		name, value, ok := strings.Cut(line, ":")
 		if !ok {
@@ -81,21 +85,28 @@ func callHeaders(cmd *cobra.Command, lines []string) (http.Header, error) {
 		}
 		header.Add(strings.TrimSpace(name), strings.TrimSpace(value))
 	}
-	for flag, name := range map[string]string{"id": "Idempotency-Key", "durable": "Torpor-Durable", "expect-rollbacks": "Torpor-Expect-Rollbacks", "port": "Torpor-Port"} {
+	headerOfFlag := map[string]string{
+		"id":               "Idempotency-Key",
+		"durable":          "Torpor-Durable",
+		"expect-rollbacks": "Torpor-Expect-Rollbacks",
+		"port":             "Torpor-Port",
+	}
+	for flag, name := range headerOfFlag {
 		if flags.Changed(flag) {
 			header.Set(name, flags.Lookup(flag).Value.String())
 		}
 	}
-	// One request that is held keeps its place in the queue, as a series of them would not.
-	if wait, _ := flags.GetDuration("wait"); header.Get("Torpor-Wait") == "" {
+	// Ask the router to hold the request for as long as --wait. A held request keeps its place in the queue, and a retry does not.
+	if header.Get("Torpor-Wait") == "" {
+		wait, _ := flags.GetDuration("wait")
 		header.Set("Torpor-Wait", min(max(wait, time.Second), 5*time.Minute).String())
 	} else if !flags.Changed("wait") {
-		_ = flags.Lookup("wait").Value.Set(header.Get("Torpor-Wait")) // the router will say what is wrong with it
+		_ = flags.Lookup("wait").Value.Set(header.Get("Torpor-Wait")) // If the value is malformed, the router says so.
 	}
 	return header, nil
 }
 
-// readBody reads a file whole, so that the request has a length and can be sent again.
+// readBody returns the body that --data gives. It reads a file whole, so that the request has a length and can be sent again.
 func readBody(ctx context.Context, data string) ([]byte, error) {
 	path, isFile := strings.CutPrefix(data, "@")
 	if !isFile {
@@ -103,7 +114,8 @@ func readBody(ctx context.Context, data string) ([]byte, error) {
 	}
 	var body []byte
 	done := make(chan error, 1)
-	go func() { // or Ctrl-C would wait for the input
+	// The read runs in a goroutine, so that Ctrl-C need not wait for the input to end.
+	go func() {
 		var err error
 		if path == "-" {
 			body, err = io.ReadAll(os.Stdin)
@@ -120,17 +132,20 @@ func readBody(ctx context.Context, data string) ([]byte, error) {
 	}
 }
 
-// warnOfRollback speaks up at the first request after a loss, since a command remembers nothing of the last one.
+// warnOfRollback prints a warning if this request is the first after some were lost. A command remembers nothing of the last one
+// that ran, so it cannot compare rollback counts.
 func warnOfRollback(cmd *cobra.Command, c *client.Client, id string, answer *client.Response) {
 	if answer.Number("Torpor-Rollbacks") == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), 10*time.Second)
 	defer cancel()
-	a, _ := c.Actor(ctx, id) // the answer matters more
+	a, _ := c.Actor(ctx, id) // If this fails, the answer is printed without a warning.
 	for _, lost := range a.Lost {
 		if uint64(lost.Last)+1 == answer.Number("Torpor-Seq") {
-			fmt.Fprintf(cmd.ErrOrStderr(), "torpor: before this request, %s crashed and was rolled back, which undid any of the requests %s\n", id, span(lost.First, lost.Last))
+			fmt.Fprintf(cmd.ErrOrStderr(),
+				"torpor: before this request, %s crashed and was rolled back, which undid any of the requests %s\n",
+				id, span(lost.First, lost.Last))
 		}
 	}
 }
@@ -163,7 +178,7 @@ func printAnswer(cmd *cobra.Command, resp *http.Response, answer *client.Respons
 	return err
 }
 
-// putBytes adds NAME_base64 in place of NAME if JSON cannot hold the bytes as text.
+// putBytes sets out[name] to data as text. If data is not UTF-8, it sets out[name+"_base64"] instead.
 func putBytes(out map[string]any, name string, data []byte) {
 	if utf8.Valid(data) {
 		out[name] = string(data)

@@ -27,8 +27,8 @@ outside the copy is written, whatever the actor sends. It carries on if the acto
 	}
 	user := agentFlags(cmd)
 	return withClient(cmd, func(c *client.Client, args []string) (_ result, err error) {
-		from, src := splitPlace(args[0])
-		to, dst := splitPlace(args[1])
+		from, src := splitActorPath(args[0])
+		to, dst := splitActorPath(args[1])
 		if (from == "") == (to == "") {
 			return result{}, fmt.Errorf("write one side, and only one, as ID:PATH\nUsage: %s", cmd.UseLine())
 		}
@@ -43,7 +43,8 @@ outside the copy is written, whatever the actor sends. It carries on if the acto
 		} else {
 			err = a.CopyOut(cmd.Context(), src, dst, copied)
 		}
-		if err != nil && strings.ContainsFunc(err.Error(), unicode.IsControl) { // the guest's words must not drive the terminal
+		// The error may quote the guest, whose control characters must not reach the terminal.
+		if err != nil && strings.ContainsFunc(err.Error(), unicode.IsControl) {
 			err = fmt.Errorf("%q", err)
 		}
 		size := copied.Load()
@@ -51,8 +52,8 @@ outside the copy is written, whatever the actor sends. It carries on if the acto
 	})
 }
 
-// splitPlace takes ID:PATH apart. As for scp, a slash before the colon makes it a local path.
-func splitPlace(arg string) (id, path string) {
+// splitActorPath takes ID:PATH apart. As for scp, a slash before the colon makes it a local path.
+func splitActorPath(arg string) (id, path string) {
 	if id, path, ok := strings.Cut(arg, ":"); ok && id != "" && !strings.Contains(id, "/") {
 		return id, strings.TrimPrefix(path, "~/")
 	}

@@ -39,12 +39,16 @@ The exit status is the command's; or 127 if there is no such command, and 125 if
 	detach := cmd.Flags().BoolP("detach", "d", false, "leave it in the background, where it sleeps with the actor, and print its pid")
 	timeout := cmd.Flags().Duration("timeout", 0, "kill it after this long")
 	return withCommand(cmd, func(a *agent.Client, run agent.Command, args []string) (result, error) {
-		run.Cmd, run.Args, run.Timeout = args[0], args[1:], *timeout
+		run.Cmd = args[0]
+		run.Args = args[1:]
+		run.Timeout = *timeout
 		if !*detach && wantsJSON(cmd) {
-			return result{}, collect(cmd, a, run, *tty)
-		} else if !*detach {
-			return result{}, attend(cmd, a, run, *tty)
-		} else if *tty {
+			return result{}, runAndPrintJSON(cmd, a, run, *tty)
+		}
+		if !*detach {
+			return result{}, runAttached(cmd, a, run, *tty)
+		}
+		if *tty {
 			run.Terminal = &console.DefaultSize
 		}
 		p, err := a.Start(cmd.Context(), run)
@@ -57,10 +61,15 @@ The exit status is the command's; or 127 if there is no such command, and 125 if
 }
 
 func actorShellCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "shell ID", Short: "Open a shell in an actor that has the agent. It carries on across a pause or a move", Args: takes(1)}
+	cmd := &cobra.Command{
+		Use:   "shell ID",
+		Short: "Open a shell in an actor that has the agent. It carries on across a pause or a move",
+		Args:  takes(1),
+	}
 	return withCommand(cmd, func(a *agent.Client, run agent.Command, _ []string) (result, error) {
-		run.Cmd, run.Args = "sh", []string{"-c", "command -v bash >/dev/null && exec bash -l; exec sh -l"}
-		return result{}, attend(cmd, a, run, console.IsTerminal(os.Stdin))
+		run.Cmd = "sh"
+		run.Args = []string{"-c", "command -v bash >/dev/null && exec bash -l; exec sh -l"}
+		return result{}, runAttached(cmd, a, run, console.IsTerminal(os.Stdin))
 	})
 }
 
@@ -87,7 +96,8 @@ func withCommand(cmd *cobra.Command, run func(*agent.Client, agent.Command, []st
 	})
 }
 
-// wakeAgent does the waiting for a worker, where it can be shown and bounded. From then on the agent's client retries by itself.
+// wakeAgent wakes an actor, and returns a client of its guest agent. The wait for a worker happens here, where it shows progress
+// and --wait bounds it. From then on the agent's client does its own retries.
 func wakeAgent(cmd *cobra.Command, c *client.Client, id, user string) (*agent.Client, error) {
 	progress(cmd).Say("Waking %s", id)
 	a, err := c.Actor(cmd.Context(), id)
@@ -99,22 +109,24 @@ func wakeAgent(cmd *cobra.Command, c *client.Client, id, user string) (*agent.Cl
 	return &agent.Client{API: &api, Actor: id, User: user}, err
 }
 
+// agentFlags adds the flags of every command that uses the guest agent, and returns the value of --user.
 func agentFlags(cmd *cobra.Command) (user *string) {
 	waitFlag(cmd, 5*time.Minute)
 	return cmd.Flags().StringP("user", "u", "", "the guest's user to act as (default: user, if there is one)")
 }
 
-func attend(cmd *cobra.Command, a *agent.Client, run agent.Command, tty bool) error {
+// runAttached runs a command with this process's input and output, and returns its exit status as an error.
+func runAttached(cmd *cobra.Command, a *agent.Client, run agent.Command, tty bool) error {
 	if tty {
 		run.Envs["TERM"] = cmp.Or(run.Envs["TERM"], os.Getenv("TERM"), "xterm")
-		run.Envs["LANG"] = cmp.Or(run.Envs["LANG"], "C.UTF-8") // or a shell would not take what is typed
+		run.Envs["LANG"] = cmp.Or(run.Envs["LANG"], "C.UTF-8") // Without this, a shell rejects typed characters that are not ASCII.
 	}
 	end, err := console.Run(cmd.Context(), a, run, tty, os.Stdout, os.Stderr)
-	return exitOf(a, end, err)
+	return exitErrorFor(a, end, err)
 }
 
-// collect is attend for --json, which prints the output at the end.
-func collect(cmd *cobra.Command, a *agent.Client, run agent.Command, tty bool) error {
+// runAndPrintJSON is like runAttached, but keeps the output and prints it as JSON at the end.
+func runAndPrintJSON(cmd *cobra.Command, a *agent.Client, run agent.Command, tty bool) error {
 	var stdout, stderr bytes.Buffer
 	end, err := console.Run(cmd.Context(), a, run, tty, &stdout, &stderr)
 	if err == nil {
@@ -123,10 +135,11 @@ func collect(cmd *cobra.Command, a *agent.Client, run agent.Command, tty bool) e
 		putBytes(out, "stderr", stderr.Bytes())
 		err = printJSON(cmd, out)
 	}
-	return exitOf(a, end, err)
+	return exitErrorFor(a, end, err)
 }
 
-func exitOf(a *agent.Client, end agent.End, err error) error {
+// exitErrorFor turns the end of a command into this program's exit status. As in a shell, a signal gives 128 plus its number.
+func exitErrorFor(a *agent.Client, end agent.End, err error) error {
 	switch {
 	case errors.Is(err, syscall.EPIPE):
 		return exitError{status: 128 + int(syscall.SIGPIPE)}
@@ -140,6 +153,7 @@ func exitOf(a *agent.Client, end agent.End, err error) error {
 	return nil
 }
 
+// execError gives an exit status to the failure to start or to follow a command.
 func execError(a *agent.Client, err error) error {
 	if refusal, ok := errors.AsType[*agent.Error](err); ok && refusal.Code == "not_found" {
 		return exitError{statusNotFound, err}
@@ -147,9 +161,12 @@ func execError(a *agent.Client, err error) error {
 	return explainRollback(a, err)
 }
 
+// explainRollback adds advice and an exit status to agent.ErrRolledBack. It returns any other error as it is.
 func explainRollback(a *agent.Client, err error) error {
 	if !errors.Is(err, agent.ErrRolledBack) {
 		return err
 	}
-	return exitError{statusRolledBack, fmt.Errorf("%w\nSome or all of this work is undone, and if that checkpoint has it half done, it runs on from there. See `torpor actor show %s`", err, a.Actor)}
+	advice := fmt.Sprintf("Some or all of this work is undone, and if that checkpoint has it half done, it runs on from there. "+
+		"See `torpor actor show %s`", a.Actor)
+	return exitError{statusRolledBack, fmt.Errorf("%w\n%s", err, advice)}
 }

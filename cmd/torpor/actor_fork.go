@@ -10,6 +10,7 @@ import (
 
 func init() { register("actor", actorForkCommand, actorSnapshotCommand) }
 
+// generatorsRepeat is the warning in the help of both fork and snapshot.
 const generatorsRepeat = `Each copy also gets the state of the guest's own random number generators (OpenSSL's,
 Node's, Python's), so it should seed them again. The kernel's source never repeats.`
 

@@ -31,7 +31,11 @@ func limitFlags(cmd *cobra.Command) func() (client.Limits, bool) {
 }
 
 func actorLimitCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "limit ID [flags]", Short: "Give an actor limits of its own, with no reboot", Args: takes(1)}
+	cmd := &cobra.Command{
+		Use:   "limit ID [flags]",
+		Short: "Give an actor limits of its own, with no reboot",
+		Args:  takes(1),
+	}
 	readLimits := limitFlags(cmd)
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		limits, given := readLimits()

@@ -17,7 +17,11 @@ import (
 func init() { register("actor", actorLogsCommand) }
 
 func actorLogsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "logs ID", Short: "Show an actor's latest stdout and stderr, without waking it", Args: takes(1)}
+	cmd := &cobra.Command{
+		Use:   "logs ID",
+		Short: "Show an actor's latest stdout and stderr, without waking it",
+		Args:  takes(1),
+	}
 	follow := cmd.Flags().BoolP("follow", "f", false, "go on until Ctrl-C, or until the actor is deleted")
 	tail := cmd.Flags().IntP("tail", "n", -1, "begin with the last `N` lines; -1 is all that is kept")
 	raw := cmd.Flags().Bool("raw", false, "pass on control characters, with which the actor can command your terminal")
@@ -34,10 +38,12 @@ func actorLogsCommand() *cobra.Command {
 			err = copyLinesAsJSON(out, text)
 		case *raw:
 			_, err = io.Copy(out, text)
-		default: // into a pipe too, which often ends at a terminal
+		default:
+			// Control characters are escaped even for a pipe, because a pipe often ends at a terminal.
 			err = console.CopyHarmless(out, text)
 		}
-		if err != nil && !errors.Is(context.Cause(cmd.Context()), context.Canceled) { // which Ctrl-C is
+		interrupted := errors.Is(context.Cause(cmd.Context()), context.Canceled)
+		if err != nil && !interrupted {
 			return result{}, fmt.Errorf("the output was broken off: %w", err)
 		}
 		return result{}, nil
@@ -47,7 +53,8 @@ func actorLogsCommand() *cobra.Command {
 
 // copyLinesAsJSON writes {"text": LINE} for each line. A long one comes in parts.
 func copyLinesAsJSON(to io.Writer, from io.Reader) error {
-	for r := bufio.NewReaderSize(from, 64<<10); ; {
+	r := bufio.NewReaderSize(from, 64<<10)
+	for {
 		line, err := r.ReadSlice('\n')
 		if len(line) > 0 {
 			if err := json.NewEncoder(to).Encode(map[string]string{"text": string(line)}); err != nil {
@@ -56,7 +63,8 @@ func copyLinesAsJSON(to io.Writer, from io.Reader) error {
 		}
 		if err == io.EOF {
 			return nil
-		} else if err != nil && err != bufio.ErrBufferFull {
+		}
+		if err != nil && err != bufio.ErrBufferFull {
 			return err
 		}
 	}

@@ -21,7 +21,8 @@ func actorRebootCommand() *cobra.Command {
 	}
 	rescue := cmd.Flags().Bool("rescue", false, "start only the guest agent, so that exec and cp can reach the files")
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
-		id, reboot := args[0], c.Reboot
+		id := args[0]
+		reboot := c.Reboot
 		if *rescue {
 			reboot = c.Rescue
 		}

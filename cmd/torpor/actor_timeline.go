@@ -15,7 +15,11 @@ import (
 func init() { register("actor", actorTimelineCommand) }
 
 func actorTimelineCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "timeline ID", Short: "Show an actor's latest wakes, checkpoints, moves and rollbacks", Args: takes(1)}
+	cmd := &cobra.Command{
+		Use:   "timeline ID",
+		Short: "Show an actor's latest wakes, checkpoints, moves and rollbacks",
+		Args:  takes(1),
+	}
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		t, err := c.Timeline(cmd.Context(), args[0])
 		return result{t, func(w io.Writer) {
@@ -24,42 +28,45 @@ func actorTimelineCommand() *cobra.Command {
 				return
 			}
 			fmt.Fprintln(w, "BEGAN\tNODE\tWOKE FROM\tEPOCHS\tREQUESTS\tCHECKPOINT\tEND")
-			for _, s := range t.Stays {
-				writeStay(w, s)
+			for _, entry := range t.Stays {
+				writeTimelineEntry(w, entry)
 			}
 		}}, err
 	})
 }
 
-func writeStay(w io.Writer, s client.Stay) {
+func writeTimelineEntry(w io.Writer, entry client.Stay) {
 	var wakes []string
 	for _, tier := range actor.Tiers {
-		if n := s.Wakes[tier]; n == 1 {
+		if n := entry.Wakes[tier]; n == 1 {
 			wakes = append(wakes, tier)
 		} else if n > 1 {
 			wakes = append(wakes, fmt.Sprintf("%s (%d)", tier, n))
 		}
 	}
-	node, requests, end := cmp.Or(s.Node, "-"), "-", cmp.Or(strings.ReplaceAll(s.End, "_", " "), "-")
-	if s.MovedFrom != "" {
-		node = s.MovedFrom + " -> " + node
+	node := cmp.Or(entry.Node, "-")
+	requests := "-"
+	end := cmp.Or(strings.ReplaceAll(entry.End, "_", " "), "-")
+	if entry.MovedFrom != "" {
+		node = entry.MovedFrom + " -> " + node
 	}
-	if s.Requests != nil {
-		requests = span(s.Requests.First, s.Requests.Last)
+	if entry.Requests != nil {
+		requests = span(entry.Requests.First, entry.Requests.Last)
 	}
-	if s.Cause != "" {
-		end += fmt.Sprintf(" (%q)", s.Cause)
+	if entry.Cause != "" {
+		end += fmt.Sprintf(" (%q)", entry.Cause)
 	}
-	if s.RolledBack {
+	if entry.RolledBack {
 		end += ", rolled back"
 	}
-	if s.Lost != nil {
-		end += ", lost " + span(s.Lost.First, s.Lost.Last)
+	if entry.Lost != nil {
+		end += ", lost " + span(entry.Lost.First, entry.Lost.Last)
 	}
-	fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%d\t%s\n", localTime(s.Began), node, cmp.Or(strings.Join(wakes, ", "), "-"),
-		span(s.FirstEpoch, s.LastEpoch), requests, s.Checkpoint, end)
+	fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%d\t%s\n", localTime(entry.Began), node, cmp.Or(strings.Join(wakes, ", "), "-"),
+		span(entry.FirstEpoch, entry.LastEpoch), requests, entry.Checkpoint, end)
 }
 
+// span formats a range of numbers as "3-7", or as "3" if it holds only one.
 func span[N ~uint64](first, last N) string {
 	if first == last {
 		return fmt.Sprint(first)

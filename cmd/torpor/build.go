@@ -31,14 +31,19 @@ type buildRow struct {
 }
 
 func buildListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list", Short: "List the sandbox builds, and count the actors on the old ones", Args: takes(0)}
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "List the sandbox builds, and count the actors on the old ones",
+		Args:  takes(0),
+	}
 	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
 		progress(cmd).Say("Looking at every actor")
 		rows, err := buildRows(cmd.Context(), c)
 		return result{map[string]any{"builds": rows}, func(w io.Writer) {
 			fmt.Fprintln(w, "BUILD\tSTATE\tACTORS\tTEMPLATES")
 			for _, row := range rows {
-				state, actors := fmt.Sprintf("newest on %d nodes", len(row.NewestOn)), "-"
+				state := fmt.Sprintf("newest on %d nodes", len(row.NewestOn))
+				actors := "-"
 				if row.Actors != nil {
 					state, actors = "old", fmt.Sprint(*row.Actors)
 				}
@@ -51,6 +56,7 @@ func buildListCommand() *cobra.Command {
 	})
 }
 
+// buildRows lists the builds that the cluster knows, and any other that an actor's memory still needs.
 func buildRows(ctx context.Context, c *client.Client) (rows []buildRow, _ error) {
 	builds, err := c.Builds(ctx)
 	if err != nil {
@@ -117,7 +123,8 @@ func buildRetireCommand() *cobra.Command {
 	})
 }
 
-// rebootAll goes on past an actor that fails, so that one cannot keep the rest on the old build.
+// rebootAll reboots every actor on a build. It goes on past an actor that fails, so that one cannot keep the rest on the
+// old build.
 func rebootAll(cmd *cobra.Command, c *client.Client, build string) (rebooted int, _ error) {
 	var mu sync.Mutex
 	var failed int
@@ -143,7 +150,7 @@ func rebootAll(cmd *cobra.Command, c *client.Client, build string) (rebooted int
 			return nil
 		})
 	}
-	_ = work.Wait() // each has kept its own error
+	_ = work.Wait() // No goroutine returns an error: each has recorded its own.
 	if failed > 0 {
 		firstFailure = fmt.Errorf("%d actors were rebooted, and %d were not, such as %w", rebooted, failed, firstFailure)
 	}
@@ -151,7 +158,11 @@ func rebootAll(cmd *cobra.Command, c *client.Client, build string) (rebooted int
 }
 
 func buildUnretireCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "unretire BUILD", Short: "Let nodes wake actors on a sandbox build again", Args: takes(1)}
+	cmd := &cobra.Command{
+		Use:   "unretire BUILD",
+		Short: "Let nodes wake actors on a sandbox build again",
+		Args:  takes(1),
+	}
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		err := c.UnretireBuild(cmd.Context(), args[0])
 		return says(map[string]string{"unretired": args[0]}, "Build %s is no longer retired", args[0]), err

@@ -30,7 +30,8 @@ func (s shell) failsAs(t *testing.T, status int, code string, args ...string) {
 		Error struct{ Code, Message, Hint string }
 	}
 	exit, _ := errors.AsType[*exec.ExitError](err)
-	if json.Unmarshal([]byte(errs), &got) != nil || got.Error.Code != code || got.Error.Hint == "" || out != "" || exit == nil || exit.ExitCode() != status {
+	if json.Unmarshal([]byte(errs), &got) != nil || got.Error.Code != code || got.Error.Hint == "" ||
+		out != "" || exit == nil || exit.ExitCode() != status {
 		t.Errorf("torpor %q gave %v, %q and %q; want the status %d, and only an error %s with a hint", args, err, out, errs, status, code)
 	}
 }
@@ -48,10 +49,11 @@ func (s shell) via(t *testing.T, router string, handle func(http.ResponseWriter,
 func TestCallsSurviveAndSayWhatWasLost(t *testing.T) {
 	t.Parallel()
 	r := launch(t, cluster.Options{Dir: t.TempDir(), Args: []string{"--lease", "1m", "--checkpoint-every", "1h"}})
-	sh, router := clientOf(r.Info()), r.Info().Routers[0]
+	sh := clientOf(r.Info())
+	router := r.Info().Routers[0]
 	sh.newActor(t)
 	sh.prints(t, "/shell.py", "template", "show", "shell")
-	sh.prints(t, "1", "actor", "call", "a", "--durable", wait)
+	sh.prints(t, "1", "actor", "call", "a", "--durable", longWait)
 
 	t.Log("An answer that is lost is fetched again, and the request runs once")
 	var cut atomic.Bool
@@ -71,24 +73,25 @@ func TestCallsSurviveAndSayWhatWasLost(t *testing.T) {
 	t.Log("Bytes reach a pipe as they are, and a terminal spelt out")
 	const wipe = `printf 'a\033[2Jb'`
 	sh.guestPrints(t, "a\x1b[2Jb", wipe)
-	sh.prints(t, `"body_base64": "/w=="`, "actor", "call", "a", "--json", "-d", `printf '\377'`, wait)
-	cmd := exec.CommandContext(patient(t), program, "actor", "call", "a", "-d", wipe, wait)
+	sh.prints(t, `"body_base64": "/w=="`, "actor", "call", "a", "--json", "-d", `printf '\377'`, longWait)
+	cmd := exec.CommandContext(patient(t), program, "actor", "call", "a", "-d", wipe, longWait)
 	cmd.Env = sh
 	terminal, err := pty.Start(cmd)
 	must(t, err)
 	defer terminal.Close()
 	seen, _ := io.ReadAll(terminal) // it ends with an error
-	if must(t, cmd.Wait()); !strings.Contains(string(seen), `a\x1b[2Jb`) {
+	must(t, cmd.Wait())
+	if !strings.Contains(string(seen), `a\x1b[2Jb`) {
 		t.Errorf("the terminal got %q", seen)
 	}
 
 	t.Log("A crash is told of")
-	crash := []string{"actor", "call", "a", "--id", "crash", "-d", "kill -9 $PPID", wait}
+	crash := []string{"actor", "call", "a", "--id", "crash", "-d", "kill -9 $PPID", longWait}
 	sh.failsAs(t, statusUnknown, client.Interrupted, crash...)
 	sh.failsAs(t, statusRolledBack, client.RolledBack, crash...)
-	sh.failsAs(t, statusRolledBack, client.StateLost, "actor", "call", "a", "--expect-rollbacks", "0", wait)
+	sh.failsAs(t, statusRolledBack, client.StateLost, "actor", "call", "a", "--expect-rollbacks", "0", longWait)
 	for i, warns := range []bool{true, false} {
-		out, errs, err := sh.run(t, "actor", "call", "a", wait)
+		out, errs, err := sh.run(t, "actor", "call", "a", longWait)
 		if err != nil || out != fmt.Sprint(2+i) || strings.Contains(errs, "rolled back") != warns {
 			t.Errorf("call %d after the crash gave %v, %q and %q", i+1, err, out, errs)
 		}

@@ -19,9 +19,9 @@ func TestClientCommands(t *testing.T) {
 	sh.newActor(t, "--env", "COLOUR=red", "--env", "COLOUR=light, blue", "--workdir", "/usr", "--memory", "300MiB")
 	sh.prints(t, "300MiB", "template", "list")
 	sh.guestPrints(t, "light, blue in /usr", "echo $COLOUR in $PWD")
-	sh.prints(t, "Torpor-Woke-From", "actor", "call", "a", "/x?y", "--include", wait)
-	sh.prints(t, `"body": "2"`, "actor", "call", "a", "--json", wait)
-	sh.fails(t, "the actor answered 501", "actor", "call", "a", "-X", "PATCH", wait)
+	sh.prints(t, "Torpor-Woke-From", "actor", "call", "a", "/x?y", "--include", longWait)
+	sh.prints(t, `"body": "2"`, "actor", "call", "a", "--json", longWait)
+	sh.fails(t, "the actor answered 501", "actor", "call", "a", "-X", "PATCH", longWait)
 
 	var paused client.Paused
 	var shown client.Actor
@@ -74,7 +74,8 @@ func TestEgressFromARealSandbox(t *testing.T) {
 	t.Parallel()
 	r := launch(t, cluster.Options{Dir: t.TempDir()})
 	sh := clientOf(r.Info())
-	allowed, forbidden := witness(t, "127.0.0.1"), witness(t, "127.0.0.1")
+	allowed := witness(t, "127.0.0.1")
+	forbidden := witness(t, "127.0.0.1")
 	sh.newActor(t, "--allow-egress", fmt.Sprint("localhost:", allowed), "--allow-egress", "allowed.test:443")
 
 	const refused = "exit 7" // curl's code for it; a silent drop would give 28

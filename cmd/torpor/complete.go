@@ -14,55 +14,63 @@ import (
 	"github.com/torpor-dev/torpor/internal/cluster"
 )
 
-// completionWait is the longest that a Tab may take, whatever has become of the router.
+// completionWait bounds how long a press of Tab waits for the router. The value is a judgement.
 const completionWait = 3 * time.Second
 
-// A lister returns names, among which are those that begin with prefix.
+// A lister asks the cluster for names to offer. It must return those that begin with prefix, and may return others.
 type lister func(ctx context.Context, c *client.Client, prefix string) []string
 
-// addCompletion goes by a command's usage and its flags' names, so that a new one needs nothing more.
+// addCompletion sets up shell completion for a command. It goes by the command's usage line and by the names of its flags, so a
+// new command needs no completion code of its own.
 func addCompletion(cmd *cobra.Command) {
-	noun, first := cmd.Parent().Name(), append(strings.Fields(cmd.Use), "")[1]
+	noun := cmd.Parent().Name()
+	firstArg := append(strings.Fields(cmd.Use), "")[1]
 	lists := map[string]lister{"actor ID": actorIDs, "template NAME": templateNames, "node NAME": nodeNames, "token ID": tokenIDs}
-	switch list := lists[noun+" "+first]; {
+	list := lists[noun+" "+firstArg]
+	switch {
 	case cmd.Name() == "cp":
-		cmd.ValidArgsFunction = completePlace
+		cmd.ValidArgsFunction = completeActorPath
 	case list != nil && cmd.Name() != "create":
 		cmd.ValidArgsFunction = func(cmd *cobra.Command, args []string, prefix string) ([]string, cobra.ShellCompDirective) {
 			if len(args) > 0 {
 				return nil, cobra.ShellCompDirectiveNoFileComp
 			}
-			return live(list)(cmd, args, prefix)
+			return completeFromCluster(list)(cmd, args, prefix)
 		}
 	case cmd.Flags().Lookup("wait") != nil:
 		cmd.ValidArgsFunction = cobra.NoFileCompletions
 	}
 
-	among := func(words ...string) cobra.CompletionFunc {
+	oneOf := func(words ...string) cobra.CompletionFunc {
 		return cobra.FixedCompletions(words, cobra.ShellCompDirectiveNoFileComp)
 	}
 	values := map[string]cobra.CompletionFunc{
-		"actor": live(actorIDs), "after": live(actorIDs), "template": live(templateNames), "node": live(nodeNames),
-		"drop":   among("all", "memory"),
-		"method": among("GET", "POST", "PUT", "PATCH", "DELETE", "HEAD"),
-		"role":   among(cluster.RoleNode, cluster.RoleStore, cluster.RoleRegistry),
-		"dir":    cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
+		"actor":    completeFromCluster(actorIDs),
+		"after":    completeFromCluster(actorIDs),
+		"template": completeFromCluster(templateNames),
+		"node":     completeFromCluster(nodeNames),
+		"drop":     oneOf("all", "memory"),
+		"method":   oneOf("GET", "POST", "PUT", "PATCH", "DELETE", "HEAD"),
+		"role":     oneOf(cluster.RoleNode, cluster.RoleStore, cluster.RoleRegistry),
+		"dir":      cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
 	}
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {
-		kind, complete := f.Value.Type(), values[f.Name]
+		kind := f.Value.Type()
+		complete := values[f.Name]
 		if kind == "bool" {
 			return
-		} else if complete == nil && !strings.HasPrefix(kind, "string") { // a number is no file
+		}
+		if complete == nil && !strings.HasPrefix(kind, "string") { // Only a string can be a file's name.
 			complete = cobra.NoFileCompletions
 		}
 		if complete != nil {
-			_ = cmd.RegisterFlagCompletionFunc(f.Name, complete) // it fails only if the command has its own
+			_ = cmd.RegisterFlagCompletionFunc(f.Name, complete) // This fails only if the flag already has a completion.
 		}
 	})
 }
 
-// live asks the cluster, and offers nothing if that fails.
-func live(list lister) cobra.CompletionFunc {
+// completeFromCluster returns a completion that asks the cluster, and offers nothing if that fails.
+func completeFromCluster(list lister) cobra.CompletionFunc {
 	return func(cmd *cobra.Command, _ []string, prefix string) ([]string, cobra.ShellCompDirective) {
 		c, err := newClient()
 		if err != nil {
@@ -78,15 +86,17 @@ func live(list lister) cobra.CompletionFunc {
 	}
 }
 
-// completePlace offers ID: for cp, and leaves the rest to the shell's own files.
-func completePlace(cmd *cobra.Command, args []string, prefix string) ([]string, cobra.ShellCompDirective) {
+// completeActorPath offers ID: for cp, and leaves the rest to the shell's own files.
+func completeActorPath(cmd *cobra.Command, args []string, prefix string) ([]string, cobra.ShellCompDirective) {
 	if len(args) > 1 || strings.Contains(prefix, ":") {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}
-	if strings.ContainsAny(prefix, "/.~") || len(args) == 1 && strings.Contains(args[0], ":") {
+	looksLocal := strings.ContainsAny(prefix, "/.~")
+	sourceIsActor := len(args) == 1 && strings.Contains(args[0], ":")
+	if looksLocal || sourceIsActor {
 		return nil, cobra.ShellCompDirectiveDefault
 	}
-	ids, _ := live(actorIDs)(cmd, args, prefix)
+	ids, _ := completeFromCluster(actorIDs)(cmd, args, prefix)
 	if len(ids) == 0 {
 		return nil, cobra.ShellCompDirectiveDefault
 	}
@@ -96,22 +106,23 @@ func completePlace(cmd *cobra.Command, args []string, prefix string) ([]string, 
 	return ids, cobra.ShellCompDirectiveNoSpace | cobra.ShellCompDirectiveNoFileComp
 }
 
-// actorIDs returns one page, out of perhaps millions. A shell types all that the offers have in common, which
-// for one page could be more than all the actors have. So it adds the first id beyond that stem, until there is none.
+// actorIDs returns one page of ids, out of perhaps millions. A shell types the prefix that all its offers have in common, and one
+// page may have a longer common prefix than all the matching actors do. So actorIDs also offers the first id that lacks the page's
+// common prefix, and repeats that until there is no such id.
 func actorIDs(ctx context.Context, c *client.Client, prefix string) (ids []string) {
 	page, next, err := c.ActorsWithPrefix(ctx, prefix, "", 100)
 	for err == nil && len(page) > 0 {
 		for _, a := range page {
 			ids = append(ids, a.ID)
 		}
-		stem := ids[0]
-		for !strings.HasPrefix(ids[len(ids)-1], stem) {
-			stem = stem[:len(stem)-1]
+		common := ids[0]
+		for !strings.HasPrefix(ids[len(ids)-1], common) {
+			common = common[:len(common)-1]
 		}
-		if next == "" || stem == prefix {
+		if next == "" || common == prefix {
 			break
 		}
-		page, next, err = c.ActorsWithPrefix(ctx, prefix, stem+"~", 1)
+		page, next, err = c.ActorsWithPrefix(ctx, prefix, common+"~", 1)
 	}
 	if err != nil {
 		return nil
@@ -141,7 +152,7 @@ func nodeNames(ctx context.Context, c *client.Client, _ string) (names []string)
 func tokenIDs(ctx context.Context, c *client.Client, _ string) (ids []string) {
 	tokens, _ := c.Tokens(ctx)
 	for _, t := range tokens {
-		ids = append(ids, t.ID+"\t"+allows(t.Scope))
+		ids = append(ids, t.ID+"\t"+describeScope(t.Scope))
 	}
 	return ids
 }

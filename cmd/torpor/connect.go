@@ -21,14 +21,20 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 func init() { register("", envCommand) }
 
+// findCluster is the advice for a user whose shell does not point at a cluster.
 const findCluster = `For a cluster on this machine: eval "$(torpor env --dir DIR)", with the --dir of ` + "`torpor up`"
 
 func envCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "env --dir DIR", Short: "Print the variables that point a shell at a cluster on this machine", Args: takes(0)}
+	cmd := &cobra.Command{
+		Use:   "env --dir DIR",
+		Short: "Print the variables that point a shell at a cluster on this machine",
+		Args:  takes(0),
+	}
 	cmd.Example = `  eval "$(sudo torpor env --dir /var/lib/torpor)"`
 	dir := cmd.Flags().String("dir", "/var/lib/torpor", "the `folder` that torpor up was given")
 	jsonFlag(cmd)
@@ -52,6 +58,7 @@ func envCommand() *cobra.Command {
 	return cmd
 }
 
+// shellWord quotes text, if need be, so that a shell reads it as one word.
 func shellWord(text string) string {
 	if regexp.MustCompile(`^[\w./:,-]+$`).MatchString(text) {
 		return text
@@ -63,10 +70,12 @@ func shellWord(text string) string {
 func newClient() (*client.Client, error) {
 	c := client.New(cmp.Or(os.Getenv("TORPOR_URL"), "http://127.0.0.1:7420"), strings.TrimSpace(os.Getenv("TORPOR_TOKEN")))
 	if c.Token == "" {
-		return nil, errors.New("TORPOR_TOKEN is not set\n" + findCluster + ".\nFor another, set TORPOR_URL, and TORPOR_TOKEN from `torpor token create` or `torpor secret token`")
+		return nil, errors.New("TORPOR_TOKEN is not set\n" + findCluster +
+			".\nFor another, set TORPOR_URL, and TORPOR_TOKEN from `torpor token create` or `torpor secret token`")
 	}
-	first, _, _ := strings.Cut(c.URL, ",") // a benchmark takes a list
-	if u, err := url.Parse(first); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+	first, _, _ := strings.Cut(c.URL, ",") // For a benchmark, TORPOR_URL may be a list.
+	u, err := url.Parse(first)
+	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 		return nil, fmt.Errorf("TORPOR_URL is %q\nWrite it as http://HOST:7420 or https://HOST:7420", c.URL)
 	}
 	if file := os.Getenv("TORPOR_CA"); file != "" {
@@ -75,7 +84,8 @@ func newClient() (*client.Client, error) {
 	return c, nil
 }
 
-// otherRouters ignores a TORPOR_ROUTERS that lacks url: it is left over from another cluster, which must not get this one's token.
+// otherRouters returns the routers in TORPOR_ROUTERS other than url. It ignores a list that lacks url, because such a list is left
+// over from another cluster, which must not get this one's token.
 func otherRouters(url string) []string {
 	var all []string
 	for router := range strings.SplitSeq(os.Getenv("TORPOR_ROUTERS"), ",") {
@@ -87,7 +97,7 @@ func otherRouters(url string) []string {
 	return slices.DeleteFunc(all, func(router string) bool { return router == url || router == "" })
 }
 
-// oneRound is a KeepTrying that gives each router one try.
+// oneRound returns a value for Client.KeepTrying that gives each router one try.
 func oneRound(others []string) func(error, int, time.Duration) bool {
 	return func(_ error, tries int, _ time.Duration) bool { return tries <= len(others) }
 }
@@ -96,10 +106,11 @@ func waitFlag(cmd *cobra.Command, wait time.Duration) {
 	cmd.Flags().Duration("wait", wait, "how long to keep trying while the cluster is full or out of reach")
 }
 
+// errSilent is the cause with which a command's context ends when every router has stopped answering.
 var errSilent = errors.New("no router answers")
 
-// patientClient returns a client that retries for as long as --wait says. It calls giveUp if every router is frozen for that long.
-func patientClient(cmd *cobra.Command, giveUp context.CancelCauseFunc) (*client.Client, error) {
+// retryingClient returns a client that retries for as long as --wait says. It calls giveUp if every router is frozen for that long.
+func retryingClient(cmd *cobra.Command, giveUp context.CancelCauseFunc) (*client.Client, error) {
 	plain, err := newClient()
 	if err != nil {
 		return nil, err
@@ -107,35 +118,39 @@ func patientClient(cmd *cobra.Command, giveUp context.CancelCauseFunc) (*client.
 	var reached atomic.Bool
 	plain.HTTP.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := (&net.Dialer{Timeout: 10 * time.Second}).DialContext(ctx, network, addr)
-		reached.CompareAndSwap(false, err == nil)
+		if err == nil {
+			reached.Store(true)
+		}
 		return conn, err
 	}
 	others := otherRouters(plain.URL)
 	c := plain.Retrying(others...)
 	c.KeepTrying = func(err error, tries int, spent time.Duration) bool {
-		wait, _ := cmd.Flags().GetDuration("wait")
+		limit, _ := cmd.Flags().GetDuration("wait")
 		progress(cmd).Say("Still trying: %v", err)
 		if client.Code(err) == "" && tries <= len(others) {
-			return true
+			return true // Some router has not been tried yet.
 		}
-		// A router that was never there is most likely a mistake, so say it at once.
-		return spent < wait && (reached.Load() || cmd.Flags().Changed("wait"))
+		// If no router ever took a connection, the address is most likely a mistake, so the error is reported at once.
+		return spent < limit && (reached.Load() || cmd.Flags().Changed("wait"))
 	}
 
-	// A guest may take an hour to answer, so only a probe can tell that the router is not listening.
-	ctx, probe := cmd.Context(), plain.Retrying(others...)
-	// One that refuses connections may be stopping, and still answer those that it has.
+	// A router that refuses connections does not count as silent: it may be stopping, and still answer the requests that it has.
+	probe := plain.Retrying(others...)
 	probe.KeepTrying = oneRound(others)
-	wait, _ := cmd.Flags().GetDuration("wait")
-	wait = max(wait, 10*time.Second)
-	go func() {
-		for nap(ctx, 2*time.Second); ctx.Err() == nil; nap(ctx, 2*time.Second) {
-			asking, cancel := context.WithTimeout(ctx, wait)
-			if probe.Healthy(asking) != nil && asking.Err() != nil {
-				giveUp(fmt.Errorf("%w, for %v now", errSilent, wait))
-			}
-			cancel()
-		}
-	}()
+	limit, _ := cmd.Flags().GetDuration("wait")
+	go watchForSilence(cmd.Context(), probe, max(limit, 10*time.Second), giveUp)
 	return c, nil
+}
+
+// watchForSilence calls giveUp if a health check gets no answer within limit. A guest may take an hour
+// to answer a request, so only a separate check can tell that the router is frozen.
+func watchForSilence(ctx context.Context, probe *client.Client, limit time.Duration, giveUp context.CancelCauseFunc) {
+	for wait.Sleep(ctx, 2*time.Second) == nil {
+		asking, cancel := context.WithTimeout(ctx, limit)
+		if probe.Healthy(asking) != nil && asking.Err() != nil {
+			giveUp(fmt.Errorf("%w, for %v now", errSilent, limit))
+		}
+		cancel()
+	}
 }

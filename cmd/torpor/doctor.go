@@ -23,7 +23,8 @@ func doctorCommand() *cobra.Command {
 		Args: takes(0),
 	}
 	roles := []string{cluster.RoleNode, cluster.RoleStore, cluster.RoleRegistry}
-	cfg, flags := doctor.Config{Memory: 8 << 30, Cache: 20 << 30}, cmd.Flags()
+	cfg := doctor.Config{Memory: 8 << 30, Cache: 20 << 30}
+	flags := cmd.Flags()
 	flags.StringSliceVar(&cfg.Roles, "role", roles, "what the machine is to run")
 	flags.StringVar(&cfg.Dir, "dir", "/var/lib/torpor", "`folder` for the data")
 	flags.IntVar(&cfg.Workers, "workers", 8, "as for the node")
@@ -40,7 +41,8 @@ func doctorCommand() *cobra.Command {
 		}
 		setPath()
 		cfg.Bin = filepath.Dir(program)
-		findings, faults := doctor.Examine(cfg), 0
+		findings := doctor.Examine(cfg)
+		faults := 0
 		for _, f := range findings {
 			if f.Status == doctor.Fault {
 				faults++

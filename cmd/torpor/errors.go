@@ -19,7 +19,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/console"
 )
 
-// Exit statuses, which docs/cli.md lists.
+// These are the exit statuses. docs/cli.md says what each means.
 const (
 	statusFailed     = 1
 	statusUsage      = 2
@@ -28,7 +28,7 @@ const (
 	statusRolledBack = 5
 	statusStopped    = 130
 
-	// Those of exec and shell that are not the command's own, as in Docker.
+	// The commands exec and shell pass on the status of what they ran. Like Docker, they use these two for their own failures.
 	statusOurFault = 125
 	statusNotFound = 127
 )
@@ -47,18 +47,18 @@ func usageError(format string, args ...any) error {
 	return exitError{statusUsage, fmt.Errorf(format, args...)}
 }
 
-// advise gives the error of a client command its status, and says what to do next.
+// advise gives the error of a client command an exit status, and adds a line that says what to do next.
 func advise(cmd *cobra.Command, c *client.Client, args []string, err error) error {
-	if _, settled := errors.AsType[exitError](err); settled {
+	if _, hasStatus := errors.AsType[exitError](err); hasStatus {
 		return err
 	}
-	with := func(status int, format string, args ...any) error {
+	withAdvice := func(status int, format string, args ...any) error {
 		return exitError{status, fmt.Errorf("%w\n%s", err, fmt.Sprintf(format, args...))}
 	}
 	refusal, _ := errors.AsType[*client.Error](err)
-	op, _ := errors.AsType[*net.OpError](err)
 	_, untrusted := errors.AsType[x509.UnknownAuthorityError](err)
-	code, cause := client.Code(err), context.Cause(cmd.Context())
+	code := client.Code(err)
+	cause := context.Cause(cmd.Context())
 	next := "Run it again, or look with `torpor status`"
 	if cmd.Name() == "call" && refusal != nil {
 		next = fmt.Sprintf("To find out, run it again with --id %s. It will not run twice", shellWord(refusal.Key))
@@ -66,58 +66,66 @@ func advise(cmd *cobra.Command, c *client.Client, args []string, err error) erro
 	switch {
 	case errors.Is(cause, errSilent):
 		err = &client.Error{Status: 504, Code: client.Unconfirmed, Detail: cause.Error(), Key: cmp.Or(refusal, &client.Error{}).Key}
-		return with(statusUnknown, "Is the node at %s frozen or cut off? %s", c.URL, next)
+		return withAdvice(statusUnknown, "Is the node at %s frozen or cut off? %s", c.URL, next)
 	case cause != nil && (errors.Is(err, context.Canceled) || errors.Is(err, cause)):
-		if err = errors.New("stopped"); code == client.Unconfirmed && cmd.Name() == "call" {
-			return with(statusStopped, "The request may have run. %s", next)
+		err = errors.New("stopped")
+		if code == client.Unconfirmed && cmd.Name() == "call" {
+			return withAdvice(statusStopped, "The request may have run. %s", next)
 		}
-		return with(statusStopped, "What the cluster had begun may still take effect")
+		return withAdvice(statusStopped, "What the cluster had begun may still take effect")
 	case code == client.Unconfirmed:
-		return with(statusUnknown, "%s", next)
-	case refusal != nil && refusal.NeedsReboot: // it says what to do, and to try again is of no use
+		return withAdvice(statusUnknown, "%s", next)
+	case refusal != nil && refusal.NeedsReboot:
+		// The error already says what to do, and another try would not help.
 		return err
 	case code == client.NotDelivered || code == client.Overloaded:
-		return with(statusTryLater, "It is safe to try again, with a longer --wait if need be. `torpor status` shows the free workers")
+		return withAdvice(statusTryLater, "It is safe to try again, with a longer --wait if need be. `torpor status` shows the free workers")
 	case cmd.Name() == "call" && (code == client.StateLost || code == client.RolledBack):
-		return with(statusRolledBack, "%s", lossOf(cmd.Context(), c, args[0]))
+		return withAdvice(statusRolledBack, "%s", describeLoss(cmd.Context(), c, args[0]))
 	case cmd.Name() == "call" && code == client.Interrupted:
-		return with(statusUnknown, "The request began, and its id is spent. `torpor actor timeline %s` shows whether a crash undid it", args[0])
+		return withAdvice(statusUnknown, "The request began, and its id is spent. `torpor actor timeline %s` shows whether a crash undid it", args[0])
 	case code == client.Unauthenticated:
 		refusal.Detail = fmt.Sprintf("%s does not take TORPOR_TOKEN: it is wrong, has ended, or is for another cluster", c.URL)
-		return with(statusFailed, findCluster)
+		return withAdvice(statusFailed, findCluster)
 	case code == client.NotFound && strings.HasPrefix(refusal.Detail, "there is no actor"):
-		refusal.Detail, _, _ = strings.Cut(refusal.Detail, ": ") // the rest is advice for HTTP
-		return with(statusFailed, "`torpor actor list` shows them, and `torpor actor create ID` makes one")
+		refusal.Detail, _, _ = strings.Cut(refusal.Detail, ": ") // The rest is advice for users of the HTTP API.
+		return withAdvice(statusFailed, "`torpor actor list` shows them, and `torpor actor create ID` makes one")
 	case code == client.NotFound && strings.HasPrefix(refusal.Detail, "there is no template"):
 		refusal.Detail, _, _ = strings.Cut(refusal.Detail, ": ")
-		return with(statusFailed, "`torpor template list` shows them, and `torpor template create` makes one")
+		return withAdvice(statusFailed, "`torpor template list` shows them, and `torpor template create` makes one")
 	case refusal != nil && code == "":
-		return with(statusFailed, "That is not an answer of Torpor's. Is TORPOR_URL (%s) right, and should it be https?", c.URL)
-	case op != nil && op.Op == "dial" && (op.Addr != nil || strings.Contains(c.URL, lookedUp(err))):
-		return with(statusTryLater, "Is Torpor running at %s? Start it with `torpor up`, or set TORPOR_URL", c.URL)
+		return withAdvice(statusFailed, "That is not an answer of Torpor's. Is TORPOR_URL (%s) right, and should it be https?", c.URL)
+	case cannotReachRouter(err, c.URL):
+		return withAdvice(statusTryLater, "Is Torpor running at %s? Start it with `torpor up`, or set TORPOR_URL", c.URL)
 	case untrusted:
-		return with(statusFailed, "Set TORPOR_CA to a PEM file with the certificate of the authority that signed the router's")
+		return withAdvice(statusFailed, "Set TORPOR_CA to a PEM file with the certificate of the authority that signed the router's")
 	}
 	return err
 }
 
-// lookedUp returns the host whose name could not be found, which may be an image's and not the router's.
-func lookedUp(err error) string {
-	if dns, ok := errors.AsType[*net.DNSError](err); ok {
-		return "//" + dns.Name
+// cannotReachRouter reports whether err is a failure to connect, and may concern the router at url.
+// A host name that was not found may be that of an image's registry instead.
+func cannotReachRouter(err error, url string) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	if !ok || op.Op != "dial" {
+		return false
 	}
-	return ""
+	if dns, ok := errors.AsType[*net.DNSError](err); ok && op.Addr == nil {
+		return strings.Contains(url, "//"+dns.Name)
+	}
+	return true
 }
 
-// lossOf says what an actor's latest crash has undone.
-func lossOf(ctx context.Context, c *client.Client, id string) string {
+// describeLoss says what an actor's latest crash has undone.
+func describeLoss(ctx context.Context, c *client.Client, id string) string {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	next := fmt.Sprintf("See `torpor actor timeline %s`", id)
 	a, err := c.Actor(ctx, id)
 	if err != nil {
 		return next
-	} else if n := len(a.Lost); n > 0 {
+	}
+	if n := len(a.Lost); n > 0 {
 		next = fmt.Sprintf("The last requests that it lost were %s. %s", span(a.Lost[n-1].First, a.Lost[n-1].Last), next)
 	}
 	return fmt.Sprintf("The rollback count of %s is now %d. %s", id, a.Rollbacks, next)
@@ -126,17 +134,20 @@ func lossOf(ctx context.Context, c *client.Client, id string) string {
 // report prints an error, as one line of JSON if args ask for that, and returns the exit status.
 func report(w io.Writer, cmd *cobra.Command, args []string, err error) int {
 	exit := exitError{statusFailed, err}
-	if errors.As(err, &exit); exit.err == nil {
+	errors.As(err, &exit)
+	if exit.err == nil {
 		return exit.status
 	}
 	status := exit.status
-	if runsCommand := cmd.Name() == "exec" || cmd.Name() == "shell"; runsCommand && status != statusNotFound {
-		status = statusOurFault // any other could be the command's
+	runsCommand := cmd.Name() == "exec" || cmd.Name() == "shell"
+	if runsCommand && status != statusNotFound {
+		status = statusOurFault // Any other status could be mistaken for the command's own.
 	}
 	if dash := slices.Index(args, "--"); dash >= 0 {
 		args = args[:dash]
 	}
-	if !wantsJSON(cmd) && !slices.Contains(args, "--json") { // the flags may not have been read
+	// After a usage error the flags may not have been parsed, so look at the arguments too.
+	if !wantsJSON(cmd) && !slices.Contains(args, "--json") {
 		fmt.Fprintln(w, "torpor:", console.Harmless(err.Error()))
 		return status
 	}

@@ -20,11 +20,13 @@ type size int64
 
 func (s *size) Type() string { return "size" }
 
-// String is exact, since `torpor up` passes it on.
+// String uses the largest unit that gives the exact size, because `torpor up` passes the text on to its nodes.
 func (s *size) String() string {
-	n, units := int64(*s), []string{"B", "KiB", "MiB", "GiB", "TiB"}
+	n := int64(*s)
+	units := []string{"B", "KiB", "MiB", "GiB", "TiB"}
 	for n != 0 && n%1024 == 0 && len(units) > 1 {
-		n, units = n/1024, units[1:]
+		n /= 1024
+		units = units[1:]
 	}
 	return fmt.Sprint(n, units[0])
 }
@@ -48,6 +50,7 @@ func secretFlag(cmd *cobra.Command) func() (*trust.Keys, error) {
 			if err != nil {
 				return nil, fmt.Errorf("read --secret-file: %w", err)
 			}
+			// The bit 0o004 lets every user read the file.
 			if info, err := os.Stat(*file); err == nil && info.Mode().IsRegular() && info.Mode()&0o004 != 0 {
 				newLog().Warn("every user of this machine can read the cluster's secret: chmod 600 it", "file", *file)
 			}

@@ -12,7 +12,7 @@ const introduction = `Torpor runs stateful, sandboxed actors that sleep when idl
 
 Commands that call a cluster read TORPOR_URL and TORPOR_TOKEN, and take --json.`
 
-// sections order the top of the help. The last takes any command that none names.
+// sections are the headings of `torpor --help`, in order. The last takes every command that no other names.
 var sections = []struct {
 	title string
 	nouns []string
@@ -37,7 +37,7 @@ func addSections(root *cobra.Command) {
 	root.SetCompletionCommandGroupID(other)
 }
 
-// examples has what follows a command's name, for those that give no example of their own.
+// examples has the arguments of each example in the help, for the commands that set no Example of their own.
 var examples = map[string][]string{
 	"up":               {"--dir /var/lib/torpor", "--dir /var/lib/torpor --nodes 3 --workers 16"},
 	"status":           {"", "--json"},

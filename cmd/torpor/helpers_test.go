@@ -56,7 +56,9 @@ func clientOf(info cluster.Info) shell {
 func (s shell) run(t *testing.T, args ...string) (stdout, stderr string, err error) {
 	var out, errs bytes.Buffer
 	cmd := exec.CommandContext(patient(t), program, args...)
-	cmd.Env, cmd.Stdout, cmd.Stderr = append([]string{}, s...), &out, &errs
+	cmd.Env = append([]string{}, s...)
+	cmd.Stdout = &out
+	cmd.Stderr = &errs
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	err = cmd.Run()
 	return strings.TrimSpace(out.String()), errs.String(), err
@@ -93,12 +95,12 @@ func (s shell) newActor(t *testing.T, flags ...string) {
 	s.ok(t, "actor", "create", "a", "--template", "shell")
 }
 
-const wait = "--header=Torpor-Wait: 4m"
+const longWait = "--header=Torpor-Wait: 4m"
 
 // counts checks the next number that the actor counts.
 func (s shell) counts(t *testing.T, want int) {
 	t.Helper()
-	if got := s.ok(t, "actor", "call", "a", wait); got != fmt.Sprint(want) {
+	if got := s.ok(t, "actor", "call", "a", longWait); got != fmt.Sprint(want) {
 		t.Errorf("the actor counted %s, want %d", got, want)
 	}
 }
@@ -106,12 +108,13 @@ func (s shell) counts(t *testing.T, want int) {
 // guestPrints runs a script in the actor.
 func (s shell) guestPrints(t *testing.T, want, script string, args ...any) {
 	t.Helper()
-	s.prints(t, want, "actor", "call", "a", wait, "--data", fmt.Sprintf(script, args...))
+	s.prints(t, want, "actor", "call", "a", longWait, "--data", fmt.Sprintf(script, args...))
 }
 
 func launch(t *testing.T, o cluster.Options) *cluster.Running {
 	t.Helper()
-	o.Program, o.Workers = program, 1
+	o.Program = program
+	o.Workers = 1
 	r, err := cluster.Launch(patient(t), o)
 	must(t, err)
 	t.Cleanup(func() { r.Stop() })
@@ -123,13 +126,17 @@ func background(t *testing.T, argv ...string) (*os.Process, <-chan error) {
 	t.Helper()
 	cmd := exec.Command(argv[0], argv[1:]...)
 	var log bytes.Buffer
-	cmd.Dir, cmd.Env, cmd.Stderr, cmd.WaitDelay = "/proc", []string{}, &log, time.Second
+	cmd.Dir = "/proc"
+	cmd.Env = []string{}
+	cmd.Stderr = &log
+	cmd.WaitDelay = time.Second
 	must(t, cmd.Start())
 	ended := make(chan error, 1)
 	go func() { ended <- cmd.Wait(); close(ended) }()
 	t.Cleanup(func() {
 		cmd.Process.Signal(syscall.SIGTERM)
-		if <-ended; t.Failed() {
+		<-ended
+		if t.Failed() {
 			t.Logf("the log of %q ends:\n%s", argv, log.Bytes()[max(0, log.Len()-2000):])
 		}
 	})

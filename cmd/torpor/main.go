@@ -13,6 +13,7 @@ import (
 )
 
 func main() {
+	// If this process was started as a volume server, Main runs that server and exits.
 	volume.Main()
 
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)

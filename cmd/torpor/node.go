@@ -31,30 +31,39 @@ SIGINT or SIGTERM drains it, with 30 s for the requests in progress, and stops i
 		Args: takes(0),
 	}
 	var cfg daemon.Config
-	role, place := roleFlags(cmd), placeFlags(cmd, 7450, "port for other nodes")
+	role := roleFlags(cmd)
+	address := addressFlags(cmd, 7450, "port for other nodes")
 	cmd.Flags().StringVar(&cfg.Listen, "listen", "127.0.0.1:7420", "`HOST:PORT` of the HTTP API")
 	nodeFlags(cmd.Flags(), &cfg)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := settleNodeFlags(&cfg); err != nil {
+		if err := checkNodeFlags(&cfg); err != nil {
 			return err
 		}
 		if err := role.begin(); err != nil {
 			return err
 		}
-		if err := place.settle(); err != nil {
+		if err := address.resolve(); err != nil {
 			return err
 		}
 		if err := daemon.Check(role.bin); err != nil {
 			return err
 		}
 		if role.clusterDir == "" {
-			defer prioritize(role.dir, role.log)()
+			undo := prioritize(role.dir, role.log)
+			defer undo()
 		}
-		if len(place.join) == 0 && cfg.Store == "" {
+		if len(address.join) == 0 && cfg.Store == "" {
 			cfg.Store = filepath.Join(role.dir, "store")
 		}
-		cfg.Name, cfg.Dir, cfg.Keys, cfg.Bin, cfg.Log = role.name, role.dir, role.keys, role.bin, role.log
-		cfg.Machine, cfg.Registry, cfg.PeerListen, cfg.PeerAddr = place.machine, place.join, place.addr(), place.addr()
+		cfg.Name = role.name
+		cfg.Dir = role.dir
+		cfg.Keys = role.keys
+		cfg.Bin = role.bin
+		cfg.Log = role.log
+		cfg.Machine = address.machine
+		cfg.Registry = address.join
+		cfg.PeerListen = address.addr()
+		cfg.PeerAddr = address.addr()
 		if role.clusterDir != "" {
 			if err := cluster.RecallOTel(role.clusterDir); err != nil {
 				role.log.Warn("cannot read the OTEL variables that `torpor up` had", "error", err)
@@ -72,7 +81,8 @@ SIGINT or SIGTERM drains it, with 30 s for the requests in progress, and stops i
 
 // nodeFlags adds the flags that `torpor up` shares with `torpor node`.
 func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
-	cfg.Memory, cfg.Cache = 8<<30, 20<<30
+	cfg.Memory = 8 << 30
+	cfg.Cache = 20 << 30
 	flags.IntVar(&cfg.Workers, "workers", 8, "how many actors a node runs at once")
 	flags.Var((*size)(&cfg.Memory), "node-memory", "all the RAM that a node may hold for actors, running or not")
 	flags.Var((*size)(&cfg.Cache), "node-cache", "size of a node's disk cache")
@@ -80,23 +90,26 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	flags.DurationVar(&cfg.Lease, "lease", 5*time.Second, "how long a silent node keeps its actors")
 	flags.BoolVar(&cfg.DirectReads, "direct-reads", true, "read the files of a store server on the same machine, rather than ask it")
 	flags.BoolVar(&cfg.ShareTemplates, "share-templates", true, "cache a template's files once for all of a node's actors; see SECURITY.md")
-	flags.StringSliceVar(&cfg.DenyEgress, "deny-egress", nil, "an `ADDRESS[/BITS]` that no wildcard, range or DNS answer may lead guests to, such as one that NAT gives this machine")
+	flags.StringSliceVar(&cfg.DenyEgress, "deny-egress", nil,
+		"an `ADDRESS[/BITS]` that no wildcard, range or DNS answer may lead guests to, such as one that NAT gives this machine")
 	flags.BoolVar(&cfg.Hurry, "hurry", false, "for fault tests: collect, scrub, vacuum and repair with hardly a rest")
 	flags.MarkHidden("hurry")
-	flags.StringVar(&cfg.TLSCert, "tls-cert", "", "serve HTTPS with the certificate chain in this PEM `file`, which is read again when it changes")
+	flags.StringVar(&cfg.TLSCert, "tls-cert", "",
+		"serve HTTPS with the certificate chain in this PEM `file`, which is read again when it changes")
 	flags.StringVar(&cfg.TLSKey, "tls-key", "", "the PEM `file` of its key")
 	flags.DurationVar(&cfg.Stall, "stall", 0, "for tests: how long a client may stall")
 	flags.MarkHidden("stall")
 	flags.StringVar(&cfg.Store, "store", "", "a `folder` or s3://BUCKET that all nodes share, instead of store servers")
 }
 
-func settleNodeFlags(cfg *daemon.Config) (err error) {
+// checkNodeFlags checks the flags that nodeFlags added, and makes their paths absolute.
+func checkNodeFlags(cfg *daemon.Config) (err error) {
 	for _, text := range cfg.DenyEgress {
 		if _, err := wire.ParseRange(text); err != nil {
 			return fmt.Errorf("--deny-egress takes an address or a range, such as 203.0.113.0/24, and not %q", text)
 		}
 	}
-	if err := settleTLS(cfg); err != nil {
+	if err := checkTLSFlags(cfg); err != nil {
 		return err
 	}
 	switch {
@@ -116,10 +129,12 @@ func settleNodeFlags(cfg *daemon.Config) (err error) {
 	return err
 }
 
-func settleTLS(cfg *daemon.Config) (err error) {
+// checkTLSFlags checks that the certificate and its key can be loaded, and makes their paths absolute.
+func checkTLSFlags(cfg *daemon.Config) (err error) {
 	if (cfg.TLSCert == "") != (cfg.TLSKey == "") {
 		return errors.New("give both --tls-cert and --tls-key, or neither")
-	} else if cfg.TLSCert == "" {
+	}
+	if cfg.TLSCert == "" {
 		return nil
 	}
 	if _, err := tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey); err != nil {

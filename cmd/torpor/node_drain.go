@@ -1,13 +1,13 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 func init() { register("node", nodeDrainCommand, nodeUndrainCommand) }
@@ -27,7 +27,7 @@ The node goes on draining if this command is stopped, and stays drained through 
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		ctx := cmd.Context()
 		n, err := c.Drain(ctx, args[0], *streams, *force)
-		for ; err == nil && n.State != "drained"; n, err = c.Node(ctx, args[0]) {
+		for err == nil && n.State != "drained" {
 			news := fmt.Sprintf("%s has %d actors left", n.Name, n.ActorsLeft)
 			switch n.State {
 			case "serving":
@@ -36,7 +36,8 @@ The node goes on draining if this command is stopped, and stays drained through 
 				news = n.Name + " does not answer"
 			}
 			progress(cmd).Say("%s", news)
-			nap(ctx, 200*time.Millisecond)
+			_ = wait.Sleep(ctx, 200*time.Millisecond) // If ctx has ended, the next call fails.
+			n, err = c.Node(ctx, args[0])
 		}
 		if ctx.Err() != nil {
 			err = fmt.Errorf("%s may still be draining: run this again to wait, or `torpor node undrain %[1]s`", args[0])
@@ -51,11 +52,4 @@ func nodeUndrainCommand() *cobra.Command {
 		n, err := c.Undrain(cmd.Context(), args[0])
 		return says(n, "%s takes actors again", n.Name), err
 	})
-}
-
-func nap(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

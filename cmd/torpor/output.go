@@ -18,18 +18,21 @@ import (
 	"github.com/torpor-dev/torpor/internal/console"
 )
 
-// result is what a client command has to show: value with --json, and otherwise what text writes, in columns.
+// result is what a client command has to show. The zero result shows nothing.
 type result struct {
+	// value is printed if --json is given.
 	value any
-	text  func(w io.Writer)
+	// text writes the form for people. Its tabs are lined up as columns.
+	text func(w io.Writer)
 }
 
-// says is a result of one line.
+// says returns a result whose text is one line.
 func says(value any, format string, args ...any) result {
 	return result{value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) }}
 }
 
-// withClient makes cmd a call of the HTTP API, with retries, a line of progress, advice on errors, --json and --wait.
+// withClient sets up a command that calls the HTTP API. It adds --json and --wait, gives run a client that retries, shows a line
+// of progress, and prints run's result or adds advice to its error.
 func withClient(cmd *cobra.Command, run func(c *client.Client, args []string) (result, error)) *cobra.Command {
 	jsonFlag(cmd)
 	if cmd.Flags().Lookup("wait") == nil {
@@ -44,7 +47,7 @@ func withClient(cmd *cobra.Command, run func(c *client.Client, args []string) (r
 		cmd.SetOut(line.Around(cmd.OutOrStdout()))
 		cmd.SetErr(line.Around(cmd.ErrOrStderr()))
 
-		c, err := patientClient(cmd, cancel)
+		c, err := retryingClient(cmd, cancel)
 		if err != nil {
 			return err
 		}
@@ -61,7 +64,8 @@ func withClient(cmd *cobra.Command, run func(c *client.Client, args []string) (r
 func (r result) print(cmd *cobra.Command) error {
 	if r.text == nil {
 		return nil
-	} else if wantsJSON(cmd) {
+	}
+	if wantsJSON(cmd) {
 		return printJSON(cmd, r.value)
 	}
 	var text strings.Builder
@@ -87,17 +91,17 @@ func printJSON(cmd *cobra.Command, v any) error {
 	return enc.Encode(v)
 }
 
-// localTime is how tables show a time.
+// localTime formats a time for a table.
 func localTime(t time.Time) string { return t.Local().Format(time.DateTime) }
 
 type progressKey struct{}
 
-// progress returns the line of a command that withClient made.
+// progress returns the progress line of a command that withClient set up.
 func progress(cmd *cobra.Command) *console.Progress {
 	return cmd.Context().Value(progressKey{}).(*console.Progress)
 }
 
-// meter counts the bytes that are written to it.
+// meter counts the bytes that are written to it, and prints as their total and rate.
 type meter struct {
 	atomic.Uint64
 	began time.Time
@@ -112,5 +116,6 @@ func (m *meter) Write(p []byte) (int, error) {
 
 func (m *meter) String() string {
 	n := m.Load()
-	return fmt.Sprintf("%s, at %s/s", humanize.IBytes(n), humanize.IBytes(uint64(float64(n)/time.Since(m.began).Seconds())))
+	perSecond := float64(n) / time.Since(m.began).Seconds()
+	return fmt.Sprintf("%s, at %s/s", humanize.IBytes(n), humanize.IBytes(uint64(perSecond)))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/store/replica"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 func init() { register("", readyCommand) }
@@ -25,18 +26,19 @@ func readyCommand() *cobra.Command {
 			"A node that is stopped is no longer listed: give --nodes to miss it.",
 		Args: takes(0),
 	}
-	wait := cmd.Flags().Duration("wait", 0, "keep looking for this long")
+	timeout := cmd.Flags().Duration("wait", 0, "keep looking for this long")
 	nodes := cmd.Flags().Uint("nodes", 1, "fail unless this `number` of nodes take actors")
 	var verdict error
 	withClient(cmd, func(c *client.Client, _ []string) (result, error) {
-		c.KeepTrying = oneRound(otherRouters(c.URL)) // this loop does the waiting
-		ctx, by := cmd.Context(), time.Now().Add(*wait)
-		for ; ; nap(ctx, 250*time.Millisecond) {
+		c.KeepTrying = oneRound(otherRouters(c.URL)) // The loop below does the waiting.
+		ctx := cmd.Context()
+		deadline := time.Now().Add(*timeout)
+		for {
 			found, err := c.Members(ctx)
-			verdict = cmp.Or(err, unready(found.Members, int(*nodes)))
+			verdict = cmp.Or(err, whyNotReady(found.Members, int(*nodes)))
 			code := client.Code(err)
 			refused := code != "" && code != client.NotDelivered && code != client.Unconfirmed
-			if verdict == nil || time.Now().After(by) || ctx.Err() != nil || refused {
+			if verdict == nil || time.Now().After(deadline) || ctx.Err() != nil || refused {
 				found.Ready = verdict == nil
 				return result{found, func(w io.Writer) {
 					fmt.Fprintln(w, "ROLE\tNAME\tADDRESS\tSTATE")
@@ -46,13 +48,16 @@ func readyCommand() *cobra.Command {
 				}}, err
 			}
 			progress(cmd).Say("Waiting: %v", verdict)
+			_ = wait.Sleep(ctx, 250*time.Millisecond) // If ctx has ended, the next round returns.
 		}
 	})
-	cmd.PostRunE = func(*cobra.Command, []string) error { return verdict } // after the table
+	// The verdict is returned here, so that the table is printed even if the cluster is not ready.
+	cmd.PostRunE = func(*cobra.Command, []string) error { return verdict }
 	return cmd
 }
 
-func unready(members []client.Member, nodes int) (err error) {
+// whyNotReady returns nil if no process has a problem, and at least the given number of nodes serve.
+func whyNotReady(members []client.Member, nodes int) (err error) {
 	for _, problem := range problems(members) {
 		err = errors.Join(err, errors.New(problem))
 	}
@@ -68,10 +73,10 @@ func unready(members []client.Member, nodes int) (err error) {
 	return err
 }
 
-// problems says what is wrong with each member. If that leaves the store unable to take checkpoints, it says so first.
+// problems says what is wrong with each process. If that leaves the store unable to take checkpoints, it says so first.
 func problems(members []client.Member) []string {
 	found := []string{}
-	storeServers := map[string]int{} // by state
+	storeServers := map[string]int{} // This counts the servers in each state.
 	for _, m := range members {
 		if m.Problem != "" {
 			found = append(found, fmt.Sprintf("%s %s: %s", m.Role, m.Name, m.Problem))
@@ -80,7 +85,9 @@ func problems(members []client.Member) []string {
 			storeServers[m.State]++
 		}
 	}
-	serving, full, down := storeServers["serving"], storeServers["full"], storeServers["down"]
+	serving := storeServers["serving"]
+	full := storeServers["full"]
+	down := storeServers["down"]
 	if serving >= replica.Copies || full+down == 0 {
 		return found
 	}

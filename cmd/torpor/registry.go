@@ -42,9 +42,16 @@ func registryCommand() *cobra.Command {
 		}
 		witness := daemon.Witness{Dir: role.dir, Keys: role.keys, Log: role.log}
 		m, err := member.Start(cmd.Context(), member.Config{
-			Name: role.name, Dir: role.dir, Keys: role.keys, Log: role.log,
-			Listen: withPort(own, registryPort), Addr: withPort(own, registryPort), PeerListen: peers[role.name], Peers: peers,
-			ReadStore: witness.ReadStore, ReportLost: lossReporter(role.keys, role.log),
+			Name:       role.name,
+			Dir:        role.dir,
+			Keys:       role.keys,
+			Log:        role.log,
+			Listen:     withPort(own, registryPort),
+			Addr:       withPort(own, registryPort),
+			PeerListen: peers[role.name],
+			Peers:      peers,
+			ReadStore:  witness.ReadStore,
+			ReportLost: lossReporter(role.keys, role.log),
 		})
 		if err != nil {
 			return unlessStopped(cmd, err)
@@ -62,7 +69,7 @@ func registryCommand() *cobra.Command {
 
 // keepRoster keeps the list of store servers in a member's folder until ctx ends.
 func keepRoster(ctx context.Context, addr string, w daemon.Witness) {
-	// A client is of no more use once the registry has been rebuilt.
+	// A client stops working once the registry has been rebuilt, so each round makes a new one.
 	for ctx.Err() == nil {
 		err := keepRosterUntilReplaced(ctx, addr, w)
 		if err != nil && ctx.Err() == nil {
@@ -91,7 +98,8 @@ func keepRosterUntilReplaced(ctx context.Context, addr string, w daemon.Witness)
 	return nil
 }
 
-// lossReporter returns a member's ReportLost.
+// lossReporter returns the function that a member calls when it finds that the end of its log is lost. The function raises the
+// rollback counts of the actors that this may affect.
 func lossReporter(keys *trust.Keys, log *slog.Logger) func(context.Context, string, [][]byte) error {
 	return func(ctx context.Context, addr string, lost [][]byte) error {
 		reg, err := registry.Connect(ctx, []string{addr}, keys, "", nil)

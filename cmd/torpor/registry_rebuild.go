@@ -41,33 +41,34 @@ If a part of the catalog is missing or damaged, it changes nothing. Bring back a
 that is down, and try again before you use --accept-loss. docs/registry.md has the details.`,
 		Args: takes(0),
 	}
-	where := reachFlags(cmd)
-	where.storeFlag(cmd)
+	access := directAccessFlags(cmd)
+	access.storeFlag(cmd)
 	flags := cmd.Flags()
-	flags.StringSliceVar(&where.rosters, "servers-from", nil, "the `folder` of any node or member, which has a list of the store servers")
+	flags.StringSliceVar(&access.rosterDirs, "servers-from", nil,
+		"the `folder` of any node or member, which has a list of the store servers")
 	addrs := flags.StringSlice("servers", nil, "or else, `HOST[:PORT]` of every store server")
 	force := flags.Bool("force", false, "rebuild even if the registry has everything that the catalog has")
 	acceptLoss := flags.Bool("accept-loss", false, "rebuild from the last sound revision of a broken catalog, and lose what came after")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx := cmd.Context()
-		if err := where.settle(cmd); err != nil {
+		if err := access.resolve(cmd); err != nil {
 			return err
 		}
 		for _, addr := range *addrs {
 			// Only a put needs a server's true name, and the catalog gives that before anything is put.
-			where.servers = append(where.servers, actor.StoreServer{Name: addr, Addr: withPort(addr, storePort)})
+			access.servers = append(access.servers, actor.StoreServer{Name: addr, Addr: withPort(addr, storePort)})
 		}
-		if where.alone != "" {
-			m, err := member.Start(ctx, member.Config{Dir: where.alone, Keys: where.keys})
+		if access.soloRegistryDir != "" {
+			m, err := member.Start(ctx, member.Config{Dir: access.soloRegistryDir, Keys: access.keys})
 			if err != nil {
 				return fmt.Errorf("%w\nA node that stands alone must be stopped before a rebuild", err)
 			}
 			defer m.Close()
-			where.join = []string{m.Addr()}
+			access.join = []string{m.Addr()}
 		}
 		var report catalog.Report
-		err := where.withRebuild(ctx, newLog(), func(b catalog.Rebuild) error {
-			why, err := b.Needed(ctx)
+		err := access.withRebuild(ctx, newLog(), func(rebuild catalog.Rebuild) error {
+			why, err := rebuild.Needed(ctx)
 			if err != nil {
 				return err
 			}
@@ -75,8 +76,8 @@ that is down, and try again before you use --accept-loss. docs/registry.md has t
 				return errors.New("the registry has everything that the store's catalog has, so nothing was changed. " +
 					"If the nodes refuse it all the same, add --force")
 			}
-			b.AcceptLoss = *acceptLoss
-			report, err = b.Run(ctx)
+			rebuild.AcceptLoss = *acceptLoss
+			report, err = rebuild.Run(ctx)
 			return err
 		})
 		if err != nil {
@@ -101,8 +102,8 @@ func showRebuilt(cmd *cobra.Command, report catalog.Report) error {
 	return nil
 }
 
-// withRebuild connects to the registry and the store, and calls fn with the rebuild of the one from the other.
-func (r *reach) withRebuild(ctx context.Context, log *slog.Logger, fn func(catalog.Rebuild) error) error {
+// withRebuild connects to the registry and the store, and calls fn with a Rebuild that is ready to run.
+func (r *directAccess) withRebuild(ctx context.Context, log *slog.Logger, fn func(catalog.Rebuild) error) error {
 	connecting, cancel := context.WithTimeout(ctx, quorumWait)
 	defer cancel()
 	reg, err := registry.ConnectToRebuild(connecting, r.join, r.keys)
@@ -114,9 +115,9 @@ func (r *reach) withRebuild(ctx context.Context, log *slog.Logger, fn func(catal
 	}
 	defer reg.Close()
 
-	b := catalog.Rebuild{Registry: reg, Log: log}
+	rebuild := catalog.Rebuild{Registry: reg, Log: log}
 	if r.store != "" {
-		if b.Store, err = r.openStore(ctx); err != nil {
+		if rebuild.Store, err = r.openStore(ctx); err != nil {
 			return err
 		}
 	} else {
@@ -126,34 +127,34 @@ func (r *reach) withRebuild(ctx context.Context, log *slog.Logger, fn func(catal
 		}
 		st := roster.Open(r.keys, servers, log)
 		defer st.Close()
-		b.Store = st
-		b.Loaded = func(ctx context.Context) error {
+		rebuild.Store = st
+		rebuild.Loaded = func(ctx context.Context) error {
 			servers, err := reg.Stores(ctx)
 			st.SetServers(servers)
 			return err
 		}
 	}
-	if b.Key, err = datakey.Load(ctx, b.Store, r.keys); err != nil {
+	if rebuild.Key, err = datakey.Load(ctx, rebuild.Store, r.keys); err != nil {
 		return err
 	}
-	return fn(b)
+	return fn(rebuild)
 }
 
 // knownServers returns every store server that any source knows. An old registry may know too few, and an empty one knows none.
-func (r *reach) knownServers(ctx context.Context, reg *registry.Registry) ([]actor.StoreServer, error) {
+func (r *directAccess) knownServers(ctx context.Context, reg *registry.Registry) ([]actor.StoreServer, error) {
 	listed, err := reg.Stores(ctx)
 	if err != nil {
 		return nil, err
 	}
-	servers := roster.Union(r.servers, roster.Newest(r.rosters...), listed)
+	servers := roster.Union(r.servers, roster.Newest(r.rosterDirs...), listed)
 	if len(servers) < replica.Copies {
 		return nil, errors.New("the store cannot be found: give the nodes' --store, or else --servers-from or --servers")
 	}
 	return servers, nil
 }
 
-// noteProcesses takes in where the members and the store servers of `torpor up` are.
-func (r *reach) noteProcesses(processes []cluster.Process) {
+// noteProcesses records the addresses of the registry members and the store servers of `torpor up`.
+func (r *directAccess) noteProcesses(processes []cluster.Process) {
 	for _, p := range processes {
 		switch p.Role {
 		case cluster.RoleRegistry:
@@ -167,13 +168,13 @@ func (r *reach) noteProcesses(processes []cluster.Process) {
 // catchUp rebuilds the registry of `torpor up` if its members' folders are old or empty. Its members and its store are running.
 func catchUp(ctx context.Context, cfg cluster.Config, keys *trust.Keys, processes []cluster.Process) error {
 	if !slices.ContainsFunc(processes, func(p cluster.Process) bool { return p.Role == cluster.RoleRegistry }) {
-		return nil // the only node has its own, and looks after it
+		return nil // A single node has its own registry, and rebuilds that by itself.
 	}
-	where := &reach{keys: keys, store: cfg.Store}
-	where.noteProcesses(processes)
-	err := where.withRebuild(ctx, cfg.Log, func(b catalog.Rebuild) error { return b.RunIfNeeded(ctx) })
+	access := &directAccess{keys: keys, store: cfg.Store}
+	access.noteProcesses(processes)
+	err := access.withRebuild(ctx, cfg.Log, func(rebuild catalog.Rebuild) error { return rebuild.RunIfNeeded(ctx) })
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, datakey.ErrNone) {
-		return nil // the store is new
+		return nil // The store is new, so there is nothing to rebuild from.
 	}
 	return err
 }

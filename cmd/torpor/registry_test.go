@@ -29,9 +29,9 @@ func TestALostRegistryIsRebuilt(t *testing.T) {
 				sh.counts(t, n)
 				sh.ok(t, "actor", "pause", "a")
 			}
-			sh.prints(t, "4", "actor", "call", "a", wait, "--header=Idempotency-Key: four")
+			sh.prints(t, "4", "actor", "call", "a", longWait, "--header=Idempotency-Key: four")
 			sh.ok(t, "actor", "create", "b", "--template", "shell")
-			sh.prints(t, "1", "actor", "call", "b", wait)
+			sh.prints(t, "1", "actor", "call", "b", longWait)
 			sound = strings.Replace(sound, "1 actors", "2 actors", 1)
 			members := r.Info().Role(cluster.RoleRegistry)
 			must(t, r.Stop())
@@ -54,13 +54,13 @@ func TestALostRegistryIsRebuilt(t *testing.T) {
 
 			sh = clientOf(launch(t, cluster.Options{Dir: dir, Nodes: nodes}).Info())
 			sh.prints(t, sound, "store", "check", "--dir", dir)
-			sh.fails(t, "state_lost", "actor", "call", "a", wait, "--header=Torpor-Expect-Rollbacks: 0")
+			sh.fails(t, "state_lost", "actor", "call", "a", longWait, "--header=Torpor-Expect-Rollbacks: 0")
 			sh.prints(t, "A crash lost requests 5 to ", "actor", "show", "a")
-			sh.prints(t, "4", "actor", "call", "a", wait, "--header=Idempotency-Key: four")
+			sh.prints(t, "4", "actor", "call", "a", longWait, "--header=Idempotency-Key: four")
 			sh.counts(t, 5)
 			sh.ok(t, "actor", "pause", "a", "--drop")
 			sh.counts(t, 6)
-			sh.prints(t, "2", "actor", "call", "b", wait)
+			sh.prints(t, "2", "actor", "call", "b", longWait)
 		})
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
+// These are the default ports of a registry member and of a store server.
 const (
 	registryPort = 7430
 	storePort    = 7440
@@ -24,13 +25,16 @@ const (
 
 // role holds what `torpor node`, `torpor store` and `torpor registry` have in common.
 type role struct {
-	kind, name, dir   string
-	netns, clusterDir string
-	readSecret        func() (*trust.Keys, error)
+	kind       string // kind is "node", "store" or "registry".
+	name       string
+	dir        string
+	netns      string
+	clusterDir string // clusterDir is the folder of `torpor up`, if that started this process.
+	readSecret func() (*trust.Keys, error)
 
 	// These are set by begin.
 	keys *trust.Keys
-	bin  string
+	bin  string // bin is the folder that holds this program.
 	lock cluster.Lock
 	log  *slog.Logger
 }
@@ -59,11 +63,11 @@ func (r *role) begin() (err error) {
 		return errors.New("give a --name")
 	}
 	r.log = newLog().With("role", r.kind, "process", r.name)
-	slog.SetDefault(r.log) // for libraries, and for package log
+	slog.SetDefault(r.log) // Libraries and package log write to the default logger.
 	if r.keys, err = r.readSecret(); err != nil {
 		return err
 	}
-	os.Unsetenv("TORPOR_SECRET") // child processes have no need of it
+	os.Unsetenv("TORPOR_SECRET") // Child processes must not inherit the secret.
 	setPath()
 	program, err := os.Executable()
 	if err != nil {
@@ -77,16 +81,19 @@ func (r *role) begin() (err error) {
 		return err
 	}
 	if r.clusterDir != "" {
-		prioritize(r.clusterDir, r.log) // in case this is a restart. `torpor up` removes the group
+		// A process that was restarted by hand has not inherited the cgroup of `torpor up`, so it joins it here. `torpor up`
+		// removes that cgroup when it stops.
+		prioritize(r.clusterDir, r.log)
 		if err := cluster.Announce(r.clusterDir, r.name, os.Getpid()); err != nil {
-			r.log.Warn("cannot put this pid in cluster.json", "error", err) // the lock still tells `torpor up`
+			// `torpor up` can still find this process by the lock on its folder.
+			r.log.Warn("cannot put this pid in cluster.json", "error", err)
 		}
 	}
 	return nil
 }
 
-// prioritize has this process run ahead of guests and neighbours. It shares that with the others that name the same folder.
-// A server can do without it, so a failure is only logged.
+// prioritize moves this process into a cgroup that gets processor time ahead of guests and other programs. Processes that give the
+// same dir share one cgroup. A server can do without it, so a failure is only logged.
 func prioritize(dir string, log *slog.Logger) (undo func()) {
 	undo, err := cgroup.Prioritize(dir)
 	if err != nil {
@@ -96,15 +103,16 @@ func prioritize(dir string, log *slog.Logger) (undo func()) {
 	return undo
 }
 
-// place says how a node or a store server finds the cluster, and is found by it.
-type place struct {
-	join          []string
-	host, machine string
-	port          int
+// address says how a node or a store server finds the cluster, and is found by it.
+type address struct {
+	join    []string
+	host    string
+	machine string
+	port    int
 }
 
-func placeFlags(cmd *cobra.Command, port int, portUsage string) *place {
-	p := &place{}
+func addressFlags(cmd *cobra.Command, port int, portUsage string) *address {
+	p := &address{}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&p.join, "join", nil, "`HOST[:PORT]` of one or more registry members")
 	flags.StringVar(&p.host, "host", "", "this machine's `address` for other members (default: the one that leads to --join)")
@@ -113,8 +121,8 @@ func placeFlags(cmd *cobra.Command, port int, portUsage string) *place {
 	return p
 }
 
-// settle fills in the defaults that depend on --join.
-func (p *place) settle() error {
+// resolve fills in the defaults that depend on --join.
+func (p *address) resolve() error {
 	if p.port < 1 || p.port > 65535 {
 		return errors.New("--port must be from 1 to 65535")
 	}
@@ -124,7 +132,7 @@ func (p *place) settle() error {
 	if p.host == "" && len(p.join) == 0 {
 		p.host = "127.0.0.1"
 	} else if p.host == "" {
-		conn, err := net.Dial("udp", p.join[0]) // sends nothing, but picks a route
+		conn, err := net.Dial("udp", p.join[0]) // This sends nothing, but has the kernel pick a route.
 		if err != nil {
 			return fmt.Errorf("find the way to --join: %w. Check that address, or give --host", err)
 		}
@@ -134,8 +142,9 @@ func (p *place) settle() error {
 	return nil
 }
 
-func (p *place) addr() string { return net.JoinHostPort(p.host, strconv.Itoa(p.port)) }
+func (p *address) addr() string { return net.JoinHostPort(p.host, strconv.Itoa(p.port)) }
 
+// withPort adds port to addr, unless addr already has one.
 func withPort(addr string, port int) string {
 	if _, _, err := net.SplitHostPort(addr); err == nil {
 		return addr
@@ -148,7 +157,8 @@ func hostname() string {
 	return name
 }
 
-// realDir makes --dir, and returns its one true path, by which a later run knows what this one left.
+// realDir makes --dir, and returns its absolute path with no symlinks. A later run finds what this one left behind by that path,
+// however --dir is spelt.
 func realDir(dir string) (string, error) {
 	if dir == "" {
 		return "", errors.New("give --dir, a folder for the data")
@@ -163,7 +173,7 @@ func realDir(dir string) (string, error) {
 	return filepath.EvalSymlinks(dir)
 }
 
-// setPath makes sure of the system's tools, such as mkfs.ext4 and ip, in any environment.
+// setPath adds the system's folders to PATH, so that tools such as mkfs.ext4 and ip are found in any environment.
 func setPath() {
 	path := "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 	if given := os.Getenv("PATH"); given != "" {

@@ -6,15 +6,15 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// commands holds the makers of each noun's subcommands. The nouns themselves are under "".
+// commands holds the constructors of each noun's subcommands. The nouns themselves are under "".
 var commands = map[string][]func() *cobra.Command{}
 
 // register adds a command under a noun, or at the top if noun is empty.
 // A command's context ends on SIGINT or SIGTERM.
 //
 //	func init() { register("store", storeCheckCommand) }
-func register(noun string, makers ...func() *cobra.Command) {
-	commands[noun] = append(commands[noun], makers...)
+func register(noun string, constructors ...func() *cobra.Command) {
+	commands[noun] = append(commands[noun], constructors...)
 }
 
 func newRoot() *cobra.Command {
@@ -48,7 +48,7 @@ func newRoot() *cobra.Command {
 	return root
 }
 
-// group makes a noun that only holds verbs.
+// group returns the constructor of a noun that does nothing but hold subcommands.
 func group(name, short string) func() *cobra.Command {
 	return func() *cobra.Command {
 		return &cobra.Command{Use: name, Short: short, Args: takes(0), RunE: showHelp}

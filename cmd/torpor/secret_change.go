@@ -22,8 +22,8 @@ import (
 
 func init() { register("secret", secretChangeCommand) }
 
-// changePatience bounds the wait for the store. A server that has just started needs some seconds, and so may a vacuum.
-const changePatience = 2 * time.Minute
+// secretChangeTimeout bounds the wait for the store. A server that has just started needs some seconds, and so may a vacuum.
+const secretChangeTimeout = 2 * time.Minute
 
 func secretChangeCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -38,14 +38,14 @@ and all the store's servers running. Read "Changing the secret" in docs/deploy.m
 Actors are not touched. Every token stops working. If the command is interrupted, run it again.`,
 		Args: takes(0),
 	}
-	where := reachFlags(cmd)
-	where.storeFlag(cmd)
+	access := directAccessFlags(cmd)
+	access.storeFlag(cmd)
 	newFile := cmd.Flags().String("new-secret-file", "", "`file` that holds the new secret, unless the cluster is one of torpor up")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var processes []cluster.Process
 		var err error
-		if where.dir != "" {
-			if processes, err = cluster.Processes(where.dir); err != nil {
+		if access.dir != "" {
+			if processes, err = cluster.Processes(access.dir); err != nil {
 				return err
 			}
 		}
@@ -53,12 +53,12 @@ Actors are not touched. Every token stops working. If the command is interrupted
 		case len(processes) > 0 && *newFile != "":
 			return errors.New("a cluster of torpor up makes its own new secret: leave --new-secret-file out")
 		case len(processes) > 0:
-			*newFile = cluster.SecretPath(where.dir)
-			err = where.changeSecretOfUp(cmd, processes)
+			*newFile = cluster.SecretPath(access.dir)
+			err = access.changeSecretOfUp(cmd, processes)
 		case *newFile == "":
 			return errors.New("give --new-secret-file, a file that holds a secret from `torpor secret new`")
 		default:
-			err = where.changeSecret(cmd, *newFile)
+			err = access.changeSecret(cmd, *newFile)
 		}
 		if err != nil {
 			return err
@@ -74,9 +74,9 @@ Start every process with that secret. The admin's token has changed, and no olde
 	return cmd
 }
 
-// changeSecretOfUp is for a folder of `torpor up`.
-func (r *reach) changeSecretOfUp(cmd *cobra.Command, processes []cluster.Process) (err error) {
-	if err := r.settle(cmd); err != nil {
+// changeSecretOfUp changes the secret of a stopped cluster that `torpor up` made.
+func (r *directAccess) changeSecretOfUp(cmd *cobra.Command, processes []cluster.Process) (err error) {
+	if err := r.resolve(cmd); err != nil {
 		return err
 	}
 	cfg := cluster.Config{Clean: daemon.Clean, Log: newLog()}
@@ -97,14 +97,14 @@ func (r *reach) changeSecretOfUp(cmd *cobra.Command, processes []cluster.Process
 	})
 }
 
-// changeSecret is for a cluster whose processes the operator starts, and for a node that stands alone.
-func (r *reach) changeSecret(cmd *cobra.Command, newFile string) error {
+// changeSecret changes the secret of a cluster whose processes the operator starts, or of a node that stands alone.
+func (r *directAccess) changeSecret(cmd *cobra.Command, newFile string) error {
 	newKeys, err := readNewSecret(newFile)
 	if err != nil {
 		return err
 	}
 	if r.dir != "" {
-		if err := r.settle(cmd); err != nil {
+		if err := r.resolve(cmd); err != nil {
 			return err
 		}
 		if _, err := cluster.LockDir(r.dir); err != nil {
@@ -118,7 +118,7 @@ func (r *reach) changeSecret(cmd *cobra.Command, newFile string) error {
 		return err
 	}
 	defer reg.Close()
-	ctx, cancel := context.WithTimeout(cmd.Context(), changePatience)
+	ctx, cancel := context.WithTimeout(cmd.Context(), secretChangeTimeout)
 	defer cancel()
 	if err := refuseLiveNodes(ctx, reg); err != nil {
 		return err
@@ -130,7 +130,8 @@ func (r *reach) changeSecret(cmd *cobra.Command, newFile string) error {
 	return r.rewrap(cmd.Context(), servers, r.keys, newKeys)
 }
 
-// readNewSecret also syncs the file, because it will soon be the only thing that opens the store.
+// readNewSecret returns the keys of the secret in a file. It syncs the file, which will soon be the only thing that opens the
+// store.
 func readNewSecret(path string) (*trust.Keys, error) {
 	secret, err := os.ReadFile(path)
 	if err != nil {
@@ -148,6 +149,7 @@ func readNewSecret(path string) (*trust.Keys, error) {
 	return trust.New(strings.TrimSpace(string(secret)))
 }
 
+// refuseLiveNodes returns an error if the registry lists any node as running.
 func refuseLiveNodes(ctx context.Context, reg *registry.Registry) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -168,8 +170,8 @@ func refuseLiveNodes(ctx context.Context, reg *registry.Registry) error {
 }
 
 // rewrap changes the secret in the folder or bucket that --store names, or else on the servers.
-func (r *reach) rewrap(ctx context.Context, servers []actor.StoreServer, oldKeys, newKeys *trust.Keys) error {
-	ctx, cancel := context.WithTimeout(ctx, changePatience)
+func (r *directAccess) rewrap(ctx context.Context, servers []actor.StoreServer, oldKeys, newKeys *trust.Keys) error {
+	ctx, cancel := context.WithTimeout(ctx, secretChangeTimeout)
 	defer cancel()
 	log := newLog()
 	if r.store != "" {

@@ -21,6 +21,7 @@ func init() {
 		simFaultsCommand, simCompareCommand)
 }
 
+// simCommand returns the constructor of the command that runs one scenario.
 func simCommand(scenario, short string) func() *cobra.Command {
 	return func() *cobra.Command {
 		c := sim.Target(scenario)
@@ -66,7 +67,9 @@ func simCommand(scenario, short string) func() *cobra.Command {
 		f.DurationVar(&c.Costs.Warm, "warm", c.Costs.Warm, "the guest's own time for a request")
 
 		cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-			c.Link, c.Disk = *link*1e9/8, *disk*1e6
+			// The simulator takes bytes a second.
+			c.Link = *link * 1e9 / 8
+			c.Disk = *disk * 1e6
 			if scenario == "thrash" && !f.Changed("active") {
 				c.Active = 30 * c.Workers
 			}
@@ -77,7 +80,11 @@ func simCommand(scenario, short string) func() *cobra.Command {
 }
 
 func simFaultsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "faults", Short: "A small cluster of random size, with random faults", Args: takes(0)}
+	cmd := &cobra.Command{
+		Use:   "faults",
+		Short: "A small cluster of random size, with random faults",
+		Args:  takes(0),
+	}
 	jsonFlag(cmd)
 	seed := cmd.Flags().Uint64("seed", 1, "decides all of the run")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return simulate(cmd, sim.Faults(*seed)) }
@@ -108,7 +115,8 @@ func simCompareCommand() *cobra.Command {
 		c, err := sim.Compare(cmd.Context(), fitted, runs[1])
 		if err != nil {
 			return err
-		} else if wantsJSON(cmd) {
+		}
+		if wantsJSON(cmd) {
 			return printJSON(cmd, c)
 		}
 		return c.WriteText(cmd.OutOrStdout())

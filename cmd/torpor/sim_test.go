@@ -10,7 +10,8 @@ import (
 
 func TestSimPrintsTheSameJSONForASeed(t *testing.T) {
 	t.Parallel()
-	args := []string{"sim", "storm", "--nodes", "8", "--seed", "7", "--json", "--workers", "15", "--active", "400", "--rate", "6", "--storm", "150", "--duration", "1m"}
+	args := []string{"sim", "storm", "--nodes", "8", "--seed", "7", "--json",
+		"--workers", "15", "--active", "400", "--rate", "6", "--storm", "150", "--duration", "1m"}
 	out := shell{}.ok(t, args...)
 	if out != (shell{"GOMAXPROCS=1"}).ok(t, args...) {
 		t.Error("a second run differs")
@@ -34,8 +35,11 @@ func TestSimPrintsTheSameJSONForASeed(t *testing.T) {
 func TestSimIsWithinAQuarterOfARealRunThatItWasNotFittedTo(t *testing.T) {
 	t.Parallel()
 	var c sim.Comparison
-	must(t, json.Unmarshal([]byte(shell{}.ok(t, "sim", "compare", "--json", "../../journal/simulator/fit.json", "../../journal/simulator/run.json")), &c))
-	if real, simulated := c.Real[0], c.Simulated[0]; math.Abs(float64(simulated.P50/real.P50-1)) > 0.25 || math.Abs(float64(simulated.P99/real.P99-1)) > 0.25 {
+	out := shell{}.ok(t, "sim", "compare", "--json", "../../journal/simulator/fit.json", "../../journal/simulator/run.json")
+	must(t, json.Unmarshal([]byte(out), &c))
+	real := c.Real[0]
+	simulated := c.Simulated[0]
+	if math.Abs(float64(simulated.P50/real.P50-1)) > 0.25 || math.Abs(float64(simulated.P99/real.P99-1)) > 0.25 {
 		t.Errorf("real: %+v\nsimulated: %+v", real, simulated)
 	}
 }

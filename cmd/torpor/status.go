@@ -16,62 +16,66 @@ import (
 func init() { register("", statusCommand) }
 
 func statusCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "status", Short: "Show the nodes, any problems, the actors by tier, and how fast they wake", Args: takes(0)}
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes, any problems, the actors by tier, and how fast they wake",
+		Args:  takes(0),
+	}
 	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
 		nodes, err := c.Nodes(cmd.Context())
 		if err != nil {
 			return result{}, err
 		}
-		// The nodes matter most when the cluster is in trouble, so they do not wait for the rest.
+		// The list of nodes matters most when the cluster is in trouble, so the other two calls are not retried.
 		once := *c
 		once.KeepTrying = oneRound(nil)
-		o, failed := once.Overview(cmd.Context())
-		members, unexamined := once.Members(cmd.Context())
-		wrong := problems(members.Members)
-		if unexamined != nil {
-			wrong = append(wrong, fmt.Sprintf("the cluster's members could not be examined: %v", unexamined))
+		overview, overviewErr := once.Overview(cmd.Context())
+		members, membersErr := once.Members(cmd.Context())
+		found := problems(members.Members)
+		if membersErr != nil {
+			found = append(found, fmt.Sprintf("the cluster's members could not be examined: %v", membersErr))
 		}
-		value := map[string]any{"nodes": nodes, "overview": o, "problems": wrong}
-		if failed != nil {
+		value := map[string]any{"nodes": nodes, "overview": overview, "problems": found}
+		if overviewErr != nil {
 			value["overview"] = nil
 		}
 		return result{value, func(w io.Writer) {
 			waiting := map[string]any{}
-			for _, n := range o.Nodes {
+			for _, n := range overview.Nodes {
 				waiting[n.Name] = n.Waiting
 			}
 			fmt.Fprintln(w, "NODE\tWORKERS\tFREE\tSTATE\tWAITING")
 			for _, n := range nodes {
 				fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%v\n", n.Name, n.Workers, n.FreeWorkers, n.State, cmp.Or[any](waiting[n.Name], "-"))
 			}
-			if len(wrong) > 0 {
-				fmt.Fprintf(w, "\nPROBLEMS\n%s\n", strings.Join(wrong, "\n"))
+			if len(found) > 0 {
+				fmt.Fprintf(w, "\nPROBLEMS\n%s\n", strings.Join(found, "\n"))
 			}
-			if failed != nil {
-				fmt.Fprintf(w, "\nThere are no figures for actors just now: %v\n", failed)
+			if overviewErr != nil {
+				fmt.Fprintf(w, "\nThere are no figures for actors just now: %v\n", overviewErr)
 				return
 			}
-			writeOverview(w, o)
-			fmt.Fprintf(w, "\n%d requests are held. The dashboard is at %s/dashboard/\n", o.Queues.Held, c.URL)
+			writeOverview(w, overview)
+			fmt.Fprintf(w, "\n%d requests are held. The dashboard is at %s/dashboard/\n", overview.Queues.Held, c.URL)
 		}}, nil
 	})
 }
 
-func writeOverview(w io.Writer, o client.Overview) {
+func writeOverview(w io.Writer, overview client.Overview) {
 	count := func(name string, n int64) string {
-		if slices.Contains(o.Actors.Estimated, name) {
+		if slices.Contains(overview.Actors.Estimated, name) {
 			return "about " + humanize.Comma(n)
 		}
 		return humanize.Comma(n)
 	}
-	a := o.Actors
+	a := overview.Actors
 	fmt.Fprintf(w, "\nACTORS\tRUNNING\tIN MEMORY\tON DISK\tSTORED OR NEVER RUN\n%s\t%d\t%s\t%s\t%s\n",
 		count("registered", a.Registered), a.Running, count("memory", a.Memory), count("disk", a.Disk), count("stored", a.Stored))
 	if a.Stale {
 		fmt.Fprintln(w, "The registry has not answered yet, so the first and the last are out of date.")
 	}
 	fmt.Fprintln(w, "\nWAKES FROM\tIN THE LAST MINUTE\tP50\tP99")
-	for _, wakes := range o.Wakes {
+	for _, wakes := range overview.Wakes {
 		if wakes.Count > 0 || wakes.From == "all" {
 			fmt.Fprintf(w, "%s\t%d\t%.1f ms\t%.1f ms\n", wakes.From, wakes.Count, wakes.P50, wakes.P99)
 		}

@@ -23,15 +23,16 @@ func storeCommand() *cobra.Command {
 		Short: "Run a server of the store, which keeps checkpoints",
 		Args:  takes(0),
 	}
-	role, place := roleFlags(cmd), placeFlags(cmd, storePort, fmt.Sprintf("the first of its %d ports", seaweed.Ports))
+	role := roleFlags(cmd)
+	address := addressFlags(cmd, storePort, fmt.Sprintf("the first of its %d ports", seaweed.Ports))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if len(place.join) == 0 {
+		if len(address.join) == 0 {
 			return errors.New("give --join, the address of a registry member")
 		}
 		if err := role.begin(); err != nil {
 			return err
 		}
-		if err := place.settle(); err != nil {
+		if err := address.resolve(); err != nil {
 			return err
 		}
 		log := role.log
@@ -39,20 +40,33 @@ func storeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		server := actor.StoreServer{Name: role.name, Addr: place.addr(), Machine: place.machine, Dir: dir, Addresses: wire.OwnAddresses()}
-		if err := enrol.Store(cmd.Context(), server, role.dir, place.join, role.keys, log); err != nil {
+		server := actor.StoreServer{
+			Name:      role.name,
+			Addr:      address.addr(),
+			Machine:   address.machine,
+			Dir:       dir,
+			Addresses: wire.OwnAddresses(),
+		}
+		if err := enrol.Store(cmd.Context(), server, role.dir, address.join, role.keys, log); err != nil {
 			return unlessStopped(cmd, err)
 		}
 		if err := role.lock.KeepAcrossExec(); err != nil {
 			return err
 		}
-		// From here a signal must end the process, or the program that it becomes would never hear of it.
+		// This process is about to exec the store server. A signal that was caught now would be lost, so it must end the process
+		// instead.
 		signal.Reset(syscall.SIGINT, syscall.SIGTERM)
 		if cmd.Context().Err() != nil {
 			return nil
 		}
 		return seaweed.Exec(seaweed.Config{
-			Name: role.name, Dir: role.dir, Bin: role.bin, Host: place.host, Port: place.port, Keys: role.keys, Log: log,
+			Name: role.name,
+			Dir:  role.dir,
+			Bin:  role.bin,
+			Host: address.host,
+			Port: address.port,
+			Keys: role.keys,
+			Log:  log,
 		})
 	}
 	return cmd

@@ -13,14 +13,20 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/enrol"
 	"github.com/torpor-dev/torpor/internal/store/seaweed"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 func init() { register("store", storeAwaitCommand) }
 
-// A store server becomes another program, which cannot tell systemd that it is ready. This does so for it.
+// storeAwaitCommand is for systemd's ExecStartPost. `torpor store` execs SeaweedFS, which cannot tell systemd that it is ready.
 func storeAwaitCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "await --dir DIR", Short: "Wait until the store server of this folder serves", Args: takes(0)}
-	dir, readSecret := cmd.Flags().String("dir", "", "the server's `folder`"), secretFlag(cmd)
+	cmd := &cobra.Command{
+		Use:   "await --dir DIR",
+		Short: "Wait until the store server of this folder serves",
+		Args:  takes(0),
+	}
+	dir := cmd.Flags().String("dir", "", "the server's `folder`")
+	readSecret := secretFlag(cmd)
 	cmd.MarkFlagRequired("dir")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		keys, err := readSecret()
@@ -36,12 +42,13 @@ func storeAwaitCommand() *cobra.Command {
 			defer cancel()
 			return seaweed.Serves(ctx, addr, keys)
 		}
-		server, _ := strconv.Atoi(os.Getenv("MAINPID")) // systemd does not restart it until this command has ended
+		// systemd does not restart the server until this command has ended, so this command must notice if the server dies.
+		server, _ := strconv.Atoi(os.Getenv("MAINPID"))
 		for err = serves(); err != nil; err = serves() {
 			if server > 0 && syscall.Kill(server, 0) == syscall.ESRCH {
 				return errors.New("the server has ended")
 			}
-			if nap(cmd.Context(), 100*time.Millisecond); cmd.Context().Err() != nil {
+			if wait.Sleep(cmd.Context(), 100*time.Millisecond) != nil {
 				return fmt.Errorf("the server does not serve yet: %w", err)
 			}
 		}

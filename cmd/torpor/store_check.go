@@ -19,9 +19,11 @@ import (
 
 func init() { register("store", storeCheckCommand) }
 
-// readLimit is under the minute after which the store's client drops a call, and would go on to wait for the next.
+// readLimit is how long one read may take before the whole check is given up. It is less than the minute after which the store's
+// client drops a call and goes on to wait for the next server.
 const readLimit = 50 * time.Second
 
+// checkSummary is the result of `torpor store check`.
 type checkSummary struct {
 	Templates int             `json:"templates"`
 	Actors    int             `json:"actors"`
@@ -35,51 +37,55 @@ func storeCheckCommand() *cobra.Command {
 		Short: "Read the catalog, every template and every actor's newest checkpoint, and count good copies",
 		Args:  takes(0),
 	}
-	where := reachFlags(cmd)
-	where.storeFlag(cmd)
+	access := directAccessFlags(cmd)
+	access.storeFlag(cmd)
 	want := cmd.Flags().Uint("copies", 0, "fail below this `number` of copies (default: all that the store keeps)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx, giveUp := context.WithCancelCause(cmd.Context())
 		defer giveUp(nil)
-		reg, err := where.connect(cmd)
+		reg, err := access.connect(cmd)
 		if err != nil {
 			return err
 		}
 		defer reg.Close()
-		go func() { giveUp(untilSilent(ctx, reg)) }()
+		go func() { giveUp(watchRegistry(ctx, reg)) }()
 		var st interface {
 			store.Counter
 			store.ObjectStore
 		}
-		keeps := 1
-		if where.store == "" {
-			servers := replica.New(where.keys, hostname(), newLog())
+		storeCopies := 1
+		if access.store == "" {
+			servers := replica.New(access.keys, hostname(), newLog())
 			defer servers.Close()
-			st, keeps, servers.Lister = servers, replica.Copies, reg.Stores
+			st = servers
+			storeCopies = replica.Copies
+			servers.Lister = reg.Stores
 			if err = reg.WatchStores(ctx, servers.SetServers); err == nil && len(servers.Servers()) == 0 {
 				err = errNoServers
 			}
 		} else {
-			st, err = where.openStore(ctx)
+			st, err = access.openStore(ctx)
 		}
 		if err != nil {
 			return err
 		}
 
-		key, err := datakey.Load(ctx, st, where.keys)
+		key, err := datakey.Load(ctx, st, access.keys)
 		if err != nil {
 			return err
 		}
 
-		sum := checkSummary{Copies: keeps, Problems: []audit.Finding{}}
-		err = audit.Run(ctx, reg, audit.Timed{Counter: st, Limit: readLimit, GiveUp: giveUp}, key, cmp.Or(int(*want), keeps), func(f audit.Finding) {
-			if sum.Copies = min(sum.Copies, f.Copies); f.Kind == "actor" {
-				sum.Actors++
+		summary := checkSummary{Copies: storeCopies, Problems: []audit.Finding{}}
+		timed := audit.Timed{Counter: st, Limit: readLimit, GiveUp: giveUp}
+		err = audit.Run(ctx, reg, timed, key, cmp.Or(int(*want), storeCopies), func(f audit.Finding) {
+			summary.Copies = min(summary.Copies, f.Copies)
+			if f.Kind == "actor" {
+				summary.Actors++
 			} else {
-				sum.Templates++
+				summary.Templates++
 			}
 			if f.Problem != "" {
-				sum.Problems = append(sum.Problems, f)
+				summary.Problems = append(summary.Problems, f)
 			}
 		})
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {
@@ -87,36 +93,38 @@ func storeCheckCommand() *cobra.Command {
 		}
 		if _, err := (catalog.Catalog{Store: st, Key: key}).Verify(ctx, reg); err != nil {
 			problem := "could not rebuild the registry: " + err.Error()
-			sum.Problems = append(sum.Problems, audit.Finding{Kind: "catalog", Name: "of the registry", Problem: problem})
+			summary.Problems = append(summary.Problems, audit.Finding{Kind: "catalog", Name: "of the registry", Problem: problem})
 		}
-		return sum.show(cmd)
+		return summary.show(cmd)
 	}
 	return cmd
 }
 
-// untilSilent returns once the registry has stopped answering, which its calls would wait out for ever.
-func untilSilent(ctx context.Context, reg *registry.Registry) error {
+// watchRegistry returns an error once the registry has stopped answering. The check's own calls would wait for ever.
+func watchRegistry(ctx context.Context, reg *registry.Registry) error {
 	for ; ; time.Sleep(5 * time.Second) {
 		asking, cancel := context.WithTimeout(ctx, time.Minute)
 		_, err := reg.Stores(asking)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return fmt.Errorf("the registry has stopped answering, so the check is incomplete: %w", err)
 		}
 	}
 }
 
-func (sum checkSummary) show(cmd *cobra.Command) (err error) {
-	slices.SortFunc(sum.Problems, func(a, b audit.Finding) int { return cmp.Or(cmp.Compare(b.Kind, a.Kind), cmp.Compare(a.Name, b.Name)) })
-	if out := cmd.OutOrStdout(); wantsJSON(cmd) {
-		err = printJSON(cmd, sum)
+func (summary checkSummary) show(cmd *cobra.Command) (err error) {
+	slices.SortFunc(summary.Problems, func(a, b audit.Finding) int { return cmp.Or(cmp.Compare(b.Kind, a.Kind), cmp.Compare(a.Name, b.Name)) })
+	out := cmd.OutOrStdout()
+	if wantsJSON(cmd) {
+		err = printJSON(cmd, summary)
 	} else {
-		for _, f := range sum.Problems {
+		for _, f := range summary.Problems {
 			fmt.Fprintf(out, "%s %s: %s\n", f.Kind, f.Name, f.Problem)
 		}
-		fmt.Fprintf(out, "Checked %d templates and %d actors. The least count of good copies is %d.\n", sum.Templates, sum.Actors, sum.Copies)
+		fmt.Fprintf(out, "Checked %d templates and %d actors. The least count of good copies is %d.\n", summary.Templates, summary.Actors, summary.Copies)
 	}
-	if len(sum.Problems) > 0 {
-		return fmt.Errorf("%d of them failed the check", len(sum.Problems))
+	if len(summary.Problems) > 0 {
+		return fmt.Errorf("%d of them failed the check", len(summary.Problems))
 	}
 	return err
 }

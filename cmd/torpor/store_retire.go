@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/store/repair"
 	"github.com/torpor-dev/torpor/internal/store/replica"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 func init() { register("store", storeRetireCommand) }
@@ -25,11 +26,12 @@ func storeRetireCommand() *cobra.Command {
 			"The server may be down for good. The nodes do the moving, and go on if this command is stopped.",
 		Args: takes(1),
 	}
-	where := reachFlags(cmd)
+	access := directAccessFlags(cmd)
 	cancel := cmd.Flags().Bool("cancel", false, "keep a server that has begun to retire")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		ctx, name := cmd.Context(), args[0]
-		reg, err := where.connect(cmd)
+		ctx := cmd.Context()
+		name := args[0]
+		reg, err := access.connect(cmd)
 		if err != nil {
 			return err
 		}
@@ -37,7 +39,7 @@ func storeRetireCommand() *cobra.Command {
 		if err := markRetiring(ctx, reg, name, !*cancel); err != nil || *cancel {
 			return err
 		}
-		st := replica.New(where.keys, "", newLog())
+		st := replica.New(access.keys, "", newLog())
 		defer st.Close()
 		if err := awaitEmpty(ctx, reg, st, name, cmd.ErrOrStderr()); err != nil {
 			return err
@@ -54,6 +56,7 @@ func storeRetireCommand() *cobra.Command {
 	return cmd
 }
 
+// markRetiring sets or clears a server's Retiring flag. It refuses to leave fewer servers than a pack has copies.
 func markRetiring(ctx context.Context, reg *registry.Registry, name string, retiring bool) error {
 	servers, err := reg.Stores(ctx)
 	if err != nil {
@@ -62,7 +65,8 @@ func markRetiring(ctx context.Context, reg *registry.Registry, name string, reti
 	var names []string
 	staying := 0
 	for _, s := range servers {
-		if names = append(names, s.Name); s.Name != name && !s.Retiring {
+		names = append(names, s.Name)
+		if s.Name != name && !s.Retiring {
 			staying++
 		}
 	}
@@ -77,14 +81,13 @@ func markRetiring(ctx context.Context, reg *registry.Registry, name string, reti
 	return reg.PutStore(ctx, servers[i])
 }
 
-// awaitEmpty returns once two looks running find no pack that needs the server. The second is for puts that were under way.
+// awaitEmpty returns once two looks in a row find no pack that needs the server. The second look catches puts that were under way
+// during the first.
 func awaitEmpty(ctx context.Context, reg *registry.Registry, st *replica.Store, name string, progress io.Writer) error {
-	said := ""
-	for empty := 0; empty < 2; {
-		select {
-		case <-ctx.Done():
+	lastNews := ""
+	for emptyLooks := 0; emptyLooks < 2; {
+		if wait.Sleep(ctx, time.Second) != nil {
 			return fmt.Errorf("%s is still retiring: run this again to finish, or with --cancel", name)
-		case <-time.After(time.Second):
 		}
 		servers, err := reg.Stores(ctx)
 		if err != nil {
@@ -99,11 +102,12 @@ func awaitEmpty(ctx context.Context, reg *registry.Registry, st *replica.Store, 
 		if err != nil {
 			news = "waiting: " + err.Error()
 		}
-		if empty++; left > 0 || err != nil {
-			empty = 0
+		emptyLooks++
+		if left > 0 || err != nil {
+			emptyLooks = 0
 		}
-		if news != said {
-			said = news
+		if news != lastNews {
+			lastNews = news
 			fmt.Fprintln(progress, news)
 		}
 	}

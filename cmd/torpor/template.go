@@ -31,7 +31,9 @@ func templateCreateCommand() *cobra.Command {
 		Use:   "create NAME (--rootfs DIR_OR_TAR | --image OCI_REF | --base) [flags] -- COMMAND...",
 		Short: "Import a root file system, and boot COMMAND once to see its port accept",
 		Args: func(cmd *cobra.Command, args []string) error {
-			if dash := cmd.ArgsLenAtDash(); dash != 1 && (dash != -1 || len(args) != 1) {
+			beforeDash := cmd.ArgsLenAtDash()
+			onlyName := beforeDash == -1 && len(args) == 1
+			if beforeDash != 1 && !onlyName {
 				return usageError("give one name, and put -- before the guest's command\nUsage: %s", cmd.UseLine())
 			}
 			return actor.CheckName("template name", args[0])
@@ -48,8 +50,10 @@ func templateCreateCommand() *cobra.Command {
 	flags.IntVar(&spec.Port, "port", 8080, "where the guest serves HTTP")
 	flags.StringArrayVar(&spec.Env, "env", nil, "set a variable, as `KEY=VALUE`; may be repeated")
 	flags.StringVar(&spec.Workdir, "workdir", "", "`folder` in which COMMAND starts (default: the image's, or /)")
-	flags.StringArrayVar(&spec.AllowEgress, "allow-egress", nil, "let the guest reach `HOST[:PORT]`: a name, *.DOMAIN, an address, a range, or * for the public internet; may be repeated")
-	flags.BoolVar(&spec.Warm, "warm", false, "start actors as clones of the booted memory. They then share the state of the guest's own random generators")
+	flags.StringArrayVar(&spec.AllowEgress, "allow-egress", nil,
+		"let the guest reach `HOST[:PORT]`: a name, *.DOMAIN, an address, a range, or * for the public internet; may be repeated")
+	flags.BoolVar(&spec.Warm, "warm", false,
+		"start actors as clones of the booted memory. They then share the state of the guest's own random generators")
 	flags.Var((*size)(&spec.Memory), "memory", "ceiling on an actor's memory")
 	flags.Var((*size)(&spec.Disk), "disk", "ceiling on an actor's files")
 	flags.Float64Var(&spec.CPUs, "cpus", 0, "ceiling on an actor's processors (default: the cluster's)")
@@ -58,7 +62,8 @@ func templateCreateCommand() *cobra.Command {
 
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		name := args[0]
-		if *withAgent = *withAgent || *fromBase; *withAgent {
+		*withAgent = *withAgent || *fromBase
+		if *withAgent {
 			if err := addAgent(&src, *fromBase); err != nil {
 				return result{}, err
 			}
@@ -73,8 +78,9 @@ func templateCreateCommand() *cobra.Command {
 			return result{}, err
 		}
 		defer files.Close()
-		// An image's own command is often a shell, which would end at once, and take the agent with it.
-		if spec.Command = args[1:]; len(spec.Command) == 0 && !*withAgent {
+		spec.Command = args[1:]
+		// With the agent, the image's own command is not used. It is often a shell, which would end at once and take the agent with it.
+		if len(spec.Command) == 0 && !*withAgent {
 			spec.Command = image.Command
 		} else if len(spec.Command) == 0 && !flags.Changed("port") {
 			spec.Port = protocol.Port
@@ -82,7 +88,9 @@ func templateCreateCommand() *cobra.Command {
 		if len(spec.Command) == 0 && !*withAgent {
 			return result{}, errors.New("give the guest's command after --, such as: -- python3 -m http.server 8080")
 		}
-		spec.Env, spec.Workdir, spec.User = mergeEnv(image.Env, spec.Env), cmp.Or(spec.Workdir, image.Workdir), image.User
+		spec.Env = mergeEnv(image.Env, spec.Env)
+		spec.Workdir = cmp.Or(spec.Workdir, image.Workdir)
+		spec.User = image.User
 		if *withAgent {
 			spec = base.UnderAgent(spec)
 		}
@@ -95,9 +103,11 @@ func templateCreateCommand() *cobra.Command {
 	})
 }
 
-// upload shows its progress. If the files cannot be read it says that, and not that the connection broke.
+// upload sends a template's files, and shows its progress. If the files cannot be read, it returns that error, and not the broken
+// connection that follows from it.
 func upload(cmd *cobra.Command, c *client.Client, name string, spec actor.Spec, files io.Reader, from string) (client.Template, error) {
-	sent, unread := newMeter(), make(chan error, 1)
+	sent := newMeter()
+	readFailed := make(chan error, 1)
 	progress(cmd).Say("Importing %v from %s", sent, from)
 	r, w := io.Pipe()
 	defer r.Close()
@@ -106,13 +116,13 @@ func upload(cmd *cobra.Command, c *client.Client, name string, spec actor.Spec, 
 		if err == nil {
 			progress(cmd).Say("Saving the files, and booting them once")
 		} else if !errors.Is(err, io.ErrClosedPipe) {
-			unread <- err
+			readFailed <- err
 		}
 		w.CloseWithError(err)
 	}()
 	t, err := c.CreateTemplate(cmd.Context(), name, spec, r)
-	if err != nil && len(unread) > 0 {
-		err = <-unread
+	if err != nil && len(readFailed) > 0 {
+		err = <-readFailed
 	}
 	return t, err
 }
@@ -124,16 +134,18 @@ func addAgent(src *rootfs.Source, fromBase bool) error {
 		return err
 	}
 	agent, err := base.Agent(filepath.Dir(program))
-	if src.Copies = append(src.Copies, agent); err != nil || !fromBase {
+	src.Copies = append(src.Copies, agent)
+	if err != nil || !fromBase {
 		return err
-	} else if src.Path != "" || src.Image != "" {
+	}
+	if src.Path != "" || src.Image != "" {
 		return errors.New("give only one of --rootfs, --image and --base")
 	}
 	src.Path, err = base.Files(filepath.Dir(program))
 	return err
 }
 
-// checkTemplateFlags finds what it can before a long upload does.
+// checkTemplateFlags finds the mistakes that can be found before a long upload.
 func checkTemplateFlags(src rootfs.Source, spec actor.Spec) error {
 	switch {
 	case (src.Path == "") == (src.Image == ""):
@@ -153,11 +165,12 @@ func checkTemplateFlags(src rootfs.Source, spec actor.Spec) error {
 	return wire.CheckAllow(spec.AllowEgress)
 }
 
-// mergeEnv keeps only the last value of each key.
+// mergeEnv joins lists of KEY=VALUE, and keeps only the last value of each key.
 func mergeEnv(lists ...[]string) (env []string) {
 	for _, pair := range slices.Concat(lists...) {
 		key, _, _ := strings.Cut(pair, "=")
-		env = append(slices.DeleteFunc(env, func(old string) bool { return strings.HasPrefix(old, key+"=") }), pair)
+		env = slices.DeleteFunc(env, func(old string) bool { return strings.HasPrefix(old, key+"=") })
+		env = append(env, pair)
 	}
 	return env
 }
@@ -172,14 +185,19 @@ func templateListCommand() *cobra.Command {
 				fmt.Fprintf(w, "%s\t%s\t%s\t%t\t%q\n", t.Name, (*size)(&t.Memory), (*size)(&t.Disk), t.Warm, t.Command)
 			}
 			if !slices.ContainsFunc(templates, func(t client.Template) bool { return t.Name == base.Name }) {
-				fmt.Fprintf(cmd.ErrOrStderr(), "There is also %s, with the agent, bash, git, python3 and node. It is made when an actor first asks for it.\n", base.Name)
+				fmt.Fprintf(cmd.ErrOrStderr(),
+					"There is also %s, with the agent, bash, git, python3 and node. It is made when an actor first asks for it.\n", base.Name)
 			}
 		}}, err
 	})
 }
 
 func templateShowCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "show NAME", Short: "Show a template's command, limits and network", Args: takes(1)}
+	cmd := &cobra.Command{
+		Use:   "show NAME",
+		Short: "Show a template's command, limits and network",
+		Args:  takes(1),
+	}
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		t, err := c.Template(cmd.Context(), args[0])
 		if client.Code(err) == client.NotFound && args[0] == base.Name {
@@ -189,7 +207,8 @@ func templateShowCommand() *cobra.Command {
 			fmt.Fprintf(w, "Name\t%s\nCommand\t%q\nPort\t%d\n", t.Name, t.Command, t.Port)
 			fmt.Fprintf(w, "Workdir\t%q\nUser\t%s\nEnv\t%q\n", cmp.Or(t.Workdir, "/"), cmp.Or(t.User, "root"), t.Env)
 			fmt.Fprintf(w, "Warm\t%t\nSnapshot\t%t\nEgress\t%s\n", t.Warm, t.Snapshot, cmp.Or(strings.Join(t.AllowEgress, ", "), "none"))
-			fmt.Fprintf(w, "Memory\t%s\nDisk\t%s\nCPUs\t%g\nProcesses\t%d\nMax busy\t%v\n", (*size)(&t.Memory), (*size)(&t.Disk), t.CPUs, t.Processes, t.MaxBusy)
+			fmt.Fprintf(w, "Memory\t%s\nDisk\t%s\n", (*size)(&t.Memory), (*size)(&t.Disk))
+			fmt.Fprintf(w, "CPUs\t%g\nProcesses\t%d\nMax busy\t%v\n", t.CPUs, t.Processes, t.MaxBusy)
 		}}, err
 	})
 }
@@ -197,6 +216,7 @@ func templateShowCommand() *cobra.Command {
 func templateDeleteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "delete NAME", Short: "Delete a template that no actor uses", Args: takes(1)}
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
-		return says(map[string]string{"deleted": args[0]}, "Deleted template %s", args[0]), c.DeleteTemplate(cmd.Context(), args[0])
+		err := c.DeleteTemplate(cmd.Context(), args[0])
+		return says(map[string]string{"deleted": args[0]}, "Deleted template %s", args[0]), err
 	})
 }

@@ -15,7 +15,11 @@ func init() {
 }
 
 func tokenCreateCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "create (--actor ID | --prefix TEXT | --read | --admin) [--ttl 24h]", Short: "Make a token, and print it. It cannot be shown again", Args: takes(0)}
+	cmd := &cobra.Command{
+		Use:   "create (--actor ID | --prefix TEXT | --read | --admin) [--ttl 24h]",
+		Short: "Make a token, and print it. It cannot be shown again",
+		Args:  takes(0),
+	}
 	var scope client.Scope
 	cmd.Flags().StringVar(&scope.Actor, "actor", "", "allow anything to the actor of this `id`")
 	cmd.Flags().StringVar(&scope.Prefix, "prefix", "", "allow anything to the actors whose ids begin with this `text`, such as team-a-")
@@ -47,13 +51,13 @@ func tokenListCommand() *cobra.Command {
 				if !t.Expires.IsZero() {
 					expires = localTime(t.Expires)
 				}
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%q\n", t.ID, allows(t.Scope), localTime(t.Created), expires, t.Note)
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%q\n", t.ID, describeScope(t.Scope), localTime(t.Created), expires, t.Note)
 			}
 		}}, err
 	})
 }
 
-func allows(s client.Scope) string {
+func describeScope(s client.Scope) string {
 	switch {
 	case s.Admin:
 		return "everything"
@@ -68,6 +72,7 @@ func allows(s client.Scope) string {
 func tokenRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "revoke ID", Short: "End a token, and all that were made from it", Args: takes(1)}
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
-		return says(map[string]string{"revoked": args[0]}, "Revoked token %s. Within 5 s no router takes it", args[0]), c.RevokeToken(cmd.Context(), args[0])
+		err := c.RevokeToken(cmd.Context(), args[0])
+		return says(map[string]string{"revoked": args[0]}, "Revoked token %s. Within 5 s no router takes it", args[0]), err
 	})
 }

@@ -52,7 +52,7 @@ that you leave out then keeps its last value.`,
 		if err := recallFlags(flags, cfg.Dir); err != nil {
 			return err
 		}
-		if err := settleNodeFlags(&node); err != nil {
+		if err := checkNodeFlags(&node); err != nil {
 			return err
 		}
 		flags.VisitAll(func(f *pflag.Flag) {
@@ -66,29 +66,7 @@ that you leave out then keeps its last value.`,
 		setPath()
 		cfg.Check = func() error { return daemon.Check(filepath.Dir(cfg.Program)) }
 		cfg.Store = node.Store
-		cfg.NodeArgs = []string{
-			"--workers", strconv.Itoa(node.Workers),
-			"--node-memory", (*size)(&node.Memory).String(), "--node-cache", (*size)(&node.Cache).String(),
-			"--checkpoint-every", node.CheckpointEvery.String(), "--lease", node.Lease.String(),
-		}
-		for _, denied := range node.DenyEgress {
-			cfg.NodeArgs = append(cfg.NodeArgs, "--deny-egress", denied)
-		}
-		if !node.DirectReads {
-			cfg.NodeArgs = append(cfg.NodeArgs, "--direct-reads=false")
-		}
-		if !node.ShareTemplates {
-			cfg.NodeArgs = append(cfg.NodeArgs, "--share-templates=false")
-		}
-		if node.TLSCert != "" {
-			cfg.NodeArgs = append(cfg.NodeArgs, "--tls-cert", node.TLSCert, "--tls-key", node.TLSKey)
-		}
-		if node.Stall != 0 {
-			cfg.NodeArgs = append(cfg.NodeArgs, "--stall", node.Stall.String())
-		}
-		if node.Hurry {
-			cfg.NodeArgs = append(cfg.NodeArgs, "--hurry")
-		}
+		cfg.NodeArgs = nodeArgs(node)
 		cfg.Ready = func(info cluster.Info) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Torpor is up at %s, with a dashboard at /dashboard/. Ctrl-C stops it. In another shell:\n\n%s\n",
 				info.Routers[0], nextSteps(cfg.Program, cfg.Dir))
@@ -98,7 +76,7 @@ that you leave out then keeps its last value.`,
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 		ctx, stop := context.WithCancel(cmd.Context())
 		defer stop()
-		if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+		if !signal.Ignored(syscall.SIGHUP) { // Under nohup, SIGHUP must stay ignored.
 			ctx, _ = signal.NotifyContext(ctx, syscall.SIGHUP)
 		}
 		if *watchStdin {
@@ -107,17 +85,49 @@ that you leave out then keeps its last value.`,
 				stop()
 			}()
 		}
-		if cfg.Check() == nil { // or else Up says what is wrong
-			defer prioritize(cfg.Dir, cfg.Log)()
+		if cfg.Check() == nil { // If the check fails, Up reports that.
+			undo := prioritize(cfg.Dir, cfg.Log)
+			defer undo()
 		}
 		return cluster.Up(ctx, cfg)
 	}
 	return cmd
 }
 
-// nextSteps never has the token itself, since it may go to a log.
+// nodeArgs turns the values of nodeFlags back into arguments for `torpor node`. It leaves --store to the cluster's layout.
+func nodeArgs(node daemon.Config) []string {
+	args := []string{
+		"--workers", strconv.Itoa(node.Workers),
+		"--node-memory", (*size)(&node.Memory).String(),
+		"--node-cache", (*size)(&node.Cache).String(),
+		"--checkpoint-every", node.CheckpointEvery.String(),
+		"--lease", node.Lease.String(),
+	}
+	for _, denied := range node.DenyEgress {
+		args = append(args, "--deny-egress", denied)
+	}
+	if !node.DirectReads {
+		args = append(args, "--direct-reads=false")
+	}
+	if !node.ShareTemplates {
+		args = append(args, "--share-templates=false")
+	}
+	if node.TLSCert != "" {
+		args = append(args, "--tls-cert", node.TLSCert, "--tls-key", node.TLSKey)
+	}
+	if node.Stall != 0 {
+		args = append(args, "--stall", node.Stall.String())
+	}
+	if node.Hurry {
+		args = append(args, "--hurry")
+	}
+	return args
+}
+
+// nextSteps returns the commands for a user to try first. They never include the token, because the text may go to a log.
 func nextSteps(program, dir string) string {
-	sudo, torpor := "", shellWord(program)
+	torpor := shellWord(program)
+	sudo := ""
 	if os.Getenv("SUDO_USER") != "" {
 		sudo = "sudo "
 	}

@@ -37,7 +37,8 @@ func TestUpStopsAndComesBack(t *testing.T) {
 	}
 	secret, err := os.ReadFile(cluster.SecretPath(dir))
 	must(t, err)
-	if argv := fmt.Sprint(first.Processes[0].Argv); strings.Contains(argv, strings.TrimSpace(string(secret))) || strings.Contains(argv, first.Token) {
+	argv := fmt.Sprint(first.Processes[0].Argv)
+	if strings.Contains(argv, strings.TrimSpace(string(secret))) || strings.Contains(argv, first.Token) {
 		t.Errorf("a secret is in %s", argv)
 	}
 	sh := clientOf(first)
@@ -74,7 +75,8 @@ func TestUpInNamespacesAfterItWasKilled(t *testing.T) {
 	if len(first.Processes) != 2+3+4 {
 		t.Errorf("the processes are %+v", first.Processes)
 	}
-	sh, port := clientOf(first), witness(t, first.Host)
+	sh := clientOf(first)
+	port := witness(t, first.Host)
 	sh.newActor(t, "--allow-egress", first.Host)
 
 	for _, name := range []string{"store-1", "registry-2", "node-2"} {
@@ -165,7 +167,8 @@ func TestUpWithoutPrivilegeSaysSo(t *testing.T) {
 	must(t, err)
 	defer file.Close()
 	cmd := exec.CommandContext(patient(t), "/proc/self/fd/3", "up", "--dir", dir, "--port=0")
-	cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{file}, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
+	cmd.ExtraFiles = []*os.File{file}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
 	if out, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(out), "root") {
 		t.Errorf("got %v and %q", err, out)
 	}

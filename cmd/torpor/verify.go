@@ -41,7 +41,8 @@ func verifyFlags(cmd *cobra.Command, length, checkpointEvery time.Duration) func
 			cfg.Seed = uint64(rand.Uint32())
 		}
 		program, err := os.Executable()
-		if cfg.Bin = filepath.Dir(program); err == nil && cfg.Dir == "" {
+		cfg.Bin = filepath.Dir(program)
+		if err == nil && cfg.Dir == "" {
 			cfg.Dir, err = os.MkdirTemp("", "torpor-verify-")
 		}
 		return cfg, err
@@ -76,7 +77,10 @@ func verifyCommand() *cobra.Command {
 		var failed []string
 		for _, s := range scenarios {
 			one := cfg
-			one.Dir, one.KeepData, one.Hurry, one.AskServers = filepath.Join(cfg.Dir, s.Name), *keep, *hurry, !*direct
+			one.Dir = filepath.Join(cfg.Dir, s.Name)
+			one.KeepData = *keep
+			one.Hurry = *hurry
+			one.AskServers = !*direct
 			if err := verify.Conclude(cmd.OutOrStdout(), one.Dir, verify.Play(cmd.Context(), one, s)); err != nil {
 				fmt.Fprintf(cmd.OutOrStdout(), "FAIL %s\n%v\n", s.Name, err)
 				failed = append(failed, s.Name)
@@ -110,7 +114,8 @@ func verifyLoadCommand() *cobra.Command {
 	cmd.Flags().StringVar(&target.Witness, "witness", "", "`IP:PORT` of this machine at which the nodes can reach it")
 	cmd.Flags().DurationVar(&target.Skew, "skew", time.Second, "how far the nodes' clocks may be from this machine's")
 	cmd.Flags().BoolVar(&run.Harmless, "harmless", false, "the faults must roll back no actor")
-	cmd.Flags().BoolVar(&run.Gentle, "gentle", false, "nor fail a request, as befits drains and orderly restarts; adds slow requests to the load")
+	cmd.Flags().BoolVar(&run.Gentle, "gentle", false,
+		"nor fail a request, as befits drains and orderly restarts; adds slow requests to the load")
 	cmd.MarkFlagRequired("router")
 	cmd.MarkFlagRequired("witness")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -118,7 +123,8 @@ func verifyLoadCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		target.Token, run.Harmless = c.Token, run.Harmless || run.Gentle
+		target.Token = c.Token
+		run.Harmless = run.Harmless || run.Gentle
 		cfg, err := config()
 		if err != nil {
 			return err
@@ -149,7 +155,11 @@ node times the failover, and "clock" says that a node's wall clock was set.`,
 		Args: takes(1, 2),
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		h, err := verify.Load(args[0], append(args, "")[1])
+		faultsFile := ""
+		if len(args) == 2 {
+			faultsFile = args[1]
+		}
+		h, err := verify.Load(args[0], faultsFile)
 		if err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func main() {
 
 	// That one was durable. This one is not, so a crash may undo it, and then the session says so.
 	second := must(s.Call(ctx, "POST", "/add", nil, nil))
-	_, _ = s.Call(ctx, "POST", "/crash", nil, nil) // it gets no answer
+	_, _ = s.Call(ctx, "POST", "/crash", nil, nil) // This call gets no answer, because the guest crashes.
 	_, err := s.Call(ctx, "GET", "/", nil, nil)
 	lost, ok := errors.AsType[*client.RollbackError](err)
 	if !ok {

@@ -1,4 +1,5 @@
-// Package audit proves that every template and head can be read, and counts their copies.
+// Package audit does the work of `torpor store check`. It proves that every template and each actor's
+// newest checkpoint (its head) can be read, and counts the good copies of their packs.
 package audit
 
 import (
@@ -16,64 +17,79 @@ import (
 )
 
 const (
-	actorsAtOnce, packsAtOnce = 8, 4
-	// maxChases bounds how often a head that has moved is followed.
-	maxChases = 20
+	// These limits on parallel reads are judgements. packsAtOnce applies to each actor.
+	actorsAtOnce = 8
+	packsAtOnce  = 4
+	// maxHeadMoves bounds how often an actor is checked again because it has a newer head.
+	maxHeadMoves = 20
 )
 
 // Finding is the state of one template or actor.
 type Finding struct {
-	Kind       string      `json:"kind"` // "template" or "actor"; the command adds "catalog"
+	Kind       string      `json:"kind"` // Kind is "template" or "actor". The command adds "catalog".
 	Name       string      `json:"name"`
 	Checkpoint actor.Epoch `json:"checkpoint,omitempty"`
 	Packs      int         `json:"packs"`
-	Copies     int         `json:"copies"` // verified ones, of the pack that has fewest
-	Problem    string      `json:"problem,omitempty"`
+	Copies     int         `json:"copies"`            // Copies counts the good copies of the pack that has fewest.
+	Problem    string      `json:"problem,omitempty"` // Problem is empty if all is well.
 }
 
-type auditor struct {
+type checker struct {
 	registry *registry.Registry
 	store    store.Counter
 	key      *checkpoint.Key
-	want     int
-	// templates is not changed once the actors' turn has come.
+	want     int // want is how many good copies each pack should have.
+	// templates has the finding for each template. It is only read once the checks of actors have begun, so it needs no lock.
 	templates map[actor.UID]Finding
 }
 
 // Run calls report, one at a time, for each template and each actor. Fewer than
 // want copies is a problem. An actor that has no checkpoint is as good as its template.
 func Run(ctx context.Context, reg *registry.Registry, st store.Counter, key *checkpoint.Key, want int, report func(Finding)) error {
-	a := &auditor{registry: reg, store: st, key: key, want: want, templates: map[actor.UID]Finding{}}
-	templates, err := reg.Templates(ctx)
+	c := &checker{registry: reg, store: st, key: key, want: want, templates: map[actor.UID]Finding{}}
+	if err := c.checkTemplates(ctx, report); err != nil {
+		return err
+	}
+	return c.checkActors(ctx, report)
+}
+
+func (c *checker) checkTemplates(ctx context.Context, report func(Finding)) error {
+	templates, err := c.registry.Templates(ctx)
 	if err != nil {
 		return err
 	}
 	for _, t := range templates {
-		f := a.check(ctx, Finding{Kind: "template", Name: t.Name}, t.Root, map[actor.PackID]int{})
+		f := c.check(ctx, Finding{Kind: "template", Name: t.Name}, t.Root, map[actor.PackID]int{})
 		if f.Problem != "" {
-			if now, err := reg.Owner(ctx, t.UID); err != nil {
+			now, err := c.registry.Owner(ctx, t.UID)
+			if err != nil {
 				return err
-			} else if now.Template == nil {
-				continue
+			}
+			if now.Template == nil {
+				continue // The template was deleted during the check.
 			}
 		}
-		a.templates[t.UID] = f
+		c.templates[t.UID] = f
 		report(f)
 	}
+	return nil
+}
 
-	var mu sync.Mutex
+func (c *checker) checkActors(ctx context.Context, report func(Finding)) error {
+	var mu sync.Mutex // mu is held while report runs.
 	work, ctx := errgroup.WithContext(ctx)
-	work.SetLimit(actorsAtOnce + 1)
+	work.SetLimit(actorsAtOnce + 1) // One more goroutine lists the actors.
 	work.Go(func() (err error) {
-		for after, more := actor.ID(""), true; more; {
+		var after actor.ID
+		for more := true; more; {
 			var recs []actor.Record
-			if recs, more, err = reg.List(ctx, after, 1000); err != nil {
+			if recs, more, err = c.registry.List(ctx, after, 1000); err != nil {
 				return err
 			}
 			for _, rec := range recs {
 				after = rec.ID
 				work.Go(func() error {
-					f, exists, err := a.checkActor(ctx, rec)
+					f, exists, err := c.checkActor(ctx, rec)
 					if exists && err == nil {
 						mu.Lock()
 						defer mu.Unlock()
@@ -88,29 +104,33 @@ func Run(ctx context.Context, reg *registry.Registry, st store.Counter, key *che
 	return work.Wait()
 }
 
-// checkActor believes a problem only if the head has not moved meanwhile, since the collector deletes what an old head named.
-func (a *auditor) checkActor(ctx context.Context, rec actor.Record) (f Finding, exists bool, err error) {
+// checkActor checks one actor's head. It believes a problem only if the head has not moved meanwhile, since the collector deletes
+// the packs that only an old head used. exists is false if the actor has been deleted.
+func (c *checker) checkActor(ctx context.Context, rec actor.Record) (f Finding, exists bool, err error) {
 	counted := map[actor.PackID]int{}
-	for range maxChases {
+	for range maxHeadMoves {
 		f = Finding{Kind: "actor", Name: string(rec.ID), Checkpoint: rec.Head.Epoch}
 		root := rec.Head.Root
 		if root.IsZero() {
-			t, err := a.registry.TemplateOf(ctx, rec)
+			t, err := c.registry.TemplateOf(ctx, rec)
 			if actor.CodeOf(err) == actor.NotFound {
 				return f, false, nil
-			} else if err != nil {
+			}
+			if err != nil {
 				return f, true, err
 			}
-			if known, ok := a.templates[t.UID]; ok {
-				f.Packs, f.Copies, f.Problem = known.Packs, known.Copies, known.Problem
+			if known, ok := c.templates[t.UID]; ok {
+				f.Packs = known.Packs
+				f.Copies = known.Copies
+				f.Problem = known.Problem
 				return f, true, nil
 			}
 			root = t.Root
 		}
-		if f = a.check(ctx, f, root, counted); f.Problem == "" {
+		if f = c.check(ctx, f, root, counted); f.Problem == "" {
 			return f, true, nil
 		}
-		now, err := a.registry.Owner(ctx, rec.UID)
+		now, err := c.registry.Owner(ctx, rec.UID)
 		if err != nil || now.Actor == nil || now.Actor.Head.Root == rec.Head.Root {
 			return f, now.Actor != nil, err
 		}
@@ -120,25 +140,31 @@ func (a *auditor) checkActor(ctx context.Context, rec actor.Record) (f Finding, 
 	return f, true, nil
 }
 
-// check fills in f. counted has the packs that are known to have enough copies.
-func (a *auditor) check(ctx context.Context, f Finding, root actor.Root, counted map[actor.PackID]int) Finding {
-	packs, err := checkpoint.Packs(ctx, a.store, a.key, root)
+// check reads the checkpoint at root, and fills in f. counted has the packs that are known to have enough copies, which are not
+// counted again. check adds to it.
+func (c *checker) check(ctx context.Context, f Finding, root actor.Root, counted map[actor.PackID]int) Finding {
+	packs, err := checkpoint.Packs(ctx, c.store, c.key, root)
 	if err != nil {
 		f.Problem = err.Error()
 		return f
 	}
-	verify := checkpoint.Verify
+	verifyReadable := checkpoint.Verify
 	copies := make([]int, len(packs))
 	var work errgroup.Group
 	work.SetLimit(packsAtOnce)
-	// The newest come first, since they are the soonest to be dropped.
+	// The newest packs are counted first, since they are the soonest to be deleted.
 	for i := len(packs) - 1; i >= 0; i-- {
 		id := packs[i]
-		if t, ok := a.templates[id.Owner]; ok && t.Problem == "" {
-			copies[i], verify = t.Copies, checkpoint.VerifyOwn
-		} else if copies[i] = counted[id]; copies[i] == 0 {
+		if t, ok := c.templates[id.Owner]; ok && t.Problem == "" {
+			// This pack is a template's, which has passed its own check.
+			copies[i] = t.Copies
+			verifyReadable = checkpoint.VerifyOwn
+			continue
+		}
+		copies[i] = counted[id]
+		if copies[i] == 0 {
 			work.Go(func() (err error) {
-				copies[i], err = a.store.Copies(ctx, id, func(data []byte) error { return checkPack(id, data) })
+				copies[i], err = c.store.Copies(ctx, id, func(data []byte) error { return checkPack(id, data) })
 				return err
 			})
 		}
@@ -146,29 +172,32 @@ func (a *auditor) check(ctx context.Context, f Finding, root actor.Root, counted
 	countErr := work.Wait()
 
 	var worst actor.PackID
-	f.Packs, f.Copies = len(packs), math.MaxInt
+	f.Packs = len(packs)
+	f.Copies = math.MaxInt
 	for i, id := range packs {
 		if copies[i] < f.Copies {
-			f.Copies, worst = copies[i], id
+			f.Copies = copies[i]
+			worst = id
 		}
-		if copies[i] >= a.want {
+		if copies[i] >= c.want {
 			counted[id] = copies[i]
 		}
 	}
 	if len(packs) == 0 {
-		f.Copies = a.want
+		f.Copies = c.want
 	}
-	switch err := verify(ctx, a.store, a.key, root); {
+	switch err := verifyReadable(ctx, c.store, c.key, root); {
 	case err != nil:
 		f.Problem = "cannot be read: " + err.Error()
 	case countErr != nil:
 		f.Problem = countErr.Error()
-	case f.Copies < a.want:
-		f.Problem = fmt.Sprintf("can be read, but pack %s has %d of %d good copies", worst, f.Copies, a.want)
+	case f.Copies < c.want:
+		f.Problem = fmt.Sprintf("can be read, but pack %s has %d of %d good copies", worst, f.Copies, c.want)
 	}
 	return f
 }
 
+// checkPack returns nil if data is an undamaged copy of the pack with this id.
 func checkPack(id actor.PackID, data []byte) error {
 	name, err := checkpoint.CheckPack(data)
 	if err == nil && name != id {

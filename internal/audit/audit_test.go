@@ -40,13 +40,16 @@ func (m meddled) Copies(ctx context.Context, id actor.PackID, check func([]byte)
 }
 
 func TestTheAuditNamesJustTheDamaged(t *testing.T) {
-	ctx, reg, ann := t.Context(), registrytest.Start(t).Connect(t), actor.Holder{Node: "ann", Boot: 1}
+	ctx := t.Context()
+	reg := registrytest.Start(t).Connect(t)
+	ann := actor.Holder{Node: "ann", Boot: 1}
 	st := must(store.Open(ctx, t.TempDir()))
 	engine := must(checkpoint.NewEngine(checkpoint.Config{Store: st, Key: testKey, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}))
 	defer engine.Close()
 	must(reg.Join(ctx, actor.Node{Holder: ann}, time.Minute))
 	save := func(owner actor.UID, from actor.Root, fence actor.Fence, off int64) checkpoint.Saved {
-		im, data := must(engine.Open(ctx, owner, from)), make([]byte, 5<<20)
+		im := must(engine.Open(ctx, owner, from))
+		data := make([]byte, 5<<20)
 		defer im.Close()
 		rand.Read(data)
 		must(0, im.Disk.WriteAt(data, off))
@@ -67,7 +70,9 @@ func TestTheAuditNamesJustTheDamaged(t *testing.T) {
 	}
 	first(reg.Create(ctx, "new", "box"))
 	run("sound")
-	rotten, moving, deleted := run("rotten"), run("moving"), run("deleted")
+	rotten := run("rotten")
+	moving := run("moving")
+	deleted := run("deleted")
 	expect := func(st store.Counter, copies int, want map[string]bool) {
 		t.Helper()
 		got := map[string]bool{}

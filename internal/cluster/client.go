@@ -23,11 +23,12 @@ func (p Process) certificate() string {
 // Client returns a new client of a node's router. The node's certificate need not
 // be for its address here, so the client takes exactly the one in its file, and no other.
 func (p Process) Client(token string) *client.Client {
-	c, file := client.New(p.Router, token), p.certificate()
+	c := client.New(p.Router, token)
+	file := p.certificate()
 	if file == "" {
 		return c
 	}
-	c.HTTP.Transport.(*http.Transport).TLSClientConfig = &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(s tls.ConnectionState) error {
+	matchesFile := func(s tls.ConnectionState) error {
 		text, err := os.ReadFile(file)
 		for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 			if bytes.Equal(block.Bytes, s.PeerCertificates[0].Raw) {
@@ -38,6 +39,7 @@ func (p Process) Client(token string) *client.Client {
 			err = fmt.Errorf("%s does not serve the certificate in %s", p.Router, file)
 		}
 		return err
-	}}
+	}
+	c.HTTP.Transport.(*http.Transport).TLSClientConfig = &tls.Config{InsecureSkipVerify: true, VerifyConnection: matchesFile}
 	return c
 }

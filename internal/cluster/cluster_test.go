@@ -33,7 +33,8 @@ func TestAReusedPIDIsNotSignalled(t *testing.T) {
 		t.Errorf("the signal gave %v", err)
 	}
 	must(t, p.Signal(syscall.SIGTERM))
-	if <-stranger.exited; !strings.Contains(stranger.err.Error(), "terminated") {
+	<-stranger.exited
+	if !strings.Contains(stranger.err.Error(), "terminated") {
 		t.Errorf("the stranger ended with %v", stranger.err)
 	}
 }
@@ -52,7 +53,7 @@ func TestClustersThatStartAtOnceShareNoPort(t *testing.T) {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			for _, m := range l.members() {
+			for _, m := range l.slots() {
 				for n := range m.ports() {
 					users[l.Ports[m.name()]+n]++
 				}
@@ -106,7 +107,8 @@ func TestReshapeLeavesNoDataBehind(t *testing.T) {
 			err := l.reshape(cfg)
 			l.Served = true
 			info := Info{Processes: l.processes(cfg)}
-			if got = fmt.Sprint(len(info.Role(RoleNode)), len(info.Role(RoleRegistry)), len(info.Role(RoleStore))); err != nil {
+			got = fmt.Sprint(len(info.Role(RoleNode)), len(info.Role(RoleRegistry)), len(info.Role(RoleStore)))
+			if err != nil {
 				got = err.Error()
 			}
 		}

@@ -22,7 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The roles of processes.
+// These are the roles that a process can have.
 const (
 	RoleNode     = "node"
 	RoleRegistry = "registry"
@@ -31,8 +31,8 @@ const (
 
 // Info is the content of cluster.json.
 type Info struct {
-	Token     string    `json:"token"`
-	Routers   []string  `json:"routers"`
+	Token     string    `json:"token"`   // Token is the admin's token.
+	Routers   []string  `json:"routers"` // Routers has the URL of each node's HTTP API.
 	Processes []Process `json:"processes"`
 	// Host is an address of this machine that every process can reach.
 	Host string `json:"host"`
@@ -40,16 +40,16 @@ type Info struct {
 	PID int `json:"pid"`
 }
 
-// Process is one member of the cluster.
+// Process is one node, store server or registry member of the cluster.
 type Process struct {
 	Name   string   `json:"name"`
 	Role   string   `json:"role"`
 	PID    int      `json:"pid"`
 	Dir    string   `json:"dir"`
-	Router string   `json:"router"` // nodes only
-	Netns  string   `json:"netns"`  // its interface there is eth0
-	Argv   []string `json:"argv"`
-	// Addr is the HOST:PORT at which other members reach it.
+	Router string   `json:"router"` // Router is the URL of a node's HTTP API. It is empty for other roles.
+	Netns  string   `json:"netns"`  // Netns is its network namespace, if it has one. Its interface there is eth0.
+	Argv   []string `json:"argv"`   // Argv is the command that starts it, and that can start it again.
+	// Addr is the HOST:PORT at which the other processes reach it.
 	Addr string `json:"addr"`
 }
 
@@ -83,11 +83,12 @@ func Read(dir string) (info Info, err error) {
 
 // Announce puts a process's new pid into dir's cluster.json, if there is one.
 func Announce(dir, name string, pid int) error {
-	return whileEditing(dir, func() error {
+	return withInfoLock(dir, func() error {
 		info, err := Read(dir)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
 		}
 		for i, p := range info.Processes {
@@ -100,8 +101,9 @@ func Announce(dir, name string, pid int) error {
 	})
 }
 
-// whileEditing keeps other editors of cluster.json out. Readers need no lock.
-func whileEditing(dir string, edit func() error) error {
+// withInfoLock runs edit while no other process can edit cluster.json. Readers need no lock, because the file is replaced in one
+// step.
+func withInfoLock(dir string, edit func() error) error {
 	d, err := os.Open(dir)
 	if err != nil {
 		return err
@@ -143,11 +145,11 @@ func writeFile(path string, data []byte) error {
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return rename(f.Name(), path)
+	return renameDurably(f.Name(), path)
 }
 
-// rename returns once the new name is synced.
-func rename(from, path string) error {
+// renameDurably renames a file, and returns once the new name is synced.
+func renameDurably(from, path string) error {
 	if err := os.Rename(from, path); err != nil {
 		return err
 	}

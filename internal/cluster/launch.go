@@ -18,12 +18,12 @@ import (
 
 // Options describe a cluster for Launch.
 type Options struct {
-	Program        string // the torpor program
-	Dir            string
-	Nodes, Workers int // zero means the default of `torpor up`
-	Netns          bool
-	Args           []string // more flags for `torpor up`
-	Env            []string // added to the environment of every process
+	Program        string   // Program is the path of the torpor program.
+	Dir            string   // Dir is the cluster's folder.
+	Nodes, Workers int      // Zero means the default of `torpor up`.
+	Netns          bool     // Netns gives each process a network namespace of its own.
+	Args           []string // Args are more flags for `torpor up`.
+	Env            []string // Env is added to the environment of every process.
 }
 
 // Running is a cluster that Launch started. It is safe for concurrent use.
@@ -32,7 +32,7 @@ type Running struct {
 	up  *child
 
 	mu   sync.Mutex
-	info Info // the last that could be read
+	info Info // info is the last cluster.json that could be read.
 }
 
 // Launch runs `torpor up` as a child, on free ports, and returns once it serves. ctx
@@ -52,8 +52,10 @@ func Launch(ctx context.Context, o Options) (*Running, error) {
 	if o.Workers != 0 {
 		cmd.Args = append(cmd.Args, "--workers", strconv.Itoa(o.Workers))
 	}
-	cmd.Args, cmd.Env = append(cmd.Args, o.Args...), append(os.Environ(), o.Env...)
-	if _, err := cmd.StdinPipe(); err != nil { // stays open until one of the two ends
+	cmd.Args = append(cmd.Args, o.Args...)
+	cmd.Env = append(os.Environ(), o.Env...)
+	// The pipe stays open until this process or the child ends. With --watch-stdin, the child stops when it closes.
+	if _, err := cmd.StdinPipe(); err != nil {
 		return nil, err
 	}
 	r := &Running{dir: dir}
@@ -69,7 +71,7 @@ func Launch(ctx context.Context, o Options) (*Running, error) {
 		return err == nil && info.PID == r.up.Pid, nil
 	})
 	if err != nil {
-		r.Stop() // err already says why
+		r.Stop() // Its error would only repeat err.
 		return nil, err
 	}
 	return r, nil
@@ -88,7 +90,8 @@ func (r *Running) Info() Info {
 		r.info = info
 	}
 	info := r.info
-	info.Routers, info.Processes = slices.Clone(info.Routers), slices.Clone(info.Processes)
+	info.Routers = slices.Clone(info.Routers)
+	info.Processes = slices.Clone(info.Processes)
 	return info
 }
 
@@ -150,7 +153,7 @@ func (r *Running) Restart(name string, env ...string) error {
 		if c.hasExited() {
 			return false, fmt.Errorf("%s ended at once:\n%s", name, tail(p.Log()))
 		}
-		return owner(p.Dir) == c.Pid, nil
+		return lockHolder(p.Dir) == c.Pid, nil
 	})
 }
 
@@ -168,7 +171,7 @@ func (r *Running) Ready(ctx context.Context, name string) error {
 
 // Stop sends SIGTERM to `torpor up`, and waits for it. It may be called again.
 func (r *Running) Stop() error {
-	r.up.Signal(syscall.SIGTERM) // fails only if it has ended
+	r.up.Signal(syscall.SIGTERM) // This fails only if it has already ended.
 	<-r.up.exited
 	if r.up.err != nil {
 		return fmt.Errorf("torpor up: %w:\n%s", r.up.err, tail(r.log()))

@@ -14,11 +14,11 @@ import (
 
 const (
 	registryMembers = 3
-	minStores       = 4 // three copies, with one server down
+	minStores       = 4 // Four servers can take three copies while one is down.
 	maxNodes        = 100
 )
 
-// layout is what a cluster keeps from one run to the next. Members know each other by address, so addresses must last.
+// layout is what a cluster keeps from one run to the next. Registry members know each other by address, so addresses must last.
 type layout struct {
 	// Served is set once the cluster has served. Until then it has no data, and any flag can be mended.
 	Served bool   `json:"served"`
@@ -27,10 +27,10 @@ type layout struct {
 	Store  string `json:"store,omitempty"`
 	// Subnet is set if each process has a network namespace.
 	Subnet subnet `json:"subnet,omitzero"`
-	// Ports has each process's first internal port, and Routers each node's front door.
+	// Ports has each process's first internal port, and Routers has the port of each node's HTTP API.
 	Ports   map[string]int    `json:"ports"`
 	Routers map[string]int    `json:"routers"`
-	Flags   map[string]string `json:"flags"`
+	Flags   map[string]string `json:"flags"` // Flags is the Config.Flags of the last run that served.
 }
 
 func layoutPath(dir string) string { return filepath.Join(dir, "layout.json") }
@@ -57,7 +57,8 @@ func Processes(dir string) ([]Process, error) {
 	return l.processes(Config{Dir: dir}), err
 }
 
-// reshape takes cfg's shape, unless that would leave the cluster's data behind.
+// reshape takes the number of nodes, the store and the kind of network from cfg. It refuses a change that would leave the
+// cluster's data behind.
 func (l *layout) reshape(cfg Config) error {
 	const remedy = "leave the flag out, or choose another --dir"
 	switch {
@@ -70,9 +71,10 @@ func (l *layout) reshape(cfg Config) error {
 	case l.Nodes > 1 && l.Subnet.IsValid() != cfg.Netns:
 		return fmt.Errorf("%s was made with --netns=%t, which decided its members' addresses: %s", cfg.Dir, !cfg.Netns, remedy)
 	}
-	l.Nodes, l.Store = cfg.Nodes, cfg.Store
+	l.Nodes = cfg.Nodes
+	l.Store = cfg.Store
 	if l.Nodes > 1 && l.Store == "" {
-		l.Stores = max(l.Stores, minStores, l.Nodes) // a server may hold packs, so none is dropped
+		l.Stores = max(l.Stores, minStores, l.Nodes) // The number never falls, because any server may hold packs.
 	}
 	if !cfg.Netns {
 		l.Subnet = subnet{}
@@ -80,23 +82,24 @@ func (l *layout) reshape(cfg Config) error {
 	return nil
 }
 
-// member is a process's place in the layout.
-type member struct {
+// slot identifies one process of the layout, such as store-2.
+type slot struct {
 	role string
-	n    int // from 1
+	n    int // n counts from 1 within the role.
 }
 
-func (m member) name() string { return fmt.Sprintf("%s-%d", m.role, m.n) }
+func (m slot) name() string { return fmt.Sprintf("%s-%d", m.role, m.n) }
 
 // ports returns how many consecutive internal ports m uses.
-func (m member) ports() int {
+func (m slot) ports() int {
 	return map[string]int{RoleNode: 1, RoleRegistry: 2, RoleStore: seaweed.Ports}[m.role]
 }
 
-func (l layout) members() (all []member) {
+// slots lists the layout's processes: the nodes, then the registry members, then the store servers.
+func (l layout) slots() (all []slot) {
 	add := func(role string, count int) {
 		for n := range count {
-			all = append(all, member{role, n + 1})
+			all = append(all, slot{role, n + 1})
 		}
 	}
 	add(RoleNode, l.Nodes)
@@ -107,55 +110,77 @@ func (l layout) members() (all []member) {
 	return all
 }
 
-func (l layout) host(m member) string {
+func (l layout) host(m slot) string {
 	if l.Subnet.IsValid() {
 		return l.Subnet.addr(m).String()
 	}
 	return loopback
 }
 
-func (l layout) addr(m member, port int) string {
+func (l layout) addr(m slot, port int) string {
 	return net.JoinHostPort(l.host(m), strconv.Itoa(port))
 }
 
 // processes describes the cluster's processes, with no pids yet.
 func (l layout) processes(cfg Config) (all []Process) {
-	var founders, registry []string
-	for _, m := range l.members() {
-		if m.role == RoleRegistry {
-			addr := l.addr(m, l.Ports[m.name()])
-			founders, registry = append(founders, m.name()+"="+addr), append(registry, addr)
-		}
-	}
-	for _, m := range l.members() {
-		port := l.Ports[m.name()]
-		p := Process{Name: m.name(), Role: m.role, Dir: filepath.Join(cfg.Dir, m.name()), Addr: l.addr(m, port)}
-		p.Argv = []string{cfg.Program, m.role, "--name", p.Name, "--dir", p.Dir, "--secret-file", SecretPath(cfg.Dir), "--cluster-dir", cfg.Dir}
-		add := func(args ...string) { p.Argv = append(p.Argv, args...) }
-		if l.Subnet.IsValid() {
-			p.Netns = l.Subnet.namespace(m)
-			add("--netns", p.Netns)
-		}
-		if m.role == RoleRegistry {
-			add("--members", strings.Join(founders, ","))
-		} else {
-			add("--host", l.host(m), "--port", strconv.Itoa(port), "--machine", fmt.Sprint("machine-", m.n))
-			if len(registry) > 0 {
-				add("--join", strings.Join(registry, ","))
-			}
-		}
-		if m.role == RoleNode {
-			listen := l.addr(m, l.Routers[p.Name])
-			p.Router = "http://" + listen
-			add("--listen", listen)
-			if l.Store != "" {
-				add("--store", l.Store)
-			}
-			if add(cfg.NodeArgs...); p.certificate() != "" {
-				p.Router = "https://" + listen
-			}
-		}
-		all = append(all, p)
+	for _, m := range l.slots() {
+		all = append(all, l.process(cfg, m))
 	}
 	return all
+}
+
+// process describes one process, and builds the command that starts it.
+func (l layout) process(cfg Config, m slot) Process {
+	port := l.Ports[m.name()]
+	p := Process{
+		Name: m.name(),
+		Role: m.role,
+		Dir:  filepath.Join(cfg.Dir, m.name()),
+		Addr: l.addr(m, port),
+	}
+	add := func(args ...string) { p.Argv = append(p.Argv, args...) }
+	add(cfg.Program, m.role, "--name", p.Name, "--dir", p.Dir, "--secret-file", SecretPath(cfg.Dir), "--cluster-dir", cfg.Dir)
+	if l.Subnet.IsValid() {
+		p.Netns = l.Subnet.namespace(m)
+		add("--netns", p.Netns)
+	}
+
+	membersFlag, joinFlag := l.registryFlags()
+	if m.role == RoleRegistry {
+		add("--members", membersFlag)
+		return p
+	}
+	// The node and the store server with the same number count as being on one machine.
+	add("--host", l.host(m), "--port", strconv.Itoa(port), "--machine", fmt.Sprint("machine-", m.n))
+	if joinFlag != "" {
+		add("--join", joinFlag)
+	}
+	if m.role == RoleStore {
+		return p
+	}
+
+	listen := l.addr(m, l.Routers[p.Name])
+	add("--listen", listen)
+	if l.Store != "" {
+		add("--store", l.Store)
+	}
+	add(cfg.NodeArgs...)
+	p.Router = "http://" + listen
+	if p.certificate() != "" {
+		p.Router = "https://" + listen
+	}
+	return p
+}
+
+// registryFlags returns the values of --members and --join. They are empty for a single node, which has its own registry.
+func (l layout) registryFlags() (membersFlag, joinFlag string) {
+	var named, addrs []string
+	for _, m := range l.slots() {
+		if m.role == RoleRegistry {
+			addr := l.addr(m, l.Ports[m.name()])
+			named = append(named, m.name()+"="+addr)
+			addrs = append(addrs, addr)
+		}
+	}
+	return strings.Join(named, ","), strings.Join(addrs, ",")
 }

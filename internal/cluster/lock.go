@@ -14,8 +14,8 @@ import (
 // it, and the kernel says who holds it. So it also tells which process serves a
 // folder now, which a pid in a file cannot, since pids are used again.
 
-// lockPatience lets a process that has just been killed finish dying.
-const lockPatience = 3 * time.Second
+// lockTimeout lets a process that has just been killed finish dying.
+const lockTimeout = 3 * time.Second
 
 // Lock is a claim on a folder. It lasts until the process ends.
 type Lock struct{ fd int }
@@ -29,18 +29,20 @@ func LockDir(dir string) (Lock, error) {
 	if err != nil {
 		return Lock{}, fmt.Errorf("lock %s: %w: run as root, with a --dir that you can write to", dir, err)
 	}
-	for deadline := time.Now().Add(lockPatience); ; time.Sleep(pollEvery) {
+	deadline := time.Now().Add(lockTimeout)
+	for {
 		err := unix.FcntlFlock(uintptr(fd), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
 		if err == nil {
 			return Lock{fd}, nil
 		}
 		busy := errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES)
 		if busy && time.Now().Before(deadline) {
+			time.Sleep(pollEvery)
 			continue
 		}
 		unix.Close(fd)
 		if busy {
-			return Lock{}, fmt.Errorf("%s is in use by process %d: stop that process, or choose another --dir", dir, owner(dir))
+			return Lock{}, fmt.Errorf("%s is in use by process %d: stop that process, or choose another --dir", dir, lockHolder(dir))
 		}
 		return Lock{}, fmt.Errorf("lock %s: %w", dir, err)
 	}
@@ -52,10 +54,10 @@ func (l Lock) KeepAcrossExec() error {
 	return err
 }
 
-// owner returns the pid that has locked dir, or 0.
+// lockHolder returns the pid that has locked dir, or 0.
 //
 // Preconditions: this process has not locked dir, since closing the file would unlock it.
-func owner(dir string) int {
+func lockHolder(dir string) int {
 	f, err := os.Open(filepath.Join(dir, "lock"))
 	if err != nil {
 		return 0

@@ -19,7 +19,7 @@ func TestANamespaceReachesAMachineThatSetsARPIgnore(t *testing.T) {
 	must(t, err)
 	defer machine.Close()
 	must(t, os.WriteFile("/proc/sys/net/ipv4/conf/all/arp_ignore", []byte("1"), 0))
-	must(t, batch("", "link set dev lo up", "address add 192.0.2.9/32 dev lo"))
+	must(t, ipBatch("", "link set dev lo up", "address add 192.0.2.9/32 dev lo"))
 	listener, err := net.Listen("tcp", "192.0.2.9:0")
 	must(t, err)
 	defer listener.Close()
@@ -31,7 +31,7 @@ func TestANamespaceReachesAMachineThatSetsARPIgnore(t *testing.T) {
 	defer l.removeNetwork(dir)
 	must(t, l.makeNetwork(dir))
 
-	node, err := os.Open(filepath.Join(namespaces, l.Subnet.namespace(l.members()[0])))
+	node, err := os.Open(filepath.Join(netnsDir, l.Subnet.namespace(l.slots()[0])))
 	must(t, err)
 	defer node.Close()
 	must(t, unix.Setns(int(node.Fd()), unix.CLONE_NEWNET))

@@ -11,9 +11,9 @@ import (
 
 func otelPath(dir string) string { return filepath.Join(dir, "otel.json") }
 
-// keepOTel notes this process's OTEL_* variables, for a node that is started again by its argv.
-// They are no part of that, nor of cluster.json, because they may hold a collector's key.
-func keepOTel(dir string) error {
+// saveOTel saves this process's OTEL_* variables, for a node that is started again by its argv. They are in neither the argv nor
+// cluster.json, because they may hold a collector's key.
+func saveOTel(dir string) error {
 	if err := os.Remove(otelPath(dir)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -25,7 +25,7 @@ func keepOTel(dir string) error {
 	return os.WriteFile(otelPath(dir), data, 0o600)
 }
 
-// RecallOTel sets those of the OTEL_* variables of the `torpor up` in dir that this process lacks.
+// RecallOTel sets the OTEL_* variables that the `torpor up` in dir had, except for any that this process already has.
 func RecallOTel(dir string) error {
 	data, err := os.ReadFile(otelPath(dir))
 	if errors.Is(err, os.ErrNotExist) {

@@ -23,6 +23,7 @@ const (
 // It does not listen, so nobody can send it anything.
 type claims []*os.File
 
+// take claims a name, and reports whether it was free.
 func (c *claims) take(what string) bool {
 	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -48,24 +49,32 @@ func (c *claims) releaseFrom(n int) {
 func (c *claims) takePorts(first, count int) error {
 	before := len(*c)
 	for port := first; port < first+count; port++ {
-		err := errors.New("another Torpor cluster has it")
-		if c.take(fmt.Sprint("port/", port)) {
-			var l net.Listener
-			if l, err = net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(port))); err == nil {
-				l.Close()
-				continue
-			}
+		if err := c.takePort(port); err != nil {
+			c.releaseFrom(before)
+			return fmt.Errorf("port %d is in use (%w)", port, err)
 		}
-		c.releaseFrom(before)
-		return fmt.Errorf("port %d is in use (%w)", port, err)
 	}
+	return nil
+}
+
+// takePort claims a port, and checks that no other program listens on it.
+func (c *claims) takePort(port int) error {
+	if !c.take(fmt.Sprint("port/", port)) {
+		return errors.New("another Torpor cluster has it")
+	}
+	listener, err := net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(port)))
+	if err != nil {
+		return err
+	}
+	listener.Close()
 	return nil
 }
 
 // pickPorts claims count consecutive free ports. They are outside the range that the kernel
 // gives to outgoing connections, one of which could take a port while its process is down.
 func (c *claims) pickPorts(count int) (int, error) {
-	const usualLow, usualHigh = 32768, 60999 // in a new network namespace, whatever the machine has
+	// A new network namespace has this range for outgoing connections, whatever range the machine has.
+	const usualLow, usualHigh = 32768, 60999
 	low, high := usualLow, usualHigh
 	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
 		fmt.Sscan(string(text), &low, &high)
@@ -73,8 +82,11 @@ func (c *claims) pickPorts(count int) (int, error) {
 	const tries = 2000
 	for try := range tries {
 		first := lowestPort + rand.IntN(maxPort-lowestPort-count)
-		ephemeral := first+count > low && first <= high || first+count > usualLow && first <= usualHigh
-		// Some machines give the whole range to outgoing connections.
+		last := first + count - 1
+		inMachineRange := last >= low && first <= high
+		inUsualRange := last >= usualLow && first <= usualHigh
+		ephemeral := inMachineRange || inUsualRange
+		// Some machines give every port to outgoing connections, so the second half of the tries accepts any port.
 		if (!ephemeral || try > tries/2) && c.takePorts(first, count) == nil {
 			return first, nil
 		}
@@ -88,7 +100,8 @@ func (l *layout) assignPorts(c *claims, firstRouter int) error {
 		if port == 0 {
 			return c.pickPorts(count)
 		}
-		if l.Subnet.IsValid() { // in a namespace every port is free
+		// In a namespace of its own, a process finds every port free.
+		if l.Subnet.IsValid() {
 			return port, nil
 		}
 		err := c.takePorts(port, count)
@@ -98,7 +111,7 @@ func (l *layout) assignPorts(c *claims, firstRouter int) error {
 		return port, err
 	}
 	for n := range l.Nodes {
-		name := member{RoleNode, n + 1}.name()
+		name := slot{RoleNode, n + 1}.name()
 		port := l.Routers[name]
 		if firstRouter != 0 {
 			port = firstRouter + n
@@ -109,7 +122,7 @@ func (l *layout) assignPorts(c *claims, firstRouter int) error {
 		}
 		l.Routers[name] = port
 	}
-	for _, m := range l.members() {
+	for _, m := range l.slots() {
 		// Nodes and store servers announce their addresses, so they can move.
 		port, err := assign(l.Ports[m.name()], m.ports(), m.role != RoleRegistry)
 		if err != nil {

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 type child struct {
 	*os.Process
 	exited chan struct{}
-	err    error // set before exited is closed
+	err    error // err is the result of Wait. It is set before exited is closed.
 }
 
 // spawn starts cmd in a process group of its own, so that a Ctrl-C does not reach it directly.
@@ -31,7 +33,8 @@ func spawn(cmd *exec.Cmd, log string) (*child, error) {
 		return nil, err
 	}
 	defer out.Close()
-	cmd.Stdout, cmd.Stderr = out, out
+	cmd.Stdout = out
+	cmd.Stderr = out
 	if cmd.SysProcAttr == nil {
 		cmd.SysProcAttr = &syscall.SysProcAttr{}
 	}
@@ -68,14 +71,15 @@ func (p Process) start(env ...string) (*child, error) {
 		return nil, err
 	}
 	cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
-	cmd.Dir, cmd.Env = "/", append(os.Environ(), env...)
+	cmd.Dir = "/"
+	cmd.Env = append(os.Environ(), env...)
 	return spawn(cmd, p.Log())
 }
 
-// livePID returns the pid that runs p now, or 0. That is the one that has locked
-// p's folder, or else p.PID if it has p's argv, as it has before it takes the lock.
+// livePID returns the pid that runs p now, or 0. That is the process that has locked p's folder. A process that has just started
+// has no lock yet, so p.PID also counts if it has p's argv.
 func (p Process) livePID() int {
-	if pid := owner(p.Dir); pid != 0 {
+	if pid := lockHolder(p.Dir); pid != 0 {
 		return pid
 	}
 	cmdline, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", p.PID))
@@ -88,13 +92,13 @@ func (p Process) livePID() int {
 // Alive reports whether p runs, or is stopped by a signal.
 func (p Process) Alive() bool { return p.livePID() != 0 }
 
-// Signal signals p, and never a stranger that has got its pid. The error is os.ErrProcessDone if p does not run.
+// Signal signals p, and never another process that has got its pid. The error is os.ErrProcessDone if p does not run.
 func (p Process) Signal(sig os.Signal) error {
 	pid := p.livePID()
 	if pid == 0 {
 		return os.ErrProcessDone
 	}
-	handle, err := os.FindProcess(pid) // a pidfd, which stays with one process
+	handle, err := os.FindProcess(pid) // The handle is a pidfd, which never comes to mean another process.
 	if err != nil {
 		return err
 	}
@@ -110,15 +114,14 @@ func (p Process) Wait(ctx context.Context) error {
 	return poll(ctx, func() (bool, error) { return !p.Alive(), nil })
 }
 
+// poll calls done until it returns true or an error, or until ctx ends.
 func poll(ctx context.Context, done func() (bool, error)) error {
 	for {
 		if ok, err := done(); ok || err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, pollEvery) != nil {
 			return context.Cause(ctx)
-		case <-time.After(pollEvery):
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
-// newSecretPath holds the next secret while a change is under way.
+// newSecretPath returns the file that holds the next secret while a change is under way.
 func newSecretPath(dir string) string { return SecretPath(dir) + ".new" }
 
 // readOrMakeSecret returns the keys of the secret at path. If there is none, it first makes one and syncs it.
@@ -74,7 +74,7 @@ func ChangeSecret(ctx context.Context, cfg Config, rewrap func(oldKeys, newKeys 
 	if err := errors.Join(err, r.stop()); err != nil {
 		return err
 	}
-	return rename(newSecretPath(r.Dir), SecretPath(r.Dir))
+	return renameDurably(newSecretPath(r.Dir), SecretPath(r.Dir))
 }
 
 // startStores starts the store's servers at the addresses that they had, where they need no registry.
@@ -95,7 +95,7 @@ func (r *run) startStores(ctx context.Context, claims *claims) error {
 		}
 		r.children[p.Name] = c
 	}
-	starting, cancel := context.WithTimeoutCause(ctx, startPatience, fmt.Errorf("gave up after %s", startPatience))
+	starting, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("gave up after %s", startTimeout))
 	defer cancel()
 	for _, p := range stores {
 		if err := r.await(starting, p, func() bool { return p.serves(starting) }); err != nil {

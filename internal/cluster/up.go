@@ -12,23 +12,23 @@ import (
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
-// startPatience is long because a registry of millions of actors takes a while to load.
-const startPatience = 5 * time.Minute
+// startTimeout is long because a registry of millions of actors takes a while to load.
+const startTimeout = 5 * time.Minute
 
 // Config describes a cluster for Up.
 type Config struct {
-	Program  string // the torpor program; absolute
-	Dir      string // absolute
+	Program  string // Program is the absolute path of the torpor program.
+	Dir      string // Dir is the absolute path of the cluster's folder.
 	Nodes    int
-	Port     int // of the first router; 0 for free ones
-	Netns    bool
-	Store    string            // a folder or a bucket to use instead of store servers
-	NodeArgs []string          // more flags for `torpor node`
-	Flags    map[string]string // kept for LastFlags
+	Port     int               // Port is the first router's, and the others follow it. With 0, free ports are picked.
+	Netns    bool              // Netns gives each process a network namespace of its own.
+	Store    string            // Store is a folder or a bucket to use instead of store servers.
+	NodeArgs []string          // NodeArgs are more flags for `torpor node`.
+	Flags    map[string]string // Flags are saved, for LastFlags to return.
 
-	Check func() error               // says what this host lacks
-	Clean func(nodeDir string) error // removes what a killed node left behind
-	Ready func(Info)                 // called once the cluster serves
+	Check func() error               // Check says what this machine lacks for a node.
+	Clean func(nodeDir string) error // Clean removes what a killed node left behind.
+	Ready func(Info)                 // Ready is called once the cluster serves.
 	Log   *slog.Logger
 	// CatchUp rebuilds the registry if it is old or empty. It is called once the members and the store serve, before any node starts.
 	CatchUp func(context.Context, Config, *trust.Keys, []Process) error
@@ -40,7 +40,7 @@ type run struct {
 	layout    layout
 	keys      *trust.Keys
 	processes []Process
-	children  map[string]*child // by name; those that this run started
+	children  map[string]*child // children has the processes that this run started, by name.
 }
 
 // Up runs a cluster until ctx ends, and then stops it and cleans up. Until then it restarts nothing that dies.
@@ -58,7 +58,7 @@ func Up(ctx context.Context, cfg Config) error {
 	if err := r.clearLastRun(); err != nil {
 		return err
 	}
-	if err := keepOTel(cfg.Dir); err != nil {
+	if err := saveOTel(cfg.Dir); err != nil {
 		return err
 	}
 	var claims claims
@@ -70,7 +70,7 @@ func Up(ctx context.Context, cfg Config) error {
 	if err = r.start(ctx, token); err == nil {
 		<-ctx.Done()
 	} else if ctx.Err() != nil {
-		err = nil // told to stop before it served
+		err = nil // The cluster was told to stop before it served, which is no failure.
 	}
 	r.Log.Info("stopping")
 	r.readPIDs()
@@ -78,7 +78,7 @@ func Up(ctx context.Context, cfg Config) error {
 }
 
 // clearLastRun stops what an earlier `torpor up` left running when it was killed.
-// Its cluster.json goes first of all, since someone may be waiting for ours.
+// It first removes that run's cluster.json, which someone who waits for this run could take for ours.
 func (r *run) clearLastRun() (err error) {
 	if r.layout, err = readLayout(r.Dir); err != nil {
 		return err
@@ -88,7 +88,8 @@ func (r *run) clearLastRun() (err error) {
 	if err := r.removeInfo(); err != nil {
 		return err
 	}
-	if err := r.Check(); err != nil { // the clean-up needs the same privileges
+	// The clean-up needs the same privileges as a node does.
+	if err := r.Check(); err != nil {
 		return err
 	}
 	for _, p := range r.processes {
@@ -125,6 +126,7 @@ func (r *run) prepare(claims *claims) (token string, err error) {
 	return keys.Token(), writeJSON(layoutPath(r.Dir), r.layout)
 }
 
+// start starts the registry, the store and the nodes, in that order. Once every node sees all the others, it writes cluster.json.
 func (r *run) start(ctx context.Context, token string) error {
 	info := Info{Token: token, Processes: r.processes, Host: loopback, PID: os.Getpid()}
 	if r.Netns {
@@ -133,7 +135,7 @@ func (r *run) start(ctx context.Context, token string) error {
 			return err
 		}
 	}
-	starting, cancel := context.WithTimeoutCause(ctx, startPatience, fmt.Errorf("gave up after %s", startPatience))
+	starting, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("gave up after %s", startTimeout))
 	defer cancel()
 	for _, role := range []string{RoleRegistry, RoleStore, RoleNode} {
 		if role == RoleNode && r.CatchUp != nil {
@@ -141,19 +143,8 @@ func (r *run) start(ctx context.Context, token string) error {
 				return err
 			}
 		}
-		for i, p := range r.processes {
-			if p.Role == role {
-				c, err := p.start()
-				if err != nil {
-					return fmt.Errorf("start %s: %w", p.Name, err)
-				}
-				r.children[p.Name], r.processes[i].PID = c, c.Pid
-			}
-		}
-		for _, p := range info.Role(role) {
-			if err := r.await(starting, p, func() bool { return p.serves(starting) }); err != nil {
-				return err
-			}
+		if err := r.startRole(starting, role); err != nil {
+			return err
 		}
 	}
 	for _, p := range info.Role(RoleNode) {
@@ -162,17 +153,41 @@ func (r *run) start(ctx context.Context, token string) error {
 		}
 		info.Routers = append(info.Routers, p.Router)
 	}
-	r.layout.Served, r.layout.Flags = true, r.Flags
+	r.layout.Served = true
+	r.layout.Flags = r.Flags
 	if err := writeJSON(layoutPath(r.Dir), r.layout); err != nil {
 		return err
 	}
-	if err := whileEditing(r.Dir, func() error { return writeJSON(infoPath(r.Dir), info) }); err != nil {
+	if err := withInfoLock(r.Dir, func() error { return writeJSON(infoPath(r.Dir), info) }); err != nil {
 		return err
 	}
 	for _, p := range r.processes {
 		go r.reportDeath(ctx, p, r.children[p.Name])
 	}
 	r.Ready(info)
+	return nil
+}
+
+// startRole starts every process that has a role, and waits until they all serve.
+func (r *run) startRole(ctx context.Context, role string) error {
+	var started []Process
+	for i, p := range r.processes {
+		if p.Role != role {
+			continue
+		}
+		c, err := p.start()
+		if err != nil {
+			return fmt.Errorf("start %s: %w", p.Name, err)
+		}
+		r.children[p.Name] = c
+		r.processes[i].PID = c.Pid
+		started = append(started, r.processes[i])
+	}
+	for _, p := range started {
+		if err := r.await(ctx, p, func() bool { return p.serves(ctx) }); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -192,6 +207,7 @@ func (r *run) await(ctx context.Context, p Process, ready func() bool) error {
 	return err
 }
 
+// countNodes returns how many live nodes a node knows of, or 0 if it does not answer.
 func countNodes(ctx context.Context, node Process, token string) int {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -208,18 +224,19 @@ func (r *run) reportDeath(ctx context.Context, p Process, c *child) {
 	}
 }
 
-// readPIDs takes in cluster.json as it reads now.
+// readPIDs takes each process's pid and argv from cluster.json, since any of them may have been restarted.
 func (r *run) readPIDs() {
-	info, _ := Read(r.Dir) // without it, the folders' locks still tell
+	info, _ := Read(r.Dir) // If the file is missing, the folders' locks still give the pids.
 	for i, known := range r.processes {
 		if p, ok := info.Process(known.Name); ok {
-			r.processes[i].PID, r.processes[i].Argv = p.PID, p.Argv
+			r.processes[i].PID = p.PID
+			r.processes[i].Argv = p.Argv
 		}
 	}
 }
 
 func (r *run) removeInfo() error {
-	return whileEditing(r.Dir, func() error {
+	return withInfoLock(r.Dir, func() error {
 		if err := os.Remove(infoPath(r.Dir)); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -16,28 +16,30 @@ import (
 	"github.com/torpor-dev/torpor/client/agent"
 )
 
-// DefaultSize is that of the command's terminal when we have none.
+// DefaultSize is the size of the command's terminal if this process has no terminal.
 var DefaultSize = agent.Size{Cols: 80, Rows: 24}
 
-// Run returns how the command ended. ctx covers only its start: from then on, signals go to the command.
-// If nobody reads our output any more, the error is syscall.EPIPE.
+// Run runs a command in an actor with this process's input, and returns how it ended. ctx covers only its start: from then on,
+// signals go to the command. If nobody reads the output any more, the error is syscall.EPIPE.
 func Run(ctx context.Context, a *agent.Client, cmd agent.Command, tty bool, stdout, stderr io.Writer) (agent.End, error) {
 	signals := make(chan os.Signal, 8)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT, syscall.SIGPIPE, syscall.SIGWINCH)
-	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+	if !signal.Ignored(syscall.SIGHUP) { // Under nohup, SIGHUP must stay ignored.
 		signal.Notify(signals, syscall.SIGHUP)
 	}
 	defer signal.Stop(signals)
-	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
-	defer end(nil)
+	running, giveUp := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer giveUp(nil)
 
-	if cmd.Stdin = true; tty {
-		cmd.Terminal = new(size())
+	cmd.Stdin = true
+	if tty {
+		cmd.Terminal = new(terminalSize())
 	}
-	started := context.AfterFunc(ctx, func() { end(errors.New("interrupted before the command was seen to start")) })
-	p, err := a.Start(life, cmd)
-	if started(); err != nil {
-		return agent.End{}, why(life, err)
+	stopWatchingStart := context.AfterFunc(ctx, func() { giveUp(errors.New("interrupted before the command was seen to start")) })
+	p, err := a.Start(running, cmd)
+	stopWatchingStart()
+	if err != nil {
+		return agent.End{}, causeIfEnded(running, err)
 	}
 	if fd := int(os.Stdin.Fd()); tty && term.IsTerminal(fd) {
 		before, err := term.MakeRaw(fd)
@@ -47,27 +49,28 @@ func Run(ctx context.Context, a *agent.Client, cmd agent.Command, tty bool, stdo
 		defer term.Restore(fd, before)
 	}
 	go func() {
-		if err := feed(p, tty); err != nil {
-			end(fmt.Errorf("send the input: %w", err))
+		if err := sendInput(p, tty); err != nil {
+			giveUp(fmt.Errorf("send the input: %w", err))
 		}
 	}()
-	go forward(life, signals, p, tty, end)
+	go forwardSignals(running, signals, p, tty, giveUp)
 
 	status, err := p.Wait(stdout, stderr)
 	if errors.Is(err, syscall.EPIPE) {
-		_ = p.Signal(syscall.SIGPIPE) // it may have ended
+		_ = p.Signal(syscall.SIGPIPE) // This fails if the command has already ended.
 	}
-	return status, why(life, err)
+	return status, causeIfEnded(running, err)
 }
 
-func why(life context.Context, err error) error {
-	if err != nil && life.Err() != nil {
-		return context.Cause(life)
+// causeIfEnded replaces an error with the reason why the context ended, if it has.
+func causeIfEnded(running context.Context, err error) error {
+	if err != nil && running.Err() != nil {
+		return context.Cause(running)
 	}
 	return err
 }
 
-func size() agent.Size {
+func terminalSize() agent.Size {
 	for _, f := range []*os.File{os.Stdin, os.Stdout} {
 		if cols, rows, err := term.GetSize(int(f.Fd())); err == nil && cols > 0 {
 			return agent.Size{Cols: uint16(cols), Rows: uint16(rows)}
@@ -76,32 +79,34 @@ func size() agent.Size {
 	return DefaultSize
 }
 
-func feed(p *agent.Process, tty bool) error {
+// sendInput sends this process's input to the command, and then tells the command that there is no more.
+func sendInput(p *agent.Process, tty bool) error {
 	if err := p.Feed(os.Stdin); err != nil {
 		return err
 	} else if !tty {
 		return p.CloseStdin()
 	}
 	const ctrlD = 4
-	_, _ = p.Write([]byte{ctrlD}) // it may have ended
+	_, _ = p.Write([]byte{ctrlD}) // This fails if the command has already ended.
 	return nil
 }
 
-// forward passes the first signal on. A second kills the command, and a third gives up on it.
+// forwardSignals passes the first signal on. A second kills the command, and a third gives up on it.
 // Errors are left to Wait, which meets the same ones.
-func forward(life context.Context, signals <-chan os.Signal, p *agent.Process, tty bool, end func(error)) {
+func forwardSignals(running context.Context, signals <-chan os.Signal, p *agent.Process, tty bool, giveUp func(error)) {
 	resized := make(chan struct{}, 1)
 	defer close(resized)
 	go func() {
 		for range resized {
-			_ = p.Resize(size())
+			_ = p.Resize(terminalSize())
 		}
 	}()
-	for count := 0; ; {
+	count := 0
+	for {
 		var sig os.Signal
 		select {
 		case sig = <-signals:
-		case <-life.Done():
+		case <-running.Done():
 			return
 		}
 		switch {
@@ -111,10 +116,11 @@ func forward(life context.Context, signals <-chan os.Signal, p *agent.Process, t
 		case sig == syscall.SIGWINCH || sig == syscall.SIGPIPE:
 			continue
 		case count > 1:
-			end(fmt.Errorf("gave up on process %d, which may still run", p.PID))
+			giveUp(fmt.Errorf("gave up on process %d, which may still run", p.PID))
 		case count == 1:
 			sig = syscall.SIGKILL
-		case tty && sig == syscall.SIGTERM: // which a shell ignores
+		case tty && sig == syscall.SIGTERM:
+			// An interactive shell ignores SIGTERM.
 			sig = syscall.SIGHUP
 		}
 		count++

@@ -12,15 +12,17 @@ import (
 // Harmless is CopyHarmless for a string.
 func Harmless(text string) string {
 	var out strings.Builder
-	_ = CopyHarmless(&out, strings.NewReader(text)) // neither can fail
+	_ = CopyHarmless(&out, strings.NewReader(text)) // Neither the reader nor the writer can fail.
 	return out.String()
 }
 
-// CopyHarmless spells out what a terminal would obey, or could be misled by. It leaves lines and tabs.
+// CopyHarmless copies text, and escapes the characters that a terminal would obey or that could mislead a reader. It leaves
+// newlines and tabs as they are.
 func CopyHarmless(to io.Writer, from io.Reader) error {
-	r, w := bufio.NewReader(from), bufio.NewWriter(to)
+	r := bufio.NewReader(from)
+	w := bufio.NewWriter(to)
 	for {
-		c, _, err := r.ReadRune() // a byte that is not UTF-8 becomes U+FFFD
+		c, _, err := r.ReadRune() // A byte that is not UTF-8 becomes U+FFFD.
 		switch {
 		case err == io.EOF:
 			return w.Flush()
@@ -28,6 +30,7 @@ func CopyHarmless(to io.Writer, from io.Reader) error {
 			w.Flush()
 			return err
 		case c == '\r' && r.Buffered() > 0 && nextIs(r, '\n'):
+			// Drop the CR of a CRLF.
 		case c == '\n', c == '\t':
 			w.WriteRune(c)
 		case c < utf8.RuneSelf && unicode.IsControl(c):

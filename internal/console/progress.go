@@ -19,8 +19,8 @@ type Progress struct {
 	to *os.File
 
 	mu    sync.Mutex
-	text  func() string // nil while there is nothing to show
-	drawn bool
+	text  func() string // text is nil while there is nothing to show.
+	drawn bool          // drawn is set while the line is on the screen.
 }
 
 // NewProgress returns a line on to, which shows nothing for the first half second. Call stop at the end.
@@ -29,7 +29,8 @@ func NewProgress(to *os.File) (p *Progress, stop func()) {
 	if !IsTerminal(to) || os.Getenv("TERM") == "dumb" {
 		return p, p.Hide
 	}
-	began, done := time.Now(), make(chan struct{})
+	began := time.Now()
+	done := make(chan struct{})
 	go func() {
 		for next := 500 * time.Millisecond; ; next = 200 * time.Millisecond {
 			select {
@@ -40,10 +41,14 @@ func NewProgress(to *os.File) (p *Progress, stop func()) {
 			}
 		}
 	}()
-	return p, func() { close(done); p.Hide() }
+	return p, func() {
+		close(done)
+		p.Hide()
+	}
 }
 
-// Say shows a text that does not change.
+// Say sets the line's text. It is formatted each time the line is drawn, so an argument with a String method can show a changing
+// value.
 func (p *Progress) Say(format string, args ...any) {
 	p.Show(func() string { return fmt.Sprintf(format, args...) })
 }
@@ -52,7 +57,8 @@ func (p *Progress) Say(format string, args ...any) {
 func (p *Progress) Show(text func() string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.text = text; text == nil && p.drawn {
+	p.text = text
+	if text == nil && p.drawn {
 		fmt.Fprint(p.to, "\r\x1b[K")
 		p.drawn = false
 	}
@@ -62,14 +68,14 @@ func (p *Progress) Show(text func() string) {
 func (p *Progress) Hide() { p.Show(nil) }
 
 // Around returns a writer that hides the line, so that the two are never mixed.
-func (p *Progress) Around(w io.Writer) io.Writer { return hiding{p, w} }
+func (p *Progress) Around(w io.Writer) io.Writer { return hidingWriter{p, w} }
 
-type hiding struct {
+type hidingWriter struct {
 	p *Progress
 	w io.Writer
 }
 
-func (h hiding) Write(b []byte) (int, error) {
+func (h hidingWriter) Write(b []byte) (int, error) {
 	h.p.Hide()
 	return h.w.Write(b)
 }
@@ -80,8 +86,10 @@ func (p *Progress) draw(spent time.Duration) {
 	if p.text == nil {
 		return
 	}
-	line := []rune(fmt.Sprintf("[%v] %s", spent.Truncate(time.Second), strings.Join(strings.Fields(Harmless(p.text())), " ")))
-	if cols, _, err := term.GetSize(int(p.to.Fd())); err == nil && cols > 0 { // a line that wraps cannot be wiped
+	oneLine := strings.Join(strings.Fields(Harmless(p.text())), " ")
+	line := []rune(fmt.Sprintf("[%v] %s", spent.Truncate(time.Second), oneLine))
+	// The line is shortened to fit, because a line that wraps cannot be wiped.
+	if cols, _, err := term.GetSize(int(p.to.Fd())); err == nil && cols > 0 {
 		line = line[:min(len(line), cols-1)]
 	}
 	fmt.Fprintf(p.to, "\r%s\x1b[K", string(line))

@@ -13,22 +13,25 @@ import (
 const (
 	// reserve is what a node's cache leaves free, for a store server or a registry member beside it.
 	reserve = 1 << 30
-	// slowSync is felt in every wake, which waits for the registry's disks.
+	// slowSync is the time above which a sync earns a warning, because every wake waits for the registry's disks.
 	slowSync = 20 * time.Millisecond
 )
 
-// nearest returns Dir, or the folder in which it would be made.
-func (c Config) nearest() string {
-	dir, _ := filepath.Abs(c.Dir) // "" fails every check
-	for _, err := os.Stat(dir); err != nil && dir != filepath.Dir(dir); _, err = os.Stat(dir) {
+// existingDir returns Dir, or if that does not exist, the nearest folder above it that does.
+func (c Config) existingDir() string {
+	dir, _ := filepath.Abs(c.Dir) // After an error dir is empty, which fails every check.
+	for dir != filepath.Dir(dir) {
+		if _, err := os.Stat(dir); err == nil {
+			break
+		}
 		dir = filepath.Dir(dir)
 	}
 	return dir
 }
 
 func (c Config) statfs() (fs unix.Statfs_t, err error) {
-	if err := unix.Statfs(c.nearest(), &fs); err != nil {
-		return fs, fmt.Errorf("cannot examine %s (%w): choose another --dir", c.nearest(), err)
+	if err := unix.Statfs(c.existingDir(), &fs); err != nil {
+		return fs, fmt.Errorf("cannot examine %s (%w): choose another --dir", c.existingDir(), err)
 	}
 	return fs, nil
 }
@@ -37,7 +40,7 @@ func (c Config) fileSystem() (string, error) {
 	fs, err := c.statfs()
 	switch fs.Type {
 	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC:
-		if c.has("store") || c.has("registry") {
+		if c.hasRole("store") || c.hasRole("registry") {
 			return "", fmt.Errorf("%s is in RAM, so a reboot would lose what was synced: choose a --dir on a disk", c.Dir)
 		}
 		return "", warnf("%s is in RAM, which --node-memory does not count: choose a --dir on a disk", c.Dir)
@@ -49,26 +52,29 @@ func (c Config) fileSystem() (string, error) {
 	return c.Dir + " is on a local disk", err
 }
 
-func (c Config) room() (string, error) {
+func (c Config) freeSpace() (string, error) {
 	fs, err := c.statfs()
-	switch free := int64(fs.Bavail) * fs.Bsize; {
-	case err != nil:
+	if err != nil {
 		return "", err
+	}
+	free := int64(fs.Bavail) * fs.Bsize
+	switch {
 	case free < reserve:
-		return "", fmt.Errorf("%s has %s free: free %s or more, or choose another --dir", c.Dir, size(free), size(reserve))
+		return "", fmt.Errorf("%s has %s free: free %s or more, or choose another --dir", c.Dir, formatSize(free), formatSize(reserve))
 	case fs.Files > 0 && fs.Ffree < 10_000:
 		return "", fmt.Errorf("%s has room for %d more files: remove some, or choose another --dir", c.Dir, fs.Ffree)
-	case c.has("node") && free < c.Cache+reserve:
-		return "", warnf("%s has %s free, so a new cache could not reach %s: add room, or lower --node-cache", c.Dir, size(free), size(c.Cache))
+	case c.hasRole("node") && free < c.Cache+reserve:
+		return "", warnf("%s has %s free, so a new cache could not reach %s: add room, or lower --node-cache",
+			c.Dir, formatSize(free), formatSize(c.Cache))
 	default:
-		return size(free) + " free", nil
+		return formatSize(free) + " free", nil
 	}
 }
 
-// sync takes the best of a few, since it asks what the disk can do, and not how busy it is.
-func (c Config) sync() (string, error) {
+// syncTime times a write and a sync. It takes the best of five, since it asks what the disk can do, and not how busy it is.
+func (c Config) syncTime() (string, error) {
 	cannot := func(err error) error { return fmt.Errorf("%w: choose a --dir that you can write to", err) }
-	f, err := os.CreateTemp(c.nearest(), ".doctor-")
+	f, err := os.CreateTemp(c.existingDir(), ".doctor-")
 	if err != nil {
 		return "", cannot(err)
 	}

@@ -18,18 +18,20 @@ import (
 
 // Config says what the machine is to run.
 type Config struct {
-	Roles []string // of "node", "store" and "registry"
-	Bin   string   // the folder of the torpor program
-	Dir   string   // need not exist yet
-	// These are the node's.
-	Workers       int
-	Memory, Cache int64
+	Roles []string // Roles has some of "node", "store" and "registry".
+	Bin   string   // Bin is the folder of the torpor program.
+	Dir   string   // Dir is the folder for the data. It need not exist yet.
+
+	// These are the node's --workers, --node-memory and --node-cache.
+	Workers int
+	Memory  int64
+	Cache   int64
 }
 
 // Status is the outcome of a check.
 type Status string
 
-// With a warning Torpor runs, but not as well as it could.
+// These are the values of Status. With a warning Torpor runs, but not as well as it could. With a fault it is not fit to run.
 const (
 	OK      Status = "ok"
 	Warning Status = "warning"
@@ -43,7 +45,7 @@ type Finding struct {
 	Detail string `json:"detail"`
 }
 
-// warning is an error that is no fault.
+// warning wraps an error that a check reports as a Warning, and not as a Fault.
 type warning struct{ error }
 
 func warnf(format string, args ...any) error { return warning{fmt.Errorf(format, args...)} }
@@ -51,12 +53,13 @@ func warnf(format string, args ...any) error { return warning{fmt.Errorf(format,
 // check returns what it found, or what is wrong.
 type check func() (string, error)
 
-func plain(found string, need func() error) check {
+// simpleCheck makes a check of a function that returns only an error. found is what the check says if all is well.
+func simpleCheck(found string, need func() error) check {
 	return func() (string, error) { return found, need() }
 }
 
-// optional looks for a file that only some templates need.
-func optional(find func(bin string) (string, error), bin string) check {
+// optionalFile looks for a file that only some templates need.
+func optionalFile(find func(bin string) (string, error), bin string) check {
 	return func() (string, error) {
 		if _, err := find(bin); err != nil {
 			return "", warning{err}
@@ -65,46 +68,47 @@ func optional(find func(bin string) (string, error), bin string) check {
 	}
 }
 
-func (c Config) has(role string) bool { return slices.Contains(c.Roles, role) }
+func (c Config) hasRole(role string) bool { return slices.Contains(c.Roles, role) }
 
 // Examine makes every check. It changes nothing.
 func Examine(c Config) (findings []Finding) {
-	node := c.has("node")
+	node := c.hasRole("node")
 	for _, row := range []struct {
 		name    string
 		applies bool
 		check
 	}{
-		{"root", node, plain("yes", sandbox.CheckRoot)},
+		{"root", node, simpleCheck("yes", sandbox.CheckRoot)},
 		{"processor", node, processor},
 		{"kernel", node, kernel},
-		{"namespaces", node, plain("user and network namespaces can be made", sandbox.CheckNamespaces)},
+		{"namespaces", node, simpleCheck("user and network namespaces can be made", sandbox.CheckNamespaces)},
 		{"seccomp", node, seccomp},
 		{"userfaultfd", node, userfaults},
-		{"fuse", node, plain("/dev/fuse opens", volume.CheckFUSE)},
-		{"loop", node, plain("/dev/loop-control opens", volume.CheckLoop)},
-		{"ext4", node, plain("can be mounted", volume.CheckExt4)},
+		{"fuse", node, simpleCheck("/dev/fuse opens", volume.CheckFUSE)},
+		{"loop", node, simpleCheck("/dev/loop-control opens", volume.CheckLoop)},
+		{"ext4", node, simpleCheck("can be mounted", volume.CheckExt4)},
 		{"cgroups", node, cgroups},
 		{"memory", node, c.memory},
 		{"threads", node, c.threads},
 		{"mappings", node, mappings},
-		{"files", true, files},
-		{"sandbox", node, plain("is beside torpor", func() error { return sandbox.CheckBuild(filepath.Join(c.Bin, "sandbox")) })},
-		{"agent", node, optional(base.Agent, c.Bin)},
-		{"base", node, optional(base.Files, c.Bin)},
-		{"mke2fs", node, plain("is installed", volume.CheckMke2fs)},
-		{"weed", c.has("store"), func() (string, error) { return seaweed.Program(c.Bin) }},
+		{"files", true, openFiles},
+		{"sandbox", node, simpleCheck("is beside torpor", func() error { return sandbox.CheckBuild(filepath.Join(c.Bin, "sandbox")) })},
+		{"agent", node, optionalFile(base.Agent, c.Bin)},
+		{"base", node, optionalFile(base.Files, c.Bin)},
+		{"mke2fs", node, simpleCheck("is installed", volume.CheckMke2fs)},
+		{"weed", c.hasRole("store"), func() (string, error) { return seaweed.Program(c.Bin) }},
 		{"file system", true, c.fileSystem},
-		{"room", true, c.room},
-		{"sync", true, c.sync},
+		{"room", true, c.freeSpace},
+		{"sync", true, c.syncTime},
 	} {
 		if !row.applies {
 			continue
 		}
 		found, err := row.check()
-		f := Finding{row.name, OK, found}
+		f := Finding{Check: row.name, Status: OK, Detail: found}
 		if err != nil {
-			f.Status, f.Detail = Fault, err.Error()
+			f.Status = Fault
+			f.Detail = err.Error()
 		}
 		if errors.As(err, new(warning)) {
 			f.Status = Warning

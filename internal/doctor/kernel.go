@@ -17,7 +17,8 @@ func processor() (string, error) {
 		return "", err
 	}
 	if lacking := sandbox.LackingCPUFeatures(); len(lacking) > 0 {
-		return "", warnf("it lacks %s, so it cannot join a cluster whose first node had them: make it the first node, or give the virtual machine its host's processor model",
+		return "", warnf("it lacks %s, so it cannot join a cluster whose first node had them: "+
+			"make it the first node, or give the virtual machine its host's processor model",
 			strings.Join(lacking, ", "))
 	}
 	return "has every feature that guests may use", nil
@@ -28,8 +29,9 @@ func kernel() (string, error) {
 	if err := unix.Uname(&name); err != nil {
 		return "", err
 	}
-	release, version := unix.ByteSliceToString(name.Release[:]), make([]int, 2)
-	_, _ = fmt.Sscanf(release, "%d.%d", &version[0], &version[1]) // what is no number is too old
+	release := unix.ByteSliceToString(name.Release[:])
+	version := make([]int, 2)
+	_, _ = fmt.Sscanf(release, "%d.%d", &version[0], &version[1]) // A release that cannot be parsed counts as too old.
 	switch {
 	case slices.Compare(version, []int{5, 16}) < 0:
 		return "", fmt.Errorf("this is Linux %s: install 5.16 or later", release)
@@ -39,17 +41,19 @@ func kernel() (string, error) {
 	return "Linux " + release, nil
 }
 
-// seccomp installs no filter: a kernel that could have done so says that there is none at address 0.
+// seccomp asks the kernel to install a filter from address 0. A kernel that supports filters answers EFAULT, and installs nothing.
 func seccomp() (string, error) {
 	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, 0); errno != unix.EFAULT {
-		return "", fmt.Errorf("sandboxes cannot filter their system calls (%w): use a kernel with CONFIG_SECCOMP_FILTER; a container must be privileged", errno)
+		return "", fmt.Errorf("sandboxes cannot filter their system calls (%w): "+
+			"use a kernel with CONFIG_SECCOMP_FILTER; a container must be privileged", errno)
 	}
 	return "filters can be installed", nil
 }
 
 func userfaults() (string, error) {
 	if err := userfault.Check(); err != nil {
-		return "", warnf("wakes will be slower (%w): use a kernel with CONFIG_USERFAULTFD and no seccomp profile against it, and set /sys/kernel/mm/transparent_hugepage/shmem_enabled to never", err)
+		return "", warnf("wakes will be slower (%w): use a kernel with CONFIG_USERFAULTFD and no seccomp profile against it, "+
+			"and set /sys/kernel/mm/transparent_hugepage/shmem_enabled to never", err)
 	}
 	return "works", nil
 }

@@ -14,15 +14,15 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 )
 
-// limit is a bound, and how to raise it to the number that takes the place of %d.
+// limit is one of the system's limits.
 type limit struct {
-	value int64
-	name  string
-	mend  string
+	value  int64
+	name   string
+	remedy string // remedy says how to raise the limit. It is a format, whose %d takes the value to raise it to.
 }
 
-// number reads a file of the kernel's. What is missing, or says "max", is no limit.
-func number(path string) int64 {
+// readLimit reads a limit from a file of the kernel's. A file that is missing, or that says "max", means no limit.
+func readLimit(path string) int64 {
 	text, _ := os.ReadFile(path)
 	n, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
 	if err != nil {
@@ -32,20 +32,24 @@ func number(path string) int64 {
 }
 
 func sysctl(name string) limit {
-	return limit{number("/proc/sys/" + strings.ReplaceAll(name, ".", "/")), name, "run `sysctl -w " + name + "=%d`, and put that in /etc/sysctl.d"}
+	return limit{
+		value:  readLimit("/proc/sys/" + strings.ReplaceAll(name, ".", "/")),
+		name:   name,
+		remedy: "run `sysctl -w " + name + "=%d`, and put that in /etc/sysctl.d",
+	}
 }
 
-// inherited returns the lowest value that a file has in a cgroup and those above it.
-func inherited(dir, file string) int64 {
+// lowestInCgroups returns the lowest value that a file has in a cgroup and those above it.
+func lowestInCgroups(dir, file string) int64 {
 	lowest := int64(math.MaxInt64)
 	for ; filepath.IsAbs(dir) && dir != "/"; dir = filepath.Dir(dir) {
-		lowest = min(lowest, number(filepath.Join(dir, file)))
+		lowest = min(lowest, readLimit(filepath.Join(dir, file)))
 	}
 	return lowest
 }
 
-// judge finds a fault if the lowest of some limits is below least, and warns if it is below ample.
-func judge(least, ample int64, why string, limits ...limit) (string, error) {
+// checkLimits finds a fault if the lowest of some limits is below least, and warns if it is below ample.
+func checkLimits(least, ample int64, why string, limits ...limit) (string, error) {
 	low := limits[0]
 	for _, l := range limits {
 		if l.value < low.value {
@@ -53,7 +57,7 @@ func judge(least, ample int64, why string, limits ...limit) (string, error) {
 		}
 	}
 	found := fmt.Sprintf("%s is %d", low.name, low.value)
-	err := fmt.Errorf("%s, and %s: %s", found, why, fmt.Sprintf(low.mend, ample))
+	err := fmt.Errorf("%s, and %s: %s", found, why, fmt.Sprintf(low.remedy, ample))
 	switch {
 	case low.value < least:
 		return "", err
@@ -63,29 +67,44 @@ func judge(least, ample int64, why string, limits ...limit) (string, error) {
 	return found, nil
 }
 
-// files looks at the hard limit, since a Go program raises its soft one to that.
-func files() (string, error) {
+// openFiles looks at the hard limit, since a Go program raises its soft one to that.
+func openFiles() (string, error) {
 	var open unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &open); err != nil {
 		return "", err
 	}
-	return judge(4096, 65536, "each connection, and each file that a guest has open, needs one",
-		limit{int64(min(open.Max, math.MaxInt64)), "the hard limit of open files", "set LimitNOFILE=%[1]d in the unit, or run `ulimit -n %[1]d`"},
-		sysctl("fs.file-max"))
+	hardLimit := limit{
+		value:  int64(min(open.Max, math.MaxInt64)),
+		name:   "the hard limit of open files",
+		remedy: "set LimitNOFILE=%[1]d in the unit, or run `ulimit -n %[1]d`",
+	}
+	return checkLimits(4096, 65536, "each connection, and each file that a guest has open, needs one", hardLimit, sysctl("fs.file-max"))
 }
 
+// threads finds a fault if the workers alone could run out of threads, and warns if the frozen sandboxes could.
 func (c Config) threads() (string, error) {
-	const perRunning, perFrozen, frozenBytes = 128, 15, 9 << 20 // see docs/sandbox.md
-	least := int64(perRunning * (c.Workers + 1))
-	own, _ := cgroup.Own() // another check reports the error
-	return judge(least, least+c.Memory/frozenBytes*perFrozen, "each sandbox, running or frozen, needs 15 threads or more",
-		sysctl("kernel.pid_max"), sysctl("kernel.threads-max"),
-		limit{inherited(own.Pids, "pids.max"), "the cgroup's pids.max", "set TasksMax=%d or more in the unit, or the container's --pids-limit"})
+	// docs/sandbox.md has the source of these figures.
+	const (
+		threadsPerRunning = 128
+		threadsPerFrozen  = 15
+		bytesPerFrozen    = 9 << 20
+	)
+	least := int64(threadsPerRunning * (c.Workers + 1))
+	ample := least + c.Memory/bytesPerFrozen*threadsPerFrozen
+	own, _ := cgroup.Own() // Another check reports the error.
+	cgroupLimit := limit{
+		value:  lowestInCgroups(own.Pids, "pids.max"),
+		name:   "the cgroup's pids.max",
+		remedy: "set TasksMax=%d or more in the unit, or the container's --pids-limit",
+	}
+	return checkLimits(least, ample, "each sandbox, running or frozen, needs 15 threads or more",
+		sysctl("kernel.pid_max"), sysctl("kernel.threads-max"), cgroupLimit)
 }
 
-// mappings accepts the kernel's old default, which a guest with a large and scattered heap can use up.
+// mappings checks vm.max_map_count. The kernel's old default earns only a warning, although a guest with a large and scattered
+// heap can use it up.
 func mappings() (string, error) {
-	return judge(65530, 1<<20, "a guest crashes if its memory is in more pieces", sysctl("vm.max_map_count"))
+	return checkLimits(65530, 1<<20, "a guest crashes if its memory is in more pieces", sysctl("vm.max_map_count"))
 }
 
 func (c Config) memory() (string, error) {
@@ -93,12 +112,14 @@ func (c Config) memory() (string, error) {
 	if err := unix.Sysinfo(&info); err != nil {
 		return "", err
 	}
-	own, _ := cgroup.Own() // another check reports the error
-	ram := min(int64(info.Totalram)*int64(info.Unit), inherited(own.Memory, "memory.max"), inherited(own.Memory, "memory.limit_in_bytes"))
+	own, _ := cgroup.Own() // Another check reports the error.
+	machineRAM := int64(info.Totalram) * int64(info.Unit)
+	ram := min(machineRAM, lowestInCgroups(own.Memory, "memory.max"), lowestInCgroups(own.Memory, "memory.limit_in_bytes"))
 	if ram < c.Memory {
-		return "", warnf("the machine or its cgroup has %s, so the kernel may kill the node: lower --node-memory from %s", size(ram), size(c.Memory))
+		return "", warnf("the machine or its cgroup has %s, so the kernel may kill the node: lower --node-memory from %s",
+			formatSize(ram), formatSize(c.Memory))
 	}
-	return size(ram), nil
+	return formatSize(ram), nil
 }
 
-func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
+func formatSize(bytes int64) string { return humanize.IBytes(uint64(bytes)) }

@@ -1,4 +1,4 @@
-// Package enrol lists a store server in the registry, once.
+// Package enrol lists a store server in the registry, when the server first starts or its address changes.
 package enrol
 
 import (
@@ -16,21 +16,23 @@ import (
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
-// Store lists s, unless a note in dir says that this is done. So a server that restarts
-// needs no quorum in the registry, and one that has been retired stays retired.
+// Store lists s in the registry, unless a note in dir says that this has been done. So a server that restarts needs no quorum in
+// the registry, and one that has been retired stays retired.
 func Store(ctx context.Context, s actor.StoreServer, dir string, join []string, keys *trust.Keys, log *slog.Logger) error {
-	path, note := filepath.Join(dir, "enrolled"), fmt.Sprintf("%s at %s on %s in %s\n", s.Name, s.Addr, s.Machine, s.Dir)
+	path := filepath.Join(dir, "enrolled")
+	note := fmt.Sprintf("%s at %s on %s in %s\n", s.Name, s.Addr, s.Machine, s.Dir)
 	last, _ := os.ReadFile(path)
 	if string(last) == note {
 		return nil
 	}
 	log.Info("enrolling in the registry", "join", join)
 	lastName, _, _ := strings.Cut(string(last), " at ")
-	if err := list(ctx, s, lastName, join, keys, log); err != nil {
+	if err := register(ctx, s, lastName, join, keys, log); err != nil {
 		return fmt.Errorf("enrol %s: %w", s.Name, err)
 	}
 	if err := os.WriteFile(path, []byte(note), 0o600); err != nil {
-		log.Warn("the next start will need the registry too", "error", err) // a full disk can still be read
+		// The disk may be full. The server starts all the same, because its packs can still be read.
+		log.Warn("the next start will need the registry too", "error", err)
 	}
 	return nil
 }
@@ -43,8 +45,8 @@ func Addr(dir string) (addr string, err error) {
 	return addr, err
 }
 
-// list puts s in the registry. lastName is the name under which its folder was enrolled, or empty if it never was.
-func list(ctx context.Context, s actor.StoreServer, lastName string, join []string, keys *trust.Keys, log *slog.Logger) error {
+// register puts s in the registry. lastName is the name under which its folder was enrolled, or empty if it never was.
+func register(ctx context.Context, s actor.StoreServer, lastName string, join []string, keys *trust.Keys, log *slog.Logger) error {
 	reg, err := registry.Connect(ctx, join, keys, "", log)
 	if err != nil {
 		return err
@@ -65,7 +67,8 @@ func list(ctx context.Context, s actor.StoreServer, lastName string, join []stri
 	servers := <-first
 	at := slices.IndexFunc(servers, func(other actor.StoreServer) bool { return other.Name == s.Name })
 	if at >= 0 {
-		if s.Retiring = servers[at].Retiring; s == servers[at] {
+		s.Retiring = servers[at].Retiring
+		if s == servers[at] {
 			return nil
 		}
 	} else if lastName != "" {

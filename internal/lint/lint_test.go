@@ -57,7 +57,7 @@ func TestLayering(t *testing.T) {
 		{why: "the nouns and the credentials are at the bottom", from: []string{"actor", "trust"}, only: []string{}},
 		{why: "the protocol decides, and does no I/O", from: []string{"lease"}, only: []string{"actor"}},
 		{why: "the simulator runs these, so they only decide", from: []string{"conduct", "mailbox", "placement", "schedule"}, only: []string{"actor", "placement", "schedule"}},
-		{why: "a client needs none of the server", from: []string{"client"}, only: []string{"actor", "client", "agent/protocol", "agent/tree"}},
+		{why: "a client needs none of the server", from: []string{"client"}, only: []string{"actor", "client", "agent/protocol", "agent/tree", "wait"}},
 		{why: "the agent is in every checkpoint, so it stays small", from: []string{"agent", "cmd/torpor-agent"}, only: []string{"agent"}},
 		{why: "the checker must not share the mistakes of what it checks", from: []string{"history"}, only: []string{"history", "actor"}},
 		{why: "a guest's machine knows nothing of where its bytes go", from: machine, never: slices.Concat(above, storage, []string{"registry", "lease"})},

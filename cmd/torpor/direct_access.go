@@ -21,21 +21,22 @@ import (
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
-// reach says how a command that goes past the HTTP API finds a cluster's registry and store.
-type reach struct {
-	dir, store string
-	join       []string
-	rosters    []string // folders that may list the store servers
+// directAccess is how a command finds a cluster's registry and store when it uses them directly, and not through the HTTP API.
+type directAccess struct {
+	dir        string   // dir is the folder of `torpor up`, or of a node that stands alone.
+	store      string   // store is the nodes' --store. It is empty if they use store servers.
+	join       []string // join has the addresses of registry members.
+	rosterDirs []string // rosterDirs are folders that may hold a list of the store servers.
 	readSecret func() (*trust.Keys, error)
 
-	// These are set by settle.
-	keys    *trust.Keys
-	servers []actor.StoreServer // those of `torpor up`, if that is what --dir has, or those that a flag names
-	alone   string              // the folder of a registry of one, if that is what --dir has
+	// These are set by resolve.
+	keys            *trust.Keys
+	servers         []actor.StoreServer // servers are the store servers of `torpor up`, and any that --servers names.
+	soloRegistryDir string              // soloRegistryDir is set if dir holds a single node, which has its own registry.
 }
 
-func reachFlags(cmd *cobra.Command) *reach {
-	r := &reach{readSecret: secretFlag(cmd)}
+func directAccessFlags(cmd *cobra.Command) *directAccess {
+	r := &directAccess{readSecret: secretFlag(cmd)}
 	cmd.Flags().StringVar(&r.dir, "dir", "", "the `folder` of a cluster on this machine, or of a node that stands alone")
 	cmd.Flags().StringSliceVar(&r.join, "join", nil, "or else, `HOST[:PORT]` of one or more registry members")
 	jsonFlag(cmd)
@@ -44,19 +45,20 @@ func reachFlags(cmd *cobra.Command) *reach {
 
 var errNoServers = errors.New("the cluster has no store servers: give the --store that its nodes have")
 
-func (r *reach) storeFlag(cmd *cobra.Command) {
+func (r *directAccess) storeFlag(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&r.store, "store", "", "the nodes' --store, if they have one: a `folder` or s3://BUCKET")
 }
 
-// openStore does not make a folder that is missing.
-func (r *reach) openStore(ctx context.Context) (store.Scanner, error) {
+// openStore opens the folder or bucket that --store names. Unlike a node, it does not make a folder that is missing.
+func (r *directAccess) openStore(ctx context.Context) (store.Scanner, error) {
 	if _, err := os.Stat(r.store); err != nil && !strings.Contains(r.store, "://") {
 		return nil, err
 	}
 	return store.Open(ctx, r.store)
 }
 
-func (r *reach) settle(cmd *cobra.Command) (err error) {
+// resolve checks the flags, works out from --dir what they leave unsaid, and reads the secret.
+func (r *directAccess) resolve(cmd *cobra.Command) (err error) {
 	if (r.dir == "") == (len(r.join) == 0) {
 		return errors.New("give either --dir or --join")
 	}
@@ -72,11 +74,14 @@ func (r *reach) settle(cmd *cobra.Command) (err error) {
 	return err
 }
 
-func (r *reach) readDir(cmd *cobra.Command) error {
+// readDir finds the registry, the store and the secret of whatever --dir holds.
+func (r *directAccess) readDir(cmd *cobra.Command) error {
 	node := r.dir
-	if processes, err := cluster.Processes(r.dir); err != nil {
+	processes, err := cluster.Processes(r.dir)
+	if err != nil {
 		return err
-	} else if len(processes) > 0 {
+	}
+	if len(processes) > 0 {
 		r.noteProcesses(processes)
 		node = processes[0].Dir
 		if at := slices.Index(processes[0].Argv, "--store"); at >= 0 {
@@ -87,17 +92,19 @@ func (r *reach) readDir(cmd *cobra.Command) error {
 		}
 	}
 	if len(r.join) == 0 {
-		r.alone, r.store = filepath.Join(node, "registry"), cmp.Or(r.store, filepath.Join(node, "store"))
+		r.soloRegistryDir = filepath.Join(node, "registry")
+		r.store = cmp.Or(r.store, filepath.Join(node, "store"))
 	}
 	return nil
 }
 
-func (r *reach) connect(cmd *cobra.Command) (*registry.Registry, error) {
-	if err := r.settle(cmd); err != nil {
+// connect resolves the flags, and connects to the cluster's registry, which must be running.
+func (r *directAccess) connect(cmd *cobra.Command) (*registry.Registry, error) {
+	if err := r.resolve(cmd); err != nil {
 		return nil, err
 	}
-	if r.alone != "" {
-		addr, err := member.AddrIn(r.alone)
+	if r.soloRegistryDir != "" {
+		addr, err := member.AddrIn(r.soloRegistryDir)
 		if err != nil {
 			return nil, fmt.Errorf("%s holds no cluster: give the --dir that `torpor up` or `torpor node` was given", r.dir)
 		}
