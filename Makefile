@@ -17,10 +17,13 @@ include $(wildcard mk/*.mk)
 
 build: torpor
 
+# `torpor version` prints this. Only the linker sees it, so a new commit recompiles nothing. It is empty outside a checkout.
+COMMIT = $(shell test -e .git && git rev-parse HEAD 2>/dev/null)
+
 torpor:
 	@command -v go >/dev/null || { echo "Install Go 1.21 or later: see https://go.dev/doc/install" >&2; exit 1; }
 	@$(call need,patch,patch)
-	third_party/etcd/build.sh -o bin/torpor ./cmd/torpor
+	third_party/etcd/build.sh -ldflags '-X main.commit=$(COMMIT)' -o bin/torpor ./cmd/torpor
 
 clean:
 	rm -rf bin build
