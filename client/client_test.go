@@ -29,7 +29,8 @@ func TestARequestIsNeverSentTwice(t *testing.T) {
 			if r.ContentLength != int64(len(call.body)) {
 				t.Errorf("%v has the length %d", call, r.ContentLength)
 			}
-			if seen.Add(1) == 2 { // on the connection that the first one left open
+			// The second request comes on the connection that the first one left open.
+			if seen.Add(1) == 2 {
 				panic(http.ErrAbortHandler)
 			}
 		})

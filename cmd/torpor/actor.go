@@ -63,7 +63,8 @@ func createActors(cmd *cobra.Command, c *client.Client, prefix string, count int
 		done += len(ids)
 		progress(cmd).Say("Created %d of %d actors", done, count)
 	}
-	return says(map[string]any{"count": count, "template": template}, "Created actors %s-0 to %[1]s-%d from %s", prefix, count-1, template), nil
+	created := map[string]any{"count": count, "template": template}
+	return says(created, "Created actors %s-0 to %[1]s-%d from %s", prefix, count-1, template), nil
 }
 
 func actorListCommand() *cobra.Command {

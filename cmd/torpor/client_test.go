@@ -79,7 +79,7 @@ func TestCallsSurviveAndSayWhatWasLost(t *testing.T) {
 	terminal, err := pty.Start(cmd)
 	must(t, err)
 	defer terminal.Close()
-	seen, _ := io.ReadAll(terminal) // it ends with an error
+	seen, _ := io.ReadAll(terminal) // A terminal ends with an error, and not with EOF.
 	must(t, cmd.Wait())
 	if !strings.Contains(string(seen), `a\x1b[2Jb`) {
 		t.Errorf("the terminal got %q", seen)
@@ -145,7 +145,7 @@ func TestCompletion(t *testing.T) {
 
 func TestAFrozenRouterHangsNothing(t *testing.T) {
 	t.Parallel()
-	l, err := net.Listen("tcp", "127.0.0.1:0") // the kernel accepts, and nobody reads
+	l, err := net.Listen("tcp", "127.0.0.1:0") // The kernel accepts connections, and nobody reads them.
 	must(t, err)
 	defer l.Close()
 	sh := shell{"TORPOR_URL=http://" + l.Addr().String(), "TORPOR_TOKEN=x"}

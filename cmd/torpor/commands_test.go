@@ -84,7 +84,7 @@ func TestEgressFromARealSandbox(t *testing.T) {
 	sh.guestPrints(t, refused, curl, wire.HostIP, forbidden)
 	sh.guestPrints(t, refused, curl, "169.254.169.254", 80)
 	sh.guestPrints(t, refused, curl, "allowed.test", 80)
-	sh.guestPrints(t, "exit 6", curl, "other.test", 443) // no such name
+	sh.guestPrints(t, "exit 6", curl, "other.test", 443) // curl's status 6 means that the name was not found.
 
 	// The guest's own /etc/hosts has localhost, so ask DNS itself, and keep the answer through a sleep.
 	sh.guestPrints(t, "198.19.", "getent -s dns ahostsv4 localhost | awk 'NR == 1 { print $1 }' | tee /tmp/address")

@@ -22,7 +22,8 @@ func TestEveryCommandIsInTheDocs(t *testing.T) {
 	must(t, err)
 	for _, cmd := range everyCommand() {
 		pattern := "`" + cmd.CommandPath() + "[` ]"
-		if cmd.Parent().HasParent() { // as in `torpor token create`, `list`, `revoke`
+		// The docs list a noun's verbs together, as in `torpor token create`, `list`, `revoke`.
+		if cmd.Parent().HasParent() {
 			pattern = "`" + cmd.Parent().CommandPath() + " ([a-z-]+`, `)*" + cmd.Name() + "`"
 		}
 		if !regexp.MustCompile(pattern).Match(docs) {

@@ -41,7 +41,7 @@ If a part of the catalog is missing or damaged, it changes nothing. Bring back a
 that is down, and try again before you use --accept-loss. docs/registry.md has the details.`,
 		Args: takes(0),
 	}
-	access := directAccessFlags(cmd)
+	access := reachFlags(cmd)
 	access.storeFlag(cmd)
 	flags := cmd.Flags()
 	flags.StringSliceVar(&access.rosterDirs, "servers-from", nil,
@@ -103,7 +103,7 @@ func showRebuilt(cmd *cobra.Command, report catalog.Report) error {
 }
 
 // withRebuild connects to the registry and the store, and calls fn with a Rebuild that is ready to run.
-func (r *directAccess) withRebuild(ctx context.Context, log *slog.Logger, fn func(catalog.Rebuild) error) error {
+func (r *reach) withRebuild(ctx context.Context, log *slog.Logger, fn func(catalog.Rebuild) error) error {
 	connecting, cancel := context.WithTimeout(ctx, quorumWait)
 	defer cancel()
 	reg, err := registry.ConnectToRebuild(connecting, r.join, r.keys)
@@ -141,7 +141,7 @@ func (r *directAccess) withRebuild(ctx context.Context, log *slog.Logger, fn fun
 }
 
 // knownServers returns every store server that any source knows. An old registry may know too few, and an empty one knows none.
-func (r *directAccess) knownServers(ctx context.Context, reg *registry.Registry) ([]actor.StoreServer, error) {
+func (r *reach) knownServers(ctx context.Context, reg *registry.Registry) ([]actor.StoreServer, error) {
 	listed, err := reg.Stores(ctx)
 	if err != nil {
 		return nil, err
@@ -154,7 +154,7 @@ func (r *directAccess) knownServers(ctx context.Context, reg *registry.Registry)
 }
 
 // noteProcesses records the addresses of the registry members and the store servers of `torpor up`.
-func (r *directAccess) noteProcesses(processes []cluster.Process) {
+func (r *reach) noteProcesses(processes []cluster.Process) {
 	for _, p := range processes {
 		switch p.Role {
 		case cluster.RoleRegistry:
@@ -170,7 +170,7 @@ func catchUp(ctx context.Context, cfg cluster.Config, keys *trust.Keys, processe
 	if !slices.ContainsFunc(processes, func(p cluster.Process) bool { return p.Role == cluster.RoleRegistry }) {
 		return nil // A single node has its own registry, and rebuilds that by itself.
 	}
-	access := &directAccess{keys: keys, store: cfg.Store}
+	access := &reach{keys: keys, store: cfg.Store}
 	access.noteProcesses(processes)
 	err := access.withRebuild(ctx, cfg.Log, func(rebuild catalog.Rebuild) error { return rebuild.RunIfNeeded(ctx) })
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, datakey.ErrNone) {

@@ -47,9 +47,9 @@ func TestALostRegistryIsRebuilt(t *testing.T) {
 				r = launch(t, cluster.Options{Dir: dir, Nodes: nodes})
 				sh.prints(t, "with 2 actors and 1 templates", "registry", "rebuild", "--dir", dir, "--force")
 				for _, p := range r.Info().Role(cluster.RoleNode) {
-					must(t, p.Wait(patient(t))) // it has noticed
+					must(t, p.Wait(patient(t))) // The node ends once it has noticed.
 				}
-				_ = r.Stop() // which reports the nodes
+				_ = r.Stop() // Its error only reports the nodes that have ended.
 			}
 
 			sh = clientOf(launch(t, cluster.Options{Dir: dir, Nodes: nodes}).Info())

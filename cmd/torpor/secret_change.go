@@ -38,7 +38,7 @@ and all the store's servers running. Read "Changing the secret" in docs/deploy.m
 Actors are not touched. Every token stops working. If the command is interrupted, run it again.`,
 		Args: takes(0),
 	}
-	access := directAccessFlags(cmd)
+	access := reachFlags(cmd)
 	access.storeFlag(cmd)
 	newFile := cmd.Flags().String("new-secret-file", "", "`file` that holds the new secret, unless the cluster is one of torpor up")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -75,7 +75,7 @@ Start every process with that secret. The admin's token has changed, and no olde
 }
 
 // changeSecretOfUp changes the secret of a stopped cluster that `torpor up` made.
-func (r *directAccess) changeSecretOfUp(cmd *cobra.Command, processes []cluster.Process) (err error) {
+func (r *reach) changeSecretOfUp(cmd *cobra.Command, processes []cluster.Process) (err error) {
 	if err := r.resolve(cmd); err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (r *directAccess) changeSecretOfUp(cmd *cobra.Command, processes []cluster.
 }
 
 // changeSecret changes the secret of a cluster whose processes the operator starts, or of a node that stands alone.
-func (r *directAccess) changeSecret(cmd *cobra.Command, newFile string) error {
+func (r *reach) changeSecret(cmd *cobra.Command, newFile string) error {
 	newKeys, err := readNewSecret(newFile)
 	if err != nil {
 		return err
@@ -170,7 +170,7 @@ func refuseLiveNodes(ctx context.Context, reg *registry.Registry) error {
 }
 
 // rewrap changes the secret in the folder or bucket that --store names, or else on the servers.
-func (r *directAccess) rewrap(ctx context.Context, servers []actor.StoreServer, oldKeys, newKeys *trust.Keys) error {
+func (r *reach) rewrap(ctx context.Context, servers []actor.StoreServer, oldKeys, newKeys *trust.Keys) error {
 	ctx, cancel := context.WithTimeout(ctx, secretChangeTimeout)
 	defer cancel()
 	log := newLog()

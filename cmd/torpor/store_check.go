@@ -37,7 +37,7 @@ func storeCheckCommand() *cobra.Command {
 		Short: "Read the catalog, every template and every actor's newest checkpoint, and count good copies",
 		Args:  takes(0),
 	}
-	access := directAccessFlags(cmd)
+	access := reachFlags(cmd)
 	access.storeFlag(cmd)
 	want := cmd.Flags().Uint("copies", 0, "fail below this `number` of copies (default: all that the store keeps)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -121,7 +121,8 @@ func (summary checkSummary) show(cmd *cobra.Command) (err error) {
 		for _, f := range summary.Problems {
 			fmt.Fprintf(out, "%s %s: %s\n", f.Kind, f.Name, f.Problem)
 		}
-		fmt.Fprintf(out, "Checked %d templates and %d actors. The least count of good copies is %d.\n", summary.Templates, summary.Actors, summary.Copies)
+		fmt.Fprintf(out, "Checked %d templates and %d actors. The least count of good copies is %d.\n",
+			summary.Templates, summary.Actors, summary.Copies)
 	}
 	if len(summary.Problems) > 0 {
 		return fmt.Errorf("%d of them failed the check", len(summary.Problems))

@@ -50,7 +50,7 @@ func TestUpStopsAndComesBack(t *testing.T) {
 
 	restartByArgv(t, r, "node-1")
 	must(t, r.Ready(patient(t), "node-1"))
-	sh.counts(t, 2) // only the stop can save this
+	sh.counts(t, 2) // Only the stop can save this request.
 	must(t, r.Signal("node-1", syscall.SIGSTOP))
 	must(t, r.Stop())
 	wantNothingLeft(t, dir, first)
@@ -91,9 +91,9 @@ func TestUpInNamespacesAfterItWasKilled(t *testing.T) {
 		}
 	}
 	sh.guestPrints(t, "hello from outside", "curl -sS %s:%d", first.Host, port)
-	sh.counts(t, 1) // only a graceful stop of the survivors can save this
+	sh.counts(t, 1) // Only a graceful stop of the survivors can save this request.
 
-	must(t, syscall.Kill(first.PID, syscall.SIGKILL)) // our child, and not yet reaped
+	must(t, syscall.Kill(first.PID, syscall.SIGKILL)) // This is our child, which has not been reaped yet.
 	r.Stop()
 	r = launch(t, options)
 	second := r.Info()
@@ -159,11 +159,11 @@ func TestUpSaysWhatToDo(t *testing.T) {
 
 func TestUpWithoutPrivilegeSaysSo(t *testing.T) {
 	t.Parallel()
-	dir, err := os.MkdirTemp("", "torpor") // t.TempDir's parent is for root alone
+	dir, err := os.MkdirTemp("", "torpor") // Only root can enter t.TempDir's parent.
 	must(t, err)
 	defer os.RemoveAll(dir)
 	must(t, os.Chmod(dir, 0o777))
-	file, err := os.Open(program) // and so may the repository be
+	file, err := os.Open(program) // The repository may be closed to other users too, so the program is passed as a descriptor.
 	must(t, err)
 	defer file.Close()
 	cmd := exec.CommandContext(patient(t), "/proc/self/fd/3", "up", "--dir", dir, "--port=0")

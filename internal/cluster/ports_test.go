@@ -10,7 +10,7 @@ import (
 
 // With --netns, a process's own calls to the registry once took the port that it was about to listen on.
 func TestPortsAvoidTheOutgoingOnesOfANewNamespaceToo(t *testing.T) {
-	runtime.LockOSThread() // and the thread ends with the test, as does its namespace
+	runtime.LockOSThread() // The thread is never unlocked, so it ends with the test, and so does its namespace.
 	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 		t.Fatal(err)
 	}

@@ -21,8 +21,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
-// directAccess is how a command finds a cluster's registry and store when it uses them directly, and not through the HTTP API.
-type directAccess struct {
+// reach says how a command finds a cluster's registry and store when it uses them directly, and not through the HTTP API.
+type reach struct {
 	dir        string   // dir is the folder of `torpor up`, or of a node that stands alone.
 	store      string   // store is the nodes' --store. It is empty if they use store servers.
 	join       []string // join has the addresses of registry members.
@@ -35,8 +35,8 @@ type directAccess struct {
 	soloRegistryDir string              // soloRegistryDir is set if dir holds a single node, which has its own registry.
 }
 
-func directAccessFlags(cmd *cobra.Command) *directAccess {
-	r := &directAccess{readSecret: secretFlag(cmd)}
+func reachFlags(cmd *cobra.Command) *reach {
+	r := &reach{readSecret: secretFlag(cmd)}
 	cmd.Flags().StringVar(&r.dir, "dir", "", "the `folder` of a cluster on this machine, or of a node that stands alone")
 	cmd.Flags().StringSliceVar(&r.join, "join", nil, "or else, `HOST[:PORT]` of one or more registry members")
 	jsonFlag(cmd)
@@ -45,12 +45,12 @@ func directAccessFlags(cmd *cobra.Command) *directAccess {
 
 var errNoServers = errors.New("the cluster has no store servers: give the --store that its nodes have")
 
-func (r *directAccess) storeFlag(cmd *cobra.Command) {
+func (r *reach) storeFlag(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&r.store, "store", "", "the nodes' --store, if they have one: a `folder` or s3://BUCKET")
 }
 
 // openStore opens the folder or bucket that --store names. Unlike a node, it does not make a folder that is missing.
-func (r *directAccess) openStore(ctx context.Context) (store.Scanner, error) {
+func (r *reach) openStore(ctx context.Context) (store.Scanner, error) {
 	if _, err := os.Stat(r.store); err != nil && !strings.Contains(r.store, "://") {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func (r *directAccess) openStore(ctx context.Context) (store.Scanner, error) {
 }
 
 // resolve checks the flags, works out from --dir what they leave unsaid, and reads the secret.
-func (r *directAccess) resolve(cmd *cobra.Command) (err error) {
+func (r *reach) resolve(cmd *cobra.Command) (err error) {
 	if (r.dir == "") == (len(r.join) == 0) {
 		return errors.New("give either --dir or --join")
 	}
@@ -75,7 +75,7 @@ func (r *directAccess) resolve(cmd *cobra.Command) (err error) {
 }
 
 // readDir finds the registry, the store and the secret of whatever --dir holds.
-func (r *directAccess) readDir(cmd *cobra.Command) error {
+func (r *reach) readDir(cmd *cobra.Command) error {
 	node := r.dir
 	processes, err := cluster.Processes(r.dir)
 	if err != nil {
@@ -99,7 +99,7 @@ func (r *directAccess) readDir(cmd *cobra.Command) error {
 }
 
 // connect resolves the flags, and connects to the cluster's registry, which must be running.
-func (r *directAccess) connect(cmd *cobra.Command) (*registry.Registry, error) {
+func (r *reach) connect(cmd *cobra.Command) (*registry.Registry, error) {
 	if err := r.resolve(cmd); err != nil {
 		return nil, err
 	}
