@@ -28,13 +28,13 @@ func must[T any](v T, err error) T {
 
 func first[T, U any](v T, _ U, err error) T { return must(v, err) }
 
-// hookedStore is a store that calls its before function just before it counts a pack's copies.
-type hookedStore struct {
+// hooked is a store that calls its before function just before it counts a pack's copies.
+type hooked struct {
 	store.Counter
 	before func(actor.PackID)
 }
 
-func (m hookedStore) Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error) {
+func (m hooked) Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error) {
 	m.before(id)
 	return m.Counter.Copies(ctx, id, check)
 }
@@ -95,7 +95,7 @@ func TestTheAuditNamesJustTheDamaged(t *testing.T) {
 			must(st.Delete(ctx, must(reg.Delete(ctx, "deleted")).Head.Root.Pack))
 		}),
 	}
-	expect(hookedStore{st, func(id actor.PackID) {
+	expect(hooked{st, func(id actor.PackID) {
 		if fn := meddle[id.Owner]; fn != nil {
 			fn()
 		}
@@ -103,7 +103,7 @@ func TestTheAuditNamesJustTheDamaged(t *testing.T) {
 
 	hung, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	_ = Run(hung, reg, Timed{hookedStore{st, func(actor.PackID) { <-ctx.Done() }}, 100 * time.Millisecond, giveUp}, testKey, 1, func(Finding) {})
+	_ = Run(hung, reg, Timed{hooked{st, func(actor.PackID) { <-ctx.Done() }}, 100 * time.Millisecond, giveUp}, testKey, 1, func(Finding) {})
 	if context.Cause(hung) == nil {
 		t.Error("a store that hangs was not given up")
 	}
