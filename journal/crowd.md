@@ -1,0 +1,109 @@
+# The crowd at full size
+
+2027-01-05. Status: a record. Both changes to the ladder are in use. The targets for the p99 were missed.
+
+With 108 real workspaces on 4 workers and RAM for half, the added p50 was under 25 ms, and the p99 was 600 to 1,030 ms against a target of 500.
+Most of that tail is the tools' own extra work, in guests that had every page in RAM. The crowd also showed two faults in the ladder's policy, and we fixed both.
+With hints, no request met a guest that was lowered, but the tools' own spread alone is more than the target of 150 ms.
+
+    make build workspace-rootfs && sudo bin/torpor bench workspace --crowd --prefetch 0,1s -- --deny-egress 0.0.0.0/0
+
+## The runs
+
+A temporary log in the node gave each request's rung, faults, reads of files, and the processor time of its sandbox. No answer was wrong in any run.
+
+These six ran in turn on a quiet machine of 32 cores, from one crowd, with a `--node-memory` of 45.8 GiB and no hints. Each measured 80 s,
+so its p99 is its second slowest request. They came before this round's changes to the pager and to gVisor. Times are added ms.
+
+| code | requests | p50 | p90 | p99 | worst | p99 of the waits behind others | met a lowered guest | met one that was partly in its image |
+|---|---|---|---|---|---|---|---|---|
+| before | 135 | -14 | 178 | 920 | 1,035 | 104 | 11 | 16 |
+| before | 131 | 11 | 205 | 788 | 2,028 | 0 | 7 | 10 |
+| before | 128 | 8 | 243 | 1,296 | 1,539 | 0 | 15 | 27 |
+| filled after its answer | 124 | -16 | 135 | 926 | 969 | 0 | 9 | 1 |
+| filled after its answer | 125 | 23 | 139 | 599 | 858 | 0 | 1 | 0 |
+| filled after its answer | 123 | 23 | 227 | 1,032 | 1,450 | 195 | 7 | 0 |
+
+About 30 guests were frozen and 75 compressed, and none was closed. We saw no slow request that had waited for RAM. A cut took 55 ms at the median, and 114 at worst.
+
+Two longer phases, of 200 s each, ran with both fixes and the pager's changes, on 12 cores of a shared machine with a load of 20 to 70. That crowd had been started at a load of up to 250,
+so its warm times were far too long, and the report flatters it. The second set of figures takes each tool's median in that phase, among guests that were wholly in RAM, as its warm time.
+
+| phase | requests | as reported: p50 / p99 | against that median: p50 / p90 / p99 / worst |
+|---|---|---|---|
+| no hints | 311 | -77 / 498 | 12 / 149 / 538 / 625 |
+| hints 1 s ahead | 325 | -125 / 154 | 13 / 111 / 427 / 681 |
+
+An earlier pair on those cores, at a load of 70 to 150, had a p99 of 19 s and 36 s. Other programs had the processors, and a test run took up to 26 s.
+
+## What sets the tail
+
+Of the 766 requests on the quiet machine, 22 added more than 500 ms. The target allows seven.
+
+| cause | requests | added, ms | how we know |
+|---|---|---|---|
+| clangd trims its heap | 8 | 860 to 1,540 | The sandbox used 1.1 s of processor time, in place of 0.1. Six had no fault |
+| a test run takes longer than usual | 6 | 590 to 2,030 | No fault. The TypeScript tests take 4.8 s when warm |
+| pylsp does more work in one edit | 5 | 640 to 860 | 0.8 to 1 s of processor time, and four had no fault. We guess that it is Python's collector |
+| an edit wakes a compressed guest | 2 | 600 and 660 | 860 faults, which took 190 to 250 ms |
+| every worker was busy | 1 | 1,030 | The report's `waits behind others` |
+
+**clangd.** In an actor that never slept, one edit took 1,125 ms, a minute after clangd had started, and the guest's memory fell from 503 to 154 MiB.
+That fits the `malloc_trim` that clangd calls once a minute. Only the first has much to free. A guest's clock stands still in sleep, so in the crowd that minute ends in the middle of the measurement.
+In a `chroot`, no edit took over 200 ms. So this cost is ours: for each `madvise(MADV_DONTNEED)`, the sentry has the stub's thread call `munmap`.
+[crowd/madvise.py](crowd/madvise.py) took 7 µs a call natively and 300 in an actor, at a load of 120.
+
+The sentry could punch a hole in its memory file and leave the mapping, as it does for part of a huge page. We did not build that.
+The process's resident size would then never fall, and programs read that. It is the best lead that we have, since it would remove a third of the slow requests.
+
+**Workers.** They served for 16 to 31% of the time, and four of them seldom made a request wait. With one or two on a node they would set the tail:
+[docs/benchmarks.md](../docs/benchmarks.md#the-crowd-on-a-running-cluster) has the odds.
+
+## The two faults in the policy
+
+**Each tool of a burst paid for its own pages.** A guest that woke from its image loaded what one tool touched, and the next tool touched something else.
+So 53 of 394 requests met a guest that was still partly in its image, beside the 33 that woke one. Only a guest from packs was filled, and only after it had given up its worker.
+Now any guest that is worth it is filled once it has been idle for 400 ms. Then 1 request of 372 met such a guest.
+
+**Active workspaces were closed while half of the RAM held frozen guests.** On a fast disk, parking is the cheaper step, so the crowd drifted there until its images reached their bound.
+Each further parking then had the coldest guest closed: 15 in two and a half minutes, with `--node-cache 16GiB`. Short runs never got so far.
+Now parking stops at three quarters of the bound while compression can still make room. With half of that cache, the images stopped at 3.0 GiB, and no guest was closed in eight minutes.
+
+## A design that lost
+
+[crowd/fill-at-wake.patch](crowd/fill-at-wake.patch) fills a compressed guest at once, beside its request, since it will be filled afterwards anyway.
+We woke compressed guests of the crowd with and without it, in turn, at a load of about 80. These are the medians of the whole times, in ms:
+
+| tool | wakes each way | as it is | filled at the wake |
+|---|---|---|---|
+| TypeScript, edit | 8 | 559 | 490 |
+| Python, edit | 8 | 569 | 710 |
+| C++, edit | 4 | 290 | 262 |
+
+That is no clear gain, so we left it out. Faults are only about a third of what such a wake adds. We did not find where the rest goes.
+
+## With only the public API
+
+One Python workspace got `echo`, `git`, the dev server, an edit, the compiler and another edit, 3 s apart. These are the faults that each caused.
+
+| before the first call | after each call | faults | fills |
+|---|---|---|---|
+| `pause?drop=true` | `pause` | 323, 421, 0, 0, 0, 0 | 1 |
+| `pause?drop=memory` | `pause` | 120, 166, 0, 0, 0, 0 | 1 |
+| `pause?drop=true` | 3 s of idleness, and then `pause` | 0, 0, 0, 0, 0, 0 | 1 |
+| `pause?drop=memory` | 3 s of idleness, and then `pause` | 279, 0, 0, 0, 0, 0 | 1 |
+| `pause?drop=memory` | `pause?drop=memory` | 118, 124, 270, 230, 32, 230 | 0 |
+
+The first two rows were filled only after their second call: `echo` had used too little to be worth it, and the node had just started and knew nothing of that kind of actor.
+We did not find out why the third row's first call counted no fault. The last row is as it should be: a client that parks its actor gets no fill.
+
+## What is wrong with the measure
+
+- The warm times are taken while many workspaces start at once. On the quiet machine, requests to a guest that was still on its worker added -23 to -69 ms at the median.
+  So the reported times are about 45 ms too low, and the true p50 is near its target of 50.
+- A median cannot stand for a tool whose own time varies by a second. A run with RAM for all would show that floor. We have not made one.
+
+## Wrong guesses
+
+- We expected the restart before the measurement to leave guests that lack pages. On 12 cores all 108 were whole within 60 s, before the measurement began.
+- We expected saves to be in the way of hinted requests. A cut is too short for that.
