@@ -11,7 +11,7 @@ type (
 	// Overview is the whole cluster at one moment: its tiers, wakes, queues and nodes.
 	Overview = actor.Overview
 	// Stay is an entry of a timeline. It covers a period that the actor spent on one node.
-	Stay = actor.Stay
+	Stay = actor.TimelineEntry
 )
 
 // Timeline is an actor's status, and its latest timeline entries, oldest first.

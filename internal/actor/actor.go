@@ -1,4 +1,4 @@
-// Package actor holds the nouns that the rest of Torpor shares. It imports no
+// Package actor holds the types and errors that the rest of Torpor shares. It imports no
 // other package of ours. docs/glossary.md defines each word.
 package actor
 
@@ -20,10 +20,11 @@ func CheckName(kind, name string) error {
 	if namePattern.MatchString(name) {
 		return nil
 	}
-	return Errorf(BadRequest, "%.80q is not a valid %s: use 1 to 63 lower-case letters, digits and hyphens, and do not start with a hyphen", name, kind)
+	const rule = "use 1 to 63 lower-case letters, digits and hyphens, and do not start with a hyphen"
+	return Errorf(BadRequest, "%.80q is not a valid %s: %s", name, kind, rule)
 }
 
-// UID names one actor or template for good. Packs, caches and request ids are keyed by it.
+// UID identifies one actor or template, and is never used again. Packs, caches and request ids are keyed by it.
 type UID [16]byte
 
 func (u UID) String() string { return hex.EncodeToString(u[:]) }
@@ -60,7 +61,8 @@ const PageSize = 4096
 type PackID struct {
 	Owner UID
 	Fence Fence
-	N     uint32 // counts from 0 in each incarnation
+	// N counts the packs of one incarnation, from 0.
+	N uint32
 }
 
 func (p PackID) String() string { return fmt.Sprintf("%s/%d-%d", p.Owner, p.Fence, p.N) }
@@ -68,9 +70,11 @@ func (p PackID) String() string { return fmt.Sprintf("%s/%d-%d", p.Owner, p.Fenc
 // Root locates a checkpoint's manifest. The zero Root is the empty checkpoint.
 type Root struct {
 	// Pack is the highest-numbered pack of the save that made the checkpoint.
-	Pack           PackID
+	Pack PackID
+	// Offset and Length locate the manifest in that pack.
 	Offset, Length uint32
-	Sum            [16]byte // tells its frame from any other
+	// Sum is the checksum of the manifest's frame.
+	Sum [16]byte
 }
 
 // IsZero reports whether r is the empty checkpoint.

@@ -20,10 +20,11 @@ func (o Offspring) Empty() bool { return len(o.Forks) == 0 && o.Snapshot == "" }
 // Origin is where a fork or a snapshot came from. It is zero for any other actor or template.
 type Origin struct {
 	Source UID
-	// These were the source's at the time.
+	// Checkpoint and Rollbacks are the source's counters at the time of the copy.
 	Checkpoint Epoch
 	Rollbacks  uint64
-	// Pin names the pin that it holds, by the pack of the checkpoint's manifest. It is zero if it needs none.
+	// Pin names the pin that keeps the source's packs from being deleted, by the pack of the checkpoint's manifest. It is zero
+	// if no pin is needed.
 	Pin PackID
 }
 
@@ -32,7 +33,8 @@ func (p PackID) Compare(q PackID) int {
 	return cmp.Or(bytes.Compare(p.Owner[:], q.Owner[:]), cmp.Compare(p.Fence, q.Fence), cmp.Compare(p.N, q.N))
 }
 
-// Home returns the owner of the packs beside which the actor wakes fastest. For a fork, that is its source until it has saved.
+// Home returns the owner of the packs beside which the actor wakes fastest. For a fork, that is its source until the fork
+// has saved.
 func (r Record) Home() UID {
 	if p := r.Head.Root.Pack; p.Fence != TemplateFence {
 		return p.Owner

@@ -26,12 +26,13 @@ func (l Limits) With(change Limits) Limits {
 	l.Disk = cmp.Or(change.Disk, l.Disk)
 	l.CPUs = cmp.Or(change.CPUs, l.CPUs)
 	if change.SetsEgress {
-		l.AllowEgress, l.SetsEgress = change.AllowEgress, true
+		l.AllowEgress = change.AllowEgress
+		l.SetsEgress = true
 	}
 	return l
 }
 
-// Limits returns those of the spec's limits that an actor may have its own of.
+// Limits returns the limits in the spec that an actor may override.
 func (s Spec) Limits() Limits {
 	return Limits{Memory: s.Memory, Disk: s.Disk, CPUs: s.CPUs, AllowEgress: s.AllowEgress, SetsEgress: true}
 }
@@ -52,13 +53,15 @@ func (r Record) Spec(t Template) Spec {
 	return spec
 }
 
-// minGrowth is twice what a file system may fall short of its disk, so that a change is never too small to have an effect.
+// minGrowth is the least by which a disk may grow. It is twice the amount by which a file system may fall short of its
+// disk, so that a change is never too small to have an effect.
 const minGrowth = 32 << 20
 
 // LimitChange is a request to set some of an actor's limits.
 type LimitChange struct {
-	To       Limits
-	Template Limits // in force where the actor has none of its own
+	To Limits
+	// Template has the template's limits, which apply where the actor has none of its own.
+	Template Limits
 	// OnlyLower refuses whatever would give the actor more than it has now. It is set for all but an admin.
 	OnlyLower bool
 }
@@ -77,6 +80,7 @@ func (c LimitChange) Apply(own Limits) (Limits, error) {
 	return own.With(c.To), nil
 }
 
+// refuseRaise returns an error if any of the new limits would give the actor more than it has now.
 func refuseRaise(now, to Limits) error {
 	if to.Memory > now.Memory || to.Disk > now.Disk || to.CPUs > now.CPUs {
 		return Errorf(Forbidden, "only an admin may raise an actor's limits, which are %d bytes of memory, %d of disk and %v cpus",

@@ -12,6 +12,7 @@ type Member struct {
 	// Problem says why for the last two, and is also set on a node whose saves the store refuses.
 	State   string `json:"state"`
 	Problem string `json:"problem,omitempty"`
-	// Size is a registry member's quota or a store server's disk, and Free how much of it may still be filled. They are for the metrics.
+	// Size is a registry member's quota or a store server's disk, in bytes. Free is how much of it may still be filled. Only
+	// the metrics use them.
 	Size, Free int64 `json:"-"`
 }

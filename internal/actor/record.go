@@ -10,13 +10,17 @@ type Record struct {
 	// Revision is the registry's version of this record. Each step is conditional on it.
 	Revision int64
 
-	Fence    Fence
-	Holder   Holder // zero while no incarnation exists
-	LastNode string // ran it last, so has the warmest cache
+	Fence Fence
+	// Holder is the node process that runs the actor. It is zero while no incarnation exists.
+	Holder Holder
+	// LastNode is the node that ran the actor last, and so has the warmest cache.
+	LastNode string
 
-	Epoch Epoch // the highest given out
-	Seq   Seq   // the highest given out
-	Head  Head
+	// Epoch is the highest epoch that has been given out.
+	Epoch Epoch
+	// Seq is the highest request number that has been given out.
+	Seq  Seq
+	Head Head
 	// CommitRevision is the registry's revision at which Head was committed. It is zero
 	// in the step that commits it, because only the registry knows that number.
 	CommitRevision int64
@@ -28,15 +32,17 @@ type Record struct {
 	// Settled divides the requests: each one up to it is in Head, or is in Lost.
 	Settled   Seq
 	Rollbacks uint64
-	Lost      []SeqRange // the latest, oldest first
-	LostPages uint64     // how many runs of earlier ones the registry keeps apart
+	// Lost has the latest ranges of requests that rollbacks undid, oldest first.
+	Lost []SeqRange
+	// LostPages counts the pages of earlier ranges, which the registry keeps outside the record.
+	LostPages uint64
 
 	Exits Exits
-	// Timeline is its latest stays, as package timeline packs them. No decision rests on it.
+	// Timeline has the actor's latest incarnations, as package timeline encodes them. No decision depends on it.
 	Timeline string
 
 	Origin Origin
-	// Lent is the last of its own packs that it has ever let a fork or a snapshot pin.
+	// Lent is the newest of the actor's own packs that a fork or a snapshot has ever been allowed to pin.
 	Lent PackID
 
 	Limits Limits
@@ -49,11 +55,12 @@ type Record struct {
 // Exits is how the guest has ended by itself since Head was saved.
 type Exits struct {
 	Count uint64
-	// Unasked counts the latest of them in a row that came before the guest had got a request.
+	// Unasked counts the latest consecutive exits that came before the guest had received a request.
 	Unasked uint64
-	At      int64 // of the last, in Unix milliseconds
-	Cause   string
-	// Unrestorable is set if the last of them was a restore that the sandbox refused, or that hung.
+	// At is the time of the last exit, in Unix milliseconds.
+	At    int64
+	Cause string
+	// Unrestorable is set if the last exit was a restore that the sandbox refused, or that hung.
 	Unrestorable bool
 }
 
@@ -87,14 +94,16 @@ type SeqRange struct {
 // Holder is one run of one node's process.
 type Holder struct {
 	Node string
-	Boot uint64 // random, and new at each start
+	// Boot is a random number that the process draws when it starts.
+	Boot uint64
 }
 
 // Node is a live node, as it announces itself.
 type Node struct {
 	Holder
-	Addr    string // where other nodes reach it
-	Machine string // the same for a store server that it reaches without a network
+	Addr string // where other nodes reach it
+	// Machine identifies the host. A store server with the same value can be reached without a network.
+	Machine string
 	Workers int
 	// Build is its newest sandbox build, on which it boots guests.
 	Build string `json:",omitempty"`
@@ -104,13 +113,14 @@ type Node struct {
 	Addresses string `json:",omitempty"`
 }
 
-// StoreServer is a member of the replicated store.
+// StoreServer is one server of the replicated store.
 type StoreServer struct {
 	Name    string
 	Addr    string
 	Machine string
-	Dir     string // its folder, which nodes on its machine read for themselves
-	// Addresses is as in Node.
+	// Dir is the server's folder. Nodes on the same machine read it directly.
+	Dir string
+	// Addresses has the machine's addresses, like Node.Addresses.
 	Addresses string `json:",omitempty"`
 	// Retiring is set while its packs move to other servers. It takes no new ones.
 	Retiring bool
@@ -125,7 +135,8 @@ type Entry struct {
 	Origin uint64
 	Seq    Seq
 	Epoch  Epoch
-	Undone bool // a crash lost its effects
+	// Undone is set if a crash lost the request's effects.
+	Undone bool
 }
 
 // Garbage tells the collector of packs that no head will name again. It is
@@ -152,13 +163,14 @@ type Template struct {
 	Spec
 	UID  UID  `json:"-"`
 	Root Root `json:"-"` // the files, and with Warm the booted memory too
-	// Build is as in Head.
+	// Build names the sandbox build that saved the template's memory, like Head.Build.
 	Build string `json:"build,omitempty"`
-	// Ready is set if Torpor made it by itself, and so may make it again.
+	// Ready is set on a ready-made template, which Torpor made by itself and so may make again.
 	Ready bool `json:"-"`
 
-	Snapshot bool   `json:"snapshot,omitempty"` // it was made of an actor
-	Of       ID     `json:"-"`                  // that actor
+	// Snapshot is set if the template was made from an actor, and Of names that actor.
+	Snapshot bool   `json:"snapshot,omitempty"`
+	Of       ID     `json:"-"` // that actor
 	Origin   Origin `json:"-"`
 }
 

@@ -3,14 +3,14 @@ package actor
 // StoreCause is the kind of reason for which the store takes no checkpoints. Its values are labels of a metric.
 type StoreCause string
 
-// The causes.
+// These are the reasons for which the store may refuse a pack.
 const (
 	StoreFull     StoreCause = "full"            // deleting actors, or adding disk, would help
 	TooFewServers StoreCause = "too_few_servers" // fewer servers answer than a pack has copies
 	StoreFailing  StoreCause = "failing"         // any other error of a folder or a bucket
 )
 
-// StoreCauses lists them all.
+// StoreCauses lists every StoreCause.
 var StoreCauses = []StoreCause{StoreFull, TooFewServers, StoreFailing}
 
 // StoreError says why the store did not take a pack. Its text is for users and operators, and names what to mend.

@@ -6,7 +6,8 @@ import (
 	"time"
 )
 
-// maxRetryDelay is about the longest that a failing timer waits. It is a guess: a broken guest then costs a wake every few minutes.
+// maxRetryDelay bounds a failing timer's delay, before the random part is added. The value is a judgement: a broken guest
+// then costs a wake every few minutes.
 const maxRetryDelay = 2 * time.Minute
 
 // Timer is something to be done to an actor at a time.
@@ -20,10 +21,12 @@ type Timer struct {
 	// for the runtime's own timers, whose names are apart from the guest's.
 	Seq Seq `json:"seq,omitempty"`
 
-	// The registry sets the rest.
-	Nonce  string `json:"nonce"`            // no other timer has it
-	Failed int    `json:"failed,omitempty"` // how often it has been fired in vain
-	Undone int    `json:"undone,omitempty"` // how many of those calls spent their ids
+	// Nonce is unique to this timer. The registry sets it, and the fields below.
+	Nonce string `json:"nonce"`
+	// Failed counts the times that the timer has fired without success.
+	Failed int `json:"failed,omitempty"`
+	// Undone counts the failed calls that used up their request ids.
+	Undone int `json:"undone,omitempty"`
 }
 
 // CallID returns the request id of the timer's call.
@@ -39,7 +42,7 @@ func (t Timer) RetryDelay() time.Duration {
 // Action is what a timer does.
 type Action string
 
-// The actions. A guest's timers only call it.
+// These are the actions of a timer. A timer that a guest sets is always DoCall.
 const (
 	DoCall   Action = "call"
 	DoPause  Action = "pause"

@@ -7,21 +7,24 @@ import "time"
 // Tiers are where an actor can wake from, nearest first.
 var Tiers = [...]string{"memory", "disk", "remote", "template"}
 
-// Stay is an incarnation, or several in a row on one node that all ended in sleep.
-type Stay struct {
+// TimelineEntry is an incarnation, or several in a row on one node that all ended in sleep.
+type TimelineEntry struct {
 	Node      string            `json:"node"`
 	MovedFrom string            `json:"moved_from,omitempty"`
 	Began     time.Time         `json:"began"`
 	Ended     time.Time         `json:"ended,omitzero"`
 	Wakes     map[string]uint64 `json:"wakes"` // by tier
 
-	FirstEpoch  Epoch     `json:"first_epoch"`
-	LastEpoch   Epoch     `json:"last_epoch"`
-	Requests    *SeqRange `json:"requests,omitempty"`
-	Checkpoints uint64    `json:"checkpoints"` // how many it completed
-	Checkpoint  Epoch     `json:"checkpoint"`  // the head at its end
+	FirstEpoch Epoch     `json:"first_epoch"`
+	LastEpoch  Epoch     `json:"last_epoch"`
+	Requests   *SeqRange `json:"requests,omitempty"`
+	// Checkpoints counts the checkpoints that were completed during the entry.
+	Checkpoints uint64 `json:"checkpoints"`
+	// Checkpoint is the actor's newest checkpoint at the end of the entry.
+	Checkpoint Epoch `json:"checkpoint"`
 
-	End        string    `json:"end,omitempty"` // empty while it lasts
+	// End says how the entry ended. It is empty while the incarnation lasts.
+	End        string    `json:"end,omitempty"`
 	Cause      string    `json:"cause,omitempty"`
 	RolledBack bool      `json:"rolled_back"`
 	Lost       *SeqRange `json:"lost,omitempty"`
@@ -29,8 +32,10 @@ type Stay struct {
 
 // Overview is the whole cluster at one moment.
 type Overview struct {
-	Age    int64          `json:"age_ms"`   // since it was gathered
-	Every  int64          `json:"every_ms"` // asking more often gets the same answer
+	// Age is the time since the overview was gathered, in milliseconds.
+	Age int64 `json:"age_ms"`
+	// Every is the time between updates, in milliseconds. A client that asks more often gets the same answer.
+	Every  int64          `json:"every_ms"`
 	Actors Census         `json:"actors"`
 	Wakes  []Wakes        `json:"wakes"`
 	Queues Queues         `json:"queues"`
@@ -58,11 +63,14 @@ type Wakes struct {
 	P99   float64 `json:"p99_ms"`
 }
 
-// Queues is what waits.
+// Queues counts the requests and actors that are waiting.
 type Queues struct {
-	Held    int       `json:"held"`    // requests that routers have not yet got delivered
-	Waiting int       `json:"waiting"` // actors, for a worker
-	Saving  int       `json:"saving"`  // actors that wait for a save
+	// Held counts the requests that routers have not yet had delivered.
+	Held int `json:"held"`
+	// Waiting counts the actors that wait for a worker.
+	Waiting int `json:"waiting"`
+	// Saving counts the actors that wait for a save.
+	Saving  int       `json:"saving"`
 	Longest []Mailbox `json:"longest"`
 }
 
@@ -87,7 +95,7 @@ type NodeOverview struct {
 	MemoryLimit int64    `json:"memory_limit_bytes"`
 }
 
-// Worker is an actor that has one.
+// Worker is an actor that occupies a worker.
 type Worker struct {
 	ID   ID   `json:"id"`
 	Idle bool `json:"idle"`

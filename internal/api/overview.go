@@ -21,7 +21,7 @@ func (s *server) getTimeline(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return httpx.Reply(w, http.StatusOK, struct {
-		Actor actorJSON    `json:"actor"`
-		Stays []actor.Stay `json:"stays"`
-	}{s.describe(r.Context(), rec)[0], timeline.Stays(rec)})
+		Actor actorJSON             `json:"actor"`
+		Stays []actor.TimelineEntry `json:"stays"`
+	}{s.describe(r.Context(), rec)[0], timeline.Entries(rec)})
 }

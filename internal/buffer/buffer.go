@@ -2,7 +2,7 @@
 //
 // A sync.Pool alone does badly on a node whose heap is near its limit. The collector empties
 // it, the new buffers bring the next collection nearer, and so on: a small wake made
-// 55 MB of garbage, and cost two collections. So a few buffers are kept for good.
+// 55 MB of garbage, and cost two collections. So a few buffers are kept permanently.
 package buffer
 
 import (
@@ -13,8 +13,8 @@ import (
 // Pool lends buffers of one size. They are not cleared between uses.
 type Pool struct {
 	size int
-	kept chan *[]byte
-	more sync.Pool
+	kept chan *[]byte // These buffers survive garbage collection.
+	more sync.Pool    // The collector may free these.
 }
 
 // NewPool returns a pool that keeps up to keep buffers through any collection.
@@ -26,7 +26,8 @@ func (p *Pool) Get() (data []byte, free func()) {
 	select {
 	case buf = <-p.kept:
 	default:
-		if buf, _ = p.more.Get().(*[]byte); buf == nil {
+		buf, _ = p.more.Get().(*[]byte)
+		if buf == nil {
 			buf = new(make([]byte, p.size))
 		}
 	}
@@ -39,13 +40,13 @@ func (p *Pool) Get() (data []byte, free func()) {
 	}
 }
 
-// keepOfEach is the bytes that Get keeps of each size.
-const keepOfEach = 2 << 20
+// keptBytesPerSize bounds the bytes that each shared pool keeps permanently. The value is a judgement.
+const keptBytesPerSize = 2 << 20
 
 // bySize has a pool for each power of two.
 var bySize = func() (pools [bits.UintSize - 1]*Pool) {
 	for class := range pools {
-		pools[class] = NewPool(1<<class, min(keepOfEach>>class, 32))
+		pools[class] = NewPool(1<<class, min(keptBytesPerSize>>class, 32))
 	}
 	return pools
 }()

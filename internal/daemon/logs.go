@@ -54,7 +54,7 @@ func (d *daemon) logSources(dialer *peer.Dialer) logs.Sources {
 		Saved: func(ctx context.Context, rec actor.Record) ([]output.Chunk, error) {
 			return checkpoint.Output(ctx, d.store, d.packKey, rec.UID, rec.Head.Root)
 		},
-		LastWords: func(ctx context.Context, rec actor.Record) ([]output.Chunk, error) {
+		CrashOutput: func(ctx context.Context, rec actor.Record) ([]output.Chunk, error) {
 			sealed, err := d.registry.CrashOutput(ctx, rec)
 			if err != nil {
 				return nil, err

@@ -16,7 +16,8 @@ import (
 //
 // Preconditions: no node runs, since a node would put the old wrapping back.
 func ChangeSecret(ctx context.Context, st Store, oldKeys, newKeys *trust.Keys, log *slog.Logger) error {
-	before, after := newWrapper(oldKeys), newWrapper(newKeys)
+	before := newWrapper(oldKeys)
+	after := newWrapper(newKeys)
 	if before.secretID == after.secretID {
 		return errors.New("the new secret is the same as the old one: make another")
 	}

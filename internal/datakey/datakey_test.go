@@ -174,7 +174,9 @@ func (d *dying) EraseObjects(ctx context.Context, chosen func(store.Object) bool
 
 func TestAFirstStartMayBeKilledAtAnyStep(t *testing.T) {
 	for changes, finished := 0, false; !finished; changes++ {
-		st, keys, reg := newFolder(t), newKeys(t), new(memoryRegistry)
+		st := newFolder(t)
+		keys := newKeys(t)
+		reg := new(memoryRegistry)
 		ctx, kill := context.WithCancel(t.Context())
 		_, err := LoadOrCreate(ctx, &dying{st, changes, kill}, keys, reg, quiet)
 		finished = err == nil
@@ -186,7 +188,9 @@ func TestAFirstStartMayBeKilledAtAnyStep(t *testing.T) {
 
 func TestAChangeOfSecretMayBeKilledAtAnyStep(t *testing.T) {
 	for changes, finished := 0, false; !finished; changes++ {
-		st, before, after := newFolder(t), newKeys(t), newKeys(t)
+		st := newFolder(t)
+		before := newKeys(t)
+		after := newKeys(t)
 		key := create(t, st, before)
 		ctx, kill := context.WithCancel(t.Context())
 		finished = ChangeSecret(ctx, &dying{st, changes, kill}, before, after, quiet) == nil
@@ -205,7 +209,9 @@ func TestAChangeOfSecretMayBeKilledAtAnyStep(t *testing.T) {
 func TestAChangeOfSecretLeavesNoOldWrappingOnAnyDisk(t *testing.T) {
 	t.Parallel()
 	servers := storetest.NewCluster(t, 4)
-	st, before, after := servers.Store(""), newKeys(t), newKeys(t)
+	st := servers.Store("")
+	before := newKeys(t)
+	after := newKeys(t)
 	key := create(t, st, before)
 	var wrappings [][]byte
 	for _, kind := range []store.Kind{store.KindKey, store.KindKeyProposal} {

@@ -30,17 +30,17 @@ const (
 	grace = time.Second
 	// transit is how long a running router may take to notice a request, or that its client left.
 	transit = time.Second
-	// slack is how long a save, or a guest's first step after a wake, may take when nothing is wrong.
-	slack = 10 * time.Second
-	// aftermath is how long a fault may be felt after its end.
-	aftermath = 10 * time.Second
+	// normalDelay is how long a save, or a guest's first step after a wake, may take when nothing is wrong.
+	normalDelay = 10 * time.Second
+	// faultAftermath is how long a fault may be felt after its end.
+	faultAftermath = 10 * time.Second
 )
 
 // Check judges h. It returns every violation, and none if h keeps all promises.
 func Check(h *History) []error {
 	var found []error
-	lives := index(h, &found)
-	for _, l := range lives {
+	actors := index(h, &found)
+	for _, l := range actors {
 		l.checkRollback()
 		l.checkPause()
 		l.checkIncarnation()
@@ -51,8 +51,8 @@ func Check(h *History) []error {
 		l.checkRecovery()
 		l.checkGentle()
 	}
-	found = slices.Concat(found, checkNonces(h), checkSlow(h))
-	return append(found, checkStrength(h, lives)...)
+	found = slices.Concat(found, checkNonces(h), checkSlowRequests(h))
+	return append(found, checkStrength(h, actors)...)
 }
 
 // Verdict joins the first few violations of each promise into one error. It is nil if there are none.
@@ -62,7 +62,8 @@ func Verdict(violations []error) error {
 	count := map[error]int{}
 	for _, v := range violations {
 		promise := errors.Unwrap(v)
-		if count[promise]++; count[promise] <= most {
+		count[promise]++
+		if count[promise] <= most {
 			shown = append(shown, v)
 		}
 	}
@@ -75,13 +76,13 @@ func Verdict(violations []error) error {
 	return errors.Join(shown...)
 }
 
-func (l *life) fail(promise error, format string, args ...any) {
+func (l *actorHistory) fail(promise error, format string, args ...any) {
 	*l.found = append(*l.found, fmt.Errorf("%w: actor %s: %s", promise, l.actor, fmt.Sprintf(format, args...)))
 }
 
-// calm reports whether nothing was done to the cluster or this guest from one time to another.
-func (l *life) calm(from, to Time) bool {
-	from -= aftermath
+// undisturbed reports whether nothing was done to the cluster or this guest from one time to another.
+func (l *actorHistory) undisturbed(from, to Time) bool {
+	from -= faultAftermath
 	return !slices.ContainsFunc(l.h.Faults, func(f Fault) bool { return f.overlaps(from, to) }) &&
 		!slices.ContainsFunc(l.crashes, func(s Span) bool { return s.overlaps(from, to) })
 }

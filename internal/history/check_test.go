@@ -175,7 +175,9 @@ var planted = []struct {
 		s.now += 5 * time.Second
 		s.call()
 		b := s.call()
-		b.Sent, b.Wrote, b.Wait = b.Sent-3*time.Second, b.Wrote-3*time.Second, time.Minute
+		b.Sent -= 3 * time.Second
+		b.Wrote -= 3 * time.Second
+		b.Wait = time.Minute
 	}},
 
 	{"a late refusal", ErrHeld, "was answered after", func(s *story) { s.late(s.refuse("k", "not_delivered"), 2*time.Second) }},
@@ -211,7 +213,8 @@ var planted = []struct {
 	{"a delivery for a client that has gone", ErrProtocol, "had gone", func(s *story) {
 		s.call().Work.Sleep = 3 * time.Second
 		op := s.call()
-		op.Answer, op.Failure = Answer{}, Abandoned
+		op.Answer = Answer{}
+		op.Failure = Abandoned
 	}},
 	{"another's answer", ErrProtocol, "another request", func(s *story) { a := s.call(); s.call().Link = a.Link }},
 	{"an unknown error", ErrProtocol, "no error of the API", func(s *story) { s.op(Get).Status = 500 }},

@@ -11,7 +11,7 @@ const slow = 3 * time.Second
 
 // checkGentle is for drains and orderly restarts. They may refuse a request in a way that can be
 // retried, and a stopped router may refuse connections. But what was let in gets its whole answer.
-func (l *life) checkGentle() {
+func (l *actorHistory) checkGentle() {
 	if !l.h.Run.Gentle {
 		return
 	}
@@ -20,14 +20,15 @@ func (l *life) checkGentle() {
 		case op.Failure == Unreachable && !l.h.stalled(op.Router, op.Sent, op.Ended),
 			op.Failure == TimedOut,
 			op.Failure == Broken && op.Status == 0,
-			(op.Failure == Broken || op.Code == "interrupted") && !l.cutByClients(op):
+			(op.Failure == Broken || op.Code == "interrupted") && !l.endedByClients(op):
 			l.fail(ErrGentle, "%s: %s", op, op.Detail)
 		}
 	}
 }
 
-// cutByClients reports whether other requests may have ended op: a crash that was asked for, a deletion, or a pause or move whose wait ran out.
-func (l *life) cutByClients(op *Op) bool {
+// endedByClients reports whether other requests may have ended op: a crash that was asked for, a deletion, or a pause or
+// move whose wait ran out.
+func (l *actorHistory) endedByClients(op *Op) bool {
 	return op.Ended > l.deleted ||
 		slices.ContainsFunc(l.crashes, func(s Span) bool { return s.overlaps(op.Sent-transit, op.Ended) }) ||
 		slices.ContainsFunc(l.ops, func(p *Op) bool {
@@ -35,8 +36,8 @@ func (l *life) cutByClients(op *Op) bool {
 		})
 }
 
-// checkSlow wants a gentle run to have had something to wait for.
-func checkSlow(h *History) []error {
+// checkSlowRequests fails a gentle run in which no drain or restart had a slow request to wait for.
+func checkSlowRequests(h *History) []error {
 	waited := slices.ContainsFunc(h.Faults, func(f Fault) bool {
 		return slices.ContainsFunc(h.Ops, func(op Op) bool {
 			return op.OK() && op.Sent < f.Start && f.Start+slow < op.Ended && (op.Node == f.Target || slices.Contains(f.Routers, op.Router))

@@ -4,7 +4,7 @@ import "slices"
 
 // checkHeld is promise 5: by a second after its wait, a request has been
 // delivered or refused. A router that is itself dead or frozen owes nothing.
-func (l *life) checkHeld() {
+func (l *actorHistory) checkHeld() {
 	for _, op := range l.ops {
 		if n := l.delivered[op]; n != nil && op.Refused() && retryable(op) {
 			l.fail(ErrHeld, "%s was refused, yet delivered as seq %d", op, n.Seq)
@@ -25,18 +25,20 @@ func (l *life) checkHeld() {
 
 func retryable(op *Op) bool { return op.Code == "not_delivered" || op.Code == "overloaded" }
 
+// faultNear reports whether a fault was in force at t, or shortly before.
 func (h *History) faultNear(t Time) bool {
-	return slices.ContainsFunc(h.Faults, func(f Fault) bool { return f.overlaps(t-aftermath, t) })
+	return slices.ContainsFunc(h.Faults, func(f Fault) bool { return f.overlaps(t-faultAftermath, t) })
 }
 
-func (l *life) checkDeadline(op *Op) {
+// checkDeadline checks that a call was delivered or refused within its wait and the grace period.
+func (l *actorHistory) checkDeadline(op *Op) {
 	deadline := op.Wrote + op.Wait + grace + l.h.lag(op.Wrote, op.Ended)
 	if op.Ended <= deadline {
 		return
 	}
 	if n := l.delivered[op]; n != nil {
 		skew := l.h.Run.Skew
-		byClock := l.notBefore(n) > deadline || n.Made-skew > deadline+slack && l.calm(op.Sent, op.Ended)
+		byClock := l.notBefore(n) > deadline || n.Made-skew > deadline+normalDelay && l.undisturbed(op.Sent, op.Ended)
 		// Server-Timing may cover a wake that began before the request came. The guest can vouch for that.
 		agree := l.h.clocksAgree(op.Ended)
 		byTiming := op.Wrote+op.Held > deadline && !(agree && n.Made+skew <= deadline)
@@ -45,7 +47,7 @@ func (l *life) checkDeadline(op *Op) {
 		}
 		return
 	}
-	if op.Answered <= deadline || op.Replayed || spends(op) {
+	if op.Answered <= deadline || op.Replayed || usesUpID(op) {
 		return // the id had been delivered, and its answer may take any time
 	}
 	// An unconfirmed attempt may have been delivered in time and lost unseen,
@@ -57,7 +59,7 @@ func (l *life) checkDeadline(op *Op) {
 }
 
 // notBefore returns a time before which n cannot have been delivered, because the last request was still at work.
-func (l *life) notBefore(n *node) Time {
+func (l *actorHistory) notBefore(n *linkNode) Time {
 	if n.base == nil {
 		return 0
 	}

@@ -42,11 +42,11 @@ type Run struct {
 	Calm bool `json:"calm,omitempty"`
 	// Harmless is set if the run's faults must roll back no actor.
 	Harmless bool `json:"harmless,omitempty"`
-	// Gentle is set if they must fail no request either, but in ways that can be retried.
+	// Gentle is set if the run's faults must also fail no request, except in ways that can be retried.
 	Gentle bool `json:"gentle,omitempty"`
 }
 
-// Actor names one life of an actor: Life rises when its id is used again.
+// Actor names one actor. Life rises when an id is used again after a deletion.
 type Actor struct {
 	ID   string `json:"id"`
 	Life int    `json:"life,omitempty"`
@@ -57,7 +57,7 @@ func (a Actor) String() string { return fmt.Sprintf("%s#%d", a.ID, a.Life) }
 // Kind is the API call that an Op made.
 type Kind string
 
-// The kinds of Op.
+// These are the kinds of Op.
 const (
 	Create Kind = "create"
 	Call   Kind = "call"
@@ -84,9 +84,12 @@ type Op struct {
 	// Invalid is the error code that a request made wrong on purpose deserves.
 	Invalid string `json:"invalid,omitempty"`
 
-	Sent     Time `json:"sent"`               // before the first byte left
-	Wrote    Time `json:"wrote,omitempty"`    // after the last did
-	Answered Time `json:"answered,omitempty"` // after the headers came
+	// Sent is a time before the request's first byte left.
+	Sent Time `json:"sent"`
+	// Wrote is a time after the request's last byte left.
+	Wrote Time `json:"wrote,omitempty"`
+	// Answered is a time after the response's headers came.
+	Answered Time `json:"answered,omitempty"`
 	Ended    Time `json:"ended"`
 
 	Failure Failure `json:"failure,omitempty"`
@@ -188,7 +191,7 @@ type Link struct {
 // Via is the way by which an output left the guest.
 type Via string
 
-// The ways out.
+// These are the ways by which an output can leave the guest.
 const (
 	ViaAnswer  Via = "answer"
 	ViaStream  Via = "stream"
@@ -223,13 +226,13 @@ type Fault struct {
 	Target string `json:"target,omitempty"`
 	// Node is set if the target is a node.
 	Node bool `json:"node,omitempty"`
-	// Routers lists those that were dead, frozen or out of the clients' reach.
+	// Routers lists the routers that were dead, frozen or out of the clients' reach.
 	Routers []string `json:"routers,omitempty"`
 }
 
 // The checker gives these kinds of fault a meaning.
 const (
-	FaultKill  = "kill"  // of a node: failover is timed from its start
+	FaultKill  = "kill"  // Failover is timed from the start of a node's kill.
 	FaultClock = "clock" // guests' clocks prove nothing from its start on
 	// FaultNoSaves lies within other faults, and marks when they keep the store from taking checkpoints.
 	FaultNoSaves = "no-saves"

@@ -7,7 +7,7 @@ import (
 
 // checkIncarnation is promise 3: nothing gets out that was made after its
 // incarnation was fenced. What was made before may arrive at any time.
-func (l *life) checkIncarnation() {
+func (l *actorHistory) checkIncarnation() {
 	for _, n := range l.requests {
 		if n.revived {
 			l.fail(ErrIncarnation, "%s builds on %s, though %s had already run without that", n, n.base, n.base.lostBy)
@@ -22,7 +22,7 @@ func (l *life) checkIncarnation() {
 			gone = min(gone, op.Answered)
 		}
 	}
-	kept := l.keptForGood()
+	kept := l.durableRequests()
 	for _, out := range l.outputs {
 		n := l.nodes[out.Link]
 		if n == nil || !l.h.clocksAgree(out.Seen) {
@@ -39,25 +39,25 @@ func (l *life) checkIncarnation() {
 	}
 }
 
-// keptForGood returns the requests, in order, that the last durable answer includes.
-func (l *life) keptForGood() []*node {
+// durableRequests returns the requests, in order, that the last durable answer includes.
+func (l *actorHistory) durableRequests() []*linkNode {
 	for _, last := range slices.Backward(l.answered) {
 		if last.op.Durable {
-			return filter(l.requests, last.holds)
+			return filter(l.requests, last.includes)
 		}
 	}
 	return nil
 }
 
 // successor returns a request that ran in a later incarnation than the one that made n, or nil.
-func successor(n *node, kept []*node) *node {
+func successor(n *linkNode, kept []*linkNode) *linkNode {
 	if !n.Tick {
 		return n.lostBy
 	}
 	// A tick has no seq, and a restored guest may go on ticking. But once a
 	// request that is kept for good has run, no rightful guest lacks it.
-	i := sort.Search(len(kept), func(i int) bool { return !n.holds(kept[i]) })
-	if i == len(kept) || kept[i].holds(n) {
+	i := sort.Search(len(kept), func(i int) bool { return !n.includes(kept[i]) })
+	if i == len(kept) || kept[i].includes(n) {
 		return nil
 	}
 	return kept[i]

@@ -6,7 +6,7 @@ import (
 )
 
 // checkIntact passes on what the guest found when it checked its memory against its files.
-func (l *life) checkIntact() {
+func (l *actorHistory) checkIntact() {
 	for _, out := range l.outputs {
 		if len(out.Damage) > 0 {
 			l.fail(ErrIntact, "its %s at %v says: %s", out.Via, out.Seen, strings.Join(out.Damage, "; "))

@@ -8,61 +8,74 @@ import (
 	"sort"
 )
 
+// never is later than every time in a history.
 const never = Time(math.MaxInt64)
 
-// life is the part of a history that concerns one Actor, arranged for the checks.
-type life struct {
+// actorHistory is the part of a history that concerns one Actor, arranged for the checks.
+type actorHistory struct {
 	h     *History
 	found *[]error
 	actor Actor
 
-	ops     []*Op // by Sent
-	byKey   map[string][]*Op
-	views   []*Op // the ops that report the actor's counters afresh, by Sent
+	// ops is sorted by Sent.
+	ops   []*Op
+	byKey map[string][]*Op
+	// views has the successful ops that report the actor's current counters, sorted by Sent. A replay is not one of them.
+	views   []*Op
 	outputs []*Output
-	crashes []Span // the calls that asked the guest to exit
-	deleted Time   // when the first delete was sent, or never
+	// crashes has the times of the calls that asked the guest to exit.
+	crashes []Span
+	// deleted is when the first delete was sent, or never.
+	deleted Time
 
-	nodes     map[string]*node
-	requests  []*node // by Seq
-	answered  []*node // those of them whose own attempt got the answer
-	delivered map[*Op]*node
+	nodes map[string]*linkNode
+	// requests has the links that are requests and not ticks, sorted by Seq.
+	requests []*linkNode
+	// answered has the requests whose delivered attempt also got the answer.
+	answered  []*linkNode
+	delivered map[*Op]*linkNode
 }
 
-// node is a Link in its tree.
-type node struct {
+// linkNode is a Link in its tree.
+type linkNode struct {
 	*Link
 	op       *Op
-	parent   *node
-	children []*node
-	base     *node // the nearest ancestor that is a request
-	in, out  int   // a walk of the tree enters and leaves it at these steps
+	parent   *linkNode
+	children []*linkNode
+	// base is the nearest ancestor that is a request.
+	base *linkNode
+	// A depth-first walk of the tree enters the link at step in, and leaves it at step out.
+	in, out int
 
-	seen   Time  // when it, or a descendant, first got out
-	alive  Time  // it was not yet lost at this time: a descendant's request was sent then
-	lostBy *node // of a request: the first later request that ran without it
+	// seen is when this link, or a descendant, was first seen outside the guest.
+	seen Time
+	// alive is the latest time at which the link was surely not yet lost, because a descendant's request was sent then.
+	alive Time
+	// lostBy is the first later request that ran without this request. It is nil if there is none, and on a tick.
+	lostBy *linkNode
 	// revived is set on a request that built on one already lost.
 	revived bool
 }
 
-// holds reports whether the state at n includes m.
-func (n *node) holds(m *node) bool { return m.in <= n.in && n.out <= m.out }
+// includes reports whether the state at n includes m.
+func (n *linkNode) includes(m *linkNode) bool { return m.in <= n.in && n.out <= m.out }
 
-func (n *node) String() string {
+func (n *linkNode) String() string {
 	if n.Tick {
 		return fmt.Sprintf("tick %s of op %d", n.Hash, n.Op)
 	}
 	return fmt.Sprintf("seq %d of epoch %d, from %s", n.Seq, n.Epoch, n.op)
 }
 
-func index(h *History, found *[]error) []*life {
-	var lives []*life
-	byActor := map[Actor]*life{}
-	of := func(a Actor) *life {
+// index splits a history by actor, and builds each actor's tree of links. It adds any violations that it meets to found.
+func index(h *History, found *[]error) []*actorHistory {
+	var actors []*actorHistory
+	byActor := map[Actor]*actorHistory{}
+	of := func(a Actor) *actorHistory {
 		if byActor[a] == nil {
-			byActor[a] = &life{h: h, found: found, actor: a, deleted: never,
-				byKey: map[string][]*Op{}, nodes: map[string]*node{}, delivered: map[*Op]*node{}}
-			lives = append(lives, byActor[a])
+			byActor[a] = &actorHistory{h: h, found: found, actor: a, deleted: never,
+				byKey: map[string][]*Op{}, nodes: map[string]*linkNode{}, delivered: map[*Op]*linkNode{}}
+			actors = append(actors, byActor[a])
 		}
 		return byActor[a]
 	}
@@ -76,26 +89,28 @@ func index(h *History, found *[]error) []*life {
 		out := &h.Outputs[i]
 		of(out.Actor).outputs = append(of(out.Actor).outputs, out)
 	}
-	links := map[*life][]*node{}
+	links := map[*actorHistory][]*linkNode{}
 	for i := range h.Links {
 		link := &h.Links[i]
-		l, op := of(link.Actor), ops[link.Op]
+		l := of(link.Actor)
+		op := ops[link.Op]
 		if op == nil || op.Actor != link.Actor {
 			l.fail(ErrIntact, "its state holds op %d, which no client sent to it", link.Op)
 		} else if l.nodes[link.Hash] == nil {
-			l.nodes[link.Hash] = &node{Link: link, op: op, seen: never}
+			l.nodes[link.Hash] = &linkNode{Link: link, op: op, seen: never}
 			links[l] = append(links[l], l.nodes[link.Hash])
 		}
 	}
-	for _, l := range lives {
+	for _, l := range actors {
 		l.sortOps()
 		l.growTree(links[l])
 		l.findLosses()
 	}
-	return lives
+	return actors
 }
 
-func (l *life) sortOps() {
+// sortOps sorts the ops, and fills in the lists that are derived from them.
+func (l *actorHistory) sortOps() {
 	slices.SortStableFunc(l.ops, func(a, b *Op) int { return cmp.Compare(a.Sent, b.Sent) })
 	for _, op := range l.ops {
 		if op.Kind == Call && op.Key != "" {
@@ -113,12 +128,17 @@ func (l *life) sortOps() {
 	}
 }
 
-func (l *life) growTree(nodes []*node) {
-	var roots []*node
+// growTree joins the links into a tree, numbers them, and lists the requests among them.
+func (l *actorHistory) growTree(nodes []*linkNode) {
+	var roots []*linkNode
 	for _, n := range nodes {
-		if n.parent = l.nodes[n.Parent]; n.parent != nil {
+		n.parent = l.nodes[n.Parent]
+		if n.parent != nil {
 			n.parent.children = append(n.parent.children, n)
-		} else if roots = append(roots, n); n.Parent != "" {
+			continue
+		}
+		roots = append(roots, n)
+		if n.Parent != "" {
 			l.fail(ErrIntact, "%s builds on %s, which this actor never made", n, n.Parent)
 		}
 	}
@@ -128,25 +148,28 @@ func (l *life) growTree(nodes []*node) {
 		}
 	}
 	step := 0
-	var walk func(n, base *node)
-	walk = func(n, base *node) {
+	var walk func(n, base *linkNode)
+	walk = func(n, base *linkNode) {
 		step++
-		n.in, n.base = step, base
+		n.in = step
+		n.base = base
 		if !n.Tick {
-			base, n.alive = n, n.op.Sent
+			base = n
+			n.alive = n.op.Sent
 			l.requests = append(l.requests, n)
 			l.delivered[n.op] = n
 		}
 		for _, c := range n.children {
 			walk(c, base)
-			n.seen, n.alive = min(n.seen, c.seen), max(n.alive, c.alive)
+			n.seen = min(n.seen, c.seen)
+			n.alive = max(n.alive, c.alive)
 		}
 		n.out = step
 	}
 	for _, n := range roots {
 		walk(n, nil)
 	}
-	slices.SortStableFunc(l.requests, func(a, b *node) int { return cmp.Compare(a.Seq, b.Seq) })
+	slices.SortStableFunc(l.requests, func(a, b *linkNode) int { return cmp.Compare(a.Seq, b.Seq) })
 	for _, n := range l.requests {
 		if n.op.OK() && !n.op.Replayed {
 			l.answered = append(l.answered, n)
@@ -155,10 +178,10 @@ func (l *life) growTree(nodes []*node) {
 }
 
 // findLosses replays the requests in the actor's order, and notes which of them later ones lack.
-func (l *life) findLosses() {
-	var state []*node
+func (l *actorHistory) findLosses() {
+	var state []*linkNode
 	for _, n := range l.requests {
-		for len(state) > 0 && !n.holds(state[len(state)-1]) {
+		for len(state) > 0 && !n.includes(state[len(state)-1]) {
 			state[len(state)-1].lostBy = n
 			state = state[:len(state)-1]
 		}
@@ -168,7 +191,7 @@ func (l *life) findLosses() {
 }
 
 // nextAnswer returns the first answered request with a seq above seq, or nil.
-func (l *life) nextAnswer(seq uint64) *node {
+func (l *actorHistory) nextAnswer(seq uint64) *linkNode {
 	if i := sort.Search(len(l.answered), func(i int) bool { return l.answered[i].Seq > seq }); i < len(l.answered) {
 		return l.answered[i]
 	}
@@ -176,7 +199,7 @@ func (l *life) nextAnswer(seq uint64) *node {
 }
 
 // nextView returns the first view that was sent at or after t, or nil.
-func (l *life) nextView(t Time) *Op {
+func (l *actorHistory) nextView(t Time) *Op {
 	if i := sort.Search(len(l.views), func(i int) bool { return l.views[i].Sent >= t }); i < len(l.views) {
 		return l.views[i]
 	}
@@ -184,12 +207,14 @@ func (l *life) nextView(t Time) *Op {
 }
 
 // busy reports whether an op that matches may have acted between two times.
-func (l *life) busy(from, to Time, match func(*Op) bool) bool {
+func (l *actorHistory) busy(from, to Time, match func(*Op) bool) bool {
 	for _, op := range l.ops {
 		if op.Sent > to {
 			break
 		}
-		if (op.Ended >= from || op.Unsettled() && !l.calm(op.Sent, op.Ended) || op.Unsettled() && op.Ended+op.Wait+aftermath >= from) && match(op) {
+		// An op with an unknown outcome may act for a while after its end, and at any later time if a fault struck it.
+		mayActLate := op.Unsettled() && (!l.undisturbed(op.Sent, op.Ended) || op.Ended+op.Wait+faultAftermath >= from)
+		if (op.Ended >= from || mayActLate) && match(op) {
 			return true
 		}
 	}
@@ -219,5 +244,5 @@ func filter[T any](items []T, keep func(T) bool) []T {
 	return slices.DeleteFunc(slices.Clone(items), func(item T) bool { return !keep(item) })
 }
 
-func answeredAt(op *Op) Time { return op.Answered }
-func seenAt(n *node) Time    { return n.seen }
+func answeredAt(op *Op) Time  { return op.Answered }
+func seenAt(n *linkNode) Time { return n.seen }

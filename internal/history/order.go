@@ -1,10 +1,10 @@
 package history
 
 // checkOrder is promise 4: an id is delivered at most once, and requests keep their order.
-func (l *life) checkOrder() {
-	first := map[string]*node{}
-	seen := highest(l.requests, seenAt, func(n *node) uint64 { return n.Seq })
-	byRouter := map[string][]*node{}
+func (l *actorHistory) checkOrder() {
+	first := map[string]*linkNode{}
+	seen := highest(l.requests, seenAt, func(n *linkNode) uint64 { return n.Seq })
+	byRouter := map[string][]*linkNode{}
 	for i, n := range l.requests {
 		if twin := first[n.Key]; twin != nil {
 			l.fail(ErrOrder, "id %q was delivered twice: as %s and as %s", n.Key, twin, n)
@@ -20,7 +20,7 @@ func (l *life) checkOrder() {
 			l.fail(ErrOrder, "%s was sent after %s had run", n, prev)
 		}
 		for _, op := range l.byKey[n.Key] {
-			if spends(op) && op.Answered < n.op.Sent {
+			if usesUpID(op) && op.Answered < n.op.Sent {
 				l.fail(ErrOrder, "%s spent the id, yet it was delivered as %s", op, n)
 			}
 		}
@@ -33,12 +33,14 @@ func (l *life) checkOrder() {
 	}
 }
 
-func spends(op *Op) bool {
+// usesUpID reports whether op's error says that its request id can never be delivered again.
+func usesUpID(op *Op) bool {
 	return op.Code == "interrupted" || op.Code == "rolled_back" || op.Code == "already_ran"
 }
 
-// routerKeepsOrder takes the requests that came through one router, by seq.
-func (l *life) routerKeepsOrder(requests []*node) {
+// routerKeepsOrder checks that no request overtook one that the same router had received earlier. Its argument has the
+// requests that came through one router, sorted by seq.
+func (l *actorHistory) routerKeepsOrder(requests []*linkNode) {
 	latest := requests[0].op
 	for _, n := range requests[1:] {
 		op := n.op

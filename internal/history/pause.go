@@ -2,10 +2,10 @@ package history
 
 // checkPause is promise 2: a pause holds all that was acknowledged before it,
 // unless its own count has risen.
-func (l *life) checkPause() {
+func (l *actorHistory) checkPause() {
 	// With one count, the last acknowledged state includes the others.
 	type ack struct {
-		*node
+		*linkNode
 		op *Op
 	}
 	acks := map[uint64][]*ack{} // by count
@@ -35,8 +35,8 @@ func (l *life) checkPause() {
 			l.fail(ErrPause, "the checkpoint of %s is older than %s", pause, a.op)
 		}
 		for _, n := range l.requests {
-			if n.op.Sent > pause.Answered && !n.holds(a.node) {
-				l.fail(ErrPause, "%s came after %s, but %s ran without it", pause, a.node, n)
+			if n.op.Sent > pause.Answered && !n.includes(a.linkNode) {
+				l.fail(ErrPause, "%s came after %s, but %s ran without it", pause, a.linkNode, n)
 				break
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"strings"
 )
 
+// statusOf maps each error code of the API to its HTTP status.
 var statusOf = map[string]int{
 	"not_delivered": 503, "overloaded": 429, "unconfirmed": 504, "interrupted": 502,
 	"rolled_back": 410, "already_ran": 409, "state_lost": 412, "key_reused": 422,
@@ -12,7 +13,7 @@ var statusOf = map[string]int{
 }
 
 // checkProtocol covers what the headers and errors promise beyond the five.
-func (l *life) checkProtocol() {
+func (l *actorHistory) checkProtocol() {
 	for _, out := range l.outputs {
 		if len(out.Flaws) > 0 {
 			l.fail(ErrProtocol, "its %s at %v says: %s", out.Via, out.Seen, strings.Join(out.Flaws, "; "))
@@ -36,7 +37,9 @@ func (l *life) checkProtocol() {
 	l.checkExistence()
 }
 
-func (l *life) checkStatus(op *Op) {
+// checkStatus checks that an error's code and status agree, and that only the requests that were made wrong on purpose are
+// rejected as such.
+func (l *actorHistory) checkStatus(op *Op) {
 	switch {
 	case !op.OK() && statusOf[op.Code] != op.Status:
 		l.fail(ErrProtocol, "%s is no error of the API: %s", op, op.Detail)
@@ -47,7 +50,8 @@ func (l *life) checkStatus(op *Op) {
 	}
 }
 
-func (l *life) checkCall(op *Op) {
+// checkCall checks a call's answer against what the guest saw of the call.
+func (l *actorHistory) checkCall(op *Op) {
 	own := l.delivered[op]
 	if own != nil {
 		if op.Refused() && !retryable(op) || op.Replayed {
@@ -57,7 +61,7 @@ func (l *life) checkCall(op *Op) {
 			l.fail(ErrProtocol, "the guest saw the id %q for %s", own.Key, op)
 		}
 		if op.Failure == Abandoned && l.notBefore(own) > op.Ended+transit+l.h.lag(op.Ended, own.Made) &&
-			l.h.clocksAgree(own.seen) && l.calm(op.Sent, own.Made) {
+			l.h.clocksAgree(own.seen) && l.undisturbed(op.Sent, own.Made) {
 			l.fail(ErrProtocol, "%s was delivered at %v, when its client had gone", op, own.Made)
 		}
 	}
@@ -73,9 +77,9 @@ func (l *life) checkCall(op *Op) {
 }
 
 // checkRepeat judges an op that the runtime took for a repeat.
-func (l *life) checkRepeat(op *Op) {
+func (l *actorHistory) checkRepeat(op *Op) {
 	reused := op.Code == "key_reused"
-	var first *node
+	var first *linkNode
 	explained := false
 	for _, o := range l.byKey[op.Key] {
 		if o != op && o.Sent < op.Answered && !o.Refused() && (o.Variant != op.Variant) == reused {
@@ -118,16 +122,17 @@ func sameAnswer(first, replay *Op) bool {
 }
 
 // mustReplay reports whether first was small, among the last 64 requests, and untouched by any crash when repeat came.
-func (l *life) mustReplay(first *node, repeat *Op) bool {
+func (l *actorHistory) mustReplay(first *linkNode, repeat *Op) bool {
 	a := first.op
-	if a.Work.Stream > 0 || a.BodyLen > 64<<10 || a.Ended > repeat.Sent || !l.calm(a.Sent, repeat.Ended) {
+	if a.Work.Stream > 0 || a.BodyLen > 64<<10 || a.Ended > repeat.Sent || !l.undisturbed(a.Sent, repeat.Ended) {
 		return false
 	}
-	i := slices.IndexFunc(l.answered, func(n *node) bool { return n.op.Sent > repeat.Ended })
+	i := slices.IndexFunc(l.answered, func(n *linkNode) bool { return n.op.Sent > repeat.Ended })
 	return i >= 0 && l.answered[i].Seq <= first.Seq+64 && l.answered[i].op.Rollbacks == a.Rollbacks
 }
 
-func (l *life) checkExpectations() {
+// checkExpectations checks that Torpor-Expect-Rollbacks stops a request exactly when the count differs.
+func (l *actorHistory) checkExpectations() {
 	count := highest(l.views, answeredAt, func(op *Op) uint64 { return op.Rollbacks })
 	for _, op := range l.ops {
 		if op.Expect == nil {
@@ -151,7 +156,7 @@ func (l *life) checkExpectations() {
 }
 
 // checkState judges the state in a GET, where the ops around it leave no doubt.
-func (l *life) checkState(get *Op) {
+func (l *actorHistory) checkState(get *Op) {
 	var last *Op
 	for _, op := range l.views {
 		if op.Kind != Get && op.Ended < get.Sent {
@@ -167,14 +172,14 @@ func (l *life) checkState(get *Op) {
 	} else if get.Ended < last.Sent+last.Work.Hold && last.Failure == "" {
 		want = "running"
 	}
-	if want != "" && get.State != want && get.Rollbacks == last.Rollbacks && l.calm(last.Sent, get.Ended) &&
+	if want != "" && get.State != want && get.Rollbacks == last.Rollbacks && l.undisturbed(last.Sent, get.Ended) &&
 		!l.busy(last.Sent, get.Ended, func(op *Op) bool { return op != last && op.Kind != Get }) {
 		l.fail(ErrProtocol, "%s says %s, but after %s it must be %s", get, get.State, last, want)
 	}
 }
 
 // checkExistence checks that an actor is found from its creation to its deletion, and not afterwards.
-func (l *life) checkExistence() {
+func (l *actorHistory) checkExistence() {
 	created, gone := never, never
 	for _, op := range l.ops {
 		if op.Kind == Create && op.OK() {

@@ -3,7 +3,7 @@ package history
 import "slices"
 
 // checkRollback is promise 1: what a crash loses is announced, and it loses nothing that was safe.
-func (l *life) checkRollback() {
+func (l *actorHistory) checkRollback() {
 	l.lossesAreCounted()
 	l.lostTicksAreCounted()
 	l.lossesAreListed()
@@ -14,18 +14,20 @@ func (l *life) checkRollback() {
 	l.overdueSavesStopDeliveries()
 }
 
-func (l *life) lossesAreCounted() {
-	afterCrash := map[*node]*node{}
+// lossesAreCounted checks that the count of rollbacks never falls, and that it rises with each crash that lost a request.
+func (l *actorHistory) lossesAreCounted() {
+	afterCrash := map[*linkNode]*linkNode{}
 	for _, n := range l.requests {
 		if n.lostBy != nil {
 			afterCrash[n.lostBy] = n
 		}
 	}
 	var least uint64
-	var lost *node
+	var lost *linkNode
 	for _, n := range l.requests {
 		if afterCrash[n] != nil {
-			least, lost = least+1, afterCrash[n]
+			least++
+			lost = afterCrash[n]
 		}
 		if !n.op.OK() || n.op.Replayed {
 			continue
@@ -35,12 +37,13 @@ func (l *life) lossesAreCounted() {
 		} else if n.op.Rollbacks < least {
 			l.fail(ErrRollback, "the count fell from %d at %s", least, n.op)
 		}
-		least, lost = n.op.Rollbacks, nil
+		least = n.op.Rollbacks
+		lost = nil
 	}
 }
 
 // lostTicksAreCounted looks for later work, of a hold or a stream, that went without the count rising.
-func (l *life) lostTicksAreCounted() {
+func (l *actorHistory) lostTicksAreCounted() {
 	for _, out := range l.outputs {
 		tick := l.nodes[out.Link]
 		if tick == nil || !tick.Tick || tick.base == nil || !tick.op.OK() || tick.op.Replayed {
@@ -53,7 +56,7 @@ func (l *life) lostTicksAreCounted() {
 		for next != nil && next.op.Sent < out.Seen {
 			next = l.nextAnswer(next.Seq)
 		}
-		if next == nil || next.holds(tick) || next.op.Rollbacks != tick.op.Rollbacks {
+		if next == nil || next.includes(tick) || next.op.Rollbacks != tick.op.Rollbacks {
 			continue
 		}
 		if out.Via == ViaStream || !l.busy(tick.op.Sent, out.Seen, endsHold) {
@@ -64,7 +67,8 @@ func (l *life) lostTicksAreCounted() {
 
 func endsHold(op *Op) bool { return op.Kind == Pause || op.Kind == Resume || op.Kind == Delete }
 
-func (l *life) lossesAreListed() {
+// lossesAreListed checks that a GET lists every request known to be lost, and none that survived.
+func (l *actorHistory) lossesAreListed() {
 	for _, get := range l.views {
 		if get.Kind != Get {
 			continue
@@ -83,13 +87,15 @@ func (l *life) lossesAreListed() {
 	}
 }
 
-func (l *life) epochsRise() {
+// epochsRise checks that epochs never fall, that a crash ends an epoch and loses all of it or none, and that no request
+// runs in an epoch that has been checkpointed.
+func (l *actorHistory) epochsRise() {
 	for i := 1; i < len(l.requests); i++ {
 		prev, n := l.requests[i-1], l.requests[i]
-		if n.Epoch < prev.Epoch || n.Epoch == prev.Epoch && !n.holds(prev) {
+		if n.Epoch < prev.Epoch || n.Epoch == prev.Epoch && !n.includes(prev) {
 			l.fail(ErrRollback, "%s needs a higher epoch than %s", n, prev)
 		}
-		if n.Epoch == prev.Epoch && n.lostBy != nil && n.lostBy != prev.lostBy && n.holds(prev) {
+		if n.Epoch == prev.Epoch && n.lostBy != nil && n.lostBy != prev.lostBy && n.includes(prev) {
 			l.fail(ErrRollback, "half an epoch came back: %s was lost without %s", n, prev)
 		}
 	}
@@ -106,7 +112,9 @@ func (l *life) epochsRise() {
 	}
 }
 
-func (l *life) countersRise() {
+// countersRise checks that no answer reports fewer rollbacks, or an older checkpoint, than one that came before it was
+// asked for.
+func (l *actorHistory) countersRise() {
 	checkpoint := func(op *Op) uint64 { return op.Checkpoint }
 	count := highest(l.views, answeredAt, func(op *Op) uint64 { return op.Rollbacks })
 	committed := highest(l.views, answeredAt, checkpoint)
@@ -126,7 +134,8 @@ func (l *life) countersRise() {
 	}
 }
 
-func (l *life) safeStaysSafe() {
+// safeStaysSafe checks that no request is lost once a client has been told that it is in a checkpoint.
+func (l *actorHistory) safeStaysSafe() {
 	newest := map[uint64]*Op{} // by count
 	for _, op := range l.views {
 		// Promise 2 judges what pauses say.
@@ -152,16 +161,17 @@ func (l *life) safeStaysSafe() {
 	}
 }
 
-func (l *life) savesAreTimely() {
+// savesAreTimely checks that, without faults, each answered request is in a checkpoint soon after --checkpoint-every.
+func (l *actorHistory) savesAreTimely() {
 	var longest Time
 	for _, op := range l.ops {
 		longest = max(longest, op.Work.Sleep)
 	}
 	for _, n := range l.answered {
-		due := n.op.Ended + l.h.Run.CheckpointEvery + longest + slack
+		due := n.op.Ended + l.h.Run.CheckpointEvery + longest + normalDelay
 		due += l.h.lag(n.op.Ended, due)
 		v := l.nextView(due)
-		if v == nil || n.op.Failure != "" || !l.calm(n.op.Sent, due) {
+		if v == nil || n.op.Failure != "" || !l.undisturbed(n.op.Sent, due) {
 			continue
 		}
 		if v.Rollbacks == n.op.Rollbacks && v.Checkpoint < n.Epoch || n.lostBy != nil && n.lostBy.op.Sent > due {
@@ -173,9 +183,9 @@ func (l *life) savesAreTimely() {
 // overdueSavesStopDeliveries checks that no request is delivered while an acknowledged one has been unsaved for three
 // times --checkpoint-every. That holds under any fault and needs no allowance: the node's count starts before
 // the client has the answer, and a request is delivered after it is sent.
-func (l *life) overdueSavesStopDeliveries() {
+func (l *actorHistory) overdueSavesStopDeliveries() {
 	const intervals = 3
-	overdueAt := func(n *node) Time { return n.op.Ended + intervals*l.h.Run.CheckpointEvery }
+	overdueAt := func(n *linkNode) Time { return n.op.Ended + intervals*l.h.Run.CheckpointEvery }
 	for i, later := range l.answered {
 		// An earlier answer is unsaved if its epoch is above the checkpoint that the later one reports.
 		for _, earlier := range slices.Backward(l.answered[:i]) {
@@ -192,7 +202,7 @@ func (l *life) overdueSavesStopDeliveries() {
 
 // cannotBeSaved reports whether an answer was surely unsaved when a later one, which reports no checkpoint of it, was given.
 // A checkpoint is reported only once the store's catalog has it, and a fault can delay that for long after the commit.
-func (h *History) cannotBeSaved(earlier, later *node) bool {
+func (h *History) cannotBeSaved(earlier, later *linkNode) bool {
 	return earlier.Epoch == later.Epoch || slices.ContainsFunc(h.Faults, func(f Fault) bool {
 		return f.Kind == FaultNoSaves && f.Start < earlier.op.Sent && later.op.Sent < f.End
 	})

@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// checkRecovery wants a durable audit of each remaining actor after the last fault.
-func (l *life) checkRecovery() {
+// checkRecovery requires a durable audit of each remaining actor after the last fault. In a harmless run, it also requires
+// that no actor was rolled back, unless it was asked to crash.
+func (l *actorHistory) checkRecovery() {
 	if l.h.Run.Harmless && len(l.crashes) == 0 {
 		if i := slices.IndexFunc(l.views, func(op *Op) bool { return op.Rollbacks > 0 }); i >= 0 {
 			l.fail(ErrHarm, "see %s", l.views[i])
@@ -17,7 +18,7 @@ func (l *life) checkRecovery() {
 	for _, f := range l.h.Faults {
 		quiet = max(quiet, f.End)
 	}
-	audited := slices.ContainsFunc(l.answered, func(n *node) bool {
+	audited := slices.ContainsFunc(l.answered, func(n *linkNode) bool {
 		return n.op.Work.Audit && n.op.Durable && n.op.Sent >= quiet
 	})
 	if !audited && l.deleted == never && len(l.ops) > 0 {
@@ -25,8 +26,9 @@ func (l *life) checkRecovery() {
 	}
 }
 
-func checkStrength(h *History, lives []*life) (found []error) {
-	s := summarize(h, lives)
+// checkStrength fails a run that had too few answers, no report to the witness, or no fault that struck live work.
+func checkStrength(h *History, actors []*actorHistory) (found []error) {
+	s := summarize(h, actors)
 	if s.Answers < max(h.Run.MinAnswers, 1) {
 		found = append(found, fmt.Errorf("%w: %d requests were answered, and it takes %d", ErrWeak, s.Answers, max(h.Run.MinAnswers, 1)))
 	}
@@ -61,7 +63,7 @@ type Failover struct {
 // Summarize counts what h covered.
 func Summarize(h *History) Summary { return summarize(h, index(h, new([]error))) }
 
-func summarize(h *History, lives []*life) Summary {
+func summarize(h *History, actors []*actorHistory) Summary {
 	faults := slices.DeleteFunc(slices.Clone(h.Faults), func(f Fault) bool { return f.Kind == FaultNoSaves }) // it only marks others
 	s := Summary{Ops: len(h.Ops), Faults: len(faults), Outcomes: map[string]int{}, WokeFrom: map[string]int{}}
 	for _, op := range h.Ops {
@@ -77,21 +79,21 @@ func summarize(h *History, lives []*life) Summary {
 		}
 	}
 	s.Witnessed = len(filter(h.Outputs, func(out Output) bool { return out.Via == ViaWitness }))
-	for _, l := range lives {
+	for _, l := range actors {
 		s.Answers += len(l.answered)
-		s.Lost += len(filter(l.requests, func(n *node) bool { return n.lostBy != nil }))
+		s.Lost += len(filter(l.requests, func(n *linkNode) bool { return n.lostBy != nil }))
 		for _, n := range l.answered {
 			s.WokeFrom[n.op.WokeFrom]++
 		}
 		s.Rollbacks += l.rollbacks()
 	}
 	for _, f := range faults {
-		if slices.ContainsFunc(lives, func(l *life) bool { return l.struckBy(f) }) {
+		if slices.ContainsFunc(actors, func(l *actorHistory) bool { return l.struckBy(f) }) {
 			s.Struck++
 		}
 		if f.Kind == FaultKill && f.Node {
 			var took []time.Duration
-			for _, l := range lives {
+			for _, l := range actors {
 				if d := l.failover(f); d != never {
 					took = append(took, d)
 				}
@@ -105,14 +107,14 @@ func summarize(h *History, lives []*life) Summary {
 	return s
 }
 
-// leastLeap is more rollbacks than any run has. A count that rises by so much has leapt, in a rebuild of the registry.
-const leastLeap = 1e9
+// minRebuildJump is more rollbacks than any run has. Only a rebuild of the registry raises a count by so much.
+const minRebuildJump = 1e9
 
-// rollbacks returns how often the actor was rolled back. A leap counts as once.
-func (l *life) rollbacks() (n int) {
+// rollbacks returns how often the actor was rolled back. The jump of a rebuild counts as one.
+func (l *actorHistory) rollbacks() (n int) {
 	var count uint64
 	for _, op := range l.views {
-		if op.Rollbacks >= count+leastLeap {
+		if op.Rollbacks >= count+minRebuildJump {
 			n++
 		} else if op.Rollbacks > count {
 			n += int(op.Rollbacks - count)
@@ -123,7 +125,7 @@ func (l *life) rollbacks() (n int) {
 }
 
 // lastBefore returns the last answer that came before t, or nil.
-func (l *life) lastBefore(t Time) *node {
+func (l *actorHistory) lastBefore(t Time) *linkNode {
 	for _, n := range slices.Backward(l.answered) {
 		if n.op.Answered < t {
 			return n
@@ -134,7 +136,7 @@ func (l *life) lastBefore(t Time) *node {
 
 // struckBy reports whether f found the actor with work in hand, on the node
 // that it struck if it struck one, and whether clients went on asking meanwhile.
-func (l *life) struckBy(f Fault) bool {
+func (l *actorHistory) struckBy(f Fault) bool {
 	n := l.lastBefore(f.Start)
 	if n == nil || n.op.Durable || f.Node && n.op.Node != f.Target {
 		return false
@@ -145,7 +147,7 @@ func (l *life) struckBy(f Fault) bool {
 
 // failover returns how long after f the actor answered again, or never unless
 // f rolled it back and clients were asking from when the lease had to end.
-func (l *life) failover(f Fault) time.Duration {
+func (l *actorHistory) failover(f Fault) time.Duration {
 	n := l.lastBefore(f.Start)
 	if n == nil || n.op.Node != f.Target || len(l.crashes) > 0 {
 		return never
@@ -161,7 +163,7 @@ func (l *life) failover(f Fault) time.Duration {
 }
 
 // askedFor reports whether some call was waiting, with only short gaps, from one time to another.
-func (l *life) askedFor(from, to Time) bool {
+func (l *actorHistory) askedFor(from, to Time) bool {
 	const gap = 250 * time.Millisecond
 	for _, op := range l.ops {
 		if op.Kind == Call && op.Sent <= from+gap {

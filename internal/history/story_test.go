@@ -23,14 +23,16 @@ func newStory() *story {
 	s := &story{actor: Actor{ID: "a"}, epoch: 1}
 	s.Run = Run{Lease: 5 * time.Second, CheckpointEvery: 2 * time.Second, Skew: 10 * ms, MinAnswers: 3}
 	// The steps hand out pointers, so these must not move.
-	s.Ops, s.Links, s.Outputs = make([]Op, 0, 999), make([]Link, 0, 999), make([]Output, 0, 999)
+	s.Ops = make([]Op, 0, 999)
+	s.Links = make([]Link, 0, 999)
+	s.Outputs = make([]Output, 0, 999)
 	s.op(Create).Status = 201
 	s.call()
 	s.output(ViaWitness, s.tip)
 	s.crash()
 	s.call()
 	s.save()
-	s.now += aftermath
+	s.now += faultAftermath
 	return s
 }
 
@@ -82,13 +84,16 @@ func (s *story) tick(op *Op, via Via) *Output {
 
 func (s *story) refuse(key, code string) *Op {
 	op := s.op(Call)
-	op.Key, op.Code, op.Status = key, code, statusOf[code]
+	op.Key = key
+	op.Code = code
+	op.Status = statusOf[code]
 	return op
 }
 
 func (s *story) replay(first *Op) *Op {
 	op := s.op(Call)
-	op.Key, op.Answer = first.Key, first.Answer
+	op.Key = first.Key
+	op.Answer = first.Answer
 	op.Replayed = true
 	return op
 }
@@ -107,12 +112,15 @@ func (s *story) pause() *Op {
 func (s *story) durable() *Op {
 	op := s.call()
 	s.save()
-	op.Durable, op.Checkpoint = true, s.head
+	op.Durable = true
+	op.Checkpoint = s.head
 	return op
 }
 
 func (s *story) save() {
-	s.head, s.saved, s.savedSeq = s.epoch, s.tip, s.seq
+	s.head = s.epoch
+	s.saved = s.tip
+	s.savedSeq = s.seq
 	s.epoch++
 }
 
@@ -125,14 +133,17 @@ func (s *story) crash() {
 
 func (s *story) rollBack() {
 	s.lost = append(s.lost, Range{s.savedSeq + 1, s.seq})
-	s.tip, s.savedSeq = s.saved, s.seq
+	s.tip = s.saved
+	s.savedSeq = s.seq
 	s.epoch++
 	s.losses++
 }
 
 // late makes op's answer come d later.
 func (s *story) late(op *Op, d time.Duration) *Op {
-	op.Answered, op.Ended, s.now = op.Answered+d, op.Ended+d, s.now+d
+	op.Answered += d
+	op.Ended += d
+	s.now += d
 	return op
 }
 

@@ -14,11 +14,11 @@ func New(to *os.File) *slog.Logger {
 	if term.IsTerminal(int(to.Fd())) {
 		return slog.New(slog.NewTextHandler(to, nil))
 	}
-	return slog.New(slog.NewJSONHandler(to, &slog.HandlerOptions{ReplaceAttr: spell}))
+	return slog.New(slog.NewJSONHandler(to, &slog.HandlerOptions{ReplaceAttr: formatAsText}))
 }
 
-// spell keeps durations and names as the text has them, and not as nanoseconds and structures.
-func spell(_ []string, a slog.Attr) slog.Attr {
+// formatAsText keeps durations and names as the text has them, and not as nanoseconds and structures.
+func formatAsText(_ []string, a slog.Attr) slog.Attr {
 	if kind := a.Value.Kind(); kind == slog.KindDuration || kind == slog.KindAny {
 		if s, ok := a.Value.Any().(fmt.Stringer); ok {
 			return slog.String(a.Key, s.String())

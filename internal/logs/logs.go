@@ -1,5 +1,5 @@
 // Package logs gathers an actor's output from the three places that may have it,
-// without waking it: its running guest, its head, and the registry's note of its last crash.
+// without waking it: its running guest, its newest checkpoint, and the registry's record of its last crash.
 package logs
 
 import (
@@ -11,17 +11,20 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/output"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 const retryEvery = 100 * time.Millisecond
 
-// Sources is where output is found.
+// Sources has the functions that find an actor and its output.
 type Sources struct {
 	Lookup func(context.Context, actor.ID) (actor.Record, error)
-	// Live asks the holder. What it returns has passed the gate.
-	Live      func(context.Context, actor.Record, output.Position) ([]output.Chunk, error)
-	Saved     func(context.Context, actor.Record) ([]output.Chunk, error)
-	LastWords func(context.Context, actor.Record) ([]output.Chunk, error)
+	// Live asks the node that runs the actor. That node returns only output that it may release under promise 3.
+	Live func(context.Context, actor.Record, output.Position) ([]output.Chunk, error)
+	// Saved reads the output in the actor's newest checkpoint.
+	Saved func(context.Context, actor.Record) ([]output.Chunk, error)
+	// CrashOutput reads the output that the actor's last crash left in the registry.
+	CrashOutput func(context.Context, actor.Record) ([]output.Chunk, error)
 }
 
 // Reader follows one actor, and no later one of the same id.
@@ -29,7 +32,8 @@ type Reader struct {
 	Sources
 	ID actor.ID
 
-	seen actor.Record // whose head and last words have been read
+	// seen is the record whose checkpoint and crash output have been read.
+	seen actor.Record
 	next output.Position
 }
 
@@ -40,15 +44,14 @@ func (r *Reader) Next(ctx context.Context) ([]byte, error) {
 		if err == nil || actor.CodeOf(err) == actor.NotFound {
 			return text, err
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, retryEvery) != nil {
 			return nil, actor.Errorf(actor.NotDelivered, "the actor's output could not be read (%v): try again", err)
-		case <-time.After(retryEvery):
 		}
 	}
 }
 
-// try asks the holder first, because output only ever moves from there to the other two.
+// try makes one attempt. It asks the running guest first, because output only ever moves from there to the other two
+// places.
 func (r *Reader) try(ctx context.Context) ([]byte, error) {
 	rec, err := r.lookup(ctx)
 	if err != nil {
@@ -63,31 +66,35 @@ func (r *Reader) try(ctx context.Context) ([]byte, error) {
 			return nil, err
 		}
 	}
-	var errs [2]error
+	var savedErr, crashErr error
 	if rec.Head != r.seen.Head {
-		saved, errs[0] = r.Saved(ctx, rec)
+		saved, savedErr = r.Saved(ctx, rec)
 	}
 	if rec.Fence != r.seen.Fence {
-		last, errs[1] = r.LastWords(ctx, rec)
+		last, crashErr = r.CrashOutput(ctx, rec)
 	}
-	if errors.Is(errs[0], actor.ErrDamaged) { // the collector may only have been quick
+	if errors.Is(savedErr, actor.ErrDamaged) {
+		// If the head has moved on, the collector may have deleted the old one, and a retry will succeed.
+		// Otherwise the checkpoint really is damaged, and the other output may say what went wrong.
 		now, err := r.lookup(ctx)
 		if err == nil && now.Head == rec.Head && len(live)+len(last) > 0 {
-			errs[0] = nil // the rest may say what went wrong
+			savedErr = nil
 		}
 	}
-	if err := errors.Join(errs[:]...); err != nil {
+	if err := errors.Join(savedErr, crashErr); err != nil {
 		return nil, err
 	}
-	// A crash since rec was read would have us skip what lies before its words.
+	// Leave out the output of a crash that came after rec was read. It would move r.next past bytes that we have not seen.
 	last = slices.DeleteFunc(last, func(c output.Chunk) bool { return c.Fence >= rec.Fence })
 	fresh := output.Last(output.Max, output.Since(r.next, slices.Concat(live, saved, last)))
-	if r.seen = rec; len(fresh) > 0 {
+	r.seen = rec
+	if len(fresh) > 0 {
 		r.next = fresh[len(fresh)-1].End()
 	}
 	return output.Text(fresh), nil
 }
 
+// lookup reads the actor's record, and fails if the id now belongs to another actor.
 func (r *Reader) lookup(ctx context.Context) (actor.Record, error) {
 	rec, err := r.Lookup(ctx, r.ID)
 	if err != nil {

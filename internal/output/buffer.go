@@ -16,30 +16,33 @@ const (
 
 // Buffer has the latest output of one guest. It is safe for concurrent use.
 type Buffer struct {
-	mu     sync.Mutex
-	next   Position
-	taken  Position // by Take
+	mu   sync.Mutex
+	next Position
+	// taken is the position up to which Take has returned the output.
+	taken  Position
 	chunks []Chunk
 	size   int
 }
 
-// SetFence says whose the next bytes are.
+// SetFence names the incarnation that writes the next bytes.
 func (b *Buffer) SetFence(f actor.Fence) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.next.Fence = f
 }
 
-// Write never fails, nor waits for a reader.
+// Write appends p, and drops the oldest output beyond Max. It never fails, and never waits for a reader.
 func (b *Buffer) Write(p []byte) (int, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if n := len(b.chunks); n == 0 || b.chunks[n-1].End() != b.next || len(b.chunks[n-1].Text)+len(p) > pieceSize {
+	n := len(b.chunks)
+	if n == 0 || b.chunks[n-1].End() != b.next || len(b.chunks[n-1].Text)+len(p) > pieceSize {
 		b.chunks = append(b.chunks, Chunk{Position: b.next})
 	}
 	last := &b.chunks[len(b.chunks)-1]
 	last.Text = append(last.Text, p...)
-	b.next, b.size = last.End(), b.size+len(p)
+	b.next = last.End()
+	b.size += len(p)
 	for b.size-len(b.chunks[0].Text) >= Max || len(b.chunks) > maxChunks {
 		b.size -= len(b.chunks[0].Text)
 		b.chunks = slices.Delete(b.chunks, 0, 1)
@@ -47,14 +50,14 @@ func (b *Buffer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// Since returns what it has from a position on.
+// Since returns the buffered output from a position on.
 func (b *Buffer) Since(from Position) []Chunk {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return Since(from, b.chunks)
 }
 
-// Take returns what it has that no earlier call returned. A template has no fence, and keeps none of its output.
+// Take returns the output that no earlier call of Take returned. A template has no fence, and keeps none of its output.
 func (b *Buffer) Take() []Chunk {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -66,7 +69,7 @@ func (b *Buffer) Take() []Chunk {
 	return fresh
 }
 
-// Size returns how many bytes it has.
+// Size returns the number of bytes in the buffer.
 func (b *Buffer) Size() int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()

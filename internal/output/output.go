@@ -1,7 +1,7 @@
 // Package output holds what guests write to their stdout and stderr.
 //
-// Every byte has a position that is never used again, not even after a rollback. So what a running
-// guest, a checkpoint and a crash each have of it can be merged, and a reader can ask for what is new.
+// Every byte has a position that is never used again, not even after a rollback. So the parts that are
+// held by a running guest, a checkpoint and a crash record can be merged, and a reader can ask for what is new.
 package output
 
 import (
@@ -35,6 +35,7 @@ type Chunk struct {
 // End is the position after its last byte.
 func (c Chunk) End() Position { return Position{c.Fence, c.Offset + uint64(len(c.Text))} }
 
+// skip returns the chunk without its first n bytes.
 func (c Chunk) skip(n int) Chunk { return Chunk{Position{c.Fence, c.Offset + uint64(n)}, c.Text[n:]} }
 
 // Since returns the bytes from a position on, each once and in order.
@@ -46,7 +47,8 @@ func Since(from Position, chunks []Chunk) (fresh []Chunk) {
 		if c.compare(from) < 0 {
 			c = c.skip(int(from.Offset - c.Offset))
 		}
-		fresh, from = append(fresh, c), c.End()
+		fresh = append(fresh, c)
+		from = c.End()
 	}
 	return fresh
 }
@@ -54,7 +56,8 @@ func Since(from Position, chunks []Chunk) (fresh []Chunk) {
 // Last returns the last n bytes of chunks that are in order. It may change the slice.
 func Last(n int, chunks []Chunk) []Chunk {
 	for i, c := range slices.Backward(chunks) {
-		if n -= len(c.Text); n <= 0 {
+		n -= len(c.Text)
+		if n <= 0 {
 			chunks[i] = c.skip(-n)
 			return chunks[i:]
 		}
@@ -70,7 +73,7 @@ func Text(chunks []Chunk) (text []byte) {
 	return text
 }
 
-// LastLines returns the end of text.
+// LastLines returns the last n lines of text.
 func LastLines(n int, text []byte) []byte {
 	start := len(text)
 	for ; n > 0 && start > 0; n-- {
@@ -79,6 +82,7 @@ func LastLines(n int, text []byte) []byte {
 	return text[start:]
 }
 
+// maxHeader is the most bytes that the three numbers before a chunk's text can take.
 const maxHeader = 3 * binary.MaxVarintLen64
 
 // Fill appends chunks to page until it has about size bytes, and returns what did not fit. A chunk is:
@@ -110,15 +114,19 @@ func Parse(page []byte) (chunks []Chunk, used int) {
 		at := used
 		for i := range numbers {
 			var n int
-			if numbers[i], n = binary.Uvarint(page[at:]); n <= 0 {
+			numbers[i], n = binary.Uvarint(page[at:])
+			if n <= 0 {
 				return chunks, used
 			}
 			at += n
 		}
-		if numbers[0] == 0 || numbers[2] > uint64(len(page)-at) {
+		fence := numbers[0]
+		offset := numbers[1]
+		length := numbers[2]
+		if fence == 0 || length > uint64(len(page)-at) {
 			return chunks, used
 		}
-		used = at + int(numbers[2])
-		chunks = append(chunks, Chunk{Position{actor.Fence(numbers[0]), numbers[1]}, page[at:used:used]})
+		used = at + int(length)
+		chunks = append(chunks, Chunk{Position{actor.Fence(fence), offset}, page[at:used:used]})
 	}
 }

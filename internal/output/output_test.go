@@ -24,7 +24,7 @@ func TestLastLines(t *testing.T) {
 	}
 }
 
-func TestLastWordsAreBoundedAndOnlyTheirActorsOwn(t *testing.T) {
+func TestCrashOutputIsBoundedAndOnlyItsActorsKeyOpensIt(t *testing.T) {
 	key, uid := Key(make([]byte, 32)), actor.UID{1}
 	var b Buffer
 	b.SetFence(1)
@@ -33,10 +33,10 @@ func TestLastWordsAreBoundedAndOnlyTheirActorsOwn(t *testing.T) {
 	}
 	b.Write([]byte("end"))
 	sealed := key.Seal(uid, b.Since(Position{}))
-	if b.Size() > Max+pieceSize || len(sealed) > maxLastWords+100 || bytes.Contains(sealed, []byte("word")) {
+	if b.Size() > Max+pieceSize || len(sealed) > maxCrashOutput+100 || bytes.Contains(sealed, []byte("word")) {
 		t.Errorf("it holds %d bytes, and sealed %d: %.100q", b.Size(), len(sealed), sealed)
 	}
-	if chunks, err := key.Open(uid, sealed); err != nil || len(Text(chunks)) != maxLastWords || !bytes.HasSuffix(Text(chunks), []byte("wordend")) {
+	if chunks, err := key.Open(uid, sealed); err != nil || len(Text(chunks)) != maxCrashOutput || !bytes.HasSuffix(Text(chunks), []byte("wordend")) {
 		t.Errorf("opened %d bytes (%v)", len(Text(chunks)), err)
 	}
 	if _, err := key.Open(actor.UID{2}, sealed); err == nil {

@@ -10,13 +10,14 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// maxLastWords bounds what a crash leaves in the registry.
-const maxLastWords = 8 << 10
+// maxCrashOutput bounds what a crash leaves in the registry.
+const maxCrashOutput = 8 << 10
 
-// Key encrypts the last words of a cluster's guests. It is 32 secret bytes.
+// Key encrypts the output that crashed guests leave in the registry. It is 32 secret bytes.
 type Key []byte
 
-func (k Key) of(uid actor.UID) cipher.AEAD {
+// cipherFor derives the cipher of one actor.
+func (k Key) cipherFor(uid actor.UID) cipher.AEAD {
 	// None of these fails for a key of this size.
 	own, _ := hkdf.Expand(sha256.New, k, string(uid[:]), 32)
 	block, _ := aes.NewCipher(own)
@@ -29,8 +30,8 @@ func (k Key) Seal(uid actor.UID, chunks []Chunk) []byte {
 	if len(chunks) == 0 {
 		return nil
 	}
-	page, _ := Fill(nil, maxLastWords+(len(chunks)+1)*maxHeader, Last(maxLastWords, chunks))
-	return k.of(uid).Seal(nil, nil, page, nil)
+	page, _ := Fill(nil, maxCrashOutput+(len(chunks)+1)*maxHeader, Last(maxCrashOutput, chunks))
+	return k.cipherFor(uid).Seal(nil, nil, page, nil)
 }
 
 // Open is the reverse of Seal.
@@ -38,7 +39,7 @@ func (k Key) Open(uid actor.UID, sealed []byte) ([]Chunk, error) {
 	if len(sealed) == 0 {
 		return nil, nil
 	}
-	page, err := k.of(uid).Open(nil, nil, sealed, nil)
+	page, err := k.cipherFor(uid).Open(nil, nil, sealed, nil)
 	if err != nil {
 		return nil, fmt.Errorf("decrypt a guest's last words: %w", actor.ErrDamaged)
 	}

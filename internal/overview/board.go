@@ -13,16 +13,18 @@ import (
 )
 
 const (
-	// An overview is reused for minPace, or for pacePerNode for each node if that is longer.
-	minPace, pacePerNode = 500 * time.Millisecond, 4 * time.Millisecond
-	// The gatherer gets leadTimeout to answer. If it does not, this router gathers for itself, for shunFor.
-	leadTimeout, shunFor = time.Second, 15 * time.Second
+	// An overview is reused for minInterval, or for intervalPerNode for each node if that is longer.
+	minInterval     = 500 * time.Millisecond
+	intervalPerNode = 4 * time.Millisecond
+	// The gatherer gets leadTimeout to answer. If it does not, this router gathers for itself, for avoidLeadFor.
+	leadTimeout  = time.Second
+	avoidLeadFor = 15 * time.Second
 )
 
 // Config is how a Board reaches the cluster.
 type Config struct {
 	Self actor.Holder
-	// Nodes returns those that have a lease.
+	// Nodes returns the nodes that have a lease.
 	Nodes func() []actor.Node
 	// Report asks a node, which may be this one, about itself.
 	Report func(context.Context, actor.Node, Sample) (Report, error)
@@ -34,17 +36,19 @@ type Config struct {
 
 // Board makes overviews. It is safe for concurrent use. Its callers share what it returns, and must not change it.
 type Board struct {
-	cfg            Config
-	shown, own     shared
-	gatherer       gatherer
-	shunned        actor.Holder // these two belong to fetch
-	shunnedThrough time.Time
+	cfg      Config
+	shown    shared // shown caches the result of Get.
+	own      shared // own caches the result of Gather.
+	gatherer gatherer
+	// avoidedLead failed to answer, and is not asked again before avoidUntil. Only fetch uses these two fields.
+	avoidedLead actor.Holder
+	avoidUntil  time.Time
 }
 
 // New returns a Board. It does nothing until it is asked.
 func New(cfg Config) *Board {
 	b := &Board{cfg: cfg}
-	b.gatherer = gatherer{cfg: &b.cfg, nodes: map[string]*watched{}, asks: make(chan struct{}, asksAtOnce)}
+	b.gatherer = gatherer{cfg: &b.cfg, nodes: map[string]*nodeState{}, asks: make(chan struct{}, asksAtOnce)}
 	return b
 }
 
@@ -54,16 +58,18 @@ func (b *Board) Get() actor.Overview { return b.shown.get(b.fetch) }
 // Gather is Get for a caller that has chosen this node to gather.
 func (b *Board) Gather() actor.Overview { return b.own.get(b.gatherer.gather) }
 
+// fetch asks the lead node, which is the first by name. It gathers locally if this node is the lead, or if the lead fails.
 func (b *Board) fetch() actor.Overview {
 	if nodes := b.cfg.Nodes(); len(nodes) > 0 {
 		lead := slices.MinFunc(nodes, func(a, b actor.Node) int { return strings.Compare(a.Node, b.Node) })
-		if lead.Holder != b.cfg.Self && (lead.Holder != b.shunned || time.Now().After(b.shunnedThrough)) {
+		if lead.Holder != b.cfg.Self && (lead.Holder != b.avoidedLead || time.Now().After(b.avoidUntil)) {
 			ctx, cancel := context.WithTimeout(context.Background(), leadTimeout)
 			defer cancel()
 			if o, err := b.cfg.Gather(ctx, lead); err == nil {
 				return withLists(o)
 			}
-			b.shunned, b.shunnedThrough = lead.Holder, time.Now().Add(shunFor)
+			b.avoidedLead = lead.Holder
+			b.avoidUntil = time.Now().Add(avoidLeadFor)
 		}
 	}
 	return withLists(b.Gather())
@@ -86,9 +92,9 @@ func withLists(o actor.Overview) actor.Overview {
 type shared struct {
 	making singleflight.Group
 
-	mu     sync.Mutex
-	latest actor.Overview
-	born   time.Time
+	mu         sync.Mutex
+	latest     actor.Overview
+	gatheredAt time.Time
 }
 
 func (s *shared) get(remake func() actor.Overview) actor.Overview {
@@ -97,7 +103,8 @@ func (s *shared) get(remake func() actor.Overview) actor.Overview {
 			o = remake()
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.latest, s.born = o, time.Now().Add(-time.Duration(o.Age)*time.Millisecond)
+			s.latest = o
+			s.gatheredAt = time.Now().Add(-time.Duration(o.Age) * time.Millisecond)
 		}
 		return nil, nil
 	})
@@ -108,6 +115,6 @@ func (s *shared) read() actor.Overview {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := s.latest
-	o.Age = time.Since(s.born).Milliseconds()
+	o.Age = time.Since(s.gatheredAt).Milliseconds()
 	return o
 }

@@ -12,38 +12,45 @@ import (
 )
 
 const (
-	// A gathering waits for patience. An answer that comes later, within askTimeout, goes into the next.
-	patience, askTimeout = 250 * time.Millisecond, 2 * time.Second
-	asksAtOnce           = 64
+	// A gathering waits for gatherWait. An answer that comes later, within askTimeout, goes into the next.
+	gatherWait = 250 * time.Millisecond
+	askTimeout = 2 * time.Second
+	asksAtOnce = 64
 	// A node that has lost its lease stays in view for goneFor.
 	goneFor = 5 * time.Minute
 
-	// The registry counts about maxCounted keys at most: every minCountRest if it has few, and every maxCountRest if it has so many.
-	maxCounted, minCountRest, maxCountRest = 32768, time.Second, 10 * time.Second
-	countTimeout                           = 3 * time.Second
+	// The registry counts about maxCounted keys at most. The count is repeated every minCountInterval if there are few keys,
+	// and every maxCountInterval if there are maxCounted or more.
+	maxCounted       = 32768
+	minCountInterval = time.Second
+	maxCountInterval = 10 * time.Second
+	countTimeout     = 3 * time.Second
 )
 
+// gatherer asks every node for its report, and remembers the latest answers.
 type gatherer struct {
 	cfg  *Config
 	asks chan struct{} // a semaphore
 
 	mu         sync.Mutex
-	nodes      map[string]*watched // by name
+	nodes      map[string]*nodeState // by name
 	sample     Sample
 	gathered   time.Time
 	registered count
 	counting   bool
 }
 
-type watched struct {
+// nodeState is what the gatherer knows of one node.
+type nodeState struct {
 	actor.Node
-	listed time.Time // when it last had a lease
+	listed time.Time // listed is when the node last had a lease.
 	asking bool
-	failed bool // its last ask did
+	failed bool // failed is set if the last request for a report failed.
 	report Report
 	heard  time.Time
 }
 
+// count is the number of registered actors, as the registry last gave it.
 type count struct {
 	n                int64
 	estimated, stale bool
@@ -53,7 +60,7 @@ type count struct {
 // gather asks each node that has no question open, and the registry if that is due.
 func (g *gatherer) gather() actor.Overview {
 	nodes, now := g.cfg.Nodes(), time.Now()
-	pace := max(minPace, time.Duration(len(nodes))*pacePerNode)
+	interval := max(minInterval, time.Duration(len(nodes))*intervalPerNode)
 	var answers sync.WaitGroup
 
 	g.mu.Lock()
@@ -67,20 +74,22 @@ func (g *gatherer) gather() actor.Overview {
 	for _, n := range nodes {
 		w := g.nodes[n.Node]
 		if w == nil || w.Holder != n.Holder {
-			w = &watched{Node: n}
+			w = &nodeState{Node: n}
 			g.nodes[n.Node] = w
 		}
-		if w.listed = now; !w.asking {
+		w.listed = now
+		if !w.asking {
 			w.asking = true
-			if sample := g.sample; w.failed {
+			sample := g.sample
+			if w.failed {
 				go g.ask(w, sample) // not worth waiting for
 			} else {
 				answers.Go(func() { g.ask(w, sample) })
 			}
 		}
 	}
-	maps.DeleteFunc(g.nodes, func(_ string, w *watched) bool { return now.Sub(w.listed) > goneFor })
-	if !g.counting && now.Sub(g.registered.at) >= g.registered.lasts() {
+	maps.DeleteFunc(g.nodes, func(_ string, w *nodeState) bool { return now.Sub(w.listed) > goneFor })
+	if !g.counting && now.Sub(g.registered.at) >= g.registered.validFor() {
 		g.counting = true
 		answers.Go(g.count)
 	}
@@ -90,16 +99,18 @@ func (g *gatherer) gather() actor.Overview {
 	go func() { answers.Wait(); close(done) }()
 	select {
 	case <-done:
-	case <-time.After(patience):
+	case <-time.After(gatherWait):
 	}
-	return g.compose(now, pace)
+	return g.compose(now, interval)
 }
 
-func (c count) lasts() time.Duration {
-	return max(minCountRest, maxCountRest*time.Duration(min(c.n, maxCounted))/maxCounted)
+// validFor returns how long the count is used before the registry is asked again.
+func (c count) validFor() time.Duration {
+	return max(minCountInterval, maxCountInterval*time.Duration(min(c.n, maxCounted))/maxCounted)
 }
 
-func (g *gatherer) ask(w *watched, sample Sample) {
+// ask gets one node's report, and stores the outcome in w.
+func (g *gatherer) ask(w *nodeState, sample Sample) {
 	g.asks <- struct{}{}
 	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
 	report, err := g.cfg.Report(ctx, w.Node, sample)
@@ -108,8 +119,11 @@ func (g *gatherer) ask(w *watched, sample Sample) {
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if w.asking, w.failed = false, err != nil; err == nil {
-		w.report, w.heard = report, time.Now()
+	w.asking = false
+	w.failed = err != nil
+	if err == nil {
+		w.report = report
+		w.heard = time.Now()
 	}
 }
 
@@ -119,13 +133,14 @@ func (g *gatherer) count() {
 	n, exact, err := g.cfg.Count(ctx, maxCounted)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.counting = false; err == nil {
+	g.counting = false
+	if err == nil {
 		g.registered = count{n: n, estimated: !exact, at: time.Now()}
 	}
 }
 
 // compose makes an overview of what has been heard, for the gathering that began then.
-func (g *gatherer) compose(began time.Time, pace time.Duration) actor.Overview {
+func (g *gatherer) compose(began time.Time, interval time.Duration) actor.Overview {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	var reports []Report
@@ -137,11 +152,12 @@ func (g *gatherer) compose(began time.Time, pace time.Duration) actor.Overview {
 			n.State = "gone"
 		case w.failed:
 			n.State = "silent"
-		case began.Sub(w.heard) > pace+askTimeout:
+		case began.Sub(w.heard) > interval+askTimeout:
 			n.State = "pending"
 		default:
 			n = w.report.NodeOverview
-			n.State, reports = "up", append(reports, w.report)
+			n.State = "up"
+			reports = append(reports, w.report)
 		}
 		nodes = append(nodes, n)
 	}
@@ -149,11 +165,12 @@ func (g *gatherer) compose(began time.Time, pace time.Duration) actor.Overview {
 	slices.SortFunc(nodes, func(a, b actor.NodeOverview) int { return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name)) })
 
 	registered := g.registered
-	registered.stale = began.Sub(registered.at) > registered.lasts()+pace+countTimeout
+	registered.stale = began.Sub(registered.at) > registered.validFor()+interval+countTimeout
 	o, next := sum(reports, registered)
 	if len(reports) > 0 {
 		g.sample = next
 	}
-	o.Nodes, o.Every = nodes, pace.Milliseconds()
+	o.Nodes = nodes
+	o.Every = interval.Milliseconds()
 	return o
 }

@@ -57,7 +57,7 @@ func newCluster(t *testing.T, n int) *cluster {
 
 // watch looks through a router for a while, and returns the last overview and the longest wait.
 func (c *cluster) watch(router string, d time.Duration) (o actor.Overview, longest time.Duration) {
-	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(minPace) {
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(minInterval) {
 		began := time.Now()
 		o = c.boards[router].Get()
 		longest = max(longest, time.Since(began))
@@ -85,7 +85,7 @@ func TestViewersShareOneGatheringAndNobodyCostsNothing(t *testing.T) {
 }
 
 func TestNothingFrozenStallsIt(t *testing.T) {
-	for frozen, limit := range map[string]time.Duration{"node-2": patience, "node-0": leadTimeout + patience, "registry": patience} {
+	for frozen, limit := range map[string]time.Duration{"node-2": gatherWait, "node-0": leadTimeout + gatherWait, "registry": gatherWait} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newCluster(t, 3)
 			c.watch("node-1", time.Second)
@@ -100,7 +100,8 @@ func TestNothingFrozenStallsIt(t *testing.T) {
 				}
 			}
 			c.frozen.Clear()
-			if o, _ = c.watch("node-1", time.Minute); o.Actors.Running != 3 || o.Actors.Stale {
+			o, _ = c.watch("node-1", time.Minute)
+			if o.Actors.Running != 3 || o.Actors.Stale {
 				t.Errorf("after %s thawed: %+v", frozen, o.Actors)
 			}
 		})
@@ -132,11 +133,13 @@ func TestEachActorCountsOnceInItsNearestTier(t *testing.T) {
 		var o actor.Overview
 		var old, latest Report
 		for next, round := Sample(10), 0; round < 4; round++ {
-			old, latest = Report{Sample: next}, Report{Sample: next}
+			old = Report{Sample: next}
+			latest = Report{Sample: next}
 			for i, uid := range uids {
 				if next.Has(uid) {
 					old.Copies = append(old.Copies, Copy{uid, 1, InMemory})
-					if latest.Copies = append(latest.Copies, Copy{uid, 3, OnDisk}); i%4 == 0 {
+					latest.Copies = append(latest.Copies, Copy{uid, 3, OnDisk})
+					if i%4 == 0 {
 						latest.Copies = append(latest.Copies, Copy{uid, 3, InMemory})
 					}
 				}

@@ -28,7 +28,7 @@ type Report struct {
 // Place is where on a node an actor is.
 type Place uint8
 
-// The places, nearest first.
+// These are the places, with the quickest to wake from first.
 const (
 	OnWorker Place = iota
 	InMemory
@@ -50,7 +50,7 @@ func (s Sample) Has(uid actor.UID) bool { return binary.BigEndian.Uint64(uid[:])
 
 const maxLongest = 5
 
-// Longest keeps the mailboxes that are worth showing.
+// Longest sorts the mailboxes, fullest first, and returns the first few.
 func Longest(boxes []actor.Mailbox) []actor.Mailbox {
 	slices.SortFunc(boxes, func(a, b actor.Mailbox) int { return cmp.Or(b.Requests-a.Requests, cmp.Compare(b.Oldest, a.Oldest)) })
 	return boxes[:min(len(boxes), maxLongest)]

@@ -32,7 +32,9 @@ func sum(reports []Report, registered count) (o actor.Overview, next Sample) {
 	}
 	o.Wakes = append(o.Wakes, all.summary("all"))
 
-	nearest, copies := map[actor.UID]Copy{}, 0
+	// Count each actor once, by its copy with the highest fence, and among those by the nearest.
+	nearest := map[actor.UID]Copy{}
+	copies := 0
 	for _, r := range reports {
 		for _, c := range r.Copies {
 			if !sample.Has(c.UID) {
@@ -50,6 +52,7 @@ func sum(reports []Report, registered count) (o actor.Overview, next Sample) {
 	}
 	o.Actors = census(o.Actors.Running, places[InMemory], places[OnDisk], sample, registered)
 
+	// Each step of the sample halves or doubles it. Aim for between a quarter of maxCopies and all of it.
 	for next = sample; copies > maxCopies; copies /= 2 {
 		next++
 	}

@@ -11,9 +11,12 @@ import (
 
 const (
 	// A Window moves a slice at a time, so it covers the last 55 to 60 s.
-	slice, slicesKept = 5 * time.Second, 12
+	slice      = 5 * time.Second
+	slicesKept = 12
 	// Bucket i holds the times that are nearest to quickest * 2^(i/perDoubling), so within 4.5%.
-	quickest, perDoubling, buckets = 100 * time.Microsecond, 8, 176
+	quickest    = 100 * time.Microsecond
+	perDoubling = 8
+	buckets     = 176
 )
 
 // Window remembers how long the last minute's wakes took. The zero value is empty. It is safe for concurrent use.
@@ -28,7 +31,7 @@ type Window struct {
 // Histograms has counts by tier and bucket. Unlike percentiles, those of many nodes can be added up.
 type Histograms [len(actor.Tiers)]map[uint8]int64
 
-// Observe notes a wake, unless from is no tier.
+// Observe records how long a wake took. It does nothing if from is not one of actor.Tiers.
 func (w *Window) Observe(from string, took time.Duration, now time.Time) {
 	tier := slices.Index(actor.Tiers[:], from)
 	if tier < 0 {
@@ -80,14 +83,16 @@ func (h *histogram) summary(from string) actor.Wakes {
 	for _, n := range h {
 		w.Count += n
 	}
-	w.P50, w.P99 = h.nth((w.Count+1)/2), h.nth((w.Count*99+99)/100)
+	w.P50 = h.nth((w.Count + 1) / 2)
+	w.P99 = h.nth((w.Count*99 + 99) / 100)
 	return w
 }
 
 // nth returns the time of the nth quickest wake, in milliseconds.
 func (h *histogram) nth(rank int64) float64 {
 	for bucket, n := range h {
-		if rank -= n; n > 0 && rank <= 0 {
+		rank -= n
+		if n > 0 && rank <= 0 {
 			return math.Round(quickest.Seconds()*math.Exp2(float64(bucket)/perDoubling)*1e5) / 100
 		}
 	}

@@ -1,7 +1,7 @@
 // Package pagecache bounds the RAM that the kernel spends on some of our files.
 //
 // The kernel keeps all that we read and write until the host runs short, and it
-// counts as the node's. A Budget lets the files that were used last stay warm,
+// counts as the node's. A Budget lets the files that were used last stay cached,
 // and has the others written out and dropped.
 package pagecache
 
@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// grain is how finely a file's warm parts are known.
-	grain = 16 << 10
-	// worthCooling is the least for which a file's user stops to cool it.
-	worthCooling = 1 << 20
+	// granularity is the unit in which a file's cached parts are tracked.
+	granularity = 16 << 10
+	// minSyncEviction is the fewest cached bytes for which a file's user waits while they are evicted.
+	minSyncEviction = 1 << 20
 )
 
 // Drop writes out a file's pages, and drops them. It does not make them durable.
@@ -44,14 +44,17 @@ func Want(f *os.File, off, n int) {
 // NoReadAhead keeps reads of f from bringing in more than they ask for.
 func NoReadAhead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
 
-// Budget is shared by some files. The zero value keeps none of them warm.
+// Budget is shared by some files. The zero value keeps none of them cached.
 type Budget struct {
 	Limit int64 // bytes
 
-	mu      sync.Mutex
-	files   list.List // of the warm ones, the least recently used first
-	bytes   int64     // warm, or being cooled
-	cooling bool      // in the background
+	mu sync.Mutex
+	// files lists the files with cached pages, the least recently used first.
+	files list.List
+	// bytes counts what is cached, including what is being evicted.
+	bytes int64
+	// evicting is set while the background eviction runs.
+	evicting bool
 }
 
 // File is one file's part of a Budget.
@@ -60,71 +63,76 @@ type File struct {
 	drop   func()
 
 	// Guarded by Budget.mu.
-	place *list.Element // nil while cold
-	warm  map[int64]struct{}
+	place  *list.Element // place is nil while nothing is cached.
+	cached map[int64]struct{}
 }
 
 // Track adds a file. drop should call Drop on it, if it still exists.
 func (b *Budget) Track(drop func()) *File { return &File{budget: b, drop: drop} }
 
-// Used follows each read or write. Files are cooled in the background. When that falls
-// behind, Used cools this one before it returns, so a writer goes at the disk's pace.
+// Used must be called after each read or write. Files are evicted in the background. When that falls
+// behind, Used evicts this one before it returns, so a writer goes at the disk's pace.
 func (f *File) Used(off, n int64) {
 	b := f.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if f.place == nil {
-		f.place, f.warm = b.files.PushBack(f), map[int64]struct{}{}
+		f.place = b.files.PushBack(f)
+		f.cached = map[int64]struct{}{}
 	}
 	b.files.MoveToBack(f.place)
 	b.bytes -= f.bytesLocked()
-	for at := off / grain; at*grain < off+n; at++ {
-		f.warm[at] = struct{}{}
+	for at := off / granularity; at*granularity < off+n; at++ {
+		f.cached[at] = struct{}{}
 	}
 	b.bytes += f.bytesLocked()
 
-	if b.fullLocked() && !b.cooling {
-		b.cooling = true
-		go b.cool()
+	if b.fullLocked() && !b.evicting {
+		b.evicting = true
+		go b.evict()
 	}
-	if b.bytes > b.Limit && f.bytesLocked() >= worthCooling {
-		f.coolLocked()
+	if b.bytes > b.Limit && f.bytesLocked() >= minSyncEviction {
+		f.evictLocked()
 	}
 }
 
-// Gone says that the file has been deleted.
+// Gone removes a deleted file from the budget.
 func (f *File) Gone() {
 	f.budget.mu.Lock()
 	defer f.budget.mu.Unlock()
 	f.budget.bytes -= f.unlistLocked()
 }
 
-func (f *File) bytesLocked() int64 { return int64(len(f.warm)) * grain }
+func (f *File) bytesLocked() int64 { return int64(len(f.cached)) * granularity }
 
 func (f *File) unlistLocked() (bytes int64) {
-	if bytes = f.bytesLocked(); f.place != nil {
+	bytes = f.bytesLocked()
+	if f.place != nil {
 		f.budget.files.Remove(f.place)
 	}
-	f.place, f.warm = nil, nil
+	f.place = nil
+	f.cached = nil
 	return bytes
 }
 
-// coolLocked lets go of the lock while it waits for the disk.
-func (f *File) coolLocked() {
-	b, bytes := f.budget, f.unlistLocked()
+// evictLocked drops the file's pages. It releases the lock while it waits for the disk.
+func (f *File) evictLocked() {
+	b := f.budget
+	bytes := f.unlistLocked()
 	b.mu.Unlock()
 	f.drop()
 	b.mu.Lock()
 	b.bytes -= bytes
 }
 
+// fullLocked reports whether eviction should run. It starts at three quarters of the limit, so that writers seldom wait.
 func (b *Budget) fullLocked() bool { return b.bytes > b.Limit/4*3 }
 
-func (b *Budget) cool() {
+func (b *Budget) evict() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for b.fullLocked() && b.files.Len() > 0 {
-		b.files.Front().Value.(*File).coolLocked()
+		b.files.Front().Value.(*File).evictLocked()
 	}
-	b.cooling = false
+	b.evicting = false
 }

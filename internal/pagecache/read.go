@@ -25,9 +25,8 @@ func Open(path string, flags int) (*os.File, error) {
 	}
 }
 
-// ReadPast returns n bytes of a file, or io.EOF, and leaves none of them in the page cache.
-//
-// To read them and then drop them would do, but that copies each byte, and a drop may interrupt every processor.
+// ReadPast returns n bytes of a file, or io.EOF, and leaves none of them in the page cache. It uses direct I/O. An
+// ordinary read followed by Drop would also work, but that copies each byte, and a drop may interrupt every processor.
 func ReadPast(path string, off, n int) ([]byte, error) {
 	data, err := readDirect(path, off, n)
 	if !errors.Is(err, unix.EINVAL) {
@@ -69,6 +68,7 @@ func readDirect(path string, off, n int) ([]byte, error) {
 	return buf[skip:][:n:n], nil
 }
 
+// aligned returns n bytes that begin at a multiple of sector.
 func aligned(n int) []byte {
 	buf := make([]byte, n+sector)
 	return buf[-reflect.ValueOf(buf).Pointer()%sector:][:n]

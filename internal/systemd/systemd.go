@@ -3,7 +3,7 @@ package systemd
 
 import "github.com/coreos/go-systemd/v22/daemon"
 
-// Ready ends the start of a unit of Type=notify.
+// Ready tells systemd that a unit of Type=notify has finished starting.
 func Ready() {
 	_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // if that fails, the start times out and says so
 }

@@ -7,10 +7,10 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// Numbers are signed varints. Those with a + are stored as their rise over the last of their kind.
+// This is the stored form. Numbers are signed varints. One marked + is stored as the difference from the previous one of its kind.
 //
-//	timeline: cause(text) stay...
-//	stay:     node flags wakes... began+ ended+ afterEpoch+ lastEpoch+ afterSeq+ lastSeq+ head+ checkpoints [lost]
+//	timeline: cause(text) entry...
+//	entry:     node flags wakes... began+ ended+ afterEpoch+ lastEpoch+ afterSeq+ lastSeq+ head+ checkpoints [lost]
 //	node:     its place among those named so far, and if it is new, its name(text)
 //	flags:    one byte, from the lowest bit: the tiers that have wakes(4) end(3) rolledBack(1)
 //	text:     length bytes
@@ -33,8 +33,8 @@ func (l *log) encode() string {
 	e := make(encoder, 0, 256)
 	e.text(l.cause)
 	var nodes []string
-	var last stay
-	for _, s := range l.stays {
+	var last entry
+	for _, s := range l.entries {
 		if i := slices.Index(nodes, s.node); i >= 0 {
 			e.numbers(int64(i))
 		} else {
@@ -61,7 +61,7 @@ func (l *log) encode() string {
 	return string(e)
 }
 
-// decoder gives zeros once it is broken.
+// decoder reads a stored timeline. After malformed input it sets broken, and returns only zeros.
 type decoder struct {
 	rest   []byte
 	broken bool
@@ -69,7 +69,8 @@ type decoder struct {
 
 func (d *decoder) take(n int64) []byte {
 	if n < 0 || n > int64(len(d.rest)) {
-		d.rest, d.broken = nil, true
+		d.rest = nil
+		d.broken = true
 		return []byte{0}
 	}
 	taken := d.rest[:n]
@@ -88,12 +89,13 @@ func (d *decoder) number() int64 {
 
 func (d *decoder) text() string { return string(d.take(d.number())) }
 
+// decode returns an empty timeline if packed is malformed.
 func decode(packed string) log {
 	d := decoder{rest: []byte(packed)}
-	l := log{cause: d.text(), stays: make([]stay, 0, maxStays+1)}
+	l := log{cause: d.text(), entries: make([]entry, 0, maxEntries+1)}
 	var nodes []string
-	for last := (stay{}); len(d.rest) > 0; last = l.stays[len(l.stays)-1] {
-		var s stay
+	for last := (entry{}); len(d.rest) > 0; last = l.entries[len(l.entries)-1] {
+		var s entry
 		if i := uint64(d.number()); i < uint64(len(nodes)) {
 			s.node = nodes[i]
 		} else {
@@ -101,7 +103,8 @@ func decode(packed string) log {
 			nodes = append(nodes, s.node)
 		}
 		flags := d.take(1)[0]
-		s.end, s.rolledBack = End(flags&^rolledBackBit>>endShift), flags&rolledBackBit != 0
+		s.end = End(flags &^ rolledBackBit >> endShift)
+		s.rolledBack = flags&rolledBackBit != 0
 		for tier := range s.wakes {
 			if flags&(1<<tier) != 0 {
 				s.wakes[tier] = uint64(d.number())
@@ -113,11 +116,12 @@ func decode(packed string) log {
 		s.lastEpoch = s.afterEpoch + actor.Epoch(d.number())
 		s.afterSeq = last.lastSeq + actor.Seq(d.number())
 		s.lastSeq = s.afterSeq + actor.Seq(d.number())
-		s.head, s.checkpoints = last.head+actor.Epoch(d.number()), uint64(d.number())
+		s.head = last.head + actor.Epoch(d.number())
+		s.checkpoints = uint64(d.number())
 		if s.rolledBack {
 			s.lost = uint64(d.number())
 		}
-		l.stays = append(l.stays, s)
+		l.entries = append(l.entries, s)
 	}
 	if d.broken {
 		return log{}

@@ -1,7 +1,7 @@
-// Package timeline keeps an actor's latest stays in its record.
+// Package timeline keeps an actor's latest incarnations in its record.
 //
-// They ride on the steps of the lease, so they cost no transaction, outlive any node, and
-// cannot disagree with the record. Nothing but people reads them: the times are from
+// The entries are written by the same transactions that change the actor's owner. So they cost no extra transaction,
+// outlive any node, and cannot disagree with the record. Only people read them: the times are from
 // whichever node made the step, and a timeline that cannot be decoded starts afresh.
 package timeline
 
@@ -16,15 +16,16 @@ import (
 
 // Every request rewrites the record, so these are small.
 const (
-	maxStays = 12
-	apart    = 4 // so many of the latest are never folded together
-	maxCause = 100
+	maxEntries = 12
+	// neverMerged is how many of the latest entries are always kept separate.
+	neverMerged = 4
+	maxCause    = 100
 )
 
-// End is how a stay ended.
+// End is how an entry ended.
 type End uint8
 
-// The ends. They are stored, in three bits.
+// These are the ways in which an entry can end. The values are stored, in three bits.
 const (
 	open     End = iota
 	Slept        // it was saved and released
@@ -38,12 +39,13 @@ const (
 
 var endNames = [8]string{"", "slept", "crashed", "failed", "node_lost", "restored", "unknown", "rebooted"}
 
-type stay struct {
+// entry is the stored form of an actor.TimelineEntry.
+type entry struct {
 	node         string
 	wakes        [len(actor.Tiers)]uint64
 	began, ended int64 // Unix seconds
 
-	// It had the epochs and the requests after these, up to and including those.
+	// The entry covers the epochs above afterEpoch, up to and including lastEpoch. The same goes for the seqs of its requests.
 	afterEpoch, lastEpoch actor.Epoch
 	afterSeq, lastSeq     actor.Seq
 	checkpoints           uint64
@@ -51,12 +53,15 @@ type stay struct {
 
 	end        End
 	rolledBack bool
-	lost       uint64 // of its last requests
+	// lost is how many of the entry's last requests a rollback undid.
+	lost uint64
 }
 
+// log is a decoded timeline.
 type log struct {
-	stays []stay
-	cause string // of the latest stay that crashed or failed
+	entries []entry
+	// cause is the error of the latest entry that crashed or failed.
+	cause string
 }
 
 // Activated notes in a lease.Activate that the actor wakes from a tier.
@@ -64,12 +69,15 @@ func Activated(s lease.Step, tier string, now time.Time) lease.Step {
 	r := &s.Record
 	l := decode(r.Timeline)
 	if last := l.current(); last != nil {
-		last.end, last.lastEpoch, last.lastSeq, last.head = unknown, r.Epoch-1, r.Seq, r.Head.Epoch
+		last.end = unknown
+		last.lastEpoch = r.Epoch - 1
+		last.lastSeq = r.Seq
+		last.head = r.Head.Epoch
 	}
-	next := stay{node: r.Holder.Node, began: now.Unix(), afterEpoch: r.Epoch - 1, afterSeq: r.Seq}
-	next.reach(*r, now)
-	next.woke(tier)
-	l.stays = append(l.stays, next)
+	next := entry{node: r.Holder.Node, began: now.Unix(), afterEpoch: r.Epoch - 1, afterSeq: r.Seq}
+	next.extendTo(*r, now)
+	next.countWake(tier)
+	l.entries = append(l.entries, next)
 	l.shorten()
 	r.Timeline = l.encode()
 	return s
@@ -79,7 +87,7 @@ func Activated(s lease.Step, tier string, now time.Time) lease.Step {
 func Thawed(r actor.Record) actor.Record {
 	l := decode(r.Timeline)
 	if last := l.current(); last != nil {
-		last.woke("memory")
+		last.countWake("memory")
 		r.Timeline = l.encode()
 	}
 	return r
@@ -89,7 +97,8 @@ func Thawed(r actor.Record) actor.Record {
 func Committed(before actor.Record, s lease.Step, now time.Time) lease.Step {
 	l := decode(before.Timeline)
 	if last := l.current(); last != nil {
-		if last.reach(s.Record, now); s.Record.Head != before.Head {
+		last.extendTo(s.Record, now)
+		if s.Record.Head != before.Head {
 			last.checkpoints++
 		}
 		if !s.Record.Held() {
@@ -104,7 +113,7 @@ func Committed(before actor.Record, s lease.Step, now time.Time) lease.Step {
 func Rebooted(before actor.Record, s lease.Step, now time.Time) lease.Step {
 	l := decode(before.Timeline)
 	if last := l.current(); last != nil {
-		last.reach(s.Record, now)
+		last.extendTo(s.Record, now)
 		last.checkpoints++
 		last.end = rebooted
 		s.Record.Timeline = l.encode()
@@ -116,8 +125,10 @@ func Rebooted(before actor.Record, s lease.Step, now time.Time) lease.Step {
 func Abandoned(before actor.Record, s lease.Step, end End, cause string, now time.Time) lease.Step {
 	l := decode(before.Timeline)
 	if last := l.current(); last != nil {
-		last.reach(before, now)
-		if last.end, last.rolledBack = end, before.Unsaved; before.Unsaved {
+		last.extendTo(before, now)
+		last.end = end
+		last.rolledBack = before.Unsaved
+		if before.Unsaved {
 			last.lost = uint64(before.Seq - before.Settled)
 		}
 		if last.hasCause() {
@@ -131,81 +142,104 @@ func Abandoned(before actor.Record, s lease.Step, end End, cause string, now tim
 // Rebuilt notes, in what lease.Rebuild made of before, that the rest of the timeline is from the store's catalog.
 func Rebuilt(before, after actor.Record, now time.Time) actor.Record {
 	l := decode(before.Timeline)
-	if len(l.stays) == 0 {
+	if len(l.entries) == 0 {
 		return after
 	}
 	if last := l.current(); last != nil {
-		last.end, last.lastEpoch, last.lastSeq = unknown, before.Epoch, before.Seq
+		last.end = unknown
+		last.lastEpoch = before.Epoch
+		last.lastSeq = before.Seq
 	}
-	mark := stay{began: now.Unix(), afterEpoch: after.Epoch - 1, afterSeq: after.Seq, end: restored, rolledBack: true}
-	mark.reach(after, now)
-	l.stays = append(l.stays, mark)
+	mark := entry{began: now.Unix(), afterEpoch: after.Epoch - 1, afterSeq: after.Seq, end: restored, rolledBack: true}
+	mark.extendTo(after, now)
+	l.entries = append(l.entries, mark)
 	l.shorten()
 	after.Timeline = l.encode()
 	return after
 }
 
-// current returns the stay that has not ended, or nil.
-func (l *log) current() *stay {
-	if n := len(l.stays); n > 0 && l.stays[n-1].end == open {
-		return &l.stays[n-1]
+// current returns the entry that has not ended, or nil.
+func (l *log) current() *entry {
+	if n := len(l.entries); n > 0 && l.entries[n-1].end == open {
+		return &l.entries[n-1]
 	}
 	return nil
 }
 
-func (s *stay) reach(r actor.Record, now time.Time) {
-	s.ended, s.lastEpoch, s.lastSeq, s.head = max(s.began, now.Unix()), r.Epoch, r.Seq, r.Head.Epoch
+// extendTo moves the end of the entry up to the state in r.
+func (s *entry) extendTo(r actor.Record, now time.Time) {
+	s.ended = max(s.began, now.Unix())
+	s.lastEpoch = r.Epoch
+	s.lastSeq = r.Seq
+	s.head = r.Head.Epoch
 }
 
-func (s *stay) woke(tier string) { s.wakes[max(0, slices.Index(actor.Tiers[:], tier))]++ }
+func (s *entry) countWake(tier string) { s.wakes[max(0, slices.Index(actor.Tiers[:], tier))]++ }
 
-func (s *stay) hasCause() bool { return s.end == Crashed || s.end == Failed }
+func (s *entry) hasCause() bool { return s.end == Crashed || s.end == Failed }
 
-func (s *stay) follows(earlier stay) bool { return s.afterEpoch == earlier.lastEpoch }
+// follows reports whether no epoch lies between the earlier entry and s.
+func (s *entry) follows(earlier entry) bool { return s.afterEpoch == earlier.lastEpoch }
 
-// shorten makes room for moves and crashes. It folds older stays together if nothing
-// but sleep came between them, and then forgets the oldest, bar the latest rollback.
+// shorten makes room for moves and crashes. It merges older entries if nothing but sleep came between them. Then it
+// forgets the oldest entry, unless that is the latest rollback.
 func (l *log) shorten() {
-	if i := len(l.stays) - apart - 1; i > 0 {
-		if a, b := l.stays[i-1], &l.stays[i]; a.node == b.node && a.end == Slept && b.end == Slept && b.follows(a) {
-			b.began, b.afterEpoch, b.afterSeq, b.checkpoints = a.began, a.afterEpoch, a.afterSeq, a.checkpoints+b.checkpoints
+	if i := len(l.entries) - neverMerged - 1; i > 0 {
+		a, b := l.entries[i-1], &l.entries[i]
+		if a.node == b.node && a.end == Slept && b.end == Slept && b.follows(a) {
+			b.began = a.began
+			b.afterEpoch = a.afterEpoch
+			b.afterSeq = a.afterSeq
+			b.checkpoints = a.checkpoints + b.checkpoints
 			for tier, n := range a.wakes {
 				b.wakes[tier] += n
 			}
-			l.stays = slices.Delete(l.stays, i-1, i)
+			l.entries = slices.Delete(l.entries, i-1, i)
 		}
 	}
-	if len(l.stays) > maxStays {
+	if len(l.entries) > maxEntries {
 		oldest := 0
-		if l.stays[0].rolledBack && !slices.ContainsFunc(l.stays[1:], func(s stay) bool { return s.rolledBack }) {
+		if l.entries[0].rolledBack && !slices.ContainsFunc(l.entries[1:], func(s entry) bool { return s.rolledBack }) {
 			oldest = 1
 		}
-		l.stays = slices.Delete(l.stays, oldest, oldest+1)
+		l.entries = slices.Delete(l.entries, oldest, oldest+1)
 	}
-	if !slices.ContainsFunc(l.stays, func(s stay) bool { return s.hasCause() }) {
+	if !slices.ContainsFunc(l.entries, func(s entry) bool { return s.hasCause() }) {
 		l.cause = ""
 	}
 }
 
-// Stays returns an actor's timeline, oldest first.
-func Stays(r actor.Record) []actor.Stay {
+// Entries returns an actor's timeline, oldest first.
+func Entries(r actor.Record) []actor.TimelineEntry {
 	l := decode(r.Timeline)
 	if last := l.current(); last != nil {
-		if last.lastEpoch, last.lastSeq, last.head = r.Epoch, r.Seq, r.Head.Epoch; !r.Held() {
+		last.lastEpoch = r.Epoch
+		last.lastSeq = r.Seq
+		last.head = r.Head.Epoch
+		if !r.Held() {
 			last.end = unknown
 		}
 	}
-	out := make([]actor.Stay, len(l.stays))
-	for i, s := range slices.Backward(l.stays) {
-		o := actor.Stay{Node: s.node, Began: time.Unix(s.began, 0).UTC(), Wakes: map[string]uint64{}, FirstEpoch: s.afterEpoch + 1, LastEpoch: s.lastEpoch,
-			Checkpoints: s.checkpoints, Checkpoint: s.head, End: endNames[s.end], RolledBack: s.rolledBack}
+	out := make([]actor.TimelineEntry, len(l.entries))
+	for i, s := range slices.Backward(l.entries) {
+		o := actor.TimelineEntry{
+			Node:        s.node,
+			Began:       time.Unix(s.began, 0).UTC(),
+			Wakes:       map[string]uint64{},
+			FirstEpoch:  s.afterEpoch + 1,
+			LastEpoch:   s.lastEpoch,
+			Checkpoints: s.checkpoints,
+			Checkpoint:  s.head,
+			End:         endNames[s.end],
+			RolledBack:  s.rolledBack,
+		}
 		for tier, n := range s.wakes {
 			if n > 0 {
 				o.Wakes[actor.Tiers[tier]] = n
 			}
 		}
-		if i > 0 && s.follows(l.stays[i-1]) && l.stays[i-1].node != s.node {
-			o.MovedFrom = l.stays[i-1].node
+		if i > 0 && s.follows(l.entries[i-1]) && l.entries[i-1].node != s.node {
+			o.MovedFrom = l.entries[i-1].node
 		}
 		if s.end != open {
 			o.Ended = time.Unix(s.ended, 0).UTC()
@@ -217,7 +251,8 @@ func Stays(r actor.Record) []actor.Stay {
 			o.Lost = &actor.SeqRange{First: s.lastSeq - actor.Seq(s.lost) + 1, Last: s.lastSeq}
 		}
 		if s.hasCause() {
-			o.Cause, l.cause = l.cause, ""
+			o.Cause = l.cause
+			l.cause = ""
 		}
 		out[i] = o
 	}

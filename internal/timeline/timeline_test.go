@@ -59,7 +59,7 @@ func TestAMoveAndARollback(t *testing.T) {
 	l.crash(Crashed, "the guest exited")
 	l.wake("bob", "disk")
 	l.call()
-	want := []actor.Stay{
+	want := []actor.TimelineEntry{
 		{Node: "ann", Began: at(60), Ended: at(70), Wakes: map[string]uint64{"template": 1}, FirstEpoch: 1, LastEpoch: 1,
 			Requests: &actor.SeqRange{First: 1, Last: 1}, Checkpoints: 1, Checkpoint: 1, End: "slept"},
 		{Node: "bob", MovedFrom: "ann", Began: at(130), Ended: at(140), Wakes: map[string]uint64{"remote": 1, "memory": 1}, FirstEpoch: 2, LastEpoch: 3,
@@ -67,11 +67,11 @@ func TestAMoveAndARollback(t *testing.T) {
 			End: "crashed", Cause: "the guest exited", RolledBack: true, Lost: &actor.SeqRange{First: 3, Last: 4}},
 		{Node: "bob", Began: at(200), Wakes: map[string]uint64{"disk": 1}, FirstEpoch: 4, LastEpoch: 4, Requests: &actor.SeqRange{First: 5, Last: 5}, Checkpoint: 2},
 	}
-	if got := Stays(l.Record); !reflect.DeepEqual(got, want) {
+	if got := Entries(l.Record); !reflect.DeepEqual(got, want) {
 		t.Errorf("got  %+v\nwant %+v", got, want)
 	}
 
-	got := Stays(Rebuilt(l.Record, lease.Rebuild(l.Record, 1e15), l.now))
+	got := Entries(Rebuilt(l.Record, lease.Rebuild(l.Record, 1e15), l.now))
 	if len(got) != 4 || got[2].End != "unknown" || got[2].LastEpoch != 4 || got[3].End != "restored" || !got[3].RolledBack || got[3].Checkpoint != 2 {
 		t.Errorf("after a restore: %+v", got)
 	}
@@ -83,19 +83,20 @@ func TestQuietStaysAreFoldedAndLoseNoCount(t *testing.T) {
 	for range 1000 {
 		l.visit("bob", "memory")
 	}
-	stays := Stays(l.Record)
-	if len(stays) != apart+2 || stays[1].MovedFrom != "ann" {
-		t.Fatalf("%+v", stays)
+	entries := Entries(l.Record)
+	if len(entries) != neverMerged+2 || entries[1].MovedFrom != "ann" {
+		t.Fatalf("%+v", entries)
 	}
-	const folded = 1000 - apart
-	if s := stays[1]; s.Wakes["memory"] != folded || s.Checkpoints != folded || *s.Requests != (actor.SeqRange{First: 2, Last: folded + 1}) {
+	const folded = 1000 - neverMerged
+	if s := entries[1]; s.Wakes["memory"] != folded || s.Checkpoints != folded || *s.Requests != (actor.SeqRange{First: 2, Last: folded + 1}) {
 		t.Errorf("%+v", s)
 	}
 }
 
 func TestRandomLivesAgreeWithTheRecordAndStaySmall(t *testing.T) {
 	for seed := range uint64(50) {
-		random, l := rand.New(rand.NewPCG(seed, 0)), newLife()
+		random := rand.New(rand.NewPCG(seed, 0))
+		l := newLife()
 		for range 400 {
 			switch n := random.IntN(40); {
 			case !l.Held():
@@ -109,20 +110,20 @@ func TestRandomLivesAgreeWithTheRecordAndStaySmall(t *testing.T) {
 			default:
 				l.crash(Failed, strings.Repeat("é", 200))
 			}
-			stays := Stays(l.Record)
+			entries := Entries(l.Record)
 			var lost []actor.SeqRange
-			for _, s := range stays {
+			for _, s := range entries {
 				if s.Lost != nil {
 					lost = append(lost, *s.Lost)
 				}
 			}
-			last := stays[len(stays)-1]
+			last := entries[len(entries)-1]
 			if last.LastEpoch != l.Epoch || last.Checkpoint != l.Head.Epoch || (last.End == "") != l.Held() ||
 				!slices.Equal(lost, l.Lost[len(l.Lost)-len(lost):]) || len(l.Lost) > 0 && len(lost) == 0 {
-				t.Fatalf("seed %d: the record is %+v, and the timeline %+v", seed, l.Record, stays)
+				t.Fatalf("seed %d: the record is %+v, and the timeline %+v", seed, l.Record, entries)
 			}
-			if len(stays) > maxStays || len(l.Timeline) > 320 {
-				t.Fatalf("seed %d: %d stays in %d bytes", seed, len(stays), len(l.Timeline))
+			if len(entries) > maxEntries || len(l.Timeline) > 320 {
+				t.Fatalf("seed %d: %d stays in %d bytes", seed, len(entries), len(l.Timeline))
 			}
 		}
 	}
@@ -139,8 +140,8 @@ func FuzzADamagedTimelineStartsAfresh(f *testing.F) {
 		l := newLife()
 		l.Timeline = packed
 		l.visit("cy", "remote")
-		if stays := Stays(l.Record); stays[len(stays)-1].Node != "cy" {
-			t.Errorf("%+v", stays)
+		if entries := Entries(l.Record); entries[len(entries)-1].Node != "cy" {
+			t.Errorf("%+v", entries)
 		}
 	})
 }

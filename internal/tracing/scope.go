@@ -14,7 +14,7 @@ type Scope struct{ span atomic.Pointer[Span] }
 
 type scopeKey struct{}
 
-// NewScope returns one that is on s.
+// NewScope returns a scope whose calls count for s.
 func NewScope(s *Span) *Scope {
 	if tracer == nil {
 		return nil
@@ -24,7 +24,7 @@ func NewScope(s *Span) *Scope {
 	return sc
 }
 
-// Move has later calls count for s, until that ends.
+// Move makes later calls count for s, until s ends.
 func (sc *Scope) Move(s *Span) {
 	if sc != nil {
 		sc.span.Store(s)

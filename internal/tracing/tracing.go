@@ -1,7 +1,7 @@
 // Package tracing sends OpenTelemetry spans. Until Start has found that the environment asks for
 // them, every Span and Scope is nil, and their methods do nothing.
 //
-// A span holds only what is given to Set and End. Never give it a path, a header or a guest's words.
+// A span holds only what is given to Set and End. Never give it a path, a header or a guest's output.
 package tracing
 
 import (
@@ -28,6 +28,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
+// flushFor bounds how long a stopping process tries to send its last spans.
 const flushFor = 3 * time.Second
 
 // tracer is nil while tracing is off.
@@ -41,7 +42,8 @@ func Start(ctx context.Context, node string, log *slog.Logger) (stop func(), err
 	}
 	otel.SetErrorHandler(otel.ErrorHandlerFunc(func(err error) { log.Warn("could not send spans", "error", err) }))
 	var exporter sdk.SpanExporter
-	switch protocol := cmp.Or(setting("PROTOCOL"), "http/protobuf"); {
+	protocol := cmp.Or(setting("PROTOCOL"), "http/protobuf")
+	switch {
 	case kind != "" && kind != "otlp":
 		err = fmt.Errorf("OTEL_TRACES_EXPORTER is %q: use otlp or none", kind)
 	case protocol == "http/protobuf":
@@ -54,7 +56,8 @@ func Start(ctx context.Context, node string, log *slog.Logger) (stop func(), err
 	if err != nil {
 		return nil, err
 	}
-	self, err := resource.New(ctx, resource.WithAttributes(attribute.String("service.name", "torpor"), attribute.String("service.instance.id", node)), resource.WithFromEnv())
+	identity := resource.WithAttributes(attribute.String("service.name", "torpor"), attribute.String("service.instance.id", node))
+	self, err := resource.New(ctx, identity, resource.WithFromEnv())
 	if err != nil {
 		return nil, fmt.Errorf("read OTEL_RESOURCE_ATTRIBUTES: %w", err)
 	}
@@ -67,6 +70,7 @@ func Start(ctx context.Context, node string, log *slog.Logger) (stop func(), err
 	}, nil
 }
 
+// setting reads an OTLP exporter's variable, and prefers the one that is specific to traces.
 func setting(name string) string {
 	return cmp.Or(os.Getenv("OTEL_EXPORTER_OTLP_TRACES_"+name), os.Getenv("OTEL_EXPORTER_OTLP_"+name))
 }
@@ -95,20 +99,21 @@ func ParentOf(ctx context.Context) (p Parent) {
 // Span is a step of some work.
 type Span struct {
 	span  trace.Span
-	calls atomic.Int64 // to the store
+	calls atomic.Int64 // calls counts the calls to the store.
 }
 
-// Begin starts a process's part of a trace. If from is not valid, that is a new one.
+// Begin starts this process's part of a trace. If from is not valid, it starts a new trace.
 func Begin(from Parent, name string) *Span {
 	if tracer == nil {
 		return nil
 	}
-	ctx := propagation.TraceContext{}.Extract(context.Background(), propagation.MapCarrier{"traceparent": from.Span, "tracestate": from.State})
+	fields := propagation.MapCarrier{"traceparent": from.Span, "tracestate": from.State}
+	ctx := propagation.TraceContext{}.Extract(context.Background(), fields)
 	_, span := tracer.Start(ctx, name, trace.WithSpanKind(trace.SpanKindServer))
 	return &Span{span: span}
 }
 
-// Child starts a step of s, as of began.
+// Child starts a child span of s, with the given start time.
 func (s *Span) Child(name string, began time.Time) *Span {
 	if s == nil || !s.span.SpanContext().IsSampled() {
 		return nil
@@ -117,7 +122,7 @@ func (s *Span) Child(name string, began time.Time) *Span {
 	return &Span{span: span}
 }
 
-// Past adds a step that is over.
+// Past adds a child span that has already ended.
 func (s *Span) Past(name string, began, ended time.Time) {
 	if c := s.Child(name, began); c != nil {
 		c.span.End(trace.WithTimestamp(ended))
@@ -138,7 +143,8 @@ func (s *Span) SetNumber(key string, value int64) {
 	}
 }
 
-// End keeps only the code of err, whose text may quote a client or a guest. Only the first call counts.
+// End ends the span. It records only the code of err, because the text may quote a client or a guest. Only the first call
+// counts.
 func (s *Span) End(err error) {
 	if s == nil {
 		return

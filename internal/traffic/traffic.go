@@ -33,13 +33,13 @@ func logNormal(r *rand.Rand, p50, p90 float64) float64 {
 func drawBurst(r *rand.Rand) int {
 	return int(min(max(math.Round(logNormal(r, 2, 30)), 1), longestBurst))
 }
-func drawThought(r *rand.Rand) time.Duration { return seconds(logNormal(r, 5.7, 22)) }
+func drawThinkTime(r *rand.Rand) time.Duration { return seconds(logNormal(r, 5.7, 22)) }
 
-// Hold draws how long a request keeps its worker. Its mean is MeanHold.
+// Hold draws how long a request keeps its worker. The mean is MeanHold.
 func Hold(r *rand.Rand) time.Duration { return seconds(min(logNormal(r, 0.245, 1.14), 30)) }
 
 // Agents draws requests at about rate a second. Prompts arrive at random, each
-// for an idle actor picked by Zipf's law, and start a burst of tool calls with thought between them.
+// for an idle actor picked by Zipf's law, and start a burst of tool calls with think time between them.
 //
 // Bursts have a heavy tail, so the load of one draw can be far from rate. It takes the nearest of several.
 func Agents(r *rand.Rand, actors int, rate float64, length time.Duration) []Arrival {
@@ -59,7 +59,7 @@ func Agents(r *rand.Rand, actors int, rate float64, length time.Duration) []Arri
 func drawPrompts(r *rand.Rand, actors int, rate float64, length time.Duration) (arrivals []Arrival) {
 	const (
 		meanBurst = 11.5
-		runUp     = 30 * time.Minute // so that the run starts among bursts of every age
+		warmUp    = 30 * time.Minute // so that the run starts among bursts of every age
 	)
 	popularity := make([]float64, actors) // cumulative
 	var total float64
@@ -67,8 +67,8 @@ func drawPrompts(r *rand.Rand, actors int, rate float64, length time.Duration) (
 		total += 1 / float64(i+1)
 		popularity[i] = total
 	}
-	idleFrom := slices.Repeat([]time.Duration{-runUp}, actors)
-	for now := -runUp; now < length; now += seconds(r.ExpFloat64() * meanBurst / rate) {
+	idleFrom := slices.Repeat([]time.Duration{-warmUp}, actors)
+	for now := -warmUp; now < length; now += seconds(r.ExpFloat64() * meanBurst / rate) {
 		actor := sort.SearchFloat64s(popularity, r.Float64()*total)
 		for tries := 0; idleFrom[actor] > now && tries < 100; tries++ {
 			actor = sort.SearchFloat64s(popularity, r.Float64()*total)
@@ -79,7 +79,7 @@ func drawPrompts(r *rand.Rand, actors int, rate float64, length time.Duration) (
 			if 0 <= at && at < length {
 				arrivals = append(arrivals, Arrival{At: at, Hold: hold, Actor: actor})
 			}
-			at += hold + drawThought(r)
+			at += hold + drawThinkTime(r)
 		}
 		idleFrom[actor] = at
 	}

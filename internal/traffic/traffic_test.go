@@ -14,7 +14,8 @@ func TestAgentTraffic(t *testing.T) {
 		t.Errorf("%.2f requests a second, want %v", got, rate)
 	}
 	var held time.Duration
-	free, count := map[int]time.Duration{}, map[bool]int{}
+	free := map[int]time.Duration{}
+	count := map[bool]int{}
 	for _, a := range arrivals {
 		if a.At < free[a.Actor] {
 			t.Fatalf("actor %d gets a request during its last one's hold", a.Actor)

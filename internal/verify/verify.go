@@ -81,8 +81,11 @@ func (cfg Config) length() time.Duration { return max(cfg.For, 20*time.Second) }
 // Open starts the witness and the history, and makes the template and the actors.
 // run gives the name and the expectations; Open fills in the rest.
 func Open(ctx context.Context, cfg Config, t Target, run history.Run) (_ *Session, err error) {
-	run.Start, run.Seed, run.Skew = time.Now(), cfg.Seed, t.Skew
-	run.Lease, run.CheckpointEvery = cfg.Lease, cfg.CheckpointEvery
+	run.Start = time.Now()
+	run.Seed = cfg.Seed
+	run.Skew = t.Skew
+	run.Lease = cfg.Lease
+	run.CheckpointEvery = cfg.CheckpointEvery
 	// The final audit alone gets two answers from each actor.
 	run.MinAnswers = 2*cfg.Actors + int(cfg.Rate*cfg.length().Seconds()/5)
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {

@@ -49,7 +49,8 @@ func (s *state) note(err error) {
 // create makes the state of a new actor, whose files must be as new as its memory.
 func (s *state) create() {
 	var err error
-	s.height, s.memory = map[string]int{}, make([]byte, blocks*blockSize)
+	s.height = map[string]int{}
+	s.memory = make([]byte, blocks*blockSize)
 	mib, _ := strconv.Atoi(os.Getenv(BallastVariable))
 	s.ballast = newBallast(mib)
 	s.note(os.Mkdir(s.dir, 0o700))
@@ -129,7 +130,8 @@ func (s *state) audit() {
 }
 
 func (s *state) checkBlock(i int) {
-	want, got := make([]byte, blockSize), make([]byte, blockSize)
+	want := make([]byte, blockSize)
+	got := make([]byte, blockSize)
 	mathrand.NewChaCha8(s.seeds[i]).Read(want)
 	if !bytes.Equal(s.block(i), want) {
 		s.note(fmt.Errorf("block %d of memory is wrong at link %d", i, len(s.links)))

@@ -24,7 +24,8 @@ func TestAnAuditFindsDamage(t *testing.T) {
 			s.add(history.Link{Op: op})
 		}
 		harm(s)
-		if s.audit(); (len(s.damage) == 0) != (name == "") {
+		s.audit()
+		if (len(s.damage) == 0) != (name == "") {
 			t.Errorf("after %q the audit says %q", name, s.damage)
 		}
 	}

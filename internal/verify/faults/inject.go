@@ -186,7 +186,8 @@ func (in *Injector) play(ctx context.Context, r round) (err error) {
 		in.Record.Add(history.Event{Fault: &history.Fault{Span: lasted, Kind: history.FaultNoSaves}})
 	}
 	answered()
-	if chase.Wait(); err != nil || lost != nil {
+	chase.Wait()
+	if err != nil || lost != nil {
 		return errors.Join(err, lost)
 	}
 	return errors.Join(in.awaitNodes(ctx), in.Canary.Rest(ctx))
@@ -245,7 +246,8 @@ func (in *Injector) awaitNodes(ctx context.Context) error {
 			if len(nodes) == len(routers) {
 				break
 			}
-			if sleep(ctx, 100*time.Millisecond); ctx.Err() != nil {
+			sleep(ctx, 100*time.Millisecond)
+			if ctx.Err() != nil {
 				return fmt.Errorf("%w: %s lists the nodes %v (error: %v)", history.ErrRecovery, router, nodes, err)
 			}
 		}

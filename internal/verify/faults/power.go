@@ -17,7 +17,8 @@ import (
 // oldMember is one round. Member 3 lags, a snapshot is taken of member 2, and later the power fails everywhere.
 // Member 2 returns on that snapshot, beside 3, and the nodes return with empty disks. Member 1 is the last to return.
 func oldMember() round {
-	registry2, registry3 := named("registry-2"), named("registry-3")
+	registry2 := named("registry-2")
+	registry3 := named("registry-3")
 	return round{length: time.Second, outage: true, blows: []blow{
 		{kill, registry3},
 		{snapshot, registry2},

@@ -72,7 +72,9 @@ var shiftClock = harm{"shift-clock", func(ctx context.Context, in *Injector, p c
 	defer log.Close()
 	const year = "31536000"
 	cmd := exec.Command("unshare", slices.Concat([]string{"--time", "--monotonic", year, "--boottime", year, "--"}, p.Argv)...)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true}
+	cmd.Stdout = log
+	cmd.Stderr = log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := cmd.Start(); err != nil {
 		return err
 	}

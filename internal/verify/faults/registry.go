@@ -51,14 +51,16 @@ func leader(ctx context.Context, in *Injector) ([]cluster.Process, error) {
 		if err == nil {
 			return []cluster.Process{p}, nil
 		}
-		if sleep(ctx, 100*time.Millisecond); ctx.Err() != nil {
+		sleep(ctx, 100*time.Millisecond)
+		if ctx.Err() != nil {
 			return nil, errors.Join(history.ErrRecovery, err)
 		}
 	}
 }
 
 func (in *Injector) findLeader(ctx context.Context) (cluster.Process, error) {
-	byID, leaders := map[uint64]cluster.Process{}, map[uint64]bool{}
+	byID := map[uint64]cluster.Process{}
+	leaders := map[uint64]bool{}
 	for _, p := range in.Cluster.Info().Role(cluster.RoleRegistry) {
 		status, err := in.status(ctx, p)
 		if err != nil || status.IsLearner {

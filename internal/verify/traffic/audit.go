@@ -17,7 +17,8 @@ const recovery = 90 * time.Second
 // insist sends op through each router in turn until it succeeds. Each call gets a new id.
 func (c *Client) insist(ctx context.Context, op history.Op, routers []string) (history.Op, error) {
 	for try, start := 0, time.Now(); ; try++ {
-		if op.Router = routers[try%len(routers)]; op.Kind == history.Call {
+		op.Router = routers[try%len(routers)]
+		if op.Kind == history.Call {
 			op.Key = c.newKey()
 		}
 		done := c.Do(ctx, op)

@@ -112,7 +112,8 @@ func (l *Load) mayflies(ctx context.Context, rng *rand.Rand) {
 		} else {
 			do(history.Delete, "", pick(rng, l.Routers))
 		}
-		if a.Life++; !settled {
+		a.Life++
+		if !settled {
 			a = l.actor(fmt.Sprint("mayfly-", n))
 		}
 	}

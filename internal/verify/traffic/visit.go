@@ -50,7 +50,8 @@ var habits = []struct {
 func (v *visit) play() {
 	n := v.rng.IntN(100)
 	for _, habit := range habits {
-		if n -= habit.share; n < 0 {
+		n -= habit.share
+		if n < 0 {
 			habit.play(v)
 			return
 		}
@@ -85,7 +86,8 @@ func (v *visit) sendUntil(ctx context.Context, op history.Op) history.Op {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.rollbacks = max(v.rollbacks, done.Rollbacks)
-	if op.Key = done.Key; op.Kind == history.Call && op.Key != "" && op.Invalid == "" {
+	op.Key = done.Key
+	if op.Kind == history.Call && op.Key != "" && op.Invalid == "" {
 		v.calls = append(v.calls, op)
 	}
 	return done
@@ -138,8 +140,11 @@ func (v *visit) abandon() {
 func (v *visit) jam() {
 	var all sync.WaitGroup
 	defer all.Wait()
-	slow, hasty, early := v.call(), v.call(), v.call()
-	slow.Work.Sleep, hasty.Wait = 1800*time.Millisecond, 100*time.Millisecond
+	slow := v.call()
+	hasty := v.call()
+	early := v.call()
+	slow.Work.Sleep = 1800 * time.Millisecond
+	hasty.Wait = 100 * time.Millisecond
 	all.Go(func() { v.send(slow) })
 	time.Sleep(50 * time.Millisecond)
 	all.Go(func() { v.send(hasty) })
