@@ -21,7 +21,7 @@ had saved `a b`, and went on from `a`. Only the reboot's own rollback was counte
 
 **Memory that does not compress was held twice.** A lowering wrote the whole image before it freed a page, and a wake kept all of the image.
 The node expects an image of a quarter of the size. One guest with 900 MiB of random bytes took a node of 2 GiB to at least 2,106 MiB.
-The test of the bound had missed it, because its guests repeat their bytes. Now a lowering to RAM frees pages at least once for each 64 MiB of image, and a piece that
+The test of the bound had missed it, because its guests repeat their bytes. Now a lowering to RAM frees pages at least once for each 32 MiB of image, and a piece that
 shrank by less than half leaves RAM when it is loaded. The same guest now peaks at 1,542 MiB, against 1,407 awake. The scheduler now also counts the rest of the image in what a wake will hold.
 
 ## What was tried and held

@@ -32,8 +32,8 @@ const (
 	// One call frees at most maxPunch pages, so that a lowering that is cancelled stops within a few milliseconds.
 	maxPunch = 8 << 20 / pageSize
 	// maxTwice bounds the part of a new image in RAM whose pages have not been freed yet, since nobody
-	// knows beforehand how well they will compress. It is the margin that a node of 1 GiB keeps.
-	maxTwice = 64 << 20
+	// knows beforehand how well they will compress. It is the margin that the smallest node, of 512 MiB, keeps.
+	maxTwice = 32 << 20
 )
 
 // Lower moves the guest's pages to an image in RAM, or, if dir is not empty, to one on the disk that holds dir.
