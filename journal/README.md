@@ -118,6 +118,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 ## Sharing RAM and the network
 
 - [parking](parking.md): giving up a sleeping guest's memory while its sandbox stays, and how that memory comes back.
+- [cycle-cpu](cycle-cpu.md): where the CPU time of a wake and a sleep goes, and how a lowered guest loads less.
 - [ladder](ladder.md): which guest is compressed, parked, closed or brought back, and the `prefetch` call.
 - [crowd](crowd.md): the crowd of real workspaces at full size, and what sets its tail.
 - [ladder-review](ladder-review.md): what a reviewer found in the ladder, in parking and in shared files.

@@ -75,7 +75,7 @@ A light awake period is one that touches little memory, and a heavy one touches 
 |---|---|
 | Stream from the start, if two of the last four awake periods were badly predicted | A workspace was streamed at most wakes. Awake periods that needed 16 unpredicted pieces loaded all 10,900, and their faults queued behind the stream |
 | Stream everything after 64 faults, for a guest that lately had a heavy awake period | Light awake periods still set it off, because faults on pieces that were already on their way counted |
-| Count only unpredicted faults; first stream what the last eight awake periods used, and the rest only if faults fall outside that | In use. Light awake periods load 35 to 300 MiB |
+| Count only unpredicted faults; first stream what the last eight awake periods used, and the rest only if faults fall outside that | Light awake periods loaded 35 to 300 MiB. [cycle-cpu](cycle-cpu.md) has the rule that replaced this one |
 | Predict what two of the last four awake periods used | `full` had 260 faults in each awake period, since a run that it had begun to use was not predicted until its third use |
 | Also predict what the last awake period used, and load the next piece beside each fault | 120 faults, but 1,100 pieces were loaded. A workspace loaded 2,000 to 3,500 after each run of its language server |
 | Learn, for each pattern of the last four awake periods, how often such a piece is used next | In use. `full` loads 880 pieces, with 110 faults. A workspace loaded 600 to 1,400 in five awake periods of eight, and about 2,800 in the others |
