@@ -4,7 +4,7 @@
 
 Each cold read of an actor's disk is a round trip through the loop device, FUSE and the volume server. We found no safe way to remove it.
 So the guest now waits for fewer: small files are read ahead of a tool that goes through a tree, and a wake reads the inodes that it needs.
-A cold tree of small files is read 1.4 to 2.4 times as fast on the host. A wake of `full` gains a few ms at most, which its noise hides.
+A cold tree of small files is read 1.4 to 2.8 times as fast on the host. The wakes of `full` and `workspace` gain too little to show through their noise.
 
     go test ./internal/volume ./internal/store/seaweed -run '^$' -bench 'ColdRead|ColdTree'
 
@@ -69,18 +69,20 @@ We chose the numbers by replaying the log of a TypeScript workspace, which made 
 
 It costs RAM: that template's cache went from 161 to 183 MiB, once for each node. What an actor reads ahead on its own disk counts as its cached files, and is dropped with them.
 
-These are unmodified tools in a new actor, with `--share-templates=false` so that every file is cold. Each cell is the first run less the second, in ms, for three actors:
+On the host, in a quieter moment, the 2,000 small files took 227, 181 and 191 ms, against 545, 512 and 502.
+
+These are unmodified tools in a new actor, with `--share-templates=false` so that every file is cold. Each figure is the first run less the second, in ms:
 
 | tool | before | after |
 |---|---|---|
-| `rg` in the TypeScript project | 639, 604, 382 | 306, 367, 316 |
-| `rg` in the Python project | 673, 886, 505 | 453, 574, 547 |
-| `rg` in the C++ project and `/usr/include` | 549, 539, 365 | 452, 273, 269 |
-| `git status` in the Python project | 1,060, 1,192, 836 | 832, 683, 673 |
-| `g++` on one file | 510, 536, 605 | 422, 129, 417 |
-| importing `sympy` and `pytest` | 648, 650, 473 | 1,089, 500, 575 |
+| `rg` in the TypeScript project | 639, 604, 382, 772, 386, 754 | 306, 367, 316, 437, 201, 280 |
+| `rg` in the Python project | 673, 886, 505, 942, 532, 810 | 453, 574, 547, 559, 636, 518 |
+| `rg` in the C++ project and `/usr/include` | 549, 539, 365, 677, 386, 624 | 452, 273, 269, 259, 271, 296 |
+| `git status` in the Python project | 1,060, 1,192, 836, 1,244, 785, 903 | 832, 683, 673, 1,026, 1,034, 743 |
+| `g++` on one file | 510, 536, 605, 746, 274, 466 | 422, 129, 417, 718, 539, 382 |
+| importing `sympy` and `pytest` | 648, 650, 473, 204, 604, 1,075 | 1,089, 500, 575, 406, 844, 341 |
 
-The import gains nothing that we can see. Two earlier pairs of runs, on cores that were saturated, showed no difference at all.
+The compiler and the import gain nothing that we can be sure of. Three earlier pairs of runs, on cores that were saturated, showed no clear difference for any tool.
 With the template's files cached already, a first `rg` still took 380 ms more than a second in two of the projects, so most of what is left is not the files' data.
 
 **2. A wake reads the inodes that it needs.** It reads 8 MiB of folders and inodes at most, and folders came first. One walk of `node_modules` filled that room,
@@ -100,7 +102,22 @@ A read that a guest waits for now goes past that cache. A prefetch still fills i
 |---|---|---|
 | 467, 483, 432 | 385, 476, 383 | 332, 290, 302 |
 
-In `full` at a quarter of its size, the engine then took 397 µs for a file at the median, against 437. That is 2 ms of a wake.
+## What the benchmarks showed
+
+Neither could tell old from new. Each row of `full` is three runs of 30 wakes, with one actor at a quarter of its size, in a closed loop. Times are in ms, unless they say otherwise.
+
+| | before | after |
+|---|---|---|
+| `full` from the store, p50 | 310, 304, 207 | 282, 214, 269 |
+| `full` from the store, p99 | 594, 400, 253 | 443, 382, 328 |
+| `full` from `disk`, p50 | 215, 240, 209 | 279, 243, 185 |
+| `full` from `disk`, p99 | 322, 425, 300 | 496, 531, 222 |
+| `full`, the engine's time for one file, p50 in µs | 437, 496, 366 | 397, 376, 449 |
+| TypeScript workspace from the store, added p50 and worst, one run of 21 wakes | 181, 798 | 232, 946 |
+| TypeScript workspace from `disk`, the same | 172, 393 | 83, 581 |
+
+The workspace's runs lack change 3. From `disk`, the new one fetched 2.2 MiB for each wake, against 0.9. We do not know whether that is chance.
+Neighbours now count towards the cache that a parked guest may keep, so it may be dropped more often.
 
 ## Wrong guesses
 
