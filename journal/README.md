@@ -41,6 +41,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 
 - [agent](agent.md): the server inside an actor, and how a command's streams outlast a move.
 - [base](base.md): when the ready-made template is built, what a first command costs, and how tools compare with the host.
+- [awake](awake.md): why `git status`, `rg` and `gcc` were slow in an actor that is awake, and the patches that speed them up.
 - [e2b](e2b.md): serving E2B's SDK, which sends no request ids, and when an E2B sandbox may sleep.
 - [e2b-speed](e2b-speed.md): the time to create twenty E2B sandboxes at once.
 - [service-clock](service-clock.md): why neither a wrong clock nor an outage deletes an E2B sandbox.

@@ -1,14 +1,18 @@
 #include "textflag.h"
 
-// gVisor gives a trampoline to each such pair of instructions. A page holds 51.
+// gVisor gives a trampoline to each such pair of instructions that runs often. A page holds 51.
 #define GETPID MOVL $39, AX; SYSCALL
 #define FIVE(x) x; x; x; x; x
+
+TEXT ·getpids(SB), NOSPLIT, $0-0
+	FIVE(FIVE(FIVE(GETPID)))
+	FIVE(FIVE(GETPID))
+	FIVE(GETPID)
+	RET
 
 TEXT ·spin(SB), NOSPLIT, $8-24
 	MOVQ turns+0(FP), R12
 	MOVQ threads+8(FP), R13
-	FIVE(FIVE(FIVE(GETPID)))
-	FIVE(FIVE(GETPID))
 	MOVL $57, AX // fork
 	SYSCALL
 	TESTQ AX, AX
