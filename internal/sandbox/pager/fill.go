@@ -111,7 +111,6 @@ func (p *Pager) noteMiss(page uint32, count int) {
 
 // stream loads those pages of some sorted lists that are absent, and that no other load has in flight.
 func (p *Pager) stream(ctx context.Context, lists ...[]uint32) error {
-	defer p.tidy()
 	batches, batchCtx := errgroup.WithContext(ctx)
 	batches.SetLimit(streamDepth)
 	for _, list := range lists {

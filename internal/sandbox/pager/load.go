@@ -15,8 +15,6 @@ import (
 const (
 	// prefetchBatch bounds the pages in flight, and so how long a fault can wait behind them.
 	prefetchBatch = 64 << 20 / pageSize
-	// tidyEvery is in faults.
-	tidyEvery = 256
 	// On a busy host some faults are slow. When the bytes are far, nearly all are.
 	slowFault, nearShare = time.Millisecond, 0.4
 	// A fault costs as much time as loading faultPages in bulk. A burst of them that has
@@ -80,15 +78,7 @@ func (p *Pager) fetchAhead(pages []uint32) (ok bool) {
 		p.giveUp(pages)
 		return false
 	}
-	p.tidy()
 	return true
-}
-
-// tidy keeps the pages that the node has written from counting as its own.
-func (p *Pager) tidy() {
-	if p.filler != nil {
-		p.filler.Forget()
-	}
 }
 
 // giveUp says that pages are no longer coming, whether or not they came.
@@ -114,9 +104,6 @@ func (p *Pager) fault(s, within span) error {
 		if err := p.load(p.ctx, pages, &p.faulted); err != nil {
 			p.giveUp(pages)
 			return fmt.Errorf("load memory at page %d: %w", pages[0], err)
-		}
-		if p.faults.Load()%tidyEvery == tidyEvery-1 || len(pages) >= maxWindow {
-			p.tidy()
 		}
 		p.notePace(time.Since(asked))
 		p.fillIfLost(asked)

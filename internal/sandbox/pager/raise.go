@@ -169,7 +169,6 @@ func (p *Pager) runStream(s *stream) {
 		})
 	}
 	wg.Wait()
-	p.tidy()
 	if s.reach.all && s.ctx.Err() == nil {
 		p.dropImageInRAM()
 	}

@@ -96,7 +96,6 @@ func (p *Pager) cut() (pageMap []byte, err error) {
 	if err := p.discardLocked(work); err != nil {
 		return nil, fmt.Errorf("discard freed memory: %w", err)
 	}
-	p.tidy()
 	p.memory.MarkUsed(p.usedLocked())
 	return p.blocks.encode(), nil
 }

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,9 +22,14 @@ type Filler struct {
 	fd      int
 	file    *os.File
 	mapping []byte
-	// tables keeps Forget from freeing a page table under a copy, which would then be told that its page exists.
+	// tables keeps forget from freeing a page table under a copy, which would then be told that its page exists.
 	tables sync.RWMutex
+	// forgetDue is set from a Fill until the forget that follows it begins.
+	forgetDue atomic.Bool
 }
+
+// forgetAfter is how long a page that was filled stays in this process's page tables. Most wakes have ended by then.
+const forgetAfter = time.Second
 
 // own is this process's userfaultfd.
 var own = sync.OnceValues(func() (int, error) {
@@ -99,6 +106,9 @@ func (f *Filler) Grow(size int64) error {
 func (f *Filler) Fill(data []byte, off int64) error {
 	f.tables.RLock()
 	defer f.tables.RUnlock()
+	if !f.forgetDue.Swap(true) {
+		time.AfterFunc(forgetAfter, f.forget)
+	}
 	for len(data) > 0 {
 		n, err := copyTo(f.fd, addressOf(f.mapping[off:][:len(data)]), data)
 		if err != nil && err != unix.EAGAIN {
@@ -109,15 +119,18 @@ func (f *Filler) Fill(data []byte, off int64) error {
 	return nil
 }
 
-// Forget empties this process's page tables for the file, so that it is not counted twice.
+// forget empties this process's page tables for the file, so that it is not counted twice.
 // That takes 40 ms for 512 MiB, and no page can be filled meanwhile, so it goes in steps.
-func (f *Filler) Forget() {
+func (f *Filler) forget() {
 	const minStep, maxSteps = 16 << 20, 256 // the mapping may be up to 1 TiB, and nearly all holes
+	f.forgetDue.Store(false)
 	for start, more := 0, true; more; {
 		f.tables.Lock()
 		step := max(minStep, len(f.mapping)/maxSteps&^(minStep-1))
 		end := min(start+step, len(f.mapping))
-		_ = unix.Madvise(f.mapping[start:end], unix.MADV_DONTNEED)
+		if start < end { // or else the filler has been closed
+			_ = unix.Madvise(f.mapping[start:end], unix.MADV_DONTNEED)
+		}
 		more = end < len(f.mapping)
 		f.tables.Unlock()
 		start = end
@@ -125,4 +138,9 @@ func (f *Filler) Forget() {
 }
 
 // Close must follow all other calls.
-func (f *Filler) Close() { _ = unix.Munmap(f.mapping) }
+func (f *Filler) Close() {
+	f.tables.Lock()
+	defer f.tables.Unlock()
+	_ = unix.Munmap(f.mapping)
+	f.mapping = nil
+}

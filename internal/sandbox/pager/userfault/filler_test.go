@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Forget frees page tables. A copy that loses its table to that is told that its page exists.
+// A forget frees page tables. A copy that loses its table to that is told that its page exists.
 func TestFillsSurviveForgetting(t *testing.T) {
 	const tables, table = 16, 512 * pageSize
 	fd, err := unix.MemfdCreate("memory", unix.MFD_CLOEXEC)
@@ -34,7 +34,7 @@ func TestFillsSurviveForgetting(t *testing.T) {
 	var done atomic.Bool
 	forgets.Go(func() {
 		for !done.Load() {
-			f.Forget()
+			f.forget()
 		}
 	})
 	page := bytes.Repeat([]byte{7}, pageSize)
