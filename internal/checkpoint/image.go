@@ -96,6 +96,7 @@ func newImage(life context.Context, e *Engine, parent *snapshot) *Image {
 	go func() {
 		defer close(im.prefetched)
 		im.prefetch(parent, [guestSpaces][]uint32{im.Memory.working(), im.Disk.working()})
+		im.Memory.prepareMatcher()
 	}()
 	return im
 }

@@ -23,10 +23,22 @@ var prices = [guestSpaces]workset.Price{
 func (s *Space) Miss(page uint32, count int) []uint32 {
 	s.matching.Lock()
 	defer s.matching.Unlock()
+	return s.matcherLocked().Miss(page, count)
+}
+
+// prepareMatcher spares the stay's first miss the making of a matcher, which takes 8 ms for a workspace.
+func (s *Space) prepareMatcher() {
+	s.matching.Lock()
+	defer s.matching.Unlock()
+	s.matcherLocked()
+}
+
+// Preconditions: s.matching is held.
+func (s *Space) matcherLocked() *workset.Matcher {
 	if s.matcher == nil {
 		s.matcher = s.newMatcher()
 	}
-	return s.matcher.Miss(page, count)
+	return s.matcher
 }
 
 func (s *Space) newMatcher() *workset.Matcher {

@@ -23,7 +23,7 @@ type Space struct {
 	working func() []uint32
 
 	matching sync.Mutex       // taken before im.mu
-	matcher  *workset.Matcher // guarded by matching; nil until the stay's first miss
+	matcher  *workset.Matcher // guarded by matching; nil until it is prepared, or the stay's first miss
 }
 
 // runPages is the most pages that Load passes in one call.
