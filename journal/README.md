@@ -108,6 +108,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [working-sets](working-sets.md): which pages to prefetch before the request is known.
 - [matched-working-sets](matched-working-sets.md): recognizing a request from its first misses, and prefetching the rest.
 - [streaming](streaming.md): why loading memory in bulk stayed near 0.8 GB/s.
+- [wakes-from-packs](wakes-from-packs.md): where the slowest wakes from the store wait for memory, and the designs that did not shorten that.
 - [serial-reads](serial-reads.md): reading an actor's files ahead, and shortening gVisor's restore.
 - [shared-files](shared-files.md): one cache of a template's files for each node, and reading folders ahead.
 - [local-blocks](local-blocks.md): what a cold block costs, reading small files ahead, and why the relay stays.
