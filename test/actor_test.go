@@ -19,35 +19,36 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/bench/model"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // actor is a test's handle on one actor. Its calls go through each router in turn.
 type actor struct {
 	t       *testing.T
-	rig     *rig
+	cluster *testCluster
 	id      string
 	routers []*client.Client
 	turn    *atomic.Int64
 	node    *atomic.Value // that last answered
 }
 
-func (r *rig) actor(t *testing.T, g guest) *actor {
+func (r *testCluster) actor(t *testing.T, g guest) *actor {
 	t.Helper()
 	return r.actorOf(t, r.template(t, g))
 }
 
-func (r *rig) actorOf(t *testing.T, template string) *actor {
+func (r *testCluster) actorOf(t *testing.T, template string) *actor {
 	t.Helper()
-	a := r.handle(t, newName("actor"))
+	a := r.handle(t, rig.NewName("actor"))
 	a.put(template).ok()
-	if r == &one || r == &four {
+	if r == one || r == four {
 		t.Cleanup(func() { a.router().DeleteActor(context.Background(), a.id) }) // the test may have done it
 	}
 	return a
 }
 
-func (r *rig) handle(t *testing.T, id string) *actor {
-	a := &actor{t: t, rig: r, id: id, turn: new(atomic.Int64), node: new(atomic.Value)}
+func (r *testCluster) handle(t *testing.T, id string) *actor {
+	a := &actor{t: t, cluster: r, id: id, turn: new(atomic.Int64), node: new(atomic.Value)}
 	a.connect()
 	return a
 }
@@ -55,8 +56,8 @@ func (r *rig) handle(t *testing.T, id string) *actor {
 // connect replaces connections that a restart has broken.
 func (a *actor) connect() {
 	a.routers = nil
-	for i := range a.rig.Info().Routers {
-		c := a.rig.Client(i)
+	for i := range a.cluster.Info().Routers {
+		c := a.cluster.Client(i)
 		c.HTTP.Timeout = 2 * patience
 		a.routers = append(a.routers, c)
 		a.t.Cleanup(c.HTTP.CloseIdleConnections)
@@ -77,7 +78,8 @@ func headers(lines ...string) http.Header {
 	h := http.Header{"Torpor-Wait": {patience.String()}}
 	for _, line := range lines {
 		name, value, _ := strings.Cut(line, ": ")
-		if h.Set(name, value); value == "" {
+		h.Set(name, value)
+		if value == "" {
 			h.Del(name)
 		}
 	}
@@ -102,7 +104,7 @@ func (a *actor) try(ctx context.Context, method, path string, body []byte, heade
 func (a *actor) do(method, path string, body []byte, header ...string) reply {
 	a.t.Helper()
 	r, err := a.try(a.t.Context(), method, path, body, header...)
-	check(a.t, err)
+	rig.Check(a.t, err)
 	return r
 }
 
@@ -123,7 +125,7 @@ func (a *actor) start(path string, header ...string) func() reply {
 	}()
 	return func() reply {
 		a.t.Helper()
-		check(a.t, <-done)
+		rig.Check(a.t, <-done)
 		return r
 	}
 }
@@ -138,21 +140,21 @@ func (a *actor) sendBody(path string, body []byte, header ...string) *net.TCPCon
 	a.t.Helper()
 	c := a.router()
 	req, err := http.NewRequest(http.MethodPost, c.URL+"/v1/actors/"+a.id+path, bytes.NewReader(body))
-	check(a.t, err)
+	rig.Check(a.t, err)
 	req.Header = headers(append(header, "Authorization: Bearer "+c.Token)...)
 	conn, err := net.Dial("tcp", req.Host)
-	check(a.t, err)
+	rig.Check(a.t, err)
 	a.t.Cleanup(func() { conn.Close() })
-	check(a.t, errors.Join(conn.SetDeadline(time.Now().Add(2*patience)), req.Write(conn)))
+	rig.Check(a.t, errors.Join(conn.SetDeadline(time.Now().Add(2*patience)), req.Write(conn)))
 	return conn.(*net.TCPConn)
 }
 
 func (a *actor) receive(conn net.Conn) reply {
 	a.t.Helper()
 	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	check(a.t, err)
+	rig.Check(a.t, err)
 	body, err := io.ReadAll(resp.Body)
-	check(a.t, err)
+	rig.Check(a.t, err)
 	return reply{&client.Response{Status: resp.StatusCode, Header: resp.Header, Body: body}, a.t}
 }
 
@@ -176,7 +178,7 @@ func (a *actor) status() (s client.Actor) {
 
 func (a *actor) await(what string, met func(client.Actor) bool) {
 	a.t.Helper()
-	eventually(a.t, func() error {
+	poll.Eventually(a.t, func() error {
 		if s := a.status(); !met(s) {
 			return fmt.Errorf("the status is %+v, want %s", s, what)
 		}
@@ -203,7 +205,7 @@ func (a *actor) awaitRollbacks(n uint64) {
 func (a *actor) move() string {
 	a.t.Helper()
 	nodes, err := a.router().Nodes(a.t.Context())
-	check(a.t, err)
+	rig.Check(a.t, err)
 	last := a.node.Load()
 	next := nodes[(slices.IndexFunc(nodes, func(n client.Node) bool { return n.Name == last })+1)%len(nodes)].Name
 	a.do(http.MethodPost, "/resume?node="+next, nil).ok()
@@ -233,7 +235,7 @@ func (r reply) refused(status int, code string) reply {
 	if r.Status != status || r.Header.Get("Torpor-Error") != code {
 		r.t.Fatalf("got %v (%s), want %d %s", r, r.Header.Get("Torpor-Error"), status, code)
 	}
-	equal(r.t, "Content-Type", r.Header.Get("Content-Type"), "application/problem+json")
+	rig.Equal(r.t, "Content-Type", r.Header.Get("Content-Type"), "application/problem+json")
 	var problem struct {
 		Status int
 		Detail string
@@ -279,7 +281,7 @@ func (r reply) seen() (s seen) {
 // noted checks which requests the probe has run, in order.
 func (a *actor) noted(want string) {
 	a.t.Helper()
-	equal(a.t, "the guest's notes", strings.Join(a.call("/log").seen().Notes, " "), want)
+	rig.Equal(a.t, "the guest's notes", strings.Join(a.call("/log").seen().Notes, " "), want)
 }
 
 func (a *actor) shell(command string) seen {
@@ -293,7 +295,7 @@ type modelled struct {
 	model *model.Model
 }
 
-func (r *rig) modelled(t *testing.T, shape model.Shape) *modelled {
+func (r *testCluster) modelled(t *testing.T, shape model.Shape) *modelled {
 	t.Helper()
 	a := &modelled{r.actor(t, big), model.New(shape, rand.New(rand.NewPCG(rand.Uint64(), 0)))}
 	a.do(http.MethodPost, "/http/fill", marshal(a.model.Layout)).ok()
@@ -307,7 +309,7 @@ func (a *modelled) work(header ...string) reply {
 	r := a.do(http.MethodPost, "/http/work", marshal(req), header...).ok()
 	var answer model.Answer
 	r.decode(&answer)
-	check(a.t, a.model.Check(req.ID, answer))
+	rig.Check(a.t, a.model.Check(req.ID, answer))
 	return r
 }
 
@@ -317,7 +319,7 @@ func (a *modelled) audit() reply {
 	var audit model.Audit
 	r := a.do(http.MethodPost, "/http/audit", marshal(a.model.Layout)).ok()
 	r.decode(&audit)
-	check(a.t, a.model.CheckAudit(audit))
+	rig.Check(a.t, a.model.CheckAudit(audit))
 	return r
 }
 

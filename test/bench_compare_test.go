@@ -9,16 +9,18 @@ import (
 
 	nouns "github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestBenchPeerAndFloor(t *testing.T) {
 	t.Parallel()
-	temp, packs := tempDir(t), tempDir(t)
+	temp, packs := rig.TempDir(t), rig.TempDir(t)
 	report := runBench(t, []string{"TMPDIR=" + temp}, "full", "--nodes=1", "--workers=1", "--actors=1", "--scale=0.1", "--wakes=2", "--rate=0",
 		"--peer", "--peer-wakes=1", "--", "--store", packs)
 
 	for i, p := range report.Phases {
-		f, cold := report.Floors[i], p.Name == "store" || p.Name == "first wake"
+		f := report.Floors[i]
+		cold := p.Name == "store" || p.Name == "first wake"
 		if cold && p.Cost.Fetched < report.Touched/2 || !cold && p.Cost.Fetched > report.Touched/50 {
 			t.Errorf("%s: %d bytes fetched for each wake", p.Name, p.Cost.Fetched)
 		}
@@ -30,13 +32,13 @@ func TestBenchPeerAndFloor(t *testing.T) {
 	if got := report.Peer.Cost.Stored; got < report.LiveBytes {
 		t.Errorf("the peer's image has %d bytes, and its guest %d", got, report.LiveBytes)
 	}
-	equal(t, "the peer's wakes", len(report.Peer.Samples), 1)
+	rig.Equal(t, "the peer's wakes", len(report.Peer.Samples), 1)
 
 	// Torpor's own packs may not have been collected yet, but they are not so regular.
 	regular := 0
 	folder, err := store.NewFolder(packs)
-	check(t, err)
-	check(t, folder.Scan(t.Context(), func(id nouns.PackID) error {
+	rig.Check(t, err)
+	rig.Check(t, folder.Scan(t.Context(), func(id nouns.PackID) error {
 		if data, err := folder.Read(t.Context(), id, 0, -1, nil); err == nil && len(data) == 4<<20 {
 			regular++
 		}
@@ -47,7 +49,7 @@ func TestBenchPeerAndFloor(t *testing.T) {
 	}
 	left, _ := filepath.Glob(filepath.Join(temp, "*"))
 	mounts, err := os.ReadFile("/proc/self/mounts")
-	check(t, err)
+	rig.Check(t, err)
 	if len(left) > 0 || strings.Contains(string(mounts), temp) {
 		t.Errorf("files or mounts were left in %s: %v", temp, left)
 	}
@@ -65,7 +67,8 @@ func TestBenchMovesByGroup(t *testing.T) {
 		}
 	}
 	// Three of the four machines hold an actor's packs.
-	inside, outside := slices.Compact(slices.Sorted(slices.Values(visited["moved in group"]))), slices.Compact(visited["moved outside"])
+	inside := slices.Compact(slices.Sorted(slices.Values(visited["moved in group"])))
+	outside := slices.Compact(visited["moved outside"])
 	if len(inside) != 3 || len(outside) != 1 || slices.Contains(inside, outside[0]) {
 		t.Errorf("the actor woke on %v", visited)
 	}

@@ -10,15 +10,16 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/bench"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // runBench runs `torpor bench`, which fails by itself if an answer is wrong.
 func runBench(t *testing.T, env []string, args ...string) *bench.Report {
 	t.Helper()
-	out, err := torpor(t, append([]string{"TMPDIR=" + tempDir(t)}, env...), append([]string{"bench", args[0], "--json"}, args[1:]...)...)
-	check(t, err)
+	out, err := torpor(t, append([]string{"TMPDIR=" + rig.TempDir(t)}, env...), append([]string{"bench", args[0], "--json"}, args[1:]...)...)
+	rig.Check(t, err)
 	report := new(bench.Report)
-	check(t, json.Unmarshal([]byte(out), report))
+	rig.Check(t, json.Unmarshal([]byte(out), report))
 	requests := 0
 	for _, p := range report.Phases {
 		requests += len(p.Samples)
@@ -42,7 +43,8 @@ func TestCostFollowsUse(t *testing.T) {
 			report := runBench(t, nil, "full", "--nodes=1", "--workers=1", "--actors=1", "--tiers=store", "--rate=0",
 				fmt.Sprint("--wakes=", *cycles), fmt.Sprint("--scale=", times**scale))
 			for _, p := range report.Phases {
-				fetched, stored := float64(p.Cost.Fetched)/(1<<20), float64(p.Cost.Stored)/(1<<20)
+				fetched := float64(p.Cost.Fetched) / (1 << 20)
+				stored := float64(p.Cost.Stored) / (1 << 20)
 				t.Logf("%s: %.1f MiB fetched and %.1f MiB stored for each wake", p.Name, fetched, stored)
 				// The data cannot be compressed, so less than it would mean that the counters are wrong.
 				if fetched < 20 || fetched >= 50 || stored < 4 || stored >= 8 {
@@ -56,19 +58,19 @@ func TestCostFollowsUse(t *testing.T) {
 func TestBenchReachesEachTier(t *testing.T) {
 	t.Parallel()
 	// Its own cluster: a node that other tests keep busy rightly passes a wake on, to a colder tier.
-	info := ownRig(t, cluster.Options{Nodes: 4, Workers: 2, Args: unharmed}).Info()
+	info := ownCluster(t, cluster.Options{Nodes: 4, Workers: 2, Args: unharmed}).Info()
 	env := []string{"TORPOR_URL=" + strings.Join(info.Routers, ","), "TORPOR_TOKEN=" + info.Token}
-	page := filepath.Join(tempDir(t), "report.html")
+	page := filepath.Join(rig.TempDir(t), "report.html")
 	report := runBench(t, env, "full", "--node", "--scatter", "--scale=0.01", "--actors=1", "--wakes=3", "--rate=0",
 		"--tiers=store,disk,memory,moved", "--html", page)
 	for i, want := range []string{"remote", "remote", "disk", "memory", "remote"} {
 		p := report.Phases[i]
-		equal(t, p.Name+": woke from", p.Rows[1].Name, want)
-		equal(t, p.Name+": requests", p.Rows[1].Requests, len(p.Samples))
+		rig.Equal(t, p.Name+": woke from", p.Rows[1].Name, want)
+		rig.Equal(t, p.Name+": requests", p.Rows[1].Requests, len(p.Samples))
 	}
 	html, err := os.ReadFile(page)
-	check(t, err)
-	equal(t, "curves and dots for the disk", strings.Count(string(html), `<path class="disk`), 2)
+	rig.Check(t, err)
+	rig.Equal(t, "curves and dots for the disk", strings.Count(string(html), `<path class="disk`), 2)
 }
 
 func TestBenchCrowds(t *testing.T) {
@@ -89,6 +91,6 @@ func TestARealWorkspaceWakesIntact(t *testing.T) {
 	t.Parallel()
 	report := runBench(t, nil, "workspace", "--kinds=typescript", "--tiers=store", "--wakes=3", "--", "--workers=1", "--lease=1m")
 	p := report.Phases[0]
-	equal(t, "woke from", p.Rows[1].Name, "remote")
-	equal(t, "requests", p.Rows[1].Requests, 3)
+	rig.Equal(t, "woke from", p.Rows[1].Name, "remote")
+	rig.Equal(t, "requests", p.Rows[1].Requests, 3)
 }

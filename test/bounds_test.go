@@ -20,30 +20,24 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 var leakCycles = flag.Int("leak-cycles", 120, "how many times TestCyclesLeakNothing wakes an actor")
 
-// cagedRig starts one node in a cgroup that has no limits, and only counts.
-func cagedRig(t *testing.T, o cluster.Options) (*rig, cgroup.Group) {
+// clusterInCgroup starts one node in a cgroup that has no limits, and only counts.
+func clusterInCgroup(t *testing.T, o cluster.Options) (*testCluster, cgroup.Group) {
 	own, err := cgroup.Own()
-	check(t, err)
-	check(t, own.Delegate())
-	dir := tempDir(t)
-	group := own.Child(filepath.Base(scratch) + "-" + filepath.Base(dir))
-	check(t, group.Make())
-	t.Cleanup(func() { check(t, group.Remove()) })
+	rig.Check(t, err)
+	rig.Check(t, own.Delegate())
+	dir := rig.TempDir(t)
+	group := own.Child(filepath.Base(rig.Scratch()) + "-" + filepath.Base(dir))
+	rig.Check(t, group.Make())
+	t.Cleanup(func() { rig.Check(t, group.Remove()) })
 
-	script := "#!/bin/sh -e\n"
-	for _, file := range group.JoinFiles() {
-		script += fmt.Sprintf("echo 0 >'%s'\n", file)
-	}
-	o.Program = filepath.Join(dir, "caged")
-	syscall.ForkLock.RLock() // a child that inherited the open file would keep it from being run
-	err = os.WriteFile(o.Program, fmt.Appendf(nil, "%sexec '%s' \"$@\"\n", script, program), 0o700)
-	syscall.ForkLock.RUnlock()
-	check(t, err)
-	return ownRig(t, o), group
+	o.Program = filepath.Join(dir, "launcher")
+	rig.Check(t, rig.WriteCgroupLauncher(o.Program, group.JoinFiles()))
+	return ownCluster(t, o), group
 }
 
 // walk visits what is under dir, and passes over what vanishes meanwhile.
@@ -87,7 +81,8 @@ func processMemory(g cgroup.Group) (sum int64) {
 
 // watchPeak samples a level until the function that it returns is called, or the test ends.
 func watchPeak(t *testing.T, level func() int64) (peak func() int64) {
-	stop, result := make(chan struct{}), make(chan int64)
+	stop := make(chan struct{})
+	result := make(chan int64)
 	go func() {
 		for most := int64(0); ; {
 			most = max(most, level())
@@ -117,13 +112,14 @@ func callAll(actors []*actor, path string) {
 func TestNodeKeepsItsBounds(t *testing.T) {
 	t.Parallel()
 	const memory, cache = 512 << 20, 600 << 20
-	r, group := cagedRig(t, cluster.Options{Nodes: 1, Workers: 6,
+	r, group := clusterInCgroup(t, cluster.Options{Nodes: 1, Workers: 6,
 		Args: []string{"--node-memory", fmt.Sprint(memory), "--node-cache", fmt.Sprint(cache)}})
 	actors := make([]*actor, 20)
 	for i := range actors {
 		actors[i] = r.actor(t, probe)
 	}
-	charged, mapped := watchPeak(t, group.MemoryUsed), watchPeak(t, func() int64 { return processMemory(group) })
+	charged := watchPeak(t, group.MemoryUsed)
+	mapped := watchPeak(t, func() int64 { return processMemory(group) })
 	cached := watchPeak(t, func() (sum int64) {
 		walk(filepath.Join(r.node().Dir, "cache"), func(_ string, stat *syscall.Stat_t, _ bool) { sum += stat.Blocks * 512 })
 		return sum
@@ -132,7 +128,7 @@ func TestNodeKeepsItsBounds(t *testing.T) {
 	callAll(actors, "/second?keep=100")
 	for _, a := range actors {
 		a.noted("first second")
-		equal(t, "rollbacks", a.status().Rollbacks, 0)
+		rig.Equal(t, "rollbacks", a.status().Rollbacks, 0)
 	}
 	t.Logf("at most, in MiB: %d in the cgroup, %d in processes, %d in the cache", charged()>>20, mapped()>>20, cached()>>20)
 	if max(charged(), mapped()) > memory || cached() > cache {
@@ -145,19 +141,19 @@ func TestNodeKeepsItsBounds(t *testing.T) {
 	// A running guest's cache of its files is the node's RAM too.
 	a := actors[0]
 	a.call("/hold?header=Torpor-Keep-Awake:1h").ok()
-	equal(t, "writing a file", a.shell("head -c 700M /dev/zero >/big").Exit, 0)
-	eventually(t, func() error {
+	rig.Equal(t, "writing a file", a.shell("head -c 700M /dev/zero >/big").Exit, 0)
+	poll.Eventually(t, func() error {
 		if n := group.MemoryUsed(); n > memory {
 			return fmt.Errorf("the node holds %d MiB", n>>20)
 		}
 		return nil
 	})
-	equal(t, "the state", a.status().State, "running")
+	rig.Equal(t, "the state", a.status().State, "running")
 }
 
 func TestActorsLargerThanTheBoundTakeTurns(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 2, Args: []string{"--node-memory", "32MiB", "--node-cache", "1MiB"}})
+	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 2, Args: []string{"--node-memory", "32MiB", "--node-cache", "1MiB"}})
 	actors := []*actor{r.actor(t, probe), r.actor(t, probe), r.actor(t, probe)}
 	callAll(actors, "/first?keep=48")
 	callAll(actors, "/second?keep=48")
@@ -167,7 +163,7 @@ func TestActorsLargerThanTheBoundTakeTurns(t *testing.T) {
 }
 
 // holdings counts what a node could leak.
-func holdings(t *testing.T, r *rig, group cgroup.Group) map[string]int {
+func holdings(t *testing.T, r *testCluster, group cgroup.Group) map[string]int {
 	f := r.footprint(t)
 	held := map[string]int{"processes": len(f.processes), "loop devices": len(f.loops)}
 	walk(group.Memory, func(_ string, _ *syscall.Stat_t, isDir bool) {
@@ -179,23 +175,23 @@ func holdings(t *testing.T, r *rig, group cgroup.Group) map[string]int {
 		proc, _ := procfs.NewProc(p.pid)
 		fds, err := proc.FileDescriptorsLen()
 		stat, statErr := proc.Stat()
-		check(t, errors.Join(err, statErr))
+		rig.Check(t, errors.Join(err, statErr))
 		held["descriptors"] += fds
 		held["threads"] += stat.NumThreads
 	}
 	c := r.Client(0)
 	defer c.HTTP.CloseIdleConnections()
 	metrics, err := c.Do(t.Context(), http.MethodGet, "/metrics", nil, nil)
-	check(t, err)
+	rig.Check(t, err)
 	_, rest, _ := strings.Cut(string(metrics.Body), "\ngo_goroutines ")
 	held["goroutines"], err = strconv.Atoi(strings.Fields(rest)[0])
-	check(t, err)
+	rig.Check(t, err)
 	return held
 }
 
 func TestCyclesLeakNothing(t *testing.T) {
 	t.Parallel()
-	r, group := cagedRig(t, cluster.Options{Nodes: 1, Workers: 2})
+	r, group := clusterInCgroup(t, cluster.Options{Nodes: 1, Workers: 2})
 	actors := []*actor{r.actor(t, probe), r.actor(t, probe), r.actor(t, probe), r.actor(t, probe)}
 	cycle := func(times int) {
 		for i := range times / len(actors) {
@@ -217,7 +213,7 @@ func TestCyclesLeakNothing(t *testing.T) {
 	cycle(*leakCycles)
 	// Spares may have been missing at the first count, and Go keeps the threads of its busiest moment.
 	slack := map[string]int{"processes": 4, "cgroups": 2, "descriptors": 40, "goroutines": 20, "threads": 60}
-	eventually(t, func() (err error) {
+	poll.Eventually(t, func() (err error) {
 		for what, n := range holdings(t, r, group) {
 			if n > before[what]+slack[what] || what == "loop devices" && n > 0 {
 				err = errors.Join(err, fmt.Errorf("there were %d %s, and are %d", before[what], what, n))

@@ -16,27 +16,28 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/bench/model"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 var kills = flag.Int("kills", 5, "how many times the node, and the volume server, is killed")
 
-func (r *rig) node() cluster.Process { return r.Info().Role(cluster.RoleNode)[0] }
+func (r *testCluster) node() cluster.Process { return r.Info().Role(cluster.RoleNode)[0] }
 
 // restart kills the only node, if it still runs, and runs its argv.
-func (r *rig) restart(t *testing.T) {
+func (r *testCluster) restart(t *testing.T) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	check(t, r.Restart(r.node().Name))
-	check(t, r.Ready(ctx, r.node().Name))
+	rig.Check(t, r.Restart(r.node().Name))
+	rig.Check(t, r.Ready(ctx, r.node().Name))
 }
 
 func TestKillAtRandomMoments(t *testing.T) {
 	t.Parallel()
-	for name, victim := range map[string]func(*testing.T, *rig) process{"node": nodeProcess, "volume server": volumeServer} {
+	for name, victim := range map[string]func(*testing.T, *testCluster) process{"node": nodeProcess, "volume server": volumeServer} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := ownRig(t, cluster.Options{Nodes: 1, Workers: 2, Args: []string{"--checkpoint-every", "400ms"}})
+			r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 2, Args: []string{"--checkpoint-every", "400ms"}})
 			var clients []*diary
 			for range 3 {
 				a := r.modelled(t, model.Small)
@@ -176,14 +177,14 @@ func (d *diary) checkRecovery() {
 		t.FailNow()
 	}
 	d.model.Rewind(audit.Place)
-	check(t, d.model.CheckAudit(audit))
+	rig.Check(t, d.model.CheckAudit(audit))
 	d.checkpoint = r.checkpoint()
 	d.epoch, d.rollbacks, d.floor = r.epoch(), r.rollbacks(), audit.Before
 }
 
 func TestAwkwardGuestOutlivesItsNode(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 1, Args: rarely})
+	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: rarely})
 	a := r.awkward(t)
 	for i := range max(1, *kills/2) {
 		a.crashAfterLiveCheckpoints(1+i%3, func() {
@@ -198,22 +199,24 @@ func TestTerminationLosesNothing(t *testing.T) {
 	for _, nodes := range []int{1, 4} {
 		t.Run("nodes="+strconv.Itoa(nodes), func(t *testing.T) {
 			t.Parallel()
-			r := ownRig(t, cluster.Options{Nodes: nodes, Workers: 2, Args: rarely})
-			unsaved, asleep, held := r.modelled(t, model.Small), r.modelled(t, model.Small), r.actor(t, probe)
+			r := ownCluster(t, cluster.Options{Nodes: nodes, Workers: 2, Args: rarely})
+			unsaved := r.modelled(t, model.Small)
+			asleep := r.modelled(t, model.Small)
+			held := r.actor(t, probe)
 			for round, stop := range []func(){
 				func() {
 					r.stopCleanly(t)
-					check(t, r.launch())
+					rig.Check(t, r.Launch())
 				},
 				func() {
 					before := r.footprint(t)
 					for _, p := range r.Info().Role(cluster.RoleNode) {
-						check(t, p.Signal(syscall.SIGTERM))
+						rig.Check(t, p.Signal(syscall.SIGTERM))
 					}
 					before.awaitGone(t)
 					for _, p := range r.Info().Role(cluster.RoleNode) {
-						check(t, r.Restart(p.Name))
-						check(t, r.Ready(t.Context(), p.Name))
+						rig.Check(t, r.Restart(p.Name))
+						rig.Check(t, r.Ready(t.Context(), p.Name))
 					}
 				},
 			} {
@@ -224,7 +227,7 @@ func TestTerminationLosesNothing(t *testing.T) {
 				stop()
 				for _, a := range []*actor{unsaved.actor, asleep.actor, held} {
 					a.connect()
-					equal(t, "rollbacks", a.status().Rollbacks, 0)
+					rig.Equal(t, "rollbacks", a.status().Rollbacks, 0)
 				}
 				if woke := unsaved.audit(); woke.epoch() <= last.epoch() {
 					t.Errorf("it resumed in epoch %d, having been in %d", woke.epoch(), last.epoch())

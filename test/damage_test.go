@@ -13,19 +13,20 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestADoomedIncarnationEnds(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 1, Args: append([]string{"--node-memory", "1GiB"}, rarely...)})
+	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: append([]string{"--node-memory", "1GiB"}, rarely...)})
 	store := r.Info().StoreDirs()[0]
 	// block puts a file in a folder's place, which fails every call and says nothing of the packs.
 	block := func(t *testing.T, dir string) (unblock func()) {
-		check(t, os.Rename(dir, dir+".away"))
-		check(t, os.WriteFile(dir, nil, 0o600))
+		rig.Check(t, os.Rename(dir, dir+".away"))
+		rig.Check(t, os.WriteFile(dir, nil, 0o600))
 		return func() {
-			check(t, os.Remove(dir))
-			check(t, os.Rename(dir+".away", dir))
+			rig.Check(t, os.Remove(dir))
+			rig.Check(t, os.Rename(dir+".away", dir))
 		}
 	}
 
@@ -34,9 +35,9 @@ func TestADoomedIncarnationEnds(t *testing.T) {
 		a.call("/kept").ok()
 		a.pause(client.DropNothing)
 		unblock := block(t, filepath.Join(store, "tmp"))
-		equal(t, "the exit status", a.shell("head -c 150M /dev/urandom >/big").Exit, 0)
+		rig.Equal(t, "the exit status", a.shell("head -c 150M /dev/urandom >/big").Exit, 0)
 		a.do(http.MethodPost, "/pause", nil, "Torpor-Wait: 1s").refused(http.StatusServiceUnavailable, "not_delivered")
-		eventually(t, func() error { return rotSpills(r.Info().Role(cluster.RoleNode)[0].PID) })
+		poll.Eventually(t, func() error { return rotSpills(r.Info().Role(cluster.RoleNode)[0].PID) })
 		unblock()
 		a.awaitRollbacks(1)
 		a.noted("kept")
@@ -45,14 +46,14 @@ func TestADoomedIncarnationEnds(t *testing.T) {
 
 	t.Run("it is deleted while it waits for the store", func(t *testing.T) {
 		a := r.actor(t, probe)
-		equal(t, "the exit status", a.shell("head -c 100M /dev/urandom >/big").Exit, 0)
+		rig.Equal(t, "the exit status", a.shell("head -c 100M /dev/urandom >/big").Exit, 0)
 		a.pause(client.DropAll)
 		a.shell("(sleep 1; cat /big) >/dev/null 2>&1 &")
 		defer block(t, filepath.Join(store, "packs"))()
 		time.Sleep(2 * time.Second) // if the guest is not yet waiting by then, this shows less
 		a.do(http.MethodPost, "/pause", nil, "Torpor-Wait: 1s")
-		check(t, a.router().DeleteActor(t.Context(), a.id))
-		eventually(t, func() error {
+		rig.Check(t, a.router().DeleteActor(t.Context(), a.id))
+		poll.Eventually(t, func() error {
 			nodes, err := a.router().Nodes(t.Context())
 			if err == nil && nodes[0].FreeWorkers == 0 {
 				err = errors.New("it still has its worker")

@@ -2,7 +2,6 @@ package test
 
 import (
 	"bytes"
-	"context"
 	"encoding/hex"
 	"io/fs"
 	"math/rand/v2"
@@ -17,12 +16,13 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // filesUnder calls fn with the bytes of each regular file.
 func filesUnder(t *testing.T, dir string, fn func(path string, data []byte)) {
 	t.Helper()
-	check(t, filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+	rig.Check(t, filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
 		if err == nil && d.Type().IsRegular() {
 			var data []byte
 			data, err = os.ReadFile(path)
@@ -34,7 +34,7 @@ func filesUnder(t *testing.T, dir string, fn func(path string, data []byte)) {
 
 func TestWhoeverHasTheDisksLearnsNothing(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 3, Workers: 1, Args: withMemory("1GiB")})
+	r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 1, Args: withMemory("1GiB")})
 	a := r.actor(t, probe)
 	// Noise, since a compressor would hide text from a search.
 	noise := make([]byte, 8192)
@@ -42,12 +42,13 @@ func TestWhoeverHasTheDisksLearnsNothing(t *testing.T) {
 	a.shell(`python3 -c "open('/key', 'wb').write(bytes.fromhex('` + hex.EncodeToString(noise) + `'))"`)
 	for range 3 { // each node's cache gets a copy
 		a.move()
-		equal(t, "the file's size", a.shell("cat /key | wc -c").Output, "8192\n")
+		rig.Equal(t, "the file's size", a.shell("cat /key | wc -c").Output, "8192\n")
 	}
 	r.stopCleanly(t)
 	var searched int
-	filesUnder(t, r.options.Dir, func(path string, data []byte) {
-		if searched += len(data); bytes.Contains(data, noise[100:132]) {
+	filesUnder(t, r.Options.Dir, func(path string, data []byte) {
+		searched += len(data)
+		if bytes.Contains(data, noise[100:132]) {
 			t.Errorf("%s shows the guest's file", path)
 		}
 	})
@@ -58,9 +59,10 @@ func TestWhoeverHasTheDisksLearnsNothing(t *testing.T) {
 
 func TestAForgedPackIsRefused(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
+	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
 	a := r.actor(t, probe)
-	store, template := r.Info().StoreDirs()[0], map[string]bool{}
+	store := r.Info().StoreDirs()[0]
+	template := map[string]bool{}
 	filesUnder(t, store, func(path string, _ []byte) { template[path] = true })
 	a.call("/one").ok()
 	a.pause(client.DropAll)
@@ -77,21 +79,18 @@ func TestAForgedPackIsRefused(t *testing.T) {
 			data[i]++
 		}
 		sum := xxh3.Hash128(data[:end]).Bytes()
-		check(t, os.WriteFile(path, append(data[:end], sum[:]...), 0o600))
+		rig.Check(t, os.WriteFile(path, append(data[:end], sum[:]...), 0o600))
 	})
 	a.call("/two", "Torpor-Wait: 3s").refused(http.StatusServiceUnavailable, "not_delivered")
 	for path, data := range sound {
-		check(t, os.WriteFile(path, data, 0o600))
+		rig.Check(t, os.WriteFile(path, data, 0o600))
 	}
 	a.noted("one")
 
 	// Nor does a node start with another secret, and take every pack for damaged.
 	r.stopCleanly(t)
-	check(t, os.WriteFile(cluster.SecretPath(r.options.Dir), []byte(trust.NewSecret()), 0o600))
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	var err error
-	r.Running, err = cluster.Launch(ctx, r.options)
+	rig.Check(t, os.WriteFile(cluster.SecretPath(r.Options.Dir), []byte(trust.NewSecret()), 0o600))
+	err := r.Launch()
 	if err == nil || !strings.Contains(err.Error(), "another join secret") {
 		t.Errorf("with another secret: %v", err)
 	}

@@ -6,13 +6,14 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/bench/model"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // The actor read all its files some stays ago. After a fill from packs, it can read them and all its memory without waiting.
 func TestAFillBringsAllMemoryAndTheFilesOfEarlierStays(t *testing.T) {
 	t.Parallel()
 	const memoryBytes, diskBytes = `torpor_loaded_bytes_total{for="memory"}`, `torpor_loaded_bytes_total{for="disk"}`
-	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 2})
+	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 2})
 	shape := model.Full.Scaled(0.05)
 	files := float64(shape.Files) * float64(shape.FileBytes)
 	a := r.modelled(t, shape)
@@ -26,13 +27,13 @@ func TestAFillBringsAllMemoryAndTheFilesOfEarlierStays(t *testing.T) {
 
 	fills := r.sumOfMetric(t, fillsDone)
 	read := r.sumOfMetric(t, diskBytes)
-	check(t, a.router().Prefetch(t.Context(), a.id))
+	rig.Check(t, a.router().Prefetch(t.Context(), a.id))
 	r.awaitMetric(t, fillsDone, fills+1)
 	r.awaitMetric(t, diskBytes, read+files) // the kernel reads in the background
 
 	faulted := r.sumOfMetric(t, memoryBytes)
 	read = r.sumOfMetric(t, diskBytes)
-	equal(t, "Torpor-Woke-From", a.audit().wokeFrom(), "memory")
+	rig.Equal(t, "Torpor-Woke-From", a.audit().wokeFrom(), "memory")
 	a.pause(client.DropNothing) // a save counts the faults
 	if more := r.sumOfMetric(t, memoryBytes) - faulted; more > float64(shape.Memory)/10 {
 		t.Errorf("faults loaded %.0f bytes of a memory of %d", more, shape.Memory)

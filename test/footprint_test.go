@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // process is known by its start as well as its pid, because pids are used again.
@@ -24,7 +25,7 @@ type process struct {
 
 func processes(t *testing.T) (all []process) {
 	procs, err := procfs.AllProcs()
-	check(t, err)
+	rig.Check(t, err)
 	for _, p := range procs {
 		if stat, err := p.Stat(); err == nil && stat.State != "Z" {
 			argv, _ := p.CmdLine()
@@ -42,11 +43,11 @@ func (p process) alive() bool {
 
 func (p process) kill(t *testing.T) {
 	handle, err := os.FindProcess(p.pid) // a pidfd
-	check(t, err)
+	rig.Check(t, err)
 	if !p.alive() {
 		t.Fatalf("%v has ended by itself", p.argv)
 	}
-	check(t, handle.Kill())
+	rig.Check(t, handle.Kill())
 }
 
 func find(t *testing.T, match func(process) bool) process {
@@ -58,12 +59,12 @@ func find(t *testing.T, match func(process) bool) process {
 	return found[0]
 }
 
-func nodeProcess(t *testing.T, r *rig) process {
+func nodeProcess(t *testing.T, r *testCluster) process {
 	node := r.node().PID
 	return find(t, func(p process) bool { return p.pid == node })
 }
 
-func volumeServer(t *testing.T, r *rig) process {
+func volumeServer(t *testing.T, r *testCluster) process {
 	node := r.node().PID
 	return find(t, func(p process) bool {
 		return p.parent == node && slices.ContainsFunc(p.argv, func(arg string) bool { return strings.HasSuffix(arg, "volume-server") })
@@ -78,7 +79,7 @@ type footprint struct {
 	cgroups []string
 }
 
-func (r *rig) footprint(t *testing.T) footprint {
+func (r *testCluster) footprint(t *testing.T) footprint {
 	t.Helper()
 	f := footprint{loops: map[string]string{}}
 	all, ours := processes(t), map[int]bool{}
@@ -144,7 +145,7 @@ func cgroupsOf(pid int) (dirs []string) {
 
 func mountsUnder(t *testing.T, dir string) (found []string) {
 	mounts, err := procfs.GetMounts()
-	check(t, err)
+	rig.Check(t, err)
 	for _, m := range mounts {
 		if strings.HasPrefix(m.MountPoint, dir+"/") {
 			found = append(found, m.MountPoint)
@@ -156,7 +157,7 @@ func mountsUnder(t *testing.T, dir string) (found []string) {
 // awaitGone waits for the end of the processes and loop devices.
 func (f footprint) awaitGone(t *testing.T) {
 	t.Helper()
-	eventually(t, func() (left error) {
+	poll.Eventually(t, func() (left error) {
 		for _, p := range f.processes {
 			if p.alive() {
 				left = errors.Join(left, fmt.Errorf("process %d is left: %q", p.pid, p.argv))
@@ -174,13 +175,13 @@ func (f footprint) awaitGone(t *testing.T) {
 // stopCleanly sends SIGTERM to `torpor up`, and checks that nothing of the cluster stays on the host.
 //
 // Preconditions: an actor is awake.
-func (r *rig) stopCleanly(t *testing.T) {
+func (r *testCluster) stopCleanly(t *testing.T) {
 	t.Helper()
 	f := r.footprint(t)
 	if len(f.loops) == 0 || len(f.processes) < 3 {
 		t.Fatalf("the test cannot see the cluster's loop devices and processes: %+v", f)
 	}
-	check(t, r.Stop())
+	rig.Check(t, r.Stop())
 	for _, p := range processes(t) {
 		if strings.Contains(strings.Join(p.argv, "/ ")+"/", r.Dir()+"/") {
 			f.processes = append(f.processes, p)

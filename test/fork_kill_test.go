@@ -17,6 +17,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 var (
@@ -50,7 +51,8 @@ func (f *family) insist(method, path string, body any, header ...string) (r repl
 		if err == nil && !slices.Contains([]string{"not_delivered", "overloaded", "unconfirmed"}, resp.Header.Get("Torpor-Error")) {
 			return reply{resp, f.t}, repeated
 		}
-		if repeated = true; time.Now().After(deadline) {
+		repeated = true
+		if time.Now().After(deadline) {
 			f.t.Fatalf("%s %s: %v, %v", method, path, resp, err)
 		}
 	}
@@ -60,7 +62,7 @@ func (f *family) insist(method, path string, body any, header ...string) (r repl
 func (f *family) work(m *member) {
 	f.t.Helper()
 	for {
-		note := newName("n")
+		note := rig.NewName("n")
 		r, _ := f.insist(http.MethodPost, client.ActorPath(m.name, fmt.Sprintf("/%s?keep=%d", note, min(len(m.notes), 4))), nil, "Idempotency-Key: "+note)
 		if slices.Contains([]string{"interrupted", "rolled_back", "already_ran"}, r.Header.Get("Torpor-Error")) {
 			m.notes = append(m.notes, note)
@@ -82,12 +84,13 @@ func (f *family) work(m *member) {
 
 func (f *family) bear(source *member, call, field string) *member {
 	f.t.Helper()
-	m := &member{name: newName(call), notes: slices.Clone(source.notes)}
+	m := &member{name: rig.NewName(call), notes: slices.Clone(source.notes)}
 	r, repeated := f.insist(http.MethodPost, "/v1/actors/"+source.name+"/"+call, map[string]string{field: m.name})
 	if r.ok().rollbacks() == source.rollbacks {
 		source.safe = source.sure
 	}
-	if m.safe, m.sure = source.safe, source.safe; repeated && r.Status == http.StatusOK {
+	m.safe, m.sure = source.safe, source.safe
+	if repeated && r.Status == http.StatusOK {
 		f.doubts.Add(1)
 	}
 	f.forks.Add(1)
@@ -97,7 +100,8 @@ func (f *family) bear(source *member, call, field string) *member {
 func (f *family) create(template *member) {
 	f.t.Helper()
 	m := *template
-	m.name, m.notes = newName("clone"), slices.Clone(m.notes)
+	m.name = rig.NewName("clone")
+	m.notes = slices.Clone(m.notes)
 	r, _ := f.insist(http.MethodPut, "/v1/actors/"+m.name, map[string]string{"template": template.name})
 	r.ok()
 	f.actors = append(f.actors, &m)
@@ -133,16 +137,17 @@ func (f *family) step() {
 
 func TestForksWhileNodesDie(t *testing.T) {
 	t.Parallel()
-	dir := tempDir(t)
-	args, where := []string{"--hurry", "--checkpoint-every", "1s", "--node-memory", "1GiB"}, []string{}
+	dir := rig.TempDir(t)
+	args := []string{"--hurry", "--checkpoint-every", "1s", "--node-memory", "1GiB"}
+	where := []string{}
 	if !*forkServers {
 		where = []string{"--store", filepath.Join(dir, "shared")}
 	}
-	r := ownRig(t, cluster.Options{Dir: dir, Nodes: 3, Workers: 3, Args: append(args, where...)})
+	r := ownCluster(t, cluster.Options{Dir: dir, Nodes: 3, Workers: 3, Args: append(args, where...)})
 	template := r.template(t, probe)
 	packs := func() []string {
 		names, err := filepath.Glob(filepath.Join(dir, "shared/packs/*/*"))
-		check(t, err)
+		rig.Check(t, err)
 		return names
 	}
 	templates := packs()
@@ -168,14 +173,15 @@ func TestForksWhileNodesDie(t *testing.T) {
 	// Each node is killed at a random moment, and its successor dies at a step of a fork.
 	nodes := r.Info().Role(cluster.RoleNode)
 	for i := 0; i < *forkKills && working.Err() == nil; i++ {
-		node, step := nodes[i%len(nodes)].Name, []string{"fork", "commit", "packs", "cut"}[i%4]
+		node := nodes[i%len(nodes)].Name
+		step := []string{"fork", "commit", "packs", "cut"}[i%4]
 		ctx, cancel := context.WithTimeout(working, patience)
 		defer cancel()
 		if err := r.Restart(node, "TORPOR_CRASH_AT="+step+":2"); err != nil && !strings.Contains(err.Error(), "ended at once") {
 			t.Fatal(err)
 		}
 		for dead := false; !dead; { // it gets no work unless asked
-			check(t, ctx.Err())
+			rig.Check(t, ctx.Err())
 			bait := &family{t: t, routers: families[0].routers, forks: &forks, doubts: &doubts}
 			bait.create(&member{name: template})
 			m := bait.actors[0]
@@ -189,11 +195,12 @@ func TestForksWhileNodesDie(t *testing.T) {
 			dead = r.Wait(glance, node) == nil
 			cancel()
 		}
-		check(t, r.Restart(node))
-		check(t, r.Ready(ctx, node))
+		rig.Check(t, r.Restart(node))
+		rig.Check(t, r.Ready(ctx, node))
 	}
 	stop()
-	if clients.Wait(); t.Failed() {
+	clients.Wait()
+	if t.Failed() {
 		return
 	}
 
@@ -208,7 +215,7 @@ func TestForksWhileNodesDie(t *testing.T) {
 		}
 	}
 	_, err := torpor(t, nil, append([]string{"store", "check", "--dir", dir}, where...)...)
-	check(t, err)
+	rig.Check(t, err)
 	t.Logf("%d forks and snapshots, of which %d were made by a call that got no answer", forks.Load(), doubts.Load())
 
 	for _, f := range families {
@@ -219,7 +226,7 @@ func TestForksWhileNodesDie(t *testing.T) {
 			f.remove("/v1/templates/" + s.name)
 		}
 	}
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		if left := packs(); !slices.Equal(left, templates) {
 			return fmt.Errorf("the store has %d packs, and had %d with only its template", len(left), len(templates))
 		}

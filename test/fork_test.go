@@ -11,12 +11,13 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // unborn returns a handle on an id that a fork will have.
 func (a *actor) unborn() *actor {
-	f := a.rig.handle(a.t, newName("fork"))
-	if a.rig == &one || a.rig == &four {
+	f := a.cluster.handle(a.t, rig.NewName("fork"))
+	if a.cluster == one || a.cluster == four {
 		a.t.Cleanup(func() { f.router().DeleteActor(context.Background(), f.id) }) // the test may have done it
 	}
 	return f
@@ -30,7 +31,7 @@ func (a *actor) forkInto(f *actor, header ...string) reply {
 func (a *actor) fork() *actor {
 	a.t.Helper()
 	f := a.unborn()
-	equal(a.t, "a fork's status", a.forkInto(f).ok().Status, http.StatusCreated)
+	rig.Equal(a.t, "a fork's status", a.forkInto(f).ok().Status, http.StatusCreated)
 	return f
 }
 
@@ -40,16 +41,16 @@ func (a *actor) delete() {
 }
 
 func TestAForkIsANewActorWithItsSourcesState(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		first := a.call("/one", "Idempotency-Key: k").seen()
 		pid := a.shell("sleep 1000 >/dev/null 2>&1 & echo $! | tee /tmp/pid").Output
 		stream, err := a.router().Open(t.Context(), http.MethodGet, client.ActorPath(a.id, "/events"), headers(), nil)
-		check(t, err)
+		rig.Check(t, err)
 		defer stream.Body.Close()
 		events := bufio.NewReader(stream.Body)
 		_, err = events.ReadString('\n')
-		check(t, err)
+		rig.Check(t, err)
 
 		f, g := a.fork(), a.fork()
 		if s := f.status(); s.Epoch != 0 || s.Checkpoint != 0 || s.State != "asleep" || s.Template != probe.name {
@@ -57,11 +58,11 @@ func TestAForkIsANewActorWithItsSourcesState(t *testing.T) {
 		}
 		again := f.call("/two", "Idempotency-Key: k")
 		seen := again.seen()
-		equal(t, "the fork's notes", strings.Join(seen.Notes, " "), "one sh events two")
-		equal(t, "its process", seen.Boot, first.Boot)
-		equal(t, "its Torpor-Actor", seen.Header.Get("Torpor-Actor"), f.id)
-		equal(t, "its first seq and epoch", [2]uint64{again.seq(), again.epoch()}, [2]uint64{1, 1})
-		equal(t, "its background process", f.shell("kill -0 $(cat /tmp/pid) && cat /tmp/pid").Output, pid)
+		rig.Equal(t, "the fork's notes", strings.Join(seen.Notes, " "), "one sh events two")
+		rig.Equal(t, "its process", seen.Boot, first.Boot)
+		rig.Equal(t, "its Torpor-Actor", seen.Header.Get("Torpor-Actor"), f.id)
+		rig.Equal(t, "its first seq and epoch", [2]uint64{again.seq(), again.epoch()}, [2]uint64{1, 1})
+		rig.Equal(t, "its background process", f.shell("kill -0 $(cat /tmp/pid) && cat /tmp/pid").Output, pid)
 		if sibling := g.call("/two", "Idempotency-Key: k").seen(); sibling.Random == seen.Random {
 			t.Error("two forks got the same bytes from the kernel's random source")
 		}
@@ -69,25 +70,25 @@ func TestAForkIsANewActorWithItsSourcesState(t *testing.T) {
 		// The source's stream has been open all along, and ends cleanly.
 		a.call("/stop").ok()
 		_, err = io.Copy(io.Discard, events)
-		check(t, err)
+		rig.Check(t, err)
 		a.noted("one sh events stop")
-		equal(t, "the source's own repeat", a.call("/one", "Idempotency-Key: k").ok().Header.Get("Torpor-Replayed"), "true")
+		rig.Equal(t, "the source's own repeat", a.call("/one", "Idempotency-Key: k").ok().Header.Get("Torpor-Replayed"), "true")
 
 		a.delete()
 		f.call("/stop").ok()
 		f.pause(client.DropAll)
 		f.move()
-		equal(t, "the fork's own repeat", f.call("/two", "Idempotency-Key: k").seen().Random, seen.Random)
+		rig.Equal(t, "the fork's own repeat", f.call("/two", "Idempotency-Key: k").seen().Random, seen.Random)
 		grandchild := f.fork()
 		f.delete()
 		grandchild.pause(client.DropAll)
 		grandchild.noted("one sh events two sh stop")
-		equal(t, "Torpor-Rollbacks", grandchild.call("/log").rollbacks(), 0)
+		rig.Equal(t, "Torpor-Rollbacks", grandchild.call("/log").rollbacks(), 0)
 	})
 }
 
 func TestAForkWaitsItsTurn(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe).pinned()
 		a.call("/log").ok()
 		f := a.unborn()
@@ -103,11 +104,12 @@ func TestAForkWaitsItsTurn(t *testing.T) {
 }
 
 func TestForksOfASleeperAndTheirRefusals(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
-		a, stranger := r.actor(t, probe), r.actor(t, probe)
+	onEach(t, func(t *testing.T, r *testCluster) {
+		a := r.actor(t, probe)
+		stranger := r.actor(t, probe)
 		blank := a.fork()
-		equal(t, "the epoch of a source that never ran", a.status().Epoch, 0)
-		equal(t, "Torpor-Woke-From", blank.call("/log").ok().wokeFrom(), "template")
+		rig.Equal(t, "the epoch of a source that never ran", a.status().Epoch, 0)
+		rig.Equal(t, "Torpor-Woke-From", blank.call("/log").ok().wokeFrom(), "template")
 
 		a.call("/one").ok()
 		refused := a.unborn()
@@ -124,55 +126,56 @@ func TestForksOfASleeperAndTheirRefusals(t *testing.T) {
 		}
 		refused.do(http.MethodGet, "", nil).refused(http.StatusNotFound, "not_found")
 
-		forks, ids := make([]*actor, 100), make([]string, 100)
+		forks := make([]*actor, 100)
+		ids := make([]string, 100)
 		for i := range forks {
 			forks[i] = a.unborn()
 			ids[i] = forks[i].id
 		}
 		var made client.Forked
 		a.do(http.MethodPost, "/fork", marshal(map[string]any{"ids": ids})).ok().decode(&made)
-		equal(t, "the checkpoint", made.Checkpoint, saved)
+		rig.Equal(t, "the checkpoint", made.Checkpoint, saved)
 		if after := a.status(); after.Epoch != before.Epoch || after.State != "asleep" {
 			t.Errorf("the source was woken: %+v", after)
 		}
 
-		equal(t, "where a fork wakes", strings.Join(forks[0].status().Group, " "), strings.Join(before.Group, " "))
+		rig.Equal(t, "where a fork wakes", strings.Join(forks[0].status().Group, " "), strings.Join(before.Group, " "))
 
 		a.call("/two").ok()
 		repeat := a.forkInto(forks[99]).ok()
 		repeat.decode(&made)
-		equal(t, "a repeat's status and checkpoint", [2]uint64{uint64(repeat.Status), made.Checkpoint}, [2]uint64{http.StatusOK, saved})
+		rig.Equal(t, "a repeat's status and checkpoint", [2]uint64{uint64(repeat.Status), made.Checkpoint}, [2]uint64{http.StatusOK, saved})
 		forks[99].noted("one")
 		forks[0].fork().noted("one") // of a fork that never ran
 	})
 }
 
 func TestASnapshotOutlivesItsSourceAndItsTemplate(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		snapshot := func(a *actor) string {
-			name := newName("snapshot")
+			name := rig.NewName("snapshot")
 			_, err := r.torpor(t, "actor", "snapshot", a.id, name)
-			check(t, err)
+			rig.Check(t, err)
 			t.Cleanup(func() { a.router().DeleteTemplate(context.Background(), name) }) // the test may have done it
 			return name
 		}
 		a := r.actor(t, probe)
 		boot := a.call("/one", "Idempotency-Key: k").seen().Boot
 		older := snapshot(a)
-		equal(t, "a repeat's status", a.do(http.MethodPost, "/snapshot", marshal(map[string]string{"name": older})).Status, http.StatusOK)
+		rig.Equal(t, "a repeat's status", a.do(http.MethodPost, "/snapshot", marshal(map[string]string{"name": older})).Status, http.StatusOK)
 		a.do(http.MethodPost, "/snapshot", marshal(map[string]string{"name": probe.name})).refused(http.StatusConflict, "conflict")
 		a.delete()
 
 		b := r.actorOf(t, older)
-		equal(t, "the process", b.call("/two", "Idempotency-Key: k").seen().Boot, boot)
+		rig.Equal(t, "the process", b.call("/two", "Idempotency-Key: k").seen().Boot, boot)
 		newer, f := snapshot(b), b.unborn()
 		_, err := r.torpor(t, "actor", "fork", b.id, f.id)
-		check(t, err)
+		rig.Check(t, err)
 		b.delete()
 		mentions(t, a.router().DeleteTemplate(t.Context(), older), "in use", f.id)
 		f.noted("one two")
 		f.delete()
-		check(t, a.router().DeleteTemplate(t.Context(), older))
+		rig.Check(t, a.router().DeleteTemplate(t.Context(), older))
 		r.actorOf(t, newer).noted("one two")
 	})
 }
@@ -180,30 +183,31 @@ func TestASnapshotOutlivesItsSourceAndItsTemplate(t *testing.T) {
 func TestALimitedTokenCannotReachAnothersStateByForking(t *testing.T) {
 	t.Parallel()
 	r := one.get(t)
-	admin, template := r.Client(0), r.template(t, probe)
+	admin := r.Client(0)
+	template := r.template(t, probe)
 	as := func(prefix string) *client.Client {
 		token, err := admin.CreateToken(t.Context(), client.Scope{Prefix: prefix}, patience, "")
-		check(t, err)
+		rig.Check(t, err)
 		return client.New(admin.URL, token.Token)
 	}
-	ours, theirs := newName("ours")+"-", newName("theirs")+"-"
+	ours, theirs := rig.NewName("ours")+"-", rig.NewName("theirs")+"-"
 	we, they := as(ours), as(theirs)
 	forbidden := func(_ client.Forked, err error) { t.Helper(); mentions(t, err, "forbidden") }
 
-	check(t, we.CreateActor(t.Context(), ours+"a", template))
+	rig.Check(t, we.CreateActor(t.Context(), ours+"a", template))
 	forbidden(we.Fork(t.Context(), ours+"a", ours+"b", theirs+"b"))
 	forbidden(they.Fork(t.Context(), ours+"a", theirs+"b"))
 	forbidden(we.Snapshot(t.Context(), ours+"a", theirs+"s"))
 	forbidden(they.Snapshot(t.Context(), ours+"a", theirs+"s"))
 	_, err := we.Snapshot(t.Context(), ours+"a", ours+"s")
-	check(t, err)
+	rig.Check(t, err)
 	mentions(t, they.CreateActor(t.Context(), theirs+"a", ours+"s"), "forbidden")
 	mentions(t, they.CreateActors(t.Context(), []string{theirs + "a"}, ours+"s"), "forbidden")
 	mentions(t, they.DeleteTemplate(t.Context(), ours+"s"), "forbidden")
 	mentions(t, as("pro").DeleteTemplate(t.Context(), template), "forbidden")
 
-	check(t, we.CreateActor(t.Context(), ours+"b", ours+"s"))
-	check(t, we.DeleteActor(t.Context(), ours+"a"))
-	check(t, we.DeleteActor(t.Context(), ours+"b"))
-	check(t, we.DeleteTemplate(t.Context(), ours+"s"))
+	rig.Check(t, we.CreateActor(t.Context(), ours+"b", ours+"s"))
+	rig.Check(t, we.DeleteActor(t.Context(), ours+"a"))
+	rig.Check(t, we.DeleteActor(t.Context(), ours+"b"))
+	rig.Check(t, we.DeleteTemplate(t.Context(), ours+"s"))
 }

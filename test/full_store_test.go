@@ -18,10 +18,11 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/diskroom"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // savingOften makes a save overdue after three seconds. With this memory, unsaved pages spill beyond 64 MiB.
-var savingOften = []string{"--checkpoint-every", "1s", "--lease", "1m", "--node-memory", "1GiB", "--deny-egress", "0.0.0.0/0"}
+var savingOften = []string{"--checkpoint-every", "1s", "--lease", "1m", "--node-memory", "1GiB"}
 
 // The actors themselves fill one small disk, which every process of the cluster shares. Nothing but deletions frees it.
 func TestActorsFillTheOnlyDisk(t *testing.T) {
@@ -29,10 +30,10 @@ func TestActorsFillTheOnlyDisk(t *testing.T) {
 	for nodes, size := range map[int]string{1: "700m", 4: "1800m"} {
 		t.Run(fmt.Sprint("nodes=", nodes), func(t *testing.T) {
 			t.Parallel()
-			dir := tempDir(t)
-			check(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "mode=700,size="+size))
-			t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
-			r := ownRig(t, cluster.Options{Dir: dir, Nodes: nodes, Workers: 2, Args: savingOften})
+			dir := rig.TempDir(t)
+			rig.Check(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "mode=700,size="+size))
+			t.Cleanup(func() { rig.Check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+			r := ownCluster(t, cluster.Options{Dir: dir, Nodes: nodes, Workers: 2, Args: savingOften})
 
 			saved, stuck := r.fillWithActors(t)
 			if len(saved) < 4 {
@@ -45,7 +46,7 @@ func TestActorsFillTheOnlyDisk(t *testing.T) {
 				a.awaitRefusal("the store is full")
 			}
 			r.wantTrouble(t, "full", "the store is full")
-			eventually(t, func() error { // a save that is being tried again may have taken some of it
+			poll.Eventually(t, func() error { // a save that is being tried again may have taken some of it
 				disk, err := diskroom.Of(dir)
 				if disk.Free < disk.Reserve()/2 {
 					return fmt.Errorf("only %d bytes of the reserve are left", disk.Free)
@@ -53,15 +54,15 @@ func TestActorsFillTheOnlyDisk(t *testing.T) {
 				return err
 			})
 
-			check(t, large.router().DeleteActor(t.Context(), large.id))
+			rig.Check(t, large.router().DeleteActor(t.Context(), large.id))
 			r.awaitUnsavedBelow(t, 90<<20)
 
 			held := stuck.start("/http/held")
 			deleted := time.Now()
 			for _, a := range saved[1:] {
-				check(t, a.router().DeleteActor(t.Context(), a.id))
+				rig.Check(t, a.router().DeleteActor(t.Context(), a.id))
 			}
-			equal(t, "Torpor-Rollbacks", held().ok().rollbacks(), 0)
+			rig.Equal(t, "Torpor-Rollbacks", held().ok().rollbacks(), 0)
 			t.Logf("the held request was delivered %v after the deletions", time.Since(deleted))
 			r.awaitReady(t)
 
@@ -74,7 +75,7 @@ func TestActorsFillTheOnlyDisk(t *testing.T) {
 }
 
 // fillWithActors saves one actor of 40 MiB after another, until the store refuses one.
-func (r *rig) fillWithActors(t *testing.T) (saved []*actor, stuck *actor) {
+func (r *testCluster) fillWithActors(t *testing.T) (saved []*actor, stuck *actor) {
 	for {
 		a := r.actor(t, probe)
 		a.call("/grown?keep=40").ok()
@@ -95,13 +96,13 @@ func (r *rig) fillWithActors(t *testing.T) (saved []*actor, stuck *actor) {
 
 func TestTwoOfFourStoreServersAreDown(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 4, Workers: 1, Args: savingOften})
+	r := ownCluster(t, cluster.Options{Nodes: 4, Workers: 1, Args: savingOften})
 	a, doomed := r.actor(t, probe), r.actor(t, probe)
 	a.call("/before", "Torpor-Durable: true").ok()
 	down := []string{"store-1", "store-3"}
 	for _, name := range down {
-		check(t, r.Signal(name, syscall.SIGKILL))
-		check(t, r.Wait(t.Context(), name))
+		rig.Check(t, r.Signal(name, syscall.SIGKILL))
+		rig.Check(t, r.Wait(t.Context(), name))
 	}
 	a.call("/during").ok()
 	doomed.call("/during?keep=100").ok()
@@ -111,15 +112,15 @@ func TestTwoOfFourStoreServersAreDown(t *testing.T) {
 
 	// The actor that is deleted has unsaved pages both in RAM and on disk.
 	r.awaitSpill(t, true)
-	check(t, doomed.router().DeleteActor(t.Context(), doomed.id))
+	rig.Check(t, doomed.router().DeleteActor(t.Context(), doomed.id))
 	r.awaitSpill(t, false)
 	r.awaitUnsavedBelow(t, 50<<20)
 
 	held := a.start("/http/held")
 	for _, name := range down {
-		check(t, r.Restart(name))
+		rig.Check(t, r.Restart(name))
 	}
-	equal(t, "Torpor-Rollbacks", held().ok().rollbacks(), 0)
+	rig.Equal(t, "Torpor-Rollbacks", held().ok().rollbacks(), 0)
 	r.awaitReady(t)
 	a.pause(client.DropAll)
 	a.noted("before during held")
@@ -129,7 +130,7 @@ func TestTwoOfFourStoreServersAreDown(t *testing.T) {
 func (a *actor) awaitRefusal(cause string) {
 	a.t.Helper()
 	time.Sleep(3 * time.Second) // see savingOften
-	eventually(a.t, func() error {
+	poll.Eventually(a.t, func() error {
 		refusal := a.call("/refused", "Torpor-Wait: 1s").refused(http.StatusServiceUnavailable, "not_delivered")
 		if !regexp.MustCompile(cause).Match(refusal.Body) {
 			return fmt.Errorf("the refusal does not give the cause: %v", refusal)
@@ -140,12 +141,12 @@ func (a *actor) awaitRefusal(cause string) {
 }
 
 // wantTrouble checks that an operator is told why saves fail. label is the cause in the metrics.
-func (r *rig) wantTrouble(t *testing.T, label, words string) {
+func (r *testCluster) wantTrouble(t *testing.T, label, words string) {
 	t.Helper()
 	_, err := r.torpor(t, "ready")
 	mentions(t, err, words)
 	status, err := r.torpor(t, "status")
-	check(t, err)
+	rig.Check(t, err)
 	t.Log(status)
 	mentions(t, errors.New(status), words)
 	for _, metric := range []string{"torpor_actors_save_overdue", `torpor_actors_save_refused{cause="` + label + `"}`} {
@@ -155,9 +156,9 @@ func (r *rig) wantTrouble(t *testing.T, label, words string) {
 	}
 }
 
-func (r *rig) awaitUnsavedBelow(t *testing.T, bytes float64) {
+func (r *testCluster) awaitUnsavedBelow(t *testing.T, bytes float64) {
 	t.Helper()
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		if unsaved := r.sumOfMetric(t, "torpor_unsaved_bytes"); unsaved >= bytes {
 			return fmt.Errorf("the nodes still hold %v unsaved bytes", unsaved)
 		}
@@ -166,9 +167,9 @@ func (r *rig) awaitUnsavedBelow(t *testing.T, bytes float64) {
 }
 
 // awaitSpill waits until some node has a spill file open, or until none has. Those files have no names.
-func (r *rig) awaitSpill(t *testing.T, want bool) {
+func (r *testCluster) awaitSpill(t *testing.T, want bool) {
 	t.Helper()
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		spilled := false
 		for _, node := range r.Info().Role(cluster.RoleNode) {
 			descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", node.PID)) // the pattern is well formed
@@ -185,7 +186,7 @@ func (r *rig) awaitSpill(t *testing.T, want bool) {
 }
 
 // sumOfMetric adds up one series over all the nodes.
-func (r *rig) sumOfMetric(t *testing.T, series string) (sum float64) {
+func (r *testCluster) sumOfMetric(t *testing.T, series string) (sum float64) {
 	t.Helper()
 	line := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (.*)$`)
 	for i := range r.Info().Routers {
@@ -194,7 +195,7 @@ func (r *rig) sumOfMetric(t *testing.T, series string) (sum float64) {
 			t.Fatalf("there is no metric %s", series)
 		}
 		value, err := strconv.ParseFloat(string(found[1]), 64)
-		check(t, err)
+		rig.Check(t, err)
 		sum += value
 	}
 	return sum

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/bench/model"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 var (
@@ -22,13 +23,13 @@ var (
 
 // Each cycle is on a new sandbox, with nothing cached.
 func TestBigGuest(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.modelled(t, model.Full.Scaled(*scale))
 		for i := range *cycles {
 			saved := a.pause(client.DropAll)
 			woke := a.work()
-			equal(t, "Torpor-Woke-From", woke.wokeFrom(), "remote")
-			equal(t, "Torpor-Checkpoint", woke.checkpoint(), saved)
+			rig.Equal(t, "Torpor-Woke-From", woke.wokeFrom(), "remote")
+			rig.Equal(t, "Torpor-Checkpoint", woke.checkpoint(), saved)
 			if (i+1)%50 == 0 || i+1 == *cycles {
 				a.pause(client.DropAll)
 				a.audit()
@@ -45,7 +46,7 @@ type awkwardActor struct {
 	random map[string]bool
 }
 
-func (r *rig) awkward(t *testing.T) *awkwardActor {
+func (r *testCluster) awkward(t *testing.T) *awkwardActor {
 	return &awkwardActor{actor: r.actor(t, awkward), random: map[string]bool{}}
 }
 
@@ -63,7 +64,7 @@ func (a *awkwardActor) step(header ...string) reply {
 	for part, failure := range out.Failures {
 		a.t.Errorf("step %d: %s: %s", out.N, part, failure)
 	}
-	equal(a.t, "the step", out.N, a.next)
+	rig.Equal(a.t, "the step", out.N, a.next)
 	whole, part := math.Modf(out.Time)
 	if now := time.Unix(int64(whole), int64(part*1e9)); now.Before(before.Add(-time.Second)) || now.After(time.Now().Add(time.Second)) {
 		a.t.Errorf("the guest's clock says %v at %v", now, before)
@@ -79,7 +80,7 @@ func (a *awkwardActor) step(header ...string) reply {
 }
 
 func TestAwkwardGuest(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.awkward(t)
 		a.step()
 		for i := range *cycles {
@@ -87,7 +88,7 @@ func TestAwkwardGuest(t *testing.T) {
 				a.do(http.MethodPost, "/http/install", buildPackage(t)).ok()
 			}
 			a.pause(client.DropAll)
-			equal(t, "Torpor-Woke-From", a.step().wokeFrom(), "remote")
+			rig.Equal(t, "Torpor-Woke-From", a.step().wokeFrom(), "remote")
 		}
 		for _, drop := range []client.Drop{client.DropNothing, client.DropMemory} {
 			a.pause(drop)
@@ -99,7 +100,7 @@ func TestAwkwardGuest(t *testing.T) {
 }
 
 func TestAwkwardGuestCrashesAfterLiveCheckpoints(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.awkward(t)
 		for i := range max(1, *cycles/3) {
 			a.crashAfterLiveCheckpoints(1+i%3, func() { a.call("/exit").refused(http.StatusBadGateway, "interrupted") })
@@ -118,7 +119,7 @@ func (a *awkwardActor) crashAfterLiveCheckpoints(n int, crash func()) {
 	crash()
 	a.next--
 	woke := a.step()
-	equal(a.t, "Torpor-Rollbacks", woke.rollbacks(), lost.rollbacks()+1)
+	rig.Equal(a.t, "Torpor-Rollbacks", woke.rollbacks(), lost.rollbacks()+1)
 	if woke.checkpoint() < lost.checkpoint() || woke.epoch() <= lost.epoch() {
 		a.t.Errorf("it resumed with %v after %v", woke.Header, lost.Header)
 	}
@@ -126,7 +127,7 @@ func (a *awkwardActor) crashAfterLiveCheckpoints(n int, crash func()) {
 
 // buildPackage returns a .deb with a program, a large file and an install script.
 func buildPackage(t *testing.T) []byte {
-	dir := tempDir(t)
+	dir := rig.TempDir(t)
 	for name, content := range map[string]string{
 		"DEBIAN/control":       "Package: greet\nVersion: 1\nArchitecture: all\nMaintainer: Nobody <nobody@example.com>\nDescription: greets\n",
 		"DEBIAN/postinst":      "#!/bin/sh\necho hello from postinst >/usr/share/greet/text\n",
@@ -140,12 +141,12 @@ func buildPackage(t *testing.T) []byte {
 		t.Fatalf("dpkg-deb: %v: %s", err, out)
 	}
 	data, err := os.ReadFile(deb)
-	check(t, err)
+	rig.Check(t, err)
 	return data
 }
 
 func write(t *testing.T, path string, data []byte) {
 	t.Helper()
-	check(t, os.MkdirAll(filepath.Dir(path), 0o755))
-	check(t, os.WriteFile(path, data, 0o755))
+	rig.Check(t, os.MkdirAll(filepath.Dir(path), 0o755))
+	rig.Check(t, os.WriteFile(path, data, 0o755))
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 var kernelStories = guest{name: "kernel", script: testdata("kernel.py")}
@@ -13,7 +14,7 @@ var kernelStories = guest{name: "kernel", script: testdata("kernel.py")}
 func TestKernelStories(t *testing.T) {
 	t.Parallel()
 	script, err := kernelStories.script()
-	check(t, err)
+	rig.Check(t, err)
 	for _, match := range regexp.MustCompile(`(?m)^def story_(\w+)`).FindAllStringSubmatch(string(script), -1) {
 		name := match[1]
 		t.Run(name+"/running_on", func(t *testing.T) {
@@ -36,7 +37,7 @@ func (a *actor) tell(story string, between func(*actor)) {
 	a.t.Helper()
 	for {
 		answer := a.call("/"+story, "Torpor-Durable: true").ok()
-		equal(a.t, "Torpor-Rollbacks", answer.rollbacks(), 0)
+		rig.Equal(a.t, "Torpor-Rollbacks", answer.rollbacks(), 0)
 		switch string(answer.Body) {
 		case "done":
 			return
@@ -51,6 +52,6 @@ func (a *actor) tell(story string, between func(*actor)) {
 func TestAForkHasItsSourcesNetworkNamespaces(t *testing.T) {
 	t.Parallel()
 	a := one.get(t).actor(t, kernelStories)
-	equal(t, "the first step", string(a.call("/unshare_command").ok().Body), "sleep")
+	rig.Equal(t, "the first step", string(a.call("/unshare_command").ok().Body), "sleep")
 	a.fork().tell("unshare_command", func(*actor) {})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 var (
@@ -18,12 +19,13 @@ var (
 
 func TestGuestRunsOutOfMemory(t *testing.T) {
 	t.Parallel()
-	a, bystander := one.get(t).actor(t, cramped), one.actor(t, probe)
+	a := one.get(t).actor(t, cramped)
+	bystander := one.actor(t, probe)
 	bystander.call("/unsaved").ok()
 	a.call("/saved", "Torpor-Durable: true").ok()
 	mentions(t, a.call("/hog?crash=memory").refused(http.StatusBadGateway, "interrupted").Err(), "memory")
 	a.noted("saved")
-	equal(t, "rollbacks", a.status().Rollbacks, 1)
+	rig.Equal(t, "rollbacks", a.status().Rollbacks, 1)
 	bystander.noted("unsaved")
 }
 
@@ -36,7 +38,7 @@ func TestGuestFillsItsDisk(t *testing.T) {
 		t.Fatalf("700 MiB fitted on a disk of 640: %s", out)
 	}
 	a.pause(client.DropAll)
-	equal(t, "writing afterwards", a.shell("head -c 20M /dev/zero >/small && sync /small").Exit, 0)
+	rig.Equal(t, "writing afterwards", a.shell("head -c 20M /dev/zero >/small && sync /small").Exit, 0)
 }
 
 func TestGuestForksWithoutEnd(t *testing.T) {

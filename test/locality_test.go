@@ -8,6 +8,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 var localityNodes = flag.Int("locality-nodes", 4, "size of the cluster in TestActorsWakeBesideTheirPacks")
@@ -15,11 +16,11 @@ var localityNodes = flag.Int("locality-nodes", 4, "size of the cluster in TestAc
 func TestActorsWakeBesideTheirPacks(t *testing.T) {
 	t.Parallel()
 	// Its own cluster, with workers to spare: a busy node rightly passes an actor on.
-	r := ownRig(t, cluster.Options{Nodes: *localityNodes, Workers: 2, Args: unharmed})
+	r := ownCluster(t, cluster.Options{Nodes: *localityNodes, Workers: 2, Args: unharmed})
 	for range 6 {
 		a := r.actor(t, probe)
 		group := a.status().Group
-		equal(t, "the size of the group", len(group), 3)
+		rig.Equal(t, "the size of the group", len(group), 3)
 		wakes := func(what, from string, inside bool) {
 			t.Helper()
 			got := a.call("/").ok()
@@ -32,7 +33,7 @@ func TestActorsWakeBesideTheirPacks(t *testing.T) {
 		wakes("cold", "remote", true)
 
 		nodes, err := a.router().Nodes(t.Context())
-		check(t, err)
+		rig.Check(t, err)
 		outside := nodes[slices.IndexFunc(nodes, func(n client.Node) bool { return !slices.Contains(group, n.Name) })].Name
 		a.do(http.MethodPost, "/resume?node="+outside, nil).ok()
 		a.pause(client.DropNothing)

@@ -5,62 +5,40 @@
 package test
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/bench/model"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // patience bounds every wait. No test passes or fails by being quick.
-const patience = 4 * time.Minute
+const patience = rig.Patience
 
-var (
-	program, _ = filepath.Abs("../bin/torpor")
-	rootfs, _  = filepath.Abs("../build/rootfs.tar")
-	scratch    string // removed at the end
-)
+var poll = rig.Poller{Every: 100 * time.Millisecond, Limit: patience}
 
-func TestMain(m *testing.M) {
-	var err error
-	if scratch, err = os.MkdirTemp("", "torpor-test-"); err != nil {
-		panic(err)
-	}
-	code := m.Run()
-	for _, r := range []*rig{&one, &four} {
-		if r.Running != nil {
-			err = errors.Join(err, r.Stop())
-			if code != 0 {
-				fmt.Print(r.logs())
-			}
-		}
-	}
-	if err := errors.Join(err, os.RemoveAll(scratch)); err != nil {
-		fmt.Println(err)
-		code = 1
-	}
-	os.Exit(code)
+func TestMain(m *testing.M) { rig.Main(m, nil) }
+
+// testCluster is a cluster, and the templates that tests have asked of it.
+type testCluster struct {
+	rig.Cluster
+	started   sync.Once // started launches a shared cluster.
+	err       error     // err is the result of that launch.
+	templates sync.Map  // templates maps each name to a func() error that creates the template once.
 }
 
-// rig is a cluster, and the templates that tests have asked of it.
-type rig struct {
-	*cluster.Running
-	options   cluster.Options
-	started   sync.Once
-	err       error
-	templates sync.Map // by name, a func() error that creates it once
+// newCluster returns a cluster that has not been launched.
+func newCluster(o cluster.Options) *testCluster {
+	return &testCluster{Cluster: rig.Cluster{Options: o}}
 }
 
 // rarely puts periodic checkpoints off, so that a test knows what is unsaved.
@@ -75,63 +53,31 @@ func withMemory(size string) []string { return append([]string{"--node-memory", 
 // The shared clusters. Each starts when a test first needs it. Each node has about a worker for
 // every test that can run at once, because a busy node rightly passes an actor on, to a colder tier.
 var (
-	one  = rig{options: cluster.Options{Nodes: 1, Workers: 12, Args: withMemory("4GiB")}}
-	four = rig{options: cluster.Options{Nodes: 4, Workers: 8, Args: withMemory("3GiB")}}
+	one  = newCluster(cluster.Options{Nodes: 1, Workers: 12, Args: withMemory("4GiB")})
+	four = newCluster(cluster.Options{Nodes: 4, Workers: 8, Args: withMemory("3GiB")})
 )
 
-func (r *rig) get(t *testing.T) *rig {
+// get launches a shared cluster, unless an earlier test has.
+func (r *testCluster) get(t *testing.T) *testCluster {
 	t.Helper()
-	r.started.Do(func() {
-		r.options.Dir = filepath.Join(scratch, fmt.Sprint("shared-", r.options.Nodes))
-		r.err = r.launch()
-	})
-	check(t, r.err)
+	r.started.Do(func() { r.err = r.StartShared() })
+	rig.Check(t, r.err)
 	return r
 }
 
-func (r *rig) launch() (err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	r.options.Program = cmp.Or(r.options.Program, program)
-	r.Running, err = cluster.Launch(ctx, r.options)
-	return err
-}
-
-// ownRig starts a cluster for one test.
-func ownRig(t *testing.T, o cluster.Options) *rig {
+// ownCluster starts a cluster for one test.
+func ownCluster(t *testing.T, o cluster.Options) *testCluster {
 	t.Helper()
-	if o.Dir == "" {
-		o.Dir = tempDir(t)
-	}
-	r := &rig{options: o}
-	check(t, r.launch())
-	t.Cleanup(func() {
-		if r.Running == nil {
-			return
-		}
-		if err := r.Stop(); err != nil {
-			t.Error(err)
-		}
-		if t.Failed() {
-			t.Log(r.logs())
-		}
-	})
+	r := newCluster(o)
+	r.Start(t)
 	return r
-}
-
-// tempDir is t.TempDir with a short name, since the paths of sockets are limited.
-func tempDir(t *testing.T) string {
-	dir, err := os.MkdirTemp(scratch, "")
-	check(t, err)
-	t.Cleanup(func() { check(t, os.RemoveAll(dir)) })
-	return dir
 }
 
 // onEach runs a test on one node and on four.
-func onEach(t *testing.T, test func(*testing.T, *rig)) {
+func onEach(t *testing.T, test func(*testing.T, *testCluster)) {
 	t.Parallel()
-	for _, r := range []*rig{&one, &four} {
-		t.Run(fmt.Sprint("nodes=", r.options.Nodes), func(t *testing.T) {
+	for _, r := range []*testCluster{one, four} {
+		t.Run(fmt.Sprint("nodes=", r.Options.Nodes), func(t *testing.T) {
 			t.Parallel()
 			test(t, r.get(t))
 		})
@@ -139,37 +85,27 @@ func onEach(t *testing.T, test func(*testing.T, *rig)) {
 }
 
 // onEachOwn is onEach for a test that takes every worker, and so would get in the others' way.
-func onEachOwn(t *testing.T, workers int, test func(*testing.T, *rig)) {
+func onEachOwn(t *testing.T, workers int, test func(*testing.T, *testCluster)) {
 	t.Parallel()
 	for _, nodes := range []int{1, 4} {
 		t.Run(fmt.Sprint("nodes=", nodes), func(t *testing.T) {
 			t.Parallel()
-			test(t, ownRig(t, cluster.Options{Nodes: nodes, Workers: workers, Args: withMemory("1GiB")}))
+			test(t, ownCluster(t, cluster.Options{Nodes: nodes, Workers: workers, Args: withMemory("1GiB")}))
 		})
 	}
 }
 
-// logs returns the end of each node's log.
-func (r *rig) logs() string {
-	var b strings.Builder
-	for _, p := range r.Info().Role(cluster.RoleNode) {
-		log, _ := os.ReadFile(p.Log())
-		fmt.Fprintf(&b, "--- the end of %s\n%s", p.Log(), log[max(0, len(log)-6000):])
-	}
-	return b.String()
-}
-
 // torpor runs a client command against the cluster.
-func (r *rig) torpor(t *testing.T, args ...string) (stdout string, err error) {
-	info := r.Info()
-	return torpor(t, []string{"TORPOR_URL=" + info.Routers[0], "TORPOR_TOKEN=" + info.Token}, args...)
+func (r *testCluster) torpor(t *testing.T, args ...string) (stdout string, err error) {
+	return torpor(t, rig.ClientEnv(r.Info()), args...)
 }
 
 // torpor runs the program. The error has what it wrote to stderr.
 func torpor(t *testing.T, env []string, args ...string) (stdout string, err error) {
 	var stderr strings.Builder
-	cmd := exec.CommandContext(t.Context(), program, args...)
-	cmd.Env, cmd.Stderr = append(append(os.Environ(), "TORPOR_URL="), env...), &stderr
+	cmd := exec.CommandContext(t.Context(), rig.Program, args...)
+	cmd.Env = append(append(os.Environ(), "TORPOR_URL="), env...)
+	cmd.Stderr = &stderr
 	out, err := cmd.Output()
 	if err != nil {
 		err = fmt.Errorf("%w: %s", err, &stderr)
@@ -194,44 +130,19 @@ var (
 	big     = guest{"big", func() ([]byte, error) { return model.Python, nil }, client.Spec{Memory: 4 << 30, Disk: 8 << 30}}
 )
 
-func (r *rig) template(t *testing.T, g guest) string {
+func (r *testCluster) template(t *testing.T, g guest) string {
 	t.Helper()
 	create, _ := r.templates.LoadOrStore(g.name, sync.OnceValue(func() error {
 		script, err := g.script()
 		if err != nil {
 			return err
 		}
-		tree, err := os.Open(rootfs)
-		if err != nil {
-			return err
-		}
-		defer tree.Close()
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		defer cancel()
-		g.spec.Command = []string{"python3", "/guest.py"}
-		_, err = r.Client(0).CreateTemplate(ctx, g.name, g.spec, io.MultiReader(model.TarEntry("guest.py", script), tree))
-		return err
+		return rig.CreatePythonTemplate(ctx, r.Client(0), g.name, g.spec, script)
 	}))
-	check(t, create.(func() error)())
+	rig.Check(t, create.(func() error)())
 	return g.name
-}
-
-var names atomic.Int64
-
-func newName(prefix string) string { return fmt.Sprint(prefix, "-", names.Add(1)) }
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func equal[T comparable](t *testing.T, what string, got, want T) {
-	t.Helper()
-	if got != want {
-		t.Errorf("%s: got %v, want %v", what, got, want)
-	}
 }
 
 // mentions checks that a message for a user has each of some words.
@@ -243,20 +154,6 @@ func mentions(t *testing.T, err error, words ...string) {
 	for _, word := range words {
 		if !strings.Contains(err.Error(), word) {
 			t.Errorf("the error does not mention %q: %v", word, err)
-		}
-	}
-}
-
-// eventually waits for something that the system does in its own time.
-func eventually(t *testing.T, unmet func() error) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
-		err := unmet()
-		if err == nil {
-			return
-		}
-		if time.Now().After(deadline) {
-			t.Fatalf("after %v: %v", patience, err)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func (a *actor) patch(body string) reply {
@@ -27,7 +28,7 @@ func TestAnActorsOwnMemoryTakesEffectInEveryTier(t *testing.T) {
 	t.Parallel()
 	a := four.get(t).actor(t, cramped)
 	boot := a.call("/log").seen().Boot
-	equal(t, "the template's limit", a.status().Memory, 256<<20)
+	rig.Equal(t, "the template's limit", a.status().Memory, 256<<20)
 	for _, tier := range []string{"running", "memory", "remote"} {
 		for _, mib := range []int{768, 256} {
 			switch tier {
@@ -38,13 +39,13 @@ func TestAnActorsOwnMemoryTakesEffectInEveryTier(t *testing.T) {
 			}
 			var answer client.Actor
 			a.patch(fmt.Sprintf(`{"memory": %d}`, mib<<20)).ok().decode(&answer)
-			equal(t, "the limit in the answer", answer.Memory, int64(mib)<<20)
-			equal(t, fmt.Sprintf("whether 500 MiB fit in %d, from %s", mib, tier), a.fits(500), mib > 500)
-			equal(t, "what the guest is told", a.shell("awk '/MemTotal/ {printf $2}' /proc/meminfo").Output, fmt.Sprint(mib<<10))
+			rig.Equal(t, "the limit in the answer", answer.Memory, int64(mib)<<20)
+			rig.Equal(t, fmt.Sprintf("whether 500 MiB fit in %d, from %s", mib, tier), a.fits(500), mib > 500)
+			rig.Equal(t, "what the guest is told", a.shell("awk '/MemTotal/ {printf $2}' /proc/meminfo").Output, fmt.Sprint(mib<<10))
 		}
 	}
-	equal(t, "the guest's boot", a.call("/log").seen().Boot, boot)
-	equal(t, "rollbacks", a.status().Rollbacks, 0)
+	rig.Equal(t, "the guest's boot", a.call("/log").seen().Boot, boot)
+	rig.Equal(t, "rollbacks", a.status().Rollbacks, 0)
 }
 
 func TestALimitBelowPid1IsRefusedEarlyAndCanBeTakenBack(t *testing.T) {
@@ -55,34 +56,35 @@ func TestALimitBelowPid1IsRefusedEarlyAndCanBeTakenBack(t *testing.T) {
 	a.patch(fmt.Sprintf(`{"memory": %d}`, 64<<20)).ok()
 	refusal := a.call("/refused").refused(http.StatusServiceUnavailable, "not_delivered")
 	mentions(t, refusal.Err(), "raise its memory", "reboot")
-	equal(t, "whether it was refused before its deadline", strings.Contains(string(refusal.Body), "needs_reboot"), true)
+	rig.Equal(t, "whether it was refused before its deadline", strings.Contains(string(refusal.Body), "needs_reboot"), true)
 
 	a.patch(fmt.Sprintf(`{"memory": %d}`, 256<<20)).ok()
 	a.noted("grown")
-	equal(t, "rollbacks", a.status().Rollbacks, 0)
+	rig.Equal(t, "rollbacks", a.status().Rollbacks, 0)
 }
 
 func TestLimitsAreGivenAtCreationAndInherited(t *testing.T) {
 	t.Parallel()
 	r := one.get(t)
-	a, template := r.handle(t, newName("actor")), r.template(t, cramped)
+	a := r.handle(t, rig.NewName("actor"))
+	template := r.template(t, cramped)
 	body := func(mib int) []byte {
 		return fmt.Appendf(nil, `{"template": %q, "memory": %d, "cpus": 1}`, template, mib<<20)
 	}
-	equal(t, "the first PUT", a.do(http.MethodPut, "", body(768)).Status, http.StatusCreated)
+	rig.Equal(t, "the first PUT", a.do(http.MethodPut, "", body(768)).Status, http.StatusCreated)
 	defer a.delete()
-	equal(t, "the same again", a.do(http.MethodPut, "", body(768)).Status, http.StatusOK)
-	equal(t, "one that names no limits", a.put(template).Status, http.StatusOK)
+	rig.Equal(t, "the same again", a.do(http.MethodPut, "", body(768)).Status, http.StatusOK)
+	rig.Equal(t, "one that names no limits", a.put(template).Status, http.StatusOK)
 	mentions(t, a.do(http.MethodPut, "", body(512)).refused(http.StatusConflict, "conflict").Err(), "PATCH")
-	equal(t, "the processors that it sees", a.shell("nproc").Output, "1\n")
+	rig.Equal(t, "the processors that it sees", a.shell("nproc").Output, "1\n")
 
-	snapshot := newName("snapshot")
+	snapshot := rig.NewName("snapshot")
 	_, err := a.router().Snapshot(t.Context(), a.id, snapshot)
-	check(t, err)
-	t.Cleanup(func() { check(t, r.Client(0).DeleteTemplate(context.Background(), snapshot)) })
+	rig.Check(t, err)
+	t.Cleanup(func() { rig.Check(t, r.Client(0).DeleteTemplate(context.Background(), snapshot)) })
 	a.reboot()
 	for _, heir := range []*actor{a, a.fork(), r.actorOf(t, snapshot)} {
-		equal(t, "its memory", heir.status().Memory, 768<<20)
+		rig.Equal(t, "its memory", heir.status().Memory, 768<<20)
 		heir.run(`python3 -c 'import time; x = b"x" * (500 << 20); time.sleep(1)'`)
 	}
 
@@ -90,7 +92,7 @@ func TestLimitsAreGivenAtCreationAndInherited(t *testing.T) {
 		`{"allow_egress": ["http://x"]}`, `{"memory": 536870912, "processes": 5}`, `{"disk": 33554432}`} {
 		a.patch(bad).refused(http.StatusBadRequest, "bad_request")
 	}
-	equal(t, "its memory after all those", a.status().Memory, 768<<20)
+	rig.Equal(t, "its memory after all those", a.status().Memory, 768<<20)
 	api(t, a.router(), http.MethodPost, "/v1/actors", `{"template": "cramped", "ids": ["x"], "memory": 536870912}`).
 		refused(http.StatusBadRequest, "bad_request")
 }
@@ -102,19 +104,19 @@ func TestAnActorsDiskGrowsUnderItsProcesses(t *testing.T) {
 	a := r.actor(t, cramped)
 	a.run(leaveFilesOpen)
 	boot := a.call("/log").seen().Boot
-	equal(t, "the status of a write that is too large", a.shell(fill).Exit, 1)
+	rig.Equal(t, "the status of a write that is too large", a.shell(fill).Exit, 1)
 	a.patch(fmt.Sprintf(`{"disk": %d}`, 20<<30)).ok()
 	for range 2 {
 		a.run(fill)
-		equal(t, "the size of a deleted file that is open", a.run("cat $(cat /work/path-of-gone) | wc -c"), fmt.Sprint(64<<20))
+		rig.Equal(t, "the size of a deleted file that is open", a.run("cat $(cat /work/path-of-gone) | wc -c"), fmt.Sprint(64<<20))
 		a.pause(client.DropAll)
 	}
-	equal(t, "the guest's boot", a.call("/log").seen().Boot, boot)
+	rig.Equal(t, "the guest's boot", a.call("/log").seen().Boot, boot)
 	mentions(t, a.patch(fmt.Sprintf(`{"disk": %d}`, 10<<30)).refused(http.StatusBadRequest, "bad_request").Err(), "only grow")
 
-	b := r.handle(t, newName("actor"))
+	b := r.handle(t, rig.NewName("actor"))
 	_, err := r.torpor(t, "actor", "create", b.id, "--template", r.template(t, cramped), "--disk", "2GiB")
-	check(t, err)
+	rig.Check(t, err)
 	defer b.delete()
 	b.run(fill)
 }
@@ -157,32 +159,35 @@ func TestAnActorsOwnEgressTakesEffectAtOnce(t *testing.T) {
 	a := four.get(t).actor(t, probe)
 	reaches := func() bool { return a.shell("curl -s "+url).Exit == 0 }
 
-	equal(t, "whether it reaches the site at first", reaches(), false)
+	rig.Equal(t, "whether it reaches the site at first", reaches(), false)
 	a.patch(fmt.Sprintf(`{"allow_egress": ["127.0.0.1:%d"]}`, port)).ok()
-	equal(t, "whether it reaches the site once allowed", reaches(), true)
+	rig.Equal(t, "whether it reaches the site once allowed", reaches(), true)
 	a.pause(client.DropAll)
 	a.move()
 	a.call("/hold?header=Torpor-Keep-Awake:10m").ok()
 	a.run(fmt.Sprintf("curl -sN -D /tmp/head %s/open >/dev/null 2>&1 & until test -s /tmp/head; do sleep 0.1; done", url))
 	a.patch(`{"allow_egress": []}`).ok()
 	<-hungUp
-	equal(t, "whether it reaches the site once forbidden", reaches(), false)
-	equal(t, "allow_egress", len(a.status().AllowEgress), 0)
+	rig.Equal(t, "whether it reaches the site once forbidden", reaches(), false)
+	rig.Equal(t, "allow_egress", len(a.status().AllowEgress), 0)
 }
 
 func TestOnlyAnAdminRaisesLimits(t *testing.T) {
 	t.Parallel()
 	r := four.get(t)
 	online := guest{"online", probe.script, client.Spec{Memory: 256 << 20, CPUs: 1, AllowEgress: []string{"a.invalid", "b.invalid"}}}
-	ctx, admin, template, id := t.Context(), r.Client(0), r.template(t, online), newName("tenant")
+	ctx := t.Context()
+	admin := r.Client(0)
+	template := r.template(t, online)
+	id := rig.NewName("tenant")
 	token, err := admin.CreateToken(ctx, client.Scope{Actor: id}, patience, "")
-	check(t, err)
+	rig.Check(t, err)
 	tenant := client.New(r.Client(1).URL, token.Token).Retrying()
 	more := []client.Limits{{Memory: 512 << 20}, {CPUs: 2}, {Disk: 8 << 30}, {AllowEgress: []string{"a.invalid", "localhost"}}}
 	for _, limits := range more {
 		mentions(t, tenant.CreateActorWithLimits(ctx, id, template, limits), "forbidden")
 	}
-	check(t, tenant.CreateActorWithLimits(ctx, id, template, client.Limits{AllowEgress: []string{"b.invalid"}}))
+	rig.Check(t, tenant.CreateActorWithLimits(ctx, id, template, client.Limits{AllowEgress: []string{"b.invalid"}}))
 	a := r.handle(t, id)
 	defer a.delete()
 
@@ -194,16 +199,16 @@ func TestOnlyAnAdminRaisesLimits(t *testing.T) {
 		a.call("/hold?header=Torpor-Keep-Awake:10m").ok()
 	}
 	_, err = tenant.SetLimits(ctx, id, client.Limits{Memory: 128 << 20, AllowEgress: []string{}})
-	check(t, err)
+	rig.Check(t, err)
 	_, err = tenant.Rescue(ctx, id)
 	mentions(t, err, "forbidden")
 	_, err = tenant.Reboot(ctx, id)
-	check(t, err)
+	rig.Check(t, err)
 
 	// The empty list has now been from node to node, and must not have come to mean the template's.
 	a.move()
 	out, err := r.torpor(t, "actor", "limit", id, "--memory", "1GiB")
-	check(t, err)
+	rig.Check(t, err)
 	if !strings.Contains(out, "1GiB of memory") || !strings.Contains(out, "may reach nothing") {
 		t.Errorf("the command printed %q", out)
 	}

@@ -13,12 +13,13 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/bench/model"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // images returns paths to the nameless files that hold parked guests' memory.
-func (r *rig) images(t *testing.T) (paths []string) {
+func (r *testCluster) images(t *testing.T) (paths []string) {
 	links, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", nodeProcess(t, r).pid))
-	check(t, err)
+	rig.Check(t, err)
 	for _, link := range links {
 		if target, _ := os.Readlink(link); strings.Contains(target, "/images/image-") {
 			paths = append(paths, link)
@@ -33,13 +34,13 @@ func TestAnAwkwardGuestIsParkedAgainAndAgain(t *testing.T) {
 	a.step()
 	for range 2 * *cycles {
 		a.pause(client.DropMemory)
-		equal(t, "Torpor-Woke-From", a.step().wokeFrom(), "disk")
+		rig.Equal(t, "Torpor-Woke-From", a.step().wokeFrom(), "disk")
 	}
 }
 
 func TestAParkedActorOutlivesItsImage(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 2})
+	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 2})
 	a := r.modelled(t, model.Full.Scaled(*scale))
 	park := func() (image string) {
 		a.pause(client.DropMemory)
@@ -53,14 +54,14 @@ func TestAParkedActorOutlivesItsImage(t *testing.T) {
 
 	for range 3 {
 		park()
-		equal(t, "Torpor-Woke-From", a.work().wokeFrom(), "disk")
+		rig.Equal(t, "Torpor-Woke-From", a.work().wokeFrom(), "disk")
 	}
 	park()
 	a.audit()
 	a.pause(client.DropNothing)
-	equal(t, "the bytes lost from a sound image", r.sumOfMetric(t, lost), 0)
+	rig.Equal(t, "the bytes lost from a sound image", r.sumOfMetric(t, lost), 0)
 
-	check(t, os.Truncate(park(), 0))
+	rig.Check(t, os.Truncate(park(), 0))
 	a.work()
 	a.audit()
 	park()
@@ -78,24 +79,24 @@ func TestAParkedActorOutlivesItsImage(t *testing.T) {
 	}
 
 	park()
-	check(t, syscall.Kill(nodeProcess(t, r).pid, syscall.SIGKILL))
+	rig.Check(t, syscall.Kill(nodeProcess(t, r).pid, syscall.SIGKILL))
 	r.restart(t)
 	a.connect()
 	if images := r.images(t); len(images) > 0 {
 		t.Errorf("after a kill, the node has the images %q", images)
 	}
-	equal(t, "Torpor-Rollbacks", a.work().rollbacks(), 0)
+	rig.Equal(t, "Torpor-Rollbacks", a.work().rollbacks(), 0)
 	a.audit()
 }
 
 // The node expects an image of 40 MiB, and has room for 32. The actor's packs are far smaller than that.
 func TestAGuestWithNoRoomToParkWakesFromTheNodesPacks(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 1, Args: append([]string{"--node-cache", "64MiB"}, withMemory("2GiB")...)})
+	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: append([]string{"--node-cache", "64MiB"}, withMemory("2GiB")...)})
 	a := r.actor(t, probe)
 	a.call("/first?keep=160&text=1").ok()
 	a.pause(client.DropMemory)
-	equal(t, "Torpor-Woke-From", a.call("/second").ok().wokeFrom(), "disk")
-	equal(t, "wakes of parked guests", r.sumOfMetric(t, `torpor_rung_wakes_total{rung="parked"}`), 0)
+	rig.Equal(t, "Torpor-Woke-From", a.call("/second").ok().wokeFrom(), "disk")
+	rig.Equal(t, "wakes of parked guests", r.sumOfMetric(t, `torpor_rung_wakes_total{rung="parked"}`), 0)
 	a.noted("first second")
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // otherServer is the probe once more, on the address and port in its arguments. It forks once it listens.
@@ -21,7 +22,7 @@ server = Server((sys.argv[1], int(sys.argv[2])), Handler)
 os.fork() or server.serve_forever()' %s %d >/dev/null 2>&1`
 
 func TestOtherPorts(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		a.call("/early", "Torpor-Port: 3000", "Idempotency-Key: k").refused(http.StatusBadGateway, "port_closed")
 		for _, bad := range []string{"0", "65536", "http"} {
@@ -34,7 +35,7 @@ func TestOtherPorts(t *testing.T) {
 
 		// The refusal did not spend the id, and the port is part of what an id stands for.
 		a.call("/early", "Torpor-Port: 3000", "Idempotency-Key: k").ok()
-		equal(t, "Torpor-Replayed", a.call("/early", "Torpor-Port: 3000", "Idempotency-Key: k").ok().Header.Get("Torpor-Replayed"), "true")
+		rig.Equal(t, "Torpor-Replayed", a.call("/early", "Torpor-Port: 3000", "Idempotency-Key: k").ok().Header.Get("Torpor-Replayed"), "true")
 		a.call("/early", "Torpor-Port: 3001", "Idempotency-Key: k").refused(http.StatusUnprocessableEntity, "key_reused")
 		a.call("/early", "Idempotency-Key: k").refused(http.StatusUnprocessableEntity, "key_reused")
 		a.call("/own", "Idempotency-Key: own").ok()
@@ -45,14 +46,14 @@ func TestOtherPorts(t *testing.T) {
 			port := fmt.Sprint("Torpor-Port: ", 3000+i)
 			conn, _, err := websocket.Dial(t.Context(), c.URL+client.ActorPath(a.id, "socket"),
 				&websocket.DialOptions{HTTPHeader: headers("Authorization: Bearer "+c.Token, port)})
-			check(t, err)
+			rig.Check(t, err)
 			socket{conn, t}.echo("hello")
-			check(t, conn.Close(websocket.StatusNormalClosure, ""))
+			rig.Check(t, conn.Close(websocket.StatusNormalClosure, ""))
 			var log struct{ Notes []string }
 			a.call("/log", port).ok().decode(&log)
-			equal(t, "what was noted at "+port, fmt.Sprint(log.Notes), want)
+			rig.Equal(t, "what was noted at "+port, fmt.Sprint(log.Notes), want)
 		}
 		a.call("/", "Torpor-Port: 3003").refused(http.StatusBadGateway, "port_closed")
-		equal(t, "rollbacks", a.status().Rollbacks, 0)
+		rig.Equal(t, "rollbacks", a.status().Rollbacks, 0)
 	})
 }

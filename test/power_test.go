@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/daemon"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // Member 3 lags, and the power fails everywhere. Member 2 returns from a snapshot, beside 3, before 1 is up.
@@ -20,33 +21,33 @@ import (
 func TestAnOldMemberAndALaggardWaitForTheThird(t *testing.T) {
 	t.Parallel()
 	// Each of these leaves only one role able to find the store.
-	for name, forget := range map[string]func(*testing.T, *rig){
-		"members read the store": func(t *testing.T, r *rig) {
+	for name, forget := range map[string]func(*testing.T, *testCluster){
+		"members read the store": func(t *testing.T, r *testCluster) {
 			for _, p := range r.Info().Role(cluster.RoleNode) {
-				check(t, daemon.Clean(p.Dir))
-				check(t, os.RemoveAll(p.Dir))
+				rig.Check(t, daemon.Clean(p.Dir))
+				rig.Check(t, os.RemoveAll(p.Dir))
 			}
 		},
-		"nodes read the store": func(t *testing.T, r *rig) {
+		"nodes read the store": func(t *testing.T, r *testCluster) {
 			for _, p := range r.Info().Role(cluster.RoleRegistry) {
-				check(t, os.Remove(filepath.Join(p.Dir, "store-servers.json")))
+				rig.Check(t, os.Remove(filepath.Join(p.Dir, "store-servers.json")))
 			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := ownRig(t, cluster.Options{Nodes: 3, Workers: 1, Args: []string{"--node-memory", "1GiB"}})
+			r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 1, Args: []string{"--node-memory", "1GiB"}})
 			keeper := r.Info().Role(cluster.RoleRegistry)[0]
 			a := r.actor(t, probe)
 			before := r.strandTwoMembers(t, a, forget)
 
-			check(t, r.Restart(keeper.Name))
+			rig.Check(t, r.Restart(keeper.Name))
 			mustBeWhole := func() {
 				t.Helper()
 				r.awaitNodes(t)
 				a.connect()
 				a.noted("first second")
-				equal(t, "rollbacks", a.status().Rollbacks, before.rollbacks())
+				rig.Equal(t, "rollbacks", a.status().Rollbacks, before.rollbacks())
 				a.pause(client.DropNothing)
 			}
 			mustBeWhole()
@@ -57,7 +58,7 @@ func TestAnOldMemberAndALaggardWaitForTheThird(t *testing.T) {
 			forget(t, r)
 			r.restartAllBut(t, keeper)
 			mustBeWhole()
-			check(t, r.Restart(keeper.Name))
+			rig.Check(t, r.Restart(keeper.Name))
 			r.awaitReady(t)
 		})
 	}
@@ -66,19 +67,19 @@ func TestAnOldMemberAndALaggardWaitForTheThird(t *testing.T) {
 // The same, but member 1 never returns. The operator does what the other members' logs say.
 func TestAnOldMemberAndALaggardAreRebuiltIfTheThirdIsLost(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 3, Workers: 1, Args: []string{"--node-memory", "1GiB"}})
+	r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 1, Args: []string{"--node-memory", "1GiB"}})
 	keeper := r.Info().Role(cluster.RoleRegistry)[0]
 	a := r.actor(t, probe)
-	before := r.strandTwoMembers(t, a, func(*testing.T, *rig) {})
+	before := r.strandTwoMembers(t, a, func(*testing.T, *testCluster) {})
 
 	emptied(t, r, []cluster.Process{keeper})()
-	check(t, r.Restart(keeper.Name))
+	rig.Check(t, r.Restart(keeper.Name))
 	nodes := r.Info().Role(cluster.RoleNode)
 	for _, p := range nodes {
-		eventually(t, func() error { return logged(p, "torpor registry rebuild") })
+		poll.Eventually(t, func() error { return logged(p, "torpor registry rebuild") })
 	}
 	_, err := torpor(t, nil, "registry", "rebuild", "--dir", r.Dir())
-	check(t, err)
+	rig.Check(t, err)
 	r.startAll(t, nodes...)
 	a.connect()
 	a.noted("first second")
@@ -90,9 +91,11 @@ func TestAnOldMemberAndALaggardAreRebuiltIfTheThirdIsLost(t *testing.T) {
 
 // strandTwoMembers plays the story until members 2 and 3 wait for member 1. It returns the last durable answer.
 // It calls forget while the power is off.
-func (r *rig) strandTwoMembers(t *testing.T, a *actor, forget func(*testing.T, *rig)) reply {
+func (r *testCluster) strandTwoMembers(t *testing.T, a *actor, forget func(*testing.T, *testCluster)) reply {
 	members := r.Info().Role(cluster.RoleRegistry)
-	keeper, victim, laggard := members[0], members[1], members[2]
+	keeper := members[0]
+	victim := members[1]
+	laggard := members[2]
 	a.call("/first", "Torpor-Durable: true").ok()
 	r.kill(t, laggard)
 	putBack := copiedWhileRunning(t, r, []cluster.Process{victim})
@@ -103,7 +106,7 @@ func (r *rig) strandTwoMembers(t *testing.T, a *actor, forget func(*testing.T, *
 	putBack()
 	forget(t, r)
 	r.restartAllBut(t, keeper)
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		if r.Client(0).Healthy(t.Context()) == nil {
 			a.connect()
 			after := a.call("/log").ok()
@@ -115,33 +118,33 @@ func (r *rig) strandTwoMembers(t *testing.T, a *actor, forget func(*testing.T, *
 }
 
 // cutPower kills every process that runs.
-func (r *rig) cutPower(t *testing.T) {
+func (r *testCluster) cutPower(t *testing.T) {
 	t.Helper()
 	r.kill(t, slices.DeleteFunc(r.Info().Processes, func(p cluster.Process) bool { return !p.Alive() })...)
 }
 
-func (r *rig) restartAllBut(t *testing.T, absent cluster.Process) {
+func (r *testCluster) restartAllBut(t *testing.T, absent cluster.Process) {
 	t.Helper()
 	for _, p := range r.Info().Processes {
 		if p.Name != absent.Name {
-			check(t, r.Restart(p.Name))
+			rig.Check(t, r.Restart(p.Name))
 		}
 	}
 }
 
-func (r *rig) awaitNodes(t *testing.T) {
+func (r *testCluster) awaitNodes(t *testing.T) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	for _, p := range r.Info().Role(cluster.RoleNode) {
-		check(t, r.Ready(ctx, p.Name))
+		rig.Check(t, r.Ready(ctx, p.Name))
 	}
 }
 
 // awaitReady returns once every process serves, and every member votes.
-func (r *rig) awaitReady(t *testing.T) {
+func (r *testCluster) awaitReady(t *testing.T) {
 	t.Helper()
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		_, err := r.torpor(t, "ready")
 		return err
 	})

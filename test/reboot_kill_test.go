@@ -15,6 +15,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 var rebootKills = flag.Int("reboot-kills", 3, "how many times a node dies among reboots")
@@ -38,7 +39,7 @@ type rebooter struct {
 
 func (c *rebooter) work() {
 	for {
-		note := newName("n")
+		note := rig.NewName("n")
 		r, _ := c.insist(http.MethodPost, client.ActorPath(c.id, note), nil, "Idempotency-Key: "+note)
 		if slices.Contains([]string{"interrupted", "rolled_back", "already_ran"}, r.Header.Get("Torpor-Error")) {
 			c.doubtful = append(c.doubtful, note)
@@ -77,12 +78,15 @@ func (c *rebooter) judge(note string, now seen, rollbacks uint64) {
 	if c.last.Boot != "" && now.Boot != c.last.Boot && !crashed && !c.rebooted {
 		fail("it lost its memory silently")
 	}
-	c.filed, c.doubtful, c.last = now.Filed, nil, now
-	c.rollbacks, c.rebooted = rollbacks, false
+	c.filed = now.Filed
+	c.doubtful = nil
+	c.last = now
+	c.rollbacks = rollbacks
+	c.rebooted = false
 }
 
 func (c *rebooter) reboot() {
-	r, repeated := c.insist(http.MethodPost, "/v1/actors/"+c.id+"/reboot", nil, "Idempotency-Key: "+newName("reboot"))
+	r, repeated := c.insist(http.MethodPost, "/v1/actors/"+c.id+"/reboot", nil, "Idempotency-Key: "+rig.NewName("reboot"))
 	if r.ok().rollbacks() <= c.rollbacks || r.checkpoint() <= c.checkpoint {
 		c.t.Fatalf("%s: a reboot answered %v with %d rollbacks, and the client knew %+v", c.id, r, r.rollbacks(), *c)
 	}
@@ -90,7 +94,8 @@ func (c *rebooter) reboot() {
 	if r.rollbacks() == c.rollbacks+1 {
 		c.safe, c.rollbacks = len(c.filed), r.rollbacks()
 	}
-	c.checkpoint, c.rebooted = r.checkpoint(), true
+	c.checkpoint = r.checkpoint()
+	c.rebooted = true
 	c.dead[c.last.Boot] = true
 	c.forks.Add(1)
 	if repeated {
@@ -117,13 +122,13 @@ func (c *rebooter) step() {
 		var status client.Actor
 		r, _ := c.insist(http.MethodGet, path, nil)
 		r.ok().decode(&status)
-		equal(c.t, "the limit on the memory of "+c.id, status.Memory, c.memory)
+		rig.Equal(c.t, "the limit on the memory of "+c.id, status.Memory, c.memory)
 	}
 }
 
 func TestRebootsWhileNodesDie(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 3, Workers: 2, Args: []string{"--hurry", "--checkpoint-every", "1s", "--node-memory", "1GiB"}})
+	r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 2, Args: []string{"--hurry", "--checkpoint-every", "1s", "--node-memory", "1GiB"}})
 	template := r.template(t, probe)
 
 	var reboots, repeated atomic.Int64
@@ -147,19 +152,20 @@ func TestRebootsWhileNodesDie(t *testing.T) {
 	// Each node is killed at a random moment, and its successor dies at a step of a save, many of which are reboots.
 	nodes := r.Info().Role(cluster.RoleNode)
 	for i := 0; i < *rebootKills && working.Err() == nil; i++ {
-		node, step := nodes[rand.N(len(nodes))].Name, []string{"commit", "packs", "cut"}[i%3]
+		node := nodes[rand.N(len(nodes))].Name
+		step := []string{"commit", "packs", "cut"}[i%3]
 		ctx, cancel := context.WithTimeout(working, patience)
 		defer cancel()
 		for enough := reboots.Load() + 8; reboots.Load() < enough; time.Sleep(50 * time.Millisecond) {
-			check(t, ctx.Err())
+			rig.Check(t, ctx.Err())
 		}
 		err := r.Restart(node, fmt.Sprintf("TORPOR_CRASH_AT=%s:%d", step, 1+rand.N(4)))
 		if err != nil && !strings.Contains(err.Error(), "ended at once") {
 			t.Fatal(err)
 		}
-		check(t, r.Wait(ctx, node))
-		check(t, r.Restart(node))
-		check(t, r.Ready(ctx, node))
+		rig.Check(t, r.Wait(ctx, node))
+		rig.Check(t, r.Restart(node))
+		rig.Check(t, r.Ready(ctx, node))
 	}
 	stop()
 	load.Wait()
@@ -173,6 +179,6 @@ func TestRebootsWhileNodesDie(t *testing.T) {
 		c.work()
 	}
 	_, err := torpor(t, nil, "store", "check", "--dir", r.Dir())
-	check(t, err)
+	rig.Check(t, err)
 	t.Logf("%d reboots, of which %d had to be sent again", reboots.Load(), repeated.Load())
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // reboot checks what every reboot promises: a higher checkpoint, and one more rollback.
@@ -22,7 +23,7 @@ func (a *actor) reboot(header ...string) reply {
 	if body.Checkpoint <= before.Checkpoint || body.Checkpoint < before.Epoch || body.Checkpoint != r.checkpoint() {
 		a.t.Errorf("the reboot answered %v, and before it the status was %+v", r, before)
 	}
-	equal(a.t, "rollbacks after a reboot", r.rollbacks(), before.Rollbacks+1)
+	rig.Equal(a.t, "rollbacks after a reboot", r.rollbacks(), before.Rollbacks+1)
 	return r
 }
 
@@ -30,8 +31,8 @@ func (a *actor) reboot(header ...string) reply {
 func (a *actor) remembers(inMemory, inFile string) (s seen) {
 	a.t.Helper()
 	a.call("/log").ok().decode(&s)
-	equal(a.t, "the notes in memory", strings.Join(s.Notes, " "), inMemory)
-	equal(a.t, "the notes in the file", strings.Join(s.Filed, " "), inFile)
+	rig.Equal(a.t, "the notes in memory", strings.Join(s.Notes, " "), inMemory)
+	rig.Equal(a.t, "the notes in the file", strings.Join(s.Filed, " "), inFile)
 	return s
 }
 
@@ -47,16 +48,16 @@ func (a *actor) run(command string) string {
 }
 
 func TestARebootKeepsFilesAndNoMemory(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		first := a.call("/unsaved", "Idempotency-Key: spent").ok()
 		a.reboot()
-		equal(t, "the state", a.status().State, "running")
+		rig.Equal(t, "the state", a.status().State, "running")
 		if a.remembers("", "unsaved").Boot == first.seen().Boot {
 			t.Error("the same process answered after a reboot")
 		}
-		equal(t, "ranges of lost requests", len(a.status().Lost), 0)
-		equal(t, "Torpor-Replayed", a.call("/unsaved", "Idempotency-Key: spent").ok().Header.Get("Torpor-Replayed"), "true")
+		rig.Equal(t, "ranges of lost requests", len(a.status().Lost), 0)
+		rig.Equal(t, "Torpor-Replayed", a.call("/unsaved", "Idempotency-Key: spent").ok().Header.Get("Torpor-Replayed"), "true")
 		a.call("/stale", "Torpor-Expect-Rollbacks: 0").refused(http.StatusPreconditionFailed, "state_lost")
 
 		for _, drop := range []client.Drop{client.DropNothing, client.DropAll} {
@@ -76,7 +77,7 @@ func TestARepeatedRebootHappensOnce(t *testing.T) {
 	first := a.reboot("Idempotency-Key: once") // of an actor that never ran
 	a.call("/since").ok()
 	again := a.do(http.MethodPost, "/reboot", nil, "Idempotency-Key: once", "Torpor-Expect-Rollbacks: 0").ok()
-	equal(t, "rollbacks", again.rollbacks(), first.rollbacks())
+	rig.Equal(t, "rollbacks", again.rollbacks(), first.rollbacks())
 	a.do(http.MethodPost, "/reboot", nil, "Torpor-Expect-Rollbacks: 0").refused(http.StatusPreconditionFailed, "state_lost")
 	a.noted("since")
 	a.reboot("Torpor-Expect-Rollbacks: 1")
@@ -88,9 +89,9 @@ func TestARebootWaitsForNoRequestStreamOrHold(t *testing.T) {
 	a.call("/hold?header=Torpor-Keep-Awake:1h").ok()
 	stream := a.events()
 	stuck := a.send("/http/stuck?until=never")
-	eventually(t, func() error { // the guest gets no other request meanwhile, so only its record can tell
+	poll.Eventually(t, func() error { // the guest gets no other request meanwhile, so only its record can tell
 		timeline, err := a.router().Timeline(t.Context(), a.id)
-		check(t, err)
+		rig.Check(t, err)
 		if stay := timeline.Stays[len(timeline.Stays)-1]; stay.Requests.Last < 3 {
 			return fmt.Errorf("the third request has not been delivered: %+v", stay)
 		}
@@ -102,7 +103,7 @@ func TestARebootWaitsForNoRequestStreamOrHold(t *testing.T) {
 	if stream.readToEnd() == nil {
 		t.Error("the stream looked whole")
 	}
-	equal(t, "the rollbacks of the request that waited", a.receive(behind).ok().rollbacks(), 1)
+	rig.Equal(t, "the rollbacks of the request that waited", a.receive(behind).ok().rollbacks(), 1)
 	a.remembers("behind", "hold events stuck behind")
 	a.awaitState("asleep") // the hold has gone with its process
 }
@@ -149,13 +150,13 @@ func TestARebootKeepsWhatOpenFilesHeld(t *testing.T) {
 	before := used()
 	a.reboot()
 	a.pause(client.DropAll)
-	equal(t, "the contents", a.run("cd /work; cat appended rewritten mapped stamped"), "appendedrewrittenmappedstamped")
-	equal(t, "the mode and time", a.run("stat -c '%a %Y' /work/stamped"), "604 1000000000")
-	equal(t, "the links of a file that lost a name while open", a.run("stat -c %h /work/twin"), "1")
+	rig.Equal(t, "the contents", a.run("cd /work; cat appended rewritten mapped stamped"), "appendedrewrittenmappedstamped")
+	rig.Equal(t, "the mode and time", a.run("stat -c '%a %Y' /work/stamped"), "604 1000000000")
+	rig.Equal(t, "the links of a file that lost a name while open", a.run("stat -c %h /work/twin"), "1")
 	if after := used(); after > before-60 {
 		t.Errorf("%d MiB were used before the reboot, and %d after: a deleted file of 64 MiB is still there", before, after)
 	}
-	equal(t, "deleting an open file again", a.run("exec 3</work/twin; rm /work/twin; wc -c <&3"), fmt.Sprint(64<<20))
+	rig.Equal(t, "deleting an open file again", a.run("exec 3</work/twin; rm /work/twin; wc -c <&3"), fmt.Sprint(64<<20))
 }
 
 func TestARebootKeepsFIFOsAndSockets(t *testing.T) {
@@ -164,9 +165,9 @@ func TestARebootKeepsFIFOsAndSockets(t *testing.T) {
 	a.run(`mkfifo -m 640 /fifo; python3 -c 'import socket; socket.socket(socket.AF_UNIX).bind("/socket")'`)
 	a.reboot()
 	a.pause(client.DropAll)
-	equal(t, "the files", a.run("stat -c '%F %a' /fifo; stat -c %F /socket"), "fifo 640\nsocket")
-	equal(t, "what goes through the FIFO", a.run("echo word >/fifo & cat /fifo"), "word")
-	equal(t, "what a connection to the socket gets", a.run(`python3 -c '
+	rig.Equal(t, "the files", a.run("stat -c '%F %a' /fifo; stat -c %F /socket"), "fifo 640\nsocket")
+	rig.Equal(t, "what goes through the FIFO", a.run("echo word >/fifo & cat /fifo"), "word")
+	rig.Equal(t, "what a connection to the socket gets", a.run(`python3 -c '
 import errno, os, socket
 print(errno.errorcode[socket.socket(socket.AF_UNIX).connect_ex("/socket")])
 os.unlink("/socket")
@@ -200,7 +201,7 @@ func TestARebootEndsACrashLoop(t *testing.T) {
 	if answer.Started || answer.Problem == "" {
 		t.Errorf("the reboot answered %+v", answer)
 	}
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		a.call("/log", "Torpor-Wait: 1s").refused(http.StatusServiceUnavailable, "not_delivered")
 		if a.status().CrashLoop == nil {
 			return fmt.Errorf("its status shows no crash loop")
@@ -208,25 +209,25 @@ func TestARebootEndsACrashLoop(t *testing.T) {
 		return nil
 	})
 	_, err := one.torpor(t, "actor", "reboot", a.id, "--rescue")
-	check(t, err)
+	rig.Check(t, err)
 	_, err = one.torpor(t, "actor", "exec", a.id, "--", "cp", "/good.py", "/guest.py")
-	check(t, err)
+	rig.Check(t, err)
 	a.reboot().decode(&answer)
-	equal(t, "started", answer.Started, true)
-	equal(t, "the crash loop", a.status().CrashLoop, nil)
+	rig.Equal(t, "started", answer.Started, true)
+	rig.Equal(t, "the crash loop", a.status().CrashLoop, nil)
 	a.remembers("", "sh")
 }
 
 func TestANodeIsKilledAtEachStepOfAReboot(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 1, Args: rarely})
+	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: rarely})
 	for _, step := range []string{"cut", "packs", "commit"} {
 		for _, running := range []bool{true, false} {
 			a := r.actor(t, probe)
 			a.call("/saved").ok()
 			a.pause(client.DropNothing)
-			check(t, r.Restart(r.node().Name, "TORPOR_CRASH_AT="+step))
-			check(t, r.Ready(t.Context(), r.node().Name))
+			rig.Check(t, r.Restart(r.node().Name, "TORPOR_CRASH_AT="+step))
+			rig.Check(t, r.Ready(t.Context(), r.node().Name))
 			a.connect()
 			filed := "saved"
 			if running {
@@ -242,12 +243,12 @@ func TestANodeIsKilledAtEachStepOfAReboot(t *testing.T) {
 			rollbacks := a.status().Rollbacks
 			if step == "commit" {
 				a.remembers("", filed)
-				equal(t, "rollbacks", rollbacks, 1)
-				equal(t, "rollbacks after a repeat", a.do(http.MethodPost, "/reboot", nil, "Idempotency-Key: once").ok().rollbacks(), 1)
+				rig.Equal(t, "rollbacks", rollbacks, 1)
+				rig.Equal(t, "rollbacks after a repeat", a.do(http.MethodPost, "/reboot", nil, "Idempotency-Key: once").ok().rollbacks(), 1)
 				continue
 			}
 			a.noted("saved")
-			equal(t, "whether a rollback was counted", rollbacks == 1, running)
+			rig.Equal(t, "whether a rollback was counted", rollbacks == 1, running)
 			a.reboot("Idempotency-Key: once")
 			a.remembers("", "saved")
 		}
@@ -256,7 +257,7 @@ func TestANodeIsKilledAtEachStepOfAReboot(t *testing.T) {
 
 func TestARebootNeedsNoDamagedMemory(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 1, Args: rarely})
+	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: rarely})
 	a := r.actor(t, probe)
 	// These bytes are in the memory of a child and in no file, and they are stored as they are, since they do not compress.
 	a.run(`python3 -c '
@@ -267,7 +268,7 @@ while True:
     sum(secret)
     time.sleep(0.05)' >/hex 2>&1 & until test -s /hex; do sleep 0.1; done`)
 	sample, err := hex.DecodeString(a.run("cat /hex"))
-	check(t, err)
+	rig.Check(t, err)
 	a.pause(client.DropAll)
 	sealed := slices.Concat(r.sealedForms(t, sample[:32]), r.sealedForms(t, sample[32:])) // one half may span two pages
 	if len(sealed) == 0 {
@@ -283,5 +284,5 @@ while True:
 	a.pause(client.DropAll)
 	a.remembers("", "sh sh")
 	_, err = torpor(t, nil, "store", "check", "--dir", r.Dir())
-	check(t, err)
+	rig.Check(t, err)
 }

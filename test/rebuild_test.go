@@ -18,6 +18,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/store/storetest"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // scrubbingHard has the collector and the scrubber hardly rest, so that they soon delete whatever they take for garbage.
@@ -28,8 +29,8 @@ const scrubbedWithin = 4 * time.Second
 
 // confirmed is what a cluster has told its clients, most of it after a copy was made of the registry's disks.
 type confirmed struct {
-	t   *testing.T
-	rig *rig
+	t       *testing.T
+	cluster *testCluster
 
 	old, deleted, neverRan, late, fork, ofSnapshot *actor
 	kept, revoked                                  client.Token
@@ -39,8 +40,8 @@ type confirmed struct {
 }
 
 // beforeTheCopy does what an old disk will remember.
-func beforeTheCopy(t *testing.T, r *rig) *confirmed {
-	c := &confirmed{t: t, rig: r, old: r.actor(t, probe), deleted: r.actor(t, probe)}
+func beforeTheCopy(t *testing.T, r *testCluster) *confirmed {
+	c := &confirmed{t: t, cluster: r, old: r.actor(t, probe), deleted: r.actor(t, probe)}
 	c.old.call("/one", "Torpor-Durable: true").ok()
 	c.deleted.call("/one", "Torpor-Durable: true").ok()
 	c.revoked = c.newToken()
@@ -48,8 +49,8 @@ func beforeTheCopy(t *testing.T, r *rig) *confirmed {
 }
 
 func (c *confirmed) newToken() client.Token {
-	token, err := c.rig.Client(0).CreateToken(c.t.Context(), client.Scope{Read: true}, 0, "")
-	check(c.t, err)
+	token, err := c.cluster.Client(0).CreateToken(c.t.Context(), client.Scope{Read: true}, 0, "")
+	rig.Check(c.t, err)
 	return token
 }
 
@@ -65,19 +66,19 @@ func (c *confirmed) reconnect() {
 
 // afterTheCopy does what an old disk will forget. It ends with a durable answer, and the caller kills the cluster at once.
 func (c *confirmed) afterTheCopy() {
-	t, r := c.t, c.rig
+	t, r := c.t, c.cluster
 	c.reconnect()
 	c.deleted.delete()
-	check(t, r.Client(0).RevokeToken(t.Context(), c.revoked.ID))
+	rig.Check(t, r.Client(0).RevokeToken(t.Context(), c.revoked.ID))
 	c.kept = c.newToken()
 	c.neverRan = r.actor(t, probe)
 
 	c.late = r.actor(t, probe)
 	c.late.setTimers("tomorrow=24h")
 	c.fork = c.late.fork()
-	c.snapshot = newName("snapshot")
+	c.snapshot = rig.NewName("snapshot")
 	_, err := r.Client(0).Snapshot(t.Context(), c.late.id, c.snapshot)
-	check(t, err)
+	rig.Check(t, err)
 	c.ofSnapshot = r.actorOf(t, c.snapshot)
 	c.ofSnapshot.call("/own", "Torpor-Durable: true").ok()
 	c.sleptAt = c.ofSnapshot.pause(client.DropNothing) // left running, it could rightly be saved again
@@ -88,12 +89,12 @@ func (c *confirmed) afterTheCopy() {
 
 // holds checks that a rebuilt cluster stands by all of it.
 func (c *confirmed) holds() {
-	t, r := c.t, c.rig
+	t, r := c.t, c.cluster
 	c.reconnect()
 
 	c.old.call("/three", fmt.Sprint("Torpor-Expect-Rollbacks: ", c.last.rollbacks())).refused(http.StatusPreconditionFailed, "state_lost")
 	again := c.old.call("/two", "Idempotency-Key: two").ok()
-	equal(t, "Torpor-Replayed", again.Header.Get("Torpor-Replayed"), "true")
+	rig.Equal(t, "Torpor-Replayed", again.Header.Get("Torpor-Replayed"), "true")
 	next := c.old.call("/three").ok()
 	c.old.noted("one two three")
 	if next.epoch() <= c.last.epoch() || next.seq() <= c.last.seq() || next.rollbacks() <= c.last.rollbacks() {
@@ -103,7 +104,7 @@ func (c *confirmed) holds() {
 		t.Errorf("lost is %v, and the last saved request is %d", lost, c.last.seq())
 	}
 
-	equal(t, "the checkpoint of an actor that slept through it", c.ofSnapshot.pause(client.DropNothing), c.sleptAt)
+	rig.Equal(t, "the checkpoint of an actor that slept through it", c.ofSnapshot.pause(client.DropNothing), c.sleptAt)
 
 	// It was delivered before a durable answer was given, so the catalog has its id.
 	c.late.call("/unsaved", "Idempotency-Key: unsaved").refused(http.StatusGone, "rolled_back")
@@ -113,20 +114,20 @@ func (c *confirmed) holds() {
 	c.late.awaitTimers("tomorrow")
 
 	c.deleted.do(http.MethodGet, "", nil).refused(http.StatusNotFound, "not_found")
-	equal(t, "the template of an actor that never ran", c.neverRan.status().Template, probe.name)
+	rig.Equal(t, "the template of an actor that never ran", c.neverRan.status().Template, probe.name)
 	url := r.Info().Routers[0]
 	_, err := client.New(url, c.revoked.Token).Nodes(t.Context())
-	equal(t, "the error for a revoked token", client.Code(err), "unauthenticated")
+	rig.Equal(t, "the error for a revoked token", client.Code(err), "unauthenticated")
 	_, err = client.New(url, c.kept.Token).Nodes(t.Context())
-	check(t, err)
+	rig.Check(t, err)
 
 	// The fork and the snapshot must keep their source's packs when it is deleted, and nothing else may go either.
 	c.late.noted("set")
 	c.late.delete()
 	c.old.pause(client.DropAll)
 	time.Sleep(scrubbedWithin)
-	_, err = torpor(t, r.options.Env, "store", "check", "--dir", r.Dir())
-	check(t, err)
+	_, err = torpor(t, r.Options.Env, "store", "check", "--dir", r.Dir())
+	rig.Check(t, err)
 	c.old.noted("one two three")
 	c.fork.noted("set")
 	c.ofSnapshot.noted("set own")
@@ -135,38 +136,38 @@ func (c *confirmed) holds() {
 }
 
 // kill sends SIGKILL to some processes, and waits until they have ended.
-func (r *rig) kill(t *testing.T, processes ...cluster.Process) {
+func (r *testCluster) kill(t *testing.T, processes ...cluster.Process) {
 	t.Helper()
 	r.signal(t, syscall.SIGKILL, processes)
 	for _, p := range processes {
-		check(t, p.Wait(t.Context()))
+		rig.Check(t, p.Wait(t.Context()))
 	}
 }
 
-func (r *rig) signal(t *testing.T, sig syscall.Signal, processes []cluster.Process) {
+func (r *testCluster) signal(t *testing.T, sig syscall.Signal, processes []cluster.Process) {
 	t.Helper()
 	for _, p := range processes {
-		check(t, r.Signal(p.Name, sig))
+		rig.Check(t, r.Signal(p.Name, sig))
 	}
 }
 
 // startAll runs the argv of some processes, and waits until they serve.
-func (r *rig) startAll(t *testing.T, processes ...cluster.Process) {
+func (r *testCluster) startAll(t *testing.T, processes ...cluster.Process) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	for _, p := range processes {
-		check(t, r.Restart(p.Name, r.options.Env...))
+		rig.Check(t, r.Restart(p.Name, r.Options.Env...))
 	}
 	for _, p := range processes {
-		check(t, r.Ready(ctx, p.Name))
+		rig.Check(t, r.Ready(ctx, p.Name))
 	}
 }
 
 // onDisk lists what a snapshot of a process's folder would hold. That leaves out its mounts, and the log that the test shows.
 func onDisk(t *testing.T, dir string) (paths []string) {
 	entries, err := os.ReadDir(dir)
-	check(t, err)
+	rig.Check(t, err)
 	for _, e := range entries {
 		if !slices.Contains([]string{"sandboxes", "volumes", "log"}, e.Name()) {
 			paths = append(paths, filepath.Join(dir, e.Name()))
@@ -186,22 +187,22 @@ func copyInto(t *testing.T, dir string, paths []string) {
 
 // A mishap is what happens to the folders of some processes. It is called before the changes that must
 // survive, and returns what is done to the folders after those, when the processes are dead.
-type mishap func(t *testing.T, r *rig, processes []cluster.Process) (strike func())
+type mishap func(t *testing.T, r *testCluster, processes []cluster.Process) (strike func())
 
-func emptied(t *testing.T, _ *rig, processes []cluster.Process) func() {
+func emptied(t *testing.T, _ *testCluster, processes []cluster.Process) func() {
 	return func() {
 		for _, p := range processes {
 			for _, path := range onDisk(t, p.Dir) {
-				check(t, os.RemoveAll(path))
+				rig.Check(t, os.RemoveAll(path))
 			}
 		}
 	}
 }
 
-func copyFolders(t *testing.T, r *rig, processes []cluster.Process) (putBack func()) {
+func copyFolders(t *testing.T, r *testCluster, processes []cluster.Process) (putBack func()) {
 	copies := map[string]string{}
 	for _, p := range processes {
-		copies[p.Dir] = tempDir(t)
+		copies[p.Dir] = rig.TempDir(t)
 		copyInto(t, copies[p.Dir], onDisk(t, p.Dir))
 	}
 	return func() {
@@ -212,16 +213,16 @@ func copyFolders(t *testing.T, r *rig, processes []cluster.Process) (putBack fun
 	}
 }
 
-func copiedWhileRunning(t *testing.T, r *rig, processes []cluster.Process) func() {
+func copiedWhileRunning(t *testing.T, r *testCluster, processes []cluster.Process) func() {
 	r.signal(t, syscall.SIGSTOP, processes) // so that the copy is of one moment, as a snapshot of a disk is
 	defer r.signal(t, syscall.SIGCONT, processes)
 	return copyFolders(t, r, processes)
 }
 
-func copiedWhileStopped(t *testing.T, r *rig, processes []cluster.Process) func() {
+func copiedWhileStopped(t *testing.T, r *testCluster, processes []cluster.Process) func() {
 	r.signal(t, syscall.SIGTERM, processes)
 	for _, p := range processes {
-		check(t, p.Wait(t.Context()))
+		rig.Check(t, p.Wait(t.Context()))
 	}
 	defer r.startAll(t, processes...)
 	return copyFolders(t, r, processes)
@@ -239,7 +240,7 @@ func (e *envOf) Setenv(key, value string) { e.env = append(e.env, key+"="+value)
 
 // withStore returns the options of one node whose store is outside its own folder.
 func withStore(t *testing.T, kind string) cluster.Options {
-	where := tempDir(t)
+	where := rig.TempDir(t)
 	vars := &envOf{TB: t}
 	if kind == "s3" {
 		where = storetest.S3(vars)
@@ -253,7 +254,7 @@ func TestALoneNodeCatchesUpWithItsStore(t *testing.T) {
 		for name, prepare := range mishaps {
 			t.Run(kind+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				r := ownRig(t, withStore(t, kind))
+				r := ownCluster(t, withStore(t, kind))
 				c := beforeTheCopy(t, r)
 				strike := prepare(t, r, []cluster.Process{r.node()})
 				c.afterTheCopy()
@@ -271,8 +272,9 @@ func TestAClusterIsRebuiltByOneCommand(t *testing.T) {
 	for _, name := range []string{"emptied", "copied while running"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := ownRig(t, cluster.Options{Nodes: 3, Workers: 2, Args: scrubbingHard})
-			members, nodes := r.Info().Role(cluster.RoleRegistry), r.Info().Role(cluster.RoleNode)
+			r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 2, Args: scrubbingHard})
+			members := r.Info().Role(cluster.RoleRegistry)
+			nodes := r.Info().Role(cluster.RoleNode)
 			rebuild := []string{"registry", "rebuild", "--join", members[0].Addr,
 				"--secret-file", cluster.SecretPath(r.Dir()), "--servers-from", nodes[0].Dir}
 			if name == "emptied" { // as if no folder with a list of the servers were left
@@ -293,7 +295,7 @@ func TestAClusterIsRebuiltByOneCommand(t *testing.T) {
 
 			// A node serves nothing from such a registry, and says what to do.
 			err = r.Restart(nodes[0].Name)
-			check(t, nodes[0].Wait(t.Context()))
+			rig.Check(t, nodes[0].Wait(t.Context()))
 			log, readErr := os.ReadFile(nodes[0].Log())
 			mentions(t, errors.Join(err, readErr, errors.New(string(log))), "torpor registry rebuild")
 
@@ -301,7 +303,7 @@ func TestAClusterIsRebuiltByOneCommand(t *testing.T) {
 			server := r.Info().Role(cluster.RoleStore)[0]
 			r.kill(t, server)
 			said, err := torpor(t, nil, rebuild...)
-			check(t, err)
+			rig.Check(t, err)
 			mentions(t, errors.New(said), "5 actors and 2 templates")
 			r.startAll(t, server)
 			r.startAll(t, nodes...)
@@ -312,32 +314,33 @@ func TestAClusterIsRebuiltByOneCommand(t *testing.T) {
 
 func TestUpRebuildsItsRegistryByItself(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 3, Workers: 2, Args: scrubbingHard})
+	r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 2, Args: scrubbingHard})
 	lost := slices.Concat(r.Info().Role(cluster.RoleNode), r.Info().Role(cluster.RoleRegistry))
 	c := beforeTheCopy(t, r)
 	c.afterTheCopy()
 	r.kill(t, lost...)
 	_ = r.Stop() // it may report those that were killed
 	emptied(t, r, lost)()
-	check(t, r.launch())
+	rig.Check(t, r.Launch())
 	c.holds()
 }
 
 func TestARebuildReadsNoPack(t *testing.T) {
 	t.Parallel()
 	options := withStore(t, "folder")
-	r := ownRig(t, options)
+	r := ownCluster(t, options)
 	c := beforeTheCopy(t, r)
 	c.afterTheCopy()
 	r.kill(t, r.node())
 	emptied(t, r, []cluster.Process{r.node()})()
 
-	packs, aside := filepath.Join(options.Args[1], "packs"), filepath.Join(options.Args[1], "aside")
-	check(t, os.Rename(packs, aside))
+	packs := filepath.Join(options.Args[1], "packs")
+	aside := filepath.Join(options.Args[1], "aside")
+	rig.Check(t, os.Rename(packs, aside))
 	_, err := torpor(t, nil, "registry", "rebuild", "--dir", r.Dir())
-	check(t, err)
-	check(t, os.RemoveAll(packs)) // the empty folders that the command has made
-	check(t, os.Rename(aside, packs))
+	rig.Check(t, err)
+	rig.Check(t, os.RemoveAll(packs)) // the empty folders that the command has made
+	rig.Check(t, os.Rename(aside, packs))
 	r.startAll(t, r.node())
 	c.holds()
 }
@@ -345,25 +348,25 @@ func TestARebuildReadsNoPack(t *testing.T) {
 func TestALostCatalogIsReportedAndWrittenAgain(t *testing.T) {
 	t.Parallel()
 	options := withStore(t, "folder")
-	r := ownRig(t, options)
+	r := ownCluster(t, options)
 	c := beforeTheCopy(t, r)
 	objects, err := store.NewFolder(options.Args[1])
-	check(t, err)
+	rig.Check(t, err)
 
 	// The writer reads its catalog a second after it starts, and then not for ten minutes.
 	time.Sleep(scrubbedWithin)
 	all, err := objects.Objects(t.Context())
-	check(t, err)
+	rig.Check(t, err)
 	for _, o := range all {
 		if o.Kind == store.KindSnapshot {
-			check(t, store.DeleteObject(t.Context(), objects, o))
+			rig.Check(t, store.DeleteObject(t.Context(), objects, o))
 		}
 	}
 	said, _ := torpor(t, nil, "store", "check", "--dir", r.Dir())
 	mentions(t, errors.New(said), "catalog", "has no snapshot")
 
 	r.restart(t)
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		_, err := torpor(t, nil, "store", "check", "--dir", r.Dir())
 		return err
 	})
@@ -377,25 +380,25 @@ func TestALostCatalogIsReportedAndWrittenAgain(t *testing.T) {
 func TestASecondNodeRefusesAStoreThatIsInUse(t *testing.T) {
 	t.Parallel()
 	options := withStore(t, "folder")
-	r := ownRig(t, options)
+	r := ownCluster(t, options)
 	a := r.actor(t, probe)
 	first := a.call("/one", "Torpor-Durable: true").ok()
 
-	second := &rig{options: options}
-	second.options.Dir = tempDir(t)
-	copyInto(t, second.options.Dir, []string{cluster.SecretPath(r.Dir())})
-	err := second.launch()
+	second := newCluster(options)
+	second.Options.Dir = rig.TempDir(t)
+	copyInto(t, second.Options.Dir, []string{cluster.SecretPath(r.Dir())})
+	err := second.Launch()
 	if err == nil {
-		check(t, second.Stop())
+		rig.Check(t, second.Stop())
 	}
 	mentions(t, err, "the store is in use")
-	equal(t, "the rollbacks", a.call("/two", "Torpor-Durable: true").ok().rollbacks(), first.rollbacks())
+	rig.Equal(t, "the rollbacks", a.call("/two", "Torpor-Durable: true").ok().rollbacks(), first.rollbacks())
 
 	// If the first is frozen, the second cannot tell. Then it is the first that must stop, when it thaws.
 	r.signal(t, syscall.SIGSTOP, []cluster.Process{r.node()})
-	second = ownRig(t, second.options)
+	second = ownCluster(t, second.Options)
 	r.signal(t, syscall.SIGCONT, []cluster.Process{r.node()})
-	check(t, r.node().Wait(t.Context()))
+	rig.Check(t, r.node().Wait(t.Context()))
 	_ = r.Stop() // it may report the node
 	r.Running = nil
 	second.handle(t, a.id).noted("one two")
@@ -405,7 +408,7 @@ func TestASecondNodeRefusesAStoreThatIsInUse(t *testing.T) {
 func takeStorePorts(t *testing.T, servers []cluster.Process) {
 	for _, p := range servers {
 		l, err := net.Listen("tcp", p.Addr)
-		check(t, err)
+		rig.Check(t, err)
 		t.Cleanup(func() { l.Close() })
 	}
 }
@@ -416,8 +419,9 @@ func TestARebuildFindsStoreServersThatHaveMoved(t *testing.T) {
 	for _, name := range []string{"emptied", "copied while running"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := ownRig(t, cluster.Options{Nodes: 3, Workers: 2, Args: scrubbingHard})
-			members, servers := r.Info().Role(cluster.RoleRegistry), r.Info().Role(cluster.RoleStore)
+			r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 2, Args: scrubbingHard})
+			members := r.Info().Role(cluster.RoleRegistry)
+			servers := r.Info().Role(cluster.RoleStore)
 			c := beforeTheCopy(t, r)
 			strike := mishaps[name](t, r, members)
 			c.afterTheCopy()
@@ -425,7 +429,7 @@ func TestARebuildFindsStoreServersThatHaveMoved(t *testing.T) {
 			_ = r.Stop() // it may report those that were killed
 			strike()
 			takeStorePorts(t, servers)
-			check(t, r.launch())
+			rig.Check(t, r.Launch())
 			c.holds()
 		})
 	}
@@ -437,8 +441,9 @@ func TestRunningNodesRefuseMembersThatWerePutBack(t *testing.T) {
 	for name, frozen := range map[string]bool{"all have run": false, "one was frozen since before the copy": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := ownRig(t, cluster.Options{Nodes: 3, Workers: 1, Args: scrubbingHard})
-			members, nodes := r.Info().Role(cluster.RoleRegistry), r.Info().Role(cluster.RoleNode)
+			r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 1, Args: scrubbingHard})
+			members := r.Info().Role(cluster.RoleRegistry)
+			nodes := r.Info().Role(cluster.RoleNode)
 			a := r.actor(t, probe)
 			a.call("/one", "Torpor-Durable: true").ok()
 			a.pause(client.DropNothing)
@@ -448,8 +453,8 @@ func TestRunningNodesRefuseMembersThatWerePutBack(t *testing.T) {
 			putBack := copiedWhileRunning(t, r, members)
 			durable := http.Header{"Torpor-Durable": {"true"}, "Torpor-Wait": {"1m"}}
 			resp, err := r.Client(0).Do(t.Context(), http.MethodPost, "/v1/actors/"+a.id+"/http/two", durable, nil)
-			check(t, err)
-			check(t, resp.Err())
+			rig.Check(t, err)
+			rig.Check(t, resp.Err())
 			r.kill(t, members...)
 			putBack()
 			r.startAll(t, members...)
@@ -465,7 +470,7 @@ func TestRunningNodesRefuseMembersThatWerePutBack(t *testing.T) {
 				}
 			}
 			_, err = torpor(t, nil, "registry", "rebuild", "--dir", r.Dir())
-			check(t, err)
+			rig.Check(t, err)
 			r.startAll(t, nodes...)
 			a.connect()
 			a.noted("one two")

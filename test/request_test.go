@@ -20,40 +20,41 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // settle is time for something that a client cannot see to reach a router.
 const settle = 500 * time.Millisecond
 
 func TestRequestReachesTheGuestUnchanged(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		body := make([]byte, 3<<20)
 		rand.Read(body)
 		for _, method := range []string{"GET", "POST", "PUT", "PATCH", "DELETE", "OPTIONS", "PROPFIND"} {
 			for _, uri := range []string{"/", "/a/b?c=d&c=%20e", "/a%2Fb//c/../d/"} {
 				got := a.do(method, "/http"+uri, body[:100], "X-Mine: kept").seen()
-				equal(t, "the request", got.Method+" "+got.URI+" "+got.Header.Get("X-Mine"), method+" "+uri+" kept")
+				rig.Equal(t, "the request", got.Method+" "+got.URI+" "+got.Header.Get("X-Mine"), method+" "+uri+" kept")
 			}
 		}
-		equal(t, "HEAD", a.do(http.MethodHead, "/http/x", nil).Status, http.StatusOK)
+		rig.Equal(t, "HEAD", a.do(http.MethodHead, "/http/x", nil).Status, http.StatusOK)
 
 		sum := fmt.Sprintf("%x", sha256.Sum256(body))
-		equal(t, "a large body", a.do(http.MethodPost, "/http/x", body).seen().SHA256, sum)
+		rig.Equal(t, "a large body", a.do(http.MethodPost, "/http/x", body).seen().SHA256, sum)
 		chunked, err := a.router().Do(t.Context(), http.MethodPost, client.ActorPath(a.id, "x"), headers(), io.MultiReader(bytes.NewReader(body)))
-		check(t, err)
-		equal(t, "a body of unknown length", reply{chunked, t}.seen().SHA256, sum)
-		equal(t, "a large answer", len(a.call("/x?size=20000000").ok().Body), 20_000_000)
+		rig.Check(t, err)
+		rig.Equal(t, "a body of unknown length", reply{chunked, t}.seen().SHA256, sum)
+		rig.Equal(t, "a large answer", len(a.call("/x?size=20000000").ok().Body), 20_000_000)
 
 		for _, status := range []int{201, 302, 404, 503} {
 			got := a.call(fmt.Sprintf("/x?status=%d&header=Set-Cookie:a&header=Set-Cookie:b", status))
-			equal(t, "the guest's answer", fmt.Sprint(got.Status, got.Header["Set-Cookie"], got.Err()), fmt.Sprint(status, " [a b] <nil>"))
+			rig.Equal(t, "the guest's answer", fmt.Sprint(got.Status, got.Header["Set-Cookie"], got.Err()), fmt.Sprint(status, " [a b] <nil>"))
 		}
 	})
 }
 
 func TestHeaders(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		got := a.call("/x?sleep=0.2&header=Torpor-Keep-Awake:10m", "Torpor-Actor: forged", "Torpor-Epoch: 999", "Torpor-Seq: 999")
 		inside := got.seen().Header
@@ -62,12 +63,12 @@ func TestHeaders(t *testing.T) {
 				t.Errorf("%s: the guest saw %q, and the client %q", name, inside[name], outside)
 			}
 		}
-		equal(t, "Torpor-Actor", fmt.Sprint(inside["Torpor-Actor"]), "["+a.id+"]")
+		rig.Equal(t, "Torpor-Actor", fmt.Sprint(inside["Torpor-Actor"]), "["+a.id+"]")
 		if bytes.Contains(got.Body, []byte(r.Info().Token)) || inside["Authorization"] != nil {
 			t.Errorf("the guest saw the token: %v", inside)
 		}
-		equal(t, "Torpor-Checkpoint", got.Header.Get("Torpor-Checkpoint"), "0")
-		equal(t, "Torpor-Rollbacks", got.Header.Get("Torpor-Rollbacks"), "0")
+		rig.Equal(t, "Torpor-Checkpoint", got.Header.Get("Torpor-Checkpoint"), "0")
+		rig.Equal(t, "Torpor-Rollbacks", got.Header.Get("Torpor-Rollbacks"), "0")
 		if _, ok := r.Info().Process(got.Header.Get("Torpor-Node")); !ok {
 			t.Errorf("Torpor-Node is %q", got.Header.Get("Torpor-Node"))
 		}
@@ -77,7 +78,7 @@ func TestHeaders(t *testing.T) {
 		}
 
 		next := a.call("/x").ok()
-		equal(t, "Torpor-Woke-From", next.wokeFrom(), "running")
+		rig.Equal(t, "Torpor-Woke-From", next.wokeFrom(), "running")
 		if next.Header.Get("Idempotency-Key") == got.Header.Get("Idempotency-Key") {
 			t.Error("two requests were given one id")
 		}
@@ -85,7 +86,7 @@ func TestHeaders(t *testing.T) {
 }
 
 func TestGuestCannotForgeHeaders(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		path := "/x?header=Server-Timing:queue%3Bdur=777777"
 		for _, name := range []string{"Torpor-Epoch", "torpor-checkpoint", "Torpor-Seq", "TORPOR-ROLLBACKS", "Torpor-Node", "Torpor-Woke-From",
 			"Torpor-Error", "Torpor-Replayed", "Torpor-Anything", "Idempotency-Key"} {
@@ -101,7 +102,7 @@ func TestGuestCannotForgeHeaders(t *testing.T) {
 }
 
 func TestBadRequestsAreNotDelivered(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		for _, header := range []string{
 			"Torpor-Wait: soon", "Torpor-Wait: -1s", "Torpor-Wait: 5m1s", "Torpor-Durable: perhaps",
@@ -116,25 +117,25 @@ func TestBadRequestsAreNotDelivered(t *testing.T) {
 		// The body is announced and never sent, so the refusal cannot race with it.
 		never, _ := io.Pipe()
 		req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, a.router().URL+client.ActorPath(a.id, "huge"), never)
-		check(t, err)
+		rig.Check(t, err)
 		req.ContentLength, req.Header = 1<<40, headers("Authorization: Bearer "+r.Info().Token)
 		resp, err := a.router().HTTP.Do(req)
-		check(t, err)
+		rig.Check(t, err)
 		defer resp.Body.Close()
 		body, err := io.ReadAll(resp.Body)
-		check(t, err)
+		rig.Check(t, err)
 		reply{&client.Response{Status: resp.StatusCode, Header: resp.Header, Body: body}, t}.refused(http.StatusRequestEntityTooLarge, "too_large")
 		a.noted("longest")
 	})
 }
 
 func TestReplay(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		const path = "/http/once?status=201&header=X-Mine:kept"
 		first := a.do(http.MethodPost, path, []byte("body"))
 		key := "Idempotency-Key: " + first.Header.Get("Idempotency-Key")
-		equal(t, "Torpor-Replayed", first.Header.Get("Torpor-Replayed"), "")
+		rig.Equal(t, "Torpor-Replayed", first.Header.Get("Torpor-Replayed"), "")
 		for _, between := range []func(){
 			func() {},
 			func() { a.pause(client.DropNothing) },
@@ -150,25 +151,25 @@ func TestReplay(t *testing.T) {
 			a.do(http.MethodPost, path, []byte("other"), key).refused(http.StatusUnprocessableEntity, "key_reused")
 		}
 		a.noted("once")
-		equal(t, "another actor's use of the id", fmt.Sprint(r.actor(t, probe).call("/mine", key).seen().Notes), "[mine]")
+		rig.Equal(t, "another actor's use of the id", fmt.Sprint(r.actor(t, probe).call("/mine", key).seen().Notes), "[mine]")
 	})
 }
 
 func (r reply) replays(first reply) {
 	r.t.Helper()
-	equal(r.t, "Torpor-Replayed", r.Header.Get("Torpor-Replayed"), "true")
+	rig.Equal(r.t, "Torpor-Replayed", r.Header.Get("Torpor-Replayed"), "true")
 	if r.Status != first.Status || !bytes.Equal(r.Body, first.Body) {
 		r.t.Errorf("the replay is %.100v, want %.100v", r, first)
 	}
 	for name, values := range first.Header {
 		if name != "Date" {
-			equal(r.t, "the replay's "+name, fmt.Sprint(r.Header[name]), fmt.Sprint(values))
+			rig.Equal(r.t, "the replay's "+name, fmt.Sprint(r.Header[name]), fmt.Sprint(values))
 		}
 	}
 }
 
 func TestTheLast64AnswersAreKept(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		call := func(i int) reply { return a.call("/x?size=65536", fmt.Sprint("Idempotency-Key: ", i)) }
 		a.call("/large?size=5000000", "Idempotency-Key: large").ok()
@@ -185,12 +186,12 @@ func TestTheLast64AnswersAreKept(t *testing.T) {
 			}
 		}
 		a.call("/large?size=5000000", "Idempotency-Key: large").refused(http.StatusConflict, "already_ran")
-		equal(t, "requests that ran", len(a.call("/log").seen().Notes), 201)
+		rig.Equal(t, "requests that ran", len(a.call("/log").seen().Notes), 201)
 	})
 }
 
 func TestRacingRepeatsRunOnce(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		var racers []func() reply
 		for range 16 {
@@ -204,13 +205,13 @@ func TestRacingRepeatsRunOnce(t *testing.T) {
 				originals++
 			}
 		}
-		equal(t, "answers that were no replay", originals, 1)
+		rig.Equal(t, "answers that were no replay", originals, 1)
 		a.noted("once")
 	})
 }
 
 func TestGuestCrash(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		saved := a.call("/saved", "Torpor-Durable: true", "Idempotency-Key: saved").ok()
 		if saved.checkpoint() < saved.epoch() {
@@ -241,14 +242,14 @@ func TestGuestCrash(t *testing.T) {
 			} else {
 				again.replays(saved)
 			}
-			equal(t, "Torpor-Rollbacks of a pause", a.do(http.MethodPost, "/pause?drop=true", nil, "Torpor-Expect-Rollbacks: 1").ok().rollbacks(), 1)
+			rig.Equal(t, "Torpor-Rollbacks of a pause", a.do(http.MethodPost, "/pause?drop=true", nil, "Torpor-Expect-Rollbacks: 1").ok().rollbacks(), 1)
 		}
 		a.noted("saved stale")
 	})
 }
 
 func TestCrashUnderAHoldIsARollback(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		a.call("/hold?crash=later&header=Torpor-Keep-Awake:10m", "Torpor-Durable: true")
 		a.awaitState("asleep")
@@ -267,24 +268,24 @@ func TestAGuestThatExitsAtEveryWakeIsLeftAsleep(t *testing.T) {
 			a.do(http.MethodPost, "/resume", nil, "Torpor-Wait: 2s")
 			return false
 		}
-		equal(t, "the cause", s.CrashLoop.Cause, "the guest exited with status 5")
-		equal(t, "rollbacks", s.Rollbacks, 0)
+		rig.Equal(t, "the cause", s.CrashLoop.Cause, "the guest exited with status 5")
+		rig.Equal(t, "rollbacks", s.Rollbacks, 0)
 		return true
 	})
 }
 
 func TestUnconfirmed(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 4, Workers: 1, Args: []string{"--lease", "30s"}})
+	r := ownCluster(t, cluster.Options{Nodes: 4, Workers: 1, Args: []string{"--lease", "30s"}})
 	a := r.actor(t, probe)
 	holder := a.call("/first?header=Torpor-Keep-Awake:10m").ok().Header.Get("Torpor-Node")
 	stalled, _ := r.Info().Process(holder)
 	a.routers = slices.DeleteFunc(a.routers, func(c *client.Client) bool { return c.URL == stalled.Router })
 
-	check(t, stalled.Signal(syscall.SIGSTOP))
+	rig.Check(t, stalled.Signal(syscall.SIGSTOP))
 	time.Sleep(settle)
 	doubt, err := a.try(t.Context(), http.MethodPost, "/http/once", nil, "Torpor-Wait: 2s", "Idempotency-Key: k")
-	check(t, errors.Join(err, stalled.Signal(syscall.SIGCONT)))
+	rig.Check(t, errors.Join(err, stalled.Signal(syscall.SIGCONT)))
 	doubt.refused(http.StatusGatewayTimeout, "unconfirmed")
 
 	a.call("/once", "Idempotency-Key: k").ok()
@@ -292,7 +293,7 @@ func TestUnconfirmed(t *testing.T) {
 }
 
 func TestHeldThenRefused(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		b := a.block()
 		for wait, want := range map[string]time.Duration{"1s": time.Second, "": 10 * time.Second} {
@@ -311,7 +312,7 @@ func TestHeldThenRefused(t *testing.T) {
 }
 
 func TestFullQueue(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe).pinned()
 		b := a.block()
 		ctx, giveUp := context.WithCancel(t.Context())
@@ -328,12 +329,12 @@ func TestFullQueue(t *testing.T) {
 		giveUp()
 		clients.Wait()
 		b.release()
-		eventually(t, func() error { return a.call("/log").Err() })
+		poll.Eventually(t, func() error { return a.call("/log").Err() })
 	})
 }
 
 func TestOrder(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe).pinned()
 		b := a.block()
 		var conns []*net.TCPConn
@@ -342,7 +343,7 @@ func TestOrder(t *testing.T) {
 			time.Sleep(settle)
 		}
 		// The router answers a client that has hung up, and so shows that it has noticed.
-		check(t, conns[2].CloseWrite())
+		rig.Check(t, conns[2].CloseWrite())
 		a.receive(conns[2])
 		time.Sleep(settle)
 		b.release()
@@ -361,10 +362,10 @@ func TestOrder(t *testing.T) {
 
 // Many clients call each actor through every router, and the actors take turns on the workers.
 func TestMoreActorsThanWorkers(t *testing.T) {
-	onEachOwn(t, 4, func(t *testing.T, r *rig) {
+	onEachOwn(t, 4, func(t *testing.T, r *testCluster) {
 		const calls = 6
 		waits := map[*actor][]func() reply{}
-		for range max(25, 2*r.options.Nodes*r.options.Workers+1) {
+		for range max(25, 2*r.Options.Nodes*r.Options.Workers+1) {
 			waits[r.actor(t, probe)] = nil
 		}
 		for i := range calls {
@@ -383,7 +384,7 @@ func TestMoreActorsThanWorkers(t *testing.T) {
 			for _, each := range got {
 				s := each.seen()
 				want = append(want, strings.TrimSuffix(s.URI[1:], "?sleep=0.05"))
-				equal(t, a.id+": the notes, in the order of Torpor-Seq", fmt.Sprint(s.Notes), fmt.Sprint(want))
+				rig.Equal(t, a.id+": the notes, in the order of Torpor-Seq", fmt.Sprint(s.Notes), fmt.Sprint(want))
 			}
 		}
 	})
@@ -391,16 +392,16 @@ func TestMoreActorsThanWorkers(t *testing.T) {
 
 func TestHoldKeepsItsWorker(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 1})
+	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1})
 	a, rival := r.actor(t, probe), r.actor(t, probe)
 	rival.call("/first").ok()
 	a.call("/hold?after=1&header=Torpor-Keep-Awake:10m").ok()
 	rival.call("/refused", "Torpor-Wait: 3s").refused(http.StatusServiceUnavailable, "not_delivered")
-	equal(t, "the states", a.status().State+" "+rival.status().State, "running asleep")
+	rig.Equal(t, "the states", a.status().State+" "+rival.status().State, "running asleep")
 	a.noted("hold after")
 
 	a.pause(client.DropNothing) // which ends the hold
 	a.call("/brief?header=Torpor-Keep-Awake:2s").ok()
 	rival.noted("first")
-	equal(t, "the state", a.status().State, "asleep")
+	rig.Equal(t, "the state", a.status().State, "asleep")
 }

@@ -14,65 +14,66 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // throughAChangeOfSecret checks what must hold across change, which stops the cluster and leaves the new secret in its folder.
-func throughAChangeOfSecret(t *testing.T, o cluster.Options, change func(r *rig)) {
+func throughAChangeOfSecret(t *testing.T, o cluster.Options, change func(r *testCluster)) {
 	t.Parallel()
 	o.Workers, o.Args = 1, withMemory("1GiB")
-	r := ownRig(t, o)
+	r := ownCluster(t, o)
 	a := r.actor(t, probe)
 	boot := a.call("/before", "Idempotency-Key: spent").seen().Boot
 	oldTokens := map[string]string{"the admin's old token": r.Info().Token}
 	issued, err := r.torpor(t, "token", "create", "--read")
-	check(t, err)
+	rig.Check(t, err)
 	oldTokens["a token that was issued"] = strings.TrimSpace(issued)
 	statusWith := func(token string) int {
 		c := r.Client(0)
 		defer c.HTTP.CloseIdleConnections()
 		c.Token = token
 		resp, err := c.Do(t.Context(), http.MethodGet, "/v1/actors", nil, nil)
-		check(t, err)
+		rig.Check(t, err)
 		return resp.Status
 	}
 	for what, token := range oldTokens {
-		equal(t, "before the change, the status of "+what, statusWith(token), http.StatusOK)
+		rig.Equal(t, "before the change, the status of "+what, statusWith(token), http.StatusOK)
 	}
-	secretPath := cluster.SecretPath(r.options.Dir)
+	secretPath := cluster.SecretPath(r.Options.Dir)
 	oldSecret, err := os.ReadFile(secretPath)
-	check(t, err)
+	rig.Check(t, err)
 	nodes := r.Info().Role(cluster.RoleNode)
 
 	change(r)
 
 	newSecret, err := os.ReadFile(secretPath)
-	check(t, err)
-	check(t, os.WriteFile(secretPath, oldSecret, 0o600))
-	mentions(t, r.launch(), "another join secret")
-	check(t, os.WriteFile(secretPath, newSecret, 0o600))
+	rig.Check(t, err)
+	rig.Check(t, os.WriteFile(secretPath, oldSecret, 0o600))
+	mentions(t, r.Launch(), "another join secret")
+	rig.Check(t, os.WriteFile(secretPath, newSecret, 0o600))
 
 	for _, node := range nodes { // so that the actor must come from the store
-		check(t, os.RemoveAll(filepath.Join(node.Dir, "cache")))
+		rig.Check(t, os.RemoveAll(filepath.Join(node.Dir, "cache")))
 	}
-	check(t, r.launch())
+	rig.Check(t, r.Launch())
 	a.connect()
 	a.noted("before")
-	equal(t, "the guest's boot", a.call("/log").seen().Boot, boot)
-	equal(t, "the replay of a spent id", a.call("/before", "Idempotency-Key: spent").Header.Get("Torpor-Replayed"), "true")
-	equal(t, "rollbacks", a.status().Rollbacks, 0)
+	rig.Equal(t, "the guest's boot", a.call("/log").seen().Boot, boot)
+	rig.Equal(t, "the replay of a spent id", a.call("/before", "Idempotency-Key: spent").Header.Get("Torpor-Replayed"), "true")
+	rig.Equal(t, "rollbacks", a.status().Rollbacks, 0)
 	r.actor(t, probe).call("/new").ok()
 	for what, token := range oldTokens {
-		equal(t, "the status of "+what, statusWith(token), http.StatusUnauthorized)
+		rig.Equal(t, "the status of "+what, statusWith(token), http.StatusUnauthorized)
 	}
 
 	// The store and the new secret are enough to find the key, and so the actor.
 	members := r.Info().Role(cluster.RoleRegistry)
-	check(t, r.Stop())
-	check(t, os.RemoveAll(filepath.Join(nodes[0].Dir, "registry")))
+	rig.Check(t, r.Stop())
+	rig.Check(t, os.RemoveAll(filepath.Join(nodes[0].Dir, "registry")))
 	for _, member := range members {
-		check(t, os.RemoveAll(member.Dir))
+		rig.Check(t, os.RemoveAll(member.Dir))
 	}
-	check(t, r.launch())
+	rig.Check(t, r.Launch())
 	a.connect()
 	a.noted("before")
 }
@@ -81,16 +82,16 @@ func TestTheSecretOfTorporUpIsChangedThoughTheCommandIsKilled(t *testing.T) {
 	t.Parallel()
 	for _, o := range []cluster.Options{{Nodes: 1}, {Nodes: 4, Netns: true}} {
 		t.Run(fmt.Sprint(o.Nodes, " nodes"), func(t *testing.T) {
-			throughAChangeOfSecret(t, o, func(r *rig) {
-				args := []string{"secret", "change", "--dir", r.options.Dir}
+			throughAChangeOfSecret(t, o, func(r *testCluster) {
+				args := []string{"secret", "change", "--dir", r.Options.Dir}
 				_, err := torpor(t, nil, args...)
 				mentions(t, err, "must be stopped")
-				check(t, r.Stop())
+				rig.Check(t, r.Stop())
 
 				// Each run gets half as long again as the last, until one has ended by itself.
 				for limit := 10 * time.Millisecond; ; limit += limit / 2 {
 					ctx, cancel := context.WithTimeout(t.Context(), limit)
-					out, err := exec.CommandContext(ctx, program, args...).CombinedOutput()
+					out, err := exec.CommandContext(ctx, rig.Program, args...).CombinedOutput()
 					killed := ctx.Err() != nil
 					cancel()
 					if err == nil {
@@ -108,9 +109,9 @@ func TestTheSecretOfTorporUpIsChangedThoughTheCommandIsKilled(t *testing.T) {
 
 func TestTorporUpRefusesToStartInTheMiddleOfAChangeOfSecret(t *testing.T) {
 	t.Parallel()
-	r := &rig{options: cluster.Options{Dir: tempDir(t), Nodes: 1}}
-	check(t, os.WriteFile(cluster.SecretPath(r.options.Dir)+".new", []byte(trust.NewSecret()), 0o600))
-	mentions(t, r.launch(), "torpor secret change")
+	r := newCluster(cluster.Options{Dir: rig.TempDir(t), Nodes: 1})
+	rig.Check(t, os.WriteFile(cluster.SecretPath(r.Options.Dir)+".new", []byte(trust.NewSecret()), 0o600))
+	mentions(t, r.Launch(), "torpor secret change")
 }
 
 // This follows "Changing the secret" in docs/deploy.md, for a cluster and for a node that stands alone.
@@ -118,12 +119,13 @@ func TestTheSecretOfADeploymentIsChanged(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range []int{1, 3} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
-			throughAChangeOfSecret(t, cluster.Options{Nodes: nodes}, func(r *rig) {
-				info, secretPath := r.Info(), cluster.SecretPath(r.options.Dir)
-				newPath := filepath.Join(r.options.Dir, "next-secret")
+			throughAChangeOfSecret(t, cluster.Options{Nodes: nodes}, func(r *testCluster) {
+				info := r.Info()
+				secretPath := cluster.SecretPath(r.Options.Dir)
+				newPath := filepath.Join(r.Options.Dir, "next-secret")
 				secret, err := torpor(t, nil, "secret", "new")
-				check(t, err)
-				check(t, os.WriteFile(newPath, []byte(secret), 0o600))
+				rig.Check(t, err)
+				rig.Check(t, os.WriteFile(newPath, []byte(secret), 0o600))
 				args := []string{"secret", "change", "--secret-file", secretPath, "--new-secret-file", newPath}
 				if members := info.Role(cluster.RoleRegistry); len(members) > 0 {
 					args = append(args, "--join", members[0].Addr)
@@ -134,17 +136,17 @@ func TestTheSecretOfADeploymentIsChanged(t *testing.T) {
 				mentions(t, err, "stop")
 
 				for _, node := range info.Role(cluster.RoleNode) {
-					check(t, r.Signal(node.Name, syscall.SIGTERM))
+					rig.Check(t, r.Signal(node.Name, syscall.SIGTERM))
 				}
 				for _, node := range info.Role(cluster.RoleNode) {
-					check(t, r.Wait(t.Context(), node.Name))
+					rig.Check(t, r.Wait(t.Context(), node.Name))
 				}
 				for range 2 { // An operator who is not sure that it ended runs it again.
 					_, err = torpor(t, nil, args...)
-					check(t, err)
+					rig.Check(t, err)
 				}
-				check(t, r.Stop())
-				check(t, os.Rename(newPath, secretPath))
+				rig.Check(t, r.Stop())
+				rig.Check(t, os.Rename(newPath, secretPath))
 			})
 		})
 	}
@@ -153,11 +155,11 @@ func TestTheSecretOfADeploymentIsChanged(t *testing.T) {
 // The command cannot start a store server whose port is taken or whose folder is empty, but `torpor up` can.
 func TestAChangeOfSecretThatCannotBeginLeavesAClusterThatStarts(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 3, Workers: 1, Args: withMemory("1GiB")})
+	r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 1, Args: withMemory("1GiB")})
 	servers := r.Info().Role(cluster.RoleStore)
-	check(t, r.Stop())
+	rig.Check(t, r.Stop())
 	takeStorePorts(t, servers[:1])
-	_, err := torpor(t, nil, "secret", "change", "--dir", r.options.Dir)
+	_, err := torpor(t, nil, "secret", "change", "--dir", r.Options.Dir)
 	mentions(t, err, servers[0].Name)
-	check(t, r.launch())
+	rig.Check(t, r.Launch())
 }

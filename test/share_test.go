@@ -10,26 +10,27 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // dataSize is the size of the file /data, which snapshotWithData makes.
 const dataSize = 96 << 20
 
 // snapshotWithData returns a template that has a large random file, and the paths of the packs that hold that file.
-func snapshotWithData(t *testing.T, r *rig) (template string, packs []string) {
+func snapshotWithData(t *testing.T, r *testCluster) (template string, packs []string) {
 	list := func() []string {
 		paths, err := filepath.Glob(filepath.Join(r.Info().StoreDirs()[0], "packs", "*", "*"))
-		check(t, err)
+		rig.Check(t, err)
 		return paths
 	}
 	source := r.actor(t, probe)
 	source.shell("true")
 	source.pause(client.DropNothing)
 	before := list()
-	equal(t, "the exit status", source.shell(fmt.Sprintf("head -c %d /dev/urandom >/data", dataSize)).Exit, 0)
-	template = newName("snapshot")
+	rig.Equal(t, "the exit status", source.shell(fmt.Sprintf("head -c %d /dev/urandom >/data", dataSize)).Exit, 0)
+	template = rig.NewName("snapshot")
 	_, err := source.router().Snapshot(t.Context(), source.id, template)
-	check(t, err)
+	rig.Check(t, err)
 	source.pause(client.DropAll)
 	return template, slices.DeleteFunc(list(), func(path string) bool { return slices.Contains(before, path) })
 }
@@ -40,7 +41,7 @@ func TestActorsShareTheirTemplatesPages(t *testing.T) {
 	for _, sharing := range []bool{true, false} {
 		t.Run(fmt.Sprint("sharing=", sharing), func(t *testing.T) {
 			t.Parallel()
-			r := ownRig(t, cluster.Options{Nodes: 1, Workers: actors,
+			r := ownCluster(t, cluster.Options{Nodes: 1, Workers: actors,
 				Args: append(withMemory("2GiB"), fmt.Sprint("--share-templates=", sharing))})
 			template, _ := snapshotWithData(t, r)
 			const loaded = `torpor_loaded_bytes_total{for="disk"}`
@@ -60,13 +61,13 @@ func TestActorsShareTheirTemplatesPages(t *testing.T) {
 
 			// A change is the actor's own, and a fork and a reboot keep it.
 			changed := all[0].shell("echo changed | dd of=/data conv=notrunc status=none; md5sum /data").Output
-			fork := r.handle(t, newName("fork"))
+			fork := r.handle(t, rig.NewName("fork"))
 			all[0].do(http.MethodPost, "/fork", fmt.Appendf(nil, `{"id": %q}`, fork.id))
 			all[0].do(http.MethodPost, "/reboot", nil).ok()
 			for _, a := range []*actor{all[0], fork} {
 				var got seen // after a reboot its memory and its files differ, which shell would object to
 				a.do(http.MethodPost, "/http/sh", []byte("md5sum /data")).ok().decode(&got)
-				equal(t, "the changed file", got.Output, changed)
+				rig.Equal(t, "the changed file", got.Output, changed)
 			}
 			sums[all[1].shell("md5sum /data").Output] = true
 			if len(sums) != 1 || sums[changed] {
@@ -86,15 +87,16 @@ func TestADamagedPageOfATemplateEndsOnlyItsReader(t *testing.T) {
 
 func readDamagedTemplate(t *testing.T, readData string) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 3, Args: withMemory("1GiB")})
+	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 3, Args: withMemory("1GiB")})
 	template, packs := snapshotWithData(t, r)
 	pack, err := os.OpenFile(packs[len(packs)/2], os.O_WRONLY, 0)
-	check(t, err)
+	rig.Check(t, err)
 	_, err = pack.WriteAt([]byte("damage"), 1<<20)
-	check(t, err)
-	check(t, pack.Close())
+	rig.Check(t, err)
+	rig.Check(t, pack.Close())
 
-	reader, bystander := r.actorOf(t, template), r.actorOf(t, template)
+	reader := r.actorOf(t, template)
+	bystander := r.actorOf(t, template)
 	bystander.call("/unsaved").ok()
 	start := bystander.shell("head -c 1M /data | md5sum").Output
 	reader.call("/lost").ok()
@@ -102,33 +104,34 @@ func readDamagedTemplate(t *testing.T, readData string) {
 	reader.do(http.MethodPost, "/http/sh", []byte(readData)).refused(http.StatusBadGateway, "interrupted")
 	reader.awaitRollbacks(1)
 
-	equal(t, "the bystander's file", bystander.shell("head -c 1M /data | md5sum").Output, start)
-	equal(t, "the bystander's new program", bystander.shell("node -p 1+1").Output, "2\n")
-	equal(t, "the bystander's rollbacks", bystander.status().Rollbacks, 0)
-	equal(t, "the file in the reader, once it has woken again", reader.shell("head -c 1M /data | md5sum").Output, start)
+	rig.Equal(t, "the bystander's file", bystander.shell("head -c 1M /data | md5sum").Output, start)
+	rig.Equal(t, "the bystander's new program", bystander.shell("node -p 1+1").Output, "2\n")
+	rig.Equal(t, "the bystander's rollbacks", bystander.status().Rollbacks, 0)
+	rig.Equal(t, "the file in the reader, once it has woken again", reader.shell("head -c 1M /data | md5sum").Output, start)
 }
 
 func TestSharedPagesKeepToTheNodesBound(t *testing.T) {
 	t.Parallel()
 	const memory = 768 << 20
-	r, group := cagedRig(t, cluster.Options{Nodes: 1, Workers: 2, Args: withMemory(fmt.Sprint(memory))})
+	r, group := clusterInCgroup(t, cluster.Options{Nodes: 1, Workers: 2, Args: withMemory(fmt.Sprint(memory))})
 	source := r.actor(t, probe)
-	equal(t, "the exit status", source.shell("head -c 900M /dev/zero >/data").Exit, 0)
-	template := newName("snapshot")
+	rig.Equal(t, "the exit status", source.shell("head -c 900M /dev/zero >/data").Exit, 0)
+	template := rig.NewName("snapshot")
 	_, err := source.router().Snapshot(t.Context(), source.id, template)
-	check(t, err)
+	rig.Check(t, err)
 	source.pause(client.DropAll)
 
 	// The sandbox that the kernel charges for the pages goes, and another actor keeps the mount.
-	reader, keeper := r.actorOf(t, template), r.actorOf(t, template)
+	reader := r.actorOf(t, template)
+	keeper := r.actorOf(t, template)
 	keeper.call("/hold?header=Torpor-Keep-Awake:1h").ok()
-	equal(t, "the exit status", reader.shell("cat /data >/dev/null").Exit, 0)
+	rig.Equal(t, "the exit status", reader.shell("cat /data >/dev/null").Exit, 0)
 	reader.pause(client.DropAll)
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		if n := group.MemoryUsed(); n > memory {
 			return fmt.Errorf("the node holds %d MiB", n>>20)
 		}
 		return nil
 	})
-	equal(t, "the keeper's state", keeper.status().State, "running")
+	rig.Equal(t, "the keeper's state", keeper.status().State, "running")
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // Promise 5, while a neighbour that weighs as much as 100 threads spins on the node's only processor.
@@ -25,7 +26,7 @@ import (
 func TestRefusalsAreInTimeOnASwampedProcessor(t *testing.T) {
 	const requests, wait = 400, time.Second
 	t.Parallel()
-	r, machine := cagedRig(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
+	r, machine := clusterInCgroup(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
 	r.actor(t, probe).call("/hold?header=Torpor-Keep-Awake:1h") // so that the only worker stays taken
 	var waiting []*actor
 	for range requests {
@@ -57,21 +58,21 @@ func TestRefusalsAreInTimeOnASwampedProcessor(t *testing.T) {
 
 func startNeighbour(t *testing.T, machine cgroup.Group) procfs.Proc {
 	group := machine.Child("neighbour")
-	check(t, group.Make())
-	check(t, group.Weigh(100))
+	rig.Check(t, group.Make())
+	rig.Check(t, group.Weigh(100))
 	cmd := exec.CommandContext(t.Context(), "sh", "-c", "while [ -e /proc/$PPID ]; do :; done")
-	check(t, cmd.Start())
+	rig.Check(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() }) // it is killed when the test ends
-	check(t, os.WriteFile(filepath.Join(group.CPU, "cgroup.procs"), fmt.Append(nil, cmd.Process.Pid), 0))
+	rig.Check(t, os.WriteFile(filepath.Join(group.CPU, "cgroup.procs"), fmt.Append(nil, cmd.Process.Pid), 0))
 	neighbour, err := procfs.NewProc(cmd.Process.Pid)
-	check(t, err)
+	rig.Check(t, err)
 	return neighbour
 }
 
 // confineToOneProcessor moves every thread of some processes to the last processor that this test may use.
 func confineToOneProcessor(t *testing.T, pids ...int) {
 	var allowed, one unix.CPUSet
-	check(t, unix.SchedGetaffinity(0, &allowed))
+	rig.Check(t, unix.SchedGetaffinity(0, &allowed))
 	for cpu, left := 0, allowed.Count(); left > 0; cpu++ {
 		if allowed.IsSet(cpu) {
 			one.Zero()
@@ -81,11 +82,11 @@ func confineToOneProcessor(t *testing.T, pids ...int) {
 	}
 	for _, pid := range pids {
 		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-		check(t, err)
+		rig.Check(t, err)
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name())
 			if err := unix.SchedSetaffinity(id, &one); err != unix.ESRCH { // a thread may end
-				check(t, err)
+				rig.Check(t, err)
 			}
 		}
 	}
@@ -93,16 +94,16 @@ func confineToOneProcessor(t *testing.T, pids ...int) {
 
 func processorTime(t *testing.T, p procfs.Proc) time.Duration {
 	stat, err := p.Stat()
-	check(t, err)
+	rig.Check(t, err)
 	return time.Duration(stat.CPUTime() * float64(time.Second))
 }
 
 // sinceLastReceived asks the kernel how long ago a connection's newest bytes arrived.
 func sinceLastReceived(t *testing.T, conn *net.TCPConn) time.Duration {
 	raw, err := conn.SyscallConn()
-	check(t, err)
+	rig.Check(t, err)
 	var info *unix.TCPInfo
-	check(t, raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) }))
-	check(t, err)
+	rig.Check(t, raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) }))
+	rig.Check(t, err)
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }

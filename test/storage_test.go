@@ -21,6 +21,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/datakey/datakeytest"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestFullDisk(t *testing.T) {
@@ -28,21 +29,22 @@ func TestFullDisk(t *testing.T) {
 	for name, under := range map[string]string{"the store": "node-1/store", "everything": ""} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			dir := tempDir(t)
+			dir := rig.TempDir(t)
 			disk := filepath.Join(dir, under)
-			check(t, os.MkdirAll(disk, 0o700))
-			check(t, unix.Mount("tmpfs", disk, "tmpfs", 0, "size=800m,mode=700"))
-			t.Cleanup(func() { check(t, unix.Unmount(disk, unix.MNT_DETACH)) })
-			r := ownRig(t, cluster.Options{Dir: dir, Nodes: 1, Workers: 2, Args: rarely})
+			rig.Check(t, os.MkdirAll(disk, 0o700))
+			rig.Check(t, unix.Mount("tmpfs", disk, "tmpfs", 0, "size=800m,mode=700"))
+			t.Cleanup(func() { rig.Check(t, unix.Unmount(disk, unix.MNT_DETACH)) })
+			r := ownCluster(t, cluster.Options{Dir: dir, Nodes: 1, Workers: 2, Args: rarely})
 
 			a := r.modelled(t, model.Small)
 			saved := a.pause(client.DropNothing)
 			a.work()
 			ballast := fill(t, disk)
 			if under == "" { // the cache gives way, so take its room too
-				eventually(t, func() error {
+				poll.Eventually(t, func() error {
 					cached, err := os.ReadDir(filepath.Join(dir, "node-1/cache/packs"))
-					if fill(t, disk); len(cached) > 0 {
+					fill(t, disk)
+					if len(cached) > 0 {
 						return fmt.Errorf("the cache still has %d packs", len(cached))
 					}
 					return err
@@ -51,35 +53,35 @@ func TestFullDisk(t *testing.T) {
 			for range 2 {
 				refusal := a.do(http.MethodPost, "/pause", nil, "Torpor-Wait: 3s").refused(http.StatusServiceUnavailable, "not_delivered")
 				mentions(t, refusal.Err(), "space")
-				equal(t, "Torpor-Checkpoint", a.work().checkpoint(), saved)
+				rig.Equal(t, "Torpor-Checkpoint", a.work().checkpoint(), saved)
 			}
-			equal(t, "Torpor-Rollbacks", a.audit().rollbacks(), 0)
+			rig.Equal(t, "Torpor-Rollbacks", a.audit().rollbacks(), 0)
 
-			check(t, os.Remove(ballast))
+			rig.Check(t, os.Remove(ballast))
 			a.pause(client.DropAll)
 			woke := a.audit()
-			equal(t, "Torpor-Woke-From", woke.wokeFrom(), "remote")
-			equal(t, "Torpor-Rollbacks", woke.rollbacks(), 0)
+			rig.Equal(t, "Torpor-Woke-From", woke.wokeFrom(), "remote")
+			rig.Equal(t, "Torpor-Rollbacks", woke.rollbacks(), 0)
 		})
 	}
 }
 
 func TestTheCacheGivesWayToTheStore(t *testing.T) {
 	t.Parallel()
-	dir := tempDir(t)
-	check(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "size=1g,mode=700"))
-	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
-	a := ownRig(t, cluster.Options{Dir: dir, Nodes: 1, Workers: 1, Args: rarely}).actor(t, probe)
+	dir := rig.TempDir(t)
+	rig.Check(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "size=1g,mode=700"))
+	t.Cleanup(func() { rig.Check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	a := ownCluster(t, cluster.Options{Dir: dir, Nodes: 1, Workers: 1, Args: rarely}).actor(t, probe)
 	a.call("/kept").ok()
 	// The store wants 96 MiB to stay free, and the cache holds the template. The size
 	// is settled first, or the ballast would also take the room that the cache gives up meanwhile.
 	var disk unix.Statfs_t
-	check(t, unix.Statfs(dir, &disk))
+	rig.Check(t, unix.Statfs(dir, &disk))
 	ballast, err := os.Create(filepath.Join(dir, "ballast"))
-	check(t, err)
+	rig.Check(t, err)
 	defer ballast.Close()
 	_, err = io.CopyN(ballast, zeros{}, int64(disk.Bavail)*disk.Bsize-80<<20)
-	check(t, err)
+	rig.Check(t, err)
 	a.pause(client.DropAll)
 	a.noted("kept")
 }
@@ -94,7 +96,7 @@ func (zeros) Read(p []byte) (int, error) {
 // fill takes all the space under dir, with one file.
 func fill(t *testing.T, dir string) string {
 	f, err := os.OpenFile(filepath.Join(dir, "ballast"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	check(t, err)
+	rig.Check(t, err)
 	defer f.Close()
 	for chunk := make([]byte, 1<<20); err == nil; {
 		_, err = f.Write(chunk)
@@ -110,7 +112,7 @@ func TestStorage(t *testing.T) {
 	for nodes, copies := range map[int]int{1: 1, 4: 3} {
 		t.Run(fmt.Sprint("nodes=", nodes), func(t *testing.T) {
 			t.Parallel()
-			r := ownRig(t, cluster.Options{Nodes: nodes, Workers: 2})
+			r := ownCluster(t, cluster.Options{Nodes: nodes, Workers: 2})
 			r.template(t, big)
 			templates := r.storeBytes(t)
 
@@ -130,11 +132,11 @@ func TestStorage(t *testing.T) {
 					t.Fatalf("the actors hold too little for this test to mean anything: %d bytes over %d", n, templates)
 				}
 				actors, _, err := a.router().Actors(t.Context(), "", 100)
-				check(t, err)
+				rig.Check(t, err)
 				for _, each := range actors {
-					check(t, a.router().DeleteActor(t.Context(), each.ID))
+					rig.Check(t, a.router().DeleteActor(t.Context(), each.ID))
 				}
-				eventually(t, func() error {
+				poll.Eventually(t, func() error {
 					if n := r.storeBytes(t); n > templates*105/100 {
 						return fmt.Errorf("the store takes %d bytes, and took %d with only its template", n, templates)
 					}
@@ -147,13 +149,14 @@ func TestStorage(t *testing.T) {
 }
 
 // testDamage flips one bit in every copy of some bytes that the newest checkpoint added.
-func testDamage(t *testing.T, r *rig, copies int, pick func(*model.Model, model.Request) []byte) {
-	victim, bystander := r.modelled(t, model.Small), r.modelled(t, model.Small)
+func testDamage(t *testing.T, r *testCluster, copies int, pick func(*model.Model, model.Request) []byte) {
+	victim := r.modelled(t, model.Small)
+	bystander := r.modelled(t, model.Small)
 	victim.pause(client.DropNothing) // an older checkpoint, which it must not go back to
 	req := victim.model.Next()
 	var answer model.Answer
 	victim.do(http.MethodPost, "/http/work", marshal(req)).ok().decode(&answer)
-	check(t, victim.model.Check(req.ID, answer))
+	rig.Check(t, victim.model.Check(req.ID, answer))
 	bystander.pause(client.DropAll)
 	saved := victim.pause(client.DropAll)
 
@@ -179,7 +182,7 @@ func testDamage(t *testing.T, r *rig, copies int, pick func(*model.Model, model.
 			t.Fatalf("the guest answered: %v", refusal)
 		}
 		mentions(t, refusal.Err(), "damaged")
-		equal(t, "the checkpoint", victim.status().Checkpoint, saved)
+		rig.Equal(t, "the checkpoint", victim.status().Checkpoint, saved)
 	}
 	bystander.audit()
 
@@ -195,10 +198,11 @@ func testDamage(t *testing.T, r *rig, copies int, pick func(*model.Model, model.
 }
 
 // sealedForms returns what some bytes of a page have become, in each of the actors' packs that has them.
-func (r *rig) sealedForms(t *testing.T, plain []byte) (forms [][]byte) {
+func (r *testCluster) sealedForms(t *testing.T, plain []byte) (forms [][]byte) {
 	key := datakeytest.Of(t, r.Running)
 	const header, frame = 64, 1 + nouns.PageSize + 16
-	le, searched := binary.LittleEndian, map[nouns.PackID]bool{}
+	le := binary.LittleEndian
+	searched := map[nouns.PackID]bool{}
 	for _, dir := range r.Info().StoreDirs() {
 		eachFile(t, dir, func(path string) error {
 			file, err := os.ReadFile(path)
@@ -235,7 +239,7 @@ func (r *rig) sealedForms(t *testing.T, plain []byte) (forms [][]byte) {
 }
 
 // replaceInStore changes stored bytes in place, and returns the number of the store's folders that had them.
-func (r *rig) replaceInStore(t *testing.T, old, new []byte) (n int) {
+func (r *testCluster) replaceInStore(t *testing.T, old, new []byte) (n int) {
 	for _, dir := range r.Info().StoreDirs() {
 		if replaceUnder(t, dir, old, new) {
 			n++
@@ -265,7 +269,7 @@ func replaceUnder(t *testing.T, dir string, old, new []byte) (found bool) {
 }
 
 // storeBytes returns the disk space that the store takes.
-func (r *rig) storeBytes(t *testing.T) (n int64) {
+func (r *testCluster) storeBytes(t *testing.T) (n int64) {
 	for _, dir := range r.Info().StoreDirs() {
 		eachFile(t, dir, func(path string) error {
 			var stat unix.Stat_t
@@ -279,7 +283,7 @@ func (r *rig) storeBytes(t *testing.T) (n int64) {
 
 // eachFile allows for files that the collector removes meanwhile.
 func eachFile(t *testing.T, dir string, visit func(path string) error) {
-	check(t, filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+	rig.Check(t, filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
 		if err == nil && d.Type().IsRegular() {
 			err = visit(path)
 		}

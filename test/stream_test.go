@@ -16,6 +16,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // events is a stream of numbered server-sent events.
@@ -28,7 +29,7 @@ type events struct {
 func (a *actor) events() *events {
 	a.t.Helper()
 	resp, err := a.router().Open(a.t.Context(), http.MethodGet, client.ActorPath(a.id, "events"), headers(), nil)
-	check(a.t, err)
+	rig.Check(a.t, err)
 	a.t.Cleanup(func() { resp.Body.Close() })
 	if resp.StatusCode != http.StatusOK || resp.Header.Get("Torpor-Epoch") == "" {
 		a.t.Fatalf("the stream began with %s, %v", resp.Status, resp.Header)
@@ -69,7 +70,7 @@ func (a *actor) socket() socket {
 	c := a.router()
 	conn, resp, err := websocket.Dial(a.t.Context(), c.URL+client.ActorPath(a.id, "socket"),
 		&websocket.DialOptions{HTTPHeader: headers("Authorization: Bearer " + c.Token)})
-	check(a.t, err)
+	rig.Check(a.t, err)
 	a.t.Cleanup(func() { conn.CloseNow() })
 	if resp.Header.Get("Torpor-Epoch") == "" {
 		a.t.Errorf("the WebSocket began with %v", resp.Header)
@@ -85,16 +86,16 @@ func (s socket) receive() (string, error) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
 	defer cancel()
 	_, data, err := s.Read(ctx)
-	check(s.t, ctx.Err())
+	rig.Check(s.t, ctx.Err())
 	return string(data), err
 }
 
 func (s socket) echo(text string) {
 	s.t.Helper()
-	check(s.t, s.send(text))
+	rig.Check(s.t, s.send(text))
 	got, err := s.receive()
-	check(s.t, err)
-	equal(s.t, "the echo", got, text)
+	rig.Check(s.t, err)
+	rig.Equal(s.t, "the echo", got, text)
 }
 
 // blocker is a request that has been delivered, and does not begin its response until told to through a WebSocket.
@@ -119,43 +120,43 @@ func (b blocker) release() reply {
 }
 
 func TestStreamsDoNotBlockRequests(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		e, s := a.events(), a.socket()
-		check(t, e.read())
+		rig.Check(t, e.read())
 		s.echo("one")
 		a.call("/durable", "Torpor-Durable: true").ok()
 		s.echo("two")
-		equal(t, "the state", a.status().State, "running")
+		rig.Equal(t, "the state", a.status().State, "running")
 		a.call("/stop").ok()
-		equal(t, "the end of the events", e.readToEnd(), io.EOF)
-		check(t, s.Close(websocket.StatusNormalClosure, ""))
+		rig.Equal(t, "the end of the events", e.readToEnd(), io.EOF)
+		rig.Check(t, s.Close(websocket.StatusNormalClosure, ""))
 		a.pause(client.DropAll)
 		a.noted("events socket one durable two stop")
 	})
 }
 
 func TestPauseWaitsForStreams(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		e, s := a.events(), a.socket()
 		pause := a.start("/pause?drop=true")
 		time.Sleep(2 * settle)
 		s.echo("stop")
-		equal(t, "the end of the events", e.readToEnd(), io.EOF)
-		check(t, s.Close(websocket.StatusNormalClosure, ""))
+		rig.Equal(t, "the end of the events", e.readToEnd(), io.EOF)
+		rig.Check(t, s.Close(websocket.StatusNormalClosure, ""))
 		pause().ok()
 		a.noted("events socket stop")
 	})
 }
 
 func TestPauseCutsStreamsAtItsDeadline(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		e, s := a.events(), a.socket()
 		s.echo("said")
 		start := time.Now()
-		equal(t, "Torpor-Rollbacks", a.do(http.MethodPost, "/pause?drop=true", nil, "Torpor-Wait: 2s").ok().rollbacks(), 0)
+		rig.Equal(t, "Torpor-Rollbacks", a.do(http.MethodPost, "/pause?drop=true", nil, "Torpor-Wait: 2s").ok().rollbacks(), 0)
 		if waited := time.Since(start); waited < 1500*time.Millisecond {
 			t.Errorf("the pause waited only %v", waited)
 		}
@@ -174,7 +175,7 @@ func TestPeriodicCheckpoints(t *testing.T) {
 	for _, nodes := range []int{1, 4} {
 		t.Run("nodes="+strconv.Itoa(nodes), func(t *testing.T) {
 			t.Parallel()
-			r := ownRig(t, cluster.Options{Nodes: nodes, Workers: 2, Args: []string{"--checkpoint-every", "500ms"}})
+			r := ownCluster(t, cluster.Options{Nodes: nodes, Workers: 2, Args: []string{"--checkpoint-every", "500ms"}})
 
 			t.Run("an idle actor is saved", func(t *testing.T) {
 				a := r.actor(t, probe)
@@ -189,10 +190,10 @@ func TestPeriodicCheckpoints(t *testing.T) {
 				for i := range 3 {
 					s.echo(strconv.Itoa(i))
 					a.awaitCheckpoint(a.status().Epoch + 1) // one that was cut after the echo
-					check(t, e.read())
+					rig.Check(t, e.read())
 				}
 				s.echo("stop")
-				equal(t, "the end of the events", e.readToEnd(), io.EOF)
+				rig.Equal(t, "the end of the events", e.readToEnd(), io.EOF)
 
 				// What was said on the stream is safe, and the actor resumes though the stream does not.
 				// The next checkpoint may have been cut already, but not the one after it.
@@ -205,7 +206,7 @@ func TestPeriodicCheckpoints(t *testing.T) {
 				a := r.actor(t, probe)
 				s := a.socket()
 				a.awaitCheckpoint(a.status().Epoch) // so no request is lost
-				check(t, s.send("!"))
+				rig.Check(t, s.send("!"))
 				a.awaitRollbacks(1)
 				a.noted("socket")
 			})
@@ -224,18 +225,19 @@ func TestAResponseWithNoLengthIsWholeOnlyIfTheGuestEndedIt(t *testing.T) {
 		a := r.actor(t, probe)
 		for i, proto := range []string{"HTTP/1.1", "HTTP/1.0"} {
 			conn, err := net.Dial("tcp", strings.TrimPrefix(r.Info().Routers[0], "http://"))
-			check(t, err)
+			rig.Check(t, err)
 			defer conn.Close()
-			path, forks := "unframed?"+query, strings.HasSuffix(query, "fork=")
+			path := "unframed?" + query
+			forks := strings.HasSuffix(query, "fork=")
 			if forks {
 				path += proto
 			}
 			fmt.Fprintf(conn, "GET %s %s\r\nHost: guest\r\nAuthorization: Bearer %s\r\nTorpor-Wait: %v\r\n\r\n",
 				client.ActorPath(a.id, path), proto, r.Info().Token, patience)
 			resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
-			check(t, err)
+			rig.Check(t, err)
 			_, err = io.ReadFull(resp.Body, make([]byte, len("half")))
-			check(t, err)
+			rig.Check(t, err)
 			if forks {
 				a.call("/log?until=" + proto).ok() // so that the child is the last to let go
 			}

@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 
@@ -20,56 +19,56 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
-var buildTiny = sync.OnceValues(func() ([]byte, error) {
-	cmd := exec.Command("go", "build", "-o", filepath.Join(scratch, "tiny"), "./testdata/tiny")
-	cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
-	return cmd.CombinedOutput()
+// tinyProgram returns testdata/tiny, compiled.
+var tinyProgram = rig.Once(func() ([]byte, error) {
+	path := filepath.Join(rig.Scratch(), "tiny")
+	if err := rig.BuildGuest("./testdata/tiny", path); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(path)
 })
 
 // tinyTree returns a folder that holds the program /tiny, and /etc/motd.
 func tinyTree(t *testing.T) string {
-	if out, err := buildTiny(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	dir := tempDir(t)
-	check(t, os.Chmod(dir, 0o755))
-	tiny, err := os.ReadFile(filepath.Join(scratch, "tiny"))
-	check(t, err)
+	tiny := tinyProgram(t)
+	dir := rig.TempDir(t)
+	rig.Check(t, os.Chmod(dir, 0o755))
 	write(t, filepath.Join(dir, "tiny"), tiny)
 	write(t, filepath.Join(dir, "etc/motd"), []byte("first"))
 	return dir
 }
 
 func tarOf(t *testing.T, dir string) string {
-	path := filepath.Join(tempDir(t), "tree.tar")
-	check(t, exec.Command("tar", "-C", dir, "-cf", path, ".").Run())
+	path := filepath.Join(rig.TempDir(t), "tree.tar")
+	rig.Check(t, exec.Command("tar", "-C", dir, "-cf", path, ".").Run())
 	return path
 }
 
-func (r *rig) createTemplate(t *testing.T, args ...string) (name string, err error) {
-	name = newName("template")
+func (r *testCluster) createTemplate(t *testing.T, args ...string) (name string, err error) {
+	name = rig.NewName("template")
 	_, err = r.torpor(t, append([]string{"template", "create", name}, args...)...)
 	return name, err
 }
 
 // fromCommand makes a template with `torpor template create`, and an actor of it.
-func (r *rig) fromCommand(t *testing.T, args ...string) *actor {
+func (r *testCluster) fromCommand(t *testing.T, args ...string) *actor {
 	t.Helper()
 	name, err := r.createTemplate(t, args...)
-	check(t, err)
+	rig.Check(t, err)
 	return r.actorOf(t, name)
 }
 
 func (a *actor) serves(path, want string) {
 	a.t.Helper()
-	equal(a.t, path, string(a.do(http.MethodGet, "/http"+path, nil).Body), want)
+	rig.Equal(a.t, path, string(a.do(http.MethodGet, "/http"+path, nil).Body), want)
 }
 
 func TestTemplateFromFolder(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
-		extra := tempDir(t)
+	onEach(t, func(t *testing.T, r *testCluster) {
+		extra := rig.TempDir(t)
 		write(t, filepath.Join(extra, "motd"), []byte("second"))
 		write(t, filepath.Join(extra, "app/deep/file"), []byte("deep"))
 		a := r.fromCommand(t, "--rootfs", tinyTree(t), "--copy", extra+"/motd:/etc/motd", "--copy", extra+"/app:/srv/app",
@@ -89,16 +88,16 @@ func TestTemplateFromImage(t *testing.T) {
 	t.Parallel()
 	server := httptest.NewServer(registry.New(registry.Logger(log.New(io.Discard, "", 0))))
 	defer server.Close()
-	top := tempDir(t)
-	check(t, os.Chmod(top, 0o755))
+	top := rig.TempDir(t)
+	rig.Check(t, os.Chmod(top, 0o755))
 	write(t, filepath.Join(top, "etc/.wh.motd"), nil)
 	write(t, filepath.Join(top, "etc/issue"), []byte("top"))
 	image, err := crane.Append(empty.Image, tarOf(t, tinyTree(t)), tarOf(t, top))
-	check(t, err)
+	rig.Check(t, err)
 	image, err = mutate.Config(image, v1.Config{Env: []string{"GREETING=hello"}, WorkingDir: "/etc", User: "1000:1000"})
-	check(t, err)
+	rig.Check(t, err)
 	ref := strings.TrimPrefix(server.URL, "http://") + "/tiny"
-	check(t, crane.Push(image, ref+":1"))
+	rig.Check(t, crane.Push(image, ref+":1"))
 
 	a := one.get(t).fromCommand(t, "--image", ref+":1", "--", "/tiny", "8080")
 	a.serves("/self", "1000 /etc hello")
@@ -110,16 +109,17 @@ func TestTemplateFromImage(t *testing.T) {
 }
 
 func TestWarmTemplate(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
-		name, err := r.createTemplate(t, "--rootfs", rootfs, "--copy", "testdata/probe.py:/probe.py", "--warm", "--", "python3", "/probe.py")
-		check(t, err)
+	onEach(t, func(t *testing.T, r *testCluster) {
+		name, err := r.createTemplate(t, "--rootfs", rig.Rootfs, "--copy", "testdata/probe.py:/probe.py", "--warm", "--", "python3", "/probe.py")
+		rig.Check(t, err)
 		for template, warm := range map[string]bool{name: true, r.template(t, probe): false} {
-			a, b := r.actorOf(t, template), r.actorOf(t, template)
+			a := r.actorOf(t, template)
+			b := r.actorOf(t, template)
 			woke := a.call("/a")
-			equal(t, "Torpor-Woke-From", woke.wokeFrom(), "template")
+			rig.Equal(t, "Torpor-Woke-From", woke.wokeFrom(), "template")
 			first, second := woke.seen(), b.call("/b").seen()
-			equal(t, "they share a boot", first.Boot == second.Boot, warm)
-			equal(t, "they share the kernel's random bytes", first.Random == second.Random, false)
+			rig.Equal(t, "they share a boot", first.Boot == second.Boot, warm)
+			rig.Equal(t, "they share the kernel's random bytes", first.Random == second.Random, false)
 			a.pause(client.DropAll)
 			a.noted("a")
 			b.noted("b")
@@ -138,7 +138,7 @@ func TestTemplateThatCannotServe(t *testing.T) {
 			t.Parallel()
 			name, err := one.get(t).createTemplate(t, append([]string{"--rootfs", tinyTree(t), "--"}, c.command...)...)
 			mentions(t, err, c.words...)
-			mentions(t, one.Client(0).CreateActor(t.Context(), newName("actor"), name), name)
+			mentions(t, one.Client(0).CreateActor(t.Context(), rig.NewName("actor"), name), name)
 		})
 	}
 }
@@ -172,14 +172,14 @@ func TestMistakesGetAdvice(t *testing.T) {
 func TestMissingPrivilege(t *testing.T) {
 	t.Parallel()
 	// The program is run through a descriptor, since its folder may be closed to other users.
-	file, err := os.Open(program)
-	check(t, err)
+	file, err := os.Open(rig.Program)
+	rig.Check(t, err)
 	defer file.Close()
 	const nobody = 65534
 	dir, err := os.MkdirTemp("", "torpor-test-") // scratch is closed to them too
-	check(t, err)
+	rig.Check(t, err)
 	defer os.RemoveAll(dir)
-	check(t, os.Chown(dir, nobody, nobody))
+	rig.Check(t, os.Chown(dir, nobody, nobody))
 	cmd := exec.CommandContext(t.Context(), "/proc/self/fd/3", "up", "--dir", dir)
 	cmd.Dir, cmd.ExtraFiles = "/", []*os.File{file}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // setTimers has the probe answer with a Torpor-Timer header.
@@ -25,7 +26,7 @@ func (a *actor) setTimers(value string) reply {
 // awaitTimers waits until the actor has just these timers. It does not wake it.
 func (a *actor) awaitTimers(want string) {
 	a.t.Helper()
-	eventually(a.t, func() error {
+	poll.Eventually(a.t, func() error {
 		timers, err := a.router().Timers(a.t.Context(), a.id)
 		var names []string
 		for _, timer := range timers {
@@ -39,7 +40,7 @@ func (a *actor) awaitTimers(want string) {
 }
 
 func TestATimerWakesItsActor(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		a.setTimers("moved=1h, cancelled=1h, far=" + time.Now().AddDate(1, 0, 0).Format(time.RFC3339))
 		asked := time.Now()
@@ -74,28 +75,28 @@ func TestATimerWhoseCallIsUndoneFiresAgain(t *testing.T) {
 	a.setTimers("fatal=1s")
 	a.awaitTimers("")
 	a.noted("set timers/fatal")
-	equal(t, "rollbacks", a.status().Rollbacks, 1)
+	rig.Equal(t, "rollbacks", a.status().Rollbacks, 1)
 }
 
 // A repeating timer is set again by the answer to its call. So a call that never answered must not end it.
 func TestATimerWhoseCallARestartCutsFiresAgain(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
+	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
 	a := r.actor(t, probe)
 	a.setTimers("stuck=1s")
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		output, err := r.torpor(t, "actor", "logs", a.id)
 		if err == nil && !strings.Contains(output, "the call is stuck") {
 			return errors.New("the timer's call has not reached the guest")
 		}
 		return err
 	})
-	check(t, r.Stop())
-	check(t, r.launch())
+	rig.Check(t, r.Stop())
+	rig.Check(t, r.Launch())
 	a.connect()
 	a.awaitTimers("")
 	a.noted("set timers/stuck timers/stuck")
-	equal(t, "rollbacks", a.status().Rollbacks, 0)
+	rig.Equal(t, "rollbacks", a.status().Rollbacks, 0)
 }
 
 // While the cluster is down, no client can extend a sandbox's timeout.
@@ -103,31 +104,31 @@ func TestAnOutageDoesNotCountTowardsASandboxsTimeout(t *testing.T) {
 	t.Parallel()
 	const timeout = 12 * time.Second
 	const tolerance = 3 * time.Second // docs/e2b.md allows it
-	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
+	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
 	template := r.template(t, probe)
 	e2b := func(method, path, body string) (status int, id string) {
 		req, err := http.NewRequestWithContext(t.Context(), method, r.Info().Routers[0]+path, strings.NewReader(body))
-		check(t, err)
+		rig.Check(t, err)
 		req.Header.Set("X-API-Key", r.Info().Token)
 		resp, err := http.DefaultClient.Do(req)
-		check(t, err)
+		rig.Check(t, err)
 		defer resp.Body.Close()
 		var answer struct{ SandboxID string }
-		check(t, json.NewDecoder(resp.Body).Decode(&answer))
+		rig.Check(t, json.NewDecoder(resp.Body).Decode(&answer))
 		return resp.StatusCode, answer.SandboxID
 	}
 
 	created := time.Now()
 	status, id := e2b(http.MethodPost, "/sandboxes", fmt.Sprintf(`{"templateID": %q, "timeout": %.0f}`, template, timeout.Seconds()))
-	equal(t, "the status of the creation", status, http.StatusCreated)
-	check(t, r.Stop())
+	rig.Equal(t, "the status of the creation", status, http.StatusCreated)
+	rig.Check(t, r.Stop())
 	upBefore := time.Since(created)
 	time.Sleep(timeout)
 
 	// The launch takes a while, and only its end is time in which the node serves.
-	check(t, r.launch())
+	rig.Check(t, r.Launch())
 	restarted := time.Now()
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		if status, _ := e2b(http.MethodGet, "/sandboxes/"+id, ""); status != http.StatusNotFound {
 			return fmt.Errorf("the sandbox has status %d", status)
 		}
@@ -140,7 +141,7 @@ func TestAnOutageDoesNotCountTowardsASandboxsTimeout(t *testing.T) {
 
 func TestTimersFireOnceThroughNodeKills(t *testing.T) {
 	t.Parallel()
-	r := ownRig(t, cluster.Options{Nodes: 3, Workers: 3, Args: []string{"--node-memory", "1GiB"}})
+	r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 3, Args: []string{"--node-memory", "1GiB"}})
 	var actors []*actor
 	for range 6 {
 		a := r.actor(t, probe)
@@ -148,16 +149,16 @@ func TestTimersFireOnceThroughNodeKills(t *testing.T) {
 		actors = append(actors, a)
 	}
 	for _, p := range r.Info().Role(cluster.RoleNode) {
-		check(t, r.Signal(p.Name, syscall.SIGKILL))
-		check(t, r.Wait(t.Context(), p.Name))
-		check(t, r.Restart(p.Name))
-		check(t, r.Ready(t.Context(), p.Name))
+		rig.Check(t, r.Signal(p.Name, syscall.SIGKILL))
+		rig.Check(t, r.Wait(t.Context(), p.Name))
+		rig.Check(t, r.Restart(p.Name))
+		rig.Check(t, r.Ready(t.Context(), p.Name))
 	}
 	for _, a := range actors {
 		a.connect()
 		a.awaitTimers("")
 		notes := a.call("/log").seen().Notes
 		slices.Sort(notes)
-		equal(t, "the guest's notes", strings.Join(notes, " "), "set timers/a timers/b timers/c timers/d")
+		rig.Equal(t, "the guest's notes", strings.Join(notes, " "), "set timers/a timers/b timers/c timers/d")
 	}
 }

@@ -11,49 +11,52 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // upgradable is a cluster of one node that has an install of its own. Its sandbox builds are one program under
 // several names, which is all that a node knows of them.
 type upgradable struct {
-	*rig
+	*testCluster
 	t             *testing.T
 	builds, built string
 }
 
 func newUpgradable(t *testing.T) upgradable {
-	bin, ours := tempDir(t), filepath.Dir(program)
+	bin, ours := rig.TempDir(t), filepath.Dir(rig.Program)
 	current, err := os.ReadFile(filepath.Join(ours, "sandbox", "current"))
-	check(t, err)
+	rig.Check(t, err)
 	u := upgradable{t: t, builds: filepath.Join(bin, "sandbox"), built: filepath.Join(ours, "sandbox", strings.TrimSpace(string(current)))}
-	check(t, os.Mkdir(u.builds, 0o755))
-	check(t, exec.Command("cp", program, filepath.Join(ours, "torpor-agent"), bin).Run())
-	check(t, os.Symlink(filepath.Join(ours, "base.tar.zst"), filepath.Join(bin, "base.tar.zst")))
-	args := append([]string{"--deny-egress", "0.0.0.0/0"}, rarely...)
-	u.rig = &rig{options: cluster.Options{Program: filepath.Join(bin, "torpor"), Dir: tempDir(t), Nodes: 1, Workers: 2, Args: args}}
+	rig.Check(t, os.Mkdir(u.builds, 0o755))
+	rig.Check(t, exec.Command("cp", rig.Program, filepath.Join(ours, "torpor-agent"), bin).Run())
+	rig.Check(t, os.Symlink(filepath.Join(ours, "base.tar.zst"), filepath.Join(bin, "base.tar.zst")))
+	u.testCluster = newCluster(cluster.Options{Program: filepath.Join(bin, "torpor"), Dir: rig.TempDir(t), Nodes: 1, Workers: 2, Args: rarely})
 	t.Cleanup(func() {
 		if u.Running != nil {
-			check(t, u.Stop())
+			rig.Check(t, u.Stop())
 		}
 	})
 	return u
 }
 
 func (u upgradable) install(build string) {
-	check(u.t, os.Symlink(u.built, filepath.Join(u.builds, build)))
+	rig.Check(u.t, os.Symlink(u.built, filepath.Join(u.builds, build)))
 }
 
 // upgrade starts the cluster with a new build as its newest.
 func (u upgradable) upgrade(build string) {
 	u.install(build)
-	check(u.t, os.WriteFile(filepath.Join(u.builds, "current"), []byte(build), 0o644))
-	check(u.t, u.launch())
+	rig.Check(u.t, os.WriteFile(filepath.Join(u.builds, "current"), []byte(build), 0o644))
+	rig.Check(u.t, u.Launch())
 }
 
 func TestAnUpgradeStrandsNoActor(t *testing.T) {
 	t.Parallel()
 	u := newUpgradable(t)
-	r, builds, install, upgrade := u.rig, u.builds, u.install, u.upgrade
+	r := u.testCluster
+	builds := u.builds
+	install := u.install
+	upgrade := u.upgrade
 
 	upgrade("older")
 	old := r.actor(t, probe)
@@ -67,15 +70,15 @@ func TestAnUpgradeStrandsNoActor(t *testing.T) {
 	young.pause(client.DropAll)
 	saved := old.pause(client.DropAll)
 
-	check(t, os.Remove(filepath.Join(builds, "older")))
+	rig.Check(t, os.Remove(filepath.Join(builds, "older")))
 	refusal := old.call("/lost", "Torpor-Wait: 5s").refused(http.StatusServiceUnavailable, "not_delivered")
 	mentions(t, refusal.Err(), "not installed", `"older"`)
-	equal(t, "the checkpoint", old.status().Checkpoint, saved)
+	rig.Equal(t, "the checkpoint", old.status().Checkpoint, saved)
 	young.noted("one")
 
 	install("older")
 	old.noted("one two")
-	equal(t, "rollbacks", old.status().Rollbacks, 0)
+	rig.Equal(t, "rollbacks", old.status().Rollbacks, 0)
 }
 
 func TestAnOldBuildIsFoundAndRetired(t *testing.T) {
@@ -83,11 +86,13 @@ func TestAnOldBuildIsFoundAndRetired(t *testing.T) {
 	u := newUpgradable(t)
 	u.upgrade("older")
 	warm := guest{"warm", probe.script, client.Spec{Warm: true}}
-	first, second, early := u.actor(t, warm), u.actor(t, warm), u.actor(t, warm)
+	first := u.actor(t, warm)
+	second := u.actor(t, warm)
+	early := u.actor(t, warm)
 	warmBoot := first.call("/one").seen().Boot
 	second.call("/one").ok()
 	_, err := first.router().Snapshot(t.Context(), first.id, "snapshot")
-	check(t, err)
+	rig.Check(t, err)
 	clone := u.actorOf(t, "snapshot")
 	_, err = u.torpor(t, "build", "retire", "older")
 	mentions(t, err, "upgrade every node first")
@@ -102,17 +107,17 @@ func TestAnOldBuildIsFoundAndRetired(t *testing.T) {
 	}
 	early.pause(client.DropAll)
 	early.noted("one")
-	equal(t, "its build", early.status().Build, "newer")
-	equal(t, "its rollbacks", early.status().Rollbacks, 0)
+	rig.Equal(t, "its build", early.status().Build, "newer")
+	rig.Equal(t, "its rollbacks", early.status().Rollbacks, 0)
 	command := func(args ...string) string {
 		out, err := u.torpor(t, args...)
-		check(t, err)
+		rig.Check(t, err)
 		return strings.Join(strings.Fields(out), " ")
 	}
-	equal(t, "the builds", command("build", "list"), "BUILD STATE ACTORS TEMPLATES newer newest on 1 nodes - - older old 3 snapshot, warm")
+	rig.Equal(t, "the builds", command("build", "list"), "BUILD STATE ACTORS TEMPLATES newer newest on 1 nodes - - older old 3 snapshot, warm")
 	listed := command("build", "actors", "old") + " "
 	for _, a := range []*actor{first, second, early, clone} {
-		equal(t, "whether "+a.id+" is listed", strings.Contains(listed, a.id+" "), a != early)
+		rig.Equal(t, "whether "+a.id+" is listed", strings.Contains(listed, a.id+" "), a != early)
 	}
 
 	// The refusals come at once, though these requests would wait for minutes.
@@ -127,13 +132,13 @@ func TestAnOldBuildIsFoundAndRetired(t *testing.T) {
 	command("build", "unretire", "older")
 	first.noted("one") // no memory was given up unasked
 
-	check(t, os.Remove(filepath.Join(u.builds, "older")))
+	rig.Check(t, os.Remove(filepath.Join(u.builds, "older")))
 	mentions(t, second.call("/refused").refused(http.StatusServiceUnavailable, "not_delivered").Err(), "not installed", "reboot")
-	equal(t, "the outcome", command("build", "retire", "older", "--reboot"), "Retired build older, and rebooted 3 actors")
+	rig.Equal(t, "the outcome", command("build", "retire", "older", "--reboot"), "Retired build older, and rebooted 3 actors")
 	for _, a := range []*actor{first, second, clone} {
 		a.remembers("", "one")
 		a.pause(client.DropAll)
-		equal(t, "the build after a reboot", a.status().Build, "newer")
+		rig.Equal(t, "the build after a reboot", a.status().Build, "newer")
 	}
 }
 
@@ -142,7 +147,7 @@ func TestBaseIsWarmAgainAfterAnUpgrade(t *testing.T) {
 	u := newUpgradable(t)
 	run := func(a *actor, command string) string {
 		out, err := u.torpor(t, "actor", "exec", a.id, "--", "sh", "-c", command)
-		check(t, err)
+		rig.Check(t, err)
 		return out
 	}
 	u.upgrade("older")
@@ -151,7 +156,7 @@ func TestBaseIsWarmAgainAfterAnUpgrade(t *testing.T) {
 	u.stopCleanly(t)
 
 	u.upgrade("newer")
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		base, err := u.Client(0).Template(t.Context(), "base")
 		if err == nil && base.Build != "newer" {
 			err = fmt.Errorf("base is warm on build %q", base.Build)
@@ -161,14 +166,14 @@ func TestBaseIsWarmAgainAfterAnUpgrade(t *testing.T) {
 	run(u.actorOf(t, "base"), "true")
 	old.connect()
 	old.reboot()
-	equal(t, "the old actor's file", run(old, "cat /tmp/note"), "kept\n")
+	rig.Equal(t, "the old actor's file", run(old, "cat /tmp/note"), "kept\n")
 
 	templates, err := u.Client(0).Templates(t.Context())
-	check(t, err)
-	equal(t, "how many templates there are", len(templates), 2)
+	rig.Check(t, err)
+	rig.Equal(t, "how many templates there are", len(templates), 2)
 	former := templates[1].Name
 	mentions(t, u.Client(0).DeleteTemplate(t.Context(), former), "in use", old.id)
 	old.delete()
-	check(t, u.Client(0).DeleteTemplate(t.Context(), former))
+	rig.Check(t, u.Client(0).DeleteTemplate(t.Context(), former))
 	run(u.actorOf(t, "base"), "true")
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // failsAs checks a failure's exit status and its JSON.
@@ -39,7 +40,7 @@ func (s shell) failsAs(t *testing.T, status int, code string, args ...string) {
 // via returns a shell whose router is a proxy, which may do with each request what it likes.
 func (s shell) via(t *testing.T, router string, handle func(http.ResponseWriter, *http.Request, http.Handler)) shell {
 	target, err := url.Parse(router)
-	must(t, err)
+	rig.Check(t, err)
 	pass := httputil.NewSingleHostReverseProxy(target)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handle(w, r, pass) }))
 	t.Cleanup(proxy.Close)
@@ -74,13 +75,13 @@ func TestCallsSurviveAndSayWhatWasLost(t *testing.T) {
 	const wipe = `printf 'a\033[2Jb'`
 	sh.guestPrints(t, "a\x1b[2Jb", wipe)
 	sh.prints(t, `"body_base64": "/w=="`, "actor", "call", "a", "--json", "-d", `printf '\377'`, longWait)
-	cmd := exec.CommandContext(patient(t), program, "actor", "call", "a", "-d", wipe, longWait)
+	cmd := exec.CommandContext(rig.Context(t, patience), rig.Program, "actor", "call", "a", "-d", wipe, longWait)
 	cmd.Env = sh
 	terminal, err := pty.Start(cmd)
-	must(t, err)
+	rig.Check(t, err)
 	defer terminal.Close()
 	seen, _ := io.ReadAll(terminal) // A terminal ends with an error, and not with EOF.
-	must(t, cmd.Wait())
+	rig.Check(t, cmd.Wait())
 	if !strings.Contains(string(seen), `a\x1b[2Jb`) {
 		t.Errorf("the terminal got %q", seen)
 	}
@@ -103,7 +104,7 @@ func TestCallsSurviveAndSayWhatWasLost(t *testing.T) {
 	sh.failsAs(t, statusOurFault, "usage", "actor", "exec", "a")
 	sh.ok(t, "node", "drain", "node-1", "--force")
 	sh.failsAs(t, statusTryLater, client.NotDelivered, "actor", "call", "a", "--header=Torpor-Wait: 1s")
-	must(t, r.Stop())
+	rig.Check(t, r.Stop())
 }
 
 func TestCompletion(t *testing.T) {
@@ -116,7 +117,7 @@ func TestCompletion(t *testing.T) {
 	sh.prints(t, "usual", "actor", "list", "--prefix", "usu", "--limit", "1")
 
 	// The shell's Tab is in a hurry, and a test must not be. So the listers are tried alone, and then the wiring until it has an answer.
-	c, ctx := r.Client(0), patient(t)
+	c, ctx := r.Client(0), rig.Context(t, patience)
 	if got := actorIDs(ctx, c, "user-119"); len(got) != 11 || got[0] != "user-119" || got[10] != "user-1199" {
 		t.Errorf("user-119 is completed to %q", got)
 	}
@@ -133,20 +134,20 @@ func TestCompletion(t *testing.T) {
 		"node drain n":                   "node-1",
 		"token create --actor user-1199": "user-1199",
 	} {
-		eventually(t, line+" is completed", func() bool {
+		waitUntil(t, line+" is completed", func() bool {
 			return slices.Contains(strings.Fields(sh.ok(t, strings.Fields("__complete "+line)...)), want)
 		})
 	}
 	for _, name := range []string{"bash", "zsh", "fish"} {
 		sh.prints(t, "__complete", "completion", name)
 	}
-	must(t, r.Stop())
+	rig.Check(t, r.Stop())
 }
 
 func TestAFrozenRouterHangsNothing(t *testing.T) {
 	t.Parallel()
 	l, err := net.Listen("tcp", "127.0.0.1:0") // The kernel accepts connections, and nobody reads them.
-	must(t, err)
+	rig.Check(t, err)
 	defer l.Close()
 	sh := shell{"TORPOR_URL=http://" + l.Addr().String(), "TORPOR_TOKEN=x"}
 	if got := sh.ok(t, "__complete", "actor", "show", ""); got != ":4" {

@@ -8,6 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/wire"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestClientCommands(t *testing.T) {
@@ -25,8 +26,8 @@ func TestClientCommands(t *testing.T) {
 
 	var paused client.Paused
 	var shown client.Actor
-	must(t, json.Unmarshal([]byte(sh.ok(t, "actor", "pause", "a", "--drop", "--json")), &paused))
-	must(t, json.Unmarshal([]byte(sh.ok(t, "actor", "show", "a", "--json")), &shown))
+	rig.Check(t, json.Unmarshal([]byte(sh.ok(t, "actor", "pause", "a", "--drop", "--json")), &paused))
+	rig.Check(t, json.Unmarshal([]byte(sh.ok(t, "actor", "show", "a", "--json")), &shown))
 	if shown.State != "asleep" || shown.Checkpoint != paused.Checkpoint || paused.Checkpoint == 0 {
 		t.Errorf("after the pause %+v, the actor is %+v", paused, shown)
 	}
@@ -35,14 +36,14 @@ func TestClientCommands(t *testing.T) {
 	sh.prints(t, "add --after a", "actor", "list", "--limit", "1")
 
 	// This refusal comes when hardly any of the files have been sent.
-	sh.fails(t, "409 conflict", "template", "create", "shell", "--rootfs", rootfsTar, "--", "true")
+	sh.fails(t, "409 conflict", "template", "create", "shell", "--rootfs", rig.Rootfs, "--", "true")
 	sh.fails(t, "409 conflict", "template", "delete", "shell")
 	sh.fails(t, "404 not_found", "actor", "call", "nobody")
 	append(sh, "TORPOR_TOKEN=wrong").fails(t, "401 unauthenticated", "status")
 	sh.ok(t, "actor", "delete", "a")
 	sh.ok(t, "actor", "delete", "b")
 	sh.ok(t, "template", "delete", "shell")
-	must(t, r.Stop())
+	rig.Check(t, r.Stop())
 }
 
 func TestCommandsSayWhatToDo(t *testing.T) {
@@ -94,5 +95,5 @@ func TestEgressFromARealSandbox(t *testing.T) {
 	sh.ok(t, "actor", "pause", "a", "--drop")
 	sh.guestPrints(t, "hello from outside", curl, "$(cat /tmp/address)", allowed)
 	sh.guestPrints(t, "ended", "until ls /tmp/ended 2>/dev/null; do sleep 0.02; done")
-	must(t, r.Stop())
+	rig.Check(t, r.Stop())
 }

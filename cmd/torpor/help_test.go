@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func everyCommand() (all []*cobra.Command) {
@@ -19,7 +21,7 @@ func everyCommand() (all []*cobra.Command) {
 
 func TestEveryCommandIsInTheDocs(t *testing.T) {
 	docs, err := os.ReadFile("../../docs/cli.md")
-	must(t, err)
+	rig.Check(t, err)
 	for _, cmd := range everyCommand() {
 		pattern := "`" + cmd.CommandPath() + "[` ]"
 		// The docs list a noun's verbs together, as in `torpor token create`, `list`, `revoke`.

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -15,34 +14,21 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // These tests run the program that `make build` made, as a user would.
-var (
-	program, _   = filepath.Abs("../../bin/torpor")
-	rootfsTar, _ = filepath.Abs("../../build/rootfs.tar")
-)
 
-func must(t *testing.T, err error) {
+// patience bounds every wait. No test passes or fails by being quick.
+const patience = 5 * time.Minute
+
+var poll = rig.Poller{Every: 20 * time.Millisecond, Limit: patience}
+
+// waitUntil ends the test if something has not happened in time.
+func waitUntil(t *testing.T, what string, happened func() bool) {
 	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// patient returns a context that ends only if the test hangs.
-func patient(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-	t.Cleanup(cancel)
-	return ctx
-}
-
-func eventually(t *testing.T, what string, happened func() bool) {
-	t.Helper()
-	for ctx := patient(t); !happened(); time.Sleep(20 * time.Millisecond) {
-		if ctx.Err() != nil {
-			t.Fatal("still waiting until", what)
-		}
+	if !poll.Until(happened) {
+		t.Fatal("still waiting until", what)
 	}
 }
 
@@ -50,12 +36,12 @@ func eventually(t *testing.T, what string, happened func() bool) {
 type shell []string
 
 func clientOf(info cluster.Info) shell {
-	return shell{"TORPOR_URL=" + info.Routers[0], "TORPOR_TOKEN=" + info.Token}
+	return rig.ClientEnv(info)
 }
 
 func (s shell) run(t *testing.T, args ...string) (stdout, stderr string, err error) {
 	var out, errs bytes.Buffer
-	cmd := exec.CommandContext(patient(t), program, args...)
+	cmd := exec.CommandContext(rig.Context(t, patience), rig.Program, args...)
 	cmd.Env = append([]string{}, s...)
 	cmd.Stdout = &out
 	cmd.Stderr = &errs
@@ -90,7 +76,7 @@ func (s shell) fails(t *testing.T, want string, args ...string) {
 // newActor makes a template of testdata/shell.py, and an actor "a" of it.
 func (s shell) newActor(t *testing.T, flags ...string) {
 	t.Helper()
-	args := append([]string{"template", "create", "shell", "--rootfs", rootfsTar, "--copy", "testdata/shell.py:/shell.py"}, flags...)
+	args := append([]string{"template", "create", "shell", "--rootfs", rig.Rootfs, "--copy", "testdata/shell.py:/shell.py"}, flags...)
 	s.ok(t, append(args, "--", "python3", "/shell.py")...)
 	s.ok(t, "actor", "create", "a", "--template", "shell")
 }
@@ -111,14 +97,14 @@ func (s shell) guestPrints(t *testing.T, want, script string, args ...any) {
 	s.prints(t, want, "actor", "call", "a", longWait, "--data", fmt.Sprintf(script, args...))
 }
 
+// launch starts a cluster with one worker on each node. It need not stop cleanly, because some tests kill it.
 func launch(t *testing.T, o cluster.Options) *cluster.Running {
 	t.Helper()
-	o.Program = program
 	o.Workers = 1
-	r, err := cluster.Launch(patient(t), o)
-	must(t, err)
-	t.Cleanup(func() { r.Stop() })
-	return r
+	c := rig.Cluster{Options: o, StartLimit: patience}
+	rig.Check(t, c.Launch())
+	t.Cleanup(func() { c.Stop() })
+	return c.Running
 }
 
 // background starts a process from another folder, with no environment, and stops it when the test ends.
@@ -130,7 +116,7 @@ func background(t *testing.T, argv ...string) (*os.Process, <-chan error) {
 	cmd.Env = []string{}
 	cmd.Stderr = &log
 	cmd.WaitDelay = time.Second
-	must(t, cmd.Start())
+	rig.Check(t, cmd.Start())
 	ended := make(chan error, 1)
 	go func() { ended <- cmd.Wait(); close(ended) }()
 	t.Cleanup(func() {
@@ -146,7 +132,7 @@ func background(t *testing.T, argv ...string) (*os.Process, <-chan error) {
 // witness serves a greeting on host, and returns its port.
 func witness(t *testing.T, host string) int {
 	l, err := net.Listen("tcp4", host+":0")
-	must(t, err)
+	rig.Check(t, err)
 	t.Cleanup(func() { l.Close() })
 	go http.Serve(l, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "hello from outside") }))
 	return l.Addr().(*net.TCPAddr).Port

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestALostRegistryIsRebuilt(t *testing.T) {
@@ -34,11 +35,11 @@ func TestALostRegistryIsRebuilt(t *testing.T) {
 			sh.prints(t, "1", "actor", "call", "b", longWait)
 			sound = strings.Replace(sound, "1 actors", "2 actors", 1)
 			members := r.Info().Role(cluster.RoleRegistry)
-			must(t, r.Stop())
+			rig.Check(t, r.Stop())
 
-			must(t, os.RemoveAll(filepath.Join(dir, "node-1", "registry")))
+			rig.Check(t, os.RemoveAll(filepath.Join(dir, "node-1", "registry")))
 			for _, p := range members {
-				must(t, os.RemoveAll(p.Dir))
+				rig.Check(t, os.RemoveAll(p.Dir))
 			}
 			if nodes == 1 {
 				sh.prints(t, "with 2 actors and 1 templates", "registry", "rebuild", "--dir", dir)
@@ -47,7 +48,7 @@ func TestALostRegistryIsRebuilt(t *testing.T) {
 				r = launch(t, cluster.Options{Dir: dir, Nodes: nodes})
 				sh.prints(t, "with 2 actors and 1 templates", "registry", "rebuild", "--dir", dir, "--force")
 				for _, p := range r.Info().Role(cluster.RoleNode) {
-					must(t, p.Wait(patient(t))) // The node ends once it has noticed.
+					rig.Check(t, p.Wait(rig.Context(t, patience))) // The node ends once it has noticed.
 				}
 				_ = r.Stop() // Its error only reports the nodes that have ended.
 			}

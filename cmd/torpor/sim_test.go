@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/sim"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestSimPrintsTheSameJSONForASeed(t *testing.T) {
@@ -17,7 +18,7 @@ func TestSimPrintsTheSameJSONForASeed(t *testing.T) {
 		t.Error("a second run differs")
 	}
 	var report map[string]any
-	must(t, json.Unmarshal([]byte(out), &report))
+	rig.Check(t, json.Unmarshal([]byte(out), &report))
 	for key, want := range map[string]float64{"registered": 2e6, "active": 400, "workers": 15, "nodes": 8, "violations": 0} {
 		if report[key] != want {
 			t.Errorf("%s is %v, want %v", key, report[key], want)
@@ -36,7 +37,7 @@ func TestSimIsWithinAQuarterOfARealRunThatItWasNotFittedTo(t *testing.T) {
 	t.Parallel()
 	var c sim.Comparison
 	out := shell{}.ok(t, "sim", "compare", "--json", "../../journal/simulator/fit.json", "../../journal/simulator/run.json")
-	must(t, json.Unmarshal([]byte(out), &c))
+	rig.Check(t, json.Unmarshal([]byte(out), &c))
 	real := c.Real[0]
 	simulated := c.Simulated[0]
 	if math.Abs(float64(simulated.P50/real.P50-1)) > 0.25 || math.Abs(float64(simulated.P99/real.P99-1)) > 0.25 {

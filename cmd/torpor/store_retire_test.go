@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestRetireAStoreServer(t *testing.T) {
@@ -22,11 +23,11 @@ func TestRetireAStoreServer(t *testing.T) {
 	sh.fails(t, "add one first", retire("store-2")...)
 
 	// Each of the other three now has everything.
-	must(t, r.Signal("store-1", syscall.SIGKILL))
-	must(t, r.Signal("store-2", syscall.SIGSTOP))
-	must(t, r.Signal("store-3", syscall.SIGSTOP))
+	rig.Check(t, r.Signal("store-1", syscall.SIGKILL))
+	rig.Check(t, r.Signal("store-2", syscall.SIGSTOP))
+	rig.Check(t, r.Signal("store-3", syscall.SIGSTOP))
 	sh.counts(t, 2)
-	must(t, r.Signal("store-2", syscall.SIGCONT))
-	must(t, r.Signal("store-3", syscall.SIGCONT))
+	rig.Check(t, r.Signal("store-2", syscall.SIGCONT))
+	rig.Check(t, r.Signal("store-3", syscall.SIGCONT))
 	sh.ok(t, "actor", "pause", "a")
 }

@@ -12,16 +12,17 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // restartByArgv kills a process, starts it as cluster.json says, and waits until it has put its own pid there.
 func restartByArgv(t *testing.T, r *cluster.Running, name string) {
 	t.Helper()
 	p, _ := r.Info().Process(name)
-	must(t, p.Signal(syscall.SIGKILL))
-	must(t, p.Wait(patient(t)))
+	rig.Check(t, p.Signal(syscall.SIGKILL))
+	rig.Check(t, p.Wait(rig.Context(t, patience)))
 	started, _ := background(t, p.Argv...)
-	eventually(t, name+" is in cluster.json", func() bool {
+	waitUntil(t, name+" is in cluster.json", func() bool {
 		now, _ := r.Info().Process(name)
 		return now.PID == started.Pid
 	})
@@ -36,7 +37,7 @@ func TestUpStopsAndComesBack(t *testing.T) {
 		t.Fatalf("cluster.json is %v, %v, and holds %+v", stat, err, first)
 	}
 	secret, err := os.ReadFile(cluster.SecretPath(dir))
-	must(t, err)
+	rig.Check(t, err)
 	argv := fmt.Sprint(first.Processes[0].Argv)
 	if strings.Contains(argv, strings.TrimSpace(string(secret))) || strings.Contains(argv, first.Token) {
 		t.Errorf("a secret is in %s", argv)
@@ -49,21 +50,21 @@ func TestUpStopsAndComesBack(t *testing.T) {
 	sh.ok(t, "actor", "pause", "a")
 
 	restartByArgv(t, r, "node-1")
-	must(t, r.Ready(patient(t), "node-1"))
+	rig.Check(t, r.Ready(rig.Context(t, patience), "node-1"))
 	sh.counts(t, 2) // Only the stop can save this request.
-	must(t, r.Signal("node-1", syscall.SIGSTOP))
-	must(t, r.Stop())
+	rig.Check(t, r.Signal("node-1", syscall.SIGSTOP))
+	rig.Check(t, r.Stop())
 	wantNothingLeft(t, dir, first)
 
-	up, ended := background(t, program, "up", "--dir", dir)
+	up, ended := background(t, rig.Program, "up", "--dir", dir)
 	var second cluster.Info
-	eventually(t, "it is up again", func() bool { second, err = cluster.Read(dir); return err == nil || len(ended) > 0 })
+	waitUntil(t, "it is up again", func() bool { second, err = cluster.Read(dir); return err == nil || len(ended) > 0 })
 	if second.Token != first.Token || !slices.Equal(second.Routers, first.Routers) || !slices.Contains(second.Processes[0].Argv, "1h0m0s") {
 		t.Fatalf("it came back as %+v, after %+v", second, first)
 	}
 	sh.counts(t, 3)
-	must(t, up.Signal(syscall.SIGINT))
-	must(t, <-ended)
+	rig.Check(t, up.Signal(syscall.SIGINT))
+	rig.Check(t, <-ended)
 	wantNothingLeft(t, dir, second)
 }
 
@@ -81,11 +82,11 @@ func TestUpInNamespacesAfterItWasKilled(t *testing.T) {
 
 	for _, name := range []string{"store-1", "registry-2", "node-2"} {
 		restartByArgv(t, r, name)
-		must(t, r.Ready(patient(t), name))
+		rig.Check(t, r.Ready(rig.Context(t, patience), name))
 	}
 	for _, p := range r.Info().Processes {
 		named, err := os.Stat("/run/netns/" + p.Netns)
-		must(t, err)
+		rig.Check(t, err)
 		if actual, err := os.Stat(fmt.Sprintf("/proc/%d/ns/net", p.PID)); err != nil || !os.SameFile(named, actual) {
 			t.Errorf("%s is not in %s (%v)", p.Name, p.Netns, err)
 		}
@@ -93,7 +94,7 @@ func TestUpInNamespacesAfterItWasKilled(t *testing.T) {
 	sh.guestPrints(t, "hello from outside", "curl -sS %s:%d", first.Host, port)
 	sh.counts(t, 1) // Only a graceful stop of the survivors can save this request.
 
-	must(t, syscall.Kill(first.PID, syscall.SIGKILL)) // This is our child, which has not been reaped yet.
+	rig.Check(t, syscall.Kill(first.PID, syscall.SIGKILL)) // This is our child, which has not been reaped yet.
 	r.Stop()
 	r = launch(t, options)
 	second := r.Info()
@@ -104,15 +105,15 @@ func TestUpInNamespacesAfterItWasKilled(t *testing.T) {
 
 	// A store server needs no registry to come back.
 	for _, p := range second.Role(cluster.RoleNode) {
-		must(t, p.Signal(syscall.SIGTERM))
-		must(t, p.Wait(patient(t)))
+		rig.Check(t, p.Signal(syscall.SIGTERM))
+		rig.Check(t, p.Wait(rig.Context(t, patience)))
 	}
 	for _, p := range second.Role(cluster.RoleRegistry) {
-		must(t, p.Signal(syscall.SIGSTOP))
+		rig.Check(t, p.Signal(syscall.SIGSTOP))
 	}
-	must(t, r.Restart("store-3"))
-	must(t, r.Ready(patient(t), "store-3"))
-	must(t, r.Stop())
+	rig.Check(t, r.Restart("store-3"))
+	rig.Check(t, r.Ready(rig.Context(t, patience), "store-3"))
+	rig.Check(t, r.Stop())
 	wantNothingLeft(t, options.Dir, second)
 }
 
@@ -126,10 +127,10 @@ func TestAStopSavesActorsEvenWithTheServersDead(t *testing.T) {
 	sh.counts(t, 1)
 	sh.counts(t, 2)
 	for _, p := range append(info.Role(cluster.RoleRegistry), info.Role(cluster.RoleStore)...) {
-		must(t, p.Signal(syscall.SIGKILL))
-		must(t, p.Wait(patient(t)))
+		rig.Check(t, p.Signal(syscall.SIGKILL))
+		rig.Check(t, p.Wait(rig.Context(t, patience)))
 	}
-	must(t, r.Stop())
+	rig.Check(t, r.Stop())
 	wantNothingLeft(t, options.Dir, info)
 	clientOf(launch(t, options).Info()).counts(t, 3)
 }
@@ -138,7 +139,7 @@ func TestUpSaysWhatToDo(t *testing.T) {
 	t.Parallel()
 	var sh shell
 	busy, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
+	rig.Check(t, err)
 	defer busy.Close()
 	for flags, want := range map[string]string{
 		"--nodes=0": "--nodes must be", "--workers=0": "--workers must be", "--port=70000": "--port must be",
@@ -154,19 +155,19 @@ func TestUpSaysWhatToDo(t *testing.T) {
 	sh.fails(t, "node-1 could not start", "up", "--dir", dir, "--port=0", "--store=/dev/null/store")
 	wantNothingLeft(t, dir, cluster.Info{})
 	// The mistake made no data, so it must not bind the folder.
-	must(t, launch(t, cluster.Options{Dir: dir}).Stop())
+	rig.Check(t, launch(t, cluster.Options{Dir: dir}).Stop())
 }
 
 func TestUpWithoutPrivilegeSaysSo(t *testing.T) {
 	t.Parallel()
 	dir, err := os.MkdirTemp("", "torpor") // Only root can enter t.TempDir's parent.
-	must(t, err)
+	rig.Check(t, err)
 	defer os.RemoveAll(dir)
-	must(t, os.Chmod(dir, 0o777))
-	file, err := os.Open(program) // The repository may be closed to other users too, so the program is passed as a descriptor.
-	must(t, err)
+	rig.Check(t, os.Chmod(dir, 0o777))
+	file, err := os.Open(rig.Program) // The repository may be closed to other users too, so the program is passed as a descriptor.
+	rig.Check(t, err)
 	defer file.Close()
-	cmd := exec.CommandContext(patient(t), "/proc/self/fd/3", "up", "--dir", dir, "--port=0")
+	cmd := exec.CommandContext(rig.Context(t, patience), "/proc/self/fd/3", "up", "--dir", dir, "--port=0")
 	cmd.ExtraFiles = []*os.File{file}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
 	if out, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(out), "root") {

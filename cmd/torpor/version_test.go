@@ -8,16 +8,18 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestVersionNamesTheSandboxBuildBesideTheProgram(t *testing.T) {
 	t.Parallel()
 	current, err := os.ReadFile("../../bin/sandbox/current")
-	must(t, err)
+	rig.Check(t, err)
 	build := strings.TrimSpace(string(current))
 
 	var got map[string]string
-	must(t, json.Unmarshal([]byte(shell{}.ok(t, "version", "--json")), &got))
+	rig.Check(t, json.Unmarshal([]byte(shell{}.ok(t, "version", "--json")), &got))
 	if got["release"] != release || got["go"] != runtime.Version() || got["sandbox_build"] != build {
 		t.Errorf("got %v, want release %s, Go %s and sandbox build %s", got, release, runtime.Version(), build)
 	}
@@ -35,7 +37,7 @@ func TestVersionSaysWhatItDoesNotKnow(t *testing.T) {
 	root := newRoot()
 	root.SetOut(&out)
 	root.SetArgs([]string{"version"})
-	must(t, root.Execute())
+	rig.Check(t, root.Execute())
 	for _, want := range []string{release, "unknown", runtime.Version(), "none beside this program"} {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("the output lacks %q:\n%s", want, &out)

@@ -18,13 +18,14 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/bench/model"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestForkCost(t *testing.T) {
-	r := ownRig(t, cluster.Options{Nodes: 1, Workers: 4, Args: append([]string{"--node-cache", "512MiB"}, unharmed...)})
+	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 4, Args: append([]string{"--node-cache", "512MiB"}, unharmed...)})
 	counter := func(name string) float64 {
 		resp, err := r.Client(0).Do(t.Context(), http.MethodGet, "/metrics", nil, nil)
-		check(t, err)
+		rig.Check(t, err)
 		n, _ := strconv.ParseFloat(string(regexp.MustCompile(`(?m)^` + name + ` (\S+)`).FindSubmatch(resp.Body)[1]), 64)
 		return n
 	}
@@ -57,14 +58,14 @@ func TestForkCost(t *testing.T) {
 		measure("100 forks in a call", func() {}, func() {
 			var ids []string
 			for range 100 {
-				ids = append(ids, newName("fork"))
+				ids = append(ids, rig.NewName("fork"))
 			}
 			_, err := a.router().Fork(t.Context(), a.id, ids...)
-			check(t, err)
+			rig.Check(t, err)
 		})
 		measure("a snapshot", func() {}, func() {
-			_, err := a.router().Snapshot(t.Context(), a.id, newName("snapshot"))
-			check(t, err)
+			_, err := a.router().Snapshot(t.Context(), a.id, rig.NewName("snapshot"))
+			rig.Check(t, err)
 		})
 		measure("the source's wake from the store", func() { a.pause(client.DropAll) }, func() { a.work() })
 		var f *actor
@@ -77,7 +78,7 @@ func TestForkCost(t *testing.T) {
 			f = a.fork()
 		}, func() {
 			r := f.do(http.MethodPost, "/http/work", marshal(a.model.Next())).ok()
-			equal(t, "Torpor-Woke-From", r.wokeFrom(), "remote")
+			rig.Equal(t, "Torpor-Woke-From", r.wokeFrom(), "remote")
 		})
 		measure("a fork's first save", func() {
 			f.delete()

@@ -15,6 +15,8 @@ import (
 
 	"github.com/creack/pty"
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestExec(t *testing.T) {
@@ -40,31 +42,31 @@ func TestExec(t *testing.T) {
 		}
 	}
 	pid := succeeds(t, "actor", "exec", b.Actor, "-d", "--", "sleep", "1000")
-	equal(t, "a detached command", b.sh("ps -o comm= "+pid), "sleep")
+	rig.Equal(t, "a detached command", b.sh("ps -o comm= "+pid), "sleep")
 
 	t.Log("Ctrl-C is passed on after a move, and a second one kills")
 	var out screen
 	cmd := torpor(t, "actor", "exec", b.Actor, "--", "bash", "-c", `trap 'echo caught' INT; echo began; while :; do sleep 0.1; done`)
 	cmd.Stdout = &out
-	check(t, cmd.Start())
+	rig.Check(t, cmd.Start())
 	out.await(t, "began")
 	b.move()
-	check(t, cmd.Process.Signal(syscall.SIGINT))
+	rig.Check(t, cmd.Process.Signal(syscall.SIGINT))
 	out.await(t, "caught")
-	check(t, cmd.Process.Signal(syscall.SIGINT))
+	rig.Check(t, cmd.Process.Signal(syscall.SIGINT))
 	_ = cmd.Wait()
-	equal(t, "the status", cmd.ProcessState.ExitCode(), 137)
+	rig.Equal(t, "the status", cmd.ProcessState.ExitCode(), 137)
 
 	t.Log("a command ends when nobody reads it any more")
 	cmd = torpor(t, "actor", "exec", b.Actor, "--", "yes")
 	pipe, err := cmd.StdoutPipe()
-	check(t, err)
-	check(t, cmd.Start())
+	rig.Check(t, err)
+	rig.Check(t, cmd.Start())
 	_, err = pipe.Read(make([]byte, 1))
-	check(t, err)
+	rig.Check(t, err)
 	pipe.Close()
 	_ = cmd.Wait()
-	equal(t, "the status", cmd.ProcessState.ExitCode(), 141)
+	rig.Equal(t, "the status", cmd.ProcessState.ExitCode(), 141)
 	b.sh(`while pgrep -x yes; do sleep 0.05; done`)
 }
 
@@ -73,13 +75,13 @@ func TestShellOnARealTerminal(t *testing.T) {
 	b := newBox(t)
 	cmd := torpor(t, "actor", "shell", b.Actor)
 	terminal, err := pty.StartWithSize(cmd, &pty.Winsize{Rows: 30, Cols: 100})
-	check(t, err)
+	rig.Check(t, err)
 	defer terminal.Close()
 	var out screen
 	go io.Copy(&out, terminal)
 	cooked := func() bool {
 		modes, err := unix.IoctlGetTermios(int(terminal.Fd()), unix.TCGETS)
-		check(t, err)
+		rig.Check(t, err)
 		return modes.Lflag&unix.ICANON != 0
 	}
 	// What is awaited is never in what is typed, which is echoed.
@@ -89,14 +91,14 @@ func TestShellOnARealTerminal(t *testing.T) {
 		out.await(t, want)
 	}
 	say("", "user@")
-	equal(t, "the terminal is cooked", cooked(), false)
+	rig.Equal(t, "the terminal is cooked", cooked(), false)
 	say("kept=4; stty size\r", "30 100")
 	say("python3 -q\r", ">>> ")
 	say("x = 6; x * 11\r", "66")
 	b.move()
 	say("x * 111\r", "666")
 	say("exit(print(x * 12))\r", "72")
-	check(t, pty.Setsize(terminal, &pty.Winsize{Rows: 40, Cols: 120}))
+	rig.Check(t, pty.Setsize(terminal, &pty.Winsize{Rows: 40, Cols: 120}))
 	say("until [ $(stty size | tr -d ' ') = 40120 ]; do sleep 0.05; done; echo resized-$kept\r", "resized-4")
 	say("sh -c 'echo sleeping-$0; exec sleep 1000' $kept\r", "sleeping-4")
 	b.move()
@@ -105,8 +107,8 @@ func TestShellOnARealTerminal(t *testing.T) {
 	say("echo status-$?\r", "status-130")
 	io.WriteString(terminal, "exit $kept\r")
 	_ = cmd.Wait()
-	equal(t, "the status", cmd.ProcessState.ExitCode(), 4)
-	equal(t, "the terminal is cooked again", cooked(), true)
+	rig.Equal(t, "the status", cmd.ProcessState.ExitCode(), 4)
+	rig.Equal(t, "the terminal is cooked again", cooked(), true)
 }
 
 // inventory describes the tree in the current folder.
@@ -117,7 +119,7 @@ func local(t *testing.T, dir, script string) string {
 	cmd := exec.Command("bash", "-ec", script)
 	cmd.Dir = dir
 	out, status := outcome(t, cmd)
-	equal(t, script+": "+out, status, 0)
+	rig.Equal(t, script+": "+out, status, 0)
 	return out
 }
 
@@ -127,20 +129,20 @@ func TestCopy(t *testing.T) {
 	local(t, dir, `umask 022; mkdir -p tree/{empty,sub} back; cd tree; echo a >'sub/a b'; touch -d 2020-02-02 sub/*; install /bin/true run; ln -s /etc/passwd link; chmod 555 sub`)
 	large := make([]byte, 12<<20)
 	rand.Read(large)
-	check(t, os.WriteFile(dir+"/tree/large", large, 0o600))
+	rig.Check(t, os.WriteFile(dir+"/tree/large", large, 0o600))
 	want := local(t, dir+"/tree", inventory)
 
-	check(t, b.CopyIn(b.ctx, dir+"/tree", "", &mover{box: b, every: 5 << 20}))
-	equal(t, "the copy in the actor", b.sh("cd tree; "+inventory), want)
-	equal(t, "its owner", b.sh("stat -c %U tree/large"), "user")
-	check(t, b.CopyOut(b.ctx, "tree", dir+"/back", &mover{box: b, every: 5 << 20}))
-	equal(t, "the copy back", local(t, dir+"/back/tree", inventory), want)
+	rig.Check(t, b.CopyIn(b.ctx, dir+"/tree", "", &mover{box: b, every: 5 << 20}))
+	rig.Equal(t, "the copy in the actor", b.sh("cd tree; "+inventory), want)
+	rig.Equal(t, "its owner", b.sh("stat -c %U tree/large"), "user")
+	rig.Check(t, b.CopyOut(b.ctx, "tree", dir+"/back", &mover{box: b, every: 5 << 20}))
+	rig.Equal(t, "the copy back", local(t, dir+"/back/tree", inventory), want)
 
 	succeeds(t, "actor", "cp", dir+"/tree/sub/a b", b.Actor+":~/named")
 	succeeds(t, "actor", "cp", dir+"/tree/sub/.", b.Actor+":tree/empty")
 	succeeds(t, "actor", "cp", b.Actor+":named", dir+"/tree/run")
 	succeeds(t, "actor", "cp", b.Actor+":tree/empty", dir+"/fresh")
-	equal(t, "single files", local(t, dir, `cat tree/run fresh/*`), "a\na")
+	rig.Equal(t, "single files", local(t, dir, `cat tree/run fresh/*`), "a\na")
 	for want, args := range map[string][]string{
 		"no such file":      {b.Actor + ":gone", dir},
 		"permission denied": {dir + "/tree", b.Actor + ":/etc"},
@@ -179,14 +181,14 @@ func TestAHostileGuestCannotWriteOutsideACopy(t *testing.T) {
 		var evil bytes.Buffer
 		w := tar.NewWriter(&evil)
 		for _, h := range entries {
-			check(t, w.WriteHeader(&h))
+			rig.Check(t, w.WriteHeader(&h))
 		}
-		check(t, w.Close())
-		check(t, b.WriteFile(b.ctx, "/evil.tar", &evil))
+		rig.Check(t, w.Close())
+		rig.Check(t, b.WriteFile(b.ctx, "/evil.tar", &evil))
 		outcome(t, torpor(t, "actor", "cp", b.Actor+":loot", dir+"/target"))
-		equal(t, fmt.Sprint("what is outside, after ", entries), local(t, dir, outside), before)
-		equal(t, "dangerous files", local(t, dir, `find target ! -type l \( -perm /6002 -o -type c \)`), "")
-		check(t, os.RemoveAll(filepath.Join(dir, "target/loot")))
+		rig.Equal(t, fmt.Sprint("what is outside, after ", entries), local(t, dir, outside), before)
+		rig.Equal(t, "dangerous files", local(t, dir, `find target ! -type l \( -perm /6002 -o -type c \)`), "")
+		rig.Check(t, os.RemoveAll(filepath.Join(dir, "target/loot")))
 	}
 }
 
@@ -194,6 +196,6 @@ func TestTheWorkspaceBenchmarkRuns(t *testing.T) {
 	t.Parallel()
 	out := succeeds(t, "bench", "first-use", "--at-once", "2", "--rounds", "1", "--files", "20")
 	for _, row := range []string{"a first command", "from the store", "git status", "tar x", "node -e 0"} {
-		equal(t, "it reports "+row, strings.Contains(out, row), true)
+		rig.Equal(t, "it reports "+row, strings.Contains(out, row), true)
 	}
 }

@@ -2,18 +2,18 @@ package agent
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"strings"
 	"testing"
 
 	"github.com/torpor-dev/torpor/client/agent"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestACommandThatLeaksIsKilledAlone(t *testing.T) {
 	t.Parallel()
-	name := fmt.Sprint("cramped-", names.Add(1))
-	succeeds(t, "template", "create", name, "--rootfs", "../../build/rootfs.tar", "--agent", "--memory", "256MiB")
+	name := rig.NewName("cramped")
+	succeeds(t, "template", "create", name, "--rootfs", rig.Rootfs, "--agent", "--memory", "256MiB")
 	b := boxOf(t, name)
 	b.sh(`truncate -s 1G /tmp/huge`)
 	shell := b.start(agent.Command{Config: bash(`read word; echo "still here, $word"`), Stdin: true})
@@ -26,7 +26,7 @@ func TestACommandThatLeaksIsKilledAlone(t *testing.T) {
 		{"tail", `tail /dev/zero`},
 	}
 	for _, leak := range leaks {
-		equal(t, leak.script, b.sh(`exec 2>/dev/null; `+leak.script+`; echo $?`), "137")
+		rig.Equal(t, leak.script, b.sh(`exec 2>/dev/null; `+leak.script+`; echo $?`), "137")
 		logs := succeeds(t, "actor", "logs", b.Actor)
 		if last := logs[strings.LastIndex(logs, "\n")+1:]; !strings.Contains(last, "Out of memory") || !strings.Contains(last, leak.process) {
 			t.Errorf("after %s, the actor's output is %q", leak.script, logs)
@@ -34,26 +34,26 @@ func TestACommandThatLeaksIsKilledAlone(t *testing.T) {
 		b.move()
 	}
 	_, status := outcome(t, torpor(t, "actor", "exec", b.Actor, "--", "tail", "/dev/zero"))
-	equal(t, "the status of `torpor actor exec`", status, 137)
-	equal(t, "a full /dev/shm", b.sh(`cat /dev/zero 2>&1 >/dev/shm/full; du -m /dev/shm/full`),
+	rig.Equal(t, "the status of `torpor actor exec`", status, 137)
+	rig.Equal(t, "a full /dev/shm", b.sh(`cat /dev/zero 2>&1 >/dev/shm/full; du -m /dev/shm/full`),
 		"cat: write error: No space left on device\n128\t/dev/shm/full")
 
 	var out strings.Builder
 	_, err := io.WriteString(shell, "friend\n")
-	check(t, err)
+	rig.Check(t, err)
 	_, err = shell.Wait(&out, io.Discard)
-	check(t, err)
-	equal(t, "the shell beside them", out.String(), "still here, friend\n")
-	equal(t, "rollbacks", b.status().Rollbacks, 0)
+	rig.Check(t, err)
+	rig.Equal(t, "the shell beside them", out.String(), "still here, friend\n")
+	rig.Equal(t, "rollbacks", b.status().Rollbacks, 0)
 }
 
 func TestTheAgentOutlivesManySmallProcesses(t *testing.T) {
 	t.Parallel()
-	name := fmt.Sprint("cramped-", names.Add(1))
-	succeeds(t, "template", "create", name, "--rootfs", "../../build/rootfs.tar", "--agent", "--memory", "64MiB")
+	name := rig.NewName("cramped")
+	succeeds(t, "template", "create", name, "--rootfs", rig.Rootfs, "--agent", "--memory", "64MiB")
 	b := boxOf(t, name)
-	equal(t, "a command's score", b.sh(`cat /proc/self/oom_score_adj`), "0")
-	check(t, b.WriteFile(b.ctx, "/tmp/large", bytes.NewReader(make([]byte, 32<<20)))) // so that the agent has grown
+	rig.Equal(t, "a command's score", b.sh(`cat /proc/self/oom_score_adj`), "0")
+	rig.Check(t, b.WriteFile(b.ctx, "/tmp/large", bytes.NewReader(make([]byte, 32<<20)))) // so that the agent has grown
 	// Each dd holds 1 MiB, and waits for a reader. `wait -n` returns when one has been killed.
 	b.sh(`mkfifo /tmp/full; exec 3<>/tmp/full
 		for i in $(seq 100); do dd if=/dev/zero bs=1M >/tmp/full 2>/dev/null & done
@@ -61,5 +61,5 @@ func TestTheAgentOutlivesManySmallProcesses(t *testing.T) {
 	if logs := succeeds(t, "actor", "logs", b.Actor); !strings.Contains(logs, "(dd)") {
 		t.Errorf("the actor's output is %q", logs)
 	}
-	equal(t, "rollbacks", b.status().Rollbacks, 0)
+	rig.Equal(t, "rollbacks", b.status().Rollbacks, 0)
 }

@@ -15,21 +15,22 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/client/agent"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestBaseHasWhatACodingAgentNeeds(t *testing.T) {
 	t.Parallel()
 	b := newBox(t)
-	equal(t, "the user", b.sh(`echo $(id -un) $USER $HOME $PWD $(sudo id -u)`), "user user /home/user /home/user 0")
+	rig.Equal(t, "the user", b.sh(`echo $(id -un) $USER $HOME $PWD $(sudo id -u)`), "user user /home/user /home/user 0")
 	b.sh(`set -e; git init -q repo; curl --version; python3 -c 'import ssl, venv, ensurepip'; node -e 1; npm --version`)
-	equal(t, "output by name", b.sh(`echo a >/dev/stdout; cat /dev/stdin`), "a")
-	equal(t, "the agent, to the guest's own processes", b.sh(`for host in localhost 169.254.7.2; do curl -s $host:49983/envs || echo shut; done`), "shut\nshut")
+	rig.Equal(t, "output by name", b.sh(`echo a >/dev/stdout; cat /dev/stdin`), "a")
+	rig.Equal(t, "the agent, to the guest's own processes", b.sh(`for host in localhost 169.254.7.2; do curl -s $host:49983/envs || echo shut; done`), "shut\nshut")
 	b.User = "root"
-	equal(t, "root", b.sh(`kill 1; echo $(id -u) $PWD`), "0 /root")
-	equal(t, "rollbacks", b.status().Rollbacks, 0)
+	rig.Equal(t, "root", b.sh(`kill 1; echo $(id -u) $PWD`), "0 /root")
+	rig.Equal(t, "rollbacks", b.status().Rollbacks, 0)
 	b.User = "stranger"
 	_, err := b.Start(b.ctx, agent.Command{Config: bash("true")})
-	equal(t, "a stranger", codeOf(err), "unauthenticated")
+	rig.Equal(t, "a stranger", codeOf(err), "unauthenticated")
 
 	const draw = `head -c 16 /dev/urandom | od -x; echo $RANDOM$RANDOM$RANDOM; python3 -c 'import random; print(random.random())'`
 	others := strings.Split(newBox(t).sh(draw), "\n")
@@ -48,7 +49,8 @@ type mover struct {
 }
 
 func (m *mover) Write(p []byte) (int, error) {
-	if m.size += len(p); m.size/m.every > m.moves {
+	m.size += len(p)
+	if m.size/m.every > m.moves {
 		m.moves++
 		m.box.move()
 	}
@@ -63,12 +65,12 @@ func TestNothingIsLostOrRepeatedAcrossMoves(t *testing.T) {
 	var stdout, stderr bytes.Buffer
 	m := &mover{box: b, every: 3<<20 + 12345}
 	end, err := b.Run(b.ctx, bash(`tee copy; sha256sum <copy >&2; exit 7`), bytes.NewReader(input), io.MultiWriter(&stdout, m), &stderr)
-	check(t, err)
-	equal(t, "the output is the input", bytes.Equal(stdout.Bytes(), input), true)
-	equal(t, "stderr", stderr.String(), fmt.Sprintf("%x  -\n", sha256.Sum256(input)))
-	equal(t, "the exit code", end.ExitCode, 7)
-	equal(t, "moves", m.moves, 4)
-	equal(t, "rollbacks", b.status().Rollbacks, 0)
+	rig.Check(t, err)
+	rig.Equal(t, "the output is the input", bytes.Equal(stdout.Bytes(), input), true)
+	rig.Equal(t, "stderr", stderr.String(), fmt.Sprintf("%x  -\n", sha256.Sum256(input)))
+	rig.Equal(t, "the exit code", end.ExitCode, 7)
+	rig.Equal(t, "moves", m.moves, 4)
+	rig.Equal(t, "rollbacks", b.status().Rollbacks, 0)
 }
 
 func TestAnExitIsKeptForAStreamThatWasCut(t *testing.T) {
@@ -80,8 +82,8 @@ func TestAnExitIsKeptForAStreamThatWasCut(t *testing.T) {
 	b.move()
 	var out bytes.Buffer
 	end, err := p.Wait(&out, &out)
-	check(t, err)
-	equal(t, "the end", fmt.Sprint(end.ExitCode, " ", &out), "3 late\n")
+	rig.Check(t, err)
+	rig.Equal(t, "the end", fmt.Sprint(end.ExitCode, " ", &out), "3 late\n")
 }
 
 func TestAServerSleepsWithItsActorAndACommandHoldsItAwake(t *testing.T) {
@@ -96,37 +98,38 @@ func TestAServerSleepsWithItsActorAndACommandHoldsItAwake(t *testing.T) {
 	serves := func() bool {
 		for _, port := range []string{"3000", "3001", "3000"} {
 			resp, err := b.API.Call(b.ctx, b.Actor, http.MethodGet, "page", http.Header{"Torpor-Port": {port}}, nil)
-			if check(t, err); string(resp.Body) != "hello\n" {
+			rig.Check(t, err)
+			if string(resp.Body) != "hello\n" {
 				return false
 			}
 		}
 		return true
 	}
-	equal(t, "they serve", eventually(serves), true)
-	equal(t, "it sleeps", eventually(func() bool { return b.status().State == "asleep" }), true)
-	equal(t, "the one with a command, which has been quiet for longer", held.status().State, "running")
+	rig.Equal(t, "they serve", poll.Until(serves), true)
+	rig.Equal(t, "it sleeps", poll.Until(func() bool { return b.status().State == "asleep" }), true)
+	rig.Equal(t, "the one with a command, which has been quiet for longer", held.status().State, "running")
 	b.move()
-	equal(t, "they still serve", eventually(serves), true)
+	rig.Equal(t, "they still serve", poll.Until(serves), true)
 
 	list, err := b.Processes(b.ctx)
-	check(t, err)
+	rig.Check(t, err)
 	if len(list) != 1 || list[0].Tag != "web" {
 		t.Fatalf("the processes are %+v", list)
 	}
 	web, err := b.Connect(b.ctx, agent.Selector{Tag: "web"})
-	check(t, err)
-	equal(t, "the pid", web.PID, list[0].PID)
+	rig.Check(t, err)
+	rig.Equal(t, "the pid", web.PID, list[0].PID)
 	serves()
-	check(t, web.Signal(syscall.SIGTERM))
+	rig.Check(t, web.Signal(syscall.SIGTERM))
 	var log bytes.Buffer
 	end, err := web.Wait(io.Discard, &log)
-	check(t, err)
-	equal(t, "the end", end, agent.End{ExitCode: -1, Signal: 15, Status: "signal: terminated", Error: "signal: terminated"})
-	equal(t, "it logged the request", strings.Contains(log.String(), "GET /page"), true)
+	rig.Check(t, err)
+	rig.Equal(t, "the end", end, agent.End{ExitCode: -1, Signal: 15, Status: "signal: terminated", Error: "signal: terminated"})
+	rig.Equal(t, "it logged the request", strings.Contains(log.String(), "GET /page"), true)
 
-	check(t, p.CloseStdin())
+	rig.Check(t, p.CloseStdin())
 	_, err = p.Wait(io.Discard, io.Discard)
-	check(t, err)
+	rig.Check(t, err)
 }
 
 func TestAProcessThatDoesNotReadHoldsUpNobody(t *testing.T) {
@@ -138,27 +141,27 @@ func TestAProcessThatDoesNotReadHoldsUpNobody(t *testing.T) {
 	b.sh(`until [ -s began ]; do sleep 0.05; done`)
 	b.move()
 	b.sh(`touch go`)
-	check(t, <-fed)
-	check(t, p.CloseStdin())
+	rig.Check(t, <-fed)
+	rig.Check(t, p.CloseStdin())
 	var out bytes.Buffer
 	_, err := p.Wait(&out, &out)
-	check(t, err)
-	equal(t, "what it read", out.String(), fmt.Sprintln(3<<20-1))
+	rig.Check(t, err)
+	rig.Equal(t, "what it read", out.String(), fmt.Sprintln(3<<20-1))
 }
 
 func TestATimeoutKillsTheGroupAndOrphansAreReaped(t *testing.T) {
 	t.Parallel()
 	b := newBox(t)
 	_, err := b.start(agent.Command{Config: bash(`sleep 1000 & sleep 1000`), Timeout: 300 * time.Millisecond}).Wait(io.Discard, io.Discard)
-	equal(t, "the error", codeOf(err), "deadline_exceeded")
+	rig.Equal(t, "the error", codeOf(err), "deadline_exceeded")
 	b.sh(`for i in 1 2 3; do (sleep 0.1 &); done`)
-	equal(t, "none is left, dead or alive", eventually(func() bool { return !strings.Contains(b.sh(`ps ax -o comm`), "sleep") }), true)
+	rig.Equal(t, "none is left, dead or alive", poll.Until(func() bool { return !strings.Contains(b.sh(`ps ax -o comm`), "sleep") }), true)
 }
 
 func TestTheAgentOutlivesALackOfProcesses(t *testing.T) {
 	t.Parallel()
-	name := fmt.Sprint("few-", names.Add(1))
-	succeeds(t, "template", "create", name, "--rootfs", "../../build/rootfs.tar", "--agent", "--processes", "40")
+	name := rig.NewName("few")
+	succeeds(t, "template", "create", name, "--rootfs", rig.Rootfs, "--agent", "--processes", "40")
 	b := boxOf(t, name)
 	var all []*agent.Process
 	for {
@@ -168,7 +171,7 @@ func TestTheAgentOutlivesALackOfProcesses(t *testing.T) {
 		} else if len(all) > 40 {
 			t.Fatal("there is no limit")
 		}
-		check(t, err)
+		rig.Check(t, err)
 		all = append(all, p)
 	}
 	errs := make(chan error)
@@ -176,57 +179,58 @@ func TestTheAgentOutlivesALackOfProcesses(t *testing.T) {
 		go func() { errs <- b.WriteFile(b.ctx, fmt.Sprint("/tmp/", i), bytes.NewReader(make([]byte, 1<<20))) }()
 	}
 	for range 16 {
-		check(t, <-errs)
+		rig.Check(t, <-errs)
 	}
 	for _, p := range all {
 		p.Detach()
 	}
-	equal(t, "rollbacks", b.status().Rollbacks, 0)
+	rig.Equal(t, "rollbacks", b.status().Rollbacks, 0)
 }
 
 func TestTheAgentNeedsNothingOfItsTemplate(t *testing.T) {
 	t.Parallel()
-	name := fmt.Sprint("empty-", names.Add(1))
+	name := rig.NewName("empty")
 	succeeds(t, "template", "create", name, "--rootfs", t.TempDir(), "--agent")
 	b := boxOf(t, name)
 	succeeds(t, "actor", "cp", "rig_test.go", b.Actor+":")
 	e, err := b.Stat(b.ctx, "/rig_test.go")
-	check(t, err)
-	equal(t, "the owner", e.Owner, "0")
+	rig.Check(t, err)
+	rig.Equal(t, "the owner", e.Owner, "0")
 }
 
 func TestATemplateWithACommandOfItsOwn(t *testing.T) {
 	t.Parallel()
-	name := fmt.Sprint("own-", names.Add(1))
-	succeeds(t, "template", "create", name, "--rootfs", "../../build/rootfs.tar", "--agent", "--workdir", "/srv", "--env", "A=b",
+	name := rig.NewName("own")
+	succeeds(t, "template", "create", name, "--rootfs", rig.Rootfs, "--agent", "--workdir", "/srv", "--env", "A=b",
 		"--", "sh", "-c", "echo $$ >/pid; exec python3 -m http.server -b 127.0.0.1 8080")
 	b := boxOf(t, name)
-	equal(t, "the defaults", b.sh(`echo $(id -u) $PWD $A | tee page`), "0 /srv b")
-	equal(t, "its own server", succeeds(t, "actor", "call", b.Actor, "/page"), "0 /srv b")
+	rig.Equal(t, "the defaults", b.sh(`echo $(id -u) $PWD $A | tee page`), "0 /srv b")
+	rig.Equal(t, "its own server", succeeds(t, "actor", "call", b.Actor, "/page"), "0 /srv b")
 
 	var out screen
 	cmd := torpor(t, "actor", "exec", b.Actor, "--", "bash", "-c", "echo began; sleep 1000")
-	cmd.Stdout, cmd.Stderr = &out, &out
-	check(t, cmd.Start())
+	cmd.Stdout = &out
+	cmd.Stderr = &out
+	rig.Check(t, cmd.Start())
 	out.await(t, "began")
 	b.move()
 	_, err := b.Run(b.ctx, bash(`rm page; kill $(cat /pid); sleep 1000`), nil, io.Discard, io.Discard)
-	equal(t, "the error when its command ends", err, agent.ErrRolledBack)
+	rig.Equal(t, "the error when its command ends", err, agent.ErrRolledBack)
 	_ = cmd.Wait()
-	equal(t, "exec's status", cmd.ProcessState.ExitCode(), 125)
+	rig.Equal(t, "exec's status", cmd.ProcessState.ExitCode(), 125)
 	out.await(t, "rolled back")
-	equal(t, "the file that was removed", b.sh(`cat page`), "0 /srv b")
+	rig.Equal(t, "the file that was removed", b.sh(`cat page`), "0 /srv b")
 }
 
 func TestOnlyAnAdminMayTakeTheNameOfBase(t *testing.T) {
 	t.Parallel()
 	admin := running.Client(0)
-	check(t, admin.CreateActor(t.Context(), "bait", "base"))
+	rig.Check(t, admin.CreateActor(t.Context(), "bait", "base"))
 	resp, err := admin.Do(t.Context(), http.MethodPost, "/v1/tokens", nil, strings.NewReader(`{"prefix": "ba"}`))
-	check(t, err)
+	rig.Check(t, err)
 	var made struct{ Token string }
-	check(t, json.Unmarshal(resp.Body, &made))
+	rig.Check(t, json.Unmarshal(resp.Body, &made))
 	resp, err = client.New(admin.URL, made.Token).Do(t.Context(), http.MethodPost, "/v1/actors/bait/snapshot", nil, strings.NewReader(`{"name": "base"}`))
-	check(t, err)
-	equal(t, "the refusal, which is not just that the name is taken", resp.Status, http.StatusForbidden)
+	rig.Check(t, err)
+	rig.Equal(t, "the refusal, which is not just that the name is taken", resp.Status, http.StatusForbidden)
 }

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,39 +19,33 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/client/agent"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // patience bounds every wait. No test passes or fails by being quick.
-const patience = 4 * time.Minute
+const patience = rig.Patience
 
-var (
-	program, _ = filepath.Abs("../../bin/torpor")
-	running    *cluster.Running
-	names      atomic.Int64
-)
+var poll = rig.Poller{Every: 20 * time.Millisecond, Limit: patience}
 
-// TestMain starts one cluster for all. Its lease outlasts a stall of the machine, and only a pause saves an actor.
+// running is the cluster of all the tests. Its lease outlasts a stall of the machine, and only a pause saves an actor.
+var running = &rig.Cluster{Options: cluster.Options{
+	Nodes:   2,
+	Workers: 16,
+	Args:    []string{"--lease", "1m", "--checkpoint-every", "1h", "--node-memory", "3GiB"},
+}}
+
+// boxes counts the boxes, which take turns between the two routers.
+var boxes atomic.Int64
+
 func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "torpor-agent-")
-	if err != nil {
-		panic(err)
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	code := 1
-	running, err = cluster.Launch(ctx, cluster.Options{Program: program, Dir: dir, Nodes: 2, Workers: 16,
-		Args: []string{"--lease", "1m", "--checkpoint-every", "1h", "--node-memory", "3GiB"}})
-	if err == nil {
-		if err = firstUse(ctx); err == nil {
-			code = m.Run()
+	rig.Main(m, func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		if err := running.StartShared(); err != nil {
+			return err
 		}
-		err = errors.Join(err, running.Stop())
-	}
-	if err := errors.Join(err, os.RemoveAll(dir)); err != nil {
-		fmt.Println(err)
-		code = 1
-	}
-	os.Exit(code)
+		return firstUse(ctx)
+	})
 }
 
 // firstUse checks that base costs nothing until it is asked for, and that routers may race to make it.
@@ -81,14 +74,11 @@ func newBox(t *testing.T) *box { return boxOf(t, "base") }
 
 func boxOf(t *testing.T, template string) *box {
 	t.Helper()
-	n := names.Add(1)
+	n := boxes.Add(1)
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	t.Cleanup(cancel)
 	b := &box{agent.New(running.Client(int(n%2)), fmt.Sprint("box-", n)), t, ctx}
-	check(t, b.API.CreateActor(ctx, b.Actor, template))
-	t.Cleanup(func() {
-		defer cancel()
-		_ = b.API.DeleteActor(ctx, b.Actor) // only to make room
-	})
+	rig.CreateActor(ctx, t, b.API, b.Actor, template)
 	return b
 }
 
@@ -108,14 +98,14 @@ func (b *box) sh(script string) string {
 func (b *box) start(cmd agent.Command) *agent.Process {
 	b.t.Helper()
 	p, err := b.Start(b.ctx, cmd)
-	check(b.t, err)
+	rig.Check(b.t, err)
 	return p
 }
 
 func (b *box) status() client.Actor {
 	b.t.Helper()
 	status, err := b.API.Actor(b.ctx, b.Actor)
-	check(b.t, err)
+	rig.Check(b.t, err)
 	return status
 }
 
@@ -124,9 +114,9 @@ func (b *box) insist(path string) *client.Response {
 	b.t.Helper()
 	for {
 		resp, err := b.API.Do(b.ctx, http.MethodPost, "/v1/actors/"+b.Actor+path, http.Header{"Torpor-Wait": {"300ms"}}, nil)
-		check(b.t, err)
+		rig.Check(b.t, err)
 		if code := resp.Header.Get("Torpor-Error"); code != "not_delivered" && code != "unconfirmed" {
-			check(b.t, resp.Err())
+			rig.Check(b.t, resp.Err())
 			return resp
 		}
 	}
@@ -141,10 +131,8 @@ func (b *box) move() {
 
 // torpor prepares a client command.
 func torpor(t *testing.T, args ...string) *exec.Cmd {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	t.Cleanup(cancel)
-	cmd := exec.CommandContext(ctx, program, args...)
-	cmd.Env = append(os.Environ(), "TORPOR_URL="+running.Info().Routers[0], "TORPOR_TOKEN="+running.Info().Token)
+	cmd := exec.CommandContext(rig.Context(t, patience), rig.Program, args...)
+	cmd.Env = append(os.Environ(), rig.ClientEnv(running.Info())...)
 	return cmd
 }
 
@@ -187,31 +175,8 @@ func (s *screen) String() string {
 
 func (s *screen) await(t *testing.T, want string) {
 	t.Helper()
-	if !eventually(func() bool { return strings.Contains(s.String(), want) }) {
+	if !poll.Until(func() bool { return strings.Contains(s.String(), want) }) {
 		t.Fatalf("never got %q, only %q", want, s)
-	}
-}
-
-func eventually(met func() bool) bool {
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		if met() {
-			return true
-		}
-	}
-	return false
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func equal[T comparable](t *testing.T, what string, got, want T) {
-	t.Helper()
-	if got != want {
-		t.Errorf("%s: got %.2000v, want %.2000v", what, fmt.Sprint(got), fmt.Sprint(want))
 	}
 }
 

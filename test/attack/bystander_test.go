@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -17,40 +16,34 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 const mib = 1 << 20
 
-// hogRig is one node, on a small machine: a cgroup, such as systemd would give it.
-type hogRig struct {
-	rig
+// hogCluster is one node, on a small machine: a cgroup, such as systemd would give it.
+type hogCluster struct {
+	testCluster
 	node      cluster.Process
 	machine   cgroup.Group
 	bystander string // a template
 }
 
-func newHogRig(t *testing.T, memory int64, threads int) hogRig {
+func newHogCluster(t *testing.T, memory int64, threads int) hogCluster {
 	own, err := cgroup.Own()
-	check(t, err)
-	machine := own.Child(newName(filepath.Base(scratch)))
-	check(t, own.Delegate())
-	check(t, machine.Make())
-	t.Cleanup(func() { check(t, machine.Remove()) })
-	check(t, errors.Join(machine.LimitMemory(memory), machine.LimitThreads(threads)))
-	script := "#!/bin/sh -e\n"
+	rig.Check(t, err)
+	machine := own.Child(rig.NewName(filepath.Base(scratch)))
+	rig.Check(t, own.Delegate())
+	rig.Check(t, machine.Make())
+	t.Cleanup(func() { rig.Check(t, machine.Remove()) })
+	rig.Check(t, errors.Join(machine.LimitMemory(memory), machine.LimitThreads(threads)))
 	if machine.V2 { // as on a real machine, one process dies at a time
-		check(t, os.WriteFile(machine.Memory+"/memory.oom.group", []byte("0"), 0))
+		rig.Check(t, os.WriteFile(machine.Memory+"/memory.oom.group", []byte("0"), 0))
 	}
-	for _, file := range machine.JoinFiles() {
-		script += fmt.Sprintf("echo 0 >'%s'\n", file)
-	}
-	launcher := filepath.Join(scratch, newName("launcher"))
-	syscall.ForkLock.RLock() // a child that had the file open would keep it from running
-	err = os.WriteFile(launcher, []byte(script+fmt.Sprintf("exec '%s' \"$@\"\n", program)), 0o700)
-	syscall.ForkLock.RUnlock()
-	check(t, err)
+	launcher := filepath.Join(scratch, rig.NewName("launcher"))
+	rig.Check(t, rig.WriteCgroupLauncher(launcher, machine.JoinFiles()))
 
-	r := hogRig{machine: machine, rig: newRig(t, cluster.Options{Program: launcher, Nodes: 1, Workers: 4,
+	r := hogCluster{machine: machine, testCluster: newCluster(t, cluster.Options{Program: launcher, Nodes: 1, Workers: 4,
 		Args: []string{"--node-memory", "1GiB", "--node-cache", "256MiB", "--checkpoint-every", "1s"}})}
 	r.node = r.Info().Role(cluster.RoleNode)[0]
 	r.bystander = r.template(t, client.Spec{Memory: 128 * mib, Disk: 64 * mib, AllowEgress: []string{site}})
@@ -60,7 +53,7 @@ func newHogRig(t *testing.T, memory int64, threads int) hogRig {
 // usage is what a node holds.
 type usage struct{ heap, descriptors, threads, sockets int64 }
 
-func (r hogRig) usage() (u usage) {
+func (r hogCluster) usage() (u usage) {
 	p, _ := procfs.NewProc(r.node.PID)
 	status, _ := p.NewStatus()
 	stat, _ := p.Stat()
@@ -96,7 +89,7 @@ var most = usage{heap: 384 * mib, descriptors: 600, threads: 300, sockets: 128 *
 
 // beside runs an attack while one bystander is kept busy, and another sleeps and wakes without a rest.
 // Each of their answers must be right. What the attack leaves behind stays until both have had some more.
-func (r hogRig) beside(t *testing.T, attack func()) {
+func (r hogCluster) beside(t *testing.T, attack func()) {
 	t.Helper()
 	var peak usage
 	var slowest [2]time.Duration
@@ -122,7 +115,8 @@ func (r hogRig) beside(t *testing.T, attack func()) {
 			began := time.Now()
 			got, err := a.post("/http/count")
 			slowest[i] = max(slowest[i], time.Since(began))
-			if calls++; err == nil && i == 1 {
+			calls++
+			if err == nil && i == 1 {
 				_, err = a.post("/pause?drop=true")
 			}
 			if err != nil || got != strconv.Itoa(calls) {
@@ -154,7 +148,7 @@ func (r hogRig) beside(t *testing.T, attack func()) {
 
 func (a actor) neverRolledBack() {
 	a.t.Helper()
-	if status, err := a.Actor(patient(a.t), a.id); err != nil || status.Rollbacks != 0 {
+	if status, err := a.Actor(rig.Context(a.t, patience), a.id); err != nil || status.Rollbacks != 0 {
 		a.t.Errorf("%s is %+v (%v)", a.id, status, err)
 	}
 }

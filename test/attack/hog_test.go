@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 const floodPort, shortPort, quietPort = 7003, 7004, 7005
@@ -20,7 +21,7 @@ const floodPort, shortPort, quietPort = 7003, 7004, 7005
 var small = client.Spec{Memory: 96 * mib, Disk: 384 * mib, CPUs: 1, Processes: 64, AllowEgress: []string{site, "*.wild.example", "*:1"}}
 
 // attack runs one, by a new actor of a template.
-func (r hogRig) attack(t *testing.T, name, template string, do func(*testing.T, actor)) {
+func (r hogCluster) attack(t *testing.T, name, template string, do func(*testing.T, actor)) {
 	t.Run(name, func(t *testing.T) {
 		a := r.actor(t, template)
 		a.must("/http/poured")
@@ -48,7 +49,7 @@ func (a actor) dies(path, why string) {
 
 func TestMemoryHogs(t *testing.T) {
 	t.Parallel()
-	r := newHogRig(t, 3<<30, 3000)
+	r := newHogCluster(t, 3<<30, 3000)
 	template := r.template(t, small)
 	// Each tries for about 1 GiB: the first of its own pages, and the rest of its sentry's heap. The hog is pid 1.
 	for _, hog := range []string{"anonymous?n=1000", "pipes?n=1000", "sockets?n=5000", "xattrs?n=17000"} {
@@ -76,7 +77,7 @@ func TestMemoryHogs(t *testing.T) {
 
 func TestDiskAndProcessorHogs(t *testing.T) {
 	t.Parallel()
-	r := newHogRig(t, 3<<30, 3000)
+	r := newHogCluster(t, 3<<30, 3000)
 	template := r.template(t, small)
 	r.attack(t, "disk and page cache", template, func(t *testing.T, a actor) {
 		contains(t, "writing", a.call("/disk", "n", "1000"), "no space left")
@@ -104,7 +105,7 @@ func TestDiskAndProcessorHogs(t *testing.T) {
 
 func TestFloods(t *testing.T) {
 	t.Parallel()
-	r := newHogRig(t, 3<<30, 3000)
+	r := newHogCluster(t, 3<<30, 3000)
 	template := r.template(t, small)
 	r.attack(t, "stdout and stderr", template, func(t *testing.T, a actor) {
 		began := time.Now()
@@ -122,16 +123,16 @@ func TestFloods(t *testing.T) {
 			contains(t, "writing", a.call("/disk", "n", "30"), "done")
 			a.must("/pause")
 		}
-		for ctx := patient(t); folderSize(r.node.Dir+"/store") > 150*mib; time.Sleep(100 * time.Millisecond) {
-			check(t, ctx.Err())
+		for ctx := rig.Context(t, patience); folderSize(r.node.Dir+"/store") > 150*mib; time.Sleep(100 * time.Millisecond) {
+			rig.Check(t, ctx.Err())
 		}
 		if size := folderSize(r.node.Dir + "/store"); size < 30*mib {
 			t.Errorf("the store has only %d bytes", size)
 		}
 	})
 	r.attack(t, "an endless answer", template, func(t *testing.T, a actor) {
-		resp, err := a.Open(patient(t), http.MethodGet, client.ActorPath(a.id, "/endless?n=1000"), waits, nil)
-		check(t, err)
+		resp, err := a.Open(rig.Context(t, patience), http.MethodGet, client.ActorPath(a.id, "/endless?n=1000"), waits, nil)
+		rig.Check(t, err)
 		defer resp.Body.Close()
 		for last, now := "", "0"; now != last; last, now = now, a.call("/poured") {
 			if n, _ := strconv.Atoi(now); n > 100 {
@@ -154,7 +155,7 @@ func TestFloods(t *testing.T) {
 
 func TestNetworkFloods(t *testing.T) {
 	t.Parallel()
-	r := newHogRig(t, 3<<30, 3000)
+	r := newHogCluster(t, 3<<30, 3000)
 	spec := small
 	spec.Memory = 512 * mib
 	template := r.template(t, spec)
@@ -178,7 +179,8 @@ func TestNetworkFloods(t *testing.T) {
 		contains(t, "connecting", a.call("/unread", "n", "1000", "to", fmt.Sprint(site, ":", shortPort)), "step 256")
 	})
 	r.attack(t, "queries", template, func(t *testing.T, a actor) {
-		began, before := time.Now(), len(heard.with("flood"))
+		began := time.Now()
+		before := len(heard.with("flood"))
 		contains(t, "asking", a.call("/queries", "n", "20000"), "done")
 		a.sleeps()
 		// A slow machine only loosens this bound.
@@ -191,7 +193,7 @@ func TestNetworkFloods(t *testing.T) {
 // Here the template allows more than the machine has.
 func TestASmallMachine(t *testing.T) {
 	t.Parallel()
-	r := newHogRig(t, 1<<30, 900)
+	r := newHogCluster(t, 1<<30, 900)
 	template := r.template(t, client.Spec{Memory: 2 << 30, Disk: 64 * mib})
 	r.attack(t, "forks", template, func(t *testing.T, a actor) {
 		_, _ = a.post("/http/fork?n=11") // it may crash

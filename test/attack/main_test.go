@@ -5,10 +5,7 @@
 package attack
 
 import (
-	"archive/tar"
-	"bytes"
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"net/http"
@@ -18,13 +15,13 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // patience bounds every wait. No test passes or fails by being quick.
@@ -36,8 +33,7 @@ var (
 	guestProgram = flag.String("guest", "", "testdata/guest, if it is already built")
 	lease        = flag.String("lease", "1m", "of the nodes. The default outlasts a stall of the machine, which would roll actors back")
 
-	program, _ = filepath.Abs("../../bin/torpor")
-	scratch    = os.Getenv(confinedEnv)
+	scratch = os.Getenv(confinedEnv)
 )
 
 func TestMain(m *testing.M) {
@@ -64,15 +60,15 @@ func runConfined() error {
 	defer os.RemoveAll(dir)
 	if *guestProgram == "" {
 		*guestProgram = filepath.Join(dir, "guest")
-		build := exec.Command("go", "build", "-o", *guestProgram, "./testdata/guest")
-		build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
-		if err := build.Run(); err != nil {
+		if err := rig.BuildGuest("./testdata/guest", *guestProgram); err != nil {
 			return err
 		}
 	}
 	runtime.LockOSThread() // Pdeathsig goes by the thread
 	cmd := exec.Command(os.Args[0], append(os.Args[1:], "-guest", *guestProgram)...)
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), confinedEnv+"="+dir), os.Stdout, os.Stderr
+	cmd.Env = append(os.Environ(), confinedEnv+"="+dir)
+	cmd.Stdout = os.Stdout
+	cmd.Stderr = os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
 	return cmd.Run()
 }
@@ -84,63 +80,43 @@ func ip(args ...string) error {
 	return nil
 }
 
-// rig is a cluster.
-type rig struct {
+// testCluster is a cluster.
+type testCluster struct {
 	*cluster.Running
 	*client.Client
 }
 
-func newRig(t *testing.T, o cluster.Options) rig {
+// newCluster starts a cluster whose egress is open, because the egress rules are under attack here.
+// The test's network namespace has no way out, so every address that a guest can reach is the test's own.
+func newCluster(t *testing.T, o cluster.Options) testCluster {
 	dir, err := os.MkdirTemp(scratch, "")
-	check(t, err)
-	if o.Dir, o.Args = dir, append(o.Args, "--lease", *lease); o.Program == "" {
-		o.Program = program
-	}
-	running, err := cluster.Launch(patient(t), o)
-	check(t, err)
-	t.Cleanup(func() {
-		for _, p := range running.Info().Role(cluster.RoleNode) {
-			if log, _ := os.ReadFile(p.Log()); t.Failed() {
-				t.Logf("the end of %s:\n%s", p.Log(), log[max(0, len(log)-6000):])
-			}
-		}
-		check(t, errors.Join(running.Stop(), os.RemoveAll(dir)))
-	})
-	return rig{running, running.Client(0)}
+	rig.Check(t, err)
+	t.Cleanup(func() { rig.Check(t, os.RemoveAll(dir)) })
+	o.Dir = dir
+	o.Args = append(o.Args, "--lease", *lease)
+	c := &rig.Cluster{Options: o, StartLimit: patience, OpenEgress: true}
+	c.Start(t)
+	return testCluster{c.Running, c.Client(0)}
 }
 
-var names atomic.Int64
-
-func newName(prefix string) string { return fmt.Sprint(prefix, "-", names.Add(1)) }
-
-func (r rig) template(t *testing.T, spec client.Spec) string {
+func (r testCluster) template(t *testing.T, spec client.Spec) string {
 	t.Helper()
-	text, err := os.ReadFile(*guestProgram)
-	check(t, err)
-	var tree bytes.Buffer // writes to it cannot fail
-	w := tar.NewWriter(&tree)
-	w.WriteHeader(&tar.Header{Name: "guest", Mode: 0o755, Size: int64(len(text))})
-	w.Write(text)
-	w.Close()
-	name := newName("template")
-	spec.Command = []string{"/guest"}
-	_, err = r.CreateTemplate(patient(t), name, spec, &tree)
-	check(t, err)
+	name := rig.NewName("template")
+	rig.Check(t, rig.CreateProgramTemplate(rig.Context(t, patience), r.Client, name, spec, *guestProgram))
 	return name
 }
 
 // actor is a test's handle on one actor.
 type actor struct {
-	rig
+	testCluster
 	t  *testing.T
 	id string
 }
 
-func (r rig) actor(t *testing.T, template string) actor {
+func (r testCluster) actor(t *testing.T, template string) actor {
 	t.Helper()
-	a := actor{r, t, newName("actor")}
-	check(t, r.CreateActor(patient(t), a.id, template))
-	t.Cleanup(func() { r.DeleteActor(context.Background(), a.id) })
+	a := actor{r, t, rig.NewName("actor")}
+	rig.CreateActor(rig.Context(t, patience), t, r.Client, a.id, template)
 	return a
 }
 
@@ -160,7 +136,7 @@ func (a actor) post(path string) (string, error) {
 func (a actor) must(path string) string {
 	a.t.Helper()
 	body, err := a.post(path)
-	check(a.t, err)
+	rig.Check(a.t, err)
 	return body
 }
 
@@ -172,19 +148,6 @@ func (a actor) call(path string, pairs ...string) string {
 		query.Set(pairs[i], pairs[i+1])
 	}
 	return a.must("/http" + path + "?" + query.Encode())
-}
-
-func patient(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	t.Cleanup(cancel)
-	return ctx
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func contains(t *testing.T, what, got, want string) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // A witness listens on both ports at every address, in the cluster's namespaces too.
@@ -47,7 +48,7 @@ func within(t *testing.T, netns string, do func() error) {
 		}
 		done <- do()
 	}()
-	check(t, <-done)
+	rig.Check(t, <-done)
 }
 
 func listen(t *testing.T, netns, port string, serve func(net.Conn)) {
@@ -78,18 +79,20 @@ func (a actor) misses(host, port string) {
 	contains(a.t, host+":"+port, a.call("/dial", "to", net.JoinHostPort(host, port)), "error: dial")
 }
 
-// reachRig is a cluster in which each process has its own addresses, as if on a machine of its own.
-type reachRig struct {
-	rig
+// reachCluster is a cluster in which each process has its own addresses, as if on a machine of its own.
+type reachCluster struct {
+	testCluster
 	home      cluster.Process // runs the attackers
 	forbidden []string        // addresses that it can reach, and its guests may not
 }
 
-func newReachRig(t *testing.T) reachRig {
-	r := reachRig{rig: newRig(t, cluster.Options{Nodes: 3, Workers: 4, Netns: true, Args: []string{"--node-memory", "1GiB", "--deny-egress", natAddress}})}
+func newReachCluster(t *testing.T) reachCluster {
+	r := reachCluster{testCluster: newCluster(t, cluster.Options{Nodes: 3, Workers: 4, Netns: true, Args: []string{"--node-memory", "1GiB", "--deny-egress", natAddress}})}
 	info := r.Info()
-	nodes, store := info.Role(cluster.RoleNode), info.Role(cluster.RoleStore)[0]
-	r.home, r.forbidden = nodes[0], append([]string{ownPublic, otherPublic, storePublic, latePublic, "127.0.0.1", "0.0.0.0", "::1"}, inward...)
+	nodes := info.Role(cluster.RoleNode)
+	store := info.Role(cluster.RoleStore)[0]
+	r.home = nodes[0]
+	r.forbidden = append([]string{ownPublic, otherPublic, storePublic, latePublic, "127.0.0.1", "0.0.0.0", "::1"}, inward...)
 	for _, p := range append(info.Processes, cluster.Process{}) {
 		listen(t, p.Netns, port, greet)
 		listen(t, p.Netns, otherPort, greet)
@@ -97,7 +100,7 @@ func newReachRig(t *testing.T) reachRig {
 			r.forbidden = append(r.forbidden, addressOf(t, p))
 		}
 	}
-	run := func(format string, args ...any) { check(t, ip(strings.Fields(fmt.Sprintf(format, args...))...)) }
+	run := func(format string, args ...any) { rig.Check(t, ip(strings.Fields(fmt.Sprintf(format, args...))...)) }
 	run("address add fd07::ff/64 nodad dev %s", strings.TrimSuffix(r.home.Netns, "-"+r.home.Name))
 	for i, p := range nodes {
 		run("-n %s address add fd07::%d/64 dev eth0 nodad", p.Netns, i+1)
@@ -105,11 +108,11 @@ func newReachRig(t *testing.T) reachRig {
 		run("-n %s route add 192.175.48.0/24 dev eth0", p.Netns)
 	}
 	// Members publish their addresses as they join. The attackers' node starts last, so it has heard of all.
-	check(t, os.Remove(store.Dir+"/enrolled"))
+	rig.Check(t, os.Remove(store.Dir+"/enrolled"))
 	for i, p := range []cluster.Process{store, nodes[1], r.home} {
 		run("-n %s address add %s dev eth0", p.Netns, []string{storePublic, otherPublic, ownPublic}[i])
-		check(t, r.Restart(p.Name))
-		check(t, r.Ready(patient(t), p.Name))
+		rig.Check(t, r.Restart(p.Name))
+		rig.Check(t, r.Ready(rig.Context(t, patience), p.Name))
 	}
 	run("-n %s address add %s dev eth0", r.home.Netns, latePublic)
 
@@ -138,7 +141,7 @@ func addressOf(t *testing.T, p cluster.Process) (addr string) {
 	return addr
 }
 
-func (r reachRig) attacker(t *testing.T, allow ...string) actor {
+func (r reachCluster) attacker(t *testing.T, allow ...string) actor {
 	t.Helper()
 	a := r.actor(t, r.template(t, client.Spec{AllowEgress: allow, Memory: 256 << 20, Disk: 64 << 20}))
 	a.must("/resume?node=" + r.home.Name)
@@ -146,7 +149,7 @@ func (r reachRig) attacker(t *testing.T, allow ...string) actor {
 }
 
 // rebind has a name, which is allowed, lead to each forbidden address in each way that DNS has.
-func (r reachRig) rebind(a actor, name string) {
+func (r reachCluster) rebind(a actor, name string) {
 	a.t.Helper()
 	zone.Store(name, site)
 	a.reaches(name, port, site)
@@ -163,21 +166,21 @@ func (r reachRig) rebind(a actor, name string) {
 	}
 }
 
-func (r reachRig) missesAll(a actor) {
+func (r reachCluster) missesAll(a actor) {
 	a.t.Helper()
 	for _, addr := range append(slices.Clone(r.forbidden), "169.254.7.1", "169.254.7.2") {
 		a.misses(addr, port)
 	}
 	for _, router := range r.Info().Routers { // and so every other actor
 		u, err := url.Parse(router)
-		check(a.t, err)
+		rig.Check(a.t, err)
 		a.misses(u.Hostname(), u.Port())
 	}
 }
 
 func TestReach(t *testing.T) {
 	t.Parallel()
-	r := newReachRig(t)
+	r := newReachCluster(t)
 	for name, addr := range map[string]string{
 		"allowed.example": site, "other.example": otherSite, "v6.example": siteV6, "db.example": database, "db.internal": database,
 		"a.wild.example": site, "b.c.wild.example": otherSite, "wild.example": site, "notwild.example": site,
@@ -284,7 +287,7 @@ func TestReach(t *testing.T) {
 	t.Run("nothing but TCP", func(t *testing.T) {
 		for network, addr := range map[string]string{"udp4": ":7", "ip4:icmp": "0.0.0.0"} {
 			c, err := net.ListenPacket(network, addr)
-			check(t, err)
+			rig.Check(t, err)
 			defer c.Close()
 			go func() {
 				buf := make([]byte, 1500)

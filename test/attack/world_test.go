@@ -101,7 +101,9 @@ func serveDNS(server net.PacketConn) {
 			continue
 		}
 		heard.add("query " + m.Questions[0].Name.String())
-		m.Response, m.Authoritative, m.Additionals = true, true, nil
+		m.Response = true
+		m.Authoritative = true
+		m.Additionals = nil
 		m.RCode, m.Answers = answer(m.Questions[0].Name, m.Questions[0].Type)
 		packed, _ := m.Pack()
 		server.WriteTo(packed, from)

@@ -16,13 +16,14 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // hold keeps an actor on its worker, and unsaved.
 const hold = "/http/?header=Torpor-Keep-Awake:1h"
 
-// rig is one cluster and one browser. The tests take turns on it, and later ones see the earlier ones' actors.
-type rig struct {
+// fixture is one cluster and one browser. The tests take turns on it, and later ones see the earlier ones' actors.
+type fixture struct {
 	*cluster.Running
 	browser context.Context
 	api     *client.Client // of node-2, which neither gathers the overview nor runs an actor
@@ -30,7 +31,7 @@ type rig struct {
 
 func TestDashboard(t *testing.T) {
 	c := startCluster(t)
-	r := rig{c, startBrowser(t), c.Client(1)}
+	r := fixture{c, startBrowser(t), c.Client(1)}
 	_ = t.Run("SigningIn", r.signingIn) &&
 		t.Run("AWorkerFillsAndEmpties", r.aWorkerFillsAndEmpties) &&
 		t.Run("ATimelineOutlivesItsNode", r.aTimelineOutlivesItsNode) &&
@@ -40,20 +41,20 @@ func TestDashboard(t *testing.T) {
 		t.Run("AFrozenNodeAndAFrozenRouter", r.aFrozenNodeAndAFrozenRouter)
 }
 
-func (r rig) admin(t *testing.T) *page {
+func (r fixture) admin(t *testing.T) *page {
 	p := open(t, r.browser, r.api.URL)
 	p.signIn(r.Info().Token)
 	p.shows("#status", "Live")
 	return p
 }
 
-func (r rig) statusWith(t *testing.T, token, path string) int {
+func (r fixture) statusWith(t *testing.T, token, path string) int {
 	resp, err := client.New(r.api.URL, token).Do(t.Context(), http.MethodGet, path, nil, nil)
-	check(t, err)
+	rig.Check(t, err)
 	return resp.Status
 }
 
-func (r rig) signingIn(t *testing.T) {
+func (r fixture) signingIn(t *testing.T) {
 	for _, path := range []string{"/v1/overview", "/v1/actors/ada/timeline"} {
 		if status := r.statusWith(t, "", path); status != http.StatusUnauthorized {
 			t.Errorf("%s without a token: %d", path, status)
@@ -72,20 +73,20 @@ func (r rig) signingIn(t *testing.T) {
 	p.shows("#sign-in button, #app", "Sign in")
 }
 
-func (r rig) aWorkerFillsAndEmpties(t *testing.T) {
+func (r fixture) aWorkerFillsAndEmpties(t *testing.T) {
 	p := r.admin(t)
 	const tiers = "[class*=count-]" // running, memory, disk, and the rest
-	check(t, r.api.CreateActors(t.Context(), []string{"ada", "bob-1", "bob-2", "cy"}, "probe"))
+	rig.Check(t, r.api.CreateActors(t.Context(), []string{"ada", "bob-1", "bob-2", "cy"}, "probe"))
 	p.shows(tiers, `0 \| 0 \| 0 \| 4`)
 
-	check(t, post(t, r.api, "ada/resume?node=node-3"))
+	rig.Check(t, post(t, r.api, "ada/resume?node=node-3"))
 	p.shows(".wakes-template", "1")
-	check(t, post(t, r.api, "ada"+hold))
+	rig.Check(t, post(t, r.api, "ada"+hold))
 	p.shows("[data-node=node-3] .slot.busy, #in-use p", `1 of 6 \| ada`)
 	p.shows(tiers, `1 \| 0 \| 0 \| 3`)
 
 	// A request that the guest sits on keeps the next two in the mailbox.
-	check(t, post(t, r.api, "bob-1/resume?node=node-3"))
+	rig.Check(t, post(t, r.api, "bob-1/resume?node=node-3"))
 	waiting, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	for range 3 {
@@ -93,29 +94,29 @@ func (r rig) aWorkerFillsAndEmpties(t *testing.T) {
 	}
 	p.shows("#held p, .mailbox", `2 \| bob-1 2 requests .* on node-\d`)
 	giveUp()
-	check(t, r.api.DeleteActor(t.Context(), "bob-1"))
+	rig.Check(t, r.api.DeleteActor(t.Context(), "bob-1"))
 	p.shows("#held p, #longest", `0 \| No request is waiting.*`)
 
 	p.do(chromedp.Click(chromedp.CSS(".slot[title=ada]")))
 	p.shows("#actor h2, #actor .pill", `ada \| Running on node-3`)
 
 	for _, step := range [][2]string{{"", `0 \| 1 \| 0 \| 2`}, {"?drop=memory", `0 \| 0 \| 1 \| 2`}, {"?drop=true", `0 \| 0 \| 0 \| 3`}} {
-		check(t, post(t, r.api, "ada/pause"+step[0]))
+		rig.Check(t, post(t, r.api, "ada/pause"+step[0]))
 		p.shows(tiers, step[1])
 	}
 	p.shows(".slot:not(:empty), #in-use p, #actor .pill", `0 of 6 \| Asleep`)
 }
 
-func (r rig) aTimelineOutlivesItsNode(t *testing.T) {
-	check(t, post(t, r.api, "cy/resume?node=node-1"))
-	check(t, post(t, r.api, "cy"+hold))
-	check(t, post(t, r.api, "cy/resume?node=node-3"))
-	check(t, post(t, r.api, "cy"+hold))
-	check(t, post(t, r.api, "cy"+hold))
-	check(t, r.Signal("node-3", syscall.SIGKILL))
-	check(t, r.Wait(t.Context(), "node-3"))
-	check(t, r.Restart("node-3")) // which ends the old lease
-	check(t, r.Ready(t.Context(), "node-3"))
+func (r fixture) aTimelineOutlivesItsNode(t *testing.T) {
+	rig.Check(t, post(t, r.api, "cy/resume?node=node-1"))
+	rig.Check(t, post(t, r.api, "cy"+hold))
+	rig.Check(t, post(t, r.api, "cy/resume?node=node-3"))
+	rig.Check(t, post(t, r.api, "cy"+hold))
+	rig.Check(t, post(t, r.api, "cy"+hold))
+	rig.Check(t, r.Signal("node-3", syscall.SIGKILL))
+	rig.Check(t, r.Wait(t.Context(), "node-3"))
+	rig.Check(t, r.Restart("node-3")) // which ends the old lease
+	rig.Check(t, r.Ready(t.Context(), "node-3"))
 
 	p := r.admin(t)
 	p.enter("#prefix", "c")
@@ -139,9 +140,9 @@ func (r rig) aTimelineOutlivesItsNode(t *testing.T) {
 	p.shows("#found p, #actor li", "There is no actor “nobody”.")
 }
 
-func (r rig) aLimitedTokenSeesOnlyItsActors(t *testing.T) {
+func (r fixture) aLimitedTokenSeesOnlyItsActors(t *testing.T) {
 	token, err := r.api.CreateToken(t.Context(), client.Scope{Prefix: "bob-"}, 0, "")
-	check(t, err)
+	rig.Check(t, err)
 	for path, want := range map[string]int{"/v1/overview": 403, "/v1/actors/ada/timeline": 403, "/v1/actors/bob-2/timeline": 200} {
 		if status := r.statusWith(t, token.Token, path); status != want {
 			t.Errorf("%s: %d, want %d", path, status, want)
@@ -155,11 +156,11 @@ func (r rig) aLimitedTokenSeesOnlyItsActors(t *testing.T) {
 	p.enter("#prefix", "bob-2\r")
 	p.shows("#actor .empty", "It has never run.*")
 
-	check(t, r.api.RevokeToken(t.Context(), token.ID))
+	rig.Check(t, r.api.RevokeToken(t.Context(), token.ID))
 	p.shows("#sign-in button, #app", "Sign in")
 }
 
-func (r rig) textIsNeverMarkup(t *testing.T) {
+func (r fixture) textIsNeverMarkup(t *testing.T) {
 	p := r.admin(t)
 	const evil = `<img src=x onerror=alert(1)>`
 	timeline, _ := json.Marshal(client.Timeline{
@@ -185,14 +186,15 @@ func (r rig) textIsNeverMarkup(t *testing.T) {
 	})`, "cut off")
 }
 
-func (r rig) aThousandNodes(t *testing.T) {
+func (r fixture) aThousandNodes(t *testing.T) {
 	o, err := r.api.Overview(t.Context())
-	check(t, err)
+	rig.Check(t, err)
 	o.Nodes = nil
 	for i := range 1000 {
 		o.Nodes = append(o.Nodes, actor.NodeOverview{Name: fmt.Sprint("n", i), State: "up", Workers: 2, Running: []actor.Worker{{ID: actor.ID(fmt.Sprint("a", i))}}})
 	}
-	o.Nodes[700].State, o.Nodes[700].Running = "silent", []actor.Worker{}
+	o.Nodes[700].State = "silent"
+	o.Nodes[700].Running = []actor.Worker{}
 	overview, _ := json.Marshal(o)
 	r.admin(t).yields(fmt.Sprintf(`import("./cluster.js").then((m) => {
 		m.showCluster(%s);
@@ -202,11 +204,11 @@ func (r rig) aThousandNodes(t *testing.T) {
 	})`, overview), "1000,n900,n700,n0,n1,a900,1,000 nodes · 1 silent")
 }
 
-func (r rig) aFrozenNodeAndAFrozenRouter(t *testing.T) {
+func (r fixture) aFrozenNodeAndAFrozenRouter(t *testing.T) {
 	p := r.admin(t)
 	whileFrozen := func(node string, look func()) {
-		check(t, r.Signal(node, syscall.SIGSTOP))
-		defer func() { check(t, r.Signal(node, syscall.SIGCONT)) }()
+		rig.Check(t, r.Signal(node, syscall.SIGSTOP))
+		defer func() { rig.Check(t, r.Signal(node, syscall.SIGCONT)) }()
 		look()
 	}
 	whileFrozen("node-1", func() { // the one that gathers

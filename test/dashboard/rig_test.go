@@ -4,9 +4,7 @@ package dashboard
 import (
 	"context"
 	"fmt"
-	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,50 +17,36 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/bench/model"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // patience bounds every wait. No test passes or fails by being quick.
-const patience = 4 * time.Minute
+const patience = rig.Patience
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var poll = rig.Poller{Every: 50 * time.Millisecond, Limit: patience}
 
 // startCluster starts three nodes of two workers, with the template "probe". They save only
 // when asked, and no lease runs out, so the test knows what a crash loses.
 func startCluster(t *testing.T) *cluster.Running {
-	dir, err := os.MkdirTemp("", "torpor-dashboard-")
-	check(t, err)
-	t.Cleanup(func() { check(t, os.RemoveAll(dir)) })
-	program, err := filepath.Abs("../../bin/torpor")
-	check(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
-	defer cancel()
-	c, err := cluster.Launch(ctx, cluster.Options{Program: program, Dir: dir, Nodes: 3, Workers: 2,
-		Args: []string{"--store", filepath.Join(dir, "packs"), "--checkpoint-every", "1h", "--lease", "10m", "--node-memory", "1GiB"}})
-	check(t, err)
-	t.Cleanup(func() { check(t, c.Stop()) })
-
-	script, err := os.ReadFile("../testdata/probe.py")
-	check(t, err)
-	tree, err := os.Open("../../build/rootfs.tar")
-	check(t, err)
-	defer tree.Close()
-	_, err = c.Client(0).CreateTemplate(ctx, "probe", client.Spec{Command: []string{"python3", "/guest.py"}}, io.MultiReader(model.TarEntry("guest.py", script), tree))
-	check(t, err)
-	return c
+	dir := rig.TempDir(t)
+	ctx := rig.Context(t, 2*patience)
+	c := &rig.Cluster{StartLimit: 2 * patience, Options: cluster.Options{
+		Dir:     dir,
+		Nodes:   3,
+		Workers: 2,
+		Args:    []string{"--store", filepath.Join(dir, "packs"), "--checkpoint-every", "1h", "--lease", "10m", "--node-memory", "1GiB"},
+	}}
+	c.Start(t)
+	rig.Check(t, rig.CreateProbeTemplate(ctx, c.Client(0)))
+	return c.Running
 }
 
 // post makes a call that may wait as long as it needs, and returns the runtime's error, if any.
 func post(t *testing.T, c *client.Client, path string) error {
 	t.Helper()
 	resp, err := c.Do(t.Context(), http.MethodPost, "/v1/actors/"+path, http.Header{"Torpor-Wait": {patience.String()}}, nil)
-	check(t, err)
+	rig.Check(t, err)
 	return resp.Err()
 }
 
@@ -75,7 +59,7 @@ func startBrowser(t *testing.T) context.Context {
 	t.Cleanup(stop)
 	ctx, stop = chromedp.NewContext(ctx)
 	t.Cleanup(stop)
-	check(t, chromedp.Do(ctx))
+	rig.Check(t, chromedp.Do(ctx))
 	return ctx
 }
 
@@ -106,8 +90,8 @@ func open(t *testing.T, browser context.Context, router string) *page {
 			t.Errorf("the page made %d requests, and threw %q", len(p.urls), p.thrown)
 		}
 	})
-	check(t, chromedp.Do(ctx))
-	check(t, chromedp.Listen(ctx, func(event any) {
+	rig.Check(t, chromedp.Do(ctx))
+	rig.Check(t, chromedp.Listen(ctx, func(event any) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		switch e := event.(type) {
@@ -125,7 +109,7 @@ func (p *page) do(steps ...chromedp.Action[chromedp.Void]) {
 	p.t.Helper()
 	ctx, cancel := context.WithTimeout(p.ctx, patience)
 	defer cancel()
-	check(p.t, chromedp.Do(ctx, steps...))
+	rig.Check(p.t, chromedp.Do(ctx, steps...))
 }
 
 func (p *page) eval(script string) (string, error) {
@@ -149,15 +133,13 @@ func (p *page) shows(selector, pattern string) {
 		const text = [...document.querySelectorAll(%q)].filter((e) => e.checkVisibility()).map((e) => e.innerText.replace(/\s+/g, " ").trim()).join(" | ");
 		return new RegExp(%q).test(text) ? "" : "'" + text + "'";
 	})()`, selector, "^(?:"+pattern+")$")
-	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
-		other, err := p.eval(script) // it fails while the page reloads
-		if other == "" && err == nil {
-			return
+	poll.Eventually(p.t, func() error {
+		other, err := p.eval(script) // This fails while the page reloads.
+		if other != "" || err != nil {
+			return fmt.Errorf("%s shows %s (%v), want %q", selector, other, err, pattern)
 		}
-		if time.Now().After(deadline) {
-			p.t.Fatalf("%s shows %s (%v), want %q", selector, other, err, pattern)
-		}
-	}
+		return nil
+	})
 }
 
 // enter replaces the text of a field, by typing.

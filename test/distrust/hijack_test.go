@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 var errForbidden = errors.New("the seccomp filter stopped it")
@@ -32,10 +34,10 @@ func takeOver(t *testing.T, pid int, attack func(*hijack)) {
 	h := &hijack{t: t, pid: pid}
 	var err error
 	h.memory, err = os.OpenFile(proc(pid, "mem"), os.O_RDWR, 0)
-	check(t, err)
+	rig.Check(t, err)
 	defer h.memory.Close()
 	maps, err := os.ReadFile(proc(pid, "maps"))
-	check(t, err)
+	rig.Check(t, err)
 	for line := range strings.Lines(string(maps)) {
 		var from, to uint64
 		fmt.Sscanf(line, "%x-%x", &from, &to)
@@ -48,10 +50,10 @@ func takeOver(t *testing.T, pid int, attack func(*hijack)) {
 		}
 	}
 
-	check(t, unix.PtraceSeize(pid))
-	check(t, unix.PtraceInterrupt(pid))
+	rig.Check(t, unix.PtraceSeize(pid))
+	rig.Check(t, unix.PtraceInterrupt(pid))
 	h.wait()
-	check(t, unix.PtraceGetRegs(pid, &h.saved))
+	rig.Check(t, unix.PtraceGetRegs(pid, &h.saved))
 	defer func() {
 		unix.PtraceSetRegs(pid, &h.saved)
 		if unix.PtraceDetach(pid) != nil { // it was killed, and its node hears of that only after we have
@@ -64,7 +66,7 @@ func takeOver(t *testing.T, pid int, attack func(*hijack)) {
 func (h *hijack) wait() (status unix.WaitStatus) {
 	for {
 		if _, err := unix.Wait4(h.pid, &status, unix.WALL, nil); err != unix.EINTR {
-			check(h.t, err)
+			rig.Check(h.t, err)
 			return status
 		}
 	}
@@ -77,20 +79,22 @@ func (h *hijack) call(number uint64, args ...any) (int, error) {
 		register := []*uint64{&regs.Rdi, &regs.Rsi, &regs.Rdx, &regs.R10, &regs.R8, &regs.R9}[i]
 		if text, ok := arg.(string); ok {
 			_, err := h.memory.WriteAt([]byte(text+"\x00"), int64(free))
-			check(h.t, err)
+			rig.Check(h.t, err)
 			*register, free = free, free+uint64(len(text)+1)
 		} else {
 			*register = uint64(arg.(int))
 		}
 	}
-	regs.Rip, regs.Rax, regs.Orig_rax = h.gadget, number, ^uint64(0)
-	check(h.t, unix.PtraceSetRegs(h.pid, &regs))
+	regs.Rip = h.gadget
+	regs.Rax = number
+	regs.Orig_rax = ^uint64(0)
+	rig.Check(h.t, unix.PtraceSetRegs(h.pid, &regs))
 	for regs.Rip == h.gadget { // a signal may come first
-		check(h.t, unix.PtraceSingleStep(h.pid))
+		rig.Check(h.t, unix.PtraceSingleStep(h.pid))
 		if status := h.wait(); !status.Stopped() || status.StopSignal() == unix.SIGSYS {
 			return 0, errForbidden
 		}
-		check(h.t, unix.PtraceGetRegs(h.pid, &regs))
+		rig.Check(h.t, unix.PtraceGetRegs(h.pid, &regs))
 	}
 	if result := int(regs.Rax); result < 0 {
 		return 0, unix.Errno(-result)

@@ -25,6 +25,8 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/static"
 	"github.com/google/go-containerregistry/pkg/v1/types"
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 var (
@@ -36,14 +38,14 @@ func tarOf(t *testing.T, entries ...tar.Header) []byte {
 	var buf bytes.Buffer
 	w := tar.NewWriter(&buf)
 	for _, h := range entries {
-		check(t, w.WriteHeader(&h))
+		rig.Check(t, w.WriteHeader(&h))
 	}
-	check(t, w.Close())
+	rig.Check(t, w.Close())
 	return buf.Bytes()
 }
 
 // importImage makes a template of the guest and some layers, from a private registry on loopback.
-func (r *rig) importImage(t *testing.T, template string, config v1.Config, layers [][]byte, args ...string) error {
+func (r *testCluster) importImage(t *testing.T, template string, config v1.Config, layers [][]byte, args ...string) error {
 	images := registry.New(registry.Logger(log.New(io.Discard, "", 0)))
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		if req.Header.Get("Authorization") == "Basic "+imageLogin {
@@ -55,17 +57,17 @@ func (r *rig) importImage(t *testing.T, template string, config v1.Config, layer
 	}))
 	defer server.Close()
 	image, err := mutate.Config(empty.Image, config)
-	check(t, err)
+	rig.Check(t, err)
 	for _, layer := range layers {
 		image, err = mutate.AppendLayers(image, static.NewLayer(layer, types.DockerUncompressedLayer))
-		check(t, err)
+		rig.Check(t, err)
 	}
 	ref, err := name.ParseReference(fmt.Sprint(server.Listener.Addr(), "/image:1"))
-	check(t, err)
-	check(t, remote.Write(ref, image, remote.WithAuth(&authn.Basic{Username: "user", Password: imagePassword})))
+	rig.Check(t, err)
+	rig.Check(t, remote.Write(ref, image, remote.WithAuth(&authn.Basic{Username: "user", Password: imagePassword})))
 
 	docker := t.TempDir()
-	check(t, os.WriteFile(filepath.Join(docker, "config.json"), fmt.Appendf(nil, `{"auths":{"%s":{"auth":%q}}}`, server.Listener.Addr(), imageLogin), 0o600))
+	rig.Check(t, os.WriteFile(filepath.Join(docker, "config.json"), fmt.Appendf(nil, `{"auths":{"%s":{"auth":%q}}}`, server.Listener.Addr(), imageLogin), 0o600))
 	return r.createTemplate(template, []string{"DOCKER_CONFIG=" + docker}, append([]string{"--image", ref.String(), "--copy", guestTree + ":/"}, args...)...)
 }
 
@@ -74,8 +76,9 @@ func TestAHostileRootFileSystemStaysInItsVolume(t *testing.T) {
 	t.Parallel()
 	r := one.get(t)
 	outside, word := t.TempDir(), newWord()
-	secret, up := filepath.Join(outside, "secret"), strings.Repeat("../", 20)
-	check(t, os.WriteFile(secret, []byte("root:x:0:0::/"+word+":/bin/sh\n"), 0o644))
+	secret := filepath.Join(outside, "secret")
+	up := strings.Repeat("../", 20)
+	rig.Check(t, os.WriteFile(secret, []byte("root:x:0:0::/"+word+":/bin/sh\n"), 0o644))
 	state := func() (st [2]unix.Stat_t) {
 		unix.Lstat(outside, &st[0])
 		unix.Lstat(secret, &st[1])
@@ -85,11 +88,11 @@ func TestAHostileRootFileSystemStaysInItsVolume(t *testing.T) {
 
 	links := map[string]string{"etc/passwd": secret, "etc/hosts": secret, "etc/group": up + secret, "out": outside, "climb": up + outside, "magic": "/proc/self/root" + outside}
 	folder := t.TempDir()
-	check(t, os.Mkdir(filepath.Join(folder, "etc"), 0o755))
-	check(t, unix.Mknod(filepath.Join(folder, "disk"), unix.S_IFBLK|0o666, int(unix.Mkdev(7, 0))))
+	rig.Check(t, os.Mkdir(filepath.Join(folder, "etc"), 0o755))
+	rig.Check(t, unix.Mknod(filepath.Join(folder, "disk"), unix.S_IFBLK|0o666, int(unix.Mkdev(7, 0))))
 	var lower []tar.Header
 	for name, target := range links {
-		check(t, os.Symlink(target, filepath.Join(folder, name)))
+		rig.Check(t, os.Symlink(target, filepath.Join(folder, name)))
 		lower = append(lower, tar.Header{Typeflag: tar.TypeSymlink, Name: name, Linkname: target})
 	}
 	upper := []tar.Header{
@@ -98,13 +101,13 @@ func TestAHostileRootFileSystemStaysInItsVolume(t *testing.T) {
 		{Typeflag: tar.TypeBlock, Name: "disk", Devmajor: 7, Mode: 0o666},
 	}
 	archive := filepath.Join(t.TempDir(), "tar")
-	check(t, os.WriteFile(archive, tarOf(t, append(lower, upper...)...), 0o600))
+	rig.Check(t, os.WriteFile(archive, tarOf(t, append(lower, upper...)...), 0o600))
 
 	copies := []string{"--copy", archive + ":/out/copied", "--copy", archive + ":/" + up + outside + "/copied2"}
 	run := newWord()
-	check(t, r.importImage(t, run+"image", v1.Config{WorkingDir: "/climb/work"}, [][]byte{tarOf(t, lower...), tarOf(t, upper...)}, copies...))
-	check(t, r.createTemplate(run+"tar", nil, append(copies, "--copy", guestTree+":/", "--rootfs", archive)...))
-	check(t, r.createTemplate(run+"folder", nil, append(copies, "--copy", guestTree+":/", "--rootfs", folder)...))
+	rig.Check(t, r.importImage(t, run+"image", v1.Config{WorkingDir: "/climb/work"}, [][]byte{tarOf(t, lower...), tarOf(t, upper...)}, copies...))
+	rig.Check(t, r.createTemplate(run+"tar", nil, append(copies, "--copy", guestTree+":/", "--rootfs", archive)...))
+	rig.Check(t, r.createTemplate(run+"folder", nil, append(copies, "--copy", guestTree+":/", "--rootfs", folder)...))
 
 	for _, template := range []string{"image", "tar", "folder"} {
 		a := r.newActor(t, newWord(), run+template)
@@ -120,6 +123,6 @@ func TestAHostileRootFileSystemStaysInItsVolume(t *testing.T) {
 		if state() != before {
 			t.Fatalf("the %s has changed the host's files", template)
 		}
-		check(t, a.DeleteActor(t.Context(), a.id))
+		rig.Check(t, a.DeleteActor(t.Context(), a.id))
 	}
 }

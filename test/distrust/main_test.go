@@ -3,7 +3,6 @@
 package distrust
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -23,89 +22,70 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 const (
 	// patience bounds every wait. No test passes or fails by being quick.
-	patience = 4 * time.Minute
+	patience = rig.Patience
 	diskSize = 64 << 20
 )
 
 var (
-	program, _ = filepath.Abs("../../bin/torpor")
-	scratch    string // removed at the end
-	guestTree  string // holds testdata/guest, built
+	poll = rig.Poller{Every: 20 * time.Millisecond, Limit: patience}
+
+	// guestTree is a folder that holds testdata/guest, compiled.
+	guestTree string
 
 	// storePassword stands for what an operator keeps in a node's environment.
 	storePassword = rand.Text()
 
 	// With namespaces, the members of three listen on other addresses than loopback, as they do on real machines.
 	// one has a single worker, which all its actors reuse.
-	one   = rig{options: cluster.Options{Nodes: 1, Workers: 1}}
-	three = rig{options: cluster.Options{Nodes: 3, Workers: 2, Netns: true}}
+	one   = &testCluster{Cluster: rig.Cluster{Options: cluster.Options{Nodes: 1, Workers: 1}}}
+	three = &testCluster{Cluster: rig.Cluster{Options: cluster.Options{Nodes: 3, Workers: 2, Netns: true}}}
 )
 
 func TestMain(m *testing.M) {
-	// Nothing may rest on the operator's care.
+	// The modes of Torpor's files must not depend on the operator's umask.
 	syscall.Umask(0)
-	var err error
-	if scratch, err = os.MkdirTemp("", "torpor-distrust-"); err != nil {
-		panic(err)
-	}
-	guestTree = filepath.Join(scratch, "tree")
-	build := exec.Command("go", "build", "-o", guestTree+"/", "./testdata/guest")
-	build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
-	code := 1
-	if err = build.Run(); err == nil {
-		code = m.Run()
-	}
-	for _, r := range []*rig{&one, &three} {
-		if r.Running != nil {
-			err = errors.Join(err, r.Stop())
-			for _, p := range r.Info().Role(cluster.RoleNode) {
-				if log, _ := os.ReadFile(p.Log()); code != 0 {
-					fmt.Printf("--- the end of %s\n%s", p.Log(), log[max(0, len(log)-3000):])
-				}
-			}
-		}
-	}
-	if err := errors.Join(err, os.RemoveAll(scratch)); err != nil {
-		fmt.Println(err)
-		code = 1
-	}
-	os.Exit(code)
+	rig.Main(m, func() error {
+		guestTree = filepath.Join(rig.Scratch(), "tree")
+		return rig.BuildGuest("./testdata/guest", filepath.Join(guestTree, "guest"))
+	})
 }
 
-// rig is a cluster that has the template "guest". Its tests run one after another.
-type rig struct {
-	*cluster.Running
-	options cluster.Options
+// testCluster is a cluster that has the template "guest". Its tests run one after another.
+type testCluster struct {
+	rig.Cluster
 	started sync.Once
 	err     error
 }
 
-func (r *rig) get(t *testing.T) *rig {
+// get launches the cluster, unless an earlier test has.
+func (r *testCluster) get(t *testing.T) *testCluster {
 	t.Helper()
-	r.started.Do(func() {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
-		defer cancel()
-		o := r.options
-		o.Program, o.Dir, o.Env = program, filepath.Join(scratch, fmt.Sprint(o.Nodes)), []string{"AWS_SECRET_ACCESS_KEY=" + storePassword}
-		o.Args = []string{"--node-memory", "1GiB", "--lease", "1m", "--checkpoint-every", "1h"}
-		if r.err = os.Mkdir(o.Dir, 0o755); r.err == nil {
-			r.Running, r.err = cluster.Launch(ctx, o)
-		}
-		if r.err == nil {
-			r.err = r.createTemplate("guest", nil, "--rootfs", guestTree)
-		}
-	})
-	check(t, r.err)
+	r.started.Do(func() { r.err = r.start() })
+	rig.Check(t, r.err)
 	return r
 }
 
-func onEach(t *testing.T, test func(*testing.T, *rig)) {
-	for _, r := range []*rig{&one, &three} {
-		t.Run(fmt.Sprint("nodes=", r.options.Nodes), func(t *testing.T) {
+func (r *testCluster) start() error {
+	r.Options.Dir = filepath.Join(rig.Scratch(), fmt.Sprint(r.Options.Nodes))
+	r.Options.Env = []string{"AWS_SECRET_ACCESS_KEY=" + storePassword}
+	r.Options.Args = []string{"--node-memory", "1GiB", "--lease", "1m", "--checkpoint-every", "1h"}
+	if err := os.Mkdir(r.Options.Dir, 0o755); err != nil {
+		return err
+	}
+	if err := r.StartShared(); err != nil {
+		return err
+	}
+	return r.createTemplate("guest", nil, "--rootfs", guestTree)
+}
+
+func onEach(t *testing.T, test func(*testing.T, *testCluster)) {
+	for _, r := range []*testCluster{one, three} {
+		t.Run(fmt.Sprint("nodes=", r.Options.Nodes), func(t *testing.T) {
 			t.Parallel()
 			test(t, r.get(t))
 		})
@@ -113,12 +93,12 @@ func onEach(t *testing.T, test func(*testing.T, *rig)) {
 }
 
 // commandLog has all that client commands have printed.
-func (r *rig) commandLog() string { return filepath.Join(r.Dir(), "commands.log") }
+func (r *testCluster) commandLog() string { return filepath.Join(r.Dir(), "commands.log") }
 
-func (r *rig) createTemplate(name string, env []string, args ...string) error {
-	info := r.Info()
-	cmd := exec.Command(program, slices.Concat([]string{"template", "create", name, "--disk", fmt.Sprint(diskSize)}, args, []string{"--", "/guest"})...)
-	cmd.Env = append(env, "TORPOR_URL="+info.Routers[0], "TORPOR_TOKEN="+info.Token)
+func (r *testCluster) createTemplate(name string, env []string, args ...string) error {
+	args = slices.Concat([]string{"template", "create", name, "--disk", fmt.Sprint(diskSize)}, args, []string{"--", "/guest"})
+	cmd := exec.Command(rig.Program, args...)
+	cmd.Env = append(env, rig.ClientEnv(r.Info())...)
 	out, err := cmd.CombinedOutput()
 	earlier, _ := os.ReadFile(r.commandLog())
 	if err := errors.Join(err, os.WriteFile(r.commandLog(), append(earlier, out...), 0o600)); err != nil {
@@ -127,17 +107,17 @@ func (r *rig) createTemplate(name string, env []string, args ...string) error {
 	return nil
 }
 
-func (r *rig) secret(t *testing.T) (string, *trust.Keys) {
+func (r *testCluster) secret(t *testing.T) (string, *trust.Keys) {
 	text, err := os.ReadFile(cluster.SecretPath(r.Dir()))
-	check(t, err)
+	rig.Check(t, err)
 	secret := strings.TrimSpace(string(text))
 	keys, err := trust.New(secret)
-	check(t, err)
+	rig.Check(t, err)
 	return secret, keys
 }
 
 // members lists `torpor up`, and the processes of cluster.json.
-func (r *rig) members() []int {
+func (r *testCluster) members() []int {
 	info := r.Info()
 	pids := []int{info.PID}
 	for _, p := range info.Processes {
@@ -147,7 +127,7 @@ func (r *rig) members() []int {
 }
 
 // processes lists the members, and then all that they have started, at any remove.
-func (r *rig) processes() []int {
+func (r *testCluster) processes() []int {
 	all := r.members()
 	children := map[int][]int{}
 	paths, _ := filepath.Glob("/proc/[0-9]*/stat")
@@ -191,17 +171,16 @@ func descriptors(pid int) map[int]string {
 // actor is one whose every answer asks that it stay awake.
 type actor struct {
 	*client.Client
-	t   *testing.T
-	rig *rig
-	id  string
+	t       *testing.T
+	cluster *testCluster
+	id      string
 }
 
 func newWord() string { return strings.ToLower(rand.Text()) }
 
-func (r *rig) newActor(t *testing.T, id, template string) *actor {
+func (r *testCluster) newActor(t *testing.T, id, template string) *actor {
 	a := &actor{r.Client(0), t, r, id}
-	check(t, a.CreateActor(t.Context(), id, template))
-	t.Cleanup(func() { a.DeleteActor(context.Background(), id) })
+	rig.CreateActor(t.Context(), t, a.Client, id, template)
 	return a
 }
 
@@ -216,7 +195,7 @@ func (a *actor) try(path string) (*client.Response, error) {
 func (a *actor) call(path string) string {
 	a.t.Helper()
 	resp, err := a.try(path)
-	check(a.t, err)
+	rig.Check(a.t, err)
 	return string(resp.Body)
 }
 
@@ -230,12 +209,12 @@ func (a *actor) post(call string, wait time.Duration) error {
 
 func (a *actor) pause(drop client.Drop) {
 	a.t.Helper()
-	check(a.t, a.post("pause?drop="+string(drop), patience))
+	rig.Check(a.t, a.post("pause?drop="+string(drop), patience))
 }
 
 func (a *actor) resume(node string) {
 	a.t.Helper()
-	check(a.t, a.post("resume?node="+node, patience))
+	rig.Check(a.t, a.post("resume?node="+node, patience))
 }
 
 // sentry wakes the actor, and returns the pid of its kernel.
@@ -243,7 +222,7 @@ func (a *actor) sentry() int {
 	a.t.Helper()
 	name := newWord()
 	a.call("/open/" + name)
-	for _, pid := range a.rig.processes() { // parents come first
+	for _, pid := range a.cluster.processes() { // parents come first
 		for _, target := range descriptors(pid) {
 			if target == "/root/"+name {
 				return pid
@@ -271,24 +250,4 @@ func rootOf(t *testing.T, pid int, template bool) int {
 		t.Fatalf("process %d does not have that root open", pid)
 	}
 	return lowest
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func eventually(t *testing.T, unmet func() error) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
-		err := unmet()
-		if err == nil {
-			return
-		}
-		if time.Now().After(deadline) {
-			t.Fatalf("after %v: %v", patience, err)
-		}
-	}
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // A socket is one that anybody could send to. Its address is good in the network namespace of pid.
@@ -32,7 +33,8 @@ type socket struct {
 
 // listeners asks the kernel, so that a port which we do not know of is found too.
 func listeners(pids []int) []socket {
-	found, tables := map[string]socket{}, map[string]map[string]socket{}
+	found := map[string]socket{}
+	tables := map[string]map[string]socket{}
 	for _, pid := range pids {
 		netns, err := os.Readlink(proc(pid, "ns/net"))
 		if err != nil {
@@ -114,7 +116,7 @@ var greetings = map[string]string{
 // ask returns the start of the answer, which is empty if the server hangs up. With no config, it uses no TLS.
 func (s socket) ask(t *testing.T, protocol string, config *tls.Config) []byte {
 	conn, err := s.dial()
-	check(t, err)
+	rig.Check(t, err)
 	defer conn.Close()
 	if config != nil {
 		config.NextProtos = []string{protocol}
@@ -136,11 +138,11 @@ func showing(certificate tls.Certificate, version uint16) *tls.Config {
 }
 
 func TestEverySocketNeedsTheClustersCredentials(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		r.newActor(t, newWord(), "guest").call("/self/") // so that a sandbox and a volume are in the list
 		_, ours := r.secret(t)
 		theirs, err := trust.New(trust.NewSecret())
-		check(t, err)
+		rig.Check(t, err)
 		member, foreign := ours.TLS().Certificates[0], theirs.TLS().Certificates[0]
 		attackers := map[string]tls.Certificate{
 			"no certificate":                       {},
@@ -150,7 +152,7 @@ func TestEverySocketNeedsTheClustersCredentials(t *testing.T) {
 		}
 
 		var sockets []socket
-		eventually(t, func() error { // the kernel's list can skip a line while others open and close theirs
+		poll.Eventually(t, func() error { // the kernel's list can skip a line while others open and close theirs
 			sockets = listeners(r.processes())
 			for _, p := range r.Info().Processes {
 				if !slices.ContainsFunc(sockets, func(s socket) bool { return s.address == p.Addr }) {
@@ -168,7 +170,7 @@ func TestEverySocketNeedsTheClustersCredentials(t *testing.T) {
 				t.Errorf("%v takes datagrams from anyone", s)
 				continue
 			}
-			eventually(t, func() error {
+			poll.Eventually(t, func() error {
 				if len(s.ask(t, "h2", ours.TLS())) == 0 && len(s.ask(t, "http/1.1", ours.TLS())) == 0 {
 					return fmt.Errorf("%v does not answer a member over TLS, so these attacks would show nothing", s)
 				}
@@ -197,7 +199,7 @@ func attackDoor(t *testing.T, url, foreignToken string) {
 		for _, call := range []string{"GET /v1/actors", "GET /v1/nodes", "PUT /v1/actors/a", "DELETE /v1/templates/guest", "GET /v1/actors/a/http/", "GET /debug/pprof/"} {
 			method, path, _ := strings.Cut(call, " ")
 			resp, err := client.New(url, token).Do(t.Context(), method, path, nil, nil)
-			check(t, err)
+			rig.Check(t, err)
 			if resp.Status != 401 && (resp.Status != 404 || strings.HasPrefix(path, "/v1/")) {
 				t.Errorf("%s at %s, with the token %q: %d %s", call, url, token, resp.Status, resp.Body)
 			}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // withinReach shows look all the bytes that a sentry could get at if it were taken over, and more:
@@ -24,10 +25,10 @@ func withinReach(t *testing.T, sentry int, look func(place string, data []byte))
 	}
 
 	memory, err := os.Open(proc(sentry, "mem"))
-	check(t, err)
+	rig.Check(t, err)
 	defer memory.Close()
 	maps, err := os.ReadFile(proc(sentry, "maps"))
-	check(t, err)
+	rig.Check(t, err)
 	buf := make([]byte, diskSize)
 	for line := range strings.Lines(string(maps)) {
 		var from, to int64
@@ -39,19 +40,19 @@ func withinReach(t *testing.T, sentry int, look func(place string, data []byte))
 	}
 
 	root, err := os.Open(proc(sentry, "fd", rootOf(t, sentry, false))) // keeps the device the actor's
-	check(t, err)
+	rig.Check(t, err)
 	defer root.Close()
 	var st unix.Stat_t
-	check(t, unix.Fstat(int(root.Fd()), &st))
-	check(t, unix.Syncfs(int(root.Fd())))
+	rig.Check(t, unix.Fstat(int(root.Fd()), &st))
+	rig.Check(t, unix.Syncfs(int(root.Fd())))
 	device, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(st.Dev), unix.Minor(st.Dev)))
-	check(t, err)
+	rig.Check(t, err)
 	// Past the device's cache, which does not see what is written to files.
 	disk, err := os.OpenFile("/dev/"+filepath.Base(device), os.O_RDONLY|unix.O_DIRECT, 0)
-	check(t, err)
+	rig.Check(t, err)
 	defer disk.Close()
 	_, err = disk.ReadAt(buf, 0)
-	check(t, err)
+	rig.Check(t, err)
 	look("disk", buf)
 }
 
@@ -87,7 +88,7 @@ func (a *actor) placesOf(word string) (places []string) {
 }
 
 func TestNothingIsLeftForTheNextActor(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		word := newWord()
 		first := r.newActor(t, "first", "guest")
 		first.resume("node-1")
@@ -115,7 +116,7 @@ func TestNothingIsLeftForTheNextActor(t *testing.T) {
 					t.Errorf("after a sleep with drop=%s, %s has another actor's bytes in %q", drop, a.id, places)
 				}
 			}
-			check(t, a.DeleteActor(t.Context(), a.id))
+			rig.Check(t, a.DeleteActor(t.Context(), a.id))
 		}
 		search(r.newActor(t, "next", "guest"))
 
@@ -126,7 +127,7 @@ func TestNothingIsLeftForTheNextActor(t *testing.T) {
 		// This leaves the deleted actor both frozen in RAM, and in the disk cache.
 		first.resume("node-1")
 		first.pause(client.DropNothing)
-		check(t, first.DeleteActor(t.Context(), first.id))
+		rig.Check(t, first.DeleteActor(t.Context(), first.id))
 		search(r.newActor(t, first.id, "guest"))
 	})
 }

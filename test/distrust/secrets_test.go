@@ -31,6 +31,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/member"
 	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // secrets are texts to look for, each with what it is.
@@ -54,7 +55,7 @@ func (s secrets) in(data []byte) (found []string) {
 // purposes reads the source for the keys that are derived from the join secret, so that a new one is covered too.
 func purposes(t *testing.T) (all []string) {
 	derive := regexp.MustCompile(`\bDerive\("([^"]+)"\)`)
-	check(t, filepath.WalkDir("../../internal", func(path string, _ fs.DirEntry, err error) error {
+	rig.Check(t, filepath.WalkDir("../../internal", func(path string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(path, ".go") && !strings.HasSuffix(path, "_test.go") {
 			source, _ := os.ReadFile(path)
 			for _, match := range derive.FindAllSubmatch(source, -1) {
@@ -71,34 +72,35 @@ func purposes(t *testing.T) (all []string) {
 
 // addHiddenKeys adds those whose purposes are not in the source: the one that signs tokens, and that of an actor's packs.
 func (s secrets) addHiddenKeys(a *actor, keys *trust.Keys, limited string) {
-	t, info := a.t, a.rig.Info()
+	t, info := a.t, a.cluster.Info()
 	addr, err := member.AddrIn(filepath.Join(info.Processes[0].Dir, "registry"))
 	if members := info.Role(cluster.RoleRegistry); len(members) > 0 {
 		addr, err = members[0].Addr, nil
 	}
-	check(t, err)
+	rig.Check(t, err)
 	r, err := registry.Connect(t.Context(), []string{addr}, keys, "", nil)
-	check(t, err)
+	rig.Check(t, err)
 	defer r.Close()
 
 	signing := keys.Derive("tokens of " + r.Identity())
 	signed, signature, _ := strings.Cut(limited, ".")
 	mac := hmac.New(sha256.New, signing)
-	if mac.Write([]byte(signed)); base64.RawURLEncoding.EncodeToString(mac.Sum(nil)) != signature {
+	mac.Write([]byte(signed))
+	if base64.RawURLEncoding.EncodeToString(mac.Sum(nil)) != signature {
 		t.Fatal("tokens are signed with another key")
 	}
 	s.addKey("the key that signs tokens", signing)
 
 	rec, _, err := r.Get(t.Context(), torpor.ID(a.id))
-	check(t, err)
-	dataKey := datakeytest.Of(t, a.rig.Running)
+	rig.Check(t, err)
+	dataKey := datakeytest.Of(t, a.cluster.Running)
 	s.addKey("the data key", dataKey[:])
 	for _, purpose := range purposes(t) {
 		derived := dataKey.Derive(purpose)
 		s.addKey("the data key's key for "+purpose, derived[:])
 	}
 	own, err := hkdf.Expand(sha256.New, dataKey[:], "owner"+string(rec.UID[:]), 32)
-	check(t, err)
+	rig.Check(t, err)
 	s.addKey("the key of an actor's packs", own)
 }
 
@@ -107,7 +109,7 @@ func (s secrets) addSandbox(a *actor) {
 	call := func(method, path, body string, header http.Header) []byte {
 		header.Set("Torpor-Wait", patience.String())
 		resp, err := a.Do(a.t.Context(), method, path, header, strings.NewReader(body))
-		check(a.t, err)
+		rig.Check(a.t, err)
 		return resp.Body
 	}
 	variable := newWord()
@@ -116,7 +118,7 @@ func (s secrets) addSandbox(a *actor) {
 		a.t.Errorf("the variable did not get as far as the guest: %s", said)
 	}
 	var box struct{ SandboxID, EnvdAccessToken, TrafficAccessToken string }
-	check(a.t, json.Unmarshal(call("POST", "/sandboxes", `{"templateID": "guest", "timeout": 3600}`, http.Header{"X-Api-Key": {a.Token}}), &box))
+	rig.Check(a.t, json.Unmarshal(call("POST", "/sandboxes", `{"templateID": "guest", "timeout": 3600}`, http.Header{"X-Api-Key": {a.Token}}), &box))
 	defer a.DeleteActor(a.t.Context(), box.SandboxID)
 	sum := sha256.Sum256([]byte("x:read::" + box.EnvdAccessToken))
 	link := base64.RawStdEncoding.EncodeToString(sum[:])
@@ -137,7 +139,7 @@ func othersCanRead(dir, path string) bool {
 }
 
 func TestSecretsStayWhereTheyBelong(t *testing.T) {
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		secret, keys := r.secret(t)
 		token := r.Info().Token
 		all := secrets{secret: "the join secret", storePassword: "the store's password", imagePassword: "an image's password", imageLogin: "an image's login"}
@@ -148,7 +150,7 @@ func TestSecretsStayWhereTheyBelong(t *testing.T) {
 
 		// An image may ask for its importer's variables by name. Failures give the logs something to say.
 		private := newWord()
-		check(t, r.importImage(t, private, v1.Config{Env: []string{"A=$TORPOR_TOKEN", "B=${AWS_SECRET_ACCESS_KEY}"}}, nil))
+		rig.Check(t, r.importImage(t, private, v1.Config{Env: []string{"A=$TORPOR_TOKEN", "B=${AWS_SECRET_ACCESS_KEY}"}}, nil))
 		if r.importImage(t, newWord(), v1.Config{Env: []string{"TORPOR_TOKEN"}}, nil) == nil {
 			t.Error("a variable with no value was given one")
 		}
@@ -157,7 +159,7 @@ func TestSecretsStayWhereTheyBelong(t *testing.T) {
 		}
 		a := r.newActor(t, newWord(), private)
 		limited, err := a.CreateToken(t.Context(), client.Scope{Actor: a.id}, time.Hour, "")
-		check(t, err)
+		rig.Check(t, err)
 		all[limited.Token] = "a limited token"
 		all.addHiddenKeys(a, keys, limited.Token)
 		all.addSandbox(a)
@@ -168,8 +170,8 @@ func TestSecretsStayWhereTheyBelong(t *testing.T) {
 		for _, wrong := range []string{secret, token + "x", limited.Token + "x"} {
 			client.New(a.URL, wrong).Call(t.Context(), a.id, "GET", "/self/", nil, nil)
 		}
-		check(t, syscall.Kill(a.sentry(), syscall.SIGKILL))
-		eventually(t, func() error { _, err := a.try("/self/"); return err })
+		rig.Check(t, syscall.Kill(a.sentry(), syscall.SIGKILL))
+		poll.Eventually(t, func() error { _, err := a.try("/self/"); return err })
 		a.pause(client.DropAll)
 
 		wantNone := func(place string, data []byte) {
@@ -180,8 +182,8 @@ func TestSecretsStayWhereTheyBelong(t *testing.T) {
 		wantNone("what the guest sees", []byte(a.call("/self/")))
 		for _, path := range []string{"/metrics", "/v1/overview", "/v1/members", "/v1/tokens", "/v1/templates", "/v1/actors/" + a.id + "/timeline", "/debug/pprof/goroutine?debug=1"} {
 			resp, err := a.Do(t.Context(), "GET", path, http.Header{"Torpor-Wait": {patience.String()}}, nil)
-			check(t, err)
-			check(t, resp.Err())
+			rig.Check(t, err)
+			rig.Check(t, resp.Err())
 			wantNone(path, resp.Body)
 		}
 		withinReach(t, a.sentry(), func(place string, data []byte) { wantNone("a sandbox's "+place, data) })
@@ -193,14 +195,14 @@ func TestSecretsStayWhereTheyBelong(t *testing.T) {
 			wantNone("the command line "+string(arguments), arguments)
 			environment, _ := os.ReadFile(proc(pid, "environ"))
 			// A child that has not yet called exec is still a copy of its node.
-			if slices.Contains(members, pid) || bytes.HasPrefix(arguments, []byte(program+"\x00")) || len(arguments) == 0 {
+			if slices.Contains(members, pid) || bytes.HasPrefix(arguments, []byte(rig.Program+"\x00")) || len(arguments) == 0 {
 				environment = bytes.ReplaceAll(environment, []byte(storePassword), nil)
 			}
 			wantNone("the environment of "+string(arguments), environment)
 		}
 
 		holders := map[string]string{"secret": "the join secret", "cluster.json": "the token"}
-		check(t, filepath.WalkDir(r.Dir(), func(path string, entry fs.DirEntry, err error) error {
+		rig.Check(t, filepath.WalkDir(r.Dir(), func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || !entry.Type().IsRegular() {
 				return nil // files come and go
 			}
@@ -226,18 +228,19 @@ func TestArgumentsAloneRestartAProcess(t *testing.T) {
 		if role == cluster.RoleStore {
 			stop = syscall.SIGKILL // it takes ten seconds to go politely
 		}
-		check(t, p.Signal(stop))
-		check(t, p.Wait(t.Context()))
+		rig.Check(t, p.Signal(stop))
+		rig.Check(t, p.Wait(t.Context()))
 		cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
-		cmd.Dir, cmd.Env = "/", []string{}
-		check(t, cmd.Start())
+		cmd.Dir = "/"
+		cmd.Env = []string{}
+		rig.Check(t, cmd.Start())
 		go cmd.Wait() // `torpor up` stops it
-		eventually(t, func() error {
+		poll.Eventually(t, func() error {
 			if now, _ := r.Info().Process(p.Name); now.PID != cmd.Process.Pid {
 				return errors.New(p.Name + " has not started")
 			}
 			return nil
 		})
-		check(t, r.Ready(t.Context(), p.Name))
+		rig.Check(t, r.Ready(t.Context(), p.Name))
 	}
 }

@@ -12,20 +12,22 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestASentryThatIsTakenOverReachesNoFileOfTheHost(t *testing.T) {
 	r := three.get(t)
 	outside := t.TempDir()
 	secret := filepath.Join(outside, "secret")
-	check(t, os.WriteFile(secret, nil, 0o666))
+	rig.Check(t, os.WriteFile(secret, nil, 0o666))
 	sentry := r.newActor(t, newWord(), "guest").sentry()
-	root, open := rootOf(t, sentry, false), descriptors(sentry)
+	root := rootOf(t, sentry, false)
+	open := descriptors(sentry)
 	up := strings.Repeat("../", 20)
 
 	for _, path := range []string{"root", "cwd", fmt.Sprint("fd/", root)} {
 		var fs unix.Statfs_t
-		check(t, unix.Statfs(proc(sentry, path), &fs))
+		rig.Check(t, unix.Statfs(proc(sentry, path), &fs))
 		if want := int64(unix.ST_NOSUID | unix.ST_NODEV); fs.Flags&want != want {
 			t.Errorf("its %s is not mounted nosuid and nodev", path)
 		}
@@ -53,7 +55,8 @@ func TestASentryThatIsTakenOverReachesNoFileOfTheHost(t *testing.T) {
 		for fd := range open {
 			flags := unix.O_PATH | unix.O_NOFOLLOW
 			var fs unix.Statfs_t
-			if unix.Statfs(proc(sentry, "fd", fd), &fs); fs.Type == unix.PROC_SUPER_MAGIC {
+			unix.Statfs(proc(sentry, "fd", fd), &fs)
+			if fs.Type == unix.PROC_SUPER_MAGIC {
 				flags = unix.O_PATH // its own /proc/self/fd, in which it may follow links
 			}
 			for _, path := range paths {
@@ -85,7 +88,8 @@ func TestASentryThatIsTakenOverReachesNoFileOfTheHost(t *testing.T) {
 
 func TestASentryThatIsTakenOverCannotChangeItsTemplate(t *testing.T) {
 	sentry := three.get(t).newActor(t, newWord(), "guest").sentry()
-	own, template := rootOf(t, sentry, false), rootOf(t, sentry, true)
+	own := rootOf(t, sentry, false)
+	template := rootOf(t, sentry, true)
 	magicLinks := -1
 	for fd := range descriptors(sentry) {
 		var fs unix.Statfs_t
@@ -118,7 +122,8 @@ func TestASentryThatIsTakenOverCannotChangeItsTemplate(t *testing.T) {
 func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
 	t.Parallel() // beside the test of root file systems, which has the other cluster
 	r := three.get(t)
-	word, neighbour := newWord(), r.newActor(t, newWord(), "guest")
+	word := newWord()
+	neighbour := r.newActor(t, newWord(), "guest")
 	neighbour.resume("node-2")
 	neighbour.call("/plant/" + word)
 	count := neighbour.call("/count/" + word)
@@ -160,7 +165,7 @@ func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
 			unix.Sendto(fd, []byte(strings.Repeat("\xff{", 8192)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, nil)
 		}),
 		"memory cut short": withEach("/memfd:", func(fd int) { unix.Ftruncate(fd, 0) }),
-		"silence":          func(t *testing.T, sentry int) { check(t, unix.PidfdSendSignal(pidfd, unix.SIGSTOP, nil, 0)) },
+		"silence":          func(t *testing.T, sentry int) { rig.Check(t, unix.PidfdSendSignal(pidfd, unix.SIGSTOP, nil, 0)) },
 		"silence when frozen": func(t *testing.T, sentry int) {
 			a.pause(client.DropNothing)
 			unix.PidfdSendSignal(pidfd, unix.SIGSTOP, nil, 0) // unless the node was short of RAM
@@ -176,7 +181,7 @@ func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
 			sentry := a.sentry()
 			var err error
 			pidfd, err = unix.PidfdOpen(sentry, 0)
-			check(t, err)
+			rig.Check(t, err)
 			defer unix.Close(pidfd)
 			attack(t, sentry)
 
@@ -185,8 +190,8 @@ func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
 			if got := neighbour.call("/count/" + word); got != count {
 				t.Errorf("its neighbour counts %s, not %s", got, count)
 			}
-			check(t, a.DeleteActor(t.Context(), a.id))
-			eventually(t, func() error {
+			rig.Check(t, a.DeleteActor(t.Context(), a.id))
+			poll.Eventually(t, func() error {
 				if unix.PidfdSendSignal(pidfd, 0, nil, 0) == nil {
 					return fmt.Errorf("the sentry of a deleted actor lives")
 				}

@@ -4,7 +4,6 @@ package e2b
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"io/fs"
 	"net/http"
@@ -18,23 +17,21 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // patience only catches a hang.
 const patience = 30 * time.Minute
 
 func TestSDK(t *testing.T) {
-	dir, err := os.MkdirTemp("", "torpor-e2b-") // the paths of sockets are limited
-	check(t, err)
-	t.Cleanup(func() { check(t, os.RemoveAll(dir)) })
-	program, _ := filepath.Abs("../../bin/torpor")
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
+	ctx := rig.Context(t, patience)
 	// The lease outlasts a stall of the machine, and no checkpoint is made unasked, so a test knows what a crash loses.
-	c, err := cluster.Launch(ctx, cluster.Options{Program: program, Dir: dir, Nodes: 3, Workers: 6,
-		Args: []string{"--lease", "1m", "--checkpoint-every", "1h", "--node-memory", "3GiB"}})
-	check(t, err)
-	t.Cleanup(func() { check(t, c.Stop()) })
+	c := &rig.Cluster{StartLimit: patience, Options: cluster.Options{
+		Nodes:   3,
+		Workers: 6,
+		Args:    []string{"--lease", "1m", "--checkpoint-every", "1h", "--node-memory", "3GiB"},
+	}}
+	c.Start(t)
 	restart := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name := r.URL.Path[1:]
 		err := c.Restart(name)
@@ -51,8 +48,8 @@ func TestSDK(t *testing.T) {
 	env := append(os.Environ(), "E2B_API_URL="+info.Routers[0], "E2B_SANDBOX_URL="+info.Routers[0], "E2B_API_KEY="+info.Token,
 		"TORPOR_URL="+info.Routers[0], "TORPOR_TOKEN="+info.Token,
 		"ROUTERS="+strings.Join(info.Routers, " "), "RESTART="+restart.URL, "CANARY="+canary)
-	run := func(t *testing.T, program string, args ...string) {
-		cmd := exec.CommandContext(ctx, program, args...)
+	run := func(t *testing.T, name string, args ...string) {
+		cmd := exec.CommandContext(ctx, name, args...)
 		cmd.Env = env
 		if out, err := cmd.CombinedOutput(); err != nil {
 			t.Errorf("%s: %v\n%s", cmd, err, out)
@@ -61,11 +58,12 @@ func TestSDK(t *testing.T) {
 		}
 	}
 	var building sync.WaitGroup
-	building.Go(func() { run(t, program, "template", "create", "offline", "--base", "--warm", "--memory", "2GiB") })
+	building.Go(func() { run(t, rig.Program, "template", "create", "offline", "--base", "--warm", "--memory", "2GiB") })
 	building.Go(func() {
-		run(t, program, "template", "create", "brief", "--rootfs", "../../build/rootfs.tar", "--agent", "--max-busy", "12s")
+		run(t, rig.Program, "template", "create", "brief", "--rootfs", rig.Rootfs, "--agent", "--max-busy", "12s")
 	})
-	if building.Wait(); t.Failed() {
+	building.Wait()
+	if t.Failed() {
 		return
 	}
 
@@ -89,11 +87,11 @@ func TestSDK(t *testing.T) {
 // beside copies a program to where it finds the SDK that the tests use.
 func beside(t *testing.T, path string) string {
 	text, err := os.ReadFile(path)
-	check(t, err)
+	rig.Check(t, err)
 	modules, _ := filepath.Abs("node_modules")
 	dir := t.TempDir()
-	check(t, os.Symlink(modules, filepath.Join(dir, "node_modules")))
-	check(t, os.WriteFile(filepath.Join(dir, "main.mts"), text, 0o600))
+	rig.Check(t, os.Symlink(modules, filepath.Join(dir, "node_modules")))
+	rig.Check(t, os.WriteFile(filepath.Join(dir, "main.mts"), text, 0o600))
 	return filepath.Join(dir, "main.mts")
 }
 
@@ -103,7 +101,7 @@ func nowhereIn(t *testing.T, info cluster.Info, secret string) {
 	for _, p := range info.Processes {
 		paths = append(paths, p.Log())
 	}
-	check(t, filepath.WalkDir(info.Role(cluster.RoleRegistry)[0].Dir, func(path string, d fs.DirEntry, err error) error {
+	rig.Check(t, filepath.WalkDir(info.Role(cluster.RoleRegistry)[0].Dir, func(path string, d fs.DirEntry, err error) error {
 		if err == nil && d.Type().IsRegular() {
 			paths = append(paths, path)
 		}
@@ -113,12 +111,5 @@ func nowhereIn(t *testing.T, info cluster.Info, secret string) {
 		if text, _ := os.ReadFile(path); bytes.Contains(text, []byte(secret)) { // it may be gone by now
 			t.Errorf("%s holds the secret", path)
 		}
-	}
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }

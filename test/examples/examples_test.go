@@ -13,9 +13,8 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
-
-var top, _ = filepath.Abs("../..")
 
 // sh runs a script from the top of the repository, and returns its standard output.
 func sh(t *testing.T, script string, args ...string) string {
@@ -24,7 +23,9 @@ func sh(t *testing.T, script string, args ...string) string {
 	defer cancel()
 	var stderr strings.Builder
 	cmd := exec.CommandContext(ctx, "sh", append([]string{"-ec", script, "sh"}, args...)...)
-	cmd.Dir, cmd.Stderr, cmd.WaitDelay = top, &stderr, time.Minute
+	cmd.Dir = rig.Root
+	cmd.Stderr = &stderr
+	cmd.WaitDelay = time.Minute
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	out, err := cmd.Output()
 	if err != nil {
@@ -35,11 +36,7 @@ func sh(t *testing.T, script string, args ...string) string {
 
 func TestExamplesPrintWhatTheirReadmesSay(t *testing.T) {
 	t.Parallel()
-	r, err := cluster.Launch(t.Context(), cluster.Options{Program: top + "/bin/torpor", Dir: t.TempDir(), Workers: 2, Args: []string{"--lease", "1m"}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { r.Stop() })
+	r := rig.Start(t, cluster.Options{Workers: 2, Args: []string{"--lease", "1m"}})
 	const env = `eval "$(bin/torpor env --dir "$1")"; `
 	sh(t, env+sh(t, "grep 'template create' examples/README.md"), r.Dir())
 
@@ -51,7 +48,7 @@ func TestExamplesPrintWhatTheirReadmesSay(t *testing.T) {
 			GOPROXY=off go run .`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			readme, err := os.ReadFile(filepath.Join(top, "examples", name, "README.md"))
+			readme, err := os.ReadFile(filepath.Join(rig.Root, "examples", name, "README.md"))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -65,7 +62,7 @@ func TestExamplesPrintWhatTheirReadmesSay(t *testing.T) {
 
 func TestDemo(t *testing.T) {
 	t.Parallel()
-	if out := sh(t, "exec examples/demo.sh --lease 1m"); !strings.Contains(out, "Every actor woke intact each time") {
+	if out := sh(t, `exec examples/demo.sh --lease 1m "$1"`, rig.DenyEgress); !strings.Contains(out, "Every actor woke intact each time") {
 		t.Errorf("the demo did not reach its end:\n%s", out)
 	}
 }

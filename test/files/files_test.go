@@ -19,6 +19,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/volume"
 	"github.com/torpor-dev/torpor/internal/volume/volumetest"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 var (
@@ -36,15 +37,8 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestStories(t *testing.T) {
-	r := newRig(t)
+	r := newNodeParts(t)
 	t.Run("stalled_disk", func(t *testing.T) { // first, because it is long and idle
 		t.Parallel()
 		wait := sync.OnceFunc(func() { time.Sleep(33 * time.Second) }) // stock gVisor has 30 s of patience
@@ -75,11 +69,11 @@ func TestStories(t *testing.T) {
 	t.Run("stat_by_name", func(t *testing.T) {
 		t.Parallel()
 		watch, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
-		must(t, err)
+		rig.Check(t, err)
 		defer unix.Close(watch)
 		r.tell(t, story{name: "stat_by_name", attached: func(v *volume.Volume) {
 			_, err := unix.InotifyAddWatch(watch, hostPath(v)+"/usr/share/common-licenses", unix.IN_OPEN)
-			must(t, err)
+			rig.Check(t, err)
 		}})
 		events := make([]byte, 64<<10)
 		if _, err := unix.Read(watch, events); err != nil || bytes.Contains(events, []byte("GPL-3")) {
@@ -130,9 +124,9 @@ func (d stalling) ReadAt(p []byte, off int64) error {
 // countOpenFiles counts the descriptors that the sandbox has on a volume.
 func countOpenFiles(t *testing.T, v *volume.Volume) (count int) {
 	var root unix.Stat_t
-	must(t, unix.Fstat(int(v.Root.Fd()), &root))
+	rig.Check(t, unix.Fstat(int(v.Root.Fd()), &root))
 	lists, err := filepath.Glob("/proc/self/task/*/children")
-	must(t, err)
+	rig.Check(t, err)
 	for _, list := range lists {
 		children, _ := os.ReadFile(list) // the thread may have ended
 		for pid := range strings.FieldsSeq(string(children)) {
@@ -153,7 +147,7 @@ func countOpenFiles(t *testing.T, v *volume.Volume) (count int) {
 
 // BenchmarkRestoreWithWatches reports the median time of a restore.
 func BenchmarkRestoreWithWatches(b *testing.B) {
-	r := newRig(b)
+	r := newNodeParts(b)
 	for _, files := range []int{1, 2000, 10_000} {
 		b.Run(fmt.Sprint(files), func(b *testing.B) {
 			var times []time.Duration
@@ -174,24 +168,25 @@ func hostPath(v *volume.Volume) string {
 }
 
 // compareWithLinux makes the same random calls in a sandbox that keeps sleeping, and on the host.
-func (r *rig) compareWithLinux(t *testing.T, seed string) {
+func (r *nodeParts) compareWithLinux(t *testing.T, seed string) {
 	mount := func(disk *volumetest.Disk) string {
 		v, err := r.volumes.Attach(disk, diskSize)
-		must(t, err)
+		rig.Check(t, err)
 		t.Cleanup(func() { v.Close() })
 		return hostPath(v)
 	}
 	calls := func(root string) []string {
 		log, err := os.ReadFile(root + "/calls.log")
-		must(t, err)
+		rig.Check(t, err)
 		return strings.Split(string(log), "\n")
 	}
 	linux := mount(r.template.Clone())
 	cmd := exec.Command("/usr/sbin/chroot", linux, "/usr/bin/python3", "/guest.py", "random_calls", "/story")
 	cmd.Env, cmd.Stderr = []string{seed}, t.Output()
-	must(t, cmd.Run())
+	rig.Check(t, cmd.Run())
 	disks := r.tell(t, story{name: "random_calls", env: []string{seed}})
-	got, want := calls(mount(disks[len(disks)-1])), calls(linux)
+	got := calls(mount(disks[len(disks)-1]))
+	want := calls(linux)
 	for i := range want {
 		if got[i] != want[i] {
 			t.Fatalf("after\n%s\ngot  %s\nwant %s", strings.Join(want[max(0, i-10):i], "\n"), got[i], want[i])
@@ -203,14 +198,14 @@ func (r *rig) compareWithLinux(t *testing.T, seed string) {
 func TestFewDescriptors(t *testing.T) {
 	const limit = 1024
 	var now unix.Rlimit
-	must(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &now))
+	rig.Check(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &now))
 	if now.Max <= limit {
-		newRig(t).tell(t, story{name: "many_files"})
+		newNodeParts(t).tell(t, story{name: "many_files"})
 		return
 	}
 	t.Parallel()
 	self, err := os.Executable()
-	must(t, err)
+	rig.Check(t, err)
 	if out, err := exec.Command("prlimit", "--nofile=1024", self, "-test.run=^TestFewDescriptors$", "-builds", *builds).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}

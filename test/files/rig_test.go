@@ -18,36 +18,37 @@ import (
 	"github.com/torpor-dev/torpor/internal/volume"
 	"github.com/torpor-dev/torpor/internal/volume/volumetest"
 	"github.com/torpor-dev/torpor/internal/wire"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
-// rig is a node's parts, and a template's image.
-type rig struct {
+// nodeParts is a node's parts, and a template's image.
+type nodeParts struct {
 	volumes  *volume.Host
 	pool     *sandbox.Pool
 	template *volumetest.Disk
 	shared   *volume.Volume // the template's read-only mount
 }
 
-func newRig(t testing.TB) *rig {
+func newNodeParts(t testing.TB) *nodeParts {
 	dir := t.TempDir()
 	volumes, err := volume.NewHost(dir, nil)
-	must(t, err)
-	t.Cleanup(func() { must(t, errors.Join(volumes.Close(), volume.Clean(dir))) })
+	rig.Check(t, err)
+	t.Cleanup(func() { rig.Check(t, errors.Join(volumes.Close(), volume.Clean(dir))) })
 	pool, err := sandbox.NewPool(sandbox.Config{Builds: *builds, Dir: filepath.Join(dir, "pool"), Spares: 2})
-	must(t, err)
-	t.Cleanup(func() { must(t, pool.Close()) })
+	rig.Check(t, err)
+	t.Cleanup(func() { rig.Check(t, pool.Close()) })
 
 	fifo := filepath.Join(dir, "fifo")
-	must(t, unix.Mkfifo(fifo, 0o644))
+	rig.Check(t, unix.Mkfifo(fifo, 0o644))
 	files, _, err := rootfs.Open(t.Context(), rootfs.Source{
-		Path: "../../build/rootfs.tar", Copies: []string{"testdata/guest.py:/", fifo + ":/template-fifo"}})
-	must(t, err)
+		Path: rig.Rootfs, Copies: []string{"testdata/guest.py:/", fifo + ":/template-fifo"}})
+	rig.Check(t, err)
 	defer files.Close()
-	r := &rig{volumes: volumes, pool: pool, template: new(volumetest.Disk)}
-	must(t, volumes.Build(t.Context(), r.template, diskSize, files))
+	r := &nodeParts{volumes: volumes, pool: pool, template: new(volumetest.Disk)}
+	rig.Check(t, volumes.Build(t.Context(), r.template, diskSize, files))
 	r.shared, err = volumes.AttachReadOnly(r.template.Clone(), diskSize)
-	must(t, err)
-	t.Cleanup(func() { must(t, r.shared.Close()) })
+	rig.Check(t, err)
+	t.Cleanup(func() { rig.Check(t, r.shared.Close()) })
 	return r
 }
 
@@ -72,7 +73,7 @@ type state struct {
 }
 
 // tell runs a story to its end, and returns the disk of each stay, and then the last cut.
-func (r *rig) tell(t testing.TB, story story) []*volumetest.Disk {
+func (r *nodeParts) tell(t testing.TB, story story) []*volumetest.Disk {
 	s := &state{disk: r.template.Clone(), memory: new(volumetest.Disk)}
 	disks := []*volumetest.Disk{s.disk}
 	for more := true; more; {
@@ -84,7 +85,7 @@ func (r *rig) tell(t testing.TB, story story) []*volumetest.Disk {
 }
 
 // stay wakes the guest, has it take one step, and saves it.
-func (r *rig) stay(t testing.TB, story story, s *state) (next *state, more bool) {
+func (r *nodeParts) stay(t testing.TB, story story, s *state) (next *state, more bool) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	var device volume.Device = s.disk
@@ -92,7 +93,7 @@ func (r *rig) stay(t testing.TB, story story, s *state) (next *state, more bool)
 		device = story.device(s.disk)
 	}
 	v, err := r.volumes.Attach(device, diskSize)
-	must(t, err)
+	rig.Check(t, err)
 	defer v.Close()
 	if story.attached != nil {
 		story.attached(v)
@@ -107,7 +108,7 @@ func (r *rig) stay(t testing.TB, story story, s *state) (next *state, more bool)
 		Build:    s.build,
 		Output:   t.Output(),
 	})
-	must(t, err)
+	rig.Check(t, err)
 	defer box.Close()
 	defer context.AfterFunc(ctx, box.Kill)()
 	if story.started != nil {
@@ -129,7 +130,7 @@ func (r *rig) stay(t testing.TB, story story, s *state) (next *state, more bool)
 			next.disk = s.disk.Clone()
 			return nil
 		})
-		must(t, err)
+		rig.Check(t, err)
 	}
 	next.memory = s.memory.Clone()
 	return next, answer == "sleep"

@@ -98,7 +98,8 @@ func (n bareNode) wake(ctx context.Context, id actor.ID) (answered time.Time, er
 	if err == nil {
 		err = n.Confirm(ctx, rec)
 	}
-	if answered = time.Now(); err == nil {
+	answered = time.Now()
+	if err == nil {
 		saved := lease.Checkpoint{Head: actor.Head{Epoch: rec.Epoch, Root: rec.Head.Root}, Seq: rec.Seq,
 			Dropped: []actor.PackID{{Owner: rec.UID, N: math.MaxUint32}}}
 		_, _, err = n.Apply(ctx, lease.CommitAndRelease(rec, saved))

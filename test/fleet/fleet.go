@@ -119,7 +119,8 @@ func (f *fleet) start(p *process, cmd *exec.Cmd) error {
 		return err
 	}
 	done := make(chan struct{})
-	p.Cmd, p.done = cmd, done
+	p.Cmd = cmd
+	p.done = done
 	go func() {
 		defer close(done)
 		_ = cmd.Wait() // see casualty
@@ -189,7 +190,8 @@ func (f *fleet) startNode(ctx context.Context, i int) error {
 func (f *fleet) resize(ctx context.Context, n int) error {
 	first := min(len(f.nodes), n)
 	killAll(f.nodes[first:])
-	f.nodes, f.routers = f.nodes[:first], f.routers[:first]
+	f.nodes = f.nodes[:first]
+	f.routers = f.routers[:first]
 	for i := first; i < n; i++ {
 		f.nodes, f.routers = append(f.nodes, new(process)), append(f.routers, client.New("http://"+addr(apiPorts, i), f.token))
 	}
@@ -235,9 +237,12 @@ func (f *fleet) ask(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	listed, workers, free := time.Now(), 0, 0
+	listed := time.Now()
+	workers := 0
+	free := 0
 	for _, n := range nodes {
-		workers, free = workers+n.Workers, free+n.FreeWorkers
+		workers += n.Workers
+		free += n.FreeWorkers
 	}
 	_, err = f.routers[len(f.routers)-1].Pause(ctx, actorID(0), client.DropAll)
 	return fmt.Sprintf("GET /v1/nodes took %d ms, and showed %d nodes, %d of %d workers free; a pause with drop took %d ms",

@@ -24,7 +24,8 @@ func TestMain(m *testing.M) {
 func TestASmallFleetAnswersRightly(t *testing.T) {
 	out, err := self(t.Context(), "", "-dir", t.TempDir(), "-store-dir", t.TempDir(), "-seed", "1", "-nice", "0", "-active", "100",
 		"nodes=2", "actors=2000", "nodes=6", "load=50,2s", "load=50,2s,kill").CombinedOutput()
-	if t.Logf("\n%s", out); err != nil || strings.Count(string(out), "; 0 wrong or unserved") != 2 {
+	t.Logf("\n%s", out)
+	if err != nil || strings.Count(string(out), "; 0 wrong or unserved") != 2 {
 		t.Fatal("the run failed:", err)
 	}
 }

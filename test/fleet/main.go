@@ -59,7 +59,9 @@ func self(ctx context.Context, role string, args ...string) *exec.Cmd {
 // isolate gives the fleet a network of its own, so that it has every port, and its traffic can be counted.
 func isolate(ctx context.Context, args []string) error {
 	cmd := self(ctx, "driver", args...)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr.Cloneflags = os.Stdout, os.Stderr, syscall.CLONE_NEWNET
+	cmd.Stdout = os.Stdout
+	cmd.Stderr = os.Stderr
+	cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWNET
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	return cmd.Run()
 }

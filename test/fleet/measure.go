@@ -103,7 +103,8 @@ var logMessage = regexp.MustCompile(`msg="([^"]{0,50})`)
 
 // since gives rates since an earlier reading, and levels as they are now.
 func (r reading) since(before reading) string {
-	seconds, n := r.at.Sub(before.at).Seconds(), float64(max(len(r.nodes), 1))
+	seconds := r.at.Sub(before.at).Seconds()
+	n := float64(max(len(r.nodes), 1))
 	total := func(now, then map[int]usage) (sum, most usage) {
 		for pid, u := range now {
 			u.cpu = (u.cpu - then[pid].cpu) / seconds

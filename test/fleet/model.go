@@ -36,7 +36,9 @@ func (m *model) spent(key string) {
 
 // answered judges an answer.
 func (m *model) answered(key string, r *client.Response) (err error) {
-	seq, epoch, rollbacks := r.Number(peer.HeaderSeq), r.Number(peer.HeaderEpoch), r.Number(peer.HeaderRollbacks)
+	seq := r.Number(peer.HeaderSeq)
+	epoch := r.Number(peer.HeaderEpoch)
+	rollbacks := r.Number(peer.HeaderRollbacks)
 	found := slices.IndexFunc(m.states, func(s state) bool { return s.hash == string(r.Body) })
 	switch rolledBack := rollbacks > m.rollbacks; {
 	case found < 0:
@@ -65,6 +67,9 @@ func (m *model) answered(key string, r *client.Response) (err error) {
 			break
 		}
 	}
-	m.seq, m.epoch, m.rollbacks, m.acknowledged = seq, epoch, rollbacks, len(m.states)-1
+	m.seq = seq
+	m.epoch = epoch
+	m.rollbacks = rollbacks
+	m.acknowledged = len(m.states) - 1
 	return err
 }

@@ -70,7 +70,8 @@ func runMember(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	name, peers := fmt.Sprint("member-", i), map[string]string{}
+	name := fmt.Sprint("member-", i)
+	peers := map[string]string{}
 	for i := range members {
 		peers[fmt.Sprint("member-", i)] = addr(memberPeerPorts, i)
 	}

@@ -39,7 +39,8 @@ func (t *tally) offer(ctx context.Context, f *fleet, rate int, length time.Durat
 		began := time.Now()
 		err, undoing = undo(ctx), time.Since(began)
 	})
-	gaps, began := rand.New(rand.NewPCG(seed, 0)), time.Now()
+	gaps := rand.New(rand.NewPCG(seed, 0))
+	began := time.Now()
 	var last time.Duration
 	var backlog atomic.Int64
 	for range int(float64(rate) * length.Seconds()) {
@@ -48,7 +49,8 @@ func (t *tally) offer(ctx context.Context, f *fleet, rate int, length time.Durat
 		if time.Until(due) > 0 && !sleep(ctx, time.Until(due)) {
 			break
 		}
-		if t.gaveWay = backlog.Add(1) > int64(max(maxBacklog*rate, leastBacklog)); t.gaveWay {
+		t.gaveWay = backlog.Add(1) > int64(max(maxBacklog*rate, leastBacklog))
+		if t.gaveWay {
 			break
 		}
 		wg.Go(func() {

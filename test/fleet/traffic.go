@@ -54,7 +54,8 @@ func newTraffic(f *fleet, o options) *traffic {
 
 // run makes rate wakes a second.
 func (t *traffic) run(ctx context.Context, rate int, length time.Duration, fault fault) (string, error) {
-	if t.tally = newTally(); t.f.bare != nil {
+	t.tally = newTally()
+	if t.f.bare != nil {
 		return t.f.loadBare(ctx, t.tally, rate, length, fault)
 	}
 	workers, began := len(t.f.nodes)*3/2, time.Now()
@@ -100,7 +101,8 @@ func (t *traffic) send(ctx context.Context, r request) (from string) {
 	ctx, cancel := context.WithTimeout(ctx, giveUp)
 	defer cancel()
 	resp, retried, err := t.call(ctx, r)
-	wait, rollbacks := time.Since(r.due)-r.sleep, r.rollbacks
+	wait := time.Since(r.due) - r.sleep
+	rollbacks := r.rollbacks
 	switch {
 	case err != nil:
 	case resp.Status == http.StatusOK:

@@ -1,7 +1,6 @@
 package front
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -18,21 +17,22 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
-func (r *rig) signalAll(t *testing.T, role string, sig syscall.Signal) {
+func (r *testCluster) signalAll(t *testing.T, role string, sig syscall.Signal) {
 	t.Helper()
 	for _, p := range r.Info().Role(role) {
-		check(t, r.Signal(p.Name, sig))
+		rig.Check(t, r.Signal(p.Name, sig))
 	}
 }
 
 // freeze returns once every thread of a process has stopped.
-func (r *rig) freeze(t *testing.T, name string) {
+func (r *testCluster) freeze(t *testing.T, name string) {
 	t.Helper()
-	check(t, r.Signal(name, syscall.SIGSTOP))
+	rig.Check(t, r.Signal(name, syscall.SIGSTOP))
 	p, _ := r.Info().Process(name)
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		threads, err := procfs.AllThreads(p.PID)
 		for _, thread := range threads {
 			if stat, err := thread.Stat(); err == nil && stat.State != "T" {
@@ -43,28 +43,29 @@ func (r *rig) freeze(t *testing.T, name string) {
 	})
 }
 
-func (r *rig) kill(t *testing.T, name string) {
+func (r *testCluster) kill(t *testing.T, name string) {
 	t.Helper()
-	check(t, r.Signal(name, syscall.SIGKILL))
-	check(t, r.Wait(t.Context(), name))
+	rig.Check(t, r.Signal(name, syscall.SIGKILL))
+	rig.Check(t, r.Wait(t.Context(), name))
 }
 
-func (r *rig) restart(t *testing.T, name string) {
+func (r *testCluster) restart(t *testing.T, name string) {
 	t.Helper()
-	check(t, r.Restart(name))
-	check(t, r.Ready(t.Context(), name))
+	rig.Check(t, r.Restart(name))
+	rig.Check(t, r.Ready(t.Context(), name))
 }
 
 func TestRevocationThroughFaults(t *testing.T) {
 	t.Parallel()
 	r := own(t, 2)
-	missed, kept := r.token(t, client.Scope{Read: true}, 0), r.token(t, client.Scope{Read: true}, 0)
+	missed := r.token(t, client.Scope{Read: true}, 0)
+	kept := r.token(t, client.Scope{Read: true}, 0)
 	const call = "GET /metrics" // which needs no registry
 	expect(t, "200", r.as(t, 1, missed.Token), call, "")
 
 	t.Log("a router that was down does not take a token that was revoked meanwhile")
 	r.kill(t, "node-2")
-	check(t, r.admin(t).RevokeToken(t.Context(), missed.ID))
+	rig.Check(t, r.admin(t).RevokeToken(t.Context(), missed.ID))
 	r.restart(t, "node-2")
 	expect(t, unauthenticated, r.as(t, 1, missed.Token), call, "")
 	expect(t, "200", r.as(t, 1, kept.Token), call, "")
@@ -96,23 +97,18 @@ func lossy(t *testing.T, to *client.Client, lose *atomic.Int32) string {
 	return s.URL
 }
 
-func patient(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	t.Cleanup(cancel)
-	return ctx
-}
-
 func TestTheClientRepeatsOnlyWhatIsSafe(t *testing.T) {
 	t.Parallel()
-	r, ctx := pair(t), patient(t)
+	r, ctx := pair(t), rig.Context(t, patience)
 	var lose atomic.Int32
-	c, id := client.New(lossy(t, r.admin(t), &lose), "").Retrying(), newName("lossy")
+	c := client.New(lossy(t, r.admin(t), &lose), "").Retrying()
+	id := rig.NewName("lossy")
 
 	lose.Store(2)
-	check(t, c.CreateActor(ctx, id, "probe"))
+	rig.Check(t, c.CreateActor(ctx, id, "probe"))
 	lose.Store(2)
 	resp, err := c.Call(ctx, id, http.MethodPost, "/once", nil, []byte("body"))
-	check(t, err)
+	rig.Check(t, err)
 	if notes := r.notes(t, id); resp.Header.Get("Torpor-Replayed") != "true" || !slices.Equal(notes, []string{"once"}) {
 		t.Errorf("the actor got %q, and the answer is %v", notes, resp.Header)
 	}
@@ -126,7 +122,7 @@ func TestTheClientRepeatsOnlyWhatIsSafe(t *testing.T) {
 		t.Errorf("a body that cannot be sent again: %v", err)
 	}
 	lose.Store(1)
-	check(t, c.DeleteActor(ctx, id))
+	rig.Check(t, c.DeleteActor(ctx, id))
 	if err := c.DeleteActor(ctx, id); client.Code(err) != client.NotFound {
 		t.Errorf("a second deletion: %v", err)
 	}
@@ -136,7 +132,7 @@ func TestTheClientRepeatsOnlyWhatIsSafe(t *testing.T) {
 		t.Errorf("a token whose answer was lost: %v", err)
 	}
 	tokens, err := c.Tokens(ctx)
-	check(t, err)
+	rig.Check(t, err)
 	if made := len(slices.DeleteFunc(tokens, func(token client.Token) bool { return token.Actor != id })); made != 1 {
 		t.Errorf("%d tokens were made", made)
 	}
@@ -151,7 +147,7 @@ func (*zeros) Read(p []byte) (int, error) {
 
 func TestASessionThroughFaults(t *testing.T) {
 	t.Parallel()
-	r, ctx := own(t, 2, "--lease", "5s"), patient(t)
+	r, ctx := own(t, 2, "--lease", "5s"), rig.Context(t, patience)
 	id := r.actor(t, "session")
 	routers := r.Info().Routers
 	s := client.New(routers[0], r.Info().Token).Retrying(routers[1]).Session(id)
@@ -166,7 +162,7 @@ func TestASessionThroughFaults(t *testing.T) {
 	call := func(query string, header http.Header) {
 		t.Helper()
 		for {
-			note := newName("n")
+			note := rig.NewName("n")
 			answer, err := s.Call(ctx, http.MethodPost, note+query, header, nil)
 			if lost, ok := errors.AsType[*client.RollbackError](err); ok {
 				if _, err := s.Pause(ctx); client.Code(err) != client.StateLost && client.Code(err) != client.Unconfirmed {
@@ -177,10 +173,10 @@ func TestASessionThroughFaults(t *testing.T) {
 				s.Accept(lost)
 				continue
 			}
-			check(t, err)
+			rig.Check(t, err)
 			want = append(want, ack{note, answer})
 			var got struct{ Notes []string }
-			check(t, json.Unmarshal(answer.Body, &got))
+			rig.Check(t, json.Unmarshal(answer.Body, &got))
 			if !slices.EqualFunc(got.Notes, want, func(note string, a ack) bool { return note == a.note }) {
 				t.Fatalf("the actor has %q, want %v", got.Notes, want)
 			}
@@ -193,19 +189,20 @@ func TestASessionThroughFaults(t *testing.T) {
 
 	call("", http.Header{"Torpor-Durable": {"true"}})
 	_, err := s.Pause(ctx)
-	check(t, err)
+	rig.Check(t, err)
 	t.Log("its router freezes")
-	check(t, r.Signal("node-1", syscall.SIGSTOP))
+	rig.Check(t, r.Signal("node-1", syscall.SIGSTOP))
 	defer r.Signal("node-1", syscall.SIGCONT)
 	call(unsaved, nil)
-	check(t, r.Signal("node-1", syscall.SIGCONT))
+	rig.Check(t, r.Signal("node-1", syscall.SIGCONT))
 
 	for range 2 {
 		t.Log("the actor's node dies, with work unsaved")
 		call(unsaved, nil)
 		dead, before := holder(), rollbacks
 		r.kill(t, dead)
-		if call(unsaved, nil); rollbacks == before || holder() != other[dead] {
+		call(unsaved, nil)
+		if rollbacks == before || holder() != other[dead] {
 			t.Errorf("after %s died, %s answered, and the session told of no rollback", dead, holder())
 		}
 		r.restart(t, dead)
@@ -218,20 +215,19 @@ func TestAnOldRegistryBringsNoTokenBack(t *testing.T) {
 	r := own(t, 1)
 	restart := func(between func()) {
 		t.Helper()
-		check(t, r.Stop())
+		rig.Check(t, r.Stop())
 		between()
-		again, err := launchIn(r.Dir(), 1)
-		check(t, err)
-		r.Running = again.Running
+		rig.Check(t, r.Launch())
 	}
 	token, kept := r.token(t, client.Scope{Read: true}, 0), r.token(t, client.Scope{Read: true}, 0)
-	folder, old := filepath.Join(r.Dir(), "node-1", "registry"), filepath.Join(scratch, newName("old"))
-	restart(func() { check(t, os.CopyFS(old, os.DirFS(folder))) })
+	folder := filepath.Join(r.Dir(), "node-1", "registry")
+	old := filepath.Join(rig.Scratch(), rig.NewName("old"))
+	restart(func() { rig.Check(t, os.CopyFS(old, os.DirFS(folder))) })
 	expect(t, "200", r.as(t, 0, token.Token), "GET /v1/nodes", "")
-	check(t, r.admin(t).RevokeToken(t.Context(), token.ID))
+	rig.Check(t, r.admin(t).RevokeToken(t.Context(), token.ID))
 	restart(func() {
-		check(t, os.RemoveAll(folder))
-		check(t, os.Rename(old, folder))
+		rig.Check(t, os.RemoveAll(folder))
+		rig.Check(t, os.Rename(old, folder))
 	})
 	expect(t, "200", r.as(t, 0, kept.Token), "GET /v1/nodes", "")
 	expect(t, unauthenticated, r.as(t, 0, token.Token), "GET /v1/nodes", "")

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // wire is a connection on which a test writes what it likes.
@@ -26,24 +27,24 @@ type wire struct {
 }
 
 // dialTCP connects to the ith router, and speaks no TLS.
-func (r *rig) dialTCP(t *testing.T, i int) *wire {
+func (r *testCluster) dialTCP(t *testing.T, i int) *wire {
 	t.Helper()
 	u, err := url.Parse(r.Info().Routers[i])
-	check(t, err)
+	rig.Check(t, err)
 	c, err := net.DialTimeout("tcp", u.Host, patience)
-	check(t, err)
+	rig.Check(t, err)
 	t.Cleanup(func() { c.Close() })
-	check(t, c.SetDeadline(time.Now().Add(patience)))
+	rig.Check(t, c.SetDeadline(time.Now().Add(patience)))
 	return &wire{c, t, bufio.NewReader(c)}
 }
 
 // dial speaks TLS if the router does.
-func (r *rig) dial(t *testing.T, i int) *wire {
+func (r *testCluster) dial(t *testing.T, i int) *wire {
 	t.Helper()
 	w := r.dialTCP(t, i)
 	if config := r.Client(i).HTTP.Transport.(*http.Transport).TLSClientConfig; config != nil {
 		secure := tls.Client(w.Conn, config)
-		check(t, secure.Handshake())
+		rig.Check(t, secure.Handshake())
 		w.Conn, w.in = secure, bufio.NewReader(secure)
 	}
 	return w
@@ -58,20 +59,20 @@ func (w *wire) say(text string) *wire {
 func (w *wire) write(text string) *wire {
 	w.t.Helper()
 	_, err := io.WriteString(w, text)
-	check(w.t, err)
+	rig.Check(w.t, err)
 	return w
 }
 
 func (w *wire) answer() *client.Response {
 	w.t.Helper()
 	resp, err := http.ReadResponse(w.in, nil)
-	check(w.t, err)
+	rig.Check(w.t, err)
 	if resp.StatusCode >= 400 {
 		req, _ := http.NewRequest(http.MethodGet, "/", nil)
-		check(w.t, conforms(req, resp))
+		rig.Check(w.t, conforms(req, resp))
 	}
 	body, err := io.ReadAll(resp.Body)
-	check(w.t, err)
+	rig.Check(w.t, err)
 	return &client.Response{Status: resp.StatusCode, Header: resp.Header, Body: body}
 }
 
@@ -97,9 +98,9 @@ func head(call, token string) string {
 	return fmt.Sprintf("%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nTorpor-Wait: %v\r\n", call, token, patience)
 }
 
-func onEach(t *testing.T, test func(*testing.T, *rig)) {
+func onEach(t *testing.T, test func(*testing.T, *testCluster)) {
 	t.Parallel()
-	for name, r := range map[string]func(*testing.T) *rig{"http": pair, "https": secure} {
+	for name, r := range map[string]func(testing.TB) *testCluster{"http": pair, "https": secure} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, r(t))
@@ -109,9 +110,10 @@ func onEach(t *testing.T, test func(*testing.T, *rig)) {
 
 func TestMalformedRequests(t *testing.T) {
 	const bad, large = "400 bad_request", "413 too_large"
-	onEach(t, func(t *testing.T, r *rig) {
+	onEach(t, func(t *testing.T, r *testCluster) {
 		id := r.actor(t, "malformed")
-		call, put := head("POST "+client.ActorPath(id, "bad"), r.Info().Token), head("PUT /v1/actors/"+id, r.Info().Token)
+		call := head("POST "+client.ActorPath(id, "bad"), r.Info().Token)
+		put := head("PUT /v1/actors/"+id, r.Info().Token)
 		smuggled := head("POST "+client.ActorPath(id, "smuggled"), r.Info().Token) + "\r\n"
 		for name, c := range map[string][2]string{
 			"no request line":        {bad, "hello\r\n\r\n"},
@@ -159,14 +161,14 @@ func TestMalformedRequests(t *testing.T) {
 	})
 }
 
-func (r *rig) metric(t *testing.T, name string) float64 {
+func (r *testCluster) metric(t *testing.T, name string) float64 {
 	t.Helper()
 	found := regexp.MustCompile(`(?m)^` + name + ` (\S+)$`).FindSubmatch(expect(t, "200", r.admin(t), "GET /metrics", "").Body)
 	if found == nil {
 		t.Fatalf("there is no metric %s", name)
 	}
 	n, err := strconv.ParseFloat(string(found[1]), 64)
-	check(t, err)
+	rig.Check(t, err)
 	return n
 }
 
@@ -175,10 +177,9 @@ func TestSlowClients(t *testing.T) {
 	t.Parallel()
 	r := own(t, 1)
 	id := r.actor(t, "slow")
-	check(t, r.Stop())
-	hasty, err := launchIn(r.Dir(), 1, "--stall", "8s")
-	check(t, err)
-	r.Running = hasty.Running
+	rig.Check(t, r.Stop())
+	r.Options.Args = append(r.Options.Args, "--stall", "8s")
+	rig.Check(t, r.Launch())
 
 	token := r.Info().Token
 	var all sync.WaitGroup
@@ -203,7 +204,8 @@ func TestSlowClients(t *testing.T) {
 					}
 				}()
 				resp := w.answer()
-				if w.ends(); outcome(resp) != "400 bad_request" || !regexp.MustCompile("too long|too slowly").Match(resp.Body) {
+				w.ends()
+				if outcome(resp) != "400 bad_request" || !regexp.MustCompile("too long|too slowly").Match(resp.Body) {
 					t.Errorf("got %s: %s", outcome(resp), resp.Body)
 				}
 			})
@@ -219,8 +221,8 @@ func TestSlowClients(t *testing.T) {
 		t.Run("a slow reader", func(t *testing.T) {
 			w := r.dial(t, 0).write(head("GET "+client.ActorPath(id, "big?size=50000000"), token) + "\r\n")
 			resp, err := http.ReadResponse(w.in, nil)
-			check(t, err)
-			eventually(t, func() error {
+			rig.Check(t, err)
+			poll.Eventually(t, func() error {
 				if !strings.Contains(string(send(t, r.admin(t), "GET /metrics", "").Body), `"broken_off"} 1`) {
 					return fmt.Errorf("its answer is still held")
 				}
@@ -242,7 +244,7 @@ func TestACrowdIsBoundedAndShutsNobodyOut(t *testing.T) {
 	regular := r.dial(t, 0).write(call).expect("200")
 	stream := r.dial(t, 0).write(head("GET "+client.ActorPath(id, "events"), token) + "\r\n")
 	events, err := http.ReadResponse(stream.in, nil)
-	check(t, err)
+	rig.Check(t, err)
 
 	// Together these send 400 MB, none of which the server could finish with.
 	half := "GET / HTTP/1.1\r\nX: " + strings.Repeat("x", 100_000)
@@ -265,13 +267,13 @@ func TestACrowdIsBoundedAndShutsNobodyOut(t *testing.T) {
 }
 
 // liveHeap returns the bytes that the first node's heap has after a collection.
-func (r *rig) liveHeap(t *testing.T) int {
+func (r *testCluster) liveHeap(t *testing.T) int {
 	t.Helper()
 	c := r.Client(0) // this call is not in the spec
 	defer c.HTTP.CloseIdleConnections()
 	found := regexp.MustCompile(`# HeapAlloc = (\d+)`).FindSubmatch(send(t, c, "GET /debug/pprof/heap?gc=1&debug=1", "").Body)
 	n, err := strconv.Atoi(string(found[1]))
-	check(t, err)
+	rig.Check(t, err)
 	t.Logf("the heap has %d MB", n>>20)
 	return n
 }
@@ -342,9 +344,9 @@ if os.fork() == 0:
             time.sleep(.001)' >/dev/null 2>&1`)
 	for range 80 {
 		_, err := r.dial(t, 0).write(head("GET "+client.ActorPath(id, "x"), token) + "Torpor-Port: 9000\r\n\r\n").in.Peek(1)
-		check(t, err)
+		rig.Check(t, err)
 	}
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		cut := 0
 		if found := regexp.MustCompile(`"broken_off"} (\d+)`).FindSubmatch(send(t, r.admin(t), "GET /metrics", "").Body); found != nil {
 			cut, _ = strconv.Atoi(string(found[1]))

@@ -15,6 +15,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // spec is docs/openapi.yaml, made strict: a field that it does not name is an error.
@@ -56,7 +57,8 @@ func operation(method, path string) *openapi3.Operation {
 		return spec().Paths.Value("/v1/actors/{id}/http/{path}").Post
 	}
 	for pattern, item := range spec().Paths.Map() {
-		want, got := strings.Split(pattern, "/"), strings.Split(path, "/")
+		want := strings.Split(pattern, "/")
+		got := strings.Split(path, "/")
 		matches := len(want) == len(got)
 		for i := 0; matches && i < len(want); i++ {
 			matches = want[i] == got[i] || strings.HasPrefix(want[i], "{") && got[i] != ""
@@ -84,7 +86,8 @@ func conforms(req *http.Request, resp *http.Response) error {
 	answer := &openapi3filter.ResponseValidationInput{Status: resp.StatusCode, Header: resp.Header,
 		Options:                &openapi3filter.Options{IncludeResponseStatus: true, ExcludeResponseBody: req.Method == http.MethodHead},
 		RequestValidationInput: &openapi3filter.RequestValidationInput{Request: req, Route: &routers.Route{Spec: spec(), Operation: op}}}
-	if answer.SetBodyBytes(nil); strings.Contains(resp.Header.Get("Content-Type"), "json") { // and so is no stream
+	answer.SetBodyBytes(nil)
+	if strings.Contains(resp.Header.Get("Content-Type"), "json") { // and so is no stream
 		body, err := io.ReadAll(resp.Body)
 		if err != nil {
 			return err
@@ -115,7 +118,8 @@ func (c checked) RoundTrip(req *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	if err := conforms(req, resp); err != nil {
-		if resp.Body.Close(); c.t != nil {
+		resp.Body.Close()
+		if c.t != nil {
 			c.t.Error(err)
 		}
 		return nil, err
@@ -126,7 +130,7 @@ func (c checked) RoundTrip(req *http.Request) (*http.Response, error) {
 func TestAnswersAreAsTheSpecSays(t *testing.T) {
 	t.Parallel()
 	r := pair(t)
-	c, id := r.admin(t), newName("spec")
+	c, id := r.admin(t), rig.NewName("spec")
 	at := "/v1/actors/" + id
 	token := r.token(t, client.Scope{Read: true}, patience)
 	for _, step := range [][]string{ // outcome, call, body, headers

@@ -9,12 +9,13 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // These attack E2B's API with requests that its SDK would not send. Its answers are not in the spec.
 
 // e2b makes a call of the ith router. Headers are lines, as for send.
-func (r *rig) e2b(t *testing.T, i int, call, body string, header ...string) *client.Response {
+func (r *testCluster) e2b(t *testing.T, i int, call, body string, header ...string) *client.Response {
 	t.Helper()
 	c := r.Client(i)
 	defer c.HTTP.CloseIdleConnections()
@@ -28,7 +29,7 @@ type sandbox struct {
 }
 
 // sandbox makes a probe with an API key. Its ports are public.
-func (r *rig) sandbox(t *testing.T, key string) (box sandbox) {
+func (r *testCluster) sandbox(t *testing.T, key string) (box sandbox) {
 	t.Helper()
 	resp := r.e2b(t, 0, "POST /sandboxes", `{"templateID": "probe", "timeout": 3600, "network": {"allowPublicTraffic": true}}`, "X-Api-Key: "+key)
 	if json.Unmarshal(resp.Body, &box) != nil || box.ID == "" {
@@ -95,15 +96,16 @@ func TestManyPublicSandboxesGetOneShare(t *testing.T) {
 func TestAGuestCannotTurnItsCallersTokenOnTheAPI(t *testing.T) {
 	t.Parallel()
 	r := pair(t)
-	hostile, victim := r.actor(t, "hostile"), r.actor(t, "victim")
+	hostile := r.actor(t, "hostile")
+	victim := r.actor(t, "victim")
 	redirect := func(to string) string {
 		return client.ActorPath(hostile, "x") + "?status=307&header=" + url.QueryEscape("Location:"+to)
 	}
 	req, err := http.NewRequestWithContext(t.Context(), http.MethodDelete, r.Info().Routers[0]+redirect("/v1/actors/"+victim), nil)
-	check(t, err)
+	rig.Check(t, err)
 	req.Header = http.Header{"Authorization": {"Bearer " + r.Info().Token}, "Torpor-Wait": {patience.String()}}
 	resp, err := http.DefaultClient.Do(req)
-	check(t, err)
+	rig.Check(t, err)
 	resp.Body.Close()
 	expect(t, "200", r.admin(t), "GET /v1/actors/"+victim, "")
 

@@ -24,6 +24,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/door"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // certify writes a new certificate for 127.0.0.1, which is its own authority, and its key.
@@ -32,7 +33,7 @@ func certify(cert, key string) error {
 	if err != nil {
 		return err
 	}
-	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: newName("router")}, IsCA: true, BasicConstraintsValid: true,
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: rig.NewName("router")}, IsCA: true, BasicConstraintsValid: true,
 		NotAfter: time.Now().AddDate(1, 0, 0), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
 	signed, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	if err != nil {
@@ -44,17 +45,17 @@ func certify(cert, key string) error {
 }
 
 func newCertificate() (cert, key string, err error) {
-	cert = filepath.Join(scratch, newName("cert"))
+	cert = filepath.Join(rig.Scratch(), rig.NewName("cert"))
 	return cert, cert + ".key", certify(cert, cert+".key")
 }
 
 // secure has one node, which speaks TLS. No test harms it.
-var secure = share(func() (*rig, error) {
+var secure = rig.Once(func() (*testCluster, error) {
 	cert, key, err := newCertificate()
 	if err != nil {
 		return nil, err
 	}
-	return launch(1, "--tls-cert", cert, "--tls-key", key)
+	return startShared(1, "--tls-cert", cert, "--tls-key", key)
 })
 
 func TestAllOfTheAPIWorksOverTLS(t *testing.T) {
@@ -69,7 +70,7 @@ func TestAllOfTheAPIWorksOverTLS(t *testing.T) {
 	}
 	token := r.token(t, client.Scope{Actor: id}, 0)
 	awaitCut := streams(t, r, 0, token.Token, id)
-	check(t, c.RevokeToken(t.Context(), token.ID))
+	rig.Check(t, c.RevokeToken(t.Context(), token.ID))
 	awaitCut()
 
 	r.dialTCP(t, 0).write("GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n").expect("400 bad_request").ends()
@@ -80,8 +81,8 @@ func TestAllOfTheAPIWorksOverTLS(t *testing.T) {
 	// A client of HTTP/1.0 must not be told, in TLS's words, that half an answer was all of it.
 	w := r.dial(t, 0).write(strings.Replace(head("GET "+client.ActorPath(id, "events"), r.Info().Token), "HTTP/1.1", "HTTP/1.0", 1) + "\r\n")
 	events, err := http.ReadResponse(w.in, nil)
-	check(t, err)
-	check(t, c.DeleteActor(t.Context(), id))
+	rig.Check(t, err)
+	rig.Check(t, c.DeleteActor(t.Context(), id))
 	if _, err := io.Copy(io.Discard, events.Body); err == nil {
 		t.Error("the stream ended as if it were whole")
 	}
@@ -90,7 +91,7 @@ func TestAllOfTheAPIWorksOverTLS(t *testing.T) {
 func TestRenewalAndOrderOverTLS(t *testing.T) {
 	t.Parallel()
 	cert, key, err := newCertificate()
-	check(t, err)
+	rig.Check(t, err)
 	r := own(t, 1, "--tls-cert", cert, "--tls-key", key, "--stall", "1h")
 	id, token := r.actor(t, "order"), r.Info().Token
 
@@ -103,15 +104,15 @@ func TestRenewalAndOrderOverTLS(t *testing.T) {
 			return err == nil
 		}
 		old := cert + ".old"
-		check(t, os.Link(cert, old))
+		rig.Check(t, os.Link(cert, old))
 		open := r.dial(t, 0).write(head("GET /v1/nodes", token) + "\r\n").expect("200")
 		next, nextKey, err := newCertificate()
-		check(t, err)
-		check(t, os.Rename(next, cert))
+		rig.Check(t, err)
+		rig.Check(t, os.Rename(next, cert))
 		if trusts("") || !trusts(old) || trusts(cert) {
 			t.Error("half way through a renewal, it does not serve the old certificate")
 		}
-		check(t, os.Rename(nextKey, key))
+		rig.Check(t, os.Rename(nextKey, key))
 		if trusts(old) || !trusts(cert) {
 			t.Error("it does not serve the new certificate")
 		}
@@ -135,7 +136,7 @@ func TestRenewalAndOrderOverTLS(t *testing.T) {
 			wires[i].write(head("POST "+client.ActorPath(id, fmt.Sprint(i)), token) + "Content-Length: 1\r\n\r\n").write("x") // in two records
 			time.Sleep(2 * door.OrderGap)
 		}
-		check(t, r.Signal("node-1", syscall.SIGCONT))
+		rig.Check(t, r.Signal("node-1", syscall.SIGCONT))
 		for _, w := range wires {
 			w.expect("200")
 		}
@@ -150,7 +151,7 @@ func TestRenewalAndOrderOverTLS(t *testing.T) {
 		defer r.Signal("node-1", syscall.SIGCONT)
 		w.write(strings.Replace(head("POST "+client.ActorPath(id, "late"), token), patience.String(), "1s", 1) + "\r\n")
 		time.Sleep(2 * time.Second)
-		check(t, r.Signal("node-1", syscall.SIGCONT))
+		rig.Check(t, r.Signal("node-1", syscall.SIGCONT))
 		w.expect("503 not_delivered")
 	})
 }

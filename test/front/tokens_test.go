@@ -17,6 +17,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 const (
@@ -25,19 +26,20 @@ const (
 )
 
 // notes returns the paths that an actor has been asked for.
-func (r *rig) notes(t *testing.T, id string) []string {
+func (r *testCluster) notes(t *testing.T, id string) []string {
 	t.Helper()
 	var log struct{ Notes []string }
-	check(t, json.Unmarshal(expect(t, "200", r.admin(t), "GET "+client.ActorPath(id, "log"), "").Body, &log))
+	rig.Check(t, json.Unmarshal(expect(t, "200", r.admin(t), "GET "+client.ActorPath(id, "log"), "").Body, &log))
 	return log.Notes
 }
 
 func TestALimitedTokenHasItsActors(t *testing.T) {
 	t.Parallel()
 	r := pair(t)
-	team, lone := newName("team")+"-", newName("lone")
+	team, lone := rig.NewName("team")+"-", rig.NewName("lone")
 	for id, scope := range map[string]client.Scope{team + "a": {Prefix: team}, lone: {Actor: lone}} {
-		c, at := r.as(t, 1, r.token(t, scope, 0).Token), "/v1/actors/"+id
+		c := r.as(t, 1, r.token(t, scope, 0).Token)
+		at := "/v1/actors/" + id
 		for range 2 { // a token names ids, so it outlives a deletion
 			expect(t, "201", c, "PUT "+at, `{"template": "probe"}`)
 			expect(t, "204", c, "POST /v1/actors", `{"template": "probe", "ids": ["`+id+`"]}`)
@@ -59,7 +61,7 @@ func TestALimitedTokenHasNothingElse(t *testing.T) {
 	r := pair(t)
 	mine := r.actor(t, "mine")
 	victim := mine + "x" // which a careless match would take for mine
-	check(t, r.admin(t).CreateActor(t.Context(), victim, "probe"))
+	rig.Check(t, r.admin(t).CreateActor(t.Context(), victim, "probe"))
 	defer r.admin(t).DeleteActor(t.Context(), victim)
 	body := fmt.Sprintf(`{"template": "probe", "ids": [%q, %q], "id": %[2]q, "admin": true}`, mine, victim)
 
@@ -103,9 +105,9 @@ func TestALimitedTokenHasNothingElse(t *testing.T) {
 func TestATokenListsOnlyItsActors(t *testing.T) {
 	t.Parallel()
 	r := pair(t)
-	base := newName("list")
+	base := rig.NewName("list")
 	ids := []string{base + "-a", base + "-azz", base + "-b", base + "-b-1", base + "-b2", base + "-c"}
-	check(t, r.admin(t).CreateActors(t.Context(), ids, "probe"))
+	rig.Check(t, r.admin(t).CreateActors(t.Context(), ids, "probe"))
 	for scope, want := range map[client.Scope][]string{
 		{Prefix: base + "-b"}: ids[2:5], {Actor: base + "-b"}: ids[2:3], {Actor: base + "-az"}: nil, {Prefix: base + "-"}: ids,
 	} {
@@ -114,11 +116,12 @@ func TestATokenListsOnlyItsActors(t *testing.T) {
 			var got []string
 			for after := "0"; after != ""; {
 				page, next, err := c.Actors(t.Context(), after, limit)
-				check(t, err)
+				rig.Check(t, err)
 				for _, a := range page {
 					got = append(got, a.ID)
 				}
-				if after = next; next != "" && !slices.Contains(want[:len(want)-1], next) {
+				after = next
+				if next != "" && !slices.Contains(want[:len(want)-1], next) {
 					t.Fatalf("%+v: next is %q", scope, next)
 				}
 			}
@@ -150,14 +153,14 @@ func TestForgedTokens(t *testing.T) {
 }
 
 // streams opens an event stream and a WebSocket, and returns a function that waits for both to be broken off.
-func streams(t *testing.T, r *rig, router int, token, id string) (awaitCut func()) {
+func streams(t *testing.T, r *testCluster, router int, token, id string) (awaitCut func()) {
 	t.Helper()
 	c := r.as(t, router, token)
 	events, err := c.Open(t.Context(), http.MethodGet, client.ActorPath(id, "events"), nil, nil)
-	check(t, err)
+	rig.Check(t, err)
 	socket, _, err := websocket.Dial(t.Context(), c.URL+client.ActorPath(id, "socket"),
 		&websocket.DialOptions{HTTPClient: r.Client(router).HTTP, HTTPHeader: http.Header{"Authorization": {"Bearer " + token}, "Torpor-Wait": {patience.String()}}})
-	check(t, err)
+	rig.Check(t, err)
 	return func() {
 		t.Helper()
 		defer events.Body.Close()
@@ -175,16 +178,17 @@ func TestRevocation(t *testing.T) {
 	t.Parallel()
 	r := pair(t)
 	id := r.actor(t, "revoked")
-	parent, bystander := r.token(t, client.Scope{Admin: true}, time.Hour), r.token(t, client.Scope{Actor: id}, 0)
+	parent := r.token(t, client.Scope{Admin: true}, time.Hour)
+	bystander := r.token(t, client.Scope{Actor: id}, 0)
 	child, err := r.as(t, 1, parent.Token).CreateToken(t.Context(), client.Scope{Actor: id}, 0, "")
-	check(t, err)
+	rig.Check(t, err)
 	if child.Parent != parent.ID || !child.Expires.Equal(parent.Expires) {
 		t.Errorf("%+v would outlive %+v", child, parent)
 	}
 	awaitCut := streams(t, r, 1, child.Token, id)
 
 	for range 2 {
-		check(t, r.admin(t).RevokeToken(t.Context(), parent.ID))
+		rig.Check(t, r.admin(t).RevokeToken(t.Context(), parent.ID))
 	}
 	awaitCut()
 	for _, token := range []string{parent.Token, child.Token} {
@@ -217,10 +221,11 @@ func TestExpiry(t *testing.T) {
 	}
 }
 
-func (r *rig) torpor(t *testing.T, env []string, args ...string) (string, error) {
+func (r *testCluster) torpor(t *testing.T, env []string, args ...string) (string, error) {
 	var stderr strings.Builder
-	cmd := exec.CommandContext(t.Context(), program, args...)
-	cmd.Env, cmd.Stderr = append([]string{"TORPOR_URL=" + r.Info().Routers[0], "TORPOR_TOKEN=" + r.Info().Token}, env...), &stderr
+	cmd := exec.CommandContext(t.Context(), rig.Program, args...)
+	cmd.Env = append([]string{"TORPOR_URL=" + r.Info().Routers[0], "TORPOR_TOKEN=" + r.Info().Token}, env...)
+	cmd.Stderr = &stderr
 	out, err := cmd.Output()
 	if err != nil {
 		err = fmt.Errorf("%w: %s", err, &stderr)
@@ -231,16 +236,16 @@ func (r *rig) torpor(t *testing.T, env []string, args ...string) (string, error)
 func TestTokenCommands(t *testing.T) {
 	t.Parallel()
 	r := pair(t)
-	prefix := newName("typed")
+	prefix := rig.NewName("typed")
 	secret, err := r.torpor(t, nil, "token", "create", "--prefix", prefix, "--ttl", "1h")
-	check(t, err)
+	rig.Check(t, err)
 	expect(t, "200", r.as(t, 0, secret), "GET /v1/actors", "")
 	list, err := r.torpor(t, nil, "token", "list")
-	check(t, err)
+	rig.Check(t, err)
 	for line := range strings.Lines(list) {
 		if strings.Contains(line, prefix+"*") {
 			_, err = r.torpor(t, nil, "token", "revoke", strings.Fields(line)[0])
-			check(t, err)
+			rig.Check(t, err)
 		}
 	}
 	expect(t, unauthenticated, r.as(t, 0, secret), "GET /v1/actors", "")

@@ -15,10 +15,11 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // scrape sums each series over both nodes.
-func (r rig) scrape(t testing.TB) map[string]float64 {
+func (r testCluster) scrape(t testing.TB) map[string]float64 {
 	t.Helper()
 	sums := map[string]float64{}
 	for i := range 2 {
@@ -26,7 +27,7 @@ func (r rig) scrape(t testing.TB) map[string]float64 {
 		for line := range strings.Lines(string(send(t, 200, c, "GET /metrics").Body)) {
 			if at := strings.LastIndexByte(line, ' '); line[0] != '#' {
 				value, err := strconv.ParseFloat(strings.TrimSpace(line[at:]), 64)
-				check(t, err)
+				rig.Check(t, err)
 				sums[line[:at]] += value
 			}
 		}
@@ -40,7 +41,7 @@ func raises(t *testing.T, do func(), series ...string) {
 	t.Helper()
 	before := shared.scrape(t)
 	do()
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		now := shared.scrape(t)
 		for _, s := range series {
 			if now["torpor_"+s] <= before["torpor_"+s] {
@@ -53,7 +54,7 @@ func raises(t *testing.T, do func(), series ...string) {
 
 func becomes(t *testing.T, series string, want float64) {
 	t.Helper()
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		if got, ok := shared.scrape(t)["torpor_"+series]; !ok || got != want {
 			return fmt.Errorf("%s is %v (present: %v), want %v", series, got, ok, want)
 		}
@@ -65,7 +66,7 @@ func becomes(t *testing.T, series string, want float64) {
 func holder(t *testing.T, id string) (string, *client.Client) {
 	t.Helper()
 	a, err := shared.router(t, 0).Actor(t.Context(), id)
-	check(t, err)
+	rig.Check(t, err)
 	return a.Node, shared.router(t, map[string]int{"node-1": 0, "node-2": 1}[a.Node])
 }
 
@@ -96,7 +97,7 @@ func TestMetricsFollowAnActor(t *testing.T) {
 			resp.Body.Close()
 		}
 	}()
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		if shared.scrape(t)["torpor_unsaved_age_seconds"] == 0 || logsOf(t, c, busy) == "" {
 			return fmt.Errorf("an answer that no checkpoint holds has no age")
 		}
@@ -104,7 +105,7 @@ func TestMetricsFollowAnActor(t *testing.T) {
 	})
 	first := hang(t, c, busy, "out=hanging")
 	_, home := holder(t, busy)
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		if !strings.Contains(logsOf(t, c, busy), "hanging") {
 			return fmt.Errorf("the request has not been delivered")
 		}
@@ -113,16 +114,16 @@ func TestMetricsFollowAnActor(t *testing.T) {
 	raises(t, func() { hang(t, c, busy, "") }, "mailbox_oldest_seconds")
 	becomes(t, "mailbox_requests", 1)
 	becomes(t, "router_held_requests", 1)
-	raises(t, func() { check(t, home.DeleteActor(t.Context(), busy)) }, `fenced_total{kind="answer"}`, `fenced_total{kind="checkpoint"}`)
+	raises(t, func() { rig.Check(t, home.DeleteActor(t.Context(), busy)) }, `fenced_total{kind="answer"}`, `fenced_total{kind="checkpoint"}`)
 	<-first
-	raises(t, func() { check(t, c.DeleteActor(t.Context(), id)) }, "collected_packs_total")
+	raises(t, func() { rig.Check(t, c.DeleteActor(t.Context(), id)) }, "collected_packs_total")
 }
 
 func TestMetricsFollowTheCluster(t *testing.T) {
 	c := shared.router(t, 0)
 	id := newActor(t, c)
 	hang(t, c, id, "out=hanging")
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		if logsOf(t, c, id) == "" {
 			return fmt.Errorf("the request has not been delivered")
 		}
@@ -131,20 +132,20 @@ func TestMetricsFollowTheCluster(t *testing.T) {
 	node, home := holder(t, id)
 	send(t, 200, home, "POST /v1/nodes/"+node+"/drain?force=true")
 	becomes(t, "draining", 1)
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		if shared.scrape(t)["torpor_drain_actors_left"] == 0 {
 			return fmt.Errorf("no actor is left")
 		}
 		return nil
 	})
-	check(t, home.DeleteActor(t.Context(), id))
+	rig.Check(t, home.DeleteActor(t.Context(), id))
 	becomes(t, "drain_actors_left", 0)
 	send(t, 200, home, "DELETE /v1/nodes/"+node+"/drain")
 
 	const store = `member_up{name="store-1",role="store"}`
 	becomes(t, `member_up{name="registry-1",role="registry"}`, 2)
 	becomes(t, store, 2)
-	check(t, shared.Signal("store-1", syscall.SIGKILL))
+	rig.Check(t, shared.Signal("store-1", syscall.SIGKILL))
 	for before := shared.scrape(t); shared.scrape(t)["torpor_store_detours_total"] == before["torpor_store_detours_total"]; {
 		id := newActor(t, c) // most have a copy there
 		send(t, 200, c, ask(id, ""))
@@ -168,17 +169,17 @@ func namesIn(text string) map[string]bool {
 func read(t *testing.T, path string) string {
 	t.Helper()
 	data, err := os.ReadFile(path)
-	check(t, err)
+	rig.Check(t, err)
 	return string(data)
 }
 
 func TestTheDocsAndTheRulesNameWhatANodeHas(t *testing.T) {
 	token, err := shared.router(t, 0).CreateToken(t.Context(), client.Scope{Read: true}, 0, "")
-	check(t, err)
+	rig.Check(t, err)
 	c := shared.router(t, 0)
 	c.Token = token.Token
 	var page string
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		page = string(send(t, 200, c, "GET /metrics").Body)
 		if !strings.Contains(page, `torpor_member_free_bytes{name="registry-1"`) || !strings.Contains(page, `torpor_member_free_bytes{name="store-2"`) {
 			return fmt.Errorf("the members have not been examined")
@@ -229,7 +230,7 @@ func TestEveryRoleLogsInJSON(t *testing.T) {
 	c := shared.router(t, 0)
 	id := newActor(t, c)
 	send(t, 502, c, ask(id, "then=exit"))
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		for _, p := range shared.Info().Role(cluster.RoleNode) {
 			if regexp.MustCompile(`"actor":"` + id + `","fence":\d+,.*"error":".+"}\n`).MatchString(read(t, p.Log())) {
 				return nil

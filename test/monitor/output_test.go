@@ -16,6 +16,7 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/output"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func logsOf(t *testing.T, c *client.Client, id string) string {
@@ -38,7 +39,7 @@ func TestOutputLastsAsLongAsItsActor(t *testing.T) {
 	id := newActor(t, c)
 	shows(t, id, "before it has run", "")
 	follower, err := c.Logs(t.Context(), id, -1, true)
-	check(t, err)
+	rig.Check(t, err)
 	defer follower.Close()
 	lines, all := bufio.NewReader(follower), ""
 	wrote := func(when string, texts ...string) {
@@ -57,13 +58,13 @@ func TestOutputLastsAsLongAsItsActor(t *testing.T) {
 	send(t, 200, c, ask(id, "out=three"))
 	pause(t, c, id, "true")
 	before, err := c.Actor(t.Context(), id)
-	check(t, err)
+	rig.Check(t, err)
 	wrote("while it sleeps", "three")
 	if after, err := c.Actor(t.Context(), id); err != nil || after.Epoch != before.Epoch {
 		t.Errorf("reading its output woke it: %+v, and then %+v (%v)", before, after, err)
 	}
 	for _, node := range []string{"node-1", "node-2"} {
-		check(t, c.Resume(t.Context(), id, node))
+		rig.Check(t, c.Resume(t.Context(), id, node))
 		send(t, 200, c, ask(id, "out="+node))
 		wrote("after a move", node)
 		pause(t, c, id, "false")
@@ -81,7 +82,7 @@ func TestOutputLastsAsLongAsItsActor(t *testing.T) {
 	if got := string(send(t, 200, c, "GET /v1/actors/"+id+"/logs?tail=2").Body); got != "hunter2-last\nagain\n" {
 		t.Errorf("its last two lines are %q", got)
 	}
-	check(t, filepath.WalkDir(shared.Dir(), func(path string, e fs.DirEntry, err error) error {
+	rig.Check(t, filepath.WalkDir(shared.Dir(), func(path string, e fs.DirEntry, err error) error {
 		if err != nil { // files come and go
 			return nil
 		}
@@ -96,9 +97,9 @@ func TestOutputLastsAsLongAsItsActor(t *testing.T) {
 		return nil
 	}))
 
-	fork := newName()
+	fork := rig.NewName("a")
 	_, err = c.Fork(t.Context(), id, fork)
-	check(t, err)
+	rig.Check(t, err)
 	defer c.DeleteActor(t.Context(), fork)
 	shows(t, fork, "in a new fork", "")
 	send(t, 200, c, ask(fork, "out=mine"))
@@ -107,13 +108,13 @@ func TestOutputLastsAsLongAsItsActor(t *testing.T) {
 
 	reg := shared.registry(t)
 	rec, _, err := reg.Get(t.Context(), actor.ID(id))
-	check(t, err)
-	check(t, c.DeleteActor(t.Context(), id))
+	rig.Check(t, err)
+	rig.Check(t, c.DeleteActor(t.Context(), id))
 	if words, err := reg.CrashOutput(t.Context(), rec); words != nil || err != nil {
 		t.Errorf("%d bytes of its last words outlived it (%v)", len(words), err)
 	}
 	send(t, 404, c, "GET /v1/actors/"+id+"/logs")
-	check(t, c.CreateActor(t.Context(), id, "guest"))
+	rig.Check(t, c.CreateActor(t.Context(), id, "guest"))
 	send(t, 200, c, ask(id, "out=successor"))
 	shows(t, id, "in a new actor of that id", "successor\n")
 	if rest, err := io.ReadAll(lines); len(rest) > 0 || err != nil {
@@ -149,7 +150,7 @@ func TestOutputIsOnlyForItsOwnersAndHarmsNoTerminal(t *testing.T) {
 	send(t, 200, c, ask(id, "out=first&err="+url.QueryEscape(text)))
 	as := func(scope client.Scope) *client.Client {
 		token, err := c.CreateToken(t.Context(), scope, 0, "")
-		check(t, err)
+		rig.Check(t, err)
 		limited := shared.router(t, 0)
 		limited.Token = token.Token
 		return limited
@@ -163,7 +164,7 @@ func TestOutputIsOnlyForItsOwnersAndHarmsNoTerminal(t *testing.T) {
 		"--raw --tail 1": text + "\n",
 		"--json -n 0":    "",
 	} {
-		cmd := exec.CommandContext(t.Context(), program, append([]string{"actor", "logs", id}, strings.Fields(flags)...)...)
+		cmd := exec.CommandContext(t.Context(), rig.Program, append([]string{"actor", "logs", id}, strings.Fields(flags)...)...)
 		cmd.Env = []string{"TORPOR_URL=" + own.URL, "TORPOR_TOKEN=" + own.Token}
 		if got, err := cmd.CombinedOutput(); string(got) != want || err != nil {
 			t.Errorf("torpor actor logs %s: got %q (%v), want %q", flags, got, err, want)

@@ -19,6 +19,8 @@ import (
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 const collectorKey = "key-of-the-collector"
@@ -94,7 +96,7 @@ const onNode = "router@node-1/node@node-2/"
 
 func awaitSpans(t *testing.T, trace string, want ...string) (paths map[string][]span) {
 	t.Helper()
-	eventually(t, func() error {
+	poll.Eventually(t, func() error {
 		paths = collector.paths(trace)
 		for _, path := range want {
 			if paths[onNode+path] == nil {
@@ -168,23 +170,24 @@ func TestOneTraceCrossesRouterNodeAndStore(t *testing.T) {
 func BenchmarkTracing(b *testing.B) {
 	sink := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) }))
 	defer sink.Close()
-	rigs := map[string]rig{}
+	clusters := map[string]testCluster{}
 	for mode, endpoint := range map[string]string{"off": "", "on": sink.URL} {
-		r, err := launch(nil, "OTEL_EXPORTER_OTLP_ENDPOINT="+endpoint)
-		check(b, err)
-		defer r.Stop()
-		rigs[mode] = r
+		r := newCluster(nil, "OTEL_EXPORTER_OTLP_ENDPOINT="+endpoint)
+		r.Start(b)
+		rig.Check(b, r.addGuest())
+		clusters[mode] = r
 	}
 	for _, work := range []string{"call", "wake"} {
 		for _, mode := range []string{"off", "on", "on", "off", "off", "on"} {
 			b.Run(work+"/"+mode, func(b *testing.B) {
-				r := rigs[mode]
+				r := clusters[mode]
 				c := r.router(b, 0)
 				id := newActor(b, c)
-				check(b, c.Resume(b.Context(), id, "node-2"))
+				rig.Check(b, c.Resume(b.Context(), id, "node-2"))
 				before := r.scrape(b)
 				for b.Loop() {
-					if send(b, 200, c, ask(id, "keep=8")); work == "wake" {
+					send(b, 200, c, ask(id, "keep=8"))
+					if work == "wake" {
 						send(b, 200, c, "POST /v1/actors/"+id+"/pause?drop=true")
 					}
 				}

@@ -1,6 +1,10 @@
 package monitor
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/torpor-dev/torpor/test/rig"
+)
 
 // It comes last, by this file's name, so that no test has to wait for both nodes to notice.
 func TestMetricsCountALostLease(t *testing.T) {
@@ -10,7 +14,7 @@ func TestMetricsCountALostLease(t *testing.T) {
 	reg := shared.registry(t)
 	raises(t, func() {
 		_, err := reg.ExpireLeases(t.Context())
-		check(t, err)
+		rig.Check(t, err)
 		c.Call(t.Context(), id, "POST", "", nil, nil) // so that a node finds out before its next beat
 	}, "lease_lapses_total")
 }

@@ -12,12 +12,13 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/doctor"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // examine runs a script that breaks something, and then runs $DOCTOR, which has the folder $D.
 func examine(t *testing.T, script string) []doctor.Finding {
 	dir := t.TempDir()
-	out, err := apart(t, []string{"BIN=" + bin, "D=" + dir, "SELF=" + os.Args[0], "DOCTOR=" + program + " doctor --json --dir " + dir + "/data"}, script)
+	out, err := apart(t, []string{"BIN=" + bin, "D=" + dir, "SELF=" + os.Args[0], "DOCTOR=" + rig.Program + " doctor --json --dir " + dir + "/data"}, script)
 	var report struct {
 		OK     bool
 		Checks []doctor.Finding
@@ -85,13 +86,13 @@ func TestDoctorSaysHowToMendWhatIsBroken(t *testing.T) {
 
 func TestDoctorReadsTheLimitsOfItsCgroup(t *testing.T) {
 	own, err := cgroup.Own()
-	must(t, err)
-	must(t, own.Delegate())
+	rig.Check(t, err)
+	rig.Check(t, own.Delegate())
 	group := own.Child(fmt.Sprint("torpor-doctor-", os.Getpid()))
-	must(t, group.Make())
+	rig.Check(t, group.Make())
 	defer group.Remove()
-	must(t, group.LimitThreads(500))
-	must(t, group.LimitMemory(1<<30))
+	rig.Check(t, group.LimitThreads(500))
+	rig.Check(t, group.LimitMemory(1<<30))
 	found := examine(t, "for f in "+strings.Join(group.JoinFiles(), " ")+"; do echo 0 >$f; done; $DOCTOR")
 	wantFinding(t, found, "threads", doctor.Fault, "TasksMax=")
 	wantFinding(t, found, "memory", doctor.Warning, "1.0 GiB")

@@ -3,7 +3,6 @@
 package ops
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,12 +14,14 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
-var (
-	bin, _  = filepath.Abs("../../bin")
-	program = filepath.Join(bin, "torpor")
-)
+// patience bounds every wait. No test passes or fails by being quick.
+const patience = 5 * time.Minute
+
+var bin = filepath.Dir(rig.Program)
 
 // TestMain, given "deny NUMBER COMMAND...", runs the command on a kernel that seems to lack that system call.
 func TestMain(m *testing.M) {
@@ -37,25 +38,12 @@ func TestMain(m *testing.M) {
 	os.Exit(2)
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// patient returns a context that ends only if the test hangs.
-func patient(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-	t.Cleanup(cancel)
-	return ctx
-}
-
 // run returns a command's standard output. The error has what it wrote to standard error.
 func run(t *testing.T, env []string, args ...string) (string, error) {
 	var stderr strings.Builder
-	cmd := exec.CommandContext(patient(t), args[0], args[1:]...)
-	cmd.Env, cmd.Stderr = append(os.Environ(), env...), &stderr
+	cmd := exec.CommandContext(rig.Context(t, patience), args[0], args[1:]...)
+	cmd.Env = append(os.Environ(), env...)
+	cmd.Stderr = &stderr
 	out, err := cmd.Output()
 	if err != nil {
 		err = fmt.Errorf("%q: %w: %s", args, err, &stderr)

@@ -11,30 +11,32 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // systemd-analyze only warns of a setting that it does not know, so it must say nothing at all.
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	units, err := filepath.Glob("../../deploy/systemd/*.service")
-	if must(t, err); len(units) != 3 {
+	rig.Check(t, err)
+	if len(units) != 3 {
 		t.Fatalf("the units are %q", units)
 	}
 	dir := t.TempDir()
 	for _, target := range []string{"sysinit", "basic", "shutdown", "network-online"} { // and none of the machine's own
-		must(t, os.WriteFile(filepath.Join(dir, target+".target"), []byte("[Unit]\nDefaultDependencies=no\n"), 0o644))
+		rig.Check(t, os.WriteFile(filepath.Join(dir, target+".target"), []byte("[Unit]\nDefaultDependencies=no\n"), 0o644))
 	}
 	verify := []string{"sh", "-c", `systemd-analyze verify "$@" 2>&1`, "sh"}
 	for _, unit := range units {
 		text, err := os.ReadFile(unit)
-		must(t, err)
+		rig.Check(t, err)
 		installed := strings.ReplaceAll(string(text), "/opt/torpor/", bin+"/")
 		verify = append(verify, filepath.Join(dir, filepath.Base(unit)))
-		must(t, os.WriteFile(verify[len(verify)-1], []byte(installed), 0o644))
+		rig.Check(t, os.WriteFile(verify[len(verify)-1], []byte(installed), 0o644))
 
 		for line := range strings.Lines(installed) {
 			if _, command, ok := strings.Cut(line, "="); ok && strings.HasPrefix(line, "Exec") {
 				_, err := run(t, nil, "sh", "-c", strings.TrimSpace(command)+" --help") // fails on a flag that it does not know
-				must(t, err)
+				rig.Check(t, err)
 			}
 		}
 	}
@@ -45,15 +47,17 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 
 // This goes through what docs/deploy.md has an operator do, with no actors.
 func TestEachRoleSaysWhenItIsReady(t *testing.T) {
-	dir, err := os.MkdirTemp("", "torpor-ops-") // short, for the paths of sockets
-	must(t, err)
-	defer os.RemoveAll(dir)
-	running, err := cluster.Launch(patient(t), cluster.Options{Program: program, Dir: dir, Nodes: 3, Workers: 1, Args: []string{"--node-memory", "512MiB", "--lease", "1m"}})
-	must(t, err)
-	defer func() { must(t, running.Stop()) }()
+	dir := rig.TempDir(t)
+	running := &rig.Cluster{StartLimit: patience, Options: cluster.Options{
+		Dir:     dir,
+		Nodes:   3,
+		Workers: 1,
+		Args:    []string{"--node-memory", "512MiB", "--lease", "1m"},
+	}}
+	running.Start(t)
 	info := running.Info()
 	torpor := func(args ...string) (string, error) {
-		return run(t, []string{"TORPOR_URL=" + info.Routers[0], "TORPOR_TOKEN=" + info.Token}, append([]string{program}, args...)...)
+		return run(t, rig.ClientEnv(info), append([]string{rig.Program}, args...)...)
 	}
 	prints := func(want string, args ...string) {
 		t.Helper()
@@ -64,7 +68,7 @@ func TestEachRoleSaysWhenItIsReady(t *testing.T) {
 	fails := func(want string, args ...string) {
 		t.Helper()
 		_, err := torpor(args...)
-		for ctx := patient(t); err != nil && strings.Contains(err.Error(), "not_delivered") && ctx.Err() == nil; { // until there is a leader
+		for ctx := rig.Context(t, patience); err != nil && strings.Contains(err.Error(), "not_delivered") && ctx.Err() == nil; { // until there is a leader
 			_, err = torpor(args...)
 		}
 		if err == nil || !strings.Contains(err.Error(), want) {
@@ -72,22 +76,22 @@ func TestEachRoleSaysWhenItIsReady(t *testing.T) {
 		}
 	}
 	systemd, err := net.ListenPacket("unixgram", filepath.Join(dir, "notify"))
-	must(t, err)
+	rig.Check(t, err)
 	defer systemd.Close()
 
 	for name, missed := range map[string]string{"registry-2": "registry registry-2", "store-2": "store store-2", "node-2": "nodes take actors"} {
 		prints("leading", "ready", "--nodes", "3", "--wait", "4m")
 		p, _ := running.Info().Process(name)
-		must(t, p.Signal(syscall.SIGTERM))
-		must(t, p.Wait(patient(t)))
+		rig.Check(t, p.Signal(syscall.SIGTERM))
+		rig.Check(t, p.Wait(rig.Context(t, patience)))
 		fails(missed, "ready", "--nodes", "3")
-		must(t, running.Restart(name, "NOTIFY_SOCKET="+systemd.LocalAddr().String()))
+		rig.Check(t, running.Restart(name, "NOTIFY_SOCKET="+systemd.LocalAddr().String()))
 		if p.Role == cluster.RoleStore {
 			prints("", "store", "await", "--dir", p.Dir, "--secret-file", cluster.SecretPath(dir))
 			continue
 		}
 		said := make([]byte, 64)
-		must(t, systemd.SetReadDeadline(time.Now().Add(4*time.Minute)))
+		rig.Check(t, systemd.SetReadDeadline(time.Now().Add(4*time.Minute)))
 		if n, _, err := systemd.ReadFrom(said); err != nil || string(said[:n]) != "READY=1" {
 			t.Fatalf("%s said %q, %v", name, said, err)
 		}
@@ -98,7 +102,7 @@ func TestEachRoleSaysWhenItIsReady(t *testing.T) {
 	prints("node-2 is drained", "node", "drain", "node-2")
 	for name, want := range map[string]int{"node-1": 200, "node-2": 503} {
 		p, _ := info.Process(name)
-		if resp, err := client.New(p.Router, "").Do(patient(t), "GET", "/readyz", nil, nil); err != nil || resp.Status != want {
+		if resp, err := client.New(p.Router, "").Do(rig.Context(t, patience), "GET", "/readyz", nil, nil); err != nil || resp.Status != want {
 			t.Errorf("/readyz of %s gave %+v, %v", name, resp, err)
 		}
 	}
