@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -57,7 +58,7 @@ that you leave out then keeps its last value.`,
 		}
 		flags.VisitAll(func(f *pflag.Flag) {
 			if f.Changed && f.Name != "dir" && !f.Hidden {
-				cfg.Flags[f.Name] = f.Value.String()
+				cfg.Flags[f.Name] = flagText(f)
 			}
 		})
 		if cfg.Program, err = os.Executable(); err != nil {
@@ -132,6 +133,14 @@ func nextSteps(program, dir string) string {
 		sudo = "sudo "
 	}
 	return fmt.Sprintf("  eval \"$(%s%s env --dir %s)\"\n  %[2]s actor create work\n  %[2]s actor shell work\n", sudo, torpor, shellWord(dir))
+}
+
+// flagText returns a flag's value in a form that its Set accepts. A list's own String adds brackets, which Set would keep.
+func flagText(f *pflag.Flag) string {
+	if list, ok := f.Value.(pflag.SliceValue); ok {
+		return strings.Join(list.GetSlice(), ",")
+	}
+	return f.Value.String()
 }
 
 // recallFlags gives each flag that was left out the value that it had in dir's last run.

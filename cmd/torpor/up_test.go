@@ -62,6 +62,9 @@ func TestUpStopsAndComesBack(t *testing.T) {
 	if second.Token != first.Token || !slices.Equal(second.Routers, first.Routers) || !slices.Contains(second.Processes[0].Argv, "1h0m0s") {
 		t.Fatalf("it came back as %+v, after %+v", second, first)
 	}
+	if argv := strings.Join(second.Processes[0].Argv, " "); !strings.Contains(argv, "--deny-egress 0.0.0.0/0 --deny-egress ::/0") {
+		t.Fatalf("it did not recall the rig's --deny-egress: %s", argv)
+	}
 	sh.counts(t, 3)
 	rig.Check(t, up.Signal(syscall.SIGINT))
 	rig.Check(t, <-ended)
