@@ -23,8 +23,10 @@ if (opt.help) {
 
 async function startCluster() {
   const dir = await mkdtemp(`${tmpdir()}/torpor-bench-`)
-  const up = spawn(`${import.meta.dirname}/../../bin/torpor`,
-    ['up', '--dir', dir, '--port', '0', '--nodes', opt.nodes, '--workers', opt.workers, '--watch-stdin'], { stdio: ['pipe', 'ignore', 'pipe'] })
+  // The template base allows every public address, and a guest here must send nothing beyond this machine.
+  const args = ['up', '--dir', dir, '--port', '0', '--nodes', opt.nodes, '--workers', opt.workers, '--watch-stdin',
+    '--deny-egress=0.0.0.0/0,::/0']
+  const up = spawn(`${import.meta.dirname}/../../bin/torpor`, args, { stdio: ['pipe', 'ignore', 'pipe'] })
   const complaints = up.stderr.toArray()
   const ended = once(up, 'exit')
   for (let info; up.exitCode === null; await sleep(100)) {

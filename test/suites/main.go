@@ -72,7 +72,7 @@ func run(ctx context.Context) (err error) {
 	// The long lease outlasts a stall of the machine, which would roll actors back.
 	running, err := cluster.Launch(ctx, cluster.Options{
 		Program: path, Dir: dir, Nodes: 3, Workers: *parallel,
-		Args: []string{"--deny-egress", "0.0.0.0/0", "--lease", "1m", "--node-memory", "4GiB", "--node-cache", "1GiB"},
+		Args: []string{"--deny-egress", "0.0.0.0/0,::/0", "--lease", "1m", "--node-memory", "4GiB", "--node-cache", "1GiB"},
 	})
 	if err != nil {
 		return err
