@@ -25,6 +25,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/store"
 	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 const (
@@ -60,7 +61,8 @@ type Registry interface {
 	Agree(ctx context.Context, key, proposal string) (string, error)
 }
 
-// Load returns the store's data key. It needs no registry. An error other than those above, or actor.ErrDamaged, may pass.
+// Load returns the store's data key. It needs no registry. ErrNone, ErrWrongSecret, ErrTwoKeys and actor.ErrDamaged are
+// final. Any other error may be temporary.
 func Load(ctx context.Context, st store.ObjectStore, keys *trust.Keys) (*pack.Key, error) {
 	objects, err := st.Objects(ctx)
 	if err != nil {
@@ -127,7 +129,7 @@ func loadOrCreate(ctx context.Context, st Store, keys *trust.Keys, reg Registry)
 	return key, nil
 }
 
-// createIfEmpty takes the three steps of the package's comment, but for the last look.
+// createIfEmpty takes the three steps in the package's comment. Its caller then checks that the store holds no other key.
 func createIfEmpty(ctx context.Context, st Store, w wrapper, reg Registry) error {
 	used, err := hasData(ctx, st)
 	if err != nil || used {
@@ -166,7 +168,7 @@ func hasData(ctx context.Context, st Store) (bool, error) {
 	return st.HasPacks(ctx)
 }
 
-// agree returns the name of the registry's key, which is key's if it had none.
+// agree returns the name of the key that the registry has picked. If it has picked none yet, it picks this one.
 func agree(ctx context.Context, reg Registry, key *pack.Key) ([8]byte, error) {
 	name := key.Name()
 	agreed, err := reg.Agree(ctx, "pack-key", hex.EncodeToString(name[:]))
@@ -204,9 +206,7 @@ func retry(ctx context.Context, log *slog.Logger, try func() error) error {
 			log.Warn("waiting for the store, which holds the data key", "error", err)
 			warned = time.Now()
 		}
-		select {
-		case <-time.After(retryEvery):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, retryEvery) != nil {
 			return fmt.Errorf("%w: %w", err, ctx.Err())
 		}
 	}

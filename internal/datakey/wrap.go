@@ -63,7 +63,7 @@ func (w wrapper) put(ctx context.Context, st store.Store, kind store.Kind, key *
 	return nil
 }
 
-// read passes over copies that are damaged or forged.
+// read fetches and unwraps a key. It skips copies that are damaged or forged.
 func (w wrapper) read(ctx context.Context, st store.Store, o store.Object) (*pack.Key, error) {
 	key := new(pack.Key)
 	_, err := store.ReadObject(ctx, st, o, func(payload []byte) error {

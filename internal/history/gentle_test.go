@@ -14,10 +14,14 @@ func TestAGentleRunFailsNoRequest(t *testing.T) {
 	}{
 		"a slow request that is waited for": {func(s *story, during func(*Op)) { during(s.late(s.call(), 7*time.Second)) }, nil},
 		"a refusal":                         {func(s *story, during func(*Op)) { during(s.refuse("k", "not_delivered")) }, ErrWeak},
-		"no connection to a stopped router": {func(s *story, during func(*Op)) { op := s.op(Get); op.Failure = Unreachable; during(op) }, ErrWeak},
-		"no connection to another":          {func(s *story, _ func(*Op)) { s.op(Get).Failure = Unreachable }, ErrGentle},
-		"a connection that is reset":        {func(s *story, during func(*Op)) { during(broken(s.op(Call))) }, ErrGentle},
-		"an answer that is broken off":      {func(s *story, during func(*Op)) { during(broken(s.call())) }, ErrGentle},
+		"no connection to a stopped router": {func(s *story, during func(*Op)) {
+			op := s.op(Get)
+			op.Failure = Unreachable
+			during(op)
+		}, ErrWeak},
+		"no connection to another":     {func(s *story, _ func(*Op)) { s.op(Get).Failure = Unreachable }, ErrGentle},
+		"a connection that is reset":   {func(s *story, during func(*Op)) { during(broken(s.op(Call))) }, ErrGentle},
+		"an answer that is broken off": {func(s *story, during func(*Op)) { during(broken(s.call())) }, ErrGentle},
 		"an interruption": {func(s *story, during func(*Op)) {
 			op := s.call()
 			op.Answer = Answer{Status: 502, Code: "interrupted"}

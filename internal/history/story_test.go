@@ -70,8 +70,12 @@ func (s *story) callAs(key string) *Op {
 	op := s.op(Call)
 	s.seq++
 	link := s.link(op)
-	op.Key, link.Key, link.Seq, link.Epoch = key, key, s.seq, s.epoch
-	op.Answer = Answer{Status: 200, Seq: s.seq, Epoch: s.epoch, Checkpoint: s.head, Rollbacks: s.losses, Node: "n1", Link: s.tip, BodySum: s.tip}
+	op.Key = key
+	link.Key = key
+	link.Seq = s.seq
+	link.Epoch = s.epoch
+	op.Answer = Answer{Status: 200, Seq: s.seq, Epoch: s.epoch, Checkpoint: s.head, Rollbacks: s.losses, Node: "n1", Link: s.tip,
+		BodySum: s.tip}
 	s.output(ViaAnswer, s.tip)
 	return op
 }

@@ -11,25 +11,32 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
-// Metrics belongs to one node.
+// Metrics has the series of one node. New gives each its name, labels and help text, and docs/monitoring.md explains them.
 type Metrics struct {
-	Wakes, StrayWakes                 *prometheus.CounterVec
-	WakeSeconds                       *prometheus.HistogramVec
-	Faults, FaultSeconds, LoadedBytes *prometheus.CounterVec
-	ImageBytes                        *prometheus.CounterVec
-	Checkpoints                       prometheus.Counter
-	SaveSeconds                       *prometheus.HistogramVec
-	SaveFailures                      prometheus.Counter
-	Fenced                            *prometheus.CounterVec
-	Crashes                           prometheus.Counter
-	Rollbacks                         prometheus.Counter
-	SavingSeconds                     prometheus.Counter
-	Evictions, Fetches                prometheus.Counter
-	RungWakes, Fills, Prefetches      *prometheus.CounterVec
-	MoveSeconds                       *prometheus.HistogramVec
-	MoveFailures                      prometheus.Counter
-	Requests                          *prometheus.CounterVec
-	RequestSeconds, QueueSeconds      *prometheus.HistogramVec
+	Wakes          *prometheus.CounterVec
+	StrayWakes     *prometheus.CounterVec
+	WakeSeconds    *prometheus.HistogramVec
+	Faults         *prometheus.CounterVec
+	FaultSeconds   *prometheus.CounterVec
+	LoadedBytes    *prometheus.CounterVec
+	ImageBytes     *prometheus.CounterVec
+	Checkpoints    prometheus.Counter
+	SaveSeconds    *prometheus.HistogramVec
+	SaveFailures   prometheus.Counter
+	Fenced         *prometheus.CounterVec
+	Crashes        prometheus.Counter
+	Rollbacks      prometheus.Counter
+	SavingSeconds  prometheus.Counter
+	Evictions      prometheus.Counter
+	Fetches        prometheus.Counter
+	RungWakes      *prometheus.CounterVec
+	Fills          *prometheus.CounterVec
+	Prefetches     *prometheus.CounterVec
+	MoveSeconds    *prometheus.HistogramVec
+	MoveFailures   prometheus.Counter
+	Requests       *prometheus.CounterVec
+	RequestSeconds *prometheus.HistogramVec
+	QueueSeconds   *prometheus.HistogramVec
 
 	registry *prometheus.Registry
 	factory  promauto.Factory
@@ -59,21 +66,27 @@ func New() *Metrics {
 		}
 		return vec
 	}
-	m.Wakes = counters("torpor_wakes_total", "Actors woken, by where they were.", "from", "memory", "disk", "remote", "template")
-	m.StrayWakes = counters("torpor_stray_wakes_total", "Those of the wakes whose packs are all on other machines.", "from", "memory", "disk", "remote", "template")
-	m.WakeSeconds = seconds("torpor_wake_seconds", "Time from getting a worker to a running guest.", "from", "memory", "disk", "remote", "template")
-	m.Faults = counters("torpor_faults_total", "Reads of memory that a guest waited for, and of its disk, which include those made ahead.", "of", "memory", "disk")
+	tiers := []string{"memory", "disk", "remote", "template"}
+	m.Wakes = counters("torpor_wakes_total", "Actors woken, by where they were.", "from", tiers...)
+	m.StrayWakes = counters("torpor_stray_wakes_total", "Those of the wakes whose packs are all on other machines.",
+		"from", tiers...)
+	m.WakeSeconds = seconds("torpor_wake_seconds", "Time from getting a worker to a running guest.", "from", tiers...)
+	m.Faults = counters("torpor_faults_total",
+		"Reads of memory that a guest waited for, and of its disk, which include those made ahead.", "of", "memory", "disk")
 	m.FaultSeconds = counters("torpor_fault_seconds_total", "The sum of the times that they took.", "of", "memory", "disk")
-	m.LoadedBytes = counters("torpor_loaded_bytes_total", "Bytes given to guests: of memory at a fault, of memory ahead of need, and of disk.", "for", "memory", "ahead", "disk")
+	m.LoadedBytes = counters("torpor_loaded_bytes_total",
+		"Bytes given to guests: of memory at a fault, of memory ahead of need, and of disk.", "for", "memory", "ahead", "disk")
 	m.ImageBytes = counters("torpor_image_bytes_total",
 		"Bytes of guests' memory images: written (compressed), loaded, and lost to damage.", "what", "written", "loaded", "lost")
 	m.Checkpoints = counter("torpor_checkpoints_total", "Checkpoints committed.")
 	m.SaveSeconds = seconds("torpor_save_seconds", "Time spent in each step of a save.", "step", "cut", "upload", "commit")
 	m.SaveFailures = counter("torpor_save_failures_total", "Saves that failed, and left their changes for the next.")
-	m.Fenced = counters("torpor_fenced_total", "Output of fenced incarnations that was kept in.", "kind", "answer", "outbound", "checkpoint")
+	m.Fenced = counters("torpor_fenced_total", "Output of fenced incarnations that was kept in.",
+		"kind", "answer", "outbound", "checkpoint")
 	m.Crashes = counter("torpor_crashes_total", "Incarnations on this node that failed.")
 	m.Rollbacks = counter("torpor_rollbacks_total", "Rollbacks that this node recorded, of its own actors or a dead node's.")
-	m.SavingSeconds = counter("torpor_worker_saving_seconds_total", "Workers' time spent on a cut, waiting for a save, or waiting for the RAM that a save will free.")
+	m.SavingSeconds = counter("torpor_worker_saving_seconds_total",
+		"Workers' time spent on a cut, waiting for a save, or waiting for the RAM that a save will free.")
 	m.Evictions = counter("torpor_evictions_total", "Sleeping actors whose sandboxes were closed to make room.")
 	m.RungWakes = counters("torpor_rung_wakes_total", "Wakes of actors that still had a sandbox, by its rung.",
 		"rung", "frozen", "compressed", "parked")
@@ -84,19 +97,23 @@ func New() *Metrics {
 	m.MoveSeconds = seconds("torpor_move_seconds", "Time to lower a guest, to start a frozen one for a hint, or to fill one.",
 		"to", "compressed", "parked", "started", "frozen")
 	m.MoveFailures = counter("torpor_move_failures_total", "Such moves that failed. Their actors wake from packs.")
-	m.Fetches = counter("torpor_early_fetches_total", "Wakes that got their working set before their worker, because the link to the store was slow.")
-	m.Requests = counters("torpor_requests_total", "Requests to actors that this router received, by outcome.", "code", "ok", "not_delivered", "overloaded", "unconfirmed", "interrupted")
-	m.RequestSeconds = seconds("torpor_request_seconds", "Time from a request's arrival at this router to the start of its answer.", "kind", "call", "pause", "resume")
-	m.QueueSeconds = seconds("torpor_queue_seconds", "Time that a request spent in a mailbox, and that a wake waited for a worker.", "queue", "mailbox", "worker")
+	m.Fetches = counter("torpor_early_fetches_total",
+		"Wakes that got their working set before their worker, because the link to the store was slow.")
+	m.Requests = counters("torpor_requests_total", "Requests to actors that this router received, by outcome.",
+		"code", "ok", "not_delivered", "overloaded", "unconfirmed", "interrupted")
+	m.RequestSeconds = seconds("torpor_request_seconds", "Time from a request's arrival at this router to the start of its answer.",
+		"kind", "call", "pause", "resume")
+	m.QueueSeconds = seconds("torpor_queue_seconds", "Time that a request spent in a mailbox, and that a wake waited for a worker.",
+		"queue", "mailbox", "worker")
 	return m
 }
 
-// Counter exports a count that something else keeps.
+// Counter exports a count that its caller keeps. Each scrape calls read.
 func (m *Metrics) Counter(name, help string, read func() int64) {
 	m.factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 }
 
-// Gauge exports a level that something else keeps.
+// Gauge exports a level that its caller keeps. Each scrape calls read.
 func (m *Metrics) Gauge(name, help string, read func() int64) {
 	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 }

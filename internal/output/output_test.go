@@ -8,7 +8,8 @@ import (
 )
 
 func TestSinceGivesEachByteOnce(t *testing.T) {
-	chunks := []Chunk{{Position{3, 0}, []byte("gh")}, {Position{1, 2}, []byte("cdef")}, {Position{1, 0}, []byte("abc")}, {Position{1, 3}, []byte("d")}}
+	chunks := []Chunk{{Position{3, 0}, []byte("gh")}, {Position{1, 2}, []byte("cdef")}, {Position{1, 0}, []byte("abc")},
+		{Position{1, 3}, []byte("d")}}
 	for from, want := range map[Position]string{{}: "abcdefgh", {1, 4}: "efgh", {2, 9}: "gh", {3, 2}: ""} {
 		if got := Text(Since(from, chunks)); string(got) != want {
 			t.Errorf("from %v: got %q, want %q", from, got, want)
@@ -36,7 +37,8 @@ func TestCrashOutputIsBoundedAndOnlyItsActorsKeyOpensIt(t *testing.T) {
 	if b.Size() > Max+pieceSize || len(sealed) > maxCrashOutput+100 || bytes.Contains(sealed, []byte("word")) {
 		t.Errorf("it holds %d bytes, and sealed %d: %.100q", b.Size(), len(sealed), sealed)
 	}
-	if chunks, err := key.Open(uid, sealed); err != nil || len(Text(chunks)) != maxCrashOutput || !bytes.HasSuffix(Text(chunks), []byte("wordend")) {
+	if chunks, err := key.Open(uid, sealed); err != nil || len(Text(chunks)) != maxCrashOutput ||
+		!bytes.HasSuffix(Text(chunks), []byte("wordend")) {
 		t.Errorf("opened %d bytes (%v)", len(Text(chunks)), err)
 	}
 	if _, err := key.Open(actor.UID{2}, sealed); err == nil {

@@ -39,7 +39,8 @@ func newCluster(t *testing.T, n int) *cluster {
 		c.boards[self.Node] = New(Config{Self: self.Holder, Nodes: func() []actor.Node { return c.nodes },
 			Report: func(ctx context.Context, n actor.Node, s Sample) (Report, error) {
 				c.asks.Add(1)
-				return Report{Sample: s, NodeOverview: actor.NodeOverview{Name: n.Node, Workers: 2, Running: []actor.Worker{{ID: "a"}}}}, reach(ctx, n.Node)
+				return Report{Sample: s, NodeOverview: actor.NodeOverview{Name: n.Node, Workers: 2, Running: []actor.Worker{{ID: "a"}}}},
+					reach(ctx, n.Node)
 			},
 			Gather: func(ctx context.Context, n actor.Node) (actor.Overview, error) {
 				if err := reach(ctx, n.Node); err != nil {
@@ -71,7 +72,8 @@ func TestViewersShareOneGatheringAndNobodyCostsNothing(t *testing.T) {
 		var viewers sync.WaitGroup
 		for _, n := range c.nodes[:100] {
 			viewers.Go(func() {
-				if o, _ := c.watch(n.Node, time.Minute); len(o.Nodes) != 1000 || o.Actors.Running != 1000 || o.Actors.Stored != 1_999_000 || o.Age > o.Every {
+				if o, _ := c.watch(n.Node, time.Minute); len(o.Nodes) != 1000 || o.Actors.Running != 1000 ||
+					o.Actors.Stored != 1_999_000 || o.Age > o.Every {
 					t.Errorf("%s shows %d nodes and %+v, %d ms old", n.Node, len(o.Nodes), o.Actors, o.Age)
 				}
 			})
@@ -95,7 +97,8 @@ func TestNothingFrozenStallsIt(t *testing.T) {
 				t.Errorf("with %s frozen it took %v, and shows %+v", frozen, longest, o.Actors)
 			}
 			for _, n := range o.Nodes {
-				if want := map[bool]string{true: "silent", false: "up"}[n.Name == frozen]; n.State != want || (len(n.Running) == 0) != (want == "silent") {
+				if want := map[bool]string{true: "silent", false: "up"}[n.Name == frozen]; n.State != want ||
+					(len(n.Running) == 0) != (want == "silent") {
 					t.Errorf("with %s frozen: %+v", frozen, n)
 				}
 			}

@@ -64,7 +64,8 @@ func sum(reports []Report, registered count) (o actor.Overview, next Sample) {
 
 // census makes the tiers add up. A node may still cache an actor that has been deleted, and the counts are from different moments.
 func census(running, memory, disk int64, sample Sample, registered count) actor.Census {
-	c := actor.Census{Registered: registered.n, Running: running, Memory: memory, Disk: disk, Estimated: []string{}, Stale: registered.stale}
+	c := actor.Census{Registered: registered.n, Running: running, Memory: memory, Disk: disk, Estimated: []string{},
+		Stale: registered.stale}
 	if !c.Stale {
 		c.Registered = max(c.Registered, running)
 		c.Memory = min(c.Memory, c.Registered-running)

@@ -10,7 +10,7 @@ import (
 // This is the stored form. Numbers are signed varints. One marked + is stored as the difference from the previous one of its kind.
 //
 //	timeline: cause(text) entry...
-//	entry:     node flags wakes... began+ ended+ afterEpoch+ lastEpoch+ afterSeq+ lastSeq+ head+ checkpoints [lost]
+//	entry:    node flags wakes... began+ ended+ afterEpoch+ lastEpoch+ afterSeq+ lastSeq+ head+ checkpoints [lost]
 //	node:     its place among those named so far, and if it is new, its name(text)
 //	flags:    one byte, from the lowest bit: the tiers that have wakes(4) end(3) rolledBack(1)
 //	text:     length bytes

@@ -62,17 +62,20 @@ func TestAMoveAndARollback(t *testing.T) {
 	want := []actor.TimelineEntry{
 		{Node: "ann", Began: at(60), Ended: at(70), Wakes: map[string]uint64{"template": 1}, FirstEpoch: 1, LastEpoch: 1,
 			Requests: &actor.SeqRange{First: 1, Last: 1}, Checkpoints: 1, Checkpoint: 1, End: "slept"},
-		{Node: "bob", MovedFrom: "ann", Began: at(130), Ended: at(140), Wakes: map[string]uint64{"remote": 1, "memory": 1}, FirstEpoch: 2, LastEpoch: 3,
+		{Node: "bob", MovedFrom: "ann", Began: at(130), Ended: at(140), Wakes: map[string]uint64{"remote": 1, "memory": 1},
+			FirstEpoch: 2, LastEpoch: 3,
 			Requests: &actor.SeqRange{First: 2, Last: 4}, Checkpoints: 1, Checkpoint: 2,
 			End: "crashed", Cause: "the guest exited", RolledBack: true, Lost: &actor.SeqRange{First: 3, Last: 4}},
-		{Node: "bob", Began: at(200), Wakes: map[string]uint64{"disk": 1}, FirstEpoch: 4, LastEpoch: 4, Requests: &actor.SeqRange{First: 5, Last: 5}, Checkpoint: 2},
+		{Node: "bob", Began: at(200), Wakes: map[string]uint64{"disk": 1}, FirstEpoch: 4, LastEpoch: 4,
+			Requests: &actor.SeqRange{First: 5, Last: 5}, Checkpoint: 2},
 	}
 	if got := Entries(l.Record); !reflect.DeepEqual(got, want) {
 		t.Errorf("got  %+v\nwant %+v", got, want)
 	}
 
 	got := Entries(Rebuilt(l.Record, lease.Rebuild(l.Record, 1e15), l.now))
-	if len(got) != 4 || got[2].End != "unknown" || got[2].LastEpoch != 4 || got[3].End != "restored" || !got[3].RolledBack || got[3].Checkpoint != 2 {
+	if len(got) != 4 || got[2].End != "unknown" || got[2].LastEpoch != 4 || got[3].End != "restored" || !got[3].RolledBack ||
+		got[3].Checkpoint != 2 {
 		t.Errorf("after a restore: %+v", got)
 	}
 }
@@ -88,7 +91,8 @@ func TestQuietStaysAreFoldedAndLoseNoCount(t *testing.T) {
 		t.Fatalf("%+v", entries)
 	}
 	const folded = 1000 - neverMerged
-	if s := entries[1]; s.Wakes["memory"] != folded || s.Checkpoints != folded || *s.Requests != (actor.SeqRange{First: 2, Last: folded + 1}) {
+	if s := entries[1]; s.Wakes["memory"] != folded || s.Checkpoints != folded ||
+		*s.Requests != (actor.SeqRange{First: 2, Last: folded + 1}) {
 		t.Errorf("%+v", s)
 	}
 }
