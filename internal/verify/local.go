@@ -53,9 +53,21 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 	starting, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
 	program := filepath.Join(cfg.Bin, "torpor")
-	running, err := cluster.Launch(starting, cluster.Options{Program: program, Dir: dir, Nodes: nodes, Workers: workers, Netns: true,
-		Args: []string{"--lease", cfg.Lease.String(), "--checkpoint-every", cfg.CheckpointEvery.String(), "--node-memory", "1GiB", "--node-cache", "256MiB",
-			"--hurry=" + strconv.FormatBool(cfg.Hurry), "--direct-reads=" + strconv.FormatBool(!cfg.AskServers)}})
+	running, err := cluster.Launch(starting, cluster.Options{
+		Program: program,
+		Dir:     dir,
+		Nodes:   nodes,
+		Workers: workers,
+		Netns:   true,
+		Args: []string{
+			"--lease", cfg.Lease.String(),
+			"--checkpoint-every", cfg.CheckpointEvery.String(),
+			"--node-memory", "1GiB",
+			"--node-cache", "256MiB",
+			"--hurry=" + strconv.FormatBool(cfg.Hurry),
+			"--direct-reads=" + strconv.FormatBool(!cfg.AskServers),
+		},
+	})
 	if err != nil {
 		return err
 	}
@@ -64,7 +76,8 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 	info := running.Info()
 	target := Target{Routers: info.Routers, Token: info.Token, Witness: net.JoinHostPort(info.Host, "0"), Skew: 250 * time.Millisecond}
 	cfg.ladder = scenario.Ladder
-	s, err := Open(ctx, cfg, target, history.Run{Name: scenario.Name, Calm: scenario.Calm(), Harmless: scenario.Harmless, Gentle: scenario.Gentle})
+	run := history.Run{Name: scenario.Name, Calm: scenario.Calm(), Harmless: scenario.Harmless, Gentle: scenario.Gentle}
+	s, err := Open(ctx, cfg, target, run)
 	if err != nil {
 		return err
 	}

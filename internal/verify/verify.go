@@ -1,6 +1,6 @@
 // Package verify tests Torpor's promises from outside. It puts real sandboxes
-// under load (traffic, chain), harms the cluster (faults), listens to what guests
-// say to the world (witness), and has package history judge the record.
+// under load (traffic, chain), injects faults (faults), records what guests
+// send to the outside (witness), and has package history judge the record.
 package verify
 
 import (
@@ -36,7 +36,7 @@ type Config struct {
 	Bin    string // the folder of torpor and verify-guest
 	Dir    string // for the history, and the cluster if one is started
 	Actors int
-	Rate   float64 // visits a second; most are one request
+	Rate   float64 // client sessions a second; most are one request
 	Seed   uint64
 	// For is the least time for which the load runs.
 	For time.Duration

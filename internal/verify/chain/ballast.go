@@ -42,8 +42,8 @@ func (b ballast) check(i int) error {
 	return nil
 }
 
-// stir checks a sample of the blocks, and rewrites one.
-func (b ballast) stir(note func(error)) {
+// checkAndRewrite checks a sample of the blocks, and rewrites one.
+func (b ballast) checkAndRewrite(note func(error)) {
 	if len(b.seeds) == 0 {
 		return
 	}

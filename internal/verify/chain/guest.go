@@ -23,12 +23,14 @@ type Guest struct {
 	start   time.Time // of the run, by the wall clock
 	boot    time.Time
 	reports chan Report
-	working atomic.Int32 // requests that have not begun their response
+	// working counts the requests that have not begun their response.
+	working atomic.Int32
 
-	mu     sync.Mutex
-	state  state
-	actor  history.Actor
-	known  int // the client has this many links
+	mu    sync.Mutex
+	state state
+	actor history.Actor
+	// known is the number of links that the client already has.
+	known  int
 	lastOp int
 	uptime time.Duration
 }
@@ -36,7 +38,7 @@ type Guest struct {
 // NewGuest returns a guest that will keep its files in dir, which must not exist.
 func NewGuest(dir, witness string, start time.Time) *Guest {
 	g := &Guest{start: start.Round(0), boot: time.Now(), reports: make(chan Report, 64), state: state{dir: dir}}
-	go tell(witness, g.reports)
+	go reportToWitness(witness, g.reports)
 	return g
 }
 
@@ -87,6 +89,7 @@ func number(r *http.Request, header string) uint64 {
 	return n
 }
 
+// flawsOf lists what is wrong with the headers that Torpor delivered.
 func flawsOf(r *http.Request, actor history.Actor) (flaws []string) {
 	if r.Header.Get("Authorization") != "" {
 		flaws = append(flaws, "the guest saw the token")
@@ -101,6 +104,7 @@ func flawsOf(r *http.Request, actor history.Actor) (flaws []string) {
 
 func (g *Guest) now() history.Time { return time.Since(g.start) }
 
+// deliver adds the link for a request. With audit set, it first checks all of the state.
 func (g *Guest) deliver(r *http.Request, actor history.Actor, op int, audit bool, flaws []string) Report {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -116,7 +120,13 @@ func (g *Guest) deliver(r *http.Request, actor history.Actor, op int, audit bool
 	if audit && len(g.state.links) > 0 {
 		g.state.audit()
 	}
-	return g.addLocked(history.Link{Op: op, Key: r.Header.Get("Idempotency-Key"), Seq: number(r, "Torpor-Seq"), Epoch: number(r, "Torpor-Epoch")}, flaws)
+	link := history.Link{
+		Op:    op,
+		Key:   r.Header.Get("Idempotency-Key"),
+		Seq:   number(r, "Torpor-Seq"),
+		Epoch: number(r, "Torpor-Epoch"),
+	}
+	return g.addLocked(link, flaws)
 }
 
 // hold ticks until a time, or until the next request, which may end the hold.
@@ -124,7 +134,8 @@ func (g *Guest) hold(op int, until history.Time) {
 	for going := true; going; {
 		time.Sleep(tickEvery)
 		g.mu.Lock()
-		if going = g.lastOp == op && g.now() < until; going {
+		going = g.lastOp == op && g.now() < until
+		if going {
 			g.addLocked(history.Link{Op: op, Tick: true}, nil)
 		}
 		g.mu.Unlock()
@@ -139,7 +150,9 @@ func (g *Guest) addLocked(link history.Link, flaws []string) Report {
 	if uptime < g.uptime {
 		g.state.note(fmt.Errorf("the monotonic clock fell from %v to %v", g.uptime, uptime))
 	}
-	g.uptime, link.Actor, link.Made = uptime, g.actor, g.now()
+	g.uptime = uptime
+	link.Actor = g.actor
+	link.Made = g.now()
 	g.state.add(link)
 	report := Report{
 		Output: history.Output{Actor: g.actor, Link: g.state.tip(), Made: g.now(), Damage: g.state.damage, Flaws: flaws},
@@ -152,9 +165,9 @@ func (g *Guest) addLocked(link history.Link, flaws []string) Report {
 	return report
 }
 
-// tell sends reports to the witness, on old connections and on new ones. It loses some.
+// reportToWitness sends reports to the witness, on old connections and on new ones. It loses some.
 // Ticks stay on one connection, so that those of a fenced guest are ready to get out.
-func tell(witness string, reports <-chan Report) {
+func reportToWitness(witness string, reports <-chan Report) {
 	const perConnection = 16
 	for report := range reports {
 		conn, err := net.DialTimeout("tcp", witness, 10*time.Second)

@@ -28,7 +28,8 @@ const (
 
 // state is the chain and the blocks. Each is kept in memory and in files.
 type state struct {
-	links  []history.Link
+	links []history.Link
+	// height has each link's place in the chain, from 1, by its hash.
 	height map[string]int
 	seeds  [blocks][32]byte // each block's content follows from its seed
 	memory []byte
@@ -37,9 +38,11 @@ type state struct {
 
 	dir       string
 	log, data *os.File
-	damage    []string // for good, so that no lost report can hide it
+	// damage is never cleared, so that a lost report cannot hide it.
+	damage []string
 }
 
+// note records err as damage, unless it is nil.
 func (s *state) note(err error) {
 	if err != nil && len(s.damage) < 4 {
 		s.damage = append(s.damage, err.Error())
@@ -63,6 +66,7 @@ func (s *state) create() {
 	}
 }
 
+// tip returns the hash of the newest link.
 func (s *state) tip() string {
 	if len(s.links) == 0 {
 		return ""
@@ -79,8 +83,9 @@ func (s *state) add(link history.Link) {
 	for range samples {
 		s.checkBlock(mathrand.IntN(blocks))
 	}
-	s.ballast.stir(s.note)
-	link.Parent, link.Nonce = s.tip(), rand.Text()[:16]
+	s.ballast.checkAndRewrite(s.note)
+	link.Parent = s.tip()
+	link.Nonce = rand.Text()[:16]
 	link.Hash = hashOf(link)
 	_, err := s.log.WriteAt([]byte(link.Hash+"\n"), int64(len(s.links))*lineSize)
 	s.note(err)

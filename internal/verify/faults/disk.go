@@ -17,6 +17,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/daemon"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 var (
@@ -33,8 +34,8 @@ var (
 )
 
 // withDisk changes a process's folder while its machine is off.
-func withDisk(kind string, change func(cluster.Process) error) harm {
-	return harm{kind, func(ctx context.Context, in *Injector, p cluster.Process) error {
+func withDisk(kind string, change func(cluster.Process) error) faultType {
+	return faultType{kind: kind, stopsRouter: true, do: func(ctx context.Context, in *Injector, p cluster.Process) error {
 		if err := stop(syscall.SIGKILL)(ctx, in, p); err != nil {
 			return err
 		}
@@ -44,9 +45,10 @@ func withDisk(kind string, change func(cluster.Process) error) harm {
 			}
 		}
 		return change(p)
-	}, restart, true}
+	}, undo: restart}
 }
 
+// empty deletes everything in a process's folder, except its log.
 func empty(p cluster.Process) error { return eachFile(p.Dir, p, os.RemoveAll) }
 
 // eachFile calls do for all that is at the top of dir, but for p's log.
@@ -61,7 +63,7 @@ func eachFile(dir string, p cluster.Process, do func(path string) error) error {
 }
 
 // rot flips bits, under the running process, in a store server's packs or a node's cache.
-var rot = harm{kind: "rot", do: func(_ context.Context, in *Injector, p cluster.Process) error {
+var rot = faultType{kind: "rot", do: func(_ context.Context, in *Injector, p cluster.Process) error {
 	root, suffix := filepath.Join(p.Dir, "cache"), ""
 	if p.Role == cluster.RoleStore {
 		root, suffix = p.Dir, ".dat"
@@ -103,7 +105,8 @@ func (in *Injector) flipBits(path string) (flips int) {
 	}
 }
 
-const roomy = "size=4g"
+// normalDiskSize is the mount option of a disk from MountDisks while no fault fills it.
+const normalDiskSize = "size=4g"
 
 // MountDisks gives the processes that s will run out of space a disk of their own, in the cluster's folder dir.
 func (s Scenario) MountDisks(dir string) (unmount func() error, err error) {
@@ -119,7 +122,7 @@ func (s Scenario) MountDisks(dir string) (unmount func() error, err error) {
 		if err := os.MkdirAll(path, 0o700); err != nil {
 			return nil, errors.Join(err, unmount())
 		}
-		if err := unix.Mount("torpor-verify", path, "tmpfs", 0, roomy+",mode=0700"); err != nil {
+		if err := unix.Mount("torpor-verify", path, "tmpfs", 0, normalDiskSize+",mode=0700"); err != nil {
 			return nil, errors.Join(fmt.Errorf("mount a tmpfs on %s: %w", path, err), unmount())
 		}
 		mounted = append(mounted, path)
@@ -129,8 +132,8 @@ func (s Scenario) MountDisks(dir string) (unmount func() error, err error) {
 
 // fill shrinks a disk from MountDisks to what it holds. A node's cache gives way, so fill
 // goes on until it has taken all of that room too. Space that is then freed can be used again.
-var fill = harm{kind: "fill", do: func(ctx context.Context, _ *Injector, p cluster.Process) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+var fill = faultType{kind: "fill", do: func(ctx context.Context, _ *Injector, p cluster.Process) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	for ctx.Err() == nil {
 		cached, _ := os.ReadDir(filepath.Join(p.Dir, "cache", "packs")) // a store server has none
@@ -142,9 +145,9 @@ var fill = harm{kind: "fill", do: func(ctx context.Context, _ *Injector, p clust
 		if grown := errors.Is(err, unix.EINVAL); !grown && (err != nil || len(cached) == 0) {
 			return err
 		}
-		sleep(ctx, 5*time.Millisecond)
+		wait.Sleep(ctx, 5*time.Millisecond)
 	}
 	return fmt.Errorf("its disk did not stay full: %w", ctx.Err())
-}, undo: func(_ context.Context, _ *Injector, p cluster.Process) error { return resize(p.Dir, roomy) }}
+}, undo: func(_ context.Context, _ *Injector, p cluster.Process) error { return resize(p.Dir, normalDiskSize) }}
 
 func resize(dir, size string) error { return unix.Mount("", dir, "", unix.MS_REMOUNT, size) }

@@ -11,10 +11,11 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/history"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 // keepFull is fill, but it also takes whatever space is freed later, a store's ballast too.
-var keepFull = harm{kind: "keep-full", do: func(ctx context.Context, in *Injector, p cluster.Process) error {
+var keepFull = faultType{kind: "keep-full", do: func(ctx context.Context, in *Injector, p cluster.Process) error {
 	if err := fill.do(ctx, in, p); err != nil {
 		return err
 	}
@@ -24,20 +25,20 @@ var keepFull = harm{kind: "keep-full", do: func(ctx context.Context, in *Injecto
 		defer close(stopped)
 		for filling.Err() == nil {
 			_ = shrink(p.Dir, 0) // it fails if the disk's use has just grown
-			sleep(filling, 5*time.Millisecond)
+			wait.Sleep(filling, 5*time.Millisecond)
 		}
 	}()
 	in.onHeal(p, func(context.Context) error {
 		cancel()
 		<-stopped
-		return resize(p.Dir, roomy)
+		return resize(p.Dir, normalDiskSize)
 	})
 	return nil
-}, undo: healAsNoted}
+}, undo: runRegisteredUndo}
 
 // fillMachine takes the last byte of the one disk that the whole cluster is on. It is undone only by deleting
 // actors: the disk gets its size back once the cluster has recovered without it. The process that it is aimed at does not matter.
-var fillMachine = harm{kind: "fill-machine", do: func(ctx context.Context, in *Injector, p cluster.Process) error {
+var fillMachine = faultType{kind: "fill-machine", do: func(ctx context.Context, in *Injector, p cluster.Process) error {
 	// Each actor takes 24 MiB with its copies. Together they are about twice the disk's reserve and the ballast.
 	const spareActors = 12
 	// The caches give way first. This much is left meanwhile, or the servers would give up their ballast, and we would take that too.
@@ -49,9 +50,9 @@ var fillMachine = harm{kind: "fill-machine", do: func(ctx context.Context, in *I
 		return err
 	}
 	in.onHeal(p, func(ctx context.Context) error {
-		return errors.Join(in.recoverByDeleting(ctx, deleteSpares), resize(dir, roomy))
+		return errors.Join(in.recoverByDeleting(ctx, deleteSpares), resize(dir, normalDiskSize))
 	})
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	for ctx.Err() == nil {
 		cached, _ := filepath.Glob(filepath.Join(dir, "*", "cache", "packs", "*")) // the pattern is well formed
@@ -60,12 +61,12 @@ var fillMachine = harm{kind: "fill-machine", do: func(ctx context.Context, in *I
 		} else if shrink(dir, 0) == nil {
 			return nil
 		}
-		sleep(ctx, 5*time.Millisecond)
+		wait.Sleep(ctx, 5*time.Millisecond)
 	}
 	return fmt.Errorf("the caches did not give way: %w", ctx.Err())
-}, undo: healAsNoted}
+}, undo: runRegisteredUndo}
 
-// recoverByDeleting wants the canary to be saved, and `torpor ready` to pass, within two minutes of the deletions.
+// recoverByDeleting checks that the canary is saved, and that `torpor ready` passes, within two minutes of the deletions.
 func (in *Injector) recoverByDeleting(ctx context.Context, deleteSpares func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
@@ -73,7 +74,7 @@ func (in *Injector) recoverByDeleting(ctx context.Context, deleteSpares func(con
 	if err := deleteSpares(ctx); err != nil {
 		return err
 	}
-	if err := in.Canary.Rest(ctx); err != nil {
+	if err := in.Canary.Pause(ctx); err != nil {
 		return err
 	}
 	if err := in.awaitReady(ctx); err != nil {
@@ -92,7 +93,7 @@ func shrink(dir string, free int64) error {
 	return resize(dir, fmt.Sprint("nr_blocks=", stat.Blocks-stat.Bfree+uint64(free/stat.Bsize)))
 }
 
-// onHeal notes how to undo a harm whose undo is healAsNoted.
+// onHeal notes how to undo a fault whose undo is runRegisteredUndo.
 func (in *Injector) onHeal(p cluster.Process, undo func(context.Context) error) {
 	if in.undos == nil {
 		in.undos = map[string]func(context.Context) error{}
@@ -100,9 +101,9 @@ func (in *Injector) onHeal(p cluster.Process, undo func(context.Context) error) 
 	in.undos[p.Name] = undo
 }
 
-func healAsNoted(ctx context.Context, in *Injector, p cluster.Process) error {
+func runRegisteredUndo(ctx context.Context, in *Injector, p cluster.Process) error {
 	undo := in.undos[p.Name]
-	if undo == nil { // the harm failed before it had done anything
+	if undo == nil { // the fault failed before it had done anything
 		return nil
 	}
 	delete(in.undos, p.Name)

@@ -1,4 +1,4 @@
-// Package faults harms the processes of a cluster on this machine, and records
+// Package faults injects faults into the processes of a cluster on this machine, and records
 // when. It touches nothing but that cluster's processes, folders and network namespaces.
 package faults
 
@@ -15,25 +15,26 @@ import (
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/history"
 	"github.com/torpor-dev/torpor/internal/verify/record"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
-// patience is how long a process may take to come back.
-const patience = 90 * time.Second
+// recoveryTimeout is how long a process may take to come back.
+const recoveryTimeout = 90 * time.Second
 
 // Canary is an actor that is given unsaved work before each fault, so that the fault has something to strike.
 type Canary interface {
-	// Work sets it working, on node if that is not empty, and returns where it works.
+	// Work sets the canary working, on node if that is not empty. It returns the node where the canary works.
 	Work(ctx context.Context, node string) (string, error)
-	// Ask returns while it is at a slow request, sent through a router other than those given.
-	Ask(ctx context.Context, avoid []string) (wait func(), err error)
-	// Dawdle is Ask with a longer request, or a stream, through one router.
-	Dawdle(ctx context.Context, router string, stream bool) (wait func(), err error)
-	// Where returns the node that has it on a worker, if any does.
+	// StartRequest returns while the canary is serving a slow request, sent through a router other than those given.
+	StartRequest(ctx context.Context, avoid []string) (wait func(), err error)
+	// StartSlowRequest is StartRequest with a longer request, or a stream, through one router.
+	StartSlowRequest(ctx context.Context, router string, stream bool) (wait func(), err error)
+	// Where returns the node that has the canary on a worker, if any does.
 	Where(ctx context.Context) (string, error)
-	// Chase calls it until it answers, through routers other than those given.
-	Chase(ctx context.Context, avoid []string) error
-	// Rest ends its work.
-	Rest(ctx context.Context) error
+	// CallUntilAnswered calls the canary until it answers, through routers other than those given.
+	CallUntilAnswered(ctx context.Context, avoid []string) error
+	// Pause pauses the canary, which ends its work and frees its worker.
+	Pause(ctx context.Context) error
 	// AddSpares makes n other actors that only take room in the store, and returns a function that deletes them.
 	AddSpares(ctx context.Context, n int) (deleteAll func(context.Context) error, err error)
 }
@@ -48,76 +49,89 @@ type Injector struct {
 	// CheckpointEvery is the cluster's setting.
 	CheckpointEvery time.Duration
 
-	busy string // the canary's node
+	// busy is the name of the canary's node.
+	busy string
 
 	logSizes map[string]int64                       // by process; see noteLogs
 	undos    map[string]func(context.Context) error // by process; see onHeal
 }
 
-// harm is something that can be done to a process, and undone.
-type harm struct {
+// faultType is something that can be done to a process, and undone. undo may be nil.
+type faultType struct {
 	kind     string
 	do, undo func(context.Context, *Injector, cluster.Process) error
-	// silences is set if a node's router owes its clients nothing meanwhile.
-	silences bool
+	// stopsRouter is set if a node's router owes its clients no answer while the fault lasts.
+	stopsRouter bool
 }
 
-// aim picks the victims of a harm.
-type aim func(context.Context, *Injector) ([]cluster.Process, error)
+// selector picks the processes that a fault is injected into.
+type selector func(context.Context, *Injector) ([]cluster.Process, error)
 
-type blow struct {
-	harm
-	aim
+// targetedFault is a type of fault, with the rule that picks its targets.
+type targetedFault struct {
+	faultType
+	selector
 }
 
-// round is some blows that fall at once. They last for a time, and until the canary has been served in spite of them.
+// round is a set of faults that are injected together. They last for the round's length and, unless the round is an
+// outage, until the canary has been served in spite of them.
 type round struct {
-	length    time.Duration
-	intervals int // so many times --checkpoint-every are added to the length
-	blows     []blow
-	node      string // where the canary must work, if that matters
-	asked     bool   // the blows fall while the canary owes an answer
-	outage    bool   // the canary need not be served until they end
-	noSaves   bool   // the store takes no checkpoint until they end
-	via       string // the node through which the canary has got a slow request, when they fall
-	stream    bool   // that request is a stream
+	length time.Duration
+	// intervals is how many times --checkpoint-every is added to the length.
+	intervals int
+	faults    []targetedFault
+	// node is where the canary must work. If it is empty, any node will do.
+	node string
+	// asked is set if the faults are injected while the canary is in the middle of a request.
+	asked bool
+	// outage is set if the canary need not be served until the faults end.
+	outage bool
+	// noSaves is set if the store takes no checkpoint until the faults end.
+	noSaves bool
+	// via names the node whose router has a slow request to the canary in progress when the faults are injected.
+	via string
+	// stream is set if that slow request is a stream.
+	stream bool
 }
 
-func hit(length time.Duration, h harm, aims ...aim) round {
+// inject returns a round that injects one type of fault into the processes that the selectors pick.
+func inject(length time.Duration, h faultType, selectors ...selector) round {
 	r := round{length: length}
-	for _, a := range aims {
-		r.blows = append(r.blows, blow{h, a})
+	for _, a := range selectors {
+		r.faults = append(r.faults, targetedFault{h, a})
 	}
 	return r
 }
 
+// on makes the canary work on the given node.
 func (r round) on(node string) round {
 	r.node = node
 	return r
 }
 
+// asOutage lets the round end on time, whether or not the canary has been served.
 func (r round) asOutage() round {
 	r.outage = true
 	return r
 }
 
-// withoutSaves is asOutage for blows that keep the store from taking checkpoints.
+// withoutSaves is asOutage for faults that keep the store from taking checkpoints.
 func (r round) withoutSaves() round {
 	r.noSaves = true
 	return r.asOutage()
 }
 
 // untilRefusals is a round without saves. It lasts until they are overdue, and then for longer than a request's usual wait of 10 s.
-func untilRefusals(h harm, aims ...aim) round {
-	r := hit(14*time.Second, h, aims...).withoutSaves()
+func untilRefusals(h faultType, selectors ...selector) round {
+	r := inject(14*time.Second, h, selectors...).withoutSaves()
 	r.intervals = 3
 	return r
 }
 
-// wound is one harm done to one process.
-type wound struct {
-	harm
-	victim cluster.Process
+// activeFault is one fault in one process, with its entry in the history.
+type activeFault struct {
+	faultType
+	process cluster.Process
 	history.Fault
 }
 
@@ -129,7 +143,7 @@ func (in *Injector) Play(ctx context.Context, s Scenario) error {
 	}
 	for _, r := range rounds {
 		if !s.Gentle {
-			sleep(ctx, 2*time.Second) // for the load to spread again
+			wait.Sleep(ctx, 2*time.Second) // Let the load spread again.
 		} else if err := in.awaitReady(ctx); err != nil {
 			return fmt.Errorf("%w: %v", history.ErrRecovery, err)
 		}
@@ -143,87 +157,88 @@ func (in *Injector) Play(ctx context.Context, s Scenario) error {
 	return nil
 }
 
+// play gives the canary unsaved work, injects the faults of one round, undoes them, and waits for the cluster to recover.
 func (in *Injector) play(ctx context.Context, r round) (err error) {
 	if in.busy, err = in.Canary.Work(ctx, r.node); err != nil {
 		return err
 	}
-	sleep(ctx, 300*time.Millisecond)
-	wounds, struck, err := in.plan(ctx, r)
+	wait.Sleep(ctx, 300*time.Millisecond)
+	active, struck, err := in.plan(ctx, r)
 	if err != nil {
 		return err
 	}
 	if r.asked {
-		wait, err := in.Canary.Ask(ctx, struck)
+		awaitAnswer, err := in.Canary.StartRequest(ctx, struck)
 		if err != nil {
 			return err
 		}
-		defer wait()
+		defer awaitAnswer()
 	}
 	answered := func() {}
 	if via, ok := in.Cluster.Info().Process(r.via); ok {
-		if answered, err = in.Canary.Dawdle(ctx, via.Router, r.stream); err != nil {
+		if answered, err = in.Canary.StartSlowRequest(ctx, via.Router, r.stream); err != nil {
 			return err
 		}
 	}
-	for i, w := range wounds {
+	for i, w := range active {
 		in.Log.Info("fault", "kind", w.kind, "target", w.Target, "at", in.Record.Now().Round(time.Millisecond))
 		w.Start = in.Record.Now()
-		if err := w.do(ctx, in, w.victim); err != nil {
-			return errors.Join(fmt.Errorf("%s %s: %w", w.kind, w.Target, err), in.heal(ctx, wounds[:i+1]))
+		if err := w.do(ctx, in, w.process); err != nil {
+			return errors.Join(fmt.Errorf("%s %s: %w", w.kind, w.Target, err), in.heal(ctx, active[:i+1]))
 		}
 	}
-	struckAll := in.Record.Now()
-	var chase sync.WaitGroup
-	var lost error
-	chase.Go(func() { lost = in.Canary.Chase(ctx, struck) })
-	sleep(ctx, r.length+time.Duration(r.intervals)*in.CheckpointEvery)
+	injectedAt := in.Record.Now()
+	var calling sync.WaitGroup
+	var callErr error
+	calling.Go(func() { callErr = in.Canary.CallUntilAnswered(ctx, struck) })
+	wait.Sleep(ctx, r.length+time.Duration(r.intervals)*in.CheckpointEvery)
 	if !r.outage {
-		chase.Wait()
+		calling.Wait()
 	}
-	lasted := history.Span{Start: struckAll, End: in.Record.Now()}
-	err = in.heal(ctx, wounds)
+	lasted := history.Span{Start: injectedAt, End: in.Record.Now()}
+	err = in.heal(ctx, active)
 	if r.noSaves {
 		in.Record.Add(history.Event{Fault: &history.Fault{Span: lasted, Kind: history.FaultNoSaves}})
 	}
 	answered()
-	chase.Wait()
-	if err != nil || lost != nil {
-		return errors.Join(err, lost)
+	calling.Wait()
+	if err != nil || callErr != nil {
+		return errors.Join(err, callErr)
 	}
-	return errors.Join(in.awaitNodes(ctx), in.Canary.Rest(ctx))
+	return errors.Join(in.awaitNodes(ctx), in.Canary.Pause(ctx))
 }
 
-// plan picks the victims, and lists the routers among them.
-func (in *Injector) plan(ctx context.Context, r round) (wounds []*wound, struck []string, err error) {
-	for _, b := range r.blows {
-		victims, err := b.aim(ctx, in)
+// plan picks the target processes, and lists the routers among them.
+func (in *Injector) plan(ctx context.Context, r round) (active []*activeFault, struck []string, err error) {
+	for _, b := range r.faults {
+		targets, err := b.selector(ctx, in)
 		if err != nil {
 			return nil, nil, fmt.Errorf("aim a %s: %w", b.kind, err)
 		}
-		for _, p := range victims {
-			w := &wound{b.harm, p, history.Fault{Kind: b.kind, Target: p.Name, Node: p.Role == cluster.RoleNode}}
+		for _, p := range targets {
+			w := &activeFault{b.faultType, p, history.Fault{Kind: b.kind, Target: p.Name, Node: p.Role == cluster.RoleNode}}
 			if w.Node {
 				struck = append(struck, p.Router)
 			}
-			if w.Node && b.silences {
+			if w.Node && b.stopsRouter {
 				w.Routers = []string{p.Router}
 			}
-			wounds = append(wounds, w)
+			active = append(active, w)
 		}
 	}
-	return wounds, struck, nil
+	return active, struck, nil
 }
 
-// heal undoes the harms, even if ctx has ended, and records them.
-func (in *Injector) heal(ctx context.Context, wounds []*wound) (err error) {
-	for _, w := range wounds {
+// heal undoes the faults, even if ctx has ended, and records them in the history.
+func (in *Injector) heal(ctx context.Context, active []*activeFault) (err error) {
+	for _, w := range active {
 		if w.undo != nil {
-			err = errors.Join(err, w.undo(context.WithoutCancel(ctx), in, w.victim))
+			err = errors.Join(err, w.undo(context.WithoutCancel(ctx), in, w.process))
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	for _, w := range wounds {
+	for _, w := range active {
 		if late := in.Cluster.Ready(ctx, w.Target); late != nil {
 			err = errors.Join(err, fmt.Errorf("%w: after %s: %v", history.ErrRecovery, w.kind, late))
 		}
@@ -235,7 +250,7 @@ func (in *Injector) heal(ctx context.Context, wounds []*wound) (err error) {
 
 // awaitNodes returns once every router lists every node.
 func (in *Injector) awaitNodes(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	routers := in.Cluster.Info().Routers
 	for i, router := range routers {
@@ -246,18 +261,11 @@ func (in *Injector) awaitNodes(ctx context.Context) error {
 			if len(nodes) == len(routers) {
 				break
 			}
-			sleep(ctx, 100*time.Millisecond)
+			wait.Sleep(ctx, 100*time.Millisecond)
 			if ctx.Err() != nil {
 				return fmt.Errorf("%w: %s lists the nodes %v (error: %v)", history.ErrRecovery, router, nodes, err)
 			}
 		}
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

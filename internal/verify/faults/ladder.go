@@ -12,30 +12,31 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 var (
 	// rotImages flips bits in the images of a node's parked guests.
-	rotImages = spoilImages("rot-images", func(in *Injector, path string) bool { return in.flipBits(path) > 0 })
+	rotImages = damageImages("rot-images", func(in *Injector, path string) bool { return in.flipBits(path) > 0 })
 	// loseImages takes away all that those images hold.
-	loseImages = spoilImages("lose-images", func(_ *Injector, path string) bool { return os.Truncate(path, 0) == nil })
+	loseImages = damageImages("lose-images", func(_ *Injector, path string) bool { return os.Truncate(path, 0) == nil })
 )
 
-// spoilImages harms every image that a running node has on its disk, again and again, until a guest has missed some pages of one.
-func spoilImages(kind string, spoil func(in *Injector, path string) bool) harm {
+// damageImages damages every image that a running node has on its disk, again and again, until a guest has missed some pages of one.
+func damageImages(kind string, damage func(in *Injector, path string) bool) faultType {
 	const lost = `torpor_image_bytes_total{what="lost"}`
-	return harm{kind: kind, do: func(ctx context.Context, in *Injector, p cluster.Process) error {
-		ctx, cancel := context.WithTimeout(ctx, patience)
+	return faultType{kind: kind, do: func(ctx context.Context, in *Injector, p cluster.Process) error {
+		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 		defer cancel()
 		before, err := in.metric(ctx, p, lost)
-		for spoiled := 0; err == nil; sleep(ctx, 500*time.Millisecond) {
+		for damaged := 0; err == nil; wait.Sleep(ctx, 500*time.Millisecond) {
 			for _, path := range imagesOf(p) {
-				if spoil(in, path) {
-					spoiled++
+				if damage(in, path) {
+					damaged++
 				}
 			}
 			var now string
-			if now, err = in.metric(ctx, p, lost); err == nil && now != before && spoiled > 0 {
+			if now, err = in.metric(ctx, p, lost); err == nil && now != before && damaged > 0 {
 				return nil
 			}
 		}
@@ -72,7 +73,7 @@ func (in *Injector) metric(ctx context.Context, p cluster.Process, series string
 
 // everyRungWoke waits, under load, until guests have woken from every rung, and some have been started for a hint.
 func everyRungWoke(ctx context.Context, in *Injector) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	nodes, err := allBut(0, cluster.RoleNode)(ctx, in)
 	if err != nil {
@@ -88,7 +89,7 @@ func everyRungWoke(ctx context.Context, in *Injector) error {
 			if value != "0" {
 				break
 			}
-			sleep(ctx, 100*time.Millisecond)
+			wait.Sleep(ctx, 100*time.Millisecond)
 		}
 	}
 	return nil

@@ -11,15 +11,16 @@ import (
 	"github.com/torpor-dev/torpor/internal/cluster"
 )
 
-// These cut a process off from the other members. Clients and the witness can
+// These isolate a process from the cluster's other processes. Clients and the witness can
 // still reach it, which is the harder case: it could do harm, and must not.
 var (
-	cut    = partition("cut", "input", "output")
-	cutIn  = partition("cut-in", "input")
-	cutOut = partition("cut-out", "output")
+	isolate         = partition("cut", "input", "output")
+	isolateInbound  = partition("cut-in", "input")
+	isolateOutbound = partition("cut-out", "output")
 )
 
-func partition(kind string, hooks ...string) harm {
+// partition drops the packets to or from the other processes, at the given nftables hooks.
+func partition(kind string, hooks ...string) faultType {
 	do := func(ctx context.Context, in *Injector, p cluster.Process) error {
 		var others []string
 		for _, other := range in.Cluster.Info().Processes {
@@ -38,7 +39,7 @@ func partition(kind string, hooks ...string) harm {
 	undo := func(ctx context.Context, _ *Injector, p cluster.Process) error {
 		return nft(ctx, p, "delete table ip verify\n")
 	}
-	return harm{kind: kind, do: do, undo: undo}
+	return faultType{kind: kind, do: do, undo: undo}
 }
 
 // nft changes the firewall of p's own network namespace.
@@ -51,6 +52,7 @@ func nft(ctx context.Context, p cluster.Process, script string) error {
 	return run(cmd)
 }
 
+// run runs cmd, and puts its output in the error if it fails.
 func run(cmd *exec.Cmd) error {
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w: %s", cmd, err, out)

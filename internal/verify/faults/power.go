@@ -12,6 +12,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/cluster"
 	"github.com/torpor-dev/torpor/internal/history"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 // oldMember is one round. Member 3 lags, a snapshot is taken of member 2, and later the power fails everywhere.
@@ -19,7 +20,7 @@ import (
 func oldMember() round {
 	registry2 := named("registry-2")
 	registry3 := named("registry-3")
-	return round{length: time.Second, outage: true, blows: []blow{
+	return round{length: time.Second, outage: true, faults: []targetedFault{
 		{kill, registry3},
 		{snapshot, registry2},
 		{powerOff, registry1},
@@ -35,7 +36,7 @@ func oldMember() round {
 // Three nodes die with their work unsaved. The fourth stops in order, and so brings the catalog up to date. Otherwise the
 // rebuild could forget the ids of the last moment's requests, as docs/registry.md says, and the checker allows no id to run twice.
 func lostRegistry() round {
-	return round{length: time.Second, outage: true, node: "node-1", blows: []blow{
+	return round{length: time.Second, outage: true, node: "node-1", faults: []targetedFault{
 		{powerOff, node1},
 		{powerOff, named("node-2")},
 		{powerOff, named("node-3")},
@@ -45,10 +46,10 @@ func lostRegistry() round {
 	}}
 }
 
-// rebuild does no harm. When the round ends, it rebuilds the registry and starts the nodes, as an operator would.
-var rebuild = harm{kind: "rebuild", do: func(context.Context, *Injector, cluster.Process) error { return nil },
+// rebuild injects nothing. When the round ends, it rebuilds the registry and starts the nodes, as an operator would.
+var rebuild = faultType{kind: "rebuild", do: func(context.Context, *Injector, cluster.Process) error { return nil },
 	undo: func(ctx context.Context, in *Injector, p cluster.Process) error {
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 		defer cancel()
 		info := in.Cluster.Info()
 		err := run(exec.CommandContext(ctx, info.Processes[0].Argv[0], "registry", "rebuild", "--dir", in.Cluster.Dir()))
@@ -59,24 +60,24 @@ var rebuild = harm{kind: "rebuild", do: func(context.Context, *Injector, cluster
 	}}
 
 // snapshot takes the copy that oldDisk later puts back, from a process that goes on running. The load then outdates it.
-var snapshot = harm{kind: "snapshot", do: func(ctx context.Context, _ *Injector, p cluster.Process) error {
+var snapshot = faultType{kind: "snapshot", do: func(ctx context.Context, _ *Injector, p cluster.Process) error {
 	if err := p.Signal(syscall.SIGSTOP); err != nil {
 		return err
 	}
 	err := run(exec.Command("cp", "--archive", "--sparse=always", p.Dir, p.Dir+".old"))
 	err = errors.Join(err, p.Signal(syscall.SIGCONT))
-	sleep(ctx, brief)
+	wait.Sleep(ctx, brief)
 	return err
 }}
 
-// These leave it to a later harm of the round to start the process again.
+// These leave it to a later fault of the round to start the process again.
 var (
-	powerOff = harm{kind: "power-off", do: stop(syscall.SIGKILL), silences: true}
-	shutDown = harm{kind: "shut-down", do: stop(syscall.SIGTERM), silences: true}
+	powerOff = faultType{kind: "power-off", do: stop(syscall.SIGKILL), stopsRouter: true}
+	shutDown = faultType{kind: "shut-down", do: stop(syscall.SIGTERM), stopsRouter: true}
 )
 
 // returnLast starts a member only once each of the others has said that it cannot go on without it.
-var returnLast = harm{kind: "return-last", do: noteLogs, undo: func(ctx context.Context, in *Injector, p cluster.Process) error {
+var returnLast = faultType{kind: "return-last", do: noteLogs, undo: func(ctx context.Context, in *Injector, p cluster.Process) error {
 	var err error
 	for _, other := range in.Cluster.Info().Role(cluster.RoleRegistry) {
 		if other.Name != p.Name {
@@ -99,15 +100,16 @@ func noteLogs(_ context.Context, in *Injector, _ cluster.Process) error {
 	return nil
 }
 
+// awaitLog waits until p has logged text since the last call of noteLogs.
 func (in *Injector) awaitLog(ctx context.Context, p cluster.Process, text string) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	for ctx.Err() == nil {
 		log, err := os.ReadFile(p.Log())
 		if err != nil || strings.Contains(string(log[in.logSizes[p.Name]:]), text) {
 			return err
 		}
-		sleep(ctx, 100*time.Millisecond)
+		wait.Sleep(ctx, 100*time.Millisecond)
 	}
 	return fmt.Errorf("%w: %s never logged %q", history.ErrRecovery, p.Name, text)
 }

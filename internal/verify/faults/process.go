@@ -17,11 +17,12 @@ import (
 )
 
 var (
-	kill      = harm{history.FaultKill, signal(syscall.SIGKILL), restart, true}
-	freeze    = harm{"freeze", signal(syscall.SIGSTOP), signal(syscall.SIGCONT), true}
-	terminate = harm{"terminate", stop(syscall.SIGTERM), restart, true}
+	kill      = faultType{kind: history.FaultKill, do: signal(syscall.SIGKILL), undo: restart, stopsRouter: true}
+	freeze    = faultType{kind: "freeze", do: signal(syscall.SIGSTOP), undo: signal(syscall.SIGCONT), stopsRouter: true}
+	terminate = faultType{kind: "terminate", do: stop(syscall.SIGTERM), undo: restart, stopsRouter: true}
 )
 
+// action is the do or the undo of a faultType.
 type action = func(context.Context, *Injector, cluster.Process) error
 
 func signal(sig syscall.Signal) action {
@@ -39,7 +40,7 @@ func stop(sig syscall.Signal) action {
 }
 
 func awaitEnd(ctx context.Context, p cluster.Process) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, errors.New("it still runs"))
+	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout, errors.New("it still runs"))
 	defer cancel()
 	return p.Wait(ctx)
 }
@@ -49,19 +50,19 @@ func restart(_ context.Context, in *Injector, p cluster.Process) error {
 }
 
 // crashAt has a node kill itself at a step of a save, or of a move between rungs.
-func crashAt(step string) harm {
-	return harm{"crash-at-" + step, func(ctx context.Context, in *Injector, p cluster.Process) error {
+func crashAt(step string) faultType {
+	return faultType{kind: "crash-at-" + step, stopsRouter: true, do: func(ctx context.Context, in *Injector, p cluster.Process) error {
 		if err := in.Cluster.Restart(p.Name, fmt.Sprintf("TORPOR_CRASH_AT=%s:%d", step, 2+in.Rand.IntN(3))); err != nil {
 			return err
 		}
 		return awaitEnd(ctx, p)
-	}, restart, true}
+	}, undo: restart}
 }
 
 // shiftClock starts a process again with its monotonic clocks a year ahead, so
 // they jump back for whatever moves from it to another. That is all that a time
 // namespace can do: the wall clock cannot be set for one process alone.
-var shiftClock = harm{"shift-clock", func(ctx context.Context, in *Injector, p cluster.Process) error {
+var shiftClock = faultType{kind: "shift-clock", stopsRouter: true, do: func(ctx context.Context, in *Injector, p cluster.Process) error {
 	if err := stop(syscall.SIGKILL)(ctx, in, p); err != nil {
 		return err
 	}
@@ -80,10 +81,10 @@ var shiftClock = harm{"shift-clock", func(ctx context.Context, in *Injector, p c
 	}
 	go cmd.Wait()
 	return cluster.Announce(in.Cluster.Dir(), p.Name, cmd.Process.Pid)
-}, nil, true}
+}}
 
 // killVolumes kills the child of a node that serves its actors' files.
-var killVolumes = harm{kind: "kill-volumes", do: func(_ context.Context, _ *Injector, p cluster.Process) error {
+var killVolumes = faultType{kind: "kill-volumes", do: func(_ context.Context, _ *Injector, p cluster.Process) error {
 	killed := 0
 	for _, pid := range children(p.PID) {
 		handle, err := os.FindProcess(pid) // a pidfd, taken before we look at whose it is

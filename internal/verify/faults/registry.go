@@ -16,6 +16,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/history"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 func (in *Injector) keys() (*trust.Keys, error) {
@@ -44,14 +45,14 @@ func (in *Injector) status(ctx context.Context, p cluster.Process) (*etcdserverp
 
 // leader is the registry's leader. It waits until every member is back and agrees, so that faults come one at a time.
 func leader(ctx context.Context, in *Injector) ([]cluster.Process, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	for {
 		p, err := in.findLeader(ctx)
 		if err == nil {
 			return []cluster.Process{p}, nil
 		}
-		sleep(ctx, 100*time.Millisecond)
+		wait.Sleep(ctx, 100*time.Millisecond)
 		if ctx.Err() != nil {
 			return nil, errors.Join(history.ErrRecovery, err)
 		}
@@ -66,7 +67,8 @@ func (in *Injector) findLeader(ctx context.Context) (cluster.Process, error) {
 		if err != nil || status.IsLearner {
 			return p, errors.Join(errors.New(p.Name+" is no voting member of the registry"), err)
 		}
-		byID[status.Header.MemberId], leaders[status.Leader] = p, true
+		byID[status.Header.MemberId] = p
+		leaders[status.Leader] = true
 	}
 	for id, p := range byID {
 		if len(leaders) == 1 && leaders[id] {
@@ -77,12 +79,12 @@ func (in *Injector) findLeader(ctx context.Context) (cluster.Process, error) {
 }
 
 // revoke ends every lease at once, through a member of the registry.
-var revoke = harm{kind: "revoke", do: func(ctx context.Context, in *Injector, p cluster.Process) error {
+var revoke = faultType{kind: "revoke", do: func(ctx context.Context, in *Injector, p cluster.Process) error {
 	keys, err := in.keys()
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	r, err := registry.Connect(ctx, []string{p.Addr}, keys, "", nil)
 	if err != nil {
@@ -96,7 +98,7 @@ var revoke = harm{kind: "revoke", do: func(ctx context.Context, in *Injector, p 
 	return err
 }}
 
-// leasesRanOut wants each node to have lost its lease n times, or the faults have shown nothing.
+// leasesRanOut checks that each node has lost its lease n times, or the faults have shown nothing.
 func leasesRanOut(n int) func(context.Context, *Injector) error {
 	return func(_ context.Context, in *Injector) error {
 		for _, p := range in.Cluster.Info().Role(cluster.RoleNode) {

@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/history"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 // repairTime is how long repair and the scrubber may take over a test's small store.
 const repairTime = 3 * time.Minute
 
-// CheckStore wants every actor's newest checkpoint to be readable now, and to regain all its copies by itself.
+// CheckStore checks that every actor's newest checkpoint is readable now, and that it regains all its copies by itself.
 func (in *Injector) CheckStore(ctx context.Context) error {
 	check := func(args ...string) error {
 		ctx, cancel := context.WithTimeout(ctx, repairTime)
@@ -23,7 +24,7 @@ func (in *Injector) CheckStore(ctx context.Context) error {
 	if err := check("--copies", "1"); err != nil {
 		return fmt.Errorf("%w: %v", history.ErrIntact, err)
 	}
-	for start := time.Now(); ; sleep(ctx, 3*time.Second) {
+	for start := time.Now(); ; wait.Sleep(ctx, 3*time.Second) {
 		err := check()
 		if err == nil {
 			in.Log.Info("the store has all its copies", "after", time.Since(start).Round(time.Second))

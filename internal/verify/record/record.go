@@ -35,12 +35,14 @@ func (r *Recorder) Now() history.Time { return time.Since(r.start) }
 
 // Report saves a guest's output, and those of its links that are new.
 func (r *Recorder) Report(report chain.Report, via history.Via) {
-	report.Via, report.Seen = via, r.Now()
+	report.Via = via
+	report.Seen = r.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, link := range report.Links {
 		if _, ok := r.parent[link.Hash]; !ok {
-			r.parent[link.Hash], r.newest[link.Actor] = link.Parent, link.Hash
+			r.parent[link.Hash] = link.Parent
+			r.newest[link.Actor] = link.Hash
 			if !link.Tick {
 				r.lastID[link.Actor] = link.Key
 			}
@@ -55,7 +57,7 @@ func (r *Recorder) Known(a history.Actor) (hashes []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for back, hash := 1, r.newest[a]; hash != "" && back <= 512; back, hash = back+1, r.parent[hash] {
-		if back&(back-1) == 0 {
+		if back&(back-1) == 0 { // Take the ancestors whose distance is a power of two.
 			hashes = append(hashes, hash)
 		}
 	}
@@ -72,13 +74,16 @@ func (r *Recorder) LastID(a history.Actor) string {
 // WatchLag records, until ctx ends, when this process was kept from running.
 // A late answer then says nothing about the cluster.
 func (r *Recorder) WatchLag(ctx context.Context) {
-	const nap, notable = 10 * time.Millisecond, 100 * time.Millisecond
+	const (
+		interval = 10 * time.Millisecond
+		minLag   = 100 * time.Millisecond
+	)
 	for due := r.Now(); ctx.Err() == nil; {
 		now := r.Now()
-		if now-due > notable {
+		if now-due > minLag {
 			r.Add(history.Event{Lag: &history.Span{Start: due, End: now}})
 		}
-		due = now + nap
-		time.Sleep(nap)
+		due = now + interval
+		time.Sleep(interval)
 	}
 }

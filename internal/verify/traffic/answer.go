@@ -28,6 +28,7 @@ func (r reader) flaw(format string, args ...any) {
 	r.Flaws = append(r.Flaws, fmt.Sprintf(format, args...))
 }
 
+// text returns a header's value. It notes a flaw if the header is missing, repeated or forged.
 func (r reader) text(name string) string {
 	values := r.header.Values(name)
 	if len(values) != 1 || values[0] == chain.Forged {
@@ -77,6 +78,7 @@ func (c *Client) read(resp *http.Response, op *history.Op) error {
 	return nil
 }
 
+// fields decodes the named fields of a JSON body, and notes a flaw for each that is missing or malformed.
 func (r reader) fields(body []byte, want map[string]any) {
 	var got map[string]json.RawMessage
 	json.Unmarshal(body, &got) // if it fails, every field is missing
@@ -87,6 +89,7 @@ func (r reader) fields(body []byte, want map[string]any) {
 	}
 }
 
+// problem reads an error answer.
 func (r reader) problem(body []byte) {
 	r.text("Torpor-Error")
 	r.fields(body, map[string]any{"detail": &r.Detail})
@@ -100,10 +103,14 @@ func (r reader) problem(body []byte) {
 
 var timing = regexp.MustCompile(`\b(queue|lease|restore|actor); ?dur=([0-9.]+)`)
 
+// callHeaders reads the headers that Torpor adds to a guest's answer.
 func (r reader) callHeaders() {
-	r.Epoch, r.Checkpoint = r.number("Torpor-Epoch"), r.number("Torpor-Checkpoint")
-	r.Seq, r.Rollbacks = r.number("Torpor-Seq"), r.number("Torpor-Rollbacks")
-	r.Node, r.WokeFrom = r.text("Torpor-Node"), r.text("Torpor-Woke-From")
+	r.Epoch = r.number("Torpor-Epoch")
+	r.Checkpoint = r.number("Torpor-Checkpoint")
+	r.Seq = r.number("Torpor-Seq")
+	r.Rollbacks = r.number("Torpor-Rollbacks")
+	r.Node = r.text("Torpor-Node")
+	r.WokeFrom = r.text("Torpor-Woke-From")
 	if !slices.Contains([]string{"running", "memory", "disk", "remote", "template"}, r.WokeFrom) {
 		r.flaw("it woke from %q", r.WokeFrom)
 	}
@@ -129,7 +136,8 @@ func (r reader) callHeaders() {
 
 // readReports records each line of the guest's answer as it comes.
 func (c *Client) readReports(body io.Reader, r reader) error {
-	sum, lines := sha256.New(), bufio.NewReader(body)
+	sum := sha256.New()
+	lines := bufio.NewReader(body)
 	for n := 0; ; n++ {
 		line, err := lines.ReadBytes('\n')
 		if err == io.EOF {

@@ -11,11 +11,11 @@ import (
 	"github.com/torpor-dev/torpor/internal/history"
 )
 
-// recovery is how long a client insists before it gives the cluster up.
-const recovery = 90 * time.Second
+// recoveryTimeout is how long a client retries before it gives the cluster up.
+const recoveryTimeout = 90 * time.Second
 
-// insist sends op through each router in turn until it succeeds. Each call gets a new id.
-func (c *Client) insist(ctx context.Context, op history.Op, routers []string) (history.Op, error) {
+// retryUntilOK sends op through each router in turn until it succeeds. Each call gets a new id.
+func (c *Client) retryUntilOK(ctx context.Context, op history.Op, routers []string) (history.Op, error) {
 	for try, start := 0, time.Now(); ; try++ {
 		op.Router = routers[try%len(routers)]
 		if op.Kind == history.Call {
@@ -25,7 +25,7 @@ func (c *Client) insist(ctx context.Context, op history.Op, routers []string) (h
 		if done.OK() && done.Failure == "" {
 			return done, nil
 		}
-		if time.Since(start) > recovery || !nap(ctx, 50*time.Millisecond) {
+		if time.Since(start) > recoveryTimeout || !continueAfter(ctx, 50*time.Millisecond) {
 			return done, fmt.Errorf("%w: actor %s, after %d tries: %s: %s", history.ErrRecovery, op.Actor, try+1, &done, done.Detail)
 		}
 	}
@@ -43,11 +43,11 @@ func (l *Load) Audit(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-func (l *Load) audit(ctx context.Context, s *subject, router string) error {
+func (l *Load) audit(ctx context.Context, s *testActor, router string) error {
 	audit := history.Op{Kind: history.Call, Durable: true, Work: history.Work{Audit: true}}
 	for _, op := range []history.Op{audit, {Kind: history.Pause, Query: "?drop=true"}, {Kind: history.Get}, audit} {
 		op.Actor = s.Actor
-		if _, err := l.insist(ctx, op, []string{router}); err != nil {
+		if _, err := l.retryUntilOK(ctx, op, []string{router}); err != nil {
 			return err
 		}
 	}
@@ -71,41 +71,41 @@ type Canary struct {
 // Preconditions: Run has not been called.
 func (l *Load) NewCanary(ctx context.Context) (*Canary, error) {
 	s, err := l.add(ctx, "canary")
-	l.canaries++
+	l.reserved++
 	return &Canary{Client: l.Client, actor: s.Actor}, err
 }
 
 // Work sets the canary writing and calling out for half a minute, on node if that is not empty. It returns where.
 func (c *Canary) Work(ctx context.Context, node string) (string, error) {
 	if node != "" {
-		if _, err := c.insist(ctx, history.Op{Kind: history.Resume, Actor: c.actor, Query: "?node=" + node}, c.Routers); err != nil {
+		if _, err := c.retryUntilOK(ctx, history.Op{Kind: history.Resume, Actor: c.actor, Query: "?node=" + node}, c.Routers); err != nil {
 			return "", err
 		}
 	}
-	op, err := c.insist(ctx, history.Op{Kind: history.Call, Actor: c.actor, Work: history.Work{Hold: time.Minute}}, c.Routers)
+	op, err := c.retryUntilOK(ctx, history.Op{Kind: history.Call, Actor: c.actor, Work: history.Work{Hold: time.Minute}}, c.Routers)
 	return op.Node, err
 }
 
-// Chase calls the canary through routers other than those given, until it answers.
-func (c *Canary) Chase(ctx context.Context, avoid []string) error {
-	_, err := c.insist(ctx, history.Op{Kind: history.Call, Actor: c.actor}, c.routersBut(avoid))
+// CallUntilAnswered calls the canary through routers other than those given, until it answers.
+func (c *Canary) CallUntilAnswered(ctx context.Context, avoid []string) error {
+	_, err := c.retryUntilOK(ctx, history.Op{Kind: history.Call, Actor: c.actor}, c.routersExcept(avoid))
 	return err
 }
 
-func (c *Canary) routersBut(avoid []string) []string {
+func (c *Canary) routersExcept(avoid []string) []string {
 	if len(avoid) == len(c.Routers) {
 		return c.Routers
 	}
 	return slices.DeleteFunc(slices.Clone(c.Routers), func(r string) bool { return slices.Contains(avoid, r) })
 }
 
-// Ask returns once the witness has heard that the canary is at a request of
+// StartRequest returns once the witness has heard that the canary is at a request of
 // 3 s, after which it will work as after Work. wait awaits that request's end.
-func (c *Canary) Ask(ctx context.Context, avoid []string) (wait func(), err error) {
-	return c.ask(ctx, c.routersBut(avoid)[0], history.Work{Sleep: 3 * time.Second, Hold: time.Minute})
+func (c *Canary) StartRequest(ctx context.Context, avoid []string) (wait func(), err error) {
+	return c.startRequest(ctx, c.routersExcept(avoid)[0], history.Work{Sleep: 3 * time.Second, Hold: time.Minute})
 }
 
-func (c *Canary) ask(ctx context.Context, router string, work history.Work) (wait func(), err error) {
+func (c *Canary) startRequest(ctx context.Context, router string, work history.Work) (wait func(), err error) {
 	op := history.Op{Kind: history.Call, Actor: c.actor, Router: router, Key: c.newKey(), Work: work}
 	asking, ended := context.WithCancel(context.Background())
 	go func() {
@@ -113,34 +113,34 @@ func (c *Canary) ask(ctx context.Context, router string, work history.Work) (wai
 		c.Do(ctx, op)
 	}()
 	for c.Record.LastID(c.actor) != op.Key {
-		if !nap(asking, 10*time.Millisecond) {
+		if !continueAfter(asking, 10*time.Millisecond) {
 			return nil, errors.New("the witness did not hear of the canary's request")
 		}
 	}
 	return func() { <-asking.Done() }, nil
 }
 
-// Rest frees the canary's worker.
-func (c *Canary) Rest(ctx context.Context) error {
-	_, err := c.insist(ctx, history.Op{Kind: history.Pause, Actor: c.actor, Wait: 2 * time.Second}, c.Routers)
+// Pause frees the canary's worker.
+func (c *Canary) Pause(ctx context.Context) error {
+	_, err := c.retryUntilOK(ctx, history.Op{Kind: history.Pause, Actor: c.actor, Wait: 2 * time.Second}, c.Routers)
 	return err
 }
 
-// AddSpares makes n actors that are saved once, and get no visits. The function that it returns deletes them.
+// AddSpares makes n actors that are saved once, and get no sessions. The function that it returns deletes them.
 func (c *Canary) AddSpares(ctx context.Context, n int) (deleteAll func(context.Context) error, err error) {
 	spares := make([]history.Actor, n)
 	for i := range spares {
 		spares[i] = c.Client.actor(fmt.Sprint("spare-", c.spares))
 		c.spares++
 		for _, kind := range []history.Kind{history.Create, history.Call, history.Pause} {
-			if _, err := c.insist(ctx, history.Op{Kind: kind, Actor: spares[i]}, c.Routers); err != nil {
+			if _, err := c.retryUntilOK(ctx, history.Op{Kind: kind, Actor: spares[i]}, c.Routers); err != nil {
 				return nil, err
 			}
 		}
 	}
 	return func(ctx context.Context) error {
 		for _, spare := range spares {
-			if _, err := c.insist(ctx, history.Op{Kind: history.Delete, Actor: spare}, c.Routers); err != nil {
+			if _, err := c.retryUntilOK(ctx, history.Op{Kind: history.Delete, Actor: spare}, c.Routers); err != nil {
 				return err
 			}
 		}

@@ -24,8 +24,8 @@ import (
 
 const (
 	defaultWait = 10 * time.Second
-	// patience is how long after its wait a request counts as hung.
-	patience = 45 * time.Second
+	// hangTimeout is how long after its wait a request counts as hung.
+	hangTimeout = 45 * time.Second
 )
 
 // Client sends ops to a cluster. It is safe for concurrent use.
@@ -45,16 +45,17 @@ var transport = &http.Transport{DisableKeepAlives: true, DisableCompression: tru
 		if err != nil {
 			return nil, err
 		}
-		return &watched{Conn: conn}, nil
+		return &notifyingConn{Conn: conn}, nil
 	}}
 
-// watched tells when bytes are on the wire. net/http reports a request as written while it is still in a buffer.
-type watched struct {
+// notifyingConn reports when bytes have really been sent. net/http reports a request as written while it is still in a
+// buffer.
+type notifyingConn struct {
 	net.Conn
 	wrote func() // may be nil
 }
 
-func (w *watched) Write(p []byte) (int, error) {
+func (w *notifyingConn) Write(p []byte) (int, error) {
 	if w.wrote != nil {
 		defer w.wrote()
 	}
@@ -67,7 +68,8 @@ func (c *Client) actor(name string) history.Actor { return history.Actor{ID: c.T
 
 // Do sends op, records it, and returns it with its outcome. If ctx ends first, op is abandoned.
 func (c *Client) Do(ctx context.Context, op history.Op) history.Op {
-	op.N, op.Wait = int(c.ops.Add(1)), cmp.Or(op.Wait, defaultWait)
+	op.N = int(c.ops.Add(1))
+	op.Wait = cmp.Or(op.Wait, defaultWait)
 	var connected atomic.Bool
 	var wrote atomic.Int64
 	flushed := func() {
@@ -75,12 +77,12 @@ func (c *Client) Do(ctx context.Context, op history.Op) history.Op {
 			wrote.Store(int64(c.Record.Now()))
 		}
 	}
-	limited, cancel := context.WithTimeout(ctx, op.Wait+patience)
+	limited, cancel := context.WithTimeout(ctx, op.Wait+hangTimeout)
 	defer cancel()
 	req, err := c.request(httptrace.WithClientTrace(limited, &httptrace.ClientTrace{
 		GotConn: func(got httptrace.GotConnInfo) {
 			connected.Store(true)
-			if conn, plain := got.Conn.(*watched); plain {
+			if conn, plain := got.Conn.(*notifyingConn); plain {
 				conn.wrote = flushed
 			}
 		},
@@ -96,7 +98,8 @@ func (c *Client) Do(ctx context.Context, op history.Op) history.Op {
 		err = c.read(resp, &op)
 		resp.Body.Close()
 	}
-	op.Wrote, op.Ended = history.Time(wrote.Load()), c.Record.Now()
+	op.Wrote = history.Time(wrote.Load())
+	op.Ended = c.Record.Now()
 	if err != nil {
 		op.Detail = err.Error()
 		switch {
@@ -150,6 +153,7 @@ func (c *Client) request(ctx context.Context, op *history.Op) (*http.Request, er
 	return req, nil
 }
 
+// target returns the HTTP method, the path after the actor's id, and the body of an op.
 func (c *Client) target(op *history.Op) (method, path string, body []byte) {
 	switch op.Kind {
 	case history.Create:
@@ -162,7 +166,9 @@ func (c *Client) target(op *history.Op) (method, path string, body []byte) {
 		return http.MethodPost, "/" + string(op.Kind), nil
 	}
 	// Each variant differs from the first in one way.
-	method, path, order := http.MethodPost, "/http/step", chain.Order{Work: op.Work}
+	method = http.MethodPost
+	path = "/http/step"
+	order := chain.Order{Work: op.Work}
 	switch op.Variant {
 	case 1:
 		order.Variant = 1

@@ -10,39 +10,39 @@ import (
 	"github.com/torpor-dev/torpor/internal/history"
 )
 
-// hinters is how many clients send hints at once.
-const hinters = 6
+// hintClients is how many clients send hints at once.
+const hintClients = 6
 
 // Hint sends prefetches until ctx ends. Most follow a pause that parks or drops the actor, and most are followed by a
 // request, at any moment of the prefetch. A hint promises nothing, so the history has only the pauses and the requests.
 func (l *Load) Hint(ctx context.Context, seed uint64) {
 	var all sync.WaitGroup
 	defer all.Wait()
-	for i := range hinters {
+	for i := range hintClients {
 		rng := rand.New(rand.NewPCG(seed, uint64(1000+i)))
 		all.Go(func() {
-			for nap(ctx, 100*time.Millisecond) {
-				subject := pick(rng, l.actors[:len(l.actors)-l.canaries])
-				v := &visit{Load: l, subject: subject, router: pick(rng, l.Routers), rng: rng, going: ctx}
+			for continueAfter(ctx, 100*time.Millisecond) {
+				testActor := pick(rng, l.actors[:len(l.actors)-l.reserved])
+				v := &session{Load: l, testActor: testActor, router: pick(rng, l.Routers), rng: rng, running: ctx}
 				v.hint()
 			}
 		})
 	}
 }
 
-func (v *visit) hint() {
+func (v *session) hint() {
 	if v.rng.IntN(4) > 0 {
 		op := v.op(history.Pause)
 		op.Query = pick(v.rng, []string{"?drop=memory", "?drop=true"})
 		v.send(op)
-		nap(v.going, v.upTo(time.Second))
+		continueAfter(v.running, v.upTo(time.Second))
 	}
 	api := client.New(pick(v.rng, v.Routers), v.Token)
 	defer api.HTTP.CloseIdleConnections()
-	ctx, cancel := context.WithTimeout(v.going, time.Second)
+	ctx, cancel := context.WithTimeout(v.running, time.Second)
 	defer cancel()
 	_ = api.Prefetch(ctx, v.Actor.ID) // The router may be down.
-	if nap(v.going, v.upTo(500*time.Millisecond)) && v.rng.IntN(4) > 0 {
+	if continueAfter(v.running, v.upTo(500*time.Millisecond)) && v.rng.IntN(4) > 0 {
 		v.retry(v.call())
 	}
 }

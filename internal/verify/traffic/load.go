@@ -8,28 +8,31 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/history"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 // Load is uneven traffic over a set of actors.
 type Load struct {
 	*Client
 	nodes  []string
-	actors []*subject
-	// The last so many actors get no visits.
-	canaries int
+	actors []*testActor
+	// reserved counts the actors at the end of the list that get no random sessions: the canary and the slow actors.
+	reserved int
 	slow     []history.Actor
 }
 
-// subject is what the clients remember of an actor.
-type subject struct {
+// testActor is what the clients remember of an actor.
+type testActor struct {
 	history.Actor
-	// fragile actors are asked to crash. The others show whether a fault did harm.
-	fragile bool
-	// slots bounds the visits through each router, so that a frozen one does not hold up the others'.
+	// mayCrash is set on the actors that are asked to crash. The others show whether a fault did harm.
+	mayCrash bool
+	// slots bounds the sessions through each router, so that a frozen one does not hold up the others'.
 	slots map[string]chan struct{}
 
-	mu        sync.Mutex
-	calls     []history.Op // as they were sent
+	mu sync.Mutex
+	// calls has the calls as they were sent, so that they can be repeated.
+	calls []history.Op
+	// rollbacks is the highest count that any answer has reported.
 	rollbacks uint64
 }
 
@@ -41,38 +44,38 @@ func NewLoad(ctx context.Context, c *Client, actors int, nodes []string) (*Load,
 		if err != nil {
 			return nil, err
 		}
-		s.fragile = i%4 == 2
+		s.mayCrash = i%4 == 2
 	}
 	return l, nil
 }
 
-func (l *Load) add(ctx context.Context, name string) (*subject, error) {
-	s := &subject{Actor: l.actor(name), slots: map[string]chan struct{}{}}
+func (l *Load) add(ctx context.Context, name string) (*testActor, error) {
+	s := &testActor{Actor: l.actor(name), slots: map[string]chan struct{}{}}
 	for _, router := range l.Routers {
 		s.slots[router] = make(chan struct{}, 3)
 	}
-	_, err := l.insist(ctx, history.Op{Kind: history.Create, Actor: s.Actor}, l.Routers)
+	_, err := l.retryUntilOK(ctx, history.Op{Kind: history.Create, Actor: s.Actor}, l.Routers)
 	l.actors = append(l.actors, s)
 	return s, err
 }
 
-// Run starts visits at random times, rate of them a second, until ctx ends. It
+// Run starts sessions at random times, rate of them a second, until ctx ends. It
 // returns when the last has ended. The seed fixes what is asked, but not the timing.
 func (l *Load) Run(ctx context.Context, rate float64, seed uint64) {
-	var visits sync.WaitGroup
-	defer visits.Wait()
+	var sessions sync.WaitGroup
+	defer sessions.Wait()
 	rng := rand.New(rand.NewPCG(seed, 0))
-	visits.Go(func() { l.mayflies(ctx, rand.New(rand.NewPCG(seed, 1))) })
+	sessions.Go(func() { l.createAndDelete(ctx, rand.New(rand.NewPCG(seed, 1))) })
 	for i, a := range l.slow {
-		visits.Go(func() { l.dawdle(ctx, a, rand.New(rand.NewPCG(seed, uint64(3+i)))) })
+		sessions.Go(func() { l.sendSlowRequests(ctx, a, rand.New(rand.NewPCG(seed, uint64(3+i)))) })
 	}
-	popular := rand.NewZipf(rng, 1.1, 2, uint64(len(l.actors)-l.canaries-1))
-	for nap(ctx, time.Duration(rng.ExpFloat64()/rate*float64(time.Second))) {
-		v := &visit{Load: l, subject: l.actors[popular.Uint64()], router: pick(rng, l.Routers),
-			rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), going: ctx}
+	popular := rand.NewZipf(rng, 1.1, 2, uint64(len(l.actors)-l.reserved-1))
+	for continueAfter(ctx, time.Duration(rng.ExpFloat64()/rate*float64(time.Second))) {
+		v := &session{Load: l, testActor: l.actors[popular.Uint64()], router: pick(rng, l.Routers),
+			rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), running: ctx}
 		select {
 		case v.slots[v.router] <- struct{}{}:
-			visits.Go(func() {
+			sessions.Go(func() {
 				v.play()
 				<-v.slots[v.router]
 			})
@@ -81,12 +84,12 @@ func (l *Load) Run(ctx context.Context, rate float64, seed uint64) {
 	}
 }
 
-// mayflies creates actors and deletes them under load. It uses an id again, with
+// createAndDelete creates actors and deletes them under load. It uses an id again, with
 // the same request ids, whenever nothing sent to the old actor can still arrive.
-func (l *Load) mayflies(ctx context.Context, rng *rand.Rand) {
+func (l *Load) createAndDelete(ctx context.Context, rng *rand.Rand) {
 	steady := context.WithoutCancel(ctx)
 	a := l.actor("mayfly-0")
-	for n := 1; nap(ctx, time.Second); n++ {
+	for n := 1; continueAfter(ctx, time.Second); n++ {
 		var mu sync.Mutex
 		settled := true
 		do := func(kind history.Kind, key, router string) history.Op {
@@ -121,11 +124,8 @@ func (l *Load) mayflies(ctx context.Context, rng *rand.Rand) {
 
 func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
 
-// nap sleeps, and reports whether ctx is still alive.
-func nap(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
+// continueAfter sleeps for d, and reports whether ctx is still alive.
+func continueAfter(ctx context.Context, d time.Duration) bool {
+	_ = wait.Sleep(ctx, d) // The context is checked below, in case it ended just as the time ran out.
 	return ctx.Err() == nil
 }

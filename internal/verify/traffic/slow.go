@@ -9,7 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/history"
 )
 
-// These take 7 s: one before its response begins, and one after.
+// Both of these take 7 s. The request takes it before its response begins, and the stream takes it afterwards.
 var (
 	SlowRequest = history.Work{Sleep: 7 * time.Second}
 	SlowStream  = history.Work{Stream: 7, Pace: 900 * time.Millisecond} // few ticks, so that a slow machine adds little
@@ -25,31 +25,31 @@ func (l *Load) AddSlow(ctx context.Context, n int) error {
 			return err
 		}
 		l.slow = append(l.slow, s.Actor)
-		l.canaries++
+		l.reserved++
 	}
 	return nil
 }
 
-func (l *Load) dawdle(ctx context.Context, a history.Actor, rng *rand.Rand) {
-	for nap(ctx, 100*time.Millisecond) {
+func (l *Load) sendSlowRequests(ctx context.Context, a history.Actor, rng *rand.Rand) {
+	for continueAfter(ctx, 100*time.Millisecond) {
 		l.Do(context.WithoutCancel(ctx), history.Op{Kind: history.Call, Actor: a, Key: l.newKey(), Router: pick(rng, l.Routers),
 			Work: pick(rng, []history.Work{SlowRequest, SlowStream})})
 	}
 }
 
-// Dawdle is Ask with a request or a stream of 7 s, through the router given.
-func (c *Canary) Dawdle(ctx context.Context, router string, stream bool) (wait func(), err error) {
+// StartSlowRequest is StartRequest with a request or a stream of 7 s, through the router given.
+func (c *Canary) StartSlowRequest(ctx context.Context, router string, stream bool) (wait func(), err error) {
 	work := SlowRequest
 	if stream {
 		work = SlowStream
 	}
 	work.Hold = time.Minute
-	return c.ask(ctx, router, work)
+	return c.startRequest(ctx, router, work)
 }
 
 // Where returns the node that has the canary on a worker, if any does. It does not wake it.
 func (c *Canary) Where(ctx context.Context) (string, error) {
-	op, err := c.insist(ctx, history.Op{Kind: history.Get, Actor: c.actor}, c.Routers)
+	op, err := c.retryUntilOK(ctx, history.Op{Kind: history.Get, Actor: c.actor}, c.Routers)
 	if op.State != "running" {
 		return "", err
 	}

@@ -8,7 +8,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/cluster"
 )
 
-func named(name string) aim {
+// named selects the process with that name.
+func named(name string) selector {
 	return func(_ context.Context, in *Injector) ([]cluster.Process, error) {
 		p, ok := in.Cluster.Info().Process(name)
 		if !ok {
@@ -18,18 +19,18 @@ func named(name string) aim {
 	}
 }
 
-// busyNode is where the canary works.
+// busyNode selects the node where the canary works.
 func busyNode(ctx context.Context, in *Injector) ([]cluster.Process, error) {
 	return named(in.busy)(ctx, in)
 }
 
-// busyStore is the store server beside the canary's node.
+// busyStore selects the store server beside the canary's node.
 func busyStore(ctx context.Context, in *Injector) ([]cluster.Process, error) {
 	return named(strings.Replace(in.busy, cluster.RoleNode, cluster.RoleStore, 1))(ctx, in)
 }
 
 // allBut picks all but n processes of a role.
-func allBut(n int, role string) aim {
+func allBut(n int, role string) selector {
 	return func(_ context.Context, in *Injector) ([]cluster.Process, error) {
 		all := in.Cluster.Info().Role(role)
 		in.Rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
@@ -37,6 +38,7 @@ func allBut(n int, role string) aim {
 	}
 }
 
+// everything selects all the processes of the cluster.
 func everything(_ context.Context, in *Injector) ([]cluster.Process, error) {
 	return in.Cluster.Info().Processes, nil
 }
