@@ -91,6 +91,11 @@ The CPU time of a cycle of the TypeScript workspace, in ms, in three alternating
 
 From the store, the largest cost is zstd's decoding, at 275 ms. A wake decodes about 270 MiB of frames, for about 150 MiB of memory and 10 of files.
 
+We also ran `torpor bench full --tiers disk --actors 1 --wakes 25 --rate 0` once with the code before and once with the code now, while the load swung between 24 and 160.
+The p50 and the worst wake were 339 and 485 ms before, and 162 and 237 now. With `--node` they were 352 and 848 before, and **383 and 1,354 now**.
+One run cannot settle that, but the new rule may be the cause: a full collection that is like no earlier wake now takes more faults before the whole image is streamed.
+We did not finish the runs with `--scatter`.
+
 ## `packed`
 
     torpor bench packed --no-hold --nodes 4 --workers 2 --per-worker 8 --scale 0.1 --climb 0.5,1,1.5 --step 20s
