@@ -20,7 +20,7 @@ const warmRuns = 3
 type project struct {
 	kind  string
 	tools []string
-	// warm has each tool's median time in this actor while it is awake. It does not change once the actor has started.
+	// warm has each tool's median time in this actor while it is awake. It does not change once all actors have started.
 	warm map[string]time.Duration
 
 	// The rest is guarded by subject.mu while requests are in progress.
@@ -69,21 +69,48 @@ func (r *run) startWorkspace(ctx context.Context, s *subject) error {
 		return fmt.Errorf("start a %s workspace: %s", p.kind, started.Error)
 	}
 
-	times := map[string][]Millis{}
-	for round := range 1 + warmRuns {
-		for _, tool := range p.tools {
+	if err := r.timeTools(ctx, s, 1, 0, timesByTool{}); err != nil {
+		return err
+	}
+	times := timesByTool{}
+	if err := r.timeTools(ctx, s, warmRuns, 0, times); err != nil {
+		return err
+	}
+	p.warm = times.medians()
+	return nil
+}
+
+// limitWarmTimes shortens each warm time that is longer than the tool's limit.
+func (p *project) limitWarmTimes(limits map[string]time.Duration) {
+	for tool, limit := range limits {
+		p.warm[tool] = min(p.warm[tool], limit)
+	}
+}
+
+// timesByTool has the whole times of each tool's runs.
+type timesByTool map[string][]Millis
+
+func (times timesByTool) medians() map[string]time.Duration {
+	medians := map[string]time.Duration{}
+	for tool, took := range times {
+		medians[tool] = seconds(spread(took).P50.seconds())
+	}
+	return medians
+}
+
+// timeTools runs all of a workspace's tools in each of some rounds, waits for gap before each run, and adds the runs to times.
+func (r *run) timeTools(ctx context.Context, s *subject, rounds int, gap time.Duration, times timesByTool) error {
+	for range rounds {
+		for _, tool := range s.project.tools {
+			if err := sleepUntil(ctx, time.Now().Add(gap)); err != nil {
+				return err
+			}
 			sample := r.useTool(ctx, s, tool, time.Now())
 			if sample.Error != "" {
 				return fmt.Errorf("%s in %s: %s", tool, s.id, sample.Error)
 			}
-			if round > 0 {
-				times[tool] = append(times[tool], sample.Latency)
-			}
+			times[tool] = append(times[tool], sample.Latency+sample.Hold)
 		}
-	}
-	p.warm = map[string]time.Duration{}
-	for tool, took := range times {
-		p.warm[tool] = seconds(spread(took).P50.seconds())
 	}
 	return nil
 }

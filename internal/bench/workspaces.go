@@ -24,6 +24,8 @@ const (
 	thought = 250 * time.Millisecond
 	// crowdLeadIn is how long the crowd's traffic runs before it is measured.
 	crowdLeadIn = 30 * time.Second
+	// timedPerKind is how many actors of each kind are timed alone in a crowd. To do so with all 108 would take half an hour.
+	timedPerKind = 2
 )
 
 // Workspaces runs unmodified tools on real projects, and gives each request another tool. What it reports
@@ -139,33 +141,56 @@ func (r *run) addWorkspace(kind string) *subject {
 	return s
 }
 
-// startAll starts every workspace, and returns the bytes of RAM that they would hold if all were awake. It weighs
-// the first actor of each kind while that is the only one awake, with the template's files that it is the first to read.
+// startAll starts every workspace, and returns the bytes of RAM that they would hold if all were awake.
+//
+// The first actors start one at a time, and each is the only one awake. The first of each kind is weighed then, with the
+// template's files that it is the first to read. In a crowd, no actor's warm time may be longer than theirs.
+// The others start side by side, which makes their own times too long, and would make every added time too short.
 func (w Workspaces) startAll(ctx context.Context, r *run) (awake int64, err error) {
 	r.progress.begin("starting workspaces", len(r.actors))
+	alone := min(len(r.actors), timedPerKind*len(w.Kinds))
 	holds := map[string]int64{}
+	timesByKind := map[string]timesByTool{}
 	var sizes []string
-	for _, s := range r.actors[:len(w.Kinds)] {
+	for i, s := range r.actors[:alone] {
+		kind := s.project.kind
 		before := r.heldMemory(ctx) + r.sharedMemory(ctx)
 		if err := r.startWorkspace(ctx, s); err != nil {
 			return 0, err
 		}
-		holds[s.project.kind] = r.heldMemory(ctx) + r.sharedMemory(ctx) - before
-		sizes = append(sizes, fmt.Sprintf("%s holds %s", s.project.kind, mib(holds[s.project.kind])))
+		if i < len(w.Kinds) {
+			holds[kind] = r.heldMemory(ctx) + r.sharedMemory(ctx) - before
+			sizes = append(sizes, fmt.Sprintf("%s holds %s", kind, mib(holds[kind])))
+			timesByKind[kind] = timesByTool{}
+		}
+		if w.Crowd {
+			// The actor has now run its tools as often as each of the crowd has when the traffic begins.
+			if err := r.timeTools(ctx, s, warmRuns, thought, timesByKind[kind]); err != nil {
+				return 0, err
+			}
+		}
 		if err := r.pause(ctx, s, client.DropMemory); err != nil {
 			return 0, err
 		}
 	}
 	r.report.Shape = fmt.Sprintf("Each is a real project with its tools. Awake, with its cached files, %s.", strings.Join(sizes, ", "))
-	for _, s := range r.actors {
-		awake += holds[s.project.kind]
-	}
-	return awake, each(ctx, r.actors[len(w.Kinds):], r.atOnce(), func(ctx context.Context, s *subject) error {
+
+	err = each(ctx, r.actors[alone:], r.atOnce(), func(ctx context.Context, s *subject) error {
 		if err := r.startWorkspace(ctx, s); err != nil {
 			return err
 		}
 		return r.pause(ctx, s, client.DropMemory)
 	})
+	if err != nil {
+		return 0, err
+	}
+	for _, s := range r.actors {
+		awake += holds[s.project.kind]
+		if w.Crowd {
+			s.project.limitWarmTimes(timesByKind[s.project.kind].medians())
+		}
+	}
+	return awake, nil
 }
 
 // byTier measures one request at a time, so that no actor is in another's way.
