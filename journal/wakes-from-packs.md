@@ -24,7 +24,7 @@ and left out the floor and the final audit. Every answer was checked, and none w
 | the guest's thread wakes, works for a moment, and faults again | 95 |
 
 The node's part has no hot spot. Of the CPU time in serving a fault, 13% notifies the virtual disk, 10% opens the file, 10% installs the page,
-9% allocates, and 6% derives the key. To remove all that we could would save about a tenth of a fault, and the target needs a third.
+9% allocates, and 6% derives the key. To remove all that we could would save about a tenth of a fault, and at that load the target needs a third.
 
 **A wake of the language server takes 620 to 780 ms, where the warm call takes 150 to 170.** The restore takes 80 to 100 of that.
 The guest touches about 160 MiB, and its 740 to 810 faults wait 290 to 400 ms in all. Another 100 ms or more are not assigned.
@@ -97,16 +97,28 @@ Six actors woke three times a second, 60 times in each run, on 16 cores. The old
 | workload | load on the machine | p50, p99 (ms) | target for the p99 | mean time of a small read, ms |
 |---|---|---|---|---|
 | `full` from the store | 45 to 80 | 336, 637 | 200 | |
+| `full` from the store | 20 to 30 | 156, 1,041 | 200 | |
 | `full` from `disk` | 45 to 80 | 149, 204 | 150 | |
 | `full --scatter` | 80 to 95 | 864, 2,213 | 500 | 0.40 |
+| `full --scatter` | 15 to 20 | 342, 524 | 500 | 0.14 |
 | `full --node`, beside a build and `torpor verify` | 95 to 150 | 5,772, 9,162: it fell behind | 500 | 1.0 |
 | `full --node`, as others' work ended | falling from 130 | 361, 478 | 500 | 0.41 |
 
+The run of `full` with a p99 of 1,041 also had a pause of 963 ms, where the median was 52. We did not find why.
 The better run of `full --node` is under 500 ms, but each actor woke only ten times, which is too few for a full collection. Its first wakes took 1.3 s.
 
 The TypeScript workspace was given the language server in four wakes of nine, and no test runs, which is harder than the benchmark's mix.
-Its 27 wakes added 212 ms at the median, 444 at the p90 and 664 at worst, on a machine that had become nearly quiet.
-At a load of 80 to 130 the old code added 486 and 855 ms at the median, and 780 and 1,484 at the p90. That difference is the machine's, and not the code's.
+Each run had 27 wakes. The two rows at a load of 25 ran at the same time, on seven cores each.
+
+| code | load on the machine | added p50, p90, worst (ms) | wait for faults in a wake, mean, ms |
+|---|---|---|---|
+| old | 80 to 105 | 486, 780, 1,064 | 233 |
+| old | 95 to 130 | 855, 1,484, 2,271 | 223 |
+| old | 25 | 171, 452, 494 | 179 |
+| new | 25 | 171, 398, 966 | 158 |
+| new | 60 to 75 | 212, 444, 664 | 133 |
+
+So the machine's load decides more than our changes do. When it is nearly quiet, the old and the new code both meet the targets for the p50 and the p90.
 
 ## Wrong guesses
 - We thought that a guest would finish soon after all of its memory had arrived. But the stream of 500 MiB takes 300 ms, and the language server ran for another 170 after it.
