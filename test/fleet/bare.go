@@ -20,6 +20,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/trust"
 )
 
+// bareNodes is the number of nodes that Torpor is designed for.
 const bareNodes = 1000
 
 // bareNode is only a node's part in the registry: its connections, its lease and its collector.
@@ -46,7 +47,7 @@ func (f *fleet) joinBare(ctx context.Context) error {
 	}
 	f.bare = make([]bareNode, bareNodes)
 	var joining errgroup.Group
-	joining.SetLimit(32)
+	joining.SetLimit(startingAtOnce)
 	for i, name := range names {
 		joining.Go(func() (err error) {
 			n := &f.bare[i]
@@ -54,7 +55,13 @@ func (f *fleet) joinBare(ctx context.Context) error {
 			if n.Registry, err = registry.Connect(ctx, memberAddrs(), keys, "", nil); err != nil {
 				return err
 			}
-			go collect.Run(ctx, collect.Config{Registry: n.Registry, Store: folder, Self: name, Nodes: func() []string { return names }, Log: newLog(name)})
+			go collect.Run(ctx, collect.Config{
+				Registry: n.Registry,
+				Store:    folder,
+				Self:     name,
+				Nodes:    func() []string { return names },
+				Log:      newLog(name),
+			})
 			n.session, err = n.Join(ctx, actor.Node{Holder: n.self}, leaseTime)
 			return err
 		})
@@ -67,7 +74,9 @@ func (f *fleet) loadBare(ctx context.Context, t *tally, rate int, length time.Du
 	var mu sync.Mutex
 	began := time.Now()
 	took, err := t.offer(ctx, f, rate, length, fault, rand.Uint64(), func(due time.Time) {
-		answered, err := f.bare[rand.IntN(bareNodes)].wake(ctx, actor.ID(actorID(rand.IntN(f.actors))))
+		node := f.bare[rand.IntN(bareNodes)]
+		id := actor.ID(actorID(rand.IntN(f.actors)))
+		answered, err := node.wake(ctx, id)
 		mu.Lock()
 		defer mu.Unlock()
 		if errors.Is(err, actor.ErrFenced) {
@@ -100,8 +109,12 @@ func (n bareNode) wake(ctx context.Context, id actor.ID) (answered time.Time, er
 	}
 	answered = time.Now()
 	if err == nil {
-		saved := lease.Checkpoint{Head: actor.Head{Epoch: rec.Epoch, Root: rec.Head.Root}, Seq: rec.Seq,
-			Dropped: []actor.PackID{{Owner: rec.UID, N: math.MaxUint32}}}
+		saved := lease.Checkpoint{
+			Head: actor.Head{Epoch: rec.Epoch, Root: rec.Head.Root},
+			Seq:  rec.Seq,
+			// No such pack exists. It gives the collector the work that a real checkpoint would.
+			Dropped: []actor.PackID{{Owner: rec.UID, N: math.MaxUint32}},
+		}
 		_, _, err = n.Apply(ctx, lease.CommitAndRelease(rec, saved))
 	}
 	return answered, err

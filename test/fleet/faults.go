@@ -10,46 +10,51 @@ import (
 )
 
 // A fault begins a quarter of the way through its load, and is undone after faultFor, or a quarter of the load.
-type fault func(f *fleet) (undo func(context.Context) error)
+type fault func(f *fleet) undoFunc
 
+// An undoFunc ends a fault. It also returns any error from the fault's beginning.
+type undoFunc func(context.Context) error
+
+// faultFor is four leases, so the nodes that a fault strikes lose their actors.
 const faultFor = 20 * time.Second
 
+// faults are the faults that a load can name. The empty name does nothing.
 var faults = map[string]fault{
-	"":         func(*fleet) func(context.Context) error { return func(context.Context) error { return nil } },
+	"":         func(*fleet) undoFunc { return func(context.Context) error { return nil } },
 	"stall":    stallNodes,
 	"kill":     killNodes,
-	"leader":   func(f *fleet) func(context.Context) error { return killMember(f, true) },
-	"follower": func(f *fleet) func(context.Context) error { return killMember(f, false) },
+	"leader":   func(f *fleet) undoFunc { return killMember(f, true) },
+	"follower": func(f *fleet) undoFunc { return killMember(f, false) },
 }
 
-// victims are a twentieth of the nodes.
+// victims returns the nodes that a fault strikes, which are a twentieth of all.
 func (f *fleet) victims() []*process { return f.nodes[:max(1, len(f.nodes)/20)] }
 
-func stallNodes(f *fleet) func(context.Context) error {
+func stallNodes(f *fleet) undoFunc {
 	var err error
 	for _, p := range f.victims() {
-		p.away.Store(true)
+		p.down.Store(true)
 		err = errors.Join(err, p.Process.Signal(syscall.SIGSTOP))
 	}
 	return func(context.Context) error {
 		for _, p := range f.victims() {
 			err = errors.Join(err, p.Process.Signal(syscall.SIGCONT))
-			p.away.Store(false)
+			p.down.Store(false)
 		}
 		return err
 	}
 }
 
-func killNodes(f *fleet) func(context.Context) error {
+func killNodes(f *fleet) undoFunc {
 	for _, p := range f.victims() {
-		p.away.Store(true)
+		p.down.Store(true)
 	}
 	killAll(f.victims())
 	return func(ctx context.Context) error {
 		var starting errgroup.Group
 		for i, p := range f.victims() {
 			starting.Go(func() error {
-				defer p.away.Store(false)
+				defer p.down.Store(false)
 				return f.startNode(ctx, i)
 			})
 		}
@@ -57,8 +62,8 @@ func killNodes(f *fleet) func(context.Context) error {
 	}
 }
 
-// killMember's undo returns once the member has caught up.
-func killMember(f *fleet, leader bool) func(context.Context) error {
+// killMember kills the registry's leader, or else a follower. Its undo returns once the member has caught up.
+func killMember(f *fleet, leader bool) undoFunc {
 	victim := 0
 	for victim < members-1 && (scrape(victim)["etcd_server_is_leader"] == 1) != leader {
 		victim++

@@ -21,27 +21,36 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
+// template is the name of the fleet's only template.
 const template = "stand-in"
 
-type fleet struct {
-	dir, store string
-	log        *os.File // of every process
-	token      string
-	nice       int
+// startingAtOnce is how many nodes start together. It is a judgement.
+const startingAtOnce = 32
 
-	members, nodes []*process
-	routers        []*client.Client // one for each node
-	bare           []bareNode
-	actors         int
+// fleet is the processes under test: the registry's members, and the nodes.
+type fleet struct {
+	dir   string   // dir holds the members' folders and the log.
+	store string   // store is the folder that all nodes save to.
+	log   *os.File // log is the standard error of every process.
+	token string
+	nice  int // nice is the nodes' niceness.
+
+	members []*process
+	nodes   []*process
+	routers []*client.Client // routers has a client for each node.
+	bare    []bareNode       // bare is nil until the step "bare".
+	actors  int              // actors counts the registered actors.
 }
 
+// process is a member or a node. Its Cmd is nil before its first start, and is replaced at each restart.
 type process struct {
 	*exec.Cmd
-	// away is set while a fault has it. Clients avoid such a router, as a load balancer would.
-	away atomic.Bool
-	done chan struct{}
+	// down is set while a fault has stopped or killed the process. Clients avoid its router, as a load balancer would.
+	down atomic.Bool
+	done chan struct{} // done is closed when Cmd has ended.
 }
 
 // startFleet starts the registry. The caller must stop the fleet, even after an error.
@@ -70,9 +79,10 @@ func startFleet(ctx context.Context, o options) (f *fleet, err error) {
 			return f, err
 		}
 	}
-	return f, f.publish(ctx)
+	return f, f.createTemplate(ctx)
 }
 
+// raiseLoopback brings up the loopback interface, which is down in a new network namespace.
 func raiseLoopback() error {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)
 	if err != nil {
@@ -87,8 +97,8 @@ func raiseLoopback() error {
 	return unix.IoctlIfreq(fd, unix.SIOCSIFFLAGS, lo)
 }
 
-// publish makes the template, which has no files.
-func (f *fleet) publish(ctx context.Context) error {
+// createTemplate makes the template, which has no files.
+func (f *fleet) createTemplate(ctx context.Context) error {
 	keys, err := trust.New(secret)
 	if err != nil {
 		return err
@@ -108,13 +118,14 @@ func (f *fleet) publish(ctx context.Context) error {
 
 func (f *fleet) startMember(i int) error {
 	cmd := self(context.Background(), "member", strconv.Itoa(i), f.dir)
-	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", max(runtime.NumCPU()/4, 3))) // or each one's collector would take every core
+	// Without a limit, each member's garbage collector would take every core.
+	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", max(runtime.NumCPU()/4, 3)))
 	return f.start(f.members[i], cmd)
 }
 
 func (f *fleet) start(p *process, cmd *exec.Cmd) error {
 	cmd.Stderr = f.log
-	cmd.SysProcAttr.Setpgid = true // so that an interrupt is the driver's alone
+	cmd.SysProcAttr.Setpgid = true // Only the driver must get the terminal's interrupt.
 	if err := cmd.Start(); err != nil {
 		return err
 	}
@@ -123,14 +134,14 @@ func (f *fleet) start(p *process, cmd *exec.Cmd) error {
 	p.done = done
 	go func() {
 		defer close(done)
-		_ = cmd.Wait() // see casualty
+		_ = cmd.Wait() // checkAlive reports a process that should not have ended.
 	}()
 	return nil
 }
 
 // await returns once url answers.
 func (p *process) await(ctx context.Context, url string) error {
-	for !p.ended() && sleep(ctx, 50*time.Millisecond) {
+	for !p.ended() && wait.Sleep(ctx, 50*time.Millisecond) == nil {
 		if resp, err := http.Get(url); err == nil {
 			return resp.Body.Close()
 		}
@@ -147,8 +158,8 @@ func (p *process) ended() bool {
 	}
 }
 
-// casualty returns an error if a process has ended by itself.
-func (f *fleet) casualty() error {
+// checkAlive returns an error if a process has ended by itself.
+func (f *fleet) checkAlive() error {
 	for _, p := range slices.Concat(f.members, f.nodes) {
 		if p.ended() {
 			log, _ := os.ReadFile(f.log.Name())
@@ -158,11 +169,11 @@ func (f *fleet) casualty() error {
 	return nil
 }
 
-// killAll kills them together, or those that are left would work on each death.
+// killAll kills every process before it waits for any. Otherwise those that are left would react to each death.
 func killAll(processes []*process) {
 	for _, p := range processes {
 		if p.Cmd != nil {
-			_ = p.Process.Kill() // it may have ended
+			_ = p.Process.Kill() // It may have ended already.
 			defer func() { <-p.done }()
 		}
 	}
@@ -176,7 +187,8 @@ func (f *fleet) stop() {
 
 func (f *fleet) startNode(ctx context.Context, i int) error {
 	cmd := self(context.Background(), "node", strconv.Itoa(i), f.store)
-	cmd.Env = append(cmd.Env, "GOMAXPROCS=1") // or they would have more threads than the machine has pids
+	// Without a limit, a thousand nodes would have more threads than the machine has pids.
+	cmd.Env = append(cmd.Env, "GOMAXPROCS=1")
 	if err := f.start(f.nodes[i], cmd); err != nil {
 		return err
 	}
@@ -193,10 +205,11 @@ func (f *fleet) resize(ctx context.Context, n int) error {
 	f.nodes = f.nodes[:first]
 	f.routers = f.routers[:first]
 	for i := first; i < n; i++ {
-		f.nodes, f.routers = append(f.nodes, new(process)), append(f.routers, client.New("http://"+addr(apiPorts, i), f.token))
+		f.nodes = append(f.nodes, new(process))
+		f.routers = append(f.routers, client.New("http://"+addr(apiPorts, i), f.token))
 	}
 	var starting errgroup.Group
-	starting.SetLimit(32)
+	starting.SetLimit(startingAtOnce)
 	for i := first; i < n; i++ {
 		starting.Go(func() error { return f.startNode(ctx, i) })
 	}
@@ -208,15 +221,18 @@ func actorID(i int) string { return fmt.Sprint("agent-", i) }
 
 // register makes actors until there are n.
 func (f *fleet) register(ctx context.Context, n int) error {
+	const batchSize = 1000
+	const batchesAtOnce = 4
 	var work errgroup.Group
-	work.SetLimit(4)
+	work.SetLimit(batchesAtOnce)
 	for f.actors < n {
 		var ids []string
-		for ; f.actors < n && len(ids) < 1000; f.actors++ {
+		for ; f.actors < n && len(ids) < batchSize; f.actors++ {
 			ids = append(ids, actorID(f.actors))
 		}
-		router := f.routers[f.actors/1000%min(len(f.routers), 4)]
+		router := f.routers[f.actors/batchSize%min(len(f.routers), batchesAtOnce)]
 		work.Go(func() error {
+			// The call is safe to repeat, and is repeated for as long as its outcome is unknown.
 			for {
 				err := router.CreateActors(ctx, ids, template)
 				if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != string(actor.Unconfirmed) {

@@ -65,7 +65,7 @@ func TestTheModelObjects(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		m.spent("3")
+		m.unanswered("3")
 		if err := m.answered("4", c.Response); (err == nil) != c.right {
 			t.Errorf("%s: the model says %v", name, err)
 		}

@@ -27,22 +27,33 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 // roleVariable tells a copy of this program what to be.
 const roleVariable = "TORPOR_FLEET_ROLE"
 
+// options are the driver's flags. See drive for what each means.
 type options struct {
-	dir, storeDir string
-	active, nice  int
-	seed          uint64
+	dir      string
+	storeDir string
+	active   int
+	nice     int
+	seed     uint64
 }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	role := map[string]func(context.Context, []string) error{"": isolate, "driver": drive, "node": runNode, "member": runMember}
-	if err := role[os.Getenv(roleVariable)](ctx, os.Args[1:]); err != nil {
+	roles := map[string]func(context.Context, []string) error{
+		"":       isolate,
+		"driver": drive,
+		"node":   runNode,
+		"member": runMember,
+	}
+	run := roles[os.Getenv(roleVariable)]
+	if err := run(ctx, os.Args[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, "fleet:", err)
 		os.Exit(1)
 	}
@@ -66,6 +77,7 @@ func isolate(ctx context.Context, args []string) error {
 	return cmd.Run()
 }
 
+// drive starts the fleet, runs each step that args name, and prints what the step cost.
 func drive(ctx context.Context, args []string) error {
 	var o options
 	flags := flag.NewFlagSet("fleet", flag.ExitOnError)
@@ -74,7 +86,7 @@ func drive(ctx context.Context, args []string) error {
 	flags.IntVar(&o.active, "active", 40000, "how many actors are in use at a time")
 	flags.IntVar(&o.nice, "nice", 19, "the nodes' niceness. They give way to the registry, which would have machines of its own")
 	flags.Uint64Var(&o.seed, "seed", uint64(time.Now().UnixNano()), "seed of the traffic")
-	_ = flags.Parse(args) // it exits
+	_ = flags.Parse(args) // It exits on an error.
 	f, err := startFleet(ctx, o)
 	defer f.stop()
 	if err != nil {
@@ -85,22 +97,27 @@ func drive(ctx context.Context, args []string) error {
 	for steps := flags.Args(); len(steps) > 0; steps = steps[1:] {
 		step := steps[0]
 		before := f.measure()
-		result, err := take(ctx, f, t, step)
+		result, err := runStep(ctx, f, t, step)
 		fmt.Printf("%s: %s\n%s", step, result, f.measure().since(before))
-		if err := errors.Join(err, ctx.Err(), f.casualty()); err != nil {
+		if err := errors.Join(err, ctx.Err(), f.checkAlive()); err != nil {
 			return fmt.Errorf("%s: %w", step, err)
 		}
 		var rate int
 		var length string
-		if n, _ := fmt.Sscanf(step, "ramp=%d,%s", &rate, &length); n == 2 && t.held() {
-			steps = slices.Insert(steps, 1, fmt.Sprintf("ramp=%d,%s", (rate*6+499)/500*100, length))
+		if n, _ := fmt.Sscanf(step, "ramp=%d,%s", &rate, &length); n == 2 && t.metTarget() {
+			steps = slices.Insert(steps, 1, fmt.Sprintf("ramp=%d,%s", nextRate(rate), length))
 		}
 	}
 	return nil
 }
 
-func take(ctx context.Context, f *fleet, t *traffic, step string) (result string, err error) {
+// nextRate returns a rate that is a fifth higher, rounded up to a multiple of 100.
+func nextRate(rate int) int { return (rate*6 + 499) / 500 * 100 }
+
+// runStep runs one step of the command line, and describes its result.
+func runStep(ctx context.Context, f *fleet, t *traffic, step string) (result string, err error) {
 	verb, arg, _ := strings.Cut(step, "=")
+	// An argument that is missing or malformed reads as zero, which no case below accepts.
 	args := append(strings.Split(arg, ","), "", "")
 	n, _ := strconv.Atoi(args[0])
 	length, _ := time.ParseDuration(args[0])
@@ -113,7 +130,7 @@ func take(ctx context.Context, f *fleet, t *traffic, step string) (result string
 	case verb == "nodes" && n > 0:
 		err = f.resize(ctx, n)
 	case verb == "rest" && length > 0:
-		sleep(ctx, length)
+		_ = wait.Sleep(ctx, length) // The caller checks ctx.
 		return fmt.Sprintf("%d nodes, %d actors", len(f.nodes), f.actors), nil
 	case verb == "actors" && n > 0 && len(f.nodes) > 0:
 		err = f.register(ctx, n)
@@ -127,14 +144,4 @@ func take(ctx context.Context, f *fleet, t *traffic, step string) (result string
 		return "", errors.New("no such step, or it is too early: see go doc ./test/fleet")
 	}
 	return fmt.Sprintf("took %.1f s", time.Since(began).Seconds()), err
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

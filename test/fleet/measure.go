@@ -16,20 +16,22 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// reading is the fleet as the kernel sees it, and etcd's own counts.
+// A reading is the fleet at one instant, as the kernel sees it and as its processes count.
 type reading struct {
-	f              *fleet
-	at             time.Time
-	nodes, members map[int]usage // by pid
-	etcd           map[int]map[string]float64
-	loopback       procfs.NetDevLine
-	logged         int64
-	catalog        map[string]float64 // the nodes' metrics, summed
+	f        *fleet
+	at       time.Time
+	nodes    map[int]usage              // nodes is keyed by pid.
+	members  map[int]usage              // members is keyed by pid.
+	etcd     map[int]map[string]float64 // etcd has each member's metrics, by pid.
+	loopback procfs.NetDevLine
+	logged   int64              // logged is the length of the fleet's log.
+	catalog  map[string]float64 // catalog has the nodes' metrics, summed. See scrapeNodes.
 }
 
+// usage is what one process uses.
 type usage struct {
-	cpu     float64 // seconds
-	memory  float64 // MiB, but for the program's text and the database's pages
+	cpu     float64 // cpu is in seconds, or in cores once it has been divided by a time.
+	memory  float64 // memory is in MiB. It leaves out the program's text and the database's pages.
 	sockets int
 }
 
@@ -46,7 +48,7 @@ func (f *fleet) measure() reading {
 	return r
 }
 
-// usages has zeros for a process that has gone.
+// usages returns the usage of each process, by pid. A process that has gone has zeros.
 func usages(processes []*process) map[int]usage {
 	all := map[int]usage{}
 	for _, p := range processes {
@@ -57,7 +59,11 @@ func usages(processes []*process) map[int]usage {
 		stat, _ := proc.Stat()
 		status, _ := proc.NewStatus()
 		files, _ := proc.FileDescriptorTargets()
-		all[p.Process.Pid] = usage{stat.CPUTime(), float64(status.RssAnon) / (1 << 20), strings.Count(strings.Join(files, ""), "socket:")}
+		all[p.Process.Pid] = usage{
+			cpu:     stat.CPUTime(),
+			memory:  float64(status.RssAnon) / (1 << 20),
+			sockets: strings.Count(strings.Join(files, ""), "socket:"),
+		}
 	}
 	return all
 }
@@ -91,74 +97,112 @@ func (f *fleet) scrapeNodes() map[string]float64 {
 	return sums
 }
 
+// addMetrics adds each series of a page in Prometheus's text format to the sum for its name.
 func addMetrics(sums map[string]float64, text io.Reader) {
 	for lines := bufio.NewScanner(text); lines.Scan(); {
 		line := lines.Text()
 		value, _ := strconv.ParseFloat(line[strings.LastIndex(line, " ")+1:], 64)
-		sums[line[:strings.IndexAny(line+" ", "{ ")]] += value
+		name := line[:strings.IndexAny(line+" ", "{ ")]
+		sums[name] += value
 	}
 }
 
+// logMessage finds the first 50 characters of a log line's message.
 var logMessage = regexp.MustCompile(`msg="([^"]{0,50})`)
 
-// since gives rates since an earlier reading, and levels as they are now.
+// since describes the rates since an earlier reading, and the levels as they are now.
 func (r reading) since(before reading) string {
-	seconds := r.at.Sub(before.at).Seconds()
-	n := float64(max(len(r.nodes), 1))
-	total := func(now, then map[int]usage) (sum, most usage) {
-		for pid, u := range now {
-			u.cpu = (u.cpu - then[pid].cpu) / seconds
-			sum = usage{sum.cpu + u.cpu, sum.memory + u.memory, sum.sockets + u.sockets}
-			most = usage{max(most.cpu, u.cpu), max(most.memory, u.memory), max(most.sockets, u.sockets)}
-		}
-		return sum, most
-	}
-	rise := func(metric string) (sum, most float64) {
-		for pid, now := range r.etcd {
-			if then, ok := before.etcd[pid]; ok { // one that has restarted counts its old log again
-				d := now[metric] - then[metric]
-				sum, most = sum+d, max(most, d)
-			}
-		}
-		return sum, most
-	}
-	nodes, busiestNode := total(r.nodes, before.nodes)
-	registry, busiestMember := total(r.members, before.members)
-	calls, _ := rise("grpc_server_started_total")
-	_, writes := rise("etcd_server_proposals_committed_total")
-	syncing, _ := rise("etcd_disk_wal_fsync_duration_seconds_sum")
-	syncs, _ := rise("etcd_disk_wal_fsync_duration_seconds_count")
-	size := 0.0
-	for _, now := range r.etcd {
-		size = max(size, now["etcd_mvcc_db_total_size_in_bytes"])
-	}
-	text := fmt.Sprintf("  a node: %.1f MiB (most %.0f), %.1f sockets (%d), %.2f%% of a core, %.1f kB/s, %.0f packets/s\n",
-		nodes.memory/n, busiestNode.memory, float64(nodes.sockets)/n, busiestNode.sockets, 100*nodes.cpu/n,
-		float64(r.loopback.TxBytes-before.loopback.TxBytes)/1e3/seconds/n, float64(r.loopback.TxPackets-before.loopback.TxPackets)/seconds/n)
-	text += fmt.Sprintf("  registry: %.0f calls/s, %.0f writes/s, %.2f cores (most %.2f), %.0f MiB, file %.0f MiB, sync %.1f ms\n",
-		calls/seconds, writes/seconds, registry.cpu, busiestMember.cpu, busiestMember.memory, size/(1<<20), 1e3*syncing/math.Max(syncs, 1))
-	if len(r.catalog) > 0 && len(r.nodes) == len(before.nodes) {
-		counted := func(name string) float64 {
-			metric := "torpor_catalog_" + name + "_total"
-			return r.catalog[metric] - before.catalog[metric]
-		}
-		text += fmt.Sprintf("  catalog: %.1f segments/s, %.1f kB/s, %.0f snapshots, %.0f takeovers\n",
-			counted("segments")/seconds, counted("stored_bytes")/1e3/seconds, counted("snapshots"), counted("takeovers"))
-	}
+	p := period{before: before, after: r, seconds: r.at.Sub(before.at).Seconds()}
+	return p.describeNodes() + p.describeRegistry() + p.describeCatalog() + p.describeEvents()
+}
 
+// A period is the time between two readings.
+type period struct {
+	before, after reading
+	seconds       float64
+}
+
+// total returns the sum of some processes' usage, and the most that any one has of each part. The CPU time is in cores.
+func (p period) total(before, after map[int]usage) (sum, most usage) {
+	for pid, u := range after {
+		cores := (u.cpu - before[pid].cpu) / p.seconds
+		sum = usage{sum.cpu + cores, sum.memory + u.memory, sum.sockets + u.sockets}
+		most = usage{max(most.cpu, cores), max(most.memory, u.memory), max(most.sockets, u.sockets)}
+	}
+	return sum, most
+}
+
+// rise returns how much a metric of etcd has grown on all members together, and on the one where it grew most.
+func (p period) rise(metric string) (sum, most float64) {
+	for pid, after := range p.after.etcd {
+		before, ok := p.before.etcd[pid]
+		if !ok {
+			continue // A member that has restarted counts its old log again.
+		}
+		growth := after[metric] - before[metric]
+		sum += growth
+		most = max(most, growth)
+	}
+	return sum, most
+}
+
+func (p period) describeNodes() string {
+	n := float64(max(len(p.after.nodes), 1))
+	all, busiest := p.total(p.before.nodes, p.after.nodes)
+	kilobytes := float64(p.after.loopback.TxBytes-p.before.loopback.TxBytes) / 1e3
+	packets := float64(p.after.loopback.TxPackets - p.before.loopback.TxPackets)
+	return fmt.Sprintf("  a node: %.1f MiB (most %.0f), %.1f sockets (%d), %.2f%% of a core, %.1f kB/s, %.0f packets/s\n",
+		all.memory/n, busiest.memory, float64(all.sockets)/n, busiest.sockets, 100*all.cpu/n, kilobytes/p.seconds/n, packets/p.seconds/n)
+}
+
+func (p period) describeRegistry() string {
+	all, busiest := p.total(p.before.members, p.after.members)
+	calls, _ := p.rise("grpc_server_started_total")
+	_, writes := p.rise("etcd_server_proposals_committed_total") // Every member commits every write.
+	syncSeconds, _ := p.rise("etcd_disk_wal_fsync_duration_seconds_sum")
+	syncs, _ := p.rise("etcd_disk_wal_fsync_duration_seconds_count")
+	fileBytes := 0.0
+	for _, metrics := range p.after.etcd {
+		fileBytes = max(fileBytes, metrics["etcd_mvcc_db_total_size_in_bytes"])
+	}
+	return fmt.Sprintf("  registry: %.0f calls/s, %.0f writes/s, %.2f cores (most %.2f), %.0f MiB, file %.0f MiB, sync %.1f ms\n",
+		calls/p.seconds, writes/p.seconds, all.cpu, busiest.cpu, busiest.memory, fileBytes/(1<<20), 1e3*syncSeconds/math.Max(syncs, 1))
+}
+
+// describeCatalog returns nothing if the nodes were not scraped, or if their number has changed.
+func (p period) describeCatalog() string {
+	if len(p.after.catalog) == 0 || len(p.after.nodes) != len(p.before.nodes) {
+		return ""
+	}
+	counted := func(name string) float64 {
+		metric := "torpor_catalog_" + name + "_total"
+		return p.after.catalog[metric] - p.before.catalog[metric]
+	}
+	return fmt.Sprintf("  catalog: %.1f segments/s, %.1f kB/s, %.0f snapshots, %.0f takeovers\n",
+		counted("segments")/p.seconds, counted("stored_bytes")/1e3/p.seconds, counted("snapshots"), counted("takeovers"))
+}
+
+// etcdEvents maps each rare event of the registry to the metric that counts it.
+var etcdEvents = map[string]string{
+	"elections":      "etcd_server_leader_changes_seen_total",
+	"compactions":    "etcd_debugging_mvcc_db_compaction_total_duration_milliseconds_count",
+	"snapshots sent": "etcd_network_snapshot_send_success",
+}
+
+// describeEvents counts each message that the processes have logged, and each rare event of the registry.
+func (p period) describeEvents() string {
 	events := map[string]int{}
-	log, _ := io.ReadAll(io.NewSectionReader(r.f.log, before.logged, r.logged-before.logged))
+	log, _ := io.ReadAll(io.NewSectionReader(p.after.f.log, p.before.logged, p.after.logged-p.before.logged))
 	for _, match := range logMessage.FindAllSubmatch(log, -1) {
 		events[strconv.Quote(string(match[1]))]++
 	}
-	for event, metric := range map[string]string{"elections": "etcd_server_leader_changes_seen_total",
-		"compactions": "etcd_debugging_mvcc_db_compaction_total_duration_milliseconds_count", "snapshots sent": "etcd_network_snapshot_send_success"} {
-		if _, most := rise(metric); most > 0 {
+	for event, metric := range etcdEvents {
+		if _, most := p.rise(metric); most > 0 {
 			events[event] = int(most)
 		}
 	}
-	if len(events) > 0 {
-		text += "  " + strings.TrimPrefix(counts(events), "; ") + "\n"
+	if len(events) == 0 {
+		return ""
 	}
-	return text
+	return "  " + strings.TrimPrefix(counts(events), "; ") + "\n"
 }

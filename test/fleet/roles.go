@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	_ "net/http/pprof" // for the members
+	_ "net/http/pprof" // The members serve profiles beside their metrics.
 	"os"
 	"path/filepath"
 	"strconv"
@@ -21,16 +21,22 @@ import (
 
 const (
 	// The fleet has a network to itself, so nobody else has these ports, or can use this secret.
-	secret                                     = "only for the fleet's own network"
-	memberPorts, memberPeerPorts, metricsPorts = 7000, 7100, 7200
-	apiPorts, nodePeerPorts                    = 10000, 20000
+	secret = "only for the fleet's own network"
+
+	// Each of these is the first of a range of ports. See addr.
+	memberPorts     = 7000
+	memberPeerPorts = 7100
+	metricsPorts    = 7200
+	apiPorts        = 10000
+	nodePeerPorts   = 20000
 
 	members   = 3
 	leaseTime = 5 * time.Second
-	// With a thousand nodes, a fifth of 40,000 active actors fit in RAM.
+	// guestsInRAM is how many guests fit in a node's RAM. With a thousand nodes, that is a fifth of 40,000 active actors.
 	guestsInRAM = 8
 )
 
+// addr returns the address of the ith process, in the range that begins at the port ports.
 func addr(ports, i int) string { return fmt.Sprintf("127.0.0.1:%d", ports+i) }
 
 func memberAddrs() (addrs []string) {
@@ -40,7 +46,7 @@ func memberAddrs() (addrs []string) {
 	return addrs
 }
 
-// workersOf gives a thousand nodes 1,500.
+// workersOf returns a node's number of workers. A thousand nodes have 1,500.
 func workersOf(node int) int { return 1 + node%2 }
 
 func newLog(name string) *slog.Logger {
@@ -56,10 +62,20 @@ func runNode(ctx context.Context, args []string) error {
 	}
 	name := fmt.Sprint("node-", i)
 	return daemon.Run(ctx, daemon.Config{
-		Name: name, Machine: name, Keys: keys, Log: newLog(name), Registry: memberAddrs(), Store: args[1],
-		Listen: addr(apiPorts, i), PeerListen: addr(nodePeerPorts, i), PeerAddr: addr(nodePeerPorts, i),
-		Workers: workersOf(i), Memory: guestsInRAM * standin.Bytes * 8 / 7, // eviction begins at 7/8
-		CheckpointEvery: 10 * time.Second, Lease: leaseTime, StandIn: standin.New,
+		Name:            name,
+		Machine:         name,
+		Keys:            keys,
+		Log:             newLog(name),
+		Registry:        memberAddrs(),
+		Store:           args[1],
+		Listen:          addr(apiPorts, i),
+		PeerListen:      addr(nodePeerPorts, i),
+		PeerAddr:        addr(nodePeerPorts, i),
+		Workers:         workersOf(i),
+		Memory:          guestsInRAM * standin.Bytes * 8 / 7, // Eviction begins at 7/8 of the memory.
+		CheckpointEvery: 10 * time.Second,
+		Lease:           leaseTime,
+		StandIn:         standin.New,
 	})
 }
 
@@ -75,8 +91,14 @@ func runMember(ctx context.Context, args []string) error {
 	for i := range members {
 		peers[fmt.Sprint("member-", i)] = addr(memberPeerPorts, i)
 	}
-	m, err := member.Start(ctx, member.Config{Name: name, Dir: filepath.Join(args[1], name), Keys: keys, Log: newLog(name),
-		Listen: addr(memberPorts, i), Peers: peers})
+	m, err := member.Start(ctx, member.Config{
+		Name:   name,
+		Dir:    filepath.Join(args[1], name),
+		Keys:   keys,
+		Log:    newLog(name),
+		Listen: addr(memberPorts, i),
+		Peers:  peers,
+	})
 	if err != nil {
 		return err
 	}

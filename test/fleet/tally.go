@@ -11,33 +11,46 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
-// A load stops early once this many seconds' worth of it is unanswered, or the driver would run out of sockets.
-const maxBacklog, leastBacklog = 4, 2000
+// A load stops early once too much of it is unanswered, because the driver would run out of sockets.
+// The limit is the larger of these two.
+const (
+	backlogSeconds  = 4    // backlogSeconds counts in seconds' worth of the load.
+	backlogRequests = 2000 // backlogRequests counts in requests.
+)
+
+// targetP99 is the wait, in milliseconds, that 99% of the wakes must stay under.
+const targetP99 = 500
 
 // tally is what came of one load.
 type tally struct {
-	waits  map[string][]time.Duration // by Torpor-Woke-From
-	events map[string]int
-	errs   []error
-	// gaveWay is set if the load stopped early.
-	gaveWay bool
+	waits  map[string][]time.Duration // waits is keyed by Torpor-Woke-From.
+	events map[string]int             // events counts what else happened, under the words that describe prints.
+	errs   []error                    // errs has the wrong answers, and the requests that were never served.
+	// overloaded is set if the load stopped early.
+	overloaded bool
 }
 
 func newTally() *tally { return &tally{waits: map[string][]time.Duration{}, events: map[string]int{}} }
 
 // offer is an open loop: work is due at random, whatever has become of the earlier work. It returns
 // once all is done, with the time from the start to when the last was due, and the fault's error.
-func (t *tally) offer(ctx context.Context, f *fleet, rate int, length time.Duration, fault fault, seed uint64, work func(due time.Time)) (_ time.Duration, err error) {
+func (t *tally) offer(
+	ctx context.Context, f *fleet, rate int, length time.Duration, fault fault, seed uint64, work func(due time.Time),
+) (_ time.Duration, err error) {
 	var wg sync.WaitGroup
 	var undoing time.Duration
 	wg.Go(func() {
-		sleep(ctx, length/4)
+		// If ctx ends, the fault is only cut short.
+		_ = wait.Sleep(ctx, length/4)
 		undo := fault(f)
-		sleep(ctx, min(faultFor, length/4))
+		_ = wait.Sleep(ctx, min(faultFor, length/4))
 		began := time.Now()
-		err, undoing = undo(ctx), time.Since(began)
+		err = undo(ctx)
+		undoing = time.Since(began)
 	})
 	gaps := rand.New(rand.NewPCG(seed, 0))
 	began := time.Now()
@@ -46,11 +59,11 @@ func (t *tally) offer(ctx context.Context, f *fleet, rate int, length time.Durat
 	for range int(float64(rate) * length.Seconds()) {
 		last += time.Duration(gaps.ExpFloat64() / float64(rate) * float64(time.Second))
 		due := began.Add(last)
-		if time.Until(due) > 0 && !sleep(ctx, time.Until(due)) {
+		if time.Until(due) > 0 && wait.Sleep(ctx, time.Until(due)) != nil {
 			break
 		}
-		t.gaveWay = backlog.Add(1) > int64(max(maxBacklog*rate, leastBacklog))
-		if t.gaveWay {
+		t.overloaded = backlog.Add(1) > int64(max(backlogSeconds*rate, backlogRequests))
+		if t.overloaded {
 			break
 		}
 		wg.Go(func() {
@@ -59,7 +72,7 @@ func (t *tally) offer(ctx context.Context, f *fleet, rate int, length time.Durat
 		})
 	}
 	wg.Wait()
-	if t.gaveWay {
+	if t.overloaded {
 		t.events["s until it GAVE WAY"] = int(last.Seconds())
 	}
 	if undoing > 100*time.Millisecond {
@@ -68,8 +81,10 @@ func (t *tally) offer(ctx context.Context, f *fleet, rate int, length time.Durat
 	return last, err
 }
 
+// verdict returns the first five errors.
 func (t *tally) verdict() error { return errors.Join(t.errs[:min(len(t.errs), 5)]...) }
 
+// wakes returns the waits of the requests that did not find their actor running.
 func (t *tally) wakes() (all []time.Duration) {
 	for from, waits := range t.waits {
 		if from != "running" {
@@ -79,8 +94,8 @@ func (t *tally) wakes() (all []time.Duration) {
 	return all
 }
 
-// held reports whether the load met the target.
-func (t *tally) held() bool { return !t.gaveWay && quantile(t.wakes(), 0.99) < 500 }
+// metTarget reports whether the load met the target.
+func (t *tally) metTarget() bool { return !t.overloaded && quantile(t.wakes(), 0.99) < targetP99 }
 
 // describe gives times from when a request was due to its answer's end, less the sleep that it asked for.
 func (t *tally) describe(length time.Duration) string {
@@ -94,7 +109,7 @@ func (t *tally) describe(length time.Duration) string {
 		len(t.errs), counts(t.events), strings.Join(tiers, ", "))
 }
 
-// quantile is in milliseconds.
+// quantile sorts the waits, and returns their qth quantile in milliseconds.
 func quantile(waits []time.Duration, q float64) int64 {
 	if len(waits) == 0 {
 		return 0
@@ -103,6 +118,7 @@ func quantile(waits []time.Duration, q float64) int64 {
 	return waits[int(q*float64(len(waits)-1))].Milliseconds()
 }
 
+// counts formats each event as "; COUNT NAME", in the order of the names.
 func counts(events map[string]int) (text string) {
 	for _, event := range slices.Sorted(maps.Keys(events)) {
 		text += fmt.Sprintf("; %d %s", events[event], event)

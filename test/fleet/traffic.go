@@ -14,6 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/wait"
 	"github.com/torpor-dev/torpor/test/fleet/standin"
 )
 
@@ -21,9 +22,11 @@ const (
 	// busyShare of the workers are kept busy at any rate, so that they are not what runs out.
 	// At 600 wakes a second on 1,500 workers, a request has its worker for 0.5 s on average.
 	busyShare = 0.2
-	// Of the requests, these shares are for an actor that has not been in use, and are sent twice.
-	newShare, repeatShare = 0.05, 0.01
-	// A request that has not been served after giveUp never is.
+	// newShare of the requests are for an actor that has not been in use.
+	newShare = 0.05
+	// repeatShare of the requests are sent twice, with the same key.
+	repeatShare = 0.01
+	// A request that has not been served after giveUp counts as never served.
 	giveUp = 5 * time.Minute
 )
 
@@ -33,23 +36,30 @@ type traffic struct {
 
 	mu     sync.Mutex
 	random *rand.Rand
-	active []*model // the popular first; nil until first used
-	models map[int]*model
-	busy   map[*model]bool
-	sent   int
-	*tally
+	active []*model        // active lists the actors in use, the most popular first. An entry is nil until it is first picked.
+	models map[int]*model  // models has every actor that has been picked, by its number.
+	busy   map[*model]bool // busy has the actors with a request in progress.
+	sent   int             // sent counts the requests, to give each a key.
+	*tally                 // tally belongs to the latest load.
 }
 
+// request is one call of an actor.
 type request struct {
 	*model
-	key    string
-	due    time.Time
-	sleep  time.Duration
-	repeat bool
+	key    string        // key is its Idempotency-Key.
+	due    time.Time     // due is when it should have been sent.
+	sleep  time.Duration // sleep is how long it keeps its worker.
+	repeat bool          // repeat says to send it again once it has been answered.
 }
 
 func newTraffic(f *fleet, o options) *traffic {
-	return &traffic{f: f, random: rand.New(rand.NewPCG(o.seed, 0)), active: make([]*model, o.active), models: map[int]*model{}, busy: map[*model]bool{}}
+	return &traffic{
+		f:      f,
+		random: rand.New(rand.NewPCG(o.seed, 0)),
+		active: make([]*model, o.active),
+		models: map[int]*model{},
+		busy:   map[*model]bool{},
+	}
 }
 
 // run makes rate wakes a second.
@@ -58,7 +68,8 @@ func (t *traffic) run(ctx context.Context, rate int, length time.Duration, fault
 	if t.f.bare != nil {
 		return t.f.loadBare(ctx, t.tally, rate, length, fault)
 	}
-	workers, began := len(t.f.nodes)*3/2, time.Now()
+	workers := len(t.f.nodes) * 3 / 2 // See workersOf.
+	began := time.Now()
 	meanSleep := min(busyShare*float64(workers)/float64(rate), 0.5) * float64(time.Second)
 	took, err := t.offer(ctx, t.f, rate, length, fault, t.random.Uint64(), func(due time.Time) {
 		// A request that finds its actor running is no wake, so another follows it.
@@ -78,6 +89,7 @@ func (t *traffic) next(due time.Time, meanSleep float64) request {
 	if t.random.Float64() < newShare {
 		t.active[rank] = nil
 	}
+	// If the actor is busy, try eight other ranks, and then give the rank to another actor.
 	for tries := 0; t.active[rank] == nil || t.busy[t.active[rank]]; tries++ {
 		if t.active[rank] != nil && tries < 8 {
 			rank = t.random.IntN(len(t.active))
@@ -91,9 +103,15 @@ func (t *traffic) next(due time.Time, meanSleep float64) request {
 	}
 	t.busy[t.active[rank]] = true
 	t.sent++
-	// Log-normal, with a p99 of six times the mean.
+	// The sleep is log-normal, with a p99 of six times the mean.
 	sleep := time.Duration(meanSleep * min(math.Exp(t.random.NormFloat64()-0.5), 20))
-	return request{t.active[rank], fmt.Sprint("request-", t.sent), due, sleep, t.random.Float64() < repeatShare}
+	return request{
+		model:  t.active[rank],
+		key:    fmt.Sprint("request-", t.sent),
+		due:    due,
+		sleep:  sleep,
+		repeat: t.random.Float64() < repeatShare,
+	}
 }
 
 // send takes a request to its end, and returns where it found the actor.
@@ -101,17 +119,18 @@ func (t *traffic) send(ctx context.Context, r request) (from string) {
 	ctx, cancel := context.WithTimeout(ctx, giveUp)
 	defer cancel()
 	resp, retried, err := t.call(ctx, r)
-	wait := time.Since(r.due) - r.sleep
+	waited := time.Since(r.due) - r.sleep
 	rollbacks := r.rollbacks
 	switch {
 	case err != nil:
 	case resp.Status == http.StatusOK:
 		from = resp.Header.Get(peer.HeaderWokeFrom)
-		if err = r.answered(r.key, resp); err == nil && r.repeat {
+		err = r.answered(r.key, resp)
+		if err == nil && r.repeat {
 			err = t.repeat(ctx, r, resp)
 		}
-	case isSpent(resp, retried):
-		r.spent(r.key)
+	case lostItsAnswer(resp, retried):
+		r.unanswered(r.key)
 	default:
 		err = fmt.Errorf("actor %s, request %s: %d %s", r.id, r.key, resp.Status, resp.Body)
 	}
@@ -126,34 +145,37 @@ func (t *traffic) send(ctx context.Context, r request) (from string) {
 		t.events["rollbacks"]++
 	}
 	if from != "" {
-		t.waits[from] = append(t.waits[from], wait)
+		t.waits[from] = append(t.waits[from], waited)
 	}
 	return from
 }
 
-// isSpent reports whether a crash has cost a request its answer.
-func isSpent(resp *client.Response, repeated bool) bool {
+// lostItsAnswer reports whether a crash has cost a request its answer.
+func lostItsAnswer(resp *client.Response, repeated bool) bool {
 	code := actor.Code(resp.Header.Get(peer.HeaderError))
 	return code == actor.Interrupted || repeated && (code == actor.RolledBack || code == actor.AlreadyRan)
 }
 
+// repeat sends an answered request again, and checks that the first answer is replayed.
 func (t *traffic) repeat(ctx context.Context, r request, first *client.Response) error {
 	again, _, err := t.call(ctx, r)
-	if err != nil || isSpent(again, true) {
+	if err != nil || lostItsAnswer(again, true) {
 		return err
 	}
-	if again.Header.Get(peer.HeaderReplayed) == "" || !bytes.Equal(again.Body, first.Body) || again.Number(peer.HeaderSeq) != first.Number(peer.HeaderSeq) {
+	replayed := again.Header.Get(peer.HeaderReplayed) != ""
+	same := bytes.Equal(again.Body, first.Body) && again.Number(peer.HeaderSeq) == first.Number(peer.HeaderSeq)
+	if !replayed || !same {
 		return fmt.Errorf("actor %s, request %s: a repeat got %+v, after %+v", r.id, r.key, again, first)
 	}
 	return nil
 }
 
-// call tries one router after another, for as long as it is told to.
+// call tries one router after another, for as long as connections break or answers have Retry-After.
 func (t *traffic) call(ctx context.Context, r request) (_ *client.Response, retried bool, _ error) {
 	header := http.Header{peer.HeaderKey: {r.key}, standin.SleepHeader: {r.sleep.String()}}
 	for ctx.Err() == nil {
 		i := rand.IntN(len(t.f.routers))
-		if t.f.nodes[i].away.Load() {
+		if t.f.nodes[i].down.Load() {
 			continue
 		}
 		resp, err := t.f.routers[i].Call(ctx, r.id, http.MethodPost, "/", header, nil)
@@ -170,7 +192,7 @@ func (t *traffic) call(ctx context.Context, r request) (_ *client.Response, retr
 			return resp, retried, nil
 		}
 		retried = true
-		sleep(ctx, time.Second)
+		_ = wait.Sleep(ctx, time.Second) // The loop's condition checks ctx.
 	}
 	return nil, retried, fmt.Errorf("actor %s, request %s: never served", r.id, r.key)
 }

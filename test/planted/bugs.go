@@ -2,9 +2,9 @@ package main
 
 // bug is one mistake in one step that a promise rests on.
 type bug struct {
-	promise int
+	promise int // promise is the number of the promise, from 1 to 5.
 	name    string
-	step    string // what the sound code makes sure of
+	step    string // step says what the sound code makes sure of.
 	// test catches it, and is TestName or TestName/subtest. If several packages have that test, it is package.TestName.
 	test string
 	// broken replaces sound, which must be in exactly one place outside the tests.

@@ -80,7 +80,7 @@ func run() error {
 			return nil
 		})
 	}
-	_ = trials.Wait() // each trial has printed its own error
+	_ = trials.Wait() // Each trial has printed its own error.
 	if tried == 0 {
 		return errors.New("no bug has such a name: see test/planted/README.md")
 	}
@@ -91,6 +91,7 @@ func run() error {
 	return nil
 }
 
+// wantPass checks that a bug's test passes without the bug.
 func wantPass(source *tree, b bug) error {
 	result, err := source.runTest(source.root, b.test)
 	if err != nil {
@@ -102,7 +103,7 @@ func wantPass(source *tree, b bug) error {
 	return nil
 }
 
-// wantCaught returns the assertion that failed.
+// wantCaught plants a bug in a copy of the tree, and runs the bug's test there. It returns the assertion that failed.
 func wantCaught(source *tree, b bug) (string, error) {
 	dir, err := os.MkdirTemp("", "planted-")
 	if err != nil {

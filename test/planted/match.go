@@ -11,7 +11,7 @@ import (
 type word struct {
 	text   string
 	isName bool
-	offset int // in its file
+	offset int // offset is the word's place in its file.
 }
 
 // split returns the words of some code, which begins at an offset in its file.
@@ -26,15 +26,19 @@ func split(code string, offset int) []word {
 			return words
 		}
 		if kind != token.SEMICOLON {
-			words = append(words, word{cmp.Or(literal, kind.String()), kind == token.IDENT, offset + file.Offset(position)})
+			words = append(words, word{
+				text:   cmp.Or(literal, kind.String()),
+				isName: kind == token.IDENT,
+				offset: offset + file.Offset(position),
+			})
 		}
 	}
 }
 
 // match is a place where some code was found.
 type match struct {
-	start, end int               // offsets in the file
-	newNames   map[string]string // by the old name
+	start, end int               // start and end are offsets in the file.
+	newNames   map[string]string // newNames maps each name in the wanted code to the one that the file now has.
 }
 
 // findAll returns the places in a declaration that have the wanted words.
@@ -43,7 +47,11 @@ func findAll(declaration, wanted []word, allowRenames bool) []match {
 	for i := 0; i+len(wanted) <= len(declaration); i++ {
 		found := declaration[i : i+len(wanted)]
 		newNames, ok := compare(found, wanted)
-		if ok && (len(newNames) == 0 || allowRenames && looksRenamed(declaration, wanted, newNames)) {
+		if !ok {
+			continue
+		}
+		exact := len(newNames) == 0
+		if exact || allowRenames && looksRenamed(declaration, wanted, newNames) {
 			last := found[len(found)-1]
 			matches = append(matches, match{found[0].offset, last.offset + len(last.text), newNames})
 		}
@@ -57,7 +65,9 @@ func compare(found, wanted []word) (newNames map[string]string, ok bool) {
 		if found[i].text == w.text {
 			continue
 		}
-		if !w.isName || !found[i].isName || cmp.Or(newNames[w.text], found[i].text) != found[i].text {
+		bothNames := w.isName && found[i].isName
+		earlier, renamedBefore := newNames[w.text]
+		if !bothNames || renamedBefore && earlier != found[i].text {
 			return nil, false
 		}
 		if newNames == nil {
@@ -69,18 +79,18 @@ func compare(found, wanted []word) (newNames map[string]string, ok bool) {
 }
 
 // looksRenamed tells renamed code from other code of the same shape. The old names must be gone
-// from the whole declaration, and at least as many names must have stayed as have changed.
+// from the whole declaration, and at least as many names must have been kept as have changed.
 func looksRenamed(declaration, wanted []word, newNames map[string]string) bool {
 	if slices.ContainsFunc(declaration, func(w word) bool { return newNames[w.text] != "" }) {
 		return false
 	}
-	stayed := map[string]bool{}
+	kept := map[string]bool{}
 	for _, w := range wanted {
 		if w.isName && newNames[w.text] == "" {
-			stayed[w.text] = true
+			kept[w.text] = true
 		}
 	}
-	return len(stayed) >= len(newNames)
+	return len(kept) >= len(newNames)
 }
 
 // rename gives some code its new names.

@@ -19,6 +19,7 @@ func formatTable() string {
 	return text.String()
 }
 
+// writeTable replaces the table in README.md. It finds that file by the test that lies beside it.
 func writeTable(source *tree) error {
 	dir, err := source.findTest("TestTheTableListsEveryBug")
 	if err != nil {

@@ -15,16 +15,16 @@ import (
 // tree is the repository's source. A bug names no file and no package, so code and tests may move.
 type tree struct {
 	root         string
-	files        []string            // all of them, from the root
-	declarations []declaration       // of the Go files that are not tests
-	testDirs     map[string][]string // by the name of a test, with and without that of its package
+	files        []string            // files has the path of every file, from the root.
+	declarations []declaration       // declarations are those of the Go files that are not tests.
+	testDirs     map[string][]string // testDirs maps "TestName" and "package.TestName" to the folders that have it.
 }
 
 // declaration is a function, or another declaration at the top of a file.
 type declaration struct {
 	file  string
-	name  string // empty unless it is a function
-	text  []byte // of the whole file
+	name  string // name is empty unless the declaration is a function.
+	text  []byte // text is that of the whole file.
 	words []word
 }
 
@@ -55,6 +55,7 @@ func readTree(root string) (*tree, error) {
 	return t, err
 }
 
+// readGoFile notes a file's declarations, or its tests if it is a test file.
 func (t *tree) readGoFile(name string) error {
 	text, err := os.ReadFile(filepath.Join(t.root, name))
 	if err != nil {
@@ -73,7 +74,8 @@ func (t *tree) readGoFile(name string) error {
 		if !strings.HasSuffix(name, "_test.go") {
 			start := positions.Position(decl.Pos()).Offset
 			end := positions.Position(decl.End()).Offset
-			t.declarations = append(t.declarations, declaration{name, function, text, split(string(text[start:end]), start)})
+			words := split(string(text[start:end]), start)
+			t.declarations = append(t.declarations, declaration{file: name, name: function, text: text, words: words})
 		} else if strings.HasPrefix(function, "Test") {
 			for _, test := range []string{function, file.Name.Name + "." + function} {
 				t.testDirs[test] = append(t.testDirs[test], filepath.Dir(name))

@@ -75,9 +75,10 @@ func copyFile(from, to string) error {
 
 // result is one run of one test.
 type result struct {
-	outcome string // "pass", "fail" or "skip"; empty if the test did not build, or did not end
+	// outcome is "pass", "fail" or "skip". It is empty if the test did not build, or did not end.
+	outcome string
 	output  string
-	// firstError is the first line that it gave to t.Error or t.Fatal.
+	// firstError is the first line that the test gave to t.Error or t.Fatal.
 	firstError string
 }
 
@@ -87,16 +88,17 @@ func (t *tree) runTest(root, test string) (result, error) {
 	if err != nil {
 		return result{}, err
 	}
-	test = test[strings.Index(test, "Test"):] // without its package
+	test = test[strings.Index(test, "Test"):] // This drops the package's name.
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(test), "/", "$/^") + "$"
 	cmd := exec.Command("go", "test", "-json", "-count=1", "-vet=off", "-parallel=2", "-timeout="+testTimeout, "-run="+pattern, "./"+dir)
 	cmd.Dir = root
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
-	events, _ := cmd.Output() // the events say how the test ended
+	events, _ := cmd.Output() // The events say how the test ended.
 	return parseResult(events, test, stderr.String())
 }
 
+// parseResult reads the output of `go test -json`.
 func parseResult(events []byte, test, stderr string) (result, error) {
 	var r result
 	var output strings.Builder

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/wait"
 )
 
 // patience is how long a request may wait to be delivered. It only ends a wake or a save that hangs.
@@ -36,8 +37,8 @@ type result struct {
 // runner runs jobs on a cluster, each in a new actor.
 type runner struct {
 	client *client.Client
-	nodes  []string
-	actors atomic.Int64
+	nodes  []string     // nodes has the name of each node.
+	actors atomic.Int64 // actors counts the actors, to give each a name.
 }
 
 func (r *runner) newActor(ctx context.Context) (id string, err error) {
@@ -45,6 +46,7 @@ func (r *runner) newActor(ctx context.Context) (id string, err error) {
 	return id, r.client.CreateActor(ctx, id, template)
 }
 
+// listJobs asks a guest which jobs its root file system has.
 func (r *runner) listJobs(ctx context.Context) (jobs []string, err error) {
 	id, err := r.newActor(ctx)
 	if err != nil {
@@ -104,10 +106,12 @@ func (r *runner) follow(ctx context.Context, id, job string, sleeps bool, res *r
 		return fmt.Errorf("start: %w", err)
 	}
 	// Many jobs end within a second, so the first sleep comes sooner, at a random time.
-	for wait := rand.N(*every); res.Tests == nil; wait = *every {
-		time.Sleep(wait)
+	for awake := rand.N(*every); res.Tests == nil; awake = *every {
+		if err := wait.Sleep(ctx, awake); err != nil {
+			return err
+		}
 		if sleeps {
-			if err := r.sleep(ctx, id, answer.Header.Get("Torpor-Node")); err != nil {
+			if err := r.putToSleep(ctx, id, answer.Header.Get("Torpor-Node")); err != nil {
 				return fmt.Errorf("sleep %d: %w", res.Sleeps+1, err)
 			}
 			res.Sleeps++
@@ -122,8 +126,8 @@ func (r *runner) follow(ctx context.Context, id, job string, sleeps bool, res *r
 	return nil
 }
 
-// sleep puts an actor to sleep, which is running on the node from.
-func (r *runner) sleep(ctx context.Context, id, from string) error {
+// putToSleep puts an actor to sleep, in the way that -park chooses. from is the node that runs it.
+func (r *runner) putToSleep(ctx context.Context, id, from string) error {
 	if !*park {
 		return r.dropAndMove(ctx, id, from)
 	}
@@ -140,10 +144,10 @@ func (r *runner) sleep(ctx context.Context, id, from string) error {
 	if _, err := r.request(ctx, http.MethodPost, id, "/prefetch", ""); err != nil {
 		return fmt.Errorf("prefetch: %w", err)
 	}
-	time.Sleep(rand.N(prefetchTakes))
-	return nil
+	return wait.Sleep(ctx, rand.N(prefetchTakes))
 }
 
+// dropAndMove drops an actor from every cache, and wakes it on a node other than from.
 func (r *runner) dropAndMove(ctx context.Context, id, from string) error {
 	if _, err := r.request(ctx, http.MethodPost, id, "/pause?drop=true", ""); err != nil {
 		return fmt.Errorf("pause: %w", err)

@@ -71,8 +71,11 @@ func run(ctx context.Context) (err error) {
 	}
 	// The long lease outlasts a stall of the machine, which would roll actors back.
 	running, err := cluster.Launch(ctx, cluster.Options{
-		Program: path, Dir: dir, Nodes: 3, Workers: *parallel,
-		Args: []string{"--deny-egress", "0.0.0.0/0,::/0", "--lease", "1m", "--node-memory", "4GiB", "--node-cache", "1GiB"},
+		Program: path,
+		Dir:     dir,
+		Nodes:   3,
+		Workers: *parallel,
+		Args:    []string{"--deny-egress", "0.0.0.0/0,::/0", "--lease", "1m", "--node-memory", "4GiB", "--node-cache", "1GiB"},
 	})
 	if err != nil {
 		return err
@@ -105,6 +108,7 @@ func createTemplate(ctx context.Context, c *client.Client) error {
 	return err
 }
 
+// chooseJobs returns the jobs that -command or -run ask for.
 func chooseJobs(ctx context.Context, r *runner) ([]string, error) {
 	if *command != "" {
 		return []string{"shell/" + *command}, nil
@@ -124,6 +128,7 @@ func chooseJobs(ctx context.Context, r *runner) ([]string, error) {
 	return jobs, nil
 }
 
+// compareAll runs each job without sleeps and with them, and prints what differs.
 func compareAll(ctx context.Context, r *runner, jobs []string) error {
 	var total tally
 	group, ctx := errgroup.WithContext(ctx)
@@ -148,7 +153,7 @@ func compareAll(ctx context.Context, r *runner, jobs []string) error {
 	return total.finish()
 }
 
-// keepLogs copies the nodes' logs, which have the last words of any sentry that crashed, to the results.
+// keepLogs copies the nodes' logs, which have the output of any sentry that crashed, to the results.
 func keepLogs(running *cluster.Running) error {
 	for _, node := range running.Info().Role(cluster.RoleNode) {
 		log, err := os.ReadFile(node.Log())

@@ -13,12 +13,13 @@ type tally struct {
 	mu          sync.Mutex
 	jobs        int
 	sleeps      int
-	passedAwake int // tests that passed with no sleeps
-	broken      int // those of them that did not pass with sleeps
-	lostAwake   int // actors lost with no sleeps
-	lostAsleep  int // actors lost with sleeps
+	passedAwake int // passedAwake counts the tests that passed with no sleeps.
+	broken      int // broken counts those of them that did not pass with sleeps.
+	lostAwake   int // lostAwake counts the actors that were lost with no sleeps.
+	lostAsleep  int // lostAsleep counts the actors that were lost with sleeps.
 }
 
+// add compares the two results of one job.
 func (t *tally) add(job string, awake, asleep result) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

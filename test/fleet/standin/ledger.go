@@ -9,7 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// Entries lie end to end, and each begins with its key.
+// entrySize is the length of one entry in image.Entries. The entries lie end to end, and each begins with its key.
 var entrySize = binary.Size(actor.Entry{})
 
 func (g *guest) Lookup(_ context.Context, key [16]byte) (e actor.Entry, found bool, err error) {
@@ -27,7 +27,7 @@ func (g *guest) Lookup(_ context.Context, key [16]byte) (e actor.Entry, found bo
 func (g *guest) Add(e actor.Entry) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.Entries, _ = binary.Append(g.Entries, binary.LittleEndian, e) // its size is fixed
+	g.Entries, _ = binary.Append(g.Entries, binary.LittleEndian, e) // This cannot fail, because an entry has a fixed size.
 }
 
 func (g *guest) Keep(seq actor.Seq, answer []byte) {

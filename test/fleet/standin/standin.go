@@ -31,9 +31,12 @@ const (
 	// SleepHeader says how long a request keeps its worker.
 	SleepHeader = "Sleep"
 
-	build        = "standin"
+	// build is the name of the only sandbox build.
+	build = "standin"
+	// cachedActors is how many actors' packs a node caches. It is a judgement.
 	cachedActors = 64
-	keptAnswers  = 4
+	// keptAnswers is how many of its latest answers a guest can replay. A client repeats only its last request.
+	keptAnswers = 4
 )
 
 // Next returns the state that a request leaves. A guest begins at "", and answers with the state that the request found.
@@ -45,21 +48,23 @@ func Next(state, id, key string) string {
 // image is what a checkpoint holds.
 type image struct {
 	State   string
-	Entries []byte // see ledger.go
+	Entries []byte // Entries is the ledger of request keys. See ledger.go.
 	Answers map[actor.Seq][]byte
 }
 
+// cached is the pack of an actor's latest checkpoint on this node.
 type cached struct {
 	root actor.Root
 	pack []byte
 }
 
+// runtime is a node.Runtime with no sandboxes.
 type runtime struct {
 	store  store.Store
-	stored atomic.Int64
+	stored atomic.Int64 // stored counts the packs that have been saved.
 
 	mu    sync.Mutex
-	cache map[actor.UID]cached // in place of the disk cache
+	cache map[actor.UID]cached // cache takes the place of the node's disk cache.
 }
 
 // New returns a runtime that saves to st.
@@ -71,7 +76,7 @@ func (rt *runtime) Start(ctx context.Context, rec actor.Record, _ actor.Template
 	if root.IsZero() {
 		return g, nil
 	}
-	pack := rt.recall(root)
+	pack := rt.cachedPack(root)
 	if pack == nil {
 		var err error
 		pack, err = rt.store.Read(ctx, root.Pack, 0, int(root.Length), func(pack []byte) error {
@@ -112,7 +117,8 @@ func rootOf(id actor.PackID, pack []byte) actor.Root {
 	return actor.Root{Pack: id, Length: uint32(len(pack)), Sum: [16]byte(sum[:])}
 }
 
-func (rt *runtime) recall(root actor.Root) []byte {
+// cachedPack returns the pack of a checkpoint, or nil if the cache does not have it.
+func (rt *runtime) cachedPack(root actor.Root) []byte {
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
 	if c := rt.cache[root.Pack.Owner]; c.root == root {
@@ -121,7 +127,8 @@ func (rt *runtime) recall(root actor.Root) []byte {
 	return nil
 }
 
-func (rt *runtime) remember(c cached) {
+// addToCache makes room by evicting packs at random.
+func (rt *runtime) addToCache(c cached) {
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
 	for uid := range rt.cache {
@@ -133,7 +140,7 @@ func (rt *runtime) remember(c cached) {
 	rt.cache[c.root.Pack.Owner] = c
 }
 
-func (rt *runtime) Cached(root actor.Root) bool { return rt.recall(root) != nil }
+func (rt *runtime) Cached(root actor.Root) bool { return rt.cachedPack(root) != nil }
 func (rt *runtime) Stored() int64               { return rt.stored.Load() }
 
 func (rt *runtime) Drop(uid actor.UID, disk bool) {
@@ -144,6 +151,7 @@ func (rt *runtime) Drop(uid actor.UID, disk bool) {
 	}
 }
 
+// guest stands in for one running actor.
 type guest struct {
 	rt     *runtime
 	uid    actor.UID
@@ -152,9 +160,9 @@ type guest struct {
 	once   sync.Once
 	done   chan struct{}
 
-	// A node makes one save at a time.
-	next  actor.PackID
-	packs []actor.PackID // the head's, and those written since
+	// These two need no lock, because a node makes one save at a time.
+	next  actor.PackID   // next is the id that the next pack gets.
+	packs []actor.PackID // packs lists the head's pack, and those that were written since.
 
 	mu sync.Mutex
 	image
@@ -166,6 +174,7 @@ func (g *guest) Dial(context.Context, int) (net.Conn, error) {
 	return outside, nil
 }
 
+// serve answers one request with the state that the request found.
 func (g *guest) serve(conn net.Conn) {
 	defer conn.Close()
 	req, err := http.ReadRequest(bufio.NewReader(conn))
@@ -186,9 +195,18 @@ func (g *guest) serve(conn net.Conn) {
 
 func (g *guest) SetLimits(actor.Limits) error { return nil }
 
-func (g *guest) SetGate(node.Gate)     {}
-func (g *guest) Freeze() error         { g.frozen.Store(true); return nil }
-func (g *guest) Thaw() error           { g.frozen.Store(false); return nil }
+func (g *guest) SetGate(node.Gate) {}
+
+func (g *guest) Freeze() error {
+	g.frozen.Store(true)
+	return nil
+}
+
+func (g *guest) Thaw() error {
+	g.frozen.Store(false)
+	return nil
+}
+
 func (g *guest) Ledger() node.Ledger   { return g }
 func (g *guest) Resident() int64       { return Bytes }
 func (g *guest) Halt()                 { g.halted.Store(true) }
@@ -215,6 +233,7 @@ func (g *guest) Cut() (node.Cut, error) {
 	return cut{g, pack, build}, err
 }
 
+// cut is a checkpoint that has not been saved yet. Its build is empty if the guest was halted.
 type cut struct {
 	g     *guest
 	pack  []byte
@@ -228,14 +247,15 @@ func (c cut) Save(ctx context.Context, fence actor.Fence) (actor.Root, []actor.P
 	if g.next.Fence != fence {
 		g.next = actor.PackID{Owner: g.uid, Fence: fence}
 	}
-	root, dropped := rootOf(g.next, c.pack), g.packs
+	root := rootOf(g.next, c.pack)
+	dropped := g.packs
 	g.packs = append(g.packs, g.next)
 	g.next.N++
 	if err := g.rt.store.Put(ctx, root.Pack, c.pack); err != nil {
 		return actor.Root{}, nil, err
 	}
 	g.rt.stored.Add(1)
-	g.rt.remember(cached{root, c.pack})
+	g.rt.addToCache(cached{root, c.pack})
 	return root, dropped, nil
 }
 
