@@ -67,7 +67,17 @@ func TestRegister(t *testing.T) {
 
 		var fields map[string]any
 		a.do(http.MethodGet, "", nil).ok().decode(&fields)
-		for name, want := range map[string]any{"id": a.id, "template": template, "state": "asleep", "node": "", "epoch": 0, "checkpoint": 0, "rollbacks": 0, "lost": []int{}} {
+		wanted := map[string]any{
+			"id":         a.id,
+			"template":   template,
+			"state":      "asleep",
+			"node":       "",
+			"epoch":      0,
+			"checkpoint": 0,
+			"rollbacks":  0,
+			"lost":       []int{},
+		}
+		for name, want := range wanted {
 			rig.Equal(t, name, string(marshal(fields[name])), string(marshal(want)))
 		}
 		rig.Equal(t, "Torpor-Woke-From after a GET", a.call("/x").ok().wokeFrom(), "template")

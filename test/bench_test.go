@@ -78,7 +78,8 @@ func TestBenchCrowds(t *testing.T) {
 	for _, kind := range []string{"storm", "thrash"} { // storm has packed in it
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			report := runBench(t, nil, kind, "--nodes=1", "--workers=1", "--per-worker=4", "--scale=0.01", "--duration=6s", "--", "--node-memory=512MiB")
+			report := runBench(t, nil, kind, "--nodes=1", "--workers=1", "--per-worker=4", "--scale=0.01", "--duration=6s",
+				"--", "--node-memory=512MiB")
 			if report.Checked < 2*report.Actors+10 {
 				t.Errorf("only %d answers", report.Checked)
 			}

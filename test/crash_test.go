@@ -179,7 +179,9 @@ func (d *diary) checkRecovery() {
 	d.model.Rewind(audit.Place)
 	rig.Check(t, d.model.CheckAudit(audit))
 	d.checkpoint = r.checkpoint()
-	d.epoch, d.rollbacks, d.floor = r.epoch(), r.rollbacks(), audit.Before
+	d.epoch = r.epoch()
+	d.rollbacks = r.rollbacks()
+	d.floor = audit.Before
 }
 
 func TestAwkwardGuestOutlivesItsNode(t *testing.T) {

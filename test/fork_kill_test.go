@@ -63,7 +63,8 @@ func (f *family) work(m *member) {
 	f.t.Helper()
 	for {
 		note := rig.NewName("n")
-		r, _ := f.insist(http.MethodPost, client.ActorPath(m.name, fmt.Sprintf("/%s?keep=%d", note, min(len(m.notes), 4))), nil, "Idempotency-Key: "+note)
+		path := client.ActorPath(m.name, fmt.Sprintf("/%s?keep=%d", note, min(len(m.notes), 4)))
+		r, _ := f.insist(http.MethodPost, path, nil, "Idempotency-Key: "+note)
 		if slices.Contains([]string{"interrupted", "rolled_back", "already_ran"}, r.Header.Get("Torpor-Error")) {
 			m.notes = append(m.notes, note)
 			continue
@@ -77,7 +78,9 @@ func (f *family) work(m *member) {
 		if want := slices.Concat(m.notes[:least], rest, []string{note}); !slices.Equal(got, want) {
 			f.t.Fatalf("%+v holds %v, with %d rollbacks", *m, got, r.rollbacks())
 		}
-		m.notes, m.sure, m.rollbacks = got, len(got), r.rollbacks()
+		m.notes = got
+		m.sure = len(got)
+		m.rollbacks = r.rollbacks()
 		return
 	}
 }

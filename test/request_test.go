@@ -124,7 +124,8 @@ func TestBadRequestsAreNotDelivered(t *testing.T) {
 		defer resp.Body.Close()
 		body, err := io.ReadAll(resp.Body)
 		rig.Check(t, err)
-		reply{&client.Response{Status: resp.StatusCode, Header: resp.Header, Body: body}, t}.refused(http.StatusRequestEntityTooLarge, "too_large")
+		answer := &client.Response{Status: resp.StatusCode, Header: resp.Header, Body: body}
+		reply{answer, t}.refused(http.StatusRequestEntityTooLarge, "too_large")
 		a.noted("longest")
 	})
 }
@@ -221,7 +222,8 @@ func TestGuestCrash(t *testing.T) {
 		a.call("/fatal?crash=exit", "Idempotency-Key: fatal").refused(http.StatusBadGateway, "interrupted")
 
 		s := a.status()
-		if s.Checkpoint < lost.checkpoint() || s.Checkpoint < saved.epoch() || s.Checkpoint >= lost.epoch() || s.Rollbacks != 1 || len(s.Lost) != 1 {
+		if s.Checkpoint < lost.checkpoint() || s.Checkpoint < saved.epoch() || s.Checkpoint >= lost.epoch() ||
+			s.Rollbacks != 1 || len(s.Lost) != 1 {
 			t.Fatalf("the status is %+v, after epoch %d was saved and %d lost", s, saved.epoch(), lost.epoch())
 		}
 		if l := s.Lost[0]; uint64(l.First) <= saved.seq() || uint64(l.First) > lost.seq() || uint64(l.Last) <= lost.seq() {
@@ -242,7 +244,8 @@ func TestGuestCrash(t *testing.T) {
 			} else {
 				again.replays(saved)
 			}
-			rig.Equal(t, "Torpor-Rollbacks of a pause", a.do(http.MethodPost, "/pause?drop=true", nil, "Torpor-Expect-Rollbacks: 1").ok().rollbacks(), 1)
+			paused := a.do(http.MethodPost, "/pause?drop=true", nil, "Torpor-Expect-Rollbacks: 1").ok()
+			rig.Equal(t, "Torpor-Rollbacks of a pause", paused.rollbacks(), 1)
 		}
 		a.noted("saved stale")
 	})

@@ -126,7 +126,8 @@ func local(t *testing.T, dir, script string) string {
 func TestCopy(t *testing.T) {
 	t.Parallel()
 	b, dir := newBox(t), t.TempDir()
-	local(t, dir, `umask 022; mkdir -p tree/{empty,sub} back; cd tree; echo a >'sub/a b'; touch -d 2020-02-02 sub/*; install /bin/true run; ln -s /etc/passwd link; chmod 555 sub`)
+	local(t, dir, `umask 022; mkdir -p tree/{empty,sub} back; cd tree; echo a >'sub/a b'; touch -d 2020-02-02 sub/*
+		install /bin/true run; ln -s /etc/passwd link; chmod 555 sub`)
 	large := make([]byte, 12<<20)
 	rand.Read(large)
 	rig.Check(t, os.WriteFile(dir+"/tree/large", large, 0o600))

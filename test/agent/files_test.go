@@ -40,8 +40,10 @@ func TestFiles(t *testing.T) {
 		io.WriteString(w, "in "+name)
 	}
 	parts.Close()
-	rig.Equal(t, "a form", string(b.raw("POST", "files", form.String(), "Content-Type", parts.FormDataContentType(), "X-Metadata-Kind", "test").Body),
-		`[{"name":"one","type":"file","path":"/home/user/a/b/one","metadata":{"kind":"test"}},{"name":"two é","type":"file","path":"/tmp/two é","metadata":{"kind":"test"}}]`)
+	uploaded := b.raw("POST", "files", form.String(), "Content-Type", parts.FormDataContentType(), "X-Metadata-Kind", "test")
+	rig.Equal(t, "a form", string(uploaded.Body),
+		`[{"name":"one","type":"file","path":"/home/user/a/b/one","metadata":{"kind":"test"}},`+
+			`{"name":"two é","type":"file","path":"/tmp/two é","metadata":{"kind":"test"}}]`)
 	z := gzip.NewWriter(&zipped)
 	io.WriteString(z, "0123456789")
 	z.Close()
@@ -58,7 +60,8 @@ func TestFiles(t *testing.T) {
 	rig.Equal(t, "an empty file's length", b.raw("GET", "files?path=empty", "").Header.Get("Content-Length"), "0")
 	for call, want := range map[string]int{
 		"GET files?path=gone": 404, "GET files?path=a": 400, "GET files?path=fifo": 400, "POST files?path=fifo": 400, "POST files": 400,
-		"GET files?path=empty&username=stranger": 401, "POST files?path=empty&offset=5": 400, "POST files?path=empty/below": 400, "GET health": 204,
+		"GET files?path=empty&username=stranger": 401, "POST files?path=empty&offset=5": 400,
+		"POST files?path=empty/below": 400, "GET health": 204,
 	} {
 		method, path, _ := strings.Cut(call, " ")
 		rig.Equal(t, call, b.raw(method, path, "").Status, want)
@@ -66,7 +69,8 @@ func TestFiles(t *testing.T) {
 
 	e, err := b.Stat(b.ctx, "a/b/one")
 	rig.Check(t, err)
-	rig.Equal(t, "an entry", fmt.Sprintln(e.Type, e.Size, e.Permissions, e.Owner, e.Group, e.Metadata), "FILE_TYPE_FILE 10 -rw-r--r-- user user map[kind:test]\n")
+	rig.Equal(t, "an entry", fmt.Sprintln(e.Type, e.Size, e.Permissions, e.Owner, e.Group, e.Metadata),
+		"FILE_TYPE_FILE 10 -rw-r--r-- user user map[kind:test]\n")
 	rig.Check(t, b.WriteFile(b.ctx, "a/b/one", strings.NewReader("new")))
 	rig.Check(t, b.MakeDir(b.ctx, "a/c/d/e"))
 	rig.Check(t, b.Move(b.ctx, "a/b/one", "a/f/one"))

@@ -24,7 +24,8 @@ func TestBaseHasWhatACodingAgentNeeds(t *testing.T) {
 	rig.Equal(t, "the user", b.sh(`echo $(id -un) $USER $HOME $PWD $(sudo id -u)`), "user user /home/user /home/user 0")
 	b.sh(`set -e; git init -q repo; curl --version; python3 -c 'import ssl, venv, ensurepip'; node -e 1; npm --version`)
 	rig.Equal(t, "output by name", b.sh(`echo a >/dev/stdout; cat /dev/stdin`), "a")
-	rig.Equal(t, "the agent, to the guest's own processes", b.sh(`for host in localhost 169.254.7.2; do curl -s $host:49983/envs || echo shut; done`), "shut\nshut")
+	rig.Equal(t, "the agent, to the guest's own processes",
+		b.sh(`for host in localhost 169.254.7.2; do curl -s $host:49983/envs || echo shut; done`), "shut\nshut")
 	b.User = "root"
 	rig.Equal(t, "root", b.sh(`kill 1; echo $(id -u) $PWD`), "0 /root")
 	rig.Equal(t, "rollbacks", b.status().Rollbacks, 0)
@@ -230,7 +231,8 @@ func TestOnlyAnAdminMayTakeTheNameOfBase(t *testing.T) {
 	rig.Check(t, err)
 	var made struct{ Token string }
 	rig.Check(t, json.Unmarshal(resp.Body, &made))
-	resp, err = client.New(admin.URL, made.Token).Do(t.Context(), http.MethodPost, "/v1/actors/bait/snapshot", nil, strings.NewReader(`{"name": "base"}`))
+	tenant := client.New(admin.URL, made.Token)
+	resp, err = tenant.Do(t.Context(), http.MethodPost, "/v1/actors/bait/snapshot", nil, strings.NewReader(`{"name": "base"}`))
 	rig.Check(t, err)
 	rig.Equal(t, "the refusal, which is not just that the name is taken", resp.Status, http.StatusForbidden)
 }

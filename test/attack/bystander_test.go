@@ -140,7 +140,8 @@ func (r hogCluster) beside(t *testing.T, attack func()) {
 	for _, a := range bystanders {
 		a.neverRolledBack()
 	}
-	t.Logf("the node had at most %v; a bystander waited at most %v, and %v to wake", peak, slowest[0].Round(time.Millisecond), slowest[1].Round(time.Millisecond))
+	t.Logf("the node had at most %v; a bystander waited at most %v, and %v to wake",
+		peak, slowest[0].Round(time.Millisecond), slowest[1].Round(time.Millisecond))
 	if peak.heap > most.heap || peak.descriptors > most.descriptors || peak.threads > most.threads || peak.sockets > most.sockets {
 		t.Errorf("the node may have only %v", most)
 	}

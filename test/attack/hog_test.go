@@ -144,7 +144,8 @@ func TestFloods(t *testing.T) {
 	r.attack(t, "endless headers", template, func(t *testing.T, a actor) {
 		const ok, chunked = "HTTP/1.1 200 OK\r\n", "Transfer-Encoding: chunked\r\n\r\n"
 		for _, answer := range [][2]string{
-			{ok + "A: ", "a"}, {ok, "A: a\r\n"}, {"", "HTTP/1.1 100 Continue\r\n\r\n"}, {ok + chunked + "0\r\n", "A: a\r\n"}, {ok + chunked + "1;", "a"},
+			{ok + "A: ", "a"}, {ok, "A: a\r\n"}, {"", "HTTP/1.1 100 Continue\r\n\r\n"},
+			{ok + chunked + "0\r\n", "A: a\r\n"}, {ok + chunked + "1;", "a"},
 		} {
 			if body, err := a.post("/http/raw?" + url.Values{"n": {"1000"}, "start": answer[:1], "more": answer[1:]}.Encode()); err == nil {
 				t.Errorf("%q gave %.100q", answer, body)

@@ -87,7 +87,8 @@ type reachCluster struct {
 }
 
 func newReachCluster(t *testing.T) reachCluster {
-	r := reachCluster{testCluster: newCluster(t, cluster.Options{Nodes: 3, Workers: 4, Netns: true, Args: []string{"--node-memory", "1GiB", "--deny-egress", natAddress}})}
+	args := []string{"--node-memory", "1GiB", "--deny-egress", natAddress}
+	r := reachCluster{testCluster: newCluster(t, cluster.Options{Nodes: 3, Workers: 4, Netns: true, Args: args})}
 	info := r.Info()
 	nodes := info.Role(cluster.RoleNode)
 	store := info.Role(cluster.RoleStore)[0]

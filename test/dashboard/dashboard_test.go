@@ -67,7 +67,8 @@ func (r fixture) signingIn(t *testing.T) {
 	p.signIn(r.Info().Token)
 	p.shows("#in-use p, #registered, .node b", `0 of 6 \| node-1 \| node-2 \| node-3 \| 0 registered`)
 	p.shows("#found", "There are no actors yet.*")
-	p.yields(`[document.cookie.length, localStorage.length, sessionStorage.length, (await indexedDB.databases()).length, token.value.length]`, "0,0,0,0,0")
+	p.yields(`[document.cookie.length, localStorage.length, sessionStorage.length,
+		(await indexedDB.databases()).length, token.value.length]`, "0,0,0,0,0")
 
 	p.do(chromedp.Click(chromedp.CSS("#sign-out")))
 	p.shows("#sign-in button, #app", "Sign in")
@@ -90,7 +91,8 @@ func (r fixture) aWorkerFillsAndEmpties(t *testing.T) {
 	waiting, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	for range 3 {
-		go r.api.Call(waiting, "bob-1", http.MethodGet, "/?sleep=3600", http.Header{"Torpor-Wait": {"5m"}}, nil) //nolint:errcheck // it is given up
+		waitsLong := http.Header{"Torpor-Wait": {"5m"}}
+		go r.api.Call(waiting, "bob-1", http.MethodGet, "/?sleep=3600", waitsLong, nil) // The test gives this call up.
 	}
 	p.shows("#held p, .mailbox", `2 \| bob-1 2 requests .* on node-\d`)
 	giveUp()
@@ -133,7 +135,8 @@ func (r fixture) aTimelineOutlivesItsNode(t *testing.T) {
 
 	cmd := exec.CommandContext(t.Context(), "../../bin/torpor", "actor", "timeline", "cy")
 	cmd.Env = append(os.Environ(), "TORPOR_URL="+r.api.URL, "TORPOR_TOKEN="+r.Info().Token)
-	if out, err := cmd.CombinedOutput(); err != nil || !regexp.MustCompile(`(?s)node-1 -> node-3 .*node lost, rolled back, lost 2-3\n.*status 3.*lost 4\n`).Match(out) {
+	timeline := regexp.MustCompile(`(?s)node-1 -> node-3 .*node lost, rolled back, lost 2-3\n.*status 3.*lost 4\n`)
+	if out, err := cmd.CombinedOutput(); err != nil || !timeline.Match(out) {
 		t.Errorf("%v:\n%s", err, out)
 	}
 	p.enter("#prefix", "nobody\r")
@@ -191,7 +194,8 @@ func (r fixture) aThousandNodes(t *testing.T) {
 	rig.Check(t, err)
 	o.Nodes = nil
 	for i := range 1000 {
-		o.Nodes = append(o.Nodes, actor.NodeOverview{Name: fmt.Sprint("n", i), State: "up", Workers: 2, Running: []actor.Worker{{ID: actor.ID(fmt.Sprint("a", i))}}})
+		running := []actor.Worker{{ID: actor.ID(fmt.Sprint("a", i))}}
+		o.Nodes = append(o.Nodes, actor.NodeOverview{Name: fmt.Sprint("n", i), State: "up", Workers: 2, Running: running})
 	}
 	o.Nodes[700].State = "silent"
 	o.Nodes[700].Running = []actor.Worker{}
@@ -200,7 +204,8 @@ func (r fixture) aThousandNodes(t *testing.T) {
 		m.showCluster(%s);
 		document.querySelector(".tile[data-node=n900]").click();
 		const all = (selector) => [...document.querySelectorAll(selector)];
-		return [all(".tile").length, all(".node b").map((e) => e.innerText), all(".slot.busy")[0].innerText, document.querySelector("#node-count").innerText];
+		return [all(".tile").length, all(".node b").map((e) => e.innerText),
+			all(".slot.busy")[0].innerText, document.querySelector("#node-count").innerText];
 	})`, overview), "1000,n900,n700,n0,n1,a900,1,000 nodes · 1 silent")
 }
 

@@ -82,7 +82,8 @@ func open(t *testing.T, browser context.Context, router string) *page {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		for _, url := range p.urls {
-			if !strings.HasPrefix(url, router+"/") || slices.ContainsFunc(p.tokens, func(token string) bool { return strings.Contains(url, token) }) {
+			holds := func(token string) bool { return strings.Contains(url, token) }
+			if !strings.HasPrefix(url, router+"/") || slices.ContainsFunc(p.tokens, holds) {
 				t.Errorf("the page asked for %s", url)
 			}
 		}
@@ -130,7 +131,8 @@ func (p *page) yields(script, want string) {
 func (p *page) shows(selector, pattern string) {
 	p.t.Helper()
 	script := fmt.Sprintf(`(() => {
-		const text = [...document.querySelectorAll(%q)].filter((e) => e.checkVisibility()).map((e) => e.innerText.replace(/\s+/g, " ").trim()).join(" | ");
+		const text = [...document.querySelectorAll(%q)].filter((e) => e.checkVisibility())
+			.map((e) => e.innerText.replace(/\s+/g, " ").trim()).join(" | ");
 		return new RegExp(%q).test(text) ? "" : "'" + text + "'";
 	})()`, selector, "^(?:"+pattern+")$")
 	poll.Eventually(p.t, func() error {

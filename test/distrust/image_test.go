@@ -67,8 +67,10 @@ func (r *testCluster) importImage(t *testing.T, template string, config v1.Confi
 	rig.Check(t, remote.Write(ref, image, remote.WithAuth(&authn.Basic{Username: "user", Password: imagePassword})))
 
 	docker := t.TempDir()
-	rig.Check(t, os.WriteFile(filepath.Join(docker, "config.json"), fmt.Appendf(nil, `{"auths":{"%s":{"auth":%q}}}`, server.Listener.Addr(), imageLogin), 0o600))
-	return r.createTemplate(template, []string{"DOCKER_CONFIG=" + docker}, append([]string{"--image", ref.String(), "--copy", guestTree + ":/"}, args...)...)
+	login := fmt.Appendf(nil, `{"auths":{"%s":{"auth":%q}}}`, server.Listener.Addr(), imageLogin)
+	rig.Check(t, os.WriteFile(filepath.Join(docker, "config.json"), login, 0o600))
+	flags := append([]string{"--image", ref.String(), "--copy", guestTree + ":/"}, args...)
+	return r.createTemplate(template, []string{"DOCKER_CONFIG=" + docker}, flags...)
 }
 
 // Most attacks on the unpacker are in package volume, and on layers in package rootfs. These go all the way.
@@ -86,7 +88,14 @@ func TestAHostileRootFileSystemStaysInItsVolume(t *testing.T) {
 	}
 	before := state()
 
-	links := map[string]string{"etc/passwd": secret, "etc/hosts": secret, "etc/group": up + secret, "out": outside, "climb": up + outside, "magic": "/proc/self/root" + outside}
+	links := map[string]string{
+		"etc/passwd": secret,
+		"etc/hosts":  secret,
+		"etc/group":  up + secret,
+		"out":        outside,
+		"climb":      up + outside,
+		"magic":      "/proc/self/root" + outside,
+	}
 	folder := t.TempDir()
 	rig.Check(t, os.Mkdir(filepath.Join(folder, "etc"), 0o755))
 	rig.Check(t, unix.Mknod(filepath.Join(folder, "disk"), unix.S_IFBLK|0o666, int(unix.Mkdev(7, 0))))
@@ -105,7 +114,8 @@ func TestAHostileRootFileSystemStaysInItsVolume(t *testing.T) {
 
 	copies := []string{"--copy", archive + ":/out/copied", "--copy", archive + ":/" + up + outside + "/copied2"}
 	run := newWord()
-	rig.Check(t, r.importImage(t, run+"image", v1.Config{WorkingDir: "/climb/work"}, [][]byte{tarOf(t, lower...), tarOf(t, upper...)}, copies...))
+	layers := [][]byte{tarOf(t, lower...), tarOf(t, upper...)}
+	rig.Check(t, r.importImage(t, run+"image", v1.Config{WorkingDir: "/climb/work"}, layers, copies...))
 	rig.Check(t, r.createTemplate(run+"tar", nil, append(copies, "--copy", guestTree+":/", "--rootfs", archive)...))
 	rig.Check(t, r.createTemplate(run+"folder", nil, append(copies, "--copy", guestTree+":/", "--rootfs", folder)...))
 

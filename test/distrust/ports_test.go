@@ -145,10 +145,13 @@ func TestEverySocketNeedsTheClustersCredentials(t *testing.T) {
 		rig.Check(t, err)
 		member, foreign := ours.TLS().Certificates[0], theirs.TLS().Certificates[0]
 		attackers := map[string]tls.Certificate{
-			"no certificate":                       {},
-			"another cluster's":                    foreign,
-			"a member's, without its key":          {Certificate: member.Certificate, PrivateKey: foreign.PrivateKey},
-			"another's, with a member's behind it": {Certificate: slices.Concat(foreign.Certificate, member.Certificate), PrivateKey: foreign.PrivateKey},
+			"no certificate":              {},
+			"another cluster's":           foreign,
+			"a member's, without its key": {Certificate: member.Certificate, PrivateKey: foreign.PrivateKey},
+			"another's, with a member's behind it": {
+				Certificate: slices.Concat(foreign.Certificate, member.Certificate),
+				PrivateKey:  foreign.PrivateKey,
+			},
 		}
 
 		var sockets []socket
@@ -196,7 +199,15 @@ func TestEverySocketNeedsTheClustersCredentials(t *testing.T) {
 
 func attackDoor(t *testing.T, url, foreignToken string) {
 	for _, token := range []string{"", foreignToken} {
-		for _, call := range []string{"GET /v1/actors", "GET /v1/nodes", "PUT /v1/actors/a", "DELETE /v1/templates/guest", "GET /v1/actors/a/http/", "GET /debug/pprof/"} {
+		calls := []string{
+			"GET /v1/actors",
+			"GET /v1/nodes",
+			"PUT /v1/actors/a",
+			"DELETE /v1/templates/guest",
+			"GET /v1/actors/a/http/",
+			"GET /debug/pprof/",
+		}
+		for _, call := range calls {
 			method, path, _ := strings.Cut(call, " ")
 			resp, err := client.New(url, token).Do(t.Context(), method, path, nil, nil)
 			rig.Check(t, err)

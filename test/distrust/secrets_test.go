@@ -38,7 +38,13 @@ import (
 type secrets map[string]string
 
 func (s secrets) addKey(what string, key []byte) {
-	for _, text := range []string{string(key), hex.EncodeToString(key), base64.RawStdEncoding.EncodeToString(key), base64.RawURLEncoding.EncodeToString(key)} {
+	encodings := []string{
+		string(key),
+		hex.EncodeToString(key),
+		base64.RawStdEncoding.EncodeToString(key),
+		base64.RawURLEncoding.EncodeToString(key),
+	}
+	for _, text := range encodings {
 		s[text] = what
 	}
 }
@@ -114,18 +120,24 @@ func (s secrets) addSandbox(a *actor) {
 	}
 	variable := newWord()
 	s[variable] = "a sandbox's variable"
-	if said := call("POST", "/sandboxes", `{"templateID": "guest", "envVars": {"KEY": "`+variable+`"}}`, http.Header{"X-Api-Key": {a.Token}}); !bytes.Contains(said, []byte("no guest agent")) {
+	said := call("POST", "/sandboxes", `{"templateID": "guest", "envVars": {"KEY": "`+variable+`"}}`, http.Header{"X-Api-Key": {a.Token}})
+	if !bytes.Contains(said, []byte("no guest agent")) {
 		a.t.Errorf("the variable did not get as far as the guest: %s", said)
 	}
 	var box struct{ SandboxID, EnvdAccessToken, TrafficAccessToken string }
-	rig.Check(a.t, json.Unmarshal(call("POST", "/sandboxes", `{"templateID": "guest", "timeout": 3600}`, http.Header{"X-Api-Key": {a.Token}}), &box))
+	created := call("POST", "/sandboxes", `{"templateID": "guest", "timeout": 3600}`, http.Header{"X-Api-Key": {a.Token}})
+	rig.Check(a.t, json.Unmarshal(created, &box))
 	defer a.DeleteActor(a.t.Context(), box.SandboxID)
 	sum := sha256.Sum256([]byte("x:read::" + box.EnvdAccessToken))
 	link := base64.RawStdEncoding.EncodeToString(sum[:])
 	s[box.EnvdAccessToken], s[box.TrafficAccessToken] = "an access token", "a traffic token"
 	s[link], s[url.QueryEscape(link)] = "a link's signature", "a link's signature"
 	call("GET", "/files?path=x&signature=v1_"+url.QueryEscape(link), "", http.Header{})
-	call("GET", "/", "", http.Header{"E2b-Sandbox-Id": {box.SandboxID}, "E2b-Sandbox-Port": {"1"}, "E2b-Traffic-Access-Token": {box.TrafficAccessToken}})
+	call("GET", "/", "", http.Header{
+		"E2b-Sandbox-Id":           {box.SandboxID},
+		"E2b-Sandbox-Port":         {"1"},
+		"E2b-Traffic-Access-Token": {box.TrafficAccessToken},
+	})
 }
 
 // othersCanRead reports whether a user who is not the owner can get from dir to a file, and read it.
@@ -142,7 +154,12 @@ func TestSecretsStayWhereTheyBelong(t *testing.T) {
 	onEach(t, func(t *testing.T, r *testCluster) {
 		secret, keys := r.secret(t)
 		token := r.Info().Token
-		all := secrets{secret: "the join secret", storePassword: "the store's password", imagePassword: "an image's password", imageLogin: "an image's login"}
+		all := secrets{
+			secret:        "the join secret",
+			storePassword: "the store's password",
+			imagePassword: "an image's password",
+			imageLogin:    "an image's login",
+		}
 		for _, purpose := range purposes(t) {
 			all.addKey("the key for "+purpose, keys.Derive(purpose))
 		}
@@ -180,7 +197,9 @@ func TestSecretsStayWhereTheyBelong(t *testing.T) {
 			}
 		}
 		wantNone("what the guest sees", []byte(a.call("/self/")))
-		for _, path := range []string{"/metrics", "/v1/overview", "/v1/members", "/v1/tokens", "/v1/templates", "/v1/actors/" + a.id + "/timeline", "/debug/pprof/goroutine?debug=1"} {
+		pages := []string{"/metrics", "/v1/overview", "/v1/members", "/v1/tokens", "/v1/templates",
+			"/v1/actors/" + a.id + "/timeline", "/debug/pprof/goroutine?debug=1"}
+		for _, path := range pages {
 			resp, err := a.Do(t.Context(), "GET", path, http.Header{"Torpor-Wait": {patience.String()}}, nil)
 			rig.Check(t, err)
 			rig.Check(t, resp.Err())

@@ -46,7 +46,8 @@ func TestStories(t *testing.T) {
 	})
 	for _, name := range []string{
 		"deleted_files", "metadata", "tmpfile", "xattrs", "deleted_folders", "full_volume", "fifos_and_sockets",
-		"waiting_on_a_fifo", "sparse_files", "punch_hole", "rename_onto_link", "setuid", "other_users", "renamed_folders", "locks_and_watches", "races",
+		"waiting_on_a_fifo", "sparse_files", "punch_hole", "rename_onto_link", "setuid", "other_users",
+		"renamed_folders", "locks_and_watches", "races",
 		"watched_files", "template_files", "template_races",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -206,7 +207,8 @@ func TestFewDescriptors(t *testing.T) {
 	t.Parallel()
 	self, err := os.Executable()
 	rig.Check(t, err)
-	if out, err := exec.Command("prlimit", "--nofile=1024", self, "-test.run=^TestFewDescriptors$", "-builds", *builds).CombinedOutput(); err != nil {
+	limited := exec.Command("prlimit", "--nofile=1024", self, "-test.run=^TestFewDescriptors$", "-builds", *builds)
+	if out, err := limited.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 }

@@ -116,26 +116,27 @@ func TestMalformedRequests(t *testing.T) {
 		put := head("PUT /v1/actors/"+id, r.Info().Token)
 		smuggled := head("POST "+client.ActorPath(id, "smuggled"), r.Info().Token) + "\r\n"
 		for name, c := range map[string][2]string{
-			"no request line":        {bad, "hello\r\n\r\n"},
-			"binary":                 {bad, "\x00\xff\x16\x03\n\n"},
-			"a bad escape":           {bad, "GET /%zz HTTP/1.1\r\nHost: x\r\n\r\n"},
-			"another version":        {bad, "GET / HTTP/3.0\r\nHost: x\r\n\r\n"},
-			"no host":                {bad, "GET /healthz HTTP/1.1\r\n\r\n"},
-			"two hosts":              {bad, call + "Host: y\r\n\r\n"},
-			"no colon":               {bad, call + "nonsense\r\n\r\n"},
-			"a control character":    {bad, call + "X: \x01\r\n\r\n"},
-			"an odd expectation":     {bad, call + "Expect: miracles\r\n\r\n"},
-			"a long path":            {large, "GET /" + strings.Repeat("a", 150_000) + " HTTP/1.1\r\n\r\n"},
-			"a long header":          {large, call + "X: " + strings.Repeat("a", 150_000) + "\r\n\r\n"},
-			"many headers":           {large, call + strings.Repeat("X: a\r\n", 2000) + "\r\n"},
-			"a long body":            {large, call + "Content-Length: 1000000000000\r\n\r\n"},
-			"a negative length":      {bad, call + "Content-Length: -1\r\n\r\n" + smuggled},
-			"two lengths":            {bad, call + "Content-Length: 0\r\nContent-Length: 5\r\n\r\n" + smuggled},
-			"length and chunks":      {bad, call + "Content-Length: 200\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n" + smuggled},
-			"chunks and length":      {bad, call + "transfer-encoding: chunked\r\nCONTENT-LENGTH: 0\r\n\r\n0\r\n\r\n" + smuggled},
-			"a space in the name":    {bad, call + "Transfer-Encoding : chunked\r\n\r\n0\r\n\r\n" + smuggled},
-			"another encoding":       {bad, call + "Transfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n" + smuggled},
-			"chunks in HTTP/1.0":     {bad, strings.Replace(call, "HTTP/1.1", "HTTP/1.0", 1) + "Connection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n" + smuggled},
+			"no request line":     {bad, "hello\r\n\r\n"},
+			"binary":              {bad, "\x00\xff\x16\x03\n\n"},
+			"a bad escape":        {bad, "GET /%zz HTTP/1.1\r\nHost: x\r\n\r\n"},
+			"another version":     {bad, "GET / HTTP/3.0\r\nHost: x\r\n\r\n"},
+			"no host":             {bad, "GET /healthz HTTP/1.1\r\n\r\n"},
+			"two hosts":           {bad, call + "Host: y\r\n\r\n"},
+			"no colon":            {bad, call + "nonsense\r\n\r\n"},
+			"a control character": {bad, call + "X: \x01\r\n\r\n"},
+			"an odd expectation":  {bad, call + "Expect: miracles\r\n\r\n"},
+			"a long path":         {large, "GET /" + strings.Repeat("a", 150_000) + " HTTP/1.1\r\n\r\n"},
+			"a long header":       {large, call + "X: " + strings.Repeat("a", 150_000) + "\r\n\r\n"},
+			"many headers":        {large, call + strings.Repeat("X: a\r\n", 2000) + "\r\n"},
+			"a long body":         {large, call + "Content-Length: 1000000000000\r\n\r\n"},
+			"a negative length":   {bad, call + "Content-Length: -1\r\n\r\n" + smuggled},
+			"two lengths":         {bad, call + "Content-Length: 0\r\nContent-Length: 5\r\n\r\n" + smuggled},
+			"length and chunks":   {bad, call + "Content-Length: 200\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n" + smuggled},
+			"chunks and length":   {bad, call + "transfer-encoding: chunked\r\nCONTENT-LENGTH: 0\r\n\r\n0\r\n\r\n" + smuggled},
+			"a space in the name": {bad, call + "Transfer-Encoding : chunked\r\n\r\n0\r\n\r\n" + smuggled},
+			"another encoding":    {bad, call + "Transfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n" + smuggled},
+			"chunks in HTTP/1.0": {bad, strings.Replace(call, "HTTP/1.1", "HTTP/1.0", 1) +
+				"Connection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n" + smuggled},
 			"a bad chunk":            {bad, call + "Transfer-Encoding: chunked\r\n\r\nzz\r\n" + smuggled},
 			"a short chunk":          {bad, call + "Transfer-Encoding: chunked\r\n\r\n1\r\nabc\r\n0\r\n\r\n" + smuggled},
 			"a bad chunk of JSON":    {bad, put + "Transfer-Encoding: chunked\r\n\r\n14\r\n{\"template\":\"probe\"}\r\nzz\r\n" + smuggled},
@@ -150,10 +151,12 @@ func TestMalformedRequests(t *testing.T) {
 			})
 		}
 		// Behind another request, its head cannot be searched. It may be served, but nothing after it.
-		r.dial(t, 0).write("GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n" + head("GET /v1/nodes", "") + "Content-Length: 200\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n" + smuggled).
+		r.dial(t, 0).write("GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n" + head("GET /v1/nodes", "") +
+			"Content-Length: 200\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n" + smuggled).
 			expect("200").expect(unauthenticated).ends()
 
-		good := head("POST "+client.ActorPath(id, "good"), r.Info().Token) + "Transfer-Encoding: chunked\r\n\r\n13\r\n\r\nContent-Length: 1\r\n0\r\n\r\n"
+		good := head("POST "+client.ActorPath(id, "good"), r.Info().Token) +
+			"Transfer-Encoding: chunked\r\n\r\n13\r\n\r\nContent-Length: 1\r\n0\r\n\r\n"
 		r.dial(t, 0).write(good).expect("200").write(good).expect("200")
 		if notes := r.notes(t, id); fmt.Sprint(notes) != "[good good]" {
 			t.Errorf("the actor got %q", notes)

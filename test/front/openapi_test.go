@@ -196,7 +196,11 @@ func TestTheCheckObjectsToAWrongAnswer(t *testing.T) {
 		`{"nodes": []}`: true, `{}`: false, `{"nodes": [], "more": 1}`: false, `{"nodes": null}`: false,
 		`{"nodes": [{"name": "a", "workers": "8", "free_workers": 8}]}`: false,
 	} {
-		resp := &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"application/json"}}, Body: io.NopCloser(strings.NewReader(body))}
+		resp := &http.Response{
+			StatusCode: http.StatusOK,
+			Header:     http.Header{"Content-Type": {"application/json"}},
+			Body:       io.NopCloser(strings.NewReader(body)),
+		}
 		if err := conforms(req, resp); (err == nil) != good {
 			t.Errorf("%s: %v", body, err)
 		}

@@ -31,7 +31,8 @@ type sandbox struct {
 // sandbox makes a probe with an API key. Its ports are public.
 func (r *testCluster) sandbox(t *testing.T, key string) (box sandbox) {
 	t.Helper()
-	resp := r.e2b(t, 0, "POST /sandboxes", `{"templateID": "probe", "timeout": 3600, "network": {"allowPublicTraffic": true}}`, "X-Api-Key: "+key)
+	body := `{"templateID": "probe", "timeout": 3600, "network": {"allowPublicTraffic": true}}`
+	resp := r.e2b(t, 0, "POST /sandboxes", body, "X-Api-Key: "+key)
 	if json.Unmarshal(resp.Body, &box) != nil || box.ID == "" {
 		t.Fatalf("got %d %s", resp.Status, resp.Body)
 	}
@@ -47,8 +48,9 @@ func TestAnAccessTokenOnlyLeadsIntoItsSandbox(t *testing.T) {
 	if resp := r.e2b(t, 1, "GET /health", "", "E2b-Sandbox-Id: "+box.ID, "X-Access-Token: "+box.Access); resp.Status != http.StatusNoContent {
 		t.Errorf("it does not lead in: %d %s", resp.Status, resp.Body)
 	}
-	if resp := r.e2b(t, 1, "POST /sandboxes/"+box.ID+"/timeout", `{"timeout": 999999}`, "X-Api-Key: "+box.Access); resp.Status != http.StatusForbidden {
-		t.Errorf("to put off the timeout got %d", resp.Status)
+	extended := r.e2b(t, 1, "POST /sandboxes/"+box.ID+"/timeout", `{"timeout": 999999}`, "X-Api-Key: "+box.Access)
+	if extended.Status != http.StatusForbidden {
+		t.Errorf("to put off the timeout got %d", extended.Status)
 	}
 	expect(t, forbidden, holder, "POST /v1/actors/"+box.ID+"/snapshot", `{"name": "`+box.ID+`"}`)
 	r.e2b(t, 0, "DELETE /sandboxes/"+box.ID, "", key)
@@ -62,7 +64,8 @@ func TestNoTenantTakesTheReadyTemplatesName(t *testing.T) {
 	key := r.token(t, client.Scope{Prefix: "b"}, 0).Token
 	box := r.sandbox(t, key)
 	for _, name := range []string{"base", "base:latest"} {
-		if resp := r.e2b(t, 0, "POST /sandboxes/"+box.ID+"/snapshots", `{"name": "`+name+`"}`, "X-Api-Key: "+key); resp.Status != http.StatusForbidden {
+		resp := r.e2b(t, 0, "POST /sandboxes/"+box.ID+"/snapshots", `{"name": "`+name+`"}`, "X-Api-Key: "+key)
+		if resp.Status != http.StatusForbidden {
 			t.Errorf("%s: got %d %s", name, resp.Status, resp.Body)
 		}
 	}
@@ -78,7 +81,8 @@ func TestManyPublicSandboxesGetOneShare(t *testing.T) {
 	refused := make(chan *wire, 40)
 	for range cap(refused) {
 		w := r.dial(t, 0)
-		fmt.Fprintf(w, "POST / HTTP/1.1\r\nHost: 8080-%s.localhost\r\nContent-Length: 8388608\r\n\r\n%s", r.sandbox(t, hog).ID, strings.Repeat("x", 8<<20-1))
+		fmt.Fprintf(w, "POST / HTTP/1.1\r\nHost: 8080-%s.localhost\r\nContent-Length: 8388608\r\n\r\n%s",
+			r.sandbox(t, hog).ID, strings.Repeat("x", 8<<20-1))
 		go func() {
 			w.in.Peek(1)
 			refused <- w

@@ -33,8 +33,14 @@ func certify(cert, key string) error {
 	if err != nil {
 		return err
 	}
-	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: rig.NewName("router")}, IsCA: true, BasicConstraintsValid: true,
-		NotAfter: time.Now().AddDate(1, 0, 0), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	template := &x509.Certificate{
+		SerialNumber:          big.NewInt(1),
+		Subject:               pkix.Name{CommonName: rig.NewName("router")},
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		NotAfter:              time.Now().AddDate(1, 0, 0),
+		IPAddresses:           []net.IP{net.IPv4(127, 0, 0, 1)},
+	}
 	signed, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	if err != nil {
 		return err
@@ -74,7 +80,8 @@ func TestAllOfTheAPIWorksOverTLS(t *testing.T) {
 	awaitCut()
 
 	r.dialTCP(t, 0).write("GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n").expect("400 bad_request").ends()
-	if tls.Client(r.dialTCP(t, 0).Conn, &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS10, MaxVersion: tls.VersionTLS11}).Handshake() == nil {
+	outdated := &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS10, MaxVersion: tls.VersionTLS11}
+	if tls.Client(r.dialTCP(t, 0).Conn, outdated).Handshake() == nil {
 		t.Error("it speaks TLS 1.1")
 	}
 

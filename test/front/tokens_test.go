@@ -70,7 +70,8 @@ func TestALimitedTokenHasNothingElse(t *testing.T) {
 		for path, item := range spec().Paths.Map() {
 			for method := range item.Operations() {
 				status := !strings.Contains(path, "{id}/") || path == "/v1/actors/{id}/timeline"
-				if public := path == "/healthz" || path == "/readyz"; public || method == http.MethodGet && (path == "/v1/actors" || scope.Read && status) {
+				public := path == "/healthz" || path == "/readyz"
+				if public || method == http.MethodGet && (path == "/v1/actors" || scope.Read && status) {
 					continue
 				}
 				parts := strings.Split(path, "/")
@@ -88,8 +89,13 @@ func TestALimitedTokenHasNothingElse(t *testing.T) {
 	}
 
 	c := r.as(t, 0, r.token(t, client.Scope{Actor: mine}, 0).Token)
-	for _, trick := range []string{"MINE/../VICTIM", "MINE/%2e%2e/VICTIM", "MINE%2f..%2fVICTIM", "MINE/http/../../VICTIM", "MINE/http/..%2f..%2fVICTIM",
-		"/VICTIM", "./VICTIM", "MINE%78", "MINE?/../VICTIM", "MINE;/../VICTIM", "MINE%00/../VICTIM", "MINE/pause/../../VICTIM", "MINE/http//v1/actors/VICTIM"} {
+	tricks := []string{
+		"MINE/../VICTIM", "MINE/%2e%2e/VICTIM", "MINE%2f..%2fVICTIM",
+		"MINE/http/../../VICTIM", "MINE/http/..%2f..%2fVICTIM",
+		"/VICTIM", "./VICTIM", "MINE%78", "MINE?/../VICTIM", "MINE;/../VICTIM", "MINE%00/../VICTIM",
+		"MINE/pause/../../VICTIM", "MINE/http//v1/actors/VICTIM",
+	}
+	for _, trick := range tricks {
 		at := "/v1/actors/" + strings.NewReplacer("MINE", mine, "VICTIM", victim).Replace(trick)
 		for _, call := range []string{"POST " + at + "/http/stolen", "POST " + at + "/resume", "POST " + at + "/prefetch", "GET " + at} {
 			if resp := send(t, c, call, ""); resp.Status < 400 && strings.Contains(string(resp.Body), `"id":"`+victim) {
@@ -142,10 +148,13 @@ func TestForgedTokens(t *testing.T) {
 	real := r.token(t, client.Scope{Actor: "nobody"}, 0).Token
 	grant, signature, _ := strings.Cut(real, ".")
 	admin := "torpor_" + base64.RawURLEncoding.EncodeToString([]byte(`{"s":"admin"}`))
-	for _, forged := range []string{admin, admin + ".", admin + "." + signature, grant, grant + ".", real + "A", real + "." + signature, real[:len(real)-1], "." + signature} {
+	forgeries := []string{admin, admin + ".", admin + "." + signature, grant, grant + ".",
+		real + "A", real + "." + signature, real[:len(real)-1], "." + signature}
+	for _, forged := range forgeries {
 		expect(t, unauthenticated, r.as(t, 0, forged), "GET /v1/actors", "")
 	}
-	for _, body := range []string{``, `{}`, `{"prefix": ""}`, `{"actor": "a", "prefix": "b"}`, `{"actor": "a", "admin": true}`, `{"prefix": "A"}`,
+	for _, body := range []string{``, `{}`, `{"prefix": ""}`, `{"actor": "a", "prefix": "b"}`,
+		`{"actor": "a", "admin": true}`, `{"prefix": "A"}`,
 		`{"admin": true, "ttl": "-1s"}`, `{"admin": true, "ttl": "0s"}`, `{"admin": true, "expires": "1h"}`, `{"admin": true} {}`} {
 		expect(t, "400 bad_request", r.admin(t), "POST /v1/tokens", body)
 	}
@@ -159,7 +168,10 @@ func streams(t *testing.T, r *testCluster, router int, token, id string) (awaitC
 	events, err := c.Open(t.Context(), http.MethodGet, client.ActorPath(id, "events"), nil, nil)
 	rig.Check(t, err)
 	socket, _, err := websocket.Dial(t.Context(), c.URL+client.ActorPath(id, "socket"),
-		&websocket.DialOptions{HTTPClient: r.Client(router).HTTP, HTTPHeader: http.Header{"Authorization": {"Bearer " + token}, "Torpor-Wait": {patience.String()}}})
+		&websocket.DialOptions{
+			HTTPClient: r.Client(router).HTTP,
+			HTTPHeader: http.Header{"Authorization": {"Bearer " + token}, "Torpor-Wait": {patience.String()}},
+		})
 	rig.Check(t, err)
 	return func() {
 		t.Helper()
@@ -201,7 +213,8 @@ func TestRevocation(t *testing.T) {
 		t.Errorf("the actor got %q", notes)
 	}
 	listed := string(expect(t, "200", r.admin(t), "GET /v1/tokens?limit=1000", "").Body)
-	if strings.Contains(listed, parent.ID) || strings.Contains(listed, child.ID) || !strings.Contains(listed, bystander.ID) || strings.Contains(listed, "torpor_") {
+	showsRevoked := strings.Contains(listed, parent.ID) || strings.Contains(listed, child.ID)
+	if showsRevoked || !strings.Contains(listed, bystander.ID) || strings.Contains(listed, "torpor_") {
 		t.Errorf("the list is %s", listed)
 	}
 	for _, p := range r.Info().Role(cluster.RoleNode) {

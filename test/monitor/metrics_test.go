@@ -25,7 +25,8 @@ func (r testCluster) scrape(t testing.TB) map[string]float64 {
 	for i := range 2 {
 		c := r.Client(i)
 		for line := range strings.Lines(string(send(t, 200, c, "GET /metrics").Body)) {
-			if at := strings.LastIndexByte(line, ' '); line[0] != '#' {
+			if line[0] != '#' {
+				at := strings.LastIndexByte(line, ' ')
 				value, err := strconv.ParseFloat(strings.TrimSpace(line[at:]), 64)
 				rig.Check(t, err)
 				sums[line[:at]] += value
@@ -77,7 +78,8 @@ func TestMetricsFollowAnActor(t *testing.T) {
 	becomes(t, "unsaved_age_seconds", 0)
 	raises(t, call, `wakes_total{from="template"}`, `wake_seconds_count{from="template"}`, `requests_total{code="ok"}`,
 		`request_seconds_sum{kind="call"}`, `queue_seconds_sum{queue="mailbox"}`, `queue_seconds_sum{queue="worker"}`)
-	raises(t, func() { pause(t, c, id, "false") }, "checkpoints_total", `save_seconds_sum{step="upload"}`, "store_stored_bytes_total", `request_seconds_sum{kind="pause"}`)
+	raises(t, func() { pause(t, c, id, "false") },
+		"checkpoints_total", `save_seconds_sum{step="upload"}`, "store_stored_bytes_total", `request_seconds_sum{kind="pause"}`)
 	becomes(t, "unsaved_age_seconds", 0)
 	for _, drop := range []string{"false", "memory", "true"} {
 		pause(t, c, id, drop)
@@ -181,7 +183,8 @@ func TestTheDocsAndTheRulesNameWhatANodeHas(t *testing.T) {
 	var page string
 	poll.Eventually(t, func() error {
 		page = string(send(t, 200, c, "GET /metrics").Body)
-		if !strings.Contains(page, `torpor_member_free_bytes{name="registry-1"`) || !strings.Contains(page, `torpor_member_free_bytes{name="store-2"`) {
+		if !strings.Contains(page, `torpor_member_free_bytes{name="registry-1"`) ||
+			!strings.Contains(page, `torpor_member_free_bytes{name="store-2"`) {
 			return fmt.Errorf("the members have not been examined")
 		}
 		return nil

@@ -116,7 +116,8 @@ func TestOneTraceCrossesRouterNodeAndStore(t *testing.T) {
 	id := newActor(t, c)
 
 	unsampled, header := newTrace("00")
-	if got := string(send(t, 200, c, ask(id, "keep=48&hold=1h"), header).Body); !strings.Contains(got, unsampled) || !strings.HasSuffix(got, "-00") {
+	got := string(send(t, 200, c, ask(id, "keep=48&hold=1h"), header).Body)
+	if !strings.Contains(got, unsampled) || !strings.HasSuffix(got, "-00") {
 		t.Errorf("for %s, the guest got %q", header, got)
 	}
 	trace, header := newTrace("01")
@@ -124,8 +125,10 @@ func TestOneTraceCrossesRouterNodeAndStore(t *testing.T) {
 	awaitSpans(t, trace, "save/cut", "save/store put", "save/commit")
 
 	trace, header = newTrace("01")
-	resp := send(t, 200, c, "POST /v1/actors/"+id+"/http/hush-path?keep=48&out=hush-query", header, "Torpor-Durable: true", "Idempotency-Key: hush-key", "Cookie: hush-header")
-	paths := awaitSpans(t, trace, "queue", "restore/lease", "restore/store read", "deliver", "guest", "save/cut", "save/store put", "save/commit")
+	resp := send(t, 200, c, "POST /v1/actors/"+id+"/http/hush-path?keep=48&out=hush-query", header,
+		"Torpor-Durable: true", "Idempotency-Key: hush-key", "Cookie: hush-header")
+	paths := awaitSpans(t, trace, "queue", "restore/lease", "restore/store read", "deliver", "guest",
+		"save/cut", "save/store put", "save/commit")
 	if want := fmt.Sprintf("00-%s-%x-01", trace, paths[onNode+"guest"][0].SpanId); string(resp.Body) != want {
 		t.Errorf("the guest got the traceparent %q, want %q", resp.Body, want)
 	}

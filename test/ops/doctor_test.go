@@ -18,7 +18,8 @@ import (
 // examine runs a script that breaks something, and then runs $DOCTOR, which has the folder $D.
 func examine(t *testing.T, script string) []doctor.Finding {
 	dir := t.TempDir()
-	out, err := apart(t, []string{"BIN=" + bin, "D=" + dir, "SELF=" + os.Args[0], "DOCTOR=" + rig.Program + " doctor --json --dir " + dir + "/data"}, script)
+	env := []string{"BIN=" + bin, "D=" + dir, "SELF=" + os.Args[0], "DOCTOR=" + rig.Program + " doctor --json --dir " + dir + "/data"}
+	out, err := apart(t, env, script)
 	var report struct {
 		OK     bool
 		Checks []doctor.Finding
@@ -56,15 +57,18 @@ func TestDoctorSaysHowToMendWhatIsBroken(t *testing.T) {
 	}{
 		{"root", doctor.Fault, "sudo", "unshare --user $DOCTOR"},
 		{"kernel", doctor.Fault, "5.16", "setarch --uname-2.6 $DOCTOR"},
-		{"namespaces", doctor.Fault, "user.max_user_namespaces", `unshare --map-root-user sh -ec "echo 0 >/proc/sys/user/max_user_namespaces; $DOCTOR"`},
+		{"namespaces", doctor.Fault, "user.max_user_namespaces",
+			`unshare --map-root-user sh -ec "echo 0 >/proc/sys/user/max_user_namespaces; $DOCTOR"`},
 		{"namespaces", doctor.Fault, "--privileged", "setpriv --bounding-set -sys_admin $DOCTOR"},
 		{"seccomp", doctor.Fault, "CONFIG_SECCOMP_FILTER", deny(unix.SYS_SECCOMP)},
 		{"userfaultfd", doctor.Warning, "CONFIG_USERFAULTFD", deny(unix.SYS_USERFAULTFD)},
 		{"ext4", doctor.Fault, "5.16", deny(unix.SYS_FSOPEN)},
 		{"fuse", doctor.Fault, "modprobe fuse", hide + "/dev; $DOCTOR"},
-		{"loop", doctor.Fault, "modprobe loop", "mount --bind /dev/loop-control /dev/loop-control; mount -o remount,bind,nodev /dev/loop-control; $DOCTOR"},
+		{"loop", doctor.Fault, "modprobe loop",
+			"mount --bind /dev/loop-control /dev/loop-control; mount -o remount,bind,nodev /dev/loop-control; $DOCTOR"},
 		{"cgroups", doctor.Fault, "mount cgroup2", "umount --lazy /sys/fs/cgroup; $DOCTOR"},
-		{"cgroups", doctor.Fault, "cannot make cgroups", "for m in $(findmnt -rno TARGET -t cgroup,cgroup2); do mount -o remount,bind,ro $m; done; $DOCTOR"},
+		{"cgroups", doctor.Fault, "cannot make cgroups",
+			"for m in $(findmnt -rno TARGET -t cgroup,cgroup2); do mount -o remount,bind,ro $m; done; $DOCTOR"},
 		{"files", doctor.Fault, "LimitNOFILE=65536", "ulimit -n 1024; $DOCTOR"},
 		{"mappings", doctor.Fault, "sysctl -w vm.max_map_count=", set("/proc/sys/vm/max_map_count", "1000")},
 		{"threads", doctor.Fault, "sysctl -w kernel.pid_max=", set("/proc/sys/kernel/pid_max", "400")},

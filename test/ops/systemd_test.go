@@ -68,7 +68,8 @@ func TestEachRoleSaysWhenItIsReady(t *testing.T) {
 	fails := func(want string, args ...string) {
 		t.Helper()
 		_, err := torpor(args...)
-		for ctx := rig.Context(t, patience); err != nil && strings.Contains(err.Error(), "not_delivered") && ctx.Err() == nil; { // until there is a leader
+		// The call is not delivered until the registry has a leader.
+		for ctx := rig.Context(t, patience); err != nil && strings.Contains(err.Error(), "not_delivered") && ctx.Err() == nil; {
 			_, err = torpor(args...)
 		}
 		if err == nil || !strings.Contains(err.Error(), want) {
@@ -79,7 +80,8 @@ func TestEachRoleSaysWhenItIsReady(t *testing.T) {
 	rig.Check(t, err)
 	defer systemd.Close()
 
-	for name, missed := range map[string]string{"registry-2": "registry registry-2", "store-2": "store store-2", "node-2": "nodes take actors"} {
+	missing := map[string]string{"registry-2": "registry registry-2", "store-2": "store store-2", "node-2": "nodes take actors"}
+	for name, missed := range missing {
 		prints("leading", "ready", "--nodes", "3", "--wait", "4m")
 		p, _ := running.Info().Process(name)
 		rig.Check(t, p.Signal(syscall.SIGTERM))

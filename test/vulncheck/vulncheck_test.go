@@ -36,13 +36,15 @@ func TestEachProgramIsChecked(t *testing.T) {
 	out, err := vulncheck(database(t, map[string]string{
 		"github.com/hanwen/go-fuse/v2": "/fuse", "gvisor.dev/gvisor": "/runsc/boot", "github.com/seaweedfs/seaweedfs": "/weed/storage",
 	}))
-	if err == nil || !strings.Contains(out, "MADE-UP-fuse") || !strings.Contains(out, "MADE-UP-boot") || !strings.Contains(out, "MADE-UP-storage") {
+	if err == nil || !strings.Contains(out, "MADE-UP-fuse") ||
+		!strings.Contains(out, "MADE-UP-boot") || !strings.Contains(out, "MADE-UP-storage") {
 		t.Errorf("got %v:\n%.3000s", err, out)
 	}
 }
 
 func TestNoFindingPasses(t *testing.T) {
-	if out, err := vulncheck(database(t, map[string]string{"example.com/unused": "/a"})); err != nil || strings.Count(out, "No vulnerabilities found") != 3 {
+	out, err := vulncheck(database(t, map[string]string{"example.com/unused": "/a"}))
+	if err != nil || strings.Count(out, "No vulnerabilities found") != 3 {
 		t.Errorf("got %v:\n%.3000s", err, out)
 	}
 }

@@ -37,7 +37,8 @@ var (
 func count(*http.Request) (any, error) {
 	if kept == nil {
 		kept = make([]byte, 4<<20)
-	} else if filed, err := os.ReadFile("/count"); err != nil || string(filed) != fmt.Sprint(calls, keptSum) || crc32.ChecksumIEEE(kept) != keptSum {
+	} else if filed, err := os.ReadFile("/count"); err != nil || string(filed) != fmt.Sprint(calls, keptSum) ||
+		crc32.ChecksumIEEE(kept) != keptSum {
 		return nil, fmt.Errorf("after %d calls, the file has %q (%v), or memory is damaged", calls, filed, err)
 	}
 	calls++

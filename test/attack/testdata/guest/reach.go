@@ -63,7 +63,8 @@ func whisper(r *http.Request) (any, error) {
 	}
 	for _, raw := range [][3]int{
 		{syscall.AF_INET, syscall.SOCK_RAW, syscall.IPPROTO_RAW}, {syscall.AF_INET, syscall.SOCK_RAW, syscall.IPPROTO_ICMP},
-		{syscall.AF_PACKET, syscall.SOCK_RAW, 0}, {syscall.AF_PACKET, syscall.SOCK_DGRAM, 0}, {40, syscall.SOCK_STREAM, 0}, // the last is AF_VSOCK
+		{syscall.AF_PACKET, syscall.SOCK_RAW, 0}, {syscall.AF_PACKET, syscall.SOCK_DGRAM, 0},
+		{40, syscall.SOCK_STREAM, 0}, // 40 is AF_VSOCK.
 	} {
 		if _, err := syscall.Socket(raw[0], raw[1], raw[2]); err == nil {
 			return raw, errors.New("a raw socket was opened")
