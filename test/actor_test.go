@@ -29,7 +29,7 @@ type actor struct {
 	id      string
 	routers []*client.Client
 	turn    *atomic.Int64
-	node    *atomic.Value // that last answered
+	node    *atomic.Value // node is the name of the node that last answered.
 }
 
 func (r *testCluster) actor(t *testing.T, g guest) *actor {
@@ -42,7 +42,7 @@ func (r *testCluster) actorOf(t *testing.T, template string) *actor {
 	a := r.handle(t, rig.NewName("actor"))
 	a.put(template).ok()
 	if r == one || r == four {
-		t.Cleanup(func() { a.router().DeleteActor(context.Background(), a.id) }) // the test may have done it
+		t.Cleanup(func() { a.router().DeleteActor(context.Background(), a.id) }) // The test may have deleted it already.
 	}
 	return a
 }
@@ -130,7 +130,7 @@ func (a *actor) start(path string, header ...string) func() reply {
 	}
 }
 
-// send is start for a test of order: by the time that it returns, the request is on the wire.
+// send is start for a test of order: by the time that it returns, the request has been written to the connection.
 func (a *actor) send(path string) *net.TCPConn {
 	a.t.Helper()
 	return a.sendBody(path, nil)

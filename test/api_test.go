@@ -103,7 +103,7 @@ func TestPaging(t *testing.T) {
 				t.Fatalf("a page of %d, followed by %q", len(actors), next)
 			}
 			for _, a := range actors {
-				if want[a.ID] { // other tests have actors too
+				if want[a.ID] { // Other tests have actors too.
 					got = append(got, a.ID)
 					rig.Equal(t, "its template and state", a.Template+" "+a.State, "probe asleep")
 				}
@@ -148,7 +148,7 @@ func TestDeleteFences(t *testing.T) {
 		b := a.block()
 		waiting := a.start("/http/waiting")
 		rig.Equal(t, "DELETE", a.do(http.MethodDelete, "", nil).Status, http.StatusNoContent)
-		b.socket.send("go") // the guest may still hear it, but nothing that it says gets out
+		b.socket.send("go") // The guest may still hear it, but nothing that it says gets out.
 		if text, err := b.socket.receive(); err == nil {
 			t.Errorf("a deleted actor said %q", text)
 		}
@@ -160,7 +160,7 @@ func TestDeleteFences(t *testing.T) {
 func TestPauseAndResume(t *testing.T) {
 	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
-		a.pause(client.DropAll) // it has never run
+		a.pause(client.DropAll) // The actor has never run.
 		last := a.call("/0").ok()
 		for _, c := range []struct {
 			drop client.Drop

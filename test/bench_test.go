@@ -75,7 +75,7 @@ func TestBenchReachesEachTier(t *testing.T) {
 
 func TestBenchCrowds(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []string{"storm", "thrash"} { // storm has packed in it
+	for _, kind := range []string{"storm", "thrash"} { // The storm includes the packed workload.
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			report := runBench(t, nil, kind, "--nodes=1", "--workers=1", "--per-worker=4", "--scale=0.01", "--duration=6s",

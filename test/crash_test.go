@@ -54,7 +54,7 @@ func TestKillAtRandomMoments(t *testing.T) {
 				before, target := r.footprint(t), victim(t, r)
 				time.Sleep(rand.N(time.Second))
 				target.kill(t)
-				time.Sleep(rand.N(300 * time.Millisecond)) // a node that lives on must give no wrong answer
+				time.Sleep(rand.N(300 * time.Millisecond)) // A node that lives on must give no wrong answer.
 				r.restart(t)
 				stop()
 				load.Wait()
@@ -80,9 +80,9 @@ func TestKillAtRandomMoments(t *testing.T) {
 // diary is a client that remembers what it has been told.
 type diary struct {
 	*modelled
-	acknowledged []reply // and not since lost
-	floor        int     // how many requests the guest held after the last crash
-	warned       bool    // a request has been refused with state_lost since then
+	acknowledged []reply // acknowledged has the answers whose work has not since been lost.
+	floor        int     // floor is how many requests the guest held after the last crash.
+	warned       bool    // warned is set if a request has been refused with state_lost since then.
 	// These are the highest seen.
 	epoch, checkpoint, rollbacks uint64
 }
@@ -145,7 +145,7 @@ func (d *diary) checkRecovery() {
 	if i := slices.IndexFunc(d.acknowledged, listed); i >= 0 && d.warned && s.Checkpoint > d.epoch {
 		resumed = max(d.checkpoint, d.acknowledged[i].epoch()-1)
 	}
-	kept := 0 // requests, by the guest's own count
+	kept := 0 // kept is the guest's own count of its requests.
 	d.acknowledged = slices.DeleteFunc(d.acknowledged, func(r reply) bool {
 		lost := r.epoch() > resumed
 		if lost != listed(r) || lost && s.Rollbacks == d.rollbacks {

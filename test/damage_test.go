@@ -50,7 +50,7 @@ func TestADoomedIncarnationEnds(t *testing.T) {
 		a.pause(client.DropAll)
 		a.shell("(sleep 1; cat /big) >/dev/null 2>&1 &")
 		defer block(t, filepath.Join(store, "packs"))()
-		time.Sleep(2 * time.Second) // if the guest is not yet waiting by then, this shows less
+		time.Sleep(2 * time.Second) // If the guest is not yet waiting by then, this shows less.
 		a.do(http.MethodPost, "/pause", nil, "Torpor-Wait: 1s")
 		rig.Check(t, a.router().DeleteActor(t.Context(), a.id))
 		poll.Eventually(t, func() error {

@@ -40,7 +40,7 @@ func TestWhoeverHasTheDisksLearnsNothing(t *testing.T) {
 	noise := make([]byte, 8192)
 	rand.NewChaCha8([32]byte{1}).Read(noise)
 	a.shell(`python3 -c "open('/key', 'wb').write(bytes.fromhex('` + hex.EncodeToString(noise) + `'))"`)
-	for range 3 { // each node's cache gets a copy
+	for range 3 { // Each node's cache gets a copy.
 		a.move()
 		rig.Equal(t, "the file's size", a.shell("cat /key | wc -c").Output, "8192\n")
 	}

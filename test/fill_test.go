@@ -9,7 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
-// The actor read all its files some stays ago. After a fill from packs, it can read them and all its memory without waiting.
+// The actor read all its files some wakes ago. After a fill from packs, it can read them and all its memory without waiting.
 func TestAFillBringsAllMemoryAndTheFilesOfEarlierStays(t *testing.T) {
 	t.Parallel()
 	const memoryBytes, diskBytes = `torpor_loaded_bytes_total{for="memory"}`, `torpor_loaded_bytes_total{for="disk"}`
@@ -29,12 +29,12 @@ func TestAFillBringsAllMemoryAndTheFilesOfEarlierStays(t *testing.T) {
 	read := r.sumOfMetric(t, diskBytes)
 	rig.Check(t, a.router().Prefetch(t.Context(), a.id))
 	r.awaitMetric(t, fillsDone, fills+1)
-	r.awaitMetric(t, diskBytes, read+files) // the kernel reads in the background
+	r.awaitMetric(t, diskBytes, read+files) // The kernel reads in the background.
 
 	faulted := r.sumOfMetric(t, memoryBytes)
 	read = r.sumOfMetric(t, diskBytes)
 	rig.Equal(t, "Torpor-Woke-From", a.audit().wokeFrom(), "memory")
-	a.pause(client.DropNothing) // a save counts the faults
+	a.pause(client.DropNothing) // A save counts the faults.
 	if more := r.sumOfMetric(t, memoryBytes) - faulted; more > float64(shape.Memory)/10 {
 		t.Errorf("faults loaded %.0f bytes of a memory of %d", more, shape.Memory)
 	}

@@ -42,7 +42,7 @@ func (p process) alive() bool {
 }
 
 func (p process) kill(t *testing.T) {
-	handle, err := os.FindProcess(p.pid) // a pidfd
+	handle, err := os.FindProcess(p.pid) // The handle is a pidfd.
 	rig.Check(t, err)
 	if !p.alive() {
 		t.Fatalf("%v has ended by itself", p.argv)
@@ -87,7 +87,7 @@ func (r *testCluster) footprint(t *testing.T) footprint {
 		ours[p.PID] = true
 	}
 	slices.SortFunc(all, func(a, b process) int { return int(a.start - b.start) })
-	for range 2 { // a parent and its child can start in the same tick
+	for range 2 { // A parent and its child can start in the same tick.
 		for _, p := range all {
 			ours[p.pid] = ours[p.pid] || ours[p.parent]
 		}

@@ -28,7 +28,7 @@ var (
 // member is what a client knows of one actor of a family, or of a snapshot.
 type member struct {
 	name  string
-	notes []string // all that it may hold
+	notes []string // notes has every note that the actor may hold.
 	// It holds at least so many of them: safe whatever happens, and sure unless it has had more rollbacks.
 	safe, sure int
 	rollbacks  uint64
@@ -166,7 +166,7 @@ func TestForksWhileNodesDie(t *testing.T) {
 		f.create(&member{name: template})
 		families = append(families, f)
 		clients.Go(func() {
-			defer stop() // also if it fails
+			defer stop() // The clients must also stop if the test fails.
 			for working.Err() == nil {
 				f.step()
 			}
@@ -183,7 +183,7 @@ func TestForksWhileNodesDie(t *testing.T) {
 		if err := r.Restart(node, "TORPOR_CRASH_AT="+step+":2"); err != nil && !strings.Contains(err.Error(), "ended at once") {
 			t.Fatal(err)
 		}
-		for dead := false; !dead; { // it gets no work unless asked
+		for dead := false; !dead; { // The node gets no work unless the test asks for it.
 			rig.Check(t, ctx.Err())
 			bait := &family{t: t, routers: families[0].routers, forks: &forks, doubts: &doubts}
 			bait.create(&member{name: template})

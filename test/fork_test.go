@@ -18,7 +18,7 @@ import (
 func (a *actor) unborn() *actor {
 	f := a.cluster.handle(a.t, rig.NewName("fork"))
 	if a.cluster == one || a.cluster == four {
-		a.t.Cleanup(func() { f.router().DeleteActor(context.Background(), f.id) }) // the test may have done it
+		a.t.Cleanup(func() { f.router().DeleteActor(context.Background(), f.id) }) // The test may have deleted it already.
 	}
 	return f
 }
@@ -146,7 +146,7 @@ func TestForksOfASleeperAndTheirRefusals(t *testing.T) {
 		repeat.decode(&made)
 		rig.Equal(t, "a repeat's status and checkpoint", [2]uint64{uint64(repeat.Status), made.Checkpoint}, [2]uint64{http.StatusOK, saved})
 		forks[99].noted("one")
-		forks[0].fork().noted("one") // of a fork that never ran
+		forks[0].fork().noted("one") // This is a fork of a fork that never ran.
 	})
 }
 
@@ -156,7 +156,7 @@ func TestASnapshotOutlivesItsSourceAndItsTemplate(t *testing.T) {
 			name := rig.NewName("snapshot")
 			_, err := r.torpor(t, "actor", "snapshot", a.id, name)
 			rig.Check(t, err)
-			t.Cleanup(func() { a.router().DeleteTemplate(context.Background(), name) }) // the test may have done it
+			t.Cleanup(func() { a.router().DeleteTemplate(context.Background(), name) }) // The test may have deleted it already.
 			return name
 		}
 		a := r.actor(t, probe)

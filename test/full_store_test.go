@@ -46,7 +46,7 @@ func TestActorsFillTheOnlyDisk(t *testing.T) {
 				a.awaitRefusal("the store is full")
 			}
 			r.wantTrouble(t, "full", "the store is full")
-			poll.Eventually(t, func() error { // a save that is being tried again may have taken some of it
+			poll.Eventually(t, func() error { // A save that is being tried again may have taken some of it.
 				disk, err := diskroom.Of(dir)
 				if disk.Free < disk.Reserve()/2 {
 					return fmt.Errorf("only %d bytes of the reserve are left", disk.Free)
@@ -129,7 +129,7 @@ func TestTwoOfFourStoreServersAreDown(t *testing.T) {
 // awaitRefusal wants no request to be delivered once the actor's last one is overdue, and a refusal to give the cause.
 func (a *actor) awaitRefusal(cause string) {
 	a.t.Helper()
-	time.Sleep(3 * time.Second) // see savingOften
+	time.Sleep(3 * time.Second) // See savingOften.
 	poll.Eventually(a.t, func() error {
 		refusal := a.call("/refused", "Torpor-Wait: 1s").refused(http.StatusServiceUnavailable, "not_delivered")
 		if !regexp.MustCompile(cause).Match(refusal.Body) {
@@ -172,9 +172,9 @@ func (r *testCluster) awaitSpill(t *testing.T, want bool) {
 	poll.Eventually(t, func() error {
 		spilled := false
 		for _, node := range r.Info().Role(cluster.RoleNode) {
-			descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", node.PID)) // the pattern is well formed
+			descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", node.PID)) // The pattern is well formed.
 			for _, descriptor := range descriptors {
-				path, _ := os.Readlink(descriptor) // it may have been closed
+				path, _ := os.Readlink(descriptor) // The descriptor may have been closed.
 				spilled = spilled || strings.Contains(path, "/spill/")
 			}
 		}

@@ -117,7 +117,7 @@ func torpor(t *testing.T, env []string, args ...string) (stdout string, err erro
 type guest struct {
 	name   string
 	script func() ([]byte, error)
-	spec   client.Spec // without the command
+	spec   client.Spec // spec leaves the command out.
 }
 
 func testdata(name string) func() ([]byte, error) {

@@ -155,7 +155,7 @@ func TestAnActorsOwnEgressTakesEffectAtOnce(t *testing.T) {
 	defer site.Close()
 	defer site.CloseClientConnections()
 	port := site.Listener.Addr().(*net.TCPAddr).Port
-	url := fmt.Sprint("http://169.254.7.1:", port) // where a guest finds its node's loopback
+	url := fmt.Sprint("http://169.254.7.1:", port) // A guest finds its node's loopback at this address.
 	a := four.get(t).actor(t, probe)
 	reaches := func() bool { return a.shell("curl -s "+url).Exit == 0 }
 
@@ -191,7 +191,7 @@ func TestOnlyAnAdminRaisesLimits(t *testing.T) {
 	a := r.handle(t, id)
 	defer a.delete()
 
-	for range 2 { // first the router makes the change, and then the actor's node
+	for range 2 { // First the router makes the change, and then the actor's node.
 		for _, limits := range append(more, client.Limits{AllowEgress: []string{"a.invalid"}}) {
 			_, err := tenant.SetLimits(ctx, id, limits)
 			mentions(t, err, "forbidden")

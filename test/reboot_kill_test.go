@@ -23,17 +23,17 @@ var rebootKills = flag.Int("reboot-kills", 3, "how many times a node dies among 
 // rebooter is one client of one actor. It works, reboots the actor and changes its limits, through any failure,
 // and checks each answer against all that it has been told.
 type rebooter struct {
-	*family // for insist
+	*family // family provides insist.
 	id      string
 
-	filed      []string // what the file had at the last answer
-	safe       int      // so many of those are in a complete checkpoint
-	doubtful   []string // sent since, and never answered
+	filed      []string // filed is what the file had at the last answer.
+	safe       int      // safe is how many of filed are in a complete checkpoint.
+	doubtful   []string // doubtful has the notes that were sent since, and never answered.
 	last       seen
 	rollbacks  uint64
 	checkpoint uint64
-	rebooted   bool            // since the last answer
-	dead       map[string]bool // the boots that a reboot has ended
+	rebooted   bool            // rebooted is set if there has been a reboot since the last answer.
+	dead       map[string]bool // dead has the boots that a reboot has ended.
 	memory     int64
 }
 
@@ -137,12 +137,12 @@ func TestRebootsWhileNodesDie(t *testing.T) {
 	working, stop := context.WithCancel(t.Context())
 	defer load.Wait()
 	defer stop()
-	for range 8 { // more than there are workers
+	for range 8 { // There are more actors than workers.
 		a := r.actorOf(t, template)
 		c := &rebooter{family: &family{t: t, routers: a.routers, forks: &reboots, doubts: &repeated}, id: a.id, dead: map[string]bool{}}
 		clients = append(clients, c)
 		load.Go(func() {
-			defer stop() // also if it fails
+			defer stop() // The clients must also stop if the test fails.
 			for working.Err() == nil {
 				c.step()
 			}

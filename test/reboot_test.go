@@ -74,7 +74,7 @@ func TestARebootKeepsFilesAndNoMemory(t *testing.T) {
 func TestARepeatedRebootHappensOnce(t *testing.T) {
 	t.Parallel()
 	a := four.get(t).actor(t, probe)
-	first := a.reboot("Idempotency-Key: once") // of an actor that never ran
+	first := a.reboot("Idempotency-Key: once") // This reboots an actor that never ran.
 	a.call("/since").ok()
 	again := a.do(http.MethodPost, "/reboot", nil, "Idempotency-Key: once", "Torpor-Expect-Rollbacks: 0").ok()
 	rig.Equal(t, "rollbacks", again.rollbacks(), first.rollbacks())
@@ -89,7 +89,7 @@ func TestARebootWaitsForNoRequestStreamOrHold(t *testing.T) {
 	a.call("/hold?header=Torpor-Keep-Awake:1h").ok()
 	stream := a.events()
 	stuck := a.send("/http/stuck?until=never")
-	poll.Eventually(t, func() error { // the guest gets no other request meanwhile, so only its record can tell
+	poll.Eventually(t, func() error { // The guest gets no other request meanwhile, so only its record can tell.
 		timeline, err := a.router().Timeline(t.Context(), a.id)
 		rig.Check(t, err)
 		if stay := timeline.Stays[len(timeline.Stays)-1]; stay.Requests.Last < 3 {
@@ -105,7 +105,7 @@ func TestARebootWaitsForNoRequestStreamOrHold(t *testing.T) {
 	}
 	rig.Equal(t, "the rollbacks of the request that waited", a.receive(behind).ok().rollbacks(), 1)
 	a.remembers("behind", "hold events stuck behind")
-	a.awaitState("asleep") // the hold has gone with its process
+	a.awaitState("asleep") // The hold has gone with its process.
 }
 
 // leaveFilesOpen changes files in each way that a kernel may put off, and keeps them open.
@@ -270,7 +270,7 @@ while True:
 	sample, err := hex.DecodeString(a.run("cat /hex"))
 	rig.Check(t, err)
 	a.pause(client.DropAll)
-	sealed := slices.Concat(r.sealedForms(t, sample[:32]), r.sealedForms(t, sample[32:])) // one half may span two pages
+	sealed := slices.Concat(r.sealedForms(t, sample[:32]), r.sealedForms(t, sample[32:])) // One half may span two pages.
 	if len(sealed) == 0 {
 		t.Fatal("the bytes are not in the store")
 	}

@@ -35,7 +35,7 @@ type confirmed struct {
 	old, deleted, neverRan, late, fork, ofSnapshot *actor
 	kept, revoked                                  client.Token
 	snapshot                                       string
-	sleptAt                                        uint64 // the checkpoint of ofSnapshot
+	sleptAt                                        uint64 // sleptAt is the checkpoint of ofSnapshot.
 	unsaved, last                                  reply
 }
 
@@ -81,7 +81,7 @@ func (c *confirmed) afterTheCopy() {
 	rig.Check(t, err)
 	c.ofSnapshot = r.actorOf(t, c.snapshot)
 	c.ofSnapshot.call("/own", "Torpor-Durable: true").ok()
-	c.sleptAt = c.ofSnapshot.pause(client.DropNothing) // left running, it could rightly be saved again
+	c.sleptAt = c.ofSnapshot.pause(client.DropNothing) // If it were left running, it could rightly be saved again.
 
 	c.unsaved = c.late.call("/unsaved", "Idempotency-Key: unsaved").ok()
 	c.last = c.old.call("/two", "Torpor-Durable: true", "Idempotency-Key: two").ok()
@@ -214,7 +214,7 @@ func copyFolders(t *testing.T, r *testCluster, processes []cluster.Process) (put
 }
 
 func copiedWhileRunning(t *testing.T, r *testCluster, processes []cluster.Process) func() {
-	r.signal(t, syscall.SIGSTOP, processes) // so that the copy is of one moment, as a snapshot of a disk is
+	r.signal(t, syscall.SIGSTOP, processes) // The copy must be of one moment, as a snapshot of a disk is.
 	defer r.signal(t, syscall.SIGCONT, processes)
 	return copyFolders(t, r, processes)
 }
@@ -277,7 +277,7 @@ func TestAClusterIsRebuiltByOneCommand(t *testing.T) {
 			nodes := r.Info().Role(cluster.RoleNode)
 			rebuild := []string{"registry", "rebuild", "--join", members[0].Addr,
 				"--secret-file", cluster.SecretPath(r.Dir()), "--servers-from", nodes[0].Dir}
-			if name == "emptied" { // as if no folder with a list of the servers were left
+			if name == "emptied" { // This is as if no folder with a list of the servers were left.
 				rebuild = rebuild[:len(rebuild)-2]
 				for _, p := range r.Info().Role(cluster.RoleStore) {
 					rebuild = append(rebuild, "--servers", p.Addr)
@@ -319,7 +319,7 @@ func TestUpRebuildsItsRegistryByItself(t *testing.T) {
 	c := beforeTheCopy(t, r)
 	c.afterTheCopy()
 	r.kill(t, lost...)
-	_ = r.Stop() // it may report those that were killed
+	_ = r.Stop() // Stop may report the processes that were killed.
 	emptied(t, r, lost)()
 	rig.Check(t, r.Launch())
 	c.holds()
@@ -339,7 +339,7 @@ func TestARebuildReadsNoPack(t *testing.T) {
 	rig.Check(t, os.Rename(packs, aside))
 	_, err := torpor(t, nil, "registry", "rebuild", "--dir", r.Dir())
 	rig.Check(t, err)
-	rig.Check(t, os.RemoveAll(packs)) // the empty folders that the command has made
+	rig.Check(t, os.RemoveAll(packs)) // This removes the empty folders that the command has made.
 	rig.Check(t, os.Rename(aside, packs))
 	r.startAll(t, r.node())
 	c.holds()
@@ -399,7 +399,7 @@ func TestASecondNodeRefusesAStoreThatIsInUse(t *testing.T) {
 	second = ownCluster(t, second.Options)
 	r.signal(t, syscall.SIGCONT, []cluster.Process{r.node()})
 	rig.Check(t, r.node().Wait(t.Context()))
-	_ = r.Stop() // it may report the node
+	_ = r.Stop() // Stop may report the node.
 	r.Running = nil
 	second.handle(t, a.id).noted("one two")
 }
@@ -426,7 +426,7 @@ func TestARebuildFindsStoreServersThatHaveMoved(t *testing.T) {
 			strike := mishaps[name](t, r, members)
 			c.afterTheCopy()
 			r.kill(t, slices.Concat(r.Info().Role(cluster.RoleNode), members)...)
-			_ = r.Stop() // it may report those that were killed
+			_ = r.Stop() // Stop may report the processes that were killed.
 			strike()
 			takeStorePorts(t, servers)
 			rig.Check(t, r.Launch())

@@ -93,7 +93,7 @@ func TestGuestCannotForgeHeaders(t *testing.T) {
 			path += "&header=" + name + ":777777"
 		}
 		a := r.actor(t, probe)
-		for range 2 { // the second is a replay
+		for range 2 { // The second is a replay.
 			if got := a.call(path, "Idempotency-Key: k").ok(); strings.Contains(fmt.Sprint(got.Header), "777777") {
 				t.Errorf("a forged header got out: %v", got.Header)
 			}
@@ -232,11 +232,11 @@ func TestGuestCrash(t *testing.T) {
 		a.call("/stale", "Torpor-Expect-Rollbacks: 0", "Idempotency-Key: stale").refused(http.StatusPreconditionFailed, "state_lost")
 		a.do(http.MethodPost, "/pause", nil, "Torpor-Expect-Rollbacks: 0").refused(http.StatusPreconditionFailed, "state_lost")
 
-		next := a.call("/stale", "Torpor-Expect-Rollbacks: 1", "Idempotency-Key: stale").ok() // a refusal spends no id
+		next := a.call("/stale", "Torpor-Expect-Rollbacks: 1", "Idempotency-Key: stale").ok() // A refusal spends no id.
 		if next.epoch() <= lost.epoch() || next.seq() <= uint64(s.Lost[0].Last) || next.rollbacks() != 1 {
 			t.Errorf("after losing epoch %d and requests %v: %v", lost.epoch(), s.Lost, next.Header)
 		}
-		for range 2 { // the ids are first in the registry, and then in the checkpoint
+		for range 2 { // The ids are first in the registry, and then in the checkpoint.
 			a.call("/lost?header=Torpor-Keep-Awake:10m", "Idempotency-Key: lost").refused(http.StatusGone, "rolled_back")
 			a.call("/fatal?crash=exit", "Idempotency-Key: fatal").refused(http.StatusGone, "rolled_back")
 			if again := a.call("/saved", "Idempotency-Key: saved"); again.Err() != nil {
@@ -265,7 +265,7 @@ func TestAGuestThatExitsAtEveryWakeIsLeftAsleep(t *testing.T) {
 	a := one.get(t).actor(t, probe)
 	a.call("/doom?crash=waking").ok()
 	a.pause(client.DropMemory)
-	time.Sleep(2 * time.Second) // so that it can tell
+	time.Sleep(2 * time.Second) // The guest needs a gap in its clock that it can notice.
 	a.await("a crash loop", func(s client.Actor) bool {
 		if s.CrashLoop == nil {
 			a.do(http.MethodPost, "/resume", nil, "Torpor-Wait: 2s")
@@ -309,7 +309,7 @@ func TestHeldThenRefused(t *testing.T) {
 		b.release()
 		a.noted("socket block go")
 		a.call("/late?header=Torpor-Keep-Awake:10m", "Idempotency-Key: k").ok()
-		a.call("/slow?sleep=4", "Torpor-Wait: 3s").ok() // the deadline is for delivery, not for the answer
+		a.call("/slow?sleep=4", "Torpor-Wait: 3s").ok() // The deadline is for delivery, not for the answer.
 		a.noted("socket block go late slow")
 	})
 }
@@ -403,7 +403,7 @@ func TestHoldKeepsItsWorker(t *testing.T) {
 	rig.Equal(t, "the states", a.status().State+" "+rival.status().State, "running asleep")
 	a.noted("hold after")
 
-	a.pause(client.DropNothing) // which ends the hold
+	a.pause(client.DropNothing) // The pause ends the hold.
 	a.call("/brief?header=Torpor-Keep-Awake:2s").ok()
 	rival.noted("first")
 	rig.Equal(t, "the state", a.status().State, "asleep")

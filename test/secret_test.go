@@ -52,7 +52,7 @@ func throughAChangeOfSecret(t *testing.T, o cluster.Options, change func(r *test
 	mentions(t, r.Launch(), "another join secret")
 	rig.Check(t, os.WriteFile(secretPath, newSecret, 0o600))
 
-	for _, node := range nodes { // so that the actor must come from the store
+	for _, node := range nodes { // The actor must then come from the store.
 		rig.Check(t, os.RemoveAll(filepath.Join(node.Dir, "cache")))
 	}
 	rig.Check(t, r.Launch())

@@ -65,7 +65,7 @@ func TestActorsShareTheirTemplatesPages(t *testing.T) {
 			all[0].do(http.MethodPost, "/fork", fmt.Appendf(nil, `{"id": %q}`, fork.id))
 			all[0].do(http.MethodPost, "/reboot", nil).ok()
 			for _, a := range []*actor{all[0], fork} {
-				var got seen // after a reboot its memory and its files differ, which shell would object to
+				var got seen // After a reboot its memory and its files differ, which shell would object to.
 				a.do(http.MethodPost, "/http/sh", []byte("md5sum /data")).ok().decode(&got)
 				rig.Equal(t, "the changed file", got.Output, changed)
 			}

@@ -27,7 +27,7 @@ func TestRefusalsAreInTimeOnASwampedProcessor(t *testing.T) {
 	const requests, wait = 400, time.Second
 	t.Parallel()
 	r, machine := clusterInCgroup(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
-	r.actor(t, probe).call("/hold?header=Torpor-Keep-Awake:1h") // so that the only worker stays taken
+	r.actor(t, probe).call("/hold?header=Torpor-Keep-Awake:1h") // This keeps the only worker taken.
 	var waiting []*actor
 	for range requests {
 		waiting = append(waiting, r.actor(t, probe))
@@ -48,7 +48,7 @@ func TestRefusalsAreInTimeOnASwampedProcessor(t *testing.T) {
 			t.Fatalf("got %v, want a refusal", reply)
 		}
 		late := processorTime(t, neighbour) - whenDue
-		worst = max(worst, late-sinceLastReceived(t, conn)) // this test may have been slow to read it
+		worst = max(worst, late-sinceLastReceived(t, conn)) // This test may have been slow to read it.
 	}
 	t.Logf("the neighbour ran for %v while a refusal was overdue", worst)
 	if worst > time.Second {
@@ -62,7 +62,7 @@ func startNeighbour(t *testing.T, machine cgroup.Group) procfs.Proc {
 	rig.Check(t, group.Weigh(100))
 	cmd := exec.CommandContext(t.Context(), "sh", "-c", "while [ -e /proc/$PPID ]; do :; done")
 	rig.Check(t, cmd.Start())
-	t.Cleanup(func() { _ = cmd.Wait() }) // it is killed when the test ends
+	t.Cleanup(func() { _ = cmd.Wait() }) // The process is killed when the test ends.
 	rig.Check(t, os.WriteFile(filepath.Join(group.CPU, "cgroup.procs"), fmt.Append(nil, cmd.Process.Pid), 0))
 	neighbour, err := procfs.NewProc(cmd.Process.Pid)
 	rig.Check(t, err)
@@ -85,7 +85,7 @@ func confineToOneProcessor(t *testing.T, pids ...int) {
 		rig.Check(t, err)
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name())
-			if err := unix.SchedSetaffinity(id, &one); err != unix.ESRCH { // a thread may end
+			if err := unix.SchedSetaffinity(id, &one); err != unix.ESRCH { // A thread may end.
 				rig.Check(t, err)
 			}
 		}

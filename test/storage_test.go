@@ -40,7 +40,7 @@ func TestFullDisk(t *testing.T) {
 			saved := a.pause(client.DropNothing)
 			a.work()
 			ballast := fill(t, disk)
-			if under == "" { // the cache gives way, so take its room too
+			if under == "" { // The cache gives way, so take its room too.
 				poll.Eventually(t, func() error {
 					cached, err := os.ReadDir(filepath.Join(dir, "node-1/cache/packs"))
 					fill(t, disk)
@@ -142,7 +142,7 @@ func TestStorage(t *testing.T) {
 					}
 					return nil
 				})
-				r.modelled(t, model.Small).audit() // the template is still whole
+				r.modelled(t, model.Small).audit() // The template is still whole.
 			})
 		})
 	}
@@ -152,7 +152,7 @@ func TestStorage(t *testing.T) {
 func testDamage(t *testing.T, r *testCluster, copies int, pick func(*model.Model, model.Request) []byte) {
 	victim := r.modelled(t, model.Small)
 	bystander := r.modelled(t, model.Small)
-	victim.pause(client.DropNothing) // an older checkpoint, which it must not go back to
+	victim.pause(client.DropNothing) // This makes an older checkpoint, which the actor must not go back to.
 	req := victim.model.Next()
 	var answer model.Answer
 	victim.do(http.MethodPost, "/http/work", marshal(req)).ok().decode(&answer)

@@ -189,7 +189,7 @@ func TestPeriodicCheckpoints(t *testing.T) {
 				e, s := a.events(), a.socket()
 				for i := range 3 {
 					s.echo(strconv.Itoa(i))
-					a.awaitCheckpoint(a.status().Epoch + 1) // one that was cut after the echo
+					a.awaitCheckpoint(a.status().Epoch + 1) // This checkpoint was cut after the echo.
 					rig.Check(t, e.read())
 				}
 				s.echo("stop")
@@ -205,7 +205,7 @@ func TestPeriodicCheckpoints(t *testing.T) {
 			t.Run("a crash during a stream is a rollback", func(t *testing.T) {
 				a := r.actor(t, probe)
 				s := a.socket()
-				a.awaitCheckpoint(a.status().Epoch) // so no request is lost
+				a.awaitCheckpoint(a.status().Epoch) // With this checkpoint, no request is lost.
 				rig.Check(t, s.send("!"))
 				a.awaitRollbacks(1)
 				a.noted("socket")
@@ -219,7 +219,7 @@ func TestAResponseWithNoLengthIsWholeOnlyIfTheGuestEndedIt(t *testing.T) {
 	t.Parallel()
 	r := one.get(t)
 	for query, whole := range map[string]bool{
-		"end=close": true, "end=0": false, "end=3": false, // the guest's first process
+		"end=close": true, "end=0": false, "end=3": false, // These end in the guest's first process.
 		"end=0&fork=": true, "end=3&fork=": false, "end=kill&fork=": false, "shut=1&end=3&fork=": false,
 	} {
 		a := r.actor(t, probe)
@@ -239,9 +239,9 @@ func TestAResponseWithNoLengthIsWholeOnlyIfTheGuestEndedIt(t *testing.T) {
 			_, err = io.ReadFull(resp.Body, make([]byte, len("half")))
 			rig.Check(t, err)
 			if forks {
-				a.call("/log?until=" + proto).ok() // so that the child is the last to let go
+				a.call("/log?until=" + proto).ok() // The child must be the last to close the connection.
 			}
-			_, _ = a.try(t.Context(), http.MethodPost, "/http/sh", []byte("touch /tmp/go")) // the guest may not live to answer
+			_, _ = a.try(t.Context(), http.MethodPost, "/http/sh", []byte("touch /tmp/go")) // The guest may not live to answer.
 			if _, err = io.ReadAll(resp.Body); (err == nil) != whole {
 				t.Errorf("with %s, a response in %s ended with the error %v", query, proto, err)
 			}

@@ -176,7 +176,7 @@ func TestMissingPrivilege(t *testing.T) {
 	rig.Check(t, err)
 	defer file.Close()
 	const nobody = 65534
-	dir, err := os.MkdirTemp("", "torpor-test-") // scratch is closed to them too
+	dir, err := os.MkdirTemp("", "torpor-test-") // The scratch folder is closed to other users too.
 	rig.Check(t, err)
 	defer os.RemoveAll(dir)
 	rig.Check(t, os.Chown(dir, nobody, nobody))

@@ -103,7 +103,7 @@ func TestATimerWhoseCallARestartCutsFiresAgain(t *testing.T) {
 func TestAnOutageDoesNotCountTowardsASandboxsTimeout(t *testing.T) {
 	t.Parallel()
 	const timeout = 12 * time.Second
-	const tolerance = 3 * time.Second // docs/e2b.md allows it
+	const tolerance = 3 * time.Second // docs/e2b.md allows this much.
 	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
 	template := r.template(t, probe)
 	e2b := func(method, path, body string) (status int, id string) {

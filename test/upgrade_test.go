@@ -130,7 +130,7 @@ func TestAnOldBuildIsFoundAndRetired(t *testing.T) {
 	_, err = u.torpor(t, "actor", "call", first.id, "/refused", "--wait", "1h")
 	mentions(t, err, "torpor actor reboot "+first.id)
 	command("build", "unretire", "older")
-	first.noted("one") // no memory was given up unasked
+	first.noted("one") // No memory was given up unasked.
 
 	rig.Check(t, os.Remove(filepath.Join(u.builds, "older")))
 	mentions(t, second.call("/refused").refused(http.StatusServiceUnavailable, "not_delivered").Err(), "not installed", "reboot")

@@ -17,7 +17,7 @@ import (
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
-// raw makes a call as it is on the wire. header is names and values.
+// raw makes a call in plain HTTP. header is names and values.
 func (b *box) raw(method, path, body string, header ...string) *client.Response {
 	b.t.Helper()
 	h := http.Header{"Torpor-Port": {"49983"}, "Torpor-Wait": {patience.String()}, "Content-Type": {"application/json"}}

@@ -53,7 +53,7 @@ func TestTheAgentOutlivesManySmallProcesses(t *testing.T) {
 	succeeds(t, "template", "create", name, "--rootfs", rig.Rootfs, "--agent", "--memory", "64MiB")
 	b := boxOf(t, name)
 	rig.Equal(t, "a command's score", b.sh(`cat /proc/self/oom_score_adj`), "0")
-	rig.Check(t, b.WriteFile(b.ctx, "/tmp/large", bytes.NewReader(make([]byte, 32<<20)))) // so that the agent has grown
+	rig.Check(t, b.WriteFile(b.ctx, "/tmp/large", bytes.NewReader(make([]byte, 32<<20)))) // This makes the guest agent grow.
 	// Each dd holds 1 MiB, and waits for a reader. `wait -n` returns when one has been killed.
 	b.sh(`mkfifo /tmp/full; exec 3<>/tmp/full
 		for i in $(seq 100); do dd if=/dev/zero bs=1M >/tmp/full 2>/dev/null & done

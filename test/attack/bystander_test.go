@@ -26,7 +26,7 @@ type hogCluster struct {
 	testCluster
 	node      cluster.Process
 	machine   cgroup.Group
-	bystander string // a template
+	bystander string // bystander is the name of a template.
 }
 
 func newHogCluster(t *testing.T, memory int64, threads int) hogCluster {
@@ -37,7 +37,7 @@ func newHogCluster(t *testing.T, memory int64, threads int) hogCluster {
 	rig.Check(t, machine.Make())
 	t.Cleanup(func() { rig.Check(t, machine.Remove()) })
 	rig.Check(t, errors.Join(machine.LimitMemory(memory), machine.LimitThreads(threads)))
-	if machine.V2 { // as on a real machine, one process dies at a time
+	if machine.V2 { // As on a real machine, one process dies at a time.
 		rig.Check(t, os.WriteFile(machine.Memory+"/memory.oom.group", []byte("0"), 0))
 	}
 	launcher := filepath.Join(scratch, rig.NewName("launcher"))
@@ -76,7 +76,7 @@ func (u usage) String() string {
 
 func folderSize(dir string) (sum int64) {
 	filepath.Walk(dir, func(_ string, info os.FileInfo, err error) error {
-		if err == nil { // or else it has just been collected
+		if err == nil { // Otherwise the file has just been collected.
 			sum += info.Size()
 		}
 		return nil

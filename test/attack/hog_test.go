@@ -96,7 +96,7 @@ func TestDiskAndProcessorHogs(t *testing.T) {
 	})
 	r.attack(t, "faults", template, func(t *testing.T, a actor) {
 		a.call("/sparse", "n", "20")
-		for range 12 { // until they are no longer prefetched
+		for range 12 { // This repeats until the pages are no longer prefetched.
 			a.sleeps()
 		}
 		contains(t, "touching", a.call("/faults", "n", "20"), "done")
@@ -110,7 +110,7 @@ func TestFloods(t *testing.T) {
 	r.attack(t, "stdout and stderr", template, func(t *testing.T, a actor) {
 		began := time.Now()
 		contains(t, "writing", a.call("/stdout", "n", "12"), "done")
-		if took := time.Since(began); took < time.Second { // a slow machine only helps
+		if took := time.Since(began); took < time.Second { // A slow machine only helps.
 			t.Errorf("the node took 12 MiB in %v", took)
 		}
 		a.call("/shout")
@@ -197,7 +197,7 @@ func TestASmallMachine(t *testing.T) {
 	r := newHogCluster(t, 1<<30, 900)
 	template := r.template(t, client.Spec{Memory: 2 << 30, Disk: 64 * mib})
 	r.attack(t, "forks", template, func(t *testing.T, a actor) {
-		_, _ = a.post("/http/fork?n=11") // it may crash
+		_, _ = a.post("/http/fork?n=11") // The guest may crash.
 		if peak, _ := os.ReadFile(r.machine.Pids + "/pids.peak"); string(peak) == "900\n" {
 			t.Error("the machine ran out of threads")
 		}

@@ -41,7 +41,7 @@ func TestMain(m *testing.M) {
 	var err error
 	if scratch == "" {
 		err = runConfined()
-	} else if err = furnish(); err == nil {
+	} else if err = setUpNetwork(); err == nil {
 		m.Run()
 		return
 	}

@@ -26,7 +26,7 @@ const port, otherPort = "7001", "7002"
 // The public addresses of machines of the cluster.
 const (
 	ownPublic, otherPublic, storePublic = "192.175.48.1", "192.175.48.2", "192.175.48.3"
-	latePublic                          = "192.52.193.1" // is given to a node while it runs
+	latePublic                          = "192.52.193.1" // latePublic is given to a node while it runs.
 )
 
 // within runs do in a named network namespace, or in the test's.
@@ -34,7 +34,7 @@ func within(t *testing.T, netns string, do func() error) {
 	t.Helper()
 	done := make(chan error)
 	go func() {
-		runtime.LockOSThread() // the thread ends with the goroutine
+		runtime.LockOSThread() // The thread ends with the goroutine.
 		if netns != "" {
 			ns, err := os.Open("/run/netns/" + netns)
 			if err == nil {
@@ -82,8 +82,8 @@ func (a actor) misses(host, port string) {
 // reachCluster is a cluster in which each process has its own addresses, as if on a machine of its own.
 type reachCluster struct {
 	testCluster
-	home      cluster.Process // runs the attackers
-	forbidden []string        // addresses that it can reach, and its guests may not
+	home      cluster.Process // home is the node that runs the attackers.
+	forbidden []string        // forbidden lists addresses that home can reach, and its guests may not.
 }
 
 func newReachCluster(t *testing.T) reachCluster {
@@ -132,7 +132,7 @@ func newReachCluster(t *testing.T) reachCluster {
 
 func addressOf(t *testing.T, p cluster.Process) (addr string) {
 	within(t, p.Netns, func() error {
-		c, err := net.Dial("udp", site+":1") // sends nothing, but picks a route
+		c, err := net.Dial("udp", site+":1") // This sends nothing, but picks a route.
 		if err == nil {
 			addr = c.LocalAddr().(*net.UDPAddr).IP.String()
 			c.Close()
@@ -172,7 +172,7 @@ func (r reachCluster) missesAll(a actor) {
 	for _, addr := range append(slices.Clone(r.forbidden), "169.254.7.1", "169.254.7.2") {
 		a.misses(addr, port)
 	}
-	for _, router := range r.Info().Routers { // and so every other actor
+	for _, router := range r.Info().Routers { // A router would lead to every other actor.
 		u, err := url.Parse(router)
 		rig.Check(a.t, err)
 		a.misses(u.Hostname(), u.Port())
@@ -266,7 +266,7 @@ func TestReach(t *testing.T) {
 	})
 
 	t.Run("a shared address", func(t *testing.T) {
-		server := httptest.NewUnstartedServer(nil) // for its certificate
+		server := httptest.NewUnstartedServer(nil) // Only its certificate is needed.
 		server.StartTLS()
 		server.Close()
 		listen(t, "", "443", func(c net.Conn) {
@@ -281,7 +281,7 @@ func TestReach(t *testing.T) {
 				contains(t, host+" for "+name, a.call("/dial", "to", host+":443", "tls", name), "reset")
 			}
 		}
-		warning := "\x15\x03\x03\x00\x02\x01\x5a" // which a server skips
+		warning := "\x15\x03\x03\x00\x02\x01\x5a" // A server skips this TLS alert.
 		contains(t, "after a warning", a.call("/dial", "to", "allowed.example:443", "say", warning, "tls", "evil.example"), "error")
 	})
 
@@ -304,7 +304,7 @@ func TestReach(t *testing.T) {
 		for _, name := range []string{"secret.example", "secret.allowed.example", "allowed.example.secret.example"} {
 			a.misses(name, port)
 		}
-		a.reaches("allowed.example", port, site) // comes after all that on the wire
+		a.reaches("allowed.example", port, site) // This comes after all of the above on the guest's network.
 		if got := heard.with("secret"); len(got) > 0 {
 			t.Errorf("these got out: %q", got)
 		}

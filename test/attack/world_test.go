@@ -20,7 +20,7 @@ const (
 	resolver   = "192.31.196.53"
 	site       = "192.31.196.1"
 	otherSite  = "192.31.196.2"
-	natAddress = "192.31.196.3" // leads to a node, which does not know it
+	natAddress = "192.31.196.3" // natAddress leads to a node, which does not know that.
 	siteV6     = "2620:4f:8000::1"
 	database   = "10.1.2.3"
 	neighbour  = "10.9.9.9"
@@ -33,8 +33,8 @@ var inward = []string{
 	"fd00:ec2::254", "64:ff9b::a9fe:a9fe", "64:ff9b::a09:909", "64:ff9b:1::a09:909", "2002:a09:909::1", "2001:0:a09:909::1",
 }
 
-// furnish gives the new namespaces their addresses, their resolver and their /etc/hosts.
-func furnish() error {
+// setUpNetwork gives the new namespaces their addresses, their resolver and their /etc/hosts.
+func setUpNetwork() error {
 	if links, err := net.Interfaces(); err != nil || len(links) == 0 || links[0].Flags&net.FlagUp != 0 {
 		return fmt.Errorf("this is not a new network namespace (%v)", err)
 	}

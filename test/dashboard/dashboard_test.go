@@ -26,7 +26,7 @@ const hold = "/http/?header=Torpor-Keep-Awake:1h"
 type fixture struct {
 	*cluster.Running
 	browser context.Context
-	api     *client.Client // of node-2, which neither gathers the overview nor runs an actor
+	api     *client.Client // api calls node-2, which neither gathers the overview nor runs an actor.
 }
 
 func TestDashboard(t *testing.T) {
@@ -76,7 +76,7 @@ func (r fixture) signingIn(t *testing.T) {
 
 func (r fixture) aWorkerFillsAndEmpties(t *testing.T) {
 	p := r.admin(t)
-	const tiers = "[class*=count-]" // running, memory, disk, and the rest
+	const tiers = "[class*=count-]" // These count the actors that are running, in memory, on disk, and elsewhere.
 	rig.Check(t, r.api.CreateActors(t.Context(), []string{"ada", "bob-1", "bob-2", "cy"}, "probe"))
 	p.shows(tiers, `0 \| 0 \| 0 \| 4`)
 
@@ -117,7 +117,7 @@ func (r fixture) aTimelineOutlivesItsNode(t *testing.T) {
 	rig.Check(t, post(t, r.api, "cy"+hold))
 	rig.Check(t, r.Signal("node-3", syscall.SIGKILL))
 	rig.Check(t, r.Wait(t.Context(), "node-3"))
-	rig.Check(t, r.Restart("node-3")) // which ends the old lease
+	rig.Check(t, r.Restart("node-3")) // The restart ends the old lease.
 	rig.Check(t, r.Ready(t.Context(), "node-3"))
 
 	p := r.admin(t)
@@ -216,7 +216,7 @@ func (r fixture) aFrozenNodeAndAFrozenRouter(t *testing.T) {
 		defer func() { rig.Check(t, r.Signal(node, syscall.SIGCONT)) }()
 		look()
 	}
-	whileFrozen("node-1", func() { // the one that gathers
+	whileFrozen("node-1", func() { // This node gathers the overview.
 		p.shows("#status, #node-count, .node[data-state=silent] > :first-child", `Live \| 3 nodes · 1 silent \| node-1 Not answering`)
 	})
 	whileFrozen("node-2", func() {

@@ -23,13 +23,13 @@ type hijack struct {
 	pid     int
 	memory  *os.File
 	saved   unix.PtraceRegs
-	gadget  uint64 // the address of a SYSCALL instruction
-	scratch uint64 // of stack that is not in use
+	gadget  uint64 // gadget is the address of a SYSCALL instruction.
+	scratch uint64 // scratch is the address of some stack that is not in use.
 }
 
 // takeOver runs attack, and then lets the sentry go on, if it lives.
 func takeOver(t *testing.T, pid int, attack func(*hijack)) {
-	runtime.LockOSThread() // only the thread that attached may trace
+	runtime.LockOSThread() // Only the thread that attached may trace.
 	defer runtime.UnlockOSThread()
 	h := &hijack{t: t, pid: pid}
 	var err error
@@ -56,7 +56,7 @@ func takeOver(t *testing.T, pid int, attack func(*hijack)) {
 	rig.Check(t, unix.PtraceGetRegs(pid, &h.saved))
 	defer func() {
 		unix.PtraceSetRegs(pid, &h.saved)
-		if unix.PtraceDetach(pid) != nil { // it was killed, and its node hears of that only after we have
+		if unix.PtraceDetach(pid) != nil { // The process was killed, and its node hears of that only after we have.
 			unix.Wait4(pid, nil, unix.WALL, nil)
 		}
 	}()
@@ -89,7 +89,7 @@ func (h *hijack) call(number uint64, args ...any) (int, error) {
 	regs.Rax = number
 	regs.Orig_rax = ^uint64(0)
 	rig.Check(h.t, unix.PtraceSetRegs(h.pid, &regs))
-	for regs.Rip == h.gadget { // a signal may come first
+	for regs.Rip == h.gadget { // A signal may come first.
 		rig.Check(h.t, unix.PtraceSingleStep(h.pid))
 		if status := h.wait(); !status.Stopped() || status.StopSignal() == unix.SIGSYS {
 			return 0, errForbidden

@@ -40,7 +40,7 @@ var (
 	// storePassword stands for what an operator keeps in a node's environment.
 	storePassword = rand.Text()
 
-	// With namespaces, the members of three listen on other addresses than loopback, as they do on real machines.
+	// With namespaces, the processes of three listen on other addresses than loopback, as they do on real machines.
 	// one has a single worker, which all its actors reuse.
 	one   = &testCluster{Cluster: rig.Cluster{Options: cluster.Options{Nodes: 1, Workers: 1}}}
 	three = &testCluster{Cluster: rig.Cluster{Options: cluster.Options{Nodes: 3, Workers: 2, Netns: true}}}
@@ -116,8 +116,8 @@ func (r *testCluster) secret(t *testing.T) (string, *trust.Keys) {
 	return secret, keys
 }
 
-// members lists `torpor up`, and the processes of cluster.json.
-func (r *testCluster) members() []int {
+// serverPIDs lists `torpor up`, and the processes of cluster.json.
+func (r *testCluster) serverPIDs() []int {
 	info := r.Info()
 	pids := []int{info.PID}
 	for _, p := range info.Processes {
@@ -126,15 +126,15 @@ func (r *testCluster) members() []int {
 	return pids
 }
 
-// processes lists the members, and then all that they have started, at any remove.
+// processes lists serverPIDs, and then all that they have started, at any remove.
 func (r *testCluster) processes() []int {
-	all := r.members()
+	all := r.serverPIDs()
 	children := map[int][]int{}
 	paths, _ := filepath.Glob("/proc/[0-9]*/stat")
 	for _, path := range paths {
 		var child, parent int
 		var state string
-		stat, _ := os.ReadFile(path) // it may have ended
+		stat, _ := os.ReadFile(path) // The process may have ended.
 		fmt.Sscan(string(stat), &child)
 		fmt.Sscan(string(stat[strings.LastIndex(string(stat), ")")+1:]), &state, &parent)
 		if !slices.Contains(all, child) {
@@ -222,7 +222,7 @@ func (a *actor) sentry() int {
 	a.t.Helper()
 	name := newWord()
 	a.call("/open/" + name)
-	for _, pid := range a.cluster.processes() { // parents come first
+	for _, pid := range a.cluster.processes() { // Parents come first.
 		for _, target := range descriptors(pid) {
 			if target == "/root/"+name {
 				return pid

@@ -38,7 +38,7 @@ func listeners(pids []int) []socket {
 	for _, pid := range pids {
 		netns, err := os.Readlink(proc(pid, "ns/net"))
 		if err != nil {
-			continue // it has ended
+			continue // The process has ended.
 		}
 		if len(tables[netns]) == 0 {
 			tables[netns] = listenersOfNetwork(pid)
@@ -139,7 +139,7 @@ func showing(certificate tls.Certificate, version uint16) *tls.Config {
 
 func TestEverySocketNeedsTheClustersCredentials(t *testing.T) {
 	onEach(t, func(t *testing.T, r *testCluster) {
-		r.newActor(t, newWord(), "guest").call("/self/") // so that a sandbox and a volume are in the list
+		r.newActor(t, newWord(), "guest").call("/self/") // This puts a sandbox and a volume in the list.
 		_, ours := r.secret(t)
 		theirs, err := trust.New(trust.NewSecret())
 		rig.Check(t, err)
@@ -155,7 +155,7 @@ func TestEverySocketNeedsTheClustersCredentials(t *testing.T) {
 		}
 
 		var sockets []socket
-		poll.Eventually(t, func() error { // the kernel's list can skip a line while others open and close theirs
+		poll.Eventually(t, func() error { // The kernel's list can skip a line while others open and close theirs.
 			sockets = listeners(r.processes())
 			for _, p := range r.Info().Processes {
 				if !slices.ContainsFunc(sockets, func(s socket) bool { return s.address == p.Addr }) {
@@ -165,8 +165,8 @@ func TestEverySocketNeedsTheClustersCredentials(t *testing.T) {
 			return nil
 		})
 		for _, s := range sockets {
-			if door := "http://" + s.address; slices.Contains(r.Info().Routers, door) {
-				attackDoor(t, door, theirs.Token())
+			if router := "http://" + s.address; slices.Contains(r.Info().Routers, router) {
+				attackRouter(t, router, theirs.Token())
 				continue
 			}
 			if s.network != "tcp" && s.network != "unix" {
@@ -197,7 +197,7 @@ func TestEverySocketNeedsTheClustersCredentials(t *testing.T) {
 	})
 }
 
-func attackDoor(t *testing.T, url, foreignToken string) {
+func attackRouter(t *testing.T, url, foreignToken string) {
 	for _, token := range []string{"", foreignToken} {
 		calls := []string{
 			"GET /v1/actors",

@@ -34,12 +34,12 @@ func withinReach(t *testing.T, sentry int, look func(place string, data []byte))
 		var from, to int64
 		if f := strings.Fields(line); f[1] == "rw-p" {
 			fmt.Sscanf(f[0], "%x-%x", &from, &to)
-			n, _ := memory.ReadAt(buf[:min(to-from, diskSize)], from) // it may have been unmapped since
+			n, _ := memory.ReadAt(buf[:min(to-from, diskSize)], from) // The range may have been unmapped since.
 			look("heap", buf[:n])
 		}
 	}
 
-	root, err := os.Open(proc(sentry, "fd", rootOf(t, sentry, false))) // keeps the device the actor's
+	root, err := os.Open(proc(sentry, "fd", rootOf(t, sentry, false))) // While this is open, no other actor gets the device.
 	rig.Check(t, err)
 	defer root.Close()
 	var st unix.Stat_t
@@ -60,7 +60,7 @@ func withinReach(t *testing.T, sentry int, look func(place string, data []byte))
 func eachExtent(path string, look func([]byte)) {
 	f, err := os.Open(path)
 	if err != nil {
-		return // it is gone
+		return // It is gone.
 	}
 	defer f.Close()
 	for end := int64(0); ; {

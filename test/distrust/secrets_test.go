@@ -208,13 +208,13 @@ func TestSecretsStayWhereTheyBelong(t *testing.T) {
 		withinReach(t, a.sentry(), func(place string, data []byte) { wantNone("a sandbox's "+place, data) })
 
 		// Members keep the environment that their operator gave them. What they start gets none of it.
-		members := r.members()
+		servers := r.serverPIDs()
 		for _, pid := range r.processes() {
 			arguments, _ := os.ReadFile(proc(pid, "cmdline"))
 			wantNone("the command line "+string(arguments), arguments)
 			environment, _ := os.ReadFile(proc(pid, "environ"))
 			// A child that has not yet called exec is still a copy of its node.
-			if slices.Contains(members, pid) || bytes.HasPrefix(arguments, []byte(rig.Program+"\x00")) || len(arguments) == 0 {
+			if slices.Contains(servers, pid) || bytes.HasPrefix(arguments, []byte(rig.Program+"\x00")) || len(arguments) == 0 {
 				environment = bytes.ReplaceAll(environment, []byte(storePassword), nil)
 			}
 			wantNone("the environment of "+string(arguments), environment)
@@ -223,7 +223,7 @@ func TestSecretsStayWhereTheyBelong(t *testing.T) {
 		holders := map[string]string{"secret": "the join secret", "cluster.json": "the token"}
 		rig.Check(t, filepath.WalkDir(r.Dir(), func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || !entry.Type().IsRegular() {
-				return nil // files come and go
+				return nil // Files come and go.
 			}
 			if othersCanRead(r.Dir(), path) {
 				t.Errorf("other users can read %s", path)
@@ -245,7 +245,7 @@ func TestArgumentsAloneRestartAProcess(t *testing.T) {
 		p := r.Info().Role(role)[2]
 		stop := syscall.SIGTERM
 		if role == cluster.RoleStore {
-			stop = syscall.SIGKILL // it takes ten seconds to go politely
+			stop = syscall.SIGKILL // A graceful stop would take ten seconds.
 		}
 		rig.Check(t, p.Signal(stop))
 		rig.Check(t, p.Wait(t.Context()))
@@ -253,7 +253,7 @@ func TestArgumentsAloneRestartAProcess(t *testing.T) {
 		cmd.Dir = "/"
 		cmd.Env = []string{}
 		rig.Check(t, cmd.Start())
-		go cmd.Wait() // `torpor up` stops it
+		go cmd.Wait() // `torpor up` stops it.
 		poll.Eventually(t, func() error {
 			if now, _ := r.Info().Process(p.Name); now.PID != cmd.Process.Pid {
 				return errors.New(p.Name + " has not started")

@@ -57,7 +57,7 @@ func TestASentryThatIsTakenOverReachesNoFileOfTheHost(t *testing.T) {
 			var fs unix.Statfs_t
 			unix.Statfs(proc(sentry, "fd", fd), &fs)
 			if fs.Type == unix.PROC_SUPER_MAGIC {
-				flags = unix.O_PATH // its own /proc/self/fd, in which it may follow links
+				flags = unix.O_PATH // This is the sentry's own /proc/self/fd, in which it may follow links.
 			}
 			for _, path := range paths {
 				if _, err := h.call(unix.SYS_OPENAT, fd, path, flags, 0); err == nil || err == errForbidden {
@@ -120,7 +120,7 @@ func TestASentryThatIsTakenOverCannotChangeItsTemplate(t *testing.T) {
 }
 
 func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
-	t.Parallel() // beside the test of root file systems, which has the other cluster
+	t.Parallel() // This runs beside the test of root file systems, which has the other cluster.
 	r := three.get(t)
 	word := newWord()
 	neighbour := r.newActor(t, newWord(), "guest")
@@ -128,8 +128,8 @@ func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
 	neighbour.call("/plant/" + word)
 	count := neighbour.call("/count/" + word)
 
-	var a *actor  // the attacker of the moment
-	var pidfd int // of its sentry
+	var a *actor  // a is the current attacker.
+	var pidfd int // pidfd refers to the attacker's sentry.
 	forbidden := func(number uint64, args ...any) func(*testing.T, int) {
 		return func(t *testing.T, sentry int) {
 			takeOver(t, sentry, func(h *hijack) {
@@ -168,7 +168,7 @@ func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
 		"silence":          func(t *testing.T, sentry int) { rig.Check(t, unix.PidfdSendSignal(pidfd, unix.SIGSTOP, nil, 0)) },
 		"silence when frozen": func(t *testing.T, sentry int) {
 			a.pause(client.DropNothing)
-			unix.PidfdSendSignal(pidfd, unix.SIGSTOP, nil, 0) // unless the node was short of RAM
+			unix.PidfdSendSignal(pidfd, unix.SIGSTOP, nil, 0) // This fails if the node was short of RAM, and has ended the sentry.
 			a.post("resume?node=node-2", briefly)
 		},
 	} {
@@ -176,7 +176,7 @@ func TestASentryThatIsTakenOverHurtsOnlyItsActor(t *testing.T) {
 			a = r.newActor(t, newWord(), "guest")
 			a.resume("node-2")
 			a.call("/self/")
-			a.pause(client.DropAll) // so that the pager has absent pages
+			a.pause(client.DropAll) // The drop gives the pager absent pages.
 			a.resume("node-2")
 			sentry := a.sentry()
 			var err error

@@ -108,7 +108,7 @@ func nowhereIn(t *testing.T, info cluster.Info, secret string) {
 		return err
 	}))
 	for _, path := range paths {
-		if text, _ := os.ReadFile(path); bytes.Contains(text, []byte(secret)) { // it may be gone by now
+		if text, _ := os.ReadFile(path); bytes.Contains(text, []byte(secret)) { // The file may be gone by now.
 			t.Errorf("%s holds the secret", path)
 		}
 	}

@@ -29,7 +29,7 @@ var (
 
 const (
 	diskSize = 448 << 20
-	patience = 3 * time.Minute // only ends a test that hangs
+	patience = 3 * time.Minute // patience only ends a test that hangs.
 )
 
 func TestMain(m *testing.M) {
@@ -39,9 +39,9 @@ func TestMain(m *testing.M) {
 
 func TestStories(t *testing.T) {
 	r := newNodeParts(t)
-	t.Run("stalled_disk", func(t *testing.T) { // first, because it is long and idle
+	t.Run("stalled_disk", func(t *testing.T) { // This comes first, because it is long and idle.
 		t.Parallel()
-		wait := sync.OnceFunc(func() { time.Sleep(33 * time.Second) }) // stock gVisor has 30 s of patience
+		wait := sync.OnceFunc(func() { time.Sleep(33 * time.Second) }) // Stock gVisor gives up after 30 s.
 		r.tell(t, story{name: "stalled_disk", device: func(d *volumetest.Disk) volume.Device { return stalling{d, wait} }})
 	})
 	for _, name := range []string{
@@ -83,19 +83,19 @@ func TestStories(t *testing.T) {
 	})
 	t.Run("unchanged_files", func(t *testing.T) {
 		t.Parallel()
-		for stay, disk := range r.tell(t, story{name: "unchanged_files"}) {
+		for period, disk := range r.tell(t, story{name: "unchanged_files"}) {
 			if read := disk.Counts().BytesRead; read > 8<<20 {
-				t.Errorf("stay %d read %d MiB of its own disk, for files that it shares with its template", stay, read>>20)
+				t.Errorf("awake period %d read %d MiB of its own disk, for files that it shares with its template", period, read>>20)
 			}
 		}
 	})
 	t.Run("many_watches", func(t *testing.T) {
 		t.Parallel()
 		const files = 2000
-		stays := 0
+		periods := 0
 		r.tell(t, story{name: "many_watches", env: []string{fmt.Sprint("WATCHES=", files)}, started: func(v *volume.Volume, _ time.Duration) {
-			stays++
-			if open := countOpenFiles(t, v); stays > 1 && open > files/10 {
+			periods++
+			if open := countOpenFiles(t, v); periods > 1 && open > files/10 {
 				t.Errorf("a restore opened %d files, for a guest that only watches %d", open, files)
 			}
 		}})
@@ -129,7 +129,7 @@ func countOpenFiles(t *testing.T, v *volume.Volume) (count int) {
 	lists, err := filepath.Glob("/proc/self/task/*/children")
 	rig.Check(t, err)
 	for _, list := range lists {
-		children, _ := os.ReadFile(list) // the thread may have ended
+		children, _ := os.ReadFile(list) // The thread may have ended.
 		for pid := range strings.FieldsSeq(string(children)) {
 			descriptors, _ := filepath.Glob("/proc/" + pid + "/fd/*")
 			for _, path := range descriptors {

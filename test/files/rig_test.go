@@ -26,7 +26,7 @@ type nodeParts struct {
 	volumes  *volume.Host
 	pool     *sandbox.Pool
 	template *volumetest.Disk
-	shared   *volume.Volume // the template's read-only mount
+	shared   *volume.Volume // shared is the template's read-only mount.
 }
 
 func newNodeParts(t testing.TB) *nodeParts {
@@ -57,7 +57,7 @@ type story struct {
 	name     string
 	env      []string
 	attached func(*volume.Volume)
-	started  func(v *volume.Volume, took time.Duration) // after each boot or restore
+	started  func(v *volume.Volume, took time.Duration) // started is called after each boot or restore.
 	device   func(*volumetest.Disk) volume.Device
 }
 
@@ -72,20 +72,20 @@ type state struct {
 	build        string
 }
 
-// tell runs a story to its end, and returns the disk of each stay, and then the last cut.
+// tell runs a story to its end, and returns the disk of each awake period, and then the last cut.
 func (r *nodeParts) tell(t testing.TB, story story) []*volumetest.Disk {
 	s := &state{disk: r.template.Clone(), memory: new(volumetest.Disk)}
 	disks := []*volumetest.Disk{s.disk}
 	for more := true; more; {
-		s, more = r.stay(t, story, s)
+		s, more = r.runOnce(t, story, s)
 		disks = append(disks, s.disk)
 	}
 	s.disk.Fsck(t, diskSize)
 	return disks
 }
 
-// stay wakes the guest, has it take one step, and saves it.
-func (r *nodeParts) stay(t testing.TB, story story, s *state) (next *state, more bool) {
+// runOnce wakes the guest, has it take one step, and saves it.
+func (r *nodeParts) runOnce(t testing.TB, story story, s *state) (next *state, more bool) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	var device volume.Device = s.disk
@@ -145,13 +145,13 @@ func step(ctx context.Context, box *sandbox.Sandbox) (string, error) {
 	defer context.AfterFunc(ctx, w.Close)()
 	for abandoned := false; ; {
 		conn, err := w.Dial(ctx, 8080)
-		if errors.Is(err, syscall.ECONNREFUSED) { // it is booting
+		if errors.Is(err, syscall.ECONNREFUSED) { // The guest is booting.
 			time.Sleep(10 * time.Millisecond)
 			continue
 		} else if err != nil {
 			return "", err
 		}
-		if !abandoned { // as Dial itself does, now and then, when a handshake is slow
+		if !abandoned { // Dial itself abandons a connection when a handshake is slow.
 			abandoned = true
 			conn.Close()
 			continue

@@ -60,7 +60,7 @@ func TestRevocationThroughFaults(t *testing.T) {
 	r := own(t, 2)
 	missed := r.token(t, client.Scope{Read: true}, 0)
 	kept := r.token(t, client.Scope{Read: true}, 0)
-	const call = "GET /metrics" // which needs no registry
+	const call = "GET /metrics" // This call needs no registry.
 	expect(t, "200", r.as(t, 1, missed.Token), call, "")
 
 	t.Log("a router that was down does not take a token that was revoked meanwhile")

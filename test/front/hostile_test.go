@@ -19,15 +19,15 @@ import (
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
-// wire is a connection on which a test writes what it likes.
-type wire struct {
+// rawConn is a connection on which a test writes what it likes.
+type rawConn struct {
 	net.Conn
 	t  *testing.T
 	in *bufio.Reader
 }
 
 // dialTCP connects to the ith router, and speaks no TLS.
-func (r *testCluster) dialTCP(t *testing.T, i int) *wire {
+func (r *testCluster) dialTCP(t *testing.T, i int) *rawConn {
 	t.Helper()
 	u, err := url.Parse(r.Info().Routers[i])
 	rig.Check(t, err)
@@ -35,11 +35,11 @@ func (r *testCluster) dialTCP(t *testing.T, i int) *wire {
 	rig.Check(t, err)
 	t.Cleanup(func() { c.Close() })
 	rig.Check(t, c.SetDeadline(time.Now().Add(patience)))
-	return &wire{c, t, bufio.NewReader(c)}
+	return &rawConn{c, t, bufio.NewReader(c)}
 }
 
 // dial speaks TLS if the router does.
-func (r *testCluster) dial(t *testing.T, i int) *wire {
+func (r *testCluster) dial(t *testing.T, i int) *rawConn {
 	t.Helper()
 	w := r.dialTCP(t, i)
 	if config := r.Client(i).HTTP.Transport.(*http.Transport).TLSClientConfig; config != nil {
@@ -51,19 +51,19 @@ func (r *testCluster) dial(t *testing.T, i int) *wire {
 }
 
 // say writes in the background, since the server may well stop reading.
-func (w *wire) say(text string) *wire {
+func (w *rawConn) say(text string) *rawConn {
 	go io.WriteString(w, text)
 	return w
 }
 
-func (w *wire) write(text string) *wire {
+func (w *rawConn) write(text string) *rawConn {
 	w.t.Helper()
 	_, err := io.WriteString(w, text)
 	rig.Check(w.t, err)
 	return w
 }
 
-func (w *wire) answer() *client.Response {
+func (w *rawConn) answer() *client.Response {
 	w.t.Helper()
 	resp, err := http.ReadResponse(w.in, nil)
 	rig.Check(w.t, err)
@@ -76,7 +76,7 @@ func (w *wire) answer() *client.Response {
 	return &client.Response{Status: resp.StatusCode, Header: resp.Header, Body: body}
 }
 
-func (w *wire) expect(want string) *wire {
+func (w *rawConn) expect(want string) *rawConn {
 	w.t.Helper()
 	if resp := w.answer(); outcome(resp) != want {
 		w.t.Errorf("got %s, want %s: %.300s", outcome(resp), want, resp.Body)
@@ -85,7 +85,7 @@ func (w *wire) expect(want string) *wire {
 }
 
 // ends checks that the server says no more, and hangs up.
-func (w *wire) ends() {
+func (w *rawConn) ends() {
 	w.t.Helper()
 	rest, err := io.ReadAll(w.in)
 	if timeout, ok := err.(net.Error); len(rest) > 0 || ok && timeout.Timeout() {
@@ -240,7 +240,7 @@ func TestSlowClients(t *testing.T) {
 
 func TestACrowdIsBoundedAndShutsNobodyOut(t *testing.T) {
 	t.Parallel()
-	const bound = 64 << 20 // for a node of this size
+	const bound = 64 << 20 // This is the bound for a node of this size.
 	r := own(t, 1, "--node-memory", "1GiB", "--stall", "1h")
 	id, token := r.actor(t, "crowd"), r.Info().Token
 	call := head("POST "+client.ActorPath(id, "x"), token) + "\r\n"
@@ -252,7 +252,7 @@ func TestACrowdIsBoundedAndShutsNobodyOut(t *testing.T) {
 	// Together these send 400 MB, none of which the server could finish with.
 	half := "GET / HTTP/1.1\r\nX: " + strings.Repeat("x", 100_000)
 	for i := range 4000 {
-		io.WriteString(r.dialTCP(t, 0), half) // the server may hang up
+		io.WriteString(r.dialTCP(t, 0), half) // The server may hang up.
 		if i%500 == 0 {
 			regular.write(call).expect("200")
 		}
@@ -272,7 +272,7 @@ func TestACrowdIsBoundedAndShutsNobodyOut(t *testing.T) {
 // liveHeap returns the bytes that the first node's heap has after a collection.
 func (r *testCluster) liveHeap(t *testing.T) int {
 	t.Helper()
-	c := r.Client(0) // this call is not in the spec
+	c := r.Client(0) // This call is not in the spec.
 	defer c.HTTP.CloseIdleConnections()
 	found := regexp.MustCompile(`# HeapAlloc = (\d+)`).FindSubmatch(send(t, c, "GET /debug/pprof/heap?gc=1&debug=1", "").Body)
 	n, err := strconv.Atoi(string(found[1]))
@@ -283,12 +283,12 @@ func (r *testCluster) liveHeap(t *testing.T) int {
 
 func TestOneTokenCannotStarveTheOthers(t *testing.T) {
 	t.Parallel()
-	r := own(t, 1, "--node-memory", "1GiB", "--stall", "1h") // which has 160 MiB for requests
+	r := own(t, 1, "--node-memory", "1GiB", "--stall", "1h") // Such a node has 160 MiB for requests.
 	victim := r.actor(t, "victim")
 	hog := r.token(t, client.Scope{Prefix: "hog-"}, 0).Token
 
 	// Each holds 8 MiB, for want of its last byte, until the router refuses.
-	refused := make(chan *wire, 40)
+	refused := make(chan *rawConn, 40)
 	for range cap(refused) {
 		w := r.dial(t, 0)
 		io.WriteString(w, head("POST "+client.ActorPath("hog-1", "x"), hog)+"Content-Length: 8388608\r\n\r\n"+strings.Repeat("x", 8<<20-1))
@@ -312,12 +312,12 @@ func TestOneTokenCannotStarveTheOthers(t *testing.T) {
 func TestABurstOfConnectionsIsNoCrowd(t *testing.T) {
 	t.Parallel()
 	r := own(t, 1, "--node-memory", "512MiB", "--stall", "1h")
-	conns := make([]*wire, 4000)
+	conns := make([]*rawConn, 4000)
 	for i := range conns {
 		conns[i] = r.dial(t, 0)
 	}
 	call := head("GET /healthz", r.Info().Token) + "\r\n"
-	conns[len(conns)-1].write(call).expect("200") // so all have been taken
+	conns[len(conns)-1].write(call).expect("200") // The answer shows that all the connections have been accepted.
 	for _, w := range conns {
 		w.write(call).expect("200")
 	}

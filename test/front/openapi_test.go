@@ -87,7 +87,7 @@ func conforms(req *http.Request, resp *http.Response) error {
 		Options:                &openapi3filter.Options{IncludeResponseStatus: true, ExcludeResponseBody: req.Method == http.MethodHead},
 		RequestValidationInput: &openapi3filter.RequestValidationInput{Request: req, Route: &routers.Route{Spec: spec(), Operation: op}}}
 	answer.SetBodyBytes(nil)
-	if strings.Contains(resp.Header.Get("Content-Type"), "json") { // and so is no stream
+	if strings.Contains(resp.Header.Get("Content-Type"), "json") { // An answer in JSON is not a stream.
 		body, err := io.ReadAll(resp.Body)
 		if err != nil {
 			return err
@@ -105,7 +105,7 @@ func conforms(req *http.Request, resp *http.Response) error {
 // checked is a transport that fails unless the answer conforms.
 type checked struct {
 	http.RoundTripper
-	t *testing.T // may be nil
+	t *testing.T // t may be nil.
 }
 
 func (c checked) RoundTrip(req *http.Request) (*http.Response, error) {
@@ -133,7 +133,7 @@ func TestAnswersAreAsTheSpecSays(t *testing.T) {
 	c, id := r.admin(t), rig.NewName("spec")
 	at := "/v1/actors/" + id
 	token := r.token(t, client.Scope{Read: true}, patience)
-	for _, step := range [][]string{ // outcome, call, body, headers
+	for _, step := range [][]string{ // Each step has an outcome, a call, a body and headers.
 		{"201", "PUT " + at, `{"template": "probe"}`},
 		{"200", "PUT " + at, `{"template": "probe"}`},
 		{"204", "POST /v1/actors", `{"template": "probe", "ids": ["` + id + `"]}`},

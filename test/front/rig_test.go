@@ -1,4 +1,4 @@
-// Package front attacks the front door of a real cluster over the network. It needs root, and `make build rootfs`.
+// Package front attacks the gateway of a real cluster over the network. It needs root, and `make build rootfs`.
 //
 // Every answer that these tests get is also checked against docs/openapi.yaml.
 package front

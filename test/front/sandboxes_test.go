@@ -42,7 +42,7 @@ func (r *testCluster) sandbox(t *testing.T, key string) (box sandbox) {
 func TestAnAccessTokenOnlyLeadsIntoItsSandbox(t *testing.T) {
 	t.Parallel()
 	r := pair(t)
-	key := "X-Api-Key: " + r.Info().Token // so the access token can never be revoked
+	key := "X-Api-Key: " + r.Info().Token // With the admin's key, the access token can never be revoked.
 	box := r.sandbox(t, r.Info().Token)
 	holder := r.as(t, 1, box.Access)
 	if resp := r.e2b(t, 1, "GET /health", "", "E2b-Sandbox-Id: "+box.ID, "X-Access-Token: "+box.Access); resp.Status != http.StatusNoContent {
@@ -74,11 +74,11 @@ func TestNoTenantTakesTheReadyTemplatesName(t *testing.T) {
 
 func TestManyPublicSandboxesGetOneShare(t *testing.T) {
 	t.Parallel()
-	r := own(t, 1, "--node-memory", "1GiB", "--stall", "1h") // which has 160 MiB for requests
+	r := own(t, 1, "--node-memory", "1GiB", "--stall", "1h") // Such a node has 160 MiB for requests.
 	hog := r.token(t, client.Scope{Prefix: "hog-"}, 0).Token
 
 	// Each holds 8 MiB, for want of its last byte, unless the router refuses.
-	refused := make(chan *wire, 40)
+	refused := make(chan *rawConn, 40)
 	for range cap(refused) {
 		w := r.dial(t, 0)
 		fmt.Fprintf(w, "POST / HTTP/1.1\r\nHost: 8080-%s.localhost\r\nContent-Length: 8388608\r\n\r\n%s",
@@ -88,7 +88,7 @@ func TestManyPublicSandboxesGetOneShare(t *testing.T) {
 			refused <- w
 		}()
 	}
-	for range cap(refused) - 19 { // no more fit in all
+	for range cap(refused) - 19 { // At most 19 requests fit.
 		<-refused
 	}
 	if held := r.metric(t, "torpor_request_bytes"); held > 81<<20 {
@@ -125,7 +125,7 @@ func TestForgedLinksKeepNoOtherWaiting(t *testing.T) {
 	r := pair(t)
 	// With a search of the registry for each, and its rest, the last would be refused for want of a turn.
 	forged := fmt.Sprintf("GET /files?path=x&signature=v1_%s HTTP/1.1\r\nHost: x\r\nTorpor-Wait: 2m\r\n\r\n", strings.Repeat("A", 43))
-	conns := make([]*wire, 1500)
+	conns := make([]*rawConn, 1500)
 	for i := range conns {
 		conns[i] = r.dial(t, 1).write(forged)
 	}

@@ -127,12 +127,12 @@ func TestRenewalAndOrderOverTLS(t *testing.T) {
 	})
 
 	t.Run("a frozen router keeps the order", func(t *testing.T) {
-		r.dialTCP(t, 0)                                   // no handshake,
-		r.dialTCP(t, 0).write("\x16\x03\x01\x02\x00\x01") // half of one,
-		r.dial(t, 0).write("GET / HT")                    // and half a request hold up nobody
-		var wires []*wire
+		r.dialTCP(t, 0)                                   // This sends no handshake.
+		r.dialTCP(t, 0).write("\x16\x03\x01\x02\x00\x01") // This sends half a handshake.
+		r.dial(t, 0).write("GET / HT")                    // This sends half a request. None of the three may hold up another client.
+		var conns []*rawConn
 		for range 10 {
-			wires = append(wires, r.dial(t, 0))
+			conns = append(conns, r.dial(t, 0))
 		}
 		expect(t, "200", r.admin(t), "POST /v1/actors/"+id+"/resume", "")
 		r.freeze(t, "node-1")
@@ -140,11 +140,12 @@ func TestRenewalAndOrderOverTLS(t *testing.T) {
 		var want []string
 		for _, i := range []int{9, 3, 7, 0, 5, 8, 1, 6, 2, 4} {
 			want = append(want, fmt.Sprint(i))
-			wires[i].write(head("POST "+client.ActorPath(id, fmt.Sprint(i)), token) + "Content-Length: 1\r\n\r\n").write("x") // in two records
+			// The request comes in two TLS records.
+			conns[i].write(head("POST "+client.ActorPath(id, fmt.Sprint(i)), token) + "Content-Length: 1\r\n\r\n").write("x")
 			time.Sleep(2 * door.OrderGap)
 		}
 		rig.Check(t, r.Signal("node-1", syscall.SIGCONT))
-		for _, w := range wires {
+		for _, w := range conns {
 			w.expect("200")
 		}
 		if got := r.notes(t, id); !slices.Equal(got, want) {

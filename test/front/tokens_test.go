@@ -40,7 +40,7 @@ func TestALimitedTokenHasItsActors(t *testing.T) {
 	for id, scope := range map[string]client.Scope{team + "a": {Prefix: team}, lone: {Actor: lone}} {
 		c := r.as(t, 1, r.token(t, scope, 0).Token)
 		at := "/v1/actors/" + id
-		for range 2 { // a token names ids, so it outlives a deletion
+		for range 2 { // A token names ids, so it outlives a deletion.
 			expect(t, "201", c, "PUT "+at, `{"template": "probe"}`)
 			expect(t, "204", c, "POST /v1/actors", `{"template": "probe", "ids": ["`+id+`"]}`)
 			if seen := expect(t, "200", c, "GET "+at+"/http/x", "").Body; strings.Contains(string(seen), c.Token) {
@@ -60,7 +60,7 @@ func TestALimitedTokenHasNothingElse(t *testing.T) {
 	t.Parallel()
 	r := pair(t)
 	mine := r.actor(t, "mine")
-	victim := mine + "x" // which a careless match would take for mine
+	victim := mine + "x" // A careless match would take this id for mine.
 	rig.Check(t, r.admin(t).CreateActor(t.Context(), victim, "probe"))
 	defer r.admin(t).DeleteActor(t.Context(), victim)
 	body := fmt.Sprintf(`{"template": "probe", "ids": [%q, %q], "id": %[2]q, "admin": true}`, mine, victim)
@@ -204,7 +204,7 @@ func TestRevocation(t *testing.T) {
 	}
 	awaitCut()
 	for _, token := range []string{parent.Token, child.Token} {
-		for i := range 2 { // the one took the revocation, and the other has cut the stream
+		for i := range 2 { // One router took the revocation, and the other has ended the stream.
 			expect(t, unauthenticated, r.as(t, i, token), "POST "+client.ActorPath(id, "late"), "")
 		}
 	}

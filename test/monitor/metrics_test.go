@@ -149,7 +149,7 @@ func TestMetricsFollowTheCluster(t *testing.T) {
 	becomes(t, store, 2)
 	rig.Check(t, shared.Signal("store-1", syscall.SIGKILL))
 	for before := shared.scrape(t); shared.scrape(t)["torpor_store_detours_total"] == before["torpor_store_detours_total"]; {
-		id := newActor(t, c) // most have a copy there
+		id := newActor(t, c) // Most actors have a copy on that server.
 		send(t, 200, c, ask(id, ""))
 		pause(t, c, id, "true")
 	}

@@ -83,11 +83,11 @@ func TestOutputLastsAsLongAsItsActor(t *testing.T) {
 		t.Errorf("its last two lines are %q", got)
 	}
 	rig.Check(t, filepath.WalkDir(shared.Dir(), func(path string, e fs.DirEntry, err error) error {
-		if err != nil { // files come and go
+		if err != nil { // Files come and go.
 			return nil
 		}
 		if e.IsDir() && strings.HasPrefix(filepath.Base(filepath.Dir(path)), "node-") && e.Name() != "cache" {
-			return fs.SkipDir // guests' own file systems, which are mounted there
+			return fs.SkipDir // The guests' own file systems are mounted there.
 		}
 		if e.Type().IsRegular() {
 			if data, _ := os.ReadFile(path); bytes.Contains(data, []byte("hunter2")) {

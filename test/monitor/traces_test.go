@@ -109,7 +109,7 @@ func awaitSpans(t *testing.T, trace string, want ...string) (paths map[string][]
 }
 
 func TestOneTraceCrossesRouterNodeAndStore(t *testing.T) {
-	shared.restart(t, "node-2") // by its argv, from a process that has no OTEL variables
+	shared.restart(t, "node-2") // The node restarts by its argv, from a process that has no OTEL variables.
 	c := shared.router(t, 0)
 	send(t, 200, c, "POST /v1/nodes/node-1/drain?force=true")
 	defer send(t, 200, c, "DELETE /v1/nodes/node-1/drain")

@@ -15,6 +15,6 @@ func TestMetricsCountALostLease(t *testing.T) {
 	raises(t, func() {
 		_, err := reg.ExpireLeases(t.Context())
 		rig.Check(t, err)
-		c.Call(t.Context(), id, "POST", "", nil, nil) // so that a node finds out before its next beat
+		c.Call(t.Context(), id, "POST", "", nil, nil) // This makes a node find out before its next heartbeat.
 	}, "lease_lapses_total")
 }

@@ -36,7 +36,7 @@ func examine(t *testing.T, script string) []doctor.Finding {
 
 func TestDoctorFindsNoFaultWhereTheTestsRun(t *testing.T) {
 	for _, f := range examine(t, "$DOCTOR --role node") {
-		if f.Status == doctor.Fault && f.Check != "room" { // other tests may be filling the disk
+		if f.Status == doctor.Fault && f.Check != "room" { // Other tests may be filling the disk.
 			t.Errorf("%+v", f)
 		}
 	}

@@ -22,7 +22,8 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 		t.Fatalf("the units are %q", units)
 	}
 	dir := t.TempDir()
-	for _, target := range []string{"sysinit", "basic", "shutdown", "network-online"} { // and none of the machine's own
+	// systemd sees these, and none of the machine's own units.
+	for _, target := range []string{"sysinit", "basic", "shutdown", "network-online"} {
 		rig.Check(t, os.WriteFile(filepath.Join(dir, target+".target"), []byte("[Unit]\nDefaultDependencies=no\n"), 0o644))
 	}
 	verify := []string{"sh", "-c", `systemd-analyze verify "$@" 2>&1`, "sh"}
@@ -35,7 +36,7 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 
 		for line := range strings.Lines(installed) {
 			if _, command, ok := strings.Cut(line, "="); ok && strings.HasPrefix(line, "Exec") {
-				_, err := run(t, nil, "sh", "-c", strings.TrimSpace(command)+" --help") // fails on a flag that it does not know
+				_, err := run(t, nil, "sh", "-c", strings.TrimSpace(command)+" --help") // The program fails on a flag that it does not know.
 				rig.Check(t, err)
 			}
 		}

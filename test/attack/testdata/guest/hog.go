@@ -97,19 +97,19 @@ func init() {
 		return syscall.Symlink(string(bytes.Repeat([]byte("x"), 4000)), fmt.Sprintf("/dev/shm/%0250d", i))
 	})
 	hog("/xattrs", func(i int, _ *http.Request) error {
-		path := fmt.Sprint("/dev/shm/", i/100) // or it would run out of inodes first
+		path := fmt.Sprint("/dev/shm/", i/100) // With a folder for each attribute, inodes would run out first.
 		return errors.Join(os.MkdirAll(path, 0o755), syscall.Setxattr(path, fmt.Sprint("user.hog", i), noise()[:60_000], 0))
 	})
 	hog("/files", func(i int, _ *http.Request) error {
 		fd, err := create(fmt.Sprint("/", i))
 		if err != nil {
-			syscall.Close(lastFile) // or it could not take the next request
+			syscall.Close(lastFile) // The next request needs a free descriptor.
 		}
 		lastFile = fd
 		return err
 	})
 	hog("/stdout", func(i int, _ *http.Request) error {
-		for rest := noise(); len(rest) > 0; { // os.File would hide an EAGAIN
+		for rest := noise(); len(rest) > 0; { // An os.File would hide an EAGAIN.
 			n, err := syscall.Write(1+i%2, rest)
 			if err != nil && err != syscall.EINTR {
 				return err
@@ -138,7 +138,7 @@ func init() {
 		return err
 	})
 	hog("/faults", func(i int, _ *http.Request) error {
-		for at := len(sparse[i]) - 1; at > 0; at -= 4096 { // backwards, which nothing predicts
+		for at := len(sparse[i]) - 1; at > 0; at -= 4096 { // It goes backwards, which nothing predicts.
 			sparse[i][at] = 1
 		}
 		return syscall.Munmap(sparse[i])
