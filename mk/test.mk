@@ -41,9 +41,13 @@ test-race:
 test-long:
 	@go test $(TEST_FLAGS) -run '$(LONG_TESTS)' $(LONG_PACKAGES)
 
+# `go test` starts packages in the order given, and runs a package that is named twice only once. In the order of their
+# names, these would wait for a dozen others, and then run on alone at the end.
+SLOWEST_PACKAGES := ./test ./test/faults ./test/e2b ./test/files
+
 test-system:
 	@packages=$$(go list ./... | grep -E '$(SYSTEM_PACKAGES)') && \
-	go list -test -export $$packages >/dev/null && go test $(TEST_FLAGS) $$packages
+	go list -test -export $$packages >/dev/null && go test $(TEST_FLAGS) $(SLOWEST_PACKAGES) $$packages
 
 # test/ops has systemd check the units in deploy/.
 .PHONY: systemd-analyze
