@@ -35,6 +35,10 @@ type Canary interface {
 	CallUntilAnswered(ctx context.Context, avoid []string) error
 	// Pause pauses the canary, which ends its work and frees its worker.
 	Pause(ctx context.Context) error
+	// Park has a node park it, unless that node has no room for its image.
+	Park(ctx context.Context, node string) error
+	// Audit wakes it on a node, and has it check all of its memory and files. It returns once it has been saved.
+	Audit(ctx context.Context, node string) error
 	// AddSpares makes n other actors that only take room in the store, and returns a function that deletes them.
 	AddSpares(ctx context.Context, n int) (deleteAll func(context.Context) error, err error)
 }

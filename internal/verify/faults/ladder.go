@@ -22,18 +22,32 @@ var (
 	loseImages = damageImages("lose-images", func(_ *Injector, path string) bool { return os.Truncate(path, 0) == nil })
 )
 
+// leftToChance is how long damageImages waits for the load to park a guest on the node, and to wake it there.
+// On a slow machine that may never happen, since the canary has half of the node's RAM and requests are few.
+const leftToChance = 20 * time.Second
+
 // damageImages damages every image that a running node has on its disk, again and again, until a guest has missed some pages of one.
+// After leftToChance, it parks the canary before each time, and wakes it afterwards.
 func damageImages(kind string, damage func(in *Injector, path string) bool) faultType {
 	const lost = `torpor_image_bytes_total{what="lost"}`
 	return faultType{kind: kind, do: func(ctx context.Context, in *Injector, p cluster.Process) error {
 		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 		defer cancel()
-		before, err := in.metric(ctx, p, lost)
-		for damaged := 0; err == nil; wait.Sleep(ctx, 500*time.Millisecond) {
+		damaged := 0
+		damageAll := func() {
 			for _, path := range imagesOf(p) {
 				if damage(in, path) {
 					damaged++
 				}
+			}
+		}
+		began := time.Now()
+		before, err := in.metric(ctx, p, lost)
+		for ; err == nil; wait.Sleep(ctx, 500*time.Millisecond) {
+			if time.Since(began) < leftToChance {
+				damageAll()
+			} else if err = in.whileParked(ctx, p.Name, damageAll); err != nil {
+				break
 			}
 			var now string
 			if now, err = in.metric(ctx, p, lost); err == nil && now != before && damaged > 0 {
@@ -42,6 +56,16 @@ func damageImages(kind string, damage func(in *Injector, path string) bool) faul
 		}
 		return fmt.Errorf("no guest of %s met a spoiled image: %w", p.Name, err)
 	}}
+}
+
+// whileParked parks the canary on a node, calls do, and then has the canary read all of its memory there.
+func (in *Injector) whileParked(ctx context.Context, node string, do func()) error {
+	in.Log.Info("parking the canary", "node", node)
+	if err := in.Canary.Park(ctx, node); err != nil {
+		return err
+	}
+	do()
+	return in.Canary.Audit(ctx, node)
 }
 
 // imagesOf returns paths that lead to a node's images. The files have no names, so the paths go through its descriptors.

@@ -126,6 +126,25 @@ func (c *Canary) Pause(ctx context.Context) error {
 	return err
 }
 
+// Park has a node park the canary, unless that node has no room for its image.
+func (c *Canary) Park(ctx context.Context, node string) error {
+	// An image has only the pages that the guest has loaded, so it must touch them all first.
+	if err := c.Audit(ctx, node); err != nil {
+		return err
+	}
+	_, err := c.retryUntilOK(ctx, history.Op{Kind: history.Pause, Actor: c.actor, Query: "?drop=memory"}, c.Routers)
+	return err
+}
+
+// Audit wakes the canary on a node, and has it check all of its memory and files. It returns once the canary has been saved.
+func (c *Canary) Audit(ctx context.Context, node string) error {
+	if _, err := c.retryUntilOK(ctx, history.Op{Kind: history.Resume, Actor: c.actor, Query: "?node=" + node}, c.Routers); err != nil {
+		return err
+	}
+	_, err := c.retryUntilOK(ctx, history.Op{Kind: history.Call, Actor: c.actor, Durable: true, Work: history.Work{Audit: true}}, c.Routers)
+	return err
+}
+
 // AddSpares makes n actors that are saved once, and get no sessions. The function that it returns deletes them.
 func (c *Canary) AddSpares(ctx context.Context, n int) (deleteAll func(context.Context) error, err error) {
 	spares := make([]history.Actor, n)
