@@ -147,12 +147,16 @@ func (c *compaction) gather(space index.Space) error {
 	return c.copyPages(space, pages)
 }
 
-// clean copies all that lives in the packs that overLimit or toMerge picks.
+// clean copies all that lives in the packs that overLimit, toFreeRoom or toMerge picks.
 func (c *compaction) clean() error {
 	old, added := c.edit.Packs()
 	old = slices.DeleteFunc(slices.Clone(old), func(p index.Pack) bool { return !c.parent.movable(p.ID) || p.Live == 0 })
 	// A pin keeps what was inherited, so to copy that frees nothing. It is only worth credit.
-	victims, cost := overLimit(slices.DeleteFunc(slices.Clone(old), func(p index.Pack) bool { return p.ID.Owner != c.parent.owner }), added)
+	own := slices.DeleteFunc(slices.Clone(old), func(p index.Pack) bool { return p.ID.Owner != c.parent.owner })
+	victims, cost := overLimit(own, added)
+	if len(victims) == 0 {
+		victims, cost = c.toFreeRoom(own, added)
+	}
 	if len(victims) == 0 {
 		victims, cost = toMerge(old, added, c.child.credit.clean)
 	}
@@ -213,7 +217,7 @@ func overLimit(old, added []index.Pack) (victims map[uint32]bool, cost int64) {
 	if size <= limit {
 		return nil, 0
 	}
-	slices.SortStableFunc(old, func(a, b index.Pack) int { return cmp.Compare(a.Live*b.Size, b.Live*a.Size) })
+	slices.SortStableFunc(old, emptiestFirst)
 	for _, p := range old {
 		if size <= limit && (size <= limit-live/5 || cost+p.Live > pack.Size) {
 			break
@@ -247,6 +251,9 @@ func toMerge(old, added []index.Pack, credit int64) (victims map[uint32]bool, co
 	}
 	return victims, cost
 }
+
+// emptiestFirst orders packs by the share of their bytes that is live.
+func emptiestFirst(a, b index.Pack) int { return cmp.Compare(a.Live*b.Size, b.Live*a.Size) }
 
 func totals(old, added []index.Pack) (size, live int64) {
 	for _, p := range slices.Concat(old, added) {

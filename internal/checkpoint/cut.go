@@ -11,6 +11,9 @@ import (
 
 // Cut is a checkpoint on its way to the store.
 type Cut struct {
+	// Lent may be set before Save, to the actor.Record's. Forks or snapshots may keep the packs up to it.
+	Lent actor.PackID
+
 	changes // fixed when the cut is taken
 	im      *Image
 

@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/store"
 )
 
 // A save of several packs that runs out of room leaves garbage, which takes that room until it has been vacuumed.
@@ -69,6 +72,48 @@ func (s *save) runInTurn(fence actor.Fence) (child *snapshot, unused []actor.Pac
 		im.noRoom = refusal
 	}
 	return child, unused, err
+}
+
+// An actor's packs may hold nearly as many dead bytes as live ones, and only its own saves can free those. If they
+// filled the store, no save could succeed, and none of that room would come back. So on a store that is nearly full, saves clean sooner.
+const (
+	// They keep the dead bytes to this fraction of the live ones.
+	deadShare = 4
+	// A save copies at most this fraction of the room that is left. The store's three copies may all be on one disk.
+	roomShare = 4
+	// mostToFreeRoom bounds what one save copies for this reason, so that it stays quick.
+	mostToFreeRoom = 2 * pack.Size
+)
+
+// toFreeRoom picks packs to empty from own if the store is nearly full, the emptiest first. It says how many live bytes they have.
+func (c *compaction) toFreeRoom(own, added []index.Pack) (victims map[uint32]bool, cost int64) {
+	bounded, ok := c.im.engine.reader.Store.(store.Bounded)
+	if !ok {
+		return nil, 0
+	}
+	room, nearlyFull := bounded.NearlyFull()
+	if !nearlyFull {
+		return nil, 0
+	}
+	budget := min((room-c.out.bytes)/roomShare, mostToFreeRoom)
+
+	// To copy a pack that a fork or a snapshot keeps would take room, and free none.
+	own = slices.DeleteFunc(slices.Clone(own), func(p index.Pack) bool { return actor.Garbage{Lent: c.lent}.MayBePinned(p.ID) })
+	slices.SortStableFunc(own, emptiestFirst)
+	size, live := totals(own, added)
+	dead := size - live
+	victims = map[uint32]bool{}
+	for _, p := range own {
+		if dead <= live/deadShare || p.Size-p.Live <= p.Live/deadShare {
+			break
+		}
+		if cost+p.Live <= budget {
+			victims[p.Serial] = true
+			cost += p.Live
+			dead -= p.Size - p.Live
+		}
+	}
+	return victims, cost
 }
 
 // discard deletes the packs of a save that has failed, as far as it can. The collector hears of them

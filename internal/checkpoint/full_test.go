@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -84,5 +85,87 @@ func TestAPackThatArrivesAfterItsSaveHasFailedIsDeleted(t *testing.T) {
 		if packs, _ := r.st.held(alice); packs > 0 {
 			t.Fatal("the late pack still takes room")
 		}
+	}
+}
+
+// smallStore refuses the packs that would take it past its size. It is nearly full once two thirds of that are used.
+type smallStore struct {
+	*memStore
+	size int64
+}
+
+func (s smallStore) room() int64 {
+	_, held := s.held(alice)
+	return s.size - held
+}
+
+func (s smallStore) NearlyFull() (room int64, nearlyFull bool) { return s.room(), s.room() < s.size/3 }
+
+func (s smallStore) Put(ctx context.Context, id actor.PackID, data []byte) error {
+	if int64(len(data)) > s.room() {
+		return errStoreFull
+	}
+	return s.memStore.Put(ctx, id, data)
+}
+
+// rewriter is an actor of 32 MiB on a store of 56 MiB. That is less than cleaning would let it hold on a large store.
+type rewriter struct {
+	*rig
+	image *Image
+	rng   *rand.Rand
+	want  []byte
+}
+
+func newRewriter(t *testing.T) *rewriter {
+	r := newRig(t, 0, 64*mib)
+	r.cfg.Store = smallStore{r.st, 56 * mib}
+	r.restart()
+	w := &rewriter{rig: r, image: r.open(alice, actor.Root{}), rng: newRand(1)}
+	w.want = noise(w.rng, 32*mib/pageSize)
+	r.write(w.image.Memory, 0, w.want)
+	return w
+}
+
+// rewrite changes 512 KiB, in small runs all over the memory.
+func (w *rewriter) rewrite() {
+	const runs, pages = 16, 8
+	for range runs {
+		first := w.rng.IntN(len(w.want)/pageSize - pages)
+		data := noise(w.rng, pages)
+		copy(w.want[first*pageSize:], data)
+		w.write(w.image.Memory, uint32(first), data)
+	}
+}
+
+func TestDeadPagesDoNotFillTheStore(t *testing.T) {
+	t.Parallel()
+	w := newRewriter(t)
+	root := w.save(w.image)
+	for range 200 {
+		w.rewrite()
+		root = w.save(w.image)
+	}
+	w.expect(w.open(alice, root).Memory, 0, w.want)
+}
+
+func TestLentPacksAreNotCopiedToFreeRoom(t *testing.T) {
+	t.Parallel()
+	w := newRewriter(t)
+	lent := w.save(w.image).Pack
+	lentPacks, _ := w.st.held(alice)
+	for range 32 { // The store is nearly full after 11.
+		w.rewrite()
+		cut := w.image.Cut()
+		cut.Lent = lent
+		saved, err := cut.Save(t.Context(), w.fence)
+		w.must(err)
+		for _, id := range saved.Dropped {
+			// The last of them is small, so it may be merged with others.
+			if id.Compare(lent) < 0 {
+				t.Fatalf("pack %v, one of the %d that a snapshot keeps, was copied", id, lentPacks)
+			}
+		}
+		w.collect(saved)
+		cut.Committed()
 	}
 }

@@ -20,6 +20,7 @@ import (
 type save struct {
 	im      *Image
 	changes changes
+	lent    actor.PackID // see Cut.Lent
 	parent  *snapshot
 	child   manifest
 	edit    *index.Editor
@@ -32,7 +33,7 @@ type save struct {
 }
 
 func newSave(ctx context.Context, c *Cut, parent *snapshot) *save {
-	s := &save{im: c.im, changes: c.changes, parent: parent, child: parent.manifest, edit: parent.index.Edit()}
+	s := &save{im: c.im, changes: c.changes, lent: c.Lent, parent: parent, child: parent.manifest, edit: parent.index.Edit()}
 	ctx, s.abort = context.WithCancelCause(ctx)
 	s.out = newWriter(ctx, c.im.engine, s.edit, &c.im.next)
 	s.ctx = s.out.ctx

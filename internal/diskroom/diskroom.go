@@ -39,6 +39,11 @@ func (d Disk) ForPacks() int64 {
 	return d.Free - d.Reserve()
 }
 
+// NearlyFull reports whether saves should do extra work to free room. They need room for that work, so they start well before the reserve.
+func (d Disk) NearlyFull() bool {
+	return d.ForPacks() < 2*d.Reserve()
+}
+
 // ForSpill is ForPacks for unsaved pages. They stop halfway between the cache and the packs.
 func (d Disk) ForSpill() int64 {
 	return d.ForPacks() - d.cacheMargin()/2

@@ -352,7 +352,8 @@ type cut struct {
 
 func (c cut) Build() string { return c.build }
 
-func (c cut) Save(ctx context.Context, fence actor.Fence) (actor.Root, []actor.PackID, error) {
+func (c cut) Save(ctx context.Context, fence actor.Fence, lent actor.PackID) (actor.Root, []actor.PackID, error) {
+	c.Lent = lent
 	saved, err := c.Cut.Save(ctx, fence)
 	return saved.Root, saved.Dropped, err
 }

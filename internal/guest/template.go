@@ -114,7 +114,7 @@ func saveWarm(ctx context.Context, g *guest) (saved checkpoint.Saved, err error)
 }
 
 func saveTemplate(ctx context.Context, c node.Cut) (saved checkpoint.Saved, err error) {
-	if saved.Root, saved.Dropped, err = c.Save(ctx, actor.TemplateFence); err != nil {
+	if saved.Root, saved.Dropped, err = c.Save(ctx, actor.TemplateFence, actor.PackID{}); err != nil {
 		return saved, fmt.Errorf("store the template: %w", err)
 	}
 	c.Committed()

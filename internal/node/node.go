@@ -138,7 +138,8 @@ type Meter interface {
 // Cut is a checkpoint on its way to the store.
 type Cut interface {
 	// Save returns once the store has synced it. After an error its changes are part of the next cut.
-	Save(ctx context.Context, fence actor.Fence) (root actor.Root, dropped []actor.PackID, err error)
+	// lent is as in actor.Record.
+	Save(ctx context.Context, fence actor.Fence, lent actor.PackID) (root actor.Root, dropped []actor.PackID, err error)
 	Committed()
 	// Build is as in actor.Head. It is empty only if the guest was halted.
 	Build() string

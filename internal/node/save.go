@@ -63,9 +63,10 @@ func (r *resident) stepCut(v view) bool {
 		inc.dueAt = began.Add(n.cfg.CheckpointEvery)
 	}
 	lastCommit := inc.rec.CommitRevision
+	lent := inc.rec.Lent
 	go func() {
 		defer close(s.done)
-		s.checkpoint.Root, s.checkpoint.Dropped, s.err = cut.Save(tracing.NewScope(s.span).In(inc.ctx), inc.lease.Fence)
+		s.checkpoint.Root, s.checkpoint.Dropped, s.err = cut.Save(tracing.NewScope(s.span).In(inc.ctx), inc.lease.Fence, lent)
 		n.cfg.Metrics.SaveSeconds.WithLabelValues("upload").Observe(time.Since(s.began).Seconds())
 		if s.err != nil {
 			s.span.End(s.err)

@@ -73,7 +73,7 @@ func (g rotten) Cut() (node.Cut, error) {
 	return rottenCut{c}, err
 }
 
-func (rottenCut) Save(context.Context, actor.Fence) (actor.Root, []actor.PackID, error) {
+func (rottenCut) Save(context.Context, actor.Fence, actor.PackID) (actor.Root, []actor.PackID, error) {
 	return actor.Root{}, nil, fmt.Errorf("a page that spilled fails its checksum: %w", actor.ErrDamaged)
 }
 

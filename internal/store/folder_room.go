@@ -20,6 +20,15 @@ const Ballast = 2 * UsualPack
 // Disk measures the folder's file system.
 func (f *Folder) Disk() (diskroom.Disk, error) { return diskroom.Of(f.dir) }
 
+// NearlyFull implements Bounded.
+func (f *Folder) NearlyFull() (room int64, nearlyFull bool) {
+	disk, err := f.Disk()
+	if err != nil || !disk.NearlyFull() {
+		return 0, false
+	}
+	return disk.ForPacks(), true
+}
+
 // checkRoom returns an error unless the folder may be given so many bytes.
 // The store's objects may use the reserve, because without them no deletion could be recorded.
 func (f *Folder) checkRoom(bytes int, useReserve bool) error {

@@ -66,6 +66,14 @@ type Gatherer interface {
 	Gather(ctx context.Context, id actor.PackID, ranges []Range, check func([]byte) error) ([]byte, error)
 }
 
+// Bounded is a Store that knows when it is running out of room.
+type Bounded interface {
+	Store
+	// NearlyFull reports whether the store is short of room, and if so about how many more bytes of packs it would take.
+	// It waits for no server, so its answer may be some seconds old.
+	NearlyFull() (room int64, nearlyFull bool)
+}
+
 // Counter is a Store that can count a pack's copies. All of ours can.
 type Counter interface {
 	Store

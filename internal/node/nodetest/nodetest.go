@@ -223,7 +223,7 @@ func (c cut) Build() string { return c.build }
 
 func (c cut) Committed() {}
 
-func (c cut) Save(_ context.Context, fence actor.Fence) (actor.Root, []actor.PackID, error) {
+func (c cut) Save(_ context.Context, fence actor.Fence, _ actor.PackID) (actor.Root, []actor.PackID, error) {
 	c.g.rt.Stall.RLock()
 	defer c.g.rt.Stall.RUnlock()
 	if c.g.rt.Full.Load() {

@@ -135,3 +135,27 @@ func TestDeletingLittleFreesAFullStore(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAClientKnowsWhenTheStoreIsNearlyFull(t *testing.T) {
+	const size = 1 << 20
+	r, _ := newSharedDiskRig(t, 256<<20)
+	client := r.clients[0]
+	put := func() error {
+		id := NewID()
+		return client.Put(t.Context(), id, Pack(id, size))
+	}
+	Must(t, put())
+	if _, nearlyFull := client.NearlyFull(); nearlyFull {
+		t.Fatal("an empty store is nearly full")
+	}
+	warned := 0
+	for put() == nil {
+		if _, nearlyFull := client.NearlyFull(); nearlyFull {
+			warned++
+		}
+	}
+	// The warning is due at 64 MiB of room, and each put takes 3 MiB.
+	if room, nearlyFull := client.NearlyFull(); warned < 10 || !nearlyFull || room >= size {
+		t.Errorf("the warning came %d puts before the refusal, and now says %v, with %d bytes of room", warned, nearlyFull, room)
+	}
+}

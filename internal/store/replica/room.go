@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -31,6 +32,28 @@ func isFull(err error) bool {
 	return errors.Is(err, errFull) || errors.Is(err, seaweed.ErrRefused) && strings.Contains(err.Error(), syscall.ENOSPC.Error())
 }
 
+// NearlyFull implements store.Bounded. A pack needs three servers, so the answer is that of the server with the third most room.
+func (s *Store) NearlyFull() (room int64, nearlyFull bool) {
+	var scarce []int64 // the room of each server that is nearly full
+	roomy := 0
+	for _, server := range s.Servers() {
+		if server.Retiring || server.Silent() {
+			continue
+		}
+		if left, nearlyFull := server.room.left(); nearlyFull {
+			scarce = append(scarce, left)
+		} else {
+			roomy++
+		}
+	}
+	needed := Copies - roomy
+	if needed <= 0 || needed > len(scarce) {
+		return 0, false
+	}
+	slices.Sort(scarce)
+	return scarce[len(scarce)-needed], true
+}
+
 // room is what this client knows of the space on one server.
 type room struct {
 	status func(context.Context) (seaweed.Status, error)
@@ -41,6 +64,7 @@ type room struct {
 
 	mu         sync.Mutex
 	bytes      int64 // that the server had room for, at measuredAt
+	nearlyFull bool  // at measuredAt
 	measuredAt time.Time
 	inFlight   int64 // bytes of our puts that have not ended
 	spent      int64 // those, and the puts that have ended since the measurement began
@@ -90,6 +114,13 @@ func (r *room) takeFromShare(n int64) (decided bool, err error) {
 	return true, nil
 }
 
+// left returns what the last measurement found, less what this client has put since.
+func (r *room) left() (bytes int64, nearlyFull bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.bytes - r.spent, r.nearlyFull
+}
+
 // lacks reports whether the server has just been found to have no room for n bytes.
 func (r *room) lacks(n int64) bool {
 	r.mu.Lock()
@@ -111,6 +142,7 @@ func (r *room) done(n int64, err error) {
 	r.inFlight -= n
 	if isFull(err) { // something else has filled the disk
 		r.bytes = 0
+		r.nearlyFull = true
 		r.measuredAt = time.Now()
 	}
 }
@@ -148,6 +180,7 @@ func (r *room) measure(ctx context.Context) error {
 		r.log.Warn("a store server is full")
 	}
 	r.bytes = status.Room()
+	r.nearlyFull = status.Disk().NearlyFull()
 	r.measuredAt = time.Now()
 	r.spent -= ended
 	return nil

@@ -29,7 +29,7 @@ const likely = 2 * Copies
 // ErrTooFew means that too few servers could be reached, or had room.
 var ErrTooFew = errors.New("too few store servers")
 
-// Store is a store.Counter, a store.ObjectStore and a store.Gatherer.
+// Store is a store.Bounded, a store.Counter, a store.ObjectStore and a store.Gatherer.
 type Store struct {
 	// Lister, if set before the first use, returns the servers as of now. It is asked before
 	// a step that a stale list would make wrong: saying "not found", or removing a spare copy.

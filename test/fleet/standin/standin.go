@@ -242,7 +242,7 @@ type cut struct {
 
 func (c cut) Build() string { return c.build }
 
-func (c cut) Save(ctx context.Context, fence actor.Fence) (actor.Root, []actor.PackID, error) {
+func (c cut) Save(ctx context.Context, fence actor.Fence, _ actor.PackID) (actor.Root, []actor.PackID, error) {
 	g := c.g
 	if g.next.Fence != fence {
 		g.next = actor.PackID{Owner: g.uid, Fence: fence}
