@@ -18,7 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/wait"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 const (

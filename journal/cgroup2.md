@@ -48,7 +48,7 @@ Times are by the true clock.
 
 - No run with slowed clocks failed. `kill` also passed once before these, on a2fd6ab.
 - On 4954b44, the last actor of a killed node answered after 6.87 s, against a target of 6.5 s. The test reports that miss, and does not fail for it. The other two runs had 5.58 s and 5.01 s.
-- The tests of running out of memory, in `internal/sandbox`, also passed on the emulated machine, on 97466bd. They are not part of `make test-cgroup2`, because they compile their guest.
+- The tests of running out of memory, in `internal/sandbox/gvisor`, also passed on the emulated machine, on 97466bd. They are not part of `make test-cgroup2`, because they compile their guest.
 - The demo is `examples/demo.sh`, which is all that `make demo` runs once it has built. The building is done outside the emulated machine.
 - The other scenarios have not been run on the emulated machine. `SCENARIO=NAME` picks one, but those that cut the network need nftables, whose modules the machine lacks.
 

@@ -6,7 +6,7 @@ Each save leaves dead pages in old packs, and scatters what the next wake reads,
 So each save also copies a limited amount of old data, to empty old packs and to put together the pages that a wake reads.
 Three of our four targets are met. The number of packs misses its target in two variants, and levels off at 1.4 and 1.6 times a young actor's.
 
-    go test -v -timeout 30m -run OldActor ./internal/checkpoint -scale 16 -variant-cycles 2500
+    go test -v -timeout 30m -run OldActor ./internal/storage/checkpoint -scale 16 -variant-cycles 2500
 
 ## The problem
 

@@ -6,7 +6,7 @@ Every pack was encrypted under a key derived from the join secret, so a secret t
 The key is now random, and the store holds it wrapped under the secret. `torpor secret change` rewrites that one object.
 The hard parts were to make exactly one key in a store that has no compare-and-swap, and to really remove the old wrapping.
 
-    go test ./internal/datakey
+    go test ./internal/storage/datakey
     go test ./test -run Secret
 
 The options below were weighed, and only the bold ones were built. Nothing here was a question of speed.

@@ -6,7 +6,7 @@ On a swamped machine, a request could overtake an earlier one, and a refusal cou
 Now the listener asks the kernel when each request arrived, and holds a request back until earlier ones have their place.
 Requests to a frozen node went out of order in 10 tries of 10, and now do in none. On a starved node, 46 to 70% of refusals were late, and now 4 to 19% are.
 
-    go test ./internal/door -run 'NotOvertaken|KeepsOrderAndTime'
+    go test ./internal/gateway/listener -run 'NotOvertaken|KeepsOrderAndTime'
     taskset -c 0,1 torpor verify double-activation --seed 500
 
 The programs that made the two tables of times were not kept.
@@ -46,7 +46,7 @@ In the table's runs the node gets about 1% of the machine. No design keeps a dea
 | Number requests as they are accepted | Not built. It misses connections that are kept open, and an idle one would hold up the rest |
 | Sort each actor's queue by the kernel's times | Not built. The later request may be delivered before the earlier is seen |
 | One thread that reads every connection | Not built. It means our own HTTP server |
-| **Ask the kernel which connections have bytes that nobody has read yet** | Chosen, in `internal/door`. `TCP_INFO` gives each connection's count of bytes, and the age of the last |
+| **Ask the kernel which connections have bytes that nobody has read yet** | Chosen, in `internal/gateway/listener`. `TCP_INFO` gives each connection's count of bytes, and the age of the last |
 | Wait less than 450 ms past the deadline for a node's answer | Not done. It turns plain refusals into `unconfirmed` on just the machines that are slow |
 
 A request waits in the listener only if a request that came 60 ms before it has no number yet. That holds for any actor, since the earlier request's actor is not yet

@@ -6,7 +6,7 @@ Whoever has a store server's disk should learn nothing from it, and should not b
 So each frame of a pack is sealed (encrypted and authenticated) by itself, with AES-256-GCM, under a key that is derived for each owner and save.
 That costs a wake about 11 ms of CPU time, of about 650, and the store grows by 0.2%.
 
-    go test ./internal/checkpoint/pack -bench Page
+    go test ./internal/storage/checkpoint/pack -bench Page
     go test ./test -run 'WhoeverHasTheDisksLearnsNothing|AForgedPackIsRefused'
 
 ## The problem
@@ -56,7 +56,7 @@ The store had no say in that.
 
 ## The cost
 
-On one AMD core of a busy machine, `go test ./internal/checkpoint/pack -bench Page` seals 3.8 GB/s and opens 4.3.
+On one AMD core of a busy machine, `go test ./internal/storage/checkpoint/pack -bench Page` seals 3.8 GB/s and opens 4.3.
 So a wake that fetches 44 MiB spends 11 ms of CPU time on decrypting, of about 650. A save of 6 MiB spends 2 ms on encrypting.
 
 We ran `torpor bench full --tiers store --wakes 90 --actors 3` on the two versions alternately, on a machine of 32 cores that ran nothing else:

@@ -6,7 +6,7 @@ An actor has tens of thousands of files, but a wake must cost only what it touch
 So the files are an ext4 image, which the host mounts through FUSE and a loop device, and which is checkpointed by the page, as memory is.
 Attaching an image takes 2.7 ms, and getting it ready for a checkpoint after one edit takes 2.5 ms.
 
-    go test ./internal/volume -bench .
+    go test ./internal/sandbox/volume -bench .
 
 ## The problem
 
@@ -43,7 +43,7 @@ The figures below are from a 32-core machine that other work kept busy, with the
 | an attach and a settle, with no work between | 8 reads of 96 KiB in all, 4 KiB written |
 | a cold read | 0.23 ms for 4 KiB; 600 MB/s in sequence |
 
-`go test ./internal/volume -bench .` repeats the times. Building an image of a 300 MB Debian takes 1.2 s, for a disk of 4 GiB or of 64.
+`go test ./internal/sandbox/volume -bench .` repeats the times. Building an image of a 300 MB Debian takes 1.2 s, for a disk of 4 GiB or of 64.
 
 ## A server that holds nothing
 

@@ -6,7 +6,7 @@ A wake must cost what it touches and a save what it changed, but an index of eve
 So each frame carries its own check, the index holds only runs of pages, and it has two levels: a manifest and its leaves.
 The index of 1.4 GiB is 28 to 65 KB, a lone fault in random data fetches 4 KiB, and a wake from the store takes three round trips.
 
-    go test -v ./internal/checkpoint -run 'AWakeTakesThreeRoundTrips|LedgerDoes'
+    go test -v ./internal/storage/checkpoint -run 'AWakeTakesThreeRoundTrips|LedgerDoes'
 
 [docs/format.md](../docs/format.md) describes the bytes. This entry gives the reasons. A *frame* is the unit that is compressed and checked, and a *reference* is the index's pointer to a frame.
 
@@ -64,7 +64,7 @@ already is one. A lookup reads one bucket of 8 KiB, and a new id rewrites one.
 | 1 million | 59 KB | 142 KB |
 | 5 million | 271 KB | 192 KB |
 
-These are means of 50 cycles (`go test -v -run LedgerDoes ./internal/checkpoint -ids N`). They are not quite flat: a wake
+These are means of 50 cycles (`go test -v -run LedgerDoes ./internal/storage/checkpoint -ids N`). They are not quite flat: a wake
 reads the ledger's leaves, 0.05 bytes an id, so that a lookup is one round trip. It stops at 1 MiB of them, and
 past that some lookups take two.
 

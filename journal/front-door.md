@@ -7,7 +7,7 @@ So the listener counts bytes on both sides of TLS, and bounds its memory by clos
 Under 4,000 stalled connections, a node's heap was at most 114 MB, against 974 MB with no bound. The price is that there is no HTTP/2.
 
     go test ./test/front
-    go test ./internal/door -run NONE -bench Sweep -idle 9000
+    go test ./internal/gateway/listener -run NONE -bench Sweep -idle 9000
 
 Figures are from a 32-core machine that others kept at a load of 50 to 70. They are good for ratios only.
 

@@ -8,7 +8,7 @@ With everything on one small disk, saves went on 2 to 12 s after the deletions, 
 
     go test ./test -run 'TestActorsFillTheOnlyDisk|TestTwoOfFourStoreServersAreDown'
     go test ./test/faults -run 'TestScenarios/full'
-    go test ./internal/store/repair -run 'Reserve|NoByte|Little|PutFailed'
+    go test ./internal/storage/store/repair -run 'Reserve|NoByte|Little|PutFailed'
 
 All times here are from a shared machine of 32 cores that was busy with other tests, and the disks were tmpfs. [docs/full-store.md](../docs/full-store.md) describes the result.
 

@@ -6,7 +6,7 @@ A guest's output was thrown away, and people want it most when no node has the g
 Now its latest output is kept in a ring inside the checkpoint, and the last 8 KiB before a guest's crash go to the registry, encrypted.
 A wake makes no more reads for it. The output is bounded, and a node's crash loses its end.
 
-    go test -v ./internal/checkpoint -run 'TestAWakeReadsNoOutput|TestTheRingKeepsTheLatestOutput'
+    go test -v ./internal/storage/checkpoint -run 'TestAWakeReadsNoOutput|TestTheRingKeepsTheLatestOutput'
 
 ## The problem
 

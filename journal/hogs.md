@@ -58,7 +58,7 @@ as a systemd service with `Delegate=yes`. The code for v2 needed no change: dele
   With a quota on the service, which never binds, it did 3,000.
 
 The host's load was 100 to 380 throughout. The attacks that `make test-cgroup2` then ran by default passed in 11 minutes. Most of the other attacks passed in separate runs. So did the tests of
-`internal/sandbox`, except one that assumes that no processor has 3DNow!, which the emulated one does. These did not pass:
+`internal/sandbox/gvisor`, except one that assumes that no processor has 3DNow!, which the emulated one does. These did not pass:
 
 - The attack that uses up inodes had not reached its limit after ten minutes, and failed for that. It takes 7 to 14 s unemulated. The test of open files comes after it, and was not run to its end.
 - The flood of queries was cut off by our own time limit.

@@ -7,7 +7,7 @@ that does not compress could take a node past its bound. Both are mended. No gue
 No changed assertion was weaker without a reason, but two tests had become weaker because `drop=memory` now parks. Those are mended too.
 
     go test ./internal/router -run PrefetchThatEndsDuringAReboot
-    go test ./internal/sandbox -run NotHeldTwice
+    go test ./internal/sandbox/gvisor -run NotHeldTwice
     make suites SUITES_FLAGS='-park -every 300ms -run stress-ng/mmap'
 
 To *lower* a guest is to compress its memory into an *image*, in RAM or on disk. A *hint* is a client's `prefetch` call, and an actor's *head* is its newest complete checkpoint.
@@ -56,7 +56,7 @@ The reviewer only read the code for these risks, and found nothing:
 | `TestAFrameOpensOnlyWhereItWasSealed` | It has no case for `Plain` | As strict. The field is gone with version 1 |
 | `FuzzSentry`, `TestFillsSurviveForgetting`, `TestKernelStories`, `TestToken`, the tests in `test/front` | New moves and calls | As strict, or stricter |
 | `test/distrust` | It tells the sentry's own root from the template's | As strict. The attempts to climb out go through every descriptor, so they cover the template's too |
-| `TestStories` in `test/files` | Every story shares its template | As strict for the default. No story runs with sharing off any more, but all of `internal/sandbox` does |
+| `TestStories` in `test/files` | Every story shares its template | As strict for the default. No story runs with sharing off any more, but all of `internal/sandbox/gvisor` does |
 | `TestOnlyARegularThatWaitedForPagesIsFilled` | Its figures are now those of the actor's kind | The same cases have the same answers. None has an actor that is heavier than its kind |
 | `torpor verify` | Two new scenarios | The old ones have the same load and the same checks. The new ones' hinters were later raised from 3 to 6, so that a node reaches its planned crash sooner. That is more load and no weaker check, but the commit does not say whether a run had failed |
 | `TestNothingIsLeftForTheNextActor` | None, but its `drop=memory` now parks | **It was weaker:** the first actor kept its sandbox and its loop device, and the next one was never restored from packs. It now does both |

@@ -6,7 +6,7 @@ A node lowers sleeping guests in the background, and closes them last. Each step
 A hint, a rhythm or a costly wake from packs brings a guest back up, with no worker.
 All the timings here come from a machine whose load was 40 to 140 on 32 cores, so only the counts can be trusted.
 
-    go test ./internal/schedule ./internal/conduct
+    go test ./internal/policy/schedule ./internal/policy/lifecycle
     go test ./test -run 'TestPrefetch|DownTheLadder'
     torpor verify ladder crash-in-move
     torpor bench workspace --crowd --workers 2 --per-worker 6 --duration 1m -- --deny-egress 0.0.0.0/0 --lease 1m

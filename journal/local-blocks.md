@@ -6,7 +6,7 @@ Each cold read of an actor's disk is a round trip through the loop device, FUSE 
 So the guest now waits for fewer: small files are read ahead of a tool that goes through a tree, and a wake reads the inodes that it needs.
 A cold tree of small files is read 1.4 to 2.8 times as fast on the host. The wakes of `full` and `workspace` gain too little to show through their noise.
 
-    go test ./internal/volume ./internal/store/seaweed -run '^$' -bench 'ColdRead|ColdTree'
+    go test ./internal/sandbox/volume ./internal/storage/store/seaweed -run '^$' -bench 'ColdRead|ColdTree'
 
 All figures are from four cores of a shared virtual machine of 32, whose load was 25 to 220, and up to 450 while the first counts were taken. Old and new ran alternately. Trust the counts more than the times.
 

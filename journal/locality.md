@@ -6,7 +6,7 @@ An actor wakes on a machine that holds its packs, but the node still read them t
 Now the node reads the server's files directly, and it puts up to 32 ranges in each request that does go to a server.
 In one run on a busy machine, a wake's p50 fell from 499 ms to 290, and its CPU time by about a third.
 
-    go test ./internal/store/replica -run NONE -bench Scattered
+    go test ./internal/storage/store/replica -run NONE -bench Scattered
     go test ./test -run TestActorsWakeBesideTheirPacks
 
 ## The problem

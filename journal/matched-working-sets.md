@@ -6,7 +6,7 @@ A coding agent runs a different tool at each wake, so no one prediction of the p
 A checkpoint now keeps up to 16 earlier working sets apart. Once a wake's first misses match one, the rest of it is loaded in bulk, for memory and for files.
 A workspace's faults fell from 1,802 a wake to 442. It does not help a guest whose misses are random, or its first full garbage collection.
 
-    go test ./internal/checkpoint/workset
+    go test ./internal/storage/checkpoint/workset
     go test ./test -run 'AFillBrings|CostFollowsUse'
     sudo bin/torpor bench workspace --kinds typescript --tiers store
 

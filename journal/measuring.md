@@ -6,7 +6,7 @@ The benchmark has to check every answer, without using the RAM or the processors
 So each guest's bytes are a function of a seed, a place and the last request that wrote there, and the client computes them again afterwards.
 That costs the client only a list of requests. A warm request takes 19 ms in Python, and 44 to 59 ms in Node, with that function included.
 
-    go test ./internal/bench/model
+    go test ./internal/lab/bench/model
     sudo bin/torpor bench full
 
 ## The problem

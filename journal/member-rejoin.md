@@ -6,7 +6,7 @@ A member with an old or empty disk must not vote. The other members detect such 
 If two members go on without writes that never reached the store, the third gives its log up when it returns, and reports the loss.
 Restarting with one member lost still works, provided that the store can be read.
 
-    go test ./internal/registry/member -run 'Spoilt|Expose|Outvote|Absent'
+    go test ./internal/registry/server -run 'Spoilt|Expose|Outvote|Absent'
     go test ./test -run TestAnOldMemberAndALaggard
     go test ./test/faults -run 'Scenarios/(old-member|lost-registry)'
 

@@ -35,7 +35,7 @@ The disk cache already kept its bound: 599 of 600 MiB.
 ## The parts
 
 - **Page cache** was 3.5 GiB of the 4.5 GiB. It held the disk cache, the files that unsaved pages spill to, and the store's folder. The disk
-  cache and the spill files now share a sixteenth of the bound, by LRU (`internal/pagecache`). `fadvise` passes over dirty pages, so they
+  cache and the spill files now share a sixteenth of the bound, by LRU (`internal/support/pagecache`). `fadvise` passes over dirty pages, so they
   are written out first, and a writer that is ahead of the disk does that for its own file. A store in a folder keeps nothing in the page
   cache.
 - **The heap.** A fixed Go memory limit makes the collector run without end once more than that is live. So our limit follows the size of

@@ -6,7 +6,7 @@ The pager had just changed in two ways that could have shown a guest a wrong byt
 A reviewer ran a program that knows what each of its bytes should be, through over 6,000 wakes under harsh conditions.
 It saw no wrong byte. It found that a store outage could kill processes, and that some of a guest's memory was not counted.
 
-    go test ./internal/sandbox -run 'TestMemorySurvivesAnyHistory|TestHolesThatAreFilledAfterAWakeCountAsResident'
+    go test ./internal/sandbox/gvisor -run 'TestMemorySurvivesAnyHistory|TestHolesThatAreFilledAfterAWakeCountAsResident'
 
 The reviewer's program is not in the repository, so the review cannot be rerun. The command runs the nearest tests.
 

@@ -6,7 +6,7 @@ An operator needs to see where a slow wake spent its time, but a guest's page fa
 The node attaches each read to the request that is running, and gives a span to the first 32 reads under each parent span.
 Tracing costs about 35 µs for a request to a running actor, which we could not see end to end. With tracing off it allocates nothing.
 
-    go test ./internal/tracing -run '^$' -bench Spans
+    go test ./internal/telemetry/tracing -run '^$' -bench Spans
     go test ./test/monitor -run '^$' -bench Tracing
 
 ## Which request a page fault belongs to

@@ -7,7 +7,7 @@ We now save and restore every stack whole: interfaces, addresses, routes, iptabl
 On the way we found more defects in the restore of a stack, two of which the root namespace had too.
 
     go test ./test -run 'KernelStories|SourcesNetworkNamespaces'
-    go test ./internal/sandbox -run NamespacesComeAndGo
+    go test ./internal/sandbox/gvisor -run NamespacesComeAndGo
 
 ## The problem
 

@@ -6,7 +6,7 @@
 It knows a process by the POSIX lock in that process's folder, and it claims each port with an abstract Unix socket.
 Nothing is left behind after SIGKILL. One node serves after 0.3 s, and four nodes after 3.2 s.
 
-    go test ./internal/cluster
+    go test ./internal/admin/localcluster
 
 ## The problem
 

@@ -6,7 +6,7 @@ A guest that goes over its memory limit now loses its largest process, as on Lin
 The sentry (gVisor's kernel) does the counting and the killing, and stops all of the guest's code meanwhile, so that a fast leak cannot outrun it.
 We measured no cost to a wake or a page fault. The node and the host's cgroup remain as a backstop, some way above the limit.
 
-    go test ./internal/sandbox -run 'Leak|Victim|Limit|NothingIsKilled|FilesInMemory|FullMachine|Ceiling'
+    go test ./internal/sandbox/gvisor -run 'Leak|Victim|Limit|NothingIsKilled|FilesInMemory|FullMachine|Ceiling'
     go test ./test/agent -run 'ThatLeaks|ManySmall'
 
 All figures are from a shared 32-core machine with a load of 40 to 120, so its times say little.

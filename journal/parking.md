@@ -6,7 +6,7 @@ A sleeping guest keeps its sandbox and its mount, and gives up its memory to a c
 It runs as soon as it is thawed. Its pages come back by prediction, by faults, or in a stream, and the history of its earlier wakes decides which.
 A parked TypeScript workspace holds 84 MiB in place of 750. On a busy machine, a wake from there added 6 to 285 ms at the median.
 
-    go test ./internal/sandbox/... -run 'Lower|Rungs|Steady|Image|FullDisk|Late'
+    go test ./internal/sandbox/gvisor/... -run 'Lower|Rungs|Steady|Image|FullDisk|Late'
     go test ./test -run 'Parked|KernelStories/./parked'
     sudo bin/torpor bench workspace --kinds typescript --tiers disk -- --deny-egress 0.0.0.0/0
 

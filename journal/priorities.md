@@ -6,8 +6,8 @@ On a slow link to the store, page faults queued behind prefetches, and ten wakes
 A node now bounds its bytes in flight by what the link has just carried. Faults go first, and then the oldest wake.
 In a storm of wakes, a fault's median fell from between 430 and 1,324 ms to between 21 and 25 ms, and the link stayed full.
 
-    go test ./internal/store/replica -run '^$' -bench Storm
-    go test ./internal/priority
+    go test ./internal/storage/store/replica -run '^$' -bench Storm
+    go test ./internal/policy/iopriority
 
 ## The problem
 
@@ -19,7 +19,7 @@ them. So each of ten wakes takes as long as all ten together, and a fault of ano
 
 - **A token bucket** needs to be told the bandwidth, and is wrong whenever the link is shared. Not built.
 - **A fixed bound on bytes in flight.** 2 MiB is 28 ms of a 75 MB/s link, but holds a fast link with a 3 ms round trip to 700 MB/s.
-- **A bound of what the link carried in the last 25 ms and one round trip,** and 2 MiB at least. Chosen: `internal/priority`.
+- **A bound of what the link carried in the last 25 ms and one round trip,** and 2 MiB at least. Chosen: `internal/policy/iopriority`.
   While reads come back sooner than that, the bound grows with each round trip. When reads queue, it shrinks.
 
 Faults never wait. Wakes go oldest first, since finishing one is worth more than advancing ten. Uploads use the link in the other direction,
@@ -27,7 +27,7 @@ so they are limited, to 8 MiB in flight, only while a wake is waiting. Every cla
 
 ## Figures
 
-`BenchmarkStorm` in `internal/store/replica` runs ten wakes of 24 MiB at once, from three real store servers behind one
+`BenchmarkStorm` in `internal/storage/store/replica` runs ten wakes of 24 MiB at once, from three real store servers behind one
 link of 75 MB/s, while a bystander faults. Each cell is the range of three runs on a very busy machine, and times are in ms.
 A *hedge* is a second copy of a slow read, sent to another server.
 

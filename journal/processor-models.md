@@ -6,7 +6,7 @@ A guest that moved between Intel and AMD processors got its AVX-512 registers ba
 A cluster now gives all guests one fixed set of processor features, taken from a list that is known to be safe.
 One actor went from Intel to AMD and back intact. The price is that no guest gets AVX-512.
 
-    go test ./internal/sandbox -run TestCPUFeatures
+    go test ./internal/sandbox/gvisor -run TestCPUFeatures
 
 The move between makes needs two machines, and was done by hand. The command checks only that a guest sees no other features than the chosen
 ones.

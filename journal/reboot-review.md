@@ -7,7 +7,7 @@ For two kinds of restore that cannot work, requests were held until their deadli
 Of the tests that were changed with that code, one had become slightly less strict, and that is fixed too.
 
     go test ./internal/router -run 'Damage|PackThatIsMissing|NamesTheCause'
-    go test ./internal/history -run WindowWithoutSaves
+    go test ./internal/lab/checker -run WindowWithoutSaves
     go test ./test -run 'ALimitBelowPid1|KeepsFIFOs'
 
 ## What was wrong

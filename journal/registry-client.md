@@ -6,8 +6,8 @@ etcd's own client stalls behind a frozen member, and a frozen leader that thaws 
 So we wrote a small client that tries the other members, and a node's lease is a heartbeat key that only a compare-and-swap can end.
 A frozen follower now delays a call by 159 ms at most, and a lost leader by 1,168 ms. The registry must be our own build of etcd.
 
-    go test ./internal/registry/member -run 'LosingOneMember|AllMembersStall|FullDisk' -v
-    go test ./internal/registry/member -run Many -v -actors 2000000
+    go test ./internal/registry/server -run 'LosingOneMember|AllMembersStall|FullDisk' -v
+    go test ./internal/registry/server -run Many -v -actors 2000000
 
 ## The problem
 
@@ -93,7 +93,7 @@ With four callers nothing is batched, and the difference was noise.
 
 On the same machine, 2,000,000 actors were created at 7,125 a second, and took 396 MiB on disk and about 1.7 GB of RAM in each member.
 Deliveries then ran at 15,756 a second, a page of 100 actors took 2.4 ms, an empty member caught up in 18 s, and
-an election and a backup together took 9 s. `go test ./internal/registry/member -run Many -v -actors 2000000` repeats this.
+an election and a backup together took 9 s. `go test ./internal/registry/server -run Many -v -actors 2000000` repeats this.
 
 A range with a limit counts every key in it, under the lock that writers need. We list through etcd's streaming range instead, and close the
 stream when we have enough.

@@ -6,8 +6,8 @@ The store records nowhere where a pack is, so nobody is told when a copy is lost
 Nodes compare the servers' indexes, and copy or remove packs until each is on its three servers. Every step is safe without a lock.
 A dead server's copies are made elsewhere after 43 s, and a wiped server is full again after 8.7 s.
 
-    go test ./internal/store/repair -run '^$' -bench Defaults
-    go test ./internal/store/repair
+    go test ./internal/storage/store/repair -run '^$' -bench Defaults
+    go test ./internal/storage/store/repair
 
 ## The problem
 

@@ -6,7 +6,7 @@ A wake made 354 reads of its file system, nearly all one after another, and each
 The node now asks the host's kernel to read ahead, all at once, the blocks that the actor used after each of its last three wakes.
 The reads fell to 267, and two steps of the sandbox's restore became almost free. We have no clean figure for the whole gain in time.
 
-    go test ./internal/volume -run ReadAhead
+    go test ./internal/sandbox/volume -run ReadAhead
     sudo bin/torpor bench full --tiers store
 
 These reads were measured from packs on the node's disk. The tier `disk` now usually means [a parked guest](parking.md), so the nearest
@@ -33,7 +33,7 @@ We logged each read of one wake, for an actor of a quarter of the usual size (5,
 
 ## What we do
 After the mount, and while the sentry restores its kernel, we ask the host's kernel to read the blocks that the actor used after each of its
-last three wakes (`internal/volume/ahead`). It reads them all at once, in pieces of up to 512 KiB, and 32 MiB at most.
+last three wakes (`internal/sandbox/volume/readahead`). It reads them all at once, in pieces of up to 512 KiB, and 32 MiB at most.
 
 The working set lists blocks, but the kernel caches a file's data under the file. We saw three ways to get from a block to its file:
 

@@ -57,7 +57,7 @@ large item: a request makes some 7,000 context switches, and copies 20 MiB a few
 
 | change | why | effect |
 |---|---|---|
-| Keep a few large buffers for good (`internal/buffer`) | A small node's heap is always near its limit. Each collection emptied the pools, and refilling them brought on the next | For each wake, garbage fell from 55 MB to 27 MB, and collections from 2.5 to 1.4 |
+| Keep a few large buffers for good (`internal/support/buffer`) | A small node's heap is always near its limit. Each collection emptied the pools, and refilling them brought on the next | For each wake, garbage fell from 55 MB to 27 MB, and collections from 2.5 to 1.4 |
 | At most 8 zstd encoders on 32 cores | 32 of them held 22 MB of a heap of 156 MB | Collections for each wake fell from 1.4 to 1.0 |
 | One thread in the volume server | go-fuse's loop blocks a thread for each processor in `read`, each with a buffer of 1 MiB. We keep its protocol, and wait in Go's poller | The volume server's CPU time fell from 40 ms to 14 ms |
 | No fourth copy | A save wrote its pack to the node's cache and to the store server on the same disk. The cache then had it written out and dropped, and the next wake read it from the disk, while the server's copy was still in RAM | A mean wake fell from 167 to 142 ms in one run, and from 202 to 161 ms in another |

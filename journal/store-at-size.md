@@ -6,8 +6,8 @@ Several costs of the store grew with the number of servers, and each template wa
 We spread a template's packs over all servers, and only the nodes that repair now ask every server for its status.
 Reading a new template became twice as fast on 15 machines. At 1,000 servers, each would get 4 status calls a second in place of 200.
 
-    go test ./internal/store/repair -run 'FewNodesOfManySurvey|DiedSinceTheSurvey'
-    go test ./internal/store/replica -run '^$' -bench Order
+    go test ./internal/storage/store/repair -run 'FewNodesOfManySurvey|DiedSinceTheSurvey'
+    go test ./internal/storage/store/replica -run '^$' -bench Order
 
 No script in the repository sets up the runs on [many machines](machines.md). The commands check the rules, and time the choice of servers.
 

@@ -6,7 +6,7 @@ The store must keep three synced copies of each pack, and a frozen server must s
 We use SeaweedFS's volume servers without their shared masters. A hash of a pack's name says where it is, and our client writes each copy itself.
 A frozen server delays the first put by 357 ms and the first read by 28 ms. In return we had to write [repair](repair.md) ourselves.
 
-    go test ./internal/store/replica -run '^$' -bench 'Packs|Frozen|Overload'
+    go test ./internal/storage/store/replica -run '^$' -bench 'Packs|Frozen|Overload'
 
 ## The problem
 

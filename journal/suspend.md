@@ -6,7 +6,7 @@ A guest's monotonic clock ran on while it was frozen in RAM, and stood still whi
 Now a freeze stops that clock as a restore does, and the boot clock and wall time move on in every tier.
 The same patch lets a restore leave its guest frozen, so that a node can bring an actor into RAM without a worker.
 
-    go test ./internal/sandbox -run 'TestSleepIsLikeASuspend|TestAFrozenRestoreRunsNothing'
+    go test ./internal/sandbox/gvisor -run 'TestSleepIsLikeASuspend|TestAFrozenRestoreRunsNothing'
 
 ## The problem
 

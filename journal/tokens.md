@@ -6,7 +6,7 @@ One token could do everything, and a service needs a limited token for each of i
 Tokens are signed, so a router checks one without reading the registry. Each router polls for the ids that have been revoked.
 A check takes 6 µs, and a revocation holds everywhere within 5 s.
 
-    go test ./internal/token -bench Check
+    go test ./internal/auth/token -bench Check
     go test ./test/front -run 'Token|Revocation|Expiry'
 
 ## The problem

@@ -6,7 +6,7 @@ A wake is much faster if its pages are prefetched, but it may fetch no more than
 We rank pages by how often and how lately the guest used them after its last eight wakes, and ignore wakes that were unusually large or small.
 On five made-up patterns, this was the only one of three rules that always fetched less than twice what was touched.
 
-    go test -v -run SimplerRules ./internal/checkpoint/workset
+    go test -v -run SimplerRules ./internal/storage/checkpoint/workset
 
 ## The problem
 
@@ -36,7 +36,7 @@ The history is in the manifest, so it costs no round trip, and a warm template's
 ## Against simpler rules
 Each cell gives the bytes fetched over the bytes touched, and then the share of touched pages that were left to faults. The patterns are
 made up, and are not traces of real guests. Each has 64 awake periods over 400 MiB.
-`go test -v -run SimplerRules ./internal/checkpoint/workset` prints the table.
+`go test -v -run SimplerRules ./internal/storage/checkpoint/workset` prints the table.
 
 | pattern | the last awake period | the union of the last four | ours |
 |---|---|---|---|

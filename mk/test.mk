@@ -20,11 +20,11 @@ TESTS_AT_ONCE ?= $(shell echo $$(( $(CORES) < 8 ? 2 : $(CORES) > 32 ? 10 : $(COR
 TEST_FLAGS = -count=1 -timeout=$(TEST_TIMEOUT) -p=$(TEST_PACKAGES_AT_ONCE) -parallel=$(TESTS_AT_ONCE)
 
 # These run real sandboxes, mounts or clusters, where the race detector would see little and cost much.
-SYSTEM_PACKAGES := /(test|cmd|internal/(sandbox|volume|daemon|verify|bench))(/|$$)
+SYSTEM_PACKAGES := /(test|cmd|internal/sandbox/(gvisor|pager|cgroup|volume)|internal/lab/(verify|bench))(/|$$)|/internal/daemon$$
 
 # These count bytes over thousands of cycles, and would take ten times as long under it.
 LONG_TESTS := TestAnOldActorCostsWhatAYoungOneDoes|TestCostFollowsUseNotSize|TestManyActors|TestTheRegistryDoesNotGrowWithUse
-LONG_PACKAGES := ./internal/checkpoint ./internal/registry/member
+LONG_PACKAGES := ./internal/storage/checkpoint ./internal/registry/server
 
 test: build rootfs test-tools
 	@[ "$$(id -u)" = 0 ] || { echo "The tests start sandboxes and mount images: run them as root." >&2; exit 1; }

@@ -3,7 +3,7 @@
 build: verify-guest
 
 verify-guest:
-	go build -trimpath -ldflags=-s -o bin/verify-guest ./internal/verify/guest
+	go build -trimpath -ldflags=-s -o bin/verify-guest ./internal/lab/verify/guest
 
 # Its partitions are rules in the cluster's own network namespaces.
 .PHONY: nftables

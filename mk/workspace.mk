@@ -5,7 +5,7 @@ workspace-rootfs: build/workspace.tar
 # pylsp loads none of its plugins without setuptools, though its package does not depend on that.
 WORKSPACE_PACKAGES := ca-certificates,git,procps,ripgrep,make,gcc,g++,libc6-dev,clangd,googletest,libgtest-dev
 WORKSPACE_PACKAGES := $(WORKSPACE_PACKAGES),python3,python3-pylsp,python3-setuptools,python3-pytest,python3-sympy,python3-pandas,python3-flask,python3-watchdog
-WORKSPACE_SOURCES := internal/bench/workspace/rootfs
+WORKSPACE_SOURCES := internal/lab/bench/workspace/rootfs
 
 build/workspace.tar: $(wildcard $(WORKSPACE_SOURCES)/*)
 	@$(call need,mmdebstrap,mmdebstrap)

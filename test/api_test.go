@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -260,7 +260,7 @@ func TestNodesAndMetrics(t *testing.T) {
 		a := r.actor(t, probe)
 		host := a.call("/hold?header=Torpor-Keep-Awake:10m").ok().Header.Get("Torpor-Node")
 		var want []string
-		for _, p := range r.Info().Role(cluster.RoleNode) {
+		for _, p := range r.Info().Role(localcluster.RoleNode) {
 			want = append(want, p.Name)
 		}
 		for i, c := range a.routers {

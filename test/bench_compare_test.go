@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	nouns "github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/torpor-dev/torpor/internal/bench"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/lab/bench"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -58,7 +58,7 @@ func TestCostFollowsUse(t *testing.T) {
 func TestBenchReachesEachTier(t *testing.T) {
 	t.Parallel()
 	// Its own cluster: a node that other tests keep busy rightly passes a wake on, to a colder tier.
-	info := ownCluster(t, cluster.Options{Nodes: 4, Workers: 2, Args: unharmed}).Info()
+	info := ownCluster(t, localcluster.Options{Nodes: 4, Workers: 2, Args: unharmed}).Info()
 	env := []string{"TORPOR_URL=" + strings.Join(info.Routers, ","), "TORPOR_TOKEN=" + info.Token}
 	page := filepath.Join(rig.TempDir(t), "report.html")
 	report := runBench(t, env, "full", "--node", "--scatter", "--scale=0.01", "--actors=1", "--wakes=3", "--rate=0",

@@ -18,7 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 	"github.com/torpor-dev/torpor/test/rig"
 )
@@ -26,7 +26,7 @@ import (
 var leakCycles = flag.Int("leak-cycles", 120, "how many times TestCyclesLeakNothing wakes an actor")
 
 // clusterInCgroup starts one node in a cgroup that has no limits, and only counts.
-func clusterInCgroup(t *testing.T, o cluster.Options) (*testCluster, cgroup.Group) {
+func clusterInCgroup(t *testing.T, o localcluster.Options) (*testCluster, cgroup.Group) {
 	own, err := cgroup.Own()
 	rig.Check(t, err)
 	rig.Check(t, own.Delegate())
@@ -112,7 +112,7 @@ func callAll(actors []*actor, path string) {
 func TestNodeKeepsItsBounds(t *testing.T) {
 	t.Parallel()
 	const memory, cache = 512 << 20, 600 << 20
-	r, group := clusterInCgroup(t, cluster.Options{Nodes: 1, Workers: 6,
+	r, group := clusterInCgroup(t, localcluster.Options{Nodes: 1, Workers: 6,
 		Args: []string{"--node-memory", fmt.Sprint(memory), "--node-cache", fmt.Sprint(cache)}})
 	actors := make([]*actor, 20)
 	for i := range actors {
@@ -153,7 +153,7 @@ func TestNodeKeepsItsBounds(t *testing.T) {
 
 func TestActorsLargerThanTheBoundTakeTurns(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 2, Args: []string{"--node-memory", "32MiB", "--node-cache", "1MiB"}})
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 2, Args: []string{"--node-memory", "32MiB", "--node-cache", "1MiB"}})
 	actors := []*actor{r.actor(t, probe), r.actor(t, probe), r.actor(t, probe)}
 	callAll(actors, "/first?keep=48")
 	callAll(actors, "/second?keep=48")
@@ -191,7 +191,7 @@ func holdings(t *testing.T, r *testCluster, group cgroup.Group) map[string]int {
 
 func TestCyclesLeakNothing(t *testing.T) {
 	t.Parallel()
-	r, group := clusterInCgroup(t, cluster.Options{Nodes: 1, Workers: 2})
+	r, group := clusterInCgroup(t, localcluster.Options{Nodes: 1, Workers: 2})
 	actors := []*actor{r.actor(t, probe), r.actor(t, probe), r.actor(t, probe), r.actor(t, probe)}
 	cycle := func(times int) {
 		for i := range times / len(actors) {

@@ -14,14 +14,14 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/bench/model"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
 var kills = flag.Int("kills", 5, "how many times the node, and the volume server, is killed")
 
-func (r *testCluster) node() cluster.Process { return r.Info().Role(cluster.RoleNode)[0] }
+func (r *testCluster) node() localcluster.Process { return r.Info().Role(localcluster.RoleNode)[0] }
 
 // restart kills the only node, if it still runs, and runs its argv.
 func (r *testCluster) restart(t *testing.T) {
@@ -37,7 +37,7 @@ func TestKillAtRandomMoments(t *testing.T) {
 	for name, victim := range map[string]func(*testing.T, *testCluster) process{"node": nodeProcess, "volume server": volumeServer} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 2, Args: []string{"--checkpoint-every", "400ms"}})
+			r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 2, Args: []string{"--checkpoint-every", "400ms"}})
 			var clients []*diary
 			for range 3 {
 				a := r.modelled(t, model.Small)
@@ -186,7 +186,7 @@ func (d *diary) checkRecovery() {
 
 func TestAwkwardGuestOutlivesItsNode(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: rarely})
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1, Args: rarely})
 	a := r.awkward(t)
 	for i := range max(1, *kills/2) {
 		a.crashAfterLiveCheckpoints(1+i%3, func() {
@@ -201,7 +201,7 @@ func TestTerminationLosesNothing(t *testing.T) {
 	for _, nodes := range []int{1, 4} {
 		t.Run("nodes="+strconv.Itoa(nodes), func(t *testing.T) {
 			t.Parallel()
-			r := ownCluster(t, cluster.Options{Nodes: nodes, Workers: 2, Args: rarely})
+			r := ownCluster(t, localcluster.Options{Nodes: nodes, Workers: 2, Args: rarely})
 			unsaved := r.modelled(t, model.Small)
 			asleep := r.modelled(t, model.Small)
 			held := r.actor(t, probe)
@@ -212,11 +212,11 @@ func TestTerminationLosesNothing(t *testing.T) {
 				},
 				func() {
 					before := r.footprint(t)
-					for _, p := range r.Info().Role(cluster.RoleNode) {
+					for _, p := range r.Info().Role(localcluster.RoleNode) {
 						rig.Check(t, p.Signal(syscall.SIGTERM))
 					}
 					before.awaitGone(t)
-					for _, p := range r.Info().Role(cluster.RoleNode) {
+					for _, p := range r.Info().Role(localcluster.RoleNode) {
 						rig.Check(t, r.Restart(p.Name))
 						rig.Check(t, r.Ready(t.Context(), p.Name))
 					}

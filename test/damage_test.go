@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestADoomedIncarnationEnds(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: append([]string{"--node-memory", "1GiB"}, rarely...)})
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1, Args: append([]string{"--node-memory", "1GiB"}, rarely...)})
 	store := r.Info().StoreDirs()[0]
 	// block puts a file in a folder's place, which fails every call and says nothing of the packs.
 	block := func(t *testing.T, dir string) (unblock func()) {
@@ -37,7 +37,7 @@ func TestADoomedIncarnationEnds(t *testing.T) {
 		unblock := block(t, filepath.Join(store, "tmp"))
 		rig.Equal(t, "the exit status", a.shell("head -c 150M /dev/urandom >/big").Exit, 0)
 		a.do(http.MethodPost, "/pause", nil, "Torpor-Wait: 1s").refused(http.StatusServiceUnavailable, "not_delivered")
-		poll.Eventually(t, func() error { return rotSpills(r.Info().Role(cluster.RoleNode)[0].PID) })
+		poll.Eventually(t, func() error { return rotSpills(r.Info().Role(localcluster.RoleNode)[0].PID) })
 		unblock()
 		a.awaitRollbacks(1)
 		a.noted("kept")

@@ -14,8 +14,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -34,7 +34,7 @@ func filesUnder(t *testing.T, dir string, fn func(path string, data []byte)) {
 
 func TestWhoeverHasTheDisksLearnsNothing(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 1, Args: withMemory("1GiB")})
+	r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 1, Args: withMemory("1GiB")})
 	a := r.actor(t, probe)
 	// Noise, since a compressor would hide text from a search.
 	noise := make([]byte, 8192)
@@ -59,7 +59,7 @@ func TestWhoeverHasTheDisksLearnsNothing(t *testing.T) {
 
 func TestAForgedPackIsRefused(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
 	a := r.actor(t, probe)
 	store := r.Info().StoreDirs()[0]
 	template := map[string]bool{}
@@ -89,7 +89,7 @@ func TestAForgedPackIsRefused(t *testing.T) {
 
 	// Nor does a node start with another secret, and take every pack for damaged.
 	r.stopCleanly(t)
-	rig.Check(t, os.WriteFile(cluster.SecretPath(r.Options.Dir), []byte(trust.NewSecret()), 0o600))
+	rig.Check(t, os.WriteFile(localcluster.SecretPath(r.Options.Dir), []byte(trust.NewSecret()), 0o600))
 	err := r.Launch()
 	if err == nil || !strings.Contains(err.Error(), "another join secret") {
 		t.Errorf("with another secret: %v", err)

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/bench/model"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -13,7 +13,7 @@ import (
 func TestAFillBringsAllMemoryAndTheFilesOfEarlierStays(t *testing.T) {
 	t.Parallel()
 	const memoryBytes, diskBytes = `torpor_loaded_bytes_total{for="memory"}`, `torpor_loaded_bytes_total{for="disk"}`
-	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 2})
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 2})
 	shape := model.Full.Scaled(0.05)
 	files := float64(shape.Files) * float64(shape.FileBytes)
 	a := r.modelled(t, shape)

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -83,7 +83,7 @@ func (r *testCluster) footprint(t *testing.T) footprint {
 	t.Helper()
 	f := footprint{loops: map[string]string{}}
 	all, ours := processes(t), map[int]bool{}
-	for _, p := range r.Info().Role(cluster.RoleNode) {
+	for _, p := range r.Info().Role(localcluster.RoleNode) {
 		ours[p.PID] = true
 	}
 	slices.SortFunc(all, func(a, b process) int { return int(a.start - b.start) })

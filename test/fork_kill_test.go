@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -146,7 +146,7 @@ func TestForksWhileNodesDie(t *testing.T) {
 	if !*forkServers {
 		where = []string{"--store", filepath.Join(dir, "shared")}
 	}
-	r := ownCluster(t, cluster.Options{Dir: dir, Nodes: 3, Workers: 3, Args: append(args, where...)})
+	r := ownCluster(t, localcluster.Options{Dir: dir, Nodes: 3, Workers: 3, Args: append(args, where...)})
 	template := r.template(t, probe)
 	packs := func() []string {
 		names, err := filepath.Glob(filepath.Join(dir, "shared/packs/*/*"))
@@ -174,7 +174,7 @@ func TestForksWhileNodesDie(t *testing.T) {
 	}
 
 	// Each node is killed at a random moment, and its successor dies at a step of a fork.
-	nodes := r.Info().Role(cluster.RoleNode)
+	nodes := r.Info().Role(localcluster.RoleNode)
 	for i := 0; i < *forkKills && working.Err() == nil; i++ {
 		node := nodes[i%len(nodes)].Name
 		step := []string{"fork", "commit", "packs", "cut"}[i%4]

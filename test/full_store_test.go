@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
-	"github.com/torpor-dev/torpor/internal/diskroom"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/support/diskroom"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -33,7 +33,7 @@ func TestActorsFillTheOnlyDisk(t *testing.T) {
 			dir := rig.TempDir(t)
 			rig.Check(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "mode=700,size="+size))
 			t.Cleanup(func() { rig.Check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
-			r := ownCluster(t, cluster.Options{Dir: dir, Nodes: nodes, Workers: 2, Args: savingOften})
+			r := ownCluster(t, localcluster.Options{Dir: dir, Nodes: nodes, Workers: 2, Args: savingOften})
 
 			saved, stuck := r.fillWithActors(t)
 			if len(saved) < 4 {
@@ -96,7 +96,7 @@ func (r *testCluster) fillWithActors(t *testing.T) (saved []*actor, stuck *actor
 
 func TestTwoOfFourStoreServersAreDown(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 4, Workers: 1, Args: savingOften})
+	r := ownCluster(t, localcluster.Options{Nodes: 4, Workers: 1, Args: savingOften})
 	a, doomed := r.actor(t, probe), r.actor(t, probe)
 	a.call("/before", "Torpor-Durable: true").ok()
 	down := []string{"store-1", "store-3"}
@@ -171,7 +171,7 @@ func (r *testCluster) awaitSpill(t *testing.T, want bool) {
 	t.Helper()
 	poll.Eventually(t, func() error {
 		spilled := false
-		for _, node := range r.Info().Role(cluster.RoleNode) {
+		for _, node := range r.Info().Role(localcluster.RoleNode) {
 			descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", node.PID)) // The pattern is well formed.
 			for _, descriptor := range descriptors {
 				path, _ := os.Readlink(descriptor) // The descriptor may have been closed.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/bench/model"
+	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -55,7 +55,7 @@ func TestPrefetch(t *testing.T) {
 func TestACrowdGoesDownTheLadderWithinTheBounds(t *testing.T) {
 	t.Parallel()
 	const memory, cache = 1 << 30, 1 << 30
-	r, group := clusterInCgroup(t, cluster.Options{Nodes: 1, Workers: 2,
+	r, group := clusterInCgroup(t, localcluster.Options{Nodes: 1, Workers: 2,
 		Args: append([]string{"--node-cache", fmt.Sprint(cache)}, withMemory(fmt.Sprint(memory))...)})
 	charged := watchPeak(t, group.MemoryUsed)
 	actors := make([]*actor, 10)

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -16,7 +16,7 @@ var localityNodes = flag.Int("locality-nodes", 4, "size of the cluster in TestAc
 func TestActorsWakeBesideTheirPacks(t *testing.T) {
 	t.Parallel()
 	// Its own cluster, with workers to spare: a busy node rightly passes an actor on.
-	r := ownCluster(t, cluster.Options{Nodes: *localityNodes, Workers: 2, Args: unharmed})
+	r := ownCluster(t, localcluster.Options{Nodes: *localityNodes, Workers: 2, Args: unharmed})
 	for range 6 {
 		a := r.actor(t, probe)
 		group := a.status().Group

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/bench/model"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -37,7 +37,7 @@ type testCluster struct {
 }
 
 // newCluster returns a cluster that has not been launched.
-func newCluster(o cluster.Options) *testCluster {
+func newCluster(o localcluster.Options) *testCluster {
 	return &testCluster{Cluster: rig.Cluster{Options: o}}
 }
 
@@ -53,8 +53,8 @@ func withMemory(size string) []string { return append([]string{"--node-memory", 
 // The shared clusters. Each starts when a test first needs it. Each node has about a worker for
 // every test that can run at once, because a busy node rightly passes an actor on, to a colder tier.
 var (
-	one  = newCluster(cluster.Options{Nodes: 1, Workers: 12, Args: withMemory("4GiB")})
-	four = newCluster(cluster.Options{Nodes: 4, Workers: 8, Args: withMemory("3GiB")})
+	one  = newCluster(localcluster.Options{Nodes: 1, Workers: 12, Args: withMemory("4GiB")})
+	four = newCluster(localcluster.Options{Nodes: 4, Workers: 8, Args: withMemory("3GiB")})
 )
 
 // get launches a shared cluster, unless an earlier test has.
@@ -66,7 +66,7 @@ func (r *testCluster) get(t *testing.T) *testCluster {
 }
 
 // ownCluster starts a cluster for one test.
-func ownCluster(t *testing.T, o cluster.Options) *testCluster {
+func ownCluster(t *testing.T, o localcluster.Options) *testCluster {
 	t.Helper()
 	r := newCluster(o)
 	r.Start(t)
@@ -90,7 +90,7 @@ func onEachOwn(t *testing.T, workers int, test func(*testing.T, *testCluster)) {
 	for _, nodes := range []int{1, 4} {
 		t.Run(fmt.Sprint("nodes=", nodes), func(t *testing.T) {
 			t.Parallel()
-			test(t, ownCluster(t, cluster.Options{Nodes: nodes, Workers: workers, Args: withMemory("1GiB")}))
+			test(t, ownCluster(t, localcluster.Options{Nodes: nodes, Workers: workers, Args: withMemory("1GiB")}))
 		})
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/bench/model"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -40,7 +40,7 @@ func TestAnAwkwardGuestIsParkedAgainAndAgain(t *testing.T) {
 
 func TestAParkedActorOutlivesItsImage(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 2})
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 2})
 	a := r.modelled(t, model.Full.Scaled(*scale))
 	park := func() (image string) {
 		a.pause(client.DropMemory)
@@ -92,7 +92,7 @@ func TestAParkedActorOutlivesItsImage(t *testing.T) {
 // The node expects an image of 40 MiB, and has room for 32. The actor's packs are far smaller than that.
 func TestAGuestWithNoRoomToParkWakesFromTheNodesPacks(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: append([]string{"--node-cache", "64MiB"}, withMemory("2GiB")...)})
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1, Args: append([]string{"--node-cache", "64MiB"}, withMemory("2GiB")...)})
 	a := r.actor(t, probe)
 	a.call("/first?keep=160&text=1").ok()
 	a.pause(client.DropMemory)

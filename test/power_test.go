@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/daemon"
 	"github.com/torpor-dev/torpor/test/rig"
 )
@@ -23,21 +23,21 @@ func TestAnOldMemberAndALaggardWaitForTheThird(t *testing.T) {
 	// Each of these leaves only one role able to find the store.
 	for name, forget := range map[string]func(*testing.T, *testCluster){
 		"members read the store": func(t *testing.T, r *testCluster) {
-			for _, p := range r.Info().Role(cluster.RoleNode) {
+			for _, p := range r.Info().Role(localcluster.RoleNode) {
 				rig.Check(t, daemon.Clean(p.Dir))
 				rig.Check(t, os.RemoveAll(p.Dir))
 			}
 		},
 		"nodes read the store": func(t *testing.T, r *testCluster) {
-			for _, p := range r.Info().Role(cluster.RoleRegistry) {
+			for _, p := range r.Info().Role(localcluster.RoleRegistry) {
 				rig.Check(t, os.Remove(filepath.Join(p.Dir, "store-servers.json")))
 			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 1, Args: []string{"--node-memory", "1GiB"}})
-			keeper := r.Info().Role(cluster.RoleRegistry)[0]
+			r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 1, Args: []string{"--node-memory", "1GiB"}})
+			keeper := r.Info().Role(localcluster.RoleRegistry)[0]
 			a := r.actor(t, probe)
 			before := r.strandTwoMembers(t, a, forget)
 
@@ -67,14 +67,14 @@ func TestAnOldMemberAndALaggardWaitForTheThird(t *testing.T) {
 // The same, but member 1 never returns. The operator does what the other members' logs say.
 func TestAnOldMemberAndALaggardAreRebuiltIfTheThirdIsLost(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 1, Args: []string{"--node-memory", "1GiB"}})
-	keeper := r.Info().Role(cluster.RoleRegistry)[0]
+	r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 1, Args: []string{"--node-memory", "1GiB"}})
+	keeper := r.Info().Role(localcluster.RoleRegistry)[0]
 	a := r.actor(t, probe)
 	before := r.strandTwoMembers(t, a, func(*testing.T, *testCluster) {})
 
-	emptied(t, r, []cluster.Process{keeper})()
+	emptied(t, r, []localcluster.Process{keeper})()
 	rig.Check(t, r.Restart(keeper.Name))
-	nodes := r.Info().Role(cluster.RoleNode)
+	nodes := r.Info().Role(localcluster.RoleNode)
 	for _, p := range nodes {
 		poll.Eventually(t, func() error { return logged(p, "torpor registry rebuild") })
 	}
@@ -92,13 +92,13 @@ func TestAnOldMemberAndALaggardAreRebuiltIfTheThirdIsLost(t *testing.T) {
 // strandTwoMembers plays the story until members 2 and 3 wait for member 1. It returns the last durable answer.
 // It calls forget while the power is off.
 func (r *testCluster) strandTwoMembers(t *testing.T, a *actor, forget func(*testing.T, *testCluster)) reply {
-	members := r.Info().Role(cluster.RoleRegistry)
+	members := r.Info().Role(localcluster.RoleRegistry)
 	keeper := members[0]
 	victim := members[1]
 	laggard := members[2]
 	a.call("/first", "Torpor-Durable: true").ok()
 	r.kill(t, laggard)
-	putBack := copiedWhileRunning(t, r, []cluster.Process{victim})
+	putBack := copiedWhileRunning(t, r, []localcluster.Process{victim})
 	last := a.call("/second", "Torpor-Durable: true").ok()
 	a.pause(client.DropNothing)
 
@@ -120,10 +120,10 @@ func (r *testCluster) strandTwoMembers(t *testing.T, a *actor, forget func(*test
 // cutPower kills every process that runs.
 func (r *testCluster) cutPower(t *testing.T) {
 	t.Helper()
-	r.kill(t, slices.DeleteFunc(r.Info().Processes, func(p cluster.Process) bool { return !p.Alive() })...)
+	r.kill(t, slices.DeleteFunc(r.Info().Processes, func(p localcluster.Process) bool { return !p.Alive() })...)
 }
 
-func (r *testCluster) restartAllBut(t *testing.T, absent cluster.Process) {
+func (r *testCluster) restartAllBut(t *testing.T, absent localcluster.Process) {
 	t.Helper()
 	for _, p := range r.Info().Processes {
 		if p.Name != absent.Name {
@@ -136,7 +136,7 @@ func (r *testCluster) awaitNodes(t *testing.T) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	for _, p := range r.Info().Role(cluster.RoleNode) {
+	for _, p := range r.Info().Role(localcluster.RoleNode) {
 		rig.Check(t, r.Ready(ctx, p.Name))
 	}
 }
@@ -150,7 +150,7 @@ func (r *testCluster) awaitReady(t *testing.T) {
 	})
 }
 
-func logged(p cluster.Process, text string) error {
+func logged(p localcluster.Process, text string) error {
 	log, err := os.ReadFile(p.Log())
 	if err == nil && !strings.Contains(string(log), text) {
 		err = fmt.Errorf("%s has not logged %q", p.Name, text)

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -128,7 +128,7 @@ func (c *rebooter) step() {
 
 func TestRebootsWhileNodesDie(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 2, Args: []string{"--hurry", "--checkpoint-every", "1s", "--node-memory", "1GiB"}})
+	r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 2, Args: []string{"--hurry", "--checkpoint-every", "1s", "--node-memory", "1GiB"}})
 	template := r.template(t, probe)
 
 	var reboots, repeated atomic.Int64
@@ -150,7 +150,7 @@ func TestRebootsWhileNodesDie(t *testing.T) {
 	}
 
 	// Each node is killed at a random moment, and its successor dies at a step of a save, many of which are reboots.
-	nodes := r.Info().Role(cluster.RoleNode)
+	nodes := r.Info().Role(localcluster.RoleNode)
 	for i := 0; i < *rebootKills && working.Err() == nil; i++ {
 		node := nodes[rand.N(len(nodes))].Name
 		step := []string{"commit", "packs", "cut"}[i%3]

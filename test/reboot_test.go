@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -220,7 +220,7 @@ func TestARebootEndsACrashLoop(t *testing.T) {
 
 func TestANodeIsKilledAtEachStepOfAReboot(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: rarely})
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1, Args: rarely})
 	for _, step := range []string{"cut", "packs", "commit"} {
 		for _, running := range []bool{true, false} {
 			a := r.actor(t, probe)
@@ -257,7 +257,7 @@ func TestANodeIsKilledAtEachStepOfAReboot(t *testing.T) {
 
 func TestARebootNeedsNoDamagedMemory(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: rarely})
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1, Args: rarely})
 	a := r.actor(t, probe)
 	// These bytes are in the memory of a child and in no file, and they are stored as they are, since they do not compress.
 	a.run(`python3 -c '

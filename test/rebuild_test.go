@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
-	"github.com/torpor-dev/torpor/internal/store"
-	"github.com/torpor-dev/torpor/internal/store/storetest"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -136,7 +136,7 @@ func (c *confirmed) holds() {
 }
 
 // kill sends SIGKILL to some processes, and waits until they have ended.
-func (r *testCluster) kill(t *testing.T, processes ...cluster.Process) {
+func (r *testCluster) kill(t *testing.T, processes ...localcluster.Process) {
 	t.Helper()
 	r.signal(t, syscall.SIGKILL, processes)
 	for _, p := range processes {
@@ -144,7 +144,7 @@ func (r *testCluster) kill(t *testing.T, processes ...cluster.Process) {
 	}
 }
 
-func (r *testCluster) signal(t *testing.T, sig syscall.Signal, processes []cluster.Process) {
+func (r *testCluster) signal(t *testing.T, sig syscall.Signal, processes []localcluster.Process) {
 	t.Helper()
 	for _, p := range processes {
 		rig.Check(t, r.Signal(p.Name, sig))
@@ -152,7 +152,7 @@ func (r *testCluster) signal(t *testing.T, sig syscall.Signal, processes []clust
 }
 
 // startAll runs the argv of some processes, and waits until they serve.
-func (r *testCluster) startAll(t *testing.T, processes ...cluster.Process) {
+func (r *testCluster) startAll(t *testing.T, processes ...localcluster.Process) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
@@ -187,9 +187,9 @@ func copyInto(t *testing.T, dir string, paths []string) {
 
 // A mishap is what happens to the folders of some processes. It is called before the changes that must
 // survive, and returns what is done to the folders after those, when the processes are dead.
-type mishap func(t *testing.T, r *testCluster, processes []cluster.Process) (strike func())
+type mishap func(t *testing.T, r *testCluster, processes []localcluster.Process) (strike func())
 
-func emptied(t *testing.T, _ *testCluster, processes []cluster.Process) func() {
+func emptied(t *testing.T, _ *testCluster, processes []localcluster.Process) func() {
 	return func() {
 		for _, p := range processes {
 			for _, path := range onDisk(t, p.Dir) {
@@ -199,7 +199,7 @@ func emptied(t *testing.T, _ *testCluster, processes []cluster.Process) func() {
 	}
 }
 
-func copyFolders(t *testing.T, r *testCluster, processes []cluster.Process) (putBack func()) {
+func copyFolders(t *testing.T, r *testCluster, processes []localcluster.Process) (putBack func()) {
 	copies := map[string]string{}
 	for _, p := range processes {
 		copies[p.Dir] = rig.TempDir(t)
@@ -213,13 +213,13 @@ func copyFolders(t *testing.T, r *testCluster, processes []cluster.Process) (put
 	}
 }
 
-func copiedWhileRunning(t *testing.T, r *testCluster, processes []cluster.Process) func() {
+func copiedWhileRunning(t *testing.T, r *testCluster, processes []localcluster.Process) func() {
 	r.signal(t, syscall.SIGSTOP, processes) // The copy must be of one moment, as a snapshot of a disk is.
 	defer r.signal(t, syscall.SIGCONT, processes)
 	return copyFolders(t, r, processes)
 }
 
-func copiedWhileStopped(t *testing.T, r *testCluster, processes []cluster.Process) func() {
+func copiedWhileStopped(t *testing.T, r *testCluster, processes []localcluster.Process) func() {
 	r.signal(t, syscall.SIGTERM, processes)
 	for _, p := range processes {
 		rig.Check(t, p.Wait(t.Context()))
@@ -239,13 +239,13 @@ type envOf struct {
 func (e *envOf) Setenv(key, value string) { e.env = append(e.env, key+"="+value) }
 
 // withStore returns the options of one node whose store is outside its own folder.
-func withStore(t *testing.T, kind string) cluster.Options {
+func withStore(t *testing.T, kind string) localcluster.Options {
 	where := rig.TempDir(t)
 	vars := &envOf{TB: t}
 	if kind == "s3" {
 		where = storetest.S3(vars)
 	}
-	return cluster.Options{Nodes: 1, Workers: 4, Args: append([]string{"--store", where}, scrubbingHard...), Env: vars.env}
+	return localcluster.Options{Nodes: 1, Workers: 4, Args: append([]string{"--store", where}, scrubbingHard...), Env: vars.env}
 }
 
 func TestALoneNodeCatchesUpWithItsStore(t *testing.T) {
@@ -256,7 +256,7 @@ func TestALoneNodeCatchesUpWithItsStore(t *testing.T) {
 				t.Parallel()
 				r := ownCluster(t, withStore(t, kind))
 				c := beforeTheCopy(t, r)
-				strike := prepare(t, r, []cluster.Process{r.node()})
+				strike := prepare(t, r, []localcluster.Process{r.node()})
 				c.afterTheCopy()
 				r.kill(t, r.node())
 				strike()
@@ -272,14 +272,14 @@ func TestAClusterIsRebuiltByOneCommand(t *testing.T) {
 	for _, name := range []string{"emptied", "copied while running"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 2, Args: scrubbingHard})
-			members := r.Info().Role(cluster.RoleRegistry)
-			nodes := r.Info().Role(cluster.RoleNode)
+			r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 2, Args: scrubbingHard})
+			members := r.Info().Role(localcluster.RoleRegistry)
+			nodes := r.Info().Role(localcluster.RoleNode)
 			rebuild := []string{"registry", "rebuild", "--join", members[0].Addr,
-				"--secret-file", cluster.SecretPath(r.Dir()), "--servers-from", nodes[0].Dir}
+				"--secret-file", localcluster.SecretPath(r.Dir()), "--servers-from", nodes[0].Dir}
 			if name == "emptied" { // This is as if no folder with a list of the servers were left.
 				rebuild = rebuild[:len(rebuild)-2]
-				for _, p := range r.Info().Role(cluster.RoleStore) {
+				for _, p := range r.Info().Role(localcluster.RoleStore) {
 					rebuild = append(rebuild, "--servers", p.Addr)
 				}
 			}
@@ -300,7 +300,7 @@ func TestAClusterIsRebuiltByOneCommand(t *testing.T) {
 			mentions(t, errors.Join(err, readErr, errors.New(string(log))), "torpor registry rebuild")
 
 			// The rebuild can do without one of the store's servers.
-			server := r.Info().Role(cluster.RoleStore)[0]
+			server := r.Info().Role(localcluster.RoleStore)[0]
 			r.kill(t, server)
 			said, err := torpor(t, nil, rebuild...)
 			rig.Check(t, err)
@@ -314,8 +314,8 @@ func TestAClusterIsRebuiltByOneCommand(t *testing.T) {
 
 func TestUpRebuildsItsRegistryByItself(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 2, Args: scrubbingHard})
-	lost := slices.Concat(r.Info().Role(cluster.RoleNode), r.Info().Role(cluster.RoleRegistry))
+	r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 2, Args: scrubbingHard})
+	lost := slices.Concat(r.Info().Role(localcluster.RoleNode), r.Info().Role(localcluster.RoleRegistry))
 	c := beforeTheCopy(t, r)
 	c.afterTheCopy()
 	r.kill(t, lost...)
@@ -332,7 +332,7 @@ func TestARebuildReadsNoPack(t *testing.T) {
 	c := beforeTheCopy(t, r)
 	c.afterTheCopy()
 	r.kill(t, r.node())
-	emptied(t, r, []cluster.Process{r.node()})()
+	emptied(t, r, []localcluster.Process{r.node()})()
 
 	packs := filepath.Join(options.Args[1], "packs")
 	aside := filepath.Join(options.Args[1], "aside")
@@ -372,7 +372,7 @@ func TestALostCatalogIsReportedAndWrittenAgain(t *testing.T) {
 	})
 	c.afterTheCopy()
 	r.kill(t, r.node())
-	emptied(t, r, []cluster.Process{r.node()})()
+	emptied(t, r, []localcluster.Process{r.node()})()
 	r.startAll(t, r.node())
 	c.holds()
 }
@@ -386,7 +386,7 @@ func TestASecondNodeRefusesAStoreThatIsInUse(t *testing.T) {
 
 	second := newCluster(options)
 	second.Options.Dir = rig.TempDir(t)
-	copyInto(t, second.Options.Dir, []string{cluster.SecretPath(r.Dir())})
+	copyInto(t, second.Options.Dir, []string{localcluster.SecretPath(r.Dir())})
 	err := second.Launch()
 	if err == nil {
 		rig.Check(t, second.Stop())
@@ -395,9 +395,9 @@ func TestASecondNodeRefusesAStoreThatIsInUse(t *testing.T) {
 	rig.Equal(t, "the rollbacks", a.call("/two", "Torpor-Durable: true").ok().rollbacks(), first.rollbacks())
 
 	// If the first is frozen, the second cannot tell. Then it is the first that must stop, when it thaws.
-	r.signal(t, syscall.SIGSTOP, []cluster.Process{r.node()})
+	r.signal(t, syscall.SIGSTOP, []localcluster.Process{r.node()})
 	second = ownCluster(t, second.Options)
-	r.signal(t, syscall.SIGCONT, []cluster.Process{r.node()})
+	r.signal(t, syscall.SIGCONT, []localcluster.Process{r.node()})
 	rig.Check(t, r.node().Wait(t.Context()))
 	_ = r.Stop() // Stop may report the node.
 	r.Running = nil
@@ -405,7 +405,7 @@ func TestASecondNodeRefusesAStoreThatIsInUse(t *testing.T) {
 }
 
 // takeStorePorts listens where a stopped cluster's store servers did, so that they must move.
-func takeStorePorts(t *testing.T, servers []cluster.Process) {
+func takeStorePorts(t *testing.T, servers []localcluster.Process) {
 	for _, p := range servers {
 		l, err := net.Listen("tcp", p.Addr)
 		rig.Check(t, err)
@@ -419,13 +419,13 @@ func TestARebuildFindsStoreServersThatHaveMoved(t *testing.T) {
 	for _, name := range []string{"emptied", "copied while running"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 2, Args: scrubbingHard})
-			members := r.Info().Role(cluster.RoleRegistry)
-			servers := r.Info().Role(cluster.RoleStore)
+			r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 2, Args: scrubbingHard})
+			members := r.Info().Role(localcluster.RoleRegistry)
+			servers := r.Info().Role(localcluster.RoleStore)
 			c := beforeTheCopy(t, r)
 			strike := mishaps[name](t, r, members)
 			c.afterTheCopy()
-			r.kill(t, slices.Concat(r.Info().Role(cluster.RoleNode), members)...)
+			r.kill(t, slices.Concat(r.Info().Role(localcluster.RoleNode), members)...)
 			_ = r.Stop() // Stop may report the processes that were killed.
 			strike()
 			takeStorePorts(t, servers)
@@ -441,9 +441,9 @@ func TestRunningNodesRefuseMembersThatWerePutBack(t *testing.T) {
 	for name, frozen := range map[string]bool{"all have run": false, "one was frozen since before the copy": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 1, Args: scrubbingHard})
-			members := r.Info().Role(cluster.RoleRegistry)
-			nodes := r.Info().Role(cluster.RoleNode)
+			r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 1, Args: scrubbingHard})
+			members := r.Info().Role(localcluster.RoleRegistry)
+			nodes := r.Info().Role(localcluster.RoleNode)
 			a := r.actor(t, probe)
 			a.call("/one", "Torpor-Durable: true").ok()
 			a.pause(client.DropNothing)

@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -279,7 +279,7 @@ func TestAGuestThatExitsAtEveryWakeIsLeftAsleep(t *testing.T) {
 
 func TestUnconfirmed(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 4, Workers: 1, Args: []string{"--lease", "30s"}})
+	r := ownCluster(t, localcluster.Options{Nodes: 4, Workers: 1, Args: []string{"--lease", "30s"}})
 	a := r.actor(t, probe)
 	holder := a.call("/first?header=Torpor-Keep-Awake:10m").ok().Header.Get("Torpor-Node")
 	stalled, _ := r.Info().Process(holder)
@@ -395,7 +395,7 @@ func TestMoreActorsThanWorkers(t *testing.T) {
 
 func TestHoldKeepsItsWorker(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1})
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1})
 	a, rival := r.actor(t, probe), r.actor(t, probe)
 	rival.call("/first").ok()
 	a.call("/hold?after=1&header=Torpor-Keep-Awake:10m").ok()

@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/cluster"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // throughAChangeOfSecret checks what must hold across change, which stops the cluster and leaves the new secret in its folder.
-func throughAChangeOfSecret(t *testing.T, o cluster.Options, change func(r *testCluster)) {
+func throughAChangeOfSecret(t *testing.T, o localcluster.Options, change func(r *testCluster)) {
 	t.Parallel()
 	o.Workers, o.Args = 1, withMemory("1GiB")
 	r := ownCluster(t, o)
@@ -39,10 +39,10 @@ func throughAChangeOfSecret(t *testing.T, o cluster.Options, change func(r *test
 	for what, token := range oldTokens {
 		rig.Equal(t, "before the change, the status of "+what, statusWith(token), http.StatusOK)
 	}
-	secretPath := cluster.SecretPath(r.Options.Dir)
+	secretPath := localcluster.SecretPath(r.Options.Dir)
 	oldSecret, err := os.ReadFile(secretPath)
 	rig.Check(t, err)
-	nodes := r.Info().Role(cluster.RoleNode)
+	nodes := r.Info().Role(localcluster.RoleNode)
 
 	change(r)
 
@@ -67,7 +67,7 @@ func throughAChangeOfSecret(t *testing.T, o cluster.Options, change func(r *test
 	}
 
 	// The store and the new secret are enough to find the key, and so the actor.
-	members := r.Info().Role(cluster.RoleRegistry)
+	members := r.Info().Role(localcluster.RoleRegistry)
 	rig.Check(t, r.Stop())
 	rig.Check(t, os.RemoveAll(filepath.Join(nodes[0].Dir, "registry")))
 	for _, member := range members {
@@ -80,7 +80,7 @@ func throughAChangeOfSecret(t *testing.T, o cluster.Options, change func(r *test
 
 func TestTheSecretOfTorporUpIsChangedThoughTheCommandIsKilled(t *testing.T) {
 	t.Parallel()
-	for _, o := range []cluster.Options{{Nodes: 1}, {Nodes: 4, Netns: true}} {
+	for _, o := range []localcluster.Options{{Nodes: 1}, {Nodes: 4, Netns: true}} {
 		t.Run(fmt.Sprint(o.Nodes, " nodes"), func(t *testing.T) {
 			throughAChangeOfSecret(t, o, func(r *testCluster) {
 				args := []string{"secret", "change", "--dir", r.Options.Dir}
@@ -109,8 +109,8 @@ func TestTheSecretOfTorporUpIsChangedThoughTheCommandIsKilled(t *testing.T) {
 
 func TestTorporUpRefusesToStartInTheMiddleOfAChangeOfSecret(t *testing.T) {
 	t.Parallel()
-	r := newCluster(cluster.Options{Dir: rig.TempDir(t), Nodes: 1})
-	rig.Check(t, os.WriteFile(cluster.SecretPath(r.Options.Dir)+".new", []byte(trust.NewSecret()), 0o600))
+	r := newCluster(localcluster.Options{Dir: rig.TempDir(t), Nodes: 1})
+	rig.Check(t, os.WriteFile(localcluster.SecretPath(r.Options.Dir)+".new", []byte(trust.NewSecret()), 0o600))
 	mentions(t, r.Launch(), "torpor secret change")
 }
 
@@ -119,26 +119,26 @@ func TestTheSecretOfADeploymentIsChanged(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range []int{1, 3} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
-			throughAChangeOfSecret(t, cluster.Options{Nodes: nodes}, func(r *testCluster) {
+			throughAChangeOfSecret(t, localcluster.Options{Nodes: nodes}, func(r *testCluster) {
 				info := r.Info()
-				secretPath := cluster.SecretPath(r.Options.Dir)
+				secretPath := localcluster.SecretPath(r.Options.Dir)
 				newPath := filepath.Join(r.Options.Dir, "next-secret")
 				secret, err := torpor(t, nil, "secret", "new")
 				rig.Check(t, err)
 				rig.Check(t, os.WriteFile(newPath, []byte(secret), 0o600))
 				args := []string{"secret", "change", "--secret-file", secretPath, "--new-secret-file", newPath}
-				if members := info.Role(cluster.RoleRegistry); len(members) > 0 {
+				if members := info.Role(localcluster.RoleRegistry); len(members) > 0 {
 					args = append(args, "--join", members[0].Addr)
 				} else {
-					args = append(args, "--dir", info.Role(cluster.RoleNode)[0].Dir)
+					args = append(args, "--dir", info.Role(localcluster.RoleNode)[0].Dir)
 				}
 				_, err = torpor(t, nil, args...)
 				mentions(t, err, "stop")
 
-				for _, node := range info.Role(cluster.RoleNode) {
+				for _, node := range info.Role(localcluster.RoleNode) {
 					rig.Check(t, r.Signal(node.Name, syscall.SIGTERM))
 				}
-				for _, node := range info.Role(cluster.RoleNode) {
+				for _, node := range info.Role(localcluster.RoleNode) {
 					rig.Check(t, r.Wait(t.Context(), node.Name))
 				}
 				for range 2 { // An operator who is not sure that it ended runs it again.
@@ -155,8 +155,8 @@ func TestTheSecretOfADeploymentIsChanged(t *testing.T) {
 // The command cannot start a store server whose port is taken or whose folder is empty, but `torpor up` can.
 func TestAChangeOfSecretThatCannotBeginLeavesAClusterThatStarts(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 1, Args: withMemory("1GiB")})
-	servers := r.Info().Role(cluster.RoleStore)
+	r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 1, Args: withMemory("1GiB")})
+	servers := r.Info().Role(localcluster.RoleStore)
 	rig.Check(t, r.Stop())
 	takeStorePorts(t, servers[:1])
 	_, err := torpor(t, nil, "secret", "change", "--dir", r.Options.Dir)

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -41,7 +41,7 @@ func TestActorsShareTheirTemplatesPages(t *testing.T) {
 	for _, sharing := range []bool{true, false} {
 		t.Run(fmt.Sprint("sharing=", sharing), func(t *testing.T) {
 			t.Parallel()
-			r := ownCluster(t, cluster.Options{Nodes: 1, Workers: actors,
+			r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: actors,
 				Args: append(withMemory("2GiB"), fmt.Sprint("--share-templates=", sharing))})
 			template, _ := snapshotWithData(t, r)
 			const loaded = `torpor_loaded_bytes_total{for="disk"}`
@@ -87,7 +87,7 @@ func TestADamagedPageOfATemplateEndsOnlyItsReader(t *testing.T) {
 
 func readDamagedTemplate(t *testing.T, readData string) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 3, Args: withMemory("1GiB")})
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 3, Args: withMemory("1GiB")})
 	template, packs := snapshotWithData(t, r)
 	pack, err := os.OpenFile(packs[len(packs)/2], os.O_WRONLY, 0)
 	rig.Check(t, err)
@@ -113,7 +113,7 @@ func readDamagedTemplate(t *testing.T, readData string) {
 func TestSharedPagesKeepToTheNodesBound(t *testing.T) {
 	t.Parallel()
 	const memory = 768 << 20
-	r, group := clusterInCgroup(t, cluster.Options{Nodes: 1, Workers: 2, Args: withMemory(fmt.Sprint(memory))})
+	r, group := clusterInCgroup(t, localcluster.Options{Nodes: 1, Workers: 2, Args: withMemory(fmt.Sprint(memory))})
 	source := r.actor(t, probe)
 	rig.Equal(t, "the exit status", source.shell("head -c 900M /dev/zero >/data").Exit, 0)
 	template := rig.NewName("snapshot")

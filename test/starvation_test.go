@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 	"github.com/torpor-dev/torpor/test/rig"
 )
@@ -26,14 +26,14 @@ import (
 func TestRefusalsAreInTimeOnASwampedProcessor(t *testing.T) {
 	const requests, wait = 400, time.Second
 	t.Parallel()
-	r, machine := clusterInCgroup(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
+	r, machine := clusterInCgroup(t, localcluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
 	r.actor(t, probe).call("/hold?header=Torpor-Keep-Awake:1h") // This keeps the only worker taken.
 	var waiting []*actor
 	for range requests {
 		waiting = append(waiting, r.actor(t, probe))
 	}
 	neighbour := startNeighbour(t, machine)
-	confineToOneProcessor(t, r.Info().Role(cluster.RoleNode)[0].PID, neighbour.PID)
+	confineToOneProcessor(t, r.Info().Role(localcluster.RoleNode)[0].PID, neighbour.PID)
 
 	var conns []*net.TCPConn
 	for _, a := range waiting {

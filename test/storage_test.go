@@ -17,10 +17,10 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	nouns "github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/bench/model"
-	"github.com/torpor-dev/torpor/internal/checkpoint/pack"
-	"github.com/torpor-dev/torpor/internal/cluster"
-	"github.com/torpor-dev/torpor/internal/datakey/datakeytest"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/lab/bench/model"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/storage/datakey/datakeytest"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -34,7 +34,7 @@ func TestFullDisk(t *testing.T) {
 			rig.Check(t, os.MkdirAll(disk, 0o700))
 			rig.Check(t, unix.Mount("tmpfs", disk, "tmpfs", 0, "size=800m,mode=700"))
 			t.Cleanup(func() { rig.Check(t, unix.Unmount(disk, unix.MNT_DETACH)) })
-			r := ownCluster(t, cluster.Options{Dir: dir, Nodes: 1, Workers: 2, Args: rarely})
+			r := ownCluster(t, localcluster.Options{Dir: dir, Nodes: 1, Workers: 2, Args: rarely})
 
 			a := r.modelled(t, model.Small)
 			saved := a.pause(client.DropNothing)
@@ -71,7 +71,7 @@ func TestTheCacheGivesWayToTheStore(t *testing.T) {
 	dir := rig.TempDir(t)
 	rig.Check(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "size=1g,mode=700"))
 	t.Cleanup(func() { rig.Check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
-	a := ownCluster(t, cluster.Options{Dir: dir, Nodes: 1, Workers: 1, Args: rarely}).actor(t, probe)
+	a := ownCluster(t, localcluster.Options{Dir: dir, Nodes: 1, Workers: 1, Args: rarely}).actor(t, probe)
 	a.call("/kept").ok()
 	// The store wants 96 MiB to stay free, and the cache holds the template. The size
 	// is settled first, or the ballast would also take the room that the cache gives up meanwhile.
@@ -112,7 +112,7 @@ func TestStorage(t *testing.T) {
 	for nodes, copies := range map[int]int{1: 1, 4: 3} {
 		t.Run(fmt.Sprint("nodes=", nodes), func(t *testing.T) {
 			t.Parallel()
-			r := ownCluster(t, cluster.Options{Nodes: nodes, Workers: 2})
+			r := ownCluster(t, localcluster.Options{Nodes: nodes, Workers: 2})
 			r.template(t, big)
 			templates := r.storeBytes(t)
 

@@ -15,7 +15,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -175,7 +175,7 @@ func TestPeriodicCheckpoints(t *testing.T) {
 	for _, nodes := range []int{1, 4} {
 		t.Run("nodes="+strconv.Itoa(nodes), func(t *testing.T) {
 			t.Parallel()
-			r := ownCluster(t, cluster.Options{Nodes: nodes, Workers: 2, Args: []string{"--checkpoint-every", "500ms"}})
+			r := ownCluster(t, localcluster.Options{Nodes: nodes, Workers: 2, Args: []string{"--checkpoint-every", "500ms"}})
 
 			t.Run("an idle actor is saved", func(t *testing.T) {
 				a := r.actor(t, probe)

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -81,7 +81,7 @@ func TestATimerWhoseCallIsUndoneFiresAgain(t *testing.T) {
 // A repeating timer is set again by the answer to its call. So a call that never answered must not end it.
 func TestATimerWhoseCallARestartCutsFiresAgain(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
 	a := r.actor(t, probe)
 	a.setTimers("stuck=1s")
 	poll.Eventually(t, func() error {
@@ -104,7 +104,7 @@ func TestAnOutageDoesNotCountTowardsASandboxsTimeout(t *testing.T) {
 	t.Parallel()
 	const timeout = 12 * time.Second
 	const tolerance = 3 * time.Second // docs/e2b.md allows this much.
-	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
 	template := r.template(t, probe)
 	e2b := func(method, path, body string) (status int, id string) {
 		req, err := http.NewRequestWithContext(t.Context(), method, r.Info().Routers[0]+path, strings.NewReader(body))
@@ -141,14 +141,14 @@ func TestAnOutageDoesNotCountTowardsASandboxsTimeout(t *testing.T) {
 
 func TestTimersFireOnceThroughNodeKills(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, cluster.Options{Nodes: 3, Workers: 3, Args: []string{"--node-memory", "1GiB"}})
+	r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 3, Args: []string{"--node-memory", "1GiB"}})
 	var actors []*actor
 	for range 6 {
 		a := r.actor(t, probe)
 		a.setTimers("a=2s, b=4s, c=6s, d=8s")
 		actors = append(actors, a)
 	}
-	for _, p := range r.Info().Role(cluster.RoleNode) {
+	for _, p := range r.Info().Role(localcluster.RoleNode) {
 		rig.Check(t, r.Signal(p.Name, syscall.SIGKILL))
 		rig.Check(t, r.Wait(t.Context(), p.Name))
 		rig.Check(t, r.Restart(p.Name))

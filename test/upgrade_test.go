@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -30,7 +30,7 @@ func newUpgradable(t *testing.T) upgradable {
 	rig.Check(t, os.Mkdir(u.builds, 0o755))
 	rig.Check(t, exec.Command("cp", rig.Program, filepath.Join(ours, "torpor-agent"), bin).Run())
 	rig.Check(t, os.Symlink(filepath.Join(ours, "base.tar.zst"), filepath.Join(bin, "base.tar.zst")))
-	u.testCluster = newCluster(cluster.Options{Program: filepath.Join(bin, "torpor"), Dir: rig.TempDir(t), Nodes: 1, Workers: 2, Args: rarely})
+	u.testCluster = newCluster(localcluster.Options{Program: filepath.Join(bin, "torpor"), Dir: rig.TempDir(t), Nodes: 1, Workers: 2, Args: rarely})
 	t.Cleanup(func() {
 		if u.Running != nil {
 			rig.Check(t, u.Stop())

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/base"
+	"github.com/torpor-dev/torpor/internal/template/base"
 )
 
 func init() {

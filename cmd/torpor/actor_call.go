@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/console"
+	"github.com/torpor-dev/torpor/internal/admin/console"
 )
 
 func actorCallCommand() *cobra.Command {

@@ -14,7 +14,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/client/agent"
-	"github.com/torpor-dev/torpor/internal/console"
+	"github.com/torpor-dev/torpor/internal/admin/console"
 )
 
 func init() { register("actor", actorExecCommand, actorShellCommand) }

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/base"
-	"github.com/torpor-dev/torpor/internal/bench/firstuse"
+	"github.com/torpor-dev/torpor/internal/lab/bench/firstuse"
+	"github.com/torpor-dev/torpor/internal/template/base"
 )
 
 func init() { register("bench", benchFirstUseCommand) }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/torpor-dev/torpor/internal/bench"
-	"github.com/torpor-dev/torpor/internal/bench/workspace"
+	"github.com/torpor-dev/torpor/internal/lab/bench"
+	"github.com/torpor-dev/torpor/internal/lab/bench/workspace"
 )
 
 func init() { register("bench", benchWorkspaceCommand) }

@@ -19,7 +19,7 @@ import (
 	"github.com/creack/pty"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -49,7 +49,7 @@ func (s shell) via(t *testing.T, router string, handle func(http.ResponseWriter,
 
 func TestCallsSurviveAndSayWhatWasLost(t *testing.T) {
 	t.Parallel()
-	r := launch(t, cluster.Options{Dir: t.TempDir(), Args: []string{"--lease", "1m", "--checkpoint-every", "1h"}})
+	r := launch(t, localcluster.Options{Dir: t.TempDir(), Args: []string{"--lease", "1m", "--checkpoint-every", "1h"}})
 	sh := clientOf(r.Info())
 	router := r.Info().Routers[0]
 	sh.newActor(t)
@@ -109,7 +109,7 @@ func TestCallsSurviveAndSayWhatWasLost(t *testing.T) {
 
 func TestCompletion(t *testing.T) {
 	t.Parallel()
-	r := launch(t, cluster.Options{Dir: t.TempDir(), Args: []string{"--lease", "1m"}})
+	r := launch(t, localcluster.Options{Dir: t.TempDir(), Args: []string{"--lease", "1m"}})
 	sh := clientOf(r.Info())
 	sh.newActor(t)
 	sh.ok(t, "actor", "create", "user", "--template", "shell", "--count", "1200")

@@ -6,16 +6,16 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
-	"github.com/torpor-dev/torpor/internal/wire"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestClientCommands(t *testing.T) {
 	t.Parallel()
-	r := launch(t, cluster.Options{Dir: t.TempDir()})
+	r := launch(t, localcluster.Options{Dir: t.TempDir()})
 	sh := clientOf(r.Info())
-	sh.prints(t, r.Info().Token, "secret", "token", "--secret-file", cluster.SecretPath(r.Dir()))
+	sh.prints(t, r.Info().Token, "secret", "token", "--secret-file", localcluster.SecretPath(r.Dir()))
 	sh.prints(t, "node-1", "status")
 	sh.newActor(t, "--env", "COLOUR=red", "--env", "COLOUR=light, blue", "--workdir", "/usr", "--memory", "300MiB")
 	sh.prints(t, "300MiB", "template", "list")
@@ -73,7 +73,7 @@ func TestCommandsSayWhatToDo(t *testing.T) {
 
 func TestEgressFromARealSandbox(t *testing.T) {
 	t.Parallel()
-	r := launch(t, cluster.Options{Dir: t.TempDir()})
+	r := launch(t, localcluster.Options{Dir: t.TempDir()})
 	sh := clientOf(r.Info())
 	allowed := witness(t, "127.0.0.1")
 	forbidden := witness(t, "127.0.0.1")
@@ -81,8 +81,8 @@ func TestEgressFromARealSandbox(t *testing.T) {
 
 	const refused = "exit 7" // curl's code for it; a silent drop would give 28
 	curl := `curl -s --connect-timeout 60 %s:%d; echo " exit $?"`
-	sh.guestPrints(t, "hello from outside", curl, wire.HostIP, allowed)
-	sh.guestPrints(t, refused, curl, wire.HostIP, forbidden)
+	sh.guestPrints(t, "hello from outside", curl, network.HostIP, allowed)
+	sh.guestPrints(t, refused, curl, network.HostIP, forbidden)
 	sh.guestPrints(t, refused, curl, "169.254.169.254", 80)
 	sh.guestPrints(t, refused, curl, "allowed.test", 80)
 	sh.guestPrints(t, "exit 6", curl, "other.test", 443) // curl's status 6 means that the name was not found.
@@ -91,7 +91,7 @@ func TestEgressFromARealSandbox(t *testing.T) {
 	sh.guestPrints(t, "198.19.", "getent -s dns ahostsv4 localhost | awk 'NR == 1 { print $1 }' | tee /tmp/address")
 	// A connection that is open at the sleep must fail afterwards, and not hang.
 	sh.guestPrints(t, "", `(exec 3<>/dev/tcp/%s/%d; touch /tmp/open; cat <&3; touch /tmp/ended) >/dev/null 2>&1 &
-		until [ -e /tmp/open ]; do sleep 0.02; done`, wire.HostIP, allowed)
+		until [ -e /tmp/open ]; do sleep 0.02; done`, network.HostIP, allowed)
 	sh.ok(t, "actor", "pause", "a", "--drop")
 	sh.guestPrints(t, "hello from outside", curl, "$(cat /tmp/address)", allowed)
 	sh.guestPrints(t, "ended", "until ls /tmp/ended 2>/dev/null; do sleep 0.02; done")

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/base"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/template/base"
 )
 
 // completionWait bounds how long a press of Tab waits for the router. The value is a judgement.
@@ -51,7 +51,7 @@ func addCompletion(cmd *cobra.Command) {
 		"node":     completeFromCluster(nodeNames),
 		"drop":     oneOf("all", "memory"),
 		"method":   oneOf("GET", "POST", "PUT", "PATCH", "DELETE", "HEAD"),
-		"role":     oneOf(cluster.RoleNode, cluster.RoleStore, cluster.RoleRegistry),
+		"role":     oneOf(localcluster.RoleNode, localcluster.RoleStore, localcluster.RoleRegistry),
 		"dir":      cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
 	}
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {

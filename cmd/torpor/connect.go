@@ -20,8 +20,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
-	"github.com/torpor-dev/torpor/internal/wait"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 func init() { register("", envCommand) }
@@ -39,7 +39,7 @@ func envCommand() *cobra.Command {
 	dir := cmd.Flags().String("dir", "/var/lib/torpor", "the `folder` that torpor up was given")
 	jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		info, err := cluster.Read(*dir)
+		info, err := localcluster.Read(*dir)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 			return fmt.Errorf("no cluster is up in %s\nStart one with `torpor up --dir %s`, or give another --dir", *dir, shellWord(*dir))

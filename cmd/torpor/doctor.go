@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/torpor-dev/torpor/internal/cluster"
-	"github.com/torpor-dev/torpor/internal/doctor"
+	"github.com/torpor-dev/torpor/internal/admin/doctor"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 )
 
 func init() { register("", doctorCommand) }
@@ -22,7 +22,7 @@ func doctorCommand() *cobra.Command {
 			"It changes nothing, and fails if it finds a fault. Limits and cgroups are those that this command was started with.",
 		Args: takes(0),
 	}
-	roles := []string{cluster.RoleNode, cluster.RoleStore, cluster.RoleRegistry}
+	roles := []string{localcluster.RoleNode, localcluster.RoleStore, localcluster.RoleRegistry}
 	cfg := doctor.Config{Memory: 8 << 30, Cache: 20 << 30}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&cfg.Roles, "role", roles, "what the machine is to run")

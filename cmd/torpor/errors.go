@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/console"
+	"github.com/torpor-dev/torpor/internal/admin/console"
 )
 
 // These are the exit statuses. docs/cli.md says what each means.

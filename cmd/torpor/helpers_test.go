@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -35,7 +35,7 @@ func waitUntil(t *testing.T, what string, happened func() bool) {
 // shell runs commands with nothing in the environment but itself.
 type shell []string
 
-func clientOf(info cluster.Info) shell {
+func clientOf(info localcluster.Info) shell {
 	return rig.ClientEnv(info)
 }
 
@@ -98,7 +98,7 @@ func (s shell) guestPrints(t *testing.T, want, script string, args ...any) {
 }
 
 // launch starts a cluster with one worker on each node. It need not stop cleanly, because some tests kill it.
-func launch(t *testing.T, o cluster.Options) *cluster.Running {
+func launch(t *testing.T, o localcluster.Options) *localcluster.Running {
 	t.Helper()
 	o.Workers = 1
 	c := rig.Cluster{Options: o, StartLimit: patience}
@@ -139,7 +139,7 @@ func witness(t *testing.T, host string) int {
 }
 
 // wantNothingLeft looks for any process, mount, namespace or cluster.json of a cluster that has stopped.
-func wantNothingLeft(t *testing.T, dir string, info cluster.Info) {
+func wantNothingLeft(t *testing.T, dir string, info localcluster.Info) {
 	t.Helper()
 	files, _ := filepath.Glob("/proc/[0-9]*/cmdline")
 	for _, file := range append(files, "/proc/self/mountinfo") {

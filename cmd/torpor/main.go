@@ -9,7 +9,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/torpor-dev/torpor/internal/volume"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 )
 
 func main() {

@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/daemon"
-	"github.com/torpor-dev/torpor/internal/tracing"
-	"github.com/torpor-dev/torpor/internal/wire"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
 func init() { register("", nodeCommand) }
@@ -65,7 +65,7 @@ SIGINT or SIGTERM drains it, with 30 s for the requests in progress, and stops i
 		cfg.PeerListen = address.addr()
 		cfg.PeerAddr = address.addr()
 		if role.clusterDir != "" {
-			if err := cluster.RecallOTel(role.clusterDir); err != nil {
+			if err := localcluster.RecallOTel(role.clusterDir); err != nil {
 				role.log.Warn("cannot read the OTEL variables that `torpor up` had", "error", err)
 			}
 		}
@@ -105,7 +105,7 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 // checkNodeFlags checks the flags that nodeFlags added, and makes their paths absolute.
 func checkNodeFlags(cfg *daemon.Config) (err error) {
 	for _, text := range cfg.DenyEgress {
-		if _, err := wire.ParseRange(text); err != nil {
+		if _, err := network.ParseRange(text); err != nil {
 			return fmt.Errorf("--deny-egress takes an address or a range, such as 203.0.113.0/24, and not %q", text)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/console"
+	"github.com/torpor-dev/torpor/internal/admin/console"
 )
 
 // result is what a client command has to show. The zero result shows nothing.

@@ -14,11 +14,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/registry/member"
-	"github.com/torpor-dev/torpor/internal/store"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/registry/server"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
 // reach says how a command finds a cluster's registry and store when it uses them directly, and not through the HTTP API.
@@ -77,7 +77,7 @@ func (r *reach) resolve(cmd *cobra.Command) (err error) {
 // readDir finds the registry, the store and the secret of whatever --dir holds.
 func (r *reach) readDir(cmd *cobra.Command) error {
 	node := r.dir
-	processes, err := cluster.Processes(r.dir)
+	processes, err := localcluster.Processes(r.dir)
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (r *reach) readDir(cmd *cobra.Command) error {
 		if at := slices.Index(processes[0].Argv, "--store"); at >= 0 {
 			r.store = cmp.Or(r.store, processes[0].Argv[at+1])
 		}
-		if err := cmd.Flags().Set("secret-file", cluster.SecretPath(r.dir)); err != nil {
+		if err := cmd.Flags().Set("secret-file", localcluster.SecretPath(r.dir)); err != nil {
 			return err
 		}
 	}
@@ -104,7 +104,7 @@ func (r *reach) connect(cmd *cobra.Command) (*registry.Registry, error) {
 		return nil, err
 	}
 	if r.soloRegistryDir != "" {
-		addr, err := member.AddrIn(r.soloRegistryDir)
+		addr, err := server.AddrIn(r.soloRegistryDir)
 		if err != nil {
 			return nil, fmt.Errorf("%s holds no cluster: give the --dir that `torpor up` or `torpor node` was given", r.dir)
 		}

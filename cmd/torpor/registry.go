@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/daemon"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/registry/member"
-	"github.com/torpor-dev/torpor/internal/systemd"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/registry/server"
+	"github.com/torpor-dev/torpor/internal/support/systemd"
 )
 
 func init() { register("", registryCommand) }
@@ -41,7 +41,7 @@ func registryCommand() *cobra.Command {
 			return err
 		}
 		witness := daemon.Witness{Dir: role.dir, Keys: role.keys, Log: role.log}
-		m, err := member.Start(cmd.Context(), member.Config{
+		m, err := server.Start(cmd.Context(), server.Config{
 			Name:       role.name,
 			Dir:        role.dir,
 			Keys:       role.keys,

@@ -12,14 +12,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/catalog"
-	"github.com/torpor-dev/torpor/internal/cluster"
-	"github.com/torpor-dev/torpor/internal/datakey"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/registry/member"
-	"github.com/torpor-dev/torpor/internal/store/replica"
-	"github.com/torpor-dev/torpor/internal/store/roster"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/registry/server"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
+	"github.com/torpor-dev/torpor/internal/storage/store/replica"
+	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 )
 
 func init() { register("registry", rebuildCommand) }
@@ -59,7 +59,7 @@ that is down, and try again before you use --accept-loss. docs/registry.md has t
 			access.servers = append(access.servers, actor.StoreServer{Name: addr, Addr: withPort(addr, storePort)})
 		}
 		if access.soloRegistryDir != "" {
-			m, err := member.Start(ctx, member.Config{Dir: access.soloRegistryDir, Keys: access.keys})
+			m, err := server.Start(ctx, server.Config{Dir: access.soloRegistryDir, Keys: access.keys})
 			if err != nil {
 				return fmt.Errorf("%w\nA node that stands alone must be stopped before a rebuild", err)
 			}
@@ -154,20 +154,20 @@ func (r *reach) knownServers(ctx context.Context, reg *registry.Registry) ([]act
 }
 
 // noteProcesses records the addresses of the registry members and the store servers of `torpor up`.
-func (r *reach) noteProcesses(processes []cluster.Process) {
+func (r *reach) noteProcesses(processes []localcluster.Process) {
 	for _, p := range processes {
 		switch p.Role {
-		case cluster.RoleRegistry:
+		case localcluster.RoleRegistry:
 			r.join = append(r.join, p.Addr)
-		case cluster.RoleStore:
+		case localcluster.RoleStore:
 			r.servers = append(r.servers, actor.StoreServer{Name: p.Name, Addr: p.Addr})
 		}
 	}
 }
 
 // catchUp rebuilds the registry of `torpor up` if its members' folders are old or empty. Its members and its store are running.
-func catchUp(ctx context.Context, cfg cluster.Config, keys *trust.Keys, processes []cluster.Process) error {
-	if !slices.ContainsFunc(processes, func(p cluster.Process) bool { return p.Role == cluster.RoleRegistry }) {
+func catchUp(ctx context.Context, cfg localcluster.Config, keys *trust.Keys, processes []localcluster.Process) error {
+	if !slices.ContainsFunc(processes, func(p localcluster.Process) bool { return p.Role == localcluster.RoleRegistry }) {
 		return nil // A single node has its own registry, and rebuilds that by itself.
 	}
 	access := &reach{keys: keys, store: cfg.Store}

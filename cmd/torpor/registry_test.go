@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -16,7 +16,7 @@ func TestALostRegistryIsRebuilt(t *testing.T) {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
-			r := launch(t, cluster.Options{Dir: dir, Nodes: nodes})
+			r := launch(t, localcluster.Options{Dir: dir, Nodes: nodes})
 			sh := clientOf(r.Info())
 			sh.newActor(t)
 			sh.counts(t, 1)
@@ -34,7 +34,7 @@ func TestALostRegistryIsRebuilt(t *testing.T) {
 			sh.ok(t, "actor", "create", "b", "--template", "shell")
 			sh.prints(t, "1", "actor", "call", "b", longWait)
 			sound = strings.Replace(sound, "1 actors", "2 actors", 1)
-			members := r.Info().Role(cluster.RoleRegistry)
+			members := r.Info().Role(localcluster.RoleRegistry)
 			rig.Check(t, r.Stop())
 
 			rig.Check(t, os.RemoveAll(filepath.Join(dir, "node-1", "registry")))
@@ -45,15 +45,15 @@ func TestALostRegistryIsRebuilt(t *testing.T) {
 				sh.prints(t, "with 2 actors and 1 templates", "registry", "rebuild", "--dir", dir)
 			} else {
 				// `torpor up` rebuilds it by itself. A second rebuild, under running nodes, must stop them.
-				r = launch(t, cluster.Options{Dir: dir, Nodes: nodes})
+				r = launch(t, localcluster.Options{Dir: dir, Nodes: nodes})
 				sh.prints(t, "with 2 actors and 1 templates", "registry", "rebuild", "--dir", dir, "--force")
-				for _, p := range r.Info().Role(cluster.RoleNode) {
+				for _, p := range r.Info().Role(localcluster.RoleNode) {
 					rig.Check(t, p.Wait(rig.Context(t, patience))) // The node ends once it has noticed.
 				}
 				_ = r.Stop() // Its error only reports the nodes that have ended.
 			}
 
-			sh = clientOf(launch(t, cluster.Options{Dir: dir, Nodes: nodes}).Info())
+			sh = clientOf(launch(t, localcluster.Options{Dir: dir, Nodes: nodes}).Info())
 			sh.prints(t, sound, "store", "check", "--dir", dir)
 			sh.fails(t, "state_lost", "actor", "call", "a", longWait, "--header=Torpor-Expect-Rollbacks: 0")
 			sh.prints(t, "A crash lost requests 5 to ", "actor", "show", "a")

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
-	"github.com/torpor-dev/torpor/internal/trust"
 )
 
 // These are the default ports of a registry member and of a store server.
@@ -35,7 +35,7 @@ type role struct {
 	// These are set by begin.
 	keys *trust.Keys
 	bin  string // bin is the folder that holds this program.
-	lock cluster.Lock
+	lock localcluster.Lock
 	log  *slog.Logger
 }
 
@@ -55,7 +55,7 @@ func roleFlags(cmd *cobra.Command) *role {
 // begin readies this process for its role, and claims its folder.
 func (r *role) begin() (err error) {
 	if r.netns != "" {
-		if err := cluster.EnterNetns(r.netns); err != nil {
+		if err := localcluster.EnterNetns(r.netns); err != nil {
 			return err
 		}
 	}
@@ -77,14 +77,14 @@ func (r *role) begin() (err error) {
 	if r.dir, err = realDir(r.dir); err != nil {
 		return err
 	}
-	if r.lock, err = cluster.LockDir(r.dir); err != nil {
+	if r.lock, err = localcluster.LockDir(r.dir); err != nil {
 		return err
 	}
 	if r.clusterDir != "" {
 		// A process that was restarted by hand has not inherited the cgroup of `torpor up`, so it joins it here. `torpor up`
 		// removes that cgroup when it stops.
 		prioritize(r.clusterDir, r.log)
-		if err := cluster.Announce(r.clusterDir, r.name, os.Getpid()); err != nil {
+		if err := localcluster.Announce(r.clusterDir, r.name, os.Getpid()); err != nil {
 			// `torpor up` can still find this process by the lock on its folder.
 			r.log.Warn("cannot put this pid in cluster.json", "error", err)
 		}

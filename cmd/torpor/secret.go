@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 )
 
 func init() {

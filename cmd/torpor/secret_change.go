@@ -12,12 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/daemon"
-	"github.com/torpor-dev/torpor/internal/datakey"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/store/roster"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
+	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 )
 
 func init() { register("secret", secretChangeCommand) }
@@ -42,10 +42,10 @@ Actors are not touched. Every token stops working. If the command is interrupted
 	access.storeFlag(cmd)
 	newFile := cmd.Flags().String("new-secret-file", "", "`file` that holds the new secret, unless the cluster is one of torpor up")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		var processes []cluster.Process
+		var processes []localcluster.Process
 		var err error
 		if access.dir != "" {
-			if processes, err = cluster.Processes(access.dir); err != nil {
+			if processes, err = localcluster.Processes(access.dir); err != nil {
 				return err
 			}
 		}
@@ -53,7 +53,7 @@ Actors are not touched. Every token stops working. If the command is interrupted
 		case len(processes) > 0 && *newFile != "":
 			return errors.New("a cluster of torpor up makes its own new secret: leave --new-secret-file out")
 		case len(processes) > 0:
-			*newFile = cluster.SecretPath(access.dir)
+			*newFile = localcluster.SecretPath(access.dir)
 			err = access.changeSecretOfUp(cmd, processes)
 		case *newFile == "":
 			return errors.New("give --new-secret-file, a file that holds a secret from `torpor secret new`")
@@ -75,11 +75,11 @@ Start every process with that secret. The admin's token has changed, and no olde
 }
 
 // changeSecretOfUp changes the secret of a stopped cluster that `torpor up` made.
-func (r *reach) changeSecretOfUp(cmd *cobra.Command, processes []cluster.Process) (err error) {
+func (r *reach) changeSecretOfUp(cmd *cobra.Command, processes []localcluster.Process) (err error) {
 	if err := r.resolve(cmd); err != nil {
 		return err
 	}
-	cfg := cluster.Config{Clean: daemon.Clean, Log: newLog()}
+	cfg := localcluster.Config{Clean: daemon.Clean, Log: newLog()}
 	if cfg.Dir, err = realDir(r.dir); err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func (r *reach) changeSecretOfUp(cmd *cobra.Command, processes []cluster.Process
 	for _, p := range processes {
 		dirs = append(dirs, p.Dir)
 	}
-	return cluster.ChangeSecret(cmd.Context(), cfg, func(oldKeys, newKeys *trust.Keys) error {
+	return localcluster.ChangeSecret(cmd.Context(), cfg, func(oldKeys, newKeys *trust.Keys) error {
 		return r.rewrap(cmd.Context(), roster.Newest(dirs...), oldKeys, newKeys)
 	})
 }
@@ -107,7 +107,7 @@ func (r *reach) changeSecret(cmd *cobra.Command, newFile string) error {
 		if err := r.resolve(cmd); err != nil {
 			return err
 		}
-		if _, err := cluster.LockDir(r.dir); err != nil {
+		if _, err := localcluster.LockDir(r.dir); err != nil {
 			return fmt.Errorf("%w\nThe node must be stopped before its secret is changed", err)
 		}
 		return r.rewrap(cmd.Context(), nil, r.keys, newKeys)

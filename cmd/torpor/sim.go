@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/torpor-dev/torpor/internal/sim"
+	"github.com/torpor-dev/torpor/internal/lab/sim"
 )
 
 func init() {

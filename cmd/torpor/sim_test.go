@@ -5,7 +5,7 @@ import (
 	"math"
 	"testing"
 
-	"github.com/torpor-dev/torpor/internal/sim"
+	"github.com/torpor-dev/torpor/internal/lab/sim"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 

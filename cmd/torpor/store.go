@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/enrol"
-	"github.com/torpor-dev/torpor/internal/store/seaweed"
-	"github.com/torpor-dev/torpor/internal/wire"
+	"github.com/torpor-dev/torpor/internal/admin/enroll"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
 func init() { register("", storeCommand) }
@@ -45,9 +45,9 @@ func storeCommand() *cobra.Command {
 			Addr:      address.addr(),
 			Machine:   address.machine,
 			Dir:       dir,
-			Addresses: wire.OwnAddresses(),
+			Addresses: network.OwnAddresses(),
 		}
-		if err := enrol.Store(cmd.Context(), server, role.dir, address.join, role.keys, log); err != nil {
+		if err := enroll.Store(cmd.Context(), server, role.dir, address.join, role.keys, log); err != nil {
 			return unlessStopped(cmd, err)
 		}
 		if err := role.lock.KeepAcrossExec(); err != nil {

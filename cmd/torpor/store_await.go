@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/torpor-dev/torpor/internal/enrol"
-	"github.com/torpor-dev/torpor/internal/store/seaweed"
-	"github.com/torpor-dev/torpor/internal/wait"
+	"github.com/torpor-dev/torpor/internal/admin/enroll"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 func init() { register("store", storeAwaitCommand) }
@@ -34,7 +34,7 @@ func storeAwaitCommand() *cobra.Command {
 			return err
 		}
 		serves := func() error {
-			addr, err := enrol.Addr(*dir)
+			addr, err := enroll.Addr(*dir)
 			if err != nil {
 				return err
 			}

@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/torpor-dev/torpor/internal/audit"
-	"github.com/torpor-dev/torpor/internal/catalog"
-	"github.com/torpor-dev/torpor/internal/datakey"
+	"github.com/torpor-dev/torpor/internal/admin/storecheck"
+	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/store"
-	"github.com/torpor-dev/torpor/internal/store/replica"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 )
 
 func init() { register("store", storeCheckCommand) }
@@ -25,10 +25,10 @@ const readLimit = 50 * time.Second
 
 // checkSummary is the result of `torpor store check`.
 type checkSummary struct {
-	Templates int             `json:"templates"`
-	Actors    int             `json:"actors"`
-	Copies    int             `json:"least_copies"`
-	Problems  []audit.Finding `json:"problems"`
+	Templates int                  `json:"templates"`
+	Actors    int                  `json:"actors"`
+	Copies    int                  `json:"least_copies"`
+	Problems  []storecheck.Finding `json:"problems"`
 }
 
 func storeCheckCommand() *cobra.Command {
@@ -75,9 +75,9 @@ func storeCheckCommand() *cobra.Command {
 			return err
 		}
 
-		summary := checkSummary{Copies: storeCopies, Problems: []audit.Finding{}}
-		timed := audit.Timed{Counter: st, Limit: readLimit, GiveUp: giveUp}
-		err = audit.Run(ctx, reg, timed, key, cmp.Or(int(*want), storeCopies), func(f audit.Finding) {
+		summary := checkSummary{Copies: storeCopies, Problems: []storecheck.Finding{}}
+		timed := storecheck.Timed{Counter: st, Limit: readLimit, GiveUp: giveUp}
+		err = storecheck.Run(ctx, reg, timed, key, cmp.Or(int(*want), storeCopies), func(f storecheck.Finding) {
 			summary.Copies = min(summary.Copies, f.Copies)
 			if f.Kind == "actor" {
 				summary.Actors++
@@ -93,7 +93,7 @@ func storeCheckCommand() *cobra.Command {
 		}
 		if _, err := (catalog.Catalog{Store: st, Key: key}).Verify(ctx, reg); err != nil {
 			problem := "could not rebuild the registry: " + err.Error()
-			summary.Problems = append(summary.Problems, audit.Finding{Kind: "catalog", Name: "of the registry", Problem: problem})
+			summary.Problems = append(summary.Problems, storecheck.Finding{Kind: "catalog", Name: "of the registry", Problem: problem})
 		}
 		return summary.show(cmd)
 	}
@@ -113,7 +113,9 @@ func watchRegistry(ctx context.Context, reg *registry.Registry) error {
 }
 
 func (summary checkSummary) show(cmd *cobra.Command) (err error) {
-	slices.SortFunc(summary.Problems, func(a, b audit.Finding) int { return cmp.Or(cmp.Compare(b.Kind, a.Kind), cmp.Compare(a.Name, b.Name)) })
+	slices.SortFunc(summary.Problems, func(a, b storecheck.Finding) int {
+		return cmp.Or(cmp.Compare(b.Kind, a.Kind), cmp.Compare(a.Name, b.Name))
+	})
 	out := cmd.OutOrStdout()
 	if wantsJSON(cmd) {
 		err = printJSON(cmd, summary)

@@ -4,14 +4,14 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestRetireAStoreServer(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	r := launch(t, cluster.Options{Dir: dir, Nodes: 3})
+	r := launch(t, localcluster.Options{Dir: dir, Nodes: 3})
 	sh := clientOf(r.Info())
 	sh.newActor(t)
 	sh.counts(t, 1)

@@ -16,9 +16,9 @@ import (
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
-	"github.com/torpor-dev/torpor/internal/base"
-	"github.com/torpor-dev/torpor/internal/rootfs"
-	"github.com/torpor-dev/torpor/internal/wire"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/template/base"
+	"github.com/torpor-dev/torpor/internal/template/rootfs"
 )
 
 func init() {
@@ -162,7 +162,7 @@ func checkTemplateFlags(src rootfs.Source, spec actor.Spec) error {
 			return fmt.Errorf("--env %q: write KEY=VALUE", pair)
 		}
 	}
-	return wire.CheckAllow(spec.AllowEgress)
+	return network.CheckAllow(spec.AllowEgress)
 }
 
 // mergeEnv joins lists of KEY=VALUE, and keeps only the last value of each key.

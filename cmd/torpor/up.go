@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/daemon"
 )
 
@@ -35,7 +35,7 @@ Ctrl-C checkpoints every actor and stops. The same --dir brings it all back, and
 that you leave out then keeps its last value.`,
 		Args: takes(0),
 	}
-	cfg := cluster.Config{Clean: daemon.Clean, CatchUp: catchUp, Log: newLog(), Flags: map[string]string{}}
+	cfg := localcluster.Config{Clean: daemon.Clean, CatchUp: catchUp, Log: newLog(), Flags: map[string]string{}}
 	var node daemon.Config
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Dir, "dir", "", "`folder` for all of the cluster's data")
@@ -68,7 +68,7 @@ that you leave out then keeps its last value.`,
 		cfg.Check = func() error { return daemon.Check(filepath.Dir(cfg.Program)) }
 		cfg.Store = node.Store
 		cfg.NodeArgs = nodeArgs(node)
-		cfg.Ready = func(info cluster.Info) {
+		cfg.Ready = func(info localcluster.Info) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Torpor is up at %s, with a dashboard at /dashboard/. Ctrl-C stops it. In another shell:\n\n%s\n",
 				info.Routers[0], nextSteps(cfg.Program, cfg.Dir))
 		}
@@ -90,7 +90,7 @@ that you leave out then keeps its last value.`,
 			undo := prioritize(cfg.Dir, cfg.Log)
 			defer undo()
 		}
-		return cluster.Up(ctx, cfg)
+		return localcluster.Up(ctx, cfg)
 	}
 	return cmd
 }
@@ -145,7 +145,7 @@ func flagText(f *pflag.Flag) string {
 
 // recallFlags gives each flag that was left out the value that it had in dir's last run.
 func recallFlags(flags *pflag.FlagSet, dir string) error {
-	last, err := cluster.LastFlags(dir)
+	last, err := localcluster.LastFlags(dir)
 	for name, value := range last {
 		if f := flags.Lookup(name); f != nil && !f.Changed {
 			err = errors.Join(err, flags.Set(name, value))

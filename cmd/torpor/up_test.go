@@ -11,12 +11,12 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // restartByArgv kills a process, starts it as cluster.json says, and waits until it has put its own pid there.
-func restartByArgv(t *testing.T, r *cluster.Running, name string) {
+func restartByArgv(t *testing.T, r *localcluster.Running, name string) {
 	t.Helper()
 	p, _ := r.Info().Process(name)
 	rig.Check(t, p.Signal(syscall.SIGKILL))
@@ -31,12 +31,12 @@ func restartByArgv(t *testing.T, r *cluster.Running, name string) {
 func TestUpStopsAndComesBack(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	r := launch(t, cluster.Options{Dir: dir, Args: []string{"--checkpoint-every=1h"}})
+	r := launch(t, localcluster.Options{Dir: dir, Args: []string{"--checkpoint-every=1h"}})
 	first := r.Info()
 	if stat, err := os.Stat(filepath.Join(dir, "cluster.json")); err != nil || stat.Mode() != 0o600 || len(first.Processes) != 1 {
 		t.Fatalf("cluster.json is %v, %v, and holds %+v", stat, err, first)
 	}
-	secret, err := os.ReadFile(cluster.SecretPath(dir))
+	secret, err := os.ReadFile(localcluster.SecretPath(dir))
 	rig.Check(t, err)
 	argv := fmt.Sprint(first.Processes[0].Argv)
 	if strings.Contains(argv, strings.TrimSpace(string(secret))) || strings.Contains(argv, first.Token) {
@@ -57,8 +57,8 @@ func TestUpStopsAndComesBack(t *testing.T) {
 	wantNothingLeft(t, dir, first)
 
 	up, ended := background(t, rig.Program, "up", "--dir", dir)
-	var second cluster.Info
-	waitUntil(t, "it is up again", func() bool { second, err = cluster.Read(dir); return err == nil || len(ended) > 0 })
+	var second localcluster.Info
+	waitUntil(t, "it is up again", func() bool { second, err = localcluster.Read(dir); return err == nil || len(ended) > 0 })
 	if second.Token != first.Token || !slices.Equal(second.Routers, first.Routers) || !slices.Contains(second.Processes[0].Argv, "1h0m0s") {
 		t.Fatalf("it came back as %+v, after %+v", second, first)
 	}
@@ -73,7 +73,7 @@ func TestUpStopsAndComesBack(t *testing.T) {
 
 func TestUpInNamespacesAfterItWasKilled(t *testing.T) {
 	t.Parallel()
-	options := cluster.Options{Dir: t.TempDir(), Nodes: 2, Netns: true, Args: []string{"--checkpoint-every=1h"}}
+	options := localcluster.Options{Dir: t.TempDir(), Nodes: 2, Netns: true, Args: []string{"--checkpoint-every=1h"}}
 	r := launch(t, options)
 	first := r.Info()
 	if len(first.Processes) != 2+3+4 {
@@ -107,11 +107,11 @@ func TestUpInNamespacesAfterItWasKilled(t *testing.T) {
 	sh.counts(t, 2)
 
 	// A store server needs no registry to come back.
-	for _, p := range second.Role(cluster.RoleNode) {
+	for _, p := range second.Role(localcluster.RoleNode) {
 		rig.Check(t, p.Signal(syscall.SIGTERM))
 		rig.Check(t, p.Wait(rig.Context(t, patience)))
 	}
-	for _, p := range second.Role(cluster.RoleRegistry) {
+	for _, p := range second.Role(localcluster.RoleRegistry) {
 		rig.Check(t, p.Signal(syscall.SIGSTOP))
 	}
 	rig.Check(t, r.Restart("store-3"))
@@ -122,14 +122,14 @@ func TestUpInNamespacesAfterItWasKilled(t *testing.T) {
 
 func TestAStopSavesActorsEvenWithTheServersDead(t *testing.T) {
 	t.Parallel()
-	options := cluster.Options{Dir: t.TempDir(), Nodes: 3, Args: []string{"--checkpoint-every=1h"}}
+	options := localcluster.Options{Dir: t.TempDir(), Nodes: 3, Args: []string{"--checkpoint-every=1h"}}
 	r := launch(t, options)
 	info := r.Info()
 	sh := clientOf(info)
 	sh.newActor(t)
 	sh.counts(t, 1)
 	sh.counts(t, 2)
-	for _, p := range append(info.Role(cluster.RoleRegistry), info.Role(cluster.RoleStore)...) {
+	for _, p := range append(info.Role(localcluster.RoleRegistry), info.Role(localcluster.RoleStore)...) {
 		rig.Check(t, p.Signal(syscall.SIGKILL))
 		rig.Check(t, p.Wait(rig.Context(t, patience)))
 	}
@@ -156,9 +156,9 @@ func TestUpSaysWhatToDo(t *testing.T) {
 
 	dir := t.TempDir()
 	sh.fails(t, "node-1 could not start", "up", "--dir", dir, "--port=0", "--store=/dev/null/store")
-	wantNothingLeft(t, dir, cluster.Info{})
+	wantNothingLeft(t, dir, localcluster.Info{})
 	// The mistake made no data, so it must not bind the folder.
-	rig.Check(t, launch(t, cluster.Options{Dir: dir}).Stop())
+	rig.Check(t, launch(t, localcluster.Options{Dir: dir}).Stop())
 }
 
 func TestUpWithoutPrivilegeSaysSo(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/torpor-dev/torpor/internal/history"
-	"github.com/torpor-dev/torpor/internal/verify"
-	"github.com/torpor-dev/torpor/internal/verify/faults"
+	"github.com/torpor-dev/torpor/internal/lab/checker"
+	"github.com/torpor-dev/torpor/internal/lab/verify"
+	"github.com/torpor-dev/torpor/internal/lab/verify/faults"
 )
 
 func init() {
@@ -109,7 +109,7 @@ func verifyLoadCommand() *cobra.Command {
 	}
 	config := verifyFlags(cmd, time.Minute, 10*time.Second)
 	var target verify.Target
-	run := history.Run{Name: "outside faults"}
+	run := checker.Run{Name: "outside faults"}
 	cmd.Flags().StringSliceVar(&target.Routers, "router", nil, "`URL` of a router; give them all")
 	cmd.Flags().StringVar(&target.Witness, "witness", "", "`IP:PORT` of this machine at which the nodes can reach it")
 	cmd.Flags().DurationVar(&target.Skew, "skew", time.Second, "how far the nodes' clocks may be from this machine's")

@@ -59,4 +59,6 @@ var (
 	ErrOutOfMemory = errors.New("the guest ran out of memory")
 	// ErrDamaged means that no copy of some stored bytes passes its checksum, or that none exists.
 	ErrDamaged = errors.New("stored data is damaged")
+	// ErrPackNotFound means that every place that could hold a pack says that it does not.
+	ErrPackNotFound = errors.New("pack not found")
 )

@@ -6,6 +6,8 @@
 //
 // An actor gets its next request only once the last has begun its response. So a call that may take long begins its
 // response early (call.begin), and "holding up the mailbox" in these comments means failing to do that.
+//
+// It imports no other group of ours.
 package agent
 
 import (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/base"
+	"github.com/torpor-dev/torpor/internal/template/base"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/catalog"
-	"github.com/torpor-dev/torpor/internal/datakey"
+	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
 // A node that cannot yet read the catalog tries again after checkRetry, and says so in its log at each checkWarning.

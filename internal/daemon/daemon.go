@@ -1,4 +1,6 @@
 // Package daemon wires the parts of one node together.
+//
+// It and the packages below it may import every group but admin and lab.
 package daemon
 
 import (
@@ -17,29 +19,29 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/api"
-	"github.com/torpor-dev/torpor/internal/base"
-	"github.com/torpor-dev/torpor/internal/checkpoint"
-	"github.com/torpor-dev/torpor/internal/door"
-	"github.com/torpor-dev/torpor/internal/guest"
-	"github.com/torpor-dev/torpor/internal/logs"
-	"github.com/torpor-dev/torpor/internal/metrics"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/gateway/api"
+	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node"
-	"github.com/torpor-dev/torpor/internal/overview"
-	"github.com/torpor-dev/torpor/internal/peer"
-	"github.com/torpor-dev/torpor/internal/priority"
+	"github.com/torpor-dev/torpor/internal/node/instance"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/registry/member"
+	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/router"
-	"github.com/torpor-dev/torpor/internal/sandbox"
-	"github.com/torpor-dev/torpor/internal/store"
-	"github.com/torpor-dev/torpor/internal/store/replica"
-	"github.com/torpor-dev/torpor/internal/systemd"
-	"github.com/torpor-dev/torpor/internal/token"
-	"github.com/torpor-dev/torpor/internal/trust"
-	"github.com/torpor-dev/torpor/internal/volume"
-	"github.com/torpor-dev/torpor/internal/volume/share"
-	"github.com/torpor-dev/torpor/internal/wire"
+	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume/templatemount"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/replica"
+	"github.com/torpor-dev/torpor/internal/support/systemd"
+	"github.com/torpor-dev/torpor/internal/telemetry/guestlog/gather"
+	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
+	"github.com/torpor-dev/torpor/internal/telemetry/overview"
+	"github.com/torpor-dev/torpor/internal/template/base"
 )
 
 const (
@@ -57,7 +59,7 @@ type Config struct {
 
 	Listen          string        // HOST:PORT of the front door
 	TLSCert, TLSKey string        // PEM files, if it speaks TLS
-	Stall           time.Duration // see door.Listener; zero for the default
+	Stall           time.Duration // see listener.Listener; zero for the default
 	PeerListen      string        // HOST:PORT for other nodes
 	PeerAddr        string        // the same, as they should dial it
 
@@ -85,7 +87,7 @@ type Config struct {
 
 // Check says what this host lacks, and how to mend it.
 func Check(bin string) error {
-	if err := sandbox.Check(filepath.Join(bin, "sandbox")); err != nil {
+	if err := gvisor.Check(filepath.Join(bin, "sandbox")); err != nil {
 		return err
 	}
 	return volume.Check()
@@ -93,7 +95,7 @@ func Check(bin string) error {
 
 // Clean removes what a killed node left behind for dir.
 func Clean(dir string) error {
-	return errors.Join(sandbox.Clean(filepath.Join(dir, "sandboxes")), volume.Clean(filepath.Join(dir, "volumes")))
+	return errors.Join(gvisor.Clean(filepath.Join(dir, "sandboxes")), volume.Clean(filepath.Join(dir, "volumes")))
 }
 
 // daemon is a node's parts, in the order in which they start.
@@ -109,19 +111,19 @@ type daemon struct {
 	registry *registry.Registry
 	store    store.Store
 	packKey  *checkpoint.Key
-	link     priority.Link
+	link     iopriority.Link
 	machines func(actor.UID) []string
 	inside   inside
-	runtime  *guest.Runtime
+	runtime  *instance.Runtime
 	guests   node.Runtime // runtime, or its stand-in
 	node     *node.Node
 	session  *registry.Session
 	router   *router.Router
-	logs     logs.Sources
+	logs     gather.Sources
 	base     *base.Maker
 	live     atomic.Pointer[[]string]       // the nodes' names
 	board    atomic.Pointer[overview.Board] // set once there is a router
-	front    *door.Listener
+	front    *listener.Listener
 	server   *http.Server // of the front door
 	drain
 }
@@ -133,7 +135,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	defer end()
 	d := &daemon{Config: cfg, metrics: metrics.New(), life: life, failed: make(chan error, 4),
 		self: actor.Node{Holder: actor.Holder{Node: cfg.Name, Boot: rand.Uint64() | 1}, Addr: cfg.PeerAddr, Machine: cfg.Machine, Workers: cfg.Workers}}
-	d.self.Addresses = strings.Join(append([]string{wire.OwnAddresses()}, cfg.DenyEgress...), " ")
+	d.self.Addresses = strings.Join(append([]string{network.OwnAddresses()}, cfg.DenyEgress...), " ")
 	d.inside.Add(d.self.Addresses)
 	defer func() {
 		for _, undo := range slices.Backward(d.undo) {
@@ -179,7 +181,7 @@ func (d *daemon) watching(ctx context.Context) (_ context.Context, started func(
 func (d *daemon) startRegistry(ctx context.Context) (err error) {
 	addrs, remember := d.Registry, d.Dir
 	if len(addrs) == 0 {
-		m, err := member.Start(ctx, member.Config{Name: d.Name, Dir: filepath.Join(d.Dir, "registry"), Listen: "127.0.0.1:0", Keys: d.Keys, Log: d.Log})
+		m, err := server.Start(ctx, server.Config{Name: d.Name, Dir: filepath.Join(d.Dir, "registry"), Listen: "127.0.0.1:0", Keys: d.Keys, Log: d.Log})
 		if err != nil {
 			return fmt.Errorf("start the registry: %w", err)
 		}
@@ -210,7 +212,7 @@ func (d *daemon) startStore(ctx context.Context) (err error) {
 	copies := replica.New(d.Keys, d.Machine, d.Log)
 	copies.Lister, copies.ShortCircuit = d.registry.Stores, d.DirectReads
 	// A folder or a bucket gets no such order. Their delays vary too much to tell when a link is full.
-	copies.Link, copies.Disk = &d.link, new(priority.Link)
+	copies.Link, copies.Disk = &d.link, new(iopriority.Link)
 	d.metrics.Counter("torpor_store_held_total", "Transfers that waited for their turn on the link to the store.", d.link.Held.Load)
 	d.atExit(func() error { copies.Close(); return nil })
 	d.store, d.machines = copies, copies.Machines
@@ -247,11 +249,11 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		return nil
 	}
 	// The first node sets the features that guests see, for good, so that any node can resume any guest.
-	features, err := d.registry.Agree(ctx, "cpu-features", strings.Join(sandbox.PortableCPUFeatures(), ","))
+	features, err := d.registry.Agree(ctx, "cpu-features", strings.Join(gvisor.PortableCPUFeatures(), ","))
 	if err != nil {
 		return err
 	}
-	rt := &guest.Runtime{Machines: &d.inside.Machines, Agent: filepath.Join(d.Bin, "torpor-agent"), Metrics: d.metrics, Log: d.Log}
+	rt := &instance.Runtime{Machines: &d.inside.Machines, Agent: filepath.Join(d.Bin, "torpor-agent"), Metrics: d.metrics, Log: d.Log}
 	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.store, Key: d.packKey, Local: d.local(), LocalIsWarm: d.Store == "", Dir: filepath.Join(d.Dir, "cache"),
 		CacheBytes: d.Cache - d.Cache/cacheSlack, MemoryBytes: d.engineMemory(), WarmBytes: d.warmMemory(), Log: d.Log})
 	if err != nil {
@@ -264,7 +266,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 	}
 	d.atExit(rt.Volumes.Close)
 	if d.ShareTemplates {
-		rt.Templates = share.NewPool(share.Config{Volumes: rt.Volumes, Open: rt.OpenTemplate, Log: d.Log})
+		rt.Templates = templatemount.NewPool(templatemount.Config{Volumes: rt.Volumes, Open: rt.OpenTemplate, Log: d.Log})
 		d.atExit(rt.Templates.Close)
 	}
 	// Images have no names, so only a crash while one is made leaves a file here.
@@ -272,7 +274,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 	if err := errors.Join(os.RemoveAll(rt.ImageDir), os.Mkdir(rt.ImageDir, 0o700)); err != nil {
 		return err
 	}
-	rt.Sandboxes, err = sandbox.NewPool(sandbox.Config{Builds: filepath.Join(d.Bin, "sandbox"), Dir: filepath.Join(d.Dir, "sandboxes"),
+	rt.Sandboxes, err = gvisor.NewPool(gvisor.Config{Builds: filepath.Join(d.Bin, "sandbox"), Dir: filepath.Join(d.Dir, "sandboxes"),
 		Spares: d.spares(), CPUFeatures: strings.Split(features, ","), Log: d.Log})
 	if err != nil {
 		return err
@@ -356,7 +358,8 @@ func (d *daemon) startAPI(ctx context.Context) error {
 	s := &http.Server{
 		Handler: api.New(api.Config{EnvKey: d.packKey.Derive("environment variables"),
 			Tokens: tokens, Memory: d.requestMemory(), Registry: d.registry, Router: d.router,
-			Overview: d.board.Load().Get, Logs: d.logs, Build: d.buildTemplate, Base: d.base, Members: d.members, Draining: d.draining.Load, Metrics: d.metrics, Log: d.Log}),
+			CheckLimits: instance.CheckLimits,
+			Overview:    d.board.Load().Get, Logs: d.logs, Build: d.buildTemplate, Base: d.base, Members: d.members, Draining: d.draining.Load, Metrics: d.metrics, Log: d.Log}),
 	}
 	s.Handler = d.seeOff(s.Handler)
 	front, err := d.openDoor(ctx, s)

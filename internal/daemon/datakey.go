@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/datakey"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
 )
 
 // checkKeyEvery is how often a node reads the wrapped data key. A thousand nodes then make 17 small reads a second.

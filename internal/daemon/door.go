@@ -7,16 +7,16 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/door"
+	"github.com/torpor-dev/torpor/internal/gateway/listener"
 )
 
-func (d *daemon) openDoor(ctx context.Context, s *http.Server) (*door.Listener, error) {
-	front, err := door.Listen(ctx, d.Listen, s)
+func (d *daemon) openDoor(ctx context.Context, s *http.Server) (*listener.Listener, error) {
+	front, err := listener.Listen(ctx, d.Listen, s)
 	if err != nil {
 		return nil, cannotListen(err)
 	}
 	if d.TLSCert != "" {
-		if front.TLS, err = door.LoadTLS(d.TLSCert, d.TLSKey, d.Log); err != nil {
+		if front.TLS, err = listener.LoadTLS(d.TLSCert, d.TLSKey, d.Log); err != nil {
 			return nil, errors.Join(err, front.Close())
 		}
 	}

@@ -14,7 +14,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
 // The steps of a stop. deploy/systemd allows for their sum.

@@ -4,14 +4,14 @@ import (
 	"context"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/checkpoint"
-	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 )
 
 // forks implements router.Forks.
 type forks struct{ d *daemon }
 
-func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.Offspring) (lease.Step, error) {
+func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.Offspring) (ownership.Step, error) {
 	return f.d.registry.PlanFork(ctx, rec, want, func(ctx context.Context, root actor.Root) ([]actor.PackID, error) {
 		if f.d.runtime == nil {
 			return checkpoint.Packs(ctx, f.d.store, f.d.packKey, root)

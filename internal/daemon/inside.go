@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/wire"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
 )
 
 // inside gathers the addresses of the cluster's machines, which guests are kept from.
 type inside struct {
-	wire.Machines
+	network.Machines
 	noted sync.Map // by the arguments of note
 }
 

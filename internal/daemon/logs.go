@@ -7,19 +7,19 @@ import (
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/checkpoint"
-	"github.com/torpor-dev/torpor/internal/logs"
-	"github.com/torpor-dev/torpor/internal/output"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
+	"github.com/torpor-dev/torpor/internal/telemetry/guestlog/gather"
 )
 
 type outputQuestion struct {
 	UID   actor.UID
 	Fence actor.Fence
-	From  output.Position
+	From  guestlog.Position
 }
 
-func (d *daemon) outputKey() output.Key {
+func (d *daemon) outputKey() guestlog.Key {
 	key := d.packKey.Derive("last words")
 	return key[:]
 }
@@ -30,17 +30,17 @@ func (d *daemon) withOutput(s *http.Server) *http.Server {
 	return s
 }
 
-func (d *daemon) liveOutput(q outputQuestion) ([]output.Chunk, error) {
+func (d *daemon) liveOutput(q outputQuestion) ([]guestlog.Chunk, error) {
 	ctx, cancel := context.WithTimeout(d.life, d.Lease)
 	defer cancel()
 	return d.node.Output(ctx, q.UID, q.Fence, q.From)
 }
 
-func (d *daemon) logSources(dialer *peer.Dialer) logs.Sources {
+func (d *daemon) logSources(dialer *peer.Dialer) gather.Sources {
 	key := d.outputKey()
-	return logs.Sources{
+	return gather.Sources{
 		Lookup: d.router.Lookup,
-		Live: func(ctx context.Context, rec actor.Record, from output.Position) ([]output.Chunk, error) {
+		Live: func(ctx context.Context, rec actor.Record, from guestlog.Position) ([]guestlog.Chunk, error) {
 			if rec.Holder == d.self.Holder {
 				return d.node.Output(ctx, rec.UID, rec.Fence, from)
 			}
@@ -49,12 +49,12 @@ func (d *daemon) logSources(dialer *peer.Dialer) logs.Sources {
 			if i < 0 {
 				return nil, errors.New("it has no lease")
 			}
-			return peer.Ask[[]output.Chunk](ctx, dialer, nodes[i].Addr, "output", outputQuestion{rec.UID, rec.Fence, from})
+			return peer.Ask[[]guestlog.Chunk](ctx, dialer, nodes[i].Addr, "output", outputQuestion{rec.UID, rec.Fence, from})
 		},
-		Saved: func(ctx context.Context, rec actor.Record) ([]output.Chunk, error) {
+		Saved: func(ctx context.Context, rec actor.Record) ([]guestlog.Chunk, error) {
 			return checkpoint.Output(ctx, d.store, d.packKey, rec.UID, rec.Head.Root)
 		},
-		CrashOutput: func(ctx context.Context, rec actor.Record) ([]output.Chunk, error) {
+		CrashOutput: func(ctx context.Context, rec actor.Record) ([]guestlog.Chunk, error) {
 			sealed, err := d.registry.CrashOutput(ctx, rec)
 			if err != nil {
 				return nil, err

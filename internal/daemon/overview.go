@@ -6,8 +6,8 @@ import (
 	"net/http"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/overview"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/telemetry/overview"
 )
 
 var errStarting = errors.New("the node is starting")

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/torpor-dev/torpor/internal/diskroom"
+	"github.com/torpor-dev/torpor/internal/support/diskroom"
 )
 
 // A sandbox that runs a workspace has up to about so many threads, and takes so many of the node's own descriptors.

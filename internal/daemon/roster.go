@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/catalog"
-	"github.com/torpor-dev/torpor/internal/datakey"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/registry/seen"
-	"github.com/torpor-dev/torpor/internal/store"
-	"github.com/torpor-dev/torpor/internal/store/replica"
-	"github.com/torpor-dev/torpor/internal/store/roster"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/registry/logmark"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/replica"
+	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 )
 
 // omittedPatience is how long store servers that the registry omits get to start, before they are taken to be gone.
@@ -32,30 +32,30 @@ type Witness struct {
 }
 
 // ReadStore is a registry.StoreReader.
-func (w Witness) ReadStore(ctx context.Context) (seen.Point, error) {
+func (w Witness) ReadStore(ctx context.Context) (logmark.Point, error) {
 	if w.Store != "" {
 		st, err := store.Open(ctx, w.Store)
 		if err != nil {
-			return seen.Point{}, err
+			return logmark.Point{}, err
 		}
 		return w.findEnd(ctx, st)
 	}
 	servers, err := roster.Load(w.Dir)
 	if err != nil {
-		return seen.Point{}, err
+		return logmark.Point{}, err
 	}
 	if len(servers) == 0 {
-		return seen.Point{}, fmt.Errorf("%s has no list of store servers", w.Dir)
+		return logmark.Point{}, fmt.Errorf("%s has no list of store servers", w.Dir)
 	}
 	st := w.open(servers)
 	defer st.Close()
 	return w.findEnd(ctx, st)
 }
 
-func (w Witness) findEnd(ctx context.Context, st store.ObjectStore) (seen.Point, error) {
+func (w Witness) findEnd(ctx context.Context, st store.ObjectStore) (logmark.Point, error) {
 	c, err := w.openCatalog(ctx, st)
 	if err != nil {
-		return seen.Point{}, err
+		return logmark.Point{}, err
 	}
 	end, err := catalog.FindEnd(ctx, c.Store, c.Key)
 	return end.Point, err

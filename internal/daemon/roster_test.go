@@ -7,13 +7,13 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/catalog"
-	"github.com/torpor-dev/torpor/internal/datakey"
+	"github.com/torpor-dev/torpor/internal/daemon/catalog"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
-	"github.com/torpor-dev/torpor/internal/store/replica"
-	"github.com/torpor-dev/torpor/internal/store/roster"
-	"github.com/torpor-dev/torpor/internal/store/seaweed"
-	"github.com/torpor-dev/torpor/internal/store/storetest"
+	"github.com/torpor-dev/torpor/internal/storage/datakey"
+	"github.com/torpor-dev/torpor/internal/storage/store/replica"
+	"github.com/torpor-dev/torpor/internal/storage/store/roster"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
 
 // The store has grown since the registry's disks were copied, and the catalog is on none of the servers that the copy lists.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/base"
-	"github.com/torpor-dev/torpor/internal/guest"
+	"github.com/torpor-dev/torpor/internal/node/instance"
+	"github.com/torpor-dev/torpor/internal/template/base"
 )
 
 // registryTimeout bounds each of the registry's steps in building a template.
@@ -29,7 +29,7 @@ func (d *daemon) buildTemplate(ctx context.Context, name string, spec actor.Spec
 // build stores the files of t, fills in the rest of it, and has commit publish it.
 func (d *daemon) build(ctx context.Context, t actor.Template, tar io.Reader,
 	commit func(ctx context.Context, t actor.Template, dropped []actor.PackID) error) (_ actor.Template, err error) {
-	if t.Spec, err = guest.CompleteSpec(t.Spec); err != nil {
+	if t.Spec, err = instance.CompleteSpec(t.Spec); err != nil {
 		return t, err
 	}
 	step := func(do func(context.Context) error) error {

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/timer"
+	"github.com/torpor-dev/torpor/internal/daemon/timer"
 )
 
 // startTimers takes on this node's share of firing timers.

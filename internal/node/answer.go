@@ -10,7 +10,7 @@ import (
 	"strconv"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
 // encodeAnswer lays an answer out for the ledger:

@@ -6,8 +6,7 @@ import (
 	"fmt"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/peer"
-	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
 // checkBuild comes before a wake takes the lease. It returns a *peer.TurnedBack if the sandbox
@@ -36,7 +35,7 @@ func (r *resident) checkBuild(ctx context.Context, build string) error {
 // A pack that is missing does not count, because its disk may only be unmounted.
 func (r *resident) reportDamage(cause error) {
 	inc := r.inc
-	damaged := errors.Is(cause, actor.ErrDamaged) && !errors.Is(cause, store.ErrNotFound)
+	damaged := errors.Is(cause, actor.ErrDamaged) && !errors.Is(cause, actor.ErrPackNotFound)
 	if damaged && inc.rec.Head.Build != "" && inc.rec.Seq == inc.lease.Seq {
 		r.turnBackAll(peer.Damaged, fmt.Sprintf("checkpoint %d does not wake: %v", inc.rec.Head.Epoch, cause))
 	}

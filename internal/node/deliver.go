@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/conduct"
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/peer"
-	"github.com/torpor-dev/torpor/internal/schedule"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
 const (
@@ -34,7 +34,7 @@ func (r *resident) stepDeliver(v view) bool {
 	r.tell(schedule.State{Wants: true})
 	ctx, cancel := inc.within(l.ctx)
 	defer cancel()
-	ctx, cancel = context.WithDeadline(ctx, l.deadline.Add(conduct.WakeGrace))
+	ctx, cancel = context.WithDeadline(ctx, l.deadline.Add(lifecycle.WakeGrace))
 	defer cancel()
 
 	if l.Kind == peer.Resume {
@@ -101,7 +101,7 @@ func (r *resident) deliver(l *letter, entry actor.Entry, conn net.Conn) bool {
 	}
 	entry.Seq, entry.Epoch = inc.rec.Seq+1, inc.epoch
 	began := time.Now()
-	if !r.apply(lease.Deliver(inc.rec, entry)) {
+	if !r.apply(ownership.Deliver(inc.rec, entry)) {
 		// The id may have been spent before the fence moved. Another attempt will find out.
 		l.finish(errors.New("the incarnation ended during a delivery"))
 		return false

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 // A node that drains takes no new actors, and each of its own goes as soon as nothing is lost by that:
@@ -94,7 +94,7 @@ func (r *resident) takeHold(h peer.Hold) bool {
 	if h.For <= 0 || h.UID != r.uid {
 		return true
 	}
-	if !inc.rec.Unsaved && !r.apply(lease.Hold(inc.rec)) {
+	if !inc.rec.Unsaved && !r.apply(ownership.Hold(inc.rec)) {
 		return false
 	}
 	if inc.save != nil {

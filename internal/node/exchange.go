@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/conduct"
-	"github.com/torpor-dev/torpor/internal/peer"
-	"github.com/torpor-dev/torpor/internal/tracing"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
 // repeatWait is how long a repeat waits for the guest to finish the first answer.
@@ -124,7 +124,7 @@ func (x *exchange) describeWake(h http.Header, turn time.Time, inGuest time.Dura
 func (x *exchange) undelivered(answer func(context.Context) (peer.Event, error)) func() error {
 	return func() error {
 		defer x.cancel(nil)
-		ctx, cancel := context.WithDeadline(x.life, x.deadline.Add(conduct.WakeGrace+100*time.Millisecond))
+		ctx, cancel := context.WithDeadline(x.life, x.deadline.Add(lifecycle.WakeGrace+100*time.Millisecond))
 		defer cancel()
 		defer context.AfterFunc(x.ctx, cancel)()
 

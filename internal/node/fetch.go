@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/schedule"
-	"github.com/torpor-dev/torpor/internal/tracing"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
 // maxFetched bounds Node.fetched.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/schedule"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
 // levels is what the residents add up to, at one moment.

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/peer"
-	"github.com/torpor-dev/torpor/internal/schedule"
-	"github.com/torpor-dev/torpor/internal/timeline"
-	"github.com/torpor-dev/torpor/internal/tracing"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
+	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
 // startTimeout bounds how long a store that cannot be reached holds a worker.
@@ -233,7 +233,7 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 			return err
 		}
 	}
-	step := lease.Activate(rec, n.cfg.Self)
+	step := ownership.Activate(rec, n.cfg.Self)
 	inc := &incarnation{n: n, spec: t.Spec, lease: step.Record, epoch: step.Record.Epoch, committed: rec,
 		active: make(chan struct{}), settled: make(chan struct{}), headMoved: make(chan struct{}), exchanges: map[*exchange]struct{}{}}
 	inc.ctx, inc.end = context.WithCancelCause(n.ctx)
@@ -287,8 +287,8 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 		r.guest.SetGate(inc.outbound)
 	}
 	r.show()
-	if lease.Suspect(rec) && !rec.Exits.Unrestorable {
-		inc.dialAt, inc.obstacle = time.Now().Add(lease.Watch), "the guest was being watched, because it keeps crashing: "+rec.Exits.Cause
+	if ownership.Suspect(rec) && !rec.Exits.Unrestorable {
+		inc.dialAt, inc.obstacle = time.Now().Add(ownership.Watch), "the guest was being watched, because it keeps crashing: "+rec.Exits.Cause
 	}
 	for _, e := range undone {
 		e.Undone = true
@@ -308,7 +308,7 @@ func (r *resident) tier(rec actor.Record) string {
 }
 
 // apply makes a step of the incarnation, and ends it if that cannot be done.
-func (r *resident) apply(s lease.Step) bool {
+func (r *resident) apply(s ownership.Step) bool {
 	rec, _, err := r.n.cfg.Registry.Apply(r.n.ctx, s)
 	if err != nil {
 		r.fail(err)
@@ -377,11 +377,11 @@ func (r *resident) fail(cause error) {
 		}
 	} else {
 		n.cfg.Metrics.Crashes.Inc()
-		step, end := lease.Abandon(inc.rec), timeline.Failed
+		step, end := ownership.Abandon(inc.rec), timeline.Failed
 		if errors.Is(cause, actor.ErrUnrestorable) {
-			step = lease.FailRestore(inc.rec, fmt.Sprintf("%.200s", cause), time.Now())
+			step = ownership.FailRestore(inc.rec, fmt.Sprintf("%.200s", cause), time.Now())
 		} else if errors.Is(cause, actor.ErrExited) || errors.Is(cause, actor.ErrOutOfMemory) {
-			step, end = lease.Exit(inc.rec, inc.rec.Seq > inc.lease.Seq, fmt.Sprintf("%.200s", cause), time.Now()), timeline.Crashed
+			step, end = ownership.Exit(inc.rec, inc.rec.Seq > inc.lease.Seq, fmt.Sprintf("%.200s", cause), time.Now()), timeline.Crashed
 		}
 		step = timeline.Abandoned(inc.rec, step, end, fmt.Sprint(cause), time.Now())
 		step.LastWords = inc.lastWords()

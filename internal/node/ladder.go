@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/conduct"
-	"github.com/torpor-dev/torpor/internal/priority"
-	"github.com/torpor-dev/torpor/internal/schedule"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
 // A resident moves its guest between rungs when the scheduler says so. A move runs in a goroutine of its own, so that
@@ -51,7 +51,7 @@ type standing struct {
 	partial bool
 	// filled is set from a fill until the guest is next lowered.
 	filled bool
-	// costly is set if the guest has run while some of its memory was missing, and is conduct.WorthFilling.
+	// costly is set if the guest has run while some of its memory was missing, and is lifecycle.WorthFilling.
 	costly bool
 	// comingFrom names the tier that a fill has begun to bring the guest from, and has not finished.
 	comingFrom string
@@ -149,7 +149,7 @@ func (r *resident) fill() {
 	if r.guest.Rung() == schedule.Parked {
 		r.standing.comingFrom = "disk"
 	}
-	r.launch(m, func(ctx context.Context) error { return m.guest.Fill(priority.With(ctx, priority.Background)) })
+	r.launch(m, func(ctx context.Context) error { return m.guest.Fill(iopriority.With(ctx, iopriority.Background)) })
 }
 
 // startAhead starts a frozen guest for a hint. The fill is a second move, since only a guest can say how much RAM that needs.
@@ -249,7 +249,7 @@ func (r *resident) stepDrop(v view) bool {
 	}
 	r.forgetHint()
 	r.standing.costly = false
-	v.Rise = conduct.Rise{}
+	v.Rise = lifecycle.Rise{}
 	park := !evict
 	for _, d := range v.drops {
 		park = park && d.park
@@ -362,9 +362,9 @@ func (r *resident) judgeFill() {
 		s.useObserved = true
 		n.costs.ObserveUse(r.template, own)
 	}
-	regular := conduct.Regular(uint64(r.inc.rec.Seq), s.wokeFrom != schedule.Closed || n.costs.Knows(r.uid))
+	regular := lifecycle.Regular(uint64(r.inc.rec.Seq), s.wokeFrom != schedule.Closed || n.costs.Knows(r.uid))
 	fits := own.Holds+lacks <= n.table.Memory()/2
-	s.costly = regular && fits && conduct.WorthFilling(own, n.costs.Heaviest(r.template), lacks)
+	s.costly = regular && fits && lifecycle.WorthFilling(own, n.costs.Heaviest(r.template), lacks)
 }
 
 func stalled(g Guest) time.Duration {
@@ -423,6 +423,6 @@ func (r *resident) priceLadderLocked(s *schedule.State) {
 		guess := schedule.Guess(schedule.Closed, max(awake, s.Footprint[schedule.Frozen]))
 		s.Cost[schedule.Closed] = max(s.Cost[schedule.Closed], guess, 3*s.Cost[schedule.Parked])
 		s.Whole = true
-		r.patience = conduct.Patience(s.Cost, s.Rung)
+		r.patience = lifecycle.Patience(s.Cost, s.Rung)
 	}
 }

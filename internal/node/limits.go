@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 // serveLimits changes the limits of an actor that this node holds. Such a change has no place in the mailbox,
@@ -50,7 +50,7 @@ func (r *resident) setLimits(l *letter) error {
 	if l.ctx.Err() != nil || r.inc == nil || l.Fence() != r.inc.rec.Fence {
 		return &peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had moved"}
 	}
-	step, err := lease.SetLimits(r.inc.rec, l.Limits)
+	step, err := ownership.SetLimits(r.inc.rec, l.Limits)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/schedule"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
 // SetMemory replaces Config.Memory, as what the rest of the node needs changes.

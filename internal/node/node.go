@@ -5,6 +5,9 @@
 // all its decisions and all its registry transactions, one at a time. Requests
 // and uploads run in goroutines of their own, and report back under Node.mu,
 // which is the package's only lock.
+//
+// It may import policy, telemetry and support/wait. Only node/instance, below it, also
+// imports storage, sandbox, support and agent/protocol.
 package node
 
 import (
@@ -18,17 +21,17 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/metrics"
-	"github.com/torpor-dev/torpor/internal/output"
-	"github.com/torpor-dev/torpor/internal/overview"
-	"github.com/torpor-dev/torpor/internal/peer"
-	"github.com/torpor-dev/torpor/internal/schedule"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
+	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
+	"github.com/torpor-dev/torpor/internal/telemetry/overview"
 )
 
 // Registry is the part of *registry.Registry that a node needs.
 type Registry interface {
-	Apply(ctx context.Context, s lease.Step) (actor.Record, []actor.Entry, error)
+	Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error)
 	Confirm(ctx context.Context, rec actor.Record) error
 	CatalogMark() int64
 	CatalogTrouble() error
@@ -161,7 +164,7 @@ type Config struct {
 	Link     Link // nil if it is never slow
 
 	// PlanFork returns the step that makes offspring of a record's head.
-	PlanFork func(context.Context, actor.Record, actor.Offspring) (lease.Step, error)
+	PlanFork func(context.Context, actor.Record, actor.Offspring) (ownership.Step, error)
 
 	Workers         int
 	Memory          int64 // bytes of RAM for all guests, running or frozen
@@ -174,7 +177,7 @@ type Config struct {
 	HandOver func(ctx context.Context, rec actor.Record, until time.Time) error
 
 	// OutputKey is needed if guests are Printers.
-	OutputKey output.Key
+	OutputKey guestlog.Key
 
 	// Passed is told of each step of a save: "cut", "packs" and "commit"; and of each "fork".
 	// It is also told of each move of a guest: "lower", "prefetch" and "fill". Fault tests crash the node there.

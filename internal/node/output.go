@@ -4,18 +4,18 @@ import (
 	"context"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/output"
+	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
 // Printer is a Guest that keeps its stdout and stderr.
 type Printer interface {
 	// Output has all that the guest wrote before the call, as far as there is room. It may be called after Close.
-	Output() *output.Buffer
+	Output() *guestlog.Buffer
 }
 
 // Output returns what an incarnation's guest has written from a position on, once that has passed the gate.
 // It wakes nothing. There is none if the incarnation has not yet got a guest, or if the registry knows of its end.
-func (n *Node) Output(ctx context.Context, uid actor.UID, fence actor.Fence, from output.Position) ([]output.Chunk, error) {
+func (n *Node) Output(ctx context.Context, uid actor.UID, fence actor.Fence, from guestlog.Position) ([]guestlog.Chunk, error) {
 	var inc *incarnation
 	n.mu.Lock()
 	if r := n.residents[uid]; r != nil {
@@ -51,5 +51,5 @@ func (inc *incarnation) lastWords() []byte {
 	if inc.printer == nil {
 		return nil
 	}
-	return inc.n.cfg.OutputKey.Seal(inc.lease.UID, inc.printer.Output().Since(output.Position{Fence: inc.lease.Fence}))
+	return inc.n.cfg.OutputKey.Seal(inc.lease.UID, inc.printer.Output().Since(guestlog.Position{Fence: inc.lease.Fence}))
 }

@@ -6,12 +6,12 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/output"
+	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
-type printer struct{ output.Buffer }
+type printer struct{ guestlog.Buffer }
 
-func (p *printer) Output() *output.Buffer { return &p.Buffer }
+func (p *printer) Output() *guestlog.Buffer { return &p.Buffer }
 
 type gate struct {
 	Registry
@@ -34,11 +34,11 @@ func TestLiveOutputPassesTheGate(t *testing.T) {
 	n.residents = map[actor.UID]*resident{{}: {shown: inc}}
 
 	p.Write([]byte("in time"))
-	if got, err := n.Output(t.Context(), actor.UID{}, 1, output.Position{}); string(output.Text(got)) != "in time" || err != nil {
-		t.Errorf("got %q (%v)", output.Text(got), err)
+	if got, err := n.Output(t.Context(), actor.UID{}, 1, guestlog.Position{}); string(guestlog.Text(got)) != "in time" || err != nil {
+		t.Errorf("got %q (%v)", guestlog.Text(got), err)
 	}
 	verdict = actor.ErrFenced
-	if got, err := n.Output(t.Context(), actor.UID{}, 1, output.Position{}); got != nil || !errors.Is(err, actor.ErrFenced) {
-		t.Errorf("once fenced, got %q (%v)", output.Text(got), err)
+	if got, err := n.Output(t.Context(), actor.UID{}, 1, guestlog.Position{}); got != nil || !errors.Is(err, actor.ErrFenced) {
+		t.Errorf("once fenced, got %q (%v)", guestlog.Text(got), err)
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/conduct"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 )
 
 // A node takes no hint for an actor that it does not have while so many others, for each worker, have no guest and no worker.
@@ -41,7 +41,7 @@ func (n *Node) Prefetch(_ context.Context, p peer.Prefetch) error {
 	}
 	now := time.Now()
 	trusted := n.predictor.Hint(rec.UID, now)
-	r.hint = hint{record: rec, until: now.Add(conduct.HintFor), doubted: !trusted}
+	r.hint = hint{record: rec, until: now.Add(lifecycle.HintFor), doubted: !trusted}
 	r.poke()
 	if trusted {
 		n.cfg.Metrics.Prefetches.WithLabelValues("taken").Inc()

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/overview"
-	"github.com/torpor-dev/torpor/internal/schedule"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+	"github.com/torpor-dev/torpor/internal/telemetry/overview"
 )
 
 // Report describes the node's workers, queues and wakes, and those of its residents that are in a sample.

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/conduct"
-	"github.com/torpor-dev/torpor/internal/mailbox"
-	"github.com/torpor-dev/torpor/internal/peer"
-	"github.com/torpor-dev/torpor/internal/schedule"
-	"github.com/torpor-dev/torpor/internal/tracing"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+	"github.com/torpor-dev/torpor/internal/policy/mailbox"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
 const (
@@ -70,16 +70,16 @@ type resident struct {
 	resumed bool      // it was resumed here, and has had no request since
 	movable bool      // its last request was ready to try another node
 	revive  bool      // it should run although no letter asks for that
-	growth  conduct.Growth
+	growth  lifecycle.Growth
 
 	// These are zero unless it is idle on a worker.
 	idleSince time.Time
-	computing conduct.Computing
+	computing lifecycle.Computing
 
 	move     *move // in progress
 	standing standing
 	dropped  bool          // a client has parked it, so it stays parked until a request or a hint comes
-	patience time.Duration // see conduct.Patience
+	patience time.Duration // see lifecycle.Patience
 }
 
 func newResident(n *Node, rec actor.Record) *resident {
@@ -99,7 +99,7 @@ func (r *resident) running() bool { return r.guest != nil && !r.frozen }
 
 // view is a copy of what other goroutines change, and of all else that conduct asks.
 type view struct {
-	*conduct.Facts
+	*lifecycle.Facts
 	head     *letter
 	order    schedule.Order
 	closing  time.Time
@@ -118,7 +118,7 @@ func (r *resident) look() view {
 	defer n.mu.Unlock()
 	now := time.Now()
 	v := view{order: n.table.Order(r.uid), closing: n.closing, draining: n.draining, deleted: r.deleted, drops: r.drops}
-	v.Facts = &conduct.Facts{Now: now, Order: v.order, Crowded: n.table.Crowded(), Overdue: n.table.Overdue(r.uid, now), Closing: !n.closing.IsZero(), Pausing: r.pause != nil, Forking: r.fork != nil,
+	v.Facts = &lifecycle.Facts{Now: now, Order: v.order, Crowded: n.table.Crowded(), Overdue: n.table.Overdue(r.uid, now), Closing: !n.closing.IsZero(), Pausing: r.pause != nil, Forking: r.fork != nil,
 		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, GrewAt: r.growth.At(), Yielded: r.yielded,
 		Workers: n.cfg.Workers, Movable: r.movable, Resumed: r.resumed, Revive: r.revive, Fence: r.fence}
 	if len(r.limits) > 0 {
@@ -135,7 +135,7 @@ func (r *resident) look() view {
 	v.ComputingUntil = r.computing.Until()
 	v.Move = n.table.Move(r.uid)
 	v.hinted = r.hint.record
-	v.Rise = conduct.Rise{HintedUntil: r.hint.until, Doubted: r.hint.doubted, Costly: r.standing.costly}
+	v.Rise = lifecycle.Rise{HintedUntil: r.hint.until, Doubted: r.hint.doubted, Costly: r.standing.costly}
 	if !r.dropped && len(r.drops) == 0 && r.standing.awake > 0 { // It has been lowered before.
 		v.Rise.DueAt = n.predictor.Due(r.uid)
 	}
@@ -146,12 +146,12 @@ func (r *resident) look() view {
 	}
 	if slot := r.box.Head(); slot != nil {
 		l := slot.Value
-		v.head, v.Head = l, &conduct.Letter{Pause: l.Kind == peer.Pause || l.Kind == peer.Fork, Held: l.Record.Held(), Fence: l.Fence(),
+		v.head, v.Head = l, &lifecycle.Letter{Pause: l.Kind == peer.Pause || l.Kind == peer.Fork, Held: l.Record.Held(), Fence: l.Fence(),
 			Patience: l.Patience, Arrived: slot.Arrived, Queued: l.queued, Deadline: l.deadline}
 	}
 	if inc := r.inc; inc != nil {
 		v.activity = inc.activity
-		v.Inc = &conduct.Incarnation{Fence: inc.rec.Fence, Epoch: inc.epoch, Unbegun: inc.unbegun, Working: inc.working,
+		v.Inc = &lifecycle.Incarnation{Fence: inc.rec.Fence, Epoch: inc.epoch, Unbegun: inc.unbegun, Working: inc.working,
 			Finishing: inc.working > 0 && !v.Reached(inc.finishByLocked(now)), Open: inc.open,
 			HoldUntil: inc.holdUntil, LastBusy: inc.lastBusy, DialAt: inc.dialAt,
 			Dirty: inc.dirty, DueAt: inc.dueAt, Awaited: inc.awaited, Failed: inc.failure != nil, RetryAt: inc.retryAt}
@@ -259,13 +259,13 @@ func (r *resident) watchIdle(idle bool) {
 	meter, ok := r.guest.(Meter)
 	if !ok || !idle {
 		r.idleSince = time.Time{}
-		r.computing = conduct.Computing{}
+		r.computing = lifecycle.Computing{}
 		return
 	}
 	now := time.Now()
 	r.idleSince = cmp.Or(r.idleSince, now)
 	// Requests that follow one another closely do not wait for a sample.
-	if now.Sub(r.idleSince) >= conduct.SampleEvery && r.computing.Due(now) {
+	if now.Sub(r.idleSince) >= lifecycle.SampleEvery && r.computing.Due(now) {
 		r.computing.Sample(meter.CPUTime(), now)
 		if r.move == nil && r.inc != nil {
 			r.judgeFill()

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/conduct"
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/peer"
-	"github.com/torpor-dev/torpor/internal/schedule"
-	"github.com/torpor-dev/torpor/internal/timeline"
-	"github.com/torpor-dev/torpor/internal/tracing"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
+	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
 // save is a cut that is being uploaded. The guest may run meanwhile.
@@ -21,7 +21,7 @@ type save struct {
 	done  chan struct{}
 	span  *tracing.Span
 	// These are complete once done is closed.
-	checkpoint lease.Checkpoint
+	checkpoint ownership.Checkpoint
 	err        error
 }
 
@@ -111,7 +111,7 @@ func (r *resident) traceSave(began time.Time) *tracing.Span {
 // there can be none, and the actor must not go on acknowledging what it is bound to lose.
 func (r *resident) saveFailed(err error) {
 	inc := r.inc
-	inc.dirty, inc.failure, inc.retryAt = true, err, time.Now().Add(conduct.SaveRetry)
+	inc.dirty, inc.failure, inc.retryAt = true, err, time.Now().Add(lifecycle.SaveRetry)
 	r.n.cfg.Metrics.SaveFailures.Inc()
 	if errors.Is(err, actor.ErrDamaged) {
 		inc.end(err)
@@ -171,16 +171,16 @@ func (r *resident) stepCommit(v view) bool {
 }
 
 // commitStep returns the step that makes a checkpoint complete.
-func (r *resident) commitStep(v view, c lease.Checkpoint, now time.Time) lease.Step {
+func (r *resident) commitStep(v view, c ownership.Checkpoint, now time.Time) ownership.Step {
 	rec := r.inc.rec
 	switch {
 	case c.Build == "": // only a reboot halts a guest, and it stays until the incarnation ends
-		return timeline.Rebooted(rec, lease.Reboot(rec, c, v.reboot.Reboot), now)
+		return timeline.Rebooted(rec, ownership.Reboot(rec, c, v.reboot.Reboot), now)
 	case v.MayRelease():
 		c.Busy = false // a hold ends here
-		return timeline.Committed(rec, lease.CommitAndRelease(rec, c), now)
+		return timeline.Committed(rec, ownership.CommitAndRelease(rec, c), now)
 	}
-	return timeline.Committed(rec, lease.Commit(rec, c), now)
+	return timeline.Committed(rec, ownership.Commit(rec, c), now)
 }
 
 // stepRelease ends an incarnation that could not end with its last commit.
@@ -189,7 +189,7 @@ func (r *resident) stepRelease(v view) bool {
 		return false
 	}
 	rec := r.inc.rec
-	if r.apply(timeline.Committed(rec, lease.CommitAndRelease(rec, lease.Checkpoint{Head: rec.Head, Seq: rec.Seq}), time.Now())) {
+	if r.apply(timeline.Committed(rec, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: rec.Head, Seq: rec.Seq}), time.Now())) {
 		r.released()
 	}
 	return true

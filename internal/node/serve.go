@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/conduct"
-	"github.com/torpor-dev/torpor/internal/mailbox"
-	"github.com/torpor-dev/torpor/internal/peer"
-	"github.com/torpor-dev/torpor/internal/tracing"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+	"github.com/torpor-dev/torpor/internal/policy/mailbox"
+	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
 // letter is an attempt in a mailbox. Whoever takes it out sends on next, once.
@@ -96,7 +96,7 @@ func (n *Node) serve(ctx context.Context, a *peer.Attempt, span *tracing.Span, e
 			r.withdraw(l, peer.Stale, "an earlier request was withdrawn")
 		case <-expired.C:
 			if !r.expire(l, graced) {
-				expired.Reset(conduct.WakeGrace)
+				expired.Reset(lifecycle.WakeGrace)
 				continue
 			}
 		}
@@ -105,7 +105,7 @@ func (n *Node) serve(ctx context.Context, a *peer.Attempt, span *tracing.Span, e
 	}
 }
 
-// expire refuses a letter whose time is up, unless it should get conduct.WakeGrace.
+// expire refuses a letter whose time is up, unless it should get lifecycle.WakeGrace.
 func (r *resident) expire(l *letter, graced bool) bool {
 	r.n.mu.Lock()
 	defer r.n.mu.Unlock()

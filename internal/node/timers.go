@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
 // A guest sets, moves and cancels timers with a header of its response. A crash may take the guest

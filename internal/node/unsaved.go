@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/conduct"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 )
 
 // noWorker is what a letter is told if its actor could not be woken. Actors that cannot be saved may be the reason.
@@ -72,13 +72,13 @@ func (r *resident) watchCatalog(v view) {
 	}()
 }
 
-// saveOverdueLocked is conduct.Facts.SaveOverdue, for goroutines other than the resident's.
+// saveOverdueLocked is lifecycle.Facts.SaveOverdue, for goroutines other than the resident's.
 func (r *resident) saveOverdueLocked(now time.Time) bool {
 	if r.shown == nil {
 		return false
 	}
 	unsavedAt := r.shown.oldestUnsavedLocked()
-	return !unsavedAt.IsZero() && !now.Before(conduct.SaveDeadline(unsavedAt, r.n.cfg.CheckpointEvery))
+	return !unsavedAt.IsZero() && !now.Before(lifecycle.SaveDeadline(unsavedAt, r.n.cfg.CheckpointEvery))
 }
 
 // whyHeldLocked says why a letter was not delivered in time. The resident may be stuck in a cut, so this does not wait for it.

@@ -10,7 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 func noActor(id actor.ID) error {
@@ -245,7 +245,7 @@ func (r *Registry) deletionTxn(ctx context.Context, rec actor.Record, tombstoneV
 	if mayHavePacks {
 		g := actor.Garbage{Owner: rec.UID, Deleted: rec.Head.Root, Lent: rec.Lent, Unpin: rec.Origin.Pin}
 		if rec.Held() {
-			g.Orphans = lease.FirstOrphan(rec)
+			g.Orphans = ownership.FirstOrphan(rec)
 		}
 		ops = append(ops, putGarbage(g, rec.Revision))
 		ops = append(ops, releasePin(rec.Origin, rec.UID)...)

@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
-	"github.com/torpor-dev/torpor/internal/registry/seen"
+	"github.com/torpor-dev/torpor/internal/registry/logmark"
 )
 
 // Catalog has the calls with which package catalog copies the registry into the store.
@@ -190,10 +190,10 @@ func markReaches(revision int64) *pb.Compare {
 }
 
 // PointAfter returns a committed place in the raft log that is no earlier than revision.
-func (c Catalog) PointAfter(ctx context.Context, revision int64) (seen.Point, error) {
+func (c Catalog) PointAfter(ctx context.Context, revision int64) (logmark.Point, error) {
 	if c.r.mark.latestRevision() < revision {
 		if _, err := c.State(ctx); err != nil {
-			return seen.Point{}, err
+			return logmark.Point{}, err
 		}
 	}
 	return c.r.pool.witness.furthest(), nil

@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 // The bytes in this file are what registries and catalogs hold. If one of these tests fails, the stored format has changed.
@@ -99,7 +99,7 @@ func TestTheStoredFormOfGarbageAndPins(t *testing.T) {
 }
 
 func TestTheStampOfAStep(t *testing.T) {
-	step := lease.Step{Record: fullRecord(), Clear: 5, Alive: ann, Gone: bob}
+	step := ownership.Step{Record: fullRecord(), Clear: 5, Alive: ann, Gone: bob}
 	step.Add = &actor.Entry{Seq: 9}
 	step.Garbage = &actor.Garbage{Owner: ownUID}
 	got := stampOf(step)

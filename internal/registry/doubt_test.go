@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 func dump(t *testing.T, r *Registry) (lines []string) {
@@ -64,10 +64,10 @@ func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
 		replay()
 		rec, created, err := r.Create(ctx, "a", "new")
 		equal(t, "created", []any{created, err}, []any{true, nil})
-		rec = first(r.Apply(ctx, lease.Activate(rec, ann)))
+		rec = first(r.Apply(ctx, ownership.Activate(rec, ann)))
 		rec = first(r.Apply(ctx, deliver(rec, 1)))
-		rec = first(r.Apply(ctx, lease.Abandon(rec)))
-		rec, entries, err := r.Apply(ctx, lease.Activate(rec, ann))
+		rec = first(r.Apply(ctx, ownership.Abandon(rec)))
+		rec, entries, err := r.Apply(ctx, ownership.Activate(rec, ann))
 		equal(t, "the entries", []any{len(entries), err}, []any{1, nil})
 		equal(t, "the record", first(plain.Get(ctx, "a")), rec)
 		replay()
@@ -139,8 +139,8 @@ func TestAStaleStepAndACollectedNoteSpoilNoBatch(t *testing.T) {
 	join(t, r, ann)
 	stale := activate(t, r, "a", ann)
 	bystander := activate(t, r, "b", ann)
-	next := first(r.Apply(ctx, lease.Abandon(stale)))
-	first(r.Apply(ctx, lease.Activate(next, ann)))
+	next := first(r.Apply(ctx, ownership.Abandon(stale)))
+	first(r.Apply(ctx, ownership.Activate(next, ann)))
 	note := first(r.Notes(ctx, 0, 1, "", 1))[0]
 
 	// With every lane taken, whatever is queued travels together.
@@ -148,7 +148,7 @@ func TestAStaleStepAndACollectedNoteSpoilNoBatch(t *testing.T) {
 	var errs [3]error
 	var calls sync.WaitGroup
 	var collected atomic.Int64
-	calls.Go(func() { _, _, errs[0] = r.Apply(ctx, lease.Abandon(stale)) })
+	calls.Go(func() { _, _, errs[0] = r.Apply(ctx, ownership.Abandon(stale)) })
 	calls.Go(func() { _, _, errs[1] = r.Apply(ctx, deliver(bystander, 1)) })
 	calls.Go(func() { errs[2] = r.Collected(ctx, note); collected.Add(1) })
 	eventually(t, "all are queued or done", func() bool {

@@ -6,18 +6,18 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 // PlanFork returns the step that makes the forks and the snapshot that are wanted from rec's head.
 // packs lists the packs that a checkpoint names. The error is actor.ErrFenced if the actor has been deleted.
 func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Offspring,
-	packs func(context.Context, actor.Root) ([]actor.PackID, error)) (lease.Step, error) {
+	packs func(context.Context, actor.Root) ([]actor.PackID, error)) (ownership.Step, error) {
 	t, err := r.TemplateOf(ctx, rec)
 	if actor.CodeOf(err) == actor.NotFound {
-		return lease.Step{}, actor.ErrFenced
+		return ownership.Step{}, actor.ErrFenced
 	}
-	b := lease.Birth{Offspring: want, Spec: rec.Spec(t), Root: rec.Head.Root, Build: rec.Head.Build}
+	b := ownership.Birth{Offspring: want, Spec: rec.Spec(t), Root: rec.Head.Root, Build: rec.Head.Build}
 	if b.Root.IsZero() && want.Snapshot != "" {
 		// The actor has never been saved, so its snapshot is that of its template.
 		b.Root = t.Root
@@ -30,12 +30,12 @@ func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Of
 			_, err = newPin(b.Root.Pack, b.Packs)
 		}
 	}
-	return lease.Fork(rec, b), err
+	return ownership.Fork(rec, b), err
 }
 
 // forkTxn makes all of a step's forks and its snapshot, or none of them if a name is taken. The step that
 // holds this transaction happens either way, which makes its late copies fail. Unborn tells the outcome.
-func forkTxn(source actor.Record, b lease.Birth) (*pb.TxnRequest, error) {
+func forkTxn(source actor.Record, b ownership.Birth) (*pb.TxnRequest, error) {
 	origin := actor.Origin{Source: source.UID, Checkpoint: source.Head.Epoch, Rollbacks: source.Rollbacks, Pin: b.Root.Pack}
 	txn := new(pb.TxnRequest)
 	var ops []*pb.RequestOp

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 func packs(owner actor.UID, count int) (ids []actor.PackID) {
@@ -20,7 +20,7 @@ func packs(owner actor.UID, count int) (ids []actor.PackID) {
 // bear gives a held actor a head that names some packs, and makes offspring of it.
 func bear(ctx context.Context, r *Registry, rec actor.Record, want actor.Offspring, named []actor.PackID) (actor.Record, error) {
 	head := actor.Head{Epoch: rec.Epoch, Root: actor.Root{Pack: named[len(named)-1], Length: 1}}
-	rec = first(r.Apply(ctx, lease.Commit(rec, lease.Checkpoint{Head: head, Seq: rec.Seq})))
+	rec = first(r.Apply(ctx, ownership.Commit(rec, ownership.Checkpoint{Head: head, Seq: rec.Seq})))
 	step, err := r.PlanFork(ctx, rec, want, func(context.Context, actor.Root) ([]actor.PackID, error) { return named, nil })
 	if err != nil {
 		return rec, err

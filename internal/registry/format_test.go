@@ -6,8 +6,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/torpor-dev/torpor/internal/registry/member"
-	"github.com/torpor-dev/torpor/internal/registry/seen"
+	"github.com/torpor-dev/torpor/internal/registry/logmark"
+	"github.com/torpor-dev/torpor/internal/registry/server"
 )
 
 // A member that still runs an older Torpor has a registry with no name for the cluster.
@@ -15,10 +15,10 @@ func TestAClientRefusesARegistryInAnOldFormat(t *testing.T) {
 	r, ctx := start(t)
 	revision := must(r.run(ctx, del(clusterKey))).Header.Revision
 
-	if _, err := Connect(ctx, r.pool.seeds, keys, "", nil); !errors.Is(err, seen.ErrOldFormat) {
+	if _, err := Connect(ctx, r.pool.seeds, keys, "", nil); !errors.Is(err, logmark.ErrOldFormat) {
 		t.Errorf("Connect says %v", err)
 	}
-	if _, err := ConnectToRebuild(ctx, r.pool.seeds, keys); !errors.Is(err, seen.ErrOldFormat) {
+	if _, err := ConnectToRebuild(ctx, r.pool.seeds, keys); !errors.Is(err, logmark.ErrOldFormat) {
 		t.Errorf("ConnectToRebuild says %v", err)
 	}
 	equal(t, "the registry's revision", must(r.read(ctx, get(identityKey))).Header.Revision, revision)
@@ -28,7 +28,7 @@ func TestAClientRefusesARegistryInAnOldFormat(t *testing.T) {
 func TestAHalfRebuiltRegistryIsNotTakenForAnOldOne(t *testing.T) {
 	ctx := t.Context()
 	dir := t.TempDir()
-	m := must(member.Start(ctx, member.Config{Dir: dir, Keys: keys}))
+	m := must(server.Start(ctx, server.Config{Dir: dir, Keys: keys}))
 	r := dial(t, m.Addr())
 	check(r.become(ctx, rebuilding+"interrupted"))
 	check(r.deleteAll(ctx))

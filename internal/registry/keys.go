@@ -6,7 +6,7 @@ import (
 	"hash/crc32"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/registry/seen"
+	"github.com/torpor-dev/torpor/internal/registry/logmark"
 )
 
 // Each line gives the rest of the key, and then the value. Numbers and uids in keys are big-endian bytes.
@@ -56,23 +56,23 @@ const (
 // These say how far the store's catalog has come. See catalog.go.
 const (
 	catalogPrefix = "m/"
-	claimKey      = "m/claim"      // → the latest claim's ID; the key's version counts the claims
-	generationKey = "m/generation" // → a number
-	markKey       = seen.MarkKey   // → Mark
-	troubleKey    = "m/trouble"    // → why the store refuses the catalog
-	writerKey     = "m/writer"     // → the writer's name, or nothing
+	claimKey      = "m/claim"       // → the latest claim's ID; the key's version counts the claims
+	generationKey = "m/generation"  // → a number
+	markKey       = logmark.MarkKey // → Mark
+	troubleKey    = "m/trouble"     // → why the store refuses the catalog
+	writerKey     = "m/writer"      // → the writer's name, or nothing
 )
 
 func workspaceKey(id actor.ID) string { return workspacePrefix + string(id) }
 
 // identityKey has a random value, which a rebuild replaces.
-const identityKey = seen.IdentityKey
+const identityKey = logmark.IdentityKey
 
 // clusterKey has a random value that, unlike the identity, a rebuild keeps.
-const clusterKey = seen.ClusterKey
+const clusterKey = logmark.ClusterKey
 
 // rebuilding begins the identity of a registry that is half rebuilt.
-const rebuilding = seen.Rebuilding
+const rebuilding = logmark.Rebuilding
 
 // family is the tail of a template's uid, which its actors' uids share. So one index
 // finds both an actor by its uid and the users of a template, and a pack's

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/checkpoint/varint"
+	"github.com/torpor-dev/torpor/internal/support/varint"
 )
 
 const (

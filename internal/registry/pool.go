@@ -24,9 +24,9 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/torpor-dev/torpor/internal/registry/seen"
-	"github.com/torpor-dev/torpor/internal/trust"
-	"github.com/torpor-dev/torpor/internal/wait"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/registry/logmark"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 const (
@@ -234,7 +234,7 @@ func (p *pool) txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, erro
 		before := p.witness.furthest()
 		resp, err := pb.NewKVClient(c).Txn(ctx, t, grpc.Trailer(&trailer))
 		if err == nil && len(t.Success) > 0 { // A member that is behind may answer an empty transaction by itself.
-			err = p.witness.hear(before, seen.In(trailer))
+			err = p.witness.hear(before, logmark.In(trailer))
 		}
 		return resp, err
 	})
@@ -265,7 +265,7 @@ func call[T any](ctx context.Context, p *pool, fn func(context.Context, *grpc.Cl
 		try, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		sent := time.Now()
-		value, err := fn(metadata.AppendToOutgoingContext(try, seen.Key, p.witness.furthest().String()), c)
+		value, err := fn(metadata.AppendToOutgoingContext(try, logmark.Key, p.witness.furthest().String()), c)
 		select {
 		case answers <- answer{c, value, err, time.Since(sent)}:
 		case <-ctx.Done():

@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
-	"github.com/torpor-dev/torpor/internal/wait"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // copies makes a call on fake time, and returns how many times it was sent.

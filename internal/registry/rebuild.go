@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/timeline"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
 )
 
 const (
@@ -212,7 +212,7 @@ func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
 	case is(recordPrefix):
 		rec, err := decodeRecord(kv)
 		p.Actors++
-		rebuilt := timeline.Rebuilt(rec, lease.Rebuild(rec, p.floor), p.now)
+		rebuilt := timeline.Rebuilt(rec, ownership.Rebuild(rec, p.floor), p.now)
 		return put(c.Key, encodeRecord(rebuilt, stamp{})), err
 
 	case is(templatePrefix):

@@ -9,7 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 // sourceOf stands in for the store's catalog, with the keys that r has now.
@@ -47,7 +47,7 @@ func TestARebuildReusesNothingAndShowsItsRollback(t *testing.T) {
 	}
 	rec := first(r.Apply(ctx, deliver(activate(t, r, "a", ann), 1)))
 	head := actor.Head{Epoch: 1, Root: rootAt(rec.UID, 1, 0)}
-	rec = first(r.Apply(ctx, lease.Commit(rec, lease.Checkpoint{Head: head, Seq: 1})))
+	rec = first(r.Apply(ctx, ownership.Commit(rec, ownership.Checkpoint{Head: head, Seq: 1})))
 	rec = first(r.Apply(ctx, deliver(rec, 2)))
 	tpl := must(r.TemplateOf(ctx, rec))
 	source := sourceOf(ctx, r, 0)
@@ -56,7 +56,7 @@ func TestARebuildReusesNothingAndShowsItsRollback(t *testing.T) {
 	// The first rebuild is over a registry that is in use. The second must leap past the life that followed the first.
 	for i, addr := range []string{r.pool.seeds[0], startMember(t, t.TempDir()).Addr()} {
 		for range 3 {
-			rec = first(r.Apply(ctx, lease.Activate(first(r.Apply(ctx, lease.Abandon(rec))), ann)))
+			rec = first(r.Apply(ctx, ownership.Activate(first(r.Apply(ctx, ownership.Abandon(rec))), ann)))
 			rec = first(r.Apply(ctx, deliver(rec, 3)))
 		}
 		early := dial(t, addr)
@@ -80,7 +80,7 @@ func TestARebuildReusesNothingAndShowsItsRollback(t *testing.T) {
 
 		join(t, r, ann)
 		var entries []actor.Entry
-		rec, entries, err = r.Apply(ctx, lease.Activate(got, ann))
+		rec, entries, err = r.Apply(ctx, ownership.Activate(got, ann))
 		equal(t, "the entries", []any{entries, err}, []any{[]actor.Entry{{Key: [16]byte{2}, Seq: 2, Epoch: 1, Undone: true}}, nil})
 	}
 }
@@ -128,7 +128,7 @@ func TestTheNotesOfTwoGenerationsNeverShareAKey(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)
 	rec := activate(t, r, "a", ann)
-	first(r.Apply(ctx, lease.Abandon(rec)))
+	first(r.Apply(ctx, ownership.Abandon(rec)))
 	must(r.txn(ctx, &pb.TxnRequest{Success: do(put(deletedKey(rec.UID), encodeGarbage(actor.Garbage{Owner: rec.UID})))}))
 
 	r = rebuilt(ctx, t, r)

@@ -7,6 +7,9 @@
 //
 // Registry has the calls for actors, templates, nodes and garbage. Timers, Tokens, Workspaces, ServiceClock and Catalog
 // each have the calls for one further subject, and share the Registry's connections.
+//
+// It and the packages below it may import support, auth, policy and telemetry.
+// They never import storage or sandbox.
 package registry
 
 import (
@@ -24,8 +27,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/registry/seen"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/registry/logmark"
 )
 
 var (
@@ -119,7 +122,7 @@ func (r *Registry) identify(ctx context.Context) error {
 			r.identity = string(one(resp, 1).GetValue())
 			r.cluster = string(one(resp, 2).GetValue())
 			if r.cluster == "" && !r.HalfRebuilt() {
-				return seen.ErrOldFormat
+				return logmark.ErrOldFormat
 			}
 			return nil
 		case strings.Contains(err.Error(), "x509:"):

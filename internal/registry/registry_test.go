@@ -14,10 +14,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
-	"github.com/torpor-dev/torpor/internal/registry/member"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/registry/server"
 )
 
 const secret = "a secret for tests only"
@@ -62,8 +62,8 @@ func dial(t *testing.T, addrs ...string) *Registry {
 	return r
 }
 
-func startMember(t *testing.T, dir string) *member.Member {
-	m := must(member.Start(t.Context(), member.Config{Dir: dir, Keys: keys}))
+func startMember(t *testing.T, dir string) *server.Member {
+	m := must(server.Start(t.Context(), server.Config{Dir: dir, Keys: keys}))
 	t.Cleanup(func() { check(m.Close()) })
 	return m
 }
@@ -92,11 +92,11 @@ func join(t *testing.T, r *Registry, h actor.Holder) *Session {
 }
 
 func activate(t *testing.T, r *Registry, id actor.ID, h actor.Holder) actor.Record {
-	return first(r.Apply(t.Context(), lease.Activate(first(r.Create(t.Context(), id, "box")), h)))
+	return first(r.Apply(t.Context(), ownership.Activate(first(r.Create(t.Context(), id, "box")), h)))
 }
 
-func deliver(rec actor.Record, key byte) lease.Step {
-	return lease.Deliver(rec, actor.Entry{Key: [16]byte{key}, Seq: rec.Seq + 1, Epoch: rec.Epoch})
+func deliver(rec actor.Record, key byte) ownership.Step {
+	return ownership.Deliver(rec, actor.Entry{Key: [16]byte{key}, Seq: rec.Seq + 1, Epoch: rec.Epoch})
 }
 
 func garbage(t *testing.T, r *Registry) (gs []actor.Garbage) {
@@ -120,23 +120,23 @@ func TestAnActorsLife(t *testing.T) {
 	rec = first(r.Apply(ctx, deliver(rec, 2)))
 	dropped := []actor.PackID{{Owner: rec.UID, Fence: 1}}
 	head := actor.Head{Epoch: 1, Root: rootAt(rec.UID, 1, 3)}
-	rec = first(r.Apply(ctx, lease.Commit(rec, lease.Checkpoint{Head: head, Seq: 1, Dropped: dropped})))
+	rec = first(r.Apply(ctx, ownership.Commit(rec, ownership.Checkpoint{Head: head, Seq: 1, Dropped: dropped})))
 	check(r.Confirm(ctx, rec))
 
 	got, alive, err := r.Get(ctx, "a")
 	equal(t, "the record", []any{got, alive, err}, []any{rec, true, nil})
-	_, _, err = r.Apply(ctx, lease.Reap(rec))
+	_, _, err = r.Apply(ctx, ownership.Reap(rec))
 	equal(t, "reaping from a live node", err, ErrAlive)
 
 	check(session.Leave(ctx))
 	_, alive, _ = r.Get(ctx, "a")
 	equal(t, "alive", alive, false)
-	reaped := first(r.Apply(ctx, lease.Reap(rec)))
+	reaped := first(r.Apply(ctx, ownership.Reap(rec)))
 	equal(t, "a late confirm", r.Confirm(ctx, rec), actor.ErrFenced)
 	_, _, err = r.Apply(ctx, deliver(rec, 3))
 	equal(t, "a late delivery", err, actor.ErrFenced)
 
-	rec, entries, err := r.Apply(ctx, lease.Activate(reaped, bob))
+	rec, entries, err := r.Apply(ctx, ownership.Activate(reaped, bob))
 	equal(t, "the entries", []any{entries, err}, []any{[]actor.Entry{{Key: [16]byte{2}, Seq: 2, Epoch: 1, Undone: true}}, nil})
 	equal(t, "the last record", must(r.Delete(ctx, "a")), rec)
 	equal(t, "a confirm after deletion", r.Confirm(ctx, rec), actor.ErrFenced)
@@ -158,7 +158,7 @@ func TestARepeatedStepIsRecognised(t *testing.T) {
 	r, ctx := start(t)
 	join(t, r, ann)
 	rec := first(r.Apply(ctx, deliver(activate(t, r, "a", ann), 1)))
-	step := lease.Activate(first(r.Apply(ctx, lease.Abandon(rec))), ann)
+	step := ownership.Activate(first(r.Apply(ctx, ownership.Abandon(rec))), ann)
 	rec, entries, _ := r.Apply(ctx, step)
 	again, sameEntries, err := r.Apply(ctx, step)
 	equal(t, "the repeat", []any{again, sameEntries, len(entries), err}, []any{rec, entries, 1, nil})
@@ -182,7 +182,7 @@ func TestOneOfManyActivationsWins(t *testing.T) {
 		rec := first(r.Create(ctx, actor.ID(fmt.Sprint("a", i)), "box"))
 		for _, h := range holders {
 			wg.Go(func() {
-				if _, _, err := r.Apply(ctx, lease.Activate(rec, h)); err == nil {
+				if _, _, err := r.Apply(ctx, ownership.Activate(rec, h)); err == nil {
 					wins.Add(1)
 				} else if err != actor.ErrFenced {
 					t.Error(err)
@@ -330,7 +330,7 @@ func TestALaterBootDisplacesAnEarlierOne(t *testing.T) {
 	if err := r.Confirm(brief, rec); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("the displaced boot's confirm says %v", err)
 	}
-	first(r.Apply(ctx, lease.Reap(rec)))
+	first(r.Apply(ctx, ownership.Reap(rec)))
 	eventually(t, "only the later boot is listed", func() bool {
 		return slices.Equal(nodes.Load().([]actor.Node), []actor.Node{{Holder: later}})
 	})
@@ -381,7 +381,7 @@ func TestEveryLostRangeIsKeptOutsideTheRecord(t *testing.T) {
 	var want []actor.SeqRange
 	for i := range 1100 {
 		// Only the crashes that fill a page, and the last, need to reach the registry.
-		s := lease.Abandon(deliver(lease.Activate(rec, ann).Record, 1).Record)
+		s := ownership.Abandon(deliver(ownership.Activate(rec, ann).Record, 1).Record)
 		rec = s.Record
 		if s.LostPage != nil || i == 1099 {
 			rec = first(r.Apply(ctx, s))
@@ -413,7 +413,7 @@ func TestCrashOutputsShareAFixedNumberOfSlots(t *testing.T) {
 	var recs []actor.Record
 	latest := map[span]actor.ID{}
 	for _, id := range ids {
-		s := lease.Abandon(activate(t, r, id, ann))
+		s := ownership.Abandon(activate(t, r, id, ann))
 		s.LastWords = []byte(id)
 		recs = append(recs, first(r.Apply(ctx, s)))
 		latest[crashOutputSlot(s.Record)] = id

@@ -13,7 +13,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
-	"github.com/torpor-dev/torpor/internal/wait"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // beatsPerLease is how many heartbeats a node sends in the time of one lease, so that several may be lost. It is a judgement.

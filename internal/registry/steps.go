@@ -9,8 +9,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/wait"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // leasePoll is how often a step or a confirm looks for a lease that it waits for. It is a judgement.
@@ -22,7 +22,7 @@ const leasePoll = 50 * time.Millisecond
 //
 // Equal steps are one step: to settle one that is in doubt, apply it again. Entries
 // come in order of seq, and are marked Undone if the record has settled them.
-func (r *Registry) Apply(ctx context.Context, s lease.Step) (actor.Record, []actor.Entry, error) {
+func (r *Registry) Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error) {
 	rec := s.Record
 	if rec.Revision <= 0 { // The condition would match a record that is absent.
 		return actor.Record{}, nil, actor.ErrFenced
@@ -64,7 +64,7 @@ func (r *Registry) Apply(ctx context.Context, s lease.Step) (actor.Record, []act
 }
 
 // stampOf hashes all of a step, since two steps that spend different request ids can write equal records.
-func stampOf(s lease.Step) stamp {
+func stampOf(s ownership.Step) stamp {
 	e := encoder{encodeRecord(s.Record, stamp{})}
 	e.Uint(uint64(s.Record.Revision))
 	e.Uint(uint64(s.Clear))
@@ -87,7 +87,7 @@ func stampOf(s lease.Step) stamp {
 
 // stepTxn returns the transaction for a step, whose record is encoded as value. If the transaction fails, it reads
 // the record and the key of the Gone holder. Both branches end by reading the entries, if the step wants them.
-func stepTxn(s lease.Step, value []byte) *pb.TxnRequest {
+func stepTxn(s ownership.Step, value []byte) *pb.TxnRequest {
 	key := recordKey(s.Record.ID)
 	uid := s.Record.UID
 	txn := &pb.TxnRequest{
@@ -126,7 +126,7 @@ func stepTxn(s lease.Step, value []byte) *pb.TxnRequest {
 }
 
 // withEntries returns Apply's results, from the answer to stepTxn.
-func withEntries(s lease.Step, rec actor.Record, resp *pb.TxnResponse) (actor.Record, []actor.Entry, error) {
+func withEntries(s ownership.Step, rec actor.Record, resp *pb.TxnResponse) (actor.Record, []actor.Entry, error) {
 	if !s.WantEntries {
 		return rec, nil, nil
 	}

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 var noon = time.Date(2031, 5, 1, 12, 0, 0, 0, time.UTC)
@@ -77,7 +77,7 @@ func TestAGuestHasOnlyItsOwnTimers(t *testing.T) {
 		many[i] = actor.Timer{Name: fmt.Sprint(i), Seq: 4}
 	}
 	equal(t, "too many", actor.CodeOf(r.AddGuestTimers(ctx, rec, many)), actor.TooLarge)
-	first(r.Apply(ctx, lease.Abandon(rec)))
+	first(r.Apply(ctx, ownership.Abandon(rec)))
 	equal(t, "a fenced guest's", r.AddGuestTimers(ctx, rec, many[:1]), actor.ErrFenced)
 	equal(t, "the timers after both", len(must(r.Timers().List(ctx, rec))), 2)
 }

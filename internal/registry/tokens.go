@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/token"
+	"github.com/torpor-dev/torpor/internal/auth/token"
 )
 
 // Token is the note that a token was issued. The token itself is stored nowhere.

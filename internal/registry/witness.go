@@ -15,9 +15,9 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/registry/seen"
-	"github.com/torpor-dev/torpor/internal/wait"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/logmark"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // ErrWentBack means that the registry has forgotten what it once told this client.
@@ -31,7 +31,7 @@ const forgotten = math.MaxUint64
 const readStoreFor = time.Minute
 
 // StoreReader returns how far the store's catalog says that the registry's log had come. It asks no registry.
-type StoreReader func(context.Context) (seen.Point, error)
+type StoreReader func(context.Context) (logmark.Point, error)
 
 // witness tells members that are starting how far the registry's log had come. See package logmark.
 type witness struct {
@@ -41,20 +41,20 @@ type witness struct {
 	log       *slog.Logger
 
 	mu      sync.Mutex
-	point   seen.Point        // point is the furthest that any answer has shown.
+	point   logmark.Point     // point is the furthest that any answer has shown.
 	answers map[string]string // answers has the answer to each member's latest question, by the member's address.
 	reading map[string]bool   // reading has the members for which the store is being read.
 	closed  bool              // closed is set once no more readings may start.
 }
 
-func (w *witness) furthest() seen.Point {
+func (w *witness) furthest() logmark.Point {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.point
 }
 
 // hear takes in the answer to a linearizable call, which began when the witness had seen before.
-func (w *witness) hear(before, now seen.Point) error {
+func (w *witness) hear(before, now logmark.Point) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if now.Registry != 0 && now.Registry == before.Registry && now.Index < before.Index {
@@ -73,14 +73,14 @@ func (w *witness) intercept(ctx context.Context, method string, req, reply any, 
 	answer := w.answers[member]
 	w.mu.Unlock()
 	if answer != "" {
-		ctx = metadata.AppendToOutgoingContext(ctx, seen.AnswerKey, answer)
+		ctx = metadata.AppendToOutgoingContext(ctx, logmark.AnswerKey, answer)
 	}
 	var trailer metadata.MD
 	err := invoke(ctx, method, req, reply, c, append(slices.Clip(options), grpc.Trailer(&trailer))...)
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	questions := trailer[seen.QuestionKey]
+	questions := trailer[logmark.QuestionKey]
 	switch {
 	case err == nil:
 		delete(w.answers, member)
@@ -104,7 +104,7 @@ func (w *witness) answer(member, question string) {
 	defer w.mu.Unlock()
 	delete(w.reading, member)
 	if err == nil {
-		w.answers[member] = seen.Answer(question, p)
+		w.answers[member] = logmark.Answer(question, p)
 	}
 }
 
@@ -147,7 +147,7 @@ func (r *Registry) countRollback(ctx context.Context, id actor.ID) error {
 		if err != nil {
 			return err
 		}
-		_, _, err = r.Apply(ctx, lease.CountRollback(rec))
+		_, _, err = r.Apply(ctx, ownership.CountRollback(rec))
 		if !errors.Is(err, actor.ErrFenced) {
 			return err
 		}

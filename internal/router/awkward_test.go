@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/node"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 func resume(id actor.ID, node string) *Request {
@@ -172,12 +172,12 @@ func TestAnActorThatCrashesAtEachWakeTakesNoWorker(t *testing.T) {
 	a, b := g.create("a"), g.create("b")
 	rec := g.record(a)
 	rec.Exits = actor.Exits{Count: 99, Unasked: 99, At: time.Now().UnixMilli(), Cause: "it is doomed"}
-	rec, _, err := g.registry.Apply(t.Context(), lease.Step{Record: rec})
+	rec, _, err := g.registry.Apply(t.Context(), ownership.Step{Record: rec})
 	g.check(err)
 	req := call(a, "1", "/")
 	req.Wait = time.Second
 	g.wantError(g.do(0, req), actor.NotDelivered)
-	if now := g.record(a); now.Fence != rec.Fence && lease.Rest(rec, time.Now()) > 0 {
+	if now := g.record(a); now.Fence != rec.Fence && ownership.Rest(rec, time.Now()) > 0 {
 		t.Errorf("it was woken: %+v", now)
 	}
 	g.want(g.do(0, call(b, "1", "/")), "1")

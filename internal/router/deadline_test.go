@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/metrics"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
 )
 
 // oneRecord is a router's registry that has one record. Without one, it never answers.
@@ -57,7 +57,7 @@ func (stuckRegistry) TemplateOf(ctx context.Context, _ actor.Record) (actor.Temp
 func TestARefusalWaitsForNothing(t *testing.T) {
 	self := actor.Node{Holder: actor.Holder{Node: "node", Boot: 1}, Workers: 1}
 	asleep := &actor.Record{ID: "a", UID: actor.UID{1}, Revision: 1}
-	held := new(lease.Activate(*asleep, self.Holder).Record)
+	held := new(ownership.Activate(*asleep, self.Holder).Record)
 	log := slog.New(slog.DiscardHandler)
 	silent := func(events ...peer.Event) func(*testing.T) peer.Node {
 		return func(t *testing.T) peer.Node { return silentNode{events: events, until: t.Context().Done()} }
@@ -108,7 +108,7 @@ type slowDeliveries struct {
 	begun, proceed chan struct{}
 }
 
-func (r slowDeliveries) Apply(ctx context.Context, s lease.Step) (actor.Record, []actor.Entry, error) {
+func (r slowDeliveries) Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error) {
 	if s.Add != nil {
 		r.begun <- struct{}{}
 		<-r.proceed

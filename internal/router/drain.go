@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
 // handOverWait is how long a hold that is on its way waits for a worker.

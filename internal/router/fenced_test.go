@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 // fence ends an actor's incarnation in the registry, and tells neither its node nor any router.
@@ -26,7 +26,7 @@ func (g *rig) fence(id actor.ID) error {
 	if err != nil {
 		return err
 	}
-	_, _, err = g.registry.Apply(g.Context(), lease.Abandon(rec))
+	_, _, err = g.registry.Apply(g.Context(), ownership.Abandon(rec))
 	return err
 }
 

@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 // Forks is what a router needs for Fork. See the methods of *registry.Registry.
 type Forks interface {
-	PlanFork(context.Context, actor.Record, actor.Offspring) (lease.Step, error)
+	PlanFork(context.Context, actor.Record, actor.Offspring) (ownership.Step, error)
 	Unborn(ctx context.Context, source actor.UID, want actor.Offspring) (rest actor.Offspring, from actor.Origin, err error)
 }
 

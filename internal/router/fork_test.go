@@ -11,16 +11,16 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
 	"github.com/torpor-dev/torpor/internal/node"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
 )
 
 // forks implements Forks for stand-in guests, whose checkpoints are one pack each.
 type forks struct{ *registry.Registry }
 
-func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.Offspring) (lease.Step, error) {
+func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.Offspring) (ownership.Step, error) {
 	return f.Registry.PlanFork(ctx, rec, want, func(_ context.Context, root actor.Root) ([]actor.PackID, error) {
 		return []actor.PackID{root.Pack}, nil
 	})

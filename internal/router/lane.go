@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/mailbox"
+	"github.com/torpor-dev/torpor/internal/policy/mailbox"
 )
 
 // lane is this router's requests for one actor. Router.mu guards every field.

@@ -5,13 +5,13 @@ import (
 	"errors"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
 // limitAsleep changes the limits of an actor that no node holds. Unless that ends the trip, it should be planned again.
 func (t *trip) limitAsleep(ctx, waiting context.Context, rec actor.Record) (ended bool, err error) {
-	step, err := lease.SetLimits(rec, t.Limits)
+	step, err := ownership.SetLimits(rec, t.Limits)
 	if err != nil {
 		return true, err
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/placement"
+	"github.com/torpor-dev/torpor/internal/policy/placement"
 )
 
 const (

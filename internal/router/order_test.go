@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
 // The network keeps an attempt until its router has given it up, and a later request has been delivered.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/peer"
-	"github.com/torpor-dev/torpor/internal/placement"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/policy/placement"
 )
 
 // Prefetch tells the node that an actor's next request will go to that the request is coming. Every router
@@ -26,7 +26,7 @@ func (r *Router) Prefetch(ctx context.Context, id actor.ID) error {
 		return nil
 	}
 	nodes := r.members.trusted()
-	if rec.Head.Build == "" || lease.Rest(rec, time.Now()) > 0 || len(nodes) == 0 {
+	if rec.Head.Build == "" || ownership.Rest(rec, time.Now()) > 0 || len(nodes) == 0 {
 		return nil
 	}
 	machines := r.cfg.Machines(rec.Home())

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
 // prepareReboot ends the trip if the record shows that this very reboot has happened, or that it must not.

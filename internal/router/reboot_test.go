@@ -12,8 +12,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
-	"github.com/torpor-dev/torpor/internal/peer"
-	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
 func reboot(id actor.ID, key string) *Request {

@@ -4,6 +4,8 @@
 // A router keeps nothing that matters to safety. It reads the actor's record,
 // sends an attempt to the holder, or to a node that it would like to be the
 // holder, and tries again if that is turned back or lost.
+//
+// It may import policy, telemetry, support/wait and node/peer.
 package router
 
 import (
@@ -19,11 +21,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/metrics"
-	"github.com/torpor-dev/torpor/internal/peer"
-	"github.com/torpor-dev/torpor/internal/placement"
-	"github.com/torpor-dev/torpor/internal/timeline"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/policy/placement"
+	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
+	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
 )
 
 const (
@@ -38,7 +40,7 @@ const (
 // Registry is the part of *registry.Registry that a router needs.
 type Registry interface {
 	Get(ctx context.Context, id actor.ID) (rec actor.Record, alive bool, err error)
-	Apply(ctx context.Context, s lease.Step) (actor.Record, []actor.Entry, error)
+	Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error)
 	Delete(ctx context.Context, id actor.ID) (actor.Record, error)
 	AwaitRecorded(ctx context.Context, revision int64) error
 	CatalogMark() int64
@@ -112,7 +114,7 @@ func (r *Router) Lookup(ctx context.Context, id actor.ID) (actor.Record, error) 
 			}
 			continue
 		}
-		reaped, _, err := r.cfg.Registry.Apply(ctx, timeline.Abandoned(rec, lease.Reap(rec), timeline.NodeLost, "", time.Now()))
+		reaped, _, err := r.cfg.Registry.Apply(ctx, timeline.Abandoned(rec, ownership.Reap(rec), timeline.NodeLost, "", time.Now()))
 		if err == nil {
 			r.cfg.Log.Warn("gave up on a dead node's actor", "actor", id, "node", rec.Holder.Node, "unsaved", rec.Unsaved)
 			r.cfg.Metrics.Rollbacks.Add(float64(reaped.Rollbacks - rec.Rollbacks))

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/lease"
-	"github.com/torpor-dev/torpor/internal/mailbox"
-	"github.com/torpor-dev/torpor/internal/peer"
-	"github.com/torpor-dev/torpor/internal/placement"
-	"github.com/torpor-dev/torpor/internal/tracing"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/mailbox"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/policy/placement"
+	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
 const (
@@ -279,7 +279,7 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 		rec = r.remember(t.lane, rec)
 	}
 
-	if rest := lease.Rest(rec, time.Now()); rest > 0 && (t.Kind == peer.Call || t.Kind == peer.Resume) {
+	if rest := ownership.Rest(rec, time.Now()); rest > 0 && (t.Kind == peer.Call || t.Kind == peer.Resume) {
 		if rec.Exits.Unrestorable {
 			return 0, nil, actor.NeedsReboot(t.ID, fmt.Sprintf("checkpoint %d does not wake: %s", rec.Head.Epoch, rec.Exits.Cause))
 		}

@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/cluster"
-	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/trust"
 )
 
 var ctx = context.Background()
@@ -47,7 +47,7 @@ func steps(r *registry.Registry, writers, bytes int, d time.Duration) string {
 			rec.Timeline = must(strings.Repeat("x", bytes), err)
 			for end := time.Now().Add(d); time.Now().Before(end); {
 				began := time.Now()
-				rec, _, err = r.Apply(ctx, lease.Step{Record: rec})
+				rec, _, err = r.Apply(ctx, ownership.Step{Record: rec})
 				took[i] = append(took[i], must(time.Since(began), err))
 			}
 		})
@@ -57,7 +57,7 @@ func steps(r *registry.Registry, writers, bytes int, d time.Duration) string {
 }
 
 func main() {
-	secret := strings.TrimSpace(string(must(os.ReadFile(cluster.SecretPath(os.Args[1])))))
+	secret := strings.TrimSpace(string(must(os.ReadFile(localcluster.SecretPath(os.Args[1])))))
 	r := must(registry.Connect(ctx, os.Args[2:], must(trust.New(secret)), "", nil))
 	for range 3 {
 		fmt.Println("no count: steps:", steps(r, 4, 0, 4*time.Second))

@@ -13,7 +13,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/schedule"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
 const (

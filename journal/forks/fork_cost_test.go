@@ -16,13 +16,13 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/bench/model"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
 func TestForkCost(t *testing.T) {
-	r := ownCluster(t, cluster.Options{Nodes: 1, Workers: 4, Args: append([]string{"--node-cache", "512MiB"}, unharmed...)})
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 4, Args: append([]string{"--node-cache", "512MiB"}, unharmed...)})
 	counter := func(name string) float64 {
 		resp, err := r.Client(0).Do(t.Context(), http.MethodGet, "/metrics", nil, nil)
 		rig.Check(t, err)

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
-	"github.com/torpor-dev/torpor/internal/diskroom"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/support/diskroom"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -24,7 +24,7 @@ func TestTightRecovery(t *testing.T) {
 	rig.Check(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "mode=700,size=2300m"))
 	t.Cleanup(func() { rig.Check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
 	args := []string{"--checkpoint-every", "1s", "--lease", "1m", "--node-memory", "2GiB", "--deny-egress", "0.0.0.0/0"}
-	r := ownCluster(t, cluster.Options{Dir: dir, Nodes: 4, Workers: 4, Args: args})
+	r := ownCluster(t, localcluster.Options{Dir: dir, Nodes: 4, Workers: 4, Args: args})
 	defer unix.Mount("", dir, "", unix.MS_REMOUNT, "size=5g") // so that the cluster can stop, whatever the result
 
 	const rewrite = "head -c 25M /dev/urandom | dd of=/f bs=1M conv=notrunc"

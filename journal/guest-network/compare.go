@@ -1,6 +1,6 @@
 //go:build ignore
 
-// Compare measures internal/wire against the option that lost: a TAP device in a network
+// Compare measures internal/sandbox/network against the option that lost: a TAP device in a network
 // namespace. The guest's side is gVisor's stack in this process, the same for both. As root:
 //
 //	go run journal/guest-network/compare.go wire|tap|tap-jumbo
@@ -29,7 +29,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 
-	"github.com/torpor-dev/torpor/internal/wire"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
 )
 
 type link struct {
@@ -49,8 +49,8 @@ func newWire() link {
 	began := time.Now()
 	fds := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0))
 	unix.SetsockoptInt(fds[1], unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 4<<20)
-	w := must(wire.New(os.NewFile(uintptr(fds[0]), "link"), nil))
-	return link{fds[1], wire.MTU, func() net.Conn { return must(w.Dial(context.Background(), 80)) }, time.Since(began)}
+	w := must(network.New(os.NewFile(uintptr(fds[0]), "link"), nil))
+	return link{fds[1], network.MTU, func() net.Conn { return must(w.Dial(context.Background(), 80)) }, time.Since(began)}
 }
 
 // newTAP's time leaves out the run of ip, which netlink calls would replace, and so flatters it.
@@ -74,11 +74,11 @@ func newTAP(mtu int) link {
 		l.setUp = time.Since(began)
 		ip := exec.Command("ip", "-batch", "-")
 		ip.Stdin = strings.NewReader(fmt.Sprintf("link set tap0 mtu %d up\naddress add %s/30 dev tap0\nneighbour add %s lladdr %s dev tap0\n",
-			mtu, wire.HostIP, wire.GuestIP, wire.GuestMAC))
+			mtu, network.HostIP, network.GuestIP, network.GuestMAC))
 		must(0, ip.Run())
 	})
 	l.dial = func() (c net.Conn) {
-		inside(func() { c = must(net.Dial("tcp", wire.GuestIP.String()+":80")) })
+		inside(func() { c = must(net.Dial("tcp", network.GuestIP.String()+":80")) })
 		return c
 	}
 	return l
@@ -90,8 +90,8 @@ func serve(l link) {
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, arp.NewProtocol},
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol},
 	})
-	s.CreateNIC(1, must(fdbased.New(&fdbased.Options{FDs: []int{l.guestFD}, MTU: uint32(l.mtu), EthernetHeader: true, Address: tcpip.LinkAddress(wire.GuestMAC)})))
-	s.AddProtocolAddress(1, tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: tcpip.AddrFrom4(wire.GuestIP.As4()).WithPrefix()}, stack.AddressProperties{})
+	s.CreateNIC(1, must(fdbased.New(&fdbased.Options{FDs: []int{l.guestFD}, MTU: uint32(l.mtu), EthernetHeader: true, Address: tcpip.LinkAddress(network.GuestMAC)})))
+	s.AddProtocolAddress(1, tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: tcpip.AddrFrom4(network.GuestIP.As4()).WithPrefix()}, stack.AddressProperties{})
 	s.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: 1}})
 	listener := must(gonet.ListenTCP(s, tcpip.FullAddress{Port: 80}, ipv4.ProtocolNumber))
 	go func() {
@@ -128,7 +128,7 @@ func report(what string, n int, once func() time.Duration) {
 
 func main() {
 	newLink := map[string]func() link{
-		"wire": newWire, "tap": func() link { return newTAP(1500) }, "tap-jumbo": func() link { return newTAP(wire.MTU) },
+		"wire": newWire, "tap": func() link { return newTAP(1500) }, "tap-jumbo": func() link { return newTAP(network.MTU) },
 	}[os.Args[1]]
 	report("set-up", 200, func() time.Duration { return newLink().setUp })
 	var m runtime.MemStats

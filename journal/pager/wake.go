@@ -5,7 +5,7 @@
 //
 //	go run journal/pager/wake.go -dir DIR [-node] [-run 4096] [-heap 400]
 //
-// DIR/root is a Debian tree with the two guests of internal/bench/model in it,
+// DIR/root is a Debian tree with the two guests of internal/lab/bench/model in it,
 // and DIR/unlinked is an empty folder.
 package main
 
@@ -27,10 +27,10 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/checkpoint"
-	"github.com/torpor-dev/torpor/internal/sandbox"
-	"github.com/torpor-dev/torpor/internal/store"
-	"github.com/torpor-dev/torpor/internal/wire"
+	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
 var (
@@ -62,7 +62,7 @@ func main() {
 	engine := must(checkpoint.NewEngine(checkpoint.Config{Store: far{must(store.NewFolder(tmp + "/store"))},
 		Dir: tmp + "/cache", CacheBytes: 4 << 30, MemoryBytes: 1 << 30, Log: slog.Default()}))
 	defer engine.Close()
-	pool := must(sandbox.NewPool(sandbox.Config{Builds: *builds, Dir: tmp + "/pool", Spares: 1}))
+	pool := must(gvisor.NewPool(gvisor.Config{Builds: *builds, Dir: tmp + "/pool", Spares: 1}))
 	defer pool.Close()
 	rootDir, unlinked := must(os.Open(filepath.Join(*dir, "root"))), must(os.Open(filepath.Join(*dir, "unlinked")))
 	spec := actor.Spec{Command: []string{"python3", "/guest.py"}, Memory: 4 << 30, CPUs: 2, Processes: 1024}
@@ -103,11 +103,11 @@ func main() {
 
 		began := time.Now()
 		im := must(engine.Open(ctx, actor.UID{1}, root))
-		box := must(pool.Start(ctx, sandbox.Options{Spec: spec, Memory: im.Memory, Build: im.Build(),
+		box := must(pool.Start(ctx, gvisor.Options{Spec: spec, Memory: im.Memory, Build: im.Build(),
 			Files:  func() (*os.File, *os.File, error) { return rootDir, unlinked, nil },
 			Kernel: func() ([]byte, error) { state, _, err := im.Kernel(ctx); return state, err }}))
 		since("restore", began)
-		w := must(wire.New(box.Link(), nil))
+		w := must(network.New(box.Link(), nil))
 		if cycle == 0 {
 			time.Sleep(2 * time.Second)
 			post(w, "fill", map[string]any{"seed": "s", "runs": runs, "run_bytes": runBytes, "files": 0, "file_bytes": 0})
@@ -162,7 +162,7 @@ func cpuTime() float64 {
 	return ns
 }
 
-func post(w *wire.Wire, path string, arg any) {
+func post(w *network.Wire, path string, arg any) {
 	conn := must(w.Dial(context.Background(), 8080))
 	defer conn.Close()
 	body := must(json.Marshal(arg))

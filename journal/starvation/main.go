@@ -28,8 +28,8 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/bench/model"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 )
 
@@ -79,7 +79,7 @@ func main() {
 	defer os.RemoveAll(dir)
 	script := fmt.Sprintf("#!/bin/sh\nexec taskset -c %s %s \"$@\"\n", *cpus, must(filepath.Abs(*program)))
 	check(os.WriteFile(dir+"/confined", []byte(script), 0o700))
-	running := must(cluster.Launch(ctx, cluster.Options{Program: dir + "/confined", Dir: dir + "/cluster", Nodes: *nodes, Workers: *workers,
+	running := must(localcluster.Launch(ctx, localcluster.Options{Program: dir + "/confined", Dir: dir + "/cluster", Nodes: *nodes, Workers: *workers,
 		Args: []string{"--checkpoint-every", "2s", "--node-memory", "4GiB", "--node-cache", "256MiB"}}))
 	defer running.Stop()
 	api := running.Client(0)
@@ -117,7 +117,7 @@ func main() {
 		}()
 	}
 
-	pid := running.Info().Role(cluster.RoleNode)[0].PID
+	pid := running.Info().Role(localcluster.RoleNode)[0].PID
 	ranBefore, waitedBefore := schedulerTimes(pid)
 	calls := make(chan []time.Duration)
 	go func() { calls <- callBystander(api) }()
@@ -144,7 +144,7 @@ func callBystander(api *client.Client) (took []time.Duration) {
 }
 
 // measure keeps one request held for each actor. It returns how long after its wait each refusal came, and counts the outcomes.
-func measure(running *cluster.Running, actors []string) (lateness []time.Duration, codes map[string]int) {
+func measure(running *localcluster.Running, actors []string) (lateness []time.Duration, codes map[string]int) {
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	codes = map[string]int{}

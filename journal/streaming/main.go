@@ -19,10 +19,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/checkpoint"
-	"github.com/torpor-dev/torpor/internal/priority"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/sandbox/pager"
-	"github.com/torpor-dev/torpor/internal/store"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
 const mebibytes = 400
@@ -107,7 +107,7 @@ func load(engine *checkpoint.Engine, root actor.Root) {
 	check(p.Restore(pageMap))
 
 	began, cpu := time.Now(), cpuTime()
-	check(p.Fill(priority.With(context.Background(), priority.Prefetch)))
+	check(p.Fill(iopriority.With(context.Background(), iopriority.Prefetch)))
 	took := time.Since(began).Seconds()
 	fmt.Printf("%.2f GB/s, %.2f ms of CPU for each MiB\n", mebibytes<<20/took/1e9, (cpuTime()-cpu).Seconds()*1000/mebibytes)
 }

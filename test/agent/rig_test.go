@@ -18,7 +18,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/client/agent"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -28,7 +28,7 @@ const patience = rig.Patience
 var poll = rig.Poller{Every: 20 * time.Millisecond, Limit: patience}
 
 // running is the cluster of all the tests. Its lease outlasts a stall of the machine, and only a pause saves an actor.
-var running = &rig.Cluster{Options: cluster.Options{
+var running = &rig.Cluster{Options: localcluster.Options{
 	Nodes:   2,
 	Workers: 16,
 	Args:    []string{"--lease", "1m", "--checkpoint-every", "1h", "--node-memory", "3GiB"},

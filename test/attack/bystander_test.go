@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 	"github.com/torpor-dev/torpor/test/rig"
 )
@@ -24,7 +24,7 @@ const mib = 1 << 20
 // hogCluster is one node, on a small machine: a cgroup, such as systemd would give it.
 type hogCluster struct {
 	testCluster
-	node      cluster.Process
+	node      localcluster.Process
 	machine   cgroup.Group
 	bystander string // bystander is the name of a template.
 }
@@ -43,9 +43,9 @@ func newHogCluster(t *testing.T, memory int64, threads int) hogCluster {
 	launcher := filepath.Join(scratch, rig.NewName("launcher"))
 	rig.Check(t, rig.WriteCgroupLauncher(launcher, machine.JoinFiles()))
 
-	r := hogCluster{machine: machine, testCluster: newCluster(t, cluster.Options{Program: launcher, Nodes: 1, Workers: 4,
+	r := hogCluster{machine: machine, testCluster: newCluster(t, localcluster.Options{Program: launcher, Nodes: 1, Workers: 4,
 		Args: []string{"--node-memory", "1GiB", "--node-cache", "256MiB", "--checkpoint-every", "1s"}})}
-	r.node = r.Info().Role(cluster.RoleNode)[0]
+	r.node = r.Info().Role(localcluster.RoleNode)[0]
 	r.bystander = r.template(t, client.Spec{Memory: 128 * mib, Disk: 64 * mib, AllowEgress: []string{site}})
 	return r
 }

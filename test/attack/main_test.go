@@ -20,7 +20,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -82,13 +82,13 @@ func ip(args ...string) error {
 
 // testCluster is a cluster.
 type testCluster struct {
-	*cluster.Running
+	*localcluster.Running
 	*client.Client
 }
 
 // newCluster starts a cluster whose egress is open, because the egress rules are under attack here.
 // The test's network namespace has no way out, so every address that a guest can reach is the test's own.
-func newCluster(t *testing.T, o cluster.Options) testCluster {
+func newCluster(t *testing.T, o localcluster.Options) testCluster {
 	dir, err := os.MkdirTemp(scratch, "")
 	rig.Check(t, err)
 	t.Cleanup(func() { rig.Check(t, os.RemoveAll(dir)) })

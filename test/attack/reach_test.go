@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -82,19 +82,19 @@ func (a actor) misses(host, port string) {
 // reachCluster is a cluster in which each process has its own addresses, as if on a machine of its own.
 type reachCluster struct {
 	testCluster
-	home      cluster.Process // home is the node that runs the attackers.
-	forbidden []string        // forbidden lists addresses that home can reach, and its guests may not.
+	home      localcluster.Process // home is the node that runs the attackers.
+	forbidden []string             // forbidden lists addresses that home can reach, and its guests may not.
 }
 
 func newReachCluster(t *testing.T) reachCluster {
 	args := []string{"--node-memory", "1GiB", "--deny-egress", natAddress}
-	r := reachCluster{testCluster: newCluster(t, cluster.Options{Nodes: 3, Workers: 4, Netns: true, Args: args})}
+	r := reachCluster{testCluster: newCluster(t, localcluster.Options{Nodes: 3, Workers: 4, Netns: true, Args: args})}
 	info := r.Info()
-	nodes := info.Role(cluster.RoleNode)
-	store := info.Role(cluster.RoleStore)[0]
+	nodes := info.Role(localcluster.RoleNode)
+	store := info.Role(localcluster.RoleStore)[0]
 	r.home = nodes[0]
 	r.forbidden = append([]string{ownPublic, otherPublic, storePublic, latePublic, "127.0.0.1", "0.0.0.0", "::1"}, inward...)
-	for _, p := range append(info.Processes, cluster.Process{}) {
+	for _, p := range append(info.Processes, localcluster.Process{}) {
 		listen(t, p.Netns, port, greet)
 		listen(t, p.Netns, otherPort, greet)
 		if p.Netns != "" {
@@ -110,7 +110,7 @@ func newReachCluster(t *testing.T) reachCluster {
 	}
 	// Members publish their addresses as they join. The attackers' node starts last, so it has heard of all.
 	rig.Check(t, os.Remove(store.Dir+"/enrolled"))
-	for i, p := range []cluster.Process{store, nodes[1], r.home} {
+	for i, p := range []localcluster.Process{store, nodes[1], r.home} {
 		run("-n %s address add %s dev eth0", p.Netns, []string{storePublic, otherPublic, ownPublic}[i])
 		rig.Check(t, r.Restart(p.Name))
 		rig.Check(t, r.Ready(rig.Context(t, patience), p.Name))
@@ -130,7 +130,7 @@ func newReachCluster(t *testing.T) reachCluster {
 	return r
 }
 
-func addressOf(t *testing.T, p cluster.Process) (addr string) {
+func addressOf(t *testing.T, p localcluster.Process) (addr string) {
 	within(t, p.Netns, func() error {
 		c, err := net.Dial("udp", site+":1") // This sends nothing, but picks a route.
 		if err == nil {
@@ -234,7 +234,7 @@ func TestReach(t *testing.T) {
 		r.rebind(a, "rebind.wild.example")
 
 		cached := a.call("/lookup", "name", "a.wild.example")
-		for _, node := range r.Info().Role(cluster.RoleNode)[1:] {
+		for _, node := range r.Info().Role(localcluster.RoleNode)[1:] {
 			a.must("/pause?drop=true")
 			a.must("/resume?node=" + node.Name)
 			a.reaches(cached, port, site)

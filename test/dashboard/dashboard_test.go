@@ -15,7 +15,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -24,7 +24,7 @@ const hold = "/http/?header=Torpor-Keep-Awake:1h"
 
 // fixture is one cluster and one browser. The tests take turns on it, and later ones see the earlier ones' actors.
 type fixture struct {
-	*cluster.Running
+	*localcluster.Running
 	browser context.Context
 	api     *client.Client // api calls node-2, which neither gathers the overview nor runs an actor.
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -28,10 +28,10 @@ var poll = rig.Poller{Every: 50 * time.Millisecond, Limit: patience}
 
 // startCluster starts three nodes of two workers, with the template "probe". They save only
 // when asked, and no lease runs out, so the test knows what a crash loses.
-func startCluster(t *testing.T) *cluster.Running {
+func startCluster(t *testing.T) *localcluster.Running {
 	dir := rig.TempDir(t)
 	ctx := rig.Context(t, 2*patience)
-	c := &rig.Cluster{StartLimit: 2 * patience, Options: cluster.Options{
+	c := &rig.Cluster{StartLimit: 2 * patience, Options: localcluster.Options{
 		Dir:     dir,
 		Nodes:   3,
 		Workers: 2,

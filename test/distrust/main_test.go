@@ -20,8 +20,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -42,8 +42,8 @@ var (
 
 	// With namespaces, the processes of three listen on other addresses than loopback, as they do on real machines.
 	// one has a single worker, which all its actors reuse.
-	one   = &testCluster{Cluster: rig.Cluster{Options: cluster.Options{Nodes: 1, Workers: 1}}}
-	three = &testCluster{Cluster: rig.Cluster{Options: cluster.Options{Nodes: 3, Workers: 2, Netns: true}}}
+	one   = &testCluster{Cluster: rig.Cluster{Options: localcluster.Options{Nodes: 1, Workers: 1}}}
+	three = &testCluster{Cluster: rig.Cluster{Options: localcluster.Options{Nodes: 3, Workers: 2, Netns: true}}}
 )
 
 func TestMain(m *testing.M) {
@@ -108,7 +108,7 @@ func (r *testCluster) createTemplate(name string, env []string, args ...string) 
 }
 
 func (r *testCluster) secret(t *testing.T) (string, *trust.Keys) {
-	text, err := os.ReadFile(cluster.SecretPath(r.Dir()))
+	text, err := os.ReadFile(localcluster.SecretPath(r.Dir()))
 	rig.Check(t, err)
 	secret := strings.TrimSpace(string(text))
 	keys, err := trust.New(secret)

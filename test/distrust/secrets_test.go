@@ -26,11 +26,11 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	torpor "github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/cluster"
-	"github.com/torpor-dev/torpor/internal/datakey/datakeytest"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/registry/member"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/registry/server"
+	"github.com/torpor-dev/torpor/internal/storage/datakey/datakeytest"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -79,8 +79,8 @@ func purposes(t *testing.T) (all []string) {
 // addHiddenKeys adds those whose purposes are not in the source: the one that signs tokens, and that of an actor's packs.
 func (s secrets) addHiddenKeys(a *actor, keys *trust.Keys, limited string) {
 	t, info := a.t, a.cluster.Info()
-	addr, err := member.AddrIn(filepath.Join(info.Processes[0].Dir, "registry"))
-	if members := info.Role(cluster.RoleRegistry); len(members) > 0 {
+	addr, err := server.AddrIn(filepath.Join(info.Processes[0].Dir, "registry"))
+	if members := info.Role(localcluster.RoleRegistry); len(members) > 0 {
 		addr, err = members[0].Addr, nil
 	}
 	rig.Check(t, err)
@@ -241,10 +241,10 @@ func TestSecretsStayWhereTheyBelong(t *testing.T) {
 // No secret is in a process's arguments, so it must find them with no environment at all.
 func TestArgumentsAloneRestartAProcess(t *testing.T) {
 	r := three.get(t)
-	for _, role := range []string{cluster.RoleStore, cluster.RoleRegistry, cluster.RoleNode} {
+	for _, role := range []string{localcluster.RoleStore, localcluster.RoleRegistry, localcluster.RoleNode} {
 		p := r.Info().Role(role)[2]
 		stop := syscall.SIGTERM
-		if role == cluster.RoleStore {
+		if role == localcluster.RoleStore {
 			stop = syscall.SIGKILL // A graceful stop would take ten seconds.
 		}
 		rig.Check(t, p.Signal(stop))

@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -26,7 +26,7 @@ const patience = 30 * time.Minute
 func TestSDK(t *testing.T) {
 	ctx := rig.Context(t, patience)
 	// The lease outlasts a stall of the machine, and no checkpoint is made unasked, so a test knows what a crash loses.
-	c := &rig.Cluster{StartLimit: patience, Options: cluster.Options{
+	c := &rig.Cluster{StartLimit: patience, Options: localcluster.Options{
 		Nodes:   3,
 		Workers: 6,
 		Args:    []string{"--lease", "1m", "--checkpoint-every", "1h", "--node-memory", "3GiB"},
@@ -96,12 +96,12 @@ func beside(t *testing.T, path string) string {
 }
 
 // nowhereIn checks that a sandbox's environment variable is in no log, and in no file of the registry.
-func nowhereIn(t *testing.T, info cluster.Info, secret string) {
+func nowhereIn(t *testing.T, info localcluster.Info, secret string) {
 	var paths []string
 	for _, p := range info.Processes {
 		paths = append(paths, p.Log())
 	}
-	rig.Check(t, filepath.WalkDir(info.Role(cluster.RoleRegistry)[0].Dir, func(path string, d fs.DirEntry, err error) error {
+	rig.Check(t, filepath.WalkDir(info.Role(localcluster.RoleRegistry)[0].Dir, func(path string, d fs.DirEntry, err error) error {
 		if err == nil && d.Type().IsRegular() {
 			paths = append(paths, path)
 		}

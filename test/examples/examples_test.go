@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -36,7 +36,7 @@ func sh(t *testing.T, script string, args ...string) string {
 
 func TestExamplesPrintWhatTheirReadmesSay(t *testing.T) {
 	t.Parallel()
-	r := rig.Start(t, cluster.Options{Workers: 2, Args: []string{"--lease", "1m"}})
+	r := rig.Start(t, localcluster.Options{Workers: 2, Args: []string{"--lease", "1m"}})
 	const env = `eval "$(bin/torpor env --dir "$1")"; `
 	sh(t, env+sh(t, "grep 'template create' examples/README.md"), r.Dir())
 

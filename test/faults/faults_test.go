@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/history"
-	"github.com/torpor-dev/torpor/internal/verify"
-	"github.com/torpor-dev/torpor/internal/verify/faults"
+	"github.com/torpor-dev/torpor/internal/lab/checker"
+	"github.com/torpor-dev/torpor/internal/lab/verify"
+	"github.com/torpor-dev/torpor/internal/lab/verify/faults"
 )
 
 var (
@@ -27,7 +27,7 @@ var (
 var clusters = make(chan struct{}, max(1, runtime.NumCPU()/4))
 
 // stories check more of a scenario's history than the promises.
-var stories = map[string]func(*testing.T, *history.History){
+var stories = map[string]func(*testing.T, *checker.History){
 	"double-activation": doubleActivation,
 	"kill":              failoverIsMeasured,
 	"outage":            requestsAreRefused,
@@ -73,34 +73,34 @@ func TestScenarios(t *testing.T) {
 }
 
 // canaryCalls returns the canary's calls, in the order of their ends.
-func canaryCalls(h *history.History) []history.Op {
-	return slices.DeleteFunc(slices.Clone(h.Ops), func(op history.Op) bool {
-		return op.Kind != history.Call || !strings.HasSuffix(op.Actor.ID, "canary")
+func canaryCalls(h *checker.History) []checker.Op {
+	return slices.DeleteFunc(slices.Clone(h.Ops), func(op checker.Op) bool {
+		return op.Kind != checker.Call || !strings.HasSuffix(op.Actor.ID, "canary")
 	})
 }
 
 // A node is stopped for 20 s while its guest keeps writing and calling out. The
 // actor resumes elsewhere, and the node thaws. The scenario itself has seen the
 // node count a rejected answer, outbound call and checkpoint, and then rejoin.
-func doubleActivation(t *testing.T, h *history.History) {
+func doubleActivation(t *testing.T, h *checker.History) {
 	stop, calls := h.Faults[0], canaryCalls(h)
-	find := func(what string, match func(history.Op) bool) history.Op {
+	find := func(what string, match func(checker.Op) bool) checker.Op {
 		i := slices.IndexFunc(calls, match)
 		if i < 0 {
 			t.Fatalf("no call %s", what)
 		}
 		return calls[i]
 	}
-	before := find("was answered by the node before the stop", func(op history.Op) bool {
+	before := find("was answered by the node before the stop", func(op checker.Op) bool {
 		return op.OK() && op.Ended < stop.Start && op.Node == stop.Target
 	})
-	owed := find("was at work when the node stopped", func(op history.Op) bool {
+	owed := find("was at work when the node stopped", func(op checker.Op) bool {
 		// Its work begins when the guest gets it, which may be long after it was sent.
-		return slices.ContainsFunc(h.Links, func(l history.Link) bool {
+		return slices.ContainsFunc(h.Links, func(l checker.Link) bool {
 			return l.Op == op.N && !l.Tick && l.Made < stop.Start+h.Run.Skew && stop.Start < l.Made+op.Work.Sleep
 		}) && op.Work.Sleep > 0 && op.Sent < stop.Start
 	})
-	after := find("was answered elsewhere during the stop", func(op history.Op) bool {
+	after := find("was answered elsewhere during the stop", func(op checker.Op) bool {
 		return op.OK() && op.Sent > stop.Start && op.Ended < stop.End && op.Node != stop.Target
 	})
 	if after.Epoch <= before.Epoch || after.Rollbacks != before.Rollbacks+1 {
@@ -116,15 +116,15 @@ func doubleActivation(t *testing.T, h *history.History) {
 	}
 }
 
-func failoverIsMeasured(t *testing.T, h *history.History) {
-	if !slices.ContainsFunc(history.Summarize(h).Failovers, func(f history.Failover) bool { return f.Alone }) {
+func failoverIsMeasured(t *testing.T, h *checker.History) {
+	if !slices.ContainsFunc(checker.Summarize(h).Failovers, func(f checker.Failover) bool { return f.Alone }) {
 		t.Error("no node died with unsaved work")
 	}
 }
 
-func requestsAreRefused(t *testing.T, h *history.History) {
+func requestsAreRefused(t *testing.T, h *checker.History) {
 	outage := h.Faults[0]
-	if !slices.ContainsFunc(h.Ops, func(op history.Op) bool {
+	if !slices.ContainsFunc(h.Ops, func(op checker.Op) bool {
 		return op.Code == "not_delivered" && op.Sent > outage.Start && op.Ended < outage.End
 	}) {
 		t.Error("no request was refused while there was no quorum")
@@ -132,27 +132,27 @@ func requestsAreRefused(t *testing.T, h *history.History) {
 }
 
 // The canary is under a hold when a fault strikes, so a kill that really struck rolls it back.
-func workIsLost(t *testing.T, h *history.History) {
-	if !slices.ContainsFunc(canaryCalls(h), func(op history.Op) bool { return op.Rollbacks > 0 }) {
+func workIsLost(t *testing.T, h *checker.History) {
+	if !slices.ContainsFunc(canaryCalls(h), func(op checker.Op) bool { return op.Rollbacks > 0 }) {
 		t.Error("the canary was never rolled back")
 	}
 }
 
 // refusalsBlameTheStore wants a request to have been refused with the true cause while the store took no checkpoints.
-func refusalsBlameTheStore(t *testing.T, h *history.History) {
+func refusalsBlameTheStore(t *testing.T, h *checker.History) {
 	const cause = "the store is full"
-	if !slices.ContainsFunc(h.Ops, func(op history.Op) bool {
-		return op.Kind == history.Call && op.Code == "not_delivered" && strings.Contains(op.Detail, cause)
+	if !slices.ContainsFunc(h.Ops, func(op checker.Op) bool {
+		return op.Kind == checker.Call && op.Code == "not_delivered" && strings.Contains(op.Detail, cause)
 	}) {
 		t.Errorf("no refusal says %q", cause)
 	}
 }
 
 // A rebuild cannot tell which actors lost work, so it must warn the clients of every actor that it finds.
-func everyCountRises(t *testing.T, h *history.History) {
-	rebuild := h.Faults[slices.IndexFunc(h.Faults, func(f history.Fault) bool { return f.Kind == "rebuild" })]
-	answers := slices.DeleteFunc(slices.Clone(h.Ops), func(op history.Op) bool { return op.Kind != history.Call || !op.OK() || op.Replayed })
-	before := map[history.Actor]uint64{}
+func everyCountRises(t *testing.T, h *checker.History) {
+	rebuild := h.Faults[slices.IndexFunc(h.Faults, func(f checker.Fault) bool { return f.Kind == "rebuild" })]
+	answers := slices.DeleteFunc(slices.Clone(h.Ops), func(op checker.Op) bool { return op.Kind != checker.Call || !op.OK() || op.Replayed })
+	before := map[checker.Actor]uint64{}
 	for _, op := range answers {
 		if op.Answered < rebuild.Start {
 			before[op.Actor] = max(before[op.Actor], op.Rollbacks)

@@ -17,8 +17,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/torpor-dev/torpor/internal/volume"
-	"github.com/torpor-dev/torpor/internal/volume/volumetest"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume/volumetest"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 

@@ -13,18 +13,18 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/rootfs"
-	"github.com/torpor-dev/torpor/internal/sandbox"
-	"github.com/torpor-dev/torpor/internal/volume"
-	"github.com/torpor-dev/torpor/internal/volume/volumetest"
-	"github.com/torpor-dev/torpor/internal/wire"
+	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume/volumetest"
+	"github.com/torpor-dev/torpor/internal/template/rootfs"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // nodeParts is a node's parts, and a template's image.
 type nodeParts struct {
 	volumes  *volume.Host
-	pool     *sandbox.Pool
+	pool     *gvisor.Pool
 	template *volumetest.Disk
 	shared   *volume.Volume // shared is the template's read-only mount.
 }
@@ -34,7 +34,7 @@ func newNodeParts(t testing.TB) *nodeParts {
 	volumes, err := volume.NewHost(dir, nil)
 	rig.Check(t, err)
 	t.Cleanup(func() { rig.Check(t, errors.Join(volumes.Close(), volume.Clean(dir))) })
-	pool, err := sandbox.NewPool(sandbox.Config{Builds: *builds, Dir: filepath.Join(dir, "pool"), Spares: 2})
+	pool, err := gvisor.NewPool(gvisor.Config{Builds: *builds, Dir: filepath.Join(dir, "pool"), Spares: 2})
 	rig.Check(t, err)
 	t.Cleanup(func() { rig.Check(t, pool.Close()) })
 
@@ -99,7 +99,7 @@ func (r *nodeParts) runOnce(t testing.TB, story story, s *state) (next *state, m
 		story.attached(v)
 	}
 	began := time.Now()
-	box, err := r.pool.Start(ctx, sandbox.Options{
+	box, err := r.pool.Start(ctx, gvisor.Options{
 		Spec:     story.spec(),
 		Memory:   memory{s.memory},
 		Files:    func() (root, unlinked *os.File, err error) { return v.Root, v.Unlinked, nil },
@@ -136,8 +136,8 @@ func (r *nodeParts) runOnce(t testing.TB, story story, s *state) (next *state, m
 	return next, answer == "sleep"
 }
 
-func step(ctx context.Context, box *sandbox.Sandbox) (string, error) {
-	w, err := wire.New(box.Link(), nil)
+func step(ctx context.Context, box *gvisor.Sandbox) (string, error) {
+	w, err := network.New(box.Link(), nil)
 	if err != nil {
 		return "", err
 	}
@@ -165,7 +165,7 @@ func step(ctx context.Context, box *sandbox.Sandbox) (string, error) {
 	}
 }
 
-// memory is a sandbox.Memory that predicts nothing.
+// memory is a gvisor.Memory that predicts nothing.
 type memory struct{ *volumetest.Disk }
 
 func (memory) WorkingSet(context.Context) ([]uint32, error) { return nil, nil }

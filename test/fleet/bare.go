@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/collect"
-	"github.com/torpor-dev/torpor/internal/lease"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/daemon/gc"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/store"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
 // bareNodes is the number of nodes that Torpor is designed for.
@@ -55,7 +55,7 @@ func (f *fleet) joinBare(ctx context.Context) error {
 			if n.Registry, err = registry.Connect(ctx, memberAddrs(), keys, "", nil); err != nil {
 				return err
 			}
-			go collect.Run(ctx, collect.Config{
+			go gc.Run(ctx, gc.Config{
 				Registry: n.Registry,
 				Store:    folder,
 				Self:     name,
@@ -99,23 +99,23 @@ func (n bareNode) wake(ctx context.Context, id actor.ID) (answered time.Time, er
 		err = actor.ErrFenced
 	}
 	if err == nil {
-		rec, _, err = n.Apply(ctx, lease.Activate(rec, n.self))
+		rec, _, err = n.Apply(ctx, ownership.Activate(rec, n.self))
 	}
 	if err == nil {
-		rec, _, err = n.Apply(ctx, lease.Deliver(rec, actor.Entry{Seq: rec.Seq + 1, Epoch: rec.Epoch}))
+		rec, _, err = n.Apply(ctx, ownership.Deliver(rec, actor.Entry{Seq: rec.Seq + 1, Epoch: rec.Epoch}))
 	}
 	if err == nil {
 		err = n.Confirm(ctx, rec)
 	}
 	answered = time.Now()
 	if err == nil {
-		saved := lease.Checkpoint{
+		saved := ownership.Checkpoint{
 			Head: actor.Head{Epoch: rec.Epoch, Root: rec.Head.Root},
 			Seq:  rec.Seq,
 			// No such pack exists. It gives the collector the work that a real checkpoint would.
 			Dropped: []actor.PackID{{Owner: rec.UID, N: math.MaxUint32}},
 		}
-		_, _, err = n.Apply(ctx, lease.CommitAndRelease(rec, saved))
+		_, _, err = n.Apply(ctx, ownership.CommitAndRelease(rec, saved))
 	}
 	return answered, err
 }

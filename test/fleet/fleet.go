@@ -19,9 +19,9 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/trust"
-	"github.com/torpor-dev/torpor/internal/wait"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // template is the name of the fleet's only template.

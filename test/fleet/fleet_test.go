@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/test/fleet/standin"
 )
 

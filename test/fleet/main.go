@@ -28,7 +28,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/wait"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // roleVariable tells a copy of this program what to be.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/peer"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/test/fleet/standin"
 )
 

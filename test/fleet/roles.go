@@ -13,9 +13,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/daemon"
-	"github.com/torpor-dev/torpor/internal/registry/member"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/test/fleet/standin"
 )
 
@@ -91,7 +91,7 @@ func runMember(ctx context.Context, args []string) error {
 	for i := range members {
 		peers[fmt.Sprint("member-", i)] = addr(memberPeerPorts, i)
 	}
-	m, err := member.Start(ctx, member.Config{
+	m, err := server.Start(ctx, server.Config{
 		Name:   name,
 		Dir:    filepath.Join(args[1], name),
 		Keys:   keys,

@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -71,12 +71,12 @@ func TestRevocationThroughFaults(t *testing.T) {
 	expect(t, "200", r.as(t, 1, kept.Token), call, "")
 
 	t.Log("a router that cannot reach the registry stops taking tokens that can be revoked")
-	r.signalAll(t, cluster.RoleRegistry, syscall.SIGSTOP)
-	defer r.signalAll(t, cluster.RoleRegistry, syscall.SIGCONT)
+	r.signalAll(t, localcluster.RoleRegistry, syscall.SIGSTOP)
+	defer r.signalAll(t, localcluster.RoleRegistry, syscall.SIGCONT)
 	until(t, "503 not_delivered", r.as(t, 1, kept.Token), call, "Torpor-Wait: 0s")
 	expect(t, unauthenticated, r.as(t, 1, missed.Token), call, "")
 	expect(t, "200", r.as(t, 1, r.Info().Token), call, "")
-	r.signalAll(t, cluster.RoleRegistry, syscall.SIGCONT)
+	r.signalAll(t, localcluster.RoleRegistry, syscall.SIGCONT)
 	expect(t, "200", r.as(t, 1, kept.Token), call, "")
 }
 

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -30,7 +30,7 @@ type testCluster struct{ rig.Cluster }
 // newCluster returns a cluster that has not been launched. args are more flags for `torpor up`.
 func newCluster(nodes int, args ...string) *testCluster {
 	args = append([]string{"--node-memory", "2GiB", "--checkpoint-every", "1h", "--lease", "1m"}, args...)
-	return &testCluster{rig.Cluster{Options: cluster.Options{Nodes: nodes, Workers: 8, Args: args}}}
+	return &testCluster{rig.Cluster{Options: localcluster.Options{Nodes: nodes, Workers: 8, Args: args}}}
 }
 
 func (r *testCluster) addProbe() error {

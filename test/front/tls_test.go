@@ -23,7 +23,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/door"
+	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -142,7 +142,7 @@ func TestRenewalAndOrderOverTLS(t *testing.T) {
 			want = append(want, fmt.Sprint(i))
 			// The request comes in two TLS records.
 			conns[i].write(head("POST "+client.ActorPath(id, fmt.Sprint(i)), token) + "Content-Length: 1\r\n\r\n").write("x")
-			time.Sleep(2 * door.OrderGap)
+			time.Sleep(2 * listener.OrderGap)
 		}
 		rig.Check(t, r.Signal("node-1", syscall.SIGCONT))
 		for _, w := range conns {

@@ -16,7 +16,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -217,7 +217,7 @@ func TestRevocation(t *testing.T) {
 	if showsRevoked || !strings.Contains(listed, bystander.ID) || strings.Contains(listed, "torpor_") {
 		t.Errorf("the list is %s", listed)
 	}
-	for _, p := range r.Info().Role(cluster.RoleNode) {
+	for _, p := range r.Info().Role(localcluster.RoleNode) {
 		if log, _ := os.ReadFile(p.Log()); strings.Contains(string(log), "torpor_ey") {
 			t.Errorf("%s has a token", p.Log())
 		}

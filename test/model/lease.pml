@@ -1,5 +1,5 @@
 /*
- * One actor, two nodes, the registry and the collector: internal/lease, and its callers.
+ * One actor, two nodes, the registry and the collector: internal/policy/ownership, and its callers.
  *
  * Any process may stall between any two steps, for any time; a node that has crashed is one that
  * stalls for ever. A transaction arrives at any time after it is sent, any number of times, or

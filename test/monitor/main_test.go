@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/trust"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -53,7 +53,7 @@ type testCluster struct{ *rig.Cluster }
 // newCluster returns a cluster that has not been launched. args are more flags for `torpor up`.
 func newCluster(args []string, env ...string) testCluster {
 	args = append(args, "--node-memory", "2GiB", "--checkpoint-every", "1h", "--lease", "1m")
-	return testCluster{&rig.Cluster{Options: cluster.Options{Nodes: 2, Workers: 4, Env: env, Args: args}}}
+	return testCluster{&rig.Cluster{Options: localcluster.Options{Nodes: 2, Workers: 4, Env: env, Args: args}}}
 }
 
 func (r testCluster) addGuest() error {
@@ -89,11 +89,11 @@ func (r testCluster) restart(t *testing.T, name string) {
 
 func (r testCluster) registry(t *testing.T) *registry.Registry {
 	t.Helper()
-	secret, err := os.ReadFile(cluster.SecretPath(r.Dir()))
+	secret, err := os.ReadFile(localcluster.SecretPath(r.Dir()))
 	rig.Check(t, err)
 	keys, err := trust.New(strings.TrimSpace(string(secret)))
 	rig.Check(t, err)
-	reg, err := registry.Connect(t.Context(), []string{r.Info().Role(cluster.RoleRegistry)[0].Addr}, keys, "", nil)
+	reg, err := registry.Connect(t.Context(), []string{r.Info().Role(localcluster.RoleRegistry)[0].Addr}, keys, "", nil)
 	rig.Check(t, err)
 	t.Cleanup(func() { reg.Close() })
 	return reg

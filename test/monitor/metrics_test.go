@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -234,7 +234,7 @@ func TestEveryRoleLogsInJSON(t *testing.T) {
 	id := newActor(t, c)
 	send(t, 502, c, ask(id, "then=exit"))
 	poll.Eventually(t, func() error {
-		for _, p := range shared.Info().Role(cluster.RoleNode) {
+		for _, p := range shared.Info().Role(localcluster.RoleNode) {
 			if regexp.MustCompile(`"actor":"` + id + `","fence":\d+,.*"error":".+"}\n`).MatchString(read(t, p.Log())) {
 				return nil
 			}
@@ -244,13 +244,13 @@ func TestEveryRoleLogsInJSON(t *testing.T) {
 	for _, p := range shared.Info().Processes {
 		log := read(t, p.Log())
 		for line := range strings.Lines(log[:strings.LastIndexByte(log, '\n')+1]) {
-			if p.Role == cluster.RoleStore && plainLine.MatchString(line) {
+			if p.Role == localcluster.RoleStore && plainLine.MatchString(line) {
 				continue
 			}
 			var fields map[string]any
 			if err := json.Unmarshal([]byte(line), &fields); err != nil || fields["level"] == nil || fields["msg"] == nil {
 				t.Errorf("%s logged %q", p.Name, line)
-			} else if p.Role != cluster.RoleStore && (fields["process"] != p.Name || fields["role"] != p.Role) {
+			} else if p.Role != localcluster.RoleStore && (fields["process"] != p.Name || fields["role"] != p.Role) {
 				t.Errorf("%s did not sign %q", p.Name, line)
 			}
 		}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/output"
+	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -129,7 +129,7 @@ func TestOnlyTheEndOfAFloodIsKept(t *testing.T) {
 	send(t, 200, c, ask(id, fmt.Sprint("flood=", lines)))
 	for _, when := range []string{"running", "asleep"} {
 		got := logsOf(t, c, id)
-		if len(got) < output.Max || len(got) > output.Max*9/8 {
+		if len(got) < guestlog.Max || len(got) > guestlog.Max*9/8 {
 			t.Fatalf("%s, it shows %d bytes", when, len(got))
 		}
 		var want strings.Builder

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/torpor-dev/torpor/internal/doctor"
+	"github.com/torpor-dev/torpor/internal/admin/doctor"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 	"github.com/torpor-dev/torpor/test/rig"
 )

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -49,7 +49,7 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 // This goes through what docs/deploy.md has an operator do, with no actors.
 func TestEachRoleSaysWhenItIsReady(t *testing.T) {
 	dir := rig.TempDir(t)
-	running := &rig.Cluster{StartLimit: patience, Options: cluster.Options{
+	running := &rig.Cluster{StartLimit: patience, Options: localcluster.Options{
 		Dir:     dir,
 		Nodes:   3,
 		Workers: 1,
@@ -89,8 +89,8 @@ func TestEachRoleSaysWhenItIsReady(t *testing.T) {
 		rig.Check(t, p.Wait(rig.Context(t, patience)))
 		fails(missed, "ready", "--nodes", "3")
 		rig.Check(t, running.Restart(name, "NOTIFY_SOCKET="+systemd.LocalAddr().String()))
-		if p.Role == cluster.RoleStore {
-			prints("", "store", "await", "--dir", p.Dir, "--secret-file", cluster.SecretPath(dir))
+		if p.Role == localcluster.RoleStore {
+			prints("", "store", "await", "--dir", p.Dir, "--secret-file", localcluster.SecretPath(dir))
 			continue
 		}
 		said := make([]byte, 64)

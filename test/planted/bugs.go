@@ -54,8 +54,8 @@ var bugs = []bug{
 		step:   "hold: work under a hold that has moved counts as unsaved",
 		test:   "TestAHoldMovesWithItsActor",
 		in:     "takeHold",
-		sound:  `if !inc.rec.Unsaved && !r.apply(lease.Hold(inc.rec)) {`,
-		broken: `if false && !r.apply(lease.Hold(inc.rec)) {`,
+		sound:  `if !inc.rec.Unsaved && !r.apply(ownership.Hold(inc.rec)) {`,
+		broken: `if false && !r.apply(ownership.Hold(inc.rec)) {`,
 	},
 	{
 		promise: 1, name: "no-checkpoint-falls-due",
@@ -286,8 +286,8 @@ var bugs = []bug{
 		step:   "collector: a pack that may yet be committed lives",
 		test:   "TestTheDetectorFindsOnlyTheDead",
 		in:     "dropped",
-		sound:  `lease.IsDead(*o.Actor, id)`,
-		broken: `(lease.IsDead(*o.Actor, id) || true)`,
+		sound:  `ownership.IsDead(*o.Actor, id)`,
+		broken: `(ownership.IsDead(*o.Actor, id) || true)`,
 	},
 	{
 		promise: 1, name: "judge-condemns-an-unknown-owner",
@@ -390,8 +390,8 @@ var bugs = []bug{
 		step:   "registry: members that start without another hold their logs to the store's word",
 		test:   "TestTheStoreExposesADiskThatNoMemberCan",
 		in:     "committed",
-		sound:  `points := []seen.Point{h.stored}`,
-		broken: `points := []seen.Point{}`,
+		sound:  `points := []logmark.Point{h.stored}`,
+		broken: `points := []logmark.Point{}`,
 	},
 	{
 		promise: 1, name: "forgotten-writes-are-not-counted",
@@ -773,8 +773,8 @@ var bugs = []bug{
 		step:   "deliver: the guest sees a request only after the step",
 		test:   "TestNothingOfAFencedIncarnationGetsOut/delivery",
 		in:     "deliver",
-		sound:  `if !r.apply(lease.Deliver(inc.rec, entry)) {`,
-		broken: `if rec, _, err := r.n.cfg.Registry.Apply(r.n.ctx, lease.Deliver(inc.rec, entry)); err == nil { inc.rec = rec } else if false {`,
+		sound:  `if !r.apply(ownership.Deliver(inc.rec, entry)) {`,
+		broken: `if rec, _, err := r.n.cfg.Registry.Apply(r.n.ctx, ownership.Deliver(inc.rec, entry)); err == nil { inc.rec = rec } else if false {`,
 	},
 	{
 		promise: 4, name: "deliver-leaves-the-ledger-out",

@@ -15,7 +15,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/bench/model"
+	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 )
 
 // CreatePythonTemplate makes a template that runs a Python script on top of Rootfs. It sets spec.Command.

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 )
 
 // DenyEgress is the flag of `torpor up` that keeps guests from every address that a wildcard, a range or DNS leads to.
@@ -23,9 +23,9 @@ const DenyEgress = "--deny-egress=0.0.0.0/0,::/0"
 // A Cluster is a `torpor up` that a test can start, stop and start again.
 type Cluster struct {
 	// Running is nil before the first launch, and after one that failed.
-	*cluster.Running
+	*localcluster.Running
 	// Options are used at each launch. An empty Program means the one that `make build` made.
-	Options cluster.Options
+	Options localcluster.Options
 	// StartLimit bounds each launch. Zero means Patience.
 	StartLimit time.Duration
 	// OpenEgress leaves DenyEgress out. It is only for tests of the egress rules themselves,
@@ -42,7 +42,7 @@ func (c *Cluster) Launch() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(c.StartLimit, Patience))
 	defer cancel()
-	running, err := cluster.Launch(ctx, options)
+	running, err := localcluster.Launch(ctx, options)
 	c.Running = running
 	return err
 }
@@ -69,7 +69,7 @@ func (c *Cluster) Start(t testing.TB) {
 }
 
 // Start returns a new cluster for one test. See Cluster.Start.
-func Start(t testing.TB, options cluster.Options) *Cluster {
+func Start(t testing.TB, options localcluster.Options) *Cluster {
 	t.Helper()
 	c := &Cluster{Options: options}
 	c.Start(t)
@@ -119,7 +119,7 @@ func Once[T any](start func() (T, error)) func(testing.TB) T {
 func (c *Cluster) Logs() string {
 	const shownBytes = 6000
 	var text strings.Builder
-	for _, p := range c.Info().Role(cluster.RoleNode) {
+	for _, p := range c.Info().Role(localcluster.RoleNode) {
 		log, _ := os.ReadFile(p.Log()) // A test may have removed the node's folder.
 		fmt.Fprintf(&text, "--- the end of %s\n%s", p.Log(), log[max(0, len(log)-shownBytes):])
 	}
@@ -127,7 +127,7 @@ func (c *Cluster) Logs() string {
 }
 
 // ClientEnv returns the variables that point a client command at a cluster's first router, as its admin.
-func ClientEnv(info cluster.Info) []string {
+func ClientEnv(info localcluster.Info) []string {
 	return []string{"TORPOR_URL=" + info.Routers[0], "TORPOR_TOKEN=" + info.Token}
 }
 

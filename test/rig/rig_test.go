@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 )
 
 func TestEgressIsDeniedUnlessATestOpensIt(t *testing.T) {
 	for _, open := range []bool{false, true} {
 		// In place of torpor, echo prints its arguments and ends. The error quotes them.
-		c := Cluster{Options: cluster.Options{Program: "echo", Dir: t.TempDir()}, OpenEgress: open}
+		c := Cluster{Options: localcluster.Options{Program: "echo", Dir: t.TempDir()}, OpenEgress: open}
 		err := c.Launch()
 		if err == nil || !strings.Contains(err.Error(), "--watch-stdin") {
 			t.Fatalf("the error does not show the arguments: %v", err)

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/wait"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // patience is how long a request may wait to be delivered. It only ends a wake or a save that hangs.

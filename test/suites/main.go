@@ -26,8 +26,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/bench/model"
-	"github.com/torpor-dev/torpor/internal/cluster"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 )
 
 var (
@@ -70,7 +70,7 @@ func run(ctx context.Context) (err error) {
 		return err
 	}
 	// The long lease outlasts a stall of the machine, which would roll actors back.
-	running, err := cluster.Launch(ctx, cluster.Options{
+	running, err := localcluster.Launch(ctx, localcluster.Options{
 		Program: path,
 		Dir:     dir,
 		Nodes:   3,
@@ -83,7 +83,7 @@ func run(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, running.Stop(), keepLogs(running)) }()
 
 	r := &runner{client: running.Client(0)}
-	for _, node := range running.Info().Role(cluster.RoleNode) {
+	for _, node := range running.Info().Role(localcluster.RoleNode) {
 		r.nodes = append(r.nodes, node.Name)
 	}
 	if err := createTemplate(ctx, r.client); err != nil {
@@ -154,8 +154,8 @@ func compareAll(ctx context.Context, r *runner, jobs []string) error {
 }
 
 // keepLogs copies the nodes' logs, which have the output of any sentry that crashed, to the results.
-func keepLogs(running *cluster.Running) error {
-	for _, node := range running.Info().Role(cluster.RoleNode) {
+func keepLogs(running *localcluster.Running) error {
+	for _, node := range running.Info().Role(localcluster.RoleNode) {
 		log, err := os.ReadFile(node.Log())
 		if err != nil {
 			return err

@@ -15,7 +15,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
-	"github.com/torpor-dev/torpor/internal/schedule"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
 // Runtime implements node.Runtime. The nodes of a cluster share one.

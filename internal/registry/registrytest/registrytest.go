@@ -4,14 +4,14 @@ package registrytest
 import (
 	"testing"
 
+	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/registry/member"
-	"github.com/torpor-dev/torpor/internal/trust"
+	"github.com/torpor-dev/torpor/internal/registry/server"
 )
 
 // Server is a member that stops when the test ends.
 type Server struct {
-	*member.Member
+	*server.Member
 	Keys *trust.Keys
 }
 
@@ -22,7 +22,7 @@ func Start(t testing.TB) Server {
 	if err != nil {
 		t.Fatal(err)
 	}
-	m, err := member.Start(t.Context(), member.Config{Dir: t.TempDir(), Keys: keys})
+	m, err := server.Start(t.Context(), server.Config{Dir: t.TempDir(), Keys: keys})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/torpor-dev/torpor/internal/buffer"
+	"github.com/torpor-dev/torpor/internal/support/buffer"
 )
 
 // edges are the numbers that a fuzzed byte can stand for, besides its own.

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/torpor-dev/torpor/internal/priority"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 )
 
 // A stream from Memory loads pages that the guest may want. A fault never waits for a stream:
@@ -105,7 +105,7 @@ func (p *Pager) noteMiss(page uint32, count int) {
 		return
 	}
 	if pages := recaller.Miss(page, count); len(pages) > 0 {
-		p.tasks.Go(func() { _ = p.stream(priority.With(p.ctx, priority.Prefetch), pages) }) // a fault will meet any error again
+		p.tasks.Go(func() { _ = p.stream(iopriority.With(p.ctx, iopriority.Prefetch), pages) }) // a fault will meet any error again
 	}
 }
 

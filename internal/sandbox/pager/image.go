@@ -8,8 +8,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"github.com/torpor-dev/torpor/internal/buffer"
-	"github.com/torpor-dev/torpor/internal/sandbox/pager/pieces"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager/memimage"
+	"github.com/torpor-dev/torpor/internal/support/buffer"
 )
 
 // The image is a copy of pages that Memory has too, in a form that loads much faster. lower.go makes it.
@@ -28,10 +28,10 @@ const (
 
 // image has its pieces in RAM, on disk, or in both places. Either file may be nil.
 type image struct {
-	ram, disk atomic.Pointer[pieces.File]
+	ram, disk atomic.Pointer[memimage.File]
 }
 
-func (im *image) files() [2]*pieces.File { return [2]*pieces.File{im.ram.Load(), im.disk.Load()} }
+func (im *image) files() [2]*memimage.File { return [2]*memimage.File{im.ram.Load(), im.disk.Load()} }
 
 // ImageBytes returns the space that the image takes in RAM, and on disk.
 func (p *Pager) ImageBytes() (ram, disk int64) {
@@ -81,7 +81,7 @@ func encodePiece(into, plain []byte, set uint16) []byte {
 }
 
 // decodePiece puts each page of a piece at its place in plain, and returns the pages that match sums, as a set of the block's.
-func decodePiece(plain []byte, piece pieces.Piece, sums *[piecePages]digest) (good uint64) {
+func decodePiece(plain []byte, piece memimage.Piece, sums *[piecePages]digest) (good uint64) {
 	count := bits.OnesCount16(piece.Pages)
 	if size, err := s2.DecodedLen(piece.Data); err != nil || size != count*pageSize {
 		return 0
@@ -138,13 +138,13 @@ func (p *Pager) beginPieceLocked(number uint32, ours uint64) (l pieceLoad, ok bo
 // loadFromImage loads the whole pieces that have some of the sorted pages, which the caller has
 // marked as coming. It returns the pages that must still come from Memory.
 func (p *Pager) loadFromImage(pages []uint32, count *atomic.Int64) (rest []uint32, err error) {
-	if p.image.files() == [2]*pieces.File{} {
+	if p.image.files() == [2]*memimage.File{} {
 		return pages, nil
 	}
 	for left := pages; len(left) > 0; {
 		var loads []pieceLoad
 		p.mu.Lock()
-		for len(left) > 0 && len(loads) < pieces.MaxBatch {
+		for len(left) > 0 && len(loads) < memimage.MaxBatch {
 			number := left[0] / piecePages
 			var ours uint64
 			for len(left) > 0 && left[0]/piecePages == number {
@@ -186,7 +186,7 @@ func (p *Pager) loadPieces(loads []pieceLoad, count *atomic.Int64) (err error) {
 				numbers = append(numbers, loads[i].number)
 			}
 		}
-		file.Read(numbers, func(piece pieces.Piece) {
+		file.Read(numbers, func(piece memimage.Piece) {
 			l := &loads[slices.IndexFunc(loads, func(l pieceLoad) bool { return l.number == piece.Number })]
 			good := decodePiece(plain, piece, &l.sums) & l.pages
 			if err == nil {

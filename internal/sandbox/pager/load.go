@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/priority"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 )
 
 const (
@@ -32,7 +32,7 @@ func (p *Pager) Restore(pageMap []byte) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.blocks, p.ahead = blocks, priority.With(p.ctx, priority.Prefetch)
+	p.blocks, p.ahead = blocks, iopriority.With(p.ctx, iopriority.Prefetch)
 	var size int64
 	for n, b := range blocks.all() {
 		if b.absent == 0 {
@@ -161,7 +161,7 @@ func (p *Pager) fillIfLost(now time.Time) {
 	p.lastFault, p.burst = now, p.burst+1
 	if !p.filling && p.slow < nearShare && p.burst >= max(lostAfter, p.absent.Load()/faultPages) {
 		p.filling = true
-		p.tasks.Go(func() { _ = p.Fill(priority.With(p.ctx, priority.Prefetch)) }) // a fault will meet any error again
+		p.tasks.Go(func() { _ = p.Fill(iopriority.With(p.ctx, iopriority.Prefetch)) }) // a fault will meet any error again
 	}
 }
 

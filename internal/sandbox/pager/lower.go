@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/torpor-dev/torpor/internal/buffer"
-	"github.com/torpor-dev/torpor/internal/sandbox/pager/pieces"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager/memimage"
+	"github.com/torpor-dev/torpor/internal/support/buffer"
 )
 
 // Lowering is the one time when a page becomes absent again. It copies a frozen guest's pages to the image, and
@@ -82,7 +82,7 @@ type lowering struct {
 	// These are set by copyBlock.
 	imaged uint64 // is in the image, as Memory has it
 	zeros  uint64 // is present, and all zeros
-	labels [blockPieces]pieces.Label
+	labels [blockPieces]memimage.Label
 }
 
 func (p *Pager) lower(ctx context.Context, dir string) (took bool, err error) {
@@ -130,7 +130,7 @@ func (p *Pager) lower(ctx context.Context, dir string) (took bool, err error) {
 
 // copySome brings target up to date for the first blocks of work, and returns how many. That is all
 // of them, unless target is in RAM and might grow by more than maxTwice before their pages are freed.
-func (p *Pager) copySome(ctx context.Context, work []lowering, target *pieces.File, inRAM bool) (count int, err error) {
+func (p *Pager) copySome(ctx context.Context, work []lowering, target *memimage.File, inRAM bool) (count int, err error) {
 	if !inRAM {
 		return len(work), p.copyBlocks(ctx, work, target)
 	}
@@ -155,7 +155,7 @@ func (p *Pager) setLowering(lowering bool) {
 }
 
 // imageFile returns the file in RAM or the one on disk, and makes it if need be.
-func (p *Pager) imageFile(dir string) (file *pieces.File, err error) {
+func (p *Pager) imageFile(dir string) (file *memimage.File, err error) {
 	slot := &p.image.ram
 	if dir != "" {
 		slot = &p.image.disk
@@ -164,9 +164,9 @@ func (p *Pager) imageFile(dir string) (file *pieces.File, err error) {
 		return file, nil
 	}
 	if dir == "" {
-		file, err = pieces.InRAM()
+		file, err = memimage.InRAM()
 	} else {
-		file, err = pieces.OnDisk(dir)
+		file, err = memimage.OnDisk(dir)
 	}
 	if err == nil {
 		slot.Store(file)
@@ -200,7 +200,7 @@ func (p *Pager) planLowering() (work []lowering, err error) {
 }
 
 // copyBlocks brings target up to date.
-func (p *Pager) copyBlocks(ctx context.Context, work []lowering, target *pieces.File) error {
+func (p *Pager) copyBlocks(ctx context.Context, work []lowering, target *memimage.File) error {
 	defer target.FreeReplaced()
 	// Each thread takes several blocks at a time, so that neighbouring pieces lie together in target.
 	const step = 8
@@ -231,7 +231,7 @@ func (p *Pager) copyBlocks(ctx context.Context, work []lowering, target *pieces.
 }
 
 // copyBlock gives out the pieces of a block that target lacks.
-func (p *Pager) copyBlock(w *lowering, target *pieces.File, out *pieces.Writer) error {
+func (p *Pager) copyBlock(w *lowering, target *memimage.File, out *memimage.Writer) error {
 	plain, freePlain := buffer.Get(blockPages * pageSize)
 	defer freePlain()
 	into, freeInto := pieceBuffers.Get()
@@ -284,9 +284,9 @@ func (p *Pager) compareBlock(w *lowering, plain []byte) (sums [blockPages]digest
 	return sums, nil
 }
 
-func labelFor(set uint16, sums *[piecePages]digest) pieces.Label {
+func labelFor(set uint16, sums *[piecePages]digest) memimage.Label {
 	const oddMultiplier = 0x9e3779b97f4a7c15 // makes the order of the pages count
-	label := pieces.Label{Pages: set}
+	label := memimage.Label{Pages: set}
 	for i, d := range sums {
 		if set>>i&1 != 0 {
 			label.Version[0] = label.Version[0]*oddMultiplier + d[0]
@@ -298,7 +298,7 @@ func labelFor(set uint16, sums *[piecePages]digest) pieces.Label {
 
 // makePiece returns a piece, with its data in into. plain has the piece's present pages, and the rest come from
 // an older piece. If that is damaged, makePiece takes those pages out of w.imaged, and out of the label.
-func (p *Pager) makePiece(w *lowering, number uint32, sums *[piecePages]digest, plain, into []byte) pieces.Piece {
+func (p *Pager) makePiece(w *lowering, number uint32, sums *[piecePages]digest, plain, into []byte) memimage.Piece {
 	label := &w.labels[number%blockPieces]
 	lacking := w.imaged &^ w.present & pieceMask(number)
 	var data []byte
@@ -306,7 +306,7 @@ func (p *Pager) makePiece(w *lowering, number uint32, sums *[piecePages]digest, 
 		if data != nil || lacking == 0 {
 			break
 		}
-		file.Read([]uint32{number}, func(old pieces.Piece) {
+		file.Read([]uint32{number}, func(old memimage.Piece) {
 			if old.Label == *label { // it only moves between RAM and the disk
 				data = append(into[:0], old.Data...)
 				return
@@ -323,13 +323,13 @@ func (p *Pager) makePiece(w *lowering, number uint32, sums *[piecePages]digest, 
 		*label = labelFor(ofPiece(number, w.imaged), sums)
 		data = encodePiece(into, plain, label.Pages)
 	}
-	return pieces.Piece{Number: number, Label: *label, Data: data}
+	return memimage.Piece{Number: number, Label: *label, Data: data}
 }
 
 // dropStalePieces removes, from both files, each piece that differs from what copyBlocks has put in its target.
 func (p *Pager) dropStalePieces(work []lowering) {
 	for _, file := range p.image.files() {
-		file.RemoveIf(func(number uint32, label pieces.Label) bool {
+		file.RemoveIf(func(number uint32, label memimage.Label) bool {
 			i, ok := slices.BinarySearchFunc(work, number/blockPieces, func(w lowering, n uint32) int { return cmp.Compare(w.n, n) })
 			return !ok || work[i].labels[number%blockPieces] != label
 		})
@@ -337,7 +337,7 @@ func (p *Pager) dropStalePieces(work []lowering) {
 }
 
 // dropUnneededPieces removes the pieces that no absent page needs from a file.
-func (p *Pager) dropUnneededPieces(file *pieces.File) {
+func (p *Pager) dropUnneededPieces(file *memimage.File) {
 	needed := map[uint32]bool{}
 	p.mu.Lock()
 	for n, b := range p.blocks.all() {
@@ -352,7 +352,7 @@ func (p *Pager) dropUnneededPieces(file *pieces.File) {
 			needed[number] = ram.Label(number).Pages == 0
 		}
 	}
-	file.RemoveIf(func(number uint32, _ pieces.Label) bool { return !needed[number] })
+	file.RemoveIf(func(number uint32, _ memimage.Label) bool { return !needed[number] })
 }
 
 // take frees the pages that are in the image, and those of zeros.

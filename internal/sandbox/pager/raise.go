@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/torpor-dev/torpor/internal/sandbox/pager/pieces"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager/memimage"
 )
 
 // A guest that has been lowered runs at once, and each fault loads a piece of the image. Meanwhile the pager loads the
@@ -148,15 +148,15 @@ func (p *Pager) runStream(s *stream) {
 	var wg sync.WaitGroup
 	for range min(streamThreads, cmp.Or(runtime.GOMAXPROCS(0)-1, 1)) {
 		wg.Go(func() {
-			loads := make([]pieceLoad, 0, pieces.MaxBatch)
+			loads := make([]pieceLoad, 0, memimage.MaxBatch)
 			for s.ctx.Err() == nil {
-				start := int(next.Add(pieces.MaxBatch) - pieces.MaxBatch)
+				start := int(next.Add(memimage.MaxBatch) - memimage.MaxBatch)
 				if start >= len(order) {
 					return
 				}
 				loads = loads[:0]
 				p.mu.Lock()
-				for _, number := range order[start:min(start+pieces.MaxBatch, len(order))] {
+				for _, number := range order[start:min(start+memimage.MaxBatch, len(order))] {
 					if l, ok := p.beginPieceLocked(number, 0); ok {
 						loads = append(loads, l)
 					}

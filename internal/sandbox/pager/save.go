@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/torpor-dev/torpor/internal/buffer"
+	"github.com/torpor-dev/torpor/internal/support/buffer"
 )
 
 // ErrOverLimit means that a guest held more memory than its limit when it was saved.

@@ -1,0 +1,93 @@
+// Package enroll lists a store server in the registry, when the server first starts or its address changes.
+package enroll
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/registry"
+)
+
+// Store lists s in the registry, unless a note in dir says that this has been done. So a server that restarts needs no quorum in
+// the registry, and one that has been retired stays retired.
+func Store(ctx context.Context, s actor.StoreServer, dir string, join []string, keys *trust.Keys, log *slog.Logger) error {
+	path := filepath.Join(dir, "enrolled")
+	note := fmt.Sprintf("%s at %s on %s in %s\n", s.Name, s.Addr, s.Machine, s.Dir)
+	last, _ := os.ReadFile(path)
+	if string(last) == note {
+		return nil
+	}
+	log.Info("enrolling in the registry", "join", join)
+	lastName, _, _ := strings.Cut(string(last), " at ")
+	if err := register(ctx, s, lastName, join, keys, log); err != nil {
+		return fmt.Errorf("enrol %s: %w", s.Name, err)
+	}
+	if err := os.WriteFile(path, []byte(note), 0o600); err != nil {
+		// The disk may be full. The server starts all the same, because its packs can still be read.
+		log.Warn("the next start will need the registry too", "error", err)
+	}
+	return nil
+}
+
+// Addr returns the address at which the server of dir is enrolled.
+func Addr(dir string) (addr string, err error) {
+	note, err := os.ReadFile(filepath.Join(dir, "enrolled"))
+	_, rest, _ := strings.Cut(string(note), " at ")
+	addr, _, _ = strings.Cut(rest, " ")
+	return addr, err
+}
+
+// register puts s in the registry. lastName is the name under which its folder was enrolled, or empty if it never was.
+func register(ctx context.Context, s actor.StoreServer, lastName string, join []string, keys *trust.Keys, log *slog.Logger) error {
+	reg, err := registry.Connect(ctx, join, keys, "", log)
+	if err != nil {
+		return err
+	}
+	defer reg.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	first := make(chan []actor.StoreServer, 1)
+	err = reg.WatchStores(ctx, func(servers []actor.StoreServer) {
+		select {
+		case first <- servers:
+		default:
+		}
+	})
+	if err != nil {
+		return err
+	}
+	servers := <-first
+	at := slices.IndexFunc(servers, func(other actor.StoreServer) bool { return other.Name == s.Name })
+	if at >= 0 {
+		s.Retiring = servers[at].Retiring
+		if s == servers[at] {
+			return nil
+		}
+	} else if lastName != "" {
+		if err := checkUnlisted(ctx, reg, s.Name, lastName); err != nil {
+			return err
+		}
+	}
+	return reg.PutStore(ctx, s)
+}
+
+// checkUnlisted returns nil if the registry omits a server only because it has lost its data. The rebuild needs that server.
+func checkUnlisted(ctx context.Context, reg *registry.Registry, name, lastName string) error {
+	if name != lastName {
+		return fmt.Errorf("this folder belongs to the server %s: give that --name, or empty the folder to join afresh", lastName)
+	}
+	state, err := reg.Catalog().State(ctx)
+	if err != nil || state.Generation == 0 { // No node has ever started on this registry.
+		return err
+	}
+	return errors.New("the registry does not list this folder's server. If it was retired, empty the folder to join afresh. " +
+		"If the registry has been put back, keep this folder: empty the members' folders, and run `torpor registry rebuild`")
+}

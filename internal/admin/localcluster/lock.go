@@ -1,0 +1,71 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A folder's lock is a POSIX record lock, not a flock: children do not inherit
+// it, and the kernel says who holds it. So it also tells which process serves a
+// folder now, which a pid in a file cannot, since pids are used again.
+
+// lockTimeout lets a process that has just been killed finish dying.
+const lockTimeout = 3 * time.Second
+
+// Lock is a claim on a folder. It lasts until the process ends.
+type Lock struct{ fd int }
+
+// LockDir makes dir if need be, and claims it for this process.
+func LockDir(dir string) (Lock, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return Lock{}, err
+	}
+	fd, err := unix.Open(filepath.Join(dir, "lock"), unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return Lock{}, fmt.Errorf("lock %s: %w: run as root, with a --dir that you can write to", dir, err)
+	}
+	deadline := time.Now().Add(lockTimeout)
+	for {
+		err := unix.FcntlFlock(uintptr(fd), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+		if err == nil {
+			return Lock{fd}, nil
+		}
+		busy := errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES)
+		if busy && time.Now().Before(deadline) {
+			time.Sleep(pollEvery)
+			continue
+		}
+		unix.Close(fd)
+		if busy {
+			return Lock{}, fmt.Errorf("%s is in use by process %d: stop that process, or choose another --dir", dir, lockHolder(dir))
+		}
+		return Lock{}, fmt.Errorf("lock %s: %w", dir, err)
+	}
+}
+
+// KeepAcrossExec hands the lock to the program that this process becomes.
+func (l Lock) KeepAcrossExec() error {
+	_, err := unix.FcntlInt(uintptr(l.fd), unix.F_SETFD, 0)
+	return err
+}
+
+// lockHolder returns the pid that has locked dir, or 0.
+//
+// Preconditions: this process has not locked dir, since closing the file would unlock it.
+func lockHolder(dir string) int {
+	f, err := os.Open(filepath.Join(dir, "lock"))
+	if err != nil {
+		return 0
+	}
+	defer f.Close()
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	if unix.FcntlFlock(f.Fd(), unix.F_GETLK, &lock) != nil || lock.Type == unix.F_UNLCK {
+		return 0
+	}
+	return int(lock.Pid)
+}

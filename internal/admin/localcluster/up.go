@@ -1,0 +1,245 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+)
+
+// startTimeout is long because a registry of millions of actors takes a while to load.
+const startTimeout = 5 * time.Minute
+
+// Config describes a cluster for Up.
+type Config struct {
+	Program  string // Program is the absolute path of the torpor program.
+	Dir      string // Dir is the absolute path of the cluster's folder.
+	Nodes    int
+	Port     int               // Port is the first router's, and the others follow it. With 0, free ports are picked.
+	Netns    bool              // Netns gives each process a network namespace of its own.
+	Store    string            // Store is a folder or a bucket to use instead of store servers.
+	NodeArgs []string          // NodeArgs are more flags for `torpor node`.
+	Flags    map[string]string // Flags are saved, for LastFlags to return.
+
+	Check func() error               // Check says what this machine lacks for a node.
+	Clean func(nodeDir string) error // Clean removes what a killed node left behind.
+	Ready func(Info)                 // Ready is called once the cluster serves.
+	Log   *slog.Logger
+	// CatchUp rebuilds the registry if it is old or empty. It is called once the members and the store serve, before any node starts.
+	CatchUp func(context.Context, Config, *trust.Keys, []Process) error
+}
+
+// run is one run of a cluster.
+type run struct {
+	Config
+	layout    layout
+	keys      *trust.Keys
+	processes []Process
+	children  map[string]*child // children has the processes that this run started, by name.
+}
+
+// Up runs a cluster until ctx ends, and then stops it and cleans up. Until then it restarts nothing that dies.
+func Up(ctx context.Context, cfg Config) error {
+	switch {
+	case cfg.Nodes < 1 || cfg.Nodes > maxNodes:
+		return fmt.Errorf("--nodes must be from 1 to %d", maxNodes)
+	case cfg.Port < 0 || cfg.Port+cfg.Nodes-1 > maxPort:
+		return fmt.Errorf("--port must be from 1 to %d, or 0 for free ports", maxPort-cfg.Nodes+1)
+	}
+	if _, err := LockDir(cfg.Dir); err != nil {
+		return err
+	}
+	r := &run{Config: cfg, children: map[string]*child{}}
+	if err := r.clearLastRun(); err != nil {
+		return err
+	}
+	if err := saveOTel(cfg.Dir); err != nil {
+		return err
+	}
+	var claims claims
+	defer claims.releaseFrom(0)
+	token, err := r.prepare(&claims)
+	if err != nil {
+		return err
+	}
+	if err = r.start(ctx, token); err == nil {
+		<-ctx.Done()
+	} else if ctx.Err() != nil {
+		err = nil // The cluster was told to stop before it served, which is no failure.
+	}
+	r.Log.Info("stopping")
+	r.readPIDs()
+	return errors.Join(err, r.stop(), r.removeInfo())
+}
+
+// clearLastRun stops what an earlier `torpor up` left running when it was killed.
+// It first removes that run's cluster.json, which someone who waits for this run could take for ours.
+func (r *run) clearLastRun() (err error) {
+	if r.layout, err = readLayout(r.Dir); err != nil {
+		return err
+	}
+	r.processes = r.layout.processes(r.Config)
+	r.readPIDs()
+	if err := r.removeInfo(); err != nil {
+		return err
+	}
+	// The clean-up needs the same privileges as a node does.
+	if err := r.Check(); err != nil {
+		return err
+	}
+	for _, p := range r.processes {
+		if p.Alive() {
+			r.Log.Info("stopping a process that the last run left", "process", p.Name)
+		}
+	}
+	defer clear(r.children)
+	return r.stop()
+}
+
+// prepare settles the layout and the secret, and makes them durable before any process depends on them.
+func (r *run) prepare(claims *claims) (token string, err error) {
+	if err := refuseUnfinishedChange(r.Dir); err != nil {
+		return "", err
+	}
+	keys, err := readOrMakeSecret(SecretPath(r.Dir))
+	if err != nil {
+		return "", err
+	}
+	r.keys = keys
+	if err := r.layout.reshape(r.Config); err != nil {
+		return "", err
+	}
+	if r.Netns {
+		if err := r.layout.assignSubnet(claims); err != nil {
+			return "", err
+		}
+	}
+	if err := r.layout.assignPorts(claims, r.Port); err != nil {
+		return "", err
+	}
+	r.processes = r.layout.processes(r.Config)
+	return keys.Token(), writeJSON(layoutPath(r.Dir), r.layout)
+}
+
+// start starts the registry, the store and the nodes, in that order. Once every node sees all the others, it writes cluster.json.
+func (r *run) start(ctx context.Context, token string) error {
+	info := Info{Token: token, Processes: r.processes, Host: loopback, PID: os.Getpid()}
+	if r.Netns {
+		info.Host = r.layout.Subnet.gateway().String()
+		if err := r.layout.makeNetwork(r.Dir); err != nil {
+			return err
+		}
+	}
+	starting, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("gave up after %s", startTimeout))
+	defer cancel()
+	for _, role := range []string{RoleRegistry, RoleStore, RoleNode} {
+		if role == RoleNode && r.CatchUp != nil {
+			if err := r.CatchUp(ctx, r.Config, r.keys, r.processes); err != nil {
+				return err
+			}
+		}
+		if err := r.startRole(starting, role); err != nil {
+			return err
+		}
+	}
+	for _, p := range info.Role(RoleNode) {
+		if err := r.await(starting, p, func() bool { return countNodes(starting, p, token) == r.Nodes }); err != nil {
+			return err
+		}
+		info.Routers = append(info.Routers, p.Router)
+	}
+	r.layout.Served = true
+	r.layout.Flags = r.Flags
+	if err := writeJSON(layoutPath(r.Dir), r.layout); err != nil {
+		return err
+	}
+	if err := withInfoLock(r.Dir, func() error { return writeJSON(infoPath(r.Dir), info) }); err != nil {
+		return err
+	}
+	for _, p := range r.processes {
+		go r.reportDeath(ctx, p, r.children[p.Name])
+	}
+	r.Ready(info)
+	return nil
+}
+
+// startRole starts every process that has a role, and waits until they all serve.
+func (r *run) startRole(ctx context.Context, role string) error {
+	var started []Process
+	for i, p := range r.processes {
+		if p.Role != role {
+			continue
+		}
+		c, err := p.start()
+		if err != nil {
+			return fmt.Errorf("start %s: %w", p.Name, err)
+		}
+		r.children[p.Name] = c
+		r.processes[i].PID = c.Pid
+		started = append(started, r.processes[i])
+	}
+	for _, p := range started {
+		if err := r.await(ctx, p, func() bool { return p.serves(ctx) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// await waits until p is ready. It fails if any process ends meanwhile, since p may be waiting for that one.
+func (r *run) await(ctx context.Context, p Process, ready func() bool) error {
+	err := poll(ctx, func() (bool, error) {
+		for _, p := range r.processes {
+			if c := r.children[p.Name]; c != nil && c.hasExited() {
+				return false, fmt.Errorf("%s could not start (%v). %s ends:\n%s", p.Name, c.err, p.Log(), tail(p.Log()))
+			}
+		}
+		return ready(), nil
+	})
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("wait for %s to serve: %w. %s ends:\n%s", p.Name, err, p.Log(), tail(p.Log()))
+	}
+	return err
+}
+
+// countNodes returns how many live nodes a node knows of, or 0 if it does not answer.
+func countNodes(ctx context.Context, node Process, token string) int {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	c := node.Client(token)
+	defer c.HTTP.CloseIdleConnections()
+	nodes, _ := c.Nodes(ctx)
+	return len(nodes)
+}
+
+func (r *run) reportDeath(ctx context.Context, p Process, c *child) {
+	<-c.exited
+	if ctx.Err() == nil {
+		r.Log.Warn("a process has ended; its argv in cluster.json starts it again", "process", p.Name, "error", c.err, "log", p.Log())
+	}
+}
+
+// readPIDs takes each process's pid and argv from cluster.json, since any of them may have been restarted.
+func (r *run) readPIDs() {
+	info, _ := Read(r.Dir) // If the file is missing, the folders' locks still give the pids.
+	for i, known := range r.processes {
+		if p, ok := info.Process(known.Name); ok {
+			r.processes[i].PID = p.PID
+			r.processes[i].Argv = p.Argv
+		}
+	}
+}
+
+func (r *run) removeInfo() error {
+	return withInfoLock(r.Dir, func() error {
+		if err := os.Remove(infoPath(r.Dir)); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
+}

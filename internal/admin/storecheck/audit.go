@@ -1,0 +1,207 @@
+// Package storecheck does the work of `torpor store check`. It proves that every template and each actor's
+// newest checkpoint (its head) can be read, and counts the good copies of their packs.
+package storecheck
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+)
+
+const (
+	// These limits on parallel reads are judgements. packsAtOnce applies to each actor.
+	actorsAtOnce = 8
+	packsAtOnce  = 4
+	// maxHeadMoves bounds how often an actor is checked again because it has a newer head.
+	maxHeadMoves = 20
+)
+
+// Finding is the state of one template or actor.
+type Finding struct {
+	Kind       string      `json:"kind"` // Kind is "template" or "actor". The command adds "catalog".
+	Name       string      `json:"name"`
+	Checkpoint actor.Epoch `json:"checkpoint,omitempty"`
+	Packs      int         `json:"packs"`
+	Copies     int         `json:"copies"`            // Copies counts the good copies of the pack that has fewest.
+	Problem    string      `json:"problem,omitempty"` // Problem is empty if all is well.
+}
+
+type checker struct {
+	registry *registry.Registry
+	store    store.Counter
+	key      *checkpoint.Key
+	want     int // want is how many good copies each pack should have.
+	// templates has the finding for each template. It is only read once the checks of actors have begun, so it needs no lock.
+	templates map[actor.UID]Finding
+}
+
+// Run calls report, one at a time, for each template and each actor. Fewer than
+// want copies is a problem. An actor that has no checkpoint is as good as its template.
+func Run(ctx context.Context, reg *registry.Registry, st store.Counter, key *checkpoint.Key, want int, report func(Finding)) error {
+	c := &checker{registry: reg, store: st, key: key, want: want, templates: map[actor.UID]Finding{}}
+	if err := c.checkTemplates(ctx, report); err != nil {
+		return err
+	}
+	return c.checkActors(ctx, report)
+}
+
+func (c *checker) checkTemplates(ctx context.Context, report func(Finding)) error {
+	templates, err := c.registry.Templates(ctx)
+	if err != nil {
+		return err
+	}
+	for _, t := range templates {
+		f := c.check(ctx, Finding{Kind: "template", Name: t.Name}, t.Root, map[actor.PackID]int{})
+		if f.Problem != "" {
+			now, err := c.registry.Owner(ctx, t.UID)
+			if err != nil {
+				return err
+			}
+			if now.Template == nil {
+				continue // The template was deleted during the check.
+			}
+		}
+		c.templates[t.UID] = f
+		report(f)
+	}
+	return nil
+}
+
+func (c *checker) checkActors(ctx context.Context, report func(Finding)) error {
+	var mu sync.Mutex // mu is held while report runs.
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(actorsAtOnce + 1) // One more goroutine lists the actors.
+	work.Go(func() (err error) {
+		var after actor.ID
+		for more := true; more; {
+			var recs []actor.Record
+			if recs, more, err = c.registry.List(ctx, after, 1000); err != nil {
+				return err
+			}
+			for _, rec := range recs {
+				after = rec.ID
+				work.Go(func() error {
+					f, exists, err := c.checkActor(ctx, rec)
+					if exists && err == nil {
+						mu.Lock()
+						defer mu.Unlock()
+						report(f)
+					}
+					return err
+				})
+			}
+		}
+		return nil
+	})
+	return work.Wait()
+}
+
+// checkActor checks one actor's head. It believes a problem only if the head has not moved meanwhile, since the collector deletes
+// the packs that only an old head used. exists is false if the actor has been deleted.
+func (c *checker) checkActor(ctx context.Context, rec actor.Record) (f Finding, exists bool, err error) {
+	counted := map[actor.PackID]int{}
+	for range maxHeadMoves {
+		f = Finding{Kind: "actor", Name: string(rec.ID), Checkpoint: rec.Head.Epoch}
+		root := rec.Head.Root
+		if root.IsZero() {
+			t, err := c.registry.TemplateOf(ctx, rec)
+			if actor.CodeOf(err) == actor.NotFound {
+				return f, false, nil
+			}
+			if err != nil {
+				return f, true, err
+			}
+			if known, ok := c.templates[t.UID]; ok {
+				f.Packs = known.Packs
+				f.Copies = known.Copies
+				f.Problem = known.Problem
+				return f, true, nil
+			}
+			root = t.Root
+		}
+		if f = c.check(ctx, f, root, counted); f.Problem == "" {
+			return f, true, nil
+		}
+		now, err := c.registry.Owner(ctx, rec.UID)
+		if err != nil || now.Actor == nil || now.Actor.Head.Root == rec.Head.Root {
+			return f, now.Actor != nil, err
+		}
+		rec = *now.Actor
+	}
+	f.Problem = "its head moves too fast to be checked: pause it, and check again"
+	return f, true, nil
+}
+
+// check reads the checkpoint at root, and fills in f. counted has the packs that are known to have enough copies, which are not
+// counted again. check adds to it.
+func (c *checker) check(ctx context.Context, f Finding, root actor.Root, counted map[actor.PackID]int) Finding {
+	packs, err := checkpoint.Packs(ctx, c.store, c.key, root)
+	if err != nil {
+		f.Problem = err.Error()
+		return f
+	}
+	verifyReadable := checkpoint.Verify
+	copies := make([]int, len(packs))
+	var work errgroup.Group
+	work.SetLimit(packsAtOnce)
+	// The newest packs are counted first, since they are the soonest to be deleted.
+	for i := len(packs) - 1; i >= 0; i-- {
+		id := packs[i]
+		if t, ok := c.templates[id.Owner]; ok && t.Problem == "" {
+			// This pack is a template's, which has passed its own check.
+			copies[i] = t.Copies
+			verifyReadable = checkpoint.VerifyOwn
+			continue
+		}
+		copies[i] = counted[id]
+		if copies[i] == 0 {
+			work.Go(func() (err error) {
+				copies[i], err = c.store.Copies(ctx, id, func(data []byte) error { return checkPack(id, data) })
+				return err
+			})
+		}
+	}
+	countErr := work.Wait()
+
+	var worst actor.PackID
+	f.Packs = len(packs)
+	f.Copies = math.MaxInt
+	for i, id := range packs {
+		if copies[i] < f.Copies {
+			f.Copies = copies[i]
+			worst = id
+		}
+		if copies[i] >= c.want {
+			counted[id] = copies[i]
+		}
+	}
+	if len(packs) == 0 {
+		f.Copies = c.want
+	}
+	switch err := verifyReadable(ctx, c.store, c.key, root); {
+	case err != nil:
+		f.Problem = "cannot be read: " + err.Error()
+	case countErr != nil:
+		f.Problem = countErr.Error()
+	case f.Copies < c.want:
+		f.Problem = fmt.Sprintf("can be read, but pack %s has %d of %d good copies", worst, f.Copies, c.want)
+	}
+	return f
+}
+
+// checkPack returns nil if data is an undamaged copy of the pack with this id.
+func checkPack(id actor.PackID, data []byte) error {
+	name, err := checkpoint.CheckPack(data)
+	if err == nil && name != id {
+		err = fmt.Errorf("it is a copy of %s", name)
+	}
+	return err
+}

@@ -1,0 +1,165 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+// ErrInUse means that the catalog has a live writer, which belongs to another registry.
+var ErrInUse = errors.New("the store is in use, by a node that has another registry: stop that node, or give this one a store of its own")
+
+// Rebuild is one rebuild of a registry from a catalog.
+type Rebuild struct {
+	Catalog
+	// Registry comes from registry.ConnectToRebuild. It is of no use once it has been rebuilt.
+	Registry *registry.Registry
+	// AcceptLoss rebuilds from the last revision before a broken part of the catalog.
+	AcceptLoss bool
+	// Loaded, if set, is called once the registry has its keys, and so the whole list of store servers.
+	Loaded func(context.Context) error
+	Log    *slog.Logger
+
+	// Tests lower these. Zero means the constant of the same name.
+	partBytes   int
+	inquiryWait time.Duration
+}
+
+// Report says what a rebuild has done.
+type Report struct {
+	registry.Contents
+	// Generation is the one that the rebuild has begun.
+	Generation uint64 `json:"generation"`
+	// Broken, if set, is the damage for which AcceptLoss gave up the end of the catalog.
+	Broken string `json:"broken,omitempty"`
+}
+
+// Needed returns why the registry must be rebuilt, or "" if it need not be.
+func (b Rebuild) Needed(ctx context.Context) (why string, err error) {
+	if b.Registry.HalfRebuilt() {
+		return "an earlier rebuild did not finish", nil
+	}
+	err = b.Check(ctx, b.Registry)
+	if errors.Is(err, ErrBehind) {
+		return err.Error(), nil
+	}
+	return "", err
+}
+
+// RunIfNeeded calls Run if Needed gives a reason. A process that owns all of the registry's members calls it at its start.
+func (b Rebuild) RunIfNeeded(ctx context.Context) error {
+	why, err := b.Needed(ctx)
+	if err != nil || why == "" {
+		return err
+	}
+	b.Log.Warn("rebuilding the registry from the store", "reason", why)
+	report, err := b.Run(ctx)
+	if errors.Is(err, ErrBroken) {
+		err = fmt.Errorf("%w\nSee `torpor registry rebuild --help`", err)
+	}
+	if err != nil {
+		return fmt.Errorf("rebuild the registry from the store: %w", err)
+	}
+	b.Log.Warn("the registry has been rebuilt, and every actor's count of rollbacks has risen",
+		"actors", report.Actors, "templates", report.Templates, "generation", report.Generation)
+	return nil
+}
+
+// Run replaces the registry's contents with the catalog's, in a new generation. It reads no pack. It changes nothing in the
+// registry until it has read the whole catalog. If it is interrupted at any step, it can be run again.
+// The error may be ErrNone, ErrForeign, ErrBroken or ErrInUse.
+func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
+	end, err := FindEnd(ctx, b.Store, b.Key)
+	if err != nil {
+		return Report{}, err
+	}
+	found, err := b.Read(ctx)
+	if errors.Is(err, ErrBroken) && found != nil && b.AcceptLoss {
+		report.Broken = err.Error()
+	} else if err != nil {
+		return Report{}, err
+	}
+	if err := b.inquire(ctx, found.Generation); err != nil {
+		return Report{}, err
+	}
+	wait.Sleep(ctx, cmp.Or(b.inquiryWait, inquiryWait))
+	if err := b.checkUnchanged(ctx, end, ErrInUse); err != nil {
+		return Report{}, err
+	}
+
+	// An earlier rebuild may have left objects, so its generation is not used again.
+	state, err := b.Registry.Catalog().State(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	report.Generation = max(end.Generation, state.Generation) + 1
+	if report.Generation > maxGeneration {
+		return Report{}, fmt.Errorf("a store allows %d rebuilds, and this one has had them all", maxGeneration-1)
+	}
+
+	var saved snapshot
+	save := func(ctx context.Context) (revision int64, err error) {
+		saved, err = b.save(ctx, end, report.Generation)
+		if err != nil {
+			return 0, err
+		}
+		// A writer that was frozen until now may have deleted the inquiry. It must look again, and find the new generation.
+		return saved.revision, b.inquire(ctx, found.Generation)
+	}
+	source := registry.Source{Cluster: found.Cluster, Generation: report.Generation, Each: found.Each, Save: save}
+	if report.Contents, err = b.Registry.Rebuild(ctx, source); err != nil {
+		return Report{}, err
+	}
+	if err := b.prune(ctx, saved); err != nil {
+		b.Log.Warn("the old catalog stays in the store until the next snapshot", "error", err)
+	}
+	return report, nil
+}
+
+// inquire asks any writer of a generation to put a segment. See Writer.answerInquiries.
+func (b Rebuild) inquire(ctx context.Context, generation uint64) error {
+	if !findsInquiries(b.Store) {
+		return nil
+	}
+	if err := store.PutObject(ctx, b.Store, inquiry(generation), nil); err != nil {
+		return fmt.Errorf("ask whether the store is in use: %w", err)
+	}
+	return nil
+}
+
+// checkUnchanged returns the error moved if the catalog no longer ends where it did.
+func (b Rebuild) checkUnchanged(ctx context.Context, end End, moved error) error {
+	now, err := FindEnd(ctx, b.Store, b.Key)
+	if err == nil && now != end {
+		return moved
+	}
+	return err
+}
+
+// save puts the first snapshot of a new generation. From then on, the store is that generation's.
+func (b Rebuild) save(ctx context.Context, end End, generation uint64) (snapshot, error) {
+	if b.Loaded != nil {
+		if err := b.Loaded(ctx); err != nil {
+			return snapshot{}, err
+		}
+	}
+	moved := errors.New("the store has more of the catalog than was read: stop any node that still runs, and run the rebuild again")
+	if err := b.checkUnchanged(ctx, end, moved); err != nil {
+		return snapshot{}, err
+	}
+	out := &output{
+		Catalog:    b.Catalog,
+		reg:        b.Registry,
+		log:        b.Log,
+		generation: generation,
+		partBytes:  cmp.Or(b.partBytes, partBytes),
+	}
+	return out.writeSnapshot(ctx)
+}

@@ -1,0 +1,239 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+// These are judgements, and were not measured.
+const (
+	// lazyEvery is the least time between a segment and the next that nobody waits for.
+	// It is also about how much of the latest deliveries a rebuild can forget.
+	lazyEvery = 100 * time.Millisecond
+	// idleEvery is how often the mark rises while nothing lasting changes. That shows the writer
+	// to be alive, and lets the registry compact its history. It writes nothing to the store.
+	idleEvery = time.Second
+	// A writer that waits for the store shows every aliveEvery that it is alive. After slowPut
+	// it reports trouble instead, so that a node with a better link can take over.
+	aliveEvery = 100 * time.Millisecond
+	slowPut    = time.Second
+	// retryEvery is the pause after the store has refused.
+	retryEvery = 250 * time.Millisecond
+	// checkTimeout is how long a new writer tries to check the registry. It outlasts the wait for a silent store server.
+	checkTimeout = 5 * time.Second
+)
+
+// maxBacklog is the most revisions that a new writer catches up on. Beyond that it puts a snapshot. For each thousand
+// revisions that etcd sends a watch that is behind, it reads all the rest of its history, and takes no write meanwhile.
+// So the cost grows with the square of the backlog. journal/catalog-review.md has the times.
+const maxBacklog = 20_000
+
+// term is one stretch of time for which a node is the writer.
+type term struct {
+	*Writer
+	name string // name is what the registry shows as the writer during this term.
+
+	mark     registry.Mark
+	changes  changeSet // changes has those after mark.Logged, up to the latest claim.
+	unlogged bool      // unlogged is set while no segment has followed this term's snapshot.
+	failing  bool      // failing is set if the last put failed.
+}
+
+// run writes until another takes over, or the watch on the registry breaks. state shows this term as the writer.
+func (t *term) run(ctx context.Context, state registry.CatalogState) error {
+	if err := t.checkAgain(ctx); err != nil {
+		return err
+	}
+	t.mark = state.Mark
+	backlog := state.Revision - t.mark.Reached
+	if t.mark.Reached != 0 && backlog <= cmp.Or(t.maxBacklog, maxBacklog) {
+		err := t.writeSegments(ctx, state.Revision)
+		if !errors.Is(err, registry.ErrCompacted) {
+			return err
+		}
+		t.Log.Warn("the store's catalog needs a new snapshot", "error", err)
+	}
+
+	// There is no history to go on from, so the mark must stand still until a whole snapshot is in the store.
+	s, err := t.writeFirstSnapshot(ctx, state.Revision)
+	if err != nil {
+		return err
+	}
+	// The log goes on from where the snapshot began. Another writer's snapshot may have a higher number, and yet have ended sooner.
+	t.mark = registry.Mark{Reached: s.began, Logged: s.began}
+	t.changes = changeSet{}
+	t.unlogged = true
+	state, err = t.Registry.Catalog().State(ctx)
+	if err != nil {
+		return err
+	}
+	if state.Writer != t.name {
+		return errReplacedAsWriter
+	}
+	return t.writeSegments(ctx, state.Revision)
+}
+
+// checkAgain returns ErrBehind if the registry has been put back since this node started. A node that has seen a later mark
+// finds that out by itself, but this one may have seen none. If the store cannot be read, the puts will report that.
+func (t *term) checkAgain(ctx context.Context) error {
+	checking, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	stop := t.showAlive(checking, 0)
+	defer stop()
+	// A store server may have died with the last writer, and callers are waiting. So the first try does not wait for a silent server.
+	err := t.Check(store.Hurried(checking), t.Registry)
+	if err != nil && !errors.Is(err, ErrBehind) {
+		err = t.Check(checking, t.Registry)
+	}
+	if errors.Is(err, ErrBehind) {
+		return fmt.Errorf("%w: run `torpor registry rebuild`, and start this node again", err)
+	}
+	if err != nil && ctx.Err() == nil {
+		t.Log.Warn("this node takes over the store's catalog without having read its end", "error", err)
+	}
+	return ctx.Err()
+}
+
+// writeFirstSnapshot tries until the snapshot is in the store, or another writer has taken over. The term began at revision.
+func (t *term) writeFirstSnapshot(ctx context.Context, revision int64) (snapshot, error) {
+	for {
+		stop := t.showAlive(ctx, 0)
+		s, err := t.writeSnapshot(ctx)
+		stop()
+		if err == nil {
+			t.failing = false
+			return s, nil
+		}
+		t.reportTrouble(ctx, revision, err)
+		state, err := t.Registry.Catalog().State(ctx)
+		if err != nil {
+			return snapshot{}, err
+		}
+		if state.Writer != t.name {
+			return snapshot{}, errReplacedAsWriter
+		}
+	}
+}
+
+// writeSegments serves the claims that follow revision since, at which this term was the writer.
+func (t *term) writeSegments(ctx context.Context, since int64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	feed := follow(ctx, t.Registry, t.mark.Reached, t.name, since)
+	var lastClaim, lastBusy time.Time // lastBusy is when a segment was last claimed or written.
+	for {
+		claim, err := feed.take(t.changes)
+		if err != nil {
+			return err
+		}
+		if claim.Number != 0 {
+			lastClaim = time.Now()
+			if len(t.changes) > 0 {
+				lastBusy = time.Now()
+			}
+			if err := t.serve(ctx, claim); err != nil {
+				return err
+			}
+			continue
+		}
+
+		busy := len(t.changes) > 0 || feed.hasUnclaimed()
+		due := lastClaim.Add(idleEvery)
+		if busy {
+			due = lastBusy.Add(lazyEvery)
+		}
+		if time.Now().Before(due) {
+			select {
+			case <-feed.news: // There is news when ctx ends, too.
+			case <-time.After(time.Until(due)):
+			}
+			continue
+		}
+		if _, err := t.Registry.Catalog().ClaimNumber(ctx); err != nil {
+			return err
+		}
+		lastClaim = time.Now()
+		if busy {
+			lastBusy = time.Now()
+		}
+	}
+}
+
+// serve puts the segment of a claim, if there is anything to put, and raises the mark. If the store refuses, the
+// changes wait for the next claim, because a name is never put twice. It returns only the registry's errors.
+func (t *term) serve(ctx context.Context, claim registry.Claim) error {
+	asked := t.mustWrite.Swap(false)
+	if len(t.changes) > 0 || t.unlogged || asked {
+		if err := t.putSegment(ctx, claim); err != nil {
+			t.Stats.Failures.Add(1)
+			t.reportTrouble(ctx, claim.Revision, err)
+			return ctx.Err()
+		}
+		t.mark.Logged = claim.Revision
+		t.changes = changeSet{}
+		t.unlogged = false
+		t.failing = false
+	}
+	t.mark.Reached = claim.Revision
+	return t.Registry.Catalog().RaiseMark(ctx, t.mark)
+}
+
+func (t *term) putSegment(ctx context.Context, claim registry.Claim) error {
+	stop := t.showAlive(ctx, claim.Revision)
+	defer stop()
+	out := t.newOutput()
+	if err := out.addAll(ctx, t.changes); err != nil {
+		out.discardParts(ctx)
+		return err
+	}
+	if err := out.finish(ctx, kindSegment, claim.Number, t.mark.Logged, claim); err != nil {
+		return err
+	}
+	t.Stats.Segments.Add(1)
+	t.Stats.Bytes.Add(int64(out.stored))
+	t.Stats.segmentBytes.Add(int64(out.stored))
+	return nil
+}
+
+// showAlive keeps others from taking over until stop is called. For the segment that
+// ends at a revision, it does so only until that is slow. For a snapshot, revision is 0.
+// It does nothing while the store refuses, or a writer that tried again and again would never be replaced.
+func (t *term) showAlive(ctx context.Context, revision int64) (stop func()) {
+	if t.failing {
+		return func() {}
+	}
+	ctx, stop = context.WithCancel(ctx)
+	began := time.Now()
+	go func() {
+		for wait.Sleep(ctx, aliveEvery) == nil {
+			if revision != 0 && time.Since(began) >= slowPut {
+				cause := fmt.Errorf("%s has waited over %v for the store", t.Node, slowPut)
+				_ = t.Registry.Catalog().ReportTrouble(ctx, revision, cause)
+				return
+			}
+			_ = t.Registry.Catalog().KeepAlive(ctx, t.name) // If this fails, at worst another node takes over.
+		}
+	}()
+	return stop
+}
+
+// reportTrouble tells the log and the other nodes that the store has refused, and then pauses.
+func (t *term) reportTrouble(ctx context.Context, revision int64, cause error) {
+	if ctx.Err() != nil {
+		return
+	}
+	if !t.failing {
+		t.Log.Error("the store is not accepting the catalog", "error", cause)
+	}
+	t.failing = true
+	t.refused.Store(true)
+	_ = t.Registry.Catalog().ReportTrouble(ctx, revision, cause) // The next failure tries again.
+	wait.Sleep(ctx, retryEvery)
+}

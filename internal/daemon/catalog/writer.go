@@ -1,0 +1,211 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+// These are judgements, and were not measured. journal/catalog.md has what they cost.
+const (
+	// A node takes over once the writer has made no progress for busyTakeover while one of its callers waits,
+	// or for idleTakeover while none does. A writer at work shows that it is alive several times in busyTakeover.
+	busyTakeover = 300 * time.Millisecond
+	idleTakeover = 3 * time.Second
+	// Both grow, up to maxTakeover, while the mark stands still.
+	maxTakeover = 30 * time.Second
+	// Every node considers that at each standbyTick, and reads the registry for it at least every standbyRead.
+	standbyTick = 50 * time.Millisecond
+	standbyRead = time.Second
+	// A node that the store has refused waits refusedDelay longer than an idle one, which may be two reads late.
+	refusedDelay = 3 * standbyRead
+	// handOverTimeout is how long a node that stops tries to record its last changes.
+	handOverTimeout = 3 * time.Second
+)
+
+// Writer is one node's part in keeping the catalog. One node at a time writes, and the others stand by to take over.
+type Writer struct {
+	Catalog
+	Registry *registry.Registry
+	Node     string
+	Log      *slog.Logger
+	Stats    Stats
+
+	// Tests lower these. Zero means the constant of the same name.
+	partBytes, minLogBytes int
+	maxBacklog             int64
+
+	generation uint64
+	mustWrite  atomic.Bool // mustWrite has the next claim get a segment, even an empty one.
+	refused    atomic.Bool // refused is set if the store has refused this node since the mark last rose.
+}
+
+// Stats counts what one node has done for the catalog.
+type Stats struct {
+	// Segments, Snapshots and Bytes count what it has put in the store, and Failures the segments and snapshots that it could not.
+	Segments, Snapshots, Bytes, Failures atomic.Int64
+	// Takeovers counts the times that it has become the writer.
+	Takeovers atomic.Int64
+	// Writing is the number of this node's terms as writer that have not ended.
+	Writing atomic.Int64
+	// Broken is set from when this node finds a part of the catalog missing or damaged until it has put a snapshot.
+	Broken atomic.Bool
+
+	segmentBytes atomic.Int64
+}
+
+// Begin checks the registry against the catalog, and gives it a mark if it has none. The errors are those of Check.
+func (w *Writer) Begin(ctx context.Context) error {
+	if err := w.Check(ctx, w.Registry); err != nil {
+		return err
+	}
+	state, err := w.Registry.Catalog().Begin(ctx)
+	w.generation = state.Generation
+	return err
+}
+
+// Run works until ctx ends, and then records the last changes and hands over. It returns early only with ErrSuperseded or ErrBehind.
+//
+// Preconditions: Begin has succeeded.
+func (w *Writer) Run(ctx context.Context) error {
+	life, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	var work sync.WaitGroup
+	work.Go(func() { w.standBy(life, &work, stop) })
+	work.Go(func() { stop(w.maintain(life)) })
+	work.Go(func() { stop(w.answerInquiries(life)) })
+	select {
+	case <-life.Done():
+		work.Wait()
+		return context.Cause(life)
+	case <-ctx.Done():
+	}
+
+	leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverTimeout)
+	defer cancel()
+	err := w.Registry.AwaitCatalog(leaving, 0, true)
+	stop(nil)
+	work.Wait()
+	if err == nil {
+		err = w.release(leaving)
+	}
+	if err != nil {
+		w.Log.Warn("this node's last changes may reach the store's catalog only when a node next runs", "error", err)
+	}
+	return nil
+}
+
+// release lets another node take over at once, if this one is the writer.
+func (w *Writer) release(ctx context.Context) error {
+	state, err := w.Registry.Catalog().State(ctx)
+	if err != nil || !w.isOurs(state.Writer) {
+		return err
+	}
+	return w.Registry.Catalog().Release(ctx, state.Writer)
+}
+
+// newName returns the name of a term as writer. No two terms have the same.
+func (w *Writer) newName() string { return w.Node + " " + rand.Text() }
+
+// isOurs reports whether this node, in this process or an earlier one, has that name as writer.
+func (w *Writer) isOurs(name string) bool { return strings.HasPrefix(name, w.Node+" ") }
+
+// standBy makes this node the writer whenever there is none, or the writer makes no progress.
+// It does so even if this node is that writer, since its watch may be behind a frozen member.
+// It calls fail if a term finds the registry to be old.
+func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(error)) {
+	var (
+		last       registry.CatalogState
+		lastRead   time.Time
+		progressAt time.Time // progressAt is when last.Progress was first seen.
+	)
+	for ; ctx.Err() == nil; wait.Sleep(ctx, standbyTick) {
+		awaited := w.Registry.Catalog().AwaitedFor()
+		if awaited < standbyTick && time.Since(lastRead) < standbyRead {
+			continue
+		}
+		lastRead = time.Now()
+		state, err := w.Registry.Catalog().State(ctx)
+		if err != nil {
+			continue
+		}
+		if state.Progress != last.Progress {
+			progressAt = time.Now()
+		}
+		if state.Reached != last.Reached {
+			w.refused.Store(false)
+		}
+		last = state
+
+		// The time that the read took does not count: it is the registry's doing, and has slowed the writer too.
+		stalled := lastRead.Sub(progressAt) - time.Since(lastRead)
+		ownTermEnded := w.isOurs(state.Writer) && w.Stats.Writing.Load() == 0
+		if state.Writer == "" || ownTermEnded || w.writerIsOverdue(stalled, awaited) {
+			w.takeOver(ctx, state, terms, fail)
+		}
+	}
+}
+
+// writerIsOverdue reports whether this node should take over. The writer has made no
+// progress for the time stalled, and this node's callers have waited for the time awaited.
+func (w *Writer) writerIsOverdue(stalled, awaited time.Duration) bool {
+	// If one writer after another fails, the fault is not theirs, so each gets longer.
+	busyLimit := min(max(busyTakeover, w.Registry.Catalog().MarkAge()/8), maxTakeover)
+	idleLimit := max(busyLimit, idleTakeover)
+	if w.refused.Load() {
+		return stalled >= idleLimit+refusedDelay
+	}
+	return min(stalled, awaited) >= busyLimit || stalled >= idleLimit
+}
+
+// takeOver starts a term as the writer, unless there has been progress since last.
+func (w *Writer) takeOver(ctx context.Context, last registry.CatalogState, terms *sync.WaitGroup, fail func(error)) {
+	name := w.newName()
+	state, err := w.Registry.Catalog().TakeOver(ctx, name, last)
+	if err != nil || state.Writer != name {
+		return
+	}
+	w.Stats.Takeovers.Add(1)
+	w.Stats.Writing.Add(1)
+	terms.Go(func() {
+		defer w.Stats.Writing.Add(-1)
+		t := &term{Writer: w, name: name, changes: changeSet{}}
+		err := t.run(ctx, state)
+		if errors.Is(err, ErrBehind) {
+			fail(err)
+		} else if ctx.Err() == nil && !errors.Is(err, errReplacedAsWriter) {
+			w.Log.Warn("this node has stopped writing the store's catalog", "error", err)
+		}
+	})
+}
+
+func (w *Writer) newOutput() *output {
+	return &output{
+		Catalog:    w.Catalog,
+		reg:        w.Registry,
+		log:        w.Log,
+		generation: w.generation,
+		partBytes:  cmp.Or(w.partBytes, partBytes),
+	}
+}
+
+func (w *Writer) writeSnapshot(ctx context.Context) (snapshot, error) {
+	out := w.newOutput()
+	s, err := out.writeSnapshot(ctx)
+	w.Stats.Bytes.Add(int64(out.stored))
+	if err != nil {
+		w.Stats.Failures.Add(1)
+		return s, fmt.Errorf("write a snapshot of the registry: %w", err)
+	}
+	w.Stats.Snapshots.Add(1)
+	return s, nil
+}

@@ -1,0 +1,117 @@
+package gc
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+)
+
+// A Detector forgets all owners after rememberFor, or once it knows rememberOwners. An old view
+// of an owner can only spare a pack, so these bound only the memory and the delay. They are judgements.
+const (
+	rememberFor    = 10 * time.Second
+	rememberOwners = 4096
+)
+
+// Detector tells the scrubber which of the packs that it meets are dead. It is safe for concurrent use.
+type Detector struct {
+	registry *registry.Registry
+	store    store.Store
+	key      *checkpoint.Key
+
+	mu     sync.Mutex
+	owners map[actor.UID]*owner
+	since  time.Time // since is when owners was last emptied.
+}
+
+// owner is what the registry said of an owner of packs, at one revision.
+type owner struct {
+	registry.Owner
+	mu    sync.Mutex
+	named map[actor.PackID]bool // named has the owner's own packs that its head names. It is nil until the head has been read.
+}
+
+// NewDetector returns a Detector for the packs in st.
+func NewDetector(reg *registry.Registry, st store.Store, key *checkpoint.Key) *Detector {
+	return &Detector{registry: reg, store: st, key: key}
+}
+
+// Dead reports whether no checkpoint names the pack, or ever will. On any doubt the pack
+// counts as live. So do those of owners that the registry never knew, or may have forgotten in a rebuild.
+func (d *Detector) Dead(ctx context.Context, id actor.PackID) (bool, error) {
+	// The head must be read before the pins, for the reason that unneeded gives.
+	if dropped, err := d.dropped(ctx, id); err != nil || !dropped {
+		return false, err
+	}
+	free, err := d.registry.Unpinned(ctx, id.Owner, []actor.PackID{id})
+	if err != nil || len(free) == 0 {
+		return false, err
+	}
+	// A registry that was rebuilt from the store's catalog must find the pack dead too, so the catalog must have all that was read.
+	if err := d.registry.AwaitCatalog(ctx, 0, true); err != nil {
+		return false, err
+	}
+	return true, nil
+}
+
+// dropped reports whether the pack's owner has no more use for it.
+func (d *Detector) dropped(ctx context.Context, id actor.PackID) (bool, error) {
+	o, err := d.owner(ctx, id.Owner)
+	if err != nil {
+		return false, err
+	}
+	var root actor.Root
+	switch {
+	case o.Template != nil:
+		root = o.Template.Root
+	case o.Actor != nil && id.Fence >= o.Floor && ownership.IsDead(*o.Actor, id):
+		root = o.Actor.Head.Root
+	default:
+		return o.Gone, nil
+	}
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.named == nil {
+		packs, err := checkpoint.Packs(ctx, d.store, d.key, root)
+		if err != nil {
+			return false, err
+		}
+		o.named = map[actor.PackID]bool{}
+		for _, p := range packs {
+			if p.Owner == id.Owner {
+				o.named[p] = true
+			}
+		}
+	}
+	return !o.named[id], nil
+}
+
+// owner looks up an owner, unless it is remembered.
+func (d *Detector) owner(ctx context.Context, uid actor.UID) (*owner, error) {
+	d.mu.Lock()
+	if time.Since(d.since) > rememberFor || len(d.owners) >= rememberOwners {
+		d.owners = map[actor.UID]*owner{}
+		d.since = time.Now()
+	}
+	o := d.owners[uid]
+	d.mu.Unlock()
+	if o != nil {
+		return o, nil
+	}
+	found, err := d.registry.Owner(ctx, uid)
+	if err != nil {
+		return nil, err
+	}
+	o = &owner{Owner: found}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.owners[uid] = o
+	return o, nil
+}

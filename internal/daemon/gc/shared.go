@@ -1,0 +1,75 @@
+package gc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+)
+
+// errNotYet means that another note has to be finished first.
+var errNotYet = errors.New("not yet")
+
+// unneeded returns those of g.Owner's packs that neither its head nor any pin keeps. Whichever of those
+// lets go of a pack last leaves a note afterwards, so what is spared here is not lost from sight.
+//
+// The head is read first. A pack that it has dropped can get a new pin only from a fork that holds an older one.
+//
+// Preconditions: no checkpoint that is still to be committed is the first to name any of packs.
+func (c *collector) unneeded(ctx context.Context, g actor.Garbage, packs []actor.PackID) ([]actor.PackID, error) {
+	var dead, lent []actor.PackID
+	for _, id := range packs {
+		switch {
+		case id.Owner != g.Owner: // Another owner's pack is that owner's to delete.
+		case g.MayBePinned(id):
+			lent = append(lent, id)
+		default:
+			dead = append(dead, id)
+		}
+	}
+	if len(lent) == 0 {
+		return dead, nil
+	}
+	o, err := c.Registry.Owner(ctx, g.Owner)
+	if err != nil {
+		return nil, err
+	}
+	if o.Template != nil {
+		return dead, nil // A template keeps every pack that it has ever lent.
+	}
+	if o.Actor == nil && g.Deleted.IsZero() {
+		// The owner has been deleted, and one of these packs may hold the manifest that the note of its deletion needs.
+		if deleting, err := c.Registry.Deleting(ctx, g.Owner); err != nil || deleting {
+			return nil, cmp.Or(err, errNotYet)
+		}
+	}
+	if o.Actor != nil {
+		named, err := checkpoint.Packs(ctx, c.Store, c.Key, o.Actor.Head.Root)
+		if err != nil {
+			return nil, err
+		}
+		slices.SortFunc(named, actor.PackID.Compare)
+		lent = slices.DeleteFunc(lent, func(id actor.PackID) bool {
+			_, found := slices.BinarySearchFunc(named, id, actor.PackID.Compare)
+			return found
+		})
+	}
+	lent, err = c.Registry.Unpinned(ctx, g.Owner, lent)
+	if err == nil && len(lent) > 0 {
+		// The head and the pins that we read may be newer than the note.
+		err = c.Registry.AwaitCatalog(ctx, 0, true)
+	}
+	return append(dead, lent...), err
+}
+
+// deleteUnneeded deletes what unneeded returns.
+func (c *collector) deleteUnneeded(ctx context.Context, g actor.Garbage, packs []actor.PackID) error {
+	dead, err := c.unneeded(ctx, g, packs)
+	if err == nil {
+		_, err = c.delete(ctx, g.Owner, dead)
+	}
+	return err
+}

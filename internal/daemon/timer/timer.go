@@ -1,0 +1,173 @@
+// Package timer fires actors' timers when they are due.
+//
+// A call is an ordinary durable request, whose id comes from the timer. So it does no harm if two
+// nodes fire one timer, or one dies halfway: the actor's ledger delivers it once. The timer goes
+// only when a checkpoint holds the call. If a crash undoes the call, it is made again, with a new id.
+// So is a call that ends before its response begins: the actor's own node sees to that (node/timers.go).
+package timer
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/router"
+)
+
+const (
+	// pollEvery is how often a node looks for timers that are due. It is a judgement, as are the rest.
+	pollEvery = 250 * time.Millisecond
+	// requestWait is how long a timer's request may be held before it is delivered.
+	requestWait = 10 * time.Second
+	// claimFor is how long a firing may take. After that it is tried again, by whichever node has its share then.
+	claimFor = 15 * time.Second
+	// maxFiring is how many timers a node fires at once. It bounds the load when a million are set for midnight.
+	maxFiring = 256
+)
+
+// Router is the part of *router.Router that timers need.
+type Router interface {
+	Do(ctx context.Context, req *router.Request, emit func(peer.Event) error) error
+	Forget(ctx context.Context, rec actor.Record)
+}
+
+// Config describes one node's part in firing timers.
+type Config struct {
+	Registry *registry.Registry
+	Router   Router
+	// Self is this node's name, and Nodes returns those of the live nodes, sorted.
+	Self  string
+	Nodes func() []string
+	// Serving reports whether this node takes clients' requests.
+	Serving func() bool
+	// Fired is told of each timer that has done its work.
+	Fired func(actor.Timer)
+	Log   *slog.Logger
+}
+
+// Run works until ctx ends.
+func Run(ctx context.Context, c Config) {
+	var counting sync.WaitGroup
+	counting.Go(func() { c.keepClock(ctx) })
+	defer counting.Wait()
+
+	var firing errgroup.Group
+	firing.SetLimit(maxFiring)
+	defer firing.Wait()
+	tick := time.NewTicker(pollEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		shares := sharesOf(c.Self, c.Nodes())
+		if len(shares) == 0 {
+			continue
+		}
+		due, err := c.Registry.Timers().Due(ctx, shares, time.Now(), maxFiring/len(shares))
+		if err != nil && ctx.Err() == nil {
+			c.Log.Warn("cannot look for timers", "error", err)
+		}
+		for _, d := range due {
+			firing.Go(func() error {
+				err := c.fire(ctx, d)
+				nothingToFire := errors.Is(err, registry.ErrNotDue) || actor.CodeOf(err) == actor.NotFound
+				if err != nil && !nothingToFire && ctx.Err() == nil {
+					c.Log.Info("a timer will be fired again", "actor", d.ID, "error", err)
+				}
+				return nil
+			})
+		}
+	}
+}
+
+// sharesOf divides the shares of the timers evenly among nodes, and returns those of self.
+func sharesOf(self string, nodes []string) (shares []int) {
+	place := slices.Index(nodes, self)
+	for share := range registry.TimerShares {
+		if share*len(nodes)/registry.TimerShares == place {
+			shares = append(shares, share)
+		}
+	}
+	return shares
+}
+
+// fire claims one of an actor's due timers, does what it asks, and records the outcome.
+func (c Config) fire(ctx context.Context, d registry.Due) error {
+	now := time.Now()
+	until := now.Add(claimFor)
+	ctx, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	t, err := c.Registry.Timers().Claim(ctx, d, now, until)
+	if err != nil {
+		return err
+	}
+	if t.Do == actor.DoDelete {
+		return c.delete(ctx, d, t)
+	}
+
+	answered, err := c.send(ctx, d, t)
+	if actor.CodeOf(err) == actor.Interrupted { // A repeat of the request finds out whether it was undone.
+		answered, err = c.send(ctx, d, t)
+	}
+	// The answer may have used up the claim's time, so recording it gets a deadline of its own.
+	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	code := actor.CodeOf(err)
+	if answered || code == actor.AlreadyRan {
+		c.Fired(t)
+		return c.Registry.Timers().Fired(ctx, d, t)
+	}
+	undone := code == actor.RolledBack
+	next := time.Now().Add(t.RetryDelay())
+	return errors.Join(err, c.Registry.Timers().Failed(ctx, d, t, undone, next))
+}
+
+// delete deletes the actor if the service clock agrees that t is due. Otherwise it postpones t by the time that is left.
+func (c Config) delete(ctx context.Context, d registry.Due, t actor.Timer) error {
+	served, err := c.Registry.ServiceClock().Now(ctx)
+	if err != nil {
+		return err
+	}
+	if left := t.NotBefore - served; left > 0 {
+		return c.Registry.Timers().Postpone(ctx, d, t, time.Now().Add(left))
+	}
+	rec, err := c.Registry.Timers().DeleteActor(ctx, d, t)
+	if err != nil {
+		return err
+	}
+	c.Router.Forget(ctx, rec)
+	c.Fired(t)
+	return nil
+}
+
+// send sends the timer's call or pause. It reports whether an answer began, which happens only once the actor is saved.
+func (c Config) send(ctx context.Context, d registry.Due, t actor.Timer) (answered bool, err error) {
+	req := &router.Request{ID: d.ID, UID: d.UID, Kind: peer.Pause, Arrived: time.Now(), Wait: requestWait}
+	if t.Do == actor.DoCall {
+		req.Kind = peer.Call
+		req.Request = peer.Request{
+			Key:     t.CallID(),
+			Method:  http.MethodPost,
+			Target:  "/timers/" + t.Name,
+			Durable: true,
+			Header:  http.Header{"Host": {"localhost"}, "Content-Length": {"0"}, peer.HeaderTimer: {t.Name}},
+		}
+	}
+	err = c.Router.Do(ctx, req, func(peer.Event) error {
+		answered = true
+		return nil
+	})
+	return answered, err
+}

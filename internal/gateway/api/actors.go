@@ -1,0 +1,267 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+)
+
+const (
+	// defaultPage and maxPage are the default and the largest number of items in one page of a list.
+	defaultPage = 100
+	maxPage     = 1000
+	// catalogWait is long enough for another node to take over the writing of the catalog.
+	catalogWait = 500 * time.Millisecond
+)
+
+// actorJSON is an actor's status, as GET /v1/actors/ID shows it.
+type actorJSON struct {
+	ID         actor.ID         `json:"id"`
+	Template   string           `json:"template"`
+	State      string           `json:"state"`
+	Node       string           `json:"node"`
+	Epoch      actor.Epoch      `json:"epoch"`
+	Checkpoint actor.Epoch      `json:"checkpoint"`
+	Rollbacks  uint64           `json:"rollbacks"`
+	Lost       []actor.SeqRange `json:"lost"`
+	Group      []string         `json:"group"`
+	CrashLoop  *crashLoopJSON   `json:"crash_loop,omitempty"`
+	Build      string           `json:"build,omitempty"`
+	limitsJSON
+}
+
+// crashLoopJSON describes an actor whose next wake is delayed, because its guest keeps exiting.
+type crashLoopJSON struct {
+	Crashes  uint64    `json:"crashes"`
+	Cause    string    `json:"cause"`
+	NextWake time.Time `json:"next_wake"`
+}
+
+// describe returns the status of each record's actor. It asks the nodes that hold them which ones have a worker,
+// because the registry is not told of each freeze.
+func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON {
+	frozen := map[actor.UID]bool{}
+	holders := map[actor.Holder][]actor.UID{}
+	for _, rec := range recs {
+		if rec.Held() {
+			holders[rec.Holder] = append(holders[rec.Holder], rec.UID)
+		}
+	}
+	for _, load := range s.Router.Loads(ctx, func(h actor.Holder) bool { return holders[h] != nil }) {
+		for _, uid := range holders[load.Holder] {
+			frozen[uid] = load.Reachable && !slices.Contains(load.Running, uid)
+		}
+	}
+	mark := s.catalogMarkFor(ctx, recs)
+	out := make([]actorJSON, len(recs))
+	for i, rec := range recs {
+		out[i] = actorJSON{
+			ID:         rec.ID,
+			Template:   rec.Template,
+			State:      "asleep",
+			Node:       rec.Holder.Node,
+			Epoch:      rec.Epoch,
+			Checkpoint: rec.Complete(mark),
+			Rollbacks:  rec.Rollbacks,
+			Lost:       append([]actor.SeqRange{}, rec.Lost...),
+			Group:      s.Router.Group(rec.Home()),
+		}
+		// The template is nearly always cached. If it cannot be read, the rest is still worth showing.
+		if t, err := s.Registry.TemplateOf(ctx, rec); err == nil {
+			out[i].Build = rec.Build(t)
+			out[i].limitsJSON = describeLimits(rec.Spec(t).Limits())
+		}
+		if rec.Held() && !frozen[rec.UID] {
+			out[i].State = "running"
+		}
+		if ownership.Looping(rec) {
+			now := time.Now().UTC()
+			out[i].CrashLoop = &crashLoopJSON{Crashes: rec.Exits.Count, Cause: rec.Exits.Cause, NextWake: now.Add(ownership.Rest(rec, now))}
+		}
+	}
+	return out
+}
+
+// catalogMarkFor returns how far the store's catalog has come. It first gives the catalog a moment to
+// reach the records' latest commits, so that an actor that has just gone to sleep shows that checkpoint.
+func (s *server) catalogMarkFor(ctx context.Context, recs []actor.Record) int64 {
+	var latest int64
+	for _, rec := range recs {
+		latest = max(latest, rec.CommitRevision)
+	}
+	if latest > s.Registry.CatalogMark() {
+		waiting, cancel := context.WithTimeout(ctx, catalogWait)
+		defer cancel()
+		_ = s.Registry.AwaitCatalog(waiting, latest, true) // After an error, the checkpoint before is shown.
+	}
+	return s.Registry.CatalogMark()
+}
+
+func checkID(id string) (actor.ID, error) { return actor.ID(id), actor.CheckName("actor id", id) }
+
+// createActor registers one actor. It is safe to repeat: if the actor exists as it was asked for, the answer is 200.
+func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
+	id, err := checkID(r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	text, tooLarge, err := httpx.ReadAtMost(r.Body, httpx.MaxJSON)
+	if tooLarge {
+		return actor.Errorf(actor.TooLarge, `the body is too large: send {"template": "NAME"}`)
+	}
+	var body struct {
+		Template string
+		limitsJSON
+	}
+	if err != nil || json.Unmarshal(text, &body) != nil || body.Template == "" {
+		return actor.Errorf(actor.BadRequest, `the body must be JSON that names a template, with any sizes in bytes: {"template": "NAME"}`)
+	}
+	if err := actor.CheckName("template name", body.Template); err != nil {
+		return err
+	}
+	limits, err := s.requestedLimits(body.limitsJSON)
+	if err != nil {
+		return err
+	}
+	return s.withTemplate(r, body.Template, func(r *http.Request) error {
+		rec, created, err := s.Registry.CreateWithLimits(r.Context(), id, body.Template, func(t actor.Template) (actor.Limits, error) {
+			return limitChange(r, t, limits).Apply(actor.Limits{})
+		})
+		if err != nil {
+			return err
+		}
+		if created {
+			return httpx.Reply(w, http.StatusCreated, s.describe(r.Context(), rec)[0])
+		}
+		t, err := s.Registry.TemplateOf(r.Context(), rec)
+		if err != nil {
+			return err
+		}
+		if !rec.Spec(t).Limits().Has(limits) {
+			return actor.Errorf(actor.Conflict, "actor %q exists, with other limits: change them with PATCH /v1/actors/%[1]s", id)
+		}
+		return s.getActor(w, r)
+	})
+}
+
+// createActors registers many actors of one template.
+func (s *server) createActors(w http.ResponseWriter, r *http.Request) error {
+	const shape = `{"template": "NAME", "ids": ["ID", ...]}`
+	text, tooLarge, err := httpx.ReadAtMost(r.Body, httpx.MaxJSON)
+	var body struct {
+		Template string
+		IDs      []actor.ID
+		limitsJSON
+	}
+	broken := err != nil || json.Unmarshal(text, &body) != nil
+	if tooLarge || len(body.IDs) > maxPage {
+		return actor.Errorf(actor.TooLarge, "send at most %d ids at a time", maxPage)
+	}
+	if broken || body.Template == "" || len(body.IDs) == 0 {
+		return actor.Errorf(actor.BadRequest, "the body must be JSON that names a template and some actors: %s", shape)
+	}
+	if body.limitsJSON != (limitsJSON{}) {
+		return actor.Errorf(actor.BadRequest, "this call takes no limits: give them to the template, or to each actor with PUT")
+	}
+	if err := actor.CheckName("template name", body.Template); err != nil {
+		return err
+	}
+	for _, id := range body.IDs {
+		if err := mayUse(r, id); err != nil {
+			return err
+		}
+	}
+	create := func(r *http.Request) error { return s.Registry.CreateAll(r.Context(), body.IDs, body.Template) }
+	return httpx.NoContent(w, s.withTemplate(r, body.Template, create))
+}
+
+// record returns the record of the actor that the path names.
+func (s *server) record(r *http.Request) (actor.Record, error) {
+	id, err := checkID(r.PathValue("id"))
+	if err != nil {
+		return actor.Record{}, err
+	}
+	return s.Router.Lookup(r.Context(), id)
+}
+
+func (s *server) getActor(w http.ResponseWriter, r *http.Request) error {
+	rec, err := s.record(r)
+	if err == nil {
+		rec.Lost, err = s.Registry.Lost(r.Context(), rec)
+	}
+	if err != nil {
+		return err
+	}
+	return httpx.Reply(w, http.StatusOK, s.describe(r.Context(), rec)[0])
+}
+
+// pageSizeOf returns how many items a list may have, from the parameter limit.
+func pageSizeOf(r *http.Request) (int, error) {
+	text := r.URL.Query().Get("limit")
+	if text == "" {
+		return defaultPage, nil
+	}
+	n, err := strconv.Atoi(text)
+	if err != nil || n < 1 {
+		return 0, actor.Errorf(actor.BadRequest, "limit must be a number from 1 to %d, not %.40q", maxPage, text)
+	}
+	return min(n, maxPage), nil
+}
+
+func (s *server) listActors(w http.ResponseWriter, r *http.Request) error {
+	limit, err := pageSizeOf(r)
+	if err != nil {
+		return err
+	}
+	// One more record is read than is shown. The registry's own word on whether there are more would reveal actors that
+	// this token may not see.
+	g := grantOf(r)
+	after := max(actor.ID(r.URL.Query().Get("after")), g.ListStart())
+	page, _, err := s.Registry.List(r.Context(), after, limit+1)
+	if err != nil {
+		return err
+	}
+	page = slices.DeleteFunc(page, func(rec actor.Record) bool { return !g.Sees(rec.ID) })
+	var next actor.ID
+	if len(page) > limit {
+		page = page[:limit]
+		next = page[limit-1].ID
+	}
+	if page, err = s.filterByBuild(r.Context(), page, r.URL.Query().Get("build")); err != nil {
+		return err
+	}
+	var recs []actor.Record
+	for _, rec := range page {
+		var err error
+		if rec.Held() {
+			// Its holder may be dead, which Lookup finds out.
+			rec, err = s.Router.Lookup(r.Context(), rec.ID)
+		}
+		if err == nil {
+			rec.Lost, err = s.Registry.Lost(r.Context(), rec)
+		}
+		if actor.CodeOf(err) == actor.NotFound {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		recs = append(recs, rec)
+	}
+	return httpx.Reply(w, http.StatusOK, map[string]any{"actors": s.describe(r.Context(), recs...), "next": next})
+}
+
+func (s *server) deleteActor(w http.ResponseWriter, r *http.Request) error {
+	id, err := checkID(r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	return httpx.NoContent(w, s.Router.Delete(r.Context(), id))
+}

@@ -1,0 +1,298 @@
+// Package api serves Torpor's HTTP API, as docs/api.md describes it.
+//
+// server.ServeHTTP is where every request begins. It hands E2B's calls to package e2b, checks the token (access.go),
+// and reserves memory for the request (budget.go). A request for an actor then goes to the router (call.go). Any other
+// goes to a handler in the table in New.
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/http/pprof"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/gateway/dashboard"
+	"github.com/torpor-dev/torpor/internal/gateway/e2b"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+	"github.com/torpor-dev/torpor/internal/gateway/listener"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/telemetry/guestlog/gather"
+	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
+	"github.com/torpor-dev/torpor/internal/template/base"
+)
+
+// Config holds the parts of the node that the API uses.
+type Config struct {
+	Tokens   *token.Authority
+	Registry *registry.Registry
+	Router   *router.Router
+	// EnvKey encrypts the environment variables of E2B sandboxes. All routers have the same key.
+	EnvKey   [32]byte
+	Overview func() actor.Overview
+	Logs     gather.Sources
+	// Memory bounds the bytes of the requests in progress.
+	Memory int64
+	// Build makes and publishes a template from a tar stream.
+	Build func(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error)
+	// Base makes the ready-made template. It may be nil.
+	Base *base.Maker
+	// CheckLimits refuses limits that no sandbox can have.
+	CheckLimits func(actor.Limits) error
+	// Members examines every process of the cluster.
+	Members func(ctx context.Context) ([]actor.Member, error)
+	// Draining reports whether this node is on its way out.
+	Draining func() bool
+	Metrics  *metrics.Metrics
+	Log      *slog.Logger
+}
+
+type server struct {
+	Config
+	mux *http.ServeMux
+	// patterns lists the calls in mux, so that tests can compare them with docs/openapi.yaml.
+	patterns []string
+	budget   *budget
+	e2b      *e2b.Server
+}
+
+// New returns the API's handler. Its server must serve a listener.Listener.
+func New(cfg Config) http.Handler {
+	s := &server{Config: cfg, mux: http.NewServeMux(), budget: newBudget(cfg.Memory)}
+	cfg.Metrics.Gauge("torpor_request_bytes", "Memory that is held for the requests in progress.", s.budget.used)
+	s.e2b = s.newE2B()
+	s.handle("PUT /v1/actors/{id}", owners, s.withRegistryTimeout(s.createActor))
+	s.handle("GET /v1/actors/{id}", viewers, s.withRegistryTimeout(s.getActor))
+	s.handle("PATCH /v1/actors/{id}", owners, s.patchActor)
+	s.handle("DELETE /v1/actors/{id}", owners, s.withRegistryTimeout(s.deleteActor))
+	s.handle("POST /v1/actors", anyToken, s.withRegistryTimeout(s.createActors))
+	s.handle("GET /v1/actors", anyToken, s.withRegistryTimeout(s.listActors))
+	s.handle("GET /v1/actors/{id}/timeline", viewers, s.withRegistryTimeout(s.getTimeline))
+	s.handle("GET /v1/actors/{id}/logs", owners, s.getLogs)
+	s.handle("POST /v1/actors/{id}/pause", owners, s.pause)
+	s.handle("POST /v1/actors/{id}/resume", owners, s.resume)
+	s.handle("POST /v1/actors/{id}/prefetch", owners, s.withRegistryTimeout(s.prefetch))
+	s.handle("POST /v1/actors/{id}/reboot", owners, s.reboot)
+	s.handle("POST /v1/actors/{id}/fork", owners, s.fork)
+	s.handle("POST /v1/actors/{id}/snapshot", owners, s.snapshot)
+	s.handle("GET /v1/actors/{id}/timers", owners, s.withRegistryTimeout(s.listTimers))
+	s.handle("DELETE /v1/actors/{id}/timers/{name}", owners, s.withRegistryTimeout(s.deleteTimer))
+
+	s.handle("PUT /v1/templates/{name}", admins, s.createTemplate)
+	s.handle("GET /v1/templates", observers, s.withRegistryTimeout(s.listTemplates))
+	s.handle("DELETE /v1/templates/{name}", anyToken, s.withRegistryTimeout(s.deleteTemplate))
+
+	s.handle("GET /v1/builds", observers, s.withRegistryTimeout(s.listBuilds))
+	s.handle("POST /v1/builds/{build}/retire", admins, s.withRegistryTimeout(s.retireBuild))
+	s.handle("DELETE /v1/builds/{build}/retire", admins, s.withRegistryTimeout(s.retireBuild))
+
+	s.handle("POST /v1/tokens", admins, s.withRegistryTimeout(s.createToken))
+	s.handle("GET /v1/tokens", admins, s.withRegistryTimeout(s.listTokens))
+	s.handle("DELETE /v1/tokens/{token}", admins, s.withRegistryTimeout(s.revokeToken))
+
+	s.handle("GET /v1/nodes", observers, s.listNodes)
+	s.handle("GET /v1/nodes/{name}", observers, s.getNode)
+	s.handle("POST /v1/nodes/{name}/drain", admins, s.drainNode)
+	s.handle("DELETE /v1/nodes/{name}/drain", admins, s.drainNode)
+	s.handle("GET /v1/members", observers, s.withRegistryTimeout(s.listMembers))
+	s.handle("GET /v1/overview", observers, s.getOverview)
+	s.handle("GET /metrics", observers, infallible(cfg.Metrics.Handler().ServeHTTP))
+	s.handle("GET /debug/pprof/", admins, infallible(pprof.Index))
+	s.handle("GET /debug/pprof/profile", admins, infallible(pprof.Profile))
+	s.handle("GET /debug/pprof/trace", admins, infallible(pprof.Trace))
+	s.handle("/", anyToken, noSuchCall)
+	return s
+}
+
+// handler serves one call. It returns an error only if it has written nothing.
+type handler = func(http.ResponseWriter, *http.Request) error
+
+// handle adds a call, and the rule that says which tokens may make it. docs/openapi.yaml must have the call too.
+func (s *server) handle(pattern string, allows rule, h handler) {
+	s.patterns = append(s.patterns, pattern)
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if g := grantOf(r); !allows(g, r) {
+			s.fail(w, r, actor.Errorf(actor.Forbidden, "this token is %v: use one that allows %s %.200s", g, r.Method, r.URL.Path))
+			return
+		}
+		s.fail(w, r, h(w, r))
+	})
+}
+
+// infallible adapts a handler that writes its own errors.
+func infallible(h http.HandlerFunc) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		h(w, r)
+		return nil
+	}
+}
+
+// fail reports a handler's error, if there is one. If the cause was that the token ended, or that the body could not be
+// read, it reports that instead.
+func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
+	if err == nil {
+		return
+	}
+	if cause := context.Cause(r.Context()); errors.Is(err, context.Canceled) && actor.CodeOf(cause) != "" {
+		// The token expired or was revoked while the request ran.
+		err = actor.Errorf(actor.Unconfirmed, "the request was given up half way: %v", cause)
+	}
+	httpx.CloseIfBodyUnread(w, r)
+	s.report(w, cmp.Or(bodyError(r), err))
+}
+
+func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if e2b.Handles(r) {
+		// This comes first, since any path may be a guest's.
+		s.e2b.ServeHTTP(w, r)
+		return
+	}
+	if r.URL.Path == "/healthz" {
+		_, _ = io.WriteString(w, "ok\n")
+		return
+	}
+	if r.URL.Path == "/readyz" {
+		s.report(w, s.ready(w))
+		return
+	}
+	if dashboard.Handles(r) {
+		listener.ConnOf(r).Pass() // Otherwise a client that does not read could hold up the others.
+		dashboard.Serve(w, r)
+		return
+	}
+	admitted, stop, err := s.authenticate(r)
+	if err != nil {
+		s.fail(w, r, err)
+		return
+	}
+	defer stop()
+	r = admitted
+	// A request for an actor bypasses the mux, which would clean the guest's path.
+	if id, target, ok := splitCall(r); ok {
+		r.Header.Del("Authorization") // The guest never sees the token.
+		s.fail(w, r, s.call(redirectFilter{w, r.URL, id}, r, id, target))
+		return
+	}
+	if at := r.URL.EscapedPath(); path.Clean("/"+at) != strings.TrimSuffix(at, "/") {
+		s.fail(w, r, noSuchCall(w, r)) // The path is not clean, so the mux would redirect, or answer in its own words.
+		return
+	}
+	ordered := r.Method == http.MethodPost && slices.Contains(orderedCalls, path.Base(r.URL.Path))
+	if !ordered {
+		listener.ConnOf(r).Pass()
+	}
+	s.mux.ServeHTTP(w, r)
+}
+
+// orderedCalls lists the calls that take a place in an actor's order. Any other call must not hold up those that do.
+var orderedCalls = []string{"pause", "resume", "fork", "snapshot"}
+
+// splitCall takes /v1/actors/ID/http/PATH?QUERY apart, and leaves PATH as it was sent.
+func splitCall(r *http.Request) (id, target string, ok bool) {
+	uri := r.RequestURI
+	if !strings.HasPrefix(uri, "/") {
+		uri = r.URL.RequestURI()
+	}
+	rest, ok := strings.CutPrefix(uri, "/v1/actors/")
+	if !ok {
+		return "", "", false
+	}
+	id, rest, _ = strings.Cut(rest, "/")
+	if target, ok = strings.CutPrefix(rest, "http"); !ok || strings.Contains(id, "?") {
+		return "", "", false
+	}
+	if target == "" || target[0] == '?' {
+		target = "/" + target
+	}
+	return id, target, target[0] == '/'
+}
+
+func noSuchCall(_ http.ResponseWriter, r *http.Request) error {
+	return actor.Errorf(actor.NotFound, "there is no call %s %.200s: to reach an actor, use /v1/actors/ID/http/PATH", r.Method, r.URL.Path)
+}
+
+// withRegistryTimeout wraps a call that only needs the registry, and gives it the request's Torpor-Wait to finish.
+func (s *server) withRegistryTimeout(h handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		wait, err := waitOf(r)
+		if err != nil {
+			return err
+		}
+		serve := func(ctx context.Context) error { return h(w, r.WithContext(ctx)) }
+		unanswered := func(err error) error {
+			if r.Method == http.MethodGet {
+				return actor.Errorf(actor.NotDelivered, "the registry could not be reached (%v): try again", err)
+			}
+			return actor.Errorf(actor.Unconfirmed, "the registry did not answer (%v): it is safe to make the same call again", err)
+		}
+		return httpx.CallRegistry(r.Context(), max(wait, minRegistryWait), serve, unanswered)
+	}
+}
+
+// statuses gives the HTTP status of each error code.
+var statuses = map[actor.Code]int{
+	actor.NotDelivered:    http.StatusServiceUnavailable,
+	actor.Overloaded:      http.StatusTooManyRequests,
+	actor.Unconfirmed:     http.StatusGatewayTimeout,
+	actor.Interrupted:     http.StatusBadGateway,
+	actor.RolledBack:      http.StatusGone,
+	actor.AlreadyRan:      http.StatusConflict,
+	actor.StateLost:       http.StatusPreconditionFailed,
+	actor.KeyReused:       http.StatusUnprocessableEntity,
+	actor.BadRequest:      http.StatusBadRequest,
+	actor.Unauthenticated: http.StatusUnauthorized,
+	actor.Forbidden:       http.StatusForbidden,
+	actor.NotFound:        http.StatusNotFound,
+	actor.TooLarge:        http.StatusRequestEntityTooLarge,
+	actor.Conflict:        http.StatusConflict,
+	actor.PortClosed:      http.StatusBadGateway,
+}
+
+// report is the one place where an error becomes a response.
+func (s *server) report(w http.ResponseWriter, err error) {
+	if err == nil {
+		return
+	}
+	code := actor.CodeOf(err)
+	if code == "" {
+		// Unconfirmed is the one code that promises nothing.
+		code = actor.Unconfirmed
+		if !errors.Is(err, context.Canceled) {
+			s.Log.Error("request failed", "error", err)
+		}
+	}
+	if code == actor.NotDelivered || code == actor.Overloaded || code == actor.Unconfirmed {
+		// The delay is random, so that clients who were refused together do not all come back together.
+		w.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(2)))
+	}
+	if code == actor.Unauthenticated {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	status := statuses[code]
+	w.Header().Set(peer.HeaderError, string(code))
+	w.Header().Set("Content-Type", "application/problem+json")
+	w.WriteHeader(status)
+	problem := map[string]any{
+		"type":   "urn:torpor:error:" + code,
+		"title":  http.StatusText(status),
+		"status": status,
+		"code":   code,
+		"detail": err.Error(),
+	}
+	if e, ok := errors.AsType[*actor.Error](err); ok && e.NeedsReboot {
+		problem["needs_reboot"] = true
+	}
+	_ = json.NewEncoder(w).Encode(problem)
+}

@@ -1,0 +1,155 @@
+package api
+
+import (
+	"cmp"
+	"io"
+	"net/http"
+	"sync"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/gateway/listener"
+)
+
+const (
+	// requestCost is for a request's goroutines and buffers, and its connection's.
+	requestCost = 32 << 10
+	// backlogCost is for what piles up, here and on the actor's node, behind a client that does not take its answer. It is
+	// 2.5 MiB.
+	backlogCost = 5 << 19
+	// minBudget is large enough to let a token that is not an admin's send the largest body.
+	minBudget = 2*maxBody + 32<<20
+	// adminWeight is the weight of an admin's share. Any other has the weight 1.
+	adminWeight = 15
+)
+
+// budget bounds the memory of the requests in progress. A caller may hold only as much as is left for the others: so
+// one alone gets half, two get a third each, and a new caller always finds room.
+type budget struct {
+	size int64
+
+	mu    sync.Mutex
+	total int64
+	// held has the bytes that each caller holds, and total has their sum. Both are guarded by mu.
+	held map[string]int64
+}
+
+func newBudget(size int64) *budget {
+	return &budget{size: max(size, minBudget), held: map[string]int64{}}
+}
+
+func (b *budget) used() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.total
+}
+
+// share is one request's part of the budget.
+type share struct {
+	budget *budget
+	// caller names the account that pays. All the requests of one token use the same.
+	caller string
+	// weight is how many times the free memory the caller may hold.
+	weight int64
+	bytes  int64 // It is guarded by budget.mu.
+	ended  bool  // It is guarded by budget.mu.
+}
+
+// open returns an empty share. Tokens that were minted from an issued one count as that one. Otherwise a caller could
+// get more memory by minting tokens.
+func (b *budget) open(g token.Grant) *share {
+	s := &share{budget: b, caller: cmp.Or(g.Payer, g.ID(), "/"+g.Name), weight: 1}
+	if g.Admin() {
+		s.weight = adminWeight
+	}
+	return s
+}
+
+// cost is what a request takes before its body. For a token that is not an admin's it is raised if need be, so that the
+// token runs out of its share before the node runs out of file descriptors.
+func (s *share) cost(r *http.Request) int64 {
+	cost := requestCost + 3*int64(headSize(r))
+	if s.weight == 1 {
+		return max(cost, s.budget.size/listener.DescriptorBudget())
+	}
+	return cost
+}
+
+// take adds n bytes to the share, or returns actor.Overloaded.
+func (s *share) take(n int64) error {
+	b := s.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	freeAfter := b.size - b.total - n
+	if s.ended || b.held[s.caller]+n > s.weight*freeAfter {
+		return actor.Errorf(actor.Overloaded,
+			"this router holds too many requests, or too large ones, for this token: try again, or use another router")
+	}
+	s.bytes += n
+	b.held[s.caller] += n
+	b.total += n
+	return nil
+}
+
+// end gives back all that the share holds.
+func (s *share) end() {
+	b := s.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.held[s.caller] -= s.bytes
+	b.total -= s.bytes
+	if b.held[s.caller] == 0 {
+		delete(b.held, s.caller)
+	}
+	s.bytes = 0
+	s.ended = true
+}
+
+// backlogCharge charges a token for each write that waits for its client. An admin is not charged, since to break off
+// an answer is worse than a 429.
+func (b *budget) backlogCharge(g token.Grant) listener.WriteCharge {
+	return func() (func(), error) {
+		s := b.open(g)
+		return s.end, s.take(backlogCost)
+	}
+}
+
+// chargedBody is a body whose bytes are charged to a share as they are read.
+type chargedBody struct {
+	io.ReadCloser
+	share *share
+	// chargeable is how many more bytes may be charged. It starts at maxBody, since no handler keeps more.
+	chargeable int64
+	// err is the first error other than io.EOF.
+	err error
+}
+
+func (c *chargedBody) Read(p []byte) (int, error) {
+	if c.err != nil {
+		return 0, c.err
+	}
+	n, err := c.ReadCloser.Read(p)
+	if due := min(int64(n), c.chargeable); due > 0 {
+		c.chargeable -= due
+		err = cmp.Or(c.share.take(due), err)
+	}
+	if err != io.EOF {
+		c.err = err
+	}
+	return n, err
+}
+
+// markStreamed says that the handler keeps none of the body, so that none is charged.
+func markStreamed(r *http.Request) {
+	if c, ok := r.Body.(*chargedBody); ok {
+		c.chargeable = 0
+	}
+}
+
+// bodyError returns why the body could not be read, if it could not.
+func bodyError(r *http.Request) error {
+	if c, ok := r.Body.(*chargedBody); ok && actor.CodeOf(c.err) != "" {
+		return c.err
+	}
+	return nil
+}

@@ -1,0 +1,30 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/gateway/e2b"
+)
+
+// newE2B returns the server of E2B's API. It shares this API's listener, tokens and memory budget.
+func (s *server) newE2B() *e2b.Server {
+	return e2b.New(e2b.Config{
+		Tokens:   s.Tokens,
+		Registry: s.Registry,
+		Router:   s.Router,
+		Base:     s.Base,
+		EnvKey:   s.EnvKey,
+		Log:      s.Log,
+		Admit:    s.admit,
+		Wait:     waitOf,
+		Streamed: func(r *http.Request, keeps int64) error {
+			markStreamed(r)
+			return r.Body.(*chargedBody).share.take(keeps)
+		},
+		Forward: func(w http.ResponseWriter, r *http.Request, id actor.ID, target string) {
+			s.fail(w, r, s.call(w, r, string(id), target))
+		},
+		Count: func(err error, begun bool) { s.Metrics.Requests.WithLabelValues(outcome(err, begun)).Inc() },
+	})
+}

@@ -1,0 +1,132 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+	"github.com/torpor-dev/torpor/internal/gateway/listener"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/template/base"
+)
+
+// fork makes new actors that begin as copies of this one.
+func (s *server) fork(w http.ResponseWriter, r *http.Request) error {
+	const shape = `{"id": "NEW"} or {"ids": ["NEW", ...]}`
+	var body struct {
+		ID  actor.ID
+		IDs []actor.ID
+	}
+	if err := decodeJSON(r, &body, shape); err != nil {
+		return err
+	}
+	if (body.ID == "") == (len(body.IDs) == 0) {
+		return actor.Errorf(actor.BadRequest, "the body must be JSON: %s", shape)
+	}
+	if body.ID != "" {
+		body.IDs = []actor.ID{body.ID}
+	}
+	if len(body.IDs) > actor.MaxForks {
+		return actor.Errorf(actor.TooLarge, "send at most %d ids at a time, or make a snapshot", actor.MaxForks)
+	}
+	for _, id := range body.IDs {
+		if err := actor.CheckName("actor id", string(id)); err != nil {
+			return err
+		}
+		if err := mayUse(r, id); err != nil {
+			return err
+		}
+	}
+	ids := slices.Compact(slices.Sorted(slices.Values(body.IDs)))
+	return s.createForks(w, r, actor.Offspring{Forks: ids}, map[string]any{"ids": ids})
+}
+
+// snapshot makes a template whose actors begin as copies of this one.
+func (s *server) snapshot(w http.ResponseWriter, r *http.Request) error {
+	var body struct{ Name string }
+	if err := decodeJSON(r, &body, `{"name": "TEMPLATE"}`); err != nil {
+		return err
+	}
+	if err := actor.CheckName("template name", body.Name); err != nil {
+		return err
+	}
+	if err := mayUseSnapshot(r, body.Name); err != nil {
+		return err
+	}
+	if err := base.CheckSnapshotName(grantOf(r), body.Name); err != nil {
+		return err
+	}
+	return s.createForks(w, r, actor.Offspring{Snapshot: body.Name}, map[string]any{"name": body.Name})
+}
+
+// createForks has the actor's node make the forks or the snapshot. It replies with answer, and adds the checkpoint to
+// it.
+func (s *server) createForks(w http.ResponseWriter, r *http.Request, want actor.Offspring, answer map[string]any) error {
+	req, err := parse(r, peer.Fork, r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	req.Offspring = want
+	req.Door = listener.ConnOf(r)
+	forked, err := s.Router.Fork(r.Context(), req)
+	s.Metrics.Requests.WithLabelValues(outcome(err, false)).Inc()
+	if err != nil {
+		return err
+	}
+	peer.SetNumber(w.Header(), peer.HeaderRollbacks, forked.Rollbacks)
+	answer["checkpoint"] = forked.Checkpoint
+	if forked.Created {
+		return httpx.Reply(w, http.StatusCreated, answer)
+	}
+	return httpx.Reply(w, http.StatusOK, answer)
+}
+
+// decodeJSON reads a request's body into a value. shape shows the client what to send, in any error.
+func decodeJSON(r *http.Request, into any, shape string) error {
+	text, tooLarge, err := httpx.ReadAtMost(r.Body, httpx.MaxJSON)
+	if tooLarge {
+		return actor.Errorf(actor.TooLarge, "the body is too large: send %s", shape)
+	}
+	if err != nil || json.Unmarshal(text, into) != nil {
+		return actor.Errorf(actor.BadRequest, "the body must be JSON: %s", shape)
+	}
+	return nil
+}
+
+// mayUseSnapshot treats a snapshot's name as an actor's id, since it holds all that an actor knew.
+func mayUseSnapshot(r *http.Request, name string) error {
+	if g := grantOf(r); !g.Allows(actor.ID(name)) {
+		return actor.Errorf(actor.Forbidden, "this token is %v: a snapshot needs one that would allow an actor called %.80q", g, name)
+	}
+	return nil
+}
+
+// mayClone refuses a template that is a snapshot which the token does not allow.
+func (s *server) mayClone(r *http.Request, name string) error {
+	refusal := mayUseSnapshot(r, name)
+	if refusal == nil {
+		return nil
+	}
+	t, err := s.Registry.Template(r.Context(), name)
+	if err == nil && t.Snapshot {
+		return refusal
+	}
+	return err
+}
+
+// mayDeleteTemplate lets an admin delete any template, and other tokens only the snapshots that they allow.
+func (s *server) mayDeleteTemplate(r *http.Request, name string) error {
+	if grantOf(r).Admin() {
+		return nil
+	}
+	if err := mayUseSnapshot(r, name); err != nil {
+		return err
+	}
+	t, err := s.Registry.Template(r.Context(), name)
+	if err == nil && !t.Snapshot {
+		return actor.Errorf(actor.Forbidden, "template %q is no snapshot: use an admin's token to delete it", name)
+	}
+	return err
+}

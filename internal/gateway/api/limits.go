@@ -1,0 +1,110 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/router"
+)
+
+// limitsJSON is an actor's limits in a request, where any may be left out, or in an answer.
+type limitsJSON struct {
+	Memory      *int64    `json:"memory,omitempty"`
+	Disk        *int64    `json:"disk,omitempty"`
+	CPUs        *float64  `json:"cpus,omitempty"`
+	AllowEgress *[]string `json:"allow_egress,omitempty"`
+}
+
+func describeLimits(l actor.Limits) limitsJSON {
+	return limitsJSON{
+		Memory:      &l.Memory,
+		Disk:        &l.Disk,
+		CPUs:        &l.CPUs,
+		AllowEgress: new(append([]string{}, l.AllowEgress...)),
+	}
+}
+
+// requestedLimits returns the limits that a request sets, if they can work.
+func (s *server) requestedLimits(j limitsJSON) (l actor.Limits, err error) {
+	if j.Memory != nil && *j.Memory == 0 || j.Disk != nil && *j.Disk == 0 || j.CPUs != nil && *j.CPUs == 0 {
+		return l, actor.Errorf(actor.BadRequest, "a limit must be above zero: leave out those that are to stay as they are")
+	}
+	if j.Memory != nil {
+		l.Memory = *j.Memory
+	}
+	if j.Disk != nil {
+		l.Disk = *j.Disk
+	}
+	if j.CPUs != nil {
+		l.CPUs = *j.CPUs
+	}
+	if j.AllowEgress != nil {
+		l.AllowEgress = *j.AllowEgress
+		l.SetsEgress = true
+	}
+	err = s.CheckLimits(l)
+	l.Disk -= l.Disk % actor.PageSize // A template's disk is rounded in the same way.
+	return l, err
+}
+
+// limitChange describes a change to an actor of t. Only an admin's token may raise a limit.
+func limitChange(r *http.Request, t actor.Template, to actor.Limits) actor.LimitChange {
+	return actor.LimitChange{To: to, Template: t.Limits(), OnlyLower: !grantOf(r).Admin()}
+}
+
+// patchActor changes an actor's own limits.
+func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
+	const shape = `{"memory": BYTES, "cpus": N, "disk": BYTES, "allow_egress": ["HOST", ...]}, or some of those`
+	req, err := parse(r, peer.Limit, r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	var text json.RawMessage
+	if err := decodeJSON(r, &text, shape); err != nil {
+		return err
+	}
+	var body limitsJSON
+	strict := json.NewDecoder(bytes.NewReader(text))
+	strict.DisallowUnknownFields() // A limit that is misspelt must not seem to have been set.
+	if err := strict.Decode(&body); err != nil || body == (limitsJSON{}) {
+		return actor.Errorf(actor.BadRequest, "the body must be JSON: %s", shape)
+	}
+	to, err := s.requestedLimits(body)
+	if err != nil {
+		return err
+	}
+	var growsDisk bool
+	err = s.withRegistryTimeout(func(_ http.ResponseWriter, r *http.Request) error {
+		rec, err := s.record(r)
+		if err != nil {
+			return err
+		}
+		t, err := s.Registry.TemplateOf(r.Context(), rec)
+		req.UID = rec.UID
+		req.Limits = limitChange(r, t, to)
+		growsDisk = to.Disk > rec.Spec(t).Disk
+		return err
+	})(w, r)
+	if err != nil {
+		return err
+	}
+	if err := s.Router.Do(r.Context(), req, func(peer.Event) error { return nil }); err != nil {
+		return err
+	}
+	if growsDisk {
+		// A disk grows only at the next wake, so the actor is put to sleep.
+		pause := &router.Request{ID: req.ID, UID: req.UID, Kind: peer.Pause, Arrived: req.Arrived, Wait: req.Wait}
+		if err := s.Router.Do(r.Context(), pause, func(peer.Event) error { return nil }); err != nil {
+			return actor.Errorf(actor.Unconfirmed, "the limits are set, but the disk grows only after a sleep (%v): pause the actor", err)
+		}
+	}
+	return s.withRegistryTimeout(func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.Registry.AwaitRecorded(r.Context(), 0); err != nil {
+			return err
+		}
+		return s.getActor(w, r)
+	})(w, r)
+}

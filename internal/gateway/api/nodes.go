@@ -1,0 +1,89 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/router"
+)
+
+// nodeJSON describes a node. ActorsLeft is set only while it drains.
+type nodeJSON struct {
+	Name        string `json:"name"`
+	Workers     int    `json:"workers"`
+	FreeWorkers int    `json:"free_workers"`
+	State       string `json:"state"`
+	ActorsLeft  int    `json:"actors_left,omitempty"`
+}
+
+func describeNode(load router.NodeLoad) nodeJSON {
+	n := nodeJSON{Name: load.Node.Node, Workers: load.Workers, State: load.State()}
+	if load.Draining {
+		n.ActorsLeft = load.Left
+	} else if load.Reachable {
+		n.FreeWorkers = load.Workers - len(load.Running)
+	}
+	return n
+}
+
+func (s *server) listNodes(w http.ResponseWriter, r *http.Request) error {
+	nodes := []nodeJSON{}
+	for _, load := range s.Router.Loads(r.Context(), func(actor.Holder) bool { return true }) {
+		nodes = append(nodes, describeNode(load))
+	}
+	return httpx.Reply(w, http.StatusOK, map[string]any{"nodes": nodes})
+}
+
+func (s *server) getNode(w http.ResponseWriter, r *http.Request) error {
+	load, err := s.Router.Load(r.Context(), r.PathValue("name"))
+	if err != nil {
+		return err
+	}
+	return httpx.Reply(w, http.StatusOK, describeNode(load))
+}
+
+// drainNode begins a drain, or undoes one.
+func (s *server) drainNode(w http.ResponseWriter, r *http.Request) error {
+	text := cmp.Or(r.URL.Query().Get("streams"), "30s")
+	force := cmp.Or(r.URL.Query().Get("force"), "false")
+	streams, err := time.ParseDuration(text)
+	if err != nil || streams < 0 {
+		return actor.Errorf(actor.BadRequest, "streams must be a duration, such as 30s, not %.40q", text)
+	}
+	if force != "true" && force != "false" {
+		return actor.Errorf(actor.BadRequest, "force must be true or false, not %.40q", force)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), defaultWait)
+	defer cancel()
+	d := peer.Drain{Undo: r.Method == http.MethodDelete, Streams: streams}
+	if err := s.Router.Drain(ctx, r.PathValue("name"), d, force == "true"); err != nil {
+		return err
+	}
+	return s.getNode(w, r)
+}
+
+// listMembers lists every process of the cluster: nodes, registry members and store servers.
+func (s *server) listMembers(w http.ResponseWriter, r *http.Request) error {
+	members, err := s.Members(r.Context())
+	if err != nil {
+		return err
+	}
+	unsettled := slices.ContainsFunc(members, func(m actor.Member) bool { return m.Problem != "" })
+	return httpx.Reply(w, http.StatusOK, map[string]any{"ready": !unsettled, "members": members})
+}
+
+// ready tells a load balancer whether to send requests here.
+func (s *server) ready(w io.Writer) error {
+	if s.Draining() {
+		return actor.Errorf(actor.NotDelivered, "this node is draining: use another")
+	}
+	_, _ = io.WriteString(w, "ok\n")
+	return nil
+}

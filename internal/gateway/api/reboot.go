@@ -1,0 +1,114 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/template/base"
+)
+
+// rebootedJSON is the answer to a reboot. Problem says why the guest did not start, if it did not.
+type rebootedJSON struct {
+	Checkpoint uint64 `json:"checkpoint"`
+	Started    bool   `json:"started"`
+	Problem    string `json:"problem,omitempty"`
+}
+
+// reboot replaces the actor's checkpoint with one that has only its files, and then wakes it.
+// The reboot stands even if that wake fails, so such a failure is only part of the answer.
+func (s *server) reboot(w http.ResponseWriter, r *http.Request) error {
+	req, err := parse(r, peer.Reboot, r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	key, err := keyOf(w, r)
+	if err != nil {
+		return err
+	}
+	req.Reboot.Key = actor.RebootKey(key)
+	rescue, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("rescue"), "false"))
+	if err != nil {
+		return actor.Errorf(actor.BadRequest, "rescue must be true or false")
+	}
+	port := 0
+	if rescue {
+		if err := s.withRegistryTimeout(s.mayRescue)(w, r); err != nil {
+			return err
+		}
+		req.Reboot.Command = base.UnderAgent(actor.Spec{}).Command
+		port = protocol.Port
+	}
+
+	var answer rebootedJSON
+	err = s.Router.Do(r.Context(), req, func(e peer.Event) error {
+		s.Metrics.RequestSeconds.WithLabelValues(req.Kind.String()).Observe(time.Since(req.Arrived).Seconds())
+		for _, name := range []string{peer.HeaderEpoch, peer.HeaderCheckpoint, peer.HeaderRollbacks, peer.HeaderNode} {
+			w.Header().Set(name, e.Header.Get(name))
+		}
+		answer.Checkpoint, _ = strconv.ParseUint(e.Header.Get(peer.HeaderCheckpoint), 10, 64) // The node wrote this number.
+		return nil
+	})
+	s.Metrics.Requests.WithLabelValues(outcome(err, false)).Inc()
+	if err != nil {
+		return err
+	}
+	if err := s.boot(r.Context(), req, port); err != nil {
+		answer.Problem = err.Error()
+	} else {
+		answer.Started = true
+	}
+	return httpx.Reply(w, http.StatusOK, answer)
+}
+
+// boot wakes an actor that has been rebooted, and waits for a port to accept. It gets what is left of the reboot's
+// wait, but no more than the default: a client that allowed minutes for the save need not wait those for a broken command.
+func (s *server) boot(ctx context.Context, reboot *router.Request, port int) error {
+	wait := min(time.Until(reboot.Arrived.Add(reboot.Wait)), defaultWait)
+	req := &router.Request{
+		ID:      reboot.ID,
+		Kind:    peer.Resume,
+		Arrived: time.Now(),
+		Wait:    max(0, wait.Round(time.Millisecond)),
+	}
+	req.Port = port
+	return s.Router.Do(ctx, req, func(peer.Event) error { return nil })
+}
+
+// mayRescue keeps a rescue from giving a token more than it has. A rescue starts the guest agent, which runs any
+// command and reads any file.
+func (s *server) mayRescue(_ http.ResponseWriter, r *http.Request) error {
+	if grantOf(r).Admin() {
+		return nil
+	}
+	rec, err := s.record(r)
+	if err != nil {
+		return err
+	}
+	t, err := s.Registry.TemplateOf(r.Context(), rec)
+	if err == nil && t.Command[0] != protocol.Program {
+		return actor.Errorf(actor.Forbidden, "template %q has no guest agent, so only an admin may rescue its actors", t.Name)
+	}
+	return err
+}
+
+// keyOf returns the request's id, which it makes up if need be, and puts it in the answer.
+func keyOf(w http.ResponseWriter, r *http.Request) (string, error) {
+	key := r.Header.Get(peer.HeaderKey)
+	if key == "" {
+		key = rand.Text()
+	}
+	if len(key) > maxKey {
+		return "", actor.Errorf(actor.BadRequest, "%s has %d bytes: use at most %d", peer.HeaderKey, len(key), maxKey)
+	}
+	w.Header().Set(peer.HeaderKey, key)
+	return key, nil
+}

@@ -1,0 +1,41 @@
+package api
+
+import (
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+)
+
+func (s *server) listTimers(w http.ResponseWriter, r *http.Request) error {
+	type timerJSON struct {
+		Name   string       `json:"name"`
+		At     time.Time    `json:"at"`
+		Do     actor.Action `json:"do"`
+		Failed int          `json:"failed,omitempty"`
+	}
+	rec, err := s.record(r)
+	if err != nil {
+		return err
+	}
+	timers, err := s.Registry.Timers().List(r.Context(), rec)
+	if err != nil {
+		return err
+	}
+	out := make([]timerJSON, len(timers))
+	for i, t := range timers {
+		out[i] = timerJSON{Name: t.Name, At: t.At.UTC(), Do: t.Do, Failed: t.Failed}
+	}
+	return httpx.Reply(w, http.StatusOK, map[string]any{"timers": out})
+}
+
+func (s *server) deleteTimer(w http.ResponseWriter, r *http.Request) error {
+	rec, err := s.record(r)
+	if err != nil {
+		return err
+	}
+	names := []string{r.PathValue("name")}
+	return httpx.NoContent(w, s.Registry.DropGuestTimers(r.Context(), rec, names, math.MaxUint64))
+}

@@ -1,0 +1,157 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+	"github.com/torpor-dev/torpor/internal/registry"
+)
+
+// maxNote is the size of the longest note on a token, in bytes.
+const maxNote = 200
+
+// scopeJSON says what a token is for. Exactly one field is set.
+type scopeJSON struct {
+	Actor  string `json:"actor,omitempty"`
+	Prefix string `json:"prefix,omitempty"`
+	Read   bool   `json:"read,omitempty"`
+	Admin  bool   `json:"admin,omitempty"`
+}
+
+// tokenJSON describes an issued token. Token is set only in the answer that creates it.
+type tokenJSON struct {
+	ID    string `json:"id"`
+	Token string `json:"token,omitempty"`
+	scopeJSON
+	Note    string    `json:"note,omitempty"`
+	Parent  string    `json:"parent,omitempty"`
+	Created time.Time `json:"created"`
+	Expires time.Time `json:"expires,omitzero"`
+}
+
+func describeScope(scope token.Scope, name string) scopeJSON {
+	switch scope {
+	case token.ScopeActor:
+		return scopeJSON{Actor: name}
+	case token.ScopePrefix:
+		return scopeJSON{Prefix: name}
+	case token.ScopeRead:
+		return scopeJSON{Read: true}
+	case token.ScopeAdmin:
+		return scopeJSON{Admin: true}
+	}
+	return scopeJSON{}
+}
+
+// parse returns the scope that j asks for. That is empty unless j asks for exactly one.
+func (j scopeJSON) parse() (_ token.Scope, name string) {
+	name = j.Actor + j.Prefix
+	for _, scope := range []token.Scope{token.ScopeActor, token.ScopePrefix, token.ScopeRead, token.ScopeAdmin} {
+		if j != (scopeJSON{}) && j == describeScope(scope, name) {
+			return scope, name
+		}
+	}
+	return "", ""
+}
+
+func describeToken(t registry.Token) tokenJSON {
+	g := t.Grant
+	j := tokenJSON{
+		ID:        g.ID(),
+		scopeJSON: describeScope(g.Scope, g.Name),
+		Note:      t.Note,
+		Created:   t.Created,
+		Expires:   g.Expires,
+	}
+	if len(g.Lineage) > 1 {
+		j.Parent = g.Lineage[len(g.Lineage)-2]
+	}
+	return j
+}
+
+func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
+	const shape = `{"actor": "ID"}, {"prefix": "TEXT"}, {"read": true} or {"admin": true}, and perhaps "ttl": "24h" and a "note"`
+	var body struct {
+		scopeJSON
+		TTL, Note string
+	}
+	text, tooLarge, err := httpx.ReadAtMost(r.Body, httpx.MaxJSON)
+	if tooLarge {
+		return actor.Errorf(actor.TooLarge, "the body is too large: send %s", shape)
+	}
+	strict := json.NewDecoder(bytes.NewReader(text))
+	strict.DisallowUnknownFields() // Otherwise a misspelt limit would make a token without that limit.
+	if err != nil || !json.Valid(text) || strict.Decode(&body) != nil {
+		return actor.Errorf(actor.BadRequest, "the body must be %s", shape)
+	}
+	scope, name := body.parse()
+	if scope == "" {
+		return actor.Errorf(actor.BadRequest, "say what the token is for, with one of %s", shape)
+	}
+	if len(body.Note) > maxNote {
+		return actor.Errorf(actor.BadRequest, "the note has %d bytes: use at most %d", len(body.Note), maxNote)
+	}
+	t := registry.Token{Note: body.Note, Created: time.Now().UTC().Truncate(time.Millisecond)}
+	var expires time.Time
+	if body.TTL != "" {
+		ttl, err := time.ParseDuration(body.TTL)
+		if err != nil || ttl <= 0 {
+			return actor.Errorf(actor.BadRequest, "ttl must be a duration, such as 90s or 720h, not %.40q", body.TTL)
+		}
+		expires = t.Created.Add(ttl)
+	}
+	if t.Grant, err = grantOf(r).Child(scope, name, expires); err != nil {
+		return err
+	}
+	if err := s.Registry.Tokens().Put(r.Context(), t); err != nil {
+		return err
+	}
+	s.Log.Info("issued a token", "token_id", t.Grant.ID(), "scope", scope, "name", name)
+	shown := describeToken(t)
+	shown.Token = s.Tokens.Mint(t.Grant)
+	w.Header().Set("Cache-Control", "no-store")
+	return httpx.Reply(w, http.StatusCreated, shown)
+}
+
+// listTokens leaves out the tokens that have expired or been revoked.
+func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {
+	limit, err := pageSizeOf(r)
+	if err != nil {
+		return err
+	}
+	page, more, err := s.Registry.Tokens().List(r.Context(), r.URL.Query().Get("after"), limit)
+	if err != nil {
+		return err
+	}
+	live, next := []tokenJSON{}, ""
+	for _, t := range page {
+		if _, err := s.Tokens.Check(r.Context(), s.Tokens.Mint(t.Grant)); err == nil {
+			live = append(live, describeToken(t))
+		} else if actor.CodeOf(err) != actor.Unauthenticated {
+			return err
+		}
+		if more {
+			next = t.Grant.ID()
+		}
+	}
+	return httpx.Reply(w, http.StatusOK, map[string]any{"tokens": live, "next": next})
+}
+
+func (s *server) revokeToken(w http.ResponseWriter, r *http.Request) error {
+	id := r.PathValue("token")
+	if len(id) > 64 {
+		return actor.Errorf(actor.BadRequest, "that is too long for a token's id: see torpor token list")
+	}
+	if err := s.Registry.Tokens().Revoke(r.Context(), id); err != nil {
+		return err
+	}
+	s.Tokens.Revoke(id)
+	s.Log.Info("revoked a token", "token_id", id)
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}

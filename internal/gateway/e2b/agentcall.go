@@ -1,0 +1,334 @@
+package e2b
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+	"github.com/torpor-dev/torpor/internal/gateway/listener"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/router"
+)
+
+const (
+	filesPath = "/files"
+	// maxAttempts bounds how often a call is sent while its outcome is unknown. It is a judgement.
+	maxAttempts = 4
+	// maxMessage bounds a call's body, such as a command's input.
+	maxMessage = 32 << 20
+	// maxBuffered is how much of an answer is held back. The client never sees part of an answer that is smaller.
+	maxBuffered = 256 << 10
+)
+
+// agentCall is one call of a client into a sandbox. It may take any number of requests to the guest agent.
+type agentCall struct {
+	*Server
+	ws registry.Workspace
+	// conn is handed to the call's first request, which takes the call's place in the order. Then it is nil.
+	conn router.Door
+}
+
+// serveAgent serves a call into an E2B sandbox, and reports any error in the form that the call's protocol has.
+func (s *Server) serveAgent(w http.ResponseWriter, r *http.Request, id actor.ID) {
+	out := &clientResponse{w: browserGuard{ResponseWriter: w}}
+	id, g, err := s.agentGrant(r, id)
+	if err == nil {
+		err = s.serveWithGrant(r, g, func(r *http.Request) error { return s.serveAgentCall(out, r, id) })
+	}
+	if errors.Is(err, context.Canceled) {
+		// Either the router is stopping, or the client has gone and will not see this.
+		err = actor.Errorf(actor.Unconfirmed, "the router is stopping. The call may have run, and its process may still be there")
+	}
+	switch {
+	case isStream(r):
+		if err != nil {
+			_ = out.write(protocol.FlagLast, encode(protocol.Last{Error: connectError(err)})) // If this fails, the client has gone.
+		}
+	case err == nil:
+	case out.begun:
+		panic(http.ErrAbortHandler) // The connection is aborted, so that the client cannot take part of an answer for the whole.
+	case isConnect(r):
+		e := connectError(err)
+		_ = httpx.Reply(w, connectStatus(e.Code), e)
+	case actor.CodeOf(err) == actor.NotFound:
+		// The SDK would take a 404 to mean that the file does not exist.
+		s.report(w, r, actor.Errorf(paused, "%v", err))
+	default:
+		s.report(w, r, err)
+	}
+}
+
+// isConnect reports whether a call uses the Connect protocol, whose paths are /package.Service/Method.
+func isConnect(r *http.Request) bool { return strings.Contains(path.Dir(r.URL.Path), ".") }
+
+// isStream reports whether a Connect call is made of frames.
+func isStream(r *http.Request) bool {
+	return strings.HasPrefix(r.Header.Get("Content-Type"), "application/connect+") && isConnect(r)
+}
+
+// agentGrant returns the E2B sandbox that a call is for, and the grant that lets it in. id may be empty.
+func (s *Server) agentGrant(r *http.Request, id actor.ID) (_ actor.ID, g token.Grant, err error) {
+	text := r.Header.Get(headerAccess)
+	if text == "" && r.URL.Path == filesPath {
+		listener.ConnOf(r).Pass()
+		if text, err = s.signedBy(r, id); err != nil {
+			return "", g, err
+		}
+	}
+	if g, err = s.checkAccessToken(r.Context(), text, "connect to the sandbox again, for a new "+headerAccess); err != nil {
+		return "", g, err
+	}
+	if id == "" && g.Scope == token.ScopeActor {
+		id = actor.ID(g.Name)
+	}
+	if !g.Allows(id) {
+		return "", g, forbidden(g, id)
+	}
+	return id, g, nil
+}
+
+// serveAgentCall serves a call that has been admitted.
+func (s *Server) serveAgentCall(out *clientResponse, r *http.Request, id actor.ID) error {
+	ctx := r.Context()
+	ws, _, err := s.load(ctx, id)
+	if err != nil {
+		return err
+	}
+	if r.URL.Path == "/health" {
+		// A health check does not wake the actor.
+		if isPaused(ws) {
+			return pausedError(ws)
+		}
+		return httpx.NoContent(out.w, nil)
+	}
+	if ws, err = s.ensureRunning(ctx, ws); err != nil {
+		return err
+	}
+	s.signers.remember(ws)
+	c := &agentCall{Server: s, ws: ws, conn: listener.ConnOf(r)}
+	req := peer.Request{Method: r.Method, Target: r.URL.EscapedPath(), Header: headerFor(r)}
+	if r.URL.Path == filesPath {
+		return c.files(out, r, req)
+	}
+	if req.Body, err = readBody(r, maxMessage); err != nil {
+		return err
+	}
+	if isStream(r) && path.Base(r.URL.Path) != "StreamInput" {
+		return c.stream(ctx, out, req)
+	}
+	return c.relay(ctx, out, req)
+}
+
+// headerFor returns those of a client's headers that the guest agent gets. No credentials are among them.
+func headerFor(r *http.Request) http.Header {
+	h := http.Header{}
+	for name, values := range r.Header {
+		if strings.HasPrefix(name, "X-Metadata-") ||
+			slices.Contains([]string{"Content-Type", "Content-Encoding", "Range", "If-Range", protocol.HeaderTimeout}, name) {
+			h[name] = values
+		}
+	}
+	if user, _, ok := r.BasicAuth(); ok && !strings.ContainsFunc(user, func(c rune) bool { return c < ' ' }) {
+		h.Set(protocol.HeaderUser, user)
+	}
+	return h
+}
+
+// send makes one request of the guest agent. If emit returns an error, send stops and returns that.
+func (c *agentCall) send(ctx context.Context, req peer.Request, emit func(peer.Event) error) error {
+	h := http.Header{"Host": {"localhost"}}
+	maps.Copy(h, req.Header)
+	req.Header = h
+	req.Port = protocol.Port
+	routed := requestFor(ctx, c.ws, req)
+	begun := false
+	routed.Door = c.conn
+	c.conn = nil
+	var emitErr error
+	err := c.Router.Do(ctx, routed, func(e peer.Event) error {
+		begun = true
+		emitErr = emit(e)
+		return emitErr
+	})
+	if emitErr != nil {
+		c.Count(nil, begun)
+		return emitErr
+	}
+	c.Count(err, begun)
+	return err
+}
+
+// answerWasLost reports whether a request may have been delivered, and its answer lost. A repeat of its id finds out.
+func answerWasLost(ctx context.Context, err error) bool {
+	code := actor.CodeOf(err)
+	return err != nil && ctx.Err() == nil && (code == "" || code == actor.Unconfirmed || code == actor.Interrupted)
+}
+
+// wasRefused reports whether an error promises that the request was not delivered, and may be sent again.
+func wasRefused(err error) bool {
+	code := actor.CodeOf(err)
+	return code == actor.NotDelivered || code == actor.Overloaded
+}
+
+// mayRunTwice reports whether a call does no harm if it is run again.
+func mayRunTwice(req peer.Request) bool {
+	target, _, _ := strings.Cut(req.Target, "?")
+	repeatable := []string{"files", "init", "List", "Update", "Stat", "ListDir", "Remove"}
+	return req.Method != http.MethodPost || slices.Contains(repeatable, path.Base(target))
+}
+
+// ask returns the guest agent's answer to a call, which runs once, or at most once if there is an error. If the answer
+// is larger than maxBuffered and onLarge is set, onLarge gets all of it, and ask returns only the header.
+func (c *agentCall) ask(ctx context.Context, req peer.Request, onLarge func(peer.Event) error) (peer.Event, error) {
+	a, err := c.askWithRetries(ctx, req, onLarge)
+	return a, c.translateError(ctx, c.ws, err)
+}
+
+// askWithRetries does the work of ask, and returns the router's errors as they are. If an answer is lost, it repeats
+// the request with the same id, to which the node replays the first answer.
+func (c *agentCall) askWithRetries(ctx context.Context, req peer.Request, onLarge func(peer.Event) error) (a peer.Event, err error) {
+	req.Key = rand.Text()
+	streaming := false  // Part of the answer has gone to onLarge, so the request cannot be repeated.
+	mayHaveRun := false // An earlier attempt may have been delivered.
+	for range maxAttempts {
+		err = c.send(ctx, req, func(e peer.Event) error {
+			switch {
+			case streaming:
+				return onLarge(e)
+			case e.Stage == peer.Begun:
+				a = e
+			default:
+				a.Body = append(a.Body, e.Body...)
+			}
+			if len(a.Body) <= maxBuffered {
+				return nil
+			}
+			if onLarge == nil {
+				return actor.Errorf(actor.TooLarge, "the guest agent's answer is too large")
+			}
+			e = a
+			a.Body = nil
+			streaming = true
+			return onLarge(e)
+		})
+		if actor.CodeOf(err) == actor.AlreadyRan && mayRunTwice(req) {
+			req.Key = rand.Text()
+			continue
+		}
+		if actor.CodeOf(err) == actor.AlreadyRan && a.Status == http.StatusOK && path.Base(req.Target) == "SendInput" {
+			// This answer begins only once the input is queued, so the call succeeded.
+			a.Body = []byte("{}")
+			err = nil
+		}
+		if streaming || !answerWasLost(ctx, err) {
+			break
+		}
+		mayHaveRun = true
+		err = cmp.Or(c.awaitNextNode(ctx, a.Header.Get(peer.HeaderNode)), err)
+		if !answerWasLost(ctx, err) {
+			break
+		}
+	}
+	if mayHaveRun && wasRefused(err) {
+		err = actor.Errorf(actor.Unconfirmed, "%v", err)
+	}
+	return a, err
+}
+
+// relay passes a plain call on, and its answer back.
+func (c *agentCall) relay(ctx context.Context, out *clientResponse, req peer.Request) error {
+	a, err := c.ask(ctx, req, out.pass)
+	if err != nil || out.begun {
+		return err
+	}
+	if a.Status == http.StatusTooManyRequests || a.Status == http.StatusServiceUnavailable {
+		a.Status = http.StatusInternalServerError // connectStatus says why.
+	}
+	return out.pass(a)
+}
+
+// translateError turns the error of a request into one for a client that knows nothing of ids or rollbacks. After a
+// crash, it records in Workspace.Told that the client has been told, so that the next call goes through.
+func (s *Server) translateError(ctx context.Context, ws registry.Workspace, err error) error {
+	switch actor.CodeOf(err) {
+	case actor.StateLost, actor.RolledBack:
+	case actor.AlreadyRan:
+		return actor.Errorf(actor.AlreadyRan, "the call ran, but its answer was lost when the sandbox slept or moved: do not repeat it blindly")
+	case actor.Unconfirmed, actor.Interrupted:
+		return actor.Errorf(actor.Unconfirmed, "it is not known whether the call ran: %v", err)
+	case actor.PortClosed:
+		return actor.Errorf(actor.PortClosed, "no guest agent runs in this sandbox: make its template, %q, with --agent", ws.Template)
+	default:
+		return err
+	}
+	// If this fails, the next call is told again.
+	_ = callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) error {
+		rec, err := s.Router.Lookup(ctx, ws.ID)
+		if err == nil {
+			err = s.restoreEnv(ctx, ws, rec)
+		}
+		if err == nil {
+			_, err = s.Registry.Workspaces().Change(ctx, ws, func(ws *registry.Workspace) error {
+				ws.Told = max(ws.Told, rec.Rollbacks)
+				return nil
+			})
+		}
+		return err
+	})
+	return errCrashed
+}
+
+var errCrashed = actor.Errorf(actor.StateLost, "the sandbox crashed, and was rolled back to its last checkpoint: "+
+	"what it did in its last seconds is undone, so check its files and processes before you go on. "+
+	"If it was rebooted instead, it has all its files and none of its processes")
+
+// connectCodes gives the Connect code of each error code. The SDK takes "unavailable" to mean that the E2B sandbox is
+// gone, and "not_found" to be about a file or a process.
+var connectCodes = map[actor.Code]protocol.Code{
+	actor.NotFound:        "unavailable",
+	paused:                "unavailable",
+	actor.NotDelivered:    protocol.ResourceExhausted,
+	actor.Overloaded:      protocol.ResourceExhausted,
+	actor.StateLost:       protocol.DataLoss,
+	actor.BadRequest:      protocol.InvalidArgument,
+	actor.TooLarge:        protocol.InvalidArgument,
+	actor.Unauthenticated: protocol.Unauthenticated,
+	actor.Forbidden:       protocol.PermissionDenied,
+	actor.PortClosed:      protocol.FailedPrecondition,
+}
+
+func connectError(err error) *protocol.Error {
+	if e, ok := errors.AsType[*protocol.Error](err); ok {
+		return e
+	}
+	return &protocol.Error{Code: cmp.Or(connectCodes[actor.CodeOf(err)], protocol.Internal), Message: err.Error()}
+}
+
+// connectStatus returns the HTTP status of a Connect code. It is never 429 or 503: a client that goes by the status
+// alone takes those, like 502 and 504, to mean that the E2B sandbox is gone.
+func connectStatus(code protocol.Code) int {
+	switch code {
+	case "unavailable":
+		return http.StatusBadGateway
+	case protocol.ResourceExhausted:
+		return http.StatusInternalServerError
+	}
+	return code.Status()
+}
+
+func encode(v any) []byte {
+	text, _ := json.Marshal(v) // None of our types can fail.
+	return text
+}

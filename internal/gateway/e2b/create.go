@@ -1,0 +1,188 @@
+package e2b
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+	"github.com/torpor-dev/torpor/internal/registry"
+)
+
+const (
+	defaultTimeout = 5 * time.Minute
+	// maxMetadata bounds the bytes of an E2B sandbox's metadata.
+	maxMetadata = 16 << 10
+	// idLength is how many random letters and digits end an id, so that none is ever used twice.
+	idLength = 20
+	// internet is the entry of a template's AllowEgress that allows the whole public internet.
+	internet = "*"
+)
+
+// createJSON is the body of a call that creates an E2B sandbox.
+type createJSON struct {
+	TemplateID string
+	Timeout    *int32
+	Metadata   map[string]string
+	EnvVars    map[string]string
+	AutoPause  bool
+	AutoResume struct{ Enabled bool }
+	Secure     bool // It is ignored, since every E2B sandbox needs a token.
+
+	AutoPauseMemory *bool
+	Internet        *bool `json:"allow_internet_access"`
+	Network         struct {
+		AllowPublicTraffic *bool
+		AllowOut           []string
+		DenyOut            []string
+	}
+	VolumeMounts []json.RawMessage
+}
+
+// check refuses any option that Torpor cannot honour. An E2B sandbox's network is always its template's.
+func (c createJSON) check(t actor.Template) error {
+	size := 0
+	for key, value := range c.Metadata {
+		size += len(key) + len(value)
+	}
+	switch {
+	case len(c.Metadata) > registry.MaxMetadata || size > maxMetadata:
+		return actor.Errorf(actor.BadRequest,
+			"metadata may have %d pairs and %d KiB: put the rest in a file", registry.MaxMetadata, maxMetadata>>10)
+	case isFalse(c.AutoPauseMemory) && c.AutoResume.Enabled:
+		return actor.Errorf(actor.BadRequest, "a sandbox that keeps no memory cannot resume by itself: leave autoResume out")
+	case len(c.VolumeMounts) > 0:
+		return actor.Errorf(unsupported, "Torpor does not support volumes: a sandbox's own files last as long as it does")
+	case !c.networkMatches(t):
+		return actor.Errorf(unsupported,
+			"a sandbox reaches just what its template allows, and %q allows %q: leave the network's options "+
+				"out, or make a template with another --allow-egress",
+			t.Name, t.AllowEgress)
+	}
+	return nil
+}
+
+// networkMatches reports whether the template's network is the one that the options ask for.
+func (c createJSON) networkMatches(t actor.Template) bool {
+	const everything = "0.0.0.0/0"
+	deniesSome := slices.ContainsFunc(c.Network.DenyOut, func(to string) bool { return to != everything })
+	if deniesSome && len(t.AllowEgress) > 0 {
+		return false
+	}
+	restricted := c.Internet != nil && !*c.Internet || len(c.Network.DenyOut) > 0
+	sameHosts := slices.Equal(slices.Sorted(slices.Values(c.Network.AllowOut)), slices.Sorted(slices.Values(t.AllowEgress)))
+	if (restricted || len(c.Network.AllowOut) > 0) && !sameHosts {
+		return false
+	}
+	wantsInternet := c.Internet != nil && *c.Internet && !restricted
+	return !wantsInternet || slices.Contains(t.AllowEgress, internet)
+}
+
+// timeoutOf reads an E2B sandbox's timeout, which a client may leave out.
+func timeoutOf(seconds *int32) (time.Duration, error) {
+	if seconds == nil {
+		return defaultTimeout, nil
+	}
+	if *seconds < 0 {
+		return 0, actor.Errorf(actor.BadRequest, "a timeout cannot be negative")
+	}
+	return time.Duration(*seconds) * time.Second, nil
+}
+
+// newName returns an id, or a snapshot's name, that g allows.
+func newName(g token.Grant) (string, error) {
+	name := strings.ToLower(rand.Text()[:idLength])
+	if g.Name != "" {
+		name = strings.TrimSuffix(g.Name, "-") + "-" + name
+	}
+	if !g.Allows(actor.ID(name)) {
+		return "", actor.Errorf(actor.Forbidden, "this token is %v: to make sandboxes or snapshots, use one for a prefix, or an admin's", g)
+	}
+	if actor.CheckName("", name) != nil {
+		return "", actor.Errorf(actor.Forbidden, "this token's prefix leaves no room for an id: use one of at most %d characters", 62-idLength)
+	}
+	return name, nil
+}
+
+func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) error {
+	var body createJSON
+	if err := decode(r, &body); err != nil {
+		return err
+	}
+	life, err := timeoutOf(body.Timeout)
+	if err != nil {
+		return err
+	}
+	id, err := newName(g)
+	if err != nil {
+		return err
+	}
+	ctx := r.Context()
+	ws := registry.Workspace{
+		Template:   templateName(body.TemplateID),
+		Metadata:   body.Metadata,
+		Life:       life,
+		AutoPause:  body.AutoPause,
+		FilesOnly:  isFalse(body.AutoPauseMemory),
+		AutoResume: body.AutoResume.Enabled,
+		Public:     body.Network.AllowPublicTraffic,
+	}
+	env := encode(map[string]any{"envVars": body.EnvVars})
+	if len(body.EnvVars) > 0 && len(env) <= maxStoredEnv {
+		ws.Env = s.envCipher().Seal(nil, nil, env, nil)
+	}
+	register := func(ctx context.Context) error {
+		now, err := s.now(ctx)
+		if err != nil {
+			return err
+		}
+		ws = startWorkspace(ws, actor.ID(id), g, now)
+		return s.Registry.Workspaces().Create(ctx, &ws, func(t actor.Template) error {
+			if t.Snapshot && !g.Allows(actor.ID(t.Name)) {
+				return forbiddenSnapshot(g, t.Name)
+			}
+			return body.check(t)
+		})
+	}
+	err = callRegistry(ctx, actor.Unconfirmed, register)
+	for s.Base.IsMissing(ws.Template, err) {
+		if err := s.Base.Make(ctx); err != nil {
+			return err
+		}
+		err = callRegistry(ctx, actor.Unconfirmed, register)
+	}
+	if err != nil {
+		return err
+	}
+	if len(body.EnvVars) > 0 {
+		if err := s.translateError(ctx, ws, s.setEnv(ctx, ws, env)); err != nil {
+			s.discard(ctx, ws.ID)
+			return err
+		}
+	}
+	return httpx.Reply(w, http.StatusCreated, s.access(r, g, ws))
+}
+
+// startWorkspace returns a copy of ws for the actor id, whose timeout starts now.
+func startWorkspace(ws registry.Workspace, id actor.ID, g token.Grant, now registry.Moment) registry.Workspace {
+	ws.ID = id
+	ws.Started = now.Wall
+	ws.SetTimeout(now, ws.Life)
+	ws.Paused = false
+	ws.Told = 0
+	ws.Grants = []token.Grant{accessGrant(g, id)}
+	return ws
+}
+
+// discard deletes what a failed call may have made. Nobody has been told its id.
+func (s *Server) discard(ctx context.Context, id actor.ID) {
+	if err := s.delete(context.WithoutCancel(ctx), id); err != nil && actor.CodeOf(err) != actor.NotFound {
+		s.Log.Warn("cannot delete a sandbox that was half made", "actor", id, "error", err)
+	}
+}

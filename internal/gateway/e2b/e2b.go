@@ -1,0 +1,258 @@
+// Package e2b serves the API that E2B's SDKs speak, as docs/e2b.md describes it. In this package "sandbox" always means an
+// E2B sandbox, and never gVisor.
+//
+// An E2B sandbox is an actor with a registry.Workspace. Calls about it, such as create and pause, come with an API key,
+// which is any token (sandboxes.go). Calls into it, such as a command or a file, come with its access token, and become
+// ordinary requests to the guest agent (agentcall.go). The SDK sends no request ids and never tries again, so this
+// package does for it what a careful client would.
+package e2b
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+	"github.com/torpor-dev/torpor/internal/gateway/listener"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/template/base"
+)
+
+const (
+	headerAPIKey  = "X-Api-Key"
+	headerAccess  = "X-Access-Token"
+	headerTraffic = "E2b-Traffic-Access-Token"
+	headerID      = "E2b-Sandbox-Id"
+	headerPort    = "E2b-Sandbox-Port"
+
+	// minStepTimeout is the least time that the registry gets, whatever Torpor-Wait says.
+	minStepTimeout = 10 * time.Second
+)
+
+// These error codes add to those of package actor.
+const (
+	unsupported actor.Code = "unsupported"
+	paused      actor.Code = "paused"
+)
+
+// Config holds the parts of the node that the server uses.
+type Config struct {
+	Tokens   *token.Authority
+	Registry *registry.Registry
+	Router   *router.Router
+	// EnvKey encrypts the environment variables of E2B sandboxes. All routers have the same key.
+	EnvKey [32]byte
+	// Admit gives a request its share of the router's memory, and a context that ends with its grant. The caller must call
+	// stop when the request ends.
+	Admit func(*http.Request, token.Grant) (_ *http.Request, stop func(), _ error)
+	// Wait returns how long a request may be held.
+	Wait func(*http.Request) (time.Duration, error)
+	// Streamed says that the handler holds at most keeps bytes of an admitted request's body at a time.
+	Streamed func(r *http.Request, keeps int64) error
+	// Base makes the ready-made template when it is first wanted.
+	Base *base.Maker
+	// Forward hands an admitted request to a guest, as Torpor's own API does.
+	Forward func(w http.ResponseWriter, r *http.Request, id actor.ID, target string)
+	// Count is told how each request to an actor ended, and whether its answer had begun.
+	Count func(err error, begun bool)
+	Log   *slog.Logger
+}
+
+// Server is an http.Handler for the requests that Handles picks. Its http.Server must serve a listener.Listener.
+type Server struct {
+	Config
+	mux     *http.ServeMux
+	signers signers
+	streams streams
+}
+
+// New returns a Server.
+func New(cfg Config) *Server {
+	s := &Server{Config: cfg, mux: http.NewServeMux()}
+	s.signers.turn = make(chan struct{}, 1)
+	s.streams.open = map[actor.UID]map[*stream]bool{}
+	s.handle("POST /sandboxes", s.create)
+	s.handle("POST /v2/sandboxes", s.create)
+	s.handle("GET /v2/sandboxes", s.list)
+	s.handle("GET /sandboxes/{id}", s.info)
+	s.handle("DELETE /sandboxes/{id}", s.kill)
+	s.handle("POST /sandboxes/{id}/connect", s.connect)
+	s.handle("POST /v2/sandboxes/{id}/connect", s.connect)
+	s.handle("POST /sandboxes/{id}/timeout", s.setTimeout)
+	s.handle("POST /sandboxes/{id}/pause", s.pause)
+	s.handle("POST /sandboxes/{id}/fork", s.fork)
+	s.handle("POST /sandboxes/{id}/snapshots", s.snapshot)
+	s.handle("GET /snapshots", s.listSnapshots)
+	s.handle("DELETE /templates/{name}", s.deleteSnapshot)
+	s.handle("/", func(_ http.ResponseWriter, r *http.Request, _ token.Grant) error {
+		// This is not a 404, which the SDK would take for a thing that does not exist.
+		return actor.Errorf(unsupported, "Torpor does not support %s %.200s: see docs/e2b.md", r.Method, r.URL.Path)
+	})
+	return s
+}
+
+// Handles reports whether a request is for this server, and not for Torpor's own API.
+func Handles(r *http.Request) bool {
+	if _, ok := addressOf(r); ok {
+		return true
+	}
+	path := r.URL.Path
+	if strings.HasPrefix(path, "/v1/") {
+		return false
+	}
+	aboutSandboxes := strings.HasPrefix(strings.TrimPrefix(path, "/v2"), "/sandboxes")
+	return r.Header[headerAPIKey] != nil || path == filesPath || aboutSandboxes
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	wait, err := s.Wait(r)
+	r = r.WithContext(context.WithValue(r.Context(), waitKey{}, wait))
+	switch to, ok := addressOf(r); {
+	case err != nil:
+		s.report(w, r, err)
+	case ok && to.port != protocol.Port:
+		s.report(w, r, s.servePort(w, r, to))
+	case ok || r.URL.Path == filesPath:
+		s.serveAgent(w, r, to.id)
+	default:
+		listener.ConnOf(r).Pass()
+		s.mux.ServeHTTP(w, r)
+	}
+}
+
+type waitKey struct{}
+
+// waitFrom returns the Torpor-Wait of the call that ctx comes from.
+func waitFrom(ctx context.Context) time.Duration { return ctx.Value(waitKey{}).(time.Duration) }
+
+// withStepTimeout returns the context for a step that should not take long.
+func withStepTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, stepTimeout(ctx))
+}
+
+func stepTimeout(ctx context.Context) time.Duration { return max(waitFrom(ctx), minStepTimeout) }
+
+// handle adds a call that takes an API key. h returns an error only if it has written nothing.
+func (s *Server) handle(pattern string, h func(http.ResponseWriter, *http.Request, token.Grant) error) {
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		g, err := s.check(r.Context(), r.Header.Get(headerAPIKey),
+			"set E2B_API_KEY to the token from cluster.json, or to one from torpor token create")
+		if err == nil {
+			err = s.serveWithGrant(r, g, func(r *http.Request) error { return h(w, r, g) })
+		}
+		s.report(w, r, err)
+	})
+}
+
+// serveWithGrant admits a request under a grant, and then calls serve.
+func (s *Server) serveWithGrant(r *http.Request, g token.Grant, serve func(*http.Request) error) error {
+	r, stop, err := s.Admit(r, g)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	if err = serve(r); errors.Is(err, context.Canceled) {
+		err = cmp.Or(context.Cause(r.Context()), err) // The cause may be that the token has expired or been revoked.
+	}
+	return err
+}
+
+// check returns a token's grant. If the token is no good, the error ends in advice.
+func (s *Server) check(ctx context.Context, text, advice string) (token.Grant, error) {
+	ctx, cancel := withStepTimeout(ctx)
+	defer cancel()
+	g, err := s.Tokens.Check(ctx, text)
+	if actor.CodeOf(err) == actor.Unauthenticated {
+		err = actor.Errorf(actor.Unauthenticated, "the token is missing, wrong, expired or revoked: %s", advice)
+	}
+	return g, err
+}
+
+// callRegistry runs a step that only needs the registry. If the registry does not answer in time, the error has the given code.
+func callRegistry(ctx context.Context, code actor.Code, step func(context.Context) error) error {
+	return httpx.CallRegistry(ctx, stepTimeout(ctx), step, func(err error) error {
+		if ctx.Err() != nil {
+			return err // The call itself has ended, so the registry is not to blame.
+		}
+		return actor.Errorf(code, "the registry did not answer (%v): try again", err)
+	})
+}
+
+// statuses gives the HTTP status of each error code, as the SDK expects it.
+var statuses = map[actor.Code]int{
+	actor.BadRequest:      http.StatusBadRequest,
+	actor.Unauthenticated: http.StatusUnauthorized,
+	actor.Forbidden:       http.StatusForbidden,
+	actor.NotFound:        http.StatusNotFound,
+	actor.Conflict:        http.StatusConflict,
+	actor.StateLost:       http.StatusGone,
+	actor.TooLarge:        http.StatusRequestEntityTooLarge,
+	// 429 is the only status after which the SDK tries again, and both these codes promise that nothing was done.
+	actor.NotDelivered: http.StatusTooManyRequests,
+	actor.Overloaded:   http.StatusTooManyRequests,
+	actor.Unconfirmed:  http.StatusGatewayTimeout,
+	unsupported:        http.StatusNotImplemented,
+	paused:             http.StatusBadGateway,
+}
+
+type errorJSON struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+}
+
+func (s *Server) describeError(err error) errorJSON {
+	status, known := statuses[actor.CodeOf(err)]
+	if !known {
+		status = http.StatusInternalServerError
+	}
+	if actor.CodeOf(err) == "" && !errors.Is(err, context.Canceled) {
+		s.Log.Error("an E2B call failed", "error", err)
+	}
+	return errorJSON{status, err.Error()}
+}
+
+// report writes err as the response, unless it is nil.
+func (s *Server) report(w http.ResponseWriter, r *http.Request, err error) {
+	if err == nil {
+		return
+	}
+	httpx.CloseIfBodyUnread(w, r)
+	e := s.describeError(err)
+	if e.Code == http.StatusTooManyRequests {
+		w.Header().Set("Retry-After", "1")
+	}
+	_ = httpx.Reply(w, e.Code, e)
+}
+
+// decode reads a JSON body, which may be empty. It refuses a field that it does not know, since that may be an option
+// that somebody relies on.
+func decode(r *http.Request, into any) error {
+	body, err := readBody(r, httpx.MaxJSON)
+	if err != nil {
+		return err
+	}
+	d := json.NewDecoder(bytes.NewReader(body))
+	d.DisallowUnknownFields()
+	if err = d.Decode(into); err == nil || err == io.EOF {
+		return nil
+	}
+	if field, ok := strings.CutPrefix(err.Error(), "json: unknown field "); ok {
+		return actor.Errorf(unsupported, "Torpor does not support the option %.80s: see docs/e2b.md", field)
+	}
+	return actor.Errorf(actor.BadRequest, "the body is not what this call takes: %.200v", err)
+}
+
+func readBody(r *http.Request, limit int64) ([]byte, error) {
+	return httpx.ReadBody(r, limit, "send less at a time")
+}

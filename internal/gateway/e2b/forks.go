@@ -1,0 +1,186 @@
+package e2b
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/template/base"
+)
+
+// templateName drops the tag that E2B gives a template that has only one version.
+func templateName(id string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(id, ":default"), ":latest")
+}
+
+// forbiddenSnapshot returns the error for a snapshot that g does not allow. A snapshot's name counts as an actor's id,
+// since it holds all that an actor knew.
+func forbiddenSnapshot(g token.Grant, name string) error {
+	return actor.Errorf(actor.Forbidden, "this token is %v: a snapshot needs one that would allow an actor called %.80q", g, name)
+}
+
+// createForks makes forks or a snapshot, and reports whether this call made them. They are safe to ask for twice.
+func (s *Server) createForks(ctx context.Context, ws registry.Workspace, want actor.Offspring) (created bool, err error) {
+	for try := range maxAttempts {
+		forked, failed := s.Router.Fork(ctx, requestFor(ctx, ws, peer.Request{Offspring: want}))
+		created = forked.Created || try > 0 // An earlier try may have made them.
+		err = failed
+		s.Count(err, false)
+		if actor.CodeOf(err) != actor.Unconfirmed {
+			break
+		}
+	}
+	return created, s.translateError(ctx, ws, err)
+}
+
+func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) error {
+	body := struct {
+		Timeout *int32
+		Count   int
+	}{Count: 1}
+	if err := decode(r, &body); err != nil {
+		return err
+	}
+	if body.Count < 1 || body.Count > actor.MaxForks {
+		return actor.Errorf(actor.BadRequest, "count must be from 1 to %d: for more, make a snapshot", actor.MaxForks)
+	}
+	source, err := s.ownedWorkspace(r, g)
+	if err != nil {
+		return err
+	}
+	if source.Life, err = timeoutOf(body.Timeout); err != nil {
+		return err
+	}
+	source.Env = nil // A fork begins with a checkpoint that has the variables.
+	ids := make([]actor.ID, body.Count)
+	for i := range ids {
+		name, err := newName(g)
+		ids[i] = actor.ID(name)
+		if err != nil {
+			return err
+		}
+	}
+	// The work goes on if the client leaves. Otherwise it could leave forks that have no timeout.
+	ctx := context.WithoutCancel(r.Context())
+	_, forkErr := s.createForks(ctx, source, actor.Offspring{Forks: ids})
+	now, clockErr := s.now(ctx)
+	results := make([]map[string]any, len(ids))
+	var each errgroup.Group
+	for i, id := range ids {
+		each.Go(func() error {
+			ws := startWorkspace(source, id, g, now)
+			err := cmp.Or(forkErr, clockErr)
+			if err == nil {
+				err = callRegistry(ctx, actor.Unconfirmed, func(ctx context.Context) error {
+					rec, _, err := s.Registry.Get(ctx, id)
+					ws.UID = rec.UID
+					if err == nil {
+						err = s.Registry.Workspaces().Add(ctx, ws)
+					}
+					return err
+				})
+			}
+			if err != nil {
+				s.discard(ctx, id)
+				results[i] = map[string]any{"error": s.describeError(err)}
+			} else {
+				results[i] = map[string]any{"sandbox": s.access(r, g, ws)}
+			}
+			return forkErr
+		})
+	}
+	if err := each.Wait(); err != nil {
+		return err
+	}
+	return httpx.Reply(w, http.StatusCreated, results)
+}
+
+func describeSnapshot(name string) any {
+	return map[string]any{"snapshotID": name, "names": []string{name}}
+}
+
+func (s *Server) snapshot(w http.ResponseWriter, r *http.Request, g token.Grant) error {
+	var body struct{ Name string }
+	if err := decode(r, &body); err != nil {
+		return err
+	}
+	ws, err := s.ownedWorkspace(r, g)
+	if err != nil {
+		return err
+	}
+	name := templateName(body.Name)
+	if name == "" {
+		name, err = newName(g)
+	} else if err = actor.CheckName("snapshot name", name); err == nil && !g.Allows(actor.ID(name)) {
+		err = forbiddenSnapshot(g, name)
+	}
+	if err = cmp.Or(err, base.CheckSnapshotName(g, name)); err != nil {
+		return err
+	}
+	created, err := s.createForks(r.Context(), ws, actor.Offspring{Snapshot: name})
+	if err != nil {
+		return err
+	}
+	if !created {
+		// E2B would replace the snapshot, so the caller must not take the old one for the new.
+		return actor.Errorf(actor.Conflict, "snapshot %q exists, and cannot be replaced: delete it first, or use another name", name)
+	}
+	return httpx.Reply(w, http.StatusCreated, describeSnapshot(name))
+}
+
+func (s *Server) listSnapshots(w http.ResponseWriter, r *http.Request, g token.Grant) error {
+	q := r.URL.Query()
+	limit, err := pageSizeOf(q)
+	if err != nil {
+		return err
+	}
+	var all []actor.Template
+	if err := callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
+		all, err = s.Registry.Templates(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
+	name := templateName(q.Get("name"))
+	source := actor.ID(q.Get("sandboxID"))
+	after := q.Get("nextToken")
+	page := []any{}
+	for _, t := range all {
+		visible := t.Snapshot && g.Sees(actor.ID(t.Name))
+		wanted := (name == "" || t.Name == name) && (source == "" || t.Of == source)
+		if !visible || !wanted || t.Name <= after {
+			continue
+		}
+		if len(page) == limit {
+			return replyPage(w, page, after)
+		}
+		page = append(page, describeSnapshot(t.Name))
+		after = t.Name
+	}
+	return replyPage(w, page, "")
+}
+
+func (s *Server) deleteSnapshot(w http.ResponseWriter, r *http.Request, g token.Grant) error {
+	name := templateName(r.PathValue("name"))
+	if !g.Allows(actor.ID(name)) {
+		return forbiddenSnapshot(g, name)
+	}
+	return httpx.NoContent(w, callRegistry(r.Context(), actor.Unconfirmed, func(ctx context.Context) error {
+		t, err := s.Registry.Template(ctx, name)
+		if err != nil {
+			return err
+		}
+		if !t.Snapshot {
+			return actor.Errorf(actor.Forbidden, "template %q is no snapshot: use torpor template delete", name)
+		}
+		return s.Registry.DeleteTemplate(ctx, name)
+	}))
+}

@@ -1,0 +1,210 @@
+package e2b
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"net"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
+)
+
+// address is the port of an E2B sandbox that a request is for.
+type address struct {
+	id actor.ID
+	// port is zero if the request names one that is not valid.
+	port int
+	// own says that the request's host name is the E2B sandbox's own.
+	own bool
+	// secret is the label that follows the id in that host name. It may be a traffic token.
+	secret string
+}
+
+// hostPattern matches what the SDK's getHost makes: PORT-ID.LABEL. It asks for a whole id, so that no router's own name
+// will match.
+var hostPattern = regexp.MustCompile(`^([0-9]{1,5})-((?:[a-z0-9-]+-)?[a-z2-7]{` + strconv.Itoa(idLength) + `})\.([0-9a-f]*)`)
+
+// addressOf finds the address in a request's host name, or else in its headers. The default port is the guest agent's.
+func addressOf(r *http.Request) (to address, ok bool) {
+	port := strconv.Itoa(protocol.Port)
+	if host := r.Host; len(host) > idLength && host[0] <= '9' {
+		if m := hostPattern.FindStringSubmatch(host); m != nil {
+			to = address{id: actor.ID(m[2]), own: true, secret: m[3]}
+			port = m[1]
+			ok = true
+		}
+	}
+	if ids := r.Header[headerID]; !ok && ids != nil {
+		to.id = actor.ID(ids[0])
+		ok = true
+		if text := r.Header.Get(headerPort); text != "" {
+			port = text
+		}
+	}
+	if n, err := strconv.ParseUint(port, 10, 16); ok && err == nil {
+		to.port = int(n)
+	}
+	return to, ok
+}
+
+// trafficToken returns the token that opens an E2B sandbox's other ports, for as long as the access token that it comes
+// from is good. It fits in a host name.
+func trafficToken(ws registry.Workspace, access string) string {
+	mac := hmac.New(sha256.New, []byte(access))
+	mac.Write(ws.UID[:])
+	return hex.EncodeToString(mac.Sum(nil)[:16])
+}
+
+// domainOf returns what getHost puts after a port and an id. E2B lets anybody in by default, and programs pass such a
+// host to a browser. An id is no secret here, so unless the user has chosen public or private, the host name itself
+// holds the traffic token.
+func domainOf(r *http.Request, ws registry.Workspace, access string) string {
+	domain := r.Host
+	host, port, err := net.SplitHostPort(domain)
+	if err != nil {
+		host = strings.Trim(domain, "[]")
+	}
+	if net.ParseIP(host) != nil {
+		// An IP address has no subdomains, and browsers resolve all those of localhost.
+		domain = strings.TrimSuffix("localhost:"+port, ":")
+	}
+	if ws.Public == nil {
+		return trafficToken(ws, access) + "." + domain
+	}
+	return domain
+}
+
+// servePort hands a request to a port other than the agent's, as the ordinary API does.
+func (s *Server) servePort(w http.ResponseWriter, r *http.Request, to address) error {
+	if to.port == 0 {
+		return actor.Errorf(actor.BadRequest, "the port must be from 1 to 65535")
+	}
+	ws, _, err := s.load(r.Context(), to.id)
+	if err != nil && actor.CodeOf(err) != actor.NotFound {
+		return err
+	}
+	g, refusal := s.portGrant(r, to, ws)
+	if refusal != nil {
+		// The refusal comes first, so that a caller without a token cannot learn whether the E2B sandbox exists.
+		return refusal
+	}
+	if err == nil {
+		_, err = s.ensureRunning(r.Context(), ws)
+	}
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{headerAPIKey, headerAccess, headerTraffic, headerID, headerPort} {
+		r.Header.Del(name)
+	}
+	if !to.own {
+		r.Header.Del("Cookie") // On the router's own host name, the cookies are not the guest's.
+	}
+	r.Header.Set(peer.HeaderPort, strconv.Itoa(to.port))
+	target := r.RequestURI
+	if !strings.HasPrefix(target, "/") {
+		target = r.URL.RequestURI()
+	}
+	return s.serveWithGrant(r, g, func(r *http.Request) error {
+		s.Forward(browserGuard{w, to.own}, r, ws.ID, target)
+		return nil
+	})
+}
+
+// portGrant returns the grant that lets a request through to a port. The Authorization header is left for the guest,
+// unless it holds a token of ours.
+func (s *Server) portGrant(r *http.Request, to address, ws registry.Workspace) (token.Grant, error) {
+	const advice = "use the host that getHost returns, or send the sandbox's trafficAccessToken in " + headerTraffic
+	texts := []string{r.Header.Get(headerAccess), r.Header.Get(headerAPIKey)}
+	if _, text, _ := strings.Cut(r.Header.Get("Authorization"), " "); text != "" {
+		if _, err := s.check(r.Context(), text, advice); actor.CodeOf(err) != actor.Unauthenticated {
+			texts = append(texts, text)
+			r.Header.Del("Authorization")
+		}
+	}
+	if ws.Public != nil && *ws.Public {
+		// All the public E2B sandboxes of one prefix have one share of the router's memory. Otherwise a caller could get more
+		// by making more of them.
+		prefix := string(ws.ID[:len(ws.ID)-idLength])
+		return token.Grant{Scope: token.ScopeActor, Name: string(ws.ID), Payer: "public " + prefix}, nil
+	}
+	for _, g := range ws.Grants {
+		access := s.Tokens.Mint(g)
+		want := []byte(trafficToken(ws, access))
+		inHeader := hmac.Equal(want, []byte(r.Header.Get(headerTraffic)))
+		inHostName := ws.Public == nil && hmac.Equal(want, []byte(to.secret))
+		if inHeader || inHostName {
+			texts = append(texts, access)
+		}
+	}
+	refusal := error(actor.Errorf(actor.Forbidden, "this port needs credentials: %s", advice))
+	for _, text := range texts {
+		g, err := s.checkAccessToken(r.Context(), text, advice)
+		if err == nil && g.Allows(to.id) {
+			return g, nil
+		}
+		if actor.CodeOf(err) == actor.NotDelivered {
+			refusal = err
+		}
+	}
+	return token.Grant{}, refusal
+}
+
+func pausedError(ws registry.Workspace) error {
+	return actor.Errorf(paused, "sandbox %s is paused: connect to it first", ws.ID)
+}
+
+// ensureRunning returns a workspace that is not paused. It resumes one that has AutoResume, and refuses any other that
+// is.
+func (s *Server) ensureRunning(ctx context.Context, ws registry.Workspace) (registry.Workspace, error) {
+	switch {
+	case !isPaused(ws):
+		return ws, nil
+	case !ws.AutoResume:
+		return ws, pausedError(ws)
+	}
+	return s.changeTimeout(ctx, ws, func(ws *registry.Workspace, now registry.Moment) error {
+		if isPaused(*ws) {
+			resume(ws, now, max(ws.Life, defaultTimeout))
+		}
+		return nil
+	})
+}
+
+// browserGuard keeps a guest's answer from doing anything, in a browser, to the router's origin or to another E2B
+// sandbox's.
+type browserGuard struct {
+	http.ResponseWriter
+	// own says that the origin is the E2B sandbox's own.
+	own bool
+}
+
+func (g browserGuard) Unwrap() http.ResponseWriter { return g.ResponseWriter }
+
+func (g browserGuard) WriteHeader(status int) {
+	h := g.Header()
+	h["Set-Cookie"] = slices.DeleteFunc(h["Set-Cookie"], func(line string) bool {
+		_, attributes, _ := strings.Cut(strings.ToLower(line), ";")
+		return !g.own || strings.Contains(attributes, "domain")
+	})
+	h.Del("Clear-Site-Data") // This header would clear the cookies of the whole site.
+	if !g.own {
+		for _, name := range []string{"Strict-Transport-Security", "Alt-Svc", "Service-Worker-Allowed", "Nel", "Report-To"} {
+			h.Del(name)
+		}
+		h.Add("Content-Security-Policy", "sandbox")
+		h.Set("X-Content-Type-Options", "nosniff")
+		h.Set("Cache-Control", "no-store") // Otherwise the answer could stand in for the router's own page at that path.
+	}
+	g.ResponseWriter.WriteHeader(status)
+}

@@ -1,0 +1,168 @@
+package e2b
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/base64"
+	"hash"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+// The SDK signs a URL with a hash of the file's path and the access token. E2B learns the sandbox from the host name, but
+// under E2B_SANDBOX_URL nothing in the URL names it. So a router tries the tokens of the sandboxes that it has
+// served lately, and then those of the newest. Anybody can ask for that, so it is bounded, and done for one at a time.
+const (
+	// recentSigners and newestSigners are how many E2B sandboxes of each kind are tried. They are judgements.
+	recentSigners = 5000
+	newestSigners = 2000
+	// searchInterval is the least time between two searches of the registry.
+	searchInterval = 100 * time.Millisecond
+)
+
+// signers remembers the grants of the E2B sandboxes that may have signed a URL.
+type signers struct {
+	// turn is a lock that a context can give up on. It is held by the one search in progress.
+	turn chan struct{}
+	// These are guarded by turn. One search of the registry serves all who were waiting when it began.
+	newest   []token.Grant
+	searched time.Time
+
+	mu sync.Mutex
+	// young and old hold the E2B sandboxes that were served lately. When young has recentSigners, it replaces old.
+	young, old map[actor.ID][]token.Grant
+}
+
+func (s *signers) remember(ws registry.Workspace) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.young == nil || len(s.young) >= recentSigners {
+		s.old = s.young
+		s.young = map[actor.ID][]token.Grant{}
+	}
+	s.young[ws.ID] = ws.Grants
+}
+
+func (s *signers) grants() (all []token.Grant) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, m := range []map[actor.ID][]token.Grant{s.young, s.old} {
+		for _, grants := range m {
+			all = append(all, grants...)
+		}
+	}
+	return all
+}
+
+var errBadSignature = actor.Errorf(actor.Unauthenticated,
+	"the URL's signature fits no sandbox that has been used lately: if it is an older one's, add &sandbox=ID")
+
+// signature is the signature of a URL, with the text around the token in what was hashed.
+type signature struct {
+	sum []byte
+	// before has been fed the text that precedes the token.
+	before hash.Cloner
+	after  string
+}
+
+func signatureOf(r *http.Request) (signature, error) {
+	q := r.URL.Query()
+	operation := "write"
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		operation = "read"
+	}
+	// With a colon in the user's name, the signature for one file could pass for another's.
+	sum, err := base64.RawStdEncoding.DecodeString(strings.TrimPrefix(q.Get("signature"), "v1_"))
+	if err != nil || len(sum) != sha256.Size || strings.Contains(q.Get("username"), ":") {
+		return signature{}, actor.Errorf(actor.Unauthenticated, "use the URL that downloadUrl or uploadUrl returns, or send %s", headerAccess)
+	}
+	sig := signature{sum: sum, before: sha256.New().(hash.Cloner)}
+	_, _ = io.WriteString(sig.before, q.Get("path")+":"+operation+":"+q.Get("username")+":")
+	if text := q.Get("signature_expiration"); text != "" {
+		if end, err := strconv.ParseInt(text, 10, 64); err != nil || end < time.Now().Unix() || len(text) > 20 {
+			return sig, actor.Errorf(actor.Unauthenticated, "the URL's signature has expired")
+		}
+		sig.after = ":" + text
+	}
+	return sig, nil
+}
+
+// signer returns the access token that made sig, or "".
+func (s *Server) signer(sig signature, grants []token.Grant) string {
+	for _, g := range grants {
+		text := s.Tokens.Mint(g)
+		h, _ := sig.before.Clone() // SHA-256 can always be cloned.
+		_, _ = io.WriteString(h, text+sig.after)
+		if subtle.ConstantTimeCompare(h.Sum(nil), sig.sum) == 1 {
+			return text
+		}
+	}
+	return ""
+}
+
+// signedBy returns the access token that has signed a request for a file. id may be empty.
+func (s *Server) signedBy(r *http.Request, id actor.ID) (string, error) {
+	sig, err := signatureOf(r)
+	if err != nil {
+		return "", err
+	}
+	if id == "" {
+		id = actor.ID(r.URL.Query().Get("sandbox"))
+	}
+	text := ""
+	if id != "" {
+		var ws registry.Workspace
+		if ws, _, err = s.load(r.Context(), id); actor.CodeOf(err) == actor.NotFound {
+			err = nil
+		}
+		text = s.signer(sig, ws.Grants)
+	} else {
+		err = callRegistry(r.Context(), actor.NotDelivered, func(ctx context.Context) (err error) {
+			text, err = s.search(ctx, sig)
+			return err
+		})
+	}
+	if err == nil && text == "" {
+		err = errBadSignature
+	}
+	return text, err
+}
+
+// search returns the access token that made sig, or "", when nothing names the E2B sandbox.
+func (s *Server) search(ctx context.Context, sig signature) (string, error) {
+	arrived := time.Now()
+	known := &s.signers
+	select {
+	case known.turn <- struct{}{}:
+	case <-ctx.Done():
+		return "", actor.Errorf(actor.Overloaded, "too many signed URLs are being looked up: add &sandbox=ID, or try again")
+	}
+	defer func() { <-known.turn }()
+	if text := s.signer(sig, known.grants()); text != "" {
+		return text, nil
+	}
+	if known.searched.Before(arrived) {
+		_ = wait.Sleep(ctx, searchInterval-time.Since(known.searched)) // If ctx ends, the read below fails too.
+		began := time.Now()
+		newest, _, err := s.Registry.Workspaces().List(ctx, registry.WorkspaceQuery{}, newestSigners)
+		if err != nil {
+			return "", err
+		}
+		known.newest = nil
+		known.searched = began
+		for _, ws := range newest {
+			known.newest = append(known.newest, ws.Grants...)
+		}
+	}
+	return s.signer(sig, known.newest), nil
+}

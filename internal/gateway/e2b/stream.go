@@ -1,0 +1,304 @@
+package e2b
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"path"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+const (
+	// keepaliveEvery is how often a client hears from its stream. Without that it would hang up.
+	keepaliveEvery = 20 * time.Second
+	// resumeTimeout is how long a stream that has begun waits for a worker. It is long, since its process is waiting too.
+	resumeTimeout = 5 * time.Minute
+	// releaseAfter is the amount of output above which the guest agent is told to drop a stream that has ended. It keeps a
+	// smaller one for a while, which saves a request.
+	releaseAfter = 256 << 10
+)
+
+// These errors end one response of the guest agent's. Only errLast ends the stream.
+var (
+	errMore = errors.New("the agent asks to be resumed")
+	errIdle = errors.New("the stream is idle")
+	errLast = errors.New("the stream is over")
+	// errEndedEarly is the guest agent's own doing. A response that the runtime breaks off ends with an error that has a
+	// code.
+	errEndedEarly = errors.New("its response ended early")
+)
+
+// stream is a command, a terminal or a watch. The client has one response, however many the guest agent gives.
+// The guest agent numbers the messages, so each response goes on where the last was broken off.
+type stream struct {
+	*agentCall
+	out    *clientResponse
+	name   string // The guest agent knows the stream by this name.
+	cancel context.CancelCauseFunc
+	done   chan struct{} // It is closed when the stream ends.
+
+	seq    uint64 // This is the number of the last message that the client has.
+	size   int    // The client has been sent this many bytes.
+	last   []byte // This is the guest agent's last frame, once it has come.
+	opened bool   // The guest agent may know of the stream.
+	node   string // This node gave the latest response.
+	parkingState
+}
+
+// stream serves a call whose answer is a stream. first is the request that begins it.
+func (c *agentCall) stream(ctx context.Context, out *clientResponse, first peer.Request) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	s := &stream{agentCall: c, out: out, name: rand.Text(), cancel: cancel, done: make(chan struct{})}
+	s.command = isCommand(first)
+	defer c.streams.add(s)()
+	if ms, err := strconv.ParseInt(first.Header.Get(protocol.HeaderTimeout), 10, 40); err == nil && ms > 0 {
+		s.timed = true
+		defer time.AfterFunc(time.Duration(ms)*time.Millisecond, func() {
+			cancel(protocol.Errorf(protocol.DeadlineExceeded, "the timeout of %d ms is over", ms))
+		}).Stop()
+	}
+	var pinging sync.WaitGroup
+	pinging.Go(func() { s.keepAlive(ctx, path.Base(first.Target) == "WatchDir") })
+
+	err := s.run(ctx, first)
+	if ctx.Err() != nil && s.last == nil {
+		err = context.Cause(ctx)
+		s.release(ctx)
+	} else if s.size > releaseAfter && s.last != nil {
+		// This comes before the client sees the end. Otherwise it could follow the client's pause, and wake the actor.
+		s.release(ctx)
+	}
+	cancel(nil)
+	pinging.Wait()
+	if s.last != nil {
+		_ = out.send(s.last) // If this fails, the client has gone.
+		return nil
+	}
+	return err
+}
+
+// run follows the stream to its end, and returns nil only when s.last is set. The runtime may break a response off any
+// number of times, and each time run resumes it. It gives up only if the guest agent itself keeps ending its responses
+// with no message, or has not answered for resumeTimeout.
+func (s *stream) run(ctx context.Context, req peer.Request) error {
+	req.Key = rand.Text()
+	req.Header.Set(protocol.HeaderStream, s.name)
+	lastAnswer := time.Now()
+	emptyResponses := 0 // It counts the responses in a row that the guest agent ended with no message.
+	for {
+		seq := s.seq
+		answered, err := s.attach(ctx, req)
+		if answered {
+			lastAnswer = time.Now()
+		}
+		if s.seq > seq || err == errIdle {
+			emptyResponses = 0
+		} else if err == errEndedEarly || err == errMore {
+			emptyResponses++
+		}
+		code := actor.CodeOf(err)
+		_, agentRefused := errors.AsType[*protocol.Error](err)
+		switch {
+		case err == errLast:
+			return nil
+		case ctx.Err() != nil || agentRefused:
+			return err
+		case wasRefused(err) && s.opened && time.Since(lastAnswer) < resumeTimeout:
+			err = wait.Sleep(ctx, pollEvery)
+		case wasRefused(err) && s.opened, answerWasLost(ctx, err) && time.Since(lastAnswer) >= resumeTimeout:
+			return actor.Errorf(actor.Unconfirmed,
+				"the stream was cut, and could not be resumed (%v). Its process may still be there: connect to it", err)
+		case emptyResponses > maxAttempts:
+			return actor.Errorf(actor.Unconfirmed, "the guest agent keeps breaking the stream off: %v", err)
+		case err == errIdle:
+			err = s.park(ctx)
+		case err == errMore, code == actor.AlreadyRan:
+			err = nil
+			answered = true
+		case answerWasLost(ctx, err):
+			s.opened = true
+			_ = wait.Sleep(ctx, pollEvery) // awaitNextNode may return at once. It also reports the end of ctx.
+			err = s.awaitNextNode(ctx, s.node)
+		}
+		if code := actor.CodeOf(err); (code == actor.StateLost || code == actor.RolledBack) && s.seq > 0 {
+			// The crash is not recorded as told. The SDK says nothing of a handle that nobody waits for, so the next call must
+			// report it too.
+			return errCrashed
+		} else if err != nil {
+			return s.translateError(ctx, s.ws, err)
+		}
+		// If there was no answer, the same request is sent again, and its id finds out whether it was delivered.
+		if answered {
+			req = s.resumeRequest()
+		}
+	}
+}
+
+// resumeRequest asks the guest agent for the messages after the last that the client has.
+func (s *stream) resumeRequest() peer.Request {
+	return peer.Request{
+		Key:    rand.Text(),
+		Method: http.MethodPost,
+		Target: "/agent.Stream/Resume",
+		Header: http.Header{"Content-Type": {protocol.StreamType}},
+		Body:   protocol.AppendFrame(nil, 0, encode(protocol.Resume{Stream: s.name, After: s.seq})),
+	}
+}
+
+// attach passes on the messages of one response. It always returns an error, which says how that ended.
+func (s *stream) attach(ctx context.Context, req peer.Request) (answered bool, err error) {
+	req.Header.Set("Keepalive-Ping-Interval", strconv.Itoa(int(agentKeepaliveEvery/time.Second)))
+	req.Header.Set(protocol.HeaderIdle, "true")
+	opened := s.opened
+	s.opened = true
+	var pending []byte
+	err = s.send(ctx, req, func(e peer.Event) error {
+		if e.Stage == peer.Begun {
+			answered = true
+			s.node = e.Header.Get(peer.HeaderNode)
+			s.out.describe(e.Header)
+			if e.Status != http.StatusOK {
+				return protocol.Errorf(protocol.CodeOf(e.Status), "the guest agent answered %d: %.300s", e.Status, e.Body)
+			}
+		}
+		pending = append(pending, e.Body...)
+		var batch []byte
+		for {
+			frame, err := firstFrame(pending)
+			pending = pending[len(frame):]
+			if frame != nil {
+				batch, err = s.take(ctx, batch, frame)
+			}
+			if frame == nil || err != nil {
+				return cmp.Or(s.out.send(batch), err)
+			}
+		}
+	})
+	if wasRefused(err) {
+		s.opened = opened
+	}
+	if err == nil {
+		err = errEndedEarly
+	}
+	return answered, err
+}
+
+// take adds a frame to batch, if it is one for the client.
+func (s *stream) take(ctx context.Context, batch, frame []byte) ([]byte, error) {
+	var m struct {
+		Seq        uint64
+		More, Idle bool
+	}
+	switch err := json.Unmarshal(frame[frameHeaderSize:], &m); {
+	case err != nil:
+		return batch, protocol.Errorf(protocol.Internal, "the guest agent sent a message that is not JSON")
+	case frame[0] == protocol.FlagLast && m.More:
+		return batch, errMore
+	case frame[0] == protocol.FlagLast:
+		s.last = frame
+		return batch, errLast
+	case m.Seq == 0:
+		// Only a keepalive has no number.
+		return batch, s.handleKeepalive(ctx, m.Idle)
+	case m.Seq != s.seq+1:
+		return batch, protocol.Errorf(protocol.DataLoss, "the guest agent sent message %d after %d", m.Seq, s.seq)
+	}
+	s.seq = m.Seq
+	s.size += len(frame)
+	s.idle = false
+	s.outputAt = time.Now()
+	return append(batch, frame...), nil
+}
+
+// keepAlive sends the client keepalives until ctx ends.
+func (s *stream) keepAlive(ctx context.Context, watch bool) {
+	message := `{"event":{"keepalive":{}}}`
+	if watch {
+		message = `{"keepalive":{}}`
+	}
+	for wait.Sleep(ctx, keepaliveEvery) == nil {
+		s.out.mu.Lock()
+		begun := s.out.begun // The SDK wants the start message before any keepalive.
+		s.out.mu.Unlock()
+		if begun {
+			_ = s.out.write(0, []byte(message)) // If the client has gone, ctx ends too.
+		}
+	}
+}
+
+// release has the guest agent drop the stream. Otherwise the process would block for a while, once its output had
+// filled the stream's buffer.
+func (s *stream) release(ctx context.Context) {
+	// A paused E2B sandbox must not be woken. But a pause on this router waits for the release before it saves.
+	pauseWaits := actor.CodeOf(context.Cause(ctx)) == paused
+	ctx, cancel := withStepTimeout(context.WithoutCancel(ctx))
+	defer cancel()
+	if ws, _, err := s.load(ctx, s.ws.ID); !s.opened || err != nil || isPaused(ws) && !pauseWaits {
+		return
+	}
+	req := peer.Request{
+		Key:    rand.Text(),
+		Method: http.MethodPost,
+		Target: "/agent.Stream/Release",
+		Header: http.Header{"Content-Type": {"application/json"}},
+		Body:   encode(protocol.Resume{Stream: s.name}),
+	}
+	// If this fails, the guest agent drops the stream by itself in the end.
+	_ = s.send(ctx, req, func(peer.Event) error { return nil })
+}
+
+// streams holds this router's open streams, by actor.
+type streams struct {
+	mu   sync.Mutex
+	open map[actor.UID]map[*stream]bool
+}
+
+func (s *streams) add(st *stream) (remove func()) {
+	uid := st.ws.UID
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open[uid] == nil {
+		s.open[uid] = map[*stream]bool{}
+	}
+	s.open[uid][st] = true
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.open[uid], st)
+		if len(s.open[uid]) == 0 {
+			delete(s.open, uid)
+		}
+		close(st.done)
+	}
+}
+
+// end ends a sandbox's streams, and waits a little for them to be released.
+func (s *streams) end(ctx context.Context, uid actor.UID, why error) {
+	var ending []chan struct{}
+	s.mu.Lock()
+	for st := range s.open[uid] {
+		st.cancel(why)
+		ending = append(ending, st.done)
+	}
+	s.mu.Unlock()
+	ctx, cancel := withStepTimeout(ctx)
+	defer cancel()
+	for _, done := range ending {
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

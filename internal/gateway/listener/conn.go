@@ -1,0 +1,195 @@
+package listener
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+// ErrOvertaken means that a request held up the others for so long that they went ahead. It must not be delivered.
+var ErrOvertaken = errors.New("later requests have gone ahead")
+
+// Conn is a client's connection, above any TLS. It holds up later requests from when bytes arrive, until
+// the server asks it for more, writes to it, or calls Pass. So a slow client holds up nobody.
+type Conn struct {
+	net.Conn // It is the socket, or TLS over the socket.
+	socket   *socket
+	listener *Listener
+
+	// passed is set once the current request has its place in the order, or needs none.
+	passed atomic.Bool
+	// order is undecided, awaiting or overtaken, for the current request.
+	order atomic.Int32
+	// lastAnswerEnd is the moment at which the last answer ended. A request that was sent earlier counts as arriving then.
+	lastAnswerEnd atomic.Int64
+	blocked       blockedTime
+	charge        connCharge
+
+	// bufferEnd is the last byte of the server's latest read buffer. See asksForMore.
+	bufferEnd atomic.Pointer[byte]
+	// handlerDeadline is set while a handler has set its own deadline for writes.
+	handlerDeadline atomic.Bool
+	writeCharge     atomic.Pointer[WriteCharge]
+
+	// Only the server's goroutine changes the fields below.
+
+	handled atomic.Bool // The current request has got as far as the handler.
+	head    []byte      // It holds what was read before the request got to the handler.
+	body    *body       // It is nil if the request has none.
+	refused bool        // The listener has answered the request itself.
+}
+
+// These are the values of Conn.order. Await and a sweep race to change it from undecided. Once Await has won, the
+// request cannot be overtaken.
+const (
+	undecided int32 = iota
+	awaiting
+	overtaken
+)
+
+type connKey struct{}
+
+// ConnOf returns the connection of a request, whose server must serve a Listener.
+func ConnOf(r *http.Request) *Conn { return r.Context().Value(connKey{}).(*Conn) }
+
+// Arrived returns when the newest bytes of the request reached this machine, or a little later.
+func (c *Conn) Arrived() time.Time {
+	arrived, _ := c.arrival()
+	return processStart.Add(time.Duration(min(arrived+moment(kernelTick), now())))
+}
+
+// Await returns once all the requests that arrived an OrderGap before this one have their places. The caller then gives
+// this one its place, and calls Pass. The error is ErrOvertaken, or that of ctx.
+func (c *Conn) Await(ctx context.Context) error {
+	c.order.CompareAndSwap(undecided, awaiting)
+	if c.order.Load() == overtaken {
+		return ErrOvertaken
+	}
+	arrived, _ := c.arrival()
+	// Both of the times that are compared may be off by a tick.
+	mustBeOrdered := arrived - moment(OrderGap-2*kernelTick)
+	behind := func() bool { return c.listener.orderedUntil.Load() < mustBeOrdered }
+	for behind() && ctx.Err() == nil {
+		c.listener.sweep()
+		if behind() {
+			time.Sleep(sweepEvery)
+		}
+	}
+	return ctx.Err()
+}
+
+// Pass says that the request has its place in the order, or needs none. It then holds up no other request.
+func (c *Conn) Pass() { c.passed.Store(true) }
+
+// WriteCharge reserves memory for the time in which a write waits for a slow client. If it returns an error, the write
+// waits only for unchargedWriteTimeout, and then fails.
+type WriteCharge func() (refund func(), _ error)
+
+const unchargedWriteTimeout = time.Second
+
+// SetWriteCharge sets the charge for the writes of the current answer.
+func (c *Conn) SetWriteCharge(t WriteCharge) { c.writeCharge.Store(&t) }
+
+// resetAfterAnswer readies the connection for its next request.
+func (c *Conn) resetAfterAnswer() {
+	c.head = c.head[:0]
+	if cap(c.head) > 4<<10 {
+		c.head = nil
+	}
+	c.body = nil
+	c.handled.Store(false)
+	c.handlerDeadline.Store(false)
+	c.writeCharge.Store(nil)
+	c.lastAnswerEnd.Store(now())
+	c.order.Store(undecided)
+	c.passed.Store(false)
+	c.markIdle() // This comes last. Otherwise shedding could reset the connection with its answer unsent.
+}
+
+// Read implements net.Conn. It keeps a copy of a request's head, for checkFraming.
+func (c *Conn) Read(p []byte) (int, error) {
+	serverWaiting := c.asksForMore(p)
+	c.socket.serverWaiting.Store(serverWaiting)
+	n, err := c.Conn.Read(p)
+	if serverWaiting && !c.handled.Load() {
+		c.head = append(c.head, p[:n]...)
+		if errors.Is(err, os.ErrDeadlineExceeded) && len(c.head) > 0 {
+			c.refuse(errSlowHead)
+		}
+	}
+	return n, err
+}
+
+// asksForMore tells a read that the server waits for from one with which net/http only watches for the client to leave.
+// The watch reads into a one-byte buffer of its own. But a read into the last free byte of the server's main buffer has
+// that size too, so the two are told apart by their addresses.
+//
+// This depends on how net/http happens to read. TestNoClientCanHoldUpAnother checks it.
+func (c *Conn) asksForMore(p []byte) bool {
+	p = p[:cap(p)]
+	if len(p) > 1 {
+		c.bufferEnd.Store(&p[len(p)-1])
+	}
+	return len(p) > 0 && &p[len(p)-1] == c.bufferEnd.Load()
+}
+
+// Write implements net.Conn. It replaces an answer that net/http makes by itself with an error in the API's form.
+func (c *Conn) Write(p []byte) (int, error) {
+	if !c.handled.Load() {
+		// No handler has run, so net/http is answering by itself.
+		c.refuse(translateRefusal(p))
+		return len(p), nil
+	}
+	return c.write(p)
+}
+
+func (c *Conn) write(p []byte) (int, error) {
+	c.Pass()
+	if !c.handlerDeadline.Load() {
+		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.listener.StallTimeout)) // If this fails, so does Write.
+	}
+	return c.Conn.Write(p)
+}
+
+// SetWriteDeadline implements net.Conn. With no deadline, a write fails once the client has taken nothing for
+// StallTimeout.
+func (c *Conn) SetWriteDeadline(t time.Time) error {
+	c.handlerDeadline.Store(!t.IsZero())
+	return c.Conn.SetWriteDeadline(t)
+}
+
+// CloseWrite lets net/http get a refusal to a client that is still sending.
+func (c *Conn) CloseWrite() error {
+	if secure, ok := c.Conn.(*tls.Conn); ok {
+		c.socket.closing.Store(true)
+		_ = secure.CloseWrite() // The client learns of the close below in any case.
+	}
+	return c.socket.CloseWrite()
+}
+
+// Close implements net.Conn.
+func (c *Conn) Close() error {
+	c.listener.conns.Delete(c)
+	c.endCharge()
+	c.socket.closing.Store(true)
+	return c.Conn.Close()
+}
+
+// Reset closes the connection in a way that the client cannot take for the end of an answer.
+func (c *Conn) Reset() {
+	_ = c.socket.SetLinger(0)
+	c.socket.Close() // This comes first, so that TLS cannot announce a clean close.
+	c.Close()
+}
+
+// arrival returns when the newest bytes arrived, and whether the server has yet to deal with them.
+func (c *Conn) arrival() (arrived moment, unseen bool) {
+	seen := c.socket.seen.Load()
+	info, at := c.socket.info()
+	return max(momentBefore(at, info.Last_data_recv), c.lastAnswerEnd.Load()), info.Bytes_received > seen
+}

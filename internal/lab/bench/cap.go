@@ -1,0 +1,181 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+)
+
+const (
+	// gauges is how many cold actors are woken before the cap, to learn what a wake fetches.
+	gauges = 4
+	// onTime is the default Torpor-Wait and a second, by when a request must have been delivered or refused.
+	onTime Millis = 11_000
+)
+
+// Capped is how a storm went with the store's bandwidth capped.
+// Rates are over the time from the storm's start to its last answer.
+type Capped struct {
+	Rate      float64 `json:"cap_bytes_per_s"`
+	WakeBytes int64   `json:"cold_wake_bytes"` // what a cold wake fetched without the cap
+	Seconds   float64 `json:"seconds"`
+	// Demand is what the storm asked for while it lasted, over what the cap allows. Above 1, the store is saturated.
+	Demand  float64 `json:"demand"`
+	Allowed float64 `json:"allowed_per_s"` // cold wakes
+	Goodput float64 `json:"goodput_per_s"` // cold wakes answered
+	Share   float64 `json:"goodput_share"`
+	// Useful counts only the bytes that those wakes touched, so fetching too much cannot raise it as it does Share.
+	Useful float64 `json:"useful_share"`
+	Busy   float64 `json:"link_busy_share"`
+
+	// These cover the whole run. A refusal is late after onTime, or if it has no Retry-After.
+	Refusals       int    `json:"refusals"`
+	LateRefusals   int    `json:"late_refusals"`
+	SlowestRefusal Millis `json:"slowest_refusal_ms"`
+	// LateDeliveries were neither delivered nor refused on time.
+	LateDeliveries int `json:"late_deliveries"`
+}
+
+// storeCap limits what the store's servers send, and watches how much they do.
+type storeCap struct {
+	servers   []localcluster.Process
+	rate      float64 // of all together
+	wakeBytes int64
+
+	quit     chan struct{}
+	watching sync.WaitGroup
+	sent     []reading // belongs to watch until lift
+}
+
+type reading struct {
+	at    time.Time
+	bytes uint64
+}
+
+// capStore wakes some cold actors, one at a time, and then puts a token bucket on each store server's interface.
+func (r *run) capStore(ctx context.Context, rate float64, cold []*subject) (*storeCap, error) {
+	c := &storeCap{servers: r.own.Info().Role(localcluster.RoleStore), rate: rate, wakeBytes: math.MaxInt64, quit: make(chan struct{})}
+	if len(c.servers) == 0 {
+		return nil, errors.New("--store-rate needs store servers: give --nodes 4, and no --store")
+	}
+	for _, s := range cold {
+		before := r.usage(ctx)
+		if err := r.warm(ctx, s); err != nil {
+			return nil, err
+		}
+		// The least, because another may have fetched some of the template too, which would flatter the share.
+		c.wakeBytes = max(1, min(c.wakeBytes, newCost(1, before, r.usage(ctx)).Fetched))
+	}
+	each := rate / float64(len(c.servers))
+	// On an error, the namespaces go with the cluster.
+	if err := c.tc(fmt.Sprintf("add dev eth0 root tbf rate %.0fbps burst %.0f latency 50ms", each, max(each/100, 64<<10))); err != nil {
+		return nil, err
+	}
+	c.watching.Go(c.watch)
+	return c, nil
+}
+
+func (c *storeCap) tc(qdisc string) error {
+	for _, p := range c.servers {
+		if p.Netns == "" {
+			return errors.New("the store servers have no network namespaces")
+		}
+		if out, err := exec.Command("tc", append([]string{"-netns", p.Netns, "qdisc"}, strings.Fields(qdisc)...)...).CombinedOutput(); err != nil {
+			return fmt.Errorf("--store-rate needs tc, and a kernel with tbf: %w: %s", err, out)
+		}
+	}
+	return nil
+}
+
+func (c *storeCap) watch() {
+	bytes := make([]uint64, len(c.servers)) // a server that cannot be read keeps its last count
+	for last := false; !last; {
+		select {
+		case <-c.quit:
+			last = true
+		case <-time.After(100 * time.Millisecond):
+		}
+		now := reading{at: time.Now()}
+		for i, p := range c.servers {
+			if proc, err := procfs.NewProc(p.PID); err == nil {
+				devices, _ := proc.NetDev()
+				bytes[i] = max(bytes[i], devices["eth0"].TxBytes)
+			}
+			now.bytes += bytes[i]
+		}
+		c.sent = append(c.sent, now)
+	}
+}
+
+func (c *storeCap) lift() error {
+	close(c.quit)
+	c.watching.Wait()
+	return c.tc("delete dev eth0 root")
+}
+
+// outcome sums up a phase whose storm began at from and lasted for length, in seconds.
+func (c *storeCap) outcome(samples []Sample, touched int64, from, length float64) *Capped {
+	out := &Capped{Rate: c.rate, WakeBytes: c.wakeBytes, Allowed: c.rate / float64(c.wakeBytes)}
+	to, storm := from+length, 0.0
+	for _, s := range samples {
+		if s.Group == "storm" {
+			if storm++; s.Latency != never {
+				to = max(to, s.end()-s.Hold.seconds())
+			}
+		}
+		for _, refusal := range s.Refusals {
+			out.Refusals++
+			out.SlowestRefusal = max(out.SlowestRefusal, refusal.After)
+			if refusal.After > onTime || refusal.RetryAfter == "" {
+				out.LateRefusals++
+			}
+		}
+		if s.Held > onTime {
+			out.LateDeliveries++
+		}
+	}
+	out.Seconds, out.Demand = to-from, storm/length/out.Allowed
+	for _, s := range samples {
+		// A storm's actor may have woken for an attempt that was refused, so its answer need not say "remote".
+		if end := s.end() - s.Hold.seconds(); (s.Group == "storm" || s.From == "remote") && from <= end && end <= to {
+			out.Goodput += 1 / out.Seconds
+		}
+	}
+	out.Share, out.Useful = out.Goodput/out.Allowed, out.Goodput*float64(touched)/c.rate
+
+	start := samples[0].due.Add(-seconds(samples[0].At))
+	sentBy := func(t float64) float64 {
+		i, _ := slices.BinarySearchFunc(c.sent, start.Add(seconds(t)), func(r reading, t time.Time) int { return r.at.Compare(t) })
+		return float64(c.sent[min(i, len(c.sent)-1)].bytes)
+	}
+	out.Busy = (sentBy(to) - sentBy(from)) / out.Seconds / c.rate
+	return out
+}
+
+func (c *Capped) remarks() []string {
+	if c == nil {
+		return nil
+	}
+	lines := []string{
+		fmt.Sprintf("The store could send %.1f MB/s, which allows %.2f cold wakes a second of %s each. The storm asked for %s that.",
+			c.Rate/1e6, c.Allowed, mib(c.WakeBytes), times(c.Demand)),
+		fmt.Sprintf("Over %.0f s, %.2f were answered a second: %.0f%% of what the cap allows, or %.0f%% by the bytes that they touched. The link was %.0f%% busy.",
+			c.Seconds, c.Goodput, 100*c.Share, 100*c.Useful, 100*c.Busy),
+		fmt.Sprintf("Of %d refusals, %d were late; the slowest took %v ms. %d requests were neither delivered nor refused within %v ms.",
+			c.Refusals, c.LateRefusals, c.SlowestRefusal, c.LateDeliveries, onTime),
+	}
+	if c.Demand <= 1 {
+		lines = append(lines, "The store was not saturated, so that share says little: lower --store-rate.")
+	}
+	return lines
+}

@@ -1,0 +1,276 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/lab/bench/model"
+	"github.com/torpor-dev/torpor/internal/lab/workload"
+)
+
+// Crowd is many small actors on few workers, over one large warm template.
+type Crowd struct {
+	Kind      string // "packed", "storm" or "thrash"
+	PerWorker int    // active actors
+	Length    time.Duration
+	Scale     float64 // of the template
+	// The rest are not for thrash.
+	Rate   float64 // wakes a second for each worker
+	NoHold bool
+	Fault  string // "", "kill" or "stall"
+	// Climb has more rates, each of which is played for Step before the run proper.
+	Climb []float64
+	Step  time.Duration
+	// StoreRate, if not zero, caps the MB a second that the store sends during a storm.
+	StoreRate float64
+	// FirstWakes makes a storm of actors that have not woken since they were filled.
+	FirstWakes bool
+}
+
+const coldPerWorker = 10
+
+func (c Crowd) shape() model.Shape {
+	s := model.Small
+	if c.Kind == "thrash" {
+		s.Rewrite = s.Memory / 4
+	}
+	return s
+}
+
+func (c Crowd) actors(workers int) (active, cold int) {
+	if c.Kind == "storm" {
+		cold = coldPerWorker * workers
+	}
+	return c.PerWorker * workers, cold
+}
+
+// needs gives each node RAM for the own data of a fifth of its actors. Sandboxes and the template come out of that too.
+func (c Crowd) needs(cfg Config) (int64, []string) {
+	active, cold := c.actors(cfg.Nodes * cfg.Workers)
+	memory := int64(active) * c.shape().Size() / 5 / int64(cfg.Nodes)
+	args := []string{"--node-memory", fmt.Sprint(memory)}
+	if c.StoreRate > 0 {
+		args = append(args, "--netns", "--direct-reads=false") // those would go round the cap
+	}
+	return int64(active+cold)*c.shape().Size() + model.Full.Scaled(c.Scale).Size(), args
+}
+
+func (c Crowd) check(cfg Config) error {
+	switch {
+	case c.PerWorker < 1 || c.Length <= 0 || c.Scale <= 0 || c.Rate <= 0 && c.Kind != "thrash":
+		return errors.New("--per-worker, --duration, --scale and --rate must be above zero")
+	case len(c.Climb) > 0 && (slices.Min(c.Climb) <= 0 || c.Step <= 0):
+		return errors.New("--climb and --step must be above zero")
+	case c.Fault != "" && c.Fault != "kill" && c.Fault != "stall":
+		return fmt.Errorf("%q is not a fault: choose kill or stall", c.Fault)
+	case c.Fault != "" && (len(cfg.Routers) > 0 || cfg.Nodes < 3):
+		return errors.New("--fault needs a cluster that the benchmark starts: give --nodes 4")
+	case c.StoreRate < 0 || c.StoreRate > 0 && (len(cfg.Routers) > 0 || cfg.Nodes < 3):
+		return errors.New("--store-rate must be above zero, and needs a cluster that the benchmark starts: give --nodes 4")
+	}
+	return nil
+}
+
+func (c Crowd) run(ctx context.Context, r *run) error {
+	r.report.describe(c.Kind, c.shape())
+	base := model.Full.Scaled(c.Scale)
+	r.report.Shape += fmt.Sprintf(" Under each is a warm template of %d MiB.", base.Size()>>20)
+	r.report.LiveBytes = base.Size()
+	if r.own == nil {
+		r.report.Notes = append(r.report.Notes, "The cluster was already running, so its RAM may hold more than a fifth of the actors.")
+	}
+	if err := r.createTemplate(ctx, base, &model.New(base, r.rand).Layout); err != nil {
+		return err
+	}
+	active, cold := c.actors(r.workers)
+	total := active + cold
+	if c.StoreRate > 0 {
+		total += gauges
+	}
+	if err := r.createActors(ctx, total, c.shape()); err != nil {
+		return err
+	}
+	err := each(ctx, r.actors[active:], r.atOnce(), func(ctx context.Context, s *subject) error {
+		if !c.FirstWakes { // the stay that filled it says nothing of what a request touches
+			if err := errors.Join(r.pause(ctx, s, client.DropMemory), r.warm(ctx, s)); err != nil {
+				return err
+			}
+		}
+		return r.pause(ctx, s, client.DropAll)
+	})
+	if err != nil {
+		return err
+	}
+	r.chill()
+
+	if c.Kind == "thrash" {
+		err = c.thrash(ctx, r)
+	} else {
+		err = c.packed(ctx, r, active, cold)
+	}
+	if err != nil {
+		return err
+	}
+	return r.judge(ctx)
+}
+
+// packed is storm too, if there are cold actors. They wake in the middle half of the run.
+func (c Crowd) packed(ctx context.Context, r *run, active, cold int) (err error) {
+	if err := c.climb(ctx, r, active); err != nil {
+		return err
+	}
+	arrivals := workload.Agents(r.rand, active, c.Rate*float64(r.workers), c.Length)
+	if cold > 0 {
+		for i := range arrivals {
+			arrivals[i].Group = "bystanders"
+		}
+		arrivals = workload.Sort(append(arrivals, workload.Storm(r.rand, active, cold, c.Length/4, c.Length/2)...))
+	}
+	var capped *storeCap
+	if c.StoreRate > 0 {
+		if capped, err = r.capStore(ctx, c.StoreRate*1e6, r.actors[active+cold:]); err != nil {
+			return err
+		}
+	}
+	var f *fault
+	if c.Fault != "" {
+		f = r.planFault(ctx, c.Fault, c.Length/3)
+	}
+	phases, err := r.play(ctx, c.withHolds(arrivals), c.Length, []string{c.Kind}, f)
+	if f != nil {
+		err = errors.Join(err, f.wait())
+	}
+	if capped != nil {
+		err = errors.Join(err, capped.lift())
+	}
+	if err != nil {
+		return err
+	}
+	if capped != nil {
+		r.report.Capped = capped.outcome(phases[0].Samples, r.report.Touched, (c.Length / 4).Seconds(), (c.Length / 2).Seconds())
+	}
+	if cold > 0 {
+		var last float64
+		for _, s := range phases[0].Samples {
+			if s.Group == "storm" {
+				last = max(last, s.end()-s.Hold.seconds())
+			}
+		}
+		r.report.Notes = append(r.report.Notes, fmt.Sprintf("The storm lasted from %.0f s to %.0f s. Its last request was served at %.1f s.",
+			(c.Length/4).Seconds(), (c.Length*3/4).Seconds(), last))
+	}
+	r.report.Phases = append(r.report.Phases, phases...)
+	return nil
+}
+
+// withHolds takes the holds off, if they are not wanted.
+func (c Crowd) withHolds(arrivals []workload.Arrival) []workload.Arrival {
+	if c.NoHold {
+		for i := range arrivals {
+			arrivals[i].Hold = 0
+		}
+	}
+	return arrivals
+}
+
+func (c Crowd) thrash(ctx context.Context, r *run) (err error) {
+	var names []string
+	for _, load := range workload.ThrashLoads {
+		names = append(names, fmt.Sprintf("load %.0f%%", 100*load))
+	}
+	step := c.Length / time.Duration(len(names))
+	if r.report.Phases, err = r.play(ctx, workload.Thrash(len(r.actors), r.workers, step), step, names, nil); err != nil {
+		return err
+	}
+	var peak, last float64
+	for _, p := range r.report.Phases {
+		peak, last = max(peak, p.Goodput), p.Goodput
+	}
+	r.report.Notes = append(r.report.Notes, fmt.Sprintf("Goodput at twice the capacity was %.0f%% of its peak.", 100*last/peak))
+	return nil
+}
+
+// play sends each request when it is due, whatever became of those before it.
+// It returns a phase for each name, one step long. Requests that are due before 0 are in none.
+func (r *run) play(ctx context.Context, arrivals []workload.Arrival, step time.Duration, names []string, f *fault) ([]Phase, error) {
+	send := func(ctx context.Context, s *subject, due time.Time, a workload.Arrival) Sample {
+		s.mu.Lock()
+		lastNode := s.node
+		s.mu.Unlock()
+		sample := r.work(ctx, s, due, a.Hold)
+		sample.Group = a.Group
+		if f != nil {
+			sample.Group = f.group(due, lastNode)
+		}
+		return sample
+	}
+	return r.playWith(ctx, send, arrivals, step, names)
+}
+
+// sender makes the request of one arrival, which is due now.
+type sender func(ctx context.Context, s *subject, due time.Time, a workload.Arrival) Sample
+
+// playWith is play for any kind of request.
+func (r *run) playWith(ctx context.Context, send sender, arrivals []workload.Arrival, step time.Duration, names []string) ([]Phase, error) {
+	what := r.report.Workload
+	if len(names) == 1 {
+		what = names[0]
+	}
+	r.progress.begin(what, len(arrivals))
+	samples := make([]Sample, len(arrivals))
+	marks := []usage{r.usage(ctx)}
+	start := time.Now()
+	var wg sync.WaitGroup
+	early := len(arrivals) > 0 && arrivals[0].At < 0
+	if early {
+		start = start.Add(-arrivals[0].At)
+	}
+	wg.Go(func() {
+		if early {
+			sleepUntil(ctx, start)
+			marks[0] = r.usage(ctx)
+		}
+		for i := range names {
+			sleepUntil(ctx, start.Add(time.Duration(i+1)*step))
+			marks = append(marks, r.usage(ctx))
+		}
+	})
+	for i, a := range arrivals {
+		due, s := start.Add(a.At), r.actors[a.Actor]
+		if sleepUntil(ctx, due) != nil {
+			break
+		}
+		wg.Go(func() {
+			samples[i] = send(ctx, s, due, a)
+			r.progress.saw(samples[i])
+		})
+	}
+	wg.Wait()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+
+	all := slices.Clone(samples)
+	for i := range all {
+		all[i].At = arrivals[i].At.Seconds()
+	}
+	var phases []Phase
+	for i, name := range names {
+		from, to := time.Duration(i)*step, time.Duration(i+1)*step
+		index := func(t time.Duration) int {
+			at, _ := slices.BinarySearchFunc(arrivals, t, func(a workload.Arrival, t time.Duration) int { return int(a.At - t) })
+			return at
+		}
+		p := r.newPhase(name, start.Add(from), step, samples[index(from):index(to)], marks[i], marks[i+1])
+		// Under overload, much of what is answered in a phase was due in an earlier one.
+		p.Goodput, p.Serving = throughput(all, from.Seconds(), to.Seconds(), r.workers)
+		p.Cost = newCost(int(p.Goodput*p.Seconds+0.5), marks[i], marks[i+1])
+		phases = append(phases, p)
+	}
+	return phases, nil
+}

@@ -1,0 +1,221 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/lab/bench/workspace"
+)
+
+// warmRuns is how often each tool is timed to find its warm time. A first run before them is not counted.
+const warmRuns = 3
+
+// project is what the benchmark knows of an actor that is a workspace.
+type project struct {
+	kind  string
+	tools []string
+	// warm has each tool's median time in this actor while it is awake. It does not change once all actors have started.
+	warm map[string]time.Duration
+
+	// The rest is guarded by subject.mu while requests are in progress.
+	random    *rand.Rand
+	lastTool  string
+	unchecked []toolRun
+	model     workspace.Model
+}
+
+// toolRun is an answer that waits to be checked.
+type toolRun struct {
+	request        workspace.Request
+	answer         workspace.Answer
+	seq, rollbacks uint64
+}
+
+func newProject(kind string, seeds *rand.Rand) *project {
+	return &project{kind: kind, tools: workspace.Tools(kind), random: rand.New(rand.NewPCG(seeds.Uint64(), 0))}
+}
+
+// nextTool picks any tool but the last one.
+//
+// Preconditions: the actor has no request in progress.
+func (p *project) nextTool() string {
+	for {
+		tool := p.tools[p.random.IntN(len(p.tools))]
+		if tool != p.lastTool {
+			p.lastTool = tool
+			return tool
+		}
+	}
+}
+
+// startWorkspace makes an actor, has it start its own servers, and finds the warm time of each of its tools.
+func (r *run) startWorkspace(ctx context.Context, s *subject) error {
+	defer r.progress.step()
+	p := s.project
+	if err := r.routerOf(s, 0).CreateActor(ctx, s.id, r.name); err != nil {
+		return fmt.Errorf("create %s: %w", s.id, err)
+	}
+	var started workspace.Answer
+	if err := r.ask(ctx, s, "/start", map[string]string{"kind": p.kind}, &started); err != nil {
+		return err
+	}
+	if started.Error != "" {
+		return fmt.Errorf("start a %s workspace: %s", p.kind, started.Error)
+	}
+
+	if err := r.timeTools(ctx, s, 1, 0, timesByTool{}); err != nil {
+		return err
+	}
+	times := timesByTool{}
+	if err := r.timeTools(ctx, s, warmRuns, 0, times); err != nil {
+		return err
+	}
+	p.warm = times.medians()
+	return nil
+}
+
+// limitWarmTimes shortens each warm time that is longer than the tool's limit.
+func (p *project) limitWarmTimes(limits map[string]time.Duration) {
+	for tool, limit := range limits {
+		p.warm[tool] = min(p.warm[tool], limit)
+	}
+}
+
+// timesByTool has the whole times of each tool's runs.
+type timesByTool map[string][]Millis
+
+func (times timesByTool) medians() map[string]time.Duration {
+	medians := map[string]time.Duration{}
+	for tool, took := range times {
+		medians[tool] = seconds(spread(took).P50.seconds())
+	}
+	return medians
+}
+
+// timeTools runs all of a workspace's tools in each of some rounds, waits for gap before each run, and adds the runs to times.
+func (r *run) timeTools(ctx context.Context, s *subject, rounds int, gap time.Duration, times timesByTool) error {
+	for range rounds {
+		for _, tool := range s.project.tools {
+			if err := sleepUntil(ctx, time.Now().Add(gap)); err != nil {
+				return err
+			}
+			sample := r.useTool(ctx, s, tool, time.Now())
+			if sample.Error != "" {
+				return fmt.Errorf("%s in %s: %s", tool, s.id, sample.Error)
+			}
+			times[tool] = append(times[tool], sample.Latency+sample.Hold)
+		}
+	}
+	return nil
+}
+
+// useTool sends a workspace a request, and keeps the answer for judgeTools. The sample's latency is the added time.
+func (r *run) useTool(ctx context.Context, s *subject, tool string, due time.Time) Sample {
+	p := s.project
+	s.mu.Lock()
+	ran := toolRun{request: workspace.NewRequest(tool, p.random)}
+	s.mu.Unlock()
+	body, _ := json.Marshal(ran.request) // It has only strings.
+
+	sample := r.measure(ctx, s, call{path: "/tool", key: ran.request.Word, body: body, due: due, hold: p.warm[tool]}, &ran.answer)
+	sample.Group = tool
+	if sample.Error != "" {
+		return sample
+	}
+	ran.seq = sample.seq
+	ran.rollbacks = sample.rollbacks
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p.unchecked = append(p.unchecked, ran)
+	return sample
+}
+
+// hint tells the cluster that a request for an actor is coming.
+func (r *run) hint(ctx context.Context, s *subject) {
+	resp, err := r.routerOf(s, 0).Do(ctx, http.MethodPost, "/v1/actors/"+s.id+"/prefetch", nil, nil)
+	if err == nil && resp.Status != http.StatusAccepted {
+		r.report.judged(s.id, fmt.Errorf("a prefetch was answered with status %d: %.200s", resp.Status, resp.Body))
+	}
+}
+
+// judgeTools checks a workspace's answers, in the order in which it gave them.
+//
+// Preconditions: no request is in progress.
+func (r *run) judgeTools(s *subject) {
+	p := s.project
+	slices.SortFunc(p.unchecked, func(a, b toolRun) int { return cmp.Compare(a.seq, b.seq) })
+	for _, ran := range p.unchecked {
+		s.rollbacks = max(s.rollbacks, ran.rollbacks)
+		r.report.judged(s.id, p.model.Check(ran.request, ran.answer))
+	}
+	p.unchecked = nil
+}
+
+// ToolTimes is how long one tool took in one kind of workspace.
+type ToolTimes struct {
+	Kind string `json:"kind"`
+	Tool string `json:"tool"`
+	// Warm is the median of the actors' warm times.
+	Warm Millis `json:"warm_ms"`
+	// Whole has the requests' times with nothing taken off, by their Torpor-Woke-From.
+	Whole map[string]Spread `json:"whole_ms"`
+}
+
+func toolTimes(actors []*subject, phases []Phase) (all []ToolTimes) {
+	byActor := map[string][]Sample{}
+	for _, phase := range phases {
+		for _, sample := range phase.Samples {
+			byActor[sample.Actor] = append(byActor[sample.Actor], sample)
+		}
+	}
+	for _, kind := range workspace.Kinds {
+		for _, tool := range workspace.Tools(kind) {
+			var warm []Millis
+			whole := map[string][]Millis{}
+			for _, s := range actors {
+				if s.project.kind != kind {
+					continue
+				}
+				warm = append(warm, millis(s.project.warm[tool]))
+				for _, sample := range byActor[s.id] {
+					if sample.Group == tool && sample.Error == "" {
+						whole[sample.From] = append(whole[sample.From], sample.Latency+sample.Hold)
+					}
+				}
+			}
+			if len(warm) == 0 {
+				continue
+			}
+			times := ToolTimes{Kind: kind, Tool: tool, Warm: spread(warm).P50, Whole: map[string]Spread{}}
+			for from, took := range whole {
+				times.Whole[from] = spread(took)
+			}
+			all = append(all, times)
+		}
+	}
+	return all
+}
+
+func (r *Report) toolTable() table {
+	tiers := []string{"running", "memory", "disk", "remote"}
+	t := table{Title: "Each tool's whole time, by where the actor woke from: the median, and the worst in brackets (ms)"}
+	t.Rows = [][]string{append([]string{"tool", "warm"}, tiers...)}
+	for _, times := range r.Tools {
+		row := []string{times.Kind + ", " + times.Tool, times.Warm.String()}
+		for _, tier := range tiers {
+			cell := "-"
+			if took, ok := times.Whole[tier]; ok {
+				cell = fmt.Sprintf("%v (%v)", took.P50, took.Max)
+			}
+			row = append(row, cell)
+		}
+		t.Rows = append(t.Rows, row)
+	}
+	return t
+}

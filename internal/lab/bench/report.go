@@ -1,0 +1,277 @@
+package bench
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/lab/bench/model"
+)
+
+// Report is the outcome of a run. Its JSON is what --json prints.
+type Report struct {
+	Workload string    `json:"workload"`
+	Shape    string    `json:"shape"`
+	Started  time.Time `json:"started"`
+	Cores    int       `json:"cores"` // of the machine that ran the benchmark
+	Nodes    int       `json:"nodes"`
+	Workers  int       `json:"workers"`
+	Actors   int       `json:"actors"`
+
+	// Touched and Changed are the bytes that each request asks for.
+	Touched int64 `json:"touched_bytes"`
+	Changed int64 `json:"changed_bytes"`
+	// LiveBytes is the guests' data. StoreBytes is one copy of the store, with the root file system.
+	LiveBytes  int64 `json:"live_bytes"`
+	StoreBytes int64 `json:"store_bytes,omitempty"`
+
+	Phases    []Phase     `json:"phases"`
+	Floors    []Floor     `json:"floors,omitempty"`
+	Peer      *Peer       `json:"peer,omitempty"`
+	Capped    *Capped     `json:"capped,omitempty"`
+	Tools     []ToolTimes `json:"tools,omitempty"`
+	Notes     []string    `json:"notes,omitempty"`
+	Rollbacks uint64      `json:"rollbacks"`
+
+	mu      sync.Mutex
+	Checked int      `json:"checked"` // guarded by mu
+	Wrong   []string `json:"wrong"`   // guarded by mu
+}
+
+// Phase is a stretch of load of one kind.
+type Phase struct {
+	Name    string  `json:"name"`
+	Seconds float64 `json:"seconds"`
+	// Offered and Goodput count the requests that were due, and that were answered, in each second.
+	Offered float64 `json:"offered_per_s"`
+	Goodput float64 `json:"goodput_per_s"`
+	// Serving is the share of the workers' time that guests spent on requests.
+	Serving float64 `json:"serving_share"`
+	// Saving is the share that they spent saving, or waiting on a save.
+	Saving  float64        `json:"saving_share"`
+	Retries map[string]int `json:"retries,omitempty"` // by error code
+
+	// Rows are all requests, then each Torpor-Woke-From, then each group.
+	Rows   []Row   `json:"rows"`
+	Pause  *Spread `json:"pause_ms,omitempty"`
+	Cost   Cost    `json:"per_request"`
+	Tenths []Tenth `json:"tenths,omitempty"`
+
+	Counters map[string]float64 `json:"counters"` // the growth of each in /metrics
+	Samples  []Sample           `json:"samples"`
+}
+
+// Row sums up some requests.
+type Row struct {
+	Name     string  `json:"name"`
+	Requests int     `json:"requests"`
+	Unserved int     `json:"unserved"`
+	Latency  Spread  `json:"latency_ms"`
+	Pause    *Spread `json:"pause_ms,omitempty"`
+	// Timing is the mean of each of timingParts, so that they add up.
+	Timing map[string]Millis `json:"mean_timing_ms"`
+}
+
+// timingParts are Server-Timing's names. "other" is the rest: the network, the routers and retries.
+var timingParts = []string{"queue", "lease", "restore", "actor", "other"}
+
+// Spread is a distribution.
+type Spread struct {
+	P50 Millis `json:"p50"`
+	P90 Millis `json:"p90"`
+	P99 Millis `json:"p99"`
+	Max Millis `json:"max"`
+}
+
+// Cost is what the cluster spent on a request, on average.
+type Cost struct {
+	Fetched   int64   `json:"fetched_bytes"`
+	Reads     float64 `json:"store_reads"`
+	CacheRead int64   `json:"cache_read_bytes"`
+	Stored    int64   `json:"stored_bytes"` // one copy
+	CPU       Millis  `json:"cpu_ms,omitempty"`
+}
+
+// Tenth is one end of a phase. The two ends differ if an actor's age costs anything.
+type Tenth struct {
+	Name    string  `json:"name"`
+	Latency Spread  `json:"latency_ms"`
+	Pause   *Spread `json:"pause_ms,omitempty"`
+	Cost    Cost    `json:"per_request"`
+}
+
+// Millis is a time in milliseconds. In JSON, never is null.
+type Millis float64
+
+var never = Millis(math.Inf(1))
+
+func millis(d time.Duration) Millis { return Millis(d.Seconds() * 1000) }
+
+func (m Millis) seconds() float64 { return float64(m) / 1000 }
+
+func (m Millis) String() string {
+	switch {
+	case m == never:
+		return "never"
+	case m < 100:
+		return fmt.Sprintf("%.1f", float64(m))
+	}
+	return fmt.Sprintf("%.0f", float64(m))
+}
+
+// MarshalJSON implements json.Marshaler.
+func (m Millis) MarshalJSON() ([]byte, error) {
+	if m == never {
+		return []byte("null"), nil
+	}
+	return strconv.AppendFloat(nil, float64(m), 'f', 2, 64), nil
+}
+
+func mib(n int64) string {
+	if n >= 10<<30 {
+		return fmt.Sprintf("%.1f GiB", float64(n)/(1<<30))
+	}
+	return fmt.Sprintf("%.1f MiB", float64(n)/(1<<20))
+}
+
+func (r *Report) describe(workload string, s model.Shape) {
+	guest := "Python"
+	if s.Objects {
+		guest = "Node.js"
+	}
+	r.Workload, r.Touched, r.Changed = workload, s.Touched(), s.Changed()
+	r.Shape = fmt.Sprintf("Each is %s with %d MiB of memory and %d MiB in %d files. "+
+		"A request reads %s and rewrites %s in runs of %d KiB, reads %d files and edits %d.",
+		guest, s.Memory>>20, (s.Size()-s.Memory)>>20, s.Files, mib(s.Read), mib(s.Rewrite), s.Run>>10, s.ReadFiles, s.EditFiles)
+}
+
+// phase returns the first phase of a name, or nil.
+func (r *Report) phase(name string) *Phase {
+	if i := slices.IndexFunc(r.Phases, func(p Phase) bool { return p.Name == name }); i >= 0 {
+		return &r.Phases[i]
+	}
+	return nil
+}
+
+func (r *Report) judged(actor string, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Checked++
+	if err != nil {
+		r.Wrong = append(r.Wrong, fmt.Sprintf("%s: %v", actor, err))
+	}
+}
+
+// wokeFrom lists the values of Torpor-Woke-From, nearest first.
+var wokeFrom = []string{"running", "memory", "disk", "remote", "template"}
+
+// newPhase sums up the requests that were due in the length of time after start.
+func (r *run) newPhase(name string, start time.Time, length time.Duration, samples []Sample, before, after usage) Phase {
+	p := Phase{Name: name, Seconds: length.Seconds(), Retries: map[string]int{}, Counters: after.since(before), Samples: samples}
+	p.Saving = p.Counters["torpor_worker_saving_seconds_total"] / p.Seconds / float64(r.workers)
+	subsets, groups := map[string][]Sample{}, []string{}
+	for i := range samples {
+		s := &samples[i]
+		s.At = s.due.Sub(start).Seconds()
+		for _, code := range s.Retries {
+			p.Retries[code]++
+		}
+		subsets[s.From] = append(subsets[s.From], *s)
+		if s.Group != "" {
+			subsets[s.Group], groups = append(subsets[s.Group], *s), append(groups, s.Group)
+		}
+	}
+	slices.Sort(groups)
+	p.Rows = []Row{newRow("all", samples)}
+	for _, name := range slices.Concat(wokeFrom, slices.Compact(groups)) {
+		if len(subsets[name]) > 0 {
+			p.Rows = append(p.Rows, newRow(name, subsets[name]))
+		}
+	}
+	p.Offered = float64(len(samples)) / p.Seconds
+	p.Goodput, p.Serving = throughput(samples, 0, p.Seconds, r.workers)
+	p.Pause, p.Cost = pauses(samples), newCost(len(samples), before, after)
+	return p
+}
+
+// throughput returns the answers a second between two moments, and the share of workers' time that guests had then.
+func throughput(samples []Sample, from, to float64, workers int) (goodput, serving float64) {
+	for _, s := range samples {
+		if s.Latency == never {
+			continue
+		}
+		if from <= s.end() && s.end() <= to {
+			goodput++
+		}
+		begin := s.end() - (s.Timing["actor"] + s.Hold).seconds()
+		serving += max(0, min(s.end(), to)-max(begin, from))
+	}
+	return goodput / (to - from), serving / (to - from) / float64(workers)
+}
+
+func newRow(name string, samples []Sample) Row {
+	row := Row{Name: name, Requests: len(samples), Latency: spread(latencies(samples)), Pause: pauses(samples), Timing: map[string]Millis{}}
+	for _, s := range samples {
+		if s.Latency == never {
+			row.Unserved++
+			continue
+		}
+		row.Timing["other"] += s.Latency
+		for _, part := range timingParts {
+			row.Timing[part] += s.Timing[part]
+			row.Timing["other"] -= s.Timing[part]
+		}
+	}
+	for part := range row.Timing {
+		row.Timing[part] /= Millis(row.Requests - row.Unserved)
+	}
+	return row
+}
+
+func newTenth(name string, samples []Sample, before, after usage) Tenth {
+	return Tenth{name, spread(latencies(samples)), pauses(samples), newCost(len(samples), before, after)}
+}
+
+func newCost(requests int, before, after usage) Cost {
+	counters, n := after.since(before), float64(max(1, requests))
+	return Cost{
+		Fetched:   int64(counters["torpor_store_fetched_bytes_total"] / n),
+		Reads:     counters["torpor_store_reads_total"] / n,
+		CacheRead: int64(counters["torpor_cache_read_bytes_total"] / n),
+		Stored:    int64(counters["torpor_store_stored_bytes_total"] / n),
+		CPU:       max(0, millis(after.cpu-before.cpu)/Millis(n)),
+	}
+}
+
+func latencies(samples []Sample) (all []Millis) {
+	for _, s := range samples {
+		all = append(all, s.Latency)
+	}
+	return all
+}
+
+func pauses(samples []Sample) *Spread {
+	var all []Millis
+	for _, s := range samples {
+		if s.Pause > 0 {
+			all = append(all, s.Pause)
+		}
+	}
+	if len(all) == 0 {
+		return nil
+	}
+	return new(spread(all))
+}
+
+// spread takes percentiles by nearest rank, so each is a time that was really seen.
+func spread(times []Millis) Spread {
+	if len(times) == 0 {
+		return Spread{}
+	}
+	sorted := slices.Sorted(slices.Values(times))
+	at := func(percent int) Millis { return sorted[(len(sorted)*percent+99)/100-1] }
+	return Spread{at(50), at(90), at(99), at(100)}
+}

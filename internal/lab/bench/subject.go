@@ -1,0 +1,234 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/lab/bench/model"
+)
+
+// subject is an actor under measurement.
+type subject struct {
+	id     string
+	router int // its requests go here first
+	// project is set in place of model if the actor is a workspace.
+	project *project
+	group   []string // the nodes whose machines hold its packs; known only for moves
+
+	mu        sync.Mutex
+	model     *model.Model
+	unchecked []answer
+	rollbacks uint64 // as of the last answer that was checked
+	node      string // that last answered
+}
+
+type answer struct {
+	model.Answer
+	id             int
+	seq, rollbacks uint64
+}
+
+// guest returns how to run a shape's guest, and its script as the start of a tar stream.
+func guest(shape model.Shape) (client.Spec, io.Reader) {
+	spec := client.Spec{Port: 8080, Memory: 2*shape.Memory + 512<<20, Disk: 2*shape.Size() + 2<<30}
+	name, script := "guest.py", model.Python
+	spec.Command = []string{"python3", "/" + name}
+	if shape.Objects {
+		name, script = "guest.js", model.Node
+		spec.Command = []string{"node", fmt.Sprint("--max-old-space-size=", spec.Memory>>20-256), "/" + name}
+	}
+	return spec, model.TarEntry(name, script)
+}
+
+// createTemplate makes the run's template. If base is not nil, the template is warm, and holds that data.
+func (r *run) createTemplate(ctx context.Context, shape model.Shape, base *model.Layout) error {
+	r.progress.begin("creating the template", 0)
+	spec, script := guest(shape)
+	if base != nil {
+		layout, _ := json.Marshal(base)
+		spec.Command, spec.Warm = append(spec.Command, string(layout)), true
+	}
+
+	return r.uploadTemplate(ctx, spec, script)
+}
+
+// uploadTemplate makes the run's template of the root file system, with a guest's script on top.
+func (r *run) uploadTemplate(ctx context.Context, spec client.Spec, script io.Reader) error {
+	rootfs, err := os.Open(r.rootfs)
+	if err != nil {
+		return fmt.Errorf("%w: run `make rootfs workspace-rootfs`, or give --rootfs", err)
+	}
+	defer rootfs.Close()
+	if _, err := r.routers[0].CreateTemplate(ctx, r.name, spec, io.MultiReader(script, rootfs)); err != nil {
+		return fmt.Errorf("create the template: %w", err)
+	}
+	return nil
+}
+
+// createActors makes n actors, each of which fills itself with data, serves one request and is paused.
+// They take the shapes in turn.
+func (r *run) createActors(ctx context.Context, n int, shapes ...model.Shape) error {
+	r.progress.begin("filling actors", n)
+	for i := range n {
+		shape := shapes[i%len(shapes)]
+		r.report.LiveBytes += shape.Size()
+		r.actors = append(r.actors, &subject{
+			id: fmt.Sprint(r.name, "-", i), router: i,
+			model: model.New(shape, rand.New(rand.NewPCG(r.rand.Uint64(), 0))),
+		})
+	}
+	r.report.Actors = n
+	return each(ctx, r.actors, r.atOnce(), func(ctx context.Context, s *subject) error {
+		defer r.progress.step()
+		if err := r.routerOf(s, 0).CreateActor(ctx, s.id, r.name); err != nil {
+			return fmt.Errorf("create %s: %w", s.id, err)
+		}
+		if err := r.ask(ctx, s, "/fill", s.model.Layout, new(any)); err != nil {
+			return err
+		}
+		if err := r.warm(ctx, s); err != nil {
+			return err
+		}
+		return r.pause(ctx, s, client.DropNothing)
+	})
+}
+
+// warm sends a request that is checked, but not measured.
+func (r *run) warm(ctx context.Context, s *subject) error {
+	if sample := r.work(ctx, s, time.Now(), 0); sample.Error != "" {
+		return fmt.Errorf("warm %s: %s", s.id, sample.Error)
+	}
+	return nil
+}
+
+// atOnce is how many actors to fill or audit together. This machine's cores limit only a cluster that is on it.
+func (r *run) atOnce() int {
+	if r.own == nil {
+		return r.workers
+	}
+	return min(r.workers, runtime.NumCPU())
+}
+
+func (r *run) routerOf(s *subject, attempt int) *client.Client {
+	return r.routers[(s.router+attempt)%r.entries]
+}
+
+// patient is the header of calls that are not part of the load.
+var patient = http.Header{"Torpor-Wait": {"5m"}}
+
+func (r *run) ask(ctx context.Context, s *subject, path string, in, out any) error {
+	body, _ := json.Marshal(in)
+	resp, err := r.routerOf(s, 0).Call(ctx, s.id, http.MethodPost, path, patient, body)
+	if err == nil {
+		err = decode(resp, out)
+	}
+	if err != nil {
+		return fmt.Errorf("%s of %s: %w", path, s.id, err)
+	}
+	if n := resp.Number("Torpor-Rollbacks"); n > s.rollbacks {
+		if a, ok := out.(*model.Audit); ok {
+			s.model.Rewind(a.Place)
+		}
+		s.rollbacks = n
+	}
+	return nil
+}
+
+func decode(resp *client.Response, out any) error {
+	if err := resp.Err(); err != nil {
+		return err
+	}
+	if resp.Status != http.StatusOK {
+		return fmt.Errorf("status %d: %.200s", resp.Status, resp.Body)
+	}
+	return json.Unmarshal(resp.Body, out)
+}
+
+func (r *run) pause(ctx context.Context, s *subject, drop client.Drop) error {
+	path := "/v1/actors/" + s.id + "/pause"
+	if drop != client.DropNothing {
+		path += "?drop=" + string(drop)
+	}
+	resp, err := r.routerOf(s, 0).Do(ctx, http.MethodPost, path, patient, nil)
+	if err == nil {
+		err = decode(resp, new(client.Paused))
+	}
+	if err != nil {
+		return fmt.Errorf("pause %s: %w", s.id, err)
+	}
+	return nil
+}
+
+// judge checks the answers that have come since it last ran.
+//
+// Preconditions: no request is in progress.
+func (r *run) judge(ctx context.Context) error {
+	r.progress.begin("checking answers", len(r.actors))
+	return each(ctx, r.actors, runtime.NumCPU(), func(_ context.Context, s *subject) error {
+		defer r.progress.step()
+		slices.SortFunc(s.unchecked, func(a, b answer) int { return cmp.Compare(a.seq, b.seq) })
+		for _, a := range s.unchecked {
+			if a.rollbacks > s.rollbacks {
+				s.rollbacks = a.rollbacks
+				s.model.Rewind(a.Place)
+			}
+			r.report.judged(s.id, s.model.Check(a.id, a.Answer))
+		}
+		s.unchecked = nil
+		return nil
+	})
+}
+
+func (Full) audit(ctx context.Context, r *run) error  { return r.compareEveryByte(ctx) }
+func (Crowd) audit(ctx context.Context, r *run) error { return r.compareEveryByte(ctx) }
+
+// compareEveryByte compares each actor's own data with the model.
+func (r *run) compareEveryByte(ctx context.Context) error {
+	r.progress.begin("comparing every byte", len(r.actors))
+	err := each(ctx, r.actors, r.atOnce(), func(ctx context.Context, s *subject) error {
+		defer r.progress.step()
+		return r.preload(ctx, s)
+	})
+	for _, s := range r.actors {
+		r.report.Rollbacks += s.rollbacks
+	}
+	return err
+}
+
+// preload has an actor read every byte of its own, so that all of them are on its node, and checks them.
+//
+// Preconditions: its answers have been judged.
+func (r *run) preload(ctx context.Context, s *subject) error {
+	var a model.Audit
+	if err := r.ask(ctx, s, "/audit", s.model.Layout, &a); err != nil {
+		return err
+	}
+	r.report.judged(s.id, s.model.CheckAudit(a))
+	return nil
+}
+
+// each runs do for each item, up to limit at once, until one fails.
+func each[T any](ctx context.Context, items []T, limit int, do func(context.Context, T) error) error {
+	g, groupCtx := errgroup.WithContext(ctx)
+	g.SetLimit(limit)
+	for _, item := range items {
+		if groupCtx.Err() != nil {
+			break
+		}
+		g.Go(func() error { return do(groupCtx, item) })
+	}
+	return cmp.Or(g.Wait(), ctx.Err())
+}

@@ -1,0 +1,293 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+)
+
+// target is the cluster under measurement.
+type target struct {
+	routers []*client.Client
+	nodes   []string
+	workers int // on all nodes
+	entries int // how many of the routers take requests
+
+	own  *localcluster.Running // nil unless the benchmark started it
+	temp string                // removed at the end
+	// config is what own was started from, with its folder filled in.
+	config Config
+}
+
+func connect(ctx context.Context, cfg Config, w Workload) (*target, error) {
+	t := &target{routers: cfg.Routers}
+	if len(t.routers) == 0 {
+		if err := t.launch(ctx, cfg, w); err != nil {
+			return nil, errors.Join(err, t.close())
+		}
+	}
+	if err := t.countWorkers(ctx); err != nil {
+		return nil, errors.Join(err, t.close())
+	}
+	return t, nil
+}
+
+func (t *target) countWorkers(ctx context.Context) error {
+	nodes, err := t.routers[0].Nodes(ctx)
+	if err != nil {
+		return fmt.Errorf("list the nodes: %w", err)
+	}
+	t.entries = len(t.routers)
+	t.nodes = nil
+	t.workers = 0
+	for _, n := range nodes {
+		t.nodes = append(t.nodes, n.Name)
+		t.workers += n.Workers
+	}
+	return nil
+}
+
+func (t *target) launch(ctx context.Context, cfg Config, w Workload) (err error) {
+	if cfg.Dir == "" {
+		if t.temp, err = os.MkdirTemp(tempRoot(), "torpor-bench-"); err != nil {
+			return err
+		}
+		cfg.Dir = t.temp
+	}
+	size, args := w.needs(cfg)
+	if err := checkRoom(cfg.Dir, size*(copies(cfg.Nodes)+1)); err != nil { // one more in the nodes' caches
+		return err
+	}
+	t.config = cfg
+	return t.up(ctx, args)
+}
+
+// up starts the benchmark's own cluster. The user's flags come after args, and so override them.
+func (t *target) up(ctx context.Context, args []string) (err error) {
+	cfg := t.config
+	t.own, err = localcluster.Launch(ctx, localcluster.Options{
+		Program: cfg.Program, Dir: cfg.Dir, Nodes: cfg.Nodes, Workers: cfg.Workers, Args: slices.Concat(args, cfg.UpArgs),
+	})
+	if err != nil {
+		return err
+	}
+	t.routers = nil
+	for i := range t.own.Info().Routers {
+		t.routers = append(t.routers, t.own.Client(i))
+	}
+	return nil
+}
+
+// restart stops the benchmark's own cluster, and brings it back with other flags.
+func (t *target) restart(ctx context.Context, args []string) error {
+	if err := t.own.Stop(); err != nil {
+		return err
+	}
+	if err := t.up(ctx, args); err != nil {
+		return err
+	}
+	return t.countWorkers(ctx)
+}
+
+// tempRoot is not /tmp, which is often in RAM, where a sync costs nothing.
+func tempRoot() string { return cmp.Or(os.Getenv("TMPDIR"), "/var/tmp") }
+
+func copies(nodes int) int64 {
+	if nodes < 3 {
+		return 1
+	}
+	return 3
+}
+
+func checkRoom(dir string, need int64) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	var disk unix.Statfs_t
+	if err := unix.Statfs(dir, &disk); err != nil {
+		return fmt.Errorf("measure the free space of %s: %w", dir, err)
+	}
+	if free := int64(disk.Bavail) * disk.Bsize; free < need {
+		return fmt.Errorf("this run needs about %s and %s has %s: choose another --dir, or a smaller run", mib(need), dir, mib(free))
+	}
+	return nil
+}
+
+func (t *target) close() (err error) {
+	if t.own != nil {
+		err = t.own.Stop()
+	}
+	if t.temp != "" {
+		err = errors.Join(err, os.RemoveAll(t.temp))
+	}
+	return err
+}
+
+// usage is what the cluster has used so far.
+type usage struct {
+	counters []map[string]float64 // each router's; nil if it did not answer
+	cpu      time.Duration
+}
+
+func (t *target) usage(ctx context.Context) usage {
+	u := usage{cpu: t.cpu(), counters: make([]map[string]float64, len(t.routers))}
+	var wg sync.WaitGroup
+	for i, c := range t.routers {
+		wg.Go(func() { u.counters[i] = scrape(ctx, c, isCounter) })
+	}
+	wg.Wait()
+	return u
+}
+
+// since returns the growth of each counter, summed over the routers that answered both times.
+func (u usage) since(old usage) map[string]float64 {
+	sum := map[string]float64{}
+	for i, counters := range u.counters {
+		if old.counters[i] == nil {
+			continue
+		}
+		for name, n := range counters {
+			if was := old.counters[i][name]; was <= n { // or else the node has restarted
+				n -= was
+			}
+			sum[name] += n
+		}
+	}
+	return sum
+}
+
+// The gauges that the benchmark reads: the RAM that a node holds for its actors, and for the files that they share.
+const (
+	actorMemory = "torpor_actors_memory_bytes"
+	sharedFiles = "torpor_shared_file_bytes"
+)
+
+// heldMemory returns the bytes of RAM that all nodes hold for actors.
+func (t *target) heldMemory(ctx context.Context) int64 { return t.sumOfGauge(ctx, actorMemory) }
+
+func (t *target) sharedMemory(ctx context.Context) int64 { return t.sumOfGauge(ctx, sharedFiles) }
+
+func (t *target) sumOfGauge(ctx context.Context, gauge string) (bytes int64) {
+	for _, c := range t.routers {
+		bytes += int64(scrape(ctx, c, func(name string) bool { return name == gauge })[gauge])
+	}
+	return bytes
+}
+
+func isCounter(name string) bool {
+	return strings.HasPrefix(name, "torpor_") && strings.Contains(name, "_total")
+}
+
+// scrape returns those of a node's metrics that are wanted, named with their labels.
+func scrape(ctx context.Context, c *client.Client, wanted func(name string) bool) map[string]float64 {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	resp, err := c.Do(ctx, http.MethodGet, "/metrics", nil, nil)
+	if err != nil || resp.Status != http.StatusOK {
+		return nil
+	}
+	counters := map[string]float64{}
+	for line := range strings.Lines(string(resp.Body)) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		n, err := strconv.ParseFloat(value, 64)
+		if err == nil && wanted(name) {
+			counters[name] = n
+		}
+	}
+	return counters
+}
+
+// cpu returns the CPU time of all the cluster's processes, with the children that they have reaped.
+// Kernel threads, which serve the loop devices, are not in it.
+func (t *target) cpu() time.Duration {
+	if t.own == nil {
+		return 0
+	}
+	all, _ := procfs.AllProcs()
+	stats, children := map[int]procfs.ProcStat{}, map[int][]int{}
+	for _, p := range all {
+		if stat, err := p.Stat(); err == nil { // or else it has just ended
+			stats[p.PID] = stat
+			children[stat.PPID] = append(children[stat.PPID], p.PID)
+		}
+	}
+	info := t.own.Info()
+	todo := []int{info.PID}
+	for _, p := range info.Processes {
+		todo = append(todo, p.PID)
+	}
+	var ticks int
+	for ; len(todo) > 0; todo = todo[1:] {
+		if s, ok := stats[todo[0]]; ok {
+			delete(stats, s.PID)
+			ticks += int(s.UTime+s.STime) + s.CUTime + s.CSTime
+			todo = append(todo, children[s.PID]...)
+		}
+	}
+	return time.Duration(ticks) * 10 * time.Millisecond
+}
+
+// storeFiles visits the store's files, if the benchmark started the cluster.
+func (t *target) storeFiles(visit func(path string, d fs.DirEntry)) {
+	if t.own != nil {
+		visitFiles(t.own.Info().StoreDirs(), visit)
+	}
+}
+
+func visitFiles(dirs []string, visit func(path string, d fs.DirEntry)) {
+	for _, dir := range dirs {
+		filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+			if err == nil && d.Type().IsRegular() { // the collector removes files as we walk
+				visit(path, d)
+			}
+			return nil
+		})
+	}
+}
+
+// chill evicts the store's files, and no others, from the page cache.
+func (t *target) chill() { t.storeFiles(evict) }
+
+// chillCaches does the same for the nodes' disk caches. What is not yet written back stays until the next time.
+func (t *target) chillCaches() {
+	if t.own == nil {
+		return
+	}
+	for _, p := range t.own.Info().Role(localcluster.RoleNode) {
+		visitFiles([]string{filepath.Join(p.Dir, "cache")}, evict)
+	}
+}
+
+func evict(path string, _ fs.DirEntry) {
+	if fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+		unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
+		unix.Close(fd)
+	}
+}
+
+// storeBytes returns the disk space that one copy of the store takes.
+func (t *target) storeBytes() (n int64) {
+	t.storeFiles(func(_ string, d fs.DirEntry) {
+		if info, err := d.Info(); err == nil {
+			n += info.Sys().(*syscall.Stat_t).Blocks * 512
+		}
+	})
+	return n / copies(len(t.nodes))
+}

@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lab/checker"
+)
+
+const (
+	// Clients behave as the benchmark's do: they repeat a request, with its id, for patience.
+	patience, defaultWait = time.Minute, 10 * time.Second
+	// A balancer stops sending clients to a router that has been silent for this long.
+	healthCheck = time.Second
+)
+
+var statuses = map[actor.Code]int{"": 200, actor.NotDelivered: 503, actor.Overloaded: 429, actor.Unconfirmed: 504,
+	actor.Interrupted: 502, actor.RolledBack: 410}
+
+// request is what a client wants of an actor, through all its retries.
+type request struct {
+	subject *subject
+	due     time.Duration
+	group   string
+	router  *machine // nil for any
+	// template is its Op, but for what differs in each try.
+	template     checker.Op
+	readAll      bool
+	speaks       bool // its guest sends outbound traffic
+	ended        func(served bool)
+	foundRunning func()
+
+	latency time.Duration // less the hold; forever if it was never served
+	from    string
+}
+
+// call is one try.
+type call struct {
+	*request
+	op     *checker.Op
+	router *node
+	made   time.Duration // when the guest made its answer
+}
+
+// ask sends a new request.
+func (w *world) ask(r *request) {
+	op := &r.template
+	op.Actor = checker.Actor{ID: string(r.subject.id)}
+	if w.keys++; op.Kind == checker.Call && op.Key == "" {
+		op.Key = strconv.Itoa(w.keys)
+	}
+	r.due, r.latency, r.subject.lastKey = w.now, forever, op.Key
+	w.open, r.subject.asked = w.open+1, true
+	w.try(r)
+}
+
+func (w *world) try(r *request) {
+	c := &call{request: r, op: new(r.template), router: w.pickRouter(r.router)}
+	w.ops = append(w.ops, c.op)
+	c.op.N, c.op.Router, c.op.Sent, c.op.Wrote = len(w.ops), c.router.name, w.now, w.now
+	n := c.router
+	if n.dead || n.machine.cut {
+		w.after(w.cfg.RoundTrip, func() { c.fail(checker.Unreachable) })
+		return
+	}
+	n.calls = append(n.calls, c)
+	w.send(nil, n.machine, func() { n.do(func() { n.route(c) }) })
+}
+
+// pickRouter is the balancer.
+func (w *world) pickRouter(m *machine) *node {
+	for tries := 0; m == nil || tries < 10 && m.node.sick(); tries++ {
+		m = w.machines[w.rand.IntN(len(w.machines))]
+	}
+	return m.node
+}
+
+func (n *node) sick() bool {
+	return (n.dead || n.stalled || n.machine.cut) && n.now-n.struckAt > healthCheck
+}
+
+// reply sends a router's answer to its client.
+func (c *call) reply(answer *checker.Answer, code actor.Code) {
+	n, op := c.router, c.op
+	n.calls = slices.DeleteFunc(n.calls, func(other *call) bool { return other == c })
+	n.send(n.machine, nil, func() {
+		if answer != nil {
+			op.Answer = *answer
+		}
+		op.Status, op.Code, op.Answered, op.Ended = statuses[code], string(code), n.now, n.now
+		if op.Link != "" && c.made > 0 {
+			n.history.Outputs = append(n.history.Outputs, checker.Output{Actor: op.Actor, Via: checker.ViaAnswer, Link: op.Link, Made: c.made, Seen: n.now})
+		}
+		switch code {
+		case actor.NotDelivered, actor.Overloaded, actor.Unconfirmed:
+			c.retry(time.Duration(1+n.rand.IntN(2)) * time.Second) // the API's Retry-After
+		case "":
+			c.latency, c.from = n.now-c.due-op.Work.Sleep, op.WokeFrom
+			if m := &n.meter; op.Kind == checker.Call {
+				if m.from <= n.now && n.now < m.to && m.stopped == 0 && op.WokeFrom != "running" {
+					m.woken++
+				}
+				c.subject.lastNode = n.byName[op.Node].node
+			}
+			c.end()
+		default:
+			c.end()
+		}
+	})
+}
+
+func (c *call) fail(how checker.Failure) {
+	c.op.Failure, c.op.Ended = how, c.router.now
+	c.retry(100 * time.Millisecond)
+}
+
+func (c *call) retry(wait time.Duration) {
+	w := c.router.world
+	// An overloaded cluster takes longer to drain than to fill, and that shows nothing.
+	over := !c.op.Work.Audit && (w.meter.stopped > 0 || w.cfg.Scenario == "thrash" && w.now >= w.meter.to)
+	if w.now+wait < c.due+patience && !over {
+		w.after(wait, func() { w.try(c.request) })
+	} else {
+		c.end()
+	}
+}
+
+func (c *call) end() {
+	if c.router.open--; c.ended != nil {
+		c.ended(c.latency != forever)
+	}
+}

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+)
+
+// Config describes a run. Start from Target.
+type Config struct {
+	Scenario string // "steady", "storm", "stall", "thrash" or "faults"
+	Seed     uint64
+	Length   time.Duration
+
+	Registered, Active int
+	Rate               float64       // wakes a second
+	Hold               time.Duration // the mean time that a request keeps its worker, beyond its work
+	Actor              Shape
+
+	Nodes, Workers int // in all
+	Cores          int
+	// NodeMemory is the RAM for a node's guests. At zero, all nodes together hold a fifth of the active actors.
+	NodeMemory, NodeCache int64
+	Link, Disk            float64 // bytes a second
+	RoundTrip             time.Duration
+	Costs                 Costs
+
+	Lease, CheckpointEvery time.Duration
+
+	Storm    int  // cold actors that wake within a minute
+	ReadAll  bool // they go on to read all their memory
+	Stalled  int  // nodes
+	StallFor time.Duration
+
+	naive   bool
+	oneHost bool // all machines share their cores and disk
+	replay  *Bench
+
+	// Tests plant faults with these.
+	tamper func(stored actor.Record, step *ownership.Step)
+	noGate bool
+}
+
+// Shape is an actor's sizes, in bytes.
+type Shape struct {
+	Memory  int64
+	Sandbox int64 // the RAM that it takes with none of its memory loaded
+	// WorkingSet is fetched ahead by a wake. Each request also reads Fresh bytes at new places, in Faults serial reads.
+	WorkingSet, Fresh int64
+	Faults            int
+	Stored            int64 // by a checkpoint, for each request in it
+}
+
+// Costs are the times that things take on an idle machine. journal/simulator.md says where each is from.
+type Costs struct {
+	// A wake that is not from RAM restores a sandbox, and loads its working set. Both keep Cores busy.
+	Restore, Load time.Duration
+	Cores         float64
+	Warm          time.Duration // the guest's own work
+	Cut, Pack     time.Duration // a save stops the guest, and then compresses
+	// Upkeep is the CPU time of a request that it does not wait for: spare sandboxes, the collector, and so on.
+	Upkeep time.Duration
+	// Spread is the standard deviation of the logarithm of each.
+	Spread float64
+
+	DiskRead, ServerRead, Sync  time.Duration
+	RegistryRead, RegistryWrite time.Duration
+	Reads, Writes               float64 // that the registry serves in a second
+}
+
+const mib = 1 << 20
+
+// Target returns a scenario at the size that Torpor is meant for.
+func Target(scenario string) Config {
+	c := Config{Scenario: scenario, Seed: 1, Length: 10 * time.Minute,
+		Registered: 2_000_000, Active: 40_000, Rate: 600, Hold: 500 * time.Millisecond,
+		Actor: Shape{Memory: 400 * mib, Sandbox: 40 * mib, WorkingSet: 37 * mib, Fresh: 7 * mib, Faults: 140, Stored: 6656 << 10},
+		Nodes: 200, Workers: 1500, Cores: 16, NodeCache: 20 << 30, Link: 10e9 / 8, Disk: 1e9, RoundTrip: 500 * time.Microsecond,
+		Costs: Costs{Restore: 45 * time.Millisecond, Load: 135 * time.Millisecond, Cores: 3, Warm: 35 * time.Millisecond,
+			Cut: 45 * time.Millisecond, Pack: 40 * time.Millisecond, Upkeep: 100 * time.Millisecond, Spread: 0.15,
+			DiskRead: 200 * time.Microsecond, ServerRead: 320 * time.Microsecond, Sync: 10 * time.Millisecond,
+			RegistryRead: time.Millisecond, RegistryWrite: 2 * time.Millisecond, Reads: 54_000, Writes: 21_000},
+		Lease: 5 * time.Second, CheckpointEvery: 10 * time.Second,
+		Storm: 15_000, Stalled: 50, StallFor: 20 * time.Second}
+	if scenario == "thrash" {
+		c.Active, c.Length = 30*c.Workers, time.Minute
+	}
+	return c
+}
+
+// Faults returns a small run, with random sizes and faults.
+func Faults(seed uint64) Config {
+	c, r := Target("faults"), rand.New(rand.NewPCG(seed, 0))
+	c.Seed, c.Length, c.Nodes = seed, 40*time.Second, 3+r.IntN(4)
+	c.Workers = c.Nodes + r.IntN(c.Nodes)
+	c.Active = 3 + r.IntN(3*c.Workers)
+	c.Registered, c.Rate, c.Hold = c.Active, 1.5+3*r.Float64(), 200*time.Millisecond
+	c.Actor = Shape{Memory: 8 * mib, Sandbox: 4 * mib, WorkingSet: 4 * mib, Fresh: mib / 2, Faults: 6, Stored: mib}
+	c.Costs.Restore, c.Costs.Load, c.Costs.Warm, c.Costs.Upkeep = 10*time.Millisecond, 15*time.Millisecond, 5*time.Millisecond, 0
+	c.NodeMemory, c.NodeCache, c.Link = (8+r.Int64N(40))*mib, (1+r.Int64N(40))*mib, 4e6*float64(int(1)<<r.IntN(8))
+	c.Lease, c.CheckpointEvery = time.Duration(1+r.IntN(3))*time.Second, time.Duration(1+r.IntN(10))*time.Second
+	return c
+}
+
+// complete checks a Config, and fills in what follows from the rest.
+func (c *Config) complete() error {
+	a := c.Actor
+	switch {
+	case c.Nodes < 1 || c.Workers < c.Nodes:
+		return fmt.Errorf("%d workers cannot be on %d nodes: give at least one node, and a worker for each", c.Workers, c.Nodes)
+	case c.Active < 1 || c.Active > c.Registered:
+		return errors.New("--active must be from 1 to --registered")
+	case c.Scenario == "storm" && (c.Storm < 1 || c.Storm > c.Registered-c.Active):
+		return errors.New("--storm must be from 1 to the number of actors that are registered and not active")
+	case c.Scenario == "stall" && (c.Stalled < 1 || c.StallFor <= 0):
+		return errors.New("--stalled and --stall-for must be above zero")
+	case c.Length < time.Second || c.Lease < 100*time.Millisecond || c.CheckpointEvery <= 0 || c.RoundTrip < 0:
+		return errors.New("--duration must be at least 1s, --lease at least 100ms, and no time may be negative")
+	case !(c.Rate > 0 && c.Link > 0 && c.Disk > 0) || c.Cores < 1 || c.Hold < 0 || c.Scenario == "thrash" && c.Hold == 0:
+		return errors.New("--rate, --hold, --cores, --link and --disk must be above zero")
+	case a.WorkingSet < 1 || a.Stored < 1 || a.Faults < 0 || a.WorkingSet > a.Memory:
+		return errors.New("--working-set must be at most --actor-memory, and --faults not negative")
+	}
+	if c.NodeMemory == 0 { // at the least that a woken actor holds, so never for more than a fifth
+		c.NodeMemory = int64(c.Active) * (a.Sandbox + a.WorkingSet + a.Fresh) / 5 / int64(c.Nodes)
+	}
+	return nil
+}

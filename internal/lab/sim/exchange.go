@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lab/checker"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+)
+
+// exchange is a letter that has had its turn, and is being answered by a task of its own.
+type exchange struct {
+	*letter
+	task  *task
+	inc   *incarnation
+	guest *guest
+}
+
+// deliver deals with the first letter.
+func (r *resident) deliver(l *letter) {
+	n, inc, g, op := r.node, r.inc, r.guest, l.trip.op
+	r.tell(schedule.State{Wants: true})
+	entry := actor.Entry{Origin: l.Router + l.Counter, Seq: inc.rec.Seq + 1, Epoch: inc.Epoch}
+	copy(entry.Key[:], op.Key)
+	first := g.lookup(entry.Key)
+	switch ok, late := r.box.Take(&l.slot); {
+	case !ok:
+	case first != nil:
+		r.exchange(l, func(x *exchange) { x.repeat(first, first.Origin == entry.Origin) })
+	case late:
+		l.tell(0, nil, refusal(actor.NotDelivered))
+	case !r.apply(ownership.Deliver(inc.rec, entry)):
+		l.tell(0, nil, errLost) // the id may have been spent before the fence moved
+	default:
+		now := n.time()
+		answer := &checker.Answer{Seq: uint64(entry.Seq), Epoch: uint64(entry.Epoch), Rollbacks: inc.rec.Rollbacks,
+			Node: n.name, WokeFrom: "running", Held: now.Sub(l.Arrived)}
+		if r.woke.unused && !l.Queued.After(r.woke.at) {
+			answer.WokeFrom = r.woke.from
+		} else if found := l.trip.foundRunning; found != nil {
+			found()
+		}
+		if inc.Unbegun, inc.Working = true, inc.Working+1; inc.DueAt.IsZero() {
+			inc.DueAt = now.Add(n.cfg.CheckpointEvery)
+		}
+		r.movable = l.Letter.Patience > 0
+		spent := g.note(entry)
+		r.exchange(l, func(x *exchange) { x.call(spent, answer) })
+	}
+}
+
+func (r *resident) exchange(l *letter, answer func(*exchange)) {
+	x := &exchange{letter: l, inc: r.inc, guest: r.guest}
+	r.woke.unused = false
+	x.update(func() { x.inc.Open++ })
+	r.node.spawn(func(t *task) {
+		x.task = t
+		answer(x)
+		x.update(func() { x.inc.Open-- })
+	})
+}
+
+func (x *exchange) update(change func()) {
+	change()
+	x.inc.LastBusy = x.r.node.time()
+	x.r.poke()
+}
+
+// call hands a delivered request to the guest, and lets its answer out through the gate.
+func (x *exchange) call(spent *spent, answer *checker.Answer) {
+	n, inc, op := x.r.node, x.inc, x.trip.op
+	x.tell(peer.Delivered, nil, nil)
+	link := x.guest.work(x, spent)
+	if x.guest.crashed || inc.over != nil {
+		x.interrupted()
+		return
+	}
+	if answer.Link, answer.Checkpoint = link, uint64(inc.head); op.Durable {
+		answer.Checkpoint, inc.Awaited = answer.Epoch, max(inc.Awaited, spent.Epoch)
+	}
+	spent.answer = answer
+	inc.UnsavedAt = cmp.Or(inc.UnsavedAt, n.time())
+	inc.uncutAt = cmp.Or(inc.uncutAt, n.time())
+	x.update(func() { inc.Unbegun, inc.Working = false, inc.Working-1 })
+	made := n.now
+	if op.Durable && !x.awaitCheckpoint(spent.Epoch, forever) || x.confirm(forever) != nil {
+		x.interrupted()
+		return
+	}
+	x.trip.made = made
+	x.tell(peer.Delivered, answer, nil)
+}
+
+// interrupted tells the client of a crash once the registry knows of it.
+func (x *exchange) interrupted() {
+	x.r.poke()
+	x.inc.settled.wait(x.task, x.r.node.now+2*time.Second)
+	x.tell(peer.Delivered, nil, refusal(actor.Interrupted))
+}
+
+// confirm is the gate.
+func (x *exchange) confirm(deadline time.Duration) error {
+	err := x.inc.over
+	if err == nil {
+		err = x.r.node.confirm(x.task, deadline, x.r.subject, x.inc.Fence)
+	}
+	if x.inc.over != nil {
+		return x.inc.over
+	} else if err == actor.ErrFenced {
+		x.update(func() { x.inc.over = err })
+	}
+	return err
+}
+
+func (x *exchange) awaitCheckpoint(epoch actor.Epoch, deadline time.Duration) bool {
+	inc := x.inc
+	x.update(func() { inc.Awaited = max(inc.Awaited, epoch) })
+	return x.task.await(deadline, func() bool {
+		inc.headMoved.waiters = append(inc.headMoved.waiters, x.task)
+		return inc.head >= epoch || inc.over != nil
+	}) && inc.over == nil
+}
+
+// repeat answers a request whose id is in the ledger. own is set if it is a router's own second try.
+func (x *exchange) repeat(first *spent, own bool) {
+	deadline := x.Deadline.Sub(epoch) + lifecycle.WakeGrace
+	var answer *checker.Answer
+	var verdict error
+	switch {
+	case first.Undone && own:
+		verdict = refusal(actor.Interrupted)
+	case first.Undone:
+		verdict = refusal(actor.RolledBack)
+	default:
+		answer = new(*first.answer)
+		answer.Replayed = !own
+	}
+	switch saved := answer == nil || !x.trip.op.Durable && answer.Checkpoint < answer.Epoch || x.awaitCheckpoint(first.Epoch, deadline); {
+	case saved && x.confirm(deadline) == nil:
+		x.tell(0, answer, verdict)
+	case x.inc.over != nil:
+		x.turnBack(peer.Stale)
+	default:
+		x.tell(0, nil, refusal(actor.NotDelivered))
+	}
+}

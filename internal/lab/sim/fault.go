@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/lab/checker"
+)
+
+// strike begins a fault on some machines, and has it end after a time. Any that is already struck is passed over.
+func (w *world) strike(kind string, d time.Duration, machines ...*machine) {
+	for _, m := range machines {
+		n := m.node
+		if n.dead || n.stalled || m.cut || m.storeDown {
+			continue
+		}
+		fault := checker.Fault{Span: checker.Span{Start: w.now, End: w.now + d}, Kind: kind, Target: m.name, Node: true, Routers: []string{m.name}}
+		n.struckAt = w.now
+		switch kind {
+		case "stall": // the whole machine
+			n.stalled, m.storeDown = true, true
+			w.after(d, func() {
+				m.storeDown = false
+				n.resume()
+			})
+		case checker.FaultKill:
+			n.kill()
+			w.after(d, func() { w.boot(m, n.self.Workers) })
+		case "partition":
+			m.cut = true
+			w.after(d, m.reconnect)
+		case "store":
+			m.storeDown, fault.Node, fault.Routers = true, false, nil
+			w.after(d, func() { m.storeDown = false })
+		}
+		w.history.Faults = append(w.history.Faults, fault)
+	}
+}
+
+func (n *node) kill() {
+	n.dead = true
+	for _, c := range n.calls {
+		c.fail(checker.Broken)
+	}
+	for _, a := range n.attempts {
+		a.reset()
+	}
+	for _, m := range n.machines {
+		for _, a := range m.node.attempts {
+			if a.out.from == n {
+				a.cancel()
+			}
+		}
+	}
+}
+
+// reset breaks an attempt's connection, if it has one.
+func (a *attempt) reset() {
+	if a.in.from != a.in.to {
+		a.tell(0, nil, errLost)
+		a.cancel()
+	}
+}
+
+func (m *machine) reconnect() {
+	unsent := m.unsent
+	m.cut, m.unsent = false, nil
+	for _, send := range unsent {
+		send()
+	}
+}
+
+// strikeAtRandom makes one fault that lasts.
+func (w *world) strikeAtRandom() {
+	m, d := w.machines[w.rand.IntN(len(w.machines))], scale(3*w.cfg.Lease, w.rand.Float64())
+	kinds := []string{"stall", "stall", checker.FaultKill, "partition", "store", "registry"}
+	if kind := kinds[w.rand.IntN(len(kinds))]; kind != "registry" {
+		w.strike(kind, d, m)
+	} else if !w.registry.stalled {
+		w.registry.stalled = true
+		w.after(d/2, w.registry.resume)
+		w.history.Faults = append(w.history.Faults, checker.Fault{Span: checker.Span{Start: w.now, End: w.now + d/2}, Kind: kind})
+	}
+}
+
+// resetAtRandom may break one connection: the more likely, the more requests wait at a node.
+func (w *world) resetAtRandom() {
+	n := w.machines[w.rand.IntN(len(w.machines))].node
+	if i := w.rand.IntN(8); i < len(n.attempts) {
+		n.attempts[i].reset()
+		w.history.Faults = append(w.history.Faults, checker.Fault{Span: checker.Span{Start: w.now, End: w.now}, Kind: "reset", Target: n.name})
+	}
+}

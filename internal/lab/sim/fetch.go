@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+)
+
+// arrival is how far a checkpoint's working set is from a node.
+type arrival struct {
+	root             actor.Root
+	far, cold, fresh bool
+	fetch            *latch // while it is fetched without a worker
+	fetchedAt        time.Time
+}
+
+func (n *node) arrivalOf(s *subject, root actor.Root) arrival {
+	cold := !n.near(s) && !n.cache.has(s, root)
+	return arrival{root: root, far: !n.near(s), cold: cold, fresh: !cold && n.fetched[root]}
+}
+
+// stepFetch gets a cold actor's bytes before it has a worker or a lease, if the scheduler says so.
+func (r *resident) stepFetch(f *lifecycle.Facts) bool {
+	n, s, a := r.node, r.subject, &r.arrival
+	switch l := r.head(); {
+	case a.fetch != nil:
+		if !a.fetch.closed {
+			return false
+		}
+		a.fetch, a.cold, a.fresh, a.fetchedAt, n.fetched[a.root] = nil, false, true, f.Now, true
+	case r.guest != nil:
+		first := f.Running() && (f.Unused || f.Inc.Unbegun)
+		a.cold, a.fresh = a.cold && first, a.fresh && first
+		return false
+	case l == nil:
+		return false
+	case a.root != l.Record.Head.Root:
+		*a = n.arrivalOf(s, l.Record.Head.Root)
+	case a.cold && f.Order == schedule.Fetch:
+		a.fetch = new(latch)
+		n.spawn(func(t *task) {
+			n.fetchIndex(t, s)
+			n.prefetch(s, false, n.cfg.Actor.WorkingSet).wait(t, forever)
+			n.cache.add(s, a.root, n.cfg.Actor.WorkingSet, n.cfg.Actor.Memory)
+			a.fetch.close()
+			r.poke()
+		})
+	default:
+		return false
+	}
+	return true
+}

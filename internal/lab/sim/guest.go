@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lab/checker"
+)
+
+var errCrashed = errors.New("the guest has crashed")
+
+// state is what a checkpoint holds: the newest link of the guest's chain, and its ledger.
+type state struct {
+	link   string
+	ledger *spent
+}
+
+// spent is a request id in a ledger. Checkpoints share the older ones.
+type spent struct {
+	actor.Entry
+	answer *checker.Answer
+	before *spent
+}
+
+// guest models a sandbox: what its work costs, and a chain of what it has done for package history to judge.
+type guest struct {
+	node    *node
+	subject *subject
+	root    actor.Root
+	state
+
+	started  latch
+	arrived  *latch  // its working set; nil once it has been loaded
+	luck     float64 // of its wake
+	resident int64   // bytes of RAM
+	unsaved  int64
+	crashed  bool
+}
+
+func (g *guest) note(e actor.Entry) *spent {
+	g.ledger = &spent{Entry: e, before: g.ledger}
+	return g.ledger
+}
+
+func (g *guest) lookup(key [16]byte) *spent {
+	e := g.ledger
+	for e != nil && e.Key != key {
+		e = e.before
+	}
+	return e
+}
+
+// start restores a checkpoint, and sends for its working set meanwhile.
+func (n *node) start(s *subject, root actor.Root) *guest {
+	shape, costs := &n.cfg.Actor, &n.cfg.Costs
+	g := &guest{node: n, subject: s, root: root, luck: n.luck(), resident: shape.Sandbox}
+	if i := slices.IndexFunc(s.saved, func(c saved) bool { return c.root == root }); i >= 0 {
+		g.state = s.saved[i].state
+	}
+	n.spawn(func(t *task) {
+		cached := n.cache.has(s, root)
+		if !cached {
+			n.fetchIndex(t, s)
+		}
+		g.arrived = n.prefetch(s, cached, shape.WorkingSet)
+		n.compute(t, n.machine, scale(costs.Restore, g.luck), costs.Cores)
+		g.started.close()
+	})
+	return g
+}
+
+// fetchIndex reads a checkpoint's manifest, which is always asked of a server.
+func (n *node) fetchIndex(t *task, s *subject) {
+	var done latch
+	n.pick(s.group(), hedge, nil, func(server *machine) {
+		n.world.after(n.cfg.Costs.ServerRead+n.transit(n.machine, server)+n.transit(server, n.machine), done.close)
+	})
+	done.wait(t, forever)
+}
+
+// work does a request, and returns the link that it made.
+func (g *guest) work(x *exchange, e *spent) string {
+	n, t, op, s := g.node, x.task, x.trip.op, g.subject
+	shape, costs := &n.cfg.Actor, &n.cfg.Costs
+	link := strconv.Itoa(len(n.history.Links) + 1)
+	n.history.Links = append(n.history.Links, checker.Link{Actor: op.Actor, Hash: link, Parent: g.link, Op: op.N, Nonce: link,
+		Made: n.now, Key: op.Key, Seq: uint64(e.Seq), Epoch: uint64(e.Epoch)})
+	g.link = link
+
+	if g.arrived != nil {
+		n.compute(t, n.machine, scale(costs.Load, g.luck), costs.Cores)
+	}
+	if n.fault(t, s, shape.Faults, shape.Fresh); g.arrived != nil {
+		g.arrived.wait(t, forever)
+		if g.arrived = nil; !n.cache.has(s, g.root) {
+			n.cache.add(s, g.root, shape.WorkingSet, shape.Memory)
+		}
+		g.grow(shape.WorkingSet)
+	}
+	g.grow(shape.Fresh)
+	n.compute(t, n.machine, scale(costs.Warm, n.luck()), 1)
+	if rest := shape.Sandbox + shape.Memory - g.resident; x.trip.readAll && rest > 0 {
+		g.readAll(x, rest)
+	}
+	g.unsaved = min(g.unsaved+shape.Stored, shape.Memory)
+	n.cache.add(s, g.root, shape.Fresh, shape.Memory)
+
+	n.startWork(n.machine, costs.Upkeep, 1, func() {})
+	t.sleep(op.Work.Sleep)
+	if made := n.now; op.Work.Audit || x.trip.speaks { // outbound traffic passes the gate too
+		if !g.crashed && x.confirm(forever) == nil {
+			n.history.Outputs = append(n.history.Outputs, checker.Output{Actor: op.Actor, Via: checker.ViaWitness, Link: link, Made: made, Seen: n.now})
+		}
+	}
+	g.crashed = g.crashed || op.Work.Crash
+	return link
+}
+
+// readAll goes through the rest of memory. The pager fills ahead, a working set's worth at a time.
+func (g *guest) readAll(x *exchange, rest int64) {
+	n, step := g.node, g.node.cfg.Actor.WorkingSet
+	for ; rest > 0; rest -= step {
+		bytes := min(rest, step)
+		arrived := n.prefetch(g.subject, false, bytes)
+		n.compute(x.task, n.machine, scale(n.cfg.Costs.Load, g.luck*float64(bytes)/float64(step)), n.cfg.Costs.Cores)
+		arrived.wait(x.task, forever)
+		n.cache.add(g.subject, g.root, bytes, n.cfg.Actor.Memory)
+		g.grow(bytes)
+		x.r.poke()
+	}
+}
+
+func (g *guest) grow(bytes int64) {
+	shape := &g.node.cfg.Actor
+	g.resident = min(g.resident+bytes, shape.Sandbox+shape.Memory)
+}
+
+// cut fixes a checkpoint, and calls synced once the store has it.
+func (g *guest) cut(t *task, root actor.Root, synced func()) {
+	n, s, costs := g.node, g.subject, &g.node.cfg.Costs
+	checkpoint, bytes := saved{root, g.state}, max(g.unsaved, actor.PageSize)
+	// A wake's cut costs Costs.Cut, however little has changed.
+	size := max(1, float64(bytes)/float64(n.cfg.Actor.Stored)/2)
+	g.unsaved = 0
+	n.compute(t, n.machine, scale(costs.Cut, size*n.luck()), 1)
+	n.spawn(func(t *task) {
+		n.compute(t, n.machine, scale(costs.Pack, size*n.luck()), 1)
+		n.put(s, bytes).wait(t, forever)
+		s.saved, g.root = append(s.saved, checkpoint), root
+		n.cache.add(s, root, bytes, n.cfg.Actor.Memory)
+		synced()
+	})
+}

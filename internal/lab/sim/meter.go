@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/lab/checker"
+)
+
+// moments is how many parts a timeline has.
+const moments = 60
+
+// meter measures what is due between two times.
+type meter struct {
+	from, to time.Duration
+	stopped  time.Duration // how long the load lasted, if it was cut short
+	event    checker.Span  // the storm or the stall
+
+	requests     []*request
+	wakesAsked   int // requests since the start, but for the storm's and those that found their actor running
+	woken        int // wakes that were answered
+	stormFetched int64
+	timeline     []Moment
+	mostInRAM    int
+
+	counters // since the start
+	spent    counters
+}
+
+type counters struct {
+	Bytes
+	attempts, transactions int
+	coreSeconds            float64
+}
+
+func (m *meter) add(w *world, r *request) {
+	if w.now >= m.from {
+		m.requests = append(m.requests, r)
+	}
+	if r.group != "storm" {
+		m.wakesAsked++
+		r.foundRunning = func() { m.wakesAsked-- }
+	}
+}
+
+// moment returns the part of the timeline that a time is in, or one that is thrown away.
+func (m *meter) moment(t time.Duration) *Moment {
+	if t < m.from || t >= m.to {
+		return new(Moment)
+	}
+	return &m.timeline[int64(t-m.from)*moments/int64(m.to-m.from)]
+}
+
+// watch looks at the nodes a few times in each moment.
+func (w *world) watch(t *task) {
+	const looks = 5
+	m := &w.meter
+	m.timeline = make([]Moment, moments)
+	t.sleep(m.from - w.now)
+	before, step := m.counters, (m.to-m.from)/moments
+	for i := range m.timeline {
+		at, fetched := &m.timeline[i], m.Fetched
+		for range looks {
+			t.sleep(step / looks)
+			inRAM := 0
+			for _, machine := range w.machines {
+				_, waiting, _ := machine.node.table.Usage()
+				at.Waiting += float64(waiting) / looks
+				for _, r := range machine.node.residents {
+					if r.guest != nil {
+						inRAM++
+					}
+					if r.waking || r.inc != nil && r.inc.Working > 0 {
+						at.Busy++
+					}
+				}
+			}
+			m.mostInRAM = max(m.mostInRAM, inRAM)
+		}
+		at.At, at.Busy, at.Waiting = (time.Duration(i) * step).Seconds(), round(at.Busy/looks), round(at.Waiting)
+		at.Fetched = round(float64(m.Fetched-fetched) / step.Seconds())
+	}
+	m.spent = counters{Bytes{m.Fetched - before.Fetched, m.Stored - before.Stored, m.Network - before.Network},
+		m.attempts - before.attempts, m.transactions - before.transactions, m.coreSeconds - before.coreSeconds}
+}
+
+// outcome sums a run up.
+func (w *world) outcome(violations []error) Outcome {
+	c, m := &w.cfg, &w.meter
+	length, hosts := c.Length.Seconds(), c.Nodes
+	if c.oneHost {
+		hosts = 1
+	}
+	o := Outcome{StoppedAt: round(m.stopped.Seconds()), Violations: len(violations), Bytes: m.spent.Bytes, StormFetched: m.stormFetched, Timeline: m.timeline,
+		MostInRAM: m.mostInRAM, RegistryPerS: round(float64(m.spent.transactions) / length),
+		Attempts: round(float64(m.spent.attempts) / float64(max(1, len(m.requests)))),
+		CPU:      round(100*m.spent.coreSeconds/length/float64(hosts*c.Cores)) / 100}
+	for _, v := range violations[:min(len(violations), 10)] {
+		o.Broken = append(o.Broken, v.Error())
+	}
+	for _, s := range w.touched {
+		o.Rollbacks += s.rec.Rollbacks
+	}
+	for i := range w.history.Ops {
+		if op := &w.history.Ops[i]; (op.Status == 503 || op.Status == 429) && op.Sent >= m.from && !op.Work.Audit {
+			o.Refused++
+			m.moment(op.Answered).Refused++
+			if !slices.ContainsFunc(w.history.Faults, func(f checker.Fault) bool { return f.Target == op.Router && f.Start < op.Ended && op.Sent < f.End }) {
+				o.SlowestRefusal = max(o.SlowestRefusal, millis(op.Answered-op.Sent))
+			}
+		}
+	}
+
+	rows, byMoment := map[string][]time.Duration{}, map[*Moment][]time.Duration{}
+	for _, r := range m.requests {
+		for _, name := range []string{"all", r.from, r.group} {
+			rows[name] = append(rows[name], r.latency)
+		}
+		if r.from != "running" {
+			rows["wakes"] = append(rows["wakes"], r.latency)
+		}
+		due := m.moment(r.due)
+		due.Offered, byMoment[due] = due.Offered+1, append(byMoment[due], r.latency)
+		if r.latency != forever {
+			m.moment(r.due+r.latency+r.template.Work.Sleep).Answered++
+		}
+	}
+	for _, name := range []string{"all", "wakes", "running", "memory", "disk", "remote", "storm", "stalled", "bystanders"} {
+		if len(rows[name]) > 0 {
+			o.Rows = append(o.Rows, newRow(name, rows[name]))
+		}
+	}
+	wakes := o.Row("wakes")
+	o.WakesPerS, o.WakeP50, o.WakeP99 = round(float64(m.woken)/cmp.Or(m.stopped, c.Length).Seconds()), wakes.P50, wakes.P99
+	o.RemoteP99, o.Unserved = o.Row("remote").P99, o.Row("all").Unserved
+	for i := range o.Timeline {
+		at, step := &o.Timeline[i], length/moments
+		at.P99, at.Offered, at.Answered, at.Refused = newRow("", byMoment[at]).P99, round(at.Offered/step), round(at.Answered/step), round(at.Refused/step)
+	}
+	return o
+}
+
+// newRow takes percentiles by nearest rank, as the benchmark does.
+func newRow(name string, times []time.Duration) Row {
+	if len(times) == 0 {
+		return Row{Name: name}
+	}
+	slices.Sort(times)
+	at := func(percent int) Millis { return millis(times[(len(times)*percent+99)/100-1]) }
+	served, _ := slices.BinarySearch(times, forever)
+	return Row{Name: name, Requests: len(times), Unserved: len(times) - served, P50: at(50), P90: at(90), P99: at(99), Max: at(100)}
+}
+
+func round(x float64) float64 { return math.Round(x*100) / 100 }

@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lab/checker"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+	"github.com/torpor-dev/torpor/internal/policy/mailbox"
+	"github.com/torpor-dev/torpor/internal/policy/placement"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+)
+
+// node is one run of a node's process: a router, and a host of workers.
+type node struct {
+	*world
+	*machine
+	process
+	self actor.Node
+
+	// As the routers see it.
+	givenUp  bool
+	struckAt time.Duration // by the latest fault
+	attempts []*attempt    // that they wait for
+
+	lanes    map[*subject]*lane
+	counter  uint64
+	budget   placement.Budget
+	acks     placement.Acks
+	suspects map[actor.Holder]time.Duration // until then
+	calls    []*call                        // of clients
+
+	residents map[actor.UID]*resident
+	table     *schedule.Table[actor.UID]
+	predictor interface {
+		schedule.Policy[actor.UID]
+		Observe(actor.UID, time.Time)
+	}
+	sizes    schedule.Sizes[actor.UID]
+	planned  time.Duration
+	planning bool
+	waiting  int // residents that want a worker, and have none
+
+	fetched      map[actor.Root]bool // without a worker, and not yet woken
+	link, direct iopriority.Queue
+	ticking      bool
+	silent       map[*machine]time.Duration // store servers, until then
+}
+
+// boot starts a node on a machine.
+func (w *world) boot(m *machine, workers int) {
+	n := &node{world: w, machine: m, process: process{clock: &w.clock}, predictor: new(schedule.Predictor[actor.UID]),
+		self:  actor.Node{Holder: actor.Holder{Node: m.name, Boot: w.rand.Uint64()>>1 | 1}, Machine: m.name, Workers: workers},
+		lanes: map[*subject]*lane{}, suspects: map[actor.Holder]time.Duration{},
+		residents: map[actor.UID]*resident{}, fetched: map[actor.Root]bool{}, silent: map[*machine]time.Duration{}}
+	if w.cfg.naive {
+		n.predictor = lru{}
+	}
+	n.table = schedule.New(workers, w.cfg.NodeMemory, n.predictor)
+	m.node, w.boots[n.self.Holder] = n, n
+	n.setLease(true)
+	w.after(scale(w.cfg.Lease/6, w.rand.Float64()), func() { n.beat(0) })
+}
+
+// plan asks the scheduler. That takes time in proportion to a node's actors, so a long queue is planned less often.
+func (n *node) plan() {
+	const long, each = 32, 100 * time.Microsecond
+	switch {
+	case n.waiting < long:
+		n.planNow()
+	case !n.planning:
+		n.planning = true
+		n.process.after(n.planned+time.Duration(n.waiting)*each-n.now, func() {
+			n.planning = false
+			n.planNow()
+		})
+	}
+}
+
+func (n *node) planNow() {
+	n.planned = n.now
+	n.table.SetDelay(n.link.Delay(n.time()))
+	for _, uid := range n.table.Plan(n.time()) {
+		n.residents[uid].poke()
+	}
+}
+
+// letter is an attempt in a mailbox.
+type letter struct {
+	*attempt
+	lifecycle.Letter
+	r    *resident
+	slot mailbox.Letter[*letter]
+}
+
+func turnBack(slots []*mailbox.Letter[*letter], reason peer.Reason) {
+	for _, s := range slots {
+		s.Value.turnBack(reason)
+	}
+}
+
+func (a *attempt) turnBack(reason peer.Reason) { a.tell(0, nil, &peer.TurnedBack{Reason: reason}) }
+
+// serve puts an attempt in its actor's mailbox, and keeps its deadline.
+func (n *node) serve(a *attempt) {
+	s, now := a.trip.subject, n.time()
+	l := &letter{attempt: a, r: n.residents[s.uid], Letter: lifecycle.Letter{Pause: a.trip.op.Kind == checker.Pause,
+		Held: a.Record.Held(), Fence: a.Fence(), Patience: a.Patience, Arrived: now.Add(-a.Age), Queued: now, Deadline: now.Add(a.Wait)}}
+	l.slot = mailbox.Letter[*letter]{Router: a.Router, Counter: a.Counter, After: a.After, Arrived: l.Arrived, Value: l}
+	if l.r == nil {
+		switch {
+		case !l.Held && n.table.Swamped(l.Arrived, l.Deadline, now) && n.arrivalOf(s, a.Record.Head.Root).cold:
+			a.turnBack(peer.Swamped)
+			return
+		case a.IfWarm && !n.cache.has(s, a.Record.Head.Root):
+			a.turnBack(peer.Busy)
+			return
+		case !l.Held && !n.cfg.naive && n.table.Hopeless(l.Arrived, l.Deadline, now):
+			a.turnBack(peer.Swamped)
+			return
+		}
+		l.r = &resident{node: n, subject: s}
+		n.residents[s.uid], l.r.task = l.r, n.spawn(l.r.run)
+	}
+	r := l.r
+	switch err := r.box.Put(&l.slot); {
+	case errors.Is(err, mailbox.ErrFull):
+		a.tell(0, nil, refusal(actor.Overloaded))
+		return
+	case err != nil:
+		a.turnBack(peer.Stale)
+		return
+	}
+	if a.letter = l; !l.Pause {
+		n.predictor.Observe(s.uid, now)
+	}
+	a.tell(peer.Queued, nil, nil)
+	r.poke()
+
+	expire := func() {
+		if r.box.Expire(&l.slot) {
+			a.tell(0, nil, refusal(actor.NotDelivered))
+			r.poke()
+		}
+	}
+	n.process.after(a.Wait, func() {
+		if r.waking && r.box.Head() == &l.slot {
+			n.process.after(lifecycle.WakeGrace, expire)
+		} else {
+			expire()
+		}
+	})
+}
+
+// drop closes an actor's frozen copy, if this node has one.
+func (n *node) drop(s *subject) {
+	if r := n.residents[s.uid]; r != nil {
+		r.dropped = true
+		r.poke()
+	}
+}

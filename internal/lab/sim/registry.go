@@ -1,0 +1,208 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/policy/placement"
+)
+
+// spares is how many servers past an actor's group a put may go to.
+const spares = 5
+
+var (
+	errAlive   = errors.New("the holder has a lease")
+	errNoLease = errors.New("the node has no lease")
+	errTimeout = errors.New("no answer in time")
+)
+
+// subject is one actor, as the registry and the store have it.
+type subject struct {
+	id       actor.ID
+	uid      actor.UID
+	servers  []*machine // in the order in which its packs prefer them
+	machines []string   // of its group
+
+	rec     actor.Record
+	entries []actor.Entry
+	saved   []saved
+
+	// These are the clients'.
+	lastNode *node
+	lastKey  string
+	asked    bool
+	fetched  int64
+}
+
+// saved is a checkpoint in the store.
+type saved struct {
+	root  actor.Root
+	state state
+}
+
+func (s *subject) group() []*machine { return s.servers[:len(s.machines)] }
+
+// subject returns the ith registered actor. All begin alike, asleep in the store, so one is made only when it is first asked for.
+func (w *world) subject(i int) *subject {
+	if s := w.subjects[i]; s != nil {
+		return s
+	}
+	s := &subject{id: actor.ID(fmt.Sprint("a", i))}
+	binary.LittleEndian.PutUint64(s.uid[:], w.layout.Uint64())
+	binary.LittleEndian.PutUint64(s.uid[8:], uint64(i))
+	for len(s.servers) < min(copies+spares, len(w.machines)) { // as even as rendezvous hashing
+		if m := w.machines[w.layout.IntN(len(w.machines))]; !slices.Contains(s.servers, m) {
+			s.servers = append(s.servers, m)
+		}
+	}
+	for _, m := range s.servers[:min(copies, len(s.servers))] {
+		s.machines = append(s.machines, m.name)
+	}
+	head := actor.Head{Epoch: 1, Root: actor.Root{Pack: actor.PackID{Owner: s.uid, Fence: 1}}}
+	s.rec = actor.Record{ID: s.id, UID: s.uid, Template: "agent", Revision: 1, Fence: 2, Epoch: 1, Head: head}
+	s.saved = []saved{{root: head.Root}}
+	w.subjects[i], w.touched = s, append(w.touched, s)
+	return s
+}
+
+// registry is etcd, as a queue for reads and one for writes.
+type registry struct {
+	process
+	reads, writes pipe
+	revision      int64
+	leased        map[actor.Holder]*node
+	nodes         []actor.Node // those with a lease; replaced, never changed
+}
+
+// ask runs a transaction. It may still take effect after the deadline.
+func (n *node) ask(t *task, deadline time.Duration, write bool, txn func() error) error {
+	w, answered := n.world, false
+	queue, cost := &w.registry.reads, w.cfg.Costs.RegistryRead
+	if write {
+		queue, cost = &w.registry.writes, w.cfg.Costs.RegistryWrite
+	}
+	var err error
+	w.send(n.machine, nil, func() {
+		w.registry.do(func() {
+			w.meter.transactions++
+			w.at(queue.carry(w.now, 1)+scale(cost, w.luck()), func() {
+				err = txn()
+				w.send(nil, n.machine, func() {
+					answered = true
+					t.poke()
+				})
+			})
+		})
+	})
+	if !t.await(deadline, func() bool { return answered }) {
+		return errTimeout
+	}
+	return err
+}
+
+// insist is ask for a node that has to have its lease, and waits until it does.
+func (n *node) insist(t *task, deadline time.Duration, write bool, txn func() error) error {
+	for {
+		if err := n.ask(t, deadline, write, txn); err != errNoLease {
+			return err
+		}
+		t.sleep(placement.PollEvery)
+	}
+}
+
+func (n *node) get(t *task, deadline time.Duration, s *subject) (rec actor.Record, alive bool, err error) {
+	err = n.ask(t, deadline, false, func() error {
+		rec, alive = s.rec, n.registry.leased[s.rec.Holder] != nil
+		return nil
+	})
+	return rec, alive, err
+}
+
+// apply makes a step, on the conditions that ownership.Step gives.
+func (n *node) apply(t *task, deadline time.Duration, s *subject, step ownership.Step) (rec actor.Record, entries []actor.Entry, err error) {
+	r := &n.registry
+	err = n.insist(t, deadline, true, func() error {
+		if tamper := n.cfg.tamper; tamper != nil {
+			tamper(s.rec, &step)
+		}
+		switch none := (actor.Holder{}); {
+		case s.rec.Revision != step.Record.Revision:
+			return actor.ErrFenced
+		case step.Gone != none && r.leased[step.Gone] != nil:
+			return errAlive
+		case step.Alive != none && r.leased[step.Alive] == nil:
+			return errNoLease
+		}
+		r.revision++
+		s.rec, s.rec.Revision = step.Record, r.revision
+		s.entries = slices.DeleteFunc(s.entries, func(e actor.Entry) bool { return e.Seq <= step.Clear })
+		if step.Add != nil {
+			s.entries = append(s.entries, *step.Add)
+		}
+		if rec = s.rec; step.WantEntries {
+			entries = slices.Clone(s.entries)
+		}
+		return nil
+	})
+	return rec, entries, err
+}
+
+// confirm is the gate's read.
+func (n *node) confirm(t *task, deadline time.Duration, s *subject, fence actor.Fence) error {
+	if n.cfg.noGate {
+		return nil
+	}
+	return n.insist(t, deadline, false, func() error {
+		switch {
+		case s.rec.Fence != fence || s.rec.Holder != n.self.Holder:
+			return actor.ErrFenced
+		case n.registry.leased[n.self.Holder] == nil:
+			return errNoLease
+		}
+		return nil
+	})
+}
+
+// beat keeps a node's lease, or ends it once the node has been silent for too long.
+func (n *node) beat(silent time.Duration) {
+	r, every := &n.registry, n.cfg.Lease/6
+	switch {
+	case r.stalled: // only time in which it has a quorum counts
+	case !n.dead && !n.stalled && !n.machine.cut:
+		silent = 0
+		n.setLease(true)
+	case silent+every > n.cfg.Lease-every/2:
+		if n.setLease(false); n.dead {
+			return
+		}
+	default:
+		silent += every
+	}
+	n.world.after(every, func() { n.beat(silent) })
+}
+
+// setLease changes the list of nodes, which every router sees at once.
+func (n *node) setLease(has bool) {
+	r := &n.registry
+	if has == (r.leased[n.self.Holder] != nil) {
+		return
+	}
+	if has {
+		r.leased[n.self.Holder], r.nodes, n.givenUp = n, append(slices.Clip(r.nodes), n.self), false
+		return
+	}
+	delete(r.leased, n.self.Holder)
+	r.nodes = slices.DeleteFunc(slices.Clone(r.nodes), func(other actor.Node) bool { return other.Holder == n.self.Holder })
+	n.world.after(placement.ReturnGrace, func() {
+		if n.givenUp = r.leased[n.self.Holder] == nil; n.givenUp {
+			for _, a := range n.attempts {
+				a.trip.task.poke()
+			}
+		}
+	})
+}

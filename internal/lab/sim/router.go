@@ -1,0 +1,304 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lab/checker"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/mailbox"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/policy/placement"
+)
+
+var errLost = errors.New("the attempt's fate is unknown")
+
+// refusal is an error that the client sees.
+func refusal(code actor.Code) error { return &actor.Error{Code: code} }
+
+type lane struct {
+	mailbox.Lane[route]
+	users  int
+	usedAt time.Duration
+}
+
+// route is where an attempt goes.
+type route struct {
+	rec    actor.Record
+	to     *node
+	choice placement.Choice
+	after  uint64
+}
+
+// trip is a request at its router. It acts on the same decisions as internal/router's.
+type trip struct {
+	*call
+	router            *node
+	task              *task
+	arrived, deadline time.Duration
+	lane              *lane
+	place             mailbox.Place[route]
+	search            placement.Search
+	uncertain         bool
+	tries             int // of the naive policy
+}
+
+// attempt is a connection from a trip to a node.
+type attempt struct {
+	peer.Attempt
+	trip     *trip
+	out, in  stream
+	letter   *letter // at the node
+	canceled bool    // the node has heard that the router gave up
+
+	// As the router has heard.
+	stage  peer.Stage
+	answer *checker.Answer
+	err    error
+}
+
+// route takes a call to its end.
+func (n *node) route(c *call) {
+	n.spawn(func(task *task) {
+		l := n.lanes[c.subject]
+		if l == nil || l.users == 0 && n.now-l.usedAt > mailbox.LaneLinger {
+			l = new(lane)
+			n.lanes[c.subject] = l
+		}
+		n.counter++
+		t := &trip{call: c, router: n, task: task, arrived: n.now, deadline: n.now + max(c.op.Wait, placement.MinWait),
+			lane: l, place: mailbox.Place[route]{Counter: n.counter, Nudge: task.poke}}
+		if l.Enter(&t.place) != nil {
+			c.reply(nil, actor.Overloaded)
+			return
+		}
+		l.users++
+		answer, err := t.run()
+		code := actor.CodeOf(err)
+		if t.uncertain && (code == actor.NotDelivered || code == actor.Overloaded) {
+			code = actor.Unconfirmed
+		}
+		c.reply(answer, code)
+		l.Leave(&t.place)
+		l.users, l.usedAt = l.users-1, n.now
+		n.process.after(mailbox.LaneLinger+1, func() {
+			if l.users == 0 && n.now-l.usedAt > mailbox.LaneLinger && n.lanes[c.subject] == l {
+				delete(n.lanes, c.subject)
+			}
+		})
+	})
+}
+
+func (t *trip) run() (*checker.Answer, error) {
+	n := t.router
+	for n.now < t.deadline {
+		rt := t.plan()
+		if rt == nil {
+			t.pause(placement.PollEvery)
+			continue
+		}
+		if t.op.Kind == checker.Pause && !rt.rec.Held() {
+			return checkpointed(rt.rec), nil
+		}
+		a, err := t.attempt(rt)
+		t.lane.SetQueued(&t.place, nil)
+		back, _ := err.(*peer.TurnedBack)
+		var wait time.Duration
+		switch only := rt.rec.Held() || rt.choice.Patience == 0; {
+		case err == nil || actor.CodeOf(err) != "":
+			return a.answer, err
+		case a.stage == peer.Delivered:
+			return nil, t.inquire(a)
+		case back == nil:
+			t.uncertain = t.uncertain || t.op.Kind == checker.Call && err != peer.ErrUnsent
+			n.suspects[rt.to.self.Holder] = n.now + placement.SuspectFor
+			wait = t.search.Unreachable(only)
+		case back.Reason == peer.Stale:
+			wait = t.search.Stale()
+		case back.Reason == peer.Swamped:
+			var giveUp bool
+			if wait, giveUp = t.search.Swamped(len(n.registry.nodes)); giveUp {
+				return nil, refusal(actor.Overloaded)
+			}
+		default:
+			wait = t.search.Busy(only)
+		}
+		t.lane.Doubt()
+		t.pause(wait)
+	}
+	return nil, refusal(actor.NotDelivered)
+}
+
+func (t *trip) pause(d time.Duration) { t.task.sleep(min(d, t.deadline-t.router.now)) }
+
+// plan waits for the request's turn, and decides on its next attempt. It returns nil if it cannot.
+func (t *trip) plan() *route {
+	n, isCall := t.router, t.op.Kind == checker.Call
+	var follow *route
+	var after uint64
+	if !t.task.await(t.deadline, func() (ok bool) {
+		follow, after, ok = t.lane.Turn(&t.place, isCall && t.search.MayFollow())
+		return ok
+	}) {
+		return nil
+	}
+	if follow != nil {
+		follow.after = after
+		return follow
+	}
+	rec, ok := t.lane.Remembered()
+	if !ok || !isCall || n.boots[rec.Holder].givenUp {
+		if rec, ok = t.lookup(t.deadline); !ok {
+			return nil
+		}
+	}
+	rt, nodes := &route{rec: rec}, n.trusted()
+	if isCall && !n.cfg.naive {
+		t.search.Pay(&n.budget, n.time(), len(nodes))
+	}
+	switch {
+	case rec.Held():
+		holder := n.boots[rec.Holder].self
+		rt.choice = placement.Choice{Node: holder, Patience: t.search.Held(holder, len(nodes))}
+	case !isCall:
+		return rt
+	case len(nodes) == 0:
+		return nil
+	case n.cfg.naive:
+		rt.choice = t.chooseNaively(rec, nodes)
+	default:
+		rt.choice = t.search.Next(rec, nodes, t.subject.machines)
+	}
+	if rt.to = n.boots[rt.choice.Node.Holder]; rt.to.givenUp {
+		return nil
+	}
+	return rt
+}
+
+// trusted returns the nodes that have not lately failed to answer this one, or all if there are none.
+func (n *node) trusted() []actor.Node {
+	for h, until := range n.suspects {
+		if until <= n.now {
+			delete(n.suspects, h)
+		}
+	}
+	if len(n.suspects) > 0 {
+		if rest := slices.DeleteFunc(slices.Clone(n.registry.nodes), func(m actor.Node) bool { return n.suspects[m.Holder] > 0 }); len(rest) > 0 {
+			return rest
+		}
+	}
+	return n.registry.nodes
+}
+
+// lookup reads the record, and abandons an incarnation whose holder is dead.
+func (t *trip) lookup(deadline time.Duration) (actor.Record, bool) {
+	for n := t.router; n.now < deadline; t.task.sleep(min(placement.PollEvery, deadline-n.now)) {
+		rec, alive, err := n.get(t.task, deadline, t.subject)
+		if err == nil && rec.Held() && !alive {
+			if holder := n.boots[rec.Holder]; !holder.givenUp && holder.machine.node == holder {
+				continue // it may yet take a new lease
+			}
+			rec, _, err = n.apply(t.task, deadline, t.subject, ownership.Reap(rec))
+		}
+		if err == nil {
+			return t.lane.Remember(rec), true
+		}
+	}
+	return actor.Record{}, false
+}
+
+func (t *trip) attempt(rt *route) (*attempt, error) {
+	n, to := t.router, rt.to
+	a := &attempt{trip: t, out: stream{from: n, to: to}, in: stream{from: to, to: n},
+		Attempt: peer.Attempt{Record: rt.rec, Router: n.self.Boot, Counter: t.place.Counter, After: rt.after,
+			Age: n.now - t.arrived, Wait: t.deadline - n.now, Patience: rt.choice.Patience, IfWarm: rt.choice.IfWarm}}
+	n.meter.attempts++
+	if to.dead && !to.machine.cut && !n.machine.cut {
+		t.task.sleep(n.cfg.RoundTrip)
+		return a, peer.ErrUnsent
+	}
+	to.attempts = append(to.attempts, a)
+	defer func() { to.attempts = slices.DeleteFunc(to.attempts, func(b *attempt) bool { return b == a }) }()
+	n.write(&a.out, func() { to.serve(a) })
+
+	sent, giveUp, timed := n.now, t.deadline+placement.Lateness, !rt.rec.Held() && a.Patience > 0 && a.After == 0
+	if timed {
+		giveUp = min(giveUp, sent+n.acks.Timeout())
+	}
+	for seen := peer.Stage(0); ; {
+		heard := t.task.await(giveUp, func() bool { return a.stage > seen || a.answer != nil || a.err != nil || to.givenUp })
+		if timed && (!heard || a.stage > 0) {
+			n.acks.Took(n.now - sent)
+			timed = false
+		}
+		switch {
+		case a.stage > seen && a.stage == peer.Queued:
+			seen, giveUp = a.stage, t.deadline+placement.Lateness
+			if t.op.Kind == checker.Call {
+				t.lane.SetQueued(&t.place, rt)
+			}
+		case a.stage > seen:
+			seen, giveUp = a.stage, forever
+			t.lane.Leave(&t.place)
+			n.budget.Delivered()
+			t.noteWake(rt)
+		case a.answer != nil && a.stage == peer.Delivered && t.lane.Undone(rt.rec):
+			a.answer = nil
+			return a, refusal(actor.Interrupted)
+		case a.answer != nil || a.err != nil:
+			return a, a.err
+		case !heard || to.givenUp:
+			a.cancel()
+			return a, errLost
+		}
+	}
+}
+
+// cancel tells the node that nobody waits. That races with whatever the node is about to do.
+func (a *attempt) cancel() {
+	to := a.out.to
+	to.write(&a.out, func() {
+		to.process.after(scale(10*time.Millisecond, to.rand.Float64()), func() {
+			if a.canceled = true; a.letter != nil {
+				a.letter.r.withdraw(a.letter)
+			}
+		})
+	})
+}
+
+// tell sends the router word of the attempt.
+func (a *attempt) tell(stage peer.Stage, answer *checker.Answer, err error) {
+	a.in.from.write(&a.in, func() {
+		if a.answer == nil && a.err == nil {
+			a.stage, a.answer, a.err = max(a.stage, stage), answer, err
+			a.trip.task.poke()
+		}
+	})
+}
+
+// noteWake has the node that last ran the actor let go of its frozen copy.
+func (t *trip) noteWake(rt *route) {
+	n := t.router
+	if last := n.byName[rt.rec.LastNode]; last != nil && !rt.rec.Held() && rt.after == 0 && last != rt.to.machine {
+		n.send(n.machine, last, func() { last.node.do(func() { last.node.drop(t.subject) }) })
+	}
+}
+
+// inquire finds out what became of a delivered request whose node has fallen silent.
+func (t *trip) inquire(a *attempt) error {
+	n := t.router
+	for deadline := n.now + n.cfg.Lease + 2*time.Second; ; t.task.sleep(placement.PollEvery) {
+		rec, ok := t.lookup(deadline)
+		if ok && rec.Rollbacks > a.Record.Rollbacks {
+			return refusal(actor.Interrupted)
+		} else if !ok || rec.Fence > a.Fence() {
+			return refusal(actor.Unconfirmed)
+		}
+	}
+}
+
+func checkpointed(rec actor.Record) *checker.Answer {
+	return &checker.Answer{Checkpoint: uint64(rec.Head.Epoch), Rollbacks: rec.Rollbacks}
+}

@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/lab/checker"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+)
+
+var seeds = flag.Uint64("seeds", 300, "how many runs with random faults")
+
+func play(t testing.TB, c Config) *world {
+	t.Helper()
+	if err := c.complete(); err != nil {
+		t.Fatal(err)
+	}
+	w := newWorld(c)
+	if err := w.run(t.Context()); err != nil {
+		t.Fatalf("%s, seed %d: %v", c.Scenario, c.Seed, err)
+	}
+	return w
+}
+
+// small is a scenario at a hundredth of the target.
+func small(scenario string) Config {
+	c := Target(scenario)
+	c.Nodes, c.Workers, c.Active, c.Rate, c.Storm, c.Stalled, c.Length = 8, 15, 400, 6, 150, 2, time.Minute
+	if scenario == "thrash" {
+		c.Nodes, c.Workers, c.Active, c.Length = 5, 5, 150, 24*time.Second
+	}
+	return c
+}
+
+func TestRandomFaultsBreakNoPromise(t *testing.T) {
+	const shards = 4
+	for shard := range uint64(shards) {
+		t.Run(fmt.Sprint(shard), func(t *testing.T) {
+			t.Parallel()
+			seen := map[string]int{}
+			for seed := shard; seed < *seeds; seed += shards {
+				h := &play(t, Faults(seed)).history
+				if err := checker.Verdict(checker.Check(h)); err != nil {
+					t.Errorf("torpor sim faults --seed %d:\n%v", seed, err)
+				}
+				for _, f := range h.Faults {
+					seen[f.Kind]++
+				}
+				for _, op := range h.Ops {
+					seen[op.Code]++
+					seen[op.WokeFrom]++
+				}
+			}
+			for _, want := range []string{"stall", "kill", "partition", "store", "registry", "reset",
+				"not_delivered", "unconfirmed", "interrupted", "rolled_back", "running", "memory", "disk", "remote"} {
+				if seen[want] == 0 {
+					t.Errorf("no run had %q: %v", want, seen)
+				}
+			}
+		})
+	}
+}
+
+// The scenarios at a hundredth of their size keep the promises, and Torpor's policy earns its keep in each.
+func TestScenarios(t *testing.T) {
+	for _, scenario := range []string{"steady", "storm", "stall", "thrash"} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			r, err := Run(t.Context(), small(scenario))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if r.Violations > 0 || r.Naive.Violations > 0 {
+				t.Errorf("broke %q, and the naive policy %q", r.Broken, r.Naive.Broken)
+			}
+			if r.WakeP50 >= r.Naive.WakeP50 || r.Network >= r.Naive.Network {
+				t.Errorf("no better than naive: a p50 of %v for %v, and %d bytes for %d", r.WakeP50, r.Naive.WakeP50, r.Network, r.Naive.Network)
+			}
+			if r.MostInRAM > r.Active/5+r.Nodes {
+				t.Errorf("%d actors were in RAM", r.MostInRAM)
+			}
+			var text strings.Builder
+			if err := r.WriteText(&text); err != nil || !strings.Contains(text.String(), "█") {
+				t.Errorf("no timeline: %v\n%s", err, &text)
+			}
+		})
+	}
+}
+
+func TestPlantedFaultsAreCaught(t *testing.T) {
+	for name, plant := range map[string]struct {
+		breaks error
+		tamper func(actor.Record, *ownership.Step)
+		noGate bool
+	}{
+		"a step is not conditional on the record": {breaks: checker.ErrOrder, tamper: func(stored actor.Record, s *ownership.Step) {
+			s.Record.Revision = stored.Revision
+		}},
+		"a rollback is not counted": {breaks: checker.ErrRollback, tamper: func(_ actor.Record, s *ownership.Step) { s.Record.Rollbacks = 0 }},
+		"an id is not kept":         {breaks: checker.ErrOrder, tamper: func(_ actor.Record, s *ownership.Step) { s.Add = nil }},
+		"a release forgets its head": {breaks: checker.ErrPause, tamper: func(stored actor.Record, s *ownership.Step) {
+			s.Record.Head.Root = stored.Head.Root
+		}},
+		"there is no gate": {breaks: checker.ErrIncarnation, noGate: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range *seeds {
+				c := Faults(seed)
+				c.tamper, c.noGate = plant.tamper, plant.noGate
+				if slices.ContainsFunc(checker.Check(&play(t, c).history), func(err error) bool { return errors.Is(err, plant.breaks) }) {
+					t.Log("caught by seed", seed)
+					return
+				}
+			}
+			t.Errorf("no seed broke %v", plant.breaks)
+		})
+	}
+}
+
+func TestASeedReplaysItsRun(t *testing.T) {
+	t.Parallel()
+	for _, c := range []Config{small("stall"), Faults(1), Faults(2), Faults(3)} {
+		first := play(t, c).history
+		if !reflect.DeepEqual(first, play(t, c).history) {
+			t.Errorf("%s differs from itself", c.Scenario)
+		}
+		if c.Seed++; reflect.DeepEqual(first.Ops, play(t, c).history.Ops) {
+			t.Errorf("%s is the same with another seed", c.Scenario)
+		}
+	}
+}
+
+func BenchmarkTarget(b *testing.B) {
+	for _, nodes := range []int{200, 1000} {
+		b.Run(fmt.Sprint(nodes), func(b *testing.B) {
+			c := Target("steady")
+			c.Nodes, c.Length = nodes, time.Minute
+			for b.Loop() {
+				checker.Check(&play(b, c).history)
+			}
+		})
+	}
+}

@@ -1,0 +1,48 @@
+package clients
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/lab/checker"
+)
+
+// hintClients is how many clients send hints at once.
+const hintClients = 6
+
+// Hint sends prefetches until ctx ends. Most follow a pause that parks or drops the actor, and most are followed by a
+// request, at any moment of the prefetch. A hint promises nothing, so the history has only the pauses and the requests.
+func (l *Load) Hint(ctx context.Context, seed uint64) {
+	var all sync.WaitGroup
+	defer all.Wait()
+	for i := range hintClients {
+		rng := rand.New(rand.NewPCG(seed, uint64(1000+i)))
+		all.Go(func() {
+			for continueAfter(ctx, 100*time.Millisecond) {
+				testActor := pick(rng, l.actors[:len(l.actors)-l.reserved])
+				v := &session{Load: l, testActor: testActor, router: pick(rng, l.Routers), rng: rng, running: ctx}
+				v.hint()
+			}
+		})
+	}
+}
+
+func (v *session) hint() {
+	if v.rng.IntN(4) > 0 {
+		op := v.op(checker.Pause)
+		op.Query = pick(v.rng, []string{"?drop=memory", "?drop=true"})
+		v.send(op)
+		continueAfter(v.running, v.upTo(time.Second))
+	}
+	api := client.New(pick(v.rng, v.Routers), v.Token)
+	defer api.HTTP.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(v.running, time.Second)
+	defer cancel()
+	_ = api.Prefetch(ctx, v.Actor.ID) // The router may be down.
+	if continueAfter(v.running, v.upTo(500*time.Millisecond)) && v.rng.IntN(4) > 0 {
+		v.retry(v.call())
+	}
+}

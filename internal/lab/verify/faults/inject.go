@@ -1,0 +1,275 @@
+// Package faults injects faults into the processes of a cluster on this machine, and records
+// when. It touches nothing but that cluster's processes, folders and network namespaces.
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/lab/checker"
+	"github.com/torpor-dev/torpor/internal/lab/verify/record"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+// recoveryTimeout is how long a process may take to come back.
+const recoveryTimeout = 90 * time.Second
+
+// Canary is an actor that is given unsaved work before each fault, so that the fault has something to strike.
+type Canary interface {
+	// Work sets the canary working, on node if that is not empty. It returns the node where the canary works.
+	Work(ctx context.Context, node string) (string, error)
+	// StartRequest returns while the canary is serving a slow request, sent through a router other than those given.
+	StartRequest(ctx context.Context, avoid []string) (wait func(), err error)
+	// StartSlowRequest is StartRequest with a longer request, or a stream, through one router.
+	StartSlowRequest(ctx context.Context, router string, stream bool) (wait func(), err error)
+	// Where returns the node that has the canary on a worker, if any does.
+	Where(ctx context.Context) (string, error)
+	// CallUntilAnswered calls the canary until it answers, through routers other than those given.
+	CallUntilAnswered(ctx context.Context, avoid []string) error
+	// Pause pauses the canary, which ends its work and frees its worker.
+	Pause(ctx context.Context) error
+	// Park has a node park it, unless that node has no room for its image.
+	Park(ctx context.Context, node string) error
+	// Audit wakes it on a node, and has it check all of its memory and files. It returns once it has been saved.
+	Audit(ctx context.Context, node string) error
+	// AddSpares makes n other actors that only take room in the store, and returns a function that deletes them.
+	AddSpares(ctx context.Context, n int) (deleteAll func(context.Context) error, err error)
+}
+
+// Injector plays scenarios on one cluster.
+type Injector struct {
+	Cluster *localcluster.Running
+	Record  *record.Recorder
+	Canary  Canary
+	Rand    *rand.Rand
+	Log     *slog.Logger
+	// CheckpointEvery is the cluster's setting.
+	CheckpointEvery time.Duration
+
+	// busy is the name of the canary's node.
+	busy string
+
+	logSizes map[string]int64                       // by process; see noteLogs
+	undos    map[string]func(context.Context) error // by process; see onHeal
+}
+
+// faultType is something that can be done to a process, and undone. undo may be nil.
+type faultType struct {
+	kind     string
+	do, undo func(context.Context, *Injector, localcluster.Process) error
+	// stopsRouter is set if a node's router owes its clients no answer while the fault lasts.
+	stopsRouter bool
+}
+
+// selector picks the processes that a fault is injected into.
+type selector func(context.Context, *Injector) ([]localcluster.Process, error)
+
+// targetedFault is a type of fault, with the rule that picks its targets.
+type targetedFault struct {
+	faultType
+	selector
+}
+
+// round is a set of faults that are injected together. They last for the round's length and, unless the round is an
+// outage, until the canary has been served in spite of them.
+type round struct {
+	length time.Duration
+	// intervals is how many times --checkpoint-every is added to the length.
+	intervals int
+	faults    []targetedFault
+	// node is where the canary must work. If it is empty, any node will do.
+	node string
+	// asked is set if the faults are injected while the canary is in the middle of a request.
+	asked bool
+	// outage is set if the canary need not be served until the faults end.
+	outage bool
+	// noSaves is set if the store takes no checkpoint until the faults end.
+	noSaves bool
+	// via names the node whose router has a slow request to the canary in progress when the faults are injected.
+	via string
+	// stream is set if that slow request is a stream.
+	stream bool
+}
+
+// inject returns a round that injects one type of fault into the processes that the selectors pick.
+func inject(length time.Duration, h faultType, selectors ...selector) round {
+	r := round{length: length}
+	for _, a := range selectors {
+		r.faults = append(r.faults, targetedFault{h, a})
+	}
+	return r
+}
+
+// on makes the canary work on the given node.
+func (r round) on(node string) round {
+	r.node = node
+	return r
+}
+
+// asOutage lets the round end on time, whether or not the canary has been served.
+func (r round) asOutage() round {
+	r.outage = true
+	return r
+}
+
+// withoutSaves is asOutage for faults that keep the store from taking checkpoints.
+func (r round) withoutSaves() round {
+	r.noSaves = true
+	return r.asOutage()
+}
+
+// untilRefusals is a round without saves. It lasts until they are overdue, and then for longer than a request's usual wait of 10 s.
+func untilRefusals(h faultType, selectors ...selector) round {
+	r := inject(14*time.Second, h, selectors...).withoutSaves()
+	r.intervals = 3
+	return r
+}
+
+// activeFault is one fault in one process, with its entry in the history.
+type activeFault struct {
+	faultType
+	process localcluster.Process
+	checker.Fault
+}
+
+// Play plays each round of s, and leaves the cluster whole.
+func (in *Injector) Play(ctx context.Context, s Scenario) error {
+	rounds := slices.Clone(s.rounds)
+	for range s.draws {
+		rounds = append(rounds, draw(in.Rand))
+	}
+	for _, r := range rounds {
+		if !s.Gentle {
+			wait.Sleep(ctx, 2*time.Second) // Let the load spread again.
+		} else if err := in.awaitReady(ctx); err != nil {
+			return fmt.Errorf("%w: %v", checker.ErrRecovery, err)
+		}
+		if err := in.play(ctx, r); err != nil {
+			return err
+		}
+	}
+	if s.after != nil {
+		return s.after(ctx, in)
+	}
+	return nil
+}
+
+// play gives the canary unsaved work, injects the faults of one round, undoes them, and waits for the cluster to recover.
+func (in *Injector) play(ctx context.Context, r round) (err error) {
+	if in.busy, err = in.Canary.Work(ctx, r.node); err != nil {
+		return err
+	}
+	wait.Sleep(ctx, 300*time.Millisecond)
+	active, struck, err := in.plan(ctx, r)
+	if err != nil {
+		return err
+	}
+	if r.asked {
+		awaitAnswer, err := in.Canary.StartRequest(ctx, struck)
+		if err != nil {
+			return err
+		}
+		defer awaitAnswer()
+	}
+	answered := func() {}
+	if via, ok := in.Cluster.Info().Process(r.via); ok {
+		if answered, err = in.Canary.StartSlowRequest(ctx, via.Router, r.stream); err != nil {
+			return err
+		}
+	}
+	for i, w := range active {
+		in.Log.Info("fault", "kind", w.kind, "target", w.Target, "at", in.Record.Now().Round(time.Millisecond))
+		w.Start = in.Record.Now()
+		if err := w.do(ctx, in, w.process); err != nil {
+			return errors.Join(fmt.Errorf("%s %s: %w", w.kind, w.Target, err), in.heal(ctx, active[:i+1]))
+		}
+	}
+	injectedAt := in.Record.Now()
+	var calling sync.WaitGroup
+	var callErr error
+	calling.Go(func() { callErr = in.Canary.CallUntilAnswered(ctx, struck) })
+	wait.Sleep(ctx, r.length+time.Duration(r.intervals)*in.CheckpointEvery)
+	if !r.outage {
+		calling.Wait()
+	}
+	lasted := checker.Span{Start: injectedAt, End: in.Record.Now()}
+	err = in.heal(ctx, active)
+	if r.noSaves {
+		in.Record.Add(checker.Event{Fault: &checker.Fault{Span: lasted, Kind: checker.FaultNoSaves}})
+	}
+	answered()
+	calling.Wait()
+	if err != nil || callErr != nil {
+		return errors.Join(err, callErr)
+	}
+	return errors.Join(in.awaitNodes(ctx), in.Canary.Pause(ctx))
+}
+
+// plan picks the target processes, and lists the routers among them.
+func (in *Injector) plan(ctx context.Context, r round) (active []*activeFault, struck []string, err error) {
+	for _, b := range r.faults {
+		targets, err := b.selector(ctx, in)
+		if err != nil {
+			return nil, nil, fmt.Errorf("aim a %s: %w", b.kind, err)
+		}
+		for _, p := range targets {
+			w := &activeFault{b.faultType, p, checker.Fault{Kind: b.kind, Target: p.Name, Node: p.Role == localcluster.RoleNode}}
+			if w.Node {
+				struck = append(struck, p.Router)
+			}
+			if w.Node && b.stopsRouter {
+				w.Routers = []string{p.Router}
+			}
+			active = append(active, w)
+		}
+	}
+	return active, struck, nil
+}
+
+// heal undoes the faults, even if ctx has ended, and records them in the history.
+func (in *Injector) heal(ctx context.Context, active []*activeFault) (err error) {
+	for _, w := range active {
+		if w.undo != nil {
+			err = errors.Join(err, w.undo(context.WithoutCancel(ctx), in, w.process))
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for _, w := range active {
+		if late := in.Cluster.Ready(ctx, w.Target); late != nil {
+			err = errors.Join(err, fmt.Errorf("%w: after %s: %v", checker.ErrRecovery, w.kind, late))
+		}
+		w.End = in.Record.Now()
+		in.Record.Add(checker.Event{Fault: &w.Fault})
+	}
+	return err
+}
+
+// awaitNodes returns once every router lists every node.
+func (in *Injector) awaitNodes(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	routers := in.Cluster.Info().Routers
+	for i, router := range routers {
+		c := in.Cluster.Client(i)
+		defer c.HTTP.CloseIdleConnections()
+		for {
+			nodes, err := c.Nodes(ctx)
+			if len(nodes) == len(routers) {
+				break
+			}
+			wait.Sleep(ctx, 100*time.Millisecond)
+			if ctx.Err() != nil {
+				return fmt.Errorf("%w: %s lists the nodes %v (error: %v)", checker.ErrRecovery, router, nodes, err)
+			}
+		}
+	}
+	return nil
+}

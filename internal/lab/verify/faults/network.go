@@ -1,0 +1,61 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os/exec"
+	"strings"
+
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+)
+
+// These isolate a process from the cluster's other processes. Clients and the witness can
+// still reach it, which is the harder case: it could do harm, and must not.
+var (
+	isolate         = partition("cut", "input", "output")
+	isolateInbound  = partition("cut-in", "input")
+	isolateOutbound = partition("cut-out", "output")
+)
+
+// partition drops the packets to or from the other processes, at the given nftables hooks.
+func partition(kind string, hooks ...string) faultType {
+	do := func(ctx context.Context, in *Injector, p localcluster.Process) error {
+		var others []string
+		for _, other := range in.Cluster.Info().Processes {
+			if host, _, err := net.SplitHostPort(other.Addr); err == nil && other.Name != p.Name {
+				others = append(others, host)
+			}
+		}
+		rules := "add table ip verify\n"
+		for _, hook := range hooks {
+			side := map[string]string{"input": "saddr", "output": "daddr"}[hook]
+			rules += fmt.Sprintf("add chain ip verify %s { type filter hook %s priority 0; }\n", hook, hook)
+			rules += fmt.Sprintf("add rule ip verify %s ip %s { %s } drop\n", hook, side, strings.Join(others, ", "))
+		}
+		return nft(ctx, p, rules)
+	}
+	undo := func(ctx context.Context, _ *Injector, p localcluster.Process) error {
+		return nft(ctx, p, "delete table ip verify\n")
+	}
+	return faultType{kind: kind, do: do, undo: undo}
+}
+
+// nft changes the firewall of p's own network namespace.
+func nft(ctx context.Context, p localcluster.Process, script string) error {
+	if p.Netns == "" {
+		return errors.New("it has no network namespace of its own")
+	}
+	cmd := exec.CommandContext(ctx, "ip", "netns", "exec", p.Netns, "nft", "-f", "-")
+	cmd.Stdin = strings.NewReader(script)
+	return run(cmd)
+}
+
+// run runs cmd, and puts its output in the error if it fails.
+func run(cmd *exec.Cmd) error {
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", cmd, err, out)
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package instance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume"
+)
+
+// growTimeout leaves a third of the 30 s that the node gives a start for the rest of it.
+const growTimeout = 20 * time.Second
+
+// CheckLimits refuses limits that cannot work. It passes over those that are not set.
+func CheckLimits(l actor.Limits) error {
+	switch {
+	case l.Memory != 0 && (l.Memory < minSize || l.Memory > maxSize):
+		return actor.Errorf(actor.BadRequest, "memory must be from 16 MiB to 1 TiB, in bytes")
+	case l.Disk != 0 && (l.Disk < minSize || l.Disk > maxSize):
+		return actor.Errorf(actor.BadRequest, "disk must be from 16 MiB to 1 TiB, in bytes")
+	case l.CPUs != 0 && (l.CPUs < minCPUs || l.CPUs > maxCPUs):
+		return actor.Errorf(actor.BadRequest, "cpus must be from %v to %v", minCPUs, maxCPUs)
+	}
+	return network.CheckAllow(l.AllowEgress)
+}
+
+// SetLimits implements node.Guest.
+func (g *guest) SetLimits(to actor.Limits) error {
+	from := g.limits
+	if !slices.Equal(to.AllowEgress, from.AllowEgress) {
+		policy, err := g.policy.With(to.AllowEgress)
+		if err != nil {
+			return err
+		}
+		g.policy = policy
+		g.wire.SetPolicy(policy)
+	}
+	if to.CPUs != from.CPUs {
+		if err := g.unlessHalted(g.sandbox.SetCPUs(to.CPUs)); err != nil {
+			return fmt.Errorf("change the guest's limit on processors: %w", err)
+		}
+	}
+	if to.Memory != from.Memory {
+		if err := g.unlessHalted(g.sandbox.SetMemory(to.Memory)); err != nil {
+			return fmt.Errorf("change the guest's limit on memory: %w", err)
+		}
+	}
+	g.limits = to
+	return nil
+}
+
+// growDisk makes the file system as large as the actor's limit. If it cannot, the actor wakes
+// with the size that it had, since a limit must not lock anyone out of their files. The next start tries again.
+func (rt *Runtime) growDisk(ctx context.Context, disk volume.Device, size int64, printed io.Writer) error {
+	ctx, cancel := context.WithTimeout(ctx, growTimeout)
+	defer cancel()
+	err := rt.Volumes.Grow(ctx, disk, size)
+	if !errors.Is(err, volume.ErrNotGrown) {
+		return err
+	}
+	rt.Log.Error("an actor keeps a smaller disk than its limit", "error", err)
+	fmt.Fprintf(printed, "torpor: the disk could not be grown to %d MiB, and keeps its size for now. The node's log says why\n", size>>20)
+	return nil
+}

@@ -1,0 +1,220 @@
+// Package peer is what a router and a node say to each other, and the
+// connection that carries it when they are different processes.
+package peer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
+)
+
+// Node is a host of workers, in this process or another.
+type Node interface {
+	// Serve takes one attempt to its end, and reports its progress to emit. The
+	// error is an *actor.Error for the client, or a *TurnedBack. Any other
+	// error leaves the attempt's fate unknown, unless it wraps ErrUnsent.
+	Serve(ctx context.Context, a *Attempt, emit func(Event) error) error
+	// Drop forgets what the node caches of an actor.
+	Drop(ctx context.Context, d Drop) error
+	// Prefetch passes on a hint that a request is coming, and does not wait for the actor.
+	Prefetch(ctx context.Context, p Prefetch) error
+	Load(ctx context.Context) (Load, error)
+	// Drain begins or ends a drain, and does not wait for it.
+	Drain(ctx context.Context, d Drain) error
+}
+
+// ErrUnsent means that an attempt never left this process.
+var ErrUnsent = errors.New("node is unreachable")
+
+// Kind is what an attempt asks for.
+type Kind uint8
+
+// The kinds of attempt. All but a Reboot and a Limit wait their turn in the actor's mailbox.
+const (
+	Call Kind = iota
+	Pause
+	Resume
+	Fork
+	Reboot
+	Limit // a change of the actor's limits
+)
+
+func (k Kind) String() string {
+	return [...]string{"call", "pause", "resume", "fork", "reboot", "limit"}[k%6]
+}
+
+// Attempt is one try at getting a request to an actor.
+type Attempt struct {
+	Kind Kind
+	// Record is the newest that the router has seen. It decides Fence.
+	Record actor.Record
+
+	// Router is the boot of the router that received the request, and Counter the
+	// request's place in that router's order. After, unless it is zero, is the
+	// Counter of a request that has to go first.
+	Router, Counter, After uint64
+
+	// Durations, because two machines' clocks need not agree.
+	Age  time.Duration // since the request arrived
+	Wait time.Duration // until its deadline
+	// Patience is how long to wait for a worker before turning the attempt
+	// back, so that another node may be tried. Zero means until the deadline.
+	Patience time.Duration
+	// IfWarm has the node turn the attempt back unless it has the actor in RAM or in its cache.
+	IfWarm bool
+	// Trace is the router's span, if the node should add its own.
+	Trace tracing.Parent
+
+	Request
+	// Upstream is what the client sends after a protocol upgrade.
+	Upstream io.Reader
+}
+
+// Fence returns the only fence that the attempt may be delivered under. A
+// router's fences never fall, so an attempt that turns up late, at a node that
+// was stalled, cannot overtake one that has been delivered elsewhere.
+func (a *Attempt) Fence() actor.Fence {
+	if a.Record.Held() {
+		return a.Record.Fence
+	}
+	return a.Record.Fence + 1
+}
+
+// Request is what the client asked for.
+type Request struct {
+	Key            string // the request id
+	Method, Target string
+	Port           int // of the guest; zero for the template's
+	Header         http.Header
+	Body           []byte
+	Durable        bool
+	// If Expects is set, the actor's rollback count has to be Rollbacks.
+	Expects   bool
+	Rollbacks uint64
+	// Offspring is what a Fork makes.
+	Offspring actor.Offspring
+	Reboot    actor.Reboot
+	Limits    actor.LimitChange
+	// Hold is what a resume brings along from a node that is draining.
+	Hold Hold
+}
+
+// CheckRollbacks returns the error for a request that expects another count.
+func (r *Request) CheckRollbacks(count uint64) error {
+	if !r.Expects || r.Rollbacks == count {
+		return nil
+	}
+	return actor.Errorf(actor.StateLost, "the actor's rollback count is %d, not %d: read the actor to see which requests were lost", count, r.Rollbacks)
+}
+
+// Stage is how far an attempt has got.
+type Stage uint8
+
+// The stages, in order.
+const (
+	Queued    Stage = iota + 1 // in the mailbox
+	Delivered                  // the id is spent. A pause or a fork repeats it while it makes progress
+	Begun                      // the answer's status, header and first bytes
+	Flowing                    // more of the answer's bytes
+)
+
+// Event reports progress. The receiver may keep Header and Body.
+type Event struct {
+	Stage  Stage
+	Status int
+	Header http.Header
+	Body   []byte
+	// CommitRevision is set in an answer that names a checkpoint which may not be complete yet.
+	// The router holds the answer until the store's catalog has reached that revision.
+	CommitRevision int64
+}
+
+// Reason is why an attempt was turned back.
+type Reason uint8
+
+// The reasons.
+const (
+	Stale   Reason = iota + 1 // the record has moved on, or an earlier request was turned back
+	Busy                      // this node will not wake the actor now
+	Swamped                   // nor by the attempt's deadline
+	Failed                    // it tried to
+	NoBuild                   // it lacks the sandbox build that the actor's memory needs
+	Retired                   // that build is retired, so no node may use it
+	Damaged                   // the wake needed some of the checkpoint, and every copy of that is damaged
+)
+
+func (r Reason) String() string {
+	return [...]string{"", "stale", "busy", "swamped", "failed", "no_build", "retired", "damaged"}[r%8]
+}
+
+// TurnedBack means that an attempt was not delivered and never will be. The router may make another.
+type TurnedBack struct {
+	Reason Reason
+	Detail string
+}
+
+func (t *TurnedBack) Error() string { return t.Detail }
+
+// Drop says how much of an actor to forget.
+type Drop struct {
+	UID     actor.UID
+	Disk    bool // its disk cache too, and not only what is in RAM
+	Park    bool // keep its sandbox, with its memory on the node's disk, if that can be done
+	Deleted bool // a running incarnation too
+}
+
+// Prefetch is a hint that an actor will soon get a request.
+type Prefetch struct {
+	Record actor.Record
+	IfWarm bool // as in Attempt
+}
+
+// Load is what a node's workers are doing.
+type Load struct {
+	Workers int
+	Running []actor.UID
+	// While it is Draining, it has so many actors Left to hand over.
+	Draining bool
+	Left     int
+	// Problem is set while the store keeps the node from saving some of its actors, and says why.
+	Problem string
+}
+
+// Drain asks a node to hand its actors over and take no more, or to serve again.
+type Drain struct {
+	Undo    bool
+	Streams time.Duration // how long those that are open may go on
+}
+
+// Hold is what is left of an actor's hold.
+type Hold struct {
+	UID actor.UID // since the id may have been used again
+	For time.Duration
+}
+
+// The headers of the HTTP API.
+const (
+	HeaderKey             = "Idempotency-Key"
+	HeaderWait            = "Torpor-Wait"
+	HeaderPort            = "Torpor-Port"
+	HeaderDurable         = "Torpor-Durable"
+	HeaderExpectRollbacks = "Torpor-Expect-Rollbacks"
+	HeaderKeepAwake       = "Torpor-Keep-Awake"
+	HeaderTimer           = "Torpor-Timer"
+	HeaderTimerError      = "Torpor-Timer-Error"
+	HeaderActor           = "Torpor-Actor"
+	HeaderEpoch           = "Torpor-Epoch"
+	HeaderCheckpoint      = "Torpor-Checkpoint"
+	HeaderSeq             = "Torpor-Seq"
+	HeaderRollbacks       = "Torpor-Rollbacks"
+	HeaderNode            = "Torpor-Node"
+	HeaderWokeFrom        = "Torpor-Woke-From"
+	HeaderReplayed        = "Torpor-Replayed"
+	HeaderError           = "Torpor-Error"
+	HeaderTiming          = "Server-Timing"
+)

@@ -1,0 +1,43 @@
+package lifecycle
+
+import (
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/policy/placement"
+)
+
+func TestASaveIsPutOffOnlyIfThatIsLikelyToPay(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	soon, due, late := now.Add(time.Second), now.Add(5*time.Second), now.Add(time.Minute)
+	for why, c := range map[string]struct {
+		Facts
+		next, want time.Time
+	}{
+		"its next request is near":      {Facts{Workers: 8, Movable: true}, soon, due},
+		"it is far":                     {Facts{Workers: 8, Movable: true}, late, now},
+		"it may well have to move":      {Facts{Workers: 1, Movable: true}, soon, now},
+		"there is no other node":        {Facts{Workers: 1}, soon, due},
+		"its next request has come now": {Facts{Workers: 1, Movable: true, Head: new(Letter)}, late, due},
+	} {
+		c.Now, c.Inc = now, &Incarnation{DueAt: due}
+		if got := c.SaveAt(c.next); !got.Equal(c.want) {
+			t.Errorf("%s: it is saved after %v", why, got.Sub(now))
+		}
+	}
+}
+
+func TestARequestThatFoundEveryNodeBusyStaysWhileItsQueueMoves(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	moving, stuck := now.Add(time.Second), now.Add(-time.Second)
+	for _, c := range []struct {
+		patience time.Duration
+		crowded  time.Time
+		leaves   bool
+	}{{placement.Glance, moving, true}, {placement.RoundPatience, moving, false}, {placement.RoundPatience, stuck, true}} {
+		f := Facts{Now: now, Crowded: c.crowded, Head: &Letter{Patience: c.patience, Queued: now.Add(-time.Minute)}}
+		if f.Impatient() != c.leaves || !c.leaves && !f.Alarm.Equal(moving) {
+			t.Errorf("%+v: its alarm is at %v", c, f.Alarm)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package lifecycle
+
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+)
+
+const (
+	// HintFor is how long a hint holds. Nine in ten answers of a model take less (journal/ladder.md).
+	HintFor = 30 * time.Second
+	// An actor whose requests have a rhythm is filled from this long before the next is due. A fill from the disk takes under a second.
+	riseBefore = 2 * time.Second
+	// It stays in RAM until this long after that.
+	riseAfter = 3 * time.Second
+	// A frozen guest is filled unasked only once it has slept this long. A client that pauses it in order to drop it has done so by then.
+	fillAfter = time.Second
+	// An actor counts as regular once it has had so many requests in its life. Those of a storm have had one or two.
+	regularAfter = 8
+	// A fill is worth its processor time, about 6 ms for each MiB, once requests have waited this long for each MiB that is missing.
+	// That is far less, because a fill uses idle time, and because the next tool may touch all that the last ones did not.
+	stallPerMiB = 100 * time.Microsecond
+	// An actor is not filled unasked if it lacks more than so many times what its kind has been seen to use.
+	// A workspace's language server uses most of its memory, and an actor of the benchmark `packed` about a tenth.
+	mostGrowth = 6
+	// A request waits at most this long for a worker here, to save a wake from packs elsewhere.
+	mostPatience = time.Second
+)
+
+// Rise is what speaks for bringing a sleeping actor wholly into RAM.
+type Rise struct {
+	HintedUntil time.Time // zero if no hint awaits its request
+	Doubted     bool      // the hints before that one were not followed by requests
+	DueAt       time.Time // of its next request, if they have a rhythm
+	Costly      bool      // it is Regular, and WorthFilling
+}
+
+// Regular reports whether an actor keeps coming back. It has had so many requests, and may have been woken on this node before.
+func Regular(requests uint64, returned bool) bool { return returned || requests >= regularAfter }
+
+// WorthFilling reports whether a regular actor's guest, which woke from packs or an image, should get the rest of its memory in the background.
+// The guest lacks so many bytes. Its own requests may have been light ones, and its next need not be,
+// so the heaviest of its kind counts too.
+func WorthFilling(own, heaviest schedule.Use, lacks int64) bool {
+	uses := max(own.Holds, heaviest.Holds)
+	stalled := max(own.Stalled, heaviest.Stalled)
+	return lacks <= mostGrowth*uses && stalled > stallPerMiB*time.Duration(lacks>>20)
+}
+
+// Patience returns how long a request should wait for a worker on the node that has its actor on a rung.
+// That is as long as a wake from packs on another node would add.
+func Patience(costs schedule.WakeCosts, on schedule.Rung) time.Duration {
+	return min(costs[schedule.Closed]-costs[on], mostPatience)
+}
+
+// Hinted reports whether a hint awaits its request.
+func (f *Facts) Hinted() bool {
+	return !f.Rise.HintedUntil.IsZero() && !f.Reached(f.Rise.HintedUntil)
+}
+
+// ReasonToFill returns why the actor should be wholly in RAM.
+func (f *Facts) ReasonToFill() schedule.Reason {
+	if f.Leaving() || f.Head != nil {
+		return schedule.NoReason
+	}
+	hinted := f.Hinted()
+	if hinted && !f.Rise.Doubted {
+		return schedule.Hinted
+	}
+	if f.Guest && f.Frozen {
+		due := f.Rise.DueAt
+		if !due.IsZero() && f.Reached(due.Add(-riseBefore)) && !f.Reached(due.Add(riseAfter)) {
+			return schedule.Expected
+		}
+		if f.Rise.Costly && f.Reached(f.Yielded.Add(fillAfter)) {
+			return schedule.Costly
+		}
+	}
+	if f.Running() && f.Rise.Costly && !f.Busy() {
+		return schedule.Costly
+	}
+	if hinted {
+		return schedule.Doubted
+	}
+	return schedule.NoReason
+}
+
+// MayLower reports whether the guest is only a cache of the actor's head, and no request wants it.
+func (f *Facts) MayLower() bool { return f.Guest && f.Inc == nil && f.Head == nil && !f.Closing }

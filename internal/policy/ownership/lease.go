@@ -1,0 +1,174 @@
+// Package ownership is the protocol that gives an actor one incarnation at a time.
+//
+// Each step is a pure function from a record to a transaction, which the
+// registry applies only if the record has not changed since. Safety rests on
+// that comparison alone. A node's lease merely says when others may give up on
+// it: a node whose lease ran out may take a new one and carry on with every
+// actor that nobody has abandoned meanwhile.
+package ownership
+
+import (
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// maxLost bounds the record, which every request rewrites. So many ranges move to a page of their own.
+const maxLost = 32
+
+// Step is one transaction. It holds only if the stored record still has
+// Record.Revision, Alive has a lease and Gone has none.
+type Step struct {
+	Record      actor.Record // the new value
+	Alive, Gone actor.Holder // zero for no condition
+
+	Add     *actor.Entry   // a request id to keep
+	Clear   actor.Seq      // forget the ids up to this one: the ledger has them
+	Garbage *actor.Garbage // for the collector
+	// LostPage, if set, has moved out of the record, and is the last of Record.LostPages.
+	LostPage []actor.SeqRange
+	// LastWords, if set, is the end of a crashed guest's output, encrypted. It replaces that of any earlier crash.
+	LastWords []byte
+	// WantEntries asks for the ids that the registry keeps for this actor.
+	WantEntries bool
+	Birth       *Birth
+}
+
+// Activate begins an incarnation, in a new epoch. The entries that come back
+// belong to earlier incarnations and are in no checkpoint, so they are undone.
+//
+// Preconditions: !r.Held().
+func Activate(r actor.Record, by actor.Holder) Step {
+	r.Fence++
+	r.Epoch++
+	r.Holder, r.LastNode = by, by.Node
+	return Step{Record: r, Alive: by, WantEntries: true}
+}
+
+// Deliver spends a request id. It comes before the guest sees the request.
+//
+// Preconditions: e.Seq == r.Seq+1; e.Epoch >= r.Epoch; e.Key is not in the ledger.
+func Deliver(r actor.Record, e actor.Entry) Step {
+	r.Seq, r.Epoch, r.Unsaved = e.Seq, e.Epoch, true
+	r.Exits.Unasked = 0
+	return Step{Record: r, Alive: r.Holder, Add: &e}
+}
+
+// Hold makes the work under a hold count, where no request of this incarnation has done so.
+func Hold(r actor.Record) Step {
+	r.Unsaved = true
+	return Step{Record: r, Alive: r.Holder}
+}
+
+// Checkpoint is a cut whose packs the store has synced.
+type Checkpoint struct {
+	actor.Head
+	Seq     actor.Seq      // the last request delivered before the cut
+	Busy    bool           // a request, stream or hold was open at the cut, or has been since
+	Dropped []actor.PackID // named by the last head, and not by this one
+}
+
+// Commit makes a checkpoint the head.
+//
+// Preconditions: the store's catalog has reached r.CommitRevision, unless c.Head is the head already.
+func Commit(r actor.Record, c Checkpoint) Step {
+	if r.Head != c.Head {
+		r.PreviousCheckpoint = r.Head.Epoch
+		r.Head = c.Head
+		r.CommitRevision = 0
+		r.Exits = actor.Exits{}
+	}
+	r.Epoch = max(r.Epoch, c.Epoch)
+	r.Settled = max(r.Settled, c.Seq)
+	r.Unsaved = c.Busy || r.Seq > c.Seq
+	s := Step{Record: r, Alive: r.Holder, Clear: c.Seq}
+	if len(c.Dropped) > 0 {
+		s.Garbage = &actor.Garbage{Owner: r.UID, Packs: c.Dropped, Lent: r.Lent}
+	}
+	return s
+}
+
+// CommitAndRelease is Commit for an actor that has not run since the cut. It
+// also ends the incarnation, so that the node's death costs the actor nothing.
+//
+// Preconditions: !c.Busy; c.Seq == r.Seq.
+func CommitAndRelease(r actor.Record, c Checkpoint) Step {
+	s := Commit(r, c)
+	s.Record.Fence++
+	s.Record.Holder = actor.Holder{}
+	return s
+}
+
+// Abandon ends an incarnation that has failed, and counts what it lost. Its holder calls it.
+//
+// Preconditions: r.Held().
+func Abandon(r actor.Record) Step {
+	s := Step{Garbage: &actor.Garbage{Owner: r.UID, Orphans: FirstOrphan(r)}}
+	if r.Unsaved {
+		r.Rollbacks++
+	}
+	if r.Seq > r.Settled {
+		if len(r.Lost) >= maxLost {
+			s.LostPage, r.Lost, r.LostPages = r.Lost, nil, r.LostPages+1
+		}
+		r.Lost = append(slices.Clone(r.Lost), actor.SeqRange{First: r.Settled + 1, Last: r.Seq})
+	}
+	r.Fence++
+	r.Holder, r.Unsaved, r.Settled = actor.Holder{}, false, r.Seq
+	s.Record = r
+	return s
+}
+
+// CountRollback owns up to steps that the registry has forgotten. It ends
+// the actor's incarnation, if it has one, as any step by another than the holder does.
+func CountRollback(r actor.Record) Step {
+	if r.Held() {
+		r.Unsaved = true
+		return Abandon(r)
+	}
+	r.Rollbacks++
+	return Step{Record: r}
+}
+
+// Reap is Abandon by anyone who finds that the holder's lease is gone.
+func Reap(r actor.Record) Step {
+	s := Abandon(r)
+	s.Gone = r.Holder
+	return s
+}
+
+// Rebuild returns a record from the store's catalog as it must be in a new registry. Nobody knows what
+// the actor has done since, so every counter leaps to floor, and all that is not in the head is lost.
+//
+// Preconditions: floor is above every fence, epoch, seq and count of rollbacks that the actor has ever had.
+func Rebuild(r actor.Record, floor uint64) actor.Record {
+	// Revisions start again in the new registry, and the head is in the store's catalog already.
+	r.CommitRevision = 0
+	r.PreviousCheckpoint = r.Head.Epoch
+
+	r.Lost = append(slices.Clone(r.Lost), actor.SeqRange{First: r.Settled + 1, Last: actor.Seq(floor)})
+	r.Holder = actor.Holder{}
+	r.Unsaved = false
+	r.Fence = actor.Fence(floor)
+	r.Epoch = actor.Epoch(floor)
+	r.Seq = actor.Seq(floor)
+	r.Settled = r.Seq
+	r.Rollbacks = floor
+	return r
+}
+
+// FirstOrphan returns the first pack that r's holder has not committed.
+func FirstOrphan(r actor.Record) actor.PackID {
+	if last := r.Head.Root.Pack; last.Owner == r.UID && last.Fence == r.Fence {
+		last.N++
+		return last
+	}
+	return actor.PackID{Owner: r.UID, Fence: r.Fence}
+}
+
+// IsDead reports whether a pack of r's that r.Head does not name can never be
+// named again. Only the holder's packs past the head may yet be.
+func IsDead(r actor.Record, unnamed actor.PackID) bool {
+	first := FirstOrphan(r)
+	return unnamed.Fence < first.Fence || unnamed.Fence == first.Fence && unnamed.N < first.N
+}

@@ -1,0 +1,17 @@
+package ownership
+
+import "github.com/torpor-dev/torpor/internal/actor"
+
+// SetLimits changes an actor's own limits. If r is held, only its holder may take this step.
+// Old exits are forgotten, since the new limits may be what the guest lacked.
+func SetLimits(r actor.Record, change actor.LimitChange) (Step, error) {
+	limits, err := change.Apply(r.Limits)
+	if err != nil {
+		return Step{}, err
+	}
+	if !r.Limits.Has(limits) {
+		r.Exits = actor.Exits{}
+	}
+	r.Limits = limits
+	return Step{Record: r, Alive: r.Holder}, nil
+}

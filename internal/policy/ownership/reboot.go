@@ -1,0 +1,28 @@
+package ownership
+
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// Reboot commits a checkpoint that holds the actor's files and none of its memory, and ends the incarnation.
+// It is one step, so the memory is never gone without the count of rollbacks having risen.
+// No request counts as lost, since the files hold what each wrote.
+//
+// Preconditions: c.Build == ""; c.Seq == r.Seq.
+func Reboot(r actor.Record, c Checkpoint, by actor.Reboot) Step {
+	c.Busy = false
+	s := CommitAndRelease(r, c)
+	s.Record.Rollbacks++
+	s.Record.LastReboot = by.Key
+	s.Record.Command = by.Command
+	return s
+}
+
+// FailRestore is Exit for a guest whose memory the sandbox could not restore.
+func FailRestore(r actor.Record, cause string, now time.Time) Step {
+	s := Exit(r, false, cause, now)
+	s.Record.Exits.Unrestorable = true
+	return s
+}

@@ -1,0 +1,173 @@
+package server
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/torpor-dev/torpor/internal/registry/logmark"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+const (
+	maintainEvery = time.Second
+	// snapshotEvery is how many raft entries may follow a snapshot. A restart must read them.
+	snapshotEvery = 5000
+	// A compaction visits every key, so it waits until the database has grown by
+	// half and by minGrowth. Its cost for each write is then the same at any size. A database that
+	// is small enough to defragment is also compacted after a time in proportion to its size.
+	minGrowth        = 1 << 20
+	compactPerSecond = 1 << 20
+	// maxCompaction is how long an unfinished compaction holds up the next.
+	maxCompaction = 5 * time.Minute
+	// History that the store's catalog lacks is kept until it takes this much room, a sixteenth of the quota.
+	// After that, the catalog's writer must start again with a snapshot.
+	maxHeldHistory = 1 << 30
+	// Defragmenting stops the member while it copies what is in use. So it is done
+	// only to a file of at least minDefrag, of which at most maxDefragInUse is in use.
+	minDefrag      = 32 << 20
+	maxDefragInUse = 64 << 20
+)
+
+// maintenance keeps one server's files small.
+type maintenance struct {
+	m    *Member
+	s    *etcdserver.EtcdServer
+	halt func() // halt ends the maintenance, and so the server.
+
+	snapshotAt  uint64 // snapshotAt is the raft index at the last snapshot.
+	snapshotIn  string // snapshotIn is the log's segment that was being written then.
+	compactedTo int64  // compactedTo is the revision of the last compaction.
+	compactedAt time.Time
+	// lastTick is the revision at the last tick. The history since then is kept, for reads and watches that are just starting.
+	lastTick int64
+	least    int64 // least is the fewest bytes that have been in use since the last compaction.
+}
+
+// maintain runs until ctx ends, or until a snapshot finds the disk full.
+func (m *Member) maintain(ctx context.Context, s *etcdserver.EtcdServer) error {
+	ctx, stop := context.WithCancel(ctx)
+	// etcd's own purge runs only twice a minute. This one passes over segments that etcd has locked.
+	purged, _ := fileutil.PurgeFileWithDoneNotify(s.Logger(), s.Cfg.WALDir(), "wal", 1, maintainEvery, ctx.Done())
+	halt := func() {
+		stop()
+		<-purged
+	}
+	defer halt()
+	t := &maintenance{
+		m:           m,
+		s:           s,
+		halt:        halt,
+		snapshotIn:  m.lastSegment(),
+		compactedAt: time.Now(),
+		least:       s.Backend().SizeInUse(),
+	}
+	m.maintenance.Store(t)
+	for wait.Sleep(ctx, maintainEvery) == nil {
+		m.learnIdentity(ctx, s)
+		t.snapshot()
+		t.compact(ctx)
+		t.defragment()
+	}
+	return errNoSpace
+}
+
+// fullDiskHook stands in for etcd's panics. A snapshot is written some time after it is asked for, and the disk may
+// have filled since. etcd then goes on as if it were saved, so no segment may be purged before the server has restarted.
+type fullDiskHook struct{ m *Member }
+
+// OnWrite is called where etcd would panic.
+func (h fullDiskHook) OnWrite(e *zapcore.CheckedEntry, fields []zapcore.Field) {
+	for _, f := range fields {
+		err, _ := f.Interface.(error)
+		if e.Message == "failed to save snapshot" && isFull(err) {
+			h.m.maintenance.Load().halt()
+			return
+		}
+	}
+	panic(e.Message)
+}
+
+// snapshot lets etcd delete old segments of its log. Left to itself, etcd
+// would write the snapshot's small file to a full disk too, and panic.
+func (t *maintenance) snapshot() {
+	applied := t.s.AppliedIndex()
+	segment := t.m.lastSegment()
+	due := applied-t.snapshotAt >= snapshotEvery || segment != t.snapshotIn
+	if due && t.m.free() >= segmentBytes {
+		t.snapshotAt = applied
+		t.snapshotIn = segment
+		t.askForSnapshot()
+	}
+}
+
+// askForSnapshot has etcd set a flag, which it does without a lock. If the flag is lost, the snapshot is only put off.
+//
+//go:norace
+func (t *maintenance) askForSnapshot() { t.s.ForceSnapshot() }
+
+// compact drops old revisions, if that is due and this member leads.
+func (t *maintenance) compact(ctx context.Context) {
+	revision := t.lastTick
+	inUse := t.s.Backend().SizeInUse()
+	t.lastTick = t.s.KV().Rev()
+	t.least = min(t.least, inUse)
+	if inUse-t.least < maxHeldHistory {
+		revision = min(revision, t.catalogMark(ctx))
+	}
+	grown := inUse-t.least >= max(minGrowth, t.least/2)
+	interval := time.Duration(10+inUse/compactPerSecond) * time.Second
+	overdue := inUse <= maxDefragInUse && time.Since(t.compactedAt) >= interval
+	leads := t.s.Leader() == t.s.MemberID()
+	due := revision > t.compactedTo && (grown || overdue)
+	if !leads || !due || t.compacting() {
+		return
+	}
+	// An error is a lost election, or a revision that the last leader has compacted.
+	if _, err := t.s.Compact(ctx, &pb.CompactionRequest{Revision: revision}); err == nil {
+		t.compactedTo = revision
+		t.compactedAt = time.Now()
+		t.least = inUse
+	}
+}
+
+// catalogMark returns the revision that the store's catalog has reached. If there is no catalog, any revision will do.
+func (t *maintenance) catalogMark(ctx context.Context) int64 {
+	found, err := t.s.KV().Range(ctx, []byte(logmark.MarkKey), nil, mvcc.RangeOptions{})
+	if err != nil {
+		return 0
+	}
+	if len(found.KVs) == 0 || len(found.KVs[0].Value) < 8 {
+		return math.MaxInt64
+	}
+	return int64(binary.BigEndian.Uint64(found.KVs[0].Value))
+}
+
+// compacting reports whether the last compaction is still at work. Another would only queue behind it.
+func (t *maintenance) compacting() bool {
+	tx := t.s.Backend().ReadTx()
+	tx.RLock()
+	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
+	tx.RUnlock()
+	return finished < t.compactedTo && time.Since(t.compactedAt) < maxCompaction
+}
+
+// defragment shrinks the database's file if most of it is free.
+func (t *maintenance) defragment() {
+	size := t.s.Backend().Size()
+	inUse := t.s.Backend().SizeInUse()
+	worthwhile := size >= minDefrag && inUse <= size/4 && inUse <= maxDefragInUse
+	if !worthwhile || t.m.free() < 2*inUse+4*headroom {
+		return
+	}
+	if err := t.s.Defragment(); err != nil {
+		t.m.cfg.Log.Warn("cannot shrink the registry's file", "error", err)
+	}
+}

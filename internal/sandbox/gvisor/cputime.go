@@ -1,0 +1,20 @@
+package gvisor
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// CPUTime returns the processor time of the sandbox's processes that still run. It asks each
+// of them, because on cgroup v1 the controller that would keep the sum may be mounted apart.
+func (s *Sandbox) CPUTime() time.Duration {
+	var seconds float64
+	for _, pid := range s.group.Processes() {
+		p, _ := procfs.NewProc(pid)
+		if stat, err := p.Stat(); err == nil {
+			seconds += stat.CPUTime()
+		}
+	}
+	return time.Duration(seconds * float64(time.Second))
+}

@@ -1,0 +1,65 @@
+package gvisor
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A sentry may leave a call unanswered for an hour of its own time, as long as a request may hold its worker.
+// That is counted in ticks, so that a node which was itself stopped blames nobody.
+const silenceTick, silentTicks = time.Minute, 60
+
+var errSilent = errors.New("the sandbox has stopped answering")
+
+// limitSilence kills the sandbox unless answered is called in time. Waiting for the store does not count, however long it takes.
+//
+// Preconditions: s.mu is held.
+func (s *Sandbox) limitSilence() (answered func()) { return s.limitSilenceTo(s.tick) }
+
+// limitSilenceTo is limitSilence with another tick.
+//
+// Preconditions: s.mu is held.
+func (s *Sandbox) limitSilenceTo(tick time.Duration) (answered func()) {
+	done, diskStalled := make(chan struct{}), s.diskStalled
+	first := time.AfterFunc(tick, func() {
+		for left := silentTicks; left > 0; {
+			select {
+			case <-done:
+				return
+			case <-time.After(tick):
+			}
+			if !s.pager.Busy() && (diskStalled == nil || !diskStalled()) {
+				left--
+			}
+		}
+		s.fail(errSilent)
+	})
+	return func() {
+		first.Stop()
+		close(done)
+	}
+}
+
+// sharedFiles are all that a pool's sandboxes have in common.
+type sharedFiles struct {
+	netns *os.File // empty: a sandbox's only network is its link
+	null  *os.File
+}
+
+// sealedNull opens /dev/null through a read-only mount of its own. A sentry may
+// chmod and chown whatever it has open, and does so as the host's root.
+func sealedNull() (*os.File, error) {
+	tree, err := unix.OpenTree(unix.AT_FDCWD, os.DevNull, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("copy the mount of %s: %w", os.DevNull, err)
+	}
+	if err := unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
+		unix.Close(tree)
+		return nil, fmt.Errorf("make a mount of %s read-only: %w", os.DevNull, err)
+	}
+	return os.NewFile(uintptr(tree), os.DevNull), nil
+}

@@ -1,0 +1,118 @@
+package gvisor
+
+import (
+	"fmt"
+	"maps"
+	"math/bits"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
+)
+
+// maxRefusals is how many saves in a row a sentry may refuse, which takes about as many seconds.
+// Then it has crashed: it must not hold its RAM for ever, nor go on acknowledging what it is bound to lose.
+const maxRefusals = 300
+
+const machineFull = "the node's machine had no more"
+
+var errMachineFull = fmt.Errorf("%w: %s", ErrOutOfMemory, machineFull)
+
+// poolShare is what all sandboxes together may take. Limits are ceilings, so their sum may be
+// far more than the machine has. The rest is for the node, which dies if it cannot start a thread.
+func poolShare(machine cgroup.Room) cgroup.Room {
+	return cgroup.Room{Bytes: machine.Bytes - min(max(machine.Bytes/8, 256<<20), machine.Bytes/2), Threads: machine.Threads / 4 * 3}
+}
+
+// relieveEvery is how far a guest grows between two looks at the whole pool.
+const relieveEvery = 32 << 20
+
+// relievePatience is how long a guest may take to give up a process. It stops growing as soon as it hears,
+// so this only bounds what a sentry that does not answer can do. It is a guess, far above what we have seen.
+const relievePatience = 10 * time.Second
+
+// relieve has the largest guest lose its largest process if the pool is about to run out of memory. The kernel would kill
+// too, but only a whole sandbox, and only after it has evicted every program's text, which it may read in and evict again for minutes.
+func (p *Pool) relieve() {
+	p.relieving.Lock()
+	defer p.relieving.Unlock()
+	for largest := p.largestIfFull(); largest != nil; largest = p.largestIfFull() {
+		impatient := time.AfterFunc(relievePatience, func() { largest.fail(errMachineFull) })
+		if err := largest.killLargestProcess(machineFull); err != nil {
+			largest.fail(errMachineFull)
+		}
+		impatient.Stop()
+	}
+}
+
+// largestIfFull returns the guest that holds the most RAM, or nil if the pool has enough left.
+func (p *Pool) largestIfFull() (largest *Sandbox) {
+	const perSandbox = 9 << 20
+	p.mu.Lock()
+	live := slices.Collect(maps.Keys(p.live))
+	p.mu.Unlock()
+	var most, sum int64
+	for _, s := range live {
+		if !s.started.Load() || s.Err() != nil {
+			continue
+		}
+		resident, _ := s.pager.Size()
+		if sum += resident + perSandbox; resident > most {
+			largest, most = s, resident
+		}
+	}
+	if room := p.room.Bytes; sum <= room-min(max(room/16, 128<<20), room/4) {
+		return nil
+	}
+	return largest
+}
+
+// rank tells the kernel whom to kill if it comes to that all the same: the largest guest. By itself
+// it goes by what a process has mapped, and a guest can hold any amount with none of it mapped.
+func (s *Sandbox) rank(resident int64) {
+	const perDoubling, unranked = 75, 32 << 20
+	score := int64(min(perDoubling*bits.Len64(uint64(resident/unranked)), 800))
+	if s.score.Swap(score) != score {
+		s.sentry.withPid(func(pid int) { // above the 200 that the launcher gives every sandbox
+			_ = os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), fmt.Append(nil, 200+score), 0)
+		})
+	}
+}
+
+// holdBackFiles keeps a sixteenth of the sentry's descriptors from its guest, or gives them
+// back. A save and a restore need a few, however many files the guest has open.
+func (s *sentry) holdBackFiles(hold bool) {
+	s.withPid(func(pid int) {
+		var limit unix.Rlimit
+		if unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, &limit) != nil {
+			return // it is dying
+		}
+		if limit.Cur = limit.Max; hold {
+			limit.Cur -= limit.Max / 16
+		}
+		_ = unix.Prlimit(pid, unix.RLIMIT_NOFILE, &limit, nil)
+	})
+}
+
+// withPid calls do unless the sentry has been reaped, after which its pid may be another's.
+func (s *sentry) withPid(do func(pid int)) {
+	s.reaping.Lock()
+	defer s.reaping.Unlock()
+	if !s.reaped {
+		do(s.pid)
+	}
+}
+
+// countRefusalLocked takes the outcome of a save, as far as the sentry is to blame for it.
+//
+// Preconditions: s.mu is held.
+func (s *Sandbox) countRefusalLocked(err error) {
+	if s.refusals++; err == nil {
+		s.refusals = 0
+	} else if s.refusals == maxRefusals {
+		s.fail(fmt.Errorf("the sandbox could not be saved in %d tries: %w", maxRefusals, err))
+	}
+}

@@ -1,0 +1,128 @@
+package gvisor
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// A guest's memory has two bounds.
+//
+// The sentry enforces the limit, by killing the guest's largest process (patch 0070 in third_party/gvisor). It counts
+// the pages that are in RAM and those that are still in the store, and not the host's cache of the guest's files.
+// It also kills when its own heap, which has the buffers of pipes and sockets, is about to be too large to save (patch 0072).
+//
+// The node does not trust the sentry to. It ends the whole sandbox at the ceiling, which is somewhat higher: here,
+// in the pager at a save, and through the cgroup.
+
+const (
+	// watchEvery is how often a running guest's memory is measured.
+	watchEvery = 50 * time.Millisecond
+	// The cgroup is asked at one in so many of those times: it costs far more, and a save asks too.
+	askCgroupEvery = 5
+	// A guest may be over the ceiling at so many of those times in a row, since a killed process takes a while to free its memory.
+	maxTimesOver = 100
+
+	unlimitedMemory = 1 << 40
+
+	// initOutOfMemory is the last words of a sentry whose largest process was pid 1.
+	initOutOfMemory = "out of memory"
+)
+
+// ceilingFor leaves room for what a guest can touch before its sentry has stopped it. journal/out-of-memory.md has the measurements.
+func ceilingFor(limit int64) int64 { return limit + limit/8 + 128<<20 }
+
+// hostMemoryLocked returns what the whole sandbox may hold, which includes what the sentry needs for each task.
+//
+// Preconditions: s.mu is held.
+func (s *Sandbox) hostMemoryLocked() int64 {
+	const perTask = 256 << 10
+	return s.ceiling.Load() + int64(s.maxTasks)*perTask
+}
+
+// limitCgroupLocked leaves room for a burst, because the host's kernel kills at once. A guest that fills pages which it
+// mapped earlier is found out only by a timer. On a machine with a load of three to each processor, eight of its own got 190 MiB that way.
+//
+// Preconditions: s.mu is held.
+func (s *Sandbox) limitCgroupLocked() error {
+	const perCore = 64 << 20
+	return s.group.LimitMemory(s.hostMemoryLocked() + int64(s.cores)*perCore)
+}
+
+// memoryArgs is the argument of the sentry's SetMemory.
+type memoryArgs struct{ Memory, HostMemory int64 }
+
+// SetMemory changes the guest's limit. Zero is no limit. A guest that is over the new
+// one loses its largest process when it next runs. The ceiling falls only at the next wake.
+func (s *Sandbox) SetMemory(bytes int64) error {
+	bytes = cmp.Or(bytes, unlimitedMemory)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	if ceiling := ceilingFor(bytes); ceiling > s.ceiling.Load() {
+		s.ceiling.Store(ceiling)
+		s.pager.SetLimit(ceiling)
+		if err := s.limitCgroupLocked(); err != nil {
+			return fmt.Errorf("raise the sandbox's memory: %w", err)
+		}
+	}
+	s.limit.Store(bytes)
+	return s.callLocked("SetMemory", memoryArgs{bytes, s.hostMemoryLocked()})
+}
+
+// killLargestProcess returns when the process's memory is free. It fails if that is pid 1, or if the guest is frozen.
+func (s *Sandbox) killLargestProcess(reason string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	return s.callLocked("KillLargest", reason)
+}
+
+// watchLocked enforces the ceiling until the guest is frozen. The cgroup
+// cannot: it sees neither the absent pages nor those that the pager wrote.
+//
+// Preconditions: s.mu is held.
+func (s *Sandbox) watchLocked() {
+	thawed := make(chan struct{})
+	s.thawed = thawed
+	go func() {
+		tick := time.NewTicker(watchEvery)
+		defer tick.Stop()
+		least, _ := s.pager.Size() // since grew was last called
+		for over, ticks := 0, 1; ; ticks++ {
+			select {
+			case <-thawed:
+				return
+			case <-s.done:
+				return
+			case <-tick.C:
+			}
+			resident, absent := s.pager.Size()
+			s.rank(resident)
+			least = min(least, resident)
+			if resident-least >= relieveEvery {
+				least = resident
+				s.grew()
+			}
+			if resident+absent <= s.ceiling.Load() {
+				over = 0
+			} else {
+				over++
+			}
+			if over == maxTimesOver || ticks%askCgroupEvery == 0 && s.group.OOMKilled() {
+				s.fail(s.outOfMemory())
+			}
+		}
+	}()
+}
+
+func (s *Sandbox) outOfMemory() error {
+	if s.group.OOMKilled() && !s.group.HitMemoryLimit() {
+		return errMachineFull
+	}
+	return fmt.Errorf("%w: its limit is %d MiB; raise its memory", ErrOutOfMemory, s.limit.Load()>>20)
+}

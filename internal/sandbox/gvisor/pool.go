@@ -1,0 +1,242 @@
+// Package gvisor runs guests in single-use gVisor sandboxes.
+//
+// A Pool keeps sandboxes that have done all that they can without knowing their
+// guest. Start gives one a root folder, limits and either a command or a saved
+// kernel. Memory comes and goes through package pager; files stay on the volume.
+// docs/sandbox.md says what a guest can count on.
+package gvisor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
+)
+
+var (
+	// ErrNoBuild means that this node lacks the sandbox build that made a checkpoint.
+	ErrNoBuild = errors.New("sandbox build is not installed")
+	// ErrOutOfMemory means that the guest ran out of memory, and no process but pid 1 could be killed for it.
+	ErrOutOfMemory = actor.ErrOutOfMemory
+	// ErrExited means that the guest's first process ended.
+	ErrExited = actor.ErrExited
+	// ErrKilled means that Kill or Close ended the sandbox.
+	ErrKilled = errors.New("the sandbox was killed")
+
+	errPoolClosed = errors.New("the sandbox pool is closed")
+)
+
+// Config is the same for all the sandboxes of a node.
+type Config struct {
+	Builds      string   // bin/sandbox: a folder for each build, and "current", which names the one that boots new actors
+	Dir         string   // this node's own; may be a long path
+	Spares      int      // how many to keep pre-warmed
+	CPUFeatures []string // what a guest that boots may use; PortableCPUFeatures if empty
+	Log         *slog.Logger
+}
+
+// Pool keeps sandboxes pre-warmed.
+type Pool struct {
+	cfg     Config
+	current string
+	group   cgroup.Group
+	shared  sharedFiles
+	room    cgroup.Room // of group
+
+	spares  chan *Sandbox // a goroutine for each spare waits to send it
+	ready   atomic.Int32  // how many do
+	closing chan struct{}
+	tasks   sync.WaitGroup
+
+	relieving sync.Mutex // held by relieve, so that one shortage costs one process
+
+	mu       sync.Mutex
+	made     int
+	prepared map[string]prepared // by build
+	live     map[*Sandbox]bool   // nil once closed
+}
+
+// NewPool cleans up after the last run. It fails, naming them, if the host lacks some of cfg.CPUFeatures.
+func NewPool(cfg Config) (_ *Pool, err error) {
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	if len(cfg.CPUFeatures) == 0 {
+		cfg.CPUFeatures = PortableCPUFeatures()
+	}
+	if lacking := slices.DeleteFunc(slices.Clone(cfg.CPUFeatures), func(f string) bool { return !hostLacks(f) }); len(lacking) > 0 {
+		return nil, fmt.Errorf("this processor lacks %s, which the cluster's guests may use: run this node on a newer one", strings.Join(lacking, ", "))
+	}
+	if cfg.Builds, err = filepath.Abs(cfg.Builds); err != nil {
+		return nil, err
+	}
+	p := &Pool{cfg: cfg, spares: make(chan *Sandbox), closing: make(chan struct{}), live: map[*Sandbox]bool{}, prepared: map[string]prepared{}}
+	if p.current, err = currentBuild(cfg.Builds); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	if err := Clean(cfg.Dir); err != nil {
+		return nil, err
+	}
+	if p.shared.netns, err = newNetns(); err != nil {
+		return nil, err
+	}
+	if p.shared.null, err = sealedNull(); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	if p.group, err = makeGroup(cfg.Dir); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	p.room = poolShare(p.group.Room())
+	if err := p.group.Confine(p.room); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	for range cfg.Spares {
+		p.tasks.Go(p.keepSpare)
+	}
+	return p, nil
+}
+
+// Close kills all the pool's sandboxes, those in use too, and waits for them.
+func (p *Pool) Close() error {
+	p.mu.Lock()
+	live := p.live
+	p.live = nil
+	p.mu.Unlock()
+	if live == nil {
+		return nil
+	}
+	close(p.closing)
+	for s := range live {
+		s.Kill()
+	}
+	p.tasks.Wait()
+	closeAll(p.shared.netns, p.shared.null)
+	return Clean(p.cfg.Dir)
+}
+
+// SpareBytes returns the RAM of the sandboxes that have no guest yet.
+func (p *Pool) SpareBytes() (sum int64) {
+	p.mu.Lock()
+	live := slices.Collect(maps.Keys(p.live))
+	p.mu.Unlock()
+	for _, s := range live {
+		if !s.taken.Load() {
+			sum += s.group.MemoryUsed()
+		}
+	}
+	return sum
+}
+
+func (p *Pool) keepSpare() {
+	for {
+		s, err := p.create(context.Background(), p.current)
+		if err == nil {
+			p.ready.Add(1)
+			select {
+			case p.spares <- s:
+				p.ready.Add(-1)
+				p.holdBack()
+				continue
+			case <-s.Done():
+				p.ready.Add(-1)
+				err = s.Err()
+			}
+		}
+		select {
+		case <-p.closing:
+			return
+		default:
+			p.cfg.Log.Warn("could not keep a sandbox pre-warmed", "error", err)
+		}
+		select {
+		case <-p.closing:
+			return
+		case <-time.After(time.Second):
+		}
+	}
+}
+
+// holdBack lets the wake that took a spare have the processors before its successor does, as long as plenty are left.
+func (p *Pool) holdBack() {
+	const plenty, longest, step = 8, 500 * time.Millisecond, 20 * time.Millisecond
+	for held := time.Duration(0); held < longest && p.ready.Load() >= plenty; held += step {
+		time.Sleep(step)
+	}
+}
+
+// take returns a spare if one is ready, and a new sandbox otherwise.
+func (p *Pool) take(ctx context.Context, build string) (*Sandbox, error) {
+	if build == p.current {
+		select {
+		case s := <-p.spares:
+			return s, nil
+		default:
+		}
+	}
+	return p.create(ctx, build)
+}
+
+func (p *Pool) create(ctx context.Context, build string) (*Sandbox, error) {
+	program, err := launcher(p.cfg.Builds, build)
+	if err != nil {
+		return nil, err
+	}
+	p.mu.Lock()
+	if p.live == nil {
+		p.mu.Unlock()
+		return nil, errPoolClosed
+	}
+	p.made++
+	group, known := p.group.Child(strconv.Itoa(p.made)), p.prepared[build]
+	p.tasks.Add(1)
+	p.mu.Unlock()
+
+	s, theirs, err := newSandbox(program, build, p.cfg.CPUFeatures, group, p.shared)
+	if err != nil {
+		p.tasks.Done()
+		return nil, fmt.Errorf("create a sandbox: %w", err)
+	}
+	defer closeAll(theirs...)
+	s.grew = p.relieve
+	s.maxThreads = int(p.room.Threads / 3 * 2) // so that no one guest can take them all
+	p.mu.Lock()
+	if p.live != nil {
+		p.live[s] = true
+	} else {
+		s.Kill()
+	}
+	p.mu.Unlock()
+	go func() {
+		defer p.tasks.Done()
+		if err := s.supervise(); err != nil {
+			p.cfg.Log.Warn("could not clean up after a sandbox", "error", err)
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		delete(p.live, s)
+	}()
+
+	defer context.AfterFunc(ctx, func() { s.fail(context.Cause(ctx)) })()
+	if known, err = s.prepare(theirs, known); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("create a sandbox: %w", err)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.prepared[build] = known
+	return s, nil
+}

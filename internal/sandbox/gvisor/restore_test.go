@@ -1,0 +1,112 @@
+package gvisor
+
+import (
+	"errors"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+func TestARestoreWaitsForNoMemory(t *testing.T) {
+	r := newRig(t)
+	saved := r.boot().cycle().sleep()
+	restored := make(chan struct{})
+	saved.memory.intercept(func(string) error {
+		select {
+		case <-restored:
+		case <-time.After(patience / 2):
+			t.Error("the restore is waiting for a page")
+		}
+		return nil
+	})
+	g, err := r.start(&saved)
+	close(restored)
+	check(t, err)
+	// The page that was not loaded is the one that tells the time.
+	for range 2 {
+		before := time.Now()
+		now := time.Unix(0, int64(g.number("now")))
+		if now.Before(before.Add(-time.Second)) || now.After(time.Now().Add(time.Second)) {
+			t.Errorf("the guest's clock says %v at %v", now, before)
+		}
+		g = g.cycle()
+	}
+}
+
+func TestTheTypesAreHashedOnce(t *testing.T) {
+	t.Parallel()
+	r := newRigWith(t, Config{})
+	saved := r.boot().sleep()
+	known := r.pool.prepared[r.pool.current]
+	known.Types++
+	r.pool.prepared[r.pool.current] = known
+	if _, err := r.start(&saved); err == nil || !strings.Contains(err.Error(), "different types") {
+		t.Errorf("a sandbox that was given another hash: %v", err)
+	}
+}
+
+// A thread that faults in the middle of a trampoline dies. The pager watches only
+// mappings that were made inaccessible first, so it must never watch their table.
+func TestTrampolinesAreNeverShut(t *testing.T) {
+	r := newRig(t)
+	g := r.boot()
+	g.do("spin", 4)
+	g.do("spun")
+	saved := g.sleep()
+	saved.memory.used = nil
+	g = r.restore(saved)
+	g.do("spun")
+
+	table, found := regexp.MustCompile(`(?ms)^0006.*?^VmFlags:([^\n]*)`), false
+	for _, pid := range hostProcesses(g.group.Memory) {
+		smaps, _ := os.ReadFile("/proc/" + pid + "/smaps")
+		for _, m := range table.FindAllStringSubmatch(string(smaps), -1) {
+			if found = true; slices.Contains(strings.Fields(m[1]), "um") {
+				t.Fatalf("the table is watched:\n%s", m[0])
+			}
+		}
+	}
+	if !found {
+		t.Error("no process has a table of trampolines")
+	}
+}
+
+func TestAnImageThatTheSentryRefusesIsUnrestorable(t *testing.T) {
+	r := newRig(t)
+	saved := r.boot().sleep()
+	saved.kernel = saved.kernel[:len(saved.kernel)-1000]
+	if _, err := r.start(&saved); !errors.Is(err, actor.ErrUnrestorable) {
+		t.Errorf("the restore of half a state: %v", err)
+	}
+}
+
+// The sentry is stopped by a signal, so it hangs. That is its own fault only once it waits for nothing else.
+func TestARestoreHangsOnlyIfItWaitsForNothing(t *testing.T) {
+	t.Parallel()
+	r := newRigWith(t, Config{})
+	saved := r.boot().sleep()
+	var looks atomic.Int64
+	o := Options{Spec: r.spec, Memory: saved.memory, Build: saved.build, Kernel: func() ([]byte, error) { return saved.kernel, nil }}
+	o.DiskStalled = func() bool { return looks.Add(1) <= maxAsleepLooks }
+	o.Files = func() (root, unlinked *os.File, err error) {
+		r.pool.mu.Lock()
+		defer r.pool.mu.Unlock()
+		for s := range r.pool.live {
+			if s.Err() == nil {
+				check(t, syscall.Kill(s.sentry.pid, syscall.SIGSTOP))
+			}
+		}
+		return volumeFiles(r.dir)()
+	}
+	_, err := r.pool.Start(t.Context(), o)
+	if !errors.Is(err, actor.ErrUnrestorable) || looks.Load() < 2*maxAsleepLooks {
+		t.Errorf("after %d looks, of which %d found the disk stalled: %v", looks.Load(), maxAsleepLooks, err)
+	}
+}

@@ -1,0 +1,289 @@
+package gvisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager"
+)
+
+// Sandbox is a running guest. Its methods may be called concurrently.
+type Sandbox struct {
+	build        string
+	group        cgroup.Group
+	sentry       *sentry
+	pager        *pager.Pager
+	link, output *os.File
+	maxThreads   int
+	grew         func() // see relieveEvery
+
+	taken, started atomic.Bool
+	score          atomic.Int64 // see rank
+	limit          atomic.Int64 // the guest's own limit on memory, which its sentry enforces
+	ceiling        atomic.Int64 // see memory.go
+	tasks          sync.WaitGroup
+	ending         sync.Once
+	err            error         // set before done is closed
+	done           chan struct{} // the guest's life is over
+	gone           chan struct{} // and all that it held is free
+
+	printing sync.Mutex // held from a read of output until it has been passed on
+	printed  [4096]byte
+	printTo  io.Writer // fixed once started
+
+	lowering     sync.RWMutex // held by Lower, before mu
+	stopLowering atomic.Pointer[context.CancelCauseFunc]
+	wanted       atomic.Int32 // how many calls need the guest not to be lowered
+
+	mu          sync.Mutex // held during each call to the sentry
+	memoryFiles []*os.File // for a boot, and for a restore
+	maxTasks    int
+	cores       int
+	cpus        float64
+	tick        time.Duration // silenceTick, but for tests
+	diskStalled func() bool
+	refusals    int
+	thawed      chan struct{} // closed by Freeze; nil while frozen
+
+	usesTemplate bool // guarded by mu
+}
+
+// Link returns the node's end of the guest's only network link, for wire.New. The sandbox closes it.
+func (s *Sandbox) Link() *os.File { return s.link }
+
+// Build names the sandbox build, which alone can restore what Save returns.
+func (s *Sandbox) Build() string { return s.build }
+
+// Stats counts page faults, and the bytes of memory that were loaded and saved.
+func (s *Sandbox) Stats() pager.Stats { return s.pager.Stats() }
+
+// Freeze stops every task until Thaw. It does nothing to a frozen guest.
+func (s *Sandbox) Freeze() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.thawed == nil {
+		return s.Err()
+	}
+	if err := s.callLocked("Freeze", nil); err != nil {
+		return err
+	}
+	close(s.thawed)
+	s.thawed = nil
+	return nil
+}
+
+// Thaw lets a frozen guest run again, also one that has been lowered. It does nothing to a running one.
+func (s *Sandbox) Thaw() error {
+	defer s.excludeLowering()()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.thawed != nil {
+		return s.Err()
+	}
+	if err := s.Err(); err != nil {
+		return err
+	}
+	s.pager.Wake()
+	if err := s.callLocked("Thaw", nil); err != nil {
+		return err
+	}
+	s.watchLocked()
+	return nil
+}
+
+// Save stops the guest, writes the pages that changed to its Memory, and returns the kernel's
+// state. alongside runs while the guest is stopped and its file caches are written back. The guest
+// is then running or frozen as before, with its connections unharmed, also after an error.
+func (s *Sandbox) Save(alongside func() error) (kernel []byte, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.Err(); err != nil {
+		return nil, err
+	}
+	file, err := memFile("kernel", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if alongside == nil {
+		alongside = func() error { return nil }
+	}
+	if s.cpus > 0 {
+		// A busy guest may have used up its share. The save should not wait for the next one.
+		s.group.LimitCPU(0)
+		defer func() {
+			if err := s.group.LimitCPU(s.cpus); err != nil {
+				s.fail(fmt.Errorf("limit the guest's CPU time: %w", err))
+			}
+		}()
+	}
+	s.sentry.holdBackFiles(false)
+	defer s.sentry.holdBackFiles(true)
+	var refused error
+	pageMap, err := s.pager.Save(func() error {
+		refused = s.callLocked("Save", nil, file)
+		return refused
+	}, alongside)
+	if err == nil {
+		kernel, refused = joinState(pageMap, file, s.ceiling.Load())
+		err = refused
+	}
+	s.countRefusalLocked(refused)
+	// The kernel may have killed one process and left the rest. That is a crash, and no state to keep.
+	if errors.Is(err, pager.ErrOverLimit) || s.group.OOMKilled() {
+		s.fail(s.outOfMemory())
+	}
+	if s.Err() != nil {
+		return nil, s.Err()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("save the sandbox: %w", err)
+	}
+	return kernel, nil
+}
+
+// Dropped reports whether a connection from the node's port ended because its process failed,
+// or the whole guest did, and not because the guest closed it. Ask once, after the end of file.
+func (s *Sandbox) Dropped(port int) (dropped bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.Err() != nil {
+		return true
+	}
+	defer s.limitSilence()()
+	_, err := s.sentry.call("Dropped", port, &dropped, nil, 0)
+	if _, refused := err.(refusal); refused { // an older build cannot tell
+		return false
+	}
+	return s.explain(err) != nil || dropped
+}
+
+// Exiting reports whether the guest's first process has begun to exit. Done may come seconds later.
+func (s *Sandbox) Exiting() bool { return s.Dropped(0) } // no connection has that port
+
+// SetCPUs changes the guest's share of the processors. The number that it sees stays as it was at its boot.
+func (s *Sandbox) SetCPUs(cpus float64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	s.cpus = cpus
+	return s.group.LimitCPU(cpus)
+}
+
+// Resident returns the bytes of RAM that the sandbox holds. It is cheap.
+func (s *Sandbox) Resident() int64 {
+	// The kernel charges the pages that the pager made to the node.
+	resident, _ := s.pager.Size()
+	image, _ := s.pager.ImageBytes()
+	return s.group.MemoryUsed() + min(resident, s.pager.Charged()) + image
+}
+
+// FileCache returns the part of Resident that is the host's cache of the guest's files.
+func (s *Sandbox) FileCache() int64 { return s.group.FileCache() }
+
+// DropFileCache frees as much of that as has been written back.
+func (s *Sandbox) DropFileCache() { s.group.DropFileCache() }
+
+// Done is closed when the guest has exited, run out of memory, or needed a page that could not be had. Err says which.
+func (s *Sandbox) Done() <-chan struct{} { return s.done }
+
+// Err is nil until Done is closed.
+func (s *Sandbox) Err() error {
+	select {
+	case <-s.done:
+		return s.err
+	default:
+		return nil
+	}
+}
+
+// Kill ends the sandbox without waiting. It fails any call in progress.
+func (s *Sandbox) Kill() { s.fail(ErrKilled) }
+
+// Close kills the sandbox, and waits until it has let go of the volume, its Memory and its Output.
+func (s *Sandbox) Close() error {
+	s.Kill()
+	<-s.gone
+	return nil
+}
+
+// fail kills the sandbox. The first cause is the one that counts.
+func (s *Sandbox) fail(cause error) {
+	s.ending.Do(func() {
+		s.sentry.kill()
+		if s.err = cause; errors.Is(cause, pager.ErrOverLimit) {
+			s.err = s.outOfMemory()
+		}
+		close(s.done)
+		s.sentry.control.Close() // the process may be stuck in I/O for a while yet
+	})
+}
+
+func (s *Sandbox) callLocked(method string, arg any, files ...*os.File) error {
+	defer s.limitSilence()()
+	_, err := s.sentry.call(method, arg, nil, files, 0)
+	return s.explain(err)
+}
+
+// explain replaces the error of a broken call with the reason that the sandbox ended.
+func (s *Sandbox) explain(err error) error {
+	if _, refused := err.(refusal); err == nil || refused {
+		return err
+	}
+	select {
+	case <-s.done:
+	case <-time.After(10 * time.Second): // it is not dying, so it is lying
+		s.fail(fmt.Errorf("lost touch with the sandbox: %w", err))
+	}
+	return s.err
+}
+
+// supervise waits for the sandbox to end, and frees all that it held.
+func (s *Sandbox) supervise() error {
+	status := s.sentry.wait()
+	if s.Err() == nil {
+		s.fail(s.cause(status))
+	}
+	s.mu.Lock()
+	s.tasks.Wait() // the last of the guest's output
+	s.release()
+	s.mu.Unlock()
+	close(s.gone)
+	return s.group.Remove()
+}
+
+func (s *Sandbox) cause(status unix.WaitStatus) error {
+	switch words := s.sentry.lastWords(); {
+	case words == initOutOfMemory, s.started.Load() && s.group.OOMKilled():
+		return s.outOfMemory()
+	case words != "":
+		return fmt.Errorf("%w: %s", errSentryFailed, words)
+	case status.Signaled():
+		return fmt.Errorf("the sandbox got the signal %q", status.Signal())
+	case status.ExitStatus() > 128:
+		return fmt.Errorf("%w with status %d (%v)", ErrExited, status.ExitStatus(), unix.Signal(status.ExitStatus()-128))
+	}
+	return fmt.Errorf("%w with status %d", ErrExited, status.ExitStatus())
+}
+
+// release closes whatever has been made.
+func (s *Sandbox) release() {
+	if s.pager != nil {
+		s.pager.Close()
+	}
+	if s.sentry != nil {
+		s.sentry.close()
+	}
+	closeAll(append(s.memoryFiles, s.link, s.output)...)
+}

@@ -1,0 +1,80 @@
+package network
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+)
+
+// buffers is what one outbound connection may hold. A guest can fill them all and leave them so.
+type buffers struct {
+	stack         int64 // each way, in our heap
+	chunk         int   // the most that leaves on one confirmation of the lease
+	send, receive int   // in the host's kernel, which doubles them. Left to itself, it would allow many megabytes
+}
+
+// A guest's first few connections are roomy, so that a download is quick. Together, all hold at most about 150 MiB.
+const maxRoomy = 16
+
+var (
+	roomy = buffers{stack: egressBuffer, chunk: 128 << 10, send: 512 << 10, receive: 1 << 20}
+	lean  = buffers{stack: 64 << 10, chunk: 32 << 10, send: 32 << 10, receive: 64 << 10}
+)
+
+func (b *buffers) setOn(socket syscall.RawConn) error {
+	return socket.Control(func(fd uintptr) {
+		setBuffer(int(fd), unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, b.send)
+		setBuffer(int(fd), unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, b.receive)
+	})
+}
+
+// setBuffer gets as much of size as this process is allowed.
+func setBuffer(fd, force, ask, size int) {
+	if unix.SetsockoptInt(fd, unix.SOL_SOCKET, force, size) != nil {
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, ask, size)
+	}
+}
+
+// unheard reports whether the guest has yet to take all that was sent before our close.
+func unheard(ep tcpip.Endpoint) bool {
+	state := tcp.EndpointState(ep.State())
+	return state == tcp.StateFinWait1 || state == tcp.StateClosing || state == tcp.StateLastAck
+}
+
+// drain waits until both sides have taken their last bytes, so that a connection counts for as long as it holds any.
+func (f *flow) drain() {
+	unsent := func() (n int) {
+		if raw, err := f.outside.SyscallConn(); err == nil {
+			raw.Control(func(fd uintptr) {
+				if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.State != unix.BPF_TCP_CLOSE {
+					n, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+				}
+			})
+		}
+		return n
+	}
+	for pause := time.Millisecond; f.ctx.Err() == nil && (unheard(f.guest.ep) || unsent() > 0); pause = min(2*pause, time.Second) {
+		select {
+		case <-f.ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}
+
+// maxUnheard is how many of the node's own connections may linger, after their close, with a request that the guest does not read.
+const maxUnheard = 32
+
+func (w *Wire) linger(ep tcpip.Endpoint) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lingering = slices.DeleteFunc(w.lingering, func(old tcpip.Endpoint) bool { return !unheard(old) })
+	if len(w.lingering) == maxUnheard {
+		w.lingering[0].Abort()
+		w.lingering = slices.Delete(w.lingering, 0, 1)
+	}
+	w.lingering = append(w.lingering, ep)
+}

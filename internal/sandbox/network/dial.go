@@ -1,0 +1,129 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/waiter"
+)
+
+const (
+	lowestPort    = 1024
+	firstPatience = 20 * time.Millisecond
+	lastPatience  = 2 * time.Second
+)
+
+var errNextPort = errors.New("try the next source port")
+
+// Dial connects to a port of the guest. If nothing listens there, the error is syscall.ECONNREFUSED.
+//
+// A restored guest may remember a connection from the source port that we pick, and in
+// TIME-WAIT it may ignore our SYN. TCP would try again after a second. So ports run on from
+// a random start, which makes that rare, and an unanswered SYN soon gives way to the next port.
+// On a busy machine, the guest may therefore accept a connection that ends with nothing sent.
+func (w *Wire) Dial(ctx context.Context, port int) (net.Conn, error) {
+	for patience := firstPatience; ; patience = min(2*patience, lastPatience) {
+		from := lowestPort + w.lastPort.Add(1)%(1<<16-lowestPort)
+		c, err := w.connect(ctx, uint16(from), uint16(port), patience)
+		if err == nil {
+			return c, nil
+		}
+		if err != errNextPort {
+			return nil, fmt.Errorf("connect to the guest's port %d: %w", port, err)
+		}
+	}
+}
+
+func (w *Wire) connect(ctx context.Context, from, to uint16, patience time.Duration) (_ *conn, err error) {
+	if w.life.Err() != nil {
+		return nil, net.ErrClosed
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	var queue waiter.Queue
+	ep, problem := w.stack.NewEndpoint(tcp.ProtocolNumber, ipv4.ProtocolNumber, &queue)
+	if problem != nil {
+		return nil, errors.New(problem.String())
+	}
+	defer func() {
+		if err != nil {
+			ep.Close()
+		}
+	}()
+	ep.SocketOptions().SetSendBufferSize(dialBuffer, false)
+	ep.SocketOptions().SetReceiveBufferSize(dialBuffer, false)
+	entry, settled := waiter.NewChannelEntry(waiter.WritableEvents)
+	queue.EventRegister(&entry)
+	defer queue.EventUnregister(&entry)
+
+	if problem = ep.Bind(tcpip.FullAddress{Addr: hostAddr, Port: from}); problem == nil {
+		problem = ep.Connect(tcpip.FullAddress{Addr: guestAddr, Port: to})
+	}
+	if _, started := problem.(*tcpip.ErrConnectStarted); started {
+		select {
+		case <-settled:
+			problem = ep.LastError()
+		case <-time.After(patience):
+			return nil, errNextPort
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-w.life.Done():
+		}
+	}
+	if w.life.Err() != nil {
+		return nil, net.ErrClosed
+	}
+	switch problem.(type) {
+	case nil:
+		return newConn(&queue, ep, w.linger), nil
+	case *tcpip.ErrPortInUse:
+		return nil, errNextPort
+	case *tcpip.ErrConnectionRefused:
+		return nil, syscall.ECONNREFUSED
+	}
+	return nil, errors.New(problem.String())
+}
+
+// conn is a connection with the guest.
+type conn struct {
+	*gonet.TCPConn
+	ep     tcpip.Endpoint
+	closed atomic.Bool
+	after  func(tcpip.Endpoint) // if set, follows Close
+}
+
+func newConn(queue *waiter.Queue, ep tcpip.Endpoint, after func(tcpip.Endpoint)) *conn {
+	return &conn{TCPConn: gonet.NewTCPConn(queue, ep), ep: ep, after: after}
+}
+
+// Read gives io.EOF only for the guest's own clean close. The stack also gives it after our
+// Close, and after a reset that a Write has reported, which would pass off half an answer as whole.
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.TCPConn.Read(p)
+	switch {
+	case err != io.EOF:
+	case c.closed.Load():
+		err = net.ErrClosed
+	case tcp.EndpointState(c.ep.State()) == tcp.StateError:
+		err = syscall.ECONNRESET
+	}
+	return n, err
+}
+
+func (c *conn) Close() error {
+	if !c.closed.Swap(true) && c.after != nil {
+		defer c.after(c.ep)
+	}
+	return c.TCPConn.Close()
+}

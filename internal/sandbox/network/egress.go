@@ -1,0 +1,211 @@
+package network
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/waiter"
+)
+
+const (
+	// maxFlows bounds a guest's outbound connections and lookups, and so the node's memory and sockets.
+	maxFlows = 256
+	// flowsPerSecond paces connections and real lookups, which use up the node's ports and its resolver.
+	flowsPerSecond = 200
+)
+
+// flow is one outbound connection or lookup.
+type flow struct {
+	gate    Gate
+	buffers *buffers
+	ctx     context.Context // ends at reset
+	cancel  context.CancelFunc
+
+	mu      sync.Mutex // taken after Wire.mu
+	guest   *conn
+	outside *net.TCPConn
+}
+
+// begin returns a new flow, or nil if the Wire is shut or the guest has too many.
+func (w *Wire) begin() *flow {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.gate == nil || len(w.flows) >= maxFlows {
+		return nil
+	}
+	f := &flow{gate: w.gate, buffers: &lean}
+	if w.roomy < maxRoomy {
+		f.buffers, w.roomy = &roomy, w.roomy+1
+	}
+	f.ctx, f.cancel = context.WithCancel(w.life)
+	w.flows[f] = struct{}{}
+	return f
+}
+
+func (w *Wire) end(f *flow) {
+	f.cancel()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if delete(w.flows, f); f.buffers == &roomy {
+		w.roomy--
+	}
+}
+
+// pass returns nil if what the guest has sent so far may leave.
+func (f *flow) pass() error {
+	if err := f.gate(f.ctx); err != nil {
+		return err
+	}
+	return f.ctx.Err()
+}
+
+// takeTurn returns nil when a new flow may go outside.
+func (w *Wire) takeTurn(f *flow) error {
+	if err := w.pace.Wait(f.ctx); err != nil {
+		return err
+	}
+	return f.pass()
+}
+
+// reset ends the flow, in a way that neither side can take for a clean close.
+func (f *flow) reset() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.cancel()
+	if f.guest != nil {
+		f.guest.ep.Abort()
+		f.outside.Close()
+	}
+}
+
+// forward handles a guest's SYN. It connects first and answers after, so the guest sees a refusal as one.
+func (w *Wire) forward(req *tcp.ForwarderRequest) {
+	id := req.ID()
+	policy := w.policy.Load()
+	to, allowed := policy.match(netip.AddrPortFrom(netip.AddrFrom4(id.LocalAddress.As4()), id.LocalPort))
+	var f *flow
+	if allowed {
+		f = w.begin()
+	}
+	if f == nil {
+		req.Complete(true)
+		return
+	}
+	defer w.end(f)
+	if w.policy.Load() != policy { // SetPolicy came too early to reset this flow
+		req.Complete(true)
+		return
+	}
+
+	var outside *net.TCPConn
+	var shared bool
+	err := w.takeTurn(f)
+	if err == nil {
+		outside, shared, err = policy.dial(f.ctx, to, f.buffers)
+	}
+	if err != nil {
+		req.Complete(true)
+		return
+	}
+	defer outside.Close()
+	// Until the guest closes cleanly, any end is a reset, this process's death too.
+	outside.SetLinger(0)
+
+	guest := w.accept(f.ctx, req)
+	req.Complete(guest == nil)
+	if guest == nil {
+		return
+	}
+	defer guest.Close()
+	guest.ep.SocketOptions().SetSendBufferSize(f.buffers.stack, true) // true stops it from growing
+	guest.ep.SocketOptions().SetReceiveBufferSize(f.buffers.stack, true)
+	f.mu.Lock()
+	f.guest, f.outside = guest, outside
+	f.mu.Unlock()
+	if f.ctx.Err() != nil {
+		f.reset()
+		return
+	}
+
+	send := func() error { return f.send(guest) }
+	if shared && to.port == httpsPort && !policy.has(internet, httpsPort) {
+		send = func() error {
+			checked, err := checkHello(guest, func(name string) bool { return policy.lists(name, httpsPort) })
+			if err != nil {
+				return err
+			}
+			return f.send(checked)
+		}
+	}
+	var wg sync.WaitGroup
+	for _, relay := range []func() error{send, f.receive} {
+		wg.Go(func() {
+			if relay() != nil {
+				f.reset()
+			}
+		})
+	}
+	wg.Wait()
+	f.drain()
+}
+
+// accept finishes the guest's handshake, or returns nil.
+func (w *Wire) accept(ctx context.Context, req *tcp.ForwarderRequest) *conn {
+	// CreateEndpoint takes no context, and waits minutes for a frozen guest. Only an
+	// abort of its endpoint stops it, and that endpoint may not exist yet when ctx ends.
+	id, returned := req.ID(), make(chan struct{})
+	defer close(returned)
+	defer context.AfterFunc(ctx, func() {
+		for {
+			if ep := w.stack.FindTransportEndpoint(ipv4.ProtocolNumber, tcp.ProtocolNumber, id, nicID); ep != nil {
+				ep.Abort()
+			}
+			select {
+			case <-returned:
+				return
+			case <-time.After(time.Millisecond):
+			}
+		}
+	})()
+	var queue waiter.Queue
+	ep, err := req.CreateEndpoint(&queue)
+	if err != nil {
+		return nil
+	}
+	return newConn(&queue, ep, nil)
+}
+
+// send relays from the guest. The order is the point: read, then confirm the lease, then write.
+func (f *flow) send(guest io.Reader) error {
+	buf := make([]byte, f.buffers.chunk)
+	for {
+		n, readErr := guest.Read(buf)
+		if readErr != nil && readErr != io.EOF {
+			return readErr
+		}
+		if err := f.pass(); err != nil {
+			return err
+		}
+		if readErr == io.EOF {
+			f.outside.SetLinger(-1)
+			return f.outside.CloseWrite()
+		}
+		if _, err := f.outside.Write(buf[:n]); err != nil {
+			return err
+		}
+	}
+}
+
+// receive relays to the guest. Input needs no gate.
+func (f *flow) receive() error {
+	if _, err := io.Copy(f.guest, f.outside); err != nil {
+		return err
+	}
+	return f.guest.CloseWrite()
+}

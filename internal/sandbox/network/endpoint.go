@@ -1,0 +1,154 @@
+package network
+
+import (
+	"bytes"
+	"os"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+	"gvisor.dev/gvisor/pkg/buffer"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+)
+
+// linkBuffer is how much may wait in the link for a guest that is not reading. The
+// default holds three frames, and each one dropped costs a retransmission timeout.
+const linkBuffer = 4 << 20
+
+// frames lends read buffers, so that an idle Wire holds none.
+var frames = sync.Pool{New: func() any { return new([1 << 16]byte) }}
+
+// endpoint joins the stack to the link. gVisor's own, fdbased, keeps a thread in poll(2)
+// for each link; this one waits in Go's poller. There is one peer, so it needs no ARP.
+type endpoint struct {
+	file       *os.File
+	raw        syscall.RawConn
+	dispatcher stack.NetworkDispatcher // set before receive starts
+}
+
+func newEndpoint(link *os.File) (*endpoint, error) {
+	raw, err := link.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	var fd int
+	if err := raw.Control(func(theirs uintptr) { fd, err = unix.FcntlInt(theirs, unix.F_DUPFD_CLOEXEC, 0) }); err != nil {
+		return nil, err
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.SetNonblock(fd, true); err != nil {
+		unix.Close(fd)
+		return nil, err
+	}
+	setBuffer(fd, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, linkBuffer)
+	e := &endpoint{file: os.NewFile(uintptr(fd), "guest link")}
+	e.raw, err = e.file.SyscallConn()
+	return e, err
+}
+
+func (e *endpoint) stop() { e.file.Close() }
+
+// receive returns when either end of the link has closed.
+func (e *endpoint) receive() {
+	for {
+		var frame *[1 << 16]byte
+		var n int
+		var readErr error
+		err := e.raw.Read(func(fd uintptr) bool {
+			frame = frames.Get().(*[1 << 16]byte)
+			if n, _, readErr = unix.Recvfrom(int(fd), frame[:], unix.MSG_DONTWAIT); readErr == unix.EAGAIN {
+				frames.Put(frame)
+				return false
+			}
+			return true
+		})
+		if err != nil || readErr != nil || n == 0 {
+			return
+		}
+		e.handle(frame[:n])
+		frames.Put(frame)
+	}
+}
+
+// handle passes on whole TCP and UDP packets from the guest's address. The rest, which no
+// guest needs, never reaches the stack's parsers.
+func (e *endpoint) handle(frame []byte) {
+	if len(frame) < header.EthernetMinimumSize {
+		return
+	}
+	payload := frame[header.EthernetMinimumSize:]
+	switch header.Ethernet(frame).Type() {
+	case header.ARPProtocolNumber:
+		e.answerARP(payload)
+	case header.IPv4ProtocolNumber:
+		ip := header.IPv4(payload)
+		if !ip.IsValid(len(ip)) || ip.HeaderLength() != header.IPv4MinimumSize || ip.More() || ip.FragmentOffset() != 0 || ip.SourceAddress() != guestAddr {
+			return
+		}
+		if p := ip.TransportProtocol(); p == header.TCPProtocolNumber || p == header.UDPProtocolNumber {
+			pkt := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(ip)})
+			e.dispatcher.DeliverNetworkPacket(header.IPv4ProtocolNumber, pkt)
+			pkt.DecRef()
+		}
+	}
+}
+
+func (e *endpoint) answerARP(request header.ARP) {
+	if !request.IsValid() || request.Op() != header.ARPRequest || !bytes.Equal(request.ProtocolAddressTarget(), HostIP.AsSlice()) {
+		return
+	}
+	reply := make(header.ARP, header.ARPSize)
+	reply.SetIPv4OverEthernet()
+	reply.SetOp(header.ARPReply)
+	copy(reply.HardwareAddressSender(), HostMAC)
+	copy(reply.ProtocolAddressSender(), HostIP.AsSlice())
+	copy(reply.HardwareAddressTarget(), GuestMAC)
+	copy(reply.ProtocolAddressTarget(), GuestIP.AsSlice())
+	e.send(header.ARPProtocolNumber, [][]byte{reply})
+}
+
+// send never waits, since the guest may be frozen. A full link drops the frame, and TCP sends it again.
+func (e *endpoint) send(protocol tcpip.NetworkProtocolNumber, payload [][]byte) {
+	eth := make(header.Ethernet, header.EthernetMinimumSize)
+	eth.Encode(&header.EthernetFields{SrcAddr: tcpip.LinkAddress(HostMAC), DstAddr: tcpip.LinkAddress(GuestMAC), Type: protocol})
+	e.raw.Control(func(fd uintptr) {
+		unix.SendmsgBuffers(int(fd), append([][]byte{eth}, payload...), nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+	})
+}
+
+// The rest implements stack.LinkEndpoint.
+
+func (e *endpoint) WritePackets(pkts stack.PacketBufferList) (int, tcpip.Error) {
+	for _, pkt := range pkts.AsSlice() {
+		e.send(pkt.NetworkProtocolNumber, pkt.AsSlices())
+	}
+	return pkts.Len(), nil
+}
+
+func (e *endpoint) Attach(d stack.NetworkDispatcher) {
+	if d != nil { // a removed interface drops packets by itself
+		e.dispatcher = d
+	}
+}
+
+// Capabilities waives the check of received checksums: a socket pair damages nothing.
+func (*endpoint) Capabilities() stack.LinkEndpointCapabilities {
+	return stack.CapabilityRXChecksumOffload
+}
+
+func (e *endpoint) IsAttached() bool                      { return e.dispatcher != nil }
+func (*endpoint) MTU() uint32                             { return MTU - header.EthernetMinimumSize }
+func (*endpoint) SetMTU(uint32)                           {}
+func (*endpoint) MaxHeaderLength() uint16                 { return 0 }
+func (*endpoint) LinkAddress() tcpip.LinkAddress          { return "" }
+func (*endpoint) SetLinkAddress(tcpip.LinkAddress)        {}
+func (*endpoint) ARPHardwareType() header.ARPHardwareType { return header.ARPHardwareNone }
+func (*endpoint) AddHeader(*stack.PacketBuffer)           {}
+func (*endpoint) ParseHeader(*stack.PacketBuffer) bool    { return true }
+func (*endpoint) SetOnCloseAction(func())                 {}
+func (*endpoint) Close()                                  {}
+func (*endpoint) Wait()                                   {}

@@ -1,0 +1,165 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const connectTimeout = 30 * time.Second
+
+// Policy says where one guest may connect.
+//
+// What the operator named outright may lead anywhere. What the guest chose, through a wildcard
+// or a range, and what a stranger's DNS answered, may never lead to a machine of the cluster.
+type Policy struct {
+	rules    []rule
+	machines *Machines
+	aliases  aliases
+}
+
+// NewPolicy takes a template's --allow-egress entries. saved is what Save returned at the guest's checkpoint, if anything.
+func NewPolicy(allow []string, machines *Machines, saved []byte) (p *Policy, err error) {
+	p = &Policy{machines: machines}
+	if p.rules, err = parseRules(allow); err != nil {
+		return nil, err
+	}
+	for line := range strings.Lines(string(saved)) {
+		p.aliases.recall(line)
+	}
+	return p, nil
+}
+
+// Save returns what the guest has been told about names under a wildcard, which it may still believe when it wakes.
+func (p *Policy) Save() []byte { return p.aliases.save() }
+
+// With returns a policy that has other --allow-egress entries, and knows the names that the guest has looked up under p.
+func (p *Policy) With(allow []string) (*Policy, error) { return NewPolicy(allow, p.machines, p.Save()) }
+
+func (p *Policy) find(match func(rule) bool) (rule, bool) {
+	if i := slices.IndexFunc(p.rules, match); i >= 0 {
+		return p.rules[i], true
+	}
+	return rule{}, false
+}
+
+func (p *Policy) has(k kind, port uint16) bool {
+	return slices.ContainsFunc(p.rules, func(r rule) bool { return r.kind == k && r.hasPort(port) })
+}
+
+// lists reports whether a name is allowed by a rule for it or for its domain.
+func (p *Policy) lists(name string, port uint16) bool {
+	return slices.ContainsFunc(p.rules, func(r rule) bool { return r.hasName(name) && r.hasPort(port) })
+}
+
+// knows reports whether the guest may look a name up.
+func (p *Policy) knows(name string) bool {
+	return isHostName(name) && slices.ContainsFunc(p.rules, func(r rule) bool { return r.hasName(name) || r.kind == internet })
+}
+
+// alias returns the made-up address of a listed name.
+func (p *Policy) alias(name string) (netip.Addr, bool) {
+	if r, ok := p.find(func(r rule) bool { return r.kind == oneName && r.host == name }); ok {
+		return r.addr, true
+	}
+	if _, ok := p.find(func(r rule) bool { return r.hasName(name) }); ok {
+		return p.aliases.of(name), true
+	}
+	return netip.Addr{}, false
+}
+
+// lookUp returns the real addresses of a name, for a guest that may use the whole internet.
+func (p *Policy) lookUp(ctx context.Context, name string) ([]netip.Addr, error) {
+	addrs, err := publicDNS.LookupNetIP(ctx, "ip4", name+".")
+	for i, addr := range addrs {
+		addrs[i] = addr.Unmap()
+	}
+	return slices.DeleteFunc(addrs, func(addr netip.Addr) bool { return !addr.Is4() || !isPublic(addr) }), err
+}
+
+// A target is where a connection goes.
+type target struct {
+	host     string
+	port     uint16
+	outright bool // the operator wrote this very host
+}
+
+// match finds where a connection to an address in the guest's world should go, if it may be tried.
+func (p *Policy) match(to netip.AddrPort) (target, bool) {
+	addr, port := to.Addr(), to.Port()
+	if r, ok := p.find(func(r rule) bool {
+		// A guest's own loopback hides the node's, so a rule for the node's loopback is also found at HostIP.
+		loopback := r.host == "localhost" || r.addr.IsLoopback()
+		return r.hasPort(port) && (r.addr == addr || loopback && addr == HostIP)
+	}); ok {
+		return target{r.host, port, true}, true
+	}
+	name := p.aliases.name(addr)
+	if r, ok := p.find(func(r rule) bool { return r.kind == oneName && r.addr == addr }); ok {
+		name = r.host // with another port, which a wider rule may have
+	}
+	if name != "" {
+		// The dot keeps the node's search domains out of it.
+		return target{name + ".", port, false}, p.lists(name, port) || p.has(internet, port)
+	}
+	return target{addr.String(), port, false}, p.inRange(to) || isPublic(addr) && p.has(internet, port)
+}
+
+func (p *Policy) inRange(to netip.AddrPort) bool {
+	return slices.ContainsFunc(p.rules, func(r rule) bool { return r.prefix.Contains(to.Addr()) && r.hasPort(to.Port()) })
+}
+
+// hostsFile resolves only addresses, and the names in this machine's /etc/hosts.
+var hostsFile = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+	return nil, errors.ErrUnsupported
+}}
+
+// publicDNS is replaced by tests.
+var publicDNS = net.DefaultResolver
+
+// isInternal reports whether a name is of a kind that no stranger can own.
+func isInternal(name string) bool {
+	return !strings.Contains(name, ".") || strings.HasSuffix(name, ".internal") || strings.HasSuffix(name, ".local") || strings.HasSuffix(name, ".home.arpa")
+}
+
+// dial connects to t. shared says that it went by a stranger's name, whose address may serve other sites too.
+func (p *Policy) dial(ctx context.Context, t target, b *buffers) (_ *net.TCPConn, shared bool, _ error) {
+	trusted := true
+	d := net.Dialer{Timeout: connectTimeout, Resolver: hostsFile, Control: func(_, address string, socket syscall.RawConn) error {
+		if err := b.setOn(socket); err != nil || trusted {
+			return err
+		}
+		return p.refuseInward(address)
+	}}
+	if _, err := hostsFile.LookupHost(ctx, t.host); err != nil || !t.outright {
+		d.Resolver, trusted = publicDNS, t.outright && isInternal(t.host)
+	}
+	c, err := d.DialContext(ctx, "tcp", net.JoinHostPort(t.host, strconv.Itoa(int(t.port))))
+	if err != nil {
+		return nil, false, err
+	}
+	return c.(*net.TCPConn), !trusted && isHostName(canonical(t.host)), nil
+}
+
+// refuseInward sees the very address that is about to be dialled, so a second answer cannot slip past it.
+func (p *Policy) refuseInward(address string) error {
+	to, err := netip.ParseAddrPort(address)
+	if err != nil {
+		return err
+	}
+	addr, port := unwrap(to.Addr()), to.Port()
+	if _, ok := p.find(func(r rule) bool { return r.kind == oneAddress && r.addr == addr && r.hasPort(port) }); ok {
+		return nil
+	}
+	if (isPublic(addr) || p.inRange(netip.AddrPortFrom(addr, port)) && !isLocal(addr)) && !p.machines.has(addr) {
+		return nil
+	}
+	return fmt.Errorf("an allowed name may not lead to %s", addr)
+}

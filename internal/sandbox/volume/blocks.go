@@ -1,0 +1,105 @@
+package volume
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/torpor-dev/torpor/internal/sandbox/volume/readahead"
+)
+
+// blockSet is a set of an image's blocks. The zero blockSet is empty. It is safe for concurrent use.
+type blockSet struct {
+	mu     sync.Mutex
+	groups map[int64]*bitmap // guarded by mu
+	count  int64             // guarded by mu
+}
+
+// set adds or removes the blocks of a range of bytes.
+func (s *blockSet) set(off, n int64, member bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.groups == nil {
+		s.groups = map[int64]*bitmap{}
+	}
+	for block := off / blockSize; block < (off+n)/blockSize; block++ {
+		group := s.groups[block/blocksPerGroup]
+		if group == nil && !member {
+			block |= blocksPerGroup - 1 // on to the next group
+			continue
+		}
+		if group == nil {
+			group = new(bitmap)
+			s.groups[block/blocksPerGroup] = group
+		}
+		word := &group[block%blocksPerGroup/64]
+		before := bits.OnesCount64(*word)
+		if member {
+			*word |= 1 << (block % 64)
+		} else {
+			*word &^= 1 << (block % 64)
+		}
+		s.count += int64(bits.OnesCount64(*word) - before)
+	}
+}
+
+func (s *blockSet) clear() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.groups = nil
+	s.count = 0
+}
+
+func (s *blockSet) bytes() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.count * blockSize
+}
+
+func (s *blockSet) sorted() []uint32 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	blocks := make([]uint32, 0, s.count)
+	for _, n := range slices.Sorted(maps.Keys(s.groups)) {
+		for first, count := range s.groups[n].runs {
+			for block := first; block < first+count; block++ {
+				blocks = append(blocks, uint32(n*blocksPerGroup+block))
+			}
+		}
+	}
+	return blocks
+}
+
+// recorder is a Device that notes which blocks have passed through the kernel's page cache.
+type recorder struct {
+	Device
+	ever   blockSet // all that were read
+	cached blockSet // those read or written since the cache was last dropped, and not discarded
+
+	neighbours atomic.Pointer[readahead.Neighbours] // if set, it is told of each read and write
+}
+
+func (r *recorder) ReadAt(p []byte, off int64) error {
+	r.ever.set(off, int64(len(p)), true)
+	r.cached.set(off, int64(len(p)), true)
+	err := r.Device.ReadAt(p, off)
+	if neighbours := r.neighbours.Load(); neighbours != nil && err == nil {
+		neighbours.NoteRead(p, off)
+	}
+	return err
+}
+
+func (r *recorder) WriteAt(p []byte, off int64) error {
+	r.cached.set(off, int64(len(p)), true)
+	if neighbours := r.neighbours.Load(); neighbours != nil {
+		neighbours.NoteWrite(p, off)
+	}
+	return r.Device.WriteAt(p, off)
+}
+
+func (r *recorder) Discard(off, n int64) error {
+	r.cached.set(off, n, false)
+	return r.Device.Discard(off, n)
+}

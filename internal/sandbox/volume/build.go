@@ -1,0 +1,108 @@
+package volume
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume/unpack"
+)
+
+const (
+	minSize = 16 << 20
+	maxSize = 8 << 40 // block and inode numbers fit in 32 bits
+)
+
+// Build makes a file system of size bytes on an empty device, and unpacks a tar stream, which it
+// distrusts, into it. What is wrong with the tar or the size is an actor.BadRequest.
+func (h *Host) Build(ctx context.Context, dev Device, size int64, tar io.Reader) error {
+	if size < minSize || size > maxSize {
+		return actor.Errorf(actor.BadRequest, "a disk of %d bytes is not possible: give --disk between 16MiB and 8TiB", size)
+	}
+	if err := h.format(ctx, dev, size); err != nil {
+		return fmt.Errorf("make a file system: %w", err)
+	}
+	v := h.newVolume(dev, size)
+	defer v.Close()
+	err := v.blame(v.fill(ctx, tar))
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if errors.Is(err, unix.ENOSPC) && v.Err() == nil {
+		return actor.Errorf(actor.BadRequest, "the files do not fit in a disk of %d MiB (%v): give a larger --disk", size>>20, err)
+	}
+	return err
+}
+
+func (v *Volume) fill(ctx context.Context, tar io.Reader) error {
+	if err := v.mountImage(); err != nil {
+		return err
+	}
+	mount := int(v.mount.Fd())
+	err := errors.Join(
+		unix.Mkdirat(mount, rootFolder, 0o700), unix.Fchmodat(mount, rootFolder, 0o755, 0), // whatever our umask
+		unix.Mkdirat(mount, unlinkedFolder, 0o700))
+	if err == nil {
+		err = v.openFolders()
+	}
+	if err == nil {
+		err = unpack.Tar(ctx, v.Root, tar)
+	}
+	if err != nil {
+		return err
+	}
+	return v.Settle()
+}
+
+func (h *Host) format(ctx context.Context, dev Device, size int64) error {
+	mke2fs, err := findTool("mke2fs")
+	if err != nil {
+		return err
+	}
+	v := h.newVolume(dev, size)
+	defer v.Close()
+	if err := v.bind(v.guard); err != nil {
+		return v.blame(err)
+	}
+	journalMiB := 16
+	if size < 512<<20 {
+		journalMiB = 4
+	}
+	// An inode for each block, so that small files run out of space first. mke2fs
+	// may drop a last, short group, and would then shrink the others to fit its inodes.
+	inodes := size / blockSize
+	if inodes > blocksPerGroup {
+		inodes -= inodes % blocksPerGroup
+	}
+	// Every choice is spelt out, so that a machine's mke2fs.conf cannot make an image that another cannot mount.
+	cmd := exec.CommandContext(ctx, mke2fs, "-q", "-F", "-b", strconv.Itoa(blockSize), "-m", "0",
+		"-I", "256", "-N", fmt.Sprint(inodes), "-J", fmt.Sprint("size=", journalMiB), "-G", "64",
+		"-O", "none,has_journal,ext_attr,dir_index,filetype,extent,64bit,flex_bg,sparse_super,sparse_super2,"+
+			"large_file,huge_file,dir_nlink,extra_isize,metadata_csum",
+		// An empty Device reads as zeros, and is stored three times over.
+		"-E", "nodiscard,lazy_itable_init=1,lazy_journal_init=1,num_backup_sb=0,packed_meta_blocks=1,root_owner=0:0",
+		"/dev/fd/3")
+	cmd.Env = []string{"MKE2FS_CONFIG=/dev/null"}
+	cmd.ExtraFiles = append(cmd.ExtraFiles, v.loop) // by name, it could be another's device if we were killed
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return v.blame(fmt.Errorf("mke2fs: %w: %s", err, bytes.TrimSpace(out)))
+	}
+	return v.blame(v.loop.Sync())
+}
+
+// findTool finds one of ext4's tools. It also looks in /sbin, which a service's PATH may lack.
+func findTool(name string) (string, error) {
+	for _, place := range []string{name, "/sbin/" + name} {
+		if path, err := exec.LookPath(place); err == nil {
+			return path, nil
+		}
+	}
+	return "", fmt.Errorf("%s is missing: run `apt-get install e2fsprogs`", name)
+}

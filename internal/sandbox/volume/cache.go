@@ -1,0 +1,59 @@
+package volume
+
+import (
+	"context"
+
+	"github.com/torpor-dev/torpor/internal/sandbox/volume/readahead"
+)
+
+// Cached returns the most that the host's page cache can hold of the volume, apart from what has not been written back yet.
+// It is too high if the kernel has evicted pages by itself.
+func (v *Volume) Cached() int64 { return v.recorder.cached.bytes() }
+
+// ForgetCached sets Cached to zero, and drops the neighbours that were read ahead. It comes before the caller drops the rest of the cache.
+func (v *Volume) ForgetCached() {
+	v.recorder.cached.clear()
+	if neighbours := v.recorder.neighbours.Load(); neighbours != nil {
+		neighbours.Drop()
+	}
+}
+
+// ReadNeighbours has the volume read folders and small files ahead of a guest that goes through a tree, from now on.
+// src has the volume's own image.
+func (v *Volume) ReadNeighbours(ctx context.Context, src readahead.Source) {
+	v.recorder.neighbours.Store(readahead.NewNeighbours(ctx, v.pageCache(src), v.trimmer.head))
+}
+
+// NeighboursCached returns the bytes of the page cache that this has filled. The kernel charges them to this process.
+func (v *Volume) NeighboursCached() int64 {
+	if neighbours := v.recorder.neighbours.Load(); neighbours != nil {
+		return neighbours.Bytes()
+	}
+	return 0
+}
+
+func (v *Volume) pageCache(src readahead.Source) readahead.PageCache {
+	return readahead.PageCache{Source: src, Size: v.guard.size, Device: v.loop, Folder: v.Root, Neighbours: v.recorder.neighbours.Load()}
+}
+
+// ReadInOrder starts to read blocks of the volume. The kernel charges them to this process.
+// src has the volume's own image. The volume may be used, or closed, meanwhile.
+func (v *Volume) ReadInOrder(ctx context.Context, src readahead.Source, blocks readahead.Order) error {
+	return blocks.Read(ctx, v.pageCache(src))
+}
+
+// RefillCache is like ReadInOrder, for the blocks that Cached counts and the kernel has evicted.
+func (v *Volume) RefillCache(ctx context.Context, src readahead.Source) error {
+	return v.pageCache(src).Fill(ctx, v.recorder.ever.sorted(), v.recorder.cached.sorted())
+}
+
+// EvictCache has the kernel evict the pages of a read-only volume, except those that are mapped. src is as for ReadInOrder.
+func (v *Volume) EvictCache(ctx context.Context, src readahead.Source) error {
+	files, err := v.pageCache(src).Files(ctx, v.recorder.ever.sorted())
+	if err != nil {
+		return err
+	}
+	// The record is cleared first, so that it misses no block that is read meanwhile.
+	v.ForgetCached()
+	return files.Evict(func(kept uint32) { v.recorder.cached.set(int64(kept)*blockSize, blockSize, true) })
+}

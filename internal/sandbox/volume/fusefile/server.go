@@ -1,0 +1,115 @@
+package fusefile
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"strconv"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// What the server is started with.
+const (
+	serverName = "torpor-volume-server" // its argv[0]
+	controlFD  = 3
+	lifelineFD = 4
+)
+
+// Main runs the server, and exits, if this process was started as one.
+func Main() {
+	if os.Args[0] != serverName {
+		return
+	}
+	// A node that is told to stop needs its volumes to save its actors.
+	signal.Ignore(unix.SIGINT, unix.SIGTERM, unix.SIGHUP, unix.SIGPIPE)
+	go func() {
+		_ = lockLifeline(lifelineFD, unix.F_SETLKW) // returns when the parent is gone
+		os.Exit(0)
+	}()
+	// One thread moves over 1 GB/s. With more, they spend as long on waking each other.
+	runtime.GOMAXPROCS(max(1, runtime.NumCPU()/16))
+	if err := runServer(); err != nil {
+		_, _ = unix.Write(controlFD, []byte(err.Error()))
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+func lockLifeline(fd uintptr, command int) error {
+	for {
+		if err := unix.FcntlFlock(fd, command, &unix.Flock_t{Type: unix.F_WRLCK}); err != unix.EINTR {
+			return err
+		}
+	}
+}
+
+func runServer() error {
+	dup, err := unix.Dup(controlFD) // Main keeps the original, for its last words
+	if err != nil {
+		return err
+	}
+	control, err := adopt(dup)
+	if err != nil {
+		return err
+	}
+	device, mount, err := mountFUSE()
+	if err != nil {
+		return err
+	}
+	fs := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem()}
+	go func() {
+		serveDevice(streamOf(os.NewFile(uintptr(device), "/dev/fuse")), fs)
+		os.Exit(1)
+	}()
+	if err := sendFD(control, []byte("mount"), mount); err != nil {
+		return err
+	}
+	unix.Close(mount)
+
+	for {
+		message, fd, err := receiveFD(control)
+		if err != nil {
+			return nil // the parent has closed its end
+		}
+		var o offer
+		if _, err := binary.Decode(message, binary.LittleEndian, &o); err != nil {
+			return err
+		}
+		// If we are out of descriptors, the parent sees the socket close.
+		if conn, err := adopt(fd); err == nil {
+			fs.add(o, conn)
+		}
+	}
+}
+
+// mountFUSE makes a mount that is attached to no namespace, and so ends with its last descriptor.
+func mountFUSE() (device, mount int, err error) {
+	if device, err = unix.Open("/dev/fuse", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
+		return -1, -1, fmt.Errorf("open /dev/fuse: %w", err)
+	}
+	fs, err := unix.Fsopen("fuse", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return -1, -1, fmt.Errorf("mount FUSE: %w", err)
+	}
+	defer unix.Close(fs)
+	err = errors.Join(
+		unix.FsconfigSetString(fs, "fd", strconv.Itoa(device)),
+		unix.FsconfigSetString(fs, "rootmode", "40700"),
+		unix.FsconfigSetString(fs, "user_id", strconv.Itoa(os.Getuid())),
+		unix.FsconfigSetString(fs, "group_id", strconv.Itoa(os.Getgid())),
+		unix.FsconfigSetFlag(fs, "allow_other"), // a loop device's I/O comes from kernel threads
+		unix.FsconfigCreate(fs),
+	)
+	if err == nil {
+		mount, err = unix.Fsmount(fs, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOATIME|unix.MOUNT_ATTR_NOEXEC)
+	}
+	if err != nil {
+		return -1, -1, fmt.Errorf("mount FUSE: %w", err)
+	}
+	return device, mount, nil
+}

@@ -1,0 +1,229 @@
+package templatemount
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume/readahead"
+)
+
+const (
+	// maxHint is how many blocks a new mount reads ahead. 64 MiB is over half of what the benchmark's Python workspace shares.
+	maxHint = 64 << 20 / actor.PageSize
+	// leastEviction is the least that is worth evicting. The guests would only read a smaller cache again.
+	leastEviction = 16 << 20
+)
+
+// mount is one template's image, mounted read-only.
+type mount struct {
+	pool     *Pool
+	template actor.Template
+	life     context.Context
+	end      context.CancelFunc
+
+	ready  chan struct{} // closed when the attempt to mount has ended
+	closed chan struct{} // closed when the volume and the image are
+	image  Image         // set before volume is
+	volume atomic.Pointer[volume.Volume]
+
+	reads      atomic.Int64 // in progress
+	evacuation sync.Once
+	hinted     atomic.Bool // set by the first ReadAhead
+	filling    atomic.Bool
+	evicting   atomic.Bool
+	mapped     atomic.Int64 // the bytes that the last eviction had to leave
+
+	noting sync.Mutex
+	first  readahead.Order // guarded by noting: the first maxHint blocks that were read
+
+	shares map[*Share]bool // guarded by pool.mu
+	idle   *time.Timer     // guarded by pool.mu. It runs while there is no share.
+}
+
+func (p *Pool) startMountLocked(t actor.Template) *mount {
+	m := &mount{pool: p, template: t, ready: make(chan struct{}), closed: make(chan struct{}), shares: map[*Share]bool{}}
+	m.life, m.end = context.WithCancel(context.Background())
+	p.mounts[t.Root] = m
+	go m.run()
+	return m
+}
+
+// run mounts the image, and takes it apart again at the end of its life.
+func (m *mount) run() {
+	defer close(m.closed)
+	ready := sync.OnceFunc(func() { close(m.ready) })
+	defer ready()
+	image, err := m.pool.cfg.Open(m.life, m.template)
+	if err != nil {
+		m.retire(err, true)
+		return
+	}
+	m.image = image
+	closeImage := sync.OnceFunc(image.Close)
+	defer closeImage()
+	context.AfterFunc(m.life, closeImage) // which ends a wait for the store
+	v, err := m.pool.cfg.Volumes.AttachReadOnly(device{image, m}, m.template.Disk)
+	if err != nil {
+		m.retire(err, true)
+		return
+	}
+	defer v.Close()
+	v.OnFailure(m.fail)
+	v.ReadNeighbours(iopriority.With(m.life, iopriority.Prefetch), image)
+	m.volume.Store(v)
+	ready()
+	<-m.life.Done()
+}
+
+// device holds back a failed read until nobody can see it fail.
+type device struct {
+	volume.Device
+	mount *mount
+}
+
+func (d device) ReadAt(p []byte, off int64) error {
+	d.mount.reads.Add(1)
+	defer d.mount.reads.Add(-1)
+	d.mount.noteRead(off, len(p))
+	err := d.Device.ReadAt(p, off)
+	if err != nil {
+		d.mount.evacuation.Do(func() { d.mount.evacuate(fmt.Errorf("read %d bytes of the template at %d: %w", len(p), off, err)) })
+	}
+	return err
+}
+
+func (m *mount) noteRead(off int64, size int) {
+	m.noting.Lock()
+	defer m.noting.Unlock()
+	for i := range min(size/actor.PageSize, maxHint-len(m.first)) {
+		m.first = append(m.first, uint32(off/actor.PageSize)+uint32(i))
+	}
+}
+
+// firstReads returns a list that is only ever appended to.
+func (m *mount) firstReads() readahead.Order {
+	m.noting.Lock()
+	defer m.noting.Unlock()
+	return m.first
+}
+
+// readAhead waits for the mount. It ignores errors: a real read will meet them again.
+func (m *mount) readAhead(blocks readahead.Order) {
+	<-m.ready
+	v := m.volume.Load()
+	if v == nil {
+		return
+	}
+	if len(blocks) == 0 {
+		blocks = m.image.Latest()
+	}
+	if len(blocks) > 0 {
+		_ = v.ReadInOrder(iopriority.With(m.life, iopriority.Prefetch), m.image, blocks[:min(len(blocks), maxHint)])
+	}
+}
+
+// evacuate returns when no guest uses the mount any more.
+func (m *mount) evacuate(cause error) {
+	var leaving sync.WaitGroup
+	for share, user := range m.retire(cause, true) {
+		leaving.Go(func() {
+			user.LeaveTemplate(cause)
+			share.Release()
+		})
+	}
+	leaving.Wait()
+}
+
+// fail is for a failure that the kernel has heard of already, which is the death of the volume server.
+func (m *mount) fail(cause error) {
+	for _, user := range m.retire(cause, false) {
+		user.FailIO(cause)
+	}
+}
+
+// retire lets no more guests use the mount, and returns those that do. If the template is to blame, it is not mounted again for a while.
+func (m *mount) retire(cause error, blame bool) map[*Share]User {
+	p := m.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if m.currentLocked() {
+		p.cfg.Log.Warn("actors stop sharing a template's files", "template", m.template.Name, "error", cause)
+		delete(p.mounts, m.template.Root)
+		if blame {
+			p.failed.Add(m.template.Root, time.Now())
+		}
+	}
+	if len(m.shares) == 0 {
+		m.closeLocked()
+	}
+	users := map[*Share]User{}
+	for s := range m.shares {
+		if s.user != nil {
+			users[s] = s.user
+		}
+	}
+	return users
+}
+
+// currentLocked reports whether the mount is the one that new guests of its template get.
+func (m *mount) currentLocked() bool { return m.pool.mounts[m.template.Root] == m }
+
+// closeLocked does not wait for the unmount.
+func (m *mount) closeLocked() {
+	if m.currentLocked() {
+		delete(m.pool.mounts, m.template.Root)
+	}
+	m.idle = nil
+	m.end()
+}
+
+func (m *mount) closeIfIdle() bool {
+	m.pool.mu.Lock()
+	defer m.pool.mu.Unlock()
+	if len(m.shares) > 0 {
+		return false
+	}
+	m.closeLocked()
+	return true
+}
+
+func (m *mount) cached() int64 {
+	if v := m.volume.Load(); v != nil {
+		return v.Cached()
+	}
+	return 0
+}
+
+// refill does nothing if an earlier call is still at work.
+func (m *mount) refill(v *volume.Volume) {
+	if !m.filling.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer m.filling.Store(false)
+		_ = v.RefillCache(iopriority.With(m.life, iopriority.Prefetch), m.image) // a real read will meet the error again
+	}()
+}
+
+// startEviction returns about how many bytes will be freed.
+func (m *mount) startEviction() int64 {
+	freed := m.cached() - m.mapped.Load()
+	if freed < leastEviction {
+		return 0
+	}
+	if m.evicting.CompareAndSwap(false, true) {
+		go func() {
+			defer m.evicting.Store(false)
+			if v := m.volume.Load(); v.EvictCache(m.life, m.image) == nil {
+				m.mapped.Store(v.Cached())
+			}
+		}()
+	}
+	return freed
+}

@@ -1,0 +1,276 @@
+// Package templatemount mounts each template that a node's actors use once, read-only, so that the host caches its files once.
+//
+// An actor's own volume has all of its files, and the template's mount is only a cache. The sentry reads a file from
+// the mount while it is unchanged (patch 0111 in third_party/gvisor). So an actor can always do without the mount.
+//
+// A guest must never see an I/O error, and one actor's read of a damaged page must not harm the others. But the kernel
+// does not say whose read it is. So a read that fails is held back while every user is told to leave the mount. One
+// that is waiting for that read cannot, and is killed, as it would be for a damaged page of its own.
+package templatemount
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume/readahead"
+)
+
+const (
+	// defaultLinger is how long a mount outlives its last user. Nine in ten pauses between an agent's tool calls are under 22 s.
+	defaultLinger = 30 * time.Second
+	// retryAfter is how long a template that has failed is not shared. It gives the store time for a repair.
+	retryAfter = 10 * time.Minute
+	// remembered is how many such templates the pool keeps a note of.
+	remembered = 64
+)
+
+// Image is a template's disk. What is written to it is never saved.
+type Image interface {
+	volume.Device
+	readahead.Source
+	// Latest returns, sorted, the blocks that were read while the template was made.
+	Latest() []uint32
+	// Close fails the reads in progress.
+	Close()
+}
+
+// User is a guest that reads from a mount.
+type User interface {
+	// LeaveTemplate returns once the guest has stopped using the mount, or has been killed.
+	LeaveTemplate(cause error)
+	// FailIO kills the guest, which may have seen an I/O error. It does not wait.
+	FailIO(cause error)
+}
+
+// Config describes a Pool.
+type Config struct {
+	Volumes *volume.Host
+	Open    func(context.Context, actor.Template) (Image, error)
+	Log     *slog.Logger
+	Linger  time.Duration // zero for the default
+}
+
+// Pool is a node's mounts of templates. A nil Pool shares nothing.
+type Pool struct {
+	cfg    Config
+	failed *simplelru.LRU[actor.Root, time.Time] // guarded by mu: when each template last failed
+
+	mu     sync.Mutex
+	mounts map[actor.Root]*mount // guarded by mu. Nil once closed.
+}
+
+// NewPool mounts nothing yet.
+func NewPool(cfg Config) *Pool {
+	cfg.Linger = cmp.Or(cfg.Linger, defaultLinger)
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	p := &Pool{cfg: cfg, mounts: map[actor.Root]*mount{}}
+	p.failed, _ = simplelru.NewLRU[actor.Root, time.Time](remembered, nil) // fails only for a size of zero
+	return p
+}
+
+// Share is one guest's claim on a mount. A nil Share is no claim.
+type Share struct {
+	mount *mount
+	user  User // guarded by Pool.mu. It is set once Root has given out the mount.
+}
+
+// Join starts to mount a template, unless it is mounted. It returns nil if the template is not to be shared.
+func (p *Pool) Join(t actor.Template) *Share {
+	if p == nil {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	failedAt, failed := p.failed.Get(t.Root)
+	if p.mounts == nil || failed && time.Since(failedAt) < retryAfter {
+		return nil
+	}
+	m := p.mounts[t.Root]
+	if m == nil {
+		m = p.startMountLocked(t)
+	}
+	if m.idle != nil {
+		m.idle.Stop()
+		m.idle = nil
+	}
+	s := &Share{mount: m}
+	m.shares[s] = true
+	return s
+}
+
+// Root waits for the mount, and returns the folder that the guest sees as /. It stays open until Release.
+// If the mount has failed, or ctx ends first, Root releases the share and returns nil.
+func (s *Share) Root(ctx context.Context, user User) *os.File {
+	if s == nil {
+		return nil
+	}
+	m := s.mount
+	select {
+	case <-m.ready:
+	case <-ctx.Done():
+	}
+	if v := m.volume.Load(); v != nil && v.Err() == nil {
+		m.pool.mu.Lock()
+		usable := m.shares[s] && m.currentLocked()
+		if usable {
+			s.user = user
+		}
+		m.pool.mu.Unlock()
+		if usable {
+			return v.Root
+		}
+	}
+	s.Release()
+	return nil
+}
+
+// Release comes once the guest has left the mount, or has been killed. It may be called again.
+func (s *Share) Release() {
+	if s == nil {
+		return
+	}
+	m := s.mount
+	m.pool.mu.Lock()
+	defer m.pool.mu.Unlock()
+	if !m.shares[s] {
+		return
+	}
+	delete(m.shares, s)
+	if len(m.shares) > 0 {
+		return
+	}
+	// A sandbox cannot die while it waits for a folder's block. Only closing the mount ends that read.
+	if !m.currentLocked() || m.reads.Load() > 0 {
+		m.closeLocked()
+		return
+	}
+	var timer *time.Timer
+	timer = time.AfterFunc(m.pool.cfg.Linger, func() {
+		m.pool.mu.Lock()
+		defer m.pool.mu.Unlock()
+		if m.idle == timer {
+			m.closeLocked()
+		}
+	})
+	m.idle = timer
+}
+
+// inUse returns the volume that the guest reads from, if any.
+func (s *Share) inUse() *volume.Volume {
+	if s == nil {
+		return nil
+	}
+	s.mount.pool.mu.Lock()
+	defer s.mount.pool.mu.Unlock()
+	if !s.mount.shares[s] || s.user == nil {
+		return nil
+	}
+	return s.mount.volume.Load()
+}
+
+// Err is like that of a Volume: the guest's output that was made before a nil Err saw no I/O error on the mount.
+func (s *Share) Err() error {
+	if v := s.inUse(); v != nil {
+		return v.Err()
+	}
+	return nil
+}
+
+// Cached returns the bytes of the mount that the host has cached, for all of its users together.
+func (s *Share) Cached() int64 {
+	if v := s.inUse(); v != nil {
+		return v.Cached()
+	}
+	return 0
+}
+
+// Reading reports whether a read of the mount is in progress, for any of its users.
+func (s *Share) Reading() bool { return s != nil && s.mount.reads.Load() > 0 }
+
+// Refill starts to read again the pages that the kernel has evicted by itself. They are then charged to the node.
+func (s *Share) Refill() {
+	if v := s.inUse(); v != nil {
+		s.mount.refill(v)
+	}
+}
+
+// Hint returns what to keep in the guest's checkpoint for ReadAhead: the blocks that the mount was first asked for.
+// The guest's own record of the blocks that it uses lacks those, since it does not read them from its own disk.
+func (s *Share) Hint() []byte {
+	if s.inUse() == nil {
+		return nil
+	}
+	return s.mount.firstReads().Encode()
+}
+
+// ReadAhead starts to read the blocks of an earlier Hint, unless another guest has done so for this mount.
+// With no hint, it reads those that a warm template read as it booted.
+func (s *Share) ReadAhead(hint []byte) {
+	if s != nil && s.mount.hinted.CompareAndSwap(false, true) {
+		go s.mount.readAhead(readahead.DecodeOrder(hint, maxHint))
+	}
+}
+
+func (p *Pool) list() []*mount {
+	if p == nil {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Collect(maps.Values(p.mounts))
+}
+
+// Cached returns the bytes of all mounts that the host has cached.
+func (p *Pool) Cached() (sum int64) {
+	for _, m := range p.list() {
+		sum += m.cached()
+	}
+	return sum
+}
+
+// Shrink starts to give back cached pages until at most limit bytes are left. Mounts that have no user go first, and
+// then the caches of the others, the largest first. The pages that guests have mapped stay.
+func (p *Pool) Shrink(limit int64) {
+	excess := p.Cached() - limit
+	if excess <= 0 {
+		return
+	}
+	mounts := p.list()
+	for _, m := range mounts {
+		if bytes := m.cached(); excess > 0 && m.closeIfIdle() {
+			excess -= bytes
+		}
+	}
+	mounts = p.list()
+	slices.SortFunc(mounts, func(a, b *mount) int { return cmp.Compare(b.cached(), a.cached()) })
+	for _, m := range mounts {
+		if excess > 0 {
+			excess -= m.startEviction()
+		}
+	}
+}
+
+// Close unmounts every template. It comes after the last guest has been closed.
+func (p *Pool) Close() error {
+	p.mu.Lock()
+	mounts := slices.Collect(maps.Values(p.mounts))
+	for _, m := range mounts {
+		m.closeLocked()
+	}
+	p.mounts = nil
+	p.mu.Unlock()
+	for _, m := range mounts {
+		<-m.closed
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package unpack
+
+import (
+	"archive/tar"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/support/tarstream"
+)
+
+// addEssentials adds what a container runtime would provide, and images therefore lack.
+func (u *unpacker) addEssentials() error {
+	now := time.Now()
+	for _, name := range []string{"/dev", "/etc", "/proc", "/sys", "/tmp"} {
+		if err := u.add(&tar.Header{Typeflag: tar.TypeDir, Name: tarstream.IfMissing(name), Mode: 0o755, ModTime: now}, nil); err != nil {
+			return err
+		}
+	}
+	tmp, err := u.open("/tmp", unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return explain("/tmp", err)
+	}
+	defer unix.Close(tmp)
+	if err := unix.Fchmod(tmp, 0o1777); err != nil {
+		return explain("/tmp", err)
+	}
+
+	write := func(name, text string) error {
+		return u.add(&tar.Header{Typeflag: tar.TypeReg, Name: name, Mode: 0o644, Size: int64(len(text)), ModTime: now}, strings.NewReader(text))
+	}
+	if hosts := u.readText("/etc/hosts"); !slices.Contains(strings.Fields(hosts), "localhost") {
+		if err := write("/etc/hosts", "127.0.0.1\tlocalhost\n"+hosts); err != nil {
+			return err
+		}
+	}
+	return write("/etc/resolv.conf", "nameserver "+network.HostIP.String()+"\n")
+}
+
+// readText returns the start of a regular file, or nothing.
+func (t tree) readText(name string) string {
+	fd, err := t.open(name, unix.O_RDONLY|unix.O_NONBLOCK) // it may be a FIFO
+	if err != nil {
+		return ""
+	}
+	f := os.NewFile(uintptr(fd), name)
+	defer f.Close()
+	if info, err := f.Stat(); err != nil || !info.Mode().IsRegular() {
+		return ""
+	}
+	text, _ := io.ReadAll(io.LimitReader(f, 16<<20))
+	return string(text)
+}

@@ -1,0 +1,326 @@
+package cache
+
+import (
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/support/diskroom"
+	"github.com/torpor-dev/torpor/internal/support/pagecache"
+)
+
+const (
+	blockSize = 4096
+	// maxWaiting bounds the memory that waits on a slow disk. Further writes are skipped.
+	maxWaiting = 128 << 20
+)
+
+// Disk keeps a sparse file for each pack, with the parts that this node has
+// read or written at their own offsets.
+//
+// It never syncs, and its record of which parts those are is only a hint, in RAM. Whoever
+// reads it checks each frame, so a hole, a torn write and a rotten block are all just
+// misses, and a restart has nothing to recover.
+type Disk struct {
+	dir     string
+	most    int64
+	limit   atomic.Int64 // most, or less while the file system is short of room
+	lent    atomic.Int64 // see Lend
+	warm    *pagecache.Budget
+	log     *slog.Logger
+	waiting atomic.Int64 // bytes
+	warned  atomic.Int64 // when, in Unix seconds
+
+	mu     sync.Mutex // taken after File.mu
+	files  *simplelru.LRU[actor.PackID, *File]
+	owners map[actor.UID]map[actor.PackID]*File
+	bytes  int64 // the sum of the files' sizes
+}
+
+// File is the cache's copy of one pack. Once the pack is removed, writes to it do nothing.
+type File struct {
+	disk *Disk
+	id   actor.PackID
+	warm *pagecache.File
+	size int64 // guarded by Disk.mu
+	gone bool  // guarded by Disk.mu
+	// written has a bit for each block that this run has written to. An old file may have others.
+	written big.Int // guarded by Disk.mu
+	old     bool    // guarded by Disk.mu
+
+	mu sync.Mutex // held while the file is written or removed
+}
+
+// OpenDisk returns a cache of at most limit bytes, with what an earlier run left in dir.
+func OpenDisk(dir string, limit int64, warm *pagecache.Budget, log *slog.Logger) *Disk {
+	d := &Disk{dir: dir, most: limit, warm: warm, log: log, owners: map[actor.UID]map[actor.PackID]*File{}}
+	d.limit.Store(limit)
+	d.files = newLRU(func(id actor.PackID, f *File) {
+		d.bytes -= f.size
+		f.gone = true
+		f.warm.Gone()
+		if delete(d.owners[id.Owner], id); len(d.owners[id.Owner]) == 0 {
+			delete(d.owners, id.Owner)
+		}
+	})
+	entries, _ := os.ReadDir(dir) // a missing folder is made by the first write
+	var found []fs.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			found = append(found, info)
+		}
+	}
+	slices.SortFunc(found, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
+	for _, info := range found {
+		if id, ok := parseName(info.Name()); ok && info.Mode().IsRegular() {
+			f := d.File(id)
+			f.old = true
+			d.resize(f, func(int64) int64 { return allocated(info) })
+		} else {
+			d.warn(os.RemoveAll(filepath.Join(dir, info.Name())))
+		}
+	}
+	d.shrinkTo(limit)
+	return d
+}
+
+func fileName(id actor.PackID) string { return fmt.Sprintf("%s-%d-%d", id.Owner, id.Fence, id.N) }
+
+func parseName(name string) (id actor.PackID, ok bool) {
+	owner, rest, _ := strings.Cut(name, "-")
+	_, err := fmt.Sscanf(rest, "%d-%d", &id.Fence, &id.N)
+	return id, err == nil && id.Owner.UnmarshalText([]byte(owner)) == nil && fileName(id) == name
+}
+
+func (d *Disk) path(id actor.PackID) string { return filepath.Join(d.dir, fileName(id)) }
+
+// allocated is what a file costs: its blocks, and one more for its name and inode.
+func allocated(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Blocks*512 + blockSize }
+
+// Lacks reports whether some of the n bytes at off in a pack are known not to be cached. It does no I/O.
+func (d *Disk) Lacks(id actor.PackID, off, n int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f, ok := d.files.Peek(id)
+	for block := off / blockSize; ok && !f.old && block*blockSize < off+n; block++ {
+		ok = f.written.Bit(block) == 1
+	}
+	return !ok
+}
+
+// Read returns the n bytes at off in a pack's file, unchecked, or nil.
+func (d *Disk) Read(id actor.PackID, off, n int) []byte {
+	d.mu.Lock()
+	f, ok := d.files.Get(id)
+	ok = ok && f.size > blockSize
+	d.mu.Unlock()
+	if !ok {
+		return nil
+	}
+	file, err := pagecache.Open(d.path(id), os.O_RDONLY)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	pagecache.NoReadAhead(file)
+	defer f.warm.Used(int64(off), int64(n))
+	data := make([]byte, n)
+	if got, _ := file.ReadAt(data, int64(off)); got == 0 {
+		return nil
+	}
+	return data
+}
+
+// File returns a handle for writing. Take it before fetching what to write, so
+// that a Drop in between is not undone.
+func (d *Disk) File(id actor.PackID) *File {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f, ok := d.files.Get(id)
+	if ok {
+		return f
+	}
+	if d.Off() {
+		return &File{disk: d, id: id, gone: true}
+	}
+	f = &File{disk: d, id: id, warm: d.warm.Track(func() {
+		if file, err := os.Open(d.path(id)); err == nil {
+			pagecache.Drop(file)
+			file.Close()
+		}
+	})}
+	d.files.Add(id, f)
+	if d.owners[id.Owner] == nil {
+		d.owners[id.Owner] = map[actor.PackID]*File{}
+	}
+	d.owners[id.Owner][id] = f
+	return f
+}
+
+// Off reports whether the cache can hold nothing at all.
+func (d *Disk) Off() bool { return d.limit.Load() <= 0 }
+
+// Write keeps data at off, if it can.
+func (f *File) Write(off int, data []byte) {
+	d := f.disk
+	room := int64(len(data)) + 3*blockSize
+	defer d.waiting.Add(-room)
+	if d.waiting.Add(room) > maxWaiting || room > d.limit.Load() || !d.resize(f, func(n int64) int64 { return n + room }) {
+		return
+	}
+	d.shrinkTo(d.limit.Load())
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !d.resize(f, func(n int64) int64 { return n }) {
+		return
+	}
+	grew, err := f.write(off, data)
+	d.warn(err)
+	d.resize(f, func(n int64) int64 {
+		for block := off / blockSize; block*blockSize < off+len(data); block++ {
+			f.written.SetBit(&f.written, block, 1)
+		}
+		return n - room + grew
+	})
+	f.warm.Used(int64(off), int64(len(data)))
+}
+
+func (f *File) write(off int, data []byte) (grew int64, err error) {
+	path := f.disk.path(f.id)
+	var before int64
+	if info, err := os.Stat(path); err == nil {
+		before = allocated(info)
+	} else if err := os.MkdirAll(f.disk.dir, 0o700); err != nil {
+		return 0, err
+	}
+	file, err := pagecache.Open(path, os.O_WRONLY|os.O_CREATE)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	_, err = file.WriteAt(data, int64(off))
+	if info, statErr := file.Stat(); statErr == nil {
+		grew = allocated(info) - before
+	}
+	return grew, err
+}
+
+// resize changes what f counts for, and reports whether it is still in the cache.
+func (d *Disk) resize(f *File, to func(int64) int64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if f.gone {
+		return false
+	}
+	size := max(to(f.size), 0)
+	d.bytes += size - f.size
+	f.size = size
+	return true
+}
+
+func (d *Disk) shrinkTo(limit int64) {
+	for {
+		d.mu.Lock()
+		_, oldest, ok := d.files.GetOldest()
+		over := d.bytes > limit
+		d.mu.Unlock()
+		if !ok || !over {
+			return
+		}
+		oldest.remove()
+	}
+}
+
+// remove unlinks before it unlists, so that it cannot take a later File's bytes with it.
+func (f *File) remove() {
+	d := f.disk
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !d.resize(f, func(n int64) int64 { return n }) {
+		return
+	}
+	if err := os.Remove(d.path(f.id)); !os.IsNotExist(err) {
+		d.warn(err)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.files.Remove(f.id)
+}
+
+// Drop removes those of owner's packs that pass a test.
+func (d *Disk) Drop(owner actor.UID, test func(actor.PackID) bool) {
+	var doomed []*File
+	d.mu.Lock()
+	for id, f := range d.owners[owner] {
+		if test(id) {
+			doomed = append(doomed, f)
+		}
+	}
+	d.mu.Unlock()
+	for _, f := range doomed {
+		f.remove()
+	}
+}
+
+// Yield gives n bytes back to the file system, for a use that matters more.
+func (d *Disk) Yield(n int64) { d.shrinkTo(max(d.Bytes()-n, 0)) }
+
+// Lend says how many bytes of the cache's bound something else is using. It takes effect at the next Fit.
+func (d *Disk) Lend(bytes int64) { d.lent.Store(bytes) }
+
+// Fit bounds the cache, until the next call, so that it leaves room for a store or a registry on the same file system.
+func (d *Disk) Fit() {
+	disk, err := diskroom.Of(filepath.Dir(d.dir))
+	if err != nil {
+		return
+	}
+	limit := max(0, min(d.most-d.lent.Load(), d.Bytes()+disk.ForCache()))
+	d.limit.Store(limit)
+	d.shrinkTo(limit)
+}
+
+// Owners returns the highest fence among the packs of each owner that pick chooses.
+func (d *Disk) Owners(pick func(actor.UID) bool) map[actor.UID]actor.Fence {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	fences := map[actor.UID]actor.Fence{}
+	for owner, files := range d.owners {
+		if pick(owner) {
+			for id := range files {
+				fences[owner] = max(fences[owner], id.Fence)
+			}
+		}
+	}
+	return fences
+}
+
+// Bytes returns how much disk the cache takes.
+func (d *Disk) Bytes() int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.bytes
+}
+
+// warn logs an error, at most once a minute.
+func (d *Disk) warn(err error) {
+	if err == nil {
+		return
+	}
+	now, last := time.Now().Unix(), d.warned.Load()
+	if now-last >= 60 && d.warned.CompareAndSwap(last, now) {
+		d.log.Warn("the disk cache is failing; reads will go to the store", "dir", d.dir, "error", err)
+	}
+}

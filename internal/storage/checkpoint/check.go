@@ -1,0 +1,100 @@
+package checkpoint
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/cache"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/fetch"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+)
+
+// uncached opens a checkpoint so that every read goes to the store.
+func uncached(ctx context.Context, st store.Store, key *Key, root actor.Root) (*snapshot, error) {
+	reader := fetch.NewReader(st, key, cache.NewRAM(0), cache.OpenDisk("", 0, nil, slog.Default()))
+	s, err := readSnapshot(ctx, reader, root.Pack.Owner, root)
+	if err != nil {
+		return nil, fmt.Errorf("read the manifest: %w", err)
+	}
+	return s, nil
+}
+
+// Packs lists every pack that a checkpoint names, its template's too. The manifest's own comes last.
+// If that one is gone, the error wraps store.ErrNotFound as well as actor.ErrDamaged.
+func Packs(ctx context.Context, st store.Store, key *Key, root actor.Root) ([]actor.PackID, error) {
+	s, err := uncached(ctx, st, key, root)
+	if err != nil {
+		return nil, err
+	}
+	return s.packs(), nil
+}
+
+// Packs is the function of that name, from the node's cache if that has the checkpoint. It does not add it, or it would count as Cached.
+func (e *Engine) Packs(ctx context.Context, root actor.Root) ([]actor.PackID, error) {
+	if !e.Cached(root) {
+		return Packs(ctx, e.reader.Store, e.reader.Key, root)
+	}
+	s, err := readSnapshot(ctx, e.reader, root.Pack.Owner, root)
+	if err != nil {
+		return nil, fmt.Errorf("read the manifest: %w", err)
+	}
+	return s.packs(), nil
+}
+
+func (s *snapshot) packs() []actor.PackID {
+	ids := make([]actor.PackID, len(s.index.Packs))
+	for i, p := range s.index.Packs {
+		ids[i] = p.ID
+	}
+	return ids
+}
+
+// Verify reads all of a checkpoint from the store, and checks every checksum, and the table of live bytes.
+func Verify(ctx context.Context, st store.Store, key *Key, root actor.Root) error {
+	return verify(ctx, st, key, root, false)
+}
+
+// VerifyOwn is Verify, but for the pages that are in a template's packs.
+func VerifyOwn(ctx context.Context, st store.Store, key *Key, root actor.Root) error {
+	return verify(ctx, st, key, root, true)
+}
+
+func verify(ctx context.Context, st store.Store, key *Key, root actor.Root, ownOnly bool) error {
+	s, err := uncached(ctx, st, key, root)
+	if err != nil {
+		return err
+	}
+	if err := s.readLeaves(ctx, slices.Concat(s.index.Branches[:]...)); err != nil {
+		return fmt.Errorf("read the index: %w", err)
+	}
+	for space := range index.Spaces {
+		for branches := range slices.Chunk(s.index.Branches[space], 128) {
+			pages := slices.DeleteFunc(storedPages(branches), func(n uint32) bool {
+				loc, _ := s.index.Get(space, n)
+				return ownOnly && !s.own(loc.Place)
+			})
+			if err := s.readPages(ctx, space, pages, forCopy, func([]page) error { return nil }); err != nil {
+				return err
+			}
+		}
+	}
+	return s.index.CheckLive()
+}
+
+func storedPages(branches []*index.Branch) (pages []uint32) {
+	for _, b := range branches {
+		for i := range b.Pages.All() {
+			pages = append(pages, b.Group*pageset.Group+i)
+		}
+	}
+	return pages
+}
+
+// CheckPack checks a whole pack on its own, and returns the name in its header. An error wraps actor.ErrDamaged.
+func CheckPack(data []byte) (actor.PackID, error) { return pack.Check(data) }

@@ -1,0 +1,288 @@
+package checkpoint
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/fetch"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
+)
+
+// Compaction copies pages that have not changed into a save's packs, for two
+// ends. Layout gathers what a wake reads, so that it takes few requests.
+// Cleaning empties packs that are mostly dead, so that they can be deleted.
+// Neither touches a template's packs, and neither can fail a save: what cannot
+// be read stays where it is. journal/compaction.md has the measurements.
+const (
+	// A request that brings fewer useful bytes than this is worth saving.
+	smallRead     = 512 << 10
+	smallLeafRead = 32 << 10
+	// maxCredit bounds what can be saved up for each end.
+	maxCredit = 3 * pack.Size
+	// readPatience bounds the wait for a window of pages to copy, and copyPatience all the copying.
+	readPatience = time.Second
+	copyPatience = 10 * time.Second
+)
+
+// credit is how many bytes compaction may copy.
+type credit struct{ layout, clean int64 }
+
+// allowance is what a save may store beyond the pages that changed. The aim is
+// 1.5 times what the guest meant to change, plus 1 MiB, and a real guest's
+// interpreter and file system dirty a fifth more than it meant to.
+func allowance(changed int64) int64 { return changed*3/10 + 640<<10 }
+
+// earn leaves to later saves what this one did not use of its allowance. overhead
+// is what it stored that was neither the guest's changes nor copies.
+func (c *credit) earn(changed, overhead int64) {
+	income := max(allowance(changed)-overhead, changed/5+128<<10)
+	clean := min(income*2/3, maxCredit-c.clean)
+	layout := min(income-clean, maxCredit-c.layout)
+	c.layout, c.clean = c.layout+layout, min(c.clean+income-layout, maxCredit)
+}
+
+type compaction struct {
+	*save
+	deadline time.Time // when to stop reading
+}
+
+func (s *save) compact() error {
+	c := compaction{s, time.Now().Add(copyPatience)}
+	if deadline, ok := s.ctx.Deadline(); ok && time.Until(deadline)/2 < copyPatience {
+		c.deadline = time.Now().Add(time.Until(deadline) / 2)
+	}
+	c.gatherLeaves()
+	for _, space := range []index.Space{index.Disk, index.Memory} {
+		if err := c.gather(space); err != nil {
+			return err
+		}
+	}
+	return c.clean()
+}
+
+// try runs a read that the save can do without.
+func (c *compaction) try(read func(context.Context) error) {
+	patience := min(readPatience, time.Until(c.deadline))
+	if patience <= 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(iopriority.With(c.ctx, iopriority.Background), patience)
+	defer cancel()
+	err := read(ctx)
+	if err != nil && c.ctx.Err() == nil {
+		c.im.engine.log.Warn("compaction left behind what it could not read", "owner", c.parent.owner, "error", err)
+	}
+	if err != nil && !final(err) {
+		c.deadline = time.Now() // the store is in trouble; do not add to it
+	}
+}
+
+// gatherLeaves rewrites the hot leaves of any pack that has only a few.
+func (c *compaction) gatherLeaves() {
+	hot := c.parent.hotLeaves([guestSpaces][]uint32{c.child.used[index.Memory].Predict(), c.child.used[index.Disk].Predict()})
+	inPack := map[uint32]int{}
+	for space := range index.Spaces {
+		hot[space] = slices.DeleteFunc(slices.Clone(hot[space]), func(b *index.Branch) bool {
+			return b.Leaf() == nil || c.edit.Rewrites(space, b.Group) || !c.parent.own(b.Place)
+		})
+		for _, b := range hot[space] {
+			inPack[b.Place.Serial] += int(b.Place.Length)
+		}
+	}
+	for space := range index.Spaces {
+		for _, b := range hot[space] {
+			if inPack[b.Place.Serial] < smallLeafRead {
+				c.edit.Rewrite(space, b.Group)
+			}
+		}
+	}
+}
+
+// gather plans the next wake's reads, and copies the pages of those that bring the least.
+func (c *compaction) gather(space index.Space) error {
+	pages := slices.DeleteFunc(c.child.used[space].Stable(), func(n uint32) bool { return c.edit.Changed(space, n) })
+	wants, frames, err := c.parent.locate(space, pages)
+	if err != nil {
+		return nil
+	}
+	wants = slices.DeleteFunc(wants, func(w fetch.Want) bool { return !c.parent.movable(w.Pack) })
+	type read struct {
+		useful int64
+		pages  []uint32
+	}
+	var poor []read
+	for _, span := range fetch.Neighbours(wants) {
+		var r read
+		for _, w := range span {
+			f := frames[w.Tag]
+			r.useful += f.loc.Weight() * int64(len(f.pages))
+			r.pages = append(r.pages, f.pages...)
+		}
+		_, length := span.Bounds()
+		if r.useful < int64(length)/2 || r.useful < smallRead && len(r.pages)*pageSize < 2*smallRead {
+			poor = append(poor, r)
+		}
+	}
+	if len(poor) < 2 {
+		return nil
+	}
+	slices.SortStableFunc(poor, func(a, b read) int { return cmp.Compare(a.useful, b.useful) })
+	pages = nil
+	room := min(c.child.credit.layout, pack.Size, allowance(c.changed)) // so that no one save is large
+	for _, r := range poor {
+		if room -= r.useful; room < 0 {
+			break
+		}
+		c.child.credit.layout -= r.useful
+		pages = append(pages, r.pages...)
+	}
+	slices.Sort(pages)
+	return c.copyPages(space, pages)
+}
+
+// clean copies all that lives in the packs that overLimit, toFreeRoom or toMerge picks.
+func (c *compaction) clean() error {
+	old, added := c.edit.Packs()
+	old = slices.DeleteFunc(slices.Clone(old), func(p index.Pack) bool { return !c.parent.movable(p.ID) || p.Live == 0 })
+	// A pin keeps what was inherited, so to copy that frees nothing. It is only worth credit.
+	own := slices.DeleteFunc(slices.Clone(old), func(p index.Pack) bool { return p.ID.Owner != c.parent.owner })
+	victims, cost := overLimit(own, added)
+	if len(victims) == 0 {
+		victims, cost = c.toFreeRoom(own, added)
+	}
+	if len(victims) == 0 {
+		victims, cost = toMerge(old, added, c.child.credit.clean)
+	}
+	if len(victims) == 0 {
+		return nil
+	}
+	c.child.credit.clean = max(c.child.credit.clean-cost, 0)
+	var filter index.Filter
+	for serial := range victims {
+		filter.Add(serial)
+	}
+	var suspects [index.Spaces][]*index.Branch
+	for space := range index.Spaces {
+		for _, b := range c.parent.index.Branches[space] {
+			if b.Packs&filter != 0 || victims[b.Place.Serial] {
+				suspects[space] = append(suspects[space], b)
+			}
+		}
+	}
+	c.try(func(ctx context.Context) error { return c.parent.readLeaves(ctx, slices.Concat(suspects[:]...)) })
+	if cost >= pack.Size/2 {
+		c.out.seal() // what has lived this long will outlive the fresh pages, so keep them apart
+	}
+	for space := range index.Spaces {
+		var pages []uint32
+		for _, b := range suspects[space] {
+			if b.Leaf() == nil {
+				continue
+			}
+			if victims[b.Place.Serial] {
+				c.edit.Rewrite(space, b.Group)
+			}
+			for i := range b.Leaf().In(func(serial uint32) bool { return victims[serial] }) {
+				if n := b.Group*pageset.Group + i; !c.edit.Changed(space, n) {
+					pages = append(pages, n)
+				}
+			}
+		}
+		cold := pages
+		if space < guestSpaces {
+			cold = without(pages, c.child.used[space].Stable())
+		}
+		for _, pages := range [][]uint32{without(pages, cold), cold} {
+			if err := c.copyPages(space, pages); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// overLimit picks packs to empty from old whatever it costs, to keep the store within twice the live bytes. It says how many they have.
+func overLimit(old, added []index.Pack) (victims map[uint32]bool, cost int64) {
+	victims = map[uint32]bool{}
+	size, live := totals(old, added)
+	// An old actor stays at this limit, so that of a large one leaves room for its template. Any lower, and it would store too much each time.
+	limit := min(live*19/10, live*7/4+4*pack.Size)
+	if size <= limit {
+		return nil, 0
+	}
+	slices.SortStableFunc(old, emptiestFirst)
+	for _, p := range old {
+		if size <= limit && (size <= limit-live/5 || cost+p.Live > pack.Size) {
+			break
+		}
+		victims[p.Serial] = true
+		cost, size = cost+p.Live, size-p.Size+p.Live
+	}
+	return victims, cost
+}
+
+// toMerge is overLimit for what credit allows. It keeps the number of packs near what the live bytes need, by merging
+// the smallest. One joins only those that together are about its size, so that the same bytes are not copied over and over.
+func toMerge(old, added []index.Pack, credit int64) (victims map[uint32]bool, cost int64) {
+	victims = map[uint32]bool{}
+	_, live := totals(old, added)
+	needed := int(live/pack.Size) + 1
+	if len(old)+len(added) <= needed+max(needed/5, 3) {
+		return nil, 0
+	}
+	const batch = 2*pack.Size - pack.Size/8 // leaves room for the index in the last pack
+	slices.SortStableFunc(old, func(a, b index.Pack) int { return cmp.Compare(a.Live, b.Live) })
+	for _, p := range old {
+		if p.Live > pack.Size/2 || cost+p.Live > batch || len(victims) >= 2 && p.Live > max(2*cost, 64<<10) {
+			break
+		}
+		victims[p.Serial] = true
+		cost += p.Live
+	}
+	if len(victims) < 2 || cost > credit {
+		return nil, 0
+	}
+	return victims, cost
+}
+
+// emptiestFirst orders packs by the share of their bytes that is live.
+func emptiestFirst(a, b index.Pack) int { return cmp.Compare(a.Live*b.Size, b.Live*a.Size) }
+
+func totals(old, added []index.Pack) (size, live int64) {
+	for _, p := range slices.Concat(old, added) {
+		size, live = size+p.Size, live+p.Live
+	}
+	return size, live
+}
+
+// copyPages writes again as many of the parent's sorted pages as it can read. It fails only if the save has.
+//
+// Preconditions: their leaves have been read.
+func (c *compaction) copyPages(space index.Space, pages []uint32) error {
+	for part := range slices.Chunk(pages, 2*window) {
+		var mu sync.Mutex
+		got := map[uint32][]byte{}
+		c.try(func(ctx context.Context) error {
+			return c.parent.readPages(ctx, space, part, forCopy, func(batch []page) error {
+				mu.Lock()
+				defer mu.Unlock()
+				for _, p := range batch {
+					got[p.n] = p.data
+				}
+				return nil
+			})
+		})
+		err := c.out.write(space, slices.Sorted(maps.Keys(got)), func(n uint32) ([]byte, error) { return got[n], nil })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+// Package checkpoint saves and loads an actor's state by the page.
+//
+// An Image is a checkpoint, its parent, with two layers of changes over it:
+// those in the Cut that is being saved, and those made since. A read looks
+// through them from the top. Save writes the cut's pages into new packs, with
+// the leaves of the index that changed and a manifest. Committed makes that
+// the parent; a failure folds the cut back into the top layer.
+//
+// The packages below this one each do a part, and know nothing of images:
+//
+//	pack     packs and frames        fetch    reads through the caches
+//	index    pages to frames         cache    RAM and disk
+//	ledger   request ids, answers    overlay  unsaved pages
+//	workset  what a wake will touch
+//
+// docs/format.md describes the stored bytes.
+package checkpoint
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/cache"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/fetch"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/overlay"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/support/pagecache"
+	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
+)
+
+// ErrClosed is the error of any use of an image after it, or its engine, was closed.
+var ErrClosed = errors.New("the image is closed")
+
+const defaultMemory = 256 << 20
+
+// Key is what a cluster's packs are encrypted with.
+type Key = pack.Key
+
+// Config is the same for all the actors of a node.
+type Config struct {
+	Store      store.Store
+	Key        *Key
+	Dir        string // for the disk cache, and for unsaved pages that spill
+	CacheBytes int64  // bounds the disk cache; with 0 there is none
+	// MemoryBytes bounds what the engine keeps in RAM: half for cached frames, and
+	// half for unsaved pages. The default is 256 MiB.
+	MemoryBytes int64
+	// WarmBytes bounds what the kernel keeps in RAM of the files in Dir. The default is 256 MiB.
+	WarmBytes int64
+	Log       *slog.Logger
+	// Local, if set, reports whether the store keeps a pack on this machine's disk.
+	Local func(actor.PackID) bool
+	// LocalIsWarm says that such a pack stays in the kernel's cache once it is put. The disk cache then takes only the manifest of a large one.
+	LocalIsWarm bool
+}
+
+// Engine opens checkpoints, through the node's caches.
+type Engine struct {
+	reader   *fetch.Reader
+	unsaved  *overlay.Pool
+	ramLimit int64
+	near     func(actor.PackID) bool // reports whether the store's copy of a pack is as quick as a cached one
+	log      *slog.Logger
+	stored   atomic.Int64
+	copied   atomic.Int64
+	retrying retryTurn
+
+	life context.Context
+	end  context.CancelCauseFunc
+}
+
+// NewEngine takes up the disk cache that an earlier run left in cfg.Dir. Only one engine may use that folder.
+func NewEngine(cfg Config) (*Engine, error) {
+	if cfg.Store == nil || cfg.Key == nil || cfg.Dir == "" {
+		return nil, errors.New("a checkpoint engine needs a store, a key and a folder")
+	}
+	log := cmp.Or(cfg.Log, slog.Default())
+	half := cmp.Or(cfg.MemoryBytes, defaultMemory) / 2
+	spill := filepath.Join(cfg.Dir, "spill")
+	if err := errors.Join(os.RemoveAll(spill), os.MkdirAll(spill, 0o700)); err != nil {
+		log.Warn("unsaved pages have nowhere to spill", "error", err)
+	}
+	warm := &pagecache.Budget{Limit: cmp.Or(cfg.WarmBytes, defaultMemory)}
+	disk := cache.OpenDisk(filepath.Join(cfg.Dir, "packs"), cfg.CacheBytes, warm, log)
+	e := &Engine{
+		reader:   fetch.NewReader(cfg.Store, cfg.Key, cache.NewRAM(half), disk),
+		unsaved:  &overlay.Pool{Dir: spill, Limit: half, Warm: warm, Yield: disk.Yield, Log: log},
+		ramLimit: half,
+		near:     func(id actor.PackID) bool { return cfg.LocalIsWarm && cfg.Local(id) },
+		log:      log,
+	}
+	e.reader.Local = cfg.Local
+	e.life, e.end = context.WithCancelCause(context.Background())
+	return e, nil
+}
+
+// Close fails the reads and saves of every image, and finishes writing the disk cache.
+func (e *Engine) Close() error {
+	e.end(ErrClosed)
+	e.reader.Close()
+	return nil
+}
+
+// Open returns a copy-on-write clone of a checkpoint, which may be a template's or
+// the zero Root. It reads the manifest only, and starts to prefetch index, disk and kernel state.
+// It waits out an unreachable store until ctx ends.
+func (e *Engine) Open(ctx context.Context, owner actor.UID, from actor.Root) (*Image, error) {
+	ctx, cancel := until(ctx, e.life)
+	defer cancel()
+	for wait := minWait; ; wait = min(2*wait, maxWait) {
+		parent, err := readSnapshot(ctx, e.reader, owner, from)
+		if err == nil {
+			return newImage(tracing.ScopeOf(ctx).In(e.life), e, parent), nil
+		}
+		if !final(err) {
+			if err = pause(ctx, wait, err); err == nil {
+				continue
+			}
+		}
+		return nil, fmt.Errorf("open the checkpoint in pack %v: %w", from.Pack, err)
+	}
+}
+
+// Cached reports whether this node's disk cache holds the checkpoint: that is,
+// whether it was saved or opened here, and its manifest has not been evicted since.
+func (e *Engine) Cached(root actor.Root) bool { return !root.IsZero() && e.reader.HasManifest(root) }
+
+// CachedOwners returns the highest fence that the disk cache has a pack of, for each owner that pick chooses.
+func (e *Engine) CachedOwners(pick func(actor.UID) bool) map[actor.UID]actor.Fence {
+	return e.reader.Disk.Owners(pick)
+}
+
+// Drop forgets what the node caches of owner's own packs, in RAM, and on disk too if disk is set.
+func (e *Engine) Drop(owner actor.UID, disk bool) {
+	e.reader.Drop(owner, disk, func(actor.PackID) bool { return true })
+}
+
+// KeepRoom has the disk cache give way to whatever else fills its file system, until ctx ends.
+func (e *Engine) KeepRoom(ctx context.Context) {
+	for ctx.Err() == nil {
+		e.reader.Disk.Fit()
+		select {
+		case <-ctx.Done():
+		case <-time.After(250 * time.Millisecond):
+		}
+	}
+}
+
+// LendCache says how many bytes of the disk cache's bound something else is using. KeepRoom shrinks the cache by that much.
+func (e *Engine) LendCache(bytes int64) { e.reader.Disk.Lend(bytes) }
+
+// Stats describes an engine's work since the node started, and what it holds now.
+type Stats struct {
+	Fetched      int64 // bytes read from the store
+	Stored       int64 // bytes put in it, counting one copy
+	Compacted    int64 // those of them that compaction copied
+	CacheRead    int64 // bytes read from the disk cache
+	StoreReads   int64 // requests to read from the store
+	CacheBytes   int64 // the size of the disk cache
+	UnsavedBytes int64 // of pages that no committed checkpoint holds, in RAM or spilled
+	RAMBytes     int64 // of cached frames; Image.Resident counts the rest
+}
+
+// Stats is cheap.
+func (e *Engine) Stats() Stats {
+	r := e.reader
+	ram, spilled := e.unsaved.Bytes()
+	return Stats{
+		Fetched: r.Fetched.Load(), Stored: e.stored.Load(), Compacted: e.copied.Load(), CacheRead: r.CacheRead.Load(), StoreReads: r.Requests.Load(),
+		CacheBytes: r.Disk.Bytes(), UnsavedBytes: ram + spilled, RAMBytes: r.RAM.Bytes(),
+	}
+}

@@ -1,0 +1,174 @@
+package fetch
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+)
+
+const (
+	maxSpan    = 1 << 20   // longer reads are split, to run in parallel
+	maxDecoded = 4 << 20   // bounds what one span decodes to
+	maxGap     = 256 << 10 // about what a slow link carries in one round trip
+	cheapGap   = 32 << 10  // costs less to carry than a request does to serve
+	freeWaste  = 64 << 10
+
+	// A batch is kept small, because a fault on one of its frames waits for them all.
+	maxRanges, maxBatch = 32, 512 << 10
+)
+
+// Want is a frame to read.
+type Want struct {
+	pack.Ref
+	Size int  // what it decodes to, or 0 if that is small and not known
+	Keep bool // it is worth a place in RAM
+	// Alone keeps it out of other readers' fetches, and them out of its. It is for
+	// a save, which must neither wait on a guest's stalled read nor slow one down.
+	Alone bool
+	// Borrow says that the caller needs the data only during its Deliver, so that a buffer can be used again. It excludes Keep.
+	Borrow bool
+	Tag    int // for the caller's use
+
+	span int // which of a Read's spans it was planned in
+}
+
+// Span is frames of one pack, in order, that are read as one range.
+type Span []Want
+
+// Bounds returns the range of the pack that the span covers.
+func (s Span) Bounds() (off, n int) {
+	end := 0
+	for i := range s {
+		end = max(end, s[i].End())
+	}
+	return int(s[0].Offset), end - int(s[0].Offset)
+}
+
+// Plan sorts wants, and divides them into the spans that Read asks for.
+func Plan(wants []Want) (spans []Span) {
+	for _, near := range bridge(wants, 0.2, 0.2) {
+		_, length := near.Bounds()
+		share := length/(length/maxSpan+1) + pack.FrameSize // equal parts, so that none is tiny
+		for len(near) > 0 {
+			end, decoded := 1, near[0].Size
+			for ; end < len(near) && near[end].End()-int(near[0].Offset) <= share; end++ {
+				if decoded += near[end].Size; decoded > maxDecoded {
+					break
+				}
+			}
+			spans, near = append(spans, near[:end:end]), near[end:]
+		}
+	}
+	return spans
+}
+
+// batches divides sorted spans into those that can share a request, up to limit in each.
+func batches(spans []Span, limit int) (all [][]Span) {
+	for len(spans) > 0 {
+		end, length, decoded := 0, 0, 0
+		for ; end < min(len(spans), limit) && spans[end][0].Pack == spans[0][0].Pack; end++ {
+			_, n := spans[end].Bounds()
+			length += n
+			for _, w := range spans[end] {
+				decoded += w.Size
+			}
+			if end > 0 && (length > maxBatch || decoded > maxDecoded) {
+				break
+			}
+		}
+		all, spans = append(all, spans[:end:end]), spans[end:]
+	}
+	return all
+}
+
+// compressedFirst puts first the batches that are compressed. They take
+// longest to decode, and are likely a program's own state, without which it cannot begin.
+func compressedFirst(all [][]Span) [][]Span {
+	var dense, rest [][]Span
+	for _, batch := range all {
+		length, decoded := 0, 0
+		for _, span := range batch {
+			for _, w := range span {
+				length, decoded = length+int(w.Length), decoded+w.Size
+			}
+		}
+		if decoded > length+length/8 {
+			dense = append(dense, batch)
+		} else {
+			rest = append(rest, batch)
+		}
+	}
+	return append(dense, rest...)
+}
+
+// join returns the wants of a batch, marked for replan.
+func join(batch []Span) []Want {
+	for i, span := range batch {
+		for j := range span {
+			span[j].span = i
+		}
+	}
+	return slices.Concat(batch...)
+}
+
+// replan is Plan for what is left of a joined batch. It bridges no gap that the first plan left open.
+func replan(wants []Want) (spans []Span) {
+	for len(wants) > 0 {
+		end := 1
+		for end < len(wants) && wants[end].span == wants[0].span {
+			end++
+		}
+		spans, wants = append(spans, Plan(wants[:end:end])...), wants[end:]
+	}
+	return spans
+}
+
+// Neighbours sorts wants, and divides them into those that lie near enough together to be left where they are.
+func Neighbours(wants []Want) []Span { return bridge(wants, 1.0/3, 2.0/3) }
+
+// bridge joins wants across the narrowest gaps first, until the bytes that nobody
+// wants come to a share of those wanted, or to cheapShare while the gaps are cheap.
+func bridge(wants []Want, share, cheapShare float64) []Span {
+	slices.SortFunc(wants, func(a, b Want) int {
+		if a.Pack == b.Pack {
+			return cmp.Compare(a.Offset, b.Offset)
+		}
+		return cmp.Or(bytes.Compare(a.Pack.Owner[:], b.Pack.Owner[:]), cmp.Compare(a.Pack.Fence, b.Pack.Fence), cmp.Compare(a.Pack.N, b.Pack.N))
+	})
+	gap := func(i int) int { return int(wants[i].Offset) - wants[i-1].End() }
+	joined := make([]bool, len(wants)) // to the one before
+	var bridges []int
+	wanted := 0
+	for i := range wants {
+		wanted += int(wants[i].Length)
+		if i == 0 || wants[i].Pack != wants[i-1].Pack {
+			continue
+		}
+		if g := gap(i); g <= 0 {
+			joined[i] = true
+		} else if g <= maxGap {
+			bridges = append(bridges, i)
+		}
+	}
+	slices.SortStableFunc(bridges, func(i, j int) int { return cmp.Compare(gap(i), gap(j)) })
+	waste := -freeWaste
+	for _, i := range bridges {
+		if waste += gap(i); waste > int(share*float64(wanted)) && (gap(i) > cheapGap || waste > int(cheapShare*float64(wanted))) {
+			break
+		}
+		joined[i] = true
+	}
+
+	var spans []Span
+	for start := 0; start < len(wants); {
+		end := start + 1
+		for end < len(wants) && joined[end] {
+			end++
+		}
+		spans = append(spans, wants[start:end:end])
+		start = end
+	}
+	return spans
+}

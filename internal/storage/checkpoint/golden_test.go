@@ -1,0 +1,84 @@
+package checkpoint
+
+import (
+	"bytes"
+	"encoding/gob"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+)
+
+var writeGolden = flag.Bool("write-golden", false, "save a checkpoint in today's format. Add a file for a new version; never replace one")
+
+// oldestVersion is the first format that a release may have stored.
+const oldestVersion = 3
+
+type golden struct {
+	Root  actor.Root
+	Packs map[actor.PackID][]byte
+}
+
+// Actors sleep through upgrades, so what an earlier release stored must always be readable.
+func TestReadsACheckpointOfEveryVersion(t *testing.T) {
+	for version := oldestVersion; version <= pack.Version; version++ {
+		t.Run(fmt.Sprint(version), func(t *testing.T) { testVersion(t, version) })
+	}
+}
+
+func testVersion(t *testing.T, version int) {
+	path := fmt.Sprintf("testdata/version%d.gob", version)
+	text, random := bytes.Repeat([]byte("torpor\n\n"), 2*pageSize/8), make([]byte, pageSize)
+	rand.NewChaCha8([32]byte{}).Read(random)
+	entry := actor.Entry{Key: [16]byte{7}, Print: 8, Origin: 9, Seq: 10, Epoch: 11, Undone: true}
+	r := newRig(t, 0, 0)
+
+	if *writeGolden && version == pack.Version {
+		im := r.open(alice, actor.Root{})
+		r.must(im.Memory.WriteAt(text, 5*pageSize))
+		r.must(im.Disk.WriteAt(random, 5<<30))
+		im.Memory.MarkUsed([]uint32{5})
+		im.SetKernel([]byte("kernel"), "build")
+		im.Ledger.Add(entry)
+		im.Ledger.Keep(entry.Seq, []byte("answer"))
+		var file bytes.Buffer
+		r.must(gob.NewEncoder(&file).Encode(golden{r.save(im), r.st.packs}))
+		r.must(os.WriteFile(path, file.Bytes(), 0o644))
+		return
+	}
+
+	file, err := os.ReadFile(path)
+	r.must(err)
+	var g golden
+	r.must(gob.NewDecoder(bytes.NewReader(file)).Decode(&g))
+	r.st.packs = g.Packs
+	im := r.open(alice, g.Root)
+	memory, disk := make([]byte, len(text)), make([]byte, len(random))
+	r.must(im.Memory.ReadAt(memory, 5*pageSize))
+	r.must(im.Disk.ReadAt(disk, 5<<30))
+	kernel, build, err := im.Kernel(t.Context())
+	r.must(err)
+	found, _, err := im.Ledger.Lookup(t.Context(), entry.Key)
+	r.must(err)
+	answer, _, err := im.Ledger.Answer(t.Context(), entry.Seq)
+	r.must(err)
+	if !bytes.Equal(memory, text) || !bytes.Equal(disk, random) {
+		t.Error("the pages differ")
+	}
+	if string(kernel) != "kernel" || build != "build" || found != entry || string(answer) != "answer" {
+		t.Errorf("got %q of %q, and %+v with %q", kernel, build, found, answer)
+	}
+
+	// Its next checkpoint has packs of both versions.
+	r.must(im.Memory.WriteAt(random, 900*pageSize))
+	root := r.save(im)
+	r.must(Verify(t.Context(), r.st, testKey, root))
+	r.must(r.open(alice, root).Disk.ReadAt(disk, 5<<30))
+	if !bytes.Equal(disk, random) {
+		t.Error("a page differs after a save")
+	}
+}

@@ -1,0 +1,120 @@
+package index
+
+import (
+	"math"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
+	"github.com/torpor-dev/torpor/internal/support/varint"
+)
+
+const maxGroup = math.MaxUint32 / pageset.Group
+
+var allPages = pageset.Range(0, pageset.Group)
+
+// Encode appends the index to a manifest, as docs/format.md lays out.
+func (x *Index) Encode(w *varint.Writer) {
+	w.Uint32(x.nextSerial)
+	w.Len(len(x.Packs))
+	var last Pack
+	for _, p := range x.Packs {
+		w.Uint32(p.Serial - last.Serial)
+		switch {
+		case p.ID.Owner != last.ID.Owner:
+			w.Uint(newOwner)
+			w.Bytes(p.ID.Owner[:])
+			w.Uint(uint64(p.ID.Fence))
+			w.Fixed(p.Salt)
+		case p.ID.Fence != last.ID.Fence || p.Salt != last.Salt:
+			w.Uint(newSave)
+			w.Uint(uint64(p.ID.Fence))
+			w.Fixed(p.Salt)
+		default:
+			w.Uint(sameSave)
+		}
+		w.Delta(last.ID.N, p.ID.N)
+		w.Uint(uint64(p.Size))
+		w.Uint(uint64(p.Live))
+		last = p
+	}
+	for _, branches := range x.Branches {
+		encodeBranches(w, branches)
+	}
+}
+
+// How a row of the table of packs differs from the one before.
+const (
+	sameSave = iota
+	newSave
+	newOwner
+)
+
+func encodeBranches(w *varint.Writer, branches []*Branch) {
+	w.Len(len(branches))
+	var group uint32
+	var last Place
+	for _, b := range branches {
+		w.Uint32(b.Group - group)
+		w.Delta(last.Serial, b.Place.Serial)
+		w.Delta(last.Offset+last.Length, b.Place.Offset)
+		w.Uint32(b.Place.Length)
+		w.Fixed(uint64(b.Packs))
+		if b.Pages == allPages {
+			w.Uint(0)
+		} else {
+			w.Uint(1)
+			for _, word := range b.Pages {
+				w.Fixed(word)
+			}
+		}
+		group, last = b.Group+1, b.Place
+	}
+}
+
+// Decode reads what Encode wrote. The result is of no use if in fails.
+func Decode(in *varint.Reader) *Index {
+	x := &Index{nextSerial: in.Uint32()}
+	var p Pack
+	for i := range in.Len() {
+		serial := p.Serial + in.Uint32()
+		if !in.Require((i == 0 || serial > p.Serial) && serial < x.nextSerial) {
+			break
+		}
+		p.Serial = serial
+		change := in.Uint(newOwner)
+		if change == newOwner {
+			copy(p.ID.Owner[:], in.Bytes(len(p.ID.Owner)))
+		}
+		if change != sameSave {
+			p.ID.Fence, p.Salt = actor.Fence(in.Uint(math.MaxUint64)), in.Fixed()
+		}
+		p.ID.N = in.Delta(p.ID.N)
+		p.Size, p.Live = int64(in.Uint32()), int64(in.Uint32())
+		x.Packs = append(x.Packs, p)
+	}
+	for s := range x.Branches {
+		x.Branches[s] = decodeBranches(in)
+	}
+	return x
+}
+
+func decodeBranches(in *varint.Reader) (branches []*Branch) {
+	var group uint32
+	var last Place
+	for range in.Len() {
+		b := &Branch{Group: group + uint32(in.Uint(maxGroup)), Pages: allPages}
+		b.Place = Place{in.Delta(last.Serial), in.Delta(last.Offset + last.Length), uint32(in.Uint(maxFrame))}
+		b.Packs = Filter(in.Fixed())
+		if in.Uint(1) == 1 {
+			for w := range b.Pages {
+				b.Pages[w] = in.Fixed()
+			}
+		}
+		if !in.Require(b.Group <= maxGroup && !b.Pages.Empty()) {
+			break
+		}
+		branches = append(branches, b)
+		group, last = b.Group+1, b.Place
+	}
+	return branches
+}

@@ -1,0 +1,107 @@
+package checkpoint
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/ledger"
+)
+
+// Ledger holds every request id that the actor has been given, and its latest answers. It is safe for concurrent use.
+// Its reads wait and fail as a Space's do, and also end with their ctx.
+type Ledger struct{ im *Image }
+
+type answer struct {
+	seq  actor.Seq
+	data []byte
+}
+
+// latest returns as many answers as are kept, from the end of older and newer.
+func latest(older []answer, newer ...answer) []answer {
+	all := slices.Concat(older, newer)
+	return all[max(len(all)-ledger.Kept, 0):]
+}
+
+func (s *snapshot) ids() ledger.Table {
+	return ledger.Table{Salt: s.ledgerSalt, Stored: func(n uint32) bool { return s.hasIDs() && s.index.Has(index.Ledger, n) }}
+}
+
+func (s *snapshot) hasIDs() bool { return len(s.index.Branches[index.Ledger]) > 0 && !s.foreign() }
+
+// inLayers calls found with each layer, newest first, until it reports true. If
+// none does, it returns the parent.
+func (l *Ledger) inLayers(found func(*changes) bool) (*snapshot, error) {
+	l.im.mu.RLock()
+	defer l.im.mu.RUnlock()
+	if err := context.Cause(l.im.life); err != nil || slices.ContainsFunc(l.im.layersLocked(), found) {
+		return nil, err
+	}
+	return l.im.parent, nil
+}
+
+// Lookup returns a request id's entry. It reads one bucket at most.
+func (l *Ledger) Lookup(ctx context.Context, key [16]byte) (e actor.Entry, ok bool, err error) {
+	parent, err := l.inLayers(func(c *changes) bool {
+		e, ok = c.entries[key]
+		return ok
+	})
+	if parent == nil || !parent.hasIDs() {
+		return e, ok, err
+	}
+	err = l.im.read(ctx, parent, func(ctx context.Context, s *snapshot) error {
+		first, _ := s.ids().Bucket(key)
+		bucket, err := s.readRun(ctx, index.Ledger, first, ledger.BucketSize)
+		if err == nil {
+			e, ok, err = ledger.Find(bucket, key)
+		}
+		return err
+	})
+	return e, ok, err
+}
+
+// Add does no I/O. Adding a key again replaces its entry.
+func (l *Ledger) Add(e actor.Entry) {
+	l.im.mu.Lock()
+	defer l.im.mu.Unlock()
+	l.im.top.entries[e.Key] = e
+}
+
+// Keep holds a copy of an answer of up to 160 KiB, until 64 newer ones have been kept.
+// It ignores a longer one. It does no I/O.
+func (l *Ledger) Keep(seq actor.Seq, data []byte) {
+	if len(data) > ledger.MaxAnswer {
+		return
+	}
+	kept := answer{seq, bytes.Clone(data)}
+	l.im.mu.Lock()
+	defer l.im.mu.Unlock()
+	l.im.top.answers = latest(l.im.top.answers, kept)
+}
+
+// Answer returns what Keep was given, if it is still held.
+func (l *Ledger) Answer(ctx context.Context, seq actor.Seq) (data []byte, ok bool, err error) {
+	parent, err := l.inLayers(func(c *changes) bool {
+		for _, a := range c.answers {
+			if a.seq == seq {
+				data, ok = a.data, true
+			}
+		}
+		return ok
+	})
+	if parent == nil {
+		return bytes.Clone(data), ok, err
+	}
+	err = l.im.read(ctx, parent, func(ctx context.Context, s *snapshot) (err error) {
+		var slot ledger.Slot
+		slot, ok = s.answers.Find(seq)
+		data, err = s.readRun(ctx, index.Answers, slot.Page, slot.Length)
+		return err
+	})
+	if err != nil || !ok {
+		return nil, false, err
+	}
+	return data, true, nil
+}

@@ -1,0 +1,69 @@
+package checkpoint
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/ledger"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/workset"
+	"github.com/torpor-dev/torpor/internal/support/varint"
+)
+
+// ErrVersion means that a checkpoint is in a format that this program does not know.
+var ErrVersion = errors.New("the checkpoint was written by a newer Torpor: upgrade this node")
+
+const (
+	// guestSpaces counts the spaces that the guest itself reads and writes: index.Memory and index.Disk.
+	guestSpaces = 2
+	maxKernel   = 1 << 30
+)
+
+// A manifest is the root of a checkpoint. Its fields are stored in this order, after the format's version.
+type manifest struct {
+	build      string // of the sandbox that made the kernel state
+	kernelSize int
+	ledgerSalt uint64
+	answers    ledger.Answers
+	credit     credit
+	used       [guestSpaces]workset.History
+	index      *index.Index
+}
+
+func (m *manifest) encode() []byte {
+	var w varint.Writer
+	w.Uint(pack.Version)
+	w.Len(len(m.build))
+	w.Bytes([]byte(m.build))
+	w.Len(m.kernelSize)
+	w.Fixed(m.ledgerSalt)
+	m.answers.Encode(&w)
+	w.Uint(uint64(m.credit.layout))
+	w.Uint(uint64(m.credit.clean))
+	for _, h := range m.used {
+		h.Encode(&w)
+	}
+	m.index.Encode(&w)
+	return w
+}
+
+func decodeManifest(data []byte) (m manifest, err error) {
+	in := varint.NewReader(data)
+	version := in.Uint32()
+	if version > pack.Version {
+		return m, fmt.Errorf("format %d: %w", version, ErrVersion)
+	}
+	in.Require(version == pack.Version) // no earlier version was released
+	m.build = string(in.Bytes(in.Len()))
+	m.kernelSize = int(in.Uint(maxKernel))
+	m.ledgerSalt = in.Fixed()
+	m.answers = ledger.DecodeAnswers(in)
+	m.credit = credit{int64(in.Uint32()), int64(in.Uint32())}
+	for s := range m.used {
+		m.used[s] = workset.Decode(in)
+	}
+	m.index = index.Decode(in)
+	in.Require(len(m.index.Packs) > 0)
+	return m, in.End("manifest")
+}

@@ -1,0 +1,244 @@
+package overlay
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/support/buffer"
+	"github.com/torpor-dev/torpor/internal/support/diskroom"
+	"github.com/torpor-dev/torpor/internal/support/pagecache"
+)
+
+const (
+	pageSize = actor.PageSize
+	// pagePause is what a page costs its writer when there is no room for it
+	// anywhere: 4 MiB a second. The writer cannot be stopped outright, for the
+	// save that would make room may be waiting for this very write.
+	pagePause = time.Millisecond
+	// spillRun is the most pages that spill in one write.
+	spillRun = 60
+)
+
+// Pool is a node's room for unsaved pages.
+type Pool struct {
+	Dir   string            // where pages spill
+	Limit int64             // the bytes of RAM to fill before they do
+	Warm  *pagecache.Budget // for the files that they spill to
+	Yield func(int64)       // asked to free so many bytes of disk, when a spill fails
+	Log   *slog.Logger
+
+	ram, spilled atomic.Int64
+	failing      atomic.Bool
+}
+
+// Bytes returns how much is held in RAM, and how much on disk.
+func (p *Pool) Bytes() (ram, spilled int64) { return p.ram.Load(), p.spilled.Load() }
+
+// checkRoom returns an error unless the spill files may grow by so many bytes.
+// They must leave room for a store on the same disk, because only a save gets rid of them.
+func (p *Pool) checkRoom(bytes int64) error {
+	if bytes <= 0 {
+		return nil
+	}
+	disk, err := diskroom.Of(p.Dir)
+	if err != nil {
+		return err
+	}
+	if disk.ForSpill() < bytes {
+		return fmt.Errorf("the last %d MiB of the disk are kept for a store and a registry: %w", disk.Free>>20, syscall.ENOSPC)
+	}
+	return nil
+}
+
+// Page is the bytes of one page. They never change.
+type Page struct {
+	data *[pageSize]byte // nil if it has spilled
+	slot int64           // its place in the spill file
+	seal *seal
+}
+
+// Holder keeps one image's pages. It is safe for concurrent use.
+type Holder struct {
+	pool *Pool
+
+	mu           sync.Mutex
+	ram, spilled int64    // bytes
+	file         *os.File // has no name, so a crash leaves nothing behind
+	warm         *pagecache.File
+	slots        int64 // how many the file has
+	free         []int64
+	closed       bool
+}
+
+// NewHolder returns an empty holder.
+func (p *Pool) NewHolder() *Holder { return &Holder{pool: p} }
+
+// Hold copies whole pages. It cannot fail, but is slow, until ctx ends, while both RAM and disk are full.
+func (h *Holder) Hold(ctx context.Context, data []byte) []*Page {
+	pool, size := h.pool, int64(len(data))
+	pages := make([]*Page, size/pageSize)
+	if pool.ram.Load()+size > pool.Limit {
+		err := h.spill(data, pages)
+		if was := pool.failing.Swap(err != nil); err == nil {
+			return pages
+		} else if !was && ctx.Err() == nil {
+			pool.Log.Warn("cannot spill unsaved pages; holding them in RAM", "dir", pool.Dir, "error", err)
+		}
+		pool.Yield(size)
+		if pool.ram.Load() > 2*pool.Limit {
+			select {
+			case <-time.After(time.Duration(len(pages)) * pagePause):
+			case <-ctx.Done():
+			}
+		}
+	}
+	for i := range pages {
+		pages[i] = &Page{data: (*[pageSize]byte)(bytes.Clone(data[i*pageSize:][:pageSize]))}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.countLocked(size, 0)
+	return pages
+}
+
+func (h *Holder) countLocked(ram, spilled int64) {
+	if !h.closed {
+		h.ram, h.spilled = h.ram+ram, h.spilled+spilled
+		h.pool.ram.Add(ram)
+		h.pool.spilled.Add(spilled)
+	}
+}
+
+func (h *Holder) spill(data []byte, pages []*Page) error {
+	file, warm, err := h.allocate(pages)
+	if err != nil {
+		return err
+	}
+	buf, free := buffer.Get(spillRun*pageSize + tagSize)
+	defer free()
+	for start, end := 0, 1; start < len(pages); end++ {
+		if end < len(pages) && end-start < spillRun && pages[end].slot == pages[end-1].slot+1 {
+			continue
+		}
+		run := buf[:0]
+		for i := start; i < end; i++ {
+			run, pages[i].seal = sealPage(run, data[i*pageSize:][:pageSize])
+		}
+		if _, err := file.WriteAt(run, pages[start].slot*pageSize); err != nil {
+			h.Release(pages)
+			return err
+		}
+		warm.Used(pages[start].slot*pageSize, int64(end-start)*pageSize)
+		start = end
+	}
+	return nil
+}
+
+// allocate fills pages with places in the spill file.
+func (h *Holder) allocate(pages []*Page) (*os.File, *pagecache.File, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.closed {
+		return nil, nil, os.ErrClosed
+	}
+	if err := h.pool.checkRoom(int64(len(pages)-len(h.free)) * pageSize); err != nil {
+		return nil, nil, err
+	}
+	if h.file == nil {
+		file, err := os.CreateTemp(h.pool.Dir, "")
+		if err != nil {
+			return nil, nil, err
+		}
+		os.Remove(file.Name()) // or else the next start does
+		h.file, h.warm = file, h.pool.Warm.Track(func() { pagecache.Drop(file) })
+	}
+	keep := max(len(h.free)-len(pages), 0)
+	slots := h.free[keep:]
+	slices.Sort(slots)
+	for i := range pages {
+		if i < len(slots) {
+			pages[i] = &Page{slot: slots[i]}
+		} else {
+			pages[i] = &Page{slot: h.slots}
+			h.slots++
+		}
+	}
+	h.free = h.free[:keep]
+	h.countLocked(0, int64(len(pages))*pageSize)
+	return h.file, h.warm, nil
+}
+
+// Read returns the bytes of a page that has not been released. The caller must not change them.
+func (h *Holder) Read(p *Page) ([]byte, error) {
+	if p.data != nil {
+		return p.data[:], nil
+	}
+	h.mu.Lock()
+	file, warm, closed := h.file, h.warm, h.closed
+	h.mu.Unlock()
+	if closed {
+		return nil, os.ErrClosed
+	}
+	data := make([]byte, pageSize, pageSize+tagSize)
+	if _, err := file.ReadAt(data, p.slot*pageSize); err != nil {
+		return nil, fmt.Errorf("read a spilled page: %w: %w", err, actor.ErrDamaged)
+	}
+	warm.Used(p.slot*pageSize, pageSize)
+	if !p.seal.open(data) {
+		return nil, fmt.Errorf("a page that spilled to %s fails its checksum: %w", h.pool.Dir, actor.ErrDamaged)
+	}
+	return data, nil
+}
+
+// Release gives back the room of pages that nobody will read again. It skips nils.
+func (h *Holder) Release(pages []*Page) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var ram, spilled int64
+	for _, p := range pages {
+		switch {
+		case p == nil:
+		case p.data != nil:
+			ram += pageSize
+		default:
+			spilled += pageSize
+			h.free = append(h.free, p.slot)
+		}
+	}
+	if h.countLocked(-ram, -spilled); h.spilled == 0 {
+		h.dropFileLocked()
+	}
+}
+
+func (h *Holder) dropFileLocked() {
+	if h.file != nil {
+		h.warm.Gone()
+		go h.file.Close() // freeing gigabytes takes a while
+	}
+	h.file, h.slots, h.free = nil, 0, nil
+}
+
+// Bytes returns how much the holder has in RAM, and how much on disk.
+func (h *Holder) Bytes() (ram, spilled int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.ram, h.spilled
+}
+
+// Close releases every page.
+func (h *Holder) Close() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.countLocked(-h.ram, -h.spilled)
+	h.closed = true
+	h.dropFileLocked()
+}

@@ -1,0 +1,286 @@
+package checkpoint
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/fetch"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/ledger"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
+)
+
+// A save makes one child of a snapshot.
+type save struct {
+	im      *Image
+	changes changes
+	lent    actor.PackID // see Cut.Lent
+	parent  *snapshot
+	child   manifest
+	edit    *index.Editor
+	out     *writer
+	ctx     context.Context
+	abort   context.CancelCauseFunc
+
+	changed, copied int64 // the stored bytes of the guest's changes, and of compaction's copies
+	pages, added    int64 // how many pages the guest changed, and how many of those were zeros before
+}
+
+func newSave(ctx context.Context, c *Cut, parent *snapshot) *save {
+	s := &save{im: c.im, changes: c.changes, lent: c.Lent, parent: parent, child: parent.manifest, edit: parent.index.Edit()}
+	ctx, s.abort = context.WithCancelCause(ctx)
+	s.out = newWriter(ctx, c.im.engine, s.edit, &c.im.next)
+	s.ctx = s.out.ctx
+	return s
+}
+
+// run returns the child, once the store has all its packs, and the packs that it no longer needs.
+func (s *save) run(fence actor.Fence) (child *snapshot, unused []actor.PackID, err error) {
+	defer s.abort(nil)
+	switch next := s.out.next; {
+	case fence < next.Fence:
+		return nil, nil, fmt.Errorf("fence %d is older than %d, which this image has used", fence, next.Fence)
+	case fence > next.Fence:
+		next.Fence, next.N = fence, 0
+	}
+	if err = s.writeChanges(); err == nil {
+		before := s.out.bytes
+		err = s.compact()
+		s.copied = s.out.bytes - before
+	}
+	if err == nil {
+		child, unused, err = s.writeManifest()
+	}
+	if err != nil {
+		s.abort(err)
+		_ = s.out.uploads.Wait() // if an upload failed first, err is that failure
+		return nil, nil, err
+	}
+	return child, unused, s.out.uploads.Wait()
+}
+
+func (s *save) writeManifest() (*snapshot, []actor.PackID, error) {
+	branches := s.edit.WriteLeaves(func(data []byte) index.Place { return s.out.add(pack.Compress(data)) })
+	s.out.begin()
+	// Added pages leave no garbage. If they earned in full, the saves after a fill would each overspend.
+	grown := s.changed * s.added / max(s.pages, 1)
+	s.child.credit.earn(s.changed-grown+min(grown, 2*pack.Size), s.out.bytes-s.changed-s.copied+int64(s.parent.root.Length))
+	var unused []actor.PackID
+	s.child.index, unused = s.edit.Finish(branches)
+	// A head that cannot be read would strand the actor for good, and a failed save does not.
+	data := s.child.encode()
+	if _, err := decodeManifest(data); err != nil || len(data) > fetch.MaxManifest {
+		return nil, nil, fmt.Errorf("its manifest, of %d bytes, could not be read back: %v", len(data), err)
+	}
+	s.out.root = s.out.open.AddRoot(pack.Compress(data))
+	s.out.seal()
+	child := &snapshot{manifest: s.child, root: s.out.root, owner: s.parent.owner, reader: s.parent.reader}
+	child.countManifest()
+	return child, unused, nil
+}
+
+// A blobs is new contents for the spaces that the engine itself fills, by page. A page may be short, or nil.
+type blobs [index.Spaces]map[uint32][]byte
+
+// put replaces count pages with data, and zeros after it.
+func (b *blobs) put(space index.Space, first uint32, count int, data []byte) {
+	if b[space] == nil {
+		b[space] = map[uint32][]byte{}
+	}
+	for i := range count {
+		b[space][first+uint32(i)] = data[min(i*pageSize, len(data)):min((i+1)*pageSize, len(data))]
+	}
+}
+
+func (s *save) writeChanges() error {
+	if err := s.forgetSource(); err != nil {
+		return err
+	}
+	var own blobs
+	if err := s.kernelPages(&own); err != nil {
+		return err
+	}
+	s.answerPages(&own)
+	s.outputPages(&own)
+	if err := s.ledgerPages(&own); err != nil {
+		return err
+	}
+
+	var written, zeroed [index.Spaces][]uint32
+	var leaves []*index.Branch
+	for space := range index.Spaces {
+		if space < guestSpaces {
+			written[space], zeroed[space] = s.changes.pages[space].Changes()
+		} else {
+			written[space] = slices.Sorted(maps.Keys(own[space]))
+		}
+		leaves = append(leaves, s.branchesOf(space, slices.Concat(written[space], zeroed[space]))...)
+	}
+	if err := s.parent.readLeaves(s.ctx, leaves); err != nil {
+		return fmt.Errorf("read the index: %w", err)
+	}
+
+	for _, space := range []*Space{s.im.Memory, s.im.Disk} {
+		s.out.clear(space.id, zeroed[space.id])
+		if err := s.writeGuest(space, written[space.id]); err != nil {
+			return err
+		}
+	}
+	s.changed = s.out.bytes
+	// The output gets frames of its own, so that a wake reads none of it.
+	state, _ := slices.BinarySearch(written[index.Kernel], outputFirst)
+	for _, run := range []struct {
+		space index.Space
+		pages []uint32
+	}{{index.Kernel, written[index.Kernel][state:]}, {index.Answers, written[index.Answers]}, {index.Ledger, written[index.Ledger]}, {index.Kernel, written[index.Kernel][:state]}} {
+		space := run.space
+		err := s.out.write(space, run.pages, func(n uint32) ([]byte, error) {
+			switch data := own[space][n]; len(data) {
+			case 0:
+				return zeroPage[:], nil
+			case pageSize:
+				return data, nil
+			default:
+				return slices.Concat(data, zeroPage[len(data):]), nil
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// forgetSource has a fork's first save drop the request ids and answers of its source.
+func (s *save) forgetSource() error {
+	if !s.parent.foreign() {
+		return nil
+	}
+	for _, space := range []index.Space{index.Ledger, index.Answers} {
+		branches := s.parent.index.Branches[space]
+		if err := s.parent.readLeaves(s.ctx, branches); err != nil {
+			return fmt.Errorf("read the index: %w", err)
+		}
+		s.out.clear(space, storedPages(branches))
+	}
+	return nil
+}
+
+// branchesOf returns the parent's branches for the groups that pages are in.
+func (s *save) branchesOf(space index.Space, pages []uint32) (branches []*index.Branch) {
+	for i := range pages {
+		pages[i] /= pageset.Group
+	}
+	slices.Sort(pages)
+	for _, group := range slices.Compact(pages) {
+		if b := s.parent.index.Branch(space, group); b != nil {
+			branches = append(branches, b)
+		}
+	}
+	return branches
+}
+
+// writeGuest learns a space's working set, and writes its changed pages: first
+// those that wake after wake uses, so that they can be read together.
+func (s *save) writeGuest(space *Space, pages []uint32) error {
+	id := space.id
+	stored := s.parent.index.Count(id)
+	for _, n := range pages {
+		if !s.parent.index.Has(id, n) {
+			stored++
+			s.added++
+		}
+	}
+	s.pages += int64(len(pages))
+	if id != index.Memory || !s.changes.forgot { // the tracker's history is of processes that are gone
+		s.child.used[id] = space.tracker.Learn(stored)
+	}
+
+	get := func(n uint32) ([]byte, error) {
+		p, _ := s.changes.pages[id].Get(n)
+		return s.im.holder.Read(p)
+	}
+	if id == index.Disk {
+		pages = slices.DeleteFunc(pages, func(n uint32) bool { return s.unchanged(id, n, get) })
+	}
+	cold := without(pages, s.child.used[id].Stable())
+	if err := s.out.write(id, without(pages, cold), get); err != nil {
+		return err
+	}
+	return s.out.write(id, cold, get)
+}
+
+// unchanged reports whether the RAM cache shows that a page was rewritten with the bytes that it had.
+func (s *save) unchanged(space index.Space, n uint32, get func(uint32) ([]byte, error)) bool {
+	loc, _ := s.parent.index.Get(space, n)
+	if loc.IsZero() {
+		return false
+	}
+	ref, _ := s.parent.index.Ref(loc.Place)
+	old := s.parent.reader.RAM.Get(ref)
+	if len(old) != int(loc.Pages)*pageSize {
+		return false
+	}
+	data, err := get(n)
+	return err == nil && bytes.Equal(data, old[int(loc.Slot)*pageSize:][:pageSize])
+}
+
+func (s *save) kernelPages(own *blobs) error {
+	k := s.changes.kernel
+	if k == nil {
+		return nil
+	}
+	if len(k.state) > maxKernel {
+		return fmt.Errorf("the kernel's state is %d bytes, and at most %d can be saved", len(k.state), maxKernel)
+	}
+	own.put(index.Kernel, 0, pagesFor(max(len(k.state), s.parent.kernelSize)), k.state)
+	s.child.kernelSize, s.child.build = len(k.state), k.build
+	return nil
+}
+
+func (s *save) answerPages(own *blobs) {
+	for _, a := range s.changes.answers {
+		var slot ledger.Slot
+		s.child.answers, slot = s.child.answers.Add(a.seq, len(a.data))
+		own.put(index.Answers, slot.Page, ledger.AnswerPages, a.data)
+	}
+}
+
+func (s *save) ledgerPages(own *blobs) error {
+	if len(s.changes.entries) == 0 {
+		return nil
+	}
+	ids := s.parent.ids()
+	if !s.parent.hasIDs() {
+		ids.Salt = rand.Uint64()
+		s.child.ledgerSalt = ids.Salt
+	}
+	changed, err := ids.Update(s.changes.entries, func(firsts []uint32) (map[uint32][]byte, error) {
+		buckets := map[uint32][]byte{}
+		if !s.parent.hasIDs() {
+			return buckets, nil
+		}
+		var pages []uint32
+		for _, first := range firsts {
+			buckets[first] = make([]byte, ledger.BucketSize)
+			pages = append(pages, pageRange(first, ledger.BucketPages)...)
+		}
+		return buckets, s.parent.readPages(s.ctx, index.Ledger, pages, forCopy, func(batch []page) error {
+			for _, p := range batch {
+				within := p.n % ledger.BucketPages
+				copy(buckets[p.n-within][within*pageSize:], p.data)
+			}
+			return nil
+		})
+	})
+	for first, bucket := range changed {
+		own.put(index.Ledger, first, ledger.BucketPages, bucket)
+	}
+	return err
+}

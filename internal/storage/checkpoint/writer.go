@@ -1,0 +1,201 @@
+package checkpoint
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+	"github.com/torpor-dev/torpor/internal/support/buffer"
+	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
+)
+
+const (
+	// uploads is the most packs that one save has on their way to the store.
+	uploads = 6
+	// window is how many pages a save compresses at a time.
+	window = pack.Size / pageSize
+	// A smallPack is cached whole wherever the store keeps it: the file costs more than its bytes.
+	smallPack = 512 << 10
+)
+
+// Each of packBuffers has room for a full pack and a large manifest.
+var packBuffers = buffer.NewPool(pack.Size+256<<10, 2)
+
+// A writer turns one save's pages into packs, uploads each as it fills, and tells the index where they went.
+type writer struct {
+	engine *Engine
+	edit   *index.Editor
+	next   *actor.PackID
+	salt   uint64
+
+	ctx     context.Context // ends when an upload fails
+	uploads *errgroup.Group
+
+	open      *pack.Builder // nil between packs
+	free      func()        // its buffer
+	serial    uint32
+	root      actor.Root     // the manifest, once the last pack has it
+	named     []actor.PackID // every pack that has been started
+	bytes     int64          // of all the frames
+	storedAny atomic.Bool    // the store has taken at least one pack
+}
+
+func newWriter(ctx context.Context, e *Engine, edit *index.Editor, next *actor.PackID) *writer {
+	var salt [8]byte
+	rand.Read(salt[:])
+	w := &writer{engine: e, edit: edit, next: next, salt: binary.LittleEndian.Uint64(salt[:])}
+	w.uploads, w.ctx = errgroup.WithContext(ctx)
+	w.uploads.SetLimit(int(min(max(e.ramLimit/(4*pack.Size), 2), uploads))) // each holds a pack in RAM
+	return w
+}
+
+// begin makes sure that a pack is open.
+func (w *writer) begin() {
+	if w.open != nil {
+		return
+	}
+	id := *w.next
+	w.next.N++
+	w.named = append(w.named, id)
+	buf, free := packBuffers.Get()
+	w.open, w.free = pack.NewBuilder(w.engine.reader.Key, id, w.salt, buf), free
+	w.serial = w.edit.AddPack(id, w.salt)
+	w.edit.SetSize(w.open.Len())
+}
+
+// add appends a frame.
+func (w *writer) add(body pack.Body) index.Place {
+	if w.open != nil && !w.open.Fits(body) {
+		w.seal()
+	}
+	w.begin()
+	ref := w.open.Add(body)
+	w.edit.SetSize(w.open.Len())
+	w.bytes += int64(ref.Length)
+	return index.Place{Serial: w.serial, Offset: ref.Offset, Length: ref.Length}
+}
+
+// seal starts to upload the open pack, if there is one. It waits while too many are on their way.
+func (w *writer) seal() {
+	b, free, root := w.open, w.free, w.root
+	if b == nil {
+		return
+	}
+	w.open, w.free = nil, nil
+	w.uploads.Go(func() error {
+		if err := context.Cause(w.ctx); err != nil {
+			return err
+		}
+		data, reader := b.Finish(), w.engine.reader
+		var caching sync.WaitGroup
+		off, n := 0, len(data)
+		if n > smallPack && w.engine.near(b.ID()) {
+			off, n = int(root.Offset), int(root.Length)
+		}
+		if n > 0 {
+			file := reader.Disk.File(b.ID())
+			caching.Go(func() { file.Write(off, data[off:][:n]) })
+		}
+		span := tracing.StoreCall(w.ctx, "store put", len(data))
+		err := reader.Store.Put(w.ctx, b.ID(), data)
+		span.End(err)
+		caching.Wait()
+		free()
+		if err != nil {
+			reader.Disk.Drop(b.ID().Owner, func(id actor.PackID) bool { return id == b.ID() })
+			if w.ctx.Err() == nil {
+				err = asStoreError(err)
+			}
+			return fmt.Errorf("put pack %v: %w", b.ID(), err)
+		}
+		w.storedAny.Store(true)
+		w.engine.stored.Add(int64(len(data)))
+		return nil
+	})
+}
+
+// A piece is some pages, ready to become a frame.
+type piece struct {
+	body  pack.Body
+	pages []uint32
+}
+
+// write stores pages, in the order given, and returns only the errors of get.
+// get is called concurrently. Pages of zeros are taken out of the index instead.
+func (w *writer) write(space index.Space, pages []uint32, get func(n uint32) ([]byte, error)) error {
+	for part := range slices.Chunk(pages, window) {
+		if err := context.Cause(w.ctx); err != nil {
+			return err
+		}
+		groups := slices.Collect(slices.Chunk(part, pack.FramePages))
+		pieces, zeros := make([][]piece, len(groups)), make([][]uint32, len(groups))
+		workers := min(runtime.GOMAXPROCS(0), 8, (len(groups)+1)/2)
+		var g errgroup.Group
+		for first := range workers {
+			g.Go(func() (err error) {
+				buf, free := buffer.Get(pack.FrameSize)
+				defer free()
+				for i := first; i < len(groups) && err == nil; i += workers {
+					pieces[i], zeros[i], err = encodePages(groups[i], get, buf[:0])
+				}
+				return err
+			})
+		}
+		if err := g.Wait(); err != nil {
+			return err
+		}
+		w.clear(space, slices.Concat(zeros...))
+		for _, p := range slices.Concat(pieces...) {
+			place := w.add(p.body)
+			for slot, n := range p.pages {
+				w.edit.Set(space, n, index.Loc{Place: place, Slot: uint8(slot), Pages: uint8(len(p.pages))})
+			}
+		}
+	}
+	return nil
+}
+
+// clear turns pages into zeros.
+func (w *writer) clear(space index.Space, pages []uint32) {
+	for _, n := range pages {
+		w.edit.Set(space, n, index.Loc{})
+	}
+}
+
+// encodePages puts the pages that compress into one frame. Each of the others
+// gets a frame to itself, so that it can be read without its neighbours.
+func encodePages(pages []uint32, get func(uint32) ([]byte, error), buf []byte) (pieces []piece, zeros []uint32, err error) {
+	var singles []piece // every page that is not zeros
+	var together []uint32
+	for i, n := range pages {
+		data, err := get(n)
+		if err != nil {
+			return nil, nil, err
+		}
+		if isZero(data) {
+			zeros = append(zeros, n)
+			continue
+		}
+		single := piece{pack.Raw(data), pages[i : i+1]}
+		singles = append(singles, single)
+		if pack.LooksRandom(data) {
+			pieces = append(pieces, single)
+		} else {
+			together, buf = append(together, n), append(buf, data...)
+		}
+	}
+	if body := pack.Compress(buf); body.Compressed() {
+		return append(pieces, piece{body, together}), zeros, nil
+	}
+	return singles, zeros, nil
+}

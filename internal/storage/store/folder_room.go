@@ -1,0 +1,77 @@
+package store
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/support/diskroom"
+)
+
+// Ballast is the least space that a folder or a store server allocates and does not use. The reserve (see package
+// diskroom) is only an agreement among Torpor's own writers. If another program takes it, the store gives up its
+// ballast, and so can still record deletions and carry them out. It is enough to vacuum a volume that holds one pack.
+const Ballast = 2 * UsualPack
+
+// Disk measures the folder's file system.
+func (f *Folder) Disk() (diskroom.Disk, error) { return diskroom.Of(f.dir) }
+
+// NearlyFull implements Bounded.
+func (f *Folder) NearlyFull() (room int64, nearlyFull bool) {
+	disk, err := f.Disk()
+	if err != nil || !disk.NearlyFull() {
+		return 0, false
+	}
+	return disk.ForPacks(), true
+}
+
+// checkRoom returns an error unless the folder may be given so many bytes.
+// The store's objects may use the reserve, because without them no deletion could be recorded.
+func (f *Folder) checkRoom(bytes int, useReserve bool) error {
+	disk, err := f.Disk()
+	if err != nil {
+		return err
+	}
+	switch {
+	case useReserve && disk.Free < int64(bytes)+Ballast/2:
+		f.dropBallast()
+	case useReserve:
+	case disk.ForPacks() < int64(bytes):
+		return f.full()
+	case f.ballastDropped.Load():
+		f.takeBallast()
+	}
+	return nil
+}
+
+func (f *Folder) full() error {
+	err := fmt.Errorf("the store is full: %s has %w: delete actors, or give it more disk", f.dir, syscall.ENOSPC)
+	return &actor.StoreError{Cause: actor.StoreFull, Err: err}
+}
+
+func (f *Folder) ballastPath() string { return filepath.Join(f.dir, "torpor-ballast") }
+
+// takeBallast allocates the ballast if there is room. The folder works without it.
+func (f *Folder) takeBallast() {
+	disk, err := f.Disk()
+	if err != nil || disk.ForPacks() < Ballast {
+		f.ballastDropped.Store(true)
+		return
+	}
+	f.ballastDropped.Store(false)
+	file, err := os.OpenFile(f.ballastPath(), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, Ballast) // not every file system can
+}
+
+func (f *Folder) dropBallast() {
+	os.Remove(f.ballastPath())
+	f.ballastDropped.Store(true)
+}

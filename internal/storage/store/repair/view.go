@@ -1,0 +1,170 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/storage/store/replica"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+)
+
+// view is what the servers said of themselves at one time. It does not change.
+type view struct {
+	servers replica.Servers
+	states  map[string]state // by name
+}
+
+type state struct {
+	seaweed.Status
+	asked     time.Time
+	downSince time.Time // zero if it answered
+	lost      bool      // down for longer than the grace
+}
+
+func (s state) up() bool { return s.downSince.IsZero() }
+
+func (s state) volume(v int) seaweed.Volume {
+	if !s.up() {
+		return seaweed.Volume{}
+	}
+	return s.Volumes[v-1]
+}
+
+// accepts reports whether the server can be given a pack of that volume.
+func (s state) accepts(v int) bool {
+	return s.volume(v).Open() && !s.volume(v).ReadOnly && (s.Room() > 0 || v == seaweed.CatalogVolume)
+}
+
+// In a large cluster, a server that seems well is not asked at every look: its word stands for one
+// more look for each serversPerLook, up to maxLooks. Reviews follow its word, so they slow down too.
+const serversPerLook, maxLooks = 8, 5
+
+func (r *repairer) keepSurveying(ctx context.Context) {
+	for sleep(ctx, r.Every) {
+		r.look(ctx)
+	}
+}
+
+// look renews the view. Only nodes that have volumes need one, so at most seaweed.Volumes of them ask a server.
+func (r *repairer) look(ctx context.Context) {
+	if r.hasVolumes() {
+		servers := r.store.Servers()
+		stands := r.Every * time.Duration(min(len(servers)/serversPerLook, maxLooks))
+		r.view.Store(r.view.Load().renew(ctx, servers, stands, r.Grace))
+	}
+}
+
+func (r *repairer) hasVolumes() bool {
+	for volume := range uint64(seaweed.Volumes) {
+		if r.mine(volume + 1) {
+			return true
+		}
+	}
+	return false
+}
+
+// survey returns a first view, in which no server is lost.
+func survey(ctx context.Context, servers replica.Servers) *view {
+	return new(view).renew(ctx, servers, 0, math.MaxInt64)
+}
+
+// renew returns the next view. It does not ask a server that answered less than stands ago, and has not gone silent since.
+func (v *view) renew(ctx context.Context, servers replica.Servers, stands, grace time.Duration) *view {
+	next := &view{servers: servers, states: make(map[string]state)}
+	var due replica.Servers
+	for _, server := range servers {
+		if s := v.states[server.Name]; s.up() && time.Since(s.asked) < stands && !server.Silent() {
+			next.states[server.Name] = s
+		} else {
+			due = append(due, server)
+		}
+	}
+	var mu sync.Mutex
+	due.Each(func(server *replica.Server) {
+		s := state{asked: time.Now()}
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		if err := server.Do(ctx, func(ctx context.Context) (err error) {
+			s.Status, err = server.Status(ctx)
+			return err
+		}); err != nil {
+			s.downSince = time.Now()
+			if !v.states[server.Name].up() {
+				s.downSince = v.states[server.Name].downSince
+			}
+			s.lost = time.Since(s.downSince) >= grace
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		next.states[server.Name] = s
+	})
+	return next
+}
+
+// withoutSilent returns the view with the servers that have gone silent since marked as down.
+func (v *view) withoutSilent() *view {
+	next := &view{servers: v.servers, states: maps.Clone(v.states)}
+	for _, server := range v.servers {
+		if server.Silent() && v.states[server.Name].up() {
+			next.states[server.Name] = state{downSince: time.Now()}
+		}
+	}
+	return next
+}
+
+// candidates returns the servers that may keep a group's packs, in its order.
+func (v *view) candidates(group seaweed.Group) replica.Servers {
+	return slices.DeleteFunc(v.servers.Order(group), func(s *replica.Server) bool {
+		return s.Retiring || v.states[s.Name].lost
+	})
+}
+
+// settled reports whether there is nothing to do for a key, if the holders' copies are sound.
+// A server that is down, and not yet lost, is trusted to hold what it should.
+func (v *view) settled(volume int, key seaweed.Key, holders replica.Servers) bool {
+	first := v.servers.First(key.Group(volume))
+	if len(holders) == len(first) && !slices.ContainsFunc(first, func(s *replica.Server) bool { return s.Retiring || !slices.Contains(holders, s) }) {
+		return true // as nearly all are, and this is much quicker than the whole order
+	}
+	held, trusted := 0, 0
+	for _, server := range v.candidates(key.Group(volume)) {
+		switch s := v.states[server.Name]; {
+		case held+trusted == replica.Copies:
+		case !s.up():
+			trusted++
+		case slices.Contains(holders, server):
+			held++
+		case s.accepts(volume):
+			return false
+		}
+	}
+	return held < replica.Copies || held == len(holders)
+}
+
+// list returns who holds each key of a volume, of the servers that are up. A server
+// that fails now is left out, and then complete is false.
+func (v *view) list(ctx context.Context, volume int) (holders map[seaweed.Key]replica.Servers, complete bool) {
+	holders, complete = make(map[seaweed.Key]replica.Servers), true
+	var mu sync.Mutex
+	v.servers.Each(func(server *replica.Server) {
+		if !v.states[server.Name].volume(volume).Open() {
+			return
+		}
+		var keys map[seaweed.Key]bool
+		err := server.Do(ctx, func(ctx context.Context) (err error) {
+			keys, err = server.List(ctx, volume)
+			return err
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		complete = complete && err == nil
+		for key := range keys {
+			holders[key] = append(holders[key], server)
+		}
+	})
+	return holders, complete
+}

@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+)
+
+// All the objects (see store.Object) are in one group, so they prefer the same three servers.
+//
+// A listing asks every server, because servers that were added since a put may have pushed its holders
+// far down the order. It fails if three of the servers that could have been given an object do not answer.
+// In a cluster of a thousand, some three servers are often down, so puts keep to the front of the order,
+// and only silence near the front counts. Both bounds are chosen, not measured.
+const (
+	// objectPutSpan is how far down the order an object may be put. It lets a put go round five servers.
+	objectPutSpan = 8
+	// objectListSpan is how far down the order a server that does not answer counts against a listing.
+	// A holder gets further than this only if 25 new servers come before it, and repair has not yet moved its copies.
+	objectListSpan = 32
+	// smallObject is the most that is put without waiting for a turn on the link. It is 2 ms of a gigabit link.
+	smallObject = 256 << 10
+	// listers bounds the calls in flight.
+	listers = 64
+)
+
+// Objects implements store.ObjectStore.
+func (s *Store) Objects(ctx context.Context) ([]store.Object, error) {
+	servers := s.Servers()
+	if len(servers) < Copies {
+		return nil, fmt.Errorf("list the store's objects: %w: only %d are known", ErrTooFew, len(servers))
+	}
+	order := servers.Order(seaweed.CatalogGroup)
+	objects, failed := listObjects(ctx, order)
+
+	// Repair may have copied an object to a server that had already answered, and removed it from one that had not.
+	// It moves copies only towards the front of the order, so a second look there finds the object.
+	var front Servers
+	for _, server := range order[:min(objectPutSpan, len(order))] {
+		if failed[server] == nil {
+			front = append(front, server)
+		}
+	}
+	moved, failedAgain := listObjects(ctx, front)
+
+	var failures []error
+	for i, server := range order {
+		err := failed[server]
+		if err == nil {
+			err = failedAgain[server]
+		}
+		// A retiring server is last in the order, wherever it was when it took its copies.
+		if err != nil && (i < objectListSpan || server.Retiring) {
+			failures = append(failures, fmt.Errorf("%s: %w", server.Name, err))
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if len(failures) >= Copies {
+		return nil, fmt.Errorf("list the store's objects: %w: %v", ErrTooFew, failures)
+	}
+	current, err := s.Current(ctx, servers)
+	if !current {
+		return nil, fmt.Errorf("list the store's objects: the list of store servers may be out of date (%v)", err)
+	}
+	return store.SortObjects(append(objects, moved...)), nil
+}
+
+// listObjects returns the objects that the servers hold, with repeats, and the error of each server that did not say.
+func listObjects(ctx context.Context, servers Servers) ([]store.Object, map[*Server]error) {
+	var (
+		mu      sync.Mutex
+		objects []store.Object
+		failed  = make(map[*Server]error)
+		asking  errgroup.Group
+	)
+	asking.SetLimit(listers)
+	patience := giveUpAfter
+	if store.IsHurried(ctx) {
+		patience = silentAfter
+	}
+	for _, server := range servers {
+		asking.Go(func() error {
+			var keys map[seaweed.Key]bool
+			err := server.patient(ctx, patience, func(ctx context.Context) (err error) {
+				keys, err = server.List(ctx, seaweed.CatalogVolume)
+				return err
+			})
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				failed[server] = err
+			}
+			for key := range keys {
+				objects = append(objects, key.Object())
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // the errors are in failed
+	return objects, failed
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+)
+
+// Server is a store server, and our connection to it.
+type Server struct {
+	actor.StoreServer
+	*link
+	seed  uint64
+	files *seaweed.Files // nil unless we read its folder ourselves
+}
+
+// Servers is a list of servers.
+type Servers []*Server
+
+// Order returns the servers as a group prefers them: by rendezvous hashing, but with one server
+// of each machine before any machine's second, and with those that are retiring last.
+// Changing this function moves every pack.
+func (all Servers) Order(g seaweed.Group) Servers {
+	order := slices.Clone(all)
+	slices.SortFunc(order, func(a, b *Server) int { return cmp.Compare(Score(b.seed, uint64(g)), Score(a.seed, uint64(g))) })
+	seen := make(map[string]int, len(order))
+	return order.by(func(s *Server) int {
+		if s.Retiring {
+			return len(all)
+		}
+		seen[s.Machine]++
+		return seen[s.Machine] - 1
+	})
+}
+
+// First returns the first Copies of Order, without sorting the rest.
+func (all Servers) First(g seaweed.Group) Servers {
+	first := make(Servers, 0, Copies)
+	for len(first) < Copies {
+		var best *Server
+		var high uint64
+		for _, s := range all {
+			if score := Score(s.seed, uint64(g)); score >= high && !s.Retiring &&
+				!slices.ContainsFunc(first, func(f *Server) bool { return f.Machine == s.Machine }) {
+				best, high = s, score
+			}
+		}
+		if best == nil { // there are too few machines
+			return all.Order(g)[:min(Copies, len(all))]
+		}
+		first = append(first, best)
+	}
+	return first
+}
+
+// by returns the servers by rising rank, and otherwise as they were. It calls rank once for each, in order.
+func (all Servers) by(rank func(*Server) int) Servers {
+	type ranked struct {
+		*Server
+		rank int
+	}
+	list := make([]ranked, len(all))
+	for i, s := range all {
+		list[i] = ranked{s, rank(s)}
+	}
+	slices.SortStableFunc(list, func(a, b ranked) int { return a.rank - b.rank })
+	sorted := make(Servers, len(all))
+	for i, r := range list {
+		sorted[i] = r.Server
+	}
+	return sorted
+}
+
+// Seed hashes a name for Score.
+func Seed(name string) uint64 {
+	sum := sha256.Sum256([]byte(name))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// Score is the weight of rendezvous hashing: an item goes to the seeds that score highest. It is SplitMix64.
+func Score(seed, item uint64) uint64 {
+	x := seed + (item+1)*0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

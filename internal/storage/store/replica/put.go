@@ -1,0 +1,226 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+)
+
+// A server that answers pings may still have a stuck disk. It lags if a put takes it slowPut more than
+// three times what it took the fastest. So when all are slow, under load, none lags and no work is added.
+const slowPut = 2 * time.Second
+
+// Put implements store.Store. It keeps three writes going to servers that answer, until three have
+// succeeded. A write to a silent server is not cancelled, so a wrong suspicion costs only a spare copy.
+func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
+	// Clients wait for the catalog, so its small segments do not queue behind checkpoints.
+	if store.IsObject(id) && len(data) <= smallObject {
+		return s.putCopies(ctx, id, data)
+	}
+	return s.Link.Do(iopriority.With(ctx, iopriority.Upload), len(data), func() error { return s.putCopies(ctx, id, data) })
+}
+
+func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) error {
+	var writers sync.WaitGroup
+	defer writers.Wait() // they hold data
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	order := s.order(id)
+	untried := slices.DeleteFunc(slices.Clone(order), func(s *Server) bool { return s.Retiring })
+	if store.IsObject(id) {
+		untried = untried[:min(objectPutSpan, len(untried))]
+	}
+	// Servers that are known to be full are left out now, so that a put that must fail writes no copy at all.
+	failures := make(map[string]error)
+	untried = slices.DeleteFunc(untried, func(s *Server) bool {
+		full := !store.IsObject(id) && s.room.lacks(int64(len(data)))
+		if full {
+			failures[s.Name] = errFull
+		}
+		return full
+	})
+	type result struct {
+		server *Server
+		err    error
+	}
+	results := make(chan result, len(order))
+	writing := make(map[*Server]time.Time)
+	patience := callTimeout
+	hopeful := func() (n int) {
+		for server, since := range writing {
+			if server.Silent() {
+				continue
+			} else if time.Since(since) > patience {
+				server.noteLag()
+				continue
+			}
+			n++
+		}
+		return n
+	}
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+
+	for synced := 0; synced < Copies; {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if synced+len(writing)+len(untried) < Copies {
+			return refusal(order, failures)
+		}
+		if synced+hopeful() < Copies && len(untried) > 0 {
+			i := max(slices.IndexFunc(untried, func(s *Server) bool { return !s.shunned() }), 0)
+			server := untried[i]
+			untried = slices.Delete(untried, i, i+1)
+			writing[server] = time.Now()
+			writers.Go(func() { results <- result{server, server.put(ctx, id, data)} })
+			continue
+		}
+		select {
+		case r := <-results:
+			took := time.Since(writing[r.server])
+			delete(writing, r.server)
+			if r.err != nil {
+				failures[r.server.Name] = r.err
+				continue
+			}
+			synced++
+			patience = min(patience, 3*took+slowPut)
+			if slices.Index(order, r.server) >= Copies {
+				s.detours.Add(1)
+			}
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (l *link) put(ctx context.Context, id actor.PackID, data []byte) error {
+	return l.patient(ctx, giveUpAfter, func(ctx context.Context) error { return l.PutIfRoom(ctx, id, data) })
+}
+
+// PutIfRoom is Put, but it leaves the server's reserve to the store's objects. Without those, no deletion could be recorded.
+func (l *link) PutIfRoom(ctx context.Context, id actor.PackID, data []byte) error {
+	if store.IsObject(id) {
+		return l.Put(ctx, id, data)
+	}
+	n := int64(len(data))
+	if err := l.room.take(ctx, n); err != nil {
+		return err
+	}
+	err := l.Put(ctx, id, data)
+	l.room.done(n, err)
+	return err
+}
+
+// refusal explains to a user why a put could not get its copies. failures are by the server's name.
+func refusal(servers Servers, failures map[string]error) error {
+	var full, down, other []string
+	staying := 0
+	for _, s := range servers {
+		if s.Retiring {
+			continue
+		}
+		staying++
+		switch err := failures[s.Name]; {
+		case isFull(err):
+			full = append(full, s.Name)
+		case errors.Is(err, seaweed.ErrRefused):
+			other = append(other, fmt.Sprintf("%s (%v)", s.Name, err))
+		case err != nil || s.Silent():
+			down = append(down, s.Name)
+		case s.room.lacks(store.UsualPack): // the put gave up before it had heard from this one
+			full = append(full, s.Name)
+		}
+	}
+	facts := []string{fmt.Sprintf("a checkpoint needs %d of the %d", Copies, staying)}
+	facts = appendNames(facts, "the disk is full on", full)
+	facts = appendNames(facts, "there is no answer from", down)
+	facts = appendNames(facts, "there is an error on", other)
+	detail := strings.Join(facts, "; ")
+	if len(full) > 0 && staying-len(down) >= Copies {
+		err := fmt.Errorf("the store is full: %w have space (%s): delete actors, or add disk", ErrTooFew, detail)
+		return &actor.StoreError{Cause: actor.StoreFull, Err: err}
+	}
+	err := fmt.Errorf("%w serve (%s): bring them back, or add others", ErrTooFew, detail)
+	return &actor.StoreError{Cause: actor.TooFewServers, Err: err}
+}
+
+// appendNames adds a fact about some servers, if there are any. It names only a few, because a cluster may have hundreds.
+func appendNames(facts []string, fact string, names []string) []string {
+	const most = 8
+	if len(names) == 0 {
+		return facts
+	}
+	slices.Sort(names)
+	if len(names) > most {
+		names = append(names[:most], fmt.Sprintf("and %d more", len(names)-most))
+	}
+	return append(facts, fact+" "+strings.Join(names, ", "))
+}
+
+// Delete implements store.Store. It does not wait for up to two servers that are down: the pack had
+// three copies, so found is still right, and repair deletes what they hold when they return.
+//
+// It goes past the likely servers only for the rest of a pack that they had part of. The collector tries
+// many names that never existed, and each would cost a call to every server. Repair finds what that misses.
+func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
+	order := s.order(id)
+	var (
+		mu       sync.Mutex
+		deleted  int
+		failures []error
+	)
+	deleteOn := func(server *Server) {
+		var had bool
+		err := server.Do(ctx, func(ctx context.Context) (err error) { // nobody is in a hurry, so a slow server is not taken for down
+			had, err = server.Delete(ctx, id)
+			return err
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		if had {
+			deleted++
+		} else if err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", server.Name, err))
+		}
+	}
+	split := min(likely, len(order))
+	order[:split].Each(deleteOn)
+	enough := len(failures) < min(Copies, len(order))
+	if deleted > 0 && deleted+len(failures) < Copies {
+		order[split:].Each(deleteOn)
+	}
+	if err := ctx.Err(); err != nil {
+		return deleted > 0, err
+	}
+	if !enough {
+		return deleted > 0, tooFew("delete", id, failures)
+	}
+	return deleted > 0, nil
+}
+
+// Each runs fn for all the servers at once.
+func (all Servers) Each(fn func(*Server)) {
+	var wg sync.WaitGroup
+	for _, server := range all {
+		wg.Go(func() { fn(server) })
+	}
+	wg.Wait()
+}
+
+// tooFew does not wrap the failures: one server's "not found" or "damaged" is not the store's.
+func tooFew(verb string, id actor.PackID, failures []error) error {
+	return fmt.Errorf("%s pack %s: %w: %v", verb, id, ErrTooFew, failures)
+}

@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+)
+
+// A server does not guard its reserve, so its clients do. They do not know of each other, and several servers
+// may share a disk. So a client spends only a small share of the room that it last measured, and then measures
+// again. On a disk that is nearly full, that means before each put.
+const (
+	// roomShare allows for four nodes and four servers on one disk, as under `torpor up`. Larger clusters have larger reserves.
+	roomShare = 16
+	// remeasureAfter is how old a measurement may be before a put starts another, without waiting for it.
+	remeasureAfter = 10 * time.Second
+	// fullFor is how long a server that had no room is refused puts without being asked again.
+	fullFor = 500 * time.Millisecond
+)
+
+var errFull = errors.New("its disk is full")
+
+// isFull reports whether a put failed for want of space. A server sends only the text of its error.
+func isFull(err error) bool {
+	return errors.Is(err, errFull) || errors.Is(err, seaweed.ErrRefused) && strings.Contains(err.Error(), syscall.ENOSPC.Error())
+}
+
+// NearlyFull implements store.Bounded. A pack needs three servers, so the answer is that of the server with the third most room.
+func (s *Store) NearlyFull() (room int64, nearlyFull bool) {
+	var scarce []int64 // the room of each server that is nearly full
+	roomy := 0
+	for _, server := range s.Servers() {
+		if server.Retiring || server.Silent() {
+			continue
+		}
+		if left, nearlyFull := server.room.left(); nearlyFull {
+			scarce = append(scarce, left)
+		} else {
+			roomy++
+		}
+	}
+	needed := Copies - roomy
+	if needed <= 0 || needed > len(scarce) {
+		return 0, false
+	}
+	slices.Sort(scarce)
+	return scarce[len(scarce)-needed], true
+}
+
+// room is what this client knows of the space on one server.
+type room struct {
+	status func(context.Context) (seaweed.Status, error)
+	life   context.Context // of measurements that no put waits for
+	log    *slog.Logger
+	// measuring holds a token while a measurement is in progress. It is a channel so that a wait for it can be cancelled.
+	measuring chan struct{}
+
+	mu         sync.Mutex
+	bytes      int64 // that the server had room for, at measuredAt
+	nearlyFull bool  // at measuredAt
+	measuredAt time.Time
+	inFlight   int64 // bytes of our puts that have not ended
+	spent      int64 // those, and the puts that have ended since the measurement began
+}
+
+// take returns errFull unless the server has room for n bytes. After nil, call done when the put has ended.
+func (r *room) take(ctx context.Context, n int64) error {
+	if decided, err := r.takeFromShare(n); decided {
+		return err
+	}
+	select {
+	case r.measuring <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-r.measuring }()
+	if decided, err := r.takeFromShare(n); decided { // another put may have measured meanwhile
+		return err
+	}
+	if err := r.measure(ctx); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.spent+n > r.bytes {
+		return errFull
+	}
+	r.spendLocked(n)
+	return nil
+}
+
+// takeFromShare is take, if the last measurement is enough to decide.
+func (r *room) takeFromShare(n int64) (decided bool, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.lacksLocked(n) {
+		return true, errFull
+	}
+	share := r.bytes / roomShare
+	if r.spent+n > share {
+		return false, nil
+	}
+	r.spendLocked(n)
+	if r.spent > share/2 || time.Since(r.measuredAt) > remeasureAfter {
+		r.measureInBackground()
+	}
+	return true, nil
+}
+
+// left returns what the last measurement found, less what this client has put since.
+func (r *room) left() (bytes int64, nearlyFull bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.bytes - r.spent, r.nearlyFull
+}
+
+// lacks reports whether the server has just been found to have no room for n bytes.
+func (r *room) lacks(n int64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lacksLocked(n)
+}
+
+func (r *room) lacksLocked(n int64) bool { return r.bytes < n && time.Since(r.measuredAt) < fullFor }
+
+func (r *room) spendLocked(n int64) {
+	r.spent += n
+	r.inFlight += n
+}
+
+// done follows a put of n bytes that take allowed. err is its result.
+func (r *room) done(n int64, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.inFlight -= n
+	if isFull(err) { // something else has filled the disk
+		r.bytes = 0
+		r.nearlyFull = true
+		r.measuredAt = time.Now()
+	}
+}
+
+func (r *room) measureInBackground() {
+	select {
+	case r.measuring <- struct{}{}:
+	default:
+		return
+	}
+	go func() {
+		defer func() { <-r.measuring }()
+		ctx, cancel := context.WithTimeout(r.life, giveUpAfter)
+		defer cancel()
+		_ = r.measure(ctx) // a later put tries again
+	}()
+}
+
+// measure asks the server.
+//
+// Preconditions: the caller holds the token of r.measuring.
+func (r *room) measure(ctx context.Context) error {
+	r.mu.Lock()
+	ended := r.spent - r.inFlight // the answer will allow for these
+	r.mu.Unlock()
+
+	status, err := r.status(ctx)
+	if err != nil {
+		return err
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if status.Room() < 0 && r.bytes >= 0 {
+		r.log.Warn("a store server is full")
+	}
+	r.bytes = status.Room()
+	r.nearlyFull = status.Disk().NearlyFull()
+	r.measuredAt = time.Now()
+	r.spent -= ended
+	return nil
+}

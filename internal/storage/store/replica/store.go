@@ -1,0 +1,179 @@
+// Package replica keeps three copies of each pack on the cluster's store servers.
+//
+// A pack's group puts the servers in an order. It goes to the first three that
+// will take it, and is sought in that order, so no location is recorded anywhere.
+// Package repair moves copies to the front of the order afterwards.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+)
+
+// Copies is how many copies make a pack safe.
+const Copies = 3
+
+// likely is how far down a pack's order we look first. Copies get further only when several servers fail at once.
+const likely = 2 * Copies
+
+// ErrTooFew means that too few servers could be reached, or had room.
+var ErrTooFew = errors.New("too few store servers")
+
+// Store is a store.Bounded, a store.Counter, a store.ObjectStore and a store.Gatherer.
+type Store struct {
+	// Lister, if set before the first use, returns the servers as of now. It is asked before
+	// a step that a stale list would make wrong: saying "not found", or removing a spare copy.
+	Lister func(context.Context) ([]actor.StoreServer, error)
+	// ShortCircuit, if set before SetServers, lets Read take a range that it can check straight
+	// from the files of a server on this machine. Such a read says nothing of that server's health.
+	ShortCircuit bool
+	// Link, if set, makes transfers to and from servers take turns, by the class in their context.
+	// Disk does the same for reads of this machine's files, which wait for nothing on the network.
+	Link, Disk *iopriority.Link
+
+	keys    *trust.Keys
+	machine string
+	log     *slog.Logger
+	faulty  chan actor.PackID
+
+	hedging atomic.Int32 // hedges in flight
+
+	hedges, detours, badCopies, direct atomic.Int64
+
+	mu      sync.Mutex // serializes changes of servers
+	servers atomic.Pointer[Servers]
+}
+
+// New returns a store with no servers yet. machine is where this process runs.
+func New(keys *trust.Keys, machine string, log *slog.Logger) *Store {
+	s := &Store{keys: keys, machine: machine, log: log, faulty: make(chan actor.PackID, 256)}
+	s.servers.Store(new(Servers))
+	return s
+}
+
+// SetServers replaces the list of servers.
+func (s *Store) SetServers(list []actor.StoreServer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	gone := make(map[string]*link)
+	files := make(map[string]*seaweed.Files) // kept, since they know of a hung disk
+	for _, old := range s.Servers() {
+		if old.files != nil {
+			files[old.Dir] = old.files
+		}
+		gone[old.Addr] = old.link
+	}
+	var servers Servers
+	taken := make(map[string]bool)
+	for _, info := range byName(list) {
+		// Two names for one server would count one copy twice.
+		if taken[info.Addr] {
+			s.log.Error("ignoring a store server that has another's address", "server", info.Name, "addr", info.Addr)
+			continue
+		}
+		l := gone[info.Addr]
+		if l == nil {
+			client, err := seaweed.NewClient(info.Addr, s.keys)
+			if err != nil {
+				s.log.Error("ignoring a store server", "server", info.Name, "error", err)
+				continue
+			}
+			l = newLink(client, s.log.With("server", info.Name))
+		}
+		taken[info.Addr] = true
+		delete(gone, info.Addr)
+		server := &Server{StoreServer: info, link: l, seed: Seed(info.Name)}
+		if s.ShortCircuit && info.Machine == s.machine && info.Dir != "" {
+			server.files = cmp.Or(files[info.Dir], seaweed.NewFiles(info.Dir))
+		}
+		servers = append(servers, server)
+	}
+	s.servers.Store(&servers)
+	for _, l := range gone {
+		l.close()
+	}
+}
+
+func byName(list []actor.StoreServer) []actor.StoreServer {
+	return slices.SortedFunc(slices.Values(list), func(a, b actor.StoreServer) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// Servers returns the servers, by name. Do not change the slice.
+func (s *Store) Servers() Servers { return *s.servers.Load() }
+
+// Current reports whether servers is the list as of now. See Lister.
+func (s *Store) Current(ctx context.Context, servers Servers) (bool, error) {
+	if s.Lister == nil {
+		return slices.EqualFunc(servers, s.Servers(), func(a, b *Server) bool { return a.StoreServer == b.StoreServer }), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+	defer cancel()
+	list, err := s.Lister(ctx)
+	if err != nil {
+		return false, err
+	}
+	taken := make(map[string]bool)
+	list = slices.DeleteFunc(byName(list), func(info actor.StoreServer) bool {
+		defer func() { taken[info.Addr] = true }()
+		return taken[info.Addr]
+	})
+	return slices.EqualFunc(servers, list, func(a *Server, b actor.StoreServer) bool { return a.StoreServer == b }), nil
+}
+
+// Machine returns where this process runs.
+func (s *Store) Machine() string { return s.machine }
+
+// Machines returns where an actor's packs prefer to be, the most preferred first.
+func (s *Store) Machines(owner actor.UID) []string {
+	var machines []string
+	for _, server := range s.Servers().First(seaweed.GroupOf(owner)) {
+		if !slices.Contains(machines, server.Machine) {
+			machines = append(machines, server.Machine)
+		}
+	}
+	return machines
+}
+
+// Local reports whether a pack prefers a server whose files we read ourselves.
+func (s *Store) Local(id actor.PackID) bool {
+	order := s.order(id)
+	return slices.ContainsFunc(order[:min(Copies, len(order))], func(server *Server) bool { return server.files != nil })
+}
+
+func (s *Store) order(id actor.PackID) Servers { return s.Servers().Order(seaweed.GroupOfPack(id)) }
+
+// Faulty yields packs of which a read found one copy good, and another damaged or missing. It drops them if nobody listens.
+func (s *Store) Faulty() <-chan actor.PackID { return s.faulty }
+
+// Stats counts events since the start.
+type Stats struct {
+	Hedges    int64 // reads sent to another server because the first was slow
+	Detours   int64 // copies put on a server that is not among the pack's first three
+	BadCopies int64 // reads that met a damaged copy
+	Direct    int64 // reads served from the files of a server on this machine
+	Silent    int   // servers that are not answering now
+}
+
+// Stats returns the counts.
+func (s *Store) Stats() Stats {
+	stats := Stats{Hedges: s.hedges.Load(), Detours: s.detours.Load(), BadCopies: s.badCopies.Load(), Direct: s.direct.Load()}
+	for _, server := range s.Servers() {
+		if server.Silent() {
+			stats.Silent++
+		}
+	}
+	return stats
+}
+
+// Close closes the connections.
+func (s *Store) Close() { s.SetServers(nil) }

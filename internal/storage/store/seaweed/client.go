@@ -1,0 +1,287 @@
+package seaweed
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json/jsontext"
+	"encoding/json/v2"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/support/diskroom"
+)
+
+const (
+	idleTimeout = 5 * time.Minute
+	dialTimeout = 5 * time.Second
+	// maxPack only guards against a length that has rotted.
+	maxPack = 256 << 20
+)
+
+var (
+	// ErrRefused means that the server is alive, and has answered with an error.
+	ErrRefused = errors.New("refused")
+	// ErrMisfiled means that a needle's key has rotted, so that no read of its pack can find it.
+	ErrMisfiled = fmt.Errorf("%w: the needle is under another's key", actor.ErrDamaged)
+
+	errShort = fmt.Errorf("%w: %w", actor.ErrDamaged, store.ErrShort)
+)
+
+// Client talks to one server. Its calls have no deadline but their context's.
+type Client struct {
+	url            string
+	http           *http.Transport
+	volume, master *grpc.ClientConn
+}
+
+// NewClient does no I/O. addr is the server's HOST:PORT.
+func NewClient(addr string, keys *trust.Keys) (*Client, error) {
+	host, portText, err := net.SplitHostPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	port, err := strconv.Atoi(portText)
+	if err != nil {
+		return nil, fmt.Errorf("address %s: %w", addr, err)
+	}
+	if _, err := url.Parse("https://" + addr); err != nil {
+		return nil, err
+	}
+	config := keys.TLS()
+	config.ClientSessionCache = tls.NewLRUClientSessionCache(1) // a wake opens many connections at once
+	c := &Client{url: "https://" + addr + "/", http: &http.Transport{
+		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSClientConfig: config, TLSHandshakeTimeout: dialTimeout,
+		MaxIdleConnsPerHost: 64, IdleConnTimeout: idleTimeout, DisableCompression: true,
+	}}
+	if c.volume, err = dialRPC(host, port+portVolumeRPC, keys); err != nil {
+		return nil, err
+	}
+	if c.master, err = dialRPC(host, port+portMasterRPC, keys); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close closes the connections.
+func (c *Client) Close() {
+	c.http.CloseIdleConnections()
+	c.volume.Close()
+	c.master.Close()
+}
+
+// Put returns once the pack is synced. It replaces a damaged copy, and does not keep data.
+func (c *Client) Put(ctx context.Context, id actor.PackID, data []byte) error {
+	body := &loan{data: data}
+	defer body.recall()
+	// Without type=replicate, the server would try to compress the pack, and ask its master for replicas.
+	req := c.request(ctx, http.MethodPut, PlaceOf(id).String()+"?type=replicate&fsync=true")
+	req.GetBody = func() (io.ReadCloser, error) {
+		return io.NopCloser(io.NewSectionReader(body, 0, int64(len(data)))), nil
+	}
+	req.Body, _ = req.GetBody()
+	req.ContentLength = int64(len(data))
+	req.Header.Set("Content-Type", "application/octet-stream")
+	req.Header.Set("Content-Disposition", "inline; filename="+store.Name(id))
+	_, err := c.call(req)
+	return err
+}
+
+// loan is a request's body. net/http may read one after the request has been cancelled.
+type loan struct {
+	mu   sync.Mutex
+	data []byte
+}
+
+func (l *loan) ReadAt(p []byte, off int64) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.data == nil {
+		return 0, context.Canceled
+	}
+	return copy(p, l.data[off:]), nil
+}
+
+func (l *loan) recall() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.data = nil
+}
+
+// Get returns n bytes of a pack from off, or all of it if n < 0. The error is
+// store.ErrNotFound, or wraps actor.ErrDamaged, if that is the server's word on its copy.
+func (c *Client) Get(ctx context.Context, id actor.PackID, off, n int) ([]byte, error) {
+	place := PlaceOf(id)
+	req := c.request(ctx, http.MethodGet, place.String())
+	if n >= 0 {
+		req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", off, off+max(n, 1)-1))
+	}
+	data, err := c.get(req, n)
+	return data, c.explain(ctx, place, err)
+}
+
+// explain returns the reason for a read's error. When a needle fails its CRC,
+// the server hangs up, just as if it had died. So we ask which it was.
+func (c *Client) explain(ctx context.Context, place Place, err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, ErrRefused) {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		if _, verdict := c.examine(ctx, place.Volume, place.Key); errors.Is(verdict, actor.ErrDamaged) || errors.Is(verdict, store.ErrNotFound) {
+			return verdict
+		}
+	}
+	return err
+}
+
+func (c *Client) get(req *http.Request, n int) ([]byte, error) {
+	resp, err := c.http.RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	switch length := resp.ContentLength; {
+	case resp.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		return nil, errShort
+	case resp.StatusCode/100 != 2:
+		return nil, statusError(resp)
+	case length < int64(max(n, 0)), length > maxPack:
+		return nil, fmt.Errorf("%w: the server offers %d bytes", actor.ErrDamaged, length)
+	}
+	data := make([]byte, resp.ContentLength)
+	if _, err := io.ReadFull(resp.Body, data); err != nil {
+		return nil, err
+	}
+	if n >= 0 {
+		data = data[:n]
+	}
+	return data, nil
+}
+
+// Delete reports whether the server had the pack.
+func (c *Client) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
+	_, err = c.call(c.request(ctx, http.MethodDelete, PlaceOf(id).String()+"?type=replicate"))
+	if errors.Is(err, store.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Ping returns nil if the server answers. It touches no disk, so a busy server passes.
+func (c *Client) Ping(ctx context.Context) error {
+	_, err := c.call(c.request(ctx, http.MethodOptions, ""))
+	return err
+}
+
+// Status is a server's account of itself.
+type Status struct {
+	Disks   []DiskStatus `json:"DiskStatuses"`
+	Volumes []Volume
+	// Ballast lists the volumes that only hold space.
+	Ballast []int `json:"-"`
+}
+
+// DiskStatus is the size of a server's file system and the space that is free on it, in bytes.
+type DiskStatus struct {
+	All  int64 `json:"all"`
+	Free int64 `json:"free"`
+}
+
+// Volume counts what has happened in a volume since its last vacuum.
+type Volume struct {
+	ID       int   `json:"Id"`
+	Puts     int   `json:"FileCount"`
+	Deletes  int   `json:"DeleteCount"`
+	Bytes    int64 `json:"Size"` // garbage included
+	Garbage  int64 `json:"DeletedByteCount"`
+	Vacuums  int   `json:"CompactRevision"`
+	Modified int64 `json:"ModifiedAtSecond"`
+	ReadOnly bool
+}
+
+// Open is false for the zero Volume, and for one that a failed vacuum has left closed.
+func (v Volume) Open() bool { return v.Modified != 0 }
+
+// Disk describes the server's file system.
+func (s Status) Disk() diskroom.Disk {
+	if len(s.Disks) == 0 {
+		return diskroom.Disk{}
+	}
+	return diskroom.Disk{Size: s.Disks[0].All, Free: s.Disks[0].Free}
+}
+
+// Room returns how many more bytes of packs the server should be given. Ballast that it has given up is not for them.
+func (s Status) Room() int64 { return s.Disk().ForPacks() - s.missingBallast() }
+
+// Status returns the server's status, with volume v at Volumes[v-1].
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	resp, err := c.http.RoundTrip(c.request(ctx, http.MethodGet, "status"))
+	if err != nil {
+		return Status{}, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return Status{}, statusError(resp)
+	}
+	body, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return Status{}, err
+	}
+	var s Status
+	// Repair asks for this often, and it lists every volume. So we read it in one pass, and do not check for repeated names.
+	if err := json.Unmarshal(body, &s, jsontext.AllowDuplicateNames(true)); err != nil {
+		return Status{}, err
+	}
+	volumes := make([]Volume, Volumes)
+	for _, v := range s.Volumes {
+		if v.ID >= 1 && v.ID <= Volumes {
+			volumes[v.ID-1] = v
+		} else if v.ID >= firstBallast && v.ID <= lastBallast {
+			s.Ballast = append(s.Ballast, v.ID)
+		}
+	}
+	s.Volumes = volumes
+	return s, nil
+}
+
+func (c *Client) request(ctx context.Context, method, path string) *http.Request {
+	req, err := http.NewRequestWithContext(ctx, method, c.url+path, nil)
+	if err != nil {
+		panic(err) // NewClient has checked the address
+	}
+	// All of our calls can be repeated. This lets net/http do so when an idle connection turns out to be dead.
+	req.Header["Idempotency-Key"] = nil
+	return req
+}
+
+// call sends a request whose answer's body does not matter.
+func (c *Client) call(req *http.Request) (http.Header, error) {
+	resp, err := c.http.RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode/100 != 2 {
+		return nil, statusError(resp)
+	}
+	io.Copy(io.Discard, resp.Body) // frees the connection
+	return resp.Header, nil
+}
+
+func statusError(resp *http.Response) error {
+	body, _ := io.ReadAll(io.LimitReader(resp.Body, 1<<10))
+	if resp.StatusCode == http.StatusNotFound {
+		return store.ErrNotFound
+	}
+	return fmt.Errorf("%w: %s: %s", ErrRefused, resp.Status, body)
+}

@@ -1,0 +1,264 @@
+package seaweed
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/support/pagecache"
+)
+
+const (
+	// remembered is how many packs' rows are kept: about 1.5 MB, however many the server has.
+	remembered = 1 << 14
+	// diskPatience is how long a read waits for the disk.
+	diskPatience = 100 * time.Millisecond
+	// maxWaiting bounds the threads that a hung disk can take.
+	maxWaiting = 64
+)
+
+var (
+	errCold = errors.New("not in the page cache")
+	errMiss = errors.New("not in the volume's files")
+)
+
+// Files reads packs straight from the folder of a server on this machine, without its knowledge.
+//
+// A vacuum may replace the files at any moment, and no CRC is checked. So the caller must
+// check what it gets, and learns nothing from a miss. No file stays open between reads,
+// or it would keep the space that a vacuum has freed.
+//
+// What the page cache has is read by the caller's goroutine. The rest is read by another, so that a hung
+// disk can be left behind. While such a read is overdue, all others miss at once.
+type Files struct {
+	dir     string
+	rows    [remembered]atomic.Pointer[sighting]
+	waiting chan struct{}
+	overdue atomic.Int32
+}
+
+// A sighting is a key's last row in one version of an index. The zero row stands for none.
+type sighting struct {
+	place Place
+	index version
+	row   row
+}
+
+// version changes at each put, deletion and vacuum.
+type version struct {
+	inode    uint64
+	size     int64
+	modified unix.Timespec
+}
+
+// NewFiles does no I/O. dir is the server's Config.Dir.
+func NewFiles(dir string) *Files {
+	return &Files{dir: filepath.Join(dir, "volumes"), waiting: make(chan struct{}, maxWaiting)}
+}
+
+// Read returns what seem to be some ranges of a pack, end to end, or nil.
+func (f *Files) Read(ctx context.Context, id actor.PackID, ranges []store.Range) []byte {
+	if ranges[0].Off < 0 || ranges[0].N <= 0 || f.overdue.Load() > 0 {
+		return nil
+	}
+	place := PlaceOf(id)
+	data, err := f.read(place, ranges, cacheOnly)
+	if err == errCold {
+		return f.readCold(ctx, place, ranges)
+	}
+	return data
+}
+
+func (f *Files) readCold(ctx context.Context, place Place, ranges []store.Range) []byte {
+	late, cancel := context.WithTimeout(ctx, diskPatience)
+	defer cancel()
+	select {
+	case f.waiting <- struct{}{}:
+	case <-late.Done():
+		return nil
+	}
+	mode := throughCache
+	if iopriority.Of(ctx) == iopriority.Fault && len(ranges) == 1 {
+		mode = pastCache
+	}
+	result := make(chan []byte, 1)
+	go func() {
+		alarm := time.AfterFunc(diskPatience, func() { f.overdue.Add(1) })
+		data, err := f.read(place, ranges, mode)
+		if err != nil {
+			data = nil
+		}
+		if !alarm.Stop() {
+			f.overdue.Add(-1)
+		}
+		<-f.waiting
+		result <- data
+	}()
+	select {
+	case data := <-result:
+		return data
+	case <-late.Done():
+		return nil
+	}
+}
+
+// A readMode says how a read uses the page cache.
+type readMode int
+
+const (
+	cacheOnly readMode = iota // it returns errCold rather than wait for the disk
+	throughCache
+	// pastCache is for one range that a guest waits for. To fill the cache takes about as long as the disk does,
+	// and if the guest needs those pages at later wakes, they come by a prefetch. journal/local-blocks.md has the figures.
+	pastCache
+)
+
+func (f *Files) read(place Place, ranges []store.Range, mode readMode) ([]byte, error) {
+	wait := mode != cacheOnly
+	base := f.dir + "/" + strconv.Itoa(place.Volume)
+	r, err := f.find(base+".idx", place, wait)
+	if err != nil {
+		return nil, err
+	}
+	if r.deleted() {
+		return nil, errMiss
+	}
+	dat, err := openFile(base+".dat", wait)
+	if err != nil {
+		return nil, err
+	}
+	defer dat.close()
+	var header [needleHeaderSize + 4]byte // a needle's bytes begin with the length of its pack
+	start := r.offset + int64(len(header))
+	if mode == pastCache && dat.cold(r.offset, len(header)) {
+		mode = throughCache
+	}
+	if mode == throughCache { // let the disk work on the header and all the ranges at once
+		for _, part := range ranges {
+			_ = unix.Fadvise(dat.fd, start+int64(part.Off), int64(min(part.N, int(r.size))), unix.FADV_WILLNEED)
+		}
+	}
+	if err := dat.readAt(header[:], r.offset); err != nil {
+		return nil, err
+	}
+	be := binary.BigEndian
+	length, last := int(be.Uint32(header[needleHeaderSize:])), ranges[len(ranges)-1]
+	if be.Uint32(header[:]) != place.cookie || Key(be.Uint64(header[4:])) != place.Key || length > int(r.size) || last.N > length-last.Off {
+		return nil, errMiss
+	}
+	if mode == pastCache {
+		return pagecache.ReadPast(base+".dat", int(start)+last.Off, last.N)
+	}
+	// The header is usually cached when the rest is not. Asking now saves a buffer that the second attempt would make again.
+	if !wait && dat.cold(start+int64(ranges[0].Off), ranges[0].N) {
+		return nil, errCold
+	}
+	data := make([]byte, store.Total(ranges))
+	rest := data
+	for _, part := range ranges {
+		if err := dat.readAt(rest[:part.N], start+int64(part.Off)); err != nil {
+			return nil, err
+		}
+		rest = rest[part.N:]
+	}
+	return data, nil
+}
+
+// find returns a pack's last row. A million packs make an index of only 128 KiB
+// for each volume, so it is cheaper to search that again than to keep a copy up to date.
+func (f *Files) find(path string, place Place, wait bool) (row, error) {
+	idx, err := openFile(path, wait)
+	if err != nil {
+		return row{}, err
+	}
+	defer idx.close()
+	var stat unix.Stat_t
+	if err := unix.Fstat(idx.fd, &stat); err != nil {
+		return row{}, err
+	}
+	now, slot := version{stat.Ino, stat.Size, stat.Mtim}, &f.rows[place.Key%remembered]
+	if s := slot.Load(); s != nil && s.place == place && s.index == now {
+		return s.row, nil
+	}
+	r, err := lastRow(idx, stat.Size, place.Key)
+	if err == nil {
+		slot.Store(&sighting{place, now, r})
+	}
+	return r, err
+}
+
+func lastRow(idx file, size int64, key Key) (row, error) {
+	buf := make([]byte, min(size, 32<<10))
+	for end := size - size%rowSize; end > 0; {
+		start := max(end-int64(len(buf)), 0)
+		rows := buf[:end-start]
+		if err := idx.readAt(rows, start); err != nil {
+			return row{}, err
+		}
+		for i := len(rows) - rowSize; i >= 0; i -= rowSize {
+			if Key(binary.BigEndian.Uint64(rows[i:])) == key {
+				return decodeRows(rows[i : i+rowSize])[0], nil
+			}
+		}
+		end = start
+	}
+	return row{}, nil
+}
+
+// A file that may not wait returns errCold rather than go to the disk. It does
+// so too where the kernel or the file system cannot promise that.
+type file struct {
+	fd   int
+	wait bool
+}
+
+func openFile(path string, wait bool) (file, error) {
+	const flags = unix.O_RDONLY | unix.O_CLOEXEC | unix.O_NOATIME
+	if wait {
+		fd, err := unix.Open(path, flags, 0)
+		return file{fd, wait}, err
+	}
+	const resolveCached = 0x20
+	fd, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: flags | unix.O_NONBLOCK, Resolve: resolveCached})
+	if err != nil && err != unix.ENOENT {
+		err = errCold
+	}
+	return file{fd, wait}, err
+}
+
+func (f file) close() { unix.Close(f.fd) }
+
+func (f file) readAt(p []byte, off int64) error {
+	if f.wait {
+		if n, err := unix.Pread(f.fd, p, off); err != nil || n < len(p) {
+			return errMiss
+		}
+		return nil
+	}
+	// RWF_NOWAIT alone would start to read what is missing, and can block on a full queue while it does.
+	if f.cold(off, len(p)) {
+		return errCold
+	}
+	if n, err := unix.Preadv2(f.fd, [][]byte{p}, off, unix.RWF_NOWAIT); err != nil || n < len(p) {
+		return errCold
+	}
+	return nil
+}
+
+// cold reports whether the page cache is known to lack some of n bytes at off.
+func (f file) cold(off int64, n int) bool {
+	const page = 4096
+	pages := (off+int64(n)-1)/page - off/page + 1
+	var cached unix.Cachestat_t
+	err := unix.Cachestat(uint(f.fd), &unix.CachestatRange{Off: uint64(off), Len: uint64(n)}, &cached, 0)
+	return err == nil && int64(cached.Cache) < pages
+}

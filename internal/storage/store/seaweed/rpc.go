@@ -1,0 +1,187 @@
+package seaweed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"mime"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+)
+
+const volumeService = "/volume_server_pb.VolumeServer/"
+
+// List returns the keys that a volume holds. It syncs the volume first.
+func (c *Client) List(ctx context.Context, volume int) (map[Key]bool, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := c.volume.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, volumeService+"CopyFile")
+	if err != nil {
+		return nil, err
+	}
+	const anyRevision, toTheEnd = math.MaxUint32, math.MaxInt64
+	req := message{}.uint(1, uint64(volume)).text(2, ".idx").uint(3, anyRevision).uint(4, toTheEnd)
+	if err := errors.Join(stream.SendMsg(req), stream.CloseSend()); err != nil {
+		return nil, err
+	}
+	var idx []byte
+	for {
+		var part message
+		if err := stream.RecvMsg(&part); err == io.EOF {
+			break
+		} else if err != nil {
+			return nil, refusal(err)
+		}
+		content, _ := protowire.ConsumeBytes(part.field(1))
+		idx = append(idx, content...)
+	}
+	live := make(map[Key]bool)
+	for _, r := range decodeRows(idx) {
+		if live[r.key] = true; r.deleted() {
+			delete(live, r.key)
+		}
+	}
+	return live, nil
+}
+
+// Identify returns the name of the pack that has a key. The error is store.ErrNotFound or
+// ErrMisfiled, or wraps actor.ErrDamaged, if that is the server's word.
+func (c *Client) Identify(ctx context.Context, volume int, key Key) (actor.PackID, error) {
+	place, err := c.examine(ctx, volume, key)
+	if err != nil {
+		return actor.PackID{}, err
+	}
+	header, err := c.call(c.request(ctx, http.MethodHead, place.String()))
+	if err != nil {
+		return actor.PackID{}, err
+	}
+	_, params, _ := mime.ParseMediaType(header.Get("Content-Disposition"))
+	switch id, ok := store.ParseName(params["filename"]); {
+	case ok && PlaceOf(id) == place:
+		return id, nil
+	case ok && PlaceOf(id).cookie == place.cookie:
+		return actor.PackID{}, ErrMisfiled
+	}
+	return actor.PackID{}, fmt.Errorf("%w: needle %s is named %q", actor.ErrDamaged, place, params["filename"])
+}
+
+// examine has the server read a whole needle, and check its CRC.
+func (c *Client) examine(ctx context.Context, volume int, key Key) (Place, error) {
+	var reply message
+	err := c.volume.Invoke(ctx, volumeService+"VolumeNeedleStatus", message{}.uint(1, uint64(volume)).uint(2, uint64(key)), &reply)
+	switch s := status.Convert(err); {
+	case s.Code() == codes.NotFound, s.Message() == "already deleted", strings.HasPrefix(s.Message(), "volume not found"):
+		return Place{}, store.ErrNotFound
+	case s.Code() == codes.Unknown:
+		return Place{}, fmt.Errorf("%w: %w: %s", actor.ErrDamaged, store.ErrRuined, s.Message())
+	}
+	cookie, _ := protowire.ConsumeVarint(reply.field(2))
+	return Place{volume, key, uint32(cookie)}, err
+}
+
+// Erase deletes whatever has a key, even if its needle is too damaged for Delete. It does not say whether it did.
+func (c *Client) Erase(ctx context.Context, volume int, key Key) error {
+	const skipCookieCheck = 2
+	req := message{}.text(1, Place{Volume: volume, Key: key}.String()).uint(skipCookieCheck, 1)
+	return refusal(c.volume.Invoke(ctx, volumeService+"BatchDelete", req, new(message)))
+}
+
+// Vacuum rewrites a volume without its garbage and its unreadable needles, while puts and reads go on.
+// It does nothing unless more than share of the volume is garbage, or if the server is vacuuming already,
+// and does not say whether it worked.
+//
+// The volume server has calls of its own for this, but two callers that interleave them can commit
+// a half-written copy. Its master makes those calls under a lock, and finishes even if we die.
+func (c *Client) Vacuum(ctx context.Context, volume int, share float32) error {
+	// Not 0: a put during the vacuum of an empty volume fails the commit.
+	return c.vacuum(ctx, volume, max(share, math.SmallestNonzeroFloat32))
+}
+
+func (c *Client) vacuum(ctx context.Context, volume int, threshold float32) error {
+	req := protowire.AppendFixed32(protowire.AppendTag(nil, 1, protowire.Fixed32Type), math.Float32bits(threshold))
+	return refusal(c.master.Invoke(ctx, "/master_pb.Seaweed/VacuumVolume", message(req).uint(2, uint64(volume)), new(message)))
+}
+
+// Revive tries to bring back a volume that is not open, or is read-only after an error of the disk.
+func (c *Client) Revive(ctx context.Context, volume int, readOnly bool) error {
+	if readOnly {
+		if err := c.vacuum(ctx, volume, 0); err != nil {
+			return err
+		}
+	}
+	req := message{}.uint(1, uint64(volume))
+	if err := c.volume.Invoke(ctx, volumeService+"VolumeUnmount", req, new(message)); err != nil {
+		return refusal(err)
+	}
+	return refusal(c.volume.Invoke(ctx, volumeService+"VolumeMount", req, new(message)))
+}
+
+// refusal marks an error that came from the server, and not from the way to it.
+func refusal(err error) error {
+	switch status.Code(err) {
+	case codes.OK, codes.Unavailable, codes.Canceled, codes.DeadlineExceeded:
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrRefused, err)
+}
+
+func dialRPC(host string, port int, keys *trust.Keys) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+net.JoinHostPort(host, strconv.Itoa(port)),
+		grpc.WithTransportCredentials(credentials.NewTLS(keys.TLS())), grpc.WithNoProxy(),
+		grpc.WithDefaultCallOptions(grpc.ForceCodec(codec{}), grpc.WaitForReady(true)),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: time.Second},
+			MinConnectTimeout: dialTimeout,
+		}))
+}
+
+// message is an encoded protocol buffer. We need a few fields of a few calls, and SeaweedFS's
+// generated code would bring its hundreds of dependencies into our module.
+type message []byte
+
+func (m message) uint(field protowire.Number, v uint64) message {
+	return protowire.AppendVarint(protowire.AppendTag(m, field, protowire.VarintType), v)
+}
+
+func (m message) text(field protowire.Number, v string) message {
+	return protowire.AppendString(protowire.AppendTag(m, field, protowire.BytesType), v)
+}
+
+// field returns the message from a field's value on, or nil.
+func (m message) field(want protowire.Number) []byte {
+	for {
+		number, _, size := protowire.ConsumeField(m)
+		if size < 0 {
+			return nil
+		}
+		if number == want {
+			return m[protowire.SizeTag(number):]
+		}
+		m = m[size:]
+	}
+}
+
+type codec struct{}
+
+func (codec) Name() string                  { return "proto" }
+func (codec) Marshal(v any) ([]byte, error) { return v.(message), nil }
+func (codec) Unmarshal(data []byte, v any) error {
+	*v.(*message) = append(message(nil), data...)
+	return nil
+}

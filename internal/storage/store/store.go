@@ -1,0 +1,141 @@
+// Package store keeps packs: immutable runs of bytes, of about 4 MiB at most.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// ErrNotFound means that every place that could hold the pack says that it does not.
+var ErrNotFound = actor.ErrPackNotFound
+
+// ErrShort means that a copy ends before the range that was asked for.
+var ErrShort = errors.New("the copy is too short")
+
+// ErrRuined means that no part of a copy can be read.
+var ErrRuined = errors.New("the whole copy is unreadable")
+
+// Store is safe for concurrent use.
+type Store interface {
+	// Put returns nil only when every copy is synced to disk. After an error,
+	// the pack may or may not exist. It does not keep data.
+	Put(ctx context.Context, id actor.PackID, data []byte) error
+
+	// Read returns n bytes of a pack from off, or all of it if n < 0, from a copy
+	// that check, if not nil, accepts. check sees one copy at a time, and may change its bytes.
+	// The error wraps actor.ErrDamaged if all copies were reached and refused,
+	// and is ErrNotFound if there is none. Any other error may pass.
+	Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error)
+
+	// Delete removes every copy, and reports whether there was one.
+	Delete(ctx context.Context, id actor.PackID) (found bool, err error)
+}
+
+// Range is N bytes of a pack, from Off.
+type Range struct{ Off, N int }
+
+// Total returns how many bytes the ranges hold.
+func Total(ranges []Range) (n int) {
+	for _, r := range ranges {
+		n += r.N
+	}
+	return n
+}
+
+// Part returns the ranges that hold n bytes from off, were all laid end to end.
+func Part(ranges []Range, off, n int) (part []Range) {
+	for _, r := range ranges {
+		if from, to := max(off, 0), min(off+n, r.N); from < to {
+			part = append(part, Range{r.Off + from, to - from})
+		}
+		off -= r.N
+	}
+	return part
+}
+
+// Gatherer is a Store for which a request costs far more than a range does.
+type Gatherer interface {
+	Store
+	// Gather is Read for several ranges, which come end to end.
+	//
+	// Preconditions: the ranges are in order, and none is empty or overlaps another.
+	Gather(ctx context.Context, id actor.PackID, ranges []Range, check func([]byte) error) ([]byte, error)
+}
+
+// Bounded is a Store that knows when it is running out of room.
+type Bounded interface {
+	Store
+	// NearlyFull reports whether the store is short of room, and if so about how many more bytes of packs it would take.
+	// It waits for no server, so its answer may be some seconds old.
+	NearlyFull() (room int64, nearlyFull bool)
+}
+
+// Counter is a Store that can count a pack's copies. All of ours can.
+type Counter interface {
+	Store
+	// Copies reads every copy that it can reach, whole, and returns how many check accepts.
+	Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error)
+}
+
+// Scanner is a Store that keeps one copy of each pack, and can list them.
+type Scanner interface {
+	Counter
+	ObjectStore
+	// Scan calls fn with every pack that exists throughout the call, and perhaps others, but with no object.
+	// It stops at fn's first error.
+	Scan(ctx context.Context, fn func(actor.PackID) error) error
+}
+
+// Open returns the store at a folder's path or an s3:// URL.
+func Open(ctx context.Context, where string) (Scanner, error) {
+	if strings.Contains(where, "://") {
+		return NewS3(ctx, where)
+	}
+	return NewFolder(where)
+}
+
+// Damaged returns the error for a pack whose copies were all refused, the last for the reason why.
+func Damaged(id actor.PackID, why error) error {
+	return fmt.Errorf("pack %s: %w: %w", id, actor.ErrDamaged, why)
+}
+
+// checked returns a pack's only copy, if check accepts it.
+func checked(id actor.PackID, data []byte, check func([]byte) error) ([]byte, error) {
+	if check != nil {
+		if err := check(data); err != nil {
+			return nil, Damaged(id, err)
+		}
+	}
+	return data, nil
+}
+
+// countOne turns the result of reading a pack's only copy into that of Copies.
+func countOne(_ []byte, err error) (int, error) {
+	switch {
+	case err == nil:
+		return 1, nil
+	case errors.Is(err, ErrNotFound), errors.Is(err, actor.ErrDamaged):
+		return 0, nil
+	}
+	return 0, err
+}
+
+// Name returns the name of a pack's file or object.
+func Name(id actor.PackID) string { return fmt.Sprintf("%s-%d-%d", id.Owner, id.Fence, id.N) }
+
+// ParseName is the reverse of Name.
+func ParseName(name string) (id actor.PackID, ok bool) {
+	owner, rest, _ := strings.Cut(name, "-")
+	if id.Owner.UnmarshalText([]byte(owner)) != nil {
+		return id, false
+	}
+	_, err := fmt.Sscanf(rest, "%d-%d", &id.Fence, &id.N)
+	return id, err == nil && Name(id) == name
+}
+
+// UsualPack is the size to expect of a whole pack.
+const UsualPack = 4 << 20

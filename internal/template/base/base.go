@@ -1,0 +1,197 @@
+// Package base puts the guest agent into templates, and offers a ready-made template that has it.
+//
+// That template is made only when an actor first asks for it. journal/base.md says why.
+package base
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/template/rootfs"
+)
+
+// Name is the name of the ready-made template.
+const Name = "base"
+
+// CheckSnapshotName lets only an admin give a snapshot the ready-made template's name, since that snapshot would be
+// everybody's default.
+func CheckSnapshotName(g token.Grant, name string) error {
+	if name == Name && !g.Admin() {
+		return actor.Errorf(actor.Forbidden, "only an admin may make the template %s: pick another name", Name)
+	}
+	return nil
+}
+
+// Files returns the path of the ready-made template's files. bin is the folder of the torpor program.
+func Files(bin string) (string, error) {
+	path := filepath.Join(bin, "base.tar.zst")
+	if _, err := os.Stat(path); err != nil {
+		return "", actor.Errorf(actor.NotFound,
+			"this install has no files for the template %s: run `make base` as root, and copy bin/base.tar.zst to it", Name)
+	}
+	return path, nil
+}
+
+// Agent returns the entry of rootfs.Source.Copies that adds the guest agent. bin is the folder of the torpor program.
+func Agent(bin string) (string, error) {
+	path := filepath.Join(bin, "torpor-agent")
+	if _, err := os.Stat(path); err != nil {
+		return "", fmt.Errorf("%w: it belongs beside the torpor program, where `make build` puts it", err)
+	}
+	return path + ":" + protocol.Program, nil
+}
+
+// UnderAgent makes the guest agent the first process. The agent runs as root, and starts spec's own command, if there
+// is one, as spec's user.
+func UnderAgent(spec actor.Spec) actor.Spec {
+	spec.Command = append([]string{protocol.Program, "serve", spec.User}, spec.Command...)
+	spec.User = ""
+	return spec
+}
+
+// Spec describes the ready-made template. It may reach the public internet, since a coding agent has to clone and
+// install. It is warm, which is safe only because its one process is the guest agent, and that draws no random numbers.
+func Spec() actor.Spec {
+	return UnderAgent(actor.Spec{
+		Port:        protocol.Port,
+		Warm:        true,
+		Memory:      2 << 30,
+		Disk:        16 << 30,
+		AllowEgress: []string{"*"},
+	})
+}
+
+// Maker makes the ready-made template when an actor first asks for it. A nil Maker has none.
+type Maker struct {
+	// Bin is the folder of the torpor program.
+	Bin string
+	// Build makes and publishes a template. Of two that build one name, the second gets actor.Conflict.
+	Build func(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error)
+	Log   *slog.Logger
+
+	// requests hands the current build to each caller of Make. The first to receive from it starts that build.
+	requests chan *build
+	once     sync.Once
+}
+
+// build is one attempt to make the template, which all the waiting callers share.
+type build struct {
+	bytesRead atomic.Int64
+	done      chan struct{}
+	// err is set before done is closed.
+	err error
+}
+
+func (m *Maker) builds() chan *build {
+	m.once.Do(func() { m.requests = make(chan *build) })
+	return m.requests
+}
+
+// Run makes the template whenever Make asks for it, until ctx ends.
+func (m *Maker) Run(ctx context.Context) {
+	for {
+		b := &build{done: make(chan struct{})}
+		select {
+		case m.builds() <- b:
+		case <-ctx.Done():
+			return
+		}
+		go func() {
+			defer close(b.done)
+			b.err = m.makeTemplate(ctx, b)
+		}()
+		for running := true; running; {
+			select {
+			case m.builds() <- b:
+			case <-b.done:
+				running = false
+			}
+		}
+	}
+}
+
+// Open returns the template's files, as a tar stream.
+func (m *Maker) Open(ctx context.Context) (io.ReadCloser, error) {
+	path, err := Files(m.Bin)
+	if err != nil {
+		return nil, err
+	}
+	agent, err := Agent(m.Bin)
+	if err != nil {
+		return nil, err
+	}
+	files, _, err := rootfs.Open(ctx, rootfs.Source{Path: path, Copies: []string{agent}})
+	return files, err
+}
+
+func (m *Maker) makeTemplate(ctx context.Context, b *build) error {
+	files, err := m.Open(ctx)
+	if err != nil {
+		return err
+	}
+	defer files.Close()
+	m.Log.Info("making a template, since an actor has asked for it", "template", Name)
+	// A conflict means that another node or the user has made it, or is doing so. If it is still missing, the caller asks
+	// again.
+	if _, err = m.Build(ctx, Name, Spec(), io.TeeReader(files, b)); actor.CodeOf(err) == actor.Conflict {
+		return nil
+	}
+	if err != nil {
+		m.Log.Error("could not make a template", "template", Name, "error", err)
+	}
+	return err
+}
+
+// Write counts the bytes that the build has read, to report its progress.
+func (b *build) Write(p []byte) (int, error) {
+	b.bytesRead.Add(int64(len(p)))
+	return len(p), nil
+}
+
+// Available reports whether this install can make the template.
+func (m *Maker) Available() bool {
+	if m == nil {
+		return false
+	}
+	_, err := Files(m.Bin)
+	return err == nil
+}
+
+// IsMissing reports whether err, which came from creating an actor of template, means that Make is needed.
+func (m *Maker) IsMissing(template string, err error) bool {
+	return m != nil && template == Name && actor.CodeOf(err) == actor.NotFound
+}
+
+// Make returns once the template has been made. If ctx ends first, the build goes on, and the error is
+// actor.NotDelivered.
+func (m *Maker) Make(ctx context.Context) error {
+	var b *build
+	select {
+	case b = <-m.builds():
+	case <-ctx.Done():
+		return actor.Errorf(actor.NotDelivered, "the template %s has not been made yet: try again", Name)
+	}
+	select {
+	case <-b.done:
+	case <-ctx.Done():
+		return actor.Errorf(actor.NotDelivered,
+			"the template %s is being made, which happens once, and has %d MiB so far: try again", Name, b.bytesRead.Load()>>20)
+	}
+	if b.err == nil {
+		return nil
+	}
+	if e, ok := errors.AsType[*actor.Error](b.err); ok && e.Code == actor.NotFound {
+		return b.err // The install lacks the files, so another try would not help.
+	}
+	return actor.Errorf(actor.NotDelivered, "the template %s could not be made: %v", Name, b.err)
+}

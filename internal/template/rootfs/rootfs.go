@@ -1,0 +1,193 @@
+// Package rootfs turns a folder, a tar or an OCI image into the one flat tar
+// that a template is built from.
+package rootfs
+
+import (
+	"archive/tar"
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"strings"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/support/tarstream"
+)
+
+const (
+	// maxPath is the longest path that Linux takes.
+	maxPath = 4096
+	// nameMemory bounds the bytes that are spent on remembering names. It is enough for three million of them.
+	nameMemory = 1 << 30
+)
+
+// Source says where a template's files come from. It has a Path or an Image.
+type Source struct {
+	// Path is a folder, or a tar that is plain or compressed with gzip, zstd, bzip2 or xz.
+	Path string
+	// Image is an OCI reference.
+	Image string
+	// Copies are SRC:DST pairs, added in order and owned by root. A folder's
+	// contents are merged into DST. A file becomes DST, or goes into it if DST
+	// is a folder or ends in a slash.
+	Copies []string
+}
+
+// Open returns the files as one tar, in which later entries replace earlier
+// ones. For an image, the Spec has its environment, working folder, user and
+// default command. An error that is found only on the way comes from Read.
+func Open(ctx context.Context, src Source) (io.ReadCloser, actor.Spec, error) {
+	copies, err := parseCopies(src.Copies)
+	if err != nil {
+		return nil, actor.Spec{}, err
+	}
+	var files sourceTree
+	var spec actor.Spec
+	switch {
+	case (src.Path == "") == (src.Image == ""):
+		err = actor.Errorf(actor.BadRequest, "give either --rootfs or --image")
+	case src.Image != "":
+		files, spec, err = openImage(ctx, src.Image)
+	default:
+		files, err = openPath(src.Path)
+	}
+	if err != nil {
+		return nil, actor.Spec{}, err
+	}
+
+	r, w := io.Pipe()
+	go func() {
+		defer files.Close()
+		defer context.AfterFunc(ctx, func() { w.CloseWithError(ctx.Err()) })()
+		w.CloseWithError(write(w, files, spec.Workdir, copies))
+	}()
+	return r, spec, nil
+}
+
+// sourceTree is a folder, an archive or an image: the files that the copies are added to.
+type sourceTree interface {
+	writeTo(*output) error
+	io.Closer
+}
+
+func openPath(name string) (sourceTree, error) {
+	info, err := os.Stat(name)
+	if err != nil {
+		return nil, actor.Errorf(actor.BadRequest, "--rootfs needs a folder or a tar: %v", err)
+	}
+	if info.IsDir() {
+		return folder(name), nil
+	}
+	return openArchive(name)
+}
+
+// write writes the whole tar: the files, then the working folder, and then the copies.
+func write(w io.Writer, files sourceTree, workdir string, copies []copyRule) error {
+	buf := bufio.NewWriterSize(w, 256<<10)
+	out := &output{
+		tar:      tar.NewWriter(buf),
+		folders:  map[string]bool{"/": true},
+		symlinks: map[string]string{},
+		memory:   nameMemory,
+	}
+	if err := files.writeTo(out); err != nil {
+		return err
+	}
+	if workdir != "" {
+		if err := out.add(&tar.Header{Typeflag: tar.TypeDir, Name: tarstream.IfMissing(workdir), Mode: 0o755}, nil); err != nil {
+			return err
+		}
+	}
+	for _, c := range copies {
+		if err := c.writeTo(out); err != nil {
+			return err
+		}
+	}
+	if err := out.tar.Close(); err != nil {
+		return err
+	}
+	return buf.Flush()
+}
+
+// output is the flat tar. It remembers enough to tell whether a copy's DST is a folder.
+type output struct {
+	tar *tar.Writer
+	// folders says of each name so far whether it is a folder, and symlinks has the targets of the links.
+	folders  map[string]bool
+	symlinks map[string]string
+	memory   tarstream.Budget
+}
+
+// add writes one entry. data is read only for a regular file.
+func (o *output) add(h *tar.Header, data io.Reader) error {
+	if err := checkEntry(h, &o.memory); err != nil {
+		return err
+	}
+	name := tarstream.Clean(h.Name)
+	for dir := path.Dir(name); !o.folders[dir]; dir = path.Dir(dir) {
+		if err := o.memory.Spend(len(dir)); err != nil {
+			return err
+		}
+		o.folders[dir] = true
+	}
+	o.folders[name] = h.Typeflag == tar.TypeDir || name == "/"
+	if h.Typeflag == tar.TypeSymlink {
+		o.symlinks[name] = strings.Clone(h.Linkname) // Without a copy, the string would keep the whole header in memory.
+	} else if !tarstream.IsIfMissing(h.Name) {
+		delete(o.symlinks, name)
+	}
+
+	h.Format = tar.FormatPAX // PAX is the only format that holds nanoseconds and extended attributes.
+	if h.Typeflag != tar.TypeReg {
+		h.Size = 0
+	}
+	if err := o.tar.WriteHeader(h); err != nil {
+		return fmt.Errorf("add %s: %w", name, err)
+	}
+	if h.Size > 0 {
+		if _, err := io.CopyN(o.tar, data, h.Size); err != nil {
+			return fmt.Errorf("add %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// checkEntry refuses an entry that could not be unpacked, or remembered.
+func checkEntry(h *tar.Header, memory *tarstream.Budget) error {
+	if max(len(h.Name), len(h.Linkname)) > maxPath {
+		return tooLong(h)
+	}
+	return memory.Spend(len(h.Name) + len(h.Linkname))
+}
+
+func tooLong(h *tar.Header) error {
+	return actor.Errorf(actor.BadRequest, "the path of %.200q, or what it links to, is over %d bytes long: remove that entry", h.Name, maxPath)
+}
+
+func (o *output) isFolder(name string) bool {
+	return o.folders[resolve(name, func(name string) string { return o.symlinks[name] })]
+}
+
+// resolve follows the symlinks in a path. readlink must return "" for a name that is no symlink. resolve gives up at a
+// path that is longer than maxPath, and returns that path.
+func resolve(name string, readlink func(string) string) string {
+	const maxLinks = 40
+	at, rest := "/", strings.Split(name, "/")
+	for links := 0; len(rest) > 0 && len(at) <= maxPath; {
+		next := path.Join(at, rest[0])
+		rest = rest[1:]
+		target := readlink(next)
+		if target == "" || links == maxLinks {
+			at = next
+			continue
+		}
+		links++
+		if path.IsAbs(target) {
+			at = "/"
+		}
+		rest = append(strings.Split(target, "/"), rest...)
+	}
+	return at
+}
