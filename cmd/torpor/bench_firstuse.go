@@ -30,7 +30,8 @@ func benchFirstUseCommand() *cobra.Command {
 	f.IntVar(&b.Files, "files", 30000, "files in the repository and the tar; 0 leaves the tools out, which need root on a machine like the nodes'")
 	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
 		c = &client.Client{URL: c.URL, Token: c.Token, HTTP: c.HTTP} // a measurement must hide no failure behind a retry
-		if b.API = c; b.AtOnce < 1 || b.Rounds < 1 {
+		b.API = c
+		if b.AtOnce < 1 || b.Rounds < 1 {
 			return result{}, errors.New("--at-once and --rounds must be above zero")
 		}
 		program, err := os.Executable()

@@ -210,12 +210,14 @@ func (d *daemon) startStore(ctx context.Context) (err error) {
 		return err
 	}
 	copies := replica.New(d.Keys, d.Machine, d.Log)
-	copies.Lister, copies.ShortCircuit = d.registry.Stores, d.DirectReads
+	copies.Lister = d.registry.Stores
+	copies.ShortCircuit = d.DirectReads
 	// A folder or a bucket gets no such order. Their delays vary too much to tell when a link is full.
 	copies.Link, copies.Disk = &d.link, new(iopriority.Link)
 	d.metrics.Counter("torpor_store_held_total", "Transfers that waited for their turn on the link to the store.", d.link.Held.Load)
 	d.atExit(func() error { copies.Close(); return nil })
-	d.store, d.machines = copies, copies.Machines
+	d.store = copies
+	d.machines = copies.Machines
 	watch, started := d.watching(ctx)
 	defer started()
 	return d.registry.WatchStores(watch, func(servers []actor.StoreServer) {
@@ -280,7 +282,8 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 		return err
 	}
 	d.atExit(rt.Sandboxes.Close)
-	d.runtime, d.guests = rt, rt
+	d.runtime = rt
+	d.guests = rt
 
 	m, stats := d.metrics, rt.Engine.Stats
 	m.Counter("torpor_store_fetched_bytes_total", "Bytes read from the store.", func() int64 { return stats().Fetched })
@@ -310,7 +313,8 @@ func (d *daemon) startNode(ctx context.Context) error {
 	if d.StandIn != nil {
 		cfg.Link = nil
 	}
-	if d.node = node.New(cfg); d.StandIn == nil {
+	d.node = node.New(cfg)
+	if d.StandIn == nil {
 		d.keepMemory()
 	}
 	d.stayDrained()
@@ -366,7 +370,8 @@ func (d *daemon) startAPI(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.front, d.server = front, s
+	d.front = front
+	d.server = s
 	d.serveOn(front, s)
 	return nil
 }

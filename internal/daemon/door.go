@@ -21,7 +21,8 @@ func (d *daemon) openDoor(ctx context.Context, s *http.Server) (*listener.Listen
 		}
 	}
 	front.IdleMemory, front.StallTimeout = d.crowdMemory(), cmp.Or(d.Stall, front.StallTimeout)
-	s.ReadHeaderTimeout, s.IdleTimeout = front.StallTimeout/2, 5*time.Minute
+	s.ReadHeaderTimeout = front.StallTimeout / 2
+	s.IdleTimeout = 5 * time.Minute
 	d.metrics.Gauge("torpor_crowd_bytes", "Memory that is held for connections which are idle, or have yet to show a token.", front.IdleBytes)
 	d.metrics.Counter("torpor_crowd_closed_total", "Such connections that were closed to make room.", front.ShedCount)
 	return front, nil

@@ -30,7 +30,8 @@ func (in *inside) note(ctx context.Context, addr, published string) {
 	}
 	go func() {
 		found, err := net.DefaultResolver.LookupHost(ctx, host)
-		if in.Add(strings.Join(found, " ")); err != nil {
+		in.Add(strings.Join(found, " "))
+		if err != nil {
 			in.noted.Delete(key) // so that it is tried again
 		}
 	}()

@@ -23,7 +23,8 @@ func (d *daemon) members(ctx context.Context) ([]actor.Member, error) {
 	for _, load := range d.router.Loads(ctx, func(actor.Holder) bool { return true }) {
 		m := actor.Member{Role: "node", Name: load.Node.Node, Addr: load.Addr, State: load.State(), Problem: load.Problem}
 		if !load.Reachable {
-			m.State, m.Problem = "down", "it has a lease, but does not answer"
+			m.State = "down"
+			m.Problem = "it has a lease, but does not answer"
 		}
 		nodes = append(nodes, m)
 	}

@@ -13,14 +13,18 @@ import (
 // startRepair takes on this node's share of keeping the store whole and small.
 func (d *daemon) startRepair(context.Context) error {
 	nodes := func() []string { return *d.live.Load() }
-	collected, stats := new(gc.Stats), new(repair.Stats)
+	collected := new(gc.Stats)
+	stats := new(repair.Stats)
 	collecting := gc.Config{Registry: d.registry, Store: d.store, Key: d.packKey, Self: d.Name, Nodes: nodes, Stats: collected, Log: d.Log}
 	repairing := repair.Config{Store: d.store, Link: &d.link, Self: d.Name, Nodes: nodes,
 		Check: checkpoint.CheckPack, Dead: gc.NewDetector(d.registry, d.store, d.packKey).Dead, Stats: stats, Log: d.Log}
 	if d.Hurry {
-		collecting.Every, collecting.Linger = 20*time.Millisecond, 2*time.Second
-		repairing.Every, repairing.Grace = 500*time.Millisecond, time.Second
-		repairing.ScrubRate, repairing.ScrubPause = 64<<20, 500*time.Millisecond
+		collecting.Every = 20 * time.Millisecond
+		collecting.Linger = 2 * time.Second
+		repairing.Every = 500 * time.Millisecond
+		repairing.Grace = time.Second
+		repairing.ScrubRate = 64 << 20
+		repairing.ScrubPause = 500 * time.Millisecond
 	}
 	d.background(func(ctx context.Context) { gc.Run(ctx, collecting) })
 	d.background(func(ctx context.Context) { repair.Run(ctx, repairing) })

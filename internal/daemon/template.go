@@ -48,7 +48,8 @@ func (d *daemon) build(ctx context.Context, t actor.Template, tar io.Reader,
 		t.Build = d.runtime.NewestBuild()
 	}
 	saved, err := d.runtime.BuildTemplate(ctx, t.UID, t.Spec, tar)
-	if t.Root = saved.Root; err == nil {
+	t.Root = saved.Root
+	if err == nil {
 		err = step(func(ctx context.Context) error { return commit(ctx, t, saved.Dropped) })
 	}
 	if err != nil {

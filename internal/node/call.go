@@ -112,11 +112,13 @@ func (x *exchange) call(conn net.Conn) error {
 	begin := func() {
 		x.update(func() {
 			inc := x.inc
-			if x.began = time.Now(); !stream {
+			x.began = time.Now()
+			if !stream {
 				x.finishBy = finishBy
 			}
 			inc.unsavedAt, inc.uncutAt = cmp.Or(inc.unsavedAt, x.began), cmp.Or(inc.uncutAt, x.began)
-			if inc.unbegun = false; x.durable {
+			inc.unbegun = false
+			if x.durable {
 				inc.awaited = max(inc.awaited, x.entry.Epoch)
 			}
 		})
@@ -178,7 +180,8 @@ func (x *exchange) relay(e peer.Event, out *spool) error {
 		if err := x.inc.confirm(x.life); err != nil {
 			return x.interrupted(err)
 		}
-		if e.Body = body; len(body) > 0 || e.Stage == peer.Begun {
+		e.Body = body
+		if len(body) > 0 || e.Stage == peer.Begun {
 			if err := x.emit(e); err != nil {
 				<-x.finished // for a repeat to find
 				return err
@@ -373,10 +376,12 @@ func (x *exchange) pump(body io.Reader, first peer.Event, keep bool) *spool {
 		buf := make([]byte, chunkSize)
 		for out.err == nil {
 			var n int
-			if n, out.err = body.Read(buf); n == 0 {
+			n, out.err = body.Read(buf)
+			if n == 0 {
 				continue
 			}
-			if out.keep = out.keep && len(out.kept)+n <= maxKept; out.keep {
+			out.keep = out.keep && len(out.kept)+n <= maxKept
+			if out.keep {
 				out.kept = append(out.kept, buf[:n]...)
 			}
 			select {
@@ -391,7 +396,8 @@ func (x *exchange) pump(body io.Reader, first peer.Event, keep bool) *spool {
 			x.awaitExit()
 			return
 		}
-		if out.err = nil; out.keep {
+		out.err = nil
+		if out.keep {
 			x.guest.Ledger().Keep(x.entry.Seq, encodeAnswer(out.status, header, out.kept))
 		}
 	}()
@@ -426,10 +432,12 @@ func (o *spool) take(wait bool) (body []byte, more bool) {
 			n = chunksAhead
 		}
 	}
-	body, o.taken = o.taken, nil
+	body = o.taken
+	o.taken = nil
 	return body, !o.ended
 }
 
 func (o *spool) add(chunk []byte, ok bool) {
-	o.taken, o.ended = append(o.taken, chunk...), !ok
+	o.taken = append(o.taken, chunk...)
+	o.ended = !ok
 }

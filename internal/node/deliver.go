@@ -83,7 +83,8 @@ func (r *resident) dialOnceBooted(ctx context.Context, port int) (net.Conn, erro
 	}
 	conn.Close()
 	if conn, err = r.dial(ctx, port); errors.Is(err, syscall.ECONNREFUSED) {
-		r.inc.dialAt, r.inc.obstacle = time.Time{}, ""
+		r.inc.dialAt = time.Time{}
+		r.inc.obstacle = ""
 		return nil, actor.Errorf(actor.PortClosed, "nothing in the actor listens on port %d: start its server, and send the request again", port)
 	}
 	return conn, err
@@ -99,7 +100,8 @@ func (r *resident) deliver(l *letter, entry actor.Entry, conn net.Conn) bool {
 		l.finish(actor.Errorf(actor.NotDelivered, "a later request from the same router had been delivered"))
 		return false
 	}
-	entry.Seq, entry.Epoch = inc.rec.Seq+1, inc.epoch
+	entry.Seq = inc.rec.Seq + 1
+	entry.Epoch = inc.epoch
 	began := time.Now()
 	if !r.apply(ownership.Deliver(inc.rec, entry)) {
 		// The id may have been spent before the fence moved. Another attempt will find out.
@@ -107,7 +109,8 @@ func (r *resident) deliver(l *letter, entry actor.Entry, conn net.Conn) bool {
 		return false
 	}
 	r.guest.Ledger().Add(entry)
-	r.resumed, r.movable = false, l.Patience > 0
+	r.resumed = false
+	r.movable = l.Patience > 0
 	if inc.dueAt.IsZero() {
 		inc.dueAt = began.Add(r.n.cfg.CheckpointEvery)
 	}
@@ -119,7 +122,8 @@ func (r *resident) deliver(l *letter, entry actor.Entry, conn net.Conn) bool {
 	l.span.Past("deliver", began, time.Now())
 	x.woke.lease += time.Since(began)
 	r.n.mu.Lock()
-	x.working, inc.unbegun = true, true
+	x.working = true
+	inc.unbegun = true
 	inc.working++
 	r.n.mu.Unlock()
 	l.next <- func() error { return x.call(conn) }
@@ -166,7 +170,8 @@ func (r *resident) dial(ctx context.Context, port int) (net.Conn, error) {
 	}
 	if w := &r.woke; w.unused && w.booted { // a boot lasts until the port accepts
 		now := time.Now()
-		w.restore, w.at = w.restore+now.Sub(w.at), now
+		w.restore += now.Sub(w.at)
+		w.at = now
 	}
 	r.inc.obstacle = ""
 	return conn, nil
@@ -174,7 +179,8 @@ func (r *resident) dial(ctx context.Context, port int) (net.Conn, error) {
 
 // notYet leaves the first letter where it is, for another try.
 func (r *resident) notYet(why string) bool {
-	r.inc.dialAt, r.inc.obstacle = time.Now().Add(redialEvery), why
+	r.inc.dialAt = time.Now().Add(redialEvery)
+	r.inc.obstacle = why
 	return true
 }
 

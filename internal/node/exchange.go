@@ -51,7 +51,8 @@ func (r *resident) exchangeAt(l *letter, turn time.Time) *exchange {
 	inc := r.inc
 	x := &exchange{letter: l, r: r, inc: inc, guest: r.guest, rec: inc.rec, finished: make(chan struct{})}
 	x.life, x.cancel = context.WithCancelCause(inc.ctx)
-	if x.woke.from = "running"; r.woke.unused && !l.queued.After(r.woke.at) {
+	x.woke.from = "running"
+	if r.woke.unused && !l.queued.After(r.woke.at) {
 		x.woke = r.woke
 	}
 	r.woke.unused = false

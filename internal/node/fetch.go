@@ -58,12 +58,17 @@ func (r *resident) stepFetch(v view) bool {
 			return false
 		}
 		r.n.fetched.Add(a.root, struct{}{})
-		if a.done, a.cold, a.fresh, a.fetchedAt = nil, false, true, time.Now(); errors.Is(a.err, context.DeadlineExceeded) {
+		a.done = nil
+		a.cold = false
+		a.fresh = true
+		a.fetchedAt = time.Now()
+		if errors.Is(a.err, context.DeadlineExceeded) {
 			r.wakeFailed(v.head, errors.New("its memory and files did not come from the store in time"))
 		}
 	case r.guest != nil:
 		first := r.running() && (r.woke.unused || v.unbegun)
-		a.cold, a.fresh = a.cold && first, a.fresh && first
+		a.cold = a.cold && first
+		a.fresh = a.fresh && first
 		return false
 	case v.head == nil || r.move.starts():
 		return false
@@ -72,7 +77,8 @@ func (r *resident) stepFetch(v view) bool {
 	case a.cold && v.order == schedule.Fetch:
 		ctx, cancel := context.WithTimeout(r.n.ctx, startTimeout)
 		rec, done := v.head.Record, make(chan struct{})
-		a.done, a.cancel = done, cancel
+		a.done = done
+		a.cancel = cancel
 		r.n.cfg.Metrics.Fetches.Inc()
 		span := v.head.span.Child("fetch", time.Now())
 		go func() {

@@ -57,7 +57,9 @@ func (r *resident) beginFork(l *letter) {
 		f.needs--
 	}
 	r.fork = f
-	inc.failure, inc.retryAt = nil, time.Time{} // it gets a try of its own
+	// it gets a try of its own
+	inc.failure = nil
+	inc.retryAt = time.Time{}
 	r.n.mu.Lock()
 	inc.awaited = max(inc.awaited, f.needs)
 	r.n.mu.Unlock()
@@ -78,7 +80,8 @@ func (r *resident) makeFork(f *fork) {
 		return
 	}
 	defer close(f.done)
-	if r.fork = nil; r.apply(step) {
+	r.fork = nil
+	if r.apply(step) {
 		f.rec = r.inc.rec
 		r.n.cfg.Passed("fork")
 	} else { // perhaps after it was made
@@ -89,7 +92,8 @@ func (r *resident) makeFork(f *fork) {
 // endFork refuses the fork in progress, if there is one.
 func (r *resident) endFork(err error) {
 	if f := r.fork; f != nil {
-		f.err, r.fork = err, nil
+		f.err = err
+		r.fork = nil
 		close(f.done)
 	}
 }

@@ -148,7 +148,8 @@ func (r *resident) stepWake(v view) bool {
 		return false
 	}
 	r.n.mu.Lock()
-	r.waking, r.waitingFor = true, "the actor was still being woken"
+	r.waking = true
+	r.waitingFor = "the actor was still being woken"
 	r.n.mu.Unlock()
 	if r.move.starts() { // A hint has begun the restore, and its end brings the resident back here.
 		return false
@@ -172,11 +173,14 @@ func (r *resident) stepWake(v view) bool {
 	}
 	span.Set("from", report.from)
 	r.scope.Move(v.head.trace())
-	if span.End(err); err != nil {
+	span.End(err)
+	if err != nil {
 		r.wakeFailed(v.head, err)
 		return true
 	}
-	r.frozen, r.revive, r.inc.dirty = false, false, true
+	r.frozen = false
+	r.revive = false
+	r.inc.dirty = true
 	report.at = time.Now()
 	report.restore = report.at.Sub(began) - report.lease
 	r.woke = report
@@ -261,7 +265,8 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 	if err != nil {
 		inc.end(errReleased)
 		cancel()
-		if <-started; guest != nil {
+		<-started
+		if guest != nil {
 			n.closeLater(guest)
 		}
 		return err
@@ -269,13 +274,16 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 	close(inc.active)
 	r.inc, r.fence = inc, inc.rec.Fence
 	n.mu.Lock()
-	r.endInc, r.ranAt = inc.end, inc.rec.Fence
+	r.endInc = inc.end
+	r.ranAt = inc.rec.Fence
 	n.mu.Unlock()
-	if <-started; startErr != nil {
+	<-started
+	if startErr != nil {
 		return startErr
 	}
 	if guest != nil {
-		r.guest, r.frozen = guest, false
+		r.guest = guest
+		r.frozen = false
 		r.standing = standing{}
 		if rec.Head.Build != "" || rec.Head.Root.IsZero() && t.Build != "" { // It was restored, and not booted.
 			r.standing = standing{partial: true, wokeFrom: schedule.Closed}
@@ -288,7 +296,8 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 	}
 	r.show()
 	if ownership.Suspect(rec) && !rec.Exits.Unrestorable {
-		inc.dialAt, inc.obstacle = time.Now().Add(ownership.Watch), "the guest was being watched, because it keeps crashing: "+rec.Exits.Cause
+		inc.dialAt = time.Now().Add(ownership.Watch)
+		inc.obstacle = "the guest was being watched, because it keeps crashing: " + rec.Exits.Cause
 	}
 	for _, e := range undone {
 		e.Undone = true
@@ -377,11 +386,13 @@ func (r *resident) fail(cause error) {
 		}
 	} else {
 		n.cfg.Metrics.Crashes.Inc()
-		step, end := ownership.Abandon(inc.rec), timeline.Failed
+		step := ownership.Abandon(inc.rec)
+		end := timeline.Failed
 		if errors.Is(cause, actor.ErrUnrestorable) {
 			step = ownership.FailRestore(inc.rec, fmt.Sprintf("%.200s", cause), time.Now())
 		} else if errors.Is(cause, actor.ErrExited) || errors.Is(cause, actor.ErrOutOfMemory) {
-			step, end = ownership.Exit(inc.rec, inc.rec.Seq > inc.lease.Seq, fmt.Sprintf("%.200s", cause), time.Now()), timeline.Crashed
+			step = ownership.Exit(inc.rec, inc.rec.Seq > inc.lease.Seq, fmt.Sprintf("%.200s", cause), time.Now())
+			end = timeline.Crashed
 		}
 		step = timeline.Abandoned(inc.rec, step, end, fmt.Sprint(cause), time.Now())
 		step.LastWords = inc.lastWords()
@@ -401,7 +412,8 @@ func (r *resident) ended() {
 	close(r.inc.settled)
 	r.fence = r.inc.lease.Fence + 1
 	inc := r.inc
-	r.inc, r.revive = nil, false
+	r.inc = nil
+	r.revive = false
 	r.noteSave(nil)
 	r.n.mu.Lock()
 	r.shown = nil

@@ -37,7 +37,8 @@ func (n *Node) Output(ctx context.Context, uid actor.UID, fence actor.Fence, fro
 
 // show lets other goroutines see the incarnation, which has just got its guest.
 func (r *resident) show() {
-	if r.inc.printer, _ = r.guest.(Printer); r.inc.printer != nil {
+	r.inc.printer, _ = r.guest.(Printer)
+	if r.inc.printer != nil {
 		r.inc.printer.Output().SetFence(r.inc.lease.Fence)
 	}
 	r.n.mu.Lock()

@@ -85,15 +85,20 @@ func (r *resident) beginPause(l *letter) {
 		return
 	}
 	p := &pause{letter: l, done: make(chan struct{})}
-	r.pause, r.revive = p, false
-	r.inc.failure, r.inc.retryAt = nil, time.Time{} // it gets a try of its own
+	r.pause = p
+	r.revive = false
+	// it gets a try of its own
+	r.inc.failure = nil
+	r.inc.retryAt = time.Time{}
 	l.next <- func() error { return r.awaitPause(p) }
 }
 
 // endPause answers the pause in progress, if there is one.
 func (r *resident) endPause(err error) {
 	if p := r.pause; p != nil {
-		p.rec, p.err, r.pause = r.inc.rec, err, nil
+		p.rec = r.inc.rec
+		p.err = err
+		r.pause = nil
 		close(p.done)
 	}
 }

@@ -170,7 +170,9 @@ func (r *resident) halt() {
 	r.revive = false
 	inc.halted = true
 	inc.dirty = true
-	inc.failure, inc.retryAt = nil, time.Time{} // it gets a try of its own
+	// it gets a try of its own
+	inc.failure = nil
+	inc.retryAt = time.Time{}
 }
 
 // settleReboot follows the end of the incarnation, and answers the reboot that was meant for it, if there is one.
@@ -201,7 +203,8 @@ func (r *resident) rebootFailed(err error) error {
 func (r *resident) endReboot(rec actor.Record, err error) {
 	r.n.mu.Lock()
 	defer r.n.mu.Unlock()
-	r.reboot.rec, r.reboot.err = rec, err
+	r.reboot.rec = rec
+	r.reboot.err = err
 	close(r.reboot.done)
 	r.reboot = nil
 }

@@ -12,7 +12,8 @@ import (
 func (n *Node) Report(sample overview.Sample) overview.Report {
 	now := time.Now()
 	out := overview.Report{Sample: sample, Wakes: n.wakes.Read(now)}
-	out.Name, out.Workers = n.cfg.Self.Node, n.cfg.Workers
+	out.Name = n.cfg.Self.Node
+	out.Workers = n.cfg.Workers
 
 	n.mu.Lock()
 	out.MemoryLimit, out.Draining = n.table.Memory(), !n.draining.IsZero()
@@ -22,7 +23,9 @@ func (n *Node) Report(sample overview.Sample) overview.Report {
 		switch {
 		case hasWorker:
 			out.Running = append(out.Running, actor.Worker{ID: r.id, Idle: s.Idle})
-			kept.Fence, kept.Place = ^actor.Fence(0), overview.OnWorker // it may not have its fence yet
+			// it may not have its fence yet
+			kept.Fence = ^actor.Fence(0)
+			kept.Place = overview.OnWorker
 		case s.Rung == schedule.Parked:
 			kept.Place = overview.OnDisk
 		case s.Bytes > 0:

@@ -125,7 +125,8 @@ func (r *resident) look() view {
 		v.limits = r.limits[0]
 	}
 	if r.reboot != nil {
-		v.reboot, v.Pausing = r.reboot, true
+		v.reboot = r.reboot
+		v.Pausing = true
 	}
 	v.CheckpointEvery = n.cfg.CheckpointEvery
 	if a := r.arrival; a.far && !a.cold {
@@ -191,7 +192,8 @@ func (r *resident) run() {
 		if r.running() || r.move != nil {
 			v.Reached(time.Now().Add(weighEvery))
 		}
-		if timer.Stop(); !v.Alarm.IsZero() {
+		timer.Stop()
+		if !v.Alarm.IsZero() {
 			timer.Reset(time.Until(v.Alarm))
 		}
 		select {
@@ -216,7 +218,9 @@ func (r *resident) step(v view) bool {
 // tell tells the scheduler what the resident holds and needs. If that is
 // nothing, it retires the resident and returns false.
 func (r *resident) tell(s schedule.State) bool {
-	if s.Cold, s.Fresh = r.arrival.cold, r.arrival.fresh; r.guest != nil {
+	s.Cold = r.arrival.cold
+	s.Fresh = r.arrival.fresh
+	if r.guest != nil {
 		s.Bytes = max(1, r.guest.Resident())
 	}
 	r.weighLadder(&s)
@@ -315,7 +319,8 @@ func (r *resident) stepFreeze(v view) bool {
 		return true
 	}
 	now := time.Now()
-	r.frozen, r.yielded = true, now
+	r.frozen = true
+	r.yielded = now
 	r.n.mu.Lock()
 	r.inc.dueAt = v.SaveAt(now.Add(r.n.predictor.Next(r.uid, now)))
 	r.n.mu.Unlock()

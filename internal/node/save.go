@@ -52,13 +52,17 @@ func (r *resident) stepCut(v view) bool {
 		r.saveFailed(err)
 		return true
 	}
-	s.cut, s.began = cut, time.Now()
+	s.cut = cut
+	s.began = time.Now()
 	s.checkpoint.Build = cut.Build()
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("cut").Observe(s.began.Sub(began).Seconds())
 	s.span.Past("cut", began, s.began)
 	n.cfg.Passed("cut")
 
-	inc.save, inc.epoch, inc.dirty, inc.dueAt = s, inc.epoch+1, !r.frozen, time.Time{}
+	inc.save = s
+	inc.epoch++
+	inc.dirty = !r.frozen
+	inc.dueAt = time.Time{}
 	if s.checkpoint.Busy {
 		inc.dueAt = began.Add(n.cfg.CheckpointEvery)
 	}
@@ -93,7 +97,8 @@ func (n *Node) awaitCommit(ctx context.Context, revision int64) error {
 // traceSave begins a save's span, under a request that waits for it. If none does, it is a trace of its own.
 func (r *resident) traceSave(began time.Time) *tracing.Span {
 	cause := r.inc.durable
-	if r.inc.durable = nil; r.pause != nil {
+	r.inc.durable = nil
+	if r.pause != nil {
 		cause = r.pause.span
 	} else if r.fork != nil {
 		cause = r.fork.span
@@ -154,7 +159,9 @@ func (r *resident) stepCommit(v view) bool {
 	n.cfg.Metrics.Checkpoints.Inc()
 	n.cfg.Passed("commit")
 	s.cut.Committed()
-	inc.save, inc.failure, inc.savedAt = nil, nil, time.Now()
+	inc.save = nil
+	inc.failure = nil
+	inc.savedAt = time.Now()
 	r.noteSave(nil)
 
 	n.mu.Lock()

@@ -72,7 +72,8 @@ func parseTimers(lines []string, now time.Time) (names []string, timers []actor.
 			if slices.Contains(names, name) {
 				return nil, nil, actor.Errorf(actor.BadRequest, "timer %s is named twice", name)
 			}
-			if names = append(names, name); when == "off" {
+			names = append(names, name)
+			if when == "off" {
 				continue
 			}
 			at, err := time.Parse(time.RFC3339, when)

@@ -30,13 +30,15 @@ func TestStalledStreamsDoNotHoldOthersUp(t *testing.T) {
 			var begun atomic.Int64
 			for i := range streams {
 				req := call(a, fmt.Sprint(i), path)
-				if req.Arrived = time.Now(); path == "/deaf" {
+				req.Arrived = time.Now()
+				if path == "/deaf" {
 					req.Header.Set("Connection", "Upgrade")
 					req.Header.Set("Upgrade", "deaf")
 					req.Upstream = flood{g}
 				}
 				go g.routers[1].Do(t.Context(), req, func(peer.Event) error {
-					if begun.Add(1); path == "/flood" {
+					begun.Add(1)
+					if path == "/flood" {
 						<-t.Context().Done()
 					}
 					return nil
@@ -120,7 +122,8 @@ func TestAWholeAnswerOutlivesItsNode(t *testing.T) {
 		return errors.New("connection reset")
 	}))
 	for i, req := range []*Request{call(a, "1", "/"), call(a, "2", "/"), call(a, "3", "/trickle"), call(a, "4", "/trickle")} {
-		if stalls.Store(i == 1); i == 2 {
+		stalls.Store(i == 1)
+		if i == 2 {
 			req.Method = "HEAD"
 		}
 		began := time.Now()

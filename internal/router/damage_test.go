@@ -46,7 +46,8 @@ func TestAnActorFindsTheOneNodeThatCanWakeIt(t *testing.T) {
 	})
 	a := g.create("a")
 	for i := range nodes * nodes {
-		last, next := fmt.Sprint("node-", i/nodes), fmt.Sprint("node-", i%nodes)
+		last := fmt.Sprint("node-", i/nodes)
+		next := fmt.Sprint("node-", i%nodes)
 		able.Store(last)
 		g.want(g.do(0, resume(a, last)), "")
 		drop := pause(a)

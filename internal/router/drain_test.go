@@ -113,7 +113,8 @@ func TestTheLastNodeIsDrainedOnlyByForce(t *testing.T) {
 func TestAnAnswerOutlivesANodeThatLeavesInOrder(t *testing.T) {
 	g, id := newDrainRig(t, "/")
 	r, nodes := g.routers[1], slices.Clone(g.routers[1].members.all())
-	leaver, more := r.members.live(nodes[0].Holder), make(chan struct{})
+	leaver := r.members.live(nodes[0].Holder)
+	more := make(chan struct{})
 	g.meddle.Store(new(func(ctx context.Context, n peer.Node, a *peer.Attempt, emit func(peer.Event) error) error {
 		err := n.Serve(ctx, a, emit)
 		<-more

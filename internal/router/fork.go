@@ -66,7 +66,9 @@ func (t *trip) prepareFork(ctx context.Context, rec actor.Record) (ended bool, e
 	if err != nil {
 		t.obstacle = cmp.Or(t.obstacle, "the registry could not be reached")
 	} else {
-		if t.Offspring, t.unborn = rest, true; rec.Held() {
+		t.Offspring = rest
+		t.unborn = true
+		if rec.Held() {
 			return false, nil
 		}
 		err = t.forkAsleep(ctx, rec)
@@ -90,7 +92,8 @@ func (t *trip) forkAsleep(ctx context.Context, rec actor.Record) error {
 		return err
 	}
 	if _, _, err = t.r.cfg.Registry.Apply(ctx, step); err != nil {
-		t.uncertain, t.obstacle = true, "the registry did not answer, or the actor kept changing"
+		t.uncertain = true
+		t.obstacle = "the registry did not answer, or the actor kept changing"
 	}
 	return err
 }

@@ -149,7 +149,8 @@ func TestForksRaceWithEverything(t *testing.T) {
 				t.Error(res.err)
 				return
 			}
-			if acknowledged.Add(1); i%3 == 0 {
+			acknowledged.Add(1)
+			if i%3 == 0 {
 				g.do(i%2, pause(a))
 			} else if i%7 == 0 {
 				g.do(0, resume(a, fmt.Sprint("node-", i%nodes)))
@@ -177,7 +178,8 @@ func TestForksRaceWithEverything(t *testing.T) {
 						}
 					})
 				}
-				if rivals.Wait(); winners.Load() != 1 {
+				rivals.Wait()
+				if winners.Load() != 1 {
 					t.Errorf("%d calls made %s", winners.Load(), id)
 				}
 			})

@@ -35,7 +35,8 @@ func (r *Router) enter(t *trip) error {
 		r.lanes[t.ID] = l
 	}
 	r.counter++
-	t.lane, t.place = l, &mailbox.Place[route]{Counter: r.counter, Nudge: t.nudge}
+	t.lane = l
+	t.place = &mailbox.Place[route]{Counter: r.counter, Nudge: t.nudge}
 	if l.Enter(t.place) != nil {
 		return actor.Errorf(actor.Overloaded, "%d requests are waiting for this actor: send fewer at once", mailbox.MaxLetters)
 	}
@@ -52,7 +53,8 @@ func (r *Router) exit(t *trip) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	l := t.lane
-	if l.users--; l.users > 0 {
+	l.users--
+	if l.users > 0 {
 		return
 	}
 	l.expiry = time.AfterFunc(mailbox.LaneLinger, func() {

@@ -32,7 +32,8 @@ func (l *slowLink) Fetch(ctx context.Context, _ actor.Record) error {
 func TestAWakeThatWaitsForTheStoreHoldsNoWorkerAndNoLease(t *testing.T) {
 	link := &slowLink{open: make(chan struct{})}
 	g := newRig(t, 1, 1, func(c *node.Config) { c.Link = link })
-	cold, other := g.create("cold"), g.create("other")
+	cold := g.create("cold")
+	other := g.create("other")
 	g.want(g.do(0, call(cold, "a", "/")), "a")
 	drop := pause(cold)
 	drop.Drop = &peer.Drop{Disk: true}

@@ -144,7 +144,8 @@ func TestAnOutageOfTheStoreIsNoReasonToReboot(t *testing.T) {
 }
 
 func TestARebootEndsARestoreThatHangs(t *testing.T) {
-	hanging, ended := make(chan struct{}), make(chan error, 1)
+	hanging := make(chan struct{})
+	ended := make(chan error, 1)
 	g := asleepWithBadRestore(t, func(ctx context.Context) error {
 		close(hanging)
 		<-ctx.Done()

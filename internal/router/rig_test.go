@@ -175,7 +175,8 @@ type result struct {
 func (g *rig) do(router int, req *Request) (res result) {
 	req.Arrived = time.Now()
 	res.err = g.routers[router].Do(g.Context(), req, func(e peer.Event) error {
-		if res.body += string(e.Body); e.Stage == peer.Begun {
+		res.body += string(e.Body)
+		if e.Stage == peer.Begun {
 			res.Header = e.Header
 		}
 		return nil

@@ -88,7 +88,8 @@ func (r *Router) Nodes() []actor.Node { return r.members.all() }
 
 // Group returns the names of the live nodes on whose machines an actor's packs belong.
 func (r *Router) Group(uid actor.UID) []string {
-	machines, names := r.cfg.Machines(uid), []string{}
+	machines := r.cfg.Machines(uid)
+	names := []string{}
 	r.members.mu.Lock()
 	nodes := r.members.nodes
 	r.members.mu.Unlock()
@@ -231,7 +232,8 @@ func (r *Router) dropEverywhere(ctx context.Context, d peer.Drop, last string, d
 			_ = r.cfg.Reach(n).Drop(patient, d)
 		}()
 	}
-	if r.drop(ctx, d, ""); home != nil {
+	r.drop(ctx, d, "")
+	if home != nil {
 		select {
 		case <-patient.Done():
 		case <-home.gone:

@@ -209,7 +209,8 @@ func TestOrderSurvivesABadNetwork(t *testing.T) {
 	for id := range results {
 		res := g.do(0, call(id, "end", "/"))
 		g.want(res, "", peer.HeaderRollbacks, "0")
-		seen, last := strings.Fields(res.body), map[byte]string{}
+		seen := strings.Fields(res.body)
+		last := map[byte]string{}
 		if len(seen) != calls+1 {
 			t.Errorf("%s got %d requests, want %d", id, len(seen), calls+1)
 		}

@@ -113,7 +113,8 @@ func TestADurableAnswerWaitsForItsCheckpoint(t *testing.T) {
 	first := g.start(0, durable())
 	g.await(func() bool { return g.record(a).Seq == 1 })
 	g.wantHeld("the answer", first)
-	replay, plainReplay := g.start(0, durable()), g.start(0, call(a, "1", "/"))
+	replay := g.start(0, durable())
+	plainReplay := g.start(0, call(a, "1", "/"))
 	time.Sleep(time.Second) // so long a request waits for an upload, before it gets its turn
 	g.wantHeld("its replay", replay)
 	g.wantHeld("a replay that names the checkpoint, though it did not ask for one", plainReplay)

@@ -99,7 +99,8 @@ func (r *Router) newTrip(req *Request, emit func(peer.Event) error) *trip {
 }
 
 func (t *trip) do(ctx context.Context) error {
-	if t.span = tracing.Begin(tracing.ParentOf(ctx), "router"); t.span == nil {
+	t.span = tracing.Begin(tracing.ParentOf(ctx), "router")
+	if t.span == nil {
 		return t.travel(ctx)
 	}
 	t.span.Set("actor", string(t.ID))
@@ -184,7 +185,8 @@ func (t *trip) run(ctx context.Context) error {
 		t.r.setQueued(t, nil)
 		if err == nil && kind != t.Kind { // the actor is asleep, and can be moved
 			if waiting.Err() != nil && !t.extended { // streams or a large save have used up the wait
-				t.deadline, t.extended = time.Now().Add(max(t.Wait, minWait)), true
+				t.deadline = time.Now().Add(max(t.Wait, minWait))
+				t.extended = true
 				return t.run(ctx)
 			}
 			continue
@@ -315,9 +317,12 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 	case len(nodes) > 0:
 		r.pay(t, len(nodes))
 		c := t.search.Next(rec, t.mayHaveBuild(nodes), r.cfg.Machines(rec.Home()))
-		holder, rt.patience, rt.ifWarm = c.Node.Holder, c.Patience, c.IfWarm
+		holder = c.Node.Holder
+		rt.patience = c.Patience
+		rt.ifWarm = c.IfWarm
 	}
-	if rt.to = r.members.live(holder); rt.to == nil {
+	rt.to = r.members.live(holder)
+	if rt.to == nil {
 		t.obstacle = "no node could take the actor"
 		return 0, nil, errGone
 	}
@@ -342,7 +347,8 @@ func (t *trip) answer(ctx context.Context, e peer.Event) error {
 		return err
 	}
 	if !t.answering {
-		t.answering, t.unsent = true, -1
+		t.answering = true
+		t.unsent = -1
 	}
 	if err := t.emit(e); err != nil {
 		return err
@@ -396,7 +402,8 @@ func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 	r := t.r
 	a := &peer.Attempt{Kind: kind, Record: rt.rec, Router: r.cfg.Self.Boot, Counter: t.place.Counter, After: rt.after,
 		Age: time.Since(t.Arrived), Wait: time.Until(t.deadline), Patience: rt.patience, IfWarm: rt.ifWarm, Request: t.Request.Request}
-	if t.attempts++; t.attempts <= maxTraced {
+	t.attempts++
+	if t.attempts <= maxTraced {
 		a.Trace = t.span.Parent()
 	}
 	live, cancel := context.WithCancel(ctx)
@@ -406,7 +413,8 @@ func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 		a.Upstream, upstream = io.Pipe()
 		defer upstream.Close()
 	}
-	events, done := make(chan peer.Event), make(chan error, 1)
+	events := make(chan peer.Event)
+	done := make(chan error, 1)
 	go func() {
 		done <- r.cfg.Reach(rt.to.Node).Serve(live, a, func(e peer.Event) error {
 			select {
@@ -420,7 +428,8 @@ func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 
 	giveUp := time.NewTimer(time.Until(t.deadline) + lateness)
 	defer giveUp.Stop()
-	sent, timed := time.Now(), !rt.rec.Held() && rt.patience > 0 && rt.after == 0
+	sent := time.Now()
+	timed := !rt.rec.Held() && rt.patience > 0 && rt.after == 0
 	if timed {
 		const bytesPerMicrosecond = 10
 		ack := max(r.acks.Timeout(), r.cfg.Lease/16) // a long lease says that silence is common here

@@ -38,8 +38,8 @@ var bugs = []bug{
 		step:   "deliver: the record says that there is unsaved work",
 		test:   "TestACrashIsCounted",
 		in:     "Deliver",
-		sound:  `r.Seq, r.Epoch, r.Unsaved = e.Seq, e.Epoch, true`,
-		broken: `r.Seq, r.Epoch = e.Seq, e.Epoch`,
+		sound:  `r.Epoch = e.Epoch; r.Unsaved = true`,
+		broken: `r.Epoch = e.Epoch`,
 	},
 	{
 		promise: 1, name: "deliver-ignores-expected-rollbacks",
@@ -576,8 +576,8 @@ var bugs = []bug{
 		step:   "pause: a cut that the guest has run since does not end it",
 		test:   "TestAPauseHoldsWhatCameDuringAnUpload",
 		in:     "stepCut",
-		sound:  `s, inc.epoch+1, !r.frozen, time.Time{}`,
-		broken: `s, inc.epoch+1, false, time.Time{}`,
+		sound:  `inc.dirty = !r.frozen`,
+		broken: `inc.dirty = false`,
 	},
 	{
 		promise: 2, name: "pause-does-not-wait-for-a-stream",
@@ -747,8 +747,8 @@ var bugs = []bug{
 		step:   "abandon: the fence rises",
 		test:   "TestEachChangeOfHolderRaisesTheFence",
 		in:     "Abandon",
-		sound:  `r.Fence++; r.Holder, r.Unsaved, r.Settled =`,
-		broken: `r.Holder, r.Unsaved, r.Settled =`,
+		sound:  `r.Fence++; r.Holder = actor.Holder{}; r.Unsaved = false`,
+		broken: `r.Holder = actor.Holder{}; r.Unsaved = false`,
 	},
 	{
 		promise: 3, name: "fenced-answer-is-not-counted",

@@ -83,7 +83,8 @@ func Run(ctx context.Context, cfg Config, w Workload) (_ *Report, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.cleanUp()) }()
-	r.report.Nodes, r.report.Workers = len(r.nodes), r.workers
+	r.report.Nodes = len(r.nodes)
+	r.report.Workers = r.workers
 	if cfg.OpenStore != nil {
 		// The store outlasts an interrupt, so that what was put there can be deleted.
 		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))

@@ -129,7 +129,8 @@ func (c *storeCap) outcome(samples []Sample, touched int64, from, length float64
 	to, storm := from+length, 0.0
 	for _, s := range samples {
 		if s.Group == "storm" {
-			if storm++; s.Latency != never {
+			storm++
+			if s.Latency != never {
 				to = max(to, s.end()-s.Hold.seconds())
 			}
 		}
@@ -144,14 +145,16 @@ func (c *storeCap) outcome(samples []Sample, touched int64, from, length float64
 			out.LateDeliveries++
 		}
 	}
-	out.Seconds, out.Demand = to-from, storm/length/out.Allowed
+	out.Seconds = to - from
+	out.Demand = storm / length / out.Allowed
 	for _, s := range samples {
 		// A storm's actor may have woken for an attempt that was refused, so its answer need not say "remote".
 		if end := s.end() - s.Hold.seconds(); (s.Group == "storm" || s.From == "remote") && from <= end && end <= to {
 			out.Goodput += 1 / out.Seconds
 		}
 	}
-	out.Share, out.Useful = out.Goodput/out.Allowed, out.Goodput*float64(touched)/c.rate
+	out.Share = out.Goodput / out.Allowed
+	out.Useful = out.Goodput * float64(touched) / c.rate
 
 	start := samples[0].due.Add(-seconds(samples[0].At))
 	sentBy := func(t float64) float64 {

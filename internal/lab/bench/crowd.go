@@ -261,7 +261,8 @@ func (r *run) playWith(ctx context.Context, send sender, arrivals []workload.Arr
 	}
 	var phases []Phase
 	for i, name := range names {
-		from, to := time.Duration(i)*step, time.Duration(i+1)*step
+		from := time.Duration(i) * step
+		to := time.Duration(i+1) * step
 		index := func(t time.Duration) int {
 			at, _ := slices.BinarySearchFunc(arrivals, t, func(a workload.Arrival, t time.Duration) int { return int(a.At - t) })
 			return at

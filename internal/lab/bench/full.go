@@ -208,7 +208,8 @@ func (f Full) phase(ctx context.Context, r *run, name, tier string, n int) error
 				return err
 			}
 			mu.Lock()
-			if done++; done == tenth || done == n-tenth || done == n {
+			done++
+			if done == tenth || done == n-tenth || done == n {
 				marks[done] = r.usage(ctx)
 			}
 			mu.Unlock()

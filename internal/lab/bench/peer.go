@@ -61,7 +61,8 @@ func (f Full) peer(ctx context.Context, r *run) (err error) {
 		}
 		r.progress.saw(s)
 		if i > 0 { // as with ours, the first wake is left out
-			p.Samples, fetches = append(p.Samples, s), append(fetches, s.Timing["fetch"])
+			p.Samples = append(p.Samples, s)
+			fetches = append(fetches, s.Timing["fetch"])
 			p.Cost.Stored += a.Size() / int64(f.PeerWakes)
 		}
 	}

@@ -30,7 +30,8 @@ func newProgress(out io.Writer) *progress {
 	every := 10 * time.Second
 	if f, ok := out.(*os.File); ok {
 		if _, err := unix.IoctlGetTermios(int(f.Fd()), unix.TCGETS); err == nil {
-			p.terminal, every = true, 250*time.Millisecond
+			p.terminal = true
+			every = 250 * time.Millisecond
 		}
 	}
 	p.drawing.Go(func() {
@@ -49,7 +50,11 @@ func newProgress(out io.Writer) *progress {
 // begin starts a new stage, of total steps if that is known.
 func (p *progress) begin(what string, total int) {
 	p.mu.Lock()
-	p.what, p.since, p.done, p.total, p.latencies = what, time.Now(), 0, total, nil
+	p.what = what
+	p.since = time.Now()
+	p.done = 0
+	p.total = total
+	p.latencies = nil
 	p.mu.Unlock()
 	p.draw()
 }

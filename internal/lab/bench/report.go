@@ -172,7 +172,8 @@ var wokeFrom = []string{"running", "memory", "disk", "remote", "template"}
 func (r *run) newPhase(name string, start time.Time, length time.Duration, samples []Sample, before, after usage) Phase {
 	p := Phase{Name: name, Seconds: length.Seconds(), Retries: map[string]int{}, Counters: after.since(before), Samples: samples}
 	p.Saving = p.Counters["torpor_worker_saving_seconds_total"] / p.Seconds / float64(r.workers)
-	subsets, groups := map[string][]Sample{}, []string{}
+	subsets := map[string][]Sample{}
+	groups := []string{}
 	for i := range samples {
 		s := &samples[i]
 		s.At = s.due.Sub(start).Seconds()
@@ -236,7 +237,8 @@ func newTenth(name string, samples []Sample, before, after usage) Tenth {
 }
 
 func newCost(requests int, before, after usage) Cost {
-	counters, n := after.since(before), float64(max(1, requests))
+	counters := after.since(before)
+	n := float64(max(1, requests))
 	return Cost{
 		Fetched:   int64(counters["torpor_store_fetched_bytes_total"] / n),
 		Reads:     counters["torpor_store_reads_total"] / n,

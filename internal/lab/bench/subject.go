@@ -59,7 +59,8 @@ func (r *run) createTemplate(ctx context.Context, shape model.Shape, base *model
 	spec, script := guest(shape)
 	if base != nil {
 		layout, _ := json.Marshal(base)
-		spec.Command, spec.Warm = append(spec.Command, string(layout)), true
+		spec.Command = append(spec.Command, string(layout))
+		spec.Warm = true
 	}
 
 	return r.uploadTemplate(ctx, spec, script)

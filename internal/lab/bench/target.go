@@ -221,7 +221,8 @@ func (t *target) cpu() time.Duration {
 		return 0
 	}
 	all, _ := procfs.AllProcs()
-	stats, children := map[int]procfs.ProcStat{}, map[int][]int{}
+	stats := map[int]procfs.ProcStat{}
+	children := map[int][]int{}
 	for _, p := range all {
 		if stat, err := p.Stat(); err == nil { // or else it has just ended
 			stats[p.PID] = stat

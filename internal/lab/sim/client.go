@@ -48,18 +48,25 @@ type call struct {
 func (w *world) ask(r *request) {
 	op := &r.template
 	op.Actor = checker.Actor{ID: string(r.subject.id)}
-	if w.keys++; op.Kind == checker.Call && op.Key == "" {
+	w.keys++
+	if op.Kind == checker.Call && op.Key == "" {
 		op.Key = strconv.Itoa(w.keys)
 	}
-	r.due, r.latency, r.subject.lastKey = w.now, forever, op.Key
-	w.open, r.subject.asked = w.open+1, true
+	r.due = w.now
+	r.latency = forever
+	r.subject.lastKey = op.Key
+	w.open++
+	r.subject.asked = true
 	w.try(r)
 }
 
 func (w *world) try(r *request) {
 	c := &call{request: r, op: new(r.template), router: w.pickRouter(r.router)}
 	w.ops = append(w.ops, c.op)
-	c.op.N, c.op.Router, c.op.Sent, c.op.Wrote = len(w.ops), c.router.name, w.now, w.now
+	c.op.N = len(w.ops)
+	c.op.Router = c.router.name
+	c.op.Sent = w.now
+	c.op.Wrote = w.now
 	n := c.router
 	if n.dead || n.machine.cut {
 		w.after(w.cfg.RoundTrip, func() { c.fail(checker.Unreachable) })
@@ -89,7 +96,10 @@ func (c *call) reply(answer *checker.Answer, code actor.Code) {
 		if answer != nil {
 			op.Answer = *answer
 		}
-		op.Status, op.Code, op.Answered, op.Ended = statuses[code], string(code), n.now, n.now
+		op.Status = statuses[code]
+		op.Code = string(code)
+		op.Answered = n.now
+		op.Ended = n.now
 		if op.Link != "" && c.made > 0 {
 			n.history.Outputs = append(n.history.Outputs, checker.Output{Actor: op.Actor, Via: checker.ViaAnswer, Link: op.Link, Made: c.made, Seen: n.now})
 		}
@@ -97,7 +107,8 @@ func (c *call) reply(answer *checker.Answer, code actor.Code) {
 		case actor.NotDelivered, actor.Overloaded, actor.Unconfirmed:
 			c.retry(time.Duration(1+n.rand.IntN(2)) * time.Second) // the API's Retry-After
 		case "":
-			c.latency, c.from = n.now-c.due-op.Work.Sleep, op.WokeFrom
+			c.latency = n.now - c.due - op.Work.Sleep
+			c.from = op.WokeFrom
 			if m := &n.meter; op.Kind == checker.Call {
 				if m.from <= n.now && n.now < m.to && m.stopped == 0 && op.WokeFrom != "running" {
 					m.woken++
@@ -112,7 +123,8 @@ func (c *call) reply(answer *checker.Answer, code actor.Code) {
 }
 
 func (c *call) fail(how checker.Failure) {
-	c.op.Failure, c.op.Ended = how, c.router.now
+	c.op.Failure = how
+	c.op.Ended = c.router.now
 	c.retry(100 * time.Millisecond)
 }
 
@@ -128,7 +140,8 @@ func (c *call) retry(wait time.Duration) {
 }
 
 func (c *call) end() {
-	if c.router.open--; c.ended != nil {
+	c.router.open--
+	if c.ended != nil {
 		c.ended(c.latency != forever)
 	}
 }

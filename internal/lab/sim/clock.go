@@ -69,7 +69,9 @@ func (c *clock) step() bool {
 		delete(c.later, c.turned)
 	}
 	n := len(c.events) - 1
-	first, last, i := c.events[0], c.events[n], 0
+	first := c.events[0]
+	last := c.events[n]
+	i := 0
 	for child := 1; child < n; child = 2*i + 1 {
 		if child+1 < n && c.events[child+1].before(&c.events[child]) {
 			child++

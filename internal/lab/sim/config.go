@@ -87,20 +87,25 @@ func Target(scenario string) Config {
 		Lease: 5 * time.Second, CheckpointEvery: 10 * time.Second,
 		Storm: 15_000, Stalled: 50, StallFor: 20 * time.Second}
 	if scenario == "thrash" {
-		c.Active, c.Length = 30*c.Workers, time.Minute
+		c.Active = 30 * c.Workers
+		c.Length = time.Minute
 	}
 	return c
 }
 
 // Faults returns a small run, with random sizes and faults.
 func Faults(seed uint64) Config {
-	c, r := Target("faults"), rand.New(rand.NewPCG(seed, 0))
+	c := Target("faults")
+	r := rand.New(rand.NewPCG(seed, 0))
 	c.Seed, c.Length, c.Nodes = seed, 40*time.Second, 3+r.IntN(4)
 	c.Workers = c.Nodes + r.IntN(c.Nodes)
 	c.Active = 3 + r.IntN(3*c.Workers)
 	c.Registered, c.Rate, c.Hold = c.Active, 1.5+3*r.Float64(), 200*time.Millisecond
 	c.Actor = Shape{Memory: 8 * mib, Sandbox: 4 * mib, WorkingSet: 4 * mib, Fresh: mib / 2, Faults: 6, Stored: mib}
-	c.Costs.Restore, c.Costs.Load, c.Costs.Warm, c.Costs.Upkeep = 10*time.Millisecond, 15*time.Millisecond, 5*time.Millisecond, 0
+	c.Costs.Restore = 10 * time.Millisecond
+	c.Costs.Load = 15 * time.Millisecond
+	c.Costs.Warm = 5 * time.Millisecond
+	c.Costs.Upkeep = 0
 	c.NodeMemory, c.NodeCache, c.Link = (8+r.Int64N(40))*mib, (1+r.Int64N(40))*mib, 4e6*float64(int(1)<<r.IntN(8))
 	c.Lease, c.CheckpointEvery = time.Duration(1+r.IntN(3))*time.Second, time.Duration(1+r.IntN(10))*time.Second
 	return c

@@ -22,7 +22,10 @@ type exchange struct {
 
 // deliver deals with the first letter.
 func (r *resident) deliver(l *letter) {
-	n, inc, g, op := r.node, r.inc, r.guest, l.trip.op
+	n := r.node
+	inc := r.inc
+	g := r.guest
+	op := l.trip.op
 	r.tell(schedule.State{Wants: true})
 	entry := actor.Entry{Origin: l.Router + l.Counter, Seq: inc.rec.Seq + 1, Epoch: inc.Epoch}
 	copy(entry.Key[:], op.Key)
@@ -44,7 +47,9 @@ func (r *resident) deliver(l *letter) {
 		} else if found := l.trip.foundRunning; found != nil {
 			found()
 		}
-		if inc.Unbegun, inc.Working = true, inc.Working+1; inc.DueAt.IsZero() {
+		inc.Unbegun = true
+		inc.Working++
+		if inc.DueAt.IsZero() {
 			inc.DueAt = now.Add(n.cfg.CheckpointEvery)
 		}
 		r.movable = l.Letter.Patience > 0
@@ -72,20 +77,28 @@ func (x *exchange) update(change func()) {
 
 // call hands a delivered request to the guest, and lets its answer out through the gate.
 func (x *exchange) call(spent *spent, answer *checker.Answer) {
-	n, inc, op := x.r.node, x.inc, x.trip.op
+	n := x.r.node
+	inc := x.inc
+	op := x.trip.op
 	x.tell(peer.Delivered, nil, nil)
 	link := x.guest.work(x, spent)
 	if x.guest.crashed || inc.over != nil {
 		x.interrupted()
 		return
 	}
-	if answer.Link, answer.Checkpoint = link, uint64(inc.head); op.Durable {
-		answer.Checkpoint, inc.Awaited = answer.Epoch, max(inc.Awaited, spent.Epoch)
+	answer.Link = link
+	answer.Checkpoint = uint64(inc.head)
+	if op.Durable {
+		answer.Checkpoint = answer.Epoch
+		inc.Awaited = max(inc.Awaited, spent.Epoch)
 	}
 	spent.answer = answer
 	inc.UnsavedAt = cmp.Or(inc.UnsavedAt, n.time())
 	inc.uncutAt = cmp.Or(inc.uncutAt, n.time())
-	x.update(func() { inc.Unbegun, inc.Working = false, inc.Working-1 })
+	x.update(func() {
+		inc.Unbegun = false
+		inc.Working--
+	})
 	made := n.now
 	if op.Durable && !x.awaitCheckpoint(spent.Epoch, forever) || x.confirm(forever) != nil {
 		x.interrupted()

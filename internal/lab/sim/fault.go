@@ -17,7 +17,8 @@ func (w *world) strike(kind string, d time.Duration, machines ...*machine) {
 		n.struckAt = w.now
 		switch kind {
 		case "stall": // the whole machine
-			n.stalled, m.storeDown = true, true
+			n.stalled = true
+			m.storeDown = true
 			w.after(d, func() {
 				m.storeDown = false
 				n.resume()
@@ -29,7 +30,9 @@ func (w *world) strike(kind string, d time.Duration, machines ...*machine) {
 			m.cut = true
 			w.after(d, m.reconnect)
 		case "store":
-			m.storeDown, fault.Node, fault.Routers = true, false, nil
+			m.storeDown = true
+			fault.Node = false
+			fault.Routers = nil
 			w.after(d, func() { m.storeDown = false })
 		}
 		w.history.Faults = append(w.history.Faults, fault)
@@ -63,7 +66,8 @@ func (a *attempt) reset() {
 
 func (m *machine) reconnect() {
 	unsent := m.unsent
-	m.cut, m.unsent = false, nil
+	m.cut = false
+	m.unsent = nil
 	for _, send := range unsent {
 		send()
 	}

@@ -23,7 +23,9 @@ func (n *node) arrivalOf(s *subject, root actor.Root) arrival {
 
 // stepFetch gets a cold actor's bytes before it has a worker or a lease, if the scheduler says so.
 func (r *resident) stepFetch(f *lifecycle.Facts) bool {
-	n, s, a := r.node, r.subject, &r.arrival
+	n := r.node
+	s := r.subject
+	a := &r.arrival
 	switch l := r.head(); {
 	case a.fetch != nil:
 		if !a.fetch.closed {
@@ -32,7 +34,8 @@ func (r *resident) stepFetch(f *lifecycle.Facts) bool {
 		a.fetch, a.cold, a.fresh, a.fetchedAt, n.fetched[a.root] = nil, false, true, f.Now, true
 	case r.guest != nil:
 		first := f.Running() && (f.Unused || f.Inc.Unbegun)
-		a.cold, a.fresh = a.cold && first, a.fresh && first
+		a.cold = a.cold && first
+		a.fresh = a.fresh && first
 		return false
 	case l == nil:
 		return false

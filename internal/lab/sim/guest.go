@@ -82,7 +82,10 @@ func (n *node) fetchIndex(t *task, s *subject) {
 
 // work does a request, and returns the link that it made.
 func (g *guest) work(x *exchange, e *spent) string {
-	n, t, op, s := g.node, x.task, x.trip.op, g.subject
+	n := g.node
+	t := x.task
+	op := x.trip.op
+	s := g.subject
 	shape, costs := &n.cfg.Actor, &n.cfg.Costs
 	link := strconv.Itoa(len(n.history.Links) + 1)
 	n.history.Links = append(n.history.Links, checker.Link{Actor: op.Actor, Hash: link, Parent: g.link, Op: op.N, Nonce: link,
@@ -92,9 +95,11 @@ func (g *guest) work(x *exchange, e *spent) string {
 	if g.arrived != nil {
 		n.compute(t, n.machine, scale(costs.Load, g.luck), costs.Cores)
 	}
-	if n.fault(t, s, shape.Faults, shape.Fresh); g.arrived != nil {
+	n.fault(t, s, shape.Faults, shape.Fresh)
+	if g.arrived != nil {
 		g.arrived.wait(t, forever)
-		if g.arrived = nil; !n.cache.has(s, g.root) {
+		g.arrived = nil
+		if !n.cache.has(s, g.root) {
 			n.cache.add(s, g.root, shape.WorkingSet, shape.Memory)
 		}
 		g.grow(shape.WorkingSet)
@@ -139,8 +144,11 @@ func (g *guest) grow(bytes int64) {
 
 // cut fixes a checkpoint, and calls synced once the store has it.
 func (g *guest) cut(t *task, root actor.Root, synced func()) {
-	n, s, costs := g.node, g.subject, &g.node.cfg.Costs
-	checkpoint, bytes := saved{root, g.state}, max(g.unsaved, actor.PageSize)
+	n := g.node
+	s := g.subject
+	costs := &g.node.cfg.Costs
+	checkpoint := saved{root, g.state}
+	bytes := max(g.unsaved, actor.PageSize)
 	// A wake's cut costs Costs.Cut, however little has changed.
 	size := max(1, float64(bytes)/float64(n.cfg.Actor.Stored)/2)
 	g.unsaved = 0
@@ -148,7 +156,8 @@ func (g *guest) cut(t *task, root actor.Root, synced func()) {
 	n.spawn(func(t *task) {
 		n.compute(t, n.machine, scale(costs.Pack, size*n.luck()), 1)
 		n.put(s, bytes).wait(t, forever)
-		s.saved, g.root = append(s.saved, checkpoint), root
+		s.saved = append(s.saved, checkpoint)
+		g.root = root
 		n.cache.add(s, root, bytes, n.cfg.Actor.Memory)
 		synced()
 	})

@@ -133,7 +133,9 @@ func (w *world) outcome(violations []error) Outcome {
 		}
 	}
 	wakes := o.Row("wakes")
-	o.WakesPerS, o.WakeP50, o.WakeP99 = round(float64(m.woken)/cmp.Or(m.stopped, c.Length).Seconds()), wakes.P50, wakes.P99
+	o.WakesPerS = round(float64(m.woken) / cmp.Or(m.stopped, c.Length).Seconds())
+	o.WakeP50 = wakes.P50
+	o.WakeP99 = wakes.P99
 	o.RemoteP99, o.Unserved = o.Row("remote").P99, o.Row("all").Unserved
 	for i := range o.Timeline {
 		at, step := &o.Timeline[i], length/moments

@@ -134,7 +134,8 @@ func (n *node) serve(a *attempt) {
 		a.turnBack(peer.Stale)
 		return
 	}
-	if a.letter = l; !l.Pause {
+	a.letter = l
+	if !l.Pause {
 		n.predictor.Observe(s.uid, now)
 	}
 	a.tell(peer.Queued, nil, nil)

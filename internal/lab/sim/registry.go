@@ -82,9 +82,11 @@ type registry struct {
 // ask runs a transaction. It may still take effect after the deadline.
 func (n *node) ask(t *task, deadline time.Duration, write bool, txn func() error) error {
 	w, answered := n.world, false
-	queue, cost := &w.registry.reads, w.cfg.Costs.RegistryRead
+	queue := &w.registry.reads
+	cost := w.cfg.Costs.RegistryRead
 	if write {
-		queue, cost = &w.registry.writes, w.cfg.Costs.RegistryWrite
+		queue = &w.registry.writes
+		cost = w.cfg.Costs.RegistryWrite
 	}
 	var err error
 	w.send(n.machine, nil, func() {
@@ -144,7 +146,8 @@ func (n *node) apply(t *task, deadline time.Duration, s *subject, step ownership
 		if step.Add != nil {
 			s.entries = append(s.entries, *step.Add)
 		}
-		if rec = s.rec; step.WantEntries {
+		rec = s.rec
+		if step.WantEntries {
 			entries = slices.Clone(s.entries)
 		}
 		return nil
@@ -177,7 +180,8 @@ func (n *node) beat(silent time.Duration) {
 		silent = 0
 		n.setLease(true)
 	case silent+every > n.cfg.Lease-every/2:
-		if n.setLease(false); n.dead {
+		n.setLease(false)
+		if n.dead {
 			return
 		}
 	default:
@@ -199,7 +203,8 @@ func (n *node) setLease(has bool) {
 	delete(r.leased, n.self.Holder)
 	r.nodes = slices.DeleteFunc(slices.Clone(r.nodes), func(other actor.Node) bool { return other.Holder == n.self.Holder })
 	n.world.after(placement.ReturnGrace, func() {
-		if n.givenUp = r.leased[n.self.Holder] == nil; n.givenUp {
+		n.givenUp = r.leased[n.self.Holder] == nil
+		if n.givenUp {
 			for _, a := range n.attempts {
 				a.trip.task.poke()
 			}

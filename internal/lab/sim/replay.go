@@ -78,7 +78,11 @@ func (b *Bench) part(tier, name string) time.Duration {
 // config gives c the benchmark's cluster and requests, and leaves its costs.
 func (b *Bench) config(c Config) Config {
 	c.Scenario, c.replay, c.oneHost, c.Length = "replay", b, true, seconds(b.Phases[0].Seconds)
-	c.Nodes, c.Workers, c.Cores, c.Registered, c.Active = b.Nodes, b.Workers, b.Cores, b.Actors, b.Actors
+	c.Nodes = b.Nodes
+	c.Workers = b.Workers
+	c.Cores = b.Cores
+	c.Registered = b.Actors
+	c.Active = b.Actors
 	return c
 }
 
@@ -101,13 +105,17 @@ func (w *world) replay() (arrivals []workload.Arrival) {
 // that run, and moves each cost towards the one figure that it decides. No p99 is among those.
 func Fit(ctx context.Context, b *Bench) (Config, error) {
 	const rounds = 24
-	ram, disk, cost := b.row("memory"), b.row("disk"), b.Phases[0].Cost
+	ram := b.row("memory")
+	disk := b.row("disk")
+	cost := b.Phases[0].Cost
 	if ram.Requests < 20 || disk.Requests < 20 {
 		return Config{}, errors.New("it takes 20 wakes from RAM and 20 from disk: run for longer, or change --node-memory")
 	}
 	c := b.config(Target("replay"))
 	c.Actor = Shape{Memory: 32 * mib, Sandbox: 40 * mib, WorkingSet: 3 * b.Touched, Fresh: b.Touched / 4, Faults: 30, Stored: cost.Stored}
-	c.NodeMemory, c.Link, c.RoundTrip = 400*mib, 40e9/8, 100*time.Microsecond
+	c.NodeMemory = 400 * mib
+	c.Link = 40e9 / 8
+	c.RoundTrip = 100 * time.Microsecond
 	k := &c.Costs
 	k.RegistryWrite, k.Restore = b.part("running", "lease"), b.part("disk", "restore")
 	k.RegistryRead, k.Warm, k.Load = k.RegistryWrite, b.part("memory", "actor"), b.part("disk", "actor")/2
@@ -142,7 +150,8 @@ type Comparison struct {
 // requests is noisy, so each figure is the median of several seeds.
 func Compare(ctx context.Context, fitted Config, b *Bench) (*Comparison, error) {
 	const seeds = 5
-	c, outcomes := b.config(fitted), make([]Outcome, seeds)
+	c := b.config(fitted)
+	outcomes := make([]Outcome, seeds)
 	for i := range outcomes {
 		var err error
 		c.Seed = uint64(i)

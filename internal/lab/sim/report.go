@@ -201,7 +201,8 @@ func (r *Report) WriteText(out io.Writer) error {
 
 // draw writes a line of bars for each policy, both on one scale. A ! stands for never.
 func (r *Report) draw(w io.Writer, name string, of func(Moment) float64) {
-	bars, top := []rune(" ▁▂▃▄▅▆▇█"), 1e-9
+	bars := []rune(" ▁▂▃▄▅▆▇█")
+	top := 1e-9
 	for _, m := range slices.Concat(r.Timeline, r.Naive.Timeline) {
 		if of(m) != float64(Never) {
 			top = max(top, of(m))
@@ -211,7 +212,8 @@ func (r *Report) draw(w io.Writer, name string, of func(Moment) float64) {
 		var line []rune
 		var most float64
 		for _, m := range o.Timeline {
-			if most = max(most, of(m)); of(m) > top {
+			most = max(most, of(m))
+			if of(m) > top {
 				line = append(line, '!')
 			} else {
 				line = append(line, bars[int(of(m)/top*8+0.99)])

@@ -94,7 +94,8 @@ func (r *resident) look(f *lifecycle.Facts) {
 func (r *resident) run(t *task) {
 	for f := new(lifecycle.Facts); ; {
 		r.changed = false
-		if r.look(f); r.step(f) {
+		r.look(f)
+		if r.step(f) {
 			continue
 		}
 		s := f.State()
@@ -121,7 +122,8 @@ func (r *resident) step(f *lifecycle.Facts) bool {
 		r.commit(f)
 	case r.stepFetch(f):
 	case f.ShouldEvict(), r.dropped:
-		if r.dropped = false; inc == nil {
+		r.dropped = false
+		if inc == nil {
 			r.guest = nil
 		}
 	case f.Stale():
@@ -152,16 +154,21 @@ func (r *resident) step(f *lifecycle.Facts) bool {
 
 // tell reports to the scheduler. If the resident holds and needs nothing, it is retired, and tell returns false.
 func (r *resident) tell(s schedule.State) bool {
-	n, uid, running := r.node, r.subject.uid, r.guest != nil && !r.frozen
+	n := r.node
+	uid := r.subject.uid
+	running := r.guest != nil && !r.frozen
 	defer n.plan()
 	if waits := s.Wants && !running; waits != r.waits {
-		if r.waits = waits; waits {
+		r.waits = waits
+		if waits {
 			n.waiting++
 		} else {
 			n.waiting--
 		}
 	}
-	if s.Cold, s.Fresh = r.arrival.cold, r.arrival.fresh; r.guest != nil {
+	s.Cold = r.arrival.cold
+	s.Fresh = r.arrival.fresh
+	if r.guest != nil {
 		s.Bytes = r.guest.resident
 	} else if !s.Wants && r.box.Len() == 0 && r.arrival.fetch == nil {
 		n.table.Remove(uid)
@@ -185,7 +192,8 @@ func (r *resident) withdraw(l *letter) {
 }
 
 func (r *resident) freeze(f *lifecycle.Facts) {
-	r.frozen, r.yielded = true, f.Now
+	r.frozen = true
+	r.yielded = f.Now
 	if r.node.cfg.naive && f.Head == nil {
 		r.inc.DueAt = f.Now
 		return
@@ -197,7 +205,8 @@ func (r *resident) freeze(f *lifecycle.Facts) {
 // wake gets the guest running.
 func (r *resident) wake(l *letter) {
 	from := "memory"
-	if r.waking = true; r.inc == nil {
+	r.waking = true
+	if r.inc == nil {
 		if r.guest != nil && r.clean != l.Record.Head.Root {
 			r.guest = nil // the actor has run elsewhere since
 		}
@@ -210,7 +219,10 @@ func (r *resident) wake(l *letter) {
 		}
 	}
 	now := r.node.time()
-	r.frozen, r.inc.Dirty, r.inc.LastBusy, r.woke = false, true, now, wake{unused: true, from: from, at: now}
+	r.frozen = false
+	r.inc.Dirty = true
+	r.inc.LastBusy = now
+	r.woke = wake{unused: true, from: from, at: now}
 }
 
 func (r *resident) tier(rec actor.Record) string {
@@ -228,11 +240,13 @@ func (r *resident) activate(rec actor.Record) bool {
 		g = n.start(r.subject, rec.Head.Root)
 	}
 	now, undone, err := n.apply(r.task, forever, r.subject, ownership.Activate(rec, n.self.Holder))
-	if g.started.wait(r.task, forever); err != nil {
+	g.started.wait(r.task, forever)
+	if err != nil {
 		return false
 	}
 	r.inc = &incarnation{Incarnation: lifecycle.Incarnation{Fence: now.Fence, Epoch: now.Epoch}, rec: now, head: rec.Head.Epoch}
-	r.guest, r.fence = g, now.Fence
+	r.guest = g
+	r.fence = now.Fence
 	for _, e := range undone {
 		e.Undone = true
 		g.note(e)
@@ -248,8 +262,10 @@ func (r *resident) apply(s ownership.Step) bool {
 		r.fail(err)
 		return false
 	}
-	if inc.rec = rec; !rec.Held() {
-		if r.clean = rec.Head.Root; r.pause != nil {
+	inc.rec = rec
+	if !rec.Held() {
+		r.clean = rec.Head.Root
+		if r.pause != nil {
 			r.pause.tell(0, checkpointed(rec), nil)
 		}
 		r.ended(actor.ErrFenced)
@@ -260,10 +276,12 @@ func (r *resident) apply(s ownership.Step) bool {
 // fail throws the guest away, and has the registry count what that loses.
 func (r *resident) fail(cause error) {
 	inc := r.inc
-	if r.guest = nil; inc == nil {
+	r.guest = nil
+	if inc == nil {
 		return
 	}
-	if inc.over = cause; cause != actor.ErrFenced {
+	inc.over = cause
+	if cause != actor.ErrFenced {
 		_, _, _ = r.node.apply(r.task, forever, r.subject, ownership.Abandon(inc.rec)) // an error means that another has done it
 	}
 	if r.pause != nil {
@@ -282,7 +300,9 @@ func (r *resident) ended(cause error) {
 
 // cut begins a checkpoint.
 func (r *resident) cut(f *lifecycle.Facts) {
-	n, inc, g := r.node, r.inc, r.guest
+	n := r.node
+	inc := r.inc
+	g := r.guest
 	s := &save{Checkpoint: ownership.Checkpoint{Head: actor.Head{Epoch: inc.Epoch}, Seq: inc.rec.Seq, Busy: f.Busy()}}
 	s.Root.Pack = ownership.FirstOrphan(inc.rec)
 	r.tell(schedule.State{Wants: f.Running() || r.savesOnWorker(f), Saving: true})
@@ -300,10 +320,13 @@ func (r *resident) cut(f *lifecycle.Facts) {
 func (r *resident) commit(f *lifecycle.Facts) {
 	inc, s, step := r.inc, r.inc.save, ownership.Commit
 	if f.MayRelease() {
-		step, s.Busy = ownership.CommitAndRelease, false
+		step = ownership.CommitAndRelease
+		s.Busy = false
 	}
 	if r.apply(step(inc.rec, s.Checkpoint)) {
-		inc.save, inc.Uploading, inc.head = nil, time.Time{}, s.Epoch
+		inc.save = nil
+		inc.Uploading = time.Time{}
+		inc.head = s.Epoch
 		inc.UnsavedAt = inc.uncutAt
 		inc.headMoved.close()
 		inc.headMoved = latch{}

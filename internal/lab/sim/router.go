@@ -82,7 +82,8 @@ func (n *node) route(c *call) {
 		}
 		c.reply(answer, code)
 		l.Leave(&t.place)
-		l.users, l.usedAt = l.users-1, n.now
+		l.users--
+		l.usedAt = n.now
 		n.process.after(mailbox.LaneLinger+1, func() {
 			if l.users == 0 && n.now-l.usedAt > mailbox.LaneLinger && n.lanes[c.subject] == l {
 				delete(n.lanes, c.subject)
@@ -171,7 +172,8 @@ func (t *trip) plan() *route {
 	default:
 		rt.choice = t.search.Next(rec, nodes, t.subject.machines)
 	}
-	if rt.to = n.boots[rt.choice.Node.Holder]; rt.to.givenUp {
+	rt.to = n.boots[rt.choice.Node.Holder]
+	if rt.to.givenUp {
 		return nil
 	}
 	return rt
@@ -235,7 +237,8 @@ func (t *trip) attempt(rt *route) (*attempt, error) {
 		}
 		switch {
 		case a.stage > seen && a.stage == peer.Queued:
-			seen, giveUp = a.stage, t.deadline+placement.Lateness
+			seen = a.stage
+			giveUp = t.deadline + placement.Lateness
 			if t.op.Kind == checker.Call {
 				t.lane.SetQueued(&t.place, rt)
 			}
@@ -261,7 +264,8 @@ func (a *attempt) cancel() {
 	to := a.out.to
 	to.write(&a.out, func() {
 		to.process.after(scale(10*time.Millisecond, to.rand.Float64()), func() {
-			if a.canceled = true; a.letter != nil {
+			a.canceled = true
+			if a.letter != nil {
 				a.letter.r.withdraw(a.letter)
 			}
 		})
@@ -272,7 +276,9 @@ func (a *attempt) cancel() {
 func (a *attempt) tell(stage peer.Stage, answer *checker.Answer, err error) {
 	a.in.from.write(&a.in, func() {
 		if a.answer == nil && a.err == nil {
-			a.stage, a.answer, a.err = max(a.stage, stage), answer, err
+			a.stage = max(a.stage, stage)
+			a.answer = answer
+			a.err = err
 			a.trip.task.poke()
 		}
 	})

@@ -19,7 +19,8 @@ const (
 func (w *world) play(t *task) {
 	c, m := &w.cfg, &w.meter
 	var arrivals []workload.Arrival
-	switch m.from = warmUp; c.Scenario {
+	m.from = warmUp
+	switch c.Scenario {
 	case "thrash":
 		m.from, arrivals = 0, w.thrash()
 	case "faults":
@@ -36,7 +37,8 @@ func (w *world) play(t *task) {
 		w.subject(a.Actor)
 	}
 	for _, a := range arrivals {
-		if t.sleep(a.At - w.now); w.hopeless() {
+		t.sleep(a.At - w.now)
+		if w.hopeless() {
 			m.stopped = w.now - m.from
 			break
 		}
@@ -72,7 +74,8 @@ func (w *world) hopeless() bool {
 // agents returns the traffic of `torpor bench packed`, and adds the storm or the stall a third of the way in.
 func (w *world) agents() []workload.Arrival {
 	c := &w.cfg
-	arrivals, at := workload.Agents(w.load, c.Active, c.Rate, warmUp+c.Length), warmUp+c.Length/3
+	arrivals := workload.Agents(w.load, c.Active, c.Rate, warmUp+c.Length)
+	at := warmUp + c.Length/3
 	for i := range c.Active {
 		w.subject(i)
 	}
@@ -126,7 +129,8 @@ func (w *world) thrash() []workload.Arrival {
 	step := c.Length / time.Duration(len(workload.ThrashLoads))
 	arrivals := workload.Thrash(c.Active, c.Workers, scale(step, float64(workload.MeanHold)/float64(c.Hold)))
 	for i := range arrivals {
-		arrivals[i].At, arrivals[i].Hold = c.stretch(arrivals[i].At), c.Hold
+		arrivals[i].At = c.stretch(arrivals[i].At)
+		arrivals[i].Hold = c.Hold
 	}
 	return arrivals
 }
@@ -158,7 +162,8 @@ func (w *world) mischief(t *task) {
 		}
 		switch op, n := &r.template, rand.IntN(100); {
 		case n < 8:
-			op.Kind, op.Work = checker.Pause, checker.Work{}
+			op.Kind = checker.Pause
+			op.Work = checker.Work{}
 		case n < 16:
 			op.Durable = true
 		case n < 26:
@@ -169,7 +174,8 @@ func (w *world) mischief(t *task) {
 			op.Work.Sleep = scale(5*time.Second, rand.Float64())
 		}
 		w.meter.add(w, r)
-		if w.ask(r); rand.Float64() < 0.25/c.Rate {
+		w.ask(r)
+		if rand.Float64() < 0.25/c.Rate {
 			w.after(scale(c.Hold, rand.Float64()), w.strikeAtRandom)
 		}
 		w.after(scale(c.Hold, rand.Float64()), w.resetAtRandom)
@@ -182,7 +188,8 @@ func (w *world) audit(t *task) {
 	ask = func(s *subject, tries int) {
 		w.ask(&request{subject: s, template: checker.Op{Kind: checker.Call, Wait: defaultWait, Durable: true, Work: checker.Work{Audit: true}},
 			ended: func(served bool) {
-				if t.poke(); !served && tries < 3 {
+				t.poke()
+				if !served && tries < 3 {
 					ask(s, tries+1)
 				}
 			}})

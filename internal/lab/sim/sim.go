@@ -72,7 +72,8 @@ func newWorld(cfg Config) *world {
 	source := func(n uint64) *rand.Rand { return rand.New(rand.NewPCG(cfg.Seed, n)) }
 	w := &world{cfg: cfg, rand: source(1), layout: source(2), load: source(3),
 		byName: map[string]*machine{}, boots: map[actor.Holder]*node{}, subjects: map[int]*subject{}}
-	w.later, w.clients.clock = map[int64][]event{}, &w.clock
+	w.later = map[int64][]event{}
+	w.clients.clock = &w.clock
 	w.registry = registry{process: w.clients, reads: pipe{rate: cfg.Costs.Reads}, writes: pipe{rate: cfg.Costs.Writes}, revision: 1, leased: map[actor.Holder]*node{}}
 	w.history.Run = checker.Run{Name: cfg.Scenario, Start: epoch, Seed: cfg.Seed, Lease: cfg.Lease, CheckpointEvery: cfg.CheckpointEvery, Calm: cfg.Scenario != "stall"}
 	for i := range cfg.Nodes {

@@ -32,9 +32,18 @@ func play(t testing.TB, c Config) *world {
 // small is a scenario at a hundredth of the target.
 func small(scenario string) Config {
 	c := Target(scenario)
-	c.Nodes, c.Workers, c.Active, c.Rate, c.Storm, c.Stalled, c.Length = 8, 15, 400, 6, 150, 2, time.Minute
+	c.Nodes = 8
+	c.Workers = 15
+	c.Active = 400
+	c.Rate = 6
+	c.Storm = 150
+	c.Stalled = 2
+	c.Length = time.Minute
 	if scenario == "thrash" {
-		c.Nodes, c.Workers, c.Active, c.Length = 5, 5, 150, 24*time.Second
+		c.Nodes = 5
+		c.Workers = 5
+		c.Active = 150
+		c.Length = 24 * time.Second
 	}
 	return c
 }
@@ -114,7 +123,8 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			t.Parallel()
 			for seed := range *seeds {
 				c := Faults(seed)
-				c.tamper, c.noGate = plant.tamper, plant.noGate
+				c.tamper = plant.tamper
+				c.noGate = plant.noGate
 				if slices.ContainsFunc(checker.Check(&play(t, c).history), func(err error) bool { return errors.Is(err, plant.breaks) }) {
 					t.Log("caught by seed", seed)
 					return
@@ -132,7 +142,8 @@ func TestASeedReplaysItsRun(t *testing.T) {
 		if !reflect.DeepEqual(first, play(t, c).history) {
 			t.Errorf("%s differs from itself", c.Scenario)
 		}
-		if c.Seed++; reflect.DeepEqual(first.Ops, play(t, c).history.Ops) {
+		c.Seed++
+		if reflect.DeepEqual(first.Ops, play(t, c).history.Ops) {
 			t.Errorf("%s is the same with another seed", c.Scenario)
 		}
 	}
@@ -142,7 +153,8 @@ func BenchmarkTarget(b *testing.B) {
 	for _, nodes := range []int{200, 1000} {
 		b.Run(fmt.Sprint(nodes), func(b *testing.B) {
 			c := Target("steady")
-			c.Nodes, c.Length = nodes, time.Minute
+			c.Nodes = nodes
+			c.Length = time.Minute
 			for b.Loop() {
 				checker.Check(&play(b, c).history)
 			}

@@ -32,7 +32,8 @@ func (n *node) turn(q *iopriority.Queue, r *iopriority.Request, transfer func(by
 		started = true
 		transfer(r.Bytes, func() {
 			q.Done(r, true, n.time())
-			if left -= r.Bytes; left > 0 {
+			left -= r.Bytes
+			if left > 0 {
 				r.Bytes = left
 				n.turn(q, r, transfer, done)
 			} else {
@@ -40,7 +41,8 @@ func (n *node) turn(q *iopriority.Queue, r *iopriority.Request, transfer func(by
 			}
 		})
 	}
-	if q.Add(r, n.time()); !started && !n.ticking {
+	q.Add(r, n.time())
+	if !started && !n.ticking {
 		n.ticking = true
 		n.process.after(500*time.Millisecond, func() {
 			n.ticking = false
@@ -54,7 +56,8 @@ func (n *node) near(s *subject) bool { return slices.Contains(s.group(), n.machi
 
 // read gets bytes of an actor from the store: from this machine's disk if it can.
 func (n *node) read(s *subject, class iopriority.Class, since time.Time, bytes int64, done func()) {
-	n.meter.Fetched, s.fetched = n.meter.Fetched+bytes, s.fetched+bytes
+	n.meter.Fetched += bytes
+	s.fetched += bytes
 	r := &iopriority.Request{Class: class, Since: since, Bytes: bytes}
 	if n.near(s) {
 		n.turn(&n.direct, r, n.readDisk, done)
@@ -119,7 +122,8 @@ func (n *node) prefetch(s *subject, cached bool, bytes int64) *latch {
 		n.readDisk(bytes, arrived.close)
 		return arrived
 	}
-	one, since := countdown(int((bytes+readSize-1)/readSize), arrived.close), n.time()
+	one := countdown(int((bytes+readSize-1)/readSize), arrived.close)
+	since := n.time()
 	for ; bytes > 0; bytes -= readSize {
 		n.read(s, iopriority.Prefetch, since, min(bytes, readSize), one)
 	}
@@ -140,7 +144,8 @@ func (n *node) fault(t *task, s *subject, count int, bytes int64) {
 func (n *node) put(s *subject, bytes int64) *latch {
 	n.meter.Stored += bytes
 	synced := new(latch)
-	one, since := countdown(int((bytes+packSize-1)/packSize), synced.close), n.time()
+	one := countdown(int((bytes+packSize-1)/packSize), synced.close)
+	since := n.time()
 	for ; bytes > 0; bytes -= packSize {
 		r := &iopriority.Request{Class: iopriority.Upload, Since: since, Bytes: min(bytes, packSize)}
 		n.turn(&n.link, r, func(bytes int64, ended func()) { n.putCopies(s, bytes, ended) }, one)

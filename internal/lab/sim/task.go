@@ -28,7 +28,8 @@ func (p *process) after(d time.Duration, fn func()) { p.clock.after(d, func() { 
 
 func (p *process) resume() {
 	missed := p.missed
-	p.stalled, p.missed = false, nil
+	p.stalled = false
+	p.missed = nil
 	for _, fn := range missed {
 		p.do(fn)
 	}
@@ -59,10 +60,12 @@ func (p *process) spawn(job func(*task)) *task {
 	t := &task{process: p, thread: c.thread()}
 	t.thread.job = func() {
 		job(t)
-		c.idle, t.thread = append(c.idle, t.thread), nil
+		c.idle = append(c.idle, t.thread)
+		t.thread = nil
 	}
 	resume := func() {
-		if t.poked = false; t.thread != nil {
+		t.poked = false
+		if t.thread != nil {
 			t.thread.next()
 		}
 	}
@@ -85,7 +88,8 @@ func (c *clock) thread() *thread {
 			}
 		}()
 		for th.yield = yield; ; {
-			if th.job(); !yield(struct{}{}) {
+			th.job()
+			if !yield(struct{}{}) {
 				return
 			}
 		}
@@ -152,7 +156,8 @@ func (l *latch) wait(t *task, deadline time.Duration) bool {
 // countdown returns a function that calls done at its nth call.
 func countdown(n int, done func()) func() {
 	return func() {
-		if n--; n == 0 {
+		n--
+		if n == 0 {
 			done()
 		}
 	}

@@ -197,7 +197,8 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		},
 	})
 	g.mu.Lock()
-	if g.sandbox = box; g.ioErr != nil {
+	g.sandbox = box
+	if g.ioErr != nil {
 		err = g.ioErr
 	}
 	g.mu.Unlock()
@@ -236,7 +237,8 @@ func (g *guest) FailIO(err error) {
 	if g.ioErr != nil {
 		return
 	}
-	if g.ioErr = fmt.Errorf("the actor's disk failed: %w", err); g.sandbox != nil {
+	g.ioErr = fmt.Errorf("the actor's disk failed: %w", err)
+	if g.sandbox != nil {
 		g.sandbox.Kill()
 	}
 	close(g.ioFailed)
@@ -281,7 +283,8 @@ func (g *guest) Output() *guestlog.Buffer {
 }
 
 func (g *guest) SetGate(gate node.Gate) {
-	if g.wire.Shut(); gate == nil {
+	g.wire.Shut()
+	if gate == nil {
 		return
 	}
 	g.wire.Open(func(ctx context.Context) error {

@@ -40,7 +40,8 @@ func (rt *Runtime) rehearse(ctx context.Context, uid actor.UID, spec actor.Spec,
 		if err != nil {
 			return saved, err
 		}
-		saved.Root, saved.Dropped = next.Root, append(saved.Dropped, next.Dropped...)
+		saved.Root = next.Root
+		saved.Dropped = append(saved.Dropped, next.Dropped...)
 	}
 	return saved, nil
 }

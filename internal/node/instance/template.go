@@ -127,7 +127,8 @@ func awaitListening(ctx context.Context, g *guest) error {
 	for {
 		dialing, cancel := context.WithTimeout(ctx, time.Second)
 		conn, err := g.Dial(dialing, g.port)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return conn.Close()
 		}
 		if now := g.Resident(); now > size+8<<20 {

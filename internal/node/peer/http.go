@@ -87,7 +87,8 @@ func handler[Arg any](fn func(context.Context, *Arg, io.Reader, func(frame) erro
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		enc, control := gob.NewEncoder(w), http.NewResponseController(w)
+		enc := gob.NewEncoder(w)
+		control := http.NewResponseController(w)
 		err := fn(r.Context(), &arg, body, func(f frame) error {
 			if err := enc.Encode(f); err != nil {
 				return err

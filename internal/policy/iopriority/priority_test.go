@@ -43,7 +43,8 @@ func storm(t *testing.T, w *wire, do doer, wakes int) (took []time.Duration, wor
 		w.free = time.Time{}
 		var all sync.WaitGroup
 		for i := range wakes {
-			ctx, began := With(t.Context(), Prefetch), time.Now()
+			ctx := With(t.Context(), Prefetch)
+			began := time.Now()
 			all.Go(func() {
 				var reads sync.WaitGroup
 				for range 8 {
@@ -126,7 +127,8 @@ func TestWhoGoesWhileWakesWait(t *testing.T) {
 func TestAWaiterCanGiveUpOrBeHurried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var l Link
-		ctx, began := With(t.Context(), Prefetch), time.Now()
+		ctx := With(t.Context(), Prefetch)
+		began := time.Now()
 		go l.Do(ctx, usualFloor, func() error { <-ctx.Done(); return nil })
 		synctest.Wait()
 		brief, cancel := context.WithTimeout(ctx, time.Millisecond)
@@ -136,7 +138,8 @@ func TestAWaiterCanGiveUpOrBeHurried(t *testing.T) {
 		}
 		hurried, hurry := WithHurry(ctx)
 		time.AfterFunc(time.Millisecond, hurry)
-		if l.Do(hurried, mib, func() error { return nil }); time.Since(began) != 2*time.Millisecond {
+		l.Do(hurried, mib, func() error { return nil })
+		if time.Since(began) != 2*time.Millisecond {
 			t.Errorf("the hurried transfer went after %v", time.Since(began))
 		}
 	})
@@ -167,14 +170,16 @@ func TestDelayIsWhatTheLatestWakesWaited(t *testing.T) {
 
 func TestAVerySlowLinkTakesPrefetchInParts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, link := &wire{rate: 2.5e6, trip: time.Millisecond}, new(Link)
+		w := &wire{rate: 2.5e6, trip: time.Millisecond}
+		link := new(Link)
 		fault := func() time.Duration {
 			began := time.Now()
 			link.Do(t.Context(), 4096, func() error { return w.carry(4096) })
 			return time.Since(began)
 		}
 		wake := func() time.Duration {
-			ctx, began := With(t.Context(), Prefetch), time.Now()
+			ctx := With(t.Context(), Prefetch)
+			began := time.Now()
 			var reads sync.WaitGroup
 			for range 20 {
 				reads.Go(func() {

@@ -102,7 +102,8 @@ func (q *Queue) Hurry(r *Request, now time.Time) {
 func (q *Queue) Done(r *Request, carried bool, now time.Time) {
 	if carried && r.Class == Prefetch {
 		if now.Sub(q.turned) > recall {
-			q.slowest, q.turned = [2]time.Duration{0, q.slowest[0]}, now
+			q.slowest = [2]time.Duration{0, q.slowest[0]}
+			q.turned = now
 		}
 		q.slowest[0] = max(q.slowest[0], now.Sub(r.added))
 		q.moveFloor(now.Sub(r.began) - q.fastest)
@@ -122,7 +123,8 @@ func (q *Queue) moveFloor(took time.Duration) {
 	if took > 8*delay || q.floor > 0 && took > delay {
 		q.floor = max(cmp.Or(q.floor, usualFloor)/4*3, leastFloor)
 	} else if took < delay/2 {
-		if q.floor += q.floor / 8; q.floor >= usualFloor {
+		q.floor += q.floor / 8
+		if q.floor >= usualFloor {
 			q.floor = 0
 		}
 	}
@@ -190,7 +192,8 @@ func (q *Queue) Step(now time.Time) {
 			r.Bytes = min(r.Bytes, window/parts)
 		}
 		flying[r.Class] += r.Bytes
-		r.began, q.flying = now, append(q.flying, r)
+		r.began = now
+		q.flying = append(q.flying, r)
 		r.Start()
 		return true
 	})

@@ -9,7 +9,9 @@ import (
 
 func TestASaveIsPutOffOnlyIfThatIsLikelyToPay(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	soon, due, late := now.Add(time.Second), now.Add(5*time.Second), now.Add(time.Minute)
+	soon := now.Add(time.Second)
+	due := now.Add(5 * time.Second)
+	late := now.Add(time.Minute)
 	for why, c := range map[string]struct {
 		Facts
 		next, want time.Time
@@ -20,7 +22,8 @@ func TestASaveIsPutOffOnlyIfThatIsLikelyToPay(t *testing.T) {
 		"there is no other node":        {Facts{Workers: 1}, soon, due},
 		"its next request has come now": {Facts{Workers: 1, Movable: true, Head: new(Letter)}, late, due},
 	} {
-		c.Now, c.Inc = now, &Incarnation{DueAt: due}
+		c.Now = now
+		c.Inc = &Incarnation{DueAt: due}
 		if got := c.SaveAt(c.next); !got.Equal(c.want) {
 			t.Errorf("%s: it is saved after %v", why, got.Sub(now))
 		}
@@ -29,7 +32,8 @@ func TestASaveIsPutOffOnlyIfThatIsLikelyToPay(t *testing.T) {
 
 func TestARequestThatFoundEveryNodeBusyStaysWhileItsQueueMoves(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	moving, stuck := now.Add(time.Second), now.Add(-time.Second)
+	moving := now.Add(time.Second)
+	stuck := now.Add(-time.Second)
 	for _, c := range []struct {
 		patience time.Duration
 		crowded  time.Time

@@ -21,7 +21,8 @@ func (f *Facts) State() schedule.State {
 		s.Saving = f.Frozen || f.Head != nil && !inc.Unbegun && !inc.Uploading.IsZero() && f.WantsCut()
 	}
 	if f.Head != nil {
-		s.Since, s.Passing = later(s.Since, f.Head.Arrived), f.Head.Patience == placement.Glance
+		s.Since = later(s.Since, f.Head.Arrived)
+		s.Passing = f.Head.Patience == placement.Glance
 	}
 	return s
 }
@@ -38,7 +39,8 @@ func (g *Growth) At() time.Time { return g.at }
 // MayGrow notes a report, and says whether it should claim the RAM that the actor is likely to come to.
 func (g *Growth) MayGrow(s schedule.State, running bool, now time.Time) bool {
 	if !running || s.Bytes > g.to+1<<20 {
-		g.to, g.at = s.Bytes, now
+		g.to = s.Bytes
+		g.at = now
 	}
 	return !s.Idle && now.Sub(g.at) < grownAfter
 }

@@ -79,7 +79,8 @@ func (l *Lane[R]) Remembered() (actor.Record, bool) { return l.rec, l.fresh && l
 // Remember returns the newer of rec and what the lane has seen, so that its fences never fall.
 func (l *Lane[R]) Remember(rec actor.Record) actor.Record {
 	if rec.Revision >= l.rec.Revision {
-		l.rec, l.fresh = rec, true
+		l.rec = rec
+		l.fresh = true
 	}
 	return l.rec
 }

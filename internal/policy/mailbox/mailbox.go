@@ -56,7 +56,8 @@ func (b *Box[T]) Put(l *Letter[T]) error {
 		if other.Counter >= l.Counter {
 			return ErrOutOfOrder
 		}
-		first, follows = i+1, follows || other.Counter == l.After
+		first = i + 1
+		follows = follows || other.Counter == l.After
 	}
 	if !follows {
 		return ErrOutOfOrder

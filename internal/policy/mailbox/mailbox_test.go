@@ -21,7 +21,9 @@ func put(t *testing.T, b *Box[string], letters ...*Letter[string]) {
 
 func TestArrivalOrdersRoutersAndCountersOrderEach(t *testing.T) {
 	var b Box[string]
-	a1, a2, b1 := letter(1, 1, 0, 20), letter(1, 2, 1, 5), letter(2, 1, 0, 3)
+	a1 := letter(1, 1, 0, 20)
+	a2 := letter(1, 2, 1, 5)
+	b1 := letter(2, 1, 0, 3)
 	put(t, &b, a1, a2, b1)
 	if got := b.Drain(); !slices.Equal(got, []*Letter[string]{b1, a1, a2}) {
 		t.Errorf("got %v", got)
@@ -30,7 +32,10 @@ func TestArrivalOrdersRoutersAndCountersOrderEach(t *testing.T) {
 
 func TestWithdrawTakesItsFollowers(t *testing.T) {
 	var b Box[string]
-	a1, a2, b1, a3 := letter(1, 1, 0, 1), letter(1, 2, 1, 2), letter(2, 1, 0, 3), letter(1, 3, 2, 4)
+	a1 := letter(1, 1, 0, 1)
+	a2 := letter(1, 2, 1, 2)
+	b1 := letter(2, 1, 0, 3)
+	a3 := letter(1, 3, 2, 4)
 	put(t, &b, a1, a2, b1, a3)
 	if got := b.Withdraw(a2); !slices.Equal(got, []*Letter[string]{a2, a3}) {
 		t.Errorf("withdrew %v", got)
@@ -45,7 +50,8 @@ func TestWithdrawTakesItsFollowers(t *testing.T) {
 
 func TestALateLetterIsKnown(t *testing.T) {
 	var b Box[string]
-	first, second := letter(1, 1, 0, 1), letter(1, 2, 0, 2)
+	first := letter(1, 1, 0, 1)
+	second := letter(1, 2, 0, 2)
 	put(t, &b, second)
 	if err := b.Put(first); err != ErrOutOfOrder {
 		t.Errorf("queued behind its successor: %v", err)

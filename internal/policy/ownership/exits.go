@@ -22,7 +22,8 @@ func Exit(r actor.Record, asked bool, cause string, now time.Time) Step {
 	if !asked {
 		r.Exits.Unasked++
 	}
-	r.Exits.At, r.Exits.Cause = now.UnixMilli(), cause
+	r.Exits.At = now.UnixMilli()
+	r.Exits.Cause = cause
 	r.Exits.Unrestorable = false
 	return Abandon(r)
 }

@@ -41,7 +41,8 @@ type Step struct {
 func Activate(r actor.Record, by actor.Holder) Step {
 	r.Fence++
 	r.Epoch++
-	r.Holder, r.LastNode = by, by.Node
+	r.Holder = by
+	r.LastNode = by.Node
 	return Step{Record: r, Alive: by, WantEntries: true}
 }
 
@@ -49,7 +50,9 @@ func Activate(r actor.Record, by actor.Holder) Step {
 //
 // Preconditions: e.Seq == r.Seq+1; e.Epoch >= r.Epoch; e.Key is not in the ledger.
 func Deliver(r actor.Record, e actor.Entry) Step {
-	r.Seq, r.Epoch, r.Unsaved = e.Seq, e.Epoch, true
+	r.Seq = e.Seq
+	r.Epoch = e.Epoch
+	r.Unsaved = true
 	r.Exits.Unasked = 0
 	return Step{Record: r, Alive: r.Holder, Add: &e}
 }
@@ -109,12 +112,16 @@ func Abandon(r actor.Record) Step {
 	}
 	if r.Seq > r.Settled {
 		if len(r.Lost) >= maxLost {
-			s.LostPage, r.Lost, r.LostPages = r.Lost, nil, r.LostPages+1
+			s.LostPage = r.Lost
+			r.Lost = nil
+			r.LostPages++
 		}
 		r.Lost = append(slices.Clone(r.Lost), actor.SeqRange{First: r.Settled + 1, Last: r.Seq})
 	}
 	r.Fence++
-	r.Holder, r.Unsaved, r.Settled = actor.Holder{}, false, r.Seq
+	r.Holder = actor.Holder{}
+	r.Unsaved = false
+	r.Settled = r.Seq
 	s.Record = r
 	return s
 }

@@ -72,7 +72,8 @@ func TestLostIsBoundedAndNotShared(t *testing.T) {
 	for range maxLost + 5 {
 		before := deliver(Activate(r, ann).Record)
 		kept := slices.Clone(before.Lost)
-		if r = Abandon(before).Record; !slices.Equal(before.Lost, kept) {
+		r = Abandon(before).Record
+		if !slices.Equal(before.Lost, kept) {
 			t.Fatal("a step changed the record that it was given")
 		}
 	}
@@ -148,7 +149,8 @@ func TestEveryRequestIsAccountedFor(t *testing.T) {
 }
 
 func TestAGuestThatKeepsExitingIsWatchedAndThenRested(t *testing.T) {
-	now, r := time.UnixMilli(1e12), actor.Record{UID: uid}
+	now := time.UnixMilli(1e12)
+	r := actor.Record{UID: uid}
 	var watched []uint64
 	for range 20 {
 		if r = Exit(deliver(Activate(r, ann).Record), true, "a request did it", now).Record; Suspect(r) {

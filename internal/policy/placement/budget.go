@@ -24,7 +24,8 @@ type Budget struct {
 // Take pays for a try, or reports that it cannot. The cluster has so many nodes.
 func (b *Budget) Take(now time.Time, nodes int) bool {
 	rate := triesPerSecond / float64(max(nodes, 1))
-	b.owed, b.at = max(0, b.owed-rate*now.Sub(b.at).Seconds()), now
+	b.owed = max(0, b.owed-rate*now.Sub(b.at).Seconds())
+	b.at = now
 	if b.owed+1 > burst+rate {
 		return false
 	}

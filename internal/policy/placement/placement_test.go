@@ -24,7 +24,8 @@ func TestLastNodeThenItsPacksThenEveryone(t *testing.T) {
 	if asked[0] != "n7" || !slices.Equal(slices.Sorted(slices.Values(asked[1:4])), []string{"n2", "n4", "n9"}) {
 		t.Errorf("first asked %v", asked[:4])
 	}
-	if slices.Sort(asked); len(slices.Compact(asked)) != len(nodes) {
+	slices.Sort(asked)
+	if len(slices.Compact(asked)) != len(nodes) {
 		t.Errorf("only ever asked %v", asked)
 	}
 }
@@ -80,7 +81,9 @@ func TestAFewWorkersAreNotWaitedForAmongManyNodes(t *testing.T) {
 func TestWithNoBudgetARequestStaysAtItsFirstChoice(t *testing.T) {
 	var b Budget
 	var s Search
-	nodes, rec, now := cluster(1000), actor.Record{LastNode: "n7"}, time.Unix(1e9, 0)
+	nodes := cluster(1000)
+	rec := actor.Record{LastNode: "n7"}
+	now := time.Unix(1e9, 0)
 	try := func() Choice {
 		s.Pay(&b, now, len(nodes))
 		defer s.Busy(false)
@@ -104,10 +107,12 @@ func TestWithNoBudgetARequestStaysAtItsFirstChoice(t *testing.T) {
 	if wait, giveUp := s.Swamped(len(nodes)); wait != settle || giveUp {
 		t.Errorf("swamped, it waits %v, and gives up: %v", wait, giveUp)
 	}
-	if b.Delivered(); roams() != earned {
+	b.Delivered()
+	if roams() != earned {
 		t.Error("a delivery earned nothing")
 	}
-	if now = now.Add(time.Second); roams() != 2 {
+	now = now.Add(time.Second)
+	if roams() != 2 {
 		t.Error("a second earned nothing")
 	}
 }

@@ -89,7 +89,8 @@ func (s *Search) Stale() time.Duration {
 // Busy notes that a node had no worker. only is as for Unreachable.
 func (s *Search) Busy(only bool) time.Duration {
 	// It may be stopping, and so quick to say no.
-	if s.asked++; s.settled {
+	s.asked++
+	if s.settled {
 		return maxBackoff / 4
 	} else if only || s.asked%8 == 0 {
 		return minBackoff
@@ -100,7 +101,8 @@ func (s *Search) Busy(only bool) time.Duration {
 // Swamped notes that one of so many nodes will have no worker in time, and says whether to give up.
 // With no budget the request is held instead, since its client would only be back the sooner.
 func (s *Search) Swamped(nodes int) (wait time.Duration, giveUp bool) {
-	if s.asked++; s.settled {
+	s.asked++
+	if s.settled {
 		return settle, false
 	}
 	s.swamped++

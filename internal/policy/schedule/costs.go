@@ -36,10 +36,12 @@ type shrink struct {
 
 // ObserveWake notes what a wake from a rung has added to an actor's requests.
 func (c *Costs[K]) ObserveWake(k K, kind string, from Rung, cost time.Duration) {
-	ofActor, ofKind := c.actors.get(k), c.kinds.get(kind)
+	ofActor := c.actors.get(k)
+	ofKind := c.kinds.get(kind)
 	// Requests differ widely, so one wake has only a quarter of the weight. The estimate is a root mean square, as a loss is a square.
 	blend := func(old time.Duration) time.Duration {
-		before, latest := float64(cmp.Or(old, cost)), float64(cost)
+		before := float64(cmp.Or(old, cost))
+		latest := float64(cost)
 		return time.Duration(math.Sqrt((3*before*before + latest*latest) / 4))
 	}
 	ofActor[from] = blend(cmp.Or(ofActor[from], ofKind[from]))
@@ -53,7 +55,8 @@ func (c *Costs[K]) Knows(k K) bool { return c.actors.get(k) != WakeCosts{} }
 
 // Wake returns the likely costs for an actor that holds so many bytes when it is awake: its own, or else its kind's, or else a guess.
 func (c *Costs[K]) Wake(k K, kind string, bytes int64) WakeCosts {
-	ofActor, ofKind := c.actors.get(k), c.kinds.get(kind)
+	ofActor := c.actors.get(k)
+	ofKind := c.kinds.get(kind)
 	var costs WakeCosts
 	for rung := Compressed; rung <= Closed; rung++ {
 		costs[rung] = cmp.Or(ofActor[rung], ofKind[rung], Guess(rung, bytes))

@@ -58,11 +58,15 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 		})
 		for _, e := range c.idle {
 			if unserved > 0 || excess > 0 {
-				e.order, unserved, excess = Yield, unserved-1, excess-e.Bytes
+				e.order = Yield
+				unserved--
+				excess -= e.Bytes
 			}
 		}
 	}
-	t.starved, t.pressed, t.saving = unserved > 0, excess > spared, c.saving
+	t.starved = unserved > 0
+	t.pressed = excess > spared
+	t.saving = c.saving
 	t.diskUsed = c.disk
 
 	for _, e := range t.entries {
@@ -91,15 +95,18 @@ func (t *Table[K]) count(now time.Time) (c census[K]) {
 			if e.Saving {
 				c.saving++
 			}
-			if e.order = Run; e.Idle {
-				c.idle, c.spare = append(c.idle, e), c.spare+e.Bytes
+			e.order = Run
+			if e.Idle {
+				c.idle = append(c.idle, e)
+				c.spare += e.Bytes
 			} else if now.Sub(e.granted) > patience {
 				c.lasting += e.Bytes
 			}
 		} else if e.order = None; e.Wants {
 			c.waiting = append(c.waiting, e)
 		} else if e.Bytes > 0 {
-			c.frozen, c.spare = append(c.frozen, e), c.spare+e.Bytes
+			c.frozen = append(c.frozen, e)
+			c.spare += e.Bytes
 		}
 	}
 	return c
@@ -126,7 +133,8 @@ func (t *Table[K]) admitBytes(c *census[K], now time.Time) {
 		case e.Passing && (c.fetching+c.slowed > 0 || ahead >= t.workers || now.Sub(e.Since) < t.Patience()):
 			return true // its first choice has its bytes or will fetch them, and a repeat will go there
 		case c.fetching+c.slowed > 0 || 2*(ahead+1) > t.workers:
-			e.order, c.fetching = Fetch, c.fetching+1
+			e.order = Fetch
+			c.fetching++
 			return true
 		default: // alone, and with workers to spare, it may fetch as it runs, which is a little quicker
 			c.slowed++
@@ -162,7 +170,8 @@ func (t *Table[K]) admit(c *census[K], now time.Time) (unserved int, wanted int6
 				}
 			}
 		case c.running < t.workers:
-			e.order, e.granted = Run, now
+			e.order = Run
+			e.granted = now
 			e.blockedAt = time.Time{}
 			t.grants = append(t.grants[max(0, len(t.grants)+1-sample):], now)
 			c.running, c.used = c.running+1, c.used+e.growth()
@@ -186,7 +195,8 @@ func (t *Table[K]) fits(c *census[K], i int) bool {
 func displace[K comparable](waiting []*entry[K], bytes int64) {
 	for _, e := range slices.Backward(waiting) {
 		if bytes > 0 && e.inRAM() && !e.Pinned {
-			e.order, bytes = Displace, bytes-e.Bytes
+			e.order = Displace
+			bytes -= e.Bytes
 		}
 	}
 }

@@ -79,7 +79,8 @@ func (p *Predictor[K]) Due(k K) time.Time {
 	for i := range latest {
 		latest[i] = h.gaps[(h.next+len(h.gaps)-1-i)%len(h.gaps)]
 	}
-	shortest, longest := slices.Min(latest[:]), slices.Max(latest[:])
+	shortest := slices.Min(latest[:])
+	longest := slices.Max(latest[:])
 	if shortest == 0 || longest-shortest > shortest/8 {
 		return time.Time{}
 	}
@@ -98,7 +99,8 @@ func (p *Predictor[K]) Next(k K, now time.Time) time.Duration {
 	idle := now.Sub(h.last)
 	left := append(make([]time.Duration, 0, len(h.gaps)+1), prior+2*idle)
 	for _, gap := range h.gaps {
-		if gap += gap / 8; gap > idle { // slack, so that one that is a little late is not written off
+		gap += gap / 8
+		if gap > idle { // slack, so that one that is a little late is not written off
 			left = append(left, gap-idle)
 		}
 	}
@@ -106,7 +108,8 @@ func (p *Predictor[K]) Next(k K, now time.Time) time.Duration {
 	for _, limit := range left {
 		var waited, caught time.Duration
 		for _, d := range left {
-			if waited += min(d, limit); d <= limit {
+			waited += min(d, limit)
+			if d <= limit {
 				caught++
 			}
 		}

@@ -149,8 +149,10 @@ func (t *Table[K]) Update(k K, s State) {
 		e = &entry[K]{key: k}
 		t.byKey[k], t.entries = e, append(t.entries, e)
 	}
-	if e.State = s; !s.Wants && e.hasWorker() {
-		e.order, e.told = None, None
+	e.State = s
+	if !s.Wants && e.hasWorker() {
+		e.order = None
+		e.told = None
 	}
 	if !s.Wants {
 		e.blockedAt = time.Time{}

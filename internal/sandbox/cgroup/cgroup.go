@@ -59,9 +59,13 @@ func (g Group) JoinFiles() (files []string) {
 
 // LimitMemory has the kernel kill processes of g rather than let it hold more than bytes, swap included.
 func (g Group) LimitMemory(bytes int64) error {
-	limit, swap, swapValue := "memory.limit_in_bytes", "memory.memsw.limit_in_bytes", bytes
+	limit := "memory.limit_in_bytes"
+	swap := "memory.memsw.limit_in_bytes"
+	swapValue := bytes
 	if g.V2 {
-		limit, swap, swapValue = "memory.max", "memory.swap.max", 0
+		limit = "memory.max"
+		swap = "memory.swap.max"
+		swapValue = 0
 		if err := write(g.Memory, "memory.oom.group", 1); err != nil {
 			return err
 		}

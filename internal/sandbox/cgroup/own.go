@@ -65,7 +65,8 @@ func folder(cgroups, mounts, controller string) string {
 		}
 		for mount := range strings.Lines(mounts) {
 			before, after, _ := strings.Cut(mount, " - ")
-			where, what := strings.Fields(before), strings.Fields(after)
+			where := strings.Fields(before)
+			what := strings.Fields(after)
 			if len(where) < 5 || len(what) < 3 {
 				continue
 			}

@@ -24,7 +24,8 @@ func (s *Sandbox) limitSilence() (answered func()) { return s.limitSilenceTo(s.t
 //
 // Preconditions: s.mu is held.
 func (s *Sandbox) limitSilenceTo(tick time.Duration) (answered func()) {
-	done, diskStalled := make(chan struct{}), s.diskStalled
+	done := make(chan struct{})
+	diskStalled := s.diskStalled
 	first := time.AfterFunc(tick, func() {
 		for left := silentTicks; left > 0; {
 			select {

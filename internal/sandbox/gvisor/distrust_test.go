@@ -41,7 +41,8 @@ func FuzzReply(f *testing.F) {
 			unix.Sendmsg(int(theirs.Fd()), reply, unix.UnixRights(fds...), nil, unix.MSG_NOSIGNAL)
 		}()
 
-		s, want := &sentry{control: conn.(*net.UnixConn)}, 0
+		s := &sentry{control: conn.(*net.UnixConn)}
+		want := 0
 		var result any
 		if wantsFiles {
 			want, result = 2, new(prepared)

@@ -60,7 +60,8 @@ func (p *Pool) largestIfFull() (largest *Sandbox) {
 			continue
 		}
 		resident, _ := s.pager.Size()
-		if sum += resident + perSandbox; resident > most {
+		sum += resident + perSandbox
+		if resident > most {
 			largest, most = s, resident
 		}
 	}
@@ -90,7 +91,8 @@ func (s *sentry) holdBackFiles(hold bool) {
 		if unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, &limit) != nil {
 			return // it is dying
 		}
-		if limit.Cur = limit.Max; hold {
+		limit.Cur = limit.Max
+		if hold {
 			limit.Cur -= limit.Max / 16
 		}
 		_ = unix.Prlimit(pid, unix.RLIMIT_NOFILE, &limit, nil)
@@ -110,7 +112,8 @@ func (s *sentry) withPid(do func(pid int)) {
 //
 // Preconditions: s.mu is held.
 func (s *Sandbox) countRefusalLocked(err error) {
-	if s.refusals++; err == nil {
+	s.refusals++
+	if err == nil {
 		s.refusals = 0
 	} else if s.refusals == maxRefusals {
 		s.fail(fmt.Errorf("the sandbox could not be saved in %d tries: %w", maxRefusals, err))

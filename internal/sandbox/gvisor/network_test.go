@@ -29,7 +29,8 @@ func TestSavesLeaveAStreamUnharmed(t *testing.T) {
 	conn := g.echo()
 	stop := make(chan bool)
 	go func() {
-		sent, got := make([]byte, 200_000), make([]byte, 200_000)
+		sent := make([]byte, 200_000)
+		got := make([]byte, 200_000)
 		for {
 			rand.Read(sent)
 			conn.Write(sent)

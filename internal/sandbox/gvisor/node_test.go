@@ -49,7 +49,8 @@ func startNode(t *testing.T) (r *rig, node *exec.Cmd, group string) {
 	makeVolume(t, r.dir)
 	check(t, os.WriteFile(filepath.Join(r.dir, "root/ticks"), nil, 0o644))
 	node = exec.Command(os.Args[0])
-	node.Env, node.Stderr = append(os.Environ(), nodeEnv+"="+r.dir), os.Stderr
+	node.Env = append(os.Environ(), nodeEnv+"="+r.dir)
+	node.Stderr = os.Stderr
 	node.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	_, err := node.StdinPipe()
 	check(t, err)

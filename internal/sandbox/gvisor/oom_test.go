@@ -13,7 +13,8 @@ const killed = "signal: killed"
 // newCrampedRig gives a guest little memory, and many processors to fill it with.
 func newCrampedRig(t *testing.T) *rig {
 	r := newRig(t)
-	r.spec.Memory, r.spec.CPUs = 128*mib, 8
+	r.spec.Memory = 128 * mib
+	r.spec.CPUs = 8
 	return r
 }
 

@@ -18,7 +18,8 @@ func (s *Sandbox) FlushOutput() {
 	_ = conn.Control(func(fd uintptr) { // if it is closed, all has been read
 		for left := pipeSize; left > 0; {
 			n, _ := s.passOutput(fd)
-			if left -= n; n <= 0 {
+			left -= n
+			if n <= 0 {
 				return
 			}
 		}

@@ -201,7 +201,8 @@ func (p *Pool) create(ctx context.Context, build string) (*Sandbox, error) {
 		return nil, errPoolClosed
 	}
 	p.made++
-	group, known := p.group.Child(strconv.Itoa(p.made)), p.prepared[build]
+	group := p.group.Child(strconv.Itoa(p.made))
+	known := p.prepared[build]
 	p.tasks.Add(1)
 	p.mu.Unlock()
 

@@ -18,7 +18,8 @@ func TestNoThreadKeepsTheCapabilitiesOfItsStart(t *testing.T) {
 		status, _ := os.ReadFile(path) // a thread may end
 		for line := range strings.Lines(string(status)) {
 			if set, got, _ := strings.Cut(strings.TrimSpace(line), ":\t"); set == "CapPrm" || set == "CapEff" || set == "CapBnd" {
-				if seen++; got != want {
+				seen++
+				if got != want {
 					t.Errorf("%s has %s %s, want %s", path, set, got, want)
 				}
 			}

@@ -64,11 +64,13 @@ func TestTrampolinesAreNeverShut(t *testing.T) {
 	g = r.restore(saved)
 	g.do("spun")
 
-	table, found := regexp.MustCompile(`(?ms)^0006.*?^VmFlags:([^\n]*)`), false
+	table := regexp.MustCompile(`(?ms)^0006.*?^VmFlags:([^\n]*)`)
+	found := false
 	for _, pid := range hostProcesses(g.group.Memory) {
 		smaps, _ := os.ReadFile("/proc/" + pid + "/smaps")
 		for _, m := range table.FindAllStringSubmatch(string(smaps), -1) {
-			if found = true; slices.Contains(strings.Fields(m[1]), "um") {
+			found = true
+			if slices.Contains(strings.Fields(m[1]), "um") {
 				t.Fatalf("the table is watched:\n%s", m[0])
 			}
 		}

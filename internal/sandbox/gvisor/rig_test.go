@@ -55,7 +55,8 @@ func buildGuest() error {
 	}
 	defer os.RemoveAll(dir)
 	cmd := exec.Command("go", "build", "-o", dir, "./testdata/guest")
-	cmd.Env, cmd.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
+	cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
+	cmd.Stderr = os.Stderr
 	if err := cmd.Run(); err != nil {
 		return err
 	}
@@ -136,7 +137,8 @@ func (m *ram) Load(_ context.Context, pages []uint32, fn func(uint32, []byte) er
 		if data == nil {
 			return nil
 		}
-		if run = append(run, data...); i+1 == len(pages) || pages[i+1] != page+1 || page%16 == 15 {
+		run = append(run, data...)
+		if i+1 == len(pages) || pages[i+1] != page+1 || page%16 == 15 {
 			if err := fn(page+1-uint32(len(run)/actor.PageSize), run); err != nil {
 				return err
 			}
@@ -242,7 +244,8 @@ func (r *rig) start(from *image) (*guest, error) {
 	o := Options{Spec: r.spec, Files: volumeFiles(r.dir), Output: &g.output}
 	if from != nil {
 		o.Frozen = r.restoreFrozen
-		g.memory, o.Build = from.memory, from.build
+		g.memory = from.memory
+		o.Build = from.build
 		o.Kernel = func() ([]byte, error) { return from.kernel, nil }
 	}
 	o.Memory = g.memory

@@ -222,7 +222,8 @@ func (s *Sandbox) Close() error {
 func (s *Sandbox) fail(cause error) {
 	s.ending.Do(func() {
 		s.sentry.kill()
-		if s.err = cause; errors.Is(cause, pager.ErrOverLimit) {
+		s.err = cause
+		if errors.Is(cause, pager.ErrOverLimit) {
 			s.err = s.outOfMemory()
 		}
 		close(s.done)

@@ -17,7 +17,10 @@ import (
 
 func TestBootFollowsTheSpec(t *testing.T) {
 	r := newRig(t)
-	r.spec.User, r.spec.Workdir, r.spec.Env, r.spec.CPUs = "1000:100", "/bin", []string{"X=1"}, 0.5
+	r.spec.User = "1000:100"
+	r.spec.Workdir = "/bin"
+	r.spec.Env = []string{"X=1"}
+	r.spec.CPUs = 0.5
 	check(t, os.Mkdir(filepath.Join(r.dir, "root/etc"), 0o755))
 	check(t, os.WriteFile(filepath.Join(r.dir, "root/etc/passwd"), []byte("ann:x:1000:100::/home/ann:/bin/sh\n"), 0o644))
 	g := r.boot()
@@ -124,7 +127,8 @@ func TestFreezeAndSaveStopTheGuest(t *testing.T) {
 	g.do("tick")
 	still := func() error {
 		before := r.ticksOnDisk()
-		if time.Sleep(50 * time.Millisecond); r.ticksOnDisk() != before {
+		time.Sleep(50 * time.Millisecond)
+		if r.ticksOnDisk() != before {
 			return errors.New("the guest is running")
 		}
 		return nil
@@ -212,7 +216,8 @@ func TestAnOlderBuildStillRestores(t *testing.T) {
 	}
 	r.dir = old.dir
 	g := r.restore(saved)
-	if g.do("ping"); g.Build() != saved.build {
+	g.do("ping")
+	if g.Build() != saved.build {
 		t.Errorf("an old guest got the build %s", g.Build())
 	}
 }

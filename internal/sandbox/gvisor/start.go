@@ -173,7 +173,8 @@ func (s *Sandbox) start(o Options, args guestArgs) error {
 	}
 	s.printTo = o.Output
 	s.tasks.Go(s.copyOutput)
-	s.cpus, s.diskStalled = o.Spec.CPUs, o.DiskStalled
+	s.cpus = o.Spec.CPUs
+	s.diskStalled = o.DiskStalled
 	s.maxTasks = args.Tasks
 	s.cores = args.Cores
 	s.limit.Store(args.Memory)

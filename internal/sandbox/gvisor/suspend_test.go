@@ -48,7 +48,8 @@ func TestSleepIsLikeASuspend(t *testing.T) {
 			read := func(clock int) time.Duration { return time.Duration(g.number("clock", clock)) }
 			for range 2 {
 				began := time.Now()
-				monotonic, boot := read(unix.CLOCK_MONOTONIC), read(unix.CLOCK_BOOTTIME)
+				monotonic := read(unix.CLOCK_MONOTONIC)
+				boot := read(unix.CLOCK_BOOTTIME)
 				check(t, g.Freeze())
 				frozen := time.Now()
 				g = sleep(g)

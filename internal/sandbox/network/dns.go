@@ -65,7 +65,8 @@ func (w *Wire) answer(head dnsmessage.Header, q dnsmessage.Question, to net.Addr
 			reply(dnsmessage.RCodeServerFailure)
 			return
 		}
-		code, answers := dnsmessage.RCodeNameError, []dnsmessage.Resource{}
+		code := dnsmessage.RCodeNameError
+		answers := []dnsmessage.Resource{}
 		for _, addr := range addrs[:min(len(addrs), maxAnswers)] {
 			code, answers = dnsmessage.RCodeSuccess, append(answers, dnsmessage.Resource{
 				Header: dnsmessage.ResourceHeader{Name: q.Name, Class: dnsmessage.ClassINET, TTL: 30},

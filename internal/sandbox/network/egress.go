@@ -41,7 +41,8 @@ func (w *Wire) begin() *flow {
 	}
 	f := &flow{gate: w.gate, buffers: &lean}
 	if w.roomy < maxRoomy {
-		f.buffers, w.roomy = &roomy, w.roomy+1
+		f.buffers = &roomy
+		w.roomy++
 	}
 	f.ctx, f.cancel = context.WithCancel(w.life)
 	w.flows[f] = struct{}{}
@@ -52,7 +53,8 @@ func (w *Wire) end(f *flow) {
 	f.cancel()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if delete(w.flows, f); f.buffers == &roomy {
+	delete(w.flows, f)
+	if f.buffers == &roomy {
 		w.roomy--
 	}
 }
@@ -126,7 +128,8 @@ func (w *Wire) forward(req *tcp.ForwarderRequest) {
 	guest.ep.SocketOptions().SetSendBufferSize(f.buffers.stack, true) // true stops it from growing
 	guest.ep.SocketOptions().SetReceiveBufferSize(f.buffers.stack, true)
 	f.mu.Lock()
-	f.guest, f.outside = guest, outside
+	f.guest = guest
+	f.outside = outside
 	f.mu.Unlock()
 	if f.ctx.Err() != nil {
 		f.reset()

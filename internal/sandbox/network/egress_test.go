@@ -120,7 +120,8 @@ func TestEachWriteWaitsForItsOwnConfirmation(t *testing.T) {
 	l, port := outside(t)
 	g := newGuest(t)
 	w := g.wire(t, "localhost")
-	asked, verdict := make(chan struct{}), make(chan error)
+	asked := make(chan struct{})
+	verdict := make(chan error)
 	w.Open(func(context.Context) error { asked <- struct{}{}; return <-verdict })
 	go func() { <-asked; verdict <- nil }()
 	c, err := g.dial(t, HostIP, port)
@@ -179,7 +180,8 @@ func TestANameCannotRebindInwards(t *testing.T) {
 			if err != nil || m.Unpack(buf[:n]) != nil {
 				return
 			}
-			m.Response, m.Authoritative = true, true
+			m.Response = true
+			m.Authoritative = true
 			if q := m.Questions[0]; q.Type == dnsmessage.TypeA {
 				m.Answers = []dnsmessage.Resource{{Header: dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class}, Body: &dnsmessage.AResource{A: [4]byte{127, 0, 0, 1}}}}
 			}

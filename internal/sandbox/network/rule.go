@@ -67,7 +67,8 @@ func parseRules(allow []string) (rules []rule, _ error) {
 		}
 		rules, taken[r.addr] = append(rules, r), true
 	}
-	next, aliases := firstAlias, map[string]netip.Addr{}
+	next := firstAlias
+	aliases := map[string]netip.Addr{}
 	for i, r := range rules {
 		if r.kind != oneName {
 			continue
@@ -94,11 +95,13 @@ func parseRule(entry string) (r rule, ok bool) {
 		r.port = uint16(n)
 	}
 	if addr, err := netip.ParseAddr(r.host); err == nil {
-		r.kind, r.addr = oneAddress, addr
+		r.kind = oneAddress
+		r.addr = addr
 		return r, !addr.IsUnspecified() && !addr.IsMulticast() && addr != HostIP && addr != GuestIP
 	}
 	if prefix, err := netip.ParsePrefix(r.host); err == nil {
-		r.kind, r.prefix = network, prefix
+		r.kind = network
+		r.prefix = prefix
 		return r, prefix == prefix.Masked()
 	}
 	if host == "*" {
@@ -106,7 +109,8 @@ func parseRule(entry string) (r rule, ok bool) {
 		return r, true
 	}
 	if strings.HasPrefix(r.host, "*.") {
-		r.kind, r.host = domain, r.host[1:]
+		r.kind = domain
+		r.host = r.host[1:]
 		return r, isHostName(r.host[1:])
 	}
 	return r, isHostName(r.host)

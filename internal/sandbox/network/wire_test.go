@@ -117,7 +117,8 @@ func TestCloseLeavesNothing(t *testing.T) {
 		must(t, err)
 		return len(entries)
 	}
-	files, goroutines := countFiles(), goleak.IgnoreCurrent()
+	files := countFiles()
+	goroutines := goleak.IgnoreCurrent()
 
 	for range 50 {
 		w := g.wire(t, "localhost")
@@ -169,7 +170,8 @@ func TestIdleWiresAreCheap(t *testing.T) {
 		(&guest{link: link}).wire(t)
 	}
 	bytesNow, goroutinesNow := usage()
-	each, goroutinesEach := int64(bytesNow-bytes)/wires, (goroutinesNow-goroutines)/wires
+	each := int64(bytesNow-bytes) / wires
+	goroutinesEach := (goroutinesNow - goroutines) / wires
 	t.Logf("each wire holds %d bytes and %d goroutines", each, goroutinesEach)
 	budget := int64(64)
 	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {

@@ -48,7 +48,8 @@ func FuzzSentry(f *testing.F) {
 		copy(buf, bytes.Repeat([]byte{anothers}, len(buf)))
 		free()
 
-		memory, mapped := &ram{pages: map[uint32][]byte{}}, new(space)
+		memory := &ram{pages: map[uint32][]byte{}}
+		mapped := new(space)
 		s := newSentry(t, memory, nil)
 		// ask reports whether the pager answered, or else ended the sandbox.
 		ask := func(words ...uint64) bool {
@@ -91,7 +92,8 @@ func FuzzSentry(f *testing.F) {
 				if !alive {
 					return
 				}
-				if pageMap = saved; err == nil && int64(len(memory.pages))*pageSize > s.limit {
+				pageMap = saved
+				if err == nil && int64(len(memory.pages))*pageSize > s.limit {
 					t.Fatalf("%d pages were saved", len(memory.pages))
 				}
 				for n, page := range memory.pages {
@@ -140,7 +142,8 @@ func TestMovingPagesAboutDoesNotGrowThePager(t *testing.T) {
 	}
 	blocks, digests := 0, 0
 	for _, b := range s.blocks.all() {
-		if blocks++; b.sums != nil {
+		blocks++
+		if b.sums != nil {
 			digests++
 		}
 	}

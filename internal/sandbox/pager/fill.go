@@ -136,7 +136,8 @@ func (p *Pager) beginStreaming(batch []uint32) (pages []uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, page := range batch {
-		n, bit := page/blockPages, uint64(1)<<(page%blockPages)
+		n := page / blockPages
+		bit := uint64(1) << (page % blockPages)
 		if b := p.blocks.find(n); b != nil && b.absent&^(b.imaged|b.coming|b.streaming)&bit != 0 {
 			b.streaming |= bit
 			p.shared.likely[n].Or(bit)

@@ -9,7 +9,8 @@ import (
 
 // unpredicted returns a Memory with some pages of ones and no working set, and its page map.
 func unpredicted(t *testing.T, pages uint32) (*ram, []byte) {
-	memory, stored := &ram{pages: map[uint32][]byte{}, unknown: true}, table{}
+	memory := &ram{pages: map[uint32][]byte{}, unknown: true}
+	stored := table{}
 	for page := range pages {
 		stored.at(page / blockPages).stored |= 1 << (page % blockPages)
 	}

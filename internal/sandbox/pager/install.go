@@ -6,7 +6,9 @@ import "fmt"
 // It holds no lock while it does, so installs run side by side, and faults pass them.
 func (p *Pager) install(first uint32, data []byte) error {
 	var sums [blockPages]digest
-	n, base, count := first/blockPages, int(first%blockPages), len(data)/pageSize
+	n := first / blockPages
+	base := int(first % blockPages)
+	count := len(data) / pageSize
 	for i := range count {
 		sums[base+i] = sum(data[i*pageSize:][:pageSize])
 	}
@@ -20,7 +22,8 @@ func (p *Pager) installSet(n uint32, set uint64, base int, data []byte, sums *[b
 		return nil
 	}
 	for lo, hi := range runs(set) {
-		run, off := data[(lo-base)*pageSize:(hi-base)*pageSize], (int64(n)*blockPages+int64(lo))*pageSize
+		run := data[(lo-base)*pageSize : (hi-base)*pageSize]
+		off := (int64(n)*blockPages + int64(lo)) * pageSize
 		if err := p.write(run, off); err != nil {
 			// Some may have been written, and the guest may be changing them already.
 			p.failUnlessClosed(fmt.Errorf("write to the guest's memory: %w", err))

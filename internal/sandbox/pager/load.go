@@ -57,7 +57,8 @@ func (p *Pager) prefetch() {
 		var pages []uint32
 		p.mu.Lock()
 		for _, page := range batch {
-			n, bit := page/blockPages, uint64(1)<<(page%blockPages)
+			n := page / blockPages
+			bit := uint64(1) << (page % blockPages)
 			if b := p.blocks.find(n); b != nil && b.absent&^b.coming&bit != 0 {
 				b.coming |= bit
 				p.shared.likely[n].Or(bit)
@@ -134,7 +135,8 @@ func (p *Pager) missing(s, within span) (pages []uint32) {
 	}
 	for n, b := range p.blocks.within(s.start, s.end) {
 		set := b.absent &^ b.coming & mask(n, s.start, s.end)
-		b.coming, b.faulted = b.coming|set, b.faulted|set
+		b.coming = b.coming | set
+		b.faulted = b.faulted | set
 		pages = appendPages(pages, n, set)
 	}
 	return pages
@@ -144,7 +146,8 @@ func (p *Pager) missing(s, within span) (pages []uint32) {
 func (p *Pager) notePace(took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.slow -= p.slow / 16; took > slowFault {
+	p.slow -= p.slow / 16
+	if took > slowFault {
 		p.slow += 1.0 / 16
 	}
 }
@@ -158,7 +161,8 @@ func (p *Pager) fillIfLost(now time.Time) {
 	if now.Sub(p.lastFault) > burstGap {
 		p.burst = 0
 	}
-	p.lastFault, p.burst = now, p.burst+1
+	p.lastFault = now
+	p.burst++
 	if !p.filling && p.slow < nearShare && p.burst >= max(lostAfter, p.absent.Load()/faultPages) {
 		p.filling = true
 		p.tasks.Go(func() { _ = p.Fill(iopriority.With(p.ctx, iopriority.Prefetch)) }) // a fault will meet any error again
@@ -191,7 +195,8 @@ func (p *Pager) loadFromMemory(ctx context.Context, pages []uint32, count *atomi
 			if err := p.install(first, data[:size]); err != nil {
 				return err
 			}
-			first, data = first+uint32(size/pageSize), data[size:]
+			first += uint32(size / pageSize)
+			data = data[size:]
 		}
 		return nil
 	})

@@ -159,7 +159,10 @@ func New() (*Pager, []*os.File, error) {
 // When a page cannot be had, or the sentry breaks the protocol, fail is called
 // and the sentry gets no reply. fail must kill the sandbox, and must not wait for the pager.
 func (p *Pager) Start(file *os.File, memory Memory, limit int64, fail func(error)) {
-	p.file, p.memory, p.limit, p.fail = file, memory, limit, fail
+	p.file = file
+	p.memory = memory
+	p.limit = limit
+	p.fail = fail
 	if p.Descriptor != nil {
 		p.filler, _ = userfault.NewFiller(file) // without one, faults take the long way
 	}
@@ -288,7 +291,8 @@ func (p *Pager) handle(op, start, end uint64) error {
 //
 // Preconditions: p.mu is held.
 func (p *Pager) settleLocked(n uint32, b *block, set uint64) {
-	if set &= b.absent; set == 0 {
+	set &= b.absent
+	if set == 0 {
 		return
 	}
 	b.absent &^= set

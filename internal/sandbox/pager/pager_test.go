@@ -268,7 +268,8 @@ func TestABurstOfQuickFaultsLoadsEverything(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			const pages = 5000
-			memory, stored := &ram{pages: map[uint32][]byte{}, unknown: true}, table{}
+			memory := &ram{pages: map[uint32][]byte{}, unknown: true}
+			stored := table{}
 			for page := range uint32(pages) {
 				stored.at(page / blockPages).stored |= 1 << (page % blockPages)
 			}

@@ -72,7 +72,8 @@ func (t *table) prune() {
 		var kept uint64
 		for n := range leaf {
 			b := &leaf[n]
-			if kept |= b.stored | b.restored; b.stored == 0 { // a load may still come for what was restored
+			kept |= b.stored | b.restored
+			if b.stored == 0 { // a load may still come for what was restored
 				b.sums = nil
 			}
 		}
@@ -108,7 +109,8 @@ func (t table) all() iter.Seq2[uint32, *block] { return t.within(0, maxPages) }
 // mask returns the pages of block n that are in [start, end).
 func mask(n, start, end uint32) uint64 {
 	base := n * blockPages
-	lo, hi := min(max(start, base)-base, blockPages), min(max(end, base)-base, blockPages)
+	lo := min(max(start, base)-base, blockPages)
+	hi := min(max(end, base)-base, blockPages)
 	return (1<<hi - 1) &^ (1<<lo - 1)
 }
 
@@ -179,7 +181,8 @@ func decode(pageMap []byte) (t table, err error) {
 		for n := uint32(start / blockPages); uint64(n)*blockPages < end; n++ {
 			b := t.at(n)
 			b.stored |= mask(n, uint32(start), uint32(end))
-			b.restored, b.absent = b.stored, b.stored
+			b.restored = b.stored
+			b.absent = b.stored
 		}
 	}
 	return t, nil

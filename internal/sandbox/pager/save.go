@@ -130,7 +130,8 @@ func (p *Pager) presentLocked() (work []present, err error) {
 				return nil, err
 			}
 			w.pages |= pages
-			if total += int64(bits.OnesCount64(pages)) * pageSize; total > p.limit {
+			total += int64(bits.OnesCount64(pages)) * pageSize
+			if total > p.limit {
 				return nil, ErrOverLimit
 			}
 		}

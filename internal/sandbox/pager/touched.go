@@ -21,7 +21,8 @@ const maxLooks = 4
 func (p *Pager) look() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.looks++; p.looks <= maxLooks {
+	p.looks++
+	if p.looks <= maxLooks {
 		p.markLocked(p.touchedLocked())
 	}
 }
@@ -84,18 +85,22 @@ func (p *Pager) appendTouched(spans []span, pid int, inode string) []span {
 			continue
 		}
 		fromText, toText, _ := strings.Cut(f[0], "-")
-		from, to, first := hexPage(fromText), hexPage(toText), hexPage(f[2])
+		from := hexPage(fromText)
+		to := hexPage(toText)
+		first := hexPage(f[2])
 		if first+to-from > maxPages {
 			continue
 		}
-		start, end := uint32(first), uint32(first+to-from)
+		start := uint32(first)
+		end := uint32(first + to - from)
 		for n, b := range p.blocks.within(start, end) {
 			unsure := mask(n, start, end) & b.restored &^ b.absent & p.shared.cold[n].Load()
 			if unsure == 0 {
 				continue
 			}
 			var present uint64
-			lo, hi := bits.TrailingZeros64(unsure), bits.Len64(unsure)
+			lo := bits.TrailingZeros64(unsure)
+			hi := bits.Len64(unsure)
 			address := from + uint64(n)*blockPages + uint64(lo) - first
 			got, _ := pagemap.ReadAt(entries[:8*(hi-lo)], int64(8*address))
 			for i := range got / 8 {

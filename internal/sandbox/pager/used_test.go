@@ -25,7 +25,8 @@ func TestLoadingDataIsNotUsingIt(t *testing.T) {
 		memory := &usedRAM{ram: &ram{pages: map[uint32][]byte{}, unknown: true}}
 		stay := func(pageMap []byte, from, to uint64) []byte {
 			s := newSentry(t, memory.ram, nil)
-			s.memory, s.limit = memory, 1<<30
+			s.memory = memory
+			s.limit = 1 << 30
 			if pageMap != nil {
 				check(t, s.Restore(pageMap))
 				s.call(opLoad, 0, c.old)

@@ -74,7 +74,9 @@ func (p *Pager) watch(lane io.Reader, fd, count uint64) (reply byte, err error) 
 	}
 	for row := range slices.Chunk(rows, 24) {
 		le := binary.LittleEndian
-		address, start, end := le.Uint64(row), le.Uint64(row[8:]), le.Uint64(row[16:])
+		address := le.Uint64(row)
+		start := le.Uint64(row[8:])
+		end := le.Uint64(row[16:])
 		if start >= end || end > maxPages {
 			return 0, fmt.Errorf("the sandbox asked to have pages %d to %d watched", start, end)
 		}
@@ -162,7 +164,8 @@ func (p *Pager) resolve(s *space, at uint64) error {
 	}
 	page := m.start + uint32(at-m.at)
 	p.mu.Lock()
-	b, bit := p.blocks.find(page/blockPages), uint64(1)<<(page%blockPages)
+	b := p.blocks.find(page / blockPages)
+	bit := uint64(1) << (page % blockPages)
 	absent := b != nil && b.absent&bit != 0
 	if absent {
 		b.used |= bit
@@ -220,7 +223,8 @@ func (s *space) mark(address uint64, waiting bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	was := s.waiting[address]
-	if delete(s.waiting, address); waiting {
+	delete(s.waiting, address)
+	if waiting {
 		s.waiting[address] = true
 	}
 	return was != waiting

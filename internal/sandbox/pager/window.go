@@ -37,7 +37,8 @@ func (g *pattern) window(t table, page uint32, within span) span {
 	}
 	// One neighbour may be chance: among scattered pages it follows a few probes in a hundred.
 	enough := max(4, g.probes/6)
-	rises, falls := g.ups >= enough, g.downs >= enough
+	rises := g.ups >= enough
+	falls := g.downs >= enough
 
 	up, down := uint32(1), uint32(1)
 	switch {
@@ -51,7 +52,8 @@ func (g *pattern) window(t table, page uint32, within span) span {
 		down = behind
 	case below+above > 0:
 	default:
-		if g.lone++; g.lone%probeEvery == 0 || !rises && !falls {
+		g.lone++
+		if g.lone%probeEvery == 0 || !rises && !falls {
 			g.probes++
 			t.find(page / blockPages).probes |= 1 << (page % blockPages)
 			break

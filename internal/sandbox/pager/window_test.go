@@ -30,7 +30,8 @@ func TestTheWindowFollowsTheWalk(t *testing.T) {
 				for _, n := range pages {
 					p.blocks.find(n / blockPages).absent &^= 1 << (n % blockPages)
 				}
-				faults, loads = faults+min(len(pages), 1), loads+len(pages)
+				faults += min(len(pages), 1)
+				loads += len(pages)
 			}
 		}
 		if faults > c.faults || loads > c.loads {

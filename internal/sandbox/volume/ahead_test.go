@@ -35,7 +35,8 @@ func (w *watched) ReadAt(p []byte, off int64) error {
 	defer w.mu.Unlock()
 	for i := range len(p) / blockSize {
 		n := uint32(off/blockSize) + uint32(i)
-		if w.reads[n]++; n != 0 && n == w.damaged {
+		w.reads[n]++
+		if n != 0 && n == w.damaged {
 			return errDamaged
 		}
 	}

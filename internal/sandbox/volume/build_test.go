@@ -75,7 +75,10 @@ func TestBuildKeepsMetadata(t *testing.T) {
 	modes := []uint32{unix.S_IFDIR | 0o3750, unix.S_IFREG | 0o6711, unix.S_IFLNK | 0o777, unix.S_IFIFO | 0o620}
 	for i := range entries {
 		e := &entries[i]
-		e.Uid, e.Gid, e.ModTime, e.Mode = 100000+i, 7+i, when, int64(modes[i]&0o7777)
+		e.Uid = 100000 + i
+		e.Gid = 7 + i
+		e.ModTime = when
+		e.Mode = int64(modes[i] & 0o7777)
 		e.PAXRecords = map[string]string{tarstream.XattrPrefix + "trusted.a": e.Name, tarstream.XattrPrefix + "com.apple.x": "y"}
 	}
 	capability := "\x01\x00\x00\x02\x00\x20" + strings.Repeat("\x00", 14)

@@ -55,7 +55,9 @@ func FuzzFileCalls(f *testing.F) {
 			return all
 		}
 		for move := range slices.Chunk(append(slices.Clone(script[:min(len(script)/3, 30)*3]), cycle, 0, 0), 3) {
-			name, off, size := in(v, move[1]%4), int64(move[1]/4)*(128<<10+1), int64(move[2])*4099
+			name := in(v, move[1]%4)
+			off := int64(move[1]/4) * (128<<10 + 1)
+			size := int64(move[2]) * 4099
 			with := func(call func(fd int)) {
 				if fd, err := unix.Open(name, unix.O_RDWR|unix.O_CREAT|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0o600); err == nil {
 					call(fd)
@@ -81,7 +83,8 @@ func FuzzFileCalls(f *testing.F) {
 			case cycle:
 				before := contents()
 				disk = cut(t, v, disk)
-				if v = attach(t, h, disk, minSize); !bytes.Equal(contents(), before) {
+				v = attach(t, h, disk, minSize)
+				if !bytes.Equal(contents(), before) {
 					t.Fatal("the files changed in a cut")
 				}
 			}
@@ -141,7 +144,8 @@ func FuzzHostileTar(f *testing.F) {
 			entries = append(entries, other(kinds[int(e[0])%len(kinds)], "./"+path(e[1])+"/x"[:2*(e[0]>>7)], path(e[2])))
 		}
 		entries = slices.DeleteFunc(entries, func(e entry) bool { return e.Name == "./" }) // archive/tar cannot write that
-		before, disk := [2]unix.Stat_t{lstat(t, outside), lstat(t, secret)}, new(volumetest.Disk)
+		before := [2]unix.Stat_t{lstat(t, outside), lstat(t, secret)}
+		disk := new(volumetest.Disk)
 		err := h.Build(t.Context(), disk, minSize, bytes.NewReader(tarOf(entries...)))
 		if err != nil && actor.CodeOf(err) != actor.BadRequest {
 			t.Error(err)
@@ -175,7 +179,8 @@ func TestFoldersCannotFillTheNode(t *testing.T) {
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() {
-		out, acl := tar.NewWriter(w), map[string]string{tarstream.XattrPrefix + "system.posix_acl_default": strings.Repeat("x", 1000<<10)}
+		out := tar.NewWriter(w)
+		acl := map[string]string{tarstream.XattrPrefix + "system.posix_acl_default": strings.Repeat("x", 1000<<10)}
 		for i := range 400 {
 			out.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: fmt.Sprint(i), PAXRecords: acl})
 		}

@@ -86,7 +86,8 @@ func TestAStalledDeviceHoldsUpNoOther(t *testing.T) {
 	template = cut(t, v, template)
 
 	var stalled atomic.Bool
-	waiting, resume := make(chan bool, 4*readers), make(chan bool)
+	waiting := make(chan bool, 4*readers)
+	resume := make(chan bool)
 	defer close(resume)
 	v = attach(t, h, faulty{template.Clone(), func() error {
 		if stalled.Load() {

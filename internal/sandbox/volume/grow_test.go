@@ -16,7 +16,8 @@ func TestAVolumeGrowsAndKeepsItsInodes(t *testing.T) {
 		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
 			h := newHost(t)
 			disk := build(t, h, sizes[0])
-			inodes, contents := map[string]uint64{}, map[string][]byte{}
+			inodes := map[string]uint64{}
+			contents := map[string][]byte{}
 			for _, size := range sizes {
 				must(t, h.Grow(t.Context(), disk, size))
 				before := disk.Counts()

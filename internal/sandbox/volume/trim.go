@@ -87,7 +87,9 @@ func (t *trimmer) WriteAt(p []byte, off int64) error {
 	t.mu.Lock()
 	for i := int64(0); i < int64(len(p)); i += blockSize {
 		block := (off + i) / blockSize
-		g, word, bit := t.groupLocked(block/blocksPerGroup), block%blocksPerGroup/64, uint64(1)<<(block%64)
+		g := t.groupLocked(block / blocksPerGroup)
+		word := block % blocksPerGroup / 64
+		bit := uint64(1) << (block % 64)
 		g.stored[word] |= bit
 		g.recent[word] |= bit
 		if n, ok := t.groupOf[block]; ok {

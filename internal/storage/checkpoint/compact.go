@@ -137,7 +137,8 @@ func (c *compaction) gather(space index.Space) error {
 	pages = nil
 	room := min(c.child.credit.layout, pack.Size, allowance(c.changed)) // so that no one save is large
 	for _, r := range poor {
-		if room -= r.useful; room < 0 {
+		room -= r.useful
+		if room < 0 {
 			break
 		}
 		c.child.credit.layout -= r.useful

@@ -157,7 +157,9 @@ func (g *guest) cycle() (b bill) {
 	b.packs, b.held = float64(packs), float64(size)/float64(liveBytes(im.parent.index))
 	im.Close()
 	g.Drop(alice, true)
-	b.reads, b.fetched, b.stored = float64(wake.StoreReads), float64(wake.Fetched+save.Fetched)/mib, float64(save.Stored)/mib
+	b.reads = float64(wake.StoreReads)
+	b.fetched = float64(wake.Fetched+save.Fetched) / mib
+	b.stored = float64(save.Stored) / mib
 	return b
 }
 

@@ -107,7 +107,8 @@ func (c *Cut) Save(ctx context.Context, fence actor.Fence) (Saved, error) {
 		return Saved{}, fmt.Errorf("save a checkpoint of %v: %w", parent.owner, err)
 	}
 	unused = slices.DeleteFunc(unused, func(id actor.PackID) bool { return id.Owner != parent.owner })
-	c.saved, c.dropped = child, slices.Concat(strays, unused)
+	c.saved = child
+	c.dropped = slices.Concat(strays, unused)
 	return Saved{Root: child.root, Dropped: slices.Clone(c.dropped)}, nil
 }
 
@@ -153,7 +154,9 @@ func (c *Cut) Committed() {
 		im.mu.Unlock()
 		panic("checkpoint: Committed on a cut that was not saved, or was given up")
 	}
-	im.parent, im.cut, im.strays = c.saved, nil, nil
+	im.parent = c.saved
+	im.cut = nil
+	im.strays = nil
 	layers, dropped := c.pages, c.dropped
 	c.changes = changes{}
 	im.mu.Unlock()

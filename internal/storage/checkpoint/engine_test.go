@@ -61,7 +61,8 @@ func TestASmallSaveIsOnePack(t *testing.T) {
 }
 
 func TestWhatDoesNotChangeIsNotStored(t *testing.T) {
-	r, data := newRig(t, 0, 0), noise(newRand(1), 100)
+	r := newRig(t, 0, 0)
+	data := noise(newRand(1), 100)
 	im := r.open(alice, actor.Root{})
 	for n := range uint32(20) {
 		r.write(im.Disk, n*1000, data)
@@ -172,7 +173,8 @@ func TestOneReaderGivingUpDoesNotFailAnother(t *testing.T) {
 		im := r.open(templateUID, actor.Root{})
 		r.write(im.Memory, 0, want)
 		root := r.sleep(im)
-		first, second := r.open(alice, root), r.open(bob, root)
+		first := r.open(alice, root)
+		second := r.open(bob, root)
 		synctest.Wait()
 		r.st.setHook(slow)
 		go first.Memory.ReadAt(make([]byte, len(want)), 0)
@@ -183,7 +185,8 @@ func TestOneReaderGivingUpDoesNotFailAnother(t *testing.T) {
 }
 
 func TestLocalPacksAreNotCopiedToTheDiskCache(t *testing.T) {
-	r, want := newRig(t, 20*mib, 0), noise(newRand(1), 500)
+	r := newRig(t, 20*mib, 0)
+	want := noise(newRand(1), 500)
 	r.cfg.Local = func(id actor.PackID) bool { return id.Owner == alice }
 	r.restart()
 	for owner, copied := range map[actor.UID]bool{alice: false, bob: true} {
@@ -319,8 +322,11 @@ func TestTheLedgerDoesNotSlowAnOldActor(t *testing.T) {
 }
 
 func TestASaveCachesOnlyTheManifestOfAWarmPack(t *testing.T) {
-	r, want := newRig(t, 20*mib, 0), noise(newRand(1), 1500) // two packs
-	r.cfg.Local, r.cfg.LocalIsWarm = func(id actor.PackID) bool { return id.Owner == alice }, true
+	// two packs
+	r := newRig(t, 20*mib, 0)
+	want := noise(newRand(1), 1500)
+	r.cfg.Local = func(id actor.PackID) bool { return id.Owner == alice }
+	r.cfg.LocalIsWarm = true
 	r.restart()
 	for owner, copied := range map[actor.UID]bool{alice: false, bob: true} {
 		before, im := r.Stats().CacheBytes, r.open(owner, actor.Root{})

@@ -142,7 +142,8 @@ func TestSoundBytesFromElsewhereAreRefused(t *testing.T) {
 		r.write(im.Memory, 0, noise(newRand(seed), 2500))
 		return r, r.sleep(im)
 	}
-	first, second := actor.PackID{Owner: alice, Fence: 1}, actor.PackID{Owner: alice, Fence: 1, N: 1}
+	first := actor.PackID{Owner: alice, Fence: 1}
+	second := actor.PackID{Owner: alice, Fence: 1, N: 1}
 	for name, spoil := range map[string]func(packs map[actor.PackID][]byte){
 		"another pack":   func(packs map[actor.PackID][]byte) { packs[first] = packs[second] },
 		"another offset": func(packs map[actor.PackID][]byte) { packs[first] = packs[first][pageSize+9:] },
@@ -234,7 +235,8 @@ func TestTheEngineCarriesOnWithoutItsDiskCache(t *testing.T) {
 }
 
 func TestUnsavedPagesSpill(t *testing.T) {
-	r, want := newRig(t, 0, 2*mib), noise(newRand(1), 4096)
+	r := newRig(t, 0, 2*mib)
+	want := noise(newRand(1), 4096)
 	im := r.open(alice, actor.Root{})
 	for range 2 {
 		for n := 0; n < 4096; n += 32 {
@@ -254,9 +256,11 @@ func TestUnsavedPagesSpill(t *testing.T) {
 
 func TestWritesSlowDownButSucceedWithNowhereToSpill(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, want := newRig(t, 0, 2*mib), noise(newRand(1), 2048)
+		r := newRig(t, 0, 2*mib)
+		want := noise(newRand(1), 2048)
 		r.must(os.Remove(filepath.Join(r.cfg.Dir, "spill")))
-		im, start := r.open(alice, actor.Root{}), time.Now()
+		im := r.open(alice, actor.Root{})
+		start := time.Now()
 		for n := 0; n < 2048; n += 32 {
 			r.write(im.Disk, uint32(n), want[n*pageSize:][:32*pageSize])
 		}
@@ -310,7 +314,8 @@ func TestLoadStopsAtItsCallersError(t *testing.T) {
 func TestAReadOutlivesTheCollectionOfItsPack(t *testing.T) {
 	for _, commit := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			r, want := newRig(t, 0, 0), noise(newRand(1), 500)
+			r := newRig(t, 0, 0)
+			want := noise(newRand(1), 500)
 			im := r.open(alice, actor.Root{})
 			r.write(im.Memory, 0, want)
 			old := r.save(im).Pack
@@ -335,7 +340,8 @@ func TestAReadOutlivesTheCollectionOfItsPack(t *testing.T) {
 			if !slices.Contains(saved.Dropped, old) {
 				t.Fatal("compaction kept the pack")
 			}
-			if r.collect(saved); commit {
+			r.collect(saved)
+			if commit {
 				cut.Committed()
 			}
 			close(resume)
@@ -354,7 +360,8 @@ func TestCompactionLeavesWhatItCannotRead(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				r, want := newRig(t, 0, 0), noise(newRand(1), 3000)
+				r := newRig(t, 0, 0)
+				want := noise(newRand(1), 3000)
 				im := r.open(alice, actor.Root{})
 				r.write(im.Memory, 0, want)
 				r.save(im)
@@ -390,7 +397,8 @@ func TestConcurrentUseDuringSaves(t *testing.T) {
 	want := make([]byte, writers*region*pageSize)
 	for w := range writers {
 		guests.Go(func() {
-			rng, got := newRand(uint64(w)), make([]byte, 8*pageSize)
+			rng := newRand(uint64(w))
+			got := make([]byte, 8*pageSize)
 			for i := 0; !stop.Load(); i++ {
 				at := (w*region + rng.IntN(region-8)) * pageSize
 				if err := im.Disk.ReadAt(got, int64(at)); err != nil || !bytes.Equal(got, want[at:][:len(got)]) {
@@ -494,7 +502,8 @@ func TestALongOutageLeavesAShortListOfGarbage(t *testing.T) {
 	}
 	r.st.setHook(nil)
 	saved, err := im.Cut().Save(t.Context(), r.fence)
-	if r.must(err); len(saved.Dropped) > maxStrays {
+	r.must(err)
+	if len(saved.Dropped) > maxStrays {
 		t.Errorf("the commit drops %d packs", len(saved.Dropped))
 	}
 }

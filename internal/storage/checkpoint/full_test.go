@@ -16,7 +16,9 @@ var errStoreFull = &actor.StoreError{Cause: actor.StoreFull, Err: errors.New("th
 func TestLargeSavesThatFoundTheStoreFullAreRetriedOneAtATime(t *testing.T) {
 	t.Parallel()
 	r, rng := newRig(t, 0, 64*mib), newRand(1)
-	first, second, small := r.open(actor.UID{1}, actor.Root{}), r.open(actor.UID{2}, actor.Root{}), r.open(actor.UID{3}, actor.Root{})
+	first := r.open(actor.UID{1}, actor.Root{})
+	second := r.open(actor.UID{2}, actor.Root{})
+	small := r.open(actor.UID{3}, actor.Root{})
 	want := noise(rng, 2500) // three packs
 	r.write(first.Memory, 0, want)
 	r.write(second.Memory, 0, want)
@@ -29,7 +31,8 @@ func TestLargeSavesThatFoundTheStoreFullAreRetriedOneAtATime(t *testing.T) {
 	}
 
 	// Now there is room, and the first is in the middle of its retry.
-	uploading, proceed := make(chan struct{}), make(chan struct{})
+	uploading := make(chan struct{})
+	proceed := make(chan struct{})
 	var once sync.Once
 	var putsOfSecond atomic.Int64
 	r.st.setHook(func(_ context.Context, _ string, id actor.PackID) error {

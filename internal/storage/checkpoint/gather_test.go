@@ -51,7 +51,8 @@ func TestScatteredPagesShareRequests(t *testing.T) {
 		var loaded atomic.Int64
 		cost := r.cost(func() {
 			r.must(im.Memory.Load(t.Context(), scattered, func(first uint32, got []byte) error {
-				if loaded.Add(1); !bytes.Equal(got, data[first*pageSize:][:pageSize]) {
+				loaded.Add(1)
+				if !bytes.Equal(got, data[first*pageSize:][:pageSize]) {
 					return errors.New("wrong bytes")
 				}
 				return nil
@@ -69,7 +70,8 @@ func TestScatteredPagesShareRequests(t *testing.T) {
 		return load()
 	}
 
-	alone, together := from(r.st), from(gatherer{r.st, pages})
+	alone := from(r.st)
+	together := from(gatherer{r.st, pages})
 	t.Logf("alone %+v, together %+v", alone, together)
 	if together.StoreReads > alone.StoreReads/5 || together.Fetched > alone.Fetched+256<<10 {
 		t.Error("want far fewer requests for the same bytes")

@@ -32,7 +32,8 @@ func TestReadsACheckpointOfEveryVersion(t *testing.T) {
 
 func testVersion(t *testing.T, version int) {
 	path := fmt.Sprintf("testdata/version%d.gob", version)
-	text, random := bytes.Repeat([]byte("torpor\n\n"), 2*pageSize/8), make([]byte, pageSize)
+	text := bytes.Repeat([]byte("torpor\n\n"), 2*pageSize/8)
+	random := make([]byte, pageSize)
 	rand.NewChaCha8([32]byte{}).Read(random)
 	entry := actor.Entry{Key: [16]byte{7}, Print: 8, Origin: 9, Seq: 10, Epoch: 11, Undone: true}
 	r := newRig(t, 0, 0)
@@ -57,7 +58,8 @@ func testVersion(t *testing.T, version int) {
 	r.must(gob.NewDecoder(bytes.NewReader(file)).Decode(&g))
 	r.st.packs = g.Packs
 	im := r.open(alice, g.Root)
-	memory, disk := make([]byte, len(text)), make([]byte, len(random))
+	memory := make([]byte, len(text))
+	disk := make([]byte, len(random))
 	r.must(im.Memory.ReadAt(memory, 5*pageSize))
 	r.must(im.Disk.ReadAt(disk, 5<<30))
 	kernel, build, err := im.Kernel(t.Context())

@@ -192,7 +192,8 @@ func (im *Image) Resident() int64 {
 func (im *Image) Close() {
 	im.end(ErrClosed)
 	im.mu.Lock()
-	im.top, im.cut = newChanges(), nil
+	im.top = newChanges()
+	im.cut = nil
 	im.mu.Unlock()
 	im.holder.Close()
 	<-im.prefetched // so that it cannot refill a cache that is dropped next

@@ -59,7 +59,9 @@ func (s *snapshot) outputRing() []uint32 { return storedPages(s.index.From(index
 func nextInRing(n uint32) uint32 { return outputFirst + (n-outputFirst+1)%outputPages }
 
 func (s *save) outputPages(own *blobs) {
-	ring, rest, size := s.parent.outputRing(), s.changes.output, 0
+	ring := s.parent.outputRing()
+	rest := s.changes.output
+	size := 0
 	for _, c := range rest {
 		size += len(c.Text)
 	}

@@ -17,7 +17,9 @@ func (r *rig) output(owner actor.UID, root actor.Root) []byte {
 }
 
 func TestTheRingKeepsTheLatestOutput(t *testing.T) {
-	r, rng, owner := newRig(t, 0, 0), newRand(1), actor.UID{7}
+	r := newRig(t, 0, 0)
+	rng := newRand(1)
+	owner := actor.UID{7}
 	var root actor.Root
 	var all []byte
 	for range 150 {
@@ -58,7 +60,8 @@ func TestAWakeReadsNoOutput(t *testing.T) {
 	quietWake, quietSave := life(nil)
 	wake, save := life(prose(newRand(2), 64))
 	costs := fmt.Sprintf("with no output a wake costs %+v, and a save %+v; with a full ring and one more line, %+v and %+v", quietWake, quietSave, wake, save)
-	if t.Log(costs); wake.StoreReads != quietWake.StoreReads || wake.Fetched > quietWake.Fetched+256 || save.Stored > quietSave.Stored+2*pageSize {
+	t.Log(costs)
+	if wake.StoreReads != quietWake.StoreReads || wake.Fetched > quietWake.Fetched+256 || save.Stored > quietSave.Stored+2*pageSize {
 		t.Fail()
 	}
 }

@@ -39,7 +39,8 @@ func (s *snapshot) hotLeaves(pages [guestSpaces][]uint32) (hot [index.Spaces][]*
 				if taken[b] {
 					continue
 				}
-				if room -= int(b.Place.Length); room < 0 {
+				room -= int(b.Place.Length)
+				if room < 0 {
 					return
 				}
 				hot[space] = append(hot[space], b)

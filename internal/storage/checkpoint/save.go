@@ -47,7 +47,8 @@ func (s *save) run(fence actor.Fence) (child *snapshot, unused []actor.PackID, e
 	case fence < next.Fence:
 		return nil, nil, fmt.Errorf("fence %d is older than %d, which this image has used", fence, next.Fence)
 	case fence > next.Fence:
-		next.Fence, next.N = fence, 0
+		next.Fence = fence
+		next.N = 0
 	}
 	if err = s.writeChanges(); err == nil {
 		before := s.out.bytes
@@ -240,7 +241,8 @@ func (s *save) kernelPages(own *blobs) error {
 		return fmt.Errorf("the kernel's state is %d bytes, and at most %d can be saved", len(k.state), maxKernel)
 	}
 	own.put(index.Kernel, 0, pagesFor(max(len(k.state), s.parent.kernelSize)), k.state)
-	s.child.kernelSize, s.child.build = len(k.state), k.build
+	s.child.kernelSize = len(k.state)
+	s.child.build = k.build
 	return nil
 }
 

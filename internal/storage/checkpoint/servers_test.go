@@ -36,7 +36,8 @@ func TestARuinedPackIsNotSearchedFrameByFrame(t *testing.T) {
 			t.Errorf("reading a pack with no good copy: %v", err)
 		}
 	})
-	if t.Logf("%d reads in %v", c.StoreReads, time.Since(began)); c.StoreReads > 20 {
+	t.Logf("%d reads in %v", c.StoreReads, time.Since(began))
+	if c.StoreReads > 20 {
 		t.Error("that is too many")
 	}
 }

@@ -35,7 +35,8 @@ func readSnapshot(ctx context.Context, reader *fetch.Reader, owner actor.UID, ro
 	if s.manifest, err = decodeManifest(data); err != nil {
 		return nil, err
 	}
-	if s.countManifest(); s.foreign() {
+	s.countManifest()
+	if s.foreign() {
 		s.answers = nil
 	}
 	return s, nil
@@ -107,7 +108,8 @@ type frame struct {
 func (s *snapshot) locate(space index.Space, pages []uint32) (wants []fetch.Want, frames []frame, err error) {
 	shared := map[index.Place]int{}
 	slots := make([]uint8, len(pages))
-	wants, frames = make([]fetch.Want, 0, len(pages)), make([]frame, 0, len(pages))
+	wants = make([]fetch.Want, 0, len(pages))
+	frames = make([]frame, 0, len(pages))
 	for i, n := range pages {
 		loc, _ := s.index.Get(space, n)
 		if loc.IsZero() {
@@ -115,7 +117,8 @@ func (s *snapshot) locate(space index.Space, pages []uint32) (wants []fetch.Want
 		}
 		if loc.Pages > 1 {
 			if at, ok := shared[loc.Place]; ok {
-				frames[at].pages, frames[at].slots = append(frames[at].pages, n), append(frames[at].slots, loc.Slot)
+				frames[at].pages = append(frames[at].pages, n)
+				frames[at].slots = append(frames[at].slots, loc.Slot)
 				continue
 			}
 			shared[loc.Place] = len(frames)

@@ -32,7 +32,8 @@ func newTwin() twin {
 
 func (w twin) clone() twin {
 	w.pages = [guestSpaces]map[uint32][]byte{maps.Clone(w.pages[0]), maps.Clone(w.pages[1])}
-	w.entries, w.answers = maps.Clone(w.entries), slices.Clone(w.answers)
+	w.entries = maps.Clone(w.entries)
+	w.answers = slices.Clone(w.answers)
 	return w
 }
 
@@ -84,7 +85,8 @@ func (h *history) step() {
 			case 2:
 				clear(p)
 			}
-			if h.now.pages[i][first+uint32(n)] = p; isZero(p) {
+			h.now.pages[i][first+uint32(n)] = p
+			if isZero(p) {
 				delete(h.now.pages[i], first+uint32(n))
 			}
 		}
@@ -159,7 +161,8 @@ func (h *history) checkpoint() {
 	if err != nil || fate == 3 { // 3: the registry refused it
 		return
 	}
-	h.root, h.head = saved.Root, then
+	h.root = saved.Root
+	h.head = then
 	h.collect(saved)
 	h.Drop(h.owner, h.rng.IntN(2) == 0)
 	h.steps(2)
@@ -238,7 +241,9 @@ func (h *history) compare() {
 func newHistory(r *rig, rng *rand.Rand, source actor.UID) *history {
 	h := &history{rig: r, rng: rng, now: newTwin(), im: r.open(source, actor.Root{})}
 	h.steps(30)
-	h.now.entries, h.now.answers = map[[16]byte]actor.Entry{}, nil // they are not passed on
+	// they are not passed on
+	h.now.entries = map[[16]byte]actor.Entry{}
+	h.now.answers = nil
 	h.root, h.head = h.sleep(h.im), h.now.clone()
 	h.owner, h.im = alice, r.open(alice, h.root)
 	return h

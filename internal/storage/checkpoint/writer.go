@@ -68,7 +68,8 @@ func (w *writer) begin() {
 	w.next.N++
 	w.named = append(w.named, id)
 	buf, free := packBuffers.Get()
-	w.open, w.free = pack.NewBuilder(w.engine.reader.Key, id, w.salt, buf), free
+	w.open = pack.NewBuilder(w.engine.reader.Key, id, w.salt, buf)
+	w.free = free
 	w.serial = w.edit.AddPack(id, w.salt)
 	w.edit.SetSize(w.open.Len())
 }
@@ -87,11 +88,14 @@ func (w *writer) add(body pack.Body) index.Place {
 
 // seal starts to upload the open pack, if there is one. It waits while too many are on their way.
 func (w *writer) seal() {
-	b, free, root := w.open, w.free, w.root
+	b := w.open
+	free := w.free
+	root := w.root
 	if b == nil {
 		return
 	}
-	w.open, w.free = nil, nil
+	w.open = nil
+	w.free = nil
 	w.uploads.Go(func() error {
 		if err := context.Cause(w.ctx); err != nil {
 			return err
@@ -138,7 +142,8 @@ func (w *writer) write(space index.Space, pages []uint32, get func(n uint32) ([]
 			return err
 		}
 		groups := slices.Collect(slices.Chunk(part, pack.FramePages))
-		pieces, zeros := make([][]piece, len(groups)), make([][]uint32, len(groups))
+		pieces := make([][]piece, len(groups))
+		zeros := make([][]uint32, len(groups))
 		workers := min(runtime.GOMAXPROCS(0), 8, (len(groups)+1)/2)
 		var g errgroup.Group
 		for first := range workers {
@@ -191,7 +196,8 @@ func encodePages(pages []uint32, get func(uint32) ([]byte, error), buf []byte) (
 		if pack.LooksRandom(data) {
 			pieces = append(pieces, single)
 		} else {
-			together, buf = append(together, n), append(buf, data...)
+			together = append(together, n)
+			buf = append(buf, data...)
 		}
 	}
 	if body := pack.Compress(buf); body.Compressed() {

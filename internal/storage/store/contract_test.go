@@ -43,7 +43,9 @@ func testContract(t *testing.T, st store.Counter, copies int) {
 		for _, size := range []int{128, 65537, 1 << 20, 5<<20 + 3} {
 			id, want := put(t, size)
 			for _, r := range [][2]int{{0, -1}, {0, size}, {0, 1}, {size - 1, 1}, {size / 3, size / 2}, {5, 0}} {
-				off, n, end := r[0], r[1], r[0]+r[1]
+				off := r[0]
+				n := r[1]
+				end := r[0] + r[1]
 				if n < 0 {
 					end = size
 				}

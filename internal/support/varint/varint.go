@@ -42,7 +42,8 @@ func NewReader(data []byte) *Reader { return &Reader{rest: data} }
 // Require fails the reader unless ok, and reports whether it is still sound.
 func (r *Reader) Require(ok bool) bool {
 	if !ok {
-		r.failed, r.rest = true, nil
+		r.failed = true
+		r.rest = nil
 	}
 	return !r.failed
 }

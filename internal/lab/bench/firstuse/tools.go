@@ -108,7 +108,9 @@ func unpack(ctx context.Context, archive, root string) error {
 
 func native(ctx context.Context, root, script string) (string, error) {
 	cmd := exec.CommandContext(ctx, "/bin/bash", "-l", "-c", script)
-	cmd.Dir, cmd.Env, cmd.SysProcAttr = "/", []string{"HOME=/root", "LANG=C.UTF-8"}, &syscall.SysProcAttr{Chroot: root}
+	cmd.Dir = "/"
+	cmd.Env = []string{"HOME=/root", "LANG=C.UTF-8"}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Chroot: root}
 	out, err := cmd.CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("run natively: %w: %s", err, out)

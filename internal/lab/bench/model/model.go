@@ -82,7 +82,8 @@ func (m *Model) Next() Request {
 		last = m.made[n-1]
 	}
 	s, l := m.shape, m.Layout
-	reads, writes := m.mostOf(last.ReadRuns), m.mostOf(last.WriteRuns)
+	reads := m.mostOf(last.ReadRuns)
+	writes := m.mostOf(last.WriteRuns)
 	reads = m.extend(reads, int(s.Read/s.Run), l.Runs, writes)
 	writes = m.extend(writes, int(s.Rewrite/s.Run), l.Runs, reads)
 	readFiles := m.extend(slices.Clone(last.WriteFiles), s.ReadFiles, l.Files, nil)

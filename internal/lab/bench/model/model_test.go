@@ -70,7 +70,9 @@ func (g *twin) audit() Audit {
 func TestAcceptsReorderedLostAndUnansweredRequests(t *testing.T) {
 	m, g := newPair()
 	for range 20 {
-		first, second, unanswered := m.Next(), m.Next(), m.Next()
+		first := m.Next()
+		second := m.Next()
+		unanswered := m.Next()
 		m.Next() // never delivered
 		for _, r := range []Request{second, first} {
 			if err := m.Check(r.ID, g.work(r)); err != nil {

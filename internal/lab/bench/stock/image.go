@@ -73,7 +73,8 @@ func (a *Actor) upload(ctx context.Context) error {
 
 // download writes through mappings, because write(2) lets only one thread into a file at a time.
 func (a *Actor) download(ctx context.Context) error {
-	sizes, maps := map[string]int64{}, map[string][]byte{}
+	sizes := map[string]int64{}
+	maps := map[string][]byte{}
 	for _, o := range a.image {
 		sizes[o.file] += int64(o.size)
 	}

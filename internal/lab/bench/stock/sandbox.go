@@ -71,7 +71,8 @@ func (a *Actor) runsc(ctx context.Context, args ...string) error {
 	}
 	defer log.Close()
 	cmd := exec.CommandContext(ctx, a.cfg.Runsc, slices.Concat(flags, args, []string{a.box.id})...)
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stdout = log
+	cmd.Stderr = log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // a second Ctrl-C must not cut the clean-up short
 	if err := cmd.Run(); err != nil {
 		said, _ := os.ReadFile(log.Name())

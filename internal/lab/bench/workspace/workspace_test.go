@@ -7,7 +7,10 @@ import (
 
 func TestTheModelObjectsToWrongOutput(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	first, second, page, next := NewRequest(Edit, random), NewRequest(Edit, random), NewRequest(Serve, random), NewRequest(Serve, random)
+	first := NewRequest(Edit, random)
+	second := NewRequest(Edit, random)
+	page := NewRequest(Serve, random)
+	next := NewRequest(Serve, random)
 	notes := first.Word + "\n" + second.Word + "\n"
 	history := []struct {
 		request Request

@@ -53,8 +53,12 @@ func (w *Writer) Add(p Piece) error {
 // Flush writes the pieces that have been added since the last one. After an error, the file has none of them.
 func (w *Writer) Flush() error {
 	f := w.file
-	size, numbers, added := w.size, w.numbers, w.pending
-	w.size, w.numbers, w.pending = 0, nil, nil
+	size := w.size
+	numbers := w.numbers
+	added := w.pending
+	w.size = 0
+	w.numbers = nil
+	w.pending = nil
 	if size == 0 {
 		return nil
 	}

@@ -87,7 +87,8 @@ func (f *File) Serve(dev Device) {
 
 func (f *File) reply(h header, data []byte, err error) {
 	if err != nil {
-		h.op, data = opFailed, nil
+		h.op = opFailed
+		data = nil
 	}
 	if h.send(f.stream, data) != nil {
 		f.conn.Close()

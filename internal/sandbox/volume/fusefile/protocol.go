@@ -113,7 +113,8 @@ func sendFD(conn *net.UnixConn, message []byte, fd int) error {
 
 // receiveFD returns one message, and the descriptor that came with it, or -1.
 func receiveFD(conn *net.UnixConn) ([]byte, int, error) {
-	message, oob := make([]byte, 1024), make([]byte, unix.CmsgSpace(4))
+	message := make([]byte, 1024)
+	oob := make([]byte, unix.CmsgSpace(4))
 	n, oobn, _, _, err := conn.ReadMsgUnix(message, oob)
 	if err != nil {
 		return nil, -1, err

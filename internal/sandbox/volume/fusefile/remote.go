@@ -34,7 +34,8 @@ const (
 func (r *remote) do(h header, data []byte) outcome {
 	c := &call{done: make(chan outcome, 1)}
 	if h.op == opRead {
-		c.into, data = data, nil
+		c.into = data
+		data = nil
 	}
 	r.mu.Lock()
 	if r.calls == nil {

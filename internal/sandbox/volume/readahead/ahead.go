@@ -120,7 +120,8 @@ func divide(blocks, constant []uint32, files []*file) (metadata, data []uint32) 
 			for i, end := e.among(blocks); i < end && !owned[i]; i++ {
 				owned[i] = true
 				if _, ok := slices.BinarySearch(constant, blocks[i]); ok {
-					data, f.wanted = append(data, blocks[i]), append(f.wanted, e.offset+blocks[i]-e.first)
+					data = append(data, blocks[i])
+					f.wanted = append(f.wanted, e.offset+blocks[i]-e.first)
 				}
 			}
 		}

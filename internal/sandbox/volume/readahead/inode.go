@@ -95,7 +95,8 @@ type inodeTables []extent
 
 func findInodeTables(head []byte) inodeTables {
 	var tables inodeTables
-	perGroup, descriptors := le.Uint32(head[offInodesPerGroup:]), head[blockSize:]
+	perGroup := le.Uint32(head[offInodesPerGroup:])
+	descriptors := head[blockSize:]
 	for group := range min(le.Uint32(head[offInodeCount:])/max(perGroup, 1), uint32(len(descriptors)/descriptorSize)) {
 		first := le.Uint32(descriptors[group*descriptorSize+offInodeTable:])
 		tables = append(tables, extent{first: first, count: perGroup / inodesPerBlock, offset: group*perGroup + 1})
@@ -153,7 +154,8 @@ func leafExtent(entry []byte) extent {
 // smallExtent returns the blocks of a regular file, if it is small and in one piece.
 func smallExtent(inode []byte) (extent, bool) {
 	root := inode[offTree:]
-	entries, leaf := le.Uint16(root[2:]), le.Uint16(root[6:]) == 0
+	entries := le.Uint16(root[2:])
+	leaf := le.Uint16(root[6:]) == 0
 	if !isRegular(inode) || le.Uint16(root) != treeMagic || entries != 1 || !leaf {
 		return extent{}, false
 	}
@@ -168,7 +170,8 @@ func (fi *finder) readInode(n uint32, inode []byte) {
 }
 
 func (fi *finder) readNode(f *file, node []byte) {
-	entries, leaf := int(le.Uint16(node[2:])), le.Uint16(node[6:]) == 0
+	entries := int(le.Uint16(node[2:]))
+	leaf := le.Uint16(node[6:]) == 0
 	if le.Uint16(node) != treeMagic || (1+entries)*entrySize > len(node) {
 		return
 	}
@@ -182,7 +185,8 @@ func (fi *finder) readNode(f *file, node []byte) {
 		case !leaf:
 			fi.deeper[e.first] = f
 		default:
-			if f.extents = append(f.extents, e); len(f.extents) == 1 {
+			f.extents = append(f.extents, e)
+			if len(f.extents) == 1 {
 				fi.files = append(fi.files, f)
 			}
 		}

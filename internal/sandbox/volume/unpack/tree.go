@@ -106,7 +106,8 @@ func (t tree) makeFolders(name string, links *int) error {
 		return nil // making its parents has made it
 	}
 	const maxLinks = 40
-	if *links++; *links > maxLinks {
+	*links++
+	if *links > maxLinks {
 		return unix.ELOOP
 	}
 	if !path.IsAbs(target) {

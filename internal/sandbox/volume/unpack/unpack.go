@@ -46,7 +46,8 @@ func Tar(ctx context.Context, root *os.File, r io.Reader) error {
 		} else if err != nil {
 			return err
 		}
-		if room -= max(h.Size, 0); room < 0 {
+		room -= max(h.Size, 0)
+		if room < 0 {
 			return actor.Errorf(actor.BadRequest, "with %.200q, the files are over %d GiB longer than the disk: leave out such sparse files, or give a larger --disk", h.Name, maxHoles>>30)
 		}
 		if err := u.add(h, stream); err != nil {

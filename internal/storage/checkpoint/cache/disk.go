@@ -71,7 +71,8 @@ func OpenDisk(dir string, limit int64, warm *pagecache.Budget, log *slog.Logger)
 		d.bytes -= f.size
 		f.gone = true
 		f.warm.Gone()
-		if delete(d.owners[id.Owner], id); len(d.owners[id.Owner]) == 0 {
+		delete(d.owners[id.Owner], id)
+		if len(d.owners[id.Owner]) == 0 {
 			delete(d.owners, id.Owner)
 		}
 	})

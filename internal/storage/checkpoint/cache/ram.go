@@ -31,7 +31,8 @@ func NewRAM(limit int64) *RAM {
 	c.frames = newLRU(func(ref pack.Ref, data []byte) {
 		c.bytes -= int64(cap(data)) + entryCost
 		owned := c.owners[ref.Pack.Owner]
-		if delete(owned, ref); len(owned) == 0 {
+		delete(owned, ref)
+		if len(owned) == 0 {
 			delete(c.owners, ref.Pack.Owner)
 		}
 	})

@@ -55,7 +55,8 @@ func (r *Reader) deliver(wants []Want, flights []*flight, class iopriority.Class
 
 func (r *Reader) deliverPart(wants []Want, flights []*flight, class iopriority.Class, fn Deliver) (damage, err error) {
 	var lent []byte
-	got, data := make([]Want, 0, len(wants)), make([][]byte, 0, len(wants))
+	got := make([]Want, 0, len(wants))
+	data := make([][]byte, 0, len(wants))
 	used := 0
 	for i, w := range wants {
 		frame := flights[i].data
@@ -71,7 +72,9 @@ func (r *Reader) deliverPart(wants []Want, flights []*flight, class iopriority.C
 					if err := fn(got, data); err != nil {
 						return damage, err
 					}
-					got, data, used = got[:0], data[:0], 0
+					got = got[:0]
+					data = data[:0]
+					used = 0
 				}
 				into = lent[used:used:len(lent)]
 			}

@@ -172,7 +172,8 @@ func (r *Reader) readSpan(ctx context.Context, wants []Want, fn Deliver) (failur
 			failure = worst(failure, r.fly(ctx, mine, flights, done))
 		}
 		var again []Want
-		got, landed := make([]Want, 0, len(wants)), make([]*flight, 0, len(wants))
+		got := make([]Want, 0, len(wants))
+		landed := make([]*flight, 0, len(wants))
 		for i, f := range flights {
 			if f.done != nil && f.done != done {
 				select {
@@ -182,7 +183,8 @@ func (r *Reader) readSpan(ctx context.Context, wants []Want, fn Deliver) (failur
 				}
 			}
 			if !f.failed() {
-				got, landed = append(got, wants[i]), append(landed, f)
+				got = append(got, wants[i])
+				landed = append(landed, f)
 			} else if f.done != done {
 				again = append(again, wants[i]) // another's failure may be only that it gave up
 			}
@@ -200,17 +202,22 @@ func (r *Reader) readSpan(ctx context.Context, wants []Want, fn Deliver) (failur
 // claim returns a flight for each want. Those in mine, which are tagged with
 // their places in wants, are the caller's to fetch; it then closes done.
 func (r *Reader) claim(wants []Want, hurry func()) (flights []*flight, mine []Want, done chan struct{}) {
-	flights, mine, done = make([]*flight, len(wants)), make([]Want, 0, len(wants)), make(chan struct{})
+	flights = make([]*flight, len(wants))
+	mine = make([]Want, 0, len(wants))
+	done = make(chan struct{})
 	fresh := make([]flight, len(wants))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, w := range wants {
-		if flights[i] = r.flights[w.Ref]; flights[i] != nil && !w.Alone {
+		flights[i] = r.flights[w.Ref]
+		if flights[i] != nil && !w.Alone {
 			continue
 		}
 		flights[i] = &fresh[i]
-		if fresh[i].data = r.inRAM(w); fresh[i].data == nil {
-			fresh[i].done, fresh[i].hurry = done, hurry
+		fresh[i].data = r.inRAM(w)
+		if fresh[i].data == nil {
+			fresh[i].done = done
+			fresh[i].hurry = hurry
 			if !w.Alone {
 				r.flights[w.Ref] = flights[i]
 			}
@@ -271,7 +278,8 @@ func (r *Reader) landLocked(fills []fill, after func()) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		after()
-		if r.landing--; r.landing == 0 {
+		r.landing--
+		if r.landing == 0 {
 			r.landed.Broadcast()
 		}
 	}()
@@ -349,7 +357,8 @@ func (t *trip) fromDisk(wants []Want) (missing []Want) {
 	}
 	for _, span := range replan(cached) {
 		off, n := span.Bounds()
-		data, cipher := t.Disk.Read(span[0].Pack, off, n), t.Key.Cipher(span[0].Pack, span[0].Salt)
+		data := t.Disk.Read(span[0].Pack, off, n)
+		cipher := t.Key.Cipher(span[0].Pack, span[0].Salt)
 		for _, w := range span {
 			if data == nil || !cipher.Open(w.Ref, cut(w, off, data)) {
 				missing = append(missing, w)
@@ -365,7 +374,8 @@ func (t *trip) fromDisk(wants []Want) (missing []Want) {
 
 // fromStore reads spans of one pack with one request.
 func (t *trip) fromStore(ctx context.Context, batch ...Span) {
-	id, ranges := batch[0][0].Pack, make([]store.Range, len(batch))
+	id := batch[0][0].Pack
+	ranges := make([]store.Range, len(batch))
 	for i, span := range batch {
 		ranges[i].Off, ranges[i].N = span.Bounds()
 	}
@@ -396,7 +406,8 @@ func (t *trip) fromStore(ctx context.Context, batch ...Span) {
 				t.accept(w, cut(w, r.Off, data))
 			}
 			if file != nil {
-				t.fills, sealed = append(t.fills, fill{file, r.Off, sealed[:r.N]}), sealed[r.N:]
+				t.fills = append(t.fills, fill{file, r.Off, sealed[:r.N]})
+				sealed = sealed[r.N:]
 			}
 			data = data[r.N:]
 		}
@@ -429,7 +440,8 @@ func (r *Reader) request(ctx context.Context, id actor.PackID, ranges []store.Ra
 	} else {
 		data, err = r.Store.(store.Gatherer).Gather(ctx, id, ranges, check)
 	}
-	if span.End(err); errors.Is(err, store.ErrNotFound) {
+	span.End(err)
+	if errors.Is(err, store.ErrNotFound) {
 		err = fmt.Errorf("%w: %w", actor.ErrDamaged, err)
 	}
 	if err != nil {

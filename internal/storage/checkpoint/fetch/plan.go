@@ -54,11 +54,13 @@ func Plan(wants []Want) (spans []Span) {
 		for len(near) > 0 {
 			end, decoded := 1, near[0].Size
 			for ; end < len(near) && near[end].End()-int(near[0].Offset) <= share; end++ {
-				if decoded += near[end].Size; decoded > maxDecoded {
+				decoded += near[end].Size
+				if decoded > maxDecoded {
 					break
 				}
 			}
-			spans, near = append(spans, near[:end:end]), near[end:]
+			spans = append(spans, near[:end:end])
+			near = near[end:]
 		}
 	}
 	return spans
@@ -67,7 +69,9 @@ func Plan(wants []Want) (spans []Span) {
 // batches divides sorted spans into those that can share a request, up to limit in each.
 func batches(spans []Span, limit int) (all [][]Span) {
 	for len(spans) > 0 {
-		end, length, decoded := 0, 0, 0
+		end := 0
+		length := 0
+		decoded := 0
 		for ; end < min(len(spans), limit) && spans[end][0].Pack == spans[0][0].Pack; end++ {
 			_, n := spans[end].Bounds()
 			length += n
@@ -78,7 +82,8 @@ func batches(spans []Span, limit int) (all [][]Span) {
 				break
 			}
 		}
-		all, spans = append(all, spans[:end:end]), spans[end:]
+		all = append(all, spans[:end:end])
+		spans = spans[end:]
 	}
 	return all
 }
@@ -91,7 +96,8 @@ func compressedFirst(all [][]Span) [][]Span {
 		length, decoded := 0, 0
 		for _, span := range batch {
 			for _, w := range span {
-				length, decoded = length+int(w.Length), decoded+w.Size
+				length += int(w.Length)
+				decoded += w.Size
 			}
 		}
 		if decoded > length+length/8 {
@@ -120,7 +126,8 @@ func replan(wants []Want) (spans []Span) {
 		for end < len(wants) && wants[end].span == wants[0].span {
 			end++
 		}
-		spans, wants = append(spans, Plan(wants[:end:end])...), wants[end:]
+		spans = append(spans, Plan(wants[:end:end])...)
+		wants = wants[end:]
 	}
 	return spans
 }
@@ -155,7 +162,8 @@ func bridge(wants []Want, share, cheapShare float64) []Span {
 	slices.SortStableFunc(bridges, func(i, j int) int { return cmp.Compare(gap(i), gap(j)) })
 	waste := -freeWaste
 	for _, i := range bridges {
-		if waste += gap(i); waste > int(share*float64(wanted)) && (gap(i) > cheapGap || waste > int(cheapShare*float64(wanted))) {
+		waste += gap(i)
+		if waste > int(share*float64(wanted)) && (gap(i) > cheapGap || waste > int(cheapShare*float64(wanted))) {
 			break
 		}
 		joined[i] = true

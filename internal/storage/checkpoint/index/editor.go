@@ -92,7 +92,8 @@ func (e *Editor) Set(s Space, page uint32, loc Loc) {
 	if !at.IsZero() {
 		e.count(at.Serial, -at.Weight())
 	}
-	if *at = loc; !loc.IsZero() {
+	*at = loc
+	if !loc.IsZero() {
 		e.count(loc.Serial, loc.Weight())
 	}
 }

@@ -134,7 +134,8 @@ func decodeLeaf(data []byte) (*Leaf, error) {
 		r.count = uint32(in.Uint(pageset.Group))
 		r.loc.Place = Place{in.Delta(serial), in.Delta(offset), uint32(in.Uint(maxFrame))}
 		slots := uint8(in.Uint(255))
-		r.loc.Slot, r.loc.Pages = slots%pack.FramePages, slots/pack.FramePages+1
+		r.loc.Slot = slots % pack.FramePages
+		r.loc.Pages = slots/pack.FramePages + 1
 		in.Require(r.count > 0 && r.first+r.count <= pageset.Group && r.loc.Length > 0 && r.loc.Slot < r.loc.Pages)
 		in.Require(r.loc.Pages == 1 || uint32(r.loc.Slot)+r.count <= uint32(r.loc.Pages))
 		page, serial, offset = r.first+r.count, r.loc.Serial, r.loc.after(r.count-1).Offset+r.loc.Length

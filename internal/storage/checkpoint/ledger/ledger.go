@@ -121,7 +121,8 @@ func encode(entries []actor.Entry) []byte {
 		for _, v := range [...]uint64{e.Print, e.Origin, uint64(e.Seq), uint64(e.Epoch)} {
 			b = le.AppendUint64(b, v)
 		}
-		if b = append(b, 0); e.Undone {
+		b = append(b, 0)
+		if e.Undone {
 			b[len(b)-1] = 1
 		}
 	}

@@ -112,7 +112,8 @@ func (h *Holder) Hold(ctx context.Context, data []byte) []*Page {
 
 func (h *Holder) countLocked(ram, spilled int64) {
 	if !h.closed {
-		h.ram, h.spilled = h.ram+ram, h.spilled+spilled
+		h.ram += ram
+		h.spilled += spilled
 		h.pool.ram.Add(ram)
 		h.pool.spilled.Add(spilled)
 	}
@@ -183,7 +184,9 @@ func (h *Holder) Read(p *Page) ([]byte, error) {
 		return p.data[:], nil
 	}
 	h.mu.Lock()
-	file, warm, closed := h.file, h.warm, h.closed
+	file := h.file
+	warm := h.warm
+	closed := h.closed
 	h.mu.Unlock()
 	if closed {
 		return nil, os.ErrClosed
@@ -214,7 +217,8 @@ func (h *Holder) Release(pages []*Page) {
 			h.free = append(h.free, p.slot)
 		}
 	}
-	if h.countLocked(-ram, -spilled); h.spilled == 0 {
+	h.countLocked(-ram, -spilled)
+	if h.spilled == 0 {
 		h.dropFileLocked()
 	}
 }
@@ -224,7 +228,9 @@ func (h *Holder) dropFileLocked() {
 		h.warm.Gone()
 		go h.file.Close() // freeing gigabytes takes a while
 	}
-	h.file, h.slots, h.free = nil, 0, nil
+	h.file = nil
+	h.slots = 0
+	h.free = nil
 }
 
 // Bytes returns how much the holder has in RAM, and how much on disk.

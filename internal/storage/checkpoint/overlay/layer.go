@@ -35,7 +35,8 @@ func (l Layer) Get(page uint32) (p *Page, changed bool) {
 
 // Put changes a page, and returns the Page that it displaces, if any.
 func (l Layer) Put(page uint32, p *Page) (old *Page) {
-	c, i := l.chunk(page/pageset.Group), page%pageset.Group
+	c := l.chunk(page / pageset.Group)
+	i := page % pageset.Group
 	old, c.pages[i] = c.pages[i], p
 	c.written.Add(i)
 	c.zeroed.Remove(i)

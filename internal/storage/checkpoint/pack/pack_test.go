@@ -60,13 +60,16 @@ func TestAManifestMayOutgrowTheWindow(t *testing.T) {
 }
 
 func TestLooksRandom(t *testing.T) {
-	page, source := make([]byte, actor.PageSize), rand.NewChaCha8([32]byte{})
+	page := make([]byte, actor.PageSize)
+	source := rand.NewChaCha8([32]byte{})
 	for range 1000 {
-		if source.Read(page); !LooksRandom(page) {
+		source.Read(page)
+		if !LooksRandom(page) {
 			t.Fatal("noise does not look random")
 		}
 	}
-	if clear(page[:actor.PageSize/2]); LooksRandom(page) {
+	clear(page[:actor.PageSize/2])
+	if LooksRandom(page) {
 		t.Error("a half-empty page looks random")
 	}
 }
@@ -74,7 +77,8 @@ func TestLooksRandom(t *testing.T) {
 func TestAFrameOpensOnlyWhereItWasSealed(t *testing.T) {
 	secret := []byte("sk-a-users-secret-key")
 	b := NewBuilder(key, name, 5, nil)
-	ref, twin := b.Add(Raw(secret)), b.Add(Raw(secret))
+	ref := b.Add(Raw(secret))
+	twin := b.Add(Raw(secret))
 	root := b.AddRoot(Raw(secret))
 	data := b.Finish()
 	frame := data[ref.Offset:ref.End()]
@@ -93,13 +97,15 @@ func TestAFrameOpensOnlyWhereItWasSealed(t *testing.T) {
 		"salt": func(r *Ref) { r.Salt++ }, "offset": func(r *Ref) { r.Offset = twin.Offset },
 	} {
 		other := ref
-		if change(&other); opens(key, other, frame) {
+		change(&other)
+		if opens(key, other, frame) {
 			t.Errorf("it opens with another %s", what)
 		}
 	}
 	for bit := range 8 * len(frame) {
 		changed := bytes.Clone(frame)
-		if changed[bit/8] ^= 1 << (bit % 8); opens(key, ref, changed) {
+		changed[bit/8] ^= 1 << (bit % 8)
+		if opens(key, ref, changed) {
 			t.Errorf("it opens with bit %d flipped", bit)
 		}
 	}
@@ -109,9 +115,11 @@ func TestAFrameOpensOnlyWhereItWasSealed(t *testing.T) {
 }
 
 func BenchmarkPage(b *testing.B) {
-	page, buf := make([]byte, actor.PageSize), make([]byte, 2*Size)
+	page := make([]byte, actor.PageSize)
+	buf := make([]byte, 2*Size)
 	fill := func() (*Builder, []Ref) {
-		pack, refs := NewBuilder(key, name, 5, buf), make([]Ref, 1000)
+		pack := NewBuilder(key, name, 5, buf)
+		refs := make([]Ref, 1000)
 		for i := range refs {
 			refs[i] = pack.Add(Raw(page))
 		}
@@ -143,7 +151,8 @@ func BenchmarkPage(b *testing.B) {
 }
 
 func TestDisguisedDataPassesForAPack(t *testing.T) {
-	id, padded := actor.PackID{Owner: actor.UID{1, 2}, Fence: 3, N: 4}, make([]byte, 4+2*Margin)
+	id := actor.PackID{Owner: actor.UID{1, 2}, Fence: 3, N: 4}
+	padded := make([]byte, 4+2*Margin)
 	copy(padded[Margin:], "data")
 	data := Disguise(id, padded)
 	if got, err := Check(data); got != id || err != nil || len(data) != len(padded) || string(data[Margin:][:4]) != "data" {

@@ -17,7 +17,8 @@ type Bits [Group / 64]uint64
 // Range returns the pages from lo up to, but not including, hi.
 func Range(lo, hi uint32) (b Bits) {
 	for w := range b {
-		from, to := max(int(lo)-w*64, 0), min(int(hi)-w*64, 64)
+		from := max(int(lo)-w*64, 0)
+		to := min(int(hi)-w*64, 64)
 		if from < to {
 			b[w] = ^uint64(0) >> (64 - (to - from)) << from
 		}

@@ -74,15 +74,18 @@ func (h History) Add(s Stay, stored int) History {
 	case len(used) == 0:
 		return h
 	case h.IsSweep(len(used), stored):
-		h.sweeps, h.shorts = min(h.sweeps+1, depth), 0
+		h.sweeps = min(h.sweeps+1, depth)
+		h.shorts = 0
 		if odd = h.sweeps; odd <= patience {
 			used = s.Early
 		}
 	case len(used) < h.typical()/4 && (len(h.sizes) > 1 || h.sizes[0] <= stored/2): // a boot is no yardstick
-		h.sweeps, h.shorts = 0, min(h.shorts+1, depth)
+		h.sweeps = 0
+		h.shorts = min(h.shorts+1, depth)
 		odd = h.shorts
 	default:
-		h.sweeps, h.shorts = 0, 0
+		h.sweeps = 0
+		h.shorts = 0
 	}
 	used = used[:min(len(used), maxStay)]
 	if 0 < odd && odd <= patience {
@@ -96,12 +99,16 @@ func (h History) Add(s Stay, stored int) History {
 func (h History) merge(used []uint32, shift int) History {
 	const latest = 1 << (depth - 1)
 	old, oldStays := h.pages, h.stays
-	h.pages, h.stays = make([]uint32, 0, len(old)+len(used)), make([]uint8, 0, len(old)+len(used))
+	h.pages = make([]uint32, 0, len(old)+len(used))
+	h.stays = make([]uint8, 0, len(old)+len(used))
 	for (len(old) > 0 || len(used) > 0) && len(h.pages) < depth*maxStay {
 		var page uint32
 		var stays uint8
 		if len(used) == 0 || len(old) > 0 && old[0] <= used[0] {
-			page, stays, old, oldStays = old[0], oldStays[0]>>shift, old[1:], oldStays[1:]
+			page = old[0]
+			stays = oldStays[0] >> shift
+			old = old[1:]
+			oldStays = oldStays[1:]
 		} else {
 			page = used[0]
 		}
@@ -109,7 +116,8 @@ func (h History) merge(used []uint32, shift int) History {
 			stays, used = stays|latest, used[1:]
 		}
 		if stays != 0 {
-			h.pages, h.stays = append(h.pages, page), append(h.stays, stays)
+			h.pages = append(h.pages, page)
+			h.stays = append(h.stays, stays)
 		}
 	}
 	return h
@@ -142,7 +150,9 @@ func (h History) novelReturns() bool {
 	for _, stays := range h.stays {
 		count[stays]++
 	}
-	now, returned, gone := count[0b1000_0000], count[0b1100_0000], count[0b0100_0000]
+	now := count[0b1000_0000]
+	returned := count[0b1100_0000]
+	gone := count[0b0100_0000]
 	return len(h.sizes) < 3 || returned*4 >= gone || now > 2*(returned+gone)
 }
 
@@ -259,7 +269,8 @@ func decodeRuns(in *varint.Reader) (pages []uint32, values []uint8) {
 			return nil, nil
 		}
 		for range count {
-			pages, values = append(pages, uint32(next)), append(values, value[0])
+			pages = append(pages, uint32(next))
+			values = append(values, value[0])
 			next++
 		}
 	}

@@ -35,7 +35,10 @@ func after(t *testing.T, stays ...[]uint32) (h History) {
 }
 
 func TestPredictions(t *testing.T) {
-	usual, other, all, brief := span(1000, 20*mib), span(50_000, 20*mib), span(0, stored), span(1000, 10)
+	usual := span(1000, 20*mib)
+	other := span(50_000, 20*mib)
+	all := span(0, stored)
+	brief := span(1000, 10)
 	plus := func(n int) []uint32 { return slices.Concat(usual, span(20_000+n*1000, 1000)) }
 	for name, c := range map[string]struct {
 		stays [][]uint32
@@ -111,7 +114,8 @@ func TestAgainstSimplerRules(t *testing.T) {
 					}
 				}
 			}
-			h, past = h.Add(Stay{All: stay}, stored), append(past, stay)
+			h = h.Add(Stay{All: stay}, stored)
+			past = append(past, stay)
 		}
 		for rule, name := range []string{"last stay", "last four", "ours"} {
 			t.Logf("%-28s %-10s fetched %.2f x touched, missed %.0f%%", load.name, name, fetched[rule]/touched, 100*missed[rule]/touched)

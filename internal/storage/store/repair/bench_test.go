@@ -39,7 +39,8 @@ func BenchmarkDefaults(b *testing.B) {
 				status, err := s.Status(b.Context())
 				Must(b, err)
 				for _, v := range status.Volumes {
-					packs, bytes = packs+int64(v.Puts-v.Deletes), bytes+v.Bytes
+					packs += int64(v.Puts - v.Deletes)
+					bytes += v.Bytes
 				}
 			}
 			if done(packs, bytes) {

@@ -59,7 +59,8 @@ func (r *rig) run(scrub bool) {
 	r.t.Cleanup(r.halt)
 	for i, nodes := range [][]string{{"0", "1"}, {"0", "1"}, {"2"}} {
 		cfg := r.config(r.clients[i])
-		cfg.Self, cfg.Nodes = fmt.Sprint(i), func() []string { return nodes }
+		cfg.Self = fmt.Sprint(i)
+		cfg.Nodes = func() []string { return nodes }
 		if !scrub {
 			cfg.ScrubPause = time.Hour
 		}
@@ -106,7 +107,8 @@ func (r *rig) settle(without ...*Server) {
 		for _, id := range r.live {
 			order := slices.DeleteFunc(r.Order(r.st, id.Owner), func(s *Server) bool { return slices.Contains(without, s) })
 			for _, s := range order[:3] {
-				if want[s]++; !s.Has(id) {
+				want[s]++
+				if !s.Has(id) {
 					return fmt.Errorf("%s lacks pack %s", s.Name, id)
 				}
 			}
@@ -296,7 +298,8 @@ func TestReadsPointOutRot(t *testing.T) {
 	r.run(false)
 	Eventually(t, func() error {
 		_, err := r.clients[0].Read(t.Context(), id, 0, -1, Check(id))
-		if Must(t, err); !first.Has(id) {
+		Must(t, err)
+		if !first.Has(id) {
 			return errors.New("the copy is still rotten")
 		}
 		return nil

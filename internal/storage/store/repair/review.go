@@ -102,7 +102,8 @@ func (r *repairer) keepScrubbing(ctx context.Context) {
 			if volume := i + 1; r.mine(uint64(volume)) && r.view.Load().holdsAny(volume) {
 				holders, _ := r.view.Load().list(ctx, volume)
 				for key := range holders {
-					if r.giveWay(ctx); ctx.Err() != nil {
+					r.giveWay(ctx)
+					if ctx.Err() != nil {
 						return
 					}
 					r.mendKey(ctx, r.scrubbing, volume, key, holders[key])

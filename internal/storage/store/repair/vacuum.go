@@ -77,7 +77,8 @@ func (r *repairer) tend(ctx context.Context, name string) {
 		}
 		r.adjustBallast(ctx, server, status)
 
-		if quiet++; deletedSince(last, status.Volumes) {
+		quiet++
+		if deletedSince(last, status.Volumes) {
 			quiet = 0
 		}
 		if time.Since(revived) > r.Grace && r.revive(ctx, server, last, status.Volumes) {
@@ -124,7 +125,8 @@ func dirty(status seaweed.Status, quiet bool) (volumes []seaweed.Volume) {
 		due := v.Garbage > v.Bytes/busyShare || garbage > bytes/serverShare
 		if due && v.Garbage > busyLeast || tidy && v.Garbage > v.Bytes/tidyShare || full && v.Garbage > v.Bytes/fullShare {
 			volumes = append(volumes, v)
-			bytes, garbage = bytes-v.Garbage, garbage-v.Garbage
+			bytes -= v.Garbage
+			garbage -= v.Garbage
 		}
 	}
 	slices.SortFunc(volumes, func(a, b seaweed.Volume) int { return cmp.Compare(a.Bytes-a.Garbage, b.Bytes-b.Garbage) })

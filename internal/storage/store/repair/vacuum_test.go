@@ -41,7 +41,8 @@ func TestABusyServerHoldsLittleGarbage(t *testing.T) {
 		}
 		worst = max(worst, held)
 	}
-	held, cost := float64(worst)/(packs*pack), float64(copied)/(cycles*pack)
+	held := float64(worst) / (packs * pack)
+	cost := float64(copied) / (cycles * pack)
 	t.Logf("it held at most %.2f times its packs, and copied %.2f bytes for each one freed", held, cost)
 	if held > 1.21 || cost > 2.2 {
 		t.Fail()

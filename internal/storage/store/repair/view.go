@@ -148,7 +148,8 @@ func (v *view) settled(volume int, key seaweed.Key, holders replica.Servers) boo
 // list returns who holds each key of a volume, of the servers that are up. A server
 // that fails now is left out, and then complete is false.
 func (v *view) list(ctx context.Context, volume int) (holders map[seaweed.Key]replica.Servers, complete bool) {
-	holders, complete = make(map[seaweed.Key]replica.Servers), true
+	holders = make(map[seaweed.Key]replica.Servers)
+	complete = true
 	var mu sync.Mutex
 	v.servers.Each(func(server *replica.Server) {
 		if !v.states[server.Name].volume(volume).Open() {

@@ -74,7 +74,8 @@ func readDirectly(t *testing.T, st *replica.Store, id actor.PackID, off, n int) 
 func TestDirectReads(t *testing.T) {
 	t.Parallel()
 	c := NewCluster(t, 3)
-	st, dat := beside(t, c), c.Servers[0].File(1, ".dat")
+	st := beside(t, c)
+	dat := c.Servers[0].File(1, ".dat")
 	id := putIn(t, st, 1)
 
 	// These must ask a server.
@@ -178,14 +179,16 @@ func TestDirectReadsDuringVacuumAndRot(t *testing.T) {
 func TestDirectReadsLeaveAHungDiskBehind(t *testing.T) {
 	t.Parallel()
 	c := NewCluster(t, 3)
-	st, dat := beside(t, c), c.Servers[0].File(1, ".dat")
+	st := beside(t, c)
+	dat := c.Servers[0].File(1, ".dat")
 	id, other := putIn(t, st, 1), putIn(t, st, 2)
 	// Opening a pipe hangs until somebody writes to it. The server keeps the file that it has open.
 	Must(t, errors.Join(os.Rename(dat, dat+".aside"), unix.Mkfifo(dat, 0o600)))
 	Must(t, readRange(t, st, id, 0, 100))
 	Eventually(t, func() error {
 		before := st.Stats().Direct
-		if Must(t, readRange(t, st, other, 0, 100)); st.Stats().Direct > before {
+		Must(t, readRange(t, st, other, 0, 100))
+		if st.Stats().Direct > before {
 			return errors.New("the disk is still in use")
 		}
 		return nil

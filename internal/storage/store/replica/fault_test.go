@@ -111,7 +111,8 @@ func TestReadGoesPastBadCopies(t *testing.T) {
 	c := NewCluster(t, 4)
 	st := c.Store("")
 	id := NewID()
-	order, volume := c.Order(st, id.Owner), seaweed.PlaceOf(id).Volume
+	order := c.Order(st, id.Owner)
+	volume := seaweed.PlaceOf(id).Volume
 	// The first has nothing, the second a copy that fails our check, the third one that fails the server's.
 	Must(t, order[1].Put(t.Context(), id, Pack(NewID(), 1000)))
 	for _, s := range order[2:] {

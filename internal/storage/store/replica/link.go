@@ -117,7 +117,9 @@ func (l *link) noteLocked(ctx context.Context, err error) {
 		if l.broken || l.quiet >= silentAfter {
 			l.log.Info("a store server answers again")
 		}
-		l.quiet, l.broken, l.owed = 0, false, false
+		l.quiet = 0
+		l.broken = false
+		l.owed = false
 	case ctx.Err() != nil:
 		l.owed = true
 	case !l.broken:
@@ -135,7 +137,8 @@ func (l *link) watch() {
 		<-ticker.C
 		l.mu.Lock()
 		if l.calls == 0 && !l.owed && !l.broken {
-			l.quiet, l.watched = 0, false
+			l.quiet = 0
+			l.watched = false
 			l.mu.Unlock()
 			return
 		}

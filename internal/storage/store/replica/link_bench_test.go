@@ -74,7 +74,9 @@ func BenchmarkStorm(b *testing.B) {
 	Must(b, c.Store("").Put(b.Context(), id, Pack(id, 2*size)))
 	for _, name := range []string{"unordered", "ordered"} {
 		b.Run(name, func(b *testing.B) {
-			link, servers, copies := new(slowLink), c.List(), c.Store("")
+			link := new(slowLink)
+			servers := c.List()
+			copies := c.Store("")
 			for i := range servers {
 				servers[i].Addr = link.proxy(b, servers[i].Addr)
 			}
@@ -95,7 +97,8 @@ func BenchmarkStorm(b *testing.B) {
 				var left atomic.Int32
 				left.Store(wakes)
 				for i := range wakes {
-					ctx, began := iopriority.With(b.Context(), iopriority.Prefetch), time.Now()
+					ctx := iopriority.With(b.Context(), iopriority.Prefetch)
+					began := time.Now()
 					all.Go(func() error {
 						defer func() { took[i] = time.Since(began); left.Add(-1) }()
 						var wake errgroup.Group

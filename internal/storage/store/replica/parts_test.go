@@ -43,7 +43,8 @@ func TestAReadInPartsIsCheckedAsAWhole(t *testing.T) {
 	gather := func() (checks int, err error) {
 		st.Link = sunkenLink(t)
 		got, err := st.Gather(iopriority.With(t.Context(), iopriority.Prefetch), id, ranges, func(data []byte) error {
-			if checks++; !bytes.Equal(data, want) {
+			checks++
+			if !bytes.Equal(data, want) {
 				return actor.ErrDamaged
 			}
 			return nil

@@ -204,7 +204,8 @@ func (s *Store) search(ctx context.Context, servers Servers, id actor.PackID, ra
 				return a.data, nil
 			case errors.Is(a.err, actor.ErrDamaged):
 				s.badCopies.Add(1)
-				damage, faulty = fmt.Errorf("read pack %s from %s: %w", id, a.server.Name, a.err), true
+				damage = fmt.Errorf("read pack %s from %s: %w", id, a.server.Name, a.err)
+				faulty = true
 			case errors.Is(a.err, store.ErrNotFound):
 				faulty = faulty || slices.Contains(preferred, a.server)
 			default:

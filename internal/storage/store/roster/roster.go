@@ -64,7 +64,8 @@ func Newest(dirs ...string) []actor.StoreServer {
 // Union returns the servers that any of the lists has. Of two with one name or one address, it takes the one from the earlier list.
 func Union(lists ...[]actor.StoreServer) []actor.StoreServer {
 	var all []actor.StoreServer
-	names, addrs := map[string]bool{}, map[string]bool{}
+	names := map[string]bool{}
+	addrs := map[string]bool{}
 	for _, s := range slices.Concat(lists...) {
 		if names[s.Name] || addrs[s.Addr] {
 			continue

@@ -14,7 +14,9 @@ import (
 func TestTheNewestListOutlastsAnEmptyRegistry(t *testing.T) {
 	older := []actor.StoreServer{{Name: "a", Addr: "10.0.0.1:7440"}}
 	newer := []actor.StoreServer{older[0], {Name: "b", Addr: "10.0.0.2:7440", Retiring: true}}
-	behind, current, damaged := t.TempDir(), t.TempDir(), t.TempDir()
+	behind := t.TempDir()
+	current := t.TempDir()
+	damaged := t.TempDir()
 	Must(t, roster.Save(behind, older))
 	Must(t, roster.Save(current, newer))
 	Must(t, roster.Save(current, nil))

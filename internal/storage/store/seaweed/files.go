@@ -151,7 +151,8 @@ func (f *Files) read(place Place, ranges []store.Range, mode readMode) ([]byte, 
 		return nil, err
 	}
 	be := binary.BigEndian
-	length, last := int(be.Uint32(header[needleHeaderSize:])), ranges[len(ranges)-1]
+	length := int(be.Uint32(header[needleHeaderSize:]))
+	last := ranges[len(ranges)-1]
 	if be.Uint32(header[:]) != place.cookie || Key(be.Uint64(header[4:])) != place.Key || length > int(r.size) || last.N > length-last.Off {
 		return nil, errMiss
 	}
@@ -185,7 +186,8 @@ func (f *Files) find(path string, place Place, wait bool) (row, error) {
 	if err := unix.Fstat(idx.fd, &stat); err != nil {
 		return row{}, err
 	}
-	now, slot := version{stat.Ino, stat.Size, stat.Mtim}, &f.rows[place.Key%remembered]
+	now := version{stat.Ino, stat.Size, stat.Mtim}
+	slot := &f.rows[place.Key%remembered]
 	if s := slot.Load(); s != nil && s.place == place && s.index == now {
 		return s.row, nil
 	}

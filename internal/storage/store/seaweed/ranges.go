@@ -38,7 +38,8 @@ func (c *Client) GetRanges(ctx context.Context, id actor.PackID, ranges []store.
 		return nil, errShort
 	}
 	data := make([]byte, store.Total(ranges))
-	parts, rest := multipart.NewReader(resp.Body, params["boundary"]), data
+	parts := multipart.NewReader(resp.Body, params["boundary"])
+	rest := data
 	for i, r := range ranges {
 		part, err := parts.NextRawPart()
 		if err == io.EOF || err == nil && !strings.HasPrefix(part.Header.Get("Content-Range"), "bytes "+list[i]+"/") {

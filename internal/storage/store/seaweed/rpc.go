@@ -53,7 +53,8 @@ func (c *Client) List(ctx context.Context, volume int) (map[Key]bool, error) {
 	}
 	live := make(map[Key]bool)
 	for _, r := range decodeRows(idx) {
-		if live[r.key] = true; r.deleted() {
+		live[r.key] = true
+		if r.deleted() {
 			delete(live, r.key)
 		}
 	}

@@ -81,7 +81,8 @@ func Command(cfg Config) (*exec.Cmd, error) {
 	if err != nil {
 		return nil, err
 	}
-	volumes, run := filepath.Join(dir, "volumes"), filepath.Join(dir, "run")
+	volumes := filepath.Join(dir, "volumes")
+	run := filepath.Join(dir, "run")
 	if err := errors.Join(removeBallast(volumes), prepareRun(run, cfg.Keys), prepareVolumes(volumes, cfg.Log)); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("prepare store server %s: %w", cfg.Name, err)

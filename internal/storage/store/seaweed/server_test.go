@@ -80,7 +80,8 @@ func TestEveryPortRefusesStrangers(t *testing.T) {
 			t.Errorf("%s talks to a stranger", addr)
 		}
 		if resp, err := http.Get("http://" + addr + "/status"); err == nil {
-			if resp.Body.Close(); resp.StatusCode != http.StatusBadRequest {
+			resp.Body.Close()
+			if resp.StatusCode != http.StatusBadRequest {
 				t.Errorf("%s answers in the clear: %s", addr, resp.Status)
 			}
 		}

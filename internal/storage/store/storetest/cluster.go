@@ -141,7 +141,8 @@ func start(t testing.TB, name string, cmd *exec.Cmd) {
 	out, err := os.CreateTemp("", "torpor-store-log")
 	Must(t, err)
 	os.Remove(out.Name())
-	cmd.Stdout, cmd.Stderr = out, out
+	cmd.Stdout = out
+	cmd.Stderr = out
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	Must(t, cmd.Start())
 	t.Cleanup(func() {

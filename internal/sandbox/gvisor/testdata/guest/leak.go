@@ -92,7 +92,8 @@ var ways = map[string]func(size int){
 		fillBuffers(size, func() [2]int { return must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0)) })
 	},
 	"memfd": func(size int) {
-		fd, data := must(unix.MemfdCreate("leak", 0)), make([]byte, 1<<20)
+		fd := must(unix.MemfdCreate("leak", 0))
+		data := make([]byte, 1<<20)
 		for range size >> 20 {
 			must(unix.Write(fd, data))
 		}

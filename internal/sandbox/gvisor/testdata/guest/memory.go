@@ -45,7 +45,8 @@ func verify(pg int, data []byte) {
 // A fifth of the runs come from the seed, and the rest are the same each time.
 func pages(a args, visit func(pg int)) any {
 	count, run := a.int(0), a.int(1)
-	same, other := rand.New(rand.NewPCG(0, 0)), rand.New(rand.NewPCG(1, uint64(a.int(2))))
+	same := rand.New(rand.NewPCG(0, 0))
+	other := rand.New(rand.NewPCG(1, uint64(a.int(2))))
 	for i := range count / run {
 		from := same
 		if i%5 == 0 {

@@ -28,7 +28,9 @@ func init() {
 
 	// relay passes some bytes round a ring of threads. Each thread computes for about as long as gVisor polls.
 	ops["relay"] = func(a args) any {
-		threads, bytes, laps := a.int(0), a.int(1), a.int(2)
+		threads := a.int(0)
+		bytes := a.int(1)
+		laps := a.int(2)
 		pipes := make([][2]int, threads)
 		for i := range pipes {
 			check(unix.Pipe(pipes[i][:]))
