@@ -53,11 +53,44 @@ That fits the `malloc_trim` that clangd calls once a minute. Only the first has 
 In a `chroot`, no edit took over 200 ms. So this cost is ours: for each `madvise(MADV_DONTNEED)`, the sentry has the stub's thread call `munmap`.
 [crowd/madvise.py](crowd/madvise.py) took 7 µs a call natively and 300 in an actor, at a load of 120.
 
-The sentry could punch a hole in its memory file and leave the mapping, as it does for part of a huge page. We did not build that.
-The process's resident size would then never fall, and programs read that. It is the best lead that we have, since it would remove a third of the slow requests.
+Patches 0130 to 0132 have since removed most of that cost: see [below](#the-trim-after-the-quicker-handoff).
+
+**Test runs.** We ran vitest after each of five other tools, in two actors at once, at a load of about 150. It keeps two processors busy, so whatever else runs can slow it.
+After an edit it took 5.1 to 5.3 s, and after `echo` or `rg` it took 4.2 to 4.6 s in eight runs of nine. The workspace's servers used 260 to 500 ms of processor time meanwhile, against 50 to 150.
+So a test may pay for what the edit before it left undone, while its warm time is always taken after the compiler. That is only a lead:
+there were four such runs, and others took up to 15 s, in both actors at the same time, which we put down to the machine.
 
 **Workers.** They served for 16 to 31% of the time, and four of them seldom made a request wait. With one or two on a node they would set the tail:
 [docs/benchmarks.md](../docs/benchmarks.md#the-crowd-on-a-running-cluster) has the odds.
+
+## The trim after the quicker handoff
+
+The first trim is about 3,700 calls of `madvise`, which free 355 MiB. [Patches 0130 to 0132](awake.md) made each trip to the stub cheaper, and landed after the runs above.
+We also built [crowd/free-in-place.patch](crowd/free-in-place.patch), which saves the trip. For up to 512 KiB of private memory that no other process shares and that has no absent page,
+it punches a hole in the memory file and leaves the mapping. It asks the host for the resident size of such memory.
+
+    torpor actor exec ID -u root -- python3 -c "$(head -n -1 internal/lab/bench/workspace/guest.py; cat journal/crowd/trim.py)"
+
+Each figure is one run, in ms but for the first row. The builds ran within seconds of each other, on 12 cores of a machine whose load was 10 to 150, so compare only within a row.
+For the rows of `malloc_trim` alone, a preloaded library had clangd make the call at a signal.
+
+| what | before 0130 | with 0130 to 0132 | and freeing in place |
+|---|---|---|---|
+| `madvise.py`, µs a call (3 natively) | 152, 142, 147 | 38, 33, 34 | 24, 25, 23 |
+| the edit that trims, never slept | 652, 660 | 290, 268 | not run |
+| the same, on a busier machine | 844 | 353 | 237 |
+| the same, parked half a minute before | 1,053 | 501 | 448 |
+| `malloc_trim` alone, never slept | 665, 602, 1,635 | 298, 268, 561 | 246, 231, 397 |
+| `malloc_trim` alone, parked, woken and idle for 2 s | 440, 530, 699 | 165, 74, 120 | 131, 114, 131 |
+| a second `malloc_trim` at once, median | 7 | 7 | 20 |
+
+**Freeing in place lost.** It saves a seventh to a third in a guest that has never slept, and nothing clear in one that has, as every guest of the crowd has.
+The host must still interrupt the processor on which the stub polls, to flush its TLB, and that is about 40% of the punch. The caller must also wait while the pages are freed, which the sentry now does in the background.
+And it has costs: the peak resident size can be too high, reading `/proc/PID/stat` needs `mincore`, and a write after a fork fills the holes around it.
+Its six tests passed. We did not go on to check that each fails when its part of the patch is undone.
+
+We had guessed that the trip was nearly all of the cost, and it was, until 0130. We did not try to have the calling thread make the `munmap`, since the stub's handler comes to us compiled.
+To put off the `munmap` and batch it would lose what the guest writes to those pages meanwhile. We have not run the full crowd since these patches.
 
 ## The two faults in the policy
 
@@ -101,6 +134,9 @@ We did not find out why the third row's first call counted no fault. The last ro
 
 - The warm times are taken while many workspaces start at once. On the quiet machine, requests to a guest that was still on its worker added -23 to -69 ms at the median.
   So the reported times are about 45 ms too low, and the true p50 is near its target of 50.
+  We have since mended that. Two actors of each kind start alone, and are timed once they have run their tools as often as the others will have.
+  Each actor's warm time is the lesser of its own and their median, so no added time is shorter than it would have been.
+  To time all 108 alone would take half an hour, and this adds about three minutes. We tried it on a crowd of nine. Every figure above has the old warm times.
 - A median cannot stand for a tool whose own time varies by a second. A run with RAM for all would show that floor. We have not made one.
 
 ## Wrong guesses
