@@ -18,7 +18,7 @@ At that size a wake's p99 was about 425 ms, and no promise was broken. It predic
 |---|---|
 | all of `node` and `router` under `testing/synctest` | Nothing is written twice. But Go picks among ready goroutines and `select` cases at random, so a seed replays nothing. Not built |
 | rewrite the node and the router as state machines | There would be one copy of the code, but it is a rewrite of the part that has been tested hardest. Not built |
-| **move the decisions out, and write the loops twice** | Chosen. The decisions about an actor's next step, the order of its requests (`mailbox.Lane`) and its node (`placement.Search`) came out of the goroutines |
+| **move the decisions out, and write the loops twice** | Chosen. The decisions about an actor's next step, the order of its requests (`mailbox.RouterQueue`) and its node (`placement.Search`) came out of the goroutines |
 
 The price is that the two sets of loops can drift apart. In the simulator's first hour the daemon gained four facts that the simulator's
 loops had to be told of, and nothing but a reader notices a missing one. The loops are coroutines (`iter.Pull`) on one queue of events, so

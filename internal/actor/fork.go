@@ -8,14 +8,14 @@ import (
 // MaxForks is how many forks one call may make.
 const MaxForks = 100
 
-// Offspring is what is to be made of an actor's checkpoint: forks, or else a snapshot.
-type Offspring struct {
+// ForkTargets is what is to be made of an actor's checkpoint: forks, or else a snapshot.
+type ForkTargets struct {
 	Forks    []ID
 	Snapshot string // a template's name
 }
 
 // Empty reports whether there is nothing to make.
-func (o Offspring) Empty() bool { return len(o.Forks) == 0 && o.Snapshot == "" }
+func (o ForkTargets) Empty() bool { return len(o.Forks) == 0 && o.Snapshot == "" }
 
 // Origin is where a fork or a snapshot came from. It is zero for any other actor or template.
 type Origin struct {

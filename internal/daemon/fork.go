@@ -11,7 +11,7 @@ import (
 // forks implements router.Forks.
 type forks struct{ d *daemon }
 
-func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.Offspring) (ownership.Step, error) {
+func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets) (ownership.Step, error) {
 	return f.d.registry.PlanFork(ctx, rec, want, func(ctx context.Context, root actor.Root) ([]actor.PackID, error) {
 		if f.d.runtime == nil {
 			return checkpoint.Packs(ctx, f.d.store, f.d.packKey, root)
@@ -20,6 +20,6 @@ func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.Offspr
 	})
 }
 
-func (f forks) Unborn(ctx context.Context, source actor.UID, want actor.Offspring) (actor.Offspring, actor.Origin, error) {
-	return f.d.registry.Unborn(ctx, source, want)
+func (f forks) MissingForkTargets(ctx context.Context, source actor.UID, want actor.ForkTargets) (actor.ForkTargets, actor.Origin, error) {
+	return f.d.registry.MissingForkTargets(ctx, source, want)
 }

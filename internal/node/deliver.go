@@ -110,7 +110,7 @@ func (r *resident) deliver(l *letter, entry actor.Entry, conn net.Conn) bool {
 	}
 	r.guest.Ledger().Add(entry)
 	r.resumed = false
-	r.movable = l.Patience > 0
+	r.movable = l.WorkerWait > 0
 	if inc.dueAt.IsZero() {
 		inc.dueAt = began.Add(r.n.cfg.CheckpointEvery)
 	}

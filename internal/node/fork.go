@@ -71,7 +71,7 @@ func (r *resident) makeFork(f *fork) {
 	defer cancel()
 	ctx, cancel = context.WithDeadline(ctx, later(f.deadline, time.Now().Add(planGrace)))
 	defer cancel()
-	step, err := r.n.cfg.PlanFork(ctx, r.inc.rec, f.Offspring)
+	step, err := r.n.cfg.PlanFork(ctx, r.inc.rec, f.ForkTargets)
 	if err != nil {
 		if actor.CodeOf(err) == "" {
 			err = actor.Errorf(actor.NotDelivered, "the actor's checkpoint could not be read: %v", err)

@@ -295,8 +295,8 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 		r.guest.SetGate(inc.outbound)
 	}
 	r.show()
-	if ownership.Suspect(rec) && !rec.Exits.Unrestorable {
-		inc.dialAt = time.Now().Add(ownership.Watch)
+	if ownership.NeedsObservation(rec) && !rec.Exits.Unrestorable {
+		inc.dialAt = time.Now().Add(ownership.ObservationPeriod)
 		inc.obstacle = "the guest was being watched, because it keeps crashing: " + rec.Exits.Cause
 	}
 	for _, e := range undone {
@@ -395,7 +395,7 @@ func (r *resident) fail(cause error) {
 			end = timeline.Crashed
 		}
 		step = timeline.Abandoned(inc.rec, step, end, fmt.Sprint(cause), time.Now())
-		step.LastWords = inc.lastWords()
+		step.CrashOutput = inc.lastWords()
 		// An error means that another has done it, or will once this node's lease is gone.
 		if _, _, err := n.cfg.Registry.Apply(n.ctx, step); err == nil && inc.rec.Unsaved {
 			n.cfg.Metrics.Rollbacks.Inc()

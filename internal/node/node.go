@@ -164,7 +164,7 @@ type Config struct {
 	Link     Link // nil if it is never slow
 
 	// PlanFork returns the step that makes offspring of a record's head.
-	PlanFork func(context.Context, actor.Record, actor.Offspring) (ownership.Step, error)
+	PlanFork func(context.Context, actor.Record, actor.ForkTargets) (ownership.Step, error)
 
 	Workers         int
 	Memory          int64 // bytes of RAM for all guests, running or frozen

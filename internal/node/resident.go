@@ -130,7 +130,7 @@ func (r *resident) look() view {
 	}
 	v.CheckpointEvery = n.cfg.CheckpointEvery
 	if a := r.arrival; a.far && !a.cold {
-		v.Fetched, v.Refetch = a.fetchedAt, n.table.Patience()
+		v.Fetched, v.Refetch = a.fetchedAt, n.table.RefetchDelay()
 	}
 	v.Refetch = max(v.Refetch, r.patience)
 	v.ComputingUntil = r.computing.Until()
@@ -148,7 +148,7 @@ func (r *resident) look() view {
 	if slot := r.box.Head(); slot != nil {
 		l := slot.Value
 		v.head, v.Head = l, &lifecycle.Letter{Pause: l.Kind == peer.Pause || l.Kind == peer.Fork, Held: l.Record.Held(), Fence: l.Fence(),
-			Patience: l.Patience, Arrived: slot.Arrived, Queued: l.queued, Deadline: l.deadline}
+			WorkerWait: l.WorkerWait, Arrived: slot.Arrived, Queued: l.queued, Deadline: l.deadline}
 	}
 	if inc := r.inc; inc != nil {
 		v.activity = inc.activity
@@ -250,7 +250,7 @@ func (r *resident) tell(s schedule.State) bool {
 		r.waitingFor = "the actor was being forked"
 	} else if r.running() {
 		r.waitingFor = cmp.Or(r.inc.obstacle, "the actor was busy with earlier requests")
-	} else if s.Cold && n.table.Patience() > 0 {
+	} else if s.Cold && n.table.RefetchDelay() > 0 {
 		r.waitingFor = "the store was busy, and the actor's memory and files had not yet come"
 	} else if s.Wants && n.table.Order(r.uid) != schedule.Run {
 		r.waitingFor = noWorker

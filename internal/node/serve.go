@@ -15,7 +15,7 @@ import (
 // letter is an attempt in a mailbox. Whoever takes it out sends on next, once.
 type letter struct {
 	*peer.Attempt
-	slot     *mailbox.Letter[*letter]
+	slot     *mailbox.QueuedRequest[*letter]
 	ctx      context.Context // ends when its client or router goes
 	emit     func(peer.Event) error
 	queued   time.Time
@@ -36,7 +36,7 @@ func (l *letter) trace() *tracing.Span {
 
 func (l *letter) finish(err error) { l.next <- func() error { return err } }
 
-func turnBack(slots []*mailbox.Letter[*letter], reason peer.Reason, detail string) {
+func turnBack(slots []*mailbox.QueuedRequest[*letter], reason peer.Reason, detail string) {
 	for _, s := range slots {
 		s.Value.finish(&peer.TurnedBack{Reason: reason, Detail: detail})
 	}
@@ -75,7 +75,7 @@ func (n *Node) serve(ctx context.Context, a *peer.Attempt, span *tracing.Span, e
 	if a.Kind == peer.Limit {
 		return n.serveLimits(l)
 	}
-	l.slot = &mailbox.Letter[*letter]{Router: a.Router, Counter: a.Counter, After: a.After,
+	l.slot = &mailbox.QueuedRequest[*letter]{Router: a.Router, Counter: a.Counter, After: a.After,
 		Arrived: now.Add(-a.Age), Bytes: len(a.Body), Value: l}
 	if n.swamped(l) {
 		return &peer.TurnedBack{Reason: peer.Swamped, Detail: "more actors wait for the store than it can serve in time"}

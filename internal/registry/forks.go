@@ -11,13 +11,13 @@ import (
 
 // PlanFork returns the step that makes the forks and the snapshot that are wanted from rec's head.
 // packs lists the packs that a checkpoint names. The error is actor.ErrFenced if the actor has been deleted.
-func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Offspring,
+func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets,
 	packs func(context.Context, actor.Root) ([]actor.PackID, error)) (ownership.Step, error) {
 	t, err := r.TemplateOf(ctx, rec)
 	if actor.CodeOf(err) == actor.NotFound {
 		return ownership.Step{}, actor.ErrFenced
 	}
-	b := ownership.Birth{Offspring: want, Spec: rec.Spec(t), Root: rec.Head.Root, Build: rec.Head.Build}
+	b := ownership.ForkPlan{ForkTargets: want, Spec: rec.Spec(t), Root: rec.Head.Root, Build: rec.Head.Build}
 	if b.Root.IsZero() && want.Snapshot != "" {
 		// The actor has never been saved, so its snapshot is that of its template.
 		b.Root = t.Root
@@ -34,8 +34,8 @@ func (r *Registry) PlanFork(ctx context.Context, rec actor.Record, want actor.Of
 }
 
 // forkTxn makes all of a step's forks and its snapshot, or none of them if a name is taken. The step that
-// holds this transaction happens either way, which makes its late copies fail. Unborn tells the outcome.
-func forkTxn(source actor.Record, b ownership.Birth) (*pb.TxnRequest, error) {
+// holds this transaction happens either way, which makes its late copies fail. MissingForkTargets tells the outcome.
+func forkTxn(source actor.Record, b ownership.ForkPlan) (*pb.TxnRequest, error) {
 	origin := actor.Origin{Source: source.UID, Checkpoint: source.Head.Epoch, Rollbacks: source.Rollbacks, Pin: b.Root.Pack}
 	txn := new(pb.TxnRequest)
 	var ops []*pb.RequestOp
@@ -91,11 +91,11 @@ func putTemplate(t actor.Template) []*pb.RequestOp {
 	return append(ops, holdPin(t.Origin, t.UID)...)
 }
 
-// Unborn returns, as rest, the forks and the snapshot in want that do not exist. from has the oldest checkpoint and the
+// MissingForkTargets returns, as rest, the forks and the snapshot in want that do not exist. from has the oldest checkpoint and the
 // highest count of rollbacks among those that do. The error is Conflict if a name belongs to something that did not come from source.
 // It says that all of them exist only once the store's catalog has them, because a fork is a checkpoint too.
-func (r *Registry) Unborn(ctx context.Context, source actor.UID,
-	want actor.Offspring) (rest actor.Offspring, from actor.Origin, err error) {
+func (r *Registry) MissingForkTargets(ctx context.Context, source actor.UID,
+	want actor.ForkTargets) (rest actor.ForkTargets, from actor.Origin, err error) {
 	var gets []*pb.RequestOp
 	for _, id := range want.Forks {
 		gets = append(gets, get(recordKey(id)))

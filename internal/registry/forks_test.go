@@ -18,7 +18,7 @@ func packs(owner actor.UID, count int) (ids []actor.PackID) {
 }
 
 // bear gives a held actor a head that names some packs, and makes offspring of it.
-func bear(ctx context.Context, r *Registry, rec actor.Record, want actor.Offspring, named []actor.PackID) (actor.Record, error) {
+func bear(ctx context.Context, r *Registry, rec actor.Record, want actor.ForkTargets, named []actor.PackID) (actor.Record, error) {
 	head := actor.Head{Epoch: rec.Epoch, Root: actor.Root{Pack: named[len(named)-1], Length: 1}}
 	rec = first(r.Apply(ctx, ownership.Commit(rec, ownership.Checkpoint{Head: head, Seq: rec.Seq})))
 	step, err := r.PlanFork(ctx, rec, want, func(context.Context, actor.Root) ([]actor.PackID, error) { return named, nil })
@@ -39,13 +39,13 @@ func pinKeys(t *testing.T, r *Registry) (n int) {
 func forkAndUndo(t *testing.T, r *Registry, rec actor.Record, replay func()) actor.Record {
 	ctx, named := t.Context(), packs(rec.UID, 3)
 	first(r.Create(ctx, "taken", "new"))
-	for _, want := range []actor.Offspring{{Forks: []actor.ID{"free", "taken"}}, {Forks: []actor.ID{"fork"}}, {Snapshot: "snapshot"}} {
+	for _, want := range []actor.ForkTargets{{Forks: []actor.ID{"free", "taken"}}, {Forks: []actor.ID{"fork"}}, {Snapshot: "snapshot"}} {
 		rec = must(bear(ctx, r, rec, want, named))
 	}
 	must(r.Delete(ctx, "taken"))
 	replay()
-	rest := first(r.Unborn(ctx, rec.UID, actor.Offspring{Forks: []actor.ID{"fork", "free", "taken"}, Snapshot: "snapshot"}))
-	equal(t, "what was not made", rest, actor.Offspring{Forks: []actor.ID{"free", "taken"}})
+	rest := first(r.MissingForkTargets(ctx, rec.UID, actor.ForkTargets{Forks: []actor.ID{"fork", "free", "taken"}, Snapshot: "snapshot"}))
+	equal(t, "what was not made", rest, actor.ForkTargets{Forks: []actor.ID{"free", "taken"}})
 
 	must(r.Delete(ctx, "fork"))
 	check(r.Unpin(ctx, named[2]))
@@ -54,7 +54,7 @@ func forkAndUndo(t *testing.T, r *Registry, rec actor.Record, replay func()) act
 	check(r.Unpin(ctx, named[2]))
 	equal(t, "the keys of pins", pinKeys(t, r), 0)
 
-	rec = must(bear(ctx, r, rec, actor.Offspring{Forks: []actor.ID{"fork"}}, named)) // the same checkpoint is pinned again
+	rec = must(bear(ctx, r, rec, actor.ForkTargets{Forks: []actor.ID{"fork"}}, named)) // the same checkpoint is pinned again
 	replay()
 	must(r.Delete(ctx, "fork"))
 	check(r.Unpin(ctx, named[2]))
@@ -72,14 +72,14 @@ func TestTheLargestPinCanBeMadeRestoredAndRemoved(t *testing.T) {
 		named = append(named, actor.PackID{Owner: actor.UID{byte(owner), byte(owner >> 8), 1}, Fence: actor.Fence(1<<51 + i), N: 1000})
 	}
 	named = append(named, packs(rec.UID, 1)...)
-	var want actor.Offspring
+	var want actor.ForkTargets
 	for i := range actor.MaxForks {
 		want.Forks = append(want.Forks, actor.ID(fmt.Sprintf("%063d", i)))
 	}
 	rec, err := bear(ctx, r, rec, want, slices.Concat(packs(actor.UID{9}, 1), named))
 	equal(t, "the error for one pack more", actor.CodeOf(err), actor.TooLarge)
 	rec = must(bear(ctx, r, rec, want, named))
-	equal(t, "what was not made", first(r.Unborn(ctx, rec.UID, want)), actor.Offspring{})
+	equal(t, "what was not made", first(r.MissingForkTargets(ctx, rec.UID, want)), actor.ForkTargets{})
 
 	r = rebuilt(ctx, t, r)
 	equal(t, "the keys of pins", pinKeys(t, r), 1+maxPinnedOwners+actor.MaxForks)
@@ -96,7 +96,7 @@ func TestAPackIsFreeOnlyWhenNoneOfManyPinsKeepsIt(t *testing.T) {
 	rec := activate(t, r, "a", ann)
 	all := packs(rec.UID, 3*firstLoans+1)
 	for i := range 3 * firstLoans {
-		rec = must(bear(ctx, r, rec, actor.Offspring{Forks: []actor.ID{actor.ID(fmt.Sprint("f", i))}}, all[i:i+1]))
+		rec = must(bear(ctx, r, rec, actor.ForkTargets{Forks: []actor.ID{actor.ID(fmt.Sprint("f", i))}}, all[i:i+1]))
 	}
 	equal(t, "the free packs", must(r.Unpinned(ctx, rec.UID, all)), all[3*firstLoans:])
 }

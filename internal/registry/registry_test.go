@@ -414,7 +414,7 @@ func TestCrashOutputsShareAFixedNumberOfSlots(t *testing.T) {
 	latest := map[span]actor.ID{}
 	for _, id := range ids {
 		s := ownership.Abandon(activate(t, r, id, ann))
-		s.LastWords = []byte(id)
+		s.CrashOutput = []byte(id)
 		recs = append(recs, first(r.Apply(ctx, s)))
 		latest[crashOutputSlot(s.Record)] = id
 	}

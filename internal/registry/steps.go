@@ -30,8 +30,8 @@ func (r *Registry) Apply(ctx context.Context, s ownership.Step) (actor.Record, [
 	value := encodeRecord(rec, stampOf(s))
 	txn := stepTxn(s, value)
 	send := func() (*pb.TxnResponse, error) { return r.write(ctx, deletionKey(rec.ID), txn) }
-	if s.Birth != nil {
-		fork, err := forkTxn(rec, *s.Birth)
+	if s.ForkPlan != nil {
+		fork, err := forkTxn(rec, *s.ForkPlan)
 		if err != nil {
 			return actor.Record{}, nil, err
 		}
@@ -78,8 +78,8 @@ func stampOf(s ownership.Step) stamp {
 	if s.Garbage != nil {
 		e.Bytes(encodeGarbage(*s.Garbage))
 	}
-	if s.Birth != nil {
-		e.Bytes(encodeJSON(s.Birth.Offspring))
+	if s.ForkPlan != nil {
+		e.Bytes(encodeJSON(s.ForkPlan.ForkTargets))
 	}
 	sum := sha256.Sum256(e.Writer)
 	return stamp(sum[:])
@@ -113,10 +113,10 @@ func stepTxn(s ownership.Step, value []byte) *pb.TxnRequest {
 	if s.LostPage != nil {
 		txn.Success = append(txn.Success, put(lostKey(uid, s.Record.LostPages-1), encodeLost(s.LostPage)))
 	}
-	if s.LastWords != nil {
+	if s.CrashOutput != nil {
 		slot := crashOutputSlot(s.Record)
 		ours := crashOutputKey(s.Record)
-		txn.Success = append(txn.Success, delSpan(span{slot.from, ours}), put(ours, s.LastWords), delSpan(slot.beyond(ours)))
+		txn.Success = append(txn.Success, delSpan(span{slot.from, ours}), put(ours, s.CrashOutput), delSpan(slot.beyond(ours)))
 	}
 	if s.WantEntries {
 		txn.Success = append(txn.Success, getSpan(entriesOf(uid)))

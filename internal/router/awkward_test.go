@@ -180,7 +180,7 @@ func TestAnActorThatCrashesAtEachWakeTakesNoWorker(t *testing.T) {
 	req := call(a, "1", "/")
 	req.Wait = time.Second
 	g.wantError(g.do(0, req), actor.NotDelivered)
-	if now := g.record(a); now.Fence != rec.Fence && ownership.Rest(rec, time.Now()) > 0 {
+	if now := g.record(a); now.Fence != rec.Fence && ownership.CrashBackoff(rec, time.Now()) > 0 {
 		t.Errorf("it was woken: %+v", now)
 	}
 	g.want(g.do(0, call(b, "1", "/")), "1")

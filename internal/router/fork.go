@@ -13,8 +13,8 @@ import (
 
 // Forks is what a router needs for Fork. See the methods of *registry.Registry.
 type Forks interface {
-	PlanFork(context.Context, actor.Record, actor.Offspring) (ownership.Step, error)
-	Unborn(ctx context.Context, source actor.UID, want actor.Offspring) (rest actor.Offspring, from actor.Origin, err error)
+	PlanFork(context.Context, actor.Record, actor.ForkTargets) (ownership.Step, error)
+	MissingForkTargets(ctx context.Context, source actor.UID, want actor.ForkTargets) (rest actor.ForkTargets, from actor.Origin, err error)
 }
 
 // Forked is the outcome of a fork or a snapshot.
@@ -24,12 +24,12 @@ type Forked struct {
 	Rollbacks  uint64      // the source's count at the time
 }
 
-// Fork makes req.Offspring of an actor, when its turn comes. Those that an earlier call has made are left as they are.
+// Fork makes req.ForkTargets of an actor, when its turn comes. Those that an earlier call has made are left as they are.
 // The error is as for Do.
 //
 // Preconditions: the names are valid and distinct, and are at most actor.MaxForks.
 func (r *Router) Fork(ctx context.Context, req *Request) (Forked, error) {
-	want := req.Offspring
+	want := req.ForkTargets
 	req.Kind = peer.Fork
 	t := r.newTrip(req, func(peer.Event) error { return nil })
 	err := t.do(ctx)
@@ -43,7 +43,7 @@ func (r *Router) Fork(ctx context.Context, req *Request) (Forked, error) {
 	}
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	rest, from, unknown := r.cfg.Forks.Unborn(asking, t.uid, want)
+	rest, from, unknown := r.cfg.Forks.MissingForkTargets(asking, t.uid, want)
 	switch {
 	case unknown == nil && rest.Empty():
 		return Forked{Created: t.unborn, Checkpoint: from.Checkpoint, Rollbacks: from.Rollbacks}, nil
@@ -59,14 +59,14 @@ func (r *Router) Fork(ctx context.Context, req *Request) (Forked, error) {
 // prepareFork leaves out what exists already, and makes the rest if no node holds the actor.
 // Unless that ends the trip, an error means that it should be planned again.
 func (t *trip) prepareFork(ctx context.Context, rec actor.Record) (ended bool, err error) {
-	rest, _, err := t.r.cfg.Forks.Unborn(ctx, rec.UID, t.Offspring)
+	rest, _, err := t.r.cfg.Forks.MissingForkTargets(ctx, rec.UID, t.ForkTargets)
 	if err == nil && rest.Empty() {
 		return true, nil
 	}
 	if err != nil {
 		t.obstacle = cmp.Or(t.obstacle, "the registry could not be reached")
 	} else {
-		t.Offspring = rest
+		t.ForkTargets = rest
 		t.unborn = true
 		if rec.Held() {
 			return false, nil
@@ -86,7 +86,7 @@ func (t *trip) forkAsleep(ctx context.Context, rec actor.Record) error {
 	if err := t.CheckRollbacks(rec.Rollbacks); err != nil {
 		return err
 	}
-	step, err := t.r.cfg.Forks.PlanFork(ctx, rec, t.Offspring)
+	step, err := t.r.cfg.Forks.PlanFork(ctx, rec, t.ForkTargets)
 	if err != nil {
 		t.obstacle = "the actor's checkpoint could not be read: " + err.Error()
 		return err

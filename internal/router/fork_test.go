@@ -20,14 +20,14 @@ import (
 // forks implements Forks for stand-in guests, whose checkpoints are one pack each.
 type forks struct{ *registry.Registry }
 
-func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.Offspring) (ownership.Step, error) {
+func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets) (ownership.Step, error) {
 	return f.Registry.PlanFork(ctx, rec, want, func(_ context.Context, root actor.Root) ([]actor.PackID, error) {
 		return []actor.PackID{root.Pack}, nil
 	})
 }
 
 func (g *rig) fork(router int, source, id actor.ID, tweaks ...func(*Request)) (Forked, error) {
-	req := &Request{ID: source, Arrived: time.Now(), Wait: time.Minute, Request: peer.Request{Offspring: actor.Offspring{Forks: []actor.ID{id}}}}
+	req := &Request{ID: source, Arrived: time.Now(), Wait: time.Minute, Request: peer.Request{ForkTargets: actor.ForkTargets{Forks: []actor.ID{id}}}}
 	for _, tweak := range tweaks {
 		tweak(req)
 	}

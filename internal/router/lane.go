@@ -10,7 +10,7 @@ import (
 
 // lane is this router's requests for one actor. Router.mu guards every field.
 type lane struct {
-	mailbox.Lane[route]
+	mailbox.RouterQueue[route]
 	users  int // those that wait in it, and those whose answers are on their way
 	expiry *time.Timer
 	// obstacle is why a node last turned one of them back as busy. It is empty once one has been delivered.
@@ -38,7 +38,7 @@ func (r *Router) enter(t *trip) error {
 	t.lane = l
 	t.place = &mailbox.Place[route]{Counter: r.counter, Nudge: t.nudge}
 	if l.Enter(t.place) != nil {
-		return actor.Errorf(actor.Overloaded, "%d requests are waiting for this actor: send fewer at once", mailbox.MaxLetters)
+		return actor.Errorf(actor.Overloaded, "%d requests are waiting for this actor: send fewer at once", mailbox.MaxRequests)
 	}
 	if l.expiry != nil {
 		l.expiry.Stop()
@@ -57,7 +57,7 @@ func (r *Router) exit(t *trip) {
 	if l.users > 0 {
 		return
 	}
-	l.expiry = time.AfterFunc(mailbox.LaneLinger, func() {
+	l.expiry = time.AfterFunc(mailbox.RouterQueueLinger, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if l.users == 0 && r.lanes[t.ID] == l {

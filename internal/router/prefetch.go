@@ -26,7 +26,7 @@ func (r *Router) Prefetch(ctx context.Context, id actor.ID) error {
 		return nil
 	}
 	nodes := r.members.trusted()
-	if rec.Head.Build == "" || ownership.Rest(rec, time.Now()) > 0 || len(nodes) == 0 {
+	if rec.Head.Build == "" || ownership.CrashBackoff(rec, time.Now()) > 0 || len(nodes) == 0 {
 		return nil
 	}
 	machines := r.cfg.Machines(rec.Home())

@@ -43,16 +43,16 @@ type Request struct {
 	peer.Request
 	Upstream io.Reader
 
-	Arrived time.Time
-	Wait    time.Duration
-	Door    Door // may be nil
+	Arrived      time.Time
+	Wait         time.Duration
+	ArrivalOrder ArrivalOrder // may be nil
 
 	Node string     // where a resume wakes the actor; empty for anywhere
 	Drop *peer.Drop // what a pause has every node forget
 }
 
-// Door keeps a request from being numbered before those that arrived earlier. *door.Conn is one.
-type Door interface {
+// ArrivalOrder keeps a request from being numbered before those that arrived earlier. *door.Conn is one.
+type ArrivalOrder interface {
 	Await(context.Context) error
 	Pass()
 }
@@ -125,11 +125,11 @@ func (t *trip) travel(ctx context.Context) error {
 
 // enter numbers the request. One whose time runs out at the door is never sent, so it overtakes nothing.
 func (t *trip) enter(ctx context.Context) error {
-	if t.Door != nil {
+	if t.ArrivalOrder != nil {
 		waiting, cancel := context.WithDeadline(ctx, t.deadline)
 		defer cancel()
-		defer t.Door.Pass()
-		if t.Door.Await(waiting) != nil {
+		defer t.ArrivalOrder.Pass()
+		if t.ArrivalOrder.Await(waiting) != nil {
 			t.obstacle = "the router was too busy"
 			return cmp.Or(ctx.Err(), t.refusal())
 		}
@@ -281,7 +281,7 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 		rec = r.remember(t.lane, rec)
 	}
 
-	if rest := ownership.Rest(rec, time.Now()); rest > 0 && (t.Kind == peer.Call || t.Kind == peer.Resume) {
+	if rest := ownership.CrashBackoff(rec, time.Now()); rest > 0 && (t.Kind == peer.Call || t.Kind == peer.Resume) {
 		if rec.Exits.Unrestorable {
 			return 0, nil, actor.NeedsReboot(t.ID, fmt.Sprintf("checkpoint %d does not wake: %s", rec.Head.Epoch, rec.Exits.Cause))
 		}
@@ -318,7 +318,7 @@ func (t *trip) plan(ctx context.Context, mayFollow bool) (peer.Kind, *route, err
 		r.pay(t, len(nodes))
 		c := t.search.Next(rec, t.mayHaveBuild(nodes), r.cfg.Machines(rec.Home()))
 		holder = c.Node.Holder
-		rt.patience = c.Patience
+		rt.patience = c.WorkerWait
 		rt.ifWarm = c.IfWarm
 	}
 	rt.to = r.members.live(holder)
@@ -401,7 +401,7 @@ func (t *trip) lengthOf(e peer.Event) int64 {
 func (t *trip) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
 	r := t.r
 	a := &peer.Attempt{Kind: kind, Record: rt.rec, Router: r.cfg.Self.Boot, Counter: t.place.Counter, After: rt.after,
-		Age: time.Since(t.Arrived), Wait: time.Until(t.deadline), Patience: rt.patience, IfWarm: rt.ifWarm, Request: t.Request.Request}
+		Age: time.Since(t.Arrived), Wait: time.Until(t.deadline), WorkerWait: rt.patience, IfWarm: rt.ifWarm, Request: t.Request.Request}
 	t.attempts++
 	if t.attempts <= maxTraced {
 		a.Trace = t.span.Parent()

@@ -124,7 +124,7 @@ func release(r actor.Record) ownership.Step {
 	return ownership.CommitAndRelease(r, ownership.Checkpoint{Head: r.Head})
 }
 
-func (c *clan) bear(source actor.ID, want actor.Offspring) {
+func (c *clan) bear(source actor.ID, want actor.ForkTargets) {
 	rec := first(c.reg.Get(c.ctx, source))
 	rec = first(c.reg.Apply(c.ctx, must(c.reg.PlanFork(c.ctx, rec, want, c.engine.Packs))))
 	if in := c.awake[source]; in != nil {
@@ -139,7 +139,7 @@ func (c *clan) bear(source actor.ID, want actor.Offspring) {
 }
 
 func (c *clan) fork(source actor.ID, count int) (last actor.ID) {
-	var want actor.Offspring
+	var want actor.ForkTargets
 	for range count {
 		last = actor.ID(c.newName())
 		want.Forks = append(want.Forks, last)
@@ -186,7 +186,7 @@ func (c *clan) step() {
 	case dice < 65 && len(c.actors) < 8:
 		c.fork(id, 1+c.random.IntN(2))
 	case dice < 70:
-		c.bear(id, actor.Offspring{Snapshot: c.newName()})
+		c.bear(id, actor.ForkTargets{Snapshot: c.newName()})
 	case dice < 75:
 		c.create(pick(c.random, c.templates))
 	case dice < 83:
@@ -406,7 +406,7 @@ func TestATemplateAndItsSnapshotsOutliveEachOther(t *testing.T) {
 		if pages > 0 {
 			c.write(id, pages)()
 		}
-		c.bear(id, actor.Offspring{Snapshot: name})
+		c.bear(id, actor.ForkTargets{Snapshot: name})
 		c.delete(id)
 	}
 	snapshot("brief", 5)
@@ -440,10 +440,10 @@ func TestTheLastManifestOutlivesTheNoteThatNeedsIt(t *testing.T) {
 	pinned := first(w.reg.Get(w.ctx, source)).Head.Root.Pack
 	// The grandchild's pin is made by hand, so that it has the source's manifest and none of its other packs.
 	rec := first(w.reg.Get(w.ctx, child))
-	step := ownership.Fork(rec, ownership.Birth{
-		Offspring: actor.Offspring{Forks: []actor.ID{"last"}},
-		Root:      rec.Head.Root,
-		Packs:     []actor.PackID{pinned, rec.Head.Root.Pack},
+	step := ownership.Fork(rec, ownership.ForkPlan{
+		ForkTargets: actor.ForkTargets{Forks: []actor.ID{"last"}},
+		Root:        rec.Head.Root,
+		Packs:       []actor.PackID{pinned, rec.Head.Root.Pack},
 	})
 	first(w.reg.Apply(w.ctx, step))
 	c.delete(child)

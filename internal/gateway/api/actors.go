@@ -81,9 +81,9 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 		if rec.Held() && !frozen[rec.UID] {
 			out[i].State = "running"
 		}
-		if ownership.Looping(rec) {
+		if ownership.CrashLooping(rec) {
 			now := time.Now().UTC()
-			out[i].CrashLoop = &crashLoopJSON{Crashes: rec.Exits.Count, Cause: rec.Exits.Cause, NextWake: now.Add(ownership.Rest(rec, now))}
+			out[i].CrashLoop = &crashLoopJSON{Crashes: rec.Exits.Count, Cause: rec.Exits.Cause, NextWake: now.Add(ownership.CrashBackoff(rec, now))}
 		}
 	}
 	return out

@@ -164,7 +164,7 @@ func (s *server) route(w http.ResponseWriter, r *http.Request, req *router.Reque
 	if req.Header.Get("Upgrade") != "" {
 		req.Upstream = a
 	}
-	req.Door = listener.ConnOf(r)
+	req.ArrivalOrder = listener.ConnOf(r)
 	err := s.Router.Do(ctx, req, func(e peer.Event) error {
 		if e.Stage == peer.Begun {
 			s.Metrics.RequestSeconds.WithLabelValues(req.Kind.String()).Observe(time.Since(req.Arrived).Seconds())

@@ -40,7 +40,7 @@ func (s *server) fork(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	ids := slices.Compact(slices.Sorted(slices.Values(body.IDs)))
-	return s.createForks(w, r, actor.Offspring{Forks: ids}, map[string]any{"ids": ids})
+	return s.createForks(w, r, actor.ForkTargets{Forks: ids}, map[string]any{"ids": ids})
 }
 
 // snapshot makes a template whose actors begin as copies of this one.
@@ -58,18 +58,18 @@ func (s *server) snapshot(w http.ResponseWriter, r *http.Request) error {
 	if err := base.CheckSnapshotName(grantOf(r), body.Name); err != nil {
 		return err
 	}
-	return s.createForks(w, r, actor.Offspring{Snapshot: body.Name}, map[string]any{"name": body.Name})
+	return s.createForks(w, r, actor.ForkTargets{Snapshot: body.Name}, map[string]any{"name": body.Name})
 }
 
 // createForks has the actor's node make the forks or the snapshot. It replies with answer, and adds the checkpoint to
 // it.
-func (s *server) createForks(w http.ResponseWriter, r *http.Request, want actor.Offspring, answer map[string]any) error {
+func (s *server) createForks(w http.ResponseWriter, r *http.Request, want actor.ForkTargets, answer map[string]any) error {
 	req, err := parse(r, peer.Fork, r.PathValue("id"))
 	if err != nil {
 		return err
 	}
-	req.Offspring = want
-	req.Door = listener.ConnOf(r)
+	req.ForkTargets = want
+	req.ArrivalOrder = listener.ConnOf(r)
 	forked, err := s.Router.Fork(r.Context(), req)
 	s.Metrics.Requests.WithLabelValues(outcome(err, false)).Inc()
 	if err != nil {

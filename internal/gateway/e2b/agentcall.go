@@ -37,7 +37,7 @@ type agentCall struct {
 	*Server
 	ws registry.Workspace
 	// conn is handed to the call's first request, which takes the call's place in the order. Then it is nil.
-	conn router.Door
+	conn router.ArrivalOrder
 }
 
 // serveAgent serves a call into an E2B sandbox, and reports any error in the form that the call's protocol has.
@@ -154,7 +154,7 @@ func (c *agentCall) send(ctx context.Context, req peer.Request, emit func(peer.E
 	req.Port = protocol.Port
 	routed := requestFor(ctx, c.ws, req)
 	begun := false
-	routed.Door = c.conn
+	routed.ArrivalOrder = c.conn
 	c.conn = nil
 	var emitErr error
 	err := c.Router.Do(ctx, routed, func(e peer.Event) error {

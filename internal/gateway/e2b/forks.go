@@ -28,9 +28,9 @@ func forbiddenSnapshot(g token.Grant, name string) error {
 }
 
 // createForks makes forks or a snapshot, and reports whether this call made them. They are safe to ask for twice.
-func (s *Server) createForks(ctx context.Context, ws registry.Workspace, want actor.Offspring) (created bool, err error) {
+func (s *Server) createForks(ctx context.Context, ws registry.Workspace, want actor.ForkTargets) (created bool, err error) {
 	for try := range maxAttempts {
-		forked, failed := s.Router.Fork(ctx, requestFor(ctx, ws, peer.Request{Offspring: want}))
+		forked, failed := s.Router.Fork(ctx, requestFor(ctx, ws, peer.Request{ForkTargets: want}))
 		created = forked.Created || try > 0 // An earlier try may have made them.
 		err = failed
 		s.Count(err, false)
@@ -70,7 +70,7 @@ func (s *Server) fork(w http.ResponseWriter, r *http.Request, g token.Grant) err
 	}
 	// The work goes on if the client leaves. Otherwise it could leave forks that have no timeout.
 	ctx := context.WithoutCancel(r.Context())
-	_, forkErr := s.createForks(ctx, source, actor.Offspring{Forks: ids})
+	_, forkErr := s.createForks(ctx, source, actor.ForkTargets{Forks: ids})
 	now, clockErr := s.now(ctx)
 	results := make([]map[string]any, len(ids))
 	var each errgroup.Group
@@ -125,7 +125,7 @@ func (s *Server) snapshot(w http.ResponseWriter, r *http.Request, g token.Grant)
 	if err = cmp.Or(err, base.CheckSnapshotName(g, name)); err != nil {
 		return err
 	}
-	created, err := s.createForks(r.Context(), ws, actor.Offspring{Snapshot: name})
+	created, err := s.createForks(r.Context(), ws, actor.ForkTargets{Snapshot: name})
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func (r *resident) deliver(l *letter) {
 		if inc.DueAt.IsZero() {
 			inc.DueAt = now.Add(n.cfg.CheckpointEvery)
 		}
-		r.movable = l.Letter.Patience > 0
+		r.movable = l.Letter.WorkerWait > 0
 		spent := g.note(entry)
 		r.exchange(l, func(x *exchange) { x.call(spent, answer) })
 	}

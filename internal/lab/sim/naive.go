@@ -24,7 +24,7 @@ func (t *trip) chooseNaively(rec actor.Record, nodes []actor.Node) placement.Cho
 		i = t.router.rand.IntN(len(nodes))
 	}
 	// It waits longer at each, or an overloaded run would be all questions.
-	return placement.Choice{Node: nodes[i], Patience: 50 * time.Millisecond << min(t.tries-1, 7)}
+	return placement.Choice{Node: nodes[i], WorkerWait: 50 * time.Millisecond << min(t.tries-1, 7)}
 }
 
 // savesOnWorker reports whether a frozen actor keeps its worker, because it is not yet saved.

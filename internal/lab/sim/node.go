@@ -93,10 +93,10 @@ type letter struct {
 	*attempt
 	lifecycle.Letter
 	r    *resident
-	slot mailbox.Letter[*letter]
+	slot mailbox.QueuedRequest[*letter]
 }
 
-func turnBack(slots []*mailbox.Letter[*letter], reason peer.Reason) {
+func turnBack(slots []*mailbox.QueuedRequest[*letter], reason peer.Reason) {
 	for _, s := range slots {
 		s.Value.turnBack(reason)
 	}
@@ -108,8 +108,8 @@ func (a *attempt) turnBack(reason peer.Reason) { a.tell(0, nil, &peer.TurnedBack
 func (n *node) serve(a *attempt) {
 	s, now := a.trip.subject, n.time()
 	l := &letter{attempt: a, r: n.residents[s.uid], Letter: lifecycle.Letter{Pause: a.trip.op.Kind == checker.Pause,
-		Held: a.Record.Held(), Fence: a.Fence(), Patience: a.Patience, Arrived: now.Add(-a.Age), Queued: now, Deadline: now.Add(a.Wait)}}
-	l.slot = mailbox.Letter[*letter]{Router: a.Router, Counter: a.Counter, After: a.After, Arrived: l.Arrived, Value: l}
+		Held: a.Record.Held(), Fence: a.Fence(), WorkerWait: a.WorkerWait, Arrived: now.Add(-a.Age), Queued: now, Deadline: now.Add(a.Wait)}}
+	l.slot = mailbox.QueuedRequest[*letter]{Router: a.Router, Counter: a.Counter, After: a.After, Arrived: l.Arrived, Value: l}
 	if l.r == nil {
 		switch {
 		case !l.Held && n.table.Swamped(l.Arrived, l.Deadline, now) && n.arrivalOf(s, a.Record.Head.Root).cold:

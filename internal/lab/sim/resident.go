@@ -81,7 +81,7 @@ func (r *resident) look(f *lifecycle.Facts) {
 		Workers: n.self.Workers, Movable: r.movable, Fence: r.fence}
 	f.CheckpointEvery = n.cfg.CheckpointEvery
 	if a := r.arrival; a.far && !a.cold {
-		f.Fetched, f.Refetch = a.fetchedAt, n.table.Patience()
+		f.Fetched, f.Refetch = a.fetchedAt, n.table.RefetchDelay()
 	}
 	if l := r.head(); l != nil {
 		f.Head = &l.Letter

@@ -19,7 +19,7 @@ var errLost = errors.New("the attempt's fate is unknown")
 func refusal(code actor.Code) error { return &actor.Error{Code: code} }
 
 type lane struct {
-	mailbox.Lane[route]
+	mailbox.RouterQueue[route]
 	users  int
 	usedAt time.Duration
 }
@@ -63,7 +63,7 @@ type attempt struct {
 func (n *node) route(c *call) {
 	n.spawn(func(task *task) {
 		l := n.lanes[c.subject]
-		if l == nil || l.users == 0 && n.now-l.usedAt > mailbox.LaneLinger {
+		if l == nil || l.users == 0 && n.now-l.usedAt > mailbox.RouterQueueLinger {
 			l = new(lane)
 			n.lanes[c.subject] = l
 		}
@@ -84,8 +84,8 @@ func (n *node) route(c *call) {
 		l.Leave(&t.place)
 		l.users--
 		l.usedAt = n.now
-		n.process.after(mailbox.LaneLinger+1, func() {
-			if l.users == 0 && n.now-l.usedAt > mailbox.LaneLinger && n.lanes[c.subject] == l {
+		n.process.after(mailbox.RouterQueueLinger+1, func() {
+			if l.users == 0 && n.now-l.usedAt > mailbox.RouterQueueLinger && n.lanes[c.subject] == l {
 				delete(n.lanes, c.subject)
 			}
 		})
@@ -107,7 +107,7 @@ func (t *trip) run() (*checker.Answer, error) {
 		t.lane.SetQueued(&t.place, nil)
 		back, _ := err.(*peer.TurnedBack)
 		var wait time.Duration
-		switch only := rt.rec.Held() || rt.choice.Patience == 0; {
+		switch only := rt.rec.Held() || rt.choice.WorkerWait == 0; {
 		case err == nil || actor.CodeOf(err) != "":
 			return a.answer, err
 		case a.stage == peer.Delivered:
@@ -162,7 +162,7 @@ func (t *trip) plan() *route {
 	switch {
 	case rec.Held():
 		holder := n.boots[rec.Holder].self
-		rt.choice = placement.Choice{Node: holder, Patience: t.search.Held(holder, len(nodes))}
+		rt.choice = placement.Choice{Node: holder, WorkerWait: t.search.Held(holder, len(nodes))}
 	case !isCall:
 		return rt
 	case len(nodes) == 0:
@@ -215,7 +215,7 @@ func (t *trip) attempt(rt *route) (*attempt, error) {
 	n, to := t.router, rt.to
 	a := &attempt{trip: t, out: stream{from: n, to: to}, in: stream{from: to, to: n},
 		Attempt: peer.Attempt{Record: rt.rec, Router: n.self.Boot, Counter: t.place.Counter, After: rt.after,
-			Age: n.now - t.arrived, Wait: t.deadline - n.now, Patience: rt.choice.Patience, IfWarm: rt.choice.IfWarm}}
+			Age: n.now - t.arrived, Wait: t.deadline - n.now, WorkerWait: rt.choice.WorkerWait, IfWarm: rt.choice.IfWarm}}
 	n.meter.attempts++
 	if to.dead && !to.machine.cut && !n.machine.cut {
 		t.task.sleep(n.cfg.RoundTrip)
@@ -225,7 +225,7 @@ func (t *trip) attempt(rt *route) (*attempt, error) {
 	defer func() { to.attempts = slices.DeleteFunc(to.attempts, func(b *attempt) bool { return b == a }) }()
 	n.write(&a.out, func() { to.serve(a) })
 
-	sent, giveUp, timed := n.now, t.deadline+placement.Lateness, !rt.rec.Held() && a.Patience > 0 && a.After == 0
+	sent, giveUp, timed := n.now, t.deadline+placement.Lateness, !rt.rec.Held() && a.WorkerWait > 0 && a.After == 0
 	if timed {
 		giveUp = min(giveUp, sent+n.acks.Timeout())
 	}

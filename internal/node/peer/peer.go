@@ -62,9 +62,9 @@ type Attempt struct {
 	// Durations, because two machines' clocks need not agree.
 	Age  time.Duration // since the request arrived
 	Wait time.Duration // until its deadline
-	// Patience is how long to wait for a worker before turning the attempt
+	// WorkerWait is how long to wait for a worker before turning the attempt
 	// back, so that another node may be tried. Zero means until the deadline.
-	Patience time.Duration
+	WorkerWait time.Duration
 	// IfWarm has the node turn the attempt back unless it has the actor in RAM or in its cache.
 	IfWarm bool
 	// Trace is the router's span, if the node should add its own.
@@ -96,10 +96,10 @@ type Request struct {
 	// If Expects is set, the actor's rollback count has to be Rollbacks.
 	Expects   bool
 	Rollbacks uint64
-	// Offspring is what a Fork makes.
-	Offspring actor.Offspring
-	Reboot    actor.Reboot
-	Limits    actor.LimitChange
+	// ForkTargets is what a Fork makes.
+	ForkTargets actor.ForkTargets
+	Reboot      actor.Reboot
+	Limits      actor.LimitChange
 	// Hold is what a resume brings along from a node that is draining.
 	Hold Hold
 }

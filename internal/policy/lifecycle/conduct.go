@@ -65,7 +65,7 @@ type Facts struct {
 
 	// Fetched is when its working set came, if that was before it had a worker.
 	Fetched time.Time
-	// Refetch is how long another node would take to get the bytes that this one has. See schedule.Table.Patience, and Patience.
+	// Refetch is how long another node would take to get the bytes that this one has. See schedule.Table.RefetchDelay, and Patience.
 	Refetch time.Duration
 
 	Rise Rise
@@ -83,7 +83,7 @@ type Letter struct {
 	Held  bool
 	Fence actor.Fence
 
-	Patience                  time.Duration
+	WorkerWait                time.Duration
 	Arrived, Queued, Deadline time.Time
 }
 
@@ -151,16 +151,16 @@ func (f *Facts) WantsWorker() bool {
 // Impatient reports whether the first letter has waited so long for a worker that it should try elsewhere.
 func (f *Facts) Impatient() bool {
 	l := f.Head
-	if l == nil || l.Patience <= 0 || f.Running() || f.Order == schedule.Run || f.Order == schedule.Fetch {
+	if l == nil || l.WorkerWait <= 0 || f.Running() || f.Order == schedule.Run || f.Order == schedule.Fetch {
 		return false
 	}
-	patience := max(l.Patience, f.Refetch)
+	patience := max(l.WorkerWait, f.Refetch)
 	if f.Resumed {
 		patience = max(patience, min(resumePatience, l.Deadline.Sub(l.Queued)/2))
 	}
 	// It has been round the other nodes, and all were busy. By its age it would now jump their
 	// queues, to wake without its cache, and so make every queue longer.
-	if l.Patience >= placement.RoundPatience && !f.Reached(f.Crowded) {
+	if l.WorkerWait >= placement.RoundWorkerWait && !f.Reached(f.Crowded) {
 		return false
 	}
 	return f.Reached(later(later(l.Queued, f.Yielded), f.Fetched).Add(patience))

@@ -38,8 +38,8 @@ func TestARequestThatFoundEveryNodeBusyStaysWhileItsQueueMoves(t *testing.T) {
 		patience time.Duration
 		crowded  time.Time
 		leaves   bool
-	}{{placement.Glance, moving, true}, {placement.RoundPatience, moving, false}, {placement.RoundPatience, stuck, true}} {
-		f := Facts{Now: now, Crowded: c.crowded, Head: &Letter{Patience: c.patience, Queued: now.Add(-time.Minute)}}
+	}{{placement.ShortWorkerWait, moving, true}, {placement.RoundWorkerWait, moving, false}, {placement.RoundWorkerWait, stuck, true}} {
+		f := Facts{Now: now, Crowded: c.crowded, Head: &Letter{WorkerWait: c.patience, Queued: now.Add(-time.Minute)}}
 		if f.Impatient() != c.leaves || !c.leaves && !f.Alarm.Equal(moving) {
 			t.Errorf("%+v: its alarm is at %v", c, f.Alarm)
 		}

@@ -22,7 +22,7 @@ func (f *Facts) State() schedule.State {
 	}
 	if f.Head != nil {
 		s.Since = later(s.Since, f.Head.Arrived)
-		s.Passing = f.Head.Patience == placement.Glance
+		s.Passing = f.Head.WorkerWait == placement.ShortWorkerWait
 	}
 	return s
 }

@@ -14,8 +14,8 @@ import (
 
 // The bounds of one Box.
 const (
-	MaxLetters = 1024
-	MaxBytes   = 256 << 20
+	MaxRequests = 1024
+	MaxBytes    = 256 << 20
 )
 
 // The errors of Put.
@@ -24,8 +24,8 @@ var (
 	ErrOutOfOrder = errors.New("an earlier request has to go first")
 )
 
-// Letter is a waiting request.
-type Letter[T any] struct {
+// QueuedRequest is a waiting request.
+type QueuedRequest[T any] struct {
 	// Counter is its place in Router's order. After, unless it is zero, is the
 	// Counter of the request that has to go first.
 	Router, Counter, After uint64
@@ -37,14 +37,14 @@ type Letter[T any] struct {
 
 // Box is a mailbox. The zero value is empty. It is not safe for concurrent use.
 type Box[T any] struct {
-	letters []*Letter[T]
+	letters []*QueuedRequest[T]
 	bytes   int
 	taken   map[uint64]uint64 // by router, the highest Counter that Take has returned
 }
 
 // Put adds a letter in order of arrival, so one that comes back keeps its place.
-func (b *Box[T]) Put(l *Letter[T]) error {
-	if len(b.letters) >= MaxLetters || b.bytes+l.Bytes > MaxBytes {
+func (b *Box[T]) Put(l *QueuedRequest[T]) error {
+	if len(b.letters) >= MaxRequests || b.bytes+l.Bytes > MaxBytes {
 		return ErrFull
 	}
 	first := 0 // the first place that is behind all of its router's letters
@@ -75,7 +75,7 @@ func (b *Box[T]) Put(l *Letter[T]) error {
 func (b *Box[T]) Len() int { return len(b.letters) }
 
 // Head returns the letter whose turn it is, or nil.
-func (b *Box[T]) Head() *Letter[T] {
+func (b *Box[T]) Head() *QueuedRequest[T] {
 	if len(b.letters) == 0 {
 		return nil
 	}
@@ -85,7 +85,7 @@ func (b *Box[T]) Head() *Letter[T] {
 // Take removes l, to deal with it for good. ok is false if it is no longer
 // there. late is true if a later request of its router has been taken, in which
 // case l must not be delivered.
-func (b *Box[T]) Take(l *Letter[T]) (ok, late bool) {
+func (b *Box[T]) Take(l *QueuedRequest[T]) (ok, late bool) {
 	if !b.Expire(l) {
 		return false, false
 	}
@@ -98,30 +98,30 @@ func (b *Box[T]) Take(l *Letter[T]) (ok, late bool) {
 }
 
 // Expire removes a letter that its router will not send again, and reports whether it was there.
-func (b *Box[T]) Expire(l *Letter[T]) bool {
-	return len(b.remove(func(other *Letter[T]) bool { return other == l })) > 0
+func (b *Box[T]) Expire(l *QueuedRequest[T]) bool {
+	return len(b.remove(func(other *QueuedRequest[T]) bool { return other == l })) > 0
 }
 
 // Withdraw removes a letter that its router may send again, and so the letters
 // that it sent after it. It returns them all, or none if l is not there.
-func (b *Box[T]) Withdraw(l *Letter[T]) []*Letter[T] {
+func (b *Box[T]) Withdraw(l *QueuedRequest[T]) []*QueuedRequest[T] {
 	found := false
-	return b.remove(func(other *Letter[T]) bool {
+	return b.remove(func(other *QueuedRequest[T]) bool {
 		found = found || other == l
 		return found && other.Router == l.Router
 	})
 }
 
 // Drain removes and returns every letter.
-func (b *Box[T]) Drain() []*Letter[T] {
-	return b.remove(func(*Letter[T]) bool { return true })
+func (b *Box[T]) Drain() []*QueuedRequest[T] {
+	return b.remove(func(*QueuedRequest[T]) bool { return true })
 }
 
 // Reset forgets what was taken. Call it when an incarnation ends: the fence then
 // keeps late letters out, and one that was taken in vain may be sent again.
 func (b *Box[T]) Reset() { b.taken = nil }
 
-func (b *Box[T]) remove(match func(*Letter[T]) bool) (removed []*Letter[T]) {
+func (b *Box[T]) remove(match func(*QueuedRequest[T]) bool) (removed []*QueuedRequest[T]) {
 	kept := b.letters[:0]
 	for _, l := range b.letters {
 		if match(l) {

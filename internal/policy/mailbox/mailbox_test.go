@@ -6,11 +6,11 @@ import (
 	"time"
 )
 
-func letter(router, counter, after uint64, arrived int64) *Letter[string] {
-	return &Letter[string]{Router: router, Counter: counter, After: after, Arrived: time.Unix(arrived, 0)}
+func letter(router, counter, after uint64, arrived int64) *QueuedRequest[string] {
+	return &QueuedRequest[string]{Router: router, Counter: counter, After: after, Arrived: time.Unix(arrived, 0)}
 }
 
-func put(t *testing.T, b *Box[string], letters ...*Letter[string]) {
+func put(t *testing.T, b *Box[string], letters ...*QueuedRequest[string]) {
 	t.Helper()
 	for _, l := range letters {
 		if err := b.Put(l); err != nil {
@@ -25,7 +25,7 @@ func TestArrivalOrdersRoutersAndCountersOrderEach(t *testing.T) {
 	a2 := letter(1, 2, 1, 5)
 	b1 := letter(2, 1, 0, 3)
 	put(t, &b, a1, a2, b1)
-	if got := b.Drain(); !slices.Equal(got, []*Letter[string]{b1, a1, a2}) {
+	if got := b.Drain(); !slices.Equal(got, []*QueuedRequest[string]{b1, a1, a2}) {
 		t.Errorf("got %v", got)
 	}
 }
@@ -37,7 +37,7 @@ func TestWithdrawTakesItsFollowers(t *testing.T) {
 	b1 := letter(2, 1, 0, 3)
 	a3 := letter(1, 3, 2, 4)
 	put(t, &b, a1, a2, b1, a3)
-	if got := b.Withdraw(a2); !slices.Equal(got, []*Letter[string]{a2, a3}) {
+	if got := b.Withdraw(a2); !slices.Equal(got, []*QueuedRequest[string]{a2, a3}) {
 		t.Errorf("withdrew %v", got)
 	}
 	if err := b.Put(a3); err != ErrOutOfOrder {
@@ -67,24 +67,24 @@ func TestALateLetterIsKnown(t *testing.T) {
 
 func TestBounds(t *testing.T) {
 	var b Box[string]
-	big := &Letter[string]{Bytes: MaxBytes}
+	big := &QueuedRequest[string]{Bytes: MaxBytes}
 	put(t, &b, big)
-	if err := b.Put(&Letter[string]{Counter: 1, Bytes: 1}); err != ErrFull {
+	if err := b.Put(&QueuedRequest[string]{Counter: 1, Bytes: 1}); err != ErrFull {
 		t.Errorf("past MaxBytes: %v", err)
 	}
 	b.Expire(big)
-	for i := range uint64(MaxLetters) {
-		put(t, &b, &Letter[string]{Counter: i, Bytes: 1})
+	for i := range uint64(MaxRequests) {
+		put(t, &b, &QueuedRequest[string]{Counter: i, Bytes: 1})
 	}
-	if err := b.Put(&Letter[string]{Counter: MaxLetters}); err != ErrFull {
-		t.Errorf("past MaxLetters: %v", err)
+	if err := b.Put(&QueuedRequest[string]{Counter: MaxRequests}); err != ErrFull {
+		t.Errorf("past MaxRequests: %v", err)
 	}
 }
 
 func TestALetterNeedsTheOneThatItFollows(t *testing.T) {
 	var b Box[string]
-	first := &Letter[string]{Router: 1, Counter: 1}
-	second := &Letter[string]{Router: 1, Counter: 2, After: 1}
+	first := &QueuedRequest[string]{Router: 1, Counter: 1}
+	second := &QueuedRequest[string]{Router: 1, Counter: 2, After: 1}
 	if err := b.Put(second); err != ErrOutOfOrder {
 		t.Errorf("without the first, the second got %v", err)
 	}

@@ -10,8 +10,8 @@ import (
 // no other head. So after some exits it is first watched, with its requests held back. If it exits
 // even so, no request is to blame and none is spent, and its wakes are spaced out.
 const (
-	// Watch is how long such a guest runs before it gets a request.
-	Watch = time.Second
+	// ObservationPeriod is how long such a guest runs before it gets a request.
+	ObservationPeriod = time.Second
 
 	minRest, maxRest = time.Second, 30 * time.Second
 )
@@ -28,19 +28,19 @@ func Exit(r actor.Record, asked bool, cause string, now time.Time) Step {
 	return Abandon(r)
 }
 
-// Suspect reports whether the next guest should be watched. One that only its requests crash
+// NeedsObservation reports whether the next guest should be watched. One that only its requests crash
 // is watched ever more seldom: after 3 exits, 7, 15 and so on.
-func Suspect(r actor.Record) bool {
+func NeedsObservation(r actor.Record) bool {
 	n := r.Exits.Count
 	return r.Exits.Unasked > 0 || n >= 3 && n&(n+1) == 0
 }
 
-// Looping reports whether the guest keeps exiting by itself.
-func Looping(r actor.Record) bool { return r.Exits.Unasked >= 2 }
+// CrashLooping reports whether the guest keeps exiting by itself.
+func CrashLooping(r actor.Record) bool { return r.Exits.Unasked >= 2 }
 
-// Rest returns how much longer the actor should be left asleep.
-func Rest(r actor.Record, now time.Time) time.Duration {
-	if !Looping(r) || r.Held() {
+// CrashBackoff returns how much longer the actor should be left asleep.
+func CrashBackoff(r actor.Record, now time.Time) time.Duration {
+	if !CrashLooping(r) || r.Held() {
 		return 0
 	}
 	rest := min(minRest<<min(r.Exits.Unasked-2, 16), maxRest)

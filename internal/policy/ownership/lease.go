@@ -27,11 +27,11 @@ type Step struct {
 	Garbage *actor.Garbage // for the collector
 	// LostPage, if set, has moved out of the record, and is the last of Record.LostPages.
 	LostPage []actor.SeqRange
-	// LastWords, if set, is the end of a crashed guest's output, encrypted. It replaces that of any earlier crash.
-	LastWords []byte
+	// CrashOutput, if set, is the end of a crashed guest's output, encrypted. It replaces that of any earlier crash.
+	CrashOutput []byte
 	// WantEntries asks for the ids that the registry keeps for this actor.
 	WantEntries bool
-	Birth       *Birth
+	ForkPlan    *ForkPlan
 }
 
 // Activate begins an incarnation, in a new epoch. The entries that come back

@@ -153,23 +153,23 @@ func TestAGuestThatKeepsExitingIsWatchedAndThenRested(t *testing.T) {
 	r := actor.Record{UID: uid}
 	var watched []uint64
 	for range 20 {
-		if r = Exit(deliver(Activate(r, ann).Record), true, "a request did it", now).Record; Suspect(r) {
+		if r = Exit(deliver(Activate(r, ann).Record), true, "a request did it", now).Record; NeedsObservation(r) {
 			watched = append(watched, r.Exits.Count)
 		}
 	}
-	if !slices.Equal(watched, []uint64{3, 7, 15}) || Rest(r, now) != 0 {
-		t.Errorf("crashes by requests had it watched at %v, and rested for %v", watched, Rest(r, now))
+	if !slices.Equal(watched, []uint64{3, 7, 15}) || CrashBackoff(r, now) != 0 {
+		t.Errorf("crashes by requests had it watched at %v, and rested for %v", watched, CrashBackoff(r, now))
 	}
 	for _, seconds := range []time.Duration{0, 1, 2, 4, 8, 16, 30, 30} {
-		if r = Exit(Activate(r, ann).Record, false, "nothing did it", now).Record; Rest(r, now) != seconds*time.Second || !Suspect(r) {
-			t.Errorf("after %+v it rests for %v", r.Exits, Rest(r, now))
+		if r = Exit(Activate(r, ann).Record, false, "nothing did it", now).Record; CrashBackoff(r, now) != seconds*time.Second || !NeedsObservation(r) {
+			t.Errorf("after %+v it rests for %v", r.Exits, CrashBackoff(r, now))
 		}
 	}
-	if Rest(r, now.Add(time.Minute)) != 0 || Rest(r, now.Add(-time.Hour)) != 0 {
+	if CrashBackoff(r, now.Add(time.Minute)) != 0 || CrashBackoff(r, now.Add(-time.Hour)) != 0 {
 		t.Error("its rest does not end")
 	}
 	r = deliver(Activate(r, ann).Record)
-	if saved := Commit(r, Checkpoint{Head: actor.Head{Epoch: r.Epoch}}).Record; Looping(r) || saved.Exits != (actor.Exits{}) {
+	if saved := Commit(r, Checkpoint{Head: actor.Head{Epoch: r.Epoch}}).Record; CrashLooping(r) || saved.Exits != (actor.Exits{}) {
 		t.Errorf("a request left %+v, and a checkpoint %+v", r.Exits, saved.Exits)
 	}
 }

@@ -26,18 +26,18 @@ const (
 
 	// A wake on the last node is faster by about this much, so it is worth waiting for.
 	lastPatience = 60 * time.Millisecond
-	// Glance takes only a worker that is free, or idle, and no turn on a slow link.
-	Glance = 10 * time.Millisecond
-	// RoundPatience is spent at the first choice after a round in which all were busy.
+	// ShortWorkerWait takes only a worker that is free, or idle, and no turn on a slow link.
+	ShortWorkerWait = 10 * time.Millisecond
+	// RoundWorkerWait is spent at the first choice after a round in which all were busy.
 	// It doubles, so that a long queue does not keep asking everyone.
-	RoundPatience, maxDoublings = 150 * time.Millisecond, 3
+	RoundWorkerWait, maxDoublings = 150 * time.Millisecond, 3
 )
 
 // Choice is a node to ask, and how long it may keep the request waiting for a
-// worker. Zero Patience means that there is no other node.
+// worker. Zero WorkerWait means that there is no other node.
 type Choice struct {
-	Node     actor.Node
-	Patience time.Duration
+	Node       actor.Node
+	WorkerWait time.Duration
 	// IfWarm is set for a last node that is not beside the actor's packs. Once
 	// it has lost its copy of the actor, any node that is beside them is better.
 	IfWarm bool
@@ -62,16 +62,16 @@ func Choose(rec actor.Record, nodes []actor.Node, machines []string, n int) Choi
 	switch {
 	case i >= near:
 		at := near + (round*strangers+i-near)%far
-		return Choice{Node: rank(rec, nodes, machines, at+1)[at], Patience: Glance}
+		return Choice{Node: rank(rec, nodes, machines, at+1)[at], WorkerWait: ShortWorkerWait}
 	case i > 0:
-		return Choice{Node: ranked[i], Patience: Glance}
+		return Choice{Node: ranked[i], WorkerWait: ShortWorkerWait}
 	case round > 0:
-		return Choice{Node: ranked[0], Patience: RoundPatience << min(round-1, maxDoublings)}
+		return Choice{Node: ranked[0], WorkerWait: RoundWorkerWait << min(round-1, maxDoublings)}
 	case ranked[0].Node == rec.LastNode:
 		stray := !slices.Contains(machines, ranked[0].Machine) && slices.Contains(machines, ranked[1].Machine)
-		return Choice{Node: ranked[0], Patience: worthWaiting(ranked[0], len(nodes), lastPatience), IfWarm: stray}
+		return Choice{Node: ranked[0], WorkerWait: worthWaiting(ranked[0], len(nodes), lastPatience), IfWarm: stray}
 	}
-	return Choice{Node: ranked[0], Patience: Glance}
+	return Choice{Node: ranked[0], WorkerWait: ShortWorkerWait}
 }
 
 // worthWaiting shortens the patience with a node of few workers. Those are seldom
@@ -80,7 +80,7 @@ func worthWaiting(n actor.Node, nodes int, patience time.Duration) time.Duration
 	if nodes < many {
 		return patience
 	}
-	return min(patience, time.Duration(n.Workers+1)*Glance)
+	return min(patience, time.Duration(n.Workers+1)*ShortWorkerWait)
 }
 
 // rank returns the first few nodes: the last node, then those that have the actor's packs,

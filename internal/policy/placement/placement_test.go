@@ -66,13 +66,13 @@ func TestAFewWorkersAreNotWaitedForAmongManyNodes(t *testing.T) {
 	patience := func(nodes, workers int) (last, held time.Duration) {
 		all := cluster(nodes)
 		all[0].Workers = workers
-		return Choose(actor.Record{LastNode: "n0"}, all, nil, 0).Patience, new(Search).Held(all[0], nodes)
+		return Choose(actor.Record{LastNode: "n0"}, all, nil, 0).WorkerWait, new(Search).Held(all[0], nodes)
 	}
-	if last, held := patience(1000, 1); last <= Glance || last >= lastPatience || held >= lastPatience {
+	if last, held := patience(1000, 1); last <= ShortWorkerWait || last >= lastPatience || held >= lastPatience {
 		t.Errorf("one worker of a thousand is waited for for %v, and %v if it holds the actor", last, held)
 	}
 	for _, c := range [][2]int{{4, 1}, {1000, 32}} {
-		if last, held := patience(c[0], c[1]); last != lastPatience || held != RoundPatience {
+		if last, held := patience(c[0], c[1]); last != lastPatience || held != RoundWorkerWait {
 			t.Errorf("nodes and workers %v: %v and %v", c, last, held)
 		}
 	}
@@ -90,7 +90,7 @@ func TestWithNoBudgetARequestStaysAtItsFirstChoice(t *testing.T) {
 		return s.Next(rec, nodes, nil)
 	}
 	roams := func() (tries int) {
-		for try().Patience != settle && tries < 1000 {
+		for try().WorkerWait != settle && tries < 1000 {
 			tries++
 		}
 		return tries

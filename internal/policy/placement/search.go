@@ -53,7 +53,7 @@ func (s *Search) Held(holder actor.Node, nodes int) time.Duration {
 	case s.settled:
 		return settle
 	}
-	return worthWaiting(holder, nodes, RoundPatience)
+	return worthWaiting(holder, nodes, RoundWorkerWait)
 }
 
 // Next returns where to ask for an actor that no node holds. See Choose.
@@ -64,7 +64,7 @@ func (s *Search) Next(rec actor.Record, nodes []actor.Node, machines []string) C
 	}
 	rec.LastNode = s.lastNode
 	if s.settled && s.backoff == 0 {
-		return Choice{Node: rank(rec, nodes, machines, 1)[0], Patience: settle}
+		return Choice{Node: rank(rec, nodes, machines, 1)[0], WorkerWait: settle}
 	}
 	return Choose(rec, nodes, machines, s.asked)
 }

@@ -67,7 +67,7 @@ func (e *entry[K]) freesEnough(on Rung) bool {
 
 // countLadder adds an actor's place on the ladder to the census.
 func (c *census[K]) countLadder(e *entry[K]) {
-	e.move = Stay
+	e.move = NoMove
 	e.kept = false
 	c.disk += e.Disk
 	if e.Rung != Frozen || e.Moving.Lowers() {
@@ -148,7 +148,7 @@ func (t *Table[K]) keepAwaited(c *census[K]) (candidates []*entry[K], filling in
 		}
 		switch {
 		case e.Moving != Fill && !e.Filled:
-			if e.Moving == Stay {
+			if e.Moving == NoMove {
 				candidates = append(candidates, e)
 			}
 		case e.Reason >= Expected && !e.hasWorker() && t.withinShare(held, e):
@@ -396,7 +396,7 @@ func (t *Table[K]) boundLowered(c *census[K], now time.Time) {
 
 func (c *census[K]) evict(e *entry[K]) {
 	e.order = Evict
-	e.move = Stay
+	e.move = NoMove
 	c.awaitSave(e)
 }
 

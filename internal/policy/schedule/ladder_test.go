@@ -44,13 +44,13 @@ func TestGuestsAreLoweredAheadOfNeedAndNoneIsClosed(t *testing.T) {
 	for _, k := range []string{"soon", "later", "last"} {
 		table.Update(k, workspace(Frozen))
 	}
-	wantMoves(t, table, map[string]Move{"soon": Stay, "later": Stay, "last": Compress})
+	wantMoves(t, table, map[string]Move{"soon": NoMove, "later": NoMove, "last": Compress})
 	wantOrders(t, table, map[string]Order{"soon": None, "later": None, "last": None})
 
 	moving := workspace(Frozen)
 	moving.Moving = Compress
 	table.Update("last", moving)
-	wantMoves(t, table, map[string]Move{"soon": Stay, "later": Stay})
+	wantMoves(t, table, map[string]Move{"soon": NoMove, "later": NoMove})
 }
 
 func TestWhatIsCheapToGetBackGoesFirst(t *testing.T) {
@@ -140,13 +140,13 @@ func TestHintsGetHalfOfTheRAMAndYieldToWakes(t *testing.T) {
 	for _, k := range []string{"a", "b", "c"} {
 		table.Update(k, with(Hinted, workspace(Parked)))
 	}
-	wantMoves(t, table, map[string]Move{"a": Fill, "b": Fill, "c": Stay})
+	wantMoves(t, table, map[string]Move{"a": Fill, "b": Fill, "c": NoMove})
 
 	filled := with(Hinted, workspace(Frozen))
 	filled.Filled = true
 	table.Update("a", filled)
 	table.Update("b", filled)
-	wantMoves(t, table, map[string]Move{"a": Stay, "b": Stay, "c": Stay})
+	wantMoves(t, table, map[string]Move{"a": NoMove, "b": NoMove, "c": NoMove})
 
 	table.Update("real", waiting(State{Expect: 2500 * mib}))
 	wantOrders(t, table, map[string]Order{"a": Evict, "b": Evict})
@@ -158,7 +158,7 @@ func TestOnlyATrustedHintClosesOthers(t *testing.T) {
 		table.Update("other", State{Bytes: 600 * mib})
 		table.Update("a", with(reason, workspace(Parked)))
 		wantOrders(t, table, map[string]Order{"other": want})
-		wantMoves(t, table, map[string]Move{"a": Stay})
+		wantMoves(t, table, map[string]Move{"a": NoMove})
 	}
 }
 
@@ -170,11 +170,11 @@ func TestNothingIsFilledUnaskedWhileTheNodeIsBusy(t *testing.T) {
 	wantMoves(t, table, map[string]Move{"partial": Fill})
 
 	table.SetDelay(2 * slowLink)
-	wantMoves(t, table, map[string]Move{"partial": Stay})
+	wantMoves(t, table, map[string]Move{"partial": NoMove})
 	table.SetDelay(0)
 	table.Update("running", State{Wants: true})
 	table.Update("waiting", State{Wants: true, Since: start})
-	wantMoves(t, table, map[string]Move{"partial": Stay})
+	wantMoves(t, table, map[string]Move{"partial": NoMove})
 }
 
 func TestHintsThatLeadToNothingAreDoubted(t *testing.T) {
@@ -218,7 +218,7 @@ func TestNoGuestIsParkedAtTheCostOfAnotherWhileCompressionMakesRoom(t *testing.T
 	table.Update("a", workspace(Frozen))
 	table.Update("b", workspace(Frozen))
 	table.Update("busy", State{Wants: true, Bytes: 300 * mib})
-	wantMoves(t, table, map[string]Move{"cold": Stay, "b": Compress})
+	wantMoves(t, table, map[string]Move{"cold": NoMove, "b": Compress})
 	wantOrders(t, table, map[string]Order{"cold": None, "colder": None})
 
 	table = newTable()

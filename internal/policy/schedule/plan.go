@@ -130,7 +130,7 @@ func (t *Table[K]) admitBytes(c *census[K], now time.Time) {
 		case !e.Cold:
 		case c.fetching+ready >= t.fetchers() || ahead+c.fetching >= t.workers+t.fetchers():
 			return true // its bytes would wait for a worker, having slowed the faults of those that have one
-		case e.Passing && (c.fetching+c.slowed > 0 || ahead >= t.workers || now.Sub(e.Since) < t.Patience()):
+		case e.Passing && (c.fetching+c.slowed > 0 || ahead >= t.workers || now.Sub(e.Since) < t.RefetchDelay()):
 			return true // its first choice has its bytes or will fetch them, and a repeat will go there
 		case c.fetching+c.slowed > 0 || 2*(ahead+1) > t.workers:
 			e.order = Fetch

@@ -22,7 +22,7 @@ type Move uint8
 
 // The moves.
 const (
-	Stay     Move = iota
+	NoMove   Move = iota
 	Compress      // lower the guest to Compressed, once it is saved
 	Park          // lower the guest to Parked, once it is saved
 	Fill          // bring all that the guest is likely to need into RAM, and start a frozen guest if there is none

@@ -127,9 +127,9 @@ func (t *Table[K]) lacksBytes(e *entry[K]) bool { return e.Cold && t.delay > slo
 // fetchers is how many cold wakes share a slow link. More than one keeps it full between two of them.
 func (t *Table[K]) fetchers() int { return max(2, t.workers/4) }
 
-// Patience returns how long an actor whose bytes came over the link should wait for a worker
+// RefetchDelay returns how long an actor whose bytes came over the link should wait for a worker
 // here, at the least. Another node would have to fetch them again, as slowly.
-func (t *Table[K]) Patience() time.Duration {
+func (t *Table[K]) RefetchDelay() time.Duration {
 	if t.delay > slowLink {
 		return min(t.delay, maxPatience)
 	}
@@ -178,7 +178,7 @@ func (t *Table[K]) Move(k K) Move {
 	if e := t.byKey[k]; e != nil {
 		return e.move
 	}
-	return Stay
+	return NoMove
 }
 
 // Unstarted returns how many of a node's actors, of which there are so many, have neither a guest nor a worker.
