@@ -32,14 +32,14 @@ func (d *daemon) startRepair(context.Context) error {
 	m := d.metrics
 	m.Counter("torpor_collected_packs_total", "Dead packs that the collector deleted.", collected.Packs.Load)
 	m.Gauge("torpor_garbage_notes", "Notes of garbage that wait for this node's collector.", collected.Waiting.Load)
-	m.Counter("torpor_repair_dead_packs_total", "Dead packs that the collector had missed, and repair deleted.", stats.Condemned.Load)
+	m.Counter("torpor_repair_dead_packs_total", "Dead packs that the collector had missed, and repair deleted.", stats.DeadDeleted.Load)
 	copies, ok := d.store.(*replica.Store)
 	if !ok {
 		return nil
 	}
 	m.Counter("torpor_repair_copies_total", "Copies that repair made.", stats.Copied.Load)
 	m.Counter("torpor_repair_damaged_total", "Damaged copies that repair met.", stats.Damaged.Load)
-	m.Counter("torpor_repair_hopeless_total", "Times that a pack had no good copy to mend from.", stats.Hopeless.Load)
+	m.Counter("torpor_repair_hopeless_total", "Times that a pack had no good copy to mend from.", stats.Unrepairable.Load)
 	m.Counter("torpor_repair_trimmed_total", "Spare copies removed.", stats.Trimmed.Load)
 	m.Counter("torpor_repair_scrubbed_bytes_total", "Bytes that the scrubber has verified.", stats.ScrubbedBytes.Load)
 	m.Counter("torpor_repair_vacuums_total", "Volumes rewritten without their garbage.", stats.Vacuums.Load)

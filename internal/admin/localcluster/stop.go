@@ -39,7 +39,7 @@ func (r *run) stop() error {
 // stopServer stops a store server or a registry member.
 func (r *run) stopServer(p Process) error {
 	if p.Role == RoleStore {
-		defer seaweed.Sweep(p.Addr)
+		defer seaweed.RemoveSockets(p.Addr)
 	}
 	if r.signalAndWait(p, syscall.SIGTERM, serverStopTimeout) {
 		return nil

@@ -88,7 +88,7 @@ func (t *term) checkAgain(ctx context.Context) error {
 	stop := t.showAlive(checking, 0)
 	defer stop()
 	// A store server may have died with the last writer, and callers are waiting. So the first try does not wait for a silent server.
-	err := t.Check(store.Hurried(checking), t.Registry)
+	err := t.Check(store.SkipSilent(checking), t.Registry)
 	if err != nil && !errors.Is(err, ErrBehind) {
 		err = t.Check(checking, t.Registry)
 	}

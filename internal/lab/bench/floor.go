@@ -114,7 +114,7 @@ func (r *run) linkRate(ctx context.Context, near bool) (rate float64, err error)
 	err = each(ctx, ids, len(ids), func(ctx context.Context, id actor.PackID) error {
 		data := make([]byte, stock.ObjectSize)
 		rand.Read(data)
-		return r.store.Put(ctx, id, pack.Disguise(id, data))
+		return r.store.Put(ctx, id, pack.WrapInPlace(id, data))
 	})
 	var rates []float64
 	for len(rates) < 5 && err == nil {

@@ -74,7 +74,7 @@ func (g *guest) Lower(ctx context.Context, to schedule.Rung) error {
 		r.shrink = float64(max(usage.ImageInRAM, usage.ImageOnDisk)) / float64(usage.Lowered)
 	}
 	r.mu.Unlock()
-	g.image.Memory.NextStay()
+	g.image.Memory.BeginAwakePeriod()
 	if to == schedule.Parked {
 		g.parkFiles()
 	}
@@ -93,7 +93,7 @@ func (g *guest) parkFiles() {
 	}
 	g.dropFileCache()
 	g.files.drop()
-	g.image.Disk.NextStay()
+	g.image.Disk.BeginAwakePeriod()
 	g.rungs.mu.Lock()
 	defer g.rungs.mu.Unlock()
 	g.rungs.dropped = cached

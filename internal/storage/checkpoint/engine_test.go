@@ -195,7 +195,7 @@ func TestLocalPacksAreNotCopiedToTheDiskCache(t *testing.T) {
 		root := r.sleep(im)
 		before := r.Stats().CacheBytes
 		r.expect(r.open(owner, root).Memory, 0, want)
-		r.reader.Settle()
+		r.reader.WaitForCacheWrites()
 		if grew := r.Stats().CacheBytes - before; !r.Cached(root) || (grew >= int64(len(want))) != copied {
 			t.Errorf("owner %v: the cache grew by %d, and has the manifest: %v", owner, grew, r.Cached(root))
 		}
@@ -213,7 +213,7 @@ func TestTheDiskCache(t *testing.T) {
 			im := r.open(owner, root)
 			r.expect(im.Disk, 0, want)
 			im.Close()
-			r.reader.Settle()
+			r.reader.WaitForCacheWrites()
 		})
 	}
 	r.restart()

@@ -61,7 +61,7 @@ func TestScatteredPagesShareRequests(t *testing.T) {
 		if loaded.Load() != pages/stride {
 			t.Errorf("%d pages were loaded", loaded.Load())
 		}
-		r.reader.Settle()
+		r.reader.WaitForCacheWrites()
 		return cost
 	}
 	from := func(st store.Store) Stats {

@@ -13,7 +13,7 @@ var grains = [guestSpaces]uint32{index.Memory: 4, index.Disk: 1}
 
 // prices says, for each of the guest's spaces, how readily the rest of an earlier stay is fetched.
 // Most files are small and each takes a request, so the disk needs more evidence. journal/matched-working-sets.md has the figures.
-var prices = [guestSpaces]workset.Price{
+var prices = [guestSpaces]workset.Threshold{
 	index.Memory: {PagesPerHit: 256, Unusual: 0.5},
 	index.Disk:   {PagesPerHit: 32, Unusual: 2},
 }

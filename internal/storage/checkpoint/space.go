@@ -290,8 +290,8 @@ func (s *Space) Extents(fn func(first, count uint32)) {
 // MarkUsed says that the guest has touched these sorted pages since it woke. Calls add up.
 func (s *Space) MarkUsed(pages []uint32) { s.tracker.Mark(pages) }
 
-// NextStay begins a new stay, for a guest that has given up its pages without ending. The last one counts as far as it was committed.
-func (s *Space) NextStay() {
+// BeginAwakePeriod begins a new stay, for a guest that has given up its pages without ending. The last one counts as far as it was committed.
+func (s *Space) BeginAwakePeriod() {
 	s.im.mu.RLock()
 	history := s.im.parent.used[s.id]
 	s.im.mu.RUnlock()

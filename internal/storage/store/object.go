@@ -73,13 +73,13 @@ type ObjectStore interface {
 
 type hurriedKey struct{}
 
-// Hurried marks a listing that goes round a silent server as soon as a put would. It still fails if it could have missed an object.
-func Hurried(ctx context.Context) context.Context {
+// SkipSilent marks a listing that goes round a silent server as soon as a put would. It still fails if it could have missed an object.
+func SkipSilent(ctx context.Context) context.Context {
 	return context.WithValue(ctx, hurriedKey{}, true)
 }
 
-// IsHurried reports whether ctx comes from Hurried.
-func IsHurried(ctx context.Context) bool { return ctx.Value(hurriedKey{}) != nil }
+// SkipsSilent reports whether ctx comes from SkipSilent.
+func SkipsSilent(ctx context.Context) bool { return ctx.Value(hurriedKey{}) != nil }
 
 // SortObjects puts objects in the order that ObjectStore promises, and drops repeats.
 func SortObjects(objects []Object) []Object {

@@ -67,7 +67,7 @@ func (a *Actor) upload(ctx context.Context) error {
 		if _, err := io.ReadFull(io.NewSectionReader(f, o.off, int64(o.size)), buf[pack.Margin:][:o.size]); err != nil {
 			return err
 		}
-		return a.cfg.Store.Put(ctx, o.id, pack.Disguise(o.id, buf[:o.size+2*pack.Margin]))
+		return a.cfg.Store.Put(ctx, o.id, pack.WrapInPlace(o.id, buf[:o.size+2*pack.Margin]))
 	})
 }
 

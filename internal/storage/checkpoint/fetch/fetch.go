@@ -285,8 +285,8 @@ func (r *Reader) landLocked(fills []fill, after func()) {
 	}()
 }
 
-// Settle waits until nothing is on its way to the disk cache.
-func (r *Reader) Settle() {
+// WaitForCacheWrites waits until nothing is on its way to the disk cache.
+func (r *Reader) WaitForCacheWrites() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for r.landing > 0 {
@@ -299,7 +299,7 @@ func (r *Reader) Close() {
 	r.mu.Lock()
 	r.closed = true
 	r.mu.Unlock()
-	r.Settle()
+	r.WaitForCacheWrites()
 }
 
 // Drop forgets those of owner's packs that pass a test: in RAM, and on disk too if disk is set.

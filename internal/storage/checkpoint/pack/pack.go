@@ -108,11 +108,11 @@ func (b *Builder) Finish() []byte {
 	return append(b.data, sum[:]...)
 }
 
-// Margin is how many bytes Disguise needs before its data, and how many after.
+// Margin is how many bytes WrapInPlace needs before its data, and how many after.
 const Margin = headerSize
 
-// Disguise makes foreign data pass for a pack, in place, so that a benchmark can store it and not alarm repair.
-func Disguise(id actor.PackID, padded []byte) []byte {
+// WrapInPlace makes foreign data pass for a pack, in place, so that a benchmark can store it and not alarm repair.
+func WrapInPlace(id actor.PackID, padded []byte) []byte {
 	clear(padded[:Margin])
 	appendName(padded[:copy(padded, magic)+4], id, 0)
 	return (&Builder{data: padded[:len(padded)-trailerSize]}).Finish()

@@ -150,11 +150,11 @@ func BenchmarkPage(b *testing.B) {
 	})
 }
 
-func TestDisguisedDataPassesForAPack(t *testing.T) {
+func TestDataWrappedInPlacePassesForAPack(t *testing.T) {
 	id := actor.PackID{Owner: actor.UID{1, 2}, Fence: 3, N: 4}
 	padded := make([]byte, 4+2*Margin)
 	copy(padded[Margin:], "data")
-	data := Disguise(id, padded)
+	data := WrapInPlace(id, padded)
 	if got, err := Check(data); got != id || err != nil || len(data) != len(padded) || string(data[Margin:][:4]) != "data" {
 		t.Errorf("%q is taken for %v, %v", data, got, err)
 	}

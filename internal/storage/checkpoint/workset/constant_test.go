@@ -14,7 +14,7 @@ func TestConstantNeedsAnUnbrokenRunOfStays(t *testing.T) {
 		{[]uint32{1, 3, 4}, []uint32{1, 4}},
 		{[]uint32{1, 2, 4}, []uint32{1, 4}},
 	} {
-		h = h.Add(Stay{All: step.touched}, 1000)
+		h = h.Add(AwakePeriod{All: step.touched}, 1000)
 		if got := h.Constant(); !slices.Equal(got, step.want) {
 			t.Errorf("after stay %d: %v, want %v", i+1, got, step.want)
 		}

@@ -18,8 +18,8 @@ const (
 	sweepShare = 20
 )
 
-// A Price says how much evidence a Matcher needs before it fetches a stay.
-type Price struct {
+// A Threshold says how much evidence a Matcher needs before it fetches a stay.
+type Threshold struct {
 	// PagesPerHit is the most pages that are fetched for each miss that the stay would have prevented.
 	PagesPerHit int
 	// Unusual is a multiple of the pages that a stay usually touches. A stay that is four times the usual size
@@ -30,7 +30,7 @@ type Price struct {
 // A Matcher tells from the misses of a stay which earlier stays it is like. It is not safe for concurrent use.
 type Matcher struct {
 	tracker *Tracker
-	price   Price
+	price   Threshold
 	typical int
 
 	left        recall      // the pages that have been neither predicted nor returned
@@ -44,7 +44,7 @@ type Matcher struct {
 
 // NewMatcher returns a matcher for a space that stores so many pages. It leaves out
 // the sorted pages that are being fetched anyway, and those for which isStored is false.
-func (t *Tracker) NewMatcher(price Price, stored int, fetched []uint32, isStored func(page uint32) bool) *Matcher {
+func (t *Tracker) NewMatcher(price Threshold, stored int, fetched []uint32, isStored func(page uint32) bool) *Matcher {
 	before := t.Before()
 	m := &Matcher{tracker: t, price: price, typical: before.typical(), unfetched: stored - len(fetched)}
 	earlier := before.recall

@@ -8,7 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/varint"
 )
 
-var testPrice = Price{PagesPerHit: 512, Unusual: 0.5}
+var testPrice = Threshold{PagesPerHit: 512, Unusual: 0.5}
 
 func union(lists ...[]uint32) []uint32 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
@@ -61,7 +61,7 @@ func TestRandomMissesMatchNothing(t *testing.T) {
 		if _, matched := replay(h, pages); i > 0 && len(matched) > 0 {
 			t.Fatalf("stay %d fetched %d pages on a guess", i, len(matched))
 		}
-		h = h.Add(Stay{All: pages}, stored)
+		h = h.Add(AwakePeriod{All: pages}, stored)
 	}
 }
 

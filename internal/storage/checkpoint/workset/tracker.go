@@ -114,7 +114,7 @@ func (t *Tracker) markLocked(pages []uint32) {
 func (t *Tracker) Learn(stored int) History {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s := Stay{All: t.used.Sorted(), Early: t.early, matched: t.matched, grain: t.Grain}
+	s := AwakePeriod{All: t.used.Sorted(), Early: t.early, matched: t.matched, grain: t.Grain}
 	s.First = slices.Sorted(slices.Values(t.order[:min(len(t.order), firstPages)]))
 	if !t.before.IsSweep(len(s.All), stored) {
 		t.early = s.All

@@ -33,8 +33,8 @@ type History struct {
 	recall recall
 }
 
-// Stay is what one stay has touched so far. Each list is sorted.
-type Stay struct {
+// AwakePeriod is what one stay has touched so far. Each list is sorted.
+type AwakePeriod struct {
 	All   []uint32
 	Early []uint32 // what it had touched before it became a sweep, if it is one
 	First []uint32
@@ -62,7 +62,7 @@ func (h History) IsSweep(n, stored int) bool {
 }
 
 // Add returns the history after one more stay.
-func (h History) Add(s Stay, stored int) History {
+func (h History) Add(s AwakePeriod, stored int) History {
 	if len(s.First) > 0 {
 		h.First = s.First
 	}

@@ -114,7 +114,7 @@ func TestAgainstSimplerRules(t *testing.T) {
 					}
 				}
 			}
-			h = h.Add(Stay{All: stay}, stored)
+			h = h.Add(AwakePeriod{All: stay}, stored)
 			past = append(past, stay)
 		}
 		for rule, name := range []string{"last stay", "last four", "ours"} {

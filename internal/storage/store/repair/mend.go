@@ -33,7 +33,7 @@ func (r *repairer) mendKey(ctx context.Context, pace pace, volume int, key seawe
 	if len(ids) == 0 && len(doubts) > 0 {
 		// We do not destroy what we cannot name: the disk may read again tomorrow.
 		if len(doubts) == len(holders) && !slices.ContainsFunc(doubts, func(err error) bool { return !errors.Is(err, actor.ErrDamaged) }) {
-			r.Stats.Hopeless.Add(1)
+			r.Stats.Unrepairable.Add(1)
 			r.Log.Error("every copy of a pack is damaged; `torpor store check` says whose it is", "volume", volume, "error", fmt.Sprint(doubts))
 		}
 		pace.spend(ctx, 0)
@@ -244,7 +244,7 @@ func (j *job) bury(ctx context.Context, holders replica.Servers) bool {
 		found = j.remove(ctx, server) || found
 	}
 	if found {
-		j.Stats.Condemned.Add(1)
+		j.Stats.DeadDeleted.Add(1)
 	}
 	return found
 }
@@ -256,7 +256,7 @@ func (j *job) despair(holders replica.Servers) bool {
 		gone, known = gone && errors.Is(err, store.ErrNotFound), known && final(err)
 	}
 	if known && !gone {
-		j.Stats.Hopeless.Add(1)
+		j.Stats.Unrepairable.Add(1)
 		j.Log.Error("every copy of a pack is damaged", "pack", j.id, "copies", len(holders))
 	}
 	return gone

@@ -52,9 +52,9 @@ type Config struct {
 type Stats struct {
 	Copied        atomic.Int64 // copies made
 	Damaged       atomic.Int64 // damaged copies met
-	Hopeless      atomic.Int64 // times that a live pack had no good copy to mend from
+	Unrepairable  atomic.Int64 // times that a live pack had no good copy to mend from
 	Trimmed       atomic.Int64 // spare copies removed
-	Condemned     atomic.Int64 // dead packs deleted
+	DeadDeleted   atomic.Int64 // dead packs deleted
 	ScrubbedBytes atomic.Int64
 	Vacuums       atomic.Int64 // volumes seen to have been rewritten
 	Unsettled     atomic.Int64 // packs that the last look left unmended; it falls too
@@ -146,7 +146,7 @@ func (r *repairer) sweep(ctx context.Context, st store.Scanner) {
 		}
 		found, err := st.Delete(ctx, id)
 		if found {
-			r.Stats.Condemned.Add(1)
+			r.Stats.DeadDeleted.Add(1)
 		}
 		return err
 	})

@@ -163,7 +163,7 @@ func TestLostServerAndItsReturn(t *testing.T) {
 	r.Servers[0].Start()
 	stop()
 	r.settle()
-	if r.stats.Condemned.Load() == 0 || r.stats.Trimmed.Load() == 0 {
+	if r.stats.DeadDeleted.Load() == 0 || r.stats.Trimmed.Load() == 0 {
 		t.Error("nothing was there to clean up")
 	}
 }
@@ -278,7 +278,7 @@ func TestHopelessPackIsLeftAlone(t *testing.T) {
 	}
 	r.run(true)
 	Eventually(t, func() error {
-		if r.stats.Hopeless.Load() < 4 {
+		if r.stats.Unrepairable.Load() < 4 {
 			return errors.New("it has not been reported")
 		}
 		return nil
@@ -363,7 +363,7 @@ func TestMissingVolumeIsRevived(t *testing.T) {
 	// While its file is away, it can be closed but not opened.
 	dat := s.File(volume, ".dat")
 	Must(t, os.Rename(dat, dat+"-away"))
-	s.Revive(t.Context(), volume, false)
+	s.Reopen(t.Context(), volume, false)
 	if s.Has(r.live[0]) {
 		t.Fatal("the volume is open")
 	}

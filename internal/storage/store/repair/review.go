@@ -143,7 +143,7 @@ func (r *repairer) heedReads(ctx context.Context) {
 			return
 		case <-forget:
 			clear(recent)
-		case id := <-r.store.Faulty():
+		case id := <-r.store.NeedsRepair():
 			if !recent[id] {
 				recent[id] = true
 				order := r.store.Servers().Order(seaweed.GroupOfPack(id))

@@ -153,7 +153,7 @@ func (r *repairer) revive(ctx context.Context, server *replica.Server, last, now
 	broken := func(v seaweed.Volume) bool { return !v.Open() || v.ReadOnly }
 	for i := range last {
 		if broken(last[i]) && broken(now[i]) {
-			err := server.Revive(ctx, i+1, now[i].ReadOnly)
+			err := server.Reopen(ctx, i+1, now[i].ReadOnly)
 			r.Log.Warn("tried to reopen a volume that was out of order", "server", server.Name, "volume", i+1, "error", err)
 			tried = true
 		}

@@ -123,7 +123,7 @@ func TestReadGoesPastBadCopies(t *testing.T) {
 	if n, err := st.Copies(t.Context(), id, Check(id)); n != 1 {
 		t.Errorf("%d good copies: %v", n, err)
 	}
-	if got := <-st.Faulty(); got != id {
+	if got := <-st.NeedsRepair(); got != id {
 		t.Errorf("reported %s", got)
 	}
 

@@ -82,7 +82,7 @@ func listObjects(ctx context.Context, servers Servers) ([]store.Object, map[*Ser
 	)
 	asking.SetLimit(listers)
 	patience := giveUpAfter
-	if store.IsHurried(ctx) {
+	if store.SkipsSilent(ctx) {
 		patience = silentAfter
 	}
 	for _, server := range servers {

@@ -83,7 +83,7 @@ func (s *Store) readServed(ctx context.Context, id actor.PackID, ranges []store.
 // readDirect returns nil unless this machine's files have bytes that check accepts. A refusal
 // may be only a race with a vacuum, so it is left to the server to say that its copy is damaged.
 func (s *Store) readDirect(ctx context.Context, servers Servers, id actor.PackID, ranges []store.Range, check func([]byte) error) []byte {
-	if check == nil || ctx.Err() != nil || store.Served(ctx) {
+	if check == nil || ctx.Err() != nil || store.IsFromServer(ctx) {
 		return nil
 	}
 	for _, server := range servers {

@@ -152,8 +152,8 @@ func (s *Store) Local(id actor.PackID) bool {
 
 func (s *Store) order(id actor.PackID) Servers { return s.Servers().Order(seaweed.GroupOfPack(id)) }
 
-// Faulty yields packs of which a read found one copy good, and another damaged or missing. It drops them if nobody listens.
-func (s *Store) Faulty() <-chan actor.PackID { return s.faulty }
+// NeedsRepair yields packs of which a read found one copy good, and another damaged or missing. It drops them if nobody listens.
+func (s *Store) NeedsRepair() <-chan actor.PackID { return s.faulty }
 
 // Stats counts events since the start.
 type Stats struct {

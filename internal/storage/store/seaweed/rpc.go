@@ -119,8 +119,8 @@ func (c *Client) vacuum(ctx context.Context, volume int, threshold float32) erro
 	return refusal(c.master.Invoke(ctx, "/master_pb.Seaweed/VacuumVolume", message(req).uint(2, uint64(volume)), new(message)))
 }
 
-// Revive tries to bring back a volume that is not open, or is read-only after an error of the disk.
-func (c *Client) Revive(ctx context.Context, volume int, readOnly bool) error {
+// Reopen tries to bring back a volume that is not open, or is read-only after an error of the disk.
+func (c *Client) Reopen(ctx context.Context, volume int, readOnly bool) error {
 	if readOnly {
 		if err := c.vacuum(ctx, volume, 0); err != nil {
 			return err

@@ -118,8 +118,8 @@ func Program(bin string) (string, error) {
 	return weed, nil
 }
 
-// Sweep removes the sockets that the server at addr has left in /tmp. SeaweedFS always makes them, and nothing uses them.
-func Sweep(addr string) {
+// RemoveSockets removes the sockets that the server at addr has left in /tmp. SeaweedFS always makes them, and nothing uses them.
+func RemoveSockets(addr string) {
 	if at, err := netip.ParseAddrPort(addr); err == nil {
 		os.Remove(fmt.Sprintf("/tmp/seaweedfs-volume-grpc-%d.sock", at.Port()+portVolumeRPC))
 		os.Remove(fmt.Sprintf("/tmp/seaweedfs-master-grpc-%d.sock", at.Port()+portMasterRPC))

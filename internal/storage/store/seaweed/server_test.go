@@ -317,7 +317,7 @@ func TestRevive(t *testing.T) {
 			}
 			return nil
 		})
-		Must(t, s.Revive(t.Context(), i+1, volume.ReadOnly))
+		Must(t, s.Reopen(t.Context(), i+1, volume.ReadOnly))
 		mustHave(t, s, id)
 	}
 	mustBeWritable(t, s)

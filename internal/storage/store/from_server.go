@@ -9,5 +9,5 @@ func FromServer(ctx context.Context) context.Context {
 	return context.WithValue(ctx, servedKey{}, true)
 }
 
-// Served reports whether ctx comes from FromServer.
-func Served(ctx context.Context) bool { return ctx.Value(servedKey{}) != nil }
+// IsFromServer reports whether ctx comes from FromServer.
+func IsFromServer(ctx context.Context) bool { return ctx.Value(servedKey{}) != nil }
