@@ -27,15 +27,15 @@ const (
 	chunkSize, chunksAhead = 32 << 10, 32
 
 	// A response's body is awaited for this long, so that it passes the gate with its header.
-	bodyLinger = 5 * time.Millisecond
+	bodyWait = 5 * time.Millisecond
 	// A cut awaits it for longer, so as to leave nothing unsaved, and so does an actor that should give up its worker.
-	finishLinger = 250 * time.Millisecond
+	finishWait = 250 * time.Millisecond
 	// One whose client has gone is read for this long, for a repeat to find.
-	orphanLinger = time.Second
+	clientGoneWait = time.Second
 	// A guest that hangs up may be exiting. No cut is made for this long, because it could only crash again.
-	exitLinger = time.Second
+	exitWait = time.Second
 	// The client hears of a crash after the registry, unless that takes longer than this.
-	settleWait = 2 * time.Second
+	endRecordedWait = 2 * time.Second
 )
 
 var (
@@ -49,7 +49,7 @@ var (
 func (x *exchange) call(conn net.Conn) error {
 	defer x.cancel(nil)
 	defer conn.Close()
-	defer context.AfterFunc(x.life, func() { conn.Close() })()
+	defer context.AfterFunc(x.lifetime, func() { conn.Close() })()
 	limit := time.AfterFunc(x.inc.spec.MaxBusy, func() {
 		x.cancel(fmt.Errorf("it lasted longer than the template's limit of %v", x.inc.spec.MaxBusy))
 	})
@@ -57,7 +57,7 @@ func (x *exchange) call(conn net.Conn) error {
 
 	turn := time.Now()
 	x.guestSpan = x.span.Child("guest", turn)
-	x.r.scope.Move(x.guestSpan)
+	x.local.scope.Move(x.guestSpan)
 	sent := make(chan struct{})
 	go func() { // a guest may answer before it has read everything
 		defer close(sent)
@@ -66,7 +66,7 @@ func (x *exchange) call(conn net.Conn) error {
 	_ = x.emit(peer.Event{Stage: peer.Delivered}) // the id is spent, so it goes on without its client
 	unanswered := func(err error) error {
 		x.guestSpan.End(err)
-		x.update(func() { x.inc.unbegun = false })
+		x.update(func() { x.inc.awaitingResponse = false })
 		x.finishWork()
 		return x.interrupted(err)
 	}
@@ -99,7 +99,7 @@ func (x *exchange) call(conn net.Conn) error {
 	endWithClient := func() (stop func() bool) {
 		return context.AfterFunc(x.ctx, func() {
 			if !stream {
-				x.sleep(orphanLinger)
+				x.sleep(clientGoneWait)
 			}
 			x.cancel(errClientGone)
 		})
@@ -108,7 +108,7 @@ func (x *exchange) call(conn net.Conn) error {
 		defer endWithClient()()
 	}
 
-	finishBy := time.Now().Add(finishLinger)
+	finishBy := time.Now().Add(finishWait)
 	begin := func() {
 		x.update(func() {
 			inc := x.inc
@@ -117,7 +117,7 @@ func (x *exchange) call(conn net.Conn) error {
 				x.finishBy = finishBy
 			}
 			inc.unsavedAt, inc.uncutAt = cmp.Or(inc.unsavedAt, x.began), cmp.Or(inc.uncutAt, x.began)
-			inc.unbegun = false
+			inc.awaitingResponse = false
 			if x.durable {
 				inc.awaited = max(inc.awaited, x.entry.Epoch)
 			}
@@ -126,14 +126,14 @@ func (x *exchange) call(conn net.Conn) error {
 	if holds { // before anything can find the guest idle
 		x.update(func() { x.inc.holdUntil = hold })
 	}
-	out := x.pump(body, first, !upgraded)
+	out := x.readBody(body, first, !upgraded)
 	if !x.durable {
 		begin()
 	}
 	if !stream {
-		linger := bodyLinger
+		linger := bodyWait
 		if x.durable {
-			linger = finishLinger
+			linger = finishWait
 		}
 		out.linger(linger)
 	}
@@ -153,31 +153,31 @@ func (x *exchange) call(conn net.Conn) error {
 }
 
 // awaitDurable returns once the request's effects are in a complete checkpoint.
-func (x *exchange) awaitDurable(h http.Header, out *spool) error {
-	head, err := x.awaitCheckpoint(x.life, x.entry.Epoch)
+func (x *exchange) awaitDurable(h http.Header, out *bodyBuffer) error {
+	head, err := x.awaitCheckpoint(x.lifetime, x.entry.Epoch)
 	if err != nil || head == x.entry.Epoch {
 		return err
 	}
 	// The checkpoint that the header foretold failed, and a later one took its place.
 	peer.SetNumber(h, peer.HeaderCheckpoint, head)
 	if closed(x.finished) && out.keep {
-		x.guest.Ledger().Keep(x.entry.Seq, encodeAnswer(out.status, h, out.kept))
+		x.instance.Ledger().Keep(x.entry.Seq, encodeAnswer(out.status, h, out.kept))
 	}
 	return nil
 }
 
 // relay passes the answer through the gate, as much at a time as the guest has made.
-func (x *exchange) relay(e peer.Event, out *spool) error {
+func (x *exchange) relay(e peer.Event, out *bodyBuffer) error {
 	for wait := false; ; wait = true {
 		body, more := out.take(wait)
 		if !more && out.err != nil && (len(body) == 0 || e.Stage == peer.Begun) {
 			return x.interrupted(errBrokenOff)
 		}
 		// The end of an answer is output too, so it is confirmed even if it has no bytes.
-		if err := x.guest.Err(); err != nil {
+		if err := x.instance.Err(); err != nil {
 			x.inc.end(err)
 		}
-		if err := x.inc.confirm(x.life); err != nil {
+		if err := x.inc.confirm(x.lifetime); err != nil {
 			return x.interrupted(err)
 		}
 		e.Body = body
@@ -196,7 +196,7 @@ func (x *exchange) relay(e peer.Event, out *spool) error {
 
 // interrupted is the error for a delivered request whose answer cannot get out.
 func (x *exchange) interrupted(err error) error {
-	if cause := context.Cause(x.life); cause != nil {
+	if cause := context.Cause(x.lifetime); cause != nil {
 		err = cause
 	}
 	x.cancel(err)
@@ -209,36 +209,36 @@ func (x *exchange) interrupted(err error) error {
 	if cause := context.Cause(x.inc.ctx); cause != nil {
 		err = cause
 		if errors.Is(cause, actor.ErrFenced) {
-			x.r.n.cfg.Metrics.Fenced.WithLabelValues("answer").Inc()
+			x.local.node.cfg.Metrics.Fenced.WithLabelValues("answer").Inc()
 		}
 		select {
-		case <-x.inc.settled:
-		case <-time.After(settleWait):
+		case <-x.inc.endRecorded:
+		case <-time.After(endRecordedWait):
 		}
 	}
 	message := fmt.Sprintf("request %d was delivered, but its answer did not get out: %v", x.entry.Seq, err)
-	return actor.Errorf(actor.Interrupted, "%s", x.r.withAdvice(message, err))
+	return actor.Errorf(actor.Interrupted, "%s", x.local.withAdvice(message, err))
 }
 
 // sleep returns early if the exchange is cut short.
 func (x *exchange) sleep(d time.Duration) {
 	select {
-	case <-x.life.Done():
+	case <-x.lifetime.Done():
 	case <-time.After(d):
 	}
 }
 
 // awaitExit keeps the next request from being spent on a guest that is dying, however slowly.
 func (x *exchange) awaitExit() {
-	for linger := time.After(exitLinger); ; linger = nil {
+	for linger := time.After(exitWait); ; linger = nil {
 		select {
-		case <-x.guest.Done():
-			if err := x.guest.Err(); err != nil { // or else it has been halted
+		case <-x.instance.Done():
+			if err := x.instance.Err(); err != nil { // or else it has been halted
 				x.inc.end(err)
 			}
-		case <-x.life.Done():
+		case <-x.lifetime.Done():
 		case <-linger:
-			if g, ok := x.guest.(Exiter); ok && g.Exiting() {
+			if g, ok := x.instance.(Exiter); ok && g.Exiting() {
 				continue
 			}
 		}
@@ -284,18 +284,18 @@ func (x *exchange) writeRequest(conn net.Conn) {
 
 func (x *exchange) readResponse(conn net.Conn) (*http.Response, io.Reader, error) {
 	limited := &io.LimitedReader{R: conn, N: maxHeader}
-	r := bufio.NewReader(limited)
+	reader := bufio.NewReader(limited)
 	for {
-		resp, err := http.ReadResponse(r, &http.Request{Method: x.Method})
+		resp, err := http.ReadResponse(reader, &http.Request{Method: x.Method})
 		switch {
 		case err != nil:
 			return nil, nil, err
 		case resp.StatusCode == http.StatusSwitchingProtocols && x.Header.Get("Upgrade") != "":
 			limited.N = math.MaxInt64
-			return resp, r, nil
+			return resp, reader, nil
 		case resp.StatusCode >= 200:
 			limited.N = math.MaxInt64
-			if d, ok := conn.(Dropper); ok && resp.Body != http.NoBody && resp.ContentLength < 0 && resp.TransferEncoding == nil {
+			if d, ok := conn.(CrashAwareConn); ok && resp.Body != http.NoBody && resp.ContentLength < 0 && resp.TransferEncoding == nil {
 				return resp, untilClosed{resp.Body, d}, nil
 			}
 			return resp, resp.Body, nil
@@ -306,7 +306,7 @@ func (x *exchange) readResponse(conn net.Conn) (*http.Response, io.Reader, error
 // untilClosed is a body that has neither a length nor chunks. It ends when the guest hangs up, which a crash does too.
 type untilClosed struct {
 	io.Reader
-	conn Dropper
+	conn CrashAwareConn
 }
 
 func (b untilClosed) Read(p []byte) (int, error) {
@@ -341,7 +341,7 @@ func (x *exchange) describe(resp *http.Response, turn time.Time) peer.Event {
 	}
 	head := x.entry.Epoch // by the time that a durable answer gets out
 	if !x.durable {
-		mark := x.r.n.cfg.Registry.CatalogMark()
+		mark := x.local.node.cfg.Registry.CatalogMark()
 		x.update(func() { head = x.inc.committed.Complete(mark) })
 	}
 	h.Set(peer.HeaderKey, x.Key)
@@ -353,8 +353,8 @@ func (x *exchange) describe(resp *http.Response, turn time.Time) peer.Event {
 	return peer.Event{Stage: peer.Begun, Status: resp.StatusCode, Header: h}
 }
 
-// spool is a response's body, on its way from the guest to the gate.
-type spool struct {
+// bodyBuffer is a response's body, on its way from the guest to the gate.
+type bodyBuffer struct {
 	chunks chan []byte
 	taken  []byte
 	ended  bool // chunks was seen to be closed
@@ -366,9 +366,9 @@ type spool struct {
 	err    error
 }
 
-// pump reads a body until the guest has finished it, and keeps a small one for repeats.
-func (x *exchange) pump(body io.Reader, first peer.Event, keep bool) *spool {
-	out := &spool{chunks: make(chan []byte, chunksAhead), status: first.Status, keep: keep}
+// readBody reads a body until the guest has finished it, and keeps a small one for repeats.
+func (x *exchange) readBody(body io.Reader, first peer.Event, keep bool) *bodyBuffer {
+	out := &bodyBuffer{chunks: make(chan []byte, chunksAhead), status: first.Status, keep: keep}
 	header := first.Header.Clone()
 	go func() {
 		defer close(out.chunks)
@@ -387,8 +387,8 @@ func (x *exchange) pump(body io.Reader, first peer.Event, keep bool) *spool {
 			select {
 			case out.chunks <- bytes.Clone(buf[:n]):
 			case <-x.ctx.Done(): // nobody is listening
-			case <-x.life.Done():
-				out.err = context.Cause(x.life)
+			case <-x.lifetime.Done():
+				out.err = context.Cause(x.lifetime)
 			}
 		}
 		if out.err != io.EOF {
@@ -398,14 +398,14 @@ func (x *exchange) pump(body io.Reader, first peer.Event, keep bool) *spool {
 		}
 		out.err = nil
 		if out.keep {
-			x.guest.Ledger().Keep(x.entry.Seq, encodeAnswer(out.status, header, out.kept))
+			x.instance.Ledger().Keep(x.entry.Seq, encodeAnswer(out.status, header, out.kept))
 		}
 	}()
 	return out
 }
 
 // linger waits a little for the body to end.
-func (o *spool) linger(d time.Duration) {
+func (o *bodyBuffer) linger(d time.Duration) {
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	for !o.ended && len(o.taken) < chunkSize*chunksAhead {
@@ -419,7 +419,7 @@ func (o *spool) linger(d time.Duration) {
 }
 
 // take returns what the guest has made so far, and whether more may follow.
-func (o *spool) take(wait bool) (body []byte, more bool) {
+func (o *bodyBuffer) take(wait bool) (body []byte, more bool) {
 	if wait && !o.ended {
 		chunk, ok := <-o.chunks
 		o.add(chunk, ok)
@@ -437,7 +437,7 @@ func (o *spool) take(wait bool) (body []byte, more bool) {
 	return body, !o.ended
 }
 
-func (o *spool) add(chunk []byte, ok bool) {
+func (o *bodyBuffer) add(chunk []byte, ok bool) {
 	o.taken = append(o.taken, chunk...)
 	o.ended = !ok
 }

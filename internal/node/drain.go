@@ -12,11 +12,11 @@ import (
 //
 //   - A request that has not begun its response is waited for, up to the template's limit.
 //   - A stream is waited for until the drain's deadline, and then cut. It may end only by another
-//     request, such as the input of a command, so its actor takes requests until lastWords before then.
+//     request, such as the input of a command, so its actor takes requests until minResponseTime before then.
 //   - A hold moves with the actor, which is resumed on another node.
 
-// lastWords is the least time that any response gets, from when it begins.
-const lastWords = 5 * time.Second
+// minResponseTime is the least time that any response gets, from when it begins.
+const minResponseTime = 5 * time.Second
 
 // Drain implements peer.Node. A second drain can bring the deadline forward, but not put it off.
 func (n *Node) Drain(_ context.Context, d peer.Drain) error {
@@ -27,20 +27,20 @@ func (n *Node) Drain(_ context.Context, d peer.Drain) error {
 	} else if n.draining.IsZero() || by.Before(n.draining) {
 		n.draining = by
 	}
-	for _, r := range n.residents {
-		r.poke()
+	for _, a := range n.actors {
+		a.notify()
 	}
 	return nil
 }
 
-// leaveLocked decides whether it is time for the actor to go, and if so sends its letters back to their routers.
-func (r *resident) leaveLocked(v view) {
-	if r.inc != nil && r.inc.streamingLocked(v.Now) && !v.Reached(v.draining.Add(-lastWords)) {
+// leaveLocked decides whether it is time for the actor to go, and if so sends its requests back to their routers.
+func (a *localActor) leaveLocked(v view) {
+	if a.inc != nil && a.inc.streamingLocked(v.Now) && !v.ReachedOrSetAlarm(v.draining.Add(-minResponseTime)) {
 		return
 	}
 	v.Closing = true
-	if head := r.box.Head(); head == nil || head.Value.Kind != peer.Pause { // which ends a hold, so it keeps its turn
-		turnBack(r.box.Drain(), peer.Busy, draining)
+	if head := a.mailbox.Head(); head == nil || head.Value.Kind != peer.Pause { // which ends a hold, so it keeps its turn
+		turnBack(a.mailbox.Drain(), peer.Busy, draining)
 	}
 }
 
@@ -54,57 +54,57 @@ func (inc *incarnation) streamingLocked(now time.Time) bool {
 }
 
 // stepDrain cuts the streams whose time is up. After a drain that was undone, it lets a hold go on.
-func (r *resident) stepDrain(v view) bool {
+func (a *localActor) stepDrain(v view) bool {
 	switch {
-	case r.inc == nil:
-	case r.frozen && !r.revive && !v.Leaving() && v.Busy():
-		r.revive = true
+	case a.inc == nil:
+	case a.frozen && !a.keepRunning && !v.Leaving() && v.Busy():
+		a.keepRunning = true
 		return true
 	case !v.draining.IsZero() && v.open > 0:
-		r.cutShort(v, func(x *exchange) bool {
-			return !x.began.IsZero() && v.Reached(later(v.draining, x.began.Add(lastWords)))
+		a.interruptExchanges(v, func(x *exchange) bool {
+			return !x.began.IsZero() && v.ReachedOrSetAlarm(later(v.draining, x.began.Add(minResponseTime)))
 		})
 	}
 	return false
 }
 
 // handOver follows a release. If that interrupted a hold, the actor goes on with it elsewhere.
-func (r *resident) handOver() {
-	n, rec := r.n, r.inc.rec
+func (a *localActor) handOver() {
+	n, rec := a.node, a.inc.rec
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	until := r.inc.holdUntil
-	if r.pause != nil || n.cfg.HandOver == nil || time.Now().After(until) {
+	until := a.inc.holdUntil
+	if a.pause != nil || n.cfg.HandOver == nil || time.Now().After(until) {
 		return
 	}
-	n.handing++
+	n.handOvers++
 	n.work.Go(func() {
 		if err := n.cfg.HandOver(n.ctx, rec, until); err != nil {
-			r.log.Warn("the actor sleeps before its hold has ended", "error", err)
+			a.log.Warn("the actor sleeps before its hold has ended", "error", err)
 		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.handing--
+		n.handOvers--
 	})
 }
 
 // takeHold goes on with a hold that another node has handed over. It returns false if the incarnation has ended.
-func (r *resident) takeHold(h peer.Hold) bool {
-	inc, now := r.inc, time.Now()
-	if h.For <= 0 || h.UID != r.uid {
+func (a *localActor) takeHold(h peer.Hold) bool {
+	inc, now := a.inc, time.Now()
+	if h.For <= 0 || h.UID != a.uid {
 		return true
 	}
-	if !inc.rec.Unsaved && !r.apply(ownership.Hold(inc.rec)) {
+	if !inc.rec.Unsaved && !a.apply(ownership.Hold(inc.rec)) {
 		return false
 	}
 	if inc.save != nil {
 		inc.save.checkpoint.Busy = true
 	}
 	if inc.dueAt.IsZero() {
-		inc.dueAt = now.Add(r.n.cfg.CheckpointEvery)
+		inc.dueAt = now.Add(a.node.cfg.CheckpointEvery)
 	}
-	r.n.mu.Lock()
-	defer r.n.mu.Unlock()
+	a.node.mu.Lock()
+	defer a.node.mu.Unlock()
 	inc.holdUntil = later(inc.holdUntil, now.Add(h.For))
 	return true
 }

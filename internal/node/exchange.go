@@ -17,24 +17,24 @@ import (
 // repeatWait is how long a repeat waits for the guest to finish the first answer.
 const repeatWait = time.Second
 
-// exchange is a letter that has had its turn, and is being answered in its own
+// exchange is a request that has had its turn, and is being answered in its own
 // goroutine. The incarnation is not released while it has one.
 type exchange struct {
-	*letter
-	r     *resident
-	inc   *incarnation
-	guest Guest
-	rec   actor.Record // as of its turn
-	woke  wakeReport
-	entry actor.Entry // if it was delivered
+	*queuedRequest
+	local    *localActor
+	inc      *incarnation
+	instance Instance
+	rec      actor.Record // as of its turn
+	lastWake wakeReport
+	entry    actor.Entry // if it was delivered
 	// guestSpan lasts until the guest has no more to say.
 	guestSpan *tracing.Span
 	// durable is set if its answer waits for a checkpoint, at the client's wish or the guest's.
 	durable bool
 
-	// life ends with the incarnation, or when the exchange is cut short. It outlasts the client.
-	life   context.Context
-	cancel context.CancelCauseFunc
+	// lifetime ends with the incarnation, or when the exchange is cut short. It outlasts the client.
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
 	// finished is closed once the guest has no more to say.
 	finished chan struct{}
 
@@ -44,28 +44,28 @@ type exchange struct {
 	finishBy time.Time // after this, a response that has begun is taken for a stream
 }
 
-func (r *resident) newExchange(l *letter) *exchange { return r.exchangeAt(l, time.Now()) }
+func (a *localActor) newExchange(req *queuedRequest) *exchange { return a.exchangeAt(req, time.Now()) }
 
-// exchangeAt is for a letter whose turn came a moment ago.
-func (r *resident) exchangeAt(l *letter, turn time.Time) *exchange {
-	inc := r.inc
-	x := &exchange{letter: l, r: r, inc: inc, guest: r.guest, rec: inc.rec, finished: make(chan struct{})}
-	x.life, x.cancel = context.WithCancelCause(inc.ctx)
-	x.woke.from = "running"
-	if r.woke.unused && !l.queued.After(r.woke.at) {
-		x.woke = r.woke
+// exchangeAt is for a request whose turn came a moment ago.
+func (a *localActor) exchangeAt(req *queuedRequest, turn time.Time) *exchange {
+	inc := a.inc
+	x := &exchange{queuedRequest: req, local: a, inc: inc, instance: a.instance, rec: inc.rec, finished: make(chan struct{})}
+	x.lifetime, x.cancel = context.WithCancelCause(inc.ctx)
+	x.lastWake.from = "running"
+	if a.lastWake.unused && !req.queued.After(a.lastWake.at) {
+		x.lastWake = a.lastWake
 	}
-	r.woke.unused = false
-	waited := later(l.queued, cmp.Or(x.woke.began, turn)) // a wake is not a wait
-	r.n.cfg.Metrics.QueueSeconds.WithLabelValues("mailbox").Observe(waited.Sub(l.queued).Seconds())
-	l.span.Past("queue", l.queued, waited)
+	a.lastWake.unused = false
+	waited := later(req.queued, cmp.Or(x.lastWake.began, turn)) // a wake is not a wait
+	a.node.cfg.Metrics.QueueSeconds.WithLabelValues("mailbox").Observe(waited.Sub(req.queued).Seconds())
+	req.span.Past("queue", req.queued, waited)
 	x.update(func() {
 		inc.exchanges[x] = struct{}{}
 		inc.open++
 	})
 	// Once it is cut short, nothing more of it passes the gate. So it need not be
 	// waited for, though it may be stuck behind a slow client.
-	context.AfterFunc(x.life, func() {
+	context.AfterFunc(x.lifetime, func() {
 		x.update(func() {
 			delete(inc.exchanges, x)
 			inc.open--
@@ -76,12 +76,12 @@ func (r *resident) exchangeAt(l *letter, turn time.Time) *exchange {
 
 // update changes the incarnation's activity.
 func (x *exchange) update(change func()) {
-	n := x.r.n
+	n := x.local.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	change()
 	x.inc.lastBusy = time.Now()
-	x.r.poke()
+	x.local.notify()
 }
 
 // awaitCheckpoint returns the number of a complete checkpoint that has reached epoch, once there is one.
@@ -95,10 +95,10 @@ func (x *exchange) awaitCheckpoint(ctx context.Context, epoch actor.Epoch) (acto
 			x.inc.awaited = max(x.inc.awaited, epoch)
 		})
 		if committed.PreviousCheckpoint >= epoch {
-			return committed.Complete(x.r.n.cfg.Registry.CatalogMark()), nil
+			return committed.Complete(x.local.node.cfg.Registry.CatalogMark()), nil
 		}
 		if committed.Head.Epoch >= epoch {
-			return committed.Head.Epoch, x.r.n.awaitCommit(ctx, committed.CommitRevision)
+			return committed.Head.Epoch, x.local.node.awaitCommit(ctx, committed.CommitRevision)
 		}
 		select {
 		case <-moved:
@@ -111,26 +111,26 @@ func (x *exchange) awaitCheckpoint(ctx context.Context, epoch actor.Epoch) (acto
 // describeWake says who ran the request and where its time went. turn is when the guest got it.
 func (x *exchange) describeWake(h http.Header, turn time.Time, inGuest time.Duration) {
 	ms := func(d time.Duration) float64 { return float64(max(d, 0)) / float64(time.Millisecond) }
-	w, held := x.woke, turn.Sub(x.slot.Arrived)
+	w, held := x.lastWake, turn.Sub(x.slot.Arrived)
 	w.restore = min(w.restore, held-w.lease) // it may have joined a wake that was under way
-	x.r.n.wakes.Observe(w.from, held, turn)
-	h.Set(peer.HeaderNode, x.r.n.cfg.Self.Node)
+	x.local.node.wakes.Observe(w.from, held, turn)
+	h.Set(peer.HeaderNode, x.local.node.cfg.Self.Node)
 	h.Set(peer.HeaderWokeFrom, w.from)
 	h.Set(peer.HeaderTiming, fmt.Sprintf("queue;dur=%.2f, lease;dur=%.2f, restore;dur=%.2f, actor;dur=%.2f",
 		ms(held-w.lease-w.restore), ms(w.lease), ms(w.restore), ms(inGuest)))
 }
 
-// undelivered answers a letter that the guest does not see. The answer still
-// speaks for the actor's state, so it passes the gate, within the letter's deadline.
+// undelivered answers a request that the guest does not see. The answer still
+// speaks for the actor's state, so it passes the gate, within the request's deadline.
 func (x *exchange) undelivered(answer func(context.Context) (peer.Event, error)) func() error {
 	return func() error {
 		defer x.cancel(nil)
-		ctx, cancel := context.WithDeadline(x.life, x.deadline.Add(lifecycle.WakeGrace+100*time.Millisecond))
+		ctx, cancel := context.WithDeadline(x.lifetime, x.deadline.Add(lifecycle.WakeGrace+100*time.Millisecond))
 		defer cancel()
 		defer context.AfterFunc(x.ctx, cancel)()
 
-		e, verdict := answer(ctx)
-		err := verdict
+		e, refusal := answer(ctx)
+		err := refusal
 		if err == nil || actor.CodeOf(err) != "" {
 			err = x.inc.confirm(ctx)
 		}
@@ -141,8 +141,8 @@ func (x *exchange) undelivered(answer func(context.Context) (peer.Event, error))
 			return actor.Errorf(actor.NotDelivered, "the registry or the store could not be reached")
 		case err != nil:
 			return &peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had moved"}
-		case verdict != nil:
-			return verdict
+		case refusal != nil:
+			return refusal
 		}
 		return x.emit(e)
 	}
@@ -166,7 +166,7 @@ func (x *exchange) repeat(first, again actor.Entry) func() error {
 	}
 	return x.undelivered(func(ctx context.Context) (peer.Event, error) {
 		x.awaitFinished(ctx, first.Seq)
-		kept, ok, err := x.guest.Ledger().Answer(ctx, first.Seq)
+		kept, ok, err := x.instance.Ledger().Answer(ctx, first.Seq)
 		if err != nil {
 			return peer.Event{}, err
 		}

@@ -13,8 +13,8 @@ import (
 // maxFetched bounds Node.fetched.
 const maxFetched = 1024
 
-// arrival is how far a checkpoint's working set is from this node.
-type arrival struct {
+// workingSet is how far a checkpoint's working set is from this node.
+type workingSet struct {
 	known bool
 	root  actor.Root
 	far   bool // its packs are on other machines
@@ -26,67 +26,67 @@ type arrival struct {
 	cancel context.CancelFunc
 	err    error // is set before done is closed
 
-	// fetchedAt is when that ended, if this resident saw it.
+	// fetchedAt is when that ended, if this local actor saw it.
 	fetchedAt time.Time
 }
 
-func (n *Node) arrivalOf(rec actor.Record) arrival {
-	a := arrival{known: true, root: rec.Head.Root, far: n.cfg.Link != nil && !n.cfg.Link.Near(rec.Home())}
-	a.cold = a.far && !a.root.IsZero() && !n.cfg.Runtime.Cached(a.root)
-	a.fresh = !a.cold && n.fetched.Contains(a.root)
-	return a
+func (n *Node) locateWorkingSet(rec actor.Record) workingSet {
+	set := workingSet{known: true, root: rec.Head.Root, far: n.cfg.Link != nil && !n.cfg.Link.Near(rec.Home())}
+	set.cold = set.far && !set.root.IsZero() && !n.cfg.Runtime.Cached(set.root)
+	set.fresh = !set.cold && n.fetched.Contains(set.root)
+	return set
 }
 
-// swamped reports whether a letter for a cold actor would wait for the link until its deadline.
-func (n *Node) swamped(l *letter) bool {
+// swamped reports whether a request for a cold actor would wait for the link until its deadline.
+func (n *Node) swamped(req *queuedRequest) bool {
 	n.mu.Lock()
-	swamped := !l.Record.Held() && n.residents[l.Record.UID] == nil && n.table.Swamped(l.slot.Arrived, l.deadline, l.queued)
+	swamped := !req.Record.Held() && n.actors[req.Record.UID] == nil && n.table.Swamped(req.slot.Arrived, req.deadline, req.queued)
 	n.mu.Unlock()
-	return swamped && n.arrivalOf(l.Record).cold
+	return swamped && n.locateWorkingSet(req.Record).cold
 }
 
 // stepFetch gets a cold actor's bytes before it has a worker or a lease, if the scheduler says so.
-// The fetch outlives the letter: its client will try again, and must not start from nothing.
-func (r *resident) stepFetch(v view) bool {
-	a := &r.arrival
+// The fetch outlives the request: its client will try again, and must not start from nothing.
+func (a *localActor) stepFetch(v view) bool {
+	set := &a.workingSet
 	switch {
-	case a.done != nil:
+	case set.done != nil:
 		if len(v.drops) > 0 || v.Closing {
-			a.cancel()
-			<-a.done
-		} else if !closed(a.done) {
+			set.cancel()
+			<-set.done
+		} else if !closed(set.done) {
 			return false
 		}
-		r.n.fetched.Add(a.root, struct{}{})
-		a.done = nil
-		a.cold = false
-		a.fresh = true
-		a.fetchedAt = time.Now()
-		if errors.Is(a.err, context.DeadlineExceeded) {
-			r.wakeFailed(v.head, errors.New("its memory and files did not come from the store in time"))
+		a.node.fetched.Add(set.root, struct{}{})
+		set.done = nil
+		set.cold = false
+		set.fresh = true
+		set.fetchedAt = time.Now()
+		if errors.Is(set.err, context.DeadlineExceeded) {
+			a.wakeFailed(v.head, errors.New("its memory and files did not come from the store in time"))
 		}
-	case r.guest != nil:
-		first := r.running() && (r.woke.unused || v.unbegun)
-		a.cold = a.cold && first
-		a.fresh = a.fresh && first
+	case a.instance != nil:
+		first := a.running() && (a.lastWake.unused || v.awaitingResponse)
+		set.cold = set.cold && first
+		set.fresh = set.fresh && first
 		return false
-	case v.head == nil || r.move.starts():
+	case v.head == nil || a.move.starts():
 		return false
-	case !a.known || a.root != v.head.Record.Head.Root:
-		*a = r.n.arrivalOf(v.head.Record)
-	case a.cold && v.order == schedule.Fetch:
-		ctx, cancel := context.WithTimeout(r.n.ctx, startTimeout)
+	case !set.known || set.root != v.head.Record.Head.Root:
+		*set = a.node.locateWorkingSet(v.head.Record)
+	case set.cold && v.order == schedule.Fetch:
+		ctx, cancel := context.WithTimeout(a.node.ctx, startTimeout)
 		rec, done := v.head.Record, make(chan struct{})
-		a.done = done
-		a.cancel = cancel
-		r.n.cfg.Metrics.Fetches.Inc()
+		set.done = done
+		set.cancel = cancel
+		a.node.cfg.Metrics.Fetches.Inc()
 		span := v.head.span.Child("fetch", time.Now())
 		go func() {
 			defer close(done)
 			defer cancel()
-			_ = r.n.cfg.Link.Fetch(tracing.NewScope(span).In(ctx), rec) // if the wake needs what is damaged, it will say so
-			a.err = ctx.Err()
-			span.End(a.err)
+			_ = a.node.cfg.Link.Fetch(tracing.NewScope(span).In(ctx), rec) // if the wake needs what is damaged, it will say so
+			set.err = ctx.Err()
+			span.End(set.err)
 		}()
 	default:
 		return false

@@ -20,80 +20,80 @@ type fork struct {
 }
 
 // stepFork takes up a fork, has the actor saved, and then makes it.
-func (r *resident) stepFork(v view) bool {
-	inc, f := r.inc, r.fork
+func (a *localActor) stepFork(v view) bool {
+	inc, f := a.inc, a.fork
 	switch {
 	case inc == nil:
 		return false
 	case f == nil:
-		if l := v.head; l != nil && l.Kind == peer.Fork && r.pause == nil && !v.unbegun {
-			r.beginFork(l)
+		if req := v.head; req != nil && req.Kind == peer.Fork && a.pause == nil && !v.awaitingResponse {
+			a.beginFork(req)
 			return true
 		}
 		return false
 	case f.ctx.Err() != nil:
-		r.endFork(f.ctx.Err())
+		a.endFork(f.ctx.Err())
 	case inc.rec.Head.Epoch >= f.needs:
-		r.makeFork(f)
-	case inc.failure != nil && v.Reached(f.deadline):
-		r.endFork(actor.Errorf(actor.NotDelivered, "the actor could not be saved: %v", inc.failure))
+		a.makeFork(f)
+	case inc.failure != nil && v.ReachedOrSetAlarm(f.deadline):
+		a.endFork(actor.Errorf(actor.NotDelivered, "the actor could not be saved: %v", inc.failure))
 	default:
 		return false
 	}
 	return true
 }
 
-func (r *resident) beginFork(l *letter) {
-	if ok, _ := r.take(l); !ok {
+func (a *localActor) beginFork(req *queuedRequest) {
+	if ok, _ := a.take(req); !ok {
 		return
 	}
-	inc := r.inc
-	if err := l.CheckRollbacks(inc.rec.Rollbacks); err != nil {
-		l.next <- r.newExchange(l).refuse(err)
+	inc := a.inc
+	if err := req.CheckRollbacks(inc.rec.Rollbacks); err != nil {
+		req.next <- a.newExchange(req).refuse(err)
 		return
 	}
-	f := &fork{pause: pause{letter: l, done: make(chan struct{})}, needs: inc.epoch}
+	f := &fork{pause: pause{queuedRequest: req, done: make(chan struct{})}, needs: inc.epoch}
 	if !inc.dirty { // the last cut will do, or the save that follows its failure
 		f.needs--
 	}
-	r.fork = f
+	a.fork = f
 	// it gets a try of its own
 	inc.failure = nil
 	inc.retryAt = time.Time{}
-	r.n.mu.Lock()
+	a.node.mu.Lock()
 	inc.awaited = max(inc.awaited, f.needs)
-	r.n.mu.Unlock()
-	l.next <- func() error { return r.awaitPause(&f.pause) }
+	a.node.mu.Unlock()
+	req.next <- func() error { return a.awaitPause(&f.pause) }
 }
 
-func (r *resident) makeFork(f *fork) {
-	ctx, cancel := r.inc.within(f.ctx)
+func (a *localActor) makeFork(f *fork) {
+	ctx, cancel := a.inc.within(f.ctx)
 	defer cancel()
 	ctx, cancel = context.WithDeadline(ctx, later(f.deadline, time.Now().Add(planGrace)))
 	defer cancel()
-	step, err := r.n.cfg.PlanFork(ctx, r.inc.rec, f.ForkTargets)
+	step, err := a.node.cfg.PlanFork(ctx, a.inc.rec, f.ForkTargets)
 	if err != nil {
 		if actor.CodeOf(err) == "" {
 			err = actor.Errorf(actor.NotDelivered, "the actor's checkpoint could not be read: %v", err)
 		}
-		r.endFork(err)
+		a.endFork(err)
 		return
 	}
 	defer close(f.done)
-	r.fork = nil
-	if r.apply(step) {
-		f.rec = r.inc.rec
-		r.n.cfg.Passed("fork")
+	a.fork = nil
+	if a.apply(step) {
+		f.rec = a.inc.rec
+		a.node.cfg.Passed("fork")
 	} else { // perhaps after it was made
 		f.err = errors.New("the incarnation ended during a fork")
 	}
 }
 
 // endFork refuses the fork in progress, if there is one.
-func (r *resident) endFork(err error) {
-	if f := r.fork; f != nil {
+func (a *localActor) endFork(err error) {
+	if f := a.fork; f != nil {
 		f.err = err
-		r.fork = nil
+		a.fork = nil
 		close(f.done)
 	}
 }

@@ -7,31 +7,31 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
-// levels is what the residents add up to, at one moment.
-type levels struct {
-	letters, overdue            int
-	oldestLetter, oldestUnsaved time.Duration
+// totals is what the local actors add up to, at one moment.
+type totals struct {
+	requests, overdue            int
+	oldestRequest, oldestUnsaved time.Duration
 }
 
-func (n *Node) levels() (l levels) {
+func (n *Node) totals() (sum totals) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := time.Now()
-	for _, r := range n.residents {
-		if head := r.box.Head(); head != nil {
-			l.letters, l.oldestLetter = l.letters+r.box.Len(), max(l.oldestLetter, now.Sub(head.Arrived))
+	for _, a := range n.actors {
+		if head := a.mailbox.Head(); head != nil {
+			sum.requests, sum.oldestRequest = sum.requests+a.mailbox.Len(), max(sum.oldestRequest, now.Sub(head.Arrived))
 		}
-		if inc := r.shown; inc != nil && !inc.unsavedAt.IsZero() {
-			l.oldestUnsaved = max(l.oldestUnsaved, now.Sub(inc.unsavedAt))
+		if inc := a.published; inc != nil && !inc.unsavedAt.IsZero() {
+			sum.oldestUnsaved = max(sum.oldestUnsaved, now.Sub(inc.unsavedAt))
 		}
-		if r.saveOverdueLocked(now) {
-			l.overdue++
+		if a.saveOverdueLocked(now) {
+			sum.overdue++
 		}
 	}
-	return l
+	return sum
 }
 
-// asleepOn returns how many sleeping guests are on a rung, and the RAM that they hold.
+// asleepOn returns how many sleeping instances are on a rung, and the RAM that they hold.
 func (n *Node) asleepOn(rung schedule.Rung) (guests, bytes int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -44,7 +44,7 @@ func (n *Node) asleepOn(rung schedule.Rung) (guests, bytes int64) {
 	return guests, bytes
 }
 
-func (n *Node) exportLevels() {
+func (n *Node) exportGauges() {
 	m := n.cfg.Metrics
 	for rung := range schedule.Closed {
 		m.LabelledGauge("torpor_rung_actors", "Sleeping actors that have a sandbox, by rung.", "rung", rung.String(), func() int64 {
@@ -58,11 +58,11 @@ func (n *Node) exportLevels() {
 	}
 	m.Gauge("torpor_parked_bytes", "Bytes that parked actors hold on this node's disk.", n.ParkedBytes)
 	m.Gauge("torpor_workers", "This node's workers.", func() int64 { return int64(n.cfg.Workers) })
-	m.Gauge("torpor_mailbox_requests", "Requests that wait in this node's mailboxes.", func() int64 { return int64(n.levels().letters) })
-	m.Seconds("torpor_mailbox_oldest_seconds", "How long ago the oldest of them arrived.", func() time.Duration { return n.levels().oldestLetter })
-	m.Seconds("torpor_unsaved_age_seconds", "The age of the oldest answer that is in no complete checkpoint.", func() time.Duration { return n.levels().oldestUnsaved })
+	m.Gauge("torpor_mailbox_requests", "Requests that wait in this node's mailboxes.", func() int64 { return int64(n.totals().requests) })
+	m.Seconds("torpor_mailbox_oldest_seconds", "How long ago the oldest of them arrived.", func() time.Duration { return n.totals().oldestRequest })
+	m.Seconds("torpor_unsaved_age_seconds", "The age of the oldest answer that is in no complete checkpoint.", func() time.Duration { return n.totals().oldestUnsaved })
 	m.Gauge("torpor_actors_save_overdue", "Actors that take no requests until they have been saved.",
-		func() int64 { return int64(n.levels().overdue) })
+		func() int64 { return int64(n.totals().overdue) })
 	for _, cause := range actor.StoreCauses {
 		m.LabelledGauge("torpor_actors_save_refused", "Actors whose latest save the store did not take.", "cause", string(cause),
 			func() int64 { return n.countRefused(cause) })

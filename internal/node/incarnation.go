@@ -24,16 +24,16 @@ var errReleased = errors.New("the actor has gone to sleep")
 
 // incarnation is one stay of an actor on this node, under one fence.
 type incarnation struct {
-	n       *Node
-	spec    actor.Spec
-	lease   actor.Record // as activated; never changes
-	guest   Guest        // fixed before it is shown
-	printer Printer      // its guest, if that is one; fixed before it is shown
+	node      *Node
+	spec      actor.Spec
+	activated actor.Record // as activated; never changes
+	instance  Instance     // fixed before it is shown
+	logSource LogSource    // its guest, if that is one; fixed before it is shown
 	// ctx ends, with the reason, as soon as anyone knows that the incarnation is over.
 	ctx context.Context
 	end context.CancelCauseFunc
 	// active is closed once the registry knows of it, and settled once the registry knows that it is over.
-	active, settled chan struct{}
+	active, endRecorded chan struct{}
 
 	// Guarded by Node.mu.
 	activity
@@ -45,7 +45,7 @@ type incarnation struct {
 	// lastSavedFrom is when the first answer began that the latest commit saved. See oldestUnsavedLocked.
 	lastSavedFrom time.Time
 
-	// The rest belongs to the resident's goroutine.
+	// The rest belongs to the local actor's goroutine.
 	rec           actor.Record
 	epoch         actor.Epoch // of the next request. The registry hears of it with that request
 	dueAt         time.Time   // of the next checkpoint; zero if no promise calls for one
@@ -57,21 +57,21 @@ type incarnation struct {
 	durable       *tracing.Span // of a request that waits for the next cut
 	halted        bool          // a reboot has halted the guest
 	rebooted      bool          // and has been committed
-	watchedCommit int64         // the revision of the last commit whose arrival in the catalog pokes the resident
+	watchedCommit int64         // the revision of the last commit whose arrival in the catalog pokes the local actor
 	warnedAt      time.Time     // when a failed save was last logged
-	// After obstacle has kept a letter from being delivered, it is tried again at dialAt.
+	// After obstacle has kept a request from being delivered, it is tried again at dialAt.
 	obstacle string
 	dialAt   time.Time
 }
 
 // activity is what an incarnation's requests are doing.
 type activity struct {
-	unbegun   bool // a delivered request has not begun its response
-	working   int  // requests and streams that the guest has not finished
-	open      int  // those, and answers that have not yet passed the gate
-	holdUntil time.Time
-	lastBusy  time.Time
-	awaited   actor.Epoch // a client waits for this checkpoint
+	awaitingResponse bool // a delivered request has not begun its response
+	working          int  // requests and streams that the guest has not finished
+	open             int  // those, and answers that have not yet passed the gate
+	holdUntil        time.Time
+	lastBusy         time.Time
+	awaited          actor.Epoch // a client waits for this checkpoint
 }
 
 // finishByLocked returns until when it is worth waiting for the guest to finish
@@ -99,7 +99,7 @@ func (inc *incarnation) confirm(ctx context.Context) error {
 	}
 	err := ctx.Err()
 	if err == nil {
-		err = inc.n.cfg.Registry.Confirm(ctx, inc.lease)
+		err = inc.node.cfg.Registry.Confirm(ctx, inc.activated)
 	}
 	if errors.Is(err, actor.ErrFenced) {
 		inc.end(err)
@@ -120,7 +120,7 @@ func (inc *incarnation) within(ctx context.Context) (context.Context, context.Ca
 func (inc *incarnation) outbound(ctx context.Context) error {
 	err := inc.confirm(ctx)
 	if errors.Is(err, actor.ErrFenced) {
-		inc.n.cfg.Metrics.Fenced.WithLabelValues("outbound").Inc()
+		inc.node.cfg.Metrics.Fenced.WithLabelValues("outbound").Inc()
 	}
 	return err
 }
@@ -135,94 +135,94 @@ type wakeReport struct {
 }
 
 // stepWake gets the guest running, once it has a worker.
-func (r *resident) stepWake(v view) bool {
-	if r.running() || !v.WantsWorker() {
+func (a *localActor) stepWake(v view) bool {
+	if a.running() || !v.WantsWorker() {
 		return false
 	}
 	if v.order != schedule.Run {
-		if r.inc == nil && v.Impatient() {
-			r.resumed = false
-			r.turnBackAll(peer.Busy, r.n.explain("no worker was free"))
+		if a.inc == nil && v.ShouldTryElsewhere() {
+			a.resumed = false
+			a.turnBackAll(peer.Busy, a.node.explain("no worker was free"))
 			return true
 		}
 		return false
 	}
-	r.n.mu.Lock()
-	r.waking = true
-	r.waitingFor = "the actor was still being woken"
-	r.n.mu.Unlock()
-	if r.move.starts() { // A hint has begun the restore, and its end brings the resident back here.
+	a.node.mu.Lock()
+	a.waking = true
+	a.waitingFor = "the actor was still being woken"
+	a.node.mu.Unlock()
+	if a.move.starts() { // A hint has begun the restore, and its end brings the local actor back here.
 		return false
 	}
 	began := time.Now()
 	report := wakeReport{unused: true, began: began}
 	if v.head != nil {
-		r.n.cfg.Metrics.QueueSeconds.WithLabelValues("worker").Observe(began.Sub(later(v.head.queued, r.yielded)).Seconds())
+		a.node.cfg.Metrics.QueueSeconds.WithLabelValues("worker").Observe(began.Sub(later(v.head.queued, a.yielded)).Seconds())
 	}
 	span := v.head.trace().Child("restore", began)
-	r.scope.Move(span)
+	a.scope.Move(span)
 	var err error
-	if r.inc == nil {
-		err = r.activate(v.head.Record, &report, span)
+	if a.inc == nil {
+		err = a.activate(v.head.Record, &report, span)
 	} else {
-		report.from = r.noteWakeFromGuest()
-		r.inc.rec = timeline.Thawed(r.inc.rec)
+		report.from = a.noteWakeFromInstance()
+		a.inc.rec = timeline.Thawed(a.inc.rec)
 	}
-	if err == nil && r.frozen {
-		err = r.killable(r.guest.Thaw)
+	if err == nil && a.frozen {
+		err = a.interruptibly(a.instance.Thaw)
 	}
 	span.Set("from", report.from)
-	r.scope.Move(v.head.trace())
+	a.scope.Move(v.head.trace())
 	span.End(err)
 	if err != nil {
-		r.wakeFailed(v.head, err)
+		a.wakeFailed(v.head, err)
 		return true
 	}
-	r.frozen = false
-	r.revive = false
-	r.inc.dirty = true
+	a.frozen = false
+	a.keepRunning = false
+	a.inc.dirty = true
 	report.at = time.Now()
 	report.restore = report.at.Sub(began) - report.lease
-	r.woke = report
-	r.standing.restore = report.restore
-	r.dropped = false
-	r.n.cfg.Metrics.Wakes.WithLabelValues(report.from).Inc()
-	if stray := r.n.cfg.Stray; stray != nil && stray(r.inc.rec.Home()) {
-		r.n.cfg.Metrics.StrayWakes.WithLabelValues(report.from).Inc()
+	a.lastWake = report
+	a.memory.restore = report.restore
+	a.dropped = false
+	a.node.cfg.Metrics.Wakes.WithLabelValues(report.from).Inc()
+	if stray := a.node.cfg.Stray; stray != nil && stray(a.inc.rec.Home()) {
+		a.node.cfg.Metrics.StrayWakes.WithLabelValues(report.from).Inc()
 	}
-	r.n.cfg.Metrics.WakeSeconds.WithLabelValues(report.from).Observe(report.at.Sub(began).Seconds())
-	r.n.mu.Lock()
-	r.inc.lastBusy = report.at
-	r.n.mu.Unlock()
+	a.node.cfg.Metrics.WakeSeconds.WithLabelValues(report.from).Observe(report.at.Sub(began).Seconds())
+	a.node.mu.Lock()
+	a.inc.lastBusy = report.at
+	a.node.mu.Unlock()
 	return true
 }
 
-func (r *resident) wakeFailed(l *letter, err error) {
-	if r.inc != nil {
-		r.fail(err)
+func (a *localActor) wakeFailed(req *queuedRequest, err error) {
+	if a.inc != nil {
+		a.fail(err)
 	}
 	if errors.Is(err, actor.ErrFenced) { // another node was first, or the record was old
-		if l != nil {
-			r.withdraw(l, peer.Stale, "the actor had moved")
+		if req != nil {
+			a.withdraw(req, peer.Stale, "the actor had moved")
 		}
 		return
 	}
 	if back, ok := errors.AsType[*peer.TurnedBack](err); ok {
-		r.turnBackAll(back.Reason, back.Detail)
+		a.turnBackAll(back.Reason, back.Detail)
 		return
 	}
-	r.turnBackAll(peer.Failed, r.withAdvice(fmt.Sprintf("%s could not wake the actor: %v", r.n.cfg.Self.Node, err), err))
+	a.turnBackAll(peer.Failed, a.withAdvice(fmt.Sprintf("%s could not wake the actor: %v", a.node.cfg.Self.Node, err), err))
 }
 
 // activate begins an incarnation from rec. It sets r.inc if the registry agreed, even if the guest then fails to start.
-func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.Span) error {
-	n := r.n
-	if r.guest != nil && r.clean != rec.Head.Root {
-		r.discard() // the actor has run elsewhere since
+func (a *localActor) activate(rec actor.Record, report *wakeReport, span *tracing.Span) error {
+	n := a.node
+	if a.instance != nil && a.cachedRoot != rec.Head.Root {
+		a.discard() // the actor has run elsewhere since
 	}
-	if r.disk != rec.Limits.Disk {
-		r.discard() // a disk grows only while it is not mounted
-		r.disk = rec.Limits.Disk
+	if a.disk != rec.Limits.Disk {
+		a.discard() // a disk grows only while it is not mounted
+		a.disk = rec.Limits.Disk
 	}
 	starting, cancel := context.WithTimeout(n.ctx, startTimeout)
 	defer cancel()
@@ -232,29 +232,29 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 	} else if err != nil {
 		return err
 	}
-	if !r.rebootsAt(rec.Fence + 1) {
-		if err := r.checkBuild(starting, rec.Build(t)); err != nil {
+	if !a.rebootsAt(rec.Fence + 1) {
+		if err := a.checkBuild(starting, rec.Build(t)); err != nil {
 			return err
 		}
 	}
 	step := ownership.Activate(rec, n.cfg.Self)
-	inc := &incarnation{n: n, spec: t.Spec, lease: step.Record, epoch: step.Record.Epoch, committed: rec,
-		active: make(chan struct{}), settled: make(chan struct{}), headMoved: make(chan struct{}), exchanges: map[*exchange]struct{}{}}
+	inc := &incarnation{node: n, spec: t.Spec, activated: step.Record, epoch: step.Record.Epoch, committed: rec,
+		active: make(chan struct{}), endRecorded: make(chan struct{}), headMoved: make(chan struct{}), exchanges: map[*exchange]struct{}{}}
 	inc.ctx, inc.end = context.WithCancelCause(n.ctx)
 
 	// The guest starts while the lease is taken. Until then, the gate keeps it silent.
-	var guest Guest
+	var instance Instance
 	var startErr error
 	started := make(chan struct{})
-	if r.guest != nil {
-		report.from = r.noteWakeFromGuest()
+	if a.instance != nil {
+		report.from = a.noteWakeFromInstance()
 		close(started)
 	} else {
-		report.from = r.tier(rec)
+		report.from = a.tier(rec)
 		report.booted = rec.Head.Build == ""
 		go func() {
 			defer close(started)
-			guest, startErr = r.startGuest(r.scope.In(starting), rec, t, inc.outbound)
+			instance, startErr = a.startInstance(a.scope.In(starting), rec, t, inc.outbound)
 		}()
 	}
 	began := time.Now()
@@ -266,94 +266,94 @@ func (r *resident) activate(rec actor.Record, report *wakeReport, span *tracing.
 		inc.end(errReleased)
 		cancel()
 		<-started
-		if guest != nil {
-			n.closeLater(guest)
+		if instance != nil {
+			n.closeLater(instance)
 		}
 		return err
 	}
 	close(inc.active)
-	r.inc, r.fence = inc, inc.rec.Fence
+	a.inc, a.fence = inc, inc.rec.Fence
 	n.mu.Lock()
-	r.endInc = inc.end
-	r.ranAt = inc.rec.Fence
+	a.endIncarnation = inc.end
+	a.lastFence = inc.rec.Fence
 	n.mu.Unlock()
 	<-started
 	if startErr != nil {
 		return startErr
 	}
-	if guest != nil {
-		r.guest = guest
-		r.frozen = false
-		r.standing = standing{}
+	if instance != nil {
+		a.instance = instance
+		a.frozen = false
+		a.memory = memoryState{}
 		if rec.Head.Build != "" || rec.Head.Root.IsZero() && t.Build != "" { // It was restored, and not booted.
-			r.standing = standing{partial: true, wokeFrom: schedule.Closed}
+			a.memory = memoryState{partial: true, wokeFrom: schedule.Closed}
 		}
 	} else {
-		if err := r.imposeLimits(); err != nil { // they may have changed while it slept
+		if err := a.applyLimits(); err != nil { // they may have changed while it slept
 			return err
 		}
-		r.guest.SetGate(inc.outbound)
+		a.instance.SetGate(inc.outbound)
 	}
-	r.show()
+	a.publish()
 	if ownership.NeedsObservation(rec) && !rec.Exits.Unrestorable {
 		inc.dialAt = time.Now().Add(ownership.ObservationPeriod)
 		inc.obstacle = "the guest was being watched, because it keeps crashing: " + rec.Exits.Cause
 	}
 	for _, e := range undone {
 		e.Undone = true
-		r.guest.Ledger().Add(e)
+		a.instance.Ledger().Add(e)
 	}
 	return nil
 }
 
-func (r *resident) tier(rec actor.Record) string {
+func (a *localActor) tier(rec actor.Record) string {
 	switch {
 	case rec.Head.Root.IsZero():
 		return "template"
-	case !r.n.fetched.Remove(rec.Head.Root) && r.n.cfg.Runtime.Cached(rec.Head.Root):
+	case !a.node.fetched.Remove(rec.Head.Root) && a.node.cfg.Runtime.Cached(rec.Head.Root):
 		return "disk"
 	}
 	return "remote"
 }
 
 // apply makes a step of the incarnation, and ends it if that cannot be done.
-func (r *resident) apply(s ownership.Step) bool {
-	rec, _, err := r.n.cfg.Registry.Apply(r.n.ctx, s)
+func (a *localActor) apply(s ownership.Step) bool {
+	rec, _, err := a.node.cfg.Registry.Apply(a.node.ctx, s)
 	if err != nil {
-		r.fail(err)
+		a.fail(err)
 		return false
 	}
-	r.inc.rec, r.fence = rec, rec.Fence
+	a.inc.rec, a.fence = rec, rec.Fence
 	return true
 }
 
-// killable runs a call that stops the guest, and closes the guest if the incarnation ends
+// interruptibly runs a call that stops the guest, and closes the guest if the incarnation ends
 // meanwhile. A task that waits for a page does not stop until the store answers, which may be never.
-func (r *resident) killable(call func() error) error {
+func (a *localActor) interruptibly(call func() error) error {
 	slow := time.AfterFunc(slowStop, func() {
-		r.log.Warn("the guest is slow to stop: it may be waiting for the store or the disk", "after", slowStop)
+		a.log.Warn("the guest is slow to stop: it may be waiting for the store or the disk", "after", slowStop)
 	})
 	defer slow.Stop()
-	spare := context.AfterFunc(r.inc.ctx, r.guest.Close)
+	spare := context.AfterFunc(a.inc.ctx, a.instance.Close)
 	if err := call(); spare() {
 		return err
 	}
-	return context.Cause(r.inc.ctx)
+	return context.Cause(a.inc.ctx)
 }
 
 // stepFail notices that the guest or its incarnation is over.
-func (r *resident) stepFail(v view) bool {
+func (a *localActor) stepFail(v view) bool {
 	switch {
-	case r.guest == nil:
+	case a.instance == nil:
 		return false
-	case r.crashed():
-		r.fail(r.guest.Err())
-	case r.inc == nil:
+	case a.crashed():
+		a.fail(a.instance.Err())
+	case a.inc == nil:
 		return false
-	case r.inc.ctx.Err() != nil:
-		r.fail(context.Cause(r.inc.ctx))
-	case v.deleted, v.head != nil && v.head.Record.Fence > r.inc.rec.Fence:
-		r.fail(actor.ErrFenced)
+	case a.inc.ctx.Err() != nil:
+		a.fail(context.Cause(a.inc.ctx))
+	case v.deleted, v.head != nil && v.head.Record.Fence > a.inc.rec.Fence:
+		a.fail(actor.ErrFenced)
 	default:
 		return false
 	}
@@ -361,25 +361,25 @@ func (r *resident) stepFail(v view) bool {
 }
 
 // crashed asks for the error too, since a Halt may come between the call of Done and the look at its channel.
-func (r *resident) crashed() bool { return closed(r.guest.Done()) && r.guest.Err() != nil }
+func (a *localActor) crashed() bool { return closed(a.instance.Done()) && a.instance.Err() != nil }
 
 // fail throws the guest away, and has the registry count what that loses.
-func (r *resident) fail(cause error) {
-	inc, n := r.inc, r.n
+func (a *localActor) fail(cause error) {
+	inc, n := a.inc, a.node
 	if inc == nil {
-		r.forgetHint() // or else it would start the guest again and again
-		r.discard()
+		a.forgetHint() // or else it would start the guest again and again
+		a.discard()
 		return
 	}
-	if r.guest != nil && r.crashed() && !errors.Is(cause, actor.ErrFenced) {
-		cause = r.guest.Err() // says more than the call that it broke
+	if a.instance != nil && a.crashed() && !errors.Is(cause, actor.ErrFenced) {
+		cause = a.instance.Err() // says more than the call that it broke
 	}
 	inc.end(cause)
 	if inc.save != nil {
 		<-inc.save.done // so that the collector finds every pack
 	}
-	r.discard()
-	r.log.Warn("incarnation ended", "fence", inc.lease.Fence, "unsaved", inc.rec.Unsaved, "error", cause)
+	a.discard()
+	a.log.Warn("incarnation ended", "fence", inc.activated.Fence, "unsaved", inc.rec.Unsaved, "error", cause)
 	if errors.Is(cause, actor.ErrFenced) {
 		if inc.dirty || inc.save != nil {
 			n.cfg.Metrics.Fenced.WithLabelValues("checkpoint").Inc()
@@ -391,33 +391,33 @@ func (r *resident) fail(cause error) {
 		if errors.Is(cause, actor.ErrUnrestorable) {
 			step = ownership.FailRestore(inc.rec, fmt.Sprintf("%.200s", cause), time.Now())
 		} else if errors.Is(cause, actor.ErrExited) || errors.Is(cause, actor.ErrOutOfMemory) {
-			step = ownership.Exit(inc.rec, inc.rec.Seq > inc.lease.Seq, fmt.Sprintf("%.200s", cause), time.Now())
+			step = ownership.Exit(inc.rec, inc.rec.Seq > inc.activated.Seq, fmt.Sprintf("%.200s", cause), time.Now())
 			end = timeline.Crashed
 		}
 		step = timeline.Abandoned(inc.rec, step, end, fmt.Sprint(cause), time.Now())
-		step.CrashOutput = inc.lastWords()
+		step.CrashOutput = inc.crashOutput()
 		// An error means that another has done it, or will once this node's lease is gone.
 		if _, _, err := n.cfg.Registry.Apply(n.ctx, step); err == nil && inc.rec.Unsaved {
 			n.cfg.Metrics.Rollbacks.Inc()
 		}
 	}
-	r.endPause(&peer.TurnedBack{Reason: peer.Stale, Detail: "the actor crashed"})
-	r.endFork(&peer.TurnedBack{Reason: peer.Stale, Detail: "the actor crashed"})
-	r.reportDamage(cause)
-	r.ended()
+	a.endPause(&peer.TurnedBack{Reason: peer.Stale, Detail: "the actor crashed"})
+	a.endFork(&peer.TurnedBack{Reason: peer.Stale, Detail: "the actor crashed"})
+	a.reportDamage(cause)
+	a.afterEnd()
 }
 
-// ended follows the end of the incarnation in the registry.
-func (r *resident) ended() {
-	close(r.inc.settled)
-	r.fence = r.inc.lease.Fence + 1
-	inc := r.inc
-	r.inc = nil
-	r.revive = false
-	r.noteSave(nil)
-	r.n.mu.Lock()
-	r.shown = nil
-	r.box.Reset()
-	r.n.mu.Unlock()
-	r.settleReboot(inc)
+// afterEnd follows the end of the incarnation in the registry.
+func (a *localActor) afterEnd() {
+	close(a.inc.endRecorded)
+	a.fence = a.inc.activated.Fence + 1
+	inc := a.inc
+	a.inc = nil
+	a.keepRunning = false
+	a.noteSave(nil)
+	a.node.mu.Lock()
+	a.published = nil
+	a.mailbox.Reset()
+	a.node.mu.Unlock()
+	a.settleReboot(inc)
 }

@@ -10,63 +10,63 @@ import (
 
 // serveLimits changes the limits of an actor that this node holds. Such a change has no place in the mailbox,
 // since the request that holds the others up may be the very one that needs more memory.
-func (n *Node) serveLimits(l *letter) error {
+func (n *Node) serveLimits(req *queuedRequest) error {
 	n.mu.Lock()
-	r := n.residents[l.Record.UID]
-	if r != nil {
-		r.limits = append(r.limits, l)
-		r.poke()
+	a := n.actors[req.Record.UID]
+	if a != nil {
+		a.limits = append(a.limits, req)
+		a.notify()
 	}
 	n.mu.Unlock()
-	if r == nil {
+	if a == nil {
 		return &peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had moved"}
 	}
 	select {
-	case answer := <-l.next:
+	case answer := <-req.next:
 		return answer()
-	case <-l.ctx.Done():
-		return l.ctx.Err()
+	case <-req.ctx.Done():
+		return req.ctx.Err()
 	}
 }
 
 // stepLimits makes the first change of limits that waits.
-func (r *resident) stepLimits(v view) bool {
-	l := v.limits
-	if l == nil {
+func (a *localActor) stepLimits(v view) bool {
+	req := v.limits
+	if req == nil {
 		return false
 	}
-	r.n.mu.Lock()
-	r.limits = r.limits[1:]
-	r.n.mu.Unlock()
-	if err := r.setLimits(l); err != nil {
-		l.finish(err)
+	a.node.mu.Lock()
+	a.limits = a.limits[1:]
+	a.node.mu.Unlock()
+	if err := a.setLimits(req); err != nil {
+		req.finish(err)
 		return true
 	}
-	l.next <- func() error { return l.emit(peer.Event{Stage: peer.Begun}) }
+	req.next <- func() error { return req.emit(peer.Event{Stage: peer.Begun}) }
 	return true
 }
 
-func (r *resident) setLimits(l *letter) error {
-	if l.ctx.Err() != nil || r.inc == nil || l.Fence() != r.inc.rec.Fence {
+func (a *localActor) setLimits(req *queuedRequest) error {
+	if req.ctx.Err() != nil || a.inc == nil || req.Fence() != a.inc.rec.Fence {
 		return &peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had moved"}
 	}
-	step, err := ownership.SetLimits(r.inc.rec, l.Limits)
+	step, err := ownership.SetLimits(a.inc.rec, req.Limits)
 	if err != nil {
 		return err
 	}
-	if !r.apply(step) {
+	if !a.apply(step) {
 		return errors.New("the incarnation ended during a change of limits")
 	}
-	if err := r.imposeLimits(); err != nil {
+	if err := a.applyLimits(); err != nil {
 		// A guest must not run with limits that its record no longer allows. Its next wake has the new ones.
-		r.fail(err)
+		a.fail(err)
 		return actor.Errorf(actor.Unconfirmed, "the limits were changed, and the actor crashed as they took effect: %v", err)
 	}
 	return nil
 }
 
-// imposeLimits gives the guest the limits in its record.
-func (r *resident) imposeLimits() error {
-	limits := r.inc.spec.Limits().With(r.inc.rec.Limits)
-	return r.killable(func() error { return r.guest.SetLimits(limits) })
+// applyLimits gives the guest the limits in its record.
+func (a *localActor) applyLimits() error {
+	limits := a.inc.spec.Limits().With(a.inc.rec.Limits)
+	return a.interruptibly(func() error { return a.instance.SetLimits(limits) })
 }

@@ -10,30 +10,30 @@ import (
 func (n *Node) SetMemory(bytes int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.table.SetMemory(bytes - n.dying)
+	n.table.SetMemory(bytes - n.closingBytes)
 	n.planLocked()
 }
 
-// LimitLowered bounds the bytes that parked guests hold on the disk, and the number of guests that are compressed or parked.
+// LimitLowered bounds the bytes that parked instances hold on the disk, and the number of instances that are compressed or parked.
 func (n *Node) LimitLowered(disk int64, guests int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.table.LimitLowered(disk, guests)
 }
 
-// ParkedBytes returns what parked guests hold on the disk, with the images that are being written.
+// ParkedBytes returns what parked instances hold on the disk, with the images that are being written.
 func (n *Node) ParkedBytes() int64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.table.DiskUsed()
 }
 
-// closeLater closes a guest in the background. Its RAM counts until then.
-func (n *Node) closeLater(g Guest) {
+// closeLater closes an instance in the background. Its RAM counts until then.
+func (n *Node) closeLater(g Instance) {
 	count := func(bytes int64) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.dying += bytes
+		n.closingBytes += bytes
 		n.table.SetMemory(n.table.Memory() - bytes)
 		n.planLocked()
 	}
@@ -46,12 +46,12 @@ func (n *Node) closeLater(g Guest) {
 }
 
 // expectLocked completes a report with the RAM that the actor is likely to come to.
-func (r *resident) expectLocked(s *schedule.State) {
-	n := r.n
-	if r.running() && !r.woke.unused && !r.inc.unbegun {
-		n.sizes.Observe(r.uid, r.template, s.Bytes)
+func (a *localActor) expectLocked(s *schedule.State) {
+	n := a.node
+	if a.running() && !a.lastWake.unused && !a.inc.awaitingResponse {
+		n.sizes.Observe(a.uid, a.template, s.Bytes)
 	}
-	if r.growth.MayGrow(*s, r.running(), time.Now()) {
-		s.Expect = n.sizes.Expect(r.uid, r.template)
+	if a.growth.MayGrow(*s, a.running(), time.Now()) {
+		s.Expect = n.sizes.Expect(a.uid, a.template)
 	}
 }

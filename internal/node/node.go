@@ -1,7 +1,7 @@
 // Package node runs actors: it wakes them on its workers, hands them their
 // requests, lets their output out through the gate, and saves them.
 //
-// Each actor that the node knows of is a resident, with one goroutine that makes
+// Each actor that the node knows of is a local actor, with one goroutine that makes
 // all its decisions and all its registry transactions, one at a time. Requests
 // and uploads run in goroutines of their own, and report back under Node.mu,
 // which is the package's only lock.
@@ -43,17 +43,17 @@ type Registry interface {
 	BuildRetired(ctx context.Context, build string) (bool, error)
 }
 
-// Runtime makes guests.
+// Runtime makes instances.
 type Runtime interface {
 	// Start runs an actor from rec's head, or from its template if it has none.
-	// ctx covers only the start. The guest's outbound traffic passes gate.
-	Start(ctx context.Context, rec actor.Record, t actor.Template, gate Gate) (Guest, error)
-	// StartFrozen is Start and then Guest.Freeze, but it runs none of the guest's code, and so needs no worker and no lease.
-	// The guest has no gate until SetGate. It fails if the actor has no saved memory, since a boot runs the guest.
-	StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (Guest, error)
-	// StartHalted is Start and then Guest.Halt, but it reads none of the actor's memory, and runs nothing.
-	StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (Guest, error)
-	// NewestBuild names the sandbox build that guests boot on. HasBuild reports whether another can be had.
+	// ctx covers only the start. The instance's outbound traffic passes gate.
+	Start(ctx context.Context, rec actor.Record, t actor.Template, gate Gate) (Instance, error)
+	// StartFrozen is Start and then Instance.Freeze, but it runs none of the instance's code, and so needs no worker and no lease.
+	// The instance has no gate until SetGate. It fails if the actor has no saved memory, since a boot runs the instance.
+	StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (Instance, error)
+	// StartHalted is Start and then Instance.Halt, but it reads none of the actor's memory, and runs nothing.
+	StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (Instance, error)
+	// NewestBuild names the sandbox build that instances boot on. HasBuild reports whether another can be had.
 	NewestBuild() string
 	HasBuild(build string) bool
 	// Cached reports whether this node's disk holds a checkpoint.
@@ -74,63 +74,63 @@ type Link interface {
 	Fetch(ctx context.Context, rec actor.Record) error
 }
 
-// Gate returns nil if what the guest made before the call may leave.
+// Gate returns nil if what the instance made before the call may leave.
 type Gate = func(context.Context) error
 
-// Guest is an actor's processes, files and ledger.
-type Guest interface {
-	// Dial connects to a port of the guest. If nothing listens there, the error wraps syscall.ECONNREFUSED.
+// Instance is an actor's processes, files and ledger.
+type Instance interface {
+	// Dial connects to a port of the instance. If nothing listens there, the error wraps syscall.ECONNREFUSED.
 	Dial(ctx context.Context, port int) (net.Conn, error)
 	// SetGate resets the outbound connections, and sends new ones through gate. nil refuses them.
 	SetGate(gate Gate)
 	Freeze() error
-	// Thaw works from any rung. Pages that the guest's image has lost come from its packs.
+	// Thaw works from any rung. Pages that the instance's image has lost come from its packs.
 	Thaw() error
-	// SetLimits puts limits in force at once, in a running or a frozen guest. It does nothing if they are the same as before.
+	// SetLimits puts limits in force at once, in a running or a frozen instance. It does nothing if they are the same as before.
 	// A larger disk takes a new Start.
 	SetLimits(actor.Limits) error
 	// Halt ends the processes for good, and keeps the files. It does not wait, and it ends a Freeze or a Cut that is in
-	// progress. The guest then counts as frozen and not as crashed, and its cuts hold no memory.
+	// progress. The instance then counts as frozen and not as crashed, and its cuts hold no memory.
 	Halt()
-	// Cut fixes memory, files and ledger at one instant. The guest is then running or frozen as before.
+	// Cut fixes memory, files and ledger at one instant. The instance is then running or frozen as before.
 	Cut() (Cut, error)
 	Ledger() Ledger
 	// Resident returns the bytes of RAM that it holds. It may be called after Close.
 	Resident() int64
 	// Trim starts to give back the RAM that only caches its files.
 	Trim()
-	// Rung returns the rung that the guest is on. A running guest is on schedule.Frozen.
+	// Rung returns the rung that the instance is on. A running instance is on schedule.Frozen.
 	Rung() schedule.Rung
-	// Lower moves a frozen guest down to a rung. The guest must not have run since its last cut was committed.
-	// If ctx ends first, Lower stops soon. After an error the guest is still usable, and Rung says where it is.
+	// Lower moves a frozen instance down to a rung. The instance must not have run since its last cut was committed.
+	// If ctx ends first, Lower stops soon. After an error the instance is still usable, and Rung says where it is.
 	// A Thaw, a Fill or a Close may overlap it, and ends it.
 	Lower(ctx context.Context, to schedule.Rung) error
-	// Fill brings into RAM all that the guest is likely to need: its memory, and the files that it has been using.
-	// It needs no worker, and works on any rung, for a frozen or a running guest. It leaves the guest on schedule.Frozen.
+	// Fill brings into RAM all that the instance is likely to need: its memory, and the files that it has been using.
+	// It needs no worker, and works on any rung, for a frozen or a running instance. It leaves the instance on schedule.Frozen.
 	// A Thaw may overlap it. The priority class of ctx says how urgent it is.
 	Fill(ctx context.Context) error
-	// Footprint returns about how many bytes of RAM the guest would hold on a rung. For schedule.Frozen, that is after a Fill.
+	// Footprint returns about how many bytes of RAM the instance would hold on a rung. For schedule.Frozen, that is after a Fill.
 	Footprint(schedule.Rung) int64
-	// DiskBytes returns the bytes that the guest's image holds on the node's disk.
+	// DiskBytes returns the bytes that the instance's image holds on the node's disk.
 	DiskBytes() int64
-	// Done is closed when the guest has crashed, and Err says how. Err may know
-	// first: what the guest made before a nil Err was not shaped by the crash.
+	// Done is closed when the instance has crashed, and Err says how. Err may know
+	// first: what the instance made before a nil Err was not shaped by the crash.
 	Done() <-chan struct{}
 	Err() error
 	// Close may be called twice, and ends a Freeze or a Cut that is in progress.
 	Close()
 }
 
-// Dropper is a connection from Guest.Dial that knows why it ended.
-type Dropper interface {
+// CrashAwareConn is a connection from Instance.Dial that knows why it ended.
+type CrashAwareConn interface {
 	// Dropped reports, after the end of file, whether a crash closed it.
 	Dropped() bool
 }
 
-// Exiter is a Guest that can tell when it is on its way out.
+// Exiter is a Instance that can tell when it is on its way out.
 type Exiter interface{ Exiting() bool }
 
-// Meter is a Guest that can tell where its time goes.
+// Meter is a Instance that can tell where its time goes.
 type Meter interface {
 	// Stalled returns how long it has waited for pages of its memory since it started.
 	Stalled() time.Duration
@@ -144,7 +144,7 @@ type Cut interface {
 	// lent is as in actor.Record.
 	Save(ctx context.Context, fence actor.Fence, lent actor.PackID) (root actor.Root, dropped []actor.PackID, err error)
 	Committed()
-	// Build is as in actor.Head. It is empty only if the guest was halted.
+	// Build is as in actor.Head. It is empty only if the instance was halted.
 	Build() string
 }
 
@@ -167,7 +167,7 @@ type Config struct {
 	PlanFork func(context.Context, actor.Record, actor.ForkTargets) (ownership.Step, error)
 
 	Workers         int
-	Memory          int64 // bytes of RAM for all guests, running or frozen
+	Memory          int64 // bytes of RAM for all instances, running or frozen
 	CheckpointEvery time.Duration
 
 	// Stray, if set, reports whether an actor's packs belong only on other machines. It is for the metrics.
@@ -176,11 +176,11 @@ type Config struct {
 	// HandOver, if set, resumes an actor on another node, with a hold that a drain has interrupted.
 	HandOver func(ctx context.Context, rec actor.Record, until time.Time) error
 
-	// OutputKey is needed if guests are Printers.
+	// OutputKey is needed if instances are LogSources.
 	OutputKey guestlog.Key
 
 	// Passed is told of each step of a save: "cut", "packs" and "commit"; and of each "fork".
-	// It is also told of each move of a guest: "lower", "prefetch" and "fill". Fault tests crash the node there.
+	// It is also told of each move of an instance: "lower", "prefetch" and "fill". Fault tests crash the node there.
 	Passed  func(step string)
 	Metrics *metrics.Metrics
 	Log     *slog.Logger
@@ -193,22 +193,22 @@ type Node struct {
 	// if nobody wants its result. It ends only when Close gives up.
 	ctx  context.Context
 	stop context.CancelFunc
-	work sync.WaitGroup // residents, and guests that are closing
+	work sync.WaitGroup // local actors, and instances that are closing
 	// fetched has the checkpoints that were fetched without a worker, and have not been woken. Their requests may have to be repeated first.
 	fetched *lru.Cache[actor.Root, struct{}]
 	wakes   overview.Window
 
-	mu        sync.Mutex
-	residents map[actor.UID]*resident
-	table     *schedule.Table[actor.UID]
-	predictor schedule.Predictor[actor.UID]
-	sizes     schedule.Sizes[actor.UID]
-	costs     schedule.Costs[actor.UID]
-	dying     int64 // RAM of guests that are closing, and no longer have a resident
-	planned   time.Time
-	closing   time.Time // when requests in progress will be cut short; zero until Close
-	draining  time.Time // when streams will be; zero unless the node drains
-	handing   int       // holds on their way to other nodes
+	mu           sync.Mutex
+	actors       map[actor.UID]*localActor
+	table        *schedule.Table[actor.UID]
+	predictor    schedule.Predictor[actor.UID]
+	sizes        schedule.Sizes[actor.UID]
+	costs        schedule.Costs[actor.UID]
+	closingBytes int64 // RAM of instances that are closing, and no longer have a local actor
+	planned      time.Time
+	closing      time.Time // when requests in progress will be cut short; zero until Close
+	draining     time.Time // when streams will be; zero unless the node drains
+	handOvers    int       // holds on their way to other nodes
 	// refused has the actors whose latest saves the store did not take. lastRefusal is the newest of those errors.
 	refused     map[actor.UID]*actor.StoreError
 	lastRefusal *actor.StoreError
@@ -216,7 +216,7 @@ type Node struct {
 
 // New returns a node with no actors.
 func New(cfg Config) *Node {
-	n := &Node{cfg: cfg, residents: map[actor.UID]*resident{}, refused: map[actor.UID]*actor.StoreError{}}
+	n := &Node{cfg: cfg, actors: map[actor.UID]*localActor{}, refused: map[actor.UID]*actor.StoreError{}}
 	n.fetched, _ = lru.New[actor.Root, struct{}](maxFetched) // only a size below 1 is an error
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.table = schedule.New(cfg.Workers, cfg.Memory, &n.predictor)
@@ -229,10 +229,10 @@ func New(cfg Config) *Node {
 			return pick(len(running), waiting, bytes)
 		})
 	}
-	gauge("torpor_actors_running", "Actors that hold a worker.", func(r, _ int, _ int64) int64 { return int64(r) })
+	gauge("torpor_actors_running", "Actors that hold a worker.", func(running, _ int, _ int64) int64 { return int64(running) })
 	gauge("torpor_actors_waiting", "Actors that wait for a worker.", func(_, w int, _ int64) int64 { return int64(w) })
 	gauge("torpor_actors_memory_bytes", "RAM held by running and frozen actors.", func(_, _ int, b int64) int64 { return b })
-	n.exportLevels()
+	n.exportGauges()
 	return n
 }
 
@@ -241,7 +241,7 @@ func (n *Node) Load(context.Context) (peer.Load, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	running, _, _ := n.table.Usage()
-	return peer.Load{Workers: n.cfg.Workers, Running: running, Draining: !n.draining.IsZero(), Left: len(n.residents) + n.handing,
+	return peer.Load{Workers: n.cfg.Workers, Running: running, Draining: !n.draining.IsZero(), Left: len(n.actors) + n.handOvers,
 		Problem: n.storeProblemLocked()}, nil
 }
 
@@ -249,13 +249,13 @@ func (n *Node) Load(context.Context) (peer.Load, error) {
 func (n *Node) Drop(ctx context.Context, d peer.Drop) error {
 	n.mu.Lock()
 	done := make(chan struct{})
-	if r := n.residents[d.UID]; r != nil {
-		r.drops = append(r.drops, drop{park: d.Park, done: done})
-		r.deleted = r.deleted || d.Deleted
-		if d.Deleted && r.endInc != nil {
-			r.endInc(actor.ErrFenced)
+	if a := n.actors[d.UID]; a != nil {
+		a.drops = append(a.drops, drop{park: d.Park, done: done})
+		a.deleted = a.deleted || d.Deleted
+		if d.Deleted && a.endIncarnation != nil {
+			a.endIncarnation(actor.ErrFenced)
 		}
-		r.poke()
+		a.notify()
 	} else {
 		close(done)
 	}
@@ -273,8 +273,8 @@ func (n *Node) Drop(ctx context.Context, d peer.Drop) error {
 func (n *Node) Close(ctx context.Context, grace time.Duration) error {
 	n.mu.Lock()
 	n.closing = time.Now().Add(grace)
-	for _, r := range n.residents {
-		r.poke()
+	for _, a := range n.actors {
+		a.notify()
 	}
 	n.mu.Unlock()
 
@@ -287,7 +287,7 @@ func (n *Node) Close(ctx context.Context, grace time.Duration) error {
 	return nil
 }
 
-// planLocked lets the scheduler decide, and tells the residents that it concerns.
+// planLocked lets the scheduler decide, and tells the local actors that it concerns.
 func (n *Node) planLocked() {
 	now := time.Now()
 	n.cfg.Metrics.SavingSeconds.Add(float64(n.table.Saving()) * now.Sub(n.planned).Seconds())
@@ -296,6 +296,6 @@ func (n *Node) planLocked() {
 		n.table.SetDelay(n.cfg.Link.Delay())
 	}
 	for _, uid := range n.table.Plan(now) {
-		n.residents[uid].poke()
+		n.actors[uid].notify()
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
-// Printer is a Guest that keeps its stdout and stderr.
-type Printer interface {
+// LogSource is a Guest that keeps its stdout and stderr.
+type LogSource interface {
 	// Output has all that the guest wrote before the call, as far as there is room. It may be called after Close.
 	Output() *guestlog.Buffer
 }
@@ -18,14 +18,14 @@ type Printer interface {
 func (n *Node) Output(ctx context.Context, uid actor.UID, fence actor.Fence, from guestlog.Position) ([]guestlog.Chunk, error) {
 	var inc *incarnation
 	n.mu.Lock()
-	if r := n.residents[uid]; r != nil {
-		inc = r.shown
+	if a := n.actors[uid]; a != nil {
+		inc = a.published
 	}
 	n.mu.Unlock()
-	if inc == nil || inc.lease.Fence != fence || inc.printer == nil {
+	if inc == nil || inc.activated.Fence != fence || inc.logSource == nil {
 		return nil, nil
 	}
-	chunks := inc.printer.Output().Since(from)
+	chunks := inc.logSource.Output().Since(from)
 	if len(chunks) == 0 {
 		return nil, nil
 	}
@@ -35,22 +35,22 @@ func (n *Node) Output(ctx context.Context, uid actor.UID, fence actor.Fence, fro
 	return chunks, nil
 }
 
-// show lets other goroutines see the incarnation, which has just got its guest.
-func (r *resident) show() {
-	r.inc.printer, _ = r.guest.(Printer)
-	if r.inc.printer != nil {
-		r.inc.printer.Output().SetFence(r.inc.lease.Fence)
+// publish lets other goroutines see the incarnation, which has just got its guest.
+func (a *localActor) publish() {
+	a.inc.logSource, _ = a.instance.(LogSource)
+	if a.inc.logSource != nil {
+		a.inc.logSource.Output().SetFence(a.inc.activated.Fence)
 	}
-	r.n.mu.Lock()
-	defer r.n.mu.Unlock()
-	r.inc.guest = r.guest
-	r.shown = r.inc
+	a.node.mu.Lock()
+	defer a.node.mu.Unlock()
+	a.inc.instance = a.instance
+	a.published = a.inc
 }
 
-// lastWords go to the registry in the step that ends the incarnation, which is a gate too.
-func (inc *incarnation) lastWords() []byte {
-	if inc.printer == nil {
+// crashOutput go to the registry in the step that ends the incarnation, which is a gate too.
+func (inc *incarnation) crashOutput() []byte {
+	if inc.logSource == nil {
 		return nil
 	}
-	return inc.n.cfg.OutputKey.Seal(inc.lease.UID, inc.printer.Output().Since(guestlog.Position{Fence: inc.lease.Fence}))
+	return inc.node.cfg.OutputKey.Seal(inc.activated.UID, inc.logSource.Output().Since(guestlog.Position{Fence: inc.activated.Fence}))
 }

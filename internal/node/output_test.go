@@ -9,9 +9,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
-type printer struct{ guestlog.Buffer }
+type logSource struct{ guestlog.Buffer }
 
-func (p *printer) Output() *guestlog.Buffer { return &p.Buffer }
+func (p *logSource) Output() *guestlog.Buffer { return &p.Buffer }
 
 type gate struct {
 	Registry
@@ -21,23 +21,23 @@ type gate struct {
 func (g gate) Confirm(context.Context, actor.Record) error { return g.confirm() }
 
 func TestLiveOutputPassesTheGate(t *testing.T) {
-	p := new(printer)
+	p := new(logSource)
 	p.SetFence(1)
-	var verdict error
+	var refusal error
 	n := &Node{cfg: Config{Registry: gate{confirm: func() error {
 		p.Write([]byte(", and too late"))
-		return verdict
+		return refusal
 	}}}}
-	inc := &incarnation{n: n, lease: actor.Record{Fence: 1}, printer: p, active: make(chan struct{})}
+	inc := &incarnation{node: n, activated: actor.Record{Fence: 1}, logSource: p, active: make(chan struct{})}
 	inc.ctx, inc.end = context.WithCancelCause(t.Context())
 	close(inc.active)
-	n.residents = map[actor.UID]*resident{{}: {shown: inc}}
+	n.actors = map[actor.UID]*localActor{{}: {published: inc}}
 
 	p.Write([]byte("in time"))
 	if got, err := n.Output(t.Context(), actor.UID{}, 1, guestlog.Position{}); string(guestlog.Text(got)) != "in time" || err != nil {
 		t.Errorf("got %q (%v)", guestlog.Text(got), err)
 	}
-	verdict = actor.ErrFenced
+	refusal = actor.ErrFenced
 	if got, err := n.Output(t.Context(), actor.UID{}, 1, guestlog.Position{}); got != nil || !errors.Is(err, actor.ErrFenced) {
 		t.Errorf("once fenced, got %q (%v)", guestlog.Text(got), err)
 	}

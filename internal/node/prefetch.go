@@ -10,7 +10,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 )
 
-// A node takes no hint for an actor that it does not have while so many others, for each worker, have no guest and no worker.
+// A node takes no hint for an actor that it does not have while so many others, for each worker, have no instance and no worker.
 // A worker serves about so many requests while one hint holds.
 const unstartedPerWorker = 16
 
@@ -27,22 +27,22 @@ func (n *Node) Prefetch(_ context.Context, p peer.Prefetch) error {
 	cold := p.IfWarm && !n.cfg.Runtime.Cached(rec.Head.Root)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	r := n.residents[rec.UID]
-	if r == nil && cold {
+	a := n.actors[rec.UID]
+	if a == nil && cold {
 		return &peer.TurnedBack{Reason: peer.Busy, Detail: "its last node no longer had it"}
 	}
 	leaving := !n.closing.IsZero() || !n.draining.IsZero()
-	if leaving || r == nil && n.table.Unstarted(len(n.residents)) >= unstartedPerWorker*n.cfg.Workers {
+	if leaving || a == nil && n.table.Unstarted(len(n.actors)) >= unstartedPerWorker*n.cfg.Workers {
 		n.cfg.Metrics.Prefetches.WithLabelValues("refused").Inc()
 		return nil
 	}
-	if r == nil {
-		r = n.addResidentLocked(rec)
+	if a == nil {
+		a = n.addActorLocked(rec)
 	}
 	now := time.Now()
 	trusted := n.predictor.Hint(rec.UID, now)
-	r.hint = hint{record: rec, until: now.Add(lifecycle.HintFor), doubted: !trusted}
-	r.poke()
+	a.hint = hint{record: rec, until: now.Add(lifecycle.HintFor), doubted: !trusted}
+	a.notify()
 	if trusted {
 		n.cfg.Metrics.Prefetches.WithLabelValues("taken").Inc()
 	} else {
@@ -52,32 +52,32 @@ func (n *Node) Prefetch(_ context.Context, p peer.Prefetch) error {
 }
 
 // forgetHint ends the hint, if there is one.
-func (r *resident) forgetHint() {
-	r.n.mu.Lock()
-	defer r.n.mu.Unlock()
-	r.hint = hint{}
+func (a *localActor) forgetHint() {
+	a.node.mu.Lock()
+	defer a.node.mu.Unlock()
+	a.hint = hint{}
 }
 
-// stepHint drops a hint that cannot be acted on, or the guest that a hint shows to be out of date.
-func (r *resident) stepHint(v view) bool {
-	if r.inc != nil || !v.Hinted() {
+// stepHint drops a hint that cannot be acted on, or the instance that a hint shows to be out of date.
+func (a *localActor) stepHint(v view) bool {
+	if a.inc != nil || !v.Hinted() {
 		return false
 	}
 	rec := v.hinted
-	current := !rec.Held() && rec.Fence >= r.fence
+	current := !rec.Held() && rec.Fence >= a.fence
 	switch {
-	case r.guest == nil && (!current || rec.Head.Build == "" || v.Closing || v.deleted):
-		r.forgetHint()
-	case r.guest != nil && current && rec.Fence > r.fence && rec.Head.Root != r.clean:
-		r.discard() // The actor has run elsewhere since.
+	case a.instance == nil && (!current || rec.Head.Build == "" || v.Closing || v.deleted):
+		a.forgetHint()
+	case a.instance != nil && current && rec.Fence > a.fence && rec.Head.Root != a.cachedRoot:
+		a.discard() // The actor has run elsewhere since.
 	default:
 		return false
 	}
 	return true
 }
 
-// startFrozen restores rec's head with no worker and no lease. The guest is a cache of that head, like one that has been released.
-func (n *Node) startFrozen(ctx context.Context, rec actor.Record) (Guest, error) {
+// startFrozen restores rec's head with no worker and no lease. The instance is a cache of that head, like one that has been released.
+func (n *Node) startFrozen(ctx context.Context, rec actor.Record) (Instance, error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	t, err := n.cfg.Registry.TemplateOf(ctx, rec)

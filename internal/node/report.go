@@ -8,7 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/overview"
 )
 
-// Report describes the node's workers, queues and wakes, and those of its residents that are in a sample.
+// Report describes the node's workers, queues and wakes, and those of its local actors that are in a sample.
 func (n *Node) Report(sample overview.Sample) overview.Report {
 	now := time.Now()
 	out := overview.Report{Sample: sample, Wakes: n.wakes.Read(now)}
@@ -18,11 +18,11 @@ func (n *Node) Report(sample overview.Sample) overview.Report {
 	n.mu.Lock()
 	out.MemoryLimit, out.Draining = n.table.Memory(), !n.draining.IsZero()
 	n.table.Each(func(uid actor.UID, s schedule.State, hasWorker bool) {
-		r := n.residents[uid]
-		kept := overview.Copy{UID: uid, Fence: r.ranAt, Place: overview.InMemory}
+		a := n.actors[uid]
+		kept := overview.Copy{UID: uid, Fence: a.lastFence, Place: overview.InMemory}
 		switch {
 		case hasWorker:
-			out.Running = append(out.Running, actor.Worker{ID: r.id, Idle: s.Idle})
+			out.Running = append(out.Running, actor.Worker{ID: a.id, Idle: s.Idle})
 			// it may not have its fence yet
 			kept.Fence = ^actor.Fence(0)
 			kept.Place = overview.OnWorker
@@ -40,8 +40,8 @@ func (n *Node) Report(sample overview.Sample) overview.Report {
 		if s.Saving {
 			out.Saving++
 		}
-		if head := r.box.Head(); head != nil {
-			out.Longest = append(out.Longest, actor.Mailbox{ID: r.id, Node: out.Name, Requests: r.box.Len(), Oldest: max(0, now.Sub(head.Arrived).Milliseconds())})
+		if head := a.mailbox.Head(); head != nil {
+			out.Longest = append(out.Longest, actor.Mailbox{ID: a.id, Node: out.Name, Requests: a.mailbox.Len(), Oldest: max(0, now.Sub(head.Arrived).Milliseconds())})
 		}
 		out.Memory += s.Bytes
 	})

@@ -26,30 +26,30 @@ type save struct {
 }
 
 // stepCut begins a checkpoint.
-func (r *resident) stepCut(v view) bool {
+func (a *localActor) stepCut(v view) bool {
 	if !v.ShouldCut() {
 		return false
 	}
-	inc, n := r.inc, r.n
+	inc, n := a.inc, a.node
 	s := &save{done: make(chan struct{})}
 	s.checkpoint.Epoch, s.checkpoint.Seq, s.checkpoint.Busy = inc.epoch, inc.rec.Seq, v.Busy()
-	r.tell(schedule.State{Wants: r.running(), Saving: true}) // it cannot yield meanwhile
+	a.updateScheduler(schedule.State{Wants: a.running(), Saving: true}) // it cannot yield meanwhile
 
 	began := time.Now()
-	s.span = r.traceSave(began)
+	s.span = a.traceSave(began)
 	n.mu.Lock()
 	inc.uncutAt = time.Time{}
 	n.mu.Unlock()
-	r.cutting.Store(true)
+	a.cutting.Store(true)
 	var cut Cut
-	err := r.killable(func() (err error) {
-		cut, err = r.guest.Cut()
+	err := a.interruptibly(func() (err error) {
+		cut, err = a.instance.Cut()
 		return err
 	})
-	r.cutting.Store(false)
+	a.cutting.Store(false)
 	if err != nil {
 		s.span.End(err)
-		r.saveFailed(err)
+		a.saveFailed(err)
 		return true
 	}
 	s.cut = cut
@@ -61,7 +61,7 @@ func (r *resident) stepCut(v view) bool {
 
 	inc.save = s
 	inc.epoch++
-	inc.dirty = !r.frozen
+	inc.dirty = !a.frozen
 	inc.dueAt = time.Time{}
 	if s.checkpoint.Busy {
 		inc.dueAt = began.Add(n.cfg.CheckpointEvery)
@@ -70,7 +70,7 @@ func (r *resident) stepCut(v view) bool {
 	lent := inc.rec.Lent
 	go func() {
 		defer close(s.done)
-		s.checkpoint.Root, s.checkpoint.Dropped, s.err = cut.Save(tracing.NewScope(s.span).In(inc.ctx), inc.lease.Fence, lent)
+		s.checkpoint.Root, s.checkpoint.Dropped, s.err = cut.Save(tracing.NewScope(s.span).In(inc.ctx), inc.activated.Fence, lent)
 		n.cfg.Metrics.SaveSeconds.WithLabelValues("upload").Observe(time.Since(s.began).Seconds())
 		if s.err != nil {
 			s.span.End(s.err)
@@ -95,60 +95,60 @@ func (n *Node) awaitCommit(ctx context.Context, revision int64) error {
 }
 
 // traceSave begins a save's span, under a request that waits for it. If none does, it is a trace of its own.
-func (r *resident) traceSave(began time.Time) *tracing.Span {
-	cause := r.inc.durable
-	r.inc.durable = nil
-	if r.pause != nil {
-		cause = r.pause.span
-	} else if r.fork != nil {
-		cause = r.fork.span
+func (a *localActor) traceSave(began time.Time) *tracing.Span {
+	cause := a.inc.durable
+	a.inc.durable = nil
+	if a.pause != nil {
+		cause = a.pause.span
+	} else if a.fork != nil {
+		cause = a.fork.span
 	}
 	span := cause.Child("save", began)
 	if cause == nil {
 		span = tracing.Begin(tracing.Parent{}, "save")
 	}
-	span.Set("actor", string(r.id))
-	span.SetNumber("epoch", int64(r.inc.epoch))
+	span.Set("actor", string(a.id))
+	span.SetNumber("epoch", int64(a.inc.epoch))
 	return span
 }
 
 // saveFailed leaves the actor as it is, with its changes, for a later save. After damage
 // there can be none, and the actor must not go on acknowledging what it is bound to lose.
-func (r *resident) saveFailed(err error) {
-	inc := r.inc
+func (a *localActor) saveFailed(err error) {
+	inc := a.inc
 	inc.dirty, inc.failure, inc.retryAt = true, err, time.Now().Add(lifecycle.SaveRetry)
-	r.n.cfg.Metrics.SaveFailures.Inc()
+	a.node.cfg.Metrics.SaveFailures.Inc()
 	if errors.Is(err, actor.ErrDamaged) {
 		inc.end(err)
 	}
 	if cause := context.Cause(inc.ctx); cause != nil {
-		r.fail(cause)
+		a.fail(cause)
 		return
 	}
 	// A save is tried every second, and the log may share the disk that is full.
 	if time.Since(inc.warnedAt) > time.Minute {
 		inc.warnedAt = time.Now()
-		r.log.Warn("save failed, and will be tried again", "error", err)
+		a.log.Warn("save failed, and will be tried again", "error", err)
 	}
-	r.noteSave(err)
+	a.noteSave(err)
 }
 
 // stepCommit completes a checkpoint that has been uploaded.
-func (r *resident) stepCommit(v view) bool {
-	if r.inc == nil || r.inc.save == nil || !closed(r.inc.save.done) {
+func (a *localActor) stepCommit(v view) bool {
+	if a.inc == nil || a.inc.save == nil || !closed(a.inc.save.done) {
 		return false
 	}
-	inc, n, s := r.inc, r.n, r.inc.save
+	inc, n, s := a.inc, a.node, a.inc.save
 	if s.err != nil {
 		inc.save = nil
 		if !inc.halted || s.checkpoint.Build == "" { // or else the memory may be what failed, and a reboot has no need of that
-			r.saveFailed(s.err)
+			a.saveFailed(s.err)
 		}
 		return true
 	}
 	n.cfg.Passed("packs")
 	began := time.Now()
-	if !r.apply(r.commitStep(v, s.checkpoint, began)) {
+	if !a.apply(a.commitStep(v, s.checkpoint, began)) {
 		s.span.End(actor.ErrFenced)
 		return true
 	}
@@ -162,7 +162,7 @@ func (r *resident) stepCommit(v view) bool {
 	inc.save = nil
 	inc.failure = nil
 	inc.savedAt = time.Now()
-	r.noteSave(nil)
+	a.noteSave(nil)
 
 	n.mu.Lock()
 	inc.committed = inc.rec
@@ -172,14 +172,14 @@ func (r *resident) stepCommit(v view) bool {
 	inc.headMoved = make(chan struct{})
 	n.mu.Unlock()
 	if !inc.rec.Held() {
-		r.released()
+		a.afterRelease()
 	}
 	return true
 }
 
 // commitStep returns the step that makes a checkpoint complete.
-func (r *resident) commitStep(v view, c ownership.Checkpoint, now time.Time) ownership.Step {
-	rec := r.inc.rec
+func (a *localActor) commitStep(v view, c ownership.Checkpoint, now time.Time) ownership.Step {
+	rec := a.inc.rec
 	switch {
 	case c.Build == "": // only a reboot halts a guest, and it stays until the incarnation ends
 		return timeline.Rebooted(rec, ownership.Reboot(rec, c, v.reboot.Reboot), now)
@@ -191,28 +191,28 @@ func (r *resident) commitStep(v view, c ownership.Checkpoint, now time.Time) own
 }
 
 // stepRelease ends an incarnation that could not end with its last commit.
-func (r *resident) stepRelease(v view) bool {
-	if r.inc == nil || r.inc.save != nil || !v.MayRelease() {
+func (a *localActor) stepRelease(v view) bool {
+	if a.inc == nil || a.inc.save != nil || !v.MayRelease() {
 		return false
 	}
-	rec := r.inc.rec
-	if r.apply(timeline.Committed(rec, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: rec.Head, Seq: rec.Seq}), time.Now())) {
-		r.released()
+	rec := a.inc.rec
+	if a.apply(timeline.Committed(rec, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: rec.Head, Seq: rec.Seq}), time.Now())) {
+		a.afterRelease()
 	}
 	return true
 }
 
-// released leaves the frozen guest as a cache of the head.
-func (r *resident) released() {
-	r.guest.SetGate(nil)
-	r.inc.end(errReleased)
-	r.clean = r.inc.rec.Head.Root
-	if r.inc.rebooted { // the router starts these again, and checks the new count of rollbacks
+// afterRelease leaves the frozen guest as a cache of the head.
+func (a *localActor) afterRelease() {
+	a.instance.SetGate(nil)
+	a.inc.end(errReleased)
+	a.cachedRoot = a.inc.rec.Head.Root
+	if a.inc.rebooted { // the router starts these again, and checks the new count of rollbacks
 		back := &peer.TurnedBack{Reason: peer.Stale, Detail: errRebooted.Error()}
-		r.endPause(back)
-		r.endFork(back)
+		a.endPause(back)
+		a.endFork(back)
 	}
-	r.handOver()
-	r.endPause(nil)
-	r.ended()
+	a.handOver()
+	a.endPause(nil)
+	a.afterEnd()
 }

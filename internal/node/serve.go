@@ -12,45 +12,45 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
-// letter is an attempt in a mailbox. Whoever takes it out sends on next, once.
-type letter struct {
+// queuedRequest is an attempt in a mailbox. Whoever takes it out sends on next, once.
+type queuedRequest struct {
 	*peer.Attempt
-	slot     *mailbox.QueuedRequest[*letter]
+	slot     *mailbox.QueuedRequest[*queuedRequest]
 	ctx      context.Context // ends when its client or router goes
 	emit     func(peer.Event) error
 	queued   time.Time
 	deadline time.Time
 	span     *tracing.Span
 
-	// next is what the letter's own goroutine does for it, so that the resident never waits for a client.
+	// next is what the request's own goroutine does for it, so that the local actor never waits for a client.
 	next chan func() error
 }
 
-// trace returns nil if there is no letter.
-func (l *letter) trace() *tracing.Span {
-	if l == nil {
+// trace returns nil if there is no request.
+func (req *queuedRequest) trace() *tracing.Span {
+	if req == nil {
 		return nil
 	}
-	return l.span
+	return req.span
 }
 
-func (l *letter) finish(err error) { l.next <- func() error { return err } }
+func (req *queuedRequest) finish(err error) { req.next <- func() error { return err } }
 
-func turnBack(slots []*mailbox.QueuedRequest[*letter], reason peer.Reason, detail string) {
+func turnBack(slots []*mailbox.QueuedRequest[*queuedRequest], reason peer.Reason, detail string) {
 	for _, s := range slots {
 		s.Value.finish(&peer.TurnedBack{Reason: reason, Detail: detail})
 	}
 }
 
 // Serve implements peer.Node.
-func (n *Node) Serve(ctx context.Context, a *peer.Attempt, emit func(peer.Event) error) error {
-	if a.Trace.Span == "" {
-		return n.serve(ctx, a, nil, emit)
+func (n *Node) Serve(ctx context.Context, attempt *peer.Attempt, emit func(peer.Event) error) error {
+	if attempt.Trace.Span == "" {
+		return n.serve(ctx, attempt, nil, emit)
 	}
-	span := tracing.Begin(a.Trace, "node")
-	span.Set("actor", string(a.Record.ID))
-	span.SetNumber("fence", int64(a.Fence()))
-	err := n.serve(ctx, a, span, emit)
+	span := tracing.Begin(attempt.Trace, "node")
+	span.Set("actor", string(attempt.Record.ID))
+	span.SetNumber("fence", int64(attempt.Fence()))
+	err := n.serve(ctx, attempt, span, emit)
 	if back, ok := errors.AsType[*peer.TurnedBack](err); ok && back.Reason != peer.Failed {
 		span.Set("turned_back", back.Reason.String())
 		span.End(nil)
@@ -59,106 +59,106 @@ func (n *Node) Serve(ctx context.Context, a *peer.Attempt, emit func(peer.Event)
 	return err
 }
 
-// serve keeps the deadline, and not the resident, so that it holds whatever the resident is waiting for.
-func (n *Node) serve(ctx context.Context, a *peer.Attempt, span *tracing.Span, emit func(peer.Event) error) error {
+// serve keeps the deadline, and not the local actor, so that it holds whatever the local actor is waiting for.
+func (n *Node) serve(ctx context.Context, attempt *peer.Attempt, span *tracing.Span, emit func(peer.Event) error) error {
 	now := time.Now()
-	l := &letter{Attempt: a, ctx: ctx, span: span, queued: now, deadline: now.Add(a.Wait), next: make(chan func() error, 1)}
-	l.emit = func(e peer.Event) error {
+	req := &queuedRequest{Attempt: attempt, ctx: ctx, span: span, queued: now, deadline: now.Add(attempt.Wait), next: make(chan func() error, 1)}
+	req.emit = func(e peer.Event) error {
 		if err := ctx.Err(); err != nil { // parts of the answer may have been skipped since
 			return err
 		}
 		return emit(e)
 	}
-	if a.Kind == peer.Reboot {
-		return n.serveReboot(l)
+	if attempt.Kind == peer.Reboot {
+		return n.serveReboot(req)
 	}
-	if a.Kind == peer.Limit {
-		return n.serveLimits(l)
+	if attempt.Kind == peer.Limit {
+		return n.serveLimits(req)
 	}
-	l.slot = &mailbox.QueuedRequest[*letter]{Router: a.Router, Counter: a.Counter, After: a.After,
-		Arrived: now.Add(-a.Age), Bytes: len(a.Body), Value: l}
-	if n.swamped(l) {
+	req.slot = &mailbox.QueuedRequest[*queuedRequest]{Router: attempt.Router, Counter: attempt.Counter, After: attempt.After,
+		Arrived: now.Add(-attempt.Age), Bytes: len(attempt.Body), Value: req}
+	if n.swamped(req) {
 		return &peer.TurnedBack{Reason: peer.Swamped, Detail: "more actors wait for the store than it can serve in time"}
 	}
-	r, err := n.post(l, a.IfWarm && !n.cfg.Runtime.Cached(a.Record.Head.Root))
+	a, err := n.enqueue(req, attempt.IfWarm && !n.cfg.Runtime.Cached(attempt.Record.Head.Root))
 	if err != nil {
 		return err
 	}
 	_ = emit(peer.Event{Stage: peer.Queued}) // if that fails, ctx ends
 
-	expired := time.NewTimer(time.Until(l.deadline))
+	expired := time.NewTimer(time.Until(req.deadline))
 	defer expired.Stop()
 	for graced := false; ; graced = true {
 		select {
-		case next := <-l.next:
+		case next := <-req.next:
 			return next()
 		case <-ctx.Done():
-			r.withdraw(l, peer.Stale, "an earlier request was withdrawn")
+			a.withdraw(req, peer.Stale, "an earlier request was withdrawn")
 		case <-expired.C:
-			if !r.expire(l, graced) {
+			if !a.expire(req, graced) {
 				expired.Reset(lifecycle.WakeGrace)
 				continue
 			}
 		}
-		r.poke()
-		return (<-l.next)()
+		a.notify()
+		return (<-req.next)()
 	}
 }
 
-// expire refuses a letter whose time is up, unless it should get lifecycle.WakeGrace.
-func (r *resident) expire(l *letter, graced bool) bool {
-	r.n.mu.Lock()
-	defer r.n.mu.Unlock()
-	if !graced && r.waking && r.box.Head() == l.slot {
+// expire refuses a request whose time is up, unless it should get lifecycle.WakeGrace.
+func (a *localActor) expire(req *queuedRequest, graced bool) bool {
+	a.node.mu.Lock()
+	defer a.node.mu.Unlock()
+	if !graced && a.waking && a.mailbox.Head() == req.slot {
 		return false
 	}
-	if r.box.Expire(l.slot) {
-		l.finish(actor.Errorf(actor.NotDelivered, "%s", r.whyHeldLocked(time.Now())))
+	if a.mailbox.Expire(req.slot) {
+		req.finish(actor.Errorf(actor.NotDelivered, "%s", a.whyHeldLocked(time.Now())))
 	}
 	return true
 }
 
-// post puts a letter in its actor's mailbox. With ifHere, it does so only if there already is one.
-func (n *Node) post(l *letter, ifHere bool) (*resident, error) {
+// enqueue puts a request in its actor's mailbox. With ifHere, it does so only if there already is one.
+func (n *Node) enqueue(req *queuedRequest, ifHere bool) (*localActor, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if !n.closing.IsZero() {
 		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: stopping}
 	}
-	if err := l.ctx.Err(); err != nil {
+	if err := req.ctx.Err(); err != nil {
 		return nil, err
 	}
-	uid := l.Record.UID
-	r := n.residents[uid]
-	if r == nil && !n.draining.IsZero() {
+	uid := req.Record.UID
+	a := n.actors[uid]
+	if a == nil && !n.draining.IsZero() {
 		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: draining}
 	}
-	if r == nil && ifHere {
+	if a == nil && ifHere {
 		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: "its last node no longer had it"}
 	}
-	if r == nil && !l.Record.Held() && n.table.Hopeless(l.slot.Arrived, l.deadline, l.queued) {
+	if a == nil && !req.Record.Held() && n.table.Hopeless(req.slot.Arrived, req.deadline, req.queued) {
 		return nil, &peer.TurnedBack{Reason: peer.Swamped, Detail: n.explainLocked("more actors wait for a worker than can get one in time")}
 	}
-	if r == nil {
-		r = n.addResidentLocked(l.Record)
+	if a == nil {
+		a = n.addActorLocked(req.Record)
 	}
-	switch err := r.box.Put(l.slot); {
+	switch err := a.mailbox.Put(req.slot); {
 	case errors.Is(err, mailbox.ErrFull):
 		return nil, actor.Errorf(actor.Overloaded, "%v: send fewer requests at once", err)
 	case err != nil:
 		return nil, &peer.TurnedBack{Reason: peer.Stale, Detail: err.Error()}
 	}
-	if l.Kind == peer.Call {
-		n.predictor.Observe(uid, l.queued)
-		r.hint = hint{}
+	if req.Kind == peer.Call {
+		n.predictor.Observe(uid, req.queued)
+		a.hint = hint{}
 	}
-	r.poke()
-	return r, nil
+	a.notify()
+	return a, nil
 }
 
-func (n *Node) addResidentLocked(rec actor.Record) *resident {
-	r := newResident(n, rec)
-	n.residents[rec.UID] = r
-	n.work.Go(r.run)
-	return r
+func (n *Node) addActorLocked(rec actor.Record) *localActor {
+	a := newLocalActor(n, rec)
+	n.actors[rec.UID] = a
+	n.work.Go(a.run)
+	return a
 }

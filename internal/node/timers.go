@@ -16,11 +16,11 @@ import (
 // believes it has. So the new ones are added before any checkpoint can hold the request, and the old
 // ones go only after one does. A crash in between leaves both, and one fires needlessly.
 
-// soonest keeps a guest from waking itself in a tight loop.
-const soonest = time.Second
+// minTimerDelay keeps a guest from waking itself in a tight loop.
+const minTimerDelay = time.Second
 
-// maxNamed bounds the work for one response. It is well above what an actor may have.
-const maxNamed = 256
+// maxTimerNames bounds the work for one response. It is well above what an actor may have.
+const maxTimerNames = 256
 
 // addTimers returns the names that the response speaks of. An *actor.Error refuses them all, and the answer goes on.
 func (x *exchange) addTimers(h http.Header) (names []string, err error) {
@@ -30,7 +30,7 @@ func (x *exchange) addTimers(h http.Header) (names []string, err error) {
 			timers[i].Seq = x.entry.Seq
 		}
 		// Not x.life: if the exchange is cut short, a checkpoint will still hold the request.
-		err = x.r.n.cfg.Registry.AddGuestTimers(x.inc.ctx, x.inc.lease, timers)
+		err = x.local.node.cfg.Registry.AddGuestTimers(x.inc.ctx, x.inc.activated, timers)
 	}
 	if errors.Is(err, actor.ErrFenced) {
 		x.inc.end(err)
@@ -48,14 +48,14 @@ func (x *exchange) retryTimer() {
 	if x.Header.Get(peer.HeaderTimer) == "" {
 		return
 	}
-	if err := x.r.n.cfg.Registry.RetryGuestTimer(x.inc.ctx, x.inc.lease, x.Key); err != nil {
+	if err := x.local.node.cfg.Registry.RetryGuestTimer(x.inc.ctx, x.inc.activated, x.Key); err != nil {
 		x.inc.end(err)
 	}
 }
 
 // dropOldTimers follows the checkpoint that holds the request.
 func (x *exchange) dropOldTimers(names []string) error {
-	return x.r.n.cfg.Registry.DropGuestTimers(x.life, x.inc.lease, names, x.entry.Seq)
+	return x.local.node.cfg.Registry.DropGuestTimers(x.lifetime, x.inc.activated, names, x.entry.Seq)
 }
 
 // parseTimers reads lines such as "poll=90s, report=2031-05-01T08:00:00Z, retry=off".
@@ -66,8 +66,8 @@ func parseTimers(lines []string, now time.Time) (names []string, timers []actor.
 			if err := actor.CheckName("timer name", name); err != nil {
 				return nil, nil, err
 			}
-			if len(names) == maxNamed {
-				return nil, nil, actor.Errorf(actor.TooLarge, "a response names at most %d timers", maxNamed)
+			if len(names) == maxTimerNames {
+				return nil, nil, actor.Errorf(actor.TooLarge, "a response names at most %d timers", maxTimerNames)
 			}
 			if slices.Contains(names, name) {
 				return nil, nil, actor.Errorf(actor.BadRequest, "timer %s is named twice", name)
@@ -84,7 +84,7 @@ func parseTimers(lines []string, now time.Time) (names []string, timers []actor.
 				}
 				at = now.Add(d)
 			}
-			if at = later(at, now.Add(soonest)).UTC(); at.Year() > 9999 {
+			if at = later(at, now.Add(minTimerDelay)).UTC(); at.Year() > 9999 {
 				return nil, nil, actor.Errorf(actor.BadRequest, "timer %s is too far off", name)
 			}
 			timers = append(timers, actor.Timer{Name: name, At: at, Do: actor.DoCall})

@@ -10,19 +10,19 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 )
 
-// noWorker is what a letter is told if its actor could not be woken. Actors that cannot be saved may be the reason.
+// noWorker is what a request is told if its actor could not be woken. Actors that cannot be saved may be the reason.
 const noWorker = "no worker was free, or there was no room in RAM"
 
 // noteSave records why the actor's latest save failed. With nil, it has been saved, or its incarnation has ended.
-func (r *resident) noteSave(err error) {
-	n := r.n
+func (a *localActor) noteSave(err error) {
+	n := a.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	r.saveErr = err
-	delete(n.refused, r.uid)
+	a.saveErr = err
+	delete(n.refused, a.uid)
 	if refusal, ok := errors.AsType[*actor.StoreError](err); ok {
-		r.saveErr = refusal // the rest of the error names only packs
-		n.refused[r.uid] = refusal
+		a.saveErr = refusal // the rest of the error names only packs
+		n.refused[a.uid] = refusal
 		n.lastRefusal = refusal
 	}
 }
@@ -52,56 +52,56 @@ func (n *Node) explain(reason string) string {
 // oldestUnsavedLocked returns when the oldest answer began that a client cannot yet know to be saved, or zero.
 // A client hears of a checkpoint only once the store's catalog has its commit.
 func (inc *incarnation) oldestUnsavedLocked() time.Time {
-	if !inc.lastSavedFrom.IsZero() && inc.committed.CommitRevision > inc.n.cfg.Registry.CatalogMark() {
+	if !inc.lastSavedFrom.IsZero() && inc.committed.CommitRevision > inc.node.cfg.Registry.CatalogMark() {
 		return inc.lastSavedFrom
 	}
 	return inc.unsavedAt
 }
 
-// watchCatalog has the resident look again when the catalog gets its last commit, if that may be all that an overdue save lacks.
-func (r *resident) watchCatalog(v view) {
-	inc := r.inc
+// watchCatalog has the local actor look again when the catalog gets its last commit, if that may be all that an overdue save lacks.
+func (a *localActor) watchCatalog(v view) {
+	inc := a.inc
 	if !v.SaveOverdue() || inc.watchedCommit == inc.rec.CommitRevision {
 		return
 	}
 	revision := inc.rec.CommitRevision
 	inc.watchedCommit = revision
 	go func() {
-		_ = r.n.awaitCommit(inc.ctx, revision) // it fails only when the incarnation or the node ends
-		r.poke()
+		_ = a.node.awaitCommit(inc.ctx, revision) // it fails only when the incarnation or the node ends
+		a.notify()
 	}()
 }
 
-// saveOverdueLocked is lifecycle.Facts.SaveOverdue, for goroutines other than the resident's.
-func (r *resident) saveOverdueLocked(now time.Time) bool {
-	if r.shown == nil {
+// saveOverdueLocked is lifecycle.Facts.SaveOverdue, for goroutines other than the local actor's.
+func (a *localActor) saveOverdueLocked(now time.Time) bool {
+	if a.published == nil {
 		return false
 	}
-	unsavedAt := r.shown.oldestUnsavedLocked()
-	return !unsavedAt.IsZero() && !now.Before(lifecycle.SaveDeadline(unsavedAt, r.n.cfg.CheckpointEvery))
+	unsavedAt := a.published.oldestUnsavedLocked()
+	return !unsavedAt.IsZero() && !now.Before(lifecycle.SaveDeadline(unsavedAt, a.node.cfg.CheckpointEvery))
 }
 
-// whyHeldLocked says why a letter was not delivered in time. The resident may be stuck in a cut, so this does not wait for it.
-func (r *resident) whyHeldLocked(now time.Time) string {
-	if r.saveOverdueLocked(now) {
+// whyHeldLocked says why a request was not delivered in time. The local actor may be stuck in a cut, so this does not wait for it.
+func (a *localActor) whyHeldLocked(now time.Time) string {
+	if a.saveOverdueLocked(now) {
 		const held = "the actor takes no more requests until its overdue checkpoint is complete"
-		if err := cmp.Or(r.saveErr, r.n.cfg.Registry.CatalogTrouble()); err != nil {
+		if err := cmp.Or(a.saveErr, a.node.cfg.Registry.CatalogTrouble()); err != nil {
 			return fmt.Sprintf("%s: %v", held, err)
 		}
-		if !r.shown.unbegun { // or else the save is late only because a request is slow
+		if !a.published.awaitingResponse { // or else the save is late only because a request is slow
 			return held + ": its save is still in progress"
 		}
 	}
-	if r.waitingFor == noWorker {
-		return r.n.explainLocked(noWorker)
+	if a.waitingFor == noWorker {
+		return a.node.explainLocked(noWorker)
 	}
-	return r.withSaveErrLocked(r.waitingFor)
+	return a.withSaveErrLocked(a.waitingFor)
 }
 
 // withSaveErrLocked adds the error of the actor's last save, if that failed, to the reason why something waits.
-func (r *resident) withSaveErrLocked(reason string) string {
-	if r.saveErr != nil {
-		return fmt.Sprintf("%s, and its last save failed: %v", reason, r.saveErr)
+func (a *localActor) withSaveErrLocked(reason string) string {
+	if a.saveErr != nil {
+		return fmt.Sprintf("%s, and its last save failed: %v", reason, a.saveErr)
 	}
 	return reason
 }

@@ -17,10 +17,10 @@ import (
 // altered is a runtime whose guests pass through alter.
 type altered struct {
 	node.Runtime
-	alter func(node.Guest) (node.Guest, error)
+	alter func(node.Instance) (node.Instance, error)
 }
 
-func (rt altered) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Guest, error) {
+func (rt altered) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Instance, error) {
 	g, err := rt.Runtime.Start(ctx, rec, t, gate)
 	if err != nil {
 		return nil, err
@@ -35,7 +35,7 @@ func TestAnActorFindsTheOneNodeThatCanWakeIt(t *testing.T) {
 	var refusals atomic.Int64
 	g := newRig(t, nodes, 1, func(cfg *node.Config) {
 		name := cfg.Self.Node
-		cfg.Runtime = altered{cfg.Runtime, func(g node.Guest) (node.Guest, error) {
+		cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) {
 			if able.Load() == name {
 				return g, nil
 			}
@@ -65,12 +65,12 @@ func TestAnActorFindsTheOneNodeThatCanWakeIt(t *testing.T) {
 }
 
 // rotten is a guest whose changes cannot be saved, however often that is tried.
-type rotten struct{ node.Guest }
+type rotten struct{ node.Instance }
 
 type rottenCut struct{ node.Cut }
 
 func (g rotten) Cut() (node.Cut, error) {
-	c, err := g.Guest.Cut()
+	c, err := g.Instance.Cut()
 	return rottenCut{c}, err
 }
 
@@ -83,7 +83,7 @@ func TestASaveThatMeetsDamageEndsTheIncarnation(t *testing.T) {
 	var starts atomic.Int64
 	g := newRig(t, 1, 1, func(cfg *node.Config) {
 		cfg.CheckpointEvery = 10 * time.Millisecond
-		cfg.Runtime = altered{cfg.Runtime, func(g node.Guest) (node.Guest, error) {
+		cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) {
 			if starts.Add(1) == 2 {
 				return rotten{g}, nil
 			}
@@ -106,7 +106,7 @@ func TestASaveThatMeetsDamageEndsTheIncarnation(t *testing.T) {
 
 // stuck is a guest that waits for a page which the store cannot give, so that it can be killed but not stopped.
 type stuck struct {
-	node.Guest
+	node.Instance
 	inCut bool
 	waits func()
 }
@@ -119,7 +119,7 @@ func (g stuck) wait() error {
 
 func (g stuck) Freeze() error {
 	if g.inCut {
-		return g.Guest.Freeze()
+		return g.Instance.Freeze()
 	}
 	return g.wait()
 }
@@ -132,7 +132,7 @@ func TestDeletingAStuckActorFreesItsWorker(t *testing.T) {
 			var starts atomic.Int64
 			waiting := make(chan struct{})
 			g := newRig(t, 1, 1, func(cfg *node.Config) {
-				cfg.Runtime = altered{cfg.Runtime, func(g node.Guest) (node.Guest, error) {
+				cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) {
 					if starts.Add(1) == 1 {
 						context.AfterFunc(t.Context(), g.Close)
 						return stuck{g, inCut, sync.OnceFunc(func() { close(waiting) })}, nil
@@ -155,7 +155,7 @@ func TestDeletingAStuckActorFreesItsWorker(t *testing.T) {
 
 // lingering is a guest that has hung up, and takes its time to die.
 type lingering struct {
-	node.Guest
+	node.Instance
 	dead chan struct{}
 }
 
@@ -165,7 +165,7 @@ func (g lingering) Exiting() bool         { close(g.dead); return true }
 func TestAGuestThatIsSlowToDieGetsNoFurtherRequest(t *testing.T) {
 	var starts atomic.Int64
 	g := newRig(t, 1, 1, func(cfg *node.Config) {
-		cfg.Runtime = altered{cfg.Runtime, func(g node.Guest) (node.Guest, error) {
+		cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) {
 			if starts.Add(1) == 1 {
 				return lingering{g, make(chan struct{})}, nil
 			}

@@ -47,7 +47,7 @@ type gateKeeper struct {
 	gates chan node.Gate
 }
 
-func (rt gateKeeper) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Guest, error) {
+func (rt gateKeeper) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Instance, error) {
 	rt.gates <- gate
 	return rt.Runtime.Start(ctx, rec, t, gate)
 }
@@ -72,7 +72,7 @@ func TestNothingOfAFencedIncarnationGetsOut(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := newRig(t, 1, 1)
 			a := g.create("a")
-			g.runtime.Serve = func(_ *nodetest.Guest, w http.ResponseWriter, _ *http.Request) {
+			g.runtime.Serve = func(_ *nodetest.Instance, w http.ResponseWriter, _ *http.Request) {
 				w.Header().Set("Content-Type", "text/event-stream")
 				io.WriteString(w, "before")
 				http.NewResponseController(w).Flush()
@@ -109,7 +109,7 @@ func TestNothingOfAFencedIncarnationGetsOut(t *testing.T) {
 	t.Run("verdict", func(t *testing.T) {
 		g := newRig(t, 1, 1)
 		a := g.create("a")
-		g.runtime.Serve = func(_ *nodetest.Guest, w http.ResponseWriter, _ *http.Request) {
+		g.runtime.Serve = func(_ *nodetest.Instance, w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set(peer.HeaderKeepAwake, "1h")
 			w.Write(make([]byte, 65<<10)) // too large to be kept for a replay
 		}
@@ -147,7 +147,7 @@ func TestNothingOfAFencedIncarnationGetsOut(t *testing.T) {
 		a := g.create("a")
 		var mu sync.Mutex
 		var delivered []string
-		g.runtime.Serve = func(self *nodetest.Guest, w http.ResponseWriter, r *http.Request) {
+		g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
 			mu.Lock()
 			defer mu.Unlock()
 			delivered = append(delivered, r.Header.Get(peer.HeaderKey))

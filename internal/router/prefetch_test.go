@@ -157,13 +157,13 @@ type lateRestore struct {
 	began, halting chan struct{}
 }
 
-func (rt lateRestore) StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+func (rt lateRestore) StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (node.Instance, error) {
 	rt.began <- struct{}{}
 	<-rt.halting
 	return rt.Runtime.StartFrozen(ctx, rec, t)
 }
 
-func (rt lateRestore) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+func (rt lateRestore) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Instance, error) {
 	rt.halting <- struct{}{}
 	time.Sleep(100 * time.Millisecond) // If the restore takes longer than this to end, the test passes and shows nothing.
 	return rt.Runtime.StartHalted(ctx, rec, t)

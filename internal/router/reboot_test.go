@@ -34,7 +34,7 @@ type badRestore struct {
 	fail func(context.Context) error
 }
 
-func (rt badRestore) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Guest, error) {
+func (rt badRestore) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Instance, error) {
 	if rec.Head.Build != "" {
 		return nil, rt.fail(ctx)
 	}
@@ -82,7 +82,7 @@ func TestARestoreWaitsForAPackThatIsMissing(t *testing.T) {
 
 // damagedLater is a guest whose restore seems to work. It meets a damaged page before it can be given a request.
 type damagedLater struct {
-	node.Guest
+	node.Instance
 	dead chan struct{}
 }
 
@@ -94,7 +94,7 @@ func TestDamageIsRefusedEarlyAndOnlyUntilItIsMended(t *testing.T) {
 	dead := make(chan struct{})
 	close(dead)
 	g := newRig(t, 2, 1, func(cfg *node.Config) {
-		cfg.Runtime = altered{cfg.Runtime, func(g node.Guest) (node.Guest, error) {
+		cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) {
 			if damaged.Load() {
 				return damagedLater{g, dead}, nil
 			}
@@ -164,7 +164,7 @@ func TestARebootEndsARestoreThatHangs(t *testing.T) {
 
 // unsavable is a guest whose memory cannot be saved. If hang is set, its cuts wait until it is halted.
 type unsavable struct {
-	node.Guest
+	node.Instance
 	hang   bool
 	cuts   *atomic.Int64
 	halted chan struct{}
@@ -172,14 +172,14 @@ type unsavable struct {
 }
 
 func (g unsavable) Halt() {
-	g.Guest.Halt()
+	g.Instance.Halt()
 	g.once.Do(func() { close(g.halted) })
 }
 
 func (g unsavable) Cut() (node.Cut, error) {
 	select {
 	case <-g.halted:
-		return g.Guest.Cut()
+		return g.Instance.Cut()
 	default:
 	}
 	g.cuts.Add(1)
@@ -194,7 +194,7 @@ func TestARebootSavesTheFilesOfAGuestThatCannotBeSaved(t *testing.T) {
 		var cuts atomic.Int64
 		var starts atomic.Int64
 		g := newRig(t, 1, 1, func(cfg *node.Config) {
-			cfg.Runtime = altered{cfg.Runtime, func(g node.Guest) (node.Guest, error) {
+			cfg.Runtime = altered{cfg.Runtime, func(g node.Instance) (node.Instance, error) {
 				if starts.Add(1) > 1 {
 					return g, nil
 				}
@@ -284,7 +284,7 @@ type awayStore struct {
 	back chan struct{}
 }
 
-func (rt awayStore) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+func (rt awayStore) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Instance, error) {
 	<-rt.back
 	return rt.Runtime.StartHalted(ctx, rec, t)
 }

@@ -106,7 +106,7 @@ func (g *rig) check(err error) {
 }
 
 // guest answers with the ids of all the requests that it has had.
-func (g *rig) guest(self *nodetest.Guest, w http.ResponseWriter, r *http.Request) {
+func (g *rig) guest(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
 	seen := strings.Join(self.Append(r.Header.Get(peer.HeaderKey)), " ")
 	switch r.URL.Path {
 	case "/crash":

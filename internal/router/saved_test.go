@@ -146,7 +146,7 @@ func TestAPauseHoldsWhatCameDuringAnUpload(t *testing.T) {
 func TestAPauseWaitsForAStream(t *testing.T) {
 	g := newRig(t, 1, 1)
 	a := g.create("a")
-	g.runtime.Serve = func(self *nodetest.Guest, w http.ResponseWriter, r *http.Request) {
+	g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/stream" {
 			g.guest(self, w, r)
 			return

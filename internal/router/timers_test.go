@@ -16,7 +16,7 @@ import (
 func newTimerRig(t *testing.T, tweaks ...func(*node.Config)) (*rig, actor.ID) {
 	t.Parallel()
 	g := newRig(t, 1, 2, tweaks...)
-	g.runtime.Serve = func(self *nodetest.Guest, w http.ResponseWriter, r *http.Request) {
+	g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(peer.HeaderTimer, "idle=1h")
 		g.guest(self, w, r)
 	}

@@ -12,16 +12,16 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
-// exchange is a letter that has had its turn, and is being answered by a task of its own.
+// exchange is a request that has had its turn, and is being answered by a task of its own.
 type exchange struct {
-	*letter
+	*queuedRequest
 	task  *task
 	inc   *incarnation
 	guest *guest
 }
 
-// deliver deals with the first letter.
-func (r *resident) deliver(l *letter) {
+// deliver deals with the first request.
+func (r *localActor) deliver(l *queuedRequest) {
 	n := r.node
 	inc := r.inc
 	g := r.guest
@@ -47,19 +47,19 @@ func (r *resident) deliver(l *letter) {
 		} else if found := l.trip.foundRunning; found != nil {
 			found()
 		}
-		inc.Unbegun = true
+		inc.AwaitingResponse = true
 		inc.Working++
 		if inc.DueAt.IsZero() {
 			inc.DueAt = now.Add(n.cfg.CheckpointEvery)
 		}
-		r.movable = l.Letter.WorkerWait > 0
+		r.movable = l.Request.WorkerWait > 0
 		spent := g.note(entry)
 		r.exchange(l, func(x *exchange) { x.call(spent, answer) })
 	}
 }
 
-func (r *resident) exchange(l *letter, answer func(*exchange)) {
-	x := &exchange{letter: l, inc: r.inc, guest: r.guest}
+func (r *localActor) exchange(l *queuedRequest, answer func(*exchange)) {
+	x := &exchange{queuedRequest: l, inc: r.inc, guest: r.guest}
 	r.woke.unused = false
 	x.update(func() { x.inc.Open++ })
 	r.node.spawn(func(t *task) {
@@ -96,7 +96,7 @@ func (x *exchange) call(spent *spent, answer *checker.Answer) {
 	inc.UnsavedAt = cmp.Or(inc.UnsavedAt, n.time())
 	inc.uncutAt = cmp.Or(inc.uncutAt, n.time())
 	x.update(func() {
-		inc.Unbegun = false
+		inc.AwaitingResponse = false
 		inc.Working--
 	})
 	made := n.now

@@ -22,7 +22,7 @@ func (n *node) arrivalOf(s *subject, root actor.Root) arrival {
 }
 
 // stepFetch gets a cold actor's bytes before it has a worker or a lease, if the scheduler says so.
-func (r *resident) stepFetch(f *lifecycle.Facts) bool {
+func (r *localActor) stepFetch(f *lifecycle.Facts) bool {
 	n := r.node
 	s := r.subject
 	a := &r.arrival
@@ -33,7 +33,7 @@ func (r *resident) stepFetch(f *lifecycle.Facts) bool {
 		}
 		a.fetch, a.cold, a.fresh, a.fetchedAt, n.fetched[a.root] = nil, false, true, f.Now, true
 	case r.guest != nil:
-		first := f.Running() && (f.Unused || f.Inc.Unbegun)
+		first := f.Running() && (f.Unused || f.Inc.AwaitingResponse)
 		a.cold = a.cold && first
 		a.fresh = a.fresh && first
 		return false

@@ -68,7 +68,7 @@ func (w *world) watch(t *task) {
 			for _, machine := range w.machines {
 				_, waiting, _ := machine.node.table.Usage()
 				at.Waiting += float64(waiting) / looks
-				for _, r := range machine.node.residents {
+				for _, r := range machine.node.actors {
 					if r.guest != nil {
 						inRAM++
 					}

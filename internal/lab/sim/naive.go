@@ -28,7 +28,7 @@ func (t *trip) chooseNaively(rec actor.Record, nodes []actor.Node) placement.Cho
 }
 
 // savesOnWorker reports whether a frozen actor keeps its worker, because it is not yet saved.
-func (r *resident) savesOnWorker(f *lifecycle.Facts) bool {
+func (r *localActor) savesOnWorker(f *lifecycle.Facts) bool {
 	return r.node.cfg.naive && f.Frozen && f.Inc != nil && (f.Order == schedule.Run || f.Order == schedule.Yield)
 }
 

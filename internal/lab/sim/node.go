@@ -33,7 +33,7 @@ type node struct {
 	suspects map[actor.Holder]time.Duration // until then
 	calls    []*call                        // of clients
 
-	residents map[actor.UID]*resident
+	actors    map[actor.UID]*localActor
 	table     *schedule.Table[actor.UID]
 	predictor interface {
 		schedule.Policy[actor.UID]
@@ -42,7 +42,7 @@ type node struct {
 	sizes    schedule.Sizes[actor.UID]
 	planned  time.Duration
 	planning bool
-	waiting  int // residents that want a worker, and have none
+	waiting  int // local actors that want a worker, and have none
 
 	fetched      map[actor.Root]bool // without a worker, and not yet woken
 	link, direct iopriority.Queue
@@ -55,7 +55,7 @@ func (w *world) boot(m *machine, workers int) {
 	n := &node{world: w, machine: m, process: process{clock: &w.clock}, predictor: new(schedule.Predictor[actor.UID]),
 		self:  actor.Node{Holder: actor.Holder{Node: m.name, Boot: w.rand.Uint64()>>1 | 1}, Machine: m.name, Workers: workers},
 		lanes: map[*subject]*lane{}, suspects: map[actor.Holder]time.Duration{},
-		residents: map[actor.UID]*resident{}, fetched: map[actor.Root]bool{}, silent: map[*machine]time.Duration{}}
+		actors: map[actor.UID]*localActor{}, fetched: map[actor.Root]bool{}, silent: map[*machine]time.Duration{}}
 	if w.cfg.naive {
 		n.predictor = lru{}
 	}
@@ -84,19 +84,19 @@ func (n *node) planNow() {
 	n.planned = n.now
 	n.table.SetDelay(n.link.Delay(n.time()))
 	for _, uid := range n.table.Plan(n.time()) {
-		n.residents[uid].poke()
+		n.actors[uid].poke()
 	}
 }
 
-// letter is an attempt in a mailbox.
-type letter struct {
+// queuedRequest is an attempt in a mailbox.
+type queuedRequest struct {
 	*attempt
-	lifecycle.Letter
-	r    *resident
-	slot mailbox.QueuedRequest[*letter]
+	lifecycle.Request
+	r    *localActor
+	slot mailbox.QueuedRequest[*queuedRequest]
 }
 
-func turnBack(slots []*mailbox.QueuedRequest[*letter], reason peer.Reason) {
+func turnBack(slots []*mailbox.QueuedRequest[*queuedRequest], reason peer.Reason) {
 	for _, s := range slots {
 		s.Value.turnBack(reason)
 	}
@@ -107,9 +107,9 @@ func (a *attempt) turnBack(reason peer.Reason) { a.tell(0, nil, &peer.TurnedBack
 // serve puts an attempt in its actor's mailbox, and keeps its deadline.
 func (n *node) serve(a *attempt) {
 	s, now := a.trip.subject, n.time()
-	l := &letter{attempt: a, r: n.residents[s.uid], Letter: lifecycle.Letter{Pause: a.trip.op.Kind == checker.Pause,
+	l := &queuedRequest{attempt: a, r: n.actors[s.uid], Request: lifecycle.Request{Pause: a.trip.op.Kind == checker.Pause,
 		Held: a.Record.Held(), Fence: a.Fence(), WorkerWait: a.WorkerWait, Arrived: now.Add(-a.Age), Queued: now, Deadline: now.Add(a.Wait)}}
-	l.slot = mailbox.QueuedRequest[*letter]{Router: a.Router, Counter: a.Counter, After: a.After, Arrived: l.Arrived, Value: l}
+	l.slot = mailbox.QueuedRequest[*queuedRequest]{Router: a.Router, Counter: a.Counter, After: a.After, Arrived: l.Arrived, Value: l}
 	if l.r == nil {
 		switch {
 		case !l.Held && n.table.Swamped(l.Arrived, l.Deadline, now) && n.arrivalOf(s, a.Record.Head.Root).cold:
@@ -122,8 +122,8 @@ func (n *node) serve(a *attempt) {
 			a.turnBack(peer.Swamped)
 			return
 		}
-		l.r = &resident{node: n, subject: s}
-		n.residents[s.uid], l.r.task = l.r, n.spawn(l.r.run)
+		l.r = &localActor{node: n, subject: s}
+		n.actors[s.uid], l.r.task = l.r, n.spawn(l.r.run)
 	}
 	r := l.r
 	switch err := r.box.Put(&l.slot); {
@@ -134,7 +134,7 @@ func (n *node) serve(a *attempt) {
 		a.turnBack(peer.Stale)
 		return
 	}
-	a.letter = l
+	a.queued = l
 	if !l.Pause {
 		n.predictor.Observe(s.uid, now)
 	}
@@ -158,7 +158,7 @@ func (n *node) serve(a *attempt) {
 
 // drop closes an actor's frozen copy, if this node has one.
 func (n *node) drop(s *subject) {
-	if r := n.residents[s.uid]; r != nil {
+	if r := n.actors[s.uid]; r != nil {
 		r.dropped = true
 		r.poke()
 	}

@@ -50,8 +50,8 @@ type attempt struct {
 	peer.Attempt
 	trip     *trip
 	out, in  stream
-	letter   *letter // at the node
-	canceled bool    // the node has heard that the router gave up
+	queued   *queuedRequest // at the node
+	canceled bool           // the node has heard that the router gave up
 
 	// As the router has heard.
 	stage  peer.Stage
@@ -265,8 +265,8 @@ func (a *attempt) cancel() {
 	to.write(&a.out, func() {
 		to.process.after(scale(10*time.Millisecond, to.rand.Float64()), func() {
 			a.canceled = true
-			if a.letter != nil {
-				a.letter.r.withdraw(a.letter)
+			if a.queued != nil {
+				a.queued.r.withdraw(a.queued)
 			}
 		})
 	})

@@ -1,7 +1,7 @@
 // Package sim runs Torpor's own decisions on virtual time, in a model of a cluster.
 //
 // What to do is always asked of the packages that the daemon asks: mailbox, lease,
-// placement, schedule, conduct and priority. This package has the loops that act on
+// placement, schedule, lifecycle and priority. This package has the loops that act on
 // their answers, and models of the sandbox, disks, network, registry and store.
 // One task runs at a time, and all chance comes from the seed, so a run can be replayed.
 // docs/simulator.md says what is shared and what is not.

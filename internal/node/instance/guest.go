@@ -47,12 +47,12 @@ type Runtime struct {
 }
 
 // Start implements node.Runtime.
-func (rt *Runtime) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Guest, error) {
+func (rt *Runtime) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Instance, error) {
 	return rt.startActor(ctx, rec, t, startOptions{gate: gate})
 }
 
 // StartFrozen implements node.Runtime.
-func (rt *Runtime) StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+func (rt *Runtime) StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (node.Instance, error) {
 	return rt.startActor(ctx, rec, t, startOptions{frozen: true})
 }
 
@@ -64,7 +64,7 @@ type startOptions struct {
 	rescue bool // a boot first puts the guest agent among the files
 }
 
-func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Template, how startOptions) (node.Guest, error) {
+func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Template, how startOptions) (node.Instance, error) {
 	from, what := startOf(rec, t)
 	image, err := rt.Engine.Open(ctx, rec.UID, from)
 	if err != nil {
@@ -111,7 +111,7 @@ func (rt *Runtime) Drop(uid actor.UID, disk bool) { rt.Engine.Drop(uid, disk) }
 // Stored implements node.Runtime.
 func (rt *Runtime) Stored() int64 { return rt.Engine.Stats().Stored }
 
-// guest implements node.Guest.
+// guest implements node.Instance.
 type guest struct {
 	log       *slog.Logger
 	metrics   *metrics.Metrics
@@ -252,7 +252,7 @@ func (g *guest) Dial(ctx context.Context, port int) (net.Conn, error) {
 	return conn{c, g.sandbox, c.LocalAddr().(*net.TCPAddr).Port}, nil
 }
 
-// conn implements node.Dropper.
+// conn implements node.CrashAwareConn.
 type conn struct {
 	net.Conn
 	sandbox *gvisor.Sandbox
@@ -276,7 +276,7 @@ func (g *guest) Resident() int64 {
 	return g.ownResident() + g.image.Resident() + g.files.resident() + g.printed.Size()
 }
 
-// Output implements node.Printer.
+// Output implements node.LogSource.
 func (g *guest) Output() *guestlog.Buffer {
 	g.sandbox.FlushOutput()
 	return g.printed

@@ -12,7 +12,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 )
 
-// Halt implements node.Guest. The sentry passes each write straight to the volume, so to kill it loses none.
+// Halt implements node.Instance. The sentry passes each write straight to the volume, so to kill it loses none.
 func (g *guest) Halt() {
 	g.halted.Store(true)
 	g.sandbox.Kill()
@@ -48,7 +48,7 @@ func cutWithoutMemory(image *checkpoint.Image) (node.Cut, error) {
 }
 
 // StartHalted implements node.Runtime.
-func (rt *Runtime) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+func (rt *Runtime) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Instance, error) {
 	from, what := startOf(rec, t)
 	image, err := rt.Engine.Open(ctx, rec.UID, from)
 	if err != nil {

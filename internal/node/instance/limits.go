@@ -29,7 +29,7 @@ func CheckLimits(l actor.Limits) error {
 	return network.CheckAllow(l.AllowEgress)
 }
 
-// SetLimits implements node.Guest.
+// SetLimits implements node.Instance.
 func (g *guest) SetLimits(to actor.Limits) error {
 	from := g.limits
 	if !slices.Equal(to.AllowEgress, from.AllowEgress) {

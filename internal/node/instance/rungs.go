@@ -33,14 +33,14 @@ type rungs struct {
 	dropped  int64   // the bytes of cached files that parking has dropped, and that have not been asked for again
 }
 
-// Rung implements node.Guest.
+// Rung implements node.Instance.
 func (g *guest) Rung() schedule.Rung {
 	g.rungs.mu.Lock()
 	defer g.rungs.mu.Unlock()
 	return g.rungs.rung
 }
 
-// Lower implements node.Guest.
+// Lower implements node.Instance.
 func (g *guest) Lower(ctx context.Context, to schedule.Rung) error {
 	r := &g.rungs
 	r.mu.Lock()
@@ -111,7 +111,7 @@ func (g *guest) raise() {
 	}
 }
 
-// Thaw implements node.Guest.
+// Thaw implements node.Instance.
 func (g *guest) Thaw() error {
 	g.frozen.Store(false)
 	g.raise()
@@ -119,7 +119,7 @@ func (g *guest) Thaw() error {
 	return g.unlessHalted(g.sandbox.Thaw())
 }
 
-// Fill implements node.Guest.
+// Fill implements node.Instance.
 func (g *guest) Fill(ctx context.Context) error {
 	g.raise()
 	var parts errgroup.Group
@@ -139,7 +139,7 @@ func (g *guest) overhead() int64 {
 	return max(0, g.sandbox.Resident()-usage.Present-usage.ImageInRAM-g.sandbox.FileCache())
 }
 
-// Footprint implements node.Guest.
+// Footprint implements node.Instance.
 func (g *guest) Footprint(on schedule.Rung) int64 {
 	r := &g.rungs
 	r.mu.Lock()
@@ -172,5 +172,5 @@ func (g *guest) Footprint(on schedule.Rung) int64 {
 	return bytes
 }
 
-// DiskBytes implements node.Guest.
+// DiskBytes implements node.Instance.
 func (g *guest) DiskBytes() int64 { return g.sandbox.Usage().ImageOnDisk }

@@ -21,7 +21,7 @@ import (
 // Runtime implements node.Runtime. The nodes of a cluster share one.
 type Runtime struct {
 	// Serve is the guests' program.
-	Serve func(*Guest, http.ResponseWriter, *http.Request)
+	Serve func(*Instance, http.ResponseWriter, *http.Request)
 	// Full makes saves fail.
 	Full atomic.Bool
 	// Stall holds saves up for as long as it is locked.
@@ -51,7 +51,7 @@ func (s state) clone() state {
 }
 
 // Start implements node.Runtime.
-func (rt *Runtime) Start(_ context.Context, rec actor.Record, _ actor.Template, _ node.Gate) (node.Guest, error) {
+func (rt *Runtime) Start(_ context.Context, rec actor.Record, _ actor.Template, _ node.Gate) (node.Instance, error) {
 	rt.Starts.Add(1)
 	from, _ := rt.saved.Load(rec.Head.Root)
 	s, _ := from.(state)
@@ -59,7 +59,7 @@ func (rt *Runtime) Start(_ context.Context, rec actor.Record, _ actor.Template, 
 	if err != nil {
 		return nil, err
 	}
-	g := &Guest{rt: rt, uid: rec.UID, addr: l.Addr().String(), state: s.clone(), done: make(chan struct{})}
+	g := &Instance{rt: rt, uid: rec.UID, addr: l.Addr().String(), state: s.clone(), done: make(chan struct{})}
 	g.server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if g.frozen.Load() {
 			panic("a frozen guest got a request")
@@ -74,7 +74,7 @@ func (rt *Runtime) Start(_ context.Context, rec actor.Record, _ actor.Template, 
 const Build = "nodetest"
 
 // StartFrozen implements node.Runtime.
-func (rt *Runtime) StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+func (rt *Runtime) StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (node.Instance, error) {
 	g, err := rt.Start(ctx, rec, t, nil)
 	if err != nil {
 		return nil, err
@@ -83,7 +83,7 @@ func (rt *Runtime) StartFrozen(ctx context.Context, rec actor.Record, t actor.Te
 }
 
 // StartHalted implements node.Runtime.
-func (rt *Runtime) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+func (rt *Runtime) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Instance, error) {
 	g, err := rt.Start(ctx, rec, t, nil)
 	if err == nil {
 		g.Halt()
@@ -106,8 +106,8 @@ func (rt *Runtime) Drop(actor.UID, bool) {}
 // Stored implements node.Runtime.
 func (rt *Runtime) Stored() int64 { return rt.stored.Load() }
 
-// Guest implements node.Guest and node.Ledger. Its whole state is a list of lines.
-type Guest struct {
+// Instance implements node.Instance and node.Ledger. Its whole state is a list of lines.
+type Instance struct {
 	rt     *Runtime
 	uid    actor.UID
 	addr   string
@@ -123,34 +123,34 @@ type Guest struct {
 }
 
 // Append adds a line to the guest's state, and returns all of it.
-func (g *Guest) Append(line string) []string {
+func (g *Instance) Append(line string) []string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.lines = append(g.lines, line)
 	return slices.Clone(g.lines)
 }
 
-func (g *Guest) Dial(ctx context.Context, _ int) (net.Conn, error) {
+func (g *Instance) Dial(ctx context.Context, _ int) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", g.addr)
 }
-func (g *Guest) SetLimits(actor.Limits) error { return nil }
+func (g *Instance) SetLimits(actor.Limits) error { return nil }
 
-func (g *Guest) SetGate(node.Gate)     {}
-func (g *Guest) Freeze() error         { g.frozen.Store(true); return nil }
-func (g *Guest) Ledger() node.Ledger   { return g }
-func (g *Guest) Resident() int64       { return g.Footprint(g.Rung()) }
-func (g *Guest) Trim()                 {}
-func (g *Guest) Done() <-chan struct{} { return g.done }
+func (g *Instance) SetGate(node.Gate)     {}
+func (g *Instance) Freeze() error         { g.frozen.Store(true); return nil }
+func (g *Instance) Ledger() node.Ledger   { return g }
+func (g *Instance) Resident() int64       { return g.Footprint(g.Rung()) }
+func (g *Instance) Trim()                 {}
+func (g *Instance) Done() <-chan struct{} { return g.done }
 
-func (g *Guest) Thaw() error {
+func (g *Instance) Thaw() error {
 	g.rung.Store(uint32(schedule.Frozen))
 	g.frozen.Store(false)
 	return nil
 }
 
-func (g *Guest) Rung() schedule.Rung { return schedule.Rung(g.rung.Load()) }
+func (g *Instance) Rung() schedule.Rung { return schedule.Rung(g.rung.Load()) }
 
-func (g *Guest) Lower(ctx context.Context, to schedule.Rung) error {
+func (g *Instance) Lower(ctx context.Context, to schedule.Rung) error {
 	if err := g.beforeMove(ctx, to); err != nil {
 		return err
 	}
@@ -161,12 +161,12 @@ func (g *Guest) Lower(ctx context.Context, to schedule.Rung) error {
 	return nil
 }
 
-func (g *Guest) Fill(ctx context.Context) error {
+func (g *Instance) Fill(ctx context.Context) error {
 	g.rung.Store(uint32(schedule.Frozen))
 	return g.beforeMove(ctx, schedule.Frozen)
 }
 
-func (g *Guest) beforeMove(ctx context.Context, to schedule.Rung) error {
+func (g *Instance) beforeMove(ctx context.Context, to schedule.Rung) error {
 	if g.rt.BeforeMove == nil {
 		return ctx.Err()
 	}
@@ -174,16 +174,16 @@ func (g *Guest) beforeMove(ctx context.Context, to schedule.Rung) error {
 }
 
 // Footprint is Runtime.Bytes for a frozen guest, a quarter of that for a compressed one, and a sixteenth for a parked one.
-func (g *Guest) Footprint(on schedule.Rung) int64 { return cmp.Or(g.rt.Bytes, 1<<20) >> (2 * on) }
+func (g *Instance) Footprint(on schedule.Rung) int64 { return cmp.Or(g.rt.Bytes, 1<<20) >> (2 * on) }
 
-func (g *Guest) DiskBytes() int64 {
+func (g *Instance) DiskBytes() int64 {
 	if g.Rung() != schedule.Parked {
 		return 0
 	}
 	return g.Footprint(schedule.Compressed) - g.Footprint(schedule.Parked)
 }
 
-func (g *Guest) Err() error {
+func (g *Instance) Err() error {
 	select {
 	case <-g.done:
 		return errors.New("the guest exited")
@@ -193,12 +193,12 @@ func (g *Guest) Err() error {
 }
 
 // Close is also how a guest crashes.
-func (g *Guest) Close() {
+func (g *Instance) Close() {
 	g.once.Do(func() { close(g.done) })
 	g.server.Close()
 }
 
-func (g *Guest) Cut() (node.Cut, error) {
+func (g *Instance) Cut() (node.Cut, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.halted.Load() {
@@ -208,13 +208,13 @@ func (g *Guest) Cut() (node.Cut, error) {
 }
 
 // Halt keeps the lines, as if they were in a file.
-func (g *Guest) Halt() {
+func (g *Instance) Halt() {
 	g.halted.Store(true)
 	g.server.Close()
 }
 
 type cut struct {
-	g *Guest
+	g *Instance
 	state
 	build string
 }
@@ -234,26 +234,26 @@ func (c cut) Save(_ context.Context, fence actor.Fence, _ actor.PackID) (actor.R
 	return root, nil, nil
 }
 
-func (g *Guest) Lookup(_ context.Context, key [16]byte) (actor.Entry, bool, error) {
+func (g *Instance) Lookup(_ context.Context, key [16]byte) (actor.Entry, bool, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	e, ok := g.entries[key]
 	return e, ok, nil
 }
 
-func (g *Guest) Add(e actor.Entry) {
+func (g *Instance) Add(e actor.Entry) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.entries[e.Key] = e
 }
 
-func (g *Guest) Keep(seq actor.Seq, answer []byte) {
+func (g *Instance) Keep(seq actor.Seq, answer []byte) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.answers[seq] = answer
 }
 
-func (g *Guest) Answer(_ context.Context, seq actor.Seq) ([]byte, bool, error) {
+func (g *Instance) Answer(_ context.Context, seq actor.Seq) ([]byte, bool, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	answer, ok := g.answers[seq]

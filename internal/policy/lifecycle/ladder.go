@@ -10,9 +10,9 @@ const (
 	// HintFor is how long a hint holds. Nine in ten answers of a model take less (journal/ladder.md).
 	HintFor = 30 * time.Second
 	// An actor whose requests have a rhythm is filled from this long before the next is due. A fill from the disk takes under a second.
-	riseBefore = 2 * time.Second
+	fillBeforeDue = 2 * time.Second
 	// It stays in RAM until this long after that.
-	riseAfter = 3 * time.Second
+	keepAfterDue = 3 * time.Second
 	// A frozen guest is filled unasked only once it has slept this long. A client that pauses it in order to drop it has done so by then.
 	fillAfter = time.Second
 	// An actor counts as regular once it has had so many requests in its life. Those of a storm have had one or two.
@@ -22,13 +22,13 @@ const (
 	stallPerMiB = 100 * time.Microsecond
 	// An actor is not filled unasked if it lacks more than so many times what its kind has been seen to use.
 	// A workspace's language server uses most of its memory, and an actor of the benchmark `packed` about a tenth.
-	mostGrowth = 6
+	maxGrowth = 6
 	// A request waits at most this long for a worker here, to save a wake from packs elsewhere.
-	mostPatience = time.Second
+	maxWorkerWait = time.Second
 )
 
-// Rise is what speaks for bringing a sleeping actor wholly into RAM.
-type Rise struct {
+// FillReasons is what speaks for bringing a sleeping actor wholly into RAM.
+type FillReasons struct {
 	HintedUntil time.Time // zero if no hint awaits its request
 	Doubted     bool      // the hints before that one were not followed by requests
 	DueAt       time.Time // of its next request, if they have a rhythm
@@ -44,18 +44,18 @@ func Regular(requests uint64, returned bool) bool { return returned || requests 
 func WorthFilling(own, heaviest schedule.Use, lacks int64) bool {
 	uses := max(own.Holds, heaviest.Holds)
 	stalled := max(own.Stalled, heaviest.Stalled)
-	return lacks <= mostGrowth*uses && stalled > stallPerMiB*time.Duration(lacks>>20)
+	return lacks <= maxGrowth*uses && stalled > stallPerMiB*time.Duration(lacks>>20)
 }
 
-// Patience returns how long a request should wait for a worker on the node that has its actor on a rung.
+// WorkerWait returns how long a request should wait for a worker on the node that has its actor on a rung.
 // That is as long as a wake from packs on another node would add.
-func Patience(costs schedule.WakeCosts, on schedule.Rung) time.Duration {
-	return min(costs[schedule.Closed]-costs[on], mostPatience)
+func WorkerWait(costs schedule.WakeCosts, on schedule.Rung) time.Duration {
+	return min(costs[schedule.Closed]-costs[on], maxWorkerWait)
 }
 
 // Hinted reports whether a hint awaits its request.
 func (f *Facts) Hinted() bool {
-	return !f.Rise.HintedUntil.IsZero() && !f.Reached(f.Rise.HintedUntil)
+	return !f.FillReasons.HintedUntil.IsZero() && !f.ReachedOrSetAlarm(f.FillReasons.HintedUntil)
 }
 
 // ReasonToFill returns why the actor should be wholly in RAM.
@@ -64,19 +64,19 @@ func (f *Facts) ReasonToFill() schedule.Reason {
 		return schedule.NoReason
 	}
 	hinted := f.Hinted()
-	if hinted && !f.Rise.Doubted {
+	if hinted && !f.FillReasons.Doubted {
 		return schedule.Hinted
 	}
-	if f.Guest && f.Frozen {
-		due := f.Rise.DueAt
-		if !due.IsZero() && f.Reached(due.Add(-riseBefore)) && !f.Reached(due.Add(riseAfter)) {
+	if f.HasInstance && f.Frozen {
+		due := f.FillReasons.DueAt
+		if !due.IsZero() && f.ReachedOrSetAlarm(due.Add(-fillBeforeDue)) && !f.ReachedOrSetAlarm(due.Add(keepAfterDue)) {
 			return schedule.Expected
 		}
-		if f.Rise.Costly && f.Reached(f.Yielded.Add(fillAfter)) {
+		if f.FillReasons.Costly && f.ReachedOrSetAlarm(f.Yielded.Add(fillAfter)) {
 			return schedule.Costly
 		}
 	}
-	if f.Running() && f.Rise.Costly && !f.Busy() {
+	if f.Running() && f.FillReasons.Costly && !f.Busy() {
 		return schedule.Costly
 	}
 	if hinted {
@@ -86,4 +86,4 @@ func (f *Facts) ReasonToFill() schedule.Reason {
 }
 
 // MayLower reports whether the guest is only a cache of the actor's head, and no request wants it.
-func (f *Facts) MayLower() bool { return f.Guest && f.Inc == nil && f.Head == nil && !f.Closing }
+func (f *Facts) MayLower() bool { return f.HasInstance && f.Inc == nil && f.Head == nil && !f.Closing }

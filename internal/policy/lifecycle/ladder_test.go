@@ -24,7 +24,7 @@ func TestAnIdleGuestMayFinishComputingOnAFreeWorker(t *testing.T) {
 		var computing Computing
 		computing.Sample(time.Hour, now.Add(-SampleEvery))
 		computing.Sample(time.Hour+c.cpu, now)
-		f := Facts{Now: now, Order: c.order, Guest: true, ComputingUntil: computing.Until(), Inc: &Incarnation{LastBusy: idleSince}}
+		f := Facts{Now: now, Order: c.order, HasInstance: true, ComputingUntil: computing.Until(), Inc: &Incarnation{LastBusy: idleSince}}
 		if got := f.ShouldFreeze(); got != c.freeze {
 			t.Errorf("%s: ShouldFreeze is %v", c.name, got)
 		}
@@ -67,8 +67,8 @@ func TestACostlyGuestIsFilledOnlyAtRest(t *testing.T) {
 	} {
 		f := c.facts
 		f.Now = now
-		f.Guest = true
-		f.Rise.Costly = true
+		f.HasInstance = true
+		f.FillReasons.Costly = true
 		if got := f.ReasonToFill(); got != c.want {
 			t.Errorf("%s: the reason is %v, want %v", c.name, got, c.want)
 		}

@@ -18,7 +18,7 @@ func (f *Facts) State() schedule.State {
 	s.Computing = s.Idle && f.Now.Before(f.ComputingUntil)
 	if inc := f.Inc; inc != nil {
 		s.Pinned = inc.Failed
-		s.Saving = f.Frozen || f.Head != nil && !inc.Unbegun && !inc.Uploading.IsZero() && f.WantsCut()
+		s.Saving = f.Frozen || f.Head != nil && !inc.AwaitingResponse && !inc.Uploading.IsZero() && f.WantsCut()
 	}
 	if f.Head != nil {
 		s.Since = later(s.Since, f.Head.Arrived)

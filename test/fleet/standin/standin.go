@@ -70,7 +70,7 @@ type runtime struct {
 // New returns a runtime that saves to st.
 func New(st store.Store) node.Runtime { return &runtime{store: st, cache: map[actor.UID]cached{}} }
 
-func (rt *runtime) Start(ctx context.Context, rec actor.Record, _ actor.Template, _ node.Gate) (node.Guest, error) {
+func (rt *runtime) Start(ctx context.Context, rec actor.Record, _ actor.Template, _ node.Gate) (node.Instance, error) {
 	g := &guest{rt: rt, uid: rec.UID, done: make(chan struct{}), image: image{Answers: map[actor.Seq][]byte{}}}
 	root := rec.Head.Root
 	if root.IsZero() {
@@ -93,7 +93,7 @@ func (rt *runtime) Start(ctx context.Context, rec actor.Record, _ actor.Template
 	return g, json.Unmarshal(pack, &g.image)
 }
 
-func (rt *runtime) StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+func (rt *runtime) StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (node.Instance, error) {
 	g, err := rt.Start(ctx, rec, t, nil)
 	if err != nil {
 		return nil, err
@@ -101,7 +101,7 @@ func (rt *runtime) StartFrozen(ctx context.Context, rec actor.Record, t actor.Te
 	return g, g.Freeze()
 }
 
-func (rt *runtime) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Guest, error) {
+func (rt *runtime) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Instance, error) {
 	g, err := rt.Start(ctx, rec, t, nil)
 	if err == nil {
 		g.Halt()

@@ -20,7 +20,7 @@ func TestASaveIsPutOffOnlyIfThatIsLikelyToPay(t *testing.T) {
 		"it is far":                     {Facts{Workers: 8, Movable: true}, late, now},
 		"it may well have to move":      {Facts{Workers: 1, Movable: true}, soon, now},
 		"there is no other node":        {Facts{Workers: 1}, soon, due},
-		"its next request has come now": {Facts{Workers: 1, Movable: true, Head: new(Letter)}, late, due},
+		"its next request has come now": {Facts{Workers: 1, Movable: true, Head: new(Request)}, late, due},
 	} {
 		c.Now = now
 		c.Inc = &Incarnation{DueAt: due}
@@ -35,12 +35,12 @@ func TestARequestThatFoundEveryNodeBusyStaysWhileItsQueueMoves(t *testing.T) {
 	moving := now.Add(time.Second)
 	stuck := now.Add(-time.Second)
 	for _, c := range []struct {
-		patience time.Duration
-		crowded  time.Time
-		leaves   bool
+		wait    time.Duration
+		crowded time.Time
+		leaves  bool
 	}{{placement.ShortWorkerWait, moving, true}, {placement.RoundWorkerWait, moving, false}, {placement.RoundWorkerWait, stuck, true}} {
-		f := Facts{Now: now, Crowded: c.crowded, Head: &Letter{WorkerWait: c.patience, Queued: now.Add(-time.Minute)}}
-		if f.Impatient() != c.leaves || !c.leaves && !f.Alarm.Equal(moving) {
+		f := Facts{Now: now, Crowded: c.crowded, Head: &Request{WorkerWait: c.wait, Queued: now.Add(-time.Minute)}}
+		if f.ShouldTryElsewhere() != c.leaves || !c.leaves && !f.Alarm.Equal(moving) {
 			t.Errorf("%+v: its alarm is at %v", c, f.Alarm)
 		}
 	}

@@ -11,15 +11,15 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
-// resident is an actor that has letters, an incarnation or a guest on a node.
+// localActor is an actor that has requests, an incarnation or a guest on a node.
 // It acts on the same decisions as internal/node's, in the same order.
-type resident struct {
+type localActor struct {
 	node    *node
 	subject *subject
 	task    *task
 	changed bool
 
-	box     mailbox.Box[*letter]
+	box     mailbox.Box[*queuedRequest]
 	waking  bool // it has been given a worker, and has not yet used it
 	waits   bool // it counts in node.waiting
 	dropped bool // a router has said that its frozen copy is of no use
@@ -30,7 +30,7 @@ type resident struct {
 	clean   actor.Root
 	inc     *incarnation
 	fence   actor.Fence
-	pause   *letter
+	pause   *queuedRequest
 	woke    wake
 	yielded time.Time
 	growth  lifecycle.Growth
@@ -61,37 +61,37 @@ type save struct {
 	done bool
 }
 
-func (r *resident) poke() {
+func (r *localActor) poke() {
 	r.changed = true
 	r.task.poke()
 }
 
-func (r *resident) head() *letter {
+func (r *localActor) head() *queuedRequest {
 	if slot := r.box.Head(); slot != nil {
 		return slot.Value
 	}
 	return nil
 }
 
-func (r *resident) look(f *lifecycle.Facts) {
+func (r *localActor) look(f *lifecycle.Facts) {
 	n, uid := r.node, r.subject.uid
 	now := n.time()
 	*f = lifecycle.Facts{Now: now, Order: n.table.Order(uid), Crowded: n.table.Crowded(), Overdue: n.table.Overdue(uid, now), Pausing: r.pause != nil,
-		Guest: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, GrewAt: r.growth.At(), Yielded: r.yielded,
+		HasInstance: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, GrewAt: r.growth.At(), Yielded: r.yielded,
 		Workers: n.self.Workers, Movable: r.movable, Fence: r.fence}
 	f.CheckpointEvery = n.cfg.CheckpointEvery
 	if a := r.arrival; a.far && !a.cold {
 		f.Fetched, f.Refetch = a.fetchedAt, n.table.RefetchDelay()
 	}
 	if l := r.head(); l != nil {
-		f.Head = &l.Letter
+		f.Head = &l.Request
 	}
 	if r.inc != nil {
 		f.Inc = &r.inc.Incarnation
 	}
 }
 
-func (r *resident) run(t *task) {
+func (r *localActor) run(t *task) {
 	for f := new(lifecycle.Facts); ; {
 		r.changed = false
 		r.look(f)
@@ -112,7 +112,7 @@ func (r *resident) run(t *task) {
 }
 
 // step does the most urgent thing, and reports whether there was one.
-func (r *resident) step(f *lifecycle.Facts) bool {
+func (r *localActor) step(f *lifecycle.Facts) bool {
 	switch inc, l := r.inc, r.head(); {
 	case r.guest != nil && r.guest.crashed:
 		r.fail(errCrashed)
@@ -130,7 +130,7 @@ func (r *resident) step(f *lifecycle.Facts) bool {
 		r.withdraw(l)
 	case r.pause != nil && r.pause.canceled:
 		r.pause = nil
-	case inc != nil && r.pause == nil && l != nil && l.Pause && !inc.Unbegun:
+	case inc != nil && r.pause == nil && l != nil && l.Pause && !inc.AwaitingResponse:
 		if ok, _ := r.box.Take(&l.slot); ok {
 			r.pause = l
 		}
@@ -142,7 +142,7 @@ func (r *resident) step(f *lifecycle.Facts) bool {
 		r.cut(f)
 	case !f.Running() && f.WantsWorker() && f.Order == schedule.Run:
 		r.wake(l)
-	case !f.Running() && f.WantsWorker() && inc == nil && f.Impatient():
+	case !f.Running() && f.WantsWorker() && inc == nil && f.ShouldTryElsewhere():
 		turnBack(r.box.Drain(), peer.Busy)
 	case f.MayDeliver():
 		r.deliver(l)
@@ -152,8 +152,8 @@ func (r *resident) step(f *lifecycle.Facts) bool {
 	return true
 }
 
-// tell reports to the scheduler. If the resident holds and needs nothing, it is retired, and tell returns false.
-func (r *resident) tell(s schedule.State) bool {
+// tell reports to the scheduler. If the local actor holds and needs nothing, it is retired, and tell returns false.
+func (r *localActor) tell(s schedule.State) bool {
 	n := r.node
 	uid := r.subject.uid
 	running := r.guest != nil && !r.frozen
@@ -172,10 +172,10 @@ func (r *resident) tell(s schedule.State) bool {
 		s.Bytes = r.guest.resident
 	} else if !s.Wants && r.box.Len() == 0 && r.arrival.fetch == nil {
 		n.table.Remove(uid)
-		delete(n.residents, uid)
+		delete(n.actors, uid)
 		return false
 	}
-	if running && !r.woke.unused && !r.inc.Unbegun {
+	if running && !r.woke.unused && !r.inc.AwaitingResponse {
 		n.sizes.Observe(uid, r.subject.rec.Template, s.Bytes)
 	}
 	if r.growth.MayGrow(s, running, n.time()) {
@@ -186,12 +186,12 @@ func (r *resident) tell(s schedule.State) bool {
 	return true
 }
 
-func (r *resident) withdraw(l *letter) {
+func (r *localActor) withdraw(l *queuedRequest) {
 	turnBack(r.box.Withdraw(&l.slot), peer.Stale)
 	r.poke()
 }
 
-func (r *resident) freeze(f *lifecycle.Facts) {
+func (r *localActor) freeze(f *lifecycle.Facts) {
 	r.frozen = true
 	r.yielded = f.Now
 	if r.node.cfg.naive && f.Head == nil {
@@ -203,7 +203,7 @@ func (r *resident) freeze(f *lifecycle.Facts) {
 }
 
 // wake gets the guest running.
-func (r *resident) wake(l *letter) {
+func (r *localActor) wake(l *queuedRequest) {
 	from := "memory"
 	r.waking = true
 	if r.inc == nil {
@@ -225,7 +225,7 @@ func (r *resident) wake(l *letter) {
 	r.woke = wake{unused: true, from: from, at: now}
 }
 
-func (r *resident) tier(rec actor.Record) string {
+func (r *localActor) tier(rec actor.Record) string {
 	defer delete(r.node.fetched, rec.Head.Root)
 	if !r.node.fetched[rec.Head.Root] && r.node.cache.has(r.subject, rec.Head.Root) {
 		return "disk"
@@ -234,7 +234,7 @@ func (r *resident) tier(rec actor.Record) string {
 }
 
 // activate begins an incarnation. The guest starts while the lease is taken.
-func (r *resident) activate(rec actor.Record) bool {
+func (r *localActor) activate(rec actor.Record) bool {
 	n, g := r.node, r.guest
 	if g == nil {
 		g = n.start(r.subject, rec.Head.Root)
@@ -255,7 +255,7 @@ func (r *resident) activate(rec actor.Record) bool {
 }
 
 // apply makes a step of the incarnation, and ends it if that cannot be done or the step releases it.
-func (r *resident) apply(s ownership.Step) bool {
+func (r *localActor) apply(s ownership.Step) bool {
 	inc := r.inc
 	rec, _, err := r.node.apply(r.task, forever, r.subject, s)
 	if err != nil {
@@ -274,7 +274,7 @@ func (r *resident) apply(s ownership.Step) bool {
 }
 
 // fail throws the guest away, and has the registry count what that loses.
-func (r *resident) fail(cause error) {
+func (r *localActor) fail(cause error) {
 	inc := r.inc
 	r.guest = nil
 	if inc == nil {
@@ -290,7 +290,7 @@ func (r *resident) fail(cause error) {
 	r.ended(cause)
 }
 
-func (r *resident) ended(cause error) {
+func (r *localActor) ended(cause error) {
 	inc := r.inc
 	inc.over, r.inc, r.pause, r.fence = cause, nil, nil, inc.Fence+1
 	inc.settled.close()
@@ -299,7 +299,7 @@ func (r *resident) ended(cause error) {
 }
 
 // cut begins a checkpoint.
-func (r *resident) cut(f *lifecycle.Facts) {
+func (r *localActor) cut(f *lifecycle.Facts) {
 	n := r.node
 	inc := r.inc
 	g := r.guest
@@ -317,7 +317,7 @@ func (r *resident) cut(f *lifecycle.Facts) {
 	}
 }
 
-func (r *resident) commit(f *lifecycle.Facts) {
+func (r *localActor) commit(f *lifecycle.Facts) {
 	inc, s, step := r.inc, r.inc.save, ownership.Commit
 	if f.MayRelease() {
 		step = ownership.CommitAndRelease

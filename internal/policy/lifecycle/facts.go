@@ -20,7 +20,7 @@ const (
 	// One that is not yet listening keeps a worker that others want until it has not grown for this long.
 	bootQuantum = 5 * time.Second
 	// The first request after a resume waits this long for a worker here, or half the time that it has.
-	resumePatience = 5 * time.Second
+	resumeWorkerWait = 5 * time.Second
 	// Deliveries wait this long for an upload that stands between them and a cut that is due.
 	uploadWait = time.Second
 	// So few workers are often all busy, even in a quiet cluster.
@@ -30,8 +30,8 @@ const (
 
 	// SaveRetry is how soon a failed save is tried again.
 	SaveRetry = time.Second
-	// WakeGrace lets a wake that has begun outlast its letter's deadline, within the
-	// second that promise 5 allows. Under overload a letter gets its worker just as
+	// WakeGrace lets a wake that has begun outlast its request's deadline, within the
+	// second that promise 5 allows. Under overload a request gets its worker just as
 	// its time runs out, so without this nearly every wake would be in vain.
 	WakeGrace = 300 * time.Millisecond
 )
@@ -50,14 +50,14 @@ type Facts struct {
 	Pausing bool
 	Forking bool // a fork's turn has come, and it has not yet been made
 
-	Guest, Frozen  bool
-	Unused         bool // it has had no request since WokeAt
-	WokeAt, GrewAt time.Time
-	Yielded        time.Time   // when it last gave up a worker
-	Resumed        bool        // it was resumed here, and has had no request since
-	Revive         bool        // it should run although no letter asks for that
-	Movable        bool        // its last request was ready to try another node
-	Fence          actor.Fence // the highest that this node has seen
+	HasInstance, Frozen bool
+	Unused              bool // it has had no request since WokeAt
+	WokeAt, GrewAt      time.Time
+	Yielded             time.Time   // when it last gave up a worker
+	Resumed             bool        // it was resumed here, and has had no request since
+	KeepRunning         bool        // it should run although no request asks for that
+	Movable             bool        // its last request was ready to try another node
+	Fence               actor.Fence // the highest that this node has seen
 
 	CheckpointEvery time.Duration
 
@@ -68,16 +68,16 @@ type Facts struct {
 	// Refetch is how long another node would take to get the bytes that this one has. See schedule.Table.RefetchDelay, and Patience.
 	Refetch time.Duration
 
-	Rise Rise
+	FillReasons FillReasons
 	// ComputingUntil is from Computing.Until.
 	ComputingUntil time.Time
 
-	Head *Letter      // nil if its mailbox is empty
+	Head *Request     // nil if its mailbox is empty
 	Inc  *Incarnation // nil if this node does not hold it
 }
 
-// Letter is the attempt whose turn it is.
-type Letter struct {
+// Request is the attempt whose turn it is.
+type Request struct {
 	Pause bool // or a fork: neither needs the guest to run
 	// Held says whether its router saw a holder, and Fence is the only one that it may be delivered under.
 	Held  bool
@@ -92,13 +92,13 @@ type Incarnation struct {
 	Fence actor.Fence
 	Epoch actor.Epoch // of the next request
 
-	Unbegun   bool // a delivered request has not begun its response
-	Working   int  // requests and streams that the guest has not finished
-	Finishing bool // it has some, and all are likely to end at once
-	Open      int  // those, and answers that have not yet passed the gate
-	HoldUntil time.Time
-	LastBusy  time.Time
-	DialAt    time.Time // no letter is delivered before then
+	AwaitingResponse bool // a delivered request has not begun its response
+	Working          int  // requests and streams that the guest has not finished
+	Finishing        bool // it has some, and all are likely to end at once
+	Open             int  // those, and answers that have not yet passed the gate
+	HoldUntil        time.Time
+	LastBusy         time.Time
+	DialAt           time.Time // no request is delivered before then
 
 	Dirty     bool        // the guest differs from the last cut, or that cut failed
 	DueAt     time.Time   // of the next checkpoint; zero if no promise calls for one
@@ -109,8 +109,8 @@ type Incarnation struct {
 	RetryAt   time.Time
 }
 
-// Reached reports whether it is t yet, and if not, sets the alarm for then.
-func (f *Facts) Reached(t time.Time) bool {
+// ReachedOrSetAlarm reports whether it is t yet, and if not, sets the alarm for then.
+func (f *Facts) ReachedOrSetAlarm(t time.Time) bool {
 	if !f.Now.Before(t) {
 		return true
 	}
@@ -121,14 +121,14 @@ func (f *Facts) Reached(t time.Time) bool {
 }
 
 // Running reports whether the guest is on a worker.
-func (f *Facts) Running() bool { return f.Guest && !f.Frozen }
+func (f *Facts) Running() bool { return f.HasInstance && !f.Frozen }
 
 // Leaving reports whether the actor is to be saved and released, whatever else it wants.
 func (f *Facts) Leaving() bool { return f.Pausing || f.Closing }
 
 // Busy reports whether the guest has a request or stream in progress, or a hold.
 func (f *Facts) Busy() bool {
-	return f.Inc != nil && (f.Inc.Working > 0 || !f.Reached(f.Inc.HoldUntil))
+	return f.Inc != nil && (f.Inc.Working > 0 || !f.ReachedOrSetAlarm(f.Inc.HoldUntil))
 }
 
 // SaveDeadline returns when an actor stops taking requests, unless an answer that began at unsavedAt has been saved by then.
@@ -140,33 +140,33 @@ func SaveDeadline(unsavedAt time.Time, checkpointEvery time.Duration) time.Time 
 // That bounds what a crash can lose while the store is full or absent. It does not say that anything
 // is wrong: the save may be large, or a slow request may have put it off. Requests then wait only for that save.
 func (f *Facts) SaveOverdue() bool {
-	return f.Inc != nil && !f.Inc.UnsavedAt.IsZero() && f.Reached(SaveDeadline(f.Inc.UnsavedAt, f.CheckpointEvery))
+	return f.Inc != nil && !f.Inc.UnsavedAt.IsZero() && f.ReachedOrSetAlarm(SaveDeadline(f.Inc.UnsavedAt, f.CheckpointEvery))
 }
 
 // WantsWorker reports whether the actor has a reason to run. A request that may not be delivered is not one.
 func (f *Facts) WantsWorker() bool {
-	return !f.Leaving() && (f.Revive || f.Head != nil && !f.Head.Pause && !f.SaveOverdue())
+	return !f.Leaving() && (f.KeepRunning || f.Head != nil && !f.Head.Pause && !f.SaveOverdue())
 }
 
-// Impatient reports whether the first letter has waited so long for a worker that it should try elsewhere.
-func (f *Facts) Impatient() bool {
+// ShouldTryElsewhere reports whether the first request has waited so long for a worker that it should try elsewhere.
+func (f *Facts) ShouldTryElsewhere() bool {
 	l := f.Head
 	if l == nil || l.WorkerWait <= 0 || f.Running() || f.Order == schedule.Run || f.Order == schedule.Fetch {
 		return false
 	}
-	patience := max(l.WorkerWait, f.Refetch)
+	wait := max(l.WorkerWait, f.Refetch)
 	if f.Resumed {
-		patience = max(patience, min(resumePatience, l.Deadline.Sub(l.Queued)/2))
+		wait = max(wait, min(resumeWorkerWait, l.Deadline.Sub(l.Queued)/2))
 	}
 	// It has been round the other nodes, and all were busy. By its age it would now jump their
 	// queues, to wake without its cache, and so make every queue longer.
-	if l.WorkerWait >= placement.RoundWorkerWait && !f.Reached(f.Crowded) {
+	if l.WorkerWait >= placement.RoundWorkerWait && !f.ReachedOrSetAlarm(f.Crowded) {
 		return false
 	}
-	return f.Reached(later(later(l.Queued, f.Yielded), f.Fetched).Add(patience))
+	return f.ReachedOrSetAlarm(later(later(l.Queued, f.Yielded), f.Fetched).Add(wait))
 }
 
-// Stale reports whether this node cannot deliver the first letter under its fence.
+// Stale reports whether this node cannot deliver the first request under its fence.
 func (f *Facts) Stale() bool {
 	switch l := f.Head; {
 	case l == nil:
@@ -195,7 +195,7 @@ func (f *Facts) ShouldFreeze() bool {
 		return false
 	default:
 		since := later(inc.LastBusy, inc.HoldUntil)
-		return f.restedFor(since, idleFor) || f.due() && f.restedFor(since, quietFor)
+		return f.idleLongEnough(since, idleFor) || f.due() && f.idleLongEnough(since, quietFor)
 	}
 }
 
@@ -211,23 +211,25 @@ func (f *Facts) SaveAt(next time.Time) time.Time {
 }
 
 // due reports whether promise 1 calls for a checkpoint now.
-func (f *Facts) due() bool { return !f.Inc.DueAt.IsZero() && f.Reached(f.Inc.DueAt) || f.SaveOverdue() }
+func (f *Facts) due() bool {
+	return !f.Inc.DueAt.IsZero() && f.ReachedOrSetAlarm(f.Inc.DueAt) || f.SaveOverdue()
+}
 
 // WantsCut reports whether a cut should be the next thing that happens to the guest.
 func (f *Facts) WantsCut() bool {
 	inc := f.Inc
-	if inc == nil || !inc.Dirty || !f.Reached(inc.RetryAt) {
+	if inc == nil || !inc.Dirty || !f.ReachedOrSetAlarm(inc.RetryAt) {
 		return false
 	}
 	if f.Leaving() && f.Frozen || inc.Awaited >= inc.Epoch || inc.Failed && inc.Uploading.IsZero() || f.due() {
 		return true
 	}
-	return f.Frozen && (f.Order == schedule.Evict || f.Order == schedule.Displace || f.Move.Lowers() || f.Impatient())
+	return f.Frozen && (f.Order == schedule.Evict || f.Order == schedule.Displace || f.Move.Lowers() || f.ShouldTryElsewhere())
 }
 
 // ShouldCut reports whether a checkpoint begins now. It ends the epoch, so every request of that epoch must have begun its response.
 func (f *Facts) ShouldCut() bool {
-	return f.WantsCut() && !f.Inc.Unbegun && !f.Inc.Finishing && f.Inc.Uploading.IsZero()
+	return f.WantsCut() && !f.Inc.AwaitingResponse && !f.Inc.Finishing && f.Inc.Uploading.IsZero()
 }
 
 // MayRelease reports whether the last cut holds all that the guest has done, and nobody needs the lease.
@@ -238,18 +240,18 @@ func (f *Facts) MayRelease() bool {
 		return false
 	}
 	return f.Frozen && !f.Inc.Dirty && f.Inc.Open == 0 && !f.Forking &&
-		(f.Leaving() || f.Head == nil && !f.Revive || f.Order == schedule.Displace || f.Impatient())
+		(f.Leaving() || f.Head == nil && !f.KeepRunning || f.Order == schedule.Displace || f.ShouldTryElsewhere())
 }
 
 // ShouldEvict reports whether a guest that is only a cache should leave RAM.
 func (f *Facts) ShouldEvict() bool {
-	return f.Guest && f.Inc == nil && (f.Closing || f.Order == schedule.Displace || f.Order == schedule.Evict && f.Head == nil)
+	return f.HasInstance && f.Inc == nil && (f.Closing || f.Order == schedule.Displace || f.Order == schedule.Evict && f.Head == nil)
 }
 
-// MayDeliver reports whether the guest can be given the first letter.
+// MayDeliver reports whether the guest can be given the first request.
 func (f *Facts) MayDeliver() bool {
 	inc := f.Inc
-	if f.Head == nil || f.Head.Pause || !f.Running() || inc.Unbegun || f.Leaving() || f.Forking || !f.Reached(inc.DialAt) {
+	if f.Head == nil || f.Head.Pause || !f.Running() || inc.AwaitingResponse || f.Leaving() || f.Forking || !f.ReachedOrSetAlarm(inc.DialAt) {
 		return false
 	}
 	if f.SaveOverdue() {
@@ -258,7 +260,7 @@ func (f *Facts) MayDeliver() bool {
 	if inc.Finishing && (f.Overdue || f.WantsCut()) { // or responses could overlap for ever
 		return false
 	}
-	return inc.Uploading.IsZero() || !f.WantsCut() || f.Reached(inc.Uploading.Add(uploadWait))
+	return inc.Uploading.IsZero() || !f.WantsCut() || f.ReachedOrSetAlarm(inc.Uploading.Add(uploadWait))
 }
 
 func later(a, b time.Time) time.Time {
