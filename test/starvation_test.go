@@ -59,7 +59,7 @@ func TestRefusalsAreInTimeOnASwampedProcessor(t *testing.T) {
 func startNeighbour(t *testing.T, machine cgroup.Group) procfs.Proc {
 	group := machine.Child("neighbour")
 	rig.Check(t, group.Make())
-	rig.Check(t, group.Weigh(100))
+	rig.Check(t, group.SetWeight(100))
 	cmd := exec.CommandContext(t.Context(), "sh", "-c", "while [ -e /proc/$PPID ]; do :; done")
 	rig.Check(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() }) // The process is killed when the test ends.

@@ -162,7 +162,7 @@ func cpuTime() float64 {
 	return ns
 }
 
-func post(w *network.Wire, path string, arg any) {
+func post(w *network.Network, path string, arg any) {
 	conn := must(w.Dial(context.Background(), 8080))
 	defer conn.Close()
 	body := must(json.Marshal(arg))

@@ -123,10 +123,10 @@ func (r *nodeParts) runOnce(t testing.TB, story story, s *state) (next *state, m
 	next = &state{build: box.Build()}
 	for range 2 {
 		next.kernel, err = box.Save(func() error {
-			if err := v.Settle(); err != nil {
+			if err := v.SyncAndTrim(); err != nil {
 				return err
 			}
-			defer v.Hold()()
+			defer v.HoldWrites()()
 			next.disk = s.disk.Clone()
 			return nil
 		})

@@ -58,7 +58,7 @@ func (rt *Runtime) StartFrozen(ctx context.Context, rec actor.Record, t actor.Te
 
 // startOptions are the ways in which starts differ.
 type startOptions struct {
-	share  *templatemount.Share // of the template's mount; may be nil
+	share  *templatemount.Handle // of the template's mount; may be nil
 	gate   node.Gate
 	frozen bool // no guest code runs until Thaw
 	rescue bool // a boot first puts the guest agent among the files
@@ -119,10 +119,10 @@ type guest struct {
 	port      int
 	image     *checkpoint.Image
 	volume    *volume.Volume
-	share     *templatemount.Share // of the template's mount; may be nil
+	share     *templatemount.Handle // of the template's mount; may be nil
 	templates *templatemount.Pool
 	charge    charge
-	wire      *network.Wire
+	wire      *network.Network
 	policy    *network.Policy
 	limits    actor.Limits // in force
 	printed   *guestlog.Buffer
@@ -283,11 +283,11 @@ func (g *guest) Output() *guestlog.Buffer {
 }
 
 func (g *guest) SetGate(gate node.Gate) {
-	g.wire.Shut()
+	g.wire.CloseEgress()
 	if gate == nil {
 		return
 	}
-	g.wire.Open(func(ctx context.Context) error {
+	g.wire.OpenEgress(func(ctx context.Context) error {
 		if err := g.diskErr(); err != nil {
 			return err
 		}
@@ -327,15 +327,15 @@ func (g *guest) Cut() (node.Cut, error) {
 		return g.cutFiles()
 	}
 	if !g.frozen.Load() {
-		_ = g.volume.Flush() // leaves less for when the guest is stopped. Settle reports any failure
+		_ = g.volume.Flush() // leaves less for when the guest is stopped. SyncAndTrim reports any failure
 	}
 	release := func() {}
 	defer func() { release() }()
 	kernel, err := g.sandbox.Save(func() error {
-		if err := g.volume.Settle(); err != nil {
+		if err := g.volume.SyncAndTrim(); err != nil {
 			return fmt.Errorf("settle the volume: %w", err)
 		}
-		release = g.volume.Hold()
+		release = g.volume.HoldWrites()
 		return g.share.Err()
 	})
 	if err != nil {

@@ -31,10 +31,10 @@ func (g *guest) cutFiles() (node.Cut, error) {
 	if err := g.sandbox.Close(); err != nil {
 		return nil, err
 	}
-	if err := g.volume.Settle(); err != nil {
+	if err := g.volume.SyncAndTrim(); err != nil {
 		return nil, err
 	}
-	release := g.volume.Hold()
+	release := g.volume.HoldWrites()
 	defer release()
 	g.image.AddOutput(g.printed.Take())
 	return cutWithoutMemory(g.image)

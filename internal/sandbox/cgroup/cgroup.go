@@ -105,17 +105,17 @@ func (g Group) LimitCPU(cpus float64) error {
 	return nil
 }
 
-// Weigh makes g count as so many threads when processors are scarce.
-func (g Group) Weigh(threads int) error {
+// SetWeight makes g count as so many threads when processors are scarce.
+func (g Group) SetWeight(threads int) error {
 	if g.V2 {
 		return write(g.CPU, "cpu.weight", min(100*threads, 10_000))
 	}
 	return write(g.CPU, "cpu.shares", min(1024*threads, 1<<18))
 }
 
-// BySession reports whether the kernel counts all the threads of a session in g as one.
+// UsesAutogroup reports whether the kernel counts all the threads of a session in g as one.
 // Most kernels do that (autogroup), but only in the root group.
-func (g Group) BySession() bool {
+func (g Group) UsesAutogroup() bool {
 	_, lacksType := os.Stat(filepath.Join(g.CPU, "cgroup.type"))
 	_, lacksAgent := os.Stat(filepath.Join(g.CPU, "release_agent"))
 	root := g.V2 && lacksType != nil || !g.V2 && lacksAgent == nil

@@ -48,7 +48,7 @@ func TestV2Files(t *testing.T) {
 		}
 	}
 	g := Group{dir, dir, dir, true}
-	if err := errors.Join(g.Delegate(), g.LimitMemory(4096), g.LimitCPU(1.5), g.LimitThreads(7), g.Weigh(8)); err != nil {
+	if err := errors.Join(g.Delegate(), g.LimitMemory(4096), g.LimitCPU(1.5), g.LimitThreads(7), g.SetWeight(8)); err != nil {
 		t.Fatal(err)
 	}
 	for name, text := range want {

@@ -9,21 +9,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Room is the most that the machine, and every group above, lets a group have.
-type Room struct{ Bytes, Threads int64 }
+// Capacity is the most that the machine, and every group above, lets a group have.
+type Capacity struct{ Bytes, Threads int64 }
 
-// Room returns g's.
-func (g Group) Room() Room {
+// Capacity returns g's.
+func (g Group) Capacity() Capacity {
 	var host unix.Sysinfo_t
 	unix.Sysinfo(&host) // fails only for a bad pointer
-	return Room{
+	return Capacity{
 		Bytes:   min(int64(host.Totalram)*int64(host.Unit), lowest(g.Memory, g.memoryLimitFile())),
 		Threads: min(limit("/proc/sys/kernel", "pid_max"), limit("/proc/sys/kernel", "threads-max"), lowest(g.Pids, "pids.max")),
 	}
 }
 
-// Confine bounds the groups under g together. When they lack memory, the kernel kills in one of them, not in all.
-func (g Group) Confine(r Room) error {
+// SetCapacity bounds the groups under g together. When they lack memory, the kernel kills in one of them, not in all.
+func (g Group) SetCapacity(r Capacity) error {
 	if err := write(g.Memory, g.memoryLimitFile(), r.Bytes); err != nil {
 		return err
 	}

@@ -44,7 +44,7 @@ func Prioritize(dir string) (leave func(), err error) {
 		}
 		_ = unix.Rmdir(servers.CPU) // fails while other servers are in it
 	}
-	err = servers.Weigh(serversWeight)
+	err = servers.SetWeight(serversWeight)
 	if err == nil {
 		err = write(servers.CPU, "cgroup.procs", os.Getpid())
 	}

@@ -23,8 +23,8 @@ var errMachineFull = fmt.Errorf("%w: %s", ErrOutOfMemory, machineFull)
 
 // poolShare is what all sandboxes together may take. Limits are ceilings, so their sum may be
 // far more than the machine has. The rest is for the node, which dies if it cannot start a thread.
-func poolShare(machine cgroup.Room) cgroup.Room {
-	return cgroup.Room{Bytes: machine.Bytes - min(max(machine.Bytes/8, 256<<20), machine.Bytes/2), Threads: machine.Threads / 4 * 3}
+func poolShare(machine cgroup.Capacity) cgroup.Capacity {
+	return cgroup.Capacity{Bytes: machine.Bytes - min(max(machine.Bytes/8, 256<<20), machine.Bytes/2), Threads: machine.Threads / 4 * 3}
 }
 
 // relieveEvery is how far a guest grows between two looks at the whole pool.

@@ -158,7 +158,7 @@ func makeGroup(dir string) (cgroup.Group, error) {
 	record, _ := json.Marshal(g) // strings always marshal
 	for _, step := range []func() error{
 		own.Delegate, g.Remove, func() error { return os.WriteFile(filepath.Join(dir, groupFile), record, 0o600) }, g.Make, g.Delegate,
-		func() error { return g.Weigh(weightBeside(own)) },
+		func() error { return g.SetWeight(weightBeside(own)) },
 	} {
 		if err := step(); err != nil {
 			return cgroup.Group{}, err
@@ -170,7 +170,7 @@ func makeGroup(dir string) (cgroup.Group, error) {
 // weightBeside makes all the sandboxes together count for as much as one other busy program, when processors are scarce.
 // The node itself counts for far more: see cgroup.Prioritize.
 func weightBeside(own cgroup.Group) (threads int) {
-	if own.BySession() {
+	if own.UsesAutogroup() {
 		return 1
 	}
 	return runtime.NumCPU()

@@ -5,8 +5,8 @@ import (
 	"errors"
 )
 
-// ErrWanted means that a lowering was broken off, because the guest was wanted.
-var ErrWanted = errors.New("the guest was wanted while it was being lowered")
+// ErrLowerInterrupted means that a lowering was broken off, because the guest was wanted.
+var ErrLowerInterrupted = errors.New("the guest was wanted while it was being lowered")
 
 var errRunning = errors.New("a running guest cannot be lowered")
 
@@ -20,7 +20,7 @@ func (s *Sandbox) Lower(ctx context.Context, dir string) error {
 	defer s.lowering.Unlock()
 	s.stopLowering.Store(&cancel)
 	if s.wanted.Load() > 0 {
-		return ErrWanted
+		return ErrLowerInterrupted
 	}
 	go func() {
 		select {
@@ -77,7 +77,7 @@ func (s *Sandbox) repeatLocked(ctx context.Context, method string) error {
 func (s *Sandbox) excludeLowering() (done func()) {
 	s.wanted.Add(1)
 	if stop := s.stopLowering.Load(); stop != nil {
-		(*stop)(ErrWanted)
+		(*stop)(ErrLowerInterrupted)
 	}
 	s.lowering.RLock()
 	return func() {

@@ -119,7 +119,7 @@ func memorySurvivesAnyHistoryOfRungs(t *testing.T, r *rig) {
 			time.Sleep(time.Duration(random.IntN(60_000)) * time.Microsecond)
 		}
 		g.thaw()
-		if err := <-interrupted; !errors.Is(err, ErrWanted) && !errors.Is(err, errRunning) {
+		if err := <-interrupted; !errors.Is(err, ErrLowerInterrupted) && !errors.Is(err, errRunning) {
 			check(t, err)
 		}
 		for range random.IntN(5) {

@@ -54,7 +54,7 @@ type Pool struct {
 	current string
 	group   cgroup.Group
 	shared  sharedFiles
-	room    cgroup.Room // of group
+	room    cgroup.Capacity // of group
 
 	spares  chan *Sandbox // a goroutine for each spare waits to send it
 	ready   atomic.Int32  // how many do
@@ -100,8 +100,8 @@ func NewPool(cfg Config) (_ *Pool, err error) {
 	if p.group, err = makeGroup(cfg.Dir); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
-	p.room = poolShare(p.group.Room())
-	if err := p.group.Confine(p.room); err != nil {
+	p.room = poolShare(p.group.Capacity())
+	if err := p.group.SetCapacity(p.room); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	for range cfg.Spares {

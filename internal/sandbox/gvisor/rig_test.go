@@ -234,7 +234,7 @@ type guest struct {
 	*Sandbox
 	rig    *rig
 	memory *ram
-	wire   *network.Wire
+	wire   *network.Network
 	output bytes.Buffer // to be read after Close
 }
 
@@ -261,7 +261,7 @@ func (r *rig) start(from *image) (*guest, error) {
 	check(r.t, err)
 	g.wire, err = network.New(g.Link(), policy)
 	check(r.t, err)
-	g.wire.Open(func(context.Context) error { return nil })
+	g.wire.OpenEgress(func(context.Context) error { return nil })
 	go func() {
 		<-g.Done()
 		g.wire.Close()

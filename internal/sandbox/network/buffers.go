@@ -68,7 +68,7 @@ func (f *flow) drain() {
 // maxUnheard is how many of the node's own connections may linger, after their close, with a request that the guest does not read.
 const maxUnheard = 32
 
-func (w *Wire) linger(ep tcpip.Endpoint) {
+func (w *Network) linger(ep tcpip.Endpoint) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.lingering = slices.DeleteFunc(w.lingering, func(old tcpip.Endpoint) bool { return !unheard(old) })

@@ -16,7 +16,7 @@ func TestALeanConnectionCarriesEverything(t *testing.T) {
 	l, port := outside(t)
 	go echo(l)
 	g := newGuest(t)
-	g.wire(t, "localhost").Open(alwaysOpen)
+	g.wire(t, "localhost").OpenEgress(alwaysOpen)
 	var c *gonet.TCPConn
 	for range maxRoomy + 1 {
 		var err error

@@ -31,7 +31,7 @@ var errNextPort = errors.New("try the next source port")
 // TIME-WAIT it may ignore our SYN. TCP would try again after a second. So ports run on from
 // a random start, which makes that rare, and an unanswered SYN soon gives way to the next port.
 // On a busy machine, the guest may therefore accept a connection that ends with nothing sent.
-func (w *Wire) Dial(ctx context.Context, port int) (net.Conn, error) {
+func (w *Network) Dial(ctx context.Context, port int) (net.Conn, error) {
 	for patience := firstPatience; ; patience = min(2*patience, lastPatience) {
 		from := lowestPort + w.lastPort.Add(1)%(1<<16-lowestPort)
 		c, err := w.connect(ctx, uint16(from), uint16(port), patience)
@@ -44,7 +44,7 @@ func (w *Wire) Dial(ctx context.Context, port int) (net.Conn, error) {
 	}
 }
 
-func (w *Wire) connect(ctx context.Context, from, to uint16, patience time.Duration) (_ *conn, err error) {
+func (w *Network) connect(ctx context.Context, from, to uint16, patience time.Duration) (_ *conn, err error) {
 	if w.life.Err() != nil {
 		return nil, net.ErrClosed
 	}

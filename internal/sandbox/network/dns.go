@@ -13,7 +13,7 @@ const maxAnswers = 12
 
 // serveDNS answers for listed names with their made-up addresses. The real lookup happens at connect. Only
 // for a guest that may use the whole internet is a query passed on, so DNS cannot carry data out.
-func (w *Wire) serveDNS() {
+func (w *Network) serveDNS() {
 	buf := make([]byte, 512) // a header and one question always fit
 	for w.life.Err() == nil {
 		n, from, err := w.dns.ReadFrom(buf)
@@ -31,7 +31,7 @@ func (w *Wire) serveDNS() {
 	}
 }
 
-func (w *Wire) answer(head dnsmessage.Header, q dnsmessage.Question, to net.Addr) {
+func (w *Network) answer(head dnsmessage.Header, q dnsmessage.Question, to net.Addr) {
 	reply := func(code dnsmessage.RCode, answers ...dnsmessage.Resource) {
 		msg := dnsmessage.Message{
 			Header: dnsmessage.Header{
@@ -77,7 +77,7 @@ func (w *Wire) answer(head dnsmessage.Header, q dnsmessage.Question, to net.Addr
 	}()
 }
 
-func (w *Wire) resolve(f *flow, name string) ([]netip.Addr, error) {
+func (w *Network) resolve(f *flow, name string) ([]netip.Addr, error) {
 	if addr, ok := w.policy.Load().alias(name); ok {
 		return []netip.Addr{addr}, f.pass()
 	}

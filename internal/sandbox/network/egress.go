@@ -27,13 +27,13 @@ type flow struct {
 	ctx     context.Context // ends at reset
 	cancel  context.CancelFunc
 
-	mu      sync.Mutex // taken after Wire.mu
+	mu      sync.Mutex // taken after Network.mu
 	guest   *conn
 	outside *net.TCPConn
 }
 
-// begin returns a new flow, or nil if the Wire is shut or the guest has too many.
-func (w *Wire) begin() *flow {
+// begin returns a new flow, or nil if the Network is shut or the guest has too many.
+func (w *Network) begin() *flow {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.gate == nil || len(w.flows) >= maxFlows {
@@ -49,7 +49,7 @@ func (w *Wire) begin() *flow {
 	return f
 }
 
-func (w *Wire) end(f *flow) {
+func (w *Network) end(f *flow) {
 	f.cancel()
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -68,7 +68,7 @@ func (f *flow) pass() error {
 }
 
 // takeTurn returns nil when a new flow may go outside.
-func (w *Wire) takeTurn(f *flow) error {
+func (w *Network) takeTurn(f *flow) error {
 	if err := w.pace.Wait(f.ctx); err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (f *flow) reset() {
 }
 
 // forward handles a guest's SYN. It connects first and answers after, so the guest sees a refusal as one.
-func (w *Wire) forward(req *tcp.ForwarderRequest) {
+func (w *Network) forward(req *tcp.ForwarderRequest) {
 	id := req.ID()
 	policy := w.policy.Load()
 	to, allowed := policy.match(netip.AddrPortFrom(netip.AddrFrom4(id.LocalAddress.As4()), id.LocalPort))
@@ -159,7 +159,7 @@ func (w *Wire) forward(req *tcp.ForwarderRequest) {
 }
 
 // accept finishes the guest's handshake, or returns nil.
-func (w *Wire) accept(ctx context.Context, req *tcp.ForwarderRequest) *conn {
+func (w *Network) accept(ctx context.Context, req *tcp.ForwarderRequest) *conn {
 	// CreateEndpoint takes no context, and waits minutes for a frozen guest. Only an
 	// abort of its endpoint stops it, and that endpoint may not exist yet when ctx ends.
 	id, returned := req.ID(), make(chan struct{})

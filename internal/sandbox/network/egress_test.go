@@ -42,7 +42,7 @@ func TestOnlyAllowedHostsAndPortsAreReached(t *testing.T) {
 	go echo(allowed)
 	other, otherPort := outside(t)
 	g := newGuest(t)
-	g.wire(t, fmt.Sprint("localhost:", port)).Open(alwaysOpen)
+	g.wire(t, fmt.Sprint("localhost:", port)).OpenEgress(alwaysOpen)
 
 	for _, addr := range []netip.Addr{HostIP, firstAlias} {
 		c, err := g.dial(t, addr, port)
@@ -66,7 +66,7 @@ func TestNothingLeavesWhileShutOrFenced(t *testing.T) {
 	w := g.wire(t, "localhost", "example.test")
 	gate, fenced := gateThatFails()
 	fenced.Store(true)
-	for _, step := range []func(){func() {}, func() { w.Open(gate) }, func() { w.Open(alwaysOpen); w.Shut() }} {
+	for _, step := range []func(){func() {}, func() { w.OpenEgress(gate) }, func() { w.OpenEgress(alwaysOpen); w.CloseEgress() }} {
 		step()
 		wantRefused(t, g, HostIP, port)
 		if addr, err := g.resolve(t, "example.test"); err == nil {
@@ -83,7 +83,7 @@ func TestAFenceStopsOpenConnections(t *testing.T) {
 			g := newGuest(t)
 			w := g.wire(t, "127.0.0.1")
 			gate, fenced := gateThatFails()
-			w.Open(gate)
+			w.OpenEgress(gate)
 			c, err := g.dial(t, HostIP, port)
 			must(t, err)
 			witness, err := l.Accept()
@@ -96,14 +96,14 @@ func TestAFenceStopsOpenConnections(t *testing.T) {
 			deadline := time.Now().Add(time.Minute) // without a reset, the reads below would never end
 			must(t, errors.Join(witness.SetDeadline(deadline), c.SetDeadline(deadline)))
 			fenced.Store(true)
-			w.Open(alwaysOpen) // the next incarnation's gate must not serve this connection
+			w.OpenEgress(alwaysOpen) // the next incarnation's gate must not serve this connection
 			switch late {
 			case "write":
 				c.Write([]byte("late"))
 			case "half-close":
 				c.CloseWrite()
 			default:
-				w.Shut()
+				w.CloseEgress()
 			}
 			if got, err := io.ReadAll(witness); len(got) > 0 || !errors.Is(err, syscall.ECONNRESET) {
 				t.Errorf("the outside got %q and %v, not just a reset", got, err)
@@ -122,7 +122,7 @@ func TestEachWriteWaitsForItsOwnConfirmation(t *testing.T) {
 	w := g.wire(t, "localhost")
 	asked := make(chan struct{})
 	verdict := make(chan error)
-	w.Open(func(context.Context) error { asked <- struct{}{}; return <-verdict })
+	w.OpenEgress(func(context.Context) error { asked <- struct{}{}; return <-verdict })
 	go func() { <-asked; verdict <- nil }()
 	c, err := g.dial(t, HostIP, port)
 	must(t, err)
@@ -150,7 +150,7 @@ func TestAnAddressOutlivesItsWire(t *testing.T) {
 	allow := []string{"198.19.128.1", "a.test:1", "B.test.", "a.test:2"}
 	lookUp := func() (addrs [2]netip.Addr) {
 		g := newGuest(t)
-		g.wire(t, allow...).Open(alwaysOpen)
+		g.wire(t, allow...).OpenEgress(alwaysOpen)
 		for i, name := range []string{"A.test", "b.test"} {
 			var err error
 			addrs[i], err = g.resolve(t, name)
@@ -215,7 +215,7 @@ func TestConnectionsAreBounded(t *testing.T) {
 	l, port := outside(t)
 	go echo(l)
 	g := newGuest(t)
-	g.wire(t, "localhost").Open(alwaysOpen)
+	g.wire(t, "localhost").OpenEgress(alwaysOpen)
 	for range maxFlows {
 		_, err := g.dial(t, HostIP, port)
 		must(t, err)
@@ -239,14 +239,14 @@ func TestShutEndsAHandshakeThatTheGuestLeftHanging(t *testing.T) {
 	defer link.Close()
 	defer unix.Close(fd)
 	w := (&guest{link: link}).wire(t, "127.0.0.1")
-	w.Open(alwaysOpen)
+	w.OpenEgress(alwaysOpen)
 	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
 
 	unix.Write(fd, synFrame(port))
 	witness, err := l.Accept()
 	must(t, err)
 	defer witness.Close()
-	w.Shut()
+	w.CloseEgress()
 	witness.SetDeadline(time.Now().Add(30 * time.Second))
 	if _, err := witness.Read(make([]byte, 1)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the outside got %v", err)

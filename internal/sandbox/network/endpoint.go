@@ -17,7 +17,7 @@ import (
 // default holds three frames, and each one dropped costs a retransmission timeout.
 const linkBuffer = 4 << 20
 
-// frames lends read buffers, so that an idle Wire holds none.
+// frames lends read buffers, so that an idle Network holds none.
 var frames = sync.Pool{New: func() any { return new([1 << 16]byte) }}
 
 // endpoint joins the stack to the link. gVisor's own, fdbased, keeps a thread in poll(2)

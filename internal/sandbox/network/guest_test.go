@@ -58,7 +58,7 @@ func guestStack(t testing.TB, fd int) *stack.Stack {
 	return s
 }
 
-func (g *guest) wire(t testing.TB, allow ...string) *Wire {
+func (g *guest) wire(t testing.TB, allow ...string) *Network {
 	policy, err := NewPolicy(allow, nil, nil)
 	must(t, err)
 	w, err := New(g.link, policy)

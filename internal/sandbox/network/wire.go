@@ -52,11 +52,11 @@ func init() {
 
 // Gate returns nil once the node has confirmed its lease, by a read that began
 // after the call. Whatever the guest made before the call may then leave.
-// It may call Shut or Close, which never wait for it.
+// It may call CloseEgress or Close, which never wait for it.
 type Gate func(ctx context.Context) error
 
-// Wire is the node's end of one sandbox's link.
-type Wire struct {
+// Network is the node's end of one sandbox's link.
+type Network struct {
 	stack    *stack.Stack
 	link     *endpoint
 	dns      *gonet.UDPConn
@@ -75,10 +75,10 @@ type Wire struct {
 	lingering []tcpip.Endpoint   // see maxUnheard
 }
 
-// New serves link, which the caller keeps. Nothing gets out until Open, or at all with a nil policy.
-// The Wire closes by itself when the other end of the link does.
-func New(link *os.File, policy *Policy) (_ *Wire, err error) {
-	w := &Wire{pace: rate.NewLimiter(flowsPerSecond, maxFlows), flows: map[*flow]struct{}{}}
+// New serves link, which the caller keeps. Nothing gets out until OpenEgress, or at all with a nil policy.
+// The Network closes by itself when the other end of the link does.
+func New(link *os.File, policy *Policy) (_ *Network, err error) {
+	w := &Network{pace: rate.NewLimiter(flowsPerSecond, maxFlows), flows: map[*flow]struct{}{}}
 	w.policy.Store(cmp.Or(policy, new(Policy)))
 	if w.link, err = newEndpoint(link); err != nil {
 		return nil, fmt.Errorf("take the guest's link: %w", err)
@@ -101,7 +101,7 @@ func New(link *os.File, policy *Policy) (_ *Wire, err error) {
 	return w, nil
 }
 
-func (w *Wire) configure() (err error) {
+func (w *Network) configure() (err error) {
 	s := w.stack
 	// The limit on connections is ours. This one, above it, only bounds the goroutines that refuse.
 	s.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s, egressBuffer, 4*maxFlows, w.forward).HandlePacket)
@@ -129,8 +129,8 @@ func (w *Wire) configure() (err error) {
 	return err
 }
 
-// Open lets outbound traffic leave through gate. Each connection keeps the gate that it began under.
-func (w *Wire) Open(gate Gate) {
+// OpenEgress lets outbound traffic leave through gate. Each connection keeps the gate that it began under.
+func (w *Network) OpenEgress(gate Gate) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.life.Err() == nil {
@@ -138,8 +138,8 @@ func (w *Wire) Open(gate Gate) {
 	}
 }
 
-// Shut resets all outbound connections, and refuses new ones until Open.
-func (w *Wire) Shut() {
+// CloseEgress resets all outbound connections, and refuses new ones until OpenEgress.
+func (w *Network) CloseEgress() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.gate = nil
@@ -149,7 +149,7 @@ func (w *Wire) Shut() {
 }
 
 // SetPolicy resets all outbound connections, since the new policy may not allow them, and has new ones follow it.
-func (w *Wire) SetPolicy(policy *Policy) {
+func (w *Network) SetPolicy(policy *Policy) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.policy.Store(policy)
@@ -159,10 +159,10 @@ func (w *Wire) SetPolicy(policy *Policy) {
 }
 
 // Close fails every connection.
-func (w *Wire) Close() {
+func (w *Network) Close() {
 	w.close.Do(func() {
 		w.cancel()
-		w.Shut()
+		w.CloseEgress()
 		if w.dns != nil {
 			w.dns.Close()
 		}

@@ -85,10 +85,10 @@ func TestAnIgnoredSYNGivesWayToAnotherPort(t *testing.T) {
 }
 
 func TestAnEndThatIsNotTheGuestsIsNoEOF(t *testing.T) {
-	for name, end := range map[string]func(*Wire, net.Conn){
-		"wire closes": func(w *Wire, c net.Conn) { w.Close(); c.Write([]byte("takes the error")) },
-		"we close":    func(_ *Wire, c net.Conn) { c.Close() },
-		"link breaks": func(w *Wire, _ net.Conn) {
+	for name, end := range map[string]func(*Network, net.Conn){
+		"wire closes": func(w *Network, c net.Conn) { w.Close(); c.Write([]byte("takes the error")) },
+		"we close":    func(_ *Network, c net.Conn) { c.Close() },
+		"link breaks": func(w *Network, _ net.Conn) {
 			w.link.raw.Control(func(fd uintptr) { unix.Shutdown(int(fd), unix.SHUT_RD) })
 		},
 	} {
@@ -122,7 +122,7 @@ func TestCloseLeavesNothing(t *testing.T) {
 
 	for range 50 {
 		w := g.wire(t, "localhost")
-		w.Open(alwaysOpen)
+		w.OpenEgress(alwaysOpen)
 		_, err := w.Dial(patient(t), 80)
 		must(t, err)
 		_, err = l.Accept()

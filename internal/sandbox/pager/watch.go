@@ -147,7 +147,7 @@ func (s *space) soon() (address uint64, ok bool) {
 		s.rest--
 		return 0, false
 	}
-	if address, ok = s.faults.Soon(lookFor); ok {
+	if address, ok = s.faults.Poll(lookFor); ok {
 		s.misses = 0
 	} else {
 		s.misses = min(s.misses+1, 8)

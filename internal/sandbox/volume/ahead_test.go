@@ -165,7 +165,7 @@ func TestReadAheadOfDamageDoesNotFailTheVolume(t *testing.T) {
 			t.Fatal(err)
 		}
 		wantFile(t, in(v, "hello"), []byte("world"))
-		must(t, v.Settle())
+		must(t, v.SyncAndTrim())
 	}
 }
 
@@ -186,7 +186,7 @@ func TestAWrongReadAheadChangesNothing(t *testing.T) {
 	for name := range h.files {
 		must(t, os.Remove(in(v, name)))
 	}
-	must(t, v.Settle())
+	must(t, v.SyncAndTrim())
 	clear(h.files)
 	for i := range 1000 {
 		name := fmt.Sprint(i%40, "/", i)

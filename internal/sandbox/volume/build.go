@@ -58,7 +58,7 @@ func (v *Volume) fill(ctx context.Context, tar io.Reader) error {
 	if err != nil {
 		return err
 	}
-	return v.Settle()
+	return v.SyncAndTrim()
 }
 
 func (h *Host) format(ctx context.Context, dev Device, size int64) error {

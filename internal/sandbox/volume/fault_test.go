@@ -60,8 +60,8 @@ func TestEachFailedIOIsReportedBeforeTheGuestSeesIt(t *testing.T) {
 			if err := errors.Join(readErr, os.WriteFile(in(v, "new"), random(8192), 0o644)); err != nil && told.Load() == 0 {
 				t.Errorf("I/O %d: the guest was the first to see: %v", failAt, err)
 			}
-			if err = v.Settle(); err != nil && (told.Load() != 1 || v.Settle() == nil) {
-				t.Errorf("I/O %d: OnFailure ran %d times, and a second Settle gave %v", failAt, told.Load(), v.Settle())
+			if err = v.SyncAndTrim(); err != nil && (told.Load() != 1 || v.SyncAndTrim() == nil) {
+				t.Errorf("I/O %d: OnFailure ran %d times, and a second SyncAndTrim gave %v", failAt, told.Load(), v.SyncAndTrim())
 			}
 			v.Close()
 		}
@@ -128,8 +128,8 @@ func TestVolumesFailWithTheirServerAndNewOnesWork(t *testing.T) {
 		if err := v.Err(); !errors.Is(err, fusefile.ErrServerDied) {
 			t.Fatalf("the guest has seen an error, but Err is %v", err)
 		}
-		if err := <-told; !errors.Is(err, fusefile.ErrServerDied) || v.Settle() == nil {
-			t.Fatalf("OnFailure got %v, and Settle %v", err, v.Settle())
+		if err := <-told; !errors.Is(err, fusefile.ErrServerDied) || v.SyncAndTrim() == nil {
+			t.Fatalf("OnFailure got %v, and SyncAndTrim %v", err, v.SyncAndTrim())
 		}
 	}
 }
@@ -145,7 +145,7 @@ func TestTheServerOutlivesAPoliteSignal(t *testing.T) {
 	}
 	time.Sleep(100 * time.Millisecond)
 	wantFile(t, in(v, "hello"), []byte("world"))
-	must(t, v.Settle())
+	must(t, v.SyncAndTrim())
 }
 
 // A child holds copies of our descriptors until it execs, and may be the last
@@ -202,7 +202,7 @@ func runVictim(dir, nth string) {
 	v, err := h.Attach(dev, minSize)
 	check(err)
 	check(os.WriteFile(in(v, "new"), random(8192), 0o644))
-	check(v.Settle())
+	check(v.SyncAndTrim())
 	os.Exit(0)
 }
 

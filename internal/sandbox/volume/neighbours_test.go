@@ -263,7 +263,7 @@ func TestNeighboursNeverBringBackOldContents(t *testing.T) {
 			must(t, os.WriteFile(in(v, "tree/", i), s.contents[i], 0o644))
 		}
 		s.read(t, v, 1)
-		must(t, v.Settle())
+		must(t, v.SyncAndTrim())
 		must(t, v.EvictCache(t.Context(), disk))
 	}
 	saved := cut(t, v, disk.Disk)

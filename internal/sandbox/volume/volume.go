@@ -156,10 +156,10 @@ func (v *Volume) ReadAhead(plan *readahead.Plan) error { return v.pageCache(nil)
 // DropReadAhead evicts from the host's page cache what ReadAhead brought there for a plan.
 func (v *Volume) DropReadAhead(plan *readahead.Plan) error { return plan.Drop(v.loop, v.Root) }
 
-// Settle writes everything to the device, and discards free space. What is
+// SyncAndTrim writes everything to the device, and discards free space. What is
 // written to the volume meanwhile may be left out. It fails if any I/O of this
-// volume has ever failed. It must not be called during a Hold.
-func (v *Volume) Settle() error {
+// volume has ever failed. It must not be called during a HoldWrites.
+func (v *Volume) SyncAndTrim() error {
 	v.settling.Lock()
 	defer v.settling.Unlock()
 	err := control(v.Root, unix.Syncfs)
@@ -172,8 +172,8 @@ func (v *Volume) Settle() error {
 	return nil
 }
 
-// Flush writes the files' data to the device. It may be called at any time, and waits out a Hold.
-// It has a descriptor of its own, because the kernel tells each of an error only once, and Settle must hear it.
+// Flush writes the files' data to the device. It may be called at any time, and waits out a HoldWrites.
+// It has a descriptor of its own, because the kernel tells each of an error only once, and SyncAndTrim must hear it.
 func (v *Volume) Flush() error { return control(v.Unlinked, unix.Syncfs) }
 
 // emptyJournal writes the journal home and discards it, so that it is not
@@ -195,8 +195,8 @@ func control(f *os.File, call func(fd int) error) error {
 	return err
 }
 
-// Hold keeps further writes from reaching the device until release is called, so that what Settle left can be cut.
-func (v *Volume) Hold() (release func()) { return v.guard.hold() }
+// HoldWrites keeps further writes from reaching the device until release is called, so that what SyncAndTrim left can be cut.
+func (v *Volume) HoldWrites() (release func()) { return v.guard.hold() }
 
 // OnFailure registers fn, before use. It runs once, with the cause, before the kernel hears of the first failed I/O,
 // so that the guest can be killed before it sees an error. It also runs if the volume server dies, which the

@@ -67,9 +67,9 @@ func attach(t testing.TB, h *Host, dev Device, size int64) *Volume {
 // cut settles and closes v, and returns what a checkpoint would hold.
 func cut(t testing.TB, v *Volume, disk *volumetest.Disk) *volumetest.Disk {
 	t.Helper()
-	must(t, v.Settle())
+	must(t, v.SyncAndTrim())
 	defer v.Close()
-	defer v.Hold()()
+	defer v.HoldWrites()()
 	return disk.Clone()
 }
 
@@ -149,7 +149,7 @@ func TestACycleCostsWhatItTouches(t *testing.T) {
 	disk = cut(t, v, disk)
 
 	v = attach(t, h, disk, testSize)
-	must(t, v.Settle())
+	must(t, v.SyncAndTrim())
 	idle := disk.Counts()
 	t.Logf("attach and settle: %+v", idle)
 	if idle.Reads > 16 || idle.BytesRead > 256<<10 || idle.BytesWritten > 32<<10 || idle.Discards > 2 {
@@ -164,7 +164,7 @@ func TestACycleCostsWhatItTouches(t *testing.T) {
 		_, err := f.ReadAt(make([]byte, 4096), (10-i)*5<<20)
 		must(t, err)
 	}
-	must(t, v.Settle())
+	must(t, v.SyncAndTrim())
 	busy := disk.Counts()
 	t.Logf("and after an edit and ten small reads: %+v", busy)
 	if busy.BytesRead > 1<<20 || busy.BytesWritten > 256<<10 || busy.Discards > 8 {
@@ -184,7 +184,7 @@ func TestDeletedFilesAreDiscarded(t *testing.T) {
 	disk = cut(t, v, disk)
 	before := disk.Stored()
 
-	// Every other file, so that each hole is one block, and a file that no Settle ever saw.
+	// Every other file, so that each hole is one block, and a file that no SyncAndTrim ever saw.
 	v = attach(t, h, disk, testSize)
 	must(t, os.WriteFile(in(v, "brief"), random(8<<20), 0o644))
 	must(t, unix.Syncfs(int(v.Root.Fd())))
@@ -222,11 +222,11 @@ func TestSettleDiscardsNothingThatIsBeingWritten(t *testing.T) {
 		})
 	}
 	for range 300 {
-		if err := v.Settle(); err != nil {
+		if err := v.SyncAndTrim(); err != nil {
 			t.Error(err)
 		}
 	}
-	release := v.Hold()
+	release := v.HoldWrites()
 	torn := disk.Clone()
 	release()
 	stop.Store(true)
@@ -292,7 +292,7 @@ func TestHoldKeepsWritesBack(t *testing.T) {
 	disk := build(t, h, testSize)
 	v := attach(t, h, disk, testSize)
 	must(t, os.WriteFile(in(v, "new"), random(4096), 0o644))
-	release := v.Hold()
+	release := v.HoldWrites()
 	before := disk.Counts().BytesWritten
 	wantFile(t, in(v, "hello"), []byte("world"))
 	synced := make(chan error)
@@ -341,7 +341,7 @@ func TestHundredsOfVolumesStayApart(t *testing.T) {
 				return
 			}
 			attached.Wait()
-			err = errors.Join(os.WriteFile(in(v, "mine"), data, 0o644), v.Settle(), v.Close())
+			err = errors.Join(os.WriteFile(in(v, "mine"), data, 0o644), v.SyncAndTrim(), v.Close())
 			if err == nil {
 				v, err = hosts[(i+1)%3].Attach(disk, size)
 			}
@@ -368,7 +368,7 @@ func BenchmarkCycle(b *testing.B) {
 		attaching += time.Since(t0)
 		must(b, os.WriteFile(in(v, "edit"), random(32<<10), 0o644))
 		t1 := time.Now()
-		must(b, v.Settle())
+		must(b, v.SyncAndTrim())
 		t2 := time.Now()
 		v.Close()
 		settling += t2.Sub(t1)
@@ -387,7 +387,7 @@ func BenchmarkParallelCycles(b *testing.B) {
 		for pb.Next() {
 			v, err := h.Attach(template.Clone(), testSize)
 			if err == nil {
-				err = errors.Join(os.WriteFile(in(v, "edit"), random(32<<10), 0o644), v.Settle(), v.Close())
+				err = errors.Join(os.WriteFile(in(v, "edit"), random(32<<10), 0o644), v.SyncAndTrim(), v.Close())
 			}
 			if err != nil {
 				b.Error(err)

@@ -73,8 +73,8 @@ func (f *Faults) Next() (address uint64, err error) {
 	return address, cmp.Or(closed, err)
 }
 
-// Soon is Next for any number of callers. It keeps the processor, and gives up after a time.
-func (f *Faults) Soon(patience time.Duration) (address uint64, ok bool) {
+// Poll is Next for any number of callers. It keeps the processor, and gives up after a time.
+func (f *Faults) Poll(patience time.Duration) (address uint64, ok bool) {
 	f.conn.Control(func(fd uintptr) {
 		for began := time.Now(); !ok && time.Since(began) < patience; {
 			var err error

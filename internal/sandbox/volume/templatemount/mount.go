@@ -42,12 +42,12 @@ type mount struct {
 	noting sync.Mutex
 	first  readahead.Order // guarded by noting: the first maxHint blocks that were read
 
-	shares map[*Share]bool // guarded by pool.mu
-	idle   *time.Timer     // guarded by pool.mu. It runs while there is no share.
+	shares map[*Handle]bool // guarded by pool.mu
+	idle   *time.Timer      // guarded by pool.mu. It runs while there is no share.
 }
 
 func (p *Pool) startMountLocked(t actor.Template) *mount {
-	m := &mount{pool: p, template: t, ready: make(chan struct{}), closed: make(chan struct{}), shares: map[*Share]bool{}}
+	m := &mount{pool: p, template: t, ready: make(chan struct{}), closed: make(chan struct{}), shares: map[*Handle]bool{}}
 	m.life, m.end = context.WithCancel(context.Background())
 	p.mounts[t.Root] = m
 	go m.run()
@@ -148,7 +148,7 @@ func (m *mount) fail(cause error) {
 }
 
 // retire lets no more guests use the mount, and returns those that do. If the template is to blame, it is not mounted again for a while.
-func (m *mount) retire(cause error, blame bool) map[*Share]User {
+func (m *mount) retire(cause error, blame bool) map[*Handle]User {
 	p := m.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -162,7 +162,7 @@ func (m *mount) retire(cause error, blame bool) map[*Share]User {
 	if len(m.shares) == 0 {
 		m.closeLocked()
 	}
-	users := map[*Share]User{}
+	users := map[*Handle]User{}
 	for s := range m.shares {
 		if s.user != nil {
 			users[s] = s.user

@@ -78,14 +78,14 @@ func NewPool(cfg Config) *Pool {
 	return p
 }
 
-// Share is one guest's claim on a mount. A nil Share is no claim.
-type Share struct {
+// Handle is one guest's claim on a mount. A nil Handle is no claim.
+type Handle struct {
 	mount *mount
 	user  User // guarded by Pool.mu. It is set once Root has given out the mount.
 }
 
 // Join starts to mount a template, unless it is mounted. It returns nil if the template is not to be shared.
-func (p *Pool) Join(t actor.Template) *Share {
+func (p *Pool) Join(t actor.Template) *Handle {
 	if p == nil {
 		return nil
 	}
@@ -103,14 +103,14 @@ func (p *Pool) Join(t actor.Template) *Share {
 		m.idle.Stop()
 		m.idle = nil
 	}
-	s := &Share{mount: m}
+	s := &Handle{mount: m}
 	m.shares[s] = true
 	return s
 }
 
 // Root waits for the mount, and returns the folder that the guest sees as /. It stays open until Release.
 // If the mount has failed, or ctx ends first, Root releases the share and returns nil.
-func (s *Share) Root(ctx context.Context, user User) *os.File {
+func (s *Handle) Root(ctx context.Context, user User) *os.File {
 	if s == nil {
 		return nil
 	}
@@ -135,7 +135,7 @@ func (s *Share) Root(ctx context.Context, user User) *os.File {
 }
 
 // Release comes once the guest has left the mount, or has been killed. It may be called again.
-func (s *Share) Release() {
+func (s *Handle) Release() {
 	if s == nil {
 		return
 	}
@@ -166,7 +166,7 @@ func (s *Share) Release() {
 }
 
 // inUse returns the volume that the guest reads from, if any.
-func (s *Share) inUse() *volume.Volume {
+func (s *Handle) inUse() *volume.Volume {
 	if s == nil {
 		return nil
 	}
@@ -179,7 +179,7 @@ func (s *Share) inUse() *volume.Volume {
 }
 
 // Err is like that of a Volume: the guest's output that was made before a nil Err saw no I/O error on the mount.
-func (s *Share) Err() error {
+func (s *Handle) Err() error {
 	if v := s.inUse(); v != nil {
 		return v.Err()
 	}
@@ -187,7 +187,7 @@ func (s *Share) Err() error {
 }
 
 // Cached returns the bytes of the mount that the host has cached, for all of its users together.
-func (s *Share) Cached() int64 {
+func (s *Handle) Cached() int64 {
 	if v := s.inUse(); v != nil {
 		return v.Cached()
 	}
@@ -195,10 +195,10 @@ func (s *Share) Cached() int64 {
 }
 
 // Reading reports whether a read of the mount is in progress, for any of its users.
-func (s *Share) Reading() bool { return s != nil && s.mount.reads.Load() > 0 }
+func (s *Handle) Reading() bool { return s != nil && s.mount.reads.Load() > 0 }
 
 // Refill starts to read again the pages that the kernel has evicted by itself. They are then charged to the node.
-func (s *Share) Refill() {
+func (s *Handle) Refill() {
 	if v := s.inUse(); v != nil {
 		s.mount.refill(v)
 	}
@@ -206,7 +206,7 @@ func (s *Share) Refill() {
 
 // Hint returns what to keep in the guest's checkpoint for ReadAhead: the blocks that the mount was first asked for.
 // The guest's own record of the blocks that it uses lacks those, since it does not read them from its own disk.
-func (s *Share) Hint() []byte {
+func (s *Handle) Hint() []byte {
 	if s.inUse() == nil {
 		return nil
 	}
@@ -215,7 +215,7 @@ func (s *Share) Hint() []byte {
 
 // ReadAhead starts to read the blocks of an earlier Hint, unless another guest has done so for this mount.
 // With no hint, it reads those that a warm template read as it booted.
-func (s *Share) ReadAhead(hint []byte) {
+func (s *Handle) ReadAhead(hint []byte) {
 	if s != nil && s.mount.hinted.CompareAndSwap(false, true) {
 		go s.mount.readAhead(readahead.DecodeOrder(hint, maxHint))
 	}

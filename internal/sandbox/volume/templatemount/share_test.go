@@ -112,7 +112,7 @@ func (i image) Load(_ context.Context, blocks []uint32, fn func(uint32, []byte) 
 
 // user is a User whose LeaveTemplate returns when the test has taken two values from leaving.
 type user struct {
-	*Share
+	*Handle
 	root    string
 	leaving chan error
 	failed  atomic.Bool
@@ -127,7 +127,7 @@ func (u *user) FailIO(error) { u.failed.Store(true) }
 
 func (r *rig) join(t *testing.T) *user {
 	t.Helper()
-	u := &user{Share: r.Join(r.template), leaving: make(chan error)}
+	u := &user{Handle: r.Join(r.template), leaving: make(chan error)}
 	root := u.Root(t.Context(), u)
 	if root == nil {
 		t.Fatal("the template is not shared")
