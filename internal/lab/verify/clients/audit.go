@@ -62,6 +62,7 @@ func (l *Load) audit(ctx context.Context, s *testActor, router string) error {
 // Canary is an actor that a fault can be aimed at. Only its own methods call it.
 type Canary struct {
 	*Client
+	load   *Load
 	actor  checker.Actor
 	spares int // how many AddSpares has made
 }
@@ -72,7 +73,7 @@ type Canary struct {
 func (l *Load) NewCanary(ctx context.Context) (*Canary, error) {
 	s, err := l.add(ctx, "canary")
 	l.reserved++
-	return &Canary{Client: l.Client, actor: s.Actor}, err
+	return &Canary{Client: l.Client, load: l, actor: s.Actor}, err
 }
 
 // Work sets the canary writing and calling out for half a minute, on node if that is not empty. It returns where.
@@ -124,6 +125,12 @@ func (c *Canary) startRequest(ctx context.Context, router string, work checker.W
 func (c *Canary) Pause(ctx context.Context) error {
 	_, err := c.retryUntilOK(ctx, checker.Op{Kind: checker.Pause, Actor: c.actor, Wait: 2 * time.Second}, c.Routers)
 	return err
+}
+
+// SuspendLoad keeps the load from starting sessions, until resume is called. Those that have begun go on.
+func (c *Canary) SuspendLoad() (resume func()) {
+	c.load.suspended.Store(true)
+	return func() { c.load.suspended.Store(false) }
 }
 
 // Park has a node park the canary, unless that node has no room for its image.

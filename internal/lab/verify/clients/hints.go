@@ -22,6 +22,9 @@ func (l *Load) Hint(ctx context.Context, seed uint64) {
 		rng := rand.New(rand.NewPCG(seed, uint64(1000+i)))
 		all.Go(func() {
 			for continueAfter(ctx, 100*time.Millisecond) {
+				if l.suspended.Load() {
+					continue
+				}
 				testActor := pick(rng, l.actors[:len(l.actors)-l.reserved])
 				v := &session{Load: l, testActor: testActor, router: pick(rng, l.Routers), rng: rng, running: ctx}
 				v.hint()

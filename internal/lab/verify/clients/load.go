@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/lab/checker"
@@ -19,6 +20,8 @@ type Load struct {
 	// reserved counts the actors at the end of the list that get no random sessions: the canary and the slow actors.
 	reserved int
 	slow     []checker.Actor
+	// suspended keeps new sessions from starting. See Canary.SuspendLoad.
+	suspended atomic.Bool
 }
 
 // testActor is what the clients remember of an actor.
@@ -71,6 +74,9 @@ func (l *Load) Run(ctx context.Context, rate float64, seed uint64) {
 	}
 	popular := rand.NewZipf(rng, 1.1, 2, uint64(len(l.actors)-l.reserved-1))
 	for continueAfter(ctx, time.Duration(rng.ExpFloat64()/rate*float64(time.Second))) {
+		if l.suspended.Load() {
+			continue
+		}
 		v := &session{Load: l, testActor: l.actors[popular.Uint64()], router: pick(rng, l.Routers),
 			rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), running: ctx}
 		select {
@@ -90,6 +96,9 @@ func (l *Load) createAndDelete(ctx context.Context, rng *rand.Rand) {
 	steady := context.WithoutCancel(ctx)
 	a := l.actor("mayfly-0")
 	for n := 1; continueAfter(ctx, time.Second); n++ {
+		if l.suspended.Load() {
+			continue
+		}
 		var mu sync.Mutex
 		settled := true
 		do := func(kind checker.Kind, key, router string) checker.Op {

@@ -35,6 +35,8 @@ type Canary interface {
 	CallUntilAnswered(ctx context.Context, avoid []string) error
 	// Pause pauses the canary, which ends its work and frees its worker.
 	Pause(ctx context.Context) error
+	// SuspendLoad keeps the other actors from getting new requests, until resume is called.
+	SuspendLoad() (resume func())
 	// Park has a node park it, unless that node has no room for its image.
 	Park(ctx context.Context, node string) error
 	// Audit wakes it on a node, and has it check all of its memory and files. It returns once it has been saved.

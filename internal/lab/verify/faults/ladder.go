@@ -22,50 +22,57 @@ var (
 	loseImages = damageImages("lose-images", func(_ *Injector, path string) bool { return os.Truncate(path, 0) == nil })
 )
 
-// leftToChance is how long damageImages waits for the load to park a guest on the node, and to wake it there.
-// On a slow machine that may never happen, since the canary has half of the node's RAM and requests are few.
-const leftToChance = 20 * time.Second
-
 // damageImages damages every image that a running node has on its disk, again and again, until a guest has missed some pages of one.
-// After leftToChance, it parks the canary before each time, and wakes it afterwards.
+//
+// On a slow machine the load may never bring that about: wakes queue for the node's RAM, so it closes each parked
+// guest before that is wanted again. If so, the load is then suspended, and the canary is made to meet a damaged image.
 func damageImages(kind string, damage func(in *Injector, path string) bool) faultType {
-	const lost = `torpor_image_bytes_total{what="lost"}`
 	return faultType{kind: kind, do: func(ctx context.Context, in *Injector, p localcluster.Process) error {
-		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-		defer cancel()
-		damaged := 0
-		damageAll := func() {
+		damageAll := func(context.Context) (damaged int, err error) {
 			for _, path := range imagesOf(p) {
 				if damage(in, path) {
 					damaged++
 				}
 			}
+			return damaged, nil
 		}
-		began := time.Now()
-		before, err := in.metric(ctx, p, lost)
-		for ; err == nil; wait.Sleep(ctx, 500*time.Millisecond) {
-			if time.Since(began) < leftToChance {
-				damageAll()
-			} else if err = in.whileParked(ctx, p.Name, damageAll); err != nil {
-				break
+		damageCanary := func(ctx context.Context) (damaged int, err error) {
+			if err := in.Canary.Park(ctx, p.Name); err != nil {
+				return 0, err
 			}
-			var now string
-			if now, err = in.metric(ctx, p, lost); err == nil && now != before && damaged > 0 {
-				return nil
-			}
+			damaged, err = damageAll(ctx)
+			return damaged, errors.Join(err, in.Canary.Audit(ctx, p.Name))
 		}
-		return fmt.Errorf("no guest of %s met a spoiled image: %w", p.Name, err)
+
+		err := in.repeatUntilPagesAreLost(ctx, p, damageAll)
+		if !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		in.Log.Info("the load has met no damaged image, so the canary will", "node", p.Name)
+		resume := in.Canary.SuspendLoad()
+		defer resume()
+		return in.repeatUntilPagesAreLost(ctx, p, damageCanary)
 	}}
 }
 
-// whileParked parks the canary on a node, calls do, and then has the canary read all of its memory there.
-func (in *Injector) whileParked(ctx context.Context, node string, do func()) error {
-	in.Log.Info("parking the canary", "node", node)
-	if err := in.Canary.Park(ctx, node); err != nil {
-		return err
+// repeatUntilPagesAreLost calls damage until it has damaged an image, and a guest of the node has missed some pages of one.
+func (in *Injector) repeatUntilPagesAreLost(ctx context.Context, p localcluster.Process, damage func(context.Context) (int, error)) error {
+	const lost = `torpor_image_bytes_total{what="lost"}`
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	before, err := in.metric(ctx, p, lost)
+	for total := 0; err == nil; wait.Sleep(ctx, 500*time.Millisecond) {
+		var damaged int
+		if damaged, err = damage(ctx); err != nil {
+			break
+		}
+		total += damaged
+		var now string
+		if now, err = in.metric(ctx, p, lost); err == nil && now != before && total > 0 {
+			return nil
+		}
 	}
-	do()
-	return in.Canary.Audit(ctx, node)
+	return fmt.Errorf("no guest of %s met a damaged image: %w", p.Name, err)
 }
 
 // imagesOf returns paths that lead to a node's images. The files have no names, so the paths go through its descriptors.
