@@ -71,6 +71,33 @@ the saves shared whatever room there was and all failed, and they also overran t
 fails, the others are cancelled, and their packs are deleted. But a server may finish a cancelled put after that deletion. The pack's incarnation
 still lives, so repair took it for a live pack with one copy, and made two more. Each retry could leak 12 MiB in that way, until the next commit, which never came.
 
+## A store full of replaced pages
+
+The scenario `full-machine` failed in one run of 16, when `torpor ready` never passed after the deletions. We sampled the servers' indexes every 2 s.
+The vacuum was not at fault: a wedged store had 879 MiB of volumes, and all of that was packs that had not been deleted.
+
+[Compaction](compaction.md) lets an actor's packs hold 1.9 times its live bytes. The load's 17 actors start with about 25 MiB each, with their copies, and so grow to 900 MiB and more.
+If the disk happened to be filled early in the run, that was more than it could take, even after the deletions. The actors took the freed room back within a minute.
+Only a save can free replaced pages, and no save had room, so the store stayed full for good. Most runs passed because `ready` needs only one good moment.
+
+| option | verdict |
+|---|---|
+| Always keep fewer replaced pages | Every save would copy more, even on an empty disk. Not built. |
+| Let a save that frees room use the reserve | A save uploads its first packs before it knows what it frees, and deletions depend on the reserve. Not built. |
+| Below twice the reserve, let saves clean down to 1.25 times the live bytes | Chosen. A save copies at most a quarter of the room that is left, so that the copying seldom makes it fail. |
+
+To make the failure certain, we changed a copy of the scenario. It made the spare actors all at once, and after the deletions it gave the disk 1,221 MiB,
+the smallest size that we had seen by chance. It then waited 45 s before it asked `ready`.
+
+| build | runs that passed | MiB of packs after those 45 s |
+|---|---|---|
+| without the extra cleaning | 0 of 2 | about 860, and then 879, which is full |
+| with it | 3 of 3 | 655, 673 and 735 |
+
+With the fix, the packs still grew by about 100 MiB in that time. The guests' own state grows too, and we did not watch for longer.
+The scenario itself is unchanged. It passed four runs of four with the fix, in 3 to 5 s, but it had also passed our six runs without it.
+`TestDeadPagesDoNotFillTheStore` shows the same wedge with no timing in it.
+
 ## Room on the wrong server
 
 The outside check's mode `tight` (`journal/verify/recovery/run.py FOLDER tight`) leaves two actors with 130 to 180 MiB of new files each, and then frees little more than they need.
@@ -90,6 +117,8 @@ The patch did even the room out, and `tight` passed five times with it. The sixt
 all four servers together never had more than 515. So that workload can ask for more than the deletions free, and then no placement passes it.
 `full-machine`, whose servers share one disk, failed 5 times of 8 with the patch. It also fails without it ([verify.md](verify.md#a-review-of-the-tenth-checks-changed-tests)),
 but we could not show that the patch made it no worse. **The uneven use of room is therefore not mended.**
+The extra cleaning above does not help here, since new files leave no replaced pages, and the patch has not been tried with it.
+[docs/full-store.md](../docs/full-store.md#how-much-room-recovery-needs) says how much room is needed, and where.
 
 ## A copy whose put failed
 

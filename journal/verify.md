@@ -458,9 +458,9 @@ Someone who wrote none of them reviewed those changes, at 1a560a8. The machine's
 One failure was the reboot that found no room. In the other, our own client hung up on a durable request after 50 s, and the judge called that a dropped request.
 It had been delivered in 1.6 s, and its retry got the answer once there was room. The rule was wrong, since a durable answer must wait for its save.
 It now excuses a timeout only of a durable request, during a fault that stops saves, and if the guest's clock shows a delivery in time.
-Two planted faults test that, and the same record then passed. **The reviewer wrote this change and the one to the 504, so both still need a second reader.**
+Two planted faults test that, and the same record then passed. **The reviewer wrote this change and the one to the 504, so both got [a second reader](#the-reviews-open-failures).**
 
-**Two scenarios of `torpor verify` failed, with `--seed 900`. Neither has been changed or mended.**
+**Two scenarios of `torpor verify` failed, with `--seed 900`. [The next section](#the-reviews-open-failures) says what became of them.**
 
 - `full-machine` failed in one run of 16: `torpor ready` still said that the store was full 90 s after the deletions. The others recovered in 2 to 11 s.
   In the failed run most requests were served again for 50 s, without `ready` passing, and then refusals returned.
@@ -480,6 +480,28 @@ We also read the round's other changes to existing tests, which [three](catalog-
 No test covered the steps between two removals, so two tests and two planted bugs were added. A real server's status decodes alike with both JSON packages.
 `TestReplaceEveryServerUnderLoad` passed 3 times of 5 on two cores, beside eight busy loops and other work. **It failed twice,** at a load of 250 to 290, with 123 and 174 packs left.
 It needs about 40 s of processor time, and then had about a third of a core. In a traced run on one such core, the count fell steadily from 477 to none.
+
+## The review's open failures
+
+**`full-machine` had found a real wedge, which is mended.** [Replaced pages filled the store](full-store.md#a-store-full-of-replaced-pages). The scenario is unchanged.
+
+**`ladder` left its fault to chance, so the test was changed. That change still needs a second reader.** On two cores, the old scenario failed one run of two.
+Wakes queue for a node's RAM there, and the node closes its parked guests before they are wanted again. That breaks no promise.
+
+- Our first change parked the canary under load. It failed its one run: in 90 s, no guest of that node woke from the parked rung.
+- Now the load has the same 90 s as before to meet a damaged image. If it does not, the test no longer fails at once. It suspends the load, parks the canary,
+  damages the images, and has the canary check all of its memory. It fails if no page is lost in another 90 s.
+- It passed both runs on two cores, and one of their four faults needed the canary. It also passed a run in which we forced both faults that way.
+- The price is that this scenario no longer fails if a loaded node never wakes a parked guest.
+
+Someone who did not write the reviewer's two changes to `judge.py` has checked them against promises 4 and 5:
+
+| change | verdict |
+|---|---|
+| `ran_later` | **Right, and stricter.** A delivery spends the id, so a later attempt that ran disproves the router's word. It only takes an excuse away. It misses a retry that ran and whose own answer was lost, as the rule did before |
+| `gave_up_on_a_save` | **Right, and as strict as the promise.** Promise 5 bounds the delivery, and a durable answer must wait for its save. The excuse needs the guest's own record of that very attempt, made by the deadline, so a dropped or late request still fails. It holds for the whole fault, which includes the filling of the store and the recovery |
+
+One more run of `tight` passed, with 5,671 calls. The judge found all 37 planted faults in it, among them the three for these two rules.
 
 ## Not covered
 
