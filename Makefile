@@ -10,7 +10,7 @@ need = command -v $(1) >/dev/null || { apt-get update -qq && \
 	DEBIAN_FRONTEND=noninteractive apt-get -o DPkg::Lock::Timeout=600 install -y -qq --no-install-recommends $(2); }
 
 .DEFAULT_GOAL := build
-.PHONY: build torpor clean
+.PHONY: build torpor check-packages clean
 
 # Each file in mk/ adds what it makes to `build`, or a target of its own.
 include $(wildcard mk/*.mk)
@@ -24,6 +24,13 @@ torpor:
 	@command -v go >/dev/null || { echo "Install Go 1.21 or later: see https://go.dev/doc/install" >&2; exit 1; }
 	@$(call need,patch,patch)
 	third_party/etcd/build.sh -ldflags '-X main.commit=$(COMMIT)' -o bin/torpor ./cmd/torpor
+
+# This finds every use of `need` that `make demo` and `make test` can reach, and only reports.
+check-packages:
+	@sed -n 's/.*call need,\([^,]*\),\([a-z0-9 -]*\)).*/\1 \2/p' Makefile $(filter-out mk/cgroup2.mk,$(wildcard mk/*.mk)) | sort -u | { \
+		missing=; \
+		while read -r command packages; do command -v $$command >/dev/null || missing="$$missing $$packages"; done; \
+		[ -z "$$missing" ] && echo "No package is missing." || { echo "These packages are missing:$$missing"; exit 1; }; }
 
 clean:
 	rm -rf bin build

@@ -1,5 +1,5 @@
 # `make test` sets up, builds, lints and runs every test. It needs root.
-.PHONY: test test-tools test-race test-long test-system iproute2
+.PHONY: test test-unit test-tools test-race test-long test-system iproute2
 
 # A file in mk/ whose tests need a tool adds it with `test-tools: its-target`.
 test-tools:
@@ -32,6 +32,16 @@ test: build rootfs test-tools
 	@$(MAKE) --no-print-directory test-system
 	@# The database changes without us, so a finding is shown here, and fails only `make vulncheck`.
 	@$(MAKE) --no-print-directory vulncheck || echo "The tests have passed, but see what vulncheck says above." >&2
+
+# `make test-unit` needs no root, and nothing built. It leaves out the packages whose tests start sandboxes, mounts, store
+# servers or whole registries, and the few such tests in other packages. `make test` runs all of those.
+NOT_UNIT_PACKAGES := /(test|cmd)(/|$$)|/internal/(daemon|registry/server|sandbox/(gvisor|cgroup|volume|volume/templatemount))$$
+NOT_UNIT_PACKAGES := $(NOT_UNIT_PACKAGES)|/internal/storage/(store|datakey)(/|$$)
+NOT_UNIT_TESTS := TestFolder|TestCopies|TestARuinedPackIsNotSearchedFrameByFrame|TestSpilledPagesLeaveRoomForTheStore
+NOT_UNIT_TESTS := $(NOT_UNIT_TESTS)|TestANamespaceReachesAMachineThatSetsARPIgnore|TestPortsAvoidTheOutgoingOnesOfANewNamespaceToo
+
+test-unit:
+	@go test -skip '^($(NOT_UNIT_TESTS)|$(LONG_TESTS))$$' $$(go list ./... | grep -Ev '$(NOT_UNIT_PACKAGES)')
 
 # -p also limits the compiler, so each of these compiles first, on every core.
 test-race:
