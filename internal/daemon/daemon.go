@@ -318,7 +318,7 @@ func (d *daemon) startNode(ctx context.Context) error {
 		d.keepMemory()
 	}
 	d.stayDrained()
-	if err := d.serve(d.withOutput(d.withOverview(peer.NewServer(host{d.node, d}, d.Keys.ResumingTLS(), d.Lease))), d.PeerListen); err != nil {
+	if err := d.serve(d.withOutput(d.withOverview(peer.NewServer(host{d.node, d}, d.Keys.ResumingTLS(), d.Lease, d.Log))), d.PeerListen); err != nil {
 		return err
 	}
 	if err := d.join(ctx); err != nil {

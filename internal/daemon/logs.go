@@ -13,12 +13,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog/gather"
 )
 
-type outputQuestion struct {
-	UID   actor.UID
-	Fence actor.Fence
-	From  guestlog.Position
-}
-
 func (d *daemon) outputKey() guestlog.Key {
 	key := d.packKey.Derive("last words")
 	return key[:]
@@ -26,11 +20,11 @@ func (d *daemon) outputKey() guestlog.Key {
 
 // withOutput has s tell other nodes what this one's guests have written.
 func (d *daemon) withOutput(s *http.Server) *http.Server {
-	peer.Answer(s, "output", d.liveOutput)
+	peer.OutputQuestion.Handle(s, d.liveOutput)
 	return s
 }
 
-func (d *daemon) liveOutput(q outputQuestion) ([]guestlog.Chunk, error) {
+func (d *daemon) liveOutput(q peer.OutputRange) ([]guestlog.Chunk, error) {
 	ctx, cancel := context.WithTimeout(d.life, d.Lease)
 	defer cancel()
 	return d.node.Output(ctx, q.UID, q.Fence, q.From)
@@ -49,7 +43,7 @@ func (d *daemon) logSources(dialer *peer.Dialer) gather.Sources {
 			if i < 0 {
 				return nil, errors.New("it has no lease")
 			}
-			return peer.Ask[[]guestlog.Chunk](ctx, dialer, nodes[i].Addr, "output", outputQuestion{rec.UID, rec.Fence, from})
+			return peer.OutputQuestion.Ask(ctx, dialer, nodes[i].Addr, peer.OutputRange{UID: rec.UID, Fence: rec.Fence, From: from})
 		},
 		Saved: func(ctx context.Context, rec actor.Record) ([]guestlog.Chunk, error) {
 			return checkpoint.Output(ctx, d.store, d.packKey, rec.UID, rec.Head.Root)

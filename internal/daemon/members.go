@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -24,7 +25,7 @@ func (d *daemon) members(ctx context.Context) ([]actor.Member, error) {
 		m := actor.Member{Role: "node", Name: load.Node.Node, Addr: load.Addr, State: load.State(), Problem: load.Problem}
 		if !load.Reachable {
 			m.State = "down"
-			m.Problem = "it has a lease, but does not answer"
+			m.Problem = cmp.Or(load.Problem, "it has a lease, but does not answer")
 		}
 		nodes = append(nodes, m)
 	}

@@ -14,8 +14,8 @@ var errStarting = errors.New("the node is starting")
 
 // withOverview has s answer other nodes' boards.
 func (d *daemon) withOverview(s *http.Server) *http.Server {
-	peer.Answer(s, "report", d.report)
-	peer.Answer(s, "overview", func(bool) (actor.Overview, error) {
+	peer.ReportQuestion.Handle(s, d.report)
+	peer.OverviewQuestion.Handle(s, func(bool) (actor.Overview, error) {
 		if board := d.board.Load(); board != nil {
 			return board.Gather(), nil
 		}
@@ -30,10 +30,10 @@ func (d *daemon) startOverview(dialer *peer.Dialer) {
 			if n.Holder == d.self.Holder {
 				return d.report(sample)
 			}
-			return peer.Ask[overview.Report](ctx, dialer, n.Addr, "report", sample)
+			return peer.ReportQuestion.Ask(ctx, dialer, n.Addr, sample)
 		},
 		Gather: func(ctx context.Context, n actor.Node) (actor.Overview, error) {
-			return peer.Ask[actor.Overview](ctx, dialer, n.Addr, "overview", true)
+			return peer.OverviewQuestion.Ask(ctx, dialer, n.Addr, true)
 		}}))
 }
 

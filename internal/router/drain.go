@@ -31,7 +31,11 @@ func (r *Router) Drain(ctx context.Context, name string, d peer.Drain, force boo
 	if !d.Undo && !force && !n.Draining && !r.Relieved(name) {
 		return actor.Errorf(actor.Conflict, "%s is the last node that serves, so no actor could wake: add a node first, or force the drain", name)
 	}
-	if err = r.cfg.Reach(n).Drain(ctx, d); err != nil && actor.CodeOf(err) == "" {
+	err = r.cfg.Reach(n).Drain(ctx, d)
+	if isVersionError(err) {
+		return actor.Errorf(actor.NotDelivered, "%s refused the call: %v", name, err)
+	}
+	if err != nil && actor.CodeOf(err) == "" {
 		return actor.Errorf(actor.Unconfirmed, "%s did not confirm it (%v): it is safe to make the same call again", name, err)
 	}
 	return err

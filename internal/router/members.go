@@ -33,6 +33,8 @@ type member struct {
 	gone chan struct{} // closed once the router has given up on it
 	// leaving is its Draining, as last announced.
 	leaving atomic.Bool
+	// otherVersion is set once the node has refused a call because it speaks another version of the protocol.
+	otherVersion atomic.Bool
 
 	// Guarded by members.mu.
 	missed  time.Time // when its lease went; zero while it has one
@@ -120,4 +122,11 @@ func (m *members) doubt(n *member) {
 	defer m.mu.Unlock()
 	n.suspect = time.Now().Add(suspectFor)
 	m.suspect = n.suspect
+}
+
+// isSuspect reports whether a node has lately failed to take an attempt.
+func (m *members) isSuspect(n *member) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return n.suspect.After(time.Now())
 }

@@ -69,7 +69,7 @@ func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig
 			tweak(&cfg)
 		}
 		n := node.New(cfg)
-		server := peer.NewServer(n, etcd.Keys.TLS(), lease)
+		server := peer.NewServer(n, etcd.Keys.TLS(), lease, log)
 		go server.ServeTLS(l, "", "")
 		dialer := peer.NewDialer(etcd.Keys.TLS(), lease)
 		t.Cleanup(func() {

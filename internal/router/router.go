@@ -162,6 +162,8 @@ func (r *Router) Loads(ctx context.Context, pick func(actor.Holder) bool) []Node
 		loads[i] = NodeLoad{Node: nodes[i], Running: load.Running, Left: load.Left, Problem: load.Problem, Reachable: err == nil}
 		if err == nil {
 			loads[i].Draining = load.Draining // the registry may not have heard yet
+		} else if isVersionError(err) {
+			loads[i].Problem = err.Error()
 		}
 	})
 	return loads

@@ -208,6 +208,8 @@ func (t *trip) run(ctx context.Context) error {
 			return err
 		case t.delivered:
 			return t.inquire(ctx, rt.rec, err)
+		case isVersionError(err):
+			wait = t.noteOtherVersion(rt, err, only)
 		case !errors.As(err, &back):
 			t.uncertain = t.uncertain || t.Kind != peer.Pause && t.Kind != peer.Resume && !errors.Is(err, peer.ErrUnsent)
 			t.obstacle = fmt.Sprintf("%s could not be reached: %v", rt.to.Node.Node, err)

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -51,36 +52,37 @@ func onlyHTTP2() *http.Protocols {
 }
 
 // NewServer returns a server for n. Run it with ServeTLS and no file names.
-func NewServer(n Node, cfg *tls.Config, lease time.Duration) *http.Server {
+func NewServer(n Node, cfg *tls.Config, lease time.Duration, logger *slog.Logger) *http.Server {
 	mux := http.NewServeMux()
-	mux.Handle("POST /serve", handler(func(ctx context.Context, a *Attempt, rest io.Reader, send func(frame) error) error {
+	mux.Handle("/", &refuser{log: logger})
+	handle(mux, "serve", func(ctx context.Context, a *Attempt, rest io.Reader, send func(frame) error) error {
 		a.Upstream = rest
 		return n.Serve(ctx, a, func(e Event) error { return send(frame{Event: &e}) })
-	}))
-	mux.Handle("POST /drop", handler(func(ctx context.Context, d *Drop, _ io.Reader, _ func(frame) error) error {
+	})
+	handle(mux, "drop", func(ctx context.Context, d *Drop, _ io.Reader, _ func(frame) error) error {
 		return n.Drop(ctx, *d)
-	}))
-	mux.Handle("POST /prefetch", handler(func(ctx context.Context, p *Prefetch, _ io.Reader, _ func(frame) error) error {
+	})
+	handle(mux, "prefetch", func(ctx context.Context, p *Prefetch, _ io.Reader, _ func(frame) error) error {
 		return n.Prefetch(ctx, *p)
-	}))
-	mux.Handle("POST /drain", handler(func(ctx context.Context, d *Drain, _ io.Reader, _ func(frame) error) error {
+	})
+	handle(mux, "drain", func(ctx context.Context, d *Drain, _ io.Reader, _ func(frame) error) error {
 		return n.Drain(ctx, *d)
-	}))
-	mux.Handle("POST /load", handler(func(ctx context.Context, _ *bool, _ io.Reader, send func(frame) error) error {
+	})
+	handle(mux, "load", func(ctx context.Context, _ *bool, _ io.Reader, send func(frame) error) error {
 		load, err := n.Load(ctx)
 		if err != nil {
 			return err
 		}
 		return send(frame{Load: load})
-	}))
+	})
 	return &http.Server{
 		Handler: mux, TLSConfig: cfg, Protocols: onlyHTTP2(), HTTP2: http2(lease),
 		ReadHeaderTimeout: lease, ErrorLog: log.New(io.Discard, "", 0),
 	}
 }
 
-func handler[Arg any](fn func(context.Context, *Arg, io.Reader, func(frame) error) error) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
+func handle[Arg any](mux *http.ServeMux, method string, fn func(context.Context, *Arg, io.Reader, func(frame) error) error) {
+	mux.HandleFunc("POST "+pathOf(method), func(w http.ResponseWriter, r *http.Request) {
 		body := bufio.NewReader(r.Body) // so that gob reads no further than its message
 		var arg Arg
 		if err := gob.NewDecoder(body).Decode(&arg); err != nil {
@@ -100,7 +102,7 @@ func handler[Arg any](fn func(context.Context, *Arg, io.Reader, func(frame) erro
 			end.Failure = err.Error()
 		}
 		_ = enc.Encode(end) // the caller takes a missing end for what it is
-	}
+	})
 }
 
 // Above this many nodes, a router seldom calls the same one twice in a minute. To keep
@@ -188,7 +190,7 @@ func (r remote) call(ctx context.Context, method string, arg any, rest io.Reader
 	}
 	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+r.addr+"/"+method, body)
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+r.addr+pathOf(method), body)
 	if err != nil {
 		return fmt.Errorf("%w: %v", ErrUnsent, err)
 	}
@@ -199,6 +201,9 @@ func (r remote) call(ctx context.Context, method string, arg any, rest io.Reader
 		return err
 	}
 	defer resp.Body.Close()
+	if err := versionErrorOf(resp); err != nil {
+		return err
+	}
 	if resp.StatusCode != http.StatusOK {
 		return fmt.Errorf("node at %s answered %s", r.addr, resp.Status)
 	}

@@ -28,7 +28,7 @@ type Node interface {
 	Drain(ctx context.Context, d Drain) error
 }
 
-// ErrUnsent means that an attempt never left this process.
+// ErrUnsent means that a call has had no effect: it never left this process, or it was refused before it was decoded.
 var ErrUnsent = errors.New("node is unreachable")
 
 // Kind is what an attempt asks for.
