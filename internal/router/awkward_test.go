@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 func resume(id actor.ID, node string) *Request {
@@ -117,7 +118,7 @@ func TestAWholeAnswerOutlivesItsNode(t *testing.T) {
 			return err
 		}
 		if stalls.Load() {
-			sleep(ctx, time.Minute)
+			wait.Sleep(ctx, time.Minute)
 		}
 		return errors.New("connection reset")
 	}))

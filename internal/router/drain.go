@@ -8,28 +8,31 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// handOverWait is how long a hold that is on its way waits for a worker.
+// handOverWait is how long an actor that is handed over may wait for a worker on another node. It is a judgement.
 const handOverWait = time.Minute
 
 var errLastNode = errors.New("no other node serves")
 
 // Relieved reports whether any node but the named one takes new actors.
 func (r *Router) Relieved(name string) bool {
-	r.members.mu.Lock()
-	defer r.members.mu.Unlock()
-	return slices.ContainsFunc(r.members.serving, func(n actor.Node) bool { return n.Node != name })
+	r.nodes.mu.Lock()
+	defer r.nodes.mu.Unlock()
+	return slices.ContainsFunc(r.nodes.serving, func(n actor.Node) bool { return n.Node != name })
 }
 
-// Drain passes d to the named node. Only with force does it drain the last one that serves.
+// Drain passes d to the named node. It refuses to drain the last node that serves, unless force is set.
 func (r *Router) Drain(ctx context.Context, name string, d peer.Drain, force bool) error {
 	n, err := r.nodeNamed(name)
 	if err != nil {
 		return err
 	}
-	if !d.Undo && !force && !n.Draining && !r.Relieved(name) {
-		return actor.Errorf(actor.Conflict, "%s is the last node that serves, so no actor could wake: add a node first, or force the drain", name)
+	isLastServing := !n.Draining && !r.Relieved(name)
+	if isLastServing && !d.Undo && !force {
+		return actor.Errorf(actor.Conflict,
+			"%s is the last node that serves, so no actor could wake: add a node first, or force the drain", name)
 	}
 	err = r.cfg.Reach(n).Drain(ctx, d)
 	if isVersionError(err) {
@@ -53,29 +56,38 @@ func (r *Router) Load(ctx context.Context, name string) (NodeLoad, error) {
 	}
 }
 
-// HandOver resumes an actor that this node has let go of, with a hold until a time.
-func (r *Router) HandOver(ctx context.Context, rec actor.Record, until time.Time) error {
+// HandOver resumes, on another node, an actor that this node has released while the actor had a hold.
+// The other node then keeps the actor awake until holdUntil.
+func (r *Router) HandOver(ctx context.Context, rec actor.Record, holdUntil time.Time) error {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	go func() { // when a whole cluster stops, its nodes must not wait for each other
-		for r.Relieved(r.cfg.Self.Node) && sleep(ctx, pollEvery) == nil {
+	go func() {
+		// When a whole cluster stops, its nodes must not wait for each other.
+		for r.Relieved(r.cfg.Self.Node) {
+			if wait.Sleep(ctx, pollEvery) != nil {
+				break
+			}
 		}
 		giveUp(errLastNode)
 	}()
 	var err error
-	for by := time.Now().Add(handOverWait); time.Now().Before(by) && time.Now().Before(until); _ = sleep(ctx, pollEvery) {
-		req := &Request{ID: rec.ID, Kind: peer.Resume, Arrived: time.Now(), Wait: min(time.Until(by), time.Until(until))}
-		req.Hold = peer.Hold{UID: rec.UID, For: time.Until(until)}
-		if err = r.Do(ctx, req, func(peer.Event) error { return nil }); err == nil || actor.CodeOf(err) == actor.NotFound {
+	deadline := time.Now().Add(handOverWait)
+	for time.Now().Before(deadline) && time.Now().Before(holdUntil) {
+		req := &Request{ID: rec.ID, Kind: peer.Resume, Arrived: time.Now(), Wait: min(time.Until(deadline), time.Until(holdUntil))}
+		req.Hold = peer.Hold{UID: rec.UID, For: time.Until(holdUntil)}
+		err = r.Do(ctx, req, func(peer.Event) error { return nil })
+		if err == nil || actor.CodeOf(err) == actor.NotFound {
 			return nil
-		} else if ctx.Err() != nil {
+		}
+		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
+		_ = wait.Sleep(ctx, pollEvery)
 	}
 	return err
 }
 
-// State is "serving", "draining", "drained" or "unreachable".
+// State returns "serving", "draining", "drained" or "unreachable".
 func (l NodeLoad) State() string {
 	switch {
 	case !l.Reachable:

@@ -100,7 +100,7 @@ func TestAHoldGoesOnAfterADrainThatCouldNotSave(t *testing.T) {
 
 func TestTheLastNodeIsDrainedOnlyByForce(t *testing.T) {
 	g, id := newDrainRig(t, "/hold")
-	nodes := slices.Clone(g.routers[0].members.all())
+	nodes := slices.Clone(g.routers[0].nodes.all())
 	nodes[1].Draining = true
 	g.routers[0].SetNodes(nodes)
 	g.wantError(g.do(0, &Request{ID: id, Kind: peer.Resume, Node: "node-1", Wait: time.Minute}), actor.NotDelivered)
@@ -112,8 +112,8 @@ func TestTheLastNodeIsDrainedOnlyByForce(t *testing.T) {
 // The node is done once its answer is in the router's buffers, and may leave before a slow client has taken it.
 func TestAnAnswerOutlivesANodeThatLeavesInOrder(t *testing.T) {
 	g, id := newDrainRig(t, "/")
-	r, nodes := g.routers[1], slices.Clone(g.routers[1].members.all())
-	leaver := r.members.live(nodes[0].Holder)
+	r, nodes := g.routers[1], slices.Clone(g.routers[1].nodes.all())
+	leaver := r.nodes.live(nodes[0].Holder)
 	more := make(chan struct{})
 	g.meddle.Store(new(func(ctx context.Context, n peer.Node, a *peer.Attempt, emit func(peer.Event) error) error {
 		err := n.Serve(ctx, a, emit)

@@ -4,14 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// Forks is what a router needs for Fork. See the methods of *registry.Registry.
+// Forks is what a router needs for Fork. The methods of *registry.Registry that have these names say more.
 type Forks interface {
 	PlanFork(context.Context, actor.Record, actor.ForkTargets) (ownership.Step, error)
 	MissingForkTargets(ctx context.Context, source actor.UID, want actor.ForkTargets) (rest actor.ForkTargets, from actor.Origin, err error)
@@ -19,81 +19,81 @@ type Forks interface {
 
 // Forked is the outcome of a fork or a snapshot.
 type Forked struct {
-	Created    bool        // or else an earlier call had made it all
-	Checkpoint actor.Epoch // the source's that it came from
-	Rollbacks  uint64      // the source's count at the time
+	Created    bool        // Created is false if an earlier call had already made every target.
+	Checkpoint actor.Epoch // Checkpoint is the source's checkpoint that the targets start from.
+	Rollbacks  uint64      // Rollbacks is the source's count of rollbacks at that time.
 }
 
-// Fork makes req.ForkTargets of an actor, when its turn comes. Those that an earlier call has made are left as they are.
+// Fork makes req.ForkTargets of an actor, when its turn comes. It leaves alone those that an earlier call has made.
 // The error is as for Do.
 //
 // Preconditions: the names are valid and distinct, and are at most actor.MaxForks.
 func (r *Router) Fork(ctx context.Context, req *Request) (Forked, error) {
 	want := req.ForkTargets
 	req.Kind = peer.Fork
-	t := r.newTrip(req, func(peer.Event) error { return nil })
-	err := t.do(ctx)
-	if err != nil && !t.uncertain {
+	rr := r.newRoutedRequest(req, func(peer.Event) error { return nil })
+	err := rr.do(ctx)
+	if err != nil && !rr.uncertain {
 		return Forked{}, err
 	}
 	// Only the registry knows if a name was taken meanwhile, or what became of an attempt that was lost.
-	patience := max(time.Until(t.deadline)+lateness, minWait)
-	if err == nil { // it is past its turn, so promise 5 is kept
-		patience = max(patience, t.r.cfg.Lease)
+	timeout := max(rr.timeLeft(), minWait)
+	if err == nil { // The fork has had its turn in time, so promise 5 no longer limits the wait.
+		timeout = max(timeout, r.cfg.Lease)
 	}
-	asking, cancel := context.WithTimeout(ctx, patience)
+	asking, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	rest, from, unknown := r.cfg.Forks.MissingForkTargets(asking, t.uid, want)
+	missing, from, checkErr := r.cfg.Forks.MissingForkTargets(asking, rr.uid, want)
 	switch {
-	case unknown == nil && rest.Empty():
-		return Forked{Created: t.unborn, Checkpoint: from.Checkpoint, Rollbacks: from.Rollbacks}, nil
-	case actor.CodeOf(unknown) != "":
-		return Forked{}, unknown
-	case err != nil && unknown == nil:
+	case checkErr == nil && missing.Empty():
+		return Forked{Created: rr.forkPending, Checkpoint: from.Checkpoint, Rollbacks: from.Rollbacks}, nil
+	case actor.CodeOf(checkErr) != "":
+		return Forked{}, checkErr
+	case err != nil && checkErr == nil:
 		return Forked{}, err
 	}
 	return Forked{}, actor.Errorf(actor.Unconfirmed, "it is not known whether all was made (%v): it is safe to make the same call again",
-		cmp.Or(unknown, errors.New("something else was done to those names meanwhile")))
+		cmp.Or(checkErr, errors.New("something else was done to those names meanwhile")))
 }
 
-// prepareFork leaves out what exists already, and makes the rest if no node holds the actor.
-// Unless that ends the trip, an error means that it should be planned again.
-func (t *trip) prepareFork(ctx context.Context, rec actor.Record) (ended bool, err error) {
-	rest, _, err := t.r.cfg.Forks.MissingForkTargets(ctx, rec.UID, t.ForkTargets)
-	if err == nil && rest.Empty() {
-		return true, nil
-	}
-	if err != nil {
-		t.obstacle = cmp.Or(t.obstacle, "the registry could not be reached")
-	} else {
-		t.ForkTargets = rest
-		t.unborn = true
+// prepareFork leaves out the targets that exist already. If no node holds the actor, it makes the rest itself.
+func (rr *routedRequest) prepareFork(ctx context.Context, rec actor.Record) (nextStep, error) {
+	missing, _, err := rr.router.cfg.Forks.MissingForkTargets(ctx, rec.UID, rr.ForkTargets)
+	switch {
+	case err != nil:
+		rr.obstacle = cmp.Or(rr.obstacle, "the registry could not be reached")
+	case missing.Empty():
+		return finished, nil
+	default:
+		rr.ForkTargets = missing
+		rr.forkPending = true
 		if rec.Held() {
-			return false, nil
+			return sendAttempt, nil
 		}
-		err = t.forkAsleep(ctx, rec)
+		err = rr.forkAsleep(ctx, rec)
 	}
 	if err == nil || actor.CodeOf(err) != "" {
-		return true, err
+		return finished, err
 	}
 	if !errors.Is(err, actor.ErrFenced) {
-		_ = sleep(ctx, pollEvery)
+		_ = wait.Sleep(ctx, pollEvery)
 	}
-	return false, err
+	return planAgain, nil
 }
 
-func (t *trip) forkAsleep(ctx context.Context, rec actor.Record) error {
-	if err := t.CheckRollbacks(rec.Rollbacks); err != nil {
+// forkAsleep makes the targets from the checkpoint of an actor that no node holds.
+func (rr *routedRequest) forkAsleep(ctx context.Context, rec actor.Record) error {
+	if err := rr.CheckRollbacks(rec.Rollbacks); err != nil {
 		return err
 	}
-	step, err := t.r.cfg.Forks.PlanFork(ctx, rec, t.ForkTargets)
+	step, err := rr.router.cfg.Forks.PlanFork(ctx, rec, rr.ForkTargets)
 	if err != nil {
-		t.obstacle = "the actor's checkpoint could not be read: " + err.Error()
+		rr.obstacle = "the actor's checkpoint could not be read: " + err.Error()
 		return err
 	}
-	if _, _, err = t.r.cfg.Registry.Apply(ctx, step); err != nil {
-		t.uncertain = true
-		t.obstacle = "the registry did not answer, or the actor kept changing"
+	if _, _, err = rr.router.cfg.Registry.Apply(ctx, step); err != nil {
+		rr.uncertain = true
+		rr.obstacle = "the registry did not answer, or the actor kept changing"
 	}
 	return err
 }

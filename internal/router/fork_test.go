@@ -27,7 +27,8 @@ func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTa
 }
 
 func (g *rig) fork(router int, source, id actor.ID, tweaks ...func(*Request)) (Forked, error) {
-	req := &Request{ID: source, Arrived: time.Now(), Wait: time.Minute, Request: peer.Request{ForkTargets: actor.ForkTargets{Forks: []actor.ID{id}}}}
+	targets := actor.ForkTargets{Forks: []actor.ID{id}}
+	req := &Request{ID: source, Arrived: time.Now(), Wait: time.Minute, Request: peer.Request{ForkTargets: targets}}
 	for _, tweak := range tweaks {
 		tweak(req)
 	}
@@ -173,7 +174,8 @@ func TestForksRaceWithEverything(t *testing.T) {
 						}
 						winners.Add(1)
 						res := g.do(router, call(id, "own", "/"))
-						if held := int64(strings.Count(res.body, " ")); err != nil || res.err != nil || source == a && held < least || source == other && held > 0 {
+						held := int64(strings.Count(res.body, " "))
+						if err != nil || res.err != nil || source == a && held < least || source == other && held > 0 {
 							t.Errorf("%s of %s holds %d requests, and %d were acknowledged: %v, %v", id, source, held, least, err, res.err)
 						}
 					})

@@ -7,22 +7,23 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// limitAsleep changes the limits of an actor that no node holds. Unless that ends the trip, it should be planned again.
-func (t *trip) limitAsleep(ctx, waiting context.Context, rec actor.Record) (ended bool, err error) {
-	step, err := ownership.SetLimits(rec, t.Limits)
+// limitAsleep changes the limits of an actor that no node holds.
+func (rr *routedRequest) limitAsleep(ctx, untilDeadline context.Context, rec actor.Record) (nextStep, error) {
+	step, err := ownership.SetLimits(rec, rr.Limits)
 	if err != nil {
-		return true, err
+		return finished, err
 	}
-	_, _, err = t.r.cfg.Registry.Apply(waiting, step)
+	_, _, err = rr.router.cfg.Registry.Apply(untilDeadline, step)
 	if err == nil {
-		return true, t.answer(ctx, peer.Event{Stage: peer.Begun})
+		return finished, rr.answer(ctx, peer.Event{Stage: peer.Begun})
 	}
-	t.uncertain = true
-	t.obstacle = "the registry did not answer, or the actor kept changing"
+	rr.uncertain = true
+	rr.obstacle = "the registry did not answer, or the actor kept changing"
 	if !errors.Is(err, actor.ErrFenced) {
-		_ = sleep(waiting, pollEvery)
+		_ = wait.Sleep(untilDeadline, pollEvery)
 	}
-	return false, nil
+	return planAgain, nil
 }

@@ -20,12 +20,12 @@ func (r *Router) Prefetch(ctx context.Context, id actor.ID) error {
 		return err
 	}
 	if rec.Held() {
-		if holder := r.members.live(rec.Holder); holder != nil {
+		if holder := r.nodes.live(rec.Holder); holder != nil {
 			_ = r.sendHint(ctx, holder.Node, peer.Prefetch{Record: rec})
 		}
 		return nil
 	}
-	nodes := r.members.trusted()
+	nodes := r.nodes.candidates()
 	if rec.Head.Build == "" || ownership.CrashBackoff(rec, time.Now()) > 0 || len(nodes) == 0 {
 		return nil
 	}

@@ -187,7 +187,7 @@ func TestAPrefetchThatEndsDuringARebootLosesNoWrite(t *testing.T) {
 	// The node takes the old record for the latest, once it has forgotten the actor.
 	router := g.routers[0]
 	g.await(func() bool {
-		g.check(router.sendHint(g.Context(), router.members.live(self).Node, lateHint))
+		g.check(router.sendHint(g.Context(), router.nodes.live(self).Node, lateHint))
 		return len(began) > 0
 	})
 	g.want(g.do(0, reboot("a", "r")), "", peer.HeaderRollbacks, "1")

@@ -8,50 +8,53 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
-// prepareReboot ends the trip if the record shows that this very reboot has happened, or that it must not.
+// prepareReboot ends the request if the record shows that this very reboot has happened, or that it must not.
 // The count of rollbacks changes only with the fence, so the node need not check it again.
-func (t *trip) prepareReboot(ctx context.Context, rec actor.Record) (ended bool, err error) {
-	if rec.LastReboot == t.Reboot.Key {
-		return true, t.answer(ctx, peer.Checkpointed(rec))
+func (rr *routedRequest) prepareReboot(ctx context.Context, rec actor.Record) (nextStep, error) {
+	if rec.LastReboot == rr.Reboot.Key {
+		return finished, rr.answer(ctx, peer.Checkpointed(rec))
 	}
-	err = t.CheckRollbacks(rec.Rollbacks)
-	return err != nil, err
+	if err := rr.CheckRollbacks(rec.Rollbacks); err != nil {
+		return finished, err
+	}
+	return sendAttempt, nil
 }
 
 // mayHaveBuild returns those of nodes that have not said that they lack the actor's sandbox build. If all have, it returns them all.
-func (t *trip) mayHaveBuild(nodes []actor.Node) []actor.Node {
-	if len(t.lackBuild) == 0 {
+func (rr *routedRequest) mayHaveBuild(nodes []actor.Node) []actor.Node {
+	if len(rr.withoutBuild) == 0 {
 		return nodes
 	}
-	rest := slices.DeleteFunc(slices.Clone(nodes), func(n actor.Node) bool { return t.lackBuild[n.Holder] })
+	rest := slices.DeleteFunc(slices.Clone(nodes), func(n actor.Node) bool { return rr.withoutBuild[n.Holder] })
 	if len(rest) == 0 {
 		return nodes
 	}
 	return rest
 }
 
-// noteLackOfBuild notes that a node lacks the actor's sandbox build. It reports whether that is news, and whether no node
-// can be expected to have the build. The node that ran the actor last had it, so one that is away or draining is waited for.
-func (t *trip) noteLackOfBuild(rt *route) (news, nobodyHasIt bool) {
-	if t.lackBuild == nil {
-		t.lackBuild = map[actor.Holder]bool{}
+// noteLackOfBuild notes that a node lacks the actor's sandbox build. It reports whether this is that node's first report,
+// and whether no node can be expected to have the build. The node that ran the actor last did have it,
+// so the request waits for that node while it is away or draining.
+func (rr *routedRequest) noteLackOfBuild(rt *route) (firstReport, nobodyHasIt bool) {
+	if rr.withoutBuild == nil {
+		rr.withoutBuild = map[actor.Holder]bool{}
 	}
-	news = !t.lackBuild[rt.to.Holder]
-	t.lackBuild[rt.to.Holder] = true
+	firstReport = !rr.withoutBuild[rt.to.Holder]
+	rr.withoutBuild[rt.to.Holder] = true
 
 	lastNodeLacksIt := rt.rec.LastNode == ""
-	for _, n := range t.r.members.all() {
-		if !t.lackBuild[n.Holder] && !n.Draining {
-			return news, false
+	for _, n := range rr.router.nodes.all() {
+		if !rr.withoutBuild[n.Holder] && !n.Draining {
+			return firstReport, false
 		}
 		if n.Node == rt.rec.LastNode {
-			lastNodeLacksIt = t.lackBuild[n.Holder]
+			lastNodeLacksIt = rr.withoutBuild[n.Holder]
 		}
 	}
-	return news, lastNodeLacksIt
+	return firstReport, lastNodeLacksIt
 }
 
-// crashAdvice names the way out of a crash loop.
+// crashAdvice tells the client how to end a crash loop.
 func crashAdvice(rec actor.Record) string {
 	if rec.Head.Build == "" {
 		return "Its command ends as it starts: to get at its files, reboot it with ?rescue=true, or with --rescue"

@@ -80,7 +80,8 @@ func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig
 			}
 		})
 		all = append(all, self)
-		g.routers = append(g.routers, New(Config{Self: self.Holder, Registry: reg, Forks: forks{reg}, Lapsed: session.Lapsed, Lease: lease, Metrics: m, Log: log,
+		g.routers = append(g.routers, New(Config{Self: self.Holder, Registry: reg, Forks: forks{reg},
+			Lapsed: session.Lapsed, Lease: lease, Metrics: m, Log: log,
 			Machines: func(actor.UID) []string { return nil },
 			Reach: func(to actor.Node) peer.Node {
 				if to == self {
@@ -161,7 +162,8 @@ func (g *rig) record(id actor.ID) actor.Record {
 }
 
 func call(id actor.ID, key, path string) *Request {
-	return &Request{ID: id, Wait: time.Minute, Request: peer.Request{Key: key, Method: "POST", Target: path, Header: http.Header{"Host": {"guest"}}}}
+	post := peer.Request{Key: key, Method: "POST", Target: path, Header: http.Header{"Host": {"guest"}}}
+	return &Request{ID: id, Wait: time.Minute, Request: post}
 }
 
 func pause(id actor.ID) *Request { return &Request{ID: id, Kind: peer.Pause, Wait: time.Minute} }

@@ -5,6 +5,15 @@
 // sends an attempt to the holder, or to a node that it would like to be the
 // holder, and tries again if that is turned back or lost.
 //
+// A request goes through these files in order:
+//
+//	request.go   has the loop: plan, attempt, and retry until the deadline
+//	queue.go     holds the request behind this router's earlier requests for the actor
+//	plan.go      reads the record and chooses a node, from those in nodes.go
+//	attempt.go   calls that node, and decides when to give up on it
+//	answer.go    passes the answer to the client
+//	retry.go     decides, after a failed attempt, between an error and another attempt
+//
 // It may import policy, telemetry, support/wait and node/peer.
 package router
 
@@ -24,17 +33,19 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/policy/placement"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
 	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
 )
 
+// These values are judgements.
 const (
-	pollEvery = placement.PollEvery
-	// askTimeout bounds the questions whose answers are only for show.
+	// askTimeout bounds a call to a node that no promise depends on, such as a hint or a question about its load.
 	askTimeout = 500 * time.Millisecond
 	// dropTimeout bounds the wait for a node to drop its caches.
 	dropTimeout = 2 * time.Second
-	asksAtOnce  = 64
+	// asksAtOnce is how many nodes askEach calls at a time.
+	asksAtOnce = 64
 )
 
 // Registry is the part of *registry.Registry that a router needs.
@@ -53,47 +64,51 @@ type Config struct {
 	Registry Registry
 	// Reach returns a node, which may be this one.
 	Reach func(actor.Node) peer.Node
-	// Machines returns where an actor's packs are stored.
+	// Machines returns the machines that store an actor's packs.
 	Machines func(actor.UID) []string
 	Forks    Forks
 	// Lapsed returns when this node last found its own lease gone.
-	Lapsed  func() time.Time
+	Lapsed func() time.Time
+	// Lease is how long a node's lease lasts without a renewal.
 	Lease   time.Duration
 	Metrics *metrics.Metrics
 	Log     *slog.Logger
 }
 
-// Router is safe for concurrent use.
+// Router routes the requests that arrive at one node. It is safe for concurrent use.
 type Router struct {
-	cfg     Config
-	members members
-	acks    placement.Acks
+	cfg   Config
+	nodes nodeList
+	acks  placement.Acks
 
-	mu      sync.Mutex
-	lanes   map[actor.ID]*lane
+	// mu guards the fields below, and every actorQueue.
+	mu     sync.Mutex
+	queues map[actor.ID]*actorQueue
+	// counter is the number of the latest request, for whichever actor.
 	counter uint64
 	budget  placement.Budget
 }
 
 // New returns a router that knows of no nodes until SetNodes.
 func New(cfg Config) *Router {
-	return &Router{cfg: cfg, lanes: map[actor.ID]*lane{}, members: members{self: cfg.Self, lapsed: cfg.Lapsed, byHolder: map[actor.Holder]*member{}}}
+	return &Router{
+		cfg:    cfg,
+		nodes:  nodeList{self: cfg.Self, lapsed: cfg.Lapsed, byHolder: map[actor.Holder]*knownNode{}},
+		queues: map[actor.ID]*actorQueue{},
+	}
 }
 
 // SetNodes tells the router which nodes have a lease.
-func (r *Router) SetNodes(nodes []actor.Node) { r.members.set(nodes) }
+func (r *Router) SetNodes(nodes []actor.Node) { r.nodes.set(nodes) }
 
-// Nodes returns those that have a lease. The caller must not change them.
-func (r *Router) Nodes() []actor.Node { return r.members.all() }
+// Nodes returns the nodes that have a lease. The caller must not change them.
+func (r *Router) Nodes() []actor.Node { return r.nodes.all() }
 
 // Group returns the names of the live nodes on whose machines an actor's packs belong.
 func (r *Router) Group(uid actor.UID) []string {
 	machines := r.cfg.Machines(uid)
 	names := []string{}
-	r.members.mu.Lock()
-	nodes := r.members.nodes
-	r.members.mu.Unlock()
-	for _, n := range nodes {
+	for _, n := range r.nodes.all() {
 		if slices.Contains(machines, n.Machine) {
 			names = append(names, n.Node)
 		}
@@ -109,8 +124,8 @@ func (r *Router) Lookup(ctx context.Context, id actor.ID) (actor.Record, error) 
 		if err != nil || !rec.Held() || alive {
 			return rec, err
 		}
-		if r.members.mayReturn(rec.Holder) {
-			if err := sleep(ctx, pollEvery); err != nil {
+		if r.nodes.mayReturn(rec.Holder) {
+			if err := wait.Sleep(ctx, pollEvery); err != nil {
 				return rec, err
 			}
 			continue
@@ -121,47 +136,37 @@ func (r *Router) Lookup(ctx context.Context, id actor.ID) (actor.Record, error) 
 			r.cfg.Metrics.Rollbacks.Add(float64(reaped.Rollbacks - rec.Rollbacks))
 			return reaped, nil
 		}
-		if !errors.Is(err, actor.ErrFenced) { // the holder is back, or ctx has ended
-			if err := sleep(ctx, pollEvery); err != nil {
+		if !errors.Is(err, actor.ErrFenced) { // The holder is back, or ctx has ended.
+			if err := wait.Sleep(ctx, pollEvery); err != nil {
 				return rec, err
 			}
 		}
 	}
 }
 
-func (r *Router) pay(t *trip, nodes int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	t.search.Pay(&r.budget, time.Now(), nodes)
-}
-
-func (r *Router) earn() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.budget.Delivered()
-}
-
 // Alive reports whether this router believes that a holder has its lease.
-func (r *Router) Alive(h actor.Holder) bool { return r.members.live(h) != nil }
+func (r *Router) Alive(h actor.Holder) bool { return r.nodes.live(h) != nil }
 
 // NodeLoad is a node and what its workers are doing.
 type NodeLoad struct {
 	actor.Node
-	Running   []actor.UID
-	Left      int    // see peer.Load
-	Problem   string // see peer.Load
+	// Running, Left and Problem are as in peer.Load.
+	Running []actor.UID
+	Left    int
+	Problem string
+	// Reachable is false if the node gave no load. Problem then says why, if the reason is known.
 	Reachable bool
 }
 
-// Loads asks the live nodes that pick chooses.
+// Loads asks each live node that pick chooses what it is doing.
 func (r *Router) Loads(ctx context.Context, pick func(actor.Holder) bool) []NodeLoad {
-	nodes := slices.DeleteFunc(slices.Clone(r.members.all()), func(n actor.Node) bool { return !pick(n.Holder) })
+	nodes := slices.DeleteFunc(slices.Clone(r.nodes.all()), func(n actor.Node) bool { return !pick(n.Holder) })
 	loads := make([]NodeLoad, len(nodes))
 	r.askEach(ctx, nodes, askTimeout, func(ctx context.Context, i int, n peer.Node) {
 		load, err := n.Load(ctx)
 		loads[i] = NodeLoad{Node: nodes[i], Running: load.Running, Left: load.Left, Problem: load.Problem, Reachable: err == nil}
 		if err == nil {
-			loads[i].Draining = load.Draining // the registry may not have heard yet
+			loads[i].Draining = load.Draining // The registry may not have heard of it yet.
 		} else if isVersionError(err) {
 			loads[i].Problem = err.Error()
 		}
@@ -169,7 +174,8 @@ func (r *Router) Loads(ctx context.Context, pick func(actor.Holder) bool) []Node
 	return loads
 }
 
-// askEach gives each node its own timeout. Asked all at once, a thousand would use it up on one another's handshakes.
+// askEach calls ask for each node, a few at a time, and gives each call its own timeout.
+// If a thousand nodes were called at once, their TLS handshakes alone would use up the timeout.
 func (r *Router) askEach(ctx context.Context, nodes []actor.Node, timeout time.Duration, ask func(context.Context, int, peer.Node)) {
 	var asking errgroup.Group
 	asking.SetLimit(asksAtOnce)
@@ -197,70 +203,60 @@ func (r *Router) Delete(ctx context.Context, id actor.ID) error {
 	return cmp.Or(r.cfg.Registry.AwaitRecorded(ctx, 0), err)
 }
 
-// Forget tells the node that ran a deleted actor. One that does not hear of it
-// finds out at its gate.
+// Forget tells the node that last ran an actor that the actor has been deleted.
+// A node that misses this finds out when it next checks its ownership in the registry.
 func (r *Router) Forget(ctx context.Context, rec actor.Record) {
 	r.mu.Lock()
-	if l := r.lanes[rec.ID]; l != nil {
-		l.Doubt()
+	if q := r.queues[rec.ID]; q != nil {
+		q.Doubt()
 	}
 	r.mu.Unlock()
 	r.drop(ctx, peer.Drop{UID: rec.UID, Disk: true, Deleted: true}, rec.LastNode)
 }
 
-// drop goes to the named node, or to all if there is no name.
+// drop sends d to the named node. With no name it sends d to every node, unless d is for a deleted actor, which then never ran.
 func (r *Router) drop(ctx context.Context, d peer.Drop, node string) {
 	var nodes []actor.Node
-	for _, n := range r.members.all() {
+	for _, n := range r.nodes.all() {
 		if n.Node == node || node == "" && !d.Deleted {
 			nodes = append(nodes, n)
 		}
 	}
 	r.askEach(ctx, nodes, dropTimeout, func(ctx context.Context, _ int, n peer.Node) {
-		_ = n.Drop(ctx, d) // caches are checked before use
+		_ = n.Drop(ctx, d) // A lost drop is harmless, because caches are checked before use.
 	})
 }
 
-// dropEverywhere is for a pause. The actor's last node has a sandbox to close, which is slow on
-// a busy machine. So if it needs more time, it has until the deadline, or until its lease runs out.
+// dropEverywhere sends a pause's drop to every node. The actor's last node has a sandbox to close, which is slow on
+// a busy machine. So that node has until the deadline, or until its lease runs out.
 func (r *Router) dropEverywhere(ctx context.Context, d peer.Drop, last string, deadline time.Time) {
-	patient, cancel := context.WithDeadline(ctx, deadline)
+	untilDeadline, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	n, _ := r.nodeNamed(last)
-	home := r.members.live(n.Holder)
-	if home != nil {
+	lastNode := r.nodes.live(n.Holder)
+	if lastNode != nil {
 		go func() {
 			defer cancel()
-			_ = r.cfg.Reach(n).Drop(patient, d)
+			_ = r.cfg.Reach(n).Drop(untilDeadline, d)
 		}()
 	}
 	r.drop(ctx, d, "")
-	if home != nil {
+	if lastNode != nil {
 		select {
-		case <-patient.Done():
-		case <-home.gone:
+		case <-untilDeadline.Done():
+		case <-lastNode.gone:
 		}
 	}
 }
 
+// nodeNamed returns the live node of that name, or an error for the client.
 func (r *Router) nodeNamed(name string) (actor.Node, error) {
 	var names []string
-	for _, n := range r.members.all() {
+	for _, n := range r.nodes.all() {
 		if n.Node == name {
 			return n, nil
 		}
 		names = append(names, n.Node)
 	}
 	return actor.Node{}, actor.Errorf(actor.NotFound, "no live node is called %q: choose one of %.500s", name, fmt.Sprint(names))
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -189,7 +189,8 @@ func TestOrderSurvivesABadNetwork(t *testing.T) {
 			case 0:
 				others = append(others, g.start(router, pause(id)))
 			case 1:
-				others = append(others, g.start(router, &Request{ID: id, Kind: peer.Resume, Node: fmt.Sprint("node-", rand.IntN(nodes)), Wait: time.Minute}))
+				move := &Request{ID: id, Kind: peer.Resume, Node: fmt.Sprint("node-", rand.IntN(nodes)), Wait: time.Minute}
+				others = append(others, g.start(router, move))
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // newTimerRig has a guest that puts one timer off at each request.
@@ -55,7 +56,7 @@ type slowTimers struct {
 
 func (s slowTimers) AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error {
 	close(s.asked)
-	if err := sleep(ctx, 500*time.Millisecond); err != nil {
+	if err := wait.Sleep(ctx, 500*time.Millisecond); err != nil {
 		return err
 	}
 	return s.Registry.AddGuestTimers(ctx, rec, timers)

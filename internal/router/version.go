@@ -16,14 +16,14 @@ func isVersionError(err error) bool {
 
 // noteOtherVersion handles such a refusal of an attempt, and returns how long to wait before the next attempt.
 // Nothing was delivered, so another node may wake the actor. If this node holds the actor, the request waits for it to let go.
-func (t *trip) noteOtherVersion(rt *route, refusal error, onlyChoice bool) time.Duration {
+func (rr *routedRequest) noteOtherVersion(rt *route, refusal error, onlyChoice bool) time.Duration {
 	name := rt.to.Node.Node
-	t.failure = fmt.Sprintf("%s refused the call: %v", name, refusal)
+	rr.failure = fmt.Sprintf("%s refused the call: %v", name, refusal)
 	if !rt.to.otherVersion.Swap(true) {
-		t.r.cfg.Log.Warn("a node of another version refuses this node's calls", "node", name, "error", refusal)
+		rr.router.cfg.Log.Warn("a node of another version refuses this node's calls", "node", name, "error", refusal)
 	}
 	// A suspect node is chosen only if all are suspect, and then an immediate retry would spin.
-	noAlternative := onlyChoice || t.r.members.isSuspect(rt.to)
-	t.r.members.doubt(rt.to)
-	return t.search.Unreachable(noAlternative)
+	noAlternative := onlyChoice || rr.router.nodes.isSuspect(rt.to)
+	rr.router.nodes.markSuspect(rt.to)
+	return rr.search.Unreachable(noAlternative)
 }

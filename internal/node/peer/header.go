@@ -9,6 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
+// hopByHop lists the headers that belong to one connection.
 var hopByHop = []string{"Connection", "Keep-Alive", "Proxy-Authenticate", "Proxy-Authorization",
 	"Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade"}
 
@@ -45,14 +46,14 @@ func SetNumber[N ~uint64 | ~int](h http.Header, name string, n N) {
 	h.Set(name, strconv.FormatUint(uint64(n), 10))
 }
 
-// Checkpointed is the answer to a pause that has left the actor at rec.
+// Checkpointed returns the answer to a pause that has left the actor at rec.
 func Checkpointed(rec actor.Record) Event {
 	e := describeCheckpoint(rec, rec.Head.Epoch)
 	e.CommitRevision = rec.CommitRevision
 	return e
 }
 
-// Resumed is the answer to a resume. A wake does not wait for the store's catalog, so
+// Resumed returns the answer to a resume. A wake does not wait for the store's catalog, so
 // the answer names the newest checkpoint that the catalog is known to have.
 func Resumed(rec actor.Record, catalogMark int64) Event {
 	return describeCheckpoint(rec, rec.Complete(catalogMark))

@@ -20,28 +20,34 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// Each call is one HTTP/2 stream, so that two nodes share one connection, and a
-// client that goes away resets the stream. The request is a gob, followed by
-// Attempt.Upstream. The response is a run of frames.
+// frame is one message of a call's response.
+//
+// Each call is one HTTP/2 stream, so that two nodes share one connection, and a client that goes away resets the stream.
+// The request's body is a gob of the argument, followed by the bytes of Attempt.Upstream. The response is a series of frames.
 type frame struct {
+	// Each frame but the last has one of these: an event of Serve, the result of Load, or the gob of a Question's answer.
 	Event  *Event
 	Load   Load
-	Answer []byte // see Ask
-	// The last frame has End set, and at most one of the errors.
+	Answer []byte
+
+	// The last frame has End set, and at most one of the errors. Failure is the text of an error of any other type.
 	End        bool
 	Error      *actor.Error
 	TurnedBack *TurnedBack
 	Failure    string
 }
 
-// http2 gives up on a silent peer by the time that its lease has run out.
-func http2(lease time.Duration) *http.HTTP2Config {
+// http2Config returns settings that give up on a silent peer by the time that its lease has run out.
+func http2Config(lease time.Duration) *http.HTTP2Config {
 	return &http.HTTP2Config{
 		MaxConcurrentStreams: 1 << 16,
-		SendPingTimeout:      lease / 5, PingTimeout: lease * 4 / 5, WriteByteTimeout: lease,
+		SendPingTimeout:      lease / 5,
+		PingTimeout:          lease * 4 / 5,
+		WriteByteTimeout:     lease,
 		// Bytes that a slow client or guest has not taken count against the whole connection's
 		// window. It takes thousands of them to fill this one, and so hold up the rest.
-		MaxReceiveBufferPerStream: 512 << 10, MaxReceiveBufferPerConnection: 1<<31 - 1<<20,
+		MaxReceiveBufferPerStream:     512 << 10,
+		MaxReceiveBufferPerConnection: 1<<31 - 1<<20,
 	}
 }
 
@@ -76,14 +82,19 @@ func NewServer(n Node, cfg *tls.Config, lease time.Duration, logger *slog.Logger
 		return send(frame{Load: load})
 	})
 	return &http.Server{
-		Handler: mux, TLSConfig: cfg, Protocols: onlyHTTP2(), HTTP2: http2(lease),
-		ReadHeaderTimeout: lease, ErrorLog: log.New(io.Discard, "", 0),
+		Handler:           mux,
+		TLSConfig:         cfg,
+		Protocols:         onlyHTTP2(),
+		HTTP2:             http2Config(lease),
+		ReadHeaderTimeout: lease,
+		ErrorLog:          log.New(io.Discard, "", 0),
 	}
 }
 
+// handle registers one method. fn gets the decoded argument, the rest of the body, and a function that sends a frame.
 func handle[Arg any](mux *http.ServeMux, method string, fn func(context.Context, *Arg, io.Reader, func(frame) error) error) {
 	mux.HandleFunc("POST "+pathOf(method), func(w http.ResponseWriter, r *http.Request) {
-		body := bufio.NewReader(r.Body) // so that gob reads no further than its message
+		body := bufio.NewReader(r.Body) // With a buffered reader, gob reads no further than its message.
 		var arg Arg
 		if err := gob.NewDecoder(body).Decode(&arg); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
@@ -101,31 +112,37 @@ func handle[Arg any](mux *http.ServeMux, method string, fn func(context.Context,
 		if err != nil && !errors.As(err, &end.Error) && !errors.As(err, &end.TurnedBack) {
 			end.Failure = err.Error()
 		}
-		_ = enc.Encode(end) // the caller takes a missing end for what it is
+		_ = enc.Encode(end) // If this fails, the caller sees a response with no end, and reports that.
 	})
 }
 
-// Above this many nodes, a router seldom calls the same one twice in a minute. To keep
-// each connection for that long would cost memory and a ping a second, and save nothing.
+// fewNodes is the largest cluster in which idle connections are kept for a minute. In a larger one, a router seldom
+// calls the same node twice in that time. To keep each connection would cost memory and a ping a second, and save nothing.
 const fewNodes = 64
 
 // Dialer reaches other nodes. It connects on first use, and hangs up when idle.
 type Dialer struct {
-	lasting, brief *http.Transport
-	many           atomic.Bool
+	// The two transports differ only in how long they keep an idle connection.
+	longLived, shortLived *http.Transport
+	many                  atomic.Bool // many is set while the cluster has more than fewNodes nodes.
 }
 
 // NewDialer returns a Dialer for a cluster whose leases last this long.
 func NewDialer(cfg *tls.Config, lease time.Duration) *Dialer {
 	transport := func(idle time.Duration) *http.Transport {
 		return &http.Transport{
-			TLSClientConfig: cfg.Clone(), Protocols: onlyHTTP2(), HTTP2: http2(lease), DisableCompression: true,
+			TLSClientConfig:     cfg.Clone(),
+			Protocols:           onlyHTTP2(),
+			HTTP2:               http2Config(lease),
+			DisableCompression:  true,
 			DialContext:         (&net.Dialer{Timeout: lease / 2}).DialContext,
-			TLSHandshakeTimeout: lease / 2, IdleConnTimeout: idle,
-			MaxConnsPerHost: 1, // or a burst of first calls would dial once each
+			TLSHandshakeTimeout: lease / 2,
+			IdleConnTimeout:     idle,
+			MaxConnsPerHost:     1, // Otherwise a burst of first calls would dial once each.
 		}
 	}
-	return &Dialer{lasting: transport(time.Minute), brief: transport(lease / 6)} // before the first ping
+	// A short-lived connection is closed before it would send its first ping.
+	return &Dialer{longLived: transport(time.Minute), shortLived: transport(lease / 6)}
 }
 
 // SetCount says how many nodes the cluster has.
@@ -134,17 +151,18 @@ func (d *Dialer) SetCount(nodes int) { d.many.Store(nodes > fewNodes) }
 // Node returns the node at addr.
 func (d *Dialer) Node(addr string) Node {
 	if d.many.Load() {
-		return remote{d.brief, addr}
+		return remote{d.shortLived, addr}
 	}
-	return remote{d.lasting, addr}
+	return remote{d.longLived, addr}
 }
 
-// Close hangs up.
+// Close closes the idle connections.
 func (d *Dialer) Close() {
-	d.lasting.CloseIdleConnections()
-	d.brief.CloseIdleConnections()
+	d.longLived.CloseIdleConnections()
+	d.shortLived.CloseIdleConnections()
 }
 
+// remote implements Node for a node in another process.
 type remote struct {
 	transport *http.Transport
 	addr      string
@@ -174,10 +192,14 @@ func (r remote) Drain(ctx context.Context, d Drain) error {
 }
 
 func (r remote) Load(ctx context.Context) (load Load, err error) {
-	err = r.call(ctx, "load", true, nil, func(f frame) error { load = f.Load; return nil })
+	err = r.call(ctx, "load", true, nil, func(f frame) error {
+		load = f.Load
+		return nil
+	})
 	return load, err
 }
 
+// call sends arg and then rest, which may be nil. It passes every frame of the response but the last to each.
 func (r remote) call(ctx context.Context, method string, arg any, rest io.Reader, each func(frame) error) error {
 	var message bytes.Buffer
 	if err := gob.NewEncoder(&message).Encode(arg); err != nil {
@@ -188,6 +210,7 @@ func (r remote) call(ctx context.Context, method string, arg any, rest io.Reader
 	if rest != nil {
 		body = readCloser{io.MultiReader(&message, rest), rest}
 	}
+	// Until there is a connection, a failure cannot have delivered anything.
 	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+r.addr+pathOf(method), body)
@@ -197,7 +220,8 @@ func (r remote) call(ctx context.Context, method string, arg any, rest io.Reader
 	resp, err := r.transport.RoundTrip(req)
 	if err != nil && !connected.Load() {
 		return fmt.Errorf("%w: %v", ErrUnsent, err)
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
@@ -207,11 +231,18 @@ func (r remote) call(ctx context.Context, method string, arg any, rest io.Reader
 	if resp.StatusCode != http.StatusOK {
 		return fmt.Errorf("node at %s answered %s", r.addr, resp.Status)
 	}
-	for dec := gob.NewDecoder(resp.Body); ; {
+	return r.readFrames(resp.Body, each)
+}
+
+// readFrames reads a response to its end, and returns the error that its last frame carries.
+func (r remote) readFrames(body io.Reader, each func(frame) error) error {
+	dec := gob.NewDecoder(body)
+	for {
 		var f frame
-		switch err := dec.Decode(&f); {
-		case err != nil:
+		if err := dec.Decode(&f); err != nil {
 			return fmt.Errorf("read from node at %s: %w", r.addr, err)
+		}
+		switch {
 		case f.Error != nil:
 			return f.Error
 		case f.TurnedBack != nil:

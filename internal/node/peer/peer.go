@@ -1,5 +1,5 @@
-// Package peer is what a router and a node say to each other, and the
-// connection that carries it when they are different processes.
+// Package peer defines the calls that a router makes to a node, and carries them over HTTP/2 when the two are in
+// different processes. The messages are in peer.go and question.go. Read version.go before you change any of them.
 package peer
 
 import (
@@ -13,7 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
-// Node is a host of workers, in this process or another.
+// Node is a node as a router sees it, whether in this process or in another.
 type Node interface {
 	// Serve takes one attempt to its end, and reports its progress to emit. The
 	// error is an *actor.Error for the client, or a *TurnedBack. Any other
@@ -23,6 +23,7 @@ type Node interface {
 	Drop(ctx context.Context, d Drop) error
 	// Prefetch passes on a hint that a request is coming, and does not wait for the actor.
 	Prefetch(ctx context.Context, p Prefetch) error
+	// Load reports what the node's workers are doing.
 	Load(ctx context.Context) (Load, error)
 	// Drain begins or ends a drain, and does not wait for it.
 	Drain(ctx context.Context, d Drain) error
@@ -41,7 +42,7 @@ const (
 	Resume
 	Fork
 	Reboot
-	Limit // a change of the actor's limits
+	Limit // Limit changes the actor's limits.
 )
 
 func (k Kind) String() string {
@@ -51,21 +52,23 @@ func (k Kind) String() string {
 // Attempt is one try at getting a request to an actor.
 type Attempt struct {
 	Kind Kind
-	// Record is the newest that the router has seen. It decides Fence.
+	// Record is the newest record of the actor that the router has seen. It decides Fence.
 	Record actor.Record
 
-	// Router is the boot of the router that received the request, and Counter the
-	// request's place in that router's order. After, unless it is zero, is the
-	// Counter of a request that has to go first.
-	Router, Counter, After uint64
+	// Router identifies the router that received the request, by its actor.Holder.Boot.
+	Router uint64
+	// Counter is the request's place in that router's order.
+	Counter uint64
+	// After, unless it is zero, is the Counter of a request that has to go first.
+	After uint64
 
-	// Durations, because two machines' clocks need not agree.
-	Age  time.Duration // since the request arrived
-	Wait time.Duration // until its deadline
+	// Age is the time since the request arrived, and Wait is the time until its deadline.
+	// They are durations because two machines' clocks need not agree.
+	Age, Wait time.Duration
 	// WorkerWait is how long to wait for a worker before turning the attempt
 	// back, so that another node may be tried. Zero means until the deadline.
 	WorkerWait time.Duration
-	// IfWarm has the node turn the attempt back unless it has the actor in RAM or in its cache.
+	// IfWarm makes the node turn the attempt back unless it has the actor in RAM or in its cache.
 	IfWarm bool
 	// Trace is the router's span, if the node should add its own.
 	Trace tracing.Parent
@@ -87,20 +90,25 @@ func (a *Attempt) Fence() actor.Fence {
 
 // Request is what the client asked for.
 type Request struct {
-	Key            string // the request id
+	// Key is the request id.
+	Key string
+	// Method, Target, Header and Body are the HTTP request that the guest gets.
 	Method, Target string
-	Port           int // of the guest; zero for the template's
 	Header         http.Header
 	Body           []byte
-	Durable        bool
+	// Port is the guest's port. Zero means the port that the template names.
+	Port int
+	// Durable holds the answer back until a checkpoint has the request's effects.
+	Durable bool
 	// If Expects is set, the actor's rollback count has to be Rollbacks.
 	Expects   bool
 	Rollbacks uint64
-	// ForkTargets is what a Fork makes.
+
+	// ForkTargets, Reboot and Limits are the arguments of a Fork, a Reboot and a Limit.
 	ForkTargets actor.ForkTargets
 	Reboot      actor.Reboot
 	Limits      actor.LimitChange
-	// Hold is what a resume brings along from a node that is draining.
+	// Hold is what a Resume brings along from a node that is draining.
 	Hold Hold
 }
 
@@ -109,7 +117,8 @@ func (r *Request) CheckRollbacks(count uint64) error {
 	if !r.Expects || r.Rollbacks == count {
 		return nil
 	}
-	return actor.Errorf(actor.StateLost, "the actor's rollback count is %d, not %d: read the actor to see which requests were lost", count, r.Rollbacks)
+	return actor.Errorf(actor.StateLost,
+		"the actor's rollback count is %d, not %d: read the actor to see which requests were lost", count, r.Rollbacks)
 }
 
 // Stage is how far an attempt has got.
@@ -117,10 +126,10 @@ type Stage uint8
 
 // The stages, in order.
 const (
-	Queued    Stage = iota + 1 // in the mailbox
-	Delivered                  // the id is spent. A pause or a fork repeats it while it makes progress
-	Begun                      // the answer's status, header and first bytes
-	Flowing                    // more of the answer's bytes
+	Queued    Stage = iota + 1 // The attempt is in the actor's mailbox.
+	Delivered                  // The request id is spent. A pause or a fork repeats this stage while it makes progress.
+	Begun                      // The event has the answer's status, header and first bytes.
+	Flowing                    // The event has more of the answer's bytes.
 )
 
 // Event reports progress. The receiver may keep Header and Body.
@@ -139,13 +148,13 @@ type Reason uint8
 
 // The reasons.
 const (
-	Stale   Reason = iota + 1 // the record has moved on, or an earlier request was turned back
-	Busy                      // this node will not wake the actor now
-	Swamped                   // nor by the attempt's deadline
-	Failed                    // it tried to
-	NoBuild                   // it lacks the sandbox build that the actor's memory needs
-	Retired                   // that build is retired, so no node may use it
-	Damaged                   // the wake needed some of the checkpoint, and every copy of that is damaged
+	Stale   Reason = iota + 1 // The record has changed, or an earlier request was turned back.
+	Busy                      // The node will not wake the actor now.
+	Swamped                   // The node has no chance of waking the actor by the attempt's deadline.
+	Failed                    // The node tried to wake the actor, and failed.
+	NoBuild                   // The node lacks the sandbox build that the actor's memory needs.
+	Retired                   // The actor's sandbox build is retired, so no node may use it.
+	Damaged                   // The wake needed a part of the checkpoint of which every copy is damaged.
 )
 
 func (r Reason) String() string {
@@ -163,22 +172,22 @@ func (t *TurnedBack) Error() string { return t.Detail }
 // Drop says how much of an actor to forget.
 type Drop struct {
 	UID     actor.UID
-	Disk    bool // its disk cache too, and not only what is in RAM
-	Park    bool // keep its sandbox, with its memory on the node's disk, if that can be done
-	Deleted bool // a running incarnation too
+	Disk    bool // Disk drops the node's disk cache of the actor too, and not only what is in RAM.
+	Park    bool // Park keeps the sandbox, with its memory on the node's disk, if that can be done.
+	Deleted bool // Deleted means that the actor is gone, so a running incarnation is ended too.
 }
 
 // Prefetch is a hint that an actor will soon get a request.
 type Prefetch struct {
 	Record actor.Record
-	IfWarm bool // as in Attempt
+	IfWarm bool // IfWarm is as in Attempt.
 }
 
 // Load is what a node's workers are doing.
 type Load struct {
 	Workers int
 	Running []actor.UID
-	// While it is Draining, it has so many actors Left to hand over.
+	// While the node is Draining, Left counts the actors that it has yet to hand over.
 	Draining bool
 	Left     int
 	// Problem is set while the store keeps the node from saving some of its actors, and says why.
@@ -187,13 +196,13 @@ type Load struct {
 
 // Drain asks a node to hand its actors over and take no more, or to serve again.
 type Drain struct {
-	Undo    bool
-	Streams time.Duration // how long those that are open may go on
+	Undo    bool          // Undo ends the drain.
+	Streams time.Duration // Streams is how long the streams that are open may go on.
 }
 
-// Hold is what is left of an actor's hold.
+// Hold is what is left of the time for which a guest has asked to be kept awake.
 type Hold struct {
-	UID actor.UID // since the id may have been used again
+	UID actor.UID // UID identifies the actor, since its id may have been used again.
 	For time.Duration
 }
 

@@ -1,0 +1,235 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+)
+
+// These values are judgements.
+const (
+	// saveSilence is how long a save may show no progress, once the request's deadline has passed.
+	// It is under the second of lateness that promise 5 allows.
+	saveSilence = 900 * time.Millisecond
+	// endGrace is how long a node has to end an attempt whose answer is complete. It is short,
+	// because the client may already have sent its next request on the same connection.
+	endGrace = 50 * time.Millisecond
+	// maxTraced is how many of a request's attempts get spans.
+	maxTraced = 16
+	// bytesPerMicrosecond is the slowest rate, 10 MB a second, at which a request's body is expected to reach a node.
+	bytesPerMicrosecond = 10
+)
+
+var (
+	errNodeSilent = errors.New("it did not answer")
+	errNodeGone   = errors.New("its lease ran out")
+)
+
+// activeAttempt is the router's side of an attempt that a node is serving.
+//
+// The router must keep the request's deadline even if the node says nothing, so one timer always says when to give up:
+//
+//	Before the first event   the deadline, or the shorter ack timeout if another node could wake the actor
+//	Queued                   the deadline
+//	Delivered, for a call    never, since the guest may take any time. The loss of the node's lease still ends the wait
+//	Delivered, for a save    the deadline, or saveSilence after the latest sign of progress if that is later
+//	The answer is complete   endGrace
+type activeAttempt struct {
+	rr    *routedRequest
+	kind  peer.Kind
+	route *route
+
+	// events carries the node's events, and done then carries its result.
+	events chan peer.Event
+	done   chan error
+	// upstream carries the client's bytes after a protocol upgrade. It is nil for other requests.
+	upstream *io.PipeWriter
+
+	giveUp *time.Timer
+	sentAt time.Time
+	// awaitingAck is set while giveUp holds the ack timeout.
+	awaitingAck bool
+}
+
+// attempt sends the request along a route, and passes on the answer if there is one. The error is that of peer.Node.Serve,
+// or says why the router gave up. The node's side runs in another goroutine, so that the router can give up at any moment.
+func (rr *routedRequest) attempt(ctx context.Context, kind peer.Kind, rt *route) error {
+	rr.attempts++
+	message := rr.newMessage(kind, rt)
+	a := &activeAttempt{rr: rr, kind: kind, route: rt, events: make(chan peer.Event), done: make(chan error, 1)}
+
+	serving, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if rr.Upstream != nil {
+		// Each attempt has its own pipe, so that only the one that is answered gets the client's bytes.
+		message.Upstream, a.upstream = io.Pipe()
+		defer a.upstream.Close()
+	}
+	go a.serve(serving, message)
+
+	a.startTimer()
+	defer a.giveUp.Stop()
+	return a.await(ctx)
+}
+
+// newMessage returns what the node is sent.
+func (rr *routedRequest) newMessage(kind peer.Kind, rt *route) *peer.Attempt {
+	message := &peer.Attempt{
+		Kind:       kind,
+		Record:     rt.rec,
+		Router:     rr.router.cfg.Self.Boot,
+		Counter:    rr.place.Counter,
+		After:      rt.after,
+		Age:        time.Since(rr.Arrived),
+		Wait:       time.Until(rr.deadline),
+		WorkerWait: rt.workerWait,
+		IfWarm:     rt.ifWarm,
+		Request:    rr.Request.Request,
+	}
+	if rr.attempts <= maxTraced {
+		message.Trace = rr.span.Parent()
+	}
+	return message
+}
+
+// timeLeft returns how much longer the router may wait to hear what became of the request.
+func (rr *routedRequest) timeLeft() time.Duration { return time.Until(rr.deadline) + lateness }
+
+// serve calls the node, and feeds a.events and a.done.
+func (a *activeAttempt) serve(ctx context.Context, message *peer.Attempt) {
+	node := a.rr.router.cfg.Reach(a.route.to.Node)
+	a.done <- node.Serve(ctx, message, func(e peer.Event) error {
+		select {
+		case a.events <- e:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+}
+
+// startTimer sets the time by which the node must send its first event.
+func (a *activeAttempt) startTimer() {
+	r := a.rr.router
+	limit := a.rr.timeLeft()
+	a.sentAt = time.Now()
+	a.awaitingAck = !a.route.rec.Held() && a.route.workerWait > 0 && a.route.after == 0
+	if a.awaitingAck {
+		// An operator who sets a long lease expects long silences.
+		ackTimeout := max(r.acks.Timeout(), r.cfg.Lease/16)
+		transfer := time.Duration(len(a.rr.Body)/bytesPerMicrosecond) * time.Microsecond
+		limit = min(ackTimeout+transfer, limit)
+	}
+	a.giveUp = time.NewTimer(limit)
+}
+
+// recordAckTime tells the router how long the first event took, or was waited for in vain.
+func (a *activeAttempt) recordAckTime() {
+	if a.awaitingAck {
+		a.rr.router.acks.Took(time.Since(a.sentAt))
+		a.awaitingAck = false
+	}
+}
+
+// await handles the node's events until the attempt ends.
+func (a *activeAttempt) await(ctx context.Context) error {
+	node := a.route.to
+	gone := node.gone
+	for {
+		if gone == nil {
+			// The node has left, so the loss of its lease can no longer end the wait.
+			a.giveUp.Reset(max(saveSilence, a.rr.router.cfg.Lease))
+		}
+		select {
+		case e := <-a.events:
+			a.recordAckTime()
+			if err := a.handle(ctx, e); err != nil {
+				return err
+			}
+		case err := <-a.done:
+			return err
+		case <-a.giveUp.C:
+			a.recordAckTime()
+			return errNodeSilent
+		case <-gone:
+			if !a.rr.answering || !node.draining.Load() {
+				return errNodeGone
+			}
+			// The node has left after a drain, and the rest of its answer may still be in our buffers.
+			gone = nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// handle acts on one event. An error ends the attempt.
+func (a *activeAttempt) handle(ctx context.Context, e peer.Event) error {
+	rr := a.rr
+	switch {
+	case e.Stage == peer.Queued:
+		a.giveUp.Reset(rr.timeLeft())
+		if a.kind == peer.Call {
+			rr.router.setQueued(rr, a.route)
+		}
+	case e.Stage == peer.Delivered && a.kind != peer.Call:
+		rr.saving = true
+		a.giveUp.Reset(max(rr.timeLeft(), saveSilence))
+	case e.Stage == peer.Delivered:
+		a.giveUp.Stop()
+		a.noteDelivery()
+	case a.kind != rr.Kind:
+		// This is the answer to the pause before a move, which the client did not ask for.
+	case rr.delivered && rr.router.rolledBackSince(rr.queue, a.route.rec):
+		// The answer was valid when it left the node, but was delayed. The client is better off without it.
+		return actor.Errorf(actor.Interrupted, "the actor crashed after the request was delivered")
+	default:
+		return a.forwardAnswer(ctx, e)
+	}
+	return nil
+}
+
+// noteDelivery records that a call has reached the guest, and lets the next request in the queue go.
+func (a *activeAttempt) noteDelivery() {
+	r := a.rr.router
+	a.rr.delivered = true
+	r.dequeue(a.rr)
+	r.setObstacle(a.rr.queue, "")
+	r.creditDelivery()
+	a.dropOldCopy()
+}
+
+// forwardAnswer passes one part of the answer to the client.
+func (a *activeAttempt) forwardAnswer(ctx context.Context, e peer.Event) error {
+	a.giveUp.Stop()
+	if e.Stage == peer.Begun && a.kind == peer.Resume {
+		a.dropOldCopy()
+	}
+	if err := a.rr.answer(ctx, e); err != nil {
+		return err
+	}
+	if a.rr.answerComplete() {
+		a.giveUp.Reset(endGrace)
+	}
+	if e.Stage == peer.Begun && a.upstream != nil {
+		go func() {
+			_, _ = io.Copy(a.upstream, a.rr.Upstream) // However the copy ends, the client has gone.
+			a.upstream.Close()
+		}()
+	}
+	return nil
+}
+
+// dropOldCopy follows a wake. If the actor last ran on another node, that node is told to close its frozen copy, which is now stale.
+func (a *activeAttempt) dropOldCopy() {
+	rec := a.route.rec
+	woke := !rec.Held() && a.route.after == 0
+	moved := rec.LastNode != "" && rec.LastNode != a.route.to.Node.Node
+	if woke && moved {
+		go a.rr.router.drop(context.Background(), peer.Drop{UID: rec.UID}, rec.LastNode)
+	}
+}

@@ -1,0 +1,142 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+var errCrashBackoff = errors.New("it keeps crashing")
+
+// route says where an attempt goes, and on what terms.
+type route struct {
+	rec actor.Record
+	// to is nil if the request may need no node. See tryWithoutNode.
+	to *knownNode
+
+	// These become the fields of the same names in peer.Attempt.
+	workerWait time.Duration
+	ifWarm     bool
+	after      uint64
+}
+
+// plan waits for the request's turn, and decides on its next attempt. The attempt's kind is the request's own,
+// except that a move begins with a pause. An *actor.Error ends the request. After any other error, plan may be called again.
+func (rr *routedRequest) plan(ctx context.Context) (peer.Kind, *route, error) {
+	// A reboot or a change of limits skips the queue, because the earlier requests may be stuck for want of it.
+	if rr.Kind != peer.Reboot && rr.Kind != peer.Limit {
+		mayFollow := rr.Kind == peer.Call && rr.search.MayFollow()
+		follow, err := rr.router.awaitTurn(ctx, rr, mayFollow)
+		if err != nil {
+			rr.obstacle = cmp.Or(rr.obstacle, rr.router.whyQueued(rr.queue))
+			return 0, nil, err
+		}
+		if follow != nil {
+			return rr.Kind, follow, nil
+		}
+	}
+	rec, err := rr.readRecord(ctx)
+	if err != nil {
+		return 0, nil, err
+	}
+	if err := rr.checkCrashLoop(ctx, rec); err != nil {
+		return 0, nil, err
+	}
+	return rr.chooseRoute(rec)
+}
+
+// readRecord returns the actor's record. A call may use the cached one, because the node turns it back if that is stale.
+func (rr *routedRequest) readRecord(ctx context.Context) (actor.Record, error) {
+	r := rr.router
+	rec, usable := r.cachedRecord(rr.queue)
+	if usable && rr.Kind == peer.Call && r.Alive(rec.Holder) {
+		return rec, nil
+	}
+	rec, err := r.Lookup(ctx, rr.ID)
+	if err != nil {
+		rr.obstacle = cmp.Or(rr.obstacle, "the registry could not be reached")
+		return rec, err
+	}
+	return r.cacheRecord(rr.queue, rec), nil
+}
+
+// checkCrashLoop holds back a wake of an actor that keeps crashing. It returns nil if the request may go ahead.
+func (rr *routedRequest) checkCrashLoop(ctx context.Context, rec actor.Record) error {
+	backoff := ownership.CrashBackoff(rec, time.Now())
+	wakes := rr.Kind == peer.Call || rr.Kind == peer.Resume
+	if backoff <= 0 || !wakes {
+		return nil
+	}
+	if rec.Exits.Unrestorable {
+		return actor.NeedsReboot(rr.ID, fmt.Sprintf("checkpoint %d does not wake: %s", rec.Head.Epoch, rec.Exits.Cause))
+	}
+	rr.failure = fmt.Sprintf("the actor crashes at each wake from checkpoint %d (%s), so it is woken less and less often. %s",
+		rec.Head.Epoch, rec.Exits.Cause, crashAdvice(rec))
+	// The record is read again each second, because the actor may be deleted meanwhile.
+	_ = wait.Sleep(ctx, min(backoff, time.Second))
+	return errCrashBackoff
+}
+
+// chooseRoute picks the node for the next attempt. Its results are those of plan.
+func (rr *routedRequest) chooseRoute(rec actor.Record) (peer.Kind, *route, error) {
+	r := rr.router
+	kind := rr.Kind
+	rt := &route{rec: rec}
+	target := rec.Holder
+	candidates := r.nodes.candidates()
+	switch {
+	case rr.Node != "":
+		chosen, err := r.nodeNamed(rr.Node)
+		if err != nil {
+			return 0, nil, err
+		}
+		if chosen.Draining {
+			return 0, nil, actor.Errorf(actor.NotDelivered, "%s is draining, and takes no actors: choose another node", rr.Node)
+		}
+		if !rec.Held() {
+			target = chosen.Holder
+		} else if rec.Holder != chosen.Holder {
+			kind = peer.Pause // The holder has to release the actor first.
+		}
+	case rec.Held():
+		r.chargeAttempt(rr, len(candidates))
+		if holder := r.nodes.live(rec.Holder); holder != nil {
+			rt.workerWait = rr.search.Held(holder.Node, len(candidates))
+		}
+	case kind == peer.Pause, kind == peer.Fork, kind == peer.Limit:
+		return kind, rt, nil // These do not wake a sleeping actor.
+	case len(candidates) > 0:
+		r.chargeAttempt(rr, len(candidates))
+		choice := rr.search.Next(rec, rr.mayHaveBuild(candidates), r.cfg.Machines(rec.Home()))
+		target = choice.Node.Holder
+		rt.workerWait = choice.WorkerWait
+		rt.ifWarm = choice.IfWarm
+	}
+	rt.to = r.nodes.live(target)
+	if rt.to == nil {
+		rr.obstacle = "no node could take the actor"
+		return 0, nil, errNodeGone
+	}
+	return kind, rt, nil
+}
+
+// chargeAttempt takes the request's next attempt out of the router's budget. See placement.Budget.
+func (r *Router) chargeAttempt(rr *routedRequest, nodes int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	rr.search.Pay(&r.budget, time.Now(), nodes)
+}
+
+// creditDelivery refills the router's budget after a delivery.
+func (r *Router) creditDelivery() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.budget.Delivered()
+}

@@ -1,0 +1,134 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+// resultOf reports whether an attempt that ended with err has settled the request, and if so what the client is told.
+func (rr *routedRequest) resultOf(ctx context.Context, rt *route, err error) (settled bool, result error) {
+	code := actor.CodeOf(err)
+	switch {
+	case rr.answerComplete():
+		return true, nil
+	case ctx.Err() != nil && code == "":
+		// The client has gone, and whatever else went wrong followed from that.
+		return true, ctx.Err()
+	case err == nil || rr.answering || ctx.Err() != nil:
+		return true, err
+	case code == actor.NotDelivered:
+		rr.obstacle = err.Error()
+		return true, rr.refusal()
+	case code != "":
+		return true, err
+	case rr.delivered:
+		return true, rr.explainLostAnswer(ctx, rt.rec, err)
+	}
+	return false, nil
+}
+
+// prepareRetry notes why an attempt failed, and returns how long to wait before the next.
+// If another attempt would be of no use, it returns the client's error instead.
+func (rr *routedRequest) prepareRetry(rt *route, err error) (delay time.Duration, refusal error) {
+	onlyChoice := rt.rec.Held() || rt.workerWait == 0
+	if back, ok := errors.AsType[*peer.TurnedBack](err); ok {
+		return rr.noteTurnedBack(rt, back, onlyChoice)
+	}
+	if isVersionError(err) {
+		return rr.noteOtherVersion(rt, err, onlyChoice), nil
+	}
+	return rr.noteUnreachable(rt, err, onlyChoice), nil
+}
+
+// noteUnreachable is prepareRetry for a node that gave no verdict on the attempt.
+func (rr *routedRequest) noteUnreachable(rt *route, err error, onlyChoice bool) time.Duration {
+	// It does not matter whether a lost pause or resume took effect, because to repeat one is harmless.
+	repeatable := rr.Kind == peer.Pause || rr.Kind == peer.Resume
+	if !repeatable && !errors.Is(err, peer.ErrUnsent) {
+		rr.uncertain = true
+	}
+	rr.obstacle = fmt.Sprintf("%s could not be reached: %v", rt.to.Node.Node, err)
+	if rr.Kind == peer.Reboot && rr.saving {
+		rr.obstacle = "the reboot has begun, and its save has not ended: " + err.Error()
+	}
+	rr.router.nodes.markSuspect(rt.to)
+	return rr.search.Unreachable(onlyChoice)
+}
+
+// noteTurnedBack is prepareRetry for a node that has said that it will not deliver the attempt.
+func (rr *routedRequest) noteTurnedBack(rt *route, back *peer.TurnedBack, onlyChoice bool) (delay time.Duration, refusal error) {
+	switch back.Reason {
+	case peer.Stale:
+		return rr.search.Stale(), nil
+
+	case peer.Swamped:
+		delay, giveUp := rr.search.Swamped(len(rr.router.nodes.all()))
+		if giveUp {
+			return 0, actor.Errorf(actor.Overloaded, "%s: try again later, or add nodes", back.Detail)
+		}
+		rr.obstacle = back.Detail
+		return delay, nil
+
+	case peer.Busy:
+		rr.obstacle = back.Detail
+		rr.router.setObstacle(rr.queue, back.Detail)
+		return rr.search.Busy(onlyChoice), nil
+
+	case peer.Retired:
+		return 0, actor.NeedsReboot(rr.ID, back.Detail)
+
+	case peer.Damaged:
+		// The first report is not final, because that damage may have been in the node's own unsaved pages.
+		if rr.metDamage {
+			return 0, actor.NeedsReboot(rr.ID, back.Detail)
+		}
+		rr.metDamage = true
+		rr.failure = back.Detail + ". " + actor.RebootAdvice(rr.ID)
+		return rr.search.Failed(), nil
+
+	case peer.NoBuild:
+		firstReport, nobodyHasIt := rr.noteLackOfBuild(rt)
+		if nobodyHasIt {
+			return 0, actor.NeedsReboot(rr.ID, back.Detail)
+		}
+		rr.failure = back.Detail + ". " + actor.RebootAdvice(rr.ID)
+		if firstReport {
+			return 0, nil // The next attempt leaves this node out, so it need not wait.
+		}
+		return rr.search.Failed(), nil
+	}
+	rr.failure = back.Detail
+	return rr.search.Failed(), nil
+}
+
+// explainLostAnswer returns the error for a delivered request whose node has fallen silent. It watches the record for a
+// little longer than a lease, which is time enough for a dead node's incarnation to be abandoned.
+// sent is the record that the attempt carried.
+func (rr *routedRequest) explainLostAnswer(ctx context.Context, sent actor.Record, cause error) error {
+	watching, cancel := context.WithTimeout(ctx, rr.router.cfg.Lease+2*time.Second)
+	defer cancel()
+	fence := (&peer.Attempt{Record: sent}).Fence()
+	for {
+		rec, err := rr.router.Lookup(watching, rr.ID)
+		found := err == nil
+		if found {
+			rr.router.cacheRecord(rr.queue, rec)
+		}
+		deleted := actor.CodeOf(err) == actor.NotFound || found && rec.UID != sent.UID
+		rolledBack := found && rec.Rollbacks > sent.Rollbacks
+		if deleted || rolledBack {
+			return actor.Errorf(actor.Interrupted, "the request was delivered, but its node was lost before the answer got out: %v", cause)
+		}
+		released := found && rec.Fence > fence
+		if released || wait.Sleep(watching, pollEvery) != nil {
+			return actor.Errorf(actor.Unconfirmed,
+				"the request was delivered, but its answer was lost (%v): send it again with the same id", cause)
+		}
+	}
+}
