@@ -128,7 +128,8 @@ func (c *rebooter) step() {
 
 func TestRebootsWhileNodesDie(t *testing.T) {
 	t.Parallel()
-	r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 2, Args: []string{"--hurry", "--checkpoint-every", "1s", "--node-memory", "1GiB"}})
+	args := []string{"--hurry", "--checkpoint-every", "1s", "--node-memory", "1GiB"}
+	r := ownCluster(t, localcluster.Options{Nodes: 3, Workers: 2, Args: args})
 	template := r.template(t, probe)
 
 	var reboots, repeated atomic.Int64

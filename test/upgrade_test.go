@@ -30,7 +30,13 @@ func newUpgradable(t *testing.T) upgradable {
 	rig.Check(t, os.Mkdir(u.builds, 0o755))
 	rig.Check(t, exec.Command("cp", rig.Program, filepath.Join(ours, "torpor-agent"), bin).Run())
 	rig.Check(t, os.Symlink(filepath.Join(ours, "base.tar.zst"), filepath.Join(bin, "base.tar.zst")))
-	u.testCluster = newCluster(localcluster.Options{Program: filepath.Join(bin, "torpor"), Dir: rig.TempDir(t), Nodes: 1, Workers: 2, Args: rarely})
+	u.testCluster = newCluster(localcluster.Options{
+		Program: filepath.Join(bin, "torpor"),
+		Dir:     rig.TempDir(t),
+		Nodes:   1,
+		Workers: 2,
+		Args:    rarely,
+	})
 	t.Cleanup(func() {
 		if u.Running != nil {
 			rig.Check(t, u.Stop())

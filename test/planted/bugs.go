@@ -770,11 +770,13 @@ var bugs = []bug{
 	},
 	{
 		promise: 4, name: "deliver-goes-on-after-a-failed-step",
-		step:   "deliver: the guest sees a request only after the step",
-		test:   "TestNothingOfAFencedIncarnationGetsOut/delivery",
-		in:     "deliver",
-		sound:  `if !a.apply(ownership.Deliver(inc.rec, entry)) {`,
-		broken: `if rec, _, err := a.node.cfg.Registry.Apply(a.node.ctx, ownership.Deliver(inc.rec, entry)); err == nil { inc.rec = rec } else if false {`,
+		step:  "deliver: the guest sees a request only after the step",
+		test:  "TestNothingOfAFencedIncarnationGetsOut/delivery",
+		in:    "deliver",
+		sound: `if !a.apply(ownership.Deliver(inc.rec, entry)) {`,
+		broken: `if rec, _, err := a.node.cfg.Registry.Apply(a.node.ctx, ownership.Deliver(inc.rec, entry)); err == nil {
+			inc.rec = rec
+		} else if false {`,
 	},
 	{
 		promise: 4, name: "deliver-leaves-the-ledger-out",
