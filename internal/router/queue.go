@@ -31,7 +31,7 @@ func (r *Router) enqueue(rr *routedRequest) error {
 	}
 	r.counter++
 	rr.queue = q
-	rr.place = &mailbox.Place[route]{Counter: r.counter, Nudge: rr.signalTurn}
+	rr.place = &mailbox.Place[route]{Counter: r.counter, Notify: rr.signalTurn}
 	if q.Enter(rr.place) != nil {
 		return actor.Errorf(actor.Overloaded, "%d requests are waiting for this actor: send fewer at once", mailbox.MaxRequests)
 	}
@@ -136,23 +136,23 @@ func (r *Router) Held() (n int) {
 func (r *Router) cachedRecord(q *actorQueue) (rec actor.Record, usable bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return q.Remembered()
+	return q.CachedRecord()
 }
 
 func (r *Router) cacheRecord(q *actorQueue, rec actor.Record) (newest actor.Record) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return q.Remember(rec)
+	return q.CacheRecord(rec)
 }
 
 func (r *Router) markRecordStale(q *actorQueue) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	q.Doubt()
+	q.MarkStale()
 }
 
 func (r *Router) rolledBackSince(q *actorQueue, rec actor.Record) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return q.Undone(rec)
+	return q.RolledBackSince(rec)
 }

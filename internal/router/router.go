@@ -208,7 +208,7 @@ func (r *Router) Delete(ctx context.Context, id actor.ID) error {
 func (r *Router) Forget(ctx context.Context, rec actor.Record) {
 	r.mu.Lock()
 	if q := r.queues[rec.ID]; q != nil {
-		q.Doubt()
+		q.MarkStale()
 	}
 	r.mu.Unlock()
 	r.drop(ctx, peer.Drop{UID: rec.UID, Disk: true, Deleted: true}, rec.LastNode)

@@ -69,7 +69,7 @@ func (n *node) route(c *call) {
 		}
 		n.counter++
 		t := &trip{call: c, router: n, task: task, arrived: n.now, deadline: n.now + max(c.op.Wait, placement.MinWait),
-			lane: l, place: mailbox.Place[route]{Counter: n.counter, Nudge: task.poke}}
+			lane: l, place: mailbox.Place[route]{Counter: n.counter, Notify: task.poke}}
 		if l.Enter(&t.place) != nil {
 			c.reply(nil, actor.Overloaded)
 			return
@@ -126,7 +126,7 @@ func (t *trip) run() (*checker.Answer, error) {
 		default:
 			wait = t.search.Busy(only)
 		}
-		t.lane.Doubt()
+		t.lane.MarkStale()
 		t.pause(wait)
 	}
 	return nil, refusal(actor.NotDelivered)
@@ -149,7 +149,7 @@ func (t *trip) plan() *route {
 		follow.after = after
 		return follow
 	}
-	rec, ok := t.lane.Remembered()
+	rec, ok := t.lane.CachedRecord()
 	if !ok || !isCall || n.boots[rec.Holder].givenUp {
 		if rec, ok = t.lookup(t.deadline); !ok {
 			return nil
@@ -205,7 +205,7 @@ func (t *trip) lookup(deadline time.Duration) (actor.Record, bool) {
 			rec, _, err = n.apply(t.task, deadline, t.subject, ownership.Reap(rec))
 		}
 		if err == nil {
-			return t.lane.Remember(rec), true
+			return t.lane.CacheRecord(rec), true
 		}
 	}
 	return actor.Record{}, false
@@ -247,7 +247,7 @@ func (t *trip) attempt(rt *route) (*attempt, error) {
 			t.lane.Leave(&t.place)
 			n.budget.Delivered()
 			t.noteWake(rt)
-		case a.answer != nil && a.stage == peer.Delivered && t.lane.Undone(rt.rec):
+		case a.answer != nil && a.stage == peer.Delivered && t.lane.RolledBackSince(rt.rec):
 			a.answer = nil
 			return a, refusal(actor.Interrupted)
 		case a.answer != nil || a.err != nil:

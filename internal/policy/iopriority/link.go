@@ -7,45 +7,47 @@ import (
 	"time"
 )
 
-// use is what a context says of the transfers that are made under it.
-type use struct {
+// priority is what a context says of the transfers that are made under it.
+type priority struct {
 	class Class
 	since time.Time
+	// hurry is closed when the transfers become faults. It is nil if that cannot happen.
 	hurry <-chan struct{}
 }
 
-type useKey struct{}
+type priorityKey struct{}
 
-func useOf(ctx context.Context) use {
-	u, _ := ctx.Value(useKey{}).(use)
-	return u
+func priorityOf(ctx context.Context) priority {
+	p, _ := ctx.Value(priorityKey{}).(priority)
+	return p
 }
 
-// With gives a class to the transfers under ctx, and a place in it as of now. With none, they are faults.
+// With gives a class to the transfers under ctx. Within that class they queue as of now.
+// The transfers of a context that has no class are faults.
 func With(ctx context.Context, c Class) context.Context {
-	return context.WithValue(ctx, useKey{}, use{class: c, since: time.Now()})
+	return context.WithValue(ctx, priorityKey{}, priority{class: c, since: time.Now()})
 }
 
 // Of returns the class of ctx.
-func Of(ctx context.Context) Class { return useOf(ctx).class }
+func Of(ctx context.Context) Class { return priorityOf(ctx).class }
 
 // WithHurry returns a function that makes faults of the transfers under the new
 // context. It is for when a fault comes to wait for one of them.
 func WithHurry(ctx context.Context) (_ context.Context, hurry func()) {
-	u := useOf(ctx)
-	if u.class == Fault {
+	p := priorityOf(ctx)
+	if p.class == Fault {
 		return ctx, func() {}
 	}
 	hurried := make(chan struct{})
-	u.hurry = hurried
-	return context.WithValue(ctx, useKey{}, u), sync.OnceFunc(func() { close(hurried) })
+	p.hurry = hurried
+	return context.WithValue(ctx, priorityKey{}, p), sync.OnceFunc(func() { close(hurried) })
 }
 
-// Link is a Queue for goroutines. The zero value is ready.
+// Link is a Queue in which goroutines wait. It is safe for concurrent use. The zero value is ready.
 type Link struct {
 	// Held counts the transfers that had to wait.
 	Held atomic.Int64
-	// Waiting is how many wait now, and Waited the nanoseconds that the others did.
+	// Waiting counts the transfers that wait now. Waited is the sum of the waits that have ended, in nanoseconds.
 	Waiting, Waited atomic.Int64
 
 	mu    sync.Mutex
@@ -72,31 +74,34 @@ func (l *Link) do(ctx context.Context, r *Request, transfer func() error) error 
 	if l == nil {
 		return transfer()
 	}
-	u, turn := useOf(ctx), make(chan struct{})
-	r.Class, r.Since, r.Start = u.class, u.since, func() { close(turn) }
-	l.decide(func(now time.Time) { l.queue.Add(r, now) })
+	p := priorityOf(ctx)
+	turn := make(chan struct{})
+	r.Class = p.class
+	r.Since = p.since
+	r.Start = func() { close(turn) }
+	l.withLock(func(now time.Time) { l.queue.Add(r, now) })
 	var err error
 	select {
 	case <-turn:
 	default:
-		err = l.wait(ctx, r, turn, u.hurry)
+		err = l.wait(ctx, r, turn, p.hurry)
 	}
 	if err == nil {
 		err = transfer()
 	}
-	l.decide(func(now time.Time) { l.queue.Done(r, err == nil, now) })
+	l.withLock(func(now time.Time) { l.queue.Done(r, err == nil, now) })
 	return err
 }
 
 // InUse is Queue.InUse.
 func (l *Link) InUse() (used bool) {
-	l.decide(func(now time.Time) { used = l.queue.InUse(now) })
+	l.withLock(func(now time.Time) { used = l.queue.InUse(now) })
 	return used
 }
 
 // Delay is Queue.Delay.
 func (l *Link) Delay() (d time.Duration) {
-	l.decide(func(now time.Time) { d = l.queue.Delay(now) })
+	l.withLock(func(now time.Time) { d = l.queue.Delay(now) })
 	return d
 }
 
@@ -107,21 +112,22 @@ func (l *Link) wait(ctx context.Context, r *Request, turn, hurry <-chan struct{}
 		l.Waiting.Add(-1)
 		l.Waited.Add(int64(time.Since(began)))
 	}(time.Now())
-	for tick := time.Tick(stale / 2); ; {
+	tick := time.Tick(stuckAfter / 2)
+	for {
 		select {
 		case <-turn:
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-hurry:
-			l.decide(func(now time.Time) { l.queue.Hurry(r, now) })
+			l.withLock(func(now time.Time) { l.queue.Hurry(r, now) })
 		case <-tick:
-			l.decide(l.queue.Step)
+			l.withLock(l.queue.Step)
 		}
 	}
 }
 
-func (l *Link) decide(fn func(now time.Time)) {
+func (l *Link) withLock(fn func(now time.Time)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	fn(time.Now())

@@ -11,8 +11,8 @@ import (
 
 const mib = 1 << 20
 
-// wire carries bytes in the order in which they were sent for.
-type wire struct {
+// fakeLink carries bytes in the order in which they were sent for.
+type fakeLink struct {
 	rate float64 // bytes a second
 	trip time.Duration
 
@@ -20,7 +20,7 @@ type wire struct {
 	free time.Time
 }
 
-func (w *wire) carry(n int) error {
+func (w *fakeLink) carry(n int) error {
 	w.mu.Lock()
 	if now := time.Now(); w.free.Before(now) {
 		w.free = now
@@ -37,7 +37,7 @@ type doer func(context.Context, int, func() error) error
 func unordered(_ context.Context, _ int, transfer func() error) error { return transfer() }
 
 // storm has wakes begin a millisecond apart, each to fetch 24 MiB with 8 requests open, while a bystander faults.
-func storm(t *testing.T, w *wire, do doer, wakes int) (took []time.Duration, worstFault time.Duration) {
+func storm(t *testing.T, w *fakeLink, do doer, wakes int) (took []time.Duration, worstFault time.Duration) {
 	took = make([]time.Duration, wakes)
 	synctest.Test(t, func(t *testing.T) {
 		w.free = time.Time{}
@@ -70,7 +70,7 @@ func storm(t *testing.T, w *wire, do doer, wakes int) (took []time.Duration, wor
 }
 
 func TestASaturatedLinkServesFaultsAndTheOldestWakeFirst(t *testing.T) {
-	w := &wire{rate: 75e6, trip: 3 * time.Millisecond}
+	w := &fakeLink{rate: 75e6, trip: 3 * time.Millisecond}
 	plain, plainFault := storm(t, w, unordered, 10)
 	took, fault := storm(t, w, new(Link).Do, 10)
 	t.Logf("unordered: wakes %v, fault %v\nordered: wakes %v, fault %v", plain, plainFault, took, fault)
@@ -83,7 +83,11 @@ func TestASaturatedLinkServesFaultsAndTheOldestWakeFirst(t *testing.T) {
 }
 
 func TestAFastLinkIsNotHeldBack(t *testing.T) {
-	for _, w := range []*wire{{rate: 3e9, trip: 200 * time.Microsecond}, {rate: 1e9, trip: 3 * time.Millisecond}, {rate: 1e9, trip: 40 * time.Millisecond}} {
+	for _, w := range []*fakeLink{
+		{rate: 3e9, trip: 200 * time.Microsecond},
+		{rate: 1e9, trip: 3 * time.Millisecond},
+		{rate: 1e9, trip: 40 * time.Millisecond},
+	} {
 		for _, wakes := range []int{1, 40} {
 			plain, _ := storm(t, w, unordered, wakes)
 			took, _ := storm(t, w, new(Link).Do, wakes)
@@ -120,7 +124,7 @@ func TestWhoGoesWhileWakesWait(t *testing.T) {
 	want("all faults, and the floor of each other class", [classes]int{5, 1, 2, 1})
 	q.Hurry(awaited, now)
 	want("a prefetch that a fault waits for", [classes]int{5, 2, 2, 1})
-	q.Step(now.Add(2 * stale))
+	q.Step(now.Add(2 * stuckAfter))
 	want("once those are stuck, and no wake waits", [classes]int{5, 3, 5, 2})
 }
 
@@ -129,7 +133,7 @@ func TestAWaiterCanGiveUpOrBeHurried(t *testing.T) {
 		var l Link
 		ctx := With(t.Context(), Prefetch)
 		began := time.Now()
-		go l.Do(ctx, usualFloor, func() error { <-ctx.Done(); return nil })
+		go l.Do(ctx, normalFloor, func() error { <-ctx.Done(); return nil })
 		synctest.Wait()
 		brief, cancel := context.WithTimeout(ctx, time.Millisecond)
 		defer cancel()
@@ -155,13 +159,13 @@ func TestDelayIsWhatTheLatestWakesWaited(t *testing.T) {
 		q.Done(r, true, now)
 	}
 	carry(Prefetch, 3*time.Second)
-	carry(Upload, forget/2)
+	carry(Upload, forgetAfter/2)
 	if d := q.Delay(now); d != 3*time.Second {
 		t.Errorf("after a slow wake and a long quiet, the delay is %v", d)
 	}
 	for range 4 {
 		carry(Prefetch, time.Millisecond)
-		now = now.Add(recall)
+		now = now.Add(recentPeriod)
 	}
 	if d := q.Delay(now); d != time.Millisecond {
 		t.Errorf("after quick wakes, the delay is %v", d)
@@ -170,7 +174,7 @@ func TestDelayIsWhatTheLatestWakesWaited(t *testing.T) {
 
 func TestAVerySlowLinkTakesPrefetchInParts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &wire{rate: 2.5e6, trip: time.Millisecond}
+		w := &fakeLink{rate: 2.5e6, trip: time.Millisecond}
 		link := new(Link)
 		fault := func() time.Duration {
 			began := time.Now()
@@ -206,7 +210,7 @@ func TestAVerySlowLinkTakesPrefetchInParts(t *testing.T) {
 		go func() { took <- wake() }()
 		for range 20 {
 			time.Sleep(100 * time.Millisecond)
-			if d := fault(); d > 4*delay {
+			if d := fault(); d > 4*targetDelay {
 				t.Errorf("a fault took %v", d)
 			}
 		}

@@ -17,68 +17,74 @@ type Class uint8
 
 // The classes.
 const (
-	Fault      Class = iota // a guest is stopped for it. It never waits
-	Prefetch                // of a wake. The oldest wake goes first
-	Upload                  // goes the other way, so it is held back only while wakes are
-	Background              // compaction and repair
+	Fault      Class = iota // Fault is a read that a guest is stopped for. It never waits.
+	Prefetch                // Prefetch reads a wake's working set. The oldest wake goes first.
+	Upload                  // Upload uses the other direction of the link, so it is held back only while wakes are.
+	Background              // Background is for compaction and repair.
 	classes
 )
 
 // Slow is the Delay beyond which the link, more than anything else, is what wakes wait for.
 const Slow = 500 * time.Millisecond
 
+// The window is how many bytes of reads may be in flight. It is what the link
+// has just carried, but never less than a floor. These values are judgements.
 const (
-	// delay is how long a fault should wait on the link, beyond a round trip.
-	delay = 25 * time.Millisecond
-	// usualFloor is the bytes that may be in flight however little the link has just carried.
-	// On a link that is too slow for that, the floor sinks towards leastFloor, which faults do not use up.
-	usualFloor, leastFloor = 2 << 20, 96 << 10
-	// parts is how many requests share a sunken floor: one for each copy of a pack.
+	// targetDelay is how long a fault should wait on the link, beyond a round trip.
+	targetDelay = 25 * time.Millisecond
+	// normalFloor is the floor on a link that can carry that much within targetDelay.
+	normalFloor = 2 << 20
+	// minFloor is how low the floor sinks on a slower link. Prefetches get this much however many faults there are.
+	minFloor = 96 << 10
+	// parts is how many requests share a window whose floor has sunk: one for each copy of a pack.
 	parts = 3
 	// uploadFloor is the bytes of uploads that may be in flight while wakes wait.
 	uploadFloor = 8 << 20
-	// stale is when a request is taken to be stuck at its server, and no longer on the link.
-	stale = time.Second
-	// recall is how much of the link's latest use, at the least, Delay goes by.
-	// What a link showed is forgotten once it has had no use for forget.
-	recall, forget = 5 * time.Second, time.Minute
+	// stuckAfter is when a request is taken to be stuck at its server, and no longer on the link.
+	stuckAfter = time.Second
+	// recentPeriod is the least of the link's latest use that Delay and InUse consider.
+	recentPeriod = 5 * time.Second
+	// forgetAfter is how long the link must be unused before Delay forgets how slow it was.
+	forgetAfter = time.Minute
 )
 
 // Request is one transfer.
 type Request struct {
 	Class Class
-	Since time.Time // orders those of a class
+	Since time.Time // Since orders the requests of one class.
 	Bytes int64
 	// Divisible lets the queue lower Bytes as it starts the request. Add the same request again for the rest.
 	Divisible bool
-	Start     func() // is called when it may go
+	Start     func() // Start is called when the transfer may begin.
 
+	// added is when the request was first queued, and began is when it last started.
 	added, began time.Time
 }
 
-type landing struct {
+// completion is a read that has ended.
+type completion struct {
 	bytes int64
 	at    time.Time
 }
 
 // Queue holds requests back. The zero value is ready. It is not safe for concurrent use.
 type Queue struct {
-	waiting []*Request // in order
-	flying  []*Request // oldest first
-	landed  []landing  // the reads of the last moment, oldest first
-	fastest time.Duration
-	wanted  time.Time // when the latest request that is not background work came
-	floor   int64     // zero while it is usualFloor
+	waiting   []*Request    // waiting is sorted, with the request that goes first at the front.
+	inFlight  []*Request    // inFlight has the oldest request first.
+	completed []completion  // completed has the reads of the last round trip and targetDelay, oldest first.
+	fastest   time.Duration // fastest is the shortest time that a read has taken, and stands for the round trip.
+	lastUsed  time.Time     // lastUsed is when the latest request came that was not background work.
+	floor     int64         // floor is zero while the floor is normalFloor.
 
-	// The longest that a prefetch has taken since turned, and in the period before.
-	slowest [2]time.Duration
-	turned  time.Time
+	// slowest has the longest time that a prefetch has taken since periodStart, and the same for the period before.
+	slowest     [2]time.Duration
+	periodStart time.Time
 }
 
 // Add queues a request, and starts it if it may go.
 func (q *Queue) Add(r *Request, now time.Time) {
 	if r.Class != Background {
-		q.wanted = now
+		q.lastUsed = now
 	}
 	if r.added.IsZero() {
 		r.added = now
@@ -98,18 +104,20 @@ func (q *Queue) Hurry(r *Request, now time.Time) {
 	}
 }
 
-// Done ends a request, started or not. carried says whether its bytes crossed the link.
-func (q *Queue) Done(r *Request, carried bool, now time.Time) {
-	if carried && r.Class == Prefetch {
-		if now.Sub(q.turned) > recall {
+// Done ends a request, started or not. transferred says whether its bytes crossed the link.
+func (q *Queue) Done(r *Request, transferred bool, now time.Time) {
+	if transferred && r.Class == Prefetch {
+		if now.Sub(q.periodStart) > recentPeriod {
 			q.slowest = [2]time.Duration{0, q.slowest[0]}
-			q.turned = now
+			q.periodStart = now
 		}
 		q.slowest[0] = max(q.slowest[0], now.Sub(r.added))
 		q.moveFloor(now.Sub(r.began) - q.fastest)
 	}
-	if !remove(&q.waiting, r) && remove(&q.flying, r) && carried && r.Class <= Prefetch { // the size of the others may be a guess
-		q.landed = append(q.landed, landing{r.Bytes, now})
+	wasInFlight := !remove(&q.waiting, r) && remove(&q.inFlight, r)
+	// Only faults and prefetches measure the link, because the size of other transfers may be a guess.
+	if wasInFlight && transferred && r.Class <= Prefetch {
+		q.completed = append(q.completed, completion{r.Bytes, now})
 		if took := now.Sub(r.began); q.fastest == 0 || took < q.fastest {
 			q.fastest = took
 		}
@@ -117,27 +125,27 @@ func (q *Queue) Done(r *Request, carried bool, now time.Time) {
 	q.Step(now)
 }
 
-// moveFloor keeps a prefetch's time on the link, beyond a round trip, within the delay, once it has been far longer.
-// That is about what a fault waits, whichever nodes' bytes are ahead of it.
+// moveFloor adjusts the floor to a prefetch's time on the link, beyond a round trip. A fault waits about as long, whichever
+// nodes' bytes are ahead of it. The floor starts to sink once that time is far above targetDelay, and rises while it is well below.
 func (q *Queue) moveFloor(took time.Duration) {
-	if took > 8*delay || q.floor > 0 && took > delay {
-		q.floor = max(cmp.Or(q.floor, usualFloor)/4*3, leastFloor)
-	} else if took < delay/2 {
+	if took > 8*targetDelay || q.floor > 0 && took > targetDelay {
+		q.floor = max(cmp.Or(q.floor, normalFloor)/4*3, minFloor)
+	} else if took < targetDelay/2 {
 		q.floor += q.floor / 8
-		if q.floor >= usualFloor {
+		if q.floor >= normalFloor {
 			q.floor = 0
 		}
 	}
 }
 
 // InUse reports whether wakes or saves have lately needed the link.
-func (q *Queue) InUse(now time.Time) bool { return now.Sub(q.wanted) < recall }
+func (q *Queue) InUse(now time.Time) bool { return now.Sub(q.lastUsed) < recentPeriod }
 
 // Delay returns about how long a wake has lately had to wait for its working set.
 // A wake asks for all of it at once, so that is how long the last of its requests takes.
 func (q *Queue) Delay(now time.Time) time.Duration {
 	var d time.Duration
-	if now.Sub(q.turned) < forget {
+	if now.Sub(q.periodStart) < forgetAfter {
 		d = max(q.slowest[0], q.slowest[1])
 	}
 	if i := slices.IndexFunc(q.waiting, func(r *Request) bool { return r.Class == Prefetch }); i >= 0 {
@@ -154,46 +162,67 @@ func remove(list *[]*Request, r *Request) bool {
 	return i >= 0
 }
 
-// Step starts what may go. While any request waits, it should be called a few times a second.
+// expire forgets the requests that are stuck, and the completions that are too old to count towards the window.
+func (q *Queue) expire(now time.Time) {
+	for len(q.inFlight) > 0 && now.Sub(q.inFlight[0].began) > stuckAfter {
+		q.inFlight[0] = nil
+		q.inFlight = q.inFlight[1:]
+	}
+	for len(q.completed) > 0 && now.Sub(q.completed[0].at) > targetDelay+q.fastest {
+		q.completed = q.completed[1:]
+	}
+}
+
+// window returns how many bytes of reads may be in flight.
+// It grows while reads come back within targetDelay, because each then makes room for more than itself.
+func (q *Queue) window() int64 {
+	var carried int64
+	for _, c := range q.completed {
+		carried += c.bytes
+	}
+	return max(carried, cmp.Or(q.floor, normalFloor))
+}
+
+// mayStart reports whether a request of a class may start, given the bytes of each class that are in flight.
+func mayStart(class Class, inFlight [classes]int64, window int64, wakesWait bool) bool {
+	urgent := inFlight[Fault] + inFlight[Prefetch]
+	switch {
+	case class == Fault:
+		return true
+	case inFlight[class] == 0: // Each class may always have one request in flight, so that none starves.
+		return true
+	case class == Prefetch:
+		return urgent < window || inFlight[Prefetch] < minFloor
+	case class == Upload:
+		return !wakesWait || inFlight[Upload] < uploadFloor
+	}
+	return urgent+inFlight[Background] < window
+}
+
+// Step starts the requests that may go. While any request waits, it should be called a few times a second.
 func (q *Queue) Step(now time.Time) {
-	for len(q.flying) > 0 && now.Sub(q.flying[0].began) > stale {
-		q.flying[0], q.flying = nil, q.flying[1:]
-	}
-	for len(q.landed) > 0 && now.Sub(q.landed[0].at) > delay+q.fastest {
-		q.landed = q.landed[1:]
-	}
+	q.expire(now)
 	if len(q.waiting) == 0 {
 		return
 	}
-	var flying [classes]int64
-	for _, r := range q.flying {
-		flying[r.Class] += r.Bytes
+	var inFlight [classes]int64
+	for _, r := range q.inFlight {
+		inFlight[r.Class] += r.Bytes
 	}
-	// While reads come back within the delay, each makes room for more than itself.
-	var window int64
-	for _, l := range q.landed {
-		window += l.bytes
-	}
-	window = max(window, cmp.Or(q.floor, usualFloor))
+	window := q.window()
 
 	wakesWait := false
-	q.waiting = slices.DeleteFunc(q.waiting, func(r *Request) bool {
-		urgent := flying[Fault] + flying[Prefetch]
-		switch {
-		case r.Class == Fault, flying[r.Class] == 0: // no class starves
-		case r.Class == Upload && (!wakesWait || flying[Upload] < uploadFloor):
-		case r.Class == Prefetch && (urgent < window || flying[Prefetch] < leastFloor):
-		case r.Class == Background && urgent+flying[Background] < window:
-		default:
+	q.waiting = slices.DeleteFunc(q.waiting, func(r *Request) (started bool) {
+		if !mayStart(r.Class, inFlight, window, wakesWait) {
 			wakesWait = wakesWait || r.Class == Prefetch
 			return false
 		}
 		if r.Divisible && r.Class != Fault && q.floor > 0 {
 			r.Bytes = min(r.Bytes, window/parts)
 		}
-		flying[r.Class] += r.Bytes
+		inFlight[r.Class] += r.Bytes
 		r.began = now
-		q.flying = append(q.flying, r)
+		q.inFlight = append(q.inFlight, r)
 		r.Start()
 		return true
 	})

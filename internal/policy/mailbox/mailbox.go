@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// The bounds of one Box.
+// These bound one Box, so that one actor cannot take all the memory of a node. They are judgements.
 const (
 	MaxRequests = 1024
 	MaxBytes    = 256 << 20
@@ -26,112 +26,117 @@ var (
 
 // QueuedRequest is a waiting request.
 type QueuedRequest[T any] struct {
-	// Counter is its place in Router's order. After, unless it is zero, is the
-	// Counter of the request that has to go first.
-	Router, Counter, After uint64
+	// Router identifies the router that sent the request, and Counter is the request's place in that router's order.
+	Router, Counter uint64
+	// After, unless it is zero, is the Counter of the request that has to go first.
+	After uint64
 
-	Arrived time.Time // at its router
-	Bytes   int
-	Value   T
+	// Arrived is when the request reached its router.
+	Arrived time.Time
+	// Bytes is what the request counts towards MaxBytes.
+	Bytes int
+	// Value is the caller's own.
+	Value T
 }
 
 // Box is a mailbox. The zero value is empty. It is not safe for concurrent use.
 type Box[T any] struct {
-	letters []*QueuedRequest[T]
-	bytes   int
-	taken   map[uint64]uint64 // by router, the highest Counter that Take has returned
+	requests []*QueuedRequest[T]
+	bytes    int
+	taken    map[uint64]uint64 // taken has, for each router, the highest Counter that Take has removed.
 }
 
-// Put adds a letter in order of arrival, so one that comes back keeps its place.
-func (b *Box[T]) Put(l *QueuedRequest[T]) error {
-	if len(b.letters) >= MaxRequests || b.bytes+l.Bytes > MaxBytes {
+// Put adds a request in order of arrival, so one that is sent again keeps its place.
+// It returns ErrOutOfOrder if the request that it follows is neither here nor taken, or if a later one is already here.
+func (b *Box[T]) Put(req *QueuedRequest[T]) error {
+	if len(b.requests) >= MaxRequests || b.bytes+req.Bytes > MaxBytes {
 		return ErrFull
 	}
-	first := 0 // the first place that is behind all of its router's letters
-	follows := l.After <= b.taken[l.Router]
-	for i, other := range b.letters {
-		if other.Router != l.Router {
+	first := 0 // This becomes the first index behind all the requests of the same router.
+	follows := req.After <= b.taken[req.Router]
+	for i, other := range b.requests {
+		if other.Router != req.Router {
 			continue
 		}
-		if other.Counter >= l.Counter {
+		if other.Counter >= req.Counter {
 			return ErrOutOfOrder
 		}
 		first = i + 1
-		follows = follows || other.Counter == l.After
+		follows = follows || other.Counter == req.After
 	}
 	if !follows {
 		return ErrOutOfOrder
 	}
-	at := len(b.letters)
-	for at > first && b.letters[at-1].Arrived.After(l.Arrived) {
+	at := len(b.requests)
+	for at > first && b.requests[at-1].Arrived.After(req.Arrived) {
 		at--
 	}
-	b.letters = slices.Insert(b.letters, at, l)
-	b.bytes += l.Bytes
+	b.requests = slices.Insert(b.requests, at, req)
+	b.bytes += req.Bytes
 	return nil
 }
 
-// Len returns the number of waiting letters.
-func (b *Box[T]) Len() int { return len(b.letters) }
+// Len returns the number of waiting requests.
+func (b *Box[T]) Len() int { return len(b.requests) }
 
-// Head returns the letter whose turn it is, or nil.
+// Head returns the request whose turn it is, or nil.
 func (b *Box[T]) Head() *QueuedRequest[T] {
-	if len(b.letters) == 0 {
+	if len(b.requests) == 0 {
 		return nil
 	}
-	return b.letters[0]
+	return b.requests[0]
 }
 
-// Take removes l, to deal with it for good. ok is false if it is no longer
+// Take removes req, to deal with it for good. ok is false if it is no longer
 // there. late is true if a later request of its router has been taken, in which
-// case l must not be delivered.
-func (b *Box[T]) Take(l *QueuedRequest[T]) (ok, late bool) {
-	if !b.Expire(l) {
+// case req must not be delivered.
+func (b *Box[T]) Take(req *QueuedRequest[T]) (ok, late bool) {
+	if !b.Expire(req) {
 		return false, false
 	}
 	if b.taken == nil {
 		b.taken = map[uint64]uint64{}
 	}
-	late = l.Counter < b.taken[l.Router]
-	b.taken[l.Router] = max(b.taken[l.Router], l.Counter)
+	late = req.Counter < b.taken[req.Router]
+	b.taken[req.Router] = max(b.taken[req.Router], req.Counter)
 	return true, late
 }
 
-// Expire removes a letter that its router will not send again, and reports whether it was there.
-func (b *Box[T]) Expire(l *QueuedRequest[T]) bool {
-	return len(b.remove(func(other *QueuedRequest[T]) bool { return other == l })) > 0
+// Expire removes a request that its router will not send again, and reports whether it was there.
+func (b *Box[T]) Expire(req *QueuedRequest[T]) bool {
+	return len(b.remove(func(other *QueuedRequest[T]) bool { return other == req })) > 0
 }
 
-// Withdraw removes a letter that its router may send again, and so the letters
-// that it sent after it. It returns them all, or none if l is not there.
-func (b *Box[T]) Withdraw(l *QueuedRequest[T]) []*QueuedRequest[T] {
+// Withdraw removes a request that its router may send again, together with the requests that the
+// same router sent after it. It returns them all, or none if req is not there.
+func (b *Box[T]) Withdraw(req *QueuedRequest[T]) []*QueuedRequest[T] {
 	found := false
 	return b.remove(func(other *QueuedRequest[T]) bool {
-		found = found || other == l
-		return found && other.Router == l.Router
+		found = found || other == req
+		return found && other.Router == req.Router
 	})
 }
 
-// Drain removes and returns every letter.
+// Drain removes and returns every request.
 func (b *Box[T]) Drain() []*QueuedRequest[T] {
 	return b.remove(func(*QueuedRequest[T]) bool { return true })
 }
 
 // Reset forgets what was taken. Call it when an incarnation ends: the fence then
-// keeps late letters out, and one that was taken in vain may be sent again.
+// keeps late requests out, and one that was taken in vain may be sent again.
 func (b *Box[T]) Reset() { b.taken = nil }
 
 func (b *Box[T]) remove(match func(*QueuedRequest[T]) bool) (removed []*QueuedRequest[T]) {
-	kept := b.letters[:0]
-	for _, l := range b.letters {
-		if match(l) {
-			removed = append(removed, l)
-			b.bytes -= l.Bytes
+	kept := b.requests[:0]
+	for _, req := range b.requests {
+		if match(req) {
+			removed = append(removed, req)
+			b.bytes -= req.Bytes
 		} else {
-			kept = append(kept, l)
+			kept = append(kept, req)
 		}
 	}
-	clear(b.letters[len(kept):])
-	b.letters = kept
+	clear(b.requests[len(kept):])
+	b.requests = kept
 	return removed
 }

@@ -6,13 +6,13 @@ import (
 	"time"
 )
 
-func letter(router, counter, after uint64, arrived int64) *QueuedRequest[string] {
+func request(router, counter, after uint64, arrived int64) *QueuedRequest[string] {
 	return &QueuedRequest[string]{Router: router, Counter: counter, After: after, Arrived: time.Unix(arrived, 0)}
 }
 
-func put(t *testing.T, b *Box[string], letters ...*QueuedRequest[string]) {
+func put(t *testing.T, b *Box[string], requests ...*QueuedRequest[string]) {
 	t.Helper()
-	for _, l := range letters {
+	for _, l := range requests {
 		if err := b.Put(l); err != nil {
 			t.Fatal(err)
 		}
@@ -21,9 +21,9 @@ func put(t *testing.T, b *Box[string], letters ...*QueuedRequest[string]) {
 
 func TestArrivalOrdersRoutersAndCountersOrderEach(t *testing.T) {
 	var b Box[string]
-	a1 := letter(1, 1, 0, 20)
-	a2 := letter(1, 2, 1, 5)
-	b1 := letter(2, 1, 0, 3)
+	a1 := request(1, 1, 0, 20)
+	a2 := request(1, 2, 1, 5)
+	b1 := request(2, 1, 0, 3)
 	put(t, &b, a1, a2, b1)
 	if got := b.Drain(); !slices.Equal(got, []*QueuedRequest[string]{b1, a1, a2}) {
 		t.Errorf("got %v", got)
@@ -32,26 +32,26 @@ func TestArrivalOrdersRoutersAndCountersOrderEach(t *testing.T) {
 
 func TestWithdrawTakesItsFollowers(t *testing.T) {
 	var b Box[string]
-	a1 := letter(1, 1, 0, 1)
-	a2 := letter(1, 2, 1, 2)
-	b1 := letter(2, 1, 0, 3)
-	a3 := letter(1, 3, 2, 4)
+	a1 := request(1, 1, 0, 1)
+	a2 := request(1, 2, 1, 2)
+	b1 := request(2, 1, 0, 3)
+	a3 := request(1, 3, 2, 4)
 	put(t, &b, a1, a2, b1, a3)
 	if got := b.Withdraw(a2); !slices.Equal(got, []*QueuedRequest[string]{a2, a3}) {
 		t.Errorf("withdrew %v", got)
 	}
 	if err := b.Put(a3); err != ErrOutOfOrder {
-		t.Errorf("a letter overtook one that will be sent again: %v", err)
+		t.Errorf("a request overtook one that will be sent again: %v", err)
 	}
 	if got := b.Withdraw(a2); len(got) > 0 {
-		t.Errorf("withdrew %v for a letter that was gone", got)
+		t.Errorf("withdrew %v for a request that was gone", got)
 	}
 }
 
-func TestALateLetterIsKnown(t *testing.T) {
+func TestALateRequestIsKnown(t *testing.T) {
 	var b Box[string]
-	first := letter(1, 1, 0, 1)
-	second := letter(1, 2, 0, 2)
+	first := request(1, 1, 0, 1)
+	second := request(1, 2, 0, 2)
 	put(t, &b, second)
 	if err := b.Put(first); err != ErrOutOfOrder {
 		t.Errorf("queued behind its successor: %v", err)
@@ -59,9 +59,9 @@ func TestALateLetterIsKnown(t *testing.T) {
 	if ok, late := b.Take(second); !ok || late {
 		t.Errorf("Take = %v, %v", ok, late)
 	}
-	put(t, &b, first, letter(1, 3, 2, 3))
+	put(t, &b, first, request(1, 3, 2, 3))
 	if ok, late := b.Take(first); !ok || !late {
-		t.Errorf("Take of a late letter = %v, %v", ok, late)
+		t.Errorf("Take of a late request = %v, %v", ok, late)
 	}
 }
 
@@ -81,7 +81,7 @@ func TestBounds(t *testing.T) {
 	}
 }
 
-func TestALetterNeedsTheOneThatItFollows(t *testing.T) {
+func TestARequestNeedsTheOneThatItFollows(t *testing.T) {
 	var b Box[string]
 	first := &QueuedRequest[string]{Router: 1, Counter: 1}
 	second := &QueuedRequest[string]{Router: 1, Counter: 2, After: 1}

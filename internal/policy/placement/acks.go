@@ -10,12 +10,12 @@ import (
 // The zero value is ready.
 type Acks struct {
 	mu    sync.Mutex
-	extra time.Duration // beyond AckTimeout
+	extra time.Duration // extra is added to AckTimeout.
 }
 
 const maxAckTimeout = 8 * AckTimeout
 
-// Timeout is AckTimeout while nodes are quick.
+// Timeout returns how long to wait. That is AckTimeout while nodes are quick.
 func (a *Acks) Timeout() time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -23,6 +23,7 @@ func (a *Acks) Timeout() time.Duration {
 }
 
 // Took notes how long a node took, or was waited for in vain.
+// The timeout rises at once to twice that time, and falls by half of its excess at each quick answer.
 func (a *Acks) Took(d time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -2,13 +2,16 @@ package placement
 
 import "time"
 
+// These values are judgements.
 const (
-	// All routers together may always make this many tries a second, and each a burst of them.
-	triesPerSecond, burst = 2000, 30
-	// A delivery pays for its own try, and two more.
-	earned = 3
-	// settle is how long a request stays where it is when there is no try to spare.
-	settle = 10 * time.Second
+	// triesPerSecond is how many tries all the routers together may always make.
+	triesPerSecond = 2000
+	// burst is how many tries each router may make at once, beyond its share of one second.
+	burst = 30
+	// triesPerDelivery is what a delivery gives back to the budget: its own try, and two more.
+	triesPerDelivery = 3
+	// overBudgetWait is how long a request waits at one node when there is no try to spare.
+	overBudgetWait = 10 * time.Second
 )
 
 // Budget bounds how often a router asks a node for a worker without being ready to wait for it.
@@ -17,21 +20,22 @@ const (
 // would go round them several times a second, and the registry would have no time left
 // for those that do get a worker. The zero value is full. It is not safe for concurrent use.
 type Budget struct {
-	owed float64
-	at   time.Time
+	// spent is the number of tries that had not been made up for at the time at.
+	spent float64
+	at    time.Time
 }
 
-// Take pays for a try, or reports that it cannot. The cluster has so many nodes.
+// Take pays for a try, or reports that it cannot. nodes is the size of the cluster.
 func (b *Budget) Take(now time.Time, nodes int) bool {
 	rate := triesPerSecond / float64(max(nodes, 1))
-	b.owed = max(0, b.owed-rate*now.Sub(b.at).Seconds())
+	b.spent = max(0, b.spent-rate*now.Sub(b.at).Seconds())
 	b.at = now
-	if b.owed+1 > burst+rate {
+	if b.spent+1 > burst+rate {
 		return false
 	}
-	b.owed++
+	b.spent++
 	return true
 }
 
 // Delivered notes that a request has reached its actor.
-func (b *Budget) Delivered() { b.owed = max(0, b.owed-earned) }
+func (b *Budget) Delivered() { b.spent = max(0, b.spent-triesPerDelivery) }

@@ -17,20 +17,24 @@ import (
 )
 
 const (
-	// group is how many nodes an actor usually wakes on.
-	group = 3
-	// strangers is how many others are asked in each round, when all of those are busy.
-	strangers = 2
-	// many is how many nodes make a large cluster.
-	many = 16
+	// groupSize is how many nodes an actor usually wakes on. It equals the number of copies of its packs.
+	groupSize = 3
+	// outsidersPerRound is how many other nodes are asked in each round, when all of the group are busy.
+	outsidersPerRound = 2
+	// largeCluster is the number of nodes from which limitWorkerWait applies.
+	largeCluster = 16
+)
 
-	// A wake on the last node is faster by about this much, so it is worth waiting for.
-	lastPatience = 60 * time.Millisecond
-	// ShortWorkerWait takes only a worker that is free, or idle, and no turn on a slow link.
+// These say how long a node may keep a request waiting for a worker. Unless a comment says more, they are judgements.
+const (
+	// lastNodeWorkerWait is for the node that last ran the actor. A wake there is faster by about this much.
+	lastNodeWorkerWait = 60 * time.Millisecond
+	// ShortWorkerWait takes only a worker that is free or idle, and does not queue for a slow link.
 	ShortWorkerWait = 10 * time.Millisecond
-	// RoundWorkerWait is spent at the first choice after a round in which all were busy.
-	// It doubles, so that a long queue does not keep asking everyone.
-	RoundWorkerWait, maxDoublings = 150 * time.Millisecond, 3
+	// RoundWorkerWait is for the first choice, after a round in which all nodes were busy.
+	// It doubles with each further round, up to maxDoublings times, so that a long queue does not keep asking every node.
+	RoundWorkerWait = 150 * time.Millisecond
+	maxDoublings    = 3
 )
 
 // Choice is a node to ask, and how long it may keep the request waiting for a
@@ -46,45 +50,54 @@ type Choice struct {
 // Choose returns where to make try number n, counted from 0, for an actor that
 // no node holds. machines are those that store its packs.
 //
+// The tries go in rounds. Each round asks the preferred nodes, which are the actor's last node
+// and its group, and then a few outsiders. Each round takes the next outsiders in the ranking.
+//
 // Preconditions: len(nodes) > 0.
 func Choose(rec actor.Record, nodes []actor.Node, machines []string, n int) Choice {
 	if len(nodes) == 1 {
 		return Choice{Node: nodes[0]}
 	}
-	ranked := rank(rec, nodes, machines, group+1)
-	near := min(len(ranked), group)
-	if slices.Contains(machines, ranked[min(near, len(ranked)-1)].Machine) && near < len(ranked) {
-		near++ // the last node was not one of the group
+	hasPacks := func(n actor.Node) bool { return slices.Contains(machines, n.Machine) }
+	ranked := rank(rec, nodes, machines, groupSize+1)
+	preferred := min(len(ranked), groupSize)
+	if preferred < len(ranked) && hasPacks(ranked[preferred]) {
+		preferred++ // The last node is not one of the group, and has pushed a node of the group down.
 	}
-	far := len(nodes) - near
-	perRound := near + min(far, strangers)
-	round, i := n/perRound, n%perRound
+	outsiders := len(nodes) - preferred
+	perRound := preferred + min(outsiders, outsidersPerRound)
+	round := n / perRound
+	i := n % perRound
 	switch {
-	case i >= near:
-		at := near + (round*strangers+i-near)%far
+	case i >= preferred:
+		at := preferred + (round*outsidersPerRound+i-preferred)%outsiders
 		return Choice{Node: rank(rec, nodes, machines, at+1)[at], WorkerWait: ShortWorkerWait}
 	case i > 0:
 		return Choice{Node: ranked[i], WorkerWait: ShortWorkerWait}
 	case round > 0:
 		return Choice{Node: ranked[0], WorkerWait: RoundWorkerWait << min(round-1, maxDoublings)}
 	case ranked[0].Node == rec.LastNode:
-		stray := !slices.Contains(machines, ranked[0].Machine) && slices.Contains(machines, ranked[1].Machine)
-		return Choice{Node: ranked[0], WorkerWait: worthWaiting(ranked[0], len(nodes), lastPatience), IfWarm: stray}
+		return Choice{
+			Node:       ranked[0],
+			WorkerWait: limitWorkerWait(ranked[0], len(nodes), lastNodeWorkerWait),
+			IfWarm:     !hasPacks(ranked[0]) && hasPacks(ranked[1]),
+		}
 	}
 	return Choice{Node: ranked[0], WorkerWait: ShortWorkerWait}
 }
 
-// worthWaiting shortens the patience with a node of few workers. Those are seldom
-// free soon, and among many nodes another is nearly sure to have one.
-func worthWaiting(n actor.Node, nodes int, patience time.Duration) time.Duration {
-	if nodes < many {
-		return patience
+// limitWorkerWait shortens the wait at a node that has few workers, if the cluster is large.
+// Such a node seldom has a worker free soon, and among many nodes another is nearly sure to have one.
+func limitWorkerWait(n actor.Node, nodes int, wait time.Duration) time.Duration {
+	if nodes < largeCluster {
+		return wait
 	}
-	return min(patience, time.Duration(n.Workers+1)*ShortWorkerWait)
+	return min(wait, time.Duration(n.Workers+1)*ShortWorkerWait)
 }
 
 // rank returns the first few nodes: the last node, then those that have the actor's packs,
-// with ties broken by rendezvous hashing. Sorting a thousand would take longer than the rest of routing.
+// and then the rest. Rendezvous hashing breaks the ties. It does not sort all the nodes,
+// because to sort a thousand would take longer than the rest of routing.
 func rank(rec actor.Record, nodes []actor.Node, machines []string, few int) []actor.Node {
 	type scored struct {
 		index, class int

@@ -63,16 +63,16 @@ func BenchmarkChoose(b *testing.B) {
 }
 
 func TestAFewWorkersAreNotWaitedForAmongManyNodes(t *testing.T) {
-	patience := func(nodes, workers int) (last, held time.Duration) {
+	workerWait := func(nodes, workers int) (last, held time.Duration) {
 		all := cluster(nodes)
 		all[0].Workers = workers
 		return Choose(actor.Record{LastNode: "n0"}, all, nil, 0).WorkerWait, new(Search).Held(all[0], nodes)
 	}
-	if last, held := patience(1000, 1); last <= ShortWorkerWait || last >= lastPatience || held >= lastPatience {
+	if last, held := workerWait(1000, 1); last <= ShortWorkerWait || last >= lastNodeWorkerWait || held >= lastNodeWorkerWait {
 		t.Errorf("one worker of a thousand is waited for for %v, and %v if it holds the actor", last, held)
 	}
 	for _, c := range [][2]int{{4, 1}, {1000, 32}} {
-		if last, held := patience(c[0], c[1]); last != lastPatience || held != RoundWorkerWait {
+		if last, held := workerWait(c[0], c[1]); last != lastNodeWorkerWait || held != RoundWorkerWait {
 			t.Errorf("nodes and workers %v: %v and %v", c, last, held)
 		}
 	}
@@ -90,7 +90,7 @@ func TestWithNoBudgetARequestStaysAtItsFirstChoice(t *testing.T) {
 		return s.Next(rec, nodes, nil)
 	}
 	roams := func() (tries int) {
-		for try().WorkerWait != settle && tries < 1000 {
+		for try().WorkerWait != overBudgetWait && tries < 1000 {
 			tries++
 		}
 		return tries
@@ -98,21 +98,21 @@ func TestWithNoBudgetARequestStaysAtItsFirstChoice(t *testing.T) {
 	if n := roams(); n != burst+2 {
 		t.Errorf("a full budget paid for %d tries", n)
 	}
-	if c := try(); c.Node.Node != "n7" || s.Held(nodes[0], len(nodes)) != settle {
+	if c := try(); c.Node.Node != "n7" || s.Held(nodes[0], len(nodes)) != overBudgetWait {
 		t.Errorf("with none, it asks %+v", c)
 	}
 	if s.Busy(false) < PollEvery {
 		t.Error("a first choice that says no at once is asked again at once")
 	}
-	if wait, giveUp := s.Swamped(len(nodes)); wait != settle || giveUp {
+	if wait, giveUp := s.Swamped(len(nodes)); wait != overBudgetWait || giveUp {
 		t.Errorf("swamped, it waits %v, and gives up: %v", wait, giveUp)
 	}
 	b.Delivered()
-	if roams() != earned {
-		t.Error("a delivery earned nothing")
+	if roams() != triesPerDelivery {
+		t.Error("a delivery triesPerDelivery nothing")
 	}
 	now = now.Add(time.Second)
 	if roams() != 2 {
-		t.Error("a second earned nothing")
+		t.Error("a second triesPerDelivery nothing")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
+// The router and the simulator share these values, which are judgements.
 const (
 	// MinWait gives even a request that will not wait the time to reach a running actor.
 	MinWait = 100 * time.Millisecond
@@ -22,38 +23,44 @@ const (
 	// SuspectFor is how long a node that failed to answer is passed over, where there is a choice.
 	SuspectFor = 2 * time.Second
 
-	// A request is refused early once this many nodes have said that it stands no chance.
-	enoughSwamped = 4
-	// The wait after a failed wake doubles between these.
-	minBackoff, maxBackoff = 20 * time.Millisecond, time.Second
+	// maxSwamped is how many nodes must say that a request stands no chance, before it is refused early.
+	maxSwamped = 4
+	// The wait after a failed wake doubles from minBackoff to maxBackoff.
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = time.Second
 )
 
 // Search is one request's search for a node, through all its attempts. It is
 // told why each was turned back, and says how long to wait before the next.
 // The zero value is ready.
 type Search struct {
-	asked          int    // nodes that have been asked to wake the actor
-	lastNode       string // the actor's, before any of them failed to
+	// asked counts the nodes that have declined or failed to wake the actor.
+	asked int
+	// lastNode is the actor's last node, as it was before any wake failed.
+	lastNode string
+	// stale and swamped count the attempts that were turned back for those reasons.
 	stale, swamped int
-	settled        bool          // the budget could not pay for the latest attempt
-	backoff        time.Duration // zero until a wake has failed
+	// overBudget is set if the budget could not pay for the latest attempt.
+	overBudget bool
+	// backoff is the latest wait after a failed wake. It is zero until a wake has failed.
+	backoff time.Duration
 }
 
-// Pay comes before each attempt. If the budget has nothing to spare, that attempt goes to the first choice, and waits there.
+// Pay must be called before each attempt. If the budget has nothing to spare, that attempt goes to the first choice, and waits there.
 func (s *Search) Pay(b *Budget, now time.Time, nodes int) {
-	s.settled = nodes > 1 && !b.Take(now, nodes)
+	s.overBudget = nodes > 1 && !b.Take(now, nodes)
 }
 
-// Held returns how long the holder of an actor, one of so many nodes, may keep the request waiting
-// for a worker. It then saves and releases the actor, so that it can move.
+// Held returns how long an actor's holder may keep the request waiting for a worker, in a cluster of so many nodes.
+// After that the holder saves and releases the actor, so that it can move.
 func (s *Search) Held(holder actor.Node, nodes int) time.Duration {
 	switch {
 	case nodes <= 1:
 		return 0
-	case s.settled:
-		return settle
+	case s.overBudget:
+		return overBudgetWait
 	}
-	return worthWaiting(holder, nodes, RoundWorkerWait)
+	return limitWorkerWait(holder, nodes, RoundWorkerWait)
 }
 
 // Next returns where to ask for an actor that no node holds. See Choose.
@@ -63,8 +70,8 @@ func (s *Search) Next(rec actor.Record, nodes []actor.Node, machines []string) C
 		s.lastNode = rec.LastNode
 	}
 	rec.LastNode = s.lastNode
-	if s.settled && s.backoff == 0 {
-		return Choice{Node: rank(rec, nodes, machines, 1)[0], WorkerWait: settle}
+	if s.overBudget && s.backoff == 0 {
+		return Choice{Node: rank(rec, nodes, machines, 1)[0], WorkerWait: overBudgetWait}
 	}
 	return Choose(rec, nodes, machines, s.asked)
 }
@@ -72,9 +79,9 @@ func (s *Search) Next(rec actor.Record, nodes []actor.Node, machines []string) C
 // MayFollow reports whether it is still worth following an earlier request into its mailbox.
 func (s *Search) MayFollow() bool { return s.stale < 2 }
 
-// Unreachable notes that a node did not answer. only is set if no other could take the attempt.
-func (s *Search) Unreachable(only bool) time.Duration {
-	if only {
+// Unreachable notes that a node did not answer. onlyChoice is set if no other could take the attempt.
+func (s *Search) Unreachable(onlyChoice bool) time.Duration {
+	if onlyChoice {
 		return PollEvery
 	}
 	return 0
@@ -86,31 +93,33 @@ func (s *Search) Stale() time.Duration {
 	return min(time.Duration(s.stale-1)*time.Millisecond, PollEvery)
 }
 
-// Busy notes that a node had no worker. only is as for Unreachable.
-func (s *Search) Busy(only bool) time.Duration {
-	// It may be stopping, and so quick to say no.
+// Busy notes that a node had no worker. onlyChoice is as for Unreachable.
+func (s *Search) Busy(onlyChoice bool) time.Duration {
 	s.asked++
-	if s.settled {
+	if s.overBudget {
 		return maxBackoff / 4
-	} else if only || s.asked%8 == 0 {
+	}
+	// A node that is stopping says no at once, so some tries must wait or the search would spin.
+	if onlyChoice || s.asked%8 == 0 {
 		return minBackoff
 	}
 	return 0
 }
 
 // Swamped notes that one of so many nodes will have no worker in time, and says whether to give up.
-// With no budget the request is held instead, since its client would only be back the sooner.
+// With no budget the request is held instead, since its client would onlyChoice be back the sooner.
 func (s *Search) Swamped(nodes int) (wait time.Duration, giveUp bool) {
 	s.asked++
-	if s.settled {
-		return settle, false
+	if s.overBudget {
+		return overBudgetWait, false
 	}
 	s.swamped++
-	return 0, s.swamped >= min(nodes, enoughSwamped)
+	return 0, s.swamped >= min(nodes, maxSwamped)
 }
 
 // Failed notes that a node could not wake the actor.
 func (s *Search) Failed() time.Duration {
-	s.asked, s.backoff = s.asked+1, cmp.Or(min(2*s.backoff, maxBackoff), minBackoff)
+	s.asked++
+	s.backoff = cmp.Or(min(2*s.backoff, maxBackoff), minBackoff)
 	return s.backoff
 }

@@ -29,6 +29,7 @@ type Costs[K comparable] struct {
 	shrinks recent[string, shrink]
 }
 
+// shrink is one result of ObserveShrink.
 type shrink struct {
 	share float64
 	at    time.Time
@@ -68,17 +69,17 @@ func (c *Costs[K]) Wake(k K, kind string, bytes int64) WakeCosts {
 
 // Use is what a guest has done from a wake from packs or from an image, until it first came to rest.
 type Use struct {
-	Stalled time.Duration // for so long it waited for pages
-	Holds   int64         // the RAM that it held at the end
+	Stalled time.Duration // Stalled is how long the guest waited for pages.
+	Holds   int64         // Holds is the RAM that it held at the end.
 }
 
-// ObserveUse notes such a stay.
+// ObserveUse notes the Use of one guest of a kind.
 func (c *Costs[K]) ObserveUse(kind string, s Use) {
 	old := c.uses.get(kind)
 	c.uses.put(kind, Use{Stalled: max(s.Stalled, old.Stalled/8*7), Holds: max(s.Holds, old.Holds/8*7)})
 }
 
-// Heaviest returns about the heaviest of those stays among the latest guests of a kind.
+// Heaviest returns about the heaviest Use among the latest guests of a kind.
 func (c *Costs[K]) Heaviest(kind string) Use { return c.uses.get(kind) }
 
 // ObserveShrink notes the share of its RAM that a guest still held once it was compressed.

@@ -15,19 +15,20 @@ import (
 
 const (
 	// A lowering takes about this much processor time: the sentry's collection, and then compression at 1 GiB a second.
-	loweringBase, loweringPerMiB = 50 * time.Millisecond, time.Millisecond
+	loweringBase   = 50 * time.Millisecond
+	loweringPerMiB = time.Millisecond
 	// loweringBytes is a guess at what a lowering holds for its buffers, and for the sentry's collection.
 	loweringBytes = 16 << 20
-	// leastLoss keeps a step that seems to lose nothing from having no price at all.
-	leastLoss = 1e-6
-	// A guest that is not whole is lowered only if its wake from packs would miss our aim for a wake. Such guests
-	// are small and many, as in a storm, and most of those that were lowered were closed before they came back.
+	// minLoss keeps a step that seems to lose nothing from having no price at all.
+	minLoss = 1e-6
+	// slowWake is our target for a wake. A guest that is not whole is lowered only if its wake from packs would take longer.
+	// Such guests are small and many, as in a storm, and most of those that were lowered were closed before they came back.
 	slowWake = 500 * time.Millisecond
-	// A whole guest whose wake from packs would add more than this is closed only above fullMark.
-	dearWake = slowWake / 2
-	// That ends once its next request looks so far off, which is after about 20 minutes of silence.
-	// Nine in ten of a person's gaps are shorter.
-	longGone = 40 * time.Minute
+	// A whole guest whose wake from packs would add more than costlyWake is closed only above fullMark.
+	costlyWake = slowWake / 2
+	// A guest loses that protection once its next request is predicted to be longIdle away, which is after
+	// about 20 minutes of silence. Nine in ten of a person's gaps are shorter.
+	longIdle = 40 * time.Minute
 )
 
 // closeMark is the RAM in use above which guests are closed. It is short of the bound, so that wakes seldom wait for that.
@@ -38,21 +39,21 @@ func (t *Table[K]) fullMark() int64 { return t.memory / 16 * 15 }
 
 // lowerMark is the RAM in use above which guests are lowered. It leaves room for the two largest wakes
 // from a lower rung, so that a second one need not wait while room is made again after the first.
-func (t *Table[K]) lowerMark(c *census[K]) int64 {
+func (t *Table[K]) lowerMark(c *tally[K]) int64 {
 	return min(t.closeMark(), t.memory-min(2*c.largestRise, t.memory/3))
 }
 
 // parkMark is the most that images may hold on the disk after another parking. Near the disk's bound, each parking has
 // a colder guest closed. That is worth it only once compression can no longer make room in RAM, with some left for the hottest guests.
-func (t *Table[K]) parkMark(c *census[K]) int64 {
+func (t *Table[K]) parkMark(c *tally[K]) int64 {
 	if c.used-c.compressible <= t.memory/4*3 {
 		return t.disk / 4 * 3
 	}
 	return t.disk
 }
 
-// movers is how many guests may be lowered at once. Each keeps about one core busy.
-func (t *Table[K]) movers() int { return max(2, t.workers/2) }
+// maxLowerings returns how many guests may be lowered at once. Each keeps about one core busy.
+func (t *Table[K]) maxLowerings() int { return max(2, t.workers/2) }
 
 // toFill returns the RAM that a fill would take, beyond what the actor holds.
 func (e *entry[K]) toFill() int64 { return max(e.Footprint[Frozen]-e.Bytes, 0) }
@@ -65,8 +66,8 @@ func (e *entry[K]) freesEnough(on Rung) bool {
 	return e.Footprint[on] > 0 && e.Footprint[on] <= e.Bytes/4*3
 }
 
-// countLadder adds an actor's place on the ladder to the census.
-func (c *census[K]) countLadder(e *entry[K]) {
+// countLadder adds an actor's place on the ladder to the tally.
+func (c *tally[K]) countLadder(e *entry[K]) {
 	e.move = NoMove
 	e.kept = false
 	c.disk += e.Disk
@@ -74,7 +75,7 @@ func (c *census[K]) countLadder(e *entry[K]) {
 		c.lowered++
 	}
 	if e.Footprint[Parked] > 0 {
-		c.least += e.Footprint[Parked]
+		c.ifAllParked += e.Footprint[Parked]
 		c.largestRise = max(c.largestRise, e.Expect-e.Footprint[Parked])
 	}
 	mayCompress := e.Rung == Frozen && e.Whole && e.Reason == NoReason && !e.Wants && !e.Pinned
@@ -106,7 +107,7 @@ type demand struct{ wakes, hints, fills int64 }
 
 // admitFills starts the fills that there is room for, and adds the RAM that the next ones need to d.
 // No fill starts while a wake waits for RAM, and only a hint's starts while a wake waits for a worker.
-func (t *Table[K]) admitFills(c *census[K], d *demand, unserved int, now time.Time) {
+func (t *Table[K]) admitFills(c *tally[K], d *demand, unserved int, now time.Time) {
 	candidates, filling, held := t.keepAwaited(c)
 	if len(candidates) == 0 || c.blocked > 0 {
 		return
@@ -140,7 +141,7 @@ func (t *Table[K]) admitFills(c *census[K], d *demand, unserved int, now time.Ti
 
 // keepAwaited marks the actors that are being filled, or that are filled and await a request, so that they are not lowered again.
 // It returns those that still need a fill, how many fills are in progress, and the RAM that is held for requests that have not come.
-func (t *Table[K]) keepAwaited(c *census[K]) (candidates []*entry[K], filling int, held int64) {
+func (t *Table[K]) keepAwaited(c *tally[K]) (candidates []*entry[K], filling int, held int64) {
 	for _, e := range c.rising {
 		if e.Moving == Fill {
 			e.kept = true
@@ -169,7 +170,7 @@ func (t *Table[K]) withinShare(held int64, e *entry[K]) bool {
 }
 
 // findRoom starts e's fill if that fits, and otherwise asks for room. It returns false if e's reason is too weak for either.
-func (t *Table[K]) findRoom(c *census[K], d *demand, e *entry[K]) bool {
+func (t *Table[K]) findRoom(c *tally[K], d *demand, e *entry[K]) bool {
 	need := e.toFill()
 	after := c.used + d.wakes + d.hints + d.fills + need
 	limit := t.closeMark()
@@ -195,7 +196,7 @@ func (t *Table[K]) findRoom(c *census[K], d *demand, e *entry[K]) bool {
 }
 
 // lowerable returns the RAM that lowering the sleeping guests, apart from one, could free.
-func (t *Table[K]) lowerable(c *census[K], except *entry[K]) (bytes int64) {
+func (t *Table[K]) lowerable(c *tally[K], except *entry[K]) (bytes int64) {
 	for _, e := range c.frozen {
 		if e == except || e.kept || e.Pinned {
 			continue
@@ -211,7 +212,7 @@ func (t *Table[K]) lowerable(c *census[K], except *entry[K]) (bytes int64) {
 }
 
 // mayLower reports whether lowering e to a rung is possible, and better than closing it.
-func (t *Table[K]) mayLower(c *census[K], e *entry[K], to Rung) bool {
+func (t *Table[K]) mayLower(c *tally[K], e *entry[K], to Rung) bool {
 	switch {
 	case to <= e.Rung || !e.freesEnough(to) || c.overdue:
 		return false
@@ -234,9 +235,9 @@ func (t *Table[K]) mayLower(c *census[K], e *entry[K], to Rung) bool {
 
 // cheapestStep returns the rung to which e's step down has the lowest price, and the bytes that it frees for what it loses.
 // A loss is the square of a wake's cost, because one wait of a second is worse for a user than ten of a tenth.
-func (t *Table[K]) cheapestStep(c *census[K], e *entry[K]) (to Rung, yield float64) {
+func (t *Table[K]) cheapestStep(c *tally[K], e *entry[K]) (to Rung, yield float64) {
 	loss := func(on Rung) float64 { return e.Cost[on].Seconds() * e.Cost[on].Seconds() }
-	yieldOf := func(to Rung, freed int64) float64 { return float64(freed) / max(loss(to)-loss(e.Rung), leastLoss) }
+	yieldOf := func(to Rung, freed int64) float64 { return float64(freed) / max(loss(to)-loss(e.Rung), minLoss) }
 	to = Closed
 	yield = yieldOf(Closed, e.Bytes)
 	for _, rung := range []Rung{Parked, Compressed} {
@@ -244,31 +245,33 @@ func (t *Table[K]) cheapestStep(c *census[K], e *entry[K]) (to Rung, yield float
 			continue
 		}
 		if y := yieldOf(rung, e.Bytes-e.Footprint[rung]); y > yield {
-			to, yield = rung, y
+			to = rung
+			yield = y
 		}
 	}
 	return to, yield
 }
 
-// dear reports whether a guest is worth keeping up to fullMark. None is once the sleeping guests
-// would fill half of the RAM even if all were parked. Some must then be closed for each wake, and that is best done ahead of it.
-func (t *Table[K]) dear(c *census[K], e *entry[K]) bool {
-	return e.Whole && e.Cost[Closed] > dearWake && c.least <= t.memory/2
+// costlyToClose reports whether a guest is worth keeping up to fullMark. None is, once the sleeping guests would fill
+// half of the RAM even if all were parked. Some must then be closed for each wake, and that is best done ahead of it.
+func (t *Table[K]) costlyToClose(c *tally[K], e *entry[K]) bool {
+	return e.Whole && e.Cost[Closed] > costlyWake && c.ifAllParked <= t.memory/2
 }
 
 // room is the account that makeRoom keeps.
 type room[K comparable] struct {
-	used    int64 // RAM in use or wanted by wakes, as if every step that has been chosen were complete
-	left    int64 // what the guests that are being lowered will still hold
-	further int64 // the part of that which a second lowering could free
-	movers  int   // lowerings that are running, or about to
+	used      int64 // used is the RAM in use or wanted by wakes, as if every chosen step were complete.
+	left      int64 // left is what the guests that are being lowered will still hold.
+	further   int64 // further is the part of left that a second lowering could free.
+	lowerings int   // lowerings counts those that are running, or about to.
 
+	// candidates are the sleeping guests that may be lowered or closed.
 	candidates []*entry[K]
 	// These are closed only above fullMark, and in this order.
-	dear, kept []*entry[K]
+	costlyToClose, kept []*entry[K]
 }
 
-// expect counts on a lowering.
+// expect enters a lowering in the account, as if it were complete.
 func (r *room[K]) expect(e *entry[K], to Rung) {
 	r.used -= max(e.Bytes-e.Footprint[to], 0)
 	r.left += e.Footprint[to]
@@ -277,9 +280,9 @@ func (r *room[K]) expect(e *entry[K], to Rung) {
 
 // makeRoom lowers and closes sleeping guests. It returns by how much the RAM in use is still above
 // closeMark, for idle actors to make up, and how much is held by the sleeping guests that it has spared.
-func (t *Table[K]) makeRoom(c *census[K], d demand, now time.Time) (excess, spared int64) {
+func (t *Table[K]) makeRoom(c *tally[K], d demand, now time.Time) (excess, spared int64) {
 	t.boundLowered(c, now)
-	r := sortSleepers(c, d)
+	r := openAccount(c, d)
 	if r.used <= t.lowerMark(c)-d.hints-d.fills {
 		return 0, 0
 	}
@@ -297,7 +300,7 @@ func (t *Table[K]) makeRoom(c *census[K], d demand, now time.Time) (excess, spar
 			coming += e.Bytes
 		}
 	}
-	for _, e := range slices.Concat(r.dear, r.kept) {
+	for _, e := range slices.Concat(r.costlyToClose, r.kept) {
 		holds := e.Bytes
 		if e.Moving == Fill || e.move == Fill {
 			holds += e.toFill()
@@ -312,18 +315,18 @@ func (t *Table[K]) makeRoom(c *census[K], d demand, now time.Time) (excess, spar
 	return r.used - r.further - t.closeMark(), spared + r.left - r.further
 }
 
-// sortSleepers opens the account with the steps that are already under way.
-func sortSleepers[K comparable](c *census[K], d demand) room[K] {
+// openAccount opens the account with the steps that are already under way.
+func openAccount[K comparable](c *tally[K], d demand) room[K] {
 	r := room[K]{used: c.used + d.wakes}
 	for _, e := range c.frozen {
 		switch {
 		case e.order == Evict:
 			r.used -= e.Bytes
-		case e.Pinned: // to count on its RAM would spare others that can go
+		case e.Pinned: // It cannot leave RAM, and to count on its bytes would spare others that can.
 		case e.kept:
 			r.kept = append(r.kept, e)
 		case e.Moving.Lowers() && !c.overdue:
-			r.movers++
+			r.lowerings++
 			r.used -= loweringBytes
 			r.expect(e, e.Moving.Target())
 			if e.Moving == Compress {
@@ -337,7 +340,7 @@ func sortSleepers[K comparable](c *census[K], d demand) room[K] {
 }
 
 // takeSteps goes through the candidates, cheapest first, until enough RAM will be free.
-func (t *Table[K]) takeSteps(c *census[K], d demand, r *room[K], now time.Time) {
+func (t *Table[K]) takeSteps(c *tally[K], d demand, r *room[K], now time.Time) {
 	lastLowering := -1
 	for i, e := range r.candidates {
 		if e.step != Closed {
@@ -348,19 +351,19 @@ func (t *Table[K]) takeSteps(c *census[K], d demand, r *room[K], now time.Time) 
 		if r.used <= t.lowerMark(c)-d.hints-d.fills {
 			return
 		}
-		busy := r.movers >= t.movers()
-		hurried := busy && !t.dear(c, e) && c.blocked > 0 && r.used-r.further > t.memory
+		busy := r.lowerings >= t.maxLowerings()
+		hurried := busy && !t.costlyToClose(c, e) && c.blocked > 0 && r.used-r.further > t.memory
 		switch {
 		case e.step != Closed && !hurried && t.mayLower(c, e, e.step):
 			r.expect(e, e.step)
-			if !busy { // or else its turn comes in a later plan
+			if !busy { // Otherwise its turn comes in a later plan.
 				c.lower(e)
 			}
 			if !busy && !e.Saving {
-				r.movers++
+				r.lowerings++
 			}
-		case t.dear(c, e) && t.policy.Next(e.key, now) < longGone:
-			r.dear = append(r.dear, e)
+		case t.costlyToClose(c, e) && t.policy.Next(e.key, now) < longIdle:
+			r.costlyToClose = append(r.costlyToClose, e)
 		case e.step == Closed && i < lastLowering && r.used > t.lowerMark(c):
 			// Closing it loses less than the lowering that it spares.
 			c.evict(e)
@@ -374,7 +377,8 @@ func (t *Table[K]) takeSteps(c *census[K], d demand, r *room[K], now time.Time) 
 
 // boundLowered closes lowered guests while there are nearly too many, or their images nearly fill their part of the disk.
 // The last eighth of each is kept free, so that a guest that will be back soon can always take the place of one that will not.
-func (t *Table[K]) boundLowered(c *census[K], now time.Time) {
+func (t *Table[K]) boundLowered(c *tally[K], now time.Time) {
+	// These say by how much the disk and the number of guests are over their marks.
 	disk := c.disk - (t.disk - t.disk/8)
 	count := c.lowered - (t.mostLowered - t.mostLowered/8)
 	if disk <= 0 && count <= 0 {
@@ -394,13 +398,15 @@ func (t *Table[K]) boundLowered(c *census[K], now time.Time) {
 	}
 }
 
-func (c *census[K]) evict(e *entry[K]) {
+// evict orders a guest to be closed.
+func (c *tally[K]) evict(e *entry[K]) {
 	e.order = Evict
 	e.move = NoMove
 	c.awaitSave(e)
 }
 
-func (c *census[K]) lower(e *entry[K]) {
+// lower orders a guest to take its cheapest step down.
+func (c *tally[K]) lower(e *entry[K]) {
 	if e.Rung == Frozen {
 		c.lowered++
 	}
@@ -413,7 +419,7 @@ func (c *census[K]) lower(e *entry[K]) {
 }
 
 // awaitSave counts a worker as waiting for a save, if a wake lacks only the RAM that e will free once it is saved.
-func (c *census[K]) awaitSave(e *entry[K]) {
+func (c *tally[K]) awaitSave(e *entry[K]) {
 	if e.Saving && c.blocked > c.blockedBySaves {
 		c.blockedBySaves++
 		c.saving++

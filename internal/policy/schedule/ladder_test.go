@@ -54,12 +54,12 @@ func TestGuestsAreLoweredAheadOfNeedAndNoneIsClosed(t *testing.T) {
 }
 
 func TestWhatIsCheapToGetBackGoesFirst(t *testing.T) {
-	table := New(2, 1300*mib, next{"dear": time.Minute, "cheap": time.Second})
+	table := New(2, 1300*mib, next{"costly": time.Minute, "cheap": time.Second})
 	cheap := workspace(Frozen)
 	cheap.Cost[Closed] = time.Millisecond
-	table.Update("dear", workspace(Frozen))
+	table.Update("costly", workspace(Frozen))
 	table.Update("cheap", cheap)
-	wantOrders(t, table, map[string]Order{"dear": None, "cheap": Evict})
+	wantOrders(t, table, map[string]Order{"costly": None, "cheap": Evict})
 }
 
 func TestAParkedGuestIsClosedOnlyIfItIsLongGoneOrTheBoundNeedsIt(t *testing.T) {
@@ -102,7 +102,7 @@ func TestAParkedGuestWakesOnlyWhenItFits(t *testing.T) {
 	wantOrders(t, table, map[string]Order{"frozen": None, "parked": None})
 	wantMoves(t, table, map[string]Move{"frozen": Compress})
 
-	table.Plan(start.Add(2 * patience))
+	table.Plan(start.Add(2 * longWait))
 	if table.Order("frozen") != Evict {
 		t.Error("a lowering that does not end keeps a wake waiting for good")
 	}
@@ -116,7 +116,7 @@ func TestALongWaitForAWorkerClosesNothing(t *testing.T) {
 	table.Update("frozen", workspace(Frozen))
 	table.Plan(start)
 	table.Update("parked", waiting(workspace(Parked)))
-	table.Plan(start.Add(2 * patience))
+	table.Plan(start.Add(2 * longWait))
 	if table.Order("frozen") != None || !table.Move("frozen").Lowers() {
 		t.Errorf("the sleeper has order %d and move %d, want it lowered", table.Order("frozen"), table.Move("frozen"))
 	}

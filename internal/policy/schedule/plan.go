@@ -6,28 +6,38 @@ import (
 	"time"
 )
 
-// patience is how long actors that are in RAM may go ahead of one that has no room there.
-const patience = 2 * time.Second
+// longWait is how long actors that are in RAM may go ahead of one that has no room there.
+// It is also how long an actor must be busy to count as long busy. It is a judgement.
+const longWait = 2 * time.Second
 
-// census sorts the actors by what can be asked of them.
-type census[K comparable] struct {
-	waiting, idle, frozen []*entry[K]
-	running               int
-	saving                int   // of those
-	fetching, slowed      int   // wakes that are using the link without a worker, and with one
-	blocked               int   // waiters that have a worker free, and lack only RAM
-	used                  int64 // by all, and what those with a worker will grow by
-	spare                 int64 // by the idle and the frozen
-	lasting               int64 // by those that have long been busy
+// tally is what one Plan knows of the actors. Plan counts it afresh, and updates it with each decision.
+type tally[K comparable] struct {
+	waiting []*entry[K] // These actors want a worker, and are in the order of their turns.
+	idle    []*entry[K] // These have a worker, and could give it up.
+	frozen  []*entry[K] // These sleep in RAM, on whatever rung.
+	rising  []*entry[K] // These are being filled, or have a reason to be.
 
-	rising         []*entry[K] // are being filled, or have a reason to be
-	lowered        int         // guests that are below the top rung, or on their way there
-	disk           int64       // held by their images
-	least          int64       // the RAM that the sleeping guests would hold if all were parked
-	compressible   int64       // the RAM that compressing the frozen guests would free
-	largestRise    int64       // the most RAM that one wake from the lowest rung would take
-	overdue        bool        // there is no time for lowering: a worker has long waited for RAM, or a long queue has
-	blockedBySaves int         // those of the blocked that wait for a save
+	// These fields count actors.
+	running        int // They have a worker.
+	saving         int // They have a worker or could have one, but wait for a save.
+	fetching       int // They use the link to the store, without a worker.
+	slowed         int // They use the link to the store, with a worker.
+	blocked        int // They wait although a worker is free, and lack only RAM.
+	blockedBySaves int // They are blocked, and the RAM will be free after a save.
+	lowered        int // They are below the top rung, or on their way there.
+
+	// These fields count bytes of RAM.
+	used         int64 // All actors hold this much, including what those with a worker will grow by.
+	spare        int64 // The idle and frozen actors hold this much.
+	longBusy     int64 // The actors that have been busy for longer than longWait hold this much.
+	ifAllParked  int64 // The sleeping guests would hold this much if all were parked.
+	compressible int64 // To compress the frozen guests would free this much.
+	largestRise  int64 // One wake from the lowest rung would take at most this much.
+
+	// disk is the bytes that images hold on the node's disk.
+	disk int64
+	// overdue is set if there is no time for lowering, because a worker or a long queue has long waited for RAM.
+	overdue bool
 }
 
 func (e *entry[K]) inRAM() bool { return e.Bytes > 0 }
@@ -39,8 +49,11 @@ func (e *entry[K]) ready() bool { return e.inRAM() && e.Rung == Frozen && !e.Ima
 func (e *entry[K]) growth() int64 { return max(e.Expect-e.Bytes, 0) }
 
 // Plan decides afresh, and returns the actors that have a new order or a new move.
+//
+// It gives out turns on the link, then workers, then RAM for fills. It then frees RAM by lowering
+// or closing sleeping guests. If workers or RAM are still short, it tells idle actors to yield.
 func (t *Table[K]) Plan(now time.Time) (changed []K) {
-	// They stay nearly in order from one plan to the next, so this is cheap however many wait.
+	// The entries remain nearly in order from one plan to the next, so this is cheap however many wait.
 	slices.SortStableFunc(t.entries, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
 	c := t.count(now)
 	t.admitBytes(&c, now)
@@ -70,57 +83,67 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	t.diskUsed = c.disk
 
 	for _, e := range t.entries {
-		if e.order != e.told || e.move != e.toldMove {
-			e.told = e.order
-			e.toldMove = e.move
+		if e.order != e.reportedOrder || e.move != e.reportedMove {
+			e.reportedOrder = e.order
+			e.reportedMove = e.move
 			changed = append(changed, e.key)
 		}
 	}
 	return changed
 }
 
-// count also takes back every order but Run and Fetch.
-func (t *Table[K]) count(now time.Time) (c census[K]) {
+// count makes the tally. It also takes back every order but Run and Fetch.
+func (t *Table[K]) count(now time.Time) (c tally[K]) {
 	for _, e := range t.entries {
 		c.used += e.Bytes
 		c.countLadder(e)
-		if e.Cold && e.order == Fetch {
+		switch {
+		case e.Cold && e.order == Fetch:
 			c.fetching++
-			continue
-		} else if (e.Cold || e.Fresh) && e.hasWorker() {
-			c.slowed++
-		}
-		if e.hasWorker() {
-			c.running, c.used = c.running+1, c.used+e.growth()
-			if e.Saving {
-				c.saving++
-			}
+		case e.hasWorker():
 			e.order = Run
-			if e.Idle {
-				c.idle = append(c.idle, e)
-				c.spare += e.Bytes
-			} else if now.Sub(e.granted) > patience {
-				c.lasting += e.Bytes
-			}
-		} else if e.order = None; e.Wants {
+			c.countRunning(e, now)
+		case e.Wants:
+			e.order = None
 			c.waiting = append(c.waiting, e)
-		} else if e.Bytes > 0 {
-			c.frozen = append(c.frozen, e)
-			c.spare += e.Bytes
+		default:
+			e.order = None
+			if e.inRAM() {
+				c.frozen = append(c.frozen, e)
+				c.spare += e.Bytes
+			}
 		}
 	}
 	return c
 }
 
+// countRunning adds an actor that has a worker to the tally.
+func (c *tally[K]) countRunning(e *entry[K], now time.Time) {
+	c.running++
+	c.used += e.growth()
+	if e.Cold || e.Fresh {
+		c.slowed++
+	}
+	if e.Saving {
+		c.saving++
+	}
+	if e.Idle {
+		c.idle = append(c.idle, e)
+		c.spare += e.Bytes
+	} else if now.Sub(e.granted) > longWait {
+		c.longBusy += e.Bytes
+	}
+}
+
 // admitBytes is for when the link is slow. Cold wakes then take turns to fetch, a few at a time,
 // and get at most half of the workers. Those that it holds back are as if they did not wait for one at all.
-func (t *Table[K]) admitBytes(c *census[K], now time.Time) {
+func (t *Table[K]) admitBytes(c *tally[K], now time.Time) {
 	if t.delay <= slowLink {
 		return
 	}
-	ahead := c.running - len(c.idle) // in the line for workers, counting those that have one
-	ready := 0                       // have their working sets, and are held back
-	c.waiting = slices.DeleteFunc(c.waiting, func(e *entry[K]) bool {
+	ahead := c.running - len(c.idle) // These are in the line for workers, or have one.
+	ready := 0                       // These have their working sets, and are held back.
+	c.waiting = slices.DeleteFunc(c.waiting, func(e *entry[K]) (heldBack bool) {
 		switch {
 		case e.Fresh && 2*c.slowed >= t.workers:
 			ready++
@@ -129,14 +152,14 @@ func (t *Table[K]) admitBytes(c *census[K], now time.Time) {
 			c.slowed++
 		case !e.Cold:
 		case c.fetching+ready >= t.fetchers() || ahead+c.fetching >= t.workers+t.fetchers():
-			return true // its bytes would wait for a worker, having slowed the faults of those that have one
+			return true // To fetch now would slow the running actors' faults, and then it would wait for a worker anyway.
 		case e.Passing && (c.fetching+c.slowed > 0 || ahead >= t.workers || now.Sub(e.Since) < t.RefetchDelay()):
-			return true // its first choice has its bytes or will fetch them, and a repeat will go there
+			return true // Its first choice has its bytes or will fetch them, and a later attempt will go there.
 		case c.fetching+c.slowed > 0 || 2*(ahead+1) > t.workers:
 			e.order = Fetch
 			c.fetching++
 			return true
-		default: // alone, and with workers to spare, it may fetch as it runs, which is a little quicker
+		default: // It is alone and workers are spare, so it may fetch as it runs, which is a little quicker.
 			c.slowed++
 		}
 		ahead++
@@ -148,22 +171,23 @@ func (t *Table[K]) admitBytes(c *census[K], now time.Time) {
 //
 // An actor that is not on the top rung starts only if all that it will grow to fits. That is
 // also what bounds unsaved bytes when the store is slow.
-func (t *Table[K]) admit(c *census[K], now time.Time) (unserved int, wanted int64) {
-	lacking := 0 // waiters that RAM is being freed for
+func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64) {
+	lacking := 0 // This counts the waiters that RAM is being freed for.
 	for i, e := range c.waiting {
 		switch {
 		case e.order == Displace:
-		case !e.ready() && c.lasting > 0 && c.lasting+e.Expect > t.memory:
+		case !e.ready() && c.longBusy > 0 && c.longBusy+e.Expect > t.memory:
 			// It may have long to wait, so smaller ones go past it.
 		case !e.ready() && (lacking > 0 || !t.fits(c, i)):
 			if c.running+c.blocked < t.workers {
 				c.blocked++
 				e.blockedAt = cmp.Or(e.blockedAt, now)
-				c.overdue = c.overdue || now.Sub(e.blockedAt) > patience
+				c.overdue = c.overdue || now.Sub(e.blockedAt) > longWait
 			}
-			overdue := now.Sub(e.Since) > patience
+			overdue := now.Sub(e.Since) > longWait
 			if lacking < c.blocked || overdue && 2*lacking < t.workers {
-				lacking, wanted = lacking+1, wanted+e.growth()
+				lacking++
+				wanted += e.growth()
 				if overdue {
 					c.overdue = c.overdue || len(c.waiting) > 2*t.workers
 					displace(c.waiting[i+1:], c.used-c.spare+wanted-t.memory)
@@ -173,8 +197,9 @@ func (t *Table[K]) admit(c *census[K], now time.Time) (unserved int, wanted int6
 			e.order = Run
 			e.granted = now
 			e.blockedAt = time.Time{}
-			t.grants = append(t.grants[max(0, len(t.grants)+1-sample):], now)
-			c.running, c.used = c.running+1, c.used+e.growth()
+			t.grants = append(t.grants[max(0, len(t.grants)+1-paceSample):], now)
+			c.running++
+			c.used += e.growth()
 			continue
 		}
 		unserved++
@@ -186,12 +211,14 @@ func (t *Table[K]) admit(c *census[K], now time.Time) (unserved int, wanted int6
 }
 
 // fits reports whether there is RAM for the ith waiter. One that is larger than all of it runs alone.
-func (t *Table[K]) fits(c *census[K], i int) bool {
-	return c.used+max(c.waiting[i].growth(), 1) <= t.memory ||
-		c.running == 0 && len(c.frozen) == 0 && !slices.ContainsFunc(c.waiting[i+1:], (*entry[K]).inRAM)
+func (t *Table[K]) fits(c *tally[K], i int) bool {
+	if c.used+max(c.waiting[i].growth(), 1) <= t.memory {
+		return true
+	}
+	return c.running == 0 && len(c.frozen) == 0 && !slices.ContainsFunc(c.waiting[i+1:], (*entry[K]).inRAM)
 }
 
-// displace frees bytes of RAM by turning out the last in line.
+// displace frees bytes of RAM by closing the instances of the last waiters in line.
 func displace[K comparable](waiting []*entry[K], bytes int64) {
 	for _, e := range slices.Backward(waiting) {
 		if bytes > 0 && e.inRAM() && !e.Pinned {

@@ -11,8 +11,9 @@ type Policy[K comparable] interface {
 	Next(k K, now time.Time) time.Duration
 }
 
+// These values are judgements.
 const (
-	// generation bounds the histories kept. They outlive an actor's stay in RAM.
+	// generation bounds how many actors are remembered. A history is kept after its actor has left RAM.
 	generation = 1 << 14
 	// burst is the longest gap that does not count: no actor is put to sleep within one.
 	burst = 50 * time.Millisecond
@@ -31,14 +32,17 @@ const (
 // The zero value is ready. It is not safe for concurrent use.
 type Predictor[K comparable] struct{ histories recent[K, *history] }
 
+// history is what a Predictor knows of one actor.
 type history struct {
+	// last is the time of the latest request.
 	last time.Time
-	gaps [8]time.Duration // a ring; zero where unused
+	// gaps is a ring of the latest gaps between requests, with zeros where it is unused. The next gap goes at index next.
+	gaps [8]time.Duration
 	next int
 
-	onlyHints bool      // there has been no request, and last is the time of the first hint
-	hints     int       // since the last request
-	hintedAt  time.Time // when the latest of those began
+	onlyHints bool      // onlyHints is set if there has been no request. last is then the time of the first hint.
+	hints     int       // hints counts the hints since the last request.
+	hintedAt  time.Time // hintedAt is when the latest of those was counted.
 }
 
 // Observe notes a request.
@@ -47,7 +51,8 @@ func (p *Predictor[K]) Observe(k K, now time.Time) {
 	if h == nil {
 		h = new(history)
 	} else if gap := now.Sub(h.last); gap > burst && !h.onlyHints {
-		h.gaps[h.next], h.next = gap, (h.next+1)%len(h.gaps)
+		h.gaps[h.next] = gap
+		h.next = (h.next + 1) % len(h.gaps)
 	}
 	h.last = now
 	h.onlyHints = false
@@ -99,8 +104,8 @@ func (p *Predictor[K]) Next(k K, now time.Time) time.Duration {
 	idle := now.Sub(h.last)
 	left := append(make([]time.Duration, 0, len(h.gaps)+1), prior+2*idle)
 	for _, gap := range h.gaps {
-		gap += gap / 8
-		if gap > idle { // slack, so that one that is a little late is not written off
+		gap += gap / 8 // This slack keeps a request that is a little late from being written off.
+		if gap > idle {
 			left = append(left, gap-idle)
 		}
 	}

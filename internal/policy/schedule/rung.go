@@ -23,9 +23,9 @@ type Move uint8
 // The moves.
 const (
 	NoMove   Move = iota
-	Compress      // lower the guest to Compressed, once it is saved
-	Park          // lower the guest to Parked, once it is saved
-	Fill          // bring all that the guest is likely to need into RAM, and start a frozen guest if there is none
+	Compress      // Compress lowers the guest to Compressed, once it is saved.
+	Park          // Park lowers the guest to Parked, once it is saved.
+	Fill          // Fill brings all that the guest is likely to need into RAM, and starts a frozen instance if there is none.
 )
 
 // Lowers reports whether the move goes down the ladder.
@@ -67,10 +67,10 @@ func (r Reason) String() string {
 // An actor that reports the zero value is never lowered or filled, and leaves RAM only by being closed.
 type Ladder struct {
 	Rung   Rung
-	Moving Move // the move that is in progress
-	// Imaged is set if much of its memory is still in its image. That can be so on any rung, since a wake loads only what it touches.
+	Moving Move // Moving is the move that is in progress.
+	// Imaged is set if much of the guest's memory is still in its image. That can be so on any rung, since a wake loads only what it touches.
 	Imaged bool
-	// Footprint is the RAM that it would hold on each rung. For Frozen, that is after a fill.
+	// Footprint is the RAM that the actor would hold on each rung. For Frozen, that is after a fill.
 	Footprint [Closed]int64
 	// Cost is what a wake from each rung would add to its next request.
 	Cost WakeCosts
@@ -80,6 +80,7 @@ type Ladder struct {
 	// Whole is set if its guest has all of its memory, on whatever rung, or is worth a fill to get that.
 	Whole bool
 
+	// Reason is why the actor should be wholly in RAM, if it should.
 	Reason Reason
 	// Filled is set if a fill would bring nothing more.
 	Filled bool

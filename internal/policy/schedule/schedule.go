@@ -10,38 +10,39 @@ import (
 	"time"
 )
 
+// These values are judgements.
 const (
 	// quantum is how long an actor with a full mailbox keeps a worker that others wait for.
 	quantum = 200 * time.Millisecond
-	// sample is how many grants of a worker it takes to measure the queue's pace.
-	sample = 16
-	// slowLink is the delay beyond which bytes, and not workers, are what a wake lacks. It equals priority.Slow.
+	// paceSample is how many grants of a worker it takes to measure the queue's pace.
+	paceSample = 16
+	// slowLink is the delay beyond which bytes, and not workers, are what a wake lacks. It equals iopriority.Slow.
 	slowLink = 500 * time.Millisecond
-	// maxPatience bounds what a slow link adds to the wait before a move, in case it is slow only here.
-	maxPatience = 5 * time.Second
+	// maxRefetchDelay bounds what a slow link adds to the wait before a move, in case it is slow only here.
+	maxRefetchDelay = 5 * time.Second
 )
 
 // State is what an actor reports.
 type State struct {
-	// Wants is set while it has a worker or waits for one. Waiters are served in order of Since.
+	// Wants is set while the actor has a worker or waits for one. Waiters are served in order of Since.
 	Wants bool
 	Since time.Time
-	// Idle is set if it has a worker, and could give it up.
+	// Idle is set if the actor has a worker, and could give it up.
 	Idle bool
-	// Computing is set if it is idle and yet keeps a core busy, as in a garbage collection. Other idle actors yield before it.
+	// Computing is set if the actor is idle and yet keeps a core busy, as in a garbage collection. Other idle actors yield before it.
 	Computing bool
-	// Saving is set while it is being cut, its requests wait for a save, or it is off its worker and unsaved.
+	// Saving is set while the actor is being cut, or its requests wait for a save, or it has no worker and is unsaved.
 	Saving bool
-	// Pinned is set if it cannot leave RAM, because its last save failed.
+	// Pinned is set if the actor cannot leave RAM, because its last save failed.
 	Pinned bool
-	// Cold is set while its working set has yet to come over the link.
+	// Cold is set while the actor's working set has yet to come over the link.
 	Cold bool
-	// Fresh is set from then until its first answer, for it will fault over the link for whatever else it touches.
+	// Fresh is set from then until the actor's first answer, because it will fault over the link for whatever else it touches.
 	Fresh bool
-	// Passing is set if this node is not its first choice.
+	// Passing is set if this node is not the router's first choice for the actor.
 	Passing bool
 
-	// Bytes is the RAM that it holds, and Expect what it is likely to hold once it has had a worker for a while.
+	// Bytes is the RAM that the actor holds, and Expect is what it is likely to hold once it has had a worker for a while.
 	Bytes, Expect int64
 
 	Ladder
@@ -53,56 +54,73 @@ type Order uint8
 // The orders.
 const (
 	None     Order = iota
-	Run            // it has a worker
-	Yield          // it has a worker, and should give it up
-	Evict          // its guest should be closed, saving first if it has to
-	Displace       // the same, although it waits for a worker
-	Fetch          // it should bring its working set to this node, and will get a worker only then
+	Run            // The actor has a worker.
+	Yield          // The actor has a worker, and should give it up.
+	Evict          // The actor's instance should be closed, after a save if it needs one.
+	Displace       // The actor's instance should be closed, although the actor waits for a worker.
+	Fetch          // The actor should bring its working set to this node, and will get a worker only then.
 )
 
 // Table schedules the actors of one node. It is not safe for concurrent use.
 type Table[K comparable] struct {
 	workers int
 	memory  int64
-	delay   time.Duration
-	policy  Policy[K]
+	// delay is how long a cold wake now waits for its working set.
+	delay  time.Duration
+	policy Policy[K]
 
-	disk, diskUsed int64 // for the images of parked guests
-	mostLowered    int
+	// disk and mostLowered are the bounds that LimitLowered sets.
+	disk        int64
+	mostLowered int
 
-	entries []*entry[K] // a slice, so that the same events give the same plan
+	// entries is a slice, so that the same events give the same plan. byKey has the same entries.
+	entries []*entry[K]
 	byKey   map[K]*entry[K]
-	starved bool        // a waiter has no worker coming
-	pressed bool        // RAM is short, and no idle actor is left to give any up
-	saving  int         // see Saving
-	grants  []time.Time // the latest, since the queue was last empty
+
+	// Plan sets the fields below.
+	diskUsed int64       // diskUsed is the result of DiskUsed.
+	starved  bool        // starved is set if some waiter has no worker coming.
+	pressed  bool        // pressed is set if RAM is short, and no idle actor is left to give any up.
+	saving   int         // saving is the result of Saving.
+	grants   []time.Time // grants has the latest times at which a worker was given out, since the queue was last empty.
 }
 
+// entry is one actor's row in the table.
 type entry[K comparable] struct {
 	State
-	key         K
-	order, told Order
-	granted     time.Time
-	blockedAt   time.Time // since when it has lacked only RAM
-	score       float64
+	key K
 
-	move, toldMove Move
-	step           Rung // where its cheapest step down leads
-	kept           bool // it is not to be lowered, because it is being filled or its request is near
+	// order and move are the current decisions. The reported ones are those that Plan last returned as changed.
+	order, reportedOrder Order
+	move, reportedMove   Move
+
+	granted   time.Time // granted is when the actor got its worker.
+	blockedAt time.Time // blockedAt is when it began to lack nothing but RAM.
+
+	// These fields have meaning only during one Plan.
+	score float64 // score is the key by which rank sorts.
+	step  Rung    // step is where the actor's cheapest step down leads.
+	kept  bool    // kept is set if the actor must not be lowered, because it is being filled or its request is near.
 }
 
 func (e *entry[K]) hasWorker() bool { return e.order == Run || e.order == Yield }
 
 // New returns an empty table. memory is in bytes.
 func New[K comparable](workers int, memory int64, policy Policy[K]) *Table[K] {
-	return &Table[K]{workers: workers, memory: memory, policy: policy, byKey: map[K]*entry[K]{},
-		disk: math.MaxInt64, mostLowered: math.MaxInt}
+	return &Table[K]{
+		workers:     workers,
+		memory:      memory,
+		policy:      policy,
+		byKey:       map[K]*entry[K]{},
+		disk:        math.MaxInt64,
+		mostLowered: math.MaxInt,
+	}
 }
 
 // Memory returns the RAM that the actors share.
 func (t *Table[K]) Memory() int64 { return t.memory }
 
-// SetMemory changes it.
+// SetMemory changes the RAM that the actors share.
 func (t *Table[K]) SetMemory(bytes int64) { t.memory = bytes }
 
 // LimitLowered bounds the bytes that images hold on the node's disk, and the number of guests below the top rung.
@@ -131,7 +149,7 @@ func (t *Table[K]) fetchers() int { return max(2, t.workers/4) }
 // here, at the least. Another node would have to fetch them again, as slowly.
 func (t *Table[K]) RefetchDelay() time.Duration {
 	if t.delay > slowLink {
-		return min(t.delay, maxPatience)
+		return min(t.delay, maxRefetchDelay)
 	}
 	return 0
 }
@@ -139,7 +157,7 @@ func (t *Table[K]) RefetchDelay() time.Duration {
 // Pressed reports whether running actors should give back what RAM they can.
 func (t *Table[K]) Pressed() bool { return t.pressed }
 
-// Saving returns how many workers a save keeps from their work: their own actor's, or one that will make room in RAM.
+// Saving returns how many workers are idle because of a save: either their own actor's, or one that will make room in RAM.
 func (t *Table[K]) Saving() int { return t.saving }
 
 // Update records an actor's state. One that no longer Wants a worker has given it up.
@@ -147,12 +165,13 @@ func (t *Table[K]) Update(k K, s State) {
 	e := t.byKey[k]
 	if e == nil {
 		e = &entry[K]{key: k}
-		t.byKey[k], t.entries = e, append(t.entries, e)
+		t.byKey[k] = e
+		t.entries = append(t.entries, e)
 	}
 	e.State = s
 	if !s.Wants && e.hasWorker() {
 		e.order = None
-		e.told = None
+		e.reportedOrder = None
 	}
 	if !s.Wants {
 		e.blockedAt = time.Time{}
@@ -181,7 +200,7 @@ func (t *Table[K]) Move(k K) Move {
 	return NoMove
 }
 
-// Unstarted returns how many of a node's actors, of which there are so many, have neither a guest nor a worker.
+// Unstarted returns how many of a node's actors have neither an instance nor a worker. actors is how many the node has in all.
 func (t *Table[K]) Unstarted(actors int) int {
 	for _, e := range t.entries {
 		if e.inRAM() || e.hasWorker() {
@@ -199,25 +218,26 @@ func (t *Table[K]) Overdue(k K, now time.Time) bool {
 
 // Crowded returns until when the queue for workers counts as long and moving. It is zero if the queue was lately empty.
 func (t *Table[K]) Crowded() time.Time {
-	if len(t.grants) < sample/2 {
+	if len(t.grants) < paceSample/2 {
 		return time.Time{}
 	}
-	return t.grants[len(t.grants)-1].Add(patience)
+	return t.grants[len(t.grants)-1].Add(longWait)
 }
 
 // Hopeless reports whether a request that has waited since then stands no chance of a worker
 // by its deadline. It says so only on good evidence: a long queue, whose pace has been measured.
 func (t *Table[K]) Hopeless(since, deadline, now time.Time) bool {
-	if len(t.grants) < sample {
+	if len(t.grants) < paceSample {
 		return false
 	}
 	ahead := 0
 	for _, e := range t.entries {
-		if e.Wants && !e.hasWorker() && !t.lacksBytes(e) && !(e.Fresh && t.delay > slowLink) && !e.Since.After(since) {
+		waitsForLink := t.lacksBytes(e) || e.Fresh && t.delay > slowLink
+		if e.Wants && !e.hasWorker() && !waitsForLink && !e.Since.After(since) {
 			ahead++
 		}
 	}
-	pace := now.Sub(t.grants[0]) / sample
+	pace := now.Sub(t.grants[0]) / paceSample
 	return ahead >= 2*t.workers && time.Duration(ahead)*pace > 2*deadline.Sub(now)
 }
 

@@ -84,7 +84,7 @@ func TestRefusesEarlyOnlyOnEvidence(t *testing.T) {
 	for i := range 100 {
 		table.Update(fmt.Sprint(i), State{Wants: true, Since: start.Add(time.Duration(i))})
 	}
-	for i := range sample {
+	for i := range paceSample {
 		if table.Hopeless(now, now.Add(time.Second), now) {
 			t.Fatalf("hopeless after only %d grants", i)
 		}
@@ -126,7 +126,7 @@ func TestNoActorStarvesForRAM(t *testing.T) {
 	// Those in RAM always have more to do, so the node never empties by itself.
 	table.Update("cold", State{Wants: true, Since: start, Expect: 500})
 	for now := start; table.Order("cold") != Run; {
-		if now = now.Add(quantum); now.Sub(start) > 2*patience {
+		if now = now.Add(quantum); now.Sub(start) > 2*longWait {
 			t.Fatal("the cold actor is passed over for good")
 		}
 		for _, k := range []string{"a", "b"} {
@@ -157,7 +157,7 @@ func TestRoomIsMadeWhileEveryWorkerIsBusy(t *testing.T) {
 	table := New(1, 1000, next{})
 	table.Update("busy", State{Wants: true, Bytes: 300})
 	table.Plan(start)
-	table.Update("cold", State{Wants: true, Since: start.Add(-2 * patience), Expect: 300})
+	table.Update("cold", State{Wants: true, Since: start.Add(-2 * longWait), Expect: 300})
 	table.Update("next", State{Wants: true, Since: start.Add(-2), Bytes: 200})
 	table.Update("later", State{Wants: true, Since: start.Add(-1), Bytes: 200})
 	table.Update("pinned", State{Wants: true, Since: start, Bytes: 200, Pinned: true})

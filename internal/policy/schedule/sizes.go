@@ -2,7 +2,7 @@ package schedule
 
 import "cmp"
 
-// firstGuess is the size of an actor when none of its kind has run here.
+// firstGuess is the size of an actor when none of its kind has run here. It is a judgement.
 const firstGuess = 128 << 20
 
 // Sizes guesses how much RAM an actor will take once it is woken: as much as last
@@ -21,12 +21,12 @@ func (s *Sizes[K]) Observe(k K, kind string, bytes int64) {
 	}
 }
 
-// Expect returns the guess.
+// Expect returns how much RAM an actor is likely to take.
 func (s *Sizes[K]) Expect(k K, kind string) int64 {
 	return cmp.Or(s.actors.get(k), s.kinds.get(kind), firstGuess)
 }
 
-// recent is a map that keeps at least the last generation keys that were put.
+// recent is a bounded map. Once young has generation keys, it replaces old, whose keys are forgotten.
 type recent[K comparable, V any] struct{ young, old map[K]V }
 
 func (r *recent[K, V]) get(k K) V {
@@ -38,7 +38,8 @@ func (r *recent[K, V]) get(k K) V {
 
 func (r *recent[K, V]) put(k K, v V) {
 	if r.young == nil || len(r.young) >= generation {
-		r.young, r.old = map[K]V{}, r.young
+		r.old = r.young
+		r.young = map[K]V{}
 	}
 	r.young[k] = v
 }

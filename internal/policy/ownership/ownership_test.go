@@ -107,7 +107,9 @@ func TestIsDead(t *testing.T) {
 func TestEveryRequestIsAccountedFor(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		r, saved, unsaved := actor.Record{UID: uid}, map[actor.Seq]bool{}, []actor.Seq(nil)
+		r := actor.Record{UID: uid}
+		saved := map[actor.Seq]bool{}
+		var unsaved []actor.Seq
 		for range 100 {
 			before := r
 			switch n := random.IntN(6); {
@@ -161,7 +163,8 @@ func TestAGuestThatKeepsExitingIsWatchedAndThenRested(t *testing.T) {
 		t.Errorf("crashes by requests had it watched at %v, and rested for %v", watched, CrashBackoff(r, now))
 	}
 	for _, seconds := range []time.Duration{0, 1, 2, 4, 8, 16, 30, 30} {
-		if r = Exit(Activate(r, ann).Record, false, "nothing did it", now).Record; CrashBackoff(r, now) != seconds*time.Second || !NeedsObservation(r) {
+		r = Exit(Activate(r, ann).Record, false, "nothing did it", now).Record
+		if CrashBackoff(r, now) != seconds*time.Second || !NeedsObservation(r) {
 			t.Errorf("after %+v it rests for %v", r.Exits, CrashBackoff(r, now))
 		}
 	}

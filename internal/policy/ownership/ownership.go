@@ -13,25 +13,32 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// maxLost bounds the record, which every request rewrites. So many ranges move to a page of their own.
+// maxLost bounds the size of the record, which every request rewrites.
+// Once the record has this many ranges of lost requests, they move to a page of their own.
 const maxLost = 32
 
-// Step is one transaction. It holds only if the stored record still has
-// Record.Revision, Alive has a lease and Gone has none.
+// Step is one transaction. The registry applies it only if the stored record still has
+// Record.Revision, Alive has a lease, and Gone has none.
 type Step struct {
-	Record      actor.Record // the new value
-	Alive, Gone actor.Holder // zero for no condition
+	// Record is the record's new value.
+	Record actor.Record
+	// Alive and Gone are the conditions on leases. A zero holder means no condition.
+	Alive, Gone actor.Holder
 
-	Add     *actor.Entry   // a request id to keep
-	Clear   actor.Seq      // forget the ids up to this one: the ledger has them
-	Garbage *actor.Garbage // for the collector
+	// Add, if set, is a request id that the registry must keep.
+	Add *actor.Entry
+	// Clear makes the registry forget the ids up to this one, because the checkpoint's ledger has them.
+	Clear actor.Seq
+	// Garbage, if set, tells the collector of packs that it may delete.
+	Garbage *actor.Garbage
 	// LostPage, if set, has moved out of the record, and is the last of Record.LostPages.
 	LostPage []actor.SeqRange
 	// CrashOutput, if set, is the end of a crashed guest's output, encrypted. It replaces that of any earlier crash.
 	CrashOutput []byte
 	// WantEntries asks for the ids that the registry keeps for this actor.
 	WantEntries bool
-	ForkPlan    *ForkPlan
+	// ForkPlan, if set, makes forks or a snapshot in the same transaction.
+	ForkPlan *ForkPlan
 }
 
 // Activate begins an incarnation, in a new epoch. The entries that come back
@@ -57,7 +64,8 @@ func Deliver(r actor.Record, e actor.Entry) Step {
 	return Step{Record: r, Alive: r.Holder, Add: &e}
 }
 
-// Hold makes the work under a hold count, where no request of this incarnation has done so.
+// Hold marks the actor as unsaved, so that a crash during a hold counts as a rollback.
+// It is needed only if no request has already set that mark.
 func Hold(r actor.Record) Step {
 	r.Unsaved = true
 	return Step{Record: r, Alive: r.Holder}
@@ -66,9 +74,9 @@ func Hold(r actor.Record) Step {
 // Checkpoint is a cut whose packs the store has synced.
 type Checkpoint struct {
 	actor.Head
-	Seq     actor.Seq      // the last request delivered before the cut
-	Busy    bool           // a request, stream or hold was open at the cut, or has been since
-	Dropped []actor.PackID // named by the last head, and not by this one
+	Seq     actor.Seq      // Seq is the last request that was delivered before the cut.
+	Busy    bool           // Busy is set if a request, stream or hold was open at the cut, or has been since.
+	Dropped []actor.PackID // Dropped lists the packs that the previous head names and this one does not.
 }
 
 // Commit makes a checkpoint the head.
@@ -126,8 +134,8 @@ func Abandon(r actor.Record) Step {
 	return s
 }
 
-// CountRollback owns up to steps that the registry has forgotten. It ends
-// the actor's incarnation, if it has one, as any step by another than the holder does.
+// CountRollback counts a rollback for steps that the registry has forgotten.
+// If the actor has an incarnation, it ends that too, as does any step that is not the holder's own.
 func CountRollback(r actor.Record) Step {
 	if r.Held() {
 		r.Unsaved = true
@@ -145,7 +153,7 @@ func Reap(r actor.Record) Step {
 }
 
 // Rebuild returns a record from the store's catalog as it must be in a new registry. Nobody knows what
-// the actor has done since, so every counter leaps to floor, and all that is not in the head is lost.
+// the actor has done since, so every counter is raised to floor, and all that is not in the head is lost.
 //
 // Preconditions: floor is above every fence, epoch, seq and count of rollbacks that the actor has ever had.
 func Rebuild(r actor.Record, floor uint64) actor.Record {
@@ -174,7 +182,7 @@ func FirstOrphan(r actor.Record) actor.PackID {
 }
 
 // IsDead reports whether a pack of r's that r.Head does not name can never be
-// named again. Only the holder's packs past the head may yet be.
+// named again. Only the packs that the holder has written since the head may yet be named.
 func IsDead(r actor.Record, unnamed actor.PackID) bool {
 	first := FirstOrphan(r)
 	return unnamed.Fence < first.Fence || unnamed.Fence == first.Fence && unnamed.N < first.N

@@ -1,0 +1,100 @@
+package mailbox
+
+import (
+	"slices"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// RouterQueueLinger is how long an unused RouterQueue is kept, for the sake of its cached record. It is a judgement.
+const RouterQueueLinger = 2 * time.Second
+
+// RouterQueue is the router's half of the rule. It keeps one router's requests for one actor in order: a request is sent only
+// when it is first, or when the one before it is in a mailbox, and then to that same mailbox. R is the route to a mailbox.
+// The zero value is empty. It is not safe for concurrent use.
+type RouterQueue[R any] struct {
+	// waiting holds the requests that have been neither delivered nor refused, oldest first.
+	waiting []*Place[R]
+
+	// rec is the newest record that the queue has seen, and fresh is set until something shows it to be out of date.
+	rec   actor.Record
+	fresh bool
+}
+
+// Place is a request's place in a RouterQueue.
+type Place[R any] struct {
+	// Counter is the request's number in its router's order.
+	Counter uint64
+	// Notify is called when the request's turn may have come.
+	Notify func()
+	// queued is the route to the mailbox that the request is in, or nil.
+	queued *R
+}
+
+// Enter puts p last, or returns ErrFull.
+func (q *RouterQueue[R]) Enter(p *Place[R]) error {
+	if len(q.waiting) >= MaxRequests {
+		return ErrFull
+	}
+	q.waiting = append(q.waiting, p)
+	return nil
+}
+
+// Len returns how many requests wait.
+func (q *RouterQueue[R]) Len() int { return len(q.waiting) }
+
+// Leave removes a request that has been delivered or finally refused. It does nothing if p has already left.
+func (q *RouterQueue[R]) Leave(p *Place[R]) {
+	if i := q.notifyNext(p); i >= 0 {
+		q.waiting = slices.Delete(q.waiting, i, i+1)
+	}
+}
+
+// SetQueued says which mailbox p is in, or nil if it is in none.
+func (q *RouterQueue[R]) SetQueued(p *Place[R], at *R) {
+	p.queued = at
+	q.notifyNext(p)
+}
+
+// notifyNext notifies the request behind p. It returns p's index, or -1 if p is not in the queue.
+func (q *RouterQueue[R]) notifyNext(p *Place[R]) int {
+	i := slices.Index(q.waiting, p)
+	if i >= 0 && i+1 < len(q.waiting) {
+		q.waiting[i+1].Notify()
+	}
+	return i
+}
+
+// Turn reports whether p may be sent now. Unless p is first, its attempt must take the
+// route follow, and must name after as the request that goes before it.
+func (q *RouterQueue[R]) Turn(p *Place[R], mayFollow bool) (follow *R, after uint64, ok bool) {
+	i := slices.Index(q.waiting, p)
+	if i <= 0 {
+		return nil, 0, true
+	}
+	if before := q.waiting[i-1]; mayFollow && before.queued != nil {
+		return new(*before.queued), before.Counter, true
+	}
+	return nil, 0, false
+}
+
+// CachedRecord returns the queue's record, and reports whether that is fresh and names a holder.
+func (q *RouterQueue[R]) CachedRecord() (actor.Record, bool) { return q.rec, q.fresh && q.rec.Held() }
+
+// CacheRecord keeps and returns the newer of rec and the cached record, so that the fences of a router's attempts never fall.
+func (q *RouterQueue[R]) CacheRecord(rec actor.Record) actor.Record {
+	if rec.Revision >= q.rec.Revision {
+		q.rec = rec
+		q.fresh = true
+	}
+	return q.rec
+}
+
+// MarkStale makes the router read the record again before it next uses it.
+func (q *RouterQueue[R]) MarkStale() { q.fresh = false }
+
+// RolledBackSince reports whether the queue has seen a rollback since rec.
+func (q *RouterQueue[R]) RolledBackSince(rec actor.Record) bool {
+	return q.rec.UID == rec.UID && q.rec.Rollbacks > rec.Rollbacks
+}
