@@ -25,12 +25,10 @@ const (
 	dialTimeout = time.Second
 )
 
-// stepDeliver deals with the first request.
-func (a *localActor) stepDeliver(v view) bool {
-	if !v.MayDeliver() {
-		return false
-	}
-	req, inc := v.head, a.inc
+// tryDeliver deals with the first request. It answers the request from the ledger, refuses it, or hands it to the guest.
+// If the store or the guest cannot be reached, the request keeps its place for another try.
+func (a *localActor) tryDeliver(req *queuedRequest) {
+	inc := a.inc
 	a.updateScheduler(schedule.State{Wants: true})
 	ctx, cancel := inc.within(req.ctx)
 	defer cancel()
@@ -38,40 +36,54 @@ func (a *localActor) stepDeliver(v view) bool {
 	defer cancel()
 
 	if req.Kind == peer.Resume {
-		return a.resume(ctx, req)
+		a.resume(ctx, req)
+		return
 	}
 	port := cmp.Or(req.Port, inc.spec.Port)
-	entry := entryOf(req.Attempt, port != inc.spec.Port)
-	old, repeat, err := a.instance.Ledger().Lookup(ctx, entry.Key)
+	otherPort := port != inc.spec.Port
+	entry := entryOf(req.Attempt, otherPort)
+	earlier, repeat, err := a.instance.Ledger().Lookup(ctx, entry.Key)
 	if errors.Is(err, actor.ErrDamaged) {
 		a.withdraw(req, peer.Failed, fmt.Sprintf("the actor's ledger of request ids could not be read: %v", err))
-		return true
-	} else if err != nil {
-		return a.retryLater("the store could not be reached")
+		return
 	}
-	refusal := req.CheckRollbacks(inc.rec.Rollbacks)
-	if repeat || refusal != nil {
-		if ok, _ := a.take(req); ok && repeat {
-			req.next <- a.newExchange(req).repeat(old, entry)
-		} else if ok {
-			req.next <- a.newExchange(req).refuse(refusal)
+	if err != nil {
+		a.retryLater("the store could not be reached")
+		return
+	}
+	if repeat {
+		if ok, _ := a.take(req); ok {
+			req.next <- a.newExchange(req).repeat(earlier, entry)
 		}
-		return true
+		return
+	}
+	if refusal := req.CheckRollbacks(inc.rec.Rollbacks); refusal != nil {
+		a.refuse(req, refusal)
+		return
 	}
 
-	// Connect first, so that no id is spent on a guest that cannot be reached.
+	// The connection comes first, so that no id is spent on a guest that cannot be reached.
 	conn, err := a.dial(ctx, port)
-	if errors.Is(err, syscall.ECONNREFUSED) && port != inc.spec.Port {
+	if errors.Is(err, syscall.ECONNREFUSED) && otherPort {
 		conn, err = a.dialOnceBooted(ctx, port)
 	}
 	if actor.CodeOf(err) == actor.PortClosed {
-		if ok, _ := a.take(req); ok {
-			req.next <- a.newExchange(req).refuse(err)
-		}
-	} else if err == nil && !a.deliver(req, entry, conn) {
+		a.refuse(req, err)
+		return
+	}
+	if err != nil {
+		return
+	}
+	if delivered := a.deliver(req, entry, conn); !delivered {
 		conn.Close()
 	}
-	return true
+}
+
+// refuse takes a request out of the mailbox, and answers it with an error that passes the gate.
+func (a *localActor) refuse(req *queuedRequest, err error) {
+	if ok, _ := a.take(req); ok {
+		req.next <- a.newExchange(req).refuse(err)
+	}
 }
 
 // dialOnceBooted tells a closed port from one whose guest is still booting. To hold a request
@@ -130,21 +142,21 @@ func (a *localActor) deliver(req *queuedRequest, entry actor.Entry, conn net.Con
 	return true
 }
 
-// resume answers once the actor could take a request.
-func (a *localActor) resume(ctx context.Context, req *queuedRequest) bool {
+// resume answers a request to resume the actor, once the actor could take an ordinary request.
+func (a *localActor) resume(ctx context.Context, req *queuedRequest) {
 	if a.lastWake.unused && a.lastWake.booted {
 		conn, err := a.dial(ctx, cmp.Or(req.Port, a.inc.spec.Port))
 		if err != nil {
-			return true
+			return
 		}
 		conn.Close()
 	}
 	if ok, _ := a.take(req); !ok {
-		return true
+		return
 	}
 	if !a.takeHold(req.Hold) {
 		req.finish(&peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had moved"})
-		return true
+		return
 	}
 	a.resumed = true
 	x := a.newExchange(req)
@@ -152,11 +164,10 @@ func (a *localActor) resume(ctx context.Context, req *queuedRequest) bool {
 		if err := req.CheckRollbacks(x.rec.Rollbacks); err != nil {
 			return peer.Event{}, err
 		}
-		e := peer.Resumed(x.rec, a.node.cfg.Registry.CatalogMark())
-		x.describeWake(e.Header, time.Now(), 0)
-		return e, nil
+		event := peer.Resumed(x.rec, a.node.cfg.Registry.CatalogMark())
+		x.describeWake(event.Header, time.Now(), 0)
+		return event, nil
 	})
-	return true
 }
 
 // dial has the first request tried again if it fails.
@@ -177,11 +188,10 @@ func (a *localActor) dial(ctx context.Context, port int) (net.Conn, error) {
 	return conn, nil
 }
 
-// retryLater leaves the first request where it is, for another try.
-func (a *localActor) retryLater(why string) bool {
+// retryLater leaves the first request where it is, for another try. If it expires meanwhile, its client is told why.
+func (a *localActor) retryLater(why string) {
 	a.inc.dialAt = time.Now().Add(redialEvery)
 	a.inc.obstacle = why
-	return true
 }
 
 // entryOf identifies a request. The print leaves out the headers, which a retry may change.

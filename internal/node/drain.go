@@ -53,19 +53,11 @@ func (inc *incarnation) streamingLocked(now time.Time) bool {
 	return false
 }
 
-// stepDrain cuts the streams whose time is up. After a drain that was undone, it lets a hold go on.
-func (a *localActor) stepDrain(v view) bool {
-	switch {
-	case a.inc == nil:
-	case a.frozen && !a.keepRunning && !v.Leaving() && v.Busy():
-		a.keepRunning = true
-		return true
-	case !v.draining.IsZero() && v.open > 0:
-		a.interruptExchanges(v, func(x *exchange) bool {
-			return !x.began.IsZero() && v.ReachedOrSetAlarm(later(v.draining, x.began.Add(minResponseTime)))
-		})
-	}
-	return false
+// endStreams ends the streams whose time is up.
+func (a *localActor) endStreams(v view) {
+	a.interruptExchanges(v, func(x *exchange) bool {
+		return !x.began.IsZero() && v.ReachedOrSetAlarm(later(v.draining, x.began.Add(minResponseTime)))
+	})
 }
 
 // handOver follows a release. If that interrupted a hold, the actor goes on with it elsewhere.

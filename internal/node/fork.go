@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
 // planGrace is how long a fork has to read its manifest, if its save has used up its wait.
@@ -23,14 +22,6 @@ type fork struct {
 func (a *localActor) stepFork(v view) bool {
 	inc, f := a.inc, a.fork
 	switch {
-	case inc == nil:
-		return false
-	case f == nil:
-		if req := v.head; req != nil && req.Kind == peer.Fork && a.pause == nil && !v.awaitingResponse {
-			a.beginFork(req)
-			return true
-		}
-		return false
 	case f.ctx.Err() != nil:
 		a.endFork(f.ctx.Err())
 	case inc.rec.Head.Epoch >= f.needs:

@@ -136,17 +136,6 @@ type wakeReport struct {
 
 // stepWake gets the guest running, once it has a worker.
 func (a *localActor) stepWake(v view) bool {
-	if a.running() || !v.WantsWorker() {
-		return false
-	}
-	if v.order != schedule.Run {
-		if a.inc == nil && v.ShouldTryElsewhere() {
-			a.resumed = false
-			a.turnBackAll(peer.Busy, a.node.explain("no worker was free"))
-			return true
-		}
-		return false
-	}
 	a.node.mu.Lock()
 	a.waking = true
 	a.waitingFor = "the actor was still being woken"
@@ -341,23 +330,21 @@ func (a *localActor) interruptibly(call func() error) error {
 	return context.Cause(a.inc.ctx)
 }
 
-// stepFail notices that the guest or its incarnation is over.
-func (a *localActor) stepFail(v view) bool {
+// failure returns why the instance must be thrown away: it has crashed, or its incarnation is over. Otherwise it returns nil.
+func (a *localActor) failure(v view) error {
 	switch {
 	case a.instance == nil:
-		return false
+		return nil
 	case a.crashed():
-		a.fail(a.instance.Err())
+		return a.instance.Err()
 	case a.inc == nil:
-		return false
+		return nil
 	case a.inc.ctx.Err() != nil:
-		a.fail(context.Cause(a.inc.ctx))
+		return context.Cause(a.inc.ctx)
 	case v.deleted, v.head != nil && v.head.Record.Fence > a.inc.rec.Fence:
-		a.fail(actor.ErrFenced)
-	default:
-		return false
+		return actor.ErrFenced
 	}
-	return true
+	return nil
 }
 
 // crashed asks for the error too, since a Halt may come between the call of Done and the look at its channel.

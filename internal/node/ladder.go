@@ -244,9 +244,6 @@ func (a *localActor) endLowering(m *move) {
 // stepDrop parks or closes an instance that is only a cache.
 func (a *localActor) stepDrop(v view) bool {
 	evict := v.ShouldEvict()
-	if !evict && len(v.drops) == 0 {
-		return false
-	}
 	a.forgetHint()
 	a.memory.costly = false
 	v.FillReasons = lifecycle.FillReasons{}

@@ -29,21 +29,16 @@ func (n *Node) serveLimits(req *queuedRequest) error {
 	}
 }
 
-// stepLimits makes the first change of limits that waits.
-func (a *localActor) stepLimits(v view) bool {
-	req := v.limits
-	if req == nil {
-		return false
-	}
+// changeLimits makes the first change of limits that waits, and answers it.
+func (a *localActor) changeLimits(req *queuedRequest) {
 	a.node.mu.Lock()
 	a.limits = a.limits[1:]
 	a.node.mu.Unlock()
 	if err := a.setLimits(req); err != nil {
 		req.finish(err)
-		return true
+		return
 	}
 	req.next <- func() error { return req.emit(peer.Event{Stage: peer.Begun}) }
-	return true
 }
 
 func (a *localActor) setLimits(req *queuedRequest) error {

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -109,10 +110,27 @@ type view struct {
 	hinted   actor.Record // the record that came with the hint
 	reboot   *reboot
 	limits   *queuedRequest
+	failure  error
 	activity
 }
 
 func (a *localActor) observe() view {
+	v := a.observeShared()
+	v.failure = a.failure(v)
+	v.Broken = v.failure != nil
+	if a.inc != nil && a.inc.save != nil {
+		v.Inc.UploadEnded = closed(a.inc.save.done)
+	}
+	v.Rebooting = v.reboot != nil
+	v.LimitsWaiting = v.limits != nil
+	v.DropAsked = len(v.drops) > 0
+	v.Draining = !v.draining.IsZero()
+	v.Moving = a.move != nil
+	v.Arriving = a.workingSet.done != nil || a.workingSet.cold || a.workingSet.fresh
+	return v
+}
+
+func (a *localActor) observeShared() view {
 	n := a.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -124,10 +142,7 @@ func (a *localActor) observe() view {
 	if len(a.limits) > 0 {
 		v.limits = a.limits[0]
 	}
-	if a.reboot != nil {
-		v.reboot = a.reboot
-		v.Pausing = true
-	}
+	v.reboot = a.reboot
 	v.CheckpointEvery = n.cfg.CheckpointEvery
 	if set := a.workingSet; set.far && !set.cold {
 		v.Fetched, v.Refetch = set.fetchedAt, n.table.RefetchDelay()
@@ -147,7 +162,7 @@ func (a *localActor) observe() view {
 	}
 	if slot := a.mailbox.Head(); slot != nil {
 		req := slot.Value
-		v.head, v.Head = req, &lifecycle.Request{Pause: req.Kind == peer.Pause || req.Kind == peer.Fork, Held: req.Record.Held(), Fence: req.Fence(),
+		v.head, v.Head = req, &lifecycle.Request{Pause: req.Kind == peer.Pause, Fork: req.Kind == peer.Fork, Held: req.Record.Held(), Fence: req.Fence(),
 			WorkerWait: req.WorkerWait, Arrived: slot.Arrived, Queued: req.queued, Deadline: req.deadline}
 	}
 	if inc := a.inc; inc != nil {
@@ -210,9 +225,67 @@ func (a *localActor) run() {
 
 // step does the most urgent thing, and reports whether there was one.
 func (a *localActor) step(v view) bool {
-	return a.stepFail(v) || a.stepCommit(v) || a.stepReboot(v) || a.stepLimits(v) || a.stepFetch(v) || a.stepDrop(v) ||
-		a.stepHint(v) || a.stepMove(v) || a.stepStale(v) || a.stepFork(v) || a.stepPause(v) || a.stepDrain(v) ||
-		a.stepFreeze(v) || a.stepRelease(v) || a.stepCut(v) || a.stepWake(v) || a.stepDeliver(v)
+	for action := lifecycle.Next(v.Facts); action != lifecycle.Wait; action = lifecycle.Next(v.Facts) {
+		if a.do(action, v) {
+			return true
+		}
+		v.Skip(action)
+	}
+	return false
+}
+
+// do carries out an action. It returns false if the action has to wait for something, so that a less urgent one may be done.
+// Each method whose name begins with "step" reports the same.
+func (a *localActor) do(action lifecycle.Action, v view) bool {
+	switch action {
+	case lifecycle.Fail:
+		a.fail(v.failure)
+	case lifecycle.Commit:
+		a.commit(v)
+	case lifecycle.Reboot:
+		return a.stepReboot(v)
+	case lifecycle.SetLimits:
+		a.changeLimits(v.limits)
+	case lifecycle.Fetch:
+		return a.stepFetch(v)
+	case lifecycle.Drop:
+		return a.stepDrop(v)
+	case lifecycle.CheckHint:
+		return a.stepHint(v)
+	case lifecycle.Move:
+		return a.stepMove(v)
+	case lifecycle.RejectStale:
+		a.withdraw(v.head, peer.Stale, "the actor had moved")
+	case lifecycle.BeginFork:
+		a.beginFork(v.head)
+	case lifecycle.FinishFork:
+		return a.stepFork(v)
+	case lifecycle.BeginPause:
+		a.beginPause(v.head)
+	case lifecycle.Leave:
+		return a.stepLeave(v)
+	case lifecycle.ResumeHold:
+		a.keepRunning = true
+	case lifecycle.EndStreams:
+		a.endStreams(v)
+		return false
+	case lifecycle.Freeze:
+		a.freeze(v)
+	case lifecycle.Release:
+		a.release()
+	case lifecycle.Cut:
+		a.cut(v)
+	case lifecycle.Wake:
+		return a.stepWake(v)
+	case lifecycle.TryElsewhere:
+		a.resumed = false
+		a.turnBackAll(peer.Busy, a.node.explain("no worker was free"))
+	case lifecycle.Deliver:
+		a.tryDeliver(v.head)
+	default:
+		panic(fmt.Sprintf("unknown action %d", action))
+	}
+	return true
 }
 
 // updateScheduler tells the scheduler what the local actor holds and needs. If that is
@@ -277,15 +350,6 @@ func (a *localActor) watchIdle(idle bool) {
 	}
 }
 
-// stepStale turns back a request that this node cannot deliver under its fence.
-func (a *localActor) stepStale(v view) bool {
-	if !v.Stale() {
-		return false
-	}
-	a.withdraw(v.head, peer.Stale, "the actor had moved")
-	return true
-}
-
 func (a *localActor) withdraw(req *queuedRequest, reason peer.Reason, detail string) {
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
@@ -308,25 +372,22 @@ func (a *localActor) take(req *queuedRequest) (ok, late bool) {
 	return a.mailbox.Take(req.slot)
 }
 
-// stepFreeze gives up the worker.
-func (a *localActor) stepFreeze(v view) bool {
-	if !v.ShouldFreeze() {
-		return false
-	}
+// freeze gives up the worker, and decides when the actor will be saved.
+func (a *localActor) freeze(v view) {
 	a.awaitLowering()
 	if err := a.interruptibly(a.instance.Freeze); err != nil {
 		a.fail(err)
-		return true
+		return
 	}
 	now := time.Now()
 	a.frozen = true
 	a.yielded = now
 	a.node.mu.Lock()
-	a.inc.dueAt = v.SaveAt(now.Add(a.node.predictor.Next(a.uid, now)))
+	nextRequest := now.Add(a.node.predictor.Next(a.uid, now))
+	a.inc.dueAt = v.SaveAt(nextRequest)
 	a.node.mu.Unlock()
-	a.recordWakeCost() // before the scheduler can choose it
+	a.recordWakeCost() // The scheduler needs this before it can choose to lower the instance.
 	a.updateScheduler(schedule.State{})
-	return true
 }
 
 // discard closes the instance without waiting for that.

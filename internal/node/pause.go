@@ -30,19 +30,9 @@ type pause struct {
 	err error
 }
 
-// stepPause takes up a pause, and clears the way for it, or for the node's shutdown.
-func (a *localActor) stepPause(v view) bool {
+// stepLeave clears the way for a pause, or for the node's shutdown.
+func (a *localActor) stepLeave(v view) bool {
 	inc := a.inc
-	if inc == nil {
-		return false
-	}
-	if req := v.head; a.pause == nil && a.fork == nil && req != nil && req.Kind == peer.Pause && !v.awaitingResponse {
-		a.beginPause(req)
-		return true
-	}
-	if !v.Leaving() {
-		return false
-	}
 	deadline := v.closing
 	if p := a.pause; p != nil {
 		if p.ctx.Err() != nil || inc.failure != nil && v.ReachedOrSetAlarm(p.deadline) {

@@ -60,9 +60,6 @@ func (a *localActor) forgetHint() {
 
 // stepHint drops a hint that cannot be acted on, or the instance that a hint shows to be out of date.
 func (a *localActor) stepHint(v view) bool {
-	if a.inc != nil || !v.Hinted() {
-		return false
-	}
 	rec := v.hinted
 	current := !rec.Held() && rec.Fence >= a.fence
 	switch {

@@ -121,8 +121,6 @@ func (a *localActor) rebootsAt(fence actor.Fence) bool {
 func (a *localActor) stepReboot(v view) bool {
 	rb, inc := v.reboot, a.inc
 	switch {
-	case rb == nil:
-		return false
 	case inc == nil && !rb.Record.Held() && rb.Fence() > a.fence:
 		a.activateHalted(rb)
 	case inc == nil || rb.Fence() < inc.rec.Fence:

@@ -25,11 +25,8 @@ type save struct {
 	err        error
 }
 
-// stepCut begins a checkpoint.
-func (a *localActor) stepCut(v view) bool {
-	if !v.ShouldCut() {
-		return false
-	}
+// cut begins a checkpoint.
+func (a *localActor) cut(v view) {
 	inc, n := a.inc, a.node
 	s := &save{done: make(chan struct{})}
 	s.checkpoint.Epoch, s.checkpoint.Seq, s.checkpoint.Busy = inc.epoch, inc.rec.Seq, v.Busy()
@@ -50,7 +47,7 @@ func (a *localActor) stepCut(v view) bool {
 	if err != nil {
 		s.span.End(err)
 		a.saveFailed(err)
-		return true
+		return
 	}
 	s.cut = cut
 	s.began = time.Now()
@@ -83,7 +80,6 @@ func (a *localActor) stepCut(v view) bool {
 			inc.end(s.err) // The guest's pages count as saved, so another cut would not hold them.
 		}
 	}()
-	return true
 }
 
 // awaitCommit returns once the store's catalog has the commit that was made at revision. Zero stands for no commit.
@@ -133,24 +129,21 @@ func (a *localActor) saveFailed(err error) {
 	a.noteSave(err)
 }
 
-// stepCommit completes a checkpoint that has been uploaded.
-func (a *localActor) stepCommit(v view) bool {
-	if a.inc == nil || a.inc.save == nil || !closed(a.inc.save.done) {
-		return false
-	}
+// commit completes a checkpoint that has been uploaded.
+func (a *localActor) commit(v view) {
 	inc, n, s := a.inc, a.node, a.inc.save
 	if s.err != nil {
 		inc.save = nil
 		if !inc.halted || s.checkpoint.Build == "" { // or else the memory may be what failed, and a reboot has no need of that
 			a.saveFailed(s.err)
 		}
-		return true
+		return
 	}
 	n.cfg.Passed("packs")
 	began := time.Now()
 	if !a.apply(a.commitStep(v, s.checkpoint, began)) {
 		s.span.End(actor.ErrFenced)
-		return true
+		return
 	}
 	inc.rebooted = s.checkpoint.Build == ""
 	s.span.Past("commit", began, time.Now())
@@ -174,7 +167,6 @@ func (a *localActor) stepCommit(v view) bool {
 	if !inc.rec.Held() {
 		a.afterRelease()
 	}
-	return true
 }
 
 // commitStep returns the step that makes a checkpoint complete.
@@ -190,16 +182,13 @@ func (a *localActor) commitStep(v view, c ownership.Checkpoint, now time.Time) o
 	return timeline.Committed(rec, ownership.Commit(rec, c), now)
 }
 
-// stepRelease ends an incarnation that could not end with its last commit.
-func (a *localActor) stepRelease(v view) bool {
-	if a.inc == nil || a.inc.save != nil || !v.MayRelease() {
-		return false
-	}
+// release ends an incarnation that could not end with its last commit.
+func (a *localActor) release() {
 	rec := a.inc.rec
-	if a.apply(timeline.Committed(rec, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: rec.Head, Seq: rec.Seq}), time.Now())) {
+	step := ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: rec.Head, Seq: rec.Seq})
+	if a.apply(timeline.Committed(rec, step, time.Now())) {
 		a.afterRelease()
 	}
-	return true
 }
 
 // afterRelease leaves the frozen guest as a cache of the head.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -73,22 +74,57 @@ func (r *localActor) head() *queuedRequest {
 	return nil
 }
 
+// look gathers the facts that package lifecycle decides on.
 func (r *localActor) look(f *lifecycle.Facts) {
-	n, uid := r.node, r.subject.uid
+	n := r.node
+	uid := r.subject.uid
 	now := n.time()
-	*f = lifecycle.Facts{Now: now, Order: n.table.Order(uid), Crowded: n.table.Crowded(), Overdue: n.table.Overdue(uid, now), Pausing: r.pause != nil,
-		HasInstance: r.guest != nil, Frozen: r.frozen, Unused: r.woke.unused, WokeAt: r.woke.at, GrewAt: r.growth.At(), Yielded: r.yielded,
-		Workers: n.self.Workers, Movable: r.movable, Fence: r.fence}
-	f.CheckpointEvery = n.cfg.CheckpointEvery
-	if a := r.arrival; a.far && !a.cold {
-		f.Fetched, f.Refetch = a.fetchedAt, n.table.RefetchDelay()
+	*f = lifecycle.Facts{
+		Now:             now,
+		Order:           n.table.Order(uid),
+		Crowded:         n.table.Crowded(),
+		Overdue:         n.table.Overdue(uid, now),
+		Workers:         n.self.Workers,
+		CheckpointEvery: n.cfg.CheckpointEvery,
+		Broken:          r.failure() != nil,
+		DropAsked:       r.dropped,
+		Arriving:        r.arrival.fetch != nil || r.arrival.cold || r.arrival.fresh,
+		Pausing:         r.pause != nil,
+		HasInstance:     r.guest != nil,
+		Frozen:          r.frozen,
+		Unused:          r.woke.unused,
+		WokeAt:          r.woke.at,
+		GrewAt:          r.growth.At(),
+		Yielded:         r.yielded,
+		Movable:         r.movable,
+		Fence:           r.fence,
+	}
+	if r.arrival.far && !r.arrival.cold {
+		f.Fetched = r.arrival.fetchedAt
+		f.Refetch = n.table.RefetchDelay()
 	}
 	if l := r.head(); l != nil {
 		f.Head = &l.Request
 	}
-	if r.inc != nil {
-		f.Inc = &r.inc.Incarnation
+	if inc := r.inc; inc != nil {
+		inc.UploadEnded = inc.save != nil && inc.save.done
+		f.Inc = &inc.Incarnation
 	}
+}
+
+// failure returns why the guest must be thrown away, or nil if it is sound.
+func (r *localActor) failure() error {
+	if r.guest != nil && r.guest.crashed {
+		return errCrashed
+	}
+	if r.inc == nil {
+		return nil
+	}
+	head := r.head()
+	if r.inc.over != nil || head != nil && head.Record.Fence > r.inc.Fence {
+		return actor.ErrFenced
+	}
+	return nil
 }
 
 func (r *localActor) run(t *task) {
@@ -113,41 +149,56 @@ func (r *localActor) run(t *task) {
 
 // step does the most urgent thing, and reports whether there was one.
 func (r *localActor) step(f *lifecycle.Facts) bool {
-	switch inc, l := r.inc, r.head(); {
-	case r.guest != nil && r.guest.crashed:
-		r.fail(errCrashed)
-	case inc != nil && (inc.over != nil || l != nil && l.Record.Fence > inc.Fence):
-		r.fail(actor.ErrFenced)
-	case inc != nil && inc.save != nil && inc.save.done:
+	for action := lifecycle.Next(f); action != lifecycle.Wait; action = lifecycle.Next(f) {
+		if r.do(action, f) {
+			return true
+		}
+		f.Skip(action)
+	}
+	return false
+}
+
+// do carries out an action. It returns false if the action has to wait for something.
+func (r *localActor) do(action lifecycle.Action, f *lifecycle.Facts) bool {
+	head := r.head()
+	switch action {
+	case lifecycle.Fail:
+		r.fail(r.failure())
+	case lifecycle.Commit:
 		r.commit(f)
-	case r.stepFetch(f):
-	case f.ShouldEvict(), r.dropped:
+	case lifecycle.Fetch:
+		return r.stepFetch(f)
+	case lifecycle.Drop:
 		r.dropped = false
-		if inc == nil {
+		if r.inc == nil {
 			r.guest = nil
 		}
-	case f.Stale():
-		r.withdraw(l)
-	case r.pause != nil && r.pause.canceled:
-		r.pause = nil
-	case inc != nil && r.pause == nil && l != nil && l.Pause && !inc.AwaitingResponse:
-		if ok, _ := r.box.Take(&l.slot); ok {
-			r.pause = l
+	case lifecycle.RejectStale:
+		r.withdraw(head)
+	case lifecycle.BeginPause:
+		if ok, _ := r.box.Take(&head.slot); ok {
+			r.pause = head
 		}
-	case f.ShouldFreeze():
+	case lifecycle.Leave:
+		if !r.pause.canceled {
+			return false
+		}
+		r.pause = nil
+	case lifecycle.Freeze:
 		r.freeze(f)
-	case inc != nil && inc.save == nil && f.MayRelease():
-		r.apply(ownership.CommitAndRelease(inc.rec, ownership.Checkpoint{Head: inc.rec.Head, Seq: inc.rec.Seq}))
-	case f.ShouldCut():
+	case lifecycle.Release:
+		rec := r.inc.rec
+		r.apply(ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: rec.Head, Seq: rec.Seq}))
+	case lifecycle.Cut:
 		r.cut(f)
-	case !f.Running() && f.WantsWorker() && f.Order == schedule.Run:
-		r.wake(l)
-	case !f.Running() && f.WantsWorker() && inc == nil && f.ShouldTryElsewhere():
+	case lifecycle.Wake:
+		r.wake(head)
+	case lifecycle.TryElsewhere:
 		turnBack(r.box.Drain(), peer.Busy)
-	case f.MayDeliver():
-		r.deliver(l)
+	case lifecycle.Deliver:
+		r.deliver(head)
 	default:
-		return false
+		panic(fmt.Sprintf("the simulator has no model of action %d", action))
 	}
 	return true
 }

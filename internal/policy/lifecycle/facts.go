@@ -47,7 +47,18 @@ type Facts struct {
 	Workers int  // of the node
 	Overdue bool // it has had its worker for long, and others wait
 	Closing bool // the node is stopping or draining, and the actor is to go
-	Pausing bool
+	// Draining is set while the node drains, even before it is time for this actor to go.
+	Draining bool
+
+	Broken        bool // Broken is set if the instance has crashed, or its incarnation is over.
+	Rebooting     bool // Rebooting is set from when the node accepts a reboot until it answers it.
+	LimitsWaiting bool // LimitsWaiting is set if a change of limits waits.
+	DropAsked     bool // DropAsked is set if a router has asked the node to park or close the instance.
+	Moving        bool // Moving is set while a move between rungs is in progress.
+	// Arriving is set if the working set is on other machines, is being fetched, or was fetched for the first request.
+	Arriving bool
+
+	Pausing bool // Pausing is set from a pause's turn until it is answered.
 	Forking bool // a fork's turn has come, and it has not yet been made
 
 	HasInstance, Frozen bool
@@ -74,11 +85,13 @@ type Facts struct {
 
 	Head *Request     // nil if its mailbox is empty
 	Inc  *Incarnation // nil if this node does not hold it
+
+	skipped Action // skipped is the last action that was passed to Skip.
 }
 
 // Request is the attempt whose turn it is.
 type Request struct {
-	Pause bool // or a fork: neither needs the guest to run
+	Pause, Fork bool
 	// Held says whether its router saw a holder, and Fence is the only one that it may be delivered under.
 	Held  bool
 	Fence actor.Fence
@@ -86,6 +99,9 @@ type Request struct {
 	WorkerWait                time.Duration
 	Arrived, Queued, Deadline time.Time
 }
+
+// needsGuest reports whether the guest must run for the request. A pause or a fork only needs it to be saved.
+func (r *Request) needsGuest() bool { return !r.Pause && !r.Fork }
 
 // Incarnation is the state of an actor's stay on the node.
 type Incarnation struct {
@@ -100,13 +116,14 @@ type Incarnation struct {
 	LastBusy         time.Time
 	DialAt           time.Time // no request is delivered before then
 
-	Dirty     bool        // the guest differs from the last cut, or that cut failed
-	DueAt     time.Time   // of the next checkpoint; zero if no promise calls for one
-	UnsavedAt time.Time   // when the oldest answer that is in no complete checkpoint began; zero if there is none
-	Awaited   actor.Epoch // a client waits for this checkpoint
-	Uploading time.Time   // since when; zero if no save is in progress
-	Failed    bool        // the last save did
-	RetryAt   time.Time
+	Dirty       bool        // the guest differs from the last cut, or that cut failed
+	DueAt       time.Time   // of the next checkpoint; zero if no promise calls for one
+	UnsavedAt   time.Time   // when the oldest answer that is in no complete checkpoint began; zero if there is none
+	Awaited     actor.Epoch // a client waits for this checkpoint
+	Uploading   time.Time   // since when; zero if no save is in progress
+	UploadEnded bool        // UploadEnded is set once that upload has succeeded or failed.
+	Failed      bool        // the last save did
+	RetryAt     time.Time
 }
 
 // ReachedOrSetAlarm reports whether it is t yet, and if not, sets the alarm for then.
@@ -124,7 +141,7 @@ func (f *Facts) ReachedOrSetAlarm(t time.Time) bool {
 func (f *Facts) Running() bool { return f.HasInstance && !f.Frozen }
 
 // Leaving reports whether the actor is to be saved and released, whatever else it wants.
-func (f *Facts) Leaving() bool { return f.Pausing || f.Closing }
+func (f *Facts) Leaving() bool { return f.Pausing || f.Rebooting || f.Closing }
 
 // Busy reports whether the guest has a request or stream in progress, or a hold.
 func (f *Facts) Busy() bool {
@@ -145,7 +162,7 @@ func (f *Facts) SaveOverdue() bool {
 
 // WantsWorker reports whether the actor has a reason to run. A request that may not be delivered is not one.
 func (f *Facts) WantsWorker() bool {
-	return !f.Leaving() && (f.KeepRunning || f.Head != nil && !f.Head.Pause && !f.SaveOverdue())
+	return !f.Leaving() && (f.KeepRunning || f.Head != nil && f.Head.needsGuest() && !f.SaveOverdue())
 }
 
 // ShouldTryElsewhere reports whether the first request has waited so long for a worker that it should try elsewhere.
@@ -174,7 +191,7 @@ func (f *Facts) Stale() bool {
 	case f.Inc != nil:
 		return l.Fence != f.Inc.Fence
 	default:
-		return l.Held || l.Fence <= f.Fence || l.Pause
+		return l.Held || l.Fence <= f.Fence || !l.needsGuest()
 	}
 }
 
@@ -251,7 +268,7 @@ func (f *Facts) ShouldEvict() bool {
 // MayDeliver reports whether the guest can be given the first request.
 func (f *Facts) MayDeliver() bool {
 	inc := f.Inc
-	if f.Head == nil || f.Head.Pause || !f.Running() || inc.AwaitingResponse || f.Leaving() || f.Forking || !f.ReachedOrSetAlarm(inc.DialAt) {
+	if f.Head == nil || !f.Head.needsGuest() || !f.Running() || inc.AwaitingResponse || f.Leaving() || f.Forking || !f.ReachedOrSetAlarm(inc.DialAt) {
 		return false
 	}
 	if f.SaveOverdue() {
