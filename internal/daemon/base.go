@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 	"github.com/torpor-dev/torpor/internal/template/base"
 )
 
@@ -24,12 +25,8 @@ func (d *daemon) buildBase(ctx context.Context, name string, spec actor.Spec, ta
 // renewBase gives the ready template its warm start back, once every node has the same newest sandbox build.
 // Until then, its new actors boot its files. One node does this, and only to a template that Torpor itself made.
 func (d *daemon) renewBase(ctx context.Context) {
-	for wait := renewEvery; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(wait):
-		}
+	interval := renewEvery
+	for wait.Sleep(ctx, interval) == nil {
 		if !d.base.Available() || !d.leadsRenewal() {
 			continue
 		}
@@ -38,7 +35,7 @@ func (d *daemon) renewBase(ctx context.Context) {
 			return
 		}
 		d.Log.Warn("could not renew a template", "template", base.Name, "error", err)
-		wait = renewRetry
+		interval = renewRetry
 	}
 }
 
@@ -52,11 +49,13 @@ func (d *daemon) leadsRenewal() bool {
 	return true
 }
 
+// renewBaseOnce makes the ready template again, unless it is missing, is a user's own, or is on the newest build already.
 func (d *daemon) renewBaseOnce(ctx context.Context) error {
 	old, err := d.registry.Template(ctx, base.Name)
 	if actor.CodeOf(err) == actor.NotFound {
 		return nil
-	} else if err != nil || !old.Ready || old.Build == d.self.Build {
+	}
+	if err != nil || !old.Ready || old.Build == d.self.Build {
 		return err
 	}
 	files, err := d.base.Open(ctx)

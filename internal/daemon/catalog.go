@@ -18,8 +18,8 @@ const (
 	checkWarning = 5 * time.Second
 )
 
-// catchUp rebuilds the registry of a node that stands alone, if its folder is old or empty.
-func (d *daemon) catchUp(ctx context.Context, addrs []string) error {
+// rebuildIfOld rebuilds the registry of a node that stands alone, if its folder is old or empty.
+func (d *daemon) rebuildIfOld(ctx context.Context, addrs []string) error {
 	if d.Store == "" {
 		return nil
 	}
@@ -29,7 +29,7 @@ func (d *daemon) catchUp(ctx context.Context, addrs []string) error {
 	}
 	key, err := datakey.Load(ctx, st, d.Keys)
 	if errors.Is(err, datakey.ErrNone) {
-		return nil // the store is new
+		return nil // The store is new.
 	}
 	if err != nil {
 		return fmt.Errorf("load the data key: %w", err)
@@ -47,7 +47,9 @@ func (d *daemon) catchUp(ctx context.Context, addrs []string) error {
 func (d *daemon) startCatalog(ctx context.Context) error {
 	w := &catalog.Writer{
 		Catalog:  catalog.Catalog{Store: d.store.(store.ObjectStore), Key: d.packKey},
-		Registry: d.registry, Node: d.Name, Log: d.Log,
+		Registry: d.registry,
+		Node:     d.Name,
+		Log:      d.Log,
 	}
 	if err := d.beginCatalog(ctx, w); err != nil {
 		return err
@@ -58,11 +60,12 @@ func (d *daemon) startCatalog(ctx context.Context) error {
 		}
 	})
 
-	m, stats := d.metrics, &w.Stats
+	m := d.metrics
+	stats := &w.Stats
 	m.Seconds("torpor_catalog_age_seconds", "Time since this node saw the store's catalog advance.", d.registry.Catalog().MarkAge)
 	m.Gauge("torpor_catalog_writer", "1 while this node writes the store's catalog.", func() int64 { return min(stats.Writing.Load(), 1) })
 	m.Gauge("torpor_catalog_broken", "1 while this node knows a part of the catalog to be missing or damaged.",
-		func() int64 { return one(stats.Broken.Load()) })
+		func() int64 { return boolToInt(stats.Broken.Load()) })
 	m.Counter("torpor_catalog_segments_total", "Segments of the catalog that this node put.", stats.Segments.Load)
 	m.Counter("torpor_catalog_snapshots_total", "Snapshots of the registry that this node put.", stats.Snapshots.Load)
 	m.Counter("torpor_catalog_stored_bytes_total", "Bytes of both, for one copy.", stats.Bytes.Load)
@@ -89,7 +92,7 @@ func (d *daemon) beginCatalog(ctx context.Context, w *catalog.Writer) error {
 	}
 }
 
-// recordStart has the catalog record that this node has joined, so that any earlier copy of the registry is seen to be old.
+// recordStart waits for the catalog to record that this node has joined, so that any earlier copy of the registry is seen to be old.
 // A node starts even if the store refuses, because it may be needed to delete actors.
 func (d *daemon) recordStart(ctx context.Context) error {
 	err := d.registry.AwaitCatalog(ctx, 0, true)

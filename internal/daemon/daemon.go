@@ -1,4 +1,7 @@
-// Package daemon wires the parts of one node together.
+// Package daemon builds one node from its parts, starts them, and stops them.
+//
+// Run lists the steps of a start. Each step may use what the earlier ones have made, and registers its own clean-up,
+// which runs in the opposite order. startup.go has the main steps, and drain.go has the way a node stops.
 //
 // It and the packages below it may import every group but admin and lab.
 package daemon
@@ -11,7 +14,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,24 +21,18 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
-	"github.com/torpor-dev/torpor/internal/gateway/api"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/instance"
-	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/registry"
-	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
-	"github.com/torpor-dev/torpor/internal/sandbox/volume/templatemount"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/store"
-	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/support/systemd"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog/gather"
 	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
@@ -44,26 +40,21 @@ import (
 	"github.com/torpor-dev/torpor/internal/template/base"
 )
 
-const (
-	// The disk cache leaves this share of its bound for its folders, and for files on their way out.
-	cacheSlack = 16
-)
-
 // Config describes a node.
 type Config struct {
 	Name    string
-	Machine string // see actor.Node
-	Dir     string
+	Machine string // Machine is as in actor.Node.
+	Dir     string // Dir is the node's own folder.
 	Keys    *trust.Keys
-	Bin     string // the folder of the torpor program
+	Bin     string // Bin is the folder of the torpor program.
 
-	Listen          string        // HOST:PORT of the front door
-	TLSCert, TLSKey string        // PEM files, if it speaks TLS
-	Stall           time.Duration // see listener.Listener; zero for the default
-	PeerListen      string        // HOST:PORT for other nodes
-	PeerAddr        string        // the same, as they should dial it
+	Listen          string        // Listen is the HOST:PORT for clients.
+	TLSCert, TLSKey string        // These name PEM files, if clients use TLS.
+	Stall           time.Duration // Stall is the listener's StallTimeout. Zero means the default.
+	PeerListen      string        // PeerListen is the HOST:PORT for other nodes.
+	PeerAddr        string        // PeerAddr is the address that other nodes should dial.
 
-	// Registry lists members' HOST:PORT. If it is empty, the node runs its own, under Dir.
+	// Registry has the HOST:PORT of each etcd member. If it is empty, the node runs its own, under Dir.
 	Registry []string
 	// Store is a folder's path or an s3:// URL. If it is empty, the cluster's store servers are used.
 	Store string
@@ -73,13 +64,13 @@ type Config struct {
 	ShareTemplates bool
 	// DenyEgress lists addresses and ranges that count as this machine's.
 	DenyEgress []string
-	// Hurry has collection, scrubbing, vacuum and repair hardly rest, so that a fault test meets their races.
+	// Hurry runs collection, scrubbing, vacuum and repair with hardly a pause, so that a fault test meets their races.
 	Hurry bool
 	// StandIn makes what runs and saves guests in place of sandboxes. Only test/fleet sets it.
 	StandIn func(store.Store) node.Runtime
 
 	Workers         int
-	Memory, Cache   int64
+	Memory, Cache   int64 // These bound the node's RAM and its disk cache, in bytes.
 	CheckpointEvery time.Duration
 	Lease           time.Duration
 	Log             *slog.Logger
@@ -98,52 +89,90 @@ func Clean(dir string) error {
 	return errors.Join(gvisor.Clean(filepath.Join(dir, "sandboxes")), volume.Clean(filepath.Join(dir, "volumes")))
 }
 
-// daemon is a node's parts, in the order in which they start.
+// daemon holds a node's parts.
 type daemon struct {
 	Config
 	self    actor.Node
 	metrics *metrics.Metrics
-	// life outlasts the context of Run, because saving the actors needs every part.
-	life   context.Context
-	undo   []func() error
+	// lifetime outlasts the context of Run, because saving the actors needs every part.
+	lifetime context.Context
+	// cleanups are run, last first, when Run returns.
+	cleanups []func() error
+	// failed gets the error of any part that stops by itself. The node then stops.
 	failed chan error
 
 	registry *registry.Registry
-	store    store.Store
-	packKey  *checkpoint.Key
-	link     iopriority.Link
+	// addresses has those of the cluster's machines, which guests may not reach.
+	addresses clusterAddresses
+
+	store   store.Store
+	packKey *checkpoint.Key
+	link    iopriority.Link
+	// machines returns the machines that store an actor's packs. It returns none for a folder or a bucket.
 	machines func(actor.UID) []string
-	inside   inside
-	runtime  *instance.Runtime
-	guests   node.Runtime // runtime, or its stand-in
-	node     *node.Node
-	session  *registry.Session
-	router   *router.Router
-	logs     gather.Sources
-	base     *base.Maker
-	live     atomic.Pointer[[]string]       // the nodes' names
-	board    atomic.Pointer[overview.Board] // set once there is a router
-	front    *listener.Listener
-	server   *http.Server // of the front door
+
+	// runtime is nil if Config.StandIn is set. nodeRuntime is what the node uses: runtime, or its stand-in.
+	runtime     *instance.Runtime
+	nodeRuntime node.Runtime
+	node        *node.Node
+	session     *registry.Session
 	drain
+
+	router *router.Router
+	// nodeNames has the names of the live nodes.
+	nodeNames atomic.Pointer[[]string]
+	// board gathers the cluster's overview. It is nil until there is a router.
+	board atomic.Pointer[overview.Board]
+	logs  gather.Sources
+	base  *base.Maker
+
+	// listener and server are those for clients.
+	listener *listener.Listener
+	server   *http.Server
+}
+
+func newDaemon(lifetime context.Context, cfg Config) *daemon {
+	d := &daemon{Config: cfg, metrics: metrics.New(), lifetime: lifetime, failed: make(chan error, 4)}
+	d.self = actor.Node{
+		Holder:    actor.Holder{Node: cfg.Name, Boot: rand.Uint64() | 1}, // A boot is never zero.
+		Addr:      cfg.PeerAddr,
+		Machine:   cfg.Machine,
+		Workers:   cfg.Workers,
+		Addresses: strings.Join(append([]string{network.OwnAddresses()}, cfg.DenyEgress...), " "),
+	}
+	d.addresses.Add(d.self.Addresses)
+	return d
 }
 
 // Run serves until ctx ends, and then checkpoints every actor and cleans up.
 // /healthz answers only once the node serves.
 func Run(ctx context.Context, cfg Config) (err error) {
-	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	lifetime, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	d := &daemon{Config: cfg, metrics: metrics.New(), life: life, failed: make(chan error, 4),
-		self: actor.Node{Holder: actor.Holder{Node: cfg.Name, Boot: rand.Uint64() | 1}, Addr: cfg.PeerAddr, Machine: cfg.Machine, Workers: cfg.Workers}}
-	d.self.Addresses = strings.Join(append([]string{network.OwnAddresses()}, cfg.DenyEgress...), " ")
-	d.inside.Add(d.self.Addresses)
+	d := newDaemon(lifetime, cfg)
 	defer func() {
-		for _, undo := range slices.Backward(d.undo) {
-			err = errors.Join(err, undo())
+		for _, cleanup := range slices.Backward(d.cleanups) {
+			err = errors.Join(err, cleanup())
 		}
 	}()
-	for _, start := range []func(context.Context) error{d.startRegistry, d.keepRoster, d.startStore, d.loadDataKey, d.startCatalog, d.startRuntime, d.startNode, d.startRepair, d.exportGauges, d.offerBase, d.startTimers, d.recordStart, d.startAPI} {
-		if err := start(ctx); err != nil {
+	steps := []func(context.Context) error{
+		d.startRegistry,
+		d.keepRoster,
+		d.startStore,
+		d.loadDataKey,
+		d.startCatalog,
+		d.startRuntime,
+		d.startNode,
+		d.startRouter,
+		d.startRepair,
+		d.exportGauges,
+		d.startBaseTemplate,
+		d.startTimers,
+		d.recordStart,
+		d.startAPI,
+	}
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
 			return err
 		}
 	}
@@ -158,222 +187,32 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	return errors.Join(err, d.stop(err == nil))
 }
 
-func (d *daemon) atExit(undo func() error) { d.undo = append(d.undo, undo) }
+// atExit registers a clean-up.
+func (d *daemon) atExit(cleanup func() error) { d.cleanups = append(d.cleanups, cleanup) }
 
 // background runs work until the node stops, and waits for it before what it depends on is closed.
 func (d *daemon) background(work func(context.Context)) {
-	ctx, cancel := context.WithCancel(d.life)
+	ctx, cancel := context.WithCancel(d.lifetime)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		work(ctx)
 	}()
-	d.atExit(func() error { cancel(); <-done; return nil })
+	d.atExit(func() error {
+		cancel()
+		<-done
+		return nil
+	})
 }
 
 // watching returns a context for a watch. It ends with ctx until started is called, and then with the node.
 func (d *daemon) watching(ctx context.Context) (_ context.Context, started func() bool) {
-	watch, cancel := context.WithCancel(d.life)
-	d.atExit(func() error { cancel(); return nil })
-	return watch, context.AfterFunc(ctx, cancel)
-}
-
-func (d *daemon) startRegistry(ctx context.Context) (err error) {
-	addrs, remember := d.Registry, d.Dir
-	if len(addrs) == 0 {
-		m, err := server.Start(ctx, server.Config{Name: d.Name, Dir: filepath.Join(d.Dir, "registry"), Listen: "127.0.0.1:0", Keys: d.Keys, Log: d.Log})
-		if err != nil {
-			return fmt.Errorf("start the registry: %w", err)
-		}
-		d.atExit(m.Close)
-		go func() {
-			<-m.Done()
-			d.failed <- errors.New("the registry has stopped")
-		}()
-		addrs, remember = []string{m.Addr()}, ""
-		if err := d.catchUp(ctx, addrs); err != nil {
-			return err
-		}
-	}
-	if d.registry, err = registry.ConnectAsWitness(ctx, addrs, d.Keys, remember, d.witness().ReadStore, d.Log); err != nil {
-		return fmt.Errorf("reach the registry: %w", err)
-	}
-	d.atExit(d.registry.Close)
-	d.background(func(ctx context.Context) { d.inside.follow(ctx, d.registry.Addrs) })
-	return nil
-}
-
-func (d *daemon) startStore(ctx context.Context) (err error) {
-	if d.Store != "" {
-		d.machines = func(actor.UID) []string { return nil }
-		d.store, err = store.Open(ctx, d.Store)
-		return err
-	}
-	copies := replica.New(d.Keys, d.Machine, d.Log)
-	copies.Lister = d.registry.Stores
-	copies.ShortCircuit = d.DirectReads
-	// A folder or a bucket gets no such order. Their delays vary too much to tell when a link is full.
-	copies.Link, copies.Disk = &d.link, new(iopriority.Link)
-	d.metrics.Counter("torpor_store_held_total", "Transfers that waited for their turn on the link to the store.", d.link.Held.Load)
-	d.atExit(func() error { copies.Close(); return nil })
-	d.store = copies
-	d.machines = copies.Machines
-	watch, started := d.watching(ctx)
-	defer started()
-	return d.registry.WatchStores(watch, func(servers []actor.StoreServer) {
-		copies.SetServers(servers)
-		for _, s := range servers {
-			d.inside.note(d.life, s.Addr, s.Addresses)
-		}
-	})
-}
-
-func (d *daemon) stray(uid actor.UID) bool {
-	machines := d.machines(uid)
-	return len(machines) > 0 && !slices.Contains(machines, d.Machine)
-}
-
-// local returns the test of whether a pack is as near as the disk cache is, or nil if none is.
-// A folder outside the node's own may be anywhere.
-func (d *daemon) local() func(actor.PackID) bool {
-	if copies, ok := d.store.(*replica.Store); ok {
-		return copies.Local
-	}
-	if filepath.Dir(d.Store) == filepath.Clean(d.Dir) {
-		return func(actor.PackID) bool { return true }
-	}
-	return nil
-}
-
-func (d *daemon) startRuntime(ctx context.Context) error {
-	if d.StandIn != nil {
-		d.guests = d.StandIn(d.store)
-		return nil
-	}
-	// The first node sets the features that guests see, for good, so that any node can resume any guest.
-	features, err := d.registry.Agree(ctx, "cpu-features", strings.Join(gvisor.PortableCPUFeatures(), ","))
-	if err != nil {
-		return err
-	}
-	rt := &instance.Runtime{Machines: &d.inside.Machines, Agent: filepath.Join(d.Bin, "torpor-agent"), Metrics: d.metrics, Log: d.Log}
-	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{Store: d.store, Key: d.packKey, Local: d.local(), LocalIsWarm: d.Store == "", Dir: filepath.Join(d.Dir, "cache"),
-		CacheBytes: d.Cache - d.Cache/cacheSlack, MemoryBytes: d.engineMemory(), WarmBytes: d.warmMemory(), Log: d.Log})
-	if err != nil {
-		return err
-	}
-	d.atExit(rt.Engine.Close)
-	d.background(rt.Engine.KeepRoom)
-	if rt.Volumes, err = volume.NewHost(filepath.Join(d.Dir, "volumes"), d.Log); err != nil {
-		return err
-	}
-	d.atExit(rt.Volumes.Close)
-	if d.ShareTemplates {
-		rt.Templates = templatemount.NewPool(templatemount.Config{Volumes: rt.Volumes, Open: rt.OpenTemplate, Log: d.Log})
-		d.atExit(rt.Templates.Close)
-	}
-	// Images have no names, so only a crash while one is made leaves a file here.
-	rt.ImageDir = filepath.Join(d.Dir, "images")
-	if err := errors.Join(os.RemoveAll(rt.ImageDir), os.Mkdir(rt.ImageDir, 0o700)); err != nil {
-		return err
-	}
-	rt.Sandboxes, err = gvisor.NewPool(gvisor.Config{Builds: filepath.Join(d.Bin, "sandbox"), Dir: filepath.Join(d.Dir, "sandboxes"),
-		Spares: d.spares(), CPUFeatures: strings.Split(features, ","), Log: d.Log})
-	if err != nil {
-		return err
-	}
-	d.atExit(rt.Sandboxes.Close)
-	d.runtime = rt
-	d.guests = rt
-
-	m, stats := d.metrics, rt.Engine.Stats
-	m.Counter("torpor_store_fetched_bytes_total", "Bytes read from the store.", func() int64 { return stats().Fetched })
-	m.Counter("torpor_store_stored_bytes_total", "Bytes written to the store, for one copy.", func() int64 { return stats().Stored })
-	m.Counter("torpor_compacted_bytes_total", "Those of them that had not changed, and that compaction copied.", func() int64 { return stats().Compacted })
-	m.Counter("torpor_store_reads_total", "Reads sent to the store.", func() int64 { return stats().StoreReads })
-	m.Counter("torpor_cache_read_bytes_total", "Bytes read from this node's disk cache.", func() int64 { return stats().CacheRead })
-	m.Gauge("torpor_cache_bytes", "Size of this node's disk cache.", func() int64 { return stats().CacheBytes })
-	m.Gauge("torpor_shared_file_bytes", "RAM that caches templates' files, for all of this node's actors.", rt.Templates.Cached)
-	m.Gauge("torpor_unsaved_bytes", "Changed pages that wait for a checkpoint.", func() int64 { return stats().UnsavedBytes })
-	return nil
-}
-
-func (d *daemon) startNode(ctx context.Context) error {
-	passed, err := crashPoint()
-	if err != nil {
-		return err
-	}
-	d.self.Build = d.guests.NewestBuild()
-	if retired, err := d.registry.BuildRetired(ctx, d.self.Build); err != nil {
-		return err
-	} else if retired {
-		return fmt.Errorf("this node's newest sandbox build, %s, is retired: install a newer Torpor here", d.self.Build)
-	}
-	cfg := node.Config{Self: d.self.Holder, Registry: d.registry, Runtime: d.guests, PlanFork: forks{d}.PlanFork, Workers: d.Workers,
-		Memory: d.Memory, CheckpointEvery: d.CheckpointEvery, Link: link{d}, Stray: d.stray, HandOver: d.handOver, OutputKey: d.outputKey(), Passed: passed, Metrics: d.metrics, Log: d.Log}
-	if d.StandIn != nil {
-		cfg.Link = nil
-	}
-	d.node = node.New(cfg)
-	if d.StandIn == nil {
-		d.keepMemory()
-	}
-	d.stayDrained()
-	if err := d.serve(d.withOutput(d.withOverview(peer.NewServer(host{d.node, d}, d.Keys.ResumingTLS(), d.Lease, d.Log))), d.PeerListen); err != nil {
-		return err
-	}
-	if err := d.join(ctx); err != nil {
-		return fmt.Errorf("join the cluster: %w", err)
-	}
+	watch, cancel := context.WithCancel(d.lifetime)
 	d.atExit(func() error {
-		leaving, cancel := context.WithTimeout(d.life, time.Second)
-		defer cancel()
-		_ = d.session.Leave(leaving) // or else it runs out
+		cancel()
 		return nil
 	})
-
-	dialer := peer.NewDialer(d.Keys.ResumingTLS(), d.Lease)
-	d.router = router.New(router.Config{Self: d.self.Holder, Registry: d.registry, Machines: d.machines, Forks: forks{d},
-		Lapsed: d.session.Lapsed, Lease: d.Lease, Metrics: d.metrics, Log: d.Log,
-		Reach: func(n actor.Node) peer.Node {
-			if n.Holder == d.self.Holder {
-				return host{d.node, d}
-			}
-			return dialer.Node(n.Addr)
-		}})
-	d.startOverview(dialer)
-	d.logs = d.logSources(dialer)
-	watch, started := d.watching(ctx)
-	defer started()
-	return d.registry.WatchNodes(watch, func(nodes []actor.Node) {
-		names := make([]string, len(nodes))
-		for i, n := range nodes {
-			names[i] = n.Node
-			d.inside.note(d.life, n.Addr, n.Addresses)
-		}
-		d.live.Store(&names)
-		dialer.SetCount(len(nodes))
-		d.router.SetNodes(nodes)
-	})
-}
-
-func (d *daemon) startAPI(ctx context.Context) error {
-	tokens := token.New(d.Keys, d.registry.Tokens())
-	d.background(tokens.Run)
-	s := &http.Server{
-		Handler: api.New(api.Config{EnvKey: d.packKey.Derive("environment variables"),
-			Tokens: tokens, Memory: d.requestMemory(), Registry: d.registry, Router: d.router,
-			CheckLimits: instance.CheckLimits,
-			Overview:    d.board.Load().Get, Logs: d.logs, Build: d.buildTemplate, Base: d.base, Members: d.members, Draining: d.draining.Load, Metrics: d.metrics, Log: d.Log}),
-	}
-	s.Handler = d.seeOff(s.Handler)
-	front, err := d.openDoor(ctx, s)
-	if err != nil {
-		return err
-	}
-	d.front = front
-	d.server = s
-	d.serveOn(front, s)
-	return nil
+	return watch, context.AfterFunc(ctx, cancel)
 }
 
 func (d *daemon) serve(s *http.Server, addr string) error {
@@ -389,8 +228,9 @@ func cannotListen(err error) error {
 	return fmt.Errorf("%w: stop what uses that port, or choose another", err)
 }
 
+// serveOn runs s in the background, until the node stops.
 func (d *daemon) serveOn(l net.Listener, s *http.Server) {
-	serving, giveUp := context.WithCancel(d.life)
+	serving, giveUp := context.WithCancel(d.lifetime)
 	s.BaseContext = func(net.Listener) context.Context { return serving }
 	go func() {
 		if s.TLSConfig != nil {
@@ -402,7 +242,7 @@ func (d *daemon) serveOn(l net.Listener, s *http.Server) {
 	d.atExit(func() error {
 		// Answers that are on their way get a second. Requests that are still held then get an error.
 		defer time.AfterFunc(time.Second, giveUp).Stop()
-		draining, cancel := context.WithTimeout(d.life, 3*time.Second)
+		draining, cancel := context.WithTimeout(d.lifetime, 3*time.Second)
 		defer cancel()
 		_ = s.Shutdown(draining)
 		return s.Close()

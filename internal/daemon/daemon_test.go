@@ -7,14 +7,14 @@ import (
 )
 
 func TestAHeldRequestIsAnsweredAtShutdown(t *testing.T) {
-	d := &daemon{life: t.Context(), failed: make(chan error, 1)}
+	d := &daemon{lifetime: t.Context(), failed: make(chan error, 1)}
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	stopped := make(chan error)
 	d.serveOn(l, &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		go func() { stopped <- d.undo[0]() }()
+		go func() { stopped <- d.cleanups[0]() }()
 		<-r.Context().Done()
 		w.WriteHeader(http.StatusGatewayTimeout)
 	})})

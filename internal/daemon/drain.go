@@ -19,34 +19,37 @@ import (
 
 // The steps of a stop. deploy/systemd allows for their sum.
 const (
-	// Clients are told to close their connections for this long, before the door takes no new ones.
-	notice = time.Second
+	// Clients are told to close their connections for this long, before the listener takes no new ones.
+	closeNotice = time.Second
 	// Requests and streams in progress get this long to end, while other nodes can take over.
 	drainGrace = 30 * time.Second
-	// Then they get requestGrace more, and actors get saveGrace to be saved.
-	requestGrace, saveGrace = 5 * time.Second, 2 * time.Minute
+	// Those that are still open then get this much longer.
+	requestGrace = 5 * time.Second
+	// The actors get this long to be saved.
+	saveGrace = 2 * time.Minute
 )
 
-// drain is how far a node is on its way out.
+// drain says whether a node is draining or stopping.
 type drain struct {
-	changing           sync.Mutex // serializes changes, and guards daemon.session until the node has joined
+	// changing serializes the changes of both flags, and guards daemon.session until the node has joined.
+	changing           sync.Mutex
 	draining, stopping atomic.Bool
 }
 
-// host is a node whose drain is announced, and lasts through a restart.
-type host struct {
+// localNode is this node as routers see it. It adds two things to a drain: the registry hears of it, and it lasts through a restart.
+type localNode struct {
 	*node.Node
 	d *daemon
 }
 
-func (h host) Drain(ctx context.Context, order peer.Drain) error {
-	d := h.d
+func (n localNode) Drain(ctx context.Context, order peer.Drain) error {
+	d := n.d
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	if d.session == nil || d.stopping.Load() {
 		return actor.Errorf(actor.NotDelivered, "%s is starting or stopping", d.Name)
 	}
-	if err := d.noteDrained(!order.Undo); err != nil {
+	if err := d.saveDrained(!order.Undo); err != nil {
 		return fmt.Errorf("note it for the next start: %w", err)
 	}
 	d.Log.Info("told to drain", "undo", order.Undo, "streams", order.Streams)
@@ -54,9 +57,12 @@ func (h host) Drain(ctx context.Context, order peer.Drain) error {
 	return nil
 }
 
+// setDrainLocked passes an order to the node and to the registry.
+//
+// Preconditions: d.changing is held.
 func (d *daemon) setDrainLocked(order peer.Drain) {
 	d.draining.Store(!order.Undo)
-	_ = d.node.Drain(d.life, order) // never fails
+	_ = d.node.Drain(d.lifetime, order) // It never fails.
 	if d.session != nil {
 		d.session.SetDraining(!order.Undo)
 	}
@@ -64,12 +70,16 @@ func (d *daemon) setDrainLocked(order peer.Drain) {
 
 func (d *daemon) drainedFile() string { return filepath.Join(d.Dir, "drained") }
 
-// noteDrained needs no room on the disk, which may be why the node is drained.
-func (d *daemon) noteDrained(drained bool) (err error) {
+// saveDrained records for the next start whether the node is drained.
+// The file is empty, because a full disk may be the reason for the drain.
+func (d *daemon) saveDrained(drained bool) (err error) {
 	if drained {
 		err = os.WriteFile(d.drainedFile(), nil, 0o600)
-	} else if err = os.Remove(d.drainedFile()); errors.Is(err, fs.ErrNotExist) {
-		return nil
+	} else {
+		err = os.Remove(d.drainedFile())
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
 	}
 	if err != nil {
 		return err
@@ -81,8 +91,9 @@ func (d *daemon) noteDrained(drained bool) (err error) {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// stayDrained keeps actors off a machine that is being worked on, however often it restarts.
-func (d *daemon) stayDrained() {
+// restoreDrain drains a node that was drained when it last ran.
+// That keeps actors off a machine that is being worked on, however often it restarts.
+func (d *daemon) restoreDrain() {
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	if _, err := os.Stat(d.drainedFile()); err == nil {
@@ -90,6 +101,7 @@ func (d *daemon) stayDrained() {
 	}
 }
 
+// join takes the node's lease.
 func (d *daemon) join(ctx context.Context) error {
 	self := d.self
 	self.Draining = d.draining.Load()
@@ -100,12 +112,14 @@ func (d *daemon) join(ctx context.Context) error {
 	return err
 }
 
+// handOver is a method of its own because the node, which calls it, is made before the router.
 func (d *daemon) handOver(ctx context.Context, rec actor.Record, until time.Time) error {
 	return d.router.HandOver(ctx, rec, until)
 }
 
-// seeOff has clients hang up by themselves. If we closed a connection, a request might be on its way in it.
-func (d *daemon) seeOff(next http.Handler) http.Handler {
+// closeWhenDraining asks clients to close their connections while the node drains.
+// If the node closed a connection itself, a request might be on its way in it.
+func (d *daemon) closeWhenDraining(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if d.draining.Load() {
 			w.Header().Set("Connection", "close")
@@ -114,7 +128,7 @@ func (d *daemon) seeOff(next http.Handler) http.Handler {
 	})
 }
 
-// stop saves every actor. If gently is set, it first drains the node and its door.
+// stop saves every actor. If gently is set, it first drains the node and its listener.
 func (d *daemon) stop(gently bool) error {
 	d.Log.Info("saving every actor, and stopping")
 	d.changing.Lock()
@@ -122,24 +136,28 @@ func (d *daemon) stop(gently bool) error {
 	d.setDrainLocked(peer.Drain{Streams: drainGrace})
 	d.changing.Unlock()
 
-	// When the whole cluster stops, there is nowhere for clients and actors to go.
-	await := func(limit time.Duration, done func() bool) bool {
-		for by := time.Now().Add(limit); d.router.Relieved(d.Name); time.Sleep(20 * time.Millisecond) {
-			if done() || time.Now().After(by) {
-				return true
-			}
-		}
-		return false
-	}
-	if gently && await(notice, func() bool { return false }) {
-		d.front.CloseGracefully()
-		d.server.SetKeepAlivesEnabled(false) // closes those that have stayed idle
-		await(drainGrace, func() bool {
-			load, _ := d.node.Load(d.life)
-			return load.Left == 0 && d.front.Empty()
+	if gently && d.awaitWhileRelieved(closeNotice, func() bool { return false }) {
+		d.listener.CloseGracefully()
+		d.server.SetKeepAlivesEnabled(false) // This closes the connections that are still idle.
+		d.awaitWhileRelieved(drainGrace, func() bool {
+			load, _ := d.node.Load(d.lifetime)
+			return load.Left == 0 && d.listener.Empty()
 		})
 	}
-	saving, cancel := context.WithTimeout(d.life, saveGrace)
+	saving, cancel := context.WithTimeout(d.lifetime, saveGrace)
 	defer cancel()
 	return d.node.Close(saving, requestGrace)
+}
+
+// awaitWhileRelieved waits until done returns true or the limit has passed. It returns false as soon as no other node serves,
+// because when the whole cluster stops there is nowhere for clients and actors to go.
+func (d *daemon) awaitWhileRelieved(limit time.Duration, done func() bool) bool {
+	deadline := time.Now().Add(limit)
+	for d.router.Relieved(d.Name) {
+		if done() || time.Now().After(deadline) {
+			return true
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	return false
 }

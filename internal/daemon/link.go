@@ -12,7 +12,7 @@ type link struct{ d *daemon }
 
 func (l link) Delay() time.Duration { return l.d.link.Delay() }
 
-func (l link) Near(uid actor.UID) bool { return l.d.DirectReads && !l.d.stray(uid) }
+func (l link) Near(uid actor.UID) bool { return l.d.DirectReads && !l.d.awayFromPacks(uid) }
 
 func (l link) Fetch(ctx context.Context, rec actor.Record) error {
 	return l.d.runtime.Engine.Fetch(ctx, rec.UID, rec.Head.Root)

@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"net/http"
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -13,23 +12,20 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog/gather"
 )
 
+// outputKey returns the key that encrypts a crashed guest's output in the registry. To change its label would change the key.
 func (d *daemon) outputKey() guestlog.Key {
 	key := d.packKey.Derive("last words")
 	return key[:]
 }
 
-// withOutput has s tell other nodes what this one's guests have written.
-func (d *daemon) withOutput(s *http.Server) *http.Server {
-	peer.OutputQuestion.Handle(s, d.liveOutput)
-	return s
-}
-
+// liveOutput tells another node what one of this node's guests has written.
 func (d *daemon) liveOutput(q peer.OutputRange) ([]guestlog.Chunk, error) {
-	ctx, cancel := context.WithTimeout(d.life, d.Lease)
+	ctx, cancel := context.WithTimeout(d.lifetime, d.Lease)
 	defer cancel()
 	return d.node.Output(ctx, q.UID, q.Fence, q.From)
 }
 
+// logSources returns the three places that an actor's output is read from: its holder, its checkpoint, and the registry.
 func (d *daemon) logSources(dialer *peer.Dialer) gather.Sources {
 	key := d.outputKey()
 	return gather.Sources{

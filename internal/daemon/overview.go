@@ -12,8 +12,8 @@ import (
 
 var errStarting = errors.New("the node is starting")
 
-// withOverview has s answer other nodes' boards.
-func (d *daemon) withOverview(s *http.Server) *http.Server {
+// answerOverviewQuestions makes s answer the questions of the nodes that gather the cluster's overview.
+func (d *daemon) answerOverviewQuestions(s *http.Server) {
 	peer.ReportQuestion.Handle(s, d.report)
 	peer.OverviewQuestion.Handle(s, func(bool) (actor.Overview, error) {
 		if board := d.board.Load(); board != nil {
@@ -21,11 +21,13 @@ func (d *daemon) withOverview(s *http.Server) *http.Server {
 		}
 		return actor.Overview{}, errStarting
 	})
-	return s
 }
 
 func (d *daemon) startOverview(dialer *peer.Dialer) {
-	d.board.Store(overview.New(overview.Config{Self: d.self.Holder, Nodes: d.router.Nodes, Count: d.registry.Count,
+	d.board.Store(overview.New(overview.Config{
+		Self:  d.self.Holder,
+		Nodes: d.router.Nodes,
+		Count: d.registry.Count,
 		Report: func(ctx context.Context, n actor.Node, sample overview.Sample) (overview.Report, error) {
 			if n.Holder == d.self.Holder {
 				return d.report(sample)
@@ -34,9 +36,11 @@ func (d *daemon) startOverview(dialer *peer.Dialer) {
 		},
 		Gather: func(ctx context.Context, n actor.Node) (actor.Overview, error) {
 			return peer.OverviewQuestion.Ask(ctx, dialer, n.Addr, true)
-		}}))
+		},
+	}))
 }
 
+// report returns this node's part of the overview.
 func (d *daemon) report(sample overview.Sample) (overview.Report, error) {
 	if d.board.Load() == nil {
 		return overview.Report{}, errStarting

@@ -12,12 +12,20 @@ import (
 
 // startRepair takes on this node's share of keeping the store whole and small.
 func (d *daemon) startRepair(context.Context) error {
-	nodes := func() []string { return *d.live.Load() }
+	nodes := func() []string { return *d.nodeNames.Load() }
 	collected := new(gc.Stats)
 	stats := new(repair.Stats)
 	collecting := gc.Config{Registry: d.registry, Store: d.store, Key: d.packKey, Self: d.Name, Nodes: nodes, Stats: collected, Log: d.Log}
-	repairing := repair.Config{Store: d.store, Link: &d.link, Self: d.Name, Nodes: nodes,
-		Check: checkpoint.CheckPack, Dead: gc.NewDetector(d.registry, d.store, d.packKey).Dead, Stats: stats, Log: d.Log}
+	repairing := repair.Config{
+		Store: d.store,
+		Link:  &d.link,
+		Self:  d.Name,
+		Nodes: nodes,
+		Check: checkpoint.CheckPack,
+		Dead:  gc.NewDetector(d.registry, d.store, d.packKey).Dead,
+		Stats: stats,
+		Log:   d.Log,
+	}
 	if d.Hurry {
 		collecting.Every = 20 * time.Millisecond
 		collecting.Linger = 2 * time.Second
@@ -44,9 +52,12 @@ func (d *daemon) startRepair(context.Context) error {
 	m.Counter("torpor_repair_scrubbed_bytes_total", "Bytes that the scrubber has verified.", stats.ScrubbedBytes.Load)
 	m.Counter("torpor_repair_vacuums_total", "Volumes rewritten without their garbage.", stats.Vacuums.Load)
 	m.Gauge("torpor_repair_unsettled_packs", "Packs that the last review could not put in order.", stats.Unsettled.Load)
-	m.Counter("torpor_store_direct_reads_total", "Reads served from the files of a store server on this machine.", func() int64 { return copies.Stats().Direct })
-	m.Counter("torpor_store_hedges_total", "Reads sent to a second server because the first was slow.", func() int64 { return copies.Stats().Hedges })
-	m.Counter("torpor_store_detours_total", "Copies put on a server that their pack does not prefer.", func() int64 { return copies.Stats().Detours })
+	m.Counter("torpor_store_direct_reads_total", "Reads served from the files of a store server on this machine.",
+		func() int64 { return copies.Stats().Direct })
+	m.Counter("torpor_store_hedges_total", "Reads sent to a second server because the first was slow.",
+		func() int64 { return copies.Stats().Hedges })
+	m.Counter("torpor_store_detours_total", "Copies put on a server that their pack does not prefer.",
+		func() int64 { return copies.Stats().Detours })
 	m.Counter("torpor_store_bad_copies_total", "Reads that met a damaged copy.", func() int64 { return copies.Stats().BadCopies })
 	m.Gauge("torpor_store_silent_servers", "Store servers that do not answer this node.", func() int64 { return int64(copies.Stats().Silent) })
 	return nil

@@ -19,19 +19,19 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 )
 
-// omittedPatience is how long store servers that the registry omits get to start, before they are taken to be gone.
+// omittedTimeout is how long store servers that the registry omits get to start, before they are taken to be gone.
 // It is the time after which repair gives a server up.
-const omittedPatience = 30 * time.Second
+const omittedTimeout = 30 * time.Second
 
 // Witness reads the store without asking the registry, for a node or for a member of the registry.
 type Witness struct {
-	Dir   string // the process's own folder, which holds its list of store servers
-	Store string // see Config.Store
+	Dir   string // Dir is the process's own folder, which holds its list of store servers.
+	Store string // Store is as in Config.
 	Keys  *trust.Keys
 	Log   *slog.Logger
 }
 
-// ReadStore is a registry.StoreReader.
+// ReadStore returns the last point of the registry's log that the store's catalog has. It is a registry.StoreReader.
 func (w Witness) ReadStore(ctx context.Context) (logmark.Point, error) {
 	if w.Store != "" {
 		st, err := store.Open(ctx, w.Store)
@@ -75,7 +75,7 @@ func (w Witness) KeepRoster(ctx context.Context, reg *registry.Registry, behind 
 			behind(fmt.Errorf("%w: run `torpor registry rebuild`", err))
 			return
 		}
-		if err != nil { // the watch has ended, or this is not the store's registry
+		if err != nil { // The watch has ended, or this is not the store's registry.
 			return
 		}
 		if err := roster.Save(w.Dir, servers); err != nil {
@@ -87,7 +87,7 @@ func (w Witness) KeepRoster(ctx context.Context, reg *registry.Registry, behind 
 // checkOmitted checks the registry against the catalog, if it omits servers that this process knows and has not seen retire.
 // An old registry may list none of the servers that hold the catalog now, and would then pass the ordinary check.
 func (w Witness) checkOmitted(ctx context.Context, reg *registry.Registry, listed []actor.StoreServer) error {
-	known, _ := roster.Load(w.Dir) // a damaged list is replaced
+	known, _ := roster.Load(w.Dir) // A damaged list is replaced.
 	omitted := slices.DeleteFunc(known, func(s actor.StoreServer) bool {
 		return s.Retiring || slices.ContainsFunc(listed, func(l actor.StoreServer) bool { return l.Name == s.Name || l.Addr == s.Addr })
 	})
@@ -99,7 +99,7 @@ func (w Witness) checkOmitted(ctx context.Context, reg *registry.Registry, liste
 	for {
 		err := w.check(ctx, reg, slices.Concat(listed, omitted))
 		// Several may have been retired while this process was away. A listing that includes them would then never succeed.
-		if !isVerdict(err) && time.Since(began) > omittedPatience {
+		if !isVerdict(err) && time.Since(began) > omittedTimeout {
 			err = w.check(ctx, reg, listed)
 		}
 		if isVerdict(err) || ctx.Err() != nil {
@@ -124,7 +124,7 @@ func (w Witness) check(ctx context.Context, reg *registry.Registry, servers []ac
 	defer st.Close()
 	c, err := w.openCatalog(ctx, st)
 	if errors.Is(err, datakey.ErrNone) {
-		return nil // no node has used this store
+		return nil // No node has used this store.
 	} else if err != nil {
 		return err
 	}
@@ -151,7 +151,7 @@ func (d *daemon) keepRoster(ctx context.Context) error {
 	err := d.witness().KeepRoster(watch, d.registry, func(err error) {
 		select {
 		case behind <- err:
-		default: // the node has started, and the catalog's writer will stop it
+		default: // The node has started, and the catalog's writer will stop it.
 		}
 	})
 	if len(behind) > 0 {

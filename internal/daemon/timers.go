@@ -12,8 +12,15 @@ import (
 func (d *daemon) startTimers(context.Context) error {
 	var fired atomic.Int64
 	d.metrics.Counter("torpor_timers_fired_total", "Timers that this node fired.", fired.Load)
-	cfg := timer.Config{Registry: d.registry, Router: d.router, Self: d.Name, Nodes: func() []string { return *d.live.Load() },
-		Serving: func() bool { return !d.stopping.Load() }, Fired: func(actor.Timer) { fired.Add(1) }, Log: d.Log}
+	cfg := timer.Config{
+		Registry: d.registry,
+		Router:   d.router,
+		Self:     d.Name,
+		Nodes:    func() []string { return *d.nodeNames.Load() },
+		Serving:  func() bool { return !d.stopping.Load() },
+		Fired:    func(actor.Timer) { fired.Add(1) },
+		Log:      d.Log,
+	}
 	d.background(func(ctx context.Context) { timer.Run(ctx, cfg) })
 	return nil
 }

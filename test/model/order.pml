@@ -1,5 +1,5 @@
 /*
- * One router's requests keep their order through a failover: internal/router/lane.go and internal/policy/mailbox.
+ * One router's requests keep their order through a failover: internal/router/queue.go and internal/policy/mailbox.
  *
  * The registry records nothing about order. Each attempt names the one fence that it may be delivered under:
  * the record's if that is held, and else the next. Any attempt may reach the holder at any time after it was

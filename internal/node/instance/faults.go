@@ -8,7 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
 )
 
-// timedDisk counts the reads of a guest's file system, those made ahead of it too.
+// timedDisk counts and times the reads of a guest's file system, including those that are made ahead of the guest.
 type timedDisk struct {
 	volume.Device
 	metrics *metrics.Metrics
@@ -16,7 +16,11 @@ type timedDisk struct {
 }
 
 // progress tells a disk that is stalled from one that is kept busy.
-type progress struct{ open, done, seen atomic.Int64 }
+type progress struct {
+	open atomic.Int64 // open counts the reads in progress.
+	done atomic.Int64 // done counts the reads that have ended.
+	seen atomic.Int64 // seen is done as of the last call of stalled.
+}
 
 // stalled reports whether a read is open, and none has ended since the last call.
 func (p *progress) stalled() bool {
@@ -36,17 +40,18 @@ func (d timedDisk) ReadAt(p []byte, off int64) error {
 	return err
 }
 
-// countFaults adds what the pager has done since the last call.
-func (g *guest) countFaults() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	now, last := g.sandbox.Stats(), g.counted
-	g.counted = now
-	g.metrics.Faults.WithLabelValues("memory").Add(float64(now.Faults - last.Faults))
-	g.metrics.FaultSeconds.WithLabelValues("memory").Add((now.FaultTime - last.FaultTime).Seconds())
-	g.metrics.LoadedBytes.WithLabelValues("memory").Add(float64(now.Faulted - last.Faulted))
-	g.metrics.LoadedBytes.WithLabelValues("ahead").Add(float64(now.Prefetched - last.Prefetched))
-	g.metrics.ImageBytes.WithLabelValues("written").Add(float64(now.ToImage - last.ToImage))
-	g.metrics.ImageBytes.WithLabelValues("loaded").Add(float64(now.FromImage - last.FromImage))
-	g.metrics.ImageBytes.WithLabelValues("lost").Add(float64(now.ImageLost - last.ImageLost))
+// countFaults adds to the metrics what the pager has done since the last call.
+func (inst *instance) countFaults() {
+	inst.mu.Lock()
+	defer inst.mu.Unlock()
+	now := inst.sandbox.Stats()
+	last := inst.counted
+	inst.counted = now
+	inst.metrics.Faults.WithLabelValues("memory").Add(float64(now.Faults - last.Faults))
+	inst.metrics.FaultSeconds.WithLabelValues("memory").Add((now.FaultTime - last.FaultTime).Seconds())
+	inst.metrics.LoadedBytes.WithLabelValues("memory").Add(float64(now.Faulted - last.Faulted))
+	inst.metrics.LoadedBytes.WithLabelValues("ahead").Add(float64(now.Prefetched - last.Prefetched))
+	inst.metrics.ImageBytes.WithLabelValues("written").Add(float64(now.ToImage - last.ToImage))
+	inst.metrics.ImageBytes.WithLabelValues("loaded").Add(float64(now.FromImage - last.FromImage))
+	inst.metrics.ImageBytes.WithLabelValues("lost").Add(float64(now.ImageLost - last.ImageLost))
 }

@@ -13,10 +13,10 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 )
 
-// growTimeout leaves a third of the 30 s that the node gives a start for the rest of it.
+// growTimeout bounds the growing of a disk. The node gives a start 30 s, so this leaves a third for the rest.
 const growTimeout = 20 * time.Second
 
-// CheckLimits refuses limits that cannot work. It passes over those that are not set.
+// CheckLimits refuses limits that cannot work. It ignores those that are not set.
 func CheckLimits(l actor.Limits) error {
 	switch {
 	case l.Memory != 0 && (l.Memory < minSize || l.Memory > maxSize):
@@ -30,33 +30,33 @@ func CheckLimits(l actor.Limits) error {
 }
 
 // SetLimits implements node.Instance.
-func (g *guest) SetLimits(to actor.Limits) error {
-	from := g.limits
+func (inst *instance) SetLimits(to actor.Limits) error {
+	from := inst.limits
 	if !slices.Equal(to.AllowEgress, from.AllowEgress) {
-		policy, err := g.policy.With(to.AllowEgress)
+		policy, err := inst.policy.With(to.AllowEgress)
 		if err != nil {
 			return err
 		}
-		g.policy = policy
-		g.wire.SetPolicy(policy)
+		inst.policy = policy
+		inst.network.SetPolicy(policy)
 	}
 	if to.CPUs != from.CPUs {
-		if err := g.unlessHalted(g.sandbox.SetCPUs(to.CPUs)); err != nil {
+		if err := inst.unlessHalted(inst.sandbox.SetCPUs(to.CPUs)); err != nil {
 			return fmt.Errorf("change the guest's limit on processors: %w", err)
 		}
 	}
 	if to.Memory != from.Memory {
-		if err := g.unlessHalted(g.sandbox.SetMemory(to.Memory)); err != nil {
+		if err := inst.unlessHalted(inst.sandbox.SetMemory(to.Memory)); err != nil {
 			return fmt.Errorf("change the guest's limit on memory: %w", err)
 		}
 	}
-	g.limits = to
+	inst.limits = to
 	return nil
 }
 
 // growDisk makes the file system as large as the actor's limit. If it cannot, the actor wakes
 // with the size that it had, since a limit must not lock anyone out of their files. The next start tries again.
-func (rt *Runtime) growDisk(ctx context.Context, disk volume.Device, size int64, printed io.Writer) error {
+func (rt *Runtime) growDisk(ctx context.Context, disk volume.Device, size int64, output io.Writer) error {
 	ctx, cancel := context.WithTimeout(ctx, growTimeout)
 	defer cancel()
 	err := rt.Volumes.Grow(ctx, disk, size)
@@ -64,6 +64,6 @@ func (rt *Runtime) growDisk(ctx context.Context, disk volume.Device, size int64,
 		return err
 	}
 	rt.Log.Error("an actor keeps a smaller disk than its limit", "error", err)
-	fmt.Fprintf(printed, "torpor: the disk could not be grown to %d MiB, and keeps its size for now. The node's log says why\n", size>>20)
+	fmt.Fprintf(output, "torpor: the disk could not be grown to %d MiB, and keeps its size for now. The node's log says why\n", size>>20)
 	return nil
 }

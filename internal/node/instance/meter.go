@@ -3,7 +3,7 @@ package instance
 import "time"
 
 // Stalled implements node.Meter.
-func (g *guest) Stalled() time.Duration { return g.sandbox.Stats().FaultTime }
+func (inst *instance) Stalled() time.Duration { return inst.sandbox.Stats().FaultTime }
 
 // CPUTime implements node.Meter.
-func (g *guest) CPUTime() time.Duration { return g.sandbox.CPUTime() }
+func (inst *instance) CPUTime() time.Duration { return inst.sandbox.CPUTime() }

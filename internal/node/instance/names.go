@@ -8,7 +8,7 @@ import (
 // If a guest has looked up names under a wildcard, the kernel state of its checkpoint begins with them:
 //
 //	"TNM1"
-//	the lines of wire.Policy.Save
+//	the lines of network.Policy.Save
 //	a zero byte
 //	what the sandbox saved
 const namesMagic = "TNM1"

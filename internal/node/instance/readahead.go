@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// maxGuess bounds the blocks of one fill or match. The benchmark's workspaces use 150 to 470 MiB
+	// maxPredicted bounds the blocks that one call of guess reads. The benchmark's workspaces use 150 to 470 MiB
 	// of files, most of which are the template's, and the likeliest blocks come first.
-	maxGuess = 256 << 20 / actor.PageSize
+	maxPredicted = 256 << 20 / actor.PageSize
 	// guessBatch is how many blocks are given to the kernel at a time. They must stay in
 	// the engine's cache until it has read them, and the guest's own reads wait behind them.
 	guessBatch = 4 << 20 / actor.PageSize
@@ -29,24 +29,27 @@ const (
 // fileReader brings the files that a guest is likely to read into the host's page cache. The kernel charges those pages to the node.
 // Errors in reading ahead do the guest no harm: a real read will meet them again.
 type fileReader struct {
-	disk  *checkpoint.Space
-	size  int64
-	mount func() (*volume.Volume, error) // waits for the volume
-	ctx   context.Context                // for what no caller waits for. Those reads end with the image
+	disk *checkpoint.Space
+	size int64
+	// mount waits for the volume.
+	mount func() (*volume.Volume, error)
+	// ctx is for the reads that no caller waits for. It never ends: those reads fail when the image is closed.
+	ctx context.Context
 
+	// mu guards the fields below, which describe what has been read ahead since the last drop.
 	mu            sync.Mutex
-	plans         []*readahead.Plan // those that have been read since the last drop
-	asked         pageset.Set       // the blocks of fills and matches since the last drop
-	usual         readahead.Blocks  // what startUsual was given, until the next drop
-	usualMetadata []uint32          // the metadata that it chose to read
-	dropped       int64             // disk.Guessed at the last drop
+	plans         []*readahead.Plan // plans are those that have been given to the kernel.
+	asked         pageset.Set       // asked has the blocks that guess has read.
+	usual         readahead.Blocks  // usual has the blocks that startUsual was given.
+	usualMetadata []uint32          // usualMetadata has the metadata blocks that startUsual chose to read.
+	dropped       int64             // dropped is disk.Guessed as of the last drop.
 }
 
 func newFileReader(ctx context.Context, disk *checkpoint.Space, size int64, mount func() (*volume.Volume, error)) *fileReader {
 	return &fileReader{disk: disk, size: size, mount: mount, ctx: context.WithoutCancel(ctx)}
 }
 
-// startUsual starts to read what every recent stay has read.
+// startUsual starts to read what the guest has read in every recent awake period.
 func (r *fileReader) startUsual() {
 	blocks := readahead.Blocks{Constant: r.disk.Constant(), Latest: r.disk.Latest()}
 	r.mu.Lock()
@@ -84,7 +87,8 @@ func (d predictedDisk) ReadAt(p []byte, off int64) error {
 	return d.Space.ReadAt(p, off)
 }
 
-// noteRead reads the rest of the earlier stays that this one is like, once the guest's reads have shown which those are.
+// noteRead reads the rest of the earlier awake periods that this one is like,
+// once the guest's reads have shown which those are.
 func (r *fileReader) noteRead(block uint32, count int) {
 	if r.expected(block) {
 		return
@@ -103,8 +107,8 @@ func (r *fileReader) expected(block uint32) bool {
 	return constant || metadata || r.asked.Has(block)
 }
 
-// fill reads the blocks that the guest has used in this stay and in recent ones, at the priority of ctx. They do not count as used.
-// It returns when the node has them all, and the kernel has begun to read the last.
+// fill reads the blocks that the guest has used in this awake period and in recent ones, at the priority of ctx.
+// They do not count as used. It returns when the node has them all, and the kernel has begun to read the last.
 func (r *fileReader) fill(ctx context.Context) error {
 	recent := r.disk.Recent()
 	return r.guess(ctx, recent, recent)
@@ -149,11 +153,11 @@ func (r *fileReader) guessBatch(ctx context.Context, layout *readahead.Layout, b
 	return r.read(plan)
 }
 
-// unasked returns those of the first maxGuess blocks of some lists that have not been asked for. It returns no empty list.
+// unasked returns those of the first maxPredicted blocks of some lists that have not been asked for. It returns no empty list.
 func (r *fileReader) unasked(lists [][]uint32) (rest [][]uint32) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	room := maxGuess
+	room := maxPredicted
 	for _, blocks := range lists {
 		blocks = blocks[:min(len(blocks), room)]
 		room -= len(blocks)
@@ -181,7 +185,7 @@ func (r *fileReader) resident() int64 {
 func (r *fileReader) unfilled() int64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return int64(max(0, min(r.disk.Recalled(), maxGuess)-r.asked.Len())) * actor.PageSize
+	return int64(max(0, min(r.disk.Recalled(), maxPredicted)-r.asked.Len())) * actor.PageSize
 }
 
 // drop evicts what has been read ahead. The next fill reads it all again.
@@ -199,6 +203,6 @@ func (r *fileReader) drop() {
 	r.dropped = r.disk.Guessed()
 	r.mu.Unlock()
 	for _, plan := range plans {
-		_ = v.DropReadAhead(plan) // it fails only if the volume is closed
+		_ = v.DropReadAhead(plan) // This fails only if the volume is closed.
 	}
 }

@@ -16,23 +16,27 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 )
 
+// These values are judgements.
 const (
-	// mountPatience is how long a start waits for its template's mount, once its own is there. Both take milliseconds,
-	// unless the store is away. An actor whose own packs are cached then wakes without sharing.
-	mountPatience = time.Second
-	// leavePatience tells a guest that waits for a damaged page from one that is only busy, as it is during a large save.
-	leavePatience = 10 * time.Second
-	// chargeLife is how long an estimate of sharedCharge is used. The kernel adds up its statistics for each.
-	chargeLife = 100 * time.Millisecond
+	// templateMountTimeout is how long a start waits for its template's mount, once its own is there.
+	// Both take milliseconds, unless the store is away.
+	// An actor whose own packs are cached then wakes without sharing.
+	templateMountTimeout = time.Second
+	// leaveTemplateTimeout tells a guest that waits for a damaged page from one that is only busy,
+	// as it is during a large save.
+	leaveTemplateTimeout = 10 * time.Second
+	// chargeMaxAge is how long an estimate of sharedCharge is used. The kernel adds up its statistics for each.
+	chargeMaxAge = 100 * time.Millisecond
 )
 
-// OpenTemplate is for templatemount.Config.
+// OpenTemplate opens a template's disk, for the mount that its actors share. See templatemount.Config.
 func (rt *Runtime) OpenTemplate(ctx context.Context, t actor.Template) (templatemount.Image, error) {
 	image, err := rt.Engine.Open(ctx, t.UID, t.Root)
 	if err != nil {
 		return nil, err
 	}
-	return templateImage{image.Disk, timedDisk{image.Disk, rt.Metrics, new(progress)}, image}, nil
+	timed := timedDisk{Device: image.Disk, metrics: rt.Metrics, reads: new(progress)}
+	return templateImage{Space: image.Disk, timed: timed, image: image}, nil
 }
 
 // templateImage implements templatemount.Image.
@@ -49,7 +53,7 @@ func (t templateImage) Close()                           { t.image.Close() }
 //
 //	"TSH1"
 //	the hint's length, in 4 bytes, little-endian
-//	what templatemount.Share.Hint returned
+//	what templatemount.Handle.Hint returned
 //	the rest, as names.go describes
 const hintMagic = "TSH1"
 
@@ -69,44 +73,44 @@ func splitHint(state []byte) (hint, rest []byte) {
 	return rest[4:][:size], rest[4+size:]
 }
 
-// templateRoot is for sandbox.Options.
-func (g *guest) templateRoot(ctx context.Context) *os.File {
-	ctx, cancel := context.WithTimeout(ctx, mountPatience)
+// templateRoot returns the root of the template's mount for gvisor.Options, or nil if the guest is not to share it.
+func (inst *instance) templateRoot(ctx context.Context) *os.File {
+	ctx, cancel := context.WithTimeout(ctx, templateMountTimeout)
 	defer cancel()
-	return g.share.Root(ctx, g)
+	return inst.share.Root(ctx, inst)
 }
 
 // LeaveTemplate implements templatemount.User.
-func (g *guest) LeaveTemplate(cause error) {
-	g.mu.Lock()
-	box := g.sandbox
-	g.mu.Unlock()
-	if box == nil {
+func (inst *instance) LeaveTemplate(cause error) {
+	inst.mu.Lock()
+	sandbox := inst.sandbox
+	inst.mu.Unlock()
+	if sandbox == nil {
 		// The start fails, and the next one does not share. It may have no need of the damaged page, so this is not %w.
-		g.FailIO(fmt.Errorf("%v", cause))
+		inst.FailIO(fmt.Errorf("%v", cause))
 		return
 	}
-	stuck := time.AfterFunc(leavePatience, func() { g.FailIO(cause) })
+	stuck := time.AfterFunc(leaveTemplateTimeout, func() { inst.FailIO(cause) })
 	defer stuck.Stop()
-	if err := box.LeaveTemplate(); err != nil && box.Err() == nil {
-		g.FailIO(cause)
+	if err := sandbox.LeaveTemplate(); err != nil && sandbox.Err() == nil {
+		inst.FailIO(cause)
 	}
 }
 
 // diskErr returns the failure, if any, of the two mounts that the guest reads from.
-func (g *guest) diskErr() error {
-	if err := g.volume.Err(); err != nil {
+func (inst *instance) diskErr() error {
+	if err := inst.volume.Err(); err != nil {
 		return err
 	}
-	return g.share.Err()
+	return inst.share.Err()
 }
 
 // ownResident returns the bytes of RAM that the sandbox holds, apart from the template's pages.
-func (g *guest) ownResident() int64 { return max(g.sandbox.Resident()-g.sharedCharge(), 0) }
+func (inst *instance) ownResident() int64 { return max(inst.sandbox.Resident()-inst.sharedCharge(), 0) }
 
 // ownFileCache returns the bytes of the sandbox's file cache that are of the guest's own volume.
-func (g *guest) ownFileCache() int64 {
-	return max(g.sandbox.FileCache()-g.sharedCharge(), 0)
+func (inst *instance) ownFileCache() int64 {
+	return max(inst.sandbox.FileCache()-inst.sharedCharge(), 0)
 }
 
 // charge is a recent result of sharedCharge.
@@ -118,16 +122,16 @@ type charge struct {
 
 // sharedCharge returns the bytes of the template's pages that the kernel charges to this sandbox, because it was the first to
 // touch them. The node counts those once for all. The result errs low, since the volume's own cache is taken at its highest.
-func (g *guest) sharedCharge() int64 {
-	shared := g.share.Cached()
+func (inst *instance) sharedCharge() int64 {
+	shared := inst.share.Cached()
 	if shared == 0 {
 		return 0
 	}
-	c := &g.charge
+	c := &inst.charge
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(c.at) > chargeLife {
-		c.bytes = max(g.sandbox.FileCache()-g.sandbox.UnwrittenFiles()-g.volume.Cached(), 0)
+	if time.Since(c.at) > chargeMaxAge {
+		c.bytes = max(inst.sandbox.FileCache()-inst.sandbox.UnwrittenFiles()-inst.volume.Cached(), 0)
 		c.at = time.Now()
 	}
 	return min(c.bytes, shared)
@@ -135,14 +139,14 @@ func (g *guest) sharedCharge() int64 {
 
 // dropFileCache frees the cache of the guest's own files. The kernel also frees the template's pages that it charges
 // to this sandbox. Other actors want those, so the node reads them again, and from then on they are charged to it.
-func (g *guest) dropFileCache() {
-	hadShared := g.sharedCharge() > 0
-	g.volume.ForgetCached()
-	g.sandbox.DropFileCache()
-	g.charge.mu.Lock()
-	g.charge.at = time.Time{}
-	g.charge.mu.Unlock()
+func (inst *instance) dropFileCache() {
+	hadShared := inst.sharedCharge() > 0
+	inst.volume.ForgetCached()
+	inst.sandbox.DropFileCache()
+	inst.charge.mu.Lock()
+	inst.charge.at = time.Time{}
+	inst.charge.mu.Unlock()
 	if hadShared {
-		g.share.Refill()
+		inst.share.Refill()
 	}
 }

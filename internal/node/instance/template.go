@@ -16,9 +16,11 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
+// These values are judgements.
 const (
-	// A template's command has this long to listen, or longer while it is still growing.
-	bootTimeout, maxBootTimeout = 30 * time.Second, 10 * time.Minute
+	// A template's command has bootTimeout to listen. That begins again whenever its memory grows, up to maxBootTimeout in all.
+	bootTimeout    = 30 * time.Second
+	maxBootTimeout = 10 * time.Minute
 	// settleFor lets a warm template's server finish with the connection that found it listening.
 	settleFor = 100 * time.Millisecond
 )
@@ -72,7 +74,8 @@ func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec actor.
 	if err != nil {
 		return saved, err
 	}
-	if err = rt.Volumes.Build(ctx, image.Disk, spec.Disk, tar); err == nil && !spec.Warm {
+	err = rt.Volumes.Build(ctx, image.Disk, spec.Disk, tar)
+	if err == nil && !spec.Warm {
 		saved, err = saveTemplate(ctx, cut{Cut: image.Cut()})
 	}
 	if err != nil {
@@ -80,33 +83,35 @@ func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec actor.
 		return saved, err
 	}
 
-	printed := new(guestlog.Buffer)
-	g, err := rt.start(ctx, image, spec, printed, startOptions{gate: func(context.Context) error { return nil }})
+	output := new(guestlog.Buffer)
+	inst, err := rt.start(ctx, image, spec, output, startOptions{gate: func(context.Context) error { return nil }})
 	if err != nil {
-		return saved, actor.Errorf(actor.BadRequest, "%q did not start: %v. Check that the root file system has it%s", spec.Command[0], err, lastOutput(printed))
+		return saved, actor.Errorf(actor.BadRequest, "%q did not start: %v. Check that the root file system has it%s",
+			spec.Command[0], err, lastOutput(output))
 	}
-	if err := awaitListening(ctx, g); err != nil {
-		g.Close() // which waits for the last of its output
-		return saved, actor.Errorf(actor.BadRequest, "%v. The command must be an HTTP server that stays in the foreground and listens on 127.0.0.1 or 0.0.0.0:%d; for another port, use --port%s", err, spec.Port, lastOutput(printed))
+	if err := awaitListening(ctx, inst); err != nil {
+		inst.Close() // This waits for the last of the guest's output.
+		return saved, actor.Errorf(actor.BadRequest, "%v. The command must be an HTTP server that stays in the foreground "+
+			"and listens on 127.0.0.1 or 0.0.0.0:%d; for another port, use --port%s", err, spec.Port, lastOutput(output))
 	}
 	if !spec.Warm {
-		g.Close()
+		inst.Close()
 		return saved, nil
 	}
-	if saved, err = saveWarm(ctx, g); err != nil || !onlyAgent(spec) {
+	if saved, err = saveWarm(ctx, inst); err != nil || !onlyAgent(spec) {
 		return saved, err
 	}
-	return rt.rehearse(ctx, uid, spec, saved)
+	return rt.warmUp(ctx, uid, spec, saved)
 }
 
-// saveWarm closes g.
-func saveWarm(ctx context.Context, g *guest) (saved checkpoint.Saved, err error) {
-	defer g.Close()
+// saveWarm saves a running guest as a template, and closes it.
+func saveWarm(ctx context.Context, inst *instance) (saved checkpoint.Saved, err error) {
+	defer inst.Close()
 	time.Sleep(settleFor)
-	if err := g.Freeze(); err != nil {
+	if err := inst.Freeze(); err != nil {
 		return saved, err
 	}
-	c, err := g.Cut()
+	c, err := inst.Cut()
 	if err != nil {
 		return saved, err
 	}
@@ -121,25 +126,28 @@ func saveTemplate(ctx context.Context, c node.Cut) (saved checkpoint.Saved, err 
 	return saved, nil
 }
 
-func awaitListening(ctx context.Context, g *guest) error {
+// awaitListening returns once the guest accepts a connection on its template's port.
+func awaitListening(ctx context.Context, inst *instance) error {
 	began := time.Now()
-	grew, size := began, int64(0)
+	grewAt := began
+	var size int64
 	for {
 		dialing, cancel := context.WithTimeout(ctx, time.Second)
-		conn, err := g.Dial(dialing, g.port)
+		conn, err := inst.Dial(dialing, inst.port)
 		cancel()
 		if err == nil {
 			return conn.Close()
 		}
-		if now := g.Resident(); now > size+8<<20 {
-			grew, size = time.Now(), now
+		if now := inst.Resident(); now > size+8<<20 {
+			grewAt = time.Now()
+			size = now
 		}
-		if time.Since(grew) > bootTimeout || time.Since(began) > maxBootTimeout {
-			return fmt.Errorf("nothing listened on port %d within %v", g.port, time.Since(began).Round(time.Second))
+		if time.Since(grewAt) > bootTimeout || time.Since(began) > maxBootTimeout {
+			return fmt.Errorf("nothing listened on port %d within %v", inst.port, time.Since(began).Round(time.Second))
 		}
 		select {
-		case <-g.Done():
-			return fmt.Errorf("the command ended before it listened on port %d: %w", g.port, g.Err())
+		case <-inst.Done():
+			return fmt.Errorf("the command ended before it listened on port %d: %w", inst.port, inst.Err())
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(10 * time.Millisecond):
@@ -147,9 +155,9 @@ func awaitListening(ctx context.Context, g *guest) error {
 	}
 }
 
-// lastOutput returns the end of an error message.
-func lastOutput(printed *guestlog.Buffer) string {
-	text := guestlog.Text(guestlog.Last(2000, printed.Since(guestlog.Position{})))
+// lastOutput returns the end of the guest's output, as a sentence to add to an error.
+func lastOutput(output *guestlog.Buffer) string {
+	text := guestlog.Text(guestlog.Last(2000, output.Since(guestlog.Position{})))
 	if len(text) == 0 {
 		return ""
 	}

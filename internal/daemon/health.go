@@ -32,6 +32,7 @@ func (d *daemon) members(ctx context.Context) ([]actor.Member, error) {
 	return slices.Concat(registry, stores, nodes), err
 }
 
+// stores examines each store server, or the store's folder.
 func (d *daemon) stores(ctx context.Context) ([]actor.Member, error) {
 	if folder, ok := d.store.(*store.Folder); ok {
 		return []actor.Member{d.examineFolder(folder)}, nil
@@ -47,10 +48,12 @@ func (d *daemon) stores(ctx context.Context) ([]actor.Member, error) {
 			members[i] = actor.Member{Role: "store", Name: s.Name, Addr: s.Addr, State: "serving"}
 			status, err := seaweed.Examine(ctx, s.Addr, d.Keys)
 			if len(status.Disks) > 0 {
-				members[i].Size, members[i].Free = status.Disks[0].All, max(0, status.Room())
+				members[i].Size = status.Disks[0].All
+				members[i].Free = max(0, status.Room())
 			}
 			if err != nil {
-				members[i].State, members[i].Problem = "down", err.Error()
+				members[i].State = "down"
+				members[i].Problem = err.Error()
 			} else if s.Retiring {
 				members[i].State = "retiring"
 			} else {

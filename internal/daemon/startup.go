@@ -1,0 +1,321 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/gateway/api"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/node/instance"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/server"
+	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume/templatemount"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/storage/store"
+	"github.com/torpor-dev/torpor/internal/storage/store/replica"
+)
+
+// The disk cache leaves 1/cacheSlack of its bound for its folders, and for files that are being deleted. It is a judgement.
+const cacheSlack = 16
+
+// startRegistry connects to the registry. A node that stands alone first starts an etcd server of its own.
+func (d *daemon) startRegistry(ctx context.Context) (err error) {
+	addrs := d.Registry
+	stateDir := d.Dir
+	if len(addrs) == 0 {
+		addr, err := d.startOwnRegistry(ctx)
+		if err != nil {
+			return err
+		}
+		addrs = []string{addr}
+		stateDir = "" // The server's address changes at each start, so the client keeps nothing on disk.
+		if err := d.rebuildIfOld(ctx, addrs); err != nil {
+			return err
+		}
+	}
+	if d.registry, err = registry.ConnectAsWitness(ctx, addrs, d.Keys, stateDir, d.witness().ReadStore, d.Log); err != nil {
+		return fmt.Errorf("reach the registry: %w", err)
+	}
+	d.atExit(d.registry.Close)
+	d.background(func(ctx context.Context) { d.addresses.follow(ctx, d.registry.Addrs) })
+	return nil
+}
+
+// startOwnRegistry runs an etcd server in this process, and returns its address.
+func (d *daemon) startOwnRegistry(ctx context.Context) (addr string, err error) {
+	cfg := server.Config{Name: d.Name, Dir: filepath.Join(d.Dir, "registry"), Listen: "127.0.0.1:0", Keys: d.Keys, Log: d.Log}
+	member, err := server.Start(ctx, cfg)
+	if err != nil {
+		return "", fmt.Errorf("start the registry: %w", err)
+	}
+	d.atExit(member.Close)
+	go func() {
+		<-member.Done()
+		d.failed <- errors.New("the registry has stopped")
+	}()
+	return member.Addr(), nil
+}
+
+// startStore opens the folder or the bucket that is configured, or else follows the cluster's store servers.
+func (d *daemon) startStore(ctx context.Context) (err error) {
+	if d.Store != "" {
+		d.machines = func(actor.UID) []string { return nil }
+		d.store, err = store.Open(ctx, d.Store)
+		return err
+	}
+	copies := replica.New(d.Keys, d.Machine, d.Log)
+	copies.Lister = d.registry.Stores
+	copies.ShortCircuit = d.DirectReads
+	// Only transfers to store servers are prioritized. A folder's or a bucket's delays
+	// vary too much to tell when a link is full.
+	copies.Link = &d.link
+	copies.Disk = new(iopriority.Link)
+	d.metrics.Counter("torpor_store_held_total", "Transfers that waited for their turn on the link to the store.", d.link.Held.Load)
+	d.atExit(func() error {
+		copies.Close()
+		return nil
+	})
+	d.store = copies
+	d.machines = copies.Machines
+	watch, started := d.watching(ctx)
+	defer started()
+	return d.registry.WatchStores(watch, func(servers []actor.StoreServer) {
+		copies.SetServers(servers)
+		for _, s := range servers {
+			d.addresses.note(d.lifetime, s.Addr, s.Addresses)
+		}
+	})
+}
+
+// awayFromPacks reports whether an actor's packs belong only on other machines than this one.
+func (d *daemon) awayFromPacks(uid actor.UID) bool {
+	machines := d.machines(uid)
+	return len(machines) > 0 && !slices.Contains(machines, d.Machine)
+}
+
+// local returns the test of whether a pack is as near as the disk cache is, or nil if none is.
+// A folder outside the node's own may be anywhere.
+func (d *daemon) local() func(actor.PackID) bool {
+	if copies, ok := d.store.(*replica.Store); ok {
+		return copies.Local
+	}
+	if filepath.Dir(d.Store) == filepath.Clean(d.Dir) {
+		return func(actor.PackID) bool { return true }
+	}
+	return nil
+}
+
+// startRuntime makes what runs and saves instances: the checkpoint engine, the volumes and the sandboxes.
+func (d *daemon) startRuntime(ctx context.Context) error {
+	if d.StandIn != nil {
+		d.nodeRuntime = d.StandIn(d.store)
+		return nil
+	}
+	// The first node sets the features that guests see, for good, so that any node can resume any guest.
+	features, err := d.registry.Agree(ctx, "cpu-features", strings.Join(gvisor.PortableCPUFeatures(), ","))
+	if err != nil {
+		return err
+	}
+	rt := &instance.Runtime{
+		Machines: &d.addresses.Machines,
+		Agent:    filepath.Join(d.Bin, "torpor-agent"),
+		Metrics:  d.metrics,
+		Log:      d.Log,
+	}
+	rt.Engine, err = checkpoint.NewEngine(checkpoint.Config{
+		Store:       d.store,
+		Key:         d.packKey,
+		Local:       d.local(),
+		LocalIsWarm: d.Store == "",
+		Dir:         filepath.Join(d.Dir, "cache"),
+		CacheBytes:  d.Cache - d.Cache/cacheSlack,
+		MemoryBytes: d.engineMemory(),
+		WarmBytes:   d.warmMemory(),
+		Log:         d.Log,
+	})
+	if err != nil {
+		return err
+	}
+	d.atExit(rt.Engine.Close)
+	d.background(rt.Engine.KeepRoom)
+	if rt.Volumes, err = volume.NewHost(filepath.Join(d.Dir, "volumes"), d.Log); err != nil {
+		return err
+	}
+	d.atExit(rt.Volumes.Close)
+	if d.ShareTemplates {
+		rt.Templates = templatemount.NewPool(templatemount.Config{Volumes: rt.Volumes, Open: rt.OpenTemplate, Log: d.Log})
+		d.atExit(rt.Templates.Close)
+	}
+	// Images have no names, so only a crash while one is made leaves a file here.
+	rt.ImageDir = filepath.Join(d.Dir, "images")
+	if err := errors.Join(os.RemoveAll(rt.ImageDir), os.Mkdir(rt.ImageDir, 0o700)); err != nil {
+		return err
+	}
+	rt.Sandboxes, err = gvisor.NewPool(gvisor.Config{
+		Builds:      filepath.Join(d.Bin, "sandbox"),
+		Dir:         filepath.Join(d.Dir, "sandboxes"),
+		Spares:      d.spares(),
+		CPUFeatures: strings.Split(features, ","),
+		Log:         d.Log,
+	})
+	if err != nil {
+		return err
+	}
+	d.atExit(rt.Sandboxes.Close)
+	d.runtime = rt
+	d.nodeRuntime = rt
+	d.exportRuntimeMetrics()
+	return nil
+}
+
+func (d *daemon) exportRuntimeMetrics() {
+	m := d.metrics
+	stats := d.runtime.Engine.Stats
+	m.Counter("torpor_store_fetched_bytes_total", "Bytes read from the store.", func() int64 { return stats().Fetched })
+	m.Counter("torpor_store_stored_bytes_total", "Bytes written to the store, for one copy.", func() int64 { return stats().Stored })
+	m.Counter("torpor_compacted_bytes_total", "Those of them that had not changed, and that compaction copied.",
+		func() int64 { return stats().Compacted })
+	m.Counter("torpor_store_reads_total", "Reads sent to the store.", func() int64 { return stats().StoreReads })
+	m.Counter("torpor_cache_read_bytes_total", "Bytes read from this node's disk cache.", func() int64 { return stats().CacheRead })
+	m.Gauge("torpor_cache_bytes", "Size of this node's disk cache.", func() int64 { return stats().CacheBytes })
+	m.Gauge("torpor_shared_file_bytes", "RAM that caches templates' files, for all of this node's actors.", d.runtime.Templates.Cached)
+	m.Gauge("torpor_unsaved_bytes", "Changed pages that wait for a checkpoint.", func() int64 { return stats().UnsavedBytes })
+}
+
+// startNode makes the node, serves it to its peers, and then takes its lease.
+func (d *daemon) startNode(ctx context.Context) error {
+	passed, err := crashPoint()
+	if err != nil {
+		return err
+	}
+	d.self.Build = d.nodeRuntime.NewestBuild()
+	retired, err := d.registry.BuildRetired(ctx, d.self.Build)
+	if err != nil {
+		return err
+	}
+	if retired {
+		return fmt.Errorf("this node's newest sandbox build, %s, is retired: install a newer Torpor here", d.self.Build)
+	}
+	cfg := node.Config{
+		Self:            d.self.Holder,
+		Registry:        d.registry,
+		Runtime:         d.nodeRuntime,
+		PlanFork:        forks{d}.PlanFork,
+		Workers:         d.Workers,
+		Memory:          d.Memory,
+		CheckpointEvery: d.CheckpointEvery,
+		Link:            link{d},
+		Stray:           d.awayFromPacks,
+		HandOver:        d.handOver,
+		OutputKey:       d.outputKey(),
+		Passed:          passed,
+		Metrics:         d.metrics,
+		Log:             d.Log,
+	}
+	if d.StandIn != nil {
+		cfg.Link = nil
+	}
+	d.node = node.New(cfg)
+	if d.StandIn == nil {
+		d.startMemoryBound()
+	}
+	d.restoreDrain()
+	peerServer := peer.NewServer(localNode{d.node, d}, d.Keys.ResumingTLS(), d.Lease, d.Log)
+	d.answerOverviewQuestions(peerServer)
+	peer.OutputQuestion.Handle(peerServer, d.liveOutput)
+	if err := d.serve(peerServer, d.PeerListen); err != nil {
+		return err
+	}
+	if err := d.join(ctx); err != nil {
+		return fmt.Errorf("join the cluster: %w", err)
+	}
+	d.atExit(func() error {
+		leaving, cancel := context.WithTimeout(d.lifetime, time.Second)
+		defer cancel()
+		_ = d.session.Leave(leaving) // If this fails, the lease runs out.
+		return nil
+	})
+	return nil
+}
+
+// startRouter makes the router, and keeps it told of the live nodes.
+func (d *daemon) startRouter(ctx context.Context) error {
+	dialer := peer.NewDialer(d.Keys.ResumingTLS(), d.Lease)
+	d.router = router.New(router.Config{
+		Self:     d.self.Holder,
+		Registry: d.registry,
+		Machines: d.machines,
+		Forks:    forks{d},
+		Lapsed:   d.session.Lapsed,
+		Lease:    d.Lease,
+		Metrics:  d.metrics,
+		Log:      d.Log,
+		Reach: func(n actor.Node) peer.Node {
+			if n.Holder == d.self.Holder {
+				return localNode{d.node, d}
+			}
+			return dialer.Node(n.Addr)
+		},
+	})
+	d.startOverview(dialer)
+	d.logs = d.logSources(dialer)
+	watch, started := d.watching(ctx)
+	defer started()
+	return d.registry.WatchNodes(watch, func(nodes []actor.Node) {
+		names := make([]string, len(nodes))
+		for i, n := range nodes {
+			names[i] = n.Node
+			d.addresses.note(d.lifetime, n.Addr, n.Addresses)
+		}
+		d.nodeNames.Store(&names)
+		dialer.SetCount(len(nodes))
+		d.router.SetNodes(nodes)
+	})
+}
+
+// startAPI begins to serve clients. It is the last step, so a client never meets a node that has only half started.
+func (d *daemon) startAPI(ctx context.Context) error {
+	tokens := token.New(d.Keys, d.registry.Tokens())
+	d.background(tokens.Run)
+	s := &http.Server{
+		Handler: api.New(api.Config{
+			EnvKey:      d.packKey.Derive("environment variables"),
+			Tokens:      tokens,
+			Memory:      d.requestMemory(),
+			Registry:    d.registry,
+			Router:      d.router,
+			CheckLimits: instance.CheckLimits,
+			Overview:    d.board.Load().Get,
+			Logs:        d.logs,
+			Build:       d.buildTemplate,
+			Base:        d.base,
+			Members:     d.members,
+			Draining:    d.draining.Load,
+			Metrics:     d.metrics,
+			Log:         d.Log,
+		}),
+	}
+	s.Handler = d.closeWhenDraining(s.Handler)
+	clients, err := d.listenForClients(ctx, s)
+	if err != nil {
+		return err
+	}
+	d.listener = clients
+	d.server = s
+	d.serveOn(clients, s)
+	return nil
+}

@@ -1,0 +1,246 @@
+// Package instance puts a running actor together from its four parts:
+//
+//   - a checkpoint image, which serves the pages of the actor's disk and memory, and collects their changes;
+//   - a volume, which mounts the image's disk as a file system;
+//   - a gVisor sandbox, which runs the guest on that volume and on the image's memory;
+//   - the guest's network.
+//
+// It is the only part of the node that knows the sandbox and storage packages. runtime.go starts an instance,
+// instance.go saves and closes it, and ladder.go moves its memory out of RAM and back.
+package instance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume/templatemount"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
+	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
+)
+
+// closeGrace is how long a dying guest may wait for a page before that read is failed. It is a judgement.
+const closeGrace = time.Second
+
+// smallCache is the size up to which a cache of files is not worth dropping. It is a judgement.
+const smallCache = 32 << 20
+
+// instance implements node.Instance. The methods that have no comment here are described there.
+type instance struct {
+	log     *slog.Logger
+	metrics *metrics.Metrics
+
+	image   *checkpoint.Image
+	volume  *volume.Volume
+	files   *fileReader
+	network *network.Network
+	// output holds what the guest has written to its stdout and stderr.
+	output *guestlog.Buffer
+
+	// share is this instance's use of its template's mount, and is nil if it shares no files.
+	share     *templatemount.Handle
+	templates *templatemount.Pool
+	charge    charge
+
+	// port is where the template says that the guest listens.
+	port int
+	// policy and limits are those in force.
+	policy *network.Policy
+	limits actor.Limits
+
+	rungs rungs
+
+	frozen   atomic.Bool
+	trimming atomic.Bool // trimming is set while a Trim runs in the background.
+	halted   atomic.Bool // halted is set once Halt has killed the sandbox on purpose.
+	// ioFailed is closed when ioErr is set.
+	ioFailed chan struct{}
+
+	mu sync.Mutex
+	// sandbox is set once, during start. Only code that may run before start has returned needs mu to read it.
+	sandbox *gvisor.Sandbox
+	// ioErr is the first failure of the actor's disk.
+	ioErr error
+	// counted is what countFaults has already added to the metrics.
+	counted pager.Stats
+}
+
+// FailIO ends the guest before it can see an I/O error, and act on it. The first cause is the one that counts.
+func (inst *instance) FailIO(err error) {
+	inst.mu.Lock()
+	defer inst.mu.Unlock()
+	if inst.ioErr != nil {
+		return
+	}
+	inst.ioErr = fmt.Errorf("the actor's disk failed: %w", err)
+	if inst.sandbox != nil {
+		inst.sandbox.Kill()
+	}
+	close(inst.ioFailed)
+}
+
+func (inst *instance) Dial(ctx context.Context, port int) (net.Conn, error) {
+	c, err := inst.network.Dial(ctx, port)
+	if err != nil {
+		return nil, err
+	}
+	return conn{c, inst.sandbox, c.LocalAddr().(*net.TCPAddr).Port}, nil
+}
+
+// conn implements node.CrashAwareConn.
+type conn struct {
+	net.Conn
+	sandbox *gvisor.Sandbox
+	port    int // port is that of our end of the connection.
+}
+
+func (c conn) Dropped() bool { return c.sandbox.Dropped(c.port) }
+
+func (inst *instance) Freeze() error {
+	inst.frozen.Store(true)
+	return inst.unlessHalted(inst.sandbox.Freeze())
+}
+
+func (inst *instance) Exiting() bool       { return inst.sandbox.Exiting() }
+func (inst *instance) Ledger() node.Ledger { return inst.image.Ledger }
+
+func (inst *instance) Done() <-chan struct{} {
+	if inst.halted.Load() {
+		return inst.ioFailed
+	}
+	return inst.sandbox.Done()
+}
+
+func (inst *instance) Resident() int64 {
+	return inst.ownResident() + inst.image.Resident() + inst.files.resident() + inst.output.Size()
+}
+
+// Output implements node.LogSource.
+func (inst *instance) Output() *guestlog.Buffer {
+	inst.sandbox.FlushOutput()
+	return inst.output
+}
+
+func (inst *instance) SetGate(gate node.Gate) {
+	inst.network.CloseEgress()
+	if gate == nil {
+		return
+	}
+	inst.network.OpenEgress(func(ctx context.Context) error {
+		if err := inst.diskErr(); err != nil {
+			return err
+		}
+		return gate(ctx)
+	})
+}
+
+func (inst *instance) Err() error {
+	_ = inst.diskErr() // This calls FailIO if the volume server has died.
+	inst.mu.Lock()
+	defer inst.mu.Unlock()
+	if inst.ioErr != nil {
+		return inst.ioErr
+	}
+	return inst.unlessHalted(inst.sandbox.Err())
+}
+
+// Trim leaves a small cache alone: the guest would only read it again.
+func (inst *instance) Trim() {
+	if !inst.trimming.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer inst.trimming.Store(false)
+		if inst.ownFileCache()+inst.files.resident() > smallCache && inst.volume.Flush() == nil {
+			inst.dropFileCache()
+			inst.files.drop()
+		}
+		inst.templates.Shrink(smallCache)
+	}()
+}
+
+// Cut syncs the volume while the sandbox is stopped, and keeps the guest's
+// later writes off the disk until memory and disk have been fixed together.
+func (inst *instance) Cut() (node.Cut, error) {
+	if inst.halted.Load() {
+		return inst.cutFiles()
+	}
+	if !inst.frozen.Load() {
+		_ = inst.volume.Flush() // This leaves less to do while the guest is stopped. SyncAndTrim reports any failure.
+	}
+	release := func() {}
+	defer func() { release() }()
+	kernel, err := inst.sandbox.Save(func() error {
+		if err := inst.volume.SyncAndTrim(); err != nil {
+			return fmt.Errorf("settle the volume: %w", err)
+		}
+		release = inst.volume.HoldWrites()
+		return inst.share.Err()
+	})
+	if err != nil {
+		return nil, err
+	}
+	inst.countFaults()
+	inst.image.AddOutput(inst.Output().Take())
+	state := joinHint(inst.share.Hint(), joinNames(inst.policy.Save(), kernel))
+	inst.image.SetKernel(state, inst.sandbox.Build())
+	return cut{inst.image.Cut(), inst.sandbox.Build()}, nil
+}
+
+// cut implements node.Cut.
+type cut struct {
+	*checkpoint.Cut
+	build string
+}
+
+func (c cut) Build() string { return c.build }
+
+func (c cut) Save(ctx context.Context, fence actor.Fence, lent actor.PackID) (actor.Root, []actor.PackID, error) {
+	c.Lent = lent
+	saved, err := c.Cut.Save(ctx, fence)
+	return saved.Root, saved.Dropped, err
+}
+
+// endReads fails the reads that the guest is waiting for. Those of its template fail only if no other guest uses it.
+//
+// Preconditions: the guest has been killed, or its start has been called off.
+func (inst *instance) endReads() {
+	inst.share.Release()
+	inst.image.Close()
+}
+
+// Close also takes apart an instance that start has only partly made.
+func (inst *instance) Close() {
+	stuck := time.AfterFunc(closeGrace, inst.endReads)
+	var errs []error
+	if inst.sandbox != nil {
+		inst.sandbox.Kill()
+	}
+	if inst.network != nil {
+		inst.network.Close()
+	}
+	if inst.sandbox != nil {
+		errs = append(errs, inst.sandbox.Close())
+	}
+	if inst.volume != nil {
+		errs = append(errs, inst.volume.Close())
+	}
+	if stuck.Stop() {
+		inst.endReads()
+	}
+	if err := errors.Join(errs...); err != nil {
+		inst.log.Error("could not clean up after a guest", "error", err)
+	}
+}

@@ -1,0 +1,216 @@
+package instance
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume/templatemount"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume/unpack"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
+	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
+)
+
+// Runtime implements node.Runtime.
+type Runtime struct {
+	Engine    *checkpoint.Engine
+	Volumes   *volume.Host
+	Templates *templatemount.Pool // Templates is nil if actors share no files.
+	Sandboxes *gvisor.Pool
+	Machines  *network.Machines
+	Agent     string // Agent is the path of the guest agent's program.
+	ImageDir  string // ImageDir is a folder on the disk, where parked guests keep their memory.
+	Metrics   *metrics.Metrics
+	Log       *slog.Logger
+}
+
+// Start implements node.Runtime.
+func (rt *Runtime) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Instance, error) {
+	return rt.startActor(ctx, rec, t, startOptions{gate: gate})
+}
+
+// StartFrozen implements node.Runtime.
+func (rt *Runtime) StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (node.Instance, error) {
+	return rt.startActor(ctx, rec, t, startOptions{frozen: true})
+}
+
+// startOptions are the ways in which starts differ.
+type startOptions struct {
+	share  *templatemount.Handle // share is the use of the template's mount, and may be nil.
+	gate   node.Gate
+	frozen bool // frozen keeps the guest from running until Thaw.
+	rescue bool // rescue makes a boot first put the guest agent among the files.
+}
+
+func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Template, opts startOptions) (node.Instance, error) {
+	from, what := startOf(rec, t)
+	image, err := rt.Engine.Open(ctx, rec.UID, from)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", what, err)
+	}
+	isNewActor := rec.Head.Root.IsZero() && !t.HoldsAnActor()
+	warmOnOtherBuild := image.Build() != "" && image.Build() != rt.NewestBuild()
+	if isNewActor && warmOnOtherBuild {
+		// The template was warmed on another build. A new actor boots its files instead, and so has every fix.
+		if err := image.ForgetMemory(); err != nil {
+			image.Close()
+			return nil, err
+		}
+	}
+	output := new(guestlog.Buffer)
+	output.SetFence(rec.Fence + 1)
+	opts.rescue = len(rec.Command) > 0
+	opts.share = rt.Templates.Join(t)
+	inst, err := rt.start(ctx, image, rec.Spec(t), output, opts)
+	if err != nil {
+		return nil, fmt.Errorf("start from %s: %w", what, err)
+	}
+	return inst, nil
+}
+
+// startOf returns the checkpoint that an actor starts from, and what to call it.
+func startOf(rec actor.Record, t actor.Template) (from actor.Root, what string) {
+	if rec.Head.Root.IsZero() {
+		return t.Root, "template " + t.Name
+	}
+	return rec.Head.Root, fmt.Sprint("checkpoint ", rec.Head.Epoch)
+}
+
+// NewestBuild implements node.Runtime.
+func (rt *Runtime) NewestBuild() string { return rt.Sandboxes.NewestBuild() }
+
+// HasBuild implements node.Runtime.
+func (rt *Runtime) HasBuild(build string) bool { return rt.Sandboxes.HasBuild(build) }
+
+// Cached implements node.Runtime.
+func (rt *Runtime) Cached(root actor.Root) bool { return rt.Engine.Cached(root) }
+
+// Drop implements node.Runtime.
+func (rt *Runtime) Drop(uid actor.UID, disk bool) { rt.Engine.Drop(uid, disk) }
+
+// Stored implements node.Runtime.
+func (rt *Runtime) Stored() int64 { return rt.Engine.Stats().Stored }
+
+// start boots or restores a guest. It takes over image and opts.share, and releases them if it fails.
+//
+// The volume is mounted while the sandbox starts, because each takes a large part of a wake.
+// Whatever needs the volume calls mount, which does the work once and makes the other callers wait.
+func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec actor.Spec, output *guestlog.Buffer,
+	opts startOptions) (_ *instance, err error) {
+	inst := &instance{
+		log:       rt.Log,
+		metrics:   rt.Metrics,
+		image:     image,
+		output:    output,
+		share:     opts.share,
+		templates: rt.Templates,
+		port:      spec.Port,
+		limits:    spec.Limits(),
+		ioFailed:  make(chan struct{}),
+	}
+	inst.rungs.dir = rt.ImageDir
+	// The volume's reads have no context: only closing the image ends them.
+	stop := context.AfterFunc(ctx, inst.endReads)
+	reads := new(progress)
+	mount := sync.OnceValue(func() error { return rt.mountVolume(ctx, inst, spec.Disk, reads) })
+	inst.files = newFileReader(ctx, image.Disk, spec.Disk, func() (*volume.Volume, error) {
+		err := mount()
+		return inst.volume, err
+	})
+	inst.files.startUsual()
+	go mount()
+	defer func() {
+		if !stop() {
+			err = ctx.Err()
+		}
+		if err != nil {
+			_ = mount()
+			inst.Close()
+		}
+	}()
+
+	var names []byte
+	sandbox, err := rt.Sandboxes.Start(ctx, gvisor.Options{
+		Spec:        spec,
+		Memory:      image.Memory,
+		Build:       image.Build(),
+		Frozen:      opts.frozen,
+		Output:      output,
+		DiskStalled: func() bool { return reads.stalled() || inst.share.Reading() },
+		Template:    func() *os.File { return inst.templateRoot(ctx) },
+		Files: func() (root, unlinked *os.File, err error) {
+			if err := mount(); err != nil {
+				return nil, nil, err
+			}
+			if image.Build() == "" {
+				err = rt.prepareBoot(ctx, inst.volume, opts.rescue)
+			}
+			return inst.volume.Root, inst.volume.Unlinked, err
+		},
+		Kernel: func() ([]byte, error) {
+			state, _, err := image.Kernel(ctx)
+			hint, state := splitHint(state)
+			inst.share.ReadAhead(hint)
+			names, state = splitNames(state)
+			return state, err
+		},
+	})
+	inst.mu.Lock()
+	inst.sandbox = sandbox
+	if inst.ioErr != nil {
+		err = inst.ioErr
+	}
+	inst.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	if inst.policy, err = network.NewPolicy(spec.AllowEgress, rt.Machines, names); err != nil {
+		return nil, err
+	}
+	if inst.network, err = network.New(sandbox.Link(), inst.policy); err != nil {
+		return nil, err
+	}
+	inst.frozen.Store(opts.frozen)
+	inst.SetGate(opts.gate)
+	return inst, nil
+}
+
+// mountVolume sets inst.volume. It first grows the file system to size, if that is smaller.
+func (rt *Runtime) mountVolume(ctx context.Context, inst *instance, size int64, reads *progress) (err error) {
+	disk := timedDisk{Device: predictedDisk{inst.image.Disk, inst.files}, metrics: rt.Metrics, reads: reads}
+	if err := rt.growDisk(ctx, disk, size, inst.output); err != nil {
+		return err
+	}
+	inst.volume, err = rt.Volumes.Attach(disk, size)
+	if err != nil {
+		return err
+	}
+	inst.volume.OnFailure(inst.FailIO)
+	inst.volume.ReadNeighbours(iopriority.With(context.WithoutCancel(ctx), iopriority.Prefetch), inst.image.Disk)
+	return nil
+}
+
+// prepareBoot readies the files of an actor that has no saved memory.
+func (rt *Runtime) prepareBoot(ctx context.Context, v *volume.Volume, rescue bool) error {
+	if err := v.ClearUnlinked(); err != nil {
+		return fmt.Errorf("free the deleted files of earlier processes: %w", err)
+	}
+	if !rescue {
+		return nil
+	}
+	if err := unpack.Program(ctx, v.Root, protocol.Program, rt.Agent); err != nil {
+		// The error is not wrapped, because unpack's errors blame the client and this one must not.
+		return fmt.Errorf("put the guest agent among the actor's files: %v", err)
+	}
+	return nil
+}
