@@ -41,11 +41,11 @@ func Own() (Group, error) {
 
 // locate finds a process's group, given its cgroup and mountinfo files.
 func locate(cgroups, mounts string) (Group, error) {
-	g := Group{Memory: folder(cgroups, mounts, "memory"), CPU: folder(cgroups, mounts, "cpu"), Pids: folder(cgroups, mounts, "pids")}
+	g := Group{Memory: cgroupFolder(cgroups, mounts, "memory"), CPU: cgroupFolder(cgroups, mounts, "cpu"), Pids: cgroupFolder(cgroups, mounts, "pids")}
 	if g.Memory != "" && g.CPU != "" && g.Pids != "" {
 		return g, nil
 	}
-	dir := folder(cgroups, mounts, "")
+	dir := cgroupFolder(cgroups, mounts, "")
 	if dir == "" {
 		return Group{}, errors.New("the memory, cpu and pids cgroups are not mounted: mount cgroup2 on /sys/fs/cgroup (`ip netns exec` hides it, `nsenter --net` does not)")
 	}
@@ -55,8 +55,8 @@ func locate(cgroups, mounts string) (Group, error) {
 	return Group{dir, dir, dir, true}, nil
 }
 
-// folder returns the process's folder for a v1 controller, or for v2 if controller is empty.
-func folder(cgroups, mounts, controller string) string {
+// cgroupFolder returns the process's folder for a v1 controller, or for v2 if controller is empty.
+func cgroupFolder(cgroups, mounts, controller string) string {
 	lists := func(list string) bool { return slices.Contains(strings.Split(list, ","), controller) }
 	for line := range strings.Lines(cgroups) {
 		own := strings.SplitN(strings.TrimSpace(line), ":", 3) // id, controllers, path

@@ -51,9 +51,9 @@ type sharedFiles struct {
 	null  *os.File
 }
 
-// sealedNull opens /dev/null through a read-only mount of its own. A sentry may
+// openReadOnlyNull opens /dev/null through a read-only mount of its own. A sentry may
 // chmod and chown whatever it has open, and does so as the host's root.
-func sealedNull() (*os.File, error) {
+func openReadOnlyNull() (*os.File, error) {
 	tree, err := unix.OpenTree(unix.AT_FDCWD, os.DevNull, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("copy the mount of %s: %w", os.DevNull, err)

@@ -19,7 +19,7 @@ func (s *Sandbox) Lower(ctx context.Context, dir string) error {
 	s.lowering.Lock()
 	defer s.lowering.Unlock()
 	s.stopLowering.Store(&cancel)
-	if s.wanted.Load() > 0 {
+	if s.lowerBlockers.Load() > 0 {
 		return ErrLowerInterrupted
 	}
 	go func() {
@@ -67,7 +67,7 @@ func (s *Sandbox) repeatLocked(ctx context.Context, method string) error {
 			return context.Cause(ctx)
 		}
 		if _, err := s.sentry.call(method, nil, &more, nil, 0); err != nil {
-			return s.explain(err)
+			return s.explainCallError(err)
 		}
 	}
 	return nil
@@ -75,14 +75,14 @@ func (s *Sandbox) repeatLocked(ctx context.Context, method string) error {
 
 // excludeLowering stops a Lower that is in progress and waits for it. No other runs until done is called.
 func (s *Sandbox) excludeLowering() (done func()) {
-	s.wanted.Add(1)
+	s.lowerBlockers.Add(1)
 	if stop := s.stopLowering.Load(); stop != nil {
 		(*stop)(ErrLowerInterrupted)
 	}
 	s.lowering.RLock()
 	return func() {
 		s.lowering.RUnlock()
-		s.wanted.Add(-1)
+		s.lowerBlockers.Add(-1)
 	}
 }
 

@@ -82,11 +82,11 @@ func (s *Sandbox) killLargestProcess(reason string) error {
 	return s.callLocked("KillLargest", reason)
 }
 
-// watchLocked enforces the ceiling until the guest is frozen. The cgroup
+// watchMemoryLocked enforces the ceiling until the guest is frozen. The cgroup
 // cannot: it sees neither the absent pages nor those that the pager wrote.
 //
 // Preconditions: s.mu is held.
-func (s *Sandbox) watchLocked() {
+func (s *Sandbox) watchMemoryLocked() {
 	thawed := make(chan struct{})
 	s.thawed = thawed
 	go func() {
@@ -102,11 +102,11 @@ func (s *Sandbox) watchLocked() {
 			case <-tick.C:
 			}
 			resident, absent := s.pager.Size()
-			s.rank(resident)
+			s.setOOMScore(resident)
 			least = min(least, resident)
-			if resident-least >= relieveEvery {
+			if resident-least >= checkPoolEvery {
 				least = resident
-				s.grew()
+				s.onGrowth()
 			}
 			if resident+absent <= s.ceiling.Load() {
 				over = 0

@@ -222,7 +222,7 @@ func TestFilesInMemoryGetHalfOfIt(t *testing.T) {
 
 func TestAFullMachineCostsTheLargestGuestAProcess(t *testing.T) {
 	r := newRig(t)
-	r.pool.room.Bytes = 384 * mib
+	r.pool.capacity.Bytes = 384 * mib
 	r.spec.Memory = 4096 * mib
 	small, large := r.boot(), r.boot()
 	small.leak("child", "touch", 50, "ok")

@@ -28,11 +28,11 @@ func (s *Sandbox) FlushOutput() {
 
 // passOutput makes one read, which does not wait.
 func (s *Sandbox) passOutput(fd uintptr) (int, error) {
-	s.printing.Lock()
-	defer s.printing.Unlock()
-	n, err := unix.Read(int(fd), s.printed[:])
-	if n > 0 && s.printTo != nil {
-		s.printTo.Write(s.printed[:n])
+	s.outputMu.Lock()
+	defer s.outputMu.Unlock()
+	n, err := unix.Read(int(fd), s.outputBuffer[:])
+	if n > 0 && s.outputWriter != nil {
+		s.outputWriter.Write(s.outputBuffer[:n])
 	}
 	return n, err
 }

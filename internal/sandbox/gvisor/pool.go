@@ -50,18 +50,18 @@ type Config struct {
 
 // Pool keeps sandboxes pre-warmed.
 type Pool struct {
-	cfg     Config
-	current string
-	group   cgroup.Group
-	shared  sharedFiles
-	room    cgroup.Capacity // of group
+	cfg      Config
+	current  string
+	group    cgroup.Group
+	shared   sharedFiles
+	capacity cgroup.Capacity // of group
 
 	spares  chan *Sandbox // a goroutine for each spare waits to send it
 	ready   atomic.Int32  // how many do
 	closing chan struct{}
 	tasks   sync.WaitGroup
 
-	relieving sync.Mutex // held by relieve, so that one shortage costs one process
+	killMu sync.Mutex // held by relieve, so that one shortage costs one process
 
 	mu       sync.Mutex
 	made     int
@@ -94,14 +94,14 @@ func NewPool(cfg Config) (_ *Pool, err error) {
 	if p.shared.netns, err = newNetns(); err != nil {
 		return nil, err
 	}
-	if p.shared.null, err = sealedNull(); err != nil {
+	if p.shared.null, err = openReadOnlyNull(); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	if p.group, err = makeGroup(cfg.Dir); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
-	p.room = poolShare(p.group.Capacity())
-	if err := p.group.SetCapacity(p.room); err != nil {
+	p.capacity = poolCapacity(p.group.Capacity())
+	if err := p.group.SetCapacity(p.capacity); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	for range cfg.Spares {
@@ -149,7 +149,7 @@ func (p *Pool) keepSpare() {
 			select {
 			case p.spares <- s:
 				p.ready.Add(-1)
-				p.holdBack()
+				p.delayReplacement()
 				continue
 			case <-s.Done():
 				p.ready.Add(-1)
@@ -170,8 +170,8 @@ func (p *Pool) keepSpare() {
 	}
 }
 
-// holdBack lets the wake that took a spare have the processors before its successor does, as long as plenty are left.
-func (p *Pool) holdBack() {
+// delayReplacement lets the wake that took a spare have the processors before its successor does, as long as plenty are left.
+func (p *Pool) delayReplacement() {
 	const plenty, longest, step = 8, 500 * time.Millisecond, 20 * time.Millisecond
 	for held := time.Duration(0); held < longest && p.ready.Load() >= plenty; held += step {
 		time.Sleep(step)
@@ -212,8 +212,8 @@ func (p *Pool) create(ctx context.Context, build string) (*Sandbox, error) {
 		return nil, fmt.Errorf("create a sandbox: %w", err)
 	}
 	defer closeAll(theirs...)
-	s.grew = p.relieve
-	s.maxThreads = int(p.room.Threads / 3 * 2) // so that no one guest can take them all
+	s.onGrowth = p.killIfFull
+	s.maxThreads = int(p.capacity.Threads / 3 * 2) // so that no one guest can take them all
 	p.mu.Lock()
 	if p.live != nil {
 		p.live[s] = true

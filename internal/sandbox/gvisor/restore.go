@@ -16,12 +16,12 @@ import (
 // A restore is watched, so that one that hangs is told from one that waits for the store or for a processor.
 // Time is counted in looks, so that a node which was itself stopped blames nobody.
 const (
-	restoreLook = 100 * time.Millisecond
+	restoreCheckEvery = 100 * time.Millisecond
 	// A restore has hung once the sentry has been asleep at so many looks, with nothing asked of the store. One that
 	// works is hardly ever found so. Two tries of 3 s fit in the default Torpor-Wait, with room to spare.
-	maxAsleepLooks = 30
+	maxAsleepChecks = 30
 	// It has also hung if it has used so much processor time after so many looks. The node gives up on any start after 30 s.
-	spinLooks, spinTime = 250, 20 * time.Second
+	spinChecks, spinTime = 250, 20 * time.Second
 )
 
 // errSentryFailed means that the sentry ended itself, as it does when it panics.
@@ -33,18 +33,18 @@ var errSentryFailed = errors.New("the sandbox failed")
 func (s *Sandbox) watchRestore(diskStalled func() bool) (ended func()) {
 	done := make(chan struct{})
 	go func() {
-		for looks, asleep := 1, 0; ; looks++ {
+		for checks, asleep := 1, 0; ; checks++ {
 			select {
 			case <-done:
 				return
-			case <-time.After(restoreLook):
+			case <-time.After(restoreCheckEvery):
 			}
 			waiting := s.pager.Busy() || diskStalled != nil && diskStalled()
 			awake, used := s.sentry.activity()
 			if !waiting && !awake {
 				asleep++
 			}
-			if asleep == maxAsleepLooks || looks >= spinLooks && used >= spinTime {
+			if asleep == maxAsleepChecks || checks >= spinChecks && used >= spinTime {
 				s.fail(fmt.Errorf("%w: the restore hung", actor.ErrUnrestorable))
 				return
 			}
@@ -74,9 +74,9 @@ func (s *sentry) activity() (awake bool, used time.Duration) {
 	return awake, used
 }
 
-// blameRestore wraps actor.ErrUnrestorable around the error of a restore, if the sentry itself gave up, or pid 1 is over
+// classifyRestoreError wraps actor.ErrUnrestorable around the error of a restore, if the sentry itself gave up, or pid 1 is over
 // the guest's limit. If the node, the store or the machine ended it, another try may well work.
-func (s *Sandbox) blameRestore(err error) error {
+func (s *Sandbox) classifyRestoreError(err error) error {
 	_, refused := err.(refusal)
 	overLimit := errors.Is(s.Err(), ErrOutOfMemory) && !errors.Is(s.Err(), errMachineFull)
 	if refused && s.Err() == nil || errors.Is(s.Err(), errSentryFailed) || overLimit {

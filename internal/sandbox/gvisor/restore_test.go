@@ -94,9 +94,9 @@ func TestARestoreHangsOnlyIfItWaitsForNothing(t *testing.T) {
 	t.Parallel()
 	r := newRigWith(t, Config{})
 	saved := r.boot().sleep()
-	var looks atomic.Int64
+	var checks atomic.Int64
 	o := Options{Spec: r.spec, Memory: saved.memory, Build: saved.build, Kernel: func() ([]byte, error) { return saved.kernel, nil }}
-	o.DiskStalled = func() bool { return looks.Add(1) <= maxAsleepLooks }
+	o.DiskStalled = func() bool { return checks.Add(1) <= maxAsleepChecks }
 	o.Files = func() (root, unlinked *os.File, err error) {
 		r.pool.mu.Lock()
 		defer r.pool.mu.Unlock()
@@ -108,7 +108,7 @@ func TestARestoreHangsOnlyIfItWaitsForNothing(t *testing.T) {
 		return volumeFiles(r.dir)()
 	}
 	_, err := r.pool.Start(t.Context(), o)
-	if !errors.Is(err, actor.ErrUnrestorable) || looks.Load() < 2*maxAsleepLooks {
-		t.Errorf("after %d looks, of which %d found the disk stalled: %v", looks.Load(), maxAsleepLooks, err)
+	if !errors.Is(err, actor.ErrUnrestorable) || checks.Load() < 2*maxAsleepChecks {
+		t.Errorf("after %d looks, of which %d found the disk stalled: %v", checks.Load(), maxAsleepChecks, err)
 	}
 }

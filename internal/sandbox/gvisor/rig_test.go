@@ -346,9 +346,9 @@ func (g *guest) dial() (net.Conn, error) {
 }
 
 // try calls an operation of the guest.
-func (g *guest) try(words ...any) (string, error) {
+func (g *guest) try(output ...any) (string, error) {
 	url := "http://guest"
-	for _, w := range words {
+	for _, w := range output {
 		url += fmt.Sprint("/", w)
 	}
 	client := http.Client{Transport: &http.Transport{
@@ -367,16 +367,16 @@ func (g *guest) try(words ...any) (string, error) {
 	return string(body), err
 }
 
-func (g *guest) do(words ...any) string {
+func (g *guest) do(output ...any) string {
 	g.rig.t.Helper()
-	answer, err := g.try(words...)
+	answer, err := g.try(output...)
 	check(g.rig.t, err)
 	return answer
 }
 
-func (g *guest) number(words ...any) int {
+func (g *guest) number(output ...any) int {
 	g.rig.t.Helper()
-	n, err := strconv.Atoi(g.do(words...))
+	n, err := strconv.Atoi(g.do(output...))
 	check(g.rig.t, err)
 	return n
 }

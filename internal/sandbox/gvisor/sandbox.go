@@ -24,25 +24,25 @@ type Sandbox struct {
 	pager        *pager.Pager
 	link, output *os.File
 	maxThreads   int
-	grew         func() // see relieveEvery
+	onGrowth     func() // see checkPoolEvery
 
 	taken, started atomic.Bool
-	score          atomic.Int64 // see rank
+	oomScore       atomic.Int64 // see rank
 	limit          atomic.Int64 // the guest's own limit on memory, which its sentry enforces
 	ceiling        atomic.Int64 // see memory.go
 	tasks          sync.WaitGroup
-	ending         sync.Once
+	failOnce       sync.Once
 	err            error         // set before done is closed
 	done           chan struct{} // the guest's life is over
-	gone           chan struct{} // and all that it held is free
+	released       chan struct{} // and all that it held is free
 
-	printing sync.Mutex // held from a read of output until it has been passed on
-	printed  [4096]byte
-	printTo  io.Writer // fixed once started
+	outputMu     sync.Mutex // held from a read of output until it has been passed on
+	outputBuffer [4096]byte
+	outputWriter io.Writer // fixed once started
 
-	lowering     sync.RWMutex // held by Lower, before mu
-	stopLowering atomic.Pointer[context.CancelCauseFunc]
-	wanted       atomic.Int32 // how many calls need the guest not to be lowered
+	lowering      sync.RWMutex // held by Lower, before mu
+	stopLowering  atomic.Pointer[context.CancelCauseFunc]
+	lowerBlockers atomic.Int32 // how many calls need the guest not to be lowered
 
 	mu          sync.Mutex // held during each call to the sentry
 	memoryFiles []*os.File // for a boot, and for a restore
@@ -96,7 +96,7 @@ func (s *Sandbox) Thaw() error {
 	if err := s.callLocked("Thaw", nil); err != nil {
 		return err
 	}
-	s.watchLocked()
+	s.watchMemoryLocked()
 	return nil
 }
 
@@ -126,8 +126,8 @@ func (s *Sandbox) Save(alongside func() error) (kernel []byte, err error) {
 			}
 		}()
 	}
-	s.sentry.holdBackFiles(false)
-	defer s.sentry.holdBackFiles(true)
+	s.sentry.reserveDescriptors(false)
+	defer s.sentry.reserveDescriptors(true)
 	var refused error
 	pageMap, err := s.pager.Save(func() error {
 		refused = s.callLocked("Save", nil, file)
@@ -164,7 +164,7 @@ func (s *Sandbox) Dropped(port int) (dropped bool) {
 	if _, refused := err.(refusal); refused { // an older build cannot tell
 		return false
 	}
-	return s.explain(err) != nil || dropped
+	return s.explainCallError(err) != nil || dropped
 }
 
 // Exiting reports whether the guest's first process has begun to exit. Done may come seconds later.
@@ -214,13 +214,13 @@ func (s *Sandbox) Kill() { s.fail(ErrKilled) }
 // Close kills the sandbox, and waits until it has let go of the volume, its Memory and its Output.
 func (s *Sandbox) Close() error {
 	s.Kill()
-	<-s.gone
+	<-s.released
 	return nil
 }
 
 // fail kills the sandbox. The first cause is the one that counts.
 func (s *Sandbox) fail(cause error) {
-	s.ending.Do(func() {
+	s.failOnce.Do(func() {
 		s.sentry.kill()
 		s.err = cause
 		if errors.Is(cause, pager.ErrOverLimit) {
@@ -234,11 +234,11 @@ func (s *Sandbox) fail(cause error) {
 func (s *Sandbox) callLocked(method string, arg any, files ...*os.File) error {
 	defer s.limitSilence()()
 	_, err := s.sentry.call(method, arg, nil, files, 0)
-	return s.explain(err)
+	return s.explainCallError(err)
 }
 
-// explain replaces the error of a broken call with the reason that the sandbox ended.
-func (s *Sandbox) explain(err error) error {
+// explainCallError replaces the error of a broken call with the reason that the sandbox ended.
+func (s *Sandbox) explainCallError(err error) error {
 	if _, refused := err.(refusal); err == nil || refused {
 		return err
 	}
@@ -254,22 +254,22 @@ func (s *Sandbox) explain(err error) error {
 func (s *Sandbox) supervise() error {
 	status := s.sentry.wait()
 	if s.Err() == nil {
-		s.fail(s.cause(status))
+		s.fail(s.exitCause(status))
 	}
 	s.mu.Lock()
 	s.tasks.Wait() // the last of the guest's output
 	s.release()
 	s.mu.Unlock()
-	close(s.gone)
+	close(s.released)
 	return s.group.Remove()
 }
 
-func (s *Sandbox) cause(status unix.WaitStatus) error {
-	switch words := s.sentry.lastWords(); {
-	case words == initOutOfMemory, s.started.Load() && s.group.OOMKilled():
+func (s *Sandbox) exitCause(status unix.WaitStatus) error {
+	switch output := s.sentry.crashOutput(); {
+	case output == initOutOfMemory, s.started.Load() && s.group.OOMKilled():
 		return s.outOfMemory()
-	case words != "":
-		return fmt.Errorf("%w: %s", errSentryFailed, words)
+	case output != "":
+		return fmt.Errorf("%w: %s", errSentryFailed, output)
 	case status.Signaled():
 		return fmt.Errorf("the sandbox got the signal %q", status.Signal())
 	case status.ExitStatus() > 128:

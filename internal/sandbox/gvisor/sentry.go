@@ -63,7 +63,7 @@ func launch(program string, args []string, output *os.File, shared sharedFiles) 
 		s.pid, err = strconv.Atoi(string(pid))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w: %s", program, err, s.lastWords())
+		return nil, fmt.Errorf("%s: %w: %s", program, err, s.crashOutput())
 	}
 	// The pid is not reused until we have waited for it.
 	fd, err := unix.PidfdOpen(s.pid, 0)
@@ -116,8 +116,8 @@ func (s *sentry) reap() (status unix.WaitStatus) {
 	}
 }
 
-// lastWords returns the start of what the sentry wrote about its own failure.
-func (s *sentry) lastWords() string {
+// crashOutput returns the start of what the sentry wrote about its own failure.
+func (s *sentry) crashOutput() string {
 	buf := make([]byte, 2000)
 	n, _ := s.stderr.ReadAt(buf, 0)
 	return string(bytes.TrimSpace(buf[:n]))

@@ -52,7 +52,7 @@ const (
 
 // newSandbox launches a sentry, and returns the files that prepare must give it.
 func newSandbox(program, build string, cpuFeatures []string, group cgroup.Group, shared sharedFiles) (_ *Sandbox, theirs []*os.File, err error) {
-	s := &Sandbox{build: build, group: group, tick: silenceTick, done: make(chan struct{}), gone: make(chan struct{})}
+	s := &Sandbox{build: build, group: group, tick: silenceTick, done: make(chan struct{}), released: make(chan struct{})}
 	var link, output *os.File
 	var pagerFiles []*os.File
 	defer func() {
@@ -105,7 +105,7 @@ func (s *Sandbox) prepare(theirs []*os.File, known prepared) (result prepared, e
 		"GuestIP": network.GuestIP, "GuestMAC": network.GuestMAC, "HostIP": network.HostIP, "HostMAC": network.HostMAC,
 		"PrefixLen": network.PrefixLen, "MTU": network.MTU, "Filter": known.Filter, "Types": known.Types,
 	}, &result, theirs, 2)
-	return result, s.explain(err)
+	return result, s.explainCallError(err)
 }
 
 // guestArgs is the argument of the sentry's Boot and Restore.
@@ -171,7 +171,7 @@ func (s *Sandbox) start(o Options, args guestArgs) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	s.printTo = o.Output
+	s.outputWriter = o.Output
 	s.tasks.Go(s.copyOutput)
 	s.cpus = o.Spec.CPUs
 	s.diskStalled = o.DiskStalled
@@ -194,9 +194,9 @@ func (s *Sandbox) start(o Options, args guestArgs) error {
 		return err
 	}
 	s.started.Store(true)
-	s.sentry.holdBackFiles(true)
+	s.sentry.reserveDescriptors(true)
 	if !o.Frozen {
-		s.watchLocked()
+		s.watchMemoryLocked()
 	}
 	// Last, so that a small share of a processor does not slow the wake.
 	return s.group.LimitCPU(s.cpus)
@@ -244,7 +244,7 @@ func (s *Sandbox) restoreLocked(o Options, args guestArgs) error {
 	ended := s.watchRestore(o.DiskStalled)
 	defer ended()
 	if err := s.callLocked("Restore", args, append(files, state)...); err != nil {
-		return s.blameRestore(err)
+		return s.classifyRestoreError(err)
 	}
 	return nil
 }

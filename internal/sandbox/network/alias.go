@@ -65,8 +65,8 @@ func (a *aliases) save() (lines []byte) {
 	return lines
 }
 
-// recall takes one of those lines.
-func (a *aliases) recall(line string) {
+// restore takes one of those lines.
+func (a *aliases) restore(line string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	text, name, _ := strings.Cut(strings.TrimSpace(line), " ")

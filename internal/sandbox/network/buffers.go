@@ -18,11 +18,11 @@ type buffers struct {
 }
 
 // A guest's first few connections are roomy, so that a download is quick. Together, all hold at most about 150 MiB.
-const maxRoomy = 16
+const maxLargeFlows = 16
 
 var (
-	roomy = buffers{stack: egressBuffer, chunk: 128 << 10, send: 512 << 10, receive: 1 << 20}
-	lean  = buffers{stack: 64 << 10, chunk: 32 << 10, send: 32 << 10, receive: 64 << 10}
+	largeBuffers = buffers{stack: egressBuffer, chunk: 128 << 10, send: 512 << 10, receive: 1 << 20}
+	smallBuffers = buffers{stack: 64 << 10, chunk: 32 << 10, send: 32 << 10, receive: 64 << 10}
 )
 
 func (b *buffers) setOn(socket syscall.RawConn) error {
@@ -39,8 +39,8 @@ func setBuffer(fd, force, ask, size int) {
 	}
 }
 
-// unheard reports whether the guest has yet to take all that was sent before our close.
-func unheard(ep tcpip.Endpoint) bool {
+// hasUndeliveredData reports whether the guest has yet to take all that was sent before our close.
+func hasUndeliveredData(ep tcpip.Endpoint) bool {
 	state := tcp.EndpointState(ep.State())
 	return state == tcp.StateFinWait1 || state == tcp.StateClosing || state == tcp.StateLastAck
 }
@@ -48,7 +48,7 @@ func unheard(ep tcpip.Endpoint) bool {
 // drain waits until both sides have taken their last bytes, so that a connection counts for as long as it holds any.
 func (f *flow) drain() {
 	unsent := func() (n int) {
-		if raw, err := f.outside.SyscallConn(); err == nil {
+		if raw, err := f.remote.SyscallConn(); err == nil {
 			raw.Control(func(fd uintptr) {
 				if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.State != unix.BPF_TCP_CLOSE {
 					n, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
@@ -57,7 +57,7 @@ func (f *flow) drain() {
 		}
 		return n
 	}
-	for pause := time.Millisecond; f.ctx.Err() == nil && (unheard(f.guest.ep) || unsent() > 0); pause = min(2*pause, time.Second) {
+	for pause := time.Millisecond; f.ctx.Err() == nil && (hasUndeliveredData(f.guest.ep) || unsent() > 0); pause = min(2*pause, time.Second) {
 		select {
 		case <-f.ctx.Done():
 		case <-time.After(pause):
@@ -65,16 +65,16 @@ func (f *flow) drain() {
 	}
 }
 
-// maxUnheard is how many of the node's own connections may linger, after their close, with a request that the guest does not read.
-const maxUnheard = 32
+// maxLingering is how many of the node's own connections may linger, after their close, with a request that the guest does not read.
+const maxLingering = 32
 
-func (w *Network) linger(ep tcpip.Endpoint) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.lingering = slices.DeleteFunc(w.lingering, func(old tcpip.Endpoint) bool { return !unheard(old) })
-	if len(w.lingering) == maxUnheard {
-		w.lingering[0].Abort()
-		w.lingering = slices.Delete(w.lingering, 0, 1)
+func (nw *Network) linger(ep tcpip.Endpoint) {
+	nw.mu.Lock()
+	defer nw.mu.Unlock()
+	nw.lingering = slices.DeleteFunc(nw.lingering, func(old tcpip.Endpoint) bool { return !hasUndeliveredData(old) })
+	if len(nw.lingering) == maxLingering {
+		nw.lingering[0].Abort()
+		nw.lingering = slices.Delete(nw.lingering, 0, 1)
 	}
-	w.lingering = append(w.lingering, ep)
+	nw.lingering = append(nw.lingering, ep)
 }

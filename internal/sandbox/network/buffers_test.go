@@ -18,7 +18,7 @@ func TestALeanConnectionCarriesEverything(t *testing.T) {
 	g := newGuest(t)
 	g.wire(t, "localhost").OpenEgress(alwaysOpen)
 	var c *gonet.TCPConn
-	for range maxRoomy + 1 {
+	for range maxLargeFlows + 1 {
 		var err error
 		c, err = g.dial(t, HostIP, port)
 		must(t, err)
@@ -34,10 +34,10 @@ func TestALeanConnectionCarriesEverything(t *testing.T) {
 func TestRequestsThatAreNeverReadDoNotPileUp(t *testing.T) {
 	g := newGuest(t)
 	g.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: 4096, Default: 128 << 10, Max: 128 << 10})
-	w, l := g.wire(t), g.listen(t, 80)
+	nw, l := g.wire(t), g.listen(t, 80)
 	var ours []*conn
-	for range 2 * maxUnheard {
-		c, err := w.Dial(patient(t), 80)
+	for range 2 * maxLingering {
+		c, err := nw.Dial(patient(t), 80)
 		must(t, err)
 		var theirs net.Conn
 		for theirs == nil || theirs.RemoteAddr().String() != c.LocalAddr().String() { // Dial may have tried others
@@ -52,11 +52,11 @@ func TestRequestsThatAreNeverReadDoNotPileUp(t *testing.T) {
 	}
 	lingering := 0
 	for _, c := range ours {
-		if unheard(c.ep) {
+		if hasUndeliveredData(c.ep) {
 			lingering++
 		}
 	}
-	if lingering != maxUnheard {
+	if lingering != maxLingering {
 		t.Errorf("%d connections still hold their request", lingering)
 	}
 }

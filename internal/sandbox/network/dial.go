@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	lowestPort    = 1024
-	firstPatience = 20 * time.Millisecond
-	lastPatience  = 2 * time.Second
+	lowestPort      = 1024
+	firstSYNTimeout = 20 * time.Millisecond
+	maxSYNTimeout   = 2 * time.Second
 )
 
 var errNextPort = errors.New("try the next source port")
@@ -31,10 +31,10 @@ var errNextPort = errors.New("try the next source port")
 // TIME-WAIT it may ignore our SYN. TCP would try again after a second. So ports run on from
 // a random start, which makes that rare, and an unanswered SYN soon gives way to the next port.
 // On a busy machine, the guest may therefore accept a connection that ends with nothing sent.
-func (w *Network) Dial(ctx context.Context, port int) (net.Conn, error) {
-	for patience := firstPatience; ; patience = min(2*patience, lastPatience) {
-		from := lowestPort + w.lastPort.Add(1)%(1<<16-lowestPort)
-		c, err := w.connect(ctx, uint16(from), uint16(port), patience)
+func (nw *Network) Dial(ctx context.Context, port int) (net.Conn, error) {
+	for timeout := firstSYNTimeout; ; timeout = min(2*timeout, maxSYNTimeout) {
+		from := lowestPort + nw.lastPort.Add(1)%(1<<16-lowestPort)
+		c, err := nw.connect(ctx, uint16(from), uint16(port), timeout)
 		if err == nil {
 			return c, nil
 		}
@@ -44,15 +44,15 @@ func (w *Network) Dial(ctx context.Context, port int) (net.Conn, error) {
 	}
 }
 
-func (w *Network) connect(ctx context.Context, from, to uint16, patience time.Duration) (_ *conn, err error) {
-	if w.life.Err() != nil {
+func (nw *Network) connect(ctx context.Context, from, to uint16, timeout time.Duration) (_ *conn, err error) {
+	if nw.ctx.Err() != nil {
 		return nil, net.ErrClosed
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	var queue waiter.Queue
-	ep, problem := w.stack.NewEndpoint(tcp.ProtocolNumber, ipv4.ProtocolNumber, &queue)
+	ep, problem := nw.stack.NewEndpoint(tcp.ProtocolNumber, ipv4.ProtocolNumber, &queue)
 	if problem != nil {
 		return nil, errors.New(problem.String())
 	}
@@ -74,19 +74,19 @@ func (w *Network) connect(ctx context.Context, from, to uint16, patience time.Du
 		select {
 		case <-settled:
 			problem = ep.LastError()
-		case <-time.After(patience):
+		case <-time.After(timeout):
 			return nil, errNextPort
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-w.life.Done():
+		case <-nw.ctx.Done():
 		}
 	}
-	if w.life.Err() != nil {
+	if nw.ctx.Err() != nil {
 		return nil, net.ErrClosed
 	}
 	switch problem.(type) {
 	case nil:
-		return newConn(&queue, ep, w.linger), nil
+		return newConn(&queue, ep, nw.linger), nil
 	case *tcpip.ErrPortInUse:
 		return nil, errNextPort
 	case *tcpip.ErrConnectionRefused:
@@ -98,13 +98,13 @@ func (w *Network) connect(ctx context.Context, from, to uint16, patience time.Du
 // conn is a connection with the guest.
 type conn struct {
 	*gonet.TCPConn
-	ep     tcpip.Endpoint
-	closed atomic.Bool
-	after  func(tcpip.Endpoint) // if set, follows Close
+	ep         tcpip.Endpoint
+	closed     atomic.Bool
+	afterClose func(tcpip.Endpoint) // if set, follows Close
 }
 
 func newConn(queue *waiter.Queue, ep tcpip.Endpoint, after func(tcpip.Endpoint)) *conn {
-	return &conn{TCPConn: gonet.NewTCPConn(queue, ep), ep: ep, after: after}
+	return &conn{TCPConn: gonet.NewTCPConn(queue, ep), ep: ep, afterClose: after}
 }
 
 // Read gives io.EOF only for the guest's own clean close. The stack also gives it after our
@@ -122,8 +122,8 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) Close() error {
-	if !c.closed.Swap(true) && c.after != nil {
-		defer c.after(c.ep)
+	if !c.closed.Swap(true) && c.afterClose != nil {
+		defer c.afterClose(c.ep)
 	}
 	return c.TCPConn.Close()
 }

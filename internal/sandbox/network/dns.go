@@ -13,10 +13,10 @@ const maxAnswers = 12
 
 // serveDNS answers for listed names with their made-up addresses. The real lookup happens at connect. Only
 // for a guest that may use the whole internet is a query passed on, so DNS cannot carry data out.
-func (w *Network) serveDNS() {
+func (nw *Network) serveDNS() {
 	buf := make([]byte, 512) // a header and one question always fit
-	for w.life.Err() == nil {
-		n, from, err := w.dns.ReadFrom(buf)
+	for nw.ctx.Err() == nil {
+		n, from, err := nw.dns.ReadFrom(buf)
 		if err != nil {
 			return
 		}
@@ -26,12 +26,12 @@ func (w *Network) serveDNS() {
 			continue
 		}
 		if question, err := parser.Question(); err == nil {
-			w.answer(head, question, from)
+			nw.answerDNS(head, question, from)
 		}
 	}
 }
 
-func (w *Network) answer(head dnsmessage.Header, q dnsmessage.Question, to net.Addr) {
+func (nw *Network) answerDNS(head dnsmessage.Header, q dnsmessage.Question, to net.Addr) {
 	reply := func(code dnsmessage.RCode, answers ...dnsmessage.Resource) {
 		msg := dnsmessage.Message{
 			Header: dnsmessage.Header{
@@ -41,11 +41,11 @@ func (w *Network) answer(head dnsmessage.Header, q dnsmessage.Question, to net.A
 			Questions: []dnsmessage.Question{q}, Answers: answers,
 		}
 		if packed, err := msg.Pack(); err == nil {
-			w.dns.WriteTo(packed, to) // if it is lost, the guest asks again
+			nw.dns.WriteTo(packed, to) // if it is lost, the guest asks again
 		}
 	}
 	name := canonical(q.Name.String())
-	if !w.policy.Load().knows(name) {
+	if !nw.policy.Load().mayLookUp(name) {
 		reply(dnsmessage.RCodeNameError)
 		return
 	}
@@ -53,14 +53,14 @@ func (w *Network) answer(head dnsmessage.Header, q dnsmessage.Question, to net.A
 		reply(dnsmessage.RCodeSuccess) // the name exists, with no such record
 		return
 	}
-	f := w.begin()
+	f := nw.beginFlow()
 	if f == nil {
 		reply(dnsmessage.RCodeServerFailure)
 		return
 	}
 	go func() {
-		defer w.end(f)
-		addrs, err := w.resolve(f, name)
+		defer nw.endFlow(f)
+		addrs, err := nw.resolve(f, name)
 		if e, ok := errors.AsType[*net.DNSError](err); err != nil && !(ok && e.IsNotFound) {
 			reply(dnsmessage.RCodeServerFailure)
 			return
@@ -77,12 +77,12 @@ func (w *Network) answer(head dnsmessage.Header, q dnsmessage.Question, to net.A
 	}()
 }
 
-func (w *Network) resolve(f *flow, name string) ([]netip.Addr, error) {
-	if addr, ok := w.policy.Load().alias(name); ok {
-		return []netip.Addr{addr}, f.pass()
+func (nw *Network) resolve(f *flow, name string) ([]netip.Addr, error) {
+	if addr, ok := nw.policy.Load().alias(name); ok {
+		return []netip.Addr{addr}, f.passGate()
 	}
-	if err := w.takeTurn(f); err != nil {
+	if err := nw.admit(f); err != nil {
 		return nil, err
 	}
-	return w.policy.Load().lookUp(f.ctx, name)
+	return nw.policy.Load().lookUp(f.ctx, name)
 }

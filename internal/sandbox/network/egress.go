@@ -27,52 +27,52 @@ type flow struct {
 	ctx     context.Context // ends at reset
 	cancel  context.CancelFunc
 
-	mu      sync.Mutex // taken after Network.mu
-	guest   *conn
-	outside *net.TCPConn
+	mu     sync.Mutex // taken after Network.mu
+	guest  *conn
+	remote *net.TCPConn
 }
 
-// begin returns a new flow, or nil if the Network is shut or the guest has too many.
-func (w *Network) begin() *flow {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.gate == nil || len(w.flows) >= maxFlows {
+// beginFlow returns a new flow, or nil if the Network is shut or the guest has too many.
+func (nw *Network) beginFlow() *flow {
+	nw.mu.Lock()
+	defer nw.mu.Unlock()
+	if nw.gate == nil || len(nw.flows) >= maxFlows {
 		return nil
 	}
-	f := &flow{gate: w.gate, buffers: &lean}
-	if w.roomy < maxRoomy {
-		f.buffers = &roomy
-		w.roomy++
+	f := &flow{gate: nw.gate, buffers: &smallBuffers}
+	if nw.largeFlows < maxLargeFlows {
+		f.buffers = &largeBuffers
+		nw.largeFlows++
 	}
-	f.ctx, f.cancel = context.WithCancel(w.life)
-	w.flows[f] = struct{}{}
+	f.ctx, f.cancel = context.WithCancel(nw.ctx)
+	nw.flows[f] = struct{}{}
 	return f
 }
 
-func (w *Network) end(f *flow) {
+func (nw *Network) endFlow(f *flow) {
 	f.cancel()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	delete(w.flows, f)
-	if f.buffers == &roomy {
-		w.roomy--
+	nw.mu.Lock()
+	defer nw.mu.Unlock()
+	delete(nw.flows, f)
+	if f.buffers == &largeBuffers {
+		nw.largeFlows--
 	}
 }
 
-// pass returns nil if what the guest has sent so far may leave.
-func (f *flow) pass() error {
+// passGate returns nil if what the guest has sent so far may leave.
+func (f *flow) passGate() error {
 	if err := f.gate(f.ctx); err != nil {
 		return err
 	}
 	return f.ctx.Err()
 }
 
-// takeTurn returns nil when a new flow may go outside.
-func (w *Network) takeTurn(f *flow) error {
-	if err := w.pace.Wait(f.ctx); err != nil {
+// admit returns nil when a new flow may go outside.
+func (nw *Network) admit(f *flow) error {
+	if err := nw.flowRate.Wait(f.ctx); err != nil {
 		return err
 	}
-	return f.pass()
+	return f.passGate()
 }
 
 // reset ends the flow, in a way that neither side can take for a clean close.
@@ -82,44 +82,44 @@ func (f *flow) reset() {
 	f.cancel()
 	if f.guest != nil {
 		f.guest.ep.Abort()
-		f.outside.Close()
+		f.remote.Close()
 	}
 }
 
 // forward handles a guest's SYN. It connects first and answers after, so the guest sees a refusal as one.
-func (w *Network) forward(req *tcp.ForwarderRequest) {
+func (nw *Network) forward(req *tcp.ForwarderRequest) {
 	id := req.ID()
-	policy := w.policy.Load()
+	policy := nw.policy.Load()
 	to, allowed := policy.match(netip.AddrPortFrom(netip.AddrFrom4(id.LocalAddress.As4()), id.LocalPort))
 	var f *flow
 	if allowed {
-		f = w.begin()
+		f = nw.beginFlow()
 	}
 	if f == nil {
 		req.Complete(true)
 		return
 	}
-	defer w.end(f)
-	if w.policy.Load() != policy { // SetPolicy came too early to reset this flow
+	defer nw.endFlow(f)
+	if nw.policy.Load() != policy { // SetPolicy came too early to reset this flow
 		req.Complete(true)
 		return
 	}
 
-	var outside *net.TCPConn
+	var remote *net.TCPConn
 	var shared bool
-	err := w.takeTurn(f)
+	err := nw.admit(f)
 	if err == nil {
-		outside, shared, err = policy.dial(f.ctx, to, f.buffers)
+		remote, shared, err = policy.dial(f.ctx, to, f.buffers)
 	}
 	if err != nil {
 		req.Complete(true)
 		return
 	}
-	defer outside.Close()
+	defer remote.Close()
 	// Until the guest closes cleanly, any end is a reset, this process's death too.
-	outside.SetLinger(0)
+	remote.SetLinger(0)
 
-	guest := w.accept(f.ctx, req)
+	guest := nw.accept(f.ctx, req)
 	req.Complete(guest == nil)
 	if guest == nil {
 		return
@@ -129,7 +129,7 @@ func (w *Network) forward(req *tcp.ForwarderRequest) {
 	guest.ep.SocketOptions().SetReceiveBufferSize(f.buffers.stack, true)
 	f.mu.Lock()
 	f.guest = guest
-	f.outside = outside
+	f.remote = remote
 	f.mu.Unlock()
 	if f.ctx.Err() != nil {
 		f.reset()
@@ -139,7 +139,7 @@ func (w *Network) forward(req *tcp.ForwarderRequest) {
 	send := func() error { return f.send(guest) }
 	if shared && to.port == httpsPort && !policy.has(internet, httpsPort) {
 		send = func() error {
-			checked, err := checkHello(guest, func(name string) bool { return policy.lists(name, httpsPort) })
+			checked, err := checkHello(guest, func(name string) bool { return policy.allowsName(name, httpsPort) })
 			if err != nil {
 				return err
 			}
@@ -159,14 +159,14 @@ func (w *Network) forward(req *tcp.ForwarderRequest) {
 }
 
 // accept finishes the guest's handshake, or returns nil.
-func (w *Network) accept(ctx context.Context, req *tcp.ForwarderRequest) *conn {
+func (nw *Network) accept(ctx context.Context, req *tcp.ForwarderRequest) *conn {
 	// CreateEndpoint takes no context, and waits minutes for a frozen guest. Only an
 	// abort of its endpoint stops it, and that endpoint may not exist yet when ctx ends.
 	id, returned := req.ID(), make(chan struct{})
 	defer close(returned)
 	defer context.AfterFunc(ctx, func() {
 		for {
-			if ep := w.stack.FindTransportEndpoint(ipv4.ProtocolNumber, tcp.ProtocolNumber, id, nicID); ep != nil {
+			if ep := nw.stack.FindTransportEndpoint(ipv4.ProtocolNumber, tcp.ProtocolNumber, id, nicID); ep != nil {
 				ep.Abort()
 			}
 			select {
@@ -192,14 +192,14 @@ func (f *flow) send(guest io.Reader) error {
 		if readErr != nil && readErr != io.EOF {
 			return readErr
 		}
-		if err := f.pass(); err != nil {
+		if err := f.passGate(); err != nil {
 			return err
 		}
 		if readErr == io.EOF {
-			f.outside.SetLinger(-1)
-			return f.outside.CloseWrite()
+			f.remote.SetLinger(-1)
+			return f.remote.CloseWrite()
 		}
-		if _, err := f.outside.Write(buf[:n]); err != nil {
+		if _, err := f.remote.Write(buf[:n]); err != nil {
 			return err
 		}
 	}
@@ -207,7 +207,7 @@ func (f *flow) send(guest io.Reader) error {
 
 // receive relays to the guest. Input needs no gate.
 func (f *flow) receive() error {
-	if _, err := io.Copy(f.guest, f.outside); err != nil {
+	if _, err := io.Copy(f.guest, f.remote); err != nil {
 		return err
 	}
 	return f.guest.CloseWrite()

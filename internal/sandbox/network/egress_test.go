@@ -63,10 +63,10 @@ func TestOnlyAllowedHostsAndPortsAreReached(t *testing.T) {
 func TestNothingLeavesWhileShutOrFenced(t *testing.T) {
 	l, port := outside(t)
 	g := newGuest(t)
-	w := g.wire(t, "localhost", "example.test")
+	nw := g.wire(t, "localhost", "example.test")
 	gate, fenced := gateThatFails()
 	fenced.Store(true)
-	for _, step := range []func(){func() {}, func() { w.OpenEgress(gate) }, func() { w.OpenEgress(alwaysOpen); w.CloseEgress() }} {
+	for _, step := range []func(){func() {}, func() { nw.OpenEgress(gate) }, func() { nw.OpenEgress(alwaysOpen); nw.CloseEgress() }} {
 		step()
 		wantRefused(t, g, HostIP, port)
 		if addr, err := g.resolve(t, "example.test"); err == nil {
@@ -81,9 +81,9 @@ func TestAFenceStopsOpenConnections(t *testing.T) {
 		t.Run(late, func(t *testing.T) {
 			l, port := outside(t)
 			g := newGuest(t)
-			w := g.wire(t, "127.0.0.1")
+			nw := g.wire(t, "127.0.0.1")
 			gate, fenced := gateThatFails()
-			w.OpenEgress(gate)
+			nw.OpenEgress(gate)
 			c, err := g.dial(t, HostIP, port)
 			must(t, err)
 			witness, err := l.Accept()
@@ -96,14 +96,14 @@ func TestAFenceStopsOpenConnections(t *testing.T) {
 			deadline := time.Now().Add(time.Minute) // without a reset, the reads below would never end
 			must(t, errors.Join(witness.SetDeadline(deadline), c.SetDeadline(deadline)))
 			fenced.Store(true)
-			w.OpenEgress(alwaysOpen) // the next incarnation's gate must not serve this connection
+			nw.OpenEgress(alwaysOpen) // the next incarnation's gate must not serve this connection
 			switch late {
 			case "write":
 				c.Write([]byte("late"))
 			case "half-close":
 				c.CloseWrite()
 			default:
-				w.CloseEgress()
+				nw.CloseEgress()
 			}
 			if got, err := io.ReadAll(witness); len(got) > 0 || !errors.Is(err, syscall.ECONNRESET) {
 				t.Errorf("the outside got %q and %v, not just a reset", got, err)
@@ -119,10 +119,10 @@ func TestAFenceStopsOpenConnections(t *testing.T) {
 func TestEachWriteWaitsForItsOwnConfirmation(t *testing.T) {
 	l, port := outside(t)
 	g := newGuest(t)
-	w := g.wire(t, "localhost")
+	nw := g.wire(t, "localhost")
 	asked := make(chan struct{})
 	verdict := make(chan error)
-	w.OpenEgress(func(context.Context) error { asked <- struct{}{}; return <-verdict })
+	nw.OpenEgress(func(context.Context) error { asked <- struct{}{}; return <-verdict })
 	go func() { <-asked; verdict <- nil }()
 	c, err := g.dial(t, HostIP, port)
 	must(t, err)
@@ -139,7 +139,7 @@ func TestEachWriteWaitsForItsOwnConfirmation(t *testing.T) {
 	if n, _ := witness.Read(got); string(got[:n]) != "1" {
 		t.Errorf("the first confirmation let out %q", got[:n])
 	}
-	w.Close() // does not wait for the gate
+	nw.Close() // does not wait for the gate
 	verdict <- nil
 	if rest, _ := io.ReadAll(witness); len(rest) > 0 {
 		t.Errorf("%q got out after Close", rest)
@@ -195,7 +195,7 @@ func TestANameCannotRebindInwards(t *testing.T) {
 	}}
 
 	l, port := outside(t)
-	if _, _, err := new(Policy).dial(patient(t), target{"evil.test", port, true}, &lean); err == nil || !strings.Contains(err.Error(), "may not lead to 127.0.0.1") {
+	if _, _, err := new(Policy).dial(patient(t), target{"evil.test", port, true}, &smallBuffers); err == nil || !strings.Contains(err.Error(), "may not lead to 127.0.0.1") {
 		t.Errorf("got %v", err)
 	}
 	wantNoVisitor(t, l)
@@ -205,7 +205,7 @@ func TestANameCannotRebindInwards(t *testing.T) {
 		"[64:ff9b::a9fe:a9fe]": true, "[64:ff9b:1::1]": true, "[2002:a01:203::1]": true, "[2001:0:a01:203::1]": true,
 		"192.31.196.1": false, "[64:ff9b::192.31.196.1]": false, "[2620:4f:8000::1]": false,
 	} {
-		if err := new(Policy).refuseInward(addr + ":80"); (err != nil) != inward {
+		if err := new(Policy).checkDestination(addr + ":80"); (err != nil) != inward {
 			t.Errorf("%s gave %v", addr, err)
 		}
 	}
@@ -238,15 +238,15 @@ func TestShutEndsAHandshakeThatTheGuestLeftHanging(t *testing.T) {
 	link, fd := socketPair(t)
 	defer link.Close()
 	defer unix.Close(fd)
-	w := (&guest{link: link}).wire(t, "127.0.0.1")
-	w.OpenEgress(alwaysOpen)
+	nw := (&guest{link: link}).wire(t, "127.0.0.1")
+	nw.OpenEgress(alwaysOpen)
 	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
 
 	unix.Write(fd, synFrame(port))
 	witness, err := l.Accept()
 	must(t, err)
 	defer witness.Close()
-	w.CloseEgress()
+	nw.CloseEgress()
 	witness.SetDeadline(time.Now().Add(30 * time.Second))
 	if _, err := witness.Read(make([]byte, 1)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the outside got %v", err)
@@ -257,10 +257,10 @@ func FuzzFrames(f *testing.F) {
 	link, fd := socketPair(f)
 	defer link.Close()
 	defer unix.Close(fd)
-	w := (&guest{link: link}).wire(f, "a.test")
+	nw := (&guest{link: link}).wire(f, "a.test")
 	f.Add(synFrame(80))
 	f.Add(synFrame(80)[:20])
-	f.Fuzz(func(_ *testing.T, frame []byte) { w.link.handle(frame) })
+	f.Fuzz(func(_ *testing.T, frame []byte) { nw.link.handle(frame) })
 }
 
 func TestCheckAllow(t *testing.T) {

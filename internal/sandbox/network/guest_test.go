@@ -61,10 +61,10 @@ func guestStack(t testing.TB, fd int) *stack.Stack {
 func (g *guest) wire(t testing.TB, allow ...string) *Network {
 	policy, err := NewPolicy(allow, nil, nil)
 	must(t, err)
-	w, err := New(g.link, policy)
+	nw, err := New(g.link, policy)
 	must(t, err)
-	t.Cleanup(w.Close)
-	return w
+	t.Cleanup(nw.Close)
+	return nw
 }
 
 func (g *guest) listen(t testing.TB, port uint16) net.Listener {

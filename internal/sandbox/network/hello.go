@@ -24,7 +24,7 @@ func checkHello(guest net.Conn, allowed func(name string) bool) (io.Reader, erro
 	head, _ := start.Peek(4)
 	ok := string(head) == "SSH-"
 	if !ok {
-		_ = tls.Server(eavesdropper{guest, start}, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		_ = tls.Server(readOnlyConn{guest, start}, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			ok = allowed(canonical(hello.ServerName))
 			return nil, errors.ErrUnsupported // ends the handshake
 		}}).Handshake()
@@ -35,11 +35,11 @@ func checkHello(guest net.Conn, allowed func(name string) bool) (io.Reader, erro
 	return io.MultiReader(&seen, guest), nil
 }
 
-// eavesdropper lets crypto/tls read a hello, and not answer it.
-type eavesdropper struct {
+// readOnlyConn lets crypto/tls read a hello, and not answer it.
+type readOnlyConn struct {
 	net.Conn
 	from io.Reader
 }
 
-func (e eavesdropper) Read(p []byte) (int, error) { return e.from.Read(p) }
-func (eavesdropper) Write([]byte) (int, error)    { return 0, errors.ErrUnsupported }
+func (e readOnlyConn) Read(p []byte) (int, error) { return e.from.Read(p) }
+func (readOnlyConn) Write([]byte) (int, error)    { return 0, errors.ErrUnsupported }

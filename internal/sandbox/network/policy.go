@@ -32,7 +32,7 @@ func NewPolicy(allow []string, machines *Machines, saved []byte) (p *Policy, err
 		return nil, err
 	}
 	for line := range strings.Lines(string(saved)) {
-		p.aliases.recall(line)
+		p.aliases.restore(line)
 	}
 	return p, nil
 }
@@ -54,13 +54,13 @@ func (p *Policy) has(k kind, port uint16) bool {
 	return slices.ContainsFunc(p.rules, func(r rule) bool { return r.kind == k && r.hasPort(port) })
 }
 
-// lists reports whether a name is allowed by a rule for it or for its domain.
-func (p *Policy) lists(name string, port uint16) bool {
+// allowsName reports whether a name is allowed by a rule for it or for its domain.
+func (p *Policy) allowsName(name string, port uint16) bool {
 	return slices.ContainsFunc(p.rules, func(r rule) bool { return r.hasName(name) && r.hasPort(port) })
 }
 
-// knows reports whether the guest may look a name up.
-func (p *Policy) knows(name string) bool {
+// mayLookUp reports whether the guest may look a name up.
+func (p *Policy) mayLookUp(name string) bool {
 	return isHostName(name) && slices.ContainsFunc(p.rules, func(r rule) bool { return r.hasName(name) || r.kind == internet })
 }
 
@@ -88,7 +88,7 @@ func (p *Policy) lookUp(ctx context.Context, name string) ([]netip.Addr, error) 
 type target struct {
 	host     string
 	port     uint16
-	outright bool // the operator wrote this very host
+	explicit bool // the operator wrote this very host
 }
 
 // match finds where a connection to an address in the guest's world should go, if it may be tried.
@@ -107,7 +107,7 @@ func (p *Policy) match(to netip.AddrPort) (target, bool) {
 	}
 	if name != "" {
 		// The dot keeps the node's search domains out of it.
-		return target{name + ".", port, false}, p.lists(name, port) || p.has(internet, port)
+		return target{name + ".", port, false}, p.allowsName(name, port) || p.has(internet, port)
 	}
 	return target{addr.String(), port, false}, p.inRange(to) || isPublic(addr) && p.has(internet, port)
 }
@@ -136,10 +136,10 @@ func (p *Policy) dial(ctx context.Context, t target, b *buffers) (_ *net.TCPConn
 		if err := b.setOn(socket); err != nil || trusted {
 			return err
 		}
-		return p.refuseInward(address)
+		return p.checkDestination(address)
 	}}
-	if _, err := hostsFile.LookupHost(ctx, t.host); err != nil || !t.outright {
-		d.Resolver, trusted = publicDNS, t.outright && isInternal(t.host)
+	if _, err := hostsFile.LookupHost(ctx, t.host); err != nil || !t.explicit {
+		d.Resolver, trusted = publicDNS, t.explicit && isInternal(t.host)
 	}
 	c, err := d.DialContext(ctx, "tcp", net.JoinHostPort(t.host, strconv.Itoa(int(t.port))))
 	if err != nil {
@@ -148,8 +148,8 @@ func (p *Policy) dial(ctx context.Context, t target, b *buffers) (_ *net.TCPConn
 	return c.(*net.TCPConn), !trusted && isHostName(canonical(t.host)), nil
 }
 
-// refuseInward sees the very address that is about to be dialled, so a second answer cannot slip past it.
-func (p *Policy) refuseInward(address string) error {
+// checkDestination sees the very address that is about to be dialled, so a second answer cannot slip past it.
+func (p *Policy) checkDestination(address string) error {
 	to, err := netip.ParseAddrPort(address)
 	if err != nil {
 		return err

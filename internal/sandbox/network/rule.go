@@ -24,11 +24,11 @@ func canonical(name string) string { return strings.ToLower(strings.TrimSuffix(n
 type kind uint8
 
 const (
-	oneName    kind = iota // pypi.org
-	oneAddress             // 10.0.0.7
-	domain                 // *.example.com
-	network                // 10.1.0.0/16
-	internet               // *
+	oneName      kind = iota // pypi.org
+	oneAddress               // 10.0.0.7
+	domain                   // *.example.com
+	addressRange             // 10.1.0.0/16
+	internet                 // *
 )
 
 // rule is one --allow-egress entry.
@@ -100,7 +100,7 @@ func parseRule(entry string) (r rule, ok bool) {
 		return r, !addr.IsUnspecified() && !addr.IsMulticast() && addr != HostIP && addr != GuestIP
 	}
 	if prefix, err := netip.ParsePrefix(r.host); err == nil {
-		r.kind = network
+		r.kind = addressRange
 		r.prefix = prefix
 		return r, prefix == prefix.Masked()
 	}

@@ -36,7 +36,7 @@ func FuzzSentry(f *testing.F) {
 		lower
 		moves
 	)
-	f.Add([]byte{write, 3, 90, save, 0, 0, wake, 0, 0, opLoad, 4, 5, opDrop, 0, 50, punch, 0, 50, opLook, 0, 0, save, 0, 0})
+	f.Add([]byte{write, 3, 90, save, 0, 0, wake, 0, 0, opLoad, 4, 5, opDrop, 0, 50, punch, 0, 50, opScan, 0, 0, save, 0, 0})
 	f.Add([]byte{write, 247, 1, write, 0, 9, save, 0, 0, wake, 1, 0, truncate, 2, 0, opLoad, 0, 255, save, 0, 0})
 	f.Add([]byte{write, 60, 9, save, 0, 0, wake, 1, 0, scribble, 0, 0, mapAndFault, 0, 248, mapAndFault, 254, 64, opWatch, 3, 2, save, 0, 0})
 	f.Add([]byte{write, 0, 241, write, 246, 241, save, 0, 0, opSave, 0, 0})
@@ -49,14 +49,14 @@ func FuzzSentry(f *testing.F) {
 		free()
 
 		memory := &ram{pages: map[uint32][]byte{}}
-		mapped := new(space)
+		mapped := new(addressSpace)
 		s := newSentry(t, memory, nil)
 		// ask reports whether the pager answered, or else ended the sandbox.
 		ask := func(words ...uint64) bool {
-			lane, answered := s.lane, make(chan error, 1)
+			socket, answered := s.lane, make(chan error, 1)
 			go func() {
-				binary.Write(lane, binary.LittleEndian, words)
-				_, err := io.ReadFull(lane, make([]byte, 1))
+				binary.Write(socket, binary.LittleEndian, words)
+				_, err := io.ReadFull(socket, make([]byte, 1))
 				answered <- err
 			}()
 			select {

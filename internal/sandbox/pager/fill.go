@@ -41,13 +41,13 @@ func (p *Pager) Fill(ctx context.Context) error {
 	if recaller, ok := p.memory.(Recaller); ok && p.absent.Load() > 0 {
 		// The pages of the last list share their frames with the rest of memory, so they come with it.
 		lists := recaller.Recent()
-		if err := p.stream(ctx, lists[:len(lists)-1]...); err != nil {
+		if err := p.streamFromMemory(ctx, lists[:len(lists)-1]...); err != nil {
 			return err
 		}
 	}
 	// A later round takes the pages that another load had in flight, and failed to get.
 	for pages := p.absentPages(); len(pages) > 0; pages = p.absentPages() {
-		if err := p.stream(ctx, pages); err != nil {
+		if err := p.streamFromMemory(ctx, pages); err != nil {
 			return err
 		}
 		if err := p.awaitLoads(ctx); err != nil {
@@ -73,7 +73,7 @@ func (p *Pager) absentPages() (pages []uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for n, b := range p.blocks.all() {
-		pages = appendPages(pages, n, b.absent&^b.imaged)
+		pages = appendPages(pages, n, b.absent&^b.inImage)
 	}
 	return pages
 }
@@ -88,7 +88,7 @@ func (p *Pager) awaitLoads(ctx context.Context) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, b := range p.blocks.all() {
-		for b.absent&^b.imaged&(b.coming|b.streaming) != 0 && ctx.Err() == nil {
+		for b.absent&^b.inImage&(b.loading|b.streaming) != 0 && ctx.Err() == nil {
 			p.arrived.Wait()
 		}
 	}
@@ -99,18 +99,18 @@ func (p *Pager) awaitLoads(ctx context.Context) error {
 func (p *Pager) noteMiss(page uint32, count int) {
 	recaller, ok := p.memory.(Recaller)
 	p.mu.Lock()
-	imaged := p.blocks.has(page, func(b *block) uint64 { return b.imaged })
+	imaged := p.blocks.has(page, func(b *block) uint64 { return b.inImage })
 	p.mu.Unlock()
 	if !ok || imaged { // the image has a prediction of its own
 		return
 	}
 	if pages := recaller.Miss(page, count); len(pages) > 0 {
-		p.tasks.Go(func() { _ = p.stream(iopriority.With(p.ctx, iopriority.Prefetch), pages) }) // a fault will meet any error again
+		p.tasks.Go(func() { _ = p.streamFromMemory(iopriority.With(p.ctx, iopriority.Prefetch), pages) }) // a fault will meet any error again
 	}
 }
 
-// stream loads those pages of some sorted lists that are absent, and that no other load has in flight.
-func (p *Pager) stream(ctx context.Context, lists ...[]uint32) error {
+// streamFromMemory loads those pages of some sorted lists that are absent, and that no other load has in flight.
+func (p *Pager) streamFromMemory(ctx context.Context, lists ...[]uint32) error {
 	batches, batchCtx := errgroup.WithContext(ctx)
 	batches.SetLimit(streamDepth)
 	for _, list := range lists {
@@ -138,7 +138,7 @@ func (p *Pager) beginStreaming(batch []uint32) (pages []uint32) {
 	for _, page := range batch {
 		n := page / blockPages
 		bit := uint64(1) << (page % blockPages)
-		if b := p.blocks.find(n); b != nil && b.absent&^(b.imaged|b.coming|b.streaming)&bit != 0 {
+		if b := p.blocks.find(n); b != nil && b.absent&^(b.inImage|b.loading|b.streaming)&bit != 0 {
 			b.streaming |= bit
 			p.shared.likely[n].Or(bit)
 			pages = append(pages, page)

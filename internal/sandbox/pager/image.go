@@ -42,9 +42,9 @@ func (p *Pager) ImageBytes() (ram, disk int64) {
 func (p *Pager) Lowered() int64 { return p.lowered.Load() * pageSize }
 
 // Preconditions: p.mu is held.
-func (p *Pager) setImagedLocked(b *block, set uint64) {
-	p.lowered.Add(int64(bits.OnesCount64(set) - bits.OnesCount64(b.imaged)))
-	b.imaged = set
+func (p *Pager) setInImageLocked(b *block, set uint64) {
+	p.lowered.Add(int64(bits.OnesCount64(set) - bits.OnesCount64(b.inImage)))
+	b.inImage = set
 }
 
 // pieceMask returns the pages of a piece, as a set of its block's.
@@ -98,7 +98,7 @@ func decodePiece(plain []byte, piece memimage.Piece, sums *[piecePages]digest) (
 		if count != i {
 			copy(page, plain[count*pageSize:])
 		}
-		if sum(page) == sums[i] {
+		if digestOf(page) == sums[i] {
 			good |= 1 << i
 		}
 	}
@@ -123,14 +123,14 @@ func (p *Pager) beginPieceLocked(number uint32, ours uint64) (l pieceLoad, ok bo
 	if b == nil || b.sums == nil {
 		return l, false
 	}
-	wanted := b.imaged & pieceMask(number)
-	l = pieceLoad{number: number, b: b, marked: wanted &^ b.coming}
+	wanted := b.inImage & pieceMask(number)
+	l = pieceLoad{number: number, b: b, marked: wanted &^ b.loading}
 	l.pages = l.marked | wanted&ours
 	if l.pages == 0 {
 		return l, false
 	}
 	copy(l.sums[:], b.sums[number%blockPieces*piecePages:])
-	b.coming |= l.marked
+	b.loading |= l.marked
 	p.shared.likely[number/blockPieces].Or(l.pages)
 	return l, true
 }
@@ -201,10 +201,10 @@ func (p *Pager) loadPieces(loads []pieceLoad, count *atomic.Int64) (err error) {
 	defer p.mu.Unlock()
 	for i := range loads {
 		l := &loads[i]
-		lost := l.b.imaged & l.pages
-		p.setImagedLocked(l.b, l.b.imaged&^lost)
-		l.b.coming &^= l.marked
-		if l.b.imaged&pieceMask(l.number) == 0 && !p.lowering {
+		lost := l.b.inImage & l.pages
+		p.setInImageLocked(l.b, l.b.inImage&^lost)
+		l.b.loading &^= l.marked
+		if l.b.inImage&pieceMask(l.number) == 0 && !p.lowering {
 			p.image.ram.Load().RemoveIfLarger(l.number, largestKept)
 		}
 		p.imageLost.Add(int64(bits.OnesCount64(lost)) * pageSize)

@@ -10,14 +10,14 @@ func (p *Pager) install(first uint32, data []byte) error {
 	base := int(first % blockPages)
 	count := len(data) / pageSize
 	for i := range count {
-		sums[base+i] = sum(data[i*pageSize:][:pageSize])
+		sums[base+i] = digestOf(data[i*pageSize:][:pageSize])
 	}
 	return p.installSet(n, mask(n, first, first+uint32(count)), base, data, &sums)
 }
 
 // installSet is install for any set of block n's pages. data begins at the block's page base.
 func (p *Pager) installSet(n uint32, set uint64, base int, data []byte, sums *[blockPages]digest) error {
-	b, set := p.claim(n, set)
+	b, set := p.beginInstall(n, set)
 	if set == 0 {
 		return nil
 	}
@@ -34,12 +34,12 @@ func (p *Pager) installSet(n uint32, set uint64, base int, data []byte, sums *[b
 			return err
 		}
 	}
-	p.finish(n, b, set, sums)
+	p.finishInstall(n, b, set, sums)
 	return nil
 }
 
-// finish follows the writing of a set that was claimed.
-func (p *Pager) finish(n uint32, b *block, set uint64, sums *[blockPages]digest) {
+// finishInstall follows the writing of a set that was claimed.
+func (p *Pager) finishInstall(n uint32, b *block, set uint64, sums *[blockPages]digest) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	b.writing &^= set
@@ -49,11 +49,11 @@ func (p *Pager) finish(n uint32, b *block, set uint64, sums *[blockPages]digest)
 			b.setSum(i, sums[i])
 		}
 	}
-	p.settleLocked(n, b, set)
+	p.clearAbsentLocked(n, b, set)
 }
 
-// claim marks as writing those of a set of block n's pages that are absent, and returns them.
-func (p *Pager) claim(n uint32, set uint64) (*block, uint64) {
+// beginInstall marks as writing those of a set of block n's pages that are absent, and returns them.
+func (p *Pager) beginInstall(n uint32, set uint64) (*block, uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	b := p.blocks.find(n)

@@ -63,11 +63,11 @@ func TestASaveHoldsAChangeToAPageThatIsStillBeingInstalled(t *testing.T) {
 	var stored table
 	stored.at(0).stored = 1
 	s := newSentry(t, memory, stored.encode())
-	b, set := s.claim(0, 1)
+	b, set := s.beginInstall(0, 1)
 	check(t, s.Pager.write(memory.pages[0], 0))
-	sums := &[blockPages]digest{sum(memory.pages[0])}
+	sums := &[blockPages]digest{digestOf(memory.pages[0])}
 	s.write(0, 2)
-	time.AfterFunc(200*time.Millisecond, func() { s.finish(0, b, set, sums) })
+	time.AfterFunc(200*time.Millisecond, func() { s.finishInstall(0, b, set, sums) })
 	_, err := s.save()
 	check(t, err)
 	if got := memory.pages[0][0]; got != 2 {
@@ -79,7 +79,7 @@ func TestASaveHasAChangeToAPageThatIsStillArriving(t *testing.T) {
 	memory, pageMap := onePage(t)
 	memory.unknown = true
 	s := newSentry(t, memory, pageMap)
-	b, set := s.claim(0, 1<<5)
+	b, set := s.beginInstall(0, 1<<5)
 	s.write(5, 2) // the install has written the page, and the guest has changed it
 	saved := make(chan struct{})
 	go func() {
@@ -90,8 +90,8 @@ func TestASaveHasAChangeToAPageThatIsStillArriving(t *testing.T) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		b.writing &^= set
-		b.setSum(5, sum(bytes.Repeat([]byte{1}, pageSize)))
-		s.settleLocked(0, b, set)
+		b.setSum(5, digestOf(bytes.Repeat([]byte{1}, pageSize)))
+		s.clearAbsentLocked(0, b, set)
 		s.installed.Broadcast()
 	}()
 	_, err := s.save()

@@ -16,11 +16,11 @@ const (
 	// prefetchBatch bounds the pages in flight, and so how long a fault can wait behind them.
 	prefetchBatch = 64 << 20 / pageSize
 	// On a busy host some faults are slow. When the bytes are far, nearly all are.
-	slowFault, nearShare = time.Millisecond, 0.4
-	// A fault costs as much time as loading faultPages in bulk. A burst of them that has
-	// cost as much as loading everything would, and is at least lostAfter long, does that.
-	faultPages, lostAfter = 32, 2500
-	burstGap              = 50 * time.Millisecond
+	slowFault, maxSlowShare = time.Millisecond, 0.4
+	// A fault costs as much time as loading pagesPerFaultTime in bulk. A burst of them that has
+	// cost as much as loading everything would, and is at least minBurst long, does that.
+	pagesPerFaultTime, minBurst = 32, 2500
+	burstGap                    = 50 * time.Millisecond
 )
 
 // Restore makes the pages of a page map absent, and starts to prefetch. It
@@ -32,7 +32,7 @@ func (p *Pager) Restore(pageMap []byte) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.blocks, p.ahead = blocks, iopriority.With(p.ctx, iopriority.Prefetch)
+	p.blocks, p.prefetchCtx = blocks, iopriority.With(p.ctx, iopriority.Prefetch)
 	var size int64
 	for n, b := range blocks.all() {
 		if b.absent == 0 {
@@ -59,35 +59,35 @@ func (p *Pager) prefetch() {
 		for _, page := range batch {
 			n := page / blockPages
 			bit := uint64(1) << (page % blockPages)
-			if b := p.blocks.find(n); b != nil && b.absent&^b.coming&bit != 0 {
-				b.coming |= bit
+			if b := p.blocks.find(n); b != nil && b.absent&^b.loading&bit != 0 {
+				b.loading |= bit
 				p.shared.likely[n].Or(bit)
 				pages = append(pages, page)
 			}
 		}
 		p.mu.Unlock()
-		if !p.fetchAhead(pages) {
+		if !p.prefetchPages(pages) {
 			return
 		}
 	}
 }
 
-// fetchAhead loads pages that are marked as coming. If that fails, a page that
+// prefetchPages loads pages that are marked as coming. If that fails, a page that
 // the guest does need is asked for again by its fault.
-func (p *Pager) fetchAhead(pages []uint32) (ok bool) {
-	if p.load(p.ahead, pages, &p.prefetched) != nil {
-		p.giveUp(pages)
+func (p *Pager) prefetchPages(pages []uint32) (ok bool) {
+	if p.load(p.prefetchCtx, pages, &p.prefetched) != nil {
+		p.endLoading(pages)
 		return false
 	}
 	return true
 }
 
-// giveUp says that pages are no longer coming, whether or not they came.
-func (p *Pager) giveUp(pages []uint32) {
+// endLoading says that pages are no longer coming, whether or not they came.
+func (p *Pager) endLoading(pages []uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, page := range pages {
-		p.blocks.find(page / blockPages).coming &^= 1 << (page % blockPages)
+		p.blocks.find(page / blockPages).loading &^= 1 << (page % blockPages)
 	}
 	p.arrived.Broadcast()
 }
@@ -99,28 +99,28 @@ func (p *Pager) fault(s, within span) error {
 		p.faults.Add(1)
 		p.faultTime.Add(int64(time.Since(began)))
 	}()
-	for pages := p.missing(s, within); len(pages) > 0; pages = p.missing(s, within) {
+	for pages := p.beginLoading(s, within); len(pages) > 0; pages = p.beginLoading(s, within) {
 		p.noteMiss(s.start, len(pages))
 		asked := time.Now()
 		if err := p.load(p.ctx, pages, &p.faulted); err != nil {
-			p.giveUp(pages)
+			p.endLoading(pages)
 			return fmt.Errorf("load memory at page %d: %w", pages[0], err)
 		}
-		p.notePace(time.Since(asked))
-		p.fillIfLost(asked)
+		p.noteFaultTime(time.Since(asked))
+		p.fillIfMispredicted(asked)
 	}
 	return nil
 }
 
-// missing returns the pages to load for s, and marks them as coming. If all that s lacks are coming already, it waits for them.
-func (p *Pager) missing(s, within span) (pages []uint32) {
+// beginLoading returns the pages to load for s, and marks them as coming. If all that s lacks are coming already, it waits for them.
+func (p *Pager) beginLoading(s, within span) (pages []uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for {
 		var lacks, idle uint64
 		for n, b := range p.blocks.within(s.start, s.end) {
 			want := b.absent & mask(n, s.start, s.end)
-			lacks, idle = lacks|want, idle|want&^b.coming
+			lacks, idle = lacks|want, idle|want&^b.loading
 		}
 		if lacks == 0 {
 			return nil
@@ -134,28 +134,28 @@ func (p *Pager) missing(s, within span) (pages []uint32) {
 		s = p.pattern.window(p.blocks, s.start, within)
 	}
 	for n, b := range p.blocks.within(s.start, s.end) {
-		set := b.absent &^ b.coming & mask(n, s.start, s.end)
-		b.coming = b.coming | set
+		set := b.absent &^ b.loading & mask(n, s.start, s.end)
+		b.loading = b.loading | set
 		b.faulted = b.faulted | set
 		pages = appendPages(pages, n, set)
 	}
 	return pages
 }
 
-// notePace keeps the share of slow faults. It can only hold a fill back, so counts alone bound what a wake loads.
-func (p *Pager) notePace(took time.Duration) {
+// noteFaultTime keeps the share of slow faults. It can only hold a fill back, so counts alone bound what a wake loads.
+func (p *Pager) noteFaultTime(took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.slow -= p.slow / 16
+	p.slowShare -= p.slowShare / 16
 	if took > slowFault {
-		p.slow += 1.0 / 16
+		p.slowShare += 1.0 / 16
 	}
 }
 
-// fillIfLost fetches all of memory in the background once prediction has plainly
+// fillIfMispredicted fetches all of memory in the background once prediction has plainly
 // failed, as when a collector walks the heap. It does so only while faults are
 // quick, which says that the bytes are near, and that nobody else is queueing for them.
-func (p *Pager) fillIfLost(now time.Time) {
+func (p *Pager) fillIfMispredicted(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if now.Sub(p.lastFault) > burstGap {
@@ -163,7 +163,7 @@ func (p *Pager) fillIfLost(now time.Time) {
 	}
 	p.lastFault = now
 	p.burst++
-	if !p.filling && p.slow < nearShare && p.burst >= max(lostAfter, p.absent.Load()/faultPages) {
+	if !p.filling && p.slowShare < maxSlowShare && p.burst >= max(minBurst, p.absent.Load()/pagesPerFaultTime) {
 		p.filling = true
 		p.tasks.Go(func() { _ = p.Fill(iopriority.With(p.ctx, iopriority.Prefetch)) }) // a fault will meet any error again
 	}
@@ -183,7 +183,7 @@ func (p *Pager) load(ctx context.Context, pages []uint32, count *atomic.Int64) e
 	if err != nil {
 		return err
 	}
-	p.giveUp(pages)
+	p.endLoading(pages)
 	return nil
 }
 

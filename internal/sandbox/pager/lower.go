@@ -31,9 +31,9 @@ const (
 	lowerThreads = 4
 	// One call frees at most maxPunch pages, so that a lowering that is cancelled stops within a few milliseconds.
 	maxPunch = 8 << 20 / pageSize
-	// maxTwice bounds the part of a new image in RAM whose pages have not been freed yet, since nobody
+	// maxUnfreedImage bounds the part of a new image in RAM whose pages have not been freed yet, since nobody
 	// knows beforehand how well they will compress. It is the margin that the smallest node, of 512 MiB, keeps.
-	maxTwice = 32 << 20
+	maxUnfreedImage = 32 << 20
 )
 
 // Lower moves the guest's pages to an image in RAM, or, if dir is not empty, to one on the disk that holds dir.
@@ -44,14 +44,14 @@ const (
 func (p *Pager) Lower(ctx context.Context, dir string, ask func() error) error {
 	p.stopStream()
 	done := make(chan error, 1)
-	p.lowerings <- func() (took bool) {
+	p.pendingLower <- func() (took bool) {
 		took, err := p.lower(ctx, dir)
 		done <- err
 		return took
 	}
 	err := ask()
 	select {
-	case <-p.lowerings:
+	case <-p.pendingLower:
 		return cmp.Or(err, errors.New("the sandbox did not give up its memory"))
 	default:
 		return errors.Join(err, <-done)
@@ -61,7 +61,7 @@ func (p *Pager) Lower(ctx context.Context, dir string, ask func() error) error {
 // serveLower serves opLower. The reply is 0 if no page was taken.
 func (p *Pager) serveLower() (reply byte, err error) {
 	select {
-	case lower := <-p.lowerings:
+	case lower := <-p.pendingLower:
 		p.busy.Add(1)
 		defer p.busy.Add(-1)
 		if lower() {
@@ -73,16 +73,16 @@ func (p *Pager) serveLower() (reply byte, err error) {
 	}
 }
 
-// A lowering is one block on its way to the image.
-type lowering struct {
+// A lowerBlock is one block on its way to the image.
+type lowerBlock struct {
 	n       uint32
 	b       *block
 	present uint64 // is in the memory file
 
 	// These are set by copyBlock.
-	imaged uint64 // is in the image, as Memory has it
-	zeros  uint64 // is present, and all zeros
-	labels [blockPieces]memimage.Label
+	inImage uint64 // is in the image, as Memory has it
+	zeros   uint64 // is present, and all zeros
+	labels  [blockPieces]memimage.Label
 }
 
 func (p *Pager) lower(ctx context.Context, dir string) (took bool, err error) {
@@ -119,7 +119,7 @@ func (p *Pager) lower(ctx context.Context, dir string) (took bool, err error) {
 		}
 		expectedBytes := before + (target.Bytes()-before)*int64(len(work))/int64(len(work)-len(left))
 		var tookPart bool
-		tookPart, err = p.take(ctx, part, expectedBytes)
+		tookPart, err = p.freePages(ctx, part, expectedBytes)
 		took = took || tookPart
 	}
 	if dir != "" {
@@ -129,18 +129,18 @@ func (p *Pager) lower(ctx context.Context, dir string) (took bool, err error) {
 }
 
 // copySome brings target up to date for the first blocks of work, and returns how many. That is all
-// of them, unless target is in RAM and might grow by more than maxTwice before their pages are freed.
-func (p *Pager) copySome(ctx context.Context, work []lowering, target *memimage.File, inRAM bool) (count int, err error) {
+// of them, unless target is in RAM and might grow by more than maxUnfreedImage before their pages are freed.
+func (p *Pager) copySome(ctx context.Context, work []lowerBlock, target *memimage.File, inRAM bool) (count int, err error) {
 	if !inRAM {
 		return len(work), p.copyBlocks(ctx, work, target)
 	}
 	before := target.Bytes()
-	for part := range slices.Chunk(work, maxTwice/2/(blockPages*pageSize)) {
+	for part := range slices.Chunk(work, maxUnfreedImage/2/(blockPages*pageSize)) {
 		if err := p.copyBlocks(ctx, part, target); err != nil {
 			return 0, err
 		}
 		count += len(part)
-		if target.Bytes()-before >= maxTwice/2 {
+		if target.Bytes()-before >= maxUnfreedImage/2 {
 			break
 		}
 	}
@@ -175,7 +175,7 @@ func (p *Pager) imageFile(dir string) (file *memimage.File, err error) {
 }
 
 // planLowering lists, in order, the blocks that have pages in the memory file or in the image.
-func (p *Pager) planLowering() (work []lowering, err error) {
+func (p *Pager) planLowering() (work []lowerBlock, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, b := range p.blocks.all() {
@@ -187,12 +187,12 @@ func (p *Pager) planLowering() (work []lowering, err error) {
 		return nil, err
 	}
 	for n, b := range p.blocks.all() {
-		w := lowering{n: n, b: b}
+		w := lowerBlock{n: n, b: b}
 		if len(found) > 0 && found[0].n == n {
 			w.present = found[0].pages
 			found = found[1:]
 		}
-		if w.present|b.imaged != 0 {
+		if w.present|b.inImage != 0 {
 			work = append(work, w)
 		}
 	}
@@ -200,11 +200,11 @@ func (p *Pager) planLowering() (work []lowering, err error) {
 }
 
 // copyBlocks brings target up to date.
-func (p *Pager) copyBlocks(ctx context.Context, work []lowering, target *memimage.File) error {
+func (p *Pager) copyBlocks(ctx context.Context, work []lowerBlock, target *memimage.File) error {
 	defer target.FreeReplaced()
 	// Each thread takes several blocks at a time, so that neighbouring pieces lie together in target.
 	const step = 8
-	parts := make(chan []lowering, len(work)/step+1)
+	parts := make(chan []lowerBlock, len(work)/step+1)
 	for part := range slices.Chunk(work, step) {
 		parts <- part
 	}
@@ -231,7 +231,7 @@ func (p *Pager) copyBlocks(ctx context.Context, work []lowering, target *memimag
 }
 
 // copyBlock gives out the pieces of a block that target lacks.
-func (p *Pager) copyBlock(w *lowering, target *memimage.File, out *memimage.Writer) error {
+func (p *Pager) copyBlock(w *lowerBlock, target *memimage.File, out *memimage.Writer) error {
 	plain, freePlain := buffer.Get(blockPages * pageSize)
 	defer freePlain()
 	into, freeInto := pieceBuffers.Get()
@@ -240,10 +240,10 @@ func (p *Pager) copyBlock(w *lowering, target *memimage.File, out *memimage.Writ
 	if err != nil {
 		return err
 	}
-	for number := range piecesOf(w.n, w.imaged) {
+	for number := range piecesOf(w.n, w.inImage) {
 		index := number % blockPieces
 		pieceSums := (*[piecePages]digest)(sums[index*piecePages:])
-		w.labels[index] = labelFor(ofPiece(number, w.imaged), pieceSums)
+		w.labels[index] = labelFor(ofPiece(number, w.inImage), pieceSums)
 		if target.Label(number) == w.labels[index] {
 			continue
 		}
@@ -260,10 +260,10 @@ func (p *Pager) copyBlock(w *lowering, target *memimage.File, out *memimage.Writ
 }
 
 // compareBlock reads a block's present pages into plain, and sets w.imaged and w.zeros. It returns the digests of what Memory holds.
-func (p *Pager) compareBlock(w *lowering, plain []byte) (sums [blockPages]digest, err error) {
+func (p *Pager) compareBlock(w *lowerBlock, plain []byte) (sums [blockPages]digest, err error) {
 	p.mu.Lock()
 	stored := w.b.stored
-	w.imaged = w.b.imaged
+	w.inImage = w.b.inImage
 	if w.b.sums != nil {
 		sums = *w.b.sums
 	}
@@ -276,8 +276,8 @@ func (p *Pager) compareBlock(w *lowering, plain []byte) (sums [blockPages]digest
 			page := plain[i*pageSize:][:pageSize]
 			if bytes.Equal(page, zeroPage[:]) {
 				w.zeros |= 1 << i
-			} else if stored>>i&1 != 0 && sum(page) == sums[i] {
-				w.imaged |= 1 << i
+			} else if stored>>i&1 != 0 && digestOf(page) == sums[i] {
+				w.inImage |= 1 << i
 			}
 		}
 	}
@@ -298,9 +298,9 @@ func labelFor(set uint16, sums *[piecePages]digest) memimage.Label {
 
 // makePiece returns a piece, with its data in into. plain has the piece's present pages, and the rest come from
 // an older piece. If that is damaged, makePiece takes those pages out of w.imaged, and out of the label.
-func (p *Pager) makePiece(w *lowering, number uint32, sums *[piecePages]digest, plain, into []byte) memimage.Piece {
+func (p *Pager) makePiece(w *lowerBlock, number uint32, sums *[piecePages]digest, plain, into []byte) memimage.Piece {
 	label := &w.labels[number%blockPieces]
-	lacking := w.imaged &^ w.present & pieceMask(number)
+	lacking := w.inImage &^ w.present & pieceMask(number)
 	var data []byte
 	for _, file := range p.image.files() {
 		if data != nil || lacking == 0 {
@@ -319,18 +319,18 @@ func (p *Pager) makePiece(w *lowering, number uint32, sums *[piecePages]digest, 
 		})
 	}
 	if data == nil {
-		w.imaged &^= lacking
-		*label = labelFor(ofPiece(number, w.imaged), sums)
+		w.inImage &^= lacking
+		*label = labelFor(ofPiece(number, w.inImage), sums)
 		data = encodePiece(into, plain, label.Pages)
 	}
 	return memimage.Piece{Number: number, Label: *label, Data: data}
 }
 
 // dropStalePieces removes, from both files, each piece that differs from what copyBlocks has put in its target.
-func (p *Pager) dropStalePieces(work []lowering) {
+func (p *Pager) dropStalePieces(work []lowerBlock) {
 	for _, file := range p.image.files() {
 		file.RemoveIf(func(number uint32, label memimage.Label) bool {
-			i, ok := slices.BinarySearchFunc(work, number/blockPieces, func(w lowering, n uint32) int { return cmp.Compare(w.n, n) })
+			i, ok := slices.BinarySearchFunc(work, number/blockPieces, func(w lowerBlock, n uint32) int { return cmp.Compare(w.n, n) })
 			return !ok || work[i].labels[number%blockPieces] != label
 		})
 	}
@@ -341,7 +341,7 @@ func (p *Pager) dropUnneededPieces(file *memimage.File) {
 	needed := map[uint32]bool{}
 	p.mu.Lock()
 	for n, b := range p.blocks.all() {
-		for number := range piecesOf(n, b.imaged) {
+		for number := range piecesOf(n, b.inImage) {
 			needed[number] = true
 		}
 	}
@@ -355,17 +355,17 @@ func (p *Pager) dropUnneededPieces(file *memimage.File) {
 	file.RemoveIf(func(number uint32, _ memimage.Label) bool { return !needed[number] })
 }
 
-// take frees the pages that are in the image, and those of zeros.
-func (p *Pager) take(ctx context.Context, work []lowering, imageBytes int64) (took bool, err error) {
+// freePages frees the pages that are in the image, and those of zeros.
+func (p *Pager) freePages(ctx context.Context, work []lowerBlock, imageBytes int64) (took bool, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.recordStayLocked(imageBytes)
+	p.recordPeriodLocked(imageBytes)
 	for _, b := range p.blocks.all() {
-		b.restored &= b.stored | b.coming | b.streaming // or prune would keep every block that has ever been lowered
+		b.restored &= b.stored | b.loading | b.streaming // or prune would keep every block that has ever been lowered
 	}
 	for i := range work {
 		b := work[i].b
-		p.setImagedLocked(b, b.imaged&work[i].imaged)
+		p.setInImageLocked(b, b.inImage&work[i].inImage)
 	}
 	for batch := range slices.Chunk(work, maxPunch/blockPages) {
 		if err = context.Cause(ctx); err != nil {
@@ -374,7 +374,7 @@ func (p *Pager) take(ctx context.Context, work []lowering, imageBytes int64) (to
 		var holes []span
 		for i := range batch {
 			w := &batch[i]
-			gone := w.imaged & w.present &^ (w.b.coming | w.b.streaming)
+			gone := w.inImage & w.present &^ (w.b.loading | w.b.streaming)
 			holes = appendSpans(holes, w.n, gone|w.zeros)
 			p.makeAbsentLocked(w.n, w.b, gone)
 			took = took || gone != 0
@@ -397,7 +397,7 @@ func (p *Pager) take(ctx context.Context, work []lowering, imageBytes int64) (to
 // Preconditions: p.mu is held.
 func (p *Pager) makeAbsentLocked(n uint32, b *block, set uint64) {
 	b.absent |= set
-	p.setImagedLocked(b, b.imaged|set)
+	p.setInImageLocked(b, b.inImage|set)
 	b.restored |= set
 	b.used &^= set
 	b.faulted &^= set
@@ -426,8 +426,8 @@ func (p *Pager) punch(holes []span) (err error) {
 
 // forgetMappings makes room for the mappings that the sentry will make afresh.
 func (p *Pager) forgetMappings() {
-	p.watching.Lock()
-	defer p.watching.Unlock()
+	p.spacesMu.Lock()
+	defer p.spacesMu.Unlock()
 	for _, s := range p.spaces {
 		s.mu.Lock()
 		s.mappings = nil

@@ -49,12 +49,12 @@ const (
 	opDrop
 	opSave
 	opWatch // see watch.go
-	opLook  // a fork is about to empty the page tables
+	opScan  // a fork is about to empty the page tables
 	opLower // see lower.go
 )
 
-// lanes is how many requests the sentry can have open at once.
-const lanes = 4
+// socketCount is how many requests the sentry can have open at once.
+const socketCount = 4
 
 // Stats counts what a pager has done.
 type Stats struct {
@@ -77,16 +77,16 @@ type Pager struct {
 	// Descriptor, if set before Start, returns a copy of one of the sentry's.
 	Descriptor func(theirs int) (ours int, err error)
 
-	lanes  []*os.File
-	shared *bitmaps
-	ctx    context.Context
-	ahead  context.Context // ctx, for loads that the guest has not asked for. Set by Restore
-	cancel context.CancelFunc
-	tasks  sync.WaitGroup
-	cuts   chan func() // holds what to do at the sentry's next save
-	// lowerings holds what to do at the sentry's next opLower.
-	lowerings chan func() (took bool)
-	image     image
+	sockets     []*os.File
+	shared      *bitmaps
+	ctx         context.Context
+	prefetchCtx context.Context // ctx, for loads that the guest has not asked for. Set by Restore
+	cancel      context.CancelFunc
+	tasks       sync.WaitGroup
+	pendingSave chan func() // holds what to do at the sentry's next save
+	// pendingLower holds what to do at the sentry's next opLower.
+	pendingLower chan func() (took bool)
+	image        image
 
 	// Set by Start.
 	file   *os.File
@@ -99,30 +99,30 @@ type Pager struct {
 	// Set by Restore, in bytes.
 	restored int64
 
-	room     chan struct{} // has a token for each fault that is being served
-	watching sync.Mutex
-	spaces   map[uint64]*space // by the sentry's descriptor; guarded by watching
+	faultSlots chan struct{} // has a token for each fault that is being served
+	spacesMu   sync.Mutex
+	spaces     map[uint64]*addressSpace // by the sentry's descriptor; guarded by watching
 
-	busy                                   atomic.Int64 // loads and saves in progress
-	absent                                 atomic.Int64 // pages
-	faults, faultTime, zeroed              atomic.Int64
-	prefetched, faulted, written, discards atomic.Int64
-	toImage, fromImage, imageLost          atomic.Int64
-	lowered                                atomic.Int64 // pages that are absent, and in the image
-	uncharged                              atomic.Int64 // see Charged
+	busy                                    atomic.Int64 // loads and saves in progress
+	absent                                  atomic.Int64 // pages
+	faults, faultTime, zeroed               atomic.Int64
+	prefetched, faulted, written, discarded atomic.Int64
+	toImage, fromImage, imageLost           atomic.Int64
+	lowered                                 atomic.Int64 // pages that are absent, and in the image
+	uncharged                               atomic.Int64 // see Charged
 
-	mu        sync.Mutex // held while the memory file is saved
-	arrived   sync.Cond  // a page is no longer absent, or no longer coming
-	installed sync.Cond  // a page is no longer being written
-	blocks    table
-	looks     int
-	pattern   pattern
-	slow      float64 // the share of recent faults that were slow
+	mu             sync.Mutex // held while the memory file is saved
+	arrived        sync.Cond  // a page is no longer absent, or no longer coming
+	installed      sync.Cond  // a page is no longer being written
+	blocks         table
+	pageTableScans int
+	pattern        accessPattern
+	slowShare      float64 // the share of recent faults that were slow
 	// burst counts the faults up to lastFault that came close together.
 	burst     int64
 	lastFault time.Time
 	filling   bool
-	stays     stays
+	predictor predictor
 	lowering  bool // a lowering is in progress, and counts on the pieces that the image has
 }
 
@@ -132,12 +132,12 @@ func New() (*Pager, []*os.File, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("make the pager's bitmaps: %w", err)
 	}
-	p := &Pager{shared: shared, cuts: make(chan func(), 1), room: make(chan struct{}, maxWaiting), spaces: map[uint64]*space{}}
-	p.lowerings = make(chan func() bool, 1)
+	p := &Pager{shared: shared, pendingSave: make(chan func(), 1), faultSlots: make(chan struct{}, maxWaiting), spaces: map[uint64]*addressSpace{}}
+	p.pendingLower = make(chan func() bool, 1)
 	p.arrived.L, p.installed.L = &p.mu, &p.mu
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	theirs := []*os.File{file}
-	for range lanes {
+	for range socketCount {
 		fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 		if err != nil {
 			for _, f := range theirs {
@@ -147,7 +147,7 @@ func New() (*Pager, []*os.File, error) {
 			return nil, nil, fmt.Errorf("make the pager's sockets: %w", err)
 		}
 		unix.SetNonblock(fds[0], true) // cannot fail on a new socket
-		p.lanes = append(p.lanes, os.NewFile(uintptr(fds[0]), "pager"))
+		p.sockets = append(p.sockets, os.NewFile(uintptr(fds[0]), "pager"))
 		theirs = append(theirs, os.NewFile(uintptr(fds[1]), "pager"))
 	}
 	return p, theirs, nil
@@ -166,8 +166,8 @@ func (p *Pager) Start(file *os.File, memory Memory, limit int64, fail func(error
 	if p.Descriptor != nil {
 		p.filler, _ = userfault.NewFiller(file) // without one, faults take the long way
 	}
-	for _, lane := range p.lanes {
-		p.tasks.Go(func() { p.serve(lane) })
+	for _, socket := range p.sockets {
+		p.tasks.Go(func() { p.serve(socket) })
 	}
 }
 
@@ -186,8 +186,8 @@ func (p *Pager) Close() {
 	p.mu.Lock()
 	p.cancel() // under the lock, so that beginTask adds no task from now on
 	p.mu.Unlock()
-	for _, lane := range p.lanes {
-		lane.Close()
+	for _, socket := range p.sockets {
+		socket.Close()
 	}
 	p.stopStream()
 	p.tasks.Wait()
@@ -204,7 +204,7 @@ func (p *Pager) Close() {
 func (p *Pager) Stats() Stats {
 	return Stats{
 		Faults: p.faults.Load(), FaultTime: time.Duration(p.faultTime.Load()),
-		Prefetched: p.prefetched.Load(), Faulted: p.faulted.Load(), Written: p.written.Load(), Discarded: p.discards.Load(),
+		Prefetched: p.prefetched.Load(), Faulted: p.faulted.Load(), Written: p.written.Load(), Discarded: p.discarded.Load(),
 		Zeroed:  p.zeroed.Load(),
 		ToImage: p.toImage.Load(), FromImage: p.fromImage.Load(), ImageLost: p.imageLost.Load(),
 	}
@@ -223,16 +223,16 @@ func (p *Pager) Size() (resident, absent int64) {
 	return st.Blocks * 512, p.absent.Load() * pageSize
 }
 
-func (p *Pager) serve(lane *os.File) {
+func (p *Pager) serve(socket *os.File) {
 	var req [24]byte
 	for {
-		if _, err := io.ReadFull(lane, req[:]); err != nil {
+		if _, err := io.ReadFull(socket, req[:]); err != nil {
 			return
 		}
 		le := binary.LittleEndian
 		var err error
 		if op, a, b := le.Uint64(req[:]), le.Uint64(req[8:]), le.Uint64(req[16:]); op == opWatch {
-			req[0], err = p.watch(lane, a, b)
+			req[0], err = p.watch(socket, a, b)
 		} else if op == opLower {
 			req[0], err = p.serveLower()
 		} else {
@@ -242,7 +242,7 @@ func (p *Pager) serve(lane *os.File) {
 			p.failUnlessClosed(err)
 			return
 		}
-		if _, err := lane.Write(req[:1]); err != nil {
+		if _, err := socket.Write(req[:1]); err != nil {
 			return
 		}
 	}
@@ -267,15 +267,15 @@ func (p *Pager) handle(op, start, end uint64) error {
 		defer p.mu.Unlock()
 		for n, b := range p.blocks.within(s.start, s.end) {
 			p.awaitWritesLocked(b, mask(n, s.start, s.end))
-			p.settleLocked(n, b, mask(n, s.start, s.end))
+			p.clearAbsentLocked(n, b, mask(n, s.start, s.end))
 		}
 		return nil
-	case opLook:
-		p.look()
+	case opScan:
+		p.scanPageTables()
 		return nil
 	case opSave:
 		select {
-		case cut := <-p.cuts:
+		case cut := <-p.pendingSave:
 			p.busy.Add(1)
 			defer p.busy.Add(-1)
 			cut()
@@ -287,19 +287,19 @@ func (p *Pager) handle(op, start, end uint64) error {
 	return fmt.Errorf("the sandbox sent request %d, which the pager does not know", op)
 }
 
-// settleLocked says that a set of block n's pages are no longer absent.
+// clearAbsentLocked says that a set of block n's pages are no longer absent.
 //
 // Preconditions: p.mu is held.
-func (p *Pager) settleLocked(n uint32, b *block, set uint64) {
+func (p *Pager) clearAbsentLocked(n uint32, b *block, set uint64) {
 	set &= b.absent
 	if set == 0 {
 		return
 	}
 	b.absent &^= set
-	p.setImagedLocked(b, b.imaged&^set)
+	p.setInImageLocked(b, b.inImage&^set)
 	p.shared.absent[n].Store(b.absent)
 	p.absent.Add(-int64(bits.OnesCount64(set)))
-	if set&b.coming != 0 {
+	if set&b.loading != 0 {
 		p.arrived.Broadcast()
 	}
 }

@@ -193,8 +193,8 @@ func TestALatePrefetchDoesNotOverwriteAReusedPage(t *testing.T) {
 		s.call(opLoad, 0, 0)
 	}
 	s.cancel()
-	for _, lane := range s.lanes {
-		lane.Close()
+	for _, socket := range s.sockets {
+		socket.Close()
 	}
 	s.tasks.Wait()
 	if got := s.read(5); got != 2 {
@@ -275,9 +275,9 @@ func TestABurstOfQuickFaultsLoadsEverything(t *testing.T) {
 			}
 			check(t, memory.WriteAt(bytes.Repeat([]byte{1}, pages*pageSize), 0))
 			s := newSentry(t, memory, stored.encode())
-			s.slow = c.slow
-			for i, now := 0, time.Now(); i < lostAfter; i++ {
-				s.fillIfLost(now.Add(time.Duration(i) * c.gap))
+			s.slowShare = c.slow
+			for i, now := 0, time.Now(); i < minBurst; i++ {
+				s.fillIfMispredicted(now.Add(time.Duration(i) * c.gap))
 			}
 			if s.filling != c.want {
 				t.Fatalf("filling is %v", s.filling)
@@ -304,7 +304,7 @@ func TestWhatSleepingActorsRelyOnIsFixed(t *testing.T) {
 	if !slices.Equal(stored, []span{{62, 65}, {72, 272}}) || !bytes.Equal(blocks.encode(), pageMap) {
 		t.Errorf("the page map gives %v, and is written as %v", stored, blocks.encode())
 	}
-	if got := [...]int{opLoad, opDrop, opSave, opWatch, opLook}; got != [...]int{1, 2, 3, 4, 5} {
+	if got := [...]int{opLoad, opDrop, opSave, opWatch, opScan}; got != [...]int{1, 2, 3, 4, 5} {
 		t.Errorf("the requests are numbered %v", got)
 	}
 }

@@ -21,17 +21,17 @@ const (
 // A digest tells whether a page has changed, without keeping a copy. The zero digest matches nothing.
 type digest [2]uint64
 
-func sum(page []byte) digest { return pagesum.Of(page) }
+func digestOf(page []byte) digest { return pagesum.Of(page) }
 
 // block is what the pager knows of 64 pages. Each word has a bit for each.
 type block struct {
 	stored    uint64 // Memory may hold something other than zeros
 	restored  uint64 // was stored at the restore, or has been lowered
 	absent    uint64 // is yet to be written to the memory file
-	coming    uint64 // is being fetched, by just one load. It stays set until that load has ended
+	loading   uint64 // is being fetched, by just one load. It stays set until that load has ended
 	streaming uint64 // is being fetched by a stream, and perhaps by a fault too. It stays set until that stream's load has ended
 	writing   uint64 // is absent, and an install is writing it. Only that install may settle it
-	imaged    uint64 // is absent, and the image has it
+	inImage   uint64 // is absent, and the image has it
 	used      uint64 // is known to have been used, whatever the cold bitmap says
 
 	faulted uint64 // was loaded for a fault

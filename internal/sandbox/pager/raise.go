@@ -23,24 +23,24 @@ const (
 func (p *Pager) Wake() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.stays.asleep {
+	if !p.predictor.asleep {
 		return
 	}
-	p.stays.asleep = false
-	p.streamLocked(p.stays.firstReach())
+	p.predictor.asleep = false
+	p.streamImageLocked(p.predictor.firstScope())
 }
 
 // noteFaultLocked is told of the pieces that a fault is about to load, in order.
 //
 // Preconditions: p.mu is held.
 func (p *Pager) noteFaultLocked(loads []pieceLoad) {
-	s := &p.stays
+	s := &p.predictor
 	if s.asleep || len(loads) == 0 {
 		return
 	}
 	for _, l := range loads {
 		if to, more := s.fault(l.number); more {
-			p.streamLocked(to)
+			p.streamImageLocked(to)
 		}
 	}
 	// What a guest uses together seldom ends where a piece does, so the next one is loaded alongside.
@@ -54,7 +54,7 @@ func (p *Pager) noteFaultLocked(loads []pieceLoad) {
 func (p *Pager) Raise() (await func(context.Context) error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := p.streamLocked(reach{all: true})
+	s := p.streamImageLocked(streamScope{all: true})
 	return func(ctx context.Context) error {
 		select {
 		case <-s.done:
@@ -65,32 +65,32 @@ func (p *Pager) Raise() (await func(context.Context) error) {
 	}
 }
 
-// A stream loads pieces in the background.
-type stream struct {
+// A imageStream loads pieces in the background.
+type imageStream struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	done   chan struct{}
-	reach  reach
+	scope  streamScope
 }
 
-// streamLocked returns a stream that will load at least what is asked for.
+// streamImageLocked returns a stream that will load at least what is asked for.
 //
 // Preconditions: p.mu is held.
-func (p *Pager) streamLocked(to reach) *stream {
-	last := p.stays.stream
+func (p *Pager) streamImageLocked(to streamScope) *imageStream {
+	last := p.predictor.stream
 	if last != nil && last.ctx.Err() == nil {
-		to = to.with(last.reach)
-		if last.reach.all || last.reach == to {
+		to = to.with(last.scope)
+		if last.scope.all || last.scope == to {
 			return last
 		}
 	}
-	s := &stream{done: make(chan struct{}), reach: to}
+	s := &imageStream{done: make(chan struct{}), scope: to}
 	s.ctx, s.cancel = context.WithCancel(p.ctx)
 	if p.ctx.Err() != nil { // Close may be waiting for the tasks already
 		close(s.done)
 		return s
 	}
-	p.stays.stream = s
+	p.predictor.stream = s
 	p.tasks.Go(func() {
 		defer close(s.done)
 		if last != nil {
@@ -105,9 +105,9 @@ func (p *Pager) streamLocked(to reach) *stream {
 // stopStream returns when no stream is running.
 func (p *Pager) stopStream() {
 	p.mu.Lock()
-	s := p.stays.stream
-	p.stays.stream = nil
-	p.stays.match = nil // so that faults can start another
+	s := p.predictor.stream
+	p.predictor.stream = nil
+	p.predictor.match = nil // so that faults can start another
 	p.mu.Unlock()
 	if s != nil {
 		s.cancel()
@@ -116,17 +116,17 @@ func (p *Pager) stopStream() {
 }
 
 // streamOrder returns the pieces to load, with the likeliest first.
-func (p *Pager) streamOrder(to reach) []uint32 {
+func (p *Pager) streamOrder(to streamScope) []uint32 {
 	type piece struct {
 		number  uint32
 		history history
 	}
 	var wanted []piece
 	p.mu.Lock()
-	record := stays{odds: p.stays.odds} // a copy, so that faults need not wait for the sorting
+	record := predictor{odds: p.predictor.odds} // a copy, so that faults need not wait for the sorting
 	for n, b := range p.blocks.all() {
-		for number := range piecesOf(n, b.imaged) {
-			if h := p.stays.used[number]; record.covers(to, h) {
+		for number := range piecesOf(n, b.inImage) {
+			if h := p.predictor.used[number]; record.covers(to, h) {
 				wanted = append(wanted, piece{number, h})
 			}
 		}
@@ -142,8 +142,8 @@ func (p *Pager) streamOrder(to reach) []uint32 {
 	return order
 }
 
-func (p *Pager) runStream(s *stream) {
-	order := p.streamOrder(s.reach)
+func (p *Pager) runStream(s *imageStream) {
+	order := p.streamOrder(s.scope)
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	for range min(streamThreads, cmp.Or(runtime.GOMAXPROCS(0)-1, 1)) {
@@ -169,7 +169,7 @@ func (p *Pager) runStream(s *stream) {
 		})
 	}
 	wg.Wait()
-	if s.reach.all && s.ctx.Err() == nil {
+	if s.scope.all && s.ctx.Err() == nil {
 		p.dropImageInRAM()
 	}
 }
@@ -178,7 +178,7 @@ func (p *Pager) runStream(s *stream) {
 func (p *Pager) dropImageInRAM() {
 	p.mu.Lock()
 	for _, b := range p.blocks.all() {
-		for b.imaged&b.coming != 0 && p.ctx.Err() == nil {
+		for b.inImage&b.loading != 0 && p.ctx.Err() == nil {
 			p.arrived.Wait()
 		}
 	}

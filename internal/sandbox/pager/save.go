@@ -18,26 +18,26 @@ import (
 // ErrOverLimit means that a guest held more memory than its limit when it was saved.
 var ErrOverLimit = errors.New("over the memory limit")
 
-// bulk is the most new memory that counts as used. A guest that fills more
+// bulkLoadPages is the most new memory that counts as used. A guest that fills more
 // than this in one wake is loading data, and will not want all of it next time.
-// So is one that fills more than smallBulk, and more than it needed of its old memory.
-const bulk, smallBulk = 32 << 20 / pageSize, 4 << 20 / pageSize
+// So is one that fills more than minBulkLoadPages, and more than it needed of its old memory.
+const bulkLoadPages, minBulkLoadPages = 32 << 20 / pageSize, 4 << 20 / pageSize
 
 // Save writes the pages that have changed to Memory, and returns the page map
 // for Restore. save makes the sentry save, and alongside runs while the pages
 // are compared. After an error, the next Save writes what this one did not.
 func (p *Pager) Save(save, alongside func() error) (pageMap []byte, err error) {
 	done := make(chan error, 1)
-	p.cuts <- func() {
+	p.pendingSave <- func() {
 		other := make(chan error, 1)
 		go func() { other <- alongside() }()
 		var err error
-		pageMap, err = p.cut()
+		pageMap, err = p.savePages()
 		done <- errors.Join(err, <-other)
 	}
 	err = save()
 	select {
-	case <-p.cuts:
+	case <-p.pendingSave:
 		if err == nil {
 			err = errors.New("the sandbox did not save its memory")
 		}
@@ -50,14 +50,14 @@ func (p *Pager) Save(save, alongside func() error) (pageMap []byte, err error) {
 	return pageMap, nil
 }
 
-// present is the pages of one block that are in the memory file.
-type present struct {
+// presentBlock is the pages of one block that are in the memory file.
+type presentBlock struct {
 	n     uint32
 	b     *block
 	pages uint64
 }
 
-func (p *Pager) cut() (pageMap []byte, err error) {
+func (p *Pager) savePages() (pageMap []byte, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	// A page that is being written still counts as absent, yet the guest may have changed it.
@@ -87,7 +87,7 @@ func (p *Pager) cut() (pageMap []byte, err error) {
 		})
 	}
 	wg.Wait()
-	p.markLocked(<-touched)
+	p.markUsedLocked(<-touched)
 	for _, err := range errs {
 		if err != nil {
 			return nil, fmt.Errorf("save memory: %w", err)
@@ -101,7 +101,7 @@ func (p *Pager) cut() (pageMap []byte, err error) {
 }
 
 // presentLocked lists, in order, the blocks that have pages in the memory file.
-func (p *Pager) presentLocked() (work []present, err error) {
+func (p *Pager) presentLocked() (work []presentBlock, err error) {
 	total := p.absent.Load() * pageSize
 	for end := int64(0); ; {
 		start, err := p.file.Seek(end, unix.SEEK_DATA)
@@ -120,7 +120,7 @@ func (p *Pager) presentLocked() (work []present, err error) {
 		s := span{uint32(start / pageSize), uint32(end / pageSize)}
 		for n := s.start / blockPages; n*blockPages < s.end; n++ {
 			if len(work) == 0 || work[len(work)-1].n != n {
-				work = append(work, present{n: n, b: p.blocks.at(n)})
+				work = append(work, presentBlock{n: n, b: p.blocks.at(n)})
 			}
 			w := &work[len(work)-1]
 			pages := mask(n, s.start, s.end) &^ w.b.absent
@@ -141,7 +141,7 @@ func (p *Pager) presentLocked() (work []present, err error) {
 var zeroPage [pageSize]byte
 
 // saveBlock writes the pages that have changed, and takes those of zeros out of w.pages.
-func (p *Pager) saveBlock(w *present, buf []byte) error {
+func (p *Pager) saveBlock(w *presentBlock, buf []byte) error {
 	b, base := w.b, int64(w.n)*blockPages*pageSize
 	var changed uint64
 	var sums [blockPages]digest
@@ -155,7 +155,7 @@ func (p *Pager) saveBlock(w *present, buf []byte) error {
 			page := buf[i*pageSize:][:pageSize]
 			if bytes.Equal(page, zeroPage[:]) {
 				w.pages &^= 1 << i
-			} else if sums[i] = sum(page); b.stored>>i&1 == 0 || b.sums == nil || b.sums[i] != sums[i] {
+			} else if sums[i] = digestOf(page); b.stored>>i&1 == 0 || b.sums == nil || b.sums[i] != sums[i] {
 				changed |= 1 << i
 			}
 		}
@@ -179,7 +179,7 @@ func (p *Pager) saveBlock(w *present, buf []byte) error {
 }
 
 // discardLocked discards the stored pages that are neither absent nor among kept.
-func (p *Pager) discardLocked(kept []present) error {
+func (p *Pager) discardLocked(kept []presentBlock) error {
 	var gone []span
 	for n, b := range p.blocks.all() {
 		set := b.stored &^ b.absent
@@ -202,7 +202,7 @@ func (p *Pager) discardLocked(kept []present) error {
 		if err != nil {
 			return err
 		}
-		p.discards.Add(size)
+		p.discarded.Add(size)
 	}
 	return nil
 }
@@ -214,7 +214,7 @@ func (p *Pager) usedLocked() (pages []uint32) {
 		fresh += bits.OnesCount64(b.stored &^ b.restored)
 		old += bits.OnesCount64(b.stored & b.restored &^ b.absent)
 	}
-	loading := fresh > bulk || old > 0 && fresh > max(smallBulk, old)
+	loading := fresh > bulkLoadPages || old > 0 && fresh > max(minBulkLoadPages, old)
 	for n, b := range p.blocks.all() {
 		used := b.stored &^ b.absent
 		if used == 0 {

@@ -14,20 +14,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxLooks is how many of a stay's forks are worth reading the page tables for.
-const maxLooks = 4
+// maxPageTableScans is how many of a stay's forks are worth reading the page tables for.
+const maxPageTableScans = 4
 
-// look notes what has been touched so far.
-func (p *Pager) look() {
+// scanPageTables notes what has been touched so far.
+func (p *Pager) scanPageTables() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.looks++
-	if p.looks <= maxLooks {
-		p.markLocked(p.touchedLocked())
+	p.pageTableScans++
+	if p.pageTableScans <= maxPageTableScans {
+		p.markUsedLocked(p.touchedLocked())
 	}
 }
 
-func (p *Pager) markLocked(used []span) {
+func (p *Pager) markUsedLocked(used []span) {
 	for _, s := range used {
 		for n, b := range p.blocks.within(s.start, s.end) {
 			b.used |= mask(n, s.start, s.end)

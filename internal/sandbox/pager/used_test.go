@@ -23,7 +23,7 @@ func TestLoadingDataIsNotUsingIt(t *testing.T) {
 		{"mostly growth", 8 * mib, 16 * mib, false},
 	} {
 		memory := &usedRAM{ram: &ram{pages: map[uint32][]byte{}, unknown: true}}
-		stay := func(pageMap []byte, from, to uint64) []byte {
+		period := func(pageMap []byte, from, to uint64) []byte {
 			s := newSentry(t, memory.ram, nil)
 			s.memory = memory
 			s.limit = 1 << 30
@@ -38,7 +38,7 @@ func TestLoadingDataIsNotUsingIt(t *testing.T) {
 			check(t, err)
 			return pageMap
 		}
-		stay(stay(nil, 0, c.old), 65*mib, 65*mib+c.fresh)
+		period(period(nil, 0, c.old), 65*mib, 65*mib+c.fresh)
 		if counts := len(memory.used) > 0 && memory.used[len(memory.used)-1] >= 65*mib; counts != c.counts {
 			t.Errorf("%s: the new memory counts as used: %v", c.name, counts)
 		}

@@ -33,42 +33,42 @@ const (
 	// The memory file is measured after each measureEvery bytes of zeros. Freed pages take a moment
 	// to leave it, so it may hold twice the guest's limit, and freeingSlack.
 	measureEvery, freeingSlack = 4 << 20, 64 << 20
-	// lookFor is how long the pager keeps its processor after a fault.
-	lookFor = 120 * time.Microsecond
+	// pollTime is how long the pager keeps its processor after a fault.
+	pollTime = 120 * time.Microsecond
 )
 
 // A mapping is some pages of the memory file, from a page of an address space on.
 type mapping struct {
-	at uint64
+	firstAddressPage uint64
 	span
 }
 
-func (m mapping) limit() uint64 { return m.at + uint64(m.end-m.start) }
+func (m mapping) endAddressPage() uint64 { return m.firstAddressPage + uint64(m.end-m.start) }
 
-// A space is the address space of one of the guest's processes.
-type space struct {
+// A addressSpace is the address space of one of the guest's processes.
+type addressSpace struct {
 	faults *userfault.Faults
 
-	looking      sync.Mutex
-	misses, rest int // looks that found nothing, in a row; and looks to leave out
+	polling                 sync.Mutex
+	emptyPolls, pollsToSkip int // looks that found nothing, in a row; and looks to leave out
 
 	mu       sync.Mutex
 	mappings []mapping       // sorted, and apart. Some may be gone
-	waiting  map[uint64]bool // the addresses that are being served
+	serving  map[uint64]bool // the addresses that are being served
 	zeros    span            // the last that were made
 }
 
 // watch serves opWatch, which has a descriptor and a count of rows. Each row is three
 // uint64s: an address, and the start and end of the pages there. The reply is 0 for no.
-func (p *Pager) watch(lane io.Reader, fd, count uint64) (reply byte, err error) {
+func (p *Pager) watch(socket io.Reader, fd, count uint64) (reply byte, err error) {
 	if count > maxRows {
 		return 0, fmt.Errorf("the sandbox asked to have %d mappings watched", count)
 	}
 	rows := make([]byte, 24*count)
-	if _, err := io.ReadFull(lane, rows); err != nil {
+	if _, err := io.ReadFull(socket, rows); err != nil {
 		return 0, err
 	}
-	s := p.space(fd)
+	s := p.addressSpaceOf(fd)
 	if s == nil {
 		return 0, nil
 	}
@@ -87,10 +87,10 @@ func (p *Pager) watch(lane io.Reader, fd, count uint64) (reply byte, err error) 
 	return opWatch, nil
 }
 
-// space returns the address space that has a descriptor of the sentry's, or nil.
-func (p *Pager) space(theirs uint64) *space {
-	p.watching.Lock()
-	defer p.watching.Unlock()
+// addressSpaceOf returns the address space that has a descriptor of the sentry's, or nil.
+func (p *Pager) addressSpaceOf(theirs uint64) *addressSpace {
+	p.spacesMu.Lock()
+	defer p.spacesMu.Unlock()
 	if s := p.spaces[theirs]; s != nil || p.filler == nil || len(p.spaces) == maxSpaces {
 		return s
 	}
@@ -102,67 +102,67 @@ func (p *Pager) space(theirs uint64) *space {
 	if err != nil {
 		return nil
 	}
-	s := &space{faults: faults, waiting: map[uint64]bool{}}
+	s := &addressSpace{faults: faults, serving: map[uint64]bool{}}
 	p.spaces[theirs] = s
 	context.AfterFunc(p.ctx, faults.Close)
 	p.tasks.Go(func() { p.listen(s) })
 	return s
 }
 
-func (p *Pager) listen(s *space) {
+func (p *Pager) listen(s *addressSpace) {
 	for {
 		address, err := s.faults.Next()
 		if err != nil {
 			p.failUnlessClosed(fmt.Errorf("wait for a fault: %w", err))
 			return
 		}
-		p.room <- struct{}{}
+		p.faultSlots <- struct{}{}
 		p.tasks.Go(func() {
-			p.follow(s, address)
-			<-p.room
+			p.serveFaults(s, address)
+			<-p.faultSlots
 		})
 	}
 }
 
-// follow serves a fault, and those that come straight after it. Waking a thread for each would cost more than looking out for them does.
-func (p *Pager) follow(s *space, address uint64) {
+// serveFaults serves a fault, and those that come straight after it. Waking a thread for each would cost more than looking out for them does.
+func (p *Pager) serveFaults(s *addressSpace, address uint64) {
 	// If the address is being served already, one wake will do for both.
-	for more := true; more && s.mark(address, true); address, more = s.soon() {
+	for more := true; more && s.setServing(address, true); address, more = s.poll() {
 		if err := p.resolve(s, address/pageSize); err != nil {
 			p.failUnlessClosed(err)
 			return
 		}
-		s.mark(address, false)
+		s.setServing(address, false)
 		_ = s.faults.Wake(address) // the process may be gone
 	}
 }
 
-// soon returns the next fault, if it comes at once. After each miss it looks less often, for the guest may lack a processor.
-func (s *space) soon() (address uint64, ok bool) {
-	if !s.looking.TryLock() {
+// poll returns the next fault, if it comes at once. After each miss it looks less often, for the guest may lack a processor.
+func (s *addressSpace) poll() (address uint64, ok bool) {
+	if !s.polling.TryLock() {
 		return 0, false
 	}
-	defer s.looking.Unlock()
-	if s.rest > 0 {
-		s.rest--
+	defer s.polling.Unlock()
+	if s.pollsToSkip > 0 {
+		s.pollsToSkip--
 		return 0, false
 	}
-	if address, ok = s.faults.Poll(lookFor); ok {
-		s.misses = 0
+	if address, ok = s.faults.Poll(pollTime); ok {
+		s.emptyPolls = 0
 	} else {
-		s.misses = min(s.misses+1, 8)
-		s.rest = 1 << s.misses / 8
+		s.emptyPolls = min(s.emptyPolls+1, 8)
+		s.pollsToSkip = 1 << s.emptyPolls / 8
 	}
 	return address, ok
 }
 
 // resolve makes the page at an address present.
-func (p *Pager) resolve(s *space, at uint64) error {
+func (p *Pager) resolve(s *addressSpace, at uint64) error {
 	m, ok := s.find(at)
 	if !ok {
 		return nil
 	}
-	page := m.start + uint32(at-m.at)
+	page := m.start + uint32(at-m.firstAddressPage)
 	p.mu.Lock()
 	b := p.blocks.find(page / blockPages)
 	bit := uint64(1) << (page % blockPages)
@@ -207,7 +207,7 @@ func (p *Pager) makeZeros(s span) (err error) {
 }
 
 // zerosFor returns the pages to make for a fault on a hole: twice the last lot, if it follows them.
-func (s *space) zerosFor(page, limit uint32) span {
+func (s *addressSpace) zerosFor(page, limit uint32) span {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	count := uint32(1)
@@ -218,50 +218,50 @@ func (s *space) zerosFor(page, limit uint32) span {
 	return s.zeros
 }
 
-// mark says whether an address is being served, and reports whether that is news.
-func (s *space) mark(address uint64, waiting bool) bool {
+// setServing says whether an address is being served, and reports whether that is news.
+func (s *addressSpace) setServing(address uint64, waiting bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	was := s.waiting[address]
-	delete(s.waiting, address)
+	was := s.serving[address]
+	delete(s.serving, address)
 	if waiting {
-		s.waiting[address] = true
+		s.serving[address] = true
 	}
 	return was != waiting
 }
 
 // searchLocked returns the place of the first mapping that ends after at.
-func (s *space) searchLocked(at uint64) int {
-	i, _ := slices.BinarySearchFunc(s.mappings, at+1, func(m mapping, at uint64) int { return cmp.Compare(m.limit(), at) })
+func (s *addressSpace) searchLocked(at uint64) int {
+	i, _ := slices.BinarySearchFunc(s.mappings, at+1, func(m mapping, at uint64) int { return cmp.Compare(m.endAddressPage(), at) })
 	return i
 }
 
-func (s *space) find(at uint64) (mapping, bool) {
+func (s *addressSpace) find(at uint64) (mapping, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if i := s.searchLocked(at); i < len(s.mappings) && s.mappings[i].at <= at {
+	if i := s.searchLocked(at); i < len(s.mappings) && s.mappings[i].firstAddressPage <= at {
 		return s.mappings[i], true
 	}
 	return mapping{}, false
 }
 
 // add puts m in place of whatever it overlaps, if there is room.
-func (s *space) add(m mapping) bool {
+func (s *addressSpace) add(m mapping) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.mappings) >= maxMappings {
 		return false
 	}
 	pieces := []mapping{m}
-	first := s.searchLocked(m.at)
+	first := s.searchLocked(m.firstAddressPage)
 	last := first
-	for ; last < len(s.mappings) && s.mappings[last].at < m.limit(); last++ {
+	for ; last < len(s.mappings) && s.mappings[last].firstAddressPage < m.endAddressPage(); last++ {
 		old := s.mappings[last]
-		if old.at < m.at {
-			pieces = slices.Insert(pieces, 0, mapping{old.at, span{old.start, old.start + uint32(m.at-old.at)}})
+		if old.firstAddressPage < m.firstAddressPage {
+			pieces = slices.Insert(pieces, 0, mapping{old.firstAddressPage, span{old.start, old.start + uint32(m.firstAddressPage-old.firstAddressPage)}})
 		}
-		if old.limit() > m.limit() {
-			pieces = append(pieces, mapping{m.limit(), span{old.end - uint32(old.limit()-m.limit()), old.end}})
+		if old.endAddressPage() > m.endAddressPage() {
+			pieces = append(pieces, mapping{m.endAddressPage(), span{old.end - uint32(old.endAddressPage()-m.endAddressPage()), old.end}})
 		}
 	}
 	s.mappings = slices.Replace(s.mappings, first, last, pieces...)

@@ -9,7 +9,7 @@ import (
 
 func TestMappingsAgainstATable(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
-	var s space
+	var s addressSpace
 	var want [200]uint32 // zero where nothing is mapped
 	for range 2000 {
 		at, start, count := random.Uint64N(160), 1+random.Uint32N(1000), 1+random.Uint32N(1+random.Uint32N(40))
@@ -19,7 +19,7 @@ func TestMappingsAgainstATable(t *testing.T) {
 		}
 		for at, page := range want {
 			m, ok := s.find(uint64(at))
-			if ok != (page != 0) || ok && m.start+uint32(uint64(at)-m.at) != page {
+			if ok != (page != 0) || ok && m.start+uint32(uint64(at)-m.firstAddressPage) != page {
 				t.Fatalf("address %d is in %+v, and should be page %d", at, m, page)
 			}
 		}

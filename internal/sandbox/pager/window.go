@@ -4,15 +4,15 @@ package pager
 // journal/fault-windows.md compares the rule with others.
 const (
 	// A guest that scans upwards gets ahead pages at a fault. One that scans downwards, as a copying collector's objects make it, gets behind.
-	ahead, behind = 16, 8
+	upWindow, downWindow = 16, 8
 	// A scan of longScan pages gets half its length more, up to maxWindow.
 	longScan, maxWindow = 32, 256
 	// One lone fault in probeEvery gets one page, whatever the guest is thought to do.
 	probeEvery = 8
 )
 
-// A pattern is what a stay's faults have shown of how the guest walks its memory.
-type pattern struct {
+// A accessPattern is what a stay's faults have shown of how the guest walks its memory.
+type accessPattern struct {
 	lone, probes int
 	ups, downs   int // the probes that were followed by a fault on the next page, and on the one before
 }
@@ -21,7 +21,7 @@ func faulted(b *block) uint64 { return b.faulted }
 func probed(b *block) uint64  { return b.probes }
 
 // window returns the pages of within to load for a fault on one that is absent.
-func (g *pattern) window(t table, page uint32, within span) span {
+func (g *accessPattern) window(t table, page uint32, within span) span {
 	var below, above uint32 // how many pages on each side faults have loaded
 	for below < 2*maxWindow && t.has(page-below-1, faulted) {
 		below++
@@ -47,9 +47,9 @@ func (g *pattern) window(t table, page uint32, within span) span {
 	case above >= longScan:
 		down = above / 2
 	case below > 1 || below == 1 && rises:
-		up = ahead - below%ahead
+		up = upWindow - below%upWindow
 	case above > 1 || above == 1 && falls:
-		down = behind
+		down = downWindow
 	case below+above > 0:
 	default:
 		g.lone++
@@ -59,10 +59,10 @@ func (g *pattern) window(t table, page uint32, within span) span {
 			break
 		}
 		if rises {
-			up = ahead
+			up = upWindow
 		}
 		if falls {
-			up, down = min(up, behind), behind
+			up, down = min(up, downWindow), downWindow
 		}
 	}
 	return span{page + 1 - min(down, page+1-within.start), min(page+up, within.end)}

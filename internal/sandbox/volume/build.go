@@ -31,7 +31,7 @@ func (h *Host) Build(ctx context.Context, dev Device, size int64, tar io.Reader)
 	}
 	v := h.newVolume(dev, size)
 	defer v.Close()
-	err := v.blame(v.fill(ctx, tar))
+	err := v.rootCause(v.fill(ctx, tar))
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -69,7 +69,7 @@ func (h *Host) format(ctx context.Context, dev Device, size int64) error {
 	v := h.newVolume(dev, size)
 	defer v.Close()
 	if err := v.bind(v.guard); err != nil {
-		return v.blame(err)
+		return v.rootCause(err)
 	}
 	journalMiB := 16
 	if size < 512<<20 {
@@ -92,9 +92,9 @@ func (h *Host) format(ctx context.Context, dev Device, size int64) error {
 	cmd.Env = []string{"MKE2FS_CONFIG=/dev/null"}
 	cmd.ExtraFiles = append(cmd.ExtraFiles, v.loop) // by name, it could be another's device if we were killed
 	if out, err := cmd.CombinedOutput(); err != nil {
-		return v.blame(fmt.Errorf("mke2fs: %w: %s", err, bytes.TrimSpace(out)))
+		return v.rootCause(fmt.Errorf("mke2fs: %w: %s", err, bytes.TrimSpace(out)))
 	}
-	return v.blame(v.loop.Sync())
+	return v.rootCause(v.loop.Sync())
 }
 
 // findTool finds one of ext4's tools. It also looks in /sbin, which a service's PATH may lack.

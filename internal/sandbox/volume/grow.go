@@ -49,7 +49,7 @@ func (h *Host) resize(ctx context.Context, dev Device, size int64) error {
 	v := h.newVolume(dev, size)
 	defer v.Close()
 	if err := v.bind(v.guard); err != nil {
-		return v.blame(err)
+		return v.rootCause(err)
 	}
 	for _, args := range [][]string{
 		{"e2fsck", "-p", "-E", "journal_only"}, // every checkpoint is of a mounted file system, which resize2fs refuses
@@ -65,10 +65,10 @@ func (h *Host) resize(ctx context.Context, dev Device, size int64) error {
 		cmd.Env = []string{"RESIZE2FS_FORCE_LAZY_ITABLE_INIT=1", "E2FSCK_CONFIG=/dev/null"}
 		cmd.ExtraFiles = append(cmd.ExtraFiles, v.loop)
 		if out, err := cmd.CombinedOutput(); err != nil {
-			return v.blame(fmt.Errorf("%s: %w: %.1000s", args[0], errors.Join(err, ctx.Err()), bytes.TrimSpace(out)))
+			return v.rootCause(fmt.Errorf("%s: %w: %.1000s", args[0], errors.Join(err, ctx.Err()), bytes.TrimSpace(out)))
 		}
 	}
-	return v.blame(v.loop.Sync())
+	return v.rootCause(v.loop.Sync())
 }
 
 // draft is a Device that keeps its changes to another in RAM.

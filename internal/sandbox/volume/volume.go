@@ -34,7 +34,7 @@ type Volume struct {
 	// after which every path lookup takes the kernel's global mount lock.
 	mount *os.File
 
-	settling  sync.Mutex
+	syncMu    sync.Mutex
 	closeOnce sync.Once
 }
 
@@ -56,7 +56,7 @@ func (v *Volume) attach() (*Volume, error) {
 		err = v.openFolders()
 	}
 	if err != nil {
-		err = v.blame(err)
+		err = v.rootCause(err)
 		v.Close()
 		return nil, fmt.Errorf("attach a volume: %w", err)
 	}
@@ -160,13 +160,13 @@ func (v *Volume) DropReadAhead(plan *readahead.Plan) error { return plan.Drop(v.
 // written to the volume meanwhile may be left out. It fails if any I/O of this
 // volume has ever failed. It must not be called during a HoldWrites.
 func (v *Volume) SyncAndTrim() error {
-	v.settling.Lock()
-	defer v.settling.Unlock()
+	v.syncMu.Lock()
+	defer v.syncMu.Unlock()
 	err := control(v.Root, unix.Syncfs)
 	if err == nil {
 		err = v.trimmer.trim(func() error { return control(v.Root, emptyJournal) })
 	}
-	if err = v.blame(err); err != nil {
+	if err = v.rootCause(err); err != nil {
 		return fmt.Errorf("settle the volume: %w", err)
 	}
 	return nil
@@ -212,8 +212,8 @@ func (v *Volume) Err() error {
 	return v.guard.failure()
 }
 
-// blame prefers the volume's own failure to err, which is then only the kernel's EIO.
-func (v *Volume) blame(err error) error {
+// rootCause prefers the volume's own failure to err, which is then only the kernel's EIO.
+func (v *Volume) rootCause(err error) error {
 	if cause := v.Err(); cause != nil {
 		return cause
 	}

@@ -74,9 +74,9 @@ func (f *Faults) Next() (address uint64, err error) {
 }
 
 // Poll is Next for any number of callers. It keeps the processor, and gives up after a time.
-func (f *Faults) Poll(patience time.Duration) (address uint64, ok bool) {
+func (f *Faults) Poll(timeout time.Duration) (address uint64, ok bool) {
 	f.conn.Control(func(fd uintptr) {
-		for began := time.Now(); !ok && time.Since(began) < patience; {
+		for began := time.Now(); !ok && time.Since(began) < timeout; {
 			var err error
 			address, err = read(int(fd))
 			ok = err == nil

@@ -24,15 +24,15 @@ type Filler struct {
 	mapping []byte
 	// tables keeps forget from freeing a page table under a copy, which would then be told that its page exists.
 	tables sync.RWMutex
-	// forgetDue is set from a Fill until the forget that follows it begins.
-	forgetDue atomic.Bool
+	// dropScheduled is set from a Fill until the forget that follows it begins.
+	dropScheduled atomic.Bool
 }
 
-// forgetAfter is how long a page that was filled stays in this process's page tables. Most wakes have ended by then.
-const forgetAfter = time.Second
+// dropAfter is how long a page that was filled stays in this process's page tables. Most wakes have ended by then.
+const dropAfter = time.Second
 
-// own is this process's userfaultfd.
-var own = sync.OnceValues(func() (int, error) {
+// ownUserfaultfd is this process's userfaultfd.
+var ownUserfaultfd = sync.OnceValues(func() (int, error) {
 	if hugePages() {
 		return -1, errors.New("files in RAM may get huge pages, which would fill the holes beside a page")
 	}
@@ -48,7 +48,7 @@ func Available() bool { return Check() == nil }
 
 // Check says why it does not.
 func Check() error {
-	_, err := own()
+	_, err := ownUserfaultfd()
 	return err
 }
 
@@ -67,7 +67,7 @@ func hugePages() bool {
 
 // NewFiller returns a filler for file, which the caller keeps open. It can fill nothing until Grow.
 func NewFiller(file *os.File) (*Filler, error) {
-	fd, err := own()
+	fd, err := ownUserfaultfd()
 	if err != nil {
 		return nil, err
 	}
@@ -106,8 +106,8 @@ func (f *Filler) Grow(size int64) error {
 func (f *Filler) Fill(data []byte, off int64) error {
 	f.tables.RLock()
 	defer f.tables.RUnlock()
-	if !f.forgetDue.Swap(true) {
-		time.AfterFunc(forgetAfter, f.forget)
+	if !f.dropScheduled.Swap(true) {
+		time.AfterFunc(dropAfter, f.dropPageTables)
 	}
 	for len(data) > 0 {
 		n, err := copyTo(f.fd, addressOf(f.mapping[off:][:len(data)]), data)
@@ -119,11 +119,11 @@ func (f *Filler) Fill(data []byte, off int64) error {
 	return nil
 }
 
-// forget empties this process's page tables for the file, so that it is not counted twice.
+// dropPageTables empties this process's page tables for the file, so that it is not counted twice.
 // That takes 40 ms for 512 MiB, and no page can be filled meanwhile, so it goes in steps.
-func (f *Filler) forget() {
+func (f *Filler) dropPageTables() {
 	const minStep, maxSteps = 16 << 20, 256 // the mapping may be up to 1 TiB, and nearly all holes
-	f.forgetDue.Store(false)
+	f.dropScheduled.Store(false)
 	for start, more := 0, true; more; {
 		f.tables.Lock()
 		step := max(minStep, len(f.mapping)/maxSteps&^(minStep-1))

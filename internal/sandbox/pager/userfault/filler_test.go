@@ -34,7 +34,7 @@ func TestFillsSurviveForgetting(t *testing.T) {
 	var done atomic.Bool
 	forgets.Go(func() {
 		for !done.Load() {
-			f.forget()
+			f.dropPageTables()
 		}
 	})
 	page := bytes.Repeat([]byte{7}, pageSize)

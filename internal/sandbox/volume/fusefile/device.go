@@ -16,8 +16,8 @@ const (
 	offOpcode       = 4
 	offReadSize     = 56
 	replyHeaderSize = 16
-	// room is enough for any request's headers, and for any reply but a read's.
-	room = 4096
+	// headerSpace is enough for any request's headers, and for any reply but a read's.
+	headerSpace = 4096
 )
 
 // serveDevice answers /dev/fuse, each request in its own goroutine, until the connection is aborted.
@@ -31,7 +31,7 @@ func serveDevice(device stream, fs fuse.RawFileSystem) {
 		// Device has stalled must not use up a limit that the others share.
 		MaxBackground: math.MaxUint16,
 	})
-	for next := make([]byte, maxTransfer+room); ; {
+	for next := make([]byte, maxTransfer+headerSpace); ; {
 		n, err := device.Read(next)
 		if err == unix.ENOENT { // the request was interrupted
 			continue
@@ -48,7 +48,7 @@ func serveDevice(device stream, fs fuse.RawFileSystem) {
 }
 
 func answer(device stream, server *fuse.ProtocolServer, request []byte) {
-	size := room
+	size := headerSpace
 	if ne := binary.NativeEndian; ne.Uint32(request[offOpcode:]) == fuseRead {
 		size = int(ne.Uint32(request[offReadSize:]))
 	}

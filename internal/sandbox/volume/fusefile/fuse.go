@@ -40,11 +40,11 @@ func (fs *fileSystem) file(node uint64) *remote {
 // forward sends a request to the file's Device. Once that has been cut off,
 // reads fail and writes vanish, so the file can be let go of without it.
 func (fs *fileSystem) forward(node uint64, op operation, off, length uint64, data []byte) fuse.Status {
-	result := cutOff
+	result := disconnected
 	if r := fs.file(node); r != nil {
 		result = r.do(header{op: op, off: int64(off), length: int64(length)}, data)
 	}
-	if result == succeeded || result == cutOff && op != opRead {
+	if result == succeeded || result == disconnected && op != opRead {
 		return fuse.OK
 	}
 	return fuse.EIO

@@ -67,15 +67,15 @@ func (s *Server) supervise(title string, control *os.File, started chan<- error)
 		started <- err
 		return
 	}
-	lifeline := os.NewFile(uintptr(fd), "lifeline")
-	defer lifeline.Close()
+	parentLock := os.NewFile(uintptr(fd), "lifeline")
+	defer parentLock.Close()
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{serverName, title}, Dir: "/", Stderr: os.Stderr,
 		Env:         []string{}, // ours may hold the store's credentials
-		ExtraFiles:  []*os.File{control, lifeline},
+		ExtraFiles:  []*os.File{control, parentLock},
 		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
 	}
-	if err = lockLifeline(uintptr(fd), unix.F_SETLK); err == nil {
+	if err = lockParentFile(uintptr(fd), unix.F_SETLK); err == nil {
 		err = cmd.Start()
 	}
 	s.process = cmd.Process

@@ -27,7 +27,7 @@ type outcome int
 const (
 	succeeded outcome = iota
 	failed
-	cutOff
+	disconnected
 )
 
 // do sends a request and waits for its reply. data is the source of a write, or the target of a read.
@@ -40,7 +40,7 @@ func (r *remote) do(h header, data []byte) outcome {
 	r.mu.Lock()
 	if r.calls == nil {
 		r.mu.Unlock()
-		return cutOff
+		return disconnected
 	}
 	r.lastTag++
 	h.tag = r.lastTag
@@ -61,7 +61,7 @@ func (r *remote) receiveReplies() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, c := range r.calls {
-		c.done <- cutOff
+		c.done <- disconnected
 	}
 	r.calls = nil
 }
@@ -79,7 +79,7 @@ func (r *remote) receiveReply() bool {
 	if h.op == opFailed {
 		c.done <- failed
 	} else if _, err = io.ReadFull(r.stream, c.into); err != nil {
-		c.done <- cutOff
+		c.done <- disconnected
 	} else {
 		c.done <- succeeded
 	}

@@ -15,9 +15,9 @@ import (
 
 // What the server is started with.
 const (
-	serverName = "torpor-volume-server" // its argv[0]
-	controlFD  = 3
-	lifelineFD = 4
+	serverName   = "torpor-volume-server" // its argv[0]
+	controlFD    = 3
+	parentLockFD = 4
 )
 
 // Main runs the server, and exits, if this process was started as one.
@@ -28,7 +28,7 @@ func Main() {
 	// A node that is told to stop needs its volumes to save its actors.
 	signal.Ignore(unix.SIGINT, unix.SIGTERM, unix.SIGHUP, unix.SIGPIPE)
 	go func() {
-		_ = lockLifeline(lifelineFD, unix.F_SETLKW) // returns when the parent is gone
+		_ = lockParentFile(parentLockFD, unix.F_SETLKW) // returns when the parent is gone
 		os.Exit(0)
 	}()
 	// One thread moves over 1 GB/s. With more, they spend as long on waking each other.
@@ -40,7 +40,7 @@ func Main() {
 	os.Exit(0)
 }
 
-func lockLifeline(fd uintptr, command int) error {
+func lockParentFile(fd uintptr, command int) error {
 	for {
 		if err := unix.FcntlFlock(fd, command, &unix.Flock_t{Type: unix.F_WRLCK}); err != unix.EINTR {
 			return err

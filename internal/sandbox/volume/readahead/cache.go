@@ -41,7 +41,7 @@ func (c PageCache) Fill(ctx context.Context, known, wanted []uint32) error {
 	if err != nil {
 		return err
 	}
-	metadata, data := divide(wanted, wanted, found.files)
+	metadata, data := assignToFiles(wanted, wanted, found.files)
 	files := slices.DeleteFunc(found.files, func(f *file) bool { return len(f.wanted) == 0 })
 	return c.Read(&Plan{metadata[:min(len(metadata), maxMetadata)], data, files})
 }

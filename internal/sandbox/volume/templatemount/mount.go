@@ -16,16 +16,16 @@ import (
 const (
 	// maxHint is how many blocks a new mount reads ahead. 64 MiB is over half of what the benchmark's Python workspace shares.
 	maxHint = 64 << 20 / actor.PageSize
-	// leastEviction is the least that is worth evicting. The guests would only read a smaller cache again.
-	leastEviction = 16 << 20
+	// minEviction is the least that is worth evicting. The guests would only read a smaller cache again.
+	minEviction = 16 << 20
 )
 
 // mount is one template's image, mounted read-only.
 type mount struct {
 	pool     *Pool
 	template actor.Template
-	life     context.Context
-	end      context.CancelFunc
+	ctx      context.Context
+	cancel   context.CancelFunc
 
 	ready  chan struct{} // closed when the attempt to mount has ended
 	closed chan struct{} // closed when the volume and the image are
@@ -39,16 +39,16 @@ type mount struct {
 	evicting   atomic.Bool
 	mapped     atomic.Int64 // the bytes that the last eviction had to leave
 
-	noting sync.Mutex
-	first  readahead.Order // guarded by noting: the first maxHint blocks that were read
+	firstMu sync.Mutex
+	first   readahead.Order // guarded by noting: the first maxHint blocks that were read
 
-	shares map[*Handle]bool // guarded by pool.mu
-	idle   *time.Timer      // guarded by pool.mu. It runs while there is no share.
+	handles map[*Handle]bool // guarded by pool.mu
+	idle    *time.Timer      // guarded by pool.mu. It runs while there is no share.
 }
 
 func (p *Pool) startMountLocked(t actor.Template) *mount {
-	m := &mount{pool: p, template: t, ready: make(chan struct{}), closed: make(chan struct{}), shares: map[*Handle]bool{}}
-	m.life, m.end = context.WithCancel(context.Background())
+	m := &mount{pool: p, template: t, ready: make(chan struct{}), closed: make(chan struct{}), handles: map[*Handle]bool{}}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
 	p.mounts[t.Root] = m
 	go m.run()
 	return m
@@ -59,7 +59,7 @@ func (m *mount) run() {
 	defer close(m.closed)
 	ready := sync.OnceFunc(func() { close(m.ready) })
 	defer ready()
-	image, err := m.pool.cfg.Open(m.life, m.template)
+	image, err := m.pool.cfg.Open(m.ctx, m.template)
 	if err != nil {
 		m.retire(err, true)
 		return
@@ -67,7 +67,7 @@ func (m *mount) run() {
 	m.image = image
 	closeImage := sync.OnceFunc(image.Close)
 	defer closeImage()
-	context.AfterFunc(m.life, closeImage) // which ends a wait for the store
+	context.AfterFunc(m.ctx, closeImage) // which ends a wait for the store
 	v, err := m.pool.cfg.Volumes.AttachReadOnly(device{image, m}, m.template.Disk)
 	if err != nil {
 		m.retire(err, true)
@@ -75,10 +75,10 @@ func (m *mount) run() {
 	}
 	defer v.Close()
 	v.OnFailure(m.fail)
-	v.ReadNeighbours(iopriority.With(m.life, iopriority.Prefetch), image)
+	v.ReadNeighbours(iopriority.With(m.ctx, iopriority.Prefetch), image)
 	m.volume.Store(v)
 	ready()
-	<-m.life.Done()
+	<-m.ctx.Done()
 }
 
 // device holds back a failed read until nobody can see it fail.
@@ -99,8 +99,8 @@ func (d device) ReadAt(p []byte, off int64) error {
 }
 
 func (m *mount) noteRead(off int64, size int) {
-	m.noting.Lock()
-	defer m.noting.Unlock()
+	m.firstMu.Lock()
+	defer m.firstMu.Unlock()
 	for i := range min(size/actor.PageSize, maxHint-len(m.first)) {
 		m.first = append(m.first, uint32(off/actor.PageSize)+uint32(i))
 	}
@@ -108,8 +108,8 @@ func (m *mount) noteRead(off int64, size int) {
 
 // firstReads returns a list that is only ever appended to.
 func (m *mount) firstReads() readahead.Order {
-	m.noting.Lock()
-	defer m.noting.Unlock()
+	m.firstMu.Lock()
+	defer m.firstMu.Unlock()
 	return m.first
 }
 
@@ -124,17 +124,17 @@ func (m *mount) readAhead(blocks readahead.Order) {
 		blocks = m.image.Latest()
 	}
 	if len(blocks) > 0 {
-		_ = v.ReadInOrder(iopriority.With(m.life, iopriority.Prefetch), m.image, blocks[:min(len(blocks), maxHint)])
+		_ = v.ReadInOrder(iopriority.With(m.ctx, iopriority.Prefetch), m.image, blocks[:min(len(blocks), maxHint)])
 	}
 }
 
 // evacuate returns when no guest uses the mount any more.
 func (m *mount) evacuate(cause error) {
 	var leaving sync.WaitGroup
-	for share, user := range m.retire(cause, true) {
+	for handle, user := range m.retire(cause, true) {
 		leaving.Go(func() {
 			user.LeaveTemplate(cause)
-			share.Release()
+			handle.Release()
 		})
 	}
 	leaving.Wait()
@@ -148,22 +148,22 @@ func (m *mount) fail(cause error) {
 }
 
 // retire lets no more guests use the mount, and returns those that do. If the template is to blame, it is not mounted again for a while.
-func (m *mount) retire(cause error, blame bool) map[*Handle]User {
+func (m *mount) retire(cause error, templateAtFault bool) map[*Handle]User {
 	p := m.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if m.currentLocked() {
 		p.cfg.Log.Warn("actors stop sharing a template's files", "template", m.template.Name, "error", cause)
 		delete(p.mounts, m.template.Root)
-		if blame {
+		if templateAtFault {
 			p.failed.Add(m.template.Root, time.Now())
 		}
 	}
-	if len(m.shares) == 0 {
+	if len(m.handles) == 0 {
 		m.closeLocked()
 	}
 	users := map[*Handle]User{}
-	for s := range m.shares {
+	for s := range m.handles {
 		if s.user != nil {
 			users[s] = s.user
 		}
@@ -180,13 +180,13 @@ func (m *mount) closeLocked() {
 		delete(m.pool.mounts, m.template.Root)
 	}
 	m.idle = nil
-	m.end()
+	m.cancel()
 }
 
 func (m *mount) closeIfIdle() bool {
 	m.pool.mu.Lock()
 	defer m.pool.mu.Unlock()
-	if len(m.shares) > 0 {
+	if len(m.handles) > 0 {
 		return false
 	}
 	m.closeLocked()
@@ -207,20 +207,20 @@ func (m *mount) refill(v *volume.Volume) {
 	}
 	go func() {
 		defer m.filling.Store(false)
-		_ = v.RefillCache(iopriority.With(m.life, iopriority.Prefetch), m.image) // a real read will meet the error again
+		_ = v.RefillCache(iopriority.With(m.ctx, iopriority.Prefetch), m.image) // a real read will meet the error again
 	}()
 }
 
 // startEviction returns about how many bytes will be freed.
 func (m *mount) startEviction() int64 {
 	freed := m.cached() - m.mapped.Load()
-	if freed < leastEviction {
+	if freed < minEviction {
 		return 0
 	}
 	if m.evicting.CompareAndSwap(false, true) {
 		go func() {
 			defer m.evicting.Store(false)
-			if v := m.volume.Load(); v.EvictCache(m.life, m.image) == nil {
+			if v := m.volume.Load(); v.EvictCache(m.ctx, m.image) == nil {
 				m.mapped.Store(v.Cached())
 			}
 		}()

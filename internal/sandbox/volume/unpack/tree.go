@@ -24,27 +24,27 @@ func (t tree) open(name string, flags int) (int, error) {
 	}
 }
 
-// place is a name in an open folder. Calls on it do not follow a symlink of that name.
-type place struct {
+// dirEntry is a name in an open folder. Calls on it do not follow a symlink of that name.
+type dirEntry struct {
 	dir  int
 	name string
 }
 
-func (p place) close() { unix.Close(p.dir) }
+func (p dirEntry) close() { unix.Close(p.dir) }
 
 // path is for the calls that take no folder.
-func (p place) path() string { return fmt.Sprintf("/proc/self/fd/%d/%s", p.dir, p.name) }
+func (p dirEntry) path() string { return fmt.Sprintf("/proc/self/fd/%d/%s", p.dir, p.name) }
 
 // stat returns zeros if there is nothing.
-func (p place) stat() (st unix.Stat_t) {
+func (p dirEntry) stat() (st unix.Stat_t) {
 	_ = unix.Fstatat(p.dir, p.name, &st, unix.AT_SYMLINK_NOFOLLOW)
 	return st
 }
 
-func (p place) isFolder() bool { return p.stat().Mode&unix.S_IFMT == unix.S_IFDIR }
+func (p dirEntry) isFolder() bool { return p.stat().Mode&unix.S_IFMT == unix.S_IFDIR }
 
 // replace calls create, and if something is in its way, removes that and calls it again.
-func (p place) replace(create func() error) error {
+func (p dirEntry) replace(create func() error) error {
 	err := create()
 	if err != unix.EEXIST {
 		return err
@@ -56,17 +56,17 @@ func (p place) replace(create func() error) error {
 }
 
 // find opens the parent of a clean, absolute name.
-func (t tree) find(name string) (place, error) {
+func (t tree) find(name string) (dirEntry, error) {
 	dir, base := path.Split(name)
 	if base == "" {
 		base = "."
 	}
 	fd, err := t.open(dir, unix.O_PATH|unix.O_DIRECTORY)
-	return place{fd, base}, err
+	return dirEntry{fd, base}, err
 }
 
 // prepare is find, but makes the parents that are missing.
-func (t tree) prepare(name string) (place, error) {
+func (t tree) prepare(name string) (dirEntry, error) {
 	p, err := t.find(name)
 	if err != unix.ENOENT {
 		return p, err
@@ -94,7 +94,7 @@ func (t tree) makeFolders(name string, links *int) error {
 	if err != nil {
 		return err
 	}
-	p := place{parent, base}
+	p := dirEntry{parent, base}
 	defer p.close()
 	if err := unix.Mkdirat(p.dir, p.name, 0o700); err == nil {
 		return unix.Fchmodat(p.dir, p.name, 0o755, 0)

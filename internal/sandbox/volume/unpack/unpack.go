@@ -152,7 +152,7 @@ func (u *unpacker) create(h *tar.Header, data io.Reader) error {
 }
 
 // writeFile leaves long runs of zeros as holes, so a sparse file stays sparse.
-func (u *unpacker) writeFile(p place, size int64, data io.Reader) error {
+func (u *unpacker) writeFile(p dirEntry, size int64, data io.Reader) error {
 	fd, err := unix.Openat(p.dir, p.name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
 	if err != nil {
 		return err
@@ -182,7 +182,7 @@ func (u *unpacker) writeFile(p place, size int64, data io.Reader) error {
 	return nil
 }
 
-func (u *unpacker) link(p place, target string) error {
+func (u *unpacker) link(p dirEntry, target string) error {
 	old, err := u.find(tarstream.Clean(target))
 	if err == nil {
 		defer old.close()
@@ -198,7 +198,7 @@ func (u *unpacker) link(p place, target string) error {
 }
 
 // setMetadata sets the owner first, because that clears setuid bits and capabilities.
-func setMetadata(p place, h *tar.Header) error {
+func setMetadata(p dirEntry, h *tar.Header) error {
 	if uint64(h.Uid) >= 1<<32-1 || uint64(h.Gid) >= 1<<32-1 {
 		return fmt.Errorf("owner %d:%d: %w", h.Uid, h.Gid, unix.ERANGE)
 	}
@@ -221,7 +221,7 @@ func setMetadata(p place, h *tar.Header) error {
 }
 
 // setXattr passes over what Linux has no place for, such as com.apple.quarantine, or a user's attribute on a symlink.
-func setXattr(p place, attr, value string) error {
+func setXattr(p dirEntry, attr, value string) error {
 	err := unix.Lsetxattr(p.path(), attr, []byte(value), 0)
 	if err == unix.ENOSPC && len(value) > 2048 {
 		err = unix.E2BIG // all of a file's attributes share one block, and a larger disk would not help

@@ -15,9 +15,9 @@ import (
 //
 // journal/parking.md and journal/cycle-cpu.md have the measurements.
 const (
-	rememberedStays = 32
-	// recentStays picks the last four from a history.
-	recentStays = 0b1111
+	rememberedPeriods = 32
+	// recentPeriods picks the last four from a history.
+	recentPeriods = 0b1111
 	// A piece is predicted if its odds are at least predictAt. If that leaves out too much, a few faults bring the rest.
 	predictAt = 0.5
 	// Each stay moves the odds so much of the way to what it showed.
@@ -29,54 +29,56 @@ const (
 	piecesPerFault = 32
 
 	// A fault takes about as long as streaming faultPieces does, or as reading faultBytes from a disk. Once a stay's
-	// faults have taken as long as a stream of the whole image would, and are at least fewFaults, that stream begins.
+	// faults have taken as long as a stream of the whole image would, and are at least minFaultLimit, that stream begins.
 	faultPieces, faultBytes = 24, 300 << 10
-	fewFaults               = 64
+	minFaultLimit           = 64
 )
 
 // A history has a bit for each of the remembered stays, with the latest as bit 0.
 type history uint32
 
-// stayCounts has a number for each of the remembered stays.
-type stayCounts [rememberedStays]int
+// periodCounts has a number for each of the remembered stays.
+type periodCounts [rememberedPeriods]int
 
 // add adds n to the count of each stay in h.
-func (c *stayCounts) add(h history, n int) {
+func (c *periodCounts) add(h history, n int) {
 	for ; h != 0; h &= h - 1 {
 		c[bits.TrailingZeros32(uint32(h))] += n
 	}
 }
 
-// A reach is how much of the image a stream loads. Every reach includes the predicted pieces.
-type reach struct {
-	stays history // the pieces that these stays used
-	all   bool
+// A streamScope is how much of the image a stream loads. Every reach includes the predicted pieces.
+type streamScope struct {
+	periods history // the pieces that these stays used
+	all     bool
 }
 
-func (r reach) with(other reach) reach { return reach{r.stays | other.stays, r.all || other.all} }
+func (r streamScope) with(other streamScope) streamScope {
+	return streamScope{r.periods | other.periods, r.all || other.all}
+}
 
-// stays is the record. It is guarded by Pager.mu.
-type stays struct {
-	used  map[uint32]history       // by piece: the stays that used it. It is nil until the first lowering
-	odds  [recentStays + 1]float64 // by the recent part of a piece's history
-	heavy history                  // the stays that would have had limit faults, whichever earlier stay had been loaded
-	limit int                      // so many faults start a stream of the whole image
+// predictor is the record. It is guarded by Pager.mu.
+type predictor struct {
+	used       map[uint32]history         // by piece: the stays that used it. It is nil until the first lowering
+	odds       [recentPeriods + 1]float64 // by the recent part of a piece's history
+	heavy      history                    // the stays that would have had limit faults, whichever earlier stay had been loaded
+	faultLimit int                        // so many faults start a stream of the whole image
 
 	asleep bool   // the guest has not run since it was lowered
 	match  *match // is nil until the stay's first fault
-	stream *stream
+	stream *imageStream
 }
 
 // A match is what the faults of the stay in progress have shown. It leaves out the faults on pieces that were on their way.
 type match struct {
-	reach  reach // has been asked for
+	scope  streamScope // has been asked for
 	faults int
-	hits   stayCounts // the faults on each stay's pieces, since the last look for a match
-	left   stayCounts // each stay's pieces that are outside reach, and have not had a fault
+	hits   periodCounts // the faults on each stay's pieces, since the last look for a match
+	left   periodCounts // each stay's pieces that are outside reach, and have not had a fault
 }
 
 // firstOdds guess that a guest uses again what it used last time, or nearly always.
-func firstOdds() (odds [recentStays + 1]float64) {
+func firstOdds() (odds [recentPeriods + 1]float64) {
 	for recent := range uint8(len(odds)) {
 		odds[recent] = 0.15 * float64(bits.OnesCount8(recent))
 		if recent&1 != 0 {
@@ -87,84 +89,84 @@ func firstOdds() (odds [recentStays + 1]float64) {
 }
 
 // covers reports whether a reach includes the pieces that have a history.
-func (s *stays) covers(r reach, h history) bool {
-	predicted := h != 0 && s.odds[h&recentStays] >= predictAt
-	return predicted || r.all || h&r.stays != 0
+func (s *predictor) covers(r streamScope, h history) bool {
+	predicted := h != 0 && s.odds[h&recentPeriods] >= predictAt
+	return predicted || r.all || h&r.periods != 0
 }
 
-// firstReach returns what to load as soon as the guest wakes. That is everything if three of the last four stays were heavy.
-func (s *stays) firstReach() reach {
-	return reach{all: bits.OnesCount32(uint32(s.heavy&recentStays)) >= 3}
+// firstScope returns what to load as soon as the guest wakes. That is everything if three of the last four stays were heavy.
+func (s *predictor) firstScope() streamScope {
+	return streamScope{all: bits.OnesCount32(uint32(s.heavy&recentPeriods)) >= 3}
 }
 
 // likelierFirst orders histories by how likely their pieces are to be used.
-func (s *stays) likelierFirst(a, b history) int {
-	byOdds := cmp.Compare(s.odds[b&recentStays], s.odds[a&recentStays])
+func (s *predictor) likelierFirst(a, b history) int {
+	byOdds := cmp.Compare(s.odds[b&recentPeriods], s.odds[a&recentPeriods])
 	return cmp.Or(byOdds, bits.OnesCount32(uint32(b))-bits.OnesCount32(uint32(a)))
 }
 
 // fault is told of a fault on a piece. If more is set, a wider reach has become worth streaming.
-func (s *stays) fault(number uint32) (to reach, more bool) {
+func (s *predictor) fault(number uint32) (to streamScope, more bool) {
 	if s.match == nil {
 		s.match = new(match)
-		s.widen(s.firstReach())
+		s.widen(s.firstScope())
 	}
 	m := s.match
 	h := s.used[number]
-	if s.covers(m.reach, h) {
-		return m.reach, false
+	if s.covers(m.scope, h) {
+		return m.scope, false
 	}
 	m.faults++
 	m.hits.add(h, 1)
 	m.left.add(h, -1)
-	if m.faults >= s.limit {
-		s.widen(reach{all: true})
-		return m.reach, true
+	if m.faults >= s.faultLimit {
+		s.widen(streamScope{all: true})
+		return m.scope, true
 	}
 	if m.faults%matchFaults != 0 {
-		return m.reach, false
+		return m.scope, false
 	}
 	// A stay that touched most of memory explains any faults, so the smallest that explains them is the best guess.
 	best := -1
-	for stay, hits := range m.hits {
-		if 2*hits >= matchFaults && (best < 0 || m.left[stay] < m.left[best]) {
-			best = stay
+	for period, hits := range m.hits {
+		if 2*hits >= matchFaults && (best < 0 || m.left[period] < m.left[best]) {
+			best = period
 		}
 	}
-	m.hits = stayCounts{}
+	m.hits = periodCounts{}
 	if best < 0 || m.left[best] > piecesPerFault*m.faults {
-		return m.reach, false
+		return m.scope, false
 	}
-	s.widen(reach{stays: 1 << best})
-	return m.reach, true
+	s.widen(streamScope{periods: 1 << best})
+	return m.scope, true
 }
 
 // widen adds to the match's reach, and counts what is then left of each stay.
-func (s *stays) widen(by reach) {
+func (s *predictor) widen(by streamScope) {
 	m := s.match
-	m.reach = m.reach.with(by)
-	m.left = stayCounts{}
+	m.scope = m.scope.with(by)
+	m.left = periodCounts{}
 	for _, h := range s.used {
-		if !s.covers(m.reach, h) {
+		if !s.covers(m.scope, h) {
 			m.left.add(h, 1)
 		}
 	}
 }
 
 // record adds a stay. touched has every piece that the guest has, and says whether the stay used it.
-func (s *stays) record(touched map[uint32]bool, imageBytes int64) {
-	var seen, usedAgain [recentStays + 1]float64
+func (s *predictor) record(touched map[uint32]bool, imageBytes int64) {
+	var seen, usedAgain [recentPeriods + 1]float64
 	unpredicted := 0
-	var explained stayCounts // the unpredicted pieces that each earlier stay used
+	var explained periodCounts // the unpredicted pieces that each earlier stay used
 	used := make(map[uint32]history, len(s.used))
 	for number, wasUsed := range touched {
 		before := s.used[number]
-		seen[before&recentStays]++
+		seen[before&recentPeriods]++
 		after := before << 1
 		if wasUsed {
 			after |= 1
-			usedAgain[before&recentStays]++
-			if !s.covers(reach{}, before) {
+			usedAgain[before&recentPeriods]++
+			if !s.covers(streamScope{}, before) {
 				unpredicted++
 				explained.add(before, 1)
 			}
@@ -173,8 +175,8 @@ func (s *stays) record(touched map[uint32]bool, imageBytes int64) {
 			used[number] = after
 		}
 	}
-	s.limit = max(fewFaults, len(touched)/faultPieces, int(imageBytes/faultBytes))
-	heavy := unpredicted-slices.Max(explained[:]) >= s.limit
+	s.faultLimit = max(minFaultLimit, len(touched)/faultPieces, int(imageBytes/faultBytes))
+	heavy := unpredicted-slices.Max(explained[:]) >= s.faultLimit
 	s.match = nil
 	s.asleep = true
 
@@ -199,11 +201,11 @@ func (s *stays) record(touched map[uint32]bool, imageBytes int64) {
 	}
 }
 
-// recordStayLocked adds the stay that has just ended to the record.
+// recordPeriodLocked adds the stay that has just ended to the record.
 //
 // Preconditions: p.mu is held.
-func (p *Pager) recordStayLocked(imageBytes int64) {
-	if p.stays.asleep {
+func (p *Pager) recordPeriodLocked(imageBytes int64) {
+	if p.predictor.asleep {
 		return
 	}
 	touched := map[uint32]bool{}
@@ -216,7 +218,7 @@ func (p *Pager) recordStayLocked(imageBytes int64) {
 			touched[number] = used&pieceMask(number) != 0
 		}
 	}
-	p.stays.record(touched, imageBytes)
-	p.pattern = pattern{}
-	p.looks = 0
+	p.predictor.record(touched, imageBytes)
+	p.pattern = accessPattern{}
+	p.pageTableScans = 0
 }

@@ -30,8 +30,8 @@ const (
 	defaultLinger = 30 * time.Second
 	// retryAfter is how long a template that has failed is not shared. It gives the store time for a repair.
 	retryAfter = 10 * time.Minute
-	// remembered is how many such templates the pool keeps a note of.
-	remembered = 64
+	// maxRememberedFailures is how many such templates the pool keeps a note of.
+	maxRememberedFailures = 64
 )
 
 // Image is a template's disk. What is written to it is never saved.
@@ -74,7 +74,7 @@ func NewPool(cfg Config) *Pool {
 	cfg.Linger = cmp.Or(cfg.Linger, defaultLinger)
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	p := &Pool{cfg: cfg, mounts: map[actor.Root]*mount{}}
-	p.failed, _ = simplelru.NewLRU[actor.Root, time.Time](remembered, nil) // fails only for a size of zero
+	p.failed, _ = simplelru.NewLRU[actor.Root, time.Time](maxRememberedFailures, nil) // fails only for a size of zero
 	return p
 }
 
@@ -104,7 +104,7 @@ func (p *Pool) Join(t actor.Template) *Handle {
 		m.idle = nil
 	}
 	s := &Handle{mount: m}
-	m.shares[s] = true
+	m.handles[s] = true
 	return s
 }
 
@@ -121,7 +121,7 @@ func (s *Handle) Root(ctx context.Context, user User) *os.File {
 	}
 	if v := m.volume.Load(); v != nil && v.Err() == nil {
 		m.pool.mu.Lock()
-		usable := m.shares[s] && m.currentLocked()
+		usable := m.handles[s] && m.currentLocked()
 		if usable {
 			s.user = user
 		}
@@ -142,11 +142,11 @@ func (s *Handle) Release() {
 	m := s.mount
 	m.pool.mu.Lock()
 	defer m.pool.mu.Unlock()
-	if !m.shares[s] {
+	if !m.handles[s] {
 		return
 	}
-	delete(m.shares, s)
-	if len(m.shares) > 0 {
+	delete(m.handles, s)
+	if len(m.handles) > 0 {
 		return
 	}
 	// A sandbox cannot die while it waits for a folder's block. Only closing the mount ends that read.
@@ -172,7 +172,7 @@ func (s *Handle) inUse() *volume.Volume {
 	}
 	s.mount.pool.mu.Lock()
 	defer s.mount.pool.mu.Unlock()
-	if !s.mount.shares[s] || s.user == nil {
+	if !s.mount.handles[s] || s.user == nil {
 		return nil
 	}
 	return s.mount.volume.Load()

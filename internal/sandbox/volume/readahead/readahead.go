@@ -27,7 +27,7 @@ const (
 
 	// What is read ahead looks used, and so would be read ahead for ever. We
 	// leave out one chunk in so many, for the guest to show that it still wants it.
-	chunk, leaveOut = 16, 16
+	sampleChunk, skipOneIn = 16, 16
 )
 
 // Source reads an image without counting that as use. *checkpoint.Space is one.
@@ -73,8 +73,8 @@ func NewPlan(ctx context.Context, src Source, size int64, b Blocks) (*Plan, erro
 	if err != nil {
 		return nil, err
 	}
-	metadata, data := divide(sample(blocks), constant, files)
-	metadata = bound(metadata, findInodeTables(head))
+	metadata, data := assignToFiles(sample(blocks), constant, files)
+	metadata = limitMetadata(metadata, findInodeTables(head))
 
 	// A read that fails ends the guest, and one that stalls holds a place in the
 	// device's queue. So the kernel is asked only for what src has just produced.
@@ -101,8 +101,8 @@ func (p *Plan) read(device, folder *os.File) error {
 func sample(blocks []uint32) (kept []uint32) {
 	var keep bool
 	for i, b := range blocks {
-		if i == 0 || b/chunk != blocks[i-1]/chunk {
-			keep = rand.N(leaveOut) != 0
+		if i == 0 || b/sampleChunk != blocks[i-1]/sampleChunk {
+			keep = rand.N(skipOneIn) != 0
 		}
 		if keep {
 			kept = append(kept, b)
@@ -111,8 +111,8 @@ func sample(blocks []uint32) (kept []uint32) {
 	return kept
 }
 
-// divide gives each file its share of those of the sorted blocks that are constant. Metadata is what no file has.
-func divide(blocks, constant []uint32, files []*file) (metadata, data []uint32) {
+// assignToFiles gives each file its share of those of the sorted blocks that are constant. Metadata is what no file has.
+func assignToFiles(blocks, constant []uint32, files []*file) (metadata, data []uint32) {
 	owned := make([]bool, len(blocks))
 	for _, f := range files {
 		for _, e := range f.extents {
@@ -136,9 +136,9 @@ func divide(blocks, constant []uint32, files []*file) (metadata, data []uint32) 
 	return metadata, slices.Compact(data)
 }
 
-// bound returns at most maxMetadata of the sorted blocks. Inode tables and folders are each sure of half of that room.
+// limitMetadata returns at most maxMetadata of the sorted blocks. Inode tables and folders are each sure of half of that room.
 // If folders came first, one walk of a large tree would keep out the inodes that every later stay needs.
-func bound(metadata []uint32, tables inodeTables) []uint32 {
+func limitMetadata(metadata []uint32, tables inodeTables) []uint32 {
 	var inodes, folders []uint32
 	for _, block := range metadata {
 		if _, ok := tables.firstInode(block); ok {

@@ -8,7 +8,7 @@ import (
 func TestOnlyConstantDataIsReadButAllMetadata(t *testing.T) {
 	program := &file{extents: []extent{{first: 10, count: 3, offset: 7}}}
 	once := &file{extents: []extent{{first: 20, count: 2}}}
-	metadata, data := divide([]uint32{1, 2, 10, 11, 12, 15, 20, 21}, []uint32{1, 10, 12}, []*file{once, program})
+	metadata, data := assignToFiles([]uint32{1, 2, 10, 11, 12, 15, 20, 21}, []uint32{1, 10, 12}, []*file{once, program})
 	if !slices.Equal(metadata, []uint32{1, 2, 15}) || !slices.Equal(data, []uint32{10, 12}) {
 		t.Errorf("metadata is %v, and data %v", metadata, data)
 	}
@@ -29,7 +29,7 @@ func TestMetadataIsBoundedAndNeitherKindKeepsTheOtherOut(t *testing.T) {
 		for i := range blocks {
 			blocks[i] = uint32(i)
 		}
-		kept := bound(blocks, inodeTables{{count: uint32(c.inodes)}})
+		kept := limitMetadata(blocks, inodeTables{{count: uint32(c.inodes)}})
 		inodes, _ := slices.BinarySearch(kept, uint32(c.inodes))
 		if inodes != c.keptInodes || len(kept)-inodes != c.keptFolders {
 			t.Errorf("of %d blocks of inodes and %d of folders, it kept %d and %d", c.inodes, c.folders, inodes, len(kept)-inodes)

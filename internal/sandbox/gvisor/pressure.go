@@ -21,30 +21,30 @@ const machineFull = "the node's machine had no more"
 
 var errMachineFull = fmt.Errorf("%w: %s", ErrOutOfMemory, machineFull)
 
-// poolShare is what all sandboxes together may take. Limits are ceilings, so their sum may be
+// poolCapacity is what all sandboxes together may take. Limits are ceilings, so their sum may be
 // far more than the machine has. The rest is for the node, which dies if it cannot start a thread.
-func poolShare(machine cgroup.Capacity) cgroup.Capacity {
+func poolCapacity(machine cgroup.Capacity) cgroup.Capacity {
 	return cgroup.Capacity{Bytes: machine.Bytes - min(max(machine.Bytes/8, 256<<20), machine.Bytes/2), Threads: machine.Threads / 4 * 3}
 }
 
-// relieveEvery is how far a guest grows between two looks at the whole pool.
-const relieveEvery = 32 << 20
+// checkPoolEvery is how far a guest grows between two looks at the whole pool.
+const checkPoolEvery = 32 << 20
 
-// relievePatience is how long a guest may take to give up a process. It stops growing as soon as it hears,
+// killProcessTimeout is how long a guest may take to give up a process. It stops growing as soon as it hears,
 // so this only bounds what a sentry that does not answer can do. It is a guess, far above what we have seen.
-const relievePatience = 10 * time.Second
+const killProcessTimeout = 10 * time.Second
 
-// relieve has the largest guest lose its largest process if the pool is about to run out of memory. The kernel would kill
+// killIfFull has the largest guest lose its largest process if the pool is about to run out of memory. The kernel would kill
 // too, but only a whole sandbox, and only after it has evicted every program's text, which it may read in and evict again for minutes.
-func (p *Pool) relieve() {
-	p.relieving.Lock()
-	defer p.relieving.Unlock()
+func (p *Pool) killIfFull() {
+	p.killMu.Lock()
+	defer p.killMu.Unlock()
 	for largest := p.largestIfFull(); largest != nil; largest = p.largestIfFull() {
-		impatient := time.AfterFunc(relievePatience, func() { largest.fail(errMachineFull) })
+		timeout := time.AfterFunc(killProcessTimeout, func() { largest.fail(errMachineFull) })
 		if err := largest.killLargestProcess(machineFull); err != nil {
 			largest.fail(errMachineFull)
 		}
-		impatient.Stop()
+		timeout.Stop()
 	}
 }
 
@@ -65,27 +65,27 @@ func (p *Pool) largestIfFull() (largest *Sandbox) {
 			largest, most = s, resident
 		}
 	}
-	if room := p.room.Bytes; sum <= room-min(max(room/16, 128<<20), room/4) {
+	if room := p.capacity.Bytes; sum <= room-min(max(room/16, 128<<20), room/4) {
 		return nil
 	}
 	return largest
 }
 
-// rank tells the kernel whom to kill if it comes to that all the same: the largest guest. By itself
+// setOOMScore tells the kernel whom to kill if it comes to that all the same: the largest guest. By itself
 // it goes by what a process has mapped, and a guest can hold any amount with none of it mapped.
-func (s *Sandbox) rank(resident int64) {
+func (s *Sandbox) setOOMScore(resident int64) {
 	const perDoubling, unranked = 75, 32 << 20
 	score := int64(min(perDoubling*bits.Len64(uint64(resident/unranked)), 800))
-	if s.score.Swap(score) != score {
+	if s.oomScore.Swap(score) != score {
 		s.sentry.withPid(func(pid int) { // above the 200 that the launcher gives every sandbox
 			_ = os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), fmt.Append(nil, 200+score), 0)
 		})
 	}
 }
 
-// holdBackFiles keeps a sixteenth of the sentry's descriptors from its guest, or gives them
+// reserveDescriptors keeps a sixteenth of the sentry's descriptors from its guest, or gives them
 // back. A save and a restore need a few, however many files the guest has open.
-func (s *sentry) holdBackFiles(hold bool) {
+func (s *sentry) reserveDescriptors(hold bool) {
 	s.withPid(func(pid int) {
 		var limit unix.Rlimit
 		if unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, &limit) != nil {

@@ -24,10 +24,10 @@ import (
 func TestDialCarriesBytesBothWays(t *testing.T) {
 	g := newGuest(t)
 	go echo(g.listen(t, 80))
-	w := g.wire(t)
+	nw := g.wire(t)
 	var wg sync.WaitGroup
 	for range 8 {
-		c, err := w.Dial(patient(t), 80)
+		c, err := nw.Dial(patient(t), 80)
 		must(t, err)
 		sent := make([]byte, 4<<20)
 		rand.Read(sent)
@@ -59,11 +59,11 @@ func TestDialFromAPortThatTheGuestRemembers(t *testing.T) {
 	must(t, err)
 	roundTrip(t, remembered)
 	old.link.stop() // the guest hears no reset, as after a crash
-	<-old.life.Done()
+	<-old.ctx.Done()
 
-	w := g.wire(t)
-	w.lastPort.Store(old.lastPort.Load() - 1)
-	c, err := w.Dial(patient(t), 80)
+	nw := g.wire(t)
+	nw.lastPort.Store(old.lastPort.Load() - 1)
+	c, err := nw.Dial(patient(t), 80)
 	must(t, err)
 	roundTrip(t, c)
 }
@@ -86,19 +86,19 @@ func TestAnIgnoredSYNGivesWayToAnotherPort(t *testing.T) {
 
 func TestAnEndThatIsNotTheGuestsIsNoEOF(t *testing.T) {
 	for name, end := range map[string]func(*Network, net.Conn){
-		"wire closes": func(w *Network, c net.Conn) { w.Close(); c.Write([]byte("takes the error")) },
+		"wire closes": func(nw *Network, c net.Conn) { nw.Close(); c.Write([]byte("takes the error")) },
 		"we close":    func(_ *Network, c net.Conn) { c.Close() },
-		"link breaks": func(w *Network, _ net.Conn) {
-			w.link.raw.Control(func(fd uintptr) { unix.Shutdown(int(fd), unix.SHUT_RD) })
+		"link breaks": func(nw *Network, _ net.Conn) {
+			nw.link.raw.Control(func(fd uintptr) { unix.Shutdown(int(fd), unix.SHUT_RD) })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newGuest(t)
 			go echo(g.listen(t, 80))
-			w := g.wire(t)
-			c, err := w.Dial(patient(t), 80)
+			nw := g.wire(t)
+			c, err := nw.Dial(patient(t), 80)
 			must(t, err)
-			end(w, c)
+			end(nw, c)
 			for range 2 {
 				if _, err := c.Read(make([]byte, 1)); err == nil || err == io.EOF {
 					t.Fatalf("read gave %v", err)
@@ -121,9 +121,9 @@ func TestCloseLeavesNothing(t *testing.T) {
 	goroutines := goleak.IgnoreCurrent()
 
 	for range 50 {
-		w := g.wire(t, "localhost")
-		w.OpenEgress(alwaysOpen)
-		_, err := w.Dial(patient(t), 80)
+		nw := g.wire(t, "localhost")
+		nw.OpenEgress(alwaysOpen)
+		_, err := nw.Dial(patient(t), 80)
 		must(t, err)
 		_, err = l.Accept()
 		must(t, err)
@@ -131,9 +131,9 @@ func TestCloseLeavesNothing(t *testing.T) {
 		must(t, err)
 		c, err := out.Accept()
 		must(t, err)
-		w.Close()
+		nw.Close()
 		c.Close()
-		if _, err := w.Dial(patient(t), 80); !errors.Is(err, net.ErrClosed) {
+		if _, err := nw.Dial(patient(t), 80); !errors.Is(err, net.ErrClosed) {
 			t.Fatalf("a dial after Close gave %v", err)
 		}
 	}
@@ -147,10 +147,10 @@ func TestDialOfAFrozenGuestEndsWithItsContext(t *testing.T) {
 	link, fd := socketPair(t)
 	defer link.Close()
 	defer unix.Close(fd)
-	w := (&guest{link: link}).wire(t)
+	nw := (&guest{link: link}).wire(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	if _, err := w.Dial(ctx, 80); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := nw.Dial(ctx, 80); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -17,8 +17,8 @@ func (g Group) Capacity() Capacity {
 	var host unix.Sysinfo_t
 	unix.Sysinfo(&host) // fails only for a bad pointer
 	return Capacity{
-		Bytes:   min(int64(host.Totalram)*int64(host.Unit), lowest(g.Memory, g.memoryLimitFile())),
-		Threads: min(limit("/proc/sys/kernel", "pid_max"), limit("/proc/sys/kernel", "threads-max"), lowest(g.Pids, "pids.max")),
+		Bytes:   min(int64(host.Totalram)*int64(host.Unit), lowestLimit(g.Memory, g.memoryLimitFile())),
+		Threads: min(readLimit("/proc/sys/kernel", "pid_max"), readLimit("/proc/sys/kernel", "threads-max"), lowestLimit(g.Pids, "pids.max")),
 	}
 }
 
@@ -45,14 +45,14 @@ func (g Group) memoryLimitFile() string {
 	return "memory.limit_in_bytes"
 }
 
-func lowest(dir, name string) int64 {
+func lowestLimit(dir, name string) int64 {
 	if dir == "/" {
 		return math.MaxInt64
 	}
-	return min(limit(dir, name), lowest(filepath.Dir(dir), name))
+	return min(readLimit(dir, name), lowestLimit(filepath.Dir(dir), name))
 }
 
-func limit(dir, name string) int64 {
+func readLimit(dir, name string) int64 {
 	if n, err := strconv.ParseInt(strings.TrimSpace(read(dir, name)), 10, 64); err == nil {
 		return n
 	}

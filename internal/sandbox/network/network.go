@@ -57,54 +57,54 @@ type Gate func(ctx context.Context) error
 
 // Network is the node's end of one sandbox's link.
 type Network struct {
-	stack    *stack.Stack
-	link     *endpoint
-	dns      *gonet.UDPConn
-	policy   atomic.Pointer[Policy]
-	pace     *rate.Limiter
-	lastPort atomic.Uint32
-	close    sync.Once
+	stack     *stack.Stack
+	link      *endpoint
+	dns       *gonet.UDPConn
+	policy    atomic.Pointer[Policy]
+	flowRate  *rate.Limiter
+	lastPort  atomic.Uint32
+	closeOnce sync.Once
 
-	life   context.Context // ends at Close
+	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
 
-	mu        sync.Mutex
-	gate      Gate               // nil while shut
-	flows     map[*flow]struct{} // outbound connections and lookups
-	roomy     int                // how many of them have large buffers
-	lingering []tcpip.Endpoint   // see maxUnheard
+	mu         sync.Mutex
+	gate       Gate               // nil while shut
+	flows      map[*flow]struct{} // outbound connections and lookups
+	largeFlows int                // how many of them have large buffers
+	lingering  []tcpip.Endpoint   // see maxLingering
 }
 
 // New serves link, which the caller keeps. Nothing gets out until OpenEgress, or at all with a nil policy.
 // The Network closes by itself when the other end of the link does.
 func New(link *os.File, policy *Policy) (_ *Network, err error) {
-	w := &Network{pace: rate.NewLimiter(flowsPerSecond, maxFlows), flows: map[*flow]struct{}{}}
-	w.policy.Store(cmp.Or(policy, new(Policy)))
-	if w.link, err = newEndpoint(link); err != nil {
+	nw := &Network{flowRate: rate.NewLimiter(flowsPerSecond, maxFlows), flows: map[*flow]struct{}{}}
+	nw.policy.Store(cmp.Or(policy, new(Policy)))
+	if nw.link, err = newEndpoint(link); err != nil {
 		return nil, fmt.Errorf("take the guest's link: %w", err)
 	}
-	w.life, w.cancel = context.WithCancel(context.Background())
-	w.lastPort.Store(rand.Uint32())
-	w.stack = stack.New(stack.Options{
+	nw.ctx, nw.cancel = context.WithCancel(context.Background())
+	nw.lastPort.Store(rand.Uint32())
+	nw.stack = stack.New(stack.Options{
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
 	})
-	if err := w.configure(); err != nil {
-		w.Close()
+	if err := nw.configure(); err != nil {
+		nw.Close()
 		return nil, fmt.Errorf("set up the guest's network: %w", err)
 	}
-	go w.serveDNS()
+	go nw.serveDNS()
 	go func() {
-		w.link.receive()
-		w.Close()
+		nw.link.receive()
+		nw.Close()
 	}()
-	return w, nil
+	return nw, nil
 }
 
-func (w *Network) configure() (err error) {
-	s := w.stack
+func (nw *Network) configure() (err error) {
+	s := nw.stack
 	// The limit on connections is ours. This one, above it, only bounds the goroutines that refuse.
-	s.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s, egressBuffer, 4*maxFlows, w.forward).HandlePacket)
+	s.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s, egressBuffer, 4*maxFlows, nw.forward).HandlePacket)
 	s.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nicID}})
 	setTCP := func(o tcpip.SettableTransportProtocolOption) tcpip.Error {
 		return s.SetTransportProtocolOption(tcp.ProtocolNumber, o)
@@ -115,7 +115,7 @@ func (w *Network) configure() (err error) {
 		setTCP(new(tcpip.TCPModerateReceiveBufferOption(false))),
 		setTCP(new(tcpip.TCPDelayedACKEnabled(false))), // a guest that uses Nagle's algorithm would wait for it
 		setTCP(new(tcpip.TCPTimeWaitTimeoutOption(0))), // the link never reorders
-		s.CreateNIC(nicID, w.link),
+		s.CreateNIC(nicID, nw.link),
 		s.AddProtocolAddress(nicID, tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: hostAddr.WithPrefix()}, stack.AddressProperties{}),
 		// Stand in for every address, to forward or to refuse.
 		s.SetPromiscuousMode(nicID, true),
@@ -125,49 +125,49 @@ func (w *Network) configure() (err error) {
 			return errors.New(err.String())
 		}
 	}
-	w.dns, err = gonet.DialUDP(s, &tcpip.FullAddress{NIC: nicID, Addr: hostAddr, Port: 53}, nil, ipv4.ProtocolNumber)
+	nw.dns, err = gonet.DialUDP(s, &tcpip.FullAddress{NIC: nicID, Addr: hostAddr, Port: 53}, nil, ipv4.ProtocolNumber)
 	return err
 }
 
 // OpenEgress lets outbound traffic leave through gate. Each connection keeps the gate that it began under.
-func (w *Network) OpenEgress(gate Gate) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.life.Err() == nil {
-		w.gate = gate
+func (nw *Network) OpenEgress(gate Gate) {
+	nw.mu.Lock()
+	defer nw.mu.Unlock()
+	if nw.ctx.Err() == nil {
+		nw.gate = gate
 	}
 }
 
 // CloseEgress resets all outbound connections, and refuses new ones until OpenEgress.
-func (w *Network) CloseEgress() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.gate = nil
-	for f := range w.flows {
+func (nw *Network) CloseEgress() {
+	nw.mu.Lock()
+	defer nw.mu.Unlock()
+	nw.gate = nil
+	for f := range nw.flows {
 		f.reset()
 	}
 }
 
 // SetPolicy resets all outbound connections, since the new policy may not allow them, and has new ones follow it.
-func (w *Network) SetPolicy(policy *Policy) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.policy.Store(policy)
-	for f := range w.flows {
+func (nw *Network) SetPolicy(policy *Policy) {
+	nw.mu.Lock()
+	defer nw.mu.Unlock()
+	nw.policy.Store(policy)
+	for f := range nw.flows {
 		f.reset()
 	}
 }
 
 // Close fails every connection.
-func (w *Network) Close() {
-	w.close.Do(func() {
-		w.cancel()
-		w.CloseEgress()
-		if w.dns != nil {
-			w.dns.Close()
+func (nw *Network) Close() {
+	nw.closeOnce.Do(func() {
+		nw.cancel()
+		nw.CloseEgress()
+		if nw.dns != nil {
+			nw.dns.Close()
 		}
-		w.stack.Close() // first, so that the guest hears the resets
-		w.link.stop()
-		w.stack.Wait()
+		nw.stack.Close() // first, so that the guest hears the resets
+		nw.link.stop()
+		nw.stack.Wait()
 	})
 }

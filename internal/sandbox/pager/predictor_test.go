@@ -8,7 +8,7 @@ import (
 const recordedPieces = 10_000
 
 // stay records a stay that used the pieces from start to end of each range.
-func (s *stays) stay(ranges ...[2]uint32) {
+func (s *predictor) stay(ranges ...[2]uint32) {
 	touched := map[uint32]bool{}
 	for number := range uint32(recordedPieces) {
 		touched[number] = false
@@ -21,7 +21,7 @@ func (s *stays) stay(ranges ...[2]uint32) {
 	s.record(touched, 0)
 }
 
-func (s *stays) covered(r reach) (count int) {
+func (s *predictor) covered(r streamScope) (count int) {
 	for number := range uint32(recordedPieces) {
 		if s.covers(r, s.used[number]) {
 			count++
@@ -30,10 +30,10 @@ func (s *stays) covered(r reach) (count int) {
 	return count
 }
 
-func (s *stays) predicted() int { return s.covered(reach{}) }
+func (s *predictor) predicted() int { return s.covered(streamScope{}) }
 
 // touch has a guest fault on the pieces from start to end, until a stream covers them. It returns the faults and the last reach.
-func (s *stays) touch(start, end uint32) (faults int, r reach) {
+func (s *predictor) touch(start, end uint32) (faults int, r streamScope) {
 	for number := start; number < end; number++ {
 		if !s.covers(r, s.used[number]) {
 			faults++
@@ -44,33 +44,33 @@ func (s *stays) touch(start, end uint32) (faults int, r reach) {
 }
 
 func TestABootPredictsNothing(t *testing.T) {
-	var s stays
+	var s predictor
 	s.stay([2]uint32{0, recordedPieces})
-	if s.predicted() > 0 || s.firstReach().all {
-		t.Errorf("%d pieces are predicted, and the reach is %v", s.predicted(), s.firstReach())
+	if s.predicted() > 0 || s.firstScope().all {
+		t.Errorf("%d pieces are predicted, and the reach is %v", s.predicted(), s.firstScope())
 	}
 }
 
 func TestAGuestThatDriftsGetsWhatItUsedLast(t *testing.T) {
-	var s stays
+	var s predictor
 	for start := uint32(0); start <= 2000; start += 100 {
 		s.stay([2]uint32{start, start + 500})
 	}
-	if got := s.predicted(); got < 400 || got > 500 || !s.covers(reach{}, s.used[2499]) || s.firstReach().all {
-		t.Errorf("%d pieces are predicted, and the reach is %v", got, s.firstReach())
+	if got := s.predicted(); got < 400 || got > 500 || !s.covers(streamScope{}, s.used[2499]) || s.firstScope().all {
+		t.Errorf("%d pieces are predicted, and the reach is %v", got, s.firstScope())
 	}
 }
 
 func TestAGuestWithManyProgramsGetsWhatTheyShare(t *testing.T) {
-	var s stays
+	var s predictor
 	random := rand.New(rand.NewPCG(1, 2))
 	program := uint32(0)
 	for range 40 {
 		program = (program + 1 + random.Uint32N(5)) % 6 // never the same twice in a row
 		s.stay([2]uint32{0, 100}, [2]uint32{1000 + 1000*program, 2000 + 1000*program})
 	}
-	if !s.covers(reach{}, s.used[0]) || s.covers(reach{}, s.used[1000+1000*program]) || s.firstReach().all {
-		t.Errorf("%d pieces are predicted, the reach is %v, and the odds are %.2f", s.predicted(), s.firstReach(), s.odds)
+	if !s.covers(streamScope{}, s.used[0]) || s.covers(streamScope{}, s.used[1000+1000*program]) || s.firstScope().all {
+		t.Errorf("%d pieces are predicted, the reach is %v, and the odds are %.2f", s.predicted(), s.firstScope(), s.odds)
 	}
 	// It gets the rest of one program as soon as it has shown which, and nothing of the others.
 	faults, r := s.touch(1000+1000*program, 2000+1000*program)
@@ -80,7 +80,7 @@ func TestAGuestWithManyProgramsGetsWhatTheyShare(t *testing.T) {
 }
 
 func TestASmallProgramIsNotTakenForASweepOfMemory(t *testing.T) {
-	var s stays
+	var s predictor
 	s.stay()
 	s.stay([2]uint32{500, 700})
 	s.stay([2]uint32{0, 8000})
@@ -92,16 +92,16 @@ func TestASmallProgramIsNotTakenForASweepOfMemory(t *testing.T) {
 	}
 }
 
-func TestAGuestThatIsLikeNoEarlierStayGetsEverything(t *testing.T) {
-	var s stays
+func TestAGuestThatIsLikeNoEarlierPeriodGetsEverything(t *testing.T) {
+	var s predictor
 	s.stay()
-	if faults, r := s.touch(0, 2000); faults != s.limit || !r.all {
-		t.Errorf("after %d faults the reach is %v, and the limit is %d", faults, r, s.limit)
+	if faults, r := s.touch(0, 2000); faults != s.faultLimit || !r.all {
+		t.Errorf("after %d faults the reach is %v, and the limit is %d", faults, r, s.faultLimit)
 	}
 	for start := uint32(0); start < 6000; start += 2000 {
 		s.stay([2]uint32{start, start + 2000})
 	}
-	if !s.firstReach().all {
+	if !s.firstScope().all {
 		t.Error("three stays were like no other, and yet the next does not begin with a whole stream")
 	}
 }
