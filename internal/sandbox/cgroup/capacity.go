@@ -9,16 +9,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Capacity is the most that the machine, and every group above, lets a group have.
+// Capacity is the most memory and the most threads that a group can have.
 type Capacity struct{ Bytes, Threads int64 }
 
-// Capacity returns g's.
+// Capacity returns what the machine, and every group from g upwards, lets g have.
 func (g Group) Capacity() Capacity {
 	var host unix.Sysinfo_t
-	unix.Sysinfo(&host) // fails only for a bad pointer
+	unix.Sysinfo(&host) // It fails only for a bad pointer.
+	machineBytes := int64(host.Totalram) * int64(host.Unit)
+	machineThreads := min(readLimit("/proc/sys/kernel", "pid_max"), readLimit("/proc/sys/kernel", "threads-max"))
 	return Capacity{
-		Bytes:   min(int64(host.Totalram)*int64(host.Unit), lowestLimit(g.Memory, g.memoryLimitFile())),
-		Threads: min(readLimit("/proc/sys/kernel", "pid_max"), readLimit("/proc/sys/kernel", "threads-max"), lowestLimit(g.Pids, "pids.max")),
+		Bytes:   min(machineBytes, lowestLimit(g.Memory, g.memoryLimitFile())),
+		Threads: min(machineThreads, lowestLimit(g.Pids, "pids.max")),
 	}
 }
 
@@ -30,7 +32,7 @@ func (g Group) SetCapacity(r Capacity) error {
 	return g.LimitThreads(int(r.Threads))
 }
 
-// HitMemoryLimit reports whether g has met its own limit. If not, what killed in it was a limit further up.
+// HitMemoryLimit reports whether g has met its own limit. If it has not, any kill in g was for a limit further up.
 func (g Group) HitMemoryLimit() bool {
 	if g.V2 {
 		return !strings.Contains(read(g.Memory, "memory.events"), "\noom 0\n")
@@ -45,6 +47,7 @@ func (g Group) memoryLimitFile() string {
 	return "memory.limit_in_bytes"
 }
 
+// lowestLimit returns the lowest value of a control file in dir and in the folders above it.
 func lowestLimit(dir, name string) int64 {
 	if dir == "/" {
 		return math.MaxInt64
@@ -56,5 +59,5 @@ func readLimit(dir, name string) int64 {
 	if n, err := strconv.ParseInt(strings.TrimSpace(read(dir, name)), 10, 64); err == nil {
 		return n
 	}
-	return math.MaxInt64 // it says "max", or is not there
+	return math.MaxInt64 // The file says "max", or does not exist.
 }

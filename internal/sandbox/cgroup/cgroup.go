@@ -20,10 +20,11 @@ import (
 
 // Group is a cgroup. On v1 it has a folder for each controller; on v2 they are the same one.
 type Group struct {
-	Memory, CPU, Pids string
-	V2                bool
+	Memory, CPU, Pids string // These are the folders, under /sys/fs/cgroup.
+	V2                bool   // V2 is set on a host with the unified hierarchy.
 }
 
+// dirs returns g's folders, each only once.
 func (g Group) dirs() []string {
 	dirs := []string{g.Memory, g.CPU, g.Pids}
 	slices.Sort(dirs)
@@ -32,7 +33,12 @@ func (g Group) dirs() []string {
 
 // Child names a group under g.
 func (g Group) Child(name string) Group {
-	return Group{filepath.Join(g.Memory, name), filepath.Join(g.CPU, name), filepath.Join(g.Pids, name), g.V2}
+	return Group{
+		Memory: filepath.Join(g.Memory, name),
+		CPU:    filepath.Join(g.CPU, name),
+		Pids:   filepath.Join(g.Pids, name),
+		V2:     g.V2,
+	}
 }
 
 // Make creates g.
@@ -47,7 +53,7 @@ func (g Group) Make() error {
 
 // JoinFiles lists the files that a thread writes "0" to, so that its children begin in g.
 func (g Group) JoinFiles() (files []string) {
-	name := "tasks" // moving one thread does not wait for the kernel's global lock
+	name := "tasks" // Moving one thread does not wait for the kernel's global lock.
 	if g.V2 {
 		name = "cgroup.procs"
 	}
@@ -71,13 +77,14 @@ func (g Group) LimitMemory(bytes int64) error {
 		}
 	}
 	err := write(g.Memory, limit, bytes)
-	if !g.V2 && errors.Is(err, unix.EINVAL) { // v1 keeps the limit at or below the one with swap, so to raise them that goes first
+	if !g.V2 && errors.Is(err, unix.EINVAL) {
+		// v1 keeps the limit at or below the limit with swap. So when both rise, the one with swap must go first.
 		err = errors.Join(write(g.Memory, swap, swapValue), write(g.Memory, limit, bytes))
 	}
 	if err != nil {
 		return err
 	}
-	if err := write(g.Memory, swap, swapValue); !errors.Is(err, fs.ErrNotExist) { // a host may not count swap
+	if err := write(g.Memory, swap, swapValue); !errors.Is(err, fs.ErrNotExist) { // A host may not count swap.
 		return err
 	}
 	return nil
@@ -88,7 +95,7 @@ func (g Group) LimitThreads(n int) error { return write(g.Pids, "pids.max", min(
 
 // LimitCPU gives g at most cpus processors' worth of time, or no limit if that is zero.
 func (g Group) LimitCPU(cpus float64) error {
-	const period = 100_000 // microseconds, the kernel's default
+	const period = 100_000 // This is the kernel's default, in microseconds.
 	quota := max(int64(cpus*period), 1000)
 	switch {
 	case g.V2 && cpus == 0:
@@ -105,7 +112,7 @@ func (g Group) LimitCPU(cpus float64) error {
 	return nil
 }
 
-// SetWeight makes g count as so many threads when processors are scarce.
+// SetWeight makes g count as so many ordinary threads when processors are scarce.
 func (g Group) SetWeight(threads int) error {
 	if g.V2 {
 		return write(g.CPU, "cpu.weight", min(100*threads, 10_000))
@@ -116,10 +123,11 @@ func (g Group) SetWeight(threads int) error {
 // UsesAutogroup reports whether the kernel counts all the threads of a session in g as one.
 // Most kernels do that (autogroup), but only in the root group.
 func (g Group) UsesAutogroup() bool {
-	_, lacksType := os.Stat(filepath.Join(g.CPU, "cgroup.type"))
-	_, lacksAgent := os.Stat(filepath.Join(g.CPU, "release_agent"))
-	root := g.V2 && lacksType != nil || !g.V2 && lacksAgent == nil
-	return root && read("/proc/sys/kernel", "sched_autogroup_enabled") == "1\n" && read("/proc/self", "autogroup") != ""
+	// On v2 only the root lacks cgroup.type. On v1 only the root has release_agent.
+	_, typeErr := os.Stat(filepath.Join(g.CPU, "cgroup.type"))
+	_, agentErr := os.Stat(filepath.Join(g.CPU, "release_agent"))
+	isRoot := g.V2 && typeErr != nil || !g.V2 && agentErr == nil
+	return isRoot && read("/proc/sys/kernel", "sched_autogroup_enabled") == "1\n" && read("/proc/self", "autogroup") != ""
 }
 
 // MemoryUsed returns the bytes that are charged to g, or zero if g is gone.
@@ -150,13 +158,13 @@ func (g Group) sumMemoryStat(names ...string) (sum int64) {
 	return sum
 }
 
-// DropFileCache has the kernel free what it can of that. Unlike a lower limit, it never kills.
+// DropFileCache has the kernel free what it can of FileCache. Unlike a lower limit, it never kills.
 func (g Group) DropFileCache() {
 	name := "memory.force_empty"
 	if g.V2 {
 		name = "memory.reclaim"
 	}
-	_ = write(g.Memory, name, g.FileCache()) // fails if it freed less
+	_ = write(g.Memory, name, g.FileCache()) // The write fails if the kernel freed less.
 }
 
 // OOMKilled reports whether the kernel has killed a process of g for want of memory.
@@ -185,6 +193,7 @@ func (g Group) Remove() error {
 	return errors.Join(errs...)
 }
 
+// remove removes a cgroup's folder. While that is busy, it removes the children, kills the processes and tries again.
 func remove(dir string, deadline time.Time) error {
 	for pause := time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
 		err := unix.Rmdir(dir)
@@ -194,7 +203,7 @@ func remove(dir string, deadline time.Time) error {
 		if err != unix.EBUSY || time.Now().After(deadline) {
 			return fmt.Errorf("remove cgroup %s: %w", dir, err)
 		}
-		entries, _ := os.ReadDir(dir) // if this fails, so does the next rmdir
+		entries, _ := os.ReadDir(dir) // If this fails, so does the next rmdir.
 		for _, e := range entries {
 			if e.IsDir() {
 				if err := remove(filepath.Join(dir, e.Name()), deadline); err != nil {
@@ -233,11 +242,13 @@ func processes(dir string) (pids []int) {
 	return pids
 }
 
+// read returns the contents of a control file, or nothing if it cannot be read.
 func read(dir, name string) string {
 	text, _ := os.ReadFile(filepath.Join(dir, name))
 	return string(text)
 }
 
+// write sets a control file. It never creates one.
 func write(dir, name string, value any) error {
 	f, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY, 0)
 	if err != nil {

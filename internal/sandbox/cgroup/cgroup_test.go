@@ -17,13 +17,19 @@ func TestLocate(t *testing.T) {
 		cgroups, mounts string
 		want            Group
 	}{
-		"hybrid":          {"4:pids:/box/a\n3:cpu,cpuacct:/\n2:cpuset:/x\n1:memory:/m\n0::/u\n", v2 + v1, Group{"/cg/memory/m", "/cg/cpu,cpuacct", "/cg/pids/a", false}},
+		"hybrid": {
+			"4:pids:/box/a\n3:cpu,cpuacct:/\n2:cpuset:/x\n1:memory:/m\n0::/u\n", v2 + v1,
+			Group{"/cg/memory/m", "/cg/cpu,cpuacct", "/cg/pids/a", false},
+		},
 		"v2":              {"0::/a.slice/b\n", v2, Group{"/cg/a.slice/b", "/cg/a.slice/b", "/cg/a.slice/b", true}},
 		"v2, moved down":  {"0::/a/" + leaf + "\n", v2, Group{"/cg/a", "/cg/a", "/cg/a", true}},
 		"v2, prioritized": {"0::/a/" + serversPrefix + "1f\n", v2, Group{"/cg/a", "/cg/a", "/cg/a", true}},
-		"v1, prioritized": {"4:pids:/box\n3:cpu:/a/" + serversPrefix + "1f\n1:memory:/\n", v1, Group{"/cg/memory", "/cg/cpu,cpuacct/a", "/cg/pids", false}},
-		"not mounted":     {"0::/\n", "6 0 0:6 / /sys rw - sysfs sysfs rw\n", Group{}},
-		"out of reach":    {"4:pids:/other\n3:cpu:/\n1:memory:/\n", v1, Group{}},
+		"v1, prioritized": {
+			"4:pids:/box\n3:cpu:/a/" + serversPrefix + "1f\n1:memory:/\n", v1,
+			Group{"/cg/memory", "/cg/cpu,cpuacct/a", "/cg/pids", false},
+		},
+		"not mounted":  {"0::/\n", "6 0 0:6 / /sys rw - sysfs sysfs rw\n", Group{}},
+		"out of reach": {"4:pids:/other\n3:cpu:/\n1:memory:/\n", v1, Group{}},
 	} {
 		if got, err := locate(c.cgroups, c.mounts); got != c.want || (err == nil) == (got == Group{}) {
 			t.Errorf("%s: got %+v and %v, want %+v", name, got, err, c.want)

@@ -27,7 +27,8 @@ func Own() (Group, error) {
 		have := strings.Fields(read(g.Memory, "cgroup.controllers"))
 		for _, c := range controllers {
 			if !slices.Contains(have, c) {
-				return Group{}, fmt.Errorf("cgroup %s lacks the %s controller: under systemd, set Delegate=yes or use `systemd-run --scope -p Delegate=yes`", g.Memory, c)
+				return Group{}, fmt.Errorf("cgroup %s lacks the %s controller: "+
+					"under systemd, set Delegate=yes or use `systemd-run --scope -p Delegate=yes`", g.Memory, c)
 			}
 		}
 	}
@@ -41,25 +42,30 @@ func Own() (Group, error) {
 
 // locate finds a process's group, given its cgroup and mountinfo files.
 func locate(cgroups, mounts string) (Group, error) {
-	g := Group{Memory: cgroupFolder(cgroups, mounts, "memory"), CPU: cgroupFolder(cgroups, mounts, "cpu"), Pids: cgroupFolder(cgroups, mounts, "pids")}
+	g := Group{
+		Memory: cgroupFolder(cgroups, mounts, "memory"),
+		CPU:    cgroupFolder(cgroups, mounts, "cpu"),
+		Pids:   cgroupFolder(cgroups, mounts, "pids"),
+	}
 	if g.Memory != "" && g.CPU != "" && g.Pids != "" {
 		return g, nil
 	}
 	dir := cgroupFolder(cgroups, mounts, "")
 	if dir == "" {
-		return Group{}, errors.New("the memory, cpu and pids cgroups are not mounted: mount cgroup2 on /sys/fs/cgroup (`ip netns exec` hides it, `nsenter --net` does not)")
+		return Group{}, errors.New("the memory, cpu and pids cgroups are not mounted: " +
+			"mount cgroup2 on /sys/fs/cgroup (`ip netns exec` hides it, `nsenter --net` does not)")
 	}
 	if filepath.Base(dir) == leaf {
 		dir = filepath.Dir(dir)
 	}
-	return Group{dir, dir, dir, true}, nil
+	return Group{Memory: dir, CPU: dir, Pids: dir, V2: true}, nil
 }
 
 // cgroupFolder returns the process's folder for a v1 controller, or for v2 if controller is empty.
 func cgroupFolder(cgroups, mounts, controller string) string {
 	lists := func(list string) bool { return slices.Contains(strings.Split(list, ","), controller) }
 	for line := range strings.Lines(cgroups) {
-		own := strings.SplitN(strings.TrimSpace(line), ":", 3) // id, controllers, path
+		own := strings.SplitN(strings.TrimSpace(line), ":", 3) // The fields are an id, the controllers and the path.
 		if len(own) < 3 || !lists(own[1]) {
 			continue
 		}
@@ -70,9 +76,12 @@ func cgroupFolder(cgroups, mounts, controller string) string {
 			if len(where) < 5 || len(what) < 3 {
 				continue
 			}
-			if controller == "" && what[0] == "cgroup2" || what[0] == "cgroup" && lists(what[2]) {
-				if rel, err := filepath.Rel(where[3], own[2]); err == nil && filepath.IsLocal(rel) {
-					return beforePrioritize(filepath.Join(where[4], rel))
+			// proc_pid_mountinfo(5) has the fields.
+			mountRoot, mountPoint := where[3], where[4]
+			fsType, options := what[0], what[2]
+			if controller == "" && fsType == "cgroup2" || fsType == "cgroup" && lists(options) {
+				if rel, err := filepath.Rel(mountRoot, own[2]); err == nil && filepath.IsLocal(rel) {
+					return beforePrioritize(filepath.Join(mountPoint, rel))
 				}
 			}
 		}
@@ -91,7 +100,7 @@ func (g Group) Delegate() error {
 }
 
 func delegate(dir, enable string) error {
-	for tries := 0; ; tries++ { // a process may fork while it is being moved
+	for tries := 0; ; tries++ { // A process may fork while it is being moved.
 		err := write(dir, "cgroup.subtree_control", enable)
 		if !errors.Is(err, unix.EBUSY) || tries == 100 {
 			return err

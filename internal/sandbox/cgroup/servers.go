@@ -21,7 +21,7 @@ const serversWeight = 100
 
 // Prioritize moves this process into a cgroup that gets processor time ahead of guests, and of other programs in
 // and under the process's own cgroup. Without that, a node on a swamped machine waits seconds for a processor,
-// and so refuses requests too late. The process's later children begin in the group too, but for the sandboxes.
+// and so refuses requests too late. The process's later children begin in the group too, except the sandboxes.
 //
 // All the servers of one cluster name the same dir, and so share one group, in which none can starve another.
 // leave moves this process back, and removes the group if that has left it empty.
@@ -42,7 +42,7 @@ func Prioritize(dir string) (leave func(), err error) {
 		if write(own.CPU, "cgroup.procs", os.Getpid()) != nil {
 			_ = write(filepath.Join(own.CPU, leaf), "cgroup.procs", os.Getpid())
 		}
-		_ = unix.Rmdir(servers.CPU) // fails while other servers are in it
+		_ = unix.Rmdir(servers.CPU) // It fails while other servers are in it.
 	}
 	err = servers.SetWeight(serversWeight)
 	if err == nil {

@@ -9,9 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A sentry may leave a call unanswered for an hour of its own time, as long as a request may hold its worker.
-// That is counted in ticks, so that a node which was itself stopped blames nobody.
-const silenceTick, silentTicks = time.Minute, 60
+// A sentry may leave a call unanswered for an hour of its own time, which is as long as a request may hold its worker.
+// The hour is counted in ticks, so that time in which the node itself was stopped does not count.
+const (
+	silenceTick = time.Minute
+	silentTicks = 60
+)
 
 var errSilent = errors.New("the sandbox has stopped answering")
 
@@ -33,7 +36,8 @@ func (s *Sandbox) limitSilenceTo(tick time.Duration) (answered func()) {
 				return
 			case <-time.After(tick):
 			}
-			if !s.pager.Busy() && (diskStalled == nil || !diskStalled()) {
+			waiting := s.pager.Busy() || diskStalled != nil && diskStalled()
+			if !waiting {
 				left--
 			}
 		}
@@ -47,8 +51,8 @@ func (s *Sandbox) limitSilenceTo(tick time.Duration) (answered func()) {
 
 // sharedFiles are all that a pool's sandboxes have in common.
 type sharedFiles struct {
-	netns *os.File // empty: a sandbox's only network is its link
-	null  *os.File
+	netns *os.File // netns is an empty network namespace, since a sandbox's only network is its link.
+	null  *os.File // null is a read-only /dev/null.
 }
 
 // openReadOnlyNull opens /dev/null through a read-only mount of its own. A sentry may

@@ -27,9 +27,12 @@ var portable = strings.Fields(`fpu tsc cx8 cmov clflush mmx fxsr sse sse2 syscal
 // PortableCPUFeatures returns the features of this host that survive a move between processor models.
 func PortableCPUFeatures() []string { return slices.DeleteFunc(slices.Clone(portable), hostLacks) }
 
-// LackingCPUFeatures returns those that would survive one, but that this host does not have.
-func LackingCPUFeatures() []string {
-	return slices.DeleteFunc(slices.Clone(portable), func(name string) bool { return !hostLacks(name) })
+// LackingCPUFeatures returns the features that would survive such a move, but that this host does not have.
+func LackingCPUFeatures() []string { return lackingOf(portable) }
+
+// lackingOf returns those of some features that this host does not have.
+func lackingOf(features []string) []string {
+	return slices.DeleteFunc(slices.Clone(features), func(name string) bool { return !hostLacks(name) })
 }
 
 func hostLacks(name string) bool {
@@ -38,13 +41,13 @@ func hostLacks(name string) bool {
 	return !ok || !cpuid.HostFeatureSet().HasFeature(feature)
 }
 
-// Check says what this host lacks, and how to mend it.
+// Check says what this host lacks for sandboxes, and how to mend it. builds is the folder bin/sandbox.
 func Check(builds string) error {
 	_, noGroups := cgroup.Own()
 	return cmp.Or(CheckProcessor(), CheckRoot(), CheckBuild(builds), CheckNamespaces(), noGroups)
 }
 
-// CheckProcessor is a part of Check.
+// CheckProcessor checks that the processor is one that our gVisor runs on.
 func CheckProcessor() error {
 	if runtime.GOARCH != "amd64" {
 		return errors.New("sandboxes need an x86-64 processor")
@@ -52,7 +55,7 @@ func CheckProcessor() error {
 	return nil
 }
 
-// CheckRoot is a part of Check.
+// CheckRoot checks that this process runs as root.
 func CheckRoot() error {
 	if os.Geteuid() != 0 {
 		return errors.New("sandboxes need root, for their namespaces and cgroups: run this with sudo")
@@ -60,7 +63,7 @@ func CheckRoot() error {
 	return nil
 }
 
-// CheckBuild is a part of Check.
+// CheckBuild checks that the current sandbox build is installed, and may be run.
 func CheckBuild(builds string) error {
 	build, err := currentBuild(builds)
 	if err != nil {
@@ -75,7 +78,7 @@ func CheckBuild(builds string) error {
 	return nil
 }
 
-// CheckNamespaces is a part of Check.
+// CheckNamespaces checks that this process may make the namespaces that a sandbox needs.
 func CheckNamespaces() error {
 	if limit, _ := os.ReadFile("/proc/sys/user/max_user_namespaces"); len(limit) == 0 || limit[0] == '0' {
 		return errors.New("sandboxes need user namespaces: raise the sysctl user.max_user_namespaces")
@@ -119,7 +122,7 @@ func newNetns() (netns *os.File, err error) {
 			<-done
 			return
 		}
-		defer close(done) // and the thread, still locked, ends
+		defer close(done) // The thread is never unlocked, so it ends with this goroutine.
 		if err = unix.Unshare(unix.CLONE_NEWNET); err == nil {
 			netns, err = os.Open("/proc/thread-self/ns/net")
 		}
@@ -155,11 +158,16 @@ func makeGroup(dir string) (cgroup.Group, error) {
 		return cgroup.Group{}, err
 	}
 	g := own.Child(name)
-	record, _ := json.Marshal(g) // strings always marshal
-	for _, step := range []func() error{
-		own.Delegate, g.Remove, func() error { return os.WriteFile(filepath.Join(dir, groupFile), record, 0o600) }, g.Make, g.Delegate,
+	record, _ := json.Marshal(g) // Strings always marshal.
+	steps := []func() error{
+		own.Delegate,
+		g.Remove, // An earlier run may have left it.
+		func() error { return os.WriteFile(filepath.Join(dir, groupFile), record, 0o600) },
+		g.Make,
+		g.Delegate,
 		func() error { return g.SetWeight(weightBeside(own)) },
-	} {
+	}
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return cgroup.Group{}, err
 		}
@@ -191,7 +199,9 @@ func Clean(dir string) error {
 	}
 	// A torn record names nothing that was made, and a copied one names another pool's group.
 	var g cgroup.Group
-	if json.Unmarshal(record, &g) == nil && filepath.Base(g.Memory) == name && filepath.Base(g.CPU) == name && filepath.Base(g.Pids) == name {
+	whole := json.Unmarshal(record, &g) == nil
+	ours := filepath.Base(g.Memory) == name && filepath.Base(g.CPU) == name && filepath.Base(g.Pids) == name
+	if whole && ours {
 		if err := g.Remove(); err != nil {
 			return err
 		}

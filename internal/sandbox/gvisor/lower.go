@@ -5,7 +5,7 @@ import (
 	"errors"
 )
 
-// ErrLowerInterrupted means that a lowering was broken off, because the guest was wanted.
+// ErrLowerInterrupted means that a lowering was broken off, because another call needed the guest.
 var ErrLowerInterrupted = errors.New("the guest was wanted while it was being lowered")
 
 var errRunning = errors.New("a running guest cannot be lowered")
@@ -38,7 +38,8 @@ func (s *Sandbox) Lower(ctx context.Context, dir string) error {
 	if s.thawed != nil {
 		return errRunning
 	}
-	// A sentry that stalls here keeps RAM that others are waiting for. The guest is saved, so to kill it costs only time.
+	// A sentry that stalls here keeps RAM that others are waiting for, so it gets a minute and not an hour. The guest is
+	// saved, so to kill it costs only time.
 	defer s.limitSilenceTo(s.tick / silentTicks)()
 	// The sentry collects its garbage while the pager works.
 	if err := s.callLocked("BeginShrink", nil); err != nil {
@@ -107,14 +108,15 @@ func (s *Sandbox) Fill(ctx context.Context) error {
 
 // Usage says where a guest's memory is, in bytes.
 type Usage struct {
-	Present int64 // is in the memory file
-	Lowered int64 // is absent, and the image has it
-	Stored  int64 // is absent, and only Memory has it
+	Present int64 // Present is in the memory file.
+	Lowered int64 // Lowered is absent, and the image has it.
+	Stored  int64 // Stored is absent, and only Memory has it.
 
-	ImageInRAM, ImageOnDisk int64 // the space that the image takes
+	// These are the space that the compressed image takes.
+	ImageInRAM, ImageOnDisk int64
 }
 
-// Usage is cheap.
+// Usage returns where the guest's memory is now. It is cheap.
 func (s *Sandbox) Usage() Usage {
 	var u Usage
 	var absent int64

@@ -18,18 +18,21 @@ import (
 const (
 	// watchEvery is how often a running guest's memory is measured.
 	watchEvery = 50 * time.Millisecond
-	// The cgroup is asked at one in so many of those times: it costs far more, and a save asks too.
+	// The cgroup is asked about kills at one measurement in askCgroupEvery. That costs far more, and a save asks too.
 	askCgroupEvery = 5
-	// A guest may be over the ceiling at so many of those times in a row, since a killed process takes a while to free its memory.
+	// A guest is ended once it has been over the ceiling at maxTimesOver measurements in a row, which takes 5 s. A killed
+	// process takes a while to free its memory.
 	maxTimesOver = 100
 
+	// unlimitedMemory is the limit of a guest that has none.
 	unlimitedMemory = 1 << 40
 
-	// initOutOfMemory is the last words of a sentry whose largest process was pid 1.
+	// initOutOfMemory is the crash output of a sentry whose largest process was pid 1.
 	initOutOfMemory = "out of memory"
 )
 
-// ceilingFor leaves room for what a guest can touch before its sentry has stopped it. journal/out-of-memory.md has the measurements.
+// ceilingFor returns the ceiling for a limit. It leaves room for what a guest can touch before its sentry has stopped
+// it. journal/out-of-memory.md has the measurements.
 func ceilingFor(limit int64) int64 { return limit + limit/8 + 128<<20 }
 
 // hostMemoryLocked returns what the whole sandbox may hold, which includes what the sentry needs for each task.
@@ -40,8 +43,9 @@ func (s *Sandbox) hostMemoryLocked() int64 {
 	return s.ceiling.Load() + int64(s.maxTasks)*perTask
 }
 
-// limitCgroupLocked leaves room for a burst, because the host's kernel kills at once. A guest that fills pages which it
-// mapped earlier is found out only by a timer. On a machine with a load of three to each processor, eight of its own got 190 MiB that way.
+// limitCgroupLocked sets the cgroup's limit on memory. It leaves room for a burst, because the host's kernel kills at
+// once. A guest that fills pages which it mapped earlier is found out only by a timer. On a machine with a load of
+// three to each processor, a guest with eight processors got 190 MiB that way.
 //
 // Preconditions: s.mu is held.
 func (s *Sandbox) limitCgroupLocked() error {
@@ -87,39 +91,45 @@ func (s *Sandbox) killLargestProcess(reason string) error {
 //
 // Preconditions: s.mu is held.
 func (s *Sandbox) watchMemoryLocked() {
-	thawed := make(chan struct{})
-	s.thawed = thawed
-	go func() {
-		tick := time.NewTicker(watchEvery)
-		defer tick.Stop()
-		least, _ := s.pager.Size() // since grew was last called
-		for over, ticks := 0, 1; ; ticks++ {
-			select {
-			case <-thawed:
-				return
-			case <-s.done:
-				return
-			case <-tick.C:
-			}
-			resident, absent := s.pager.Size()
-			s.setOOMScore(resident)
-			least = min(least, resident)
-			if resident-least >= checkPoolEvery {
-				least = resident
-				s.onGrowth()
-			}
-			if resident+absent <= s.ceiling.Load() {
-				over = 0
-			} else {
-				over++
-			}
-			if over == maxTimesOver || ticks%askCgroupEvery == 0 && s.group.OOMKilled() {
-				s.fail(s.outOfMemory())
-			}
-		}
-	}()
+	s.thawed = make(chan struct{})
+	go s.watchMemory(s.thawed)
 }
 
+// watchMemory measures the guest's memory until thawed is closed, or the guest ends.
+func (s *Sandbox) watchMemory(thawed <-chan struct{}) {
+	tick := time.NewTicker(watchEvery)
+	defer tick.Stop()
+	least, _ := s.pager.Size() // least is the guest's smallest size since onGrowth was last called.
+	timesOver := 0
+	for ticks := 1; ; ticks++ {
+		select {
+		case <-thawed:
+			return
+		case <-s.done:
+			return
+		case <-tick.C:
+		}
+		resident, absent := s.pager.Size()
+		s.setOOMScore(resident)
+		least = min(least, resident)
+		if resident-least >= checkPoolEvery {
+			least = resident
+			s.onGrowth()
+		}
+		if resident+absent <= s.ceiling.Load() {
+			timesOver = 0
+		} else {
+			timesOver++
+		}
+		askCgroup := ticks%askCgroupEvery == 0
+		if timesOver == maxTimesOver || askCgroup && s.group.OOMKilled() {
+			s.fail(s.outOfMemory())
+		}
+	}
+}
+
+// outOfMemory returns the error for a guest that ran out of memory. It says whether that was its own limit or the
+// machine's.
 func (s *Sandbox) outOfMemory() error {
 	if s.group.OOMKilled() && !s.group.HitMemoryLimit() {
 		return errMachineFull

@@ -59,7 +59,7 @@ func TestFramesWaitOutASave(t *testing.T) {
 	_, err := g.Save(func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 		defer cancel()
-		if _, err := g.wire.Dial(ctx, 8080); err == nil {
+		if _, err := g.network.Dial(ctx, 8080); err == nil {
 			t.Error("the guest's stack answered during a save")
 		}
 		_, err := conn.Write([]byte("x"))

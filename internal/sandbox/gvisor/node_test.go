@@ -135,7 +135,8 @@ func TestTheSentryIsConfined(t *testing.T) {
 			t.Errorf("the sentry is in the node's %s namespace: %v", ns, err)
 		}
 	}
-	if status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", g.sentry.pid)); err != nil || !strings.Contains(string(status), "Seccomp:\t2") {
+	statusFile := fmt.Sprintf("/proc/%d/status", g.sentry.pid)
+	if status, err := os.ReadFile(statusFile); err != nil || !strings.Contains(string(status), "Seccomp:\t2") {
 		t.Errorf("the sentry has no seccomp filter: %v", err)
 	}
 }

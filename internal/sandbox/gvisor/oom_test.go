@@ -39,7 +39,8 @@ func (g *guest) wantKills(want int) {
 
 func TestAChildThatLeaksIsKilled(t *testing.T) {
 	t.Parallel()
-	for _, way := range []string{"slow", "touch", "threads", "sparse", "shared", "populate", "read", "random", "copy", "memfd", "pipes", "sockets"} {
+	ways := []string{"slow", "touch", "threads", "sparse", "shared", "populate", "read", "random", "copy", "memfd", "pipes", "sockets"}
+	for _, way := range ways {
 		t.Run(way, func(t *testing.T) {
 			g := newCrampedRig(t).boot()
 			g.do("heap", 16, 1)

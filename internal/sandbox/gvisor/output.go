@@ -15,7 +15,7 @@ func (s *Sandbox) FlushOutput() {
 	if err != nil {
 		return
 	}
-	_ = conn.Control(func(fd uintptr) { // if it is closed, all has been read
+	_ = conn.Control(func(fd uintptr) { // If the pipe is closed, all of it has been read.
 		for left := pipeSize; left > 0; {
 			n, _ := s.passOutput(fd)
 			left -= n
@@ -26,7 +26,7 @@ func (s *Sandbox) FlushOutput() {
 	})
 }
 
-// passOutput makes one read, which does not wait.
+// passOutput reads from the pipe once, without waiting, and writes what it got to Output.
 func (s *Sandbox) passOutput(fd uintptr) (int, error) {
 	s.outputMu.Lock()
 	defer s.outputMu.Unlock()

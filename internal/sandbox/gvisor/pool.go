@@ -1,9 +1,15 @@
 // Package gvisor runs guests in single-use gVisor sandboxes.
 //
-// A Pool keeps sandboxes that have done all that they can without knowing their
-// guest. Start gives one a root folder, limits and either a command or a saved
-// kernel. Memory comes and goes through package pager; files stay on the volume.
-// docs/sandbox.md says what a guest can count on.
+// gVisor is a kernel that runs as an ordinary process, which it calls the sentry. A Pool keeps spare sandboxes that
+// have done all that they can without knowing their guest. Start gives one a root folder, limits, and either a command
+// or a saved kernel. The node then drives the sentry with calls over a socket (sentry.go):
+//
+//   - Freeze and Thaw stop and resume the guest.
+//   - Save returns the kernel's state. Memory goes through package pager, and files remain on the volume.
+//   - Lower and Raise move a frozen guest's memory to a compressed image and back.
+//
+// A guest may take over its sentry, so the node bounds the time, memory and replies of every call. docs/sandbox.md says
+// what a guest can count on.
 package gvisor
 
 import (
@@ -41,47 +47,59 @@ var (
 
 // Config is the same for all the sandboxes of a node.
 type Config struct {
-	Builds      string   // bin/sandbox: a folder for each build, and "current", which names the one that boots new actors
-	Dir         string   // this node's own; may be a long path
-	Spares      int      // how many to keep pre-warmed
-	CPUFeatures []string // what a guest that boots may use; PortableCPUFeatures if empty
+	// Builds is bin/sandbox. It has a folder for each build, and a file "current" that names the one that boots new actors.
+	Builds string
+	// Dir is a folder of this node's own. Its path may be long.
+	Dir string
+	// Spares is how many sandboxes to keep pre-warmed.
+	Spares int
+	// CPUFeatures is what a guest that boots may use. If it is empty, PortableCPUFeatures applies.
+	CPUFeatures []string
 	Log         *slog.Logger
 }
 
 // Pool keeps sandboxes pre-warmed.
 type Pool struct {
 	cfg      Config
-	current  string
-	group    cgroup.Group
+	current  string       // current is the build that boots new actors, and that the spares have.
+	group    cgroup.Group // group is the parent of every sandbox's cgroup.
 	shared   sharedFiles
-	capacity cgroup.Capacity // of group
+	capacity cgroup.Capacity // capacity is the limit of group.
 
-	spares  chan *Sandbox // a goroutine for each spare waits to send it
-	ready   atomic.Int32  // how many do
+	spares  chan *Sandbox // Each spare has a goroutine that waits to send it here.
+	ready   atomic.Int32  // ready counts the goroutines that are waiting so.
 	closing chan struct{}
 	tasks   sync.WaitGroup
 
-	killMu sync.Mutex // held by relieve, so that one shortage costs one process
+	killMu sync.Mutex // killMu is held by killIfFull, so that one shortage costs one process.
 
 	mu       sync.Mutex
-	made     int
-	prepared map[string]prepared // by build
-	live     map[*Sandbox]bool   // nil once closed
+	made     int                 // made counts the sandboxes so far, and names their cgroups.
+	prepared map[string]prepared // prepared is keyed by build.
+	live     map[*Sandbox]bool   // live is nil once the pool is closed.
 }
 
-// NewPool cleans up after the last run. It fails, naming them, if the host lacks some of cfg.CPUFeatures.
+// NewPool cleans up after the last run, and starts to make spares. If the host lacks some of cfg.CPUFeatures, the error
+// names them.
 func NewPool(cfg Config) (_ *Pool, err error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	if len(cfg.CPUFeatures) == 0 {
 		cfg.CPUFeatures = PortableCPUFeatures()
 	}
-	if lacking := slices.DeleteFunc(slices.Clone(cfg.CPUFeatures), func(f string) bool { return !hostLacks(f) }); len(lacking) > 0 {
-		return nil, fmt.Errorf("this processor lacks %s, which the cluster's guests may use: run this node on a newer one", strings.Join(lacking, ", "))
+	if lacking := lackingOf(cfg.CPUFeatures); len(lacking) > 0 {
+		return nil, fmt.Errorf("this processor lacks %s, which the cluster's guests may use: run this node on a newer one",
+			strings.Join(lacking, ", "))
 	}
 	if cfg.Builds, err = filepath.Abs(cfg.Builds); err != nil {
 		return nil, err
 	}
-	p := &Pool{cfg: cfg, spares: make(chan *Sandbox), closing: make(chan struct{}), live: map[*Sandbox]bool{}, prepared: map[string]prepared{}}
+	p := &Pool{
+		cfg:      cfg,
+		spares:   make(chan *Sandbox),
+		closing:  make(chan struct{}),
+		live:     map[*Sandbox]bool{},
+		prepared: map[string]prepared{},
+	}
 	if p.current, err = currentBuild(cfg.Builds); err != nil {
 		return nil, err
 	}
@@ -141,6 +159,7 @@ func (p *Pool) SpareBytes() (sum int64) {
 	return sum
 }
 
+// keepSpare keeps one spare ready until the pool closes. It makes another when that one is taken, or dies.
 func (p *Pool) keepSpare() {
 	for {
 		s, err := p.create(context.Background(), p.current)
@@ -170,9 +189,14 @@ func (p *Pool) keepSpare() {
 	}
 }
 
-// delayReplacement lets the wake that took a spare have the processors before its successor does, as long as plenty are left.
+// delayReplacement waits a little before a spare is replaced, as long as plenty are left. The wake that took the spare
+// then has the processors first.
 func (p *Pool) delayReplacement() {
-	const plenty, longest, step = 8, 500 * time.Millisecond, 20 * time.Millisecond
+	const (
+		plenty  = 8
+		longest = 500 * time.Millisecond
+		step    = 20 * time.Millisecond
+	)
 	for held := time.Duration(0); held < longest && p.ready.Load() >= plenty; held += step {
 		time.Sleep(step)
 	}
@@ -190,6 +214,7 @@ func (p *Pool) take(ctx context.Context, build string) (*Sandbox, error) {
 	return p.create(ctx, build)
 }
 
+// create starts a sandbox of a build, and prepares it as far as is possible without a guest.
 func (p *Pool) create(ctx context.Context, build string) (*Sandbox, error) {
 	program, err := launcher(p.cfg.Builds, build)
 	if err != nil {
@@ -213,7 +238,7 @@ func (p *Pool) create(ctx context.Context, build string) (*Sandbox, error) {
 	}
 	defer closeAll(theirs...)
 	s.onGrowth = p.killIfFull
-	s.maxThreads = int(p.capacity.Threads / 3 * 2) // so that no one guest can take them all
+	s.maxThreads = int(p.capacity.Threads / 3 * 2) // No one guest can then take them all.
 	p.mu.Lock()
 	if p.live != nil {
 		p.live[s] = true

@@ -13,10 +13,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 )
 
+// This file keeps one guest from taking so much of the machine's memory, threads or descriptors that the node fails.
 // maxRefusals is how many saves in a row a sentry may refuse, which takes about as many seconds.
 // Then it has crashed: it must not hold its RAM for ever, nor go on acknowledging what it is bound to lose.
 const maxRefusals = 300
 
+// machineFull is the reason that a guest is given when it loses a process because the whole machine is short of memory.
 const machineFull = "the node's machine had no more"
 
 var errMachineFull = fmt.Errorf("%w: %s", ErrOutOfMemory, machineFull)
@@ -24,18 +26,21 @@ var errMachineFull = fmt.Errorf("%w: %s", ErrOutOfMemory, machineFull)
 // poolCapacity is what all sandboxes together may take. Limits are ceilings, so their sum may be
 // far more than the machine has. The rest is for the node, which dies if it cannot start a thread.
 func poolCapacity(machine cgroup.Capacity) cgroup.Capacity {
-	return cgroup.Capacity{Bytes: machine.Bytes - min(max(machine.Bytes/8, 256<<20), machine.Bytes/2), Threads: machine.Threads / 4 * 3}
+	// The node keeps an eighth of the RAM, but at least 256 MiB and at most half, and a quarter of the threads.
+	reserved := min(max(machine.Bytes/8, 256<<20), machine.Bytes/2)
+	return cgroup.Capacity{Bytes: machine.Bytes - reserved, Threads: machine.Threads / 4 * 3}
 }
 
-// checkPoolEvery is how far a guest grows between two looks at the whole pool.
+// checkPoolEvery is how many bytes a guest grows by between two checks of the whole pool's memory.
 const checkPoolEvery = 32 << 20
 
 // killProcessTimeout is how long a guest may take to give up a process. It stops growing as soon as it hears,
 // so this only bounds what a sentry that does not answer can do. It is a guess, far above what we have seen.
 const killProcessTimeout = 10 * time.Second
 
-// killIfFull has the largest guest lose its largest process if the pool is about to run out of memory. The kernel would kill
-// too, but only a whole sandbox, and only after it has evicted every program's text, which it may read in and evict again for minutes.
+// killIfFull has the largest guest lose its largest process, for as long as the pool is about to run out of memory. The
+// kernel would kill too, but only a whole sandbox, and only after it has evicted every program's text, which it may
+// read in and evict again for minutes. journal/hogs.md has the measurements.
 func (p *Pool) killIfFull() {
 	p.killMu.Lock()
 	defer p.killMu.Unlock()
@@ -50,7 +55,7 @@ func (p *Pool) killIfFull() {
 
 // largestIfFull returns the guest that holds the most RAM, or nil if the pool has enough left.
 func (p *Pool) largestIfFull() (largest *Sandbox) {
-	const perSandbox = 9 << 20
+	const perSandbox = 9 << 20 // This is about what a sandbox holds besides its guest's memory.
 	p.mu.Lock()
 	live := slices.Collect(maps.Keys(p.live))
 	p.mu.Unlock()
@@ -62,23 +67,31 @@ func (p *Pool) largestIfFull() (largest *Sandbox) {
 		resident, _ := s.pager.Size()
 		sum += resident + perSandbox
 		if resident > most {
-			largest, most = s, resident
+			largest = s
+			most = resident
 		}
 	}
-	if room := p.capacity.Bytes; sum <= room-min(max(room/16, 128<<20), room/4) {
+	capacity := p.capacity.Bytes
+	margin := min(max(capacity/16, 128<<20), capacity/4)
+	if sum <= capacity-margin {
 		return nil
 	}
 	return largest
 }
 
-// setOOMScore tells the kernel whom to kill if it comes to that all the same: the largest guest. By itself
-// it goes by what a process has mapped, and a guest can hold any amount with none of it mapped.
+// setOOMScore tells the host's kernel to kill the largest guest first, if it must kill. By itself it goes by what a
+// process has mapped, and a guest can hold any amount with none of it mapped.
 func (s *Sandbox) setOOMScore(resident int64) {
-	const perDoubling, unranked = 75, 32 << 20
-	score := int64(min(perDoubling*bits.Len64(uint64(resident/unranked)), 800))
+	const (
+		baseScore   = 200      // The launcher gives this to every sandbox.
+		maxExtra    = 800      // The kernel's highest score is 1000.
+		smallGuest  = 32 << 20 // A guest below this size gets no more.
+		perDoubling = 75
+	)
+	score := int64(min(perDoubling*bits.Len64(uint64(resident/smallGuest)), maxExtra))
 	if s.oomScore.Swap(score) != score {
-		s.sentry.withPid(func(pid int) { // above the 200 that the launcher gives every sandbox
-			_ = os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), fmt.Append(nil, 200+score), 0)
+		s.sentry.withPid(func(pid int) {
+			_ = os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), fmt.Append(nil, baseScore+score), 0)
 		})
 	}
 }
@@ -89,7 +102,7 @@ func (s *sentry) reserveDescriptors(hold bool) {
 	s.withPid(func(pid int) {
 		var limit unix.Rlimit
 		if unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, &limit) != nil {
-			return // it is dying
+			return // The sentry is dying.
 		}
 		limit.Cur = limit.Max
 		if hold {
@@ -108,7 +121,8 @@ func (s *sentry) withPid(do func(pid int)) {
 	}
 }
 
-// countRefusalLocked takes the outcome of a save, as far as the sentry is to blame for it.
+// countRefusalLocked counts the saves in a row that the sentry has refused, and kills it after too many. err is nil
+// unless the sentry is at fault.
 //
 // Preconditions: s.mu is held.
 func (s *Sandbox) countRefusalLocked(err error) {

@@ -65,7 +65,7 @@ func TestAGuestHasOnlySoManyFaultsInFlight(t *testing.T) {
 	g.do("stampede")
 	mu.Lock()
 	defer mu.Unlock()
-	if most > 32+4 { // the pager's own limit, and the sentry's lanes
+	if most > 32+4 { // the pager's own limit, and the sentry's sockets
 		t.Errorf("%d loads were in flight at once", most)
 	}
 }

@@ -13,15 +13,16 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// A restore is watched, so that one that hangs is told from one that waits for the store or for a processor.
-// Time is counted in looks, so that a node which was itself stopped blames nobody.
+// A restore is watched, so that one that hangs is told from one that waits for the store or for a processor. Time is
+// counted in checks, so that time in which the node itself was stopped does not count.
 const (
 	restoreCheckEvery = 100 * time.Millisecond
-	// A restore has hung once the sentry has been asleep at so many looks, with nothing asked of the store. One that
-	// works is hardly ever found so. Two tries of 3 s fit in the default Torpor-Wait, with room to spare.
+	// A restore has hung once the sentry has been asleep at maxAsleepChecks checks, with nothing asked of the store. One
+	// that works is hardly ever found so. Two tries of 3 s fit in the default Torpor-Wait, with room to spare.
 	maxAsleepChecks = 30
-	// It has also hung if it has used so much processor time after so many looks. The node gives up on any start after 30 s.
-	spinChecks, spinTime = 250, 20 * time.Second
+	// It has also hung if it has used spinTime of processor time after spinChecks checks. The node gives up on any start after 30 s.
+	spinChecks = 250
+	spinTime   = 20 * time.Second
 )
 
 // errSentryFailed means that the sentry ended itself, as it does when it panics.
@@ -33,7 +34,8 @@ var errSentryFailed = errors.New("the sandbox failed")
 func (s *Sandbox) watchRestore(diskStalled func() bool) (ended func()) {
 	done := make(chan struct{})
 	go func() {
-		for checks, asleep := 1, 0; ; checks++ {
+		asleep := 0
+		for checks := 1; ; checks++ {
 			select {
 			case <-done:
 				return
@@ -44,7 +46,8 @@ func (s *Sandbox) watchRestore(diskStalled func() bool) (ended func()) {
 			if !waiting && !awake {
 				asleep++
 			}
-			if asleep == maxAsleepChecks || checks >= spinChecks && used >= spinTime {
+			spinning := checks >= spinChecks && used >= spinTime
+			if asleep == maxAsleepChecks || spinning {
 				s.fail(fmt.Errorf("%w: the restore hung", actor.ErrUnrestorable))
 				return
 			}
@@ -56,11 +59,15 @@ func (s *Sandbox) watchRestore(diskStalled func() bool) (ended func()) {
 // activity reports whether a thread of the sentry runs, or waits for a processor or a disk. It also adds up the threads' processor time.
 func (s *sentry) activity() (awake bool, used time.Duration) {
 	// These count from the field after the thread's name. See proc_pid_stat(5).
-	const state, userTime, systemTime = 0, 11, 12
+	const (
+		state      = 0
+		userTime   = 11
+		systemTime = 12
+	)
 	const clockTick = 10 * time.Millisecond
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", s.pid))
 	for _, path := range threads {
-		stat, _ := os.ReadFile(path) // the thread may have ended
+		stat, _ := os.ReadFile(path) // The thread may have ended.
 		fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
 		if len(fields) <= systemTime {
 			continue
@@ -79,7 +86,8 @@ func (s *sentry) activity() (awake bool, used time.Duration) {
 func (s *Sandbox) classifyRestoreError(err error) error {
 	_, refused := err.(refusal)
 	overLimit := errors.Is(s.Err(), ErrOutOfMemory) && !errors.Is(s.Err(), errMachineFull)
-	if refused && s.Err() == nil || errors.Is(s.Err(), errSentryFailed) || overLimit {
+	gaveUp := refused && s.Err() == nil || errors.Is(s.Err(), errSentryFailed)
+	if gaveUp || overLimit {
 		return fmt.Errorf("%w: %w", actor.ErrUnrestorable, err)
 	}
 	if errors.Is(err, actor.ErrUnrestorable) {

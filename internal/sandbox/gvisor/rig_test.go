@@ -232,10 +232,10 @@ type image struct {
 // guest is a running testdata/guest.
 type guest struct {
 	*Sandbox
-	rig    *rig
-	memory *ram
-	wire   *network.Network
-	output bytes.Buffer // to be read after Close
+	rig     *rig
+	memory  *ram
+	network *network.Network
+	output  bytes.Buffer // to be read after Close
 }
 
 // start boots the guest if from is nil. It runs on from.memory itself.
@@ -259,12 +259,12 @@ func (r *rig) start(from *image) (*guest, error) {
 	}
 	policy, err := network.NewPolicy(r.spec.AllowEgress, nil, nil)
 	check(r.t, err)
-	g.wire, err = network.New(g.Link(), policy)
+	g.network, err = network.New(g.Link(), policy)
 	check(r.t, err)
-	g.wire.OpenEgress(func(context.Context) error { return nil })
+	g.network.OpenEgress(func(context.Context) error { return nil })
 	go func() {
 		<-g.Done()
-		g.wire.Close()
+		g.network.Close()
 	}()
 	return g, nil
 }
@@ -338,7 +338,7 @@ func (g *guest) cycle() *guest {
 func (g *guest) dial() (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	conn, err := g.wire.Dial(ctx, 8080)
+	conn, err := g.network.Dial(ctx, 8080)
 	if err == nil {
 		conn.SetDeadline(time.Now().Add(patience))
 	}

@@ -16,48 +16,51 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/pager"
 )
 
-// Sandbox is a running guest. Its methods may be called concurrently.
+// A Sandbox is one gVisor, with one guest or, while it is a spare, none. Its methods may be called concurrently.
 type Sandbox struct {
-	build        string
-	group        cgroup.Group
-	sentry       *sentry
-	pager        *pager.Pager
-	link, output *os.File
-	maxThreads   int
-	onGrowth     func() // see checkPoolEvery
+	build      string
+	group      cgroup.Group
+	sentry     *sentry
+	pager      *pager.Pager
+	link       *os.File // link is the node's end of the guest's network.
+	output     *os.File // output is the pipe that has the guest's stdout and stderr.
+	maxThreads int      // maxThreads bounds the sandbox's threads on the host.
+	onGrowth   func()   // onGrowth is called each time that the guest has grown by checkPoolEvery.
 
-	taken, started atomic.Bool
-	oomScore       atomic.Int64 // see rank
-	limit          atomic.Int64 // the guest's own limit on memory, which its sentry enforces
-	ceiling        atomic.Int64 // see memory.go
-	tasks          sync.WaitGroup
-	failOnce       sync.Once
-	err            error         // set before done is closed
-	done           chan struct{} // the guest's life is over
-	released       chan struct{} // and all that it held is free
+	taken    atomic.Bool  // taken is set when Start picks this sandbox, which is then no longer a spare.
+	started  atomic.Bool  // started is set once the guest has been booted or restored.
+	oomScore atomic.Int64 // oomScore is what setOOMScore last added to the sentry's score.
+	limit    atomic.Int64 // limit is the guest's own limit on memory, which its sentry enforces.
+	ceiling  atomic.Int64 // ceiling is the higher limit that the node enforces. See memory.go.
 
-	outputMu     sync.Mutex // held from a read of output until it has been passed on
+	tasks    sync.WaitGroup
+	failOnce sync.Once
+	err      error         // err is set before done is closed.
+	done     chan struct{} // done is closed when the guest has ended.
+	released chan struct{} // released is closed after that, when its files and its pager are closed.
+
+	outputMu     sync.Mutex // outputMu is held from a read of output until that has been passed on.
 	outputBuffer [4096]byte
-	outputWriter io.Writer // fixed once started
+	outputWriter io.Writer // outputWriter does not change once the guest has started.
 
-	lowering      sync.RWMutex // held by Lower, before mu
+	lowering      sync.RWMutex // Lower holds this, and takes it before mu.
 	stopLowering  atomic.Pointer[context.CancelCauseFunc]
-	lowerBlockers atomic.Int32 // how many calls need the guest not to be lowered
+	lowerBlockers atomic.Int32 // lowerBlockers counts the calls that need the guest not to be lowered.
 
-	mu          sync.Mutex // held during each call to the sentry
-	memoryFiles []*os.File // for a boot, and for a restore
-	maxTasks    int
-	cores       int
-	cpus        float64
-	tick        time.Duration // silenceTick, but for tests
-	diskStalled func() bool
-	refusals    int
-	thawed      chan struct{} // closed by Freeze; nil while frozen
-
-	usesTemplate bool // guarded by mu
+	// mu is held during each call to the sentry, and guards all that follows.
+	mu           sync.Mutex
+	memoryFiles  []*os.File    // The first memory file is for a boot, and the second for a restore.
+	maxTasks     int           // maxTasks bounds the guest's processes and threads.
+	cores        int           // cores is how many processors the guest sees.
+	cpus         float64       // cpus is how many processors' worth of time it may use, or zero for any.
+	tick         time.Duration // tick is silenceTick, except in tests.
+	diskStalled  func() bool
+	refusals     int           // refusals counts the saves in a row that the sentry has refused.
+	thawed       chan struct{} // thawed is open while the guest runs. Freeze closes it, and sets it to nil.
+	usesTemplate bool          // usesTemplate is set if the sentry has accepted the template's shared mount.
 }
 
-// Link returns the node's end of the guest's only network link, for wire.New. The sandbox closes it.
+// Link returns the node's end of the guest's only network link, for network.New. The sandbox closes it.
 func (s *Sandbox) Link() *os.File { return s.link }
 
 // Build names the sandbox build, which alone can restore what Save returns.
@@ -161,14 +164,16 @@ func (s *Sandbox) Dropped(port int) (dropped bool) {
 	}
 	defer s.limitSilence()()
 	_, err := s.sentry.call("Dropped", port, &dropped, nil, 0)
-	if _, refused := err.(refusal); refused { // an older build cannot tell
+	if _, refused := err.(refusal); refused { // An older build cannot tell.
 		return false
 	}
 	return s.explainCallError(err) != nil || dropped
 }
 
 // Exiting reports whether the guest's first process has begun to exit. Done may come seconds later.
-func (s *Sandbox) Exiting() bool { return s.Dropped(0) } // no connection has that port
+func (s *Sandbox) Exiting() bool {
+	return s.Dropped(0) // No connection has that port, so the answer is only about the whole guest.
+}
 
 // SetCPUs changes the guest's share of the processors. The number that it sees stays as it was at its boot.
 func (s *Sandbox) SetCPUs(cpus float64) error {
@@ -192,7 +197,7 @@ func (s *Sandbox) Resident() int64 {
 // FileCache returns the part of Resident that is the host's cache of the guest's files.
 func (s *Sandbox) FileCache() int64 { return s.group.FileCache() }
 
-// DropFileCache frees as much of that as has been written back.
+// DropFileCache frees as much of FileCache as has been written back.
 func (s *Sandbox) DropFileCache() { s.group.DropFileCache() }
 
 // Done is closed when the guest has exited, run out of memory, or needed a page that could not be had. Err says which.
@@ -227,10 +232,13 @@ func (s *Sandbox) fail(cause error) {
 			s.err = s.outOfMemory()
 		}
 		close(s.done)
-		s.sentry.control.Close() // the process may be stuck in I/O for a while yet
+		s.sentry.control.Close() // This ends a call in progress, even if the process is stuck in I/O.
 	})
 }
 
+// callLocked makes a call to the sentry that has no result.
+//
+// Preconditions: s.mu is held.
 func (s *Sandbox) callLocked(method string, arg any, files ...*os.File) error {
 	defer s.limitSilence()()
 	_, err := s.sentry.call(method, arg, nil, files, 0)
@@ -244,7 +252,7 @@ func (s *Sandbox) explainCallError(err error) error {
 	}
 	select {
 	case <-s.done:
-	case <-time.After(10 * time.Second): // it is not dying, so it is lying
+	case <-time.After(10 * time.Second): // The sentry has broken the connection, and yet it is not exiting.
 		s.fail(fmt.Errorf("lost touch with the sandbox: %w", err))
 	}
 	return s.err
@@ -257,15 +265,17 @@ func (s *Sandbox) supervise() error {
 		s.fail(s.exitCause(status))
 	}
 	s.mu.Lock()
-	s.tasks.Wait() // the last of the guest's output
+	s.tasks.Wait() // This waits for the last of the guest's output.
 	s.release()
 	s.mu.Unlock()
 	close(s.released)
 	return s.group.Remove()
 }
 
+// exitCause returns the reason for the exit of a sentry that the node did not kill.
 func (s *Sandbox) exitCause(status unix.WaitStatus) error {
-	switch output := s.sentry.crashOutput(); {
+	output := s.sentry.crashOutput()
+	switch {
 	case output == initOutOfMemory, s.started.Load() && s.group.OOMKilled():
 		return s.outOfMemory()
 	case output != "":

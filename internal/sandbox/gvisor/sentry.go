@@ -25,11 +25,11 @@ import (
 type sentry struct {
 	pid     int
 	pidfd   *os.File
-	control *net.UnixConn
-	stderr  *os.File // in RAM
+	control *net.UnixConn // control carries the node's calls.
+	stderr  *os.File      // stderr is a file in RAM, which has the sentry's crash output.
 
 	reaping sync.Mutex
-	reaped  bool
+	reaped  bool // reaped is set just before the pid is freed for reuse. It is guarded by reaping.
 }
 
 // launch starts a sentry whose guest will write to output.
@@ -56,8 +56,10 @@ func launch(program string, args []string, output *os.File, shared sharedFiles) 
 
 	cmd := exec.Command(program, args...)
 	cmd.Env = []string{"GOMAXPROCS=1"}
-	cmd.Stdin, cmd.Stderr, cmd.ExtraFiles = shared.null, s.stderr, []*os.File{theirs, output, shared.netns}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // out of reach of the terminal's signals
+	cmd.Stdin = shared.null
+	cmd.Stderr = s.stderr
+	cmd.ExtraFiles = []*os.File{theirs, output, shared.netns}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // The terminal's signals then do not reach it.
 	pid, err := cmd.Output()
 	if err == nil {
 		s.pid, err = strconv.Atoi(string(pid))
@@ -72,19 +74,19 @@ func launch(program string, args []string, output *os.File, shared sharedFiles) 
 		s.reap()
 		return nil, fmt.Errorf("open a pidfd: %w", err)
 	}
-	unix.SetNonblock(fd, true) // cannot fail on a new descriptor
+	unix.SetNonblock(fd, true) // It cannot fail on a new descriptor.
 	s.pidfd = os.NewFile(uintptr(fd), "pidfd")
 	return s, nil
 }
 
-// kill does nothing if the process is gone.
+// kill sends SIGKILL. It does nothing if the process is gone.
 func (s *sentry) kill() {
 	if conn, err := s.pidfd.SyscallConn(); err == nil {
 		conn.Control(func(fd uintptr) { unix.PidfdSendSignal(int(fd), unix.SIGKILL, nil, 0) })
 	}
 }
 
-// descriptor returns a copy of one of the sentry's.
+// descriptor returns a copy of one of the sentry's file descriptors.
 func (s *sentry) descriptor(theirs int) (ours int, err error) {
 	conn, err := s.pidfd.SyscallConn()
 	if err != nil {
@@ -105,6 +107,7 @@ func (s *sentry) wait() unix.WaitStatus {
 	return s.reap()
 }
 
+// reap waits for the process to exit, and returns its status.
 func (s *sentry) reap() (status unix.WaitStatus) {
 	s.reaping.Lock()
 	s.reaped = true
@@ -135,14 +138,47 @@ type refusal string
 
 func (r refusal) Error() string { return string(r) }
 
-// call speaks gVisor's urpc: JSON each way, with files attached. Its own client
-// would hold a thread for each call, and read a reply of any length.
+// call makes one call to the sentry, and returns the wantFiles files that come with the reply. It speaks gVisor's urpc,
+// which is JSON each way with files attached. gVisor's own client would hold a thread for each call, and read a reply
+// of any length.
 //
 // Preconditions: no other call is in progress.
 func (s *sentry) call(method string, arg, result any, files []*os.File, wantFiles int) (got []*os.File, err error) {
+	if err := s.sendRequest(method, arg, files); err != nil {
+		return nil, err
+	}
+	var start []byte
+	if wantFiles > 0 {
+		if start, got, err = s.receiveFiles(wantFiles); err != nil {
+			return nil, err
+		}
+	}
+	reply := struct {
+		Success bool
+		Err     string
+		Result  any
+	}{Result: result}
+	const maxReply = 1 << 20
+	body := io.MultiReader(bytes.NewReader(start), io.LimitReader(s.control, maxReply))
+	err = json.NewDecoder(body).Decode(&reply)
+	if err == nil && !reply.Success {
+		err = refusal(fmt.Sprintf("%.2000s", reply.Err))
+	}
+	if err == nil && len(got) != wantFiles {
+		err = errors.New("the sentry's reply lacks its files")
+	}
+	if err != nil {
+		closeAll(got...)
+		return nil, err
+	}
+	return got, nil
+}
+
+// sendRequest writes the request of a call, with its files attached to the first byte.
+func (s *sentry) sendRequest(method string, arg any, files []*os.File) error {
 	request, err := json.Marshal(map[string]any{"method": "Sentry." + method, "arg": arg})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	fds := make([]int, len(files))
 	for i, f := range files {
@@ -157,38 +193,13 @@ func (s *sentry) call(method string, arg, result any, files []*os.File, wantFile
 	if err == nil && n < len(request) {
 		_, err = s.control.Write(request[n:])
 	}
-	if err != nil {
-		return nil, err
-	}
-
-	var start []byte
-	if wantFiles > 0 {
-		if start, got, err = s.receiveFiles(wantFiles); err != nil {
-			return nil, err
-		}
-	}
-	reply := struct {
-		Success bool
-		Err     string
-		Result  any
-	}{Result: result}
-	err = json.NewDecoder(io.MultiReader(bytes.NewReader(start), io.LimitReader(s.control, 1<<20))).Decode(&reply)
-	if err == nil && !reply.Success {
-		err = refusal(fmt.Sprintf("%.2000s", reply.Err))
-	}
-	if err == nil && len(got) != wantFiles {
-		err = errors.New("the sentry's reply lacks its files")
-	}
-	if err != nil {
-		closeAll(got...)
-		return nil, err
-	}
-	return got, nil
+	return err
 }
 
 // receiveFiles reads the first byte of a reply, and the files that come with it.
 func (s *sentry) receiveFiles(count int) (start []byte, files []*os.File, err error) {
-	start, rights := make([]byte, 1), make([]byte, unix.CmsgSpace(4*count))
+	start = make([]byte, 1)
+	rights := make([]byte, unix.CmsgSpace(4*count))
 	_, n, _, _, err := s.control.ReadMsgUnix(start, rights)
 	if err != nil {
 		return nil, nil, err
@@ -211,6 +222,7 @@ func socketPair(kind int) (a, b *os.File, err error) {
 	return os.NewFile(uintptr(fds[0]), "socket"), os.NewFile(uintptr(fds[1]), "socket"), nil
 }
 
+// memFile returns a new file in RAM that holds data.
 func memFile(name string, data []byte) (*os.File, error) {
 	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC)
 	if err != nil {
@@ -224,7 +236,7 @@ func memFile(name string, data []byte) (*os.File, error) {
 	return f, nil
 }
 
-// closeAll skips nil files.
+// closeAll closes files, and skips those that are nil.
 func closeAll(files ...*os.File) {
 	for _, f := range files {
 		f.Close()

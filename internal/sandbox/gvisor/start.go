@@ -28,7 +28,8 @@ type Memory = pager.Memory
 
 // Options describe one guest.
 type Options struct {
-	Spec   actor.Spec // a limit of zero is no limit
+	// Spec has the command and the limits. A limit of zero is no limit.
+	Spec   actor.Spec
 	Memory Memory
 	// Files waits for the volume, which is mounted while memory is prefetched. The caller keeps both files.
 	Files func() (root, unlinked *os.File, err error)
@@ -36,10 +37,12 @@ type Options struct {
 	Template func() *os.File
 	// Kernel returns the state to restore. If Build is empty it is not called, and Spec.Command boots.
 	Kernel func() ([]byte, error)
-	Build  string
+	// Build names the sandbox build that saved that state.
+	Build string
 	// Frozen has the guest restored as Freeze leaves it, so that none of its code runs before Thaw. It needs a Build.
 	Frozen bool
-	Output io.Writer // the guest's stdout and stderr; may be nil
+	// Output gets the guest's stdout and stderr. It may be nil.
+	Output io.Writer
 	// DiskStalled, if set, reports whether the volume has kept the guest waiting since it was last asked.
 	DiskStalled func() bool
 }
@@ -51,8 +54,16 @@ const (
 )
 
 // newSandbox launches a sentry, and returns the files that prepare must give it.
-func newSandbox(program, build string, cpuFeatures []string, group cgroup.Group, shared sharedFiles) (_ *Sandbox, theirs []*os.File, err error) {
-	s := &Sandbox{build: build, group: group, tick: silenceTick, done: make(chan struct{}), released: make(chan struct{})}
+func newSandbox(
+	program, build string, cpuFeatures []string, group cgroup.Group, shared sharedFiles,
+) (_ *Sandbox, theirs []*os.File, err error) {
+	s := &Sandbox{
+		build:    build,
+		group:    group,
+		tick:     silenceTick,
+		done:     make(chan struct{}),
+		released: make(chan struct{}),
+	}
 	var link, output *os.File
 	var pagerFiles []*os.File
 	defer func() {
@@ -72,8 +83,9 @@ func newSandbox(program, build string, cpuFeatures []string, group cgroup.Group,
 	if s.link, link, err = socketPair(unix.SOCK_SEQPACKET); err != nil {
 		return nil, nil, err
 	}
-	if fd := int(link.Fd()); unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, linkBuffer) != nil {
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, linkBuffer) // as much as is allowed
+	linkFD := int(link.Fd())
+	if unix.SetsockoptInt(linkFD, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, linkBuffer) != nil {
+		unix.SetsockoptInt(linkFD, unix.SOL_SOCKET, unix.SO_SNDBUF, linkBuffer) // This gets as much as is allowed.
 	}
 	if s.output, output, err = os.Pipe(); err != nil {
 		return nil, nil, err
@@ -91,20 +103,28 @@ func newSandbox(program, build string, cpuFeatures []string, group cgroup.Group,
 
 // prepared is what one sandbox has worked out, before it had a guest, that the next of its build can use.
 type prepared struct {
-	Filter json.RawMessage
-	Types  uint64 // a hash of all that the sentry can save
+	Filter json.RawMessage // Filter is the sentry's compiled seccomp filter.
+	Types  uint64          // Types is a hash of all the types that the sentry can save.
 }
 
+// prepare gives the sentry its network link and the pager's files, and gets its two memory files in return.
 func (s *Sandbox) prepare(theirs []*os.File, known prepared) (result prepared, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.Err(); err != nil {
 		return result, err
 	}
-	s.memoryFiles, err = s.sentry.call("Prepare", map[string]any{
-		"GuestIP": network.GuestIP, "GuestMAC": network.GuestMAC, "HostIP": network.HostIP, "HostMAC": network.HostMAC,
-		"PrefixLen": network.PrefixLen, "MTU": network.MTU, "Filter": known.Filter, "Types": known.Types,
-	}, &result, theirs, 2)
+	args := map[string]any{
+		"GuestIP":   network.GuestIP,
+		"GuestMAC":  network.GuestMAC,
+		"HostIP":    network.HostIP,
+		"HostMAC":   network.HostMAC,
+		"PrefixLen": network.PrefixLen,
+		"MTU":       network.MTU,
+		"Filter":    known.Filter,
+		"Types":     known.Types,
+	}
+	s.memoryFiles, err = s.sentry.call("Prepare", args, &result, theirs, 2)
 	return result, s.explainCallError(err)
 }
 
@@ -113,9 +133,9 @@ type guestArgs struct {
 	Memory       int64
 	Cores, Tasks int
 
-	HostMemory int64 // what the whole sandbox may hold
-	Restored   int64 // the bytes of memory in the checkpoint
-	Frozen     bool  // a restore leaves the guest frozen
+	HostMemory int64 // HostMemory is what the whole sandbox may hold.
+	Restored   int64 // Restored is the bytes of memory in the checkpoint.
+	Frozen     bool  // Frozen makes a restore leave the guest frozen.
 
 	Command, Env []string
 	Workdir      string
@@ -127,7 +147,9 @@ func newGuestArgs(spec actor.Spec) (guestArgs, error) {
 		Memory:  cmp.Or(spec.Memory, unlimitedMemory),
 		Cores:   min(cmp.Or(int(math.Ceil(spec.CPUs)), runtime.NumCPU()), runtime.NumCPU()),
 		Tasks:   cmp.Or(spec.Processes, 1<<16),
-		Command: spec.Command, Env: spec.Env, Workdir: spec.Workdir,
+		Command: spec.Command,
+		Env:     spec.Env,
+		Workdir: spec.Workdir,
 	}
 	// The sentry adds HOME, from the guest's /etc/passwd.
 	if !slices.ContainsFunc(a.Env, func(v string) bool { return strings.HasPrefix(v, "PATH=") }) {
@@ -198,7 +220,7 @@ func (s *Sandbox) start(o Options, args guestArgs) error {
 	if !o.Frozen {
 		s.watchMemoryLocked()
 	}
-	// Last, so that a small share of a processor does not slow the wake.
+	// The CPU limit comes last, so that a small share of a processor does not slow the wake.
 	return s.group.LimitCPU(s.cpus)
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// What Save returns, and Options.Kernel gives back:
+// The state that Save returns, and that Options.Kernel gives back, has this layout:
 //
 //	4 bytes  "TSB1"
 //	4 bytes  n, little-endian
@@ -17,7 +17,7 @@ import (
 //	the rest gVisor's state file, which holds no pages
 const stateMagic = "TSB1"
 
-// joinState reads gVisor's state from a file that the sandbox wrote.
+// joinState returns the state, given the page map and the file to which the sentry wrote its own.
 func joinState(pageMap []byte, kernel *os.File, limit int64) ([]byte, error) {
 	info, err := kernel.Stat()
 	if err != nil {
@@ -38,10 +38,13 @@ func joinState(pageMap []byte, kernel *os.File, limit int64) ([]byte, error) {
 	return state, err
 }
 
+// splitState is the reverse of joinState.
 func splitState(state []byte) (pageMap, kernel []byte, err error) {
 	if len(state) >= 8 && string(state[:4]) == stateMagic {
-		if n, rest := int(binary.LittleEndian.Uint32(state[4:])), state[8:]; n <= len(rest) {
-			return rest[:n], rest[n:], nil
+		size := int(binary.LittleEndian.Uint32(state[4:]))
+		rest := state[8:]
+		if size <= len(rest) {
+			return rest[:size], rest[size:], nil
 		}
 	}
 	return nil, nil, fmt.Errorf("%w: malformed sandbox state", actor.ErrDamaged)

@@ -32,7 +32,8 @@ func within(list []netip.Prefix, addr netip.Addr) bool {
 
 // unwrap returns the IPv4 address that an IPv6 one stands for, if there is one.
 func unwrap(addr netip.Addr) netip.Addr {
-	if addr = addr.WithZone(""); nat64.Contains(addr) {
+	addr = addr.WithZone("")
+	if nat64.Contains(addr) {
 		return netip.AddrFrom4([4]byte(addr.AsSlice()[12:]))
 	}
 	return addr.Unmap()
@@ -41,6 +42,7 @@ func unwrap(addr netip.Addr) netip.Addr {
 // isLocal reports whether an address means something else on each machine.
 func isLocal(addr netip.Addr) bool { return !addr.IsGlobalUnicast() || within(metadata, addr) }
 
+// isPublic reports whether an address is on the public internet.
 func isPublic(addr netip.Addr) bool {
 	return !isLocal(addr) && !addr.IsPrivate() && !within(special, addr) && (addr.Is4() || globalV6.Contains(addr))
 }
@@ -74,7 +76,8 @@ func ParseRange(text string) (netip.Prefix, error) {
 	return netip.ParsePrefix(text)
 }
 
-// has asks the kernel each time, for an address may be given to this machine at any moment. In doubt, it says yes.
+// has reports whether an address is one of the cluster's machines. It asks the kernel each time, since an address may
+// be given to this machine at any moment. If the kernel cannot say, the answer is yes.
 func (m *Machines) has(addr netip.Addr) bool {
 	if own, err := ownAddresses(); err != nil || slices.Contains(own, addr) {
 		return true
@@ -102,9 +105,9 @@ func ownAddresses() (own []netip.Addr, _ error) {
 	return own, err
 }
 
-// OwnAddresses lists this machine's addresses, for the Machines of the other nodes.
+// OwnAddresses lists this machine's addresses, with the public ones first, for the Machines of the other nodes.
 func OwnAddresses() string {
-	const most = 32 // every node holds every node's list
+	const most = 32 // The list is bounded, because every node holds every node's.
 	own, _ := ownAddresses()
 	var public, private []string
 	for _, addr := range own {

@@ -26,7 +26,8 @@ func (a *aliases) of(name string) netip.Addr {
 	defer a.mu.Unlock()
 	addr := a.addrs[name]
 	for n := crc32.ChecksumIEEE([]byte(name)); !addr.IsValid(); n++ {
-		if next := netip.AddrFrom4([4]byte{198, 18, byte(n >> 8), byte(n)}); a.names == nil || !a.names.Contains(next) {
+		next := netip.AddrFrom4([4]byte{198, 18, byte(n >> 8), byte(n)})
+		if a.names == nil || !a.names.Contains(next) {
 			addr = next
 		}
 	}
@@ -37,7 +38,8 @@ func (a *aliases) of(name string) netip.Addr {
 func (a *aliases) addLocked(addr netip.Addr, name string) {
 	if a.names == nil {
 		a.addrs = map[string]netip.Addr{}
-		a.names, _ = simplelru.NewLRU(maxAliases, func(_ netip.Addr, name string) { delete(a.addrs, name) }) // fails only for no size
+		onEvict := func(_ netip.Addr, name string) { delete(a.addrs, name) }
+		a.names, _ = simplelru.NewLRU(maxAliases, onEvict) // It fails only for a size of zero.
 	}
 	a.names.Add(addr, name)
 	a.addrs[name] = addr
@@ -53,7 +55,7 @@ func (a *aliases) name(addr netip.Addr) (name string) {
 	return name
 }
 
-// save writes a line "ADDRESS NAME" for each, the oldest first.
+// save returns a line "ADDRESS NAME" for each alias, with the oldest first.
 func (a *aliases) save() (lines []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -65,7 +67,7 @@ func (a *aliases) save() (lines []byte) {
 	return lines
 }
 
-// restore takes one of those lines.
+// restore adds the alias on one line that save has returned.
 func (a *aliases) restore(line string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"net"
 	"slices"
 	"syscall"
 	"time"
@@ -8,16 +9,20 @@ import (
 	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // buffers is what one outbound connection may hold. A guest can fill them all and leave them so.
 type buffers struct {
-	stack         int64 // each way, in our heap
-	chunk         int   // the most that leaves on one confirmation of the lease
-	send, receive int   // in the host's kernel, which doubles them. Left to itself, it would allow many megabytes
+	stack int64 // stack is the buffer in our own stack, each way.
+	chunk int   // chunk is the most that leaves on one confirmation of the lease.
+	// send and receive are in the host's kernel, which doubles them. Left to itself, it would allow many megabytes.
+	send, receive int
 }
 
-// A guest's first few connections are roomy, so that a download is quick. Together, all hold at most about 150 MiB.
+// A guest's first maxLargeFlows connections get large buffers, so that a download is quick. Together, all of its
+// connections hold at most about 150 MiB.
 const maxLargeFlows = 16
 
 var (
@@ -25,6 +30,7 @@ var (
 	smallBuffers = buffers{stack: 64 << 10, chunk: 32 << 10, send: 32 << 10, receive: 64 << 10}
 )
 
+// setOn sets the sizes of a host socket's buffers.
 func (b *buffers) setOn(socket syscall.RawConn) error {
 	return socket.Control(func(fd uintptr) {
 		setBuffer(int(fd), unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, b.send)
@@ -32,7 +38,8 @@ func (b *buffers) setOn(socket syscall.RawConn) error {
 	})
 }
 
-// setBuffer gets as much of size as this process is allowed.
+// setBuffer gets as much of size as this process is allowed. force is the option that only root may set, and ask is the
+// ordinary one.
 func setBuffer(fd, force, ask, size int) {
 	if unix.SetsockoptInt(fd, unix.SOL_SOCKET, force, size) != nil {
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, ask, size)
@@ -47,27 +54,33 @@ func hasUndeliveredData(ep tcpip.Endpoint) bool {
 
 // drain waits until both sides have taken their last bytes, so that a connection counts for as long as it holds any.
 func (f *flow) drain() {
-	unsent := func() (n int) {
-		if raw, err := f.remote.SyscallConn(); err == nil {
-			raw.Control(func(fd uintptr) {
-				if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.State != unix.BPF_TCP_CLOSE {
-					n, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
-				}
-			})
+	for pause := time.Millisecond; f.ctx.Err() == nil; pause = min(2*pause, time.Second) {
+		if !hasUndeliveredData(f.guest.ep) && unsentBytes(f.remote) <= 0 {
+			return
 		}
-		return n
+		wait.Sleep(f.ctx, pause)
 	}
-	for pause := time.Millisecond; f.ctx.Err() == nil && (hasUndeliveredData(f.guest.ep) || unsent() > 0); pause = min(2*pause, time.Second) {
-		select {
-		case <-f.ctx.Done():
-		case <-time.After(pause):
+}
+
+// unsentBytes returns what the host's kernel still holds for the other end of a connection.
+func unsentBytes(c *net.TCPConn) (n int) {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return 0
+	}
+	raw.Control(func(fd uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && info.State != unix.BPF_TCP_CLOSE {
+			n, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
 		}
-	}
+	})
+	return n
 }
 
 // maxLingering is how many of the node's own connections may linger, after their close, with a request that the guest does not read.
 const maxLingering = 32
 
+// linger notes a connection that the node has closed. If too many still hold data, it aborts the oldest.
 func (nw *Network) linger(ep tcpip.Endpoint) {
 	nw.mu.Lock()
 	defer nw.mu.Unlock()

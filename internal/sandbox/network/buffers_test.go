@@ -16,7 +16,7 @@ func TestALeanConnectionCarriesEverything(t *testing.T) {
 	l, port := outside(t)
 	go echo(l)
 	g := newGuest(t)
-	g.wire(t, "localhost").OpenEgress(alwaysOpen)
+	g.connect(t, "localhost").OpenEgress(alwaysOpen)
 	var c *gonet.TCPConn
 	for range maxLargeFlows + 1 {
 		var err error
@@ -33,8 +33,9 @@ func TestALeanConnectionCarriesEverything(t *testing.T) {
 
 func TestRequestsThatAreNeverReadDoNotPileUp(t *testing.T) {
 	g := newGuest(t)
-	g.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: 4096, Default: 128 << 10, Max: 128 << 10})
-	nw, l := g.wire(t), g.listen(t, 80)
+	sizes := &tcpip.TCPReceiveBufferSizeRangeOption{Min: 4096, Default: 128 << 10, Max: 128 << 10}
+	g.stack.SetTransportProtocolOption(tcp.ProtocolNumber, sizes)
+	nw, l := g.connect(t), g.listen(t, 80)
 	var ours []*conn
 	for range 2 * maxLingering {
 		c, err := nw.Dial(patient(t), 80)

@@ -18,7 +18,9 @@ import (
 )
 
 const (
-	lowestPort      = 1024
+	lowestPort = 1024
+	// Dial waits firstSYNTimeout for an answer from its first port, and twice as long for each next one, up to
+	// maxSYNTimeout.
 	firstSYNTimeout = 20 * time.Millisecond
 	maxSYNTimeout   = 2 * time.Second
 )
@@ -44,6 +46,8 @@ func (nw *Network) Dial(ctx context.Context, port int) (net.Conn, error) {
 	}
 }
 
+// connect makes one try from one source port. It returns errNextPort if that is taken, or the guest does not answer in
+// time.
 func (nw *Network) connect(ctx context.Context, from, to uint16, timeout time.Duration) (_ *conn, err error) {
 	if nw.ctx.Err() != nil {
 		return nil, net.ErrClosed
@@ -100,7 +104,7 @@ type conn struct {
 	*gonet.TCPConn
 	ep         tcpip.Endpoint
 	closed     atomic.Bool
-	afterClose func(tcpip.Endpoint) // if set, follows Close
+	afterClose func(tcpip.Endpoint) // afterClose, if set, is called after the first Close.
 }
 
 func newConn(queue *waiter.Queue, ep tcpip.Endpoint, after func(tcpip.Endpoint)) *conn {

@@ -24,15 +24,15 @@ const (
 type flow struct {
 	gate    Gate
 	buffers *buffers
-	ctx     context.Context // ends at reset
+	ctx     context.Context // ctx ends when the flow is reset.
 	cancel  context.CancelFunc
 
-	mu     sync.Mutex // taken after Network.mu
-	guest  *conn
-	remote *net.TCPConn
+	mu     sync.Mutex   // mu is taken after Network.mu.
+	guest  *conn        // guest is nil until both sides are connected.
+	remote *net.TCPConn // remote is the host's connection to where the guest wants to go.
 }
 
-// beginFlow returns a new flow, or nil if the Network is shut or the guest has too many.
+// beginFlow returns a new flow, or nil if egress is closed or the guest has too many.
 func (nw *Network) beginFlow() *flow {
 	nw.mu.Lock()
 	defer nw.mu.Unlock()
@@ -67,7 +67,7 @@ func (f *flow) passGate() error {
 	return f.ctx.Err()
 }
 
-// admit returns nil when a new flow may go outside.
+// admit waits for the limit on new flows and for the gate. It returns nil when the flow may go outside.
 func (nw *Network) admit(f *flow) error {
 	if err := nw.flowRate.Wait(f.ctx); err != nil {
 		return err
@@ -87,6 +87,7 @@ func (f *flow) reset() {
 }
 
 // forward handles a guest's SYN. It connects first and answers after, so the guest sees a refusal as one.
+// req.Complete(true) refuses the connection with a reset.
 func (nw *Network) forward(req *tcp.ForwarderRequest) {
 	id := req.ID()
 	policy := nw.policy.Load()
@@ -125,7 +126,7 @@ func (nw *Network) forward(req *tcp.ForwarderRequest) {
 		return
 	}
 	defer guest.Close()
-	guest.ep.SocketOptions().SetSendBufferSize(f.buffers.stack, true) // true stops it from growing
+	guest.ep.SocketOptions().SetSendBufferSize(f.buffers.stack, true) // With true, the buffer does not grow.
 	guest.ep.SocketOptions().SetReceiveBufferSize(f.buffers.stack, true)
 	f.mu.Lock()
 	f.guest = guest
@@ -137,6 +138,7 @@ func (nw *Network) forward(req *tcp.ForwarderRequest) {
 	}
 
 	send := func() error { return f.send(guest) }
+	// An address that serves many sites would let the guest reach any of them, so it must name an allowed one.
 	if shared && to.port == httpsPort && !policy.has(internet, httpsPort) {
 		send = func() error {
 			checked, err := checkHello(guest, func(name string) bool { return policy.allowsName(name, httpsPort) })
@@ -146,10 +148,15 @@ func (nw *Network) forward(req *tcp.ForwarderRequest) {
 			return f.send(checked)
 		}
 	}
+	f.copyBothWays(send)
+}
+
+// copyBothWays runs send and f.receive, and returns when all their data has been delivered. An error in either resets the flow.
+func (f *flow) copyBothWays(send func() error) {
 	var wg sync.WaitGroup
-	for _, relay := range []func() error{send, f.receive} {
+	for _, copyOneWay := range []func() error{send, f.receive} {
 		wg.Go(func() {
-			if relay() != nil {
+			if copyOneWay() != nil {
 				f.reset()
 			}
 		})
@@ -162,7 +169,8 @@ func (nw *Network) forward(req *tcp.ForwarderRequest) {
 func (nw *Network) accept(ctx context.Context, req *tcp.ForwarderRequest) *conn {
 	// CreateEndpoint takes no context, and waits minutes for a frozen guest. Only an
 	// abort of its endpoint stops it, and that endpoint may not exist yet when ctx ends.
-	id, returned := req.ID(), make(chan struct{})
+	id := req.ID()
+	returned := make(chan struct{})
 	defer close(returned)
 	defer context.AfterFunc(ctx, func() {
 		for {
@@ -184,7 +192,8 @@ func (nw *Network) accept(ctx context.Context, req *tcp.ForwarderRequest) *conn 
 	return newConn(&queue, ep, nil)
 }
 
-// send relays from the guest. The order is the point: read, then confirm the lease, then write.
+// send copies from the guest. It reads, then confirms the lease, and only then writes. In that order, a node that has
+// lost its lease lets out nothing that the guest made afterwards.
 func (f *flow) send(guest io.Reader) error {
 	buf := make([]byte, f.buffers.chunk)
 	for {
@@ -205,7 +214,7 @@ func (f *flow) send(guest io.Reader) error {
 	}
 }
 
-// receive relays to the guest. Input needs no gate.
+// receive copies to the guest. Input needs no gate.
 func (f *flow) receive() error {
 	if _, err := io.Copy(f.guest, f.remote); err != nil {
 		return err

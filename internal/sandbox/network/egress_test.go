@@ -42,7 +42,7 @@ func TestOnlyAllowedHostsAndPortsAreReached(t *testing.T) {
 	go echo(allowed)
 	other, otherPort := outside(t)
 	g := newGuest(t)
-	g.wire(t, fmt.Sprint("localhost:", port)).OpenEgress(alwaysOpen)
+	g.connect(t, fmt.Sprint("localhost:", port)).OpenEgress(alwaysOpen)
 
 	for _, addr := range []netip.Addr{HostIP, firstAlias} {
 		c, err := g.dial(t, addr, port)
@@ -63,7 +63,7 @@ func TestOnlyAllowedHostsAndPortsAreReached(t *testing.T) {
 func TestNothingLeavesWhileShutOrFenced(t *testing.T) {
 	l, port := outside(t)
 	g := newGuest(t)
-	nw := g.wire(t, "localhost", "example.test")
+	nw := g.connect(t, "localhost", "example.test")
 	gate, fenced := gateThatFails()
 	fenced.Store(true)
 	for _, step := range []func(){func() {}, func() { nw.OpenEgress(gate) }, func() { nw.OpenEgress(alwaysOpen); nw.CloseEgress() }} {
@@ -77,11 +77,11 @@ func TestNothingLeavesWhileShutOrFenced(t *testing.T) {
 }
 
 func TestAFenceStopsOpenConnections(t *testing.T) {
-	for _, late := range []string{"write", "half-close", "nothing, and the wire shuts"} {
+	for _, late := range []string{"write", "half-close", "nothing, and egress is closed"} {
 		t.Run(late, func(t *testing.T) {
 			l, port := outside(t)
 			g := newGuest(t)
-			nw := g.wire(t, "127.0.0.1")
+			nw := g.connect(t, "127.0.0.1")
 			gate, fenced := gateThatFails()
 			nw.OpenEgress(gate)
 			c, err := g.dial(t, HostIP, port)
@@ -119,7 +119,7 @@ func TestAFenceStopsOpenConnections(t *testing.T) {
 func TestEachWriteWaitsForItsOwnConfirmation(t *testing.T) {
 	l, port := outside(t)
 	g := newGuest(t)
-	nw := g.wire(t, "localhost")
+	nw := g.connect(t, "localhost")
 	asked := make(chan struct{})
 	verdict := make(chan error)
 	nw.OpenEgress(func(context.Context) error { asked <- struct{}{}; return <-verdict })
@@ -150,7 +150,7 @@ func TestAnAddressOutlivesItsWire(t *testing.T) {
 	allow := []string{"198.19.128.1", "a.test:1", "B.test.", "a.test:2"}
 	lookUp := func() (addrs [2]netip.Addr) {
 		g := newGuest(t)
-		g.wire(t, allow...).OpenEgress(alwaysOpen)
+		g.connect(t, allow...).OpenEgress(alwaysOpen)
 		for i, name := range []string{"A.test", "b.test"} {
 			var err error
 			addrs[i], err = g.resolve(t, name)
@@ -183,7 +183,10 @@ func TestANameCannotRebindInwards(t *testing.T) {
 			m.Response = true
 			m.Authoritative = true
 			if q := m.Questions[0]; q.Type == dnsmessage.TypeA {
-				m.Answers = []dnsmessage.Resource{{Header: dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class}, Body: &dnsmessage.AResource{A: [4]byte{127, 0, 0, 1}}}}
+				m.Answers = []dnsmessage.Resource{{
+					Header: dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class},
+					Body:   &dnsmessage.AResource{A: [4]byte{127, 0, 0, 1}},
+				}}
 			}
 			packed, _ := m.Pack()
 			server.WriteTo(packed, from)
@@ -195,7 +198,8 @@ func TestANameCannotRebindInwards(t *testing.T) {
 	}}
 
 	l, port := outside(t)
-	if _, _, err := new(Policy).dial(patient(t), target{"evil.test", port, true}, &smallBuffers); err == nil || !strings.Contains(err.Error(), "may not lead to 127.0.0.1") {
+	_, _, err = new(Policy).dial(patient(t), target{"evil.test", port, true}, &smallBuffers)
+	if err == nil || !strings.Contains(err.Error(), "may not lead to 127.0.0.1") {
 		t.Errorf("got %v", err)
 	}
 	wantNoVisitor(t, l)
@@ -215,7 +219,7 @@ func TestConnectionsAreBounded(t *testing.T) {
 	l, port := outside(t)
 	go echo(l)
 	g := newGuest(t)
-	g.wire(t, "localhost").OpenEgress(alwaysOpen)
+	g.connect(t, "localhost").OpenEgress(alwaysOpen)
 	for range maxFlows {
 		_, err := g.dial(t, HostIP, port)
 		must(t, err)
@@ -227,9 +231,21 @@ func synFrame(port uint16) []byte {
 	frame := make([]byte, header.EthernetMinimumSize+header.IPv4MinimumSize+header.TCPMinimumSize)
 	header.Ethernet(frame).Encode(&header.EthernetFields{Type: header.IPv4ProtocolNumber})
 	ip := header.IPv4(frame[header.EthernetMinimumSize:])
-	ip.Encode(&header.IPv4Fields{TotalLength: uint16(len(ip)), TTL: 64, Protocol: uint8(header.TCPProtocolNumber), SrcAddr: guestAddr, DstAddr: hostAddr})
+	ip.Encode(&header.IPv4Fields{
+		TotalLength: uint16(len(ip)),
+		TTL:         64,
+		Protocol:    uint8(header.TCPProtocolNumber),
+		SrcAddr:     guestAddr,
+		DstAddr:     hostAddr,
+	})
 	ip.SetChecksum(^ip.CalculateChecksum())
-	header.TCP(ip.Payload()).Encode(&header.TCPFields{SrcPort: 4000, DstPort: port, DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagSyn, WindowSize: 1000})
+	header.TCP(ip.Payload()).Encode(&header.TCPFields{
+		SrcPort:    4000,
+		DstPort:    port,
+		DataOffset: header.TCPMinimumSize,
+		Flags:      header.TCPFlagSyn,
+		WindowSize: 1000,
+	})
 	return frame
 }
 
@@ -238,7 +254,7 @@ func TestShutEndsAHandshakeThatTheGuestLeftHanging(t *testing.T) {
 	link, fd := socketPair(t)
 	defer link.Close()
 	defer unix.Close(fd)
-	nw := (&guest{link: link}).wire(t, "127.0.0.1")
+	nw := (&guest{link: link}).connect(t, "127.0.0.1")
 	nw.OpenEgress(alwaysOpen)
 	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
 
@@ -257,15 +273,21 @@ func FuzzFrames(f *testing.F) {
 	link, fd := socketPair(f)
 	defer link.Close()
 	defer unix.Close(fd)
-	nw := (&guest{link: link}).wire(f, "a.test")
+	nw := (&guest{link: link}).connect(f, "a.test")
 	f.Add(synFrame(80))
 	f.Add(synFrame(80)[:20])
 	f.Fuzz(func(_ *testing.T, frame []byte) { nw.link.handle(frame) })
 }
 
 func TestCheckAllow(t *testing.T) {
-	must(t, CheckAllow([]string{"pypi.org", "PyPI.org.:443", "10.0.0.1", "10.0.0.1:65535", "localhost:1", "my_db", "*.a.org", "*.a.org:443", "*", "*:443", "10.0.0.0/8", "10.0.0.0/8:80"}))
-	for _, bad := range []string{"", ":80", "a.org:", "a.org:0", "a.org:65536", "https://a.org", "a.org/x", "*a.org", "a.*.org", "*.*.org", "*.", "a..org", "[::1]:80", "::1", "0.0.0.0", "10.0.0.1/8", "10.1", "a b"} {
+	must(t, CheckAllow([]string{
+		"pypi.org", "PyPI.org.:443", "10.0.0.1", "10.0.0.1:65535", "localhost:1", "my_db",
+		"*.a.org", "*.a.org:443", "*", "*:443", "10.0.0.0/8", "10.0.0.0/8:80",
+	}))
+	for _, bad := range []string{
+		"", ":80", "a.org:", "a.org:0", "a.org:65536", "https://a.org", "a.org/x", "*a.org", "a.*.org", "*.*.org", "*.",
+		"a..org", "[::1]:80", "::1", "0.0.0.0", "10.0.0.1/8", "10.1", "a b",
+	} {
 		if CheckAllow([]string{bad}) == nil {
 			t.Errorf("%q was accepted", bad)
 		}
@@ -278,7 +300,8 @@ func TestAliasesAreBoundedAndOutliveTheirPolicy(t *testing.T) {
 	addrs := map[string]netip.Addr{}
 	for i := range 3 * maxAliases { // enough for some hashes to collide
 		name := fmt.Sprint("n", i, ".a.test")
-		if addr, _ := p.alias(name); i >= 2*maxAliases {
+		addr, _ := p.alias(name)
+		if i >= 2*maxAliases {
 			addrs[name] = addr
 		}
 	}

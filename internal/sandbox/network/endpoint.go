@@ -21,13 +21,14 @@ const linkBuffer = 4 << 20
 var frames = sync.Pool{New: func() any { return new([1 << 16]byte) }}
 
 // endpoint joins the stack to the link. gVisor's own, fdbased, keeps a thread in poll(2)
-// for each link; this one waits in Go's poller. There is one peer, so it needs no ARP.
+// for each link; this one waits in Go's poller. The link has only two ends, so it needs no ARP.
 type endpoint struct {
 	file       *os.File
 	raw        syscall.RawConn
-	dispatcher stack.NetworkDispatcher // set before receive starts
+	dispatcher stack.NetworkDispatcher // dispatcher is set before receive starts.
 }
 
+// newEndpoint works on a copy of link's descriptor, so the caller keeps link.
 func newEndpoint(link *os.File) (*endpoint, error) {
 	raw, err := link.SyscallConn()
 	if err != nil {
@@ -52,7 +53,7 @@ func newEndpoint(link *os.File) (*endpoint, error) {
 
 func (e *endpoint) stop() { e.file.Close() }
 
-// receive returns when either end of the link has closed.
+// receive passes the guest's frames to the stack. It returns when either end of the link has closed.
 func (e *endpoint) receive() {
 	for {
 		var frame *[1 << 16]byte
@@ -86,7 +87,12 @@ func (e *endpoint) handle(frame []byte) {
 		e.answerARP(payload)
 	case header.IPv4ProtocolNumber:
 		ip := header.IPv4(payload)
-		if !ip.IsValid(len(ip)) || ip.HeaderLength() != header.IPv4MinimumSize || ip.More() || ip.FragmentOffset() != 0 || ip.SourceAddress() != guestAddr {
+		if !ip.IsValid(len(ip)) || ip.SourceAddress() != guestAddr {
+			return
+		}
+		hasOptions := ip.HeaderLength() != header.IPv4MinimumSize
+		isFragment := ip.More() || ip.FragmentOffset() != 0
+		if hasOptions || isFragment {
 			return
 		}
 		if p := ip.TransportProtocol(); p == header.TCPProtocolNumber || p == header.UDPProtocolNumber {
@@ -97,6 +103,7 @@ func (e *endpoint) handle(frame []byte) {
 	}
 }
 
+// answerARP tells the guest the host's hardware address, if that is what it asks for.
 func (e *endpoint) answerARP(request header.ARP) {
 	if !request.IsValid() || request.Op() != header.ARPRequest || !bytes.Equal(request.ProtocolAddressTarget(), HostIP.AsSlice()) {
 		return
@@ -111,7 +118,8 @@ func (e *endpoint) answerARP(request header.ARP) {
 	e.send(header.ARPProtocolNumber, [][]byte{reply})
 }
 
-// send never waits, since the guest may be frozen. A full link drops the frame, and TCP sends it again.
+// send writes one frame to the link. It never waits, since the guest may be frozen. A full link drops the frame, and
+// TCP sends it again.
 func (e *endpoint) send(protocol tcpip.NetworkProtocolNumber, payload [][]byte) {
 	eth := make(header.Ethernet, header.EthernetMinimumSize)
 	eth.Encode(&header.EthernetFields{SrcAddr: tcpip.LinkAddress(HostMAC), DstAddr: tcpip.LinkAddress(GuestMAC), Type: protocol})
@@ -130,7 +138,7 @@ func (e *endpoint) WritePackets(pkts stack.PacketBufferList) (int, tcpip.Error) 
 }
 
 func (e *endpoint) Attach(d stack.NetworkDispatcher) {
-	if d != nil { // a removed interface drops packets by itself
+	if d != nil { // A removed interface drops packets by itself.
 		e.dispatcher = d
 	}
 }

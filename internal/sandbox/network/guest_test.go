@@ -53,12 +53,13 @@ func guestStack(t testing.TB, fd int) *stack.Stack {
 		s.Destroy()
 	})
 	s.CreateNIC(1, ep)
-	s.AddProtocolAddress(1, tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: guestAddr.WithPrefix()}, stack.AddressProperties{})
+	address := tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: guestAddr.WithPrefix()}
+	s.AddProtocolAddress(1, address, stack.AddressProperties{})
 	s.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, Gateway: hostAddr, NIC: 1}})
 	return s
 }
 
-func (g *guest) wire(t testing.TB, allow ...string) *Network {
+func (g *guest) connect(t testing.TB, allow ...string) *Network {
 	policy, err := NewPolicy(allow, nil, nil)
 	must(t, err)
 	nw, err := New(g.link, policy)

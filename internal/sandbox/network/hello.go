@@ -11,7 +11,8 @@ import (
 
 const (
 	httpsPort = 443
-	maxHello  = 32 << 10
+	// maxHello bounds what is read in search of a TLS ClientHello.
+	maxHello = 32 << 10
 )
 
 var errOtherSite = errors.New("the guest did not ask for an allowed site")
@@ -24,10 +25,11 @@ func checkHello(guest net.Conn, allowed func(name string) bool) (io.Reader, erro
 	head, _ := start.Peek(4)
 	ok := string(head) == "SSH-"
 	if !ok {
-		_ = tls.Server(readOnlyConn{guest, start}, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		checkName := func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			ok = allowed(canonical(hello.ServerName))
-			return nil, errors.ErrUnsupported // ends the handshake
-		}}).Handshake()
+			return nil, errors.ErrUnsupported // This ends the handshake.
+		}
+		_ = tls.Server(readOnlyConn{guest, start}, &tls.Config{GetConfigForClient: checkName}).Handshake()
 	}
 	if !ok {
 		return nil, errOtherSite

@@ -1,8 +1,13 @@
 // Package network is a guest's only network: a TCP/IP stack inside the node's process.
 //
-// The guest's frames never reach the host's kernel as packets. They end here, and
-// only what this package chooses to pass on goes further, on sockets of the node's
-// own. So a node that is stopped or cut off silences its guests, with no firewall.
+// The guest's frames never reach the host's kernel as packets. They end here, and only what this package chooses to
+// pass on goes further, on sockets of the node's own. So a node that is stopped or partitioned silences its guests,
+// with no firewall. Traffic is of three kinds:
+//
+//   - The node connects to the guest, to deliver requests (dial.go).
+//   - The guest looks up names, and gets made-up addresses for those that its rules list (dns.go, alias.go).
+//   - The guest connects outwards, if its Policy allows (policy.go). The node makes the same connection from the host,
+//     and copies the data. Whatever leaves must first pass the Gate (egress.go).
 package network
 
 import (
@@ -29,7 +34,8 @@ import (
 
 const (
 	nicID = 1
-	// These bound a connection, each way. A guest chooses how many it opens, so those get less.
+	// These are the stack's buffers for one connection, each way: dialBuffer for the node's own, and egressBuffer for the
+	// guest's. A guest chooses how many it opens, so those get less.
 	dialBuffer   = 1 << 20
 	egressBuffer = 256 << 10
 )
@@ -55,24 +61,24 @@ func init() {
 // It may call CloseEgress or Close, which never wait for it.
 type Gate func(ctx context.Context) error
 
-// Network is the node's end of one sandbox's link.
+// Network is the node's end of one guest's network.
 type Network struct {
 	stack     *stack.Stack
 	link      *endpoint
 	dns       *gonet.UDPConn
 	policy    atomic.Pointer[Policy]
-	flowRate  *rate.Limiter
-	lastPort  atomic.Uint32
+	flowRate  *rate.Limiter // flowRate paces new connections and real lookups.
+	lastPort  atomic.Uint32 // lastPort picks the source port of the next Dial.
 	closeOnce sync.Once
 
-	ctx    context.Context // ends at Close
+	ctx    context.Context // ctx ends at Close.
 	cancel context.CancelFunc
 
 	mu         sync.Mutex
-	gate       Gate               // nil while shut
-	flows      map[*flow]struct{} // outbound connections and lookups
-	largeFlows int                // how many of them have large buffers
-	lingering  []tcpip.Endpoint   // see maxLingering
+	gate       Gate               // gate is nil while egress is closed.
+	flows      map[*flow]struct{} // flows has the outbound connections and lookups in progress.
+	largeFlows int                // largeFlows counts those that have large buffers.
+	lingering  []tcpip.Endpoint   // These are closed connections of Dial's. See maxLingering.
 }
 
 // New serves link, which the caller keeps. Nothing gets out until OpenEgress, or at all with a nil policy.
@@ -101,6 +107,7 @@ func New(link *os.File, policy *Policy) (_ *Network, err error) {
 	return nw, nil
 }
 
+// configure sets up the stack's interface, its TCP options and the DNS socket.
 func (nw *Network) configure() (err error) {
 	s := nw.stack
 	// The limit on connections is ours. This one, above it, only bounds the goroutines that refuse.
@@ -109,14 +116,15 @@ func (nw *Network) configure() (err error) {
 	setTCP := func(o tcpip.SettableTransportProtocolOption) tcpip.Error {
 		return s.SetTransportProtocolOption(tcp.ProtocolNumber, o)
 	}
+	address := tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: hostAddr.WithPrefix()}
 	for _, err := range []tcpip.Error{
 		setTCP(&tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: egressBuffer, Max: dialBuffer}),
 		setTCP(&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: egressBuffer, Max: dialBuffer}),
 		setTCP(new(tcpip.TCPModerateReceiveBufferOption(false))),
-		setTCP(new(tcpip.TCPDelayedACKEnabled(false))), // a guest that uses Nagle's algorithm would wait for it
-		setTCP(new(tcpip.TCPTimeWaitTimeoutOption(0))), // the link never reorders
+		setTCP(new(tcpip.TCPDelayedACKEnabled(false))), // A guest that uses Nagle's algorithm would wait for it.
+		setTCP(new(tcpip.TCPTimeWaitTimeoutOption(0))), // The link never reorders.
 		s.CreateNIC(nicID, nw.link),
-		s.AddProtocolAddress(nicID, tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: hostAddr.WithPrefix()}, stack.AddressProperties{}),
+		s.AddProtocolAddress(nicID, address, stack.AddressProperties{}),
 		// Stand in for every address, to forward or to refuse.
 		s.SetPromiscuousMode(nicID, true),
 		s.SetSpoofing(nicID, true),
@@ -166,7 +174,7 @@ func (nw *Network) Close() {
 		if nw.dns != nil {
 			nw.dns.Close()
 		}
-		nw.stack.Close() // first, so that the guest hears the resets
+		nw.stack.Close() // The stack closes before the link, so that the guest hears the resets.
 		nw.link.stop()
 		nw.stack.Wait()
 	})

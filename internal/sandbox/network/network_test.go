@@ -24,7 +24,7 @@ import (
 func TestDialCarriesBytesBothWays(t *testing.T) {
 	g := newGuest(t)
 	go echo(g.listen(t, 80))
-	nw := g.wire(t)
+	nw := g.connect(t)
 	var wg sync.WaitGroup
 	for range 8 {
 		c, err := nw.Dial(patient(t), 80)
@@ -45,7 +45,7 @@ func TestDialCarriesBytesBothWays(t *testing.T) {
 }
 
 func TestDialOfAClosedPortIsRefused(t *testing.T) {
-	if _, err := newGuest(t).wire(t).Dial(patient(t), 80); !errors.Is(err, syscall.ECONNREFUSED) {
+	if _, err := newGuest(t).connect(t).Dial(patient(t), 80); !errors.Is(err, syscall.ECONNREFUSED) {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -53,7 +53,7 @@ func TestDialOfAClosedPortIsRefused(t *testing.T) {
 func TestDialFromAPortThatTheGuestRemembers(t *testing.T) {
 	g := newGuest(t)
 	go echo(g.listen(t, 80))
-	old := g.wire(t)
+	old := g.connect(t)
 	old.lastPort.Store(7)
 	remembered, err := old.Dial(patient(t), 80)
 	must(t, err)
@@ -61,7 +61,7 @@ func TestDialFromAPortThatTheGuestRemembers(t *testing.T) {
 	old.link.stop() // the guest hears no reset, as after a crash
 	<-old.ctx.Done()
 
-	nw := g.wire(t)
+	nw := g.connect(t)
 	nw.lastPort.Store(old.lastPort.Load() - 1)
 	c, err := nw.Dial(patient(t), 80)
 	must(t, err)
@@ -72,7 +72,7 @@ func TestAnIgnoredSYNGivesWayToAnotherPort(t *testing.T) {
 	link, fd := socketPair(t)
 	defer link.Close()
 	defer unix.Close(fd)
-	go (&guest{link: link}).wire(t).Dial(patient(t), 80)
+	go (&guest{link: link}).connect(t).Dial(patient(t), 80)
 	nextSource := func() uint16 {
 		frame := make([]byte, MTU)
 		_, err := unix.Read(fd, frame)
@@ -86,8 +86,8 @@ func TestAnIgnoredSYNGivesWayToAnotherPort(t *testing.T) {
 
 func TestAnEndThatIsNotTheGuestsIsNoEOF(t *testing.T) {
 	for name, end := range map[string]func(*Network, net.Conn){
-		"wire closes": func(nw *Network, c net.Conn) { nw.Close(); c.Write([]byte("takes the error")) },
-		"we close":    func(_ *Network, c net.Conn) { c.Close() },
+		"network closes": func(nw *Network, c net.Conn) { nw.Close(); c.Write([]byte("takes the error")) },
+		"we close":       func(_ *Network, c net.Conn) { c.Close() },
 		"link breaks": func(nw *Network, _ net.Conn) {
 			nw.link.raw.Control(func(fd uintptr) { unix.Shutdown(int(fd), unix.SHUT_RD) })
 		},
@@ -95,7 +95,7 @@ func TestAnEndThatIsNotTheGuestsIsNoEOF(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := newGuest(t)
 			go echo(g.listen(t, 80))
-			nw := g.wire(t)
+			nw := g.connect(t)
 			c, err := nw.Dial(patient(t), 80)
 			must(t, err)
 			end(nw, c)
@@ -121,7 +121,7 @@ func TestCloseLeavesNothing(t *testing.T) {
 	goroutines := goleak.IgnoreCurrent()
 
 	for range 50 {
-		nw := g.wire(t, "localhost")
+		nw := g.connect(t, "localhost")
 		nw.OpenEgress(alwaysOpen)
 		_, err := nw.Dial(patient(t), 80)
 		must(t, err)
@@ -147,7 +147,7 @@ func TestDialOfAFrozenGuestEndsWithItsContext(t *testing.T) {
 	link, fd := socketPair(t)
 	defer link.Close()
 	defer unix.Close(fd)
-	nw := (&guest{link: link}).wire(t)
+	nw := (&guest{link: link}).connect(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	if _, err := nw.Dial(ctx, 80); !errors.Is(err, context.DeadlineExceeded) {
@@ -167,12 +167,12 @@ func TestIdleWiresAreCheap(t *testing.T) {
 	for range wires {
 		link, fd := socketPair(t)
 		t.Cleanup(func() { link.Close(); unix.Close(fd) })
-		(&guest{link: link}).wire(t)
+		(&guest{link: link}).connect(t)
 	}
 	bytesNow, goroutinesNow := usage()
 	each := int64(bytesNow-bytes) / wires
 	goroutinesEach := (goroutinesNow - goroutines) / wires
-	t.Logf("each wire holds %d bytes and %d goroutines", each, goroutinesEach)
+	t.Logf("each network holds %d bytes and %d goroutines", each, goroutinesEach)
 	budget := int64(64)
 	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		budget = 96 // the race detector adds nearly half

@@ -17,8 +17,9 @@ const connectTimeout = 30 * time.Second
 
 // Policy says where one guest may connect.
 //
-// What the operator named outright may lead anywhere. What the guest chose, through a wildcard
-// or a range, and what a stranger's DNS answered, may never lead to a machine of the cluster.
+// An address that the operator wrote explicitly may be anywhere, and so may such a name from /etc/hosts or an internal
+// domain. What the guest chose, through a wildcard or a range, and what public DNS answered, may never lead to a
+// machine of the cluster.
 type Policy struct {
 	rules    []rule
 	machines *Machines
@@ -50,6 +51,7 @@ func (p *Policy) find(match func(rule) bool) (rule, bool) {
 	return rule{}, false
 }
 
+// has reports whether a rule of some kind allows a port.
 func (p *Policy) has(k kind, port uint16) bool {
 	return slices.ContainsFunc(p.rules, func(r rule) bool { return r.kind == k && r.hasPort(port) })
 }
@@ -88,30 +90,33 @@ func (p *Policy) lookUp(ctx context.Context, name string) ([]netip.Addr, error) 
 type target struct {
 	host     string
 	port     uint16
-	explicit bool // the operator wrote this very host
+	explicit bool // explicit is set if the operator wrote this very host.
 }
 
 // match finds where a connection to an address in the guest's world should go, if it may be tried.
 func (p *Policy) match(to netip.AddrPort) (target, bool) {
-	addr, port := to.Addr(), to.Port()
-	if r, ok := p.find(func(r rule) bool {
+	addr := to.Addr()
+	port := to.Port()
+	isExplicit := func(r rule) bool {
 		// A guest's own loopback hides the node's, so a rule for the node's loopback is also found at HostIP.
 		loopback := r.host == "localhost" || r.addr.IsLoopback()
 		return r.hasPort(port) && (r.addr == addr || loopback && addr == HostIP)
-	}); ok {
-		return target{r.host, port, true}, true
+	}
+	if r, ok := p.find(isExplicit); ok {
+		return target{host: r.host, port: port, explicit: true}, true
 	}
 	name := p.aliases.name(addr)
 	if r, ok := p.find(func(r rule) bool { return r.kind == oneName && r.addr == addr }); ok {
-		name = r.host // with another port, which a wider rule may have
+		name = r.host // That rule is for another port, but a wider rule may allow this one.
 	}
 	if name != "" {
-		// The dot keeps the node's search domains out of it.
-		return target{name + ".", port, false}, p.allowsName(name, port) || p.has(internet, port)
+		// The dot keeps the node's search domains out of the lookup.
+		return target{host: name + ".", port: port}, p.allowsName(name, port) || p.has(internet, port)
 	}
-	return target{addr.String(), port, false}, p.inRange(to) || isPublic(addr) && p.has(internet, port)
+	return target{host: addr.String(), port: port}, p.inRange(to) || isPublic(addr) && p.has(internet, port)
 }
 
+// inRange reports whether a rule for a range of addresses allows a destination.
 func (p *Policy) inRange(to netip.AddrPort) bool {
 	return slices.ContainsFunc(p.rules, func(r rule) bool { return r.prefix.Contains(to.Addr()) && r.hasPort(to.Port()) })
 }
@@ -126,10 +131,13 @@ var publicDNS = net.DefaultResolver
 
 // isInternal reports whether a name is of a kind that no stranger can own.
 func isInternal(name string) bool {
-	return !strings.Contains(name, ".") || strings.HasSuffix(name, ".internal") || strings.HasSuffix(name, ".local") || strings.HasSuffix(name, ".home.arpa")
+	return !strings.Contains(name, ".") ||
+		strings.HasSuffix(name, ".internal") ||
+		strings.HasSuffix(name, ".local") ||
+		strings.HasSuffix(name, ".home.arpa")
 }
 
-// dial connects to t. shared says that it went by a stranger's name, whose address may serve other sites too.
+// dial connects to t. shared says that it went by a public name, whose address may serve other sites too.
 func (p *Policy) dial(ctx context.Context, t target, b *buffers) (_ *net.TCPConn, shared bool, _ error) {
 	trusted := true
 	d := net.Dialer{Timeout: connectTimeout, Resolver: hostsFile, Control: func(_, address string, socket syscall.RawConn) error {
@@ -139,7 +147,8 @@ func (p *Policy) dial(ctx context.Context, t target, b *buffers) (_ *net.TCPConn
 		return p.checkDestination(address)
 	}}
 	if _, err := hostsFile.LookupHost(ctx, t.host); err != nil || !t.explicit {
-		d.Resolver, trusted = publicDNS, t.explicit && isInternal(t.host)
+		d.Resolver = publicDNS
+		trusted = t.explicit && isInternal(t.host)
 	}
 	c, err := d.DialContext(ctx, "tcp", net.JoinHostPort(t.host, strconv.Itoa(int(t.port))))
 	if err != nil {
@@ -148,17 +157,20 @@ func (p *Policy) dial(ctx context.Context, t target, b *buffers) (_ *net.TCPConn
 	return c.(*net.TCPConn), !trusted && isHostName(canonical(t.host)), nil
 }
 
-// checkDestination sees the very address that is about to be dialled, so a second answer cannot slip past it.
+// checkDestination refuses an address that is inside the cluster, or otherwise not allowed. It sees the very address
+// that is about to be dialled, so a second DNS answer cannot slip past it.
 func (p *Policy) checkDestination(address string) error {
 	to, err := netip.ParseAddrPort(address)
 	if err != nil {
 		return err
 	}
-	addr, port := unwrap(to.Addr()), to.Port()
+	addr := unwrap(to.Addr())
+	port := to.Port()
 	if _, ok := p.find(func(r rule) bool { return r.kind == oneAddress && r.addr == addr && r.hasPort(port) }); ok {
 		return nil
 	}
-	if (isPublic(addr) || p.inRange(netip.AddrPortFrom(addr, port)) && !isLocal(addr)) && !p.machines.has(addr) {
+	inAllowedRange := p.inRange(netip.AddrPortFrom(addr, port)) && !isLocal(addr)
+	if (isPublic(addr) || inAllowedRange) && !p.machines.has(addr) {
 		return nil
 	}
 	return fmt.Errorf("an allowed name may not lead to %s", addr)

@@ -14,13 +14,16 @@ const maxRules = 1024
 // firstAlias begins the made-up addresses of listed names. It is in a range that is kept for benchmarks (RFC 2544).
 var firstAlias = netip.MustParseAddr("198.19.128.1")
 
-// The last label starts with a letter, so that no resolver can take the name for an address.
+// hostName matches a DNS name. Its last label starts with a letter, so that no resolver can take the name for an
+// address.
 var hostName = regexp.MustCompile(`^([a-z0-9_][a-z0-9_-]{0,62}\.)*[a-z][a-z0-9_-]{0,62}$`)
 
 func isHostName(name string) bool { return len(name) <= 253 && hostName.MatchString(name) }
 
+// canonical returns a name in lower case, and without a final dot.
 func canonical(name string) string { return strings.ToLower(strings.TrimSuffix(name, ".")) }
 
+// A kind is one of the forms that a rule can have.
 type kind uint8
 
 const (
@@ -34,12 +37,12 @@ const (
 // rule is one --allow-egress entry.
 type rule struct {
 	kind kind
-	host string // of a domain, with its first dot
-	port uint16 // 0 for any
+	host string // For a domain, host begins with its dot.
+	port uint16 // port is 0 for any port.
 	// addr is where the guest finds one name or address. For a name it is made up, and depends only on
 	// the template's list, so an address that a guest has cached works after any sleep or move.
 	addr   netip.Addr
-	prefix netip.Prefix
+	prefix netip.Prefix // prefix is set for a range of addresses.
 }
 
 func (r rule) hasPort(port uint16) bool { return r.port == 0 || r.port == port }
@@ -54,6 +57,7 @@ func CheckAllow(allow []string) error {
 	return err
 }
 
+// parseRules parses the entries, and gives each listed name a made-up address that no other entry has.
 func parseRules(allow []string) (rules []rule, _ error) {
 	if len(allow) > maxRules {
 		return nil, actor.Errorf(actor.BadRequest, "a template may allow egress to at most %d hosts", maxRules)
@@ -65,7 +69,8 @@ func parseRules(allow []string) (rules []rule, _ error) {
 			return nil, actor.Errorf(actor.BadRequest, "cannot allow egress to %.80q: write a host name, *.DOMAIN, an IPv4 address or range, "+
 				"or * for the public internet, and perhaps a port, such as pypi.org:443, with no scheme or path", entry)
 		}
-		rules, taken[r.addr] = append(rules, r), true
+		rules = append(rules, r)
+		taken[r.addr] = true
 	}
 	next := firstAlias
 	aliases := map[string]netip.Addr{}
@@ -77,7 +82,8 @@ func parseRules(allow []string) (rules []rule, _ error) {
 			for taken[next] {
 				next = next.Next()
 			}
-			aliases[r.host], taken[next] = next, true
+			aliases[r.host] = next
+			taken[next] = true
 		}
 		rules[i].addr = aliases[r.host]
 	}

@@ -14,7 +14,10 @@ import (
 )
 
 // edges are the numbers that a fuzzed byte can stand for, besides its own.
-var edges = []uint64{maxRows, leafBlocks * blockPages, maxPages - 1, maxPages, 1<<32 - 1, 1 << 32, 1 << 52, 1<<63 - 1, 1 << 63, 1<<64 - pageSize, 1<<64 - 1}
+var edges = []uint64{
+	maxRows, leafBlocks * blockPages, maxPages - 1, maxPages,
+	1<<32 - 1, 1 << 32, 1 << 52, 1<<63 - 1, 1 << 63, 1<<64 - pageSize, 1<<64 - 1,
+}
 
 func number(b byte) uint64 {
 	if at := int(b) - 256 + len(edges); at >= 0 {
@@ -53,7 +56,7 @@ func FuzzSentry(f *testing.F) {
 		s := newSentry(t, memory, nil)
 		// ask reports whether the pager answered, or else ended the sandbox.
 		ask := func(words ...uint64) bool {
-			socket, answered := s.lane, make(chan error, 1)
+			socket, answered := s.socket, make(chan error, 1)
 			go func() {
 				binary.Write(socket, binary.LittleEndian, words)
 				_, err := io.ReadFull(socket, make([]byte, 1))
@@ -68,7 +71,8 @@ func FuzzSentry(f *testing.F) {
 		}
 		var pageMap []byte
 		for move := range slices.Chunk(script[:min(len(script)/3, 40)*3], 3) {
-			op, a, b := uint64(move[0])%moves, number(move[1]), number(move[2])
+			op := uint64(move[0]) % moves
+			a, b := number(move[1]), number(move[2])
 			switch op {
 			case opWatch:
 				if !ask(slices.Concat([]uint64{op, a, b}, slices.Repeat([]uint64{a, a, b}, int(min(b, maxRows))))...) {

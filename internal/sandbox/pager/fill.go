@@ -9,8 +9,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 )
 
-// A stream from Memory loads pages that the guest may want. A fault never waits for a stream:
-// it loads its page itself, and whichever copy arrives second is left out.
+// A stream from Memory loads pages that the guest may want, in large batches. A fault never waits for such a stream: it
+// loads its page itself, and whichever copy arrives second is left out. journal/streaming.md has the measurements.
 const (
 	// streamBatch is large enough for the pages of one frame, and the frames of one request, to be in the same batch.
 	streamBatch = 16 << 20 / pageSize
@@ -18,12 +18,12 @@ const (
 	streamDepth = 3
 )
 
-// A Recaller is a Memory that remembers earlier stays. *checkpoint.Space is one.
+// A Recaller is a Memory that remembers which pages earlier awake periods used. *checkpoint.Space is one.
 type Recaller interface {
 	// Miss says that the guest waits for a page, and that count pages are being
 	// loaded for it. It returns the sorted pages that have become worth loading, if any.
 	Miss(page uint32, count int) []uint32
-	// Recent returns the pages that recent stays have used, as sorted lists with the likeliest first.
+	// Recent returns the pages that recent awake periods have used, as sorted lists with the likeliest first.
 	Recent() [][]uint32
 }
 
@@ -78,7 +78,7 @@ func (p *Pager) absentPages() (pages []uint32) {
 	return pages
 }
 
-// awaitLoads waits until no absent page is in flight.
+// awaitLoads waits until no absent page that only Memory has is being fetched.
 func (p *Pager) awaitLoads(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() {
 		p.mu.Lock()
@@ -95,17 +95,19 @@ func (p *Pager) awaitLoads(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// noteMiss streams the rest of an earlier stay, once the faults show that this one is like it.
+// noteMiss tells Memory of a fault. Once the faults show that this awake period is like an earlier one, it streams the
+// rest of that one's pages.
 func (p *Pager) noteMiss(page uint32, count int) {
 	recaller, ok := p.memory.(Recaller)
 	p.mu.Lock()
-	imaged := p.blocks.has(page, func(b *block) uint64 { return b.inImage })
+	isInImage := p.blocks.has(page, inImage)
 	p.mu.Unlock()
-	if !ok || imaged { // the image has a prediction of its own
+	if !ok || isInImage { // The image has a predictor of its own.
 		return
 	}
 	if pages := recaller.Miss(page, count); len(pages) > 0 {
-		p.tasks.Go(func() { _ = p.streamFromMemory(iopriority.With(p.ctx, iopriority.Prefetch), pages) }) // a fault will meet any error again
+		// An error is ignored, because a fault will meet it again.
+		p.tasks.Go(func() { _ = p.streamFromMemory(iopriority.With(p.ctx, iopriority.Prefetch), pages) })
 	}
 }
 

@@ -17,7 +17,8 @@ import (
 // A page from the image is used only if it matches the digest of what Memory holds. So a piece
 // that is damaged, missing or out of date costs only time: its pages are loaded from Memory.
 const (
-	// A piece is what a fault loads from the image. journal/parking.md has the reasons for its size.
+	// A piece is 16 neighbouring pages, which are compressed together and loaded together. Its size is an estimate, and
+	// journal/parking.md has the reasons. Pieces are numbered from the start of the memory file.
 	piecePages  = 16
 	pieceBytes  = piecePages * pageSize
 	blockPieces = blockPages / piecePages
@@ -26,7 +27,7 @@ const (
 	largestKept = pieceBytes / 2
 )
 
-// image has its pieces in RAM, on disk, or in both places. Either file may be nil.
+// An image has its pieces in RAM, on disk, or in both places. Either file may be nil.
 type image struct {
 	ram, disk atomic.Pointer[memimage.File]
 }
@@ -41,6 +42,8 @@ func (p *Pager) ImageBytes() (ram, disk int64) {
 // Lowered returns the bytes of the absent pages that the image has.
 func (p *Pager) Lowered() int64 { return p.lowered.Load() * pageSize }
 
+// setInImageLocked replaces b.inImage, and keeps the count of lowered pages in step.
+//
 // Preconditions: p.mu is held.
 func (p *Pager) setInImageLocked(b *block, set uint64) {
 	p.lowered.Add(int64(bits.OnesCount64(set) - bits.OnesCount64(b.inImage)))
@@ -68,10 +71,11 @@ func piecesOf(n uint32, set uint64) iter.Seq[uint32] {
 	}
 }
 
-// A piece's data is its pages one after another, compressed with s2.
+// pieceBuffers each have room for a piece, even one that compression has made larger.
 var pieceBuffers = buffer.NewPool(2*pieceBytes, 16)
 
-// encodePiece compresses a set of the pages of a piece, which are at their places in plain. It spoils plain.
+// encodePiece returns a piece's data, which is a set of its pages one after another, compressed with s2. The pages are
+// at their places in plain, which encodePiece overwrites.
 func encodePiece(into, plain []byte, set uint16) []byte {
 	size := 0
 	for lo, hi := range runs(uint64(set)) {
@@ -89,6 +93,7 @@ func decodePiece(plain []byte, piece memimage.Piece, sums *[piecePages]digest) (
 	if _, err := s2.Decode(plain, piece.Data); err != nil {
 		return 0
 	}
+	// The pages are now packed at the start of plain. The last one moves first, so that none is overwritten before it has moved.
 	for i := piecePages - 1; i >= 0; i-- {
 		if piece.Pages>>i&1 == 0 {
 			continue
@@ -105,17 +110,17 @@ func decodePiece(plain []byte, piece memimage.Piece, sums *[piecePages]digest) (
 	return good << (piece.Number % blockPieces * piecePages)
 }
 
-// A pieceLoad is pages of one piece that are marked as coming.
+// A pieceLoad is the loading of some pages of one piece. They are marked as loading.
 type pieceLoad struct {
 	number uint32
 	b      *block
-	pages  uint64 // are yet to be found in the image
-	marked uint64 // were marked for this load, which must clear the marks
-	sums   [piecePages]digest
+	pages  uint64             // These pages are yet to be found in the image.
+	marked uint64             // These were marked for this load, which must clear the marks.
+	sums   [piecePages]digest // sums is a copy of the piece's digests, for use without the lock.
 }
 
-// beginPieceLocked marks as coming those pages of a piece that the image has, and that nobody else is loading.
-// The load is also for ours, which the caller has marked.
+// beginPieceLocked marks as loading those pages of a piece that the image has, and that nobody else is loading. The
+// load also covers the set ours, which the caller has marked already. ok is false if there is nothing to load.
 //
 // Preconditions: p.mu is held.
 func (p *Pager) beginPieceLocked(number uint32, ours uint64) (l pieceLoad, ok bool) {
@@ -135,8 +140,8 @@ func (p *Pager) beginPieceLocked(number uint32, ours uint64) (l pieceLoad, ok bo
 	return l, true
 }
 
-// loadFromImage loads the whole pieces that have some of the sorted pages, which the caller has
-// marked as coming. It returns the pages that must still come from Memory.
+// loadFromImage loads the whole pieces that have some of the sorted pages, which the caller has marked as loading. It
+// adds the bytes to count, and returns the pages that must still come from Memory.
 func (p *Pager) loadFromImage(pages []uint32, count *atomic.Int64) (rest []uint32, err error) {
 	if p.image.files() == [2]*memimage.File{} {
 		return pages, nil
@@ -155,7 +160,7 @@ func (p *Pager) loadFromImage(pages []uint32, count *atomic.Int64) (rest []uint3
 				loads = append(loads, l)
 			}
 		}
-		if count == &p.faulted {
+		if isFault := count == &p.faulted; isFault {
 			p.noteFaultLocked(loads)
 		}
 		p.mu.Unlock()
@@ -168,9 +173,8 @@ func (p *Pager) loadFromImage(pages []uint32, count *atomic.Int64) (rest []uint3
 	return slices.DeleteFunc(slices.Clone(pages), func(page uint32) bool { return !p.blocks.has(page, absent) }), nil
 }
 
-func absent(b *block) uint64 { return b.absent }
-
-// loadPieces finishes loads. It fails only if the guest's memory cannot be written.
+// loadPieces carries out loads that beginPieceLocked has begun. A page that it cannot read is no longer in the image,
+// and is left for a load from Memory. It fails only if the guest's memory cannot be written.
 func (p *Pager) loadPieces(loads []pieceLoad, count *atomic.Int64) (err error) {
 	if len(loads) == 0 {
 		return nil

@@ -2,8 +2,8 @@ package pager
 
 import "fmt"
 
-// install writes those of a run of pages, all in one block, that are still absent.
-// It holds no lock while it does, so installs run side by side, and faults pass them.
+// install writes those of a run of pages, all in one block, that are still absent. It holds no lock while it writes, so
+// installs run side by side, and a fault does not wait for one that has other pages.
 func (p *Pager) install(first uint32, data []byte) error {
 	var sums [blockPages]digest
 	n := first / blockPages
@@ -38,7 +38,7 @@ func (p *Pager) installSet(n uint32, set uint64, base int, data []byte, sums *[b
 	return nil
 }
 
-// finishInstall follows the writing of a set that was claimed.
+// finishInstall makes a set of pages present once they have been written, and keeps their digests.
 func (p *Pager) finishInstall(n uint32, b *block, set uint64, sums *[blockPages]digest) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -73,6 +73,8 @@ func (p *Pager) awaitWritesLocked(b *block, set uint64) {
 	}
 }
 
+// write puts pages into the memory file. Without a filler the guest has no mapping of an absent page, so a plain write
+// is safe.
 func (p *Pager) write(data []byte, off int64) error {
 	if p.filler != nil {
 		return p.filler.Fill(data, off)

@@ -15,12 +15,17 @@ import (
 const (
 	// prefetchBatch bounds the pages in flight, and so how long a fault can wait behind them.
 	prefetchBatch = 64 << 20 / pageSize
-	// On a busy host some faults are slow. When the bytes are far, nearly all are.
-	slowFault, maxSlowShare = time.Millisecond, 0.4
-	// A fault costs as much time as loading pagesPerFaultTime in bulk. A burst of them that has
-	// cost as much as loading everything would, and is at least minBurst long, does that.
-	pagesPerFaultTime, minBurst = 32, 2500
-	burstGap                    = 50 * time.Millisecond
+
+	// A fault that takes longer than slowFault is slow. On a busy host some are. When the bytes come from far away,
+	// nearly all are. The pager takes the bytes to be near while the share of slow faults is below maxSlowShare.
+	slowFault    = time.Millisecond
+	maxSlowShare = 0.4
+
+	// One fault costs as much time as loading pagesPerFaultTime pages in bulk. The pager loads all of memory once a burst
+	// of at least minBurst faults has cost as much as that would. A pause of burstGap ends a burst.
+	pagesPerFaultTime = 32
+	minBurst          = 2500
+	burstGap          = 50 * time.Millisecond
 )
 
 // Restore makes the pages of a page map absent, and starts to prefetch. It
@@ -32,7 +37,8 @@ func (p *Pager) Restore(pageMap []byte) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.blocks, p.prefetchCtx = blocks, iopriority.With(p.ctx, iopriority.Prefetch)
+	p.blocks = blocks
+	p.prefetchCtx = iopriority.With(p.ctx, iopriority.Prefetch)
 	var size int64
 	for n, b := range blocks.all() {
 		if b.absent == 0 {
@@ -45,14 +51,15 @@ func (p *Pager) Restore(pageMap []byte) error {
 	}
 	p.restored = p.absent.Load() * pageSize
 	if p.filler != nil && p.filler.Grow(size) != nil {
-		p.filler = nil // faults then take the long way
+		p.filler = nil // Faults then go through the sentry.
 	}
 	p.tasks.Go(p.prefetch)
 	return nil
 }
 
+// prefetch loads the working set, one batch at a time.
 func (p *Pager) prefetch() {
-	set, _ := p.memory.WorkingSet(p.ctx) // without one, the guest only waits longer
+	set, _ := p.memory.WorkingSet(p.ctx) // Without one, the guest only waits longer.
 	for batch := range slices.Chunk(set, prefetchBatch) {
 		var pages []uint32
 		p.mu.Lock()
@@ -72,8 +79,8 @@ func (p *Pager) prefetch() {
 	}
 }
 
-// prefetchPages loads pages that are marked as coming. If that fails, a page that
-// the guest does need is asked for again by its fault.
+// prefetchPages loads pages that are marked as loading. If that fails, a page that the guest does need is asked for
+// again by its fault.
 func (p *Pager) prefetchPages(pages []uint32) (ok bool) {
 	if p.load(p.prefetchCtx, pages, &p.prefetched) != nil {
 		p.endLoading(pages)
@@ -82,7 +89,7 @@ func (p *Pager) prefetchPages(pages []uint32) (ok bool) {
 	return true
 }
 
-// endLoading says that pages are no longer coming, whether or not they came.
+// endLoading clears the loading mark of pages, whether or not they arrived, and wakes the faults that wait for them.
 func (p *Pager) endLoading(pages []uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -92,7 +99,7 @@ func (p *Pager) endLoading(pages []uint32) {
 	p.arrived.Broadcast()
 }
 
-// fault returns when no page of s is absent. It may load others of within too.
+// fault returns when no page of s is absent. It may also load other pages of the wider span within.
 func (p *Pager) fault(s, within span) error {
 	began := time.Now()
 	defer func() {
@@ -112,20 +119,22 @@ func (p *Pager) fault(s, within span) error {
 	return nil
 }
 
-// beginLoading returns the pages to load for s, and marks them as coming. If all that s lacks are coming already, it waits for them.
+// beginLoading returns the pages to load for a fault on s, and marks them as loading. If other loads are already
+// fetching all that s lacks, it waits for them. It returns nothing once no page of s is absent.
 func (p *Pager) beginLoading(s, within span) (pages []uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for {
-		var lacks, idle uint64
+		var anyAbsent, anyUnclaimed bool
 		for n, b := range p.blocks.within(s.start, s.end) {
-			want := b.absent & mask(n, s.start, s.end)
-			lacks, idle = lacks|want, idle|want&^b.loading
+			wanted := b.absent & mask(n, s.start, s.end)
+			anyAbsent = anyAbsent || wanted != 0
+			anyUnclaimed = anyUnclaimed || wanted&^b.loading != 0
 		}
-		if lacks == 0 {
+		if !anyAbsent {
 			return nil
 		}
-		if idle != 0 {
+		if anyUnclaimed {
 			break
 		}
 		p.arrived.Wait()
@@ -135,14 +144,15 @@ func (p *Pager) beginLoading(s, within span) (pages []uint32) {
 	}
 	for n, b := range p.blocks.within(s.start, s.end) {
 		set := b.absent &^ b.loading & mask(n, s.start, s.end)
-		b.loading = b.loading | set
-		b.faulted = b.faulted | set
+		b.loading |= set
+		b.faulted |= set
 		pages = appendPages(pages, n, set)
 	}
 	return pages
 }
 
-// noteFaultTime keeps the share of slow faults. It can only hold a fill back, so counts alone bound what a wake loads.
+// noteFaultTime keeps a moving average of the share of slow faults, over about the last 16. That share can only prevent
+// a fill, so counts alone bound what a wake loads.
 func (p *Pager) noteFaultTime(took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -163,13 +173,17 @@ func (p *Pager) fillIfMispredicted(now time.Time) {
 	}
 	p.lastFault = now
 	p.burst++
-	if !p.filling && p.slowShare < maxSlowShare && p.burst >= max(minBurst, p.absent.Load()/pagesPerFaultTime) {
+	bytesAreNear := p.slowShare < maxSlowShare
+	worthFilling := p.burst >= max(minBurst, p.absent.Load()/pagesPerFaultTime)
+	if !p.filling && bytesAreNear && worthFilling {
 		p.filling = true
-		p.tasks.Go(func() { _ = p.Fill(iopriority.With(p.ctx, iopriority.Prefetch)) }) // a fault will meet any error again
+		// An error is ignored, because a fault will meet it again.
+		p.tasks.Go(func() { _ = p.Fill(iopriority.With(p.ctx, iopriority.Prefetch)) })
 	}
 }
 
-// load makes sorted pages present, and adds the bytes to count. They are marked as coming, and if it succeeds they no longer are.
+// load makes sorted pages present, and adds the bytes to count. The caller has marked them as loading. load clears the
+// marks if it succeeds, and otherwise the caller must.
 func (p *Pager) load(ctx context.Context, pages []uint32, count *atomic.Int64) error {
 	if len(pages) == 0 {
 		return nil
@@ -187,6 +201,7 @@ func (p *Pager) load(ctx context.Context, pages []uint32, count *atomic.Int64) e
 	return nil
 }
 
+// loadFromMemory fetches sorted pages from Memory and installs them. It adds the bytes to count.
 func (p *Pager) loadFromMemory(ctx context.Context, pages []uint32, count *atomic.Int64) error {
 	err := p.memory.Load(ctx, pages, func(first uint32, data []byte) error {
 		count.Add(int64(len(data)))

@@ -21,7 +21,7 @@ import (
 // frees them. Three rules keep that safe.
 //
 //   - Only a page that equals what Memory holds is taken, so the image is never the only copy. Any other page stays.
-//   - A page that is coming or streaming stays too. Its load may have fetched it before it last changed, and must not find it absent.
+//   - A page that is loading or streaming stays too. Its load may have fetched it before it last changed, and must not find it absent.
 //   - It happens inside a call of the sentry's, which uses no page meanwhile. The sentry then removes every
 //     mapping of the guest's, since one that nobody watches would read an absent page as zeros.
 //
@@ -31,13 +31,13 @@ const (
 	lowerThreads = 4
 	// One call frees at most maxPunch pages, so that a lowering that is cancelled stops within a few milliseconds.
 	maxPunch = 8 << 20 / pageSize
-	// maxUnfreedImage bounds the part of a new image in RAM whose pages have not been freed yet, since nobody
-	// knows beforehand how well they will compress. It is the margin that the smallest node, of 512 MiB, keeps.
+	// maxUnfreedImage bounds the part of a new image in RAM whose pages have not been freed yet, since nobody knows
+	// beforehand how well they will compress. It is the margin that the smallest node, of 512 MiB, keeps.
 	maxUnfreedImage = 32 << 20
 )
 
 // Lower moves the guest's pages to an image in RAM, or, if dir is not empty, to one on the disk that holds dir.
-// ask makes the sentry call opLower. Pages that are absent and in no image stay with Memory.
+// ask makes the sentry send opLower. A page that is absent and in no image is not fetched.
 // After an error, some pages may have been taken all the same. That only makes the next run slower.
 //
 // Preconditions: The guest is frozen. No Save or other Lower is in progress.
@@ -51,7 +51,7 @@ func (p *Pager) Lower(ctx context.Context, dir string, ask func() error) error {
 	}
 	err := ask()
 	select {
-	case <-p.pendingLower:
+	case <-p.pendingLower: // The work is still there, so the sentry never sent opLower.
 		return cmp.Or(err, errors.New("the sandbox did not give up its memory"))
 	default:
 		return errors.Join(err, <-done)
@@ -77,14 +77,16 @@ func (p *Pager) serveLower() (reply byte, err error) {
 type lowerBlock struct {
 	n       uint32
 	b       *block
-	present uint64 // is in the memory file
+	present uint64 // These pages are in the memory file.
 
-	// These are set by copyBlock.
-	inImage uint64 // is in the image, as Memory has it
-	zeros   uint64 // is present, and all zeros
-	labels  [blockPieces]memimage.Label
+	// copyBlock sets the rest.
+	inImage uint64                      // The image has these pages, as Memory has them.
+	zeros   uint64                      // These pages are present, and all zeros.
+	labels  [blockPieces]memimage.Label // labels says what each piece of the image should hold.
 }
 
+// lower does the work of Lower while the sentry waits. It copies some blocks to the image, frees their pages, and
+// repeats. took reports whether any page has become absent.
 func (p *Pager) lower(ctx context.Context, dir string) (took bool, err error) {
 	p.setLowering(true)
 	defer p.setLowering(false)
@@ -108,7 +110,7 @@ func (p *Pager) lower(ctx context.Context, dir string) (took bool, err error) {
 		count, err = p.copySome(ctx, left, target, dir == "")
 		if err != nil {
 			if ctx.Err() == nil {
-				p.dropUnneededPieces(target) // the disk may be full, and others need it more
+				p.dropUnneededPieces(target) // The disk may be full, and others need the space more.
 			}
 			return took, err
 		}
@@ -117,6 +119,7 @@ func (p *Pager) lower(ctx context.Context, dir string) (took bool, err error) {
 		if len(left) == 0 {
 			p.dropStalePieces(work)
 		}
+		// Estimate the size of the finished image from the part that is done.
 		expectedBytes := before + (target.Bytes()-before)*int64(len(work))/int64(len(work)-len(left))
 		var tookPart bool
 		tookPart, err = p.freePages(ctx, part, expectedBytes)
@@ -199,7 +202,7 @@ func (p *Pager) planLowering() (work []lowerBlock, err error) {
 	return work, nil
 }
 
-// copyBlocks brings target up to date.
+// copyBlocks brings target up to date for some blocks, on several threads.
 func (p *Pager) copyBlocks(ctx context.Context, work []lowerBlock, target *memimage.File) error {
 	defer target.FreeReplaced()
 	// Each thread takes several blocks at a time, so that neighbouring pieces lie together in target.
@@ -230,7 +233,7 @@ func (p *Pager) copyBlocks(ctx context.Context, work []lowerBlock, target *memim
 	return threads.Wait()
 }
 
-// copyBlock gives out the pieces of a block that target lacks.
+// copyBlock writes to out the pieces of a block that target lacks, or has an old version of.
 func (p *Pager) copyBlock(w *lowerBlock, target *memimage.File, out *memimage.Writer) error {
 	plain, freePlain := buffer.Get(blockPages * pageSize)
 	defer freePlain()
@@ -259,7 +262,7 @@ func (p *Pager) copyBlock(w *lowerBlock, target *memimage.File, out *memimage.Wr
 	return nil
 }
 
-// compareBlock reads a block's present pages into plain, and sets w.imaged and w.zeros. It returns the digests of what Memory holds.
+// compareBlock reads a block's present pages into plain, and sets w.inImage and w.zeros. It returns the digests of what Memory holds.
 func (p *Pager) compareBlock(w *lowerBlock, plain []byte) (sums [blockPages]digest, err error) {
 	p.mu.Lock()
 	stored := w.b.stored
@@ -284,8 +287,9 @@ func (p *Pager) compareBlock(w *lowerBlock, plain []byte) (sums [blockPages]dige
 	return sums, nil
 }
 
+// labelFor returns the label of a piece that holds a set of pages with these digests.
 func labelFor(set uint16, sums *[piecePages]digest) memimage.Label {
-	const oddMultiplier = 0x9e3779b97f4a7c15 // makes the order of the pages count
+	const oddMultiplier = 0x9e3779b97f4a7c15 // It makes the order of the pages count.
 	label := memimage.Label{Pages: set}
 	for i, d := range sums {
 		if set>>i&1 != 0 {
@@ -297,7 +301,7 @@ func labelFor(set uint16, sums *[piecePages]digest) memimage.Label {
 }
 
 // makePiece returns a piece, with its data in into. plain has the piece's present pages, and the rest come from
-// an older piece. If that is damaged, makePiece takes those pages out of w.imaged, and out of the label.
+// an older piece. If that is damaged, makePiece takes those pages out of w.inImage, and out of the label.
 func (p *Pager) makePiece(w *lowerBlock, number uint32, sums *[piecePages]digest, plain, into []byte) memimage.Piece {
 	label := &w.labels[number%blockPieces]
 	lacking := w.inImage &^ w.present & pieceMask(number)
@@ -307,7 +311,7 @@ func (p *Pager) makePiece(w *lowerBlock, number uint32, sums *[piecePages]digest
 			break
 		}
 		file.Read([]uint32{number}, func(old memimage.Piece) {
-			if old.Label == *label { // it only moves between RAM and the disk
+			if old.Label == *label { // The piece is unchanged, and only moves between RAM and the disk.
 				data = append(into[:0], old.Data...)
 				return
 			}
@@ -336,7 +340,8 @@ func (p *Pager) dropStalePieces(work []lowerBlock) {
 	}
 }
 
-// dropUnneededPieces removes the pieces that no absent page needs from a file.
+// dropUnneededPieces removes from a file the pieces that no absent page needs. The file on disk also loses those that
+// are in RAM.
 func (p *Pager) dropUnneededPieces(file *memimage.File) {
 	needed := map[uint32]bool{}
 	p.mu.Lock()
@@ -355,13 +360,14 @@ func (p *Pager) dropUnneededPieces(file *memimage.File) {
 	file.RemoveIf(func(number uint32, _ memimage.Label) bool { return !needed[number] })
 }
 
-// freePages frees the pages that are in the image, and those of zeros.
+// freePages makes absent the pages that are now in the image, and frees them and the pages of zeros. imageBytes is the
+// expected size of the whole image. took reports whether any page has become absent.
 func (p *Pager) freePages(ctx context.Context, work []lowerBlock, imageBytes int64) (took bool, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.recordPeriodLocked(imageBytes)
 	for _, b := range p.blocks.all() {
-		b.restored &= b.stored | b.loading | b.streaming // or prune would keep every block that has ever been lowered
+		b.restored &= b.stored | b.loading | b.streaming // Otherwise prune would keep every block that was ever lowered.
 	}
 	for i := range work {
 		b := work[i].b
@@ -380,7 +386,7 @@ func (p *Pager) freePages(ctx context.Context, work []lowerBlock, imageBytes int
 			took = took || gone != 0
 		}
 		if err = p.punch(holes); err != nil {
-			p.failUnlessClosed(err) // a page that is both absent and in the file cannot be loaded
+			p.failUnlessClosed(err) // A page that is both absent and in the file cannot be loaded.
 			break
 		}
 	}
@@ -392,7 +398,8 @@ func (p *Pager) freePages(ctx context.Context, work []lowerBlock, imageBytes int
 	return took, err
 }
 
-// makeAbsentLocked leaves a set of block n's pages as they are after a restore, but for their digests.
+// makeAbsentLocked puts a set of block n's pages in the state that they have after a restore, except that they keep
+// their digests and are in the image.
 //
 // Preconditions: p.mu is held.
 func (p *Pager) makeAbsentLocked(n uint32, b *block, set uint64) {
@@ -408,8 +415,9 @@ func (p *Pager) makeAbsentLocked(n uint32, b *block, set uint64) {
 	p.absent.Add(int64(bits.OnesCount64(set)))
 }
 
+// punch frees spans of the memory file, which become holes.
 func (p *Pager) punch(holes []span) (err error) {
-	conn, _ := p.file.SyscallConn() // only a nil file fails
+	conn, _ := p.file.SyscallConn() // Only a nil file fails.
 	closed := conn.Control(func(fd uintptr) {
 		for _, s := range holes {
 			start, size := int64(s.start)*pageSize, int64(s.end-s.start)*pageSize
@@ -435,7 +443,8 @@ func (p *Pager) forgetMappings() {
 	}
 }
 
-// Charged returns at least the bytes of the memory file that the host charges to the node, because the pager made those pages.
+// Charged returns an upper bound on the bytes of the memory file that the host charges to the node, and not to the
+// sandbox. The host charges a page to whoever made it, and the pager made these.
 func (p *Pager) Charged() int64 {
 	return p.prefetched.Load() + p.faulted.Load() + p.zeroed.Load() - p.uncharged.Load()
 }

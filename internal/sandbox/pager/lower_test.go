@@ -135,9 +135,9 @@ func TestASentryThatOnlySaysThatItLoweredIsFoundOut(t *testing.T) {
 
 // askLower is the sentry's part of a lowering, for a pager that may have ended the sandbox.
 func (s *sentry) askLower() error {
-	err := binary.Write(s.lane, binary.LittleEndian, [3]uint64{opLower})
+	err := binary.Write(s.socket, binary.LittleEndian, [3]uint64{opLower})
 	if err == nil {
-		_, err = io.ReadFull(s.lane, make([]byte, 1))
+		_, err = io.ReadFull(s.socket, make([]byte, 1))
 	}
 	return err
 }

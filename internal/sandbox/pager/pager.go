@@ -1,25 +1,37 @@
-// Package pager loads and saves the memory of one sandbox.
+// Package pager loads and saves the memory of one sandbox, page by page. It is why a wake costs what the guest touches,
+// and a save writes what the guest has changed, however much memory the guest has.
 //
-// All of a guest's memory is one file in RAM, which the pager shares with the
-// sentry. After a restore the file is empty and every stored page is absent. The
-// sentry asks for an absent page before it uses it, and says so before it frees
-// one. The guest's own faults come straight from the host, as watch.go tells.
+// All of a guest's memory is one sparse file in RAM, the memory file, which the pager shares with the sentry (gVisor's
+// kernel). Each page of that file is in one of three states:
 //
-// The pager writes only to absent pages, so it can prefetch while the guest runs. A page becomes
-// absent again only while the guest is frozen, as lower.go tells.
-// At a save, absent pages are unchanged, holes are zeros, and the rest are compared with their digests.
+//   - A present page is in the file, where the guest may read and change it.
+//   - An absent page has contents that are not in the file yet. They are in Memory, which is the actor's checkpoint.
+//   - Any other page is a hole, and reads as zeros.
 //
-// The sandbox is not trusted. The pager keeps its own copy of all that it relies
-// on, bounds each request, and never touches a mapping of the memory file. A sentry that lies
-// can spoil only its own guest. The other end is patch 0001 in third_party/gvisor.
+// After a restore the file is empty, and every stored page is absent. The guest runs at once, while the pager
+// prefetches the pages that earlier wakes used. A fault on any other absent page takes these steps:
+//
+//   - The pager hears of it. The host's kernel reports the guest's own faults through userfaultfd (watch.go). The
+//     sentry asks over a socket before it uses an absent page itself, and says so before it frees one (protocol.go).
+//   - The pager picks a window of pages around the fault (window.go), and marks them as loading (load.go).
+//   - It reads them from the local compressed image, if that has them (image.go), and otherwise from Memory.
+//   - It writes those that are still absent to the file, keeps a digest of each (install.go), and lets the thread go
+//     on.
+//
+// The pager writes only to absent pages, so it can load while the guest runs. A page becomes absent again only while
+// the guest is frozen (lower.go). At a save, absent pages are unchanged, holes are zeros, and present pages are
+// compared with their digests (save.go).
+//
+// The sandbox is not trusted. The pager keeps its own copy of all that it relies on, bounds each request, and never
+// touches a mapping of the memory file. A sentry that lies can spoil only its own guest. The other end is patch 0001 in
+// third_party/gvisor.
 package pager
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
+
 	"fmt"
-	"io"
+
 	"math/bits"
 	"os"
 	"sync"
@@ -39,91 +51,87 @@ type Memory interface {
 	Load(ctx context.Context, pages []uint32, fn func(first uint32, data []byte) error) error
 	// MarkUsed says that the guest has touched these sorted pages since it woke.
 	MarkUsed(pages []uint32)
+	// WriteAt stores whole pages at an offset in bytes.
 	WriteAt(p []byte, off int64) error
+	// Discard makes n bytes of whole pages read as zeros.
 	Discard(off, n int64) error
 }
 
-// A request is three little-endian uint64s: op, start and end, in pages. The reply is one byte.
-const (
-	opLoad = iota + 1
-	opDrop
-	opSave
-	opWatch // see watch.go
-	opScan  // a fork is about to empty the page tables
-	opLower // see lower.go
-)
-
-// socketCount is how many requests the sentry can have open at once.
-const socketCount = 4
-
 // Stats counts what a pager has done.
 type Stats struct {
-	Faults    int64         // requests for absent pages
-	FaultTime time.Duration // the sum of their waits
+	Faults    int64         // Faults counts the requests for absent pages.
+	FaultTime time.Duration // FaultTime is the sum of their waits.
 
-	// In bytes.
-	Prefetched, Faulted, Written, Discarded int64
-	// Zeroed is at least the bytes of the holes that were filled.
-	Zeroed int64
-	// ToImage is the compressed bytes that were written to the image. FromImage is the part of Prefetched
-	// and Faulted that came from there. ImageLost is the bytes of pages that it should have had, and did not.
-	ToImage, FromImage, ImageLost int64
+	// The other fields are in bytes.
+
+	Prefetched int64 // Prefetched was loaded before the guest asked for it.
+	Faulted    int64 // Faulted was loaded while the guest waited.
+	Written    int64 // Written had changed, and went to Memory at a save.
+	Discarded  int64 // Discarded had been freed or zeroed by the guest, and was removed from Memory at a save.
+	Zeroed     int64 // Zeroed is an upper bound on the holes that the pager filled with zeros.
+	ToImage    int64 // ToImage was written to the image. It is counted after compression.
+	FromImage  int64 // FromImage is the part of Prefetched and Faulted that came from the image.
+	ImageLost  int64 // ImageLost should have been in the image, and could not be read from there.
 }
 
 // Pager serves one sandbox.
 type Pager struct {
 	// Processes, if set before Start, lists the host processes that run the guest's code.
 	Processes func() []int
-	// Descriptor, if set before Start, returns a copy of one of the sentry's.
+	// Descriptor, if set before Start, returns a copy of one of the sentry's file descriptors.
 	Descriptor func(theirs int) (ours int, err error)
 
-	sockets     []*os.File
-	shared      *bitmaps
-	ctx         context.Context
-	prefetchCtx context.Context // ctx, for loads that the guest has not asked for. Set by Restore
-	cancel      context.CancelFunc
-	tasks       sync.WaitGroup
-	pendingSave chan func() // holds what to do at the sentry's next save
-	// pendingLower holds what to do at the sentry's next opLower.
+	sockets []*os.File      // The sentry's requests arrive on these.
+	shared  *bitmaps        // The sentry maps these too.
+	ctx     context.Context // ctx ends at Close.
+	cancel  context.CancelFunc
+	tasks   sync.WaitGroup // tasks counts the goroutines that Close waits for.
+	image   image
+
+	// Save and Lower leave their work here, for the goroutine that gets the sentry's next opSave or opLower.
+	pendingSave  chan func()
 	pendingLower chan func() (took bool)
-	image        image
 
-	// Set by Start.
-	file   *os.File
+	// Start sets these.
+	file   *os.File // file is the memory file.
 	memory Memory
-	limit  int64 // guarded by mu
 	fail   func(error)
+	filler *userfault.Filler // filler is nil without userfaultfd. Every fault then goes through the sentry.
 
-	// Set by Start. It is nil if the host cannot show a guest its memory while that is being written.
-	filler *userfault.Filler
-	// Set by Restore, in bytes.
-	restored int64
+	// Restore sets these.
+	prefetchCtx context.Context // prefetchCtx is ctx at the priority of loads that the guest has not asked for.
+	restored    int64           // restored is the bytes of memory in the checkpoint.
 
-	faultSlots chan struct{} // has a token for each fault that is being served
+	faultSlots chan struct{} // faultSlots has a token for each goroutine that is serving the guest's faults.
 	spacesMu   sync.Mutex
-	spaces     map[uint64]*addressSpace // by the sentry's descriptor; guarded by watching
+	spaces     map[uint64]*addressSpace // spaces is keyed by the sentry's descriptor, and guarded by spacesMu.
 
-	busy                                    atomic.Int64 // loads and saves in progress
-	absent                                  atomic.Int64 // pages
+	busy      atomic.Int64 // busy counts the loads, saves and lowerings in progress.
+	absent    atomic.Int64 // absent counts the absent pages.
+	lowered   atomic.Int64 // lowered counts the absent pages that the image has.
+	uncharged atomic.Int64 // uncharged is the bytes that the pager put in the file, and that lowerings have freed.
+
+	// These are the fields of Stats.
 	faults, faultTime, zeroed               atomic.Int64
 	prefetched, faulted, written, discarded atomic.Int64
 	toImage, fromImage, imageLost           atomic.Int64
-	lowered                                 atomic.Int64 // pages that are absent, and in the image
-	uncharged                               atomic.Int64 // see Charged
 
-	mu             sync.Mutex // held while the memory file is saved
-	arrived        sync.Cond  // a page is no longer absent, or no longer coming
-	installed      sync.Cond  // a page is no longer being written
-	blocks         table
-	pageTableScans int
+	// mu guards all that follows. It is held throughout a save, but never while a page is fetched or installed.
+	mu             sync.Mutex
+	arrived        sync.Cond // arrived is signalled when a page that was being fetched is present, or its load has ended.
+	installed      sync.Cond // installed is signalled when a page is no longer being written.
+	limit          int64     // limit is the most memory that a save accepts, in bytes.
+	blocks         table     // blocks has the state of every page.
+	pageTableScans int       // pageTableScans counts the sentry's opScan requests in this awake period.
 	pattern        accessPattern
-	slowShare      float64 // the share of recent faults that were slow
-	// burst counts the faults up to lastFault that came close together.
-	burst     int64
+	predictor      predictor
+	lowering       bool // lowering is set during a lowering, which counts on the pieces that the image has.
+
+	// fillIfMispredicted goes by these.
+	slowShare float64 // slowShare is the share of recent faults that were slow.
+	burst     int64   // burst counts the faults up to lastFault that came close together.
 	lastFault time.Time
-	filling   bool
-	predictor predictor
-	lowering  bool // a lowering is in progress, and counts on the pieces that the image has
+	filling   bool // filling is set once a burst has started a Fill.
 }
 
 // New returns a pager, and the files that the sentry needs. The caller closes those.
@@ -132,9 +140,15 @@ func New() (*Pager, []*os.File, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("make the pager's bitmaps: %w", err)
 	}
-	p := &Pager{shared: shared, pendingSave: make(chan func(), 1), faultSlots: make(chan struct{}, maxWaiting), spaces: map[uint64]*addressSpace{}}
-	p.pendingLower = make(chan func() bool, 1)
-	p.arrived.L, p.installed.L = &p.mu, &p.mu
+	p := &Pager{
+		shared:       shared,
+		pendingSave:  make(chan func(), 1),
+		pendingLower: make(chan func() bool, 1),
+		faultSlots:   make(chan struct{}, maxWaiting),
+		spaces:       map[uint64]*addressSpace{},
+	}
+	p.arrived.L = &p.mu
+	p.installed.L = &p.mu
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	theirs := []*os.File{file}
 	for range socketCount {
@@ -146,7 +160,7 @@ func New() (*Pager, []*os.File, error) {
 			p.Close()
 			return nil, nil, fmt.Errorf("make the pager's sockets: %w", err)
 		}
-		unix.SetNonblock(fds[0], true) // cannot fail on a new socket
+		unix.SetNonblock(fds[0], true) // It cannot fail on a new socket.
 		p.sockets = append(p.sockets, os.NewFile(uintptr(fds[0]), "pager"))
 		theirs = append(theirs, os.NewFile(uintptr(fds[1]), "pager"))
 	}
@@ -164,7 +178,7 @@ func (p *Pager) Start(file *os.File, memory Memory, limit int64, fail func(error
 	p.limit = limit
 	p.fail = fail
 	if p.Descriptor != nil {
-		p.filler, _ = userfault.NewFiller(file) // without one, faults take the long way
+		p.filler, _ = userfault.NewFiller(file) // Without one, faults go through the sentry.
 	}
 	for _, socket := range p.sockets {
 		p.tasks.Go(func() { p.serve(socket) })
@@ -184,7 +198,7 @@ func (p *Pager) Restored() int64 { return p.restored }
 // Close ends all loads and waits for them. Memory is not used after it.
 func (p *Pager) Close() {
 	p.mu.Lock()
-	p.cancel() // under the lock, so that beginTask adds no task from now on
+	p.cancel() // The lock is held, so that beginTask adds no task from now on.
 	p.mu.Unlock()
 	for _, socket := range p.sockets {
 		socket.Close()
@@ -203,10 +217,16 @@ func (p *Pager) Close() {
 // Stats returns the counts so far.
 func (p *Pager) Stats() Stats {
 	return Stats{
-		Faults: p.faults.Load(), FaultTime: time.Duration(p.faultTime.Load()),
-		Prefetched: p.prefetched.Load(), Faulted: p.faulted.Load(), Written: p.written.Load(), Discarded: p.discarded.Load(),
-		Zeroed:  p.zeroed.Load(),
-		ToImage: p.toImage.Load(), FromImage: p.fromImage.Load(), ImageLost: p.imageLost.Load(),
+		Faults:     p.faults.Load(),
+		FaultTime:  time.Duration(p.faultTime.Load()),
+		Prefetched: p.prefetched.Load(),
+		Faulted:    p.faulted.Load(),
+		Written:    p.written.Load(),
+		Discarded:  p.discarded.Load(),
+		Zeroed:     p.zeroed.Load(),
+		ToImage:    p.toImage.Load(),
+		FromImage:  p.fromImage.Load(),
+		ImageLost:  p.imageLost.Load(),
 	}
 }
 
@@ -217,77 +237,20 @@ func (p *Pager) Busy() bool { return p.busy.Load() > 0 }
 func (p *Pager) Size() (resident, absent int64) {
 	var st unix.Stat_t
 	if conn, err := p.file.SyscallConn(); err == nil {
-		conn.Control(func(fd uintptr) { unix.Fstat(int(fd), &st) }) // zero once closed
+		conn.Control(func(fd uintptr) { unix.Fstat(int(fd), &st) }) // Once the file is closed, its size stays zero.
 	}
-	// Read second, so that a page that arrives in between is not counted twice.
+	// The count of absent pages is read second, so that a page that arrives in between is not counted twice.
 	return st.Blocks * 512, p.absent.Load() * pageSize
 }
 
-func (p *Pager) serve(socket *os.File) {
-	var req [24]byte
-	for {
-		if _, err := io.ReadFull(socket, req[:]); err != nil {
-			return
-		}
-		le := binary.LittleEndian
-		var err error
-		if op, a, b := le.Uint64(req[:]), le.Uint64(req[8:]), le.Uint64(req[16:]); op == opWatch {
-			req[0], err = p.watch(socket, a, b)
-		} else if op == opLower {
-			req[0], err = p.serveLower()
-		} else {
-			err = p.handle(op, a, b)
-		}
-		if err != nil {
-			p.failUnlessClosed(err)
-			return
-		}
-		if _, err := socket.Write(req[:1]); err != nil {
-			return
-		}
-	}
-}
-
+// failUnlessClosed kills the sandbox. It does nothing after Close, which causes errors of its own.
 func (p *Pager) failUnlessClosed(err error) {
 	if p.ctx.Err() == nil {
 		p.fail(err)
 	}
 }
 
-func (p *Pager) handle(op, start, end uint64) error {
-	if start > end {
-		return fmt.Errorf("the sandbox asked for pages %d to %d", start, end)
-	}
-	s := span{uint32(min(start, maxPages)), uint32(min(end, maxPages))}
-	switch op {
-	case opLoad:
-		return p.fault(s, span{0, maxPages})
-	case opDrop:
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		for n, b := range p.blocks.within(s.start, s.end) {
-			p.awaitWritesLocked(b, mask(n, s.start, s.end))
-			p.clearAbsentLocked(n, b, mask(n, s.start, s.end))
-		}
-		return nil
-	case opScan:
-		p.scanPageTables()
-		return nil
-	case opSave:
-		select {
-		case cut := <-p.pendingSave:
-			p.busy.Add(1)
-			defer p.busy.Add(-1)
-			cut()
-			return nil
-		default:
-			return errors.New("the sandbox began a save that nobody asked for")
-		}
-	}
-	return fmt.Errorf("the sandbox sent request %d, which the pager does not know", op)
-}
-
-// clearAbsentLocked says that a set of block n's pages are no longer absent.
+// clearAbsentLocked records that a set of block n's pages are no longer absent, because they were installed or freed.
 //
 // Preconditions: p.mu is held.
 func (p *Pager) clearAbsentLocked(n uint32, b *block, set uint64) {

@@ -73,7 +73,7 @@ func (m *ram) Discard(off, n int64) error {
 type sentry struct {
 	*Pager
 	t      *testing.T
-	lane   *os.File
+	socket *os.File
 	failed chan error
 }
 
@@ -107,12 +107,12 @@ func newSentry(t *testing.T, memory Memory, pageMap []byte) *sentry {
 }
 
 func (s *sentry) send(op, start, end uint64) {
-	check(s.t, binary.Write(s.lane, binary.LittleEndian, [3]uint64{op, start, end}))
+	check(s.t, binary.Write(s.socket, binary.LittleEndian, [3]uint64{op, start, end}))
 }
 
 func (s *sentry) call(op, start, end uint64) {
 	s.send(op, start, end)
-	_, err := s.lane.Read(make([]byte, 1))
+	_, err := s.socket.Read(make([]byte, 1))
 	check(s.t, err)
 }
 
@@ -146,7 +146,8 @@ func TestAgainstAFullCopy(t *testing.T) {
 			switch op := random.IntN(7); op {
 			case 0:
 				s.call(opDrop, base+i, base+end)
-				check(t, unix.Fallocate(int(s.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(base+i)*pageSize, int64(end-i)*pageSize))
+				const punch = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
+				check(t, unix.Fallocate(int(s.file.Fd()), punch, int64(base+i)*pageSize, int64(end-i)*pageSize))
 				clear(want[i:end])
 			case 1:
 				_, err := s.save()

@@ -12,9 +12,12 @@ import (
 )
 
 const (
-	pageSize   = actor.PageSize
-	blockPages = 64      // so that a set of a block's pages is one word
-	maxPages   = 1 << 28 // 1 TiB. The memory file is sparse, and may be far longer than the guest's limit.
+	pageSize = actor.PageSize
+	// blockPages is 64, so that a set of a block's pages is one word.
+	blockPages = 64
+	// maxPages is 1 TiB. The memory file is sparse, and may be far longer than the guest's limit.
+	maxPages = 1 << 28
+	// leafBlocks is how many blocks a table allocates at once. They cover 16 MiB.
 	leafBlocks = 64
 )
 
@@ -23,19 +26,20 @@ type digest [2]uint64
 
 func digestOf(page []byte) digest { return pagesum.Of(page) }
 
-// block is what the pager knows of 64 pages. Each word has a bit for each.
+// A block is what the pager knows of 64 neighbouring pages. Each word is a set of those pages, with a bit for each.
+// Throughout this package, a uint64 that is called a set has this form, and n is the number of a block.
 type block struct {
-	stored    uint64 // Memory may hold something other than zeros
-	restored  uint64 // was stored at the restore, or has been lowered
-	absent    uint64 // is yet to be written to the memory file
-	loading   uint64 // is being fetched, by just one load. It stays set until that load has ended
-	streaming uint64 // is being fetched by a stream, and perhaps by a fault too. It stays set until that stream's load has ended
-	writing   uint64 // is absent, and an install is writing it. Only that install may settle it
-	inImage   uint64 // is absent, and the image has it
-	used      uint64 // is known to have been used, whatever the cold bitmap says
+	stored    uint64 // Memory may hold something other than zeros for these pages.
+	restored  uint64 // These were stored at the restore, or have been lowered since.
+	absent    uint64 // These are yet to be written to the memory file.
+	loading   uint64 // Exactly one load is fetching each of these. The bit stays set until that load has ended.
+	streaming uint64 // A stream from Memory is fetching these, and perhaps a fault too. The bit stays set until its batch has ended.
+	writing   uint64 // These are absent, and an install is writing them. Only that install may make them present.
+	inImage   uint64 // These are absent, and the image has them.
+	used      uint64 // These are known to have been used, whatever the cold bitmap says.
 
-	faulted uint64 // was loaded for a fault
-	probes  uint64 // was loaded alone, to see whether the guest goes on to the next
+	faulted uint64 // These were loaded for a fault.
+	probes  uint64 // Each of these was loaded alone, to see whether the guest goes on to a neighbour.
 
 	// sums describes what Memory holds of the stored pages that have ever been present.
 	sums *[blockPages]digest
@@ -73,7 +77,7 @@ func (t *table) prune() {
 		for n := range leaf {
 			b := &leaf[n]
 			kept |= b.stored | b.restored
-			if b.stored == 0 { // a load may still come for what was restored
+			if b.stored == 0 { // The block itself is kept, since a load may still come for what was restored.
 				b.sums = nil
 			}
 		}
@@ -96,7 +100,7 @@ func (t table) within(start, end uint32) iter.Seq2[uint32, *block] {
 	return func(yield func(uint32, *block) bool) {
 		for n := start / blockPages; n*blockPages < end && int(n/leafBlocks) < len(t); n++ {
 			if leaf := t[n/leafBlocks]; leaf == nil {
-				n |= leafBlocks - 1
+				n |= leafBlocks - 1 // Skip the rest of this leaf.
 			} else if !yield(n, &leaf[n%leafBlocks]) {
 				return
 			}
@@ -152,8 +156,8 @@ func appendSpans(spans []span, n uint32, set uint64) []span {
 	return spans
 }
 
-// A page map lists the stored pages. It is a pair of uvarints for each span: the
-// pages in it, and those since the last one ended.
+// encode returns the page map, which lists the stored pages. It has two uvarints for each span: the span's length, and
+// its distance from the end of the span before it.
 func (t table) encode() (pageMap []byte) {
 	var spans []span
 	for n, b := range t.all() {
@@ -170,10 +174,13 @@ func (t table) encode() (pageMap []byte) {
 
 // decode returns a table in which every stored page is absent.
 func decode(pageMap []byte) (t table, err error) {
-	for in, end := bytes.NewReader(pageMap), uint64(0); in.Len() > 0; {
-		count, err1 := binary.ReadUvarint(in)
-		gap, err2 := binary.ReadUvarint(in)
-		if err1 != nil || err2 != nil || gap > maxPages || count > maxPages || end+gap+count > maxPages {
+	in := bytes.NewReader(pageMap)
+	var end uint64
+	for in.Len() > 0 {
+		count, countErr := binary.ReadUvarint(in)
+		gap, gapErr := binary.ReadUvarint(in)
+		inRange := gap <= maxPages && count <= maxPages && end+gap+count <= maxPages
+		if countErr != nil || gapErr != nil || !inRange {
 			return nil, errors.New("malformed page map")
 		}
 		start := end + gap
@@ -187,6 +194,12 @@ func decode(pageMap []byte) (t table, err error) {
 	}
 	return t, nil
 }
+
+// These pick one of a block's sets, for table.has.
+func absent(b *block) uint64  { return b.absent }
+func inImage(b *block) uint64 { return b.inImage }
+func faulted(b *block) uint64 { return b.faulted }
+func probed(b *block) uint64  { return b.probes }
 
 // has reports whether a page is in one of its block's sets.
 func (t table) has(page uint32, set func(*block) uint64) bool {

@@ -6,78 +6,86 @@ import (
 	"slices"
 )
 
-// A guest's own record says which pieces of its image to load before it asks for them. For each piece, the record
-// has which of the last 32 stays used it. It is used in two ways.
+// The predictor says which pieces of a guest's image to load before the guest asks for them. Here an awake period, or
+// just period, lasts from one lowering to the next. For each piece, the predictor keeps a history of which of the last
+// 32 periods used it. It uses the histories in two ways.
 //
-//   - Before the guest runs. For each pattern that the last four stays can make, the record has the share of such pieces that
-//     the next stay went on to use. So a guest that returns to what it touched last is told from one that runs another program each time.
-//   - While it runs. Its faults show which earlier stay this one is like, and the rest of that stay is loaded.
+//   - Before the guest runs, it goes by odds. For each pattern that the last four periods can make, it knows the share
+//     of such pieces that the next period went on to use. That tells a guest that returns to what it touched last from
+//     one that runs another program each time.
+//   - While the guest runs, its faults show which earlier period this one is like. The rest of that period's pieces are
+//     then loaded.
 //
 // journal/parking.md and journal/cycle-cpu.md have the measurements.
 const (
 	rememberedPeriods = 32
-	// recentPeriods picks the last four from a history.
+	// recentPeriods is a mask that picks the last four periods from a history.
 	recentPeriods = 0b1111
 	// A piece is predicted if its odds are at least predictAt. If that leaves out too much, a few faults bring the rest.
 	predictAt = 0.5
-	// Each stay moves the odds so much of the way to what it showed.
+	// learningRate is how far each period moves the odds towards what it showed.
 	learningRate = 0.25
 
-	// After every matchFaults faults, the pager looks for an earlier stay that used at least half of those pieces.
+	// After every matchFaults faults, the pager looks for an earlier period that used at least half of those pieces.
 	matchFaults = 8
-	// It loads that stay only if it has at most piecesPerFault pieces left for each fault so far.
+	// It loads that period only if it has at most piecesPerFault pieces left for each fault so far.
 	piecesPerFault = 32
 
-	// A fault takes about as long as streaming faultPieces does, or as reading faultBytes from a disk. Once a stay's
+	// A fault takes about as long as streaming faultPieces does, or as reading faultBytes from a disk. Once a period's
 	// faults have taken as long as a stream of the whole image would, and are at least minFaultLimit, that stream begins.
-	faultPieces, faultBytes = 24, 300 << 10
-	minFaultLimit           = 64
+	faultPieces   = 24
+	faultBytes    = 300 << 10
+	minFaultLimit = 64
 )
 
-// A history has a bit for each of the remembered stays, with the latest as bit 0.
+// A history has a bit for each of the remembered periods, with the latest as bit 0.
 type history uint32
 
-// periodCounts has a number for each of the remembered stays.
+// periodCounts has a number for each of the remembered periods.
 type periodCounts [rememberedPeriods]int
 
-// add adds n to the count of each stay in h.
+// add adds n to the count of each period in h.
 func (c *periodCounts) add(h history, n int) {
 	for ; h != 0; h &= h - 1 {
 		c[bits.TrailingZeros32(uint32(h))] += n
 	}
 }
 
-// A streamScope is how much of the image a stream loads. Every reach includes the predicted pieces.
+// A streamScope says how much of the image a stream loads. Every scope includes the predicted pieces.
 type streamScope struct {
-	periods history // the pieces that these stays used
-	all     bool
+	periods history // The scope includes the pieces that these periods used.
+	all     bool    // The scope is the whole image.
 }
 
+// with returns the union of two scopes.
 func (r streamScope) with(other streamScope) streamScope {
-	return streamScope{r.periods | other.periods, r.all || other.all}
+	return streamScope{periods: r.periods | other.periods, all: r.all || other.all}
 }
 
-// predictor is the record. It is guarded by Pager.mu.
+// A predictor learns which pieces one guest uses. It is guarded by Pager.mu.
 type predictor struct {
-	used       map[uint32]history         // by piece: the stays that used it. It is nil until the first lowering
-	odds       [recentPeriods + 1]float64 // by the recent part of a piece's history
-	heavy      history                    // the stays that would have had limit faults, whichever earlier stay had been loaded
-	faultLimit int                        // so many faults start a stream of the whole image
+	used map[uint32]history         // used has the history of each piece. It is nil until the first lowering.
+	odds [recentPeriods + 1]float64 // odds is the chance that a piece will be used, by the recent part of its history.
+	// faultLimit is how many faults start a stream of the whole image.
+	faultLimit int
+	// heavy has the periods that would have reached faultLimit, whichever earlier period had been loaded.
+	heavy history
 
-	asleep bool   // the guest has not run since it was lowered
-	match  *match // is nil until the stay's first fault
+	asleep bool   // asleep is set from a lowering until the guest next runs.
+	match  *match // match is nil until the period's first fault.
 	stream *imageStream
 }
 
-// A match is what the faults of the stay in progress have shown. It leaves out the faults on pieces that were on their way.
+// A match is what the faults of the period in progress have shown. It leaves out the faults on pieces that were on their way.
 type match struct {
-	scope  streamScope // has been asked for
-	faults int
-	hits   periodCounts // the faults on each stay's pieces, since the last look for a match
-	left   periodCounts // each stay's pieces that are outside reach, and have not had a fault
+	scope  streamScope  // scope is what the stream has been asked for so far.
+	faults int          // faults counts the faults on pieces outside the scope.
+	hits   periodCounts // hits counts the faults on each period's pieces, since the last search for a match.
+	left   periodCounts // left counts each period's pieces that are outside the scope.
 }
 
-// firstOdds guess that a guest uses again what it used last time, or nearly always.
+// firstOdds returns the odds to begin with. They guess that a guest uses again what it used last time, or nearly
+// always.
 func firstOdds() (odds [recentPeriods + 1]float64) {
 	for recent := range uint8(len(odds)) {
 		odds[recent] = 0.15 * float64(bits.OnesCount8(recent))
@@ -88,13 +96,13 @@ func firstOdds() (odds [recentPeriods + 1]float64) {
 	return odds
 }
 
-// covers reports whether a reach includes the pieces that have a history.
+// covers reports whether a scope includes the pieces whose history is h.
 func (s *predictor) covers(r streamScope, h history) bool {
 	predicted := h != 0 && s.odds[h&recentPeriods] >= predictAt
 	return predicted || r.all || h&r.periods != 0
 }
 
-// firstScope returns what to load as soon as the guest wakes. That is everything if three of the last four stays were heavy.
+// firstScope returns what to load as soon as the guest wakes. That is everything if three of the last four periods were heavy.
 func (s *predictor) firstScope() streamScope {
 	return streamScope{all: bits.OnesCount32(uint32(s.heavy&recentPeriods)) >= 3}
 }
@@ -105,7 +113,7 @@ func (s *predictor) likelierFirst(a, b history) int {
 	return cmp.Or(byOdds, bits.OnesCount32(uint32(b))-bits.OnesCount32(uint32(a)))
 }
 
-// fault is told of a fault on a piece. If more is set, a wider reach has become worth streaming.
+// fault is told of a fault on a piece. If more is set, a wider scope has become worth streaming.
 func (s *predictor) fault(number uint32) (to streamScope, more bool) {
 	if s.match == nil {
 		s.match = new(match)
@@ -126,7 +134,7 @@ func (s *predictor) fault(number uint32) (to streamScope, more bool) {
 	if m.faults%matchFaults != 0 {
 		return m.scope, false
 	}
-	// A stay that touched most of memory explains any faults, so the smallest that explains them is the best guess.
+	// A period that touched most of memory explains any faults, so the smallest that explains them is the best guess.
 	best := -1
 	for period, hits := range m.hits {
 		if 2*hits >= matchFaults && (best < 0 || m.left[period] < m.left[best]) {
@@ -141,7 +149,7 @@ func (s *predictor) fault(number uint32) (to streamScope, more bool) {
 	return m.scope, true
 }
 
-// widen adds to the match's reach, and counts what is then left of each stay.
+// widen adds to the match's scope, and counts what is then left of each period.
 func (s *predictor) widen(by streamScope) {
 	m := s.match
 	m.scope = m.scope.with(by)
@@ -153,11 +161,11 @@ func (s *predictor) widen(by streamScope) {
 	}
 }
 
-// record adds a stay. touched has every piece that the guest has, and says whether the stay used it.
+// record adds a period. touched has every piece that the guest has, and says whether the period used it.
 func (s *predictor) record(touched map[uint32]bool, imageBytes int64) {
 	var seen, usedAgain [recentPeriods + 1]float64
 	unpredicted := 0
-	var explained periodCounts // the unpredicted pieces that each earlier stay used
+	var explained periodCounts // explained counts the unpredicted pieces that each earlier period used.
 	used := make(map[uint32]history, len(s.used))
 	for number, wasUsed := range touched {
 		before := s.used[number]
@@ -181,7 +189,7 @@ func (s *predictor) record(touched map[uint32]bool, imageBytes int64) {
 	s.asleep = true
 
 	if s.used == nil {
-		// Nothing could have predicted the first stay. If it was heavy it was probably a boot, which says nothing about the next.
+		// Nothing could have predicted the first period. If it was heavy it was probably a boot, which says nothing about the next.
 		s.odds = firstOdds()
 		s.used = used
 		if heavy {
@@ -201,7 +209,7 @@ func (s *predictor) record(touched map[uint32]bool, imageBytes int64) {
 	}
 }
 
-// recordPeriodLocked adds the stay that has just ended to the record.
+// recordPeriodLocked adds the period that has just ended to the predictor.
 //
 // Preconditions: p.mu is held.
 func (p *Pager) recordPeriodLocked(imageBytes int64) {

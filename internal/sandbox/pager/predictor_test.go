@@ -7,8 +7,8 @@ import (
 
 const recordedPieces = 10_000
 
-// stay records a stay that used the pieces from start to end of each range.
-func (s *predictor) stay(ranges ...[2]uint32) {
+// period records a period that used the pieces from start to end of each range.
+func (s *predictor) period(ranges ...[2]uint32) {
 	touched := map[uint32]bool{}
 	for number := range uint32(recordedPieces) {
 		touched[number] = false
@@ -32,7 +32,7 @@ func (s *predictor) covered(r streamScope) (count int) {
 
 func (s *predictor) predicted() int { return s.covered(streamScope{}) }
 
-// touch has a guest fault on the pieces from start to end, until a stream covers them. It returns the faults and the last reach.
+// touch has a guest fault on the pieces from start to end, until a stream covers them. It returns the faults and the last scope.
 func (s *predictor) touch(start, end uint32) (faults int, r streamScope) {
 	for number := start; number < end; number++ {
 		if !s.covers(r, s.used[number]) {
@@ -45,7 +45,7 @@ func (s *predictor) touch(start, end uint32) (faults int, r streamScope) {
 
 func TestABootPredictsNothing(t *testing.T) {
 	var s predictor
-	s.stay([2]uint32{0, recordedPieces})
+	s.period([2]uint32{0, recordedPieces})
 	if s.predicted() > 0 || s.firstScope().all {
 		t.Errorf("%d pieces are predicted, and the reach is %v", s.predicted(), s.firstScope())
 	}
@@ -54,7 +54,7 @@ func TestABootPredictsNothing(t *testing.T) {
 func TestAGuestThatDriftsGetsWhatItUsedLast(t *testing.T) {
 	var s predictor
 	for start := uint32(0); start <= 2000; start += 100 {
-		s.stay([2]uint32{start, start + 500})
+		s.period([2]uint32{start, start + 500})
 	}
 	if got := s.predicted(); got < 400 || got > 500 || !s.covers(streamScope{}, s.used[2499]) || s.firstScope().all {
 		t.Errorf("%d pieces are predicted, and the reach is %v", got, s.firstScope())
@@ -67,7 +67,7 @@ func TestAGuestWithManyProgramsGetsWhatTheyShare(t *testing.T) {
 	program := uint32(0)
 	for range 40 {
 		program = (program + 1 + random.Uint32N(5)) % 6 // never the same twice in a row
-		s.stay([2]uint32{0, 100}, [2]uint32{1000 + 1000*program, 2000 + 1000*program})
+		s.period([2]uint32{0, 100}, [2]uint32{1000 + 1000*program, 2000 + 1000*program})
 	}
 	if !s.covers(streamScope{}, s.used[0]) || s.covers(streamScope{}, s.used[1000+1000*program]) || s.firstScope().all {
 		t.Errorf("%d pieces are predicted, the reach is %v, and the odds are %.2f", s.predicted(), s.firstScope(), s.odds)
@@ -81,11 +81,11 @@ func TestAGuestWithManyProgramsGetsWhatTheyShare(t *testing.T) {
 
 func TestASmallProgramIsNotTakenForASweepOfMemory(t *testing.T) {
 	var s predictor
-	s.stay()
-	s.stay([2]uint32{500, 700})
-	s.stay([2]uint32{0, 8000})
+	s.period()
+	s.period([2]uint32{500, 700})
+	s.period([2]uint32{0, 8000})
 	for range 4 {
-		s.stay()
+		s.period()
 	}
 	if faults, r := s.touch(500, 700); faults > matchFaults || s.covered(r) != 200 {
 		t.Errorf("a program of 200 pieces had %d faults, and %d pieces were loaded", faults, s.covered(r))
@@ -94,14 +94,14 @@ func TestASmallProgramIsNotTakenForASweepOfMemory(t *testing.T) {
 
 func TestAGuestThatIsLikeNoEarlierPeriodGetsEverything(t *testing.T) {
 	var s predictor
-	s.stay()
+	s.period()
 	if faults, r := s.touch(0, 2000); faults != s.faultLimit || !r.all {
 		t.Errorf("after %d faults the reach is %v, and the limit is %d", faults, r, s.faultLimit)
 	}
 	for start := uint32(0); start < 6000; start += 2000 {
-		s.stay([2]uint32{start, start + 2000})
+		s.period([2]uint32{start, start + 2000})
 	}
 	if !s.firstScope().all {
-		t.Error("three stays were like no other, and yet the next does not begin with a whole stream")
+		t.Error("three periods were like no other, and yet the next does not begin with a whole stream")
 	}
 }

@@ -11,9 +11,10 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/pager/memimage"
 )
 
-// A guest that has been lowered runs at once, and each fault loads a piece of the image. Meanwhile the pager loads the
-// pieces that recent stays have used. A stay lasts from one lowering to the next. If a stay needs many pieces that were
-// not predicted, the pager streams the earlier stays that are most like it, and in the end the whole image. stays.go has the rules.
+// Raising brings the pages of a lowered guest back. The guest runs at once, and each fault loads a piece of the image.
+// Meanwhile a stream loads the pieces that recent awake periods have used. If the guest needs many pieces that were not
+// predicted, the stream widens to the earlier periods that are most like this one, and in the end to the whole image.
+// predictor.go has the rules.
 const (
 	// streamThreads keep a disk busy, and fill the memory file about as fast as the host's kernel allows.
 	streamThreads = 8
@@ -30,7 +31,8 @@ func (p *Pager) Wake() {
 	p.streamImageLocked(p.predictor.firstScope())
 }
 
-// noteFaultLocked is told of the pieces that a fault is about to load, in order.
+// noteFaultLocked tells the predictor of the pieces that a fault is about to load, in order, and widens the stream if
+// the predictor says so.
 //
 // Preconditions: p.mu is held.
 func (p *Pager) noteFaultLocked(loads []pieceLoad) {
@@ -45,7 +47,8 @@ func (p *Pager) noteFaultLocked(loads []pieceLoad) {
 	}
 	// What a guest uses together seldom ends where a piece does, so the next one is loaded alongside.
 	if next, ok := p.beginPieceLocked(loads[len(loads)-1].number+1, 0); ok {
-		p.tasks.Go(func() { _ = p.loadPieces([]pieceLoad{next}, &p.prefetched) }) // an error has failed the sandbox
+		// An error has already failed the sandbox.
+		p.tasks.Go(func() { _ = p.loadPieces([]pieceLoad{next}, &p.prefetched) })
 	}
 }
 
@@ -65,7 +68,7 @@ func (p *Pager) Raise() (await func(context.Context) error) {
 	}
 }
 
-// A imageStream loads pieces in the background.
+// An imageStream loads pieces of the image in the background. A pager runs one at a time.
 type imageStream struct {
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -73,7 +76,8 @@ type imageStream struct {
 	scope  streamScope
 }
 
-// streamImageLocked returns a stream that will load at least what is asked for.
+// streamImageLocked returns a stream whose scope includes to. If the current stream is too narrow, a wider one replaces
+// it.
 //
 // Preconditions: p.mu is held.
 func (p *Pager) streamImageLocked(to streamScope) *imageStream {
@@ -86,7 +90,7 @@ func (p *Pager) streamImageLocked(to streamScope) *imageStream {
 	}
 	s := &imageStream{done: make(chan struct{}), scope: to}
 	s.ctx, s.cancel = context.WithCancel(p.ctx)
-	if p.ctx.Err() != nil { // Close may be waiting for the tasks already
+	if p.ctx.Err() != nil { // Close may be waiting for the tasks already.
 		close(s.done)
 		return s
 	}
@@ -94,7 +98,7 @@ func (p *Pager) streamImageLocked(to streamScope) *imageStream {
 	p.tasks.Go(func() {
 		defer close(s.done)
 		if last != nil {
-			last.cancel() // the new order begins with what it had left
+			last.cancel() // The new stream includes what the old one had left.
 			<-last.done
 		}
 		p.runStream(s)
@@ -107,7 +111,7 @@ func (p *Pager) stopStream() {
 	p.mu.Lock()
 	s := p.predictor.stream
 	p.predictor.stream = nil
-	p.predictor.match = nil // so that faults can start another
+	p.predictor.match = nil // Later faults can then start another stream.
 	p.mu.Unlock()
 	if s != nil {
 		s.cancel()
@@ -123,7 +127,7 @@ func (p *Pager) streamOrder(to streamScope) []uint32 {
 	}
 	var wanted []piece
 	p.mu.Lock()
-	record := predictor{odds: p.predictor.odds} // a copy, so that faults need not wait for the sorting
+	record := predictor{odds: p.predictor.odds} // With a copy, faults need not wait for the sorting.
 	for n, b := range p.blocks.all() {
 		for number := range piecesOf(n, b.inImage) {
 			if h := p.predictor.used[number]; record.covers(to, h) {
@@ -142,6 +146,7 @@ func (p *Pager) streamOrder(to streamScope) []uint32 {
 	return order
 }
 
+// runStream loads the stream's pieces on several threads, each of which takes the next batch in turn.
 func (p *Pager) runStream(s *imageStream) {
 	order := p.streamOrder(s.scope)
 	var next atomic.Int64
@@ -163,7 +168,7 @@ func (p *Pager) runStream(s *imageStream) {
 				}
 				p.mu.Unlock()
 				if p.loadPieces(loads, &p.prefetched) != nil {
-					s.cancel() // the sandbox has been failed
+					s.cancel() // The sandbox has been killed.
 				}
 			}
 		})
@@ -174,7 +179,8 @@ func (p *Pager) runStream(s *imageStream) {
 	}
 }
 
-// dropImageInRAM follows a whole stream. Faults may still be loading a few pieces, so it waits for them.
+// dropImageInRAM frees the image in RAM after a stream has loaded all of it. Faults may still be loading a few pieces,
+// so it waits for them.
 func (p *Pager) dropImageInRAM() {
 	p.mu.Lock()
 	for _, b := range p.blocks.all() {

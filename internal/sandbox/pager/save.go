@@ -2,6 +2,7 @@ package pager
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -18,10 +19,19 @@ import (
 // ErrOverLimit means that a guest held more memory than its limit when it was saved.
 var ErrOverLimit = errors.New("over the memory limit")
 
-// bulkLoadPages is the most new memory that counts as used. A guest that fills more
-// than this in one wake is loading data, and will not want all of it next time.
-// So is one that fills more than minBulkLoadPages, and more than it needed of its old memory.
-const bulkLoadPages, minBulkLoadPages = 32 << 20 / pageSize, 4 << 20 / pageSize
+// A guest that fills much new memory in one awake period is loading data, and will not want all of it next time.
+// So that memory is kept out of the working set. It takes more than bulkLoadPages of new memory, or
+// more than minBulkLoadPages if that is also more than the guest needed of its old memory.
+const (
+	bulkLoadPages    = 32 << 20 / pageSize
+	minBulkLoadPages = 4 << 20 / pageSize
+)
+
+// A save takes another thread for each blocksPerSaveThread blocks, up to maxSaveThreads. Both are judgements.
+const (
+	blocksPerSaveThread = 32
+	maxSaveThreads      = 8
+)
 
 // Save writes the pages that have changed to Memory, and returns the page map
 // for Restore. save makes the sentry save, and alongside runs while the pages
@@ -37,7 +47,7 @@ func (p *Pager) Save(save, alongside func() error) (pageMap []byte, err error) {
 	}
 	err = save()
 	select {
-	case <-p.pendingSave:
+	case <-p.pendingSave: // The work is still there, so the sentry never sent opSave.
 		if err == nil {
 			err = errors.New("the sandbox did not save its memory")
 		}
@@ -57,6 +67,7 @@ type presentBlock struct {
 	pages uint64
 }
 
+// savePages does the work of Save while the sentry waits, with the guest stopped.
 func (p *Pager) savePages() (pageMap []byte, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -74,24 +85,10 @@ func (p *Pager) savePages() (pageMap []byte, err error) {
 	touched := make(chan []span, 1)
 	go func() { touched <- p.touchedLocked() }()
 
-	var next atomic.Int64
-	var wg sync.WaitGroup
-	errs := make([]error, min(len(work)/32+1, runtime.GOMAXPROCS(0), 8))
-	for w := range errs {
-		wg.Go(func() {
-			buf, free := buffer.Get(blockPages * pageSize)
-			defer free()
-			for i := next.Add(1) - 1; i < int64(len(work)) && errs[w] == nil; i = next.Add(1) - 1 {
-				errs[w] = p.saveBlock(&work[i], buf)
-			}
-		})
-	}
-	wg.Wait()
+	err = p.saveBlocks(work)
 	p.markUsedLocked(<-touched)
-	for _, err := range errs {
-		if err != nil {
-			return nil, fmt.Errorf("save memory: %w", err)
-		}
+	if err != nil {
+		return nil, fmt.Errorf("save memory: %w", err)
 	}
 	if err := p.discardLocked(work); err != nil {
 		return nil, fmt.Errorf("discard freed memory: %w", err)
@@ -100,7 +97,30 @@ func (p *Pager) savePages() (pageMap []byte, err error) {
 	return p.blocks.encode(), nil
 }
 
-// presentLocked lists, in order, the blocks that have pages in the memory file.
+// saveBlocks calls saveBlock on several threads, each of which takes the next block in turn.
+func (p *Pager) saveBlocks(work []presentBlock) error {
+	var next atomic.Int64
+	var wg sync.WaitGroup
+	errs := make([]error, min(len(work)/blocksPerSaveThread+1, runtime.GOMAXPROCS(0), maxSaveThreads))
+	for thread := range errs {
+		wg.Go(func() {
+			buf, free := buffer.Get(blockPages * pageSize)
+			defer free()
+			for errs[thread] == nil {
+				i := next.Add(1) - 1
+				if i >= int64(len(work)) {
+					return
+				}
+				errs[thread] = p.saveBlock(&work[i], buf)
+			}
+		})
+	}
+	wg.Wait()
+	return cmp.Or(errs...)
+}
+
+// presentLocked lists, in order, the blocks that have pages in the memory file. It fails if those and the absent pages
+// together are over the limit.
 func (p *Pager) presentLocked() (work []presentBlock, err error) {
 	total := p.absent.Load() * pageSize
 	for end := int64(0); ; {
@@ -123,10 +143,11 @@ func (p *Pager) presentLocked() (work []presentBlock, err error) {
 				work = append(work, presentBlock{n: n, b: p.blocks.at(n)})
 			}
 			w := &work[len(work)-1]
-			pages := mask(n, s.start, s.end) &^ w.b.absent
-			if p.filler != nil && mask(n, s.start, s.end)&w.b.absent&^w.b.writing != 0 {
+			inFile := mask(n, s.start, s.end)
+			pages := inFile &^ w.b.absent
+			if p.filler != nil && inFile&w.b.absent&^w.b.writing != 0 {
 				err := fmt.Errorf("block %d has a page that the pager did not put there", n)
-				p.failUnlessClosed(err) // the guest may have read it
+				p.failUnlessClosed(err) // The guest may have read that page.
 				return nil, err
 			}
 			w.pages |= pages
@@ -142,7 +163,8 @@ var zeroPage [pageSize]byte
 
 // saveBlock writes the pages that have changed, and takes those of zeros out of w.pages.
 func (p *Pager) saveBlock(w *presentBlock, buf []byte) error {
-	b, base := w.b, int64(w.n)*blockPages*pageSize
+	b := w.b
+	base := int64(w.n) * blockPages * pageSize
 	var changed uint64
 	var sums [blockPages]digest
 	for lo, hi := range runs(w.pages) {
@@ -155,7 +177,10 @@ func (p *Pager) saveBlock(w *presentBlock, buf []byte) error {
 			page := buf[i*pageSize:][:pageSize]
 			if bytes.Equal(page, zeroPage[:]) {
 				w.pages &^= 1 << i
-			} else if sums[i] = digestOf(page); b.stored>>i&1 == 0 || b.sums == nil || b.sums[i] != sums[i] {
+				continue
+			}
+			sums[i] = digestOf(page)
+			if b.stored>>i&1 == 0 || b.sums == nil || b.sums[i] != sums[i] {
 				changed |= 1 << i
 			}
 		}
@@ -165,7 +190,7 @@ func (p *Pager) saveBlock(w *presentBlock, buf []byte) error {
 		err := p.memory.WriteAt(buf[lo*pageSize:hi*pageSize], base+int64(lo)*pageSize)
 		for i := lo; i < hi; i++ {
 			if err != nil {
-				sums[i] = digest{} // the write may have happened in part
+				sums[i] = digest{} // The write may have happened in part, so the next save repeats it.
 			}
 			b.stored |= 1 << i
 			b.setSum(i, sums[i])
@@ -196,7 +221,7 @@ func (p *Pager) discardLocked(kept []presentBlock) error {
 			if err == nil {
 				b.stored &^= mask(n, s.start, s.end)
 			} else {
-				b.sums = nil // the discard may have happened in part
+				b.sums = nil // The discard may have happened in part.
 			}
 		}
 		if err != nil {
@@ -214,13 +239,13 @@ func (p *Pager) usedLocked() (pages []uint32) {
 		fresh += bits.OnesCount64(b.stored &^ b.restored)
 		old += bits.OnesCount64(b.stored & b.restored &^ b.absent)
 	}
-	loading := fresh > bulkLoadPages || old > 0 && fresh > max(minBulkLoadPages, old)
+	bulkLoad := fresh > bulkLoadPages || old > 0 && fresh > max(minBulkLoadPages, old)
 	for n, b := range p.blocks.all() {
 		used := b.stored &^ b.absent
 		if used == 0 {
 			continue
 		}
-		if loading && p.amidFreshLocked(n) {
+		if bulkLoad && p.amidFreshLocked(n) {
 			continue
 		}
 		pages = appendPages(pages, n, used&(b.used|^p.shared.cold[n].Load()))

@@ -14,10 +14,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxPageTableScans is how many of a stay's forks are worth reading the page tables for.
+// maxPageTableScans is how many of an awake period's forks are worth reading the page tables for. It is a judgement.
 const maxPageTableScans = 4
 
-// scanPageTables notes what has been touched so far.
+// scanPageTables serves opScan. It marks as used the pages that the guest has touched so far.
 func (p *Pager) scanPageTables() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -52,7 +52,8 @@ func (p *Pager) touchedLocked() (spans []span) {
 	var seen []int
 	for _, pid := range p.Processes() {
 		// Each of a guest's threads on the host is a process, so most share their memory with another.
-		if !slices.ContainsFunc(seen[max(0, len(seen)-8):], func(other int) bool { return sameMemory(pid, other) }) {
+		lastSeen := seen[max(0, len(seen)-8):]
+		if !slices.ContainsFunc(lastSeen, func(other int) bool { return sameMemory(pid, other) }) {
 			seen = append(seen, pid)
 			spans = p.appendTouched(spans, pid, inode)
 		}
@@ -60,12 +61,15 @@ func (p *Pager) touchedLocked() (spans []span) {
 	return spans
 }
 
+// sameMemory reports whether two processes share one address space.
 func sameMemory(a, b int) bool {
 	const kcmpVM = 1
 	order, _, errno := unix.Syscall(unix.SYS_KCMP, uintptr(a), uintptr(b), kcmpVM)
 	return errno == 0 && order == 0
 }
 
+// appendTouched appends the cold pages that one process has in its page tables. inode is the memory file's.
+// proc_pid_maps(5) and proc_pid_pagemap(5) describe the two files that it reads.
 func (p *Pager) appendTouched(spans []span, pid int, inode string) []span {
 	maps, err := os.Open(fmt.Sprintf("/proc/%d/maps", pid))
 	if err != nil {
@@ -78,9 +82,11 @@ func (p *Pager) appendTouched(spans []span, pid int, inode string) []span {
 	}
 	defer pagemap.Close()
 
-	var entries [8 * blockPages]byte
-	for lines := bufio.NewScanner(bufio.NewReaderSize(maps, 64<<10)); lines.Scan() && len(spans) < 1<<20; {
-		f := strings.Fields(lines.Text()) // from-to, mode, offset, device, inode, name
+	const maxSpans = 1 << 20
+	var entries [8 * blockPages]byte // A page's entry has 8 bytes, and its top bit says that the page is mapped.
+	lines := bufio.NewScanner(bufio.NewReaderSize(maps, 64<<10))
+	for lines.Scan() && len(spans) < maxSpans {
+		f := strings.Fields(lines.Text()) // The fields are from-to, mode, offset, device, inode and name.
 		if len(f) < 6 || f[4] != inode || !strings.HasPrefix(f[5], "/memfd:") {
 			continue
 		}
@@ -112,6 +118,7 @@ func (p *Pager) appendTouched(spans []span, pid int, inode string) []span {
 	return spans
 }
 
+// hexPage turns an address or an offset, in hexadecimal, into the number of its page.
 func hexPage(text string) uint64 {
 	n, _ := strconv.ParseUint(text, 16, 64)
 	return n / pageSize

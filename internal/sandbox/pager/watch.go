@@ -15,29 +15,32 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/pager/userfault"
 )
 
-// The sentry maps absent pages into a guest's process, and asks the pager to watch them.
-// A thread that touches one then waits in the host's kernel, and the pager hears of it directly.
+// The sentry maps absent pages into a guest's process, and asks the pager to watch them with userfaultfd. A thread that
+// touches one then waits in the host's kernel, and the pager hears of it directly, which is quicker than a trip through
+// the sentry.
 //
-// News of a fault may be out of date by the time that it is acted on. That is harmless,
-// because all that the pager does is to make some page of the file what it should be, and
-// let the thread try again. The other end is patch 0041.
+// News of a fault may be out of date by the time that it is acted on. That is harmless, because all that the pager does
+// is to make some page of the file what it should be, and let the thread try again. The other end is patch 0041.
 const (
-	// Beyond these, the pager says no, and the sentry passes that process's faults on itself.
-	maxSpaces, maxMappings = 64, 1 << 15
-	// maxRows bounds one request.
+	// Beyond maxSpaces address spaces, or maxMappings mappings in one, the pager refuses to watch.
+	// The sentry then passes that process's faults on itself.
+	maxSpaces   = 64
+	maxMappings = 1 << 15
+	// maxRows bounds the mappings in one request.
 	maxRows = 1024
 	// maxWaiting is how many faults of one guest are served at once. Each may be a read that goes ahead of all others.
 	maxWaiting = 32
-	// maxZeros is the most zeros that one fault makes.
+	// maxZeros is the most pages of zeros that one fault makes.
 	maxZeros = 16
 	// The memory file is measured after each measureEvery bytes of zeros. Freed pages take a moment
 	// to leave it, so it may hold twice the guest's limit, and freeingSlack.
-	measureEvery, freeingSlack = 4 << 20, 64 << 20
-	// pollTime is how long the pager keeps its processor after a fault.
+	measureEvery = 4 << 20
+	freeingSlack = 64 << 20
+	// pollTime is how long the pager polls for the next fault after it has served one.
 	pollTime = 120 * time.Microsecond
 )
 
-// A mapping is some pages of the memory file, from a page of an address space on.
+// A mapping says where a span of the memory file is in an address space. Addresses are counted in pages.
 type mapping struct {
 	firstAddressPage uint64
 	span
@@ -45,21 +48,23 @@ type mapping struct {
 
 func (m mapping) endAddressPage() uint64 { return m.firstAddressPage + uint64(m.end-m.start) }
 
-// A addressSpace is the address space of one of the guest's processes.
+// An addressSpace is the memory map of one of the guest's processes.
 type addressSpace struct {
 	faults *userfault.Faults
 
-	polling                 sync.Mutex
-	emptyPolls, pollsToSkip int // looks that found nothing, in a row; and looks to leave out
+	polling     sync.Mutex // polling is held by the one goroutine that polls, and guards the next two fields.
+	emptyPolls  int        // emptyPolls counts the polls in a row that found no fault.
+	pollsToSkip int
 
 	mu       sync.Mutex
-	mappings []mapping       // sorted, and apart. Some may be gone
-	serving  map[uint64]bool // the addresses that are being served
-	zeros    span            // the last that were made
+	mappings []mapping       // mappings are sorted, and do not overlap. The process may have removed some.
+	serving  map[uint64]bool // serving has the addresses whose faults are being served.
+	zeros    span            // zeros is the pages that the last fault on a hole made.
 }
 
-// watch serves opWatch, which has a descriptor and a count of rows. Each row is three
-// uint64s: an address, and the start and end of the pages there. The reply is 0 for no.
+// watch serves opWatch, whose arguments are the sentry's userfaultfd for a process and a count of rows. The rows follow
+// on the socket. Each is three uint64s: an address, and the start and end of the pages there. A reply of 0 is a
+// refusal.
 func (p *Pager) watch(socket io.Reader, fd, count uint64) (reply byte, err error) {
 	if count > maxRows {
 		return 0, fmt.Errorf("the sandbox asked to have %d mappings watched", count)
@@ -80,14 +85,19 @@ func (p *Pager) watch(socket io.Reader, fd, count uint64) (reply byte, err error
 		if start >= end || end > maxPages {
 			return 0, fmt.Errorf("the sandbox asked to have pages %d to %d watched", start, end)
 		}
-		if !s.add(mapping{address / pageSize, span{uint32(start), uint32(end)}}) || s.faults.Watch(address, (end-start)*pageSize) != nil {
+		m := mapping{address / pageSize, span{uint32(start), uint32(end)}}
+		if !s.add(m) {
+			return 0, nil
+		}
+		if s.faults.Watch(address, (end-start)*pageSize) != nil {
 			return 0, nil
 		}
 	}
 	return opWatch, nil
 }
 
-// addressSpaceOf returns the address space that has a descriptor of the sentry's, or nil.
+// addressSpaceOf returns the address space for one of the sentry's userfaultfds, and starts to listen to it if it is
+// new. It returns nil if the space cannot be watched.
 func (p *Pager) addressSpaceOf(theirs uint64) *addressSpace {
 	p.spacesMu.Lock()
 	defer p.spacesMu.Unlock()
@@ -109,6 +119,7 @@ func (p *Pager) addressSpaceOf(theirs uint64) *addressSpace {
 	return s
 }
 
+// listen starts a goroutine for each fault of an address space, until the pager closes.
 func (p *Pager) listen(s *addressSpace) {
 	for {
 		address, err := s.faults.Next()
@@ -124,20 +135,24 @@ func (p *Pager) listen(s *addressSpace) {
 	}
 }
 
-// serveFaults serves a fault, and those that come straight after it. Waking a thread for each would cost more than looking out for them does.
+// serveFaults serves a fault, and those that come straight after it. Waking a thread for each would cost more than
+// polling for them does.
 func (p *Pager) serveFaults(s *addressSpace, address uint64) {
-	// If the address is being served already, one wake will do for both.
-	for more := true; more && s.setServing(address, true); address, more = s.poll() {
+	for more := true; more; address, more = s.poll() {
+		if !s.setServing(address, true) {
+			return // Another goroutine is serving this address, and its wake will do for both.
+		}
 		if err := p.resolve(s, address/pageSize); err != nil {
 			p.failUnlessClosed(err)
 			return
 		}
 		s.setServing(address, false)
-		_ = s.faults.Wake(address) // the process may be gone
+		_ = s.faults.Wake(address) // The process may be gone.
 	}
 }
 
-// poll returns the next fault, if it comes at once. After each miss it looks less often, for the guest may lack a processor.
+// poll returns the next fault, if it comes at once. After several empty polls it polls less often, since the guest may
+// be waiting for this very processor.
 func (s *addressSpace) poll() (address uint64, ok bool) {
 	if !s.polling.TryLock() {
 		return 0, false
@@ -156,7 +171,8 @@ func (s *addressSpace) poll() (address uint64, ok bool) {
 	return address, ok
 }
 
-// resolve makes the page at an address present.
+// resolve makes a page of an address space present. It loads the page if it is absent, and otherwise fills the hole
+// with zeros.
 func (p *Pager) resolve(s *addressSpace, at uint64) error {
 	m, ok := s.find(at)
 	if !ok {
@@ -182,12 +198,13 @@ func (p *Pager) makeZeros(s span) (err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	end := s.start
-	for end < s.end && !p.blocks.has(end, func(b *block) uint64 { return b.absent }) {
+	for end < s.end && !p.blocks.has(end, absent) {
 		end++
 	}
 	// These pages are charged to the node, and nothing else counts them for a sandbox that only says that it is frozen.
 	size := int64(end-s.start) * pageSize
-	if made := p.zeroed.Add(size); made/measureEvery != (made-size)/measureEvery {
+	made := p.zeroed.Add(size)
+	if made/measureEvery != (made-size)/measureEvery {
 		if resident, _ := p.Size(); resident > 2*p.limit+freeingSlack {
 			return ErrOverLimit
 		}
@@ -206,7 +223,8 @@ func (p *Pager) makeZeros(s span) (err error) {
 	return nil
 }
 
-// zerosFor returns the pages to make for a fault on a hole: twice the last lot, if it follows them.
+// zerosFor returns the pages to make for a fault on a hole. If the fault is just after the last pages that were made,
+// it returns twice as many. The span ends at limit at the latest.
 func (s *addressSpace) zerosFor(page, limit uint32) span {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -218,16 +236,16 @@ func (s *addressSpace) zerosFor(page, limit uint32) span {
 	return s.zeros
 }
 
-// setServing says whether an address is being served, and reports whether that is news.
-func (s *addressSpace) setServing(address uint64, waiting bool) bool {
+// setServing records whether the fault at an address is being served, and reports whether that is a change.
+func (s *addressSpace) setServing(address uint64, serving bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	was := s.serving[address]
 	delete(s.serving, address)
-	if waiting {
+	if serving {
 		s.serving[address] = true
 	}
-	return was != waiting
+	return was != serving
 }
 
 // searchLocked returns the place of the first mapping that ends after at.
@@ -236,6 +254,7 @@ func (s *addressSpace) searchLocked(at uint64) int {
 	return i
 }
 
+// find returns the mapping that covers a page of the address space.
 func (s *addressSpace) find(at uint64) (mapping, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -252,18 +271,21 @@ func (s *addressSpace) add(m mapping) bool {
 	if len(s.mappings) >= maxMappings {
 		return false
 	}
-	pieces := []mapping{m}
+	replacement := []mapping{m}
 	first := s.searchLocked(m.firstAddressPage)
 	last := first
 	for ; last < len(s.mappings) && s.mappings[last].firstAddressPage < m.endAddressPage(); last++ {
+		// The parts of an old mapping that lie before m or after it are kept.
 		old := s.mappings[last]
 		if old.firstAddressPage < m.firstAddressPage {
-			pieces = slices.Insert(pieces, 0, mapping{old.firstAddressPage, span{old.start, old.start + uint32(m.firstAddressPage-old.firstAddressPage)}})
+			count := uint32(m.firstAddressPage - old.firstAddressPage)
+			replacement = slices.Insert(replacement, 0, mapping{old.firstAddressPage, span{old.start, old.start + count}})
 		}
 		if old.endAddressPage() > m.endAddressPage() {
-			pieces = append(pieces, mapping{m.endAddressPage(), span{old.end - uint32(old.endAddressPage()-m.endAddressPage()), old.end}})
+			count := uint32(old.endAddressPage() - m.endAddressPage())
+			replacement = append(replacement, mapping{m.endAddressPage(), span{old.end - count, old.end}})
 		}
 	}
-	s.mappings = slices.Replace(s.mappings, first, last, pieces...)
+	s.mappings = slices.Replace(s.mappings, first, last, replacement...)
 	return true
 }

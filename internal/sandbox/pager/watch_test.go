@@ -12,7 +12,9 @@ func TestMappingsAgainstATable(t *testing.T) {
 	var s addressSpace
 	var want [200]uint32 // zero where nothing is mapped
 	for range 2000 {
-		at, start, count := random.Uint64N(160), 1+random.Uint32N(1000), 1+random.Uint32N(1+random.Uint32N(40))
+		at := random.Uint64N(160)
+		start := 1 + random.Uint32N(1000)
+		count := 1 + random.Uint32N(1+random.Uint32N(40))
 		s.add(mapping{at, span{start, start + count}})
 		for i := range count {
 			want[at+uint64(i)] = start + i
@@ -33,7 +35,7 @@ func TestOnlyAUserfaultfdIsWatched(t *testing.T) {
 		s.send(opWatch, fd, 1)
 		s.send(1<<30, 5, 6)
 		reply := []byte{1}
-		if _, err := s.lane.Read(reply); err != nil || reply[0] != 0 {
+		if _, err := s.socket.Read(reply); err != nil || reply[0] != 0 {
 			t.Errorf("descriptor %d got the reply %d, and %v", fd, reply[0], err)
 		}
 	}

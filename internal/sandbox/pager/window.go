@@ -1,28 +1,33 @@
 package pager
 
-// A window is what one fault loads. It goes only by counts, and what it adds does not count as used.
-// journal/fault-windows.md compares the rule with others.
+// A window is the pages that one fault loads. A wider one saves faults for a guest that scans its memory, and wastes
+// reads for one that jumps about. So the pager probes: it loads a single page, and sees whether a fault on a neighbour follows.
+//
+// The rule goes only by counts, never by time, and the pages that it adds do not count as used.
+// journal/fault-windows.md compares it with other rules.
 const (
-	// A guest that scans upwards gets ahead pages at a fault. One that scans downwards, as a copying collector's objects make it, gets behind.
-	upWindow, downWindow = 16, 8
-	// A scan of longScan pages gets half its length more, up to maxWindow.
-	longScan, maxWindow = 32, 256
-	// One lone fault in probeEvery gets one page, whatever the guest is thought to do.
+	// A guest that scans upwards gets upWindow pages at a fault.
+	upWindow = 16
+	// A guest that scans downwards, as it does over a copying collector's objects, gets downWindow pages.
+	downWindow = 8
+	// A scan that has covered longScan pages gets half its length more, up to maxWindow.
+	longScan  = 32
+	maxWindow = 256
+	// One lone fault in probeEvery is a probe, whatever the guest is thought to do.
 	probeEvery = 8
 )
 
-// A accessPattern is what a stay's faults have shown of how the guest walks its memory.
+// An accessPattern is what the faults of an awake period have shown of how the guest walks its memory.
 type accessPattern struct {
-	lone, probes int
-	ups, downs   int // the probes that were followed by a fault on the next page, and on the one before
+	lone   int // lone counts the faults on pages that had no faulted neighbour.
+	probes int // probes counts those of them that were given a single page.
+	ups    int // ups counts the probes that were followed by a fault on the next page.
+	downs  int // downs counts the probes that were followed by a fault on the page before.
 }
-
-func faulted(b *block) uint64 { return b.faulted }
-func probed(b *block) uint64  { return b.probes }
 
 // window returns the pages of within to load for a fault on one that is absent.
 func (g *accessPattern) window(t table, page uint32, within span) span {
-	var below, above uint32 // how many pages on each side faults have loaded
+	var below, above uint32 // These count the pages on each side that faults have loaded.
 	for below < 2*maxWindow && t.has(page-below-1, faulted) {
 		below++
 	}
@@ -40,6 +45,7 @@ func (g *accessPattern) window(t table, page uint32, within span) span {
 	rises := g.ups >= enough
 	falls := g.downs >= enough
 
+	// The window's length in each direction includes the page itself.
 	up, down := uint32(1), uint32(1)
 	switch {
 	case below >= longScan:
@@ -50,7 +56,7 @@ func (g *accessPattern) window(t table, page uint32, within span) span {
 		up = upWindow - below%upWindow
 	case above > 1 || above == 1 && falls:
 		down = downWindow
-	case below+above > 0:
+	case below+above > 0: // The one neighbour is taken for chance, so only the page is loaded.
 	default:
 		g.lone++
 		if g.lone%probeEvery == 0 || !rises && !falls {
@@ -62,8 +68,11 @@ func (g *accessPattern) window(t table, page uint32, within span) span {
 			up = upWindow
 		}
 		if falls {
-			up, down = min(up, downWindow), downWindow
+			up = min(up, downWindow)
+			down = downWindow
 		}
 	}
-	return span{page + 1 - min(down, page+1-within.start), min(page+up, within.end)}
+	start := page + 1 - min(down, page+1-within.start)
+	end := min(page+up, within.end)
+	return span{start, end}
 }

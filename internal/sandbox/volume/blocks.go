@@ -13,8 +13,8 @@ import (
 // blockSet is a set of an image's blocks. The zero blockSet is empty. It is safe for concurrent use.
 type blockSet struct {
 	mu     sync.Mutex
-	groups map[int64]*bitmap // guarded by mu
-	count  int64             // guarded by mu
+	groups map[int64]*bitmap // groups has a bitmap for each of ext4's groups of blocks. It is guarded by mu.
+	count  int64             // count is the size of the set. It is guarded by mu.
 }
 
 // set adds or removes the blocks of a range of bytes.
@@ -27,7 +27,7 @@ func (s *blockSet) set(off, n int64, member bool) {
 	for block := off / blockSize; block < (off+n)/blockSize; block++ {
 		group := s.groups[block/blocksPerGroup]
 		if group == nil && !member {
-			block |= blocksPerGroup - 1 // on to the next group
+			block |= blocksPerGroup - 1 // Skip the rest of this group.
 			continue
 		}
 		if group == nil {
@@ -75,10 +75,10 @@ func (s *blockSet) sorted() []uint32 {
 // recorder is a Device that notes which blocks have passed through the kernel's page cache.
 type recorder struct {
 	Device
-	ever   blockSet // all that were read
-	cached blockSet // those read or written since the cache was last dropped, and not discarded
+	ever   blockSet // ever has every block that was read.
+	cached blockSet // cached has those read or written since the cache was last dropped, and not discarded.
 
-	neighbours atomic.Pointer[readahead.Neighbours] // if set, it is told of each read and write
+	neighbours atomic.Pointer[readahead.Neighbours] // neighbours, if set, is told of each read and write.
 }
 
 func (r *recorder) ReadAt(p []byte, off int64) error {

@@ -17,7 +17,7 @@ import (
 
 const (
 	minSize = 16 << 20
-	maxSize = 8 << 40 // block and inode numbers fit in 32 bits
+	maxSize = 8 << 40 // Up to this size, block and inode numbers fit in 32 bits.
 )
 
 // Build makes a file system of size bytes on an empty device, and unpacks a tar stream, which it
@@ -41,14 +41,17 @@ func (h *Host) Build(ctx context.Context, dev Device, size int64, tar io.Reader)
 	return err
 }
 
+// fill mounts a new file system, makes its two top folders, and unpacks the tar into the guest's root.
 func (v *Volume) fill(ctx context.Context, tar io.Reader) error {
 	if err := v.mountImage(); err != nil {
 		return err
 	}
 	mount := int(v.mount.Fd())
 	err := errors.Join(
-		unix.Mkdirat(mount, rootFolder, 0o700), unix.Fchmodat(mount, rootFolder, 0o755, 0), // whatever our umask
-		unix.Mkdirat(mount, unlinkedFolder, 0o700))
+		unix.Mkdirat(mount, rootFolder, 0o700),
+		unix.Fchmodat(mount, rootFolder, 0o755, 0), // Unlike mkdir, chmod ignores our umask.
+		unix.Mkdirat(mount, unlinkedFolder, 0o700),
+	)
 	if err == nil {
 		err = v.openFolders()
 	}
@@ -61,6 +64,7 @@ func (v *Volume) fill(ctx context.Context, tar io.Reader) error {
 	return v.SyncAndTrim()
 }
 
+// format runs mke2fs on an empty device.
 func (h *Host) format(ctx context.Context, dev Device, size int64) error {
 	mke2fs, err := findTool("mke2fs")
 	if err != nil {
@@ -75,7 +79,7 @@ func (h *Host) format(ctx context.Context, dev Device, size int64) error {
 	if size < 512<<20 {
 		journalMiB = 4
 	}
-	// An inode for each block, so that small files run out of space first. mke2fs
+	// There is an inode for each block, so that small files run out of space first. mke2fs
 	// may drop a last, short group, and would then shrink the others to fit its inodes.
 	inodes := size / blockSize
 	if inodes > blocksPerGroup {
@@ -90,7 +94,8 @@ func (h *Host) format(ctx context.Context, dev Device, size int64) error {
 		"-E", "nodiscard,lazy_itable_init=1,lazy_journal_init=1,num_backup_sb=0,packed_meta_blocks=1,root_owner=0:0",
 		"/dev/fd/3")
 	cmd.Env = []string{"MKE2FS_CONFIG=/dev/null"}
-	cmd.ExtraFiles = append(cmd.ExtraFiles, v.loop) // by name, it could be another's device if we were killed
+	// The device goes as a descriptor. Its name could belong to another volume if this process were killed.
+	cmd.ExtraFiles = append(cmd.ExtraFiles, v.loop)
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return v.rootCause(fmt.Errorf("mke2fs: %w: %s", err, bytes.TrimSpace(out)))
 	}

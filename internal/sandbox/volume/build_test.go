@@ -94,7 +94,8 @@ func TestBuildKeepsMetadata(t *testing.T) {
 	}
 	for i, e := range entries {
 		st := lstat(t, in(v, e.Name))
-		if st.Mode != modes[i] || int(st.Uid) != e.Uid || int(st.Gid) != e.Gid || st.Mtim.Nano() != when.UnixNano() || xattr(e.Name, "trusted.a") != e.Name {
+		wrongOwner := int(st.Uid) != e.Uid || int(st.Gid) != e.Gid
+		if st.Mode != modes[i] || wrongOwner || st.Mtim.Nano() != when.UnixNano() || xattr(e.Name, "trusted.a") != e.Name {
 			t.Errorf("%s: %+v", e.Name, st)
 		}
 	}

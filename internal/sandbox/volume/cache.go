@@ -24,7 +24,8 @@ func (v *Volume) ReadNeighbours(ctx context.Context, src readahead.Source) {
 	v.recorder.neighbours.Store(readahead.NewNeighbours(ctx, v.pageCache(src), v.trimmer.head))
 }
 
-// NeighboursCached returns the bytes of the page cache that this has filled. The kernel charges them to this process.
+// NeighboursCached returns the bytes of the page cache that ReadNeighbours has filled. The kernel charges them to this
+// process.
 func (v *Volume) NeighboursCached() int64 {
 	if neighbours := v.recorder.neighbours.Load(); neighbours != nil {
 		return neighbours.Bytes()
@@ -33,7 +34,13 @@ func (v *Volume) NeighboursCached() int64 {
 }
 
 func (v *Volume) pageCache(src readahead.Source) readahead.PageCache {
-	return readahead.PageCache{Source: src, Size: v.guard.size, Device: v.loop, Folder: v.Root, Neighbours: v.recorder.neighbours.Load()}
+	return readahead.PageCache{
+		Source:     src,
+		Size:       v.guard.size,
+		Device:     v.loop,
+		Folder:     v.Root,
+		Neighbours: v.recorder.neighbours.Load(),
+	}
 }
 
 // ReadInOrder starts to read blocks of the volume. The kernel charges them to this process.

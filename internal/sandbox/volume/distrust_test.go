@@ -19,8 +19,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/tarstream"
 )
 
-// FuzzFileCalls makes the system calls that a sentry can, with data that looks like ext4's own, and has the volume trimmed and cut between them.
-// The image must stay sound, and give back what it was given.
+// FuzzFileCalls makes the system calls that a sentry can, with data that looks like ext4's own, and has the volume
+// trimmed and cut between them.
 func FuzzFileCalls(f *testing.F) {
 	const (
 		write = iota
@@ -160,7 +160,8 @@ func FuzzHostileTar(f *testing.F) {
 
 func wantRefusal(t *testing.T, stream io.Reader, words string) {
 	t.Helper()
-	if err := newHost(t).Build(t.Context(), new(volumetest.Disk), minSize, stream); actor.CodeOf(err) != actor.BadRequest || !strings.Contains(err.Error(), words) {
+	err := newHost(t).Build(t.Context(), new(volumetest.Disk), minSize, stream)
+	if actor.CodeOf(err) != actor.BadRequest || !strings.Contains(err.Error(), words) {
 		t.Errorf("got %.300v, want a bad request that says %q", err, words)
 	}
 }

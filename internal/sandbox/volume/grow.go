@@ -45,6 +45,7 @@ func (h *Host) Grow(ctx context.Context, dev Device, size int64) error {
 	return nil
 }
 
+// resize replays the journal, grows the file system, and checks the result.
 func (h *Host) resize(ctx context.Context, dev Device, size int64) error {
 	v := h.newVolume(dev, size)
 	defer v.Close()
@@ -52,7 +53,7 @@ func (h *Host) resize(ctx context.Context, dev Device, size int64) error {
 		return v.rootCause(err)
 	}
 	for _, args := range [][]string{
-		{"e2fsck", "-p", "-E", "journal_only"}, // every checkpoint is of a mounted file system, which resize2fs refuses
+		{"e2fsck", "-p", "-E", "journal_only"}, // Every checkpoint is of a mounted file system, which resize2fs refuses.
 		{"resize2fs", "-f"},
 		{"e2fsck", "-f", "-n"},
 	} {
@@ -61,7 +62,7 @@ func (h *Host) resize(ctx context.Context, dev Device, size int64) error {
 			return err
 		}
 		cmd := exec.CommandContext(ctx, program, append(slices.Clone(args[1:]), "/dev/fd/3")...)
-		// Without the first, resize2fs writes zeros over every new inode table.
+		// Without the first variable, resize2fs writes zeros over every new inode table.
 		cmd.Env = []string{"RESIZE2FS_FORCE_LAZY_ITABLE_INIT=1", "E2FSCK_CONFIG=/dev/null"}
 		cmd.ExtraFiles = append(cmd.ExtraFiles, v.loop)
 		if out, err := cmd.CombinedOutput(); err != nil {
@@ -76,7 +77,7 @@ type draft struct {
 	under Device
 
 	mu     sync.Mutex
-	blocks map[int64][]byte // by offset
+	blocks map[int64][]byte // blocks has the changed blocks, by offset.
 }
 
 var zeroBlock = make([]byte, blockSize)

@@ -14,12 +14,12 @@ type guard struct {
 
 	failOnce sync.Once
 
-	mu        sync.Mutex
-	changed   sync.Cond   // on mu
-	holds     int         // guarded by mu
-	writes    int         // guarded by mu. Those in progress.
-	err       error       // guarded by mu. The first failure, or os.ErrClosed.
-	onFailure func(error) // guarded by mu
+	mu        sync.Mutex  // mu guards all that follows.
+	changed   sync.Cond   // changed is signalled when a hold or a write ends, or err is set.
+	holds     int         // holds counts the callers that are keeping writes back.
+	writes    int         // writes counts the writes and discards in progress.
+	err       error       // err is the first failure, or os.ErrClosed.
+	onFailure func(error) // onFailure is the function that Volume.OnFailure was given.
 }
 
 func newGuard(dev Device, size int64) *guard {
@@ -42,9 +42,11 @@ func (g *guard) Discard(off, n int64) error {
 	return g.do("discard", off, n, func() error { return g.dev.Discard(off, n) })
 }
 
+// do makes one call to the device, unless the guard has failed or the range is invalid. Any error fails the guard.
 func (g *guard) do(verb string, off, n int64, call func() error) error {
 	err := g.failure()
-	if err == nil && (off%blockSize != 0 || n%blockSize != 0 || n > g.size-off) {
+	valid := off%blockSize == 0 && n%blockSize == 0 && n <= g.size-off
+	if err == nil && !valid {
 		err = os.ErrInvalid
 	}
 	if err == nil {
@@ -56,11 +58,12 @@ func (g *guard) do(verb string, off, n int64, call func() error) error {
 	return err
 }
 
-// fail returns only once onFailure has, whichever caller ran it.
+// fail records the first failure, and calls onFailure. It returns only once onFailure has, whichever caller ran that.
 func (g *guard) fail(cause error) {
 	g.failOnce.Do(func() {
 		g.mu.Lock()
-		first, fn := g.err == nil, g.onFailure
+		first := g.err == nil
+		fn := g.onFailure
 		if first {
 			g.err = cause
 			g.changed.Broadcast()
@@ -88,6 +91,7 @@ func (g *guard) setOnFailure(fn func(error)) {
 	}
 }
 
+// beginWrite waits until writes are not held, and counts one as in progress until end is called.
 func (g *guard) beginWrite() (end func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -116,7 +120,7 @@ func (g *guard) add(count *int, n int) {
 	g.changed.Broadcast()
 }
 
-// close lets no new call through. What fails after it is no failure.
+// close lets no new call through. An error after it does not count as a failure.
 func (g *guard) close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()

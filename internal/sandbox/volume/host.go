@@ -1,10 +1,16 @@
-// Package volume mounts an actor's ext4 image.
+// Package volume mounts an actor's ext4 image. The host's own ext4 does the work, and each block that it reads or
+// writes goes to a Device, which is the actor's checkpoint:
 //
-//	sandbox ─► ext4 ─► loop device ─► relay ─► guard ─► Device
+//		sandbox ─► ext4 ─► loop device ─► fusefile ─► trimmer ─► guard ─► recorder ─► Device
 //
-// Nothing here has a name that could outlive us. Mounts are attached to no
-// namespace, loop devices unbind at their last close, and the relay's server
-// dies with this process. So however a node ends, the kernel cleans up.
+//	  - Package fusefile shows the Device as a file, since a loop device needs one.
+//	  - The trimmer finds the blocks that ext4 has freed, so that they are not stored (trim.go).
+//	  - The guard holds writes back during a cut, and stops all I/O after the first failure (guard.go).
+//	  - The recorder notes which blocks the host's page cache may hold (blocks.go).
+//
+// Nothing here has a name that could outlive us. Mounts are attached to no namespace, loop devices unbind at their last
+// close, and the volume server of package fusefile dies with this process. So however a node ends, the kernel cleans
+// up.
 package volume
 
 import (
@@ -34,10 +40,10 @@ func Main() { fusefile.Main() }
 // Check says what this host lacks, and how to mend it.
 func Check() error { return cmp.Or(CheckFUSE(), CheckLoop(), CheckExt4(), CheckMke2fs()) }
 
-// CheckFUSE is a part of Check.
+// CheckFUSE checks that this process can open /dev/fuse.
 func CheckFUSE() error { return checkDevice("/dev/fuse", "fuse") }
 
-// CheckLoop is a part of Check.
+// CheckLoop checks that this process can ask for loop devices.
 func CheckLoop() error { return checkDevice(loopControl, "loop") }
 
 func checkDevice(device, module string) error {
@@ -48,7 +54,7 @@ func checkDevice(device, module string) error {
 	return unix.Close(fd)
 }
 
-// CheckExt4 is a part of Check.
+// CheckExt4 checks that this process can mount ext4.
 func CheckExt4() error {
 	fd, err := unix.Fsopen("ext4", unix.FSOPEN_CLOEXEC)
 	if err != nil {
@@ -57,7 +63,7 @@ func CheckExt4() error {
 	return unix.Close(fd)
 }
 
-// CheckMke2fs is a part of Check.
+// CheckMke2fs checks that the program which makes a file system is installed.
 func CheckMke2fs() error {
 	_, err := findTool("mke2fs")
 	return err
@@ -72,7 +78,8 @@ func Clean(dir string) error {
 			return nil
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("volumes of %s are still in use on %s: stop the node and the sandboxes that hold them", dir, strings.Join(loops, ", "))
+			return fmt.Errorf("volumes of %s are still in use on %s: stop the node and the sandboxes that hold them",
+				dir, strings.Join(loops, ", "))
 		}
 	}
 }
@@ -92,8 +99,8 @@ type Host struct {
 	log *slog.Logger
 
 	mu       sync.Mutex
-	server   *fusefile.Server // guarded by mu. Nil once closed.
-	unmounts sync.WaitGroup   // added to under mu, while server is not nil
+	server   *fusefile.Server // server is guarded by mu, and is nil once the Host is closed.
+	unmounts sync.WaitGroup   // unmounts is added to only under mu, and while server is not nil.
 }
 
 // NewHost starts a volume server. dir only tells this Host from the others on the machine.
@@ -134,7 +141,7 @@ func (h *Host) Pid() int {
 	return h.server.Pid()
 }
 
-// addFile replaces the server first, if that has died.
+// addFile adds a file to the volume server. If the server has died, it starts another and tries once more.
 func (h *Host) addFile(size int64) (*fusefile.File, error) {
 	server, err := h.serverOtherThan(nil)
 	if err != nil {
@@ -150,6 +157,7 @@ func (h *Host) addFile(size int64) (*fusefile.File, error) {
 	return server.Add(labelOf(h.dir), size)
 }
 
+// serverOtherThan returns the volume server. If that is the one that the caller found dead, it replaces it first.
 func (h *Host) serverOtherThan(dead *fusefile.Server) (*fusefile.Server, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -172,7 +180,7 @@ func (h *Host) serverOtherThan(dead *fusefile.Server) (*fusefile.Server, error) 
 func (h *Host) closeLater(files ...*os.File) {
 	closeAll := func() {
 		for _, f := range files {
-			f.Close() // may be nil
+			f.Close() // A nil file only returns an error.
 		}
 	}
 	h.mu.Lock()

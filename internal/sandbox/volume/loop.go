@@ -14,7 +14,8 @@ import (
 
 const (
 	loopControl = "/dev/loop-control"
-	// readAhead is set on every device, because a loop device keeps what its last user chose.
+	// readAhead is the kernel's own read-ahead, in bytes. It is set on every device, because a loop device keeps what its
+	// last user chose.
 	readAhead = 128 << 10
 )
 
@@ -50,8 +51,11 @@ func configureLoop(n, file int) (*os.File, error) {
 		return nil, fmt.Errorf("open %s: %w", name, err)
 	}
 	// Direct I/O makes requests concurrent, and keeps each block from being cached twice.
-	err = unix.IoctlLoopConfigure(fd, &unix.LoopConfig{Fd: uint32(file), Size: blockSize,
-		Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR | unix.LO_FLAGS_DIRECT_IO}})
+	err = unix.IoctlLoopConfigure(fd, &unix.LoopConfig{
+		Fd:   uint32(file),
+		Size: blockSize,
+		Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR | unix.LO_FLAGS_DIRECT_IO},
+	})
 	if err == nil {
 		err = unix.IoctlSetInt(fd, unix.BLKRASET, readAhead/512)
 	}

@@ -10,7 +10,7 @@ import (
 // The parts of ext4's layout that the trimmer relies on. format chooses them.
 const (
 	blockSize      = 4096
-	blocksPerGroup = 8 * blockSize // one block of bitmap
+	blocksPerGroup = 8 * blockSize // A group's bitmap is one block.
 	descriptorSize = 64
 
 	// Offsets in block 0, of fields of the superblock. The groups' descriptors start at block 1.
@@ -32,36 +32,43 @@ var errNotAVolume = errors.New("the image holds no file system of ours")
 // run for being short.
 type trimmer struct {
 	Device
-	head    []byte          // the superblock and the groups' descriptors, as they were at the mount
-	groupOf map[int64]int64 // the group that each bitmap block describes
+	head    []byte          // head has the superblock and the groups' descriptors, as they were at the mount.
+	groupOf map[int64]int64 // groupOf says which group each bitmap block describes.
 
 	mu     sync.Mutex
-	groups map[int64]*group // guarded by mu. Only those that were touched.
+	groups map[int64]*group // groups has only those that were touched. It is guarded by mu.
 }
 
+// A bitmap has a bit for each block of a group.
 type bitmap [blocksPerGroup / 64]uint64
 
+// A group is what the trimmer knows of one of ext4's groups of blocks.
 type group struct {
-	stored bitmap  // blocks that may hold data: seen to be in use, or written
-	recent bitmap  // blocks written since the last trim began
-	inUse  *bitmap // as the kernel last wrote it. Nil if it has not.
+	stored bitmap  // These blocks may hold data: they were seen to be in use, or were written.
+	recent bitmap  // These were written since the last trim began.
+	inUse  *bitmap // inUse is ext4's bitmap, as the kernel last wrote it. It is nil until then.
 }
 
 // newTrimmer reads the superblock and the groups' descriptors.
 func newTrimmer(dev Device, size int64) (*trimmer, error) {
 	le := binary.LittleEndian
-	head := make([]byte, blockSize*(1+ceilDiv(ceilDiv(size/blockSize, blocksPerGroup)*descriptorSize, blockSize)))
+	groupCount := ceilDiv(size/blockSize, blocksPerGroup)
+	descriptorBlocks := ceilDiv(groupCount*descriptorSize, blockSize)
+	head := make([]byte, blockSize*(1+descriptorBlocks))
 	if err := dev.ReadAt(head, 0); err != nil {
 		return nil, err
 	}
 	blocks := int64(le.Uint32(head[offBlockCount:]))
-	if le.Uint16(head[offMagic:]) != ext4Magic || le.Uint32(head[offBlocksPerGroup:]) != blocksPerGroup ||
-		le.Uint16(head[offDescriptorSize:]) != descriptorSize || blocks > size/blockSize {
+	ourLayout := le.Uint16(head[offMagic:]) == ext4Magic &&
+		le.Uint32(head[offBlocksPerGroup:]) == blocksPerGroup &&
+		le.Uint16(head[offDescriptorSize:]) == descriptorSize
+	if !ourLayout || blocks > size/blockSize {
 		return nil, errNotAVolume
 	}
 	t := &trimmer{Device: dev, head: head, groupOf: map[int64]int64{}, groups: map[int64]*group{}}
 	for g := range ceilDiv(blocks, blocksPerGroup) {
-		t.groupOf[int64(le.Uint32(head[blockSize+g*descriptorSize:]))] = g
+		bitmapBlock := le.Uint32(head[blockSize+g*descriptorSize:]) // It is a descriptor's first field.
+		t.groupOf[int64(bitmapBlock)] = g
 	}
 	return t, nil
 }
@@ -108,6 +115,7 @@ func (t *trimmer) groupLocked(n int64) *group {
 	return t.groups[n]
 }
 
+// observe decodes one of ext4's bitmaps, and notes that the blocks which are in use may hold data.
 func (g *group) observe(block []byte) *bitmap {
 	b := new(bitmap)
 	for i := range b {
@@ -118,7 +126,7 @@ func (g *group) observe(block []byte) *bitmap {
 }
 
 // trim discards the free blocks that hold data. flush must commit ext4's
-// journal and write all of it home.
+// journal and write all of its blocks to their final places.
 //
 // A block is allocated before it is written. So if one was last written before
 // flush began, and the bitmap after flush says that it is free, then it has

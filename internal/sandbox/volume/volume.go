@@ -20,8 +20,8 @@ const (
 
 // Volume is a mounted image.
 type Volume struct {
-	Root     *os.File // the folder that the guest sees as /
-	Unlinked *os.File // where the sandbox keeps files that were deleted while in use
+	Root     *os.File // Root is the folder that the guest sees as /.
+	Unlinked *os.File // Unlinked is where the sandbox keeps files that were deleted while in use.
 
 	host     *Host
 	readOnly bool
@@ -68,14 +68,14 @@ func (h *Host) newVolume(dev Device, size int64) *Volume {
 	return &Volume{host: h, recorder: r, guard: newGuard(r, size/blockSize*blockSize)}
 }
 
-// bind shows dev, which ends in v.guard, as a loop device.
+// bind shows dev as a loop device. dev is v.guard, or a layer on top of it.
 func (v *Volume) bind(dev Device) (err error) {
 	if v.file, err = v.host.addFile(v.guard.size); err != nil {
 		return err
 	}
 	go func() {
 		v.file.Serve(dev)
-		v.guard.fail(fusefile.ErrServerDied) // does nothing after Close
+		v.guard.fail(fusefile.ErrServerDied) // This does nothing after Close.
 	}()
 	fd, err := v.file.Open()
 	if err != nil {
@@ -99,6 +99,7 @@ func (v *Volume) mountImage() (err error) {
 	return nil
 }
 
+// mountExt4 returns a mount that is attached to no namespace, and so ends with its last descriptor.
 func mountExt4(device string, readOnly bool) (*os.File, error) {
 	fs, err := unix.Fsopen("ext4", unix.FSOPEN_CLOEXEC)
 	if err != nil {
@@ -156,9 +157,8 @@ func (v *Volume) ReadAhead(plan *readahead.Plan) error { return v.pageCache(nil)
 // DropReadAhead evicts from the host's page cache what ReadAhead brought there for a plan.
 func (v *Volume) DropReadAhead(plan *readahead.Plan) error { return plan.Drop(v.loop, v.Root) }
 
-// SyncAndTrim writes everything to the device, and discards free space. What is
-// written to the volume meanwhile may be left out. It fails if any I/O of this
-// volume has ever failed. It must not be called during a HoldWrites.
+// SyncAndTrim writes everything to the device, and discards free space. What is written to the volume meanwhile may be
+// left out. It fails if any I/O of this volume has ever failed. It must not be called while writes are held.
 func (v *Volume) SyncAndTrim() error {
 	v.syncMu.Lock()
 	defer v.syncMu.Unlock()
@@ -172,14 +172,15 @@ func (v *Volume) SyncAndTrim() error {
 	return nil
 }
 
-// Flush writes the files' data to the device. It may be called at any time, and waits out a HoldWrites.
-// It has a descriptor of its own, because the kernel tells each of an error only once, and SyncAndTrim must hear it.
+// Flush writes the files' data to the device. It may be called at any time, and waits while writes are held. It has a
+// descriptor of its own, because the kernel tells each descriptor of an error only once, and SyncAndTrim must hear it.
 func (v *Volume) Flush() error { return control(v.Unlinked, unix.Syncfs) }
 
-// emptyJournal writes the journal home and discards it, so that it is not
-// stored and the next mount replays nothing.
+// emptyJournal writes the journal's blocks to their final places and discards it, so that it is not stored and the next
+// mount replays nothing.
 func emptyJournal(fd int) error {
-	const ext4Checkpoint, discard = 0x4004662B, 1 // EXT4_IOC_CHECKPOINT and its flag
+	const ext4Checkpoint = 0x4004662B // This is EXT4_IOC_CHECKPOINT.
+	const discard = 1                 // This is EXT4_IOC_CHECKPOINT_FLAG_DISCARD.
 	return unix.IoctlSetPointerInt(fd, ext4Checkpoint, discard)
 }
 
@@ -195,7 +196,8 @@ func control(f *os.File, call func(fd int) error) error {
 	return err
 }
 
-// HoldWrites keeps further writes from reaching the device until release is called, so that what SyncAndTrim left can be cut.
+// HoldWrites keeps further writes from reaching the device until release is called. The cut then gets the image just as
+// SyncAndTrim left it.
 func (v *Volume) HoldWrites() (release func()) { return v.guard.hold() }
 
 // OnFailure registers fn, before use. It runs once, with the cause, before the kernel hears of the first failed I/O,
@@ -212,7 +214,8 @@ func (v *Volume) Err() error {
 	return v.guard.failure()
 }
 
-// rootCause prefers the volume's own failure to err, which is then only the kernel's EIO.
+// rootCause returns the volume's own failure if it has one, since err is then only the kernel's EIO. Otherwise it
+// returns err.
 func (v *Volume) rootCause(err error) error {
 	if cause := v.Err(); cause != nil {
 		return cause
@@ -220,8 +223,8 @@ func (v *Volume) rootCause(err error) error {
 	return err
 }
 
-// Close must follow the death of the sandbox. It drops what was not settled.
-// The device is not used after it, though a read that is waiting for the store may still be in progress.
+// Close unmounts the volume, and drops what has not been synced. It must follow the death of the sandbox. The device is
+// not used after it, though a read that is waiting for the store may still be in progress.
 func (v *Volume) Close() error {
 	v.closeOnce.Do(func() {
 		// Each attachment has a file and a socket of its own, so a file system
@@ -230,7 +233,8 @@ func (v *Volume) Close() error {
 		if v.file != nil {
 			v.file.Close()
 		}
-		v.guard.hold()()
+		release := v.guard.hold() // This waits for the writes in progress.
+		release()
 		v.host.closeLater(v.Root, v.Unlinked, v.mount, v.loop)
 	})
 	return nil

@@ -44,8 +44,8 @@ var ioBuffers = buffer.NewPool(maxIO, 8)
 
 // A Label says what a piece holds.
 type Label struct {
-	Pages   uint16    // a bit for each of the piece's pages that is in its data
-	Version [2]uint64 // changes when one of those pages does
+	Pages   uint16    // Pages has a bit for each of the piece's pages that is in its data.
+	Version [2]uint64 // Version changes when one of those pages does.
 }
 
 // A Piece is some of 16 neighbouring pages.
@@ -55,6 +55,7 @@ type Piece struct {
 	Data []byte
 }
 
+// An entry says where a piece is in the file.
 type entry struct {
 	Label
 	size   int32
@@ -69,13 +70,13 @@ func roundUp(n int64) int64 { return (n + alignment - 1) &^ (alignment - 1) }
 // File holds pieces. Its methods may be called concurrently. A nil *File holds none, and takes none.
 type File struct {
 	file *os.File
-	aead cipher.AEAD // nil in RAM
+	aead cipher.AEAD // aead is nil for a file in RAM, which is not encrypted.
 
 	mu       sync.Mutex
-	entries  map[uint32]entry
-	replaced []entry // take space until FreeReplaced
-	end      int64   // where the next piece goes
-	bytes    int64   // the space of all entries, and of the replaced ones
+	entries  map[uint32]entry // entries is the index, by the number of the piece.
+	replaced []entry          // These old versions of pieces take space until FreeReplaced.
+	end      int64            // end is the offset at which the next piece goes.
+	bytes    int64            // bytes is the space of all entries, with the replaced ones.
 }
 
 // InRAM returns an empty file in RAM. It is outside Go's heap, so it costs the collector nothing.
@@ -91,8 +92,8 @@ func InRAM() (*File, error) {
 func OnDisk(dir string) (*File, error) {
 	key := make([]byte, 32)
 	rand.Read(key)
-	block, _ := aes.NewCipher(key)  // only a key of the wrong size fails
-	aead, _ := cipher.NewGCM(block) // only a cipher with another block size fails
+	block, _ := aes.NewCipher(key)  // Only a key of the wrong size fails.
+	aead, _ := cipher.NewGCM(block) // Only a cipher with another block size fails.
 	file, err := os.CreateTemp(dir, "image-")
 	if err != nil {
 		return nil, fmt.Errorf("make an image on disk: %w", err)
@@ -176,7 +177,7 @@ func (f *File) free(gone []entry) {
 			n++
 		}
 		start, end := gone[0].offset, gone[n-1].end()
-		if f.punch(start, end) == nil { // otherwise the space is still taken, and still counts
+		if f.punch(start, end) == nil { // Otherwise the space is still taken, and still counts.
 			f.mu.Lock()
 			f.bytes -= end - start
 			f.mu.Unlock()
@@ -186,7 +187,7 @@ func (f *File) free(gone []entry) {
 }
 
 func (f *File) punch(start, end int64) (err error) {
-	conn, _ := f.file.SyscallConn() // only a nil file fails
+	conn, _ := f.file.SyscallConn() // Only a nil file fails.
 	closed := conn.Control(func(fd uintptr) {
 		err = unix.Fallocate(int(fd), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, start, end-start)
 	})
@@ -224,7 +225,7 @@ func (f *File) Read(numbers []uint32, fn func(Piece)) {
 		for n < len(all) && all[n].offset-all[n-1].end() <= maxGap && all[n].end()-start <= maxIO {
 			n++
 		}
-		got, _ := f.file.ReadAt(buf[:all[n-1].end()-start], start) // got tells which pieces an error has cost
+		got, _ := f.file.ReadAt(buf[:all[n-1].end()-start], start) // The count tells which pieces an error has cost
 		for _, w := range all[:n] {
 			data, ok := f.open(w.entry, buf[:got], w.offset-start)
 			if ok {
@@ -250,7 +251,7 @@ func (f *File) open(e entry, buf []byte, at int64) (data []byte, ok bool) {
 	return data, err == nil
 }
 
-// remove does nothing if e is no longer the piece's entry.
+// remove removes a piece, unless a writer has replaced e meanwhile.
 func (f *File) remove(number uint32, e entry) {
 	f.mu.Lock()
 	current := f.entries[number] == e

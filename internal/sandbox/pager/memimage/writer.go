@@ -10,9 +10,9 @@ type Writer struct {
 	file    *File
 	buf     []byte
 	free    func()
-	size    int64 // of the part of buf that is in use
-	numbers []uint32
-	pending []entry // their offsets are places in buf
+	size    int64    // size is how much of buf is in use.
+	numbers []uint32 // numbers has the number of each pending piece.
+	pending []entry  // The offsets of these pieces are places in buf, until Flush.
 }
 
 // NewWriter returns a writer, which the caller must close.
@@ -25,6 +25,7 @@ func (f *File) NewWriter() *Writer {
 // Close drops the pieces that have not been flushed.
 func (w *Writer) Close() { w.free() }
 
+// overhead returns how many bytes encryption adds to a piece.
 func (f *File) overhead() int {
 	if f.aead == nil {
 		return 0
@@ -43,7 +44,7 @@ func (w *Writer) Add(p Piece) error {
 	e.offset = w.size
 	place := w.buf[e.offset:e.end()]
 	copy(place, p.Data)
-	clear(place[len(p.Data):]) // the buffer may have held another guest's plain text
+	clear(place[len(p.Data):]) // The buffer may have held another guest's plain text.
 	w.size = e.end()
 	w.numbers = append(w.numbers, p.Number)
 	w.pending = append(w.pending, e)

@@ -1,4 +1,5 @@
-// Package userfault hears of another process's faults on a file in RAM, and fills that file's holes.
+// Package userfault wraps the two uses that the pager makes of Linux's userfaultfd(2). Faults reports another process's
+// page faults on a file in RAM, and Filler puts pages into that file's holes.
 package userfault
 
 import (
@@ -41,7 +42,7 @@ func Adopt(fd int) (*Faults, error) {
 		return nil, err
 	}
 	f := &Faults{file: os.NewFile(uintptr(fd), "userfaultfd")}
-	f.conn, _ = f.file.SyscallConn() // fails only for a nil file
+	f.conn, _ = f.file.SyscallConn() // It fails only for a nil file.
 	return f, nil
 }
 
@@ -58,7 +59,7 @@ func (f *Faults) ioctl(request uintptr, args arguments) (err error) {
 // mapping a page's neighbours with it, so the page tables show just what was touched.
 func (f *Faults) Watch(address, length uint64) error {
 	err := f.ioctl(ioctlRegister, arguments{address, length, modeMissing | modeWP})
-	if err == unix.EINVAL { // before Linux 5.19
+	if err == unix.EINVAL { // Linux before 5.19 cannot write-protect a file in RAM.
 		err = f.ioctl(ioctlRegister, arguments{address, length, modeMissing})
 	}
 	return err
@@ -73,7 +74,7 @@ func (f *Faults) Next() (address uint64, err error) {
 	return address, cmp.Or(closed, err)
 }
 
-// Poll is Next for any number of callers. It keeps the processor, and gives up after a time.
+// Poll is like Next, but it spins and does not sleep, and it gives up after timeout. It may have any number of callers.
 func (f *Faults) Poll(timeout time.Duration) (address uint64, ok bool) {
 	f.conn.Control(func(fd uintptr) {
 		for began := time.Now(); !ok && time.Since(began) < timeout; {
@@ -85,11 +86,13 @@ func (f *Faults) Poll(timeout time.Duration) (address uint64, ok bool) {
 	return address, ok
 }
 
+// read returns the page of the next fault message, or unix.EAGAIN if there is none.
 func read(fd int) (address uint64, err error) {
 	var message [messageSize]byte
 	for message[0] != eventFault {
 		// The other process shares the descriptor's flags, and so could make a plain read block for ever.
-		if _, err = unix.Preadv2(fd, [][]byte{message[:]}, -1, unix.RWF_NOWAIT); err == unix.EOPNOTSUPP { // before Linux 6.10
+		_, err = unix.Preadv2(fd, [][]byte{message[:]}, -1, unix.RWF_NOWAIT)
+		if err == unix.EOPNOTSUPP { // Linux before 6.10 lacks that flag.
 			_, err = unix.Read(fd, message[:])
 		}
 		if err != nil && err != unix.EINTR {

@@ -22,9 +22,9 @@ type Filler struct {
 	fd      int
 	file    *os.File
 	mapping []byte
-	// tables keeps forget from freeing a page table under a copy, which would then be told that its page exists.
+	// tables keeps dropPageTables from freeing a page table during a copy, which would then be told that its page exists.
 	tables sync.RWMutex
-	// dropScheduled is set from a Fill until the forget that follows it begins.
+	// dropScheduled is set from a Fill until the dropPageTables that follows it begins.
 	dropScheduled atomic.Bool
 }
 
@@ -46,12 +46,13 @@ var ownUserfaultfd = sync.OnceValues(func() (int, error) {
 // Available reports whether this host allows a Filler.
 func Available() bool { return Check() == nil }
 
-// Check says why it does not.
+// Check returns the reason why this host does not allow a Filler, or nil.
 func Check() error {
 	_, err := ownUserfaultfd()
 	return err
 }
 
+// hugePages reports whether the host may give huge pages to files in RAM.
 func hugePages() bool {
 	const dir = "/sys/kernel/mm/transparent_hugepage/"
 	sizes, _ := filepath.Glob(dir + "hugepages-*/shmem_enabled")
@@ -97,7 +98,7 @@ func (f *Filler) Grow(size int64) error {
 		_ = unix.Munmap(mapping)
 		return err
 	}
-	_ = unix.Munmap(f.mapping) // fails only if there was none
+	_ = unix.Munmap(f.mapping) // It fails only if there was none.
 	f.mapping = mapping
 	return nil
 }
@@ -114,7 +115,8 @@ func (f *Filler) Fill(data []byte, off int64) error {
 		if err != nil && err != unix.EAGAIN {
 			return err
 		}
-		data, off = data[n:], off+int64(n)
+		data = data[n:]
+		off += int64(n)
 	}
 	return nil
 }
@@ -122,13 +124,14 @@ func (f *Filler) Fill(data []byte, off int64) error {
 // dropPageTables empties this process's page tables for the file, so that it is not counted twice.
 // That takes 40 ms for 512 MiB, and no page can be filled meanwhile, so it goes in steps.
 func (f *Filler) dropPageTables() {
-	const minStep, maxSteps = 16 << 20, 256 // the mapping may be up to 1 TiB, and nearly all holes
+	const minStep = 16 << 20
+	const maxSteps = 256 // The mapping may be up to 1 TiB, and nearly all holes.
 	f.dropScheduled.Store(false)
 	for start, more := 0, true; more; {
 		f.tables.Lock()
 		step := max(minStep, len(f.mapping)/maxSteps&^(minStep-1))
 		end := min(start+step, len(f.mapping))
-		if start < end { // or else the filler has been closed
+		if start < end { // Otherwise the filler has been closed.
 			_ = unix.Madvise(f.mapping[start:end], unix.MADV_DONTNEED)
 		}
 		more = end < len(f.mapping)
@@ -137,7 +140,7 @@ func (f *Filler) dropPageTables() {
 	}
 }
 
-// Close must follow all other calls.
+// Close removes the filler's mapping. It must follow all other calls.
 func (f *Filler) Close() {
 	f.tables.Lock()
 	defer f.tables.Unlock()

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The numbers of linux/userfaultfd.h.
+// These numbers are from linux/userfaultfd.h.
 const (
 	api          = 0xaa
 	userModeOnly = 1
@@ -17,9 +17,10 @@ const (
 	ioctlWake     = 0x8010aa02
 	ioctlCopy     = 0xc028aa03
 
-	featureSIGBUS       = 1 << 7
-	modeMissing, modeWP = 1, 2
-	dontWake            = 1
+	featureSIGBUS = 1 << 7
+	modeMissing   = 1
+	modeWP        = 2
+	dontWake      = 1
 
 	eventFault  = 0x12
 	messageSize = 32
@@ -35,9 +36,9 @@ func ioctl(fd int, request uintptr, args *arguments) error {
 	return nil
 }
 
-// copyTo returns how many bytes it copied.
+// copyTo fills the pages at an address with UFFDIO_COPY, and returns how many bytes it copied.
 func copyTo(fd int, address uint64, data []byte) (int, error) {
-	var pin runtime.Pinner // data may be on a stack, which could move
+	var pin runtime.Pinner // The data may be on a stack, which could move
 	pin.Pin(&data[0])
 	defer pin.Unpin()
 	args := arguments{address, addressOf(data), uint64(len(data)), dontWake}

@@ -10,9 +10,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/buffer"
 )
 
-// From linux/fuse.h.
+// These numbers are from linux/fuse.h.
 const (
-	fuseRead        = 15 // an opcode
+	fuseRead        = 15 // This is the opcode FUSE_READ.
 	offOpcode       = 4
 	offReadSize     = 56
 	replyHeaderSize = 16
@@ -26,14 +26,17 @@ const (
 // of the largest size. This one waits in Go's poller, so one thread can do all of the server's work.
 func serveDevice(device stream, fs fuse.RawFileSystem) {
 	server := fuse.NewProtocolServer(fs, &fuse.MountOptions{
-		DisableXAttrs: true, MaxWrite: maxTransfer, ExtraCapabilities: fuse.CAP_ASYNC_DIO,
+		DisableXAttrs:     true,
+		MaxWrite:          maxTransfer,
+		ExtraCapabilities: fuse.CAP_ASYNC_DIO,
 		// All of a loop device's I/O counts as background, and one file whose
 		// Device has stalled must not use up a limit that the others share.
 		MaxBackground: math.MaxUint16,
 	})
-	for next := make([]byte, maxTransfer+headerSpace); ; {
+	next := make([]byte, maxTransfer+headerSpace)
+	for {
 		n, err := device.Read(next)
-		if err == unix.ENOENT { // the request was interrupted
+		if err == unix.ENOENT { // The request was interrupted.
 			continue
 		} else if err != nil {
 			return
@@ -47,19 +50,20 @@ func serveDevice(device stream, fs fuse.RawFileSystem) {
 	}
 }
 
+// answer handles one FUSE request, and writes its reply.
 func answer(device stream, server *fuse.ProtocolServer, request []byte) {
 	size := headerSpace
-	if ne := binary.NativeEndian; ne.Uint32(request[offOpcode:]) == fuseRead {
-		size = int(ne.Uint32(request[offReadSize:]))
+	if binary.NativeEndian.Uint32(request[offOpcode:]) == fuseRead {
+		size = int(binary.NativeEndian.Uint32(request[offReadSize:]))
 	}
 	head := make([]byte, replyHeaderSize)
 	body, free := buffer.Get(size)
 	defer free()
 	n, status := server.HandleRequest([][]byte{request}, [][]byte{head, body})
 	if !status.Ok() {
-		panic("cannot answer a FUSE request") // which fails all I/O, and leaves none waiting
+		panic("cannot answer a FUSE request") // The server's death fails all I/O, and leaves none waiting.
 	}
-	if n > 0 { // some requests take no reply
-		_ = device.write(head, body[:n-replyHeaderSize]) // fails only if nobody waits any more
+	if n > 0 { // Some requests take no reply.
+		_ = device.write(head, body[:n-replyHeaderSize]) // It fails only if nobody waits any more.
 	}
 }

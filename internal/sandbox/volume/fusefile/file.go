@@ -21,10 +21,10 @@ type File struct {
 	server *Server
 	name   string
 	conn   *net.UnixConn
-	stream stream // of conn
+	stream stream // stream reads and writes conn.
 }
 
-// Add makes a file whose name begins with label. It returns ErrServerDied if so.
+// Add makes a file whose name begins with label. It returns ErrServerDied if the server is gone.
 func (s *Server) Add(label string, size int64) (*File, error) {
 	conn, theirs, err := socketPair(unix.SOCK_STREAM)
 	if err != nil {
@@ -55,7 +55,7 @@ func (f *File) Open() (fd int, err error) {
 	}
 	closed := mount.Control(func(dir uintptr) {
 		if fd, err = unix.Openat(int(dir), f.name, unix.O_RDWR|unix.O_CLOEXEC, 0); err == nil {
-			_ = unix.Unlinkat(int(dir), f.name, 0) // only saves the kernel some memory
+			_ = unix.Unlinkat(int(dir), f.name, 0) // It only saves the kernel some memory.
 		}
 	})
 	return fd, errors.Join(closed, err)
@@ -75,13 +75,19 @@ func (f *File) Serve(dev Device) {
 		}
 		data, free := buffer.Get(int(h.length))
 		if h.op == opRead {
-			go func() { f.reply(h, data, dev.ReadAt(data, h.off)); free() }()
+			go func() {
+				f.reply(h, data, dev.ReadAt(data, h.off))
+				free()
+			}()
 			continue
 		}
 		if _, err := io.ReadFull(f.stream, data); err != nil {
 			return
 		}
-		go func() { f.reply(h, nil, dev.WriteAt(data, h.off)); free() }()
+		go func() {
+			f.reply(h, nil, dev.WriteAt(data, h.off))
+			free()
+		}()
 	}
 }
 
@@ -98,14 +104,16 @@ func (f *File) reply(h header, data []byte, err error) {
 // Broken reports, without waiting for Serve to notice, whether the server has died or the file is closed.
 func (f *File) Broken() bool { return hungUp(f.conn) }
 
-// Close cuts the file off from its Device. From then on the server fails its
+// Close disconnects the file from its Device. From then on the server fails its
 // reads and drops its writes, so whoever lets go of it last never waits for us.
 func (f *File) Close() {
 	// A child between fork and exec has a copy of the socket, so closing it is not enough.
-	_, _ = f.conn.CloseWrite(), f.conn.CloseRead()
+	_ = f.conn.CloseWrite()
+	_ = f.conn.CloseRead()
 	f.conn.Close()
 }
 
+// hungUp reports, without waiting, whether either end of a socket has closed.
 func hungUp(conn *net.UnixConn) bool {
 	raw, err := conn.SyscallConn()
 	if err != nil {

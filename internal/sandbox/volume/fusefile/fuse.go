@@ -13,19 +13,20 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-const forever = 1 << 30 // seconds
+// forever is how many seconds the kernel may cache a name or a file's attributes.
+const forever = 1 << 30
 
 // fileSystem is one folder of files named LABEL.NODE.
 type fileSystem struct {
 	fuse.RawFileSystem
-	files sync.Map // of node id to *remote, until its socket closes
+	files sync.Map // files maps a FUSE node id to its *remote, until that one's socket closes.
 }
 
 func (fs *fileSystem) add(o offer, conn *net.UnixConn) {
 	r := &remote{size: o.Size, conn: conn, stream: streamOf(conn), calls: map[uint32]*call{}}
 	fs.files.Store(o.Node, r)
 	go func() {
-		_, _ = conn.Write([]byte{0}) // the file can now be opened
+		_, _ = conn.Write([]byte{0}) // The file can now be opened.
 		r.receiveReplies()
 		fs.files.Delete(o.Node)
 	}()
@@ -37,7 +38,7 @@ func (fs *fileSystem) file(node uint64) *remote {
 	return file
 }
 
-// forward sends a request to the file's Device. Once that has been cut off,
+// forward sends a request to the file's Device. Once that has been disconnected,
 // reads fail and writes vanish, so the file can be let go of without it.
 func (fs *fileSystem) forward(node uint64, op operation, off, length uint64, data []byte) fuse.Status {
 	result := disconnected

@@ -20,13 +20,13 @@ import (
 // open. So the server watches two things that need no socket:
 //
 //   - the thread that started it, which does nothing else, by the parent-death signal;
-//   - a POSIX lock, the lifeline, for when that thread is the last. It then closes
+//   - a POSIX lock that we hold, for when that thread is the last. It then closes
 //     our descriptors, which may need I/O, before the signal is sent, but after locks are dropped.
 type Server struct {
 	process *os.Process
 	control *net.UnixConn
-	mount   *os.File
-	files   atomic.Uint64
+	mount   *os.File      // mount is the root of the server's FUSE mount.
+	files   atomic.Uint64 // files counts the files so far, and gives each its id.
 	exited  chan struct{}
 }
 
@@ -57,9 +57,11 @@ func Start(title string) (*Server, error) {
 	return s, nil
 }
 
+// supervise starts the server, reports that on started, and waits for its exit. It keeps its thread all that time,
+// because the parent-death signal follows the thread.
 func (s *Server) supervise(title string, control *os.File, started chan<- error) {
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread() // the thread may be another child's parent too
+	defer runtime.UnlockOSThread() // The thread may be another child's parent too.
 	defer close(s.exited)
 
 	fd, err := unix.MemfdCreate("lifeline", unix.MFD_CLOEXEC)
@@ -70,8 +72,11 @@ func (s *Server) supervise(title string, control *os.File, started chan<- error)
 	parentLock := os.NewFile(uintptr(fd), "lifeline")
 	defer parentLock.Close()
 	cmd := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{serverName, title}, Dir: "/", Stderr: os.Stderr,
-		Env:         []string{}, // ours may hold the store's credentials
+		Path:        "/proc/self/exe",
+		Args:        []string{serverName, title},
+		Dir:         "/",
+		Stderr:      os.Stderr,
+		Env:         []string{}, // Ours may hold the store's credentials.
 		ExtraFiles:  []*os.File{control, parentLock},
 		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
 	}
@@ -81,7 +86,7 @@ func (s *Server) supervise(title string, control *os.File, started chan<- error)
 	s.process = cmd.Process
 	started <- err
 	if err == nil {
-		_ = cmd.Wait() // each File reports the death to its owner
+		_ = cmd.Wait() // Each File reports the death to its owner.
 	}
 }
 

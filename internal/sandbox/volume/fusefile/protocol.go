@@ -33,7 +33,7 @@ const (
 	opRead operation = iota
 	opWrite
 	opDiscard
-	opFailed // only in a reply
+	opFailed // opFailed appears only in a reply.
 )
 
 // header begins a request, and is sent back to begin its reply. The data
@@ -41,7 +41,7 @@ const (
 // program, so there is no version.
 type header struct {
 	op          operation
-	tag         uint32 // pairs a reply with its request
+	tag         uint32 // tag pairs a reply with its request.
 	off, length int64
 }
 
@@ -73,7 +73,7 @@ func receive(r io.Reader) (header, error) {
 
 // offer goes over the control socket, with the new file's own socket attached.
 type offer struct {
-	Node uint64 // FUSE's id for the file. It is never used twice.
+	Node uint64 // Node is FUSE's id for the file. It is never used twice.
 	Size uint64
 }
 

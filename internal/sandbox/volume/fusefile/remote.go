@@ -10,15 +10,16 @@ import (
 type remote struct {
 	size   uint64
 	conn   *net.UnixConn
-	stream stream // of conn
+	stream stream // stream reads and writes conn.
 
-	mu      sync.Mutex
-	lastTag uint32           // guarded by mu
-	calls   map[uint32]*call // guarded by mu. Nil once the socket has closed.
+	mu      sync.Mutex // mu guards all that follows.
+	lastTag uint32
+	calls   map[uint32]*call // calls has the requests in progress, by tag. It is nil once the socket has closed.
 }
 
+// A call is a request that waits for its reply.
 type call struct {
-	into []byte // for a read
+	into []byte // into gets the data of a read.
 	done chan outcome
 }
 
@@ -66,6 +67,7 @@ func (r *remote) receiveReplies() {
 	r.calls = nil
 }
 
+// receiveReply ends one call, and reports whether the socket is still usable.
 func (r *remote) receiveReply() bool {
 	h, err := receive(r.stream)
 	if err != nil {

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// What the server is started with.
+// The server is started with this name as its argv[0], and with these two descriptors.
 const (
-	serverName   = "torpor-volume-server" // its argv[0]
+	serverName   = "torpor-volume-server"
 	controlFD    = 3
 	parentLockFD = 4
 )
@@ -28,7 +28,7 @@ func Main() {
 	// A node that is told to stop needs its volumes to save its actors.
 	signal.Ignore(unix.SIGINT, unix.SIGTERM, unix.SIGHUP, unix.SIGPIPE)
 	go func() {
-		_ = lockParentFile(parentLockFD, unix.F_SETLKW) // returns when the parent is gone
+		_ = lockParentFile(parentLockFD, unix.F_SETLKW) // It returns when the parent is gone.
 		os.Exit(0)
 	}()
 	// One thread moves over 1 GB/s. With more, they spend as long on waking each other.
@@ -40,6 +40,7 @@ func Main() {
 	os.Exit(0)
 }
 
+// lockParentFile takes the lock that the parent holds for as long as it lives. See Server.
 func lockParentFile(fd uintptr, command int) error {
 	for {
 		if err := unix.FcntlFlock(fd, command, &unix.Flock_t{Type: unix.F_WRLCK}); err != unix.EINTR {
@@ -48,8 +49,9 @@ func lockParentFile(fd uintptr, command int) error {
 	}
 }
 
+// runServer mounts FUSE, sends the mount to the parent, and adds each file that the parent offers.
 func runServer() error {
-	dup, err := unix.Dup(controlFD) // Main keeps the original, for its last words
+	dup, err := unix.Dup(controlFD) // Main keeps the original, to report an error on.
 	if err != nil {
 		return err
 	}
@@ -74,7 +76,7 @@ func runServer() error {
 	for {
 		message, fd, err := receiveFD(control)
 		if err != nil {
-			return nil // the parent has closed its end
+			return nil // The parent has closed its end.
 		}
 		var o offer
 		if _, err := binary.Decode(message, binary.LittleEndian, &o); err != nil {
@@ -102,7 +104,7 @@ func mountFUSE() (device, mount int, err error) {
 		unix.FsconfigSetString(fs, "rootmode", "40700"),
 		unix.FsconfigSetString(fs, "user_id", strconv.Itoa(os.Getuid())),
 		unix.FsconfigSetString(fs, "group_id", strconv.Itoa(os.Getgid())),
-		unix.FsconfigSetFlag(fs, "allow_other"), // a loop device's I/O comes from kernel threads
+		unix.FsconfigSetFlag(fs, "allow_other"), // A loop device's I/O comes from kernel threads.
 		unix.FsconfigCreate(fs),
 	)
 	if err == nil {

@@ -13,7 +13,7 @@ import (
 type stream struct{ raw syscall.RawConn }
 
 func streamOf(c syscall.Conn) stream {
-	raw, _ := c.SyscallConn() // fails only for nil
+	raw, _ := c.SyscallConn() // It fails only for nil.
 	return stream{raw}
 }
 

@@ -12,11 +12,11 @@ import (
 // PageCache is the host's cache of one mounted image. Its files may be closed at any time.
 type PageCache struct {
 	Source Source
-	Size   int64    // of the image
-	Device *os.File // its loop device
-	Folder *os.File // any open folder of its mount
+	Size   int64    // Size is the image's.
+	Device *os.File // Device is the image's loop device.
+	Folder *os.File // Folder is any open folder of its mount.
 
-	Neighbours *Neighbours // nil if they are not read
+	Neighbours *Neighbours // Neighbours is nil unless they are read ahead.
 }
 
 // Files are the regular files of a PageCache that have some given blocks.
@@ -80,7 +80,8 @@ func (f *file) evict(folder int, kept func(block uint32)) {
 	}
 }
 
-// open fails if the guest has deleted the file: another in its inode has another generation.
+// open opens the file by its inode. It fails if the guest has deleted the file, since a new file in that inode has
+// another generation.
 func (f *file) open(folder int) (fd int, err error) {
 	const inodeAndGeneration = 1 // FILEID_INO32_GEN
 	handle := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, f.inode), f.generation)

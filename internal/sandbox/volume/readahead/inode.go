@@ -18,20 +18,20 @@ const (
 	descriptorSize = 64
 	blocksPerGroup = 8 * blockSize
 
-	offInodeCount     = 1024 + 0x00 // in block 0
+	offInodeCount     = 1024 + 0x00 // These two offsets are in block 0.
 	offInodesPerGroup = 1024 + 0x28
-	offInodeTable     = 0x08 // in a descriptor
-	offLinks          = 0x1A // in an inode, which begins with its mode
+	offInodeTable     = 0x08 // This offset is in a group's descriptor.
+	offLinks          = 0x1A // These three are in an inode, which begins with its mode
 	offTree           = 0x28
 	offGeneration     = 0x64
 
-	firstInode = 11 // those before it are ext4's own, such as the journal
+	firstInode = 11 // Those before it are ext4's own, such as the journal.
 
 	// A node of an extent tree is a header and then entries, all of one size.
 	entrySize = 12
 	treeMagic = 0xF30A
 	maxDepth  = 5
-	maxExtent = 1 << 15 // a greater length marks one that is unwritten
+	maxExtent = 1 << 15 // A greater length marks one that is unwritten.
 )
 
 var le = binary.LittleEndian
@@ -40,7 +40,7 @@ var le = binary.LittleEndian
 type file struct {
 	inode, generation uint32
 	extents           []extent
-	wanted            []uint32 // as offsets in the file
+	wanted            []uint32 // wanted has the blocks to read, counted from the start of the file.
 }
 
 // An extent is count blocks of the image from first on, which are at offset in their file.
@@ -53,11 +53,12 @@ func (e extent) among(blocks []uint32) (start, end int) {
 	return start, start + n
 }
 
-// finder reads no block but those that it was given. Whoever read a file has read its inode and its tree too.
+// A finder finds the files that own some blocks. It reads no block but those that it was given, since whoever read a
+// file has read its inode and its extent tree too.
 type finder struct {
 	blocks []uint32
 	files  []*file
-	deeper map[uint32]*file // the next level of the trees
+	deeper map[uint32]*file // deeper has the blocks of the next level of the extent trees.
 }
 
 // readHead returns the superblock and the groups' descriptors, from block 0 on.
@@ -74,6 +75,7 @@ func readHead(ctx context.Context, src Source, size int64) ([]byte, error) {
 	})
 }
 
+// findFiles returns the regular files that have any of the sorted blocks. head is from readHead.
 func findFiles(ctx context.Context, src Source, head []byte, blocks []uint32) ([]*file, error) {
 	fi := &finder{blocks: blocks, deeper: map[uint32]*file{}}
 	tables := findInodeTables(head).among(blocks)
@@ -97,7 +99,8 @@ func findInodeTables(head []byte) inodeTables {
 	var tables inodeTables
 	perGroup := le.Uint32(head[offInodesPerGroup:])
 	descriptors := head[blockSize:]
-	for group := range min(le.Uint32(head[offInodeCount:])/max(perGroup, 1), uint32(len(descriptors)/descriptorSize)) {
+	groups := min(le.Uint32(head[offInodeCount:])/max(perGroup, 1), uint32(len(descriptors)/descriptorSize))
+	for group := range groups {
 		first := le.Uint32(descriptors[group*descriptorSize+offInodeTable:])
 		tables = append(tables, extent{first: first, count: perGroup / inodesPerBlock, offset: group*perGroup + 1})
 	}
@@ -128,7 +131,7 @@ func (tables inodeTables) among(blocks []uint32) map[uint32]uint32 {
 	return found
 }
 
-// visit calls fn for one block at a time.
+// visit loads some blocks, and calls fn for one at a time, with the block's value in the map and its contents.
 func visit[T any](ctx context.Context, src Source, blocks map[uint32]T, fn func(T, []byte)) error {
 	var mu sync.Mutex
 	return src.Load(ctx, slices.Sorted(maps.Keys(blocks)), func(n uint32, data []byte) error {
@@ -169,6 +172,8 @@ func (fi *finder) readInode(n uint32, inode []byte) {
 	}
 }
 
+// readNode reads one node of a file's extent tree. It keeps the extents, and the lower nodes, that are among the
+// finder's blocks.
 func (fi *finder) readNode(f *file, node []byte) {
 	entries := int(le.Uint16(node[2:]))
 	leaf := le.Uint16(node[6:]) == 0
@@ -180,8 +185,9 @@ func (fi *finder) readNode(f *file, node []byte) {
 		if leaf {
 			e = leafExtent(entry)
 		}
-		switch start, end := e.among(fi.blocks); {
-		case start == end || e.count > maxExtent:
+		start, end := e.among(fi.blocks)
+		switch {
+		case start == end || e.count > maxExtent: // The extent has none of the blocks, or is unwritten.
 		case !leaf:
 			fi.deeper[e.first] = f
 		default:

@@ -12,7 +12,7 @@ import (
 // A Layout knows which files some blocks of an image belong to. It makes plans for more blocks than one plan should have.
 type Layout struct {
 	src     Source
-	extents []ownedExtent // sorted by their first blocks
+	extents []ownedExtent // extents are sorted by their first blocks.
 }
 
 type ownedExtent struct {

@@ -19,8 +19,9 @@ const (
 
 	// maxNeighbours bounds the bytes that are read ahead between two drops. They are outside the guest's limit on memory.
 	maxNeighbours = 128 << 20
-	// These bound the index of small files to a few MiB, however the guest lays out its disk.
-	maxWindows, maxTables = 32 << 10, 16
+	// These bound the index of small files to a few MiB, however the guest lays out its disk. maxTables is for each window.
+	maxWindows = 32 << 10
+	maxTables  = 16
 )
 
 // folderTail begins the last 12 bytes of a folder's block. It is an entry with no inode and no name, which holds the checksum.
@@ -30,7 +31,7 @@ func isFolder(block []byte) bool { return bytes.HasPrefix(block[blockSize-12:], 
 
 // Neighbours reads folders and small files ahead of a guest that goes through a tree, whether or not it has done so before.
 //
-// ext4 reads one block of a folder, or one small file, at a time, and each is a round trip through the relay. But it keeps
+// ext4 reads one block of a folder, or one small file, at a time, and each is a round trip through FUSE. But it keeps
 // related folders side by side, and the files of one folder too. So after a few misses in a window of blocks, we ask for the rest.
 //
 // A folder's block is known by its contents. A file's is not, and can be cached only through its inode. So we watch
@@ -40,23 +41,25 @@ type Neighbours struct {
 	cache  PageCache
 	tables inodeTables
 
-	mu      sync.Mutex
-	windows map[uint32]*window // guarded by mu
-	files   []*file            // guarded by mu: those read ahead since the last drop
-	bytes   int64              // guarded by mu: read ahead since the last drop
+	mu      sync.Mutex // mu guards all that follows.
+	windows map[uint32]*window
+	files   []*file // These files have been read ahead since the last drop.
+	bytes   int64   // bytes is how much has been read ahead since the last drop.
 }
 
+// A window is what is known of windowBlocks neighbouring blocks.
 type window struct {
-	tables []uint32 // the blocks of inode tables that have had a small file which begins here
+	tables []uint32 // These blocks of inode tables have had a small file which begins here
 
 	// These count from the last drop.
-	asked        uint64 // has a bit for each block that the kernel has read, or has been told to read
+	asked        uint64 // asked has a bit for each block that the kernel has read, or has been told to read.
 	folderMisses int
 	fileMisses   int
-	searched     int // how many of the tables have had their files read
+	searched     int // searched is how many of the tables have had their files read.
 }
 
-// NewNeighbours takes the image's superblock and the groups' descriptors, from block 0 on.
+// NewNeighbours returns a Neighbours with an empty index. head has the image's superblock and the groups' descriptors,
+// from block 0 on.
 func NewNeighbours(ctx context.Context, cache PageCache, head []byte) *Neighbours {
 	return &Neighbours{ctx: ctx, cache: cache, tables: findInodeTables(head), windows: map[uint32]*window{}}
 }
@@ -85,7 +88,8 @@ func (n *Neighbours) NoteRead(data []byte, off int64) {
 	first := uint32(off / blockSize)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.indexLocked(data, first) || len(data) > smallFile*blockSize || n.bytes >= maxNeighbours {
+	hadInodes := n.indexLocked(data, first)
+	if hadInodes || len(data) > smallFile*blockSize || n.bytes >= maxNeighbours {
 		return
 	}
 	w := n.windowLocked(first)
@@ -180,7 +184,8 @@ func (n *Neighbours) readFiles(start uint32, tables []uint32) {
 	plan := new(Plan)
 	err := visit(n.ctx, n.cache.Source, firstInodes, func(number uint32, table []byte) {
 		for inode := range slices.Chunk(table, inodeSize) {
-			if e, ok := smallExtent(inode); ok && e.first/windowBlocks == start/windowBlocks && n.claim(e.first) {
+			e, isSmall := smallExtent(inode)
+			if isSmall && e.first/windowBlocks == start/windowBlocks && n.claim(e.first) {
 				plan.add(&file{inode: number, generation: le.Uint32(inode[offGeneration:])}, e)
 			}
 			number++
@@ -213,7 +218,7 @@ func (p *Plan) add(f *file, e extent) {
 
 // read counts a plan after it has started the reads, so that a Drop in between cannot leave pages that are not counted.
 func (n *Neighbours) read(plan *Plan) {
-	_ = plan.read(n.cache.Device, n.cache.Folder) // it fails only if the volume is closed
+	_ = plan.read(n.cache.Device, n.cache.Folder) // It fails only if the volume is closed.
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.files = append(n.files, plan.files...)
@@ -241,5 +246,5 @@ func (n *Neighbours) Drop() {
 	n.files = nil
 	n.bytes = 0
 	n.mu.Unlock()
-	_ = Files{n.cache, files}.Evict(func(uint32) {}) // it fails only if the volume is closed
+	_ = Files{n.cache, files}.Evict(func(uint32) {}) // It fails only if the volume is closed.
 }

@@ -52,7 +52,8 @@ func DecodeOrder(data []byte, limit int) (o Order) {
 	}
 }
 
-// Read starts the kernel reading most of the blocks. Like NewPlan it leaves some out, so that a block which nobody wants any more is forgotten.
+// Read starts the kernel reading most of the blocks. Like NewPlan it leaves some out, so that a block which nobody
+// wants any more is forgotten.
 func (o Order) Read(ctx context.Context, c PageCache) error {
 	layout, err := NewLayout(ctx, c.Source, c.Size, sortedSet(o))
 	if err != nil {

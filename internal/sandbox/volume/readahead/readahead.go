@@ -1,7 +1,7 @@
 // Package readahead fills the host's page cache with the blocks that a guest is about to read.
 //
 // A fresh mount reads its metadata and its programs one small piece after
-// another, and each piece is a round trip through the relay. Given the blocks
+// another, and each piece is a round trip through FUSE. Given the blocks
 // beforehand, the kernel can read them all at once, while the sandbox is restored.
 //
 // The kernel caches metadata under the device, but a file's data under that
@@ -20,14 +20,16 @@ import (
 
 const (
 	blockSize = 4096
-	// These bound what one wake reads on a guess.
-	maxBlocks, maxMetadata = 32 << 20 / blockSize, 8 << 20 / blockSize
+	// These bound the blocks of files, and of metadata, that one wake reads on a guess.
+	maxBlocks   = 32 << 20 / blockSize
+	maxMetadata = 8 << 20 / blockSize
 	// maxAdvice is in blocks. The kernel cuts longer advice short.
 	maxAdvice = 128
 
-	// What is read ahead looks used, and so would be read ahead for ever. We
-	// leave out one chunk in so many, for the guest to show that it still wants it.
-	sampleChunk, skipOneIn = 16, 16
+	// What is read ahead looks used, and so would be read ahead for ever. So we take the blocks in chunks
+	// of sampleChunk, and leave out one chunk in skipOneIn, for the guest to show that it still wants it.
+	sampleChunk = 16
+	skipOneIn   = 16
 )
 
 // Source reads an image without counting that as use. *checkpoint.Space is one.
@@ -36,21 +38,23 @@ type Source interface {
 	Load(ctx context.Context, blocks []uint32, fn func(first uint32, data []byte) error) error
 }
 
-// Blocks are what earlier stays read. Each list is sorted.
+// Blocks are what earlier awake periods read. Each list is sorted.
 type Blocks struct {
-	Constant []uint32 // several in a row
-	Latest   []uint32 // the last, whether or not they are constant
+	Constant []uint32 // These were read by several periods in a row.
+	Latest   []uint32 // These were read by the last period, whether or not they are constant.
 }
 
 // Size returns the most bytes that a Plan of them brings into the page cache.
 func (b Blocks) Size() int64 {
-	return int64(min(len(b.Constant), maxBlocks)+min(max(len(b.Latest)-len(b.Constant), 0), maxMetadata)) * blockSize
+	constant := min(len(b.Constant), maxBlocks)
+	others := min(max(len(b.Latest)-len(b.Constant), 0), maxMetadata)
+	return int64(constant+others) * blockSize
 }
 
 // A Plan is blocks that are worth reading, and that their source has at hand.
 type Plan struct {
-	metadata []uint32
-	data     []uint32 // the blocks that it reads of files
+	metadata []uint32 // These blocks belong to no regular file, and are read through the device.
+	data     []uint32 // These blocks are read through files.
 	files    []*file
 }
 
@@ -58,7 +62,7 @@ type Plan struct {
 // of inodes serves many files, so it is likely to be wanted again when a file's data is not.
 // size is the image's. It need not be mounted yet.
 func NewPlan(ctx context.Context, src Source, size int64, b Blocks) (*Plan, error) {
-	first := func(blocks []uint32) []uint32 { return blocks[:min(len(blocks), maxBlocks)] } // the inode tables come first
+	first := func(blocks []uint32) []uint32 { return blocks[:min(len(blocks), maxBlocks)] } // The inode tables come first.
 	constant := first(b.Constant)
 	blocks := slices.Concat(constant, first(b.Latest))
 	slices.Sort(blocks)
@@ -83,7 +87,8 @@ func NewPlan(ctx context.Context, src Source, size int64, b Blocks) (*Plan, erro
 	if err := src.Load(ctx, all, func(uint32, []byte) error { return nil }); err != nil {
 		return nil, err
 	}
-	return &Plan{metadata, data, slices.DeleteFunc(files, func(f *file) bool { return len(f.wanted) == 0 })}, nil
+	files = slices.DeleteFunc(files, func(f *file) bool { return len(f.wanted) == 0 })
+	return &Plan{metadata: metadata, data: data, files: files}, nil
 }
 
 // read starts the kernel reading, given the image's loop device and any open folder of its mount. They may be closed at any time.
@@ -98,6 +103,7 @@ func (p *Plan) read(device, folder *os.File) error {
 	})
 }
 
+// sample returns most of the blocks. It leaves out whole chunks, at random.
 func sample(blocks []uint32) (kept []uint32) {
 	var keep bool
 	for i, b := range blocks {
@@ -137,7 +143,7 @@ func assignToFiles(blocks, constant []uint32, files []*file) (metadata, data []u
 }
 
 // limitMetadata returns at most maxMetadata of the sorted blocks. Inode tables and folders are each sure of half of that room.
-// If folders came first, one walk of a large tree would keep out the inodes that every later stay needs.
+// If folders came first, one walk of a large tree would keep out the inodes that every later wake needs.
 func limitMetadata(metadata []uint32, tables inodeTables) []uint32 {
 	var inodes, folders []uint32
 	for _, block := range metadata {
@@ -152,7 +158,7 @@ func limitMetadata(metadata []uint32, tables inodeTables) []uint32 {
 	return sortedSet(slices.Concat(inodes, folders))
 }
 
-// read does nothing if the guest has deleted the file.
+// read starts to read the file's wanted blocks. It does nothing if the guest has deleted the file.
 func (f *file) read(folder int) {
 	fd, err := f.open(folder)
 	if err == nil {
@@ -173,6 +179,7 @@ func advise(fd int, blocks []uint32) {
 	}
 }
 
+// control keeps f's descriptor from being closed, and its number reused, during call.
 func control(f *os.File, call func(fd int)) error {
 	raw, err := f.SyscallConn()
 	if err != nil {

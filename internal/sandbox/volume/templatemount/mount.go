@@ -27,27 +27,34 @@ type mount struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 
-	ready  chan struct{} // closed when the attempt to mount has ended
-	closed chan struct{} // closed when the volume and the image are
-	image  Image         // set before volume is
+	ready  chan struct{} // ready is closed when the attempt to mount has ended.
+	closed chan struct{} // closed is closed once the volume and the image have been closed.
+	image  Image         // image is set before volume is.
 	volume atomic.Pointer[volume.Volume]
 
-	reads      atomic.Int64 // in progress
+	reads      atomic.Int64 // reads counts the reads in progress.
 	evacuation sync.Once
-	hinted     atomic.Bool // set by the first ReadAhead
-	filling    atomic.Bool
-	evicting   atomic.Bool
-	mapped     atomic.Int64 // the bytes that the last eviction had to leave
+	hinted     atomic.Bool  // hinted is set by the first ReadAhead.
+	filling    atomic.Bool  // filling is set during a refill.
+	evicting   atomic.Bool  // evicting is set during an eviction.
+	mapped     atomic.Int64 // mapped is the bytes that the last eviction had to leave.
 
 	firstMu sync.Mutex
-	first   readahead.Order // guarded by noting: the first maxHint blocks that were read
+	first   readahead.Order // first has the first maxHint blocks that were read. It is guarded by firstMu.
 
-	handles map[*Handle]bool // guarded by pool.mu
-	idle    *time.Timer      // guarded by pool.mu. It runs while there is no share.
+	// These are guarded by pool.mu.
+	handles map[*Handle]bool
+	idle    *time.Timer // idle runs while there is no handle.
 }
 
 func (p *Pool) startMountLocked(t actor.Template) *mount {
-	m := &mount{pool: p, template: t, ready: make(chan struct{}), closed: make(chan struct{}), handles: map[*Handle]bool{}}
+	m := &mount{
+		pool:     p,
+		template: t,
+		ready:    make(chan struct{}),
+		closed:   make(chan struct{}),
+		handles:  map[*Handle]bool{},
+	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	p.mounts[t.Root] = m
 	go m.run()
@@ -67,7 +74,7 @@ func (m *mount) run() {
 	m.image = image
 	closeImage := sync.OnceFunc(image.Close)
 	defer closeImage()
-	context.AfterFunc(m.ctx, closeImage) // which ends a wait for the store
+	context.AfterFunc(m.ctx, closeImage) // That ends any wait for the store.
 	v, err := m.pool.cfg.Volumes.AttachReadOnly(device{image, m}, m.template.Disk)
 	if err != nil {
 		m.retire(err, true)
@@ -93,7 +100,9 @@ func (d device) ReadAt(p []byte, off int64) error {
 	d.mount.noteRead(off, len(p))
 	err := d.Device.ReadAt(p, off)
 	if err != nil {
-		d.mount.evacuation.Do(func() { d.mount.evacuate(fmt.Errorf("read %d bytes of the template at %d: %w", len(p), off, err)) })
+		d.mount.evacuation.Do(func() {
+			d.mount.evacuate(fmt.Errorf("read %d bytes of the template at %d: %w", len(p), off, err))
+		})
 	}
 	return err
 }
@@ -106,14 +115,15 @@ func (m *mount) noteRead(off int64, size int) {
 	}
 }
 
-// firstReads returns a list that is only ever appended to.
+// firstReads returns the first blocks that were read. The caller may keep the list, since it is only ever appended to.
 func (m *mount) firstReads() readahead.Order {
 	m.firstMu.Lock()
 	defer m.firstMu.Unlock()
 	return m.first
 }
 
-// readAhead waits for the mount. It ignores errors: a real read will meet them again.
+// readAhead waits for the mount, and starts to read some blocks. It ignores errors, since a real read will meet them
+// again.
 func (m *mount) readAhead(blocks readahead.Order) {
 	<-m.ready
 	v := m.volume.Load()
@@ -128,7 +138,7 @@ func (m *mount) readAhead(blocks readahead.Order) {
 	}
 }
 
-// evacuate returns when no guest uses the mount any more.
+// evacuate tells every guest to leave the mount, and returns when none uses it any more.
 func (m *mount) evacuate(cause error) {
 	var leaving sync.WaitGroup
 	for handle, user := range m.retire(cause, true) {
@@ -140,7 +150,8 @@ func (m *mount) evacuate(cause error) {
 	leaving.Wait()
 }
 
-// fail is for a failure that the kernel has heard of already, which is the death of the volume server.
+// fail kills the mount's guests. It is for a failure that the kernel has heard of already, which is the death of the
+// volume server.
 func (m *mount) fail(cause error) {
 	for _, user := range m.retire(cause, false) {
 		user.FailIO(cause)
@@ -163,9 +174,9 @@ func (m *mount) retire(cause error, templateAtFault bool) map[*Handle]User {
 		m.closeLocked()
 	}
 	users := map[*Handle]User{}
-	for s := range m.handles {
-		if s.user != nil {
-			users[s] = s.user
+	for h := range m.handles {
+		if h.user != nil {
+			users[h] = h.user
 		}
 	}
 	return users
@@ -174,7 +185,7 @@ func (m *mount) retire(cause error, templateAtFault bool) map[*Handle]User {
 // currentLocked reports whether the mount is the one that new guests of its template get.
 func (m *mount) currentLocked() bool { return m.pool.mounts[m.template.Root] == m }
 
-// closeLocked does not wait for the unmount.
+// closeLocked ends the mount. It does not wait for the unmount.
 func (m *mount) closeLocked() {
 	if m.currentLocked() {
 		delete(m.pool.mounts, m.template.Root)
@@ -200,18 +211,18 @@ func (m *mount) cached() int64 {
 	return 0
 }
 
-// refill does nothing if an earlier call is still at work.
+// refill starts to read again what the kernel has evicted. It does nothing if an earlier call is still at work.
 func (m *mount) refill(v *volume.Volume) {
 	if !m.filling.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {
 		defer m.filling.Store(false)
-		_ = v.RefillCache(iopriority.With(m.ctx, iopriority.Prefetch), m.image) // a real read will meet the error again
+		_ = v.RefillCache(iopriority.With(m.ctx, iopriority.Prefetch), m.image) // A real read will meet the error again.
 	}()
 }
 
-// startEviction returns about how many bytes will be freed.
+// startEviction starts to evict the mount's cache, if that is worth it. It returns about how many bytes will be freed.
 func (m *mount) startEviction() int64 {
 	freed := m.cached() - m.mapped.Load()
 	if freed < minEviction {

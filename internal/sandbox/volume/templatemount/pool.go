@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// defaultLinger is how long a mount outlives its last user. Nine in ten pauses between an agent's tool calls are under 22 s.
+	// defaultLinger is how long a mount outlives its last user. Nine in ten pauses between a coding agent's tool calls are under 22 s.
 	defaultLinger = 30 * time.Second
 	// retryAfter is how long a template that has failed is not shared. It gives the store time for a repair.
 	retryAfter = 10 * time.Minute
@@ -57,31 +57,31 @@ type Config struct {
 	Volumes *volume.Host
 	Open    func(context.Context, actor.Template) (Image, error)
 	Log     *slog.Logger
-	Linger  time.Duration // zero for the default
+	Linger  time.Duration // Linger is how long a mount outlives its last user. Zero means defaultLinger.
 }
 
 // Pool is a node's mounts of templates. A nil Pool shares nothing.
 type Pool struct {
 	cfg    Config
-	failed *simplelru.LRU[actor.Root, time.Time] // guarded by mu: when each template last failed
+	failed *simplelru.LRU[actor.Root, time.Time] // failed says when each template last failed. It is guarded by mu.
 
 	mu     sync.Mutex
-	mounts map[actor.Root]*mount // guarded by mu. Nil once closed.
+	mounts map[actor.Root]*mount // mounts is guarded by mu, and is nil once the pool is closed.
 }
 
-// NewPool mounts nothing yet.
+// NewPool returns a pool that has no mounts yet.
 func NewPool(cfg Config) *Pool {
 	cfg.Linger = cmp.Or(cfg.Linger, defaultLinger)
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	p := &Pool{cfg: cfg, mounts: map[actor.Root]*mount{}}
-	p.failed, _ = simplelru.NewLRU[actor.Root, time.Time](maxRememberedFailures, nil) // fails only for a size of zero
+	p.failed, _ = simplelru.NewLRU[actor.Root, time.Time](maxRememberedFailures, nil) // It fails only for a size of zero.
 	return p
 }
 
-// Handle is one guest's claim on a mount. A nil Handle is no claim.
+// A Handle is one guest's use of a mount. A nil Handle is for a guest that uses none.
 type Handle struct {
 	mount *mount
-	user  User // guarded by Pool.mu. It is set once Root has given out the mount.
+	user  User // user is guarded by Pool.mu. It is set once Root has given out the mount.
 }
 
 // Join starts to mount a template, unless it is mounted. It returns nil if the template is not to be shared.
@@ -92,7 +92,8 @@ func (p *Pool) Join(t actor.Template) *Handle {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	failedAt, failed := p.failed.Get(t.Root)
-	if p.mounts == nil || failed && time.Since(failedAt) < retryAfter {
+	failedRecently := failed && time.Since(failedAt) < retryAfter
+	if p.mounts == nil || failedRecently {
 		return nil
 	}
 	m := p.mounts[t.Root]
@@ -103,49 +104,49 @@ func (p *Pool) Join(t actor.Template) *Handle {
 		m.idle.Stop()
 		m.idle = nil
 	}
-	s := &Handle{mount: m}
-	m.handles[s] = true
-	return s
+	h := &Handle{mount: m}
+	m.handles[h] = true
+	return h
 }
 
 // Root waits for the mount, and returns the folder that the guest sees as /. It stays open until Release.
-// If the mount has failed, or ctx ends first, Root releases the share and returns nil.
-func (s *Handle) Root(ctx context.Context, user User) *os.File {
-	if s == nil {
+// If the mount has failed, or ctx ends first, Root releases the handle and returns nil.
+func (h *Handle) Root(ctx context.Context, user User) *os.File {
+	if h == nil {
 		return nil
 	}
-	m := s.mount
+	m := h.mount
 	select {
 	case <-m.ready:
 	case <-ctx.Done():
 	}
 	if v := m.volume.Load(); v != nil && v.Err() == nil {
 		m.pool.mu.Lock()
-		usable := m.handles[s] && m.currentLocked()
+		usable := m.handles[h] && m.currentLocked()
 		if usable {
-			s.user = user
+			h.user = user
 		}
 		m.pool.mu.Unlock()
 		if usable {
 			return v.Root
 		}
 	}
-	s.Release()
+	h.Release()
 	return nil
 }
 
-// Release comes once the guest has left the mount, or has been killed. It may be called again.
-func (s *Handle) Release() {
-	if s == nil {
+// Release gives up the handle, once the guest has left the mount or has been killed. It may be called again.
+func (h *Handle) Release() {
+	if h == nil {
 		return
 	}
-	m := s.mount
+	m := h.mount
 	m.pool.mu.Lock()
 	defer m.pool.mu.Unlock()
-	if !m.handles[s] {
+	if !m.handles[h] {
 		return
 	}
-	delete(m.handles, s)
+	delete(m.handles, h)
 	if len(m.handles) > 0 {
 		return
 	}
@@ -166,58 +167,58 @@ func (s *Handle) Release() {
 }
 
 // inUse returns the volume that the guest reads from, if any.
-func (s *Handle) inUse() *volume.Volume {
-	if s == nil {
+func (h *Handle) inUse() *volume.Volume {
+	if h == nil {
 		return nil
 	}
-	s.mount.pool.mu.Lock()
-	defer s.mount.pool.mu.Unlock()
-	if !s.mount.handles[s] || s.user == nil {
+	h.mount.pool.mu.Lock()
+	defer h.mount.pool.mu.Unlock()
+	if !h.mount.handles[h] || h.user == nil {
 		return nil
 	}
-	return s.mount.volume.Load()
+	return h.mount.volume.Load()
 }
 
 // Err is like that of a Volume: the guest's output that was made before a nil Err saw no I/O error on the mount.
-func (s *Handle) Err() error {
-	if v := s.inUse(); v != nil {
+func (h *Handle) Err() error {
+	if v := h.inUse(); v != nil {
 		return v.Err()
 	}
 	return nil
 }
 
 // Cached returns the bytes of the mount that the host has cached, for all of its users together.
-func (s *Handle) Cached() int64 {
-	if v := s.inUse(); v != nil {
+func (h *Handle) Cached() int64 {
+	if v := h.inUse(); v != nil {
 		return v.Cached()
 	}
 	return 0
 }
 
 // Reading reports whether a read of the mount is in progress, for any of its users.
-func (s *Handle) Reading() bool { return s != nil && s.mount.reads.Load() > 0 }
+func (h *Handle) Reading() bool { return h != nil && h.mount.reads.Load() > 0 }
 
 // Refill starts to read again the pages that the kernel has evicted by itself. They are then charged to the node.
-func (s *Handle) Refill() {
-	if v := s.inUse(); v != nil {
-		s.mount.refill(v)
+func (h *Handle) Refill() {
+	if v := h.inUse(); v != nil {
+		h.mount.refill(v)
 	}
 }
 
 // Hint returns what to keep in the guest's checkpoint for ReadAhead: the blocks that the mount was first asked for.
 // The guest's own record of the blocks that it uses lacks those, since it does not read them from its own disk.
-func (s *Handle) Hint() []byte {
-	if s.inUse() == nil {
+func (h *Handle) Hint() []byte {
+	if h.inUse() == nil {
 		return nil
 	}
-	return s.mount.firstReads().Encode()
+	return h.mount.firstReads().Encode()
 }
 
 // ReadAhead starts to read the blocks of an earlier Hint, unless another guest has done so for this mount.
 // With no hint, it reads those that a warm template read as it booted.
-func (s *Handle) ReadAhead(hint []byte) {
-	if s != nil && s.mount.hinted.CompareAndSwap(false, true) {
-		go s.mount.readAhead(readahead.DecodeOrder(hint, maxHint))
+func (h *Handle) ReadAhead(hint []byte) {
+	if h != nil && h.mount.hinted.CompareAndSwap(false, true) {
+		go h.mount.readAhead(readahead.DecodeOrder(hint, maxHint))
 	}
 }
 
@@ -247,7 +248,8 @@ func (p *Pool) Shrink(limit int64) {
 	}
 	mounts := p.list()
 	for _, m := range mounts {
-		if bytes := m.cached(); excess > 0 && m.closeIfIdle() {
+		bytes := m.cached()
+		if excess > 0 && m.closeIfIdle() {
 			excess -= bytes
 		}
 	}

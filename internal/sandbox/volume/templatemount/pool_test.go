@@ -237,7 +237,7 @@ func TestTheVolumeServersDeathFailsTheUsers(t *testing.T) {
 	must(t, unix.Kill(r.volumes.Pid(), unix.SIGKILL))
 	await(t, "the user has failed", u.failed.Load)
 	if u.Err() == nil {
-		t.Error("the share has no error")
+		t.Error("the handle has no error")
 	}
 	u.Release()
 	r.wantFile(t, r.join(t), "a")

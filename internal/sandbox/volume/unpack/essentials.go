@@ -18,7 +18,8 @@ import (
 func (u *unpacker) addEssentials() error {
 	now := time.Now()
 	for _, name := range []string{"/dev", "/etc", "/proc", "/sys", "/tmp"} {
-		if err := u.add(&tar.Header{Typeflag: tar.TypeDir, Name: tarstream.IfMissing(name), Mode: 0o755, ModTime: now}, nil); err != nil {
+		header := &tar.Header{Typeflag: tar.TypeDir, Name: tarstream.IfMissing(name), Mode: 0o755, ModTime: now}
+		if err := u.add(header, nil); err != nil {
 			return err
 		}
 	}
@@ -32,7 +33,8 @@ func (u *unpacker) addEssentials() error {
 	}
 
 	write := func(name, text string) error {
-		return u.add(&tar.Header{Typeflag: tar.TypeReg, Name: name, Mode: 0o644, Size: int64(len(text)), ModTime: now}, strings.NewReader(text))
+		header := &tar.Header{Typeflag: tar.TypeReg, Name: name, Mode: 0o644, Size: int64(len(text)), ModTime: now}
+		return u.add(header, strings.NewReader(text))
 	}
 	if hosts := u.readText("/etc/hosts"); !slices.Contains(strings.Fields(hosts), "localhost") {
 		if err := write("/etc/hosts", "127.0.0.1\tlocalhost\n"+hosts); err != nil {
@@ -44,7 +46,7 @@ func (u *unpacker) addEssentials() error {
 
 // readText returns the start of a regular file, or nothing.
 func (t tree) readText(name string) string {
-	fd, err := t.open(name, unix.O_RDONLY|unix.O_NONBLOCK) // it may be a FIFO
+	fd, err := t.open(name, unix.O_RDONLY|unix.O_NONBLOCK) // It may be a FIFO.
 	if err != nil {
 		return ""
 	}

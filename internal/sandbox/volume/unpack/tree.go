@@ -32,10 +32,10 @@ type dirEntry struct {
 
 func (p dirEntry) close() { unix.Close(p.dir) }
 
-// path is for the calls that take no folder.
+// path returns a path to the entry, for the system calls that take no folder.
 func (p dirEntry) path() string { return fmt.Sprintf("/proc/self/fd/%d/%s", p.dir, p.name) }
 
-// stat returns zeros if there is nothing.
+// stat returns the entry's status, or zeros if it does not exist.
 func (p dirEntry) stat() (st unix.Stat_t) {
 	_ = unix.Fstatat(p.dir, p.name, &st, unix.AT_SYMLINK_NOFOLLOW)
 	return st
@@ -103,7 +103,7 @@ func (t tree) makeFolders(name string, links *int) error {
 	}
 	target, err := os.Readlink(p.path())
 	if err != nil {
-		return nil // making its parents has made it
+		return nil // Making its parents has made it.
 	}
 	const maxLinks = 40
 	*links++

@@ -32,7 +32,13 @@ const (
 // replace earlier ones. Device nodes are left out: the sandbox has its own /dev.
 // A fault of the tar is an actor.BadRequest; a full disk wraps ENOSPC.
 func Tar(ctx context.Context, root *os.File, r io.Reader) error {
-	u := &unpacker{ctx: ctx, tree: tree{int(root.Fd())}, folders: map[string]folderState{}, memory: folderMemory, buf: make([]byte, 256<<10)}
+	u := &unpacker{
+		ctx:     ctx,
+		tree:    tree{int(root.Fd())},
+		folders: map[string]folderState{},
+		memory:  folderMemory,
+		buf:     make([]byte, 256<<10),
+	}
 	var disk unix.Statfs_t
 	if err := unix.Fstatfs(u.root, &disk); err != nil {
 		return err
@@ -48,7 +54,8 @@ func Tar(ctx context.Context, root *os.File, r io.Reader) error {
 		}
 		room -= max(h.Size, 0)
 		if room < 0 {
-			return actor.Errorf(actor.BadRequest, "with %.200q, the files are over %d GiB longer than the disk: leave out such sparse files, or give a larger --disk", h.Name, maxHoles>>30)
+			return actor.Errorf(actor.BadRequest, "with %.200q, the files are over %d GiB longer than the disk: "+
+				"leave out such sparse files, or give a larger --disk", h.Name, maxHoles>>30)
 		}
 		if err := u.add(h, stream); err != nil {
 			return err
@@ -75,11 +82,12 @@ func Program(ctx context.Context, root *os.File, name, hostPath string) error {
 	return u.add(&tar.Header{Typeflag: tar.TypeReg, Name: name, Mode: 0o755, Size: info.Size(), ModTime: info.ModTime()}, program)
 }
 
+// An unpacker adds the entries of one tar to a tree.
 type unpacker struct {
 	ctx context.Context
 	tree
 	folders map[string]folderState
-	memory  tarstream.Budget
+	memory  tarstream.Budget // memory bounds what folders holds.
 	buf     []byte
 }
 
@@ -96,7 +104,7 @@ func (u *unpacker) add(h *tar.Header, data io.Reader) error {
 	return explain(h.Name, u.create(h, data))
 }
 
-// explain tells the tar's faults from ours.
+// explain wraps the error of an entry. One that is the tar's fault becomes an actor.BadRequest.
 func explain(name string, err error) error {
 	if err == nil {
 		return nil
@@ -109,6 +117,7 @@ func explain(name string, err error) error {
 	return fmt.Errorf("unpack %.200q: %w", name, err)
 }
 
+// create makes one entry, in place of whatever has its name. A folder that exists is kept.
 func (u *unpacker) create(h *tar.Header, data io.Reader) error {
 	name := tarstream.Clean(h.Name)
 	if name == "/" && h.Typeflag != tar.TypeDir {
@@ -129,7 +138,7 @@ func (u *unpacker) create(h *tar.Header, data io.Reader) error {
 	case tar.TypeReg:
 		err = p.replace(func() error { return u.writeFile(p, h.Size, data) })
 	case tar.TypeDir:
-		acl := strings.Clone(h.PAXRecords[tarstream.XattrPrefix+defaultACL]) // or it keeps the whole header
+		acl := strings.Clone(h.PAXRecords[tarstream.XattrPrefix+defaultACL]) // Without a copy, it would keep the whole header.
 		u.folders[name] = folderState{times(h), acl}
 		if err = u.memory.Spend(len(h.Name) + len(acl)); err == nil && !p.isFolder() {
 			err = p.replace(func() error { return unix.Mkdirat(p.dir, p.name, 0o700) })
@@ -182,6 +191,7 @@ func (u *unpacker) writeFile(p dirEntry, size int64, data io.Reader) error {
 	return nil
 }
 
+// link makes p a hard link to target, unless it is one already.
 func (u *unpacker) link(p dirEntry, target string) error {
 	old, err := u.find(tarstream.Clean(target))
 	if err == nil {
@@ -205,7 +215,7 @@ func setMetadata(p dirEntry, h *tar.Header) error {
 	if err := unix.Fchownat(p.dir, p.name, h.Uid, h.Gid, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return err
 	}
-	if h.Typeflag != tar.TypeSymlink { // chmod would follow it
+	if h.Typeflag != tar.TypeSymlink { // chmod would follow it.
 		if err := unix.Fchmodat(p.dir, p.name, uint32(h.Mode&0o7777), 0); err != nil {
 			return err
 		}
@@ -224,7 +234,7 @@ func setMetadata(p dirEntry, h *tar.Header) error {
 func setXattr(p dirEntry, attr, value string) error {
 	err := unix.Lsetxattr(p.path(), attr, []byte(value), 0)
 	if err == unix.ENOSPC && len(value) > 2048 {
-		err = unix.E2BIG // all of a file's attributes share one block, and a larger disk would not help
+		err = unix.E2BIG // All of a file's attributes share one block, and a larger disk would not help.
 	}
 	if err != nil && err != unix.ENOTSUP && err != unix.EPERM {
 		return fmt.Errorf("set attribute %.200q: %w", attr, err)
@@ -240,11 +250,12 @@ func times(h *tar.Header) []unix.Timespec {
 	return []unix.Timespec{spec(h.AccessTime), spec(h.ModTime)}
 }
 
+// finishFolders sets the times and default ACLs that were put off until all entries had been added.
 func (u *unpacker) finishFolders() error {
 	for name, state := range u.folders {
 		p, err := u.find(name)
 		if err != nil {
-			continue // a later entry has replaced its parent
+			continue // A later entry has replaced its parent.
 		}
 		if p.isFolder() {
 			err = unix.UtimesNanoAt(p.dir, p.name, state.times, unix.AT_SYMLINK_NOFOLLOW)

@@ -16,8 +16,8 @@ import (
 // Disk is a volume.Device. The zero Disk is empty.
 type Disk struct {
 	mu     sync.Mutex
-	pages  map[int64][]byte // guarded by mu. A page is replaced, never changed.
-	counts Counts           // guarded by mu
+	pages  map[int64][]byte // pages is guarded by mu. A page is replaced, never changed.
+	counts Counts           // counts is guarded by mu.
 }
 
 // Counts says how a Disk has been used.
