@@ -54,7 +54,15 @@ func TestTheTypesAreHashedOnce(t *testing.T) {
 
 // A thread that faults in the middle of a trampoline dies. The pager watches only
 // mappings that were made inaccessible first, so it must never watch their table.
+//
+// Now and then a restore does not show that bug, even in a sentry that has it. So the test tries three guests.
 func TestTrampolinesAreNeverShut(t *testing.T) {
+	for range 3 {
+		t.Run("", checkTrampolinesAfterARestore)
+	}
+}
+
+func checkTrampolinesAfterARestore(t *testing.T) {
 	r := newRig(t)
 	g := r.boot()
 	g.do("spin", 4)
