@@ -21,12 +21,13 @@ import (
 func encodeAnswer(status int, h http.Header, body []byte) []byte {
 	var b bytes.Buffer
 	fmt.Fprintf(&b, "%d\r\n", status)
-	_ = h.Write(&b) // a Buffer takes everything
+	_ = h.Write(&b) // A write to a Buffer cannot fail.
 	b.WriteString("\r\n")
 	b.Write(body)
 	return b.Bytes()
 }
 
+// decodeAnswer reverses encodeAnswer. It returns false if kept is not an answer.
 func decodeAnswer(kept []byte) (peer.Event, bool) {
 	r := textproto.NewReader(bufio.NewReader(bytes.NewReader(kept)))
 	line, err := r.ReadLine()
@@ -45,7 +46,8 @@ func decodeAnswer(kept []byte) (peer.Event, bool) {
 	return peer.Event{Stage: peer.Begun, Status: status, Header: http.Header(h), Body: body}, err == nil
 }
 
+// checkpointOf returns the checkpoint that an answer's header names, or zero if it names none.
 func checkpointOf(h http.Header) actor.Epoch {
-	n, _ := strconv.ParseUint(h.Get(peer.HeaderCheckpoint), 10, 64) // zero if absent
+	n, _ := strconv.ParseUint(h.Get(peer.HeaderCheckpoint), 10, 64) // An error gives zero.
 	return actor.Epoch(n)
 }

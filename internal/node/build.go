@@ -9,11 +9,11 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
-// checkBuild comes before a wake takes the lease. It returns a *peer.TurnedBack if the sandbox
+// checkBuild comes before an activation. It returns a *peer.TurnedBack if the sandbox
 // build that the actor's memory needs is retired, or is not on this node.
 func (a *localActor) checkBuild(ctx context.Context, build string) error {
 	cfg := a.node.cfg
-	if build == "" || build == cfg.Runtime.NewestBuild() { // a node's newest build cannot be retired
+	if build == "" || build == cfg.Runtime.NewestBuild() { // A node's newest build cannot be retired.
 		return nil
 	}
 	retired, err := cfg.Registry.BuildRetired(ctx, build)
@@ -36,12 +36,14 @@ func (a *localActor) checkBuild(ctx context.Context, build string) error {
 func (a *localActor) reportDamage(cause error) {
 	inc := a.inc
 	damaged := errors.Is(cause, actor.ErrDamaged) && !errors.Is(cause, actor.ErrPackNotFound)
-	if damaged && inc.rec.Head.Build != "" && inc.rec.Seq == inc.activated.Seq {
+	hasMemory := inc.rec.Head.Build != ""
+	nothingDelivered := inc.rec.Seq == inc.activated.Seq
+	if damaged && hasMemory && nothingDelivered {
 		a.turnBackAll(peer.Damaged, fmt.Sprintf("checkpoint %d does not wake: %v", inc.rec.Head.Epoch, cause))
 	}
 }
 
-// withAdvice names the way out, in the message of an error that may come from the actor's memory alone.
+// withAdvice adds to an error's message that a reboot is the way out, if the error may come from the actor's memory alone.
 func (a *localActor) withAdvice(message string, err error) string {
 	if errors.Is(err, actor.ErrUnrestorable) || errors.Is(err, actor.ErrDamaged) {
 		return message + ". " + actor.RebootAdvice(a.id)

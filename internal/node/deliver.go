@@ -18,8 +18,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
+// These times are judgements.
 const (
-	// A guest that is booting, or restarting its server, is dialled this often.
+	// redialEvery is how often a guest that is booting, or restarting its server, is dialled.
 	redialEvery = 5 * time.Millisecond
 	// dialTimeout keeps a guest that never accepts from holding up its checkpoints.
 	dialTimeout = time.Second
@@ -86,22 +87,26 @@ func (a *localActor) refuse(req *queuedRequest, err error) {
 	}
 }
 
-// dialOnceBooted tells a closed port from one whose guest is still booting. To hold a request
-// for a port that may never open would hold up all those behind it, such as the one that opens it.
+// dialOnceBooted connects to a port other than the template's, and tells a closed port from one whose guest is still booting.
+// To hold a request for a port that may never open would hold up all those behind it, such as the one that opens it.
 func (a *localActor) dialOnceBooted(ctx context.Context, port int) (net.Conn, error) {
 	conn, err := a.dial(ctx, a.inc.spec.Port)
 	if err != nil {
 		return nil, err
 	}
 	conn.Close()
-	if conn, err = a.dial(ctx, port); errors.Is(err, syscall.ECONNREFUSED) {
+	conn, err = a.dial(ctx, port)
+	if errors.Is(err, syscall.ECONNREFUSED) {
 		a.inc.dialAt = time.Time{}
 		a.inc.obstacle = ""
-		return nil, actor.Errorf(actor.PortClosed, "nothing in the actor listens on port %d: start its server, and send the request again", port)
+		return nil, actor.Errorf(actor.PortClosed,
+			"nothing in the actor listens on port %d: start its server, and send the request again", port)
 	}
 	return conn, err
 }
 
+// deliver spends a request's id in the registry and in the ledger, and then has the request's goroutine send it on conn.
+// That order keeps promise 4: no guest sees a request whose id a crash could forget. It returns false if conn will not be used.
 func (a *localActor) deliver(req *queuedRequest, entry actor.Entry, conn net.Conn) bool {
 	inc := a.inc
 	ok, late := a.take(req)
@@ -132,7 +137,7 @@ func (a *localActor) deliver(req *queuedRequest, entry actor.Entry, conn net.Con
 	x := a.exchangeAt(req, began)
 	x.entry = entry
 	req.span.Past("deliver", began, time.Now())
-	x.lastWake.lease += time.Since(began)
+	x.lastWake.activation += time.Since(began)
 	a.node.mu.Lock()
 	x.working = true
 	inc.awaitingResponse = true
@@ -154,8 +159,8 @@ func (a *localActor) resume(ctx context.Context, req *queuedRequest) {
 	if ok, _ := a.take(req); !ok {
 		return
 	}
-	if !a.takeHold(req.Hold) {
-		req.finish(&peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had moved"})
+	if !takeHold(a, req.Hold) {
+		req.finish(&peer.TurnedBack{Reason: peer.Stale, Detail: detailMoved})
 		return
 	}
 	a.resumed = true
@@ -170,7 +175,7 @@ func (a *localActor) resume(ctx context.Context, req *queuedRequest) {
 	})
 }
 
-// dial has the first request tried again if it fails.
+// dial connects to a port of the guest. If that fails, the first request is tried again later.
 func (a *localActor) dial(ctx context.Context, port int) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
@@ -179,7 +184,7 @@ func (a *localActor) dial(ctx context.Context, port int) (net.Conn, error) {
 		a.retryLater(fmt.Sprintf("the guest was not listening on port %d", port))
 		return nil, err
 	}
-	if w := &a.lastWake; w.unused && w.booted { // a boot lasts until the port accepts
+	if w := &a.lastWake; w.unused && w.booted { // A boot lasts until the port accepts a connection.
 		now := time.Now()
 		w.restore += now.Sub(w.at)
 		w.at = now
@@ -194,14 +199,19 @@ func (a *localActor) retryLater(why string) {
 	a.inc.obstacle = why
 }
 
-// entryOf identifies a request. The print leaves out the headers, which a retry may change.
+// entryOf returns a request's entry for the ledger. Key is a hash of its id, and Print is a fingerprint of what it asks.
+// The fingerprint leaves out the headers, which a retry may change.
 func entryOf(attempt *peer.Attempt, otherPort bool) actor.Entry {
 	key := sha256.Sum256([]byte(attempt.Key))
 	h := sha256.New()
-	if otherPort { // no method has a colon
+	if otherPort { // No method has a colon, so this cannot be taken for a request to the template's port.
 		fmt.Fprintf(h, ":%d ", attempt.Port)
 	}
 	fmt.Fprintf(h, "%s %s\n", attempt.Method, attempt.Target)
 	h.Write(attempt.Body)
-	return actor.Entry{Key: [16]byte(key[:16]), Print: binary.LittleEndian.Uint64(h.Sum(nil)), Origin: attempt.Router + attempt.Counter}
+	return actor.Entry{
+		Key:    [16]byte(key[:16]),
+		Print:  binary.LittleEndian.Uint64(h.Sum(nil)),
+		Origin: attempt.Router + attempt.Counter,
+	}
 }

@@ -8,24 +8,32 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 )
 
+// minResponseTime is the least time that a drain gives any response, from when the response begins. It is a judgement.
+const minResponseTime = 5 * time.Second
+
+// drain is the node's order to give up its actors. The zero value means that there is none.
+//
 // A node that drains takes no new actors, and each of its own goes as soon as nothing is lost by that:
 //
 //   - A request that has not begun its response is waited for, up to the template's limit.
-//   - A stream is waited for until the drain's deadline, and then cut. It may end only by another
+//   - A stream is waited for until the drain's deadline, and is then ended. It may be able to end only by another
 //     request, such as the input of a command, so its actor takes requests until minResponseTime before then.
 //   - A hold moves with the actor, which is resumed on another node.
+type drain struct {
+	deadline time.Time // deadline is when streams will be ended.
+}
 
-// minResponseTime is the least time that any response gets, from when it begins.
-const minResponseTime = 5 * time.Second
+func (d drain) active() bool { return !d.deadline.IsZero() }
 
 // Drain implements peer.Node. A second drain can bring the deadline forward, but not put it off.
-func (n *Node) Drain(_ context.Context, d peer.Drain) error {
+func (n *Node) Drain(_ context.Context, order peer.Drain) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if by := time.Now().Add(d.Streams); d.Undo {
-		n.draining = time.Time{}
-	} else if n.draining.IsZero() || by.Before(n.draining) {
-		n.draining = by
+	deadline := time.Now().Add(order.Streams)
+	if order.Undo {
+		n.drain = drain{}
+	} else if !n.drain.active() || deadline.Before(n.drain.deadline) {
+		n.drain = drain{deadline}
 	}
 	for _, a := range n.actors {
 		a.notify()
@@ -33,17 +41,28 @@ func (n *Node) Drain(_ context.Context, d peer.Drain) error {
 	return nil
 }
 
-// leaveLocked decides whether it is time for the actor to go, and if so sends its requests back to their routers.
-func (a *localActor) leaveLocked(v view) {
-	if a.inc != nil && a.inc.streamingLocked(v.Now) && !v.ReachedOrSetAlarm(v.draining.Add(-minResponseTime)) {
+// dismissLocked decides whether it is time for an actor to go.
+// If it is, it sets v.Closing, and sends the actor's requests back to their routers.
+func (d drain) dismissLocked(a *localActor, v view) {
+	streaming := a.inc != nil && a.inc.streamingLocked(v.Now)
+	if streaming && !v.ReachedOrSetAlarm(d.deadline.Add(-minResponseTime)) {
 		return
 	}
 	v.Closing = true
-	if head := a.mailbox.Head(); head == nil || head.Value.Kind != peer.Pause { // which ends a hold, so it keeps its turn
-		turnBack(a.mailbox.Drain(), peer.Busy, draining)
+	if head := a.mailbox.Head(); head != nil && head.Value.Kind == peer.Pause {
+		return // A pause ends a hold, so it keeps its turn. Otherwise the hold would move to another node.
 	}
+	turnBack(a.mailbox.Drain(), peer.Busy, detailDraining)
 }
 
+// endStreams ends the streams of an incarnation whose time is up.
+func (d drain) endStreams(inc *incarnation, v view) {
+	inc.interruptExchanges(v, func(x *exchange) bool {
+		return !x.began.IsZero() && v.ReachedOrSetAlarm(later(d.deadline, x.began.Add(minResponseTime)))
+	})
+}
+
+// streamingLocked reports whether a response has been going on for so long that it counts as a stream.
 func (inc *incarnation) streamingLocked(now time.Time) bool {
 	for x := range inc.exchanges {
 		if x.working && !x.began.IsZero() && !x.finishBy.After(now) {
@@ -53,16 +72,9 @@ func (inc *incarnation) streamingLocked(now time.Time) bool {
 	return false
 }
 
-// endStreams ends the streams whose time is up.
-func (a *localActor) endStreams(v view) {
-	a.interruptExchanges(v, func(x *exchange) bool {
-		return !x.began.IsZero() && v.ReachedOrSetAlarm(later(v.draining, x.began.Add(minResponseTime)))
-	})
-}
-
-// handOver follows a release. If that interrupted a hold, the actor goes on with it elsewhere.
-func (a *localActor) handOver() {
-	n, rec := a.node, a.inc.rec
+// handOverHold follows a release. If that interrupted a hold, the actor is resumed on another node with the rest of it.
+func (n *Node) handOverHold(a *localActor) {
+	rec := a.inc.rec
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	until := a.inc.holdUntil
@@ -80,12 +92,14 @@ func (a *localActor) handOver() {
 	})
 }
 
-// takeHold goes on with a hold that another node has handed over. It returns false if the incarnation has ended.
-func (a *localActor) takeHold(h peer.Hold) bool {
-	inc, now := a.inc, time.Now()
-	if h.For <= 0 || h.UID != a.uid {
+// takeHold has an actor go on with a hold that another node has handed over. It returns false if the incarnation has ended.
+func takeHold(a *localActor, hold peer.Hold) bool {
+	if hold.For <= 0 || hold.UID != a.uid {
 		return true
 	}
+	inc := a.inc
+	now := time.Now()
+	// Work under a hold counts as unsaved, so that a crash is counted as a rollback.
 	if !inc.rec.Unsaved && !a.apply(ownership.Hold(inc.rec)) {
 		return false
 	}
@@ -97,6 +111,6 @@ func (a *localActor) takeHold(h peer.Hold) bool {
 	}
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
-	inc.holdUntil = later(inc.holdUntil, now.Add(h.For))
+	inc.holdUntil = later(inc.holdUntil, now.Add(hold.For))
 	return true
 }

@@ -14,39 +14,42 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
-// repeatWait is how long a repeat waits for the guest to finish the first answer.
+// repeatWait is how long a repeat waits for the guest to finish the first answer. It is a judgement.
 const repeatWait = time.Second
 
-// exchange is a request that has had its turn, and is being answered in its own
-// goroutine. The incarnation is not released while it has one.
+// exchange is a request that has had its turn, and is being answered in its own goroutine.
+// The incarnation is not released while it has one.
 type exchange struct {
 	*queuedRequest
 	local    *localActor
 	inc      *incarnation
 	instance Instance
-	rec      actor.Record // as of its turn
-	lastWake wakeReport
-	entry    actor.Entry // if it was delivered
+	rec      actor.Record // rec is the actor's record as of the request's turn.
+	lastWake wakeReport   // lastWake describes the wake that the request waited for, if there was one.
+	entry    actor.Entry  // entry is set if the request was delivered.
 	// guestSpan lasts until the guest has no more to say.
 	guestSpan *tracing.Span
-	// durable is set if its answer waits for a checkpoint, at the client's wish or the guest's.
+	// durable is set if the answer waits for a checkpoint, because the client asked for that or the guest set a timer.
 	durable bool
 
-	// lifetime ends with the incarnation, or when the exchange is cut short. It outlasts the client.
+	// lifetime ends with the incarnation, or when the exchange ends or is interrupted. It outlasts the client.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
 	// finished is closed once the guest has no more to say.
 	finished chan struct{}
 
-	// Guarded by Node.mu.
-	working  bool      // finished is not closed
-	began    time.Time // when its response did
-	finishBy time.Time // after this, a response that has begun is taken for a stream
+	// Node.mu guards these fields.
+	working  bool      // working is set from the delivery until finished is closed.
+	began    time.Time // began is when the response began.
+	finishBy time.Time // After finishBy, a response that has begun is taken for a stream.
 }
 
-func (a *localActor) newExchange(req *queuedRequest) *exchange { return a.exchangeAt(req, time.Now()) }
+// newExchange returns the exchange of a request whose turn has just come.
+func (a *localActor) newExchange(req *queuedRequest) *exchange {
+	return a.exchangeAt(req, time.Now())
+}
 
-// exchangeAt is for a request whose turn came a moment ago.
+// exchangeAt is newExchange for a request whose turn came a moment ago.
 func (a *localActor) exchangeAt(req *queuedRequest, turn time.Time) *exchange {
 	inc := a.inc
 	x := &exchange{queuedRequest: req, local: a, inc: inc, instance: a.instance, rec: inc.rec, finished: make(chan struct{})}
@@ -56,15 +59,15 @@ func (a *localActor) exchangeAt(req *queuedRequest, turn time.Time) *exchange {
 		x.lastWake = a.lastWake
 	}
 	a.lastWake.unused = false
-	waited := later(req.queued, cmp.Or(x.lastWake.began, turn)) // a wake is not a wait
+	waited := later(req.queued, cmp.Or(x.lastWake.began, turn)) // The time of a wake does not count as time in the queue.
 	a.node.cfg.Metrics.QueueSeconds.WithLabelValues("mailbox").Observe(waited.Sub(req.queued).Seconds())
 	req.span.Past("queue", req.queued, waited)
 	x.update(func() {
 		inc.exchanges[x] = struct{}{}
 		inc.open++
 	})
-	// Once it is cut short, nothing more of it passes the gate. So it need not be
-	// waited for, though it may be stuck behind a slow client.
+	// Once the exchange has been interrupted, nothing more of it passes the gate. So a release
+	// need not wait for it, though it may be stuck behind a slow client.
 	context.AfterFunc(x.lifetime, func() {
 		x.update(func() {
 			delete(inc.exchanges, x)
@@ -74,7 +77,7 @@ func (a *localActor) exchangeAt(req *queuedRequest, turn time.Time) *exchange {
 	return x
 }
 
-// update changes the incarnation's activity.
+// update calls change under the node's lock, marks the incarnation as lately busy, and notifies the actor.
 func (x *exchange) update(change func()) {
 	n := x.local.node
 	n.mu.Lock()
@@ -85,6 +88,7 @@ func (x *exchange) update(change func()) {
 }
 
 // awaitCheckpoint returns the number of a complete checkpoint that has reached epoch, once there is one.
+// A client may hear of a checkpoint only when the store's catalog has its commit. It always has that of the one before the head.
 func (x *exchange) awaitCheckpoint(ctx context.Context, epoch actor.Epoch) (actor.Epoch, error) {
 	for {
 		var committed actor.Record
@@ -108,26 +112,30 @@ func (x *exchange) awaitCheckpoint(ctx context.Context, epoch actor.Epoch) (acto
 	}
 }
 
-// describeWake says who ran the request and where its time went. turn is when the guest got it.
+// describeWake sets the headers that say who ran the request and where its time went. turn is when the guest got it.
 func (x *exchange) describeWake(h http.Header, turn time.Time, inGuest time.Duration) {
 	ms := func(d time.Duration) float64 { return float64(max(d, 0)) / float64(time.Millisecond) }
-	w, held := x.lastWake, turn.Sub(x.slot.Arrived)
-	w.restore = min(w.restore, held-w.lease) // it may have joined a wake that was under way
+	w := x.lastWake
+	held := turn.Sub(x.slot.Arrived)
+	w.restore = min(w.restore, held-w.activation) // The request may have joined a wake that was under way.
 	x.local.node.wakes.Observe(w.from, held, turn)
 	h.Set(peer.HeaderNode, x.local.node.cfg.Self.Node)
 	h.Set(peer.HeaderWokeFrom, w.from)
 	h.Set(peer.HeaderTiming, fmt.Sprintf("queue;dur=%.2f, lease;dur=%.2f, restore;dur=%.2f, actor;dur=%.2f",
-		ms(held-w.lease-w.restore), ms(w.lease), ms(w.restore), ms(inGuest)))
+		ms(held-w.activation-w.restore), ms(w.activation), ms(w.restore), ms(inGuest)))
 }
 
-// undelivered answers a request that the guest does not see. The answer still
-// speaks for the actor's state, so it passes the gate, within the request's deadline.
+// undelivered returns the function that answers a request that the guest does not see.
+// Such an answer still speaks for the actor's state, so it passes the gate, within the request's deadline.
+// That holds for an *actor.Error from answer too.
 func (x *exchange) undelivered(answer func(context.Context) (peer.Event, error)) func() error {
 	return func() error {
 		defer x.cancel(nil)
-		ctx, cancel := context.WithDeadline(x.lifetime, x.deadline.Add(lifecycle.WakeGrace+100*time.Millisecond))
+		const timeToConfirm = 100 * time.Millisecond
+		ctx, cancel := context.WithDeadline(x.lifetime, x.deadline.Add(lifecycle.WakeGrace+timeToConfirm))
 		defer cancel()
-		defer context.AfterFunc(x.ctx, cancel)()
+		stop := context.AfterFunc(x.ctx, cancel)
+		defer stop()
 
 		e, refusal := answer(ctx)
 		err := refusal
@@ -140,7 +148,7 @@ func (x *exchange) undelivered(answer func(context.Context) (peer.Event, error))
 		case errors.Is(err, context.DeadlineExceeded):
 			return actor.Errorf(actor.NotDelivered, "the registry or the store could not be reached")
 		case err != nil:
-			return &peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had moved"}
+			return &peer.TurnedBack{Reason: peer.Stale, Detail: detailMoved}
 		case refusal != nil:
 			return refusal
 		}
@@ -148,49 +156,58 @@ func (x *exchange) undelivered(answer func(context.Context) (peer.Event, error))
 	}
 }
 
+// refuse returns the function that answers with err, once that has passed the gate.
 func (x *exchange) refuse(err error) func() error {
 	return x.undelivered(func(context.Context) (peer.Event, error) { return peer.Event{}, err })
 }
 
-// repeat answers a request whose id is in the ledger as first.
+// repeat returns the function that answers a request whose id is already in the ledger.
+// first is the entry in the ledger, and again is the entry of this request.
 func (x *exchange) repeat(first, again actor.Entry) func() error {
 	// A router that lost track of its own attempt sends it again. To the client that is no repeat.
-	own := first.Origin == again.Origin
+	sameRequest := first.Origin == again.Origin
 	switch {
 	case first.Print != again.Print:
-		return x.refuse(actor.Errorf(actor.KeyReused, "this id was used for request %d, with another port, method, path or body: give each request its own id", first.Seq))
-	case first.Undone && own:
-		return x.refuse(actor.Errorf(actor.Interrupted, "the actor crashed after request %d was delivered, and its effects are lost", first.Seq))
+		return x.refuse(actor.Errorf(actor.KeyReused,
+			"this id was used for request %d, with another port, method, path or body: give each request its own id", first.Seq))
+	case first.Undone && sameRequest:
+		return x.refuse(actor.Errorf(actor.Interrupted,
+			"the actor crashed after request %d was delivered, and its effects are lost", first.Seq))
 	case first.Undone:
-		return x.refuse(actor.Errorf(actor.RolledBack, "this id was used for request %d, whose effects a crash has undone: use a new id to run it again", first.Seq))
+		return x.refuse(actor.Errorf(actor.RolledBack,
+			"this id was used for request %d, whose effects a crash has undone: use a new id to run it again", first.Seq))
 	}
-	return x.undelivered(func(ctx context.Context) (peer.Event, error) {
-		x.awaitFinished(ctx, first.Seq)
-		kept, ok, err := x.instance.Ledger().Answer(ctx, first.Seq)
-		if err != nil {
-			return peer.Event{}, err
-		}
-		e, valid := decodeAnswer(kept)
-		held := ok && valid
-		if own && !held {
-			return e, actor.Errorf(actor.Unconfirmed, "the answer to request %d was lost on its way", first.Seq)
-		}
-		// The first answer of a durable request names a checkpoint that may not be complete yet.
-		if epoch := checkpointOf(e.Header); x.Durable || epoch >= first.Epoch {
-			if _, err := x.awaitCheckpoint(ctx, first.Epoch); err != nil {
-				return e, err
-			}
-		}
-		if !held {
-			return e, actor.Errorf(actor.AlreadyRan, "this id was used for request %d, which ran, and whose answer is not held", first.Seq)
-		}
-		if !own {
-			e.Header.Set(peer.HeaderReplayed, "true")
-		}
-		return e, nil
-	})
+	return x.undelivered(func(ctx context.Context) (peer.Event, error) { return x.replay(ctx, first, sameRequest) })
 }
 
+// replay returns the answer that the ledger has kept for the request first.
+func (x *exchange) replay(ctx context.Context, first actor.Entry, sameRequest bool) (peer.Event, error) {
+	x.awaitFinished(ctx, first.Seq)
+	kept, found, err := x.instance.Ledger().Answer(ctx, first.Seq)
+	if err != nil {
+		return peer.Event{}, err
+	}
+	e, valid := decodeAnswer(kept)
+	haveAnswer := found && valid
+	if sameRequest && !haveAnswer {
+		return e, actor.Errorf(actor.Unconfirmed, "the answer to request %d was lost on its way", first.Seq)
+	}
+	// The first answer of a durable request names a checkpoint that may not be complete yet.
+	if epoch := checkpointOf(e.Header); x.Durable || epoch >= first.Epoch {
+		if _, err := x.awaitCheckpoint(ctx, first.Epoch); err != nil {
+			return e, err
+		}
+	}
+	if !haveAnswer {
+		return e, actor.Errorf(actor.AlreadyRan, "this id was used for request %d, which ran, and whose answer is not held", first.Seq)
+	}
+	if !sameRequest {
+		e.Header.Set(peer.HeaderReplayed, "true")
+	}
+	return e, nil
+}
+
+// awaitFinished waits a little for the guest to finish its answer to request seq, if it is still making that.
 func (x *exchange) awaitFinished(ctx context.Context, seq actor.Seq) {
 	var finished chan struct{}
 	x.update(func() {

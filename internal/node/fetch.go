@@ -10,26 +10,27 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
-// maxFetched bounds Node.fetched.
+// maxFetched bounds Node.fetched. It is a judgement.
 const maxFetched = 1024
 
-// workingSet is how far a checkpoint's working set is from this node.
+// workingSet says where the pages are that a wake from a checkpoint will need.
 type workingSet struct {
-	known bool
-	root  actor.Root
-	far   bool // its packs are on other machines
-	cold  bool // and its working set is not here
-	fresh bool // or was fetched without a worker, and it has not answered since
+	known bool       // known is set once the other fields describe root.
+	root  actor.Root // root is the checkpoint.
+	far   bool       // far is set if its packs are on other machines.
+	cold  bool       // cold is set if it is far, and its working set is not in this node's cache.
+	fresh bool       // fresh is set if it was fetched without a worker, and the guest has not answered since.
 
-	// These are set while it is fetched without a worker.
+	// These are set while the working set is fetched without a worker.
 	done   chan struct{}
 	cancel context.CancelFunc
-	err    error // is set before done is closed
+	err    error // err is set before done is closed.
 
-	// fetchedAt is when that ended, if this local actor saw it.
+	// fetchedAt is when that fetch ended, if this localActor saw it.
 	fetchedAt time.Time
 }
 
+// locateWorkingSet finds out where the working set of rec's head is.
 func (n *Node) locateWorkingSet(rec actor.Record) workingSet {
 	set := workingSet{known: true, root: rec.Head.Root, far: n.cfg.Link != nil && !n.cfg.Link.Near(rec.Home())}
 	set.cold = set.far && !set.root.IsZero() && !n.cfg.Runtime.Cached(set.root)
@@ -40,13 +41,13 @@ func (n *Node) locateWorkingSet(rec actor.Record) workingSet {
 // swamped reports whether a request for a cold actor would wait for the link until its deadline.
 func (n *Node) swamped(req *queuedRequest) bool {
 	n.mu.Lock()
-	swamped := !req.Record.Held() && n.actors[req.Record.UID] == nil && n.table.Swamped(req.slot.Arrived, req.deadline, req.queued)
+	newHere := !req.Record.Held() && n.actors[req.Record.UID] == nil
+	swamped := newHere && n.table.Swamped(req.slot.Arrived, req.deadline, req.queued)
 	n.mu.Unlock()
 	return swamped && n.locateWorkingSet(req.Record).cold
 }
 
-// stepFetch gets a cold actor's bytes before it has a worker or a lease, if the scheduler says so.
-// The fetch outlives the request: its client will try again, and must not start from nothing.
+// stepFetch gets a cold actor's working set before the actor has a worker or an incarnation, if the scheduler says so.
 func (a *localActor) stepFetch(v view) bool {
 	set := &a.workingSet
 	switch {
@@ -57,39 +58,52 @@ func (a *localActor) stepFetch(v view) bool {
 		} else if !closed(set.done) {
 			return false
 		}
-		a.node.fetched.Add(set.root, struct{}{})
-		set.done = nil
-		set.cold = false
-		set.fresh = true
-		set.fetchedAt = time.Now()
-		if errors.Is(set.err, context.DeadlineExceeded) {
-			a.wakeFailed(v.head, errors.New("its memory and files did not come from the store in time"))
-		}
+		a.endFetch(v.head)
 	case a.instance != nil:
-		first := a.running() && (a.lastWake.unused || v.awaitingResponse)
-		set.cold = set.cold && first
-		set.fresh = set.fresh && first
+		beforeFirstAnswer := a.running() && (a.lastWake.unused || v.awaitingResponse)
+		set.cold = set.cold && beforeFirstAnswer
+		set.fresh = set.fresh && beforeFirstAnswer
 		return false
 	case v.head == nil || a.move.starts():
 		return false
 	case !set.known || set.root != v.head.Record.Head.Root:
 		*set = a.node.locateWorkingSet(v.head.Record)
-	case set.cold && v.order == schedule.Fetch:
-		ctx, cancel := context.WithTimeout(a.node.ctx, startTimeout)
-		rec, done := v.head.Record, make(chan struct{})
-		set.done = done
-		set.cancel = cancel
-		a.node.cfg.Metrics.Fetches.Inc()
-		span := v.head.span.Child("fetch", time.Now())
-		go func() {
-			defer close(done)
-			defer cancel()
-			_ = a.node.cfg.Link.Fetch(tracing.NewScope(span).In(ctx), rec) // if the wake needs what is damaged, it will say so
-			set.err = ctx.Err()
-			span.End(set.err)
-		}()
+	case set.cold && v.Order == schedule.Fetch:
+		set.beginFetch(a.node, v.head)
 	default:
 		return false
 	}
 	return true
+}
+
+// beginFetch fetches the working set in the background.
+// The fetch outlives the request, because its client will try again, and must not start from nothing.
+func (set *workingSet) beginFetch(n *Node, req *queuedRequest) {
+	ctx, cancel := context.WithTimeout(n.ctx, startTimeout)
+	rec := req.Record
+	done := make(chan struct{})
+	set.done = done
+	set.cancel = cancel
+	n.cfg.Metrics.Fetches.Inc()
+	span := req.span.Child("fetch", time.Now())
+	go func() {
+		defer close(done)
+		defer cancel()
+		_ = n.cfg.Link.Fetch(tracing.NewScope(span).In(ctx), rec) // If the wake needs something that is damaged, it will say so.
+		set.err = ctx.Err()
+		span.End(set.err)
+	}()
+}
+
+// endFetch follows a fetch that has ended. head is the first request, or nil.
+func (a *localActor) endFetch(head *queuedRequest) {
+	set := &a.workingSet
+	a.node.fetched.Add(set.root, struct{}{})
+	set.done = nil
+	set.cold = false
+	set.fresh = true
+	set.fetchedAt = time.Now()
+	if errors.Is(set.err, context.DeadlineExceeded) {
+		a.wakeFailed(head, errors.New("its memory and files did not come from the store in time"))
+	}
 }

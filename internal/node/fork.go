@@ -8,56 +8,53 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// planGrace is how long a fork has to read its manifest, if its save has used up its wait.
+// planGrace is how long a fork has to read its manifest, if its save has used up its wait. It is a judgement.
 const planGrace = 2 * time.Second
 
-// fork is a fork or a snapshot whose turn has come. The guest and its streams go on, but it gets no
-// request meanwhile. The router waits for it as for a pause.
+// fork is a fork or a snapshot whose turn has come. The guest and its streams go on, but the guest gets no request meanwhile.
 type fork struct {
-	pause
-	needs actor.Epoch // the checkpoint that holds all that came before it
+	*saveRequest
+	needs actor.Epoch // needs is the checkpoint that holds all that came before the fork.
 }
 
-// stepFork takes up a fork, has the actor saved, and then makes it.
-func (a *localActor) stepFork(v view) bool {
-	inc, f := a.inc, a.fork
+// beginFork gives the actor's first request, which is a fork, its turn. It asks for the checkpoint that the fork needs.
+func beginFork(a *localActor, req *queuedRequest) {
+	turn := claimTurn(a, req)
+	if turn == nil {
+		return
+	}
+	inc := a.inc
+	f := &fork{saveRequest: turn, needs: inc.epoch}
+	if !inc.dirty { // The last cut will do. If its upload fails, so will the save that follows.
+		f.needs--
+	}
+	a.fork = f
+	inc.allowSaveNow()
+	a.node.mu.Lock()
+	inc.awaited = max(inc.awaited, f.needs)
+	a.node.mu.Unlock()
+	req.next <- func() error { return f.await(nil) }
+}
+
+// step makes the fork once the actor has been saved, or gives it up. It returns false while the fork waits.
+func (f *fork) step(v view) bool {
+	inc := f.local.inc
 	switch {
 	case f.ctx.Err() != nil:
-		a.endFork(f.ctx.Err())
+		f.refuse(f.ctx.Err())
 	case inc.rec.Head.Epoch >= f.needs:
-		a.makeFork(f)
-	case inc.failure != nil && v.ReachedOrSetAlarm(f.deadline):
-		a.endFork(actor.Errorf(actor.NotDelivered, "the actor could not be saved: %v", inc.failure))
+		f.create()
+	case inc.lastSaveErr != nil && v.ReachedOrSetAlarm(f.deadline):
+		f.refuse(actor.Errorf(actor.NotDelivered, "the actor could not be saved: %v", inc.lastSaveErr))
 	default:
 		return false
 	}
 	return true
 }
 
-func (a *localActor) beginFork(req *queuedRequest) {
-	if ok, _ := a.take(req); !ok {
-		return
-	}
-	inc := a.inc
-	if err := req.CheckRollbacks(inc.rec.Rollbacks); err != nil {
-		req.next <- a.newExchange(req).refuse(err)
-		return
-	}
-	f := &fork{pause: pause{queuedRequest: req, done: make(chan struct{})}, needs: inc.epoch}
-	if !inc.dirty { // the last cut will do, or the save that follows its failure
-		f.needs--
-	}
-	a.fork = f
-	// it gets a try of its own
-	inc.failure = nil
-	inc.retryAt = time.Time{}
-	a.node.mu.Lock()
-	inc.awaited = max(inc.awaited, f.needs)
-	a.node.mu.Unlock()
-	req.next <- func() error { return a.awaitPause(&f.pause) }
-}
-
-func (a *localActor) makeFork(f *fork) {
+// create writes the records of the new actors, or of the snapshot, and answers the fork.
+func (f *fork) create() {
+	a := f.local
 	ctx, cancel := a.inc.within(f.ctx)
 	defer cancel()
 	ctx, cancel = context.WithDeadline(ctx, later(f.deadline, time.Now().Add(planGrace)))
@@ -67,24 +64,22 @@ func (a *localActor) makeFork(f *fork) {
 		if actor.CodeOf(err) == "" {
 			err = actor.Errorf(actor.NotDelivered, "the actor's checkpoint could not be read: %v", err)
 		}
-		a.endFork(err)
+		f.refuse(err)
 		return
 	}
-	defer close(f.done)
+
+	// A step that fails may have been made all the same. So from here on, the end of the incarnation must not turn the fork back.
 	a.fork = nil
-	if a.apply(step) {
-		f.rec = a.inc.rec
-		a.node.cfg.Passed("fork")
-	} else { // perhaps after it was made
-		f.err = errors.New("the incarnation ended during a fork")
+	if !a.apply(step) {
+		f.complete(actor.Record{}, errors.New("the incarnation ended during a fork"))
+		return
 	}
+	a.node.cfg.Passed("fork")
+	f.complete(a.inc.rec, nil)
 }
 
-// endFork refuses the fork in progress, if there is one.
-func (a *localActor) endFork(err error) {
-	if f := a.fork; f != nil {
-		f.err = err
-		a.fork = nil
-		close(f.done)
-	}
+// refuse answers a fork that has not been made.
+func (f *fork) refuse(err error) {
+	f.local.fork = nil
+	f.complete(actor.Record{}, err)
 }

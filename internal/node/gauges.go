@@ -7,10 +7,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
-// totals is what the local actors add up to, at one moment.
+// totals is what the node's actors add up to, at one moment.
 type totals struct {
-	requests, overdue            int
-	oldestRequest, oldestUnsaved time.Duration
+	requests      int           // requests counts those that wait in mailboxes.
+	oldestRequest time.Duration // oldestRequest is the age of the oldest of them.
+	oldestUnsaved time.Duration // oldestUnsaved is the age of the oldest answer that is in no complete checkpoint.
+	overdue       int           // overdue counts the actors whose save is overdue.
 }
 
 func (n *Node) totals() (sum totals) {
@@ -19,7 +21,8 @@ func (n *Node) totals() (sum totals) {
 	now := time.Now()
 	for _, a := range n.actors {
 		if head := a.mailbox.Head(); head != nil {
-			sum.requests, sum.oldestRequest = sum.requests+a.mailbox.Len(), max(sum.oldestRequest, now.Sub(head.Arrived))
+			sum.requests += a.mailbox.Len()
+			sum.oldestRequest = max(sum.oldestRequest, now.Sub(head.Arrived))
 		}
 		if inc := a.published; inc != nil && !inc.unsavedAt.IsZero() {
 			sum.oldestUnsaved = max(sum.oldestUnsaved, now.Sub(inc.unsavedAt))
@@ -32,24 +35,46 @@ func (n *Node) totals() (sum totals) {
 }
 
 // asleepOn returns how many sleeping instances are on a rung, and the RAM that they hold.
-func (n *Node) asleepOn(rung schedule.Rung) (guests, bytes int64) {
+func (n *Node) asleepOn(rung schedule.Rung) (instances, bytes int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.table.Each(func(_ actor.UID, s schedule.State, hasWorker bool) {
 		if s.Bytes > 0 && s.Rung == rung && !hasWorker {
-			guests++
+			instances++
 			bytes += s.Bytes
 		}
 	})
-	return guests, bytes
+	return instances, bytes
+}
+
+func (n *Node) exportSchedulerGauges() {
+	usage := func() (running, waiting, bytes int64) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		onWorkers, waiters, bytes := n.table.Usage()
+		return int64(len(onWorkers)), int64(waiters), bytes
+	}
+	m := n.cfg.Metrics
+	m.Gauge("torpor_actors_running", "Actors that hold a worker.", func() int64 {
+		running, _, _ := usage()
+		return running
+	})
+	m.Gauge("torpor_actors_waiting", "Actors that wait for a worker.", func() int64 {
+		_, waiting, _ := usage()
+		return waiting
+	})
+	m.Gauge("torpor_actors_memory_bytes", "RAM held by running and frozen actors.", func() int64 {
+		_, _, bytes := usage()
+		return bytes
+	})
 }
 
 func (n *Node) exportGauges() {
 	m := n.cfg.Metrics
 	for rung := range schedule.Closed {
 		m.LabelledGauge("torpor_rung_actors", "Sleeping actors that have a sandbox, by rung.", "rung", rung.String(), func() int64 {
-			guests, _ := n.asleepOn(rung)
-			return guests
+			instances, _ := n.asleepOn(rung)
+			return instances
 		})
 		m.LabelledGauge("torpor_rung_memory_bytes", "RAM that those actors hold.", "rung", rung.String(), func() int64 {
 			_, bytes := n.asleepOn(rung)
@@ -59,8 +84,10 @@ func (n *Node) exportGauges() {
 	m.Gauge("torpor_parked_bytes", "Bytes that parked actors hold on this node's disk.", n.ParkedBytes)
 	m.Gauge("torpor_workers", "This node's workers.", func() int64 { return int64(n.cfg.Workers) })
 	m.Gauge("torpor_mailbox_requests", "Requests that wait in this node's mailboxes.", func() int64 { return int64(n.totals().requests) })
-	m.Seconds("torpor_mailbox_oldest_seconds", "How long ago the oldest of them arrived.", func() time.Duration { return n.totals().oldestRequest })
-	m.Seconds("torpor_unsaved_age_seconds", "The age of the oldest answer that is in no complete checkpoint.", func() time.Duration { return n.totals().oldestUnsaved })
+	m.Seconds("torpor_mailbox_oldest_seconds", "How long ago the oldest of them arrived.",
+		func() time.Duration { return n.totals().oldestRequest })
+	m.Seconds("torpor_unsaved_age_seconds", "The age of the oldest answer that is in no complete checkpoint.",
+		func() time.Duration { return n.totals().oldestUnsaved })
 	m.Gauge("torpor_actors_save_overdue", "Actors that take no requests until they have been saved.",
 		func() int64 { return int64(n.totals().overdue) })
 	for _, cause := range actor.StoreCauses {

@@ -11,28 +11,29 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
-// A local actor moves its instance between rungs when the scheduler says so. A move runs in a goroutine of its own, so that
-// the local actor can take a request at any moment. A request ends a lowering, and runs beside a fill.
-// It waits only for the start of a frozen instance, which is work that its own wake would have to do.
+// A sleeping instance is on one of three rungs: frozen in RAM, compressed in RAM, or parked on the disk. To lower it is to
+// move it down, which frees RAM. To fill it is to bring all that it will need back into RAM. See docs/architecture.md.
+//
+// An actor moves its instance when the scheduler says so. A move runs in a goroutine of its own, so that the actor
+// can take a request at any moment. A request ends a lowering, and runs beside a fill. It waits only for the start
+// of a frozen instance, which is work that its own wake would have to do.
 
-// moveTimeout keeps a disk or a store that does not answer from using up the few moves that may run at once.
+// moveTimeout keeps a disk or a store that does not answer from using up the few moves that may run at once. It is a judgement.
 const moveTimeout = time.Minute
 
 // move is a change of rung in progress.
 type move struct {
 	kind      schedule.Move
-	instance  Instance // nil if the move starts one
-	before    int64    // the RAM that the instance held
+	instance  Instance // instance is nil if the move starts one.
+	before    int64    // before is the RAM that the instance held before a lowering.
 	began     time.Time
 	cancel    context.CancelFunc
 	cancelled bool
 	done      chan struct{}
 
 	// These are set only if the move starts an instance.
-	record actor.Record
-	from   string // the tier
-
-	// These are complete once done is closed.
+	record  actor.Record
+	from    string // from is the value that Torpor-Woke-From will have.// These are complete once done is closed.
 	started Instance
 	err     error
 }
@@ -53,23 +54,23 @@ type memoryState struct {
 	filled bool
 	// costly is set if the instance has run while some of its memory was missing, and is lifecycle.WorthFilling.
 	costly bool
-	// comingFrom names the tier that a fill has begun to bring the instance from, and has not finished.
+	// comingFrom is the value for Torpor-Woke-From if a request comes before a fill has finished.
 	comingFrom string
 	// awake is the most RAM that the instance has held just before a lowering. It is zero until the first.
 	awake int64
 	// image is the RAM that its compressed image holds. A wake gives that back only once it has loaded all the pages.
 	image int64
 
-	// These describe its latest wake.
+	// These describe the instance's latest wake.
 	wokeFrom     schedule.Rung
 	restore      time.Duration
-	stalledUntil time.Duration // Meter.Stalled at that moment
-	useObserved  bool          // the node's Costs know what the instance has used since
+	stalledUntil time.Duration // stalledUntil is what Meter.Stalled returned at the wake.
+	useObserved  bool          // useObserved is set once the node's Costs know what the guest has used since.
 }
 
-// A drop is a call of Node.Drop that waits for the local actor.
+// drop is a call of Node.Drop that waits for the actor's goroutine.
 type drop struct {
-	park bool // see peer.Drop
+	park bool // park is as in peer.Drop.
 	done chan struct{}
 }
 
@@ -90,6 +91,7 @@ func (a *localActor) stepMove(v view) bool {
 	return true
 }
 
+// shouldStop reports whether a move in progress is no longer wanted.
 func (a *localActor) shouldStop(m *move, v view) bool {
 	switch {
 	case v.Closing || v.deleted:
@@ -98,13 +100,16 @@ func (a *localActor) shouldStop(m *move, v view) bool {
 		return v.head != nil || v.reboot != nil || v.ReasonToFill() == schedule.Hinted
 	case m.starts():
 		outdated := v.head != nil && v.head.Record.Head.Root != m.record.Head.Root
-		return outdated || v.reboot != nil || v.order == schedule.Displace || v.order == schedule.Evict && v.head == nil
+		evicted := v.Order == schedule.Displace || v.Order == schedule.Evict && v.head == nil
+		return outdated || evicted || v.reboot != nil
 	}
 	return false
 }
 
+// beginMove begins the move that the scheduler asks for, if it can be made now.
 func (a *localActor) beginMove(v view) bool {
-	switch reason := v.ReasonToFill(); {
+	reason := v.ReasonToFill()
+	switch {
 	case v.Move.Lowers() && v.MayLower() && a.instance.Rung() < v.Move.Target():
 		a.lower(v.Move)
 	case v.Move != schedule.Fill || reason == schedule.NoReason || len(v.drops) > 0:
@@ -134,16 +139,19 @@ func (a *localActor) launch(m *move, work func(context.Context) error) {
 	}()
 }
 
+// lower begins to compress or park the instance.
 func (a *localActor) lower(kind schedule.Move) {
 	m := &move{kind: kind, instance: a.instance, before: a.instance.Resident()}
 	if a.instance.Rung() == schedule.Frozen {
 		a.memory.awake = max(a.memory.awake, m.before)
 	}
 	a.memory.filled = false
-	a.memory.costly = a.memory.costly && a.memory.partial // A whole instance is not raised only to be lowered again.
+	// An instance that has all its memory is not filled unasked, only to be lowered again.
+	a.memory.costly = a.memory.costly && a.memory.partial
 	a.launch(m, func(ctx context.Context) error { return m.instance.Lower(ctx, kind.Target()) })
 }
 
+// fill begins to bring all that the guest is likely to need into RAM.
 func (a *localActor) fill() {
 	m := &move{kind: schedule.Fill, instance: a.instance}
 	if a.instance.Rung() == schedule.Parked {
@@ -161,6 +169,7 @@ func (a *localActor) startAhead(rec actor.Record) {
 	})
 }
 
+// endMove counts a move that has ended, and takes its result.
 func (a *localActor) endMove(m *move) {
 	if m.err == nil && !m.cancelled {
 		to := m.kind.Target().String()
@@ -182,8 +191,10 @@ func (a *localActor) endMove(m *move) {
 	}
 }
 
+// endStart makes the instance that startAhead has started the actor's, or closes it if it is no longer wanted.
 func (a *localActor) endStart(m *move) {
-	if a.inc != nil || a.instance != nil { // A reboot has begun meanwhile, with an instance of its own and perhaps from a later head.
+	// A reboot may have begun meanwhile, with an instance of its own and perhaps from a later head.
+	if a.inc != nil || a.instance != nil {
 		m.stop()
 	}
 	if m.err != nil || m.cancelled {
@@ -208,7 +219,7 @@ func (a *localActor) endFill(m *move) {
 	if m.cancelled {
 		return
 	}
-	// A fill that failed is not tried again. The instance gets each page when it needs it, as if there had been no fill.
+	// A fill that failed is not tried again. The guest gets each page when it needs it, as if there had been no fill.
 	a.memory.filled = true
 	a.memory.costly = false
 	if m.err != nil {
@@ -241,22 +252,24 @@ func (a *localActor) endLowering(m *move) {
 	a.node.cfg.Passed("lower")
 }
 
-// stepDrop parks or closes an instance that is only a cache.
+// stepDrop parks or closes an instance that is only a cache, because a router has asked for that or the scheduler needs the RAM.
+// It then answers the calls of Node.Drop that wait.
 func (a *localActor) stepDrop(v view) bool {
 	evict := v.ShouldEvict()
 	a.forgetHint()
 	a.memory.costly = false
 	v.FillReasons = lifecycle.FillReasons{}
-	park := !evict
+	park := !evict // The instance is parked only if nobody wants it closed.
 	for _, d := range v.drops {
 		park = park && d.park
 	}
-	switch cache := a.instance != nil && a.inc == nil; {
+	onlyACache := a.instance != nil && a.inc == nil
+	switch {
 	case a.move.starts():
 		a.move.stop()
-		return false // Its end brings the local actor back here.
-	case !cache:
-	case park && (!v.MayLower() || a.instance.Rung() == schedule.Parked && a.move == nil):
+		return false // The drop goes on when the move has ended.
+	case !onlyACache: // There is nothing to drop, or it is in use.
+	case park && (!v.MayLower() || a.isParked()):
 		a.dropped = true
 	case park && a.move != nil:
 		if a.move.kind != schedule.Park {
@@ -283,6 +296,8 @@ func (a *localActor) stepDrop(v view) bool {
 	return true
 }
 
+func (a *localActor) isParked() bool { return a.instance.Rung() == schedule.Parked && a.move == nil }
+
 func (a *localActor) hasRoomToPark() bool {
 	image := imageSize(a.instance.Footprint(schedule.Compressed), a.instance.Footprint(schedule.Parked))
 	more := image - a.instance.DiskBytes()
@@ -291,7 +306,7 @@ func (a *localActor) hasRoomToPark() bool {
 	return a.node.table.HasRoomToPark(more)
 }
 
-// imageSize returns about how large the image is of an instance that holds so many bytes on the two lower rungs.
+// imageSize estimates the size of an instance's compressed image, from the RAM that the instance holds on the two lower rungs.
 func imageSize(compressed, parked int64) int64 { return max(compressed-parked, 0) }
 
 // stopMove stops the instance's move, if it has one, and does not wait for that.
@@ -301,15 +316,15 @@ func (a *localActor) stopMove() {
 	}
 }
 
-// awaitLowering comes before a freeze. The wake before it has stopped any lowering, but that may not have noticed yet,
-// and it must not find the instance frozen again with changes that are not saved.
+// awaitLowering is called before a freeze. The last wake has stopped any lowering, but the lowering may not have noticed yet.
+// It must not find the instance frozen again, with changes that are not saved.
 func (a *localActor) awaitLowering() {
 	if a.move != nil && a.move.kind.Lowers() {
 		<-a.move.done
 	}
 }
 
-// noteWakeFromInstance comes before an instance that the local actor has kept is thawed. It returns the tier for Torpor-Woke-From.
+// noteWakeFromInstance is called before an instance that the actor has kept is thawed. It returns the value of Torpor-Woke-From.
 func (a *localActor) noteWakeFromInstance() string {
 	s := &a.memory
 	if a.move != nil && a.move.kind.Lowers() {
@@ -327,12 +342,14 @@ func (a *localActor) noteWakeFromInstance() string {
 	return from
 }
 
-// recordWakeCost comes after a freeze. It records what the wake before has cost.
+// recordWakeCost is called after a freeze. It tells the scheduler what the last wake has cost, with the guest's waits for pages.
 func (a *localActor) recordWakeCost() {
 	a.decideFill()
-	s, n := &a.memory, a.node
+	s := &a.memory
+	n := a.node
 	// What a partial instance waits for after a wake from an image is mostly its packs, and says nothing of the image.
-	if s.wokeFrom == schedule.Closed || s.wokeFrom != schedule.Frozen && !s.partial {
+	fromWholeImage := s.wokeFrom != schedule.Frozen && !s.partial
+	if s.wokeFrom == schedule.Closed || fromWholeImage {
 		cost := s.restore + stalled(a.instance) - s.stalledUntil
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -340,11 +357,12 @@ func (a *localActor) recordWakeCost() {
 	}
 }
 
-// decideFill comes when the instance has answered and is at rest. It decides whether a fill would spare its next requests a wait.
+// decideFill is called when the guest has answered and is idle. It decides whether a fill would spare its next requests a wait.
 //
 // Preconditions: r.inc != nil.
 func (a *localActor) decideFill() {
-	s, n := &a.memory, a.node
+	s := &a.memory
+	n := a.node
 	if s.filled || !s.partial && s.awake == 0 { // Nothing is missing.
 		return
 	}
@@ -359,19 +377,21 @@ func (a *localActor) decideFill() {
 		s.useObserved = true
 		n.costs.ObserveUse(a.template, own)
 	}
-	regular := lifecycle.Regular(uint64(a.inc.rec.Seq), s.wokeFrom != schedule.Closed || n.costs.Knows(a.uid))
+	wokeHereBefore := s.wokeFrom != schedule.Closed || n.costs.Knows(a.uid)
+	regular := lifecycle.Regular(uint64(a.inc.rec.Seq), wokeHereBefore)
 	fits := own.Holds+lacks <= n.table.Memory()/2
 	s.costly = regular && fits && lifecycle.WorthFilling(own, n.costs.Heaviest(a.template), lacks)
 }
 
-func stalled(g Instance) time.Duration {
-	if m, ok := g.(Meter); ok {
-		return m.Stalled()
+// stalled returns how long an instance's guest has waited for pages, or zero if the instance cannot tell.
+func stalled(instance Instance) time.Duration {
+	if meter, ok := instance.(Meter); ok {
+		return meter.Stalled()
 	}
 	return 0
 }
 
-// measureRungs adds the instance's place on the ladder to a report. It asks the kernel, so it is called without the lock.
+// measureRungs adds the instance's rung and sizes to a report for the scheduler. It asks the kernel, so it is called without the lock.
 func (a *localActor) measureRungs(s *schedule.State) {
 	if a.move != nil && (a.move.starts() || a.move.instance == a.instance) {
 		s.Moving = a.move.kind
@@ -386,7 +406,8 @@ func (a *localActor) measureRungs(s *schedule.State) {
 	s.Disk = a.instance.DiskBytes()
 	s.Filled = a.memory.filled
 	if s.Moving == schedule.Fill || s.Reason != schedule.NoReason || !s.Wants {
-		s.Footprint[schedule.Frozen] = a.instance.Footprint(schedule.Frozen) + a.memory.image // at the height of a fill
+		// Near the end of a fill, the instance holds both its pages and its image.
+		s.Footprint[schedule.Frozen] = a.instance.Footprint(schedule.Frozen) + a.memory.image
 	}
 	if !s.Wants {
 		s.Footprint[schedule.Compressed] = a.instance.Footprint(schedule.Compressed)
@@ -394,7 +415,7 @@ func (a *localActor) measureRungs(s *schedule.State) {
 	}
 }
 
-// addRungCostsLocked completes that report with what the node has measured.
+// addRungCostsLocked adds to that report what a wake from each rung would cost, from what the node has measured.
 func (a *localActor) addRungCostsLocked(s *schedule.State) {
 	n := a.node
 	awake := max(s.Bytes, a.memory.awake)
@@ -402,7 +423,9 @@ func (a *localActor) addRungCostsLocked(s *schedule.State) {
 		awake = n.sizes.Expect(a.uid, a.template)
 		s.Footprint[schedule.Frozen] = awake
 	}
-	s.Imaged = a.instance != nil && !s.Filled && s.Moving != schedule.Fill && s.Bytes < a.memory.awake/4*3
+	// An instance that holds less than three quarters of what it did before its lowering still has much of its memory in the image.
+	shrunken := s.Bytes < a.memory.awake/4*3
+	s.Imaged = a.instance != nil && shrunken && !s.Filled && s.Moving != schedule.Fill
 	if s.Expect > 0 && (s.Imaged || s.Rung != schedule.Frozen) {
 		s.Expect = max(s.Expect, awake+a.memory.image)
 	}
@@ -414,7 +437,8 @@ func (a *localActor) addRungCostsLocked(s *schedule.State) {
 
 	s.Cost = n.costs.Wake(a.uid, a.template, awake)
 	a.workerWait = 0
-	if a.instance != nil && (!a.memory.partial || a.memory.costly) || s.Moving == schedule.Fill {
+	wholeOrWorthFilling := a.instance != nil && (!a.memory.partial || a.memory.costly)
+	if wholeOrWorthFilling || s.Moving == schedule.Fill {
 		// Closing such an instance loses more than one wake from packs shows: each later tool would miss other pages.
 		// And a disk that is slow for its image would be slower for its packs.
 		guess := schedule.Guess(schedule.Closed, max(awake, s.Footprint[schedule.Frozen]))

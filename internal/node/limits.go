@@ -19,7 +19,7 @@ func (n *Node) serveLimits(req *queuedRequest) error {
 	}
 	n.mu.Unlock()
 	if a == nil {
-		return &peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had moved"}
+		return &peer.TurnedBack{Reason: peer.Stale, Detail: detailMoved}
 	}
 	select {
 	case answer := <-req.next:
@@ -41,9 +41,10 @@ func (a *localActor) changeLimits(req *queuedRequest) {
 	req.next <- func() error { return req.emit(peer.Event{Stage: peer.Begun}) }
 }
 
+// setLimits writes new limits to the actor's record, and then puts them in force.
 func (a *localActor) setLimits(req *queuedRequest) error {
 	if req.ctx.Err() != nil || a.inc == nil || req.Fence() != a.inc.rec.Fence {
-		return &peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had moved"}
+		return &peer.TurnedBack{Reason: peer.Stale, Detail: detailMoved}
 	}
 	step, err := ownership.SetLimits(a.inc.rec, req.Limits)
 	if err != nil {
@@ -60,7 +61,7 @@ func (a *localActor) setLimits(req *queuedRequest) error {
 	return nil
 }
 
-// applyLimits gives the guest the limits in its record.
+// applyLimits gives the instance the limits in the actor's record.
 func (a *localActor) applyLimits() error {
 	limits := a.inc.spec.Limits().With(a.inc.rec.Limits)
 	return a.interruptibly(func() error { return a.instance.SetLimits(limits) })

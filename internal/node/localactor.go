@@ -16,20 +16,16 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
-const (
-	// A running instance's RAM is measured this often.
-	measureEvery = 200 * time.Millisecond
+// measureEvery is how often the RAM of a running instance is measured. It is a judgement.
+const measureEvery = 200 * time.Millisecond
 
-	stopping, draining = "the node is stopping", "the node is draining"
-)
-
-// localActor is an actor that has requests, an incarnation or an instance on this node.
+// localActor is an actor that has requests, an incarnation or an instance on this node. It is in one of four states:
 //
-//	instance    inc
-//	nil      nil    asleep, on disk or in the store
-//	frozen   nil    asleep on some rung, as a cache of the checkpoint at clean
-//	frozen   set    off its worker, but not yet saved and released
-//	running  set    on a worker
+//	instance  inc  the actor is
+//	nil       nil  asleep, on disk or in the store
+//	frozen    nil  asleep on some rung, and the instance is a cache of the checkpoint at cachedRoot
+//	frozen    set  off its worker, but not yet saved and released
+//	running   set  on a worker
 type localActor struct {
 	node     *Node
 	id       actor.ID
@@ -37,58 +33,69 @@ type localActor struct {
 	template string
 	log      *slog.Logger
 	notified chan struct{}
-	scope    *tracing.Scope // of its instances' reads
-	// cutting is set while the instance's changes are copied, which takes as long as they are many.
+	scope    *tracing.Scope // scope names the span under which the instance's reads are traced.
+	// cutting is set while the instance's changes are copied. That takes longer the more there are, and shows no progress.
 	cutting atomic.Bool
 
-	// Guarded by Node.mu.
-	mailbox        mailbox.Box[*queuedRequest]
-	waitingFor     string // what a request that expires is told
-	saveErr        error  // of the latest save that has ended. Unlike incarnation.failure, it outlasts the start of a pause
-	waking         bool   // it has been given a worker, and has not yet used it
-	drops          []drop
-	hint           hint
-	deleted        bool
-	endIncarnation context.CancelCauseFunc // ends the latest incarnation, if there has been one
-	lastFence      actor.Fence             // that incarnation's
-	published      *incarnation            // inc, once it has an instance
-	reboot         *reboot                 // only run clears it
-	starting       starting
-	limits         []*queuedRequest // changes of limits, in order. Only run removes them
+	// Node.mu guards these fields.
+	mailbox    mailbox.Box[*queuedRequest]
+	limits     []*queuedRequest // limits has the changes of limits that wait, in order. Only run removes them.
+	drops      []drop
+	reboot     *reboot // reboot is the one in progress, or nil. Only run clears it.
+	hint       hint
+	deleted    bool
+	waitingFor string // waitingFor is the reason that a request is given if it expires.
+	waking     bool   // waking is set if the actor has been given a worker, and has not yet used it.
+	starting   starting
+	// saveErr is the error of the latest save that has ended. Unlike incarnation.lastSaveErr, it outlasts the start of a pause.
+	saveErr        error
+	published      *incarnation            // published is inc for other goroutines, once inc has an instance.
+	endIncarnation context.CancelCauseFunc // endIncarnation ends the latest incarnation. It is nil if there has been none.
+	lastFence      actor.Fence             // lastFence is the fence of that incarnation.
 
-	// The rest belongs to run.
-	instance    Instance
-	frozen      bool
-	cachedRoot  actor.Root
-	disk        int64 // the actor's own limit on it when instance started
-	inc         *incarnation
-	fence       actor.Fence // the highest that this node has seen
-	pause       *pause
-	fork        *fork
-	lastWake    wakeReport
-	workingSet  workingSet
-	yielded     time.Time // when it last gave up a worker
-	resumed     bool      // it was resumed here, and has had no request since
-	movable     bool      // its last request was ready to try another node
-	keepRunning bool      // it should run although no request asks for that
+	// The remaining fields belong to the goroutine of run.
+	instance   Instance
+	frozen     bool
+	cachedRoot actor.Root // cachedRoot is the checkpoint that the instance equals, while there is no incarnation.
+	disk       int64      // disk is the actor's own limit on its disk when the instance started.
+	inc        *incarnation
+	fence      actor.Fence // fence is the highest that this node has seen.
+	pause      *pause      // pause is the one in progress, or nil.
+	fork       *fork       // fork is the one in progress, or nil.
+	lastWake   wakeReport
+	workingSet workingSet
+
+	// These have the meanings that they have in lifecycle.Facts.
+	yielded     time.Time
+	resumed     bool
+	movable     bool
+	keepRunning bool
 	growth      lifecycle.Growth
 
-	// These are zero unless it is idle on a worker.
+	// These are zero unless the actor is idle on a worker.
 	idleSince time.Time
 	computing lifecycle.Computing
 
-	move       *move // in progress
+	move       *move // move is the one in progress, or nil.
 	memory     memoryState
-	dropped    bool          // a client has parked it, so it stays parked until a request or a hint comes
-	workerWait time.Duration // see lifecycle.WorkerWait
+	dropped    bool          // dropped is set if a client has parked the actor. It stays parked until a request or a hint comes.
+	workerWait time.Duration // workerWait is the latest result of lifecycle.WorkerWait.
 }
 
 func newLocalActor(n *Node, rec actor.Record) *localActor {
-	return &localActor{node: n, id: rec.ID, uid: rec.UID, template: rec.Template, log: n.cfg.Log.With("actor", rec.ID), notified: make(chan struct{}, 1),
-		scope: tracing.NewScope(nil), waitingFor: "the actor was still being woken"}
+	return &localActor{
+		node:       n,
+		id:         rec.ID,
+		uid:        rec.UID,
+		template:   rec.Template,
+		log:        n.cfg.Log.With("actor", rec.ID),
+		notified:   make(chan struct{}, 1),
+		scope:      tracing.NewScope(nil),
+		waitingFor: detailWaking,
+	}
 }
 
-// notify makes run look again.
+// notify makes run gather the facts again.
 func (a *localActor) notify() {
 	select {
 	case a.notified <- struct{}{}:
@@ -98,87 +105,7 @@ func (a *localActor) notify() {
 
 func (a *localActor) running() bool { return a.instance != nil && !a.frozen }
 
-// view is a copy of what other goroutines change, and of all else that lifecycle asks.
-type view struct {
-	*lifecycle.Facts
-	head     *queuedRequest
-	order    schedule.Order
-	closing  time.Time
-	draining time.Time
-	deleted  bool
-	drops    []drop
-	hinted   actor.Record // the record that came with the hint
-	reboot   *reboot
-	limits   *queuedRequest
-	failure  error
-	activity
-}
-
-func (a *localActor) observe() view {
-	v := a.observeShared()
-	v.failure = a.failure(v)
-	v.Broken = v.failure != nil
-	if a.inc != nil && a.inc.save != nil {
-		v.Inc.UploadEnded = closed(a.inc.save.done)
-	}
-	v.Rebooting = v.reboot != nil
-	v.LimitsWaiting = v.limits != nil
-	v.DropAsked = len(v.drops) > 0
-	v.Draining = !v.draining.IsZero()
-	v.Moving = a.move != nil
-	v.Arriving = a.workingSet.done != nil || a.workingSet.cold || a.workingSet.fresh
-	return v
-}
-
-func (a *localActor) observeShared() view {
-	n := a.node
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	now := time.Now()
-	v := view{order: n.table.Order(a.uid), closing: n.closing, draining: n.draining, deleted: a.deleted, drops: a.drops}
-	v.Facts = &lifecycle.Facts{Now: now, Order: v.order, Crowded: n.table.Crowded(), Overdue: n.table.Overdue(a.uid, now), Closing: !n.closing.IsZero(), Pausing: a.pause != nil, Forking: a.fork != nil,
-		HasInstance: a.instance != nil, Frozen: a.frozen, Unused: a.lastWake.unused, WokeAt: a.lastWake.at, GrewAt: a.growth.At(), Yielded: a.yielded,
-		Workers: n.cfg.Workers, Movable: a.movable, Resumed: a.resumed, KeepRunning: a.keepRunning, Fence: a.fence}
-	if len(a.limits) > 0 {
-		v.limits = a.limits[0]
-	}
-	v.reboot = a.reboot
-	v.CheckpointEvery = n.cfg.CheckpointEvery
-	if set := a.workingSet; set.far && !set.cold {
-		v.Fetched, v.Refetch = set.fetchedAt, n.table.RefetchDelay()
-	}
-	v.Refetch = max(v.Refetch, a.workerWait)
-	v.ComputingUntil = a.computing.Until()
-	v.Move = n.table.Move(a.uid)
-	v.hinted = a.hint.record
-	v.FillReasons = lifecycle.FillReasons{HintedUntil: a.hint.until, Doubted: a.hint.doubted, Costly: a.memory.costly}
-	if !a.dropped && len(a.drops) == 0 && a.memory.awake > 0 { // It has been lowered before.
-		v.FillReasons.DueAt = n.predictor.Due(a.uid)
-	}
-	if v.Closing {
-		turnBack(a.mailbox.Drain(), peer.Busy, stopping)
-	} else if !v.draining.IsZero() {
-		a.leaveLocked(v)
-	}
-	if slot := a.mailbox.Head(); slot != nil {
-		req := slot.Value
-		v.head, v.Head = req, &lifecycle.Request{Pause: req.Kind == peer.Pause, Fork: req.Kind == peer.Fork, Held: req.Record.Held(), Fence: req.Fence(),
-			WorkerWait: req.WorkerWait, Arrived: slot.Arrived, Queued: req.queued, Deadline: req.deadline}
-	}
-	if inc := a.inc; inc != nil {
-		v.activity = inc.activity
-		v.Inc = &lifecycle.Incarnation{Fence: inc.rec.Fence, Epoch: inc.epoch, AwaitingResponse: inc.awaitingResponse, Working: inc.working,
-			Finishing: inc.working > 0 && !v.ReachedOrSetAlarm(inc.finishByLocked(now)), Open: inc.open,
-			HoldUntil: inc.holdUntil, LastBusy: inc.lastBusy, DialAt: inc.dialAt,
-			Dirty: inc.dirty, DueAt: inc.dueAt, Awaited: inc.awaited, Failed: inc.failure != nil, RetryAt: inc.retryAt}
-		v.Inc.UnsavedAt = inc.oldestUnsavedLocked()
-		if inc.save != nil {
-			v.Inc.Uploading = inc.save.began
-		}
-	}
-	return v
-}
-
+// run is the actor's goroutine. It does one action at a time, and returns when the actor holds and needs nothing.
 func (a *localActor) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -191,19 +118,6 @@ func (a *localActor) run() {
 		if !a.updateScheduler(v.State()) {
 			return
 		}
-		var crashed, ended, uploaded, moved <-chan struct{}
-		if a.instance != nil {
-			crashed = a.instance.Done()
-		}
-		if a.inc != nil {
-			ended = a.inc.ctx.Done()
-			if a.inc.save != nil {
-				uploaded = a.inc.save.done
-			}
-		}
-		if a.move != nil {
-			moved = a.move.done
-		}
 		if a.running() || a.move != nil {
 			v.ReachedOrSetAlarm(time.Now().Add(measureEvery))
 		}
@@ -211,15 +125,33 @@ func (a *localActor) run() {
 		if !v.Alarm.IsZero() {
 			timer.Reset(time.Until(v.Alarm))
 		}
-		select {
-		case <-a.notified:
-		case <-timer.C:
-		case <-crashed:
-		case <-ended:
-		case <-uploaded:
-		case <-moved:
-		case <-a.workingSet.done:
+		a.awaitEvent(timer.C)
+	}
+}
+
+// awaitEvent returns when any of the facts may have changed.
+func (a *localActor) awaitEvent(alarm <-chan time.Time) {
+	var crashed, ended, uploaded, moved <-chan struct{}
+	if a.instance != nil {
+		crashed = a.instance.Done()
+	}
+	if a.inc != nil {
+		ended = a.inc.ctx.Done()
+		if a.inc.save != nil {
+			uploaded = a.inc.save.done
 		}
+	}
+	if a.move != nil {
+		moved = a.move.done
+	}
+	select {
+	case <-a.notified:
+	case <-alarm:
+	case <-crashed:
+	case <-ended:
+	case <-uploaded:
+	case <-moved:
+	case <-a.workingSet.done:
 	}
 }
 
@@ -243,7 +175,7 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 	case lifecycle.Commit:
 		a.commit(v)
 	case lifecycle.Reboot:
-		return a.stepReboot(v)
+		return v.reboot.step(v)
 	case lifecycle.SetLimits:
 		a.changeLimits(v.limits)
 	case lifecycle.Fetch:
@@ -255,20 +187,20 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 	case lifecycle.Move:
 		return a.stepMove(v)
 	case lifecycle.RejectStale:
-		a.withdraw(v.head, peer.Stale, "the actor had moved")
+		a.withdraw(v.head, peer.Stale, detailMoved)
 	case lifecycle.BeginFork:
-		a.beginFork(v.head)
+		beginFork(a, v.head)
 	case lifecycle.FinishFork:
-		return a.stepFork(v)
+		return a.fork.step(v)
 	case lifecycle.BeginPause:
-		a.beginPause(v.head)
+		beginPause(a, v.head)
 	case lifecycle.Leave:
 		return a.stepLeave(v)
 	case lifecycle.ResumeHold:
 		a.keepRunning = true
 	case lifecycle.EndStreams:
-		a.endStreams(v)
-		return false
+		v.drain.endStreams(a.inc, v)
+		return false // The streams end in their own goroutines.
 	case lifecycle.Freeze:
 		a.freeze(v)
 	case lifecycle.Release:
@@ -288,8 +220,8 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 	return true
 }
 
-// updateScheduler tells the scheduler what the local actor holds and needs. If that is
-// nothing, it retires the local actor and returns false.
+// updateScheduler tells the scheduler what the actor holds and needs.
+// If that is nothing, it removes the actor from the node and returns false.
 func (a *localActor) updateScheduler(s schedule.State) bool {
 	s.Cold = a.workingSet.cold
 	s.Fresh = a.workingSet.fresh
@@ -298,12 +230,13 @@ func (a *localActor) updateScheduler(s schedule.State) bool {
 	}
 	a.measureRungs(&s)
 	a.watchIdle(s.Idle)
+
 	n := a.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	defer n.planLocked()
-	asked := a.mailbox.Len() > 0 || len(a.drops) > 0 || a.reboot != nil || len(a.limits) > 0 || time.Now().Before(a.hint.until)
-	if !s.Wants && a.instance == nil && a.workingSet.done == nil && a.move == nil && !asked {
+	holdsNothing := a.instance == nil && a.workingSet.done == nil && a.move == nil
+	if holdsNothing && !s.Wants && !a.askedForLocked() {
 		n.table.Remove(a.uid)
 		delete(n.actors, a.uid)
 		return false
@@ -315,20 +248,33 @@ func (a *localActor) updateScheduler(s schedule.State) bool {
 		a.instance.Trim()
 	}
 	a.waking = a.waking && a.running() && a.lastWake.unused
-	if a.reboot != nil {
-		a.waitingFor = "the actor was being rebooted"
-	} else if a.pause != nil {
-		a.waitingFor = "the actor was being paused"
-	} else if a.fork != nil {
-		a.waitingFor = "the actor was being forked"
-	} else if a.running() {
-		a.waitingFor = cmp.Or(a.inc.obstacle, "the actor was busy with earlier requests")
-	} else if s.Cold && n.table.RefetchDelay() > 0 {
-		a.waitingFor = "the store was busy, and the actor's memory and files had not yet come"
-	} else if s.Wants && n.table.Order(a.uid) != schedule.Run {
-		a.waitingFor = noWorker
-	}
+	a.noteWaitingForLocked(s)
 	return true
+}
+
+// askedForLocked reports whether anything from outside waits for the actor's goroutine.
+func (a *localActor) askedForLocked() bool {
+	hinted := time.Now().Before(a.hint.until)
+	return a.mailbox.Len() > 0 || len(a.drops) > 0 || a.reboot != nil || len(a.limits) > 0 || hinted
+}
+
+// noteWaitingForLocked records why the actor's requests wait. If no reason is known, the last one stands.
+func (a *localActor) noteWaitingForLocked(s schedule.State) {
+	table := a.node.table
+	switch {
+	case a.reboot != nil:
+		a.waitingFor = "the actor was being rebooted"
+	case a.pause != nil:
+		a.waitingFor = "the actor was being paused"
+	case a.fork != nil:
+		a.waitingFor = "the actor was being forked"
+	case a.running():
+		a.waitingFor = cmp.Or(a.inc.obstacle, "the actor was busy with earlier requests")
+	case s.Cold && table.RefetchDelay() > 0:
+		a.waitingFor = "the store was busy, and the actor's memory and files had not yet come"
+	case s.Wants && table.Order(a.uid) != schedule.Run:
+		a.waitingFor = detailNoWorker
+	}
 }
 
 // watchIdle samples the processor time of an instance that is idle on a worker, and decides whether it should be filled meanwhile.
@@ -350,19 +296,22 @@ func (a *localActor) watchIdle(idle bool) {
 	}
 }
 
+// withdraw turns back a request, and those that its router sent after it.
 func (a *localActor) withdraw(req *queuedRequest, reason peer.Reason, detail string) {
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
 	turnBack(a.mailbox.Withdraw(req.slot), reason, detail)
 }
 
+// turnBackAll turns back every request in the mailbox.
 func (a *localActor) turnBackAll(reason peer.Reason, detail string) {
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
 	turnBack(a.mailbox.Drain(), reason, detail)
 }
 
-// take claims a request. From then on it does not expire.
+// take removes a request from the mailbox, so that it can no longer expire. The results are those of mailbox.Box.Take.
+// A request whose client has gone is withdrawn instead.
 func (a *localActor) take(req *queuedRequest) (ok, late bool) {
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
@@ -406,6 +355,7 @@ func later(a, b time.Time) time.Time {
 	return b
 }
 
+// closed reports whether a channel is closed, without waiting.
 func closed(c <-chan struct{}) bool {
 	select {
 	case <-c:

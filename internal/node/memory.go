@@ -15,10 +15,10 @@ func (n *Node) SetMemory(bytes int64) {
 }
 
 // LimitLowered bounds the bytes that parked instances hold on the disk, and the number of instances that are compressed or parked.
-func (n *Node) LimitLowered(disk int64, guests int) {
+func (n *Node) LimitLowered(disk int64, instances int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.table.LimitLowered(disk, guests)
+	n.table.LimitLowered(disk, instances)
 }
 
 // ParkedBytes returns what parked instances hold on the disk, with the images that are being written.
@@ -29,7 +29,7 @@ func (n *Node) ParkedBytes() int64 {
 }
 
 // closeLater closes an instance in the background. Its RAM counts until then.
-func (n *Node) closeLater(g Instance) {
+func (n *Node) closeLater(instance Instance) {
 	count := func(bytes int64) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -37,15 +37,15 @@ func (n *Node) closeLater(g Instance) {
 		n.table.SetMemory(n.table.Memory() - bytes)
 		n.planLocked()
 	}
-	bytes := g.Resident()
+	bytes := instance.Resident()
 	count(bytes)
 	n.work.Go(func() {
-		g.Close()
+		instance.Close()
 		count(-bytes)
 	})
 }
 
-// expectLocked completes a report with the RAM that the actor is likely to come to.
+// expectLocked adds to a report for the scheduler the RAM that the actor is likely to grow to.
 func (a *localActor) expectLocked(s *schedule.State) {
 	n := a.node
 	if a.running() && !a.lastWake.unused && !a.inc.awaitingResponse {

@@ -7,14 +7,14 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
-// LogSource is a Guest that keeps its stdout and stderr.
+// LogSource is an Instance that keeps its guest's stdout and stderr.
 type LogSource interface {
 	// Output has all that the guest wrote before the call, as far as there is room. It may be called after Close.
 	Output() *guestlog.Buffer
 }
 
-// Output returns what an incarnation's guest has written from a position on, once that has passed the gate.
-// It wakes nothing. There is none if the incarnation has not yet got a guest, or if the registry knows of its end.
+// Output returns what an incarnation's guest has written from a position on, once that has passed the gate. It wakes nothing.
+// It returns nothing if the incarnation does not yet have an instance, or if the registry knows of its end.
 func (n *Node) Output(ctx context.Context, uid actor.UID, fence actor.Fence, from guestlog.Position) ([]guestlog.Chunk, error) {
 	var inc *incarnation
 	n.mu.Lock()
@@ -35,7 +35,7 @@ func (n *Node) Output(ctx context.Context, uid actor.UID, fence actor.Fence, fro
 	return chunks, nil
 }
 
-// publish lets other goroutines see the incarnation, which has just got its guest.
+// publish lets other goroutines see the incarnation, which has just got its instance.
 func (a *localActor) publish() {
 	a.inc.logSource, _ = a.instance.(LogSource)
 	if a.inc.logSource != nil {
@@ -47,10 +47,12 @@ func (a *localActor) publish() {
 	a.published = a.inc
 }
 
-// crashOutput go to the registry in the step that ends the incarnation, which is a gate too.
+// crashOutput returns the end of the guest's output, encrypted. It needs no confirmation,
+// because it goes to the registry in the step that ends the incarnation, which fails if that is fenced.
 func (inc *incarnation) crashOutput() []byte {
 	if inc.logSource == nil {
 		return nil
 	}
-	return inc.node.cfg.OutputKey.Seal(inc.activated.UID, inc.logSource.Output().Since(guestlog.Position{Fence: inc.activated.Fence}))
+	chunks := inc.logSource.Output().Since(guestlog.Position{Fence: inc.activated.Fence})
+	return inc.node.cfg.OutputKey.Seal(inc.activated.UID, chunks)
 }

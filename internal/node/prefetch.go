@@ -10,15 +10,15 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 )
 
-// A node takes no hint for an actor that it does not have while so many others, for each worker, have no instance and no worker.
-// A worker serves about so many requests while one hint holds.
+// unstartedPerWorker bounds the actors that have neither an instance nor a worker. Beyond it, the node takes
+// no hint for an actor that it does not have. A worker serves about so many requests while one hint holds.
 const unstartedPerWorker = 16
 
 // hint is a client's word that a request is coming. The zero value is no hint.
 type hint struct {
-	record  actor.Record // as the router saw it
-	until   time.Time
-	doubted bool
+	record  actor.Record // record is the actor's, as the router saw it.
+	until   time.Time    // until is when the hint expires.
+	doubted bool         // doubted is set if the hints before this one were not followed by requests.
 }
 
 // Prefetch implements peer.Node. It only notes the hint. The scheduler says when there is room to act on it.
@@ -29,10 +29,11 @@ func (n *Node) Prefetch(_ context.Context, p peer.Prefetch) error {
 	defer n.mu.Unlock()
 	a := n.actors[rec.UID]
 	if a == nil && cold {
-		return &peer.TurnedBack{Reason: peer.Busy, Detail: "its last node no longer had it"}
+		return &peer.TurnedBack{Reason: peer.Busy, Detail: detailNotCached}
 	}
-	leaving := !n.closing.IsZero() || !n.draining.IsZero()
-	if leaving || a == nil && n.table.Unstarted(len(n.actors)) >= unstartedPerWorker*n.cfg.Workers {
+	leaving := n.closingLocked() || n.drain.active()
+	full := a == nil && n.table.Unstarted(len(n.actors)) >= unstartedPerWorker*n.cfg.Workers
+	if leaving || full {
 		n.cfg.Metrics.Prefetches.WithLabelValues("refused").Inc()
 		return nil
 	}
@@ -62,8 +63,9 @@ func (a *localActor) forgetHint() {
 func (a *localActor) stepHint(v view) bool {
 	rec := v.hinted
 	current := !rec.Held() && rec.Fence >= a.fence
+	hasMemory := rec.Head.Build != ""
 	switch {
-	case a.instance == nil && (!current || rec.Head.Build == "" || v.Closing || v.deleted):
+	case a.instance == nil && (!current || !hasMemory || v.Closing || v.deleted):
 		a.forgetHint()
 	case a.instance != nil && current && rec.Fence > a.fence && rec.Head.Root != a.cachedRoot:
 		a.discard() // The actor has run elsewhere since.
@@ -73,7 +75,8 @@ func (a *localActor) stepHint(v view) bool {
 	return true
 }
 
-// startFrozen restores rec's head with no worker and no lease. The instance is a cache of that head, like one that has been released.
+// startFrozen restores rec's head with no worker and no incarnation.
+// The instance is a cache of that head, like one that has been released.
 func (n *Node) startFrozen(ctx context.Context, rec actor.Record) (Instance, error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()

@@ -10,152 +10,132 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
-// A reboot halts the instance, and then saves and releases it as a pause would. A halted instance has files and no
-// memory, so that checkpoint holds only files, and the next wake boots them. An actor that is asleep is
-// activated with an instance that is halted from the start, so its memory is never read.
-//
-// A reboot has no place in the mailbox, since it is the way out when the mailbox is stuck.
-// Once the instance is halted there is no way back, so a reboot goes on without its client.
-
 const (
 	// rebootGrace is how long answers in progress get to end before the instance is halted.
 	// It is long enough for an ordinary request, and short enough not to be noticed behind a stream.
 	rebootGrace = time.Second
-	// stuckAfter is when the instance is halted even if the local actor is still waiting for it to freeze or be cut.
+	// stuckAfter is when the instance is halted even if the actor's goroutine is still waiting for a freeze or a cut.
 	// It is half of the default Torpor-Wait, which leaves the other half for the save.
 	stuckAfter = 5 * time.Second
 )
 
 var errRebooted = errors.New("the actor was rebooted")
 
-// reboot is one that the node has accepted. The router waits for it as for a pause.
-type reboot struct{ pause }
+// reboot is a reboot that the node has accepted.
+//
+// A reboot halts the instance, and then saves and releases it as a pause would. A halted instance has files and no
+// memory, so that checkpoint holds only files, and the next wake boots them. An actor that is asleep is
+// activated with an instance that is halted from the start, so its memory is never read.
+//
+// A reboot has no place in the mailbox, since it is the way out when the mailbox is stuck.
+// Once the instance is halted there is no way back, so a reboot goes on without its client.
+type reboot struct{ *saveRequest }
 
-// serveReboot runs in the attempt's goroutine.
+// serveReboot accepts a reboot and waits for its result. It runs in the request's own goroutine.
 func (n *Node) serveReboot(req *queuedRequest) error {
-	rb := &reboot{pause{queuedRequest: req, done: make(chan struct{})}}
-	a, err := n.acceptReboot(rb)
+	rb, err := n.acceptReboot(req)
 	if err != nil {
 		return err
 	}
-	defer a.notify()
-	return a.awaitPause(&rb.pause)
+	return rb.await(rb.refusedByStore)
 }
 
-// stuckReboot returns the answer for a reboot whose wait is over while the store refuses its saves. Otherwise it returns nil.
-func (a *localActor) stuckReboot(p *pause) error {
+// acceptReboot hands a reboot to its actor, and interrupts whatever could keep the actor's goroutine from seeing it.
+func (n *Node) acceptReboot(req *queuedRequest) (*reboot, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	a := n.actors[req.Record.UID]
+	switch {
+	case n.closingLocked():
+		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: detailStopping}
+	case req.ctx.Err() != nil:
+		return nil, req.ctx.Err()
+	case a == nil && n.drain.active():
+		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: detailDraining}
+	case a == nil:
+		a = n.addActorLocked(req.Record)
+	case a.reboot != nil:
+		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: a.withSaveErrLocked("an earlier reboot was still being saved")}
+	}
+	rb := &reboot{newSaveRequest(a, req)}
+	a.reboot = rb
+	if a.starting.fence == rb.Fence() {
+		a.starting.cancel()
+	}
+	if inc := a.published; inc != nil && inc.activated.Fence == rb.Fence() {
+		rb.overran.Store(true) // The router must wait while the instance is stopped, which shows no progress.
+		time.AfterFunc(stuckAfter, func() { rb.forceHalt(inc) })
+	}
+	a.notify()
+	return rb, nil
+}
+
+// forceHalt halts the instance from outside the actor's goroutine, unless the incarnation has ended.
+func (rb *reboot) forceHalt(inc *incarnation) {
+	a := rb.local
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
-	if p.Kind != peer.Reboot || a.node.refused[a.uid] == nil || time.Now().Before(p.deadline) {
+	if a.published == inc {
+		inc.instance.Halt()
+		rb.overran.Store(false)
+	}
+}
+
+// refusedByStore returns the answer for a reboot whose wait is over while the store refuses its saves. Otherwise it returns nil.
+func (rb *reboot) refusedByStore() error {
+	a := rb.local
+	a.node.mu.Lock()
+	defer a.node.mu.Unlock()
+	if a.node.refused[a.uid] == nil || time.Now().Before(rb.deadline) {
 		return nil
 	}
 	return actor.Errorf(actor.Unconfirmed,
 		"the reboot has begun, and ends once the actor's files can be saved (%v): send it again with the same id to find out", a.saveErr)
 }
 
-func (n *Node) acceptReboot(rb *reboot) (*localActor, error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	a := n.actors[rb.Record.UID]
-	switch {
-	case !n.closing.IsZero():
-		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: stopping}
-	case rb.ctx.Err() != nil:
-		return nil, rb.ctx.Err()
-	case a == nil && !n.draining.IsZero():
-		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: draining}
-	case a == nil:
-		a = n.addActorLocked(rb.Record)
-	case a.reboot != nil:
-		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: a.withSaveErrLocked("an earlier reboot was still being saved")}
-	}
-	a.reboot = rb
-	if a.starting.fence == rb.Fence() {
-		a.starting.cancel()
-	}
-	if inc := a.published; inc != nil && inc.activated.Fence == rb.Fence() {
-		rb.overran.Store(true) // so that the router waits while the instance is stopped, which shows no progress
-		time.AfterFunc(stuckAfter, func() {
-			n.mu.Lock()
-			defer n.mu.Unlock()
-			if a.published == inc {
-				inc.instance.Halt()
-				rb.overran.Store(false)
-			}
-		})
-	}
-	a.notify()
-	return a, nil
-}
-
-// starting is the latest start of an instance, which a reboot of the same fence may cancel.
-type starting struct {
-	fence  actor.Fence
-	cancel context.CancelFunc
-}
-
-// startInstance starts the instance of the incarnation that follows rec. If that incarnation is to be rebooted, the instance is halted.
-func (a *localActor) startInstance(ctx context.Context, rec actor.Record, t actor.Template, gate Gate) (Instance, error) {
-	restoring, cancel := context.WithCancel(ctx)
-	defer cancel()
-	a.node.mu.Lock()
-	a.starting = starting{rec.Fence + 1, cancel}
-	a.node.mu.Unlock()
-	if !a.rebootsAt(rec.Fence + 1) {
-		instance, err := a.node.cfg.Runtime.Start(restoring, rec, t, gate)
-		if err == nil || !a.rebootsAt(rec.Fence+1) {
-			return instance, err
-		}
-	}
-	return a.node.cfg.Runtime.StartHalted(ctx, rec, t)
-}
-
-// rebootsAt reports whether a reboot has been accepted for the incarnation of a fence.
-func (a *localActor) rebootsAt(fence actor.Fence) bool {
-	a.node.mu.Lock()
-	defer a.node.mu.Unlock()
-	return a.reboot != nil && a.reboot.Fence() == fence
-}
-
-// stepReboot takes a reboot as far as a halted instance. The steps that save and release an actor do the rest.
-func (a *localActor) stepReboot(v view) bool {
-	rb, inc := v.reboot, a.inc
+// step takes the reboot as far as a halted instance. The actions that save and release any actor do the rest.
+// It returns false while the reboot waits.
+func (rb *reboot) step(v view) bool {
+	a := rb.local
+	inc := a.inc
 	switch {
 	case inc == nil && !rb.Record.Held() && rb.Fence() > a.fence:
-		a.activateHalted(rb)
+		rb.activateHalted()
 	case inc == nil || rb.Fence() < inc.rec.Fence:
-		a.endReboot(actor.Record{}, &peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had moved"})
+		rb.refuse(&peer.TurnedBack{Reason: peer.Stale, Detail: detailMoved})
 	case rb.Fence() > inc.rec.Fence:
 		a.fail(actor.ErrFenced)
 	case inc.halted:
-		rb.overran.Store(false) // from here on, only the save's progress keeps the router waiting
+		rb.overran.Store(false) // From here on, only the save's progress keeps the router waiting.
 		return false
 	case v.open > 0 && !v.ReachedOrSetAlarm(rb.queued.Add(rebootGrace)):
 		return false
 	default:
-		a.halt()
+		rb.halt()
 	}
 	return true
 }
 
-// activateHalted begins an incarnation that needs no worker, since its instance runs nothing.
-func (a *localActor) activateHalted(rb *reboot) {
-	a.discard() // a frozen instance is only a cache
+// activateHalted begins an incarnation for an actor that is asleep. It needs no worker, since its instance runs nothing.
+func (rb *reboot) activateHalted() {
+	a := rb.local
+	a.discard() // A frozen instance is only a cache.
 	err := a.activate(rb.Record, new(wakeReport), rb.span)
 	switch {
 	case err == nil:
-		a.halt()
+		rb.halt()
 	case a.inc != nil:
 		a.fail(err)
 	case errors.Is(err, actor.ErrFenced):
-		a.endReboot(actor.Record{}, &peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had moved"})
+		rb.refuse(&peer.TurnedBack{Reason: peer.Stale, Detail: detailMoved})
 	default:
-		a.endReboot(actor.Record{}, a.rebootFailed(err))
+		rb.refuseUnsaved(err)
 	}
 }
 
-// halt ends the instance's processes, and with them its requests, streams and hold.
-func (a *localActor) halt() {
+// halt ends the guest's processes, and with them its requests, streams and hold.
+func (rb *reboot) halt() {
+	a := rb.local
 	inc := a.inc
 	a.node.mu.Lock()
 	inc.holdUntil = time.Time{}
@@ -168,41 +148,37 @@ func (a *localActor) halt() {
 	a.keepRunning = false
 	inc.halted = true
 	inc.dirty = true
-	// it gets a try of its own
-	inc.failure = nil
-	inc.retryAt = time.Time{}
+	inc.allowSaveNow()
 }
 
-// settleReboot follows the end of the incarnation, and answers the reboot that was meant for it, if there is one.
-func (a *localActor) settleReboot(inc *incarnation) {
-	if !a.rebootsAt(inc.activated.Fence) {
-		return
-	}
-	a.discard() // it may have been halted, so it is no cache of the head
-	switch cause := context.Cause(inc.ctx); {
+// incarnationEnded answers the reboot, once the incarnation that it was meant for has ended.
+func (rb *reboot) incarnationEnded(inc *incarnation) {
+	rb.local.discard() // The instance may have been halted, so it is no cache of the head.
+	cause := context.Cause(inc.ctx)
+	switch {
 	case inc.rebooted:
-		a.endReboot(inc.rec, nil)
+		rb.end(inc.rec, nil)
 	case errors.Is(cause, errReleased):
-		a.endReboot(actor.Record{}, &peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had gone to sleep"})
-	case errors.Is(cause, actor.ErrFenced): // perhaps after the commit. The record will tell the router
-		a.endReboot(actor.Record{}, errors.New("the incarnation was fenced during a reboot"))
+		rb.refuse(&peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had gone to sleep"})
+	case errors.Is(cause, actor.ErrFenced): // The commit may have come first. The record will tell the router.
+		rb.refuse(errors.New("the incarnation was fenced during a reboot"))
 	default:
-		a.endReboot(actor.Record{}, a.rebootFailed(cause))
+		rb.refuseUnsaved(cause)
 	}
 }
 
-func (a *localActor) rebootFailed(err error) error {
-	return &peer.TurnedBack{Reason: peer.Failed, Detail: fmt.Sprintf("%s could not save the actor's files: %v", a.node.cfg.Self.Node, err)}
+func (rb *reboot) refuseUnsaved(cause error) {
+	detail := fmt.Sprintf("%s could not save the actor's files: %v", rb.local.node.cfg.Self.Node, cause)
+	rb.refuse(&peer.TurnedBack{Reason: peer.Failed, Detail: detail})
 }
 
-// endReboot answers the reboot.
-//
-// Preconditions: there is one.
-func (a *localActor) endReboot(rec actor.Record, err error) {
+func (rb *reboot) refuse(err error) { rb.end(actor.Record{}, err) }
+
+// end answers the reboot, and lets the actor accept another.
+func (rb *reboot) end(rec actor.Record, err error) {
+	a := rb.local
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
-	a.reboot.rec = rec
-	a.reboot.err = err
-	close(a.reboot.done)
+	rb.complete(rec, err)
 	a.reboot = nil
 }

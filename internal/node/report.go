@@ -16,14 +16,15 @@ func (n *Node) Report(sample overview.Sample) overview.Report {
 	out.Workers = n.cfg.Workers
 
 	n.mu.Lock()
-	out.MemoryLimit, out.Draining = n.table.Memory(), !n.draining.IsZero()
+	out.MemoryLimit = n.table.Memory()
+	out.Draining = n.drain.active()
 	n.table.Each(func(uid actor.UID, s schedule.State, hasWorker bool) {
 		a := n.actors[uid]
 		kept := overview.Copy{UID: uid, Fence: a.lastFence, Place: overview.InMemory}
 		switch {
 		case hasWorker:
 			out.Running = append(out.Running, actor.Worker{ID: a.id, Idle: s.Idle})
-			// it may not have its fence yet
+			// The actor may not have its fence yet, so the highest stands in for it.
 			kept.Fence = ^actor.Fence(0)
 			kept.Place = overview.OnWorker
 		case s.Rung == schedule.Parked:
@@ -41,7 +42,12 @@ func (n *Node) Report(sample overview.Sample) overview.Report {
 			out.Saving++
 		}
 		if head := a.mailbox.Head(); head != nil {
-			out.Longest = append(out.Longest, actor.Mailbox{ID: a.id, Node: out.Name, Requests: a.mailbox.Len(), Oldest: max(0, now.Sub(head.Arrived).Milliseconds())})
+			out.Longest = append(out.Longest, actor.Mailbox{
+				ID:       a.id,
+				Node:     out.Name,
+				Requests: a.mailbox.Len(),
+				Oldest:   max(0, now.Sub(head.Arrived).Milliseconds()),
+			})
 		}
 		out.Memory += s.Bytes
 	})

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
@@ -14,23 +13,30 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
-// save is a cut that is being uploaded. The guest may run meanwhile.
+// A save has three parts. The cut stops the guest for a moment, and fixes what the checkpoint will hold.
+// The upload runs in the background, and the guest may run meanwhile. The commit makes the checkpoint the actor's head.
+
+// save is a cut that is being uploaded.
 type save struct {
 	cut   Cut
-	began time.Time
+	began time.Time // began is when the upload did.
 	done  chan struct{}
 	span  *tracing.Span
+
 	// These are complete once done is closed.
 	checkpoint ownership.Checkpoint
 	err        error
 }
 
-// cut begins a checkpoint.
+// cut begins a checkpoint, and with it a new epoch.
 func (a *localActor) cut(v view) {
-	inc, n := a.inc, a.node
+	inc := a.inc
+	n := a.node
 	s := &save{done: make(chan struct{})}
-	s.checkpoint.Epoch, s.checkpoint.Seq, s.checkpoint.Busy = inc.epoch, inc.rec.Seq, v.Busy()
-	a.updateScheduler(schedule.State{Wants: a.running(), Saving: true}) // it cannot yield meanwhile
+	s.checkpoint.Epoch = inc.epoch
+	s.checkpoint.Seq = inc.rec.Seq
+	s.checkpoint.Busy = v.Busy()
+	a.updateScheduler(schedule.State{Wants: a.running(), Saving: true}) // The actor cannot give up its worker during the cut.
 
 	began := time.Now()
 	s.span = a.traceSave(began)
@@ -38,9 +44,8 @@ func (a *localActor) cut(v view) {
 	inc.uncutAt = time.Time{}
 	n.mu.Unlock()
 	a.cutting.Store(true)
-	var cut Cut
 	err := a.interruptibly(func() (err error) {
-		cut, err = a.instance.Cut()
+		s.cut, err = a.instance.Cut()
 		return err
 	})
 	a.cutting.Store(false)
@@ -49,9 +54,8 @@ func (a *localActor) cut(v view) {
 		a.saveFailed(err)
 		return
 	}
-	s.cut = cut
 	s.began = time.Now()
-	s.checkpoint.Build = cut.Build()
+	s.checkpoint.Build = s.cut.Build()
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("cut").Observe(s.began.Sub(began).Seconds())
 	s.span.Past("cut", began, s.began)
 	n.cfg.Passed("cut")
@@ -60,26 +64,30 @@ func (a *localActor) cut(v view) {
 	inc.epoch++
 	inc.dirty = !a.frozen
 	inc.dueAt = time.Time{}
-	if s.checkpoint.Busy {
+	if s.checkpoint.Busy { // The guest's work goes on, so it will need another checkpoint.
 		inc.dueAt = began.Add(n.cfg.CheckpointEvery)
 	}
-	lastCommit := inc.rec.CommitRevision
-	lent := inc.rec.Lent
-	go func() {
-		defer close(s.done)
-		s.checkpoint.Root, s.checkpoint.Dropped, s.err = cut.Save(tracing.NewScope(s.span).In(inc.ctx), inc.activated.Fence, lent)
-		n.cfg.Metrics.SaveSeconds.WithLabelValues("upload").Observe(time.Since(s.began).Seconds())
-		if s.err != nil {
-			s.span.End(s.err)
-			return
-		}
-		// At most one commit of an actor may be missing from the catalog: see actor.Record.Complete.
-		s.err = n.awaitCommit(inc.ctx, lastCommit)
-		if s.err != nil {
-			s.span.End(s.err)
-			inc.end(s.err) // The guest's pages count as saved, so another cut would not hold them.
-		}
-	}()
+	go s.upload(inc, inc.rec.Lent, inc.rec.CommitRevision)
+}
+
+// upload stores the cut, waits until it may be committed, and closes s.done. It runs in a goroutine of its own.
+// lastCommit is the revision of the actor's previous commit.
+func (s *save) upload(inc *incarnation, lent actor.PackID, lastCommit int64) {
+	defer close(s.done)
+	n := inc.node
+	ctx := tracing.NewScope(s.span).In(inc.ctx)
+	s.checkpoint.Root, s.checkpoint.Dropped, s.err = s.cut.Save(ctx, inc.activated.Fence, lent)
+	n.cfg.Metrics.SaveSeconds.WithLabelValues("upload").Observe(time.Since(s.began).Seconds())
+	if s.err != nil {
+		s.span.End(s.err)
+		return
+	}
+	// At most one commit of an actor may be missing from the catalog: see actor.Record.Complete.
+	s.err = n.awaitCommit(inc.ctx, lastCommit)
+	if s.err != nil {
+		s.span.End(s.err)
+		inc.end(s.err) // The guest's pages count as saved, so another cut would not hold them.
+	}
 }
 
 // awaitCommit returns once the store's catalog has the commit that was made at revision. Zero stands for no commit.
@@ -112,7 +120,9 @@ func (a *localActor) traceSave(began time.Time) *tracing.Span {
 // there can be none, and the actor must not go on acknowledging what it is bound to lose.
 func (a *localActor) saveFailed(err error) {
 	inc := a.inc
-	inc.dirty, inc.failure, inc.retryAt = true, err, time.Now().Add(lifecycle.SaveRetry)
+	inc.dirty = true
+	inc.lastSaveErr = err
+	inc.retryAt = time.Now().Add(lifecycle.SaveRetry)
 	a.node.cfg.Metrics.SaveFailures.Inc()
 	if errors.Is(err, actor.ErrDamaged) {
 		inc.end(err)
@@ -129,12 +139,16 @@ func (a *localActor) saveFailed(err error) {
 	a.noteSave(err)
 }
 
-// commit completes a checkpoint that has been uploaded.
+// commit completes a checkpoint whose upload has ended, or notes that the upload failed.
 func (a *localActor) commit(v view) {
-	inc, n, s := a.inc, a.node, a.inc.save
+	inc := a.inc
+	n := a.node
+	s := inc.save
+	filesOnly := s.checkpoint.Build == ""
 	if s.err != nil {
 		inc.save = nil
-		if !inc.halted || s.checkpoint.Build == "" { // or else the memory may be what failed, and a reboot has no need of that
+		// If a reboot has halted the instance since the cut, the memory may be what failed, and the reboot has no need of that.
+		if !inc.halted || filesOnly {
 			a.saveFailed(s.err)
 		}
 		return
@@ -145,7 +159,7 @@ func (a *localActor) commit(v view) {
 		s.span.End(actor.ErrFenced)
 		return
 	}
-	inc.rebooted = s.checkpoint.Build == ""
+	inc.rebooted = filesOnly
 	s.span.Past("commit", began, time.Now())
 	s.span.End(nil)
 	n.cfg.Metrics.SaveSeconds.WithLabelValues("commit").Observe(time.Since(began).Seconds())
@@ -153,7 +167,7 @@ func (a *localActor) commit(v view) {
 	n.cfg.Passed("commit")
 	s.cut.Committed()
 	inc.save = nil
-	inc.failure = nil
+	inc.lastSaveErr = nil
 	inc.savedAt = time.Now()
 	a.noteSave(nil)
 
@@ -173,10 +187,10 @@ func (a *localActor) commit(v view) {
 func (a *localActor) commitStep(v view, c ownership.Checkpoint, now time.Time) ownership.Step {
 	rec := a.inc.rec
 	switch {
-	case c.Build == "": // only a reboot halts a guest, and it stays until the incarnation ends
+	case c.Build == "": // Only a reboot halts an instance, and the actor keeps that reboot until the incarnation ends.
 		return timeline.Rebooted(rec, ownership.Reboot(rec, c, v.reboot.Reboot), now)
 	case v.MayRelease():
-		c.Busy = false // a hold ends here
+		c.Busy = false // A hold ends with the release.
 		return timeline.Committed(rec, ownership.CommitAndRelease(rec, c), now)
 	}
 	return timeline.Committed(rec, ownership.Commit(rec, c), now)
@@ -191,17 +205,17 @@ func (a *localActor) release() {
 	}
 }
 
-// afterRelease leaves the frozen guest as a cache of the head.
+// afterRelease answers what waited for the release, and leaves the frozen instance as a cache of the head.
 func (a *localActor) afterRelease() {
 	a.instance.SetGate(nil)
 	a.inc.end(errReleased)
 	a.cachedRoot = a.inc.rec.Head.Root
-	if a.inc.rebooted { // the router starts these again, and checks the new count of rollbacks
-		back := &peer.TurnedBack{Reason: peer.Stale, Detail: errRebooted.Error()}
-		a.endPause(back)
-		a.endFork(back)
+	if a.inc.rebooted { // The router sends these again, and checks the new count of rollbacks.
+		a.turnBackPauseAndFork(errRebooted.Error())
 	}
-	a.handOver()
-	a.endPause(nil)
+	a.node.handOverHold(a)
+	if a.pause != nil {
+		a.pause.end(nil)
+	}
 	a.afterEnd()
 }

@@ -12,21 +12,33 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
-// queuedRequest is an attempt in a mailbox. Whoever takes it out sends on next, once.
+// These are the reasons that several places give for turning a request back, or for refusing it.
+const (
+	detailStopping  = "the node is stopping"
+	detailDraining  = "the node is draining"
+	detailMoved     = "the actor had moved"
+	detailNotCached = "its last node no longer had it"
+	detailWaking    = "the actor was still being woken"
+	detailNoWorker  = "no worker was free, or there was no room in RAM"
+)
+
+// queuedRequest is a router's attempt at a request, while it waits for its turn.
+// Whoever takes it out of the mailbox must send on next, once.
 type queuedRequest struct {
 	*peer.Attempt
-	slot     *mailbox.QueuedRequest[*queuedRequest]
-	ctx      context.Context // ends when its client or router goes
-	emit     func(peer.Event) error
-	queued   time.Time
-	deadline time.Time
+	slot     *mailbox.QueuedRequest[*queuedRequest] // slot is its place in the mailbox. A reboot or a change of limits has none.
+	ctx      context.Context                        // ctx ends when its client or its router goes.
+	emit     func(peer.Event) error                 // emit sends a part of the answer to the router.
+	queued   time.Time                              // queued is when it reached this node.
+	deadline time.Time                              // deadline is when it is refused, unless it has had its turn.
 	span     *tracing.Span
 
-	// next is what the request's own goroutine does for it, so that the local actor never waits for a client.
+	// next carries the function that answers the request. The request's own goroutine runs it,
+	// so that the actor's goroutine never waits for a client.
 	next chan func() error
 }
 
-// trace returns nil if there is no request.
+// trace returns the request's span. It returns nil if req is nil.
 func (req *queuedRequest) trace() *tracing.Span {
 	if req == nil {
 		return nil
@@ -34,8 +46,10 @@ func (req *queuedRequest) trace() *tracing.Span {
 	return req.span
 }
 
+// finish answers a request with an error that need not pass the gate.
 func (req *queuedRequest) finish(err error) { req.next <- func() error { return err } }
 
+// turnBack returns requests that have been taken out of a mailbox to their routers, undelivered.
 func turnBack(slots []*mailbox.QueuedRequest[*queuedRequest], reason peer.Reason, detail string) {
 	for _, s := range slots {
 		s.Value.finish(&peer.TurnedBack{Reason: reason, Detail: detail})
@@ -59,57 +73,82 @@ func (n *Node) Serve(ctx context.Context, attempt *peer.Attempt, emit func(peer.
 	return err
 }
 
-// serve keeps the deadline, and not the local actor, so that it holds whatever the local actor is waiting for.
+// serve runs in the request's own goroutine, and returns when the request has been answered.
 func (n *Node) serve(ctx context.Context, attempt *peer.Attempt, span *tracing.Span, emit func(peer.Event) error) error {
 	now := time.Now()
-	req := &queuedRequest{Attempt: attempt, ctx: ctx, span: span, queued: now, deadline: now.Add(attempt.Wait), next: make(chan func() error, 1)}
+	req := &queuedRequest{
+		Attempt:  attempt,
+		ctx:      ctx,
+		span:     span,
+		queued:   now,
+		deadline: now.Add(attempt.Wait),
+		next:     make(chan func() error, 1),
+	}
 	req.emit = func(e peer.Event) error {
-		if err := ctx.Err(); err != nil { // parts of the answer may have been skipped since
+		if err := ctx.Err(); err != nil { // Parts of the answer may have been skipped since ctx ended.
 			return err
 		}
 		return emit(e)
 	}
-	if attempt.Kind == peer.Reboot {
+	switch attempt.Kind {
+	case peer.Reboot:
 		return n.serveReboot(req)
-	}
-	if attempt.Kind == peer.Limit {
+	case peer.Limit:
 		return n.serveLimits(req)
 	}
-	req.slot = &mailbox.QueuedRequest[*queuedRequest]{Router: attempt.Router, Counter: attempt.Counter, After: attempt.After,
-		Arrived: now.Add(-attempt.Age), Bytes: len(attempt.Body), Value: req}
+
+	req.slot = &mailbox.QueuedRequest[*queuedRequest]{
+		Router:  attempt.Router,
+		Counter: attempt.Counter,
+		After:   attempt.After,
+		Arrived: now.Add(-attempt.Age),
+		Bytes:   len(attempt.Body),
+		Value:   req,
+	}
 	if n.swamped(req) {
 		return &peer.TurnedBack{Reason: peer.Swamped, Detail: "more actors wait for the store than it can serve in time"}
 	}
-	a, err := n.enqueue(req, attempt.IfWarm && !n.cfg.Runtime.Cached(attempt.Record.Head.Root))
+	onlyIfHere := attempt.IfWarm && !n.cfg.Runtime.Cached(attempt.Record.Head.Root)
+	a, err := n.enqueue(req, onlyIfHere)
 	if err != nil {
 		return err
 	}
-	_ = emit(peer.Event{Stage: peer.Queued}) // if that fails, ctx ends
+	_ = emit(peer.Event{Stage: peer.Queued}) // If this fails, ctx ends.
+	answer := req.awaitTurn(a)
+	return answer()
+}
 
+// awaitTurn waits until the request has left the mailbox, and returns the function that answers it.
+// The deadline of promise 5 is kept here, so that it holds whatever the actor's goroutine is waiting for.
+func (req *queuedRequest) awaitTurn(a *localActor) func() error {
 	expired := time.NewTimer(time.Until(req.deadline))
 	defer expired.Stop()
-	for graced := false; ; graced = true {
+	hadGrace := false
+	for {
 		select {
-		case next := <-req.next:
-			return next()
-		case <-ctx.Done():
+		case answer := <-req.next:
+			return answer
+		case <-req.ctx.Done():
 			a.withdraw(req, peer.Stale, "an earlier request was withdrawn")
 		case <-expired.C:
-			if !a.expire(req, graced) {
+			if !a.expire(req, hadGrace) {
+				hadGrace = true
 				expired.Reset(lifecycle.WakeGrace)
 				continue
 			}
 		}
+		// Either this goroutine has just sent on next, or the actor's has taken the request and will.
 		a.notify()
-		return (<-req.next)()
+		return <-req.next
 	}
 }
 
-// expire refuses a request whose time is up, unless it should get lifecycle.WakeGrace.
-func (a *localActor) expire(req *queuedRequest, graced bool) bool {
+// expire refuses a request whose time is up, if it is still in the mailbox.
+// It returns false, and does nothing, if the request should first get lifecycle.WakeGrace.
+func (a *localActor) expire(req *queuedRequest, hadGrace bool) bool {
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()
-	if !graced && a.waking && a.mailbox.Head() == req.slot {
+	if !hadGrace && a.waking && a.mailbox.Head() == req.slot {
 		return false
 	}
 	if a.mailbox.Expire(req.slot) {
@@ -118,28 +157,28 @@ func (a *localActor) expire(req *queuedRequest, graced bool) bool {
 	return true
 }
 
-// enqueue puts a request in its actor's mailbox. With ifHere, it does so only if there already is one.
-func (n *Node) enqueue(req *queuedRequest, ifHere bool) (*localActor, error) {
+// enqueue puts a request in its actor's mailbox. With onlyIfHere, it does so only if the node already has the actor.
+func (n *Node) enqueue(req *queuedRequest, onlyIfHere bool) (*localActor, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if !n.closing.IsZero() {
-		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: stopping}
+	if n.closingLocked() {
+		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: detailStopping}
 	}
 	if err := req.ctx.Err(); err != nil {
 		return nil, err
 	}
 	uid := req.Record.UID
 	a := n.actors[uid]
-	if a == nil && !n.draining.IsZero() {
-		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: draining}
-	}
-	if a == nil && ifHere {
-		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: "its last node no longer had it"}
-	}
-	if a == nil && !req.Record.Held() && n.table.Hopeless(req.slot.Arrived, req.deadline, req.queued) {
-		return nil, &peer.TurnedBack{Reason: peer.Swamped, Detail: n.explainLocked("more actors wait for a worker than can get one in time")}
-	}
 	if a == nil {
+		switch {
+		case n.drain.active():
+			return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: detailDraining}
+		case onlyIfHere:
+			return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: detailNotCached}
+		case !req.Record.Held() && n.table.Hopeless(req.slot.Arrived, req.deadline, req.queued):
+			detail := n.explainLocked("more actors wait for a worker than can get one in time")
+			return nil, &peer.TurnedBack{Reason: peer.Swamped, Detail: detail}
+		}
 		a = n.addActorLocked(req.Record)
 	}
 	switch err := a.mailbox.Put(req.slot); {
@@ -150,12 +189,13 @@ func (n *Node) enqueue(req *queuedRequest, ifHere bool) (*localActor, error) {
 	}
 	if req.Kind == peer.Call {
 		n.predictor.Observe(uid, req.queued)
-		a.hint = hint{}
+		a.hint = hint{} // The request that a hint announced has come.
 	}
 	a.notify()
 	return a, nil
 }
 
+// addActorLocked makes a localActor, and starts its goroutine.
 func (n *Node) addActorLocked(rec actor.Record) *localActor {
 	a := newLocalActor(n, rec)
 	n.actors[rec.UID] = a

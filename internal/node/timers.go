@@ -16,20 +16,21 @@ import (
 // believes it has. So the new ones are added before any checkpoint can hold the request, and the old
 // ones go only after one does. A crash in between leaves both, and one fires needlessly.
 
-// minTimerDelay keeps a guest from waking itself in a tight loop.
+// minTimerDelay keeps a guest from waking itself in a tight loop. It is a judgement.
 const minTimerDelay = time.Second
 
 // maxTimerNames bounds the work for one response. It is well above what an actor may have.
 const maxTimerNames = 256
 
-// addTimers returns the names that the response speaks of. An *actor.Error refuses them all, and the answer goes on.
+// addTimers adds the timers that a response sets, and returns the names of all that it sets or cancels.
+// If the error is an *actor.Error, they have all been refused, and the answer still goes to the client.
 func (x *exchange) addTimers(h http.Header) (names []string, err error) {
 	names, timers, err := parseTimers(h.Values(peer.HeaderTimer), time.Now())
 	if err == nil && len(timers) > 0 {
 		for i := range timers {
 			timers[i].Seq = x.entry.Seq
 		}
-		// Not x.life: if the exchange is cut short, a checkpoint will still hold the request.
+		// The context is the incarnation's, because a checkpoint will hold the request even if the exchange is interrupted.
 		err = x.local.node.cfg.Registry.AddGuestTimers(x.inc.ctx, x.inc.activated, timers)
 	}
 	if errors.Is(err, actor.ErrFenced) {
@@ -53,12 +54,13 @@ func (x *exchange) retryTimer() {
 	}
 }
 
-// dropOldTimers follows the checkpoint that holds the request.
+// dropOldTimers removes the timers that a response has replaced or cancelled. It is called once a checkpoint holds the request.
 func (x *exchange) dropOldTimers(names []string) error {
 	return x.local.node.cfg.Registry.DropGuestTimers(x.lifetime, x.inc.activated, names, x.entry.Seq)
 }
 
 // parseTimers reads lines such as "poll=90s, report=2031-05-01T08:00:00Z, retry=off".
+// It returns every name, and a timer for each that is not off.
 func parseTimers(lines []string, now time.Time) (names []string, timers []actor.Timer, err error) {
 	for _, line := range lines {
 		for item := range strings.SplitSeq(line, ",") {
@@ -76,19 +78,30 @@ func parseTimers(lines []string, now time.Time) (names []string, timers []actor.
 			if when == "off" {
 				continue
 			}
-			at, err := time.Parse(time.RFC3339, when)
+			at, err := parseTimerTime(name, when, now)
 			if err != nil {
-				d, err := time.ParseDuration(when)
-				if err != nil {
-					return nil, nil, actor.Errorf(actor.BadRequest, "write %[1]s=90s, %[1]s=2031-05-01T08:00:00Z or %[1]s=off, not %.40[2]q", name, when)
-				}
-				at = now.Add(d)
-			}
-			if at = later(at, now.Add(minTimerDelay)).UTC(); at.Year() > 9999 {
-				return nil, nil, actor.Errorf(actor.BadRequest, "timer %s is too far off", name)
+				return nil, nil, err
 			}
 			timers = append(timers, actor.Timer{Name: name, At: at, Do: actor.DoCall})
 		}
 	}
 	return names, timers, nil
+}
+
+// parseTimerTime reads when a timer is due, which is either a time or a duration from now.
+func parseTimerTime(name, when string, now time.Time) (time.Time, error) {
+	at, err := time.Parse(time.RFC3339, when)
+	if err != nil {
+		delay, err := time.ParseDuration(when)
+		if err != nil {
+			return time.Time{}, actor.Errorf(actor.BadRequest,
+				"write %[1]s=90s, %[1]s=2031-05-01T08:00:00Z or %[1]s=off, not %.40[2]q", name, when)
+		}
+		at = now.Add(delay)
+	}
+	at = later(at, now.Add(minTimerDelay)).UTC()
+	if at.Year() > 9999 {
+		return time.Time{}, actor.Errorf(actor.BadRequest, "timer %s is too far off", name)
+	}
+	return at, nil
 }

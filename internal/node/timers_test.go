@@ -14,7 +14,7 @@ func TestAResponseNamesOnlySoManyTimers(t *testing.T) {
 	for i := range lines {
 		lines[i] = fmt.Sprintf("%d=off", i)
 	}
-	if _, _, err := parseTimers(lines[:128], time.Now()); err != nil { // to drop all, and set as many
+	if _, _, err := parseTimers(lines[:128], time.Now()); err != nil { // A guest may cancel all its timers, and set as many.
 		t.Error(err)
 	}
 	if _, _, err := parseTimers(lines, time.Now()); actor.CodeOf(err) != actor.TooLarge {

@@ -10,10 +10,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 )
 
-// noWorker is what a request is told if its actor could not be woken. Actors that cannot be saved may be the reason.
-const noWorker = "no worker was free, or there was no room in RAM"
+// This file has what the node knows of saves that are late or have failed, and what it tells clients about them.
 
-// noteSave records why the actor's latest save failed. With nil, it has been saved, or its incarnation has ended.
+// noteSave records why the actor's latest save failed. A nil error says that it has been saved, or that its incarnation has ended.
 func (a *localActor) noteSave(err error) {
 	n := a.node
 	n.mu.Lock()
@@ -21,7 +20,7 @@ func (a *localActor) noteSave(err error) {
 	a.saveErr = err
 	delete(n.refused, a.uid)
 	if refusal, ok := errors.AsType[*actor.StoreError](err); ok {
-		a.saveErr = refusal // the rest of the error names only packs
+		a.saveErr = refusal // The rest of the error names only packs.
 		n.refused[a.uid] = refusal
 		n.lastRefusal = refusal
 	}
@@ -43,6 +42,7 @@ func (n *Node) explainLocked(reason string) string {
 	return reason
 }
 
+// explain is explainLocked for a caller that does not hold the lock.
 func (n *Node) explain(reason string) string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -58,7 +58,7 @@ func (inc *incarnation) oldestUnsavedLocked() time.Time {
 	return inc.unsavedAt
 }
 
-// watchCatalog has the local actor look again when the catalog gets its last commit, if that may be all that an overdue save lacks.
+// watchCatalog notifies the actor when the catalog gets its last commit, if that may be all that an overdue save lacks.
 func (a *localActor) watchCatalog(v view) {
 	inc := a.inc
 	if !v.SaveOverdue() || inc.watchedCommit == inc.rec.CommitRevision {
@@ -67,12 +67,12 @@ func (a *localActor) watchCatalog(v view) {
 	revision := inc.rec.CommitRevision
 	inc.watchedCommit = revision
 	go func() {
-		_ = a.node.awaitCommit(inc.ctx, revision) // it fails only when the incarnation or the node ends
+		_ = a.node.awaitCommit(inc.ctx, revision) // This fails only when the incarnation or the node ends.
 		a.notify()
 	}()
 }
 
-// saveOverdueLocked is lifecycle.Facts.SaveOverdue, for goroutines other than the local actor's.
+// saveOverdueLocked is lifecycle.Facts.SaveOverdue, for goroutines other than the actor's.
 func (a *localActor) saveOverdueLocked(now time.Time) bool {
 	if a.published == nil {
 		return false
@@ -81,19 +81,20 @@ func (a *localActor) saveOverdueLocked(now time.Time) bool {
 	return !unsavedAt.IsZero() && !now.Before(lifecycle.SaveDeadline(unsavedAt, a.node.cfg.CheckpointEvery))
 }
 
-// whyHeldLocked says why a request was not delivered in time. The local actor may be stuck in a cut, so this does not wait for it.
+// whyHeldLocked says why a request was not delivered in time.
+// The actor's goroutine may be stuck in a cut, so this does not wait for it.
 func (a *localActor) whyHeldLocked(now time.Time) string {
 	if a.saveOverdueLocked(now) {
 		const held = "the actor takes no more requests until its overdue checkpoint is complete"
 		if err := cmp.Or(a.saveErr, a.node.cfg.Registry.CatalogTrouble()); err != nil {
 			return fmt.Sprintf("%s: %v", held, err)
 		}
-		if !a.published.awaitingResponse { // or else the save is late only because a request is slow
+		if !a.published.awaitingResponse { // Otherwise the save is late only because a request is slow.
 			return held + ": its save is still in progress"
 		}
 	}
-	if a.waitingFor == noWorker {
-		return a.node.explainLocked(noWorker)
+	if a.waitingFor == detailNoWorker {
+		return a.node.explainLocked(detailNoWorker)
 	}
 	return a.withSaveErrLocked(a.waitingFor)
 }

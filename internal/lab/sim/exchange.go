@@ -26,11 +26,11 @@ func (r *localActor) deliver(l *queuedRequest) {
 	inc := r.inc
 	g := r.guest
 	op := l.trip.op
-	r.tell(schedule.State{Wants: true})
+	r.updateScheduler(schedule.State{Wants: true})
 	entry := actor.Entry{Origin: l.Router + l.Counter, Seq: inc.rec.Seq + 1, Epoch: inc.Epoch}
 	copy(entry.Key[:], op.Key)
 	first := g.lookup(entry.Key)
-	switch ok, late := r.box.Take(&l.slot); {
+	switch ok, late := r.mailbox.Take(&l.slot); {
 	case !ok:
 	case first != nil:
 		r.exchange(l, func(x *exchange) { x.repeat(first, first.Origin == entry.Origin) })
@@ -42,8 +42,8 @@ func (r *localActor) deliver(l *queuedRequest) {
 		now := n.time()
 		answer := &checker.Answer{Seq: uint64(entry.Seq), Epoch: uint64(entry.Epoch), Rollbacks: inc.rec.Rollbacks,
 			Node: n.name, WokeFrom: "running", Held: now.Sub(l.Arrived)}
-		if r.woke.unused && !l.Queued.After(r.woke.at) {
-			answer.WokeFrom = r.woke.from
+		if r.lastWake.unused && !l.Queued.After(r.lastWake.at) {
+			answer.WokeFrom = r.lastWake.from
 		} else if found := l.trip.foundRunning; found != nil {
 			found()
 		}
@@ -60,7 +60,7 @@ func (r *localActor) deliver(l *queuedRequest) {
 
 func (r *localActor) exchange(l *queuedRequest, answer func(*exchange)) {
 	x := &exchange{queuedRequest: l, inc: r.inc, guest: r.guest}
-	r.woke.unused = false
+	r.lastWake.unused = false
 	x.update(func() { x.inc.Open++ })
 	r.node.spawn(func(t *task) {
 		x.task = t
@@ -72,7 +72,7 @@ func (r *localActor) exchange(l *queuedRequest, answer func(*exchange)) {
 func (x *exchange) update(change func()) {
 	change()
 	x.inc.LastBusy = x.r.node.time()
-	x.r.poke()
+	x.r.notify()
 }
 
 // call hands a delivered request to the guest, and lets its answer out through the gate.
@@ -110,8 +110,8 @@ func (x *exchange) call(spent *spent, answer *checker.Answer) {
 
 // interrupted tells the client of a crash once the registry knows of it.
 func (x *exchange) interrupted() {
-	x.r.poke()
-	x.inc.settled.wait(x.task, x.r.node.now+2*time.Second)
+	x.r.notify()
+	x.inc.endRecorded.wait(x.task, x.r.node.now+2*time.Second)
 	x.tell(peer.Delivered, nil, refusal(actor.Interrupted))
 }
 

@@ -48,7 +48,7 @@ func (r *localActor) stepFetch(f *lifecycle.Facts) bool {
 			n.prefetch(s, false, n.cfg.Actor.WorkingSet).wait(t, forever)
 			n.cache.add(s, a.root, n.cfg.Actor.WorkingSet, n.cfg.Actor.Memory)
 			a.fetch.close()
-			r.poke()
+			r.notify()
 		})
 	default:
 		return false

@@ -133,7 +133,7 @@ func (g *guest) readAll(x *exchange, rest int64) {
 		arrived.wait(x.task, forever)
 		n.cache.add(g.subject, g.root, bytes, n.cfg.Actor.Memory)
 		g.grow(bytes)
-		x.r.poke()
+		x.r.notify()
 	}
 }
 

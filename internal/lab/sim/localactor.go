@@ -12,48 +12,49 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
-// localActor is an actor that has requests, an incarnation or a guest on a node.
-// It acts on the same decisions as internal/node's, in the same order.
+// localActor is an actor that has requests, an incarnation or a guest on a node. It models the type of that name in
+// internal/node, where its fields are described. Both take their actions from lifecycle.Next.
 type localActor struct {
 	node    *node
 	subject *subject
 	task    *task
-	changed bool
+	changed bool // changed is set if the facts may have changed since they were last gathered.
 
-	box     mailbox.Box[*queuedRequest]
-	waking  bool // it has been given a worker, and has not yet used it
-	waits   bool // it counts in node.waiting
-	dropped bool // a router has said that its frozen copy is of no use
+	mailbox mailbox.Box[*queuedRequest]
+	waking  bool // waking is set if the actor has been given a worker, and has not yet used it.
+	waits   bool // waits is set while the actor counts in node.waiting.
+	dropped bool // dropped is set if a router has said that the frozen copy is of no use.
 	movable bool
 
-	guest   *guest
-	frozen  bool
-	clean   actor.Root
-	inc     *incarnation
-	fence   actor.Fence
-	pause   *queuedRequest
-	woke    wake
-	yielded time.Time
-	growth  lifecycle.Growth
-	arrival arrival
+	guest      *guest
+	frozen     bool
+	cachedRoot actor.Root
+	inc        *incarnation
+	fence      actor.Fence
+	pause      *queuedRequest
+	lastWake   wake
+	yielded    time.Time
+	growth     lifecycle.Growth
+	arrival    arrival
 }
 
-// wake is for the first request after one.
+// wake describes a wake, for the first request after it.
 type wake struct {
 	unused bool
 	from   string
 	at     time.Time
 }
 
+// incarnation is the time for which a node holds an actor under one fence.
 type incarnation struct {
 	lifecycle.Incarnation
-	rec       actor.Record
-	over      error       // why, once anyone knows that it is
-	settled   latch       // the registry knows too
-	head      actor.Epoch // the newest complete checkpoint
-	headMoved latch
-	save      *save
-	uncutAt   time.Time // when the oldest answer that is in no cut began
+	rec         actor.Record
+	over        error       // over says why the incarnation has ended, once anyone knows that it has.
+	endRecorded latch       // endRecorded is closed once the registry knows that too.
+	head        actor.Epoch // head is the newest complete checkpoint.
+	headMoved   latch
+	save        *save
+	uncutAt     time.Time // uncutAt is when the oldest answer began that is in no cut.
 }
 
 // save is a cut that is being uploaded.
@@ -62,20 +63,20 @@ type save struct {
 	done bool
 }
 
-func (r *localActor) poke() {
+func (r *localActor) notify() {
 	r.changed = true
 	r.task.poke()
 }
 
 func (r *localActor) head() *queuedRequest {
-	if slot := r.box.Head(); slot != nil {
+	if slot := r.mailbox.Head(); slot != nil {
 		return slot.Value
 	}
 	return nil
 }
 
-// look gathers the facts that package lifecycle decides on.
-func (r *localActor) look(f *lifecycle.Facts) {
+// observe gathers the facts that package lifecycle decides on.
+func (r *localActor) observe(f *lifecycle.Facts) {
 	n := r.node
 	uid := r.subject.uid
 	now := n.time()
@@ -83,7 +84,7 @@ func (r *localActor) look(f *lifecycle.Facts) {
 		Now:             now,
 		Order:           n.table.Order(uid),
 		Crowded:         n.table.Crowded(),
-		Overdue:         n.table.Overdue(uid, now),
+		MustShareWorker: n.table.Overdue(uid, now),
 		Workers:         n.self.Workers,
 		CheckpointEvery: n.cfg.CheckpointEvery,
 		Broken:          r.failure() != nil,
@@ -92,8 +93,8 @@ func (r *localActor) look(f *lifecycle.Facts) {
 		Pausing:         r.pause != nil,
 		HasInstance:     r.guest != nil,
 		Frozen:          r.frozen,
-		Unused:          r.woke.unused,
-		WokeAt:          r.woke.at,
+		Unused:          r.lastWake.unused,
+		WokeAt:          r.lastWake.at,
 		GrewAt:          r.growth.At(),
 		Yielded:         r.yielded,
 		Movable:         r.movable,
@@ -128,15 +129,16 @@ func (r *localActor) failure() error {
 }
 
 func (r *localActor) run(t *task) {
-	for f := new(lifecycle.Facts); ; {
+	f := new(lifecycle.Facts)
+	for {
 		r.changed = false
-		r.look(f)
+		r.observe(f)
 		if r.step(f) {
 			continue
 		}
 		s := f.State()
 		s.Wants = s.Wants || r.savesOnWorker(f)
-		if !r.tell(s) {
+		if !r.updateScheduler(s) {
 			return
 		}
 		alarm := forever
@@ -176,7 +178,7 @@ func (r *localActor) do(action lifecycle.Action, f *lifecycle.Facts) bool {
 	case lifecycle.RejectStale:
 		r.withdraw(head)
 	case lifecycle.BeginPause:
-		if ok, _ := r.box.Take(&head.slot); ok {
+		if ok, _ := r.mailbox.Take(&head.slot); ok {
 			r.pause = head
 		}
 	case lifecycle.Leave:
@@ -194,7 +196,7 @@ func (r *localActor) do(action lifecycle.Action, f *lifecycle.Facts) bool {
 	case lifecycle.Wake:
 		r.wake(head)
 	case lifecycle.TryElsewhere:
-		turnBack(r.box.Drain(), peer.Busy)
+		turnBack(r.mailbox.Drain(), peer.Busy)
 	case lifecycle.Deliver:
 		r.deliver(head)
 	default:
@@ -203,8 +205,9 @@ func (r *localActor) do(action lifecycle.Action, f *lifecycle.Facts) bool {
 	return true
 }
 
-// tell reports to the scheduler. If the local actor holds and needs nothing, it is retired, and tell returns false.
-func (r *localActor) tell(s schedule.State) bool {
+// updateScheduler tells the scheduler what the actor holds and needs.
+// If that is nothing, it removes the actor from the node and returns false.
+func (r *localActor) updateScheduler(s schedule.State) bool {
 	n := r.node
 	uid := r.subject.uid
 	running := r.guest != nil && !r.frozen
@@ -221,27 +224,28 @@ func (r *localActor) tell(s schedule.State) bool {
 	s.Fresh = r.arrival.fresh
 	if r.guest != nil {
 		s.Bytes = r.guest.resident
-	} else if !s.Wants && r.box.Len() == 0 && r.arrival.fetch == nil {
+	} else if !s.Wants && r.mailbox.Len() == 0 && r.arrival.fetch == nil {
 		n.table.Remove(uid)
 		delete(n.actors, uid)
 		return false
 	}
-	if running && !r.woke.unused && !r.inc.AwaitingResponse {
+	if running && !r.lastWake.unused && !r.inc.AwaitingResponse {
 		n.sizes.Observe(uid, r.subject.rec.Template, s.Bytes)
 	}
 	if r.growth.MayGrow(s, running, n.time()) {
 		s.Expect = n.sizes.Expect(uid, r.subject.rec.Template)
 	}
 	n.table.Update(uid, s)
-	r.waking = r.waking && running && r.woke.unused
+	r.waking = r.waking && running && r.lastWake.unused
 	return true
 }
 
 func (r *localActor) withdraw(l *queuedRequest) {
-	turnBack(r.box.Withdraw(&l.slot), peer.Stale)
-	r.poke()
+	turnBack(r.mailbox.Withdraw(&l.slot), peer.Stale)
+	r.notify()
 }
 
+// freeze gives up the worker, and decides when the actor will be saved.
 func (r *localActor) freeze(f *lifecycle.Facts) {
 	r.frozen = true
 	r.yielded = f.Now
@@ -250,7 +254,7 @@ func (r *localActor) freeze(f *lifecycle.Facts) {
 		return
 	}
 	r.inc.DueAt = f.SaveAt(f.Now.Add(r.node.predictor.Next(r.subject.uid, f.Now)))
-	r.tell(schedule.State{})
+	r.updateScheduler(schedule.State{})
 }
 
 // wake gets the guest running.
@@ -258,8 +262,8 @@ func (r *localActor) wake(l *queuedRequest) {
 	from := "memory"
 	r.waking = true
 	if r.inc == nil {
-		if r.guest != nil && r.clean != l.Record.Head.Root {
-			r.guest = nil // the actor has run elsewhere since
+		if r.guest != nil && r.cachedRoot != l.Record.Head.Root {
+			r.guest = nil // The actor has run elsewhere since.
 		}
 		if r.guest == nil {
 			from = r.tier(l.Record)
@@ -273,7 +277,7 @@ func (r *localActor) wake(l *queuedRequest) {
 	r.frozen = false
 	r.inc.Dirty = true
 	r.inc.LastBusy = now
-	r.woke = wake{unused: true, from: from, at: now}
+	r.lastWake = wake{unused: true, from: from, at: now}
 }
 
 func (r *localActor) tier(rec actor.Record) string {
@@ -284,7 +288,7 @@ func (r *localActor) tier(rec actor.Record) string {
 	return "remote"
 }
 
-// activate begins an incarnation. The guest starts while the lease is taken.
+// activate begins an incarnation. The guest starts while the registry is asked.
 func (r *localActor) activate(rec actor.Record) bool {
 	n, g := r.node, r.guest
 	if g == nil {
@@ -315,7 +319,7 @@ func (r *localActor) apply(s ownership.Step) bool {
 	}
 	inc.rec = rec
 	if !rec.Held() {
-		r.clean = rec.Head.Root
+		r.cachedRoot = rec.Head.Root
 		if r.pause != nil {
 			r.pause.tell(0, checkpointed(rec), nil)
 		}
@@ -333,7 +337,8 @@ func (r *localActor) fail(cause error) {
 	}
 	inc.over = cause
 	if cause != actor.ErrFenced {
-		_, _, _ = r.node.apply(r.task, forever, r.subject, ownership.Abandon(inc.rec)) // an error means that another has done it
+		// An error means that another node has made this step.
+		_, _, _ = r.node.apply(r.task, forever, r.subject, ownership.Abandon(inc.rec))
 	}
 	if r.pause != nil {
 		r.pause.turnBack(peer.Stale)
@@ -341,12 +346,16 @@ func (r *localActor) fail(cause error) {
 	r.ended(cause)
 }
 
+// ended forgets an incarnation that has ended in the registry.
 func (r *localActor) ended(cause error) {
 	inc := r.inc
-	inc.over, r.inc, r.pause, r.fence = cause, nil, nil, inc.Fence+1
-	inc.settled.close()
+	inc.over = cause
+	r.inc = nil
+	r.pause = nil
+	r.fence = inc.Fence + 1
+	inc.endRecorded.close()
 	inc.headMoved.close()
-	r.box.Reset()
+	r.mailbox.Reset()
 }
 
 // cut begins a checkpoint.
@@ -356,20 +365,27 @@ func (r *localActor) cut(f *lifecycle.Facts) {
 	g := r.guest
 	s := &save{Checkpoint: ownership.Checkpoint{Head: actor.Head{Epoch: inc.Epoch}, Seq: inc.rec.Seq, Busy: f.Busy()}}
 	s.Root.Pack = ownership.FirstOrphan(inc.rec)
-	r.tell(schedule.State{Wants: f.Running() || r.savesOnWorker(f), Saving: true})
+	r.updateScheduler(schedule.State{Wants: f.Running() || r.savesOnWorker(f), Saving: true})
 	g.cut(r.task, s.Root, func() {
 		s.done = true
-		r.poke()
+		r.notify()
 	})
-	inc.save, inc.Uploading, inc.Epoch, inc.Dirty, inc.DueAt = s, n.time(), inc.Epoch+1, !r.frozen, time.Time{}
+	inc.save = s
+	inc.Uploading = n.time()
+	inc.Epoch++
+	inc.Dirty = !r.frozen
+	inc.DueAt = time.Time{}
 	inc.uncutAt = time.Time{}
 	if s.Busy {
 		inc.DueAt = f.Now.Add(n.cfg.CheckpointEvery)
 	}
 }
 
+// commit completes a checkpoint that has been uploaded.
 func (r *localActor) commit(f *lifecycle.Facts) {
-	inc, s, step := r.inc, r.inc.save, ownership.Commit
+	inc := r.inc
+	s := inc.save
+	step := ownership.Commit
 	if f.MayRelease() {
 		step = ownership.CommitAndRelease
 		s.Busy = false

@@ -84,7 +84,7 @@ func (n *node) planNow() {
 	n.planned = n.now
 	n.table.SetDelay(n.link.Delay(n.time()))
 	for _, uid := range n.table.Plan(n.time()) {
-		n.actors[uid].poke()
+		n.actors[uid].notify()
 	}
 }
 
@@ -126,7 +126,7 @@ func (n *node) serve(a *attempt) {
 		n.actors[s.uid], l.r.task = l.r, n.spawn(l.r.run)
 	}
 	r := l.r
-	switch err := r.box.Put(&l.slot); {
+	switch err := r.mailbox.Put(&l.slot); {
 	case errors.Is(err, mailbox.ErrFull):
 		a.tell(0, nil, refusal(actor.Overloaded))
 		return
@@ -139,16 +139,16 @@ func (n *node) serve(a *attempt) {
 		n.predictor.Observe(s.uid, now)
 	}
 	a.tell(peer.Queued, nil, nil)
-	r.poke()
+	r.notify()
 
 	expire := func() {
-		if r.box.Expire(&l.slot) {
+		if r.mailbox.Expire(&l.slot) {
 			a.tell(0, nil, refusal(actor.NotDelivered))
-			r.poke()
+			r.notify()
 		}
 	}
 	n.process.after(a.Wait, func() {
-		if r.waking && r.box.Head() == &l.slot {
+		if r.waking && r.mailbox.Head() == &l.slot {
 			n.process.after(lifecycle.WakeGrace, expire)
 		} else {
 			expire()
@@ -160,6 +160,6 @@ func (n *node) serve(a *attempt) {
 func (n *node) drop(s *subject) {
 	if r := n.actors[s.uid]; r != nil {
 		r.dropped = true
-		r.poke()
+		r.notify()
 	}
 }

@@ -28,15 +28,16 @@ type Runtime struct {
 	Stall sync.RWMutex
 	// BeforeMove, if set, is called by each Lower and Fill with the rung that it leads to. They return its error.
 	BeforeMove func(context.Context, schedule.Rung) error
-	// Starts counts the guests that have been started.
+	// Starts counts the instances that have been started.
 	Starts atomic.Int64
-	// Bytes is the RAM of a frozen guest. Zero stands for 1 MiB.
+	// Bytes is the RAM of a frozen instance. Zero stands for 1 MiB.
 	Bytes int64
 
-	saved  sync.Map // actor.Root to state
+	saved  sync.Map // saved maps an actor.Root to its state.
 	stored atomic.Int64
 }
 
+// state is all that a fake checkpoint holds.
 type state struct {
 	lines   []string
 	entries map[[16]byte]actor.Entry
@@ -59,15 +60,15 @@ func (rt *Runtime) Start(_ context.Context, rec actor.Record, _ actor.Template, 
 	if err != nil {
 		return nil, err
 	}
-	g := &Instance{rt: rt, uid: rec.UID, addr: l.Addr().String(), state: s.clone(), done: make(chan struct{})}
-	g.server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if g.frozen.Load() {
+	in := &Instance{rt: rt, uid: rec.UID, addr: l.Addr().String(), state: s.clone(), done: make(chan struct{})}
+	in.server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if in.frozen.Load() {
 			panic("a frozen guest got a request")
 		}
-		rt.Serve(g, w, r)
+		rt.Serve(in, w, r)
 	})
-	go g.server.Serve(l)
-	return g, nil
+	go in.server.Serve(l)
+	return in, nil
 }
 
 // Build is the name of the only sandbox build.
@@ -75,20 +76,20 @@ const Build = "nodetest"
 
 // StartFrozen implements node.Runtime.
 func (rt *Runtime) StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (node.Instance, error) {
-	g, err := rt.Start(ctx, rec, t, nil)
+	in, err := rt.Start(ctx, rec, t, nil)
 	if err != nil {
 		return nil, err
 	}
-	return g, g.Freeze()
+	return in, in.Freeze()
 }
 
 // StartHalted implements node.Runtime.
 func (rt *Runtime) StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (node.Instance, error) {
-	g, err := rt.Start(ctx, rec, t, nil)
+	in, err := rt.Start(ctx, rec, t, nil)
 	if err == nil {
-		g.Halt()
+		in.Halt()
 	}
-	return g, err
+	return in, err
 }
 
 // NewestBuild implements node.Runtime.
@@ -114,7 +115,7 @@ type Instance struct {
 	server http.Server
 	frozen atomic.Bool
 	halted atomic.Bool
-	rung   atomic.Uint32 // a schedule.Rung
+	rung   atomic.Uint32 // rung holds a schedule.Rung.
 	once   sync.Once
 	done   chan struct{}
 
@@ -123,98 +124,122 @@ type Instance struct {
 }
 
 // Append adds a line to the guest's state, and returns all of it.
-func (g *Instance) Append(line string) []string {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.lines = append(g.lines, line)
-	return slices.Clone(g.lines)
+func (in *Instance) Append(line string) []string {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.lines = append(in.lines, line)
+	return slices.Clone(in.lines)
 }
 
-func (g *Instance) Dial(ctx context.Context, _ int) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", g.addr)
+// Dial implements node.Instance. Every port leads to Runtime.Serve.
+func (in *Instance) Dial(ctx context.Context, _ int) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", in.addr)
 }
-func (g *Instance) SetLimits(actor.Limits) error { return nil }
 
-func (g *Instance) SetGate(node.Gate)     {}
-func (g *Instance) Freeze() error         { g.frozen.Store(true); return nil }
-func (g *Instance) Ledger() node.Ledger   { return g }
-func (g *Instance) Resident() int64       { return g.Footprint(g.Rung()) }
-func (g *Instance) Trim()                 {}
-func (g *Instance) Done() <-chan struct{} { return g.done }
+// SetLimits implements node.Instance, and does nothing.
+func (in *Instance) SetLimits(actor.Limits) error { return nil }
 
-func (g *Instance) Thaw() error {
-	g.rung.Store(uint32(schedule.Frozen))
-	g.frozen.Store(false)
+// SetGate implements node.Instance, and does nothing.
+func (in *Instance) SetGate(node.Gate) {}
+
+// Freeze implements node.Instance. A request that reaches a frozen guest panics.
+func (in *Instance) Freeze() error {
+	in.frozen.Store(true)
 	return nil
 }
 
-func (g *Instance) Rung() schedule.Rung { return schedule.Rung(g.rung.Load()) }
+// Ledger implements node.Instance.
+func (in *Instance) Ledger() node.Ledger { return in }
 
-func (g *Instance) Lower(ctx context.Context, to schedule.Rung) error {
-	if err := g.beforeMove(ctx, to); err != nil {
+// Resident implements node.Instance.
+func (in *Instance) Resident() int64 { return in.Footprint(in.Rung()) }
+
+// Trim implements node.Instance, and does nothing.
+func (in *Instance) Trim() {}
+
+// Done implements node.Instance.
+func (in *Instance) Done() <-chan struct{} { return in.done }
+
+// Thaw implements node.Instance.
+func (in *Instance) Thaw() error {
+	in.rung.Store(uint32(schedule.Frozen))
+	in.frozen.Store(false)
+	return nil
+}
+
+// Rung implements node.Instance.
+func (in *Instance) Rung() schedule.Rung { return schedule.Rung(in.rung.Load()) }
+
+// Lower implements node.Instance.
+func (in *Instance) Lower(ctx context.Context, to schedule.Rung) error {
+	if err := in.beforeMove(ctx, to); err != nil {
 		return err
 	}
-	if !g.frozen.Load() {
+	if !in.frozen.Load() {
 		return errors.New("a running guest cannot be lowered")
 	}
-	g.rung.Store(uint32(max(to, g.Rung())))
+	in.rung.Store(uint32(max(to, in.Rung())))
 	return nil
 }
 
-func (g *Instance) Fill(ctx context.Context) error {
-	g.rung.Store(uint32(schedule.Frozen))
-	return g.beforeMove(ctx, schedule.Frozen)
+// Fill implements node.Instance.
+func (in *Instance) Fill(ctx context.Context) error {
+	in.rung.Store(uint32(schedule.Frozen))
+	return in.beforeMove(ctx, schedule.Frozen)
 }
 
-func (g *Instance) beforeMove(ctx context.Context, to schedule.Rung) error {
-	if g.rt.BeforeMove == nil {
+func (in *Instance) beforeMove(ctx context.Context, to schedule.Rung) error {
+	if in.rt.BeforeMove == nil {
 		return ctx.Err()
 	}
-	return cmp.Or(g.rt.BeforeMove(ctx, to), ctx.Err())
+	return cmp.Or(in.rt.BeforeMove(ctx, to), ctx.Err())
 }
 
-// Footprint is Runtime.Bytes for a frozen guest, a quarter of that for a compressed one, and a sixteenth for a parked one.
-func (g *Instance) Footprint(on schedule.Rung) int64 { return cmp.Or(g.rt.Bytes, 1<<20) >> (2 * on) }
+// Footprint is Runtime.Bytes for a frozen instance, a quarter of that for a compressed one, and a sixteenth for a parked one.
+func (in *Instance) Footprint(on schedule.Rung) int64 { return cmp.Or(in.rt.Bytes, 1<<20) >> (2 * on) }
 
-func (g *Instance) DiskBytes() int64 {
-	if g.Rung() != schedule.Parked {
+// DiskBytes implements node.Instance.
+func (in *Instance) DiskBytes() int64 {
+	if in.Rung() != schedule.Parked {
 		return 0
 	}
-	return g.Footprint(schedule.Compressed) - g.Footprint(schedule.Parked)
+	return in.Footprint(schedule.Compressed) - in.Footprint(schedule.Parked)
 }
 
-func (g *Instance) Err() error {
+// Err implements node.Instance.
+func (in *Instance) Err() error {
 	select {
-	case <-g.done:
+	case <-in.done:
 		return errors.New("the guest exited")
 	default:
 		return nil
 	}
 }
 
-// Close is also how a guest crashes.
-func (g *Instance) Close() {
-	g.once.Do(func() { close(g.done) })
-	g.server.Close()
+// Close implements node.Instance. A test also calls it to make the guest crash.
+func (in *Instance) Close() {
+	in.once.Do(func() { close(in.done) })
+	in.server.Close()
 }
 
-func (g *Instance) Cut() (node.Cut, error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.halted.Load() {
-		return cut{g, g.clone(), ""}, nil
+// Cut implements node.Instance.
+func (in *Instance) Cut() (node.Cut, error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.halted.Load() {
+		return cut{in, in.clone(), ""}, nil
 	}
-	return cut{g, g.clone(), Build}, nil
+	return cut{in, in.clone(), Build}, nil
 }
 
-// Halt keeps the lines, as if they were in a file.
-func (g *Instance) Halt() {
-	g.halted.Store(true)
-	g.server.Close()
+// Halt implements node.Instance. It keeps the lines, as if they were in a file.
+func (in *Instance) Halt() {
+	in.halted.Store(true)
+	in.server.Close()
 }
 
 type cut struct {
-	g *Instance
+	in *Instance
 	state
 	build string
 }
@@ -224,38 +249,42 @@ func (c cut) Build() string { return c.build }
 func (c cut) Committed() {}
 
 func (c cut) Save(_ context.Context, fence actor.Fence, _ actor.PackID) (actor.Root, []actor.PackID, error) {
-	c.g.rt.Stall.RLock()
-	defer c.g.rt.Stall.RUnlock()
-	if c.g.rt.Full.Load() {
+	c.in.rt.Stall.RLock()
+	defer c.in.rt.Stall.RUnlock()
+	if c.in.rt.Full.Load() {
 		return actor.Root{}, nil, &actor.StoreError{Cause: actor.StoreFull, Err: errors.New("the disk is full")}
 	}
-	root := actor.Root{Pack: actor.PackID{Owner: c.g.uid, Fence: fence, N: uint32(c.g.rt.stored.Add(1))}}
-	c.g.rt.saved.Store(root, c.state)
+	root := actor.Root{Pack: actor.PackID{Owner: c.in.uid, Fence: fence, N: uint32(c.in.rt.stored.Add(1))}}
+	c.in.rt.saved.Store(root, c.state)
 	return root, nil, nil
 }
 
-func (g *Instance) Lookup(_ context.Context, key [16]byte) (actor.Entry, bool, error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	e, ok := g.entries[key]
+// Lookup implements node.Ledger.
+func (in *Instance) Lookup(_ context.Context, key [16]byte) (actor.Entry, bool, error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	e, ok := in.entries[key]
 	return e, ok, nil
 }
 
-func (g *Instance) Add(e actor.Entry) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.entries[e.Key] = e
+// Add implements node.Ledger.
+func (in *Instance) Add(e actor.Entry) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.entries[e.Key] = e
 }
 
-func (g *Instance) Keep(seq actor.Seq, answer []byte) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.answers[seq] = answer
+// Keep implements node.Ledger.
+func (in *Instance) Keep(seq actor.Seq, answer []byte) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.answers[seq] = answer
 }
 
-func (g *Instance) Answer(_ context.Context, seq actor.Seq) ([]byte, bool, error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	answer, ok := g.answers[seq]
+// Answer implements node.Ledger.
+func (in *Instance) Answer(_ context.Context, seq actor.Seq) ([]byte, bool, error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	answer, ok := in.answers[seq]
 	return answer, ok, nil
 }

@@ -35,7 +35,7 @@ func (c *Computing) Sample(used time.Duration, now time.Time) {
 // Until returns until when the guest counts as computing.
 func (c *Computing) Until() time.Time { return c.until }
 
-// idleLongEnough reports whether a guest that has been idle since then has been so for d, and has had its chance to finish computing.
+// idleLongEnough reports whether a guest that became idle at since has been idle for d, and has had its chance to finish computing.
 func (f *Facts) idleLongEnough(since time.Time, d time.Duration) bool {
 	return f.ReachedOrSetAlarm(since.Add(d)) && (f.ReachedOrSetAlarm(f.ComputingUntil) || f.ReachedOrSetAlarm(since.Add(d+collectFor)))
 }

@@ -9,38 +9,41 @@ import (
 const (
 	// HintFor is how long a hint holds. Nine in ten answers of a model take less (journal/ladder.md).
 	HintFor = 30 * time.Second
-	// An actor whose requests have a rhythm is filled from this long before the next is due. A fill from the disk takes under a second.
+	// An actor whose requests come at regular gaps is filled from fillBeforeDue before the next is due.
+	// A fill from the disk takes under a second.
 	fillBeforeDue = 2 * time.Second
-	// It stays in RAM until this long after that.
+	// keepAfterDue is how long that actor then stays in RAM after its request was due. It is a judgement.
 	keepAfterDue = 3 * time.Second
-	// A frozen guest is filled unasked only once it has slept this long. A client that pauses it in order to drop it has done so by then.
+	// A frozen guest is filled unasked only once it has slept for fillAfter.
+	// A client that pauses it in order to drop it has done so by then.
 	fillAfter = time.Second
-	// An actor counts as regular once it has had so many requests in its life. Those of a storm have had one or two.
+	// An actor counts as regular once it has had regularAfter requests in its life. Those of a storm have had one or two.
 	regularAfter = 8
-	// A fill is worth its processor time, about 6 ms for each MiB, once requests have waited this long for each MiB that is missing.
+	// A fill is worth its processor time, about 6 ms for each MiB, once requests have waited stallPerMiB for each MiB that is missing.
 	// That is far less, because a fill uses idle time, and because the next tool may touch all that the last ones did not.
 	stallPerMiB = 100 * time.Microsecond
-	// An actor is not filled unasked if it lacks more than so many times what its kind has been seen to use.
+	// An actor is not filled unasked if it lacks more than maxGrowth times what its template's actors have been seen to use.
 	// A workspace's language server uses most of its memory, and an actor of the benchmark `packed` about a tenth.
 	maxGrowth = 6
-	// A request waits at most this long for a worker here, to save a wake from packs elsewhere.
+	// maxWorkerWait bounds how long a request waits for a worker here, to save a wake from packs elsewhere. It is a judgement.
 	maxWorkerWait = time.Second
 )
 
 // FillReasons is what speaks for bringing a sleeping actor wholly into RAM.
 type FillReasons struct {
-	HintedUntil time.Time // zero if no hint awaits its request
-	Doubted     bool      // the hints before that one were not followed by requests
-	DueAt       time.Time // of its next request, if they have a rhythm
-	Costly      bool      // it is Regular, and WorthFilling
+	HintedUntil time.Time // HintedUntil is when the prefetch hint expires. It is zero if no hint awaits its request.
+	Doubted     bool      // Doubted is set if the hints before that one were not followed by requests.
+	DueAt       time.Time // DueAt is when the next request is expected, if requests come at regular gaps.
+	Costly      bool      // Costly is set if the actor is Regular and WorthFilling.
 }
 
-// Regular reports whether an actor keeps coming back. It has had so many requests, and may have been woken on this node before.
+// Regular reports whether an actor keeps coming back.
+// requests is how many it has had in its life, and returned says whether it has been woken on this node before.
 func Regular(requests uint64, returned bool) bool { return returned || requests >= regularAfter }
 
-// WorthFilling reports whether a regular actor's guest, which woke from packs or an image, should get the rest of its memory in the background.
-// The guest lacks so many bytes. Its own requests may have been light ones, and its next need not be,
-// so the heaviest of its kind counts too.
+// WorthFilling reports whether a regular actor that woke from packs or an image should get the rest of its memory
+// in the background. lacks is the size of that rest in bytes. The actor's own requests may have been light ones,
+// and its next need not be, so the heaviest use by any actor of its template counts too.
 func WorthFilling(own, heaviest schedule.Use, lacks int64) bool {
 	uses := max(own.Holds, heaviest.Holds)
 	stalled := max(own.Stalled, heaviest.Stalled)
@@ -85,5 +88,5 @@ func (f *Facts) ReasonToFill() schedule.Reason {
 	return schedule.NoReason
 }
 
-// MayLower reports whether the guest is only a cache of the actor's head, and no request wants it.
+// MayLower reports whether the instance is only a cache of the actor's head, and no request wants it.
 func (f *Facts) MayLower() bool { return f.HasInstance && f.Inc == nil && f.Head == nil && !f.Closing }

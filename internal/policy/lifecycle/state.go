@@ -7,18 +7,19 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
-// A busy guest keeps its claim to more RAM until it has not grown for this long. On a busy machine it may stall for seconds.
+// A busy guest keeps its claim to more RAM until it has not grown for grownAfter.
+// That is long, because on a busy machine a guest may stall for seconds.
 const grownAfter = 10 * time.Second
 
-// State returns what to report to the scheduler, but for sizes.
+// State returns what to report to the scheduler. The caller adds the sizes.
 func (f *Facts) State() schedule.State {
 	s := schedule.State{Wants: f.Running() || f.WantsWorker(), Since: f.Yielded}
 	s.Reason = f.ReasonToFill()
 	s.Idle = f.Running() && f.Head == nil && !f.Busy()
 	s.Computing = s.Idle && f.Now.Before(f.ComputingUntil)
 	if inc := f.Inc; inc != nil {
-		s.Pinned = inc.Failed
-		s.Saving = f.Frozen || f.Head != nil && !inc.AwaitingResponse && !inc.Uploading.IsZero() && f.WantsCut()
+		s.Pinned = inc.SaveFailed
+		s.Saving = f.Frozen || f.requestWaitsForUpload()
 	}
 	if f.Head != nil {
 		s.Since = later(s.Since, f.Head.Arrived)
@@ -27,16 +28,22 @@ func (f *Facts) State() schedule.State {
 	return s
 }
 
+// requestWaitsForUpload reports whether the first request is held up by an upload, because a cut should come first.
+func (f *Facts) requestWaitsForUpload() bool {
+	return f.Head != nil && !f.Inc.AwaitingResponse && !f.Inc.Uploading.IsZero() && f.WantsCut()
+}
+
 // Growth follows a guest's RAM. The zero value is ready.
 type Growth struct {
-	to int64 // bytes, at at
+	to int64 // to is the size in bytes that the guest had reached at the time at.
 	at time.Time
 }
 
 // At returns when the guest last grew.
 func (g *Growth) At() time.Time { return g.at }
 
-// MayGrow notes a report, and says whether it should claim the RAM that the actor is likely to come to.
+// MayGrow notes the size in a report to the scheduler, and says whether the report should claim
+// the RAM that the actor is likely to grow to. Growth of up to 1 MiB is ignored.
 func (g *Growth) MayGrow(s schedule.State, running bool, now time.Time) bool {
 	if !running || s.Bytes > g.to+1<<20 {
 		g.to = s.Bytes

@@ -1,0 +1,124 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"time"
+)
+
+const (
+	// maxKept is the size of the largest body that is kept for repeats.
+	maxKept = 64 << 10
+
+	// The guest may run ahead of the gate by chunksAhead chunks of chunkSize bytes, and one confirmation covers them all.
+	// Both are judgements.
+	chunkSize   = 32 << 10
+	chunksAhead = 32
+)
+
+// bodyBuffer is a response's body, on its way from the guest to the gate.
+type bodyBuffer struct {
+	chunks chan []byte
+
+	// These belong to the goroutine that sends the answer.
+	received []byte // received has the bytes that have come from chunks, and have not been taken.
+	ended    bool   // ended is set once chunks has been seen to be closed.
+
+	// These are complete once chunks is closed.
+	status int
+	keep   bool   // keep is set if the answer is kept for repeats.
+	kept   []byte // kept is then the whole body.
+	err    error  // err says why the body was broken off.
+}
+
+// readBody reads a body in the background until the guest has finished it. It puts a small one in the ledger, for repeats.
+func (x *exchange) readBody(resp *response) *bodyBuffer {
+	out := &bodyBuffer{chunks: make(chan []byte, chunksAhead), status: resp.first.Status, keep: !resp.upgraded}
+	header := resp.first.Header.Clone()
+	go func() {
+		defer close(out.chunks)
+		defer x.finishWork()
+		if err := x.copyBody(out, resp.body); err != io.EOF {
+			out.err = err
+			out.keep = false
+			x.awaitExit()
+			return
+		}
+		if out.keep {
+			x.instance.Ledger().Keep(x.entry.Seq, encodeAnswer(out.status, header, out.kept))
+		}
+	}()
+	return out
+}
+
+// copyBody fills out from body. It returns io.EOF if it has reached the end.
+func (x *exchange) copyBody(out *bodyBuffer, body io.Reader) error {
+	buf := make([]byte, chunkSize)
+	for {
+		n, err := body.Read(buf)
+		if n > 0 {
+			out.keep = out.keep && len(out.kept)+n <= maxKept
+			if out.keep {
+				out.kept = append(out.kept, buf[:n]...)
+			}
+			select {
+			case out.chunks <- bytes.Clone(buf[:n]):
+			case <-x.ctx.Done(): // The client has gone, so the chunk is skipped.
+			case <-x.lifetime.Done():
+				return context.Cause(x.lifetime)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// awaitEnd waits until the body ends, the buffer is full, or the timeout has passed.
+func (b *bodyBuffer) awaitEnd(timeout time.Duration) {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for !b.ended && len(b.received) < chunkSize*chunksAhead {
+		select {
+		case chunk, ok := <-b.chunks:
+			b.add(chunk, ok)
+		case <-timer.C:
+			return
+		}
+	}
+}
+
+// awaitMore waits until another chunk has come, or the body has ended.
+func (b *bodyBuffer) awaitMore() {
+	if !b.ended {
+		chunk, ok := <-b.chunks
+		b.add(chunk, ok)
+	}
+}
+
+// take returns what the guest has made since the last call, and whether more may follow. It does not wait.
+func (b *bodyBuffer) take() (body []byte, more bool) {
+	b.receiveReady()
+	body = b.received
+	b.received = nil
+	return body, !b.ended
+}
+
+// receiveReady receives the chunks that are ready. It stops after a full channel and its end, so that a fast guest cannot keep it here.
+func (b *bodyBuffer) receiveReady() {
+	for n := 0; n <= chunksAhead && !b.ended; n++ {
+		select {
+		case chunk, ok := <-b.chunks:
+			b.add(chunk, ok)
+		default:
+			return
+		}
+	}
+}
+
+// add takes the two results of a receive from b.chunks.
+func (b *bodyBuffer) add(chunk []byte, ok bool) {
+	b.received = append(b.received, chunk...)
+	b.ended = !ok
+}

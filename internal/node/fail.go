@@ -1,0 +1,115 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
+)
+
+// failure returns why the instance must be thrown away: it has crashed, or its incarnation is over. Otherwise it returns nil.
+func (a *localActor) failure(v view) error {
+	switch {
+	case a.instance == nil:
+		return nil
+	case a.crashed():
+		return a.instance.Err()
+	case a.inc == nil:
+		return nil
+	case a.inc.ctx.Err() != nil:
+		return context.Cause(a.inc.ctx)
+	case v.deleted:
+		return actor.ErrFenced
+	case v.head != nil && v.head.Record.Fence > a.inc.rec.Fence: // A router has seen a later fence.
+		return actor.ErrFenced
+	}
+	return nil
+}
+
+// crashed reports whether the instance has crashed.
+// It asks for the error too, since a Halt may come between the call of Done and the look at its channel.
+func (a *localActor) crashed() bool { return closed(a.instance.Done()) && a.instance.Err() != nil }
+
+// fail throws the instance away. If there is an incarnation, it ends that, and has the registry count what is lost.
+func (a *localActor) fail(cause error) {
+	inc := a.inc
+	if inc == nil {
+		a.forgetHint() // The hint would start the instance again and again.
+		a.discard()
+		return
+	}
+	if a.instance != nil && a.crashed() && !errors.Is(cause, actor.ErrFenced) {
+		cause = a.instance.Err() // The crash says more than the call that it broke.
+	}
+	inc.end(cause)
+	if inc.save != nil {
+		<-inc.save.done // No pack may be written after the step below, or the garbage collector could miss it.
+	}
+	a.discard()
+	a.log.Warn("incarnation ended", "fence", inc.activated.Fence, "unsaved", inc.rec.Unsaved, "error", cause)
+	if !errors.Is(cause, actor.ErrFenced) {
+		inc.recordCrash(cause)
+	} else if inc.dirty || inc.save != nil {
+		a.node.cfg.Metrics.Fenced.WithLabelValues("checkpoint").Inc()
+	}
+	a.turnBackPauseAndFork("the actor crashed")
+	a.reportDamage(cause)
+	a.afterEnd()
+}
+
+// recordCrash gives the actor up in the registry, with the reason and the end of the guest's output.
+func (inc *incarnation) recordCrash(cause error) {
+	n := inc.node
+	n.cfg.Metrics.Crashes.Inc()
+	shortCause := fmt.Sprintf("%.200s", cause)
+	step := ownership.Abandon(inc.rec)
+	end := timeline.Failed
+	switch {
+	case errors.Is(cause, actor.ErrUnrestorable):
+		step = ownership.FailRestore(inc.rec, shortCause, time.Now())
+	case errors.Is(cause, actor.ErrExited), errors.Is(cause, actor.ErrOutOfMemory):
+		hadRequest := inc.rec.Seq > inc.activated.Seq
+		step = ownership.Exit(inc.rec, hadRequest, shortCause, time.Now())
+		end = timeline.Crashed
+	}
+	step = timeline.Abandoned(inc.rec, step, end, fmt.Sprint(cause), time.Now())
+	step.CrashOutput = inc.crashOutput()
+	// An error means that another node has made this step, or will once this node's lease is gone.
+	_, _, err := n.cfg.Registry.Apply(n.ctx, step)
+	if err == nil && inc.rec.Unsaved {
+		n.cfg.Metrics.Rollbacks.Inc()
+	}
+}
+
+// turnBackPauseAndFork has the router begin the pause or the fork in progress again, if there is one.
+func (a *localActor) turnBackPauseAndFork(detail string) {
+	back := &peer.TurnedBack{Reason: peer.Stale, Detail: detail}
+	if a.pause != nil {
+		a.pause.end(back)
+	}
+	if a.fork != nil {
+		a.fork.refuse(back)
+	}
+}
+
+// afterEnd forgets an incarnation that has ended in the registry, by a failure or by a release.
+func (a *localActor) afterEnd() {
+	inc := a.inc
+	close(inc.endRecorded)
+	a.fence = inc.activated.Fence + 1
+	a.inc = nil
+	a.keepRunning = false
+	a.noteSave(nil)
+	a.node.mu.Lock()
+	a.published = nil
+	a.mailbox.Reset()
+	a.node.mu.Unlock()
+	if rb := a.rebootFor(inc.activated.Fence); rb != nil {
+		rb.incarnationEnded(inc)
+	}
+}

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
+)
+
+// maxHeader bounds the header of a guest's response. It is a judgement.
+const maxHeader = 64 << 10
+
+// writeRequest sends the request to the guest as it came, on a connection of its own.
+// It ignores errors, because they show when the response is read.
+func (x *exchange) writeRequest(conn net.Conn) {
+	h := x.Header.Clone()
+	if h == nil {
+		h = http.Header{}
+	}
+	// If the node is not tracing the request, the client's own Traceparent goes through.
+	if parent := cmp.Or(x.guestSpan, x.span).Parent(); parent != (tracing.Parent{}) {
+		h.Set("Traceparent", parent.Span)
+	}
+	h.Set(peer.HeaderActor, string(x.rec.ID))
+	h.Set(peer.HeaderKey, x.Key)
+	peer.SetNumber(h, peer.HeaderEpoch, x.entry.Epoch)
+	peer.SetNumber(h, peer.HeaderSeq, x.entry.Seq)
+	if h.Get("Upgrade") == "" {
+		h.Set("Connection", "close")
+	}
+	if len(x.Body) > 0 {
+		peer.SetNumber(h, "Content-Length", len(x.Body))
+	}
+	const roomForHeader = 4096
+	w := bufio.NewWriterSize(conn, min(len(x.Body), chunkSize)+roomForHeader)
+	fmt.Fprintf(w, "%s %s HTTP/1.1\r\n", x.Method, x.Target)
+	_ = h.Write(w)
+	_, _ = w.WriteString("\r\n")
+	_, _ = w.Write(x.Body)
+	_ = w.Flush()
+}
+
+// readResponse reads the header of the guest's final response, and returns it with its body.
+// It skips informational responses. After an upgrade, the body is the rest of the connection.
+func (x *exchange) readResponse(conn net.Conn) (*http.Response, io.Reader, error) {
+	limited := &io.LimitedReader{R: conn, N: maxHeader}
+	reader := bufio.NewReader(limited)
+	for {
+		resp, err := http.ReadResponse(reader, &http.Request{Method: x.Method})
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case resp.StatusCode == http.StatusSwitchingProtocols && x.Header.Get("Upgrade") != "":
+			limited.N = math.MaxInt64
+			return resp, reader, nil
+		case resp.StatusCode >= 200:
+			limited.N = math.MaxInt64
+			endsAtHangUp := resp.Body != http.NoBody && resp.ContentLength < 0 && resp.TransferEncoding == nil
+			if aware, ok := conn.(CrashAwareConn); ok && endsAtHangUp {
+				return resp, untilClosed{resp.Body, aware}, nil
+			}
+			return resp, resp.Body, nil
+		}
+	}
+}
+
+// untilClosed is a body that has neither a length nor chunks, and so ends when the guest hangs up.
+// A crash closes the connection too, and must not pass for the end of the body.
+type untilClosed struct {
+	io.Reader
+	conn CrashAwareConn
+}
+
+func (b untilClosed) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	if err == io.EOF && b.conn.Dropped() {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
+}

@@ -1,0 +1,147 @@
+package node
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+)
+
+// Registry is the part of *registry.Registry that a node needs. Its methods are described there.
+type Registry interface {
+	Apply(ctx context.Context, s ownership.Step) (actor.Record, []actor.Entry, error)
+	Confirm(ctx context.Context, rec actor.Record) error
+	CatalogMark() int64
+	CatalogTrouble() error
+	AwaitCatalog(ctx context.Context, revision int64, giveUp bool) error
+	TemplateOf(ctx context.Context, rec actor.Record) (actor.Template, error)
+	AddGuestTimers(ctx context.Context, rec actor.Record, timers []actor.Timer) error
+	RetryGuestTimer(ctx context.Context, rec actor.Record, callID string) error
+	DropGuestTimers(ctx context.Context, rec actor.Record, names []string, seq actor.Seq) error
+	BuildRetired(ctx context.Context, build string) (bool, error)
+}
+
+// Runtime makes instances. Package instance has the real one, and package nodetest has a fake.
+type Runtime interface {
+	// Start runs an actor from rec's head, or from its template if it has none.
+	// ctx covers only the start. The guest's outbound traffic passes gate.
+	Start(ctx context.Context, rec actor.Record, t actor.Template, gate Gate) (Instance, error)
+	// StartFrozen is Start and then Instance.Freeze, but it runs none of the guest's code, and so needs no worker and no incarnation.
+	// The instance has no gate until SetGate. StartFrozen fails if the actor has no saved memory, since a boot runs the guest.
+	StartFrozen(ctx context.Context, rec actor.Record, t actor.Template) (Instance, error)
+	// StartHalted is Start and then Instance.Halt, but it reads none of the actor's memory, and runs nothing.
+	StartHalted(ctx context.Context, rec actor.Record, t actor.Template) (Instance, error)
+	// NewestBuild names the sandbox build that guests boot on.
+	NewestBuild() string
+	// HasBuild reports whether a sandbox build is installed on this node.
+	HasBuild(build string) bool
+	// Cached reports whether this node's disk holds a checkpoint.
+	Cached(root actor.Root) bool
+	// Drop forgets what is cached of an actor in RAM, and on disk too if disk is set.
+	Drop(uid actor.UID, disk bool)
+	// Stored returns a count that rises while uploads make progress.
+	Stored() int64
+}
+
+// Link is the node's network link to the store's servers.
+type Link interface {
+	// Near reports whether an actor's packs can be read without the link.
+	Near(uid actor.UID) bool
+	// Delay returns how long a wake that needs the link now waits for its working set.
+	Delay() time.Duration
+	// Fetch brings the working set of rec's head into the node's cache.
+	Fetch(ctx context.Context, rec actor.Record) error
+}
+
+// Gate returns nil if the output that the guest made before the call may leave the node.
+type Gate = func(context.Context) error
+
+// Instance is one running or frozen actor: its processes, its files, its network and its ledger.
+type Instance interface {
+	// Dial connects to a port of the guest. If nothing listens there, the error wraps syscall.ECONNREFUSED.
+	Dial(ctx context.Context, port int) (net.Conn, error)
+	// SetGate resets the outbound connections, and sends new ones through gate. A nil gate refuses them.
+	SetGate(gate Gate)
+	// Freeze stops the guest's processes, and leaves them in RAM.
+	Freeze() error
+	// Thaw lets a frozen guest run. It works from any rung. Pages that the instance's image has lost come from its packs.
+	Thaw() error
+	// SetLimits puts limits in force at once, in a running or a frozen instance. It does nothing if they are the same as before.
+	// A larger disk takes a new Start.
+	SetLimits(actor.Limits) error
+	// Halt ends the processes for good, and keeps the files. It does not wait, and it ends a Freeze or a Cut that is in
+	// progress. The instance then counts as frozen and not as crashed, and its cuts hold no memory.
+	Halt()
+	// Cut fixes memory, files and ledger at one instant. The instance is then running or frozen as before.
+	Cut() (Cut, error)
+	// Ledger returns the actor's ledger, which each cut includes.
+	Ledger() Ledger
+	// Resident returns the bytes of RAM that the instance holds. It may be called after Close.
+	Resident() int64
+	// Trim starts to give back the RAM that only caches the guest's files.
+	Trim()
+	// Rung returns the rung that the instance is on. A running instance is on schedule.Frozen.
+	Rung() schedule.Rung
+	// Lower moves a frozen instance down to a rung. The guest must not have run since its last cut was committed.
+	// If ctx ends first, Lower stops soon. After an error the instance is still usable, and Rung says where it is.
+	// A Thaw, a Fill or a Close may overlap a Lower, and ends it.
+	Lower(ctx context.Context, to schedule.Rung) error
+	// Fill brings into RAM all that the guest is likely to need: its memory, and the files that it has been using.
+	// It needs no worker, and works on any rung, for a frozen or a running instance. It leaves the instance on schedule.Frozen.
+	// A Thaw may overlap it. The priority class of ctx says how urgent it is.
+	Fill(ctx context.Context) error
+	// Footprint returns about how many bytes of RAM the instance would hold on a rung. For schedule.Frozen, that is after a Fill.
+	Footprint(schedule.Rung) int64
+	// DiskBytes returns the bytes that the instance's image holds on the node's disk.
+	DiskBytes() int64
+	// Done returns a channel that is closed when the instance has crashed.
+	Done() <-chan struct{}
+	// Err says how the instance has crashed, and may know before Done is closed.
+	// If it returns nil, no crash has shaped what the guest made before the call.
+	Err() error
+	// Close frees all that the instance holds. It may be called twice, and it ends a Freeze or a Cut that is in progress.
+	Close()
+}
+
+// CrashAwareConn is a connection from Instance.Dial that knows why it ended.
+type CrashAwareConn interface {
+	// Dropped reports, after the end of file, whether a crash closed the connection.
+	Dropped() bool
+}
+
+// Exiter is an Instance that can tell when its guest has begun to exit.
+type Exiter interface{ Exiting() bool }
+
+// Meter is an Instance that can tell where its guest's time goes.
+type Meter interface {
+	// Stalled returns how long the guest has waited for pages of its memory since the instance started.
+	Stalled() time.Duration
+	// CPUTime returns the processor time that the guest's processes have used.
+	CPUTime() time.Duration
+}
+
+// Cut is a checkpoint on its way to the store.
+type Cut interface {
+	// Save returns once the store has synced the checkpoint. After an error, its changes are part of the next cut.
+	// lent is as in actor.Record, and dropped is as in ownership.Checkpoint.
+	Save(ctx context.Context, fence actor.Fence, lent actor.PackID) (root actor.Root, dropped []actor.PackID, err error)
+	// Committed is called once the registry has made the checkpoint the actor's head.
+	Committed()
+	// Build is as in actor.Head. It is empty only if the instance was halted.
+	Build() string
+}
+
+// Ledger holds an actor's spent request ids, and its latest answers.
+type Ledger interface {
+	// Lookup returns the entry of a request id, given its hash, and whether the id is spent.
+	Lookup(ctx context.Context, key [16]byte) (actor.Entry, bool, error)
+	// Add records that a request id is spent.
+	Add(e actor.Entry)
+	// Keep stores the answer to a request, for repeats.
+	Keep(seq actor.Seq, answer []byte)
+	// Answer returns the answer to a request, and whether it is still kept.
+	Answer(ctx context.Context, seq actor.Seq) ([]byte, bool, error)
+}

@@ -1,0 +1,160 @@
+package node
+
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+)
+
+// view is what an actor's goroutine knows at one moment. It has the facts that package lifecycle decides on,
+// and a copy of what other goroutines change, so that the actions can read that without the lock.
+type view struct {
+	*lifecycle.Facts
+	activity
+
+	head          *queuedRequest // head is the first request in the mailbox, or nil.
+	limits        *queuedRequest // limits is the first change of limits that waits, or nil.
+	reboot        *reboot
+	drops         []drop
+	deleted       bool
+	hinted        actor.Record // hinted is the record that came with the prefetch hint.
+	closeDeadline time.Time
+	drain         drain
+	failure       error // failure says why Facts.Broken is set.
+}
+
+// observe gathers a view. If the actor is to leave the node, it first turns the actor's requests back.
+func (a *localActor) observe() view {
+	a.node.mu.Lock()
+	v := a.observeLocked()
+	a.node.mu.Unlock()
+
+	// The instance has locks of its own, so it is asked without the node's.
+	v.failure = a.failure(v)
+	v.Broken = v.failure != nil
+	if a.inc != nil && a.inc.save != nil {
+		v.Inc.UploadEnded = closed(a.inc.save.done)
+	}
+	return v
+}
+
+func (a *localActor) observeLocked() view {
+	n := a.node
+	v := view{
+		Facts:         a.factsLocked(time.Now()),
+		reboot:        a.reboot,
+		drops:         a.drops,
+		deleted:       a.deleted,
+		hinted:        a.hint.record,
+		closeDeadline: n.closeDeadline,
+		drain:         n.drain,
+	}
+	if len(a.limits) > 0 {
+		v.limits = a.limits[0]
+	}
+	if v.Closing {
+		turnBack(a.mailbox.Drain(), peer.Busy, detailStopping)
+	} else if v.drain.active() {
+		v.drain.dismissLocked(a, v)
+	}
+	if slot := a.mailbox.Head(); slot != nil {
+		v.head = slot.Value
+		v.Head = v.head.facts()
+	}
+	if a.inc != nil {
+		v.activity = a.inc.activity
+		v.Inc = a.inc.factsLocked(v.Facts)
+	}
+	return v
+}
+
+// factsLocked returns the facts of the actor and its node, without those of its first request and its incarnation.
+func (a *localActor) factsLocked(now time.Time) *lifecycle.Facts {
+	n := a.node
+	set := &a.workingSet
+	f := &lifecycle.Facts{
+		Now: now,
+
+		Workers:         n.cfg.Workers,
+		CheckpointEvery: n.cfg.CheckpointEvery,
+		Closing:         n.closingLocked(),
+		Draining:        n.drain.active(),
+
+		Order:           n.table.Order(a.uid),
+		Move:            n.table.Move(a.uid),
+		MustShareWorker: n.table.Overdue(a.uid, now),
+		Crowded:         n.table.Crowded(),
+
+		Pausing:       a.pause != nil,
+		Forking:       a.fork != nil,
+		Rebooting:     a.reboot != nil,
+		LimitsWaiting: len(a.limits) > 0,
+		DropAsked:     len(a.drops) > 0,
+		Moving:        a.move != nil,
+		Arriving:      set.done != nil || set.cold || set.fresh,
+
+		HasInstance:    a.instance != nil,
+		Frozen:         a.frozen,
+		Unused:         a.lastWake.unused,
+		WokeAt:         a.lastWake.at,
+		GrewAt:         a.growth.At(),
+		Yielded:        a.yielded,
+		ComputingUntil: a.computing.Until(),
+		Movable:        a.movable,
+		Resumed:        a.resumed,
+		KeepRunning:    a.keepRunning,
+		Fence:          a.fence,
+
+		FillReasons: lifecycle.FillReasons{HintedUntil: a.hint.until, Doubted: a.hint.doubted, Costly: a.memory.costly},
+	}
+	if set.far && !set.cold {
+		f.Fetched = set.fetchedAt
+		f.Refetch = n.table.RefetchDelay()
+	}
+	f.Refetch = max(f.Refetch, a.workerWait)
+	loweredBefore := a.memory.awake > 0
+	if loweredBefore && !a.dropped && len(a.drops) == 0 {
+		f.FillReasons.DueAt = n.predictor.Due(a.uid)
+	}
+	return f
+}
+
+func (req *queuedRequest) facts() *lifecycle.Request {
+	return &lifecycle.Request{
+		Pause:      req.Kind == peer.Pause,
+		Fork:       req.Kind == peer.Fork,
+		Held:       req.Record.Held(),
+		Fence:      req.Fence(),
+		WorkerWait: req.WorkerWait,
+		Arrived:    req.slot.Arrived,
+		Queued:     req.queued,
+		Deadline:   req.deadline,
+	}
+}
+
+// factsLocked returns the facts of the incarnation. It sets the alarm of f for when Finishing will change.
+func (inc *incarnation) factsLocked(f *lifecycle.Facts) *lifecycle.Incarnation {
+	facts := &lifecycle.Incarnation{
+		Fence:            inc.rec.Fence,
+		Epoch:            inc.epoch,
+		AwaitingResponse: inc.awaitingResponse,
+		Working:          inc.working,
+		Finishing:        inc.working > 0 && !f.ReachedOrSetAlarm(inc.finishByLocked(f.Now)),
+		Open:             inc.open,
+		HoldUntil:        inc.holdUntil,
+		LastBusy:         inc.lastBusy,
+		DialAt:           inc.dialAt,
+		Dirty:            inc.dirty,
+		DueAt:            inc.dueAt,
+		UnsavedAt:        inc.oldestUnsavedLocked(),
+		Awaited:          inc.awaited,
+		SaveFailed:       inc.lastSaveErr != nil,
+		RetryAt:          inc.retryAt,
+	}
+	if inc.save != nil {
+		facts.Uploading = inc.save.began
+	}
+	return facts
+}

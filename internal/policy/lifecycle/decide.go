@@ -1,0 +1,214 @@
+package lifecycle
+
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/policy/placement"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+)
+
+// These values are judgements, unless they name a promise.
+const (
+	// idleFor is how long an idle actor keeps a worker that nobody wants.
+	idleFor = 10 * time.Second
+	// An actor that has been idle for quietFor when a checkpoint is due goes to sleep with that checkpoint.
+	quietFor = 2 * time.Second
+	// A guest that is not yet listening keeps a worker that others want until it has not grown for bootQuantum.
+	bootQuantum = 5 * time.Second
+	// resumeWorkerWait is how long the first request after a resume waits for a worker here. It spends at most half its time so.
+	resumeWorkerWait = 5 * time.Second
+	// uploadWait is how long deliveries wait for an upload that stands between them and a cut that is due.
+	uploadWait = time.Second
+	// A node of fewWorkers or fewer often has them all busy, even in a quiet cluster.
+	fewWorkers = 2
+	// Promise 1 stops deliveries once an answer has been unsaved for overdueIntervals times --checkpoint-every.
+	overdueIntervals = 3
+
+	// SaveRetry is how soon a failed save is tried again.
+	SaveRetry = time.Second
+	// WakeGrace lets a wake that has begun outlast its request's deadline, within the
+	// second that promise 5 allows. Under overload a request gets its worker just as
+	// its time runs out, so without this nearly every wake would be in vain.
+	WakeGrace = 300 * time.Millisecond
+)
+
+// SaveDeadline returns when an actor stops taking requests, unless an answer that began at unsavedAt has been saved by then.
+func SaveDeadline(unsavedAt time.Time, checkpointEvery time.Duration) time.Time {
+	return unsavedAt.Add(overdueIntervals * checkpointEvery)
+}
+
+// SaveOverdue reports whether an answer has been unsaved for so long that requests must wait for its checkpoint.
+// That bounds what a crash can lose while the store is full or absent. It does not say that anything
+// is wrong: the save may be large, or a slow request may have put it off. Requests then wait only for that save.
+func (f *Facts) SaveOverdue() bool {
+	if f.Inc == nil || f.Inc.UnsavedAt.IsZero() {
+		return false
+	}
+	return f.ReachedOrSetAlarm(SaveDeadline(f.Inc.UnsavedAt, f.CheckpointEvery))
+}
+
+// WantsWorker reports whether the actor has a reason to run. A request that may not be delivered is not one.
+func (f *Facts) WantsWorker() bool {
+	if f.Leaving() {
+		return false
+	}
+	if f.KeepRunning {
+		return true
+	}
+	return f.Head != nil && f.Head.needsGuest() && !f.SaveOverdue()
+}
+
+// ShouldTryElsewhere reports whether the first request has waited so long for a worker that it should try another node.
+func (f *Facts) ShouldTryElsewhere() bool {
+	head := f.Head
+	if head == nil || head.WorkerWait <= 0 {
+		return false
+	}
+	if f.Running() || f.Order == schedule.Run || f.Order == schedule.Fetch {
+		return false
+	}
+	wait := max(head.WorkerWait, f.Refetch)
+	if f.Resumed {
+		wait = max(wait, min(resumeWorkerWait, head.Deadline.Sub(head.Queued)/2))
+	}
+	// A request that has found every node busy stays while this queue moves. By its age it would
+	// jump the other nodes' queues, to wake without its cache, and so make every queue longer.
+	triedEveryNode := head.WorkerWait >= placement.RoundWorkerWait
+	if triedEveryNode && !f.ReachedOrSetAlarm(f.Crowded) {
+		return false
+	}
+	waitingSince := later(later(head.Queued, f.Yielded), f.Fetched)
+	return f.ReachedOrSetAlarm(waitingSince.Add(wait))
+}
+
+// Stale reports whether this node cannot deliver the first request under the fence that the request names.
+func (f *Facts) Stale() bool {
+	head := f.Head
+	switch {
+	case head == nil:
+		return false
+	case f.Inc != nil:
+		return head.Fence != f.Inc.Fence
+	default:
+		// The request would have to begin an incarnation. It cannot if its router saw one, or if
+		// its fence has been used. A pause or a fork does not wake an actor.
+		return head.Held || head.Fence <= f.Fence || !head.needsGuest()
+	}
+}
+
+// ShouldFreeze reports whether the guest should give up its worker.
+func (f *Facts) ShouldFreeze() bool {
+	inc := f.Inc
+	switch {
+	case !f.Running() || inc.Working > 0:
+		return false
+	case f.Leaving(): // A hold does not count here, because it ends with the incarnation.
+		return true
+	case f.Busy():
+		return false
+	case f.Head != nil:
+		booting := f.Unused && f.Now.Sub(later(f.WokeAt, f.GrewAt)) < bootQuantum
+		return f.MustShareWorker && !booting
+	case f.Order == schedule.Yield:
+		return true
+	case inc.SaveFailed: // Sleep would not save the actor.
+		return false
+	}
+	idleSince := later(inc.LastBusy, inc.HoldUntil)
+	if f.idleLongEnough(idleSince, idleFor) {
+		return true
+	}
+	return f.checkpointDue() && f.idleLongEnough(idleSince, quietFor)
+}
+
+// SaveAt returns when a guest that has just been frozen is saved. The save is put off only if
+// it is likely to cover the next request too, which is expected at next. On a node of few
+// workers, that request may well find none free, and would then wait for the save before it could move.
+func (f *Facts) SaveAt(next time.Time) time.Time {
+	due := f.Inc.DueAt
+	if due.IsZero() {
+		return f.Now
+	}
+	likelyToWakeHere := !f.Movable || f.Workers > fewWorkers
+	if f.Head != nil || likelyToWakeHere && !next.After(due) {
+		return due
+	}
+	return f.Now
+}
+
+// checkpointDue reports whether promise 1 calls for a checkpoint now.
+func (f *Facts) checkpointDue() bool {
+	if !f.Inc.DueAt.IsZero() && f.ReachedOrSetAlarm(f.Inc.DueAt) {
+		return true
+	}
+	return f.SaveOverdue()
+}
+
+// WantsCut reports whether a cut should be the next thing that happens to the guest.
+func (f *Facts) WantsCut() bool {
+	inc := f.Inc
+	if inc == nil || !inc.Dirty || !f.ReachedOrSetAlarm(inc.RetryAt) {
+		return false
+	}
+	readyToLeave := f.Leaving() && f.Frozen
+	clientWaits := inc.Awaited >= inc.Epoch
+	needsRetry := inc.SaveFailed && inc.Uploading.IsZero()
+	if readyToLeave || clientWaits || needsRetry || f.checkpointDue() {
+		return true
+	}
+	// Only a saved actor can give up its RAM, or go to another node.
+	memoryWanted := f.Order == schedule.Evict || f.Order == schedule.Displace || f.Move.Lowers()
+	return f.Frozen && (memoryWanted || f.ShouldTryElsewhere())
+}
+
+// ShouldCut reports whether a checkpoint begins now.
+// A cut ends the epoch, so every request of that epoch must have begun its response.
+func (f *Facts) ShouldCut() bool {
+	return f.WantsCut() && !f.Inc.AwaitingResponse && !f.Inc.Finishing && f.Inc.Uploading.IsZero()
+}
+
+// MayRelease reports whether the last cut holds all that the guest has done, and nobody needs the incarnation.
+//
+// Preconditions: f.Inc != nil.
+func (f *Facts) MayRelease() bool {
+	if f.SaveOverdue() && !f.Closing { // The next incarnation would deliver before clients could hear of the checkpoint.
+		return false
+	}
+	finished := f.Frozen && !f.Inc.Dirty && f.Inc.Open == 0
+	if !finished || f.Forking {
+		return false
+	}
+	unwanted := f.Head == nil && !f.KeepRunning
+	return f.Leaving() || unwanted || f.Order == schedule.Displace || f.ShouldTryElsewhere()
+}
+
+// ShouldEvict reports whether an instance that is only a cache should be closed.
+func (f *Facts) ShouldEvict() bool {
+	if !f.HasInstance || f.Inc != nil {
+		return false
+	}
+	return f.Closing || f.Order == schedule.Displace || f.Order == schedule.Evict && f.Head == nil
+}
+
+// MayDeliver reports whether the guest can be given the first request.
+func (f *Facts) MayDeliver() bool {
+	if f.Head == nil || !f.Head.needsGuest() {
+		return false
+	}
+	inc := f.Inc
+	if !f.Running() || inc.AwaitingResponse || f.Leaving() || f.Forking {
+		return false
+	}
+	if !f.ReachedOrSetAlarm(inc.DialAt) {
+		return false
+	}
+	if f.SaveOverdue() {
+		return false
+	}
+	// Responses could overlap for ever, and leave no moment for a freeze or a cut.
+	if inc.Finishing && (f.MustShareWorker || f.WantsCut()) {
+		return false
+	}
+	cutWaitsForUpload := !inc.Uploading.IsZero() && f.WantsCut()
+	return !cutWaitsForUpload || f.ReachedOrSetAlarm(inc.Uploading.Add(uploadWait))
+}
