@@ -46,7 +46,7 @@ func (m *move) stop() {
 // starts reports whether m, which may be nil, is the start of a frozen instance.
 func (m *move) starts() bool { return m != nil && m.instance == nil }
 
-// memoryState is what a local actor knows of its instance's memory. It is reset with each new instance.
+// memoryState is what a localActor knows of its instance's memory. It is reset with each new instance.
 type memoryState struct {
 	// partial is set if the instance was restored from packs, and has not been filled since. Some of its pages are only there.
 	partial bool

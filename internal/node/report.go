@@ -8,7 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/overview"
 )
 
-// Report describes the node's workers, queues and wakes, and those of its local actors that are in a sample.
+// Report describes the node's workers, queues and wakes, and those of its actors that are in a sample.
 func (n *Node) Report(sample overview.Sample) overview.Report {
 	now := time.Now()
 	out := overview.Report{Sample: sample, Wakes: n.wakes.Read(now)}
