@@ -3,8 +3,10 @@ package checkpoint
 import (
 	"bytes"
 	"encoding/gob"
+	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -31,7 +33,6 @@ func TestReadsACheckpointOfEveryVersion(t *testing.T) {
 }
 
 func testVersion(t *testing.T, version int) {
-	path := fmt.Sprintf("testdata/version%d.gob", version)
 	text := bytes.Repeat([]byte("torpor\n\n"), 2*pageSize/8)
 	random := make([]byte, pageSize)
 	rand.NewChaCha8([32]byte{}).Read(random)
@@ -48,14 +49,11 @@ func testVersion(t *testing.T, version int) {
 		im.Ledger.Keep(entry.Seq, []byte("answer"))
 		var file bytes.Buffer
 		r.must(gob.NewEncoder(&file).Encode(golden{r.save(im), r.st.packs}))
-		r.must(os.WriteFile(path, file.Bytes(), 0o644))
+		r.must(os.WriteFile(goldenPath(version), file.Bytes(), 0o644))
 		return
 	}
 
-	file, err := os.ReadFile(path)
-	r.must(err)
-	var g golden
-	r.must(gob.NewDecoder(bytes.NewReader(file)).Decode(&g))
+	g := readGolden(r, version)
 	r.st.packs = g.Packs
 	im := r.open(alice, g.Root)
 	memory := make([]byte, len(text))
@@ -83,4 +81,45 @@ func testVersion(t *testing.T, version int) {
 	if !bytes.Equal(disk, random) {
 		t.Error("a page differs after a save")
 	}
+}
+
+// No release has stored formats 1 and 2, so nothing reads them. The files were written by the code of their time.
+// Such a checkpoint must not pass for a damaged one, because a node may boot a damaged actor afresh, and repair replaces damaged packs.
+func TestAnOlderFormatIsRefusedAndLeftAlone(t *testing.T) {
+	for version := 1; version < oldestVersion; version++ {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			r := newRig(t, 1<<20, 0)
+			old := readGolden(r, version)
+			r.st.packs = readGolden(r, version).Packs
+
+			_, openErr := r.Open(t.Context(), alice, old.Root)
+			// The collector and the scrubber delete none of a checkpoint's packs unless Packs succeeds or finds damage.
+			_, listErr := Packs(t.Context(), r.st, testKey, old.Root)
+			verifyErr := Verify(t.Context(), r.st, testKey, old.Root)
+			for _, err := range []error{openErr, listErr, verifyErr} {
+				if !errors.Is(err, ErrVersion) || errors.Is(err, actor.ErrDamaged) {
+					t.Errorf("got %v, want ErrVersion and no damage", err)
+				}
+			}
+
+			for id, data := range old.Packs {
+				if name, err := CheckPack(data); err != nil || name != id {
+					t.Errorf("repair would take pack %v for damaged: it names itself %v: %v", id, name, err)
+				}
+			}
+			if !maps.EqualFunc(r.st.packs, old.Packs, bytes.Equal) {
+				t.Error("the store has changed")
+			}
+		})
+	}
+}
+
+func goldenPath(version int) string { return fmt.Sprintf("testdata/version%d.gob", version) }
+
+func readGolden(r *rig, version int) golden {
+	file, err := os.ReadFile(goldenPath(version))
+	r.must(err)
+	var g golden
+	r.must(gob.NewDecoder(bytes.NewReader(file)).Decode(&g))
+	return g
 }

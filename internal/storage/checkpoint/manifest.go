@@ -1,9 +1,6 @@
 package checkpoint
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/ledger"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
@@ -11,8 +8,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/varint"
 )
 
-// ErrVersion means that a checkpoint is in a format that this program does not know.
-var ErrVersion = errors.New("the checkpoint was written by a newer Torpor: upgrade this node")
+// ErrVersion means that a checkpoint is in an older or a newer format than this program's. Such a checkpoint is not damaged.
+var ErrVersion = pack.ErrVersion
 
 const (
 	// guestSpaces counts the spaces that the guest itself reads and writes: index.Memory and index.Disk.
@@ -51,10 +48,9 @@ func (m *manifest) encode() []byte {
 func decodeManifest(data []byte) (m manifest, err error) {
 	in := varint.NewReader(data)
 	version := in.Uint32()
-	if version > pack.Version {
-		return m, fmt.Errorf("format %d: %w", version, ErrVersion)
+	if in.Require(version > 0) && version != pack.Version {
+		return m, pack.VersionError(version)
 	}
-	in.Require(version == pack.Version) // no earlier version was released
 	m.build = string(in.Bytes(in.Len()))
 	m.kernelSize = int(in.Uint(maxKernel))
 	m.ledgerSalt = in.Fixed()

@@ -17,6 +17,9 @@ func (r *Reader) Manifest(ctx context.Context, root actor.Root) ([]byte, error) 
 	if root.Length > MaxManifest {
 		return nil, fmt.Errorf("a manifest of %d bytes: %w", root.Length, actor.ErrDamaged)
 	}
+	if err := pack.CheckRoot(root); err != nil {
+		return nil, err
+	}
 	frame := r.cachedManifest(root)
 	if frame != nil {
 		r.CacheRead.Add(int64(root.Length))

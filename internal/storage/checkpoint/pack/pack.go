@@ -16,7 +16,9 @@
 package pack
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
@@ -40,6 +42,26 @@ const (
 )
 
 var le = binary.LittleEndian
+
+// ErrVersion means that a checkpoint is in an older or a newer format than Version. Such a checkpoint is not damaged.
+var ErrVersion = errors.New("this Torpor cannot read the checkpoint's format")
+
+// VersionError returns an error that wraps ErrVersion, and tells the user what to do about a checkpoint of that version.
+func VersionError(version uint32) error {
+	if version > Version {
+		return fmt.Errorf("%w: format %d was written by a newer Torpor: upgrade this node", ErrVersion, version)
+	}
+	return fmt.Errorf("%w: format %d was written by an older Torpor: wake the actor with that one, or delete it", ErrVersion, version)
+}
+
+// CheckRoot returns a VersionError if root names a checkpoint of format 1, whose manifest is not encrypted.
+// All later formats say which they are inside the manifest.
+func CheckRoot(root actor.Root) error {
+	if !bytes.HasPrefix(root.Sum[:], []byte(sealedRoot)) {
+		return VersionError(1)
+	}
+	return nil
+}
 
 // Sum is the checksum of a whole pack. It needs no key, and guards only against accident.
 func Sum(data []byte) [16]byte { return xxh3.Hash128(data).Bytes() }
