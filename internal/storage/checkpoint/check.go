@@ -15,39 +15,41 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
-// uncached opens a checkpoint so that every read goes to the store.
-func uncached(ctx context.Context, st store.Store, key *Key, root actor.Root) (*snapshot, error) {
+// openUncached opens a checkpoint so that every read goes to the store.
+func openUncached(ctx context.Context, st store.Store, key *Key, root actor.Root) (*storedCheckpoint, error) {
 	reader := fetch.NewReader(st, key, cache.NewRAM(0), cache.OpenDisk("", 0, nil, slog.Default()))
-	s, err := readSnapshot(ctx, reader, root.Pack.Owner, root)
+	s, err := readCheckpoint(ctx, reader, root.Pack.Owner, root)
 	if err != nil {
 		return nil, fmt.Errorf("read the manifest: %w", err)
 	}
 	return s, nil
 }
 
-// Packs lists every pack that a checkpoint names, its template's too. The manifest's own comes last.
-// If that one is gone, the error wraps store.ErrNotFound as well as actor.ErrDamaged.
+// Packs lists every pack that a checkpoint refers to, including its template's. The pack that holds the manifest comes
+// last. If that pack is gone, the error wraps store.ErrNotFound as well as actor.ErrDamaged.
 func Packs(ctx context.Context, st store.Store, key *Key, root actor.Root) ([]actor.PackID, error) {
-	s, err := uncached(ctx, st, key, root)
+	s, err := openUncached(ctx, st, key, root)
 	if err != nil {
 		return nil, err
 	}
 	return s.packs(), nil
 }
 
-// Packs is the function of that name, from the node's cache if that has the checkpoint. It does not add it, or it would count as Cached.
+// Packs is like the function Packs, but reads the manifest from the node's cache if it is there. It never adds the
+// manifest to the cache, because the checkpoint would then count as Cached.
 func (e *Engine) Packs(ctx context.Context, root actor.Root) ([]actor.PackID, error) {
 	if !e.Cached(root) {
 		return Packs(ctx, e.reader.Store, e.reader.Key, root)
 	}
-	s, err := readSnapshot(ctx, e.reader, root.Pack.Owner, root)
+	s, err := readCheckpoint(ctx, e.reader, root.Pack.Owner, root)
 	if err != nil {
 		return nil, fmt.Errorf("read the manifest: %w", err)
 	}
 	return s.packs(), nil
 }
 
-func (s *snapshot) packs() []actor.PackID {
+// packs lists the packs in the checkpoint's table.
+func (s *storedCheckpoint) packs() []actor.PackID {
 	ids := make([]actor.PackID, len(s.index.Packs))
 	for i, p := range s.index.Packs {
 		ids[i] = p.ID
@@ -55,18 +57,18 @@ func (s *snapshot) packs() []actor.PackID {
 	return ids
 }
 
-// Verify reads all of a checkpoint from the store, and checks every checksum, and the table of live bytes.
+// Verify reads all of a checkpoint from the store. It checks every frame, and the table of live bytes.
 func Verify(ctx context.Context, st store.Store, key *Key, root actor.Root) error {
 	return verify(ctx, st, key, root, false)
 }
 
-// VerifyOwn is Verify, but for the pages that are in a template's packs.
+// VerifyOwn is like Verify, but skips the pages that are in a template's packs.
 func VerifyOwn(ctx context.Context, st store.Store, key *Key, root actor.Root) error {
 	return verify(ctx, st, key, root, true)
 }
 
 func verify(ctx context.Context, st store.Store, key *Key, root actor.Root, ownOnly bool) error {
-	s, err := uncached(ctx, st, key, root)
+	s, err := openUncached(ctx, st, key, root)
 	if err != nil {
 		return err
 	}
@@ -87,6 +89,7 @@ func verify(ctx context.Context, st store.Store, key *Key, root actor.Root, ownO
 	return s.index.CheckLive()
 }
 
+// storedPages lists, in order, the pages that some branches of one space hold.
 func storedPages(branches []*index.Branch) (pages []uint32) {
 	for _, b := range branches {
 		for i := range b.Pages.All() {

@@ -15,23 +15,26 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
 )
 
-// Compaction copies pages that have not changed into a save's packs, for two
-// ends. Layout gathers what a wake reads, so that it takes few requests.
+// Compaction copies pages that have not changed into a save's packs, for two purposes.
+// Layout puts the pages that a wake reads next to each other, so that the wake takes few requests.
 // Cleaning empties packs that are mostly dead, so that they can be deleted.
-// Neither touches a template's packs, and neither can fail a save: what cannot
-// be read stays where it is. journal/compaction.md has the measurements.
+//
+// Neither touches a template's packs, and neither can fail a save: what cannot be read is left where it is.
+// journal/compaction.md has the measurements behind the sizes here. The timeouts are judgements.
 const (
-	// A request that brings fewer useful bytes than this is worth saving.
+	// A request that brings fewer useful bytes of pages than smallRead, or of leaves than smallLeafRead, is worth
+	// avoiding.
 	smallRead     = 512 << 10
 	smallLeafRead = 32 << 10
-	// maxCredit bounds what can be saved up for each end.
+	// maxCredit bounds the credit that can be saved up for each purpose.
 	maxCredit = 3 * pack.Size
-	// readPatience bounds the wait for a window of pages to copy, and copyPatience all the copying.
-	readPatience = time.Second
-	copyPatience = 10 * time.Second
+	// copyReadTimeout bounds the wait for one batch of pages to copy.
+	copyReadTimeout = time.Second
+	// compactionTimeout bounds all the reading that one save does for compaction.
+	compactionTimeout = 10 * time.Second
 )
 
-// credit is how many bytes compaction may copy.
+// credit is how many bytes compaction may copy, for layout and for cleaning. The manifest carries it from save to save.
 type credit struct{ layout, clean int64 }
 
 // allowance is what a save may store beyond the pages that changed. The aim is
@@ -39,23 +42,26 @@ type credit struct{ layout, clean int64 }
 // interpreter and file system dirty a fifth more than it meant to.
 func allowance(changed int64) int64 { return changed*3/10 + 640<<10 }
 
-// earn leaves to later saves what this one did not use of its allowance. overhead
-// is what it stored that was neither the guest's changes nor copies.
+// earn adds to the credit whatever part of its allowance a save did not use. Two thirds go to cleaning, and the rest to
+// layout. overhead is the bytes that the save stored which were neither the guest's changes nor copies.
 func (c *credit) earn(changed, overhead int64) {
 	income := max(allowance(changed)-overhead, changed/5+128<<10)
 	clean := min(income*2/3, maxCredit-c.clean)
 	layout := min(income-clean, maxCredit-c.layout)
-	c.layout, c.clean = c.layout+layout, min(c.clean+income-layout, maxCredit)
+	c.layout += layout
+	c.clean = min(c.clean+income-layout, maxCredit)
 }
 
+// A compaction is the part of a save that copies unchanged pages.
 type compaction struct {
 	*save
-	deadline time.Time // when to stop reading
+	deadline time.Time // deadline is when compaction stops reading.
 }
 
+// compact improves the layout and then cleans. It uses at most half of the time that the save has left.
 func (s *save) compact() error {
-	c := compaction{s, time.Now().Add(copyPatience)}
-	if deadline, ok := s.ctx.Deadline(); ok && time.Until(deadline)/2 < copyPatience {
+	c := compaction{s, time.Now().Add(compactionTimeout)}
+	if deadline, ok := s.ctx.Deadline(); ok && time.Until(deadline)/2 < compactionTimeout {
 		c.deadline = time.Now().Add(time.Until(deadline) / 2)
 	}
 	c.gatherLeaves()
@@ -67,26 +73,28 @@ func (s *save) compact() error {
 	return c.clean()
 }
 
-// try runs a read that the save can do without.
+// try runs a read that the save can do without, at background priority. It only logs a failure.
 func (c *compaction) try(read func(context.Context) error) {
-	patience := min(readPatience, time.Until(c.deadline))
-	if patience <= 0 {
+	timeout := min(copyReadTimeout, time.Until(c.deadline))
+	if timeout <= 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(iopriority.With(c.ctx, iopriority.Background), patience)
+	ctx, cancel := context.WithTimeout(iopriority.With(c.ctx, iopriority.Background), timeout)
 	defer cancel()
 	err := read(ctx)
 	if err != nil && c.ctx.Err() == nil {
 		c.im.engine.log.Warn("compaction left behind what it could not read", "owner", c.parent.owner, "error", err)
 	}
-	if err != nil && !final(err) {
-		c.deadline = time.Now() // the store is in trouble; do not add to it
+	if err != nil && !isPermanent(err) {
+		c.deadline = time.Now() // The store is in trouble, so compaction adds no more load to it.
 	}
 }
 
-// gatherLeaves rewrites the hot leaves of any pack that has only a few.
+// gatherLeaves rewrites the hot leaves of any pack that holds only a few of them, so that a wake need not read that
+// pack.
 func (c *compaction) gatherLeaves() {
-	hot := c.parent.hotLeaves([guestSpaces][]uint32{c.child.used[index.Memory].Predict(), c.child.used[index.Disk].Predict()})
+	predicted := [guestSpaces][]uint32{c.child.used[index.Memory].Predict(), c.child.used[index.Disk].Predict()}
+	hot := c.parent.hotLeaves(predicted)
 	inPack := map[uint32]int{}
 	for space := range index.Spaces {
 		hot[space] = slices.DeleteFunc(slices.Clone(hot[space]), func(b *index.Branch) bool {
@@ -105,12 +113,13 @@ func (c *compaction) gatherLeaves() {
 	}
 }
 
-// gather plans the next wake's reads, and copies the pages of those that bring the least.
+// gather plans the next wake's reads of a space, and copies the pages of the reads that would bring the fewest useful
+// bytes.
 func (c *compaction) gather(space index.Space) error {
 	pages := slices.DeleteFunc(c.child.used[space].Stable(), func(n uint32) bool { return c.edit.Changed(space, n) })
 	wants, frames, err := c.parent.locate(space, pages)
 	if err != nil {
-		return nil
+		return nil // Layout is optional, so a damaged index does not fail the save here.
 	}
 	wants = slices.DeleteFunc(wants, func(w fetch.Want) bool { return !c.parent.movable(w.Pack) })
 	type read struct {
@@ -126,7 +135,9 @@ func (c *compaction) gather(space index.Space) error {
 			r.pages = append(r.pages, f.pages...)
 		}
 		_, length := span.Bounds()
-		if r.useful < int64(length)/2 || r.useful < smallRead && len(r.pages)*pageSize < 2*smallRead {
+		mostlyWaste := r.useful < int64(length)/2
+		small := r.useful < smallRead && len(r.pages)*pageSize < 2*smallRead
+		if mostlyWaste || small {
 			poor = append(poor, r)
 		}
 	}
@@ -135,7 +146,8 @@ func (c *compaction) gather(space index.Space) error {
 	}
 	slices.SortStableFunc(poor, func(a, b read) int { return cmp.Compare(a.useful, b.useful) })
 	pages = nil
-	room := min(c.child.credit.layout, pack.Size, allowance(c.changed)) // so that no one save is large
+	// The credit may be large, but no single save should be.
+	room := min(c.child.credit.layout, pack.Size, allowance(c.changed))
 	for _, r := range poor {
 		room -= r.useful
 		if room < 0 {
@@ -148,11 +160,11 @@ func (c *compaction) gather(space index.Space) error {
 	return c.copyPages(space, pages)
 }
 
-// clean copies all that lives in the packs that overLimit, toFreeRoom or toMerge picks.
+// clean copies all the live pages and leaves out of the packs that overLimit, toFreeRoom or toMerge picks.
 func (c *compaction) clean() error {
 	old, added := c.edit.Packs()
 	old = slices.DeleteFunc(slices.Clone(old), func(p index.Pack) bool { return !c.parent.movable(p.ID) || p.Live == 0 })
-	// A pin keeps what was inherited, so to copy that frees nothing. It is only worth credit.
+	// Inherited packs are pinned, so copying them frees nothing. Only toMerge, which spends credit, considers them.
 	own := slices.DeleteFunc(slices.Clone(old), func(p index.Pack) bool { return p.ID.Owner != c.parent.owner })
 	victims, cost := overLimit(own, added)
 	if len(victims) == 0 {
@@ -165,6 +177,11 @@ func (c *compaction) clean() error {
 		return nil
 	}
 	c.child.credit.clean = max(c.child.credit.clean-cost, 0)
+	return c.evacuate(victims, cost)
+}
+
+// evacuate copies what is live in the packs with the given serials, which is cost bytes in all.
+func (c *compaction) evacuate(victims map[uint32]bool, cost int64) error {
 	var filter index.Filter
 	for serial := range victims {
 		filter.Add(serial)
@@ -179,7 +196,8 @@ func (c *compaction) clean() error {
 	}
 	c.try(func(ctx context.Context) error { return c.parent.readLeaves(ctx, slices.Concat(suspects[:]...)) })
 	if cost >= pack.Size/2 {
-		c.out.seal() // what has lived this long will outlive the fresh pages, so keep them apart
+		// Pages that have lived this long will outlive the fresh ones, so they get packs of their own.
+		c.out.seal()
 	}
 	for space := range index.Spaces {
 		var pages []uint32
@@ -209,28 +227,34 @@ func (c *compaction) clean() error {
 	return nil
 }
 
-// overLimit picks packs to empty from old whatever it costs, to keep the store within twice the live bytes. It says how many they have.
+// overLimit picks the packs of old that must be emptied, whatever the credit, to keep an actor's stored bytes below
+// twice its live bytes. It returns their serials, and how many live bytes they hold.
 func overLimit(old, added []index.Pack) (victims map[uint32]bool, cost int64) {
 	victims = map[uint32]bool{}
 	size, live := totals(old, added)
-	// An old actor stays at this limit, so that of a large one leaves room for its template. Any lower, and it would store too much each time.
+	// A long-lived actor remains at this limit. The second term leaves room for a large actor's template. With a lower
+	// limit, each save would have to copy too much.
 	limit := min(live*19/10, live*7/4+4*pack.Size)
 	if size <= limit {
 		return nil, 0
 	}
 	slices.SortStableFunc(old, emptiestFirst)
 	for _, p := range old {
-		if size <= limit && (size <= limit-live/5 || cost+p.Live > pack.Size) {
+		withinLimit := size <= limit
+		wellWithinLimit := size <= limit-live/5
+		if withinLimit && (wellWithinLimit || cost+p.Live > pack.Size) {
 			break
 		}
 		victims[p.Serial] = true
-		cost, size = cost+p.Live, size-p.Size+p.Live
+		cost += p.Live
+		size -= p.Size - p.Live
 	}
 	return victims, cost
 }
 
-// toMerge is overLimit for what credit allows. It keeps the number of packs near what the live bytes need, by merging
-// the smallest. One joins only those that together are about its size, so that the same bytes are not copied over and over.
+// toMerge picks the smallest packs, as far as credit allows, to keep the number of packs near what the live bytes need.
+// Its results are like overLimit's. A pack is merged only with packs that together are about its size, so that the same
+// bytes are not copied over and over.
 func toMerge(old, added []index.Pack, credit int64) (victims map[uint32]bool, cost int64) {
 	victims = map[uint32]bool{}
 	_, live := totals(old, added)
@@ -238,10 +262,11 @@ func toMerge(old, added []index.Pack, credit int64) (victims map[uint32]bool, co
 	if len(old)+len(added) <= needed+max(needed/5, 3) {
 		return nil, 0
 	}
-	const batch = 2*pack.Size - pack.Size/8 // leaves room for the index in the last pack
+	const batch = 2*pack.Size - pack.Size/8 // This leaves room for the index in the last pack.
 	slices.SortStableFunc(old, func(a, b index.Pack) int { return cmp.Compare(a.Live, b.Live) })
 	for _, p := range old {
-		if p.Live > pack.Size/2 || cost+p.Live > batch || len(victims) >= 2 && p.Live > max(2*cost, 64<<10) {
+		muchLarger := len(victims) >= 2 && p.Live > max(2*cost, 64<<10)
+		if p.Live > pack.Size/2 || cost+p.Live > batch || muchLarger {
 			break
 		}
 		victims[p.Serial] = true
@@ -256,14 +281,17 @@ func toMerge(old, added []index.Pack, credit int64) (victims map[uint32]bool, co
 // emptiestFirst orders packs by the share of their bytes that is live.
 func emptiestFirst(a, b index.Pack) int { return cmp.Compare(a.Live*b.Size, b.Live*a.Size) }
 
+// totals adds up the sizes and the live bytes of some packs.
 func totals(old, added []index.Pack) (size, live int64) {
 	for _, p := range slices.Concat(old, added) {
-		size, live = size+p.Size, live+p.Live
+		size += p.Size
+		live += p.Live
 	}
 	return size, live
 }
 
-// copyPages writes again as many of the parent's sorted pages as it can read. It fails only if the save has.
+// copyPages stores again as many of the parent's sorted pages as it can read. It returns an error only if the save has
+// failed.
 //
 // Preconditions: their leaves have been read.
 func (c *compaction) copyPages(space index.Space, pages []uint32) error {

@@ -102,7 +102,8 @@ func mean(bills []bill) (m bill) {
 }
 
 func (b bill) String() string {
-	return fmt.Sprintf("touched %.2f, fetched %.2f, changed %.2f, stored %.2f MiB; %.1f reads; %.1f packs; held %.2f x live; wake %.1f, save %.1f ms",
+	return fmt.Sprintf("touched %.2f, fetched %.2f, changed %.2f, stored %.2f MiB; "+
+		"%.1f reads; %.1f packs; held %.2f x live; wake %.1f, save %.1f ms",
 		b.touched, b.fetched, b.changed, b.stored, b.reads, b.packs, b.held, b.wake, b.save)
 }
 
@@ -237,7 +238,8 @@ func TestCostFollowsUseNotSize(t *testing.T) {
 			checkBars(t, "30 cycles", bills[len(bills)-1])
 		})
 	}
-	if small, large := bills[0], bills[1]; large.fetched > 1.2*small.fetched || large.stored > 1.2*small.stored || large.reads > 1.2*small.reads {
+	small, large := bills[0], bills[1]
+	if large.fetched > 1.2*small.fetched || large.stored > 1.2*small.stored || large.reads > 1.2*small.reads {
 		t.Error("four times the size costs over 1.2 times as much")
 	}
 }

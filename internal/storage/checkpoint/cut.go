@@ -9,37 +9,40 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// Cut is a checkpoint on its way to the store.
+// Cut is the contents of an image at one instant, on their way to the store.
 type Cut struct {
-	// Lent may be set before Save, to the actor.Record's. Forks or snapshots may keep the packs up to it.
+	// Lent is the last pack that forks or snapshots may be keeping. The caller may set it from the actor.Record before
+	// Save.
 	Lent actor.PackID
 
-	changes // fixed when the cut is taken
+	changes // The changes are fixed when the cut is taken.
 	im      *Image
 
 	// These are guarded by im.mu.
-	started bool
-	saved   *snapshot
-	dropped []actor.PackID
+	started bool              // started is set once Save has been called.
+	saved   *storedCheckpoint // saved is the new checkpoint, once Save has succeeded.
+	dropped []actor.PackID    // dropped is the same as Saved.Dropped.
 }
 
 // Saved is a checkpoint that the store has synced.
 type Saved struct {
 	Root actor.Root
-	// Dropped are the owner's packs that Root does not name, of those that the
-	// parent named or that a failed Save may have left.
+	// Dropped lists the owner's packs that Root no longer needs. The parent referred to them, or a failed Save may have
+	// left them.
 	Dropped []actor.PackID
 }
 
-// maxStrays bounds what failed saves add to Dropped, which has to fit in a transaction. The scrubber finds the rest.
-const maxStrays = 1024
+// maxOrphans bounds how many packs failed saves add to Dropped, which has to fit in a transaction. The scrubber finds the
+// rest.
+const maxOrphans = 1024
 
-var errSpent = errors.New("the cut has been saved already, or a newer one has been taken")
+var errCutFinished = errors.New("the cut has been saved already, or a newer one has been taken")
 
 // Cut fixes the contents of all spaces and the ledger at this instant. It does no
 // I/O, and writes go on after it.
 //
 // If the last Cut was not committed, this one takes over its changes, and treats it as failed.
+//
 // Preconditions: no Save is in progress, and the registry will never commit that last Cut.
 func (im *Image) Cut() *Cut {
 	im.mu.Lock()
@@ -50,7 +53,7 @@ func (im *Image) Cut() *Cut {
 	return im.cut
 }
 
-// foldLocked gives up the cut, if there is one. Its changes are part of the next.
+// foldLocked abandons the cut, if there is one, and merges its changes into the top layer.
 func (im *Image) foldLocked() {
 	if im.cut != nil {
 		im.holder.Release(im.top.absorb(im.cut.changes))
@@ -58,8 +61,8 @@ func (im *Image) foldLocked() {
 	}
 }
 
-// Save writes the cut as packs of fence. After an error the cut is finished, and its pages are part of the next.
-// Any error may pass, unless it wraps actor.ErrDamaged or ErrClosed.
+// Save writes the cut to the store, in packs that are named with fence. After an error the cut is finished, and its
+// changes are part of the next cut. An error may be temporary, unless it wraps actor.ErrDamaged or ErrClosed.
 func (c *Cut) Save(ctx context.Context, fence actor.Fence) (Saved, error) {
 	im := c.im
 	im.saving.Lock()
@@ -68,7 +71,7 @@ func (c *Cut) Save(ctx context.Context, fence actor.Fence) (Saved, error) {
 	if err != nil {
 		return Saved{}, err
 	}
-	ctx, cancel := until(ctx, im.life)
+	ctx, cancel := withLifetime(ctx, im.life)
 	defer cancel()
 	if parent, err = c.base(ctx, parent); err != nil {
 		return Saved{}, err
@@ -79,7 +82,7 @@ func (c *Cut) Save(ctx context.Context, fence actor.Fence) (Saved, error) {
 	switch {
 	case err == nil:
 		im.engine.copied.Add(s.copied)
-		im.leftovers = nil // they are strays, so the commit has them collected
+		im.leftovers = nil // They are orphans too, so the commit has them collected.
 	case wasFull && ctx.Err() != nil:
 		// The actor has probably been deleted to make room. Its failed saves have left a gap in
 		// the packs' numbers, at which the collector would stop, and the scrubber is slow.
@@ -92,14 +95,14 @@ func (c *Cut) Save(ctx context.Context, fence actor.Fence) (Saved, error) {
 
 	im.mu.Lock()
 	defer im.mu.Unlock()
-	strays := im.strays
-	im.strays = slices.Concat(strays, s.out.named)
-	im.strays = im.strays[max(0, len(im.strays)-maxStrays):]
+	orphans := im.orphans
+	im.orphans = slices.Concat(orphans, s.out.named)
+	im.orphans = im.orphans[max(0, len(im.orphans)-maxOrphans):]
 	switch {
 	case im.life.Err() != nil:
 		err = context.Cause(im.life)
 	case im.cut != c:
-		err = errSpent
+		err = errCutFinished
 	case err != nil:
 		im.foldLocked()
 	}
@@ -108,13 +111,13 @@ func (c *Cut) Save(ctx context.Context, fence actor.Fence) (Saved, error) {
 	}
 	unused = slices.DeleteFunc(unused, func(id actor.PackID) bool { return id.Owner != parent.owner })
 	c.saved = child
-	c.dropped = slices.Concat(strays, unused)
+	c.dropped = slices.Concat(orphans, unused)
 	return Saved{Root: child.root, Dropped: slices.Clone(c.dropped)}, nil
 }
 
-// base returns the snapshot that the cut's changes are applied to. After an error the cut is finished.
-func (c *Cut) base(ctx context.Context, parent *snapshot) (*snapshot, error) {
-	if !c.forgot {
+// base returns the checkpoint that the cut's changes are applied to. After an error the cut is finished.
+func (c *Cut) base(ctx context.Context, parent *storedCheckpoint) (*storedCheckpoint, error) {
+	if !c.memoryForgotten {
 		return parent, nil
 	}
 	bare, err := parent.withoutMemory(ctx)
@@ -127,14 +130,15 @@ func (c *Cut) base(ctx context.Context, parent *snapshot) (*snapshot, error) {
 	return bare, nil
 }
 
-func (c *Cut) start() (parent *snapshot, err error) {
+// start marks the cut as being saved, and returns the image's parent. A cut can be started only once.
+func (c *Cut) start() (parent *storedCheckpoint, err error) {
 	c.im.mu.Lock()
 	defer c.im.mu.Unlock()
 	if err := context.Cause(c.im.life); err != nil {
 		return nil, err
 	}
 	if c.started || c.im.cut != c {
-		return nil, errSpent
+		return nil, errCutFinished
 	}
 	c.started = true
 	return c.im.parent, nil
@@ -146,7 +150,8 @@ func (c *Cut) start() (parent *snapshot, err error) {
 func (c *Cut) Committed() {
 	im := c.im
 	im.mu.Lock()
-	if im.life.Err() != nil || c.saved != nil && im.parent == c.saved {
+	alreadyCommitted := c.saved != nil && im.parent == c.saved
+	if im.life.Err() != nil || alreadyCommitted {
 		im.mu.Unlock()
 		return
 	}
@@ -156,8 +161,9 @@ func (c *Cut) Committed() {
 	}
 	im.parent = c.saved
 	im.cut = nil
-	im.strays = nil
-	layers, dropped := c.pages, c.dropped
+	im.orphans = nil
+	layers := c.pages
+	dropped := c.dropped
 	c.changes = changes{}
 	im.mu.Unlock()
 

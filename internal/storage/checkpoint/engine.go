@@ -11,7 +11,7 @@
 //	pack     packs and frames        fetch    reads through the caches
 //	index    pages to frames         cache    RAM and disk
 //	ledger   request ids, answers    overlay  unsaved pages
-//	workset  what a wake will touch
+//	workset  what a wake will touch  pageset  sets of page numbers
 //
 // docs/format.md describes the stored bytes.
 package checkpoint
@@ -40,17 +40,18 @@ import (
 // ErrClosed is the error of any use of an image after it, or its engine, was closed.
 var ErrClosed = errors.New("the image is closed")
 
+// defaultMemory is the default of Config.MemoryBytes and of Config.WarmBytes. It is a judgement.
 const defaultMemory = 256 << 20
 
 // Key is what a cluster's packs are encrypted with.
 type Key = pack.Key
 
-// Config is the same for all the actors of a node.
+// Config configures an Engine. It is the same for all the actors of a node.
 type Config struct {
 	Store      store.Store
 	Key        *Key
-	Dir        string // for the disk cache, and for unsaved pages that spill
-	CacheBytes int64  // bounds the disk cache; with 0 there is none
+	Dir        string // Dir holds the disk cache, and the unsaved pages that do not fit in RAM.
+	CacheBytes int64  // CacheBytes bounds the disk cache. With 0 there is none.
 	// MemoryBytes bounds what the engine keeps in RAM: half for cached frames, and
 	// half for unsaved pages. The default is 256 MiB.
 	MemoryBytes int64
@@ -59,7 +60,8 @@ type Config struct {
 	Log       *slog.Logger
 	// Local, if set, reports whether the store keeps a pack on this machine's disk.
 	Local func(actor.PackID) bool
-	// LocalIsWarm says that such a pack stays in the kernel's cache once it is put. The disk cache then takes only the manifest of a large one.
+	// LocalIsWarm says that a local pack is still in the kernel's page cache after it has been put. The disk cache then
+	// takes only the manifest of a large local pack.
 	LocalIsWarm bool
 }
 
@@ -67,18 +69,19 @@ type Config struct {
 type Engine struct {
 	reader   *fetch.Reader
 	unsaved  *overlay.Pool
-	ramLimit int64
-	near     func(actor.PackID) bool // reports whether the store's copy of a pack is as quick as a cached one
+	ramLimit int64                   // ramLimit bounds the cached frames, and also the unsaved pages in RAM.
+	near     func(actor.PackID) bool // near reports whether the store's copy of a pack is as quick as a cached one.
 	log      *slog.Logger
-	stored   atomic.Int64
-	copied   atomic.Int64
+	stored   atomic.Int64 // stored counts for Stats.Stored.
+	copied   atomic.Int64 // copied counts for Stats.Compacted.
 	retrying retryTurn
 
-	life context.Context
+	life context.Context // life ends when the engine is closed.
 	end  context.CancelCauseFunc
 }
 
-// NewEngine takes up the disk cache that an earlier run left in cfg.Dir. Only one engine may use that folder.
+// NewEngine returns an engine, which reuses the disk cache that an earlier run left in cfg.Dir. Only one engine may use
+// that folder.
 func NewEngine(cfg Config) (*Engine, error) {
 	if cfg.Store == nil || cfg.Key == nil || cfg.Dir == "" {
 		return nil, errors.New("a checkpoint engine needs a store, a key and a folder")
@@ -110,19 +113,19 @@ func (e *Engine) Close() error {
 	return nil
 }
 
-// Open returns a copy-on-write clone of a checkpoint, which may be a template's or
-// the zero Root. It reads the manifest only, and starts to prefetch index, disk and kernel state.
-// It waits out an unreachable store until ctx ends.
+// Open returns a copy-on-write clone of a checkpoint, which may be a template's or the zero Root. It reads only the
+// manifest, and starts to prefetch the index, the disk and the kernel's state. If the store is unreachable, Open retries
+// until ctx ends.
 func (e *Engine) Open(ctx context.Context, owner actor.UID, from actor.Root) (*Image, error) {
-	ctx, cancel := until(ctx, e.life)
+	ctx, cancel := withLifetime(ctx, e.life)
 	defer cancel()
-	for wait := minWait; ; wait = min(2*wait, maxWait) {
-		parent, err := readSnapshot(ctx, e.reader, owner, from)
+	for delay := minWait; ; delay = min(2*delay, maxWait) {
+		parent, err := readCheckpoint(ctx, e.reader, owner, from)
 		if err == nil {
 			return newImage(tracing.ScopeOf(ctx).In(e.life), e, parent), nil
 		}
-		if !final(err) {
-			if err = pause(ctx, wait, err); err == nil {
+		if !isPermanent(err) {
+			if err = backOff(ctx, delay, err); err == nil {
 				continue
 			}
 		}
@@ -144,7 +147,7 @@ func (e *Engine) Drop(owner actor.UID, disk bool) {
 	e.reader.Drop(owner, disk, func(actor.PackID) bool { return true })
 }
 
-// KeepRoom has the disk cache give way to whatever else fills its file system, until ctx ends.
+// KeepRoom shrinks the disk cache whenever something else fills its file system. It runs until ctx ends.
 func (e *Engine) KeepRoom(ctx context.Context) {
 	for ctx.Err() == nil {
 		e.reader.Disk.Fit()
@@ -160,22 +163,28 @@ func (e *Engine) LendCache(bytes int64) { e.reader.Disk.Lend(bytes) }
 
 // Stats describes an engine's work since the node started, and what it holds now.
 type Stats struct {
-	Fetched      int64 // bytes read from the store
-	Stored       int64 // bytes put in it, counting one copy
-	Compacted    int64 // those of them that compaction copied
-	CacheRead    int64 // bytes read from the disk cache
-	StoreReads   int64 // requests to read from the store
-	CacheBytes   int64 // the size of the disk cache
-	UnsavedBytes int64 // of pages that no committed checkpoint holds, in RAM or spilled
-	RAMBytes     int64 // of cached frames; Image.Resident counts the rest
+	Fetched      int64 // Fetched is the bytes read from the store.
+	Stored       int64 // Stored is the bytes put in the store, counting one copy.
+	Compacted    int64 // Compacted is the part of Stored that compaction copied.
+	CacheRead    int64 // CacheRead is the bytes read from the disk cache.
+	StoreReads   int64 // StoreReads counts the requests to read from the store.
+	CacheBytes   int64 // CacheBytes is the size of the disk cache.
+	UnsavedBytes int64 // UnsavedBytes is the size of the pages, in RAM or spilled, that no committed checkpoint holds.
+	RAMBytes     int64 // RAMBytes is the size of the cached frames. Image.Resident counts the other uses of RAM.
 }
 
-// Stats is cheap.
+// Stats returns the current counts. It does no I/O.
 func (e *Engine) Stats() Stats {
 	r := e.reader
 	ram, spilled := e.unsaved.Bytes()
 	return Stats{
-		Fetched: r.Fetched.Load(), Stored: e.stored.Load(), Compacted: e.copied.Load(), CacheRead: r.CacheRead.Load(), StoreReads: r.Requests.Load(),
-		CacheBytes: r.Disk.Bytes(), UnsavedBytes: ram + spilled, RAMBytes: r.RAM.Bytes(),
+		Fetched:      r.Fetched.Load(),
+		Stored:       e.stored.Load(),
+		Compacted:    e.copied.Load(),
+		CacheRead:    r.CacheRead.Load(),
+		StoreReads:   r.Requests.Load(),
+		CacheBytes:   r.Disk.Bytes(),
+		UnsavedBytes: ram + spilled,
+		RAMBytes:     r.RAM.Bytes(),
 	}
 }

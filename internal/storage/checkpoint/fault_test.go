@@ -125,7 +125,8 @@ func TestAFlippedBitInAPackIsAnErrorOrHarmless(t *testing.T) {
 			r.Drop(alice, true)
 		}
 		inFrame := at >= 64 && at < len(data)-16
-		if verified := Verify(t.Context(), r.st, testKey, root); errors.Is(err, actor.ErrDamaged) != inFrame || errors.Is(verified, actor.ErrDamaged) != inFrame {
+		verified := Verify(t.Context(), r.st, testKey, root)
+		if errors.Is(err, actor.ErrDamaged) != inFrame || errors.Is(verified, actor.ErrDamaged) != inFrame {
 			t.Fatalf("byte %d of %d: the read gave %v, and Verify %v", at, len(data), err, verified)
 		}
 		if !inFrame && !bytes.Equal(got, want) {
@@ -306,7 +307,8 @@ func TestLoadStopsAtItsCallersError(t *testing.T) {
 	im := r.open(alice, actor.Root{})
 	r.write(im.Memory, 0, noise(newRand(1), 1000))
 	im = r.open(alice, r.sleep(im))
-	if err := im.Memory.Load(t.Context(), pageRange(0, 1000), func(uint32, []byte) error { return errInjected }); !errors.Is(err, errInjected) {
+	refuse := func(uint32, []byte) error { return errInjected }
+	if err := im.Memory.Load(t.Context(), pageRange(0, 1000), refuse); !errors.Is(err, errInjected) {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -445,7 +447,12 @@ func TestPackNamesAreNeverUsedAgain(t *testing.T) {
 	im = r.open(alice, root)
 	r.fence = 9
 	r.save(im)
-	want := map[actor.PackID]bool{{Owner: alice, Fence: 7}: true, {Owner: alice, Fence: 7, N: 1}: true, {Owner: alice, Fence: 9}: true, {Owner: alice, Fence: 9, N: 1}: true}
+	want := map[actor.PackID]bool{
+		{Owner: alice, Fence: 7}:       true,
+		{Owner: alice, Fence: 7, N: 1}: true,
+		{Owner: alice, Fence: 9}:       true,
+		{Owner: alice, Fence: 9, N: 1}: true,
+	}
 	if packs, _ := r.st.held(alice); !maps.Equal(r.st.named, want) || packs != 1 {
 		t.Errorf("named %v, and %d packs remain", r.st.named, packs)
 	}
@@ -495,7 +502,7 @@ func TestALongOutageLeavesAShortListOfGarbage(t *testing.T) {
 	im := r.open(alice, actor.Root{})
 	r.write(im.Memory, 0, noise(newRand(1), 1))
 	r.st.setHook(failing("put"))
-	for range 2 * maxStrays {
+	for range 2 * maxOrphans {
 		if _, err := im.Cut().Save(t.Context(), r.fence); !errors.Is(err, errInjected) {
 			t.Fatal(err)
 		}
@@ -503,7 +510,7 @@ func TestALongOutageLeavesAShortListOfGarbage(t *testing.T) {
 	r.st.setHook(nil)
 	saved, err := im.Cut().Save(t.Context(), r.fence)
 	r.must(err)
-	if len(saved.Dropped) > maxStrays {
+	if len(saved.Dropped) > maxOrphans {
 		t.Errorf("the commit drops %d packs", len(saved.Dropped))
 	}
 }

@@ -22,12 +22,12 @@ func (im *Image) ForgetMemory() error {
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	im.top.kernel = &kernelState{}
-	im.top.forgot = true
+	im.top.memoryForgotten = true
 	return nil
 }
 
-// withoutMemory returns the snapshot that a save builds on after ForgetMemory.
-func (s *snapshot) withoutMemory(ctx context.Context) (*snapshot, error) {
+// withoutMemory returns the checkpoint that a save builds on after ForgetMemory.
+func (s *storedCheckpoint) withoutMemory(ctx context.Context) (*storedCheckpoint, error) {
 	kernel := s.index.Branches[index.Kernel]
 	output := s.index.From(index.Kernel, outputGroup)
 	dropped := slices.Concat(s.index.Branches[index.Memory], kernel[:len(kernel)-len(output)])
@@ -35,8 +35,8 @@ func (s *snapshot) withoutMemory(ctx context.Context) (*snapshot, error) {
 	kept[index.Memory] = nil
 	kept[index.Kernel] = output
 
-	// The table of packs says how many live bytes each has. The leaves that go tell how many to take off.
-	// If one of them is damaged, the leaves that stay tell how many are left.
+	// The table of packs says how many live bytes each pack has, and the dropped leaves say how many to subtract. If one
+	// of those is damaged, the kept leaves say how many are left.
 	err := s.readLeaves(ctx, dropped)
 	if errors.Is(err, actor.ErrDamaged) {
 		err = s.readLeaves(ctx, slices.Concat(kept[:]...))

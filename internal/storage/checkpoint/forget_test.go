@@ -20,7 +20,7 @@ func TestForgettingMemoryNeedsNoneOfIt(t *testing.T) {
 		im.Ledger.Add(actor.Entry{Key: keyOf(1), Seq: 1})
 		root := r.sleep(im)
 
-		s, err := uncached(t.Context(), r.st, testKey, root)
+		s, err := openUncached(t.Context(), r.st, testKey, root)
 		r.must(err)
 		spoil := func(p index.Place) {
 			ref, err := s.index.Ref(p)

@@ -27,7 +27,7 @@ func FuzzManifest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m, err := decodeManifest(data)
 		if err != nil {
-			if !final(err) {
+			if !isPermanent(err) {
 				t.Fatal(err)
 			}
 			return

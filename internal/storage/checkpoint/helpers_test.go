@@ -126,7 +126,14 @@ type rig struct {
 
 func newRig(t testing.TB, cacheBytes, memoryBytes int64) *rig {
 	r := &rig{TB: t, st: newMemStore(t)}
-	r.cfg = Config{Store: r.st, Key: testKey, Dir: t.TempDir(), CacheBytes: cacheBytes, MemoryBytes: memoryBytes, Log: slog.New(slog.DiscardHandler)}
+	r.cfg = Config{
+		Store:       r.st,
+		Key:         testKey,
+		Dir:         t.TempDir(),
+		CacheBytes:  cacheBytes,
+		MemoryBytes: memoryBytes,
+		Log:         slog.New(slog.DiscardHandler),
+	}
 	r.restart()
 	t.Cleanup(func() { r.Close() })
 	return r
@@ -194,7 +201,12 @@ func (r *rig) cost(fn func()) Stats {
 	a := r.Stats()
 	fn()
 	b := r.Stats()
-	return Stats{Fetched: b.Fetched - a.Fetched, Stored: b.Stored - a.Stored, StoreReads: b.StoreReads - a.StoreReads, CacheRead: b.CacheRead - a.CacheRead}
+	return Stats{
+		Fetched:    b.Fetched - a.Fetched,
+		Stored:     b.Stored - a.Stored,
+		StoreReads: b.StoreReads - a.StoreReads,
+		CacheRead:  b.CacheRead - a.CacheRead,
+	}
 }
 
 func (r *rig) write(s *Space, first uint32, data []byte) {

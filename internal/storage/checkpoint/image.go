@@ -14,41 +14,43 @@ import (
 
 // Image is an actor's state: a checkpoint, and the changes made since. It is safe for concurrent use.
 type Image struct {
-	Memory, Disk *Space
-	Ledger       *Ledger
+	Memory *Space
+	Disk   *Space
+	Ledger *Ledger
 
 	engine     *Engine
-	holder     *overlay.Holder
-	life       context.Context
+	holder     *overlay.Holder // holder keeps the bytes of the unsaved pages.
+	life       context.Context // life ends when the image or its engine is closed.
 	end        context.CancelCauseFunc
-	indexed    chan struct{} // closed when the prefetch has read its leaves
-	prefetched chan struct{} // closed when it has ended
+	indexed    chan struct{} // indexed is closed when the prefetch has read its leaves, or has taken too long over them.
+	prefetched chan struct{} // prefetched is closed when the prefetch has ended.
 
-	// saving is held for the whole of a Save, and taken before mu.
+	// saving is held for the whole of a Save, and is taken before mu. It guards the three fields below.
 	saving    sync.Mutex
-	noRoom    error          // guarded by saving: why the last save failed, if it found the store full
-	leftovers []actor.PackID // guarded by saving: packs of such saves that may still exist
-	next      actor.PackID   // guarded by saving: the first name that has not been used
+	noRoom    error          // noRoom is the error of the last save, if that found the store full.
+	leftovers []actor.PackID // leftovers are the packs of such saves that may still exist.
+	next      actor.PackID   // next is the first name for a pack that has not been used.
 
-	// mu is never held while the store is read. Whoever reads a page of top or
-	// of cut holds it, so that the page is not released; Save alone need not.
-	mu     sync.RWMutex
-	parent *snapshot
-	cut    *Cut // nil unless one has been taken, and has neither failed nor been committed
-	top    changes
-	strays []actor.PackID // may be in the store, but no committed checkpoint has named or dropped them
+	// mu guards the fields below, and is never held while the store is read. Whoever reads a page of
+	// top or of cut holds it, so that the page is not released meanwhile. Only Save reads the cut without it.
+	mu      sync.RWMutex
+	parent  *storedCheckpoint // parent is the last committed checkpoint.
+	cut     *Cut              // cut is nil unless one has been taken, and has neither failed nor been committed.
+	top     changes           // top has the changes since the cut, or since the parent if there is no cut.
+	orphans []actor.PackID    // orphans may be in the store, but no committed checkpoint has referred to them or dropped them.
 }
 
 // changes is one layer over a checkpoint.
 type changes struct {
-	pages   [guestSpaces]overlay.Layer
-	kernel  *kernelState // nil if it has not changed
-	forgot  bool         // see ForgetMemory
-	entries map[[16]byte]actor.Entry
-	answers []answer // oldest first
-	output  []guestlog.Chunk
+	pages           [guestSpaces]overlay.Layer
+	kernel          *kernelState             // kernel is nil if the kernel's state has not changed.
+	memoryForgotten bool                     // memoryForgotten is set by ForgetMemory.
+	entries         map[[16]byte]actor.Entry // entries are the new request ids of the ledger.
+	answers         []answer                 // answers are the new answers of the ledger, oldest first.
+	output          []guestlog.Chunk         // output is what the guest has printed.
 }
 
+// kernelState is gVisor's saved state, and the name of the gVisor build that wrote it.
 type kernelState struct {
 	state []byte
 	build string
@@ -58,7 +60,7 @@ func newChanges() changes {
 	return changes{pages: [guestSpaces]overlay.Layer{{}, {}}, entries: map[[16]byte]actor.Entry{}}
 }
 
-// absorb takes in the layer below c, and returns the pages that are then of no use.
+// absorb merges the layer below c into c, and returns the pages of that layer which c has replaced.
 func (c *changes) absorb(under changes) (hidden []*overlay.Page) {
 	for s, layer := range c.pages {
 		hidden = append(hidden, layer.Absorb(under.pages[s])...)
@@ -66,7 +68,7 @@ func (c *changes) absorb(under changes) (hidden []*overlay.Page) {
 	if c.kernel == nil {
 		c.kernel = under.kernel
 	}
-	c.forgot = c.forgot || under.forgot
+	c.memoryForgotten = c.memoryForgotten || under.memoryForgotten
 	entries := maps.Clone(under.entries)
 	maps.Copy(entries, c.entries)
 	c.entries = entries
@@ -75,11 +77,16 @@ func (c *changes) absorb(under changes) (hidden []*overlay.Page) {
 	return hidden
 }
 
-func newImage(life context.Context, e *Engine, parent *snapshot) *Image {
+// newImage returns an image with no changes over parent, and starts its prefetch.
+func newImage(life context.Context, e *Engine, parent *storedCheckpoint) *Image {
 	im := &Image{
-		engine: e, holder: e.unsaved.NewHolder(), parent: parent, top: newChanges(),
-		indexed: make(chan struct{}), prefetched: make(chan struct{}),
-		next: actor.PackID{Owner: parent.owner},
+		engine:     e,
+		holder:     e.unsaved.NewHolder(),
+		parent:     parent,
+		top:        newChanges(),
+		indexed:    make(chan struct{}),
+		prefetched: make(chan struct{}),
+		next:       actor.PackID{Owner: parent.owner},
 	}
 	if parent.root.Pack.Owner == parent.owner && !parent.root.IsZero() {
 		im.next = parent.root.Pack
@@ -92,7 +99,9 @@ func newImage(life context.Context, e *Engine, parent *snapshot) *Image {
 		tracker.Grain = grains[id]
 		return &Space{im: im, id: id, tracker: tracker, working: sync.OnceValue(h.Predict)}
 	}
-	im.Memory, im.Disk, im.Ledger = space(index.Memory), space(index.Disk), &Ledger{im}
+	im.Memory = space(index.Memory)
+	im.Disk = space(index.Disk)
+	im.Ledger = &Ledger{im}
 	go func() {
 		defer close(im.prefetched)
 		im.prefetch(parent, [guestSpaces][]uint32{im.Memory.working(), im.Disk.working()})
@@ -110,7 +119,7 @@ func (im *Image) layersLocked() []*changes {
 }
 
 // unsavedKernel returns the kernel state if a layer has it, and the parent.
-func (im *Image) unsavedKernel() (*kernelState, *snapshot) {
+func (im *Image) unsavedKernel() (*kernelState, *storedCheckpoint) {
 	im.mu.RLock()
 	defer im.mu.RUnlock()
 	for _, c := range im.layersLocked() {
@@ -121,8 +130,8 @@ func (im *Image) unsavedKernel() (*kernelState, *snapshot) {
 	return nil, im.parent
 }
 
-// Kernel returns the sandbox kernel's state and the sandbox build that made it. Both are empty if it never booted.
-// The caller must not change the state.
+// Kernel returns gVisor's saved state, and the name of the gVisor build that wrote it. Both are empty if the actor has
+// never booted. The caller must not change the state.
 func (im *Image) Kernel(ctx context.Context) (state []byte, build string, err error) {
 	k, parent := im.unsavedKernel()
 	if err := context.Cause(im.life); err != nil {
@@ -131,7 +140,7 @@ func (im *Image) Kernel(ctx context.Context) (state []byte, build string, err er
 	if k != nil {
 		return k.state, k.build, nil
 	}
-	err = im.read(ctx, parent, func(ctx context.Context, s *snapshot) (err error) {
+	err = im.read(ctx, parent, func(ctx context.Context, s *storedCheckpoint) (err error) {
 		build = s.build
 		state, err = s.readRun(ctx, index.Kernel, 0, s.kernelSize)
 		return err
@@ -142,7 +151,7 @@ func (im *Image) Kernel(ctx context.Context) (state []byte, build string, err er
 	return state, build, nil
 }
 
-// Build is Kernel's second result, with no I/O.
+// Build returns the name of the gVisor build that wrote the kernel's state. It does no I/O.
 func (im *Image) Build() string {
 	k, parent := im.unsavedKernel()
 	if k != nil {
@@ -166,8 +175,10 @@ func (im *Image) Unsaved() int64 {
 
 // Resident returns the bytes of RAM that the image holds, apart from the engine's cache.
 func (im *Image) Resident() int64 {
+	const spilledPageCost = 32 // These two are estimates, in bytes, of the bookkeeping.
+	const entryCost = 96
 	n, spilled := im.holder.Bytes()
-	n += spilled / pageSize * 32
+	n += spilled / pageSize * spilledPageCost
 	im.mu.RLock()
 	defer im.mu.RUnlock()
 	for _, c := range im.layersLocked() {
@@ -180,10 +191,10 @@ func (im *Image) Resident() int64 {
 		for _, chunk := range c.output {
 			n += int64(len(chunk.Text))
 		}
-		n += int64(len(c.entries)) * 96
+		n += int64(len(c.entries)) * entryCost
 	}
 	for _, h := range im.parent.used {
-		n += 2 * h.Resident() // the tracker has the one from before this stay
+		n += 2 * h.Resident() // The tracker holds a second history, from before this awake period.
 	}
 	return n + im.parent.index.Resident()
 }
@@ -196,5 +207,5 @@ func (im *Image) Close() {
 	im.cut = nil
 	im.mu.Unlock()
 	im.holder.Close()
-	<-im.prefetched // so that it cannot refill a cache that is dropped next
+	<-im.prefetched // Otherwise the prefetch could refill a cache that the caller drops next.
 }

@@ -11,33 +11,42 @@ import (
 )
 
 // Ledger holds every request id that the actor has been given, and its latest answers. It is safe for concurrent use.
-// Its reads wait and fail as a Space's do, and also end with their ctx.
+// Its reads retry and fail as those of a Space do, and also end with their context.
 type Ledger struct{ im *Image }
 
+// An answer is the actor's reply to the request with that sequence number.
 type answer struct {
 	seq  actor.Seq
 	data []byte
 }
 
-// latest returns as many answers as are kept, from the end of older and newer.
+// latest joins older and newer, and returns the last ledger.Kept answers.
 func latest(older []answer, newer ...answer) []answer {
 	all := slices.Concat(older, newer)
 	return all[max(len(all)-ledger.Kept, 0):]
 }
 
-func (s *snapshot) ids() ledger.Table {
-	return ledger.Table{Salt: s.ledgerSalt, Stored: func(n uint32) bool { return s.hasIDs() && s.index.Has(index.Ledger, n) }}
+// ids returns the checkpoint's table of request ids.
+func (s *storedCheckpoint) ids() ledger.Table {
+	stored := func(n uint32) bool { return s.hasIDs() && s.index.Has(index.Ledger, n) }
+	return ledger.Table{Salt: s.ledgerSalt, Stored: stored}
 }
 
-func (s *snapshot) hasIDs() bool { return len(s.index.Branches[index.Ledger]) > 0 && !s.foreign() }
+// hasIDs reports whether the checkpoint holds request ids of the actor that reads it.
+func (s *storedCheckpoint) hasIDs() bool {
+	return len(s.index.Branches[index.Ledger]) > 0 && !s.foreign()
+}
 
 // inLayers calls found with each layer, newest first, until it reports true. If
 // none does, it returns the parent.
-func (l *Ledger) inLayers(found func(*changes) bool) (*snapshot, error) {
+func (l *Ledger) inLayers(found func(*changes) bool) (*storedCheckpoint, error) {
 	l.im.mu.RLock()
 	defer l.im.mu.RUnlock()
-	if err := context.Cause(l.im.life); err != nil || slices.ContainsFunc(l.im.layersLocked(), found) {
+	if err := context.Cause(l.im.life); err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(l.im.layersLocked(), found) {
+		return nil, nil
 	}
 	return l.im.parent, nil
 }
@@ -51,7 +60,7 @@ func (l *Ledger) Lookup(ctx context.Context, key [16]byte) (e actor.Entry, ok bo
 	if parent == nil || !parent.hasIDs() {
 		return e, ok, err
 	}
-	err = l.im.read(ctx, parent, func(ctx context.Context, s *snapshot) error {
+	err = l.im.read(ctx, parent, func(ctx context.Context, s *storedCheckpoint) error {
 		first, _ := s.ids().Bucket(key)
 		bucket, err := s.readRun(ctx, index.Ledger, first, ledger.BucketSize)
 		if err == nil {
@@ -62,7 +71,7 @@ func (l *Ledger) Lookup(ctx context.Context, key [16]byte) (e actor.Entry, ok bo
 	return e, ok, err
 }
 
-// Add does no I/O. Adding a key again replaces its entry.
+// Add records a request id, and replaces any entry with the same key. It does no I/O.
 func (l *Ledger) Add(e actor.Entry) {
 	l.im.mu.Lock()
 	defer l.im.mu.Unlock()
@@ -94,7 +103,7 @@ func (l *Ledger) Answer(ctx context.Context, seq actor.Seq) (data []byte, ok boo
 	if parent == nil {
 		return bytes.Clone(data), ok, err
 	}
-	err = l.im.read(ctx, parent, func(ctx context.Context, s *snapshot) (err error) {
+	err = l.im.read(ctx, parent, func(ctx context.Context, s *storedCheckpoint) (err error) {
 		var slot ledger.Slot
 		slot, ok = s.answers.Find(seq)
 		data, err = s.readRun(ctx, index.Answers, slot.Page, slot.Length)

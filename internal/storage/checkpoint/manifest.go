@@ -14,17 +14,17 @@ var ErrVersion = pack.ErrVersion
 const (
 	// guestSpaces counts the spaces that the guest itself reads and writes: index.Memory and index.Disk.
 	guestSpaces = 2
-	maxKernel   = 1 << 30
+	maxKernel   = 1 << 30 // maxKernel bounds the kernel's state, in bytes.
 )
 
 // A manifest is the root of a checkpoint. Its fields are stored in this order, after the format's version.
 type manifest struct {
-	build      string // of the sandbox that made the kernel state
-	kernelSize int
-	ledgerSalt uint64
+	build      string // build names the gVisor build that wrote the kernel's state.
+	kernelSize int    // kernelSize is the length of that state, in bytes.
+	ledgerSalt uint64 // ledgerSalt is the ledger.Table's Salt.
 	answers    ledger.Answers
 	credit     credit
-	used       [guestSpaces]workset.History
+	used       [guestSpaces]workset.History // used says which pages the recent awake periods have touched.
 	index      *index.Index
 }
 

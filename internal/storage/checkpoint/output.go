@@ -12,15 +12,15 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
-// The guest's latest output is a ring of pages in the kernel's space, beyond any state. The page after
-// the newest is not stored, so the manifest shows where to go on. A wake reads none of it.
+// The guest's latest output is kept in a ring of pages in the kernel's space, beyond the largest possible state.
+// The page after the newest is never stored, and that gap shows where the ring continues. A wake reads none of the ring.
 const (
 	outputFirst = maxKernel / pageSize
 	outputPages = guestlog.Max/pageSize + 4
 	outputGroup = outputFirst / pageset.Group
 )
 
-// AddOutput has the next cut keep more of the guest's output. It does no I/O.
+// AddOutput adds to the guest's output that the next cut will keep. It does no I/O.
 func (im *Image) AddOutput(chunks []guestlog.Chunk) {
 	im.mu.Lock()
 	defer im.mu.Unlock()
@@ -31,12 +31,12 @@ func lastOutput(older, newer []guestlog.Chunk) []guestlog.Chunk {
 	return guestlog.Last(guestlog.Max, slices.Concat(older, newer))
 }
 
-// Output returns, in no order, what an actor's checkpoint has of its output. It leaves the caches alone.
+// Output returns the chunks of an actor's output that its checkpoint holds, in no order. It does not use the caches.
 func Output(ctx context.Context, st store.Store, key *Key, owner actor.UID, root actor.Root) (chunks []guestlog.Chunk, err error) {
-	if root.IsZero() || root.Pack.Owner != owner { // a fork has none of its source's
+	if root.IsZero() || root.Pack.Owner != owner { // A fork has none of its source's output.
 		return nil, nil
 	}
-	s, err := uncached(ctx, st, key, root)
+	s, err := openUncached(ctx, st, key, root)
 	if err != nil {
 		return nil, err
 	}
@@ -53,11 +53,14 @@ func Output(ctx context.Context, st store.Store, key *Key, owner actor.UID, root
 	return chunks, err
 }
 
-// outputRing returns the pages of it that are stored.
-func (s *snapshot) outputRing() []uint32 { return storedPages(s.index.From(index.Kernel, outputGroup)) }
+// outputRing returns the pages of the output's ring that are stored.
+func (s *storedCheckpoint) outputRing() []uint32 {
+	return storedPages(s.index.From(index.Kernel, outputGroup))
+}
 
 func nextInRing(n uint32) uint32 { return outputFirst + (n-outputFirst+1)%outputPages }
 
+// outputPages adds the pages of the ring that the new output changes to own.
 func (s *save) outputPages(own *blobs) {
 	ring := s.parent.outputRing()
 	rest := s.changes.output
@@ -65,7 +68,9 @@ func (s *save) outputPages(own *blobs) {
 	for _, c := range rest {
 		size += len(c.Text)
 	}
-	if s.parent.foreign() || size >= guestlog.Max { // or a gap would lie between what is left and what is new
+	// The old output is dropped if it is another actor's, or if the new output is so long that some in between has been
+	// lost.
+	if s.parent.foreign() || size >= guestlog.Max {
 		for _, n := range ring {
 			own.put(index.Kernel, n, 1, nil)
 		}
@@ -74,6 +79,7 @@ func (s *save) outputPages(own *blobs) {
 	if len(rest) == 0 {
 		return
 	}
+	// The new output continues in the newest page of the ring, which is the one before the gap.
 	at, data := uint32(outputFirst), []byte(nil)
 	if i := slices.IndexFunc(ring, func(n uint32) bool { return !slices.Contains(ring, nextInRing(n)) }); i >= 0 {
 		at = ring[i]
@@ -84,13 +90,15 @@ func (s *save) outputPages(own *blobs) {
 			}
 			return nil
 		})
-		if err != nil { // old output is not worth a failed save
+		if err != nil { // Old output is not worth a failed save, so the new output starts on the next page.
 			at, data = nextInRing(at), nil
 		}
 	}
-	for ; len(rest) > 0; at, data = nextInRing(at), nil {
+	for len(rest) > 0 {
 		data, rest = guestlog.Fill(data, pageSize, rest)
 		own.put(index.Kernel, at, 1, data)
+		at = nextInRing(at)
+		data = nil
 	}
 	own.put(index.Kernel, at, 1, nil)
 }

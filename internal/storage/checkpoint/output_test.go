@@ -59,7 +59,8 @@ func TestAWakeReadsNoOutput(t *testing.T) {
 	}
 	quietWake, quietSave := life(nil)
 	wake, save := life(prose(newRand(2), 64))
-	costs := fmt.Sprintf("with no output a wake costs %+v, and a save %+v; with a full ring and one more line, %+v and %+v", quietWake, quietSave, wake, save)
+	costs := fmt.Sprintf("with no output a wake costs %+v, and a save %+v; with a full ring and one more line, %+v and %+v",
+		quietWake, quietSave, wake, save)
 	t.Log(costs)
 	if wake.StoreReads != quietWake.StoreReads || wake.Fetched > quietWake.Fetched+256 || save.Stored > quietSave.Stored+2*pageSize {
 		t.Fail()

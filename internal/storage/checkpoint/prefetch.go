@@ -11,19 +11,22 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/ledger"
 )
 
+// These bounds are judgements.
 const (
-	// ledgerIndex bounds the ledger's leaves that a wake reads. It is enough for over ten million ids.
-	ledgerIndex = 1 << 20
-	// spareIndex bounds the leaves that a wake reads just in case: each spares a fault one round trip.
-	spareIndex = 256 << 10
-	// smallDisk is the most pages of a disk's working set that come so soon that the mount's need not go ahead.
+	// maxLedgerLeaves bounds the bytes of the ledger's leaves that a wake reads. It is enough for over ten million ids.
+	maxLedgerLeaves = 1 << 20
+	// maxSpareLeaves bounds the bytes of the leaves that a wake reads just in case. Each spares a fault one round trip.
+	maxSpareLeaves = 256 << 10
+	// A disk's working set of up to smallDisk pages arrives so quickly that the pages for the mount need no request of
+	// their own.
 	smallDisk = 1024
-	// indexPatience is how long reads wait for all the hot leaves, before each goes for its own.
-	indexPatience = 50 * time.Millisecond
+	// maxIndexWait is how long reads wait for the prefetch to get all the hot leaves, before each fetches those that it
+	// needs.
+	maxIndexWait = 50 * time.Millisecond
 )
 
-// hotLeaves returns the index's own working set, given those of the guest's spaces.
-func (s *snapshot) hotLeaves(pages [guestSpaces][]uint32) (hot [index.Spaces][]*index.Branch) {
+// hotLeaves returns the branches whose leaves a wake should read, given the working sets of the guest's spaces.
+func (s *storedCheckpoint) hotLeaves(pages [guestSpaces][]uint32) (hot [index.Spaces][]*index.Branch) {
 	taken := map[*index.Branch]bool{}
 	for space := range index.Space(guestSpaces) {
 		hot[space] = s.index.Covering(space, pages[space])
@@ -47,42 +50,44 @@ func (s *snapshot) hotLeaves(pages [guestSpaces][]uint32) (hot [index.Spaces][]*
 			}
 		}
 	}
-	take(ledgerIndex, index.Ledger)
-	take(spareIndex, index.Answers, index.Memory, index.Disk)
+	take(maxLedgerLeaves, index.Ledger)
+	take(maxSpareLeaves, index.Answers, index.Memory, index.Disk)
 	return hot
 }
 
-// prefetch brings to RAM what a wake needs, but for memory, which the sandbox
-// loads itself. It ignores errors: a real read will meet them again.
-func (im *Image) prefetch(s *snapshot, working [guestSpaces][]uint32) {
+// prefetch reads what a wake needs into the RAM cache, except for memory, which the pager loads itself. It ignores
+// errors, because a real read will meet them again.
+func (im *Image) prefetch(s *storedCheckpoint, working [guestSpaces][]uint32) {
 	ctx := im.life
 	var leaves []*index.Branch
 	for _, branches := range s.hotLeaves(working) {
 		leaves = append(leaves, branches...)
 	}
 	indexed := sync.OnceFunc(func() { close(im.indexed) })
-	slow := time.AfterFunc(indexPatience, indexed)
+	slow := time.AfterFunc(maxIndexWait, indexed)
 	_ = s.readLeaves(ctx, leaves)
 	slow.Stop()
 	indexed()
 
-	ctx = iopriority.With(ctx, iopriority.Prefetch) // the leaves were few, and every fault needs them
-	var wave sync.WaitGroup
+	// The leaves were read at the priority of a fault, because they are few and every fault needs them.
+	ctx = iopriority.With(ctx, iopriority.Prefetch)
+	var reads sync.WaitGroup
 	warm := func(space index.Space, pages []uint32) {
 		pages = pages[:min(len(pages), int(im.engine.ramLimit/4/pageSize))]
-		wave.Go(func() { _ = s.readPages(ctx, space, pages, forGuest, func([]page) error { return nil }) })
+		reads.Go(func() { _ = s.readPages(ctx, space, pages, forGuest, func([]page) error { return nil }) })
 	}
 	var mount []uint32
 	if len(working[index.Disk]) > smallDisk {
 		mount = s.used[index.Disk].First
 		warm(index.Disk, mount)
 	}
-	if s.hasIDs() && s.index.Count(index.Ledger) <= ledger.BucketPages { // with more buckets, we cannot tell which is needed
+	// With more than one bucket, there is no telling which the request will need.
+	if s.hasIDs() && s.index.Count(index.Ledger) <= ledger.BucketPages {
 		warm(index.Ledger, storedPages(s.index.Branches[index.Ledger]))
 	}
 	warm(index.Kernel, pageRange(0, pagesFor(s.kernelSize)))
 	warm(index.Disk, without(working[index.Disk], mount))
-	wave.Wait()
+	reads.Wait()
 }
 
 // Fetch brings all that a wake from a checkpoint is likely to read into the node's caches.

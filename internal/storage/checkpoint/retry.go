@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
-// The bounds of the wait between tries at an unreachable store.
+// The wait between tries at an unreachable store doubles from minWait to maxWait. Both are judgements.
 const (
 	minWait = 5 * time.Millisecond
 	maxWait = 500 * time.Millisecond
@@ -20,15 +21,16 @@ const (
 // callerError carries the error of a caller's own function, which is not to be retried.
 type callerError struct{ error }
 
-// final reports whether waiting cannot mend err.
-func final(err error) bool { return errors.Is(err, actor.ErrDamaged) || errors.Is(err, ErrVersion) }
+// isPermanent reports whether err would come again, however long the caller waited.
+func isPermanent(err error) bool {
+	return errors.Is(err, actor.ErrDamaged) || errors.Is(err, ErrVersion)
+}
 
-// pause waits about so long after a failure. If ctx ends first, the error gives both reasons.
-func pause(ctx context.Context, wait time.Duration, failure error) error {
-	select {
-	case <-time.After(wait/2 + rand.N(wait/2)):
+// backOff sleeps for between half of delay and all of it, after a failure. If ctx ends first, the error gives both
+// reasons.
+func backOff(ctx context.Context, delay time.Duration, failure error) error {
+	if wait.Sleep(ctx, delay/2+rand.N(delay/2)) == nil {
 		return nil
-	case <-ctx.Done():
 	}
 	cause := context.Cause(ctx)
 	if errors.Is(failure, cause) {
@@ -37,8 +39,8 @@ func pause(ctx context.Context, wait time.Duration, failure error) error {
 	return fmt.Errorf("%w, after: %v", cause, failure)
 }
 
-// until returns a child of ctx that also ends with life.
-func until(ctx, life context.Context) (context.Context, context.CancelFunc) {
+// withLifetime returns a child of ctx that also ends with life.
+func withLifetime(ctx, life context.Context) (context.Context, context.CancelFunc) {
 	if ctx == life {
 		return ctx, func() {}
 	}
@@ -47,22 +49,24 @@ func until(ctx, life context.Context) (context.Context, context.CancelFunc) {
 		cancel(context.Cause(life))
 	}
 	stop := context.AfterFunc(life, func() { cancel(context.Cause(life)) })
-	return ctx, func() { stop(); cancel(nil) }
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
 }
 
-// read calls try until it succeeds, finds damage, or ctx or the image ends. It
-// is for data that no layer held when the caller looked, and from was the parent.
+// read calls try until it succeeds or finds damage, or until ctx or the image ends. It is for data that no layer held
+// when the caller looked. from is the checkpoint that was the parent at that time.
 //
-// Once the registry has a new head, the collector may delete the packs that
-// only the old one named, even before Committed is called. So after a failure
-// read turns to the newest checkpoint that has been saved. That has the same
-// data, or else the result of a write that overlapped this read.
-func (im *Image) read(ctx context.Context, from *snapshot, try func(context.Context, *snapshot) error) error {
-	ctx, cancel := until(ctx, im.life)
+// Once the registry has a new head, the collector may delete the packs that only the old head referred to, even before
+// Committed is called. So after a failure, read turns to the newest checkpoint that has been saved. That one has the
+// same data, or else the result of a write that overlapped this read.
+func (im *Image) read(ctx context.Context, from *storedCheckpoint, try func(context.Context, *storedCheckpoint) error) error {
+	ctx, cancel := withLifetime(ctx, im.life)
 	defer cancel()
-	ctx = tracing.ScopeOf(im.life).In(ctx) // a page fault knows of no request
+	ctx = tracing.ScopeOf(im.life).In(ctx) // A page fault belongs to no request, so it is traced as part of the wake.
 	im.awaitIndex(ctx)
-	for wait := minWait; ; wait = min(2*wait, maxWait) {
+	for delay := minWait; ; delay = min(2*delay, maxWait) {
 		err := try(ctx, from)
 		if err == nil {
 			return nil
@@ -74,16 +78,17 @@ func (im *Image) read(ctx context.Context, from *snapshot, try func(context.Cont
 			from = newest
 			continue
 		}
-		if final(err) {
+		if isPermanent(err) {
 			return err
 		}
-		if err := pause(ctx, wait, err); err != nil {
+		if err := backOff(ctx, delay, err); err != nil {
 			return err
 		}
 	}
 }
 
-func (im *Image) newest() *snapshot {
+// newest returns the last checkpoint that has been saved, whether or not it has been committed.
+func (im *Image) newest() *storedCheckpoint {
 	im.mu.RLock()
 	defer im.mu.RUnlock()
 	if im.cut != nil && im.cut.saved != nil {

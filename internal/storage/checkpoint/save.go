@@ -16,32 +16,43 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
 )
 
-// A save makes one child of a snapshot.
+// A save writes one cut to the store, as a child of the image's parent checkpoint. It writes the changed pages, then
+// whatever compaction copies, then the leaves of the index, and last the manifest.
 type save struct {
 	im      *Image
 	changes changes
-	lent    actor.PackID // see Cut.Lent
-	parent  *snapshot
-	child   manifest
+	lent    actor.PackID // lent is the cut's Lent.
+	parent  *storedCheckpoint
+	child   manifest // child is the new manifest, which starts as a copy of the parent's.
 	edit    *index.Editor
 	out     *writer
-	ctx     context.Context
+	ctx     context.Context // ctx ends when an upload fails, or abort is called.
 	abort   context.CancelCauseFunc
 
-	changed, copied int64 // the stored bytes of the guest's changes, and of compaction's copies
-	pages, added    int64 // how many pages the guest changed, and how many of those were zeros before
+	changed int64 // changed is the stored bytes of the guest's changes.
+	copied  int64 // copied is the stored bytes of compaction's copies.
+	pages   int64 // pages counts the pages that the guest changed.
+	added   int64 // added counts those of them that were zeros before.
 }
 
-func newSave(ctx context.Context, c *Cut, parent *snapshot) *save {
-	s := &save{im: c.im, changes: c.changes, lent: c.Lent, parent: parent, child: parent.manifest, edit: parent.index.Edit()}
+func newSave(ctx context.Context, c *Cut, parent *storedCheckpoint) *save {
+	s := &save{
+		im:      c.im,
+		changes: c.changes,
+		lent:    c.Lent,
+		parent:  parent,
+		child:   parent.manifest,
+		edit:    parent.index.Edit(),
+	}
 	ctx, s.abort = context.WithCancelCause(ctx)
 	s.out = newWriter(ctx, c.im.engine, s.edit, &c.im.next)
 	s.ctx = s.out.ctx
 	return s
 }
 
-// run returns the child, once the store has all its packs, and the packs that it no longer needs.
-func (s *save) run(fence actor.Fence) (child *snapshot, unused []actor.PackID, err error) {
+// run does the save. Once the store has all the new packs, it returns the child, and the packs that the child does not
+// need.
+func (s *save) run(fence actor.Fence) (child *storedCheckpoint, unused []actor.PackID, err error) {
 	defer s.abort(nil)
 	switch next := s.out.next; {
 	case fence < next.Fence:
@@ -60,33 +71,39 @@ func (s *save) run(fence actor.Fence) (child *snapshot, unused []actor.PackID, e
 	}
 	if err != nil {
 		s.abort(err)
-		_ = s.out.uploads.Wait() // if an upload failed first, err is that failure
+		_ = s.out.uploads.Wait() // If an upload failed first, err is already that failure.
 		return nil, nil, err
 	}
 	return child, unused, s.out.uploads.Wait()
 }
 
-func (s *save) writeManifest() (*snapshot, []actor.PackID, error) {
+// writeManifest writes the changed leaves and the manifest, and starts to upload the last pack. Its results are like
+// run's.
+func (s *save) writeManifest() (*storedCheckpoint, []actor.PackID, error) {
 	branches := s.edit.WriteLeaves(func(data []byte) index.Place { return s.out.add(pack.Compress(data)) })
 	s.out.begin()
-	// Added pages leave no garbage. If they earned in full, the saves after a fill would each overspend.
+	// Added pages leave no garbage. If they earned credit in full, each save after a large fill would store too much.
 	grown := s.changed * s.added / max(s.pages, 1)
-	s.child.credit.earn(s.changed-grown+min(grown, 2*pack.Size), s.out.bytes-s.changed-s.copied+int64(s.parent.root.Length))
+	earning := s.changed - grown + min(grown, 2*pack.Size)
+	manifestSize := int64(s.parent.root.Length) // The new manifest is taken to be as large as the last.
+	overhead := s.out.bytes - s.changed - s.copied + manifestSize
+	s.child.credit.earn(earning, overhead)
 	var unused []actor.PackID
 	s.child.index, unused = s.edit.Finish(branches)
-	// A head that cannot be read would strand the actor for good, and a failed save does not.
+	// An actor whose head cannot be read could never wake again, so it is better that the save fails.
 	data := s.child.encode()
 	if _, err := decodeManifest(data); err != nil || len(data) > fetch.MaxManifest {
 		return nil, nil, fmt.Errorf("its manifest, of %d bytes, could not be read back: %v", len(data), err)
 	}
 	s.out.root = s.out.open.AddRoot(pack.Compress(data))
 	s.out.seal()
-	child := &snapshot{manifest: s.child, root: s.out.root, owner: s.parent.owner, reader: s.parent.reader}
+	child := &storedCheckpoint{manifest: s.child, root: s.out.root, owner: s.parent.owner, reader: s.parent.reader}
 	child.countManifest()
 	return child, unused, nil
 }
 
-// A blobs is new contents for the spaces that the engine itself fills, by page. A page may be short, or nil.
+// blobs holds new contents, by page, for the spaces that the engine itself fills. A short or nil page is padded with
+// zeros.
 type blobs [index.Spaces]map[uint32][]byte
 
 // put replaces count pages with data, and zeros after it.
@@ -99,6 +116,19 @@ func (b *blobs) put(space index.Space, first uint32, count int, data []byte) {
 	}
 }
 
+// page returns a whole page.
+func (b *blobs) page(space index.Space, n uint32) []byte {
+	switch data := b[space][n]; len(data) {
+	case 0:
+		return zeroPage[:]
+	case pageSize:
+		return data
+	default:
+		return slices.Concat(data, zeroPage[len(data):])
+	}
+}
+
+// writeChanges stores all that the cut has changed.
 func (s *save) writeChanges() error {
 	if err := s.forgetSource(); err != nil {
 		return err
@@ -134,23 +164,20 @@ func (s *save) writeChanges() error {
 		}
 	}
 	s.changed = s.out.bytes
+
 	// The output gets frames of its own, so that a wake reads none of it.
-	state, _ := slices.BinarySearch(written[index.Kernel], outputFirst)
-	for _, run := range []struct {
+	statePages, _ := slices.BinarySearch(written[index.Kernel], outputFirst)
+	runs := []struct {
 		space index.Space
 		pages []uint32
-	}{{index.Kernel, written[index.Kernel][state:]}, {index.Answers, written[index.Answers]}, {index.Ledger, written[index.Ledger]}, {index.Kernel, written[index.Kernel][:state]}} {
-		space := run.space
-		err := s.out.write(space, run.pages, func(n uint32) ([]byte, error) {
-			switch data := own[space][n]; len(data) {
-			case 0:
-				return zeroPage[:], nil
-			case pageSize:
-				return data, nil
-			default:
-				return slices.Concat(data, zeroPage[len(data):]), nil
-			}
-		})
+	}{
+		{index.Kernel, written[index.Kernel][statePages:]},
+		{index.Answers, written[index.Answers]},
+		{index.Ledger, written[index.Ledger]},
+		{index.Kernel, written[index.Kernel][:statePages]},
+	}
+	for _, run := range runs {
+		err := s.out.write(run.space, run.pages, func(n uint32) ([]byte, error) { return own.page(run.space, n), nil })
 		if err != nil {
 			return err
 		}
@@ -173,7 +200,7 @@ func (s *save) forgetSource() error {
 	return nil
 }
 
-// branchesOf returns the parent's branches for the groups that pages are in.
+// branchesOf returns the parent's branches for the groups that pages are in. It overwrites pages.
 func (s *save) branchesOf(space index.Space, pages []uint32) (branches []*index.Branch) {
 	for i := range pages {
 		pages[i] /= pageset.Group
@@ -187,8 +214,8 @@ func (s *save) branchesOf(space index.Space, pages []uint32) (branches []*index.
 	return branches
 }
 
-// writeGuest learns a space's working set, and writes its changed pages: first
-// those that wake after wake uses, so that they can be read together.
+// writeGuest learns a space's working set, and writes its changed pages. The pages that nearly every wake uses go first,
+// so that they can be read together.
 func (s *save) writeGuest(space *Space, pages []uint32) error {
 	id := space.id
 	stored := s.parent.index.Count(id)
@@ -199,7 +226,8 @@ func (s *save) writeGuest(space *Space, pages []uint32) error {
 		}
 	}
 	s.pages += int64(len(pages))
-	if id != index.Memory || !s.changes.forgot { // the tracker's history is of processes that are gone
+	// After ForgetMemory, the memory's history is that of processes which are gone, so it is not kept.
+	if id != index.Memory || !s.changes.memoryForgotten {
 		s.child.used[id] = space.tracker.Learn(stored)
 	}
 
@@ -232,6 +260,7 @@ func (s *save) unchanged(space index.Space, n uint32, get func(uint32) ([]byte, 
 	return err == nil && bytes.Equal(data, old[int(loc.Slot)*pageSize:][:pageSize])
 }
 
+// kernelPages adds the kernel's state to own, if it has changed.
 func (s *save) kernelPages(own *blobs) error {
 	k := s.changes.kernel
 	if k == nil {
@@ -246,6 +275,7 @@ func (s *save) kernelPages(own *blobs) error {
 	return nil
 }
 
+// answerPages adds the new answers to own.
 func (s *save) answerPages(own *blobs) {
 	for _, a := range s.changes.answers {
 		var slot ledger.Slot
@@ -254,6 +284,7 @@ func (s *save) answerPages(own *blobs) {
 	}
 }
 
+// ledgerPages adds the buckets that the new request ids change to own.
 func (s *save) ledgerPages(own *blobs) error {
 	if len(s.changes.entries) == 0 {
 		return nil

@@ -14,16 +14,17 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/buffer"
 )
 
-// Space is a sparse run of pages. Offsets and lengths are multiples of actor.PageSize.
-// Reads wait out an unreachable store until the image is closed; an error wraps actor.ErrDamaged or ErrClosed.
+// Space is an image's memory or its disk: a sparse array of pages. Offsets and lengths are multiples of actor.PageSize.
+//
+// While the store is unreachable, reads retry until the image is closed. An error wraps actor.ErrDamaged or ErrClosed.
 type Space struct {
 	im      *Image
 	id      index.Space
 	tracker *workset.Tracker
-	working func() []uint32
+	working func() []uint32 // working returns the predicted working set, which it computes once.
 
-	matching sync.Mutex       // taken before im.mu
-	matcher  *workset.Matcher // guarded by matching; nil until it is prepared, or the stay's first miss
+	matching sync.Mutex       // matching guards matcher, and is taken before im.mu.
+	matcher  *workset.Matcher // matcher is nil until prepareMatcher, or the first miss of the awake period.
 }
 
 // runPages is the most pages that Load passes in one call.
@@ -62,8 +63,8 @@ func (s *Space) ReadAt(p []byte, off int64) error {
 	})
 }
 
-// Load fetches sorted pages in parallel, and calls fn, concurrently, with runs of them
-// as they arrive, each page once. Pages of zeros are left out. data is valid only during the call, and fn must not change it.
+// Load fetches sorted pages in parallel, and calls fn, concurrently, with runs of them as they arrive. It passes each
+// page once, and leaves out pages of zeros. data is valid only during the call, and fn must not change it.
 func (s *Space) Load(ctx context.Context, pages []uint32, fn func(first uint32, data []byte) error) error {
 	return s.load(ctx, pages, func(batch []page) error {
 		buf, free := runBuffers.Get()
@@ -82,7 +83,8 @@ func (s *Space) Load(ctx context.Context, pages []uint32, fn func(first uint32, 
 	})
 }
 
-// joinPages returns the bytes of some pages. It copies them to buf, unless they lie one after another already, as a frame's do.
+// joinPages returns the bytes of some pages. It copies them to buf, unless they are already contiguous, as those of one
+// frame are.
 func joinPages(run []page, buf []byte) []byte {
 	size := len(run) * pageSize
 	if first := run[0].data; cap(first) >= size {
@@ -103,7 +105,7 @@ func joinPages(run []page, buf []byte) []byte {
 
 // load passes each of the pages that is not zeros to fn, once.
 func (s *Space) load(ctx context.Context, pages []uint32, fn func([]page) error) error {
-	var parent *snapshot
+	var parent *storedCheckpoint
 	var stored []uint32
 	for part := range slices.Chunk(pages, 1024) {
 		unsaved, rest, from, err := s.readLayers(part)
@@ -114,12 +116,13 @@ func (s *Space) load(ctx context.Context, pages []uint32, fn func([]page) error)
 			return err
 		}
 		// A later parent is as good as an earlier one for the pages found so far.
-		parent, stored = from, append(stored, rest...)
+		parent = from
+		stored = append(stored, rest...)
 	}
 	if len(stored) == 0 {
 		return nil
 	}
-	return s.im.read(ctx, parent, func(ctx context.Context, from *snapshot) error {
+	return s.im.read(ctx, parent, func(ctx context.Context, from *storedCheckpoint) error {
 		var mu sync.Mutex
 		var done []uint32
 		err := from.readPages(ctx, s.id, stored, forGuest, func(batch []page) error {
@@ -134,6 +137,7 @@ func (s *Space) load(ctx context.Context, pages []uint32, fn func([]page) error)
 			return nil
 		})
 		if err != nil {
+			// The next try asks only for the pages that have not been passed to fn.
 			slices.Sort(done)
 			stored = without(stored, done)
 		}
@@ -141,8 +145,8 @@ func (s *Space) load(ctx context.Context, pages []uint32, fn func([]page) error)
 	})
 }
 
-// readLayers returns those of the pages that are unsaved, and lists those that are to be had from the parent.
-func (s *Space) readLayers(pages []uint32) (unsaved []page, stored []uint32, parent *snapshot, err error) {
+// readLayers returns those of the pages that are unsaved, and lists those that must be read from the parent.
+func (s *Space) readLayers(pages []uint32) (unsaved []page, stored []uint32, parent *storedCheckpoint, err error) {
 	im := s.im
 	im.mu.RLock()
 	defer im.mu.RUnlock()
@@ -167,6 +171,7 @@ func (s *Space) readLayers(pages []uint32) (unsaved []page, stored []uint32, par
 	return unsaved, stored, im.parent, nil
 }
 
+// cutLocked returns the cut's changes to this space, or nil if there is no cut.
 func (s *Space) cutLocked() overlay.Layer {
 	if s.im.cut == nil {
 		return nil
@@ -182,14 +187,15 @@ func (s *Space) belowLocked(group uint32) (pages pageset.Bits) {
 	return s.cutLocked().Over(group, pages)
 }
 
-// WriteAt copies p. A Cut has all of one write or none of it. It does not fail for want of room.
+// WriteAt copies p into the space. A Cut has either all of a write or none of it. WriteAt does not fail for lack of
+// room.
 func (s *Space) WriteAt(p []byte, off int64) error {
 	first, err := s.check(off, int64(len(p)))
 	if err != nil {
 		return err
 	}
 	im := s.im
-	pages := make([]*overlay.Page, len(p)/pageSize) // nil for zeros
+	pages := make([]*overlay.Page, len(p)/pageSize) // A page of zeros is nil.
 	for start := 0; start < len(pages); start++ {
 		end := start
 		for end < len(pages) && !isZero(p[end*pageSize:][:pageSize]) {
@@ -290,7 +296,8 @@ func (s *Space) Extents(fn func(first, count uint32)) {
 // MarkUsed says that the guest has touched these sorted pages since it woke. Calls add up.
 func (s *Space) MarkUsed(pages []uint32) { s.tracker.Mark(pages) }
 
-// BeginAwakePeriod begins a new stay, for a guest that has given up its pages without ending. The last one counts as far as it was committed.
+// BeginAwakePeriod starts a new awake period, for a guest that has given up its pages but has not ended. The last period
+// is remembered as far as it was committed.
 func (s *Space) BeginAwakePeriod() {
 	s.im.mu.RLock()
 	history := s.im.parent.used[s.id]
@@ -309,8 +316,8 @@ func (s *Space) WorkingSet(context.Context) ([]uint32, error) {
 	return slices.DeleteFunc(pages, func(n uint32) bool { return !s.im.parent.index.Has(s.id, n) }), nil
 }
 
-// Constant returns, sorted, the part of the working set that every recent stay has touched. It does no I/O.
+// Constant returns, sorted, the part of the working set that every recent awake period has touched. It does no I/O.
 func (s *Space) Constant() []uint32 { return s.tracker.Before().Constant() }
 
-// Latest returns, sorted, the pages that the last stay touched. It does no I/O.
+// Latest returns, sorted, the pages that the last awake period touched. It does no I/O.
 func (s *Space) Latest() []uint32 { return s.tracker.Before().Latest() }

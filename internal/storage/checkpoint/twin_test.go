@@ -109,7 +109,14 @@ func (h *history) step() {
 		h.im.SetKernel(h.now.kernel, h.now.build)
 	case op < 18:
 		for range count / 4 {
-			e := actor.Entry{Key: keyOf(h.rng.IntN(2000)), Print: h.rng.Uint64(), Origin: h.rng.Uint64(), Seq: h.seq, Epoch: actor.Epoch(first), Undone: op == 17}
+			e := actor.Entry{
+				Key:    keyOf(h.rng.IntN(2000)),
+				Print:  h.rng.Uint64(),
+				Origin: h.rng.Uint64(),
+				Seq:    h.seq,
+				Epoch:  actor.Epoch(first),
+				Undone: op == 17,
+			}
 			h.now.entries[e.Key] = e
 			h.im.Ledger.Add(e)
 		}
@@ -257,7 +264,9 @@ func testHistories(t *testing.T, source actor.UID, count int) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			// The sizes of the caches must not matter.
-			h := newHistory(newRig(t, []int64{0, 3 * mib, 256 * mib}[seed%3], []int64{64 << 10, 2 * mib, 8 * mib, 256 * mib}[seed%4]), newRand(seed), source)
+			cacheBytes := []int64{0, 3 * mib, 256 * mib}[seed%3]
+			memoryBytes := []int64{64 << 10, 2 * mib, 8 * mib, 256 * mib}[seed%4]
+			h := newHistory(newRig(t, cacheBytes, memoryBytes), newRand(seed), source)
 			template := h.root
 			for range 60 {
 				h.steps(8)

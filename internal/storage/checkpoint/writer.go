@@ -24,7 +24,8 @@ const (
 	uploads = 6
 	// window is how many pages a save compresses at a time.
 	window = pack.Size / pageSize
-	// A smallPack is cached whole wherever the store keeps it: the file costs more than its bytes.
+	// A pack of up to smallPack bytes is cached whole, even if the store keeps it on this machine, because its bytes
+	// cost less than the file that its manifest needs anyway.
 	smallPack = 512 << 10
 )
 
@@ -35,19 +36,19 @@ var packBuffers = buffer.NewPool(pack.Size+256<<10, 2)
 type writer struct {
 	engine *Engine
 	edit   *index.Editor
-	next   *actor.PackID
-	salt   uint64
+	next   *actor.PackID // next is the image's first unused name for a pack.
+	salt   uint64        // salt is random, and gives this save a key of its own.
 
-	ctx     context.Context // ends when an upload fails
+	ctx     context.Context // ctx ends when an upload fails.
 	uploads *errgroup.Group
 
-	open      *pack.Builder // nil between packs
-	free      func()        // its buffer
-	serial    uint32
-	root      actor.Root     // the manifest, once the last pack has it
-	named     []actor.PackID // every pack that has been started
-	bytes     int64          // of all the frames
-	storedAny atomic.Bool    // the store has taken at least one pack
+	open      *pack.Builder  // open is the pack that is being filled. It is nil between packs.
+	free      func()         // free gives back the open pack's buffer.
+	serial    uint32         // serial is the open pack's serial in the index.
+	root      actor.Root     // root locates the manifest, once the last pack has it.
+	named     []actor.PackID // named lists every pack that has been started.
+	bytes     int64          // bytes is the length of all the frames so far.
+	storedAny atomic.Bool    // storedAny is set once the store has taken a pack.
 }
 
 func newWriter(ctx context.Context, e *Engine, edit *index.Editor, next *actor.PackID) *writer {
@@ -55,7 +56,8 @@ func newWriter(ctx context.Context, e *Engine, edit *index.Editor, next *actor.P
 	rand.Read(salt[:])
 	w := &writer{engine: e, edit: edit, next: next, salt: binary.LittleEndian.Uint64(salt[:])}
 	w.uploads, w.ctx = errgroup.WithContext(ctx)
-	w.uploads.SetLimit(int(min(max(e.ramLimit/(4*pack.Size), 2), uploads))) // each holds a pack in RAM
+	// Each upload holds a pack in RAM, so a small engine allows fewer.
+	w.uploads.SetLimit(int(min(max(e.ramLimit/(4*pack.Size), 2), uploads)))
 	return w
 }
 
@@ -100,32 +102,39 @@ func (w *writer) seal() {
 		if err := context.Cause(w.ctx); err != nil {
 			return err
 		}
-		data, reader := b.Finish(), w.engine.reader
-		var caching sync.WaitGroup
-		off, n := 0, len(data)
-		if n > smallPack && w.engine.near(b.ID()) {
-			off, n = int(root.Offset), int(root.Length)
-		}
-		if n > 0 {
-			file := reader.Disk.File(b.ID())
-			caching.Go(func() { file.Write(off, data[off:][:n]) })
-		}
-		span := tracing.StoreCall(w.ctx, "store put", len(data))
-		err := reader.Store.Put(w.ctx, b.ID(), data)
-		span.End(err)
-		caching.Wait()
-		free()
-		if err != nil {
-			reader.Disk.Drop(b.ID().Owner, func(id actor.PackID) bool { return id == b.ID() })
-			if w.ctx.Err() == nil {
-				err = asStoreError(err)
-			}
-			return fmt.Errorf("put pack %v: %w", b.ID(), err)
-		}
-		w.storedAny.Store(true)
-		w.engine.stored.Add(int64(len(data)))
-		return nil
+		return w.upload(b, root, free)
 	})
+}
+
+// upload puts a pack in the store, and in the disk cache meanwhile. It calls free when it no longer needs the pack's buffer.
+// root is zero unless the pack holds the manifest.
+func (w *writer) upload(b *pack.Builder, root actor.Root, free func()) error {
+	data := b.Finish()
+	reader := w.engine.reader
+	var caching sync.WaitGroup
+	off, n := 0, len(data)
+	if n > smallPack && w.engine.near(b.ID()) {
+		off, n = int(root.Offset), int(root.Length)
+	}
+	if n > 0 {
+		file := reader.Disk.File(b.ID())
+		caching.Go(func() { file.Write(off, data[off:][:n]) })
+	}
+	span := tracing.StoreCall(w.ctx, "store put", len(data))
+	err := reader.Store.Put(w.ctx, b.ID(), data)
+	span.End(err)
+	caching.Wait()
+	free()
+	if err != nil {
+		reader.Disk.Drop(b.ID().Owner, func(id actor.PackID) bool { return id == b.ID() })
+		if w.ctx.Err() == nil {
+			err = asStoreError(err)
+		}
+		return fmt.Errorf("put pack %v: %w", b.ID(), err)
+	}
+	w.storedAny.Store(true)
+	w.engine.stored.Add(int64(len(data)))
+	return nil
 }
 
 // A piece is some pages, ready to become a frame.
@@ -134,8 +143,8 @@ type piece struct {
 	pages []uint32
 }
 
-// write stores pages, in the order given, and returns only the errors of get.
-// get is called concurrently. Pages of zeros are taken out of the index instead.
+// write compresses pages and stores them, in the order given. It calls get concurrently for their bytes. Pages of zeros
+// are taken out of the index instead. The error is that of get, or of an upload that has already failed.
 func (w *writer) write(space index.Space, pages []uint32, get func(n uint32) ([]byte, error)) error {
 	for part := range slices.Chunk(pages, window) {
 		if err := context.Cause(w.ctx); err != nil {
@@ -180,7 +189,7 @@ func (w *writer) clear(space index.Space, pages []uint32) {
 // encodePages puts the pages that compress into one frame. Each of the others
 // gets a frame to itself, so that it can be read without its neighbours.
 func encodePages(pages []uint32, get func(uint32) ([]byte, error), buf []byte) (pieces []piece, zeros []uint32, err error) {
-	var singles []piece // every page that is not zeros
+	var singles []piece // singles has a frame for every page that is not zeros.
 	var together []uint32
 	for i, n := range pages {
 		data, err := get(n)

@@ -1,11 +1,11 @@
 // Package diskroom says how much of a file system each of Torpor's writers may fill.
 //
-// A node's cache, its spilled pages, a store and a registry member may all share one disk. None of
+// A node's cache, its spilled pages, a store and an etcd member may all share one disk. None of
 // them knows of the others. Instead each stops at its own level of free space, and the one that can
 // best do without stops first:
 //
 //	the cache       stops first, because it can be rebuilt
-//	spilled pages   stop next, because they can stay in RAM, and a save needs room to get rid of them
+//	spilled pages   stop next, because they can be held in RAM, and a save needs room to get rid of them
 //	packs           stop at the reserve
 //	the reserve     is for what frees space or must not stop: deletions, vacuums, the store's metadata and the registry
 package diskroom
@@ -39,22 +39,24 @@ func (d Disk) ForPacks() int64 {
 	return d.Free - d.Reserve()
 }
 
-// NearlyFull reports whether saves should do extra work to free room. They need room for that work, so they start well before the reserve.
+// NearlyFull reports whether saves should do extra work to free room. That work needs room itself, so it starts well
+// before the reserve is reached.
 func (d Disk) NearlyFull() bool {
 	return d.ForPacks() < 2*d.Reserve()
 }
 
-// ForSpill is ForPacks for unsaved pages. They stop halfway between the cache and the packs.
+// ForSpill is like ForPacks, for unsaved pages. Their level is halfway between that of the cache and that of the packs.
 func (d Disk) ForSpill() int64 {
 	return d.ForPacks() - d.cacheMargin()/2
 }
 
-// ForCache is ForPacks for the disk cache.
+// ForCache is like ForPacks, for the disk cache.
 func (d Disk) ForCache() int64 {
 	return d.ForPacks() - d.cacheMargin()
 }
 
-// cacheMargin is for what a store writes before the cache has next looked at the disk, and shrunk.
+// cacheMargin is the room for what a store writes before the cache next measures the disk and shrinks. It is a
+// judgement.
 func (d Disk) cacheMargin() int64 {
 	return min(d.Size/8, 1<<30)
 }

@@ -39,7 +39,7 @@ type Reader struct {
 // NewReader reads data.
 func NewReader(data []byte) *Reader { return &Reader{rest: data} }
 
-// Require fails the reader unless ok, and reports whether it is still sound.
+// Require makes the reader fail unless ok, and reports whether it is still free of failures.
 func (r *Reader) Require(ok bool) bool {
 	if !ok {
 		r.failed = true
@@ -61,12 +61,14 @@ func (r *Reader) Uint(limit uint64) uint64 {
 // Uint32 reads a number that fits 32 bits.
 func (r *Reader) Uint32() uint32 { return uint32(r.Uint(1<<32 - 1)) }
 
-// Len reads a count of things that each take a byte or more, so that a false one cannot exhaust memory.
+// Len reads a count of things that each take at least a byte. It fails if fewer bytes are left, so that a false count
+// cannot exhaust memory.
 func (r *Reader) Len() int { return int(r.Uint(uint64(len(r.rest)))) }
 
 // Delta reads a difference, and adds it to from.
 func (r *Reader) Delta(from uint32) uint32 {
 	v := r.Uint32()
+	// This undoes the zigzag encoding of a signed varint.
 	return from + (v>>1 ^ -(v & 1))
 }
 

@@ -23,30 +23,30 @@ import (
 
 const (
 	blockSize = 4096
-	// maxWaiting bounds the memory that waits on a slow disk. Further writes are skipped.
+	// maxWaiting bounds the bytes that wait in RAM for a slow disk. Further writes are skipped.
 	maxWaiting = 128 << 20
 )
 
 // Disk keeps a sparse file for each pack, with the parts that this node has
 // read or written at their own offsets.
 //
-// It never syncs, and its record of which parts those are is only a hint, in RAM. Whoever
-// reads it checks each frame, so a hole, a torn write and a rotten block are all just
-// misses, and a restart has nothing to recover.
+// It never syncs. Its record of which parts it has is only a hint, and is kept in RAM. Whoever reads from it checks
+// each frame, so a hole, a torn write and a corrupt block are all just misses, and a restart has nothing to recover.
 type Disk struct {
-	dir     string
-	most    int64
-	limit   atomic.Int64 // most, or less while the file system is short of room
-	lent    atomic.Int64 // see Lend
-	warm    *pagecache.Budget
-	log     *slog.Logger
-	waiting atomic.Int64 // bytes
-	warned  atomic.Int64 // when, in Unix seconds
+	dir        string
+	configured int64        // configured is the bound that OpenDisk was given.
+	limit      atomic.Int64 // limit is the bound in force. It is lower while the file system is short of room.
+	lent       atomic.Int64 // lent is set by Lend.
+	warm       *pagecache.Budget
+	log        *slog.Logger
+	waiting    atomic.Int64 // waiting is the bytes of the writes in progress.
+	warned     atomic.Int64 // warned is the time of the last warning, in Unix seconds.
 
-	mu     sync.Mutex // taken after File.mu
+	// mu guards the fields below, and is taken after File.mu.
+	mu     sync.Mutex
 	files  *simplelru.LRU[actor.PackID, *File]
 	owners map[actor.UID]map[actor.PackID]*File
-	bytes  int64 // the sum of the files' sizes
+	bytes  int64 // bytes is the sum of the files' sizes.
 }
 
 // File is the cache's copy of one pack. Once the pack is removed, writes to it do nothing.
@@ -54,18 +54,19 @@ type File struct {
 	disk *Disk
 	id   actor.PackID
 	warm *pagecache.File
-	size int64 // guarded by Disk.mu
-	gone bool  // guarded by Disk.mu
-	// written has a bit for each block that this run has written to. An old file may have others.
-	written big.Int // guarded by Disk.mu
-	old     bool    // guarded by Disk.mu
 
-	mu sync.Mutex // held while the file is written or removed
+	// These are guarded by Disk.mu.
+	size    int64   // size is how much disk the file takes, with what is reserved for writes in progress.
+	gone    bool    // gone is set once the file has left the cache.
+	written big.Int // written has a bit for each block that this run has written to.
+	old     bool    // old is set if an earlier run left the file, which may then have any block.
+
+	mu sync.Mutex // mu is held while the file is written or removed.
 }
 
 // OpenDisk returns a cache of at most limit bytes, with what an earlier run left in dir.
 func OpenDisk(dir string, limit int64, warm *pagecache.Budget, log *slog.Logger) *Disk {
-	d := &Disk{dir: dir, most: limit, warm: warm, log: log, owners: map[actor.UID]map[actor.PackID]*File{}}
+	d := &Disk{dir: dir, configured: limit, warm: warm, log: log, owners: map[actor.UID]map[actor.PackID]*File{}}
 	d.limit.Store(limit)
 	d.files = newLRU(func(id actor.PackID, f *File) {
 		d.bytes -= f.size
@@ -76,7 +77,7 @@ func OpenDisk(dir string, limit int64, warm *pagecache.Budget, log *slog.Logger)
 			delete(d.owners, id.Owner)
 		}
 	})
-	entries, _ := os.ReadDir(dir) // a missing folder is made by the first write
+	entries, _ := os.ReadDir(dir) // If the folder is missing, the first write makes it.
 	var found []fs.FileInfo
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil {
@@ -102,7 +103,10 @@ func fileName(id actor.PackID) string { return fmt.Sprintf("%s-%d-%d", id.Owner,
 func parseName(name string) (id actor.PackID, ok bool) {
 	owner, rest, _ := strings.Cut(name, "-")
 	_, err := fmt.Sscanf(rest, "%d-%d", &id.Fence, &id.N)
-	return id, err == nil && id.Owner.UnmarshalText([]byte(owner)) == nil && fileName(id) == name
+	if err != nil || id.Owner.UnmarshalText([]byte(owner)) != nil {
+		return id, false
+	}
+	return id, fileName(id) == name
 }
 
 func (d *Disk) path(id actor.PackID) string { return filepath.Join(d.dir, fileName(id)) }
@@ -115,10 +119,18 @@ func (d *Disk) Lacks(id actor.PackID, off, n int) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	f, ok := d.files.Peek(id)
-	for block := off / blockSize; ok && !f.old && block*blockSize < off+n; block++ {
-		ok = f.written.Bit(block) == 1
+	if !ok {
+		return true
 	}
-	return !ok
+	if f.old {
+		return false
+	}
+	for block := off / blockSize; block*blockSize < off+n; block++ {
+		if f.written.Bit(block) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // Read returns the n bytes at off in a pack's file, unchecked, or nil.
@@ -156,12 +168,13 @@ func (d *Disk) File(id actor.PackID) *File {
 	if d.Off() {
 		return &File{disk: d, id: id, gone: true}
 	}
-	f = &File{disk: d, id: id, warm: d.warm.Track(func() {
+	dropFromPageCache := func() {
 		if file, err := os.Open(d.path(id)); err == nil {
 			pagecache.Drop(file)
 			file.Close()
 		}
-	})}
+	}
+	f = &File{disk: d, id: id, warm: d.warm.Track(dropFromPageCache)}
 	d.files.Add(id, f)
 	if d.owners[id.Owner] == nil {
 		d.owners[id.Owner] = map[actor.PackID]*File{}
@@ -173,19 +186,24 @@ func (d *Disk) File(id actor.PackID) *File {
 // Off reports whether the cache can hold nothing at all.
 func (d *Disk) Off() bool { return d.limit.Load() <= 0 }
 
-// Write keeps data at off, if it can.
+// Write stores data at off in the pack's file, if it can.
 func (f *File) Write(off int, data []byte) {
 	d := f.disk
-	room := int64(len(data)) + 3*blockSize
+	room := int64(len(data)) + 3*blockSize // This allows for a partial block at each end, and for the inode.
+	waiting := d.waiting.Add(room)
 	defer d.waiting.Add(-room)
-	if d.waiting.Add(room) > maxWaiting || room > d.limit.Load() || !d.resize(f, func(n int64) int64 { return n + room }) {
+	if waiting > maxWaiting || room > d.limit.Load() {
+		return
+	}
+	// The room is reserved before the write, so that the cache never exceeds its bound.
+	if !d.resize(f, func(n int64) int64 { return n + room }) {
 		return
 	}
 	d.shrinkTo(d.limit.Load())
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !d.resize(f, func(n int64) int64 { return n }) {
+	if !f.listed() {
 		return
 	}
 	grew, err := f.write(off, data)
@@ -199,6 +217,7 @@ func (f *File) Write(off int, data []byte) {
 	f.warm.Used(int64(off), int64(len(data)))
 }
 
+// write returns how much more disk the file takes afterwards.
 func (f *File) write(off int, data []byte) (grew int64, err error) {
 	path := f.disk.path(f.id)
 	var before int64
@@ -219,7 +238,7 @@ func (f *File) write(off int, data []byte) (grew int64, err error) {
 	return grew, err
 }
 
-// resize changes what f counts for, and reports whether it is still in the cache.
+// resize changes the size that f is counted with, and reports whether f is still in the cache.
 func (d *Disk) resize(f *File, to func(int64) int64) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -232,6 +251,14 @@ func (d *Disk) resize(f *File, to func(int64) int64) bool {
 	return true
 }
 
+// listed reports whether f is still in the cache.
+func (f *File) listed() bool {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	return !f.gone
+}
+
+// shrinkTo removes the least recently used files until the cache is within limit.
 func (d *Disk) shrinkTo(limit int64) {
 	for {
 		d.mu.Lock()
@@ -245,12 +272,13 @@ func (d *Disk) shrinkTo(limit int64) {
 	}
 }
 
-// remove unlinks before it unlists, so that it cannot take a later File's bytes with it.
+// remove deletes the file, and only then takes it off the list. In the other order, it could delete the file of a newer
+// File for the same pack.
 func (f *File) remove() {
 	d := f.disk
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !d.resize(f, func(n int64) int64 { return n }) {
+	if !f.listed() {
 		return
 	}
 	if err := os.Remove(d.path(f.id)); !os.IsNotExist(err) {
@@ -263,15 +291,15 @@ func (f *File) remove() {
 
 // Drop removes those of owner's packs that pass a test.
 func (d *Disk) Drop(owner actor.UID, test func(actor.PackID) bool) {
-	var doomed []*File
+	var dropped []*File
 	d.mu.Lock()
 	for id, f := range d.owners[owner] {
 		if test(id) {
-			doomed = append(doomed, f)
+			dropped = append(dropped, f)
 		}
 	}
 	d.mu.Unlock()
-	for _, f := range doomed {
+	for _, f := range dropped {
 		f.remove()
 	}
 }
@@ -288,7 +316,7 @@ func (d *Disk) Fit() {
 	if err != nil {
 		return
 	}
-	limit := max(0, min(d.most-d.lent.Load(), d.Bytes()+disk.ForCache()))
+	limit := max(0, min(d.configured-d.lent.Load(), d.Bytes()+disk.ForCache()))
 	d.limit.Store(limit)
 	d.shrinkTo(limit)
 }

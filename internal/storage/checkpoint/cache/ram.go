@@ -12,7 +12,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 )
 
-// entryCost is what the bookkeeping for one frame weighs.
+// entryCost is an estimate of the bytes of bookkeeping for one frame.
 const entryCost = 256
 
 // RAM holds frames that have been checked and decoded. Nobody may change them.
@@ -41,7 +41,7 @@ func NewRAM(limit int64) *RAM {
 
 // newLRU returns a list with no bound of its own: its users count bytes, not entries.
 func newLRU[K comparable, V any](removed func(K, V)) *simplelru.LRU[K, V] {
-	l, _ := simplelru.NewLRU(math.MaxInt, removed) // only a size below 1 is an error
+	l, _ := simplelru.NewLRU(math.MaxInt, removed) // The only error is for a size below 1.
 	return l
 }
 
@@ -53,7 +53,7 @@ func (c *RAM) Get(ref pack.Ref) []byte {
 	return data
 }
 
-// Put keeps data.
+// Put adds a frame's data to the cache, without copying it.
 func (c *RAM) Put(ref pack.Ref, data []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

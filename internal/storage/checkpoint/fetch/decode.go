@@ -10,8 +10,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/buffer"
 )
 
-// A lentBuffer holds a few frames, so that they are still in the processor's cache when they are hashed and
-// installed. A new buffer for each frame cost a tenth of a stream's CPU time: see journal/streaming.md.
+// lentBufferSize is the size of the buffers that borrowed frames are decoded into. Each holds only a few frames, so that
+// they are still in the processor's cache when they are hashed and installed. A new buffer for each frame cost a tenth
+// of a stream's CPU time: see journal/streaming.md.
 const lentBufferSize = 4 * (pack.FrameSize + pack.DecodeSlack)
 
 var lentBuffers = buffer.NewPool(lentBufferSize, 8)
@@ -24,27 +25,28 @@ func decodeError(w Want, err error) error {
 // pages, so with a goroutine for each request, a working set of 16 MiB could use only four processors.
 const partFrames = 16
 
-// deliver passes the frames of flights that have landed to fn, and decodes those that
-// are still encoded. damage is the error of any frame that does not decode, and err is fn's.
-func (r *Reader) deliver(wants []Want, flights []*flight, class iopriority.Class, fn Deliver) (damage, err error) {
+// deliver passes frames that have been fetched to fn, and first decodes those that are still encoded. damage is the
+// error of any frame that does not decode, and err is the error of fn.
+func (r *Reader) deliver(wants []Want, pending []*inFlight, class iopriority.Class, fn Deliver) (damage, err error) {
 	var parts sync.WaitGroup
 	var mu sync.Mutex
 	deliverPart := func(start, end int) {
-		partDamage, partErr := r.deliverPart(wants[start:end], flights[start:end], class, fn)
+		partDamage, partErr := r.deliverPart(wants[start:end], pending[start:end], class, fn)
 		mu.Lock()
 		defer mu.Unlock()
 		damage = worst(damage, partDamage)
 		err = cmp.Or(err, partErr)
 	}
 	start, compressed := 0, 0
-	for i, f := range flights {
+	for i, f := range pending {
 		if f.body == nil || pack.Shares(f.body) {
 			continue
 		}
 		if compressed == partFrames {
 			first := start
 			parts.Go(func() { deliverPart(first, i) })
-			start, compressed = i, 0
+			start = i
+			compressed = 0
 		}
 		compressed++
 	}
@@ -53,16 +55,17 @@ func (r *Reader) deliver(wants []Want, flights []*flight, class iopriority.Class
 	return damage, err
 }
 
-func (r *Reader) deliverPart(wants []Want, flights []*flight, class iopriority.Class, fn Deliver) (damage, err error) {
+// deliverPart does one goroutine's part of deliver. It calls fn again each time that its buffer is full.
+func (r *Reader) deliverPart(wants []Want, pending []*inFlight, class iopriority.Class, fn Deliver) (damage, err error) {
 	var lent []byte
 	got := make([]Want, 0, len(wants))
 	data := make([][]byte, 0, len(wants))
 	used := 0
 	for i, w := range wants {
-		frame := flights[i].data
+		frame := pending[i].data
 		if frame == nil {
 			var into []byte
-			if w.Borrow && !pack.Shares(flights[i].body) {
+			if w.Borrow && !pack.Shares(pending[i].body) {
 				if lent == nil {
 					var free func()
 					lent, free = lentBuffers.Get()
@@ -79,7 +82,7 @@ func (r *Reader) deliverPart(wants []Want, flights []*flight, class iopriority.C
 				into = lent[used:used:len(lent)]
 			}
 			var err error
-			if frame, err = r.decode(into, flights[i].body, class); err != nil {
+			if frame, err = r.decode(into, pending[i].body, class); err != nil {
 				damage = worst(damage, decodeError(w, err))
 				continue
 			}
@@ -87,7 +90,8 @@ func (r *Reader) deliverPart(wants []Want, flights []*flight, class iopriority.C
 				used += len(frame)
 			}
 		}
-		got, data = append(got, w), append(data, frame)
+		got = append(got, w)
+		data = append(data, frame)
 	}
 	if len(got) == 0 {
 		return damage, nil
@@ -95,13 +99,13 @@ func (r *Reader) deliverPart(wants []Want, flights []*flight, class iopriority.C
 	return damage, fn(got, data)
 }
 
-// decode makes a frame that no fault is reading wait for its turn, so that streams
-// leave some processors to faults and guests. Wakes have turns of their own, so that none queues behind a fill.
+// decode decodes a frame. Unless a fault is reading the frame, it first waits for a turn, so that streams leave some
+// processors to faults and guests. Wakes have turns of their own, so that no wake queues behind work in the background.
 func (r *Reader) decode(into, body []byte, class iopriority.Class) ([]byte, error) {
 	if class != iopriority.Fault && !pack.Shares(body) {
 		turns := r.wakeTurns
 		if class != iopriority.Prefetch {
-			turns = r.fillTurns
+			turns = r.backgroundTurns
 		}
 		turns <- struct{}{}
 		defer func() { <-turns }()

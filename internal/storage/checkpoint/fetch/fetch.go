@@ -1,12 +1,14 @@
 // Package fetch reads frames from the nearest place that has them: RAM, the
 // disk cache, or the store. It returns nothing that it has not checked.
+//
+// A Read has four steps. It plans the wanted frames into spans, each a range of one pack (plan.go). It claims each
+// frame that no other Read is fetching, and waits for the others. It fetches those that it has claimed (batch.go).
+// Then it decodes the frames and passes them to the caller (decode.go), while the disk cache is filled in the background.
 package fetch
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -17,17 +19,17 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/cache"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
-	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
 const (
 	// parallel is how many requests one Read keeps open.
 	parallel = 48
-	// parallelLocal is for this machine's disk. More would only keep the processors from the rest of a wake.
+	// parallelLocal replaces parallel for packs on this machine's disk. More would only take processors from the rest of
+	// a wake.
 	parallelLocal = 16
 )
 
-// Reader serves all the actors of a node.
+// Reader reads frames for all the actors of a node. It is safe for concurrent use.
 type Reader struct {
 	Store store.Store
 	Key   *pack.Key
@@ -37,36 +39,38 @@ type Reader struct {
 	// Its frames are not copied to the disk cache, from where they would come no sooner.
 	Local func(actor.PackID) bool
 
-	// These count bytes from the store, requests to it, and bytes from the disk cache.
-	Fetched, Requests, CacheRead atomic.Int64
+	Fetched   atomic.Int64 // Fetched counts the bytes read from the store.
+	Requests  atomic.Int64 // Requests counts the requests to the store.
+	CacheRead atomic.Int64 // CacheRead counts the bytes read from the disk cache.
 
-	// These have a token for each borrowed frame that is being decoded for a wake's prefetch, and for a fill in the background.
-	wakeTurns, fillTurns chan struct{}
+	// These semaphores bound how many borrowed frames are decoded at once: for wakes' prefetches, and for work in the background.
+	wakeTurns, backgroundTurns chan struct{}
 
-	mu      sync.Mutex // taken before the RAM cache's
-	flights map[pack.Ref]*flight
-	landing int        // fetches that have answered, and are still filling the disk cache
-	landed  *sync.Cond // signals landing == 0
-	closed  bool
+	// mu guards the fields below, and is taken before the RAM cache's lock.
+	mu           sync.Mutex
+	pending      map[pack.Ref]*inFlight
+	cacheWriters int        // cacheWriters counts the goroutines that are writing fetched bytes to the disk cache.
+	cacheIdle    *sync.Cond // cacheIdle is signalled when that count falls to 0.
+	closed       bool
 }
 
-// A flight is one frame that somebody is fetching.
-type flight struct {
-	done  <-chan struct{}
-	hurry func() // for a fault that waits for it
-	// One of these is set before done is closed, unless the fetch failed. A frame that is
-	// only borrowed stays encoded, though checked, and each reader decodes it for itself.
+// An inFlight is one frame that some Read is fetching. Other Reads that want the frame wait for it.
+type inFlight struct {
+	done  <-chan struct{} // done is closed when the fetch has ended. It is nil if the frame was in RAM.
+	hurry func()          // hurry raises the fetch to the priority of a fault.
+	// One of these is set before done is closed, unless the fetch failed. data is the decoded frame. body is for a frame
+	// that is only borrowed: it has been checked and is still encoded, and each Read decodes it for itself.
 	data, body []byte
 }
 
-func (f *flight) failed() bool { return f.data == nil && f.body == nil }
+func (f *inFlight) failed() bool { return f.data == nil && f.body == nil }
 
 // NewReader returns a reader of st through the two caches.
 func NewReader(st store.Store, key *pack.Key, ram *cache.RAM, disk *cache.Disk) *Reader {
-	r := &Reader{Store: st, Key: key, RAM: ram, Disk: disk, flights: map[pack.Ref]*flight{}}
+	r := &Reader{Store: st, Key: key, RAM: ram, Disk: disk, pending: map[pack.Ref]*inFlight{}}
 	r.wakeTurns = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
-	r.fillTurns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
-	r.landed = sync.NewCond(&r.mu)
+	r.backgroundTurns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+	r.cacheIdle = sync.NewCond(&r.mu)
 	return r
 }
 
@@ -126,7 +130,8 @@ func (r *Reader) Read(ctx context.Context, wants []Want, fn Deliver) error {
 	return worst(errs...)
 }
 
-// inRAM does not look for a single page that a guest takes only once, of which a wake has thousands.
+// inRAM returns a frame from the RAM cache, or nil. It does not look for a single page that a guest reads only once,
+// because a wake has thousands of those.
 func (r *Reader) inRAM(w Want) []byte {
 	if !w.Keep && !w.Alone && w.Size <= actor.PageSize {
 		return nil
@@ -143,7 +148,7 @@ func (r *Reader) rangesPerRequest() int {
 	return 1
 }
 
-// worst returns an error that waiting cannot mend, if there is one, or else the first.
+// worst returns an error that wraps actor.ErrDamaged, if there is one, or else the first that is not nil.
 func worst(errs ...error) (first error) {
 	for _, err := range errs {
 		if errors.Is(err, actor.ErrDamaged) {
@@ -156,25 +161,25 @@ func worst(errs ...error) (first error) {
 	return first
 }
 
-// readSpan claims its frames only now that it is about to fetch them. A fault
-// therefore never waits for a prefetch that is still in a queue.
+// readSpan fetches and delivers the frames of one request. It claims them only now that it is about to fetch them, so a
+// fault never waits for a prefetch that is still in a queue.
 func (r *Reader) readSpan(ctx context.Context, wants []Want, fn Deliver) (failure error) {
 	urgent := iopriority.Of(ctx) == iopriority.Fault
 	ctx, hurry := iopriority.WithHurry(ctx)
 	for len(wants) > 0 {
-		flights, mine, done := r.claim(wants, hurry)
-		for _, f := range flights {
+		pending, mine, done := r.claim(wants, hurry)
+		for _, f := range pending {
 			if urgent && f.done != nil {
 				f.hurry()
 			}
 		}
 		if len(mine) > 0 {
-			failure = worst(failure, r.fly(ctx, mine, flights, done))
+			failure = worst(failure, r.fetchClaimed(ctx, mine, pending, done))
 		}
 		var again []Want
 		got := make([]Want, 0, len(wants))
-		landed := make([]*flight, 0, len(wants))
-		for i, f := range flights {
+		fetched := make([]*inFlight, 0, len(wants))
+		for i, f := range pending {
 			if f.done != nil && f.done != done {
 				select {
 				case <-f.done:
@@ -184,12 +189,12 @@ func (r *Reader) readSpan(ctx context.Context, wants []Want, fn Deliver) (failur
 			}
 			if !f.failed() {
 				got = append(got, wants[i])
-				landed = append(landed, f)
+				fetched = append(fetched, f)
 			} else if f.done != done {
-				again = append(again, wants[i]) // another's failure may be only that it gave up
+				again = append(again, wants[i]) // The Read that had claimed this frame may only have been cancelled.
 			}
 		}
-		damage, err := r.deliver(got, landed, iopriority.Of(ctx), fn)
+		damage, err := r.deliver(got, fetched, iopriority.Of(ctx), fn)
 		if err != nil {
 			return err
 		}
@@ -199,88 +204,89 @@ func (r *Reader) readSpan(ctx context.Context, wants []Want, fn Deliver) (failur
 	return failure
 }
 
-// claim returns a flight for each want. Those in mine, which are tagged with
-// their places in wants, are the caller's to fetch; it then closes done.
-func (r *Reader) claim(wants []Want, hurry func()) (flights []*flight, mine []Want, done chan struct{}) {
-	flights = make([]*flight, len(wants))
+// claim returns an inFlight for each want. The caller must fetch the wants in mine, and then close done. The Tag of each
+// of those is its index in wants.
+func (r *Reader) claim(wants []Want, hurry func()) (pending []*inFlight, mine []Want, done chan struct{}) {
+	pending = make([]*inFlight, len(wants))
 	mine = make([]Want, 0, len(wants))
 	done = make(chan struct{})
-	fresh := make([]flight, len(wants))
+	fresh := make([]inFlight, len(wants))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, w := range wants {
-		flights[i] = r.flights[w.Ref]
-		if flights[i] != nil && !w.Alone {
+		pending[i] = r.pending[w.Ref]
+		if pending[i] != nil && !w.Alone {
 			continue
 		}
-		flights[i] = &fresh[i]
+		pending[i] = &fresh[i]
 		fresh[i].data = r.inRAM(w)
 		if fresh[i].data == nil {
 			fresh[i].done = done
 			fresh[i].hurry = hurry
 			if !w.Alone {
-				r.flights[w.Ref] = flights[i]
+				r.pending[w.Ref] = pending[i]
 			}
 			w.Tag = i
 			mine = append(mine, w)
 		}
 	}
-	return flights, mine, done
+	return pending, mine, done
 }
 
-// fly fetches the frames that the caller has claimed. They stay listed as
-// flights until the disk cache has them, so that they are never in neither place.
-func (r *Reader) fly(ctx context.Context, mine []Want, flights []*flight, done chan struct{}) error {
-	t := trip{Reader: r, flights: flights}
-	for _, batch := range batches(replan(t.fromDisk(mine)), r.rangesPerRequest()) {
-		t.fromStore(ctx, batch...)
+// fetchClaimed fetches the frames that the caller has claimed, and closes done. The frames remain in r.pending until the disk
+// cache has them, so that another Read always finds them in one place or the other.
+func (r *Reader) fetchClaimed(ctx context.Context, mine []Want, pending []*inFlight, done chan struct{}) error {
+	b := fetchBatch{Reader: r, pending: pending}
+	missing := b.fromDisk(mine)
+	for _, spans := range batches(replan(missing), r.rangesPerRequest()) {
+		b.fromStore(ctx, spans...)
 	}
-	unlist := func(test func(*flight) bool) {
+	unlist := func(test func(*inFlight) bool) {
 		for _, w := range mine {
-			if f := flights[w.Tag]; test(f) && r.flights[w.Ref] == f {
-				delete(r.flights, w.Ref)
+			if f := pending[w.Tag]; test(f) && r.pending[w.Ref] == f {
+				delete(r.pending, w.Ref)
 			}
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, w := range mine {
-		if f := flights[w.Tag]; w.Keep && f.data != nil && r.flights[w.Ref] == f {
+		if f := pending[w.Tag]; w.Keep && f.data != nil && r.pending[w.Ref] == f {
 			r.RAM.Put(w.Ref, f.data)
 		}
 	}
-	unlist(func(f *flight) bool { return f.failed() || len(t.fills) == 0 })
+	unlist(func(f *inFlight) bool { return f.failed() || len(b.cacheWrites) == 0 })
 	close(done)
-	if len(t.fills) > 0 {
-		r.landLocked(t.fills, func() { unlist(func(*flight) bool { return true }) })
+	if len(b.cacheWrites) > 0 {
+		r.writeCacheLocked(b.cacheWrites, func() { unlist(func(*inFlight) bool { return true }) })
 	}
-	return t.err
+	return b.err
 }
 
-// A fill is bytes from the store on their way to the disk cache.
-type fill struct {
+// A cacheWrite is bytes from the store on their way to the disk cache.
+type cacheWrite struct {
 	file *cache.File
 	off  int
 	data []byte
 }
 
-// landLocked writes fills in the background, and then calls after with r.mu held.
-func (r *Reader) landLocked(fills []fill, after func()) {
+// writeCacheLocked writes to the disk cache in the background, and then calls after with r.mu held.
+func (r *Reader) writeCacheLocked(cacheWrites []cacheWrite, after func()) {
 	if r.closed || r.Disk.Off() {
 		after()
 		return
 	}
-	r.landing++
+	r.cacheWriters++
 	go func() {
-		for _, f := range fills {
+		for _, f := range cacheWrites {
 			f.file.Write(f.off, f.data)
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		after()
-		r.landing--
-		if r.landing == 0 {
-			r.landed.Broadcast()
+		r.cacheWriters--
+		if r.cacheWriters == 0 {
+			r.cacheIdle.Broadcast()
 		}
 	}()
 }
@@ -289,8 +295,8 @@ func (r *Reader) landLocked(fills []fill, after func()) {
 func (r *Reader) WaitForCacheWrites() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for r.landing > 0 {
-		r.landed.Wait()
+	for r.cacheWriters > 0 {
+		r.cacheIdle.Wait()
 	}
 }
 
@@ -305,9 +311,9 @@ func (r *Reader) Close() {
 // Drop forgets those of owner's packs that pass a test: in RAM, and on disk too if disk is set.
 func (r *Reader) Drop(owner actor.UID, disk bool, test func(actor.PackID) bool) {
 	r.mu.Lock()
-	for ref := range r.flights {
+	for ref := range r.pending {
 		if ref.Pack.Owner == owner && test(ref.Pack) {
-			delete(r.flights, ref)
+			delete(r.pending, ref)
 		}
 	}
 	r.mu.Unlock()
@@ -315,138 +321,4 @@ func (r *Reader) Drop(owner actor.UID, disk bool, test func(actor.PackID) bool) 
 	if disk {
 		r.Disk.Drop(owner, test)
 	}
-}
-
-// A trip fetches the frames of one claim.
-type trip struct {
-	*Reader
-	flights []*flight // by Want.Tag
-	fills   []fill
-	err     error
-}
-
-// cut returns w's frame out of data, which starts at off in its pack.
-func cut(w Want, off int, data []byte) []byte { return data[int(w.Offset)-off : w.End()-off] }
-
-func (t *trip) accept(w Want, frame []byte) {
-	if w.Borrow {
-		t.flights[w.Tag].body = w.Body(frame)
-		return
-	}
-	data, err := pack.Decode(w.Body(frame), pack.FrameSize)
-	if err != nil {
-		t.err = worst(t.err, decodeError(w, err))
-		return
-	}
-	if w.Keep && pack.Shares(frame) {
-		data = bytes.Clone(data) // or it would pin the whole span
-	}
-	t.flights[w.Tag].data = data
-}
-
-// fromDisk takes what the disk cache has, and returns the rest.
-func (t *trip) fromDisk(wants []Want) (missing []Want) {
-	var cached []Want
-	missing = make([]Want, 0, len(wants))
-	for _, w := range wants {
-		if t.Disk.Lacks(w.Pack, int(w.Offset), int(w.Length)) {
-			missing = append(missing, w)
-		} else {
-			cached = append(cached, w)
-		}
-	}
-	for _, span := range replan(cached) {
-		off, n := span.Bounds()
-		data := t.Disk.Read(span[0].Pack, off, n)
-		cipher := t.Key.Cipher(span[0].Pack, span[0].Salt)
-		for _, w := range span {
-			if data == nil || !cipher.Open(w.Ref, cut(w, off, data)) {
-				missing = append(missing, w)
-				continue
-			}
-			t.CacheRead.Add(int64(w.Length))
-			t.accept(w, cut(w, off, data))
-		}
-	}
-	slices.SortStableFunc(missing, func(a, b Want) int { return a.span - b.span })
-	return missing
-}
-
-// fromStore reads spans of one pack with one request.
-func (t *trip) fromStore(ctx context.Context, batch ...Span) {
-	id := batch[0][0].Pack
-	ranges := make([]store.Range, len(batch))
-	for i, span := range batch {
-		ranges[i].Off, ranges[i].N = span.Bounds()
-	}
-	var file *cache.File
-	if !t.local(id) && !t.Disk.Off() {
-		file = t.Disk.File(id)
-	}
-	var sealed []byte // for the disk cache, which is at rest too
-	cipher := t.Key.Cipher(id, batch[0][0].Salt)
-	data, err := t.request(ctx, id, ranges, func(data []byte) bool {
-		if file != nil {
-			sealed = append(sealed[:0], data...)
-		}
-		for i, r := range ranges {
-			if slices.ContainsFunc(batch[i], func(w Want) bool { return !cipher.Open(w.Ref, cut(w, r.Off, data)) }) {
-				return false
-			}
-			data = data[r.N:]
-		}
-		return true
-	})
-	// If no copy has all of these frames whole, each frame may still be whole in some copy.
-	spoilt := errors.Is(err, actor.ErrDamaged) && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrRuined)
-	switch span := batch[0]; {
-	case err == nil:
-		for i, r := range ranges {
-			for _, w := range batch[i] {
-				t.accept(w, cut(w, r.Off, data))
-			}
-			if file != nil {
-				t.fills = append(t.fills, fill{file, r.Off, sealed[:r.N]})
-				sealed = sealed[r.N:]
-			}
-			data = data[r.N:]
-		}
-	case spoilt && len(batch) > 1:
-		t.fromStore(ctx, batch[:len(batch)/2]...)
-		t.fromStore(ctx, batch[len(batch)/2:]...)
-	case spoilt && len(span) > 1:
-		t.fromStore(ctx, span[:len(span)/2])
-		t.fromStore(ctx, span[len(span)/2:])
-	default:
-		t.err = worst(t.err, err)
-	}
-}
-
-// request reads ranges of a pack from the store.
-//
-// Preconditions: len(ranges) <= r.rangesPerRequest().
-func (r *Reader) request(ctx context.Context, id actor.PackID, ranges []store.Range, sound func([]byte) bool) (data []byte, err error) {
-	r.Requests.Add(1)
-	off, n := ranges[0].Off, store.Total(ranges)
-	check := func(data []byte) error {
-		if len(data) != n || !sound(data) {
-			return fmt.Errorf("checksum mismatch: it is damaged, forged, or sealed with another secret: %w", actor.ErrDamaged)
-		}
-		return nil
-	}
-	span := tracing.StoreCall(ctx, "store read", n)
-	if len(ranges) == 1 {
-		data, err = r.Store.Read(ctx, id, off, n, check)
-	} else {
-		data, err = r.Store.(store.Gatherer).Gather(ctx, id, ranges, check)
-	}
-	span.End(err)
-	if errors.Is(err, store.ErrNotFound) {
-		err = fmt.Errorf("%w: %w", actor.ErrDamaged, err)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read pack %v at %d: %w", id, off, err)
-	}
-	r.Fetched.Add(int64(n))
-	return data, nil
 }

@@ -8,30 +8,32 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 )
 
+// These bounds are judgements, for the reasons that are given.
 const (
-	maxSpan    = 1 << 20   // longer reads are split, to run in parallel
-	maxDecoded = 4 << 20   // bounds what one span decodes to
-	maxGap     = 256 << 10 // about what a slow link carries in one round trip
-	cheapGap   = 32 << 10  // costs less to carry than a request does to serve
-	freeWaste  = 64 << 10
+	maxSpan    = 1 << 20   // A longer read is split, so that its parts run in parallel.
+	maxDecoded = 4 << 20   // maxDecoded bounds what one span, or one batch of spans, decodes to.
+	maxGap     = 256 << 10 // No span reads across a wider gap. It is about what a slow link carries in one round trip.
+	cheapGap   = 32 << 10  // A gap this narrow costs less to carry than a request costs to serve.
+	freeWaste  = 64 << 10  // Any plan may read this many unwanted bytes, however few it wants.
 
-	// A batch is kept small, because a fault on one of its frames waits for them all.
-	maxRanges, maxBatch = 32, 512 << 10
+	// A batch of spans is kept small, because a fault on one of its frames waits for them all.
+	maxRanges = 32
+	maxBatch  = 512 << 10
 )
 
 // Want is a frame to read.
 type Want struct {
 	pack.Ref
-	Size int  // what it decodes to, or 0 if that is small and not known
-	Keep bool // it is worth a place in RAM
-	// Alone keeps it out of other readers' fetches, and them out of its. It is for
-	// a save, which must neither wait on a guest's stalled read nor slow one down.
+	Size int  // Size is how many bytes the frame decodes to, or 0 if that is small and not known.
+	Keep bool // Keep says that the frame is worth a place in the RAM cache.
+	// Alone says that the fetch of this frame is not shared with other Reads. It is for
+	// a save, which must neither wait for a guest's stalled read nor slow one down.
 	Alone bool
 	// Borrow says that the caller needs the data only during its Deliver, so that a buffer can be used again. It excludes Keep.
 	Borrow bool
-	Tag    int // for the caller's use
+	Tag    int // Tag is for the caller's own use.
 
-	span int // which of a Read's spans it was planned in
+	span int // span says in which span of its batch the frame was planned.
 }
 
 // Span is frames of one pack, in order, that are read as one range.
@@ -50,7 +52,8 @@ func (s Span) Bounds() (off, n int) {
 func Plan(wants []Want) (spans []Span) {
 	for _, near := range bridge(wants, 0.2, 0.2) {
 		_, length := near.Bounds()
-		share := length/(length/maxSpan+1) + pack.FrameSize // equal parts, so that none is tiny
+		// A long span is split into equal parts, so that none is tiny.
+		share := length/(length/maxSpan+1) + pack.FrameSize
 		for len(near) > 0 {
 			end, decoded := 1, near[0].Size
 			for ; end < len(near) && near[end].End()-int(near[0].Offset) <= share; end++ {
@@ -109,7 +112,7 @@ func compressedFirst(all [][]Span) [][]Span {
 	return append(dense, rest...)
 }
 
-// join returns the wants of a batch, marked for replan.
+// join returns the wants of a batch, each marked with its span for replan.
 func join(batch []Span) []Want {
 	for i, span := range batch {
 		for j := range span {
@@ -119,7 +122,7 @@ func join(batch []Span) []Want {
 	return slices.Concat(batch...)
 }
 
-// replan is Plan for what is left of a joined batch. It bridges no gap that the first plan left open.
+// replan is like Plan, for what is left of a joined batch. It bridges no gap that the first plan left open.
 func replan(wants []Want) (spans []Span) {
 	for len(wants) > 0 {
 		end := 1
@@ -135,17 +138,21 @@ func replan(wants []Want) (spans []Span) {
 // Neighbours sorts wants, and divides them into those that lie near enough together to be left where they are.
 func Neighbours(wants []Want) []Span { return bridge(wants, 1.0/3, 2.0/3) }
 
-// bridge joins wants across the narrowest gaps first, until the bytes that nobody
-// wants come to a share of those wanted, or to cheapShare while the gaps are cheap.
+// bridge sorts wants, and joins them into spans across the narrowest gaps first. It stops when the unwanted bytes come
+// to share of the wanted ones. While the gaps are no wider than cheapGap, it goes on to cheapShare.
 func bridge(wants []Want, share, cheapShare float64) []Span {
 	slices.SortFunc(wants, func(a, b Want) int {
 		if a.Pack == b.Pack {
 			return cmp.Compare(a.Offset, b.Offset)
 		}
-		return cmp.Or(bytes.Compare(a.Pack.Owner[:], b.Pack.Owner[:]), cmp.Compare(a.Pack.Fence, b.Pack.Fence), cmp.Compare(a.Pack.N, b.Pack.N))
+		return cmp.Or(
+			bytes.Compare(a.Pack.Owner[:], b.Pack.Owner[:]),
+			cmp.Compare(a.Pack.Fence, b.Pack.Fence),
+			cmp.Compare(a.Pack.N, b.Pack.N),
+		)
 	})
 	gap := func(i int) int { return int(wants[i].Offset) - wants[i-1].End() }
-	joined := make([]bool, len(wants)) // to the one before
+	joined := make([]bool, len(wants)) // joined says which wants are in the same span as the one before.
 	var bridges []int
 	wanted := 0
 	for i := range wants {
@@ -163,7 +170,9 @@ func bridge(wants []Want, share, cheapShare float64) []Span {
 	waste := -freeWaste
 	for _, i := range bridges {
 		waste += gap(i)
-		if waste > int(share*float64(wanted)) && (gap(i) > cheapGap || waste > int(cheapShare*float64(wanted))) {
+		affordable := waste <= int(share*float64(wanted))
+		cheap := gap(i) <= cheapGap && waste <= int(cheapShare*float64(wanted))
+		if !affordable && !cheap {
 			break
 		}
 		joined[i] = true

@@ -14,13 +14,13 @@ type Editor struct {
 	parent     *Index
 	packs      []Pack
 	nextSerial uint32
-	open       [Spaces]map[uint32]*draft // by group
+	open       [Spaces]map[uint32]*draft // open has the leaves that will be written again, by group.
 }
 
 // A draft is a leaf that will be written again.
 type draft struct {
 	old  *Leaf
-	locs *[pageset.Group]Loc // nil until a page changes
+	locs *[pageset.Group]Loc // locs is nil until a page changes.
 }
 
 // Edit starts a child of x.
@@ -47,13 +47,14 @@ func (e *Editor) Packs() (old, added []Pack) {
 	return e.packs[:len(e.parent.Packs)], e.packs[len(e.parent.Packs):]
 }
 
+// count adds to the live bytes of a pack.
 func (e *Editor) count(serial uint32, bytes int64) {
 	if row := find(e.packs, serial); row != nil {
 		row.Live += bytes
 	}
 }
 
-// Rewrite has a group's leaf written again, changed or not.
+// Rewrite marks a group's leaf to be written again, whether or not it has changed.
 //
 // Preconditions: the parent's leaf, if it has one, has been read.
 func (e *Editor) Rewrite(s Space, group uint32) { e.draft(s, group) }
@@ -74,7 +75,7 @@ func (e *Editor) draft(s Space, group uint32) *draft {
 	return d
 }
 
-// Set gives a page a new place, or none.
+// Set gives a page a new location. The zero Loc turns it into zeros.
 //
 // Preconditions: if the parent has a leaf for the page's group, it has been read.
 func (e *Editor) Set(s Space, page uint32, loc Loc) {
@@ -128,8 +129,8 @@ func (e *Editor) WriteLeaves(write func(data []byte) Place) (branches [Spaces][]
 	return branches
 }
 
-// Finish returns the child, and the packs that it has no use for. It keeps the
-// pack that was added last in any case, for the manifest goes there.
+// Finish returns the child, and the packs that the child does not need. It always keeps the pack that was added last,
+// because the manifest goes there.
 func (e *Editor) Finish(branches [Spaces][]*Branch) (child *Index, unused []actor.PackID) {
 	child = &Index{Branches: branches, nextSerial: e.nextSerial}
 	for i, p := range e.packs {

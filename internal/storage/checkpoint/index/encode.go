@@ -42,7 +42,7 @@ func (x *Index) Encode(w *varint.Writer) {
 	}
 }
 
-// How a row of the table of packs differs from the one before.
+// Each row of the table of packs begins by saying how it differs from the row before.
 const (
 	sameSave = iota
 	newSave
@@ -67,11 +67,12 @@ func encodeBranches(w *varint.Writer, branches []*Branch) {
 				w.Fixed(word)
 			}
 		}
-		group, last = b.Group+1, b.Place
+		group = b.Group + 1
+		last = b.Place
 	}
 }
 
-// Decode reads what Encode wrote. The result is of no use if in fails.
+// Decode reads what Encode wrote. If in has failed afterwards, the result is of no use.
 func Decode(in *varint.Reader) *Index {
 	x := &Index{nextSerial: in.Uint32()}
 	var p Pack
@@ -86,10 +87,12 @@ func Decode(in *varint.Reader) *Index {
 			copy(p.ID.Owner[:], in.Bytes(len(p.ID.Owner)))
 		}
 		if change != sameSave {
-			p.ID.Fence, p.Salt = actor.Fence(in.Uint(math.MaxUint64)), in.Fixed()
+			p.ID.Fence = actor.Fence(in.Uint(math.MaxUint64))
+			p.Salt = in.Fixed()
 		}
 		p.ID.N = in.Delta(p.ID.N)
-		p.Size, p.Live = int64(in.Uint32()), int64(in.Uint32())
+		p.Size = int64(in.Uint32())
+		p.Live = int64(in.Uint32())
 		x.Packs = append(x.Packs, p)
 	}
 	for s := range x.Branches {
@@ -103,7 +106,9 @@ func decodeBranches(in *varint.Reader) (branches []*Branch) {
 	var last Place
 	for range in.Len() {
 		b := &Branch{Group: group + uint32(in.Uint(maxGroup)), Pages: allPages}
-		b.Place = Place{in.Delta(last.Serial), in.Delta(last.Offset + last.Length), uint32(in.Uint(maxFrame))}
+		b.Place.Serial = in.Delta(last.Serial)
+		b.Place.Offset = in.Delta(last.Offset + last.Length)
+		b.Place.Length = uint32(in.Uint(maxFrame))
 		b.Packs = Filter(in.Fixed())
 		if in.Uint(1) == 1 {
 			for w := range b.Pages {
@@ -114,7 +119,8 @@ func decodeBranches(in *varint.Reader) (branches []*Branch) {
 			break
 		}
 		branches = append(branches, b)
-		group, last = b.Group+1, b.Place
+		group = b.Group + 1
+		last = b.Place
 	}
 	return branches
 }

@@ -18,17 +18,17 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
 )
 
-// Space names one of a checkpoint's sparse runs of pages.
+// Space names one of a checkpoint's sparse arrays of pages.
 type Space int
 
-// The spaces, in their stored order.
+// These are the spaces, in their stored order.
 const (
 	Memory Space = iota
 	Disk
 	Kernel
 	Ledger
 	Answers
-	Spaces // how many there are
+	Spaces // Spaces is how many spaces there are.
 )
 
 func (s Space) String() string {
@@ -40,14 +40,14 @@ const maxFrame = 2 * pack.FrameSize
 
 // Pack is a row of the table of packs.
 type Pack struct {
-	Serial uint32 // what leaves call it; never used again by this checkpoint's descendants
+	Serial uint32 // Serial is the number by which leaves refer to the pack. This checkpoint's descendants never reuse it.
 	ID     actor.PackID
 	Salt   uint64
 	Size   int64
-	Live   int64 // the weights of the pages in it, plus the lengths of the leaves
+	Live   int64 // Live is the sum of the weights of the pages in the pack, and of the lengths of its leaves.
 }
 
-// Filter is a small superset of some packs' serials.
+// Filter is a set of packs' serials in 64 bits. Like a Bloom filter, it may seem to hold serials that were never added.
 type Filter uint64
 
 // Add puts a serial in the filter.
@@ -56,9 +56,9 @@ func (f *Filter) Add(serial uint32) { *f |= 1 << (serial % 64) }
 // Branch describes one group of pages.
 type Branch struct {
 	Group uint32
-	Pages pageset.Bits // those that are stored; never empty
-	Packs Filter       // where they are, so that compaction can pass over most leaves
-	Place Place        // of the leaf
+	Pages pageset.Bits // Pages are the pages of the group that are stored. There is at least one.
+	Packs Filter       // Packs says which packs may hold them, so that compaction can skip most leaves.
+	Place Place        // Place locates the leaf.
 
 	leaf atomic.Pointer[Leaf]
 }
@@ -66,7 +66,7 @@ type Branch struct {
 // Leaf returns the branch's leaf, or nil until SetLeaf.
 func (b *Branch) Leaf() *Leaf { return b.leaf.Load() }
 
-// SetLeaf decodes the frame at b.Place.
+// SetLeaf decodes the data of the frame at b.Place, and checks it against the branch.
 func (b *Branch) SetLeaf(data []byte) error {
 	leaf, err := decodeLeaf(data)
 	if err != nil {
@@ -79,10 +79,10 @@ func (b *Branch) SetLeaf(data []byte) error {
 	return nil
 }
 
-// Index is the upper level. It never changes, and shares branches with its parent. The zero Index is empty.
+// Index is the upper level of the index. It never changes, and shares branches with its parent. The zero Index is empty.
 type Index struct {
-	Packs      []Pack            // by Serial
-	Branches   [Spaces][]*Branch // by Group
+	Packs      []Pack            // Packs is sorted by Serial.
+	Branches   [Spaces][]*Branch // Each space's branches are sorted by Group.
 	nextSerial uint32
 }
 
@@ -109,7 +109,8 @@ func (x *Index) Covering(s Space, pages []uint32) []*Branch {
 			b = x.Branch(s, page/pageset.Group)
 		}
 		if b != nil && b.Pages.Has(page%pageset.Group) {
-			found, b = append(found, b), nil
+			found = append(found, b)
+			b = nil // The other pages of this group need not be looked at.
 		}
 	}
 	return found
@@ -161,12 +162,13 @@ func find(packs []Pack, serial uint32) *Pack {
 
 // Resident estimates the bytes of RAM that the index holds.
 func (x *Index) Resident() int64 {
-	n := 64 * len(x.Packs)
+	const packCost, branchCost, runCost = 64, 104, 24 // These are the sizes of the structs, in bytes.
+	n := packCost * len(x.Packs)
 	for _, branches := range x.Branches {
 		for _, b := range branches {
-			n += 104
+			n += branchCost
 			if leaf := b.Leaf(); leaf != nil {
-				n += 24 * (1 + cap(leaf.runs))
+				n += runCost * (1 + cap(leaf.runs))
 			}
 		}
 	}

@@ -12,7 +12,8 @@ import (
 // Place locates a frame in one of the index's packs.
 type Place struct{ Serial, Offset, Length uint32 }
 
-// Loc locates a page: it is number Slot of the Pages in a frame. The zero Loc is a page of zeros.
+// Loc locates a page. Its frame holds Pages pages, and this one has the index Slot among them. The zero Loc is a page of
+// zeros.
 type Loc struct {
 	Place
 	Slot, Pages uint8
@@ -24,7 +25,7 @@ func (l Loc) IsZero() bool { return l.Pages == 0 }
 // Weight is the page's share of its frame's bytes.
 func (l Loc) Weight() int64 { return (int64(l.Length) + int64(l.Pages) - 1) / int64(l.Pages) }
 
-// after returns the place of the page n further on in a run.
+// after returns the location of the page that is n further on in a run.
 func (l Loc) after(n uint32) Loc {
 	if l.Pages == 1 {
 		l.Offset += n * l.Length
@@ -40,6 +41,9 @@ type run struct {
 	first, count uint32
 	loc          Loc
 }
+
+// end returns the offset just past the run's last frame.
+func (r run) end() uint32 { return r.loc.after(r.count-1).Offset + r.loc.Length }
 
 // Leaf maps the pages of one group. It never changes.
 type Leaf struct{ runs []run }
@@ -78,6 +82,7 @@ func (l *Leaf) All() iter.Seq2[uint32, Loc] {
 
 // In is All for the pages in the packs whose serials pass a test.
 func (l *Leaf) In(test func(serial uint32) bool) iter.Seq2[uint32, Loc] {
+	// In is like All, but yields only the pages in the packs whose serials pass a test.
 	return func(yield func(uint32, Loc) bool) {
 		for _, r := range l.runs {
 			if !test(r.loc.Serial) {
@@ -92,7 +97,7 @@ func (l *Leaf) In(test func(serial uint32) bool) iter.Seq2[uint32, Loc] {
 	}
 }
 
-// summary returns what the leaf's Branch says of it.
+// summary returns the Pages and Packs of the leaf's Branch.
 func (l *Leaf) summary() (pages pageset.Bits, packs Filter) {
 	for _, r := range l.runs {
 		if r.count == 1 {
@@ -119,7 +124,9 @@ func (l *Leaf) encode() []byte {
 		w.Delta(offset, r.loc.Offset)
 		w.Uint32(r.loc.Length)
 		w.Uint(uint64(r.loc.Pages-1)*pack.FramePages + uint64(r.loc.Slot))
-		page, serial, offset = r.first+r.count, r.loc.Serial, r.loc.after(r.count-1).Offset+r.loc.Length
+		page = r.first + r.count
+		serial = r.loc.Serial
+		offset = r.end()
 	}
 	return w
 }
@@ -132,13 +139,18 @@ func decodeLeaf(data []byte) (*Leaf, error) {
 		r := &l.runs[i]
 		r.first = page + uint32(in.Uint(pageset.Group))
 		r.count = uint32(in.Uint(pageset.Group))
-		r.loc.Place = Place{in.Delta(serial), in.Delta(offset), uint32(in.Uint(maxFrame))}
+		r.loc.Serial = in.Delta(serial)
+		r.loc.Offset = in.Delta(offset)
+		r.loc.Length = uint32(in.Uint(maxFrame))
 		slots := uint8(in.Uint(255))
 		r.loc.Slot = slots % pack.FramePages
 		r.loc.Pages = slots/pack.FramePages + 1
-		in.Require(r.count > 0 && r.first+r.count <= pageset.Group && r.loc.Length > 0 && r.loc.Slot < r.loc.Pages)
+		in.Require(r.count > 0 && r.first+r.count <= pageset.Group)
+		in.Require(r.loc.Length > 0 && r.loc.Slot < r.loc.Pages)
 		in.Require(r.loc.Pages == 1 || uint32(r.loc.Slot)+r.count <= uint32(r.loc.Pages))
-		page, serial, offset = r.first+r.count, r.loc.Serial, r.loc.after(r.count-1).Offset+r.loc.Length
+		page = r.first + r.count
+		serial = r.loc.Serial
+		offset = r.end()
 	}
 	return l, in.End("index leaf")
 }

@@ -25,7 +25,9 @@ func TestPagesStoredInOrderAreOneRun(t *testing.T) {
 func FuzzLeaf(f *testing.F) {
 	locs := inOrder()
 	f.Add(newLeaf(locs).encode())
-	locs[5], locs[6], locs[7] = Loc{}, Loc{Place{1, 900, 70}, 14, 16}, Loc{Place{1, 900, 70}, 15, 16}
+	locs[5] = Loc{}
+	locs[6] = Loc{Place{1, 900, 70}, 14, 16}
+	locs[7] = Loc{Place{1, 900, 70}, 15, 16}
 	f.Add(newLeaf(locs).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		leaf, err := decodeLeaf(data)

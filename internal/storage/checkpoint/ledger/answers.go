@@ -11,9 +11,9 @@ import (
 const (
 	// Kept is how many answers a checkpoint holds.
 	Kept = 64
-	// AnswerPages is the room for each.
+	// AnswerPages is how many pages each answer has room for.
 	AnswerPages = 40
-	// MaxAnswer is the same in bytes.
+	// MaxAnswer is the size of the longest answer, in bytes.
 	MaxAnswer = AnswerPages * actor.PageSize
 )
 
@@ -59,7 +59,11 @@ func (a Answers) Encode(w *varint.Writer) {
 // DecodeAnswers reads what Encode wrote.
 func DecodeAnswers(in *varint.Reader) (a Answers) {
 	for range in.Uint(Kept) {
-		a = append(a, Slot{actor.Seq(in.Uint(math.MaxUint64)), uint32(in.Uint(Kept-1)) * AnswerPages, int(in.Uint(MaxAnswer))})
+		var s Slot
+		s.Seq = actor.Seq(in.Uint(math.MaxUint64))
+		s.Page = uint32(in.Uint(Kept-1)) * AnswerPages
+		s.Length = int(in.Uint(MaxAnswer))
+		a = append(a, s)
 	}
 	return a
 }

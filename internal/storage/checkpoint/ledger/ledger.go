@@ -2,8 +2,8 @@
 //
 // The ids are in a hash table that grows one bucket at a time. Buckets are the
 // leaves of a binary tree over the bits of a key's hash: node 1 is the root,
-// and a node n that fills up gives way to 2n and 2n+1. Node n lies at page 2n.
-// The tree needs no directory, for the manifest already says which pages are
+// and a node n that fills up is split into 2n and 2n+1. Node n lies at page 2n.
+// The tree needs no directory, because the manifest already says which pages are
 // stored: a key's bucket is the first stored node on its path.
 package ledger
 
@@ -23,9 +23,9 @@ import (
 // A bucket is the byte 1, a count in two bytes, and so many entries: Key, then
 // Print, Origin, Seq and Epoch in eight bytes each, then Undone in one.
 const (
-	// BucketPages is the size of a bucket.
+	// BucketPages is the size of a bucket, in pages.
 	BucketPages = 2
-	// BucketSize is the same in bytes.
+	// BucketSize is the size of a bucket, in bytes.
 	BucketSize = BucketPages * actor.PageSize
 
 	headerSize = 3
@@ -38,12 +38,15 @@ var le = binary.LittleEndian
 
 // Table is a checkpoint's table of ids.
 type Table struct {
-	Salt   uint64                 // keeps a client from choosing ids that share a bucket
-	Stored func(page uint32) bool // reports whether the checkpoint has a page
+	Salt   uint64                 // Salt keeps a client from choosing ids that share a bucket.
+	Stored func(page uint32) bool // Stored reports whether the checkpoint has a page.
 }
 
+// child returns the node below node that is on key's path. Each level of the tree uses one more bit of the key's hash.
 func (t Table) child(node uint32, key [16]byte) uint32 {
-	return 2*node + uint32(xxh3.HashSeed(key[:], t.Salt)>>(bits.Len32(node)-1)&1)
+	level := bits.Len32(node) - 1
+	bit := xxh3.HashSeed(key[:], t.Salt) >> level & 1
+	return 2*node + uint32(bit)
 }
 
 // Bucket returns the first page of key's bucket. It reports false if the table is empty.
@@ -67,9 +70,12 @@ func Find(bucket []byte, key [16]byte) (actor.Entry, bool, error) {
 	return actor.Entry{}, false, err
 }
 
+// ReadBuckets returns the stored buckets that begin at the given pages, by first page.
+type ReadBuckets func(firstPages []uint32) (map[uint32][]byte, error)
+
 // Update adds entries to the table, and returns the buckets that change, by
-// first page. A bucket that is gone is all zeros. read is called once.
-func (t Table) Update(entries map[[16]byte]actor.Entry, read func(firstPages []uint32) (map[uint32][]byte, error)) (map[uint32][]byte, error) {
+// first page. A bucket that has been split is all zeros. read is called once.
+func (t Table) Update(entries map[[16]byte]actor.Entry, read ReadBuckets) (map[uint32][]byte, error) {
 	added := map[uint32][]actor.Entry{}
 	for key, e := range entries {
 		page, _ := t.Bucket(key)
@@ -86,7 +92,10 @@ func (t Table) Update(entries map[[16]byte]actor.Entry, read func(firstPages []u
 			if err != nil {
 				return nil, err
 			}
-			kept = slices.DeleteFunc(kept, func(e actor.Entry) bool { _, replaced := entries[e.Key]; return replaced })
+			kept = slices.DeleteFunc(kept, func(e actor.Entry) bool {
+				_, replaced := entries[e.Key]
+				return replaced
+			})
 			list = append(kept, list...)
 			changed[page] = make([]byte, BucketSize)
 		}
@@ -115,7 +124,9 @@ func (t Table) place(node uint32, entries []actor.Entry, buckets map[uint32][]by
 }
 
 func encode(entries []actor.Entry) []byte {
-	b := le.AppendUint16(append(make([]byte, 0, BucketSize), 1), uint16(len(entries)))
+	b := make([]byte, 0, BucketSize)
+	b = append(b, 1)
+	b = le.AppendUint16(b, uint16(len(entries)))
 	for _, e := range entries {
 		b = append(b, e.Key[:]...)
 		for _, v := range [...]uint64{e.Print, e.Origin, uint64(e.Seq), uint64(e.Epoch)} {
@@ -138,8 +149,12 @@ func Decode(bucket []byte) ([]actor.Entry, error) {
 	for i := range entries {
 		b := bucket[headerSize+i*entrySize:]
 		entries[i] = actor.Entry{
-			Key: [16]byte(b), Print: le.Uint64(b[16:]), Origin: le.Uint64(b[24:]),
-			Seq: actor.Seq(le.Uint64(b[32:])), Epoch: actor.Epoch(le.Uint64(b[40:])), Undone: b[48] != 0,
+			Key:    [16]byte(b),
+			Print:  le.Uint64(b[16:]),
+			Origin: le.Uint64(b[24:]),
+			Seq:    actor.Seq(le.Uint64(b[32:])),
+			Epoch:  actor.Epoch(le.Uint64(b[40:])),
+			Undone: b[48] != 0,
 		}
 	}
 	return entries, nil

@@ -16,28 +16,29 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/buffer"
 	"github.com/torpor-dev/torpor/internal/support/diskroom"
 	"github.com/torpor-dev/torpor/internal/support/pagecache"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 const (
 	pageSize = actor.PageSize
-	// pagePause is what a page costs its writer when there is no room for it
-	// anywhere: 4 MiB a second. The writer cannot be stopped outright, for the
-	// save that would make room may be waiting for this very write.
+	// pagePause is how long a writer is delayed for each page when there is no room anywhere, which allows 4 MiB a
+	// second. The writer cannot be stopped outright, because the save that would make room may be waiting for this very
+	// write.
 	pagePause = time.Millisecond
 	// spillRun is the most pages that spill in one write.
 	spillRun = 60
 )
 
-// Pool is a node's room for unsaved pages.
+// Pool is a node's room for unsaved pages. They are kept in RAM up to a limit, and beyond that they spill to files.
 type Pool struct {
-	Dir   string            // where pages spill
-	Limit int64             // the bytes of RAM to fill before they do
-	Warm  *pagecache.Budget // for the files that they spill to
-	Yield func(int64)       // asked to free so many bytes of disk, when a spill fails
+	Dir   string            // Dir is the folder for the spill files.
+	Limit int64             // Limit is how many bytes are held in RAM before pages spill.
+	Warm  *pagecache.Budget // Warm bounds the kernel's cache of the spill files.
+	Yield func(int64)       // Yield is asked to free that many bytes of disk when a spill fails.
 	Log   *slog.Logger
 
-	ram, spilled atomic.Int64
-	failing      atomic.Bool
+	ram, spilled atomic.Int64 // These count bytes.
+	failing      atomic.Bool  // failing is set if the last spill failed, so that a warning is logged only once.
 }
 
 // Bytes returns how much is held in RAM, and how much on disk.
@@ -61,9 +62,9 @@ func (p *Pool) checkRoom(bytes int64) error {
 
 // Page is the bytes of one page. They never change.
 type Page struct {
-	data *[pageSize]byte // nil if it has spilled
-	slot int64           // its place in the spill file
-	seal *seal
+	data *[pageSize]byte // data is nil if the page has spilled.
+	slot int64           // slot is a spilled page's position in the spill file, in pages.
+	seal *seal           // seal is what it takes to decrypt a spilled page.
 }
 
 // Holder keeps one image's pages. It is safe for concurrent use.
@@ -71,34 +72,35 @@ type Holder struct {
 	pool *Pool
 
 	mu           sync.Mutex
-	ram, spilled int64    // bytes
-	file         *os.File // has no name, so a crash leaves nothing behind
+	ram, spilled int64    // These count bytes.
+	file         *os.File // file is the spill file. It has no name, so a crash leaves nothing behind.
 	warm         *pagecache.File
-	slots        int64 // how many the file has
-	free         []int64
+	slots        int64   // slots is how many pages the file has room for.
+	free         []int64 // free lists the slots that are not in use.
 	closed       bool
 }
 
 // NewHolder returns an empty holder.
 func (p *Pool) NewHolder() *Holder { return &Holder{pool: p} }
 
-// Hold copies whole pages. It cannot fail, but is slow, until ctx ends, while both RAM and disk are full.
+// Hold copies whole pages, and returns them. It cannot fail. While both RAM and disk are full, it is slow until ctx
+// ends.
 func (h *Holder) Hold(ctx context.Context, data []byte) []*Page {
-	pool, size := h.pool, int64(len(data))
+	pool := h.pool
+	size := int64(len(data))
 	pages := make([]*Page, size/pageSize)
 	if pool.ram.Load()+size > pool.Limit {
 		err := h.spill(data, pages)
-		if was := pool.failing.Swap(err != nil); err == nil {
+		wasFailing := pool.failing.Swap(err != nil)
+		if err == nil {
 			return pages
-		} else if !was && ctx.Err() == nil {
+		}
+		if !wasFailing && ctx.Err() == nil {
 			pool.Log.Warn("cannot spill unsaved pages; holding them in RAM", "dir", pool.Dir, "error", err)
 		}
 		pool.Yield(size)
 		if pool.ram.Load() > 2*pool.Limit {
-			select {
-			case <-time.After(time.Duration(len(pages)) * pagePause):
-			case <-ctx.Done():
-			}
+			_ = wait.Sleep(ctx, time.Duration(len(pages))*pagePause) // The pages are held even if ctx has ended.
 		}
 	}
 	for i := range pages {
@@ -119,6 +121,7 @@ func (h *Holder) countLocked(ram, spilled int64) {
 	}
 }
 
+// spill encrypts data into the spill file, and fills pages. It makes one write for each run of neighbouring slots.
 func (h *Holder) spill(data []byte, pages []*Page) error {
 	file, warm, err := h.allocate(pages)
 	if err != nil {
@@ -159,8 +162,9 @@ func (h *Holder) allocate(pages []*Page) (*os.File, *pagecache.File, error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		os.Remove(file.Name()) // or else the next start does
-		h.file, h.warm = file, h.pool.Warm.Track(func() { pagecache.Drop(file) })
+		os.Remove(file.Name()) // If this fails, the node's next start removes the file.
+		h.file = file
+		h.warm = h.pool.Warm.Track(func() { pagecache.Drop(file) })
 	}
 	keep := max(len(h.free)-len(pages), 0)
 	slots := h.free[keep:]
@@ -226,7 +230,7 @@ func (h *Holder) Release(pages []*Page) {
 func (h *Holder) dropFileLocked() {
 	if h.file != nil {
 		h.warm.Gone()
-		go h.file.Close() // freeing gigabytes takes a while
+		go h.file.Close() // To free gigabytes takes a while.
 	}
 	h.file = nil
 	h.slots = 0

@@ -8,7 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
 )
 
-// Layer is a set of changes to one space. It is not safe for concurrent use. A nil Layer can be read.
+// Layer is a set of changes to one space, by group of pages. It is not safe for concurrent use. A nil Layer can be read.
 type Layer map[uint32]*chunk
 
 // A chunk is the changes to one group of pages. Invariant: written and zeroed share no page.
@@ -17,6 +17,7 @@ type chunk struct {
 	pages           [pageset.Group]*Page
 }
 
+// chunk returns a group's chunk, which it adds if need be.
 func (l Layer) chunk(group uint32) *chunk {
 	if l[group] == nil {
 		l[group] = new(chunk)
@@ -26,7 +27,8 @@ func (l Layer) chunk(group uint32) *chunk {
 
 // Get reports whether the layer changes a page, and to what: nil stands for zeros.
 func (l Layer) Get(page uint32) (p *Page, changed bool) {
-	c, i := l[page/pageset.Group], page%pageset.Group
+	c := l[page/pageset.Group]
+	i := page % pageset.Group
 	if c == nil {
 		return nil, false
 	}
@@ -37,7 +39,8 @@ func (l Layer) Get(page uint32) (p *Page, changed bool) {
 func (l Layer) Put(page uint32, p *Page) (old *Page) {
 	c := l.chunk(page / pageset.Group)
 	i := page % pageset.Group
-	old, c.pages[i] = c.pages[i], p
+	old = c.pages[i]
+	c.pages[i] = p
 	c.written.Add(i)
 	c.zeroed.Remove(i)
 	return old
@@ -51,9 +54,11 @@ func (l Layer) Zero(group uint32, pages, below pageset.Bits) (old []*Page) {
 	}
 	c := l.chunk(group)
 	for i := range c.written.And(pages).All() {
-		old, c.pages[i] = append(old, c.pages[i]), nil
+		old = append(old, c.pages[i])
+		c.pages[i] = nil
 	}
-	c.written, c.zeroed = c.written.Minus(pages), c.zeroed.Or(pages.And(below))
+	c.written = c.written.Minus(pages)
+	c.zeroed = c.zeroed.Or(pages.And(below))
 	return old
 }
 
@@ -65,7 +70,7 @@ func (l Layer) Over(group uint32, below pageset.Bits) pageset.Bits {
 	return below
 }
 
-// Absorb takes in the changes of the layer under it, and returns the Pages of that layer which it hides.
+// Absorb merges the changes of the layer under l into l, and returns the Pages of that layer which l has replaced.
 func (l Layer) Absorb(under Layer) (hidden []*Page) {
 	for group, u := range under {
 		c := l.chunk(group)
@@ -77,7 +82,8 @@ func (l Layer) Absorb(under Layer) (hidden []*Page) {
 				c.pages[i] = u.pages[i]
 			}
 		}
-		c.written, c.zeroed = c.written.Or(u.written.Minus(newer)), c.zeroed.Or(u.zeroed.Minus(newer))
+		c.written = c.written.Or(u.written.Minus(newer))
+		c.zeroed = c.zeroed.Or(u.zeroed.Minus(newer))
 	}
 	return hidden
 }

@@ -11,18 +11,19 @@ import (
 
 const tagSize = 16
 
-// spillCipher has a key that dies with the process, since a spill file's blocks outlive it on the disk.
+// spillCipher has a key that is lost when the process ends, because a spill file's blocks remain on the disk after that.
 var spillCipher = sync.OnceValue(func() cipher.AEAD {
 	key := make([]byte, 32)
 	rand.Read(key)
-	block, _ := aes.NewCipher(key) // only a wrong length is an error
+	block, _ := aes.NewCipher(key) // The only error is for a key of the wrong length.
 	aead, _ := cipher.NewGCM(block)
 	return aead
 })
 
+// pagesSealed gives each spilled page a nonce of its own.
 var pagesSealed atomic.Uint64
 
-// seal is what stays in RAM of a page that has spilled.
+// A seal is what remains in RAM of a page that has spilled.
 type seal struct {
 	nonce [12]byte
 	tag   [tagSize]byte

@@ -16,10 +16,10 @@ import (
 //	size  field
 //	   1  codec: 0 raw, 1 zstd
 //	   n  payload, in AES-256-GCM
-//	  16  tag, of both
+//	  16  tag, which covers the codec and the payload
 //
-// Key and nonce bind the bytes to the reference that leads to them. Sound bytes from
-// another offset, another pack or an older pack of the same name all fail.
+// The key and the nonce bind the bytes to the reference that leads to them. Intact bytes from
+// another offset, another pack or an older pack of the same name all fail to open.
 const (
 	codecRaw = iota
 	codecZstd
@@ -29,7 +29,7 @@ const (
 
 	// FramePages is the most pages that share a frame.
 	FramePages = 16
-	// FrameSize is the most that any frame but a manifest's decodes to.
+	// FrameSize is the most bytes that a frame decodes to, unless it holds a manifest.
 	FrameSize = FramePages * actor.PageSize
 )
 
@@ -48,7 +48,7 @@ func (r Ref) Body(frame []byte) []byte {
 	return frame[:len(frame)-tagSize]
 }
 
-// Body is a frame that has no place in a pack yet.
+// Body is the contents of a frame, before it is encrypted and given a place in a pack.
 type Body struct {
 	codec   byte
 	payload []byte
@@ -72,12 +72,13 @@ func Compress(data []byte) Body {
 	return Body{codecZstd, out}
 }
 
-// LooksRandom guesses from 256 of a page's bytes that it will not compress.
-// So many random bytes take 162 different values, give or take 5.
+// LooksRandom guesses from 256 of a page's bytes whether the page is incompressible. That many random bytes take 162
+// different values, with a standard deviation of 5.
 func LooksRandom(page []byte) bool {
 	var seen [4]uint64
 	for i := range 256 {
-		v := page[i*(actor.PageSize-1)/255] // an uneven step, so as not to fall in with an array's
+		// The step is uneven, so that the samples do not all hit the same field of an array's elements.
+		v := page[i*(actor.PageSize-1)/255]
 		seen[v/64] |= 1 << (v % 64)
 	}
 	n := 0
@@ -87,15 +88,16 @@ func LooksRandom(page []byte) bool {
 	return 138 <= n && n <= 186
 }
 
-// Decode returns the data in what Ref.Body gave, if it is at most
-// limit bytes. The result may be a part of frame.
+// Decode returns the data in the result of Ref.Body. It fails if that is more than limit bytes. The data may be a part
+// of frame.
 func Decode(frame []byte, limit int) ([]byte, error) { return DecodeInto(nil, frame, limit) }
 
 // DecodeSlack is how far past the end of its data DecodeInto may write. With less room than this,
 // the zstd decoder takes a slower path. It needs 32 bytes today, and once needed 16.
 const DecodeSlack = 64
 
-// DecodeInto is Decode, but it puts decompressed data in the capacity of the empty slice into, if that has room for them and DecodeSlack.
+// DecodeInto is like Decode, but decompresses into the capacity of the empty slice into, if that has room for the data
+// and DecodeSlack.
 func DecodeInto(into, frame []byte, limit int) ([]byte, error) {
 	if len(frame) == 0 {
 		return nil, fmt.Errorf("frame is too short: %w", actor.ErrDamaged)
@@ -122,15 +124,20 @@ func DecodeInto(into, frame []byte, limit int) ([]byte, error) {
 	return nil, fmt.Errorf("frame of codec %d does not decode: %w", frame[0], actor.ErrDamaged)
 }
 
-// Shares reports whether Decode returns a part of this frame.
+// Shares reports whether Decode would return a part of this frame, and not a copy.
 func Shares(frame []byte) bool { return frame[0] == codecRaw }
 
 var encoder = sync.OnceValue(func() *zstd.Encoder {
-	// Each keeps 700 kB of a heap that may be small, and a save uses at most 8.
+	// Each encoder keeps 700 kB of a heap that may be small, and one save uses at most 8.
 	procs := runtime.GOMAXPROCS(0)
 	encoders := min(procs, max(8, procs/4))
-	return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-		zstd.WithSingleSegment(true), zstd.WithWindowSize(2*FrameSize), zstd.WithEncoderConcurrency(encoders)))
+	return must(zstd.NewWriter(nil,
+		zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithEncoderCRC(false),
+		zstd.WithSingleSegment(true),
+		zstd.WithWindowSize(2*FrameSize),
+		zstd.WithEncoderConcurrency(encoders),
+	))
 })
 
 var decoder = sync.OnceValue(func() *zstd.Decoder {
@@ -139,7 +146,7 @@ var decoder = sync.OnceValue(func() *zstd.Decoder {
 
 func must[T any](v T, err error) T {
 	if err != nil {
-		panic(err) // the options and the lengths of keys are constants
+		panic(err) // This cannot happen, because the options and the lengths of keys are constants.
 	}
 	return v
 }

@@ -10,16 +10,16 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// Key is a cluster's data key, which package datakey keeps. It seals nothing itself:
+// Key is a cluster's data key, which package datakey keeps. It encrypts nothing itself, but other keys are derived from it:
 //
 //	an owner's key = HKDF-Expand(Key, "owner" uid)
 //	a save's key   = HKDF-Expand(its owner's, "save" fence salt)
 //
-// One key for each save leaves a nonce only the pack's number and the frame's offset to hold, and
-// keeps an actor that lives for years far from the limits of AES-GCM. It costs 2 µs, so none is kept.
+// With one key for each save, a nonce need only hold the pack's number and the frame's offset, and an actor that
+// lives for years remains far from the limits of AES-GCM. To derive a key costs 2 µs, so none is cached.
 type Key [32]byte
 
-// Name tells one key from another, and gives nothing away.
+// Name returns an identifier of the key, which reveals nothing about it.
 func (k *Key) Name() [8]byte { return [8]byte(expand(k[:], "name")) }
 
 // Derive returns a key for other data that must outlast a change of the join secret. It is different for each purpose.
@@ -37,9 +37,11 @@ type Cipher struct {
 
 // Cipher returns the cipher of the save that made a pack.
 func (k *Key) Cipher(id actor.PackID, salt uint64) *Cipher {
-	owners := expand(k[:], "owner"+string(id.Owner[:]))
-	saves := expand(owners, string(le.AppendUint64(le.AppendUint64([]byte("save"), uint64(id.Fence)), salt)))
-	return &Cipher{aead: must(cipher.NewGCM(must(aes.NewCipher(saves))))}
+	ownerKey := expand(k[:], "owner"+string(id.Owner[:]))
+	info := le.AppendUint64([]byte("save"), uint64(id.Fence))
+	info = le.AppendUint64(info, salt)
+	saveKey := expand(ownerKey, string(info))
+	return &Cipher{aead: must(cipher.NewGCM(must(aes.NewCipher(saveKey))))}
 }
 
 // What a frame holds is part of its nonce, so that no guest's page can pass for a manifest.
@@ -48,17 +50,21 @@ const (
 	ofManifest
 )
 
+// nonceAt returns the nonce of a frame. The result is valid until the next call.
 func (c *Cipher) nonceAt(id actor.PackID, offset, of uint32) []byte {
-	return le.AppendUint32(le.AppendUint32(le.AppendUint32(c.nonce[:0], id.N), offset), of)
+	nonce := le.AppendUint32(c.nonce[:0], id.N)
+	nonce = le.AppendUint32(nonce, offset)
+	return le.AppendUint32(nonce, of)
 }
 
-// seal appends a frame.
+// seal encrypts body, and appends it to data as a frame.
 func (c *Cipher) seal(data []byte, nonce []byte, body Body) []byte {
 	data = append(data, body.codec)
 	return c.aead.Seal(data, nonce, body.payload, data[len(data)-1:])
 }
 
-// Open decrypts a frame in place, and reports whether it is the one that r refers to, unchanged. If not, it is spoilt.
+// Open decrypts a frame in place, and reports whether it is the one that r refers to, unchanged. If it is not, its bytes
+// may have been overwritten.
 func (c *Cipher) Open(r Ref, frame []byte) bool { return c.open(r, frame, ofPages) }
 
 func (c *Cipher) open(r Ref, frame []byte, of uint32) bool {
@@ -69,13 +75,15 @@ func (c *Cipher) open(r Ref, frame []byte, of uint32) bool {
 	return err == nil
 }
 
-// OpenManifest is Open for the frame that root names. It leaves that as it is, and returns a body for Decode, or nil.
+// OpenManifest is like Open, for the frame that root names. It does not change frame. It returns a body for Decode, or
+// nil.
 func (k *Key) OpenManifest(root actor.Root, frame []byte) []byte {
 	salt, sealed := bytes.CutPrefix(root.Sum[:], []byte(sealedRoot))
 	if !sealed {
 		return nil
 	}
-	r, frame := Ref{Pack: root.Pack, Salt: le.Uint64(salt), Offset: root.Offset, Length: root.Length}, bytes.Clone(frame)
+	frame = bytes.Clone(frame)
+	r := Ref{Pack: root.Pack, Salt: le.Uint64(salt), Offset: root.Offset, Length: root.Length}
 	if !k.Cipher(r.Pack, r.Salt).open(r, frame, ofManifest) {
 		return nil
 	}

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	// Size is how large a pack is meant to get. Only a manifest takes one past it.
+	// Size is the most bytes that a pack is filled to. Only a manifest can make a pack larger.
 	Size = 4 << 20
 	// Version is the format of packs and of all that is in them.
 	Version = 3
@@ -35,9 +35,9 @@ const (
 	magic       = "TORPORPK"
 	headerSize  = 64
 	trailerSize = 16
-	cipherNone  = 0 // see Wrap
+	cipherNone  = 0 // Wrap makes packs with no cipher.
 	cipherGCM   = 1
-	// A root ends with sealedRoot and a salt.
+	// The Sum of an actor.Root is sealedRoot, followed by the salt. This marker has not changed since format 2.
 	sealedRoot = "TORPORv2"
 )
 
@@ -74,9 +74,10 @@ type Builder struct {
 	data   []byte
 }
 
-// NewBuilder starts a pack, in buf if it fits.
+// NewBuilder starts a pack, in buf as long as it fits there.
 //
-// Preconditions: no other pack has this id and salt, or both would give their contents away. So salt is random.
+// Preconditions: no other pack has this id and salt, or the two would reveal each other's contents. So the salt should
+// be random.
 func NewBuilder(key *Key, id actor.PackID, salt uint64, buf []byte) *Builder {
 	name := key.Name()
 	data := append(buf[:0], magic...)
@@ -88,6 +89,7 @@ func NewBuilder(key *Key, id actor.PackID, salt uint64, buf []byte) *Builder {
 	return &Builder{id, salt, key.Cipher(id, salt), data}
 }
 
+// appendName appends the fields of the header from the pack's number to the salt.
 func appendName(b []byte, id actor.PackID, salt uint64) []byte {
 	b = le.AppendUint32(b, id.N)
 	b = append(b, id.Owner[:]...)
@@ -121,7 +123,8 @@ func (b *Builder) AddRoot(body Body) actor.Root {
 }
 
 func (r Ref) root() actor.Root {
-	return actor.Root{Pack: r.Pack, Offset: r.Offset, Length: r.Length, Sum: [16]byte(le.AppendUint64([]byte(sealedRoot), r.Salt))}
+	sum := [16]byte(le.AppendUint64([]byte(sealedRoot), r.Salt))
+	return actor.Root{Pack: r.Pack, Offset: r.Offset, Length: r.Length, Sum: sum}
 }
 
 // Finish returns the whole pack.
@@ -133,7 +136,8 @@ func (b *Builder) Finish() []byte {
 // Margin is how many bytes WrapInPlace needs before its data, and how many after.
 const Margin = headerSize
 
-// WrapInPlace makes foreign data pass for a pack, in place, so that a benchmark can store it and not alarm repair.
+// WrapInPlace gives any data a pack's header and checksum, so that a benchmark can store it and repair does not take it
+// for damage. padded is the data, with Margin bytes before it and after it.
 func WrapInPlace(id actor.PackID, padded []byte) []byte {
 	clear(padded[:Margin])
 	appendName(padded[:copy(padded, magic)+4], id, 0)

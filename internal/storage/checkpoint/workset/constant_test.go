@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestConstantNeedsAnUnbrokenRunOfStays(t *testing.T) {
+func TestConstantNeedsAnUnbrokenRunOfPeriods(t *testing.T) {
 	var h History
 	for i, step := range []struct{ touched, want []uint32 }{
 		{[]uint32{1, 2, 3}, nil},
@@ -16,7 +16,7 @@ func TestConstantNeedsAnUnbrokenRunOfStays(t *testing.T) {
 	} {
 		h = h.Add(AwakePeriod{All: step.touched}, 1000)
 		if got := h.Constant(); !slices.Equal(got, step.want) {
-			t.Errorf("after stay %d: %v, want %v", i+1, got, step.want)
+			t.Errorf("after period %d: %v, want %v", i+1, got, step.want)
 		}
 	}
 }

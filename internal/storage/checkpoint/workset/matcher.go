@@ -7,46 +7,47 @@ import (
 )
 
 const (
-	// leastHits is the fewest misses from which a stay is recognized. With 16, the few pages of a language's
-	// runtime matched stays whose other pages were random, and `torpor bench full` fetched a tenth more.
-	leastHits = 32
-	// Misses that lie close together are one piece of evidence, so only the first in each region of this many pages counts.
-	// It is the length of the benchmark's runs, which matched stays at random while each of their misses counted.
+	// minHits is the fewest misses from which a period is recognized. With 16, the few pages of a language's runtime
+	// matched periods whose other pages were random, and `torpor bench full` fetched a tenth more.
+	minHits = 32
+	// Misses that lie close together are one piece of evidence, so only the first in each region of regionPages pages
+	// counts. That is the length of the benchmark's runs, which matched periods at random while each of their misses
+	// counted.
 	regionPages = 16
 	// A sweep is fetched only after one in sweepShare of its pages was missed. The benchmark's compiler
 	// misses one in fifty of a workspace's memory, and then needs no more.
 	sweepShare = 20
 )
 
-// A Threshold says how much evidence a Matcher needs before it fetches a stay.
+// A Threshold says how much evidence a Matcher needs before it fetches a period.
 type Threshold struct {
-	// PagesPerHit is the most pages that are fetched for each miss that the stay would have prevented.
+	// PagesPerHit is the most pages that are fetched for each miss that the period would have prevented.
 	PagesPerHit int
-	// Unusual is a multiple of the pages that a stay usually touches. A stay that is four times the usual size
+	// Unusual is a multiple of the pages that a period usually touches. A period that is four times the usual size
 	// and covers a third of the space is hit by any miss, so it is fetched only after this many pages were missed.
 	Unusual float64
 }
 
-// A Matcher tells from the misses of a stay which earlier stays it is like. It is not safe for concurrent use.
+// A Matcher tells from the misses of a period which earlier periods it is like. It is not safe for concurrent use.
 type Matcher struct {
-	tracker *Tracker
-	price   Threshold
-	typical int
+	tracker   *Tracker
+	threshold Threshold
+	typical   int // typical is how many pages a period usually touches.
 
-	left        recall      // the pages that have been neither predicted nor returned
-	unfetched   int         // all the stored pages that have been neither, whether or not they are recalled
-	sizes       [slots]int  // the pages of each stay in left
-	hits        [slots]int  // the misses in each stay since the last match
-	misses      int         // since the last match
-	missedPages int         // in the whole stay
-	regions     pageset.Set // those that have had a miss
+	left        recall      // left has the remembered pages that have been neither predicted nor returned by Miss.
+	unfetched   int         // unfetched counts all such stored pages, whether or not they are remembered.
+	sizes       [slots]int  // sizes counts the pages of each slot in left.
+	hits        [slots]int  // hits counts the misses that lay in each slot's period, since the last match.
+	misses      int         // misses counts all the misses since the last match.
+	missedPages int         // missedPages counts the pages that were loaded for misses in this whole period.
+	regions     pageset.Set // regions has the regions that have had a miss.
 }
 
 // NewMatcher returns a matcher for a space that stores so many pages. It leaves out
 // the sorted pages that are being fetched anyway, and those for which isStored is false.
-func (t *Tracker) NewMatcher(price Threshold, stored int, fetched []uint32, isStored func(page uint32) bool) *Matcher {
+func (t *Tracker) NewMatcher(threshold Threshold, stored int, fetched []uint32, isStored func(page uint32) bool) *Matcher {
 	before := t.Before()
-	m := &Matcher{tracker: t, price: price, typical: before.typical(), unfetched: stored - len(fetched)}
+	m := &Matcher{tracker: t, threshold: threshold, typical: before.typical(), unfetched: stored - len(fetched)}
 	earlier := before.recall
 	for i, page := range earlier.pages {
 		for len(fetched) > 0 && fetched[0] < page {
@@ -54,8 +55,8 @@ func (t *Tracker) NewMatcher(price Threshold, stored int, fetched []uint32, isSt
 		}
 		predicted := len(fetched) > 0 && fetched[0] == page
 		if !predicted && isStored(page) {
-			m.left.append(page, earlier.stays[i])
-			countSlots(&m.sizes, earlier.stays[i])
+			m.left.append(page, earlier.periods[i])
+			countSlots(&m.sizes, earlier.periods[i])
 		}
 	}
 	return m
@@ -69,8 +70,8 @@ func (m *Matcher) Miss(page uint32, count int) []uint32 {
 		return nil
 	}
 	m.misses++
-	if m.misses > 32*leastHits {
-		// Old misses fade, so that a later request of the same stay can be recognized too.
+	if m.misses > 32*minHits {
+		// Old misses fade, so that a later request of the same period can be recognized too.
 		m.misses /= 2
 		for slot := range slots {
 			m.hits[slot] /= 2
@@ -80,7 +81,7 @@ func (m *Matcher) Miss(page uint32, count int) []uint32 {
 	if !recalled {
 		return nil
 	}
-	countSlots(&m.hits, m.left.stays[i])
+	countSlots(&m.hits, m.left.periods[i])
 
 	best := -1
 	for slot := range slots {
@@ -95,13 +96,13 @@ func (m *Matcher) Miss(page uint32, count int) []uint32 {
 	return m.take(m.like(best))
 }
 
-// like returns a slot, and the slots that have three quarters of their pages in common with it.
-// No two runs of a tool are alike, so those are fetched too.
+// like returns the slot best, and the slots that have three quarters of their pages in common with it. No two runs of a
+// tool touch exactly the same pages, so those slots are fetched too.
 func (m *Matcher) like(best int) (like slotSet) {
 	var shared [slots]int
-	for _, stays := range m.left.stays {
-		if stays>>best&1 != 0 {
-			countSlots(&shared, stays)
+	for _, periods := range m.left.periods {
+		if periods>>best&1 != 0 {
+			countSlots(&shared, periods)
 		}
 	}
 	for slot, size := range m.sizes {
@@ -112,20 +113,22 @@ func (m *Matcher) like(best int) (like slotSet) {
 	return like
 }
 
-// convincing reports whether the misses so far justify fetching the rest of a slot's stay.
+// convincing reports whether the misses so far justify fetching the rest of a slot's period.
 func (m *Matcher) convincing(slot int) bool {
-	hits, size := m.hits[slot], m.sizes[slot]
-	if hits < max(leastHits, size/m.price.PagesPerHit) {
+	hits := m.hits[slot]
+	size := m.sizes[slot]
+	if hits < max(minHits, size/m.threshold.PagesPerHit) {
 		return false
 	}
 	if size < m.typical/3 {
-		return false // any two stays differ by this much, so it is no other kind of request
+		return false // Any two periods differ by this much, so this was not another kind of request.
 	}
+	// share is the part of the misses that lay in the slot. chance is the part that would have, if they fell at random.
 	share := float64(hits) / float64(m.misses)
 	chance := float64(size) / float64(max(m.unfetched, size))
 	if chance > 1.0/3 {
 		sweep := size > 4*m.typical
-		unusual := float64(m.missedPages) >= m.price.Unusual*float64(m.typical) && m.missedPages >= size/sweepShare
+		unusual := float64(m.missedPages) >= m.threshold.Unusual*float64(m.typical) && m.missedPages >= size/sweepShare
 		return sweep && unusual && share >= 3.0/4
 	}
 	return share >= 1.0/3+chance
@@ -139,18 +142,18 @@ func (m *Matcher) density(slot int) float64 {
 // take removes and returns the pages of some slots, and starts the counts afresh.
 func (m *Matcher) take(set slotSet) (taken []uint32) {
 	old := m.left
-	m.left = recall{pages: old.pages[:0], stays: old.stays[:0]}
+	m.left = recall{pages: old.pages[:0], periods: old.periods[:0]}
 	m.sizes = [slots]int{}
 	m.hits = [slots]int{}
 	m.misses = 0
 	for i, page := range old.pages {
-		stays := old.stays[i]
-		if stays&set != 0 {
+		periods := old.periods[i]
+		if periods&set != 0 {
 			taken = append(taken, page)
 			continue
 		}
-		m.left.append(page, stays)
-		countSlots(&m.sizes, stays)
+		m.left.append(page, periods)
+		countSlots(&m.sizes, periods)
 	}
 	m.unfetched -= len(taken)
 	return taken

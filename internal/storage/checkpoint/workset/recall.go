@@ -7,33 +7,33 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/varint"
 )
 
-// The constants of a recall. journal/matched-working-sets.md says how they were chosen.
+// journal/matched-working-sets.md says how these bounds were chosen.
 const (
-	// slots is how many stays are kept. It allows two each for the seven tools of the benchmark's coding agent.
+	// slots is how many periods are kept. It allows two each for the seven tools of the benchmark's coding agent.
 	slots = 16
-	// maxAge is how many later stays a stay outlives, unless one of them matches it.
+	// A period is forgotten after maxAge later periods, unless one of them matches it.
 	maxAge = 64
 	// maxRuns bounds what a recall adds to every manifest, at about four bytes a run.
 	maxRuns = 32 << 10
 	// maxRecalled bounds the pages, and so the RAM, of a recall.
-	maxRecalled = 2 * maxStay
+	maxRecalled = 2 * maxPeriod
 )
 
 // A slotSet has a bit for each slot.
 type slotSet = uint16
 
-// A recall keeps some earlier stays apart from each other. It prefers stays that differ, so that a
-// rare kind of request is still remembered after many common ones. A recall never changes.
+// A recall remembers the pages of some earlier periods, each period in a slot of its own. It prefers periods that
+// differ, so that a rare kind of request is still remembered after many common ones. A recall never changes.
 type recall struct {
-	pages []uint32  // sorted
-	stays []slotSet // for each page, the slots whose stays touched it
-	// ages counts, for each slot, the stays since its own was added or matched, itself included. An empty slot has 0.
+	pages   []uint32  // pages is sorted.
+	periods []slotSet // periods has, for each page, the slots whose periods touched it.
+	// ages counts, for each slot, the periods since its own was added or matched, itself included. An empty slot has 0.
 	ages [slots]uint8
 }
 
-// add returns the recall after one more stay, which touched the sorted pages used and was matched with some slots.
+// add returns the recall after one more period, which touched the sorted pages used and was matched with some slots.
 func (r recall) add(used []uint32, matched slotSet) recall {
-	used = used[:min(len(used), maxStay)]
+	used = used[:min(len(used), maxPeriod)]
 	var expired slotSet
 	for slot, age := range r.ages {
 		switch {
@@ -74,8 +74,8 @@ func roundOut(pages []uint32, grain uint32) []uint32 {
 	return whole
 }
 
-// slotFor chooses the slot for a new stay. A stay replaces one that is nearly the same. Failing
-// that it takes an empty slot, or the slot of a stay that is half the same, or the oldest.
+// slotFor chooses the slot for a new period. A period replaces one that is nearly the same. Failing
+// that it takes an empty slot, or the slot of a period that is half the same, or the oldest.
 func (r recall) slotFor(used []uint32) int {
 	var sizes, shared [slots]int
 	rest := used
@@ -83,16 +83,18 @@ func (r recall) slotFor(used []uint32) int {
 		for len(rest) > 0 && rest[0] < page {
 			rest = rest[1:]
 		}
-		countSlots(&sizes, r.stays[i])
+		countSlots(&sizes, r.periods[i])
 		if len(rest) > 0 && rest[0] == page {
-			countSlots(&shared, r.stays[i])
+			countSlots(&shared, r.periods[i])
 		}
 	}
-	closest, likeness := 0, 0.0
+	closest := 0
+	likeness := 0.0 // This is the Jaccard index of the new period and the closest one.
 	for slot := range slots {
 		union := sizes[slot] + len(used) - shared[slot]
 		if share := float64(shared[slot]) / float64(union); share > likeness {
-			closest, likeness = slot, share
+			closest = slot
+			likeness = share
 		}
 	}
 	empty := slices.Index(r.ages[:], 0)
@@ -114,40 +116,41 @@ func countSlots(counts *[slots]int, set slotSet) {
 	}
 }
 
+// oldest returns the slot that was added or matched longest ago.
 func (r recall) oldest() int { return slices.Index(r.ages[:], slices.Max(r.ages[:])) }
 
 // without returns the recall with some slots emptied.
 func (r recall) without(emptied slotSet) recall {
-	next := recall{pages: make([]uint32, 0, len(r.pages)), stays: make([]slotSet, 0, len(r.pages)), ages: r.ages}
+	next := recall{pages: make([]uint32, 0, len(r.pages)), periods: make([]slotSet, 0, len(r.pages)), ages: r.ages}
 	for slot := range slots {
 		if emptied>>slot&1 != 0 {
 			next.ages[slot] = 0
 		}
 	}
 	for i, page := range r.pages {
-		if stays := r.stays[i] &^ emptied; stays != 0 {
-			next.append(page, stays)
+		if periods := r.periods[i] &^ emptied; periods != 0 {
+			next.append(page, periods)
 		}
 	}
 	return next
 }
 
-// with returns the recall with a stay, which touched the sorted pages used, in an empty slot.
+// with returns the recall with a period, which touched the sorted pages used, in an empty slot.
 func (r recall) with(used []uint32, slot int) recall {
 	most := len(r.pages) + len(used)
-	next := recall{pages: make([]uint32, 0, most), stays: make([]slotSet, 0, most), ages: r.ages}
+	next := recall{pages: make([]uint32, 0, most), periods: make([]slotSet, 0, most), ages: r.ages}
 	next.ages[slot] = 1
 	for i, page := range r.pages {
 		for len(used) > 0 && used[0] < page {
 			next.append(used[0], 1<<slot)
 			used = used[1:]
 		}
-		stays := r.stays[i]
+		periods := r.periods[i]
 		if len(used) > 0 && used[0] == page {
-			stays |= 1 << slot
+			periods |= 1 << slot
 			used = used[1:]
 		}
-		next.append(page, stays)
+		next.append(page, periods)
 	}
 	for _, page := range used {
 		next.append(page, 1<<slot)
@@ -155,14 +158,14 @@ func (r recall) with(used []uint32, slot int) recall {
 	return next
 }
 
-func (r *recall) append(page uint32, stays slotSet) {
+func (r *recall) append(page uint32, periods slotSet) {
 	r.pages = append(r.pages, page)
-	r.stays = append(r.stays, stays)
+	r.periods = append(r.periods, periods)
 }
 
 // continues reports whether the page at index i is in the same run as the one before it.
 func (r recall) continues(i int) bool {
-	return i > 0 && r.pages[i] == r.pages[i-1]+1 && r.stays[i] == r.stays[i-1]
+	return i > 0 && r.pages[i] == r.pages[i-1]+1 && r.periods[i] == r.periods[i-1]
 }
 
 func (r recall) runs() (n int) {
@@ -186,7 +189,7 @@ func (r recall) encode(w *varint.Writer) {
 		}
 		w.Len(end - start)
 		w.Uint32(r.pages[start] - next)
-		w.Uint(uint64(r.stays[start]))
+		w.Uint(uint64(r.periods[start]))
 		next = r.pages[end-1] + 1
 		start = end
 	}
@@ -208,18 +211,18 @@ func decodeRecall(in *varint.Reader) (r recall) {
 			return r
 		}
 		next += uint64(in.Uint32())
-		stays := slotSet(in.Uint(1<<slots - 1))
-		if !in.Require(next+count <= 1<<32 && stays&^filled == 0) {
+		periods := slotSet(in.Uint(1<<slots - 1))
+		if !in.Require(next+count <= 1<<32 && periods&^filled == 0) {
 			return recall{}
 		}
 		for range count {
-			r.append(uint32(next), stays)
+			r.append(uint32(next), periods)
 			next++
 		}
 	}
 }
 
-// ranked returns the pages as sorted lists: those of most stays, those of several, and those of one.
+// ranked returns the pages as sorted lists: those of most periods, those of several, and those of one.
 func (r recall) ranked() [][]uint32 {
 	kept := 0
 	for _, age := range r.ages {
@@ -229,7 +232,7 @@ func (r recall) ranked() [][]uint32 {
 	}
 	var most, several, one []uint32
 	for i, page := range r.pages {
-		switch n := bits.OnesCount16(r.stays[i]); {
+		switch n := bits.OnesCount16(r.periods[i]); {
 		case 2*n > kept:
 			most = append(most, page)
 		case n > 1:

@@ -36,8 +36,8 @@ func TestARareRequestIsRecognizedFromItsFirstMisses(t *testing.T) {
 	base := span(0, 10*mib)
 	server := span(20_000, 100*mib)
 	search := span(60_000, 20*mib)
-	stays := [][]uint32{base, base, union(base, server), union(base, search)}
-	h := after(t, append(stays, slices.Repeat([][]uint32{base}, 40)...)...)
+	periods := [][]uint32{base, base, union(base, server), union(base, search)}
+	h := after(t, append(periods, slices.Repeat([][]uint32{base}, 40)...)...)
 	for name, tool := range map[string][]uint32{"server": server, "search": search} {
 		misses, matched := replay(h, union(base, tool))
 		if misses > 60 || !slices.Equal(matched, tool) {
@@ -48,7 +48,7 @@ func TestARareRequestIsRecognizedFromItsFirstMisses(t *testing.T) {
 
 func TestRandomMissesMatchNothing(t *testing.T) {
 	rng := rand.New(rand.NewPCG(3, 4))
-	stay := func() []uint32 {
+	period := func() []uint32 {
 		pages := span(0, 16*mib)
 		for range 4 * mib {
 			pages = append(pages, rng.Uint32N(stored))
@@ -57,9 +57,9 @@ func TestRandomMissesMatchNothing(t *testing.T) {
 	}
 	h := after(t, span(0, stored))
 	for i := range 40 {
-		pages := stay()
+		pages := period()
 		if _, matched := replay(h, pages); i > 0 && len(matched) > 0 {
-			t.Fatalf("stay %d fetched %d pages on a guess", i, len(matched))
+			t.Fatalf("period %d fetched %d pages on a guess", i, len(matched))
 		}
 		h = h.Add(AwakePeriod{All: pages}, stored)
 	}
@@ -87,7 +87,7 @@ func TestARecallIsBoundedAndForgets(t *testing.T) {
 		if len(w) > 8*maxRuns {
 			t.Fatalf("it takes %d bytes", len(w))
 		}
-		if back := decodeRecall(varint.NewReader(w)); !slices.Equal(back.pages, r.pages) || !slices.Equal(back.stays, r.stays) {
+		if back := decodeRecall(varint.NewReader(w)); !slices.Equal(back.pages, r.pages) || !slices.Equal(back.periods, r.periods) {
 			t.Fatal("it changed when it was stored")
 		}
 	}

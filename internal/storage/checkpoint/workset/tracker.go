@@ -7,38 +7,39 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
 )
 
+// The tracker remembers the order of a period's first pages. These bounds are in pages, and are judgements.
 const (
-	firstPages = mib / 2
-	earlyPages = 4 * mib
+	firstPages = mib / 2 // firstPages bounds History.First.
+	earlyPages = 4 * mib // earlyPages bounds the pages whose order is remembered.
 )
 
-// Tracker records one stay. It is safe for concurrent use.
+// Tracker records the pages that one awake period touches. It is safe for concurrent use.
 type Tracker struct {
-	// Grain, if set before use, is the size of the aligned groups of pages in which stays are kept apart.
+	// Grain, if it is set before use, makes the recall remember pages in aligned groups of this many.
 	Grain uint32
 
 	mu     sync.Mutex
 	before History
 	used   pageset.Set
-	order  []uint32 // the earliest pages, as they came
-	early  []uint32 // all that was used at the last Learn that saw no sweep
+	order  []uint32 // order has the earliest pages, in the order of their first use.
+	early  []uint32 // early has all that had been used at the last Learn that saw no sweep.
 
-	matched  slotSet     // the earlier stays that this one has been found to be like
-	expected pageset.Set // are about to be read on a guess
-	guessed  int64       // how many of those have been read, in this stay or before a Restart
+	matched  slotSet     // matched has the earlier periods that this one has been found to be like.
+	expected pageset.Set // expected has the pages that are about to be read on a guess.
+	guessed  int64       // guessed counts the reads of such pages. Restart does not reset it.
 }
 
-// NewTracker starts a stay that follows those in before.
+// NewTracker starts a period that follows those in before.
 func NewTracker(before History) *Tracker { return &Tracker{before: before} }
 
-// Before returns the history as it was when the stay began.
+// Before returns the history as it was when the period began.
 func (t *Tracker) Before() History {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.before
 }
 
-// Restart forgets the stay so far, and starts one that follows those in before.
+// Restart forgets the period so far, and starts one that follows those in before.
 func (t *Tracker) Restart(before History) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -66,8 +67,8 @@ func (t *Tracker) Guess(pages []uint32) {
 	}
 }
 
-// MarkRead is Mark for pages that have been read. The first read of a page after a Guess does
-// not count, or else each stay would inherit all that it was matched with. MarkRead may change pages.
+// MarkRead is like Mark, for pages that have been read. The first read of a page after a Guess does not count, because
+// otherwise each period would inherit all the pages of those that it was matched with. MarkRead may change pages.
 func (t *Tracker) MarkRead(pages []uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -89,8 +90,8 @@ func (t *Tracker) noteMatch(like slotSet) {
 	t.matched |= like
 }
 
-// Recent returns the pages of this stay and of the remembered ones, as sorted lists with the likeliest first.
-// No page is in two lists. The last list has the pages that only one earlier stay has touched.
+// Recent returns the pages of this period and of the remembered ones, as sorted lists with the likeliest first.
+// No page is in two lists. The last list has the pages that only one earlier period has touched.
 func (t *Tracker) Recent() [][]uint32 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -102,7 +103,7 @@ func (t *Tracker) Recent() [][]uint32 {
 }
 
 func (t *Tracker) markLocked(pages []uint32) {
-	ordered := t.used.Len()+len(pages) <= earlyPages // within one call there is no order
+	ordered := t.used.Len()+len(pages) <= earlyPages // The pages of one call have no order among them.
 	for _, page := range pages {
 		if t.used.Add(page) && ordered {
 			t.order = append(t.order, page)
@@ -110,7 +111,8 @@ func (t *Tracker) markLocked(pages []uint32) {
 	}
 }
 
-// Learn returns the history with this stay in it. However often a stay is saved, it counts once.
+// Learn returns the history with this period in it, for a space that stores so many pages. However often a period is
+// saved, it counts once.
 func (t *Tracker) Learn(stored int) History {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -1,8 +1,13 @@
-// Package workset learns which pages a wake will touch, from those that earlier stays touched.
-// journal/working-sets.md compares its rule with others.
+// Package workset learns which pages a wake will touch, from those that earlier awake periods touched.
+// An awake period, or period for short, lasts from a wake until the guest gives up its pages again.
 //
-// That prediction is made before the request is known. A Matcher adds to it once the guest's
-// first misses show which earlier stay this one is like: see journal/matched-working-sets.md.
+// A Tracker records the current period, and adds it to a History, which each manifest stores. The History predicts
+// the next period's pages before its request is known. journal/working-sets.md compares that rule with others.
+// A Matcher adds to the prediction once the guest's first misses show which earlier period this one is like:
+// see journal/matched-working-sets.md.
+//
+// Two kinds of period are unusual, and must not displace what the others have taught. A sweep touches far more
+// pages than is typical, as a full scan does. A short period touches far fewer, as a health check does.
 package workset
 
 import (
@@ -13,37 +18,37 @@ import (
 )
 
 const (
-	depth   = 8       // stays remembered: a bit for each, in a byte for each page
-	maxStay = 1 << 17 // pages remembered of one stay
-	// patience is how many odd stays in a row are passed over. The next one shows that the guest has changed its ways.
-	patience = 2
-	mib      = 256 // pages
+	depth     = 8       // depth is how many periods are remembered. Each has one bit of a byte for each page.
+	maxPeriod = 1 << 17 // maxPeriod is the most pages that are remembered of one period.
+	// maxUnusual is how many unusual periods in a row are discounted. One more shows that the guest's behaviour has changed.
+	maxUnusual = 2
+	mib        = 256 // mib is one MiB, in pages.
 )
 
-// History is what the recent stays touched in one space. It never changes. The zero History knows nothing.
+// History is what the recent periods touched in one space. It never changes. The zero History knows nothing.
 type History struct {
-	pages []uint32 // sorted
-	stays []uint8  // for each page; the highest bit is the latest stay
-	sizes []int    // of the stays, latest first
-	// sweeps and shorts count the stays of each kind that have just come in a row.
+	pages   []uint32 // pages is sorted.
+	periods []uint8  // periods says, for each page, which periods touched it. The highest bit is the latest period.
+	sizes   []int    // sizes has the number of pages of each period, latest first.
+	// sweeps and shorts count the periods of each kind that have just come in a row.
 	sweeps, shorts int
-	// First is the pages that the latest stay began with, sorted. For a disk, they are what the mount reads.
+	// First is the pages that the latest period began with, sorted. For a disk, they are what the mount reads.
 	First []uint32
 
 	recall recall
 }
 
-// AwakePeriod is what one stay has touched so far. Each list is sorted.
+// AwakePeriod is the pages that one awake period has touched so far. Each list is sorted.
 type AwakePeriod struct {
 	All   []uint32
-	Early []uint32 // what it had touched before it became a sweep, if it is one
-	First []uint32
+	Early []uint32 // Early is what the period had touched before it became a sweep, if it is one.
+	First []uint32 // First is the pages that it began with.
 
-	matched slotSet // the earlier stays that it was found to be like
-	grain   uint32  // see Tracker.Grain
+	matched slotSet // matched has the earlier periods that it was found to be like.
+	grain   uint32  // grain is the Tracker's Grain.
 }
 
-// typical is the lower median of the stays' sizes.
+// typical is the lower median of the periods' sizes.
 func (h History) typical() int {
 	if len(h.sizes) == 0 {
 		return 0
@@ -51,17 +56,19 @@ func (h History) typical() int {
 	return slices.Sorted(slices.Values(h.sizes))[(len(h.sizes)-1)/2]
 }
 
-// IsSweep reports whether a stay that touched n pages, in a space that stores so
+// IsSweep reports whether a period that touched n pages, in a space that stores so
 // many, is a one-off such as a first fill or a full check.
 func (h History) IsSweep(n, stored int) bool {
 	most := n > stored/2
 	if len(h.sizes) == 0 {
 		return n > 128*mib || most && n > 16*mib
 	}
-	return most && n > max(2*h.typical(), 4*mib) || n > max(4*h.typical(), 64*mib)
+	mostOfTheSpace := most && n > max(2*h.typical(), 4*mib)
+	farAboveTypical := n > max(4*h.typical(), 64*mib)
+	return mostOfTheSpace || farAboveTypical
 }
 
-// Add returns the history after one more stay.
+// Add returns the history after one more period, for a space that stores so many pages.
 func (h History) Add(s AwakePeriod, stored int) History {
 	if len(s.First) > 0 {
 		h.First = s.First
@@ -69,86 +76,92 @@ func (h History) Add(s AwakePeriod, stored int) History {
 	if len(s.All) > 0 {
 		h.recall = h.recall.add(roundOut(s.All, s.grain), s.matched)
 	}
-	used, odd := s.All, 0
+	used := s.All
+	unusual := 0 // This counts the periods of this one's kind in a row, if it is an unusual kind.
+	// A first period that touched most of the space was a boot, and says nothing of what is typical.
+	onlyBoot := len(h.sizes) == 1 && h.sizes[0] > stored/2
 	switch {
 	case len(used) == 0:
 		return h
 	case h.IsSweep(len(used), stored):
 		h.sweeps = min(h.sweeps+1, depth)
 		h.shorts = 0
-		if odd = h.sweeps; odd <= patience {
+		unusual = h.sweeps
+		if unusual <= maxUnusual {
 			used = s.Early
 		}
-	case len(used) < h.typical()/4 && (len(h.sizes) > 1 || h.sizes[0] <= stored/2): // a boot is no yardstick
+	case len(used) < h.typical()/4 && !onlyBoot:
 		h.sweeps = 0
 		h.shorts = min(h.shorts+1, depth)
-		odd = h.shorts
+		unusual = h.shorts
 	default:
 		h.sweeps = 0
 		h.shorts = 0
 	}
-	used = used[:min(len(used), maxStay)]
-	if 0 < odd && odd <= patience {
-		return h.merge(used, 0) // as a part of the stay before, so that nothing ages
+	used = used[:min(len(used), maxPeriod)]
+	if 0 < unusual && unusual <= maxUnusual {
+		return h.merge(used, 0) // It counts as a part of the period before, so that no page ages.
 	}
 	h.sizes = append([]int{len(used)}, h.sizes[:min(len(h.sizes), depth-1)]...)
 	return h.merge(used, 1)
 }
 
-// merge ages every page by shift stays, and marks used as touched in the latest.
+// merge ages every page by shift periods, and marks used as touched in the latest.
 func (h History) merge(used []uint32, shift int) History {
 	const latest = 1 << (depth - 1)
-	old, oldStays := h.pages, h.stays
+	old := h.pages
+	oldPeriods := h.periods
 	h.pages = make([]uint32, 0, len(old)+len(used))
-	h.stays = make([]uint8, 0, len(old)+len(used))
-	for (len(old) > 0 || len(used) > 0) && len(h.pages) < depth*maxStay {
+	h.periods = make([]uint8, 0, len(old)+len(used))
+	for (len(old) > 0 || len(used) > 0) && len(h.pages) < depth*maxPeriod {
 		var page uint32
-		var stays uint8
+		var periods uint8
 		if len(used) == 0 || len(old) > 0 && old[0] <= used[0] {
 			page = old[0]
-			stays = oldStays[0] >> shift
+			periods = oldPeriods[0] >> shift
 			old = old[1:]
-			oldStays = oldStays[1:]
+			oldPeriods = oldPeriods[1:]
 		} else {
 			page = used[0]
 		}
 		if len(used) > 0 && used[0] == page {
-			stays, used = stays|latest, used[1:]
+			periods |= latest
+			used = used[1:]
 		}
-		if stays != 0 {
+		if periods != 0 {
 			h.pages = append(h.pages, page)
-			h.stays = append(h.stays, stays)
+			h.periods = append(h.periods, periods)
 		}
 	}
 	return h
 }
 
-// scores ranks each pattern of stays by how many there are, and how recent. A
+// scores ranks each pattern of periods by how many there are, and how recent. A
 // page of rank 0 is not worth fetching.
 func (h History) scores() (table [256]uint8) {
-	weights := [depth]uint8{2, 3, 3, 4, 5, 7, 9, 12} // oldest first
+	weights := [depth]uint8{2, 3, 3, 4, 5, 7, 9, 12} // The oldest period comes first.
 	novel := h.novelReturns()
 	if novel {
-		weights[depth-1] = 34 // the guest is on the move: the latest stay outweighs all the others
+		weights[depth-1] = 34 // The working set is moving, so the latest period outweighs all the others together.
 	}
-	for stays := range table {
-		recent := bits.OnesCount8(uint8(stays) >> (depth - 2))
-		if bits.OnesCount8(uint8(stays))+recent < 3 && (recent == 0 || !novel) {
+	for periods := range table {
+		recent := bits.OnesCount8(uint8(periods) >> (depth - 2))
+		if bits.OnesCount8(uint8(periods))+recent < 3 && (recent == 0 || !novel) {
 			continue
 		}
 		for age, weight := range weights {
-			table[stays] += weight * uint8(stays>>age&1)
+			table[periods] += weight * uint8(periods>>age&1)
 		}
 	}
 	return table
 }
 
-// novelReturns guesses whether the pages that are new in the latest stay will be
-// touched again. It goes by those of the stay before, unless there are now far more.
+// novelReturns guesses whether the pages that are new in the latest period will be touched again. It goes by what became
+// of the pages that were new in the period before, unless there are now far more new pages.
 func (h History) novelReturns() bool {
 	var count [256]int
-	for _, stays := range h.stays {
-		count[stays]++
+	for _, periods := range h.periods {
+		count[periods]++
 	}
 	now := count[0b1000_0000]
 	returned := count[0b1100_0000]
@@ -157,56 +170,58 @@ func (h History) novelReturns() bool {
 }
 
 // Predict returns, sorted, the pages that the next wake is likely to touch: the
-// best ranked, up to an eighth more than a stay is expected to use.
+// best ranked, up to an eighth more than a period is expected to use.
 func (h History) Predict() []uint32 { return h.best(func(uint8) bool { return true }) }
 
 // Stable returns those of Predict's pages that are worth moving together: three
-// of the last four stays have touched them, or both if there have been two.
+// of the last four periods have touched them, or both if there have been two.
 func (h History) Stable() []uint32 {
 	need := min(max(len(h.sizes), 2), 3)
-	return h.best(func(stays uint8) bool { return bits.OnesCount8(stays>>(depth-4)) >= need })
+	return h.best(func(periods uint8) bool { return bits.OnesCount8(periods>>(depth-4)) >= need })
 }
 
-// Constant returns those of Predict's pages that each of the last three stays has
-// touched, or both if there have been two. One stay without a page takes it out.
+// Constant returns those of Predict's pages that each of the last three periods has
+// touched, or both if there have been two. One period without a page takes it out.
 func (h History) Constant() []uint32 {
 	need := min(max(len(h.sizes), 2), 3)
-	return h.best(func(stays uint8) bool { return bits.LeadingZeros8(^stays) >= need })
+	return h.best(func(periods uint8) bool { return bits.LeadingZeros8(^periods) >= need })
 }
 
-// Latest returns, sorted, the pages that the latest stay touched.
+// Latest returns, sorted, the pages that the latest period touched.
 func (h History) Latest() (pages []uint32) {
-	for i, stays := range h.stays {
-		if stays>>(depth-1) != 0 {
+	for i, periods := range h.periods {
+		if periods>>(depth-1) != 0 {
 			pages = append(pages, h.pages[i])
 		}
 	}
 	return pages
 }
 
-// Recalled counts the pages of the stays that are kept apart.
+// Recalled counts the pages that the recall remembers.
 func (h History) Recalled() int { return len(h.recall.pages) }
 
-func (h History) best(test func(stays uint8) bool) (pages []uint32) {
+// best returns those of Predict's pages whose pattern of periods passes a test.
+func (h History) best(test func(periods uint8) bool) (pages []uint32) {
 	room := len(h.pages)
 	if len(h.sizes) > 0 {
 		room = max(h.typical(), h.sizes[0]) * 9 / 8
 	}
 	score := h.scores()
 	var counts [256]int
-	for _, stays := range h.stays {
-		counts[score[stays]]++
+	for _, periods := range h.periods {
+		counts[score[periods]]++
 	}
-	// Every page above the bar is taken, and as many at the bar as there is room for.
-	bar := uint8(255)
-	for ; bar > 1 && counts[bar] <= room; bar-- {
-		room -= counts[bar]
+	// Every page that scores above the cutoff is taken, and as many at the cutoff as there is room for.
+	cutoff := uint8(255)
+	for ; cutoff > 1 && counts[cutoff] <= room; cutoff-- {
+		room -= counts[cutoff]
 	}
-	for i, stays := range h.stays {
-		if score[stays] == bar {
+	for i, periods := range h.periods {
+		if score[periods] == cutoff {
 			room--
 		}
-		if (score[stays] > bar || score[stays] == bar && room >= 0) && test(stays) {
+		ranked := score[periods] > cutoff || score[periods] == cutoff && room >= 0
+		if ranked && test(periods) {
 			pages = append(pages, h.pages[i])
 		}
 	}
@@ -224,24 +239,26 @@ func (h History) Encode(w *varint.Writer) {
 	for _, n := range h.sizes {
 		w.Len(n)
 	}
-	encodeRuns(w, h.pages, h.stays)
+	encodeRuns(w, h.pages, h.periods)
 	encodeRuns(w, h.First, make([]uint8, len(h.First)))
 	h.recall.encode(w)
 }
 
 // Decode reads what Encode wrote.
 func Decode(in *varint.Reader) (h History) {
-	h.sweeps, h.shorts = int(in.Uint(depth)), int(in.Uint(depth))
+	h.sweeps = int(in.Uint(depth))
+	h.shorts = int(in.Uint(depth))
 	for range in.Uint(depth) {
-		h.sizes = append(h.sizes, int(in.Uint(maxStay)))
+		h.sizes = append(h.sizes, int(in.Uint(maxPeriod)))
 	}
-	h.pages, h.stays = decodeRuns(in)
+	h.pages, h.periods = decodeRuns(in)
 	h.First, _ = decodeRuns(in)
 	h.recall = decodeRecall(in)
 	return h
 }
 
-// encodeRuns writes each run of pages that have one value as its length, the gap before it, and the value. A length of 0 ends them.
+// encodeRuns writes each run of consecutive pages with one value as its length, the gap before it, and the value. A
+// length of 0 ends the runs.
 func encodeRuns(w *varint.Writer, pages []uint32, values []uint8) {
 	var next uint32
 	for start, end := 0, 1; start < len(pages); end++ {
@@ -251,7 +268,8 @@ func encodeRuns(w *varint.Writer, pages []uint32, values []uint8) {
 		w.Len(end - start)
 		w.Uint32(pages[start] - next)
 		w.Bytes(values[start : start+1])
-		start, next = end, pages[end-1]+1
+		start = end
+		next = pages[end-1] + 1
 	}
 	w.Len(0)
 }
@@ -259,7 +277,7 @@ func encodeRuns(w *varint.Writer, pages []uint32, values []uint8) {
 func decodeRuns(in *varint.Reader) (pages []uint32, values []uint8) {
 	var next uint64
 	for {
-		count := in.Uint(uint64(depth*maxStay - len(pages)))
+		count := in.Uint(uint64(depth*maxPeriod - len(pages)))
 		if count == 0 {
 			return pages, values
 		}

@@ -17,9 +17,9 @@ func span(first, count int) (pages []uint32) {
 	return pages
 }
 
-// after returns the history of some stays, each saved twice and then stored.
-func after(t *testing.T, stays ...[]uint32) (h History) {
-	for _, pages := range stays {
+// after returns the history of some periods, each saved twice and then stored.
+func after(t *testing.T, periods ...[]uint32) (h History) {
+	for _, pages := range periods {
 		tracker := NewTracker(h)
 		tracker.Mark(pages)
 		tracker.Learn(stored)
@@ -41,20 +41,20 @@ func TestPredictions(t *testing.T) {
 	brief := span(1000, 10)
 	plus := func(n int) []uint32 { return slices.Concat(usual, span(20_000+n*1000, 1000)) }
 	for name, c := range map[string]struct {
-		stays [][]uint32
-		want  []uint32
+		periods [][]uint32
+		want    []uint32
 	}{
-		"the first stay teaches":           {[][]uint32{usual}, usual},
+		"the first period teaches":         {[][]uint32{usual}, usual},
 		"a first fill does not":            {[][]uint32{all}, nil},
 		"nor a fill and a full check":      {[][]uint32{all, all, usual}, usual},
 		"nor a later full check":           {[][]uint32{usual, all}, usual},
 		"but three in a row do":            {[][]uint32{usual, all, all, all}, all},
-		"short stays erase nothing":        {[][]uint32{usual, brief, nil, brief}, usual},
+		"short periods erase nothing":      {[][]uint32{usual, brief, nil, brief}, usual},
 		"unless they become the rule":      {append([][]uint32{usual}, slices.Repeat([][]uint32{brief}, 4)...), brief},
 		"new pages that never come back":   {[][]uint32{plus(0), plus(1), plus(2), plus(3)}, usual},
 		"a move to other pages is learned": {[][]uint32{usual, usual, usual, other, other, other, other}, slices.Concat(usual[:20*mib/8], other)},
 	} {
-		if got := after(t, c.stays...).Predict(); !slices.Equal(got, c.want) {
+		if got := after(t, c.periods...).Predict(); !slices.Equal(got, c.want) {
 			t.Errorf("%s: predicted %d pages, want %d", name, len(got), len(c.want))
 		}
 	}
@@ -84,11 +84,11 @@ func TestAgainstSimplerRules(t *testing.T) {
 	usual := some(256, 6400)
 	steady := func(int) []uint32 { return slices.Concat(usual, some(64, 6400)) }
 	for _, load := range []struct {
-		name string
-		stay func(i int) []uint32
+		name   string
+		period func(i int) []uint32
 	}{
 		{"a fifth new", steady},
-		{"with sweeps and short stays", func(i int) []uint32 {
+		{"with sweeps and short periods", func(i int) []uint32 {
 			return [][]uint32{span(0, stored), steady(i), steady(i), usual[:64], steady(i), steady(i), steady(i), steady(i)}[i%8]
 		}},
 		{"two kinds of request", func(int) []uint32 { return slices.Concat(usual[:2048], span(30_000+4000*rng.IntN(2), 2048)) }},
@@ -100,13 +100,13 @@ func TestAgainstSimplerRules(t *testing.T) {
 		var touched float64
 		var fetched, missed [3]float64
 		for i := range 64 {
-			stay := slices.Compact(slices.Sorted(slices.Values(load.stay(i))))
-			if i > 0 && len(stay) < stored {
-				touched += float64(len(stay))
+			period := slices.Compact(slices.Sorted(slices.Values(load.period(i))))
+			if i > 0 && len(period) < stored {
+				touched += float64(len(period))
 				union := slices.Compact(slices.Sorted(slices.Values(slices.Concat(past[max(i-4, 0):]...))))
 				for rule, guess := range [][]uint32{past[i-1], union, h.Predict()} {
 					fetched[rule] += float64(len(guess))
-					for _, page := range stay {
+					for _, page := range period {
 						if _, hit := slices.BinarySearch(guess, page); !hit {
 							fetched[rule]++
 							missed[rule]++
@@ -114,10 +114,10 @@ func TestAgainstSimplerRules(t *testing.T) {
 					}
 				}
 			}
-			h = h.Add(AwakePeriod{All: stay}, stored)
-			past = append(past, stay)
+			h = h.Add(AwakePeriod{All: period}, stored)
+			past = append(past, period)
 		}
-		for rule, name := range []string{"last stay", "last four", "ours"} {
+		for rule, name := range []string{"last period", "last four", "ours"} {
 			t.Logf("%-28s %-10s fetched %.2f x touched, missed %.0f%%", load.name, name, fetched[rule]/touched, 100*missed[rule]/touched)
 		}
 		if fetched[2] > 2*touched {

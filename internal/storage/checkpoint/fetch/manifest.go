@@ -9,7 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
-// MaxManifest is enough for terabytes of pages.
+// MaxManifest bounds the size of a manifest. It is enough for terabytes of pages.
 const MaxManifest = 64 << 20
 
 // Manifest returns the decoded frame that root names.
@@ -27,7 +27,8 @@ func (r *Reader) Manifest(ctx context.Context, root actor.Root) ([]byte, error) 
 	}
 	file := r.Disk.File(root.Pack)
 	where := []store.Range{{Off: int(root.Offset), N: int(root.Length)}}
-	// No actor wakes from the store on a node that no server would answer: it could never save.
+	// A server must answer this read, even if its files are on this machine. An actor that woke on a node which no
+	// server answers could never save.
 	stored, err := r.request(store.FromServer(ctx), root.Pack, where, func(stored []byte) bool {
 		frame = r.Key.OpenManifest(root, stored)
 		return frame != nil
@@ -36,12 +37,12 @@ func (r *Reader) Manifest(ctx context.Context, root actor.Root) ([]byte, error) 
 		return nil, err
 	}
 	r.mu.Lock()
-	r.landLocked([]fill{{file, int(root.Offset), stored}}, func() {})
+	r.writeCacheLocked([]cacheWrite{{file, int(root.Offset), stored}}, func() {})
 	r.mu.Unlock()
 	return pack.Decode(frame, MaxManifest)
 }
 
-// HasManifest reports whether the disk cache has a sound copy of the frame that root names.
+// HasManifest reports whether the disk cache has an intact copy of the frame that root names.
 func (r *Reader) HasManifest(root actor.Root) bool {
 	return root.Length <= MaxManifest && r.cachedManifest(root) != nil
 }

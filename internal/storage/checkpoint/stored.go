@@ -14,16 +14,18 @@ import (
 
 const pageSize = actor.PageSize
 
-// A snapshot is a stored checkpoint, as one actor reads it. It never changes, and tries each read once.
-type snapshot struct {
+// A storedCheckpoint is a checkpoint in the store, as one actor reads it. It never changes. Its methods try each read only once,
+// and Image.read retries them.
+type storedCheckpoint struct {
 	manifest
 	root   actor.Root
-	owner  actor.UID // the reader: packs with another owner are its template's, or inherited
+	owner  actor.UID // owner is the actor that reads. Packs with another owner are its template's, or inherited from a fork's source.
 	reader *fetch.Reader
 }
 
-func readSnapshot(ctx context.Context, reader *fetch.Reader, owner actor.UID, root actor.Root) (*snapshot, error) {
-	s := &snapshot{root: root, owner: owner, reader: reader}
+// readCheckpoint reads the manifest that root names. The zero Root stands for an empty checkpoint.
+func readCheckpoint(ctx context.Context, reader *fetch.Reader, owner actor.UID, root actor.Root) (*storedCheckpoint, error) {
+	s := &storedCheckpoint{root: root, owner: owner, reader: reader}
 	if root.IsZero() {
 		s.index = new(index.Index)
 		return s, nil
@@ -42,21 +44,23 @@ func readSnapshot(ctx context.Context, reader *fetch.Reader, owner actor.UID, ro
 	return s, nil
 }
 
-// countManifest adds the manifest to the size of its pack, which it could not itself record.
-func (s *snapshot) countManifest() { s.index.Packs[len(s.index.Packs)-1].Size += int64(s.root.Length) }
+// countManifest adds the manifest's length to the size of its pack. The manifest cannot record its own length.
+func (s *storedCheckpoint) countManifest() {
+	s.index.Packs[len(s.index.Packs)-1].Size += int64(s.root.Length)
+}
 
 // own reports whether a frame is in a movable pack.
-func (s *snapshot) own(p index.Place) bool {
+func (s *storedCheckpoint) own(p index.Place) bool {
 	ref, err := s.index.Ref(p)
 	return err == nil && s.movable(ref.Pack)
 }
 
 // foreign reports whether another actor saved the checkpoint. Its ledger and answers then count as empty.
-func (s *snapshot) foreign() bool { return !s.root.IsZero() && s.root.Pack.Owner != s.owner }
+func (s *storedCheckpoint) foreign() bool { return !s.root.IsZero() && s.root.Pack.Owner != s.owner }
 
-// movable reports whether compaction may spend its credit on a pack: the actor's own, or one that it has inherited.
-// Or else a long line of forks would gather the small packs of every generation.
-func (s *snapshot) movable(id actor.PackID) bool {
+// movable reports whether compaction may copy a pack, which is so unless it is a template's. Inherited packs are
+// movable, because otherwise a long line of forks would collect the small packs of every generation.
+func (s *storedCheckpoint) movable(id actor.PackID) bool {
 	return id.Owner == s.owner || id.Fence != actor.TemplateFence
 }
 
@@ -64,8 +68,8 @@ func (s *snapshot) movable(id actor.PackID) bool {
 // hundreds of leaves before it can read anything else, and this spreads them over several processors.
 const leafWeight = 32 << 10
 
-// readLeaves reads those leaves of branches that have not been read. It gets as many as it can.
-func (s *snapshot) readLeaves(ctx context.Context, branches []*index.Branch) error {
+// readLeaves reads the leaves of branches that have not been read yet. After a failure it still reads as many as it can.
+func (s *storedCheckpoint) readLeaves(ctx context.Context, branches []*index.Branch) error {
 	var wants []fetch.Want
 	for i, b := range branches {
 		if b.Leaf() != nil {
@@ -98,14 +102,14 @@ type page struct {
 
 // A frame is the pages that are wanted from one stored frame.
 type frame struct {
-	loc   index.Loc // of the first
+	loc   index.Loc // loc locates the first of the pages.
 	pages []uint32
-	slots []uint8
+	slots []uint8 // slots has the position of each page in the frame.
 }
 
-// locate groups pages by frame, and tags each want with its place in frames. It
-// leaves out pages of zeros, and those whose leaves have not been read.
-func (s *snapshot) locate(space index.Space, pages []uint32) (wants []fetch.Want, frames []frame, err error) {
+// locate groups pages by frame. The Tag of each want is its index in frames. Pages of zeros are left out, and so are
+// those whose leaves have not been read.
+func (s *storedCheckpoint) locate(space index.Space, pages []uint32) (wants []fetch.Want, frames []frame, err error) {
 	shared := map[index.Place]int{}
 	slots := make([]uint8, len(pages))
 	wants = make([]fetch.Want, 0, len(pages))
@@ -134,20 +138,21 @@ func (s *snapshot) locate(space index.Space, pages []uint32) (wants []fetch.Want
 	return wants, frames, nil
 }
 
-// A use says why pages are read, and so whether their frames deserve RAM, and may share a fetch.
+// A use says why pages are read. That decides whether their frames are cached in RAM, and whether they may share a
+// fetch.
 type use bool
 
 const (
-	forGuest use = true
-	forCopy  use = false
+	forGuest use = true  // A guest waits for the pages, or soon will.
+	forCopy  use = false // A save or a check reads the pages once.
 )
 
 // largeRead is more pages than any fault loads.
 const largeRead = 512
 
-// readPages calls fn, concurrently, with sorted batches of those of the sorted pages that are not
-// zeros. It gets as many as it can. The pages of a guest's memory are valid only during the call.
-func (s *snapshot) readPages(ctx context.Context, space index.Space, pages []uint32, why use, fn func([]page) error) error {
+// readPages reads those of the sorted pages that are not zeros, and calls fn, concurrently, with sorted batches of them.
+// After a failure it still reads as many as it can. The pages of a guest's memory are valid only during the call of fn.
+func (s *storedCheckpoint) readPages(ctx context.Context, space index.Space, pages []uint32, why use, fn func([]page) error) error {
 	leafErr := s.readLeaves(ctx, s.index.Covering(space, pages))
 	wants, frames, err := s.locate(space, pages)
 	if err != nil {
@@ -157,10 +162,11 @@ func (s *snapshot) readPages(ctx context.Context, space index.Space, pages []uin
 		// The sandbox keeps the memory that it is given, so a second copy is of
 		// use only to another actor, or for the other pages of the frame.
 		// If a large read takes most of a frame, its other pages have usually been rewritten since.
-		taken := len(f.pages) == int(f.loc.Pages) || len(pages) >= largeRead && 2*len(f.pages) >= int(f.loc.Pages)
-		spent := space == index.Memory && wants[i].Pack.Owner == s.owner && taken
-		wants[i].Keep = why == forGuest && !spent
-		wants[i].Borrow = why == forGuest && spent
+		all := len(f.pages) == int(f.loc.Pages)
+		most := len(pages) >= largeRead && 2*len(f.pages) >= int(f.loc.Pages)
+		readOnce := space == index.Memory && wants[i].Pack.Owner == s.owner && (all || most)
+		wants[i].Keep = why == forGuest && !readOnce
+		wants[i].Borrow = why == forGuest && readOnce
 		wants[i].Alone = why == forCopy
 	}
 	err = s.reader.Read(ctx, wants, func(wants []fetch.Want, data [][]byte) error {
@@ -184,8 +190,8 @@ func (s *snapshot) readPages(ctx context.Context, space index.Space, pages []uin
 	return nil
 }
 
-// readRun returns size bytes from the start of a page on.
-func (s *snapshot) readRun(ctx context.Context, space index.Space, first uint32, size int) ([]byte, error) {
+// readRun returns size bytes, from the start of the page first.
+func (s *storedCheckpoint) readRun(ctx context.Context, space index.Space, first uint32, size int) ([]byte, error) {
 	data := make([]byte, size)
 	err := s.readPages(ctx, space, pageRange(first, pagesFor(size)), forGuest, func(batch []page) error {
 		for _, p := range batch {

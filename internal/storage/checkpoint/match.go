@@ -7,32 +7,37 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/workset"
 )
 
-// grains says, for each of the guest's spaces, how many neighbouring pages are remembered as one. Page by page, the stays
-// of a real heap take 30,000 runs in each manifest. A disk's neighbouring blocks belong to other files, so it is kept exact.
+// grains says, for each of the guest's spaces, how many neighbouring pages are remembered as one. Page by page, the
+// awake periods of a real heap take 30,000 runs in each manifest. A disk's neighbouring blocks belong to other files, so
+// the disk is remembered exactly.
 var grains = [guestSpaces]uint32{index.Memory: 4, index.Disk: 1}
 
-// prices says, for each of the guest's spaces, how readily the rest of an earlier stay is fetched.
-// Most files are small and each takes a request, so the disk needs more evidence. journal/matched-working-sets.md has the figures.
-var prices = [guestSpaces]workset.Threshold{
+// matchThresholds says, for each of the guest's spaces, how much evidence it takes to fetch the rest of an earlier awake period.
+// Most files are small and each takes a request, so the disk needs more. journal/matched-working-sets.md has the
+// figures.
+var matchThresholds = [guestSpaces]workset.Threshold{
 	index.Memory: {PagesPerHit: 256, Unusual: 0.5},
 	index.Disk:   {PagesPerHit: 32, Unusual: 2},
 }
 
-// Miss says that the guest waits for a page that was not predicted, and that count pages are being loaded for it.
-// When the misses show which earlier stays this one is like, Miss returns the rest of their pages, sorted. It does no I/O.
+// Miss says that the guest waits for a page that was not predicted, and that count pages are being loaded for it. When
+// the misses show which earlier awake periods are like this one, Miss returns the rest of their pages, sorted. It does
+// no I/O.
 func (s *Space) Miss(page uint32, count int) []uint32 {
 	s.matching.Lock()
 	defer s.matching.Unlock()
 	return s.matcherLocked().Miss(page, count)
 }
 
-// prepareMatcher spares the stay's first miss the making of a matcher, which takes 8 ms for a workspace.
+// prepareMatcher makes the matcher ahead of the first miss, because that takes 8 ms for a coding agent's workspace.
 func (s *Space) prepareMatcher() {
 	s.matching.Lock()
 	defer s.matching.Unlock()
 	s.matcherLocked()
 }
 
+// matcherLocked returns the matcher, which it makes if need be.
+//
 // Preconditions: s.matching is held.
 func (s *Space) matcherLocked() *workset.Matcher {
 	if s.matcher == nil {
@@ -47,14 +52,14 @@ func (s *Space) newMatcher() *workset.Matcher {
 	s.im.mu.RUnlock()
 	fetched := s.working()
 	if s.id == index.Disk {
-		fetched = s.Constant() // the rest of a disk's working set comes only as far as the engine's cache
+		fetched = s.Constant() // The rest of a disk's working set is fetched only as far as the engine's cache.
 	}
 	isStored := func(page uint32) bool { return stored.Has(s.id, page) }
-	return s.tracker.NewMatcher(prices[s.id], stored.Count(s.id), fetched, isStored)
+	return s.tracker.NewMatcher(matchThresholds[s.id], stored.Count(s.id), fetched, isStored)
 }
 
-// Recent returns the pages that this stay and the remembered ones have used, as sorted
-// lists with the likeliest first. No page is in two lists. It does no I/O.
+// Recent returns the pages that this awake period and the remembered ones have used, as sorted lists with the likeliest
+// first. No page is in two lists. It does no I/O.
 func (s *Space) Recent() [][]uint32 {
 	lists := s.tracker.Recent()
 	s.im.mu.RLock()
@@ -65,10 +70,10 @@ func (s *Space) Recent() [][]uint32 {
 	return lists
 }
 
-// Recalled counts the pages that the remembered stays have used. It is cheap.
+// Recalled counts the pages that the remembered awake periods have used. It does no I/O.
 func (s *Space) Recalled() int { return s.tracker.Before().Recalled() }
 
-// hasLocked reports whether a page is other than zeros.
+// hasLocked reports whether a page holds anything but zeros.
 func (s *Space) hasLocked(n uint32) bool {
 	for _, c := range s.im.layersLocked() {
 		if p, changed := c.pages[s.id].Get(n); changed {

@@ -18,26 +18,26 @@ import (
 
 // A save of several packs that runs out of room leaves garbage, which takes that room until it has been vacuumed.
 // If all such saves were tried again at once, they would share whatever a deletion frees, and could all fail
-// for ever, although each would fit alone. So a node tries them one at a time, and rests after each that leaves garbage.
+// forever, although each would fit alone. So a node retries them one at a time, and waits after each that leaves garbage.
 //
-// A full server is vacuumed every second, so the least rest is enough for a few rounds. The random
-// part keeps nodes from falling into step.
+// A full server is vacuumed every second, so the shortest wait is enough for a few rounds. The random
+// part keeps nodes from retrying at the same moments.
 const (
-	leastRest  = 3 * time.Second
-	randomRest = 6 * time.Second
+	minRetryDelay = 3 * time.Second
+	retryJitter   = 6 * time.Second
 )
 
-// retryTurn is a node's one turn to retry a large save that found the store full.
+// A retryTurn lets one image of a node at a time retry a large save that found the store full.
 type retryTurn struct {
 	mu        sync.Mutex
 	taken     bool
-	restUntil time.Time
+	notBefore time.Time
 }
 
 func (t *retryTurn) tryTake() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.taken || time.Now().Before(t.restUntil) {
+	if t.taken || time.Now().Before(t.notBefore) {
 		return false
 	}
 	t.taken = true
@@ -49,14 +49,15 @@ func (t *retryTurn) release(leftGarbage bool) {
 	defer t.mu.Unlock()
 	t.taken = false
 	if leftGarbage {
-		t.restUntil = time.Now().Add(leastRest + rand.N(randomRest))
+		t.notBefore = time.Now().Add(minRetryDelay + rand.N(retryJitter))
 	}
 }
 
-// runInTurn is run. But if the image's last save found the store full, and it is not this one's turn, it fails as that one did.
+// runInTurn calls run. But if the image's last save found the store full, and this save is large and cannot have the
+// node's retryTurn, it fails at once with the last save's error.
 //
 // Preconditions: s.im.saving is held.
-func (s *save) runInTurn(fence actor.Fence) (child *snapshot, unused []actor.PackID, err error) {
+func (s *save) runInTurn(fence actor.Fence) (child *storedCheckpoint, unused []actor.PackID, err error) {
 	im := s.im
 	inRAM, spilled := im.holder.Bytes()
 	if im.noRoom != nil && inRAM+spilled > pack.Size {
@@ -77,15 +78,17 @@ func (s *save) runInTurn(fence actor.Fence) (child *snapshot, unused []actor.Pac
 // An actor's packs may hold nearly as many dead bytes as live ones, and only its own saves can free those. If they
 // filled the store, no save could succeed, and none of that room would come back. So on a store that is nearly full, saves clean sooner.
 const (
-	// They keep the dead bytes to this fraction of the live ones.
+	// On such a store, saves keep the dead bytes to one part in deadShare of the live ones.
 	deadShare = 4
-	// A save copies at most this fraction of the room that is left. The store's three copies may all be on one disk.
+	// A save copies at most one part in roomShare of the room that is left. The store's three copies may all be on one
+	// disk.
 	roomShare = 4
-	// mostToFreeRoom bounds what one save copies for this reason, so that it stays quick.
-	mostToFreeRoom = 2 * pack.Size
+	// maxCopiedToFreeRoom bounds what one save copies for this reason, so that it stays quick.
+	maxCopiedToFreeRoom = 2 * pack.Size
 )
 
-// toFreeRoom picks packs to empty from own if the store is nearly full, the emptiest first. It says how many live bytes they have.
+// toFreeRoom picks packs of own to empty if the store is nearly full, the emptiest first. Its results are like
+// overLimit's.
 func (c *compaction) toFreeRoom(own, added []index.Pack) (victims map[uint32]bool, cost int64) {
 	bounded, ok := c.im.engine.reader.Store.(store.Bounded)
 	if !ok {
@@ -95,7 +98,7 @@ func (c *compaction) toFreeRoom(own, added []index.Pack) (victims map[uint32]boo
 	if !nearlyFull {
 		return nil, 0
 	}
-	budget := min((room-c.out.bytes)/roomShare, mostToFreeRoom)
+	budget := min((room-c.out.bytes)/roomShare, maxCopiedToFreeRoom)
 
 	// To copy a pack that a fork or a snapshot keeps would take room, and free none.
 	own = slices.DeleteFunc(slices.Clone(own), func(p index.Pack) bool { return actor.Garbage{Lent: c.lent}.MayBePinned(p.ID) })
@@ -116,8 +119,8 @@ func (c *compaction) toFreeRoom(own, added []index.Pack) (victims map[uint32]boo
 	return victims, cost
 }
 
-// discard deletes the packs of a save that has failed, as far as it can. The collector hears of them
-// only with the next commit, which may need their room. It returns those that it did not find to be absent.
+// discard deletes the packs of a failed save, as far as it can. The collector would hear of them only with the next
+// commit, which may need their room. discard returns the packs that existed, or that it could not delete.
 func (e *Engine) discard(ctx context.Context, packs []actor.PackID) (notAbsent []actor.PackID) {
 	var mu sync.Mutex
 	deletes, ctx := errgroup.WithContext(ctx)
@@ -133,19 +136,19 @@ func (e *Engine) discard(ctx context.Context, packs []actor.PackID) (notAbsent [
 			return err
 		})
 	}
-	_ = deletes.Wait() // what is left is still a stray
+	_ = deletes.Wait() // A pack that is left is still an orphan, so the collector will hear of it.
 	return notAbsent
 }
 
-// discardOnFullStore is discard, and also deletes the packs of earlier failed saves again, until it finds them absent.
-// A server may finish a put after it was cancelled and its pack deleted. Repair then gives that pack
-// its three copies, and over many retries such packs would take all the room that deletions make.
+// discardOnFullStore calls discard. It also deletes the packs of earlier failed saves again, until it finds them absent,
+// because a server may finish a put after the put was cancelled and its pack deleted. Repair then gives that pack its
+// three copies, and over many retries such packs would take all the room that deletions make.
 //
 // Preconditions: im.saving is held.
 func (im *Image) discardOnFullStore(ctx context.Context, packs []actor.PackID) {
 	im.engine.discard(ctx, packs)
 	leftovers := append(im.engine.discard(ctx, im.leftovers), packs...)
-	im.leftovers = leftovers[max(0, len(leftovers)-maxStrays):]
+	im.leftovers = leftovers[max(0, len(leftovers)-maxOrphans):]
 }
 
 // asStoreError gives a cause to the error of a put, unless the store has given it one.
