@@ -8,7 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
-// These methods are what package datakey needs of a folder and of a bucket.
+// Package datakey needs these methods of a folder and of a bucket.
 
 // HasPacks reports whether the folder holds any part of a checkpoint.
 func (f *Folder) HasPacks(ctx context.Context) (bool, error) { return hasPacks(ctx, f) }

@@ -40,6 +40,7 @@ func NewFolder(dir string) (*Folder, error) {
 	return f, nil
 }
 
+// prepare makes the folders, syncs their names, and clears up after an earlier run.
 func (f *Folder) prepare() error {
 	if err := os.MkdirAll(filepath.Join(f.dir, "tmp"), 0o700); err != nil {
 		return err
@@ -67,7 +68,7 @@ func (f *Folder) removeAbandoned() error {
 	for _, e := range entries {
 		file, err := os.Open(filepath.Join(f.dir, "tmp", e.Name()))
 		if err != nil {
-			continue // its writer has just finished
+			continue // Its writer has just finished.
 		}
 		if tryLock(file) == nil {
 			os.Remove(file.Name())
@@ -77,6 +78,7 @@ func (f *Folder) removeAbandoned() error {
 	return err
 }
 
+// shard returns the folder for the owners that begin with a byte.
 func (f *Folder) shard(first byte) string {
 	return filepath.Join(f.dir, "packs", fmt.Sprintf("%02x", first))
 }
@@ -99,12 +101,14 @@ func (f *Folder) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	err := f.publish(f.path(id), data)
 	if errors.Is(err, syscall.ENOSPC) {
 		return f.full()
-	} else if err != nil {
+	}
+	if err != nil {
 		return fmt.Errorf("put pack %s: %w", id, err)
 	}
 	return nil
 }
 
+// publish writes and syncs a temporary file, renames it to path, and syncs the new name.
 func (f *Folder) publish(path string, data []byte) error {
 	tmp, err := os.CreateTemp(filepath.Join(f.dir, "tmp"), "")
 	if err != nil {
@@ -119,7 +123,7 @@ func (f *Folder) publish(path string, data []byte) error {
 		err = tmp.Sync()
 	}
 	if err == nil {
-		pagecache.Drop(tmp) // the node has caches of its own, within its bounds
+		pagecache.Drop(tmp) // The node has caches of its own, and this keeps the kernel from adding to them.
 		err = os.Rename(tmp.Name(), path)
 	}
 	if err != nil {
@@ -135,7 +139,7 @@ func (f *Folder) Read(ctx context.Context, id actor.PackID, off, n int, check fu
 		return nil, err
 	}
 	data, err := readFile(f.path(id), off, n)
-	return judgeRead(id, data, err, check)
+	return readResult(id, data, err, check)
 }
 
 // Gather implements Gatherer.
@@ -144,10 +148,11 @@ func (f *Folder) Gather(ctx context.Context, id actor.PackID, ranges []Range, ch
 		return nil, err
 	}
 	data, err := gatherFile(f.path(id), ranges)
-	return judgeRead(id, data, err, check)
+	return readResult(id, data, err, check)
 }
 
-// gatherFile goes through the page cache, which lets the disk work on all the ranges at once.
+// gatherFile reads ranges of a file, end to end. It goes through the page cache, which lets the disk work on all the
+// ranges at once.
 func gatherFile(path string, ranges []Range) ([]byte, error) {
 	file, err := pagecache.Open(path, os.O_RDONLY)
 	if err != nil {
@@ -155,7 +160,8 @@ func gatherFile(path string, ranges []Range) ([]byte, error) {
 	}
 	defer file.Close()
 	pagecache.NoReadAhead(file)
-	first, last := ranges[0], ranges[len(ranges)-1]
+	first := ranges[0]
+	last := ranges[len(ranges)-1]
 	defer pagecache.DropPart(file, first.Off, last.Off+last.N-first.Off)
 	for _, r := range ranges {
 		pagecache.Want(file, r.Off, r.N)
@@ -170,13 +176,14 @@ func gatherFile(path string, ranges []Range) ([]byte, error) {
 	return data, nil
 }
 
-func judgeRead(id actor.PackID, data []byte, err error, check func([]byte) error) ([]byte, error) {
+// readResult turns the result of reading a pack's file into the result of Store.Read.
+func readResult(id actor.PackID, data []byte, err error, check func([]byte) error) ([]byte, error) {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, ErrNotFound
 	case errors.Is(err, io.EOF):
 		return nil, Damaged(id, ErrShort)
-	case errors.Is(err, syscall.EIO): // a bad sector, or a file system's own checksum
+	case errors.Is(err, syscall.EIO): // This is a bad sector, or a failure of the file system's own checksum.
 		return nil, Damaged(id, err)
 	case err != nil:
 		return nil, fmt.Errorf("read pack %s: %w", id, err)
@@ -184,6 +191,7 @@ func judgeRead(id actor.PackID, data []byte, err error, check func([]byte) error
 	return checked(id, data, check)
 }
 
+// readFile reads n bytes at off, or the whole file if n < 0. It leaves nothing in the page cache.
 func readFile(path string, off, n int) ([]byte, error) {
 	if n >= 0 {
 		return pagecache.ReadPast(path, off, n)
@@ -202,7 +210,7 @@ func (f *Folder) Delete(ctx context.Context, id actor.PackID) (found bool, err e
 	if err := ctx.Err(); err != nil {
 		return false, err
 	}
-	// Not synced: a pack that comes back after a power cut is garbage that the next Scan finds.
+	// The removal is not synced. A pack that comes back after a power cut is garbage that the next Scan finds.
 	err = os.Remove(f.path(id))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil

@@ -29,8 +29,9 @@ func (f *Folder) NearlyFull() (room int64, nearlyFull bool) {
 	return disk.ForPacks(), true
 }
 
-// checkRoom returns an error unless the folder may be given so many bytes.
-// The store's objects may use the reserve, because without them no deletion could be recorded.
+// checkRoom returns an error unless the folder may be given so many bytes. It also drops the ballast, or takes it back,
+// as the free space requires. The store's objects may use the reserve, because without them no deletion could be
+// recorded.
 func (f *Folder) checkRoom(bytes int, useReserve bool) error {
 	disk, err := f.Disk()
 	if err != nil {
@@ -48,6 +49,7 @@ func (f *Folder) checkRoom(bytes int, useReserve bool) error {
 	return nil
 }
 
+// full returns the error of a put for which there is no room.
 func (f *Folder) full() error {
 	err := fmt.Errorf("the store is full: %s has %w: delete actors, or give it more disk", f.dir, syscall.ENOSPC)
 	return &actor.StoreError{Cause: actor.StoreFull, Err: err}
@@ -68,7 +70,7 @@ func (f *Folder) takeBallast() {
 		return
 	}
 	defer file.Close()
-	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, Ballast) // not every file system can
+	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, Ballast) // Not every file system can do this.
 }
 
 func (f *Folder) dropBallast() {

@@ -2,12 +2,12 @@ package store
 
 import "context"
 
-type servedKey struct{}
+type fromServerKey struct{}
 
-// FromServer marks reads that a server must answer, even if its files are within reach.
+// FromServer returns a context in which a server must answer each read, even if the server's files are on this machine.
 func FromServer(ctx context.Context) context.Context {
-	return context.WithValue(ctx, servedKey{}, true)
+	return context.WithValue(ctx, fromServerKey{}, true)
 }
 
 // IsFromServer reports whether ctx comes from FromServer.
-func IsFromServer(ctx context.Context) bool { return ctx.Value(servedKey{}) != nil }
+func IsFromServer(ctx context.Context) bool { return ctx.Value(fromServerKey{}) != nil }

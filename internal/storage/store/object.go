@@ -18,13 +18,14 @@ import (
 // Kind says what an object holds. It is part of the stored format.
 type Kind uint8
 
+// These are the kinds of object.
 const (
-	KindSegment     Kind = 1 // a segment of the catalog's log
-	KindSnapshot    Kind = 2 // a snapshot of the catalog
-	KindKey         Kind = 3 // a wrapped data key
-	KindKeyProposal Kind = 4 // a wrapped key that a node offered when the store was new
-	KindPart        Kind = 5 // a part of a large segment or snapshot
-	KindInquiry     Kind = 6 // asks whether the catalog still has a writer
+	KindSegment     Kind = 1 // KindSegment is a segment of the catalog's log.
+	KindSnapshot    Kind = 2 // KindSnapshot is a snapshot of the catalog.
+	KindKey         Kind = 3 // KindKey is a wrapped data key.
+	KindKeyProposal Kind = 4 // KindKeyProposal is a wrapped key that a node offered when the store was new.
+	KindPart        Kind = 5 // KindPart is a part of a large segment or snapshot.
+	KindInquiry     Kind = 6 // KindInquiry asks whether the catalog still has a writer.
 )
 
 // An object's kind and number together fill the 64 bits of a key in a store server's index.
@@ -43,8 +44,8 @@ const objectFolder = "catalog"
 // Object names an object. The copies of one name have no order, so if a name is put
 // twice with different contents, a read may return either.
 type Object struct {
-	Kind   Kind   // from 1 to MaxKind
-	Number uint64 // at most MaxNumber
+	Kind   Kind   // Kind is from 1 to MaxKind.
+	Number uint64 // Number is at most MaxNumber.
 }
 
 func (o Object) String() string { return fmt.Sprintf("%d-%d", o.Kind, o.Number) }
@@ -57,12 +58,12 @@ func (o Object) ID() actor.PackID {
 // IsObject reports whether a pack holds an object, and not part of a checkpoint.
 func IsObject(id actor.PackID) bool { return id.Owner == objectOwner }
 
-// ObjectIn is the reverse of ID.
+// ObjectIn returns the object that a pack holds. It is the reverse of Object.ID.
 //
 // Preconditions: IsObject(id).
 func ObjectIn(id actor.PackID) Object { return Object{Kind: Kind(id.N), Number: uint64(id.Fence)} }
 
-// ObjectStore is a Store that can list its objects. All of ours can.
+// ObjectStore is a Store that can list its objects. All of Torpor's stores can.
 type ObjectStore interface {
 	Store
 	// Objects returns the objects of all kinds, sorted by kind and then by number. It reads only metadata.
@@ -71,15 +72,16 @@ type ObjectStore interface {
 	Objects(ctx context.Context) ([]Object, error)
 }
 
-type hurriedKey struct{}
+type skipSilentKey struct{}
 
-// SkipSilent marks a listing that goes round a silent server as soon as a put would. It still fails if it could have missed an object.
+// SkipSilent returns a context in which a listing skips a silent server as soon as a put would. The listing still fails
+// if it could have missed an object.
 func SkipSilent(ctx context.Context) context.Context {
-	return context.WithValue(ctx, hurriedKey{}, true)
+	return context.WithValue(ctx, skipSilentKey{}, true)
 }
 
 // SkipsSilent reports whether ctx comes from SkipSilent.
-func SkipsSilent(ctx context.Context) bool { return ctx.Value(hurriedKey{}) != nil }
+func SkipsSilent(ctx context.Context) bool { return ctx.Value(skipSilentKey{}) != nil }
 
 // SortObjects puts objects in the order that ObjectStore promises, and drops repeats.
 func SortObjects(objects []Object) []Object {
@@ -113,8 +115,8 @@ func ReadObject(ctx context.Context, st Store, o Object, check func(payload []by
 	return payload, nil
 }
 
-// DeleteObject removes an object, if it exists. Repair brings back one of which a copy
-// was missed, so a caller should delete again any unwanted object that it sees listed.
+// DeleteObject removes an object, if it exists. If a copy is missed, repair brings the object back, so a caller should
+// delete again any unwanted object that it sees listed.
 func DeleteObject(ctx context.Context, st Store, o Object) error {
 	_, err := st.Delete(ctx, o.ID())
 	return err

@@ -30,12 +30,14 @@ func NewS3(ctx context.Context, where string) (*S3, error) {
 	if err != nil || u.Scheme != "s3" || u.Host == "" {
 		return nil, fmt.Errorf("%q is no store: give a folder, or s3://BUCKET[/PREFIX][?endpoint=URL]", where)
 	}
-	endpoint, err := url.Parse(cmp.Or(u.Query().Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	endpointURL := cmp.Or(u.Query().Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	endpoint, err := url.Parse(endpointURL)
 	if err != nil || endpoint.Host == "" {
 		return nil, fmt.Errorf("the endpoint of %s must be a URL, such as https://HOST:PORT", where)
 	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Secure: endpoint.Scheme != "http", Region: cmp.Or(u.Query().Get("region"), os.Getenv("AWS_REGION")),
+		Secure: endpoint.Scheme != "http",
+		Region: cmp.Or(u.Query().Get("region"), os.Getenv("AWS_REGION")),
 		Creds: credentials.NewChainCredentials([]credentials.Provider{
 			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{},
 		}),
@@ -44,9 +46,11 @@ func NewS3(ctx context.Context, where string) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", where, err)
 	}
-	if exists, err := client.BucketExists(ctx, u.Host); err != nil {
+	exists, err := client.BucketExists(ctx, u.Host)
+	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", where, err)
-	} else if !exists {
+	}
+	if !exists {
 		return nil, fmt.Errorf("the bucket %s does not exist: make it first", u.Host)
 	}
 	s := &S3{client: *client, bucket: u.Host, prefix: strings.Trim(u.Path, "/")}
@@ -65,7 +69,7 @@ func (s *S3) key(id actor.PackID) string {
 
 // Put implements Store.
 func (s *S3) Put(ctx context.Context, id actor.PackID, data []byte) error {
-	data = bytes.Clone(data) // net/http may read it after we return
+	data = bytes.Clone(data) // Package net/http may still read the body after Put has returned.
 	_, err := s.client.Client.PutObject(ctx, s.bucket, s.key(id), bytes.NewReader(data), int64(len(data)),
 		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true})
 	if err != nil {
@@ -111,7 +115,7 @@ func (s *S3) get(ctx context.Context, id actor.PackID, off, n int) ([]byte, erro
 
 // Delete implements Store.
 func (s *S3) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
-	// S3's own answer is the same whether or not the object was there.
+	// S3 answers a deletion in the same way whether or not the object existed, so Delete asks first.
 	_, err = s.client.StatObject(ctx, s.bucket, s.key(id), minio.StatObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return false, nil

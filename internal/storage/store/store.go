@@ -1,4 +1,7 @@
-// Package store keeps packs: immutable runs of bytes, of about 4 MiB at most.
+// Package store keeps packs, which are immutable byte strings of at most about 4 MiB.
+//
+// It defines the Store interface, and implements it for a folder and for an S3 bucket. Package
+// replica implements it with three copies on the cluster's own servers.
 package store
 
 import (
@@ -19,7 +22,7 @@ var ErrShort = errors.New("the copy is too short")
 // ErrRuined means that no part of a copy can be read.
 var ErrRuined = errors.New("the whole copy is unreadable")
 
-// Store is safe for concurrent use.
+// Store keeps packs by name. It is safe for concurrent use.
 type Store interface {
 	// Put returns nil only when every copy is synced to disk. After an error,
 	// the pack may or may not exist. It does not keep data.
@@ -28,7 +31,7 @@ type Store interface {
 	// Read returns n bytes of a pack from off, or all of it if n < 0, from a copy
 	// that check, if not nil, accepts. check sees one copy at a time, and may change its bytes.
 	// The error wraps actor.ErrDamaged if all copies were reached and refused,
-	// and is ErrNotFound if there is none. Any other error may pass.
+	// and is ErrNotFound if there is none. Any other error may be temporary.
 	Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error)
 
 	// Delete removes every copy, and reports whether there was one.
@@ -46,10 +49,12 @@ func Total(ranges []Range) (n int) {
 	return n
 }
 
-// Part returns the ranges that hold n bytes from off, were all laid end to end.
+// Part treats the ranges as laid end to end, and returns the ranges that hold the n bytes from off.
 func Part(ranges []Range, off, n int) (part []Range) {
 	for _, r := range ranges {
-		if from, to := max(off, 0), min(off+n, r.N); from < to {
+		from := max(off, 0)
+		to := min(off+n, r.N)
+		if from < to {
 			part = append(part, Range{r.Off + from, to - from})
 		}
 		off -= r.N
@@ -57,10 +62,11 @@ func Part(ranges []Range, off, n int) (part []Range) {
 	return part
 }
 
-// Gatherer is a Store for which a request costs far more than a range does.
+// Gatherer is a Store that can read several ranges of a pack with one request, because a request costs it far more than
+// a range does.
 type Gatherer interface {
 	Store
-	// Gather is Read for several ranges, which come end to end.
+	// Gather is like Read, for several ranges. It returns their bytes end to end.
 	//
 	// Preconditions: the ranges are in order, and none is empty or overlaps another.
 	Gather(ctx context.Context, id actor.PackID, ranges []Range, check func([]byte) error) ([]byte, error)
@@ -74,7 +80,7 @@ type Bounded interface {
 	NearlyFull() (room int64, nearlyFull bool)
 }
 
-// Counter is a Store that can count a pack's copies. All of ours can.
+// Counter is a Store that can count a pack's copies. All of Torpor's stores can.
 type Counter interface {
 	Store
 	// Copies reads every copy that it can reach, whole, and returns how many check accepts.
@@ -98,7 +104,7 @@ func Open(ctx context.Context, where string) (Scanner, error) {
 	return NewFolder(where)
 }
 
-// Damaged returns the error for a pack whose copies were all refused, the last for the reason why.
+// Damaged returns the error for a pack whose copies were all refused. why is the reason that the last one was.
 func Damaged(id actor.PackID, why error) error {
 	return fmt.Errorf("pack %s: %w: %w", id, actor.ErrDamaged, why)
 }

@@ -7,11 +7,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 )
 
-// While a node has actors to serve, packs that are only out of place get one part in moveShare of its time.
-// A share of time suits any link, where a rate in bytes would fill a slow one, and delay every call that crosses it.
+// While a node has actors to serve, it spends only one part in moveShare of its time on moving packs that are safe but
+// out of place. A share of time suits any link. A rate in bytes would fill a slow link, and delay every call that
+// crosses it.
 const moveShare = 16
 
-// safe reports whether a pack has all its copies, on different machines, and on servers that are staying.
+// safe reports whether a pack has all its copies, on different machines, and on servers that are not retiring.
 func safe(holders replica.Servers) bool {
 	machines := map[string]bool{}
 	for _, s := range holders {
@@ -23,15 +24,16 @@ func safe(holders replica.Servers) bool {
 	return len(machines) >= replica.Copies
 }
 
-// allowance is time for work that can be left to the next round.
+// An allowance is the time that one round of reviews may spend on work that could be left to the next round.
 type allowance struct {
-	applies func() bool
+	applies func() bool // applies reports whether such work should be limited now.
 
-	mu   sync.Mutex
+	mu   sync.Mutex // mu is held during the work.
 	left time.Duration
 }
 
-// limit returns work that fails at once if the time is spent, or is being spent. So it never keeps urgent work waiting for long.
+// limit wraps work so that it fails at once if the time is used up, or other limited work is running. So it never keeps
+// urgent work waiting for long.
 func (a *allowance) limit(work func() bool) func() bool {
 	return func() bool {
 		if !a.mu.TryLock() {
@@ -41,7 +43,8 @@ func (a *allowance) limit(work func() bool) func() bool {
 		if a.left <= 0 {
 			return false
 		}
-		defer func(began time.Time) { a.left -= time.Since(began) }(time.Now())
+		began := time.Now()
+		defer func() { a.left -= time.Since(began) }()
 		return work()
 	}
 }

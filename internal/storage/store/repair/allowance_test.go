@@ -17,7 +17,7 @@ func TestOnlyAPackWithAllItsCopiesWaitsForTime(t *testing.T) {
 	t.Parallel()
 	c := storetest.NewCluster(t, 4)
 	st := c.Store("")
-	r := &repairer{store: st, mending: newPace(1 << 30), Config: Config{
+	r := &repairer{store: st, repairing: newPace(1 << 30), Config: Config{
 		Check: storetest.CheckPack, Stats: new(Stats), Log: storetest.Log(t), Link: new(iopriority.Link),
 		Dead: func(context.Context, actor.PackID) (bool, error) { return false, nil }}}
 	// misplace keeps a pack off its first server, and returns a review that says whether it has got there.

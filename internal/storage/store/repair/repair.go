@@ -1,11 +1,12 @@
-// Package repair keeps the store whole and small, with no operator.
+// Package repair replaces the store's lost and damaged copies, and frees its space, with no operator.
 //
-// Every node runs it, and takes a share of the volumes. It compares the servers' indexes of each, and
-// mends any pack that is not on exactly the three servers that it prefers. A scrubber does the same
-// for every pack, slowly, to find rot and orphans. Vacuum gives the space of deleted packs back.
+// Every node runs it, and takes a share of the volumes. A node surveys the servers every few seconds (view.go). It reviews
+// each of its volumes by comparing the servers' indexes (review.go), and repairs any pack that is not on exactly the
+// three servers that the pack prefers (job.go). A scrubber does the same for every pack, slowly, to find corrupt copies
+// and dead packs. Vacuums give back the space of deleted packs (vacuum.go).
 //
-// It keeps no state and takes no locks. Two nodes may mend one pack at once, because a good copy is
-// removed only when the pack is dead, or when three copies ahead of it in its order have just been verified and synced.
+// Repair keeps no state and takes no locks. Two nodes may repair one pack at once, because a good copy is removed
+// only when the pack is dead, or when three copies ahead of it in its order have just been verified and synced.
 package repair
 
 import (
@@ -22,11 +23,13 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // Config describes one node's part in repair.
 type Config struct {
-	// Store is a *replica.Store, or a store.Scanner. The latter has nothing to mend from, and is only swept of dead packs.
+	// Store is a *replica.Store, or a store.Scanner. A Scanner has no second copy to repair from, so only its dead packs
+	// are deleted.
 	Store store.Store
 	// Self is this node's name, and Nodes returns those of the live nodes.
 	Self  string
@@ -35,41 +38,42 @@ type Config struct {
 	Check func([]byte) (actor.PackID, error)
 	// Dead reports whether a pack will never be needed again.
 	Dead  func(context.Context, actor.PackID) (bool, error)
-	Stats *Stats // may be nil
+	Stats *Stats // Stats may be nil.
 	Log   *slog.Logger
 
-	// The rest may be zero.
+	// The other fields have defaults, which Run gives.
 
-	Link       *iopriority.Link // shared with the node's wakes and saves, which go first
-	Every      time.Duration    // between looks at the servers
-	Grace      time.Duration    // how long a server may be down before its copies are made elsewhere
-	Rate       int              // bytes a second that mending may read and write
-	ScrubRate  int              // the same for the scrubber
-	ScrubPause time.Duration    // the least between one scrub of everything and the next
+	Link       *iopriority.Link // Link is shared with the node's wakes and saves, which go first.
+	Every      time.Duration    // Every is the time between surveys of the servers.
+	Grace      time.Duration    // Grace is how long a server may be down before its copies are made elsewhere.
+	Rate       int              // Rate is how many bytes a second repairs may read and write.
+	ScrubRate  int              // ScrubRate is how many bytes a second the scrubber may read and write.
+	ScrubPause time.Duration    // ScrubPause is the shortest time between one scrub of everything and the next.
 }
 
 // Stats counts this node's work.
 type Stats struct {
-	Copied        atomic.Int64 // copies made
-	Damaged       atomic.Int64 // damaged copies met
-	Unrepairable  atomic.Int64 // times that a live pack had no good copy to mend from
-	Trimmed       atomic.Int64 // spare copies removed
-	DeadDeleted   atomic.Int64 // dead packs deleted
-	ScrubbedBytes atomic.Int64
-	Vacuums       atomic.Int64 // volumes seen to have been rewritten
-	Unsettled     atomic.Int64 // packs that the last look left unmended; it falls too
+	Copied        atomic.Int64 // Copied counts the copies that were made.
+	Damaged       atomic.Int64 // Damaged counts the damaged copies that were met.
+	Unrepairable  atomic.Int64 // Unrepairable counts the times that a live pack had no good copy to repair from.
+	Trimmed       atomic.Int64 // Trimmed counts the spare copies that were removed.
+	DeadDeleted   atomic.Int64 // DeadDeleted counts the dead packs that were deleted.
+	ScrubbedBytes atomic.Int64 // ScrubbedBytes counts the bytes that the scrubber has read.
+	Vacuums       atomic.Int64 // Vacuums counts the times that a volume was seen to have been rewritten.
+	Unsettled     atomic.Int64 // Unsettled is how many packs the last round of reviews left unrepaired. It can fall.
 }
 
 const (
-	// leastCost is what a pack counts for against a rate, however small it is.
-	leastCost = 128 << 10
-	// The scrubber asks the registry about each pack. A pack also counts for judgeCost for each node that
+	// minCost is how many bytes a pack counts for against a rate, however small it is.
+	minCost = 128 << 10
+	// The scrubber asks the registry about each pack. A pack also counts for registryCost for each node that
 	// scrubs, so that at the usual rate all of them together ask about 256 a second at most.
-	judgeCost   = 16 << 10
+	registryCost = 16 << 10
+	// deadTimeout bounds one call of Config.Dead.
 	deadTimeout = 10 * time.Second
 )
 
-// Run works until ctx ends.
+// Run does this node's share of repair until ctx ends.
 func Run(ctx context.Context, cfg Config) {
 	cfg.Every = cmp.Or(cfg.Every, 5*time.Second)
 	cfg.Grace = cmp.Or(cfg.Grace, 30*time.Second)
@@ -78,30 +82,33 @@ func Run(ctx context.Context, cfg Config) {
 	cfg.ScrubPause = cmp.Or(cfg.ScrubPause, 30*time.Second)
 	cfg.Link = cmp.Or(cfg.Link, new(iopriority.Link))
 	cfg.Stats = cmp.Or(cfg.Stats, new(Stats))
-	r := &repairer{Config: cfg, mending: newPace(cfg.Rate), scrubbing: newPace(cfg.ScrubRate)}
+	r := &repairer{Config: cfg, repairing: newPace(cfg.Rate), scrubbing: newPace(cfg.ScrubRate)}
 
 	switch st := cfg.Store.(type) {
 	case store.Scanner:
-		for sleep(ctx, r.ScrubPause) {
+		for wait.Sleep(ctx, r.ScrubPause) == nil {
 			r.sweep(ctx, st)
 		}
 	case *replica.Store:
 		r.store = st
 		r.view.Store(new(view))
-		r.look(ctx)
+		r.refreshView(ctx)
 		var wg sync.WaitGroup
-		for _, loop := range []func(context.Context){r.keepSurveying, r.keepReviewing, r.keepScrubbing, r.keepVacuuming, r.heedReads} {
-			wg.Go(func() { loop(ctx) })
-		}
+		wg.Go(func() { r.keepSurveying(ctx) })
+		wg.Go(func() { r.keepReviewing(ctx) })
+		wg.Go(func() { r.keepScrubbing(ctx) })
+		wg.Go(func() { r.keepVacuuming(ctx) })
+		wg.Go(func() { r.keepRepairingReported(ctx) })
 		wg.Wait()
 	}
 }
 
+// A repairer is the state that the loops of one Run share.
 type repairer struct {
 	Config
-	store              *replica.Store
-	view               atomic.Pointer[view]
-	mending, scrubbing pace
+	store                *replica.Store
+	view                 atomic.Pointer[view] // view is the result of the latest survey.
+	repairing, scrubbing pace                 // These limit the rates of repairs and of the scrubber.
 }
 
 // transfer calls a server to move a pack, when the link has room.
@@ -120,7 +127,8 @@ func (r *repairer) mine(item uint64) bool {
 	return true
 }
 
-// dead is false when in doubt: a needless copy does no harm. Only an object's writer knows when that is dead.
+// dead reports whether a pack will never be needed again. It is false when in doubt, because a needless copy does no
+// harm. It is false of every object, because only an object's writer knows when that is dead.
 func (r *repairer) dead(ctx context.Context, id actor.PackID) bool {
 	if store.IsObject(id) {
 		return false
@@ -155,21 +163,13 @@ func (r *repairer) sweep(ctx context.Context, st store.Scanner) {
 	}
 }
 
-// pace holds work to a number of bytes a second.
+// A pace limits work to a number of bytes a second.
 type pace struct{ limiter *rate.Limiter }
 
 func newPace(perSecond int) pace { return pace{rate.NewLimiter(rate.Limit(perSecond), 16<<20)} }
 
+// spend waits until the rate allows so many bytes.
 func (p pace) spend(ctx context.Context, bytes int) {
 	// It fails only when ctx ends, and then so does the work.
-	_ = p.limiter.WaitN(ctx, min(max(bytes, leastCost), p.limiter.Burst()))
-}
-
-// sleep reports whether ctx is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
+	_ = p.limiter.WaitN(ctx, min(max(bytes, minCost), p.limiter.Burst()))
 }

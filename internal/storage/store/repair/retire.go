@@ -18,7 +18,7 @@ func Remaining(ctx context.Context, st *replica.Store, name string) (packs int, 
 	if i < 0 {
 		return 0, fmt.Errorf("there is no store server named %s", name)
 	}
-	// This is called over and over, so the other servers are asked only if this one cannot say.
+	// Remaining is called repeatedly, so the other servers are asked only if this one cannot say.
 	state := survey(ctx, servers[i:i+1]).states[name]
 	if state.up() && !slices.ContainsFunc(state.Volumes, func(v seaweed.Volume) bool { return !v.Open() }) {
 		for _, v := range state.Volumes {
@@ -44,7 +44,7 @@ func Remaining(ctx context.Context, st *replica.Store, name string) (packs int, 
 			}
 		}
 		if len(short) > 0 {
-			// Some were just being put or deleted.
+			// Some of these packs may just have been in the middle of a put or a deletion, so look again.
 			holders, _ = view.list(ctx, volume)
 			packs += len(slices.DeleteFunc(short, func(key seaweed.Key) bool { return !needs(holders[key], name) }))
 		}

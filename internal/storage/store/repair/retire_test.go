@@ -26,7 +26,7 @@ func TestOneMendTakesAPackOffEveryRetiringServer(t *testing.T) {
 	}
 	r.announce()
 
-	// A mend that puts a copy asks twice whether the pack is dead: before its work and after it.
+	// A repair that puts a copy asks twice whether the pack is dead: before its work and after it.
 	const questionsPerMend = 2
 	var mu sync.Mutex
 	questions := make(map[actor.PackID]int)

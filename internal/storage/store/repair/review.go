@@ -13,47 +13,49 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// menders is how many volumes a node mends at once.
-const menders = 4
+// parallelVolumes is how many volumes a node repairs at once.
+const parallelVolumes = 4
 
-// mark is all that a view says of one volume on one server. While no mark changes, neither does what a review would find.
-type mark struct {
+// A volumeState is all that a view says of one volume on one server. While none changes, neither does what a review would
+// find.
+type volumeState struct {
 	server        actor.StoreServer
 	volume        seaweed.Volume
 	lost, accepts bool
 }
 
-func (v *view) marks(volume int) (marks []mark) {
+func (v *view) volumeStates(volume int) (volumeStates []volumeState) {
 	for _, server := range v.servers {
 		s := v.states[server.Name]
-		marks = append(marks, mark{server.StoreServer, s.volume(volume), s.lost, s.accepts(volume)})
+		volumeStates = append(volumeStates, volumeState{server.StoreServer, s.volume(volume), s.lost, s.accepts(volume)})
 	}
-	return marks
+	return volumeStates
 }
 
 // keepReviewing reviews each of our volumes that has changed since it was last found in order.
 func (r *repairer) keepReviewing(ctx context.Context) {
-	var settledAt [seaweed.Volumes + 1][]mark
-	for ok := true; ok; ok = sleep(ctx, r.Every) {
+	var settledAt [seaweed.Volumes + 1][]volumeState
+	for ok := true; ok; ok = wait.Sleep(ctx, r.Every) == nil {
 		var (
 			group     errgroup.Group
 			unsettled atomic.Int64
 			moves     = &allowance{left: r.Every / moveShare, applies: r.Link.InUse}
 		)
-		group.SetLimit(menders)
+		group.SetLimit(parallelVolumes)
 		for volume := 1; volume <= seaweed.Volumes; volume++ {
 			if !r.mine(uint64(volume)) {
 				continue
 			}
 			group.Go(func() error {
 				view := r.view.Load()
-				if marks := view.marks(volume); !slices.Equal(marks, settledAt[volume]) {
+				if volumeStates := view.volumeStates(volume); !slices.Equal(volumeStates, settledAt[volume]) {
 					left, inOrder := r.review(ctx, view, volume, moves)
 					unsettled.Add(int64(left))
 					if inOrder {
-						settledAt[volume] = marks
+						settledAt[volume] = volumeStates
 					}
 				}
 				return nil
@@ -64,10 +66,10 @@ func (r *repairer) keepReviewing(ctx context.Context) {
 	}
 }
 
-// review mends the packs of a volume that are out of place, and returns how many it could not.
+// review repairs the packs of a volume that are out of place, and returns how many it could not.
 //
-// The volume is in order only if there was nothing to mend. A mend goes by the newest view, so it may have
-// done nothing because a server was down or full for a moment, which the marks of this view do not show.
+// The volume is in order only if there was nothing to repair. A repair goes by the newest view, so it may have done
+// nothing because a server was down or full for a moment, which this view does not show.
 func (r *repairer) review(ctx context.Context, view *view, volume int, moves *allowance) (left int, inOrder bool) {
 	holders, complete := view.list(ctx, volume)
 	if !complete {
@@ -82,11 +84,11 @@ func (r *repairer) review(ctx context.Context, view *view, volume int, moves *al
 	// Those with the fewest copies are in most danger.
 	slices.SortFunc(keys, func(a, b seaweed.Key) int { return len(holders[a]) - len(holders[b]) })
 	for _, key := range keys {
-		mend := func() bool { return ctx.Err() == nil && r.mendKey(ctx, r.mending, volume, key, holders[key]) }
+		repair := func() bool { return ctx.Err() == nil && r.repairKey(ctx, r.repairing, volume, key, holders[key]) }
 		if safe(holders[key]) && moves.applies() {
-			mend = moves.limit(mend)
+			repair = moves.limit(repair)
 		}
-		if !mend() {
+		if !repair() {
 			left++
 		}
 	}
@@ -95,45 +97,57 @@ func (r *repairer) review(ctx context.Context, view *view, volume int, moves *al
 
 // keepScrubbing reads every copy of every pack in our volumes, over and over.
 func (r *repairer) keepScrubbing(ctx context.Context) {
-	for pause := r.ScrubPause; sleep(ctx, pause); {
+	pause := r.ScrubPause
+	for wait.Sleep(ctx, pause) == nil {
 		start := time.Now()
-		// In random order, or a node that often restarts would never reach the last.
+		// The order is random, because otherwise a node that often restarts would never reach the last volume.
 		for _, i := range rand.Perm(seaweed.Volumes) {
-			if volume := i + 1; r.mine(uint64(volume)) && r.view.Load().holdsAny(volume) {
-				holders, _ := r.view.Load().list(ctx, volume)
-				for key := range holders {
-					r.giveWay(ctx)
-					if ctx.Err() != nil {
-						return
-					}
-					r.mendKey(ctx, r.scrubbing, volume, key, holders[key])
-					if cost := min(len(r.Nodes()), seaweed.Volumes) * judgeCost; cost > leastCost {
-						r.scrubbing.spend(ctx, cost)
-					}
-				}
+			volume := i + 1
+			if r.mine(uint64(volume)) && r.view.Load().holdsAny(volume) {
+				r.scrub(ctx, volume)
+			}
+			if ctx.Err() != nil {
+				return
 			}
 		}
 		r.Log.Debug("scrubbed our share of the store", "took", time.Since(start))
-		pause = max(r.ScrubPause, min(2*time.Since(start), time.Hour)) // a small store rests most of the time
+		// A small store is left alone for most of the time.
+		pause = max(r.ScrubPause, min(2*time.Since(start), time.Hour))
 	}
 }
 
-// giveWay holds the scrubber to a pack a minute while wakes queue for the link. Even one
+// scrub reads every copy of every pack in one volume, and repairs what it finds wrong.
+func (r *repairer) scrub(ctx context.Context, volume int) {
+	holders, _ := r.view.Load().list(ctx, volume)
+	for key := range holders {
+		r.yieldToWakes(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		r.repairKey(ctx, r.scrubbing, volume, key, holders[key])
+		if cost := min(len(r.Nodes()), seaweed.Volumes) * registryCost; cost > minCost {
+			r.scrubbing.spend(ctx, cost)
+		}
+	}
+}
+
+// yieldToWakes holds the scrubber to a pack a minute while wakes queue for the link. Even one
 // pack in flight fills a slow link's buffers, and then faults lose packets.
-func (r *repairer) giveWay(ctx context.Context) {
+func (r *repairer) yieldToWakes(ctx context.Context) {
 	for range 60 {
-		if r.Link.Delay() <= iopriority.Slow || !sleep(ctx, time.Second) {
+		if r.Link.Delay() <= iopriority.Slow || wait.Sleep(ctx, time.Second) != nil {
 			return
 		}
 	}
 }
 
+// holdsAny reports whether any server has a pack in a volume.
 func (v *view) holdsAny(volume int) bool {
-	return slices.ContainsFunc(v.marks(volume), func(m mark) bool { return m.volume.Puts > m.volume.Deletes })
+	return slices.ContainsFunc(v.volumeStates(volume), func(m volumeState) bool { return m.volume.Puts > m.volume.Deletes })
 }
 
-// heedReads mends at once the packs that this node's reads have found fault with.
-func (r *repairer) heedReads(ctx context.Context) {
+// keepRepairingReported repairs at once each pack of which this node's reads have found a copy to be damaged or missing.
+func (r *repairer) keepRepairingReported(ctx context.Context) {
 	// One wake reports a pack many times, and a full server makes its packs seem faulty for good.
 	recent := make(map[actor.PackID]bool)
 	forget := time.Tick(2 * r.Every)
@@ -152,7 +166,7 @@ func (r *repairer) heedReads(ctx context.Context) {
 				if !r.hasVolumes() {
 					view = survey(ctx, likely)
 				}
-				r.mend(ctx, r.mending, view, id, likely)
+				r.repair(ctx, r.repairing, view, id, likely)
 			}
 		}
 	}

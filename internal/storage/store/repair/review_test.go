@@ -12,7 +12,7 @@ import (
 )
 
 // A review chooses packs by the view that it began with, and mends each by the newest view. If a server is down only
-// in the newer one, the mend leaves the pack where it is. The volume's marks are then as before, but it must be reviewed again.
+// in the newer one, the repair leaves the pack where it is. The volume's states are then as before, but it must be reviewed again.
 func TestABriefOutageDuringAReviewDoesNotStrandAPack(t *testing.T) {
 	t.Parallel()
 	cluster := storetest.NewCluster(t, 4)
@@ -29,7 +29,7 @@ func TestABriefOutageDuringAReviewDoesNotStrandAPack(t *testing.T) {
 		Log:   storetest.Log(t),
 		Link:  new(iopriority.Link),
 	}
-	r := &repairer{Config: cfg, store: st, mending: newPace(1 << 30)}
+	r := &repairer{Config: cfg, store: st, repairing: newPace(1 << 30)}
 
 	older := survey(t.Context(), st.Servers())
 	newer := survey(t.Context(), st.Servers())

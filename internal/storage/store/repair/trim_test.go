@@ -30,8 +30,8 @@ func newThreeSpares(t *testing.T) threeSpares {
 	return threeSpares{t: t, cluster: cluster, id: id, staying: cluster.Servers[3:]}
 }
 
-// mend mends the pack once. Each time that the repairer checks its list of servers, it first stalls in the given function.
-func (p threeSpares) mend(stall func(check int)) {
+// repair mends the pack once. Each time that the repairer checks its list of servers, it first stalls in the given function.
+func (p threeSpares) repair(stall func(check int)) {
 	st := p.cluster.Store("")
 	checks := 0
 	st.Lister = func(context.Context) ([]actor.StoreServer, error) {
@@ -46,8 +46,8 @@ func (p threeSpares) mend(stall func(check int)) {
 		Log:   storetest.Log(p.t),
 		Link:  new(iopriority.Link),
 	}
-	r := &repairer{Config: cfg, store: st, mending: newPace(1 << 30)}
-	r.mend(p.t.Context(), r.mending, survey(p.t.Context(), st.Servers()), p.id, st.Servers())
+	r := &repairer{Config: cfg, store: st, repairing: newPace(1 << 30)}
+	r.repair(p.t.Context(), r.repairing, survey(p.t.Context(), st.Servers()), p.id, st.Servers())
 }
 
 func (p threeSpares) copies() (n int) {
@@ -62,7 +62,7 @@ func (p threeSpares) copies() (n int) {
 // During the stall the list changes, another node removes the copies that this one means to keep, and the list changes back.
 func TestAStalledTrimPutsItsKeptCopiesAgain(t *testing.T) {
 	p := newThreeSpares(t)
-	p.mend(func(check int) {
+	p.repair(func(check int) {
 		if check > 1 {
 			return
 		}
@@ -80,7 +80,7 @@ func TestAStalledTrimPutsItsKeptCopiesAgain(t *testing.T) {
 
 func TestATrimStopsWhenTheListOfServersChanges(t *testing.T) {
 	p := newThreeSpares(t)
-	p.mend(func(check int) {
+	p.repair(func(check int) {
 		if check == 2 {
 			p.staying[0].Retiring = true
 		}

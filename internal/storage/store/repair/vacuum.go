@@ -10,70 +10,75 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// A vacuum copies all that is live in a volume. While packs are being deleted we wait for a third to be
-// garbage, which bounds the copying at twice the bytes freed. When that stops, or room runs short, we tidy up.
+// A vacuum copies all that is live in a volume. While packs are being deleted, a volume is vacuumed only when a third of it is
+// garbage, which bounds the copying at twice the bytes freed. When deletions stop, or room runs short, far less garbage is enough.
 //
-// Volumes fill evenly, so left to that they would all be at their worst together. The dirtiest therefore go
-// early if a sixth of the server is garbage, which soon staggers them.
+// Volumes fill evenly, so by that rule alone they would all have their most garbage at the same time. Those with the most
+// therefore go early if a sixth of the server is garbage, which soon staggers them.
+//
+// Each share is one part in that many. The numbers are judgements.
 const (
-	serverShare = 6
-	busyShare   = 3
-	busyLeast   = 256 << 10
-	tidyShare   = 40
-	// On a full server any room is worth having, so that deleting even a few actors lets saves go on.
+	serverShare    = 6         // serverShare is the server's garbage at which volumes go early.
+	busyShare      = 3         // busyShare is a volume's garbage at which it is vacuumed during deletions.
+	minBusyGarbage = 256 << 10 // During deletions, a volume is not vacuumed for fewer bytes than this.
+	tidyShare      = 40        // tidyShare is the garbage that is enough once deletions have stopped.
+	// fullShare is the garbage that is enough on a full server, so that deleting even a few actors lets saves go on.
 	fullShare = 1000
-	// A server that is short of room is looked at this many times as often.
-	shortHurry = 5
-	// quietLooks is how many looks must find no new deletions before we tidy.
-	quietLooks = 3
+	// A server that is short of room is checked this many times as often.
+	shortOfRoomSpeedup = 5
+	// quietChecks is how many checks in a row must find no new deletions before they count as having stopped.
+	quietChecks = 3
 
 	vacuumTimeout = 30 * time.Minute
 )
 
-// keepVacuuming tends each server that falls to this node, in a goroutine of its own.
+// keepVacuuming runs maintain for each server that falls to this node, in a goroutine of its own.
 func (r *repairer) keepVacuuming(ctx context.Context) {
 	var (
-		wg      sync.WaitGroup
-		tending sync.Map
+		wg         sync.WaitGroup
+		maintained sync.Map
 	)
 	defer wg.Wait()
-	for sleep(ctx, r.Every) {
+	for wait.Sleep(ctx, r.Every) == nil {
 		for _, server := range r.store.Servers() {
-			if _, busy := tending.Load(server.Name); !busy && r.mine(replica.Seed(server.Name)) {
-				tending.Store(server.Name, true)
+			if _, busy := maintained.Load(server.Name); !busy && r.mine(replica.Seed(server.Name)) {
+				maintained.Store(server.Name, true)
 				wg.Go(func() {
-					defer tending.Delete(server.Name)
-					r.tend(ctx, server.Name)
+					defer maintained.Delete(server.Name)
+					r.maintain(ctx, server.Name)
 				})
 			}
 		}
 	}
 }
 
-// tend returns when the server is down, gone or another node's.
-func (r *repairer) tend(ctx context.Context, name string) {
+// maintain vacuums one server's volumes, reopens those that are out of order, and adjusts its ballast. It returns when the
+// server is down, has been removed, or falls to another node.
+func (r *repairer) maintain(ctx context.Context, name string) {
 	var (
-		last    []seaweed.Volume
-		quiet   int
-		revived time.Time
-		rest    time.Duration
+		last       []seaweed.Volume // last has the volumes at the check before.
+		quiet      int              // quiet counts the checks since the last new deletion.
+		reopenedAt time.Time
+		rest       time.Duration
 	)
-	for ok := true; ok && r.mine(replica.Seed(name)); ok = sleep(ctx, rest) {
+	for ok := true; ok && r.mine(replica.Seed(name)); ok = wait.Sleep(ctx, rest) == nil {
 		servers := r.store.Servers()
 		i := slices.IndexFunc(servers, func(s *replica.Server) bool { return s.Name == name })
 		if i < 0 {
 			return
 		}
-		server, state := servers[i], survey(ctx, servers[i:i+1]).states[name]
+		server := servers[i]
+		state := survey(ctx, servers[i:i+1]).states[name]
 		if !state.up() {
 			return
 		}
 		status := state.Status
 		rest = r.Every
 		if status.Room() < status.Disk().Reserve() {
-			rest = r.Every / shortHurry
+			rest = r.Every / shortOfRoomSpeedup
 		}
 		r.adjustBallast(ctx, server, status)
 
@@ -81,8 +86,8 @@ func (r *repairer) tend(ctx context.Context, name string) {
 		if deletedSince(last, status.Volumes) {
 			quiet = 0
 		}
-		if time.Since(revived) > r.Grace && r.revive(ctx, server, last, status.Volumes) {
-			revived = time.Now()
+		if time.Since(reopenedAt) > r.Grace && r.reopen(ctx, server, last, status.Volumes) {
+			reopenedAt = time.Now()
 		}
 		for i, v := range last {
 			if status.Volumes[i].Vacuums != v.Vacuums {
@@ -90,7 +95,7 @@ func (r *repairer) tend(ctx context.Context, name string) {
 			}
 		}
 		last = status.Volumes
-		for _, volume := range dirty(status, quiet >= quietLooks) {
+		for _, volume := range dirty(status, quiet >= quietChecks) {
 			r.vacuum(ctx, server, volume)
 		}
 	}
@@ -103,6 +108,7 @@ func (r *repairer) adjustBallast(ctx context.Context, server *replica.Server, st
 	}
 }
 
+// deletedSince reports whether any pack has been deleted between two statuses. A vacuum resets a volume's counts.
 func deletedSince(last, now []seaweed.Volume) bool {
 	for i, v := range last {
 		if now[i].Deletes > v.Deletes || now[i].Vacuums != v.Vacuums && now[i].Deletes > 0 {
@@ -112,18 +118,23 @@ func deletedSince(last, now []seaweed.Volume) bool {
 	return false
 }
 
-// dirty returns the volumes that are worth a vacuum, those that need least spare room first.
+// dirty returns the volumes that are worth a vacuum. Those that need the least spare room come first.
 func dirty(status seaweed.Status, quiet bool) (volumes []seaweed.Volume) {
 	var bytes, garbage int64
 	for _, v := range status.Volumes {
-		bytes, garbage = bytes+v.Bytes, garbage+v.Garbage
+		bytes += v.Bytes
+		garbage += v.Garbage
 	}
 	tidy := (quiet || status.Room() < garbage) && garbage > bytes/tidyShare
 	full := status.Room() < store.UsualPack
 	share := func(v seaweed.Volume) float64 { return float64(v.Garbage) / float64(max(v.Bytes, 1)) }
-	for _, v := range slices.SortedFunc(slices.Values(status.Volumes), func(a, b seaweed.Volume) int { return cmp.Compare(share(b), share(a)) }) {
+	dirtiestFirst := func(a, b seaweed.Volume) int { return cmp.Compare(share(b), share(a)) }
+	for _, v := range slices.SortedFunc(slices.Values(status.Volumes), dirtiestFirst) {
 		due := v.Garbage > v.Bytes/busyShare || garbage > bytes/serverShare
-		if due && v.Garbage > busyLeast || tidy && v.Garbage > v.Bytes/tidyShare || full && v.Garbage > v.Bytes/fullShare {
+		whileBusy := due && v.Garbage > minBusyGarbage
+		toTidy := tidy && v.Garbage > v.Bytes/tidyShare
+		whileFull := full && v.Garbage > v.Bytes/fullShare
+		if whileBusy || toTidy || whileFull {
 			volumes = append(volumes, v)
 			bytes -= v.Garbage
 			garbage -= v.Garbage
@@ -137,17 +148,18 @@ func (r *repairer) vacuum(ctx context.Context, server *replica.Server, v seaweed
 	ctx, cancel := context.WithTimeout(ctx, vacuumTimeout)
 	defer cancel()
 	start := time.Now()
-	// Half the share that we saw: that was a while ago, and a vacuum may have come between.
-	if err := server.Vacuum(ctx, v.ID, float32(v.Garbage)/float32(v.Bytes)/2); err != nil {
+	// The server skips a volume with less than half the share of garbage that was seen, because another vacuum has come between.
+	threshold := float32(v.Garbage) / float32(v.Bytes) / 2
+	if err := server.Vacuum(ctx, v.ID, threshold); err != nil {
 		r.Log.Debug("cannot vacuum", "server", server.Name, "volume", v.ID, "error", err)
 		return
 	}
-	// Leave the disk alone for as long again, but not for the time that the server was frozen.
-	sleep(ctx, min(time.Since(start), r.Every))
+	// The disk is left alone for as long again. The bound is for a server that was frozen during the call.
+	_ = wait.Sleep(ctx, min(time.Since(start), r.Every))
 }
 
-// revive reopens the volumes that were out of order at two looks running, and reports whether there were any.
-func (r *repairer) revive(ctx context.Context, server *replica.Server, last, now []seaweed.Volume) (tried bool) {
+// reopen reopens the volumes that were out of order at two checks in a row, and reports whether there were any.
+func (r *repairer) reopen(ctx context.Context, server *replica.Server, last, now []seaweed.Volume) (tried bool) {
 	ctx, cancel := context.WithTimeout(ctx, vacuumTimeout)
 	defer cancel()
 	broken := func(v seaweed.Volume) bool { return !v.Open() || v.ReadOnly }

@@ -10,19 +10,21 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // view is what the servers said of themselves at one time. It does not change.
 type view struct {
 	servers replica.Servers
-	states  map[string]state // by name
+	states  map[string]state // states is by the server's name.
 }
 
+// state is what a view knows of one server.
 type state struct {
 	seaweed.Status
-	asked     time.Time
-	downSince time.Time // zero if it answered
-	lost      bool      // down for longer than the grace
+	asked     time.Time // asked is when the server was asked for its status.
+	downSince time.Time // downSince is zero if the server answered.
+	lost      bool      // lost is set if it has been down for longer than Config.Grace.
 }
 
 func (s state) up() bool { return s.downSince.IsZero() }
@@ -39,25 +41,29 @@ func (s state) accepts(v int) bool {
 	return s.volume(v).Open() && !s.volume(v).ReadOnly && (s.Room() > 0 || v == seaweed.CatalogVolume)
 }
 
-// In a large cluster, a server that seems well is not asked at every look: its word stands for one
-// more look for each serversPerLook, up to maxLooks. Reviews follow its word, so they slow down too.
-const serversPerLook, maxLooks = 8, 5
+// In a large cluster, a server that seems well is not asked at every survey. Its last status is used for one more
+// survey for each serversPerSkip servers, up to maxSkips. Reviews follow the statuses, so they slow down too.
+const (
+	serversPerSkip = 8
+	maxSkips       = 5
+)
 
 func (r *repairer) keepSurveying(ctx context.Context) {
-	for sleep(ctx, r.Every) {
-		r.look(ctx)
+	for wait.Sleep(ctx, r.Every) == nil {
+		r.refreshView(ctx)
 	}
 }
 
-// look renews the view. Only nodes that have volumes need one, so at most seaweed.Volumes of them ask a server.
-func (r *repairer) look(ctx context.Context) {
+// refreshView renews the view. Only nodes that have volumes need one, so at most seaweed.Volumes of them ask a server.
+func (r *repairer) refreshView(ctx context.Context) {
 	if r.hasVolumes() {
 		servers := r.store.Servers()
-		stands := r.Every * time.Duration(min(len(servers)/serversPerLook, maxLooks))
-		r.view.Store(r.view.Load().renew(ctx, servers, stands, r.Grace))
+		maxAge := r.Every * time.Duration(min(len(servers)/serversPerSkip, maxSkips))
+		r.view.Store(r.view.Load().renew(ctx, servers, maxAge, r.Grace))
 	}
 }
 
+// hasVolumes reports whether any volume falls to this node.
 func (r *repairer) hasVolumes() bool {
 	for volume := range uint64(seaweed.Volumes) {
 		if r.mine(volume + 1) {
@@ -72,12 +78,13 @@ func survey(ctx context.Context, servers replica.Servers) *view {
 	return new(view).renew(ctx, servers, 0, math.MaxInt64)
 }
 
-// renew returns the next view. It does not ask a server that answered less than stands ago, and has not gone silent since.
-func (v *view) renew(ctx context.Context, servers replica.Servers, stands, grace time.Duration) *view {
+// renew returns the next view. It does not ask a server whose status is younger than maxAge, unless that server has gone
+// silent.
+func (v *view) renew(ctx context.Context, servers replica.Servers, maxAge, grace time.Duration) *view {
 	next := &view{servers: servers, states: make(map[string]state)}
 	var due replica.Servers
 	for _, server := range servers {
-		if s := v.states[server.Name]; s.up() && time.Since(s.asked) < stands && !server.Silent() {
+		if s := v.states[server.Name]; s.up() && time.Since(s.asked) < maxAge && !server.Silent() {
 			next.states[server.Name] = s
 		} else {
 			due = append(due, server)
@@ -88,10 +95,11 @@ func (v *view) renew(ctx context.Context, servers replica.Servers, stands, grace
 		s := state{asked: time.Now()}
 		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 		defer cancel()
-		if err := server.Do(ctx, func(ctx context.Context) (err error) {
+		err := server.Do(ctx, func(ctx context.Context) (err error) {
 			s.Status, err = server.Status(ctx)
 			return err
-		}); err != nil {
+		})
+		if err != nil {
 			s.downSince = time.Now()
 			if !v.states[server.Name].up() {
 				s.downSince = v.states[server.Name].downSince
@@ -127,8 +135,9 @@ func (v *view) candidates(group seaweed.Group) replica.Servers {
 // A server that is down, and not yet lost, is trusted to hold what it should.
 func (v *view) settled(volume int, key seaweed.Key, holders replica.Servers) bool {
 	first := v.servers.First(key.Group(volume))
-	if len(holders) == len(first) && !slices.ContainsFunc(first, func(s *replica.Server) bool { return s.Retiring || !slices.Contains(holders, s) }) {
-		return true // as nearly all are, and this is much quicker than the whole order
+	misplaced := func(s *replica.Server) bool { return s.Retiring || !slices.Contains(holders, s) }
+	if len(holders) == len(first) && !slices.ContainsFunc(first, misplaced) {
+		return true // Nearly all packs are like this, and First is much quicker than the whole order.
 	}
 	held, trusted := 0, 0
 	for _, server := range v.candidates(key.Group(volume)) {

@@ -58,7 +58,7 @@ func TestAServerThatDiedSinceTheSurveyIsTrusted(t *testing.T) {
 	c := storetest.NewCluster(t, 3)
 	st, id := c.Store(""), storetest.NewID()
 	storetest.Must(t, st.Put(t.Context(), id, storetest.Pack(id, 1000)))
-	r := &repairer{store: st, mending: newPace(1 << 30), Config: Config{
+	r := &repairer{store: st, repairing: newPace(1 << 30), Config: Config{
 		Check: storetest.CheckPack, Stats: new(Stats), Log: storetest.Log(t), Link: new(iopriority.Link),
 		Dead: func(context.Context, actor.PackID) (bool, error) {
 			t.Error("the pack is being mended")

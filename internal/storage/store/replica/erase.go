@@ -11,9 +11,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
-// These methods are what package datakey needs of the store's servers.
+// Package datakey needs these methods of the store's servers.
 
-// HasPacks reports whether a server holds any part of a checkpoint. It can do without as many servers as a pack can.
+// HasPacks reports whether any server holds part of a checkpoint. It tolerates as many failed servers as a pack does.
 func (s *Store) HasPacks(ctx context.Context) (bool, error) {
 	var found atomic.Bool
 	failures := s.askAll(ctx, func(ctx context.Context, server *Server) error {
@@ -41,6 +41,7 @@ func (s *Store) EraseObjects(ctx context.Context, chosen func(store.Object) bool
 	return nil
 }
 
+// eraseOn does EraseObjects on one server, and checks that it worked.
 func eraseOn(ctx context.Context, server *Server, chosen func(store.Object) bool) error {
 	const volume = seaweed.CatalogVolume
 	keys, err := server.List(ctx, volume)
@@ -83,7 +84,7 @@ func eraseOn(ctx context.Context, server *Server, chosen func(store.Object) bool
 func (s *Store) askAll(ctx context.Context, call func(context.Context, *Server) error) (failures []error) {
 	var mu sync.Mutex
 	s.Servers().Each(func(server *Server) {
-		err := server.patient(ctx, giveUpAfter, func(ctx context.Context) error { return call(ctx, server) })
+		err := server.callUnlessSilent(ctx, giveUpAfter, func(ctx context.Context) error { return call(ctx, server) })
 		if err != nil {
 			mu.Lock()
 			defer mu.Unlock()

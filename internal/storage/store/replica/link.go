@@ -7,43 +7,45 @@ import (
 	"sync"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
-// How long a call has been waiting says little, because a busy disk is slow too. So a server that owes
-// us an answer, and has given none of any kind for pingAfter, gets a ping. Only if that goes
-// unanswered as well is it silent, and gone round until it answers again.
+// How long a call has been waiting says little, because a busy disk is slow too. So a server that has a call
+// in progress, and has given no answer of any kind for pingAfter, gets a ping. Only if that goes unanswered
+// as well is the server silent. Other servers are then used in its place, until it answers again.
+//
+// These times are judgements.
 const (
 	pingAfter   = 75 * time.Millisecond
 	silentAfter = 300 * time.Millisecond
-	// giveUpAfter is how long we wait for a silent server when no other will do.
+	// giveUpAfter is how long a call waits for a silent server when no other server will do.
 	giveUpAfter = 3 * time.Second
-	// callTimeout ends a call to a server that answers pings, but whose disk does not.
+	// callTimeout ends a call to a server that answers pings, but whose disk is stuck.
 	callTimeout = time.Minute
 
+	// tick is how often the calls in progress are looked at.
 	tick = 25 * time.Millisecond
 )
 
 var errSilent = errors.New("the server does not answer")
 
-// link is a client of one server, and what we have learnt of that server's health.
+// A link is a client of one server, and what this process has learnt of that server's health and free space.
 type link struct {
 	*seaweed.Client
 	log  *slog.Logger
-	life context.Context
+	life context.Context // life ends when the link is closed.
 	end  context.CancelFunc
 	room *room
 
-	mu      sync.Mutex
-	calls   int           // in progress
-	quiet   time.Duration // how long it has owed us an answer, and given none
-	broken  bool          // the last call or ping could not reach it
-	owed    bool          // a call was given up, and nothing has been heard since
-	watched bool          // a watch goroutine is running
-	lagged  time.Time     // when it last took far longer over a put than its peers
-	latency time.Duration // of reads; a moving average
+	// mu guards the fields below.
+	mu        sync.Mutex
+	calls     int           // calls counts the calls in progress.
+	quiet     time.Duration // quiet is how long an answer has been due, with none given.
+	broken    bool          // broken is set if the last call or ping could not reach the server.
+	abandoned bool          // abandoned is set if a call was given up, and the server has not answered since.
+	watched   bool          // watched is set while the goroutine of watch runs.
+	lagged    time.Time     // lagged is when the server last took far longer over a put than the others did.
+	latency   time.Duration // latency is a moving average of the time that reads take.
 }
 
 func newLink(client *seaweed.Client, log *slog.Logger) *link {
@@ -61,8 +63,8 @@ func (l *link) close() {
 // Silent reports whether the server has stopped answering us.
 func (l *link) Silent() bool { return l.silentFor(silentAfter) }
 
-// shunned reports whether puts should go to other servers first.
-func (l *link) shunned() bool {
+// avoided reports whether puts should go to other servers first.
+func (l *link) avoided() bool {
 	const lagRemembered = 30 * time.Second
 	l.mu.Lock()
 	lagged := l.lagged
@@ -70,27 +72,29 @@ func (l *link) shunned() bool {
 	return time.Since(lagged) < lagRemembered || l.Silent()
 }
 
+// noteLag records that the server has taken far longer over a put than the others did.
 func (l *link) noteLag() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.lagged = time.Now()
 }
 
-// silentFor is also true, at once, of a server that refuses connections.
+// silentFor reports whether the server has not answered for d. One that refuses connections counts at once as silent for
+// silentAfter.
 func (l *link) silentFor(d time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.quiet >= d || l.broken && d <= silentAfter
 }
 
-// busy returns how many of our calls the server has in hand.
+// busy returns how many of this process's calls to the server are in progress.
 func (l *link) busy() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.calls
 }
 
-// call runs fn, and keeps a watch on the server meanwhile.
+// call runs fn, which calls the server, and watches the server's health meanwhile.
 func (l *link) call(ctx context.Context, fn func(context.Context) error) error {
 	l.mu.Lock()
 	l.calls++
@@ -111,17 +115,23 @@ func (l *link) call(ctx context.Context, fn func(context.Context) error) error {
 	return err
 }
 
+// isAnswer reports whether the result of a call shows that the server is alive.
+func isAnswer(err error) bool {
+	return err == nil || errors.Is(err, errFull) || errors.Is(err, seaweed.ErrRefused) || isVerdict(err)
+}
+
+// noteLocked updates the server's health with the result of a call or a ping.
 func (l *link) noteLocked(ctx context.Context, err error) {
 	switch {
-	case err == nil, errors.Is(err, errFull), errors.Is(err, seaweed.ErrRefused), errors.Is(err, store.ErrNotFound), errors.Is(err, actor.ErrDamaged):
+	case isAnswer(err):
 		if l.broken || l.quiet >= silentAfter {
 			l.log.Info("a store server answers again")
 		}
 		l.quiet = 0
 		l.broken = false
-		l.owed = false
+		l.abandoned = false
 	case ctx.Err() != nil:
-		l.owed = true
+		l.abandoned = true
 	case !l.broken:
 		l.log.Warn("cannot reach a store server", "error", err)
 		l.broken = true
@@ -136,7 +146,7 @@ func (l *link) watch() {
 	for l.life.Err() == nil {
 		<-ticker.C
 		l.mu.Lock()
-		if l.calls == 0 && !l.owed && !l.broken {
+		if l.calls == 0 && !l.abandoned && !l.broken {
 			l.quiet = 0
 			l.watched = false
 			l.mu.Unlock()
@@ -160,14 +170,15 @@ func (l *link) ping() {
 	err := l.Ping(ctx)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.watched && (err == nil || l.quiet >= pingAfter) { // or else it has been overtaken by an answer
+	// A failed ping says nothing if the server has answered something else meanwhile.
+	if l.watched && (err == nil || l.quiet >= pingAfter) {
 		l.noteLocked(ctx, err)
 	}
 }
 
-// patient is call, but gives up on a server that stays silent for d. One that already has
-// been gets a moment, in case it has just come back.
-func (l *link) patient(ctx context.Context, d time.Duration, fn func(context.Context) error) error {
+// callUnlessSilent is like call, but gives up once the server has been silent for d. A server that is already silent gets a short
+// time, in case it has just come back.
+func (l *link) callUnlessSilent(ctx context.Context, d time.Duration, fn func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var look func()
@@ -187,7 +198,7 @@ func (l *link) Do(ctx context.Context, fn func(context.Context) error) error {
 	if l.silentFor(giveUpAfter) {
 		return errSilent
 	}
-	return l.patient(ctx, giveUpAfter, fn)
+	return l.callUnlessSilent(ctx, giveUpAfter, fn)
 }
 
 // hedgeAfter returns how long a read of n bytes may take before another server is asked too.
@@ -198,6 +209,7 @@ func (l *link) hedgeAfter(n int) time.Duration {
 	return max(4*l.latency, 20*time.Millisecond) + time.Duration(n)*time.Second/slowLink
 }
 
+// noteLatency adds the time of one read to the moving average.
 func (l *link) noteLatency(d time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -18,14 +18,14 @@ import (
 // In a cluster of a thousand, some three servers are often down, so puts keep to the front of the order,
 // and only silence near the front counts. Both bounds are chosen, not measured.
 const (
-	// objectPutSpan is how far down the order an object may be put. It lets a put go round five servers.
+	// objectPutSpan is how far down the order an object may be put. It lets a put skip five servers.
 	objectPutSpan = 8
 	// objectListSpan is how far down the order a server that does not answer counts against a listing.
 	// A holder gets further than this only if 25 new servers come before it, and repair has not yet moved its copies.
 	objectListSpan = 32
 	// smallObject is the most that is put without waiting for a turn on the link. It is 2 ms of a gigabit link.
 	smallObject = 256 << 10
-	// listers bounds the calls in flight.
+	// listers bounds how many servers one listing asks at once.
 	listers = 64
 )
 
@@ -81,14 +81,14 @@ func listObjects(ctx context.Context, servers Servers) ([]store.Object, map[*Ser
 		asking  errgroup.Group
 	)
 	asking.SetLimit(listers)
-	patience := giveUpAfter
+	maxSilence := giveUpAfter
 	if store.SkipsSilent(ctx) {
-		patience = silentAfter
+		maxSilence = silentAfter
 	}
 	for _, server := range servers {
 		asking.Go(func() error {
 			var keys map[seaweed.Key]bool
-			err := server.patient(ctx, patience, func(ctx context.Context) (err error) {
+			err := server.callUnlessSilent(ctx, maxSilence, func(ctx context.Context) (err error) {
 				keys, err = server.List(ctx, seaweed.CatalogVolume)
 				return err
 			})

@@ -14,8 +14,8 @@ import (
 type Server struct {
 	actor.StoreServer
 	*link
-	seed  uint64
-	files *seaweed.Files // nil unless we read its folder ourselves
+	seed  uint64         // seed is the Seed of the server's name.
+	files *seaweed.Files // files is nil unless this process reads the server's folder directly.
 }
 
 // Servers is a list of servers.
@@ -44,12 +44,16 @@ func (all Servers) First(g seaweed.Group) Servers {
 		var best *Server
 		var high uint64
 		for _, s := range all {
-			if score := Score(s.seed, uint64(g)); score >= high && !s.Retiring &&
-				!slices.ContainsFunc(first, func(f *Server) bool { return f.Machine == s.Machine }) {
-				best, high = s, score
+			score := Score(s.seed, uint64(g))
+			if score < high || s.Retiring {
+				continue
+			}
+			if !slices.ContainsFunc(first, func(f *Server) bool { return f.Machine == s.Machine }) {
+				best = s
+				high = score
 			}
 		}
-		if best == nil { // there are too few machines
+		if best == nil { // There are fewer machines than copies.
 			return all.Order(g)[:min(Copies, len(all))]
 		}
 		first = append(first, best)
@@ -57,7 +61,8 @@ func (all Servers) First(g seaweed.Group) Servers {
 	return first
 }
 
-// by returns the servers by rising rank, and otherwise as they were. It calls rank once for each, in order.
+// by returns the servers sorted by rising rank, and keeps the order of equals. It calls rank once for each server, in
+// order.
 func (all Servers) by(rank func(*Server) int) Servers {
 	type ranked struct {
 		*Server

@@ -15,8 +15,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
-// A server that answers pings may still have a stuck disk. It lags if a put takes it slowPut more than
-// three times what it took the fastest. So when all are slow, under load, none lags and no work is added.
+// A server that answers pings may still have a stuck disk. It counts as lagging if a put takes it three times as long as
+// the fastest server took, plus slowPut. So when all are slow under load, none lags, and no work is added.
 const slowPut = 2 * time.Second
 
 // Put implements store.Store. It keeps three writes going to servers that answer, until three have
@@ -29,9 +29,10 @@ func (s *Store) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	return s.Link.Do(iopriority.With(ctx, iopriority.Upload), len(data), func() error { return s.putCopies(ctx, id, data) })
 }
 
+// putCopies does the work of Put, once it is the put's turn on the link.
 func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) error {
 	var writers sync.WaitGroup
-	defer writers.Wait() // they hold data
+	defer writers.Wait() // The writers use data, which Put must not keep.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
@@ -55,12 +56,14 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 	}
 	results := make(chan result, len(order))
 	writing := make(map[*Server]time.Time)
-	patience := callTimeout
-	hopeful := func() (n int) {
+	lagAfter := callTimeout
+	// healthyWrites counts the writes in progress to servers that are neither silent nor lagging.
+	healthyWrites := func() (n int) {
 		for server, since := range writing {
 			if server.Silent() {
 				continue
-			} else if time.Since(since) > patience {
+			}
+			if time.Since(since) > lagAfter {
 				server.noteLag()
 				continue
 			}
@@ -76,10 +79,11 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 			return err
 		}
 		if synced+len(writing)+len(untried) < Copies {
-			return refusal(order, failures)
+			return putError(order, failures)
 		}
-		if synced+hopeful() < Copies && len(untried) > 0 {
-			i := max(slices.IndexFunc(untried, func(s *Server) bool { return !s.shunned() }), 0)
+		if synced+healthyWrites() < Copies && len(untried) > 0 {
+			// The next server is the first that is healthy, or failing that the first of all.
+			i := max(slices.IndexFunc(untried, func(s *Server) bool { return !s.avoided() }), 0)
 			server := untried[i]
 			untried = slices.Delete(untried, i, i+1)
 			writing[server] = time.Now()
@@ -95,7 +99,7 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 				continue
 			}
 			synced++
-			patience = min(patience, 3*took+slowPut)
+			lagAfter = min(lagAfter, 3*took+slowPut)
 			if slices.Index(order, r.server) >= Copies {
 				s.detours.Add(1)
 			}
@@ -107,10 +111,11 @@ func (s *Store) putCopies(ctx context.Context, id actor.PackID, data []byte) err
 }
 
 func (l *link) put(ctx context.Context, id actor.PackID, data []byte) error {
-	return l.patient(ctx, giveUpAfter, func(ctx context.Context) error { return l.PutIfRoom(ctx, id, data) })
+	return l.callUnlessSilent(ctx, giveUpAfter, func(ctx context.Context) error { return l.PutIfRoom(ctx, id, data) })
 }
 
-// PutIfRoom is Put, but it leaves the server's reserve to the store's objects. Without those, no deletion could be recorded.
+// PutIfRoom is like Put, but refuses a pack that would use the server's reserve. The reserve is left to the store's
+// objects, because without those no deletion could be recorded.
 func (l *link) PutIfRoom(ctx context.Context, id actor.PackID, data []byte) error {
 	if store.IsObject(id) {
 		return l.Put(ctx, id, data)
@@ -124,15 +129,16 @@ func (l *link) PutIfRoom(ctx context.Context, id actor.PackID, data []byte) erro
 	return err
 }
 
-// refusal explains to a user why a put could not get its copies. failures are by the server's name.
-func refusal(servers Servers, failures map[string]error) error {
+// putError returns an error that explains to a user why a put could not make its copies. failures has each server's
+// error, by name.
+func putError(servers Servers, failures map[string]error) error {
 	var full, down, other []string
-	staying := 0
+	active := 0
 	for _, s := range servers {
 		if s.Retiring {
 			continue
 		}
-		staying++
+		active++
 		switch err := failures[s.Name]; {
 		case isFull(err):
 			full = append(full, s.Name)
@@ -140,16 +146,16 @@ func refusal(servers Servers, failures map[string]error) error {
 			other = append(other, fmt.Sprintf("%s (%v)", s.Name, err))
 		case err != nil || s.Silent():
 			down = append(down, s.Name)
-		case s.room.lacks(store.UsualPack): // the put gave up before it had heard from this one
+		case s.room.lacks(store.UsualPack): // The put gave up before it had heard from this server.
 			full = append(full, s.Name)
 		}
 	}
-	facts := []string{fmt.Sprintf("a checkpoint needs %d of the %d", Copies, staying)}
+	facts := []string{fmt.Sprintf("a checkpoint needs %d of the %d", Copies, active)}
 	facts = appendNames(facts, "the disk is full on", full)
 	facts = appendNames(facts, "there is no answer from", down)
 	facts = appendNames(facts, "there is an error on", other)
 	detail := strings.Join(facts, "; ")
-	if len(full) > 0 && staying-len(down) >= Copies {
+	if len(full) > 0 && active-len(down) >= Copies {
 		err := fmt.Errorf("the store is full: %w have space (%s): delete actors, or add disk", ErrTooFew, detail)
 		return &actor.StoreError{Cause: actor.StoreFull, Err: err}
 	}
@@ -170,11 +176,12 @@ func appendNames(facts []string, fact string, names []string) []string {
 	return append(facts, fact+" "+strings.Join(names, ", "))
 }
 
-// Delete implements store.Store. It does not wait for up to two servers that are down: the pack had
-// three copies, so found is still right, and repair deletes what they hold when they return.
+// Delete implements store.Store. It does not wait for up to two servers that are down. The pack had three copies, so
+// found is still right, and repair deletes what those servers hold when they return.
 //
-// It goes past the likely servers only for the rest of a pack that they had part of. The collector tries
-// many names that never existed, and each would cost a call to every server. Repair finds what that misses.
+// Delete asks the servers beyond the likely ones only if the likely ones had some of the copies, and not all. The
+// collector tries many names that never existed, and each would cost a call to every server. Repair finds what is
+// missed.
 func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
 	order := s.order(id)
 	var (
@@ -184,7 +191,8 @@ func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err er
 	)
 	deleteOn := func(server *Server) {
 		var had bool
-		err := server.Do(ctx, func(ctx context.Context) (err error) { // nobody is in a hurry, so a slow server is not taken for down
+		// No client waits for a deletion, so it uses Do, which does not take a slow server for one that is down.
+		err := server.Do(ctx, func(ctx context.Context) (err error) {
 			had, err = server.Delete(ctx, id)
 			return err
 		})
@@ -220,7 +228,8 @@ func (all Servers) Each(fn func(*Server)) {
 	wg.Wait()
 }
 
-// tooFew does not wrap the failures: one server's "not found" or "damaged" is not the store's.
+// tooFew returns an error that wraps ErrTooFew. It does not wrap the failures, because one server's "not found" or
+// "damaged" is not true of the whole store.
 func tooFew(verb string, id actor.PackID, failures []error) error {
 	return fmt.Errorf("%s pack %s: %w: %v", verb, id, ErrTooFew, failures)
 }

@@ -57,20 +57,22 @@ func (s *Store) NearlyFull() (room int64, nearlyFull bool) {
 // room is what this client knows of the space on one server.
 type room struct {
 	status func(context.Context) (seaweed.Status, error)
-	life   context.Context // of measurements that no put waits for
+	life   context.Context // life is the context of the measurements that no put waits for.
 	log    *slog.Logger
 	// measuring holds a token while a measurement is in progress. It is a channel so that a wait for it can be cancelled.
 	measuring chan struct{}
 
+	// mu guards the fields below.
 	mu         sync.Mutex
-	bytes      int64 // that the server had room for, at measuredAt
-	nearlyFull bool  // at measuredAt
+	bytes      int64 // bytes is how much room the server had at measuredAt.
+	nearlyFull bool  // nearlyFull says whether it was nearly full at that time.
 	measuredAt time.Time
-	inFlight   int64 // bytes of our puts that have not ended
-	spent      int64 // those, and the puts that have ended since the measurement began
+	inFlight   int64 // inFlight is the bytes of this client's puts that have not ended.
+	spent      int64 // spent is inFlight, plus the bytes of the puts that have ended since the measurement began.
 }
 
-// take returns errFull unless the server has room for n bytes. After nil, call done when the put has ended.
+// take reserves room for n bytes, or returns errFull. After it has returned nil, the caller must call done when the put
+// ends.
 func (r *room) take(ctx context.Context, n int64) error {
 	if decided, err := r.takeFromShare(n); decided {
 		return err
@@ -81,7 +83,8 @@ func (r *room) take(ctx context.Context, n int64) error {
 		return ctx.Err()
 	}
 	defer func() { <-r.measuring }()
-	if decided, err := r.takeFromShare(n); decided { // another put may have measured meanwhile
+	// Another put may have measured meanwhile.
+	if decided, err := r.takeFromShare(n); decided {
 		return err
 	}
 	if err := r.measure(ctx); err != nil {
@@ -96,7 +99,7 @@ func (r *room) take(ctx context.Context, n int64) error {
 	return nil
 }
 
-// takeFromShare is take, if the last measurement is enough to decide.
+// takeFromShare is like take, but only if the last measurement is enough to decide.
 func (r *room) takeFromShare(n int64) (decided bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -135,18 +138,19 @@ func (r *room) spendLocked(n int64) {
 	r.inFlight += n
 }
 
-// done follows a put of n bytes that take allowed. err is its result.
+// done records the end of a put of n bytes that take allowed. err is the put's result.
 func (r *room) done(n int64, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.inFlight -= n
-	if isFull(err) { // something else has filled the disk
+	if isFull(err) { // Something else has filled the disk.
 		r.bytes = 0
 		r.nearlyFull = true
 		r.measuredAt = time.Now()
 	}
 }
 
+// measureInBackground starts a measurement, unless one is in progress.
 func (r *room) measureInBackground() {
 	select {
 	case r.measuring <- struct{}{}:
@@ -157,16 +161,16 @@ func (r *room) measureInBackground() {
 		defer func() { <-r.measuring }()
 		ctx, cancel := context.WithTimeout(r.life, giveUpAfter)
 		defer cancel()
-		_ = r.measure(ctx) // a later put tries again
+		_ = r.measure(ctx) // If this fails, a later put tries again.
 	}()
 }
 
-// measure asks the server.
+// measure asks the server how much room it has.
 //
 // Preconditions: the caller holds the token of r.measuring.
 func (r *room) measure(ctx context.Context) error {
 	r.mu.Lock()
-	ended := r.spent - r.inFlight // the answer will allow for these
+	ended := r.spent - r.inFlight // The server's answer will include these bytes.
 	r.mu.Unlock()
 
 	status, err := r.status(ctx)

@@ -23,13 +23,15 @@ import (
 // Copies is how many copies make a pack safe.
 const Copies = 3
 
-// likely is how far down a pack's order we look first. Copies get further only when several servers fail at once.
+// likely is how far down a pack's order its copies are looked for first. They get further only when several servers fail
+// at once.
 const likely = 2 * Copies
 
 // ErrTooFew means that too few servers could be reached, or had room.
 var ErrTooFew = errors.New("too few store servers")
 
-// Store is a store.Bounded, a store.Counter, a store.ObjectStore and a store.Gatherer.
+// Store keeps three copies of each pack. It is a store.Bounded, a store.Counter, a store.ObjectStore and a
+// store.Gatherer.
 type Store struct {
 	// Lister, if set before the first use, returns the servers as of now. It is asked before
 	// a step that a stale list would make wrong: saying "not found", or removing a spare copy.
@@ -41,22 +43,22 @@ type Store struct {
 	// Disk does the same for reads of this machine's files, which wait for nothing on the network.
 	Link, Disk *iopriority.Link
 
-	keys    *trust.Keys
-	machine string
-	log     *slog.Logger
-	faulty  chan actor.PackID
+	keys        *trust.Keys
+	machine     string
+	log         *slog.Logger
+	needsRepair chan actor.PackID // needsRepair is the channel that NeedsRepair returns.
 
-	hedging atomic.Int32 // hedges in flight
+	hedging atomic.Int32 // hedging counts the hedged reads in progress.
 
-	hedges, detours, badCopies, direct atomic.Int64
+	hedges, detours, badCopies, direct atomic.Int64 // These count for Stats.
 
-	mu      sync.Mutex // serializes changes of servers
+	mu      sync.Mutex // mu serializes the changes of servers.
 	servers atomic.Pointer[Servers]
 }
 
 // New returns a store with no servers yet. machine is where this process runs.
 func New(keys *trust.Keys, machine string, log *slog.Logger) *Store {
-	s := &Store{keys: keys, machine: machine, log: log, faulty: make(chan actor.PackID, 256)}
+	s := &Store{keys: keys, machine: machine, log: log, needsRepair: make(chan actor.PackID, 256)}
 	s.servers.Store(new(Servers))
 	return s
 }
@@ -66,7 +68,7 @@ func (s *Store) SetServers(list []actor.StoreServer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	gone := make(map[string]*link)
-	files := make(map[string]*seaweed.Files) // kept, since they know of a hung disk
+	files := make(map[string]*seaweed.Files) // These are kept, because they know whether a disk has hung.
 	for _, old := range s.Servers() {
 		if old.files != nil {
 			files[old.Dir] = old.files
@@ -111,7 +113,7 @@ func byName(list []actor.StoreServer) []actor.StoreServer {
 // Servers returns the servers, by name. Do not change the slice.
 func (s *Store) Servers() Servers { return *s.servers.Load() }
 
-// Current reports whether servers is the list as of now. See Lister.
+// Current reports whether servers is still the list of servers. It asks the Lister, if there is one.
 func (s *Store) Current(ctx context.Context, servers Servers) (bool, error) {
 	if s.Lister == nil {
 		return slices.EqualFunc(servers, s.Servers(), func(a, b *Server) bool { return a.StoreServer == b.StoreServer }), nil
@@ -122,10 +124,12 @@ func (s *Store) Current(ctx context.Context, servers Servers) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	// As in SetServers, only the first server with each address counts.
 	taken := make(map[string]bool)
 	list = slices.DeleteFunc(byName(list), func(info actor.StoreServer) bool {
-		defer func() { taken[info.Addr] = true }()
-		return taken[info.Addr]
+		duplicate := taken[info.Addr]
+		taken[info.Addr] = true
+		return duplicate
 	})
 	return slices.EqualFunc(servers, list, func(a *Server, b actor.StoreServer) bool { return a.StoreServer == b }), nil
 }
@@ -153,20 +157,25 @@ func (s *Store) Local(id actor.PackID) bool {
 func (s *Store) order(id actor.PackID) Servers { return s.Servers().Order(seaweed.GroupOfPack(id)) }
 
 // NeedsRepair yields packs of which a read found one copy good, and another damaged or missing. It drops them if nobody listens.
-func (s *Store) NeedsRepair() <-chan actor.PackID { return s.faulty }
+func (s *Store) NeedsRepair() <-chan actor.PackID { return s.needsRepair }
 
 // Stats counts events since the start.
 type Stats struct {
-	Hedges    int64 // reads sent to another server because the first was slow
-	Detours   int64 // copies put on a server that is not among the pack's first three
-	BadCopies int64 // reads that met a damaged copy
-	Direct    int64 // reads served from the files of a server on this machine
-	Silent    int   // servers that are not answering now
+	Hedges    int64 // Hedges counts the reads that were sent to another server because the first was slow.
+	Detours   int64 // Detours counts the copies put on a server that is not among the pack's first three.
+	BadCopies int64 // BadCopies counts the reads that met a damaged copy.
+	Direct    int64 // Direct counts the reads that were served from the files of a server on this machine.
+	Silent    int   // Silent is how many servers are not answering now.
 }
 
 // Stats returns the counts.
 func (s *Store) Stats() Stats {
-	stats := Stats{Hedges: s.hedges.Load(), Detours: s.detours.Load(), BadCopies: s.badCopies.Load(), Direct: s.direct.Load()}
+	stats := Stats{
+		Hedges:    s.hedges.Load(),
+		Detours:   s.detours.Load(),
+		BadCopies: s.badCopies.Load(),
+		Direct:    s.direct.Load(),
+	}
 	for _, server := range s.Servers() {
 		if server.Silent() {
 			stats.Silent++

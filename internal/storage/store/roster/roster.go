@@ -1,6 +1,6 @@
 // Package roster keeps the list of store servers in a folder, so that a process can find the store with no registry to ask.
 //
-// Every node and every member of the registry keeps one, and brings it up to date whenever the registry's list changes.
+// Every node and every etcd member keeps such a list, and brings it up to date whenever the registry's list changes.
 package roster
 
 import (
@@ -27,6 +27,7 @@ type file struct {
 	Servers []actor.StoreServer
 }
 
+// read returns the zero file if dir has no list.
 func read(dir string) (file, error) {
 	var f file
 	path := filepath.Join(dir, fileName)
@@ -77,9 +78,10 @@ func Union(lists ...[]actor.StoreServer) []actor.StoreServer {
 	return all
 }
 
-// Save returns once the list is synced. It ignores an empty list, which is what a registry gives that has lost its data.
+// Save writes the list to dir, and returns once it is synced. It ignores an empty list, which is what a registry gives
+// after it has lost its data.
 func Save(dir string, servers []actor.StoreServer) error {
-	last, _ := Load(dir) // a damaged file is replaced
+	last, _ := Load(dir) // A damaged file is replaced.
 	if len(servers) == 0 || slices.Equal(last, servers) {
 		return nil
 	}
@@ -94,6 +96,7 @@ func Save(dir string, servers []actor.StoreServer) error {
 	return nil
 }
 
+// replace changes a file's contents atomically, and syncs it.
 func replace(path string, data []byte) error {
 	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
 		return err

@@ -16,15 +16,16 @@ import (
 )
 
 // A deletion appends to a volume, and a vacuum copies one, so a disk with no byte free can never be
-// emptied. A server therefore holds ballast, which it gives up when that happens. No process of ours runs
-// beside SeaweedFS, so the ballast is something that a node can create and delete from afar: an empty volume
+// emptied. A server therefore holds ballast, which it gives up when that happens. No process of Torpor's runs
+// beside SeaweedFS, so the ballast is something that a node can create and delete remotely: an empty volume
 // with space allocated past its end. A status does not show that space, so the volume's number says how much it is.
 const (
-	firstBallast = 200 // well above the volumes that hold data
+	firstBallast = 200 // This is well above the volumes that hold data.
 	// lastBallast is 64 GiB, which is enough to vacuum the largest volume that there can be.
 	lastBallast = firstBallast + 13
 )
 
+// ballastSize returns how many bytes the ballast with that volume number holds. Each is twice the one before.
 func ballastSize(volume int) int64 { return store.Ballast << (volume - firstBallast) }
 
 // wantedBallast returns the smallest ballast that is a hundredth of what the server holds, and so enough for a vacuum.
@@ -52,7 +53,8 @@ func (s Status) missingBallast() int64 {
 // AdjustBallast deletes the server's ballast if its disk has too little space left for deletions
 // and vacuums. Otherwise it gives the server the right amount, once there is room for that. s is its status.
 func (c *Client) AdjustBallast(ctx context.Context, s Status) error {
-	disk, wanted := s.Disk(), s.wantedBallast()
+	disk := s.Disk()
+	wanted := s.wantedBallast()
 	if disk.Free < min(ballastSize(wanted), disk.Reserve()/2) {
 		return c.deleteVolumes(ctx, s.Ballast)
 	}
@@ -67,11 +69,16 @@ func (c *Client) AdjustBallast(ctx context.Context, s Status) error {
 	if err := c.deleteVolumes(ctx, others); err != nil {
 		return err
 	}
-	const volumeID, preallocate, replication, version = 1, 3, 4, 8
-	req := message{}.uint(volumeID, uint64(wanted)).uint(preallocate, uint64(ballastSize(wanted))).text(replication, "000").uint(version, 3)
+	const volumeID, preallocate, replication, version = 1, 3, 4, 8 // These are the numbers of the request's fields.
+	req := message{}.
+		uint(volumeID, uint64(wanted)).
+		uint(preallocate, uint64(ballastSize(wanted))).
+		text(replication, "000").
+		uint(version, 3)
 	return refusal(c.volume.Invoke(ctx, volumeService+"AllocateVolume", req, new(message)))
 }
 
+// deleteVolumes deletes volumes, which must be empty.
 func (c *Client) deleteVolumes(ctx context.Context, volumes []int) error {
 	const volumeID, onlyEmpty = 1, 2
 	for _, volume := range volumes {
@@ -83,7 +90,8 @@ func (c *Client) deleteVolumes(ctx context.Context, volumes []int) error {
 	return nil
 }
 
-// removeBallast is for a server that is not running. It makes room for the start, and leaves nothing that could have rotted.
+// removeBallast deletes the ballast of a server that is not running. That makes room for the start, and leaves no file
+// that could be corrupt.
 func removeBallast(dir string) error {
 	var errs []error
 	for volume := firstBallast; volume <= lastBallast; volume++ {

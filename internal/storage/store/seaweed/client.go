@@ -26,14 +26,14 @@ import (
 const (
 	idleTimeout = 5 * time.Minute
 	dialTimeout = 5 * time.Second
-	// maxPack only guards against a length that has rotted.
+	// maxPack only guards against a corrupt length.
 	maxPack = 256 << 20
 )
 
 var (
 	// ErrRefused means that the server is alive, and has answered with an error.
 	ErrRefused = errors.New("refused")
-	// ErrMisfiled means that a needle's key has rotted, so that no read of its pack can find it.
+	// ErrMisfiled means that a needle's key is corrupt, so that no read of its pack can find it.
 	ErrMisfiled = fmt.Errorf("%w: the needle is under another's key", actor.ErrDamaged)
 
 	errShort = fmt.Errorf("%w: %w", actor.ErrDamaged, store.ErrShort)
@@ -46,7 +46,7 @@ type Client struct {
 	volume, master *grpc.ClientConn
 }
 
-// NewClient does no I/O. addr is the server's HOST:PORT.
+// NewClient returns a client of the server at addr, which is HOST:PORT. It does no I/O.
 func NewClient(addr string, keys *trust.Keys) (*Client, error) {
 	host, portText, err := net.SplitHostPort(addr)
 	if err != nil {
@@ -60,11 +60,16 @@ func NewClient(addr string, keys *trust.Keys) (*Client, error) {
 		return nil, err
 	}
 	config := keys.TLS()
-	config.ClientSessionCache = tls.NewLRUClientSessionCache(1) // a wake opens many connections at once
-	c := &Client{url: "https://" + addr + "/", http: &http.Transport{
-		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSClientConfig: config, TLSHandshakeTimeout: dialTimeout,
-		MaxIdleConnsPerHost: 64, IdleConnTimeout: idleTimeout, DisableCompression: true,
-	}}
+	config.ClientSessionCache = tls.NewLRUClientSessionCache(1) // A wake opens many connections at once.
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     config,
+		TLSHandshakeTimeout: dialTimeout,
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     idleTimeout,
+		DisableCompression:  true,
+	}
+	c := &Client{url: "https://" + addr + "/", http: transport}
 	if c.volume, err = dialRPC(host, port+portVolumeRPC, keys); err != nil {
 		return nil, err
 	}
@@ -83,8 +88,8 @@ func (c *Client) Close() {
 
 // Put returns once the pack is synced. It replaces a damaged copy, and does not keep data.
 func (c *Client) Put(ctx context.Context, id actor.PackID, data []byte) error {
-	body := &loan{data: data}
-	defer body.recall()
+	body := &revocableBody{data: data}
+	defer body.revoke()
 	// Without type=replicate, the server would try to compress the pack, and ask its master for replicas.
 	req := c.request(ctx, http.MethodPut, PlaceOf(id).String()+"?type=replicate&fsync=true")
 	req.GetBody = func() (io.ReadCloser, error) {
@@ -98,13 +103,14 @@ func (c *Client) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	return err
 }
 
-// loan is a request's body. net/http may read one after the request has been cancelled.
-type loan struct {
+// A revocableBody is a request's body that can be taken back. Package net/http may read a body after its request has been
+// cancelled, and by then the caller may have reused the bytes.
+type revocableBody struct {
 	mu   sync.Mutex
 	data []byte
 }
 
-func (l *loan) ReadAt(p []byte, off int64) (int, error) {
+func (l *revocableBody) ReadAt(p []byte, off int64) (int, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.data == nil {
@@ -113,14 +119,15 @@ func (l *loan) ReadAt(p []byte, off int64) (int, error) {
 	return copy(p, l.data[off:]), nil
 }
 
-func (l *loan) recall() {
+// revoke makes all further reads fail.
+func (l *revocableBody) revoke() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.data = nil
 }
 
-// Get returns n bytes of a pack from off, or all of it if n < 0. The error is
-// store.ErrNotFound, or wraps actor.ErrDamaged, if that is the server's word on its copy.
+// Get returns n bytes of a pack from off, or all of it if n < 0. The error is store.ErrNotFound, or wraps
+// actor.ErrDamaged, if the server says that its copy is missing or damaged.
 func (c *Client) Get(ctx context.Context, id actor.PackID, off, n int) ([]byte, error) {
 	place := PlaceOf(id)
 	req := c.request(ctx, http.MethodGet, place.String())
@@ -131,19 +138,21 @@ func (c *Client) Get(ctx context.Context, id actor.PackID, off, n int) ([]byte, 
 	return data, c.explain(ctx, place, err)
 }
 
-// explain returns the reason for a read's error. When a needle fails its CRC,
-// the server hangs up, just as if it had died. So we ask which it was.
+// explain returns the reason for a read's error. When a needle fails its CRC, the server closes the connection, just as
+// if it had died. So explain asks the server which it was.
 func (c *Client) explain(ctx context.Context, place Place, err error) error {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, ErrRefused) {
 		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 		defer cancel()
-		if _, verdict := c.examine(ctx, place.Volume, place.Key); errors.Is(verdict, actor.ErrDamaged) || errors.Is(verdict, store.ErrNotFound) {
+		_, verdict := c.examine(ctx, place.Volume, place.Key)
+		if errors.Is(verdict, actor.ErrDamaged) || errors.Is(verdict, store.ErrNotFound) {
 			return verdict
 		}
 	}
 	return err
 }
 
+// get sends a read, and returns n bytes of the answer, or all of it if n < 0.
 func (c *Client) get(req *http.Request, n int) ([]byte, error) {
 	resp, err := c.http.RoundTrip(req)
 	if err != nil {
@@ -168,7 +177,7 @@ func (c *Client) get(req *http.Request, n int) ([]byte, error) {
 	return data, nil
 }
 
-// Delete reports whether the server had the pack.
+// Delete deletes the server's copy of a pack, and reports whether there was one.
 func (c *Client) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
 	_, err = c.call(c.request(ctx, http.MethodDelete, PlaceOf(id).String()+"?type=replicate"))
 	if errors.Is(err, store.ErrNotFound) {
@@ -183,7 +192,7 @@ func (c *Client) Ping(ctx context.Context) error {
 	return err
 }
 
-// Status is a server's account of itself.
+// Status is what a server reports of its disk and its volumes.
 type Status struct {
 	Disks   []DiskStatus `json:"DiskStatuses"`
 	Volumes []Volume
@@ -202,14 +211,15 @@ type Volume struct {
 	ID       int   `json:"Id"`
 	Puts     int   `json:"FileCount"`
 	Deletes  int   `json:"DeleteCount"`
-	Bytes    int64 `json:"Size"` // garbage included
+	Bytes    int64 `json:"Size"` // Bytes includes Garbage.
 	Garbage  int64 `json:"DeletedByteCount"`
 	Vacuums  int   `json:"CompactRevision"`
 	Modified int64 `json:"ModifiedAtSecond"`
 	ReadOnly bool
 }
 
-// Open is false for the zero Volume, and for one that a failed vacuum has left closed.
+// Open reports whether the volume is in service. It is false for the zero Volume, and for one that a failed vacuum has
+// left closed.
 func (v Volume) Open() bool { return v.Modified != 0 }
 
 // Disk describes the server's file system.
@@ -257,7 +267,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 func (c *Client) request(ctx context.Context, method, path string) *http.Request {
 	req, err := http.NewRequestWithContext(ctx, method, c.url+path, nil)
 	if err != nil {
-		panic(err) // NewClient has checked the address
+		panic(err) // NewClient has checked the address.
 	}
 	// All of our calls can be repeated. This lets net/http do so when an idle connection turns out to be dead.
 	req.Header["Idempotency-Key"] = nil
@@ -274,7 +284,7 @@ func (c *Client) call(req *http.Request) (http.Header, error) {
 	if resp.StatusCode/100 != 2 {
 		return nil, statusError(resp)
 	}
-	io.Copy(io.Discard, resp.Body) // frees the connection
+	io.Copy(io.Discard, resp.Body) // This frees the connection for another request.
 	return resp.Header, nil
 }
 

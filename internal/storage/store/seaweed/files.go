@@ -18,10 +18,10 @@ import (
 )
 
 const (
-	// remembered is how many packs' rows are kept: about 1.5 MB, however many the server has.
-	remembered = 1 << 14
-	// diskPatience is how long a read waits for the disk.
-	diskPatience = 100 * time.Millisecond
+	// cachedRows is how many rows of the indexes are cached. That takes about 1.5 MB, however many packs the server has.
+	cachedRows = 1 << 14
+	// diskTimeout is how long a read waits for the disk before the server is asked instead. It is a judgement.
+	diskTimeout = 100 * time.Millisecond
 	// maxWaiting bounds the threads that a hung disk can take.
 	maxWaiting = 64
 )
@@ -41,26 +41,26 @@ var (
 // disk can be left behind. While such a read is overdue, all others miss at once.
 type Files struct {
 	dir     string
-	rows    [remembered]atomic.Pointer[sighting]
-	waiting chan struct{}
-	overdue atomic.Int32
+	rows    [cachedRows]atomic.Pointer[cachedRow] // rows caches the results of find, by key.
+	waiting chan struct{}                         // waiting is a semaphore for the reads that wait for the disk.
+	overdue atomic.Int32                          // overdue counts those that have waited for longer than diskTimeout.
 }
 
-// A sighting is a key's last row in one version of an index. The zero row stands for none.
-type sighting struct {
+// A cachedRow is a key's last row in one version of an index. The zero row stands for none.
+type cachedRow struct {
 	place Place
 	index version
 	row   row
 }
 
-// version changes at each put, deletion and vacuum.
+// A version identifies the contents of an index's file. It changes at each put, deletion and vacuum.
 type version struct {
 	inode    uint64
 	size     int64
 	modified unix.Timespec
 }
 
-// NewFiles does no I/O. dir is the server's Config.Dir.
+// NewFiles returns a reader of the server whose Config.Dir is dir. It does no I/O.
 func NewFiles(dir string) *Files {
 	return &Files{dir: filepath.Join(dir, "volumes"), waiting: make(chan struct{}, maxWaiting)}
 }
@@ -78,8 +78,9 @@ func (f *Files) Read(ctx context.Context, id actor.PackID, ranges []store.Range)
 	return data
 }
 
+// readCold reads from the disk in another goroutine, and returns nil if that takes too long.
 func (f *Files) readCold(ctx context.Context, place Place, ranges []store.Range) []byte {
-	late, cancel := context.WithTimeout(ctx, diskPatience)
+	late, cancel := context.WithTimeout(ctx, diskTimeout)
 	defer cancel()
 	select {
 	case f.waiting <- struct{}{}:
@@ -92,7 +93,7 @@ func (f *Files) readCold(ctx context.Context, place Place, ranges []store.Range)
 	}
 	result := make(chan []byte, 1)
 	go func() {
-		alarm := time.AfterFunc(diskPatience, func() { f.overdue.Add(1) })
+		alarm := time.AfterFunc(diskTimeout, func() { f.overdue.Add(1) })
 		data, err := f.read(place, ranges, mode)
 		if err != nil {
 			data = nil
@@ -115,13 +116,14 @@ func (f *Files) readCold(ctx context.Context, place Place, ranges []store.Range)
 type readMode int
 
 const (
-	cacheOnly readMode = iota // it returns errCold rather than wait for the disk
-	throughCache
+	cacheOnly    readMode = iota // cacheOnly returns errCold rather than wait for the disk.
+	throughCache                 // throughCache waits for the disk, and fills the page cache.
 	// pastCache is for one range that a guest waits for. To fill the cache takes about as long as the disk does,
 	// and if the guest needs those pages at later wakes, they come by a prefetch. journal/local-blocks.md has the figures.
 	pastCache
 )
 
+// read finds a pack's needle through its volume's index, checks the needle's header, and returns the ranges.
 func (f *Files) read(place Place, ranges []store.Range, mode readMode) ([]byte, error) {
 	wait := mode != cacheOnly
 	base := f.dir + "/" + strconv.Itoa(place.Volume)
@@ -137,12 +139,13 @@ func (f *Files) read(place Place, ranges []store.Range, mode readMode) ([]byte, 
 		return nil, err
 	}
 	defer dat.close()
-	var header [needleHeaderSize + 4]byte // a needle's bytes begin with the length of its pack
+	var header [needleHeaderSize + 4]byte // A needle's bytes begin with the length of its pack.
 	start := r.offset + int64(len(header))
 	if mode == pastCache && dat.cold(r.offset, len(header)) {
 		mode = throughCache
 	}
-	if mode == throughCache { // let the disk work on the header and all the ranges at once
+	// This lets the disk work on the header and all the ranges at once.
+	if mode == throughCache {
 		for _, part := range ranges {
 			_ = unix.Fadvise(dat.fd, start+int64(part.Off), int64(min(part.N, int(r.size))), unix.FADV_WILLNEED)
 		}
@@ -153,7 +156,9 @@ func (f *Files) read(place Place, ranges []store.Range, mode readMode) ([]byte, 
 	be := binary.BigEndian
 	length := int(be.Uint32(header[needleHeaderSize:]))
 	last := ranges[len(ranges)-1]
-	if be.Uint32(header[:]) != place.cookie || Key(be.Uint64(header[4:])) != place.Key || length > int(r.size) || last.N > length-last.Off {
+	samePack := be.Uint32(header[:]) == place.cookie && Key(be.Uint64(header[4:])) == place.Key
+	inBounds := length <= int(r.size) && last.N <= length-last.Off
+	if !samePack || !inBounds {
 		return nil, errMiss
 	}
 	if mode == pastCache {
@@ -187,17 +192,18 @@ func (f *Files) find(path string, place Place, wait bool) (row, error) {
 		return row{}, err
 	}
 	now := version{stat.Ino, stat.Size, stat.Mtim}
-	slot := &f.rows[place.Key%remembered]
+	slot := &f.rows[place.Key%cachedRows]
 	if s := slot.Load(); s != nil && s.place == place && s.index == now {
 		return s.row, nil
 	}
 	r, err := lastRow(idx, stat.Size, place.Key)
 	if err == nil {
-		slot.Store(&sighting{place, now, r})
+		slot.Store(&cachedRow{place, now, r})
 	}
 	return r, err
 }
 
+// lastRow searches an index of that size from its end. It returns the zero row if the key has none.
 func lastRow(idx file, size int64, key Key) (row, error) {
 	buf := make([]byte, min(size, 32<<10))
 	for end := size - size%rowSize; end > 0; {
@@ -216,8 +222,8 @@ func lastRow(idx file, size int64, key Key) (row, error) {
 	return row{}, nil
 }
 
-// A file that may not wait returns errCold rather than go to the disk. It does
-// so too where the kernel or the file system cannot promise that.
+// A file is an open file of a volume. Unless wait is set, a read returns errCold rather than go to the disk. It also
+// does so where the kernel or the file system cannot promise not to block.
 type file struct {
 	fd   int
 	wait bool
@@ -229,7 +235,7 @@ func openFile(path string, wait bool) (file, error) {
 		fd, err := unix.Open(path, flags, 0)
 		return file{fd, wait}, err
 	}
-	const resolveCached = 0x20
+	const resolveCached = 0x20 // This is RESOLVE_CACHED, which fails rather than read a folder from the disk.
 	fd, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: flags | unix.O_NONBLOCK, Resolve: resolveCached})
 	if err != nil && err != unix.ENOENT {
 		err = errCold

@@ -9,8 +9,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
-// Volumes is how many volumes each server has, numbered from 1. A volume holds
-// at most 32 GiB, and is the unit of vacuum. Like all in this file, it is part of the stored format.
+// Volumes is how many volumes each server has, numbered from 1. A volume holds at most 32 GiB, and is what one vacuum
+// rewrites. Like everything in this file, the number is part of the stored format.
 const Volumes = packVolumes + 1
 
 // packVolumes is how many volumes hold checkpoints.
@@ -81,7 +81,7 @@ func PlaceOf(id actor.PackID) Place {
 		o := store.ObjectIn(id)
 		return Place{Volume: CatalogVolume, Key: Key(o.Kind)<<store.NumberBits | Key(o.Number), cookie: cookie}
 	}
-	low := max(binary.BigEndian.Uint64(sum[:])>>16, 1) // no key may be 0
+	low := max(binary.BigEndian.Uint64(sum[:])>>16, 1) // No key may be 0.
 	return Place{
 		Volume: 1 + int(sum[8])%packVolumes,
 		Key:    Key(GroupOfPack(id))<<48 | Key(low),

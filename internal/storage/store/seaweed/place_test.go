@@ -31,7 +31,7 @@ func TestPlaceIsFixed(t *testing.T) {
 func FuzzSoundRows(f *testing.F) {
 	f.Add(encodeRows([]row{{7, 8, 0}}), append([]byte{3, 19: 7}, make([]byte, 40)...))
 	f.Fuzz(func(t *testing.T, idx, dat []byte) {
-		rows, end, err := soundRows(decodeRows(idx), bytes.NewReader(dat), int64(len(dat)))
+		rows, end, err := validRows(decodeRows(idx), bytes.NewReader(dat), int64(len(dat)))
 		if err != nil || end > int64(max(len(dat), superBlockSize)) {
 			t.Fatalf("the end is %d of %d: %v", end, len(dat), err)
 		}

@@ -13,7 +13,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
-// GetRanges returns several ranges of a pack, end to end, for one request. See Get and store.Gatherer.
+// GetRanges returns several ranges of a pack, end to end, with one request. Its errors are like Get's, and its ranges
+// like those of store.Gatherer.
 func (c *Client) GetRanges(ctx context.Context, id actor.PackID, ranges []store.Range) ([]byte, error) {
 	if len(ranges) == 1 {
 		return c.Get(ctx, id, ranges[0].Off, ranges[0].N)
@@ -34,7 +35,7 @@ func (c *Client) GetRanges(ctx context.Context, id actor.PackID, ranges []store.
 	switch {
 	case resp.StatusCode/100 != 2 && resp.StatusCode != http.StatusRequestedRangeNotSatisfiable:
 		return nil, c.explain(ctx, place, statusError(resp))
-	case params["boundary"] == "": // it leaves out the ranges that are past the end
+	case params["boundary"] == "": // The server has left out ranges that are past the end.
 		return nil, errShort
 	}
 	data := make([]byte, store.Total(ranges))
@@ -42,7 +43,8 @@ func (c *Client) GetRanges(ctx context.Context, id actor.PackID, ranges []store.
 	rest := data
 	for i, r := range ranges {
 		part, err := parts.NextRawPart()
-		if err == io.EOF || err == nil && !strings.HasPrefix(part.Header.Get("Content-Range"), "bytes "+list[i]+"/") {
+		otherRange := err == nil && !strings.HasPrefix(part.Header.Get("Content-Range"), "bytes "+list[i]+"/")
+		if err == io.EOF || otherRange {
 			return nil, errShort
 		}
 		if err == nil {
@@ -53,6 +55,6 @@ func (c *Client) GetRanges(ctx context.Context, id actor.PackID, ranges []store.
 		}
 		rest = rest[r.N:]
 	}
-	io.Copy(io.Discard, resp.Body) // frees the connection
+	io.Copy(io.Discard, resp.Body) // This frees the connection for another request.
 	return data, nil
 }

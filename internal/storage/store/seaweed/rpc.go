@@ -35,17 +35,20 @@ func (c *Client) List(ctx context.Context, volume int) (map[Key]bool, error) {
 	if err != nil {
 		return nil, err
 	}
+	const volumeID, extension, revision, stopOffset = 1, 2, 3, 4 // These are the numbers of the request's fields.
 	const anyRevision, toTheEnd = math.MaxUint32, math.MaxInt64
-	req := message{}.uint(1, uint64(volume)).text(2, ".idx").uint(3, anyRevision).uint(4, toTheEnd)
+	req := message{}.uint(volumeID, uint64(volume)).text(extension, ".idx").uint(revision, anyRevision).uint(stopOffset, toTheEnd)
 	if err := errors.Join(stream.SendMsg(req), stream.CloseSend()); err != nil {
 		return nil, err
 	}
 	var idx []byte
 	for {
 		var part message
-		if err := stream.RecvMsg(&part); err == io.EOF {
+		err := stream.RecvMsg(&part)
+		if err == io.EOF {
 			break
-		} else if err != nil {
+		}
+		if err != nil {
 			return nil, refusal(err)
 		}
 		content, _ := protowire.ConsumeBytes(part.field(1))
@@ -61,8 +64,8 @@ func (c *Client) List(ctx context.Context, volume int) (map[Key]bool, error) {
 	return live, nil
 }
 
-// Identify returns the name of the pack that has a key. The error is store.ErrNotFound or
-// ErrMisfiled, or wraps actor.ErrDamaged, if that is the server's word.
+// Identify returns the name of the pack that has a key. The error is store.ErrNotFound or ErrMisfiled, or wraps
+// actor.ErrDamaged, if the server's answer shows that the needle is missing or damaged.
 func (c *Client) Identify(ctx context.Context, volume int, key Key) (actor.PackID, error) {
 	place, err := c.examine(ctx, volume, key)
 	if err != nil {
@@ -85,7 +88,9 @@ func (c *Client) Identify(ctx context.Context, volume int, key Key) (actor.PackI
 // examine has the server read a whole needle, and check its CRC.
 func (c *Client) examine(ctx context.Context, volume int, key Key) (Place, error) {
 	var reply message
-	err := c.volume.Invoke(ctx, volumeService+"VolumeNeedleStatus", message{}.uint(1, uint64(volume)).uint(2, uint64(key)), &reply)
+	const volumeID, needleID = 1, 2 // These are the numbers of the request's fields.
+	req := message{}.uint(volumeID, uint64(volume)).uint(needleID, uint64(key))
+	err := c.volume.Invoke(ctx, volumeService+"VolumeNeedleStatus", req, &reply)
 	switch s := status.Convert(err); {
 	case s.Code() == codes.NotFound, s.Message() == "already deleted", strings.HasPrefix(s.Message(), "volume not found"):
 		return Place{}, store.ErrNotFound
@@ -110,7 +115,7 @@ func (c *Client) Erase(ctx context.Context, volume int, key Key) error {
 // The volume server has calls of its own for this, but two callers that interleave them can commit
 // a half-written copy. Its master makes those calls under a lock, and finishes even if we die.
 func (c *Client) Vacuum(ctx context.Context, volume int, share float32) error {
-	// Not 0: a put during the vacuum of an empty volume fails the commit.
+	// The threshold is never 0, because a put during the vacuum of an empty volume makes that vacuum fail.
 	return c.vacuum(ctx, volume, max(share, math.SmallestNonzeroFloat32))
 }
 
@@ -133,7 +138,7 @@ func (c *Client) Reopen(ctx context.Context, volume int, readOnly bool) error {
 	return refusal(c.volume.Invoke(ctx, volumeService+"VolumeMount", req, new(message)))
 }
 
-// refusal marks an error that came from the server, and not from the way to it.
+// refusal wraps ErrRefused around an error that came from the server, and not from the connection to it.
 func refusal(err error) error {
 	switch status.Code(err) {
 	case codes.OK, codes.Unavailable, codes.Canceled, codes.DeadlineExceeded:
@@ -164,7 +169,7 @@ func (m message) text(field protowire.Number, v string) message {
 	return protowire.AppendString(protowire.AppendTag(m, field, protowire.BytesType), v)
 }
 
-// field returns the message from a field's value on, or nil.
+// field returns the rest of the message from the start of a field's value, or nil if there is no such field.
 func (m message) field(want protowire.Number) []byte {
 	for {
 		number, _, size := protowire.ConsumeField(m)
@@ -178,6 +183,7 @@ func (m message) field(want protowire.Number) []byte {
 	}
 }
 
+// codec lets gRPC send and receive a message as it is.
 type codec struct{}
 
 func (codec) Name() string                  { return "proto" }

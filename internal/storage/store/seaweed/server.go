@@ -23,7 +23,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 )
 
-// A server's ports, as offsets from the first. All of them demand a member's certificate.
+// These are a server's ports, as offsets from the first. All of them demand a certificate of the cluster's.
 const (
 	portVolume = iota
 	portVolumeRPC
@@ -38,8 +38,8 @@ const (
 type Config struct {
 	Name string
 	Dir  string
-	Bin  string // the folder that holds the weed program
-	Host string // the address to listen on
+	Bin  string // Bin is the folder that holds the weed program.
+	Host string // Host is the address to listen on.
 	Port int
 	Keys *trust.Keys
 	Log  *slog.Logger
@@ -53,7 +53,8 @@ func Exec(cfg Config) error {
 	}
 	lock := cmd.ExtraFiles[0]
 	defer lock.Close()
-	if _, err := syscall.Dup(int(lock.Fd())); err != nil { // the duplicate survives exec
+	// The duplicate is not closed by exec, so the server holds the lock.
+	if _, err := syscall.Dup(int(lock.Fd())); err != nil {
 		return err
 	}
 	return fmt.Errorf("run %s: %w", cmd.Path, syscall.Exec(cmd.Path, cmd.Args, cmd.Env))
@@ -97,8 +98,8 @@ func Command(cfg Config) (*exec.Cmd, error) {
 		"-master.port="+port(portMaster), "-master.port.grpc="+port(portMasterRPC),
 		"-dir="+volumes, "-master.dir="+run, "-volume.max="+strconv.Itoa(lastBallast),
 		"-master.peers=none", "-master.telemetry=false", "-disableHttp",
-		"-master.garbageThreshold=2", // never: package repair decides when to vacuum
-		"-volume.minFreeSpace=0",     // it looks only once a minute, so our client does this
+		"-master.garbageThreshold=2", // This means never, because package repair decides when to vacuum.
+		"-volume.minFreeSpace=0",     // The server would check only once a minute, so its clients do.
 		"-volume.readMode=local", "-volume.readBufferSizeMB=1", "-volume.fsyncBatchWait=0",
 		"-volume.preStopSeconds=0", "-idleTimeout="+strconv.Itoa(int(2*idleTimeout.Seconds())),
 	)
@@ -126,6 +127,7 @@ func RemoveSockets(addr string) {
 	}
 }
 
+// resolve returns the IP address of host, or the unspecified address if host is empty.
 func resolve(host string) (netip.Addr, error) {
 	if host == "" {
 		return netip.IPv4Unspecified(), nil

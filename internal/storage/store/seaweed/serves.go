@@ -14,7 +14,7 @@ func Serves(ctx context.Context, addr string, keys *trust.Keys) error {
 	return err
 }
 
-// Examine is Serves, and also returns the server's status.
+// Examine is like Serves, and also returns the server's status.
 func Examine(ctx context.Context, addr string, keys *trust.Keys) (Status, error) {
 	c, err := NewClient(addr, keys)
 	if err != nil {

@@ -26,9 +26,10 @@ const (
 	superBlockSize   = 8
 	needleHeaderSize = 16
 	rowSize          = 16
-	volumeInfo       = `{"version":3,"bytesOffset":4}` // N.vif
+	volumeInfo       = `{"version":3,"bytesOffset":4}` // volumeInfo is the contents of N.vif.
 )
 
+// A row is an entry of a volume's index. It locates one needle, or records a deletion.
 type row struct {
 	key    Key
 	offset int64
@@ -40,12 +41,16 @@ func (r row) deleted() bool { return r.size < 0 || r.offset == 0 }
 // end returns where the row's needle ends.
 func (r row) end() int64 { return (r.offset+needleHeaderSize+int64(max(r.size, 0))+12)&^7 + 8 }
 
-// decodeRows ignores a torn last row.
+// decodeRows decodes an index's file. It ignores a torn last row.
 func decodeRows(idx []byte) []row {
 	rows := make([]row, 0, len(idx)/rowSize)
 	for ; len(idx) >= rowSize; idx = idx[rowSize:] {
 		be := binary.BigEndian
-		rows = append(rows, row{Key(be.Uint64(idx)), int64(be.Uint32(idx[8:])) * 8, int32(be.Uint32(idx[12:]))})
+		rows = append(rows, row{
+			key:    Key(be.Uint64(idx)),
+			offset: int64(be.Uint32(idx[8:])) * 8,
+			size:   int32(be.Uint32(idx[12:])),
+		})
 	}
 	return rows
 }
@@ -59,17 +64,17 @@ func encodeRows(rows []row) (idx []byte) {
 	return idx
 }
 
-// prepareVolumes makes the volumes that are missing, and mends the others.
+// prepareVolumes makes the volumes that are missing, and repairs the others.
 //
-// SeaweedFS recovers from a killed process, but not from all that a power cut or rot can leave: it
-// will not start if a volume's first byte is wrong, and makes a volume read-only for good
-// if its files do not end together. Here, before it runs, nothing can race the mending.
+// SeaweedFS recovers from a killed process, but not from all that a power cut or a corrupt disk can leave. It will not
+// start if a volume's first byte is wrong, and it makes a volume read-only for good if its two files do not end
+// together. This runs before SeaweedFS does, so nothing else is using the files.
 func prepareVolumes(dir string, log *slog.Logger) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	for v := 1; v <= Volumes; v++ {
-		// The other volumes are still worth serving, and repair goes round this one.
+		// After a failure the other volumes are still worth serving, and package repair avoids this one.
 		if err := prepareVolume(filepath.Join(dir, strconv.Itoa(v)), log); err != nil {
 			log.Error("cannot prepare a volume", "volume", v, "error", err)
 		}
@@ -80,8 +85,9 @@ func prepareVolumes(dir string, log *slog.Logger) error {
 	return errors.Join(syncPath(dir), syncPath(filepath.Dir(dir)), syncPath(filepath.Dir(filepath.Dir(dir))))
 }
 
+// prepareVolume makes or repairs the volume whose files' paths are base and an extension.
 func prepareVolume(base string, log *slog.Logger) error {
-	if err := settleVacuum(base); err != nil {
+	if err := recoverVacuum(base); err != nil {
 		return err
 	}
 	dat, err := os.OpenFile(base+".dat", os.O_RDWR|os.O_CREATE, 0o600)
@@ -89,7 +95,7 @@ func prepareVolume(base string, log *slog.Logger) error {
 		return err
 	}
 	defer dat.Close()
-	size, err := mendSuperBlock(dat)
+	size, err := repairSuperBlock(dat)
 	if err != nil {
 		return err
 	}
@@ -101,7 +107,7 @@ func prepareVolume(base string, log *slog.Logger) error {
 	idx, err := os.ReadFile(base + ".idx")
 	if errors.Is(err, fs.ErrNotExist) {
 		if size > superBlockSize {
-			return nil // SeaweedFS rebuilds it
+			return nil // SeaweedFS rebuilds the index.
 		}
 		err = os.WriteFile(base+".idx", nil, 0o600)
 	}
@@ -109,7 +115,7 @@ func prepareVolume(base string, log *slog.Logger) error {
 		return err
 	}
 
-	rows, end, err := soundRows(decodeRows(idx), dat, size)
+	rows, end, err := validRows(decodeRows(idx), dat, size)
 	if err != nil {
 		return err
 	}
@@ -126,8 +132,8 @@ func prepareVolume(base string, log *slog.Logger) error {
 	return nil
 }
 
-// settleVacuum finishes a vacuum that was cut short after it wrote its mark, N.cpc, and undoes any other.
-func settleVacuum(base string) error {
+// recoverVacuum finishes a vacuum that was interrupted after it wrote its marker, N.cpc, and undoes any other.
+func recoverVacuum(base string) error {
 	_, err := os.Stat(base + ".cpc")
 	if errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(os.RemoveAll(base+".cpd"), os.RemoveAll(base+".cpx"))
@@ -143,8 +149,8 @@ func settleVacuum(base string) error {
 	return os.Remove(base + ".cpc")
 }
 
-// mendSuperBlock returns the file's size.
-func mendSuperBlock(dat *os.File) (int64, error) {
+// repairSuperBlock rewrites the header of a volume's data file if it is wrong, and returns the file's size.
+func repairSuperBlock(dat *os.File) (int64, error) {
 	var block [superBlockSize]byte
 	n, err := dat.ReadAt(block[:], 0)
 	if err != nil && err != io.EOF {
@@ -158,9 +164,9 @@ func mendSuperBlock(dat *os.File) (int64, error) {
 	return dat.Seek(0, io.SeekEnd)
 }
 
-// soundRows drops the rows that point outside dat, and then those at its end that do not match
-// the needle there. It returns where the last needle ends. Rot further in is for the scrubber.
-func soundRows(rows []row, dat io.ReaderAt, size int64) (_ []row, end int64, _ error) {
+// validRows drops the rows that point outside dat, and then those at its end that do not match the needle there. It
+// returns the rest, and where the last needle ends. Corruption further in is left to the scrubber.
+func validRows(rows []row, dat io.ReaderAt, size int64) (_ []row, end int64, _ error) {
 	rows = slices.DeleteFunc(rows, func(r row) bool { return r.offset == 0 || r.end() > size })
 	for len(rows) > 0 {
 		last := slices.MaxFunc(rows, func(a, b row) int { return cmp.Compare(a.end(), b.end()) })
@@ -168,7 +174,8 @@ func soundRows(rows []row, dat io.ReaderAt, size int64) (_ []row, end int64, _ e
 		if _, err := dat.ReadAt(header[:], last.offset); err != nil {
 			return nil, 0, fmt.Errorf("read the last needle: %w", err)
 		}
-		want := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(last.key)), uint32(max(last.size, 0)))
+		want := binary.BigEndian.AppendUint64(nil, uint64(last.key))
+		want = binary.BigEndian.AppendUint32(want, uint32(max(last.size, 0)))
 		if bytes.Equal(header[4:], want) {
 			return rows, last.end(), nil
 		}
@@ -177,6 +184,7 @@ func soundRows(rows []row, dat io.ReaderAt, size int64) (_ []row, end int64, _ e
 	return nil, superBlockSize, nil
 }
 
+// replaceFile changes a file's contents atomically, and syncs it.
 func replaceFile(path string, data []byte) error {
 	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
 		return err

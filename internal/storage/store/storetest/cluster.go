@@ -136,7 +136,7 @@ func (s *Server) await() {
 	Eventually(s.t, func() error { return s.Ping(context.Background()) })
 }
 
-// start starts a process, whose last words are shown if the test fails.
+// start starts a process, and logs the end of its output if the test fails.
 func start(t testing.TB, name string, cmd *exec.Cmd) {
 	out, err := os.CreateTemp("", "torpor-store-log")
 	Must(t, err)

@@ -56,7 +56,7 @@ func Check(id actor.PackID) func([]byte) error {
 	}
 }
 
-// Offsets of a needle's parts from the start of its pack, for Rot.
+// These are the offsets of a needle's parts from the start of its pack, for Rot.
 const (
 	AtCookie = -20
 	AtKey    = -12

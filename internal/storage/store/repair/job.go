@@ -12,11 +12,11 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
-// mendKey finds out which pack has a key, and mends it. It reports whether nothing is left to do.
-func (r *repairer) mendKey(ctx context.Context, pace pace, volume int, key seaweed.Key, holders replica.Servers) bool {
+// repairKey finds out which pack has a key, and repairs it. It reports whether nothing is left to do.
+func (r *repairer) repairKey(ctx context.Context, pace pace, volume int, key seaweed.Key, holders replica.Servers) bool {
 	var (
-		ids    []actor.PackID // two only if their hashes collide
-		doubts []error
+		ids     []actor.PackID // There are two only if their hashes collide.
+		unnamed []error        // These are the errors of the servers that could not name the pack.
 	)
 	for _, server := range holders {
 		id, err := identify(ctx, server, volume, key)
@@ -27,39 +27,49 @@ func (r *repairer) mendKey(ctx context.Context, pace pace, volume int, key seawe
 			r.Stats.Damaged.Add(1)
 			erase(ctx, server, volume, key)
 		case err != nil && !errors.Is(err, store.ErrNotFound):
-			doubts = append(doubts, fmt.Errorf("%s: %w", server.Name, err))
+			unnamed = append(unnamed, fmt.Errorf("%s: %w", server.Name, err))
 		}
 	}
-	if len(ids) == 0 && len(doubts) > 0 {
-		// We do not destroy what we cannot name: the disk may read again tomorrow.
-		if len(doubts) == len(holders) && !slices.ContainsFunc(doubts, func(err error) bool { return !errors.Is(err, actor.ErrDamaged) }) {
+	if len(ids) == 0 && len(unnamed) > 0 {
+		// A copy that cannot be named is not deleted, because the disk may read again tomorrow.
+		notDamage := func(err error) bool { return !errors.Is(err, actor.ErrDamaged) }
+		if len(unnamed) == len(holders) && !slices.ContainsFunc(unnamed, notDamage) {
 			r.Stats.Unrepairable.Add(1)
-			r.Log.Error("every copy of a pack is damaged; `torpor store check` says whose it is", "volume", volume, "error", fmt.Sprint(doubts))
+			r.Log.Error("every copy of a pack is damaged; `torpor store check` says whose it is",
+				"volume", volume, "error", fmt.Sprint(unnamed))
 		}
 		pace.spend(ctx, 0)
 		return false
 	}
 	done := true
 	for _, id := range ids {
-		done = r.mend(ctx, pace, r.view.Load(), id, holders) && done
+		done = r.repair(ctx, pace, r.view.Load(), id, holders) && done
 	}
 	return done
 }
 
-// mend gives a live pack verified copies on the first three servers that will have them, and then
-// removes the spares. It deletes a dead pack. It reports whether nothing is left to do.
-// holders need only be likely to have a copy.
-func (r *repairer) mend(ctx context.Context, pace pace, view *view, id actor.PackID, holders replica.Servers) bool {
-	j := &job{repairer: r, pace: pace, id: id, place: seaweed.PlaceOf(id), verdicts: make(map[string]error), synced: make(map[string]bool)}
+// repair gives a live pack verified copies on the first three servers that will take them, and then removes the spare
+// copies. It deletes a dead pack. It reports whether nothing is left to do. holders are the servers that are likely to
+// have a copy.
+func (r *repairer) repair(ctx context.Context, pace pace, view *view, id actor.PackID, holders replica.Servers) bool {
+	j := &job{
+		repairer: r,
+		pace:     pace,
+		id:       id,
+		place:    seaweed.PlaceOf(id),
+		verdicts: make(map[string]error),
+		synced:   make(map[string]bool),
+	}
 	if r.dead(ctx, id) {
-		return j.bury(ctx, holders)
+		return j.deleteDead(ctx, holders)
 	}
 	if !slices.ContainsFunc(holders, func(s *replica.Server) bool { return j.inspect(ctx, s) == nil }) {
-		return j.despair(holders)
+		return j.noGoodCopy(holders)
 	}
 
-	var kept replica.Servers
-	trusted, done := 0, true
+	var kept replica.Servers // These servers have a good copy.
+	trusted := 0             // This counts the servers that cannot be asked now, and are trusted to have a copy.
+	done := true
 	for _, server := range view.candidates(seaweed.GroupOfPack(id)) {
 		if len(kept)+trusted == replica.Copies {
 			break
@@ -72,12 +82,12 @@ func (r *repairer) mend(ctx context.Context, pace pace, view *view, id actor.Pac
 		switch err := j.inspect(ctx, server); {
 		case err == nil && (holds(holders, server) || j.sync(ctx, server)):
 			kept = append(kept, server)
-		case err == nil: // it reads back, but the server's index on disk lacks it
+		case err == nil: // The copy reads back, but the server's index on disk lacks it.
 			done = false
-		case !final(err):
+		case !isVerdict(err):
 			trusted++
 			done = false
-		case !state.accepts(j.place.Volume):
+		case !state.accepts(j.place.Volume): // The server cannot take a copy, so the next one is tried.
 		case j.copyTo(ctx, server):
 			kept = append(kept, server)
 		default:
@@ -87,9 +97,9 @@ func (r *repairer) mend(ctx context.Context, pace pace, view *view, id actor.Pac
 	if len(kept) == replica.Copies {
 		done = j.trim(ctx, view, holders, kept) && done
 	}
-	// The collector may have deleted the pack while we put it.
+	// The collector may have deleted the pack while this job was putting it.
 	if j.wrote && r.dead(ctx, id) {
-		return j.bury(ctx, slices.Concat(holders, kept))
+		return j.deleteDead(ctx, slices.Concat(holders, kept))
 	}
 	return done
 }
@@ -99,23 +109,24 @@ func holds(list replica.Servers, server *replica.Server) bool {
 	return slices.ContainsFunc(list, func(s *replica.Server) bool { return s.Name == server.Name })
 }
 
-// job is the mending of one pack.
+// A job is the repair of one pack.
 type job struct {
 	*repairer
 	pace     pace
 	id       actor.PackID
 	place    seaweed.Place
-	data     []byte           // of a good copy
-	verdicts map[string]error // on each server's copy
-	synced   map[string]bool  // the servers that have acknowledged this job's put, since it last tried to remove a spare
-	wrote    bool             // this job has sent a put, whatever came of it
+	data     []byte           // data is the bytes of a good copy.
+	verdicts map[string]error // verdicts has the result of inspect for each server, by name.
+	synced   map[string]bool  // synced has the servers that have acknowledged this job's put since it last tried to remove a spare.
+	wrote    bool             // wrote is set once this job has sent a put, whatever came of it.
 }
 
-func final(err error) bool {
+// isVerdict reports whether err is a server's verdict on its copy, and so would come again on a retry.
+func isVerdict(err error) bool {
 	return errors.Is(err, store.ErrNotFound) || errors.Is(err, actor.ErrDamaged)
 }
 
-// inspect returns nil if a server has a good copy. It reads each only once.
+// inspect returns nil if a server has a good copy. It reads each server's copy only once.
 func (j *job) inspect(ctx context.Context, server *replica.Server) error {
 	if err, ok := j.verdicts[server.Name]; ok {
 		return err
@@ -171,7 +182,8 @@ func (j *job) sync(ctx context.Context, server *replica.Server) bool {
 	return err == nil
 }
 
-// copyTo reports whether the server now has a copy that is synced, and has been read back.
+// copyTo puts the good copy on a server. It reports whether the server now has a copy that is synced, and has been read
+// back.
 func (j *job) copyTo(ctx context.Context, server *replica.Server) bool {
 	try := func() error {
 		putErr := j.put(ctx, server, server.PutIfRoom)
@@ -187,8 +199,8 @@ func (j *job) copyTo(ctx context.Context, server *replica.Server) bool {
 		return nil
 	}
 	err := try()
-	// Rot in a needle's header bars its key until it has been erased and vacuumed away.
-	if final(err) && j.remove(ctx, server) {
+	// If a needle's header is corrupt, the server refuses its key until the needle has been erased and vacuumed away.
+	if isVerdict(err) && j.remove(ctx, server) {
 		server.Do(ctx, func(ctx context.Context) error { return server.Vacuum(ctx, j.place.Volume, 0) })
 		err = try()
 	}
@@ -204,8 +216,8 @@ func (j *job) copyTo(ctx context.Context, server *replica.Server) bool {
 
 // trim removes the spare copies, and reports whether none is left.
 //
-// Before each removal it puts the kept copies again, and checks that the list of servers is current. So a node
-// that stalls here, and wakes to a different list, removes one copy at most on the strength of what it knew before.
+// Before each removal it puts the kept copies again, and checks that the list of servers is current. So a node that
+// stalls here, and resumes after the list has changed, removes at most one copy because of what it knew before.
 func (j *job) trim(ctx context.Context, view *view, holders, kept replica.Servers) bool {
 	order := view.servers.Order(seaweed.GroupOfPack(j.id))
 	last := slices.Index(order, kept[len(kept)-1])
@@ -237,8 +249,8 @@ func (j *job) trim(ctx context.Context, view *view, holders, kept replica.Server
 	return done
 }
 
-// bury deletes a dead pack.
-func (j *job) bury(ctx context.Context, holders replica.Servers) bool {
+// deleteDead deletes a dead pack, and reports whether any server had it.
+func (j *job) deleteDead(ctx context.Context, holders replica.Servers) bool {
 	found := false
 	for _, server := range holders {
 		found = j.remove(ctx, server) || found
@@ -249,11 +261,13 @@ func (j *job) bury(ctx context.Context, holders replica.Servers) bool {
 	return found
 }
 
-// despair is for a pack of which no good copy was found. It reports whether that is because it is gone.
-func (j *job) despair(holders replica.Servers) bool {
-	gone, known := true, true
+// noGoodCopy handles a pack of which no good copy was found. It reports whether that is because the pack is gone.
+func (j *job) noGoodCopy(holders replica.Servers) bool {
+	gone := true  // No server has a copy.
+	known := true // Every server has given a verdict.
 	for _, err := range j.verdicts {
-		gone, known = gone && errors.Is(err, store.ErrNotFound), known && final(err)
+		gone = gone && errors.Is(err, store.ErrNotFound)
+		known = known && isVerdict(err)
 	}
 	if known && !gone {
 		j.Stats.Unrepairable.Add(1)
@@ -272,7 +286,10 @@ func (j *job) remove(ctx context.Context, server *replica.Server) (found bool) {
 		return true
 	}
 	id, err := identify(ctx, server, j.place.Volume, j.place.Key)
-	return (id == j.id || errors.Is(err, actor.ErrDamaged)) && erase(ctx, server, j.place.Volume, j.place.Key) == nil
+	if id != j.id && !errors.Is(err, actor.ErrDamaged) {
+		return false
+	}
+	return erase(ctx, server, j.place.Volume, j.place.Key) == nil
 }
 
 func identify(ctx context.Context, server *replica.Server, volume int, key seaweed.Key) (id actor.PackID, err error) {
