@@ -262,8 +262,8 @@ var bugs = []bug{
 		step:   "checksums: sound bytes from another place are damage",
 		test:   "TestAFrameOpensOnlyWhereItWasSealed",
 		in:     "nonceAt",
-		sound:  `le.AppendUint32(c.nonce[:0], id.N), offset)`,
-		broken: `le.AppendUint32(c.nonce[:0], id.N), 0)`,
+		sound:  `nonce = le.AppendUint32(nonce, offset)`,
+		broken: `nonce = le.AppendUint32(nonce, 0)`,
 	},
 	{
 		promise: 1, name: "collector-takes-the-head-for-an-orphan",
