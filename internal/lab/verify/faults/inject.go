@@ -57,6 +57,8 @@ type Injector struct {
 
 	// busy is the name of the canary's node.
 	busy string
+	// arrangedWakes counts, by node, the wakes of parked guests that a fault arranged. See arrangeWakes.
+	arrangedWakes map[string]float64
 
 	logSizes map[string]int64                       // by process; see noteLogs
 	undos    map[string]func(context.Context) error // by process; see onHeal

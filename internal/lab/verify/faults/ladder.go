@@ -8,11 +8,18 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+// These are the series that the faults of the ladder watch.
+const (
+	lostImageBytes = `torpor_image_bytes_total{what="lost"}`
+	parkedWakes    = `torpor_rung_wakes_total{rung="parked"}`
 )
 
 var (
@@ -25,7 +32,8 @@ var (
 // damageImages damages every image that a running node has on its disk, again and again, until a guest has missed some pages of one.
 //
 // On a slow machine the load may never bring that about: wakes queue for the node's RAM, so it closes each parked
-// guest before that is wanted again. If so, the load is then suspended, and the canary is made to meet a damaged image.
+// guest before that is wanted again. If so, the canary is made to meet a damaged image. The load is suspended only
+// while the canary is parked and its image is damaged, so the canary still wakes and reads that image under load.
 func damageImages(kind string, damage func(in *Injector, path string) bool) faultType {
 	return faultType{kind: kind, do: func(ctx context.Context, in *Injector, p localcluster.Process) error {
 		damageAll := func(context.Context) (damaged int, err error) {
@@ -37,10 +45,13 @@ func damageImages(kind string, damage func(in *Injector, path string) bool) faul
 			return damaged, nil
 		}
 		damageCanary := func(ctx context.Context) (damaged int, err error) {
+			resumeLoad := in.Canary.SuspendLoad()
 			if err := in.Canary.Park(ctx, p.Name); err != nil {
+				resumeLoad()
 				return 0, err
 			}
 			damaged, err = damageAll(ctx)
+			resumeLoad()
 			return damaged, errors.Join(err, in.Canary.Audit(ctx, p.Name))
 		}
 
@@ -49,26 +60,43 @@ func damageImages(kind string, damage func(in *Injector, path string) bool) faul
 			return err
 		}
 		in.Log.Info("the load has met no damaged image, so the canary will", "node", p.Name)
-		resume := in.Canary.SuspendLoad()
-		defer resume()
-		return in.repeatUntilPagesAreLost(ctx, p, damageCanary)
+		return in.arrangeWakes(ctx, p, func() error { return in.repeatUntilPagesAreLost(ctx, p, damageCanary) })
 	}}
+}
+
+// arrangeWakes calls arrange, and notes how many parked guests the node woke meanwhile. everyRungWoke does not count those.
+func (in *Injector) arrangeWakes(ctx context.Context, p localcluster.Process, arrange func() error) error {
+	before, err := in.metric(ctx, p, parkedWakes)
+	if err != nil {
+		return err
+	}
+	if err := arrange(); err != nil {
+		return err
+	}
+	after, err := in.metric(ctx, p, parkedWakes)
+	if err != nil {
+		return err
+	}
+	if in.arrangedWakes == nil {
+		in.arrangedWakes = map[string]float64{}
+	}
+	in.arrangedWakes[p.Name] += after - before
+	return nil
 }
 
 // repeatUntilPagesAreLost calls damage until it has damaged an image, and a guest of the node has missed some pages of one.
 func (in *Injector) repeatUntilPagesAreLost(ctx context.Context, p localcluster.Process, damage func(context.Context) (int, error)) error {
-	const lost = `torpor_image_bytes_total{what="lost"}`
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	before, err := in.metric(ctx, p, lost)
+	before, err := in.metric(ctx, p, lostImageBytes)
 	for total := 0; err == nil; wait.Sleep(ctx, 500*time.Millisecond) {
 		var damaged int
 		if damaged, err = damage(ctx); err != nil {
 			break
 		}
 		total += damaged
-		var now string
-		if now, err = in.metric(ctx, p, lost); err == nil && now != before && total > 0 {
+		var now float64
+		if now, err = in.metric(ctx, p, lostImageBytes); err == nil && now != before && total > 0 {
 			return nil
 		}
 	}
@@ -86,23 +114,24 @@ func imagesOf(p localcluster.Process) (paths []string) {
 	return paths
 }
 
-// metric returns the value of one of a node's series, as text.
-func (in *Injector) metric(ctx context.Context, p localcluster.Process, series string) (string, error) {
+// metric returns the value of one of a node's series.
+func (in *Injector) metric(ctx context.Context, p localcluster.Process, series string) (float64, error) {
 	c := in.Cluster.Client(0)
 	c.URL = p.Router
 	defer c.HTTP.CloseIdleConnections()
 	resp, err := c.Do(ctx, http.MethodGet, "/metrics", nil, nil)
 	if err != nil {
-		return "", err
+		return 0, err
 	}
 	found := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (.*)$`).FindSubmatch(resp.Body)
 	if found == nil {
-		return "", fmt.Errorf("%s has no metric %s", p.Name, series)
+		return 0, fmt.Errorf("%s has no metric %s", p.Name, series)
 	}
-	return string(found[1]), nil
+	return strconv.ParseFloat(string(found[1]), 64)
 }
 
 // everyRungWoke waits, under load, until guests have woken from every rung, and some have been started for a hint.
+// The load must bring that about by itself: a wake that damageImages has arranged does not count.
 func everyRungWoke(ctx context.Context, in *Injector) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
@@ -111,13 +140,17 @@ func everyRungWoke(ctx context.Context, in *Injector) error {
 		return err
 	}
 	for _, series := range []string{`torpor_rung_wakes_total{rung="frozen"}`, `torpor_rung_wakes_total{rung="compressed"}`,
-		`torpor_rung_wakes_total{rung="parked"}`, `torpor_move_seconds_count{to="started"}`} {
+		parkedWakes, `torpor_move_seconds_count{to="started"}`} {
 		for i := 0; ; i++ {
-			value, err := in.metric(ctx, nodes[i%len(nodes)], series)
+			node := nodes[i%len(nodes)]
+			value, err := in.metric(ctx, node, series)
 			if err != nil {
 				return errors.Join(fmt.Errorf("%s was never seen above zero", series), err)
 			}
-			if value != "0" {
+			if series == parkedWakes {
+				value -= in.arrangedWakes[node.Name]
+			}
+			if value > 0 {
 				break
 			}
 			wait.Sleep(ctx, 100*time.Millisecond)
