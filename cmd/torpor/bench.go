@@ -26,25 +26,27 @@ func init() {
 
 func benchFullCommand() *cobra.Command {
 	var w bench.Full
-	var peer bool
-	where := new(reach)
-	cmd := benchCommand("full", "Real size: 400 MiB of memory and 1 GiB of files, woken from each tier", 1, 8, func(cmd *cobra.Command, cfg *bench.Config) bench.Workload {
-		if peer {
+	var withStock bool
+	access := new(directAccess)
+	const short = "Real size: 400 MiB of memory and 1 GiB of files, woken from each tier"
+	cmd := benchCommand("full", short, 1, 8, func(cmd *cobra.Command, cfg *bench.Config) bench.Workload {
+		if withStock {
 			w.Runsc = filepath.Join(cfg.Program, "../stock/runsc")
 		}
-		if len(cfg.Routers) == 0 || len(where.join) > 0 || where.store != "" {
-			cfg.OpenStore = func(ctx context.Context, dir string) (store.Store, error) { return benchStore(ctx, cmd, where, dir) }
+		if len(cfg.Routers) == 0 || len(access.join) > 0 || access.store != "" {
+			cfg.OpenStore = func(ctx context.Context, dir string) (store.Store, error) { return benchStore(ctx, cmd, access, dir) }
 		}
 		return w
 	})
-	where.readSecret = secretFlag(cmd)
+	access.readSecret = secretFlag(cmd)
 	f := cmd.Flags()
-	f.BoolVar(&peer, "peer", false, "compare with stock gVisor and whole images; needs make stock")
-	f.IntVar(&w.PeerWakes, "peer-wakes", 5, "requests for the peer")
-	f.StringSliceVar(&where.join, "join", nil, "for the floor and the peer on a running cluster: `HOST[:PORT]` of its registry")
-	f.StringVar(&where.store, "store", "", "or else its nodes' --store: a `folder` or s3://BUCKET")
+	f.BoolVar(&withStock, "peer", false, "compare with stock gVisor and whole images; needs make stock")
+	f.IntVar(&w.StockWakes, "peer-wakes", 5, "requests for the peer")
+	f.StringSliceVar(&access.join, "join", nil, "for the floor and the peer on a running cluster: `HOST[:PORT]` of its registry")
+	f.StringVar(&access.store, "store", "", "or else its nodes' --store: a `folder` or s3://BUCKET")
 	f.IntVar(&w.Actors, "actors", 6, "how many actors")
-	f.Float64SliceVar(&w.Scales, "scale", []float64{1}, "multiplies each actor's memory and files, but not what a request uses; actors take several in turn")
+	f.Float64SliceVar(&w.Scales, "scale", []float64{1},
+		"multiplies each actor's memory and files, but not what a request uses; actors take several in turn")
 	f.Lookup("scale").DefValue = "1"
 	f.BoolVar(&w.Scatter, "scatter", false, "use memory in scattered 4 KiB pages, not 64 KiB runs")
 	f.BoolVar(&w.Node, "node", false, "use a garbage-collected heap of small objects, in Node.js")
@@ -55,23 +57,24 @@ func benchFullCommand() *cobra.Command {
 }
 
 // benchStore opens a cluster's store until ctx ends. dir is empty unless the benchmark started the cluster.
-func benchStore(ctx context.Context, cmd *cobra.Command, where *reach, dir string) (store.Store, error) {
+func benchStore(ctx context.Context, cmd *cobra.Command, access *directAccess, dir string) (store.Store, error) {
 	machine := hostname()
 	if dir != "" {
-		*where, machine = reach{dir: dir, readSecret: where.readSecret}, "machine-1"
-		if err := where.readDir(cmd); err != nil {
+		*access = directAccess{dir: dir, readSecret: access.readSecret}
+		machine = "machine-1" // The benchmark counts as being on a local cluster's first machine.
+		if err := access.readDir(cmd); err != nil {
 			return nil, err
 		}
-		where.dir = ""
+		access.dir = ""
 	}
-	if where.store != "" {
-		return store.Open(ctx, where.store)
+	if access.store != "" {
+		return store.Open(ctx, access.store)
 	}
-	reg, err := where.connect(cmd)
+	reg, err := access.connect(cmd)
 	if err != nil {
 		return nil, err
 	}
-	servers := replica.New(where.keys, machine, newLog())
+	servers := replica.New(access.keys, machine, newLog())
 	servers.Lister = reg.Stores
 	context.AfterFunc(ctx, func() {
 		servers.Close()
@@ -80,6 +83,7 @@ func benchStore(ctx context.Context, cmd *cobra.Command, where *reach, dir strin
 	return servers, reg.WatchStores(ctx, servers.SetServers)
 }
 
+// benchCrowdCommand returns the constructor of the command for one kind of bench.Crowd.
 func benchCrowdCommand(kind, short string, perWorker int) func() *cobra.Command {
 	return func() *cobra.Command {
 		w := bench.Crowd{Kind: kind}
@@ -96,7 +100,8 @@ func benchCrowdCommand(kind, short string, perWorker int) func() *cobra.Command 
 		}
 		if kind == "storm" {
 			f.Float64Var(&w.StoreRate, "store-rate", 0, "cap what the store's servers send, all together, at this many `MB` a second")
-			f.BoolVar(&w.FirstWakes, "first-wakes", false, "the storm's actors have not woken since they were filled, so little is known of what they touch")
+			f.BoolVar(&w.FirstWakes, "first-wakes", false,
+				"the storm's actors have not woken since they were filled, so little is known of what they touch")
 		}
 		if kind == "packed" {
 			f.StringVar(&w.Fault, "fault", "", "kill or stall one node for 20 s, a third of the way in")
@@ -105,7 +110,11 @@ func benchCrowdCommand(kind, short string, perWorker int) func() *cobra.Command 
 	}
 }
 
-func benchCommand(name, short string, nodes, workers int, workload func(*cobra.Command, *bench.Config) bench.Workload) *cobra.Command {
+// workloadFunc returns a command's workload once the flags have been parsed. It may also change the configuration.
+type workloadFunc func(*cobra.Command, *bench.Config) bench.Workload
+
+// benchCommand returns a command with the flags that all workloads share. nodes and workers are its defaults.
+func benchCommand(name, short string, nodes, workers int, workload workloadFunc) *cobra.Command {
 	var (
 		cfg    bench.Config
 		asJSON bool
@@ -126,7 +135,8 @@ func benchCommand(name, short string, nodes, workers int, workload func(*cobra.C
 	f.StringVar(&html, "html", "", "also write a report with charts to this `file`")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		cfg.UpArgs, cfg.Progress = args, cmd.ErrOrStderr()
+		cfg.UpArgs = args
+		cfg.Progress = cmd.ErrOrStderr()
 		if cfg.Program, err = os.Executable(); err != nil {
 			return err
 		}

@@ -27,9 +27,10 @@ func benchFirstUseCommand() *cobra.Command {
 	f.StringVar(&b.Template, "template", base.Name, "base, or one made with --base")
 	f.IntVar(&b.AtOnce, "at-once", 20, "how many actors are made, and woken, together")
 	f.IntVar(&b.Rounds, "rounds", 10, "how often")
-	f.IntVar(&b.Files, "files", 30000, "files in the repository and the tar; 0 leaves the tools out, which need root on a machine like the nodes'")
+	f.IntVar(&b.Files, "files", 30000,
+		"files in the repository and the tar; 0 leaves the tools out, which need root on a machine like the nodes'")
 	return withClient(cmd, func(c *client.Client, _ []string) (result, error) {
-		c = &client.Client{URL: c.URL, Token: c.Token, HTTP: c.HTTP} // a measurement must hide no failure behind a retry
+		c = &client.Client{URL: c.URL, Token: c.Token, HTTP: c.HTTP} // This one does not retry, which would hide failures.
 		b.API = c
 		if b.AtOnce < 1 || b.Rounds < 1 {
 			return result{}, errors.New("--at-once and --rounds must be above zero")

@@ -24,7 +24,8 @@ func benchWorkspaceCommand() *cobra.Command {
 	})
 	f := cmd.Flags()
 	f.Lookup("rootfs").Usage = "a `tar` with the projects and their tools (default: the one from make workspace-rootfs)"
-	f.StringSliceVar(&w.Kinds, "kinds", workspace.Kinds, "the projects, which actors take in turn: any of "+strings.Join(workspace.Kinds, ", "))
+	f.StringSliceVar(&w.Kinds, "kinds", workspace.Kinds,
+		"the projects, which actors take in turn: any of "+strings.Join(workspace.Kinds, ", "))
 	f.StringSliceVar(&w.Tiers, "tiers", bench.Tiers[:4], "where one actor of each kind waits between requests")
 	f.IntVar(&w.Wakes, "wakes", 40, "requests for each kind in each tier")
 	f.BoolVar(&w.Crowd, "crowd", false, "in place of the tiers, give many actors the traffic of coding agents, with RAM for half of them")

@@ -41,7 +41,7 @@ If a part of the catalog is missing or damaged, it changes nothing. Bring back a
 that is down, and try again before you use --accept-loss. docs/registry.md has the details.`,
 		Args: takes(0),
 	}
-	access := reachFlags(cmd)
+	access := directAccessFlags(cmd)
 	access.storeFlag(cmd)
 	flags := cmd.Flags()
 	flags.StringSliceVar(&access.rosterDirs, "servers-from", nil,
@@ -103,10 +103,10 @@ func showRebuilt(cmd *cobra.Command, report catalog.Report) error {
 }
 
 // withRebuild connects to the registry and the store, and calls fn with a Rebuild that is ready to run.
-func (r *reach) withRebuild(ctx context.Context, log *slog.Logger, fn func(catalog.Rebuild) error) error {
+func (access *directAccess) withRebuild(ctx context.Context, log *slog.Logger, fn func(catalog.Rebuild) error) error {
 	connecting, cancel := context.WithTimeout(ctx, quorumWait)
 	defer cancel()
-	reg, err := registry.ConnectToRebuild(connecting, r.join, r.keys)
+	reg, err := registry.ConnectToRebuild(connecting, access.join, access.keys)
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("%w\nStart the registry's members first. If their folders are all empty, that takes all of them", err)
 	}
@@ -116,16 +116,16 @@ func (r *reach) withRebuild(ctx context.Context, log *slog.Logger, fn func(catal
 	defer reg.Close()
 
 	rebuild := catalog.Rebuild{Registry: reg, Log: log}
-	if r.store != "" {
-		if rebuild.Store, err = r.openStore(ctx); err != nil {
+	if access.store != "" {
+		if rebuild.Store, err = access.openStore(ctx); err != nil {
 			return err
 		}
 	} else {
-		servers, err := r.knownServers(ctx, reg)
+		servers, err := access.knownServers(ctx, reg)
 		if err != nil {
 			return err
 		}
-		st := roster.Open(r.keys, servers, log)
+		st := roster.Open(access.keys, servers, log)
 		defer st.Close()
 		rebuild.Store = st
 		rebuild.Loaded = func(ctx context.Context) error {
@@ -134,19 +134,19 @@ func (r *reach) withRebuild(ctx context.Context, log *slog.Logger, fn func(catal
 			return err
 		}
 	}
-	if rebuild.Key, err = datakey.Load(ctx, rebuild.Store, r.keys); err != nil {
+	if rebuild.Key, err = datakey.Load(ctx, rebuild.Store, access.keys); err != nil {
 		return err
 	}
 	return fn(rebuild)
 }
 
 // knownServers returns every store server that any source knows. An old registry may know too few, and an empty one knows none.
-func (r *reach) knownServers(ctx context.Context, reg *registry.Registry) ([]actor.StoreServer, error) {
+func (access *directAccess) knownServers(ctx context.Context, reg *registry.Registry) ([]actor.StoreServer, error) {
 	listed, err := reg.Stores(ctx)
 	if err != nil {
 		return nil, err
 	}
-	servers := roster.Union(r.servers, roster.Newest(r.rosterDirs...), listed)
+	servers := roster.Union(access.servers, roster.Newest(access.rosterDirs...), listed)
 	if len(servers) < replica.Copies {
 		return nil, errors.New("the store cannot be found: give the nodes' --store, or else --servers-from or --servers")
 	}
@@ -154,13 +154,13 @@ func (r *reach) knownServers(ctx context.Context, reg *registry.Registry) ([]act
 }
 
 // noteProcesses records the addresses of the registry members and the store servers of `torpor up`.
-func (r *reach) noteProcesses(processes []localcluster.Process) {
+func (access *directAccess) noteProcesses(processes []localcluster.Process) {
 	for _, p := range processes {
 		switch p.Role {
 		case localcluster.RoleRegistry:
-			r.join = append(r.join, p.Addr)
+			access.join = append(access.join, p.Addr)
 		case localcluster.RoleStore:
-			r.servers = append(r.servers, actor.StoreServer{Name: p.Name, Addr: p.Addr})
+			access.servers = append(access.servers, actor.StoreServer{Name: p.Name, Addr: p.Addr})
 		}
 	}
 }
@@ -170,7 +170,7 @@ func catchUp(ctx context.Context, cfg localcluster.Config, keys *trust.Keys, pro
 	if !slices.ContainsFunc(processes, func(p localcluster.Process) bool { return p.Role == localcluster.RoleRegistry }) {
 		return nil // A single node has its own registry, and rebuilds that by itself.
 	}
-	access := &reach{keys: keys, store: cfg.Store}
+	access := &directAccess{keys: keys, store: cfg.Store}
 	access.noteProcesses(processes)
 	err := access.withRebuild(ctx, cfg.Log, func(rebuild catalog.Rebuild) error { return rebuild.RunIfNeeded(ctx) })
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, datakey.ErrNone) {

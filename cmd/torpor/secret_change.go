@@ -38,7 +38,7 @@ and all the store's servers running. Read "Changing the secret" in docs/deploy.m
 Actors are not touched. Every token stops working. If the command is interrupted, run it again.`,
 		Args: takes(0),
 	}
-	access := reachFlags(cmd)
+	access := directAccessFlags(cmd)
 	access.storeFlag(cmd)
 	newFile := cmd.Flags().String("new-secret-file", "", "`file` that holds the new secret, unless the cluster is one of torpor up")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -75,12 +75,12 @@ Start every process with that secret. The admin's token has changed, and no olde
 }
 
 // changeSecretOfUp changes the secret of a stopped cluster that `torpor up` made.
-func (r *reach) changeSecretOfUp(cmd *cobra.Command, processes []localcluster.Process) (err error) {
-	if err := r.resolve(cmd); err != nil {
+func (access *directAccess) changeSecretOfUp(cmd *cobra.Command, processes []localcluster.Process) (err error) {
+	if err := access.resolve(cmd); err != nil {
 		return err
 	}
 	cfg := localcluster.Config{Clean: daemon.Clean, Log: newLog()}
-	if cfg.Dir, err = realDir(r.dir); err != nil {
+	if cfg.Dir, err = realDir(access.dir); err != nil {
 		return err
 	}
 	if cfg.Program, err = os.Executable(); err != nil {
@@ -93,27 +93,27 @@ func (r *reach) changeSecretOfUp(cmd *cobra.Command, processes []localcluster.Pr
 		dirs = append(dirs, p.Dir)
 	}
 	return localcluster.ChangeSecret(cmd.Context(), cfg, func(oldKeys, newKeys *trust.Keys) error {
-		return r.rewrap(cmd.Context(), roster.Newest(dirs...), oldKeys, newKeys)
+		return access.rewrap(cmd.Context(), roster.Newest(dirs...), oldKeys, newKeys)
 	})
 }
 
 // changeSecret changes the secret of a cluster whose processes the operator starts, or of a node that stands alone.
-func (r *reach) changeSecret(cmd *cobra.Command, newFile string) error {
+func (access *directAccess) changeSecret(cmd *cobra.Command, newFile string) error {
 	newKeys, err := readNewSecret(newFile)
 	if err != nil {
 		return err
 	}
-	if r.dir != "" {
-		if err := r.resolve(cmd); err != nil {
+	if access.dir != "" {
+		if err := access.resolve(cmd); err != nil {
 			return err
 		}
-		if _, err := localcluster.LockDir(r.dir); err != nil {
+		if _, err := localcluster.LockDir(access.dir); err != nil {
 			return fmt.Errorf("%w\nThe node must be stopped before its secret is changed", err)
 		}
-		return r.rewrap(cmd.Context(), nil, r.keys, newKeys)
+		return access.rewrap(cmd.Context(), nil, access.keys, newKeys)
 	}
 
-	reg, err := r.connect(cmd)
+	reg, err := access.connect(cmd)
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func (r *reach) changeSecret(cmd *cobra.Command, newFile string) error {
 	if err != nil {
 		return err
 	}
-	return r.rewrap(cmd.Context(), servers, r.keys, newKeys)
+	return access.rewrap(cmd.Context(), servers, access.keys, newKeys)
 }
 
 // readNewSecret returns the keys of the secret in a file. It syncs the file, which will soon be the only thing that opens the
@@ -170,12 +170,12 @@ func refuseLiveNodes(ctx context.Context, reg *registry.Registry) error {
 }
 
 // rewrap changes the secret in the folder or bucket that --store names, or else on the servers.
-func (r *reach) rewrap(ctx context.Context, servers []actor.StoreServer, oldKeys, newKeys *trust.Keys) error {
+func (access *directAccess) rewrap(ctx context.Context, servers []actor.StoreServer, oldKeys, newKeys *trust.Keys) error {
 	ctx, cancel := context.WithTimeout(ctx, secretChangeTimeout)
 	defer cancel()
 	log := newLog()
-	if r.store != "" {
-		st, err := r.openStore(ctx)
+	if access.store != "" {
+		st, err := access.openStore(ctx)
 		if err != nil {
 			return err
 		}

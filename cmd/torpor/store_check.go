@@ -37,7 +37,7 @@ func storeCheckCommand() *cobra.Command {
 		Short: "Read the catalog, every template and every actor's newest checkpoint, and count good copies",
 		Args:  takes(0),
 	}
-	access := reachFlags(cmd)
+	access := directAccessFlags(cmd)
 	access.storeFlag(cmd)
 	want := cmd.Flags().Uint("copies", 0, "fail below this `number` of copies (default: all that the store keeps)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -26,7 +26,7 @@ func storeRetireCommand() *cobra.Command {
 			"The server may be down for good. The nodes do the moving, and go on if this command is stopped.",
 		Args: takes(1),
 	}
-	access := reachFlags(cmd)
+	access := directAccessFlags(cmd)
 	cancel := cmd.Flags().Bool("cancel", false, "keep a server that has begun to retire")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx := cmd.Context()

@@ -27,7 +27,7 @@ func markWaitsBehindOthers(samples []Sample, workersPerNode int) {
 func waitBehindOthers(s Sample, all []Sample, workers int) Millis {
 	granted, _ := s.onWorker()
 	queued := granted - s.Timing["queue"].seconds()
-	changes := map[float64]int{} // in the number of busy workers, by time
+	changes := map[float64]int{} // This has the changes in the number of busy workers, by time.
 	for _, other := range all {
 		if other.Latency == never || other.Node != s.Node {
 			continue

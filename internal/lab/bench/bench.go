@@ -1,9 +1,8 @@
 // Package bench measures how long a client waits for a sleeping actor.
 //
-// The load is open: each request has a moment when it is due, and its latency
-// runs from then to the end of its answer, retries included. A request that is
-// never served counts as infinite. Every answer is checked against a model,
-// after its phase, so that checking takes no CPU from what is measured.
+// The load is an open loop: each request has a moment when it is due, whatever became of the earlier ones. Its latency
+// runs from that moment to the end of its answer, retries included. A request that is never served counts as infinite.
+// Every answer is checked against a model. That is done after its phase, so that checking takes no CPU from what is measured.
 // docs/benchmarks.md describes the workloads.
 package bench
 
@@ -27,25 +26,28 @@ type Config struct {
 	// Routers are those of a running cluster. If there are none, Run starts a cluster.
 	Routers []*client.Client
 
-	Program string // the torpor program
-	Dir     string // kept afterwards; if empty, a temporary folder is used
-	Nodes   int
-	Workers int      // on each node
-	UpArgs  []string // more flags for `torpor up`
+	// The next fields describe the cluster that Run starts.
+	Program string   // Program is the path of the torpor program.
+	Dir     string   // Dir is the cluster's folder, which is kept afterwards. If it is empty, a temporary one is used.
+	Nodes   int      // Nodes is the number of nodes.
+	Workers int      // Workers is the number of workers on each node.
+	UpArgs  []string // UpArgs has more flags for `torpor up`.
 
-	// OpenStore reaches the cluster's store directly, for the floor and the peer, until ctx ends.
-	// dir is that of a cluster that Run started, or else empty. If it is nil, there is no floor.
+	// OpenStore reaches the cluster's store directly, until ctx ends, to measure the floor and stock gVisor.
+	// dir is the folder of a cluster that Run started, or else empty. If OpenStore is nil, no floor is measured.
 	OpenStore func(ctx context.Context, dir string) (store.Store, error)
 
-	Rootfs   string // a tar that holds python3 and node
-	Progress io.Writer
+	Rootfs   string    // Rootfs is the path of a tar that holds python3 and node.
+	Progress io.Writer // Progress gets a line that shows how far the run is.
 }
 
 // A Workload is one of Full, Crowd and Workspaces.
 type Workload interface {
 	// needs returns the bytes that its actors will hold, and its flags for `torpor up`.
 	needs(Config) (bytes int64, upArgs []string)
+	// check reports what is wrong with its settings, before anything is started.
 	check(Config) error
+	// run makes its actors, sends the load, and adds the phases to the report.
 	run(context.Context, *run) error
 	// audit checks what the actors hold at the end.
 	audit(context.Context, *run) error
@@ -54,13 +56,13 @@ type Workload interface {
 // run is the state of one benchmark.
 type run struct {
 	*target
-	name     string // of the template, and the prefix of actors' ids
+	name     string // name is the template's name, and the prefix of the actors' ids.
 	rootfs   string
 	rand     *mathrand.Rand
 	progress *progress
 	report   *Report
-	actors   []*subject
-	store    store.Store // nil if it is out of reach
+	actors   []*benchActor
+	store    store.Store // store is nil if the benchmark cannot reach it directly.
 	// kept is set if the actors and their template are to stay after the run.
 	kept bool
 }
@@ -90,8 +92,8 @@ func Run(ctx context.Context, cfg Config, w Workload) (_ *Report, err error) {
 		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		defer cancel()
 		var dir string
-		if r.own != nil {
-			dir = r.own.Dir()
+		if r.local != nil {
+			dir = r.local.Dir()
 		}
 		if r.store, err = cfg.OpenStore(ctx, dir); err != nil {
 			return nil, fmt.Errorf("reach the store: %w", err)
@@ -111,6 +113,7 @@ func Run(ctx context.Context, cfg Config, w Workload) (_ *Report, err error) {
 	return r.report, nil
 }
 
+// cleanUp deletes the actors and the template, unless they are kept, and stops a cluster that the benchmark started.
 func (r *run) cleanUp() error {
 	r.progress.begin("cleaning up", 0)
 	if r.kept {
@@ -118,14 +121,15 @@ func (r *run) cleanUp() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	defer cancel()
-	gone := func(err error) error {
+	ignoreNotFound := func(err error) error {
 		if e, ok := errors.AsType[*client.Error](err); ok && e.Code == "not_found" {
 			return nil
 		}
 		return err
 	}
-	err := each(ctx, r.actors, max(16, r.atOnce()), func(ctx context.Context, s *subject) error {
-		return gone(r.routers[0].DeleteActor(ctx, s.id))
+	err := each(ctx, r.actors, max(16, r.parallelism()), func(ctx context.Context, s *benchActor) error {
+		return ignoreNotFound(r.routers[0].DeleteActor(ctx, s.id))
 	})
-	return errors.Join(err, gone(r.routers[0].DeleteTemplate(ctx, r.name)), r.close())
+	templateErr := ignoreNotFound(r.routers[0].DeleteTemplate(ctx, r.name))
+	return errors.Join(err, templateErr, r.close())
 }

@@ -40,14 +40,14 @@ func TestCountersSurviveARestart(t *testing.T) {
 	}
 }
 
-func TestSummitCountsOnlyWakesThatKeptTheBar(t *testing.T) {
+func TestTheHighestStepCountsOnlyWakesThatMetTheTarget(t *testing.T) {
 	step := func(requests int, p99 Millis) Phase {
 		return Phase{Seconds: 10, Offered: float64(requests) / 10, Rows: []Row{
 			{Name: "all", Requests: requests, Latency: Spread{P99: p99}},
 			{Name: "running", Requests: 10}, {Name: "memory", Requests: 20}, {Name: "remote", Requests: requests - 30},
 		}}
 	}
-	got := summit([]Phase{step(100, 200), step(200, 499), step(300, 500), step(400, never)})
+	got := describeHighestStep([]Phase{step(100, 200), step(200, 499), step(300, 500), step(400, never)})
 	if !strings.Contains(got, "20.0 requests a second, of which 19.0 were wakes") {
 		t.Error(got)
 	}

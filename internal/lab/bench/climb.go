@@ -9,15 +9,15 @@ import (
 	"github.com/torpor-dev/torpor/internal/lab/workload"
 )
 
-// wakeBar is the p99 that Torpor aims to keep.
-const wakeBar Millis = 500
+// targetP99 is the p99 that Torpor aims to keep.
+const targetP99 Millis = 500
 
 // leadIn is the load before each step that is checked, but not timed. A step's traffic is a new draw, so it
 // begins with none of its busy actors in RAM, and without this a short step would seem worse than a long one.
 const leadIn = 10 * time.Second
 
 // climb plays each of c.Climb's rates as a phase, and lets its requests end before the next.
-// It stops once two in a row have missed the bar, since one may do so by chance.
+// It stops once two in a row have missed the target, since one may do so by chance.
 func (c Crowd) climb(ctx context.Context, r *run, active int) error {
 	if len(c.Climb) == 0 {
 		return nil
@@ -33,16 +33,17 @@ func (c Crowd) climb(ctx context.Context, r *run, active int) error {
 			return err
 		}
 		steps = append(steps, phases...)
-		if n := len(steps); n >= 2 && !steps[n-1].keptBar() && !steps[n-2].keptBar() {
+		n := len(steps)
+		if n >= 2 && !steps[n-1].metTarget() && !steps[n-2].metTarget() {
 			break
 		}
 	}
 	r.report.Phases = append(r.report.Phases, steps...)
-	r.report.Notes = append(r.report.Notes, summit(steps))
+	r.report.Notes = append(r.report.Notes, describeHighestStep(steps))
 	return nil
 }
 
-func (p Phase) keptBar() bool { return p.Rows[0].Latency.P99 < wakeBar }
+func (p Phase) metTarget() bool { return p.Rows[0].Latency.P99 < targetP99 }
 
 // wakes returns how many requests a second were answered by an actor that was not running.
 func (p Phase) wakes() (perSecond float64) {
@@ -54,12 +55,13 @@ func (p Phase) wakes() (perSecond float64) {
 	return perSecond
 }
 
-// summit describes the highest step that kept the bar.
-func summit(steps []Phase) string {
+// describeHighestStep describes the highest step that met the target.
+func describeHighestStep(steps []Phase) string {
 	for _, p := range slices.Backward(steps) {
-		if p.keptBar() {
-			return fmt.Sprintf("The highest step with a p99 under %v ms had %.1f requests a second, of which %.1f were wakes.", wakeBar, p.Offered, p.wakes())
+		if p.metTarget() {
+			return fmt.Sprintf("The highest step with a p99 under %v ms had %.1f requests a second, of which %.1f were wakes.",
+				targetP99, p.Offered, p.wakes())
 		}
 	}
-	return fmt.Sprintf("No step had a p99 under %v ms.", wakeBar)
+	return fmt.Sprintf("No step had a p99 under %v ms.", targetP99)
 }

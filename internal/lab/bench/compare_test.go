@@ -24,8 +24,10 @@ func TestCappedOutcome(t *testing.T) {
 		{Group: "storm", At: 19, Latency: never, Refusals: []Refusal{{11_100, "1"}, {5, ""}}},
 	}, 2e6, 10, 10)
 	for name, pair := range map[string][2]float64{
-		"seconds": {got.Seconds, 20}, "demand": {got.Demand, 1.5}, "share": {got.Share, 0.5}, "useful": {got.Useful, 0.2}, "busy": {got.Busy, 0.9},
-		"refusals": {float64(got.Refusals), 3}, "late refusals": {float64(got.LateRefusals), 2}, "late deliveries": {float64(got.LateDeliveries), 1},
+		"seconds": {got.Seconds, 20}, "demand": {got.Demand, 1.5}, "share": {got.Share, 0.5},
+		"useful": {got.Useful, 0.2}, "busy": {got.Busy, 0.9},
+		"refusals": {float64(got.Refusals), 3}, "late refusals": {float64(got.LateRefusals), 2},
+		"late deliveries": {float64(got.LateDeliveries), 1},
 	} {
 		if math.Abs(pair[0]-pair[1]) > 1e-9 {
 			t.Errorf("%s: got %v, want %v", name, pair[0], pair[1])

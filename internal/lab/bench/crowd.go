@@ -15,14 +15,15 @@ import (
 
 // Crowd is many small actors on few workers, over one large warm template.
 type Crowd struct {
-	Kind      string // "packed", "storm" or "thrash"
-	PerWorker int    // active actors
+	Kind      string // Kind is "packed", "storm" or "thrash".
+	PerWorker int    // PerWorker is the number of active actors for each worker.
 	Length    time.Duration
-	Scale     float64 // of the template
-	// The rest are not for thrash.
-	Rate   float64 // wakes a second for each worker
-	NoHold bool
-	Fault  string // "", "kill" or "stall"
+	Scale     float64 // Scale multiplies the size of the template.
+
+	// Thrash uses none of the remaining fields.
+	Rate   float64 // Rate is the wakes a second for each worker.
+	NoHold bool    // NoHold keeps guests from sleeping on their workers after their work.
+	Fault  string  // Fault is "", "kill" or "stall".
 	// Climb has more rates, each of which is played for Step before the run proper.
 	Climb []float64
 	Step  time.Duration
@@ -32,6 +33,7 @@ type Crowd struct {
 	FirstWakes bool
 }
 
+// coldPerWorker is how many cold actors a storm wakes for each worker.
 const coldPerWorker = 10
 
 func (c Crowd) shape() model.Shape {
@@ -42,6 +44,7 @@ func (c Crowd) shape() model.Shape {
 	return s
 }
 
+// actors returns how many actors get steady traffic, and how many only wake in the storm.
 func (c Crowd) actors(workers int) (active, cold int) {
 	if c.Kind == "storm" {
 		cold = coldPerWorker * workers
@@ -55,12 +58,13 @@ func (c Crowd) needs(cfg Config) (int64, []string) {
 	memory := int64(active) * c.shape().Size() / 5 / int64(cfg.Nodes)
 	args := []string{"--node-memory", fmt.Sprint(memory)}
 	if c.StoreRate > 0 {
-		args = append(args, "--netns", "--direct-reads=false") // those would go round the cap
+		args = append(args, "--netns", "--direct-reads=false") // Direct reads would bypass the cap.
 	}
 	return int64(active+cold)*c.shape().Size() + model.Full.Scaled(c.Scale).Size(), args
 }
 
 func (c Crowd) check(cfg Config) error {
+	hasOwnServers := len(cfg.Routers) == 0 && cfg.Nodes >= 3
 	switch {
 	case c.PerWorker < 1 || c.Length <= 0 || c.Scale <= 0 || c.Rate <= 0 && c.Kind != "thrash":
 		return errors.New("--per-worker, --duration, --scale and --rate must be above zero")
@@ -68,9 +72,9 @@ func (c Crowd) check(cfg Config) error {
 		return errors.New("--climb and --step must be above zero")
 	case c.Fault != "" && c.Fault != "kill" && c.Fault != "stall":
 		return fmt.Errorf("%q is not a fault: choose kill or stall", c.Fault)
-	case c.Fault != "" && (len(cfg.Routers) > 0 || cfg.Nodes < 3):
+	case c.Fault != "" && !hasOwnServers:
 		return errors.New("--fault needs a cluster that the benchmark starts: give --nodes 4")
-	case c.StoreRate < 0 || c.StoreRate > 0 && (len(cfg.Routers) > 0 || cfg.Nodes < 3):
+	case c.StoreRate < 0 || c.StoreRate > 0 && !hasOwnServers:
 		return errors.New("--store-rate must be above zero, and needs a cluster that the benchmark starts: give --nodes 4")
 	}
 	return nil
@@ -81,8 +85,8 @@ func (c Crowd) run(ctx context.Context, r *run) error {
 	base := model.Full.Scaled(c.Scale)
 	r.report.Shape += fmt.Sprintf(" Under each is a warm template of %d MiB.", base.Size()>>20)
 	r.report.LiveBytes = base.Size()
-	if r.own == nil {
-		r.report.Notes = append(r.report.Notes, "The cluster was already running, so its RAM may hold more than a fifth of the actors.")
+	if r.local == nil {
+		r.report.note("The cluster was already running, so its RAM may hold more than a fifth of the actors.")
 	}
 	if err := r.createTemplate(ctx, base, &model.New(base, r.rand).Layout); err != nil {
 		return err
@@ -90,13 +94,13 @@ func (c Crowd) run(ctx context.Context, r *run) error {
 	active, cold := c.actors(r.workers)
 	total := active + cold
 	if c.StoreRate > 0 {
-		total += gauges
+		total += calibrationActors
 	}
 	if err := r.createActors(ctx, total, c.shape()); err != nil {
 		return err
 	}
-	err := each(ctx, r.actors[active:], r.atOnce(), func(ctx context.Context, s *subject) error {
-		if !c.FirstWakes { // the stay that filled it says nothing of what a request touches
+	err := each(ctx, r.actors[active:], r.parallelism(), func(ctx context.Context, s *benchActor) error {
+		if !c.FirstWakes { // The awake period that filled the actor says nothing of what a request touches.
 			if err := errors.Join(r.pause(ctx, s, client.DropMemory), r.warm(ctx, s)); err != nil {
 				return err
 			}
@@ -106,7 +110,7 @@ func (c Crowd) run(ctx context.Context, r *run) error {
 	if err != nil {
 		return err
 	}
-	r.chill()
+	r.evictStoreFiles()
 
 	if c.Kind == "thrash" {
 		err = c.thrash(ctx, r)
@@ -116,10 +120,10 @@ func (c Crowd) run(ctx context.Context, r *run) error {
 	if err != nil {
 		return err
 	}
-	return r.judge(ctx)
+	return r.checkAnswers(ctx)
 }
 
-// packed is storm too, if there are cold actors. They wake in the middle half of the run.
+// packed plays the traffic of coding agents. If there are cold actors, it adds a storm of them in the middle half of the run.
 func (c Crowd) packed(ctx context.Context, r *run, active, cold int) (err error) {
 	if err := c.climb(ctx, r, active); err != nil {
 		return err
@@ -146,7 +150,7 @@ func (c Crowd) packed(ctx context.Context, r *run, active, cold int) (err error)
 		err = errors.Join(err, f.wait())
 	}
 	if capped != nil {
-		err = errors.Join(err, capped.lift())
+		err = errors.Join(err, capped.remove())
 	}
 	if err != nil {
 		return err
@@ -189,16 +193,17 @@ func (c Crowd) thrash(ctx context.Context, r *run) (err error) {
 	}
 	var peak, last float64
 	for _, p := range r.report.Phases {
-		peak, last = max(peak, p.Goodput), p.Goodput
+		peak = max(peak, p.Goodput)
+		last = p.Goodput
 	}
-	r.report.Notes = append(r.report.Notes, fmt.Sprintf("Goodput at twice the capacity was %.0f%% of its peak.", 100*last/peak))
+	r.report.note("Goodput at twice the capacity was %.0f%% of its peak.", 100*last/peak)
 	return nil
 }
 
 // play sends each request when it is due, whatever became of those before it.
 // It returns a phase for each name, one step long. Requests that are due before 0 are in none.
 func (r *run) play(ctx context.Context, arrivals []workload.Arrival, step time.Duration, names []string, f *fault) ([]Phase, error) {
-	send := func(ctx context.Context, s *subject, due time.Time, a workload.Arrival) Sample {
+	send := func(ctx context.Context, s *benchActor, due time.Time, a workload.Arrival) Sample {
 		s.mu.Lock()
 		lastNode := s.node
 		s.mu.Unlock()
@@ -213,7 +218,7 @@ func (r *run) play(ctx context.Context, arrivals []workload.Arrival, step time.D
 }
 
 // sender makes the request of one arrival, which is due now.
-type sender func(ctx context.Context, s *subject, due time.Time, a workload.Arrival) Sample
+type sender func(ctx context.Context, s *benchActor, due time.Time, a workload.Arrival) Sample
 
 // playWith is play for any kind of request.
 func (r *run) playWith(ctx context.Context, send sender, arrivals []workload.Arrival, step time.Duration, names []string) ([]Phase, error) {
@@ -223,7 +228,7 @@ func (r *run) playWith(ctx context.Context, send sender, arrivals []workload.Arr
 	}
 	r.progress.begin(what, len(arrivals))
 	samples := make([]Sample, len(arrivals))
-	marks := []usage{r.usage(ctx)}
+	marks := []usage{r.usage(ctx)} // This gets the usage at the start and at the end of each phase.
 	start := time.Now()
 	var wg sync.WaitGroup
 	early := len(arrivals) > 0 && arrivals[0].At < 0
@@ -241,13 +246,14 @@ func (r *run) playWith(ctx context.Context, send sender, arrivals []workload.Arr
 		}
 	})
 	for i, a := range arrivals {
-		due, s := start.Add(a.At), r.actors[a.Actor]
+		due := start.Add(a.At)
+		s := r.actors[a.Actor]
 		if sleepUntil(ctx, due) != nil {
 			break
 		}
 		wg.Go(func() {
 			samples[i] = send(ctx, s, due, a)
-			r.progress.saw(samples[i])
+			r.progress.addSample(samples[i])
 		})
 	}
 	wg.Wait()

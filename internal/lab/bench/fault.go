@@ -10,6 +10,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 )
 
+// outage is how long a fault lasts.
 const outage = 20 * time.Second
 
 // fault takes one node away for a while.
@@ -22,9 +23,9 @@ type fault struct {
 // planFault kills or stalls the last node after a delay. Clients stop using its
 // router from now on, as they would behind a load balancer.
 func (r *run) planFault(ctx context.Context, kind string, delay time.Duration) *fault {
-	nodes := r.own.Info().Role(localcluster.RoleNode)
+	nodes := r.local.Info().Role(localcluster.RoleNode)
 	f := &fault{node: nodes[len(nodes)-1].Name, start: time.Now().Add(delay), done: make(chan error, 1)}
-	r.entries = len(nodes) - 1
+	r.usableRouters = len(nodes) - 1
 	r.report.Notes = append(r.report.Notes, fmt.Sprintf("Fault: %s %s at %.0f s, for %v. \"Its actors\" are those that it ran last; "+
 		"it was also the home router of some of the others.", kind, f.node, delay.Seconds(), outage))
 	go func() {
@@ -32,19 +33,23 @@ func (r *run) planFault(ctx context.Context, kind string, delay time.Duration) *
 			f.done <- err
 			return
 		}
-		signal, mend := syscall.SIGKILL, func() error { return r.own.Restart(f.node) }
+		signal := syscall.SIGKILL
+		undo := func() error { return r.local.Restart(f.node) }
 		if kind == "stall" {
-			signal, mend = syscall.SIGSTOP, func() error { return r.own.Signal(f.node, syscall.SIGCONT) }
+			signal = syscall.SIGSTOP
+			undo = func() error { return r.local.Signal(f.node, syscall.SIGCONT) }
 		}
-		err := r.own.Signal(f.node, signal)
+		err := r.local.Signal(f.node, signal)
 		sleepUntil(ctx, f.start.Add(outage))
-		f.done <- errors.Join(err, mend())
+		f.done <- errors.Join(err, undo())
 	}()
 	return f
 }
 
+// wait returns once the fault has been undone.
 func (f *fault) wait() error { return <-f.done }
 
+// group names the row of the report for a request, from when it was due and which node last ran its actor.
 func (f *fault) group(due time.Time, lastNode string) string {
 	switch {
 	case due.Before(f.start) || due.After(f.start.Add(outage)):

@@ -20,9 +20,9 @@ type Floor struct {
 	Phase string `json:"phase"`
 	// Rate is zero for a phase that needs nothing from the store.
 	Rate  float64 `json:"link_bytes_per_s"`
-	Warm  Millis  `json:"warm_ms"`
+	Warm  Millis  `json:"warm_ms"` // Warm is the guest's time with all of its data in RAM.
 	Floor Millis  `json:"floor_ms"`
-	// P50 and P99 are the phase's latencies over Floor.
+	// P50 and P99 are the phase's latencies divided by Floor.
 	P50 Millis `json:"p50_ratio"`
 	P99 Millis `json:"p99_ratio"`
 }
@@ -32,13 +32,14 @@ func newFloor(p Phase, touched int64, rate float64, warm Millis) Floor {
 	if rate > 0 {
 		floor += Millis(1000 * float64(touched) / rate)
 	}
-	return Floor{p.Name, rate, warm, floor, p.Rows[0].Latency.P50 / floor, p.Rows[0].Latency.P99 / floor}
+	latency := p.Rows[0].Latency
+	return Floor{Phase: p.Name, Rate: rate, Warm: warm, Floor: floor, P50: latency.P50 / floor, P99: latency.P99 / floor}
 }
 
-// floors measures the guest and the link, and holds each phase against them.
+// floors measures the guest and the link, and compares each phase with the floor that they give.
 func (r *run) floors(ctx context.Context) error {
 	if r.store == nil {
-		r.report.Notes = append(r.report.Notes, "There is no floor, because the store is out of reach: give --join or --store.")
+		r.report.note("There is no floor, because the store is out of reach: give --join or --store.")
 		return nil
 	}
 	r.progress.begin("measuring the floor", 0)
@@ -46,7 +47,7 @@ func (r *run) floors(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rates := map[bool]float64{} // by whether this machine has a copy
+	rates := map[bool]float64{} // The key says whether this machine has a copy of the data.
 	for _, p := range r.report.Phases {
 		var rate float64
 		if !slices.Contains([]string{"disk", "memory", "running"}, p.Name) {
@@ -86,7 +87,7 @@ func (r *run) warmTime(ctx context.Context) (Millis, error) {
 	if len(all) == 0 {
 		return 0, fmt.Errorf("measure the guest's warm time: %s", samples[0].Error)
 	}
-	return spread(all).P50, r.judge(ctx)
+	return spread(all).P50, r.checkAnswers(ctx)
 }
 
 // linkRate returns the bytes a second at which whole objects come from a cold store, in the median of five
@@ -94,10 +95,10 @@ func (r *run) warmTime(ctx context.Context) (Millis, error) {
 func (r *run) linkRate(ctx context.Context, near bool) (rate float64, err error) {
 	owner, ok := r.owner(near)
 	if !ok && near {
-		r.report.Notes = append(r.report.Notes, "This machine holds no copies, so the peer and every floor cross the network, while Torpor's wakes may not. "+
+		r.report.note("This machine holds no copies, so the peer and every floor cross the network, while Torpor's wakes may not. " +
 			"The floors are of this machine's link, and a node's may differ: run the benchmark on a node's machine.")
 	} else if !ok {
-		r.report.Notes = append(r.report.Notes, fmt.Sprintf("This machine holds a copy of everything, so the floor of %q is too low.", movedOutside))
+		r.report.note("This machine holds a copy of everything, so the floor of %q is too low.", movedOutside)
 	}
 	ids := make([]actor.PackID, stock.Transfers)
 	for i := range ids {
@@ -118,7 +119,7 @@ func (r *run) linkRate(ctx context.Context, near bool) (rate float64, err error)
 	})
 	var rates []float64
 	for len(rates) < 5 && err == nil {
-		r.chill()
+		r.evictStoreFiles()
 		start := time.Now()
 		err = each(ctx, ids, len(ids), func(ctx context.Context, id actor.PackID) error {
 			_, err := r.store.Read(ctx, id, 0, stock.ObjectSize, nil)
@@ -133,7 +134,7 @@ func (r *run) linkRate(ctx context.Context, near bool) (rate float64, err error)
 	return rates[len(rates)/2], nil
 }
 
-// owner makes up an owner whose objects have a copy on this machine, or none, and reports whether there is such a one.
+// owner makes up a uid whose objects have a copy on this machine if near is set, and none if not. It reports whether it found one.
 // The registry does not know it, so the collector leaves its objects alone.
 func (r *run) owner(near bool) (uid actor.UID, ok bool) {
 	servers, replicated := r.store.(*replica.Store)

@@ -24,20 +24,21 @@ const scaleGroup = "scale "
 
 // Full wakes a few actors of real size, in turn, from each of some tiers.
 type Full struct {
-	Actors        int
-	Scales        []float64 // actors take them in turn, so a drift of the machine strikes all alike
-	Scatter, Node bool
-	Tiers         []string
-	Wakes         int // for each tier
+	Actors  int
+	Scales  []float64 // Actors take the Scales in turn, so that a drift of the machine's speed affects all alike.
+	Scatter bool      // Scatter has requests use single pages of memory, and not runs of them.
+	Node    bool      // Node selects the Node.js guest in place of the Python one.
+	Tiers   []string
+	Wakes   int // Wakes is the number of requests for each tier.
 	// Rate is in wakes a second. At zero, each is due as soon as its actor is ready.
 	Rate float64
 
-	// Runsc is stock gVisor. If it is set, one more actor runs in that, for PeerWakes wakes.
-	Runsc     string
-	PeerWakes int
+	// Runsc is stock gVisor. If it is set, one more actor runs in that, for StockWakes wakes.
+	Runsc      string
+	StockWakes int
 }
 
-// shape returns that of actor i.
+// shape returns the shape of actor i.
 func (f Full) shape(i int) model.Shape {
 	s := model.Full.Scaled(f.scale(i))
 	if f.Scatter {
@@ -76,9 +77,11 @@ func (f Full) check(cfg Config) error {
 	}
 	if _, err := os.Stat(f.Runsc); err != nil {
 		return fmt.Errorf("%w: run `make stock`", err)
-	} else if !slices.Contains(f.Tiers, "store") || f.PeerWakes < 1 {
+	}
+	if !slices.Contains(f.Tiers, "store") || f.StockWakes < 1 {
 		return errors.New("--peer needs the tier `store`, and --peer-wakes above zero")
-	} else if cfg.OpenStore == nil {
+	}
+	if cfg.OpenStore == nil {
 		return errors.New("--peer must reach the running cluster's store: give --join or --store")
 	}
 	return nil
@@ -96,11 +99,11 @@ func (f Full) run(ctx context.Context, r *run) error {
 	if len(shapes) > 1 {
 		r.report.Shape += fmt.Sprintf(" That is at scale %g, and the actors take the scales %v in turn.", f.Scales[0], f.Scales)
 	}
-	if r.own == nil {
-		r.report.Notes = append(r.report.Notes, "The store's page cache was left warm, because the cluster was already running.")
+	if r.local == nil {
+		r.report.note("The store's page cache was left warm, because the cluster was already running.")
 	}
 	if f.Rate == 0 {
-		r.report.Notes = append(r.report.Notes, "The loop was closed (--rate 0).")
+		r.report.note("The loop was closed (--rate 0).")
 	}
 	if err := r.createTemplate(ctx, shapes[slices.Index(f.Scales, slices.Max(f.Scales))], nil); err != nil {
 		return err
@@ -122,7 +125,7 @@ func (f Full) run(ctx context.Context, r *run) error {
 			}
 		}
 		preloaded = preloaded || !fromStore(tier)
-		if err := r.enter(ctx, tier, preloaded); err != nil {
+		if err := r.prepareTier(ctx, tier, preloaded); err != nil {
 			return err
 		}
 		for _, name := range names {
@@ -131,10 +134,13 @@ func (f Full) run(ctx context.Context, r *run) error {
 			}
 		}
 	}
-	if err := r.floors(ctx); err != nil || f.Runsc == "" {
+	if err := r.floors(ctx); err != nil {
 		return err
 	}
-	if err := f.peer(ctx, r); err != nil {
+	if f.Runsc == "" {
+		return nil
+	}
+	if err := f.measureStock(ctx, r); err != nil {
 		return fmt.Errorf("the peer: %w", err)
 	}
 	return nil
@@ -142,12 +148,12 @@ func (f Full) run(ctx context.Context, r *run) error {
 
 func fromStore(tier string) bool { return tier == "store" || tier == "moved" }
 
-// enter readies the actors for a tier, by requests that are not measured. Requests go to new places,
+// prepareTier readies the actors for a tier, by requests that are not measured. Requests go to new places,
 // so an actor is in a warm tier only if all of its data is. But reading all of it spoils what has been
 // learnt of its working set, and a few cycles must mend that.
-func (r *run) enter(ctx context.Context, tier string, relearn bool) error {
+func (r *run) prepareTier(ctx context.Context, tier string, relearn bool) error {
 	r.progress.begin("preparing "+tier, len(r.actors))
-	return each(ctx, r.actors, r.atOnce(), func(ctx context.Context, s *subject) error {
+	return each(ctx, r.actors, r.parallelism(), func(ctx context.Context, s *benchActor) error {
 		defer r.progress.step()
 		if !fromStore(tier) {
 			if err := r.preload(ctx, s); err != nil {
@@ -155,7 +161,7 @@ func (r *run) enter(ctx context.Context, tier string, relearn bool) error {
 			}
 		}
 		for i := 0; relearn && i < 3; i++ {
-			if _, err := r.settle(ctx, s, tier); err != nil {
+			if _, err := r.putInTier(ctx, s, tier); err != nil {
 				return err
 			}
 			if err := r.warm(ctx, s); err != nil {
@@ -169,8 +175,8 @@ func (r *run) enter(ctx context.Context, tier string, relearn bool) error {
 // phase sends n requests. If one is due before its actor is back in the tier, that wait counts as latency.
 func (f Full) phase(ctx context.Context, r *run, name, tier string, n int) error {
 	r.progress.begin("preparing "+name, 0)
-	err := each(ctx, r.actors, len(r.actors), func(ctx context.Context, s *subject) error {
-		_, err := r.settle(ctx, s, tier)
+	err := each(ctx, r.actors, len(r.actors), func(ctx context.Context, s *benchActor) error {
+		_, err := r.putInTier(ctx, s, tier)
 		return err
 	})
 	if err != nil {
@@ -183,11 +189,11 @@ func (f Full) phase(ctx context.Context, r *run, name, tier string, n int) error
 		late    atomic.Int64
 		mu      sync.Mutex
 		done    int
-		marks   = map[int]usage{0: r.usage(ctx)} // by the number of cycles done
+		marks   = map[int]usage{0: r.usage(ctx)} // The key is the number of cycles that were done by then.
 		tenth   = n / 10
 		start   = time.Now()
 	)
-	err = each(ctx, r.actors, len(r.actors), func(ctx context.Context, s *subject) (err error) {
+	err = each(ctx, r.actors, len(r.actors), func(ctx context.Context, s *benchActor) (err error) {
 		for i := slices.Index(r.actors, s); i < n; i += len(r.actors) {
 			due := time.Now()
 			if f.Rate > 0 {
@@ -203,8 +209,8 @@ func (f Full) phase(ctx context.Context, r *run, name, tier string, n int) error
 			if len(f.Scales) > 1 {
 				samples[i].Group = fmt.Sprint(scaleGroup, f.scale(i%len(r.actors)))
 			}
-			r.progress.saw(samples[i])
-			if samples[i].Pause, err = r.settle(ctx, s, tier); err != nil {
+			r.progress.addSample(samples[i])
+			if samples[i].Pause, err = r.putInTier(ctx, s, tier); err != nil {
 				return err
 			}
 			mu.Lock()
@@ -232,11 +238,11 @@ func (f Full) phase(ctx context.Context, r *run, name, tier string, n int) error
 			"In %q, %d requests were due before their actor's last cycle had ended. That wait is counted; a lower --rate avoids it.", name, late))
 	}
 	r.report.Phases = append(r.report.Phases, phase)
-	return r.judge(ctx)
+	return r.checkAnswers(ctx)
 }
 
-// settle puts an actor in a tier, and returns how long its pause took.
-func (r *run) settle(ctx context.Context, s *subject, tier string) (Millis, error) {
+// putInTier puts an actor in a tier, and returns how long its pause took.
+func (r *run) putInTier(ctx context.Context, s *benchActor, tier string) (Millis, error) {
 	if tier == "running" {
 		return 0, r.routerOf(s, 0).Resume(ctx, s.id, "")
 	}
@@ -244,26 +250,26 @@ func (r *run) settle(ctx context.Context, s *subject, tier string) (Millis, erro
 	start := time.Now()
 	err := r.pause(ctx, s, drop)
 	took := time.Since(start)
-	if drop == client.DropAll || drop == client.DropMemory { // a node with a local copy reads that from `disk` too
-		r.chill()
+	if drop == client.DropAll || drop == client.DropMemory { // In the tier "disk", a node may read its machine's copy of the store.
+		r.evictStoreFiles()
 	}
 	if drop == client.DropMemory {
-		r.chillCaches()
+		r.evictCacheFiles()
 	}
 	return millis(took), err
 }
 
-// wake is work, after a resume on another node if the tier is "moved". Both count.
-func (r *run) wake(ctx context.Context, s *subject, due time.Time, phase, tier string) Sample {
+// wake sends an actor its next request. In the tier "moved" it first resumes the actor on another node, and that time counts too.
+func (r *run) wake(ctx context.Context, s *benchActor, due time.Time, phase, tier string) Sample {
 	if tier != "moved" {
 		return r.work(ctx, s, due, 0)
 	}
-	ctx, cancel := context.WithDeadline(ctx, due.Add(patience))
+	ctx, cancel := context.WithDeadline(ctx, due.Add(retryTimeout))
 	defer cancel()
 	next := destination(r.nodes, s, phase)
 	move := Sample{Actor: s.id, Latency: never, due: due}
 	start := time.Now()
-	resp, err := r.persist(ctx, s, &move, func(c *client.Client) (*client.Response, error) {
+	resp, err := r.callWithRetries(ctx, s, &move, func(c *client.Client) (*client.Response, error) {
 		return c.Do(ctx, http.MethodPost, "/v1/actors/"+s.id+"/resume?node="+next, nil, nil)
 	})
 	if err == nil {
@@ -279,7 +285,7 @@ func (r *run) wake(ctx context.Context, s *subject, due time.Time, phase, tier s
 	if sample.Error == "" {
 		sample.Timing["restore"] += millis(took)
 		if sample.Node == next {
-			sample.From = "remote" // the resume did the waking, and the pause had dropped every cache
+			sample.From = "remote" // The resume did the waking, and the pause had dropped every cache.
 		}
 	}
 	return sample

@@ -16,11 +16,8 @@ var pageSource string
 
 var page = template.Must(template.New("").Parse(pageSource))
 
-// The plot's area, in the units of each chart's viewBox.
+// These are the size of the plot's area, in the units of each chart's viewBox.
 const plotWidth, plotHeight = 880.0, 260.0
-
-// goal is the p99 that Torpor aims to stay under.
-const goal Millis = 500
 
 // chart is ready to draw: every number in it is a position in the plot's area.
 type chart struct {
@@ -30,41 +27,46 @@ type chart struct {
 	Series         []series
 }
 
+// tick is a labelled position on an axis.
 type tick struct {
 	At    float64
 	Label string
 }
 
+// series is one line, or one set of dots, in a chart.
 type series struct {
-	Name string // also its class, which gives its colour
-	Path string
+	Name string // Name is also its CSS class, which gives its colour.
+	Path string // Path is in SVG's syntax.
 	Dots bool
 }
 
 // latencyAxis is logarithmic. Requests that were never served lie along its top.
-type latencyAxis struct{ low, high float64 } // powers of ten
+type latencyAxis struct{ low, high float64 } // Its ends are exponents of ten.
 
 func newLatencyAxis(samples []Sample) latencyAxis {
 	a := latencyAxis{2, 3}
 	for _, s := range samples {
 		if s.Latency != never {
 			at := math.Log10(max(1, float64(s.Latency)))
-			a.low, a.high = min(a.low, math.Floor(at)), max(a.high, math.Ceil(at))
+			a.low = min(a.low, math.Floor(at))
+			a.high = max(a.high, math.Ceil(at))
 		}
 	}
 	return a
 }
 
+// y returns how far below the top of the plot a latency is drawn.
 func (a latencyAxis) y(m Millis) float64 {
 	at := min(max(math.Log10(max(1, float64(m))), a.low), a.high)
 	return math.Round(10*plotHeight*(a.high-at)/(a.high-a.low)) / 10
 }
 
 func (a latencyAxis) chart(title, xLabel string) chart {
-	c := chart{Title: title, XLabel: xLabel, Goal: a.y(goal)}
+	c := chart{Title: title, XLabel: xLabel, Goal: a.y(targetP99)}
 	for power := a.low; power <= a.high; power++ {
 		for _, digit := range []float64{1, 2, 5} {
-			if ms := digit * math.Pow(10, power); digit == 1 || power < a.high {
+			if digit == 1 || power < a.high {
+				ms := digit * math.Pow(10, power)
 				c.YTicks = append(c.YTicks, tick{a.y(Millis(ms)), fmt.Sprintf("%.0f", ms)})
 			}
 		}
@@ -128,7 +130,7 @@ func timeline(samples []Sample, phases []Phase) chart {
 		var at float64
 		for _, p := range phases {
 			label := fmt.Sprintf("%s, %.0f s", p.Name, p.Seconds)
-			if x(p.Seconds) < 7*float64(len(label)) { // it would run into the next
+			if x(p.Seconds) < 7*float64(len(label)) { // The label would run into the next one.
 				label = ""
 			}
 			c.XTicks = append(c.XTicks, tick{x(at), label})
@@ -149,7 +151,7 @@ func timeline(samples []Sample, phases []Phase) chart {
 
 // WriteHTML writes the report as one page that needs no other file.
 func (r *Report) WriteHTML(path string) error {
-	var all []Sample // with the phases end to end
+	var all []Sample // The phases are laid end to end in this.
 	var at float64
 	for _, p := range r.Phases {
 		for _, s := range p.Samples {

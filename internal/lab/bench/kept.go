@@ -11,12 +11,13 @@ import (
 
 // keptCrowd is what a later run must know to measure the same workspaces. To start them takes longer than to measure them.
 type keptCrowd struct {
-	Name   string // of the template, and the prefix of the actors' ids
+	Name   string // Name is the template's name, and the prefix of the actors' ids.
 	Shape  string
-	Awake  int64 // the bytes of RAM that they would hold if all were awake
+	Awake  int64 // Awake is the bytes of RAM that the actors would hold if all were awake.
 	Actors []keptWorkspace
 }
 
+// keptWorkspace is the part of a project that outlasts a run.
 type keptWorkspace struct {
 	Kind     string
 	Warm     map[string]time.Duration
@@ -36,7 +37,7 @@ func (w Workspaces) isKept() bool {
 func (r *run) keepCrowd(path string, awake int64) error {
 	crowd := keptCrowd{Name: r.name, Shape: r.report.Shape, Awake: awake}
 	for _, s := range r.actors {
-		r.judgeTools(s)
+		r.checkToolAnswers(s)
 		p := s.project
 		crowd.Actors = append(crowd.Actors, keptWorkspace{Kind: p.kind, Warm: p.warm, LastTool: p.lastTool, Model: p.model})
 	}
@@ -48,7 +49,7 @@ func (r *run) keepCrowd(path string, awake int64) error {
 		return fmt.Errorf("keep the crowd: %w", err)
 	}
 	r.kept = true
-	r.report.Notes = append(r.report.Notes, fmt.Sprintf("The template %s and its actors are kept, and %s describes them.", r.name, path))
+	r.report.note("The template %s and its actors are kept, and %s describes them.", r.name, path)
 	return nil
 }
 

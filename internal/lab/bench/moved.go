@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// The phases of the tier "moved", if the store's servers share machines with nodes.
+// These are the phases of the tier "moved", if the store's servers share machines with nodes.
 const (
 	movedInside  = "moved in group"
 	movedOutside = "moved outside"
@@ -36,11 +36,12 @@ func (r *run) moves(ctx context.Context) (phases []string, err error) {
 	return phases, nil
 }
 
-// destination returns the first node after the actor's last that suits the phase. If only its last node does, it is that one.
-func destination(nodes []string, s *subject, phase string) string {
+// destination returns the first node after the actor's last that suits the phase. That is the last node itself if no other suits.
+func destination(nodes []string, s *benchActor, phase string) string {
 	after := slices.Index(nodes, s.node) + 1
 	ring := slices.Concat(nodes[after:], nodes[:after])
-	return ring[max(0, slices.IndexFunc(ring, func(node string) bool {
+	suits := func(node string) bool {
 		return phase == "moved" || slices.Contains(s.group, node) == (phase == movedInside)
-	}))]
+	}
+	return ring[max(0, slices.IndexFunc(ring, suits))]
 }

@@ -59,13 +59,15 @@ func (p *progress) begin(what string, total int) {
 	p.draw()
 }
 
+// step counts one step of the stage as done.
 func (p *progress) step() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.done++
 }
 
-func (p *progress) saw(s Sample) {
+// addSample counts a request as done, and adds its latency to the percentiles that are shown.
+func (p *progress) addSample(s Sample) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.done++
@@ -80,7 +82,8 @@ func (p *progress) draw() {
 	if p.total > 0 {
 		line += fmt.Sprintf(" [%-*s] %d/%d", width, strings.Repeat("=", width*p.done/p.total), p.done, p.total)
 	}
-	if s := spread(p.latencies); len(p.latencies) > 0 {
+	if len(p.latencies) > 0 {
+		s := spread(p.latencies)
 		line += fmt.Sprintf(" p50 %v p99 %v", s.P50, s.P99)
 	}
 	if p.terminal {

@@ -55,14 +55,14 @@ func (p *project) nextTool() string {
 }
 
 // startWorkspace makes an actor, has it start its own servers, and finds the warm time of each of its tools.
-func (r *run) startWorkspace(ctx context.Context, s *subject) error {
+func (r *run) startWorkspace(ctx context.Context, s *benchActor) error {
 	defer r.progress.step()
 	p := s.project
 	if err := r.routerOf(s, 0).CreateActor(ctx, s.id, r.name); err != nil {
 		return fmt.Errorf("create %s: %w", s.id, err)
 	}
 	var started workspace.Answer
-	if err := r.ask(ctx, s, "/start", map[string]string{"kind": p.kind}, &started); err != nil {
+	if err := r.callGuest(ctx, s, "/start", map[string]string{"kind": p.kind}, &started); err != nil {
 		return err
 	}
 	if started.Error != "" {
@@ -99,7 +99,7 @@ func (times timesByTool) medians() map[string]time.Duration {
 }
 
 // timeTools runs all of a workspace's tools in each of some rounds, waits for gap before each run, and adds the runs to times.
-func (r *run) timeTools(ctx context.Context, s *subject, rounds int, gap time.Duration, times timesByTool) error {
+func (r *run) timeTools(ctx context.Context, s *benchActor, rounds int, gap time.Duration, times timesByTool) error {
 	for range rounds {
 		for _, tool := range s.project.tools {
 			if err := sleepUntil(ctx, time.Now().Add(gap)); err != nil {
@@ -115,8 +115,8 @@ func (r *run) timeTools(ctx context.Context, s *subject, rounds int, gap time.Du
 	return nil
 }
 
-// useTool sends a workspace a request, and keeps the answer for judgeTools. The sample's latency is the added time.
-func (r *run) useTool(ctx context.Context, s *subject, tool string, due time.Time) Sample {
+// useTool sends a workspace a request, and keeps the answer for checkToolAnswers. The sample's latency is the added time.
+func (r *run) useTool(ctx context.Context, s *benchActor, tool string, due time.Time) Sample {
 	p := s.project
 	s.mu.Lock()
 	ran := toolRun{request: workspace.NewRequest(tool, p.random)}
@@ -137,22 +137,22 @@ func (r *run) useTool(ctx context.Context, s *subject, tool string, due time.Tim
 }
 
 // hint tells the cluster that a request for an actor is coming.
-func (r *run) hint(ctx context.Context, s *subject) {
+func (r *run) hint(ctx context.Context, s *benchActor) {
 	resp, err := r.routerOf(s, 0).Do(ctx, http.MethodPost, "/v1/actors/"+s.id+"/prefetch", nil, nil)
 	if err == nil && resp.Status != http.StatusAccepted {
-		r.report.judged(s.id, fmt.Errorf("a prefetch was answered with status %d: %.200s", resp.Status, resp.Body))
+		r.report.noteCheck(s.id, fmt.Errorf("a prefetch was answered with status %d: %.200s", resp.Status, resp.Body))
 	}
 }
 
-// judgeTools checks a workspace's answers, in the order in which it gave them.
+// checkToolAnswers checks a workspace's answers, in the order in which it gave them.
 //
 // Preconditions: no request is in progress.
-func (r *run) judgeTools(s *subject) {
+func (r *run) checkToolAnswers(s *benchActor) {
 	p := s.project
 	slices.SortFunc(p.unchecked, func(a, b toolRun) int { return cmp.Compare(a.seq, b.seq) })
 	for _, ran := range p.unchecked {
 		s.rollbacks = max(s.rollbacks, ran.rollbacks)
-		r.report.judged(s.id, p.model.Check(ran.request, ran.answer))
+		r.report.noteCheck(s.id, p.model.Check(ran.request, ran.answer))
 	}
 	p.unchecked = nil
 }
@@ -167,7 +167,7 @@ type ToolTimes struct {
 	Whole map[string]Spread `json:"whole_ms"`
 }
 
-func toolTimes(actors []*subject, phases []Phase) (all []ToolTimes) {
+func toolTimes(actors []*benchActor, phases []Phase) (all []ToolTimes) {
 	byActor := map[string][]Sample{}
 	for _, phase := range phases {
 		for _, sample := range phase.Samples {

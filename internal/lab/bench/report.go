@@ -16,7 +16,7 @@ type Report struct {
 	Workload string    `json:"workload"`
 	Shape    string    `json:"shape"`
 	Started  time.Time `json:"started"`
-	Cores    int       `json:"cores"` // of the machine that ran the benchmark
+	Cores    int       `json:"cores"` // Cores is the count on the machine that ran the benchmark.
 	Nodes    int       `json:"nodes"`
 	Workers  int       `json:"workers"`
 	Actors   int       `json:"actors"`
@@ -30,15 +30,15 @@ type Report struct {
 
 	Phases    []Phase     `json:"phases"`
 	Floors    []Floor     `json:"floors,omitempty"`
-	Peer      *Peer       `json:"peer,omitempty"`
+	Stock     *Stock      `json:"peer,omitempty"`
 	Capped    *Capped     `json:"capped,omitempty"`
 	Tools     []ToolTimes `json:"tools,omitempty"`
 	Notes     []string    `json:"notes,omitempty"`
 	Rollbacks uint64      `json:"rollbacks"`
 
 	mu      sync.Mutex
-	Checked int      `json:"checked"` // guarded by mu
-	Wrong   []string `json:"wrong"`   // guarded by mu
+	Checked int      `json:"checked"` // Checked counts the answers that were compared with the model. It is guarded by mu.
+	Wrong   []string `json:"wrong"`   // Wrong describes each answer that differed. It is guarded by mu.
 }
 
 // Phase is a stretch of load of one kind.
@@ -52,7 +52,7 @@ type Phase struct {
 	Serving float64 `json:"serving_share"`
 	// Saving is the share that they spent saving, or waiting on a save.
 	Saving  float64        `json:"saving_share"`
-	Retries map[string]int `json:"retries,omitempty"` // by error code
+	Retries map[string]int `json:"retries,omitempty"` // Retries counts them by error code.
 
 	// Rows are all requests, then each Torpor-Woke-From, then each group.
 	Rows   []Row   `json:"rows"`
@@ -60,7 +60,7 @@ type Phase struct {
 	Cost   Cost    `json:"per_request"`
 	Tenths []Tenth `json:"tenths,omitempty"`
 
-	Counters map[string]float64 `json:"counters"` // the growth of each in /metrics
+	Counters map[string]float64 `json:"counters"` // Counters has the growth of each counter in /metrics.
 	Samples  []Sample           `json:"samples"`
 }
 
@@ -91,11 +91,11 @@ type Cost struct {
 	Fetched   int64   `json:"fetched_bytes"`
 	Reads     float64 `json:"store_reads"`
 	CacheRead int64   `json:"cache_read_bytes"`
-	Stored    int64   `json:"stored_bytes"` // one copy
+	Stored    int64   `json:"stored_bytes"` // Stored counts one copy.
 	CPU       Millis  `json:"cpu_ms,omitempty"`
 }
 
-// Tenth is one end of a phase. The two ends differ if an actor's age costs anything.
+// Tenth is the first or the last tenth of a phase's requests. The two differ if an actor gets slower with age.
 type Tenth struct {
 	Name    string  `json:"name"`
 	Latency Spread  `json:"latency_ms"`
@@ -106,6 +106,7 @@ type Tenth struct {
 // Millis is a time in milliseconds. In JSON, never is null.
 type Millis float64
 
+// never is the latency of a request that was not served.
 var never = Millis(math.Inf(1))
 
 func millis(d time.Duration) Millis { return Millis(d.Seconds() * 1000) }
@@ -137,12 +138,20 @@ func mib(n int64) string {
 	return fmt.Sprintf("%.1f MiB", float64(n)/(1<<20))
 }
 
+// note adds a remark, which is printed below the tables.
+func (r *Report) note(format string, args ...any) {
+	r.Notes = append(r.Notes, fmt.Sprintf(format, args...))
+}
+
+// describe fills in the workload's name and what its guests are like.
 func (r *Report) describe(workload string, s model.Shape) {
 	guest := "Python"
 	if s.Objects {
 		guest = "Node.js"
 	}
-	r.Workload, r.Touched, r.Changed = workload, s.Touched(), s.Changed()
+	r.Workload = workload
+	r.Touched = s.Touched()
+	r.Changed = s.Changed()
 	r.Shape = fmt.Sprintf("Each is %s with %d MiB of memory and %d MiB in %d files. "+
 		"A request reads %s and rewrites %s in runs of %d KiB, reads %d files and edits %d.",
 		guest, s.Memory>>20, (s.Size()-s.Memory)>>20, s.Files, mib(s.Read), mib(s.Rewrite), s.Run>>10, s.ReadFiles, s.EditFiles)
@@ -156,7 +165,8 @@ func (r *Report) phase(name string) *Phase {
 	return nil
 }
 
-func (r *Report) judged(actor string, err error) {
+// noteCheck counts an answer as checked, and as wrong if err is not nil.
+func (r *Report) noteCheck(actor string, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.Checked++
@@ -182,7 +192,8 @@ func (r *run) newPhase(name string, start time.Time, length time.Duration, sampl
 		}
 		subsets[s.From] = append(subsets[s.From], *s)
 		if s.Group != "" {
-			subsets[s.Group], groups = append(subsets[s.Group], *s), append(groups, s.Group)
+			subsets[s.Group] = append(subsets[s.Group], *s)
+			groups = append(groups, s.Group)
 		}
 	}
 	slices.Sort(groups)
@@ -194,7 +205,8 @@ func (r *run) newPhase(name string, start time.Time, length time.Duration, sampl
 	}
 	p.Offered = float64(len(samples)) / p.Seconds
 	p.Goodput, p.Serving = throughput(samples, 0, p.Seconds, r.workers)
-	p.Pause, p.Cost = pauses(samples), newCost(len(samples), before, after)
+	p.Pause = pauses(samples)
+	p.Cost = newCost(len(samples), before, after)
 	return p
 }
 
@@ -233,7 +245,7 @@ func newRow(name string, samples []Sample) Row {
 }
 
 func newTenth(name string, samples []Sample, before, after usage) Tenth {
-	return Tenth{name, spread(latencies(samples)), pauses(samples), newCost(len(samples), before, after)}
+	return Tenth{Name: name, Latency: spread(latencies(samples)), Pause: pauses(samples), Cost: newCost(len(samples), before, after)}
 }
 
 func newCost(requests int, before, after usage) Cost {
@@ -255,6 +267,7 @@ func latencies(samples []Sample) (all []Millis) {
 	return all
 }
 
+// pauses returns the distribution of the pauses that followed the samples, or nil if there were none.
 func pauses(samples []Sample) *Spread {
 	var all []Millis
 	for _, s := range samples {

@@ -10,23 +10,25 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// patience is how long after it was due a request is still retried.
-const patience = time.Minute
+// retryTimeout is how long after it was due a request is still retried.
+const retryTimeout = time.Minute
 
 // Sample is what a client saw of one request.
 type Sample struct {
 	Actor string `json:"actor"`
-	// Group sets a workload's kinds of request apart, if it has several.
+	// Group sets a workload's kinds of request apart, if it has several kinds.
 	Group string `json:"group,omitempty"`
-	// At is when it was due, in seconds from the start of its phase.
+	// At is when the request was due, in seconds from the start of its phase.
 	At float64 `json:"at"`
 	// Latency runs from then to the end of the answer, less Hold. In a workspace, Hold is the tool's warm time.
 	Latency Millis `json:"latency_ms"`
 	Hold    Millis `json:"hold_ms,omitempty"`
-	From    string `json:"woke_from,omitempty"`
-	Node    string `json:"node,omitempty"`
+	// From and Node are the answer's Torpor-Woke-From and Torpor-Node.
+	From string `json:"woke_from,omitempty"`
+	Node string `json:"node,omitempty"`
 	// Timing is the answer's Server-Timing, with Hold taken off "actor".
 	Timing map[string]Millis `json:"timing_ms,omitempty"`
 	// Behind is the part of its time in the queue in which other requests had all its node's workers, or its own actor.
@@ -35,15 +37,17 @@ type Sample struct {
 	// Pause is how long the pause that followed took.
 	Pause Millis `json:"pause_ms,omitempty"`
 	// Retries has the error code of each attempt that was tried again.
-	Retries  []string  `json:"retries,omitempty"`
+	Retries []string `json:"retries,omitempty"`
+	// Refusals are the attempts that were answered with not_delivered or overloaded.
 	Refusals []Refusal `json:"refusals,omitempty"`
 	// Held is how long the last attempt waited to be delivered.
-	Held  Millis `json:"held_ms,omitempty"`
+	Held Millis `json:"held_ms,omitempty"`
+	// Error says why the request was never served. It is empty if it was.
 	Error string `json:"error,omitempty"`
 
 	due            time.Time
-	sent           time.Time // the last attempt
-	seq, rollbacks uint64    // from the answer's headers
+	sent           time.Time // sent is when the last attempt began.
+	seq, rollbacks uint64    // These come from the answer's headers.
 }
 
 // Refusal is an attempt that was turned away.
@@ -55,8 +59,8 @@ type Refusal struct {
 // end returns when the answer ended, on the scale of At.
 func (s Sample) end() float64 { return s.At + (s.Latency + s.Hold).seconds() }
 
-// work sends an actor its next request, and keeps the answer for judge.
-func (r *run) work(ctx context.Context, s *subject, due time.Time, hold time.Duration) Sample {
+// work sends an actor its next request, and keeps the answer for checkAnswers.
+func (r *run) work(ctx context.Context, s *benchActor, due time.Time, hold time.Duration) Sample {
 	s.mu.Lock()
 	req := s.model.Next()
 	s.mu.Unlock()
@@ -64,7 +68,8 @@ func (r *run) work(ctx context.Context, s *subject, due time.Time, hold time.Dur
 	body, _ := json.Marshal(req)
 
 	a := answer{id: req.ID}
-	sample := r.measure(ctx, s, call{path: "/work", key: fmt.Sprint("work-", req.ID), body: body, due: due, hold: hold}, &a.Answer)
+	c := call{path: "/work", key: fmt.Sprint("work-", req.ID), body: body, due: due, hold: hold}
+	sample := r.measure(ctx, s, c, &a.Answer)
 	if sample.Error != "" {
 		return sample
 	}
@@ -86,20 +91,20 @@ type call struct {
 }
 
 // measure makes a call, and decodes the guest's JSON into answer.
-func (r *run) measure(ctx context.Context, s *subject, c call, answer any) Sample {
+func (r *run) measure(ctx context.Context, s *benchActor, c call, answer any) Sample {
 	due, hold := c.due, c.hold
 	sample := Sample{Actor: s.id, Latency: never, Hold: millis(hold), due: due}
-	ctx, cancel := context.WithDeadline(ctx, due.Add(hold+patience))
+	ctx, cancel := context.WithDeadline(ctx, due.Add(hold+retryTimeout))
 	defer cancel()
 	header := http.Header{"Idempotency-Key": {c.key}}
-	resp, err := r.persist(ctx, s, &sample, func(router *client.Client) (*client.Response, error) {
+	resp, err := r.callWithRetries(ctx, s, &sample, func(router *client.Client) (*client.Response, error) {
 		return router.Call(ctx, s.id, http.MethodPost, c.path, header, c.body)
 	})
 	took := time.Since(due)
 	if err == nil {
 		err = decode(resp, answer)
 		if err != nil && resp.Err() == nil {
-			r.report.judged(s.id, fmt.Errorf("request %s: %w", c.key, err)) // the guest itself failed
+			r.report.noteCheck(s.id, fmt.Errorf("request %s: %w", c.key, err)) // The guest itself has failed, and not Torpor.
 		}
 	}
 	if err != nil {
@@ -108,9 +113,11 @@ func (r *run) measure(ctx context.Context, s *subject, c call, answer any) Sampl
 	}
 
 	sample.Latency = millis(took - hold)
-	sample.From, sample.Node = resp.Header.Get("Torpor-Woke-From"), resp.Header.Get("Torpor-Node")
+	sample.From = resp.Header.Get("Torpor-Woke-From")
+	sample.Node = resp.Header.Get("Torpor-Node")
 	sample.Timing = serverTiming(resp.Header)
-	sample.Held = max(0, millis(due.Add(took).Sub(sample.sent))-sample.Timing["actor"])
+	lastAttempt := millis(due.Add(took).Sub(sample.sent))
+	sample.Held = max(0, lastAttempt-sample.Timing["actor"])
 	sample.Timing["actor"] -= sample.Hold
 	sample.seq = resp.Number("Torpor-Seq")
 	sample.rollbacks = resp.Number("Torpor-Rollbacks")
@@ -120,25 +127,32 @@ func (r *run) measure(ctx context.Context, s *subject, c call, answer any) Sampl
 	return sample
 }
 
-// persist repeats a call, through one router after another, for as long as the contract says to retry.
-func (r *run) persist(ctx context.Context, s *subject, sample *Sample, call func(*client.Client) (*client.Response, error)) (*client.Response, error) {
+// attemptFunc makes one attempt at a request, through the given router.
+type attemptFunc func(router *client.Client) (*client.Response, error)
+
+// callWithRetries repeats a call, through one router after another, for as long as the API says to retry.
+// It notes each refusal and retry in sample.
+func (r *run) callWithRetries(ctx context.Context, s *benchActor, sample *Sample, call attemptFunc) (*client.Response, error) {
 	for attempt := 0; ; attempt++ {
 		sample.sent = time.Now()
 		resp, err := call(r.routerOf(s, attempt))
-		code, wait := "no_answer", 100*time.Millisecond
+		code := "no_answer"
+		delay := 100 * time.Millisecond
 		if err == nil {
-			code, err = resp.Header.Get("Torpor-Error"), resp.Err()
+			code = resp.Header.Get("Torpor-Error")
+			err = resp.Err()
 			if code != "not_delivered" && code != "overloaded" && code != "unconfirmed" {
 				return resp, nil
 			}
 			if code != "unconfirmed" {
-				sample.Refusals = append(sample.Refusals, Refusal{millis(time.Since(sample.sent)), resp.Header.Get("Retry-After")})
+				refusal := Refusal{After: millis(time.Since(sample.sent)), RetryAfter: resp.Header.Get("Retry-After")}
+				sample.Refusals = append(sample.Refusals, refusal)
 			}
 			if n, err := strconv.ParseFloat(resp.Header.Get("Retry-After"), 64); err == nil {
-				wait = seconds(n)
+				delay = seconds(n)
 			}
 		}
-		if sleepUntil(ctx, time.Now().Add(wait)) != nil {
+		if sleepUntil(ctx, time.Now().Add(delay)) != nil {
 			return nil, fmt.Errorf("gave up after %d attempts: %w", attempt+1, err)
 		}
 		sample.Retries = append(sample.Retries, code)
@@ -159,10 +173,8 @@ func serverTiming(h http.Header) map[string]Millis {
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
+// sleepUntil waits until t. It returns an error if ctx has ended, even when t is already past.
 func sleepUntil(ctx context.Context, t time.Time) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(t)):
-	}
+	_ = wait.Sleep(ctx, time.Until(t)) // Its error is the context's.
 	return ctx.Err()
 }

@@ -29,52 +29,82 @@ func (r *Report) title() string {
 		english.Plural(r.Workers, "worker", ""), english.Plural(r.Nodes, "node", ""), english.Plural(r.Cores, "core", ""))
 }
 
+// tables returns those of the report's tables that have more than a heading.
 func (r *Report) tables() []table {
-	latency := table{Title: "Wake to answer, and the mean of each part (ms)"}
-	latency.add("phase / woke from", "requests", "p50", "p90", "p99", "max", "queue", "lease", "restore", "actor", "other")
-	cost := table{Title: fmt.Sprintf("Cost of a request, which touches %s and changes %s", mib(r.Touched), mib(r.Changed))}
-	if len(r.Tools) > 0 {
-		latency.Title = "Time added to the tool's warm time, and the mean of each part (ms)"
-		cost.Title = "Cost of a request"
+	all := []table{
+		r.latencyTable(), r.slowestTable(), r.toolTable(), r.costTable(),
+		r.floorTable(), r.stockTable(), r.loadTable(), r.ageingTable(),
 	}
-	cost.add("phase", "fetched", "reads", "from cache", "stored", "CPU ms", "pause p50", "pause p99")
-	load := table{Title: "Load"}
-	load.add("phase", "seconds", "offered/s", "answered/s", "workers serving", "saving", "unserved", "retried")
-	age := table{Title: "Ageing (ms)"}
-	age.add("phase", "p50", "p99", "pause p50", "reads", "fetched", "stored")
+	return slices.DeleteFunc(all, func(t table) bool { return len(t.Rows) == 1 })
+}
 
+func (r *Report) latencyTable() table {
+	t := table{Title: "Wake to answer, and the mean of each part (ms)"}
+	if len(r.Tools) > 0 {
+		t.Title = "Time added to the tool's warm time, and the mean of each part (ms)"
+	}
+	t.add("phase / woke from", "requests", "p50", "p90", "p99", "max", "queue", "lease", "restore", "actor", "other")
+	addRow := func(label string, row Row) {
+		latency := row.Latency
+		parts := row.Timing
+		t.add(label, row.Requests, latency.P50, latency.P90, latency.P99, latency.Max,
+			parts["queue"], parts["lease"], parts["restore"], parts["actor"], parts["other"])
+	}
 	for _, p := range r.Phases {
-		for i, row := range p.Rows {
-			label := "  " + row.Name
-			if i == 0 {
-				label = p.Name
-			}
-			if len(p.Rows) == 2 && p.Rows[1].Requests == p.Rows[0].Requests { // one line says it all
-				if i == 0 {
-					continue
-				}
-				label = p.Name + " / " + row.Name
-			}
-			l, t := row.Latency, row.Timing
-			latency.add(label, row.Requests, l.P50, l.P90, l.P99, l.Max, t["queue"], t["lease"], t["restore"], t["actor"], t["other"])
+		// If the only subset has every request, its line would repeat the phase's.
+		if len(p.Rows) == 2 && p.Rows[1].Requests == p.Rows[0].Requests {
+			addRow(p.Name+" / "+p.Rows[1].Name, p.Rows[1])
+			continue
 		}
+		addRow(p.Name, p.Rows[0])
+		for _, row := range p.Rows[1:] {
+			addRow("  "+row.Name, row)
+		}
+	}
+	return t
+}
+
+func (r *Report) costTable() table {
+	t := table{Title: fmt.Sprintf("Cost of a request, which touches %s and changes %s", mib(r.Touched), mib(r.Changed))}
+	if len(r.Tools) > 0 {
+		t.Title = "Cost of a request"
+	}
+	t.add("phase", "fetched", "reads", "from cache", "stored", "CPU ms", "pause p50", "pause p99")
+	for _, p := range r.Phases {
 		c := p.Cost
 		p50, p99 := pauseCells(p.Pause)
-		cost.add(p.Name, mib(c.Fetched), fmt.Sprintf("%.0f", c.Reads), mib(c.CacheRead), mib(c.Stored), orDash(c.CPU), p50, p99)
+		t.add(p.Name, mib(c.Fetched), fmt.Sprintf("%.0f", c.Reads), mib(c.CacheRead), mib(c.Stored), orDash(c.CPU), p50, p99)
 		for _, row := range p.Rows {
-			if p50, p99 := pauseCells(row.Pause); strings.HasPrefix(row.Name, scaleGroup) {
-				cost.add("  "+row.Name, "", "", "", "", "", p50, p99)
+			if strings.HasPrefix(row.Name, scaleGroup) {
+				p50, p99 := pauseCells(row.Pause)
+				t.add("  "+row.Name, "", "", "", "", "", p50, p99)
 			}
 		}
-		load.add(p.Name, fmt.Sprintf("%.0f", p.Seconds), fmt.Sprintf("%.1f", p.Offered), fmt.Sprintf("%.1f", p.Goodput),
+	}
+	return t
+}
+
+func (r *Report) loadTable() table {
+	t := table{Title: "Load"}
+	t.add("phase", "seconds", "offered/s", "answered/s", "workers serving", "saving", "unserved", "retried")
+	for _, p := range r.Phases {
+		t.add(p.Name, fmt.Sprintf("%.0f", p.Seconds), fmt.Sprintf("%.1f", p.Offered), fmt.Sprintf("%.1f", p.Goodput),
 			fmt.Sprintf("%.0f%%", 100*p.Serving), fmt.Sprintf("%.1f%%", 100*p.Saving), p.Rows[0].Unserved, counts(p.Retries))
-		for _, t := range p.Tenths {
-			p50, _ := pauseCells(t.Pause)
-			age.add(p.Name+", "+t.Name, t.Latency.P50, t.Latency.P99, p50, fmt.Sprintf("%.0f", t.Cost.Reads), mib(t.Cost.Fetched), mib(t.Cost.Stored))
+	}
+	return t
+}
+
+func (r *Report) ageingTable() table {
+	t := table{Title: "Ageing (ms)"}
+	t.add("phase", "p50", "p99", "pause p50", "reads", "fetched", "stored")
+	for _, p := range r.Phases {
+		for _, tenth := range p.Tenths {
+			pause, _ := pauseCells(tenth.Pause)
+			t.add(p.Name+", "+tenth.Name, tenth.Latency.P50, tenth.Latency.P99, pause,
+				fmt.Sprintf("%.0f", tenth.Cost.Reads), mib(tenth.Cost.Fetched), mib(tenth.Cost.Stored))
 		}
 	}
-	all := []table{latency, r.slowestTable(), r.toolTable(), cost, r.floorTable(), r.peerTable(), load, age}
-	return slices.DeleteFunc(all, func(t table) bool { return len(t.Rows) == 1 })
+	return t
 }
 
 func pauseCells(s *Spread) (p50, p99 string) {
@@ -113,9 +143,11 @@ func (r *Report) remarks() []string {
 	if r.StoreBytes > 0 && r.LiveBytes == 0 {
 		lines = append(lines, fmt.Sprintf("At the end, a copy of the store took %s.", mib(r.StoreBytes)))
 	} else if r.StoreBytes > 0 {
-		lines = append(lines, fmt.Sprintf("At the end, a copy of the store took %s, for %s of data and the root file system.", mib(r.StoreBytes), mib(r.LiveBytes)))
+		lines = append(lines, fmt.Sprintf("At the end, a copy of the store took %s, for %s of data and the root file system.",
+			mib(r.StoreBytes), mib(r.LiveBytes)))
 	}
-	lines = append(lines, fmt.Sprintf("%d answers were checked against the model, and %d were wrong. There were %d rollbacks.", r.Checked, len(r.Wrong), r.Rollbacks))
+	lines = append(lines, fmt.Sprintf("%d answers were checked against the model, and %d were wrong. There were %d rollbacks.",
+		r.Checked, len(r.Wrong), r.Rollbacks))
 	return append(lines, r.Wrong[:min(5, len(r.Wrong))]...)
 }
 

@@ -25,17 +25,18 @@ import (
 
 // target is the cluster under measurement.
 type target struct {
-	routers []*client.Client
-	nodes   []string
-	workers int // on all nodes
-	entries int // how many of the routers take requests
+	routers       []*client.Client
+	nodes         []string
+	workers       int // workers is the sum over all nodes.
+	usableRouters int // usableRouters is how many of the routers, from the first on, get requests.
 
-	own  *localcluster.Running // nil unless the benchmark started it
-	temp string                // removed at the end
-	// config is what own was started from, with its folder filled in.
+	local *localcluster.Running // local is nil unless the benchmark started the cluster.
+	temp  string                // temp is a folder that is removed at the end.
+	// config is what local was started from, with its folder filled in.
 	config Config
 }
 
+// connect returns the cluster that cfg names. If it names none, connect starts one that suits the workload.
 func connect(ctx context.Context, cfg Config, w Workload) (*target, error) {
 	t := &target{routers: cfg.Routers}
 	if len(t.routers) == 0 {
@@ -49,12 +50,13 @@ func connect(ctx context.Context, cfg Config, w Workload) (*target, error) {
 	return t, nil
 }
 
+// countWorkers asks the cluster for its nodes and their workers.
 func (t *target) countWorkers(ctx context.Context) error {
 	nodes, err := t.routers[0].Nodes(ctx)
 	if err != nil {
 		return fmt.Errorf("list the nodes: %w", err)
 	}
-	t.entries = len(t.routers)
+	t.usableRouters = len(t.routers)
 	t.nodes = nil
 	t.workers = 0
 	for _, n := range nodes {
@@ -64,6 +66,7 @@ func (t *target) countWorkers(ctx context.Context) error {
 	return nil
 }
 
+// launch starts a cluster, if the disk has room for the workload.
 func (t *target) launch(ctx context.Context, cfg Config, w Workload) (err error) {
 	if cfg.Dir == "" {
 		if t.temp, err = os.MkdirTemp(tempRoot(), "torpor-bench-"); err != nil {
@@ -72,7 +75,8 @@ func (t *target) launch(ctx context.Context, cfg Config, w Workload) (err error)
 		cfg.Dir = t.temp
 	}
 	size, args := w.needs(cfg)
-	if err := checkRoom(cfg.Dir, size*(copies(cfg.Nodes)+1)); err != nil { // one more in the nodes' caches
+	copiesOnDisk := copies(cfg.Nodes) + 1 // The nodes' caches hold one more than the store does.
+	if err := checkRoom(cfg.Dir, size*copiesOnDisk); err != nil {
 		return err
 	}
 	t.config = cfg
@@ -82,22 +86,22 @@ func (t *target) launch(ctx context.Context, cfg Config, w Workload) (err error)
 // up starts the benchmark's own cluster. The user's flags come after args, and so override them.
 func (t *target) up(ctx context.Context, args []string) (err error) {
 	cfg := t.config
-	t.own, err = localcluster.Launch(ctx, localcluster.Options{
+	t.local, err = localcluster.Launch(ctx, localcluster.Options{
 		Program: cfg.Program, Dir: cfg.Dir, Nodes: cfg.Nodes, Workers: cfg.Workers, Args: slices.Concat(args, cfg.UpArgs),
 	})
 	if err != nil {
 		return err
 	}
 	t.routers = nil
-	for i := range t.own.Info().Routers {
-		t.routers = append(t.routers, t.own.Client(i))
+	for i := range t.local.Info().Routers {
+		t.routers = append(t.routers, t.local.Client(i))
 	}
 	return nil
 }
 
 // restart stops the benchmark's own cluster, and brings it back with other flags.
 func (t *target) restart(ctx context.Context, args []string) error {
-	if err := t.own.Stop(); err != nil {
+	if err := t.local.Stop(); err != nil {
 		return err
 	}
 	if err := t.up(ctx, args); err != nil {
@@ -106,9 +110,10 @@ func (t *target) restart(ctx context.Context, args []string) error {
 	return t.countWorkers(ctx)
 }
 
-// tempRoot is not /tmp, which is often in RAM, where a sync costs nothing.
+// tempRoot returns where to make temporary folders. The default is not /tmp, which is often in RAM, where a sync costs nothing.
 func tempRoot() string { return cmp.Or(os.Getenv("TMPDIR"), "/var/tmp") }
 
+// copies returns how many copies of each pack a local cluster of that size keeps.
 func copies(nodes int) int64 {
 	if nodes < 3 {
 		return 1
@@ -131,8 +136,8 @@ func checkRoom(dir string, need int64) error {
 }
 
 func (t *target) close() (err error) {
-	if t.own != nil {
-		err = t.own.Stop()
+	if t.local != nil {
+		err = t.local.Stop()
 	}
 	if t.temp != "" {
 		err = errors.Join(err, os.RemoveAll(t.temp))
@@ -142,10 +147,11 @@ func (t *target) close() (err error) {
 
 // usage is what the cluster has used so far.
 type usage struct {
-	counters []map[string]float64 // each router's; nil if it did not answer
+	counters []map[string]float64 // counters has each router's, or nil for a router that did not answer.
 	cpu      time.Duration
 }
 
+// usage reads the cluster's counters and CPU time.
 func (t *target) usage(ctx context.Context) usage {
 	u := usage{cpu: t.cpu(), counters: make([]map[string]float64, len(t.routers))}
 	var wg sync.WaitGroup
@@ -164,7 +170,7 @@ func (u usage) since(old usage) map[string]float64 {
 			continue
 		}
 		for name, n := range counters {
-			if was := old.counters[i][name]; was <= n { // or else the node has restarted
+			if was := old.counters[i][name]; was <= n { // A counter falls only if its node has restarted.
 				n -= was
 			}
 			sum[name] += n
@@ -182,6 +188,7 @@ const (
 // heldMemory returns the bytes of RAM that all nodes hold for actors.
 func (t *target) heldMemory(ctx context.Context) int64 { return t.sumOfGauge(ctx, actorMemory) }
 
+// sharedMemory returns the bytes of RAM that all nodes hold for the files that actors share.
 func (t *target) sharedMemory(ctx context.Context) int64 { return t.sumOfGauge(ctx, sharedFiles) }
 
 func (t *target) sumOfGauge(ctx context.Context, gauge string) (bytes int64) {
@@ -217,19 +224,19 @@ func scrape(ctx context.Context, c *client.Client, wanted func(name string) bool
 // cpu returns the CPU time of all the cluster's processes, with the children that they have reaped.
 // Kernel threads, which serve the loop devices, are not in it.
 func (t *target) cpu() time.Duration {
-	if t.own == nil {
+	if t.local == nil {
 		return 0
 	}
 	all, _ := procfs.AllProcs()
 	stats := map[int]procfs.ProcStat{}
 	children := map[int][]int{}
 	for _, p := range all {
-		if stat, err := p.Stat(); err == nil { // or else it has just ended
+		if stat, err := p.Stat(); err == nil { // An error means that the process has just ended.
 			stats[p.PID] = stat
 			children[stat.PPID] = append(children[stat.PPID], p.PID)
 		}
 	}
-	info := t.own.Info()
+	info := t.local.Info()
 	todo := []int{info.PID}
 	for _, p := range info.Processes {
 		todo = append(todo, p.PID)
@@ -242,20 +249,21 @@ func (t *target) cpu() time.Duration {
 			todo = append(todo, children[s.PID]...)
 		}
 	}
-	return time.Duration(ticks) * 10 * time.Millisecond
+	const tick = 10 * time.Millisecond // Linux reports times in hundredths of a second.
+	return time.Duration(ticks) * tick
 }
 
 // storeFiles visits the store's files, if the benchmark started the cluster.
 func (t *target) storeFiles(visit func(path string, d fs.DirEntry)) {
-	if t.own != nil {
-		visitFiles(t.own.Info().StoreDirs(), visit)
+	if t.local != nil {
+		visitFiles(t.local.Info().StoreDirs(), visit)
 	}
 }
 
 func visitFiles(dirs []string, visit func(path string, d fs.DirEntry)) {
 	for _, dir := range dirs {
 		filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
-			if err == nil && d.Type().IsRegular() { // the collector removes files as we walk
+			if err == nil && d.Type().IsRegular() { // Errors are expected, since the collector removes files meanwhile.
 				visit(path, d)
 			}
 			return nil
@@ -263,19 +271,20 @@ func visitFiles(dirs []string, visit func(path string, d fs.DirEntry)) {
 	}
 }
 
-// chill evicts the store's files, and no others, from the page cache.
-func (t *target) chill() { t.storeFiles(evict) }
+// evictStoreFiles evicts the store's files, and no others, from the page cache.
+func (t *target) evictStoreFiles() { t.storeFiles(evict) }
 
-// chillCaches does the same for the nodes' disk caches. What is not yet written back stays until the next time.
-func (t *target) chillCaches() {
-	if t.own == nil {
+// evictCacheFiles evicts the nodes' disk caches from the page cache. Pages that are not yet written back stay.
+func (t *target) evictCacheFiles() {
+	if t.local == nil {
 		return
 	}
-	for _, p := range t.own.Info().Role(localcluster.RoleNode) {
+	for _, p := range t.local.Info().Role(localcluster.RoleNode) {
 		visitFiles([]string{filepath.Join(p.Dir, "cache")}, evict)
 	}
 }
 
+// evict asks the kernel to drop a file's clean pages.
 func evict(path string, _ fs.DirEntry) {
 	if fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
 		unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)

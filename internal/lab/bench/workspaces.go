@@ -20,8 +20,8 @@ const (
 	// workspaceBytes is about what one workspace takes in the store, and templateBytes what their files take. Both were measured.
 	workspaceBytes = 150 << 20
 	templateBytes  = 1 << 30
-	// thought is the time between two requests to one actor in a tier. A guest that stays awake can use it, as it would in life.
-	thought = 250 * time.Millisecond
+	// thinkTime is the time between two requests to one actor in a tier. A guest that stays awake can use it, as it would in life.
+	thinkTime = 250 * time.Millisecond
 	// crowdLeadIn is how long the crowd's traffic runs before it is measured.
 	crowdLeadIn = 30 * time.Second
 	// timedPerKind is how many actors of each kind are timed alone in a crowd. To do so with all 108 would take half an hour.
@@ -31,7 +31,7 @@ const (
 // Workspaces runs unmodified tools on real projects, and gives each request another tool. What it reports
 // is a request's added time: its whole time, less the median of the same tool in the same actor when that is warm.
 type Workspaces struct {
-	Kinds []string // actors take them in turn
+	Kinds []string // Kinds are the projects, which actors take in turn.
 
 	// Without Crowd, one actor of each kind gets Wakes requests in each of Tiers.
 	Tiers []string
@@ -40,7 +40,7 @@ type Workspaces struct {
 	// With Crowd, PerWorker actors for each worker get the traffic of coding agents, and RAM holds half of them.
 	Crowd     bool
 	PerWorker int
-	Rate      float64 // requests a second for each worker
+	Rate      float64 // Rate is the requests a second for each worker.
 	Length    time.Duration
 	// Actors, if not zero, is the size of the crowd, however many workers there are while it is started.
 	Actors int
@@ -117,7 +117,7 @@ func (w Workspaces) run(ctx context.Context, r *run) (err error) {
 	return err
 }
 
-// create makes the template and the workspaces, and returns what startAll does.
+// create makes the template and the workspaces. It returns the bytes of RAM that they would hold if all were awake.
 func (w Workspaces) create(ctx context.Context, r *run) (awake int64, err error) {
 	r.progress.begin("creating the template", 0)
 	spec := client.Spec{Command: []string{"python3", "/guest.py"}, Port: 8080, Memory: 3 << 30, Disk: 6 << 30}
@@ -125,7 +125,7 @@ func (w Workspaces) create(ctx context.Context, r *run) (awake int64, err error)
 		return 0, err
 	}
 	workers := r.workers
-	if r.own != nil {
+	if r.local != nil {
 		workers = r.config.Nodes * r.config.Workers
 	}
 	for i := range max(w.actors(workers), len(w.Kinds)) {
@@ -134,16 +134,16 @@ func (w Workspaces) create(ctx context.Context, r *run) (awake int64, err error)
 	return w.startAll(ctx, r)
 }
 
-func (r *run) addWorkspace(kind string) *subject {
+func (r *run) addWorkspace(kind string) *benchActor {
 	number := len(r.actors)
-	s := &subject{id: fmt.Sprint(r.name, "-", number), router: number, project: newProject(kind, r.rand)}
+	s := &benchActor{id: fmt.Sprint(r.name, "-", number), router: number, project: newProject(kind, r.rand)}
 	r.actors = append(r.actors, s)
 	return s
 }
 
 // startAll starts every workspace, and returns the bytes of RAM that they would hold if all were awake.
 //
-// The first actors start one at a time, and each is the only one awake. The first of each kind is weighed then, with the
+// The first actors start one at a time, and each is the only one awake. The first of each kind has its RAM measured then, with the
 // template's files that it is the first to read. In a crowd, no actor's warm time may be longer than theirs.
 // The others start side by side, which makes their own times too long, and would make every added time too short.
 func (w Workspaces) startAll(ctx context.Context, r *run) (awake int64, err error) {
@@ -165,7 +165,7 @@ func (w Workspaces) startAll(ctx context.Context, r *run) (awake int64, err erro
 		}
 		if w.Crowd {
 			// The actor has now run its tools as often as each of the crowd has when the traffic begins.
-			if err := r.timeTools(ctx, s, warmRuns, thought, timesByKind[kind]); err != nil {
+			if err := r.timeTools(ctx, s, warmRuns, thinkTime, timesByKind[kind]); err != nil {
 				return 0, err
 			}
 		}
@@ -175,7 +175,7 @@ func (w Workspaces) startAll(ctx context.Context, r *run) (awake int64, err erro
 	}
 	r.report.Shape = fmt.Sprintf("Each is a real project with its tools. Awake, with its cached files, %s.", strings.Join(sizes, ", "))
 
-	err = each(ctx, r.actors[alone:], r.atOnce(), func(ctx context.Context, s *subject) error {
+	err = each(ctx, r.actors[alone:], r.parallelism(), func(ctx context.Context, s *benchActor) error {
 		if err := r.startWorkspace(ctx, s); err != nil {
 			return err
 		}
@@ -208,7 +208,8 @@ func (w Workspaces) byTier(ctx context.Context, r *run) error {
 	return nil
 }
 
-func (w Workspaces) measureTier(ctx context.Context, r *run, s *subject, tier string) error {
+// measureTier adds a phase in which one actor is put back in a tier after each of its requests.
+func (w Workspaces) measureTier(ctx context.Context, r *run, s *benchActor, tier string) error {
 	name := s.project.kind + ", " + tier
 	r.progress.begin(name, w.Wakes)
 	cycle := func(tool string) (Sample, error) {
@@ -217,11 +218,11 @@ func (w Workspaces) measureTier(ctx context.Context, r *run, s *subject, tier st
 			return sample, fmt.Errorf("%s in %s: %s", tool, s.id, sample.Error)
 		}
 		var err error
-		sample.Pause, err = r.settle(ctx, s, tier)
+		sample.Pause, err = r.putInTier(ctx, s, tier)
 		if err != nil {
 			return sample, err
 		}
-		return sample, sleepUntil(ctx, time.Now().Add(thought))
+		return sample, sleepUntil(ctx, time.Now().Add(thinkTime))
 	}
 	// The actor comes from the store. Each tool runs once in this tier before any is measured.
 	for _, tool := range s.project.tools {
@@ -239,13 +240,13 @@ func (w Workspaces) measureTier(ctx context.Context, r *run, s *subject, tier st
 		if err != nil {
 			return err
 		}
-		r.progress.saw(sample)
+		r.progress.addSample(sample)
 		samples = append(samples, sample)
 	}
 	phase := r.newPhase(name, start, time.Since(start), samples, before, r.usage(ctx))
 	phase.Rows = withoutGroups(phase.Rows)
 	r.report.Phases = append(r.report.Phases, phase)
-	r.report.Notes = append(r.report.Notes, fmt.Sprintf("Between the requests of %q, the nodes held at most %s for the actor.", name, mib(held)))
+	r.report.note("Between the requests of %q, the nodes held at most %s for the actor.", name, mib(held))
 	return nil
 }
 
@@ -254,14 +255,15 @@ func withoutGroups(rows []Row) []Row {
 	return slices.DeleteFunc(rows, func(row Row) bool { return row.Name != "all" && !slices.Contains(wokeFrom, row.Name) })
 }
 
+// crowd limits the nodes' RAM to half of awake, wakes each actor once, and then measures a phase for each of Prefetch.
 func (w Workspaces) crowd(ctx context.Context, r *run, awake int64) error {
 	half := awake / 2 / int64(len(r.nodes))
-	r.report.Notes = append(r.report.Notes, fmt.Sprintf("RAM for half of the actors is a --node-memory of %dMiB.", half>>20))
+	r.report.note("RAM for half of the actors is a --node-memory of %dMiB.", half>>20)
 	if w.Length == 0 {
 		return nil
 	}
-	if r.own == nil {
-		r.report.Notes = append(r.report.Notes, "The cluster was already running, so the benchmark did not set that.")
+	if r.local == nil {
+		r.report.note("The cluster was already running, so the benchmark did not set that.")
 	} else {
 		r.progress.begin("restarting", 0)
 		if err := r.restart(ctx, []string{"--node-memory", fmt.Sprint(half)}); err != nil {
@@ -274,7 +276,7 @@ func (w Workspaces) crowd(ctx context.Context, r *run, awake int64) error {
 	r.progress.begin("waking each once", len(r.actors))
 	leastPopularFirst := slices.Clone(r.actors)
 	slices.Reverse(leastPopularFirst)
-	err := each(ctx, leastPopularFirst, r.workers, func(ctx context.Context, s *subject) error {
+	err := each(ctx, leastPopularFirst, r.workers, func(ctx context.Context, s *benchActor) error {
 		defer r.progress.step()
 		if sample := r.useTool(ctx, s, s.project.nextTool(), time.Now()); sample.Error != "" {
 			return fmt.Errorf("wake %s: %s", s.id, sample.Error)
@@ -298,7 +300,7 @@ func (w Workspaces) measureCrowd(ctx context.Context, r *run, lead time.Duration
 	if lead > 0 {
 		name = fmt.Sprint("prefetch ", lead)
 	}
-	send := func(ctx context.Context, s *subject, due time.Time, a workload.Arrival) Sample {
+	send := func(ctx context.Context, s *benchActor, due time.Time, a workload.Arrival) Sample {
 		if lead > 0 {
 			due = due.Add(lead)
 			go r.hint(ctx, s)
@@ -319,7 +321,7 @@ func (w Workspaces) measureCrowd(ctx context.Context, r *run, lead time.Duration
 	return nil
 }
 
-// drawCrowd returns the arrivals of `packed`, each with a tool as its group. An agent begins to think when its last
+// drawCrowd returns the arrivals of `packed`, each with a tool as its group. A coding agent begins to think when its last
 // tool has ended. So the time for thought stays as it was drawn, and the tool's warm time replaces the hold that was drawn.
 func (w Workspaces) drawCrowd(r *run) []workload.Arrival {
 	arrivals := workload.Agents(r.rand, len(r.actors), w.Rate*float64(r.workers), crowdLeadIn+w.Length)
@@ -337,7 +339,7 @@ func (w Workspaces) drawCrowd(r *run) []workload.Arrival {
 // audit checks every answer. Each tool prints all the edits so far, so there is nothing more to compare at the end.
 func (w Workspaces) audit(_ context.Context, r *run) error {
 	for _, s := range r.actors {
-		r.judgeTools(s)
+		r.checkToolAnswers(s)
 		r.report.Rollbacks += s.rollbacks
 	}
 	return nil

@@ -21,14 +21,14 @@ import (
 type Bench struct {
 	API      *client.Client
 	Template string
-	AtOnce   int
-	Rounds   int
-	Files    int    // in the repository and the tar
-	Rootfs   string // a tar of the template's files, for the native side
-	Say      func(string)
+	AtOnce   int          // AtOnce is how many actors are made, and woken, together.
+	Rounds   int          // Rounds is how often that is done.
+	Files    int          // Files is the number of files in the repository and in the tar.
+	Rootfs   string       // Rootfs is a tar of the template's files, for the native side.
+	Say      func(string) // Say is told of each step as it begins.
 }
 
-// Latency is in milliseconds.
+// Latency sums up the times of one kind of command, in milliseconds.
 type Latency struct {
 	What   string  `json:"what"`
 	Count  int     `json:"count"`
@@ -38,7 +38,7 @@ type Latency struct {
 
 func latency(what string, ms []float64) Latency {
 	slices.Sort(ms)
-	return Latency{what, len(ms), ms[len(ms)/2], ms[(len(ms)*99+99)/100-1]}
+	return Latency{What: what, Count: len(ms), Median: ms[len(ms)/2], P99: ms[(len(ms)*99+99)/100-1]}
 }
 
 // shell runs a script as E2B's SDK does, and returns what it prints.
@@ -59,12 +59,12 @@ func (b Bench) newActor(ctx context.Context) (*agent.Client, error) {
 func (b Bench) delete(ctx context.Context, actors ...*agent.Client) {
 	for _, a := range actors {
 		if a != nil {
-			_ = b.API.DeleteActor(context.WithoutCancel(ctx), a.Actor) // it may never have been made
+			_ = b.API.DeleteActor(context.WithoutCancel(ctx), a.Actor) // The actor may never have been made.
 		}
 	}
 }
 
-// together adds the time that do takes for each of AtOnce to ms.
+// together makes AtOnce concurrent calls of do, and appends the time of each to ms.
 func (b Bench) together(ms *[]float64, do func(i int) error) error {
 	took := make([]float64, b.AtOnce)
 	var all errgroup.Group
@@ -99,13 +99,19 @@ func (b Bench) Commands(ctx context.Context) ([]Latency, error) {
 	if err != nil {
 		return nil, err
 	}
-	return []Latency{latency("the very first actor", first), latency("create, and a first command", fresh), latency("a command, from the store", asleep)}, nil
+	return []Latency{
+		latency("the very first actor", first),
+		latency("create, and a first command", fresh),
+		latency("a command, from the store", asleep),
+	}, nil
 }
+
+// round makes some actors, pauses them and wakes them. It appends the times of their first commands to fresh, and of the wakes to asleep.
 
 func (b Bench) round(ctx context.Context, fresh, asleep *[]float64) error {
 	actors := make([]*agent.Client, b.AtOnce)
 	defer b.delete(ctx, actors...)
-	time.Sleep(time.Second) // for the nodes to replace their spare sandboxes
+	time.Sleep(time.Second) // The nodes replace their spare sandboxes meanwhile.
 	err := b.together(fresh, func(i int) (err error) {
 		if actors[i], err = b.newActor(ctx); err == nil {
 			_, err = shell(ctx, actors[i], "echo kept >note")

@@ -36,6 +36,7 @@ git init -q; git add .; git -c user.name=bench -c user.email=bench@localhost -c 
 // timed prints the microseconds that a command takes, by the clock of where it runs.
 const timed = `set -e; cd /tmp; %s; began=${EPOCHREALTIME/./}; %s >/dev/null; echo $((${EPOCHREALTIME/./} - began))`
 
+// tools are the commands that are compared. Each is timed so many times, after its untimed command before.
 var tools = []struct {
 	what, before, command string
 	times                 int
@@ -106,6 +107,7 @@ func unpack(ctx context.Context, archive, root string) error {
 	return nil
 }
 
+// native runs a script in a chroot on this machine, and returns what it prints.
 func native(ctx context.Context, root, script string) (string, error) {
 	cmd := exec.CommandContext(ctx, "/bin/bash", "-l", "-c", script)
 	cmd.Dir = "/"

@@ -21,7 +21,7 @@ import (
 // and ReadFiles, then rewrites WriteRuns and WriteFiles, then sleeps for Hold.
 type Request struct {
 	Seed       string        `json:"seed"`
-	ID         int           `json:"id"` // from 1
+	ID         int           `json:"id"` // IDs count from 1.
 	ReadRuns   []int         `json:"read_runs"`
 	WriteRuns  []int         `json:"write_runs"`
 	ReadFiles  []int         `json:"read_files"`
@@ -31,15 +31,15 @@ type Request struct {
 
 // Place is where the guest says that it is in its history.
 type Place struct {
-	Before int   `json:"before"` // how many requests had run
-	Recent []int `json:"recent"` // the ids of the last few
+	Before int   `json:"before"` // Before is how many requests had run.
+	Recent []int `json:"recent"` // Recent has the ids of the last few of them.
 }
 
 // Answer is the answer to POST /work.
 type Answer struct {
 	Place
 	Sum    uint32  `json:"sum"`
-	WorkMS float64 `json:"work_ms"` // by the guest's clock, without the hold
+	WorkMS float64 `json:"work_ms"` // WorkMS is the time by the guest's clock, without the hold.
 }
 
 // Audit is the answer to POST /audit: hashes of all that the guest holds.
@@ -62,10 +62,10 @@ type Model struct {
 	shape  Shape
 	rand   *rand.Rand
 
-	made    []Request
-	applied []int // ids, in the order in which the guest ran them
-	writer  map[unit]int
-	sums    map[unit]uint32 // of current contents, filled as they are needed
+	made    []Request       // made has every request so far, at the index of its id less one.
+	applied []int           // applied has the ids, in the order in which the guest ran them.
+	writer  map[unit]int    // writer has the id of the request that last wrote each unit.
+	sums    map[unit]uint32 // sums caches the checksums of the units' current contents.
 }
 
 // New returns the model of a guest with new data. r picks the places that requests use.
@@ -123,7 +123,7 @@ func (m *Model) Applied() int { return len(m.applied) }
 // Rewind forgets the requests that the guest no longer has at p. It is for a caller
 // who has been told of a rollback: without it, a guest that went back is an error.
 func (m *Model) Rewind(p Place) {
-	kept := m.applied[:min(len(m.applied), max(0, p.Before-len(p.Recent)))] // follow adds the rest
+	kept := m.applied[:min(len(m.applied), max(0, p.Before-len(p.Recent)))] // The method follow adds the rest.
 	m.applied = nil
 	clear(m.writer)
 	clear(m.sums)
@@ -195,6 +195,7 @@ func (m *Model) follow(p Place) error {
 	return nil
 }
 
+// apply records that the guest has run a request.
 func (m *Model) apply(id int) {
 	m.applied = append(m.applied, id)
 	write := func(u unit) {
@@ -209,6 +210,7 @@ func (m *Model) apply(id int) {
 	}
 }
 
+// content derives a unit's current bytes, as the guests do.
 func (m *Model) content(u unit) []byte {
 	kind, size := "run", m.Layout.RunBytes
 	if u.file {

@@ -8,7 +8,7 @@ import (
 	"io"
 )
 
-// The two guests. They serve the same requests, and give the same answers.
+// These are the two guests. They serve the same requests, and give the same answers.
 var (
 	//go:embed guest.py
 	Python []byte
@@ -18,7 +18,7 @@ var (
 
 // TarEntry returns a guest's script as the start of a tar stream, which a root file system can continue.
 func TarEntry(name string, script []byte) io.Reader {
-	var b bytes.Buffer // writes to it cannot fail
+	var b bytes.Buffer // Writes to a buffer cannot fail.
 	w := tar.NewWriter(&b)
 	w.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: int64(len(script))})
 	w.Write(script)
@@ -28,12 +28,14 @@ func TarEntry(name string, script []byte) io.Reader {
 
 // Shape is how much a guest holds, and how much of it each request uses.
 type Shape struct {
-	Memory, Read, Rewrite int64 // bytes
+	// Memory is the bytes that the guest holds in RAM. Each request reads Read of them, and rewrites Rewrite.
+	Memory, Read, Rewrite int64
 	// Run is the length of the stretches in which memory is read and rewritten.
 	Run int64
 	// Objects is set for the Node guest, whose random bytes are three quarters of its heap.
 	Objects bool
 
+	// The guest has Files files of FileBytes each. Each request reads ReadFiles of them, and rewrites EditFiles.
 	Files, ReadFiles, EditFiles int
 	FileBytes                   int
 }
@@ -76,7 +78,7 @@ type Layout struct {
 	FileBytes int    `json:"file_bytes"`
 }
 
-// newLayout has a seed of its own, so no two guests and no two runs share any data.
+// newLayout returns a layout with a seed of its own, so no two guests and no two runs share any data.
 func newLayout(s Shape) Layout {
 	l := Layout{Seed: rand.Text(), Runs: int(s.Memory / s.Run), RunBytes: int(s.Run), Files: s.Files, FileBytes: s.FileBytes}
 	if s.Objects {

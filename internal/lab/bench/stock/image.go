@@ -36,6 +36,7 @@ func (a *Actor) Size() (n int64) {
 	return n
 }
 
+// upload puts the staged files in the store, as objects.
 func (a *Actor) upload(ctx context.Context) error {
 	files, err := os.ReadDir(a.staging())
 	if err != nil {
@@ -71,7 +72,7 @@ func (a *Actor) upload(ctx context.Context) error {
 	})
 }
 
-// download writes through mappings, because write(2) lets only one thread into a file at a time.
+// download stages the image again. It writes through mappings, because write(2) lets only one thread into a file at a time.
 func (a *Actor) download(ctx context.Context) error {
 	sizes := map[string]int64{}
 	maps := map[string][]byte{}
@@ -83,7 +84,7 @@ func (a *Actor) download(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		defer func() { go unix.Munmap(m) }() // the wake need not wait for it
+		defer func() { go unix.Munmap(m) }() // The wake need not wait for this.
 		maps[name] = m
 	}
 	return transfer(ctx, a.image, func(ctx context.Context, o object) error {
@@ -92,7 +93,8 @@ func (a *Actor) download(ctx context.Context) error {
 			return err
 		}
 		to := maps[o.file][o.off:][:o.size]
-		if err := unix.Madvise(to, unix.MADV_POPULATE_WRITE); err != nil && err != unix.EINVAL { // an old kernel faults them in
+		// An old kernel answers EINVAL, and the copy then faults the pages in.
+		if err := unix.Madvise(to, unix.MADV_POPULATE_WRITE); err != nil && err != unix.EINVAL {
 			return fmt.Errorf("find RAM for the image: %w", err)
 		}
 		copy(to, data)
@@ -124,6 +126,7 @@ func (a *Actor) discard(ctx context.Context) error {
 	return err
 }
 
+// transfer calls move for each object, Transfers at a time.
 func transfer(ctx context.Context, objects []object, move func(context.Context, object) error) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(Transfers)

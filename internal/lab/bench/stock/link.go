@@ -27,7 +27,7 @@ type namespace struct {
 func newNamespace() (*namespace, error) {
 	n := &namespace{calls: make(chan func())}
 	go func() {
-		runtime.LockOSThread() // for good: the thread ends with this goroutine
+		runtime.LockOSThread() // It is never unlocked, so the thread ends with this goroutine.
 		for call := range n.calls {
 			call()
 		}
@@ -38,6 +38,7 @@ func newNamespace() (*namespace, error) {
 	})
 }
 
+// do calls fn on the namespace's thread.
 func (n *namespace) do(fn func() error) error {
 	done := make(chan error)
 	n.calls <- func() { done <- fn() }

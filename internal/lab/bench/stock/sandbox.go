@@ -60,11 +60,11 @@ func (a *Actor) destroy() error {
 func (a *Actor) runsc(ctx context.Context, args ...string) error {
 	flags := []string{
 		"--root", filepath.Join(a.ram(), "state"),
-		"--overlay2=root:memory", // the guest's files go into its image
+		"--overlay2=root:memory", // This puts the guest's files into its image.
 		// The rest keep it from changing the host.
 		"--ignore-cgroups", "--host-settings=ignore", "--gofer-network-namespace=new",
 	}
-	// A file and not a pipe, because the sandbox inherits it.
+	// The log is a file and not a pipe, because the sandbox inherits it.
 	log, err := os.OpenFile(filepath.Join(a.dir, "log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -73,7 +73,7 @@ func (a *Actor) runsc(ctx context.Context, args ...string) error {
 	cmd := exec.CommandContext(ctx, a.cfg.Runsc, slices.Concat(flags, args, []string{a.box.id})...)
 	cmd.Stdout = log
 	cmd.Stderr = log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // a second Ctrl-C must not cut the clean-up short
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // A second Ctrl-C must not cut the clean-up short.
 	if err := cmd.Run(); err != nil {
 		said, _ := os.ReadFile(log.Name())
 		return fmt.Errorf("runsc %s: %w\n%s", args[0], errors.Join(err, ctx.Err()), said[max(0, len(said)-2000):])

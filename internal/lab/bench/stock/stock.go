@@ -1,6 +1,6 @@
-// Package stock is the benchmark's peer: an actor in unpatched gVisor, which sleeps as one whole image in the store.
+// Package stock runs the actor that the benchmark compares Torpor with. It is in unpatched gVisor, and sleeps as one whole image.
 //
-// That is the design of Agent Substrate. Wherever we had a choice, it favours the peer: its sandbox
+// That is the design of Agent Substrate. Wherever we had a choice, it favours this actor: its sandbox
 // is made ahead of time, its root file system is already unpacked, its image is staged in RAM
 // and not checksummed, and it has no router and no registry.
 package stock
@@ -27,25 +27,25 @@ import (
 
 // Config describes an actor.
 type Config struct {
-	Runsc   string
-	TempDir string    // gets a folder, until Close
-	Root    io.Reader // a tar
+	Runsc   string    // Runsc is the path of the unpatched program.
+	TempDir string    // TempDir holds a folder of the actor's until Close.
+	Root    io.Reader // Root is a tar of the root file system.
 	Command []string
 	Port    int
 
 	Store store.Store
-	Owner actor.UID // of its objects; nobody else's
+	Owner actor.UID // Owner is the uid in the names of its objects. Nothing else may use it.
 }
 
-// Actor is not safe for concurrent use. After Start, a cycle is Pause, Prepare, Wake.
+// Actor is one guest in stock gVisor. It is not safe for concurrent use. After Start, a cycle is Pause, Prepare, Wake.
 type Actor struct {
 	cfg     Config
 	dir     string
 	mounted bool
 	box     *sandbox
 
-	saves actor.Fence
-	image []object
+	saves actor.Fence // saves counts the images, and keeps their objects' names apart.
+	image []object    // image has the objects of the newest image.
 }
 
 // Start boots a guest, and returns once it listens.
@@ -67,7 +67,7 @@ func (a *Actor) boot(ctx context.Context) error {
 		return err
 	}
 	if err := unix.Mount("torpor-peer", a.ram(), "tmpfs", 0, "mode=700,huge=within_size"); err != nil {
-		if err = unix.Mount("torpor-peer", a.ram(), "tmpfs", 0, "mode=700"); err != nil { // a kernel without huge pages
+		if err = unix.Mount("torpor-peer", a.ram(), "tmpfs", 0, "mode=700"); err != nil { // The kernel may have no huge pages.
 			return fmt.Errorf("mount a tmpfs, which needs root: %w", err)
 		}
 	}
@@ -115,7 +115,10 @@ func (a *Actor) Post(ctx context.Context, path string, in, out any) error {
 		return err
 	}
 	defer conn.Close()
-	transport := http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) { return conn, nil }}
+	transport := http.Transport{
+		DisableKeepAlives: true,
+		DialContext:       func(context.Context, string, string) (net.Conn, error) { return conn, nil },
+	}
 	resp, err := transport.RoundTrip(req)
 	if err != nil {
 		return err
@@ -123,7 +126,8 @@ func (a *Actor) Post(ctx context.Context, path string, in, out any) error {
 	defer resp.Body.Close()
 	if body, err = io.ReadAll(resp.Body); err != nil {
 		return err
-	} else if resp.StatusCode != http.StatusOK {
+	}
+	if resp.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s: status %d: %.200s", path, resp.StatusCode, body)
 	}
 	return json.Unmarshal(body, out)

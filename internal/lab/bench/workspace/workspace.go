@@ -64,9 +64,9 @@ var wordPattern = regexp.MustCompile(`note_[0-9a-f]{13}`)
 
 // Model knows what one actor's tools must print. The zero Model is that of an actor that has just started.
 type Model struct {
-	Notes []string
-	Page  []string // the word that the dev server's page has, if any
-	Found string   // the lines that Search found in the project's own files, the first time
+	Notes []string // Notes has the word of each Edit so far.
+	Page  []string // Page has the word that is on the dev server's page, if any.
+	Found string   // Found has the lines that the first Search found in the project's own files.
 }
 
 // Check takes the actor's next request, and returns an error if its answer is wrong.

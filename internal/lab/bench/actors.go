@@ -20,21 +20,22 @@ import (
 	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 )
 
-// subject is an actor under measurement.
-type subject struct {
+// benchActor is an actor under measurement.
+type benchActor struct {
 	id     string
-	router int // its requests go here first
+	router int // router is the index of the router that gets its requests first.
 	// project is set in place of model if the actor is a workspace.
 	project *project
-	group   []string // the nodes whose machines hold its packs; known only for moves
+	group   []string // group has the nodes whose machines hold its packs. It is known only in the tier "moved".
 
 	mu        sync.Mutex
 	model     *model.Model
 	unchecked []answer
-	rollbacks uint64 // as of the last answer that was checked
-	node      string // that last answered
+	rollbacks uint64 // rollbacks is the count in the last answer that was checked.
+	node      string // node is the node that last answered.
 }
 
+// answer is a guest's answer that waits to be checked, with the numbers from its headers.
 type answer struct {
 	model.Answer
 	id             int
@@ -44,10 +45,12 @@ type answer struct {
 // guest returns how to run a shape's guest, and its script as the start of a tar stream.
 func guest(shape model.Shape) (client.Spec, io.Reader) {
 	spec := client.Spec{Port: 8080, Memory: 2*shape.Memory + 512<<20, Disk: 2*shape.Size() + 2<<30}
-	name, script := "guest.py", model.Python
+	name := "guest.py"
+	script := model.Python
 	spec.Command = []string{"python3", "/" + name}
 	if shape.Objects {
-		name, script = "guest.js", model.Node
+		name = "guest.js"
+		script = model.Node
 		spec.Command = []string{"node", fmt.Sprint("--max-old-space-size=", spec.Memory>>20-256), "/" + name}
 	}
 	return spec, model.TarEntry(name, script)
@@ -86,18 +89,18 @@ func (r *run) createActors(ctx context.Context, n int, shapes ...model.Shape) er
 	for i := range n {
 		shape := shapes[i%len(shapes)]
 		r.report.LiveBytes += shape.Size()
-		r.actors = append(r.actors, &subject{
+		r.actors = append(r.actors, &benchActor{
 			id: fmt.Sprint(r.name, "-", i), router: i,
 			model: model.New(shape, rand.New(rand.NewPCG(r.rand.Uint64(), 0))),
 		})
 	}
 	r.report.Actors = n
-	return each(ctx, r.actors, r.atOnce(), func(ctx context.Context, s *subject) error {
+	return each(ctx, r.actors, r.parallelism(), func(ctx context.Context, s *benchActor) error {
 		defer r.progress.step()
 		if err := r.routerOf(s, 0).CreateActor(ctx, s.id, r.name); err != nil {
 			return fmt.Errorf("create %s: %w", s.id, err)
 		}
-		if err := r.ask(ctx, s, "/fill", s.model.Layout, new(any)); err != nil {
+		if err := r.callGuest(ctx, s, "/fill", s.model.Layout, new(any)); err != nil {
 			return err
 		}
 		if err := r.warm(ctx, s); err != nil {
@@ -108,31 +111,33 @@ func (r *run) createActors(ctx context.Context, n int, shapes ...model.Shape) er
 }
 
 // warm sends a request that is checked, but not measured.
-func (r *run) warm(ctx context.Context, s *subject) error {
+func (r *run) warm(ctx context.Context, s *benchActor) error {
 	if sample := r.work(ctx, s, time.Now(), 0); sample.Error != "" {
 		return fmt.Errorf("warm %s: %s", s.id, sample.Error)
 	}
 	return nil
 }
 
-// atOnce is how many actors to fill or audit together. This machine's cores limit only a cluster that is on it.
-func (r *run) atOnce() int {
-	if r.own == nil {
+// parallelism is how many actors to fill or audit together. This machine's cores limit only a cluster that is on it.
+func (r *run) parallelism() int {
+	if r.local == nil {
 		return r.workers
 	}
 	return min(r.workers, runtime.NumCPU())
 }
 
-func (r *run) routerOf(s *subject, attempt int) *client.Client {
-	return r.routers[(s.router+attempt)%r.entries]
+// routerOf returns the router for one attempt at an actor's request. Each retry goes to the next router.
+func (r *run) routerOf(s *benchActor, attempt int) *client.Client {
+	return r.routers[(s.router+attempt)%r.usableRouters]
 }
 
-// patient is the header of calls that are not part of the load.
-var patient = http.Header{"Torpor-Wait": {"5m"}}
+// longWaitHeader is the header of calls that are not part of the load.
+var longWaitHeader = http.Header{"Torpor-Wait": {"5m"}}
 
-func (r *run) ask(ctx context.Context, s *subject, path string, in, out any) error {
+// callGuest sends a guest a request that is not measured, and decodes its JSON answer into out.
+func (r *run) callGuest(ctx context.Context, s *benchActor, path string, in, out any) error {
 	body, _ := json.Marshal(in)
-	resp, err := r.routerOf(s, 0).Call(ctx, s.id, http.MethodPost, path, patient, body)
+	resp, err := r.routerOf(s, 0).Call(ctx, s.id, http.MethodPost, path, longWaitHeader, body)
 	if err == nil {
 		err = decode(resp, out)
 	}
@@ -148,6 +153,7 @@ func (r *run) ask(ctx context.Context, s *subject, path string, in, out any) err
 	return nil
 }
 
+// decode unmarshals the body of a successful response into out.
 func decode(resp *client.Response, out any) error {
 	if err := resp.Err(); err != nil {
 		return err
@@ -158,12 +164,13 @@ func decode(resp *client.Response, out any) error {
 	return json.Unmarshal(resp.Body, out)
 }
 
-func (r *run) pause(ctx context.Context, s *subject, drop client.Drop) error {
+// pause checkpoints an actor, and has its node drop the copies that drop names.
+func (r *run) pause(ctx context.Context, s *benchActor, drop client.Drop) error {
 	path := "/v1/actors/" + s.id + "/pause"
 	if drop != client.DropNothing {
 		path += "?drop=" + string(drop)
 	}
-	resp, err := r.routerOf(s, 0).Do(ctx, http.MethodPost, path, patient, nil)
+	resp, err := r.routerOf(s, 0).Do(ctx, http.MethodPost, path, longWaitHeader, nil)
 	if err == nil {
 		err = decode(resp, new(client.Paused))
 	}
@@ -173,12 +180,12 @@ func (r *run) pause(ctx context.Context, s *subject, drop client.Drop) error {
 	return nil
 }
 
-// judge checks the answers that have come since it last ran.
+// checkAnswers checks the answers that have come since it last ran.
 //
 // Preconditions: no request is in progress.
-func (r *run) judge(ctx context.Context) error {
+func (r *run) checkAnswers(ctx context.Context) error {
 	r.progress.begin("checking answers", len(r.actors))
-	return each(ctx, r.actors, runtime.NumCPU(), func(_ context.Context, s *subject) error {
+	return each(ctx, r.actors, runtime.NumCPU(), func(_ context.Context, s *benchActor) error {
 		defer r.progress.step()
 		slices.SortFunc(s.unchecked, func(a, b answer) int { return cmp.Compare(a.seq, b.seq) })
 		for _, a := range s.unchecked {
@@ -186,7 +193,7 @@ func (r *run) judge(ctx context.Context) error {
 				s.rollbacks = a.rollbacks
 				s.model.Rewind(a.Place)
 			}
-			r.report.judged(s.id, s.model.Check(a.id, a.Answer))
+			r.report.noteCheck(s.id, s.model.Check(a.id, a.Answer))
 		}
 		s.unchecked = nil
 		return nil
@@ -199,7 +206,7 @@ func (Crowd) audit(ctx context.Context, r *run) error { return r.compareEveryByt
 // compareEveryByte compares each actor's own data with the model.
 func (r *run) compareEveryByte(ctx context.Context) error {
 	r.progress.begin("comparing every byte", len(r.actors))
-	err := each(ctx, r.actors, r.atOnce(), func(ctx context.Context, s *subject) error {
+	err := each(ctx, r.actors, r.parallelism(), func(ctx context.Context, s *benchActor) error {
 		defer r.progress.step()
 		return r.preload(ctx, s)
 	})
@@ -212,12 +219,12 @@ func (r *run) compareEveryByte(ctx context.Context) error {
 // preload has an actor read every byte of its own, so that all of them are on its node, and checks them.
 //
 // Preconditions: its answers have been judged.
-func (r *run) preload(ctx context.Context, s *subject) error {
+func (r *run) preload(ctx context.Context, s *benchActor) error {
 	var a model.Audit
-	if err := r.ask(ctx, s, "/audit", s.model.Layout, &a); err != nil {
+	if err := r.callGuest(ctx, s, "/audit", s.model.Layout, &a); err != nil {
 		return err
 	}
-	r.report.judged(s.id, s.model.CheckAudit(a))
+	r.report.noteCheck(s.id, s.model.CheckAudit(a))
 	return nil
 }
 
