@@ -10,12 +10,15 @@ import (
 )
 
 const (
-	// Clients behave as the benchmark's do: they repeat a request, with its id, for patience.
-	patience, defaultWait = time.Minute, 10 * time.Second
+	// retryTimeout is for how long a client repeats a request, with its id. The benchmark's clients do the same.
+	retryTimeout = time.Minute
+	// defaultWait is the API's default for Torpor-Wait.
+	defaultWait = 10 * time.Second
 	// A balancer stops sending clients to a router that has been silent for this long.
 	healthCheck = time.Second
 )
 
+// statuses gives the HTTP status of each code.
 var statuses = map[actor.Code]int{"": 200, actor.NotDelivered: 503, actor.Overloaded: 429, actor.Unconfirmed: 504,
 	actor.Interrupted: 502, actor.RolledBack: 410}
 
@@ -24,24 +27,24 @@ type request struct {
 	subject *subject
 	due     time.Duration
 	group   string
-	router  *machine // nil for any
+	router  *machine // router is nil if any will do.
 	// template is its Op, but for what differs in each try.
 	template     checker.Op
-	readAll      bool
-	speaks       bool // its guest sends outbound traffic
-	ended        func(served bool)
-	foundRunning func()
+	readAll      bool              // readAll has the guest read all of its memory.
+	speaks       bool              // speaks has the guest send outbound traffic.
+	ended        func(served bool) // ended, if set, is called after the last try.
+	foundRunning func()            // foundRunning, if set, is called if the request needed no wake.
 
-	latency time.Duration // less the hold; forever if it was never served
-	from    string
+	latency time.Duration // latency leaves out the hold. It is forever if the request was never served.
+	from    string        // from is the answer's Torpor-Woke-From.
 }
 
-// call is one try.
+// call is one try at a request, through one router.
 type call struct {
 	*request
 	op     *checker.Op
 	router *node
-	made   time.Duration // when the guest made its answer
+	made   time.Duration // made is when the guest made its answer.
 }
 
 // ask sends a new request.
@@ -60,6 +63,7 @@ func (w *world) ask(r *request) {
 	w.try(r)
 }
 
+// try sends a request to a router, for the first time or again.
 func (w *world) try(r *request) {
 	c := &call{request: r, op: new(r.template), router: w.pickRouter(r.router)}
 	w.ops = append(w.ops, c.op)
@@ -76,7 +80,7 @@ func (w *world) try(r *request) {
 	w.send(nil, n.machine, func() { n.do(func() { n.route(c) }) })
 }
 
-// pickRouter is the balancer.
+// pickRouter models the load balancer. It prefers m, if that is given and looks healthy.
 func (w *world) pickRouter(m *machine) *node {
 	for tries := 0; m == nil || tries < 10 && m.node.sick(); tries++ {
 		m = w.machines[w.rand.IntN(len(w.machines))]
@@ -84,6 +88,7 @@ func (w *world) pickRouter(m *machine) *node {
 	return m.node
 }
 
+// sick reports whether the load balancer has noticed that the node has a fault.
 func (n *node) sick() bool {
 	return (n.dead || n.stalled || n.machine.cut) && n.now-n.struckAt > healthCheck
 }
@@ -101,16 +106,19 @@ func (c *call) reply(answer *checker.Answer, code actor.Code) {
 		op.Answered = n.now
 		op.Ended = n.now
 		if op.Link != "" && c.made > 0 {
-			n.history.Outputs = append(n.history.Outputs, checker.Output{Actor: op.Actor, Via: checker.ViaAnswer, Link: op.Link, Made: c.made, Seen: n.now})
+			output := checker.Output{Actor: op.Actor, Via: checker.ViaAnswer, Link: op.Link, Made: c.made, Seen: n.now}
+			n.history.Outputs = append(n.history.Outputs, output)
 		}
 		switch code {
 		case actor.NotDelivered, actor.Overloaded, actor.Unconfirmed:
-			c.retry(time.Duration(1+n.rand.IntN(2)) * time.Second) // the API's Retry-After
+			c.retry(time.Duration(1+n.rand.IntN(2)) * time.Second) // This is the API's Retry-After.
 		case "":
 			c.latency = n.now - c.due - op.Work.Sleep
 			c.from = op.WokeFrom
-			if m := &n.meter; op.Kind == checker.Call {
-				if m.from <= n.now && n.now < m.to && m.stopped == 0 && op.WokeFrom != "running" {
+			if op.Kind == checker.Call {
+				m := &n.meter
+				measuring := m.from <= n.now && n.now < m.to && m.stopped == 0
+				if measuring && op.WokeFrom != "running" {
 					m.woken++
 				}
 				c.subject.lastNode = n.byName[op.Node].node
@@ -122,17 +130,19 @@ func (c *call) reply(answer *checker.Answer, code actor.Code) {
 	})
 }
 
+// fail ends a try that got no answer.
 func (c *call) fail(how checker.Failure) {
 	c.op.Failure = how
 	c.op.Ended = c.router.now
 	c.retry(100 * time.Millisecond)
 }
 
+// retry tries the request again after a wait, or ends it if the client gives up.
 func (c *call) retry(wait time.Duration) {
 	w := c.router.world
 	// An overloaded cluster takes longer to drain than to fill, and that shows nothing.
 	over := !c.op.Work.Audit && (w.meter.stopped > 0 || w.cfg.Scenario == "thrash" && w.now >= w.meter.to)
-	if w.now+wait < c.due+patience && !over {
+	if w.now+wait < c.due+retryTimeout && !over {
 		w.after(wait, func() { w.try(c.request) })
 	} else {
 		c.end()

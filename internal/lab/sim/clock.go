@@ -8,8 +8,8 @@ import (
 const (
 	// forever is a time that never comes.
 	forever = time.Duration(math.MaxInt64)
-	// Only the events of the present page of time are kept in order, so the many deadlines cost little.
-	page = 4 * time.Millisecond
+	// bucketWidth divides time into buckets. Only the current bucket's events are kept in order, so the many deadlines cost little.
+	bucketWidth = 4 * time.Millisecond
 )
 
 // epoch is what the product's code is told the time was at the start.
@@ -18,11 +18,12 @@ var epoch = time.Unix(1<<30, 0)
 // clock runs events one at a time: by their time, and then in the order in which they were planned.
 type clock struct {
 	now     time.Duration
-	turned  int64   // the present page
-	events  []event // on it, as a heap
-	later   map[int64][]event
-	planned uint64
+	bucket  int64             // bucket is the number of the current bucket.
+	events  []event           // events is a heap of the current bucket's events.
+	later   map[int64][]event // later has the events of the buckets to come, in no order.
+	planned uint64            // planned counts the events so far, and so gives each its order.
 
+	// threads has every coroutine that has been made, and idle has those that have no task.
 	threads, idle []*thread
 }
 
@@ -38,15 +39,18 @@ func (c *clock) time() time.Time { return epoch.Add(c.now) }
 
 func (c *clock) after(d time.Duration, do func()) { c.at(c.now+d, do) }
 
+// at plans an event for time t, or for now if that is past.
 func (c *clock) at(t time.Duration, do func()) {
 	c.planned++
-	if e, p := (event{max(t, c.now), c.planned, do}), int64(t/page); p > c.turned {
-		c.later[p] = append(c.later[p], e)
+	e := event{at: max(t, c.now), order: c.planned, do: do}
+	if bucket := int64(t / bucketWidth); bucket > c.bucket {
+		c.later[bucket] = append(c.later[bucket], e)
 	} else {
 		c.push(e)
 	}
 }
 
+// push adds an event to the heap.
 func (c *clock) push(e event) {
 	i := len(c.events)
 	c.events = append(c.events, e)
@@ -62,12 +66,20 @@ func (c *clock) step() bool {
 		if len(c.later) == 0 {
 			return false
 		}
-		c.turned++
-		for _, e := range c.later[c.turned] {
+		c.bucket++
+		for _, e := range c.later[c.bucket] {
 			c.push(e)
 		}
-		delete(c.later, c.turned)
+		delete(c.later, c.bucket)
 	}
+	first := c.pop()
+	c.now = first.at
+	first.do()
+	return true
+}
+
+// pop removes the earliest event from the heap.
+func (c *clock) pop() event {
 	n := len(c.events) - 1
 	first := c.events[0]
 	last := c.events[n]
@@ -79,11 +91,11 @@ func (c *clock) step() bool {
 		if !c.events[child].before(&last) {
 			break
 		}
-		c.events[i], i = c.events[child], child
+		c.events[i] = c.events[child]
+		i = child
 	}
 	c.events[i] = last
-	c.events[n], c.events = event{}, c.events[:n]
-	c.now = first.at
-	first.do()
-	return true
+	c.events[n] = event{}
+	c.events = c.events[:n]
+	return first
 }

@@ -20,7 +20,7 @@ type exchange struct {
 	guest *guest
 }
 
-// deliver deals with the first request.
+// deliver takes the first request from the mailbox, and either answers it as a repeat, refuses it, or hands it to the guest.
 func (r *localActor) deliver(l *queuedRequest) {
 	n := r.node
 	inc := r.inc
@@ -31,13 +31,13 @@ func (r *localActor) deliver(l *queuedRequest) {
 	copy(entry.Key[:], op.Key)
 	first := g.lookup(entry.Key)
 	switch ok, late := r.mailbox.Take(&l.slot); {
-	case !ok:
+	case !ok: // The request has left the mailbox meanwhile.
 	case first != nil:
 		r.exchange(l, func(x *exchange) { x.repeat(first, first.Origin == entry.Origin) })
 	case late:
 		l.tell(0, nil, refusal(actor.NotDelivered))
 	case !r.apply(ownership.Deliver(inc.rec, entry)):
-		l.tell(0, nil, errLost) // the id may have been spent before the fence moved
+		l.tell(0, nil, errLost) // The id may have been spent before the fence moved.
 	default:
 		now := n.time()
 		answer := &checker.Answer{Seq: uint64(entry.Seq), Epoch: uint64(entry.Epoch), Rollbacks: inc.rec.Rollbacks,
@@ -58,6 +58,7 @@ func (r *localActor) deliver(l *queuedRequest) {
 	}
 }
 
+// exchange runs answer in a task of its own, and counts the request as open meanwhile.
 func (r *localActor) exchange(l *queuedRequest, answer func(*exchange)) {
 	x := &exchange{queuedRequest: l, inc: r.inc, guest: r.guest}
 	r.lastWake.unused = false
@@ -69,6 +70,7 @@ func (r *localActor) exchange(l *queuedRequest, answer func(*exchange)) {
 	})
 }
 
+// update changes the incarnation, and has the actor's loop look at it again.
 func (x *exchange) update(change func()) {
 	change()
 	x.inc.LastBusy = x.r.node.time()
@@ -115,7 +117,7 @@ func (x *exchange) interrupted() {
 	x.tell(peer.Delivered, nil, refusal(actor.Interrupted))
 }
 
-// confirm is the gate.
+// confirm models the gate. It returns an error if the incarnation's output must not leave the node.
 func (x *exchange) confirm(deadline time.Duration) error {
 	err := x.inc.over
 	if err == nil {
@@ -123,12 +125,14 @@ func (x *exchange) confirm(deadline time.Duration) error {
 	}
 	if x.inc.over != nil {
 		return x.inc.over
-	} else if err == actor.ErrFenced {
+	}
+	if err == actor.ErrFenced {
 		x.update(func() { x.inc.over = err })
 	}
 	return err
 }
 
+// awaitCheckpoint reports whether the checkpoint of an epoch was complete by the deadline, with the incarnation still alive.
 func (x *exchange) awaitCheckpoint(epoch actor.Epoch, deadline time.Duration) bool {
 	inc := x.inc
 	x.update(func() { inc.Awaited = max(inc.Awaited, epoch) })
@@ -152,8 +156,10 @@ func (x *exchange) repeat(first *spent, own bool) {
 		answer = new(*first.answer)
 		answer.Replayed = !own
 	}
-	switch saved := answer == nil || !x.trip.op.Durable && answer.Checkpoint < answer.Epoch || x.awaitCheckpoint(first.Epoch, deadline); {
-	case saved && x.confirm(deadline) == nil:
+	mayBeUnsaved := answer != nil && !x.trip.op.Durable && answer.Checkpoint < answer.Epoch
+	ready := answer == nil || mayBeUnsaved || x.awaitCheckpoint(first.Epoch, deadline)
+	switch {
+	case ready && x.confirm(deadline) == nil:
 		x.tell(0, answer, verdict)
 	case x.inc.over != nil:
 		x.turnBack(peer.Stale)

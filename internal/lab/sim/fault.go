@@ -6,17 +6,23 @@ import (
 	"github.com/torpor-dev/torpor/internal/lab/checker"
 )
 
-// strike begins a fault on some machines, and has it end after a time. Any that is already struck is passed over.
+// strike begins a fault on some machines, and has it end after a time. It skips a machine that already has a fault.
 func (w *world) strike(kind string, d time.Duration, machines ...*machine) {
 	for _, m := range machines {
 		n := m.node
 		if n.dead || n.stalled || m.cut || m.storeDown {
 			continue
 		}
-		fault := checker.Fault{Span: checker.Span{Start: w.now, End: w.now + d}, Kind: kind, Target: m.name, Node: true, Routers: []string{m.name}}
+		fault := checker.Fault{
+			Span:    checker.Span{Start: w.now, End: w.now + d},
+			Kind:    kind,
+			Target:  m.name,
+			Node:    true,
+			Routers: []string{m.name},
+		}
 		n.struckAt = w.now
 		switch kind {
-		case "stall": // the whole machine
+		case "stall": // The whole machine stalls, its store server too.
 			n.stalled = true
 			m.storeDown = true
 			w.after(d, func() {
@@ -39,6 +45,7 @@ func (w *world) strike(kind string, d time.Duration, machines ...*machine) {
 	}
 }
 
+// kill ends a node's process, and breaks every connection to it and from it.
 func (n *node) kill() {
 	n.dead = true
 	for _, c := range n.calls {
@@ -64,6 +71,7 @@ func (a *attempt) reset() {
 	}
 }
 
+// reconnect ends a partition, and sends the messages that it held up.
 func (m *machine) reconnect() {
 	unsent := m.unsent
 	m.cut = false
@@ -75,7 +83,8 @@ func (m *machine) reconnect() {
 
 // strikeAtRandom makes one fault that lasts.
 func (w *world) strikeAtRandom() {
-	m, d := w.machines[w.rand.IntN(len(w.machines))], scale(3*w.cfg.Lease, w.rand.Float64())
+	m := w.machines[w.rand.IntN(len(w.machines))]
+	d := scale(3*w.cfg.Lease, w.rand.Float64())
 	kinds := []string{"stall", "stall", checker.FaultKill, "partition", "store", "registry"}
 	if kind := kinds[w.rand.IntN(len(kinds))]; kind != "registry" {
 		w.strike(kind, d, m)
@@ -86,7 +95,7 @@ func (w *world) strikeAtRandom() {
 	}
 }
 
-// resetAtRandom may break one connection: the more likely, the more requests wait at a node.
+// resetAtRandom may break one connection to a random node. The more attempts wait at that node, the likelier it is.
 func (w *world) resetAtRandom() {
 	n := w.machines[w.rand.IntN(len(w.machines))].node
 	if i := w.rand.IntN(8); i < len(n.attempts) {

@@ -10,10 +10,12 @@ import (
 
 // arrival is how far a checkpoint's working set is from a node.
 type arrival struct {
-	root             actor.Root
-	far, cold, fresh bool
-	fetch            *latch // while it is fetched without a worker
-	fetchedAt        time.Time
+	root      actor.Root
+	far       bool      // far is set if the node's machine has no copy of the packs.
+	cold      bool      // cold is set if they are far, and not in the node's cache either.
+	fresh     bool      // fresh is set if the working set was fetched ahead, and has not yet served a request.
+	fetch     *latch    // fetch is set while the working set is fetched without a worker.
+	fetchedAt time.Time // fetchedAt is when that ended.
 }
 
 func (n *node) arrivalOf(s *subject, root actor.Root) arrival {
@@ -31,7 +33,11 @@ func (r *localActor) stepFetch(f *lifecycle.Facts) bool {
 		if !a.fetch.closed {
 			return false
 		}
-		a.fetch, a.cold, a.fresh, a.fetchedAt, n.fetched[a.root] = nil, false, true, f.Now, true
+		a.fetch = nil
+		a.cold = false
+		a.fresh = true
+		a.fetchedAt = f.Now
+		n.fetched[a.root] = true
 	case r.guest != nil:
 		first := f.Running() && (f.Unused || f.Inc.AwaitingResponse)
 		a.cold = a.cold && first

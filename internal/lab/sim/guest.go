@@ -17,33 +17,35 @@ type state struct {
 	ledger *spent
 }
 
-// spent is a request id in a ledger. Checkpoints share the older ones.
+// spent is a request id that has been used. A ledger is a list of them, newest first, and checkpoints share its older part.
 type spent struct {
 	actor.Entry
 	answer *checker.Answer
 	before *spent
 }
 
-// guest models a sandbox: what its work costs, and a chain of what it has done for package history to judge.
+// guest models a running actor: what its work costs, and a chain of what it has done, which package checker judges.
 type guest struct {
 	node    *node
 	subject *subject
 	root    actor.Root
 	state
 
-	started  latch
-	arrived  *latch  // its working set; nil once it has been loaded
-	luck     float64 // of its wake
-	resident int64   // bytes of RAM
-	unsaved  int64
+	started  latch   // started is closed once the sandbox has been restored.
+	arrived  *latch  // arrived is closed when its working set has been fetched. It is nil once that has been loaded.
+	luck     float64 // luck multiplies the times of its wake.
+	resident int64   // resident is its bytes of RAM.
+	unsaved  int64   // unsaved is the bytes that its next checkpoint will store.
 	crashed  bool
 }
 
+// note adds a request id to the ledger.
 func (g *guest) note(e actor.Entry) *spent {
 	g.ledger = &spent{Entry: e, before: g.ledger}
 	return g.ledger
 }
 
+// lookup returns the ledger's entry for a request id, or nil.
 func (g *guest) lookup(key [16]byte) *spent {
 	e := g.ledger
 	for e != nil && e.Key != key {
@@ -106,7 +108,8 @@ func (g *guest) work(x *exchange, e *spent) string {
 	}
 	g.grow(shape.Fresh)
 	n.compute(t, n.machine, scale(costs.Warm, n.luck()), 1)
-	if rest := shape.Sandbox + shape.Memory - g.resident; x.trip.readAll && rest > 0 {
+	rest := shape.Sandbox + shape.Memory - g.resident
+	if x.trip.readAll && rest > 0 {
 		g.readAll(x, rest)
 	}
 	g.unsaved = min(g.unsaved+shape.Stored, shape.Memory)
@@ -114,9 +117,12 @@ func (g *guest) work(x *exchange, e *spent) string {
 
 	n.startWork(n.machine, costs.Upkeep, 1, func() {})
 	t.sleep(op.Work.Sleep)
-	if made := n.now; op.Work.Audit || x.trip.speaks { // outbound traffic passes the gate too
+	if op.Work.Audit || x.trip.speaks {
+		// Outbound traffic passes the gate too.
+		made := n.now
 		if !g.crashed && x.confirm(forever) == nil {
-			n.history.Outputs = append(n.history.Outputs, checker.Output{Actor: op.Actor, Via: checker.ViaWitness, Link: link, Made: made, Seen: n.now})
+			output := checker.Output{Actor: op.Actor, Via: checker.ViaWitness, Link: link, Made: made, Seen: n.now}
+			n.history.Outputs = append(n.history.Outputs, output)
 		}
 	}
 	g.crashed = g.crashed || op.Work.Crash
@@ -137,6 +143,7 @@ func (g *guest) readAll(x *exchange, rest int64) {
 	}
 }
 
+// grow adds to the guest's RAM, up to its whole size.
 func (g *guest) grow(bytes int64) {
 	shape := &g.node.cfg.Actor
 	g.resident = min(g.resident+bytes, shape.Sandbox+shape.Memory)
@@ -149,7 +156,7 @@ func (g *guest) cut(t *task, root actor.Root, synced func()) {
 	costs := &g.node.cfg.Costs
 	checkpoint := saved{root, g.state}
 	bytes := max(g.unsaved, actor.PageSize)
-	// A wake's cut costs Costs.Cut, however little has changed.
+	// A cut takes at least Costs.Cut, however little has changed. It grows once more than two requests' changes are in it.
 	size := max(1, float64(bytes)/float64(n.cfg.Actor.Stored)/2)
 	g.unsaved = 0
 	n.compute(t, n.machine, scale(costs.Cut, size*n.luck()), 1)

@@ -21,17 +21,17 @@ type machine struct {
 	*hardware
 	in, out pipe
 	cache   cache
-	node    *node // the latest, which may be dead
+	node    *node // node is the latest to have started here, and may be dead.
 
-	cut       bool     // off the network
-	unsent    []func() // messages to it or from it, which TCP will send again
+	cut       bool     // cut is set while the machine is off the network.
+	unsent    []func() // unsent has the messages to it or from it that TCP will send again.
 	storeDown bool
 }
 
 // hardware is a machine's own, unless all of them are on one host.
 type hardware struct {
 	disk          pipe
-	cores, demand float64
+	cores, demand float64 // demand is how many cores the work in progress could use.
 }
 
 // serves reports whether its store server answers.
@@ -58,6 +58,7 @@ func (w *world) compute(t *task, m *machine, d time.Duration, cores float64) {
 	done.wait(t, forever)
 }
 
+// startWork is compute without the wait. It calls done at the end.
 func (w *world) startWork(m *machine, left time.Duration, cores float64, done func()) {
 	m.demand += cores
 	w.meter.coreSeconds += left.Seconds() * cores
@@ -99,6 +100,7 @@ func (w *world) send(from, to *machine, arrive func()) {
 	w.after(w.transit(from, to), func() { w.pass(from, to, arrive) })
 }
 
+// pass calls arrive once neither machine is off the network.
 func (w *world) pass(from, to *machine, arrive func()) {
 	for _, m := range [...]*machine{from, to} {
 		if from != to && m != nil && m.cut {
@@ -115,6 +117,7 @@ type stream struct {
 	queue    []func()
 }
 
+// write sends a message on a stream, and calls arrive in the receiving process.
 func (w *world) write(s *stream, arrive func()) {
 	s.queue = append(s.queue, arrive)
 	w.send(s.from.machine, s.to.machine, func() {
@@ -126,9 +129,9 @@ func (w *world) write(s *stream, arrive func()) {
 
 // cache is a node's disk cache, by whole actors. The least recently used goes first.
 type cache struct {
-	room    int64
+	room    int64 // room is the bytes that are still free.
 	byActor map[*subject]*list.Element
-	order   list.List // of *cached, the oldest first
+	order   list.List // order has a *cached for each actor, the oldest first.
 }
 
 type cached struct {
@@ -142,7 +145,7 @@ func (c *cache) has(s *subject, root actor.Root) bool {
 	return e != nil && e.Value.(*cached).root == root
 }
 
-// add notes that the cache holds root, and so many bytes more of the actor.
+// add notes that the cache holds root, and so many bytes more of the actor, up to most in all.
 func (c *cache) add(s *subject, root actor.Root, bytes, most int64) {
 	if c.byActor[s] == nil {
 		c.byActor[s] = c.order.PushBack(&cached{subject: s})
@@ -150,7 +153,9 @@ func (c *cache) add(s *subject, root actor.Root, bytes, most int64) {
 	c.order.MoveToBack(c.byActor[s])
 	kept := c.byActor[s].Value.(*cached)
 	bytes = min(bytes, most-kept.bytes)
-	kept.root, kept.bytes, c.room = root, kept.bytes+bytes, c.room-bytes
+	kept.root = root
+	kept.bytes += bytes
+	c.room -= bytes
 	for c.room < 0 {
 		old := c.order.Remove(c.order.Front()).(*cached)
 		delete(c.byActor, old.subject)

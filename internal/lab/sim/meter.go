@@ -15,18 +15,18 @@ const moments = 60
 // meter measures what is due between two times.
 type meter struct {
 	from, to time.Duration
-	stopped  time.Duration // how long the load lasted, if it was cut short
-	event    checker.Span  // the storm or the stall
+	stopped  time.Duration // stopped is how long the load lasted, if it was ended early.
+	event    checker.Span  // event is the time of the storm or the stall.
 
 	requests     []*request
-	wakesAsked   int // requests since the start, but for the storm's and those that found their actor running
-	woken        int // wakes that were answered
+	wakesAsked   int // wakesAsked counts the requests since the start, except the storm's and those that needed no wake.
+	woken        int // woken counts the wakes that were answered.
 	stormFetched int64
 	timeline     []Moment
 	mostInRAM    int
 
-	counters // since the start
-	spent    counters
+	counters          // These count from the start of the run.
+	spent    counters // spent is their growth between from and to.
 }
 
 type counters struct {
@@ -35,6 +35,7 @@ type counters struct {
 	coreSeconds            float64
 }
 
+// add notes a request that is due now.
 func (m *meter) add(w *world, r *request) {
 	if w.now >= m.from {
 		m.requests = append(m.requests, r)
@@ -79,41 +80,76 @@ func (w *world) watch(t *task) {
 			}
 			m.mostInRAM = max(m.mostInRAM, inRAM)
 		}
-		at.At, at.Busy, at.Waiting = (time.Duration(i) * step).Seconds(), round(at.Busy/looks), round(at.Waiting)
+		at.At = (time.Duration(i) * step).Seconds()
+		at.Busy = round(at.Busy / looks)
+		at.Waiting = round(at.Waiting)
 		at.Fetched = round(float64(m.Fetched-fetched) / step.Seconds())
 	}
-	m.spent = counters{Bytes{m.Fetched - before.Fetched, m.Stored - before.Stored, m.Network - before.Network},
-		m.attempts - before.attempts, m.transactions - before.transactions, m.coreSeconds - before.coreSeconds}
+	m.spent = counters{
+		Bytes:        Bytes{Fetched: m.Fetched - before.Fetched, Stored: m.Stored - before.Stored, Network: m.Network - before.Network},
+		attempts:     m.attempts - before.attempts,
+		transactions: m.transactions - before.transactions,
+		coreSeconds:  m.coreSeconds - before.coreSeconds,
+	}
 }
 
 // outcome sums a run up.
 func (w *world) outcome(violations []error) Outcome {
-	c, m := &w.cfg, &w.meter
-	length, hosts := c.Length.Seconds(), c.Nodes
+	c := &w.cfg
+	m := &w.meter
+	length := c.Length.Seconds()
+	hosts := c.Nodes
 	if c.oneHost {
 		hosts = 1
 	}
-	o := Outcome{StoppedAt: round(m.stopped.Seconds()), Violations: len(violations), Bytes: m.spent.Bytes, StormFetched: m.stormFetched, Timeline: m.timeline,
-		MostInRAM: m.mostInRAM, RegistryPerS: round(float64(m.spent.transactions) / length),
-		Attempts: round(float64(m.spent.attempts) / float64(max(1, len(m.requests)))),
-		CPU:      round(100*m.spent.coreSeconds/length/float64(hosts*c.Cores)) / 100}
+	o := Outcome{
+		StoppedAt:    round(m.stopped.Seconds()),
+		Violations:   len(violations),
+		Bytes:        m.spent.Bytes,
+		StormFetched: m.stormFetched,
+		Timeline:     m.timeline,
+		MostInRAM:    m.mostInRAM,
+		RegistryPerS: round(float64(m.spent.transactions) / length),
+		Attempts:     round(float64(m.spent.attempts) / float64(max(1, len(m.requests)))),
+		CPU:          round(100*m.spent.coreSeconds/length/float64(hosts*c.Cores)) / 100,
+	}
 	for _, v := range violations[:min(len(violations), 10)] {
 		o.Broken = append(o.Broken, v.Error())
 	}
 	for _, s := range w.touched {
 		o.Rollbacks += s.rec.Rollbacks
 	}
+	w.addRefusals(&o)
+	w.addLatencies(&o)
+	return o
+}
+
+// addRefusals counts the refusals, and finds the slowest one from a router that had no fault.
+func (w *world) addRefusals(o *Outcome) {
+	m := &w.meter
 	for i := range w.history.Ops {
-		if op := &w.history.Ops[i]; (op.Status == 503 || op.Status == 429) && op.Sent >= m.from && !op.Work.Audit {
-			o.Refused++
-			m.moment(op.Answered).Refused++
-			if !slices.ContainsFunc(w.history.Faults, func(f checker.Fault) bool { return f.Target == op.Router && f.Start < op.Ended && op.Sent < f.End }) {
-				o.SlowestRefusal = max(o.SlowestRefusal, millis(op.Answered-op.Sent))
-			}
+		op := &w.history.Ops[i]
+		refused := op.Status == 503 || op.Status == 429
+		if !refused || op.Sent < m.from || op.Work.Audit {
+			continue
+		}
+		o.Refused++
+		m.moment(op.Answered).Refused++
+		hitRouter := func(f checker.Fault) bool { return f.Target == op.Router && f.Start < op.Ended && op.Sent < f.End }
+		if !slices.ContainsFunc(w.history.Faults, hitRouter) {
+			o.SlowestRefusal = max(o.SlowestRefusal, millis(op.Answered-op.Sent))
 		}
 	}
+}
 
-	rows, byMoment := map[string][]time.Duration{}, map[*Moment][]time.Duration{}
+// addLatencies fills in the rows, and turns the timeline's counts into rates.
+//
+// Preconditions: addRefusals has run.
+func (w *world) addLatencies(o *Outcome) {
+	c := &w.cfg
+	m := &w.meter
+	rows := map[string][]time.Duration{}
+	byMoment := map[*Moment][]time.Duration{}
 	for _, r := range m.requests {
 		for _, name := range []string{"all", r.from, r.group} {
 			rows[name] = append(rows[name], r.latency)
@@ -122,7 +158,8 @@ func (w *world) outcome(violations []error) Outcome {
 			rows["wakes"] = append(rows["wakes"], r.latency)
 		}
 		due := m.moment(r.due)
-		due.Offered, byMoment[due] = due.Offered+1, append(byMoment[due], r.latency)
+		due.Offered++
+		byMoment[due] = append(byMoment[due], r.latency)
 		if r.latency != forever {
 			m.moment(r.due+r.latency+r.template.Work.Sleep).Answered++
 		}
@@ -136,12 +173,16 @@ func (w *world) outcome(violations []error) Outcome {
 	o.WakesPerS = round(float64(m.woken) / cmp.Or(m.stopped, c.Length).Seconds())
 	o.WakeP50 = wakes.P50
 	o.WakeP99 = wakes.P99
-	o.RemoteP99, o.Unserved = o.Row("remote").P99, o.Row("all").Unserved
+	o.RemoteP99 = o.Row("remote").P99
+	o.Unserved = o.Row("all").Unserved
+	step := c.Length.Seconds() / moments
 	for i := range o.Timeline {
-		at, step := &o.Timeline[i], length/moments
-		at.P99, at.Offered, at.Answered, at.Refused = newRow("", byMoment[at]).P99, round(at.Offered/step), round(at.Answered/step), round(at.Refused/step)
+		at := &o.Timeline[i]
+		at.P99 = newRow("", byMoment[at]).P99
+		at.Offered = round(at.Offered / step)
+		at.Answered = round(at.Answered / step)
+		at.Refused = round(at.Refused / step)
 	}
-	return o
 }
 
 // newRow takes percentiles by nearest rank, as the benchmark does.

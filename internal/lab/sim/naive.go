@@ -23,7 +23,7 @@ func (t *trip) chooseNaively(rec actor.Record, nodes []actor.Node) placement.Cho
 	if i < 0 {
 		i = t.router.rand.IntN(len(nodes))
 	}
-	// It waits longer at each, or an overloaded run would be all questions.
+	// It waits longer at each node, or else an overloaded run would do nothing but make attempts.
 	return placement.Choice{Node: nodes[i], WorkerWait: 50 * time.Millisecond << min(t.tries-1, 7)}
 }
 

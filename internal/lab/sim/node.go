@@ -21,18 +21,20 @@ type node struct {
 	process
 	self actor.Node
 
-	// As the routers see it.
-	givenUp  bool
-	struckAt time.Duration // by the latest fault
-	attempts []*attempt    // that they wait for
+	// These are the node as the routers see it.
+	givenUp  bool          // givenUp is set once it has had no lease for so long that routers stop waiting for it.
+	struckAt time.Duration // struckAt is when its latest fault began.
+	attempts []*attempt    // attempts are those to this node that routers wait for.
 
+	// These belong to the node's own router.
 	lanes    map[*subject]*lane
 	counter  uint64
 	budget   placement.Budget
 	acks     placement.Acks
-	suspects map[actor.Holder]time.Duration // until then
-	calls    []*call                        // of clients
+	suspects map[actor.Holder]time.Duration // suspects says until when each node that failed to answer is avoided.
+	calls    []*call                        // calls are the clients' tries in progress.
 
+	// These belong to the host of workers.
 	actors    map[actor.UID]*localActor
 	table     *schedule.Table[actor.UID]
 	predictor interface {
@@ -40,34 +42,46 @@ type node struct {
 		Observe(actor.UID, time.Time)
 	}
 	sizes    schedule.Sizes[actor.UID]
-	planned  time.Duration
-	planning bool
-	waiting  int // local actors that want a worker, and have none
+	planned  time.Duration // planned is when the scheduler last ran.
+	planning bool          // planning is set while its next run has been put off.
+	waiting  int           // waiting counts the local actors that want a worker, and have none.
 
-	fetched      map[actor.Root]bool // without a worker, and not yet woken
-	link, direct iopriority.Queue
-	ticking      bool
-	silent       map[*machine]time.Duration // store servers, until then
+	// These belong to the node's client of the store.
+	fetched      map[actor.Root]bool        // fetched has the checkpoints that were fetched without a worker, and not yet woken.
+	link, direct iopriority.Queue           // These order the transfers over the network, and the reads of this machine's disk.
+	ticking      bool                       // ticking is set while a step of those queues is planned.
+	silent       map[*machine]time.Duration // silent says until when each store server that failed to answer is avoided.
 }
 
 // boot starts a node on a machine.
 func (w *world) boot(m *machine, workers int) {
-	n := &node{world: w, machine: m, process: process{clock: &w.clock}, predictor: new(schedule.Predictor[actor.UID]),
-		self:  actor.Node{Holder: actor.Holder{Node: m.name, Boot: w.rand.Uint64()>>1 | 1}, Machine: m.name, Workers: workers},
-		lanes: map[*subject]*lane{}, suspects: map[actor.Holder]time.Duration{},
-		actors: map[actor.UID]*localActor{}, fetched: map[actor.Root]bool{}, silent: map[*machine]time.Duration{}}
+	holder := actor.Holder{Node: m.name, Boot: w.rand.Uint64()>>1 | 1}
+	n := &node{
+		world:     w,
+		machine:   m,
+		process:   process{clock: &w.clock},
+		predictor: new(schedule.Predictor[actor.UID]),
+		self:      actor.Node{Holder: holder, Machine: m.name, Workers: workers},
+		lanes:     map[*subject]*lane{},
+		suspects:  map[actor.Holder]time.Duration{},
+		actors:    map[actor.UID]*localActor{},
+		fetched:   map[actor.Root]bool{},
+		silent:    map[*machine]time.Duration{},
+	}
 	if w.cfg.naive {
 		n.predictor = lru{}
 	}
 	n.table = schedule.New(workers, w.cfg.NodeMemory, n.predictor)
-	m.node, w.boots[n.self.Holder] = n, n
+	m.node = n
+	w.boots[holder] = n
 	n.setLease(true)
 	w.after(scale(w.cfg.Lease/6, w.rand.Float64()), func() { n.beat(0) })
 }
 
 // plan asks the scheduler. That takes time in proportion to a node's actors, so a long queue is planned less often.
 func (n *node) plan() {
-	const long, each = 32, 100 * time.Microsecond
+	const long = 32                     // From this many waiting actors on, a queue counts as long.
+	const each = 100 * time.Microsecond // Each of them then adds this much to the time between two plans.
 	switch {
 	case n.waiting < long:
 		n.planNow()
@@ -107,8 +121,16 @@ func (a *attempt) turnBack(reason peer.Reason) { a.tell(0, nil, &peer.TurnedBack
 // serve puts an attempt in its actor's mailbox, and keeps its deadline.
 func (n *node) serve(a *attempt) {
 	s, now := a.trip.subject, n.time()
-	l := &queuedRequest{attempt: a, r: n.actors[s.uid], Request: lifecycle.Request{Pause: a.trip.op.Kind == checker.Pause,
-		Held: a.Record.Held(), Fence: a.Fence(), WorkerWait: a.WorkerWait, Arrived: now.Add(-a.Age), Queued: now, Deadline: now.Add(a.Wait)}}
+	l := &queuedRequest{attempt: a, r: n.actors[s.uid]}
+	l.Request = lifecycle.Request{
+		Pause:      a.trip.op.Kind == checker.Pause,
+		Held:       a.Record.Held(),
+		Fence:      a.Fence(),
+		WorkerWait: a.WorkerWait,
+		Arrived:    now.Add(-a.Age),
+		Queued:     now,
+		Deadline:   now.Add(a.Wait),
+	}
 	l.slot = mailbox.QueuedRequest[*queuedRequest]{Router: a.Router, Counter: a.Counter, After: a.After, Arrived: l.Arrived, Value: l}
 	if l.r == nil {
 		switch {
@@ -123,7 +145,8 @@ func (n *node) serve(a *attempt) {
 			return
 		}
 		l.r = &localActor{node: n, subject: s}
-		n.actors[s.uid], l.r.task = l.r, n.spawn(l.r.run)
+		n.actors[s.uid] = l.r
+		l.r.task = n.spawn(l.r.run)
 	}
 	r := l.r
 	switch err := r.mailbox.Put(&l.slot); {

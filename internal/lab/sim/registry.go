@@ -25,14 +25,14 @@ var (
 type subject struct {
 	id       actor.ID
 	uid      actor.UID
-	servers  []*machine // in the order in which its packs prefer them
-	machines []string   // of its group
+	servers  []*machine // servers are in the order in which its packs prefer them.
+	machines []string   // machines has the names of its group, which is the first three servers.
 
 	rec     actor.Record
 	entries []actor.Entry
 	saved   []saved
 
-	// These are the clients'.
+	// The clients and the meter keep these.
 	lastNode *node
 	lastKey  string
 	asked    bool
@@ -45,6 +45,7 @@ type saved struct {
 	state state
 }
 
+// group returns the machines that hold the actor's packs.
 func (s *subject) group() []*machine { return s.servers[:len(s.machines)] }
 
 // subject returns the ith registered actor. All begin alike, asleep in the store, so one is made only when it is first asked for.
@@ -55,7 +56,7 @@ func (w *world) subject(i int) *subject {
 	s := &subject{id: actor.ID(fmt.Sprint("a", i))}
 	binary.LittleEndian.PutUint64(s.uid[:], w.layout.Uint64())
 	binary.LittleEndian.PutUint64(s.uid[8:], uint64(i))
-	for len(s.servers) < min(copies+spares, len(w.machines)) { // as even as rendezvous hashing
+	for len(s.servers) < min(copies+spares, len(w.machines)) { // A random choice spreads as evenly as rendezvous hashing does.
 		if m := w.machines[w.layout.IntN(len(w.machines))]; !slices.Contains(s.servers, m) {
 			s.servers = append(s.servers, m)
 		}
@@ -66,7 +67,8 @@ func (w *world) subject(i int) *subject {
 	head := actor.Head{Epoch: 1, Root: actor.Root{Pack: actor.PackID{Owner: s.uid, Fence: 1}}}
 	s.rec = actor.Record{ID: s.id, UID: s.uid, Template: "agent", Revision: 1, Fence: 2, Epoch: 1, Head: head}
 	s.saved = []saved{{root: head.Root}}
-	w.subjects[i], w.touched = s, append(w.touched, s)
+	w.subjects[i] = s
+	w.touched = append(w.touched, s)
 	return s
 }
 
@@ -76,12 +78,13 @@ type registry struct {
 	reads, writes pipe
 	revision      int64
 	leased        map[actor.Holder]*node
-	nodes         []actor.Node // those with a lease; replaced, never changed
+	nodes         []actor.Node // nodes lists those with a lease. The slice is replaced, and never changed in place.
 }
 
 // ask runs a transaction. It may still take effect after the deadline.
 func (n *node) ask(t *task, deadline time.Duration, write bool, txn func() error) error {
-	w, answered := n.world, false
+	w := n.world
+	answered := false
 	queue := &w.registry.reads
 	cost := w.cfg.Costs.RegistryRead
 	if write {
@@ -107,7 +110,7 @@ func (n *node) ask(t *task, deadline time.Duration, write bool, txn func() error
 	return err
 }
 
-// insist is ask for a node that has to have its lease, and waits until it does.
+// insist runs a transaction that needs the node's lease, again and again until the node has one.
 func (n *node) insist(t *task, deadline time.Duration, write bool, txn func() error) error {
 	for {
 		if err := n.ask(t, deadline, write, txn); err != errNoLease {
@@ -117,18 +120,22 @@ func (n *node) insist(t *task, deadline time.Duration, write bool, txn func() er
 	}
 }
 
+// get reads an actor's record, and whether its holder has a lease.
 func (n *node) get(t *task, deadline time.Duration, s *subject) (rec actor.Record, alive bool, err error) {
 	err = n.ask(t, deadline, false, func() error {
-		rec, alive = s.rec, n.registry.leased[s.rec.Holder] != nil
+		rec = s.rec
+		alive = n.registry.leased[s.rec.Holder] != nil
 		return nil
 	})
 	return rec, alive, err
 }
 
 // apply makes a step, on the conditions that ownership.Step gives.
-func (n *node) apply(t *task, deadline time.Duration, s *subject, step ownership.Step) (rec actor.Record, entries []actor.Entry, err error) {
+func (n *node) apply(t *task, deadline time.Duration, s *subject, step ownership.Step) (actor.Record, []actor.Entry, error) {
+	var rec actor.Record
+	var entries []actor.Entry
 	r := &n.registry
-	err = n.insist(t, deadline, true, func() error {
+	err := n.insist(t, deadline, true, func() error {
 		if tamper := n.cfg.tamper; tamper != nil {
 			tamper(s.rec, &step)
 		}
@@ -141,7 +148,8 @@ func (n *node) apply(t *task, deadline time.Duration, s *subject, step ownership
 			return errNoLease
 		}
 		r.revision++
-		s.rec, s.rec.Revision = step.Record, r.revision
+		s.rec = step.Record
+		s.rec.Revision = r.revision
 		s.entries = slices.DeleteFunc(s.entries, func(e actor.Entry) bool { return e.Seq <= step.Clear })
 		if step.Add != nil {
 			s.entries = append(s.entries, *step.Add)
@@ -155,7 +163,7 @@ func (n *node) apply(t *task, deadline time.Duration, s *subject, step ownership
 	return rec, entries, err
 }
 
-// confirm is the gate's read.
+// confirm reads the registry for the gate. It fails unless the node still holds the actor under that fence.
 func (n *node) confirm(t *task, deadline time.Duration, s *subject, fence actor.Fence) error {
 	if n.cfg.noGate {
 		return nil
@@ -175,7 +183,7 @@ func (n *node) confirm(t *task, deadline time.Duration, s *subject, fence actor.
 func (n *node) beat(silent time.Duration) {
 	r, every := &n.registry, n.cfg.Lease/6
 	switch {
-	case r.stalled: // only time in which it has a quorum counts
+	case r.stalled: // Only time in which the registry has a quorum counts.
 	case !n.dead && !n.stalled && !n.machine.cut:
 		silent = 0
 		n.setLease(true)
@@ -197,7 +205,9 @@ func (n *node) setLease(has bool) {
 		return
 	}
 	if has {
-		r.leased[n.self.Holder], r.nodes, n.givenUp = n, append(slices.Clip(r.nodes), n.self), false
+		r.leased[n.self.Holder] = n
+		r.nodes = append(slices.Clip(r.nodes), n.self)
+		n.givenUp = false
 		return
 	}
 	delete(r.leased, n.self.Holder)

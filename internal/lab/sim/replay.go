@@ -33,7 +33,7 @@ type Bench struct {
 type sample struct {
 	Actor   string
 	At      float64
-	Latency *float64           `json:"latency_ms"` // nil for never
+	Latency *float64           `json:"latency_ms"` // Latency is nil if the request was never served.
 	Hold    float64            `json:"hold_ms"`
 	From    string             `json:"woke_from"`
 	Timing  map[string]float64 `json:"timing_ms"`
@@ -77,7 +77,10 @@ func (b *Bench) part(tier, name string) time.Duration {
 
 // config gives c the benchmark's cluster and requests, and leaves its costs.
 func (b *Bench) config(c Config) Config {
-	c.Scenario, c.replay, c.oneHost, c.Length = "replay", b, true, seconds(b.Phases[0].Seconds)
+	c.Scenario = "replay"
+	c.replay = b
+	c.oneHost = true
+	c.Length = seconds(b.Phases[0].Seconds)
 	c.Nodes = b.Nodes
 	c.Workers = b.Workers
 	c.Cores = b.Cores
@@ -117,8 +120,11 @@ func Fit(ctx context.Context, b *Bench) (Config, error) {
 	c.Link = 40e9 / 8
 	c.RoundTrip = 100 * time.Microsecond
 	k := &c.Costs
-	k.RegistryWrite, k.Restore = b.part("running", "lease"), b.part("disk", "restore")
-	k.RegistryRead, k.Warm, k.Load = k.RegistryWrite, b.part("memory", "actor"), b.part("disk", "actor")/2
+	k.RegistryWrite = b.part("running", "lease")
+	k.RegistryRead = k.RegistryWrite
+	k.Restore = b.part("disk", "restore")
+	k.Warm = b.part("memory", "actor")
+	k.Load = b.part("disk", "actor") / 2
 	for round := range rounds {
 		c.Seed = uint64(round)
 		o, err := simulate(ctx, c)
@@ -132,7 +138,8 @@ func Fit(ctx context.Context, b *Bench) (Config, error) {
 		simRAM, simDisk := o.Row("memory"), o.Row("disk")
 		k.Warm = scale(k.Warm, towards(float64(ram.P50), float64(simRAM.P50)))
 		cold := towards(float64(disk.P50-ram.P50), float64(max(simDisk.P50-simRAM.P50, 1)))
-		k.Restore, k.Load = scale(k.Restore, cold), scale(k.Load, cold)
+		k.Restore = scale(k.Restore, cold)
+		k.Load = scale(k.Load, cold)
 		k.Spread *= towards(float64(ram.P90/ram.P50+disk.P90/disk.P50), float64(simRAM.P90/simRAM.P50+simDisk.P90/max(simDisk.P50, 1)))
 		k.Upkeep = scale(k.Upkeep, towards(cost.CPU/1000*float64(len(b.Phases[0].Samples)), o.CPU*float64(c.Cores)*c.Length.Seconds()))
 		c.NodeMemory = int64(float64(c.NodeMemory) * math.Sqrt(towards(float64(simDisk.Requests+1), float64(disk.Requests))))
@@ -170,10 +177,15 @@ func Compare(ctx context.Context, fitted Config, b *Bench) (*Comparison, error) 
 			return all[seeds/2]
 		}
 		cmp.Real = append(cmp.Real, b.row(name))
-		cmp.Simulated = append(cmp.Simulated, Row{Name: name,
-			Requests: int(median(func(r Row) Millis { return Millis(r.Requests) })), Unserved: int(median(func(r Row) Millis { return Millis(r.Unserved) })),
-			P50: median(func(r Row) Millis { return r.P50 }), P90: median(func(r Row) Millis { return r.P90 }),
-			P99: median(func(r Row) Millis { return r.P99 }), Max: median(func(r Row) Millis { return r.Max })})
+		cmp.Simulated = append(cmp.Simulated, Row{
+			Name:     name,
+			Requests: int(median(func(r Row) Millis { return Millis(r.Requests) })),
+			Unserved: int(median(func(r Row) Millis { return Millis(r.Unserved) })),
+			P50:      median(func(r Row) Millis { return r.P50 }),
+			P90:      median(func(r Row) Millis { return r.P90 }),
+			P99:      median(func(r Row) Millis { return r.P99 }),
+			Max:      median(func(r Row) Millis { return r.Max }),
+		})
 	}
 	return &cmp, nil
 }

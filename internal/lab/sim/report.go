@@ -33,7 +33,7 @@ type Report struct {
 	Naive Outcome `json:"naive"`
 }
 
-// Outcome is what came of one policy.
+// Outcome has the figures of one policy.
 type Outcome struct {
 	// A wake is a request that did not find its actor running.
 	WakesPerS float64 `json:"wakes_per_s"`
@@ -85,7 +85,7 @@ type Moment struct {
 	Offered  float64 `json:"offered_per_s"`
 	Answered float64 `json:"answered_per_s"`
 	Refused  float64 `json:"refused_per_s"`
-	P99      Millis  `json:"p99_ms"` // of the requests that were due in it
+	P99      Millis  `json:"p99_ms"` // P99 covers the requests that were due in the moment.
 	Busy     float64 `json:"busy_workers"`
 	Waiting  float64 `json:"waiting_actors"`
 	Fetched  float64 `json:"fetched_bytes_per_s"`
@@ -114,8 +114,19 @@ func number(x float64) string {
 }
 
 func newReport(c Config) *Report {
-	r := &Report{Figures: "simulated", Scenario: c.Scenario, Seed: c.Seed, Seconds: c.Length.Seconds(), Registered: c.Registered,
-		Active: c.Active, Workers: c.Workers, Nodes: c.Nodes, Cores: c.Cores, NodeMemory: c.NodeMemory, LinkGbit: c.Link * 8 / 1e9}
+	r := &Report{
+		Figures:    "simulated",
+		Scenario:   c.Scenario,
+		Seed:       c.Seed,
+		Seconds:    c.Length.Seconds(),
+		Registered: c.Registered,
+		Active:     c.Active,
+		Workers:    c.Workers,
+		Nodes:      c.Nodes,
+		Cores:      c.Cores,
+		NodeMemory: c.NodeMemory,
+		LinkGbit:   c.Link * 8 / 1e9,
+	}
 	if c.Scenario == "storm" {
 		r.WholeImages = int64(c.Storm) * c.Actor.Memory
 	}

@@ -18,6 +18,7 @@ var errLost = errors.New("the attempt's fate is unknown")
 // refusal is an error that the client sees.
 func refusal(code actor.Code) error { return &actor.Error{Code: code} }
 
+// lane orders one actor's requests at a router.
 type lane struct {
 	mailbox.RouterQueue[route]
 	users  int
@@ -29,7 +30,7 @@ type route struct {
 	rec    actor.Record
 	to     *node
 	choice placement.Choice
-	after  uint64
+	after  uint64 // after is the counter of the request that this one must follow, or zero.
 }
 
 // trip is a request at its router. It acts on the same decisions as internal/router's.
@@ -41,19 +42,19 @@ type trip struct {
 	lane              *lane
 	place             mailbox.Place[route]
 	search            placement.Search
-	uncertain         bool
-	tries             int // of the naive policy
+	uncertain         bool // uncertain is set once an attempt may have been delivered without the router's hearing of it.
+	tries             int  // Only the naive policy counts tries.
 }
 
-// attempt is a connection from a trip to a node.
+// attempt is a connection from a router to a node, for one request.
 type attempt struct {
 	peer.Attempt
 	trip     *trip
 	out, in  stream
-	queued   *queuedRequest // at the node
-	canceled bool           // the node has heard that the router gave up
+	queued   *queuedRequest // queued is its entry in the node's mailbox.
+	canceled bool           // canceled is set once the node has heard that the router gave up.
 
-	// As the router has heard.
+	// These are what the router has heard so far.
 	stage  peer.Stage
 	answer *checker.Answer
 	err    error
@@ -68,8 +69,15 @@ func (n *node) route(c *call) {
 			n.lanes[c.subject] = l
 		}
 		n.counter++
-		t := &trip{call: c, router: n, task: task, arrived: n.now, deadline: n.now + max(c.op.Wait, placement.MinWait),
-			lane: l, place: mailbox.Place[route]{Counter: n.counter, Notify: task.poke}}
+		t := &trip{
+			call:     c,
+			router:   n,
+			task:     task,
+			arrived:  n.now,
+			deadline: n.now + max(c.op.Wait, placement.MinWait),
+			lane:     l,
+			place:    mailbox.Place[route]{Counter: n.counter, Notify: task.poke},
+		}
 		if l.Enter(&t.place) != nil {
 			c.reply(nil, actor.Overloaded)
 			return
@@ -92,6 +100,7 @@ func (n *node) route(c *call) {
 	})
 }
 
+// run makes attempts until one gives an answer or the deadline comes.
 func (t *trip) run() (*checker.Answer, error) {
 	n := t.router
 	for n.now < t.deadline {
@@ -107,7 +116,8 @@ func (t *trip) run() (*checker.Answer, error) {
 		t.lane.SetQueued(&t.place, nil)
 		back, _ := err.(*peer.TurnedBack)
 		var wait time.Duration
-		switch only := rt.rec.Held() || rt.choice.WorkerWait == 0; {
+		only := rt.rec.Held() || rt.choice.WorkerWait == 0 // No other node would do.
+		switch {
 		case err == nil || actor.CodeOf(err) != "":
 			return a.answer, err
 		case a.stage == peer.Delivered:
@@ -187,7 +197,8 @@ func (n *node) trusted() []actor.Node {
 		}
 	}
 	if len(n.suspects) > 0 {
-		if rest := slices.DeleteFunc(slices.Clone(n.registry.nodes), func(m actor.Node) bool { return n.suspects[m.Holder] > 0 }); len(rest) > 0 {
+		suspected := func(m actor.Node) bool { return n.suspects[m.Holder] > 0 }
+		if rest := slices.DeleteFunc(slices.Clone(n.registry.nodes), suspected); len(rest) > 0 {
 			return rest
 		}
 	}
@@ -200,7 +211,7 @@ func (t *trip) lookup(deadline time.Duration) (actor.Record, bool) {
 		rec, alive, err := n.get(t.task, deadline, t.subject)
 		if err == nil && rec.Held() && !alive {
 			if holder := n.boots[rec.Holder]; !holder.givenUp && holder.machine.node == holder {
-				continue // it may yet take a new lease
+				continue // The holder may yet take a new lease.
 			}
 			rec, _, err = n.apply(t.task, deadline, t.subject, ownership.Reap(rec))
 		}
@@ -211,11 +222,25 @@ func (t *trip) lookup(deadline time.Duration) (actor.Record, bool) {
 	return actor.Record{}, false
 }
 
+// attempt sends the request along a route, and follows it until it has an answer or fails.
 func (t *trip) attempt(rt *route) (*attempt, error) {
-	n, to := t.router, rt.to
-	a := &attempt{trip: t, out: stream{from: n, to: to}, in: stream{from: to, to: n},
-		Attempt: peer.Attempt{Record: rt.rec, Router: n.self.Boot, Counter: t.place.Counter, After: rt.after,
-			Age: n.now - t.arrived, Wait: t.deadline - n.now, WorkerWait: rt.choice.WorkerWait, IfWarm: rt.choice.IfWarm}}
+	n := t.router
+	to := rt.to
+	a := &attempt{
+		trip: t,
+		out:  stream{from: n, to: to},
+		in:   stream{from: to, to: n},
+		Attempt: peer.Attempt{
+			Record:     rt.rec,
+			Router:     n.self.Boot,
+			Counter:    t.place.Counter,
+			After:      rt.after,
+			Age:        n.now - t.arrived,
+			Wait:       t.deadline - n.now,
+			WorkerWait: rt.choice.WorkerWait,
+			IfWarm:     rt.choice.IfWarm,
+		},
+	}
 	n.meter.attempts++
 	if to.dead && !to.machine.cut && !n.machine.cut {
 		t.task.sleep(n.cfg.RoundTrip)
@@ -225,7 +250,10 @@ func (t *trip) attempt(rt *route) (*attempt, error) {
 	defer func() { to.attempts = slices.DeleteFunc(to.attempts, func(b *attempt) bool { return b == a }) }()
 	n.write(&a.out, func() { to.serve(a) })
 
-	sent, giveUp, timed := n.now, t.deadline+placement.Lateness, !rt.rec.Held() && a.WorkerWait > 0 && a.After == 0
+	sent := n.now
+	giveUp := t.deadline + placement.Lateness
+	// If another node would do, this one has only a short time to acknowledge the attempt.
+	timed := !rt.rec.Held() && a.WorkerWait > 0 && a.After == 0
 	if timed {
 		giveUp = min(giveUp, sent+n.acks.Timeout())
 	}
@@ -243,7 +271,8 @@ func (t *trip) attempt(rt *route) (*attempt, error) {
 				t.lane.SetQueued(&t.place, rt)
 			}
 		case a.stage > seen:
-			seen, giveUp = a.stage, forever
+			seen = a.stage
+			giveUp = forever
 			t.lane.Leave(&t.place)
 			n.budget.Delivered()
 			t.noteWake(rt)
@@ -299,12 +328,14 @@ func (t *trip) inquire(a *attempt) error {
 		rec, ok := t.lookup(deadline)
 		if ok && rec.Rollbacks > a.Record.Rollbacks {
 			return refusal(actor.Interrupted)
-		} else if !ok || rec.Fence > a.Fence() {
+		}
+		if !ok || rec.Fence > a.Fence() {
 			return refusal(actor.Unconfirmed)
 		}
 	}
 }
 
+// checkpointed returns the answer to a pause.
 func checkpointed(rec actor.Record) *checker.Answer {
 	return &checker.Answer{Checkpoint: uint64(rec.Head.Epoch), Rollbacks: rec.Rollbacks}
 }

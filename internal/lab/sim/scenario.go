@@ -17,17 +17,20 @@ const (
 
 // play sends a scenario's requests, and returns when all have ended, and its faults too.
 func (w *world) play(t *task) {
-	c, m := &w.cfg, &w.meter
+	c := &w.cfg
+	m := &w.meter
 	var arrivals []workload.Arrival
 	m.from = warmUp
 	switch c.Scenario {
 	case "thrash":
-		m.from, arrivals = 0, w.thrash()
+		m.from = 0
+		arrivals = w.thrash()
 	case "faults":
 		m.from = 0
 		w.clients.spawn(w.mischief)
 	case "replay":
-		m.from, arrivals = 0, w.replay()
+		m.from = 0
+		arrivals = w.replay()
 	default:
 		arrivals = w.agents()
 	}
@@ -44,7 +47,8 @@ func (w *world) play(t *task) {
 		}
 		w.arrive(a)
 	}
-	for t.sleep(m.to + c.Hold - w.now); w.open > 0; {
+	t.sleep(m.to + c.Hold - w.now)
+	for w.open > 0 {
 		t.sleep(100 * time.Millisecond)
 	}
 	for _, f := range w.history.Faults {
@@ -59,7 +63,8 @@ func (w *world) play(t *task) {
 
 // hopeless reports whether the cluster has fallen so far behind that more load would show nothing new.
 func (w *world) hopeless() bool {
-	c, behind := &w.cfg, 20*time.Second
+	c := &w.cfg
+	behind := 20 * time.Second // This is how many seconds' worth of requests may be open.
 	switch c.Scenario {
 	case "storm":
 		behind += seconds(float64(c.Storm) / c.Rate)
@@ -90,7 +95,8 @@ func (w *world) agents() []workload.Arrival {
 	}
 	prompted := map[int]bool{}
 	for i, a := range arrivals {
-		arrivals[i].Hold, prompted[a.Actor] = c.stretch(a.Hold), true
+		arrivals[i].Hold = c.stretch(a.Hold)
+		prompted[a.Actor] = true
 	}
 	quiet := slices.DeleteFunc(w.load.Perm(c.Active), func(i int) bool { return prompted[i] })
 	w.clients.spawn(func(t *task) { w.topUp(t, quiet) })
@@ -109,16 +115,20 @@ func (w *world) busiest(n int) []*machine {
 // topUp makes Rate the rate of wakes, and not of requests. For each request that finds its
 // actor running, and in each lull, it wakes one of the active actors that no prompt reaches in this run.
 func (w *world) topUp(t *task, quiet []int) {
-	const margin = 1.005 // so that chance does not leave it below
-	for c, m, next := &w.cfg, &w.meter, 0; w.now < m.to && m.stopped == 0 && len(quiet) > 0; t.sleep(seconds(w.load.ExpFloat64() / c.Rate)) {
+	const margin = 1.005 // The margin keeps chance from leaving the rate below its aim.
+	c := &w.cfg
+	m := &w.meter
+	next := 0
+	for w.now < m.to && m.stopped == 0 && len(quiet) > 0 {
 		if float64(m.wakesAsked) < margin*c.Rate*w.now.Seconds() {
 			w.arrive(workload.Arrival{Actor: quiet[next%len(quiet)], Hold: c.stretch(workload.Hold(w.load))})
 			next++
 		}
+		t.sleep(seconds(w.load.ExpFloat64() / c.Rate))
 	}
 }
 
-// stretch scales one of package traffic's times to the hold.
+// stretch scales a time from package workload by the ratio of Hold to that package's mean hold.
 func (c *Config) stretch(d time.Duration) time.Duration {
 	return scale(d, float64(c.Hold)/float64(workload.MeanHold))
 }
@@ -150,7 +160,7 @@ func (w *world) arrive(a workload.Arrival) {
 	w.ask(r)
 }
 
-// mischief sends every kind of request to a few actors, often through one router, and strikes at random.
+// mischief sends every kind of request to a few actors, often through one router, and injects faults at random.
 func (w *world) mischief(t *task) {
 	c, rand := &w.cfg, w.load
 	for ; w.now < c.Length; t.sleep(seconds(rand.ExpFloat64() / c.Rate)) {
@@ -160,7 +170,8 @@ func (w *world) mischief(t *task) {
 		if rand.IntN(3) > 0 {
 			r.router = w.machines[i%len(w.machines)]
 		}
-		switch op, n := &r.template, rand.IntN(100); {
+		op := &r.template
+		switch n := rand.IntN(100); {
 		case n < 8:
 			op.Kind = checker.Pause
 			op.Work = checker.Work{}
@@ -170,7 +181,7 @@ func (w *world) mischief(t *task) {
 			op.Key = r.subject.lastKey
 		case n < 28:
 			op.Work.Crash = true
-		case n < 36: // so that others queue behind it, far enough apart for their order to be judged
+		case n < 36: // Others queue behind this one, far enough apart for their order to be judged.
 			op.Work.Sleep = scale(5*time.Second, rand.Float64())
 		}
 		w.meter.add(w, r)
@@ -186,13 +197,16 @@ func (w *world) mischief(t *task) {
 func (w *world) audit(t *task) {
 	var ask func(s *subject, tries int)
 	ask = func(s *subject, tries int) {
-		w.ask(&request{subject: s, template: checker.Op{Kind: checker.Call, Wait: defaultWait, Durable: true, Work: checker.Work{Audit: true}},
+		w.ask(&request{
+			subject:  s,
+			template: checker.Op{Kind: checker.Call, Wait: defaultWait, Durable: true, Work: checker.Work{Audit: true}},
 			ended: func(served bool) {
 				t.poke()
 				if !served && tries < 3 {
 					ask(s, tries+1)
 				}
-			}})
+			},
+		})
 	}
 	for _, s := range w.touched {
 		if s.asked {

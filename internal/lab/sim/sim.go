@@ -1,7 +1,7 @@
 // Package sim runs Torpor's own decisions on virtual time, in a model of a cluster.
 //
-// What to do is always asked of the packages that the daemon asks: mailbox, lease,
-// placement, schedule, lifecycle and priority. This package has the loops that act on
+// Every decision comes from the packages that the daemon uses too: mailbox, ownership,
+// placement, schedule, lifecycle and iopriority. This package has the loops that act on
 // their answers, and models of the sandbox, disks, network, registry and store.
 // One task runs at a time, and all chance comes from the seed, so a run can be replayed.
 // docs/simulator.md says what is shared and what is not.
@@ -20,25 +20,28 @@ import (
 	"github.com/torpor-dev/torpor/internal/lab/checker"
 )
 
-// world is one run.
+// world is the whole state of one run: the clock, the cluster and its clients.
 type world struct {
 	clock
 	cfg Config
-	// Both policies meet the same actors and requests, because those have sources of their own.
+
+	// Where actors' packs go is drawn from layout, the requests from load, and all else from rand.
+	// Since these are apart, Torpor's policy and the naive one meet the same actors and requests.
 	rand, layout, load *rand.Rand
 
 	machines []*machine
 	byName   map[string]*machine
-	boots    map[actor.Holder]*node
+	boots    map[actor.Holder]*node // boots has every node that has ever started, dead ones too.
 	registry registry
-	subjects map[int]*subject
-	touched  []*subject // the same, in order
+	subjects map[int]*subject // subjects has the actors that have been used, by their number.
+	touched  []*subject       // touched has those actors in the order of their first use.
 
-	clients    process
-	keys, open int
-	ops        []*checker.Op
-	history    checker.History
-	meter      meter
+	clients process       // clients runs the scenario, and is never stalled.
+	keys    int           // keys counts the requests, and so gives each its id.
+	open    int           // open is how many requests have not yet ended.
+	ops     []*checker.Op // ops has every try so far. They go into the history at the end.
+	history checker.History
+	meter   meter
 }
 
 // Run simulates a scenario with Torpor's policy, and beside it with a naive one.
@@ -60,6 +63,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	return r, errs[1]
 }
 
+// simulate runs one policy, and checks its history against the promises.
 func simulate(ctx context.Context, cfg Config) (Outcome, error) {
 	w := newWorld(cfg)
 	if err := w.run(ctx); err != nil {
@@ -70,19 +74,45 @@ func simulate(ctx context.Context, cfg Config) (Outcome, error) {
 
 func newWorld(cfg Config) *world {
 	source := func(n uint64) *rand.Rand { return rand.New(rand.NewPCG(cfg.Seed, n)) }
-	w := &world{cfg: cfg, rand: source(1), layout: source(2), load: source(3),
-		byName: map[string]*machine{}, boots: map[actor.Holder]*node{}, subjects: map[int]*subject{}}
+	w := &world{
+		cfg:      cfg,
+		rand:     source(1),
+		layout:   source(2),
+		load:     source(3),
+		byName:   map[string]*machine{},
+		boots:    map[actor.Holder]*node{},
+		subjects: map[int]*subject{},
+	}
 	w.later = map[int64][]event{}
 	w.clients.clock = &w.clock
-	w.registry = registry{process: w.clients, reads: pipe{rate: cfg.Costs.Reads}, writes: pipe{rate: cfg.Costs.Writes}, revision: 1, leased: map[actor.Holder]*node{}}
-	w.history.Run = checker.Run{Name: cfg.Scenario, Start: epoch, Seed: cfg.Seed, Lease: cfg.Lease, CheckpointEvery: cfg.CheckpointEvery, Calm: cfg.Scenario != "stall"}
+	w.registry = registry{
+		process:  process{clock: &w.clock},
+		reads:    pipe{rate: cfg.Costs.Reads},
+		writes:   pipe{rate: cfg.Costs.Writes},
+		revision: 1,
+		leased:   map[actor.Holder]*node{},
+	}
+	w.history.Run = checker.Run{
+		Name:            cfg.Scenario,
+		Start:           epoch,
+		Seed:            cfg.Seed,
+		Lease:           cfg.Lease,
+		CheckpointEvery: cfg.CheckpointEvery,
+		Calm:            cfg.Scenario != "stall",
+	}
 	for i := range cfg.Nodes {
-		m := &machine{name: fmt.Sprint("node-", i+1), hardware: &hardware{disk: pipe{rate: cfg.Disk}, cores: float64(cfg.Cores)},
-			in: pipe{rate: cfg.Link}, out: pipe{rate: cfg.Link}, cache: cache{room: cfg.NodeCache, byActor: map[*subject]*list.Element{}}}
+		m := &machine{
+			name:     fmt.Sprint("node-", i+1),
+			hardware: &hardware{disk: pipe{rate: cfg.Disk}, cores: float64(cfg.Cores)},
+			in:       pipe{rate: cfg.Link},
+			out:      pipe{rate: cfg.Link},
+			cache:    cache{room: cfg.NodeCache, byActor: map[*subject]*list.Element{}},
+		}
 		if cfg.oneHost && i > 0 {
 			m.hardware = w.machines[0].hardware
 		}
-		w.machines, w.byName[m.name] = append(w.machines, m), m
+		w.machines = append(w.machines, m)
+		w.byName[m.name] = m
 		w.boot(m, (cfg.Workers+i)/cfg.Nodes)
 	}
 	return w

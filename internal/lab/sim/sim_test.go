@@ -77,7 +77,7 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	}
 }
 
-// The scenarios at a hundredth of their size keep the promises, and Torpor's policy earns its keep in each.
+// The scenarios at a hundredth of their size keep the promises, and Torpor's policy beats the naive one in each.
 func TestScenarios(t *testing.T) {
 	for _, scenario := range []string{"steady", "storm", "stall", "thrash"} {
 		t.Run(scenario, func(t *testing.T) {

@@ -7,27 +7,30 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 )
 
-// The store is modelled. These follow docs/store.md.
+// The store is only modelled. These constants follow docs/store.md.
 const (
 	copies = 3
-	// A read goes round a silent server after hedge, and a put after detour.
-	hedge, detour = 20 * time.Millisecond, 300 * time.Millisecond
+	// hedge is how long a read waits for a silent server before it tries the next.
+	hedge = 20 * time.Millisecond
+	// detour is how long a put waits for a silent server before it tries the next.
+	detour = 300 * time.Millisecond
 	// silentFor is how long a node then keeps away from that server.
 	silentFor = 2 * time.Second
 
-	// Real reads are smaller, and many are sent together. These save events.
+	// Real reads are smaller, and many are sent together. Larger ones make the simulation faster.
 	readSize, packSize = 4 << 20, 4 << 20
 	// faultRuns is how many times a request's serial faults sample the queues.
 	faultRuns = 3
 )
 
-// turn makes a transfer when a queue lets it go, and in the parts that the queue asks for.
-func (n *node) turn(q *iopriority.Queue, r *iopriority.Request, transfer func(bytes int64, ended func()), done func()) {
+// transferInTurn makes a transfer when a queue lets it go, and in the parts that the queue asks for.
+func (n *node) transferInTurn(q *iopriority.Queue, r *iopriority.Request, transfer func(bytes int64, ended func()), done func()) {
 	if n.cfg.naive {
 		transfer(r.Bytes, done)
 		return
 	}
-	left, started := r.Bytes, false
+	left := r.Bytes
+	started := false
 	r.Start = func() {
 		started = true
 		transfer(r.Bytes, func() {
@@ -35,7 +38,7 @@ func (n *node) turn(q *iopriority.Queue, r *iopriority.Request, transfer func(by
 			left -= r.Bytes
 			if left > 0 {
 				r.Bytes = left
-				n.turn(q, r, transfer, done)
+				n.transferInTurn(q, r, transfer, done)
 			} else {
 				done()
 			}
@@ -52,6 +55,7 @@ func (n *node) turn(q *iopriority.Queue, r *iopriority.Request, transfer func(by
 	}
 }
 
+// near reports whether the node's machine has a copy of the actor's packs.
 func (n *node) near(s *subject) bool { return slices.Contains(s.group(), n.machine) }
 
 // read gets bytes of an actor from the store: from this machine's disk if it can.
@@ -60,11 +64,11 @@ func (n *node) read(s *subject, class iopriority.Class, since time.Time, bytes i
 	s.fetched += bytes
 	r := &iopriority.Request{Class: class, Since: since, Bytes: bytes}
 	if n.near(s) {
-		n.turn(&n.direct, r, n.readDisk, done)
+		n.transferInTurn(&n.direct, r, n.readDisk, done)
 		return
 	}
 	r.Divisible = true
-	n.turn(&n.link, r, func(bytes int64, ended func()) {
+	n.transferInTurn(&n.link, r, func(bytes int64, ended func()) {
 		n.pick(s.group(), hedge, nil, func(server *machine) {
 			n.at(server.disk.carry(n.now, bytes), func() {
 				n.move(server, n.machine, bytes, func() { n.process.after(n.latency(s), ended) })
@@ -130,7 +134,7 @@ func (n *node) prefetch(s *subject, cached bool, bytes int64) *latch {
 	return arrived
 }
 
-// fault makes so many reads, one after another. To save events, a run of them meets the queues as one.
+// fault models count page faults, which read bytes in all. It makes the reads one after another. To save events, a run of them meets the queues as one.
 func (n *node) fault(t *task, s *subject, count int, bytes int64) {
 	t.sleep(n.latency(s) * time.Duration(max(count-faultRuns, 0)))
 	for range faultRuns {
@@ -148,11 +152,12 @@ func (n *node) put(s *subject, bytes int64) *latch {
 	since := n.time()
 	for ; bytes > 0; bytes -= packSize {
 		r := &iopriority.Request{Class: iopriority.Upload, Since: since, Bytes: min(bytes, packSize)}
-		n.turn(&n.link, r, func(bytes int64, ended func()) { n.putCopies(s, bytes, ended) }, one)
+		n.transferInTurn(&n.link, r, func(bytes int64, ended func()) { n.putCopies(s, bytes, ended) }, one)
 	}
 	return synced
 }
 
+// putCopies sends one pack to as many servers as the actor's group has, and calls done when all have synced it.
 func (n *node) putCopies(s *subject, bytes int64, done func()) {
 	var used []*machine
 	one := countdown(len(s.group()), func() { n.do(done) })

@@ -10,7 +10,7 @@ import (
 type process struct {
 	clock         *clock
 	dead, stalled bool
-	missed        []func() // while it was stalled
+	missed        []func() // missed has the calls that came while it was stalled.
 }
 
 // do calls fn now, or once the process runs again.
@@ -26,6 +26,7 @@ func (p *process) do(fn func()) {
 
 func (p *process) after(d time.Duration, fn func()) { p.clock.after(d, func() { p.do(fn) }) }
 
+// resume ends a stall, and makes the calls that were missed.
 func (p *process) resume() {
 	missed := p.missed
 	p.stalled = false
@@ -38,10 +39,10 @@ func (p *process) resume() {
 // task stands for a goroutine. Only one runs at a time, and until it waits, so no order is left to chance.
 type task struct {
 	*process
-	thread *thread // nil once it has ended
-	run    func()
-	poked  bool
-	alarms []time.Duration // at which it will be poked
+	thread *thread         // thread is nil once the task has ended.
+	run    func()          // run lets the task go on until it next waits.
+	poked  bool            // poked is set while a call of run is planned.
+	alarms []time.Duration // alarms are the times for which a poke is planned.
 }
 
 // thread is a coroutine that runs one task after another.
@@ -55,6 +56,7 @@ type thread struct {
 // stopped unwinds the tasks that are still waiting when a run ends.
 type stopped struct{}
 
+// spawn starts a task in the process. It first runs as an event of its own.
 func (p *process) spawn(job func(*task)) *task {
 	c := p.clock
 	t := &task{process: p, thread: c.thread()}
@@ -74,6 +76,7 @@ func (p *process) spawn(job func(*task)) *task {
 	return t
 }
 
+// thread returns an idle coroutine, or makes one.
 func (c *clock) thread() *thread {
 	if n := len(c.idle) - 1; n >= 0 {
 		th := c.idle[n]
@@ -87,7 +90,8 @@ func (c *clock) thread() *thread {
 				panic(r)
 			}
 		}()
-		for th.yield = yield; ; {
+		th.yield = yield
+		for {
 			th.job()
 			if !yield(struct{}{}) {
 				return
@@ -112,7 +116,7 @@ func (t *task) poke() {
 	}
 }
 
-// await waits until done or the deadline, and returns done. Whoever makes that true must poke the task.
+// await waits until done returns true or the deadline comes, and reports whether done did. Whoever makes it true must poke the task.
 func (t *task) await(deadline time.Duration, done func() bool) bool {
 	c := t.clock
 	for !done() {
@@ -146,6 +150,7 @@ func (l *latch) close() {
 	l.waiters = nil
 }
 
+// wait reports whether the latch was closed by the deadline.
 func (l *latch) wait(t *task, deadline time.Duration) bool {
 	if !l.closed {
 		l.waiters = append(l.waiters, t)
