@@ -68,6 +68,7 @@ var lawful = map[string]func(*story){
 	"a slow answer after a wake that had begun earlier": func(s *story) {
 		s.late(s.call(), 3*time.Second).Held = 3 * time.Second
 	},
+	"a long audit that began in time": func(s *story) { longAudit(s, 20*time.Second) },
 	"a recorder that looks late": func(s *story) {
 		op := s.late(s.refuse("k", "not_delivered"), 3*time.Second)
 		s.Lags = append(s.Lags, Span{op.Sent, op.Ended})
@@ -192,6 +193,7 @@ var planted = []struct {
 		s.call().Work.Sleep = 3 * time.Second
 		s.late(s.call(), 3*time.Second)
 	}},
+	{"a long audit that began late", ErrHeld, "delivered late", func(s *story) { longAudit(s, 5*time.Second) }},
 	{"a false refusal", ErrHeld, "refused, yet delivered", func(s *story) { s.call().Answer = Answer{Status: 503, Code: "not_delivered"} }},
 	{"a dropped request", ErrHeld, "dropped", func(s *story) { s.op(Call).Failure = Broken }},
 	{"a hang", ErrHeld, "hung", func(s *story) { s.late(s.op(Pause), time.Minute).Failure = TimedOut }},
@@ -241,6 +243,16 @@ func zombie(s *story, via Via) {
 	s.tip, old = old, s.tip
 	s.tick(hold, via)
 	s.tip = old
+}
+
+// longAudit adds a call whose link is made 20 s after it was sent. The guest spent auditTime of that on an audit.
+func longAudit(s *story, auditTime time.Duration) {
+	const took = 20 * time.Second
+	op := s.late(s.call(), took)
+	link := s.linkOf(op)
+	link.Made += took
+	link.AuditTime = auditTime
+	s.Outputs[len(s.Outputs)-1].Seen += took
 }
 
 func TestLawfulHistoriesPass(t *testing.T) {

@@ -38,12 +38,13 @@ func (l *actorHistory) checkDeadline(op *Op) {
 	}
 	if n := l.delivered[op]; n != nil {
 		skew := l.h.Run.Skew
-		byClock := l.notBefore(n) > deadline || n.Made-skew > deadline+normalDelay && l.undisturbed(op.Sent, op.Ended)
+		began := n.Made - n.AuditTime
+		byClock := l.notBefore(n) > deadline || began-skew > deadline+normalDelay && l.undisturbed(op.Sent, op.Ended)
 		// Server-Timing may cover a wake that began before the request came. The guest can vouch for that.
 		agree := l.h.clocksAgree(op.Ended)
 		byTiming := op.Wrote+op.Held > deadline && !(agree && n.Made+skew <= deadline)
 		if byTiming || byClock && agree {
-			l.fail(ErrHeld, "%s, with a wait of %v, was delivered late: held %v, begun at %v", op, op.Wait, op.Held, n.Made)
+			l.fail(ErrHeld, "%s, with a wait of %v, was delivered late: held %v, begun at %v", op, op.Wait, op.Held, began)
 		}
 		return
 	}

@@ -181,6 +181,8 @@ type Link struct {
 	Tick   bool   `json:"tick,omitempty"`
 	Nonce  string `json:"nonce"` // from the guest's kernel
 	Made   Time   `json:"made"`  // by the guest's clock
+	// AuditTime is how long the guest spent checking all of its state, after it had the request and before Made.
+	AuditTime time.Duration `json:"audit_time,omitempty"`
 
 	// The request's headers, as the guest saw them.
 	Key   string `json:"key,omitempty"`

@@ -117,14 +117,18 @@ func (g *Guest) deliver(r *http.Request, actor checker.Actor, op int, audit bool
 	for hash := range strings.SplitSeq(r.Header.Get(KnownHeader), ",") {
 		g.known = max(g.known, g.state.height[hash])
 	}
+	var auditTime time.Duration
 	if audit && len(g.state.links) > 0 {
+		began := time.Now()
 		g.state.audit()
+		auditTime = time.Since(began)
 	}
 	link := checker.Link{
-		Op:    op,
-		Key:   r.Header.Get("Idempotency-Key"),
-		Seq:   number(r, "Torpor-Seq"),
-		Epoch: number(r, "Torpor-Epoch"),
+		AuditTime: auditTime,
+		Op:        op,
+		Key:       r.Header.Get("Idempotency-Key"),
+		Seq:       number(r, "Torpor-Seq"),
+		Epoch:     number(r, "Torpor-Epoch"),
 	}
 	return g.addLocked(link, flaws)
 }
