@@ -134,7 +134,8 @@ func (n *node) prefetch(s *subject, cached bool, bytes int64) *latch {
 	return arrived
 }
 
-// fault models count page faults, which read bytes in all. It makes the reads one after another. To save events, a run of them meets the queues as one.
+// fault models count page faults, which read bytes in all. It makes the reads one after another.
+// To save events, a run of them meets the queues as one.
 func (n *node) fault(t *task, s *subject, count int, bytes int64) {
 	t.sleep(n.latency(s) * time.Duration(max(count-faultRuns, 0)))
 	for range faultRuns {
