@@ -32,8 +32,8 @@ var (
 // damageImages damages every image that a running node has on its disk, again and again, until a guest has missed some pages of one.
 //
 // On a slow machine the load may never bring that about: wakes queue for the node's RAM, so it closes each parked
-// guest before that is wanted again. If so, the canary is made to meet a damaged image. The load is suspended only
-// while the canary is parked and its image is damaged, so the canary still wakes and reads that image under load.
+// guest before that is wanted again. If so, the load is then suspended, and the canary is made to meet a damaged image.
+// That does not excuse a node that never wakes a parked guest under load: see everyRungWoke.
 func damageImages(kind string, damage func(in *Injector, path string) bool) faultType {
 	return faultType{kind: kind, do: func(ctx context.Context, in *Injector, p localcluster.Process) error {
 		damageAll := func(context.Context) (damaged int, err error) {
@@ -45,13 +45,10 @@ func damageImages(kind string, damage func(in *Injector, path string) bool) faul
 			return damaged, nil
 		}
 		damageCanary := func(ctx context.Context) (damaged int, err error) {
-			resumeLoad := in.Canary.SuspendLoad()
 			if err := in.Canary.Park(ctx, p.Name); err != nil {
-				resumeLoad()
 				return 0, err
 			}
 			damaged, err = damageAll(ctx)
-			resumeLoad()
 			return damaged, errors.Join(err, in.Canary.Audit(ctx, p.Name))
 		}
 
@@ -60,6 +57,8 @@ func damageImages(kind string, damage func(in *Injector, path string) bool) faul
 			return err
 		}
 		in.Log.Info("the load has met no damaged image, so the canary will", "node", p.Name)
+		resume := in.Canary.SuspendLoad()
+		defer resume()
 		return in.arrangeWakes(ctx, p, func() error { return in.repeatUntilPagesAreLost(ctx, p, damageCanary) })
 	}}
 }
