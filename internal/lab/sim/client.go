@@ -24,16 +24,16 @@ var statuses = map[actor.Code]int{"": 200, actor.NotDelivered: 503, actor.Overlo
 
 // request is what a client wants of an actor, through all its retries.
 type request struct {
-	subject *subject
-	due     time.Duration
-	group   string
-	router  *machine // router is nil if any will do.
+	simActor *simActor
+	due      time.Duration
+	group    string
+	router   *machine // router is nil if any will do.
 	// template is its Op, but for what differs in each try.
-	template     checker.Op
-	readAll      bool              // readAll has the guest read all of its memory.
-	speaks       bool              // speaks has the guest send outbound traffic.
-	ended        func(served bool) // ended, if set, is called after the last try.
-	foundRunning func()            // foundRunning, if set, is called if the request needed no wake.
+	template      checker.Op
+	readAll       bool              // readAll has the guest read all of its memory.
+	sendsOutbound bool              // sendsOutbound has the guest send outbound traffic.
+	ended         func(served bool) // ended, if set, is called after the last try.
+	foundRunning  func()            // foundRunning, if set, is called if the request needed no wake.
 
 	latency time.Duration // latency leaves out the hold. It is forever if the request was never served.
 	from    string        // from is the answer's Torpor-Woke-From.
@@ -50,16 +50,16 @@ type call struct {
 // ask sends a new request.
 func (w *world) ask(r *request) {
 	op := &r.template
-	op.Actor = checker.Actor{ID: string(r.subject.id)}
+	op.Actor = checker.Actor{ID: string(r.simActor.id)}
 	w.keys++
 	if op.Kind == checker.Call && op.Key == "" {
 		op.Key = strconv.Itoa(w.keys)
 	}
 	r.due = w.now
 	r.latency = forever
-	r.subject.lastKey = op.Key
+	r.simActor.lastKey = op.Key
 	w.open++
-	r.subject.asked = true
+	r.simActor.asked = true
 	w.try(r)
 }
 
@@ -72,7 +72,7 @@ func (w *world) try(r *request) {
 	c.op.Sent = w.now
 	c.op.Wrote = w.now
 	n := c.router
-	if n.dead || n.machine.cut {
+	if n.dead || n.machine.offline {
 		w.after(w.cfg.RoundTrip, func() { c.fail(checker.Unreachable) })
 		return
 	}
@@ -82,15 +82,15 @@ func (w *world) try(r *request) {
 
 // pickRouter models the load balancer. It prefers m, if that is given and looks healthy.
 func (w *world) pickRouter(m *machine) *node {
-	for tries := 0; m == nil || tries < 10 && m.node.sick(); tries++ {
+	for tries := 0; m == nil || tries < 10 && m.node.unhealthy(); tries++ {
 		m = w.machines[w.rand.IntN(len(w.machines))]
 	}
 	return m.node
 }
 
-// sick reports whether the load balancer has noticed that the node has a fault.
-func (n *node) sick() bool {
-	return (n.dead || n.stalled || n.machine.cut) && n.now-n.struckAt > healthCheck
+// unhealthy reports whether the load balancer has noticed that the node has a fault.
+func (n *node) unhealthy() bool {
+	return (n.dead || n.stalled || n.machine.offline) && n.now-n.faultAt > healthCheck
 }
 
 // reply sends a router's answer to its client.
@@ -121,7 +121,7 @@ func (c *call) reply(answer *checker.Answer, code actor.Code) {
 				if measuring && op.WokeFrom != "running" {
 					m.woken++
 				}
-				c.subject.lastNode = n.byName[op.Node].node
+				c.simActor.lastNode = n.byName[op.Node].node
 			}
 			c.end()
 		default:

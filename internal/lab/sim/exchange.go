@@ -25,7 +25,7 @@ func (r *localActor) deliver(l *queuedRequest) {
 	n := r.node
 	inc := r.inc
 	g := r.guest
-	op := l.trip.op
+	op := l.routedRequest.op
 	r.updateScheduler(schedule.State{Wants: true})
 	entry := actor.Entry{Origin: l.Router + l.Counter, Seq: inc.rec.Seq + 1, Epoch: inc.Epoch}
 	copy(entry.Key[:], op.Key)
@@ -44,7 +44,7 @@ func (r *localActor) deliver(l *queuedRequest) {
 			Node: n.name, WokeFrom: "running", Held: now.Sub(l.Arrived)}
 		if r.lastWake.unused && !l.Queued.After(r.lastWake.at) {
 			answer.WokeFrom = r.lastWake.from
-		} else if found := l.trip.foundRunning; found != nil {
+		} else if found := l.routedRequest.foundRunning; found != nil {
 			found()
 		}
 		inc.AwaitingResponse = true
@@ -78,10 +78,10 @@ func (x *exchange) update(change func()) {
 }
 
 // call hands a delivered request to the guest, and lets its answer out through the gate.
-func (x *exchange) call(spent *spent, answer *checker.Answer) {
+func (x *exchange) call(spent *ledgerEntry, answer *checker.Answer) {
 	n := x.r.node
 	inc := x.inc
-	op := x.trip.op
+	op := x.routedRequest.op
 	x.tell(peer.Delivered, nil, nil)
 	link := x.guest.work(x, spent)
 	if x.guest.crashed || inc.over != nil {
@@ -106,7 +106,7 @@ func (x *exchange) call(spent *spent, answer *checker.Answer) {
 		x.interrupted()
 		return
 	}
-	x.trip.made = made
+	x.routedRequest.made = made
 	x.tell(peer.Delivered, answer, nil)
 }
 
@@ -121,7 +121,7 @@ func (x *exchange) interrupted() {
 func (x *exchange) confirm(deadline time.Duration) error {
 	err := x.inc.over
 	if err == nil {
-		err = x.r.node.confirm(x.task, deadline, x.r.subject, x.inc.Fence)
+		err = x.r.node.confirm(x.task, deadline, x.r.simActor, x.inc.Fence)
 	}
 	if x.inc.over != nil {
 		return x.inc.over
@@ -143,7 +143,7 @@ func (x *exchange) awaitCheckpoint(epoch actor.Epoch, deadline time.Duration) bo
 }
 
 // repeat answers a request whose id is in the ledger. own is set if it is a router's own second try.
-func (x *exchange) repeat(first *spent, own bool) {
+func (x *exchange) repeat(first *ledgerEntry, own bool) {
 	deadline := x.Deadline.Sub(epoch) + lifecycle.WakeGrace
 	var answer *checker.Answer
 	var verdict error
@@ -156,7 +156,7 @@ func (x *exchange) repeat(first *spent, own bool) {
 		answer = new(*first.answer)
 		answer.Replayed = !own
 	}
-	mayBeUnsaved := answer != nil && !x.trip.op.Durable && answer.Checkpoint < answer.Epoch
+	mayBeUnsaved := answer != nil && !x.routedRequest.op.Durable && answer.Checkpoint < answer.Epoch
 	ready := answer == nil || mayBeUnsaved || x.awaitCheckpoint(first.Epoch, deadline)
 	switch {
 	case ready && x.confirm(deadline) == nil:

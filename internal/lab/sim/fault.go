@@ -6,11 +6,11 @@ import (
 	"github.com/torpor-dev/torpor/internal/lab/checker"
 )
 
-// strike begins a fault on some machines, and has it end after a time. It skips a machine that already has a fault.
-func (w *world) strike(kind string, d time.Duration, machines ...*machine) {
+// injectFault begins a fault on some machines, and has it end after a time. It skips a machine that already has a fault.
+func (w *world) injectFault(kind string, d time.Duration, machines ...*machine) {
 	for _, m := range machines {
 		n := m.node
-		if n.dead || n.stalled || m.cut || m.storeDown {
+		if n.dead || n.stalled || m.offline || m.storeDown {
 			continue
 		}
 		fault := checker.Fault{
@@ -20,7 +20,7 @@ func (w *world) strike(kind string, d time.Duration, machines ...*machine) {
 			Node:    true,
 			Routers: []string{m.name},
 		}
-		n.struckAt = w.now
+		n.faultAt = w.now
 		switch kind {
 		case "stall": // The whole machine stalls, its store server too.
 			n.stalled = true
@@ -33,7 +33,7 @@ func (w *world) strike(kind string, d time.Duration, machines ...*machine) {
 			n.kill()
 			w.after(d, func() { w.boot(m, n.self.Workers) })
 		case "partition":
-			m.cut = true
+			m.offline = true
 			w.after(d, m.reconnect)
 		case "store":
 			m.storeDown = true
@@ -74,20 +74,20 @@ func (a *attempt) reset() {
 // reconnect ends a partition, and sends the messages that it held up.
 func (m *machine) reconnect() {
 	unsent := m.unsent
-	m.cut = false
+	m.offline = false
 	m.unsent = nil
 	for _, send := range unsent {
 		send()
 	}
 }
 
-// strikeAtRandom makes one fault that lasts.
-func (w *world) strikeAtRandom() {
+// injectRandomFault makes one fault that lasts.
+func (w *world) injectRandomFault() {
 	m := w.machines[w.rand.IntN(len(w.machines))]
 	d := scale(3*w.cfg.Lease, w.rand.Float64())
 	kinds := []string{"stall", "stall", checker.FaultKill, "partition", "store", "registry"}
 	if kind := kinds[w.rand.IntN(len(kinds))]; kind != "registry" {
-		w.strike(kind, d, m)
+		w.injectFault(kind, d, m)
 	} else if !w.registry.stalled {
 		w.registry.stalled = true
 		w.after(d/2, w.registry.resume)

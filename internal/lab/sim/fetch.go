@@ -18,7 +18,7 @@ type arrival struct {
 	fetchedAt time.Time // fetchedAt is when that ended.
 }
 
-func (n *node) arrivalOf(s *subject, root actor.Root) arrival {
+func (n *node) arrivalOf(s *simActor, root actor.Root) arrival {
 	cold := !n.near(s) && !n.cache.has(s, root)
 	return arrival{root: root, far: !n.near(s), cold: cold, fresh: !cold && n.fetched[root]}
 }
@@ -26,7 +26,7 @@ func (n *node) arrivalOf(s *subject, root actor.Root) arrival {
 // stepFetch gets a cold actor's bytes before it has a worker or a lease, if the scheduler says so.
 func (r *localActor) stepFetch(f *lifecycle.Facts) bool {
 	n := r.node
-	s := r.subject
+	s := r.simActor
 	a := &r.arrival
 	switch l := r.head(); {
 	case a.fetch != nil:

@@ -14,39 +14,39 @@ var errCrashed = errors.New("the guest has crashed")
 // state is what a checkpoint holds: the newest link of the guest's chain, and its ledger.
 type state struct {
 	link   string
-	ledger *spent
+	ledger *ledgerEntry
 }
 
-// spent is a request id that has been used. A ledger is a list of them, newest first, and checkpoints share its older part.
-type spent struct {
+// ledgerEntry is a request id that has been used. A ledger is a list of them, newest first, and checkpoints share its older part.
+type ledgerEntry struct {
 	actor.Entry
 	answer *checker.Answer
-	before *spent
+	before *ledgerEntry
 }
 
 // guest models a running actor: what its work costs, and a chain of what it has done, which package checker judges.
 type guest struct {
-	node    *node
-	subject *subject
-	root    actor.Root
+	node     *node
+	simActor *simActor
+	root     actor.Root
 	state
 
 	started  latch   // started is closed once the sandbox has been restored.
 	arrived  *latch  // arrived is closed when its working set has been fetched. It is nil once that has been loaded.
-	luck     float64 // luck multiplies the times of its wake.
-	resident int64   // resident is its bytes of RAM.
+	slowdown float64 // slowdown multiplies the times of its wake.
+	ramBytes int64   // ramBytes is its bytes of RAM.
 	unsaved  int64   // unsaved is the bytes that its next checkpoint will store.
 	crashed  bool
 }
 
 // note adds a request id to the ledger.
-func (g *guest) note(e actor.Entry) *spent {
-	g.ledger = &spent{Entry: e, before: g.ledger}
+func (g *guest) note(e actor.Entry) *ledgerEntry {
+	g.ledger = &ledgerEntry{Entry: e, before: g.ledger}
 	return g.ledger
 }
 
 // lookup returns the ledger's entry for a request id, or nil.
-func (g *guest) lookup(key [16]byte) *spent {
+func (g *guest) lookup(key [16]byte) *ledgerEntry {
 	e := g.ledger
 	for e != nil && e.Key != key {
 		e = e.before
@@ -55,9 +55,9 @@ func (g *guest) lookup(key [16]byte) *spent {
 }
 
 // start restores a checkpoint, and sends for its working set meanwhile.
-func (n *node) start(s *subject, root actor.Root) *guest {
+func (n *node) start(s *simActor, root actor.Root) *guest {
 	shape, costs := &n.cfg.Actor, &n.cfg.Costs
-	g := &guest{node: n, subject: s, root: root, luck: n.luck(), resident: shape.Sandbox}
+	g := &guest{node: n, simActor: s, root: root, slowdown: n.slowdown(), ramBytes: shape.Sandbox}
 	if i := slices.IndexFunc(s.saved, func(c saved) bool { return c.root == root }); i >= 0 {
 		g.state = s.saved[i].state
 	}
@@ -67,14 +67,14 @@ func (n *node) start(s *subject, root actor.Root) *guest {
 			n.fetchIndex(t, s)
 		}
 		g.arrived = n.prefetch(s, cached, shape.WorkingSet)
-		n.compute(t, n.machine, scale(costs.Restore, g.luck), costs.Cores)
+		n.compute(t, n.machine, scale(costs.Restore, g.slowdown), costs.Cores)
 		g.started.close()
 	})
 	return g
 }
 
 // fetchIndex reads a checkpoint's manifest, which is always asked of a server.
-func (n *node) fetchIndex(t *task, s *subject) {
+func (n *node) fetchIndex(t *task, s *simActor) {
 	var done latch
 	n.pick(s.group(), hedge, nil, func(server *machine) {
 		n.world.after(n.cfg.Costs.ServerRead+n.transit(n.machine, server)+n.transit(server, n.machine), done.close)
@@ -83,11 +83,11 @@ func (n *node) fetchIndex(t *task, s *subject) {
 }
 
 // work does a request, and returns the link that it made.
-func (g *guest) work(x *exchange, e *spent) string {
+func (g *guest) work(x *exchange, e *ledgerEntry) string {
 	n := g.node
 	t := x.task
-	op := x.trip.op
-	s := g.subject
+	op := x.routedRequest.op
+	s := g.simActor
 	shape, costs := &n.cfg.Actor, &n.cfg.Costs
 	link := strconv.Itoa(len(n.history.Links) + 1)
 	n.history.Links = append(n.history.Links, checker.Link{Actor: op.Actor, Hash: link, Parent: g.link, Op: op.N, Nonce: link,
@@ -95,7 +95,7 @@ func (g *guest) work(x *exchange, e *spent) string {
 	g.link = link
 
 	if g.arrived != nil {
-		n.compute(t, n.machine, scale(costs.Load, g.luck), costs.Cores)
+		n.compute(t, n.machine, scale(costs.Load, g.slowdown), costs.Cores)
 	}
 	n.fault(t, s, shape.Faults, shape.Fresh)
 	if g.arrived != nil {
@@ -107,9 +107,9 @@ func (g *guest) work(x *exchange, e *spent) string {
 		g.grow(shape.WorkingSet)
 	}
 	g.grow(shape.Fresh)
-	n.compute(t, n.machine, scale(costs.Warm, n.luck()), 1)
-	rest := shape.Sandbox + shape.Memory - g.resident
-	if x.trip.readAll && rest > 0 {
+	n.compute(t, n.machine, scale(costs.Warm, n.slowdown()), 1)
+	rest := shape.Sandbox + shape.Memory - g.ramBytes
+	if x.routedRequest.readAll && rest > 0 {
 		g.readAll(x, rest)
 	}
 	g.unsaved = min(g.unsaved+shape.Stored, shape.Memory)
@@ -117,7 +117,7 @@ func (g *guest) work(x *exchange, e *spent) string {
 
 	n.startWork(n.machine, costs.Upkeep, 1, func() {})
 	t.sleep(op.Work.Sleep)
-	if op.Work.Audit || x.trip.speaks {
+	if op.Work.Audit || x.routedRequest.sendsOutbound {
 		// Outbound traffic passes the gate too.
 		made := n.now
 		if !g.crashed && x.confirm(forever) == nil {
@@ -134,10 +134,10 @@ func (g *guest) readAll(x *exchange, rest int64) {
 	n, step := g.node, g.node.cfg.Actor.WorkingSet
 	for ; rest > 0; rest -= step {
 		bytes := min(rest, step)
-		arrived := n.prefetch(g.subject, false, bytes)
-		n.compute(x.task, n.machine, scale(n.cfg.Costs.Load, g.luck*float64(bytes)/float64(step)), n.cfg.Costs.Cores)
+		arrived := n.prefetch(g.simActor, false, bytes)
+		n.compute(x.task, n.machine, scale(n.cfg.Costs.Load, g.slowdown*float64(bytes)/float64(step)), n.cfg.Costs.Cores)
 		arrived.wait(x.task, forever)
-		n.cache.add(g.subject, g.root, bytes, n.cfg.Actor.Memory)
+		n.cache.add(g.simActor, g.root, bytes, n.cfg.Actor.Memory)
 		g.grow(bytes)
 		x.r.notify()
 	}
@@ -146,22 +146,22 @@ func (g *guest) readAll(x *exchange, rest int64) {
 // grow adds to the guest's RAM, up to its whole size.
 func (g *guest) grow(bytes int64) {
 	shape := &g.node.cfg.Actor
-	g.resident = min(g.resident+bytes, shape.Sandbox+shape.Memory)
+	g.ramBytes = min(g.ramBytes+bytes, shape.Sandbox+shape.Memory)
 }
 
 // cut fixes a checkpoint, and calls synced once the store has it.
 func (g *guest) cut(t *task, root actor.Root, synced func()) {
 	n := g.node
-	s := g.subject
+	s := g.simActor
 	costs := &g.node.cfg.Costs
 	checkpoint := saved{root, g.state}
 	bytes := max(g.unsaved, actor.PageSize)
 	// A cut takes at least Costs.Cut, however little has changed. It grows once more than two requests' changes are in it.
 	size := max(1, float64(bytes)/float64(n.cfg.Actor.Stored)/2)
 	g.unsaved = 0
-	n.compute(t, n.machine, scale(costs.Cut, size*n.luck()), 1)
+	n.compute(t, n.machine, scale(costs.Cut, size*n.slowdown()), 1)
 	n.spawn(func(t *task) {
-		n.compute(t, n.machine, scale(costs.Pack, size*n.luck()), 1)
+		n.compute(t, n.machine, scale(costs.Pack, size*n.slowdown()), 1)
 		n.put(s, bytes).wait(t, forever)
 		s.saved = append(s.saved, checkpoint)
 		g.root = root

@@ -15,10 +15,10 @@ import (
 // localActor is an actor that has requests, an incarnation or a guest on a node. It models the type of that name in
 // internal/node, where its fields are described. Both take their actions from lifecycle.Next.
 type localActor struct {
-	node    *node
-	subject *subject
-	task    *task
-	changed bool // changed is set if the facts may have changed since they were last gathered.
+	node     *node
+	simActor *simActor
+	task     *task
+	changed  bool // changed is set if the facts may have changed since they were last gathered.
 
 	mailbox mailbox.Box[*queuedRequest]
 	waking  bool // waking is set if the actor has been given a worker, and has not yet used it.
@@ -65,7 +65,7 @@ type save struct {
 
 func (r *localActor) notify() {
 	r.changed = true
-	r.task.poke()
+	r.task.notify()
 }
 
 func (r *localActor) head() *queuedRequest {
@@ -78,7 +78,7 @@ func (r *localActor) head() *queuedRequest {
 // observe gathers the facts that package lifecycle decides on.
 func (r *localActor) observe(f *lifecycle.Facts) {
 	n := r.node
-	uid := r.subject.uid
+	uid := r.simActor.uid
 	now := n.time()
 	*f = lifecycle.Facts{
 		Now:             now,
@@ -209,7 +209,7 @@ func (r *localActor) do(action lifecycle.Action, f *lifecycle.Facts) bool {
 // If that is nothing, it removes the actor from the node and returns false.
 func (r *localActor) updateScheduler(s schedule.State) bool {
 	n := r.node
-	uid := r.subject.uid
+	uid := r.simActor.uid
 	running := r.guest != nil && !r.frozen
 	defer n.plan()
 	if waits := s.Wants && !running; waits != r.waits {
@@ -223,17 +223,17 @@ func (r *localActor) updateScheduler(s schedule.State) bool {
 	s.Cold = r.arrival.cold
 	s.Fresh = r.arrival.fresh
 	if r.guest != nil {
-		s.Bytes = r.guest.resident
+		s.Bytes = r.guest.ramBytes
 	} else if !s.Wants && r.mailbox.Len() == 0 && r.arrival.fetch == nil {
 		n.table.Remove(uid)
 		delete(n.actors, uid)
 		return false
 	}
 	if running && !r.lastWake.unused && !r.inc.AwaitingResponse {
-		n.sizes.Observe(uid, r.subject.rec.Template, s.Bytes)
+		n.sizes.Observe(uid, r.simActor.rec.Template, s.Bytes)
 	}
 	if r.growth.MayGrow(s, running, n.time()) {
-		s.Expect = n.sizes.Expect(uid, r.subject.rec.Template)
+		s.Expect = n.sizes.Expect(uid, r.simActor.rec.Template)
 	}
 	n.table.Update(uid, s)
 	r.waking = r.waking && running && r.lastWake.unused
@@ -253,7 +253,7 @@ func (r *localActor) freeze(f *lifecycle.Facts) {
 		r.inc.DueAt = f.Now
 		return
 	}
-	r.inc.DueAt = f.SaveAt(f.Now.Add(r.node.predictor.Next(r.subject.uid, f.Now)))
+	r.inc.DueAt = f.SaveAt(f.Now.Add(r.node.predictor.Next(r.simActor.uid, f.Now)))
 	r.updateScheduler(schedule.State{})
 }
 
@@ -282,7 +282,7 @@ func (r *localActor) wake(l *queuedRequest) {
 
 func (r *localActor) tier(rec actor.Record) string {
 	defer delete(r.node.fetched, rec.Head.Root)
-	if !r.node.fetched[rec.Head.Root] && r.node.cache.has(r.subject, rec.Head.Root) {
+	if !r.node.fetched[rec.Head.Root] && r.node.cache.has(r.simActor, rec.Head.Root) {
 		return "disk"
 	}
 	return "remote"
@@ -292,9 +292,9 @@ func (r *localActor) tier(rec actor.Record) string {
 func (r *localActor) activate(rec actor.Record) bool {
 	n, g := r.node, r.guest
 	if g == nil {
-		g = n.start(r.subject, rec.Head.Root)
+		g = n.start(r.simActor, rec.Head.Root)
 	}
-	now, undone, err := n.apply(r.task, forever, r.subject, ownership.Activate(rec, n.self.Holder))
+	now, undone, err := n.apply(r.task, forever, r.simActor, ownership.Activate(rec, n.self.Holder))
 	g.started.wait(r.task, forever)
 	if err != nil {
 		return false
@@ -312,7 +312,7 @@ func (r *localActor) activate(rec actor.Record) bool {
 // apply makes a step of the incarnation, and ends it if that cannot be done or the step releases it.
 func (r *localActor) apply(s ownership.Step) bool {
 	inc := r.inc
-	rec, _, err := r.node.apply(r.task, forever, r.subject, s)
+	rec, _, err := r.node.apply(r.task, forever, r.simActor, s)
 	if err != nil {
 		r.fail(err)
 		return false
@@ -338,7 +338,7 @@ func (r *localActor) fail(cause error) {
 	inc.over = cause
 	if cause != actor.ErrFenced {
 		// An error means that another node has made this step.
-		_, _, _ = r.node.apply(r.task, forever, r.subject, ownership.Abandon(inc.rec))
+		_, _, _ = r.node.apply(r.task, forever, r.simActor, ownership.Abandon(inc.rec))
 	}
 	if r.pause != nil {
 		r.pause.turnBack(peer.Stale)

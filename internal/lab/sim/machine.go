@@ -23,7 +23,7 @@ type machine struct {
 	cache   cache
 	node    *node // node is the latest to have started here, and may be dead.
 
-	cut       bool     // cut is set while the machine is off the network.
+	offline   bool     // offline is set while the machine is off the network.
 	unsent    []func() // unsent has the messages to it or from it that TCP will send again.
 	storeDown bool
 }
@@ -35,7 +35,7 @@ type hardware struct {
 }
 
 // serves reports whether its store server answers.
-func (m *machine) serves() bool { return !m.cut && !m.storeDown }
+func (m *machine) serves() bool { return !m.offline && !m.storeDown }
 
 // pipe is a link or a disk. It carries bytes in the order in which they were asked for.
 type pipe struct {
@@ -77,8 +77,8 @@ func (w *world) startWork(m *machine, left time.Duration, cores float64, done fu
 	next()
 }
 
-// luck draws how much longer than usual something takes.
-func (w *world) luck() float64 { return math.Exp(w.cfg.Costs.Spread * w.rand.NormFloat64()) }
+// slowdown draws the factor by which something takes longer than usual.
+func (w *world) slowdown() float64 { return math.Exp(w.cfg.Costs.Spread * w.rand.NormFloat64()) }
 
 // transit returns how long a small message takes. A nil machine is one that is always reachable, and never busy.
 func (w *world) transit(from, to *machine) time.Duration {
@@ -103,7 +103,7 @@ func (w *world) send(from, to *machine, arrive func()) {
 // pass calls arrive once neither machine is off the network.
 func (w *world) pass(from, to *machine, arrive func()) {
 	for _, m := range [...]*machine{from, to} {
-		if from != to && m != nil && m.cut {
+		if from != to && m != nil && m.offline {
 			m.unsent = append(m.unsent, func() { w.pass(from, to, arrive) })
 			return
 		}
@@ -130,25 +130,25 @@ func (w *world) write(s *stream, arrive func()) {
 // cache is a node's disk cache, by whole actors. The least recently used goes first.
 type cache struct {
 	room    int64 // room is the bytes that are still free.
-	byActor map[*subject]*list.Element
+	byActor map[*simActor]*list.Element
 	order   list.List // order has a *cached for each actor, the oldest first.
 }
 
 type cached struct {
-	*subject
+	*simActor
 	root  actor.Root
 	bytes int64
 }
 
-func (c *cache) has(s *subject, root actor.Root) bool {
+func (c *cache) has(s *simActor, root actor.Root) bool {
 	e := c.byActor[s]
 	return e != nil && e.Value.(*cached).root == root
 }
 
 // add notes that the cache holds root, and so many bytes more of the actor, up to most in all.
-func (c *cache) add(s *subject, root actor.Root, bytes, most int64) {
+func (c *cache) add(s *simActor, root actor.Root, bytes, most int64) {
 	if c.byActor[s] == nil {
-		c.byActor[s] = c.order.PushBack(&cached{subject: s})
+		c.byActor[s] = c.order.PushBack(&cached{simActor: s})
 	}
 	c.order.MoveToBack(c.byActor[s])
 	kept := c.byActor[s].Value.(*cached)
@@ -158,7 +158,7 @@ func (c *cache) add(s *subject, root actor.Root, bytes, most int64) {
 	c.room -= bytes
 	for c.room < 0 {
 		old := c.order.Remove(c.order.Front()).(*cached)
-		delete(c.byActor, old.subject)
+		delete(c.byActor, old.simActor)
 		c.room += old.bytes
 	}
 }

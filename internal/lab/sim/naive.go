@@ -14,7 +14,7 @@ import (
 // of for each choice. Beyond what is in this file, it refuses nothing early, and lets transfers go as they come.
 
 // chooseNaively asks the actor's last node, and then any, until one has a worker.
-func (t *trip) chooseNaively(rec actor.Record, nodes []actor.Node) placement.Choice {
+func (t *routedRequest) chooseNaively(rec actor.Record, nodes []actor.Node) placement.Choice {
 	t.tries++
 	i := -1
 	if t.tries == 1 {

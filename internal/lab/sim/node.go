@@ -23,11 +23,11 @@ type node struct {
 
 	// These are the node as the routers see it.
 	givenUp  bool          // givenUp is set once it has had no lease for so long that routers stop waiting for it.
-	struckAt time.Duration // struckAt is when its latest fault began.
+	faultAt  time.Duration // faultAt is when its latest fault began.
 	attempts []*attempt    // attempts are those to this node that routers wait for.
 
 	// These belong to the node's own router.
-	lanes    map[*subject]*lane
+	queues   map[*simActor]*actorQueue
 	counter  uint64
 	budget   placement.Budget
 	acks     placement.Acks
@@ -62,7 +62,7 @@ func (w *world) boot(m *machine, workers int) {
 		process:   process{clock: &w.clock},
 		predictor: new(schedule.Predictor[actor.UID]),
 		self:      actor.Node{Holder: holder, Machine: m.name, Workers: workers},
-		lanes:     map[*subject]*lane{},
+		queues:    map[*simActor]*actorQueue{},
 		suspects:  map[actor.Holder]time.Duration{},
 		actors:    map[actor.UID]*localActor{},
 		fetched:   map[actor.Root]bool{},
@@ -75,7 +75,7 @@ func (w *world) boot(m *machine, workers int) {
 	m.node = n
 	w.boots[holder] = n
 	n.setLease(true)
-	w.after(scale(w.cfg.Lease/6, w.rand.Float64()), func() { n.beat(0) })
+	w.after(scale(w.cfg.Lease/6, w.rand.Float64()), func() { n.heartbeat(0) })
 }
 
 // plan asks the scheduler. That takes time in proportion to a node's actors, so a long queue is planned less often.
@@ -120,10 +120,10 @@ func (a *attempt) turnBack(reason peer.Reason) { a.tell(0, nil, &peer.TurnedBack
 
 // serve puts an attempt in its actor's mailbox, and keeps its deadline.
 func (n *node) serve(a *attempt) {
-	s, now := a.trip.subject, n.time()
+	s, now := a.routedRequest.simActor, n.time()
 	l := &queuedRequest{attempt: a, r: n.actors[s.uid]}
 	l.Request = lifecycle.Request{
-		Pause:      a.trip.op.Kind == checker.Pause,
+		Pause:      a.routedRequest.op.Kind == checker.Pause,
 		Held:       a.Record.Held(),
 		Fence:      a.Fence(),
 		WorkerWait: a.WorkerWait,
@@ -144,7 +144,7 @@ func (n *node) serve(a *attempt) {
 			a.turnBack(peer.Swamped)
 			return
 		}
-		l.r = &localActor{node: n, subject: s}
+		l.r = &localActor{node: n, simActor: s}
 		n.actors[s.uid] = l.r
 		l.r.task = n.spawn(l.r.run)
 	}
@@ -180,7 +180,7 @@ func (n *node) serve(a *attempt) {
 }
 
 // drop closes an actor's frozen copy, if this node has one.
-func (n *node) drop(s *subject) {
+func (n *node) drop(s *simActor) {
 	if r := n.actors[s.uid]; r != nil {
 		r.dropped = true
 		r.notify()

@@ -21,8 +21,8 @@ var (
 	errTimeout = errors.New("no answer in time")
 )
 
-// subject is one actor, as the registry and the store have it.
-type subject struct {
+// simActor is one actor, as the registry and the store have it.
+type simActor struct {
 	id       actor.ID
 	uid      actor.UID
 	servers  []*machine // servers are in the order in which its packs prefer them.
@@ -46,14 +46,14 @@ type saved struct {
 }
 
 // group returns the machines that hold the actor's packs.
-func (s *subject) group() []*machine { return s.servers[:len(s.machines)] }
+func (s *simActor) group() []*machine { return s.servers[:len(s.machines)] }
 
-// subject returns the ith registered actor. All begin alike, asleep in the store, so one is made only when it is first asked for.
-func (w *world) subject(i int) *subject {
-	if s := w.subjects[i]; s != nil {
+// simActor returns the ith registered actor. All begin alike, asleep in the store, so one is made only when it is first asked for.
+func (w *world) simActor(i int) *simActor {
+	if s := w.simActors[i]; s != nil {
 		return s
 	}
-	s := &subject{id: actor.ID(fmt.Sprint("a", i))}
+	s := &simActor{id: actor.ID(fmt.Sprint("a", i))}
 	binary.LittleEndian.PutUint64(s.uid[:], w.layout.Uint64())
 	binary.LittleEndian.PutUint64(s.uid[8:], uint64(i))
 	for len(s.servers) < min(copies+spares, len(w.machines)) { // A random choice spreads as evenly as rendezvous hashing does.
@@ -67,7 +67,7 @@ func (w *world) subject(i int) *subject {
 	head := actor.Head{Epoch: 1, Root: actor.Root{Pack: actor.PackID{Owner: s.uid, Fence: 1}}}
 	s.rec = actor.Record{ID: s.id, UID: s.uid, Template: "agent", Revision: 1, Fence: 2, Epoch: 1, Head: head}
 	s.saved = []saved{{root: head.Root}}
-	w.subjects[i] = s
+	w.simActors[i] = s
 	w.touched = append(w.touched, s)
 	return s
 }
@@ -95,11 +95,11 @@ func (n *node) ask(t *task, deadline time.Duration, write bool, txn func() error
 	w.send(n.machine, nil, func() {
 		w.registry.do(func() {
 			w.meter.transactions++
-			w.at(queue.carry(w.now, 1)+scale(cost, w.luck()), func() {
+			w.at(queue.carry(w.now, 1)+scale(cost, w.slowdown()), func() {
 				err = txn()
 				w.send(nil, n.machine, func() {
 					answered = true
-					t.poke()
+					t.notify()
 				})
 			})
 		})
@@ -110,8 +110,8 @@ func (n *node) ask(t *task, deadline time.Duration, write bool, txn func() error
 	return err
 }
 
-// insist runs a transaction that needs the node's lease, again and again until the node has one.
-func (n *node) insist(t *task, deadline time.Duration, write bool, txn func() error) error {
+// askWithLease runs a transaction that needs the node's lease, again and again until the node has one.
+func (n *node) askWithLease(t *task, deadline time.Duration, write bool, txn func() error) error {
 	for {
 		if err := n.ask(t, deadline, write, txn); err != errNoLease {
 			return err
@@ -121,7 +121,7 @@ func (n *node) insist(t *task, deadline time.Duration, write bool, txn func() er
 }
 
 // get reads an actor's record, and whether its holder has a lease.
-func (n *node) get(t *task, deadline time.Duration, s *subject) (rec actor.Record, alive bool, err error) {
+func (n *node) get(t *task, deadline time.Duration, s *simActor) (rec actor.Record, alive bool, err error) {
 	err = n.ask(t, deadline, false, func() error {
 		rec = s.rec
 		alive = n.registry.leased[s.rec.Holder] != nil
@@ -131,11 +131,11 @@ func (n *node) get(t *task, deadline time.Duration, s *subject) (rec actor.Recor
 }
 
 // apply makes a step, on the conditions that ownership.Step gives.
-func (n *node) apply(t *task, deadline time.Duration, s *subject, step ownership.Step) (actor.Record, []actor.Entry, error) {
+func (n *node) apply(t *task, deadline time.Duration, s *simActor, step ownership.Step) (actor.Record, []actor.Entry, error) {
 	var rec actor.Record
 	var entries []actor.Entry
 	r := &n.registry
-	err := n.insist(t, deadline, true, func() error {
+	err := n.askWithLease(t, deadline, true, func() error {
 		if tamper := n.cfg.tamper; tamper != nil {
 			tamper(s.rec, &step)
 		}
@@ -164,11 +164,11 @@ func (n *node) apply(t *task, deadline time.Duration, s *subject, step ownership
 }
 
 // confirm reads the registry for the gate. It fails unless the node still holds the actor under that fence.
-func (n *node) confirm(t *task, deadline time.Duration, s *subject, fence actor.Fence) error {
+func (n *node) confirm(t *task, deadline time.Duration, s *simActor, fence actor.Fence) error {
 	if n.cfg.noGate {
 		return nil
 	}
-	return n.insist(t, deadline, false, func() error {
+	return n.askWithLease(t, deadline, false, func() error {
 		switch {
 		case s.rec.Fence != fence || s.rec.Holder != n.self.Holder:
 			return actor.ErrFenced
@@ -179,12 +179,12 @@ func (n *node) confirm(t *task, deadline time.Duration, s *subject, fence actor.
 	})
 }
 
-// beat keeps a node's lease, or ends it once the node has been silent for too long.
-func (n *node) beat(silent time.Duration) {
+// heartbeat keeps a node's lease, or ends it once the node has been silent for too long.
+func (n *node) heartbeat(silent time.Duration) {
 	r, every := &n.registry, n.cfg.Lease/6
 	switch {
 	case r.stalled: // Only time in which the registry has a quorum counts.
-	case !n.dead && !n.stalled && !n.machine.cut:
+	case !n.dead && !n.stalled && !n.machine.offline:
 		silent = 0
 		n.setLease(true)
 	case silent+every > n.cfg.Lease-every/2:
@@ -195,7 +195,7 @@ func (n *node) beat(silent time.Duration) {
 	default:
 		silent += every
 	}
-	n.world.after(every, func() { n.beat(silent) })
+	n.world.after(every, func() { n.heartbeat(silent) })
 }
 
 // setLease changes the list of nodes, which every router sees at once.
@@ -216,7 +216,7 @@ func (n *node) setLease(has bool) {
 		n.givenUp = r.leased[n.self.Holder] == nil
 		if n.givenUp {
 			for _, a := range n.attempts {
-				a.trip.task.poke()
+				a.routedRequest.task.notify()
 			}
 		}
 	})

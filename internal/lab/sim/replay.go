@@ -95,7 +95,7 @@ func (w *world) replay() (arrivals []workload.Arrival) {
 	for _, s := range w.cfg.replay.Phases[0].Samples {
 		if _, ok := index[s.Actor]; !ok {
 			index[s.Actor] = len(index)
-			a := w.subject(index[s.Actor])
+			a := w.simActor(index[s.Actor])
 			a.rec.LastNode = a.servers[0].name
 			a.servers[0].cache.add(a, a.rec.Head.Root, w.cfg.Actor.Memory, w.cfg.Actor.Memory)
 		}

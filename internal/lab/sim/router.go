@@ -18,8 +18,8 @@ var errLost = errors.New("the attempt's fate is unknown")
 // refusal is an error that the client sees.
 func refusal(code actor.Code) error { return &actor.Error{Code: code} }
 
-// lane orders one actor's requests at a router.
-type lane struct {
+// actorQueue orders one actor's requests at a router.
+type actorQueue struct {
 	mailbox.RouterQueue[route]
 	users  int
 	usedAt time.Duration
@@ -33,13 +33,13 @@ type route struct {
 	after  uint64 // after is the counter of the request that this one must follow, or zero.
 }
 
-// trip is a request at its router. It acts on the same decisions as internal/router's.
-type trip struct {
+// routedRequest is a request at its router. It acts on the same decisions as internal/router's.
+type routedRequest struct {
 	*call
 	router            *node
 	task              *task
 	arrived, deadline time.Duration
-	lane              *lane
+	queue             *actorQueue
 	place             mailbox.Place[route]
 	search            placement.Search
 	uncertain         bool // uncertain is set once an attempt may have been delivered without the router's hearing of it.
@@ -49,10 +49,10 @@ type trip struct {
 // attempt is a connection from a router to a node, for one request.
 type attempt struct {
 	peer.Attempt
-	trip     *trip
-	out, in  stream
-	queued   *queuedRequest // queued is its entry in the node's mailbox.
-	canceled bool           // canceled is set once the node has heard that the router gave up.
+	routedRequest *routedRequest
+	out, in       stream
+	queued        *queuedRequest // queued is its entry in the node's mailbox.
+	canceled      bool           // canceled is set once the node has heard that the router gave up.
 
 	// These are what the router has heard so far.
 	stage  peer.Stage
@@ -63,20 +63,20 @@ type attempt struct {
 // route takes a call to its end.
 func (n *node) route(c *call) {
 	n.spawn(func(task *task) {
-		l := n.lanes[c.subject]
+		l := n.queues[c.simActor]
 		if l == nil || l.users == 0 && n.now-l.usedAt > mailbox.RouterQueueLinger {
-			l = new(lane)
-			n.lanes[c.subject] = l
+			l = new(actorQueue)
+			n.queues[c.simActor] = l
 		}
 		n.counter++
-		t := &trip{
+		t := &routedRequest{
 			call:     c,
 			router:   n,
 			task:     task,
 			arrived:  n.now,
 			deadline: n.now + max(c.op.Wait, placement.MinWait),
-			lane:     l,
-			place:    mailbox.Place[route]{Counter: n.counter, Notify: task.poke},
+			queue:    l,
+			place:    mailbox.Place[route]{Counter: n.counter, Notify: task.notify},
 		}
 		if l.Enter(&t.place) != nil {
 			c.reply(nil, actor.Overloaded)
@@ -93,15 +93,15 @@ func (n *node) route(c *call) {
 		l.users--
 		l.usedAt = n.now
 		n.process.after(mailbox.RouterQueueLinger+1, func() {
-			if l.users == 0 && n.now-l.usedAt > mailbox.RouterQueueLinger && n.lanes[c.subject] == l {
-				delete(n.lanes, c.subject)
+			if l.users == 0 && n.now-l.usedAt > mailbox.RouterQueueLinger && n.queues[c.simActor] == l {
+				delete(n.queues, c.simActor)
 			}
 		})
 	})
 }
 
 // run makes attempts until one gives an answer or the deadline comes.
-func (t *trip) run() (*checker.Answer, error) {
+func (t *routedRequest) run() (*checker.Answer, error) {
 	n := t.router
 	for n.now < t.deadline {
 		rt := t.plan()
@@ -113,7 +113,7 @@ func (t *trip) run() (*checker.Answer, error) {
 			return checkpointed(rt.rec), nil
 		}
 		a, err := t.attempt(rt)
-		t.lane.SetQueued(&t.place, nil)
+		t.queue.SetQueued(&t.place, nil)
 		back, _ := err.(*peer.TurnedBack)
 		var wait time.Duration
 		only := rt.rec.Held() || rt.choice.WorkerWait == 0 // No other node would do.
@@ -136,21 +136,21 @@ func (t *trip) run() (*checker.Answer, error) {
 		default:
 			wait = t.search.Busy(only)
 		}
-		t.lane.MarkStale()
+		t.queue.MarkStale()
 		t.pause(wait)
 	}
 	return nil, refusal(actor.NotDelivered)
 }
 
-func (t *trip) pause(d time.Duration) { t.task.sleep(min(d, t.deadline-t.router.now)) }
+func (t *routedRequest) pause(d time.Duration) { t.task.sleep(min(d, t.deadline-t.router.now)) }
 
 // plan waits for the request's turn, and decides on its next attempt. It returns nil if it cannot.
-func (t *trip) plan() *route {
+func (t *routedRequest) plan() *route {
 	n, isCall := t.router, t.op.Kind == checker.Call
 	var follow *route
 	var after uint64
 	if !t.task.await(t.deadline, func() (ok bool) {
-		follow, after, ok = t.lane.Turn(&t.place, isCall && t.search.MayFollow())
+		follow, after, ok = t.queue.Turn(&t.place, isCall && t.search.MayFollow())
 		return ok
 	}) {
 		return nil
@@ -159,7 +159,7 @@ func (t *trip) plan() *route {
 		follow.after = after
 		return follow
 	}
-	rec, ok := t.lane.CachedRecord()
+	rec, ok := t.queue.CachedRecord()
 	if !ok || !isCall || n.boots[rec.Holder].givenUp {
 		if rec, ok = t.lookup(t.deadline); !ok {
 			return nil
@@ -180,7 +180,7 @@ func (t *trip) plan() *route {
 	case n.cfg.naive:
 		rt.choice = t.chooseNaively(rec, nodes)
 	default:
-		rt.choice = t.search.Next(rec, nodes, t.subject.machines)
+		rt.choice = t.search.Next(rec, nodes, t.simActor.machines)
 	}
 	rt.to = n.boots[rt.choice.Node.Holder]
 	if rt.to.givenUp {
@@ -206,30 +206,30 @@ func (n *node) trusted() []actor.Node {
 }
 
 // lookup reads the record, and abandons an incarnation whose holder is dead.
-func (t *trip) lookup(deadline time.Duration) (actor.Record, bool) {
+func (t *routedRequest) lookup(deadline time.Duration) (actor.Record, bool) {
 	for n := t.router; n.now < deadline; t.task.sleep(min(placement.PollEvery, deadline-n.now)) {
-		rec, alive, err := n.get(t.task, deadline, t.subject)
+		rec, alive, err := n.get(t.task, deadline, t.simActor)
 		if err == nil && rec.Held() && !alive {
 			if holder := n.boots[rec.Holder]; !holder.givenUp && holder.machine.node == holder {
 				continue // The holder may yet take a new lease.
 			}
-			rec, _, err = n.apply(t.task, deadline, t.subject, ownership.Reap(rec))
+			rec, _, err = n.apply(t.task, deadline, t.simActor, ownership.Reap(rec))
 		}
 		if err == nil {
-			return t.lane.CacheRecord(rec), true
+			return t.queue.CacheRecord(rec), true
 		}
 	}
 	return actor.Record{}, false
 }
 
 // attempt sends the request along a route, and follows it until it has an answer or fails.
-func (t *trip) attempt(rt *route) (*attempt, error) {
+func (t *routedRequest) attempt(rt *route) (*attempt, error) {
 	n := t.router
 	to := rt.to
 	a := &attempt{
-		trip: t,
-		out:  stream{from: n, to: to},
-		in:   stream{from: to, to: n},
+		routedRequest: t,
+		out:           stream{from: n, to: to},
+		in:            stream{from: to, to: n},
 		Attempt: peer.Attempt{
 			Record:     rt.rec,
 			Router:     n.self.Boot,
@@ -242,7 +242,7 @@ func (t *trip) attempt(rt *route) (*attempt, error) {
 		},
 	}
 	n.meter.attempts++
-	if to.dead && !to.machine.cut && !n.machine.cut {
+	if to.dead && !to.machine.offline && !n.machine.offline {
 		t.task.sleep(n.cfg.RoundTrip)
 		return a, peer.ErrUnsent
 	}
@@ -268,15 +268,15 @@ func (t *trip) attempt(rt *route) (*attempt, error) {
 			seen = a.stage
 			giveUp = t.deadline + placement.Lateness
 			if t.op.Kind == checker.Call {
-				t.lane.SetQueued(&t.place, rt)
+				t.queue.SetQueued(&t.place, rt)
 			}
 		case a.stage > seen:
 			seen = a.stage
 			giveUp = forever
-			t.lane.Leave(&t.place)
+			t.queue.Leave(&t.place)
 			n.budget.Delivered()
 			t.noteWake(rt)
-		case a.answer != nil && a.stage == peer.Delivered && t.lane.RolledBackSince(rt.rec):
+		case a.answer != nil && a.stage == peer.Delivered && t.queue.RolledBackSince(rt.rec):
 			a.answer = nil
 			return a, refusal(actor.Interrupted)
 		case a.answer != nil || a.err != nil:
@@ -308,21 +308,21 @@ func (a *attempt) tell(stage peer.Stage, answer *checker.Answer, err error) {
 			a.stage = max(a.stage, stage)
 			a.answer = answer
 			a.err = err
-			a.trip.task.poke()
+			a.routedRequest.task.notify()
 		}
 	})
 }
 
 // noteWake has the node that last ran the actor let go of its frozen copy.
-func (t *trip) noteWake(rt *route) {
+func (t *routedRequest) noteWake(rt *route) {
 	n := t.router
 	if last := n.byName[rt.rec.LastNode]; last != nil && !rt.rec.Held() && rt.after == 0 && last != rt.to.machine {
-		n.send(n.machine, last, func() { last.node.do(func() { last.node.drop(t.subject) }) })
+		n.send(n.machine, last, func() { last.node.do(func() { last.node.drop(t.simActor) }) })
 	}
 }
 
 // inquire finds out what became of a delivered request whose node has fallen silent.
-func (t *trip) inquire(a *attempt) error {
+func (t *routedRequest) inquire(a *attempt) error {
 	n := t.router
 	for deadline := n.now + n.cfg.Lease + 2*time.Second; ; t.task.sleep(placement.PollEvery) {
 		rec, ok := t.lookup(deadline)

@@ -27,7 +27,7 @@ func (w *world) play(t *task) {
 		arrivals = w.thrash()
 	case "faults":
 		m.from = 0
-		w.clients.spawn(w.mischief)
+		w.clients.spawn(w.randomTraffic)
 	case "replay":
 		m.from = 0
 		arrivals = w.replay()
@@ -37,11 +37,11 @@ func (w *world) play(t *task) {
 	m.to = m.from + c.Length
 	w.clients.spawn(w.watch)
 	for _, a := range arrivals {
-		w.subject(a.Actor)
+		w.simActor(a.Actor)
 	}
 	for _, a := range arrivals {
 		t.sleep(a.At - w.now)
-		if w.hopeless() {
+		if w.overloaded() {
 			m.stopped = w.now - m.from
 			break
 		}
@@ -56,13 +56,13 @@ func (w *world) play(t *task) {
 	}
 	for _, r := range m.requests {
 		if r.group == "storm" {
-			m.stormFetched += r.subject.fetched
+			m.stormFetched += r.simActor.fetched
 		}
 	}
 }
 
-// hopeless reports whether the cluster has fallen so far behind that more load would show nothing new.
-func (w *world) hopeless() bool {
+// overloaded reports whether the cluster has fallen so far behind that more load would show nothing new.
+func (w *world) overloaded() bool {
 	c := &w.cfg
 	behind := 20 * time.Second // This is how many seconds' worth of requests may be open.
 	switch c.Scenario {
@@ -82,7 +82,7 @@ func (w *world) agents() []workload.Arrival {
 	arrivals := workload.Agents(w.load, c.Active, c.Rate, warmUp+c.Length)
 	at := warmUp + c.Length/3
 	for i := range c.Active {
-		w.subject(i)
+		w.simActor(i)
 	}
 	switch c.Scenario {
 	case "storm":
@@ -91,7 +91,7 @@ func (w *world) agents() []workload.Arrival {
 		arrivals = workload.Sort(append(arrivals, workload.Storm(w.load, c.Registered-c.Storm, c.Storm, at, length)...))
 	case "stall":
 		w.meter.event = checker.Span{Start: at, End: at + c.StallFor}
-		w.at(at, func() { w.strike("stall", c.StallFor, w.busiest(min(c.Stalled, (c.Nodes+1)/2))...) })
+		w.at(at, func() { w.injectFault("stall", c.StallFor, w.busiest(min(c.Stalled, (c.Nodes+1)/2))...) })
 	}
 	prompted := map[int]bool{}
 	for i, a := range arrivals {
@@ -147,8 +147,8 @@ func (w *world) thrash() []workload.Arrival {
 
 // arrive sends a request that is due now, and measures it.
 func (w *world) arrive(a workload.Arrival) {
-	s := w.subject(a.Actor)
-	r := &request{subject: s, group: a.Group, readAll: w.cfg.ReadAll && a.Group == "storm",
+	s := w.simActor(a.Actor)
+	r := &request{simActor: s, group: a.Group, readAll: w.cfg.ReadAll && a.Group == "storm",
 		template: checker.Op{Kind: checker.Call, Wait: defaultWait, Work: checker.Work{Sleep: a.Hold}}}
 	if e := w.meter.event; r.group == "" && e.Start <= w.now && w.now < e.End {
 		r.group = "bystanders"
@@ -160,12 +160,12 @@ func (w *world) arrive(a workload.Arrival) {
 	w.ask(r)
 }
 
-// mischief sends every kind of request to a few actors, often through one router, and injects faults at random.
-func (w *world) mischief(t *task) {
+// randomTraffic sends every kind of request to a few actors, often through one router, and injects faults at random.
+func (w *world) randomTraffic(t *task) {
 	c, rand := &w.cfg, w.load
 	for ; w.now < c.Length; t.sleep(seconds(rand.ExpFloat64() / c.Rate)) {
 		i := rand.IntN(1 + rand.IntN(c.Active))
-		r := &request{subject: w.subject(i), speaks: rand.IntN(4) == 0, template: checker.Op{Kind: checker.Call,
+		r := &request{simActor: w.simActor(i), sendsOutbound: rand.IntN(4) == 0, template: checker.Op{Kind: checker.Call,
 			Wait: scale(defaultWait, rand.Float64()*rand.Float64()), Work: checker.Work{Sleep: scale(c.Hold, rand.ExpFloat64())}}}
 		if rand.IntN(3) > 0 {
 			r.router = w.machines[i%len(w.machines)]
@@ -178,7 +178,7 @@ func (w *world) mischief(t *task) {
 		case n < 16:
 			op.Durable = true
 		case n < 26:
-			op.Key = r.subject.lastKey
+			op.Key = r.simActor.lastKey
 		case n < 28:
 			op.Work.Crash = true
 		case n < 36: // Others queue behind this one, far enough apart for their order to be judged.
@@ -187,7 +187,7 @@ func (w *world) mischief(t *task) {
 		w.meter.add(w, r)
 		w.ask(r)
 		if rand.Float64() < 0.25/c.Rate {
-			w.after(scale(c.Hold, rand.Float64()), w.strikeAtRandom)
+			w.after(scale(c.Hold, rand.Float64()), w.injectRandomFault)
 		}
 		w.after(scale(c.Hold, rand.Float64()), w.resetAtRandom)
 	}
@@ -195,13 +195,13 @@ func (w *world) mischief(t *task) {
 
 // audit ends the history as the checker wants: with a durable answer from each actor.
 func (w *world) audit(t *task) {
-	var ask func(s *subject, tries int)
-	ask = func(s *subject, tries int) {
+	var ask func(s *simActor, tries int)
+	ask = func(s *simActor, tries int) {
 		w.ask(&request{
-			subject:  s,
+			simActor: s,
 			template: checker.Op{Kind: checker.Call, Wait: defaultWait, Durable: true, Work: checker.Work{Audit: true}},
 			ended: func(served bool) {
-				t.poke()
+				t.notify()
 				if !served && tries < 3 {
 					ask(s, tries+1)
 				}

@@ -29,12 +29,12 @@ type world struct {
 	// Since these are apart, Torpor's policy and the naive one meet the same actors and requests.
 	rand, layout, load *rand.Rand
 
-	machines []*machine
-	byName   map[string]*machine
-	boots    map[actor.Holder]*node // boots has every node that has ever started, dead ones too.
-	registry registry
-	subjects map[int]*subject // subjects has the actors that have been used, by their number.
-	touched  []*subject       // touched has those actors in the order of their first use.
+	machines  []*machine
+	byName    map[string]*machine
+	boots     map[actor.Holder]*node // boots has every node that has ever started, dead ones too.
+	registry  registry
+	simActors map[int]*simActor // subjects has the actors that have been used, by their number.
+	touched   []*simActor       // touched has those actors in the order of their first use.
 
 	clients process       // clients runs the scenario, and is never stalled.
 	keys    int           // keys counts the requests, and so gives each its id.
@@ -75,13 +75,13 @@ func simulate(ctx context.Context, cfg Config) (Outcome, error) {
 func newWorld(cfg Config) *world {
 	source := func(n uint64) *rand.Rand { return rand.New(rand.NewPCG(cfg.Seed, n)) }
 	w := &world{
-		cfg:      cfg,
-		rand:     source(1),
-		layout:   source(2),
-		load:     source(3),
-		byName:   map[string]*machine{},
-		boots:    map[actor.Holder]*node{},
-		subjects: map[int]*subject{},
+		cfg:       cfg,
+		rand:      source(1),
+		layout:    source(2),
+		load:      source(3),
+		byName:    map[string]*machine{},
+		boots:     map[actor.Holder]*node{},
+		simActors: map[int]*simActor{},
 	}
 	w.later = map[int64][]event{}
 	w.clients.clock = &w.clock
@@ -106,7 +106,7 @@ func newWorld(cfg Config) *world {
 			hardware: &hardware{disk: pipe{rate: cfg.Disk}, cores: float64(cfg.Cores)},
 			in:       pipe{rate: cfg.Link},
 			out:      pipe{rate: cfg.Link},
-			cache:    cache{room: cfg.NodeCache, byActor: map[*subject]*list.Element{}},
+			cache:    cache{room: cfg.NodeCache, byActor: map[*simActor]*list.Element{}},
 		}
 		if cfg.oneHost && i > 0 {
 			m.hardware = w.machines[0].hardware

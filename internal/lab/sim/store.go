@@ -56,10 +56,10 @@ func (n *node) transferInTurn(q *iopriority.Queue, r *iopriority.Request, transf
 }
 
 // near reports whether the node's machine has a copy of the actor's packs.
-func (n *node) near(s *subject) bool { return slices.Contains(s.group(), n.machine) }
+func (n *node) near(s *simActor) bool { return slices.Contains(s.group(), n.machine) }
 
 // read gets bytes of an actor from the store: from this machine's disk if it can.
-func (n *node) read(s *subject, class iopriority.Class, since time.Time, bytes int64, done func()) {
+func (n *node) read(s *simActor, class iopriority.Class, since time.Time, bytes int64, done func()) {
 	n.meter.Fetched += bytes
 	s.fetched += bytes
 	r := &iopriority.Request{Class: class, Since: since, Bytes: bytes}
@@ -82,7 +82,7 @@ func (n *node) readDisk(bytes int64, done func()) {
 }
 
 // latency is how long a read of no bytes takes.
-func (n *node) latency(s *subject) time.Duration {
+func (n *node) latency(s *simActor) time.Duration {
 	if n.near(s) {
 		return n.cfg.Costs.DiskRead
 	}
@@ -95,7 +95,7 @@ func (n *node) pick(servers []*machine, wait time.Duration, taken func(*machine)
 		switch {
 		case taken != nil && taken(m), n.silent[m] > n.now:
 			continue
-		case m.serves() && !n.machine.cut:
+		case m.serves() && !n.machine.offline:
 			use(m)
 			return
 		}
@@ -120,7 +120,7 @@ func (w *world) move(from, to *machine, bytes int64, done func()) {
 }
 
 // prefetch asks for many bytes at once, from the disk cache or else from the store.
-func (n *node) prefetch(s *subject, cached bool, bytes int64) *latch {
+func (n *node) prefetch(s *simActor, cached bool, bytes int64) *latch {
 	arrived := new(latch)
 	if cached {
 		n.readDisk(bytes, arrived.close)
@@ -136,7 +136,7 @@ func (n *node) prefetch(s *subject, cached bool, bytes int64) *latch {
 
 // fault models count page faults, which read bytes in all. It makes the reads one after another.
 // To save events, a run of them meets the queues as one.
-func (n *node) fault(t *task, s *subject, count int, bytes int64) {
+func (n *node) fault(t *task, s *simActor, count int, bytes int64) {
 	t.sleep(n.latency(s) * time.Duration(max(count-faultRuns, 0)))
 	for range faultRuns {
 		var done latch
@@ -146,7 +146,7 @@ func (n *node) fault(t *task, s *subject, count int, bytes int64) {
 }
 
 // put stores bytes on three servers, a pack at a time.
-func (n *node) put(s *subject, bytes int64) *latch {
+func (n *node) put(s *simActor, bytes int64) *latch {
 	n.meter.Stored += bytes
 	synced := new(latch)
 	one := countdown(int((bytes+packSize-1)/packSize), synced.close)
@@ -159,7 +159,7 @@ func (n *node) put(s *subject, bytes int64) *latch {
 }
 
 // putCopies sends one pack to as many servers as the actor's group has, and calls done when all have synced it.
-func (n *node) putCopies(s *subject, bytes int64, done func()) {
+func (n *node) putCopies(s *simActor, bytes int64, done func()) {
 	var used []*machine
 	one := countdown(len(s.group()), func() { n.do(done) })
 	for range s.group() {

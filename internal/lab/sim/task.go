@@ -39,10 +39,10 @@ func (p *process) resume() {
 // task stands for a goroutine. Only one runs at a time, and until it waits, so no order is left to chance.
 type task struct {
 	*process
-	thread *thread         // thread is nil once the task has ended.
-	run    func()          // run lets the task go on until it next waits.
-	poked  bool            // poked is set while a call of run is planned.
-	alarms []time.Duration // alarms are the times for which a poke is planned.
+	thread   *thread         // thread is nil once the task has ended.
+	run      func()          // run lets the task go on until it next waits.
+	notified bool            // notified is set while a call of run is planned.
+	alarms   []time.Duration // alarms are the times for which a notification is planned.
 }
 
 // thread is a coroutine that runs one task after another.
@@ -66,13 +66,13 @@ func (p *process) spawn(job func(*task)) *task {
 		t.thread = nil
 	}
 	resume := func() {
-		t.poked = false
+		t.notified = false
 		if t.thread != nil {
 			t.thread.next()
 		}
 	}
 	t.run = func() { p.do(resume) }
-	t.poke()
+	t.notify()
 	return t
 }
 
@@ -108,15 +108,15 @@ func (c *clock) close() {
 	}
 }
 
-// poke has the task look again at what it waits for.
-func (t *task) poke() {
-	if !t.poked && t.thread != nil {
-		t.poked = true
+// notify has the task look again at what it waits for.
+func (t *task) notify() {
+	if !t.notified && t.thread != nil {
+		t.notified = true
 		t.clock.after(0, t.run)
 	}
 }
 
-// await waits until done returns true or the deadline comes, and reports whether done did. Whoever makes it true must poke the task.
+// await waits until done returns true or the deadline comes, and reports whether done did. Whoever makes it true must notify the task.
 func (t *task) await(deadline time.Duration, done func() bool) bool {
 	c := t.clock
 	for !done() {
@@ -125,7 +125,7 @@ func (t *task) await(deadline time.Duration, done func() bool) bool {
 		}
 		if deadline != forever && !slices.Contains(t.alarms, deadline) {
 			t.alarms = append(slices.DeleteFunc(t.alarms, func(at time.Duration) bool { return at <= c.now }), deadline)
-			c.at(deadline, t.poke)
+			c.at(deadline, t.notify)
 		}
 		if !t.thread.yield(struct{}{}) {
 			panic(stopped{})
@@ -145,7 +145,7 @@ type latch struct {
 func (l *latch) close() {
 	l.closed = true
 	for _, t := range l.waiters {
-		t.poke()
+		t.notify()
 	}
 	l.waiters = nil
 }
