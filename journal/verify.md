@@ -485,7 +485,7 @@ It needs about 40 s of processor time, and then had about a third of a core. In 
 
 **`full-machine` had found a real wedge, which is mended.** [Replaced pages filled the store](full-store.md#a-store-full-of-replaced-pages). The scenario is unchanged.
 
-**`ladder` left its fault to chance, so the test was changed. That change still needs a second reader.** On two cores, the old scenario failed one run of two.
+**`ladder` left its fault to chance, so the test was changed.** On two cores, the old scenario failed one run of two.
 Wakes queue for a node's RAM there, and the node closes its parked guests before they are wanted again. That breaks no promise.
 
 - Our first change parked the canary under load. It failed its one run: in 90 s, no guest of that node woke from the parked rung.
@@ -493,6 +493,29 @@ Wakes queue for a node's RAM there, and the node closes its parked guests before
   damages the images, and has the canary check all of its memory. It fails if no page is lost in another 90 s.
 - It passed both runs on two cores, and one of their four faults needed the canary. It also passed a run in which we forced both faults that way.
 - The price is that this scenario no longer fails if a loaded node never wakes a parked guest.
+
+**The second reader's verdict on `ladder`: the change was not as strict.** The canary's wake, made with the load suspended, also satisfied the final check
+that some guest woke from the parked rung. That check now leaves out the wakes that the fault arranged, so the load itself must wake a parked guest on some node.
+
+- We found no way to make a parked wake under load certain on two cores. We tried to resume the load just before each wake of the canary.
+  The queue for RAM then never drained, and the node closed the canary each time. We dropped that.
+- So the restored check still rests on the load. It is met by any of four nodes, in the whole run and 90 s more, and no run has missed it.
+- One difference from the first form remains. If the load meets no damaged image in 90 s, the canary meets one while the load is suspended.
+
+**These runs also showed a wrong rule in the checker. Its replacement still needs a second reader.** The guest dates a link after its audit of all its memory,
+and the checker took that date for the delivery. On two busy cores an audit takes over 10 s, so deliveries within their deadline were reported as late.
+A link now has the audit's duration, and the same limits apply to the moment before the audit. One new test has a long audit that began in time, and another has one that began late.
+
+Every run is below. All had seed 1, and shared their cores with other work. A forced run goes straight to the canary.
+
+| the test's form | cores | result |
+|---|---|---|
+| load resumed before the wake, old checker | 8 | passed; a forced run passed too |
+| load resumed before the wake, old checker | 2 | **failed:** two audits were reported as late. They had been held for 10.0 and 10.2 s, and 11 s are allowed |
+| load resumed before the wake, old checker, forced | 2 | **failed:** the canary met no damaged image in 90 s, and five audits that had been held for 2 to 8 s were reported as late |
+| load resumed before the wake, new checker | 2 and 8 | both passed, and neither needed the canary |
+| final form | 8 | passed without the canary |
+| final form | 2 | passed, and one of its two faults needed the canary. A forced run passed too |
 
 Someone who did not write the reviewer's two changes to `judge.py` has checked them against promises 4 and 5:
 
