@@ -29,10 +29,10 @@ func TestBenchPeerAndFloor(t *testing.T) {
 		}
 	}
 	// The data cannot be compressed, so an image without the files would be smaller.
-	if got := report.Peer.Cost.Stored; got < report.LiveBytes {
+	if got := report.Stock.Cost.Stored; got < report.LiveBytes {
 		t.Errorf("the peer's image has %d bytes, and its guest %d", got, report.LiveBytes)
 	}
-	rig.Equal(t, "the peer's wakes", len(report.Peer.Samples), 1)
+	rig.Equal(t, "the peer's wakes", len(report.Stock.Samples), 1)
 
 	// Torpor's own packs may not have been collected yet, but they are not so regular.
 	regular := 0
