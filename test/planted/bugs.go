@@ -871,7 +871,7 @@ var bugs = []bug{
 		step:   "order: an attempt names its one fence",
 		test:   "TestALateAttemptOvertakesNothing/under_a_later_fence",
 		in:     "Stale",
-		sound:  `return req.Fence != f.Inc.Fence`,
+		sound:  `return head.Fence != f.Inc.Fence`,
 		broken: `return false`,
 	},
 	{
