@@ -99,7 +99,8 @@ func (in *incarnation) upload(pages int) (commit func()) {
 	cut := in.image.Cut()
 	saved := must(cut.Save(in.ctx, in.rec.Fence))
 	return func() {
-		in.apply(ownership.Commit(in.rec, ownership.Checkpoint{Head: actor.Head{Epoch: in.rec.Epoch + 1, Root: saved.Root}, Dropped: saved.Dropped}))
+		head := actor.Head{Epoch: in.rec.Epoch + 1, Root: saved.Root}
+		in.apply(ownership.Commit(in.rec, ownership.Checkpoint{Head: head, Dropped: saved.Dropped}))
 		cut.Committed()
 	}
 }

@@ -62,26 +62,30 @@ func crashAt(step string) faultType {
 // shiftClock starts a process again with its monotonic clocks a year ahead, so
 // they jump back for whatever moves from it to another. That is all that a time
 // namespace can do: the wall clock cannot be set for one process alone.
-var shiftClock = faultType{kind: "shift-clock", stopsRouter: true, do: func(ctx context.Context, in *Injector, p localcluster.Process) error {
-	if err := stop(syscall.SIGKILL)(ctx, in, p); err != nil {
-		return err
-	}
-	log, err := os.OpenFile(p.Log(), os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	const year = "31536000"
-	cmd := exec.Command("unshare", slices.Concat([]string{"--time", "--monotonic", year, "--boottime", year, "--"}, p.Argv)...)
-	cmd.Stdout = log
-	cmd.Stderr = log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	go cmd.Wait()
-	return localcluster.Announce(in.Cluster.Dir(), p.Name, cmd.Process.Pid)
-}}
+var shiftClock = faultType{
+	kind:        "shift-clock",
+	stopsRouter: true,
+	do: func(ctx context.Context, in *Injector, p localcluster.Process) error {
+		if err := stop(syscall.SIGKILL)(ctx, in, p); err != nil {
+			return err
+		}
+		log, err := os.OpenFile(p.Log(), os.O_WRONLY|os.O_APPEND, 0)
+		if err != nil {
+			return err
+		}
+		defer log.Close()
+		const year = "31536000"
+		cmd := exec.Command("unshare", slices.Concat([]string{"--time", "--monotonic", year, "--boottime", year, "--"}, p.Argv)...)
+		cmd.Stdout = log
+		cmd.Stderr = log
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+		if err := cmd.Start(); err != nil {
+			return err
+		}
+		go cmd.Wait()
+		return localcluster.Announce(in.Cluster.Dir(), p.Name, cmd.Process.Pid)
+	},
+}
 
 // killVolumes kills the child of a node that serves its actors' files.
 var killVolumes = faultType{kind: "kill-volumes", do: func(_ context.Context, _ *Injector, p localcluster.Process) error {
