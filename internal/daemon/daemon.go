@@ -2,6 +2,7 @@
 //
 // Run lists the steps of a start. Each step may use what the earlier ones have made, and registers its own clean-up,
 // which runs in the opposite order. startup.go has the main steps, and drain.go has the way a node stops.
+// memory.go divides the node's RAM among its parts, which also sets the number of spare sandboxes.
 //
 // It and the packages below it may import every group but admin and lab.
 package daemon

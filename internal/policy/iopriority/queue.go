@@ -3,7 +3,8 @@
 // A link has no idea of priority: a request waits behind every byte that was
 // sent for before it. So we keep the queue here, and send for only as many bytes as
 // the link carries in a moment. That needs no configured bandwidth, because it is
-// what the link has just carried. Queue only decides; Link adds the clock and the waiting.
+// what the link has just carried. Queue (queue.go) makes every decision, and measures
+// whether the link is slow. Link (link.go) only adds the clock and the waiting.
 package iopriority
 
 import (
@@ -25,6 +26,7 @@ const (
 )
 
 // Slow is the Delay beyond which the link, more than anything else, is what wakes wait for.
+// Package schedule has its own copy, slowLink.
 const Slow = 500 * time.Millisecond
 
 // The window is how many bytes of reads may be in flight. It is what the link

@@ -3,6 +3,8 @@
 //
 // It only decides. The node and the simulator each gather the Facts, call Next, and do the action that it returns.
 // If there is none, they wait for an event or for Facts.Alarm.
+//
+// next.go gives the order of the actions. decide.go has the conditions and times for a freeze, a cut, a release and a delivery.
 package lifecycle
 
 import (

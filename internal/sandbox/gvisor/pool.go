@@ -51,7 +51,7 @@ type Config struct {
 	Builds string
 	// Dir is a folder of this node's own. Its path may be long.
 	Dir string
-	// Spares is how many sandboxes to keep pre-warmed.
+	// Spares is how many sandboxes to keep pre-warmed. A node chooses it in daemon/memory.go.
 	Spares int
 	// CPUFeatures is what a guest that boots may use. If it is empty, PortableCPUFeatures applies.
 	CPUFeatures []string
