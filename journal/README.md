@@ -129,6 +129,10 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [priorities](priorities.md): which transfer goes first on the link to the store.
 - [admission](admission.md): which wakes may begin when the link to the store is full.
 
+## Reading the code
+
+- [readability](readability.md): why the packages were regrouped, and how often a newcomer found the file that decides a behaviour.
+
 ## Measuring, and scale
 
 - [measuring](measuring.md): how the benchmark knows that each answer is right.

@@ -1,5 +1,6 @@
 // Package registry is the client of the registry: the etcd cluster that keeps actors' records, templates, and the lists
 // of nodes and store servers. Package server runs one member of that cluster. keys.go lays out what is stored.
+// session.go renews a node's lease, and package heartbeat decides when a lease has run out.
 //
 // Any transaction may be sent several times, to several members, and a copy may arrive long after its caller has
 // returned. The comments call that a late copy. So each transaction is conditional on something that its own success
