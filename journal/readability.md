@@ -1,15 +1,16 @@
 # Can a newcomer find the code?
 
-2027-01-05. Status: the groups of packages are in use. The rest is a record of two trials.
+2027-01-05. Status: the groups of packages are in use. The rest is a record of three trials.
 
 `internal/` had 56 folders in one list, many named by metaphor. We put them in groups that follow a request, and gave them ordinary names.
 A reader who had never seen Torpor then drew ten behaviours, and looked for the file that decides each, without searching. Two were found at the first try,
 four at the second, and one at the third. The other three do not count, because the reader had already seen their files.
+A second reader later drew five more, and found two at the first try, two at the second, and one after opening five files.
 
     seq 30 | shuf -n5
     go test ./internal/lint -run Layering
 
-The trials cannot be rerun without a new reader. The first command draws from the list at the end, and the second checks the groups.
+The trials cannot be rerun without a new reader. The first command draws from a list at the end, and the second checks the groups.
 
 ## The regrouping
 
@@ -75,16 +76,40 @@ That was a flaw in the method: the second trial needed a second reader.
 So the second trial does not show that the first mends helped. The page now links to all five files, and the comment of `registry` names the two for leases.
 Nobody has tried those links afresh, and they help only with the behaviours that happened to be drawn.
 
+## The third trial
+
+A new reader followed the same method, with [a list of their own](#the-second-readers-30-behaviours), and used no search. They had not read this page.
+The draw was 9, 21, 30, 15 and 18. They began with a listing of the folders of `internal/`, the listings and comments of five packages, and `docs/forks.md`.
+They followed the five questions side by side, and later listed `actor` too.
+
+| behaviour | files opened, in order | result |
+|---|---|---|
+| 9. Which addresses count as private? | `sandbox/network/policy.go`, `address.go` | Second try. The package's comment named `policy.go`, which only calls `isPublic`. It did not name `address.go`. |
+| 21. How many copies may one fork make? | `gateway/api/forks.go`, `actor/fork.go` | Second try. `docs/forks.md` had already said 100. The first file enforces `actor.MaxForks`, and the second sets it. |
+| 30. Who answers a guest's DNS queries? | `sandbox/network/dns.go` | First try, from the package's comment. The real lookup is in `policy.go`, which was open for 9. |
+| 15. Which pack leaves the disk cache first? | `storage/checkpoint/cache/disk.go` | First try, from the folder's name. The architecture page had no link to it. The first reader listed this question too, but did not draw it. |
+| 18. How long may a new guest take to start listening? | `node/call.go`, `node/deliver.go`, `policy/lifecycle/next.go`, `node/instance/template.go`, `node/wake.go` | Five files. There are two answers, in the second and the fourth. A wake dials until the request's deadline, and a template's build allows 30 s, or up to 10 minutes while its memory grows. |
+
+Only 18 led the reader far astray. Neither page said what happens while a guest boots. `call.go` "sends it to the guest", but it is given a connection that is already open.
+`deliver.go` did not say when its dialling ends, so the reader looked for another limit in `next.go` and `wake.go`, and found none.
+
+These things were mended. Nobody has tried them afresh.
+
+- The architecture page now says that a template's command is booted once, what happens to a request while its guest is not listening, and which pack the disk cache drops first.
+  It links to `template.go`, `dns.go`, `policy.go`, `address.go` and `cache/disk.go`.
+- The comment of `sandbox/network` names `address.go`. The comment of `redialEvery` says when the dialling ends, and where the other limit is.
+- `keyOf`, which makes up every missing request id, moved unchanged from `gateway/api/reboot.go` to `call.go`, where the page says that it is.
+  The reader was told to move it, and did not find that in the trial. The two files were opened for the move while the trial was still going on, and decide none of the five.
+
 ## What is left
 
-In five of the seven fair cases, the first file opened was in the right group of packages. Three misses came from choosing a file by its name.
-The other two were rules that one group applies and another sets. No code and no name was changed, so these remain:
+In five of the first reader's seven fair cases, the first file opened was in the right group of packages. Three misses came from choosing a file by its name.
+The other two were rules that one group applies and another sets. No name was changed, so these remain:
 
 - "Hold" has three meanings. A node holds an actor, a request is held, and a guest has a hold.
-- `keyOf`, which makes up the id of any request, is in `gateway/api/reboot.go`.
 - The 500 ms of a slow link is written twice, as `iopriority.Slow` and as `slowLink` in `policy/schedule`.
 
-## The 30 behaviours
+## The first reader's 30 behaviours
 
 1. What happens to a request whose id was used before?
 2. What counts as a request's time of arrival?
@@ -116,3 +141,36 @@ The other two were rules that one group applies and another sets. No code and no
 28. What happens to an E2B sandbox when its timeout ends?
 29. In what order does a drain move a node's actors?
 30. What is the largest body that a request may have?
+
+## The second reader's 30 behaviours
+
+1. How large may a request's body be?
+2. How long is a request held if it has no Torpor-Wait?
+3. When does a token expire, and how is that checked?
+4. How many connections does a node accept?
+5. How long does a router wait before it tries a busy node again?
+6. How many requests may wait in one actor's mailbox?
+7. Which idle actor gives up its worker?
+8. How large an answer does the ledger keep for a repeat?
+9. Which addresses count as private for a guest's outbound traffic?
+10. How late may a timer fire, and what if its request fails?
+11. How long does a silent node keep its lease?
+12. Which three servers get a pack?
+13. How old must an unused pack be before it is deleted?
+14. How soon does repair begin after a store server dies?
+15. Which pack leaves the disk cache first?
+16. Which compression does a frame get?
+17. What happens when a guest passes its limit on memory?
+18. How long may a new guest take to start listening?
+19. Which actor ids are valid?
+20. In what order does a drain move actors?
+21. How many copies may one fork make?
+22. How long does an E2B sandbox live with no timeout given?
+23. When does a page leave the working set?
+24. How often is the catalog written?
+25. How are an OCI image's whiteouts applied?
+26. As which user does `actor exec` run a command?
+27. How many requests does the field `lost` name?
+28. When is a hint doubted?
+29. Where do unsaved pages spill, and when?
+30. Who answers a guest's DNS queries?

@@ -21,6 +21,7 @@ import (
 // These times are judgements.
 const (
 	// redialEvery is how often a guest that is booting, or restarting its server, is dialled.
+	// That goes on until the request's deadline. A template's first boot has a limit of its own, in instance/template.go.
 	redialEvery = 5 * time.Millisecond
 	// dialTimeout keeps a guest that never accepts from holding up its checkpoints.
 	dialTimeout = time.Second

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"maps"
@@ -44,6 +45,19 @@ func waitOf(r *http.Request) (time.Duration, error) {
 		return 0, actor.Errorf(actor.BadRequest, "%s must be a duration of at most 5m, such as 2s, not %.40q", peer.HeaderWait, text)
 	}
 	return wait, nil
+}
+
+// keyOf returns the request's id, which it makes up if need be, and puts it in the answer.
+func keyOf(w http.ResponseWriter, r *http.Request) (string, error) {
+	key := r.Header.Get(peer.HeaderKey)
+	if key == "" {
+		key = rand.Text()
+	}
+	if len(key) > maxKey {
+		return "", actor.Errorf(actor.BadRequest, "%s has %d bytes: use at most %d", peer.HeaderKey, len(key), maxKey)
+	}
+	w.Header().Set(peer.HeaderKey, key)
+	return key, nil
 }
 
 // parse begins a request for the router, from the headers that calls, pauses, resumes and the like share.

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"net/http"
 	"strconv"
 	"time"
@@ -98,17 +97,4 @@ func (s *server) mayRescue(_ http.ResponseWriter, r *http.Request) error {
 		return actor.Errorf(actor.Forbidden, "template %q has no guest agent, so only an admin may rescue its actors", t.Name)
 	}
 	return err
-}
-
-// keyOf returns the request's id, which it makes up if need be, and puts it in the answer.
-func keyOf(w http.ResponseWriter, r *http.Request) (string, error) {
-	key := r.Header.Get(peer.HeaderKey)
-	if key == "" {
-		key = rand.Text()
-	}
-	if len(key) > maxKey {
-		return "", actor.Errorf(actor.BadRequest, "%s has %d bytes: use at most %d", peer.HeaderKey, len(key), maxKey)
-	}
-	w.Header().Set(peer.HeaderKey, key)
-	return key, nil
 }

@@ -8,6 +8,8 @@
 //   - The guest looks up names, and gets made-up addresses for those that its rules list (dns.go, alias.go).
 //   - The guest connects outwards, if its Policy allows (policy.go). The node makes the same connection from the host,
 //     and copies the data. Whatever leaves must first pass the Gate (egress.go).
+//
+// address.go says which addresses are public, and which belong to the cluster's own machines.
 package network
 
 import (
