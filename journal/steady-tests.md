@@ -85,3 +85,32 @@ We do not have that run's logs. But with the registry's members stopped for 1.5 
 The node now finds out whether it is fenced in any case, and the same experiment passes. The scenario is unchanged, and
 `TestAFencedAnswerIsCountedThoughItsClientHasGone` makes the race happen every time. A fault that really came too late would fail the test
 with a second message too: "no call was at work when the node stopped".
+
+## A resume that the router undid
+
+On 2027-01-05 `double-activation` failed with "node-1 did not take the canary back", at commit 8fdee82, on a machine with a load of 300 to
+570. After the thaw, the scenario resumes its canary on the thawed node, calls it, and expects that node to answer. The history shows this:
+
+| seconds | what happened at node-1's router |
+|---|---|
+| 28.49 | The node thaws. Four calls from before the freeze end with "it did not answer": two name node-2, one node-4, and one node-1 itself |
+| 29.90 | `resume?node=node-1` answers 200. Two other actors want node-1's two workers at about that time |
+| 30.12 | The call is sent |
+| 31.18 | node-3 answers it, from checkpoint 3, which only the resume's stay on node-1 can have made. The call was held for just 0.52 s |
+
+A router treats a node that did not answer as *suspect* for 2 s, and meanwhile wakes actors on other nodes. So until 30.49 this router had
+only node-3 to choose. The canary had lost its worker, and had been saved and released, so the call went straight there. We have no trace of
+that choice: it follows from the errors above, and from the time for which the call was held.
+
+**The system was at fault.** [The API](../docs/api.md) says that the request after a resume waits up to 5 s for a worker on that node, and
+the router did not even ask the node, which had just answered it. The failure needs the canary to be released between the resume and the
+call, and both to come within 2 s of the thaw. That is why it is rare.
+
+A router now stops suspecting a node that answers a resume. `TestTheRequestAfterAResumeGoesToANodeThatWasSuspect` failed 5 times in 5
+before that change, and passed 20 times in 20 after it. The scenario is unchanged. We ran it once with the fix, and it passed.
+
+    go test -run TestTheRequestAfterAResume ./internal/router
+
+We did not let every answer end a suspicion, because that would change how load spreads among overloaded nodes, and we have not measured
+it. A request still goes elsewhere if its node fails to answer after the resume, or if it comes through another router that suspects the
+node. The first could still fail this scenario, on a machine so slow that a node takes over 400 ms to queue a request.

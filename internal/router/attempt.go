@@ -207,6 +207,8 @@ func (a *activeAttempt) noteDelivery() {
 func (a *activeAttempt) forwardAnswer(ctx context.Context, e peer.Event) error {
 	a.giveUp.Stop()
 	if e.Stage == peer.Begun && a.kind == peer.Resume {
+		// The node has shown that it works. If it stayed suspect, the request that the resume was for could be sent elsewhere.
+		a.rr.router.nodes.clearSuspect(a.route.to)
 		a.dropOldCopy()
 	}
 	if err := a.rr.answer(ctx, e); err != nil {

@@ -88,6 +88,27 @@ func TestTheRequestAfterAResumeWaitsForThatNode(t *testing.T) {
 	g.want(<-next, "1", peer.HeaderNode, "node-0")
 }
 
+// A router that has been frozen finds that its attempts have timed out, and so suspects nodes that are healthy.
+// That must not undo a resume which such a node has since answered.
+func TestTheRequestAfterAResumeGoesToANodeThatWasSuspect(t *testing.T) {
+	g := newRig(t, 2, 1)
+	a, b := g.create("a"), g.create("b")
+
+	// The suspicion lasts for an hour, so that it cannot run out on a slow machine.
+	nodes := &g.routers[0].nodes
+	suspect := nodes.live(nodes.self)
+	nodes.mu.Lock()
+	suspect.suspectUntil = time.Now().Add(time.Hour)
+	nodes.anySuspectUntil = suspect.suspectUntil
+	nodes.mu.Unlock()
+
+	g.want(g.do(0, resume(a, "node-0")), "")
+	// Another router has b take the only worker, so a is saved and released before its request comes.
+	g.want(g.do(1, resume(b, "node-0")), "")
+	g.await(func() bool { return !g.record(a).Held() })
+	g.want(g.do(0, call(a, "1", "/")), "1", peer.HeaderNode, "node-0")
+}
+
 func TestTheRequestAfterAResumeMovesOnInTime(t *testing.T) {
 	g := newRig(t, 2, 1)
 	a, b := g.create("a"), g.create("b")

@@ -29,7 +29,7 @@ type nodeList struct {
 	leased, serving []actor.Node
 	// byHolder has the leased nodes, and those that are within their grace.
 	byHolder map[actor.Holder]*knownNode
-	// anySuspectUntil is the latest suspectUntil of any node.
+	// anySuspectUntil is at least as late as the suspectUntil of every node.
 	anySuspectUntil time.Time
 }
 
@@ -143,6 +143,13 @@ func (l *nodeList) markSuspect(n *knownNode) {
 	defer l.mu.Unlock()
 	n.suspectUntil = time.Now().Add(placement.SuspectFor)
 	l.anySuspectUntil = n.suspectUntil
+}
+
+// clearSuspect makes a node a candidate again at once.
+func (l *nodeList) clearSuspect(n *knownNode) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n.suspectUntil = time.Time{}
 }
 
 // isSuspect reports whether markSuspect still applies to a node.
