@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+
 	"github.com/torpor-dev/torpor/internal/policy/placement"
 )
 
@@ -42,6 +44,27 @@ func TestARequestThatFoundEveryNodeBusyStaysWhileItsQueueMoves(t *testing.T) {
 		f := Facts{Now: now, Crowded: c.crowded, Head: &Request{WorkerWait: c.wait, Queued: now.Add(-time.Minute)}}
 		if f.ShouldTryElsewhere() != c.leaves || !c.leaves && !f.Alarm.Equal(moving) {
 			t.Errorf("%+v: its alarm is at %v", c, f.Alarm)
+		}
+	}
+}
+
+// A client that parks its actor after each call would otherwise have a fill begin between its pause and the drop, each time.
+func TestAGuestThatHasJustBeenFrozenIsNotFilledUnasked(t *testing.T) {
+	now := time.Now()
+	for reason, reasons := range map[schedule.Reason]FillReasons{
+		schedule.Expected: {DueAt: now.Add(fillBeforeDue)},
+		schedule.Costly:   {Costly: true},
+	} {
+		f := Facts{Now: now, HasInstance: true, Frozen: true, Yielded: now, FillReasons: reasons}
+		if got := f.ReasonToFill(); got != schedule.NoReason {
+			t.Errorf("it is filled at once, as %v", got)
+		}
+		if want := now.Add(fillAfter); !f.Alarm.Equal(want) {
+			t.Errorf("%v: the alarm is after %v, not %v", reason, f.Alarm.Sub(now), fillAfter)
+		}
+		f.Now = now.Add(fillAfter)
+		if got := f.ReasonToFill(); got != reason {
+			t.Errorf("later it is filled as %v, not %v", got, reason)
 		}
 	}
 }

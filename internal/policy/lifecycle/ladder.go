@@ -70,12 +70,13 @@ func (f *Facts) ReasonToFill() schedule.Reason {
 	if hinted && !f.FillReasons.Doubted {
 		return schedule.Hinted
 	}
-	if f.HasInstance && f.Frozen {
+	mayFillUnasked := !f.FillReasons.DueAt.IsZero() || f.FillReasons.Costly
+	if mayFillUnasked && f.HasInstance && f.Frozen && f.ReachedOrSetAlarm(f.Yielded.Add(fillAfter)) {
 		due := f.FillReasons.DueAt
 		if !due.IsZero() && f.ReachedOrSetAlarm(due.Add(-fillBeforeDue)) && !f.ReachedOrSetAlarm(due.Add(keepAfterDue)) {
 			return schedule.Expected
 		}
-		if f.FillReasons.Costly && f.ReachedOrSetAlarm(f.Yielded.Add(fillAfter)) {
+		if f.FillReasons.Costly {
 			return schedule.Costly
 		}
 	}
