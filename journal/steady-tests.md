@@ -114,3 +114,47 @@ before that change, and passed 20 times in 20 after it. The scenario is unchange
 We did not let every answer end a suspicion, because that would change how load spreads among overloaded nodes, and we have not measured
 it. A request still goes elsewhere if its node fails to answer after the resume, or if it comes through another router that suspects the
 node. The first could still fail this scenario, on a machine so slow that a node takes over 400 ms to queue a request.
+
+## A crash that the load did not bring about
+
+`crash-in-move` failed at a load of 300 to 570 with "crash-at-prefetch node-1: it still runs". No promise was broken. **The test was wrong.**
+The node was to die at its third start of a guest for a hint, within 90 s, and the test left it to random clients to cause those starts.
+
+A hint starts a guest only if no node holds the actor, and the node that gets the hint has no instance of it. The history shows how rare that was:
+
+- The node was healthy. It gave 109 answers in those 90 s, and logged no failed prefetch.
+- The hint clients wait for their pauses, and many pauses took seconds. So only 43 pauses with `drop=true` succeeded in the whole cluster.
+- Only 6 of them were for an actor that had last answered on node-1. At 5 of the 6, other requests to that actor were already waiting,
+  and a request ends a hint. After the sixth, the next request was sent in 0.5 s.
+
+The history has no hints, and the node's metrics were not kept. So we cannot say how many hints came for other actors,
+or whether some were held back for RAM or for a slow link, as [documented](../docs/architecture.md#moving-up).
+On two busy cores the same happened at the step `lower`, so all three crashes were a matter of chance.
+
+**The replacement still needs a second reader.** It is [`move.go`](../internal/lab/verify/faults/move.go). Each fault begins as before,
+with the same load, seed and 90 s. If the node outlives that, the moves are arranged, and the node must die within 90 s more:
+
+- The usual load is suspended, since no hint is acted on while a wake waits for RAM.
+- Four clients call the canary on that node without a break, so the node dies with unsaved work and with requests in progress.
+- One of the load's actors is woken there, parked, closed and hinted, again and again. The final audit covers that actor.
+
+Two things differ from the first form. In an arranged crash, the node's load is one busy guest and not a crowd. And the scenario no longer
+fails if the load alone causes too few moves on one node. `ladder` still demands that the load alone causes a start for a hint, and a wake from each rung.
+
+Our first form always moved the same actor, and failed twice. After `drop=true`, a hint goes to a node beside the actor's packs, and one node in four
+has none of them. The test now tries the next actor if the node has not taken the hint.
+
+Every run is below. All had seed 1, on a machine that other work kept busy. A forced run goes straight to the arranged moves.
+
+| the test's form | cores | result |
+|---|---|---|
+| always the same actor, forced | 2 | passed |
+| always the same actor, forced | 3 | **failed** at `prefetch` |
+| always the same actor | 2 | **failed** at `prefetch`. `lower` had to be arranged too, and that worked |
+| final form, forced | 3 | passed twice; a third run passed |
+| final form | 2 | passed; `prefetch` had to be arranged |
+
+**The crashes are much likelier now, but not certain.** A round of moves usually takes 1 to 2 s. Yet one arranged crash took about 40 s,
+and another took 70 s of its 90. In the second, the node took three hints and had not finished their fills for 30, 10 and 20 s.
+We have not established why. A node remembers a slow link for up to a minute and holds hints back meanwhile, which is the first thing to check.
+No run of the final form has yet had to try a second actor.

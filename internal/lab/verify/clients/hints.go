@@ -49,3 +49,26 @@ func (v *session) hint() {
 		v.retry(v.call())
 	}
 }
+
+// DropAndHint wakes the nth of the load's actors on a node, has that node park it and close it, and sends a hint for it.
+// It counts from the least popular, and wraps around. The request that wakes it keeps the node from doubting its hints.
+func (c *Canary) DropAndHint(ctx context.Context, node string, n int) error {
+	others := c.load.actors[:len(c.load.actors)-c.load.reserved]
+	actor := others[len(others)-1-n%len(others)].Actor
+	steps := []checker.Op{
+		{Kind: checker.Resume, Query: "?node=" + node},
+		{Kind: checker.Call},
+		{Kind: checker.Pause, Query: "?drop=memory"},
+		{Kind: checker.Pause, Query: "?drop=true"},
+	}
+	for _, op := range steps {
+		op.Actor = actor
+		if _, err := c.retryUntilOK(ctx, op, c.Routers); err != nil {
+			return err
+		}
+	}
+	api := client.New(c.Routers[0], c.Token)
+	defer api.HTTP.CloseIdleConnections()
+	_ = api.Prefetch(ctx, actor.ID) // The router may be down.
+	return nil
+}

@@ -41,6 +41,8 @@ type Canary interface {
 	Park(ctx context.Context, node string) error
 	// Audit wakes it on a node, and has it check all of its memory and files. It returns once it has been saved.
 	Audit(ctx context.Context, node string) error
+	// DropAndHint wakes the nth of the other actors on a node, has that node park it and close it, and sends a hint for it.
+	DropAndHint(ctx context.Context, node string, n int) error
 	// AddSpares makes n other actors that only take room in the store, and returns a function that deletes them.
 	AddSpares(ctx context.Context, n int) (deleteAll func(context.Context) error, err error)
 }

@@ -39,8 +39,10 @@ func stop(sig syscall.Signal) action {
 	}
 }
 
+var errStillRuns = errors.New("it still runs")
+
 func awaitEnd(ctx context.Context, p localcluster.Process) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout, errors.New("it still runs"))
+	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout, errStillRuns)
 	defer cancel()
 	return p.Wait(ctx)
 }

@@ -114,9 +114,9 @@ var Scenarios = []Scenario{
 		About:  "a node dies after it has lowered a guest, started one for a prefetch, and filled one",
 		Ladder: true,
 		rounds: []round{
-			inject(0, crashAt("lower"), busyNode),
-			inject(0, crashAt("prefetch"), busyNode),
-			inject(0, crashAt("fill"), busyNode),
+			inject(0, crashInMove("lower"), busyNode),
+			inject(0, crashInMove("prefetch"), busyNode),
+			inject(0, crashInMove("fill"), busyNode),
 		},
 	},
 	{

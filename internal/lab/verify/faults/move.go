@@ -1,0 +1,116 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+const (
+	// takenHints is the series that counts the hints that a node has taken and trusts.
+	takenHints = `torpor_prefetches_total{outcome="taken"}`
+	// finishedFills is the series that counts a node's fills.
+	finishedFills = `torpor_move_seconds_count{to="frozen"}`
+	// canaryClients is how many clients call the canary at once while moves are arranged.
+	canaryClients = 4
+	// hintTimeout is how long a node has to act on an arranged hint before it gets another. A hint holds no longer.
+	hintTimeout = 30 * time.Second
+)
+
+// crashInMove is crashAt for a step of a move between rungs.
+//
+// The load may not bring a node to that step often enough. Few of its hints are for an actor that has just been closed on
+// that very node, and a node holds those back while a wake waits for RAM. If the node outlives the load, the moves are arranged.
+func crashInMove(step string) faultType {
+	fault := crashAt(step)
+	crashUnderLoad := fault.do
+	fault.do = func(ctx context.Context, in *Injector, p localcluster.Process) error {
+		err := crashUnderLoad(ctx, in, p)
+		if !errors.Is(err, errStillRuns) {
+			return err
+		}
+		in.Log.Info("the load has not crashed the node, so its moves are arranged", "node", p.Name, "step", step)
+		return in.arrangeMovesUntilCrash(ctx, p)
+	}
+	return fault
+}
+
+// arrangeMovesUntilCrash has a node lower, start and fill a guest, again and again, until the node dies.
+//
+// The usual load is suspended, so that no wake waits for RAM. In its place the canary is put on the node,
+// and clients call it without a break. So the node dies with unsaved work, and with requests in progress.
+func (in *Injector) arrangeMovesUntilCrash(ctx context.Context, p localcluster.Process) error {
+	resume := in.Canary.SuspendLoad()
+	defer resume()
+
+	// These calls are not cancelled when the node dies, so the history shows what became of each.
+	alive, stop := context.WithCancel(ctx)
+	var all sync.WaitGroup
+	errs := make([]error, canaryClients)
+	for i := range canaryClients {
+		all.Go(func() {
+			for alive.Err() == nil && errs[i] == nil {
+				errs[i] = in.Canary.CallUntilAnswered(ctx, nil)
+			}
+		})
+	}
+	var moveErr error
+	all.Go(func() { moveErr = in.arrangeMoves(alive, p) })
+
+	err := awaitEnd(ctx, p)
+	stop()
+	all.Wait()
+	if err != nil {
+		err = fmt.Errorf("%w, though its moves were arranged (they ended with: %v)", err, moveErr)
+	}
+	return errors.Join(err, errors.Join(errs...))
+}
+
+// arrangeMoves has a node lower, start and fill guests, while the canary is called there. It returns only with an error.
+func (in *Injector) arrangeMoves(ctx context.Context, p localcluster.Process) error {
+	for actor := 0; ; {
+		if _, err := in.Canary.Work(ctx, p.Name); err != nil {
+			return err
+		}
+		taken, err := in.moveOnce(ctx, p, actor)
+		if err != nil {
+			return err
+		}
+		// The hint for a closed actor goes to a node beside its packs. This node may have none of this actor's.
+		if !taken {
+			in.Log.Info("the hint went elsewhere, so the next actor is tried", "node", p.Name)
+			actor++
+		}
+	}
+}
+
+// moveOnce has a node lower and close an actor, and sends a hint. If the node takes the hint, moveOnce waits for the fill.
+func (in *Injector) moveOnce(ctx context.Context, p localcluster.Process, actor int) (taken bool, err error) {
+	hintsBefore, err := in.metric(ctx, p, takenHints)
+	if err != nil {
+		return false, err
+	}
+	fillsBefore, err := in.metric(ctx, p, finishedFills)
+	if err != nil {
+		return false, err
+	}
+	if err := in.Canary.DropAndHint(ctx, p.Name, actor); err != nil {
+		return false, err
+	}
+	hints, err := in.metric(ctx, p, takenHints)
+	if err != nil || hints == hintsBefore {
+		return false, err
+	}
+	for start := time.Now(); time.Since(start) < hintTimeout; wait.Sleep(ctx, 100*time.Millisecond) {
+		fills, err := in.metric(ctx, p, finishedFills)
+		if err != nil || fills > fillsBefore {
+			return true, err
+		}
+	}
+	return true, nil
+}
