@@ -131,7 +131,8 @@ The history has no hints, and the node's metrics were not kept. So we cannot say
 or whether some were held back for RAM or for a slow link, as [documented](../docs/architecture.md#moving-up).
 On two busy cores the same happened at the step `lower`, so all three crashes were a matter of chance.
 
-**The replacement still needs a second reader.** It is [`move.go`](../internal/lab/verify/faults/move.go). Each fault begins as before,
+**The replacement has had a [second reader](#the-second-readers-verdict-on-crash-in-move), who found one gap.** It is
+[`move.go`](../internal/lab/verify/faults/move.go). Each fault begins as before,
 with the same load, seed and 90 s. If the node outlives that, the moves are arranged, and the node must die within 90 s more:
 
 - The usual load is suspended, since no hint is acted on while a wake waits for RAM.
@@ -158,3 +159,44 @@ Every run is below. All had seed 1, on a machine that other work kept busy. A fo
 and another took 70 s of its 90. In the second, the node took three hints and had not finished their fills for 30, 10 and 20 s.
 We have not established why. A node remembers a slow link for up to a minute and holds hints back meanwhile, which is the first thing to check.
 No run of the final form has yet had to try a second actor.
+
+### The second reader's verdict on crash-in-move
+
+I wrote none of this code. I read the change and the code around it, and ran no scenario. I did not see the failed run's history,
+so the counts above are the author's.
+
+**The old test was wrong.** It demanded that random clients cause two to four starts for a hint on one node in 90 s.
+Nothing promises that: [the API](../docs/api.md) says that a busy node may pass a hint over.
+
+**The new test is as strict about crashes, but it is not as strict in every way.** The first 90 s, the seed, the crash points and the
+checker are unchanged. The node must still die, the canary must still be served, and the load resumes as soon as the node is dead,
+so recovery is still under load. These things differ:
+
+- **A node that finishes fills when it is quiet, but never under load, used to fail and now passes.** This is the gap.
+  `ladder` covers the other two steps, since it demands a start for a hint and a wake from each rung. It demands no finished fill.
+  No run above that began with the load is reported to have needed arranged moves at `fill`.
+  To close the gap, either go back to `crashAt("fill")`, or have `everyRungWoke` demand `torpor_move_seconds_count{to="frozen"}`
+  from the load alone. **Neither has been done.**
+- `ladder` asks for one start in the whole cluster, and this scenario asked for several on one node. That demand was the wrong part.
+- An arranged crash strikes one busy guest, so it is less likely to find a bug that needs many actors in the middle of saves or moves.
+  I accept that, because it happens only where the old test would have caused no crash at all. Only the log says that a crash was arranged.
+
+**The node's memory of a slow link does hold hints back, and it has a bug.** `admitFills` skips an actor that is closed or frozen while
+`Queue.Delay` is over 500 ms. One read of the class `Prefetch` is enough to raise it, even if a starved processor made that read slow.
+
+- The figure is cleared by two later turns of the 5 s period, and only a finished `Prefetch` read on the link turns the period. Fills are
+  `Background` reads, and reads from this machine's disk do not use the link. So a quiet node holds hints back for up to 60 s,
+  and a hint lasts only 30 s.
+- **A forgotten figure comes back.** `Queue.Done` copies `slowest[0]` to `slowest[1]` however old it is, and renews `periodStart`.
+  So one quick read, an hour after a slow one, makes the link slow again for up to another minute.
+  It should clear both figures once `forgetAfter` has passed. **This has not been fixed.**
+
+This fits the waits of 30, 10 and 20 s, but no run recorded the delay, so it is not proven. The arranged moves have 90 s,
+so they can outlast one such minute and hide it. They could also fail because of two, and that would be the system's fault.
+
+It could have contributed to the original failure, but that failure does not need it. The history shows at most one likely chance
+where three were needed. And under steady reads from the store the figure is about 10 s old at most, so the link would really have been slow.
+
+No promise is broken, since a hint may be passed over. But [the architecture](../docs/architecture.md#bounds) says that the link is slow
+*while* a working set takes over 500 ms, and does not mention the minute. The figure that comes back contradicts both that sentence
+and the comment on `forgetAfter`.
