@@ -502,7 +502,7 @@ that some guest woke from the parked rung. That check now leaves out the wakes t
 - So the restored check still rests on the load. It is met by any of four nodes, in the whole run and 90 s more, and no run has missed it.
 - One difference from the first form remains. If the load meets no damaged image in 90 s, the canary meets one while the load is suspended.
 
-**These runs also showed a wrong rule in the checker. Its replacement still needs a second reader.** The guest dates a link after its audit of all its memory,
+**These runs also showed a wrong rule in the checker. Its replacement has had [a second reader](#the-second-reading-of-two-changes).** The guest dates a link after its audit of all its memory,
 and the checker took that date for the delivery. On two busy cores an audit takes over 10 s, so deliveries within their deadline were reported as late.
 A link now has the audit's duration, and the same limits apply to the moment before the audit. One new test has a long audit that began in time, and another has one that began late.
 
@@ -525,6 +525,78 @@ Someone who did not write the reviewer's two changes to `judge.py` has checked t
 | `gave_up_on_a_save` | **Right, and as strict as the promise.** Promise 5 bounds the delivery, and a durable answer must wait for its save. The excuse needs the guest's own record of that very attempt, made by the deadline, so a dropped or late request still fails. It holds for the whole fault, which includes the filling of the store and the recovery |
 
 One more run of `tight` passed, with 5,671 calls. The judge found all 37 planted faults in it, among them the three for these two rules.
+
+## An eleventh check: all of `check.sh`, after the work on speed and the refactoring
+
+Someone who wrote none of the code ran the whole check, with its own seed of 900, on 32 cores at a load of about 80 to 260. It ran twice, because a fix to the router landed during the first run.
+**Commit 5abe435 passed all 44 parts, in 553 s. Commit d657635 passed 43, in 541 s, and failed the judging of `full`.** No record broke one of the five promises.
+
+| parts | 5abe435 | d657635 |
+|---|---|---|
+| the 28 scenarios of `torpor verify` | each passed: 28,148 calls, 130 faults, 175 rollbacks | each passed: 28,059 calls, 130 faults, 176 rollbacks |
+| the probe's `one`, `three`, `four`, `disks`, `store` and `crashes` | each passed: 257 claims | each passed: 257 claims |
+| `harsh`, recorded and judged | passed: 21,008 calls, 11 faults | passed: 22,644 calls, 11 faults |
+| `gentle`, recorded and judged | passed: 9,315 calls, 15 faults | passed: 11,369 calls, 15 faults |
+| `lone`, recorded and judged | passed: 5,405 calls, 7 faults | passed: 5,181 calls, 7 faults |
+| `cluster`, recorded and judged | passed: 8,272 calls, 11 faults | passed: 8,802 calls, 11 faults |
+| `full`, recorded and judged | passed: 6,371 calls, 2 faults | **failed rule H2 once:** 5,522 calls, 2 faults |
+| all calls, without the probe's | 78,519 | 81,577 |
+
+The judges found every planted fault. In the first run, a node that died alone was failed over in 6.1 s, and in up to 7.6 s when other faults came with it.
+Each run used 14 GiB of disk at its peak, and not the 10 GB that the script had named. The script needed no mending.
+
+### The failure of `full`, which is open
+
+Rule H2 wants an overdue actor's request to be refused with the cause, and this request got 200. **The actor was no longer overdue, so the answer was right.**
+
+| time | what the record has |
+|---|---|
+| 0 s | The actor answers four requests in epoch 3, and its save fails because the store is full |
+| 11 s | Its request gets 503, with the cause. The test concludes that it cannot be saved, and waits 8 s |
+| 19 s | Its request gets 200 with `Torpor-Checkpoint: 19`, so its work has been saved. The count of rollbacks is 0, and its final audit finds all 8 requests |
+
+The test assumes that its hogs take all the room that comes free, but they only compete for it. Other actors' saves, and the hogs' own, went on completing while the store was called full.
+We did not establish which deleted or replaced pages made the room. Rule H1, that nothing is delivered while a save is overdue, held all 3,419 times.
+**We did not run the part again, and did not change it, so it stands as failed.** A replacement must keep this actor's save from fitting, and must still require a refusal that names the cause.
+To excuse the 200 alone would be weaker. The replacement will need a second reader.
+
+### The second reading of two changes
+
+| change | was the old rule wrong? | verdict on the new one |
+|---|---|---|
+| 399492c, which takes a guest's audit out of the time to delivery | Yes. The audit begins after the guest has the request, and promise 5 ends at the delivery | **Sound.** A request with an audit is now judged as one without |
+| e0ef188, which counts only the load's own parked wakes in `ladder` | Yes. A wake with the load suspended could pass the final check | **Stricter,** and that check is again as strict as at first |
+| 9ea76cc, which keeps the load suspended while the canary meets its damaged image | Yes. Nothing promises that a node which is short of RAM keeps a parked guest | **Not quite as strict.** A run can pass in which no damaged image was met under load, and only a line in its log says so |
+
+**Can a late delivery now pass?** We gave the checker 2,420 made-up histories, with delays and audits of 0 to 30 s, with and without a fault, and with a true or a false `Server-Timing`.
+The old rule accused 34 that were in time, and the new one none. The new one caught every late delivery whose `Server-Timing` was true, and no audit changed its verdict.
+But 104 late ones with a false `Server-Timing` now pass, which the old rule caught only because the audit was added to their delay.
+They fall in a gap that every other request already had: **if `Server-Timing` understates the delay, the guest's clock convicts only a delivery that is over 10 s late, with no fault near.**
+A wait behind a slow request is the exception, and is always judged.
+
+So we also judged the real records without that allowance, during faults too. Of the 25,309 deliveries in the scenarios, nine came after the deadline through a router that was running.
+Each of those had already been answered in time with 504 `unconfirmed`, which keeps promise 5. The longest audit took 9.2 s.
+
+In both runs of `ladder` here, the load itself met both kinds of damaged image, so the canary was not needed and the weaker way was not taken.
+
+### What is promised, and what these records are not judged against
+
+The five promises are applied to the calls of the scenarios, and of the checks of features and of recovery. [promises.md](../docs/promises.md) and [the check's README](verify/README.md) list the rules. This table has the rest.
+Many of these have tests of their own, but not under these faults.
+
+| source | judged | not judged |
+|---|---|---|
+| promise 1 | the newest checkpoint, epochs, `lost`, durable answers, the hold on an overdue actor | that bytes are synced, since `kill -9` leaves the kernel's cache; the time to a checkpoint during a fault |
+| promises 2 to 4 | pauses; fenced answers, streams and outbound traffic; ids and order | the order of requests that reach a router close together: `torpor verify` allows 1 s, and the API says 100 ms |
+| promise 5 | refusals, drops, hangs and deliveries | the gap above |
+| "intact" | memory, files, clocks, the kernel's randomness, terminals, sockets and a mapped file | locks, files' metadata, deleted files that are open, and memory that a guest has given back. No guest is a large real program |
+| architecture.md | wakes from every rung; damaged images and packs | that a wake costs what it touches; the bounds on RAM, disk and threads; the order of fills and of the store's link. Nothing shows that compaction or the volume's read-ahead ran, though wrong bytes from either would be seen |
+| api.md | headers, replays, most errors, timers, tokens, forks, drains, TLS, a PATCH of memory | most of the table of limits, `--max-busy`, `port_closed`, `Torpor-Timer-Error`, a PATCH of `allow_egress`, the effects of `cpus` and `disk`, a timer's 250 ms, and the Go client's retries |
+| reboot.md | files and ids are kept, the count rises, repeats do nothing, and a full store only delays it | rescues, `started: false`, `needs_reboot`, retired builds and upgrades |
+| full-store.md | the hold, its cause, `torpor ready`, and recovery in two minutes | the formula for room (`tight` is left out), each user's reserve, metrics and alerts |
+| registry.md | lost, old and cut-off members; rebuilds; which ids may be forgotten | the times that a member's failure costs, that garbage goes, `--accept-loss`, two registries on one store, and a bucket as the store |
+
+Two things that were asked for are in neither the documents nor the check: an actor's state `waiting`, and an outbound connection that counts as a hold.
 
 ## Not covered
 

@@ -3,7 +3,7 @@
 #
 #     journal/verify/check.sh [FOLDER [SEED]]
 #
-# Up to seven clusters run at once, so it wants 32 cores and 10 GB of disk, or more on a swamped machine. Records and logs stay in FOLDER.
+# Up to seven clusters run at once, so it wants 32 cores and 15 GB of disk. Records and logs stay in FOLDER.
 set -u
 here=$(cd "$(dirname "$0")" && pwd) && repo=${here%/journal/verify}
 out=$(realpath "${1:-$(mktemp -u /tmp/torpor-check-XXXX)}") seed=${2:-900}
