@@ -109,6 +109,9 @@ func (q *Queue) Hurry(r *Request, now time.Time) {
 // Done ends a request, started or not. transferred says whether its bytes crossed the link.
 func (q *Queue) Done(r *Request, transferred bool, now time.Time) {
 	if transferred && r.Class == Prefetch {
+		if now.Sub(q.periodStart) >= forgetAfter {
+			q.slowest = [2]time.Duration{}
+		}
 		if now.Sub(q.periodStart) > recentPeriod {
 			q.slowest = [2]time.Duration{0, q.slowest[0]}
 			q.periodStart = now

@@ -1,0 +1,22 @@
+package iopriority
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAQuickReadDoesNotBringBackAForgottenDelay(t *testing.T) {
+	var q Queue
+	read := func(at time.Time, takes time.Duration) {
+		r := &Request{Class: Prefetch, Bytes: 1, Start: func() {}}
+		q.Add(r, at)
+		q.Done(r, true, at.Add(takes))
+	}
+	start := time.Now()
+	read(start, time.Second)
+	later := start.Add(time.Hour)
+	read(later, time.Millisecond)
+	if delay := q.Delay(later.Add(time.Millisecond)); delay != time.Millisecond {
+		t.Errorf("an hour after a slow read, and just after a quick one, the delay is %v", delay)
+	}
+}
