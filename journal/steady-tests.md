@@ -200,3 +200,7 @@ where three were needed. And under steady reads from the store the figure is abo
 No promise is broken, since a hint may be passed over. But [the architecture](../docs/architecture.md#bounds) says that the link is slow
 *while* a working set takes over 500 ms, and does not mention the minute. The figure that comes back contradicts both that sentence
 and the comment on `forgetAfter`.
+
+We then made both changes that this reader asked for. The crash after a fill is again left to the load alone, as it was before.
+A slow read is now forgotten for good after a minute of disuse (`TestAQuickReadDoesNotBringBackAForgottenDelay`).
+One slow read can still hold hints back for up to that minute, if the node reads nothing else ahead meanwhile.
