@@ -545,7 +545,7 @@ Someone who wrote none of the code ran the whole check, with its own seed of 900
 The judges found every planted fault. In the first run, a node that died alone was failed over in 6.1 s, and in up to 7.6 s when other faults came with it.
 Each run used 14 GiB of disk at its peak, and not the 10 GB that the script had named. The script needed no mending.
 
-### The failure of `full`, which is open
+### The failure of `full`
 
 Rule H2 wants an overdue actor's request to be refused with the cause, and this request got 200. **The actor was no longer overdue, so the answer was right.**
 
@@ -559,6 +559,31 @@ The test assumes that its hogs take all the room that comes free, but they only 
 We did not establish which deleted or replaced pages made the room. Rule H1, that nothing is delivered while a save is overdue, held all 3,419 times.
 **We did not run the part again, and did not change it, so it stands as failed.** A replacement must keep this actor's save from fitting, and must still require a refusal that names the cause.
 To excuse the 200 alone would be weaker. The replacement will need a second reader.
+
+### The new rule H2, which needs a second reader
+
+Someone else read the record and agrees that the rule was wrong. [full-store.md](../docs/full-store.md) promises delivery as soon as the save is complete.
+Sixteen durable requests to other actors completed in the 8 s between the refusal and the 200, so the store was taking saves.
+To keep the save from fitting would change the workload, so only the judge has changed. No cluster was run again.
+
+With two servers down, the request must be refused with the cause, as before. On a full store it may get 200 instead, but only if all of this holds.
+Each row has a planted fault in `plant.py`.
+
+| what must hold | planted fault |
+|---|---|
+| Its `Torpor-Checkpoint` covers every earlier answer of the actor | `deliver_without_a_save` |
+| The count of rollbacks has not changed, so that work was saved and not dropped | `deliver_after_dropping_the_unsaved_work` |
+| The same actor was refused between its last answer and this request | `deliver_with_no_refusal_before` |
+| Each of those refusals was a 503 that named the cause | `blame_the_workers_before_a_save` |
+| The outage is the full store | `claim_a_save_while_servers_are_down` |
+
+Both saved records pass the new rule, and the judge finds 42 of 42 planted faults in each. The change that those five start from, a 200 after a true save, raises no objection from H2 by itself.
+
+A run that passes in this way shows less in two respects:
+
+- The judge takes `Torpor-Checkpoint` as proof of the save, as H1 does. No crash follows that would expose a false header.
+- The pause that comes next meets an actor that is no longer overdue, so H3 sees an overdue pause only with two servers down. The judge prints a note when this happens.
+  The reboot and the DELETE go to other actors. In this record, that reboot still had to wait for room.
 
 ### The second reading of two changes
 

@@ -83,7 +83,7 @@ These promises came later. They too were listed from the promises and the API, a
 | P4 | A rebuild forgets an id only if its request was lost, and no durable request was sent and answered after it | registry.md |
 | P1 | A lone node whose folder is old or empty, and an old member beside one that lagged, lose nothing that was reported as saved | registry.md |
 | H1 | No request is delivered once an answer has been unsaved for three times `--checkpoint-every` | full-store.md |
-| H2 | The refusal names the cause, and `torpor ready` fails (R1) | full-store.md |
+| H2 | The refusal names the cause, and `torpor ready` fails (R1). On a full store the actor may answer again, but only after such a refusal, and with all its earlier answers saved | full-store.md |
 | H3 | A pause, a reboot and a DELETE are still accepted, the last two even behind a held request | full-store.md |
 | H4 | Saves, and a reboot that was waiting, are complete within two minutes of the deletions or of the servers' return | full-store.md |
 | T6 | A repeating timer outlives every fault, and an orderly stop that cuts its call | api.md |

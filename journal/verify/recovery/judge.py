@@ -32,6 +32,10 @@ def is_first_answer(e):
     return e["op"] in ("call", "audit", "overdue", "held", "recovered") and e["status"] == 200 and "replayed" not in e["h"]
 
 
+def is_refusal_with(cause, e):
+    return e["status"] == 503 and cause in e["body"]["detail"]
+
+
 def count(e):
     return e["h"]["rollbacks"]
 
@@ -184,8 +188,10 @@ class Judge:
 
     def judge_outages(self):
         for e in self.ops["overdue"]:
-            named = e["status"] == 503 and e["cause"] in e["body"]["detail"]
-            self.require("H2", named, "an overdue actor's request was not refused with the cause", e)
+            if e["status"] == 200 and e["cause"] == "full":
+                self.judge_delivery_on_a_full_store(e)
+            else:
+                self.require("H2", is_refusal_with(e["cause"], e), "an overdue actor's request was not refused with the cause", e)
         for e in self.calls:
             if e.get("overdue") and e["op"] == "delete":
                 self.require("H3", e["status"] == 204, "a DELETE was not accepted while saves were overdue", e)
@@ -195,6 +201,22 @@ class Judge:
                 self.require("H3", e["status"] in accepted, "a call was not accepted while saves were overdue", e)
         for last in {e["key"]: e for e in self.calls if "mended" in e}.values():
             self.require("H4", last["status"] == 200 and last["end"] - last["mended"] < 120, "saves did not resume in two minutes", last)
+
+    def judge_delivery_on_a_full_store(self, e):
+        """A full store can gain room, so the actor may have been saved. It must have been refused, with the cause, before that."""
+        earlier = [o for o in self.of_actor[e["actor"]] if o["sent"] < e["sent"]]
+        answers = list(filter(is_first_answer, earlier))
+        last_answered = max(a["end"] for a in answers)
+        refusals = [o for o in earlier if o["op"] == "call" and o["sent"] >= last_answered]
+        problem = None
+        if not all(count(a) == count(e) and a["h"]["epoch"] <= e["h"]["checkpoint"] for a in answers):
+            problem = "a request was delivered though an overdue answer was not saved"
+        elif not refusals:
+            problem = "the run is too weak: the actor was not refused while its last answer was unsaved"
+        elif not all(is_refusal_with(e["cause"], refusal) for refusal in refusals):
+            problem = "an overdue actor's request was not refused with the cause"
+        # The rule applies once to each request, so that its floor still asks for both outages.
+        self.require("H2", problem is None, problem, *refusals, e)
 
     def judge_run(self):
         for e in self.kinds["claim"]:
@@ -430,6 +452,9 @@ def main(folder):
     for rule, cases in judge.broken.items():
         for what, evidence in cases[:3]:
             print(f"FAIL {rule}, one of {len(cases)}: {what}", *map(brief, evidence), sep="\n    ")
+    for e in judge.ops["overdue"]:
+        if e["status"] == 200:
+            print(f"note: {e['actor']} took a request before its pause, so this run does not show that pause on an overdue actor")
     plants = [(rule, plant) for rule, plant in PLANTS if judge.applied[rule]]
     found = 0
     for rule, plant in plants:

@@ -255,7 +255,50 @@ def deliver_when_overdue(j):
 
 @plant("H2")
 def blame_the_workers(j):
-    j.ops["overdue"][0]["body"]["detail"] = "no worker was free"
+    j.ops["overdue"][0].update(status=503, body={"detail": "no worker was free"})
+
+
+def deliver_after_a_save(j):
+    """Has the request to the overdue actor on a full store delivered after a save, which H2 allows.
+
+    Returns that request, and the refusal that came before it.
+    """
+    e = next(e for e in j.ops["overdue"] if e["cause"] == "full")
+    calls = [o for o in j.ops["call"] if o["actor"] == e["actor"] and o["sent"] < e["sent"]]
+    last = [o for o in calls if o["status"] == 200][-1]
+    headers = dict(last["h"], checkpoint=last["h"]["epoch"], epoch=last["h"]["epoch"] + 1, seq=last["h"]["seq"] + 1)
+    e.update(status=200, h=headers, body=dict(last["body"]))
+    return e, calls[-1]
+
+
+@plant("H2")
+def deliver_without_a_save(j):
+    e, _ = deliver_after_a_save(j)
+    e["h"]["checkpoint"] -= 1
+
+
+@plant("H2")
+def deliver_after_dropping_the_unsaved_work(j):
+    e, _ = deliver_after_a_save(j)
+    e["h"]["rollbacks"] += 1
+
+
+@plant("H2")
+def deliver_with_no_refusal_before(j):
+    e, refusal = deliver_after_a_save(j)
+    j.of_actor[e["actor"]] = [o for o in j.of_actor[e["actor"]] if not refusal["sent"] <= o["sent"] < e["sent"]]
+
+
+@plant("H2")
+def blame_the_workers_before_a_save(j):
+    _, refusal = deliver_after_a_save(j)
+    refusal["body"]["detail"] = "no worker was free"
+
+
+@plant("H2")
+def claim_a_save_while_servers_are_down(j):
+    e, _ = deliver_after_a_save(j)
+    e["cause"] = "store server"
 
 
 @plant("H3")
