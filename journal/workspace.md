@@ -4,7 +4,7 @@
 
 We measured each [target for a real workspace](targets.md#a-real-coding-workspace) on machines of 8 cores, in turn with commit 9f51070.
 The median wake of a workspace now meets its target from `disk` and from the store, in every run of all three kinds. No answer was wrong.
-The crowd on four machines missed its targets, and so did `full` and `packed`. The machines' hosts were busy at times, which lengthened the tails.
+The crowd on four machines missed its targets, and so did `full` and `packed`. `full --node` from `disk` has a worse tail than before. The machines' hosts were busy at times.
 
     make build rootfs workspace-rootfs && sudo bin/torpor bench workspace --tiers store,disk -- --deny-egress 0.0.0.0/0
 
@@ -37,9 +37,9 @@ A target is met only if every run met it. A target that is a ratio is judged on 
 | **crowd,** 4 nodes of 1 worker, no hints, p50 | under 50 | not run | 147; 171; 136 | 171 | **missed** | A to D | 1 |
 | the same, p99 | under 500 | not run | 1,817; 3,253; 1,700 | 3,253 | **missed** | A to D | 1 |
 | the same with `prefetch`, p99 | under 150 | not run | 3,799; 4,195; 2,464 | 4,195 | **missed** | A to D | 1 |
-| **crowd,** 2 nodes of 2 workers, no hints, p50 | under 50 | not run | 149 | 149 | **missed** | A to D | 1 |
-| the same, p99 | under 500 | not run | 2,380 | 2,380 | **missed** | A to D | 1 |
-| the same with `prefetch`, p99 | under 150 | not run | 1,730 | 1,730 | **missed** | A to D | 1 |
+| **crowd,** 2 nodes of 2 workers, no hints, p50 | under 50 | not run | 149; 108 | 149 | **missed** | A to D | 1 |
+| the same, p99 | under 500 | not run | 2,380; 2,031 | 2,380 | **missed** | A to D | 1 |
+| the same with `prefetch`, p99 | under 150 | not run | 1,730; 3,031 | 3,031 | **missed** | A to D | 1 |
 | TypeScript from `disk`, p50 | under 250 | 610; 506; 607 | 149; 60; 201 | 201 | met | E | 2 |
 | the same, p99 | under 500 | 1,792; 1,731; 3,498 | 1,255; 360; 3,996 | 3,996 | **missed** in 2 of 3 | E | 2 |
 | the same, MiB of RAM held | at most 100 | 0; 0; 0 | 65; 60; 65 | 65 | met | E | 2 |
@@ -62,14 +62,16 @@ A target is met only if every run met it. A target that is a ratio is judged on 
 | `full --node` from the store, p50 |  | 737; 840; 1,185 | 1,235; 654; 2,206 | 2,206 |  | I | 4 |
 | the same, p99 | under 500 | 2,077; 999; 5,826 | 2,980; 1,680; 4,414 | 4,414 | **missed** | I | 4 |
 | the same, 1,000 wakes, p99 | under 500 | not run | 53,391 | 53,391 | **missed** | I | 4 |
-| `full --scatter` from the store, p50 |  | 3,534; 508; 521 | 665; 569 | 665 |  | E | 5 |
-| the same, p99 | under 500 | 8,254; 622; 901 | 1,356; 811 | 1,356 | **missed** | E | 5 |
+| `full --scatter` from the store, p50 |  | 3,534; 508; 521 | 665; 569; 314 | 665 |  | E | 5 |
+| the same, p99 | under 500 | 8,254; 622; 901 | 1,356; 811; 464 | 1,356 | **missed** in 2 of 3 | E | 5 |
 | `full` from the store, p50 |  | 286; 303; 592 | 343; 262; 256 | 343 |  | H | 6 |
 | the same, p99 | under 200 | 643; 509; 827 | 775; 423; 352 | 775 | **missed** | H | 6 |
 | `full` from `disk`, p50 |  | 317; 333; 290 | 478; 453; 211 | 478 |  | H | 6 |
 | the same, p99 | under 150 | 777; 585; 470 | 666; 575; 279 | 666 | **missed** | H | 6 |
 | the same on another machine, p50 |  | 318 | 193 | 193 |  | G | 6 |
 | the same, p99 | under 150 | 445 | 255 | 255 | **missed** | G | 6 |
+| the same at commit c3a6764, p50 |  | not run | 111; 151; 170 | 170 |  | E; G; H | 6 |
+| the same at commit c3a6764, p99 | under 150 | not run | 149; 220; 237 | 237 | **missed** in 2 of 3 | E; G; H | 6 |
 | CPU time of a TypeScript cycle from `disk` | half of old | 2,693; 3,594; 4,225 | 1,390; 2,273; 1,801 | 0.63 of old | **missed** in 2 of 3 | F | 7 |
 | CPU time of a TypeScript cycle from the store | half of old | 3,689; 4,889; 3,877 | 1,669; 2,560; 1,764 | 0.52 of old | **missed** in 1 of 3 | F | 7 |
 | CPU time of a Python cycle from `disk` | half of old | 1,571 | 885 | 0.56 of old | **missed** | F | 7 |
@@ -113,6 +115,8 @@ The disks had room for only `--node-cache 6GiB`, where the guide asks for 12.
 | 3 | 4 of 1 | 1 s | 199 | 124 | 1,017 | 2,464 | 2,546 | 1,378 | 2,464 | 58 | 18 |
 | 4 | 2 of 2 | none | 171 | 149 | 717 | 2,380 | 2,996 | 650 | 2,346 | 103 | 0 |
 | 4 | 2 of 2 | 1 s | 197 | 141 | 474 | 1,730 | 3,483 | 480 | 1,730 | 96 | 0 |
+| 5 | 2 of 2 | none | 180 | 108 | 508 | 2,031 | 2,374 | 386 | 2,031 | 37 | 1 |
+| 5 | 2 of 2 | 1 s | 184 | 142 | 957 | 3,031 | 3,165 | 953 | 3,031 | 89 | 4 |
 
 **With one worker on a node, moves set much of the tail.** A request waits up to 1 s for a worker on the node that has its actor in RAM. Then it goes to another node, and wakes from packs.
 In the first three runs, 87 of 1,160 requests woke from the store. Nearly all had queued for about a second, at least 72 were on another node than their actor's last request, and each added over 500 ms.
@@ -120,7 +124,8 @@ The report does not count that second among the waits behind others, though it i
 
 Another 53 requests added over 500 ms only because they waited behind others, and 94 did so for neither reason. Of those, 64 were test runs and edits, whose own spread [crowd](crowd.md) explains.
 
-With two workers on a node, no request of the fourth run woke from the store. Its tail was mostly test runs, and A's host took up to 18% of its processor time.
+With two workers on a node, only 5 of 732 requests woke from the store, and the p99 was no better. Of the 80 that added over 500 ms, 36 were test runs, and 15 did so only because they waited behind others.
+We had time for only two such runs.
 
 A request to an actor that was still running should add nothing, and its p50 was 27 to 103 ms. So that much of the median is due to the machines and to the warm times, and not to a wake.
 
@@ -128,10 +133,11 @@ A request to an actor that was still running should add nothing, and its p50 was
 
 - **TypeScript's tail, and `full` from the store with or without `--scatter`.** [wakes-from-packs](wakes-from-packs.md) traces these to hundreds of small reads, one after another.
   [local-blocks](local-blocks.md) says why each read of a file still goes through FUSE. TypeScript's test run takes 2 to 4 s when warm, so a change in the machine's speed can add seconds to it.
-- **`full --node`** is more than one of these machines can serve at three wakes a second. A wake and its save take 1.4 to 2 s of CPU time, with old and new code alike.
+  `full --scatter` followed the speed of its host, so its runs show no clear gain.
+- **`full --node`** is more than one of these machines can serve at three wakes a second. A wake and its save take 1.4 to 2 s of CPU time, and the new code shows no gain.
   In the run of 1,000 wakes it served 2.6 a second, so the queue grew to the end. The benchmark does not count full collections. Going by [heaps](heaps.md), only that run was long enough to be likely to have them.
 - **CPU time and `packed`.** [cycle-cpu](cycle-cpu.md) has the profiles. Here `packed` had four nodes, their store servers, the registry and the benchmark all on eight cores, and a request took 420 to 560 ms of CPU time.
-  *None* means that no step had a p99 under 500 ms. The second new run and all the old ones missed at the first step already.
+  *None* means that no step had a p99 under 500 ms. The third new run missed at its first step, and met the limit at its second.
 - **`rg` and `gcc`** are near two thirds, on one side or the other. [awake](awake.md) has a more careful comparison, and says what is left.
 - **Watched files** take a seventh of their old time, and miss by 2 to 19 ms. The best restore of each run took 71 to 79 ms. See [watched-files](watched-files.md).
 
@@ -143,11 +149,25 @@ A request to an actor that was still running should add nothing, and its p50 was
 | `full`, on H | new | 150 | 478; 453; 211 | 666; 575; 279 | 719; 577; 288 | 222; 191; 151 |
 | `full`, on G | old | 150 | 318 | 445 | 523 | 87 |
 | `full`, on G | new | 150 | 193 | 255 | 279 | 128 |
+| `full --actors 1 --rate 0`, on G | old | 100 | 225 | 303 | 310 | 55 |
+| `full --actors 1 --rate 0`, on G | new | 100 | 204 | 286 | 288 | 132 |
 | `full --node`, on I | old | 200 | 5,531 | 8,604 | 8,945 | 267 |
+| `full --node`, on I | new | 200 | 2,298 | 25,841 | 26,119 | 833 |
+| `full`, on E | c3a6764 | 150 | 111 | 149 | 152 | 88 |
+| `full`, on G | c3a6764 | 150 | 151 | 220 | 249 | 110 |
+| `full`, on H | c3a6764 | 150 | 170 | 237 | 237 | 126 |
+| `full --node`, on F | c3a6764 | 200 | 4,975 | 19,795 | 21,016 | 845 |
+| `full --node`, on I | c3a6764 | 200 | 1,253 | 12,055 | 12,481 | 646 |
 
-In the first two pairs on H the new code was slower than the old, and slower than its own wakes from the store. In the third pair, and on G, it was faster by about a third.
-We first took the slow runs for a fault in the new code. But the host took 23% and 19% of the processor time in them, against 5% and 7% in the old runs beside them,
-and at most 1% in the two other pairs. So only those two pairs compare like with like. The pause is longer than before in all four.
+**These runs found a fault.** In the first two pairs on H the new code was slower than the old, and slower than its own wakes from the store. Its wakes doubled in length at about the 24th,
+and the node made 35 and 21 fills for requests that it expected. The other runs of `full` had at most two. Commit c3a6764 lets a guest sleep for a second before such a fill.
+Its five runs had no fill. They came last, with no old run after them, and the hosts were quiet then.
+
+For a while we wrongly blamed the host alone, which took 23% and 19% of the processor time in the two slow runs. But in their first eight seconds it took only 8% and 3%.
+
+**From `disk`, the worst wakes of `full --node` are longer than before,** and c3a6764 does not mend that. Every run fell behind three wakes a second, so these times are mostly a queue.
+The new code begins quicker, and falls far behind after about 100 wakes, or 150 in one run. Its pause takes two or three times as long as the old one, and a cycle takes 2.2 to 2.5 s of CPU time against 2.0.
+These runs cannot say whether [the new rule for streaming](cycle-cpu.md) or the writing of the image is the cause.
 
 ## What the gains cost
 
