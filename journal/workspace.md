@@ -124,7 +124,7 @@ The report does not count that second among the waits behind others, though it i
 
 Another 53 requests added over 500 ms only because they waited behind others, and 94 did so for neither reason. Of those, 64 were test runs and edits, whose own spread [crowd](crowd.md) explains.
 
-With two workers on a node, only 5 of 732 requests woke from the store, and the p99 was no better. Of the 80 that added over 500 ms, 36 were test runs, and 15 did so only because they waited behind others.
+With two workers on a node, only 5 of 732 requests woke from the store, and the p99 was no better. Of the 87 that added over 500 ms, 36 were test runs, and 15 did so only because they waited behind others.
 We had time for only two such runs.
 
 A request to an actor that was still running should add nothing, and its p50 was 27 to 103 ms. So that much of the median is due to the machines and to the warm times, and not to a wake.
