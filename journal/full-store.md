@@ -133,3 +133,10 @@ is served until the next restart. `TestACopyWhosePutFailedIsNotCounted` makes th
 Our first test passed on the old code. The repairer had also reopened the broken volume, which dropped the unsynced copy, and had then made the third copy again. The test now gives that job to a node that does not get to it.
 
 One case remains: if a sync fails and the server is restarted without its machine, the kernel may still serve the row that it did not write, and report no error.
+
+## Puts that overran the reserve
+
+`TestPutsLeaveTheReserve` later failed once: the puts had left 5 MB of a reserve of 64 MiB, and a segment of the catalog then did not fit.
+A client that had just measured could spend all the room that it saw, on several puts at once. Fifteen other pairs of a client and a server saw the same room,
+and no measurement shows a put that is still on its way. Now a client that goes beyond its share has one put at a time on that server, and measures before each.
+`TestBeyondItsShareAClientHasOnePutAtATime` fails without that. It slows saves only when the room is under sixteen times what a node has in flight. We did not measure by how much.

@@ -15,7 +15,7 @@ import (
 
 // A server does not guard its reserve, so its clients do. They do not know of each other, and several servers
 // may share a disk. So a client spends only a small share of the room that it last measured, and then measures
-// again. On a disk that is nearly full, that means before each put.
+// again. On a disk that is nearly full, that means before each put, and one put at a time.
 const (
 	// roomShare allows for four nodes and four servers on one disk, as under `torpor up`. Larger clusters have larger reserves.
 	roomShare = 16
@@ -69,6 +69,8 @@ type room struct {
 	measuredAt time.Time
 	inFlight   int64 // inFlight is the bytes of this client's puts that have not ended.
 	spent      int64 // spent is inFlight, plus the bytes of the puts that have ended since the measurement began.
+	// idle is closed when inFlight falls to zero. Only the holder of the measuring token waits for it.
+	idle chan struct{}
 }
 
 // take reserves room for n bytes, or returns errFull. After it has returned nil, the caller must call done when the put
@@ -87,16 +89,38 @@ func (r *room) take(ctx context.Context, n int64) error {
 	if decided, err := r.takeFromShare(n); decided {
 		return err
 	}
-	if err := r.measure(ctx); err != nil {
-		return err
+	for {
+		if err := r.measure(ctx); err != nil {
+			return err
+		}
+		idle, err := r.takeAfterMeasuring(n)
+		if idle == nil {
+			return err
+		}
+		select {
+		case <-idle:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
+}
+
+// takeAfterMeasuring is like take, for a caller that has just measured. A measurement does not show the puts that
+// other clients have on their way, so only one put at a time may go beyond this client's share. If this put must wait
+// for that reason, it gets a channel that is closed when the others have ended.
+func (r *room) takeAfterMeasuring(n int64) (idle <-chan struct{}, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.spent+n > r.bytes {
-		return errFull
+		return nil, errFull
+	}
+	beyondShare := r.spent+n > r.bytes/roomShare
+	if beyondShare && r.inFlight > 0 {
+		r.idle = make(chan struct{})
+		return r.idle, nil
 	}
 	r.spendLocked(n)
-	return nil
+	return nil, nil
 }
 
 // takeFromShare is like take, but only if the last measurement is enough to decide.
@@ -143,6 +167,10 @@ func (r *room) done(n int64, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.inFlight -= n
+	if r.inFlight == 0 && r.idle != nil {
+		close(r.idle)
+		r.idle = nil
+	}
 	if isFull(err) { // Something else has filled the disk.
 		r.bytes = 0
 		r.nearlyFull = true
