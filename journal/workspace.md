@@ -35,43 +35,43 @@ A target is met only if every run met it. A target that is a ratio is judged on 
 | what | target | old | new | worst of new | result | machine | command |
 |---|---|---|---|---|---|---|---|
 | **crowd,** 4 nodes of 1 worker, no hints, p50 | under 50 | not run | 147; 171; 136 | 171 | **missed** | A to D | 1 |
-| the same, p99 | under 500 | not run | 1,817; 3,253; 1,700 | 3,253 | **missed** | A to D | 1 |
-| the same with `prefetch`, p99 | under 150 | not run | 3,799; 4,195; 2,464 | 4,195 | **missed** | A to D | 1 |
+| **crowd,** 4 nodes of 1 worker, no hints, p99 | under 500 | not run | 1,817; 3,253; 1,700 | 3,253 | **missed** | A to D | 1 |
+| **crowd,** 4 nodes of 1 worker, with `prefetch`, p99 | under 150 | not run | 3,799; 4,195; 2,464 | 4,195 | **missed** | A to D | 1 |
 | **crowd,** 2 nodes of 2 workers, no hints, p50 | under 50 | not run | 149; 108 | 149 | **missed** | A to D | 1 |
-| the same, p99 | under 500 | not run | 2,380; 2,031 | 2,380 | **missed** | A to D | 1 |
-| the same with `prefetch`, p99 | under 150 | not run | 1,730; 3,031 | 3,031 | **missed** | A to D | 1 |
+| **crowd,** 2 nodes of 2 workers, no hints, p99 | under 500 | not run | 2,380; 2,031 | 2,380 | **missed** | A to D | 1 |
+| **crowd,** 2 nodes of 2 workers, with `prefetch`, p99 | under 150 | not run | 1,730; 3,031 | 3,031 | **missed** | A to D | 1 |
 | TypeScript from `disk`, p50 | under 250 | 610; 506; 607 | 149; 60; 201 | 201 | met | E | 2 |
-| the same, p99 | under 500 | 1,792; 1,731; 3,498 | 1,255; 360; 3,996 | 3,996 | **missed** in 2 of 3 | E | 2 |
-| the same, MiB of RAM held | at most 100 | 0; 0; 0 | 65; 60; 65 | 65 | met | E | 2 |
+| TypeScript from `disk`, p99 | under 500 | 1,792; 1,731; 3,498 | 1,255; 360; 3,996 | 3,996 | **missed** in 2 of 3 | E | 2 |
+| TypeScript from `disk`, MiB of RAM held | at most 100 | 0; 0; 0 | 65; 60; 65 | 65 | met | E | 2 |
 | Python from `disk`, p50 | under 250 | 521; 489; 474 | 39; 90; 63 | 90 | met | F | 2 |
-| the same, p99 | under 500 | 1,304; 1,163; 1,969 | 227; 466; 329 | 466 | met | F | 2 |
-| the same, MiB of RAM held | at most 100 | 0; 0; 0 | 39; 40; 40 | 40 | met | F | 2 |
+| Python from `disk`, p99 | under 500 | 1,304; 1,163; 1,969 | 227; 466; 329 | 466 | met | F | 2 |
+| Python from `disk`, MiB of RAM held | at most 100 | 0; 0; 0 | 39; 40; 40 | 40 | met | F | 2 |
 | C++ from `disk`, p50 | under 250 | 920; 412; 377 | 14; 37; 23 | 37 | met | G | 2 |
-| the same, p99 | under 500 | 2,078; 2,115; 1,930 | 123; 143; 133 | 143 | met | G | 2 |
-| the same, MiB of RAM held | at most 100 | 0; 0; 0 | 26; 25; 26 | 26 | met | G | 2 |
+| C++ from `disk`, p99 | under 500 | 2,078; 2,115; 1,930 | 123; 143; 133 | 143 | met | G | 2 |
+| C++ from `disk`, MiB of RAM held | at most 100 | 0; 0; 0 | 26; 25; 26 | 26 | met | G | 2 |
 | TypeScript from the store, p50 | under 300 | 487; 604; 522 | 153; 136; 215 | 215 | met | E | 2 |
-| the same, p90 | under 500 | 1,436; 1,691; 855 | 631; 520; 688 | 688 | **missed** | E | 2 |
-| the same (a goal), p99 | under 500 | 1,980; 2,403; 1,742 | 919; 684; 1,256 | 1,256 | **missed** | E | 2 |
+| TypeScript from the store, p90 | under 500 | 1,436; 1,691; 855 | 631; 520; 688 | 688 | **missed** | E | 2 |
+| TypeScript from the store, p99 (a goal) | under 500 | 1,980; 2,403; 1,742 | 919; 684; 1,256 | 1,256 | **missed** | E | 2 |
 | Python from the store, p50 | under 300 | 397; 391; 956 | 121; 142; 182 | 182 | met | F | 2 |
-| the same, p90 | under 500 | 901; 988; 1,894 | 257; 346; 438 | 438 | met | F | 2 |
-| the same (a goal), p99 | under 500 | 1,243; 1,133; 2,133 | 336; 656; 599 | 656 | **missed** in 2 of 3 | F | 2 |
+| Python from the store, p90 | under 500 | 901; 988; 1,894 | 257; 346; 438 | 438 | met | F | 2 |
+| Python from the store, p99 (a goal) | under 500 | 1,243; 1,133; 2,133 | 336; 656; 599 | 656 | **missed** in 2 of 3 | F | 2 |
 | C++ from the store, p50 | under 300 | 592; 212; 272 | 77; 103; 80 | 103 | met | G | 2 |
-| the same, p90 | under 500 | 1,481; 691; 609 | 222; 152; 152 | 222 | met | G | 2 |
-| the same (a goal), p99 | under 500 | 3,904; 1,167; 896 | 281; 199; 199 | 281 | met | G | 2 |
+| C++ from the store, p90 | under 500 | 1,481; 691; 609 | 222; 152; 152 | 222 | met | G | 2 |
+| C++ from the store, p99 (a goal) | under 500 | 3,904; 1,167; 896 | 281; 199; 199 | 281 | met | G | 2 |
 | a restore with 10,000 watched files, median of 15 | under 80 | 607; 605; 596 | 99; 84; 82 | 99 | **missed** | F | 3 |
 | `full --node` from the store, p50 |  | 737; 840; 1,185 | 1,235; 654; 2,206 | 2,206 |  | I | 4 |
-| the same, p99 | under 500 | 2,077; 999; 5,826 | 2,980; 1,680; 4,414 | 4,414 | **missed** | I | 4 |
-| the same, 1,000 wakes, p99 | under 500 | not run | 53,391 | 53,391 | **missed** | I | 4 |
+| `full --node` from the store, p99 | under 500 | 2,077; 999; 5,826 | 2,980; 1,680; 4,414 | 4,414 | **missed** | I | 4 |
+| `full --node` from the store, 1,000 wakes, p99 | under 500 | not run | 53,391 | 53,391 | **missed** | I | 4 |
 | `full --scatter` from the store, p50 |  | 3,534; 508; 521 | 665; 569; 314 | 665 |  | E | 5 |
-| the same, p99 | under 500 | 8,254; 622; 901 | 1,356; 811; 464 | 1,356 | **missed** in 2 of 3 | E | 5 |
+| `full --scatter` from the store, p99 | under 500 | 8,254; 622; 901 | 1,356; 811; 464 | 1,356 | **missed** in 2 of 3 | E | 5 |
 | `full` from the store, p50 |  | 286; 303; 592 | 343; 262; 256 | 343 |  | H | 6 |
-| the same, p99 | under 200 | 643; 509; 827 | 775; 423; 352 | 775 | **missed** | H | 6 |
+| `full` from the store, p99 | under 200 | 643; 509; 827 | 775; 423; 352 | 775 | **missed** | H | 6 |
 | `full` from `disk`, p50 |  | 317; 333; 290 | 478; 453; 211 | 478 |  | H | 6 |
-| the same, p99 | under 150 | 777; 585; 470 | 666; 575; 279 | 666 | **missed** | H | 6 |
-| the same on another machine, p50 |  | 318 | 193 | 193 |  | G | 6 |
-| the same, p99 | under 150 | 445 | 255 | 255 | **missed** | G | 6 |
-| the same at commit c3a6764, p50 |  | not run | 111; 151; 170 | 170 |  | E; G; H | 6 |
-| the same at commit c3a6764, p99 | under 150 | not run | 149; 220; 237 | 237 | **missed** in 2 of 3 | E; G; H | 6 |
+| `full` from `disk`, p99 | under 150 | 777; 585; 470 | 666; 575; 279 | 666 | **missed** | H | 6 |
+| `full` from `disk` on another machine, p50 |  | 318 | 193 | 193 |  | G | 6 |
+| `full` from `disk` on another machine, p99 | under 150 | 445 | 255 | 255 | **missed** | G | 6 |
+| `full` from `disk` at commit c3a6764, p50 |  | not run | 111; 151; 170 | 170 |  | E; G; H | 6 |
+| `full` from `disk` at commit c3a6764, p99 | under 150 | not run | 149; 220; 237 | 237 | **missed** in 2 of 3 | E; G; H | 6 |
 | CPU time of a TypeScript cycle from `disk` | half of old | 2,693; 3,594; 4,225 | 1,390; 2,273; 1,801 | 0.63 of old | **missed** in 2 of 3 | F | 7 |
 | CPU time of a TypeScript cycle from the store | half of old | 3,689; 4,889; 3,877 | 1,669; 2,560; 1,764 | 0.52 of old | **missed** in 1 of 3 | F | 7 |
 | CPU time of a Python cycle from `disk` | half of old | 1,571 | 885 | 0.56 of old | **missed** | F | 7 |
@@ -79,7 +79,7 @@ A target is met only if every run met it. A target that is a ratio is judged on 
 | CPU time of a C++ cycle from `disk` | half of old | 824 | 305 | 0.37 of old | met | F | 7 |
 | CPU time of a C++ cycle from the store | half of old | 922 | 385 | 0.42 of old | met | F | 7 |
 | `packed --no-hold`, wakes a second for each core | 2 | none; none; none | 0.69; none; 0.92 | none | **missed** | G | 8 |
-| the same, p99 at the first step, which is about 0.7 |  | 757; 511; 864 | 383; 586; 571 | 586 |  | G | 8 |
+| `packed --no-hold`, p99 at the first step, which is about 0.7 |  | 757; 511; 864 | 383; 586; 571 | 586 |  | G | 8 |
 | `git status`, awake, TypeScript | two thirds of old | 66; 87; 83 | 35; 36; 54 | 0.65 of old | met | E | 2 |
 | `rg`, awake, TypeScript | two thirds of old | 158; 214; 198 | 113; 107; 161 | 0.81 of old | **missed** in 2 of 3 | E | 2 |
 | `git status`, awake, Python | two thirds of old | 79; 74; 93 | 35; 38; 61 | 0.66 of old | met | F | 2 |
@@ -187,7 +187,7 @@ The bytes are all that the machine wrote to its disk, which includes one copy of
 | RAM, at most, in MiB | 65 | 40 | 26 |
 | descriptors, from one count of the whole machine's | 4,800 | 3,640 | 240 |
 | GB written in a day, if it is parked after each of 2,000 requests | 38 | 30 | 9 |
-| the same with the old code | 16 | 10 | 3 |
+| GB written in a day by the old code, for 2,000 requests | 16 | 10 | 3 |
 
 A pause to `disk` is longer for TypeScript, since it now writes an image too. [parking](parking.md) says what the RAM and the descriptors are for.
 
