@@ -204,3 +204,14 @@ and the comment on `forgetAfter`.
 We then made both changes that this reader asked for. The crash after a fill is again left to the load alone, as it was before.
 A slow read is now forgotten for good after a minute of disuse (`TestAQuickReadDoesNotBringBackAForgottenDelay`).
 One slow read can still hold hints back for up to that minute, if the node reads nothing else ahead meanwhile.
+
+## Failures that are still open
+
+These were seen at commit 2767601 and just before it, on a machine whose load was 250 or more on 32 cores. We changed none of these tests.
+
+- **`TestACrowdGoesDownTheLadderWithinTheBounds` saw 1,054 MiB, with a bound of 1,024.** That is the second time: [ladder](ladder.md) has the first, after which we left more slack.
+  So that slack is not always enough. The disk was slow at the time. We have not found which guest or which move outgrew its estimate.
+- **`TestARebuildFindsStoreServersThatHaveMoved` could not restart its cluster,** because another test's cluster had taken a registry member's port.
+  A cluster claims its ports only while `torpor up` runs, and that test stops it for a moment. The rig should keep those claims across the stop.
+- **`TestVacuumsRaceWrites` did not reach its 100 vacuums in two minutes.** At a load of 300 it took 11 s. We do not know whether the disk was slow, or a vacuum had stalled.
+- **The scenario `kill` recovered in 6.521 s, and its target is 6.5 s.** The load was about 420. The run before it took 4.87 s.
