@@ -1,14 +1,67 @@
 # The crowd at full size
 
-2027-01-05. Status: a record. Both changes to the ladder are in use. The targets for the p99 were missed.
+2027-01-05. Status: a record. Both changes to the ladder are in use. The targets for the p99 were missed, and that for the p50 in two runs of three.
 
-With 108 real workspaces on 4 workers and RAM for half, the added p50 was under 25 ms, and the p99 was 600 to 1,030 ms against a target of 500.
-Most of that tail is the tools' own extra work, in guests that had every page in RAM. The crowd also showed two faults in the ladder's policy, and we fixed both.
-With hints, no request met a guest that was lowered, but the tools' own spread alone is more than the target of 150 ms.
+With 108 real workspaces on 4 workers and RAM for half, three runs had an added p50 of 31, 69 and 67 ms against a target of 50, and a p99 of 690, 1,225 and 1,449 against 500.
+With hints the p99 was 624, 1,970 and 1,673 ms against 150. Most slow requests were test runs, and the host was busy in the last two runs. We have no figure for the old code.
+Earlier runs showed that most of the tail is the tools' own extra work. They also showed two faults in the ladder's policy, and we fixed both.
 
     make build workspace-rootfs && sudo bin/torpor bench workspace --crowd --prefetch 0,1s -- --deny-egress 0.0.0.0/0
 
 ## The runs
+
+### The main figure
+
+These three runs are of commit 2a4b190, from one crowd, with the mended warm times. That commit is before the fixes c3a6764 and d657635.
+The machine was a virtual one that ran nothing else, with 32 AMD EPYC cores, 125 GiB of RAM and Linux 6.18. Its host had other tenants.
+Each run restarted the cluster, with one node, 4 workers and a `--node-memory` of 45,022 MiB. The store was a folder on the same disk.
+
+    crowd="bin/torpor bench workspace --crowd --dir /var/tmp/crowds/new --keep /var/tmp/crowds/new.kept"
+    up="--deny-egress 0.0.0.0/0,::/0 --node-cache 16GiB"
+    sudo $crowd --duration 0 -- $up
+    sudo $crowd --duration 117s --prefetch 0,1s --json -- $up    # and then 154s and 162s
+
+[crowd/compare.py](crowd/compare.py) chose each length from the time that was left, and summed up the JSON. Times are added ms.
+All 1,996 answers that were checked were right. No request went unserved, and no actor was rolled back.
+
+| phase | run | requests | p50 | p90 | p99 | worst | over 500 | waited behind others | p99 without those waits | CPU ms for each request |
+|---|---|---|---|---|---|---|---|---|---|---|
+| no hints | 1 | 184 | 31 | 150 | 690 | 705 | 5 | 0 | 690 | 1,016 |
+| no hints | 2 | 243 | 69 | 375 | 1,225 | 1,725 | 18 | 2 | 1,225 | 1,374 |
+| no hints | 3 | 255 | 67 | 339 | **1,449** | 1,544 | 20 | 6 | 1,311 | 1,497 |
+| hints 1 s ahead | 1 | 192 | 43 | 188 | 624 | 813 | 6 | 1 | 624 | 1,231 |
+| hints 1 s ahead | 2 | 239 | 80 | 308 | **1,970** | 2,574 | 14 | 1 | 1,573 | 1,191 |
+| hints 1 s ahead | 3 | 243 | 75 | 512 | 1,673 | 2,243 | 25 | 4 | 1,673 | 1,317 |
+
+**Both targets for the p99 were missed in every run, and hints gave no gain that we can see.** A p99 here is the second or third slowest request.
+The CPU time includes the tool's own. These are the requests that added over 500 ms, in the three runs together:
+
+| phase | in all | woke from `running` | from `memory` | from `disk` | by tool |
+|---|---|---|---|---|---|
+| no hints | 43 of 682 | 7 of 130 | 35 of 542 | 1 of 10 | tests 28, edits 14, dev server 1 |
+| hints 1 s ahead | 45 of 674 | 11 of 145 | 34 of 529 | 0 of 0 | tests 34, edits 5, compiler 5, `rg` 1 |
+
+No request woke from the store. A guest that was still on its worker was slow about as often as one that woke from `memory`, so the wake is not what sets most of this tail.
+
+The machine's cores waited for the host's for 1, 20 and 110 s in all in the three runs, which used 1,425, 1,558 and 1,814 s of CPU time.
+That may be why the last two were slower, but we did not show it. The crowd was also older in each run. The first run was quiet, and it missed too.
+
+| cost | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| RAM held for actors at the end of each phase, GiB | 31.3, 30.5 | 30.9, 31.1 | 31.2, 31.0 |
+| the most open files on the machine, above those of the idle machine | 67,028 | 67,993 | 70,187 |
+| written to the disk, with the store, MiB a second | 26.3 | 14.8 | 16.1 |
+| the same, if it went on for a day, TiB | 2.2 | 1.2 | 1.3 |
+| stored for each request in each phase, MiB | 1.9, 2.0 | 2.6, 2.1 | 2.5, 2.8 |
+
+We did not measure the pause in these runs.
+
+**The old code was not measured.** We first tried to start two crowds at once on one machine, with `compare.py fill` and a `--node-cache` of 4 GiB.
+One was of this commit, and one of 0b1bb61, which is the product of 9f51070 with the new benchmark. Both reached our time limits:
+the new code had started 90 actors in 20 minutes, and the old had not finished in 18. Alone, and with 16 GiB, the new code took about 11 minutes.
+The time that was left allowed only the new code, with phases shorter than the 300 requests that we wanted. To compare them, start the crowds one after the other.
+
+### Earlier runs
 
 A temporary log in the node gave each request's rung, faults, reads of files, and the processor time of its sandbox. No answer was wrong in any run.
 
@@ -90,7 +143,7 @@ And it has costs: the peak resident size can be too high, reading `/proc/PID/sta
 Its six tests passed. We did not go on to check that each fails when its part of the patch is undone.
 
 We had guessed that the trip was nearly all of the cost, and it was, until 0130. We did not try to have the calling thread make the `munmap`, since the stub's handler comes to us compiled.
-To put off the `munmap` and batch it would lose what the guest writes to those pages meanwhile. We have not run the full crowd since these patches.
+To put off the `munmap` and batch it would lose what the guest writes to those pages meanwhile. Only [the main figure](#the-main-figure) has these patches.
 
 ## The two faults in the policy
 
@@ -136,7 +189,7 @@ We did not find out why the third row's first call counted no fault. The last ro
   So the reported times are about 45 ms too low, and the true p50 is near its target of 50.
   We have since mended that. Two actors of each kind start alone, and are timed once they have run their tools as often as the others will have.
   Each actor's warm time is the lesser of its own and their median, so no added time is shorter than it would have been.
-  To time all 108 alone would take half an hour, and this adds about three minutes. We tried it on a crowd of nine. Every figure above has the old warm times.
+  To time all 108 alone would take half an hour, and this adds about three minutes. We tried it on a crowd of nine. Only [the main figure](#the-main-figure) has the new warm times.
 - A median cannot stand for a tool whose own time varies by a second. A run with RAM for all would show that floor. We have not made one.
 
 ## Wrong guesses

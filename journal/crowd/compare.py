@@ -1,7 +1,7 @@
 """Compares two checkouts on the crowd, in turn, within a fixed time. See ../crowd.md.
 
     compare.py build OLD NEW    builds both checkouts
-    compare.py fill OLD NEW     starts a crowd for each
+    compare.py fill OLD NEW     starts both crowds at once, which proved too slow for its time limits
     compare.py run old|new DIR  measures one of them once, and prints a summary
 
 END is the Unix time by which three runs of each must have ended. The new code has the first claim on that time.
