@@ -4,7 +4,7 @@
 
 We measured each [target for a real workspace](targets.md#a-real-coding-workspace) on machines of 8 cores, in turn with commit 9f51070.
 The median wake of a workspace now meets its target from `disk` and from the store, in every run of all three kinds. No answer was wrong.
-The crowd on four machines missed its targets, and so did `full` and `packed`. `full --node` from `disk` has a worse tail than before. The machines' hosts were busy at times.
+The crowd missed its targets, on one machine and on four, and so did `full` and `packed`. `full --node` from `disk` has a worse tail than before. The machines' hosts were busy at times.
 
     make build rootfs workspace-rootfs && sudo bin/torpor bench workspace --tiers store,disk -- --deny-egress 0.0.0.0/0
 
@@ -34,6 +34,9 @@ A target is met only if every run met it. A target that is a ratio is judged on 
 
 | what | target | old | new | worst of new | result | machine | command |
 |---|---|---|---|---|---|---|---|
+| **crowd,** 1 node of 4 workers, no hints, p50 | under 50 | not run | 31; 69; 67 | 69 | **missed** in 2 of 3 | 32 cores | see [crowd](crowd.md) |
+| **crowd,** 1 node of 4 workers, no hints, p99 | under 500 | not run | 690; 1,225; 1,449 | 1,449 | **missed** | 32 cores | see [crowd](crowd.md) |
+| **crowd,** 1 node of 4 workers, with `prefetch`, p99 | under 150 | not run | 624; 1,970; 1,673 | 1,970 | **missed** | 32 cores | see [crowd](crowd.md) |
 | **crowd,** 4 nodes of 1 worker, no hints, p50 | under 50 | not run | 147; 171; 136 | 171 | **missed** | A to D | 1 |
 | **crowd,** 4 nodes of 1 worker, no hints, p99 | under 500 | not run | 1,817; 3,253; 1,700 | 3,253 | **missed** | A to D | 1 |
 | **crowd,** 4 nodes of 1 worker, with `prefetch`, p99 | under 150 | not run | 3,799; 4,195; 2,464 | 4,195 | **missed** | A to D | 1 |
