@@ -215,3 +215,10 @@ These were seen at commit 2767601 and just before it, on a machine whose load wa
   A cluster claims its ports only while `torpor up` runs, and that test stops it for a moment. The rig should keep those claims across the stop.
 - **`TestVacuumsRaceWrites` did not reach its 100 vacuums in two minutes.** At a load of 300 it took 11 s. We do not know whether the disk was slow, or a vacuum had stalled.
 - **The scenario `kill` recovered in 6.521 s, and its target is 6.5 s.** The load was about 420. The run before it took 4.87 s.
+
+One more run, at commit b69d97f with nothing else on the machine, passed all of those, and failed two others.
+
+- **A download through E2B's SDK was broken off after 8 MB,** in "runs each call once, and finishes a download, across moves". The client got an error, and no wrong data. This is still open.
+  One lead, from reading only: `agentCall.download` gives up if a resumed attempt is broken off before its first byte, which two moves in a row could cause.
+- **`torpor secret change` began although a store server's port was taken,** and so left a cluster that would not start until the command was run again.
+  We infer that it took the other program on that port for the server. It now checks that each port is free before it starts the server.

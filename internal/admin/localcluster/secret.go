@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"strings"
 
@@ -89,6 +90,14 @@ func (r *run) startStores(ctx context.Context, claims *claims) error {
 		}
 	}
 	for _, p := range stores {
+		if p.Netns == "" {
+			// Another program on this port would be taken for the server, until the server had failed to bind it.
+			listener, err := net.Listen("tcp", p.Addr)
+			if err != nil {
+				return fmt.Errorf("start %s: %w", p.Name, err)
+			}
+			listener.Close()
+		}
 		c, err := p.start()
 		if err != nil {
 			return fmt.Errorf("start %s: %w", p.Name, err)
