@@ -560,7 +560,7 @@ We did not establish which deleted or replaced pages made the room. Rule H1, tha
 **We did not run the part again, and did not change it, so it stands as failed.** A replacement must keep this actor's save from fitting, and must still require a refusal that names the cause.
 To excuse the 200 alone would be weaker. The replacement will need a second reader.
 
-### The new rule H2, which needs a second reader
+### The new rule H2, which has had [a second reader](#the-second-reading-of-two-more-changes)
 
 Someone else read the record and agrees that the rule was wrong. [full-store.md](../docs/full-store.md) promises delivery as soon as the save is complete.
 Sixteen durable requests to other actors completed in the 8 s between the refusal and the 200, so the store was taking saves.
@@ -622,6 +622,38 @@ Many of these have tests of their own, but not under these faults.
 | registry.md | lost, old and cut-off members; rebuilds; which ids may be forgotten | the times that a member's failure costs, that garbage goes, `--accept-loss`, two registries on one store, and a bucket as the store |
 
 Two things that were asked for are in neither the documents nor the check: an actor's state `waiting`, and an outbound connection that counts as a hold.
+
+## A twelfth check: all of `check.sh`, after the last fixes
+
+Someone who wrote none of the code ran the check once, with its own seed of 900, at a load of about 50 to 225.
+**Commit 984a275 passed 43 of the 44 parts, in 543 s, and failed the judging of `harsh`.** No record broke one of the five promises.
+There were 82,930 calls without the probe's: 29,296 in the 28 scenarios, 21,624 in `harsh`, 10,960 in `gentle`, 8,970 in `cluster`, 6,781 in `full` and 5,299 in `lone`.
+The judges found every planted fault. `full` passed by a refusal, and `crash-in-move` needed no arranged moves.
+Commit 75f928a, which checks a port before a change of the secret, landed later and is not covered.
+
+### The failure of `harsh`, which is open
+
+Rule T3 wants a timer's effect to be there once. It failed in one of 532 cases: a guest that remembered setting a timer once got two calls for it, with different ids.
+
+| time | what the record has |
+|---|---|
+| 0 s | The guest sets the timer for 5.4 s later, and that is saved |
+| 0.1 s | A second request sets the same timer for 7 s later. The node is stalled 0.1 s after that, the request gets 502 `interrupted`, and a rollback undoes it |
+| 6.2 s | On another node, the guest gets the call that it remembers |
+| 7.4 s | It gets a second call, which it notes as unwanted. This is 0.3 s after the undone request's time |
+
+So the second call is very likely the undone request's timer. We infer that from the times, and did not see the registry's entries.
+[The API](../docs/api.md#timers) allows it: "A crash may also leave a timer that the guest does not remember". The rule seems to be wrong, since it allows no extra call when the guest remembers exactly one setting.
+**We did not run the part again, and did not change the rule, so it stands as failed.** A replacement should allow one extra call only for each setting that a rollback undid, and will need a second reader.
+
+### The second reading of two more changes
+
+**735d9e9: the old rule H2 was wrong.** Promise 1 holds requests only while an answer is unsaved, and in the record checkpoint 19 covered all of that actor's answers, with no rollback.
+**The new rule is as strict about the request, but a run can show less.** It still needs a refusal that names the cause, and it accepts a 200 only after a reported save.
+But such a run passes with no pause of an overdue actor on a full store, and H3's floor still counts that pause. Only a note says so. That did not happen in this check.
+
+**2767601 does what the second reader of [`crash-in-move`](steady-tests.md#the-second-readers-verdict-on-crash-in-move) asked.** The round for `fill` is again exactly what it was before f46a271,
+so a node that finishes no fill under load fails it.
 
 ## Not covered
 
