@@ -96,7 +96,7 @@ func benchCrowdCommand(kind, short string, perWorker int) func() *cobra.Command 
 			f.Float64Var(&w.Rate, "rate", 0.4, "requests a second for each worker")
 			f.Float64SliceVar(&w.Climb, "climb", nil, "first try each of these `rates`, to find the highest with a p99 under 500 ms")
 			f.DurationVar(&w.Step, "step", time.Minute, "how long each rate of --climb lasts")
-			f.BoolVar(&w.NoHold, "no-hold", false, "do not ask guests to sleep on their workers")
+			f.BoolVar(&w.NoHold, "no-hold", false, "do not ask guests to go on computing after their work")
 		}
 		if kind == "storm" {
 			f.Float64Var(&w.StoreRate, "store-rate", 0, "cap what the store's servers send, all together, at this many `MB` a second")

@@ -22,7 +22,7 @@ type Crowd struct {
 
 	// Thrash uses none of the remaining fields.
 	Rate   float64 // Rate is the wakes a second for each worker.
-	NoHold bool    // NoHold keeps guests from sleeping on their workers after their work.
+	NoHold bool    // NoHold keeps guests from computing on their workers after their work.
 	Fault  string  // Fault is "", "kill" or "stall".
 	// Climb has more rates, each of which is played for Step before the run proper.
 	Climb []float64

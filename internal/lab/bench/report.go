@@ -51,8 +51,10 @@ type Phase struct {
 	// Serving is the share of the workers' time that guests spent on requests.
 	Serving float64 `json:"serving_share"`
 	// Saving is the share that they spent saving, or waiting on a save.
-	Saving  float64        `json:"saving_share"`
-	Retries map[string]int `json:"retries,omitempty"` // Retries counts them by error code.
+	Saving float64 `json:"saving_share"`
+	// Processors is how many processors the whole cluster kept busy, on average. It is known only if the benchmark started the cluster.
+	Processors float64        `json:"processors,omitempty"`
+	Retries    map[string]int `json:"retries,omitempty"` // Retries counts them by error code.
 
 	// Rows are all requests, then each Torpor-Woke-From, then each group.
 	Rows   []Row   `json:"rows"`
@@ -182,6 +184,7 @@ var wokeFrom = []string{"running", "memory", "disk", "remote", "template"}
 func (r *run) newPhase(name string, start time.Time, length time.Duration, samples []Sample, before, after usage) Phase {
 	p := Phase{Name: name, Seconds: length.Seconds(), Retries: map[string]int{}, Counters: after.since(before), Samples: samples}
 	p.Saving = p.Counters["torpor_worker_saving_seconds_total"] / p.Seconds / float64(r.workers)
+	p.Processors = after.processorsSince(before)
 	subsets := map[string][]Sample{}
 	groups := []string{}
 	for i := range samples {

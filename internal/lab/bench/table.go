@@ -86,10 +86,11 @@ func (r *Report) costTable() table {
 
 func (r *Report) loadTable() table {
 	t := table{Title: "Load"}
-	t.add("phase", "seconds", "offered/s", "answered/s", "workers serving", "saving", "unserved", "retried")
+	t.add("phase", "seconds", "offered/s", "answered/s", "workers serving", "saving", "processors", "unserved", "retried")
 	for _, p := range r.Phases {
 		t.add(p.Name, fmt.Sprintf("%.0f", p.Seconds), fmt.Sprintf("%.1f", p.Offered), fmt.Sprintf("%.1f", p.Goodput),
-			fmt.Sprintf("%.0f%%", 100*p.Serving), fmt.Sprintf("%.1f%%", 100*p.Saving), p.Rows[0].Unserved, counts(p.Retries))
+			fmt.Sprintf("%.0f%%", 100*p.Serving), fmt.Sprintf("%.1f%%", 100*p.Saving), processorsCell(p.Processors),
+			p.Rows[0].Unserved, counts(p.Retries))
 	}
 	return t
 }
@@ -112,6 +113,13 @@ func pauseCells(s *Spread) (p50, p99 string) {
 		return "-", "-"
 	}
 	return s.P50.String(), s.P99.String()
+}
+
+func processorsCell(processors float64) string {
+	if processors == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f", processors)
 }
 
 func orDash(m Millis) string {

@@ -149,11 +149,12 @@ func (t *target) close() (err error) {
 type usage struct {
 	counters []map[string]float64 // counters has each router's, or nil for a router that did not answer.
 	cpu      time.Duration
+	at       time.Time
 }
 
 // usage reads the cluster's counters and CPU time.
 func (t *target) usage(ctx context.Context) usage {
-	u := usage{cpu: t.cpu(), counters: make([]map[string]float64, len(t.routers))}
+	u := usage{cpu: t.cpu(), at: time.Now(), counters: make([]map[string]float64, len(t.routers))}
 	var wg sync.WaitGroup
 	for i, c := range t.routers {
 		wg.Go(func() { u.counters[i] = scrape(ctx, c, isCounter) })
@@ -177,6 +178,14 @@ func (u usage) since(old usage) map[string]float64 {
 		}
 	}
 	return sum
+}
+
+// processorsSince returns how many processors the cluster has kept busy, on average.
+func (u usage) processorsSince(old usage) float64 {
+	if u.cpu <= old.cpu {
+		return 0
+	}
+	return (u.cpu - old.cpu).Seconds() / u.at.Sub(old.at).Seconds()
 }
 
 // The gauges that the benchmark reads: the RAM that a node holds for its actors, and for the files that they share.

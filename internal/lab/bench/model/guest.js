@@ -79,7 +79,16 @@ function fill(layout) {
   return null;
 }
 
-async function work(req) {
+// This keeps a processor busy. A guest that slept instead would need no worker.
+// The inner loop makes no garbage, as reading the clock does.
+function computeFor(milliseconds) {
+  const deadline = performance.now() + milliseconds;
+  while (performance.now() < deadline) {
+    for (let i = 0; i < 100000; i++);
+  }
+}
+
+function work(req) {
   const start = performance.now();
   const d = data.get(req.seed);
   const sums = [...req.read_runs, ...req.write_runs].map((i) => crc32(d.readRun(i)))
@@ -90,7 +99,7 @@ async function work(req) {
   for (const i of req.write_files) d.writeFile(i, req.id);
   const answer = { sum: crc32(packed), before: applied.length, recent: applied.slice(-16), work_ms: performance.now() - start };
   applied.push(req.id);
-  if (req.hold_ns) await new Promise((done) => setTimeout(done, req.hold_ns / 1e6));
+  computeFor(req.hold_ns / 1e6);
   return answer;
 }
 
@@ -108,9 +117,9 @@ function audit(layout) {
 for (const arg of process.argv.slice(2)) fill(JSON.parse(arg));
 http.createServer((req, res) => {
   const body = [];
-  req.on('data', (b) => body.push(b)).on('end', async () => {
+  req.on('data', (b) => body.push(b)).on('end', () => {
     try {
-      res.end(JSON.stringify(await { '/fill': fill, '/work': work, '/audit': audit }[req.url](JSON.parse(Buffer.concat(body)))));
+      res.end(JSON.stringify({ '/fill': fill, '/work': work, '/audit': audit }[req.url](JSON.parse(Buffer.concat(body)))));
     } catch (e) {
       res.writeHead(500).end(String(e));
     }

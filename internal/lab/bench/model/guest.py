@@ -59,6 +59,13 @@ def fill(layout):
     data[layout["seed"]] = Data(layout)
 
 
+def compute_for(seconds):
+    """Keeps a processor busy. A guest that slept instead would need no worker."""
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        pass
+
+
 def work(req):
     start = time.monotonic()
     d = data[req["seed"]]
@@ -75,7 +82,7 @@ def work(req):
         "work_ms": (time.monotonic() - start) * 1000,
     }
     applied.append(req["id"])
-    time.sleep(req["hold_ns"] / 1e9)
+    compute_for(req["hold_ns"] / 1e9)
     return answer
 
 

@@ -18,7 +18,7 @@ import (
 )
 
 // Request is the body of POST /work. The guest checksums ReadRuns, WriteRuns
-// and ReadFiles, then rewrites WriteRuns and WriteFiles, then sleeps for Hold.
+// and ReadFiles, then rewrites WriteRuns and WriteFiles, then computes for Hold.
 type Request struct {
 	Seed       string        `json:"seed"`
 	ID         int           `json:"id"` // IDs count from 1.
