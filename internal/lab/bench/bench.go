@@ -41,7 +41,7 @@ type Config struct {
 	Progress io.Writer // Progress gets a line that shows how far the run is.
 }
 
-// A Workload is one of Full, Crowd and Workspaces.
+// A Workload is one of Full, Crowd, Workspaces and Agents.
 type Workload interface {
 	// needs returns the bytes that its actors will hold, and its flags for `torpor up`.
 	needs(Config) (bytes int64, upArgs []string)

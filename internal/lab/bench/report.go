@@ -28,13 +28,14 @@ type Report struct {
 	LiveBytes  int64 `json:"live_bytes"`
 	StoreBytes int64 `json:"store_bytes,omitempty"`
 
-	Phases    []Phase     `json:"phases"`
-	Floors    []Floor     `json:"floors,omitempty"`
-	Stock     *Stock      `json:"peer,omitempty"`
-	Capped    *Capped     `json:"capped,omitempty"`
-	Tools     []ToolTimes `json:"tools,omitempty"`
-	Notes     []string    `json:"notes,omitempty"`
-	Rollbacks uint64      `json:"rollbacks"`
+	Phases     []Phase     `json:"phases"`
+	TurnPhases []TurnPhase `json:"turn_phases,omitempty"`
+	Floors     []Floor     `json:"floors,omitempty"`
+	Stock      *Stock      `json:"peer,omitempty"`
+	Capped     *Capped     `json:"capped,omitempty"`
+	Tools      []ToolTimes `json:"tools,omitempty"`
+	Notes      []string    `json:"notes,omitempty"`
+	Rollbacks  uint64      `json:"rollbacks"`
 
 	mu      sync.Mutex
 	Checked int      `json:"checked"` // Checked counts the answers that were compared with the model. It is guarded by mu.

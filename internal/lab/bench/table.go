@@ -34,6 +34,7 @@ func (r *Report) tables() []table {
 	all := []table{
 		r.latencyTable(), r.slowestTable(), r.toolTable(), r.costTable(),
 		r.floorTable(), r.stockTable(), r.loadTable(), r.ageingTable(),
+		r.turnTable(), r.wordTable(), r.turnCostTable(),
 	}
 	return slices.DeleteFunc(all, func(t table) bool { return len(t.Rows) == 1 })
 }
@@ -142,7 +143,7 @@ func counts(byName map[string]int) string {
 
 // remarks returns what a reader must know beside the tables.
 func (r *Report) remarks() []string {
-	lines := slices.Concat(r.Notes, r.Capped.remarks())
+	lines := slices.Concat(r.Notes, r.Capped.remarks(), r.turnRemarks())
 	for _, p := range r.Phases {
 		if i := slices.IndexFunc(p.Samples, func(s Sample) bool { return s.Error != "" }); i >= 0 {
 			lines = append(lines, fmt.Sprintf("The first request unserved in %q: %s", p.Name, p.Samples[i].Error))

@@ -149,12 +149,13 @@ func (t *target) close() (err error) {
 type usage struct {
 	counters []map[string]float64 // counters has each router's, or nil for a router that did not answer.
 	cpu      time.Duration
+	nodeCPU  time.Duration // nodeCPU is the part of cpu that the node processes took themselves.
 	at       time.Time
 }
 
 // usage reads the cluster's counters and CPU time.
 func (t *target) usage(ctx context.Context) usage {
-	u := usage{cpu: t.cpu(), at: time.Now(), counters: make([]map[string]float64, len(t.routers))}
+	u := usage{cpu: t.cpu(), nodeCPU: t.nodeCPU(), at: time.Now(), counters: make([]map[string]float64, len(t.routers))}
 	var wg sync.WaitGroup
 	for i, c := range t.routers {
 		wg.Go(func() { u.counters[i] = scrape(ctx, c, isCounter) })
@@ -260,6 +261,23 @@ func (t *target) cpu() time.Duration {
 	}
 	const tick = 10 * time.Millisecond // Linux reports times in hundredths of a second.
 	return time.Duration(ticks) * tick
+}
+
+// nodeCPU returns the CPU time of the node processes, without their children.
+func (t *target) nodeCPU() (total time.Duration) {
+	if t.local == nil {
+		return 0
+	}
+	for _, node := range t.local.Info().Role(localcluster.RoleNode) {
+		p, err := procfs.NewProc(node.PID)
+		if err != nil {
+			continue // The node has been killed.
+		}
+		if stat, err := p.Stat(); err == nil {
+			total += seconds(stat.CPUTime())
+		}
+	}
+	return total
 }
 
 // storeFiles visits the store's files, if the benchmark started the cluster.

@@ -33,7 +33,9 @@ func logNormal(r *rand.Rand, p50, p90 float64) float64 {
 func drawBurst(r *rand.Rand) int {
 	return int(min(max(math.Round(logNormal(r, 2, 30)), 1), longestBurst))
 }
-func drawThinkTime(r *rand.Rand) time.Duration { return seconds(logNormal(r, 5.7, 22)) }
+
+// ThinkTime draws the model's time between two tool calls.
+func ThinkTime(r *rand.Rand) time.Duration { return seconds(logNormal(r, 5.7, 22)) }
 
 // Hold draws how long a request keeps its worker. The mean is MeanHold.
 func Hold(r *rand.Rand) time.Duration { return seconds(min(logNormal(r, 0.245, 1.14), 30)) }
@@ -79,7 +81,7 @@ func drawPrompts(r *rand.Rand, actors int, rate float64, length time.Duration) (
 			if 0 <= at && at < length {
 				arrivals = append(arrivals, Arrival{At: at, Hold: hold, Actor: actor})
 			}
-			at += hold + drawThinkTime(r)
+			at += hold + ThinkTime(r)
 		}
 		idleFrom[actor] = at
 	}
