@@ -6,7 +6,7 @@
 //   - the guest's network.
 //
 // It is the only part of the node that knows the sandbox and storage packages. runtime.go starts an instance,
-// instance.go saves and closes it, and ladder.go moves its memory out of RAM and back.
+// instance.go saves and closes it, stop.go stops it while it waits, and ladder.go moves its memory out of RAM and back.
 //
 // template.go builds a template, and decides when a warm one is ready to be saved. warmup.go then teaches a working set
 // to a warm template that runs only the guest agent.

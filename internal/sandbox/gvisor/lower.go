@@ -10,7 +10,7 @@ var ErrLowerInterrupted = errors.New("the guest was wanted while it was being lo
 
 var errRunning = errors.New("a running guest cannot be lowered")
 
-// Lower moves a frozen guest's memory to a compressed image: in RAM, or, if dir is not empty, on the disk that holds dir.
+// Lower moves a frozen or a stopped guest's memory to a compressed image: in RAM, or, if dir is not empty, on the disk that holds dir.
 // It takes only pages that the last Save wrote or found unchanged. Thaw, Raise and the end of ctx all stop it soon.
 // After an error the guest is as usable as before, unless Err says otherwise.
 func (s *Sandbox) Lower(ctx context.Context, dir string) error {
@@ -35,7 +35,7 @@ func (s *Sandbox) Lower(ctx context.Context, dir string) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	if s.thawed != nil {
+	if s.state.now == running {
 		return errRunning
 	}
 	// A sentry that stalls here keeps RAM that others are waiting for, so it gets a minute and not an hour. The guest is

@@ -86,29 +86,12 @@ func (s *Sandbox) killLargestProcess(reason string) error {
 	return s.callLocked("KillLargest", reason)
 }
 
-// watchMemoryLocked enforces the ceiling until the guest is frozen. The cgroup
-// cannot: it sees neither the absent pages nor those that the pager wrote.
-//
-// Preconditions: s.mu is held.
-func (s *Sandbox) watchMemoryLocked() {
-	s.thawed = make(chan struct{})
-	go s.watchMemory(s.thawed)
-}
-
-// watchMemory measures the guest's memory until thawed is closed, or the guest ends.
-func (s *Sandbox) watchMemory(thawed <-chan struct{}) {
-	tick := time.NewTicker(watchEvery)
-	defer tick.Stop()
+// watchMemory enforces the ceiling until the guest ends. The cgroup cannot: it sees neither the absent pages nor those
+// that the pager wrote. It rests while the guest does not run. Each run leads to a measurement, however short it is.
+func (s *Sandbox) watchMemory() {
 	least, _ := s.pager.Size() // least is the guest's smallest size since onGrowth was last called.
 	timesOver := 0
-	for ticks := 1; ; ticks++ {
-		select {
-		case <-thawed:
-			return
-		case <-s.done:
-			return
-		case <-tick.C:
-		}
+	for ticks := 1; s.awaitMeasurement(); ticks++ {
 		resident, absent := s.pager.Size()
 		s.setOOMScore(resident)
 		least = min(least, resident)
@@ -125,6 +108,23 @@ func (s *Sandbox) watchMemory(thawed <-chan struct{}) {
 		if timesOver == maxTimesOver || askCgroup && s.group.OOMKilled() {
 			s.fail(s.outOfMemory())
 		}
+	}
+}
+
+// awaitMeasurement waits until the guest's memory is next to be measured. It returns false if the guest has ended.
+func (s *Sandbox) awaitMeasurement() bool {
+	if s.state.idle.Load() {
+		select {
+		case <-s.state.resumed:
+		case <-s.done:
+			return false
+		}
+	}
+	select {
+	case <-time.After(watchEvery):
+		return true
+	case <-s.done:
+		return false
 	}
 }
 

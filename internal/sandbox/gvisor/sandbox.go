@@ -43,6 +43,9 @@ type Sandbox struct {
 	outputBuffer [4096]byte
 	outputWriter io.Writer // outputWriter does not change once the guest has started.
 
+	state guestState
+	news  taskNews
+
 	lowering      sync.RWMutex // Lower holds this, and takes it before mu.
 	stopLowering  atomic.Pointer[context.CancelCauseFunc]
 	lowerBlockers atomic.Int32 // lowerBlockers counts the calls that need the guest not to be lowered.
@@ -55,9 +58,8 @@ type Sandbox struct {
 	cpus         float64       // cpus is how many processors' worth of time it may use, or zero for any.
 	tick         time.Duration // tick is silenceTick, except in tests.
 	diskStalled  func() bool
-	refusals     int           // refusals counts the saves in a row that the sentry has refused.
-	thawed       chan struct{} // thawed is open while the guest runs. Freeze closes it, and sets it to nil.
-	usesTemplate bool          // usesTemplate is set if the sentry has accepted the template's shared mount.
+	refusals     int  // refusals counts the saves in a row that the sentry has refused.
+	usesTemplate bool // usesTemplate is set if the sentry has accepted the template's shared mount.
 }
 
 // Link returns the node's end of the guest's only network link, for network.New. The sandbox closes it.
@@ -69,43 +71,9 @@ func (s *Sandbox) Build() string { return s.build }
 // Stats counts page faults, and the bytes of memory that were loaded and saved.
 func (s *Sandbox) Stats() pager.Stats { return s.pager.Stats() }
 
-// Freeze stops every task until Thaw. It does nothing to a frozen guest.
-func (s *Sandbox) Freeze() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.thawed == nil {
-		return s.Err()
-	}
-	if err := s.callLocked("Freeze", nil); err != nil {
-		return err
-	}
-	close(s.thawed)
-	s.thawed = nil
-	return nil
-}
-
-// Thaw lets a frozen guest run again, also one that has been lowered. It does nothing to a running one.
-func (s *Sandbox) Thaw() error {
-	defer s.excludeLowering()()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.thawed != nil {
-		return s.Err()
-	}
-	if err := s.Err(); err != nil {
-		return err
-	}
-	s.pager.Wake()
-	if err := s.callLocked("Thaw", nil); err != nil {
-		return err
-	}
-	s.watchMemoryLocked()
-	return nil
-}
-
 // Save stops the guest, writes the pages that changed to its Memory, and returns the kernel's
 // state. alongside runs while the guest is stopped and its file caches are written back. The guest
-// is then running or frozen as before, with its connections unharmed, also after an error.
+// is then running, stopped or frozen as before, with its connections unharmed, also after an error.
 func (s *Sandbox) Save(alongside func() error) (kernel []byte, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -150,6 +118,9 @@ func (s *Sandbox) Save(alongside func() error) (kernel []byte, err error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("save the sandbox: %w", err)
+	}
+	if s.state.now != running {
+		s.state.dirty.Store(false)
 	}
 	return kernel, nil
 }
@@ -296,5 +267,5 @@ func (s *Sandbox) release() {
 	if s.sentry != nil {
 		s.sentry.close()
 	}
-	closeAll(append(s.memoryFiles, s.link, s.output)...)
+	closeAll(append(s.memoryFiles, s.link, s.output, s.news.pipe)...)
 }

@@ -64,6 +64,11 @@ func newSandbox(
 		done:     make(chan struct{}),
 		released: make(chan struct{}),
 	}
+	s.state.resumed = make(chan struct{}, 1)
+	s.state.idle.Store(true)
+	s.news.period = firstPeriod
+	s.news.blocked = make(chan struct{}, 1)
+	s.news.runnable = make(chan struct{}, 1)
 	var link, output *os.File
 	var pagerFiles []*os.File
 	defer func() {
@@ -125,7 +130,10 @@ func (s *Sandbox) prepare(theirs []*os.File, known prepared) (result prepared, e
 		"Types":     known.Types,
 	}
 	s.memoryFiles, err = s.sentry.call("Prepare", args, &result, theirs, 2)
-	return result, s.explainCallError(err)
+	if err != nil {
+		return result, s.explainCallError(err)
+	}
+	return result, s.watchTasksLocked()
 }
 
 // guestArgs is the argument of the sentry's Boot and Restore.
@@ -217,9 +225,11 @@ func (s *Sandbox) start(o Options, args guestArgs) error {
 	}
 	s.started.Store(true)
 	s.sentry.reserveDescriptors(true)
+	s.state.dirty.Store(o.Build == "") // No checkpoint holds a guest that has just booted.
 	if !o.Frozen {
-		s.watchMemoryLocked()
+		s.beginRunningLocked()
 	}
+	go s.watchMemory()
 	// The CPU limit comes last, so that a small share of a processor does not slow the wake.
 	return s.group.LimitCPU(s.cpus)
 }

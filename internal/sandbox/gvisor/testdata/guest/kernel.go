@@ -8,10 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,6 +24,17 @@ var children = map[string]func(){
 	"tick":   func() { ops["tick"](nil); select {} },
 	"own":    func() { check(os.Chown("/bin", 5, 5)) },
 	"orphan": func() { check(exec.Command("/bin/guest", "quit").Start()) },
+	"hoard":  func() { ops["grow"](args{"128"}); time.Sleep(time.Hour) },
+	// This thread never blocks once the file exists. With its signals blocked, the Go runtime cannot move the loop to another.
+	"touch-and-spin": func() {
+		runtime.LockOSThread()
+		all := unix.Sigset_t{Val: [16]uint64{^uint64(0)}}
+		check(unix.PthreadSigmask(unix.SIG_SETMASK, &all, nil))
+		name := must(unix.BytePtrFromString("/spinning"))
+		syscall.RawSyscall(unix.SYS_CREAT, uintptr(unsafe.Pointer(name)), 0o644, 0)
+		for {
+		}
+	},
 	"spin": func() {
 		for {
 		}
