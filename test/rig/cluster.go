@@ -44,7 +44,11 @@ func (c *Cluster) Launch() error {
 	defer cancel()
 	running, err := localcluster.Launch(ctx, options)
 	c.Running = running
-	return err
+	if err != nil {
+		return err
+	}
+	// Otherwise another test's cluster could take this one's addresses while it is stopped.
+	return localcluster.Reserve(running.Dir())
 }
 
 // Start launches the cluster for one test, in a temporary folder unless Options.Dir is set.

@@ -41,6 +41,7 @@ func (s subnet) addr(m slot) netip.Addr {
 
 func (s subnet) gateway() netip.Addr     { return s.at(1) }
 func (s subnet) id() string              { return fmt.Sprintf("%x", s.Addr().AsSlice()[1:3]) }
+func (s subnet) name() string            { return "subnet/" + s.id() }
 func (s subnet) bridge() string          { return "torpor-" + s.id() }
 func (s subnet) namespace(m slot) string { return s.bridge() + "-" + m.name() }
 func (s subnet) veth(m slot) string      { return fmt.Sprintf("tp%s-%c%d", s.id(), m.role[0], m.n) }
@@ -66,7 +67,7 @@ func (l *layout) assignSubnet(c *claims) error {
 			}
 		}
 		_, err := net.InterfaceByName(s.bridge())
-		return err != nil && c.take("subnet/"+s.id())
+		return err != nil && c.take(s.name())
 	}
 	if l.Subnet.IsValid() {
 		if !take(l.Subnet) {
@@ -79,7 +80,7 @@ func (l *layout) assignSubnet(c *claims) error {
 		for range 100 {
 			first := netip.AddrFrom4([4]byte{base[0], base[1] + rand.N[byte](16), byte(rand.Uint32()), 0})
 			s := subnet{netip.PrefixFrom(first, 24)}
-			if take(s) {
+			if !isReserved(s.name()) && take(s) {
 				l.Subnet = s
 				return nil
 			}

@@ -57,9 +57,11 @@ func (c *claims) takePorts(first, count int) error {
 	return nil
 }
 
+func portName(port int) string { return fmt.Sprint("port/", port) }
+
 // takePort claims a port, and checks that no other program listens on it.
 func (c *claims) takePort(port int) error {
-	if !c.take(fmt.Sprint("port/", port)) {
+	if !c.take(portName(port)) {
 		return errors.New("another Torpor cluster has it")
 	}
 	listener, err := net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(port)))
@@ -87,7 +89,7 @@ func (c *claims) pickPorts(count int) (int, error) {
 		inUsualRange := last >= usualLow && first <= usualHigh
 		ephemeral := inMachineRange || inUsualRange
 		// Some machines give every port to outgoing connections, so the second half of the tries accepts any port.
-		if (!ephemeral || try > tries/2) && c.takePorts(first, count) == nil {
+		if (!ephemeral || try > tries/2) && !anyPortReserved(first, count) && c.takePorts(first, count) == nil {
 			return first, nil
 		}
 	}
