@@ -58,6 +58,9 @@ func (s *Server) serveAgent(w http.ResponseWriter, r *http.Request, id actor.ID)
 		}
 	case err == nil:
 	case out.begun:
+		if r.Context().Err() == nil && !errors.Is(err, errClientGone) {
+			s.Log.Warn("broke off an answer", "actor", id, "path", r.URL.Path, "error", err) // The client cannot be told why.
+		}
 		panic(http.ErrAbortHandler) // The connection is aborted, so that the client cannot take part of an answer for the whole.
 	case isConnect(r):
 		e := connectError(err)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
@@ -48,41 +49,56 @@ func (c *agentCall) files(out *clientResponse, r *http.Request, req peer.Request
 	return httpx.Reply(out.w, http.StatusOK, u.written)
 }
 
-// download asks for the rest of a file if the answer is broken off, as long as the file stays the same. The answer is
-// never compressed, so a range of bytes can be asked for.
+// download asks for the rest of a file if the answer is broken off, as long as the file stays the same. It gives up once
+// it has got no further for as long as a step may take. The answer is never compressed, so a range of bytes can be asked for.
 func (c *agentCall) download(ctx context.Context, out *clientResponse, req peer.Request) error {
 	var first peer.Event
 	var sent int64
-	onLarge := func(e peer.Event) error {
+	progressAt := time.Now()
+	pass := func(e peer.Event) error {
 		if e.Stage == peer.Begun && !out.begun {
 			first = e
 		} else if e.Stage == peer.Begun && e.Status != http.StatusPartialContent {
 			return actor.Errorf(actor.Conflict, "the file changed while it was being read")
 		}
 		sent += int64(len(e.Body))
-		return out.pass(e)
+		err := out.pass(e)
+		progressAt = time.Now() // The time that the client takes to read does not count.
+		return err
 	}
 	for {
 		before := sent
-		a, err := c.ask(ctx, req, onLarge)
+		a, err := c.ask(ctx, req, pass)
 		if err == nil && sent == before {
-			return onLarge(a)
+			return pass(a)
 		}
-		from, to := int64(0), int64(0)
-		if first.Status == http.StatusOK {
-			to, _ = strconv.ParseInt(first.Header.Get("Content-Length"), 10, 64)
-			to--
-		} else if _, bad := fmt.Sscanf(first.Header.Get("Content-Range"), "bytes %d-%d", &from, &to); bad != nil {
+		// AlreadyRan means here that ask has had several answers broken off, each before it had passed on a byte.
+		brokenOff := answerWasLost(ctx, err) || actor.CodeOf(err) == actor.AlreadyRan
+		if !brokenOff || time.Since(progressAt) > stepTimeout(ctx) {
 			return err
 		}
-		resumable := sent > before && from+sent <= to && first.Header.Get("Etag") != ""
-		if !answerWasLost(ctx, err) || !resumable {
+		if out.begun && !askForRest(req.Header, first, sent) {
 			return err
 		}
 		if err := c.awaitNextNode(ctx, a.Header.Get(peer.HeaderNode)); err != nil {
 			return err
 		}
-		req.Header.Set("If-Range", first.Header.Get("Etag"))
-		req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", from+sent, to))
 	}
+}
+
+// askForRest makes h ask for what follows the first sent bytes of the answer that began with first. It reports whether that is possible.
+func askForRest(h http.Header, first peer.Event, sent int64) bool {
+	var from, to int64
+	if first.Status == http.StatusOK {
+		length, _ := strconv.ParseInt(first.Header.Get("Content-Length"), 10, 64)
+		to = length - 1
+	} else if _, err := fmt.Sscanf(first.Header.Get("Content-Range"), "bytes %d-%d", &from, &to); err != nil {
+		return false
+	}
+	if from+sent > to || first.Header.Get("Etag") == "" {
+		return false
+	}
+	h.Set("If-Range", first.Header.Get("Etag"))
+	h.Set("Range", fmt.Sprintf("bytes=%d-%d", from+sent, to))
+	return true
 }
