@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -207,6 +208,7 @@ func TestVacuumsRaceWrites(t *testing.T) {
 	var (
 		wg   sync.WaitGroup
 		kept [8][]actor.PackID
+		puts atomic.Int64
 	)
 	for range 3 {
 		wg.Go(func() {
@@ -222,6 +224,7 @@ func TestVacuumsRaceWrites(t *testing.T) {
 				if err := s.Put(t.Context(), id, Pack(id, 2000)); err != nil {
 					t.Error(err)
 				}
+				puts.Add(1)
 				if _, err := s.Get(t.Context(), id, 100, 100); err != nil {
 					t.Error(err)
 				}
@@ -235,13 +238,23 @@ func TestVacuumsRaceWrites(t *testing.T) {
 	}
 	defer wg.Wait()
 	defer stop()
-	Eventually(t, func() error {
-		status, err := s.Status(ctx)
-		if err != nil || status.Volumes[0].Vacuums < 100 {
-			return fmt.Errorf("too few vacuums: %v", err)
+	// A vacuum waits for some twenty syncs in a row, so on a slow disk a hundred take minutes. The puts are then slow too,
+	// and a hundred vacuums still take fewer than 5,000 of them. Only that excuses a run of over two minutes.
+	const vacuums, mostPuts = 100, 10_000
+	began := time.Now()
+	for done := 0; done < vacuums; {
+		Eventually(t, func() error {
+			status, err := s.Status(ctx)
+			if err != nil || status.Volumes[0].Vacuums == done {
+				return fmt.Errorf("no vacuum has followed number %d: %v", done, err)
+			}
+			done = status.Volumes[0].Vacuums
+			return nil
+		})
+		if took := time.Since(began); took > 2*time.Minute && puts.Load() > mostPuts {
+			t.Fatalf("only %d vacuums in %v, though there were %d puts", done, took, puts.Load())
 		}
-		return nil
-	})
+	}
 	stop()
 	wg.Wait()
 	s.Kill()
