@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 )
 
 // This file divides the node's bound on RAM among its parts. journal/memory-bound.md explains the design.
@@ -18,13 +20,35 @@ const (
 	measureEvery = 200 * time.Millisecond
 	// minGuestMemory is what the guests get even if the bound is too small for the node itself.
 	minGuestMemory = 192 << 20
+
+	// These were measured while three guests were saved at once, on a node of 1 GiB.
+	//
+	// otherHeap is what is live in the heap beside the engine's memory: the registry, the codecs, the pages' digests, and scratch space.
+	otherHeap = 56 << 20
+	// kernelMemory is the kernel's records of the node, and its cache of the registry's files.
+	kernelMemory = 24 << 20
+
+	// minSlack is the least that is left for guests that outgrow their estimates. It is a judgement.
+	minSlack = 64 << 20
 )
 
-// engineMemory is for cached frames and unsaved pages. It is part of the heap.
+// engineMemory is for cached frames, unsaved pages, and the packs that are being saved. It is part of the heap.
 func (d *daemon) engineMemory() int64 { return min(d.Memory/8, 1<<30) }
 
-// heapMemory is what the Go heap may fill with garbage before it is collected.
-func (d *daemon) heapMemory() int64 { return d.engineMemory() + min(max(d.Memory/16, 96<<20), 1<<30) }
+// heapMemory is what the Go heap may fill with garbage before it is collected. It is enough for an engine that is full,
+// because saves begin after the guests have been let in, and a heap that grew only then would pass the bound.
+func (d *daemon) heapMemory() int64 {
+	return max(heapFor(d.engineMemory()+otherHeap), d.engineMemory()+min(d.Memory/16, 1<<30))
+}
+
+// heapFor returns the least room for a heap in which so many bytes are live. With less, the garbage collector would run without end.
+func heapFor(live int64) int64 { return live*5/4 + 32<<20 }
+
+// margin is for what the node cannot measure, or not in time. A pack that is being saved can be in the kernel's cache
+// twice before warmMemory counts it: on its way to the disk cache, and on its way to a store in a folder.
+func (d *daemon) margin() int64 {
+	return max(d.Memory/16, kernelMemory+2*checkpoint.PackMemory(d.engineMemory())+minSlack)
+}
 
 // warmMemory is for the kernel's cache of the disk cache, and of spilled pages.
 func (d *daemon) warmMemory() int64 { return d.Memory / 16 }
@@ -66,22 +90,20 @@ func (d *daemon) startMemoryBound() {
 	})
 }
 
-// limitHeap sets Go's memory limit. It keeps that well above what is live, or the garbage collector would run without end.
+// limitHeap sets Go's memory limit. That is heapMemory, unless more is live than was foreseen.
 func (d *daemon) limitHeap() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
 	live := samples[0].Value.Uint64()
 	stacks := samples[1].Value.Uint64()
-	debug.SetMemoryLimit(max(d.heapMemory(), int64(live*5/4+stacks)+32<<20))
+	debug.SetMemoryLimit(max(d.heapMemory(), heapFor(int64(live))+int64(stacks)))
 }
 
 // ownMemory returns the RAM that the node holds or sets aside for everything but its guests.
 func (d *daemon) ownMemory() int64 {
 	process := max(privateMemory(os.Getpid()), d.heapMemory())
 	volumeServer := privateMemory(d.runtime.Volumes.Pid())
-	// The margin is for the kernel's own records, and for guests that outgrow their estimates.
-	margin := d.Memory / 16
-	return process + volumeServer + d.runtime.Sandboxes.SpareBytes() + d.warmMemory() + margin
+	return process + volumeServer + d.runtime.Sandboxes.SpareBytes() + d.warmMemory() + d.margin()
 }
 
 // privateMemory returns the RAM of a process, but for its program's text, or zero if it is gone.

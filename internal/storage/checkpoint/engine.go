@@ -52,8 +52,8 @@ type Config struct {
 	Key        *Key
 	Dir        string // Dir holds the disk cache, and the unsaved pages that do not fit in RAM.
 	CacheBytes int64  // CacheBytes bounds the disk cache. With 0 there is none.
-	// MemoryBytes bounds what the engine keeps in RAM: half for cached frames, and
-	// half for unsaved pages. The default is 256 MiB.
+	// MemoryBytes bounds what the engine keeps in RAM. PackMemory of it is for the packs that are being saved.
+	// Half of the rest is for cached frames, and half for unsaved pages. The default is 256 MiB.
 	MemoryBytes int64
 	// WarmBytes bounds what the kernel keeps in RAM of the files in Dir. The default is 256 MiB.
 	WarmBytes int64
@@ -65,6 +65,10 @@ type Config struct {
 	LocalIsWarm bool
 }
 
+// PackMemory returns the part of Config.MemoryBytes that is for the packs that are being saved.
+// The share is a judgement. Its limit of 32 packs keeps 10 Gbit/s busy if a put takes 100 ms.
+func PackMemory(memoryBytes int64) int64 { return min(memoryBytes/4, 32*pack.Size) }
+
 // Engine opens checkpoints, through the node's caches.
 type Engine struct {
 	reader   *fetch.Reader
@@ -75,6 +79,8 @@ type Engine struct {
 	stored   atomic.Int64 // stored counts for Stats.Stored.
 	copied   atomic.Int64 // copied counts for Stats.Compacted.
 	retrying retryTurn
+	// largePacks has a value for each pack that holds one of packBuffers. All saves share its capacity.
+	largePacks chan struct{}
 
 	life context.Context // life ends when the engine is closed.
 	end  context.CancelCauseFunc
@@ -87,7 +93,8 @@ func NewEngine(cfg Config) (*Engine, error) {
 		return nil, errors.New("a checkpoint engine needs a store, a key and a folder")
 	}
 	log := cmp.Or(cfg.Log, slog.Default())
-	half := cmp.Or(cfg.MemoryBytes, defaultMemory) / 2
+	memory := cmp.Or(cfg.MemoryBytes, defaultMemory)
+	half := (memory - PackMemory(memory)) / 2
 	spill := filepath.Join(cfg.Dir, "spill")
 	if err := errors.Join(os.RemoveAll(spill), os.MkdirAll(spill, 0o700)); err != nil {
 		log.Warn("unsaved pages have nowhere to spill", "error", err)
@@ -100,6 +107,8 @@ func NewEngine(cfg Config) (*Engine, error) {
 		ramLimit: half,
 		near:     func(id actor.PackID) bool { return cfg.LocalIsWarm && cfg.Local(id) },
 		log:      log,
+
+		largePacks: make(chan struct{}, max(PackMemory(memory)/pack.Size, minLargePacks)),
 	}
 	e.reader.Local = cfg.Local
 	e.life, e.end = context.WithCancelCause(context.Background())

@@ -54,6 +54,7 @@ func newSave(ctx context.Context, c *Cut, parent *storedCheckpoint) *save {
 // need.
 func (s *save) run(fence actor.Fence) (child *storedCheckpoint, unused []actor.PackID, err error) {
 	defer s.abort(nil)
+	defer s.out.close()
 	switch next := s.out.next; {
 	case fence < next.Fence:
 		return nil, nil, fmt.Errorf("fence %d is older than %d, which this image has used", fence, next.Fence)

@@ -27,6 +27,9 @@ const (
 	// A pack of up to smallPack bytes is cached whole, even if the store keeps it on this machine, because its bytes
 	// cost less than the file that its manifest needs anyway.
 	smallPack = 512 << 10
+	// minLargePacks is how many larger packs the smallest engine holds at once. One save can then fill one and upload two,
+	// and still leave one for the others.
+	minLargePacks = 4
 )
 
 // Each of packBuffers has room for a full pack and a large manifest.
@@ -44,6 +47,7 @@ type writer struct {
 
 	open      *pack.Builder  // open is the pack that is being filled. It is nil between packs.
 	free      func()         // free gives back the open pack's buffer.
+	large     bool           // large is set if that buffer is one of packBuffers.
 	serial    uint32         // serial is the open pack's serial in the index.
 	root      actor.Root     // root locates the manifest, once the last pack has it.
 	named     []actor.PackID // named lists every pack that has been started.
@@ -56,8 +60,7 @@ func newWriter(ctx context.Context, e *Engine, edit *index.Editor, next *actor.P
 	rand.Read(salt[:])
 	w := &writer{engine: e, edit: edit, next: next, salt: binary.LittleEndian.Uint64(salt[:])}
 	w.uploads, w.ctx = errgroup.WithContext(ctx)
-	// Each upload holds a pack in RAM, so a small engine allows fewer.
-	w.uploads.SetLimit(int(min(max(e.ramLimit/(4*pack.Size), 2), uploads)))
+	w.uploads.SetLimit(min(cap(e.largePacks)/2, uploads))
 	return w
 }
 
@@ -69,11 +72,40 @@ func (w *writer) begin() {
 	id := *w.next
 	w.next.N++
 	w.named = append(w.named, id)
-	buf, free := packBuffers.Get()
+	buf, free := buffer.Get(smallPack)
 	w.open = pack.NewBuilder(w.engine.reader.Key, id, w.salt, buf)
 	w.free = free
+	w.large = false
 	w.serial = w.edit.AddPack(id, w.salt)
 	w.edit.SetSize(w.open.Len())
+}
+
+// enlarge moves the open pack to one of packBuffers. It waits while the engine's saves hold as many as they may, so
+// a slow store slows them down and takes no more RAM. A writer waits only while it has no such buffer open, and
+// those that are being uploaded come back without its help. If the save fails meanwhile, the pack stays where it is.
+func (w *writer) enlarge() {
+	select {
+	case w.engine.largePacks <- struct{}{}:
+	case <-w.ctx.Done():
+		return
+	}
+	buf, free := packBuffers.Get()
+	w.open.MoveTo(buf)
+	w.free()
+	w.free = func() {
+		free()
+		<-w.engine.largePacks
+	}
+	w.large = true
+}
+
+// close gives back the buffer of a pack that a failed save has left open.
+func (w *writer) close() {
+	if w.open != nil {
+		w.free()
+	}
+	w.open = nil
+	w.free = nil
 }
 
 // add appends a frame.
@@ -82,6 +114,9 @@ func (w *writer) add(body pack.Body) index.Place {
 		w.seal()
 	}
 	w.begin()
+	if !w.large && w.open.LenWith(body) > smallPack {
+		w.enlarge()
+	}
 	ref := w.open.Add(body)
 	w.edit.SetSize(w.open.Len())
 	w.bytes += int64(ref.Length)
@@ -99,16 +134,16 @@ func (w *writer) seal() {
 	w.open = nil
 	w.free = nil
 	w.uploads.Go(func() error {
+		defer free()
 		if err := context.Cause(w.ctx); err != nil {
 			return err
 		}
-		return w.upload(b, root, free)
+		return w.upload(b, root)
 	})
 }
 
-// upload puts a pack in the store, and in the disk cache meanwhile. It calls free when it no longer needs the pack's buffer.
-// root is zero unless the pack holds the manifest.
-func (w *writer) upload(b *pack.Builder, root actor.Root, free func()) error {
+// upload puts a pack in the store, and in the disk cache meanwhile. root is zero unless the pack holds the manifest.
+func (w *writer) upload(b *pack.Builder, root actor.Root) error {
 	data := b.Finish()
 	reader := w.engine.reader
 	var caching sync.WaitGroup
@@ -124,7 +159,6 @@ func (w *writer) upload(b *pack.Builder, root actor.Root, free func()) error {
 	err := reader.Store.Put(w.ctx, b.ID(), data)
 	span.End(err)
 	caching.Wait()
-	free()
 	if err != nil {
 		reader.Disk.Drop(b.ID().Owner, func(id actor.PackID) bool { return id == b.ID() })
 		if w.ctx.Err() == nil {

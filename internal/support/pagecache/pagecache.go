@@ -16,8 +16,10 @@ import (
 const (
 	// granularity is the unit in which a file's cached parts are tracked.
 	granularity = 16 << 10
-	// minSyncEviction is the fewest cached bytes for which a file's user waits while they are evicted.
-	minSyncEviction = 1 << 20
+	// The user of a file with fewer than smallFile bytes in the cache is spared the wait for their eviction,
+	// until a budget is smallFileGrace over its limit. Both are judgements.
+	smallFile      = 1 << 20
+	smallFileGrace = 4 << 20
 )
 
 // Drop writes out a file's pages, and drops them. It does not make them durable.
@@ -91,9 +93,17 @@ func (f *File) Used(off, n int64) {
 		b.evicting = true
 		go b.evict()
 	}
-	if b.bytes > b.Limit && f.bytesLocked() >= minSyncEviction {
+	if b.bytes > b.Limit+smallFileGrace || b.bytes > b.Limit && f.bytesLocked() >= smallFile {
 		f.evictLocked()
 	}
+}
+
+// Cached reports whether the byte at off, or one near it, has been used since the file was last evicted.
+func (f *File) Cached(off int64) bool {
+	f.budget.mu.Lock()
+	defer f.budget.mu.Unlock()
+	_, ok := f.cached[off/granularity]
+	return ok
 }
 
 // Gone removes a deleted file from the budget.

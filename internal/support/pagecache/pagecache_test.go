@@ -48,3 +48,22 @@ func TestAWriterCannotOutrunASlowDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestSmallFilesCannotOutrunASlowDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = smallFile / 4
+		b := &Budget{Limit: 16 << 20}
+		disk := make(chan struct{})
+		var written int64
+		go func() {
+			for ; written < 10*b.Limit; written += size {
+				b.Track(func() { <-disk }).Used(0, size)
+			}
+		}()
+		synctest.Wait()
+		if want := b.Limit + smallFileGrace; written != want {
+			t.Errorf("wrote %d bytes before it waited, want %d", written, want)
+		}
+		close(disk)
+	})
+}

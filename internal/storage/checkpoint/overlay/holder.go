@@ -27,6 +27,9 @@ const (
 	pagePause = time.Millisecond
 	// spillRun is the most pages that spill in one write.
 	spillRun = 60
+	// readAhead is how much of a spill file is brought into the page cache at once. It is a judgement. The kernel's own
+	// reading ahead is turned off, because it can bring in many MiB that Pool.Warm would not know of.
+	readAhead = 256 << 10
 )
 
 // Pool is a node's room for unsaved pages. They are kept in RAM up to a limit, and beyond that they spill to files.
@@ -163,6 +166,7 @@ func (h *Holder) allocate(pages []*Page) (*os.File, *pagecache.File, error) {
 			return nil, nil, err
 		}
 		os.Remove(file.Name()) // If this fails, the node's next start removes the file.
+		pagecache.NoReadAhead(file)
 		h.file = file
 		h.warm = h.pool.Warm.Track(func() { pagecache.Drop(file) })
 	}
@@ -195,11 +199,17 @@ func (h *Holder) Read(p *Page) ([]byte, error) {
 	if closed {
 		return nil, os.ErrClosed
 	}
+	off := p.slot * pageSize
+	start, size := off, int64(pageSize)
+	if !warm.Cached(off) {
+		start, size = off-off%readAhead, readAhead
+		pagecache.Want(file, int(start), readAhead)
+	}
+	defer warm.Used(start, size)
 	data := make([]byte, pageSize, pageSize+tagSize)
-	if _, err := file.ReadAt(data, p.slot*pageSize); err != nil {
+	if _, err := file.ReadAt(data, off); err != nil {
 		return nil, fmt.Errorf("read a spilled page: %w: %w", err, actor.ErrDamaged)
 	}
-	warm.Used(p.slot*pageSize, pageSize)
 	if !p.seal.open(data) {
 		return nil, fmt.Errorf("a page that spilled to %s fails its checksum: %w", h.pool.Dir, actor.ErrDamaged)
 	}
@@ -228,9 +238,11 @@ func (h *Holder) Release(pages []*Page) {
 }
 
 func (h *Holder) dropFileLocked() {
-	if h.file != nil {
-		h.warm.Gone()
-		go h.file.Close() // To free gigabytes takes a while.
+	if file, warm := h.file, h.warm; file != nil {
+		go func() { // To free gigabytes takes a while, and the cached pages count until then.
+			file.Close()
+			warm.Gone()
+		}()
 	}
 	h.file = nil
 	h.slots = 0

@@ -2,7 +2,10 @@ package overlay
 
 import (
 	"bytes"
+	"os"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
 	"github.com/torpor-dev/torpor/internal/support/diskroom"
@@ -32,5 +35,43 @@ func TestSpilledPagesLeaveRoomForTheStore(t *testing.T) {
 		if !bytes.Equal(got, data[:pageSize]) {
 			t.Fatalf("a page is wrong: %v", err)
 		}
+	}
+}
+
+// cachedPages returns how many pages of a file the kernel has in its cache.
+func cachedPages(t *testing.T, file *os.File) int {
+	var stat unix.Cachestat_t
+	err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &stat, 0)
+	if err == unix.ENOSYS {
+		t.Skip("cachestat needs Linux 6.5")
+	}
+	storetest.Must(t, err)
+	return int(stat.Cache)
+}
+
+func TestTheKernelCachesNoMoreOfASpillFileThanTheBudgetCounts(t *testing.T) {
+	const size = 8 << 20
+	pool := &Pool{Dir: t.TempDir(), Warm: &pagecache.Budget{Limit: 2 * size}, Yield: func(int64) {}, Log: storetest.Log(t)}
+	holder := pool.NewHolder()
+	defer holder.Close()
+	pages := holder.Hold(t.Context(), bytes.Repeat([]byte{1}, size))
+	pagecache.Drop(holder.file)
+	holder.warm.Gone()
+	if cachedPages(t, holder.file) == len(pages) {
+		t.Skip("the temporary folder is in RAM")
+	}
+
+	for _, page := range pages[:len(pages)/4] {
+		_, err := holder.Read(page)
+		storetest.Must(t, err)
+	}
+	counted := 0
+	for _, page := range pages {
+		if holder.warm.Cached(page.slot * pageSize) {
+			counted++
+		}
+	}
+	if cached := cachedPages(t, holder.file); cached == 0 || cached > counted {
+		t.Errorf("the kernel has %d pages, and the budget counts %d", cached, counted)
 	}
 }

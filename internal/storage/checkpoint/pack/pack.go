@@ -97,6 +97,9 @@ func appendName(b []byte, id actor.PackID, salt uint64) []byte {
 	return le.AppendUint64(b, salt)
 }
 
+// MoveTo continues the pack in another buffer.
+func (b *Builder) MoveTo(buf []byte) { b.data = append(buf[:0], b.data...) }
+
 // ID names the pack.
 func (b *Builder) ID() actor.PackID { return b.id }
 
@@ -104,7 +107,10 @@ func (b *Builder) ID() actor.PackID { return b.id }
 func (b *Builder) Len() int { return len(b.data) + trailerSize }
 
 // Fits reports whether there is room for a frame with this body.
-func (b *Builder) Fits(body Body) bool { return b.Len()+len(body.payload)+frameOverhead <= Size }
+func (b *Builder) Fits(body Body) bool { return b.LenWith(body) <= Size }
+
+// LenWith is the size that the pack would have if it ended after a frame with this body.
+func (b *Builder) LenWith(body Body) int { return b.Len() + len(body.payload) + frameOverhead }
 
 // Add appends a frame, whether or not it fits.
 func (b *Builder) Add(body Body) Ref { return b.add(body, ofPages) }

@@ -1,0 +1,97 @@
+package checkpoint
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
+)
+
+// largeImage returns an image whose save takes several packs.
+func (r *rig) largeImage(owner actor.UID) *Image {
+	im := r.open(owner, actor.Root{})
+	r.write(im.Memory, 0, noise(newRand(1), 3*pack.Size/pageSize))
+	return im
+}
+
+func TestSavesShareTheRoomForPacksWhileTheStoreIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memory = 64 * mib
+		r := newRig(t, 0, memory)
+		storeAnswers := make(chan struct{})
+		var waiting atomic.Int64
+		r.st.setHook(func(_ context.Context, op string, id actor.PackID) error {
+			if op == "put" && id.Owner != alice {
+				waiting.Add(pack.Size)
+				<-storeAnswers
+			}
+			return nil
+		})
+		var saves sync.WaitGroup
+		for i := range byte(4) {
+			cut := r.largeImage(actor.UID{10 + i}).Cut()
+			saves.Go(func() {
+				if _, err := cut.Save(t.Context(), 1); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		synctest.Wait()
+		if got := waiting.Load(); got == 0 || got > PackMemory(memory) {
+			t.Errorf("%d MiB of packs wait for the store, and there is room for %d", got/mib, PackMemory(memory)/mib)
+		}
+
+		// A small save does not wait for the large ones.
+		small := r.open(alice, actor.Root{})
+		r.write(small.Memory, 0, noise(newRand(2), 16))
+		r.save(small)
+
+		close(storeAnswers)
+		saves.Wait()
+	})
+}
+
+func TestSavesThatTheStoreFailsGiveBackTheirRoomForPacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 0, 64*mib)
+		storeFails := make(chan struct{})
+		r.st.setHook(func(context.Context, string, actor.PackID) error {
+			<-storeFails
+			return errInjected
+		})
+		var saves sync.WaitGroup
+		for i := range byte(3) {
+			im := r.largeImage(actor.UID{10 + i})
+			r.write(im.Disk, 0, noise(newRand(2), pack.Size/pageSize))
+			saves.Go(func() {
+				if _, err := im.Cut().Save(t.Context(), 1); err == nil {
+					t.Error("a save succeeded with no store")
+				}
+			})
+			synctest.Wait()
+		}
+		close(storeFails)
+		saves.Wait()
+		if held := len(r.largePacks); held != 0 {
+			t.Errorf("the room for %d packs is still taken", held)
+		}
+	})
+}
+
+func TestASaveThatFailsWithAPackOpenGivesBackItsRoom(t *testing.T) {
+	r := newRig(t, 0, 4*mib)
+	im := r.open(alice, actor.Root{})
+	r.write(im.Memory, 0, noise(newRand(1), 2*smallPack/pageSize))
+	r.write(im.Disk, 0, noise(newRand(2), 4*mib/pageSize))
+	im.holder.Close() // The disk's pages have spilled, and now cannot be read.
+	if _, err := im.Cut().Save(t.Context(), 1); err == nil {
+		t.Error("the save succeeded without some of its pages")
+	}
+	if held := len(r.largePacks); held != 0 {
+		t.Errorf("the room for %d packs is still taken", held)
+	}
+}
