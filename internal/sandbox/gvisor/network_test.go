@@ -165,3 +165,26 @@ func TestNetworkNamespacesComeAndGo(t *testing.T) {
 		t.Errorf("the kernel's state grows: %d bytes", sizes)
 	}
 }
+
+func TestAConnectWithNoAnswerCarriesOnAfterARestore(t *testing.T) {
+	outside, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer outside.Close()
+	r := newRig(t)
+	r.spec.AllowEgress = []string{outside.Addr().String()}
+	g := r.boot()
+	asked := make(chan struct{}, 1)
+	g.network.OpenEgress(func(ctx context.Context) error {
+		asked <- struct{}{}
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	go g.try("call", outside.Addr().(*net.TCPAddr).Port)
+	g.await(asked, "connecting")
+
+	r.restore(g.sleep())
+	outside.(*net.TCPListener).SetDeadline(time.Now().Add(patience))
+	far, err := outside.Accept()
+	check(t, err)
+	far.Close()
+}

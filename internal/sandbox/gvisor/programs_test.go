@@ -1,0 +1,146 @@
+package gvisor
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
+)
+
+var stopsPerSave = flag.Int("stops-per-save", 80, "about how many stops come between two saves of real programs")
+
+// wordServer stands in for a model. /words streams 300 lines. /silence says nothing until speak is closed.
+type wordServer struct {
+	silent atomic.Int32 // silent counts the requests for /silence.
+	speak  chan struct{}
+}
+
+func (s *wordServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/silence" {
+		s.silent.Add(1)
+		select {
+		case <-s.speak:
+			fmt.Fprint(w, "at last")
+		case <-r.Context().Done():
+		}
+		return
+	}
+	for i := 1; i <= 300; i++ {
+		fmt.Fprintln(w, "word", i)
+		w.(http.Flusher).Flush()
+		time.Sleep(rand.N(4 * time.Millisecond))
+	}
+}
+
+// startPrograms boots testdata/programs/run.sh on Debian's files.
+func (r *rig) startPrograms(server net.Addr) *guest {
+	root := filepath.Join(r.dir, "root")
+	check(r.t, os.RemoveAll(filepath.Join(root, "bin")))
+	for _, command := range [][]string{
+		{"tar", "-C", root, "-xf", "../../../build/rootfs.tar", "--exclude=./dev/*", "--exclude=./usr/share/doc"},
+		{"cp", "testdata/programs/run.sh", "../../../test/testdata/kernel.py", root},
+	} {
+		if output, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+			r.t.Fatalf("%s: %v: %s", command[0], err, output)
+		}
+	}
+	r.spec.AllowEgress = []string{server.String()}
+	r.spec.Command = []string{"/bin/bash", "/run.sh", fmt.Sprintf("http://%s:%d", network.HostIP, server.(*net.TCPAddr).Port)}
+	r.spec.Memory = 1024 * mib
+	g, err := r.start(nil)
+	check(r.t, err)
+	return g
+}
+
+// stopAtRandom stops a running guest when it is blocked, or preempts it after a short slice.
+func (g *guest) stopAtRandom() (preempted bool) {
+	slice := time.After(rand.N(10 * time.Millisecond))
+	for {
+		select {
+		case <-slice:
+			check(g.rig.t, g.Preempt())
+			return true
+		case <-g.Blocked():
+		}
+		stopped, err := g.StopIfBlocked()
+		check(g.rig.t, err)
+		if stopped {
+			return false
+		}
+	}
+}
+
+// The guest runs only after it has said that it is runnable, so a single wake-up that was lost would hang it.
+func TestRealProgramsUnderRandomStops(t *testing.T) {
+	r := newRig(t)
+	words := &wordServer{speak: make(chan struct{})}
+	server := httptest.NewServer(words)
+	defer server.Close()
+	g := r.startPrograms(server.Listener.Addr())
+	defer g.Close()
+	images := t.TempDir()
+	file := func(name string) string {
+		text, _ := os.ReadFile(filepath.Join(r.dir, "root", name))
+		return string(text)
+	}
+
+	counts := map[string]int{}
+	for {
+		if g.stopAtRandom() {
+			counts["preemptions"]++
+		} else {
+			counts["stops"]++
+		}
+		if file("result") != "" {
+			break
+		}
+		if rand.N(*stopsPerSave) == 0 {
+			g.save()
+			next := []string{"saves", "saves", "compressions", "parkings", "freezes"}[rand.N(5)]
+			counts[next]++
+			switch next {
+			case "compressions":
+				check(t, g.Lower(t.Context(), inRAM))
+			case "parkings":
+				check(t, g.Lower(t.Context(), images))
+			case "freezes":
+				check(t, g.Freeze())
+				g.thaw()
+				continue
+			}
+		}
+		g.await(g.Runnable(), "runnable")
+		g.thaw()
+	}
+	t.Log(counts)
+	if result := file("result"); result != "ok\n" {
+		t.Fatalf("the programs printed:\n%s", result)
+	}
+
+	g.thaw()
+	eventually(t, "three programs wait for an answer", func() bool { return words.silent.Load() == 3 })
+	eventually(t, "programs that only wait stay clean through a save and a lowering", func() bool {
+		g.stopAndSave()
+		check(t, g.Lower(t.Context(), images))
+		g.thaw()
+		g.stop()
+		return !g.RanSinceSave()
+	})
+	check(t, g.Lower(t.Context(), images))
+	close(words.speak)
+	g.await(g.Runnable(), "runnable")
+	g.thaw()
+	for _, program := range []string{"curl", "node", "python"} {
+		eventually(t, program+" has its answer", func() bool { return file("heard-by-"+program) == "at last" })
+	}
+}
