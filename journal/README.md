@@ -65,6 +65,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [starvation](starvation.md): refusing requests in time on a machine that is short of CPU time.
 - [registry-client](registry-client.md): why we wrote our own client for etcd, and do not use etcd's leases.
 - [lapsed-leases](lapsed-leases.md): why a node whose lease ran out can carry on with its actors.
+- [lifelines](lifelines.md): telling a node whose process has died from one that is only silent, so that its actors need not wait for its lease.
 - [member-rejoin](member-rejoin.md): detecting a registry member that has an empty or old disk.
 - [catalog](catalog.md): keeping a copy of the registry in the store, which replaced backups.
 - [catalog-review](catalog-review.md): what a reviewer found in the catalog.

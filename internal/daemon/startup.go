@@ -273,6 +273,8 @@ func (d *daemon) startRouter(ctx context.Context) error {
 	})
 	d.startOverview(dialer)
 	d.logs = d.logSources(dialer)
+	d.metrics.Gauge("torpor_lifelines", "Nodes whose death this one would see at once.", dialer.Lifelines.Load)
+	lifelines := &lifelines{daemon: d, dialer: dialer, watched: map[actor.Holder]context.CancelFunc{}}
 	watch, started := d.watching(ctx)
 	defer started()
 	return d.registry.WatchNodes(watch, func(nodes []actor.Node) {
@@ -284,6 +286,7 @@ func (d *daemon) startRouter(ctx context.Context) error {
 		d.nodeNames.Store(&names)
 		dialer.SetCount(len(nodes))
 		d.router.SetNodes(nodes)
+		lifelines.setNodes(watch, nodes)
 	})
 }
 

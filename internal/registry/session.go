@@ -223,6 +223,12 @@ func (r *Registry) ExpireLeases(ctx context.Context) (int, error) {
 	return len(all(resp, 0)), err
 }
 
+// EndLease ends the lease of a node whose process has died. If the node lives after all, it takes a new one.
+func (r *Registry) EndLease(ctx context.Context, h actor.Holder) error {
+	_, err := r.txn(ctx, &pb.TxnRequest{Success: heartbeat.End(nodeKey(h))})
+	return err
+}
+
 // Leave revokes the lease.
 func (s *Session) Leave(ctx context.Context) error {
 	s.stop()

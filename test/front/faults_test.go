@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -207,6 +208,35 @@ func TestASessionThroughFaults(t *testing.T) {
 		}
 		r.restart(t, dead)
 	}
+}
+
+// The lease is longer than the test's patience, so only the lifeline can end it.
+func TestADeadNodeIsNotWaitedForAndAFrozenOneIs(t *testing.T) {
+	t.Parallel()
+	r := own(t, 2, "--lease", "1h")
+	admin := r.admin(t)
+	actorPath := "/v1/actors/" + r.actor(t, "lifeline")
+	held := "POST " + actorPath + "/http/?header=Torpor-Keep-Awake:1h"
+	expect(t, "200", admin, "POST "+actorPath+"/resume?node=node-2", "")
+	expect(t, "200", admin, held, "")
+	poll.Eventually(t, func() error {
+		if !strings.Contains(string(send(t, admin, "GET /metrics", "").Body), "\ntorpor_lifelines 1\n") {
+			return errors.New("node-1 has no lifeline")
+		}
+		return nil
+	})
+
+	r.freeze(t, "node-2")
+	defer r.Signal("node-2", syscall.SIGCONT)
+	if resp := send(t, admin, held, "", "Torpor-Wait: 2s"); resp.Status == http.StatusOK {
+		t.Errorf("%s answered for the frozen node", resp.Header.Get("Torpor-Node"))
+	}
+	rig.Check(t, r.Signal("node-2", syscall.SIGCONT))
+	rig.Equal(t, "rollbacks after the stall", expect(t, "200", admin, held, "").Header.Get("Torpor-Rollbacks"), "0")
+
+	r.kill(t, "node-2")
+	until(t, "200", admin, held)
+	rig.Equal(t, "the node after the death", expect(t, "200", admin, held, "").Header.Get("Torpor-Node"), "node-1")
 }
 
 // The copy of the registry is from before the revocation, and must not undo it.

@@ -81,7 +81,7 @@ func NewServer(n Node, cfg *tls.Config, lease time.Duration, logger *slog.Logger
 		}
 		return send(frame{Load: load})
 	})
-	return &http.Server{
+	s := &http.Server{
 		Handler:           mux,
 		TLSConfig:         cfg,
 		Protocols:         onlyHTTP2(),
@@ -89,6 +89,8 @@ func NewServer(n Node, cfg *tls.Config, lease time.Duration, logger *slog.Logger
 		ReadHeaderTimeout: lease,
 		ErrorLog:          log.New(io.Discard, "", 0),
 	}
+	acceptLifelines(s)
+	return s
 }
 
 // handle registers one method. fn gets the decoded argument, the rest of the body, and a function that sends a frame.
@@ -125,6 +127,10 @@ type Dialer struct {
 	// The two transports differ only in how long they keep an idle connection.
 	longLived, shortLived *http.Transport
 	many                  atomic.Bool // many is set while the cluster has more than fewNodes nodes.
+
+	lifelineDialer *tls.Dialer
+	// Lifelines counts the lifelines that are open.
+	Lifelines atomic.Int64
 }
 
 // NewDialer returns a Dialer for a cluster whose leases last this long.
@@ -141,8 +147,10 @@ func NewDialer(cfg *tls.Config, lease time.Duration) *Dialer {
 			MaxConnsPerHost:     1, // Otherwise a burst of first calls would dial once each.
 		}
 	}
+	lifelines := &tls.Dialer{Config: cfg.Clone()}
+	lifelines.Config.NextProtos = []string{lifelineProtocol}
 	// A short-lived connection is closed before it would send its first ping.
-	return &Dialer{longLived: transport(time.Minute), shortLived: transport(lease / 6)}
+	return &Dialer{longLived: transport(time.Minute), shortLived: transport(lease / 6), lifelineDialer: lifelines}
 }
 
 // SetCount says how many nodes the cluster has.
