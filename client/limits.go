@@ -14,6 +14,8 @@ type Limits struct {
 	CPUs   float64 `json:"cpus,omitzero"`
 	// AllowEgress replaces the whole list. One that is empty, but not nil, allows nothing.
 	AllowEgress []string `json:"allow_egress,omitzero"`
+	// EgressHeaders replaces the whole list. One that is empty, but not nil, adds no header.
+	EgressHeaders []EgressHeader `json:"egress_headers,omitzero"`
 }
 
 // CreateActorWithLimits is CreateActor for an actor that has limits of its own. Only an admin may give it more than its template does.

@@ -66,6 +66,7 @@ paths:
                 disk: {$ref: "#/components/schemas/Bytes"}
                 cpus: {type: number}
                 allow_egress: {$ref: "#/components/schemas/Egress"}
+                egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
       responses:
         "200": {$ref: "#/components/responses/Actor"}
         "201": {$ref: "#/components/responses/Actor"}
@@ -88,6 +89,7 @@ paths:
                 disk: {$ref: "#/components/schemas/Bytes"}
                 cpus: {type: number}
                 allow_egress: {$ref: "#/components/schemas/Egress"}
+                egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
       responses:
         "200": {$ref: "#/components/responses/Actor"}
         default: {$ref: "#/components/responses/Problem"}
@@ -411,6 +413,57 @@ paths:
         "204": {description: Within 5 s no router takes it.}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/secrets:
+    get:
+      summary: List the secrets of the token's owner, without their values
+      parameters:
+        - $ref: "#/components/parameters/Owner"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: At most 1000 are returned.}
+        - {name: after, in: query, schema: {type: string}, description: The last page's `next`.}
+      responses:
+        "200":
+          description: A page. `next` is empty on the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [secrets, next]
+                properties:
+                  secrets: {type: array, items: {$ref: "#/components/schemas/Secret"}}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/secrets/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_.-]{0,127}$"}}
+      - $ref: "#/components/parameters/Owner"
+    put:
+      summary: Make a secret that nodes add to guests' requests, or replace its value
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [value]
+              properties:
+                value: {type: string, minLength: 1, maxLength: 8192, writeOnly: true, description: One line. No call returns it.}
+      responses:
+        "200":
+          description: Its value has been replaced. Each request that a guest begins from now on has the new one.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Secret"}}
+        "201":
+          description: It has been made.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Secret"}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Delete a secret
+      responses:
+        "204": {description: Each request that needs it is refused from now on.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/actors/{id}/timeline:
     parameters:
       - $ref: "#/components/parameters/ID"
@@ -545,6 +598,11 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    Owner:
+      name: owner
+      in: query
+      schema: {type: string}
+      description: "Whose secrets: admin, prefix:TEXT or actor:ID. It defaults to the token's own scope, and only an admin may name another."
     ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     Wait: {name: Torpor-Wait, in: header, schema: {type: string, default: 10s}, description: "How long to hold it before delivery, up to 5m."}
     ExpectRollbacks:
@@ -610,6 +668,28 @@ components:
     Count: {type: integer, format: int64, minimum: 0}
     Bytes: {type: integer, format: int64, minimum: 0}
     Egress: {type: array, items: {type: string}, description: "As in a Template. An empty list allows nothing."}
+    EgressHeaders:
+      type: array
+      maxItems: 32
+      description: Headers that the node sets on the guest's HTTPS requests. secrets.md explains them.
+      items:
+        type: object
+        required: [host, name, value]
+        properties:
+          host: {type: string, description: "A name, *.DOMAIN or an IPv4 address, and then :PORT if that is not 443."}
+          name: {type: string}
+          value: {type: string, description: "Text that names a secret as ${secrets.NAME}. It is empty in an answer if E2B's API set it."}
+          owner: {type: string, description: "Whose secrets the value names. It defaults to the caller's own."}
+    Secret:
+      type: object
+      required: [owner, name, version, created, updated]
+      properties:
+        owner: {type: string}
+        name: {type: string}
+        version: {type: integer, format: int64, description: How many values it has had.}
+        metadata: {type: object, additionalProperties: {type: string}, description: Only E2B's API sets it.}
+        created: {type: string, format: date-time}
+        updated: {type: string, format: date-time}
     Code:
       type: string
       enum: [not_delivered, overloaded, unconfirmed, interrupted, rolled_back, already_ran, state_lost, key_reused,
@@ -638,6 +718,7 @@ components:
         disk: {$ref: "#/components/schemas/Bytes"}
         cpus: {type: number}
         allow_egress: {$ref: "#/components/schemas/Egress"}
+        egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
         crash_loop:
           type: object
           description: Present only while the guest exits at each wake.
@@ -757,6 +838,7 @@ components:
         build: {type: string, description: "The sandbox build that saved its memory, if it has any."}
         snapshot: {type: boolean, description: It was made of an actor.}
         allow_egress: {type: array, items: {type: string}, description: "HOST or HOST:PORT, where HOST is a name, *.DOMAIN, an IPv4 address or range, or * for the public internet"}
+        egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
         memory: {type: integer, format: int64, description: Bytes.}
         disk: {type: integer, format: int64, description: Bytes.}
         cpus: {type: number}

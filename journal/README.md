@@ -87,6 +87,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [distrust](distrust.md): attacking Torpor from a sandbox that has been taken over, from a hostile image, and from the network.
 - [hogs](hogs.md): guests that try to use up a node's resources.
 - [egress](egress.md): the rules for which hosts a guest may reach.
+- [secrets](secrets.md): adding API keys to a guest's requests at the node, and whose keys a token may use.
 - [encryption](encryption.md): how packs are encrypted, where the keys come from, and what it costs.
 - [data-key](data-key.md): changing the join secret without losing the stored data.
 - [tokens](tokens.md): signed tokens, and how soon a revocation holds.

@@ -22,11 +22,12 @@ func limitFlags(cmd *cobra.Command) func() (client.Limits, bool) {
 	flags.Float64Var(&limits.CPUs, "cpus", 0, "ceiling on its processors")
 	flags.StringArrayVar(&limits.AllowEgress, "allow-egress", nil,
 		"let it reach `HOST[:PORT]`, in place of all that it reached before; may be repeated. '' allows nothing")
+	flags.Var((*headerList)(&limits.EgressHeaders), "egress-header", headerUsage+". It replaces all earlier ones, and '' leaves none")
 	flags.Lookup("memory").DefValue = ""
 	flags.Lookup("disk").DefValue = ""
 	return func() (client.Limits, bool) {
 		limits.AllowEgress = slices.DeleteFunc(limits.AllowEgress, func(entry string) bool { return entry == "" })
-		return limits, slices.ContainsFunc([]string{"memory", "disk", "cpus", "allow-egress"}, flags.Changed)
+		return limits, slices.ContainsFunc([]string{"memory", "disk", "cpus", "allow-egress", "egress-header"}, flags.Changed)
 	}
 }
 
@@ -40,7 +41,8 @@ func actorLimitCommand() *cobra.Command {
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		limits, given := readLimits()
 		if !given {
-			return result{}, usageError("give --memory, --disk, --cpus or --allow-egress. `torpor actor show` has the present limits")
+			return result{}, usageError("give --memory, --disk, --cpus, --allow-egress or --egress-header. " +
+				"`torpor actor show` has the present limits")
 		}
 		a, err := c.SetLimits(cmd.Context(), args[0], limits)
 		return result{a, func(w io.Writer) { writeLimits(w, a) }}, err
@@ -54,4 +56,7 @@ func writeLimits(w io.Writer, a client.Actor) {
 	}
 	fmt.Fprintf(w, "It may use %v of memory, %v of disk and %v cpus, and may reach %s\n",
 		(*size)(&a.Memory), (*size)(&a.Disk), a.CPUs, reach)
+	if len(a.EgressHeaders) > 0 {
+		fmt.Fprintf(w, "Its requests get the headers %v\n", (*headerList)(&a.EgressHeaders))
+	}
 }

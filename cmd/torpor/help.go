@@ -17,8 +17,8 @@ var sections = []struct {
 	title string
 	nouns []string
 }{
-	{"Use a cluster:", []string{"actor", "template", "status", "token", "env"}},
-	{"Run a cluster:", []string{"up", "node", "registry", "store", "build", "secret", "ready", "doctor"}},
+	{"Use a cluster:", []string{"actor", "template", "status", "token", "secret", "env"}},
+	{"Run a cluster:", []string{"up", "node", "registry", "store", "build", "ready", "doctor"}},
 	{"Test and measure:", []string{"verify", "bench", "sim"}},
 	{"Other:", nil},
 }
@@ -79,6 +79,9 @@ var examples = map[string][]string{
 	"store check":      {"--dir /var/lib/torpor"},
 	"store retire":     {"store-4 --dir /var/lib/torpor"},
 	"secret change":    {"--dir /var/lib/torpor", "--join a,b,c --secret-file /etc/torpor/secret --new-secret-file /etc/torpor/secret.new"},
+	"secret set":       {"anthropic"},
+	"secret list":      {"", "--owner prefix:team-a-"},
+	"secret delete":    {"anthropic"},
 	"secret token":     {"--secret-file /etc/torpor/secret"},
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/daemon"
+	"github.com/torpor-dev/torpor/internal/sandbox/headerproxy"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
@@ -92,6 +93,8 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	flags.BoolVar(&cfg.ShareTemplates, "share-templates", true, "cache a template's files once for all of a node's actors; see SECURITY.md")
 	flags.StringSliceVar(&cfg.DenyEgress, "deny-egress", nil,
 		"an `ADDRESS[/BITS]` that no wildcard, range or DNS answer may lead guests to, such as one that NAT gives this machine")
+	flags.StringVar(&cfg.EgressRoots, "egress-roots", "",
+		"a PEM `file` of private authorities to trust, besides this machine's, for the servers that get egress headers")
 	flags.BoolVar(&cfg.Hurry, "hurry", false, "for fault tests: collect, scrub, vacuum and repair with hardly a rest")
 	flags.MarkHidden("hurry")
 	flags.StringVar(&cfg.TLSCert, "tls-cert", "",
@@ -107,6 +110,14 @@ func checkNodeFlags(cfg *daemon.Config) (err error) {
 	for _, text := range cfg.DenyEgress {
 		if _, err := network.ParseRange(text); err != nil {
 			return fmt.Errorf("--deny-egress takes an address or a range, such as 203.0.113.0/24, and not %q", text)
+		}
+	}
+	if _, err := headerproxy.LoadRoots(cfg.EgressRoots); err != nil {
+		return fmt.Errorf("--egress-roots: %w", err)
+	}
+	if cfg.EgressRoots != "" {
+		if cfg.EgressRoots, err = filepath.Abs(cfg.EgressRoots); err != nil {
+			return err
 		}
 	}
 	if err := checkTLSFlags(cfg); err != nil {

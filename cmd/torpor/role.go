@@ -15,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
+	"github.com/torpor-dev/torpor/internal/telemetry/logging"
 )
 
 // These are the default ports of a registry member and of a store server.
@@ -63,7 +64,7 @@ func (r *role) begin() (err error) {
 		return errors.New("give a --name")
 	}
 	r.log = newLog().With("role", r.kind, "process", r.name)
-	slog.SetDefault(r.log) // Libraries and package log write to the default logger.
+	logging.SetDefault(r.log)
 	if r.keys, err = r.readSecret(); err != nil {
 		return err
 	}

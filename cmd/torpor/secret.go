@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	register("", group("secret", "Make or change a cluster's secret, and derive its API token"))
+	register("", group("secret", "Store the keys that nodes add to guests' requests, or make or change a cluster's join secret"))
 	register("secret", secretNewCommand, secretTokenCommand)
 }
 

@@ -52,6 +52,7 @@ func templateCreateCommand() *cobra.Command {
 	flags.StringVar(&spec.Workdir, "workdir", "", "`folder` in which COMMAND starts (default: the image's, or /)")
 	flags.StringArrayVar(&spec.AllowEgress, "allow-egress", nil,
 		"let the guest reach `HOST[:PORT]`: a name, *.DOMAIN, an address, a range, or * for the public internet; may be repeated")
+	flags.Var((*headerList)(&spec.EgressHeaders), "egress-header", headerUsage)
 	flags.BoolVar(&spec.Warm, "warm", false,
 		"start actors as clones of the booted memory. They then share the state of the guest's own random generators")
 	flags.Var((*size)(&spec.Memory), "memory", "ceiling on an actor's memory")
@@ -207,6 +208,9 @@ func templateShowCommand() *cobra.Command {
 			fmt.Fprintf(w, "Name\t%s\nCommand\t%q\nPort\t%d\n", t.Name, t.Command, t.Port)
 			fmt.Fprintf(w, "Workdir\t%q\nUser\t%s\nEnv\t%q\n", cmp.Or(t.Workdir, "/"), cmp.Or(t.User, "root"), t.Env)
 			fmt.Fprintf(w, "Warm\t%t\nSnapshot\t%t\nEgress\t%s\n", t.Warm, t.Snapshot, cmp.Or(strings.Join(t.AllowEgress, ", "), "none"))
+			if len(t.EgressHeaders) > 0 {
+				fmt.Fprintf(w, "Egress headers\t%v\n", (*headerList)(&t.EgressHeaders))
+			}
 			fmt.Fprintf(w, "Memory\t%s\nDisk\t%s\n", (*size)(&t.Memory), (*size)(&t.Disk))
 			fmt.Fprintf(w, "CPUs\t%g\nProcesses\t%d\nMax busy\t%v\n", t.CPUs, t.Processes, t.MaxBusy)
 		}}, err

@@ -107,6 +107,9 @@ func nodeArgs(node daemon.Config) []string {
 	for _, denied := range node.DenyEgress {
 		args = append(args, "--deny-egress", denied)
 	}
+	if node.EgressRoots != "" {
+		args = append(args, "--egress-roots", node.EgressRoots)
+	}
 	if !node.DirectReads {
 		args = append(args, "--direct-reads=false")
 	}

@@ -13,11 +13,14 @@ type Limits struct {
 	// AllowEgress is as in Spec, and counts only if SetsEgress is set. An empty list then allows nothing.
 	AllowEgress []string
 	SetsEgress  bool
+	// EgressHeaders is as in Spec, and counts only if SetsHeaders is set.
+	EgressHeaders []EgressHeader
+	SetsHeaders   bool
 }
 
 // IsZero reports whether l sets no limit.
 func (l Limits) IsZero() bool {
-	return l.Memory == 0 && l.Disk == 0 && l.CPUs == 0 && !l.SetsEgress
+	return l.Memory == 0 && l.Disk == 0 && l.CPUs == 0 && !l.SetsEgress && !l.SetsHeaders
 }
 
 // With returns l, with each limit that change sets replaced.
@@ -29,12 +32,24 @@ func (l Limits) With(change Limits) Limits {
 		l.AllowEgress = change.AllowEgress
 		l.SetsEgress = true
 	}
+	if change.SetsHeaders {
+		l.EgressHeaders = change.EgressHeaders
+		l.SetsHeaders = true
+	}
 	return l
 }
 
 // Limits returns the limits in the spec that an actor may override.
 func (s Spec) Limits() Limits {
-	return Limits{Memory: s.Memory, Disk: s.Disk, CPUs: s.CPUs, AllowEgress: s.AllowEgress, SetsEgress: true}
+	return Limits{
+		Memory:        s.Memory,
+		Disk:          s.Disk,
+		CPUs:          s.CPUs,
+		AllowEgress:   s.AllowEgress,
+		SetsEgress:    true,
+		EgressHeaders: s.EgressHeaders,
+		SetsHeaders:   true,
+	}
 }
 
 // Spec returns the spec that the actor runs with: its template's, but for its own limits and command.
@@ -45,6 +60,7 @@ func (r Record) Spec(t Template) Spec {
 	spec.Disk = limits.Disk
 	spec.CPUs = limits.CPUs
 	spec.AllowEgress = limits.AllowEgress
+	spec.EgressHeaders = limits.EgressHeaders
 	if len(r.Command) > 0 {
 		spec.Command = r.Command
 		spec.User = ""
@@ -64,13 +80,15 @@ type LimitChange struct {
 	Template Limits
 	// OnlyLower refuses whatever would give the actor more than it has now. It is set for all but an admin.
 	OnlyLower bool
+	// Owner is the owner of the caller's secrets. Even with OnlyLower, the caller may send those where it likes.
+	Owner string
 }
 
 // Apply returns an actor's own limits after the change.
 func (c LimitChange) Apply(own Limits) (Limits, error) {
 	now := c.Template.With(own)
 	if c.OnlyLower {
-		if err := refuseRaise(now, c.To); err != nil {
+		if err := c.refuseRaise(now); err != nil {
 			return own, err
 		}
 	}
@@ -81,7 +99,8 @@ func (c LimitChange) Apply(own Limits) (Limits, error) {
 }
 
 // refuseRaise returns an error if any of the new limits would give the actor more than it has now.
-func refuseRaise(now, to Limits) error {
+func (c LimitChange) refuseRaise(now Limits) error {
+	to := c.To
 	if to.Memory > now.Memory || to.Disk > now.Disk || to.CPUs > now.CPUs {
 		return Errorf(Forbidden, "only an admin may raise an actor's limits, which are %d bytes of memory, %d of disk and %v cpus",
 			now.Memory, now.Disk, now.CPUs)
@@ -92,11 +111,21 @@ func refuseRaise(now, to Limits) error {
 			return Errorf(Forbidden, "only an admin may add to allow_egress, and %.80q is not in it", entry)
 		}
 	}
+	for _, h := range to.EgressHeaders {
+		if h.Owner != c.Owner && !slices.Contains(now.EgressHeaders, h) {
+			return Errorf(Forbidden, "only an admin may add or change an egress header that has the secrets of the owner %q", h.Owner)
+		}
+	}
 	return nil
 }
 
 // Has reports whether each limit that want sets is the same in l.
 func (l Limits) Has(want Limits) bool {
 	with := l.With(want)
-	return with.Memory == l.Memory && with.Disk == l.Disk && with.CPUs == l.CPUs && slices.Equal(with.AllowEgress, l.AllowEgress)
+	return with.Memory == l.Memory && with.Disk == l.Disk && with.CPUs == l.CPUs && with.SameNetwork(l)
+}
+
+// SameNetwork reports whether two sets of limits allow the same hosts, and add the same headers.
+func (l Limits) SameNetwork(other Limits) bool {
+	return slices.Equal(l.AllowEgress, other.AllowEgress) && slices.Equal(l.EgressHeaders, other.EgressHeaders)
 }

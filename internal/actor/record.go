@@ -185,6 +185,8 @@ type Spec struct {
 	// AllowEgress lists HOST or HOST:PORT, where HOST is a name, *.DOMAIN, an IPv4 address or range, or * for
 	// the public internet. The guest reaches nothing else.
 	AllowEgress []string `json:"allow_egress,omitempty"`
+	// EgressHeaders are set on the guest's HTTPS requests. They do not allow their hosts.
+	EgressHeaders []EgressHeader `json:"egress_headers,omitempty"`
 
 	Memory    int64   `json:"memory"` // bytes
 	Disk      int64   `json:"disk"`   // bytes

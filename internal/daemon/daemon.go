@@ -23,6 +23,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/auth/vault"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/instance"
@@ -30,6 +31,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
+	"github.com/torpor-dev/torpor/internal/sandbox/headerproxy"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
@@ -65,6 +67,8 @@ type Config struct {
 	ShareTemplates bool
 	// DenyEgress lists addresses and ranges that count as this machine's.
 	DenyEgress []string
+	// EgressRoots names a PEM file of private authorities, which may vouch for a server that gets egress headers.
+	EgressRoots string
 	// Hurry runs collection, scrubbing, vacuum and repair with hardly a pause, so that a fault test meets their races.
 	Hurry bool
 	// StandIn makes what runs and saves guests in place of sandboxes. Only test/fleet sets it.
@@ -111,6 +115,9 @@ type daemon struct {
 	link    iopriority.Link
 	// machines returns the machines that store an actor's packs. It returns none for a folder or a bucket.
 	machines func(actor.UID) []string
+
+	vault *vault.Vault
+	proxy *headerproxy.Proxy
 
 	// runtime is nil if Config.StandIn is set. nodeRuntime is what the node uses: runtime, or its stand-in.
 	runtime     *instance.Runtime
@@ -162,6 +169,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		d.startStore,
 		d.loadDataKey,
 		d.startCatalog,
+		d.startSecrets,
 		d.startRuntime,
 		d.startNode,
 		d.startRouter,

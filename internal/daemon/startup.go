@@ -132,6 +132,7 @@ func (d *daemon) startRuntime(ctx context.Context) error {
 	}
 	rt := &instance.Runtime{
 		Machines: &d.addresses.Machines,
+		Proxy:    d.proxy,
 		Agent:    filepath.Join(d.Bin, "torpor-agent"),
 		Metrics:  d.metrics,
 		Log:      d.Log,
@@ -298,6 +299,7 @@ func (d *daemon) startAPI(ctx context.Context) error {
 		Handler: api.New(api.Config{
 			EnvKey:      d.packKey.Derive("environment variables"),
 			Tokens:      tokens,
+			Vault:       d.vault,
 			Memory:      d.requestMemory(),
 			Registry:    d.registry,
 			Router:      d.router,

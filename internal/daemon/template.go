@@ -48,7 +48,7 @@ func (d *daemon) build(ctx context.Context, t actor.Template, tar io.Reader,
 	if t.Warm {
 		t.Build = d.runtime.NewestBuild()
 	}
-	saved, err := d.runtime.BuildTemplate(ctx, t.UID, t.Spec, tar)
+	saved, err := d.runtime.BuildTemplate(ctx, t.UID, &t.Spec, tar)
 	t.Root = saved.Root
 	if err == nil {
 		err = withTimeout(func(ctx context.Context) error { return commit(ctx, t, saved.Dropped) })

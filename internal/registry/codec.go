@@ -25,6 +25,7 @@ import (
 //	  4      headBuild(text)
 //	  5      lastReboot command(texts)
 //	  6      memory disk cpus(IEEE 754 bits) (0, or 1 allowEgress(texts))
+//	  8      count (host(text) name(text) value(text) owner(text) encrypted(text))..., which are the actor's own egress headers
 //	texts:   count text...
 //	origin:  source[16] checkpoint rollbacks pin(pack)
 //	lost:    format ranges
@@ -45,6 +46,7 @@ const (
 	tagReboot
 	tagLimits
 	tagCommit
+	tagHeaders
 )
 
 // stamp identifies the step that wrote a record.
@@ -101,6 +103,17 @@ func (e *encoder) ranges(ranges []actor.SeqRange) {
 	for _, r := range ranges {
 		e.Uint(uint64(r.First))
 		e.Uint(uint64(r.Last))
+	}
+}
+
+func (e *encoder) headers(headers []actor.EgressHeader) {
+	e.Len(len(headers))
+	for _, h := range headers {
+		e.text(h.Host)
+		e.text(h.Name)
+		e.text(h.Value)
+		e.text(h.Owner)
+		e.text(h.Encrypted)
 	}
 }
 
@@ -170,6 +183,20 @@ func (d *decoder) ranges() []actor.SeqRange {
 		ranges = append(ranges, actor.SeqRange{First: first, Last: last})
 	}
 	return ranges
+}
+
+func (d *decoder) headers() []actor.EgressHeader {
+	var headers []actor.EgressHeader
+	for range d.Len() {
+		var h actor.EgressHeader
+		h.Host = d.text()
+		h.Name = d.text()
+		h.Value = d.text()
+		h.Owner = d.text()
+		h.Encrypted = d.text()
+		headers = append(headers, h)
+	}
+	return headers
 }
 
 func encodeRecord(r actor.Record, s stamp) []byte {
@@ -244,6 +271,10 @@ func (e *encoder) optionalParts(r *actor.Record) {
 			e.texts(r.Limits.AllowEgress)
 		}
 	}
+	if r.Limits.SetsHeaders {
+		e.Uint(tagHeaders)
+		e.headers(r.Limits.EgressHeaders)
+	}
 }
 
 func decodeRecord(kv *mvccpb.KeyValue) (actor.Record, error) {
@@ -316,6 +347,9 @@ func (d *decoder) optionalPart(r *actor.Record) {
 		if r.Limits.SetsEgress {
 			r.Limits.AllowEgress = d.texts()
 		}
+	case tagHeaders:
+		r.Limits.SetsHeaders = true
+		r.Limits.EgressHeaders = d.headers()
 	default:
 		d.Require(false)
 	}

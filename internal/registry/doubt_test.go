@@ -79,6 +79,16 @@ func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
 		check(r.Timers().Fired(ctx, d, timer))
 		equal(t, "the timers left", len(must(r.Timers().List(ctx, rec))), 1)
 		replay()
+		for version := range int64(2) {
+			secret := must(r.Secrets().Change(ctx, "admin", "key", func(s *actor.StoredSecret) error {
+				s.Version++
+				return nil
+			}))
+			equal(t, "the secret's version", secret.Version, version+1)
+		}
+		replay()
+		check(r.Secrets().Delete(ctx, "admin", "key"))
+		replay()
 		if round == 1 {
 			rec = forkAndUndo(t, r, rec, replay)
 		}

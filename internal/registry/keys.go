@@ -53,6 +53,18 @@ const (
 	clockKey        = "ck" // → the service clock
 )
 
+// These are for the secrets that nodes add to guests' requests.
+const (
+	secretPrefix         = "sk/" // OWNER 0 NAME → a secret, with its value encrypted
+	secretsChangedPrefix = "sw/" // a hash of OWNER → nothing; written with each change to such an owner's secrets
+)
+
+func secretsOf(owner string) span         { return prefixed(secretPrefix + owner + "\x00") }
+func secretKey(owner, name string) string { return secretsOf(owner).from + name }
+
+// secretsChangedKey is what each write of a secret is conditional on, so that a late copy cannot bring back a deleted one.
+func secretsChangedKey(owner string) string { return secretsChangedPrefix + bucketOf(actor.ID(owner)) }
+
 // These say how far the store's catalog has come. See catalog.go.
 const (
 	catalogPrefix = "m/"

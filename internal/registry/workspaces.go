@@ -103,13 +103,16 @@ func (ws Workspaces) Get(ctx context.Context, id actor.ID) (w Workspace, rec act
 	return w, rec, err
 }
 
-// Create makes an actor, its workspace and its timer in one step, unless accept objects to the template. It sets w.UID.
-func (ws Workspaces) Create(ctx context.Context, w *Workspace, accept func(actor.Template) error) error {
+// Create makes an actor, its workspace and its timer in one step, unless accept objects to the template.
+// accept returns the actor's own limits. Create sets w.UID.
+func (ws Workspaces) Create(ctx context.Context, w *Workspace, accept func(actor.Template) (actor.Limits, error)) error {
 	_, created, err := ws.r.create(ctx, w.ID, w.Template, func(t actor.Template, rec *actor.Record) ([]*pb.RequestOp, error) {
 		w.UID = rec.UID
 		timers := timerSet{ID: w.ID, Timers: []actor.Timer{w.timeout()}}
 		ops := append(w.puts(), timers.writes(w.UID, "")...)
-		return ops, accept(t)
+		limits, err := accept(t)
+		rec.Limits = limits
+		return ops, err
 	})
 	if err == nil && !created {
 		return actor.Errorf(actor.Conflict, "actor %q exists", w.ID)

@@ -19,7 +19,7 @@ import (
 
 func addWorkspace(ctx context.Context, r *Registry, w Workspace) Workspace {
 	w.Template = "box"
-	check(r.Workspaces().Create(ctx, &w, func(actor.Template) error { return nil }))
+	check(r.Workspaces().Create(ctx, &w, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
 	return w
 }
 

@@ -5,6 +5,9 @@ package e2b
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/pem"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
@@ -25,11 +28,18 @@ const patience = 30 * time.Minute
 
 func TestSDK(t *testing.T) {
 	ctx := rig.Context(t, patience)
+	// The server answers with a digest of the header, so that a sandbox can show what was sent without learning it.
+	keyed := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, "%x", sha256.Sum256([]byte(r.Header.Get("Authorization"))))
+	}))
+	defer keyed.Close()
+	roots := filepath.Join(t.TempDir(), "roots.pem")
+	rig.Check(t, os.WriteFile(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: keyed.Certificate().Raw}), 0o600))
 	// The lease outlasts a stall of the machine, and no checkpoint is made unasked, so a test knows what a crash loses.
 	c := &rig.Cluster{StartLimit: patience, Options: localcluster.Options{
 		Nodes:   3,
 		Workers: 6,
-		Args:    []string{"--lease", "1m", "--checkpoint-every", "1h", "--node-memory", "3GiB"},
+		Args:    []string{"--lease", "1m", "--checkpoint-every", "1h", "--node-memory", "3GiB", "--egress-roots", roots},
 	}}
 	c.Start(t)
 	restart := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -47,7 +57,7 @@ func TestSDK(t *testing.T) {
 	info, canary := c.Info(), rand.Text()
 	env := append(os.Environ(), "E2B_API_URL="+info.Routers[0], "E2B_SANDBOX_URL="+info.Routers[0], "E2B_API_KEY="+info.Token,
 		"TORPOR_URL="+info.Routers[0], "TORPOR_TOKEN="+info.Token,
-		"ROUTERS="+strings.Join(info.Routers, " "), "RESTART="+restart.URL, "CANARY="+canary)
+		"ROUTERS="+strings.Join(info.Routers, " "), "RESTART="+restart.URL, "CANARY="+canary, "KEYED="+keyed.Listener.Addr().String())
 	run := func(t *testing.T, name string, args ...string) {
 		cmd := exec.CommandContext(ctx, name, args...)
 		cmd.Env = env
@@ -69,7 +79,7 @@ func TestSDK(t *testing.T) {
 
 	node, _ := filepath.Abs("../../build/node")
 	t.Run("unharmed", func(t *testing.T) {
-		for _, name := range []string{"sandboxes", "inside", "sleep", "reboot"} {
+		for _, name := range []string{"sandboxes", "inside", "sleep", "reboot", "rules"} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				run(t, node, name+".test.mjs")

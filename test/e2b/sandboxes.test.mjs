@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict'
 import { randomUUID } from 'node:crypto'
 import { describe, it } from 'node:test'
-import { Sandbox, Secret, Template, Volume } from 'e2b'
+import { Sandbox, Template, Volume } from 'e2b'
 import { actorOf, all, create, eventually, routers, run, template, torpor, unhurried, via } from './rig.mjs'
 
 const ids = (items) => items.map((item) => item.sandboxId)
@@ -138,7 +138,7 @@ describe('sandboxes', { concurrency: 3 }, () => {
   it('refuses what it does not support', async (t) => {
     for (const options of [
       { allowInternetAccess: true }, { network: { allowOut: ['example.com'] } }, { network: { egressProxy: { address: 'proxy:1080' } } },
-      { network: { rules: { 'example.com': [{}] } } }, { network: { maskRequestHost: 'x' } }, { network: { httpsPorts: [443] } },
+      { network: { maskRequestHost: 'x' } }, { network: { httpsPorts: [443] } },
       { iam: { tokens: { a: { audience: 'x', tokenType: 'JWT-SVID' } } } }, { volumeMounts: { '/data': 'v' } }, { mcp: {} },
     ]) await assert.rejects(Sandbox.create(template, options), /501/, JSON.stringify(options))
     await assert.rejects(Sandbox.create('nothing'), /no template "nothing"/)
@@ -147,8 +147,8 @@ describe('sandboxes', { concurrency: 3 }, () => {
     const box = await Sandbox.create(template, { allowInternetAccess: false, timeoutMs: 3_600_000 }) // which is so
     t.after(() => box.kill())
     for (const call of [
-      () => box.updateNetwork({ allowInternetAccess: false }),
-      () => box.getMetrics(), () => Volume.list(), () => Secret.list().nextItems(), () => Template.exists('base'),
+      () => box.updateNetwork({ allowInternetAccess: true }),
+      () => box.getMetrics(), () => Volume.list(), () => Template.exists('base'),
     ]) await assert.rejects(call, /501/, String(call))
   })
 })

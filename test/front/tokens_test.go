@@ -80,7 +80,11 @@ func TestALimitedTokenHasNothingElse(t *testing.T) {
 						parts[i] = victim
 					}
 				}
-				expect(t, forbidden, c, method+" "+strings.Join(parts, "/"), body)
+				target := strings.Join(parts, "/")
+				if strings.HasPrefix(path, "/v1/secrets") {
+					target += "?owner=actor:" + victim // Without an owner, these calls are about the token's own secrets.
+				}
+				expect(t, forbidden, c, method+" "+target, body)
 			}
 		}
 		for _, path := range []string{"/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/profile", "/v1/tokens", client.ActorPath(victim, "x")} {

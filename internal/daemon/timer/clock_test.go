@@ -69,7 +69,7 @@ func TestAWrongWallClockDeletesNoWorkspaceEarly(t *testing.T) {
 	created := time.Now()
 	w := registry.Workspace{ID: "w", Template: "box"}
 	w.SetTimeout(registry.Moment{Wall: created.Add(-time.Hour)}, timeout)
-	check(reg.Workspaces().Create(ctx, &w, func(actor.Template) error { return nil }))
+	check(reg.Workspaces().Create(ctx, &w, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
 
 	running, stop := context.WithCancel(ctx)
 	Run(running, Config{Registry: reg, Router: forgetful{}, Self: "a", Nodes: func() []string { return []string{"a"} },

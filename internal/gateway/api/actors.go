@@ -126,7 +126,7 @@ func (s *server) createActor(w http.ResponseWriter, r *http.Request) error {
 	if err := actor.CheckName("template name", body.Template); err != nil {
 		return err
 	}
-	limits, err := s.requestedLimits(body.limitsJSON)
+	limits, err := s.requestedLimits(r, body.limitsJSON)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/auth/vault"
 	"github.com/torpor-dev/torpor/internal/gateway/dashboard"
 	"github.com/torpor-dev/torpor/internal/gateway/e2b"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
@@ -37,6 +38,7 @@ import (
 // Config holds the parts of the node that the API uses.
 type Config struct {
 	Tokens   *token.Authority
+	Vault    *vault.Vault
 	Registry *registry.Registry
 	Router   *router.Router
 	// EnvKey encrypts the environment variables of E2B sandboxes. All routers have the same key.
@@ -101,6 +103,10 @@ func New(cfg Config) http.Handler {
 	s.handle("POST /v1/tokens", admins, s.withRegistryTimeout(s.createToken))
 	s.handle("GET /v1/tokens", admins, s.withRegistryTimeout(s.listTokens))
 	s.handle("DELETE /v1/tokens/{token}", admins, s.withRegistryTimeout(s.revokeToken))
+
+	s.handle("PUT /v1/secrets/{name}", anyToken, s.withRegistryTimeout(s.setSecret))
+	s.handle("GET /v1/secrets", anyToken, s.withRegistryTimeout(s.listSecrets))
+	s.handle("DELETE /v1/secrets/{name}", anyToken, s.withRegistryTimeout(s.deleteSecret))
 
 	s.handle("GET /v1/nodes", observers, s.listNodes)
 	s.handle("GET /v1/nodes/{name}", observers, s.getNode)

@@ -11,6 +11,7 @@ import (
 func (s *server) newE2B() *e2b.Server {
 	return e2b.New(e2b.Config{
 		Tokens:   s.Tokens,
+		Vault:    s.Vault,
 		Registry: s.Registry,
 		Router:   s.Router,
 		Base:     s.Base,

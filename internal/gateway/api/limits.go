@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/vault"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/router"
 )
@@ -16,19 +17,22 @@ type limitsJSON struct {
 	Disk        *int64    `json:"disk,omitempty"`
 	CPUs        *float64  `json:"cpus,omitempty"`
 	AllowEgress *[]string `json:"allow_egress,omitempty"`
+
+	EgressHeaders *[]actor.EgressHeader `json:"egress_headers,omitempty"`
 }
 
 func describeLimits(l actor.Limits) limitsJSON {
 	return limitsJSON{
-		Memory:      &l.Memory,
-		Disk:        &l.Disk,
-		CPUs:        &l.CPUs,
-		AllowEgress: new(append([]string{}, l.AllowEgress...)),
+		Memory:        &l.Memory,
+		Disk:          &l.Disk,
+		CPUs:          &l.CPUs,
+		AllowEgress:   new(append([]string{}, l.AllowEgress...)),
+		EgressHeaders: new(actor.Redacted(l.EgressHeaders)),
 	}
 }
 
 // requestedLimits returns the limits that a request sets, if they can work.
-func (s *server) requestedLimits(j limitsJSON) (l actor.Limits, err error) {
+func (s *server) requestedLimits(r *http.Request, j limitsJSON) (l actor.Limits, err error) {
 	if j.Memory != nil && *j.Memory == 0 || j.Disk != nil && *j.Disk == 0 || j.CPUs != nil && *j.CPUs == 0 {
 		return l, actor.Errorf(actor.BadRequest, "a limit must be above zero: leave out those that are to stay as they are")
 	}
@@ -45,6 +49,12 @@ func (s *server) requestedLimits(j limitsJSON) (l actor.Limits, err error) {
 		l.AllowEgress = *j.AllowEgress
 		l.SetsEgress = true
 	}
+	if j.EgressHeaders != nil {
+		if l.EgressHeaders, err = vault.Accept(grantOf(r), *j.EgressHeaders); err != nil {
+			return l, err
+		}
+		l.SetsHeaders = true
+	}
 	err = s.CheckLimits(l)
 	l.Disk -= l.Disk % actor.PageSize // A template's disk is rounded in the same way.
 	return l, err
@@ -52,12 +62,14 @@ func (s *server) requestedLimits(j limitsJSON) (l actor.Limits, err error) {
 
 // limitChange describes a change to an actor of t. Only an admin's token may raise a limit.
 func limitChange(r *http.Request, t actor.Template, to actor.Limits) actor.LimitChange {
-	return actor.LimitChange{To: to, Template: t.Limits(), OnlyLower: !grantOf(r).Admin()}
+	g := grantOf(r)
+	return actor.LimitChange{To: to, Template: t.Limits(), OnlyLower: !g.Admin(), Owner: vault.OwnerOf(g)}
 }
 
 // patchActor changes an actor's own limits.
 func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
-	const shape = `{"memory": BYTES, "cpus": N, "disk": BYTES, "allow_egress": ["HOST", ...]}, or some of those`
+	const shape = `{"memory": BYTES, "cpus": N, "disk": BYTES, "allow_egress": ["HOST", ...], ` +
+		`"egress_headers": [{"host": "HOST", "name": "NAME", "value": "${secrets.NAME}"}, ...]}, or some of those`
 	req, err := parse(r, peer.Limit, r.PathValue("id"))
 	if err != nil {
 		return err
@@ -72,7 +84,7 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 	if err := strict.Decode(&body); err != nil || body == (limitsJSON{}) {
 		return actor.Errorf(actor.BadRequest, "the body must be JSON: %s", shape)
 	}
-	to, err := s.requestedLimits(body)
+	to, err := s.requestedLimits(r, body)
 	if err != nil {
 		return err
 	}

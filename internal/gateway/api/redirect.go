@@ -31,7 +31,7 @@ func (c redirectFilter) WriteHeader(status int) {
 var (
 	// apiPath matches the API's paths on any host, since a router has many names. It is not anchored at /v1, because
 	// browsers read ///host/v1 as a host and a path.
-	apiPath = regexp.MustCompile(`/v1/(actors|templates|builds|tokens|nodes|members|overview)(/|$)|^/metrics$|/debug/pprof`)
+	apiPath = regexp.MustCompile(`/v1/(actors|templates|builds|tokens|secrets|nodes|members|overview)(/|$)|^/metrics$|/debug/pprof`)
 	// browserSpelling changes a URL as browsers and fetch do before they parse it.
 	browserSpelling = strings.NewReplacer(`\`, "/", "\t", "")
 )

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/vault"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/template/base"
@@ -29,6 +30,9 @@ func (s *server) createTemplate(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return actor.Errorf(actor.BadRequest, "the body must be one line of JSON and then a tar stream (%v): use torpor template create", err)
 	}
+	if spec.EgressHeaders, err = vault.Accept(grantOf(r), spec.EgressHeaders); err != nil {
+		return err
+	}
 	t, err := s.Build(r.Context(), name, spec, body)
 	if err != nil && actor.CodeOf(err) == "" {
 		return actor.Errorf(actor.Unconfirmed, "the template could not be built: %v", err)
@@ -44,6 +48,9 @@ func (s *server) listTemplates(w http.ResponseWriter, r *http.Request) error {
 	all, err := s.Registry.Templates(r.Context())
 	if err != nil {
 		return err
+	}
+	for i := range all {
+		all[i].EgressHeaders = actor.Redacted(all[i].EgressHeaders)
 	}
 	offered := []string{}
 	if s.Base.Available() && !slices.ContainsFunc(all, func(t actor.Template) bool { return t.Name == base.Name }) {

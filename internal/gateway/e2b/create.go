@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -39,13 +38,12 @@ type createJSON struct {
 	Internet        *bool `json:"allow_internet_access"`
 	Network         struct {
 		AllowPublicTraffic *bool
-		AllowOut           []string
-		DenyOut            []string
+		egressJSON
 	}
 	VolumeMounts []json.RawMessage
 }
 
-// check refuses any option that Torpor cannot honour. An E2B sandbox's network is always its template's.
+// check refuses any option that Torpor cannot honour. An E2B sandbox always reaches what its template allows.
 func (c createJSON) check(t actor.Template) error {
 	size := 0
 	for key, value := range c.Metadata {
@@ -59,29 +57,8 @@ func (c createJSON) check(t actor.Template) error {
 		return actor.Errorf(actor.BadRequest, "a sandbox that keeps no memory cannot resume by itself: leave autoResume out")
 	case len(c.VolumeMounts) > 0:
 		return actor.Errorf(unsupported, "Torpor does not support volumes: a sandbox's own files last as long as it does")
-	case !c.networkMatches(t):
-		return actor.Errorf(unsupported,
-			"a sandbox reaches just what its template allows, and %q allows %q: leave the network's options "+
-				"out, or make a template with another --allow-egress",
-			t.Name, t.AllowEgress)
 	}
-	return nil
-}
-
-// networkMatches reports whether the template's network is the one that the options ask for.
-func (c createJSON) networkMatches(t actor.Template) bool {
-	const everything = "0.0.0.0/0"
-	deniesSome := slices.ContainsFunc(c.Network.DenyOut, func(to string) bool { return to != everything })
-	if deniesSome && len(t.AllowEgress) > 0 {
-		return false
-	}
-	restricted := c.Internet != nil && !*c.Internet || len(c.Network.DenyOut) > 0
-	sameHosts := slices.Equal(slices.Sorted(slices.Values(c.Network.AllowOut)), slices.Sorted(slices.Values(t.AllowEgress)))
-	if (restricted || len(c.Network.AllowOut) > 0) && !sameHosts {
-		return false
-	}
-	wantsInternet := c.Internet != nil && *c.Internet && !restricted
-	return !wantsInternet || slices.Contains(t.AllowEgress, internet)
+	return c.Network.check(c.Internet, t.AllowEgress)
 }
 
 // timeoutOf reads an E2B sandbox's timeout, which a client may leave out.
@@ -123,6 +100,10 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 	if err != nil {
 		return err
 	}
+	rules, err := s.encryptRules(g, body.Network.egressJSON)
+	if err != nil {
+		return err
+	}
 	ctx := r.Context()
 	ws := registry.Workspace{
 		Template:   templateName(body.TemplateID),
@@ -143,11 +124,14 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 			return err
 		}
 		ws = startWorkspace(ws, actor.ID(id), g, now)
-		return s.Registry.Workspaces().Create(ctx, &ws, func(t actor.Template) error {
+		return s.Registry.Workspaces().Create(ctx, &ws, func(t actor.Template) (own actor.Limits, _ error) {
 			if t.Snapshot && !g.Allows(actor.ID(t.Name)) {
-				return forbiddenSnapshot(g, t.Name)
+				return own, forbiddenSnapshot(g, t.Name)
 			}
-			return body.check(t)
+			if err := body.check(t); err != nil || body.Network.Rules == nil {
+				return own, err
+			}
+			return replaceRules(t.EgressHeaders, rules)
 		})
 	}
 	err = callRegistry(ctx, actor.Unconfirmed, register)

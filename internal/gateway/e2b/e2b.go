@@ -22,6 +22,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/auth/vault"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/registry"
@@ -49,6 +50,7 @@ const (
 // Config holds the parts of the node that the server uses.
 type Config struct {
 	Tokens   *token.Authority
+	Vault    *vault.Vault
 	Registry *registry.Registry
 	Router   *router.Router
 	// EnvKey encrypts the environment variables of E2B sandboxes. All routers have the same key.
@@ -93,8 +95,14 @@ func New(cfg Config) *Server {
 	s.handle("POST /sandboxes/{id}/pause", s.pause)
 	s.handle("POST /sandboxes/{id}/fork", s.fork)
 	s.handle("POST /sandboxes/{id}/snapshots", s.snapshot)
+	s.handle("PUT /sandboxes/{id}/network", s.updateNetwork)
 	s.handle("GET /snapshots", s.listSnapshots)
 	s.handle("DELETE /templates/{name}", s.deleteSnapshot)
+	s.handleSecrets("POST /secrets", s.createSecret)
+	s.handleSecrets("GET /secrets", s.listSecrets)
+	s.handleSecrets("GET /secrets/{secret}", s.getSecret)
+	s.handleSecrets("POST /secrets/{secret}", s.updateSecret)
+	s.handleSecrets("DELETE /secrets/{secret}", s.deleteSecret)
 	s.handle("/", func(_ http.ResponseWriter, r *http.Request, _ token.Grant) error {
 		// This is not a 404, which the SDK would take for a thing that does not exist.
 		return actor.Errorf(unsupported, "Torpor does not support %s %.200s: see docs/e2b.md", r.Method, r.URL.Path)

@@ -63,7 +63,7 @@ func callTo(t *testing.T, node peer.Node) *agentCall {
 	check(err)
 	check(reg.CommitTemplate(t.Context(), actor.Template{Name: "box", UID: uid}, nil))
 	ws := registry.Workspace{ID: "w", Template: "box", Ends: time.Now().Add(time.Hour)}
-	check(reg.Workspaces().Create(t.Context(), &ws, func(actor.Template) error { return nil }))
+	check(reg.Workspaces().Create(t.Context(), &ws, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
 
 	r := router.New(router.Config{
 		Self:     self.Holder,

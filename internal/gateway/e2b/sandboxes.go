@@ -319,6 +319,9 @@ func (s *Server) describe(ctx context.Context, ws registry.Workspace, own actor.
 		lifecycle["onTimeout"] = "pause"
 	}
 	network := map[string]any{"allowOut": append([]string{}, t.AllowEgress...), "denyOut": []string{"0.0.0.0/0"}}
+	if rules := describeRules(t.EgressHeaders); len(rules) > 0 {
+		network["rules"] = rules
+	}
 	if ws.Public != nil {
 		network["allowPublicTraffic"] = *ws.Public
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
+	"github.com/torpor-dev/torpor/internal/sandbox/headerproxy"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/sandbox/pager"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
@@ -49,6 +50,7 @@ type instance struct {
 	volume  *volume.Volume
 	files   *fileReader
 	network *network.Network
+	proxy   *headerproxy.Proxy
 	// output holds what the guest has written to its stdout and stderr.
 	output *guestlog.Buffer
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -32,11 +31,12 @@ func CheckLimits(l actor.Limits) error {
 // SetLimits implements node.Instance.
 func (inst *instance) SetLimits(to actor.Limits) error {
 	from := inst.limits
-	if !slices.Equal(to.AllowEgress, from.AllowEgress) {
+	if !to.SameNetwork(from) {
 		policy, err := inst.policy.With(to.AllowEgress)
 		if err != nil {
 			return err
 		}
+		policy.Intercept(inst.proxy.For(to.EgressHeaders))
 		inst.policy = policy
 		inst.network.SetPolicy(policy)
 	}

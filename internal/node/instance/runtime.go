@@ -12,6 +12,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
+	"github.com/torpor-dev/torpor/internal/sandbox/headerproxy"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume/templatemount"
@@ -28,8 +29,9 @@ type Runtime struct {
 	Templates *templatemount.Pool // Templates is nil if actors share no files.
 	Sandboxes *gvisor.Pool
 	Machines  *network.Machines
-	Agent     string // Agent is the path of the guest agent's program.
-	ImageDir  string // ImageDir is a folder on the disk, where parked guests keep their memory.
+	Proxy     *headerproxy.Proxy // Proxy adds egress headers to guests' requests.
+	Agent     string             // Agent is the path of the guest agent's program.
+	ImageDir  string             // ImageDir is a folder on the disk, where parked guests keep their memory.
 	Metrics   *metrics.Metrics
 	Log       *slog.Logger
 }
@@ -114,6 +116,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		output:    output,
 		share:     opts.share,
 		templates: rt.Templates,
+		proxy:     rt.Proxy,
 		port:      spec.Port,
 		limits:    spec.Limits(),
 		ioFailed:  make(chan struct{}),
@@ -139,6 +142,9 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		}
 	}()
 
+	if len(spec.EgressHeaders) > 0 {
+		spec.Env = unpack.AuthorityForNode(spec.Env) // Only a boot uses the variables.
+	}
 	var names []byte
 	sandbox, err := rt.Sandboxes.Start(ctx, gvisor.Options{
 		Spec:        spec,
@@ -177,6 +183,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	if inst.policy, err = network.NewPolicy(spec.AllowEgress, rt.Machines, names); err != nil {
 		return nil, err
 	}
+	inst.policy.Intercept(rt.Proxy.For(spec.EgressHeaders))
 	if inst.network, err = network.New(sandbox.Link(), inst.policy); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"regexp"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/sandbox/volume/unpack"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
@@ -69,12 +71,18 @@ func CompleteSpec(s actor.Spec) (actor.Spec, error) {
 
 // BuildTemplate stores a template's files as packs of uid, and boots its command
 // once to see it listen. A warm template is saved after that boot, and any other before it.
-func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec actor.Spec, tar io.Reader) (saved checkpoint.Saved, err error) {
+//
+// The files are made to trust the egress authority, and the variables for that are added to spec. That is
+// done for every template, because an actor can be given egress headers after its programs have started.
+func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec *actor.Spec, tar io.Reader) (saved checkpoint.Saved, err error) {
 	image, err := rt.Engine.Open(ctx, uid, actor.Root{})
 	if err != nil {
 		return saved, err
 	}
-	err = rt.Volumes.Build(ctx, image.Disk, spec.Disk, tar)
+	err = rt.Volumes.Build(ctx, image.Disk, spec.Disk, tar, func(root *os.File) (err error) {
+		spec.Env, err = unpack.Authority(ctx, root, rt.Proxy.Authority.PEM(), spec.Env)
+		return err
+	})
 	if err == nil && !spec.Warm {
 		saved, err = saveTemplate(ctx, cut{Cut: image.Cut()})
 	}
@@ -84,7 +92,7 @@ func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec actor.
 	}
 
 	output := new(guestlog.Buffer)
-	inst, err := rt.start(ctx, image, spec, output, startOptions{gate: func(context.Context) error { return nil }})
+	inst, err := rt.start(ctx, image, *spec, output, startOptions{gate: func(context.Context) error { return nil }})
 	if err != nil {
 		return saved, actor.Errorf(actor.BadRequest, "%q did not start: %v. Check that the root file system has it%s",
 			spec.Command[0], err, lastOutput(output))
@@ -98,10 +106,10 @@ func (rt *Runtime) BuildTemplate(ctx context.Context, uid actor.UID, spec actor.
 		inst.Close()
 		return saved, nil
 	}
-	if saved, err = saveWarm(ctx, inst); err != nil || !onlyAgent(spec) {
+	if saved, err = saveWarm(ctx, inst); err != nil || !onlyAgent(*spec) {
 		return saved, err
 	}
-	return rt.warmUp(ctx, uid, spec, saved)
+	return rt.warmUp(ctx, uid, *spec, saved)
 }
 
 // saveWarm saves a running guest as a template, and closes it.

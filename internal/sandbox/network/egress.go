@@ -137,6 +137,10 @@ func (nw *Network) forward(req *tcp.ForwarderRequest) {
 		return
 	}
 
+	if relay := policy.relayFor(to); relay != nil {
+		f.copyThrough(relay)
+		return
+	}
 	send := func() error { return f.send(guest) }
 	// An address that serves many sites would let the guest reach any of them, so it must name an allowed one.
 	if shared && to.port == httpsPort && !policy.has(internet, httpsPort) {

@@ -9,6 +9,7 @@
 //   - The guest connects outwards, if its Policy allows (policy.go). The node makes the same connection from the host,
 //     and copies the data. Whatever leaves must first pass the Gate (egress.go).
 //
+// For some hosts the node also adds headers to the guest's requests (intercept.go).
 // address.go says which addresses are public, and which belong to the cluster's own machines.
 package network
 

@@ -24,6 +24,8 @@ type Policy struct {
 	rules    []rule
 	machines *Machines
 	aliases  aliases
+	// interceptor is nil if every connection is only copied.
+	interceptor Interceptor
 }
 
 // NewPolicy takes a template's --allow-egress entries. saved is what Save returned at the guest's checkpoint, if anything.
@@ -66,12 +68,12 @@ func (p *Policy) mayLookUp(name string) bool {
 	return isHostName(name) && slices.ContainsFunc(p.rules, func(r rule) bool { return r.hasName(name) || r.kind == internet })
 }
 
-// alias returns the made-up address of a listed name.
+// alias returns the made-up address of a name that is listed or intercepted.
 func (p *Policy) alias(name string) (netip.Addr, bool) {
 	if r, ok := p.find(func(r rule) bool { return r.kind == oneName && r.host == name }); ok {
 		return r.addr, true
 	}
-	if _, ok := p.find(func(r rule) bool { return r.hasName(name) }); ok {
+	if _, ok := p.find(func(r rule) bool { return r.hasName(name) }); ok || p.intercepts(name) {
 		return p.aliases.of(name), true
 	}
 	return netip.Addr{}, false

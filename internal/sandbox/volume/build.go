@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"strconv"
 
@@ -22,7 +23,8 @@ const (
 
 // Build makes a file system of size bytes on an empty device, and unpacks a tar stream, which it
 // distrusts, into it. What is wrong with the tar or the size is an actor.BadRequest.
-func (h *Host) Build(ctx context.Context, dev Device, size int64, tar io.Reader) error {
+// Each of the edits may then change the files, under the guest's root folder.
+func (h *Host) Build(ctx context.Context, dev Device, size int64, tar io.Reader, edits ...func(root *os.File) error) error {
 	if size < minSize || size > maxSize {
 		return actor.Errorf(actor.BadRequest, "a disk of %d bytes is not possible: give --disk between 16MiB and 8TiB", size)
 	}
@@ -31,7 +33,7 @@ func (h *Host) Build(ctx context.Context, dev Device, size int64, tar io.Reader)
 	}
 	v := h.newVolume(dev, size)
 	defer v.Close()
-	err := v.rootCause(v.fill(ctx, tar))
+	err := v.rootCause(v.fill(ctx, tar, edits))
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -42,7 +44,7 @@ func (h *Host) Build(ctx context.Context, dev Device, size int64, tar io.Reader)
 }
 
 // fill mounts a new file system, makes its two top folders, and unpacks the tar into the guest's root.
-func (v *Volume) fill(ctx context.Context, tar io.Reader) error {
+func (v *Volume) fill(ctx context.Context, tar io.Reader, edits []func(root *os.File) error) error {
 	if err := v.mountImage(); err != nil {
 		return err
 	}
@@ -60,6 +62,11 @@ func (v *Volume) fill(ctx context.Context, tar io.Reader) error {
 	}
 	if err != nil {
 		return err
+	}
+	for _, edit := range edits {
+		if err := edit(v.Root); err != nil {
+			return err
+		}
 	}
 	return v.SyncAndTrim()
 }

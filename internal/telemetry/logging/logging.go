@@ -2,7 +2,10 @@
 package logging
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"log"
 	"log/slog"
 	"os"
 
@@ -15,6 +18,23 @@ func New(to *os.File) *slog.Logger {
 		return slog.New(slog.NewTextHandler(to, nil))
 	}
 	return slog.New(slog.NewJSONHandler(to, &slog.HandlerOptions{ReplaceAttr: formatAsText}))
+}
+
+// SetDefault has libraries and package log write to l.
+func SetDefault(l *slog.Logger) {
+	slog.SetDefault(l)
+	log.SetOutput(withoutQuotedResponses{log.Writer()})
+}
+
+// withoutQuotedResponses drops the one message that net/http's client logs by itself. It quotes what a server has sent
+// unasked, and a server that has been sent a secret may be repeating that.
+type withoutQuotedResponses struct{ io.Writer }
+
+func (w withoutQuotedResponses) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("Unsolicited response received")) {
+		return len(line), nil
+	}
+	return w.Writer.Write(line)
 }
 
 // formatAsText keeps durations and names as the text has them, and not as nanoseconds and structures.

@@ -24,6 +24,7 @@ type Metrics struct {
 	SaveSeconds    *prometheus.HistogramVec
 	SaveFailures   prometheus.Counter
 	Fenced         *prometheus.CounterVec
+	EgressRequests *prometheus.CounterVec
 	Crashes        prometheus.Counter
 	Rollbacks      prometheus.Counter
 	SavingSeconds  prometheus.Counter
@@ -83,6 +84,8 @@ func New() *Metrics {
 	m.SaveFailures = counter("torpor_save_failures_total", "Saves that failed, and left their changes for the next.")
 	m.Fenced = counters("torpor_fenced_total", "Output of fenced incarnations that was kept in.",
 		"kind", "answer", "outbound", "checkpoint")
+	m.EgressRequests = counters("torpor_egress_requests_total", "Guests' requests to hosts that have egress headers.",
+		"outcome", "sent", "refused", "no_secret", "untrusted_server")
 	m.Crashes = counter("torpor_crashes_total", "Incarnations on this node that failed.")
 	m.Rollbacks = counter("torpor_rollbacks_total", "Rollbacks that this node recorded, of its own actors or a dead node's.")
 	m.SavingSeconds = counter("torpor_worker_saving_seconds_total",

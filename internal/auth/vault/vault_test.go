@@ -1,0 +1,94 @@
+package vault
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/auth/token"
+)
+
+var admin = token.Grant{Scope: token.ScopeAdmin}
+
+// oneSlot is a registry that has the same secret under every name, as one that somebody has tampered with might.
+type oneSlot struct {
+	Registry
+	stored actor.StoredSecret
+}
+
+func (r *oneSlot) Get(context.Context, string, string) (actor.StoredSecret, error) {
+	return r.stored, nil
+}
+
+func (r *oneSlot) Change(_ context.Context, _, _ string, change func(*actor.StoredSecret) error) (actor.StoredSecret, error) {
+	err := change(&r.stored)
+	return r.stored, err
+}
+
+func newVault(t *testing.T, value string) *Vault {
+	v := New([32]byte{1}, new(oneSlot))
+	if _, err := v.Set(t.Context(), Write{Owner: "admin", Name: "key", Value: value}); err != nil {
+		t.Fatal(err)
+	}
+	return v
+}
+
+func TestFill(t *testing.T) {
+	v := newVault(t, "$1${secrets.key}") // A value is never searched for references itself.
+	for text, want := range map[string]string{
+		"Bearer ${secrets.key}":     "Bearer $1${secrets.key}",
+		"a=${e2b.secrets.KEY}; b=2": "a=$1${secrets.key}; b=2",
+		"Basic me:${secrets.key}":   "Basic bWU6JDEke3NlY3JldHMua2V5fQ==",
+	} {
+		got, err := v.Fill(t.Context(), actor.EgressHeader{Name: "Authorization", Value: text, Owner: "admin"})
+		if got != want || err != nil {
+			t.Errorf("%s gave %q and %v", text, got, err)
+		}
+	}
+}
+
+func TestACiphertextOpensOnlyAsWhatItWasMadeFor(t *testing.T) {
+	v := newVault(t, "value")
+	moved, err := v.Encrypt(admin, "a.test", "Key", "value")
+	if got, _ := v.Fill(t.Context(), moved); got != "value" || err != nil {
+		t.Fatalf("got %q and %v", got, err)
+	}
+	moved.Host = "evil.test"
+	for _, h := range []actor.EgressHeader{moved, {Value: "${secrets.other}", Owner: "admin"}, {Value: "${secrets.key}", Owner: "prefix:a"}} {
+		if got, err := v.Fill(t.Context(), h); err == nil {
+			t.Errorf("%+v gave %q", h, got)
+		}
+	}
+}
+
+func TestAccept(t *testing.T) {
+	got, err := Accept(admin, []actor.EgressHeader{{Host: "API.a.test.:0443", Name: "x-key", Value: "${secrets.a}"}})
+	if want := (actor.EgressHeader{Host: "api.a.test", Name: "X-Key", Value: "${secrets.a}", Owner: "admin"}); err != nil || got[0] != want {
+		t.Errorf("got %+v and %v", got, err)
+	}
+	for _, bad := range []actor.EgressHeader{
+		{Host: "*", Name: "A", Value: "${secrets.a}"},
+		{Host: "https://a.test", Name: "A", Value: "${secrets.a}"},
+		{Host: "a.test", Name: "host", Value: "${secrets.a}"},
+		{Host: "a.test", Name: "A b", Value: "${secrets.a}"},
+		{Host: "a.test", Name: "A", Value: "sk-canary"},
+		{Host: "a.test", Name: "A", Value: "sk-canary ${secrets.a}\r\nB: c"},
+		{Host: "a.test", Name: "A", Value: "${secrets.sk-canary/}"},
+		{Host: "a.test", Name: "A", Value: "${secrets.a}", Encrypted: "AAAA"},
+		{Host: "a.test", Name: "A", Value: "${secrets.a}", Owner: "nobody"},
+		{Host: "a.test", Name: "A", Value: "${secrets.a}" + strings.Repeat("a", maxHeaderBytes)},
+	} {
+		if _, err := Accept(admin, []actor.EgressHeader{bad}); actor.CodeOf(err) != actor.BadRequest || strings.Contains(err.Error(), "canary") {
+			t.Errorf("%.200v gave %v", bad, err)
+		}
+	}
+}
+
+func TestOnlyAWritingTokenHasSecrets(t *testing.T) {
+	for _, g := range []token.Grant{{}, {Scope: token.ScopeRead}, {Scope: token.ScopeInside, Name: "a"}} {
+		if owner, err := ChooseOwner(g, ""); actor.CodeOf(err) != actor.Forbidden {
+			t.Errorf("%v has the secrets of %q", g, owner)
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package registry
+
+import (
+	"bytes"
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// maxSecrets is how many secrets an owner may have, so that no token can fill the registry with them. It is a judgement.
+const maxSecrets = 1000
+
+// Secrets has the calls that store encrypted secrets. It implements vault.Registry.
+type Secrets struct{ r *Registry }
+
+// Secrets returns the calls for secrets.
+func (r *Registry) Secrets() Secrets { return Secrets{r} }
+
+func noSecret(owner, name string) error {
+	return actor.Errorf(actor.NotFound, "there is no secret %q of the owner %q: make it with torpor secret set", name, owner)
+}
+
+// Get returns a secret as it is now.
+func (ss Secrets) Get(ctx context.Context, owner, name string) (actor.StoredSecret, error) {
+	resp, err := ss.r.read(ctx, get(secretKey(owner, name)))
+	if err != nil {
+		return actor.StoredSecret{}, err
+	}
+	if one(resp, 0) == nil {
+		return actor.StoredSecret{}, noSecret(owner, name)
+	}
+	return decodeJSON[actor.StoredSecret](one(resp, 0))
+}
+
+// Change stores what change makes of a secret, whose Version is zero if it is new. change may be called several times.
+func (ss Secrets) Change(ctx context.Context, owner, name string, change func(*actor.StoredSecret) error) (actor.StoredSecret, error) {
+	key := secretKey(owner, name)
+	guard := secretsChangedKey(owner)
+	count := getSpan(secretsOf(owner))
+	count.GetRequestRange().CountOnly = true
+
+	var secret actor.StoredSecret
+	var sent []byte // sent is the value that the last attempt tried to store.
+	for {
+		resp, err := ss.r.run(ctx, get(key), get(guard), count)
+		if err != nil {
+			return secret, err
+		}
+		stored := one(resp, 0)
+		if sent != nil && bytes.Equal(stored.GetValue(), sent) {
+			return secret, ss.r.AwaitRecorded(ctx, stored.ModRevision) // Another copy of our write got there first.
+		}
+		secret = actor.StoredSecret{Secret: actor.Secret{Owner: owner, Name: name}}
+		if stored != nil {
+			secret, err = decodeJSON[actor.StoredSecret](stored)
+		} else if resp.Responses[2].GetResponseRange().Count >= maxSecrets {
+			err = actor.Errorf(actor.Conflict, "the owner %q has %d secrets, which is the limit: delete one first", owner, maxSecrets)
+		}
+		if err != nil {
+			return secret, err
+		}
+		if err := change(&secret); err != nil {
+			return secret, err
+		}
+		sent = encodeJSON(secret)
+		resp, err = ss.r.txn(ctx, &pb.TxnRequest{
+			Compare: when(unchanged(guard, one(resp, 1).GetModRevision())),
+			Success: do(put(key, sent), put(guard, nil)),
+		})
+		if err != nil {
+			return secret, err
+		}
+		if resp.Succeeded {
+			return secret, ss.r.AwaitRecorded(ctx, resp.Header.Revision)
+		}
+	}
+}
+
+// Delete removes a secret.
+func (ss Secrets) Delete(ctx context.Context, owner, name string) error {
+	key := secretKey(owner, name)
+	resp, err := ss.r.read(ctx, get(key))
+	if err != nil {
+		return err
+	}
+	stored := one(resp, 0)
+	if stored != nil {
+		// The condition keeps a late copy from deleting a newer secret of the same name. If it fails, this one is gone already.
+		sameSecret := &pb.Compare{
+			Key:         []byte(key),
+			Target:      pb.Compare_CREATE,
+			TargetUnion: &pb.Compare_CreateRevision{CreateRevision: stored.CreateRevision},
+		}
+		deletion := &pb.TxnRequest{Compare: when(sameSecret), Success: do(del(key), put(secretsChangedKey(owner), nil))}
+		if _, err := ss.r.txn(ctx, deletion); err != nil {
+			return err
+		}
+	}
+	// A repeated call waits too, since the first may have failed before the catalog had the deletion.
+	if err := ss.r.AwaitRecorded(ctx, 0); err != nil {
+		return err
+	}
+	if stored == nil {
+		return noSecret(owner, name)
+	}
+	return nil
+}
+
+// List returns up to limit of an owner's secrets, whose names follow after.
+func (ss Secrets) List(ctx context.Context, owner, after string, limit int) (secrets []actor.StoredSecret, more bool, err error) {
+	kvs, more, err := ss.r.page(ctx, secretsOf(owner).beyond(secretKey(owner, after)), limit)
+	if err != nil {
+		return nil, false, err
+	}
+	secrets, err = decodeAll(kvs, decodeJSON[actor.StoredSecret])
+	return secrets, more, err
+}

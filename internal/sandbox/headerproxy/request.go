@@ -1,0 +1,119 @@
+package headerproxy
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"slices"
+	"strings"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+var (
+	// forbiddenMethods would have the server send the request back, with its secret, or open a tunnel.
+	forbiddenMethods = []string{"TRACE", "TRACK", "CONNECT"}
+	// methodOverrides are the headers by which some servers let a request change its method.
+	methodOverrides = []string{"X-Http-Method-Override", "X-Http-Method", "X-Method-Override"}
+	// methodsWithBody are those whose body a server expects.
+	methodsWithBody = []string{http.MethodPost, http.MethodPut, http.MethodPatch}
+)
+
+// A refusal is the node's own answer to a request that it has not sent on.
+type refusal struct {
+	status  int
+	outcome string
+	reason  string
+}
+
+func (r *refusal) write(w http.ResponseWriter) {
+	w.Header().Set("Connection", "close")
+	w.Header().Set("Torpor-Egress-Error", r.outcome)
+	http.Error(w, "Torpor did not send this request: "+r.reason, r.status)
+}
+
+// admit returns the headers to add to a request, or why the request may not leave.
+func (s *session) admit(r *http.Request) (http.Header, *refusal) {
+	if refused := s.check(r); refused != nil {
+		return nil, refused
+	}
+	if s.serverErr != nil {
+		reason := fmt.Sprintf("%.300v. An operator can add a private root with --egress-roots", s.serverErr)
+		return nil, &refusal{http.StatusBadGateway, "untrusted_server", reason}
+	}
+	added := http.Header{}
+	for _, h := range s.headers {
+		value, err := s.proxy.Fill(r.Context(), h)
+		if actor.CodeOf(err) == actor.NotFound {
+			return nil, &refusal{http.StatusForbidden, "no_secret", err.Error()}
+		}
+		if err != nil {
+			return nil, &refusal{http.StatusServiceUnavailable, "no_secret", "the secret could not be read: try again"}
+		}
+		added.Set(h.Name, value)
+	}
+	return added, nil
+}
+
+// check refuses a request that could bring the secret to another site, or back to the guest.
+func (s *session) check(r *http.Request) *refusal {
+	if asksForForbiddenMethod(r) {
+		return &refusal{http.StatusMethodNotAllowed, "refused", "TRACE, TRACK and CONNECT are not allowed to this host"}
+	}
+	// A server goes by the host in a whole URL, if there is one, and not by the Host header.
+	if !strings.HasPrefix(r.RequestURI, "/") {
+		return &refusal{http.StatusBadRequest, "refused", "its target must be a path"}
+	}
+	// One address may serve many sites, and the Host header chooses among them.
+	host, port, hasPort := strings.Cut(r.Host, ":")
+	if !sameHost(host, s.host) || hasPort && port != s.port {
+		return &refusal{http.StatusMisdirectedRequest, "refused", "its Host must be " + s.hostHeader()}
+	}
+	// After an upgrade to HTTP/2, the guest could name other sites.
+	for _, protocol := range r.Header["Upgrade"] {
+		if !strings.EqualFold(protocol, "websocket") {
+			return &refusal{http.StatusNotImplemented, "refused", "the only upgrade that is allowed to this host is to a WebSocket"}
+		}
+	}
+	return nil
+}
+
+func asksForForbiddenMethod(r *http.Request) bool {
+	methods := []string{r.Method}
+	for _, name := range methodOverrides {
+		methods = append(methods, r.Header[name]...)
+	}
+	return slices.ContainsFunc(methods, func(method string) bool { return slices.Contains(forbiddenMethods, strings.ToUpper(method)) })
+}
+
+// sameHost reports whether what the guest wrote is a spelling of host.
+func sameHost(written, host string) bool {
+	return strings.EqualFold(strings.TrimSuffix(written, "."), host)
+}
+
+// hostHeader returns the Host of every request that the session sends.
+func (s *session) hostHeader() string {
+	if s.port == httpsPort {
+		return s.host
+	}
+	return net.JoinHostPort(s.host, s.port)
+}
+
+// rewrite makes the request that goes to the server. The headers that concern only one connection are gone already,
+// so the guest cannot have an added one removed by naming it in Connection.
+func (s *session) rewrite(p *httputil.ProxyRequest, added http.Header) {
+	out := p.Out
+	out.URL.Scheme = "https"
+	out.URL.Host = s.hostHeader()
+	out.Host = s.hostHeader()
+	out.URL.RawQuery = p.In.URL.RawQuery // ReverseProxy drops the parameters that Go cannot parse.
+	out.Trailer = nil
+	out.Header.Del("Expect") // net/http answers it when the body is first read.
+	for name, values := range added {
+		out.Header[name] = values
+	}
+	// A server that ignores a body takes it for the start of the next request, and could then take
+	// the next real request, secret and all, for a body to store or to echo. So there must be no next request.
+	out.Close = p.In.ContentLength != 0 && !slices.Contains(methodsWithBody, out.Method)
+}

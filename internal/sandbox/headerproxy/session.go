@@ -1,0 +1,202 @@
+package headerproxy
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+const (
+	// These bound what one connection can make the node hold. The network bounds the number of connections.
+	maxRequestHeader  = 32 << 10
+	maxRequestFields  = 128
+	maxResponseHeader = 64 << 10
+	// handshakeTimeout bounds the server's handshake. The guest's has no bound, since the guest may be waiting for a worker.
+	handshakeTimeout = time.Minute
+)
+
+// quiet is the log of net/http, whose messages can quote what a guest or a server has sent.
+var quiet = log.New(io.Discard, "", 0)
+
+// session is one connection of the guest's, and the one to the server that goes with it.
+type session struct {
+	proxy      *Proxy
+	host, port string
+	headers    []actor.EgressHeader
+
+	guest *tls.Conn
+	// server is nil if its handshake failed, and serverErr then says why.
+	server    *http.ClientConn
+	serverErr error
+
+	// ended is closed when net/http has finished with the guest's connection.
+	ended chan struct{}
+
+	mu           sync.Mutex
+	busy         bool // busy is set from the start of a request until the end of its response.
+	upgraded     bool // upgraded is set once the connection has become a WebSocket.
+	serverClosed bool
+}
+
+// run serves the guest's requests until either side closes.
+func (s *session) run(ctx context.Context, guest, server net.Conn) {
+	s.guest = tls.Server(guest, &tls.Config{
+		GetCertificate:         s.certificate,
+		NextProtos:             []string{"http/1.1", "http/1.0"},
+		SessionTicketsDisabled: true,
+	})
+	if err := s.guest.HandshakeContext(ctx); err != nil {
+		return
+	}
+	defer s.guest.Close()
+
+	s.server, s.serverErr = s.connect(ctx, server)
+	if s.serverErr == nil {
+		defer s.server.Close()
+		s.server.SetStateHook(s.noteServerState)
+		s.noteServerState(s.server)
+	} else if _, untrusted := errors.AsType[*tls.CertificateVerificationError](s.serverErr); !untrusted {
+		return // The guest sees a closed connection, as it would without the proxy.
+	}
+
+	front := &http.Server{
+		Handler:                      s,
+		BaseContext:                  func(net.Listener) context.Context { return ctx },
+		ConnState:                    s.noteGuestState,
+		MaxHeaderBytes:               maxRequestHeader,
+		MaxHeaderValueCount:          maxRequestFields,
+		DisableGeneralOptionsHandler: true,
+		ErrorLog:                     quiet,
+	}
+	_ = front.Serve(&singleListener{conn: plainConn{s.guest}}) // It returns once it has handed the connection to a goroutine.
+	<-s.ended
+}
+
+// certificate refuses a guest that asks for another site than the one whose address it has connected to.
+func (s *session) certificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	if hello.ServerName != "" && !sameHost(hello.ServerName, s.host) {
+		return nil, errors.New("the guest asked for another site")
+	}
+	return s.proxy.Authority.issue(s.host)
+}
+
+// connect begins TLS with the server, and verifies it.
+func (s *session) connect(ctx context.Context, server net.Conn) (*http.ClientConn, error) {
+	secured := tls.Client(server, &tls.Config{ServerName: s.host, RootCAs: s.proxy.Roots, NextProtos: []string{"http/1.1"}})
+	shaking, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := secured.HandshakeContext(shaking); err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{
+		DialTLSContext:         func(context.Context, string, string) (net.Conn, error) { return secured, nil },
+		DisableCompression:     true,
+		MaxResponseHeaderBytes: maxResponseHeader,
+	}
+	return transport.NewClientConn(ctx, "https", net.JoinHostPort(s.host, s.port))
+}
+
+// noteServerState passes on the server's close. Otherwise the guest would learn of it only when its next request failed.
+func (s *session) noteServerState(server *http.ClientConn) {
+	if server.Err() == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.serverClosed = true
+	s.closeIfDoneLocked()
+}
+
+func (s *session) noteGuestState(_ net.Conn, state http.ConnState) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch state {
+	case http.StateIdle:
+		s.busy = false
+		s.closeIfDoneLocked()
+	case http.StateHijacked:
+		s.upgraded = true
+	case http.StateClosed:
+		close(s.ended)
+	}
+}
+
+// closeIfDoneLocked closes the guest's connection if the server has closed, and no response is on its way.
+func (s *session) closeIfDoneLocked() {
+	if s.serverClosed && !s.busy {
+		go s.guest.Close() // A close writes to the guest, which may not be reading.
+	}
+}
+
+// endIfUpgraded ends the session after a WebSocket, since net/http reports no close of a connection that it has given up.
+func (s *session) endIfUpgraded() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.upgraded {
+		close(s.ended)
+	}
+}
+
+func (s *session) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.mu.Lock()
+	s.busy = true
+	s.mu.Unlock()
+	defer s.endIfUpgraded()
+
+	added, refused := s.admit(r)
+	if refused != nil {
+		s.proxy.Count(refused.outcome)
+		refused.write(w)
+		return
+	}
+	s.proxy.Count("sent")
+	_ = http.NewResponseController(w).EnableFullDuplex() // A server may answer while the guest is still sending.
+	w.Header()["Content-Type"] = nil                     // This keeps net/http from guessing one.
+	reverse := httputil.ReverseProxy{
+		Rewrite:        func(p *httputil.ProxyRequest) { s.rewrite(p, added) },
+		Transport:      s.server,
+		FlushInterval:  -1,
+		ModifyResponse: passOnClose,
+		// The guest sees a broken connection, as it would without the proxy. The error could quote the server, and so the secret.
+		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
+		ErrorLog:     quiet,
+	}
+	reverse.ServeHTTP(w, r)
+}
+
+// passOnClose tells the guest if the connection will close after this response.
+func passOnClose(resp *http.Response) error {
+	if resp.StatusCode != http.StatusSwitchingProtocols && (resp.Close || resp.Request.Close) {
+		resp.Header.Set("Connection", "close")
+	}
+	return nil
+}
+
+// plainConn hides from net/http that a connection is TLS, whose handshake is over and whose protocol is HTTP/1.
+type plainConn struct{ net.Conn }
+
+// singleListener accepts one connection, and then fails.
+type singleListener struct {
+	conn     net.Conn
+	accepted bool
+}
+
+func (l *singleListener) Accept() (net.Conn, error) {
+	if l.accepted {
+		return nil, net.ErrClosed
+	}
+	l.accepted = true
+	return l.conn, nil
+}
+
+func (l *singleListener) Close() error   { return nil }
+func (l *singleListener) Addr() net.Addr { return l.conn.LocalAddr() }
