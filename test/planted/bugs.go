@@ -758,6 +758,14 @@ var bugs = []bug{
 		sound:  `_ = x.inc.confirm(x.inc.ctx)`,
 		broken: ``,
 	},
+	{
+		promise: 3, name: "relay-writes-past-the-gate",
+		step:   "gate: a request that is given an egress header is confirmed too",
+		test:   "TestWhatARelaySendsPassesTheGate",
+		in:     "Write",
+		sound:  `return c.out.Write(p)`,
+		broken: `return c.Conn.Write(p)`,
+	},
 
 	// Promise 4: at most once, in order.
 	{

@@ -282,6 +282,22 @@ func TestABrokenResponseIsBrokenForTheGuest(t *testing.T) {
 	}
 }
 
+func TestSecretsAndResponsesCannotFillTheNode(t *testing.T) {
+	r := newRig(t, func(w http.ResponseWriter, _ *http.Request) {
+		for i := range maxResponseFields + 1 {
+			w.Header().Set(fmt.Sprint("H", i), "a")
+		}
+	})
+	c := r.connect(site)
+	io.WriteString(c, "GET / HTTP/1.1\r\nHost: example.com\r\n\r\n")
+	c.wantClosed()
+
+	r.secret.Store(strings.Repeat("a", maxAddedHeaders+1))
+	if resp := r.connect(site).send(plainGet); resp.StatusCode != http.StatusRequestHeaderFieldsTooLarge || len(r.requests()) != 1 {
+		t.Errorf("got %d, and the server saw %d requests", resp.StatusCode, len(r.requests()))
+	}
+}
+
 func TestTheClosestPatternCounts(t *testing.T) {
 	i := interceptor{headers: []actor.EgressHeader{
 		{Host: "*.b.test", Name: "A", Value: "near"},

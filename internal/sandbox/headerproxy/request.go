@@ -43,6 +43,7 @@ func (s *session) admit(r *http.Request) (http.Header, *refusal) {
 		return nil, &refusal{http.StatusBadGateway, "untrusted_server", reason}
 	}
 	added := http.Header{}
+	size := 0
 	for _, h := range s.headers {
 		value, err := s.proxy.Fill(r.Context(), h)
 		if actor.CodeOf(err) == actor.NotFound {
@@ -50,6 +51,10 @@ func (s *session) admit(r *http.Request) (http.Header, *refusal) {
 		}
 		if err != nil {
 			return nil, &refusal{http.StatusServiceUnavailable, "no_secret", "the secret could not be read: try again"}
+		}
+		size += len(value)
+		if size > maxAddedHeaders {
+			return nil, &refusal{http.StatusRequestHeaderFieldsTooLarge, "refused", "its egress headers are too large"}
 		}
 		added.Set(h.Name, value)
 	}

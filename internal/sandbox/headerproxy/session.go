@@ -16,10 +16,13 @@ import (
 )
 
 const (
-	// These bound what one connection can make the node hold. The network bounds the number of connections.
+	// These bound what one connection can make the node hold. A tenant can choose the server and the secrets too.
+	// The network bounds the number of connections.
 	maxRequestHeader  = 32 << 10
 	maxRequestFields  = 128
-	maxResponseHeader = 64 << 10
+	maxAddedHeaders   = 32 << 10
+	maxResponseHeader = 32 << 10
+	maxResponseFields = 256
 	// handshakeTimeout bounds the server's handshake. The guest's has no bound, since the guest may be waiting for a worker.
 	handshakeTimeout = time.Minute
 )
@@ -165,7 +168,7 @@ func (s *session) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		Rewrite:        func(p *httputil.ProxyRequest) { s.rewrite(p, added) },
 		Transport:      s.server,
 		FlushInterval:  -1,
-		ModifyResponse: passOnClose,
+		ModifyResponse: checkResponse,
 		// The guest sees a broken connection, as it would without the proxy. The error could quote the server, and so the secret.
 		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 		ErrorLog:     quiet,
@@ -173,8 +176,12 @@ func (s *session) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reverse.ServeHTTP(w, r)
 }
 
-// passOnClose tells the guest if the connection will close after this response.
-func passOnClose(resp *http.Response) error {
+// checkResponse refuses a head that would take much memory for as long as its body lasts.
+// It also tells the guest if the connection will close after this response.
+func checkResponse(resp *http.Response) error {
+	if len(resp.Header) > maxResponseFields {
+		return errors.New("the response has too many headers")
+	}
 	if resp.StatusCode != http.StatusSwitchingProtocols && (resp.Close || resp.Request.Close) {
 		resp.Header.Set("Connection", "close")
 	}
