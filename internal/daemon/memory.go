@@ -28,6 +28,8 @@ const (
 	// kernelMemory is the kernel's records of the node, and its cache of the registry's files.
 	kernelMemory = 24 << 20
 
+	// volumeServerMemory is set aside for the volume server, which takes about that much as soon as one guest writes large files.
+	volumeServerMemory = 64 << 20
 	// minSlack is the least that is left for guests that outgrow their estimates. It is a judgement.
 	minSlack = 64 << 20
 )
@@ -102,7 +104,7 @@ func (d *daemon) limitHeap() {
 // ownMemory returns the RAM that the node holds or sets aside for everything but its guests.
 func (d *daemon) ownMemory() int64 {
 	process := max(privateMemory(os.Getpid()), d.heapMemory())
-	volumeServer := privateMemory(d.runtime.Volumes.Pid())
+	volumeServer := max(privateMemory(d.runtime.Volumes.Pid()), volumeServerMemory)
 	return process + volumeServer + d.runtime.Sandboxes.SpareBytes() + d.warmMemory() + d.margin()
 }
 

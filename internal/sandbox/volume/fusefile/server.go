@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"runtime"
 	"strconv"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -33,6 +34,7 @@ func Main() {
 	}()
 	// One thread moves over 1 GB/s. With more, they spend as long on waking each other.
 	runtime.GOMAXPROCS(max(1, runtime.NumCPU()/16))
+	go trimHeap(time.Tick(trimEvery))
 	if err := runServer(); err != nil {
 		_, _ = unix.Write(controlFD, []byte(err.Error()))
 		os.Exit(1)
