@@ -29,7 +29,7 @@ type (
 type Actor struct {
 	ID       string `json:"id"`
 	Template string `json:"template"`
-	State    string `json:"state"` // State is "running" or "asleep".
+	State    string `json:"state"` // State is "running", "waiting" or "asleep".
 	Node     string `json:"node"`
 	// Epoch numbers a period of the actor's life that ends in the checkpoint of that number, or is lost in a crash.
 	Epoch uint64 `json:"epoch"`

@@ -700,7 +700,7 @@ components:
       properties:
         id: {$ref: "#/components/schemas/Name"}
         template: {$ref: "#/components/schemas/Name"}
-        state: {type: string, enum: [running, asleep]}
+        state: {type: string, enum: [running, waiting, asleep]}
         node: {type: string}
         epoch: {$ref: "#/components/schemas/Count"}
         checkpoint: {$ref: "#/components/schemas/Count"}

@@ -101,7 +101,7 @@ func withCommand(cmd *cobra.Command, run func(*agent.Client, agent.Command, []st
 func wakeAgent(cmd *cobra.Command, c *client.Client, id, user string) (*agent.Client, error) {
 	progress(cmd).Say("Waking %s", id)
 	a, err := c.Actor(cmd.Context(), id)
-	if err == nil && a.State != "running" {
+	if err == nil && a.State == "asleep" {
 		err = c.Resume(cmd.Context(), id, "")
 	}
 	api := *c

@@ -39,7 +39,7 @@ func (n *Node) asleepOn(rung schedule.Rung) (instances, bytes int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.table.Each(func(_ actor.UID, s schedule.State, hasWorker bool) {
-		if s.Bytes > 0 && s.Rung == rung && !hasWorker {
+		if s.Bytes > 0 && s.Rung == rung && !hasWorker && !s.Awake {
 			instances++
 			bytes += s.Bytes
 		}
@@ -63,7 +63,12 @@ func (n *Node) exportSchedulerGauges() {
 		_, waiting, _ := usage()
 		return waiting
 	})
-	m.Gauge("torpor_actors_memory_bytes", "RAM held by running and frozen actors.", func() int64 {
+	m.Gauge("torpor_actors_stopped", "Actors in the state waiting: they are in the middle of their work, and hold no worker.", func() int64 {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return int64(len(n.table.Stopped()))
+	})
+	m.Gauge("torpor_actors_memory_bytes", "RAM held by running, stopped and frozen actors.", func() int64 {
 		_, _, bytes := usage()
 		return bytes
 	})

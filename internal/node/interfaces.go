@@ -59,23 +59,37 @@ type Link interface {
 // Gate returns nil if the output that the guest made before the call may leave the node.
 type Gate = func(context.Context) error
 
-// Instance is one running or frozen actor: its processes, its files, its network and its ledger.
+// Instance is one running, stopped or frozen actor: its processes, its files, its network and its ledger.
 type Instance interface {
 	// Dial connects to a port of the guest. If nothing listens there, the error wraps syscall.ECONNREFUSED.
 	Dial(ctx context.Context, port int) (net.Conn, error)
 	// SetGate resets the outbound connections, and sends new ones through gate. A nil gate refuses them.
 	SetGate(gate Gate)
-	// Freeze stops the guest's processes, and leaves them in RAM.
+	// Freeze puts a running or a stopped guest to sleep. Its processes stay in RAM, and its monotonic clock stands still.
 	Freeze() error
 	// Thaw lets a frozen guest run. It works from any rung. Pages that the instance's image has lost come from its packs.
 	Thaw() error
-	// SetLimits puts limits in force at once, in a running or a frozen instance. It does nothing if they are the same as before.
+	// Blocked returns a channel that gets a value when every task of a running guest has become blocked. It is only a hint.
+	Blocked() <-chan struct{}
+	// StopIfBlocked stops the guest if every task is blocked, and reports whether it did. Nothing is interrupted, and no guest code
+	// runs until Continue. The guest's clocks run, and its TCP goes on. A task that waits for a page or the disk is not blocked.
+	StopIfBlocked() (bool, error)
+	// Preempt stops the guest as StopIfBlocked does, even if tasks are computing. The guest sees only that time has passed.
+	Preempt() error
+	// Runnable returns a channel that gets a value when a task of a stopped guest has a reason to run: data, a timer or a signal.
+	// After Preempt that is at once, if a task was computing.
+	Runnable() <-chan struct{}
+	// Continue lets a stopped guest run. It works from any rung.
+	Continue() error
+	// RanSinceCut reports whether the guest has run since the last Cut.
+	RanSinceCut() bool
+	// SetLimits puts limits in force at once, whether or not the guest runs. It does nothing if they are the same as before.
 	// A larger disk takes a new Start.
 	SetLimits(actor.Limits) error
 	// Halt ends the processes for good, and keeps the files. It does not wait, and it ends a Freeze or a Cut that is in
 	// progress. The instance then counts as frozen and not as crashed, and its cuts hold no memory.
 	Halt()
-	// Cut fixes memory, files and ledger at one instant. The instance is then running or frozen as before.
+	// Cut fixes memory, files and ledger at one instant. The instance is then running, stopped or frozen as before.
 	Cut() (Cut, error)
 	// Ledger returns the actor's ledger, which each cut includes.
 	Ledger() Ledger

@@ -19,12 +19,13 @@ import (
 // measureEvery is how often the RAM of a running instance is measured. It is a judgement.
 const measureEvery = 200 * time.Millisecond
 
-// localActor is an actor that has requests, an incarnation or an instance on this node. It is in one of four states:
+// localActor is an actor that has requests, an incarnation or an instance on this node. It is in one of five states:
 //
 //	instance  inc  the actor is
 //	nil       nil  asleep, on disk or in the store
 //	frozen    nil  asleep on some rung, and the instance is a cache of the checkpoint at cachedRoot
 //	frozen    set  off its worker, but not yet saved and released
+//	stopped   set  in the middle of its work, without a worker: clients see it as "waiting"
 //	running   set  on a worker
 type localActor struct {
 	node     *Node
@@ -71,6 +72,7 @@ type localActor struct {
 	movable     bool
 	keepRunning bool
 	growth      lifecycle.Growth
+	turns       lifecycle.Turns
 
 	// These are zero unless the actor is idle on a worker.
 	idleSince time.Time
@@ -78,6 +80,7 @@ type localActor struct {
 
 	move       *move // move is the one in progress, or nil.
 	memory     memoryState
+	measured   measurement
 	dropped    bool          // dropped is set if a client has parked the actor. It stays parked until a request or a hint comes.
 	workerWait time.Duration // workerWait is the latest result of lifecycle.WorkerWait.
 }
@@ -103,7 +106,10 @@ func (a *localActor) notify() {
 	}
 }
 
-func (a *localActor) running() bool { return a.instance != nil && !a.frozen }
+// These have the meanings that they have in lifecycle.Facts.
+func (a *localActor) awake() bool   { return a.instance != nil && !a.frozen }
+func (a *localActor) running() bool { return a.awake() && !a.turns.Stopped }
+func (a *localActor) stopped() bool { return a.awake() && a.turns.Stopped }
 
 // run is the actor's goroutine. It does one action at a time, and returns when the actor holds and needs nothing.
 func (a *localActor) run() {
@@ -125,12 +131,12 @@ func (a *localActor) run() {
 		if !v.Alarm.IsZero() {
 			timer.Reset(time.Until(v.Alarm))
 		}
-		a.awaitEvent(timer.C)
+		a.awaitEvent(v, timer.C)
 	}
 }
 
 // awaitEvent returns when any of the facts may have changed.
-func (a *localActor) awaitEvent(alarm <-chan time.Time) {
+func (a *localActor) awaitEvent(v view, alarm <-chan time.Time) {
 	var crashed, ended, uploaded, moved <-chan struct{}
 	if a.instance != nil {
 		crashed = a.instance.Done()
@@ -144,7 +150,12 @@ func (a *localActor) awaitEvent(alarm <-chan time.Time) {
 	if a.move != nil {
 		moved = a.move.done
 	}
+	blocked, runnable := a.turnSignals(v)
 	select {
+	case <-blocked:
+		a.turns.MayBeBlocked = true
+	case <-runnable:
+		a.turns.RunnableAt = time.Now()
 	case <-a.notified:
 	case <-alarm:
 	case <-crashed:
@@ -203,17 +214,26 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 		return false // The streams end in their own goroutines.
 	case lifecycle.Freeze:
 		a.freeze(v)
+	case lifecycle.Stop:
+		a.stopIfBlocked()
+	case lifecycle.Preempt:
+		a.preempt()
 	case lifecycle.Release:
 		a.release()
 	case lifecycle.Cut:
 		a.cut(v)
 	case lifecycle.Wake:
 		return a.stepWake(v)
+	case lifecycle.Continue:
+		a.continueGuest(v)
 	case lifecycle.TryElsewhere:
 		a.resumed = false
 		a.turnBackAll(peer.Busy, a.node.explain("no worker was free"))
 	case lifecycle.Deliver:
 		a.tryDeliver(v.head)
+		if !v.Busy() {
+			a.turns.NoteBusy(time.Now())
+		}
 	default:
 		panic(fmt.Sprintf("unknown action %d", action))
 	}
@@ -225,10 +245,8 @@ func (a *localActor) do(action lifecycle.Action, v view) bool {
 func (a *localActor) updateScheduler(s schedule.State) bool {
 	s.Cold = a.workingSet.cold
 	s.Fresh = a.workingSet.fresh
-	if a.instance != nil {
-		s.Bytes = max(1, a.instance.Resident())
-	}
-	a.measureRungs(&s)
+	s.Awake = a.awake()
+	a.measure(&s)
 	a.watchIdle(s.Idle)
 
 	n := a.node
@@ -244,7 +262,7 @@ func (a *localActor) updateScheduler(s schedule.State) bool {
 	a.expectLocked(&s)
 	a.addRungCostsLocked(&s)
 	n.table.Update(a.uid, s)
-	if a.running() && n.table.Pressed() {
+	if a.awake() && n.table.Pressed() {
 		a.instance.Trim()
 	}
 	a.waking = a.waking && a.running() && a.lastWake.unused
@@ -268,7 +286,7 @@ func (a *localActor) noteWaitingForLocked(s schedule.State) {
 		a.waitingFor = "the actor was being paused"
 	case a.fork != nil:
 		a.waitingFor = "the actor was being forked"
-	case a.running():
+	case a.running(), a.stopped() && a.inc.awaitingResponse:
 		a.waitingFor = cmp.Or(a.inc.obstacle, "the actor was busy with earlier requests")
 	case s.Cold && table.RefetchDelay() > 0:
 		a.waitingFor = "the store was busy, and the actor's memory and files had not yet come"
@@ -321,7 +339,7 @@ func (a *localActor) take(req *queuedRequest) (ok, late bool) {
 	return a.mailbox.Take(req.slot)
 }
 
-// freeze gives up the worker, and decides when the actor will be saved.
+// freeze puts the guest to sleep, and decides when the actor will be saved.
 func (a *localActor) freeze(v view) {
 	a.awaitLowering()
 	if err := a.interruptibly(a.instance.Freeze); err != nil {
@@ -331,6 +349,7 @@ func (a *localActor) freeze(v view) {
 	now := time.Now()
 	a.frozen = true
 	a.yielded = now
+	a.inc.dirty = true // Even if a stopped guest has not run since its last cut, the ledger may have kept an answer since.
 	a.node.mu.Lock()
 	nextRequest := now.Add(a.node.predictor.Next(a.uid, now))
 	a.inc.dueAt = v.SaveAt(nextRequest)

@@ -45,13 +45,42 @@ func (n *Node) closeLater(instance Instance) {
 	})
 }
 
+// measurement is what measure last found, for an awake guest that was not moving between rungs.
+type measurement struct {
+	at    time.Time
+	bytes int64
+	disk  int64
+}
+
+// measure adds the instance's sizes to a report for the scheduler. It asks the kernel, so it is called without the lock.
+// A guest may be stopped and continued hundreds of times a second, and is not measured again each time.
+func (a *localActor) measure(s *schedule.State) {
+	now := time.Now()
+	takesTurns := a.awake() && a.turns.Taken() && !s.Idle && a.move == nil
+	if takesTurns && now.Sub(a.measured.at) < measureEvery {
+		s.Bytes = a.measured.bytes
+		s.Rung = a.instance.Rung()
+		s.Disk = a.measured.disk
+		s.Filled = a.memory.filled
+		return
+	}
+	if a.instance != nil {
+		s.Bytes = max(1, a.instance.Resident())
+	}
+	a.measureRungs(s)
+	a.measured = measurement{}
+	if takesTurns {
+		a.measured = measurement{at: now, bytes: s.Bytes, disk: s.Disk}
+	}
+}
+
 // expectLocked adds to a report for the scheduler the RAM that the actor is likely to grow to.
 func (a *localActor) expectLocked(s *schedule.State) {
 	n := a.node
 	if a.running() && !a.lastWake.unused && !a.inc.awaitingResponse {
 		n.sizes.Observe(a.uid, a.template, s.Bytes)
 	}
-	if a.growth.MayGrow(*s, a.running(), time.Now()) {
+	if a.growth.MayGrow(*s, a.awake(), time.Now()) {
 		s.Expect = n.sizes.Expect(a.uid, a.template)
 	}
 }

@@ -11,6 +11,7 @@
 //	wake.go     takes the actor in the registry, and starts or thaws its instance
 //	deliver.go  looks its id up in the ledger, and records the delivery in the registry
 //	call.go     sends it to the guest, and passes the answer through the gate
+//	waiting.go  takes the guest off its worker while it is blocked or its turn is over, and puts it back
 //	save.go     later puts its effects in a checkpoint
 //
 // The gate is incarnation.confirm. No output leaves the node until the registry has confirmed, after
@@ -121,6 +122,7 @@ func (n *Node) Load(context.Context) (peer.Load, error) {
 	return peer.Load{
 		Workers:  n.cfg.Workers,
 		Running:  running,
+		Waiting:  n.table.Stopped(),
 		Draining: n.drain.active(),
 		Left:     len(n.actors) + n.handOvers,
 		Problem:  n.storeProblemLocked(),

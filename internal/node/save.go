@@ -62,7 +62,7 @@ func (a *localActor) cut(v view) {
 
 	inc.save = s
 	inc.epoch++
-	inc.dirty = !a.frozen
+	inc.dirty = a.running() || a.stopped() && a.instance.RanSinceCut()
 	inc.dueAt = time.Time{}
 	if s.checkpoint.Busy { // The guest's work goes on, so it will need another checkpoint.
 		inc.dueAt = began.Add(n.cfg.CheckpointEvery)

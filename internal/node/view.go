@@ -84,6 +84,8 @@ func (a *localActor) factsLocked(now time.Time) *lifecycle.Facts {
 
 		Order:           n.table.Order(a.uid),
 		Move:            n.table.Move(a.uid),
+		Turn:            n.table.Turn(a.uid),
+		WorkerFree:      n.table.WorkerFree(),
 		MustShareWorker: n.table.Overdue(a.uid, now),
 		Crowded:         n.table.Crowded(),
 
@@ -102,6 +104,7 @@ func (a *localActor) factsLocked(now time.Time) *lifecycle.Facts {
 		GrewAt:         a.growth.At(),
 		Yielded:        a.yielded,
 		ComputingUntil: a.computing.Until(),
+		Turns:          a.turns,
 		Movable:        a.movable,
 		Resumed:        a.resumed,
 		KeepRunning:    a.keepRunning,

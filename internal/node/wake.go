@@ -8,6 +8,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
@@ -54,12 +55,14 @@ func (a *localActor) stepWake(v view) bool {
 	a.dropped = false
 	a.inc.dirty = true
 	a.recordWake(report)
+	a.memory.restore = a.lastWake.restore
 	return true
 }
 
 // wake begins an incarnation if there is none, and thaws the instance if it is frozen.
 // head is the first request. It may be nil only if there is an incarnation.
 func (a *localActor) wake(head *queuedRequest, report *wakeReport) error {
+	a.turns = lifecycle.Turns{MayBeBlocked: true}
 	span := head.trace().Child("restore", report.began)
 	a.scope.Move(span)
 	var err error
@@ -85,7 +88,6 @@ func (a *localActor) recordWake(report wakeReport) {
 	took := report.at.Sub(report.began)
 	report.restore = took - report.activation
 	a.lastWake = report
-	a.memory.restore = report.restore
 
 	n.cfg.Metrics.Wakes.WithLabelValues(report.from).Inc()
 	if n.cfg.Stray != nil && n.cfg.Stray(a.inc.rec.Home()) {

@@ -116,6 +116,9 @@ func (g *rig) guest(self *nodetest.Instance, w http.ResponseWriter, r *http.Requ
 		<-g.proceed
 	case "/hold":
 		w.Header().Set(peer.HeaderKeepAwake, "1h")
+	case "/stuck":
+		w.Header().Set(peer.HeaderKeepAwake, "1h")
+		self.Stick(g.Context().Done())
 	case "/stream":
 		w.Header().Set("Content-Type", "text/event-stream")
 		http.NewResponseController(w).Flush()

@@ -150,8 +150,9 @@ func (r *Router) Alive(h actor.Holder) bool { return r.nodes.live(h) != nil }
 // NodeLoad is a node and what its workers are doing.
 type NodeLoad struct {
 	actor.Node
-	// Running, Left and Problem are as in peer.Load.
+	// Running, Waiting, Left and Problem are as in peer.Load.
 	Running []actor.UID
+	Waiting []actor.UID
 	Left    int
 	Problem string
 	// Reachable is false if the node gave no load. Problem then says why, if the reason is known.
@@ -164,7 +165,8 @@ func (r *Router) Loads(ctx context.Context, pick func(actor.Holder) bool) []Node
 	loads := make([]NodeLoad, len(nodes))
 	r.askEach(ctx, nodes, askTimeout, func(ctx context.Context, i int, n peer.Node) {
 		load, err := n.Load(ctx)
-		loads[i] = NodeLoad{Node: nodes[i], Running: load.Running, Left: load.Left, Problem: load.Problem, Reachable: err == nil}
+		loads[i] = NodeLoad{Node: nodes[i], Running: load.Running, Waiting: load.Waiting, Left: load.Left, Problem: load.Problem}
+		loads[i].Reachable = err == nil
 		if err == nil {
 			loads[i].Draining = load.Draining // The registry may not have heard of it yet.
 		} else if isVersionError(err) {

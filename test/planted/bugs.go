@@ -887,8 +887,8 @@ var bugs = []bug{
 		step:   "order: the next request waits for the last to begin its response",
 		test:   "TestRequestsAreDeliveredOneAtATime",
 		in:     "MayDeliver",
-		sound:  `!f.Running() || inc.AwaitingResponse ||`,
-		broken: `!f.Running() ||`,
+		sound:  `!f.Awake() || inc.AwaitingResponse ||`,
+		broken: `!f.Awake() ||`,
 	},
 	{
 		promise: 4, name: "rebuild-reuses-seqs",

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/router"
 )
 
 const (
@@ -47,7 +49,7 @@ type crashLoopJSON struct {
 // describe returns the status of each record's actor. It asks the nodes that hold them which ones have a worker,
 // because the registry is not told of each freeze.
 func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON {
-	frozen := map[actor.UID]bool{}
+	states := map[actor.UID]string{}
 	holders := map[actor.Holder][]actor.UID{}
 	for _, rec := range recs {
 		if rec.Held() {
@@ -56,7 +58,7 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 	}
 	for _, load := range s.Router.Loads(ctx, func(h actor.Holder) bool { return holders[h] != nil }) {
 		for _, uid := range holders[load.Holder] {
-			frozen[uid] = load.Reachable && !slices.Contains(load.Running, uid)
+			states[uid] = stateOn(load, uid)
 		}
 	}
 	mark := s.catalogMarkFor(ctx, recs)
@@ -78,8 +80,8 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 			out[i].Build = rec.Build(t)
 			out[i].limitsJSON = describeLimits(rec.Spec(t).Limits())
 		}
-		if rec.Held() && !frozen[rec.UID] {
-			out[i].State = "running"
+		if rec.Held() {
+			out[i].State = cmp.Or(states[rec.UID], "running")
 		}
 		if ownership.CrashLooping(rec) {
 			now := time.Now().UTC()
@@ -87,6 +89,17 @@ func (s *server) describe(ctx context.Context, recs ...actor.Record) []actorJSON
 		}
 	}
 	return out
+}
+
+// stateOn returns the state of an actor that a node holds. If the node does not answer, the actor may well be running.
+func stateOn(load router.NodeLoad, uid actor.UID) string {
+	switch {
+	case !load.Reachable || slices.Contains(load.Running, uid):
+		return "running"
+	case slices.Contains(load.Waiting, uid):
+		return "waiting"
+	}
+	return "asleep"
 }
 
 // catalogMarkFor returns how far the store's catalog has come. It first gives the catalog a moment to

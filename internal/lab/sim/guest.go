@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lab/checker"
@@ -37,6 +38,9 @@ type guest struct {
 	ramBytes int64   // ramBytes is its bytes of RAM.
 	unsaved  int64   // unsaved is the bytes that its next checkpoint will store.
 	crashed  bool
+
+	tool    *task // tool is the task of the request whose tool is computing, or nil.
+	stopped bool  // stopped is set while that tool has been preempted.
 }
 
 // note adds a request id to the ledger.
@@ -116,7 +120,7 @@ func (g *guest) work(x *exchange, e *ledgerEntry) string {
 	n.cache.add(s, g.root, shape.Fresh, shape.Memory)
 
 	n.startWork(n.machine, costs.Upkeep, 1, func() {})
-	t.sleep(op.Work.Sleep)
+	g.runTool(x, op.Work.Sleep)
 	if op.Work.Audit || x.routedRequest.sendsOutbound {
 		// Outbound traffic passes the gate too.
 		made := n.now
@@ -127,6 +131,30 @@ func (g *guest) work(x *exchange, e *ledgerEntry) string {
 	}
 	g.crashed = g.crashed || op.Work.Crash
 	return link
+}
+
+// runTool computes for so long on a worker. The time for which the guest is stopped does not count.
+func (g *guest) runTool(x *exchange, left time.Duration) {
+	if left <= 0 {
+		return
+	}
+	g.tool = x.task
+	x.r.notify()
+	for left > 0 || g.stopped {
+		x.task.await(forever, func() bool { return !g.stopped })
+		began := g.node.now
+		x.task.await(began+left, func() bool { return g.stopped })
+		left -= g.node.now - began
+	}
+	g.tool = nil
+}
+
+// release lets a tool that has been preempted go on.
+func (g *guest) release() {
+	g.stopped = false
+	if g.tool != nil {
+		g.tool.notify()
+	}
 }
 
 // readAll goes through the rest of memory. The pager fills ahead, a working set's worth at a time.

@@ -35,6 +35,7 @@ type localActor struct {
 	lastWake   wake
 	yielded    time.Time
 	growth     lifecycle.Growth
+	turns      lifecycle.Turns
 	arrival    arrival
 }
 
@@ -84,6 +85,8 @@ func (r *localActor) observe(f *lifecycle.Facts) {
 		Now:             now,
 		Order:           n.table.Order(uid),
 		Crowded:         n.table.Crowded(),
+		Turn:            n.table.Turn(uid),
+		WorkerFree:      n.table.WorkerFree(),
 		MustShareWorker: n.table.Overdue(uid, now),
 		Workers:         n.self.Workers,
 		CheckpointEvery: n.cfg.CheckpointEvery,
@@ -97,6 +100,7 @@ func (r *localActor) observe(f *lifecycle.Facts) {
 		WokeAt:          r.lastWake.at,
 		GrewAt:          r.growth.At(),
 		Yielded:         r.yielded,
+		Turns:           r.turns,
 		Movable:         r.movable,
 		Fence:           r.fence,
 	}
@@ -188,6 +192,10 @@ func (r *localActor) do(action lifecycle.Action, f *lifecycle.Facts) bool {
 		r.pause = nil
 	case lifecycle.Freeze:
 		r.freeze(f)
+	case lifecycle.Preempt:
+		return r.preempt()
+	case lifecycle.Continue:
+		r.continueGuest()
 	case lifecycle.Release:
 		rec := r.inc.rec
 		r.apply(ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: rec.Head, Seq: rec.Seq}))
@@ -198,6 +206,9 @@ func (r *localActor) do(action lifecycle.Action, f *lifecycle.Facts) bool {
 	case lifecycle.TryElsewhere:
 		turnBack(r.mailbox.Drain(), peer.Busy)
 	case lifecycle.Deliver:
+		if !f.Busy() {
+			r.turns.NoteBusy(f.Now)
+		}
 		r.deliver(head)
 	default:
 		panic(fmt.Sprintf("the simulator has no model of action %d", action))
@@ -210,7 +221,8 @@ func (r *localActor) do(action lifecycle.Action, f *lifecycle.Facts) bool {
 func (r *localActor) updateScheduler(s schedule.State) bool {
 	n := r.node
 	uid := r.simActor.uid
-	running := r.guest != nil && !r.frozen
+	s.Awake = r.guest != nil && !r.frozen
+	running := s.Awake && !r.turns.Stopped
 	defer n.plan()
 	if waits := s.Wants && !running; waits != r.waits {
 		r.waits = waits
@@ -232,7 +244,7 @@ func (r *localActor) updateScheduler(s schedule.State) bool {
 	if running && !r.lastWake.unused && !r.inc.AwaitingResponse {
 		n.sizes.Observe(uid, r.simActor.rec.Template, s.Bytes)
 	}
-	if r.growth.MayGrow(s, running, n.time()) {
+	if r.growth.MayGrow(s, s.Awake, n.time()) {
 		s.Expect = n.sizes.Expect(uid, r.simActor.rec.Template)
 	}
 	n.table.Update(uid, s)
@@ -257,6 +269,29 @@ func (r *localActor) freeze(f *lifecycle.Facts) {
 	r.updateScheduler(schedule.State{})
 }
 
+// preempt gives up the worker at the end of a time slice. The model can interrupt only a tool's run, and returns false at other times.
+// Its guests never block, so there is no model of lifecycle.Stop.
+func (r *localActor) preempt() bool {
+	g := r.guest
+	if g.tool == nil || r.node.cfg.naive {
+		return false
+	}
+	now := r.node.time()
+	r.turns.NoteStop(now, true)
+	r.turns.RunnableAt = now
+	g.stopped = true
+	g.tool.notify()
+	r.updateScheduler(schedule.State{})
+	return true
+}
+
+// continueGuest lets a stopped guest run on the worker that it has been given.
+func (r *localActor) continueGuest() {
+	r.turns.NoteContinue(r.node.time())
+	r.inc.Dirty = true
+	r.guest.release()
+}
+
 // wake gets the guest running.
 func (r *localActor) wake(l *queuedRequest) {
 	from := "memory"
@@ -275,6 +310,7 @@ func (r *localActor) wake(l *queuedRequest) {
 	}
 	now := r.node.time()
 	r.frozen = false
+	r.turns = lifecycle.Turns{}
 	r.inc.Dirty = true
 	r.inc.LastBusy = now
 	r.lastWake = wake{unused: true, from: from, at: now}
@@ -331,6 +367,9 @@ func (r *localActor) apply(s ownership.Step) bool {
 // fail throws the guest away, and has the registry count what that loses.
 func (r *localActor) fail(cause error) {
 	inc := r.inc
+	if r.guest != nil {
+		r.guest.release()
+	}
 	r.guest = nil
 	if inc == nil {
 		return
@@ -373,7 +412,7 @@ func (r *localActor) cut(f *lifecycle.Facts) {
 	inc.save = s
 	inc.Uploading = n.time()
 	inc.Epoch++
-	inc.Dirty = !r.frozen
+	inc.Dirty = f.Running()
 	inc.DueAt = time.Time{}
 	inc.uncutAt = time.Time{}
 	if s.Busy {

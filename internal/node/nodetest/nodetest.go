@@ -60,7 +60,8 @@ func (rt *Runtime) Start(_ context.Context, rec actor.Record, _ actor.Template, 
 	if err != nil {
 		return nil, err
 	}
-	in := &Instance{rt: rt, uid: rec.UID, addr: l.Addr().String(), state: s.clone(), done: make(chan struct{})}
+	in := &Instance{rt: rt, uid: rec.UID, addr: l.Addr().String(), state: s.clone(), done: make(chan struct{}), turns: newTurns()}
+	in.ran.Store(true)
 	in.server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if in.frozen.Load() {
 			panic("a frozen guest got a request")
@@ -116,6 +117,8 @@ type Instance struct {
 	frozen atomic.Bool
 	halted atomic.Bool
 	rung   atomic.Uint32 // rung holds a schedule.Rung.
+	ran    atomic.Bool   // ran is the result of RanSinceCut.
+	turns  *turns
 	once   sync.Once
 	done   chan struct{}
 
@@ -164,6 +167,8 @@ func (in *Instance) Done() <-chan struct{} { return in.done }
 func (in *Instance) Thaw() error {
 	in.rung.Store(uint32(schedule.Frozen))
 	in.frozen.Store(false)
+	in.ran.Store(true)
+	in.turns.run()
 	return nil
 }
 
@@ -175,7 +180,7 @@ func (in *Instance) Lower(ctx context.Context, to schedule.Rung) error {
 	if err := in.beforeMove(ctx, to); err != nil {
 		return err
 	}
-	if !in.frozen.Load() {
+	if !in.frozen.Load() && !in.Stopped() {
 		return errors.New("a running guest cannot be lowered")
 	}
 	in.rung.Store(uint32(max(to, in.Rung())))
@@ -224,6 +229,7 @@ func (in *Instance) Close() {
 
 // Cut implements node.Instance.
 func (in *Instance) Cut() (node.Cut, error) {
+	in.ran.Store(!in.frozen.Load() && !in.Stopped())
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.halted.Load() {

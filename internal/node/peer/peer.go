@@ -187,6 +187,8 @@ type Prefetch struct {
 type Load struct {
 	Workers int
 	Running []actor.UID
+	// Waiting has the actors that are in the middle of their work, and have no worker.
+	Waiting []actor.UID
 	// While the node is Draining, Left counts the actors that it has yet to hand over.
 	Draining bool
 	Left     int

@@ -49,6 +49,9 @@ func (f *Facts) SaveOverdue() bool {
 
 // WantsWorker reports whether the actor has a reason to run. A request that may not be delivered is not one.
 func (f *Facts) WantsWorker() bool {
+	if f.Stopped() {
+		return f.wantsToContinue()
+	}
 	if f.Leaving() {
 		return false
 	}
@@ -64,12 +67,8 @@ func (f *Facts) ShouldTryElsewhere() bool {
 	if head == nil || head.WorkerWait <= 0 {
 		return false
 	}
-	if f.Running() || f.Order == schedule.Run || f.Order == schedule.Fetch {
+	if f.Awake() || f.Order == schedule.Run || f.Order == schedule.Fetch {
 		return false
-	}
-	wait := max(head.WorkerWait, f.Refetch)
-	if f.Resumed {
-		wait = max(wait, min(resumeWorkerWait, head.Deadline.Sub(head.Queued)/2))
 	}
 	// A request that has found every node busy stays while this queue moves. By its age it would
 	// jump the other nodes' queues, to wake without its cache, and so make every queue longer.
@@ -78,7 +77,17 @@ func (f *Facts) ShouldTryElsewhere() bool {
 		return false
 	}
 	waitingSince := later(later(head.Queued, f.Yielded), f.Fetched)
-	return f.ReachedOrSetAlarm(waitingSince.Add(wait))
+	return f.ReachedOrSetAlarm(waitingSince.Add(f.workerWait()))
+}
+
+// workerWait returns how long the first request waits for a worker here, if it is ready to try another node.
+func (f *Facts) workerWait() time.Duration {
+	head := f.Head
+	wait := max(head.WorkerWait, f.Refetch)
+	if f.Resumed {
+		wait = max(wait, min(resumeWorkerWait, head.Deadline.Sub(head.Queued)/2))
+	}
+	return wait
 }
 
 // Stale reports whether this node cannot deliver the first request under the fence that the request names.
@@ -96,16 +105,18 @@ func (f *Facts) Stale() bool {
 	}
 }
 
-// ShouldFreeze reports whether the guest should give up its worker.
+// ShouldFreeze reports whether the guest should be put to sleep.
 func (f *Facts) ShouldFreeze() bool {
 	inc := f.Inc
 	switch {
-	case !f.Running() || inc.Working > 0:
+	case !f.Awake() || inc.Working > 0:
 		return false
 	case f.Leaving(): // A hold does not count here, because it ends with the incarnation.
 		return true
 	case f.Busy():
 		return false
+	case f.Stopped():
+		return !f.wantsToContinue()
 	case f.Head != nil:
 		booting := f.Unused && f.Now.Sub(later(f.WokeAt, f.GrewAt)) < bootQuantum
 		return f.MustShareWorker && !booting
@@ -191,12 +202,15 @@ func (f *Facts) ShouldEvict() bool {
 }
 
 // MayDeliver reports whether the guest can be given the first request.
-func (f *Facts) MayDeliver() bool {
+func (f *Facts) MayDeliver() bool { return f.Running() && f.ReadyForRequest() }
+
+// ReadyForRequest reports whether an awake guest could be given the first request, if it had a worker.
+func (f *Facts) ReadyForRequest() bool {
 	if f.Head == nil || !f.Head.needsGuest() {
 		return false
 	}
 	inc := f.Inc
-	if !f.Running() || inc.AwaitingResponse || f.Leaving() || f.Forking {
+	if !f.Awake() || inc.AwaitingResponse || f.Leaving() || f.Forking {
 		return false
 	}
 	if !f.ReachedOrSetAlarm(inc.DialAt) {

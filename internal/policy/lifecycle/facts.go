@@ -5,6 +5,7 @@
 // If there is none, they wait for an event or for Facts.Alarm.
 //
 // next.go gives the order of the actions. decide.go has the conditions and times for a freeze, a cut, a release and a delivery.
+// waiting.go has those for stopping a busy guest and continuing it.
 package lifecycle
 
 import (
@@ -30,6 +31,8 @@ type Facts struct {
 	// These come from the scheduler.
 	Order           schedule.Order
 	Move            schedule.Move
+	Turn            schedule.Turn
+	WorkerFree      bool      // WorkerFree is set if the node has a worker that nobody wants.
 	MustShareWorker bool      // MustShareWorker is set if the actor has had its worker for long, and others wait.
 	Crowded         time.Time // Crowded is until when the queue for workers counts as long and moving.
 
@@ -53,6 +56,7 @@ type Facts struct {
 	Yielded        time.Time // Yielded is when it last gave up a worker.
 	ComputingUntil time.Time // ComputingUntil is the result of Computing.Until.
 	FillReasons    FillReasons
+	Turns          Turns
 
 	Resumed     bool        // Resumed is set if a client has resumed the actor here, and it has had no request since.
 	KeepRunning bool        // KeepRunning is set if the actor should run although no request asks for that.
@@ -126,7 +130,13 @@ func (f *Facts) ReachedOrSetAlarm(t time.Time) bool {
 }
 
 // Running reports whether the guest is on a worker.
-func (f *Facts) Running() bool { return f.HasInstance && !f.Frozen }
+func (f *Facts) Running() bool { return f.Awake() && !f.Turns.Stopped }
+
+// Awake reports whether the guest is on a worker or stopped. Either way its clocks run.
+func (f *Facts) Awake() bool { return f.HasInstance && !f.Frozen }
+
+// Stopped reports whether the guest is awake without a worker.
+func (f *Facts) Stopped() bool { return f.Awake() && f.Turns.Stopped }
 
 // Leaving reports whether the actor is to be saved and released, whatever else it wants.
 func (f *Facts) Leaving() bool { return f.Pausing || f.Rebooting || f.Closing }

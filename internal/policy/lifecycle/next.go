@@ -28,10 +28,13 @@ const (
 	Leave        // Leave gives up a pause that has failed, or ends the answers that outlast a pause or a shutdown.
 	ResumeHold   // ResumeHold asks for a worker for a hold that an undone drain had interrupted.
 	EndStreams   // EndStreams ends the streams that outlast a drain.
-	Freeze       // Freeze gives up the worker.
+	Freeze       // Freeze puts the guest to sleep, and gives up its worker if it has one.
+	Stop         // Stop gives up the worker of a busy guest, if all its tasks are blocked.
+	Preempt      // Preempt gives up the worker of a busy guest whose time slice is over.
 	Release      // Release ends an incarnation that has nothing left to save.
 	Cut          // Cut begins a checkpoint.
 	Wake         // Wake runs the actor on the worker that it has been given.
+	Continue     // Continue runs a stopped guest on the worker that it has been given.
 	TryElsewhere // TryElsewhere turns back all requests, because the first has waited too long for a worker.
 	Deliver      // Deliver hands the first request to the guest.
 
@@ -90,12 +93,18 @@ func (f *Facts) callFor(action Action) bool {
 		return held && f.Draining && f.Inc.Open > 0
 	case Freeze:
 		return f.ShouldFreeze()
+	case Stop:
+		return f.ShouldStop()
+	case Preempt:
+		return f.ShouldPreempt()
 	case Release:
 		return held && f.Inc.Uploading.IsZero() && f.MayRelease()
 	case Cut:
 		return f.ShouldCut()
 	case Wake:
-		return !f.Running() && f.WantsWorker() && f.Order == schedule.Run
+		return !f.Awake() && f.WantsWorker() && f.Order == schedule.Run
+	case Continue:
+		return f.Stopped() && f.WantsWorker() && f.Order == schedule.Run
 	case TryElsewhere:
 		return !held && f.WantsWorker() && f.ShouldTryElsewhere()
 	case Deliver:

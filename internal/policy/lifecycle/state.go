@@ -24,6 +24,11 @@ func (f *Facts) State() schedule.State {
 	if f.Head != nil {
 		s.Since = later(s.Since, f.Head.Arrived)
 		s.Passing = f.Head.WorkerWait == placement.ShortWorkerWait
+		s.MayMove = !f.Awake() && f.Head.WorkerWait > 0 && f.workerWait() <= Slice
+	}
+	if f.Stopped() {
+		s.Since = f.placeInLine()
+		s.Unblocked = s.Wants && !f.Turns.preempted
 	}
 	return s
 }
@@ -44,8 +49,8 @@ func (g *Growth) At() time.Time { return g.at }
 
 // MayGrow notes the size in a report to the scheduler, and says whether the report should claim
 // the RAM that the actor is likely to grow to. Growth of up to 1 MiB is ignored.
-func (g *Growth) MayGrow(s schedule.State, running bool, now time.Time) bool {
-	if !running || s.Bytes > g.to+1<<20 {
+func (g *Growth) MayGrow(s schedule.State, awake bool, now time.Time) bool {
+	if !awake || s.Bytes > g.to+1<<20 {
 		g.to = s.Bytes
 		g.at = now
 	}

@@ -78,7 +78,7 @@ func (c *tally[K]) countLadder(e *entry[K]) {
 		c.ifAllParked += e.Footprint[Parked]
 		c.largestRise = max(c.largestRise, e.Expect-e.Footprint[Parked])
 	}
-	mayCompress := e.Rung == Frozen && e.Whole && e.Reason == NoReason && !e.Wants && !e.Pinned
+	mayCompress := e.Rung == Frozen && e.Whole && e.Reason == NoReason && !e.Wants && !e.Pinned && !e.Awake
 	if mayCompress && e.freesEnough(Compressed) {
 		c.compressible += e.Bytes - e.Footprint[Compressed]
 	}

@@ -14,11 +14,16 @@ const longWait = 2 * time.Second
 type tally[K comparable] struct {
 	waiting []*entry[K] // These actors want a worker, and are in the order of their turns.
 	idle    []*entry[K] // These have a worker, and could give it up.
+	busy    []*entry[K] // These have a worker, and are not idle.
 	frozen  []*entry[K] // These sleep in RAM, on whatever rung.
 	rising  []*entry[K] // These are being filled, or have a reason to be.
 
 	// These fields count actors.
 	running        int // They have a worker.
+	stopped        int // They are awake, and have no worker.
+	contenders     int // They lack nothing but a worker.
+	insisting      int // They are contenders, and will not try another node.
+	unblocked      int // They are contenders, and have State.Unblocked set.
 	saving         int // They have a worker or could have one, but wait for a save.
 	fetching       int // They use the link to the store, without a worker.
 	slowed         int // They use the link to the store, with a worker.
@@ -29,7 +34,7 @@ type tally[K comparable] struct {
 	// These fields count bytes of RAM.
 	used         int64 // All actors hold this much, including what those with a worker will grow by.
 	spare        int64 // The idle and frozen actors hold this much.
-	longBusy     int64 // The actors that have been busy for longer than longWait hold this much.
+	longBusy     int64 // The actors that have been awake and busy for longer than longWait hold this much.
 	ifAllParked  int64 // The sleeping guests would hold this much if all were parked.
 	compressible int64 // To compress the frozen guests would free this much.
 	largestRise  int64 // One wake from the lowest rung would take at most this much.
@@ -43,25 +48,29 @@ type tally[K comparable] struct {
 func (e *entry[K]) inRAM() bool { return e.Bytes > 0 }
 
 // ready reports whether the actor can run without first taking much more RAM.
-func (e *entry[K]) ready() bool { return e.inRAM() && e.Rung == Frozen && !e.Imaged }
+func (e *entry[K]) ready() bool { return e.inRAM() && e.Rung == Frozen && (!e.Imaged || e.Awake) }
 
 // growth is the RAM that an actor is expected to take, beyond what it holds.
 func (e *entry[K]) growth() int64 { return max(e.Expect-e.Bytes, 0) }
 
-// Plan decides afresh, and returns the actors that have a new order or a new move.
+// Plan decides afresh, and returns the actors that have a new order, move or turn.
 //
 // It gives out turns on the link, then workers, then RAM for fills. It then frees RAM by lowering
 // or closing sleeping guests. If workers or RAM are still short, it tells idle actors to yield.
+// If that frees too few workers, it ends the turns of busy actors.
 func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	// The entries remain nearly in order from one plan to the next, so this is cheap however many wait.
 	slices.SortStableFunc(t.entries, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
 	c := t.count(now)
 	t.admitBytes(&c, now)
+	t.mergeLines(&c, now)
 	unserved, wanted := t.admit(&c, now)
 
 	d := demand{wakes: wanted}
 	t.admitFills(&c, &d, unserved, now)
 	excess, spared := t.makeRoom(&c, d, now)
+	t.workerFree = c.running < t.workers
+	t.endTurns(&c, len(c.idle))
 	if unserved > 0 || excess > 0 {
 		t.rank(c.idle, func(e *entry[K]) float64 {
 			if e.Computing {
@@ -83,9 +92,10 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	t.diskUsed = c.disk
 
 	for _, e := range t.entries {
-		if e.order != e.reportedOrder || e.move != e.reportedMove {
+		if e.order != e.reportedOrder || e.move != e.reportedMove || e.turn != e.reportedTurn {
 			e.reportedOrder = e.order
 			e.reportedMove = e.move
+			e.reportedTurn = e.turn
 			changed = append(changed, e.key)
 		}
 	}
@@ -97,12 +107,16 @@ func (t *Table[K]) count(now time.Time) (c tally[K]) {
 	for _, e := range t.entries {
 		c.used += e.Bytes
 		c.countLadder(e)
+		e.turn = Turn{}
 		switch {
 		case e.Cold && e.order == Fetch:
 			c.fetching++
 		case e.hasWorker():
 			e.order = Run
 			c.countRunning(e, now)
+		case e.Awake:
+			e.order = None
+			c.countStopped(e, now)
 		case e.Wants:
 			e.order = None
 			c.waiting = append(c.waiting, e)
@@ -130,7 +144,24 @@ func (c *tally[K]) countRunning(e *entry[K], now time.Time) {
 	if e.Idle {
 		c.idle = append(c.idle, e)
 		c.spare += e.Bytes
-	} else if now.Sub(e.granted) > longWait {
+		return
+	}
+	c.busy = append(c.busy, e)
+	if now.Sub(e.woken) > longWait {
+		c.longBusy += e.Bytes
+	}
+}
+
+// countStopped adds an actor that is awake without a worker to the tally.
+func (c *tally[K]) countStopped(e *entry[K], now time.Time) {
+	c.stopped++
+	if e.ready() {
+		c.used += e.growth()
+	}
+	if e.Wants {
+		c.waiting = append(c.waiting, e)
+	}
+	if now.Sub(e.woken) > longWait {
 		c.longBusy += e.Bytes
 	}
 }
@@ -145,6 +176,7 @@ func (t *Table[K]) admitBytes(c *tally[K], now time.Time) {
 	ready := 0                       // These have their working sets, and are held back.
 	c.waiting = slices.DeleteFunc(c.waiting, func(e *entry[K]) (heldBack bool) {
 		switch {
+		case e.Awake:
 		case e.Fresh && 2*c.slowed >= t.workers:
 			ready++
 			return true
@@ -194,13 +226,16 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 				}
 			}
 		case c.running < t.workers:
-			e.order = Run
-			e.granted = now
-			e.blockedAt = time.Time{}
-			t.grants = append(t.grants[max(0, len(t.grants)+1-paceSample):], now)
-			c.running++
-			c.used += e.growth()
+			t.grant(c, e, now)
 			continue
+		default:
+			c.contenders++
+			if !e.MayMove {
+				c.insisting++
+			}
+			if e.Unblocked {
+				c.unblocked++
+			}
 		}
 		unserved++
 	}
@@ -210,18 +245,34 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 	return unserved, wanted
 }
 
+// grant gives a waiter a worker.
+func (t *Table[K]) grant(c *tally[K], e *entry[K], now time.Time) {
+	e.order = Run
+	e.granted = now
+	e.blockedAt = time.Time{}
+	c.running++
+	c.busy = append(c.busy, e)
+	if e.Awake {
+		return
+	}
+	e.woken = now
+	t.lastWake = now
+	t.grants = append(t.grants[max(0, len(t.grants)+1-paceSample):], now)
+	c.used += e.growth()
+}
+
 // fits reports whether there is RAM for the ith waiter. One that is larger than all of it runs alone.
 func (t *Table[K]) fits(c *tally[K], i int) bool {
 	if c.used+max(c.waiting[i].growth(), 1) <= t.memory {
 		return true
 	}
-	return c.running == 0 && len(c.frozen) == 0 && !slices.ContainsFunc(c.waiting[i+1:], (*entry[K]).inRAM)
+	return c.running == 0 && c.stopped == 0 && len(c.frozen) == 0 && !slices.ContainsFunc(c.waiting[i+1:], (*entry[K]).inRAM)
 }
 
 // displace frees bytes of RAM by closing the instances of the last waiters in line.
 func displace[K comparable](waiting []*entry[K], bytes int64) {
 	for _, e := range slices.Backward(waiting) {
-		if bytes > 0 && e.inRAM() && !e.Pinned {
+		if bytes > 0 && e.inRAM() && !e.Pinned && !e.Awake {
 			e.order = Displace
 			bytes -= e.Bytes
 		}

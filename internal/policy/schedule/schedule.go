@@ -27,6 +27,13 @@ type State struct {
 	// Wants is set while the actor has a worker or waits for one. Waiters are served in order of Since.
 	Wants bool
 	Since time.Time
+	// Awake is set from the actor's wake until it is frozen. One that is awake without a worker has been stopped in the middle
+	// of its work. It is never closed, and keeps its claim to the RAM that it is expected to grow to.
+	Awake bool
+	// Unblocked is set if the actor was stopped because it was blocked, and now wants a worker again.
+	Unblocked bool
+	// MayMove is set if the actor will soon try another node. No guest is preempted for it, since a worker may be free there.
+	MayMove bool
 	// Idle is set if the actor has a worker, and could give it up.
 	Idle bool
 	// Computing is set if the actor is idle and yet keeps a core busy, as in a garbage collection. Other idle actors yield before it.
@@ -78,11 +85,13 @@ type Table[K comparable] struct {
 	byKey   map[K]*entry[K]
 
 	// Plan sets the fields below.
-	diskUsed int64       // diskUsed is the result of DiskUsed.
-	starved  bool        // starved is set if some waiter has no worker coming.
-	pressed  bool        // pressed is set if RAM is short, and no idle actor is left to give any up.
-	saving   int         // saving is the result of Saving.
-	grants   []time.Time // grants has the latest times at which a worker was given out, since the queue was last empty.
+	workerFree bool        // workerFree is the result of WorkerFree.
+	lastWake   time.Time   // lastWake is when a worker was last given to an actor that was not awake.
+	diskUsed   int64       // diskUsed is the result of DiskUsed.
+	starved    bool        // starved is set if some waiter has no worker coming.
+	pressed    bool        // pressed is set if RAM is short, and no idle actor is left to give any up.
+	saving     int         // saving is the result of Saving.
+	grants     []time.Time // grants has the latest times at which a wake got a worker, since the queue was last empty.
 }
 
 // entry is one actor's row in the table.
@@ -90,17 +99,20 @@ type entry[K comparable] struct {
 	State
 	key K
 
-	// order and move are the current decisions. The reported ones are those that Plan last returned as changed.
+	// order, move and turn are the current decisions. The reported ones are those that Plan last returned as changed.
 	order, reportedOrder Order
 	move, reportedMove   Move
+	turn, reportedTurn   Turn
 
 	granted   time.Time // granted is when the actor got its worker.
+	woken     time.Time // woken is when it last got one while it was not awake.
 	blockedAt time.Time // blockedAt is when it began to lack nothing but RAM.
 
 	// These fields have meaning only during one Plan.
-	score float64 // score is the key by which rank sorts.
-	step  Rung    // step is where the actor's cheapest step down leads.
-	kept  bool    // kept is set if the actor must not be lowered, because it is being filled or its request is near.
+	place time.Time // place is the key by which mergeLines sorts.
+	score float64   // score is the key by which rank sorts.
+	step  Rung      // step is where the actor's cheapest step down leads.
+	kept  bool      // kept is set if the actor must not be lowered, because it is being filled or its request is near.
 }
 
 func (e *entry[K]) hasWorker() bool { return e.order == Run || e.order == Yield }
@@ -172,6 +184,8 @@ func (t *Table[K]) Update(k K, s State) {
 	if !s.Wants && e.hasWorker() {
 		e.order = None
 		e.reportedOrder = None
+		e.turn = Turn{}
+		e.reportedTurn = Turn{}
 	}
 	if !s.Wants {
 		e.blockedAt = time.Time{}
@@ -233,7 +247,7 @@ func (t *Table[K]) Hopeless(since, deadline, now time.Time) bool {
 	ahead := 0
 	for _, e := range t.entries {
 		waitsForLink := t.lacksBytes(e) || e.Fresh && t.delay > slowLink
-		if e.Wants && !e.hasWorker() && !waitsForLink && !e.Since.After(since) {
+		if e.Wants && !e.Awake && !e.hasWorker() && !waitsForLink && !e.Since.After(since) {
 			ahead++
 		}
 	}

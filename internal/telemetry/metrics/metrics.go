@@ -28,6 +28,7 @@ type Metrics struct {
 	Crashes        prometheus.Counter
 	Rollbacks      prometheus.Counter
 	SavingSeconds  prometheus.Counter
+	Stops          *prometheus.CounterVec
 	Evictions      prometheus.Counter
 	Fetches        prometheus.Counter
 	RungWakes      *prometheus.CounterVec
@@ -91,6 +92,7 @@ func New() *Metrics {
 	m.SavingSeconds = counter("torpor_worker_saving_seconds_total",
 		"Workers' time spent on a cut, waiting for a save, or waiting for the RAM that a save will free.")
 	m.Evictions = counter("torpor_evictions_total", "Sleeping actors whose sandboxes were closed to make room.")
+	m.Stops = counters("torpor_stops_total", "Times that a busy actor gave up its worker, by reason.", "reason", "blocked", "preempted")
 	m.RungWakes = counters("torpor_rung_wakes_total", "Wakes of actors that still had a sandbox, by its rung.",
 		"rung", "frozen", "compressed", "parked")
 	m.Fills = counters("torpor_fills_total", "Actors brought wholly into RAM ahead of a request, by the reason.",
@@ -106,8 +108,9 @@ func New() *Metrics {
 		"code", "ok", "not_delivered", "overloaded", "unconfirmed", "interrupted")
 	m.RequestSeconds = seconds("torpor_request_seconds", "Time from a request's arrival at this router to the start of its answer.",
 		"kind", "call", "pause", "resume")
-	m.QueueSeconds = seconds("torpor_queue_seconds", "Time that a request spent in a mailbox, and that a wake waited for a worker.",
-		"queue", "mailbox", "worker")
+	m.QueueSeconds = seconds("torpor_queue_seconds",
+		"Time that a request spent in a mailbox, that a wake waited for a worker, and that a stopped actor waited for its turn.",
+		"queue", "mailbox", "worker", "turn")
 	return m
 }
 

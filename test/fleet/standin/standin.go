@@ -263,6 +263,19 @@ func (c cut) Committed() { c.g.packs = c.g.packs[len(c.g.packs)-1:] }
 
 // A stand-in has no memory to compress, so it stays on the top rung.
 
+// A stand-in never blocks, and cannot really be stopped. After a Preempt it has a reason to run at once.
+func (g *guest) Blocked() <-chan struct{}     { return nil }
+func (g *guest) StopIfBlocked() (bool, error) { return false, nil }
+func (g *guest) Preempt() error               { return nil }
+func (g *guest) Continue() error              { return nil }
+func (g *guest) RanSinceCut() bool            { return true }
+
+func (g *guest) Runnable() <-chan struct{} {
+	now := make(chan struct{})
+	close(now)
+	return now
+}
+
 func (g *guest) Rung() schedule.Rung                        { return schedule.Frozen }
 func (g *guest) Lower(context.Context, schedule.Rung) error { return errors.ErrUnsupported }
 func (g *guest) Fill(context.Context) error                 { return nil }

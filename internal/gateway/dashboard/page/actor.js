@@ -15,7 +15,8 @@ const ends = {
 let showing = "";
 
 const back = () => el("a.back", { href: "#/" }, "← All actors");
-const state = (a) => (a.state === "running" ? el("span.pill.awake", "Running on " + a.node) : el("span.pill", "Asleep"));
+const awake = { running: "Running on ", waiting: "Waiting on " };
+const state = (a) => (awake[a.state] ? el("span.pill.awake", awake[a.state] + a.node) : el("span.pill", "Asleep"));
 const span = (word, first, last) => (first === last ? `${word} ${first}` : `${word}s ${first}–${last}`);
 const requests = (range) => span("request", range.first_seq, range.last_seq);
 

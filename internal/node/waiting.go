@@ -1,0 +1,71 @@
+package node
+
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+)
+
+// This file takes a busy guest off its worker and puts it back, when policy/lifecycle/waiting.go says so.
+// Neither step involves the registry: the incarnation, with its requests and connections, goes on.
+
+// stopIfBlocked gives up the worker, unless a task has found work since the sign that all were blocked.
+func (a *localActor) stopIfBlocked() {
+	a.turns.MayBeBlocked = false
+	a.awaitLowering()
+	var stopped bool
+	err := a.interruptibly(func() (err error) {
+		stopped, err = a.instance.StopIfBlocked()
+		return err
+	})
+	if err != nil {
+		a.fail(err)
+		return
+	}
+	if stopped {
+		a.node.cfg.Metrics.Stops.WithLabelValues("blocked").Inc()
+		a.turns.NoteStop(time.Now(), false)
+		a.updateScheduler(schedule.State{})
+	}
+}
+
+// preempt gives up the worker at the end of a time slice.
+func (a *localActor) preempt() {
+	a.awaitLowering()
+	if err := a.interruptibly(a.instance.Preempt); err != nil {
+		a.fail(err)
+		return
+	}
+	a.node.cfg.Metrics.Stops.WithLabelValues("preempted").Inc()
+	a.turns.NoteStop(time.Now(), true)
+	a.updateScheduler(schedule.State{})
+}
+
+// continueGuest lets a stopped guest run on the worker that it has been given. If a request is about to be delivered, that is a wake.
+func (a *localActor) continueGuest(v view) {
+	report := wakeReport{unused: true, from: "memory", began: time.Now()}
+	if err := a.interruptibly(a.instance.Continue); err != nil {
+		a.fail(err)
+		return
+	}
+	if since := a.turns.RunnableAt; !since.IsZero() {
+		a.node.cfg.Metrics.QueueSeconds.WithLabelValues("turn").Observe(report.began.Sub(since).Seconds())
+	}
+	a.turns.NoteContinue(time.Now())
+	a.inc.dirty = true
+	if v.ReadyForRequest() {
+		a.recordWake(report)
+	}
+}
+
+// turnSignals returns the channels that tell when the guest may have to be stopped or continued. Either may be nil.
+// A guest can block thousands of times a second, so its signs are heard only while they would be news.
+func (a *localActor) turnSignals(v view) (blocked, runnable <-chan struct{}) {
+	switch {
+	case a.running() && !a.turns.MayBeBlocked && v.Busy():
+		return a.instance.Blocked(), nil
+	case a.stopped() && a.turns.RunnableAt.IsZero():
+		return nil, a.instance.Runnable()
+	}
+	return nil, nil
+}

@@ -1,0 +1,75 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+)
+
+// This file shares the workers between two lines: the actors that are awake and were stopped, and those that must be woken.
+//
+// One queue in order of age would not do. Under overload it is as long as the requests' deadlines, and an actor in the
+// middle of a request would go through all of it for each slice. Nor may awake actors always go first, since a few long
+// builds would then shut out every new request. So only the first wake in line competes with them, and it counts as having
+// come when the wake before it got a worker. The more awake actors want a worker, the fewer others are woken.
+
+// Turn tells an actor that has a worker, and is not idle, whether others need it.
+type Turn struct {
+	// Wanted is set if another actor lacks nothing but a worker. The actor should give its own up as soon as it is blocked.
+	Wanted bool
+	// Ending is set if it should also give the worker up at the end of its time slice.
+	Ending bool
+	// Urgent is set if the turn is ending for an actor that was blocked, and has just got data or a timer.
+	Urgent bool
+}
+
+// Turn returns what the last Plan told an actor about its worker.
+func (t *Table[K]) Turn(k K) Turn {
+	if e := t.byKey[k]; e != nil {
+		return e.turn
+	}
+	return Turn{}
+}
+
+// WorkerFree reports whether the last Plan left a worker that nobody wants.
+func (t *Table[K]) WorkerFree() bool { return t.workerFree }
+
+// Stopped returns the actors that are awake and have no worker.
+func (t *Table[K]) Stopped() (stopped []K) {
+	for _, e := range t.entries {
+		if e.Awake && !e.hasWorker() {
+			stopped = append(stopped, e.key)
+		}
+	}
+	return stopped
+}
+
+// mergeLines puts the waiters, which are in order of Since, in the order of their turns.
+func (t *Table[K]) mergeLines(c *tally[K], now time.Time) {
+	if c.stopped == 0 {
+		return
+	}
+	wakesAt := t.lastWake
+	for _, e := range c.waiting {
+		e.place = e.Since
+		if e.Awake {
+			continue
+		}
+		if e.place.Before(wakesAt) {
+			e.place = wakesAt
+		}
+		wakesAt = now
+	}
+	slices.SortStableFunc(c.waiting, func(a, b *entry[K]) int { return a.place.Compare(b.place) })
+}
+
+// endTurns tells the busy actors that others want their workers. coming is how many workers idle actors are about to give up.
+// It ends one turn for each waiter that has no other node to try, and begins with the turn that has lasted longest.
+func (t *Table[K]) endTurns(c *tally[K], coming int) {
+	if c.contenders <= coming {
+		return
+	}
+	slices.SortStableFunc(c.busy, func(a, b *entry[K]) int { return a.granted.Compare(b.granted) })
+	for i, e := range c.busy {
+		e.turn = Turn{Wanted: true, Ending: i < c.insisting-coming, Urgent: i < c.unblocked-coming}
+	}
+}

@@ -1,0 +1,73 @@
+package schedule
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestNeitherLineStarvesTheOther(t *testing.T) {
+	table := New(1, 1000, next{})
+	now := start
+	for i := range 50 { // A long queue of wakes, all older than the builds' turns.
+		table.Update(fmt.Sprint("wake", i), State{Wants: true, Since: start.Add(-time.Minute), Bytes: 1})
+	}
+	for i := range 3 {
+		table.Update(fmt.Sprint("build", i), State{Wants: true, Awake: true, Since: start, Bytes: 1})
+	}
+	turns := map[string]int{}
+	for range 40 {
+		now = now.Add(100 * time.Millisecond)
+		table.Plan(now)
+		running, _, _ := table.Usage()
+		k := running[0]
+		if k[0] == 'w' {
+			turns["wakes"]++
+			table.Remove(k)
+			continue
+		}
+		turns[k]++
+		table.Update(k, State{Awake: true, Bytes: 1})
+		table.Update(k, State{Wants: true, Awake: true, Since: now, Bytes: 1})
+	}
+	for _, k := range []string{"wakes", "build0", "build1", "build2"} {
+		if turns[k] < 9 {
+			t.Errorf("%s got too few of 40 turns: %v", k, turns)
+		}
+	}
+}
+
+func TestOneTurnEndsForEachWaiterThatStays(t *testing.T) {
+	table := New(2, 1000, next{})
+	table.Update("old", State{Wants: true})
+	table.Plan(start.Add(-time.Second))
+	table.Update("young", State{Wants: true})
+	want := func(old, young Turn) {
+		t.Helper()
+		table.Plan(start)
+		if table.Turn("old") != old || table.Turn("young") != young {
+			t.Errorf("the turns are %+v and %+v, want %+v and %+v", table.Turn("old"), table.Turn("young"), old, young)
+		}
+	}
+	want(Turn{}, Turn{})
+	table.Update("third", State{Wants: true, MayMove: true})
+	want(Turn{Wanted: true}, Turn{Wanted: true})
+	table.Update("third", State{Wants: true})
+	want(Turn{Wanted: true, Ending: true}, Turn{Wanted: true})
+	table.Update("third", State{Wants: true, Awake: true, Unblocked: true, Bytes: 1})
+	want(Turn{Wanted: true, Ending: true, Urgent: true}, Turn{Wanted: true})
+	table.Update("third", State{Wants: true, Expect: 2000}) // It lacks RAM, so a worker would not help.
+	want(Turn{}, Turn{})
+}
+
+func TestStoppedActorsKeepTheirRAMAndTheirClaimToMore(t *testing.T) {
+	table := New(4, 1000, next{})
+	table.Update("blocked", State{Awake: true, Bytes: 100, Expect: 500})
+	table.Update("preempted", State{Wants: true, Awake: true, Bytes: 400, Since: start})
+	table.Update("cold", State{Wants: true, Expect: 300, Since: start.Add(-time.Minute)})
+	wantOrders(t, table, map[string]Order{"blocked": None, "preempted": Run, "cold": None})
+	table.Update("preempted", State{Awake: true, Bytes: 400})
+	wantOrders(t, table, map[string]Order{"blocked": None, "preempted": None, "cold": None})
+	table.Remove("blocked")
+	wantOrders(t, table, map[string]Order{"cold": Run})
+}
