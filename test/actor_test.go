@@ -191,6 +191,12 @@ func (a *actor) awaitState(want string) {
 	a.await(want, func(s client.Actor) bool { return s.State == want })
 }
 
+// compute starts a process that never blocks, and ends when /tmp/stop exists. Under a hold, the actor then always wants a worker.
+func (a *actor) compute() {
+	a.t.Helper()
+	a.call("/log?compute=1").ok()
+}
+
 func (a *actor) awaitCheckpoint(epoch uint64) {
 	a.t.Helper()
 	a.await(fmt.Sprint("checkpoint ", epoch), func(s client.Actor) bool { return s.Checkpoint >= epoch })

@@ -259,6 +259,7 @@ func TestNodesAndMetrics(t *testing.T) {
 	onEach(t, func(t *testing.T, r *testCluster) {
 		a := r.actor(t, probe)
 		host := a.call("/hold?header=Torpor-Keep-Awake:10m").ok().Header.Get("Torpor-Node")
+		a.compute()
 		var want []string
 		for _, p := range r.Info().Role(localcluster.RoleNode) {
 			want = append(want, p.Name)

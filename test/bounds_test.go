@@ -148,7 +148,7 @@ func TestNodeKeepsItsBounds(t *testing.T) {
 		}
 		return nil
 	})
-	rig.Equal(t, "the state", a.status().State, "running")
+	a.awaitState("waiting")
 }
 
 func TestActorsLargerThanTheBoundTakeTurns(t *testing.T) {

@@ -77,6 +77,7 @@ func TestHeaders(t *testing.T) {
 			t.Errorf("Server-Timing is %q, for a request of 200 ms", got.Header.Get("Server-Timing"))
 		}
 
+		a.compute()
 		next := a.call("/x").ok()
 		rig.Equal(t, "Torpor-Woke-From", next.wokeFrom(), "running")
 		if next.Header.Get("Idempotency-Key") == got.Header.Get("Idempotency-Key") {
@@ -393,18 +394,21 @@ func TestMoreActorsThanWorkers(t *testing.T) {
 	})
 }
 
-func TestHoldKeepsItsWorker(t *testing.T) {
+func TestAHoldKeepsItsActorAwake(t *testing.T) {
 	t.Parallel()
 	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1})
 	a, rival := r.actor(t, probe), r.actor(t, probe)
 	rival.call("/first").ok()
 	a.call("/hold?after=1&header=Torpor-Keep-Awake:10m").ok()
-	rival.call("/refused", "Torpor-Wait: 3s").refused(http.StatusServiceUnavailable, "not_delivered")
-	rig.Equal(t, "the states", a.status().State+" "+rival.status().State, "running asleep")
+	rival.call("/second?header=Torpor-Keep-Awake:10m").ok()
+	rival.compute()
+	a.awaitState("waiting")
+	a.call("/log?until=after").ok()
 	a.noted("hold after")
+	rival.pause(client.DropNothing)
 
 	a.pause(client.DropNothing) // The pause ends the hold.
 	a.call("/brief?header=Torpor-Keep-Awake:2s").ok()
-	rival.noted("first")
-	rig.Equal(t, "the state", a.status().State, "asleep")
+	rival.noted("first second")
+	a.awaitState("asleep")
 }

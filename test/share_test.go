@@ -133,5 +133,5 @@ func TestSharedPagesKeepToTheNodesBound(t *testing.T) {
 		}
 		return nil
 	})
-	rig.Equal(t, "the keeper's state", keeper.status().State, "running")
+	keeper.awaitState("waiting")
 }

@@ -27,7 +27,10 @@ func TestRefusalsAreInTimeOnASwampedProcessor(t *testing.T) {
 	const requests, wait = 400, time.Second
 	t.Parallel()
 	r, machine := clusterInCgroup(t, localcluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
-	r.actor(t, probe).call("/hold?header=Torpor-Keep-Awake:1h") // This keeps the only worker taken.
+	// Workers are taken in turns, so it is RAM that shuts the others out. An actor in the middle of a request keeps all of its own.
+	hog := r.actor(t, probe)
+	hog.call("/?keep=600&header=Torpor-Keep-Awake:1h").ok()
+	defer hog.block().release()
 	var waiting []*actor
 	for range requests {
 		waiting = append(waiting, r.actor(t, probe))

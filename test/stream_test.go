@@ -127,7 +127,7 @@ func TestStreamsDoNotBlockRequests(t *testing.T) {
 		s.echo("one")
 		a.call("/durable", "Torpor-Durable: true").ok()
 		s.echo("two")
-		rig.Equal(t, "the state", a.status().State, "running")
+		rig.Equal(t, "whether it is awake", a.status().State != "asleep", true)
 		a.call("/stop").ok()
 		rig.Equal(t, "the end of the events", e.readToEnd(), io.EOF)
 		rig.Check(t, s.Close(websocket.StatusNormalClosure, ""))

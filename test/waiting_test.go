@@ -46,11 +46,10 @@ func TestManyActorsWorkOnOneWorker(t *testing.T) {
 	})
 
 	t.Run("beside two that compute", func(t *testing.T) {
-		const spin = `(until [ -e /tmp/stop ]; do :; done; echo stopped >/tmp/done) >/dev/null 2>&1 &`
 		builds := []*actor{r.actor(t, probe), r.actor(t, probe)}
 		for _, a := range builds {
 			a.call("/hold?header=Torpor-Keep-Awake:10m").ok()
-			a.run(spin)
+			a.compute()
 		}
 		// A timer fires in an actor that has no worker, and no request comes to help it.
 		sleeper := r.actor(t, probe)

@@ -114,7 +114,7 @@ func TestTheRequestAfterAResumeMovesOnInTime(t *testing.T) {
 	a, b := g.create("a"), g.create("b")
 	g.want(g.do(0, resume(a, "node-0")), "")
 	g.want(g.do(0, resume(b, "node-0")), "")
-	g.want(g.do(0, call(b, "1", "/hold")), "1", peer.HeaderNode, "node-0")
+	g.want(g.do(0, call(b, "1", "/stuck")), "1", peer.HeaderNode, "node-0")
 	g.want(g.do(0, call(a, "1", "/")), "1", peer.HeaderNode, "node-1")
 }
 

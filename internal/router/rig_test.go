@@ -90,6 +90,13 @@ func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig
 				return meddled{dialer.Node(to.Addr), g}
 			}}))
 	}
+	t.Cleanup(func() { // A guest that is /stuck would keep its node from closing.
+		select {
+		case <-g.proceed:
+		default:
+			close(g.proceed)
+		}
+	})
 	for _, r := range g.routers {
 		r.SetNodes(all)
 	}
@@ -118,7 +125,7 @@ func (g *rig) guest(self *nodetest.Instance, w http.ResponseWriter, r *http.Requ
 		w.Header().Set(peer.HeaderKeepAwake, "1h")
 	case "/stuck":
 		w.Header().Set(peer.HeaderKeepAwake, "1h")
-		self.Stick(g.Context().Done())
+		self.Stick(g.proceed)
 	case "/stream":
 		w.Header().Set("Content-Type", "text/event-stream")
 		http.NewResponseController(w).Flush()

@@ -54,10 +54,10 @@ func TestACrashIsCounted(t *testing.T) {
 	g.want(g.do(0, call(a, "next", "/")), "kept next", peer.HeaderSeq, "4")
 }
 
-func TestAHoldKeepsItsWorkerAndCountsAsUnsaved(t *testing.T) {
+func TestAHoldCountsAsUnsavedAndARequestWithoutAWorkerIsRefused(t *testing.T) {
 	g := newRig(t, 1, 1)
 	a, b := g.create("a"), g.create("b")
-	hold := call(a, "1", "/hold")
+	hold := call(a, "1", "/stuck")
 	hold.Durable = true
 	g.want(g.do(0, hold), "1", peer.HeaderKeepAwake, "")
 	if !g.record(a).Unsaved {
@@ -68,6 +68,7 @@ func TestAHoldKeepsItsWorkerAndCountsAsUnsaved(t *testing.T) {
 	if res := g.do(0, brief); actor.CodeOf(res.err) != actor.NotDelivered && actor.CodeOf(res.err) != actor.Unconfirmed {
 		t.Fatalf("got %q, %v from a node with no free worker", res.body, res.err)
 	}
+	close(g.proceed)
 	g.want(g.do(0, pause(a)), "")
 	g.want(g.do(0, call(b, "1", "/")), "1", peer.HeaderReplayed, "")
 }

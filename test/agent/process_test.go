@@ -108,7 +108,7 @@ func TestAServerSleepsWithItsActorAndACommandHoldsItAwake(t *testing.T) {
 	}
 	rig.Equal(t, "they serve", poll.Until(serves), true)
 	rig.Equal(t, "it sleeps", poll.Until(func() bool { return b.status().State == "asleep" }), true)
-	rig.Equal(t, "the one with a command, which has been quiet for longer", held.status().State, "running")
+	rig.Equal(t, "the one with a command, which has been quiet for longer, is awake", held.status().State != "asleep", true)
 	b.move()
 	rig.Equal(t, "they still serve", poll.Until(serves), true)
 

@@ -19,7 +19,7 @@ import (
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
-// hold keeps an actor on its worker, and unsaved.
+// hold keeps an actor awake, and unsaved.
 const hold = "/http/?header=Torpor-Keep-Awake:1h"
 
 // fixture is one cluster and one browser. The tests take turns on it, and later ones see the earlier ones' actors.
@@ -82,7 +82,7 @@ func (r fixture) aWorkerFillsAndEmpties(t *testing.T) {
 
 	rig.Check(t, post(t, r.api, "ada/resume?node=node-3"))
 	p.shows(".wakes-template", "1")
-	rig.Check(t, post(t, r.api, "ada"+hold))
+	rig.Check(t, post(t, r.api, "ada"+hold+"&compute=1"))
 	p.shows("[data-node=node-3] .slot.busy, #in-use p", `1 of 6 \| ada`)
 	p.shows(tiers, `1 \| 0 \| 0 \| 3`)
 

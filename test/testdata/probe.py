@@ -6,6 +6,7 @@ Each request but /log is noted in memory and in a file. The query says what else
     header=K:V   add a response header                size=N     answer with N random bytes
     until=NOTE   wait for that note before answering  keep=N     keep N random MiB, and read them all
     after=S      note "after" S seconds from now      crash=HOW  "exit", exit "later" or on "waking", or eat "memory"
+    compute=1    start a process that never blocks, and that writes /tmp/done once /tmp/stop exists
 
 The first call of a timer named "fatal" ends it.
 """
@@ -109,6 +110,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         time.sleep(float(self.arg("sleep", 0)))
         if self.arg("until"):
             await_note(self.arg("until"))
+        if self.arg("compute"):
+            subprocess.Popen("until [ -e /tmp/stop ]; do :; done; echo stopped >/tmp/done", shell=True)
         if self.arg("after"):
             threading.Timer(float(self.arg("after")), note, ["after"]).start()
         if self.arg("crash") == "exit":

@@ -172,7 +172,11 @@ func (l *actorHistory) checkState(get *Op) {
 	} else if get.Ended < last.Sent+last.Work.Hold && last.Failure == "" {
 		want = "running"
 	}
-	if want != "" && get.State != want && get.Rollbacks == last.Rollbacks && l.undisturbed(last.Sent, get.Ended) &&
+	state := get.State
+	if state == "waiting" { // Under a hold, an actor is awake whether or not it has a worker at this moment.
+		state = "running"
+	}
+	if want != "" && state != want && get.Rollbacks == last.Rollbacks && l.undisturbed(last.Sent, get.Ended) &&
 		!l.busy(last.Sent, get.Ended, func(op *Op) bool { return op != last && op.Kind != Get }) {
 		l.fail(ErrProtocol, "%s says %s, but after %s it must be %s", get, get.State, last, want)
 	}

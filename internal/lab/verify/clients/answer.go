@@ -66,7 +66,7 @@ func (c *Client) read(resp *http.Response, op *checker.Op) error {
 	case op.Kind == checker.Get:
 		r.fields(body, map[string]any{"id": new(string), "template": new(string), "node": &op.Holder, "state": &op.State,
 			"epoch": &op.Epoch, "checkpoint": &op.Checkpoint, "rollbacks": &op.Rollbacks, "lost": &op.Lost})
-		if op.State != "running" && op.State != "asleep" {
+		if op.State != "running" && op.State != "waiting" && op.State != "asleep" {
 			r.flaw("the state is %q", op.State)
 		}
 	case op.Kind == checker.Pause:

@@ -47,10 +47,10 @@ func (c *Canary) StartSlowRequest(ctx context.Context, router string, stream boo
 	return c.startRequest(ctx, router, work)
 }
 
-// Where returns the node that has the canary on a worker, if any does. It does not wake it.
+// Where returns the node that has the canary awake, if any does. It does not wake it.
 func (c *Canary) Where(ctx context.Context) (string, error) {
 	op, err := c.retryUntilOK(ctx, checker.Op{Kind: checker.Get, Actor: c.actor}, c.Routers)
-	if op.State != "running" {
+	if op.State != "running" && op.State != "waiting" {
 		return "", err
 	}
 	return op.Holder, err
