@@ -349,7 +349,9 @@ func (a *localActor) freeze(v view) {
 	now := time.Now()
 	a.frozen = true
 	a.yielded = now
-	a.inc.dirty = true // Even if a stopped guest has not run since its last cut, the ledger may have kept an answer since.
+	if a.turns.Stopped { // Even if the guest has not run since its last cut, the ledger may have kept an answer since.
+		a.inc.dirty = true
+	}
 	a.node.mu.Lock()
 	nextRequest := now.Add(a.node.predictor.Next(a.uid, now))
 	a.inc.dueAt = v.SaveAt(nextRequest)

@@ -132,7 +132,7 @@ var bugs = []bug{
 	{
 		promise: 1, name: "commit-forgets-a-hold",
 		step:   "commit: work under a hold stays unsaved",
-		test:   "TestAHoldKeepsItsWorkerAndCountsAsUnsaved",
+		test:   "TestAHoldCountsAsUnsavedAndARequestWithoutAWorkerIsRefused",
 		in:     "Commit",
 		sound:  `r.Unsaved = c.Busy || r.Seq > c.Seq`,
 		broken: `r.Unsaved = r.Seq > c.Seq`,
@@ -576,7 +576,7 @@ var bugs = []bug{
 		step:   "pause: a cut that the guest has run since does not end it",
 		test:   "TestAPauseHoldsWhatCameDuringAnUpload",
 		in:     "cut",
-		sound:  `inc.dirty = !a.frozen`,
+		sound:  `inc.dirty = a.running() || a.stopped() && a.instance.RanSinceCut()`,
 		broken: `inc.dirty = false`,
 	},
 	{
