@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -169,8 +170,12 @@ func (f *follower) readStream(ctx context.Context, router *client.Client) error 
 		} else if err != nil {
 			return fmt.Errorf("the stream broke: %w", err)
 		}
+		data, isEvent := bytes.CutPrefix(line, []byte("data: "))
+		if !isEvent {
+			continue
+		}
 		var event codingagent.Event
-		if err := json.Unmarshal(line, &event); err != nil {
+		if err := json.Unmarshal(data, &event); err != nil {
 			return fmt.Errorf("%w: the stream has the line %.200q", errFinal, line)
 		}
 		f.record(event, time.Now())

@@ -2,7 +2,7 @@
 // It knows nothing of Torpor, and so asks for no hold.
 //
 // POST /turns/ID?from=N starts that turn with the body as its prompt, unless it has been started already.
-// The answer is a stream of the turn's events from the Nth on, one line of JSON each. The type Event in turn.go describes them.
+// The answer has the turn's events from the Nth on, as server-sent events in JSON. The type Event in turn.go describes them.
 'use strict';
 const { execSync, spawn } = require('child_process');
 const fs = require('fs');
@@ -47,14 +47,14 @@ function summarize(event) {
 }
 
 const agent = startAgent();
-let turn = { id: null, lines: [], ended: true, followers: new Set() };
+let turn = { id: null, frames: [], ended: true, followers: new Set() };
 
 function publish(events) {
-  const lines = events.map((event) => `${JSON.stringify(event)}\n`);
-  turn.lines.push(...lines);
+  const frames = events.map((event) => `data: ${JSON.stringify(event)}\n\n`);
+  turn.frames.push(...frames);
   turn.ended ||= events.some((event) => event.kind === 'end');
   for (const follower of turn.followers) {
-    follower.write(lines.join(''));
+    follower.write(frames.join(''));
     if (turn.ended) follower.end();
   }
   if (turn.ended) turn.followers.clear();
@@ -70,11 +70,11 @@ agent.stdout.setEncoding('utf8').on('data', (text) => {
 
 function follow(url, prompt, response) {
   if (url.pathname !== turn.id) {
-    turn = { id: url.pathname, lines: [], ended: false, followers: new Set() };
+    turn = { id: url.pathname, frames: [], ended: false, followers: new Set() };
     agent.stdin.write(`${JSON.stringify({ type: 'prompt', message: prompt })}\n`);
   }
-  response.writeHead(200, { 'Content-Type': 'application/x-ndjson' }).flushHeaders();
-  response.write(turn.lines.slice(Number(url.searchParams.get('from'))).join(''));
+  response.writeHead(200, { 'Content-Type': 'text/event-stream' }).flushHeaders();
+  response.write(turn.frames.slice(Number(url.searchParams.get('from'))).join(''));
   if (turn.ended) {
     response.end();
     return;

@@ -163,7 +163,7 @@ const (
 	End     = "end"     // The turn has ended.
 )
 
-// Event is one line of the stream that a client follows.
+// Event is one event of the stream that a client follows.
 type Event struct {
 	Kind  string `json:"kind"`
 	Text  string `json:"text"`
