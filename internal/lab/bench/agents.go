@@ -7,6 +7,8 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -54,6 +56,8 @@ type Agents struct {
 	Length    time.Duration // Length is that of each phase.
 	// DrainDeadline is how long a drain waits for streams and calls. If it is zero, a restart does not drain first.
 	DrainDeadline time.Duration
+	// Secret gives the model's key to the cluster, which adds it to each call. The agents then hold only a placeholder.
+	Secret bool
 }
 
 // agentRun is the state of one run of Agents.
@@ -166,9 +170,14 @@ func (a *agentRun) create(ctx context.Context) error {
 	a.progress.begin("creating the template", 0)
 	spec := client.Spec{
 		Command:     []string{codingagent.Node, "/guest.js"},
-		Env:         []string{"HOME=/root", "MODEL_URL=" + a.model.URL, "MODEL_KEY=" + a.model.Key, "NODE_EXTRA_CA_CERTS=/model.pem"},
+		Env:         []string{"HOME=/root", "MODEL_URL=https://" + a.model.Address},
 		AllowEgress: []string{a.model.Address},
 		Port:        8080,
+	}
+	if !a.Secret {
+		spec.Env = append(spec.Env, "MODEL_KEY="+a.model.Key, "NODE_EXTRA_CA_CERTS=/model.pem")
+	} else if err := a.giveKeyToCluster(ctx, &spec); err != nil {
+		return err
 	}
 	files := io.MultiReader(model.TarEntry("guest.js", codingagent.Guest), model.TarEntry("model.pem", a.model.Certificate))
 	if err := a.uploadTemplate(ctx, spec, files); err != nil {
@@ -184,6 +193,23 @@ func (a *agentRun) create(ctx context.Context) error {
 	}
 	a.report.Actors = len(a.agents)
 	return a.quickTurns(ctx, "starting agents")
+}
+
+// giveKeyToCluster makes the model's key a secret, which spec's guests use. It restarts the nodes, so that they trust the model.
+func (a *agentRun) giveKeyToCluster(ctx context.Context, spec *client.Spec) error {
+	roots := filepath.Join(a.local.Dir(), "model.pem")
+	if err := os.WriteFile(roots, a.model.Certificate, 0o644); err != nil {
+		return err
+	}
+	a.config.UpArgs = slices.Concat(a.config.UpArgs, []string{"--egress-roots", roots})
+	_, args := a.needs(a.config)
+	if err := a.restart(ctx, args); err != nil {
+		return err
+	}
+	spec.Env = append(spec.Env, "MODEL_KEY=placeholder")
+	spec.EgressHeaders = []client.EgressHeader{{Host: a.model.Address, Name: "X-Api-Key", Value: "${secrets.model}"}}
+	_, err := a.routers[0].Secrets().Set(ctx, "model", a.model.Key)
+	return err
 }
 
 // restartWith restarts the cluster with so many workers on each node, and brings every agent back into RAM.

@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -19,14 +20,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// Model plays the scripts of turns. It speaks Anthropic's Messages API, over TLS, on this machine's loopback address.
+// Model plays the scripts of turns. It speaks Anthropic's Messages API, over TLS.
 type Model struct {
-	// Address is where it listens, and URL is how a guest that is allowed that address reaches it.
-	Address, URL string
+	// Address is the HOST:PORT at which it listens.
+	Address string
 	// Certificate is its own certificate in PEM, which a caller must trust.
 	Certificate []byte
 	// Key is the API key that a caller must send.
@@ -36,19 +36,22 @@ type Model struct {
 	turns  sync.Map // turns has each *Turn by its prompt.
 }
 
-// StartModel starts a Model on a free port.
+// StartModel starts a Model on a free port of this machine.
 func StartModel() (*Model, error) {
-	certificate, err := selfSigned()
+	ip, err := ownAddress()
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := selfSigned(ip)
 	if err != nil {
 		return nil, fmt.Errorf("make the model's certificate: %w", err)
 	}
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{certificate}})
+	listener, err := tls.Listen("tcp", net.JoinHostPort(ip.String(), "0"), &tls.Config{Certificates: []tls.Certificate{certificate}})
 	if err != nil {
 		return nil, err
 	}
 	m := &Model{
 		Address:     listener.Addr().String(),
-		URL:         fmt.Sprintf("https://%s:%d", network.HostIP, listener.Addr().(*net.TCPAddr).Port),
 		Certificate: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}),
 		Key:         rand.Text(),
 	}
@@ -57,13 +60,27 @@ func StartModel() (*Model, error) {
 	return m, nil
 }
 
-func selfSigned() (tls.Certificate, error) {
+// ownAddress returns an address of this machine that means the same to a guest and to its node. A loopback address does not.
+func ownAddress() (net.IP, error) {
+	addresses, err := net.InterfaceAddrs()
+	if err != nil {
+		return nil, err
+	}
+	for _, address := range addresses {
+		if subnet, ok := address.(*net.IPNet); ok && subnet.IP.To4() != nil && subnet.IP.IsGlobalUnicast() {
+			return subnet.IP, nil
+		}
+	}
+	return nil, errors.New("the model needs an IPv4 address of this machine, other than a loopback address")
+}
+
+func selfSigned(ip net.IP) (tls.Certificate, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
 	template := &x509.Certificate{
-		IPAddresses: []net.IP{network.HostIP.AsSlice(), net.IPv4(127, 0, 0, 1)},
+		IPAddresses: []net.IP{ip},
 		NotBefore:   time.Now().Add(-time.Hour),
 		NotAfter:    time.Now().AddDate(0, 0, 7),
 	}
