@@ -30,6 +30,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [guest-network](guest-network.md): why each guest's network ends in a TCP/IP stack in the node, and not in a TAP device.
 - [network-namespaces](network-namespaces.md): restoring the network stacks that a guest makes for itself.
 - [suspend](suspend.md): which of a guest's clocks stand still while it sleeps.
+- [waiting-in-the-sentry](waiting-in-the-sentry.md): how the sentry stops a guest that waits, saves it without waking it, and what each word of a model costs.
 - [processor-models](processor-models.md): waking an actor on another make of processor.
 - [out-of-memory](out-of-memory.md): killing a guest's largest process, and not the whole guest, when it runs out of memory.
 - [reboot](reboot.md): keeping an actor's files while giving up its memory, moving to a new sandbox build, and changing its limits.

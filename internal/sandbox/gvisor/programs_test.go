@@ -1,6 +1,7 @@
 package gvisor
 
 import (
+	"bufio"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -42,20 +43,20 @@ func (s *wordServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// startPrograms boots testdata/programs/run.sh on Debian's files.
-func (r *rig) startPrograms(server net.Addr) *guest {
+// startProgram boots a file of testdata/programs on Debian's files, with the server's URL as its argument.
+func (r *rig) startProgram(interpreter, name string, server net.Addr) *guest {
 	root := filepath.Join(r.dir, "root")
 	check(r.t, os.RemoveAll(filepath.Join(root, "bin")))
 	for _, command := range [][]string{
 		{"tar", "-C", root, "-xf", "../../../build/rootfs.tar", "--exclude=./dev/*", "--exclude=./usr/share/doc"},
-		{"cp", "testdata/programs/run.sh", "../../../test/testdata/kernel.py", root},
+		{"cp", "testdata/programs/" + name, "../../../test/testdata/kernel.py", root},
 	} {
 		if output, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
 			r.t.Fatalf("%s: %v: %s", command[0], err, output)
 		}
 	}
 	r.spec.AllowEgress = []string{server.String()}
-	r.spec.Command = []string{"/bin/bash", "/run.sh", fmt.Sprintf("http://%s:%d", network.HostIP, server.(*net.TCPAddr).Port)}
+	r.spec.Command = []string{interpreter, "/" + name, fmt.Sprintf("http://%s:%d", network.HostIP, server.(*net.TCPAddr).Port)}
 	r.spec.Memory = 1024 * mib
 	g, err := r.start(nil)
 	check(r.t, err)
@@ -86,7 +87,7 @@ func TestRealProgramsUnderRandomStops(t *testing.T) {
 	words := &wordServer{speak: make(chan struct{})}
 	server := httptest.NewServer(words)
 	defer server.Close()
-	g := r.startPrograms(server.Listener.Addr())
+	g := r.startProgram("bash", "run.sh", server.Listener.Addr())
 	defer g.Close()
 	images := t.TempDir()
 	file := func(name string) string {
@@ -142,5 +143,61 @@ func TestRealProgramsUnderRandomStops(t *testing.T) {
 	g.thaw()
 	for _, program := range []string{"curl", "node", "python"} {
 		eventually(t, program+" has its answer", func() bool { return file("heard-by-"+program) == "at last" })
+	}
+}
+
+// BenchmarkWords measures the processor time that a sandbox takes to pass on one of a model's words, at 40 words a second.
+func BenchmarkWords(b *testing.B) {
+	for _, stops := range []bool{false, true} {
+		b.Run(fmt.Sprint("stops=", stops), func(b *testing.B) {
+			say := make(chan struct{})
+			heard := make(chan struct{})
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/listen" {
+					for lines := bufio.NewScanner(r.Body); lines.Scan(); {
+						heard <- struct{}{}
+					}
+					return
+				}
+				for range say {
+					fmt.Fprintln(w, "word")
+					w.(http.Flusher).Flush()
+				}
+			}))
+			defer server.Close()
+			defer close(say)
+			g := newRig(b).startProgram("node", "relay.js", server.Listener.Addr())
+			defer g.Close()
+			for range 300 { // Node compiles its code meanwhile.
+				say <- struct{}{}
+				<-heard
+			}
+			if stops {
+				go g.stopWheneverBlocked()
+			}
+			sandbox := g.CPUTime()
+			own := ownCPUTime(b)
+			for b.Loop() {
+				say <- struct{}{}
+				<-heard
+				time.Sleep(25 * time.Millisecond)
+			}
+			b.ReportMetric(float64((g.CPUTime()-sandbox).Microseconds())/float64(b.N), "sandbox-µs/op")
+			b.ReportMetric(float64((ownCPUTime(b)-own).Microseconds())/float64(b.N), "host-µs/op")
+		})
+	}
+}
+
+// stopWheneverBlocked returns when the guest has ended.
+func (g *guest) stopWheneverBlocked() {
+	for {
+		select {
+		case <-g.Blocked():
+			g.StopIfBlocked()
+		case <-g.Runnable():
+			g.Thaw()
+		case <-g.Done():
+			return
+		}
 	}
 }
