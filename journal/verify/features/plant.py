@@ -43,6 +43,23 @@ def fires_twice(j):
     notes.append(dict(n))
 
 
+def undo_a_setting(j):
+    """Adds a second setting of a timer, which a rollback undid, and the one extra call that it excuses. Returns the notes and that call."""
+    notes, n = a_firing(j)
+    actor = n["actor"]
+    setting = first(j.calls[actor], lambda e: e.get("name") == n["name"])
+    undone = first(j.calls[actor], lambda e: e.get("name") not in (None, n["name"]))
+    undone.update(name=n["name"], op="unset", path=f"/set?name={n['name']}&in=7", key="undone", status=502, sent=setting["sent"])
+    j.status[actor]["actor"]["rollbacks"] += 1
+    notes.append(dict(n, wanted=False))
+    return notes, notes[-1]
+
+
+def fires_twice_for_an_undone_setting(j):
+    notes, extra = undo_a_setting(j)
+    notes.append(dict(extra))
+
+
 def never_fires(j):
     notes, n = a_firing(j)
     notes.remove(n)
@@ -89,7 +106,7 @@ PLANTS = [
     ("K5", lambda j: answered(j, "audit")["body"].update(intact=False)),
     ("K6", lambda j: first(j.ops["shared"], lambda e: e["status"] == 200)["h"].update(replayed="true")),
     ("K6", lambda j: answered(j, "timers")["body"].update(timers=[{}])),
-    ("T1", never_fires), ("T2", fires_early), ("T3", fires_twice),
+    ("T1", never_fires), ("T2", fires_early), ("T3", fires_twice), ("T3", fires_twice_for_an_undone_setting),
     ("S1", lambda j: rewrite(j, "exec", "large", lambda b, _: b[:1 << 20] + b[(1 << 20) + 1:])),
     ("S1", lambda j: rewrite(j, "sdk", "pty", lambda b, _: b[:-500] + b[-501:])),
     ("S1", lambda j: rewrite(j, "sdk", "stdin", lambda b, e: b.replace(e["fed"].encode()[-14:], b""))),
