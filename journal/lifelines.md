@@ -66,6 +66,14 @@ When the registry's leader was killed together with the node, the last answer ca
 We looked for wrong verdicts with a node that was stopped for 40 s, and then cut off for 40 s each by `drop`, by `reject` and by `reject with tcp reset`. There was none, and no rollback.
 All 28 scenarios of `test/faults` passed, in one run at a load of up to 280.
 
+## What we got wrong
+
+The [outside check](verify/README.md)'s mode `harsh` then failed its rule K5 twice. It kills a node in the middle of a drain, starts it again 3 s later, and undrains it.
+The node's lease used to outlast such a restart. Now it did not, and so the undrain was told that there is no such node, which no client retries.
+We changed the router, and not the rule. For a lease's time after a node has gone, a drain or an undrain of it gets `not_delivered`, and a resume on it is held.
+
+That run broke no other rule, in 21,974 calls. Its only verdicts of death were for the three nodes that it killed while others ran, and there were none for its five stalls and cuts of nodes.
+
 ## What it does not do
 
 - A machine that dies or loses its network sends no FIN, so its actors still wait for the lease. Giving up on a silent node sooner is not built.

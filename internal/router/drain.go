@@ -26,6 +26,9 @@ func (r *Router) Relieved(name string) bool {
 // Drain passes d to the named node. It refuses to drain the last node that serves, unless force is set.
 func (r *Router) Drain(ctx context.Context, name string, d peer.Drain, force bool) error {
 	n, err := r.nodeNamed(name)
+	if err != nil && r.nodes.mayBeRestarting(name) {
+		return actor.Errorf(actor.NotDelivered, "%s has just stopped: try again once it is back", name)
+	}
 	if err != nil {
 		return err
 	}

@@ -136,3 +136,23 @@ func TestAnAnswerOutlivesANodeThatLeavesInOrder(t *testing.T) {
 		return nil
 	}))
 }
+
+// A killed node loses its lease at once. Until it is back, a call that names it must get an answer that clients retry.
+func TestANodeThatHasJustGoneIsNotUnknown(t *testing.T) {
+	g, id := newDrainRig(t, "/")
+	r := g.routers[1]
+	r.nodes.mu.Lock()
+	r.nodes.lease = time.Hour
+	r.nodes.mu.Unlock()
+	all := r.Nodes()
+	r.SetNodes(all[1:])
+	undrain := func(name string) actor.Code { return actor.CodeOf(r.Drain(g.Context(), name, peer.Drain{Undo: true}, false)) }
+	if gone, unknown := undrain("node-0"), undrain("node-9"); gone != actor.NotDelivered || unknown != actor.NotFound {
+		t.Errorf("the node that has gone gives %q, and one that never was gives %q", gone, unknown)
+	}
+	g.wantError(g.do(1, &Request{ID: id, Kind: peer.Resume, Node: "node-0", Wait: 200 * time.Millisecond}), actor.NotDelivered)
+
+	resumed := g.start(1, &Request{ID: id, Kind: peer.Resume, Node: "node-0", Wait: time.Minute})
+	r.SetNodes(all)
+	g.want(<-resumed, "", peer.HeaderNode, "node-0")
+}

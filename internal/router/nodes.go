@@ -1,6 +1,7 @@
 package router
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ type nodeList struct {
 	self actor.Holder
 	// lapsed is Config.Lapsed.
 	lapsed func() time.Time
+	// lease is Config.Lease.
+	lease time.Duration
 
 	mu sync.Mutex
 	// leased holds the nodes that have a lease, and serving holds those of them that are not draining.
@@ -29,6 +32,8 @@ type nodeList struct {
 	leased, serving []actor.Node
 	// byHolder has the leased nodes, and those that are within their grace.
 	byHolder map[actor.Holder]*knownNode
+	// leftAt says when each name was last seen to lose its lease. An entry that is older than a lease may have been deleted.
+	leftAt map[string]time.Time
 	// anySuspectUntil is at least as late as the suspectUntil of every node.
 	anySuspectUntil time.Time
 }
@@ -68,9 +73,20 @@ func (l *nodeList) set(nodes []actor.Node) {
 	for holder, known := range l.byHolder {
 		if !present[holder] && known.leaseLostAt.IsZero() {
 			known.leaseLostAt = time.Now()
+			l.leftAt[holder.Node] = known.leaseLostAt
 			time.AfterFunc(placement.ReturnGrace, func() { l.expire(known) })
 		}
 	}
+	maps.DeleteFunc(l.leftAt, func(_ string, at time.Time) bool { return time.Since(at) >= l.lease })
+}
+
+// mayBeRestarting reports whether a node of that name lost its lease less than a lease's time ago.
+// A node that is killed loses its lease at once, and a client that names it should not be told that there is no such node.
+func (l *nodeList) mayBeRestarting(name string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at, left := l.leftAt[name]
+	return left && time.Since(at) < l.lease
 }
 
 // expire gives up on a node that is still without a lease when its grace is over.

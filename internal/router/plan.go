@@ -94,6 +94,10 @@ func (rr *routedRequest) chooseRoute(rec actor.Record) (peer.Kind, *route, error
 	switch {
 	case rr.Node != "":
 		chosen, err := r.nodeNamed(rr.Node)
+		if err != nil && r.nodes.mayBeRestarting(rr.Node) {
+			rr.obstacle = rr.Node + " has just stopped"
+			return 0, nil, errNodeGone
+		}
 		if err != nil {
 			return 0, nil, err
 		}

@@ -92,8 +92,14 @@ type Router struct {
 // New returns a router that knows of no nodes until SetNodes.
 func New(cfg Config) *Router {
 	return &Router{
-		cfg:    cfg,
-		nodes:  nodeList{self: cfg.Self, lapsed: cfg.Lapsed, byHolder: map[actor.Holder]*knownNode{}},
+		cfg: cfg,
+		nodes: nodeList{
+			self:     cfg.Self,
+			lapsed:   cfg.Lapsed,
+			lease:    cfg.Lease,
+			byHolder: map[actor.Holder]*knownNode{},
+			leftAt:   map[string]time.Time{},
+		},
 		queues: map[actor.ID]*actorQueue{},
 	}
 }
