@@ -146,7 +146,9 @@ func TestANodeThatHasJustGoneIsNotUnknown(t *testing.T) {
 	r.nodes.mu.Unlock()
 	all := r.Nodes()
 	r.SetNodes(all[1:])
-	undrain := func(name string) actor.Code { return actor.CodeOf(r.Drain(g.Context(), name, peer.Drain{Undo: true}, false)) }
+	undrain := func(name string) actor.Code {
+		return actor.CodeOf(r.Drain(g.Context(), name, peer.Drain{Undo: true}, false))
+	}
 	if gone, unknown := undrain("node-0"), undrain("node-9"); gone != actor.NotDelivered || unknown != actor.NotFound {
 		t.Errorf("the node that has gone gives %q, and one that never was gives %q", gone, unknown)
 	}
