@@ -73,6 +73,7 @@ The node's lease used to outlast such a restart. Now it did not, and so the undr
 We changed the router, and not the rule. For a lease's time after a node has gone, a drain or an undrain of it gets `not_delivered`, and a resume on it is held.
 
 That run broke no other rule, in 21,974 calls. Its only verdicts of death were for the three nodes that it killed while others ran, and there were none for its five stalls and cuts of nodes.
+With the router changed, one more run broke no rule in 22,696 calls. Its undrain got a 503, and then a 200.
 
 ## What it does not do
 

@@ -205,9 +205,10 @@ We then made both changes that this reader asked for. The crash after a fill is 
 A slow read is now forgotten for good after a minute of disuse (`TestAQuickReadDoesNotBringBackAForgottenDelay`).
 One slow read can still hold hints back for up to that minute, if the node reads nothing else ahead meanwhile.
 
-## Failures that are still open
+## Failures that were left open
 
-These were seen at commit 2767601 and just before it, on a machine whose load was 250 or more on 32 cores. We changed none of these tests.
+These were seen at commit 2767601 and just before it, on a machine whose load was 250 or more on 32 cores. We changed none of these tests then.
+[The next section](#what-became-of-those-failures) says what became of them.
 
 - **`TestACrowdGoesDownTheLadderWithinTheBounds` saw 1,054 MiB, with a bound of 1,024.** That is the second time: [ladder](ladder.md) has the first, after which we left more slack.
   So that slack is not always enough. The disk was slow at the time. We have not found which guest or which move outgrew its estimate.
@@ -218,7 +219,52 @@ These were seen at commit 2767601 and just before it, on a machine whose load wa
 
 One more run, at commit b69d97f with nothing else on the machine, passed all of those, and failed two others.
 
-- **A download through E2B's SDK was broken off after 8 MB,** in "runs each call once, and finishes a download, across moves". The client got an error, and no wrong data. This is still open.
+- **A download through E2B's SDK was broken off after 8 MB,** in "runs each call once, and finishes a download, across moves". The client got an error, and no wrong data.
   One lead, from reading only: `agentCall.download` gives up if a resumed attempt is broken off before its first byte, which two moves in a row could cause.
 - **`torpor secret change` began although a store server's port was taken,** and so left a cluster that would not start until the command was run again.
   We infer that it took the other program on that port for the server. It now checks that each port is free before it starts the server.
+
+## What became of those failures
+
+2027-01-05. This section has all of them but the ladder's bound on memory.
+
+### The lost port: fixed
+
+The rig now reserves a cluster's ports, or its subnet, from its first start until the package's tests end (`localcluster.Reserve`).
+No other cluster picks a reserved port, but the cluster that remembers it may claim it again. So the reservation needs no handing over, and it also outlasts a killed `torpor up`.
+`TestAStoppedClusterKeepsItsReservedPorts` failed ten times of ten without the check. A program that is not Torpor can still take such a port.
+
+### The vacuums: no stall was found, and the test's limit was replaced
+
+We ran the test's load, and had `strace` delay each of the server's syncs.
+
+| the server's disk and processors | vacuums | time | longest wait for a vacuum |
+|---|---|---|---|
+| as they were, at a load of about 50 | 100 | 2.0 s | 0.1 s |
+| one core for the server and the test | 100 | 8.7 s | 0.2 s |
+| 20 ms more for each sync | 100 | 61 s | 1.0 s |
+| 150 ms more for each sync | 43 | 131 s | 4.1 s |
+
+The pace was steady in each run. There are 31 syncs for each vacuum, with those of the puts that it waits for, and about twenty of them come one after another.
+So the old limit asserted that a sync takes under about 60 ms, which nothing promises. The disk was known to be slow in the run that failed, but we have no record of that run's vacuums.
+
+We had two wrong guesses. One was that the volume outgrows its vacuums, but it stayed under 3 MB. The other was that SeaweedFS's master waits up to 30 s for "pending" bytes before a vacuum,
+but only its own assigning of file ids makes those, and we do not use that. From its source, each step of a vacuum also has a timeout, so none can hold the master's lock for ever.
+
+The test has the same load, and still wants 100 vacuums. It now fails if no vacuum comes for two minutes. It also still fails after two minutes in all, if there have been over 10,000 puts, which shows that the disk is not to blame.
+**It is less strict in one case:** several stalls that are each under two minutes, and that hold up the puts too, now pass. This change needs a second reader.
+
+### The scenario `kill`: the system is quicker
+
+Some 5 s of the 6.5 were the wait for the dead node's lease. A killed node now loses its lease at once: see [lifelines](lifelines.md).
+That figure is printed and not asserted, so it was a missed target, and could not by itself fail `make test`.
+
+### The download: a bug is fixed, but it is not proven to be the cause
+
+The lead was nearly right. The router holds back the first 256 KiB of an answer, and asks again if the answer is cut within those. Each such cut uses two of its four attempts,
+one to learn that the answer is gone and one to ask afresh. So two early cuts in a row ended a download. `TestADownloadOutlastsMovesThatComeCloseTogether` shows that with no timing in it.
+A download now goes on until it has got no further for the call's wait.
+
+**We could not make the real test fail.** Before the fix it passed 108 runs, 48 of them on two cores, and 36 more with twelve moves or sixty pauses. After it, we logged every attempt of 43 downloads.
+They were cut 76 times, mostly after 4 to 12 MB, which fits the 8 MB of the failure. But no cut came within the first 256 KiB of an attempt, so two in a row must be very rare.
+Another cause is therefore possible. The router used to break an answer off without a word, and it now logs "broke off an answer" with the reason.

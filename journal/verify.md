@@ -631,7 +631,7 @@ There were 82,930 calls without the probe's: 29,296 in the 28 scenarios, 21,624 
 The judges found every planted fault. `full` passed by a refusal, and `crash-in-move` needed no arranged moves.
 Commit 75f928a, which checks a port before a change of the secret, landed later and is not covered.
 
-### The failure of `harsh`, which is open
+### The failure of `harsh`
 
 Rule T3 wants a timer's effect to be there once. It failed in one of 532 cases: a guest that remembered setting a timer once got two calls for it, with different ids.
 
@@ -645,6 +645,13 @@ Rule T3 wants a timer's effect to be there once. It failed in one of 532 cases: 
 So the second call is very likely the undone request's timer. We infer that from the times, and did not see the registry's entries.
 [The API](../docs/api.md#timers) allows it: "A crash may also leave a timer that the guest does not remember". The rule seems to be wrong, since it allows no extra call when the guest remembers exactly one setting.
 **We did not run the part again, and did not change the rule, so it stands as failed.** A replacement should allow one extra call only for each setting that a rollback undid, and will need a second reader.
+
+**The rule has since been replaced,** by someone who wrote neither it nor the timers. The rule was wrong: the second setting reached the registry before its checkpoint, as it must if no remembered timer is to be lost,
+and the API allows what is then left. The new rule allows one extra call for each request that set the timer, was not refused, and is missing from the guest's memory, in an actor that has been rolled back.
+A timer that repeats is also set in answers that no client sees, so for those it allows two calls for each rollback, and nine at most.
+The old rule allowed nine extra calls whenever the guest remembered no setting or several, so the new one is stricter there.
+A new planted fault adds two calls for one undone setting, and the judge finds it. With only one call added, the judge accepts the record. This change needs a second reader.
+The new rule held in all 1,098 cases of two runs of `harsh`. The first of those failed another rule, because of [a change in the system](lifelines.md#what-we-got-wrong).
 
 ### The second reading of two more changes
 
