@@ -68,7 +68,7 @@ in the queue, and the next worst spent its extra time inside a test run. Each ru
   served the same 1.0, 1.9, 2.9, 3.2, 3.1 and 3.1 requests a second. `packed` on 4 workers, with the first version, had a p50 of 129 ms either way.
 
 - **To keep dear guests up to the bound itself left no slack.** `TestACrowdGoesDownTheLadderWithinTheBounds` once saw 1,030 MiB of 1,024, and usually 965 to 990.
-  Now only wakes may use the last sixteenth, and a lowering's own buffers are counted. We did not trace which guest had outgrown its estimate.
+  Now only wakes may use the last sixteenth, and a lowering's own buffers are counted. We blamed a guest that had outgrown its estimate, but [saves were the cause](memory-bound.md#saves-passed-the-bound).
 
 We rejected two designs without building them. To fill only when RAM is spare would fill nothing in a crowd, where RAM never is. A fill
 may therefore have others lowered, but none closed. To record a hint's node in the registry would cost a write for each answer of a model.

@@ -4,7 +4,8 @@
 
 A node that was given `--node-memory 512MiB` used 4,577 MiB, most of it in the kernel's page cache.
 The node now counts each of its own uses of RAM, bounds its page cache, and gives the guests what is left.
-Its peak in the same test is 450 MiB. The price is that so small a node spends over half of its memory on itself.
+[Saves later turned out to pass the bound](#saves-passed-the-bound), and now have their room set aside too.
+Its peak in the same test is about 420 MiB. The price is that so small a node spends over half of its memory on itself.
 
     go test ./test -run TestNodeKeepsItsBounds -v
 
@@ -60,6 +61,55 @@ The disk cache already kept its bound: 599 of 600 MiB.
 - **That it is enough to displace an actor when a worker is free.** The scheduler gave that worker to an actor in RAM in the same plan, and
   its next plan cancelled the eviction. The unit test passed, but in the benchmark still only 14 of 97 requests were wakes from disk.
 
+## Saves passed the bound
+
+2027-01-05. `TestACrowdGoesDownTheLadderWithinTheBounds` had failed three times, with 1,030, 1,054 and 1,039 MiB of 1,024. After the first failure we had only
+left more slack. This time we had the node log its cgroup's `memory.stat`, its heap and the scheduler's table every 50 ms, and took a heap profile at the peak.
+
+**The highest peaks all came at the same kind of moment: three frozen guests were being saved at once.** The guests held what the scheduler thought they did.
+They had been let in while the node's own part was small, and the saves then made it grow. To close a guest was no help, since it must be saved first.
+
+| at the worst peak, in MiB | set aside | held |
+|---|---|---|
+| the node's process | 224 | 273 |
+| the page cache of the node's files | 64 | 142 |
+| the margin | 64 | |
+
+| cause | change | test |
+|---|---|---|
+| Each save had up to five buffers of 4 MiB for packs, and any number of saves could run. Pooled buffers were 61 MiB of the heap. | All saves share a number of large buffers, out of the engine's memory. A pack of up to 512 KiB needs none, so a small save never waits. | `TestSavesShareTheRoomForPacksWhileTheStoreIsSlow` |
+| Each of those packs was in the page cache twice, for the store's folder and for the disk cache, before any budget counted it. | The margin has room for both copies, now that their number is bounded. | `TestACrowdGoesDownTheLadderWithinTheBounds` |
+| The heap's room was too small for a full engine. The limit follows the live heap, so it rose in every large save. | The room is worked out by the same rule as the limit. | `TestACrowdGoesDownTheLadderWithinTheBounds` |
+| The kernel read ahead in spill files, by up to 8 MiB at a time on this disk, and the budget never saw that. | The node reads ahead itself, by 256 KiB, and counts it. | `TestTheKernelCachesNoMoreOfASpillFileThanTheBudgetCounts` |
+| The writer of a file under 1 MiB never waited for the disk. We found this by reading. | It waits once the budget is 4 MiB over. | `TestSmallFilesCannotOutrunASlowDisk` |
+| The volume server kept 60 to 90 MiB for minutes after a burst of writes. | It gives buffers back within 2 s, and keeps about 40 MiB. It has 64 set aside. | `TestTheBuffersOfABurstAreGivenBack` |
+
+These are all of our runs of the crowd, in MiB, at a load of 25 to 140 on 32 cores. We slowed the disk with `blkio.throttle`, and the processors with a quota.
+In the three slow runs before the change, we lifted the limits once the first saves had reached their peak. Three of the later runs lacked the change to the volume server.
+
+| conditions | before | after |
+|---|---|---|
+| no limits | 899, 930, 986, 1,004, **1,028**, **1,048** | 761, 769, 774, 774, 777, 780, 782, 784, 807 |
+| one processor | 857 | 774 |
+| a disk of 4 to 10 MiB/s before, and of 30 after | **1,026**, **1,039** | 834 |
+| one processor, and 40 MiB/s | not run | 830 |
+| 0.4 processors, and 15 MiB/s | **1,068** | 814 |
+
+Part of that gap is luck, since a third guest of 183 MiB no longer fits. So we also ran guests of 143 and of 66 MiB, which fill the guests' part.
+They reached 818 and 783 MiB with no limits, and 851 and 815 with a disk of 40 MiB/s.
+`TestNodeKeepsItsBounds`, whose bound is 512 MiB, went from 489 MiB to 415, and reached 423 with 1.5 processors and 60 MiB/s.
+
+**The price is paid by small nodes.** The guests of a node of 1 GiB get 455 MiB, and had 580. In the crowd, the node closes about 21 sandboxes, and closed about 7.
+In four pairs of runs the test took 56 s on average, and had taken 41. At 8 GiB the old margin and the old room for the heap already covered all this, so guests lose at most the volume server's 64 MiB.
+
+Our wrong guesses:
+
+- **That a guest or a move had outgrown its estimate.** In no log that we checked did the guests hold more than they were given when they were let in.
+- **That it took a slow disk.** The first run with no limits failed. A starved processor even hides the fault, because fewer saves overlap.
+
+We rejected three designs without building them. To run one large save at a time would keep a save of 5 MiB behind one of 5 GiB. To charge each guest for
+its own save's buffers would cost a node of 100 workers 3 GiB. Direct I/O for the store's folder would spare one copy of each pack, but needs aligned lengths.
+
 ## In doubt
 
 One later run of `thrash` fell to 22% of its peak goodput, while the machine's load rose from 17 to 500 and its disk was saturated. We do
@@ -70,3 +120,11 @@ writing out and dropping its page cache, a wake that reads a cached pack can wai
 
 A running guest can grow past its estimate. It cannot be saved before its response begins, and stopping it
 frees nothing, so the only way to keep the bound would be to kill it. Instead the node evicts every other actor that it can, and wakes none.
+
+Three smaller things are measured every 200 ms and taken from the guests' part, but have no room set aside beyond the margin:
+
+- Each large save holds up to 4 MiB of encoded pages while it waits for a buffer.
+- Up to 128 MiB that came from a remote store can wait in the heap for a slow disk cache. We have not measured this on a small node.
+- The volume server can pass its 64 MiB if many guests write at once.
+
+Below about 640 MiB, the guests' minimum of 192 MiB overlaps the margin.

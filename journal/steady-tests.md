@@ -211,7 +211,7 @@ These were seen at commit 2767601 and just before it, on a machine whose load wa
 [The next section](#what-became-of-those-failures) says what became of them.
 
 - **`TestACrowdGoesDownTheLadderWithinTheBounds` saw 1,054 MiB, with a bound of 1,024.** That is the second time: [ladder](ladder.md) has the first, after which we left more slack.
-  So that slack is not always enough. The disk was slow at the time. We have not found which guest or which move outgrew its estimate.
+  So that slack is not always enough. The disk was slow at the time. We later found that [saves were the cause](memory-bound.md#saves-passed-the-bound), and fixed that.
 - **`TestARebuildFindsStoreServersThatHaveMoved` could not restart its cluster,** because another test's cluster had taken a registry member's port.
   A cluster claims its ports only while `torpor up` runs, and that test stops it for a moment. The rig should keep those claims across the stop.
 - **`TestVacuumsRaceWrites` did not reach its 100 vacuums in two minutes.** At a load of 300 it took 11 s. We do not know whether the disk was slow, or a vacuum had stalled.
